@@ -1,0 +1,3 @@
+module lanternwick.org/wick
+
+go 1.26
