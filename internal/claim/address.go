@@ -1,0 +1,99 @@
+// Package claim defines who holds a block: key-derived addresses, signed
+// claims and their total order, beacons, and the tokens that prove a metric.
+//
+// Every signature is Ed25519 as crypto/ed25519 checks it. A second rule would
+// let routers disagree about a crafted claim.
+package claim
+
+import (
+	"crypto/sha256"
+	"encoding/base32"
+	"errors"
+	"net/netip"
+	"strings"
+)
+
+// Network identifies one mesh. Addresses and signatures mean nothing in another.
+type Network [32]byte
+
+// NetworkNamed returns the network that members know by name.
+func NetworkNamed(name string) Network {
+	return sha256.Sum256([]byte("wick network 1\x00" + name))
+}
+
+// AddressSize is the length of an Address: 104 bits of a key's hash.
+const AddressSize = 13
+
+// Address names a block or a door.
+type Address [AddressSize]byte
+
+// Suffix ends every mesh host name.
+const Suffix = ".wick"
+
+// Prefix holds every block.
+var Prefix = netip.MustParsePrefix("fd77::/16")
+
+// Errors from ParseHost.
+var (
+	ErrNotMesh  = errors.New("not a mesh name: it does not end in " + Suffix)
+	ErrHostForm = errors.New("a mesh name has 24 letters and digits before " + Suffix)
+	ErrHostTypo = errors.New("the mesh name has a typo: its checksum does not match")
+)
+
+const checksumSize = 2
+
+var hostEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+
+func (n Network) address(kind byte, blockKey []byte) Address {
+	sum := sha256.Sum256(join("wick address 1", n[:], []byte{kind}, blockKey))
+	return Address(sum[:AddressSize])
+}
+
+// Host returns the block's checksummed host name.
+func (a Address) Host() string {
+	sum := sha256.Sum256(join("wick host 1", a[:]))
+	return hostEncoding.EncodeToString(append(a[:], sum[:checksumSize]...)) + Suffix
+}
+
+// ParseHost reads a host name in any letter case, with or without subdomains
+// and a final dot.
+func ParseHost(host string) (Address, error) {
+	name, ok := strings.CutSuffix(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(host)), "."), Suffix)
+	if !ok {
+		return Address{}, ErrNotMesh
+	}
+	label := name[strings.LastIndexByte(name, '.')+1:]
+	raw, err := hostEncoding.DecodeString(label)
+	if err != nil || len(raw) != AddressSize+checksumSize {
+		return Address{}, ErrHostForm
+	}
+	a := Address(raw[:AddressSize])
+	if a.Host() != label+Suffix {
+		return Address{}, ErrHostTypo
+	}
+	return a, nil
+}
+
+// IP returns address 1 of the block's /120.
+func (a Address) IP() netip.Addr {
+	ip := Prefix.Addr().As16()
+	copy(ip[2:], a[:])
+	ip[15] = 1
+	return netip.AddrFrom16(ip)
+}
+
+// AddressOf returns the block that contains ip.
+func AddressOf(ip netip.Addr) (Address, bool) {
+	raw := ip.As16()
+	return Address(raw[2 : 2+AddressSize]), Prefix.Contains(ip)
+}
+
+// join builds the input of a hash or signature. The label keeps uses apart.
+func join(label string, parts ...[]byte) []byte {
+	out := append(make([]byte, 0, 384), label...)
+	out = append(out, 0)
+	for _, part := range parts {
+		out = append(out, part...)
+	}
+	return out
+}

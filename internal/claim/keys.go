@@ -1,0 +1,54 @@
+package claim
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/sha512"
+)
+
+// BlockKey is the secret that a block's address comes from. It only signs
+// claims, so it may stay offline.
+type BlockKey [32]byte
+
+// ServingKey is the secret of one claim. It signs beacons and opens sessions.
+type ServingKey [32]byte
+
+// Derive returns an independent secret for one purpose (HKDF-SHA-256).
+func Derive(secret [32]byte, label string, context ...[]byte) [32]byte {
+	key, err := hkdf.Expand(sha256.New, secret[:], string(join(label, context...)), 32)
+	if err != nil {
+		panic(err) // only for lengths that HKDF cannot produce
+	}
+	return [32]byte(key)
+}
+
+func public(seed [32]byte) []byte { return ed25519.NewKeyFromSeed(seed[:])[32:] }
+
+func sign(seed [32]byte, message []byte) []byte {
+	return ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), message)
+}
+
+// Address returns the key's block in a network.
+func (k BlockKey) Address(n Network) Address { return n.address(kindBlock, public(k)) }
+
+// Serves reports whether c puts k in charge.
+func (k ServingKey) Serves(c *Claim) bool { return [32]byte(public(k)) == [32]byte(c.servingKey()) }
+
+// SessionSecret returns the X25519 secret that matches Claim.SessionKey.
+func (k ServingKey) SessionSecret() [32]byte {
+	sum := sha512.Sum512(k[:])
+	return [32]byte(sum[:32])
+}
+
+// Appoint signs the statement that a door may herald a beacon.
+func (k ServingKey) Appoint(door Address, b *Beacon) [ed25519.SignatureSize]byte {
+	return [ed25519.SignatureSize]byte(sign(k, appointment(door, b)))
+}
+
+// Appoints reports whether proof is the serving key's result of Appoint.
+func (c *Claim) Appoints(door Address, b *Beacon, proof []byte) bool {
+	return ed25519.Verify(c.servingKey(), appointment(door, b), proof)
+}
+
+func appointment(door Address, b *Beacon) []byte { return join("wick appointment 1", door[:], b[:]) }
