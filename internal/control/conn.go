@@ -1,0 +1,119 @@
+package control
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+// maxChunk is the most that one length byte pair can announce.
+const maxChunk = 1<<16 - 1
+
+// Conn is a Stream over the control socket. A Unix socket cannot tell a reset
+// from an end, so the bytes travel in chunks, each after a 2-byte length, and
+// only an empty chunk means the end.
+type Conn struct {
+	net.Conn
+
+	reading sync.Mutex
+	in      *bufio.Reader
+	unread  int // bytes left in the chunk being read
+	ended   bool
+
+	writing  sync.Mutex
+	header   []byte // what a timed-out Write left of the chunk's length
+	unsent   int    // and of its bytes
+	finished bool
+}
+
+func newConn(socket net.Conn, in *bufio.Reader) *Conn { return &Conn{Conn: socket, in: in} }
+
+func (c *Conn) Read(p []byte) (int, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	if c.unread == 0 && !c.ended {
+		header, err := c.in.Peek(2)
+		if err != nil {
+			return 0, asReset(err)
+		}
+		c.unread = int(binary.BigEndian.Uint16(header))
+		c.ended = c.unread == 0
+		_, _ = c.in.Discard(2) // cannot fail after Peek
+	}
+	if c.ended {
+		return 0, io.EOF
+	}
+	n, err := c.in.Read(p[:min(len(p), c.unread)])
+	c.unread -= n
+	return n, asReset(err)
+}
+
+func (c *Conn) Write(p []byte) (written int, err error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.finished {
+		return 0, net.ErrClosed
+	}
+	for len(p) > 0 && err == nil {
+		if c.unsent == 0 || len(c.header) == 2 {
+			c.unsent = min(len(p), maxChunk)
+			c.header = binary.BigEndian.AppendUint16(nil, uint16(c.unsent))
+		}
+		var sent int64
+		sent, err = (&net.Buffers{c.header, p[:min(len(p), c.unsent)]}).WriteTo(c.Conn)
+		ofHeader := min(int(sent), len(c.header))
+		n := int(sent) - ofHeader
+		c.header, c.unsent = c.header[ofHeader:], c.unsent-n
+		p, written = p[n:], written+n
+	}
+	return written, asReset(err)
+}
+
+// CloseWrite tells the other side that all has been written. It fails after a
+// Write that timed out midway and was not completed.
+func (c *Conn) CloseWrite() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.finish()
+}
+
+func (c *Conn) finish() error {
+	if c.finished {
+		return nil
+	}
+	c.finished = true
+	if c.unsent > 0 && len(c.header) < 2 {
+		c.Abort()
+		return ErrReset
+	}
+	_, err := c.Conn.Write([]byte{0, 0})
+	return asReset(err)
+}
+
+// closeWait is how long Close waits for room to mark the end of the stream.
+const closeWait = 30 * time.Second
+
+// Close ends the stream in good order, unless it interrupts a Write.
+func (c *Conn) Close() error {
+	if c.writing.TryLock() {
+		_ = c.SetWriteDeadline(time.Now().Add(closeWait))
+		_ = c.finish() // if this fails the other side sees a reset, which is right
+		c.writing.Unlock()
+	}
+	return c.Conn.Close()
+}
+
+// Abort implements Stream.
+func (c *Conn) Abort() { _ = c.Conn.Close() }
+
+func asReset(err error) error {
+	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return ErrReset
+}

@@ -1,0 +1,41 @@
+package control
+
+import "errors"
+
+// These errors keep their identity, for errors.Is, across the socket.
+var (
+	ErrNotRunning  = errors.New("the router is not running; start it with `wick run`")
+	ErrBadHost     = errors.New("not a mesh name")
+	ErrUnknown     = errors.New("nobody on this network has claimed that address")
+	ErrUnreachable = errors.New("the service cannot be reached just now")
+	ErrRefused     = errors.New("nothing is published on that port")
+	ErrReset       = errors.New("the connection broke before its end")
+	ErrSuperseded  = errors.New("a newer claim on this block exists, so this router does not serve it")
+)
+
+var errorsByCode = map[string]error{
+	"bad-host":    ErrBadHost,
+	"unknown":     ErrUnknown,
+	"unreachable": ErrUnreachable,
+	"refused":     ErrRefused,
+	"superseded":  ErrSuperseded,
+}
+
+// failure is an error in transit.
+type failure struct {
+	Code    string `json:"code,omitempty"`
+	Message string `json:"message"`
+}
+
+func newFailure(err error) *failure {
+	f := &failure{Message: err.Error()}
+	for code, known := range errorsByCode {
+		if errors.Is(err, known) {
+			f.Code = code
+		}
+	}
+	return f
+}
+
+func (f *failure) Error() string { return f.Message }
+func (f *failure) Unwrap() error { return errorsByCode[f.Code] }

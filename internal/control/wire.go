@@ -1,0 +1,61 @@
+package control
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+)
+
+const (
+	opStatus    = "status"
+	opReload    = "reload"
+	opWaitSaved = "wait-saved"
+	opNewest    = "newest"
+	opClaims    = "claims"
+	opPing      = "ping"
+	opDial      = "dial"
+	opListen    = "listen"
+	opAccept    = "accept"
+
+	maxRequest = 4096
+)
+
+type request struct {
+	Version  int    `json:"version"`
+	Op       string `json:"op"`
+	Network  string `json:"network,omitempty"`
+	Name     string `json:"name,omitempty"` // a host or a block
+	Port     uint16 `json:"port,omitempty"`
+	Listener uint64 `json:"listener,omitempty"`
+}
+
+type reply struct {
+	Error    *failure      `json:"error,omitempty"`
+	Status   Status        `json:"status,omitzero"`
+	Newest   Newest        `json:"newest,omitzero"`
+	Claims   []ClaimEntry  `json:"claims,omitempty"`
+	RTT      time.Duration `json:"rtt_ns,omitempty"`
+	Listener uint64        `json:"listener,omitempty"`
+}
+
+func writeLine(w io.Writer, message any) error {
+	return json.NewEncoder(w).Encode(message)
+}
+
+// readRequest needs a reader whose buffer holds maxRequest bytes.
+func readRequest(r *bufio.Reader) (request, error) {
+	var req request
+	line, err := r.ReadSlice('\n')
+	if err == nil {
+		err = json.Unmarshal(line, &req)
+	}
+	if err != nil {
+		return req, fmt.Errorf("unreadable control request: %w", err)
+	}
+	if req.Version != Version {
+		return req, fmt.Errorf("this command speaks control version %d and the router %d; restart the router after an upgrade", req.Version, Version)
+	}
+	return req, nil
+}
