@@ -6,7 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
 	"time"
+
+	"lanternwick.org/wick/internal/claim"
 )
 
 // Client is the Router that runs in a directory. Each call makes its own
@@ -36,16 +39,31 @@ func (c Client) WaitSaved(ctx context.Context, block string) error {
 	return err
 }
 
-// Newest implements Router.
-func (c Client) Newest(ctx context.Context, host string) (Newest, error) {
-	r, err := c.call(ctx, request{Op: opNewest, Name: host})
-	return r.Newest, err
+// WaitCaughtUp implements Router.
+func (c Client) WaitCaughtUp(ctx context.Context) error {
+	_, err := c.call(ctx, request{Op: opWaitCaughtUp})
+	return err
 }
 
 // Claims implements Router.
-func (c Client) Claims(ctx context.Context) ([]ClaimEntry, error) {
-	r, err := c.call(ctx, request{Op: opClaims})
-	return r.Claims, err
+func (c Client) Claims(ctx context.Context, blocks []claim.Address) ([]claim.Claim, error) {
+	claims := make([]claim.Claim, 0, len(blocks))
+	for batch := range slices.Chunk(blocks, claimsBatch) {
+		req := request{Op: opClaims}
+		for i := range batch {
+			req.Blocks = append(req.Blocks, batch[i][:])
+		}
+		r, err := c.call(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		for _, raw := range r.Claims {
+			var known claim.Claim
+			copy(known[:], raw)
+			claims = append(claims, known)
+		}
+	}
+	return claims, nil
 }
 
 // Ping implements Router.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/relay"
 )
 
@@ -86,10 +87,10 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		err = s.router.Reload(ctx)
 	case opWaitSaved:
 		err = s.router.WaitSaved(ctx, req.Name)
-	case opNewest:
-		r.Newest, err = s.router.Newest(ctx, req.Name)
+	case opWaitCaughtUp:
+		err = s.router.WaitCaughtUp(ctx)
 	case opClaims:
-		r.Claims, err = s.router.Claims(ctx)
+		r.Claims, err = s.claims(ctx, req.Blocks)
 	case opPing:
 		r.RTT, err = s.router.Ping(ctx, req.Name)
 	case opDial:
@@ -102,6 +103,19 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		err = fmt.Errorf("this router does not know the request %q; restart it after an upgrade", req.Op)
 	}
 	return r, stream, err
+}
+
+func (s *server) claims(ctx context.Context, raw [][]byte) ([][]byte, error) {
+	blocks := make([]claim.Address, len(raw))
+	for i := range raw {
+		copy(blocks[i][:], raw[i])
+	}
+	claims, err := s.router.Claims(ctx, blocks)
+	out := make([][]byte, len(claims))
+	for i := range claims {
+		out[i] = claims[i][:]
+	}
+	return out, err
 }
 
 // listen publishes a port until the client hangs up.

@@ -10,6 +10,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"lanternwick.org/wick/internal/claim"
 )
 
 // Version is sent with every request. A router refuses any other.
@@ -48,7 +50,26 @@ type Friend struct {
 	SentBytes     uint64  `json:"sent_bytes"`
 	ReceivedBytes uint64  `json:"received_bytes"`
 	LookupError   string  `json:"lookup_error,omitempty"` // its host name does not resolve
+	Problem       Problem `json:"problem,omitempty"`
+	PeerVersion   int     `json:"peer_version,omitempty"` // its wire version, once heard from
+	Heard         bool    `json:"heard"`                  // ever, since this router started
+	SinceSeconds  int64   `json:"since_s"`                // since Up last changed
+	Duplicate     bool    `json:"duplicate,omitempty"`    // two running routers seem to share its key
+	Copied        bool    `json:"copied,omitempty"`       // it says the same of ours
 }
+
+// Problem is the likeliest reason why a tunnel is down.
+type Problem string
+
+// The reasons that one side of a tunnel can tell apart.
+const (
+	NoAddress    Problem = "no-address" // we wait to be dialled, and have not been
+	NoAnswer     Problem = "no-answer"  // the friend is off, unreachable, or has not added us
+	OneWay       Problem = "one-way"    // we hear the friend, who does not hear us
+	OtherNetwork Problem = "other-network"
+	OtherVersion Problem = "other-version"
+	Flapping     Problem = "flapping" // the link failed so often that it is held down for a while
+)
 
 // Block is the state of one of the member's own blocks.
 type Block struct {
@@ -68,8 +89,9 @@ type Counters struct {
 	ReceivedBytes     uint64 `json:"received_bytes"`
 	SentDatagrams     uint64 `json:"sent_datagrams"`
 	ReceivedDatagrams uint64 `json:"received_datagrams"`
-	Dialled           uint64 `json:"dialled"`  // connections this member opened
-	Accepted          uint64 `json:"accepted"` // connections to its published ports
+	DroppedDatagrams  uint64 `json:"dropped_datagrams"` // malformed, forged, replayed or stale
+	Dialled           uint64 `json:"dialled"`           // connections this member opened
+	Accepted          uint64 `json:"accepted"`          // connections to its published ports
 }
 
 // Volume is the traffic of the calendar month (UTC) against the member's cap.
@@ -78,19 +100,6 @@ type Volume struct {
 	UsedBytes uint64 `json:"used_bytes"`
 	CapBytes  uint64 `json:"cap_bytes"` // 0 = no cap
 	Capped    bool   `json:"capped"`    // the router has stopped carrying others' traffic
-}
-
-// Newest is the best that the mesh knows about a block, as this router sees it.
-type Newest struct {
-	Known bool   `json:"known"`
-	Claim []byte `json:"claim,omitempty"` // a claim.Claim
-}
-
-// ClaimEntry names one stored claim.
-type ClaimEntry struct {
-	Host    string `json:"host"`
-	Version uint64 `json:"version"`
-	Hash    string `json:"hash"` // hex; equal exactly if the claims are
 }
 
 // Stream is a TCP-like connection across the mesh. Read returns io.EOF only
@@ -122,11 +131,10 @@ type Router interface {
 	// WaitSaved returns once the block's claim is saved, or fails with
 	// ErrSuperseded. It waits even while no friend is up.
 	WaitSaved(ctx context.Context, block string) error
-	// Newest waits until the router has caught up with a friend, then reports
-	// the best claim on the host's block.
-	Newest(ctx context.Context, host string) (Newest, error)
-	// Claims lists every stored claim, ordered by address.
-	Claims(ctx context.Context) ([]ClaimEntry, error)
+	// WaitCaughtUp returns once the router holds all that some friend knows.
+	WaitCaughtUp(ctx context.Context) error
+	// Claims returns the best known claim on each block, or a zero Claim.
+	Claims(ctx context.Context, blocks []claim.Address) ([]claim.Claim, error)
 	// Ping returns the time for a fresh session to the block's holder and back.
 	Ping(ctx context.Context, host string) (time.Duration, error)
 	// Dial returns once the holder has accepted the connection.

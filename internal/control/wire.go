@@ -9,33 +9,35 @@ import (
 )
 
 const (
-	opStatus    = "status"
-	opReload    = "reload"
-	opWaitSaved = "wait-saved"
-	opNewest    = "newest"
-	opClaims    = "claims"
-	opPing      = "ping"
-	opDial      = "dial"
-	opListen    = "listen"
-	opAccept    = "accept"
+	opStatus       = "status"
+	opReload       = "reload"
+	opWaitSaved    = "wait-saved"
+	opWaitCaughtUp = "wait-caught-up"
+	opClaims       = "claims"
+	opPing         = "ping"
+	opDial         = "dial"
+	opListen       = "listen"
+	opAccept       = "accept"
 
-	maxRequest = 4096
+	maxRequest = 16 << 10
+	// claimsBatch is how many addresses fit well within a request.
+	claimsBatch = 512
 )
 
 type request struct {
-	Version  int    `json:"version"`
-	Op       string `json:"op"`
-	Network  string `json:"network,omitempty"`
-	Name     string `json:"name,omitempty"` // a host or a block
-	Port     uint16 `json:"port,omitempty"`
-	Listener uint64 `json:"listener,omitempty"`
+	Version  int      `json:"version"`
+	Op       string   `json:"op"`
+	Network  string   `json:"network,omitempty"`
+	Name     string   `json:"name,omitempty"` // a host or a block
+	Port     uint16   `json:"port,omitempty"`
+	Listener uint64   `json:"listener,omitempty"`
+	Blocks   [][]byte `json:"blocks,omitempty"`
 }
 
 type reply struct {
 	Error    *failure      `json:"error,omitempty"`
 	Status   Status        `json:"status,omitzero"`
-	Newest   Newest        `json:"newest,omitzero"`
-	Claims   []ClaimEntry  `json:"claims,omitempty"`
+	Claims   [][]byte      `json:"claims,omitempty"`
 	RTT      time.Duration `json:"rtt_ns,omitempty"`
 	Listener uint64        `json:"listener,omitempty"`
 }
