@@ -123,6 +123,14 @@ func (c *Conn) Close() error {
 	return nil
 }
 
+// Abort closes the connection so that the other end sees a reset.
+func (c *Conn) Abort() {
+	c.closing.Do(func() {
+		c.endpoint.Abort()
+		c.host.stop()
+	})
+}
+
 func (c *Conn) finished() bool {
 	state := tcp.EndpointState(c.endpoint.State())
 	return state == tcp.StateClose || state == tcp.StateTimeWait || state == tcp.StateError
