@@ -1,0 +1,165 @@
+// Package home is a router's directory: its settings, its identity, and what
+// its member has told it to do. docs/stored-formats.md describes each file.
+//
+// Every write replaces a whole file atomically and durably, so readers need
+// no lock. Writers, in any process, take turns on one lock.
+package home
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+)
+
+const (
+	configFile   = "config.toml"
+	identityFile = "identity.json"
+	stateFile    = "state.json"
+	keysFile     = "block-keys.json"
+	editLock     = "edit.lock"
+	routerLock   = "router.lock"
+)
+
+// Errors that callers tell apart.
+var (
+	ErrNoRouter = errors.New("no router here")
+	ErrExists   = errors.New("a router is already here")
+	ErrRunning  = errors.New("the router is already running")
+)
+
+// Dir is one router's directory.
+type Dir struct {
+	path   string
+	secret Key
+}
+
+type identity struct {
+	Version int `json:"version"`
+	Secret  Key `json:"secret"`
+}
+
+// DefaultPath returns $WICK_DIR, or else a folder among the user's configuration.
+func DefaultPath() (string, error) {
+	if path := os.Getenv("WICK_DIR"); path != "" {
+		return path, nil
+	}
+	base, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("%w: name the router's directory with --dir or $WICK_DIR", err)
+	}
+	return filepath.Join(base, "wick"), nil
+}
+
+// Create makes a router with a new identity. It never replaces one.
+func Create(path string, config Config) (*Dir, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	d := &Dir{path: path}
+	text := renderConfig(config)
+	if _, err := parseConfig(configFile, text); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	unlock, err := d.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if _, err := os.Stat(d.Path(identityFile)); err == nil {
+		return nil, fmt.Errorf("%s: %w: change it with \"wick set\", or make another with --dir", path, ErrExists)
+	}
+	if err := WriteFile(d.Path(configFile), text); err != nil {
+		return nil, err
+	}
+	// The identity comes last, so an interrupted Create can be repeated.
+	if err := d.writeIdentity(); err != nil {
+		return nil, err
+	}
+	return d, syncDir(filepath.Dir(path))
+}
+
+func (d *Dir) writeIdentity() error {
+	d.secret = randomKey()
+	return writeJSON(d.Path(identityFile), identity{formatVersion, d.secret})
+}
+
+func randomKey() (k Key) {
+	_, _ = rand.Read(k[:]) // documented never to fail
+	return k
+}
+
+// Open reads the identity of the router at path.
+func Open(path string) (*Dir, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	d := &Dir{path: path}
+	data, err := os.ReadFile(d.Path(identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w: make one with \"wick init\", or name yours with --dir", path, ErrNoRouter)
+	} else if err != nil {
+		return nil, err
+	}
+	var stored identity
+	if err := decodeJSON(d.Path(identityFile), data, &stored, &stored.Version); err != nil {
+		return nil, err
+	}
+	if d.secret = stored.Secret; d.secret == (Key{}) {
+		return nil, fmt.Errorf("%s is damaged: it holds no secret", d.Path(identityFile))
+	}
+	return d, nil
+}
+
+// Path returns the absolute path of a file in the directory, or of the directory itself for "".
+func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
+
+// Secret returns the router's own secret. It has nothing to do with its blocks.
+func (d *Dir) Secret() [32]byte { return d.secret }
+
+// RenewIdentity gives a stopped router a new secret, and so a new card.
+func (d *Dir) RenewIdentity() error {
+	unlock, err := d.LockRouter()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return d.writeIdentity()
+}
+
+// LockRouter admits one running router to the directory. The system lifts the lock if the process dies.
+func (d *Dir) LockRouter() (unlock func(), err error) {
+	lock := flock.New(d.Path(routerLock))
+	locked, err := lock.TryLock()
+	if err != nil {
+		return nil, err
+	}
+	if !locked {
+		return nil, fmt.Errorf("%s: %w: see \"wick status\"", d.path, ErrRunning)
+	}
+	return func() { _ = lock.Unlock() }, nil // closing the file cannot leave it locked
+}
+
+// lock waits for other writers, then clears away what a killed one left, as it may hold keys.
+func (d *Dir) lock() (unlock func(), err error) {
+	lock := flock.New(d.Path(editLock))
+	if err := lock.Lock(); err != nil {
+		return nil, fmt.Errorf("cannot change %s: %w", d.path, err)
+	}
+	for _, name := range []string{configFile, stateFile, keysFile} {
+		leftovers, _ := fs.Glob(os.DirFS(d.path), temporaryPattern(name)) // the pattern is well formed
+		for _, leftover := range leftovers {
+			_ = os.Remove(d.Path(leftover)) // the next writer tries again
+		}
+	}
+	return func() { _ = lock.Unlock() }, nil
+}

@@ -1,0 +1,81 @@
+package home
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// WriteFile replaces the file at path, readable by its owner only. A crash leaves the
+// old content or the new, and once WriteFile returns the new content survives one.
+func WriteFile(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	temporary, err := os.CreateTemp(dir, temporaryPattern(path))
+	if err != nil {
+		return err
+	}
+	_, err = temporary.Write(data)
+	if err == nil {
+		err = temporary.Sync()
+	}
+	if err = errors.Join(err, temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(temporary.Name()) // the first error is the one to report
+		return fmt.Errorf("cannot write %s, which is unchanged: %w", path, err)
+	}
+	return syncDir(dir)
+}
+
+func temporaryPattern(path string) string { return "." + filepath.Base(path) + ".new*" }
+
+// formatVersion is the version of every file that this package writes.
+const formatVersion = 1
+
+func checkVersion(name string, version int) error {
+	switch {
+	case version > formatVersion:
+		return fmt.Errorf("%s has format version %d and this wick reads version %d: upgrade wick", name, version, formatVersion)
+	case version < 1:
+		return fmt.Errorf("%s is damaged: it names no format version", name)
+	}
+	return nil
+}
+
+// decodeJSON fills value, whose field version must then hold a format version that we read.
+func decodeJSON(name string, data []byte, value any, version *int) error {
+	err := json.Unmarshal(data, value)
+	if err != nil && *version <= formatVersion {
+		return fmt.Errorf("%s is damaged (%w): put back a copy of it, or start a new directory and use: wick restore", name, err)
+	}
+	return checkVersion(name, *version)
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "\t")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(data, '\n'))
+}
+
+// Key is 32 bytes, stored in hexadecimal.
+type Key [32]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Key) UnmarshalText(text []byte) error { return decodeHex(k[:], text) }
+
+func decodeHex(into, text []byte) error {
+	if len(text) != hex.EncodedLen(len(into)) {
+		return fmt.Errorf("a value has %d hexadecimal digits instead of %d", len(text), hex.EncodedLen(len(into)))
+	}
+	_, err := hex.Decode(into, text)
+	return err
+}

@@ -1,0 +1,202 @@
+package home
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/pelletier/go-toml/v2/unstable"
+)
+
+// A Setting is one key of config.toml.
+type Setting struct {
+	Name    string
+	Help    string
+	Example string            // a value, as TOML
+	field   func(*Config) any // *string, *float64 or *[]string
+	clean   func(*Config) error
+}
+
+// Settings lists the keys of config.toml, in the order in which Create writes them.
+var Settings = []Setting{
+	{
+		"network", "The mesh to join. Friends must use the same name. Blocks belong to it, so it\ncannot change once you have claimed one.",
+		`"lanternwick"`, func(c *Config) any { return &c.Network },
+		func(c *Config) (err error) { c.Network, err = CleanName("network", c.Network); return err },
+	}, {
+		"listen", "The UDP address for tunnels to friends. With no host, every IPv4 and IPv6 address.",
+		`":7465"`, func(c *Config) any { return &c.Listen },
+		func(c *Config) (err error) { c.Listen, err = CleanListen(c.Listen, ""); return err },
+	}, {
+		"public_addresses", "Where friends reach you, as written on your card. If empty, the card carries\nthis machine's own addresses.",
+		`["home.example.org:7465"]`, func(c *Config) any { return &c.PublicAddresses },
+		func(c *Config) error { return cleanPublic(c.PublicAddresses) },
+	}, {
+		"proxy", "The SOCKS5 and HTTP proxy through which your programs reach .wick hosts.\nAnyone who can reach it reads the mesh as you. \"\" turns it off.",
+		`"127.0.0.1:7466"`, func(c *Config) any { return &c.Proxy },
+		func(c *Config) error { return cleanLocal(&c.Proxy) },
+	}, {
+		"uplink_mbit", "Your connection's upload speed in Mbit/s, so that routes prefer fast links.\n0 means unknown.",
+		"20", func(c *Config) any { return &c.UplinkMbit },
+		func(c *Config) error { return checkAmount(c.UplinkMbit) },
+	}, {
+		"limit_mbit", "The most that the router may send, in Mbit/s. 0 means no limit.",
+		"5", func(c *Config) any { return &c.LimitMbit },
+		func(c *Config) error { return checkAmount(c.LimitMbit) },
+	}, {
+		"monthly_gb", "After this many gigabytes in a calendar month, the router stops carrying other\nmembers' traffic until the next. 0 means no limit.",
+		"500", func(c *Config) any { return &c.MonthlyGB },
+		func(c *Config) error { return checkAmount(c.MonthlyGB) },
+	}, {
+		"first_hop_friends", "The friends allowed to carry the first hop of your own blocks' traffic, whose\nvolume they can watch. If empty, any friend may.",
+		`["ada", "ben"]`, func(c *Config) any { return &c.FirstHopFriends },
+		func(c *Config) (err error) {
+			for i := 0; i < len(c.FirstHopFriends) && err == nil; i++ {
+				c.FirstHopFriends[i], err = CleanName("friend", c.FirstHopFriends[i])
+			}
+			return err
+		},
+	}, {
+		"status_page", "The status page, on loopback only. Port 0 picks a free one; wick status prints\nthe link. \"\" turns it off.",
+		`"127.0.0.1:7467"`, func(c *Config) any { return &c.StatusPage },
+		func(c *Config) error {
+			if err := cleanLocal(&c.StatusPage); err != nil || c.StatusPage == "" || IsLoopback(c.StatusPage) {
+				return err
+			}
+			return errors.New("the page names your blocks, so it listens only on loopback, such as 127.0.0.1:7467")
+		},
+	}, {
+		"metrics", "Where to offer Prometheus metrics. \"\" turns them off.",
+		`"127.0.0.1:7468"`, func(c *Config) any { return &c.Metrics },
+		func(c *Config) error { return cleanLocal(&c.Metrics) },
+	}, {
+		"tun", "The name of a network interface through which unmodified programs reach the\nmesh (Linux; needs CAP_NET_ADMIN). \"\" turns it off.",
+		`"wick0"`, func(c *Config) any { return &c.TUN },
+		func(c *Config) error {
+			if c.TUN = strings.TrimSpace(c.TUN); strings.EqualFold(c.TUN, "off") {
+				c.TUN = ""
+			}
+			if len(c.TUN) > 15 || strings.Trim(strings.ToLower(c.TUN), nameLetters) != "" {
+				return fmt.Errorf("%q is not an interface name: use up to 15 letters and digits, such as wick0", c.TUN)
+			}
+			return nil
+		},
+	}, {
+		"dns", "Where a resolver answers for .wick names, for use with tun. \"\" turns it off.",
+		`"127.0.0.1:7453"`, func(c *Config) any { return &c.DNS },
+		func(c *Config) error { return cleanLocal(&c.DNS) },
+	},
+}
+
+// FindSetting looks a setting up by its name, in any case and with - for _.
+func FindSetting(name string) (Setting, error) {
+	for _, s := range Settings {
+		if s.Name == strings.ReplaceAll(strings.ToLower(strings.TrimSpace(name)), "-", "_") {
+			return s, nil
+		}
+	}
+	return Setting{}, unknownSetting(name)
+}
+
+func unknownSetting(name string) error {
+	names := make([]string, len(Settings))
+	for i, s := range Settings {
+		names[i] = s.Name
+	}
+	return fmt.Errorf("there is no setting %q; the settings are %s", name, strings.Join(names, ", "))
+}
+
+// Line returns the setting as config.toml would hold it.
+func (s Setting) Line(c Config) string {
+	var value string
+	switch field := s.field(&c).(type) {
+	case *string:
+		value = strconv.Quote(*field)
+	case *float64:
+		value = strconv.FormatFloat(*field, 'f', -1, 64)
+	case *[]string:
+		quoted := make([]string, len(*field))
+		for i, item := range *field {
+			quoted[i] = strconv.Quote(item)
+		}
+		value = "[" + strings.Join(quoted, ", ") + "]"
+	}
+	return s.Name + " = " + value
+}
+
+// Assign sets the setting in c to a value as typed on a command line.
+func (s Setting) Assign(c *Config, typed string) (err error) {
+	switch field := s.field(c).(type) {
+	case *string:
+		*field = typed
+	case *float64:
+		if *field, err = strconv.ParseFloat(strings.TrimSpace(typed), 64); err != nil {
+			return fmt.Errorf("%s: %q is not a number: write it without a unit, such as %s or 0.5", s.Name, typed, s.Example)
+		}
+	case *[]string:
+		*field = strings.FieldsFunc(typed, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+	}
+	if err := s.clean(c); err != nil {
+		return fmt.Errorf("%s: %w", s.Name, err)
+	}
+	return nil
+}
+
+func (s Setting) paragraph(c Config) string {
+	return "\n# " + strings.ReplaceAll(s.Help, "\n", "\n# ") + "\n" + s.Line(c) + "\n"
+}
+
+func renderConfig(c Config) []byte {
+	text := fmt.Appendf(nil, "# The settings of a wick router. Change one with \"wick set NAME VALUE\", or edit\n"+
+		"# this file and run \"wick reload\".\nversion = %d\n", formatVersion)
+	for _, s := range Settings {
+		text = append(text, s.paragraph(c)...)
+	}
+	return text
+}
+
+// Set changes one setting in config.toml, and keeps the rest of the file as the member wrote it.
+func (d *Dir) Set(s Setting, typed string) (Config, error) {
+	unlock, err := d.lock()
+	if err != nil {
+		return Config{}, err
+	}
+	defer unlock()
+	text, err := d.configText()
+	if err != nil {
+		return Config{}, err
+	}
+	var wanted Config
+	if err := s.Assign(&wanted, typed); err != nil {
+		return Config{}, err
+	}
+	if first, end := findSetting(text, s.Name); end > 0 {
+		text = slices.Concat(text[:first], []byte(s.Line(wanted)), text[end:])
+	} else {
+		text = append(text, s.paragraph(wanted)...)
+	}
+	config, err := parseConfig(d.Path(configFile), text)
+	if err != nil {
+		return Config{}, err
+	}
+	return config, WriteFile(d.Path(configFile), text)
+}
+
+// findSetting returns the offsets of NAME = VALUE in text, or zeros.
+func findSetting(text []byte, name string) (first, end int) {
+	var parser unstable.Parser
+	for parser.Reset(text); parser.NextExpression(); {
+		expression := parser.Expression()
+		if expression.Kind != unstable.KeyValue {
+			continue
+		}
+		if key := expression.Key(); key.Next() && bytes.EqualFold(key.Node().Data, []byte(name)) {
+			return int(expression.Raw.Offset), int(expression.Raw.Offset + expression.Raw.Length)
+		}
+	}
+	return 0, 0
+}

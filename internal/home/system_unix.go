@@ -1,0 +1,16 @@
+//go:build unix
+
+package home
+
+import (
+	"errors"
+	"os"
+)
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
