@@ -1,0 +1,225 @@
+// Package record holds what happened in a run, real or simulated. Each machine writes one journal of
+// facts, and the report alone judges them. All times count from the workload's time 0.
+package record
+
+import (
+	"slices"
+
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Version is the journal format.
+const Version = 1
+
+// Millis is the workload's time.
+type Millis = workload.Millis
+
+// Never stands for the time of something that did not happen.
+const Never Millis = -1
+
+// The programs that write journals.
+const (
+	SourceRun = "run"
+	SourceSim = "sim"
+)
+
+// Entry is anything that a journal holds.
+type Entry interface{ kind() string }
+
+// Header opens a journal.
+type Header struct {
+	Version  int    `json:"version"`  // set by Create
+	Workload string `json:"workload"` // its digest; set by Create
+	Source   string `json:"source"`
+	Machine  int    `json:"machine"`
+	Machines int    `json:"machines"`
+	Seed     uint64 `json:"seed"`
+	Legs     *int   `json:"legs"` // nil: the router's default
+	// Blocks, if set, is the sample of blocks that was followed, in ascending order. Fetches of the
+	// others are neither expected nor scored.
+	Blocks []int `json:"blocks,omitempty"`
+	// Sizes, if set, lists the only document sizes that were fetched.
+	Sizes   []int  `json:"sizes,omitempty"`
+	Routers int    `json:"routers"` // how many this machine played
+	Host    string `json:"host"`    // processor and cores, for people
+}
+
+// Fetch is the outcome of a fetch that was started. A scored fetch with no entry has failed.
+type Fetch struct {
+	ID        int    `json:"id"`    // workload.Fetch.ID
+	Wait      Millis `json:"wait"`  // from its start time to the last correct byte, or Never
+	FirstByte Millis `json:"first"` // likewise to the first, or Never
+	// Stall is its longest time without a new byte, the wait for the first included, and StallEnd
+	// is when that ended, counted from its start time.
+	Stall      Millis `json:"stall"`
+	StallEnd   Millis `json:"stall_end"`
+	Router     int    `json:"router"` // who answered last, or -1
+	Received   int    `json:"bytes"`  // correct bytes of the document
+	WrongBytes bool   `json:"wrong,omitempty"`
+	Attempts   int    `json:"tries"`
+	Late       Millis `json:"late,omitempty"`  // how late the lab started it; part of Wait
+	Error      string `json:"error,omitempty"` // of the last attempt that failed
+}
+
+// Delivery says that a fetch's request reached a service. Block is the one that the service was
+// published for. It is needed only where the client's Fetch may not tell: failed attempts, forgers.
+type Delivery struct {
+	At     Millis `json:"at"`
+	Fetch  int    `json:"id"`
+	Block  int    `json:"block"`
+	Router int    `json:"router"`
+}
+
+// Sample covers a machine's routers since its last sample, normally a second earlier.
+// A nil field was not measured.
+type Sample struct {
+	At           Millis `json:"at"`
+	Updates      *int64 `json:"updates,omitempty"`
+	RoutingBytes *int64 `json:"routing_bytes,omitempty"`
+	// Delivered counts correct document bytes as they arrive. If no sample has it, the report uses
+	// the ends of fetches.
+	Delivered *int64 `json:"delivered,omitempty"`
+	// Unreachable counts the blocks that lack a route or a way to their holder although it is up.
+	Unreachable *int     `json:"unreachable,omitempty"`
+	MemoryKiB   *int64   `json:"memory_kib,omitempty"` // private memory of the largest router
+	Load        *Load    `json:"load,omitempty"`
+	Packets     *Packets `json:"packets,omitempty"`
+}
+
+// Load says how busy a machine was.
+type Load struct {
+	CPU          float64 `json:"cpu"`           // share of all cores, from 0 to 1
+	RouterCPU    Millis  `json:"router_cpu"`    // processor time of all routers
+	LabCPU       Millis  `json:"lab_cpu"`       // of the shaper, readers and services
+	MemoryShare  float64 `json:"memory_share"`  // of the machine's memory in use
+	SocketDrops  int64   `json:"socket_drops"`  // by the kernel, because a UDP buffer was full
+	PausedDrops  int64   `json:"paused_drops"`  // the part of those at paused routers, as the workload intends
+	RouterMemKiB int64   `json:"router_memory"` // private memory of all routers
+}
+
+// Packets counts what the links did.
+type Packets struct {
+	Carried    int64 `json:"carried"`
+	Bytes      int64 `json:"bytes"`
+	Lost       int64 `json:"lost"`
+	Overflowed int64 `json:"overflowed"`
+	TooLarge   int64 `json:"too_large,omitempty"`
+	Cut        int64 `json:"cut"`
+	// The rest are faults of the emulation, and are not taken out of any wait.
+	Late        int64 `json:"late,omitempty"`         // delivered more than LateAfter after their time
+	LatenessUS  int64 `json:"lateness_us,omitempty"`  // summed over all carried packets
+	WorstLateUS int64 `json:"worst_late,omitempty"`   // of any one packet
+	Unsent      int64 `json:"unsent,omitempty"`       // refused by the kernel
+	RemoteBytes int64 `json:"remote_bytes,omitempty"` // sent to other machines
+	RemoteSent  int64 `json:"remote_sent,omitempty"`  // packets sent to other machines
+	RemoteHeard int64 `json:"remote_heard,omitempty"` // and received from them
+}
+
+// LateAfter is the lateness from which a packet counts as Late.
+const LateAfter Millis = 5
+
+// Outage is a time during which a block could not be reached from a router. The report ignores the
+// part during which the workload did not join them.
+type Outage struct {
+	Block  int    `json:"block"`  // -1: some block had no route
+	Router int    `json:"router"` // -1: some router that was joined to the holder
+	From   Millis `json:"from"`
+	To     Millis `json:"to"`
+}
+
+// Loops is written by a source that checks for loops, also if it found none.
+type Loops struct {
+	Formed  int64  `json:"formed"`
+	Longest Millis `json:"longest"`
+}
+
+// ClaimID tells claims on one block apart. The zero value is no claim.
+type ClaimID struct {
+	Version uint64 `json:"version"`
+	Hash    string `json:"hash"`
+}
+
+// Saved says that a router reported a claim as saved. Claims held at time 0 need no entry.
+type Saved struct {
+	At      Millis  `json:"at"`
+	Started Millis  `json:"started"` // when the owner asked
+	Block   int     `json:"block"`
+	Router  int     `json:"router"`
+	Claim   ClaimID `json:"claim"`
+}
+
+// View lists routers that name one claim as a block's best. Views are taken of the workload's
+// WatchedBlocks, from all running routers, at each of the Checkpoints.
+type View struct {
+	At      Millis  `json:"at"`
+	Block   int     `json:"block"`
+	Claim   ClaimID `json:"claim"`
+	Routers []int   `json:"routers"`
+}
+
+// Census lists routers that hold the same claims on all blocks that are not watched, at the end.
+type Census struct {
+	At      Millis `json:"at"`
+	Digest  string `json:"digest"`
+	Missing []int  `json:"missing,omitempty"` // blocks on which they hold no claim
+	Routers []int  `json:"routers"`
+}
+
+// Startup says how the time before 0 went, counted from the start of the first router.
+type Startup struct {
+	Launched  Millis `json:"launched"`  // all routers had been started
+	Connected Millis `json:"connected"` // all tunnels were up, or Never
+	Routed    Millis `json:"routed"`    // all routers had routes to all blocks, or Never
+	Ready     Millis `json:"ready"`     // and all held blocks were saved and reachable, or Never
+	Zero      Millis `json:"zero"`      // the timeline began
+	MemoryKiB int64  `json:"memory_kib"`
+}
+
+// Named is the success of one attack by the observers.
+type Named struct {
+	Attack string  `json:"attack"` // "blind", or beginning with "routing-", "flows-" or "traffic-"
+	Share  float64 `json:"share"`
+	Blocks int     `json:"blocks"` // how many were attacked
+	// Friends and Strangers are the share among holders that are, and are not, an observer's friend.
+	Friends   *float64 `json:"friends"`
+	Strangers *float64 `json:"strangers"`
+}
+
+// Note is something that a reader of the report should know.
+type Note struct {
+	At   Millis `json:"at"`
+	Text string `json:"text"`
+	// Trouble marks a part of the run that did not go as the workload says, such as a crash.
+	Trouble bool `json:"trouble,omitempty"`
+}
+
+// End closes the journal of a machine that played its share to the end.
+type End struct {
+	At Millis `json:"at"`
+}
+
+func (Header) kind() string   { return "header" }
+func (Fetch) kind() string    { return "fetch" }
+func (Delivery) kind() string { return "delivery" }
+func (Sample) kind() string   { return "sample" }
+func (Outage) kind() string   { return "outage" }
+func (Loops) kind() string    { return "loops" }
+func (Saved) kind() string    { return "saved" }
+func (View) kind() string     { return "view" }
+func (Census) kind() string   { return "census" }
+func (Startup) kind() string  { return "startup" }
+func (Named) kind() string    { return "named" }
+func (Note) kind() string     { return "note" }
+func (End) kind() string      { return "end" }
+
+// Checkpoints lists when Views are due: 30 s and 60 s after each heal, and at the end.
+func Checkpoints(w *workload.Workload) []Millis {
+	times := []Millis{w.Duration}
+	for _, e := range w.Events {
+		if e.Do == workload.Heal {
+			times = append(times, min(e.At+workload.RepairLimit, w.Duration), min(e.At+workload.AgreementLimit, w.Duration))
+		}
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
+}

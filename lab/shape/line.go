@@ -1,0 +1,68 @@
+// Package shape gives packets the delay, jitter, loss and rate of a workload's links. Line is the
+// model alone, with no clock or socket; Shaper applies it to real UDP traffic.
+package shape
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"lanternwick.org/wick/lab/workload"
+)
+
+const (
+	// MaxDatagram is the most UDP payload that fits a link's 1,500-byte packet.
+	MaxDatagram = 1500 - headerBytes
+	// QueueLimit is how much sending time a link's drop-tail queue holds.
+	QueueLimit = 100 * time.Millisecond
+
+	headerBytes = 28 // IPv4 and UDP; they count against the rate
+)
+
+// Fate is what a Line does with a packet.
+type Fate int
+
+// The fates of a packet.
+const (
+	Arrives   Fate = iota
+	Lost           // by chance, after using the line
+	Overflows      // the queue was full
+	TooLarge
+)
+
+// Line is one direction of a link. Whether it is cut is up to the caller: see workload.State.
+type Line struct {
+	direction   workload.Direction
+	random      rand.PCG
+	idleAt      time.Duration // when the queue will be empty
+	lastArrival time.Duration
+}
+
+// NewLine makes the direction of a link that starts at the router from. Its losses and jitter depend
+// only on the arguments.
+func NewLine(d workload.Direction, seed uint64, link, from int) Line {
+	return Line{direction: d, random: *rand.NewPCG(seed, uint64(link)<<32|uint64(from))}
+}
+
+// Send offers a UDP payload of that size. Packets arrive in the order they were sent.
+func (l *Line) Send(now time.Duration, size int) (arrival time.Duration, fate Fate) {
+	if size > MaxDatagram {
+		return 0, TooLarge
+	}
+	sending := time.Duration(size+headerBytes) * 8 * time.Millisecond / time.Duration(l.direction.RateKbit)
+	// An idle line takes any packet, even one that needs longer than the queue holds.
+	if l.idleAt > now && l.idleAt+sending-now > QueueLimit {
+		return 0, Overflows
+	}
+	l.idleAt = max(l.idleAt, now) + sending
+	chance := l.random.Uint64()
+	if (chance>>32)*1_000_000>>32 < uint64(l.direction.LossPPM) {
+		return 0, Lost
+	}
+	jitter := float64(uint32(chance)) / (1 << 32) * float64(l.direction.JitterUS) * float64(time.Microsecond)
+	arrival = l.idleAt + time.Duration(l.direction.DelayUS)*time.Microsecond + time.Duration(jitter)
+	l.lastArrival = max(l.lastArrival, arrival)
+	return l.lastArrival, Arrives
+}
+
+// Backlog is how long a packet sent now would queue.
+func (l *Line) Backlog(now time.Duration) time.Duration { return max(0, l.idleAt-now) }

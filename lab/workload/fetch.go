@@ -1,0 +1,77 @@
+package workload
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+)
+
+// Fetch is one request for a document.
+type Fetch struct {
+	ID      int // its position in Fetches
+	Load    int
+	At      Millis
+	Client  int
+	Block   int
+	Service int
+	Bytes   int
+}
+
+// Count is the number of fetches in the load.
+func (l Load) Count() int { return int(l.End-l.Start) * l.PerS / 1000 }
+
+// Fetches lists the fetches of all loads in order of time.
+func (w *Workload) Fetches() []Fetch {
+	var fetches []Fetch
+	for index, l := range w.Loads {
+		blocks := runningSums(l.Blocks.Count, func(k int) uint64 {
+			return uint64(math.Round((1 << 40) / math.Pow(float64(k+1), l.Zipf)))
+		})
+		sizes := runningSums(len(l.Sizes), func(k int) uint64 { return uint64(l.Sizes[k].Weight) })
+		random := splitMix64(l.Seed)
+		fetches = slices.Grow(fetches, l.Count())
+		for i := range l.Count() {
+			f := Fetch{Load: index}
+			f.At = l.Start + Millis((1000*i+int(random.draw(1000)))/l.PerS)
+			f.Client = int(random.draw(uint64(len(w.Routers))))
+			f.Block = l.Blocks.First + random.choose(blocks)
+			f.Service = int(random.draw(uint64(w.Blocks[f.Block].Services)))
+			f.Bytes = l.Sizes[random.choose(sizes)].Bytes
+			fetches = append(fetches, f)
+		}
+	}
+	slices.SortStableFunc(fetches, func(a, b Fetch) int { return cmp.Compare(a.At, b.At) })
+	for i := range fetches {
+		fetches[i].ID = i
+	}
+	return fetches
+}
+
+func runningSums(n int, weight func(int) uint64) []uint64 {
+	sums := make([]uint64, n)
+	var sum uint64
+	for k := range sums {
+		sum += weight(k)
+		sums[k] = sum
+	}
+	return sums
+}
+
+// splitMix64 is the generator that the format prescribes.
+type splitMix64 uint64
+
+func (s *splitMix64) draw(n uint64) uint64 {
+	*s += 0x9e3779b97f4a7c15
+	z := uint64(*s)
+	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
+	z = (z ^ z>>27) * 0x94d049bb133111eb
+	top, _ := bits.Mul64(n, z^z>>31)
+	return top
+}
+
+func (s *splitMix64) choose(sums []uint64) int {
+	drawn := s.draw(sums[len(sums)-1])
+	return sort.Search(len(sums), func(i int) bool { return sums[i] > drawn })
+}

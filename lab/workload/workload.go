@@ -1,0 +1,157 @@
+// Package workload reads the files that say what happens to a mesh: its routers, links and blocks,
+// the fetches made across it and the faults it suffers. docs/workloads.md describes the format.
+package workload
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// Version is the only format that this package reads and writes.
+const Version = 1
+
+// Millis is a time since the start of a run, or a duration, in milliseconds.
+type Millis int
+
+// Duration converts m.
+func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
+
+// ToMillis rounds d towards zero.
+func ToMillis(d time.Duration) Millis { return Millis(d.Milliseconds()) }
+
+// Workload is one file. Routers, links and blocks are numbered by position.
+type Workload struct {
+	Format    int     `json:"format"`
+	Name      string  `json:"name"`
+	Duration  Millis  `json:"duration_ms"`
+	Routers   []int   `json:"routers"` // the member who runs each router
+	Observers []int   `json:"observers"`
+	Links     []Link  `json:"links"`
+	Blocks    []Block `json:"blocks"`
+	Loads     []Load  `json:"loads"`
+	Events    []Event `json:"events"`
+}
+
+// Link joins routers A < B.
+type Link struct {
+	A, B       int
+	AToB, BToA Direction
+}
+
+// Direction is one way of a link.
+type Direction struct{ DelayUS, JitterUS, LossPPM, RateKbit int }
+
+// Block is an address block. With no Holders it is unclaimed until a Claim event.
+type Block struct {
+	Services int
+	Holders  []int
+}
+
+// Load is a stream of fetches.
+type Load struct {
+	Name     string     `json:"name"`
+	Start    Millis     `json:"start_ms"`
+	End      Millis     `json:"end_ms"`
+	PerS     int        `json:"per_s"`
+	Blocks   BlockRange `json:"blocks"`
+	Zipf     float64    `json:"zipf"`
+	Sizes    []Size     `json:"sizes"`
+	Deadline Millis     `json:"deadline_ms"`
+	Seed     uint64     `json:"seed"`
+}
+
+// BlockRange is Count blocks from First on, most popular first.
+type BlockRange struct{ First, Count int }
+
+// Size is a document size and how often it is drawn.
+type Size struct{ Bytes, Weight int }
+
+// End is one router's view of a link.
+type End struct {
+	Link    int
+	Friend  int
+	Out, In Direction
+}
+
+// Ends lists each router's links in file order.
+func (w *Workload) Ends() [][]End {
+	ends := make([][]End, len(w.Routers))
+	for i, l := range w.Links {
+		ends[l.A] = append(ends[l.A], End{Link: i, Friend: l.B, Out: l.AToB, In: l.BToA})
+		ends[l.B] = append(ends[l.B], End{Link: i, Friend: l.A, Out: l.BToA, In: l.AToB})
+	}
+	return ends
+}
+
+// UplinkKbit is the uplink that a router's member would configure: its fastest outgoing rate.
+func UplinkKbit(ends []End) int {
+	fastest := 0
+	for _, e := range ends {
+		fastest = max(fastest, e.Out.RateKbit)
+	}
+	return fastest
+}
+
+// The file stores small structures as arrays. Each type names its fields once, for both directions.
+
+func (l *Link) fields() []any       { return []any{&l.A, &l.B, &l.AToB, &l.BToA} }
+func (d *Direction) fields() []any  { return []any{&d.DelayUS, &d.JitterUS, &d.LossPPM, &d.RateKbit} }
+func (b *Block) fields() []any      { return []any{&b.Services, &b.Holders} }
+func (r *BlockRange) fields() []any { return []any{&r.First, &r.Count} }
+func (s *Size) fields() []any       { return []any{&s.Bytes, &s.Weight} }
+
+// UnmarshalJSON reads [a, b, a_to_b, b_to_a].
+func (l *Link) UnmarshalJSON(data []byte) error { return unmarshalTuple(data, l.fields()) }
+
+// UnmarshalJSON reads [delay_us, jitter_us, loss_ppm, rate_kbit].
+func (d *Direction) UnmarshalJSON(data []byte) error { return unmarshalTuple(data, d.fields()) }
+
+// UnmarshalJSON reads [services, holders].
+func (b *Block) UnmarshalJSON(data []byte) error { return unmarshalTuple(data, b.fields()) }
+
+// UnmarshalJSON reads [first, count].
+func (r *BlockRange) UnmarshalJSON(data []byte) error { return unmarshalTuple(data, r.fields()) }
+
+// UnmarshalJSON reads [bytes, weight].
+func (s *Size) UnmarshalJSON(data []byte) error { return unmarshalTuple(data, s.fields()) }
+
+// MarshalJSON is the inverse of UnmarshalJSON.
+func (l *Link) MarshalJSON() ([]byte, error) { return json.Marshal(l.fields()) }
+
+// MarshalJSON is the inverse of UnmarshalJSON.
+func (d *Direction) MarshalJSON() ([]byte, error) { return json.Marshal(d.fields()) }
+
+// MarshalJSON is the inverse of UnmarshalJSON.
+func (b *Block) MarshalJSON() ([]byte, error) {
+	return json.Marshal([]any{b.Services, orEmpty(b.Holders)})
+}
+
+// MarshalJSON is the inverse of UnmarshalJSON.
+func (r *BlockRange) MarshalJSON() ([]byte, error) { return json.Marshal(r.fields()) }
+
+// MarshalJSON is the inverse of UnmarshalJSON.
+func (s *Size) MarshalJSON() ([]byte, error) { return json.Marshal(s.fields()) }
+
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}
+
+func unmarshalTuple(data []byte, fields []any) error {
+	var items []json.RawMessage
+	if err := json.Unmarshal(data, &items); err != nil || len(items) != len(fields) {
+		return fmt.Errorf("%.60s is not a list of %d items", data, len(fields))
+	}
+	for i, item := range items {
+		if string(item) == "null" {
+			return fmt.Errorf("%.60s contains null", data)
+		}
+		if err := json.Unmarshal(item, fields[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
