@@ -45,7 +45,7 @@ func pour(to, from net.Conn) bool {
 			}
 		}
 		if errors.Is(err, io.EOF) {
-			return closeWrite(to) == nil
+			return CloseWrite(to) == nil
 		}
 		if err != nil {
 			Abort(to)
@@ -57,7 +57,8 @@ func pour(to, from net.Conn) bool {
 
 const drainWait = 30 * time.Second
 
-func closeWrite(conn net.Conn) error {
+// CloseWrite half-closes a connection, or closes one that knows no better.
+func CloseWrite(conn net.Conn) error {
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {
 		return half.CloseWrite()
 	}

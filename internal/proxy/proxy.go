@@ -1,0 +1,49 @@
+// Package proxy lets ordinary programs reach the mesh: SOCKS5 and HTTP on one
+// port. It has no way to reach anything else, and never asks DNS.
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"time"
+
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/relay"
+)
+
+// handshakeWait is how long a client may take to say what it wants.
+const handshakeWait = 30 * time.Second
+
+// Open starts a TCP connection across the mesh. It may return before the other
+// end has answered; a refusal is then the error of the first Read.
+type Open func(ctx context.Context, host string, port uint16) (control.Stream, error)
+
+// Serve is the proxy on listener, until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, open Open) {
+	web := newWebProxy(open)
+	relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) {
+		c := &client{Conn: conn, in: bufio.NewReaderSize(conn, 512)}
+		_ = c.SetReadDeadline(time.Now().Add(handshakeWait))
+		first, err := c.in.Peek(1)
+		switch {
+		case err != nil:
+		case first[0] == socksVersion:
+			serveSOCKS(ctx, c, open)
+		case first[0] == socks4Version:
+			_, _ = c.Write(socks4Refusal)
+		default:
+			relay.ServeHTTP(ctx, c, web)
+		}
+	})
+}
+
+// client is a connection whose first bytes were read ahead.
+type client struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+func (c *client) Read(p []byte) (int, error) { return c.in.Read(p) }
+func (c *client) CloseWrite() error          { return relay.CloseWrite(c.Conn) }
+func (c *client) Abort()                     { relay.Abort(c.Conn) }

@@ -1,0 +1,154 @@
+package proxy
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/relay"
+)
+
+// The numbers of RFC 1928.
+const (
+	socksVersion  = 5
+	socks4Version = 4
+
+	methodNoAuth = 0
+	methodNone   = 0xff
+
+	commandConnect = 1
+
+	addressIPv4 = 1
+	addressName = 3
+	addressIPv6 = 4
+)
+
+// socksReply is the REP field. Those that refuse are errors.
+type socksReply byte
+
+const (
+	replySucceeded       socksReply = 0
+	replyFailure         socksReply = 1
+	replyNotAllowed      socksReply = 2
+	replyHostUnreachable socksReply = 4
+	replyRefused         socksReply = 5
+	replyBadCommand      socksReply = 7
+	replyBadAddressType  socksReply = 8
+)
+
+var (
+	socks4Refusal = []byte{0, 91, 0, 0, 0, 0, 0, 0}
+	errNoMethod   = errors.New("the client insists on authentication")
+)
+
+func (socksReply) Error() string { return "SOCKS request refused" }
+
+func (r socksReply) message() []byte {
+	return []byte{socksVersion, byte(r), 0, addressIPv4, 0, 0, 0, 0, 0, 0}
+}
+
+func serveSOCKS(ctx context.Context, c *client, open Open) {
+	if negotiate(c) != nil {
+		return
+	}
+	var stream control.Stream
+	host, port, err := readSOCKSRequest(c)
+	if err == nil {
+		_ = c.SetReadDeadline(time.Time{})
+		stream, err = open(ctx, host, port)
+	}
+	_, _ = c.Write(replyFor(err).message()) // a dead client shows in the relay too
+	if err == nil {
+		relay.Join(c, stream)
+	}
+}
+
+func negotiate(c io.ReadWriter) error {
+	if _, err := readBytes(c, 1); err != nil { // the version, already seen
+		return err
+	}
+	methods, err := readCounted(c)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(methods, methodNoAuth) {
+		_, _ = c.Write([]byte{socksVersion, methodNone})
+		return errNoMethod
+	}
+	_, err = c.Write([]byte{socksVersion, methodNoAuth})
+	return err
+}
+
+func readSOCKSRequest(r io.Reader) (host string, port uint16, err error) {
+	head, err := readBytes(r, 4)
+	if err != nil {
+		return "", 0, err
+	}
+	if head[0] != socksVersion {
+		return "", 0, replyFailure
+	}
+	if host, err = readSOCKSHost(r, head[3]); err != nil {
+		return "", 0, err
+	}
+	rawPort, err := readBytes(r, 2)
+	if err != nil {
+		return "", 0, err
+	}
+	if head[1] != commandConnect {
+		return "", 0, replyBadCommand
+	}
+	return host, binary.BigEndian.Uint16(rawPort), nil
+}
+
+func readSOCKSHost(r io.Reader, kind byte) (string, error) {
+	size := 4
+	switch kind {
+	case addressName:
+		name, err := readCounted(r)
+		return string(name), err
+	case addressIPv6:
+		size = 16
+	case addressIPv4:
+	default:
+		return "", replyBadAddressType
+	}
+	raw, err := readBytes(r, size)
+	ip, _ := netip.AddrFromSlice(raw)
+	return ip.String(), err
+}
+
+func readBytes(r io.Reader, n int) ([]byte, error) {
+	p := make([]byte, n)
+	_, err := io.ReadFull(r, p)
+	return p, err
+}
+
+// readCounted reads a length byte, then that many bytes.
+func readCounted(r io.Reader) ([]byte, error) {
+	count, err := readBytes(r, 1)
+	if err != nil {
+		return nil, err
+	}
+	return readBytes(r, int(count[0]))
+}
+
+func replyFor(err error) socksReply {
+	reply := replyFailure
+	switch {
+	case err == nil:
+		return replySucceeded
+	case errors.As(err, &reply):
+	case errors.Is(err, control.ErrBadHost):
+		return replyNotAllowed
+	case errors.Is(err, control.ErrRefused):
+		return replyRefused
+	case errors.Is(err, control.ErrUnknown), errors.Is(err, control.ErrUnreachable):
+		return replyHostUnreachable
+	}
+	return reply
+}

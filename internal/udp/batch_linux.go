@@ -1,0 +1,233 @@
+package udp
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxRun is the most that the kernel takes or gives as one run of datagrams.
+	maxRun      = 65000
+	maxSegments = 64
+
+	inboxSlots  = 16
+	slotSize    = 64 << 10 // untouched pages cost nothing
+	outboxSlots = 64
+	outboxSize  = 2 * slotSize
+)
+
+// mmsghdr is the kernel's struct of that name.
+type mmsghdr struct {
+	unix.Msghdr
+	transferred uint32
+}
+
+// slot is what one mmsghdr points to.
+type slot struct {
+	iov     unix.Iovec
+	address unix.RawSockaddrInet6 // or, overlaid, an IPv4 one
+	control struct {
+		unix.Cmsghdr
+		segmentSize [8]byte
+	}
+}
+
+func (s *slot) link(h *mmsghdr) {
+	h.Iov, h.Name = &s.iov, (*byte)(unsafe.Pointer(&s.address))
+	h.Control = (*byte)(unsafe.Pointer(&s.control))
+	h.SetIovlen(1)
+}
+
+func (s *slot) ipv4() *unix.RawSockaddrInet4 {
+	return (*unix.RawSockaddrInet4)(unsafe.Pointer(&s.address))
+}
+
+// port is the address's port, in network order.
+func (s *slot) port() []byte { return (*[2]byte)(unsafe.Pointer(&s.address.Port))[:] }
+
+func (s *slot) peer() netip.AddrPort {
+	ip := netip.AddrFrom16(s.address.Addr).Unmap()
+	if s.address.Family == unix.AF_INET {
+		ip = netip.AddrFrom4(s.ipv4().Addr)
+	} else if s.address.Scope_id != 0 {
+		ip = ip.WithZone(strconv.Itoa(int(s.address.Scope_id)))
+	}
+	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(s.port()))
+}
+
+// setPeer returns the address's length. Linux takes an IPv4 address on a
+// dual-stack socket too.
+func (s *slot) setPeer(to netip.AddrPort) uint32 {
+	ip, size := to.Addr().Unmap(), uint32(unix.SizeofSockaddrInet6)
+	if ip.Is4() {
+		*s.ipv4(), size = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: ip.As4()}, unix.SizeofSockaddrInet4
+	} else {
+		s.address = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: ip.As16(), Scope_id: scope(ip.Zone())}
+	}
+	binary.BigEndian.PutUint16(s.port(), to.Port())
+	return size
+}
+
+func scope(zone string) uint32 {
+	if zone == "" {
+		return 0
+	}
+	index, err := strconv.Atoi(zone)
+	if err != nil {
+		if card, err := net.InterfaceByName(zone); err == nil {
+			index = card.Index
+		}
+	}
+	return uint32(index)
+}
+
+type inbox struct {
+	headers [inboxSlots]mmsghdr
+	slots   [inboxSlots]slot
+	data    []byte
+	batch   []Datagram
+}
+
+func (b *inbox) init() {
+	b.data = make([]byte, inboxSlots*slotSize)
+	for i := range b.slots {
+		b.slots[i].link(&b.headers[i])
+		b.slots[i].iov.Base = &b.data[i*slotSize]
+		b.slots[i].iov.SetLen(slotSize)
+		b.reset(i)
+	}
+}
+
+// reset restores the lengths that the kernel overwrites.
+func (b *inbox) reset(i int) {
+	b.headers[i].Namelen = unix.SizeofSockaddrInet6
+	b.headers[i].SetControllen(int(unsafe.Sizeof(b.slots[i].control)))
+}
+
+// receive returns waiting datagrams, and whether there may be more.
+func (b *inbox) receive(fd uintptr) (batch []Datagram, more bool) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&b.headers)), inboxSlots, 0, 0, 0)
+	if errno != 0 {
+		return nil, errno == unix.EINTR
+	}
+	b.batch = b.batch[:0]
+	for i := range int(n) {
+		h, s := &b.headers[i], &b.slots[i]
+		run, from := b.data[i*slotSize:][:h.transferred], s.peer()
+		size := len(run)
+		if h.Controllen > 0 && s.control.Level == unix.IPPROTO_UDP && s.control.Type == unix.UDP_GRO {
+			size = int(binary.NativeEndian.Uint32(s.control.segmentSize[:]))
+		}
+		for datagram := range slices.Chunk(run, max(size, 1)) {
+			b.batch = append(b.batch, Datagram{from, datagram})
+		}
+		b.reset(i)
+	}
+	return b.batch, n == inboxSlots
+}
+
+// outbox lays datagrams end to end, and groups them into runs: one destination
+// and one size, except that the last may be shorter.
+type outbox struct {
+	fd      uintptr
+	segment bool // the kernel and the network card take runs
+	headers [outboxSlots]mmsghdr
+	slots   [outboxSlots]slot
+	runs    []run
+	data    []byte
+}
+
+type run struct {
+	to                 netip.AddrPort
+	start, bytes, size int
+}
+
+func (o *outbox) init(fd uintptr) {
+	_, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT)
+	o.fd, o.segment = fd, err == nil
+	o.data = make([]byte, 0, outboxSize)
+	for i := range o.slots {
+		s := &o.slots[i]
+		s.link(&o.headers[i])
+		s.control.Level, s.control.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
+		s.control.SetLen(unix.CmsgLen(2))
+	}
+}
+
+func (o *outbox) Buffer() []byte {
+	if len(o.runs) == outboxSlots || cap(o.data)-len(o.data) < MaxDatagram {
+		o.Flush()
+	}
+	return o.data[len(o.data):][:MaxDatagram]
+}
+
+func (o *outbox) Send(to netip.AddrPort, datagram []byte) {
+	start, size := len(o.data), len(datagram)
+	if size == 0 {
+		return
+	}
+	o.data = o.data[:start+size]
+	if len(o.runs) > 0 && o.segment {
+		r := &o.runs[len(o.runs)-1]
+		if r.to == to && size <= r.size && r.bytes%r.size == 0 && r.bytes+size <= min(maxRun, maxSegments*r.size) {
+			r.bytes += size
+			return
+		}
+	}
+	o.runs = append(o.runs, run{to, start, size, size})
+}
+
+func (o *outbox) Flush() {
+	for i, r := range o.runs {
+		o.describe(i, r)
+	}
+	for i := 0; i < len(o.runs); {
+		sent, errno := o.transmit(i, len(o.runs)-i)
+		if errno != 0 {
+			o.retrySingly(i, errno)
+			sent = 1
+		}
+		i += sent
+	}
+	o.runs, o.data = o.runs[:0], o.data[:0]
+}
+
+func (o *outbox) describe(i int, r run) {
+	h, s := &o.headers[i], &o.slots[i]
+	h.Namelen = s.setPeer(r.to)
+	s.iov.Base = &o.data[r.start]
+	s.iov.SetLen(r.bytes)
+	h.SetControllen(0)
+	if r.bytes > r.size {
+		binary.NativeEndian.PutUint16(s.control.segmentSize[:], uint16(r.size))
+		h.SetControllen(unix.CmsgSpace(2))
+	}
+}
+
+func (o *outbox) transmit(first, count int) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, o.fd, uintptr(unsafe.Pointer(&o.headers[first])), uintptr(count), 0, 0, 0)
+	return int(n), errno
+}
+
+// retrySingly sends a refused run one datagram at a time: its last one may
+// fit a link that the others are too large for.
+func (o *outbox) retrySingly(i int, errno unix.Errno) {
+	r := o.runs[i]
+	if r.bytes == r.size || errno == unix.EAGAIN {
+		return
+	}
+	if errno == unix.EIO { // the card cannot checksum segments
+		o.segment = false
+	}
+	for at := 0; at < r.bytes; at += r.size {
+		size := min(r.size, r.bytes-at)
+		o.describe(i, run{r.to, r.start + at, size, size})
+		_, _ = o.transmit(i, 1)
+	}
+}

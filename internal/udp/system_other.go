@@ -1,0 +1,7 @@
+//go:build !linux && !darwin && !windows
+
+package udp
+
+var newSocket = newPortable
+
+func forbidFragments(uintptr) {}
