@@ -20,6 +20,18 @@ const (
 	// maxQuote keeps an ICMP error within the minimum MTU.
 	maxQuote = 1280 - ipHeaderSize - udpHeaderSize
 
+	// Offsets in a body.
+	icmpChecksum    = 2
+	udpChecksum     = 6
+	tcpSequence     = 4
+	tcpAcknowledged = 8
+	tcpFlags        = 13
+	tcpChecksum     = 16
+
+	flagSYN = 0x02
+	flagRST = 0x04
+	flagACK = 0x10
+
 	typeUnreachable = 1
 	typeEchoRequest = 128
 	typeEchoReply   = 129
@@ -58,14 +70,41 @@ func (p packet) destination() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(p[24:])), binary.BigEndian.Uint16(p.body()[2:]))
 }
 
+// ends identifies a socket's connection.
+type ends struct{ program, service netip.AddrPort }
+
+func (p packet) ends() ends { return ends{p.source(), p.destination()} }
+
 func (p packet) isEchoRequest() bool {
 	return p.protocol() == protocolICMP && p.body()[0] == typeEchoRequest
 }
 
-// isSYN tells whether p opens a TCP connection.
-func (p packet) isSYN() bool {
-	const syn, ack = 0x02, 0x10
-	return p.body()[13]&(syn|ack) == syn
+func (p packet) isSYN() bool      { return p.body()[tcpFlags]&(flagSYN|flagACK) == flagSYN }
+func (p packet) isACK() bool      { return p.body()[tcpFlags]&(flagRST|flagACK) == flagACK }
+func (p packet) sequence() uint32 { return binary.BigEndian.Uint32(p.body()[tcpSequence:]) }
+
+// synACK turns the SYN p, options and all, into the answer to another SYN.
+func (p packet) synACK(other packet) packet {
+	reply := p.clone()
+	reply.body()[tcpFlags] = flagSYN | flagACK
+	binary.BigEndian.PutUint32(reply.body()[tcpAcknowledged:], other.sequence()+1)
+	return reply.answering(other, tcpChecksum)
+}
+
+// reset answers a segment of an unknown connection.
+func (p packet) reset() packet {
+	header := [tcpHeaderSize]byte{tcpFlags - 1: tcpHeaderSize / 4 << 4, tcpFlags: flagRST}
+	copy(header[tcpSequence:], p.body()[tcpAcknowledged:][:4])
+	return newPacket(protocolTCP, header[:], nil).answering(p, tcpChecksum)
+}
+
+// readdress changes a TCP segment's ends, and adjusts its checksum without reading its data (RFC 1624).
+func (p packet) readdress(from, to netip.AddrPort) {
+	addressesAndPorts, checksum := p[8:ipHeaderSize+4], p.body()[tcpChecksum:]
+	before := addWords(0, addressesAndPorts)
+	p.setAddresses(from.Addr(), to.Addr())
+	p.setPorts(from.Port(), to.Port())
+	binary.BigEndian.PutUint16(checksum, ^addWords(uint64(^binary.BigEndian.Uint16(checksum))+uint64(^before), addressesAndPorts))
 }
 
 func (p packet) echoReply() packet {
@@ -77,18 +116,28 @@ func (p packet) unreachable(code byte) packet {
 }
 
 func (p packet) icmpReply(header, rest []byte) packet {
-	reply := newPacket(protocolICMP, header, rest)
-	reply.setAddresses(p.destination().Addr(), p.source().Addr())
-	reply.setChecksum(2)
-	return reply
+	return newPacket(protocolICMP, header, rest).answering(p, icmpChecksum)
 }
 
-func udpPacket(from, to netip.AddrPort, datagram []byte) packet {
-	p := newPacket(protocolUDP, make([]byte, udpHeaderSize), datagram)
+func (p packet) udpReply(datagram []byte) packet {
+	reply := newPacket(protocolUDP, make([]byte, udpHeaderSize), datagram)
+	binary.BigEndian.PutUint16(reply.body()[4:], uint16(len(reply.body())))
+	return reply.answering(p, udpChecksum)
+}
+
+// answering addresses p to the sender of request, and fills in the checksum at that offset of the body.
+func (p packet) answering(request packet, checksum int) packet {
+	from, to := request.destination(), request.source()
 	p.setAddresses(from.Addr(), to.Addr())
-	p.setPorts(from.Port(), to.Port())
-	binary.BigEndian.PutUint16(p.body()[4:], uint16(len(p.body())))
-	p.setChecksum(6)
+	if p.protocol() != protocolICMP {
+		p.setPorts(from.Port(), to.Port())
+	}
+	clear(p.body()[checksum:][:2])
+	sum := addWords(uint64(len(p.body()))+uint64(p.protocol()), p[8:]) // the addresses, then the body
+	if sum != 0xffff {                                                 // a checksum of zero is sent as all ones
+		sum = ^sum
+	}
+	binary.BigEndian.PutUint16(p.body()[checksum:], sum)
 	return p
 }
 
@@ -105,15 +154,6 @@ func (p packet) setAddresses(from, to netip.Addr) {
 
 func (p packet) setPorts(from, to uint16) {
 	binary.BigEndian.PutUint32(p.body(), uint32(from)<<16|uint32(to))
-}
-
-// setChecksum fills in the checksum at offset in the body, which must be zero so far.
-func (p packet) setChecksum(offset int) {
-	sum := addWords(uint64(len(p.body()))+uint64(p.protocol()), p[8:]) // the addresses, then the body
-	if sum != 0xffff {
-		sum = ^sum // a checksum of zero is sent as all ones
-	}
-	binary.BigEndian.PutUint16(p.body()[offset:], sum)
 }
 
 // addWords is the ones' complement sum of RFC 1071.

@@ -18,7 +18,7 @@ import (
 	"lanternwick.org/wick/internal/control"
 )
 
-// Every member has the same two addresses, in the block whose hash is zero: nobody can hold that one.
+// Every member has the same addresses, in the block whose hash is zero: nobody can hold that one.
 var (
 	Local    = netip.MustParseAddr("fd77::1")
 	Resolver = netip.MustParseAddr("fd77::53")
@@ -29,7 +29,9 @@ const (
 	mtu = 65535
 	// dialTimeout outlasts the repair of a failure on the path.
 	dialTimeout = time.Minute
-	maxPings    = 64
+	// lastWords is how long the interface outlives its context, so that programs get their resets.
+	lastWords = 250 * time.Millisecond
+	maxPings  = 64
 )
 
 // Router is the part of control.Router that the interface uses.
@@ -43,7 +45,7 @@ type Interface struct {
 	device  *os.File
 	router  Router
 	resolve func(host string) (claim.Address, error)
-	tcp     *tcpEnd
+	tcp     tcpPairs
 	udp     udpFlows
 	pings   chan struct{} // a semaphore
 	workers sync.WaitGroup
@@ -55,27 +57,23 @@ func Open(name string, router Router, resolve func(host string) (claim.Address, 
 	if err != nil {
 		return nil, err
 	}
-	i := &Interface{device: device, router: router, resolve: resolve, pings: make(chan struct{}, maxPings)}
-	if i.tcp, err = newTCPEnd(i); err != nil {
-		device.Close()
-		return nil, err
-	}
-	return i, nil
+	return &Interface{
+		device: device, router: router, resolve: resolve, pings: make(chan struct{}, maxPings),
+		tcp: tcpPairs{sides: map[ends]*side{}}, udp: udpFlows{byEnds: map[ends]*udpFlow{}},
+	}, nil
 }
 
 // Serve carries traffic until ctx ends, and then removes the interface.
 func (i *Interface) Serve(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
+	defer i.device.Close()
 	defer i.workers.Wait()
 	defer stop()
-	i.workers.Go(func() {
-		i.tcp.run(ctx)
-		i.device.Close() // last, so that programs still get their resets
-	})
+	context.AfterFunc(ctx, func() { _ = i.device.SetReadDeadline(time.Now().Add(lastWords)) })
 	buffer := make([]byte, mtu)
 	for {
 		n, err := i.device.Read(buffer)
-		if ctx.Err() != nil && err != nil {
+		if errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil
 		} else if err != nil {
 			return err
@@ -92,10 +90,10 @@ func (i *Interface) handle(ctx context.Context, raw []byte) {
 	}
 	switch {
 	case p.protocol() == protocolTCP:
-		i.tcp.handle(ctx, p)
+		i.sendTCP(ctx, p)
 	case p.protocol() == protocolUDP && p.destination() == netip.AddrPortFrom(Resolver, dnsPort):
 		if reply := answer(p.datagram(), i.resolve); reply != nil {
-			i.write(udpPacket(p.destination(), p.source(), reply))
+			i.write(p.udpReply(reply))
 		}
 	case p.protocol() == protocolUDP:
 		i.sendUDP(ctx, p)

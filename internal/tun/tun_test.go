@@ -12,7 +12,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -69,9 +68,28 @@ func (oneBlock) Ping(_ context.Context, host string) (time.Duration, error) {
 	return 0, nil
 }
 
-// start moves the calling goroutine, with the sockets and programs it starts, into a new network
-// namespace that holds only the interface. It returns a function that stops the interface.
+const inNamespace = "WICK_TEST_NAMESPACE"
+
+// TestMain starts again in a network namespace of its own, if it may.
+func TestMain(m *testing.M) {
+	if os.Getenv(inNamespace) == "" {
+		again := exec.Command(os.Args[0], os.Args[1:]...)
+		again.Env, again.Stdout, again.Stderr = append(os.Environ(), inNamespace+"=1"), os.Stdout, os.Stderr
+		again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+		if again.Start() == nil {
+			_ = again.Wait() // the exit code tells
+			os.Exit(again.ProcessState.ExitCode())
+		}
+	}
+	m.Run()
+}
+
+// start opens the interface, and returns a function that stops it.
 func start(t testing.TB) (stop func()) {
+	if _, err := os.Stat(devicePath); err != nil || os.Getenv(inNamespace) == "" {
+		t.Skip("needs root, for a network namespace and", devicePath)
+	}
+	run(t, "ip", "link", "set", "lo", "up")
 	block := oneBlock{}
 	for port, serve := range map[uint16]func(net.Conn){
 		echoPort: func(c net.Conn) { _, _ = io.Copy(c, c) },
@@ -87,13 +105,6 @@ func start(t testing.TB) (stop func()) {
 		must(t, err)
 		block[port] = listener.Addr().String()
 		go relay.Accept(t.Context(), listener, func(_ context.Context, c net.Conn) { serve(c) })
-	}
-	runtime.LockOSThread() // for good: the thread ends with the test
-	if err := syscall.Unshare(syscall.CLONE_NEWNET); err != nil {
-		t.Skip("making a network namespace needs root:", err)
-	}
-	if _, err := os.Stat(devicePath); err != nil {
-		t.Skip("this machine has no TUN device:", err)
 	}
 	iface, err := Open("wick0", block, claim.ParseHost)
 	must(t, err)
@@ -150,6 +161,28 @@ func TestTCPCarriesBytesBothWaysAndHalfCloses(t *testing.T) {
 	}
 }
 
+func TestTCPPassesAFirewallThatLetsNothingIn(t *testing.T) {
+	start(t)
+	if out := run(t, "nft", `table inet wall { chain in { type filter hook input priority 0; policy drop; iif lo accept; ct state established,related accept; }; }`); out != "" {
+		t.Skip("no firewall:", out)
+	}
+	defer run(t, "nft", "delete table inet wall")
+	_, err := io.CopyN(io.Discard, dial(t, "tcp", held.IP(), zerosPort), 30<<20)
+	must(t, err)
+}
+
+func TestOneSourcePortServesConnectionAfterConnection(t *testing.T) {
+	start(t)
+	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(Local, 4000)), Timeout: time.Minute}
+	for range 200 {
+		conn, err := dialer.Dial("tcp", netip.AddrPortFrom(held.IP(), zerosPort).String())
+		must(t, err)
+		_, err = conn.Read(make([]byte, 1))
+		must(t, err)
+		relay.Abort(conn)
+	}
+}
+
 func TestFailuresReachTheProgram(t *testing.T) {
 	stop := start(t)
 	if _, err := net.Dial("tcp", netip.AddrPortFrom(held.IP(), 22).String()); !errors.Is(err, syscall.ECONNREFUSED) {
@@ -197,7 +230,7 @@ func TestUDPKeepsDatagramsWholeOverMoreFlowsThanFit(t *testing.T) {
 	}
 }
 
-func run(t *testing.T, program string, args ...string) string {
+func run(t testing.TB, program string, args ...string) string {
 	if _, err := exec.LookPath(program); err != nil {
 		t.Skip(err)
 	}
@@ -254,17 +287,18 @@ func TestOpenSaysWhatIsWrong(t *testing.T) {
 }
 
 func FuzzPacket(f *testing.F) {
-	f.Add([]byte(udpPacket(netip.AddrPortFrom(Local, 1), netip.AddrPortFrom(held.IP(), 2), []byte("odd"))))
+	f.Add([]byte(newPacket(protocolUDP, make([]byte, udpHeaderSize), []byte("odd"))))
 	f.Add([]byte(newPacket(protocolTCP, make([]byte, tcpHeaderSize), nil)))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		p, ok := parse(raw)
 		if !ok {
 			return
 		}
+		replies := []packet{p.echoReply(), p.unreachable(codeNoPort), p.udpReply(p.datagram())}
 		if p.protocol() == protocolTCP {
-			p.isSYN()
+			replies = append(replies, p.reset(), p.synACK(p))
 		}
-		for _, made := range []packet{p.echoReply(), p.unreachable(codeNoPort), udpPacket(p.destination(), p.source(), p.datagram())} {
+		for _, made := range replies {
 			if _, ok := parse(made); !ok || made.destination().Addr() != p.source().Addr() {
 				t.Fatalf("the reply %x is malformed", made)
 			}

@@ -4,7 +4,6 @@ package tun
 
 import (
 	"context"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -18,11 +17,6 @@ const (
 	udpIdle     = 2 * time.Minute
 	maxDatagram = mtu - ipHeaderSize - udpHeaderSize
 )
-
-// ends identifies a program's connection.
-type ends struct{ program, service netip.AddrPort }
-
-func (p packet) ends() ends { return ends{p.source(), p.destination()} }
 
 type udpFlows struct {
 	mu     sync.Mutex
@@ -56,9 +50,6 @@ func (i *Interface) sendUDP(ctx context.Context, p packet) {
 
 // makeRoom ends the flow that a program has not used for longest, if the table is full.
 func (f *udpFlows) makeRoom() {
-	if f.byEnds == nil {
-		f.byEnds = map[ends]*udpFlow{}
-	}
 	if len(f.byEnds) < maxUDPFlows {
 		return
 	}
@@ -101,7 +92,7 @@ func (i *Interface) carryUDP(ctx context.Context, flow *udpFlow, first packet) {
 			}
 			idle.Reset(udpIdle)
 			if n <= maxDatagram {
-				i.write(udpPacket(first.destination(), first.source(), buffer[:n]))
+				i.write(first.udpReply(buffer[:n]))
 			}
 		}
 	})
