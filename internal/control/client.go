@@ -45,15 +45,17 @@ func (c Client) WaitCaughtUp(ctx context.Context) error {
 	return err
 }
 
+// Blocks implements Router.
+func (c Client) Blocks(ctx context.Context) ([]claim.Address, error) {
+	r, err := c.call(ctx, request{Op: opBlocks})
+	return unpackBlocks(r.Blocks), err
+}
+
 // Claims implements Router.
 func (c Client) Claims(ctx context.Context, blocks []claim.Address) ([]claim.Claim, error) {
 	claims := make([]claim.Claim, 0, len(blocks))
 	for batch := range slices.Chunk(blocks, claimsBatch) {
-		req := request{Op: opClaims}
-		for i := range batch {
-			req.Blocks = append(req.Blocks, batch[i][:])
-		}
-		r, err := c.call(ctx, req)
+		r, err := c.call(ctx, request{Op: opClaims, Blocks: packBlocks(batch)})
 		if err != nil {
 			return nil, err
 		}

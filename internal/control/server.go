@@ -89,8 +89,16 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		err = s.router.WaitSaved(ctx, req.Name)
 	case opWaitCaughtUp:
 		err = s.router.WaitCaughtUp(ctx)
+	case opBlocks:
+		var blocks []claim.Address
+		blocks, err = s.router.Blocks(ctx)
+		r.Blocks = packBlocks(blocks)
 	case opClaims:
-		r.Claims, err = s.claims(ctx, req.Blocks)
+		var claims []claim.Claim
+		claims, err = s.router.Claims(ctx, unpackBlocks(req.Blocks))
+		for i := range claims {
+			r.Claims = append(r.Claims, claims[i][:])
+		}
 	case opPing:
 		r.RTT, err = s.router.Ping(ctx, req.Name)
 	case opDial:
@@ -103,19 +111,6 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		err = fmt.Errorf("this router does not know the request %q; restart it after an upgrade", req.Op)
 	}
 	return r, stream, err
-}
-
-func (s *server) claims(ctx context.Context, raw [][]byte) ([][]byte, error) {
-	blocks := make([]claim.Address, len(raw))
-	for i := range raw {
-		copy(blocks[i][:], raw[i])
-	}
-	claims, err := s.router.Claims(ctx, blocks)
-	out := make([][]byte, len(claims))
-	for i := range claims {
-		out[i] = claims[i][:]
-	}
-	return out, err
 }
 
 // listen publishes a port until the client hangs up.

@@ -133,6 +133,8 @@ type Router interface {
 	WaitSaved(ctx context.Context, block string) error
 	// WaitCaughtUp returns once the router holds all that some friend knows.
 	WaitCaughtUp(ctx context.Context) error
+	// Blocks lists every block with a known claim.
+	Blocks(ctx context.Context) ([]claim.Address, error)
 	// Claims returns the best known claim on each block, or a zero Claim.
 	Claims(ctx context.Context, blocks []claim.Address) ([]claim.Claim, error)
 	// Ping returns the time for a fresh session to the block's holder and back.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"lanternwick.org/wick/internal/claim"
 )
 
 const (
@@ -13,6 +15,7 @@ const (
 	opReload       = "reload"
 	opWaitSaved    = "wait-saved"
 	opWaitCaughtUp = "wait-caught-up"
+	opBlocks       = "blocks"
 	opClaims       = "claims"
 	opPing         = "ping"
 	opDial         = "dial"
@@ -38,8 +41,26 @@ type reply struct {
 	Error    *failure      `json:"error,omitempty"`
 	Status   Status        `json:"status,omitzero"`
 	Claims   [][]byte      `json:"claims,omitempty"`
+	Blocks   [][]byte      `json:"blocks,omitempty"`
 	RTT      time.Duration `json:"rtt_ns,omitempty"`
 	Listener uint64        `json:"listener,omitempty"`
+}
+
+// JSON spells a byte slice in base64, but a byte array as a list of numbers.
+func packBlocks(blocks []claim.Address) [][]byte {
+	raw := make([][]byte, len(blocks))
+	for i := range blocks {
+		raw[i] = blocks[i][:]
+	}
+	return raw
+}
+
+func unpackBlocks(raw [][]byte) []claim.Address {
+	blocks := make([]claim.Address, len(raw))
+	for i := range raw {
+		copy(blocks[i][:], raw[i])
+	}
+	return blocks
 }
 
 func writeLine(w io.Writer, message any) error {

@@ -8,54 +8,97 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
-const bufferSize = 16 << 10
+const (
+	bufferSize = 16 << 10
+	// drainWait is how long a connection that has stopped reading may go on
+	// writing: what it sends may be the answer that explains why.
+	drainWait = 30 * time.Second
+	// verdictWait is how long an end of file waits for a write under way.
+	// After a reset that write fails at once.
+	verdictWait = time.Second
+)
 
 var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
 // Join copies both ways until both directions have ended, then closes both
-// connections. The end of one direction is passed on as a half-close. Any
-// failure resets both, so that a cut-off download never looks complete.
+// connections. An end is passed on as a half-close and a failure as a reset,
+// so a download that was cut off never looks complete.
 func Join(a, b net.Conn) {
-	done := make(chan bool, 1)
-	go func() { done <- pour(b, a) }()
-	clean := pour(a, b)
-	if <-done && clean {
-		_, _ = a.Close(), b.Close()
-		return
-	}
-	Abort(a)
-	Abort(b)
+	x, y := newSide(a), newSide(b)
+	var back sync.WaitGroup
+	back.Go(func() { x.fillFrom(y) })
+	y.fillFrom(x)
+	back.Wait()
+	x.close()
+	y.close()
 }
 
-// pour copies one direction and reports whether it ended in good order.
-func pour(to, from net.Conn) bool {
+type side struct {
+	net.Conn
+	writing  chan struct{} // holds a token during a Write; guards reset
+	reset    bool          // a Write failed because the other end broke off
+	complete bool          // it was sent everything, and told so
+}
+
+func newSide(conn net.Conn) *side { return &side{Conn: conn, writing: make(chan struct{}, 1)} }
+
+func (s *side) fillFrom(source *side) {
 	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
 	for {
-		n, err := from.Read(buffer[:])
-		if n > 0 {
-			if _, err := to.Write(buffer[:n]); err != nil {
-				// What `to` sent before it stopped listening may be the answer
-				// that explains why, so let the other direction drain it.
-				_ = to.SetReadDeadline(time.Now().Add(drainWait))
-				return false
-			}
+		n, err := source.Read(buffer[:])
+		if n > 0 && !s.write(buffer[:n]) {
+			giveUp := time.Now().Add(drainWait)
+			_, _ = s.SetReadDeadline(giveUp), source.SetWriteDeadline(giveUp)
+			return
 		}
-		if errors.Is(err, io.EOF) {
-			return CloseWrite(to) == nil
+		if errors.Is(err, io.EOF) && source.trulyEnded() {
+			s.complete = CloseWrite(s.Conn) == nil
+			return
 		}
 		if err != nil {
-			Abort(to)
-			Abort(from)
-			return false
+			Abort(s.Conn)
+			Abort(source.Conn)
+			return
 		}
 	}
 }
 
-const drainWait = 30 * time.Second
+func (s *side) write(p []byte) bool {
+	s.writing <- struct{}{}
+	defer func() { <-s.writing }()
+	_, err := s.Write(p)
+	s.reset = errors.Is(err, syscall.ECONNRESET)
+	return err == nil
+}
+
+// trulyEnded judges an end of file. Linux reports a reset only once: if a
+// Write was told, Read sees what looks like an orderly end.
+func (s *side) trulyEnded() bool {
+	select {
+	case s.writing <- struct{}{}:
+	default: // most connections need no timer
+		select {
+		case s.writing <- struct{}{}:
+		case <-time.After(verdictWait):
+			return true
+		}
+	}
+	defer func() { <-s.writing }()
+	return !s.reset
+}
+
+func (s *side) close() {
+	if s.complete {
+		_ = s.Close()
+	} else {
+		Abort(s.Conn)
+	}
+}
 
 // CloseWrite half-closes a connection, or closes one that knows no better.
 func CloseWrite(conn net.Conn) error {
@@ -67,14 +110,31 @@ func CloseWrite(conn net.Conn) error {
 
 // Abort closes a connection so that its other end sees a reset.
 func Abort(conn net.Conn) {
-	switch conn := conn.(type) {
-	case interface{ Abort() }:
+	if conn, ok := Guard(conn).(interface{ Abort() }); ok {
 		conn.Abort()
 		return
-	case *net.TCPConn:
-		_ = conn.SetLinger(0)
 	}
 	_ = conn.Close()
+}
+
+// Guard makes a TCP connection end in a reset unless Close is called. If the
+// process is killed, the system would otherwise send an orderly end.
+func Guard(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	_ = tcp.SetLinger(0)
+	return guarded{tcp}
+}
+
+type guarded struct{ *net.TCPConn }
+
+func (c guarded) Abort() { _ = c.TCPConn.Close() }
+
+func (c guarded) Close() error {
+	_ = c.SetLinger(-1)
+	return c.TCPConn.Close()
 }
 
 // acceptPause is the wait after a failed accept, as when descriptors run out.
@@ -96,6 +156,7 @@ func Accept(ctx context.Context, listener net.Listener, handle func(context.Cont
 			continue
 		}
 		handlers.Go(func() {
+			conn := Guard(conn)
 			defer context.AfterFunc(ctx, func() { Abort(conn) })()
 			handle(ctx, conn)
 			_ = conn.Close()
