@@ -37,6 +37,8 @@ func ServeHTTP(ctx context.Context, conn net.Conn, handler http.Handler) {
 		IdleTimeout:       idleWait,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          log.New(io.Discard, "", 0),
+		// The built-in answer to "OPTIONS *" would show a visitor this machine's clock.
+		DisableGeneralOptionsHandler: true,
 	}
 	_ = server.Serve(&oneListener{conn: one}) // always net.ErrClosed
 }
