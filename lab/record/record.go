@@ -115,6 +115,23 @@ type Packets struct {
 	RemoteHeard int64 `json:"remote_heard,omitempty"` // and received from them
 }
 
+// Add counts q as well.
+func (p *Packets) Add(q Packets) {
+	p.Carried += q.Carried
+	p.Bytes += q.Bytes
+	p.Lost += q.Lost
+	p.Overflowed += q.Overflowed
+	p.TooLarge += q.TooLarge
+	p.Cut += q.Cut
+	p.Late += q.Late
+	p.LatenessUS += q.LatenessUS
+	p.WorstLateUS = max(p.WorstLateUS, q.WorstLateUS)
+	p.Unsent += q.Unsent
+	p.RemoteBytes += q.RemoteBytes
+	p.RemoteSent += q.RemoteSent
+	p.RemoteHeard += q.RemoteHeard
+}
+
 // LateAfter is the lateness from which a packet counts as Late.
 const LateAfter Millis = 5
 

@@ -103,16 +103,30 @@ func (h *History) Forges(block, router int) bool { return h.forgers[[2]int{block
 // Reachable reports whether the block is owed to a client throughout a window: it was claimed by the
 // start, and each genuine claim made before the end has one holder joined to the client all along.
 func (h *History) Reachable(block, client int, from, to Millis) bool {
+	return h.ReachableUntil(block, client, from) >= to
+}
+
+// ReachableUntil is the end of the longest window from a time on in which the block is Reachable.
+func (h *History) ReachableUntil(block, client int, from Millis) Millis {
 	claims := h.claims[block]
 	if len(claims) == 0 || claims[0].At > from || h.Forges(block, client) {
-		return false
+		return from
 	}
+	until := Millis(math.MaxInt)
 	for _, c := range claims {
-		if c.At < to && !slices.ContainsFunc(c.Holders, func(holder int) bool { return h.Joined(client, holder, from, to) }) {
-			return false
+		longest := c.At
+		for _, holder := range c.Holders {
+			longest = max(longest, h.JoinedUntil(client, holder, from))
 		}
+		until = min(until, longest)
 	}
-	return true
+	return until
+}
+
+// OnMainland reports whether the router is on the largest island throughout a window.
+func (h *History) OnMainland(router int, from, to Millis) bool {
+	island, until := h.Island(router, from)
+	return island == Mainland && until >= to
 }
 
 // Scored reports whether the fetch counts.

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/lab/report"
+)
+
+func reportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "report DIR...",
+		Short: "Merge and check the records of one run, from one machine or many",
+		Long: "Reads the journals in and below each DIR, and leaves report.json and report.html there.\n" +
+			"It fails if a promise was broken or the run did not go as the workload says.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, dirs []string) error { return conclude(cmd, dirs...) },
+	}
+}
+
+// conclude writes and prints the report of the run in the folders, and returns its verdict.
+func conclude(cmd *cobra.Command, dirs ...string) error {
+	r, err := report.Write(dirs...)
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.Print(cmd.OutOrStdout()), r.Err())
+}

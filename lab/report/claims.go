@@ -1,0 +1,193 @@
+package report
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Agreement compares routers' claims on the watched blocks at one checkpoint. It counts pairs of a
+// block and a router that had been joined to all of the block's claims for RepairLimit.
+type Agreement struct {
+	At        Millis `json:"at_ms"`
+	Compared  int    `json:"compared"`
+	Differing int    `json:"differing"`
+}
+
+// claimRecords is what the routers said about claims.
+type claimRecords struct {
+	views    map[Millis]map[int][]record.View // by checkpoint and block
+	saved    map[int][]record.Saved           // by block
+	censuses []record.Census
+}
+
+// compareClaims orders claims as routers must: by higher version, then lower hash. Best is greatest.
+func compareClaims(a, b record.ClaimID) int {
+	if a.Hash == "" || b.Hash == "" {
+		return cmp.Compare(a.Hash, b.Hash)
+	}
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(b.Hash, a.Hash))
+}
+
+func bestClaim(views []record.View) record.ClaimID {
+	return slices.MaxFunc(views, func(a, b record.View) int { return compareClaims(a.Claim, b.Claim) }).Claim
+}
+
+// checkClaims tests the second promise.
+func (j *judge) checkClaims() {
+	c := claimRecords{
+		views: map[Millis]map[int][]record.View{}, saved: map[int][]record.Saved{},
+		censuses: gather(j.run, func(r *record.Journal) []record.Census { return r.Censuses }),
+	}
+	for _, v := range gather(j.run, func(r *record.Journal) []record.View { return r.Views }) {
+		if c.views[v.At] == nil {
+			c.views[v.At] = map[int][]record.View{}
+		}
+		c.views[v.At][v.Block] = append(c.views[v.At][v.Block], v)
+	}
+	var savingTimes []Millis
+	for _, s := range gather(j.run, func(r *record.Journal) []record.Saved { return r.Saved }) {
+		c.saved[s.Block] = append(c.saved[s.Block], s)
+		savingTimes = append(savingTimes, s.At-s.Started)
+	}
+	if savingTimes != nil {
+		j.ClaimsSaved = summarize(savingTimes)
+	}
+	if len(c.views) == 0 && len(c.censuses) == 0 {
+		return
+	}
+	j.Disagreements = new(j.differingViews(c) + j.differingCensuses(c) + j.fetchesFromLosers(c))
+	if *j.Disagreements > 0 {
+		j.breaks(2, "%d times a router named or used another claim than the best, after %v joined to it",
+			*j.Disagreements, workload.AgreementLimit.Duration())
+	}
+	if len(c.views[j.w.Duration]) == 0 && len(c.censuses) == 0 {
+		return
+	}
+	lost := j.lostClaims(c)
+	if j.LostClaims = new(len(lost)); len(lost) > 0 {
+		j.breaks(2, "the saved claims on %d blocks were lost (block %d is one)", len(lost), lost[0])
+	}
+}
+
+// settled reports whether the router had been joined to all claims on the block for so long, and no
+// new one had been made meanwhile.
+func (j *judge) settled(c claimRecords, block, router int, at, long Millis) bool {
+	since := at - long
+	made := func(when Millis) bool { return when > since && when <= at }
+	return since >= 0 && j.history.Reachable(block, router, since, at) &&
+		!slices.ContainsFunc(j.history.Claims(block), func(g workload.GenuineClaim) bool { return made(g.At) }) &&
+		!slices.ContainsFunc(c.saved[block], func(s record.Saved) bool { return made(s.Started) })
+}
+
+// differing counts the settled routers, and those of them that do not name the best claim that any does.
+func (j *judge) differing(c claimRecords, views []record.View, long Millis) (compared, differing int) {
+	named := map[record.ClaimID]int{}
+	for _, v := range views {
+		for _, router := range v.Routers {
+			if j.settled(c, v.Block, router, v.At, long) {
+				named[v.Claim]++
+				compared++
+			}
+		}
+	}
+	if compared == 0 {
+		return 0, 0
+	}
+	return compared, compared - named[slices.MaxFunc(slices.Collect(maps.Keys(named)), compareClaims)]
+}
+
+func (j *judge) differingViews(c claimRecords) (total int) {
+	for _, at := range slices.Sorted(maps.Keys(c.views)) {
+		agreement := Agreement{At: at}
+		for _, views := range c.views[at] {
+			compared, differing := j.differing(c, views, workload.RepairLimit)
+			agreement.Compared += compared
+			agreement.Differing += differing
+			_, differing = j.differing(c, views, workload.AgreementLimit)
+			total += differing
+		}
+		j.Agreement = append(j.Agreement, agreement)
+	}
+	return total
+}
+
+// differingCensuses counts long-joined routers whose claims on the other blocks are not the commonest set.
+func (j *judge) differingCensuses(c claimRecords) int {
+	holding := map[string]int{}
+	total, commonest := 0, 0
+	for _, census := range c.censuses {
+		for _, router := range census.Routers {
+			if j.history.OnMainland(router, max(0, census.At-workload.AgreementLimit), census.At) {
+				total++
+				holding[census.Digest]++
+				commonest = max(commonest, holding[census.Digest])
+			}
+		}
+	}
+	return total - commonest
+}
+
+// fetchesFromLosers counts fetches that a losing rival answered for a settled client.
+func (j *judge) fetchesFromLosers(c claimRecords) (count int) {
+	for _, o := range j.outcomes {
+		claims, final := j.history.Claims(o.Block), c.views[j.w.Duration][o.Block]
+		if len(claims) < 2 || final == nil || o.got == nil || o.got.Router < 0 || o.At < claims[len(claims)-1].At ||
+			!j.settled(c, o.Block, o.Client, o.At, workload.AgreementLimit) {
+			continue
+		}
+		if winners := winningHolders(claims, c.saved[o.Block], bestClaim(final), o.At); winners != nil && !slices.Contains(winners, o.got.Router) {
+			count++
+		}
+	}
+	return count
+}
+
+// winningHolders is who held the claim that won in the end, or nil if the records do not show that it
+// had been made by that time.
+func winningHolders(claims []workload.GenuineClaim, saved []record.Saved, winner record.ClaimID, at Millis) []int {
+	if i := slices.IndexFunc(saved, func(s record.Saved) bool { return s.Claim == winner }); i >= 0 {
+		if saved[i].Started > at {
+			return nil
+		}
+		return []int{saved[i].Router}
+	}
+	for _, rival := range claims[1:] {
+		if !slices.ContainsFunc(saved, func(s record.Saved) bool { return s.Router == rival.Holders[0] }) {
+			return nil
+		}
+	}
+	return claims[0].Holders
+}
+
+// lostClaims lists the blocks on which, at the end, no running router has the saved claim or a better one.
+func (j *judge) lostClaims(c claimRecords) (lost []int) {
+	final, ends := workload.NewState(j.w), j.w.Ends()
+	for _, step := range j.steps {
+		final.Apply(step)
+	}
+	for block, views := range c.views[j.w.Duration] {
+		best := bestClaim(views)
+		vanished := func(s record.Saved) bool {
+			// The two disks that made it saved may both be switched off.
+			hidden := !final.Running(s.Router) && slices.ContainsFunc(ends[s.Router], func(e workload.End) bool { return !final.Running(e.Friend) })
+			return s.At <= j.w.Duration && compareClaims(best, s.Claim) < 0 && !hidden
+		}
+		if slices.ContainsFunc(c.saved[block], vanished) || best.Hash == "" && len(j.w.Blocks[block].Holders) > 0 {
+			lost = append(lost, block)
+		}
+	}
+	missing := map[int]int{}
+	for _, census := range c.censuses {
+		for _, block := range census.Missing {
+			if missing[block]++; missing[block] == len(c.censuses) && len(j.w.Blocks[block].Holders) > 0 {
+				lost = append(lost, block)
+			}
+		}
+	}
+	slices.Sort(lost)
+	return lost
+}

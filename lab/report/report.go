@@ -1,0 +1,209 @@
+// Package report judges the records of a run against the workload and the four promises, and writes
+// the result as report.json and report.html. A nil figure was not measured.
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Millis is the workload's time.
+type Millis = workload.Millis
+
+// Report is the content of report.json. docs/lab.md explains each key.
+type Report struct {
+	Workload string `json:"workload"`
+	Source   string `json:"source"`
+	Seed     uint64 `json:"seed"`
+	Legs     *int   `json:"legs"`
+	Routers  int    `json:"routers"`
+	Blocks   int    `json:"blocks"`
+	Followed int    `json:"blocks_followed"`
+	Machines int    `json:"machines"`
+	Host     string `json:"host"`
+
+	Broken  []string `json:"broken"`  // promises
+	Trouble []string `json:"trouble"` // ways in which the workload was not played as written
+	Notes   []string `json:"notes"`
+
+	Fetches map[string]map[int]*Waits `json:"fetches"`
+	Loads   map[string]*LoadSummary   `json:"loads"`
+
+	Misdelivered  int         `json:"misdelivered"`
+	WrongBytes    int         `json:"wrong_bytes"`
+	LostClaims    *int        `json:"lost_claims"`
+	Disagreements *int        `json:"disagreements"`
+	Agreement     []Agreement `json:"agreement"`
+	ClaimsSaved   *Waits      `json:"claims_saved"`
+
+	LongestLoop  *Millis  `json:"longest_loop_ms"`
+	LoopsFormed  *int64   `json:"loops_formed"`
+	WorstRepair  *Millis  `json:"worst_repair_ms"`
+	MedianRepair *Millis  `json:"median_repair_ms"`
+	Repairs      []Repair `json:"repairs"`
+
+	Updates        *int64 `json:"updates"`
+	RoutingBytes   *int64 `json:"routing_bytes"`
+	DeliveredBytes int64  `json:"delivered_bytes"`
+
+	Named   map[string]float64 `json:"named"`
+	Attacks []record.Named     `json:"attacks"`
+	Leaks   any                `json:"leaks,omitempty"` // the attacks' own account, set by the caller
+
+	MemoryMiB *float64        `json:"memory_mib"`
+	HostCPU   *float64        `json:"host_cpu"`
+	Saturated *bool           `json:"saturated"`
+	Cost      *Cost           `json:"cost"`
+	Packets   *record.Packets `json:"packets"`
+	Startup   *record.Startup `json:"startup"`
+
+	Slow   *Breakdown `json:"slow"`
+	Errors []Tally    `json:"errors"`
+
+	timeline timeline
+	w        *workload.Workload
+}
+
+// judge holds what the checks share.
+type judge struct {
+	*Report
+	run      *record.Run
+	header   record.Header
+	history  *workload.History
+	steps    []workload.Event
+	outcomes []outcome // by fetch ID
+}
+
+// Build checks a run.
+func Build(run *record.Run) *Report {
+	w, header := run.Workload, run.Journals[0].Header
+	r := &Report{
+		Workload: w.Name, Source: header.Source, Seed: header.Seed, Legs: header.Legs, Host: header.Host,
+		Routers: len(w.Routers), Blocks: len(w.Blocks), Followed: len(w.Blocks), Machines: header.Machines,
+		Broken: []string{}, Trouble: []string{}, Notes: []string{}, timeline: newTimeline(w), w: w,
+	}
+	if header.Blocks != nil {
+		r.Followed = len(header.Blocks)
+		r.Notes = append(r.Notes, fmt.Sprintf("only a sample of %d of the %d blocks was followed", r.Followed, r.Blocks))
+	}
+	j := &judge{Report: r, run: run, header: header, history: workload.NewHistory(w), steps: w.Steps()}
+	j.checkJournals()
+	j.matchFetches()
+	j.scoreFetches()
+	j.checkDeliveries()
+	j.checkClaims()
+	j.checkRepairs()
+	j.checkLeaks()
+	j.sumSamples()
+	j.explainSlowFetches()
+	return r
+}
+
+// Write builds the report of the run in the folders and leaves it in each.
+func Write(dirs ...string) (*Report, error) {
+	run, err := record.Read(dirs...)
+	if err != nil {
+		return nil, err
+	}
+	r := Build(run)
+	return r, r.Save(dirs...)
+}
+
+// Save writes report.json and report.html into each folder.
+func (r *Report) Save(dirs ...string) error {
+	data, err := json.MarshalIndent(r, "", " ")
+	var page bytes.Buffer
+	err = errors.Join(err, r.writePage(&page))
+	for _, dir := range dirs {
+		err = errors.Join(err,
+			os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644),
+			os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644))
+	}
+	return err
+}
+
+// Err is nil only if every promise held and the workload was played as written.
+func (r *Report) Err() error {
+	switch {
+	case len(r.Broken) > 0:
+		return fmt.Errorf("a promise was broken: %s", r.Broken[0])
+	case len(r.Trouble) > 0:
+		return fmt.Errorf("the run did not go as the workload says: %s", r.Trouble[0])
+	}
+	return nil
+}
+
+func (j *judge) breaks(promise int, format string, args ...any) {
+	j.Broken = append(j.Broken, fmt.Sprintf("promise %d: ", promise)+fmt.Sprintf(format, args...))
+}
+
+// gather joins one kind of entry from all journals.
+func gather[E any](run *record.Run, entries func(*record.Journal) []E) []E {
+	var all []E
+	for _, journal := range run.Journals {
+		all = append(all, entries(journal)...)
+	}
+	return all
+}
+
+func (j *judge) followed(block int) bool {
+	_, found := slices.BinarySearch(j.header.Blocks, block)
+	return found || j.header.Blocks == nil
+}
+
+func (j *judge) checkJournals() {
+	if missing := j.Machines - len(j.run.Journals); missing > 0 {
+		j.Trouble = append(j.Trouble, fmt.Sprintf("%d of %d journals are missing, so their fetches count as failed", missing, j.Machines))
+	}
+	for _, journal := range j.run.Journals {
+		prefix := ""
+		if j.Machines > 1 {
+			prefix = fmt.Sprintf("machine %d: ", journal.Header.Machine)
+		}
+		if len(journal.Ends) == 0 {
+			j.Trouble = append(j.Trouble, prefix+"the journal stops before the end of the run")
+		}
+		for _, note := range journal.Notes {
+			if note.Trouble {
+				j.Trouble = append(j.Trouble, fmt.Sprintf("%sat %d ms: %s", prefix, note.At, note.Text))
+			} else if !slices.Contains(j.Notes, note.Text) {
+				j.Notes = append(j.Notes, note.Text)
+			}
+		}
+	}
+	j.Trouble, j.Notes = abridge(j.Trouble), abridge(j.Notes)
+}
+
+func abridge(lines []string) []string {
+	const keep = 40
+	if len(lines) <= keep {
+		return lines
+	}
+	return append(lines[:keep:keep], fmt.Sprintf("and %d more in the journals", len(lines)-keep))
+}
+
+// add sums figures of which either may not have been measured.
+func add[T int | int64](sum **T, n *T) {
+	if n == nil {
+		return
+	}
+	if *sum == nil {
+		*sum = new(T)
+	}
+	**sum += *n
+}
+
+// raise keeps the greatest of the figures measured.
+func raise[T Millis | float64](greatest **T, n T) {
+	if *greatest == nil || n > **greatest {
+		*greatest = &n
+	}
+}

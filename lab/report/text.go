@@ -1,0 +1,93 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"text/tabwriter"
+
+	"lanternwick.org/wick/lab/record"
+)
+
+// Print writes the main figures for a terminal.
+func (r *Report) Print(out io.Writer) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "load\tbytes\tscored\tfailed\tp50 ms\tp99 ms\tp99.9 ms")
+	for _, load := range r.w.Loads {
+		for _, size := range slices.Sorted(maps.Keys(r.Fetches[load.Name])) {
+			w := r.Fetches[load.Name][size]
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\n", load.Name, size, w.Scored, w.Failed, show(w.P50), show(w.P99), show(w.P999))
+		}
+	}
+	fmt.Fprintln(table)
+	for _, f := range r.figures() {
+		fmt.Fprintf(table, "%s\t%s\n", f.Name, f.Value)
+	}
+	for _, list := range []struct {
+		label string
+		lines []string
+	}{{"note", r.Notes}, {"TROUBLE", r.Trouble}, {"BROKEN", r.Broken}} {
+		for _, line := range list.lines {
+			fmt.Fprintf(table, "%s: %s\n", list.label, line)
+		}
+	}
+	return table.Flush()
+}
+
+// show formats a figure, with a dash for one that is infinite or was not measured.
+func show(figure any) string {
+	value := reflect.Indirect(reflect.ValueOf(figure))
+	switch {
+	case !value.IsValid() || value.Interface() == record.Never:
+		return "-"
+	case value.CanFloat():
+		return fmt.Sprintf("%.3g", value.Float())
+	}
+	return fmt.Sprint(value.Interface())
+}
+
+type figure struct{ Name, Value string }
+
+// figures is the summary that the terminal and the page share.
+func (r *Report) figures() (figures []figure) {
+	list := func(name, format string, values ...any) {
+		shown := make([]any, len(values))
+		for i, v := range values {
+			shown[i] = show(v)
+		}
+		figures = append(figures, figure{name, fmt.Sprintf(format, shown...)})
+	}
+	list("misdelivered, wrong bytes", "%s, %s", r.Misdelivered, r.WrongBytes)
+	list("lost claims, disagreements", "%s, %s", r.LostClaims, r.Disagreements)
+	for _, a := range r.Agreement {
+		list(fmt.Sprintf("claims at %d s", a.At/1000), "%s of %s differ after 30 s joined", a.Differing, a.Compared)
+	}
+	list("repair after lone failures", "median %s ms, worst %s ms, of %s failures", r.MedianRepair, r.WorstRepair, len(r.Repairs))
+	list("longest loop", "%s ms", r.LongestLoop)
+	for _, load := range r.w.Loads {
+		l := r.Loads[load.Name]
+		list("delivered: "+load.Name, "%s of %s Gbit/s scored, %s of %s in all", l.DeliveredGbit, l.OfferedGbit, l.TotalDeliveredGbit, l.TotalOfferedGbit)
+	}
+	list("routing", "%s updates, %s bytes", r.Updates, r.RoutingBytes)
+	for _, a := range r.Attacks {
+		list("named: "+a.Attack, "%s (observers' friends %s, others %s)", a.Share, a.Friends, a.Strangers)
+	}
+	if s := r.Startup; s != nil {
+		list("start-up", "launched %s, connected %s, routed %s, ready %s ms; largest router %s MiB", s.Launched, s.Connected, s.Routed, s.Ready, s.MemoryKiB>>10)
+	}
+	list("largest router", "%s MiB", r.MemoryMiB)
+	if c := r.Cost; c != nil {
+		list("machines' CPU share", "mean %s, busiest %s, peak %s; saturated: %s", c.MeanHostCPU, r.HostCPU, c.PeakHostCPU, r.Saturated)
+		list("cores", "routers %s (%s µs a packet), lab %s (%s µs), at %s packets/s", c.RouterCores, c.RouterUSPerPacket, c.LabCores, c.LabUSPerPacket, int(c.PacketsPerS))
+	}
+	if p := r.Packets; p != nil {
+		list("packets", "%s carried, %s lost, %s overflowed a queue, %s too large", p.Carried, p.Lost, p.Overflowed, p.TooLarge)
+		if c := r.Cost; c != nil {
+			list("emulation", "%s µs late on average, %s over %s ms; %s dropped by kernels; up to %s Mbit/s from a machine",
+				int(c.MeanLatenessUS), p.Late, record.LateAfter, c.SocketDrops+p.Unsent, c.BusiestRemoteMbit)
+		}
+	}
+	return figures
+}
