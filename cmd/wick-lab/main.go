@@ -29,5 +29,6 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(reportCommand())
+	root.AddCommand(generateCommand())
 	return root
 }

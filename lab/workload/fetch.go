@@ -22,6 +22,16 @@ type Fetch struct {
 // Count is the number of fetches in the load.
 func (l Load) Count() int { return int(l.End-l.Start) * l.PerS / 1000 }
 
+// MeanBytes is the expected size of a document.
+func MeanBytes(sizes []Size) float64 {
+	var bytes, weights float64
+	for _, s := range sizes {
+		bytes += float64(s.Bytes) * float64(s.Weight)
+		weights += float64(s.Weight)
+	}
+	return bytes / weights
+}
+
 // Fetches lists the fetches of all loads in order of time.
 func (w *Workload) Fetches() []Fetch {
 	var fetches []Fetch

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/lab/workload"
+)
+
+func generateCommand() *cobra.Command {
+	recipe := workload.NewRecipe(300, 1)
+	fetching, deadline := recipe.Fetching.Duration(), recipe.Deadline.Duration()
+	var load, churn float64
+	cmd := &cobra.Command{
+		Use:     "generate FILE",
+		Short:   "Write a new workload, with Lanternwick's proportions unless told otherwise",
+		Example: "  wick-lab generate thin.json.gz --shape thin --routers 200 --seed 7 --churn 10",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			recipe.Fetching, recipe.Deadline = workload.ToMillis(fetching), workload.ToMillis(deadline)
+			recipe.FetchesPerS *= load
+			recipe.FaultsPerS *= churn
+			w, err := workload.Generate(recipe)
+			if err != nil {
+				return err
+			}
+			if err := w.Save(args[0]); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: %d routers, %d links, %d blocks, %d events, %v\n",
+				args[0], len(w.Routers), len(w.Links), len(w.Blocks), len(w.Events), w.Duration.Duration())
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar((*string)(&recipe.Shape), "shape", string(recipe.Shape), "the graph: lanternwick, thin or lossy")
+	flags.IntVar(&recipe.Routers, "routers", recipe.Routers, "number of routers")
+	flags.Uint64Var(&recipe.Seed, "seed", recipe.Seed, "the same seed and flags give the same file")
+	flags.Float64Var(&recipe.ObserverShare, "observers", recipe.ObserverShare, "share of routers that collude")
+	flags.Float64Var(&recipe.BlocksEach, "blocks-each", recipe.BlocksEach, "blocks per router")
+	flags.Float64Var(&load, "load", 1, "fetches per router, as a multiple of Lanternwick's")
+	flags.Float64Var(&churn, "churn", 1, "faults per router, as a multiple of Lanternwick's")
+	flags.IntVar(&recipe.LoneFailures, "lone-failures", 0, "failures 35 s apart, before the churn")
+	flags.DurationVar(&fetching, "duration", fetching, "how long the load and the churn last")
+	flags.DurationVar(&deadline, "deadline", deadline, "of each fetch; the run lasts that much longer")
+	return cmd
+}
