@@ -76,7 +76,7 @@ func (b *Block) Verify(network claim.Network) error {
 	if !b.Claim.Verify(network) || b.Claim.Door() || b.Claim.Address(network) != b.Address || !b.Key.Serves(&b.Claim) {
 		return fmt.Errorf("the claim on %q is damaged or belongs to another network", b.Name)
 	}
-	return nil
+	return b.check()
 }
 
 func (b *Block) check() error {

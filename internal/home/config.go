@@ -29,20 +29,16 @@ type Config struct {
 	LimitMbit       float64  `toml:"limit_mbit"`
 	MonthlyGB       float64  `toml:"monthly_gb"`
 	FirstHopFriends []string `toml:"first_hop_friends"`
-	StatusPage      string   `toml:"status_page"`
 	Metrics         string   `toml:"metrics"`
-	TUN             string   `toml:"tun"`
-	DNS             string   `toml:"dns"`
 }
 
 // DefaultConfig returns the settings that apply where config.toml is silent.
 func DefaultConfig() Config {
 	return Config{
-		Version:    formatVersion,
-		Network:    "lanternwick",
-		Listen:     ":7465",
-		Proxy:      "127.0.0.1:7466",
-		StatusPage: "127.0.0.1:0",
+		Version: formatVersion,
+		Network: "lanternwick",
+		Listen:  ":7465",
+		Proxy:   "127.0.0.1:7466",
 	}
 }
 
@@ -77,11 +73,11 @@ func (d *Dir) configText() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return plainText(data)
+	return PlainText(data)
 }
 
-// plainText undoes what editors do on saving: byte-order marks, UTF-16 and other line ends.
-func plainText(data []byte) ([]byte, error) {
+// PlainText undoes what editors do on saving: byte-order marks, UTF-16 and other line ends.
+func PlainText(data []byte) ([]byte, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
 	return bytes.ReplaceAll(text, []byte("\r"), []byte("\n")), err

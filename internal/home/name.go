@@ -8,6 +8,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
+const maxName = 64
+
 // CleanName returns the one spelling of a name that a member gave to a kind of thing.
 // Names are safe to print and to paste into a shell.
 func CleanName(kind, typed string) (string, error) {

@@ -2,7 +2,6 @@ package home
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -61,34 +60,9 @@ var Settings = []Setting{
 			return err
 		},
 	}, {
-		"status_page", "The status page, on loopback only. Port 0 picks a free one; wick status prints\nthe link. \"\" turns it off.",
-		`"127.0.0.1:7467"`, func(c *Config) any { return &c.StatusPage },
-		func(c *Config) error {
-			if err := cleanLocal(&c.StatusPage); err != nil || c.StatusPage == "" || IsLoopback(c.StatusPage) {
-				return err
-			}
-			return errors.New("the page names your blocks, so it listens only on loopback, such as 127.0.0.1:7467")
-		},
-	}, {
 		"metrics", "Where to offer Prometheus metrics. \"\" turns them off.",
 		`"127.0.0.1:7468"`, func(c *Config) any { return &c.Metrics },
 		func(c *Config) error { return cleanLocal(&c.Metrics) },
-	}, {
-		"tun", "The name of a network interface through which unmodified programs reach the\nmesh (Linux; needs CAP_NET_ADMIN). \"\" turns it off.",
-		`"wick0"`, func(c *Config) any { return &c.TUN },
-		func(c *Config) error {
-			if c.TUN = strings.TrimSpace(c.TUN); strings.EqualFold(c.TUN, "off") {
-				c.TUN = ""
-			}
-			if len(c.TUN) > 15 || strings.Trim(strings.ToLower(c.TUN), nameLetters) != "" {
-				return fmt.Errorf("%q is not an interface name: use up to 15 letters and digits, such as wick0", c.TUN)
-			}
-			return nil
-		},
-	}, {
-		"dns", "Where a resolver answers for .wick names, for use with tun. \"\" turns it off.",
-		`"127.0.0.1:7453"`, func(c *Config) any { return &c.DNS },
-		func(c *Config) error { return cleanLocal(&c.DNS) },
 	},
 }
 

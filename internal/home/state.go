@@ -89,10 +89,6 @@ func (d *Dir) Update(change func(*State) error) error {
 		return err
 	}
 	defer unlock()
-	return d.update(change)
-}
-
-func (d *Dir) update(change func(*State) error) error {
 	state, err := d.State()
 	if err != nil {
 		return err
@@ -165,8 +161,3 @@ func (s *State) Resolve(host string) (claim.Address, error) {
 	}
 	return address, err
 }
-
-const (
-	nameLetters = "abcdefghijklmnopqrstuvwxyz0123456789-_."
-	maxName     = 64
-)

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/home"
+)
+
+func blockCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:     "block",
+		Short:   "List, rename and give up blocks",
+		Long:    "A block is one of your host names in the mesh, with its ports. \"wick claim\" makes one.",
+		Example: "wick block rename essays drafts",
+	}, blockListCommand(a), blockRenameCommand(a), blockGiveUpCommand(a), blockForgetCommand(a))
+}
+
+func blockListCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List your blocks and what they publish",
+		Example: "wick block list",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			dir, config, err := a.settings()
+			if err != nil {
+				return err
+			}
+			owner, err := readOwner(dir, config)
+			if err != nil {
+				return err
+			}
+			status, _ := a.status(cmd.Context()) // with no router, nothing is served
+			return printBlocks(a.out, "", owner, status)
+		},
+	}
+}
+
+func printBlocks(w io.Writer, indent string, owner home.Owner, status control.Status) error {
+	running := map[string]control.Block{}
+	for _, b := range status.Blocks {
+		running[b.Name] = b
+	}
+	rows := newTable(w)
+	for _, name := range owner.Names() {
+		address, _ := owner.Find(name)
+		fmt.Fprintf(rows, "%s%s\t%s\t", indent, name, address.Host())
+		b := owner.State.Block(name)
+		if b == nil {
+			fmt.Fprintf(rows, "key only: \"wick claim %s\" serves it\n", name)
+			continue
+		}
+		fmt.Fprintln(rows, condition(b, running))
+		for _, service := range b.Services {
+			fmt.Fprintf(rows, "%s\t  port %s\n", indent, describe(service))
+		}
+	}
+	return rows.Flush()
+}
+
+func condition(b *home.Block, running map[string]control.Block) string {
+	var text string
+	switch live, ok := running[b.Name]; {
+	case b.Standing == home.GivenUp:
+		return "given up"
+	case b.Standing == home.Superseded || live.Superseded:
+		return "superseded"
+	case !ok:
+		text = "router stopped"
+	case !live.Saved:
+		text = "not yet saved"
+	case !live.Reachable:
+		text = "saved, unreachable"
+	default:
+		text = "saved, reachable"
+	}
+	if b.Legs != home.DefaultLegs {
+		text += ", " + plural(b.Legs, "leg")
+	}
+	if b.StayDark {
+		text += ", stays dark"
+	}
+	return text
+}
+
+func blockRenameCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "rename NAME NEW",
+		Short:             "Change a block's local name; its host name stays",
+		Example:           "wick block rename essays drafts",
+		Args:              arguments(2, 2),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			names, err := cleanBlockNames(args)
+			if err != nil {
+				return err
+			}
+			return a.changeBlocks(cmd.Context(), func(owner home.Owner) error { return owner.Rename(names[0], names[len(names)-1]) })
+		},
+	}
+}
+
+func blockGiveUpCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "give-up NAME",
+		Short: "Stop serving a block, and withdraw its routes",
+		Long: "Stop serving a block, and have the mesh drop its routes. Nobody else can take its host\n" +
+			"name, and \"wick claim NAME\" brings it back. If another router serves it too, rekey first.",
+		Example:           "wick block give-up essays",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error {
+				if b.Standing == home.Superseded {
+					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %[1]s\" here", b.Name)
+				}
+				b.Standing = home.GivenUp
+				return nil
+			})
+		},
+	}
+}
+
+func blockForgetCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "forget NAME",
+		Short: "Remove a block from this router only",
+		Long: "Remove a block and its key from this router, and tell the mesh nothing. Other routers\n" +
+			"that serve it carry on. Your backup or recovery phrase can bring it back.",
+		Example:           "wick block forget essays",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := home.CleanName("block", args[0])
+			if err != nil {
+				return err
+			}
+			return a.changeBlocks(cmd.Context(), func(owner home.Owner) error { return owner.Forget(name) })
+		},
+	}
+}

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"lanternwick.org/wick/internal/card"
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/node"
+)
+
+func friendCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:     "friend",
+		Short:   "Add, remove and list friends",
+		Long:    "Friends are the routers that yours connects to. Each side must add the other.\nThree to eight make a steady connection.",
+		Example: "wick friend add ada wickcard1...",
+	}, friendAddCommand(a), friendRemoveCommand(a), friendListCommand(a))
+}
+
+func friendAddCommand(a *app) *cobra.Command {
+	var at []string
+	cmd := &cobra.Command{
+		Use:   "add NAME [CARD]",
+		Short: "Add a friend, or update their address",
+		Long: "Add a friend, or update their address. NAME is for you alone. Without CARD, wick\n" +
+			"reads it from standard input: paste it with its line breaks, or pipe in the whole mail.",
+		Example: "wick friend add ada wickcard1...\nwick friend add ada < mail.txt",
+		Args:    arguments(1, unlimited),
+	}
+	cmd.Flags().StringSliceVar(&at, "at", nil, "reach them at `HOST:PORT` instead of the card's address, or \"none\"")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if _, err := card.Parse(args[0]); err == nil {
+			return usageError(cmd, "give your friend a name before the card")
+		}
+		name, err := home.CleanName("friend", args[0])
+		if err != nil {
+			return err
+		}
+		dir, config, err := a.settings()
+		if err != nil {
+			return err
+		}
+		theirs, err := a.readCard(strings.Join(args[1:], " "))
+		switch {
+		case err != nil:
+			return err
+		case theirs.Network != config.Network:
+			return fmt.Errorf("that card is for the network %q, and you are on %q: one of you must run \"wick set network NAME\"", theirs.Network, config.Network)
+		case theirs.Key == node.TunnelKey(dir.Secret()).Public():
+			return errors.New("that is your own card: add your friend's. If they run a copy of your directory, they need \"wick renew\" first")
+		}
+		addresses, err := chooseAddresses(at, theirs.Addresses)
+		if err != nil {
+			return err
+		}
+		if err := a.change(cmd.Context(), func(s *home.State) error { return s.AddFriend(name, home.Key(theirs.Key), addresses) }); err != nil {
+			return err
+		}
+		a.sayf("Added %s (%s). The tunnel comes up once they have added your card too.", name, orElse(addresses, "waiting for their call"))
+		return nil
+	}
+	return cmd
+}
+
+func (a *app) readCard(text string) (card.Card, error) {
+	if text != "" && text != "-" {
+		return card.Parse(text)
+	}
+	text, err := a.readPasted("Paste your friend's card:", card.MaxText, func(text string) bool {
+		_, err := card.Parse(text)
+		return !errors.Is(err, card.ErrCut) && !errors.Is(err, card.ErrMissing)
+	})
+	if err != nil {
+		return card.Card{}, err
+	}
+	return card.Parse(text)
+}
+
+func (a *app) interactive() bool { return term.IsTerminal(int(a.in.Fd())) }
+
+// readPasted reads all of standard input, up to just past limit. At a terminal it
+// stops once the text is complete, or at an empty line.
+func (a *app) readPasted(prompt string, limit int, complete func(string) bool) (string, error) {
+	if !a.interactive() {
+		data, err := io.ReadAll(io.LimitReader(a.in, int64(limit)+1))
+		if err == nil {
+			data, err = home.PlainText(data)
+		}
+		return string(data), err
+	}
+	a.sayf("%s", prompt)
+	text, line := "", make([]byte, limit)
+	for len(text) <= limit && !complete(text) && !strings.HasSuffix(text, "\n\n") {
+		n, err := a.in.Read(line)
+		if text += string(line[:n]); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return "", err
+		}
+	}
+	return text, nil
+}
+
+func friendRemoveCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "remove NAME",
+		Short:             "Close the tunnel to a friend",
+		Example:           "wick friend remove ada",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, friendNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := home.CleanName("friend", args[0])
+			if err != nil {
+				return err
+			}
+			return a.change(cmd.Context(), func(s *home.State) error {
+				if s.Friend(name) == nil {
+					return fmt.Errorf("you have no friend named %q; your friends are: %s", name, orElse(friendNames(s), "none"))
+				}
+				s.Friends = slices.DeleteFunc(s.Friends, func(f home.Friend) bool { return f.Name == name })
+				return nil
+			})
+		},
+	}
+}
+
+func friendListCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List friends, and whether each is up",
+		Example: "wick friend list",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			state, err := a.state()
+			if err != nil {
+				return err
+			}
+			status, _ := a.status(cmd.Context()) // with no router, every friend is down
+			return printFriends(a.out, "", state, status)
+		},
+	}
+}
+
+func printFriends(w io.Writer, indent string, state *home.State, status control.Status) error {
+	rows := newTable(w)
+	for _, friend := range state.Friends {
+		condition := "down"
+		if i := slices.IndexFunc(status.Friends, func(f control.Friend) bool { return f.Name == friend.Name && f.Up }); i >= 0 {
+			condition = fmt.Sprintf("up, %.0f ms", status.Friends[i].RTTMillis)
+		}
+		fmt.Fprintf(rows, "%s%s\t%s\t%s\n", indent, friend.Name, condition, orElse(friend.Addresses, "calls us"))
+	}
+	return rows.Flush()
+}

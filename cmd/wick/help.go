@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/home"
+)
+
+// help fits a screen and ends in an example.
+func help(cmd *cobra.Command) string {
+	if !cmd.HasParent() {
+		return rootHelp
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "Usage: %s\n\n%s\n", usage(cmd), cmp.Or(cmd.Long, cmd.Short+"."))
+	if cmd.HasAvailableSubCommands() {
+		text.WriteString("\n")
+		rows := newTable(&text)
+		for _, sub := range cmd.Commands() {
+			fmt.Fprintf(rows, "  %s\t%s\n", sub.Use, sub.Short)
+		}
+		_ = rows.Flush() // a strings.Builder cannot fail
+	}
+	if cmd.HasAvailableLocalFlags() {
+		_ = cmd.Flags().MarkHidden("help") // absent when reached through "wick help"
+		if flags := cmd.LocalFlags().FlagUsages(); flags != "" {
+			text.WriteString("\n" + flags)
+		}
+	}
+	if cmd.Example != "" {
+		fmt.Fprintf(&text, "\nExample:\n  %s\n", strings.ReplaceAll(strings.TrimSpace(cmd.Example), "\n", "\n  "))
+	}
+	return text.String()
+}
+
+func usage(cmd *cobra.Command) string {
+	if !cmd.HasParent() {
+		return "wick COMMAND"
+	}
+	return cmd.Parent().CommandPath() + " " + cmd.Use
+}
+
+func usageError(cmd *cobra.Command, cause string) error {
+	return fmt.Errorf("%s\nUsage: %s (see \"%s --help\")", cause, usage(cmd), cmd.CommandPath())
+}
+
+const unlimited = 1 << 30
+
+func arguments(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case len(args) < least:
+			return usageError(cmd, "an argument is missing")
+		case len(args) > most:
+			return usageError(cmd, fmt.Sprintf("unexpected argument %q", args[most]))
+		}
+		return nil
+	}
+}
+
+// group makes a command that only holds others.
+func group(parent *cobra.Command, children ...*cobra.Command) *cobra.Command {
+	parent.AddCommand(children...)
+	parent.Use += " COMMAND"
+	parent.Args = arguments(0, 0)
+	parent.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	return parent
+}
+
+func newTable(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
+
+// complete offers names from the state for the arguments at positions first to last.
+func (a *app) complete(first, last int, names func(*home.State) []string) cobra.CompletionFunc {
+	return func(_ *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+		state, err := a.state()
+		if err != nil || len(args) < first || len(args) > last {
+			return nil, cobra.ShellCompDirectiveDefault
+		}
+		return slices.DeleteFunc(names(state), func(name string) bool { return slices.Contains(args, name) }), cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+func collect[T any](items []T, field func(T) string) []string {
+	fields := make([]string, len(items))
+	for i, item := range items {
+		fields[i] = field(item)
+	}
+	return fields
+}
+
+func blockNames(s *home.State) []string {
+	return collect(s.Blocks, func(b home.Block) string { return b.Name })
+}
+
+func friendNames(s *home.State) []string {
+	return collect(s.Friends, func(f home.Friend) string { return f.Name })
+}
+
+func nicknames(s *home.State) []string {
+	return collect(s.Nicknames, func(n home.Nickname) string { return n.Name })
+}

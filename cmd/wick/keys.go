@@ -1,0 +1,216 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/backup"
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/phrase"
+)
+
+func keysCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:   "keys",
+		Short: "Put block keys on paper, or take them off the router",
+		Long: "Whoever has a block's key owns the block. The router needs keys only to claim and rekey,\n" +
+			"so you can keep them elsewhere. They all come from one seed.",
+		Example: "wick keys phrase\nwick keys remove /media/stick/blocks.age",
+	}, phraseCommand(a), recoverCommand(a), keysRemoveCommand(a))
+}
+
+func phraseCommand(a *app) *cobra.Command {
+	var from string
+	key := &secret{app: a}
+	cmd := &cobra.Command{
+		Use:   "phrase",
+		Short: "Print the words that bring back every block",
+		Long: "Print the recovery phrase, to copy onto paper. It brings back every block that you have\n" +
+			"claimed or will claim, and gives them to anyone who reads it.",
+		Example: "wick keys phrase",
+		Args:    arguments(0, 0),
+	}
+	cmd.Flags().StringVar(&from, "keys", "", "print the phrase of a backup `FILE`")
+	key.addFlags(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if from != "" {
+			opened, err := key.openBackup(from)
+			if err != nil {
+				return err
+			}
+			return a.printPhrases(opened.Network, opened.Keyring())
+		}
+		dir, config, err := a.settings()
+		if err != nil {
+			return err
+		}
+		if err := dir.EnsureSeed(); err != nil {
+			return err
+		}
+		ring, err := dir.Keyring()
+		if err != nil {
+			return err
+		}
+		return a.printPhrases(config.Network, ring)
+	}
+	return cmd
+}
+
+func (a *app) printPhrases(network string, ring *home.Keyring) error {
+	const perLine = 4
+	if len(ring.Seeds) == 0 {
+		return errors.New("the seed is not here: name the backup of all your blocks with --keys FILE")
+	}
+	a.sayf("Copy this onto paper, with the network's name, %q. Whoever reads it owns your blocks.", network)
+	if len(ring.Seeds) > 1 {
+		a.sayf("Your blocks come from %d routers' seeds, so you need all %[1]d phrases.", len(ring.Seeds))
+	}
+	rows := newTable(a.out)
+	for n, seed := range ring.Seeds {
+		if n > 0 {
+			fmt.Fprintln(rows)
+		}
+		for i, word := range seed.Words() {
+			fmt.Fprintf(rows, "%2d. %s%c", i+1, word, "\t\t\t\n"[i%perLine])
+		}
+	}
+	err := rows.Flush()
+	for _, key := range ring.Keys {
+		if !ring.Covers(claim.NetworkNamed(network), key) {
+			a.sayf("This does not bring back %s, which needs the phrase of the router that first claimed it.", key.Name)
+		}
+	}
+	return err
+}
+
+func recoverCommand(a *app) *cobra.Command {
+	wait := &patience{app: a}
+	cmd := &cobra.Command{
+		Use:   "recover",
+		Short: "Bring back every block from the recovery phrase",
+		Long: "Read the recovery phrase from standard input, and find its blocks in the mesh. The router\n" +
+			"must be running, with a friend up. Nothing changes in the mesh until you rekey, so this\nis also the way to check your paper copy.",
+		Example: "wick keys recover\nwick rekey --all",
+		Args:    arguments(0, 0),
+	}
+	wait.addFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		_, config, err := a.settings()
+		if err != nil {
+			return err
+		}
+		if err := wait.wait(cmd.Context(), "to learn the mesh's claims", a.router().WaitCaughtUp); err != nil {
+			return fmt.Errorf("your blocks are found through the mesh, but %w", err)
+		}
+		seed, err := a.readPhrase()
+		if err != nil {
+			return err
+		}
+		keys, err := a.findKeys(cmd.Context(), claim.NetworkNamed(config.Network), seed)
+		if err != nil {
+			return err
+		}
+		return a.keepRecovered(cmd.Context(), config.Network, seed, keys)
+	}
+	return cmd
+}
+
+// findKeys tries the seed on every claim that the router knows. Nothing is asked of other routers.
+func (a *app) findKeys(ctx context.Context, network claim.Network, seed phrase.Seed) ([]home.BlockKey, error) {
+	blocks, err := a.router().Blocks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	claims, err := a.router().Claims(ctx, blocks)
+	if err != nil {
+		return nil, err
+	}
+	var keys []home.BlockKey
+	ring := home.Keyring{Seeds: []phrase.Seed{seed}}
+	for i := range claims {
+		if key, ours := ring.Derives(network, &claims[i]); ours {
+			key.Name = "block-" + key.Host[:5]
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
+func (a *app) keepRecovered(ctx context.Context, network string, seed phrase.Seed, keys []home.BlockKey) error {
+	if len(keys) == 0 {
+		return fmt.Errorf("the phrase is valid, but owns no block that this router has heard of on the network %q: check the network's name, and that your friends are joined to the rest", network)
+	}
+	rows, idle := newTable(a.out), 0
+	err := a.changeBlocks(ctx, func(owner home.Owner) error {
+		owner.Ring.AddSeed(seed)
+		for _, key := range keys {
+			name := owner.AddKey(key)
+			if fmt.Fprintf(rows, "%s\t%s\n", name, key.Host); owner.State.Block(name) == nil {
+				idle++
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	a.sayf("The phrase owns %s.", plural(len(keys), "block"))
+	if err := rows.Flush(); err != nil || idle == 0 {
+		return err
+	}
+	a.sayf("Next: \"wick rekey --all\" moves them to this router. Paper cannot hold names or services,\n" +
+		"so use \"wick block rename\", then \"wick serve\" or \"wick publish FOLDER --as NAME\".")
+	return nil
+}
+
+func keysRemoveCommand(a *app) *cobra.Command {
+	var force bool
+	key := &secret{app: a}
+	cmd := &cobra.Command{
+		Use:   "remove FILE",
+		Short: "Move every block key into a backup, off this router",
+		Long: "Write a backup to FILE, read it back, then erase the seed and block keys here. The router\n" +
+			"goes on serving. Whoever seizes it can pose as your blocks only until you rekey from\nanother. To claim or rekey later, add --keys FILE or --phrase.",
+		Example: "wick keys remove /media/stick/blocks.age\nwick claim poems --keys /media/stick/blocks.age",
+		Args:    arguments(1, 1),
+	}
+	key.addFlags(cmd)
+	cmd.Flags().BoolVar(&force, "force", false, "replace FILE even if that could lose a key")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		path := args[0]
+		dir, config, err := a.settings()
+		if err != nil {
+			return err
+		}
+		if within(filepath.Dir(path), dir.Path("")) {
+			return errors.New("that would leave the keys in the router's directory: name a file on another disk, such as a memory stick")
+		}
+		if ring, err := dir.Keyring(); err == nil && ring.Removed && len(ring.Keys) == 0 {
+			return errors.New("the keys are already off this router; \"wick restore FILE\" would bring them back")
+		}
+		if err := key.forWriting(nil); err != nil {
+			return err
+		}
+		err = dir.RemoveKeys(func(state *home.State, ring *home.Keyring) error {
+			contents, err := backup.Of(config.Network, state, ring, nil)
+			if err == nil {
+				err = key.writeBackup(path, contents, force)
+			}
+			if err == nil {
+				_, err = key.openBackup(path)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		a.sayf("The keys are now only in %s. Keep it away from this machine, and keep a second\ncopy: \"wick keys phrase --keys %[1]s\" prints one for paper.", path)
+		return nil
+	}
+	return cmd
+}

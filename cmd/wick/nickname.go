@@ -1,0 +1,91 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/home"
+)
+
+func nicknameCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:   "nickname",
+		Short: "Give short names to long host names",
+		Long: "A nickname lets NAME.wick stand for a long host name, on this router only.\n" +
+			"Browsers tell a site the name that you used for it, so keep nicknames bland.",
+		Example: "wick nickname add library HOST.wick\ncurl -x socks5h://127.0.0.1:7466 http://library.wick/",
+	}, nicknameAddCommand(a), nicknameRemoveCommand(a), &cobra.Command{
+		Use:     "list",
+		Short:   "List nicknames",
+		Example: "wick nickname list",
+		Args:    arguments(0, 0),
+		RunE: a.list(func(s *home.State) []string {
+			return collect(s.Nicknames, func(n home.Nickname) string { return n.Name + claim.Suffix + "\t" + n.Host })
+		}),
+	})
+}
+
+// cleanNickname allows one DNS label, too short to be taken for a real host name.
+func cleanNickname(typed string) (string, error) {
+	const longest = 20
+	name := strings.TrimSuffix(strings.ToLower(strings.TrimSpace(typed)), claim.Suffix)
+	if name == "" || len(name) > longest || name != strings.Trim(name, "-") || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
+		return "", fmt.Errorf("%q cannot be a nickname: use up to %d letters a to z and digits, joined by hyphens if you like", typed, longest)
+	}
+	return name, nil
+}
+
+func nicknameAddCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "add NAME HOST",
+		Short:   "Let NAME.wick stand for HOST",
+		Example: "wick nickname add library HOST.wick",
+		Args:    arguments(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := cleanNickname(args[0])
+			if err != nil {
+				return err
+			}
+			return a.change(cmd.Context(), func(s *home.State) error {
+				host, err := resolve(s, args[1])
+				if err != nil {
+					return err
+				}
+				if i := slices.Index(nicknames(s), name); i < 0 {
+					s.Nicknames = append(s.Nicknames, home.Nickname{Name: name, Host: host})
+				} else if s.Nicknames[i].Host != host {
+					return fmt.Errorf("%s already stands for %s: first run \"wick nickname remove %[1]s\"", name, s.Nicknames[i].Host)
+				}
+				return nil
+			})
+		},
+	}
+}
+
+func nicknameRemoveCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "remove NAME",
+		Short:             "Remove a nickname",
+		Example:           "wick nickname remove library",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, nicknames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := cleanNickname(args[0])
+			if err != nil {
+				return err
+			}
+			return a.change(cmd.Context(), func(s *home.State) error {
+				i := slices.Index(nicknames(s), name)
+				if i < 0 {
+					return fmt.Errorf("you have no nickname %q; yours are: %s", name, orElse(nicknames(s), "none"))
+				}
+				s.Nicknames = slices.Delete(s.Nicknames, i, i+1)
+				return nil
+			})
+		},
+	}
+}

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/home"
+)
+
+// resolve reads a host as members paste it: a host name, a link, a mesh IP address,
+// a nickname or the name of one of their own blocks.
+func resolve(state *home.State, typed string) (string, error) {
+	host := strings.ToLower(strings.TrimSpace(typed))
+	if link, err := url.Parse(host); err == nil && link.Host != "" {
+		host = link.Hostname()
+	}
+	host = strings.TrimRight(host, "./")
+	if ip, err := netip.ParseAddr(host); err == nil {
+		if address, ok := claim.AddressOf(ip); ok {
+			return address.Host(), nil
+		}
+	}
+	bare := !strings.HasSuffix(host, claim.Suffix)
+	address, err := state.Resolve(strings.TrimSuffix(host, claim.Suffix) + claim.Suffix)
+	switch own := state.Block(host); {
+	case err == nil:
+		return address.Host(), nil
+	case own != nil:
+		return own.Address.Host(), nil
+	case bare && !errors.Is(err, claim.ErrHostTypo):
+		return "", fmt.Errorf("%q is neither a %s host name nor one of your nicknames", typed, claim.Suffix)
+	}
+	return "", fmt.Errorf("%s: %w", typed, err)
+}
+
+// resolveService reads HOST:PORT, or HOST and PORT as two arguments.
+func resolveService(state *home.State, args []string) (host string, port uint16, err error) {
+	if len(args) == 1 {
+		name, number, err := net.SplitHostPort(args[0])
+		if err != nil {
+			return "", 0, fmt.Errorf("%q needs a port, as in ada.wick:22", args[0])
+		}
+		args = []string{name, number}
+	}
+	if host, err = resolve(state, args[0]); err == nil {
+		port, err = parsePort(args[1])
+	}
+	return host, port, err
+}
+
+// reachWait is longer than the mesh needs to repair a route.
+const reachWait = 35 * time.Second
+
+func pingCommand(a *app) *cobra.Command {
+	var count int
+	cmd := &cobra.Command{
+		Use:               "ping HOST",
+		Short:             "Time a round trip to a block's holder",
+		Long:              "Time round trips to the router that serves a block. No path is shown: none is known.",
+		Example:           "wick ping ada.wick",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, nicknames),
+	}
+	cmd.Flags().IntVarP(&count, "count", "c", 4, "send `N` pings")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		state, err := a.state()
+		if err != nil {
+			return err
+		}
+		host, err := resolve(state, args[0])
+		if err != nil {
+			return err
+		}
+		if count < 1 {
+			return usageError(cmd, "--count is at least 1")
+		}
+		for i := range count {
+			if i > 0 {
+				time.Sleep(time.Second)
+			}
+			ctx, cancel := context.WithTimeoutCause(cmd.Context(), reachWait, control.ErrUnreachable)
+			rtt, err := a.router().Ping(ctx, host)
+			err = withCause(ctx, err)
+			cancel()
+			if err != nil {
+				return explainReach(host, err)
+			}
+			a.printf("%s answered in %.1f ms", host, rtt.Seconds()*1e3)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func explainReach(host string, err error) error {
+	switch {
+	case errors.Is(err, control.ErrUnknown), errors.Is(err, control.ErrUnreachable):
+		return fmt.Errorf("%s: %w. If \"wick doctor\" finds nothing here, the trouble is at the other end", host, err)
+	case errors.Is(err, control.ErrNotRunning):
+		return err
+	}
+	return fmt.Errorf("%s: %w", host, err)
+}
+
+func connectCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "connect HOST PORT",
+		Short:             "Join standard input and output to a service",
+		Long:              "Join standard input and output to a TCP service in the mesh, as ssh's ProxyCommand needs.",
+		Example:           "ssh -o ProxyCommand='wick connect %h %p' writer@ada.wick",
+		Args:              arguments(1, 2),
+		ValidArgsFunction: a.complete(0, 0, nicknames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			state, err := a.state()
+			if err != nil {
+				return err
+			}
+			host, port, err := resolveService(state, args)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeoutCause(cmd.Context(), reachWait, control.ErrUnreachable)
+			defer cancel()
+			stream, err := a.router().Dial(ctx, "tcp", host, port)
+			if err != nil {
+				return explainReach(host, withCause(ctx, err))
+			}
+			defer stream.Close()
+			go func() {
+				if _, err := io.Copy(stream, a.in); err != nil || stream.CloseWrite() != nil {
+					stream.Abort()
+				}
+			}()
+			_, err = io.Copy(a.out, stream)
+			return err
+		},
+	}
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/home"
+)
+
+func setCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "set [NAME [VALUE...]]",
+		Short: "Show or change settings",
+		Long: "List the settings, explain one, or change it. They live in config.toml in the router's\n" +
+			"directory. The value \"\" empties a setting.",
+		Example: "wick set limit_mbit 5\nwick set monthly_gb 500\nwick set first_hop_friends ada ben",
+		ValidArgsFunction: a.complete(0, 0, func(*home.State) []string {
+			return collect(home.Settings, func(s home.Setting) string { return s.Name })
+		}),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) < 2 {
+				return a.showSettings(args)
+			}
+			setting, err := home.FindSetting(args[0])
+			if err != nil {
+				return err
+			}
+			dir, err := a.open()
+			if err != nil {
+				return err
+			}
+			value := strings.Join(args[1:], " ")
+			if err := checkSetting(dir, setting, value); err != nil {
+				return err
+			}
+			config, err := dir.Set(setting, value)
+			if err != nil {
+				return err
+			}
+			a.printf("%s", setting.Line(config))
+			return a.apply(cmd.Context())
+		},
+	}
+}
+
+// checkSetting refuses a value that is well formed, but would cut this router's blocks off.
+func checkSetting(dir *home.Dir, setting home.Setting, value string) error {
+	var wanted home.Config
+	if err := setting.Assign(&wanted, value); err != nil {
+		return err
+	}
+	owner, err := readOwner(dir, wanted)
+	if err != nil {
+		return err
+	}
+	for _, name := range wanted.FirstHopFriends {
+		if owner.State.Friend(name) == nil {
+			return fmt.Errorf("you have no friend named %q; your friends are: %s", name, orElse(friendNames(owner.State), "none"))
+		}
+	}
+	if wanted.Network != "" && owner.Verify() != nil {
+		return fmt.Errorf("your blocks belong to another network than %q: for that one, make a second router with \"wick init --dir DIR --network %s\"", wanted.Network, wanted.Network)
+	}
+	return nil
+}
+
+func (a *app) showSettings(names []string) error {
+	_, config, err := a.settings()
+	if err != nil {
+		return err
+	}
+	if len(names) == 0 {
+		for _, setting := range home.Settings {
+			a.printf("%s", setting.Line(config))
+		}
+		return nil
+	}
+	setting, err := home.FindSetting(names[0])
+	if err != nil {
+		return err
+	}
+	a.sayf("%s", setting.Help)
+	a.printf("%s", setting.Line(config))
+	return nil
+}
+
+func reloadCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "reload",
+		Short:   "Check config.toml, and have a running router read it again",
+		Example: "nano ~/.config/wick/config.toml && wick reload",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, _, err := a.settings(); err != nil {
+				return err
+			}
+			return a.apply(cmd.Context())
+		},
+	}
+}

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/doctor"
+	"lanternwick.org/wick/internal/home"
+)
+
+// report is the output of status --json.
+type report struct {
+	Running bool `json:"running"`
+	control.Status
+	Warnings []doctor.Finding `json:"warnings"`
+}
+
+func statusCommand(a *app) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:     "status",
+		Short:   "Show friends, blocks and warnings",
+		Long:    "Show friends, blocks and warnings. It fails if the router is not running.",
+		Example: "wick status --json | jq .routes",
+		Args:    arguments(0, 0),
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, for scripts")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		state, err := a.state()
+		if err != nil {
+			return err
+		}
+		status, routerErr := a.status(cmd.Context())
+		r := report{Running: routerErr == nil, Status: status, Warnings: []doctor.Finding{}}
+		if r.Running {
+			r.Warnings = append(r.Warnings, doctor.Warnings(status, state)...)
+		} else {
+			r.Status = stoppedStatus(state)
+		}
+		if asJSON {
+			encoder := json.NewEncoder(a.out)
+			encoder.SetIndent("", "  ")
+			return errors.Join(routerErr, encoder.Encode(r))
+		}
+		return errors.Join(routerErr, a.printStatus(r, state))
+	}
+	return cmd
+}
+
+func stoppedStatus(state *home.State) control.Status {
+	status := control.Status{Friends: []control.Friend{}, Blocks: []control.Block{}, Problems: []string{}}
+	for _, f := range state.Friends {
+		status.Friends = append(status.Friends, control.Friend{Name: f.Name})
+	}
+	for _, b := range state.Blocks {
+		if b.Standing != home.GivenUp {
+			status.Blocks = append(status.Blocks, control.Block{Name: b.Name, Host: b.Address.Host(), Superseded: b.Standing == home.Superseded})
+		}
+	}
+	return status
+}
+
+func (a *app) printStatus(r report, state *home.State) error {
+	live := control.Status{}
+	if r.Running {
+		live = r.Status
+		a.printf("Running on the network %q, with routes to %s.", r.Network, plural(r.Routes, "block"))
+		if r.Proxy != "" {
+			a.printf("Read with: curl -x socks5h://%s http://HOST.wick/", r.Proxy)
+		}
+		if v := r.Volume; v.CapBytes > 0 {
+			a.printf("Traffic in %s: %.2f of %g GB.", v.Month, float64(v.UsedBytes)/1e9, float64(v.CapBytes)/1e9)
+		}
+	}
+	var friendsErr, blocksErr error
+	if len(state.Friends) > 0 {
+		a.printf("\nFriends")
+		friendsErr = printFriends(a.out, "  ", state, live)
+	}
+	if len(state.Blocks) > 0 {
+		a.printf("\nBlocks")
+		blocksErr = printBlocks(a.out, "  ", home.Owner{State: state, Ring: &home.Keyring{}}, live)
+	}
+	if len(r.Warnings) > 0 {
+		a.printf("\nWarnings")
+	}
+	for _, w := range r.Warnings {
+		a.printf("%s\n%s", wrap("  ", w.Problem), wrap("    ", w.Remedy))
+	}
+	return errors.Join(friendsErr, blocksErr)
+}
+
+// wrap indents text, and breaks it into lines that fit a terminal.
+func wrap(indent, text string) string {
+	const width = 80
+	var lines []string
+	for _, word := range strings.Fields(text) {
+		if last := len(lines) - 1; last >= 0 && len(lines[last])+len(word) < width {
+			lines[last] += " " + word
+		} else {
+			lines = append(lines, indent+word)
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+func doctorCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "doctor",
+		Short: "Find which step is failing, and what to do",
+		Long: "Check each thing that must work, in order: files, router, friends, mesh, blocks, keys.\n" +
+			"It fails if one does not work; a warning alone is no failure.",
+		Example: "wick doctor",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			dir, err := a.open()
+			if err != nil {
+				return err
+			}
+			findings, last := doctor.Examine(cmd.Context(), dir, a.router())
+			var failed error
+			for _, step := range doctor.Steps[:slices.Index(doctor.Steps, last)+1] {
+				own := slices.DeleteFunc(slices.Clone(findings), func(f doctor.Finding) bool { return f.Step != step })
+				verdict := "ok"
+				switch {
+				case slices.ContainsFunc(own, func(f doctor.Finding) bool { return f.Severe }):
+					verdict, failed = "FAIL", cmp.Or(failed, fmt.Errorf("the first step that fails is: %s", step))
+				case len(own) > 0:
+					verdict = "warn"
+				case failed != nil && (step == doctor.Mesh || step == doctor.Blocks):
+					continue // with no friend up there was nothing to check
+				}
+				a.printf("%-4s  %s", verdict, step)
+				for _, f := range own {
+					a.printf("%s\n%s", wrap("      ", f.Problem), wrap("        ", f.Remedy))
+				}
+			}
+			return failed
+		},
+	}
+}
