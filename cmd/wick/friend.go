@@ -13,7 +13,6 @@ import (
 	"lanternwick.org/wick/internal/card"
 	"lanternwick.org/wick/internal/control"
 	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/node"
 )
 
 func friendCommand(a *app) *cobra.Command {
@@ -54,7 +53,7 @@ func friendAddCommand(a *app) *cobra.Command {
 			return err
 		case theirs.Network != config.Network:
 			return fmt.Errorf("that card is for the network %q, and you are on %q: one of you must run \"wick set network NAME\"", theirs.Network, config.Network)
-		case theirs.Key == node.TunnelKey(dir.Secret()).Public():
+		case theirs.Key == ownKey(dir):
 			return errors.New("that is your own card: add your friend's. If they run a copy of your directory, they need \"wick renew\" first")
 		}
 		addresses, err := chooseAddresses(at, theirs.Addresses)

@@ -11,9 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/card"
+	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/doctor"
 	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/tunnel"
 )
 
 func initCommand(a *app) *cobra.Command {
@@ -97,7 +98,7 @@ func (a *app) printCard(at []string) error {
 	if err != nil {
 		return err
 	}
-	own := card.Card{Network: config.Network, Key: node.TunnelKey(dir.Secret()).Public()}
+	own := card.Card{Network: config.Network, Key: ownKey(dir)}
 	if own.Addresses, err = chooseAddresses(at, ownAddresses(config)); err != nil {
 		return err
 	}
@@ -183,4 +184,8 @@ func renewCommand(a *app) *cobra.Command {
 			return a.printCard(nil)
 		},
 	}
+}
+
+func ownKey(dir *home.Dir) tunnel.PublicKey {
+	return tunnel.NewPrivateKey(claim.Derive(dir.Secret(), "wick tunnel key 1")).Public()
 }
