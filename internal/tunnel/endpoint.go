@@ -1,39 +1,202 @@
 package tunnel
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"net/netip"
+	"slices"
 	"time"
 )
 
+const (
+	indexMask = 1<<24 - 1
+	// limiterBurst is how far ahead of the member's rate limit a burst may run.
+	limiterBurst = 20 * time.Millisecond
+	// A gap of stallAfter between calls means that the process was kept from
+	// running. It then has stallGrace to read what came, before it judges silence.
+	stallAfter = heartbeatInterval + heartbeatSlack
+	stallGrace = 50 * time.Millisecond
+)
+
 // Endpoint holds all tunnels of one router. It is not safe for concurrent use.
-type Endpoint struct{}
+type Endpoint struct {
+	config      Config
+	wire        Wire
+	handler     Handler
+	version     uint8
+	networkHash [8]byte
+
+	byID      [MaxPeers]*peer
+	peers     []*peer
+	turn      int    // who sends first, which matters under a rate limit
+	indexSalt uint32 // keeps peer numbers off the wire
+
+	now        time.Duration // of the latest call
+	nextTick   time.Duration
+	graceUntil time.Duration
+
+	rateLimit float64
+	limiter   pacer
+	held      int // payloads that wait for earlier ones, over all peers
+	stats     Stats
+
+	// Working memory, here so that handling a packet allocates nothing.
+	nonce   [nonceSize]byte
+	frame   frame
+	ack     ack
+	scratch [maxHelloSize]byte
+}
 
 // New returns an Endpoint without friends.
-func New(Config, Wire, Handler) *Endpoint { return &Endpoint{} }
+func New(config Config, wire Wire, handler Handler) *Endpoint {
+	hash := sha256.Sum256([]byte("wick tunnel network" + config.Network))
+	return &Endpoint{
+		config: config, wire: wire, handler: handler, version: Version, networkHash: [8]byte(hash[:]),
+		indexSalt: uint32(config.Rand.Uint64()), now: longAgo, nextTick: Never, graceUntil: longAgo,
+		limiter: pacer{busyUntil: longAgo},
+	}
+}
 
-// SetPeer adds a friend or updates one.
-func (*Endpoint) SetPeer(time.Duration, PeerID, PublicKey, []netip.AddrPort) {}
+// SetPeer adds a friend, or updates its addresses. Without addresses we wait to
+// be dialled. Another key under the same id replaces the friend, as after RemovePeer.
+func (e *Endpoint) SetPeer(now time.Duration, id PeerID, key PublicKey, addresses []netip.AddrPort) {
+	e.advance(now)
+	if p := e.byID[id]; p != nil && p.key != key {
+		e.RemovePeer(now, id)
+	}
+	if e.byID[id] == nil {
+		e.byID[id] = newPeer(e, now, id, key)
+		e.peers = append(e.peers, e.byID[id])
+	}
+	if e.nextTick == Never {
+		// A random phase keeps routers that started together from waking together.
+		e.nextTick = now + 1 + time.Duration(e.config.Rand.Uint64()%uint64(heartbeatInterval))
+	}
+	e.byID[id].setAddresses(addresses)
+}
 
-// RemovePeer forgets a friend.
-func (*Endpoint) RemovePeer(time.Duration, PeerID) {}
+// RemovePeer forgets a friend, calling Down first if its tunnel was up.
+func (e *Endpoint) RemovePeer(now time.Duration, id PeerID) {
+	p := e.byID[id]
+	if p == nil {
+		return
+	}
+	p.endSequence(now)
+	e.byID[id] = nil
+	e.peers = slices.DeleteFunc(e.peers, func(other *peer) bool { return other == p })
+	if len(e.peers) == 0 {
+		e.nextTick = Never
+	}
+}
 
-// Receive takes one datagram.
-func (*Endpoint) Receive(time.Duration, netip.AddrPort, []byte) {}
+// advance notices time in which the process did not run. After a long pause our
+// friends have given us up, and what waits in the socket describes the past.
+func (e *Endpoint) advance(now time.Duration) {
+	gap := now - e.now
+	e.now = now
+	if gap >= downAfter {
+		for _, p := range e.peers {
+			p.fail(now)
+		}
+	} else if gap >= stallAfter {
+		e.graceUntil = now + stallGrace
+	}
+}
 
-// Wake says that Fill has something.
-func (*Endpoint) Wake(PeerID) {}
+// Receive takes one datagram, and may overwrite it. Call Flush after each batch.
+func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, datagram []byte) {
+	e.advance(now)
+	if !e.receive(now, unmap(from), datagram) {
+		e.stats.Dropped++
+	}
+}
 
-// Flush runs timers and sends.
-func (*Endpoint) Flush(time.Duration) {}
+func (e *Endpoint) receive(now time.Duration, from netip.AddrPort, datagram []byte) bool {
+	size := len(datagram)
+	switch {
+	case size >= packetOverhead && size <= MaxDatagram && datagram[0] == typePacket:
+		index := binary.BigEndian.Uint32(datagram) & indexMask
+		p := e.byID[(index^e.indexSalt)%MaxPeers]
+		return p != nil && p.receivePacket(now, from, index, datagram)
+	case size >= helloOverhead && size <= maxHelloSize && datagram[0] == typeHello:
+		for _, p := range e.peers {
+			if h, ok := p.openHello(datagram); ok {
+				p.receivedBytes += uint64(size + ipOverhead(from))
+				return p.receiveHello(now, from, h)
+			}
+		}
+	}
+	return false
+}
 
-// Deadline is when Flush is next due.
-func (*Endpoint) Deadline() time.Duration { return Never }
+// newIndex draws a name for a session, from which receive can tell the peer.
+func (e *Endpoint) newIndex(id PeerID) uint32 {
+	return (uint32(e.config.Rand.Uint64())*MaxPeers + (uint32(id)^e.indexSalt)%MaxPeers) & indexMask
+}
 
-// SetRateLimit caps sending.
-func (*Endpoint) SetRateLimit(int) {}
+// nonceFor encodes a packet number as Noise does for AES-GCM.
+func (e *Endpoint) nonceFor(number uint64) []byte {
+	binary.BigEndian.PutUint64(e.nonce[4:], number)
+	return e.nonce[:]
+}
 
-// Info describes a tunnel.
-func (*Endpoint) Info(time.Duration, PeerID) Info { return Info{} }
+// Wake says that Fill has something for a friend. It is asked at the next Flush
+// at which the tunnel can send.
+func (e *Endpoint) Wake(id PeerID) {
+	if p := e.byID[id]; p != nil {
+		p.woken = true
+	}
+}
 
-// Stats returns counters.
-func (*Endpoint) Stats() Stats { return Stats{} }
+// Flush runs the timers that are due and sends what may be sent.
+func (e *Endpoint) Flush(now time.Duration) {
+	e.advance(now)
+	if now >= e.nextTick {
+		e.nextTick += (now-e.nextTick)/heartbeatInterval*heartbeatInterval + heartbeatInterval
+		for _, p := range e.peers {
+			p.tick(now)
+		}
+	}
+	// Filling one tunnel may wake another that has had its turn.
+	for again := true; again; {
+		first := e.turn
+		for i := range e.peers {
+			turn := (first + i) % len(e.peers)
+			p, before := e.peers[turn], e.limiter.busyUntil
+			if p.flush(now); e.limiter.busyUntil != before && p.lastSent == now && p.hasData() {
+				e.turn = turn + 1
+			}
+		}
+		again = slices.ContainsFunc(e.peers, func(p *peer) bool {
+			return p.hasData() && !p.congestion.pacer.paused && !e.limiter.paused
+		})
+	}
+}
+
+// Deadline returns when Flush is next due. It is never before the latest call's now.
+func (e *Endpoint) Deadline() time.Duration {
+	at := e.nextTick
+	for _, p := range e.peers {
+		at = min(at, p.deadline())
+	}
+	return max(at, e.now)
+}
+
+// SetRateLimit caps what all tunnels together send, headers included; 0 lifts
+// the cap. Heartbeats and handshakes are exempt, so that no cap takes a tunnel down.
+func (e *Endpoint) SetRateLimit(bytesPerSecond int) {
+	if limit := float64(max(bytesPerSecond, 0)); limit != e.rateLimit {
+		e.rateLimit, e.limiter = limit, pacer{busyUntil: longAgo}
+	}
+}
+
+// Info describes the tunnel to a friend. It is zero for an unknown id.
+func (e *Endpoint) Info(now time.Duration, id PeerID) Info {
+	if p := e.byID[id]; p != nil {
+		return p.info(now)
+	}
+	return Info{}
+}
+
+// Stats returns the counters that belong to no friend.
+func (e *Endpoint) Stats() Stats { return e.stats }

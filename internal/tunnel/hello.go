@@ -1,0 +1,172 @@
+package tunnel
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+)
+
+// A hello is any message of the handshake. It is sealed under a key that only
+// the two friends can compute, so a stranger's datagram costs one AES-GCM check
+// a friend and gets no answer. Its head is the same in every version, so that
+// friends who cannot connect can still tell their members why.
+type hello struct {
+	version     uint8
+	kind        helloKind
+	fromLeader  bool
+	copied      bool
+	network     [8]byte
+	incarnation uint64 // drawn when the sender added us; new after each restart
+	counter     uint64
+	answers     uint64 // the incarnation whose hello this answers, or 0
+	body        []byte
+}
+
+type helloKind uint8
+
+const (
+	kindNotice   helloKind = iota // "we differ in version or network"; never answered
+	kindKnock                     // the follower asks the leader to initiate
+	kindInitiate                  // the first Noise message
+	kindRespond                   // the second
+)
+
+const (
+	nonceSize     = 12
+	helloHeadSize = 35
+	helloOverhead = 1 + nonceSize + helloHeadSize + tagSize
+	maxHelloSize  = 512
+
+	helloFromLeader = 1
+	helloCopied     = 2
+)
+
+func (h *hello) append(b []byte) []byte {
+	var bits byte
+	if h.fromLeader {
+		bits |= helloFromLeader
+	}
+	if h.copied {
+		bits |= helloCopied
+	}
+	b = append(append(b, h.version, byte(h.kind), bits), h.network[:]...)
+	b = binary.BigEndian.AppendUint64(b, h.incarnation)
+	b = binary.BigEndian.AppendUint64(b, h.counter)
+	b = binary.BigEndian.AppendUint64(b, h.answers)
+	return append(b, h.body...)
+}
+
+func parseHello(b []byte) (hello, bool) {
+	if len(b) < helloHeadSize {
+		return hello{}, false
+	}
+	return hello{
+		version:     b[0],
+		kind:        helloKind(b[1]),
+		fromLeader:  b[2]&helloFromLeader != 0,
+		copied:      b[2]&helloCopied != 0,
+		network:     [8]byte(b[3:]),
+		incarnation: binary.BigEndian.Uint64(b[11:]),
+		counter:     binary.BigEndian.Uint64(b[19:]),
+		answers:     binary.BigEndian.Uint64(b[27:]),
+		body:        b[helloHeadSize:],
+	}, true
+}
+
+func (p *peer) sendHello(now time.Duration, to netip.AddrPort, kind helloKind, answers uint64, body []byte) {
+	e := p.endpoint
+	p.hellos++
+	h := hello{
+		version: e.version, kind: kind, fromLeader: p.leader, copied: now-p.duplicateAt < duplicateMemory,
+		network: e.networkHash, incarnation: p.incarnation, counter: p.hellos, answers: answers, body: body,
+	}
+	const start = 1 + nonceSize
+	b := e.wire.Buffer()[:start]
+	b[0] = typeHello
+	_, _ = e.config.Rand.Read(b[1:]) // cannot fail
+	b = h.append(b)
+	b = p.pairKey.Seal(b[:start], b[1:start], b[start:], nil)
+	e.wire.Send(to, b)
+	p.sentBytes += uint64(len(b) + ipOverhead(to))
+}
+
+// openHello returns the hello in a datagram, if this friend sealed it.
+func (p *peer) openHello(datagram []byte) (hello, bool) {
+	if p.pairKey == nil {
+		return hello{}, false
+	}
+	plain, err := p.pairKey.Open(p.endpoint.scratch[:0], datagram[1:1+nonceSize], datagram[1+nonceSize:], nil)
+	if err != nil {
+		return hello{}, false
+	}
+	h, ok := parseHello(plain)
+	return h, ok && h.fromLeader != p.leader // or else it is our own, reflected
+}
+
+// receiveHello reports whether the hello was of any use.
+func (p *peer) receiveHello(now time.Duration, from netip.AddrPort, h hello) bool {
+	if h.answers != 0 && h.answers != p.incarnation || !p.acquaintances.admit(h.incarnation, h.counter, p.theirIncarnation()) {
+		return false
+	}
+	p.lastHello = now
+	if h.copied && h.answers != 0 {
+		p.copiedAt = now
+	}
+	e := p.endpoint
+	if h.version != e.version || h.network != e.networkHash {
+		p.mismatchAt, p.mismatchVersion = now, h.version
+		if h.answers == 0 {
+			p.sendHello(now, from, kindNotice, h.incarnation, nil)
+		}
+		return true
+	}
+	p.mismatchAt = longAgo
+	switch {
+	case h.kind == kindKnock && p.leader:
+		return p.receiveKnock(now, from, h)
+	case h.kind == kindInitiate && !p.leader:
+		return p.receiveInitiation(now, from, h)
+	case h.kind == kindRespond && p.leader:
+		return p.receiveResponse(now, from, h)
+	}
+	return false
+}
+
+// acquaintances remembers the friend's recent incarnations, oldest first.
+// It filters replayed hellos without a clock.
+type acquaintances []acquaintance
+
+type acquaintance struct {
+	incarnation, counter uint64
+	replaced             bool // it had the tunnel, until another took over
+}
+
+const maxAcquaintances = 16
+
+func (list acquaintances) find(incarnation uint64) *acquaintance {
+	for i := range list {
+		if list[i].incarnation == incarnation {
+			return &list[i]
+		}
+	}
+	return nil
+}
+
+// admit reports whether a hello is newer than all others of its incarnation.
+// The incarnation keep is never forgotten.
+func (list *acquaintances) admit(incarnation, counter, keep uint64) bool {
+	if known := list.find(incarnation); known != nil {
+		isNew := counter > known.counter
+		known.counter = max(known.counter, counter)
+		return isNew
+	}
+	if len(*list) == maxAcquaintances {
+		oldest := 0
+		if (*list)[0].incarnation == keep {
+			oldest = 1
+		}
+		*list = append((*list)[:oldest], (*list)[oldest+1:]...)
+	}
+	*list = append(*list, acquaintance{incarnation: incarnation, counter: counter})
+	return true
+}

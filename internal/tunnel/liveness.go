@@ -1,0 +1,169 @@
+package tunnel
+
+import "time"
+
+const (
+	// A new tunnel sends openingPings in quick succession and comes up after
+	// samplesBeforeUp answers, so that routing starts with a good round trip.
+	openingPings        = 10
+	openingPingInterval = 4 * time.Millisecond
+	samplesBeforeUp     = 8
+	// idlePingInterval keeps delays measured on a tunnel without traffic.
+	idlePingInterval = 5 * time.Second
+
+	// Each failure is remembered for flapMemory after the one before is
+	// forgotten. Beyond freeFlaps of them, a link must work for a while before it
+	// counts as up: firstHold, doubling up to maxHold.
+	flapMemory = 15 * time.Second
+	freeFlaps  = 4
+	firstHold  = time.Second
+	maxHold    = 8 * time.Second
+)
+
+// liveness decides whether a tunnel is up.
+type liveness struct {
+	up    bool
+	since time.Duration // of the last change of up
+
+	lastHeard, lastSent time.Duration
+	theirFlags          flags // of the friend's newest packet
+	deaf                bool  // we have heard nothing for downAfter
+
+	// A link is proven once a packet numbered proveFrom or above is
+	// acknowledged. Packets that sat in a buffer cannot do that.
+	proven    bool
+	proveFrom uint64
+	pings     int
+	lastPing  time.Duration
+
+	flapsUntil time.Duration // when all failures will have been forgotten
+	holding    bool
+	holdUntil  time.Duration
+}
+
+func (p *peer) stateFlags(now time.Duration) (f flags) {
+	if now-p.lastHeard >= suspectAfter {
+		f |= flagSuspect
+	}
+	if p.deaf {
+		f |= flagDeaf
+	}
+	if p.holding {
+		f |= flagHolding
+	}
+	if now-p.duplicateAt < duplicateMemory {
+		f |= flagCopied
+	}
+	return f
+}
+
+// hear takes note of the friend's newest packet.
+func (p *peer) hear(now time.Duration, f flags) {
+	p.lastHeard, p.theirFlags, p.deaf = now, f, false
+	if f&flagCopied != 0 {
+		p.copiedAt = now
+	}
+	if f&flagDeaf != 0 && p.proven {
+		p.fail(now)
+	} else if f&flagHolding != 0 {
+		p.goDown(now)
+	}
+	if p.holding && now >= p.holdUntil { // only a packet ends a hold: the link may have died again
+		p.holding = false
+		p.ping(now)
+	}
+}
+
+func (p *peer) prove(now time.Duration) {
+	if p.proven || p.rtt.samples < samplesBeforeUp {
+		return
+	}
+	p.proven, p.holdUntil = true, now
+	if flaps := int((p.flapsUntil - now + flapMemory - 1) / flapMemory); flaps > freeFlaps {
+		p.holding, p.holdUntil = true, now+min(firstHold<<(flaps-freeFlaps-1), maxHold)
+		p.sendControl(now, flagPing, 0)
+	}
+}
+
+func (p *peer) tryUp(now time.Duration) {
+	if p.up || !p.proven || p.holding || p.theirFlags&flagHolding != 0 {
+		return
+	}
+	fresh := !p.begun
+	p.up, p.begun, p.woken, p.since = true, true, true, now
+	p.endpoint.handler.Up(now, p.id, fresh)
+	p.deliverHeld(now)
+}
+
+// fail handles a link that has stopped working in one direction or both.
+func (p *peer) fail(now time.Duration) {
+	if p.proven {
+		const mostFlaps = freeFlaps + 4
+		p.flapsUntil = min(max(p.flapsUntil, now)+flapMemory, now+mostFlaps*flapMemory)
+	}
+	p.proven, p.holding, p.proveFrom = false, false, p.sent.end
+	p.goDown(now)
+}
+
+func (p *peer) goDown(now time.Duration) {
+	if p.up {
+		p.up, p.since, p.resumableFrom = false, now, now
+		p.abandonFlight()
+		p.endpoint.handler.Down(now, p.id)
+	}
+}
+
+// deafAt is when silence will mean failure. A process that has just been kept
+// from running first gets a moment to read what came meanwhile.
+func (p *peer) deafAt() time.Duration {
+	if p.deaf {
+		return Never
+	}
+	return min(max(p.lastHeard+downAfter, p.endpoint.graceUntil), p.lastHeard+2*downAfter)
+}
+
+// pingAt is when the next ping is due, apart from heartbeats.
+func (p *peer) pingAt() time.Duration {
+	switch {
+	case p.deaf || p.theirFlags&flagDeaf != 0:
+		return Never
+	case p.proven:
+		return max(p.lastHeard+suspectAfter, p.lastPing+pingInterval)
+	case p.pings < openingPings:
+		return p.lastPing + openingPingInterval
+	default:
+		return p.lastPing + pingInterval
+	}
+}
+
+func (p *peer) ping(now time.Duration) {
+	p.lastPing, p.pings = now, min(p.pings+1, openingPings)
+	p.sendControl(now, flagPing, 0)
+}
+
+// watch runs the timers that take a tunnel up and down.
+func (p *peer) watch(now time.Duration) {
+	if now >= p.deafAt() {
+		p.deaf = true
+		p.fail(now)
+		p.ping(now) // if only our side is deaf, this is how the friend finds out
+	}
+	if now >= p.pingAt() {
+		p.ping(now)
+	}
+}
+
+func (p *peer) heartbeat(now time.Duration) {
+	switch {
+	case now-p.lastSent < heartbeatSlack:
+	case !p.proven || now-max(p.lastPing, p.lastData) >= idlePingInterval:
+		p.ping(now)
+	default:
+		p.sendControl(now, 0, 0)
+	}
+}
+
+func (p *peer) suspect(now time.Duration) bool {
+	unanswered := p.inFlight > 0 && now-p.waitingSince > p.rtt.smoothed+heartbeatInterval
+	return p.up && (unanswered || now-p.lastHeard >= suspectAfter || p.theirFlags&flagSuspect != 0)
+}

@@ -1,0 +1,34 @@
+package tunnel
+
+import "time"
+
+// pacer models a link of a given rate: it knows until when that link is busy
+// with what we have sent.
+type pacer struct {
+	busyUntil time.Duration
+	paused    bool // a burst has ended, and the next waits until it can be a long one
+}
+
+func (p *pacer) charge(now time.Duration, bytes int, bytesPerSecond float64) {
+	p.busyUntil = max(p.busyUntil, now) + time.Duration(float64(bytes)*float64(time.Second)/bytesPerSecond)
+}
+
+func (p *pacer) backlog(now time.Duration) time.Duration { return max(p.busyUntil-now, 0) }
+
+// allows reports whether a packet may leave, keeping the backlog near burst at most.
+func (p *pacer) allows(now, burst time.Duration) bool {
+	if p.paused {
+		p.paused = p.backlog(now) > burst/2
+	} else {
+		p.paused = p.backlog(now) >= burst
+	}
+	return !p.paused
+}
+
+// resumeAt leaves a quarter of the burst for the timer to be late.
+func (p *pacer) resumeAt(burst time.Duration) time.Duration {
+	if !p.paused {
+		return longAgo
+	}
+	return p.busyUntil - burst/4
+}

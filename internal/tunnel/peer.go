@@ -1,0 +1,216 @@
+package tunnel
+
+import (
+	"bytes"
+	"crypto/cipher"
+	"math"
+	"net/netip"
+	"time"
+)
+
+const (
+	// shrinkAfter without data, a tunnel gives back the memory of its queues.
+	shrinkAfter = 30 * time.Second
+	// problemMemory is how long a hello explains why a tunnel is down.
+	problemMemory = 10 * time.Second
+)
+
+// peer is our end of one tunnel.
+type peer struct {
+	endpoint *Endpoint
+	id       PeerID
+	woken    bool // Fill may have something
+	address  netip.AddrPort
+	liveness
+	transfer
+	congestion congestion
+
+	key         PublicKey
+	pairKey     cipher.AEAD // seals hellos; nil if the friend's key is unusable
+	leader      bool
+	incarnation uint64
+
+	addresses     []netip.AddrPort
+	dialNow       bool
+	dials         uint
+	lastDial      time.Duration
+	hellos        uint64
+	acquaintances acquaintances
+	exchanges     pacer
+
+	// For Info.
+	lastHello, mismatchAt, duplicateAt, copiedAt time.Duration
+	mismatchVersion                              uint8
+	theirUplinkKbit                              int
+	sentBytes, receivedBytes                     uint64
+	sentPackets, lostPackets                     uint64
+}
+
+// transfer is all that ends with a sequence. Packet numbers, which are the
+// nonces, run on from one session to the next, so the keys must end with it too.
+type transfer struct {
+	sequence      uint64 // its name; 0 if there is none
+	begun         bool   // the handler has been told of it
+	resumableFrom time.Duration
+
+	current, previous   *session
+	attempt             *attempt // the leader's
+	offer, offerToOther *session // the follower's, unconfirmed: for the present incarnation, and for any other
+
+	sent         ring[sentPacket] // by packet number
+	outgoing     ring[*segment]   // by payload number; nil once acknowledged
+	resend       ring[uint64]
+	inFlight     int
+	acked        uint64 // one above the largest packet number acknowledged
+	reorders     bool
+	lossAt       time.Duration
+	tailProbeAt  time.Duration
+	tailProbes   int
+	waitingSince time.Duration
+	lastData     time.Duration
+
+	incoming ring[*segment] // by payload number; nil until received
+	held     int
+	lastHeld time.Duration
+
+	rtt      roundTrips
+	path     pathSize
+	arrivals arrivals
+}
+
+func newPeer(e *Endpoint, now time.Duration, id PeerID, key PublicKey) *peer {
+	p := &peer{
+		endpoint: e, id: id, key: key,
+		pairKey:     e.config.Key.pairKey(key),
+		leader:      bytes.Compare(e.config.Key.public[:], key[:]) > 0,
+		incarnation: e.config.Rand.Uint64() | 1,
+		congestion:  newCongestion(e.config.UplinkKbit),
+		liveness:    liveness{since: now, lastHeard: longAgo, lastSent: longAgo, flapsUntil: longAgo},
+		exchanges:   pacer{busyUntil: now},
+		lastDial:    longAgo, lastHello: longAgo, mismatchAt: longAgo, duplicateAt: longAgo, copiedAt: longAgo,
+	}
+	p.congestion.pacer.busyUntil = now
+	p.endSequence(now)
+	return p
+}
+
+// endSequence discards all payloads and keys.
+func (p *peer) endSequence(now time.Duration) {
+	p.fail(now)
+	p.countHeld(-p.held)
+	p.transfer = transfer{
+		resumableFrom: now, lossAt: Never, lastData: now,
+		arrivals: arrivals{ackAt: Never, reorderedAt: longAgo},
+	}
+	p.deaf, p.theirFlags, p.proveFrom, p.pings, p.lastPing = true, 0, 0, 0, longAgo
+}
+
+// tick does what all tunnels do together, in one wake-up.
+func (p *peer) tick(now time.Duration) {
+	if p.pairKey == nil {
+		return
+	}
+	p.expireKeys(now)
+	if p.current != nil {
+		p.detectLosses(now) // forgets old pings
+		p.congestion.rest(now, p.sent.end, p.rtt.recent.least())
+		p.heartbeat(now)
+	}
+	p.dialOnTick(now)
+	if now-p.lastData > shrinkAfter {
+		p.sent.shrink()
+		p.outgoing.shrink()
+		p.resend.shrink()
+	}
+	if now-p.lastHeld > shrinkAfter {
+		p.incoming.shrink()
+	}
+}
+
+// flush runs this tunnel's own timers, and sends what it may.
+func (p *peer) flush(now time.Duration) {
+	if p.dialNow {
+		p.dial(now)
+	}
+	if p.current == nil {
+		return
+	}
+	p.watch(now)
+	if now >= p.lossAt {
+		p.detectLosses(now)
+	}
+	p.sendData(now)
+	if p.inFlight > 0 && now >= p.tailProbeAt {
+		p.probeTail(now)
+	}
+	// Being awake anyway, we send an acknowledgement that would soon need a timer.
+	if p.arrivals.ackAt <= now+maxAckDelay/4 {
+		if p.proven {
+			p.sendControl(now, 0, 0)
+		} else {
+			p.ping(now)
+		}
+	}
+	if now >= p.searchAt() {
+		p.searchPath(now)
+	}
+}
+
+// searchAt is when to try larger packets: not while the link is known to be broken.
+func (p *peer) searchAt() time.Duration {
+	if p.deaf || p.theirFlags&flagDeaf != 0 {
+		return Never
+	}
+	return p.path.nextSearch()
+}
+
+func (p *peer) deadline() time.Duration {
+	if p.dialNow {
+		return longAgo
+	}
+	if p.current == nil {
+		return Never
+	}
+	at := min(p.deafAt(), p.pingAt(), p.lossAt, p.searchAt(), p.arrivals.ackAt)
+	if p.inFlight > 0 {
+		at = min(at, p.tailProbeAt)
+	}
+	if p.hasData() {
+		at = min(at, max(p.congestion.pacer.resumeAt(p.congestion.burst), p.endpoint.limiter.resumeAt(limiterBurst)))
+	}
+	return at
+}
+
+func (p *peer) info(now time.Duration) Info {
+	heard := max(p.lastHeard, p.lastHello)
+	info := Info{
+		Up: p.up, Suspect: p.suspect(now),
+		Duplicate: now-p.duplicateAt < duplicateMemory, Copied: now-p.copiedAt < duplicateMemory,
+		MinRTT: p.rtt.steady, RTT: p.rtt.smoothed, Rate: int(min(p.congestion.rate, math.MaxInt32)),
+		PeerUplinkKbit: p.theirUplinkKbit, Address: p.address, Datagram: p.path.datagram,
+		Since: p.since, Heard: heard != longAgo,
+		SentBytes: p.sentBytes, ReceivedBytes: p.receivedBytes, SentPackets: p.sentPackets, LostPackets: p.lostPackets,
+	}
+	if info.Heard {
+		info.LastHeard, info.PeerVersion = heard, int(p.endpoint.version)
+	}
+	if p.up {
+		return info
+	}
+	mismatch := now-p.mismatchAt < problemMemory
+	switch {
+	case mismatch && p.mismatchVersion != p.endpoint.version:
+		info.Problem, info.PeerVersion = OtherVersion, int(p.mismatchVersion)
+	case mismatch:
+		info.Problem = OtherNetwork
+	case p.proven:
+		info.Problem = Flapping
+	case now-heard < downAfter || now-p.lastHello < 2*slowDialInterval:
+		info.Problem = OneWay
+	case len(p.addresses) == 0 && !p.address.IsValid():
+		info.Problem = NoAddress
+	default:
+		info.Problem = NoAnswer
+	}
+	return info
+}

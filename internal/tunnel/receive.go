@@ -1,0 +1,118 @@
+package tunnel
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+)
+
+// Payloads that wait for an earlier one take memory that a hostile friend could
+// pin. Each friend may always hold a few; the rest come from a common budget.
+const (
+	heldPerPeer = 512
+	heldInAll   = 2 * sequenceWindow
+)
+
+// receivePacket takes a datagram of typePacket, and reports whether it was genuine and new.
+func (p *peer) receivePacket(now time.Duration, from netip.AddrPort, index uint32, datagram []byte) bool {
+	s := p.sessionByIndex(index)
+	if s == nil {
+		return false
+	}
+	number := uint64(binary.BigEndian.Uint32(datagram[4:]))
+	if s.sequence == p.sequence {
+		if number = expand(uint32(number), p.arrivals.next); !p.arrivals.isNew(number) {
+			return false
+		}
+	}
+	e, f := p.endpoint, &p.endpoint.frame
+	plain, err := s.receive.Open(datagram[headerSize:headerSize], e.nonceFor(number), datagram[headerSize:], datagram[:headerSize])
+	if err != nil || !f.parse(plain) {
+		return false
+	}
+	if s != p.current && s != p.previous && !p.adopt(now, s, from) {
+		return false
+	}
+	if f.flags&flagData != 0 && !p.hasRoomFor(f) {
+		return false
+	}
+	s.packets++
+	s.confirmed = true
+	p.receivedBytes += uint64(len(datagram) + ipOverhead(from))
+
+	newest := number >= p.arrivals.next
+	p.arrivals.add(now, number, f.flags)
+	if newest {
+		p.moveTo(now, from)
+		p.hear(now, f.flags)
+	}
+	if f.flags&flagAck != 0 {
+		p.receiveAck(now, &f.ack)
+	}
+	if f.flags&flagData != 0 {
+		p.receiveData(now, f)
+	}
+	if !p.up {
+		p.tryUp(now)
+	}
+	if p.arrivals.ackOverdue() {
+		p.sendControl(now, 0, 0)
+	}
+	return true
+}
+
+func (p *peer) hasRoomFor(f *frame) bool {
+	n := expand(f.sequence, p.incoming.first)
+	if n <= p.incoming.first {
+		return true
+	}
+	return n-p.incoming.first < sequenceWindow && (p.held < heldPerPeer || p.endpoint.held < heldInAll)
+}
+
+func (p *peer) receiveData(now time.Duration, f *frame) {
+	in := &p.incoming
+	n := expand(f.sequence, in.first)
+	if n < in.first {
+		return
+	}
+	whole := f.flags&flagPart == 0
+	if whole && n == in.first && in.len() == 0 && p.begun {
+		in.skip()
+		p.endpoint.handler.Deliver(now, p.id, f.data)
+		return
+	}
+	for in.end <= n {
+		in.push(nil)
+	}
+	s := *in.at(n)
+	if s == nil {
+		s = newSegment(f.size, partsOf(f.size))
+		*in.at(n) = s
+		p.countHeld(1)
+		p.lastHeld = now
+	}
+	switch {
+	case s.size != f.size: // the friend contradicts itself
+	case whole:
+		copy(s.payload(), f.data)
+		s.missing = 0
+	default:
+		copy(s.part(f.part), f.data)
+		s.missing &^= 1 << f.part
+	}
+	p.deliverHeld(now)
+}
+
+func (p *peer) deliverHeld(now time.Duration) {
+	for in := &p.incoming; p.begun && in.len() > 0 && *in.front() != nil && (*in.front()).missing == 0; {
+		s := in.pop()
+		p.countHeld(-1)
+		p.endpoint.handler.Deliver(now, p.id, s.payload())
+		segmentPool.Put(s)
+	}
+}
+
+func (p *peer) countHeld(change int) {
+	p.held += change
+	p.endpoint.held += change
+}

@@ -1,0 +1,179 @@
+package tunnel
+
+import "time"
+
+const (
+	// pingLifetime is how long an unanswered ping is remembered.
+	pingLifetime = 3 * time.Second
+	// maxTailBackoff keeps tail probes frequent: a dead link soon goes down anyway.
+	maxTailBackoff = 2
+	// minReorderWindow is the least patience on a path that reorders.
+	minReorderWindow = 15 * time.Millisecond
+)
+
+// sentPacket is what we remember of a packet until its fate is known.
+type sentPacket struct {
+	at       time.Duration
+	queued   time.Duration // how long our own burst should hold it up at the bottleneck
+	sequence uint64
+	size     uint16
+	parts    partSet // none if it carries no payload
+	awaited  bool
+}
+
+func (p *peer) track(now time.Duration, record sentPacket) {
+	if !record.awaited && p.sent.len() == 0 {
+		p.sent.skip()
+		return
+	}
+	p.sent.push(record)
+	if record.parts != 0 {
+		if p.inFlight == 0 {
+			p.waitingSince = now
+		}
+		p.inFlight += int(record.size)
+		p.tailProbeAt = now + p.tailTimeout()
+	}
+}
+
+func (p *peer) tailTimeout() time.Duration {
+	return (p.rtt.smoothed + max(4*p.rtt.variation, 4*time.Millisecond) + maxAckDelay) << min(p.tailProbes, maxTailBackoff)
+}
+
+func (p *peer) unacknowledged(sequence uint64) *segment {
+	if !p.outgoing.has(sequence) {
+		return nil
+	}
+	return *p.outgoing.at(sequence)
+}
+
+func (p *peer) receiveAck(now time.Duration, a *ack) {
+	largest := expand(a.largest, p.sent.end)
+	if !p.sent.has(largest) {
+		return
+	}
+	newest := *p.sent.at(largest)
+	end := largest + 1
+	for i, run := range a.runs[:a.count] {
+		start := end - min(uint64(run), end-p.sent.first)
+		for n := start; n < end && i%2 == 0; n++ {
+			p.acknowledged(now, n)
+		}
+		end = start
+	}
+	isNews := largest >= p.acked
+	if isNews {
+		p.acked, p.reorders = largest+1, a.reordered
+		p.waitingSince, p.tailProbes = now, 0
+		p.rtt.add(now, now-newest.at, a.delay)
+		if largest >= p.proveFrom && p.theirFlags&flagDeaf == 0 {
+			p.prove(now)
+		}
+	}
+	p.detectLosses(now)
+	if isNews {
+		p.congestion.observe(now, delaySample{
+			number: largest, next: p.sent.end, sent: newest.at, queued: newest.queued, arrival: a.arrival,
+		}, p.rtt.recent.least())
+	}
+}
+
+func (p *peer) acknowledged(now time.Duration, number uint64) {
+	record := p.sent.at(number)
+	if !record.awaited {
+		return
+	}
+	record.awaited = false
+	p.path.passed(number, int(record.size))
+	if record.parts == 0 {
+		return
+	}
+	p.lastData = now
+	p.inFlight -= int(record.size)
+	p.congestion.delivered(p.wireSize(int(record.size)))
+	s := p.unacknowledged(record.sequence)
+	if s == nil {
+		return
+	}
+	if s.missing &^= record.parts; s.missing != 0 {
+		return
+	}
+	segmentPool.Put(s)
+	*p.outgoing.at(record.sequence) = nil
+	for p.outgoing.len() > 0 && *p.outgoing.front() == nil {
+		p.outgoing.pop()
+	}
+}
+
+// detectLosses gives up on packets that a later one has overtaken: at once,
+// unless the path is known to reorder.
+func (p *peer) detectLosses(now time.Duration) {
+	p.lossAt = Never
+	for ; p.sent.len() > 0; p.sent.pop() {
+		record := p.sent.front()
+		if !record.awaited || record.parts == 0 && now-record.at > pingLifetime {
+			continue
+		}
+		if p.sent.first >= p.acked {
+			return
+		}
+		if p.reorders {
+			if at := record.at + p.rtt.smoothed + max(p.rtt.smoothed/4, minReorderWindow); now < at {
+				p.lossAt = at
+				return
+			}
+		}
+		if record.parts == 0 {
+			continue
+		}
+		p.lostPackets++
+		p.congestion.lost(p.wireSize(int(record.size)))
+		if s := p.requeue(record); s != nil {
+			s.losses++
+			p.path.lost(now, s, int(record.size))
+		}
+	}
+}
+
+// requeue takes a packet out of flight, and returns its payload if that has to be sent again.
+func (p *peer) requeue(record *sentPacket) *segment {
+	p.inFlight -= int(record.size)
+	s := p.unacknowledged(record.sequence)
+	if s == nil || s.missing&record.parts == 0 {
+		return nil
+	}
+	if s.lost == 0 {
+		p.resend.push(record.sequence)
+	}
+	s.lost |= record.parts
+	return s
+}
+
+// abandonFlight assumes that an outage took everything in flight. It says nothing about congestion.
+func (p *peer) abandonFlight() {
+	for ; p.sent.len() > 0; p.sent.pop() {
+		if record := p.sent.front(); record.awaited && record.parts != 0 {
+			p.requeue(record)
+		}
+	}
+	p.lossAt, p.tailProbes = Never, 0
+	p.congestion.restartMeasuring(p.sent.end)
+}
+
+// probeTail runs when the last packets of a burst go unacknowledged. It repeats
+// the oldest, which is usually the only one lost; the answer reveals any others.
+func (p *peer) probeTail(now time.Duration) {
+	p.tailProbes++
+	repeated := false
+	for n := p.sent.first; n < p.sent.end && !repeated; n++ {
+		record := *p.sent.at(n)
+		if s := p.unacknowledged(record.sequence); record.awaited && s != nil && s.missing&record.parts != 0 {
+			p.sendAgain(now, record.sequence, s.missing&record.parts, flagPing)
+			repeated = true
+		}
+	}
+	if !repeated || p.tailProbes > 1 {
+		p.sendControl(now, flagPing, 0) // small, in case the path has stopped passing large packets
+	}
+	p.tailProbeAt = now + p.tailTimeout()
+}

@@ -1,0 +1,59 @@
+package tunnel
+
+import "time"
+
+const (
+	recentWindow = 15 * time.Second
+	steadyWindow = 5 * time.Minute
+	// steadyMargin is the change in the least round trip that jitter cannot explain.
+	steadyMargin = 6 * time.Millisecond
+)
+
+// windowedMin is the least value of the last one or two windows.
+type windowedMin struct {
+	current, previous time.Duration
+	since             time.Duration
+	started           bool
+}
+
+func (w *windowedMin) add(now, window, value time.Duration) {
+	switch {
+	case !w.started:
+		*w = windowedMin{value, value, now, true}
+	case now-w.since >= window:
+		*w = windowedMin{value, w.current, now, true}
+	default:
+		w.current = min(w.current, value)
+	}
+}
+
+func (w *windowedMin) least() time.Duration { return min(w.current, w.previous) }
+
+// roundTrips estimates the delay of a path.
+type roundTrips struct {
+	smoothed, variation time.Duration
+	recent, long        windowedMin
+	// steady is the least round trip as shown to routing. It is measured before
+	// the tunnel carries anything, and then moves only in large steps: traffic
+	// yields more samples and so a lower minimum, which must not show in metrics.
+	steady  time.Duration
+	samples int
+}
+
+func (r *roundTrips) add(now, sample, ackDelay time.Duration) {
+	sample = max(sample, time.Microsecond)
+	r.recent.add(now, recentWindow, sample)
+	r.long.add(now, steadyWindow, sample)
+	least := r.long.least()
+	if r.samples < samplesBeforeUp || (least-r.steady).Abs() > steadyMargin+r.steady/8 {
+		r.steady = least
+	}
+
+	sample = max(sample-ackDelay, r.recent.least())
+	if r.samples == 0 {
+		r.smoothed, r.variation = sample, sample/4
+	}
+	r.variation += ((r.smoothed - sample).Abs() - r.variation) / 4
+	r.smoothed += (sample - r.smoothed) / 8
+	r.samples = min(r.samples+1, samplesBeforeUp)
+}

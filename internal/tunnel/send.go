@@ -1,0 +1,152 @@
+package tunnel
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"time"
+)
+
+// startPacket returns the wire's buffer, holding room for the header and flags
+// and any acknowledgement that is owed. Nothing changes until finishPacket.
+func (p *peer) startPacket(now time.Duration) ([]byte, flags) {
+	e := p.endpoint
+	b := e.wire.Buffer()[:headerSize+1]
+	if !p.arrivals.owesAck() {
+		return b, 0
+	}
+	p.arrivals.describe(now, uint32(p.incarnation), &e.ack)
+	return e.ack.append(b), flagAck
+}
+
+// finishPacket seals and sends b. record says what it carries.
+func (p *peer) finishPacket(now time.Duration, b []byte, f flags, record sentPacket) {
+	e, s := p.endpoint, p.current
+	number := p.sent.end
+	if f&flagData != 0 && p.congestion.drained {
+		f, p.congestion.drained = f|flagPing, false
+	}
+	binary.BigEndian.PutUint32(b, typePacket<<24|s.remoteIndex)
+	binary.BigEndian.PutUint32(b[4:], uint32(number))
+	b[headerSize] = byte(f | p.stateFlags(now))
+	b = s.send.Seal(b[:headerSize], e.nonceFor(number), b[headerSize:], b[:headerSize])
+	e.wire.Send(p.address, b)
+
+	s.packets++
+	p.lastSent = now
+	p.sentPackets++
+	p.sentBytes += uint64(len(b) + ipOverhead(p.address))
+	cost := p.wireSize(len(b))
+	if f&flagAck != 0 {
+		p.arrivals.ackSent()
+	}
+	if f&(flagAck|flagData) != 0 && e.rateLimit > 0 {
+		e.limiter.charge(now, cost, e.rateLimit)
+	}
+	record.at, record.size, record.awaited = now, uint16(len(b)), f&(flagData|flagPing) != 0
+	if f&flagData != 0 {
+		p.congestion.pacer.charge(now, cost, p.congestion.rate)
+	}
+	record.queued = p.congestion.pacer.backlog(now)
+	p.track(now, record)
+}
+
+// sendControl sends a packet without a payload, padded to size if that is larger.
+func (p *peer) sendControl(now time.Duration, f flags, size int) {
+	b, ackFlag := p.startPacket(now)
+	if n := len(b); size-tagSize > n {
+		b = b[:size-tagSize]
+		clear(b[n:])
+	}
+	p.finishPacket(now, b, f|ackFlag, sentPacket{})
+}
+
+// sendData sends lost payloads and then new ones, for as long as it may.
+func (p *peer) sendData(now time.Duration) {
+	e := p.endpoint
+	for p.hasData() {
+		if !p.congestion.pacer.allows(now, p.congestion.burst) {
+			p.congestion.noteLimited(now)
+			return
+		}
+		if e.rateLimit > 0 && !e.limiter.allows(now, limiterBurst) {
+			return
+		}
+		if p.resend.len() > 0 {
+			p.sendLost(now)
+		} else {
+			p.sendNew(now)
+		}
+	}
+}
+
+// hasData reports whether only pacing keeps a payload from being sent.
+func (p *peer) hasData() bool {
+	return p.up && p.inFlight < p.congestion.window &&
+		(p.resend.len() > 0 || p.woken && p.outgoing.len() < sequenceWindow)
+}
+
+func (p *peer) sendNew(now time.Duration) {
+	b, f := p.startPacket(now)
+	b, f = p.makeRoom(b, f, MinPayload)
+	sequence := p.outgoing.end
+	b = binary.BigEndian.AppendUint32(b, uint32(sequence))
+	room := b[len(b) : p.path.datagram-tagSize : p.path.datagram-tagSize]
+
+	p.woken = false // before Fill, which may wake us again
+	n := p.endpoint.handler.Fill(now, p.id, room)
+	if n == 0 {
+		return
+	}
+	p.woken = true
+	s := newSegment(n, partsOf(n))
+	s.packet = p.sent.end
+	copy(s.payload(), room)
+	p.outgoing.push(s)
+	p.finishPacket(now, b[:len(b)+n], f|flagData, sentPacket{sequence: sequence, parts: s.missing})
+}
+
+// makeRoom leaves the acknowledgement out of a packet if size bytes of payload would not fit behind it.
+func (p *peer) makeRoom(b []byte, f flags, size int) ([]byte, flags) {
+	if len(b)+4+size+tagSize > p.path.datagram {
+		return b[:headerSize+1], 0
+	}
+	return b, f
+}
+
+func (p *peer) sendLost(now time.Duration) {
+	sequence := *p.resend.front()
+	s := p.unacknowledged(sequence)
+	if s != nil && s.lost&s.missing != 0 {
+		s.lost &^= p.sendAgain(now, sequence, s.lost&s.missing, 0)
+		if s.lost&s.missing != 0 {
+			return
+		}
+	}
+	if s != nil {
+		s.lost = 0
+	}
+	p.resend.pop()
+}
+
+// sendAgain sends a payload whole if it still fits the path, and else the first
+// of the wanted parts. It returns the parts that it sent.
+func (p *peer) sendAgain(now time.Duration, sequence uint64, wanted partSet, extra flags) partSet {
+	s := *p.outgoing.at(sequence)
+	b, f := p.startPacket(now)
+	parts := partsOf(s.size)
+	if s.size+dataOverhead <= p.path.datagram {
+		b, f = p.makeRoom(b, f, s.size)
+		b = binary.BigEndian.AppendUint32(b, uint32(sequence))
+		b = append(b, s.payload()...)
+	} else {
+		index := bits.TrailingZeros8(uint8(wanted))
+		parts = 1 << index
+		b, f = p.makeRoom(b, f, partHeaderSize+partSize)
+		f |= flagPart
+		b = binary.BigEndian.AppendUint32(b, uint32(sequence))
+		b = binary.BigEndian.AppendUint16(b, uint16(s.size))
+		b = append(append(b, byte(index)), s.part(index)...)
+	}
+	p.finishPacket(now, b, f|flagData|extra, sentPacket{sequence: sequence, parts: parts})
+	return parts
+}

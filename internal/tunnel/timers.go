@@ -1,0 +1,32 @@
+package tunnel
+
+import "time"
+
+// Version is the wire version. Friends must agree on it exactly.
+const Version = 1
+
+// Timers that a friend relies on. Tuning values sit with the code they tune.
+const (
+	// heartbeatInterval is the tick on which a router serves all its tunnels.
+	heartbeatInterval = 250 * time.Millisecond
+	// heartbeatSlack lets a packet sent this long before a tick stand in for the heartbeat.
+	heartbeatSlack = 50 * time.Millisecond
+	// maxAckDelay is the longest that an acknowledgement waits for company.
+	maxAckDelay = 20 * time.Millisecond
+
+	// After suspectAfter of silence we ping every pingInterval, so that only a
+	// dead link, and not a lossy one, stays silent until downAfter.
+	suspectAfter = 400 * time.Millisecond
+	pingInterval = 40 * time.Millisecond
+	downAfter    = 900 * time.Millisecond
+
+	// sequenceLifetime is how long a tunnel may be down and still resume.
+	sequenceLifetime = 150 * time.Second
+
+	rekeyAfter        = 5 * time.Minute
+	rekeyAfterPackets = 1 << 24
+	rejectAfter       = 10 * time.Minute
+)
+
+// longAgo stands for "not yet" in past times. Subtracting it cannot overflow.
+const longAgo = -Never / 4
