@@ -1,0 +1,101 @@
+package route
+
+import "time"
+
+// Limits of the protocol.
+const (
+	MaxFriends = 32
+	MaxBlocks  = 250_000
+	MaxDoors   = 25_000
+	MaxCost    = 40
+
+	// MaxID bounds the numbers by which a router refers to its blocks.
+	MaxID = 280_000
+
+	// A sender stops naming blocks when this many names are not yet credited.
+	// The upper half is kept for new beacons of established blocks.
+	nameWindow    = 2048
+	renewalWindow = 4096
+	creditBatch   = 256
+)
+
+type tuning struct {
+	tick                         time.Duration
+	improvementSlack, worseSlack metric
+	patience, repairLimit        time.Duration
+	extraWait                    float64
+}
+
+var defaultTuning = tuning{
+	tick: 20 * time.Millisecond, improvementSlack: 2, worseSlack: 6,
+	patience: 600 * time.Millisecond, repairLimit: 5 * time.Second, extraWait: 1,
+}
+
+// Timers.
+const (
+	maxExtraWait = 2 * time.Second
+	pullTimeout  = 2 * time.Second // then another friend is asked too
+	sweepPeriod  = 30 * time.Second
+
+	// See checkCaughtUp.
+	catchUpGrace = time.Second
+	catchUpQuiet = 500 * time.Millisecond
+	catchUpLimit = 30 * time.Second
+)
+
+// A link or a friend's route that has failed this often is used last. The
+// counts halve at each sweep.
+const (
+	unsteadyLinkFlaps  = 2
+	unsteadyRouteFlaps = 3
+)
+
+// Bounds on the work that one friend can cause.
+const (
+	maxPulls      = 256 // records asked for or waiting to be verified
+	checksPerTick = 32  // records verified in one call, about 3 ms
+	forgeryCost   = 16  // a forged record uses the allowance of this many
+	nearTokens    = 128 // further apart, two tokens are compared through the beacon
+)
+
+// Allowances per friend.
+var (
+	noveltyRate = rate{every: 5 * time.Millisecond, burst: 65_536} // new blocks, and beacons of restless ones
+	renewalRate = rate{every: 2 * time.Millisecond, burst: 32_768} // beacons of established blocks
+	hashRate    = rate{every: 2 * time.Microsecond, burst: 1 << 24}
+	pushRate    = rate{every: 10 * time.Millisecond, burst: 64} // records we send unasked
+)
+
+// Each new beacon heats its block, which cools in real time. A block is
+// established while its heat is at most calmHeat. In seconds.
+const (
+	beaconHeat  = 20
+	calmHeat    = 100
+	newbornHeat = calmHeat + 60
+	maxHeat     = 2 * calmHeat
+)
+
+// rate allows burst events at once, and after that one in every period.
+type rate struct {
+	every time.Duration
+	burst time.Duration // a count
+}
+
+// allowance is a token bucket, kept as the time at which it is full again.
+type allowance time.Duration
+
+func (a allowance) left(now time.Duration, r rate) bool {
+	return time.Duration(a)-now < r.every*r.burst
+}
+
+func (a *allowance) spend(now time.Duration, r rate, n int) {
+	*a = allowance(max(time.Duration(*a), now) + r.every*time.Duration(n))
+}
+
+func (a *allowance) take(now time.Duration, r rate) bool {
+	ok := a.left(now, r)
+	if ok {
+		a.spend(now, r, 1)
+	}
+	return ok
+}

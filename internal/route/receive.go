@@ -1,0 +1,185 @@
+package route
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+)
+
+// Receive takes in the bytes of one Fill at f. After an error the rest of them
+// is dropped; the table and the link stay usable.
+func (t *Table) Receive(now time.Duration, f Friend, messages []byte) error {
+	l := t.link(f)
+	if l == nil {
+		return nil
+	}
+	t.stats.BytesReceived += uint64(len(messages))
+	var m Message
+	var err error
+	for d := (Decoder{Network: t.config.Network, Rest: messages}); len(d.Rest) > 0 && err == nil; {
+		if err = d.Next(&m); err == nil {
+			err = t.receive(now, l, &m)
+		}
+	}
+	t.stats.Rejected += when[uint64](err != nil, 1)
+	if l.credit >= creditBatch {
+		t.wake(l)
+	}
+	return err
+}
+
+func (t *Table) receive(now time.Duration, l *link, m *Message) error {
+	switch m.Kind {
+	case Update:
+		t.stats.UpdatesReceived++
+		if m.Named {
+			return t.receiveName(now, l, m)
+		}
+		t.receiveBare(now, l, m)
+	case Pull:
+		if s := slot(m.ID); s < l.cells.len() && l.cells.at(s).is(bound) {
+			l.cells.at(s).set(wantsRecord)
+			l.enqueue(s, pulled)
+			t.wake(l)
+		}
+	case Credit:
+		l.uncredited -= int(min(m.Number, uint32(l.uncredited)))
+		t.wake(l)
+	case Sync:
+		if !l.toSynced {
+			l.queues[overdue].addAll(&l.queues[urgent])
+			l.queues[overdue].addAll(&l.queues[renewals])
+			l.relist()
+		}
+		l.theirSync, l.toSynced = m.Number, true
+		t.wake(l)
+	case Synced:
+		if l.up && !l.usable && m.Number == l.ourSync {
+			l.usable = true
+			t.touchVia(now, l)
+		}
+	case Listed:
+		if l.usable {
+			l.heardListed, l.friendCaughtUp = true, m.Number == 1
+			l.markListed()
+			t.scheduleTick(now)
+		}
+	}
+	return nil
+}
+
+func (t *Table) receiveName(now time.Duration, l *link, m *Message) error {
+	t.catchUp.lastNews = now
+	s, order := t.compare(&m.Name)
+	if order > 0 && (s != noSlot || m.Routed || !m.Name.Door) {
+		return t.park(now, l, m)
+	}
+	if o := l.offers[m.ID]; o != nil {
+		t.closeOffer(now, o)
+	}
+	l.credit++
+	t.adopt(now, l, s, m, m.Metric)
+	return nil
+}
+
+// adopt binds an ID to slot s, whose edition is at least as good as the one
+// that m names. A token in m is for tokenMetric.
+func (t *Table) adopt(now time.Duration, l *link, s slot, m *Message, tokenMetric metric) {
+	l.bind(m.ID, s)
+	if s == noSlot {
+		return
+	}
+	if c := l.cells.at(s); m.Name.Edition == t.blocks.at(s).edition {
+		c.set(holds)
+		t.apply(now, l, s, m, tokenMetric)
+	} else if c.is(holds) {
+		c.unset(holds | hasProved | routed | friendRepairing)
+		t.touch(now, s)
+	}
+}
+
+func (t *Table) receiveBare(now time.Duration, l *link, m *Message) {
+	if o := l.offers[m.ID]; o != nil {
+		t.amend(now, o, m)
+	} else if s := l.slotOf(m.ID); s != noSlot && l.cells.at(s).is(holds) {
+		t.apply(now, l, s, m, m.Metric)
+	}
+}
+
+// apply takes in an update on the edition that we hold.
+func (t *Table) apply(now time.Duration, l *link, s slot, m *Message, tokenMetric metric) {
+	b, c := t.blocks.at(s), l.cells.at(s)
+	wasFeasible := c.feasible(b.feasible)
+	if m.HasToken && !(c.is(hasProved) && tokenMetric >= c.metric) {
+		t.catchUp.lastNews = now
+		c.put(hasProved, t.checkToken(now, l, s, m, tokenMetric))
+		c.metric = tokenMetric
+	}
+	c.put(routed, m.Routed && c.is(hasProved) && m.Metric >= c.metric)
+	if c.is(routed) {
+		c.metric = m.Metric
+	}
+	if wasFeasible && !c.feasible(b.feasible) {
+		t.countFlap(now, &c.flaps)
+	}
+
+	c.put(friendRepairing, m.Repairing)
+	if m.Answer && m.AnswerRound == c.ourRound() {
+		c.unset(awaited)
+		c.put(waits, m.Waiting)
+	}
+	if m.Ask {
+		if m.AskRound != c.theirRound() && b.parent == int8(l.friend) {
+			b.parent = nobody // the repair that we were part of is over
+		}
+		c.rounds = c.rounds&^roundMask | m.AskRound
+		c.unset(toAnswer)
+		c.set(asked)
+	}
+	if m.Saved && !b.is(saved|isDoor) {
+		b.set(saved)
+		notify(t.config.Changed, b.address)
+	}
+	t.touch(now, s)
+}
+
+// checkToken reports whether m's token proves a metric. Tokens of one block
+// are usually a few hashes apart, so only the first needs the beacon.
+func (t *Table) checkToken(now time.Duration, l *link, s slot, m *Message, claimed metric) bool {
+	if !l.hashing.left(now, hashRate) {
+		l.unproved.add(slot(m.ID)) // the next sweep asks for it again
+		t.scheduleSweep(now)
+		return false
+	}
+	b := t.blocks.at(s)
+	low, high := int(min(claimed, b.proven)), int(max(claimed, b.proven))
+	hashes := high - low
+	var ok bool
+	switch {
+	case b.proven == noRoute || hashes > nearTokens:
+		record := t.read(s)
+		ok = record != nil && t.config.Verifier.Proves(&record.Beacon, m.Token, int(claimed))
+		// An edition's first good token is paid for by the allowance for editions.
+		hashes = when(!ok || b.proven != noRoute, hashesToCheckpoint(claimed))
+	case claimed < b.proven:
+		ok = b.chain.Advance(m.Token, low, high) == b.token
+	default:
+		ok = b.chain.Advance(b.token, low, high) == m.Token
+	}
+	l.hashing.spend(now, hashRate, hashes)
+	if ok {
+		b.learnToken(m.Token, claimed)
+	} else {
+		t.stats.Rejected++
+	}
+	return ok
+}
+
+// hashesToCheckpoint bounds the work of claim.Beacon.Proves.
+func hashesToCheckpoint(m metric) int {
+	const low = 1024
+	if m <= low {
+		return low / 2
+	}
+	return claim.MaxMetric - low
+}

@@ -1,0 +1,135 @@
+package route
+
+import "time"
+
+// A router without a feasible friend must forget its feasible distance before
+// it can take a longer route. That is safe once each friend has answered its
+// retraction or is refused (see Admits). All the waiting here only keeps it from
+// taking a route that is about to be retracted too.
+type repairPhase uint8
+
+const (
+	notRepairing    repairPhase = iota
+	awaitingAnswers             // the parent, if there is one, is not answered yet
+	awaitingRelease             // all have answered, and so have we
+	lingering                   // all have answered, and the repair began here
+)
+
+const nobody = -1
+
+func milliseconds(d time.Duration) uint32 { return uint32(d / time.Millisecond) }
+
+func (b *block) repairAge(now time.Duration) time.Duration {
+	return time.Duration(milliseconds(now)-b.repairBegan) * time.Millisecond
+}
+
+func (b *block) endRepairAt(age time.Duration) { b.repairWait = uint16(milliseconds(age)) }
+func (b *block) repairEnd() time.Duration      { return time.Duration(b.repairWait) * time.Millisecond }
+
+func (t *Table) beginRepair(now time.Duration, s slot) {
+	b := t.blocks.at(s)
+	b.unset(advertised | impatient)
+	b.repair, b.parent, b.repairBegan = awaitingAnswers, nobody, milliseconds(now)
+	b.endRepairAt(t.tuning.repairLimit)
+	for _, l := range t.links {
+		if c := l.cells.at(s); l.usable && c.is(asked) && c.is(friendRepairing) && c.metric < b.feasible {
+			b.parent = int8(l.friend)
+			break
+		}
+	}
+	t.retract(s)
+	t.repairing.add(s)
+	t.stats.Repairs++
+}
+
+// retract takes back our route from the friends that have it.
+func (t *Table) retract(s slot) {
+	for _, l := range t.links {
+		if c := l.cells.at(s); c.is(toldRoute) {
+			if !c.is(toAsk) {
+				c.rounds += 1 << 4
+			}
+			c.set(toAsk | awaited)
+			l.mark(s, urgent)
+		}
+	}
+}
+
+// repairIsOver moves the repair on, and reports whether it is time to forget
+// the feasible distance.
+func (t *Table) repairIsOver(now time.Duration, s slot) bool {
+	b := t.blocks.at(s)
+	if parent := t.link(Friend(b.parent)); parent == nil || !parent.usable || !parent.cells.at(s).is(friendRepairing) {
+		b.parent = nobody
+	}
+	allAnswered, onOffer := true, false
+	for _, l := range t.links {
+		if c := l.cells.at(s); !c.is(awaited) {
+			onOffer = onOffer || l.preference(s, noRoute) != unusable
+		} else if l.up && c.is(holds) {
+			allAnswered = false
+		}
+	}
+	age := b.repairAge(now)
+	if b.repair == awaitingAnswers && allAnswered {
+		b.repair = awaitingRelease
+		if b.parent == nobody {
+			b.repair = lingering
+			b.endRepairAt(min(b.repairEnd(), age+min(time.Duration(float64(age)*t.tuning.extraWait), maxExtraWait)))
+		}
+	}
+	b.put(impatient, age >= t.tuning.patience)
+	if age >= b.repairEnd() || b.repair == awaitingRelease && b.parent == nobody || b.is(impatient) && onOffer {
+		return true
+	}
+	t.scheduleRepair(now, b)
+	return false
+}
+
+// repairDue returns how long it is until a timer of b's repair runs out.
+func (t *Table) repairDue(now time.Duration, b *block) time.Duration {
+	due := b.repairEnd()
+	if !b.is(impatient) {
+		due = min(due, t.tuning.patience)
+	}
+	return due - b.repairAge(now)
+}
+
+func (t *Table) scheduleRepair(now time.Duration, b *block) {
+	t.repairAt = min(t.repairAt, t.onTick(now+t.repairDue(now, b)-time.Millisecond))
+}
+
+func (t *Table) wakeRepairs(now time.Duration) {
+	t.repairAt = Never
+	for s := range t.repairing.all() {
+		if b := t.blocks.at(s); t.repairDue(now, b) <= 0 {
+			t.unsettled.add(s)
+		} else {
+			t.scheduleRepair(now, b)
+		}
+	}
+}
+
+// endRepair releases the friends that wait or may come to. A new route is
+// urgent for all.
+func (t *Table) endRepair(s slot, withRoute bool) {
+	t.blocks.at(s).repair = notRepairing
+	t.repairing.remove(s)
+	for _, l := range t.links {
+		if withRoute && t.transit || l.cells.at(s).is(waits|awaited) {
+			l.mark(s, urgent)
+		}
+	}
+}
+
+// answer answers every ask that can be.
+func (t *Table) answer(s slot) {
+	b := t.blocks.at(s)
+	for _, l := range t.links {
+		if c := l.cells.at(s); c.is(asked) && (b.repair != awaitingAnswers || b.parent != int8(l.friend)) {
+			c.unset(asked)
+			c.set(toAnswer)
+			l.mark(s, urgent)
+		}
+	}
+}
