@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"context"
 	"net"
+	"net/http"
 	"time"
 
 	"lanternwick.org/wick/internal/control"
@@ -22,20 +23,23 @@ type Open func(ctx context.Context, host string, port uint16) (control.Stream, e
 // Serve is the proxy on listener, until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, open Open) {
 	web := newWebProxy(open)
-	relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) {
-		c := &client{Conn: conn, in: bufio.NewReaderSize(conn, 512)}
-		_ = c.SetReadDeadline(time.Now().Add(handshakeWait))
-		first, err := c.in.Peek(1)
-		switch {
-		case err != nil:
-		case first[0] == socksVersion:
-			serveSOCKS(ctx, c, open)
-		case first[0] == socks4Version:
-			_, _ = c.Write(socks4Refusal)
-		default:
-			relay.ServeHTTP(ctx, c, web)
-		}
-	})
+	relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) { serveClient(ctx, conn, open, web) })
+}
+
+// serveClient tells the protocols apart by their first byte.
+func serveClient(ctx context.Context, conn net.Conn, open Open, web http.Handler) {
+	c := &client{Conn: conn, in: bufio.NewReaderSize(conn, 512)}
+	_ = c.SetReadDeadline(time.Now().Add(handshakeWait))
+	first, err := c.in.Peek(1)
+	switch {
+	case err != nil:
+	case first[0] == socksVersion:
+		serveSOCKS(ctx, c, open)
+	case first[0] == socks4Version:
+		_, _ = c.Write(socks4Refusal)
+	default:
+		relay.ServeHTTP(ctx, c, web)
+	}
 }
 
 // client is a connection whose first bytes were read ahead.

@@ -28,7 +28,7 @@ const (
 	addressIPv6 = 4
 )
 
-// socksReply is the REP field. Those that refuse are errors.
+// socksReply is the REP field.
 type socksReply byte
 
 const (
@@ -42,11 +42,12 @@ const (
 )
 
 var (
-	socks4Refusal = []byte{0, 91, 0, 0, 0, 0, 0, 0}
-	errNoMethod   = errors.New("the client insists on authentication")
+	socks4Refusal  = []byte{0, 91, 0, 0, 0, 0, 0, 0}
+	errNoMethod    = errors.New("the client insists on authentication")
+	errVersion     = errors.New("the request is not SOCKS5")
+	errCommand     = errors.New("only CONNECT is supported")
+	errAddressType = errors.New("unknown address type")
 )
-
-func (socksReply) Error() string { return "SOCKS request refused" }
 
 func (r socksReply) message() []byte {
 	return []byte{socksVersion, byte(r), 0, addressIPv4, 0, 0, 0, 0, 0, 0}
@@ -90,7 +91,7 @@ func readSOCKSRequest(r io.Reader) (host string, port uint16, err error) {
 		return "", 0, err
 	}
 	if head[0] != socksVersion {
-		return "", 0, replyFailure
+		return "", 0, errVersion
 	}
 	if host, err = readSOCKSHost(r, head[3]); err != nil {
 		return "", 0, err
@@ -100,7 +101,7 @@ func readSOCKSRequest(r io.Reader) (host string, port uint16, err error) {
 		return "", 0, err
 	}
 	if head[1] != commandConnect {
-		return "", 0, replyBadCommand
+		return "", 0, errCommand
 	}
 	return host, binary.BigEndian.Uint16(rawPort), nil
 }
@@ -115,7 +116,7 @@ func readSOCKSHost(r io.Reader, kind byte) (string, error) {
 		size = 16
 	case addressIPv4:
 	default:
-		return "", replyBadAddressType
+		return "", errAddressType
 	}
 	raw, err := readBytes(r, size)
 	ip, _ := netip.AddrFromSlice(raw)
@@ -138,11 +139,13 @@ func readCounted(r io.Reader) ([]byte, error) {
 }
 
 func replyFor(err error) socksReply {
-	reply := replyFailure
 	switch {
 	case err == nil:
 		return replySucceeded
-	case errors.As(err, &reply):
+	case errors.Is(err, errCommand):
+		return replyBadCommand
+	case errors.Is(err, errAddressType):
+		return replyBadAddressType
 	case errors.Is(err, control.ErrBadHost):
 		return replyNotAllowed
 	case errors.Is(err, control.ErrRefused):
@@ -150,5 +153,5 @@ func replyFor(err error) socksReply {
 	case errors.Is(err, control.ErrUnknown), errors.Is(err, control.ErrUnreachable):
 		return replyHostUnreachable
 	}
-	return reply
+	return replyFailure
 }
