@@ -25,9 +25,10 @@ Host    publish                    put a folder on the mesh
         block                      list, rename or give up your host names
 Read    forward, connect           reach a service with ssh, git or rsync
         nickname                   a short name for a long host name
+        tun                        a network interface for every program (Linux)
 Keys    backup, restore, keys      keep your blocks safe: in a file, on paper, off the router
         rekey, renew               take a block back; give a copied router its own identity
-Check   status, doctor, ping       what works, and what to do if not
+Check   status, page, doctor, ping what works, and what to do if not
 Other   set, reload, demo, version, completion
 
 Every command takes --dir DIR (default $WICK_DIR, else your configuration folder).
@@ -67,9 +68,9 @@ func rootCommand(a *app) *cobra.Command {
 	root.AddCommand(
 		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a),
 		publishCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), blockCommand(a),
-		forwardCommand(a), connectCommand(a), nicknameCommand(a),
+		forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
-		statusCommand(a), doctorCommand(a), pingCommand(a),
+		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),
 		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a),
 	)
 	root.SetVersionTemplate("{{.Version}}\n")

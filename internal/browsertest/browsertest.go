@@ -1,0 +1,45 @@
+// Package browsertest loads pages in headless Chromium, for tests.
+package browsertest
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+// Load returns the document at url once it and its scripts have settled. It skips the test without Chromium.
+func Load(t testing.TB, url string, flags ...string) string {
+	t.Helper()
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("needs chromium on PATH")
+	}
+	profile, err := os.MkdirTemp("", "wick-chromium")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Not t.TempDir: Chromium's last processes may still be writing, which would fail the test.
+	defer func() { _ = os.RemoveAll(profile) }()
+	flags = append([]string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--user-data-dir=" + profile, "--virtual-time-budget=3000", "--dump-dom",
+		// Every name under .test is this machine, and no other name is looked up.
+		"--host-resolver-rules=MAP *.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+	}, flags...)
+	if os.Geteuid() == 0 {
+		flags = append(flags, "--no-sandbox") // it refuses to start as root otherwise
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	var log bytes.Buffer
+	browser := exec.CommandContext(ctx, chromium, append(flags, url)...)
+	browser.Stderr, browser.WaitDelay = &log, 5*time.Second
+	document, err := browser.Output()
+	if err != nil {
+		t.Fatalf("chromium: %v\n%s", err, &log)
+	}
+	return string(document)
+}
