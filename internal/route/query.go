@@ -159,3 +159,14 @@ func (t *Table) Stats() Stats {
 	stats.Repairing = t.repairing.len
 	return stats
 }
+
+// Blocks returns every block with a known claim, in no meaningful order.
+func (t *Table) Blocks() []claim.Address {
+	blocks := make([]claim.Address, 0, t.stats.Claims)
+	for s := range t.blocks.len() {
+		if b := t.blocks.at(s); b.is(used) && !b.is(isDoor) {
+			blocks = append(blocks, b.address)
+		}
+	}
+	return blocks
+}
