@@ -1,6 +1,9 @@
 package tunnel
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	defaultRate = 20e6 / 8 // bytes a second, when the uplink is unknown
@@ -27,44 +30,22 @@ const (
 	minTrialPackets = 8
 
 	// Each trial without a queue raises the rate by a step, and doubles the step.
-	firstStep       = 1.0 / 256
+	firstStep = 1.0 / 256
+	// Steps stay small until the rate is well clear of where it was last cut to,
+	// and start tiny at an uplink setting that has proved right.
+	stepNearCut     = 1.0 / 32
+	nearCut         = 1.2
 	firstStepAtHint = firstStep / 256
 
-	// overflowLoss is the loss, on top of twice the path's own, that counts as congestion.
+	// Loss is blamed on our rate when it is this much above twice the path's own.
+	mildLoss     = 0.04
 	overflowLoss = 0.08
+	maxOwnLoss   = 0.1
+	// outageGap without any arrival, and no queue after it, was an outage and not congestion.
+	outageGap = 3 * maxAckDelay
 	// restAfter without a backlog or a queue returns the rate to its resting value.
 	restAfter = time.Second
 )
-
-// delaySample describes the newest packet in an acknowledgement.
-type delaySample struct {
-	number, next uint64 // its number, and that of the next packet we shall send
-	sent, queued time.Duration
-	arrival      uint32 // on the friend's clock
-}
-
-// tally counts payload packets whose fate is known.
-type tally struct{ packets, bytes, lostPackets, lostBytes int }
-
-// stretch is a run of consecutive samples.
-type stretch struct {
-	first   delaySample
-	samples int
-	tally
-}
-
-func (s *stretch) add(sample delaySample) {
-	if s.samples == 0 {
-		*s = stretch{first: sample}
-	}
-	s.samples++
-}
-
-// spans returns how long the stretch took to send and to arrive.
-func (s *stretch) spans(last delaySample) (sending, arriving time.Duration) {
-	return last.sent + last.queued - s.first.sent - s.first.queued,
-		time.Duration(int32(last.arrival-s.first.arrival)) * time.Microsecond
-}
 
 // congestion chooses the sending rate. It lowers the rate when the one-way delay
 // shows a queue that lasts, or loss is far above the path's own; it raises the
@@ -76,31 +57,31 @@ type congestion struct {
 	burst  time.Duration
 	window int // bytes in flight; only a safeguard
 
+	hint    float64 // the configured uplink, or 0
+	resting float64 // the part of the hint that the path has not disproved
+	step    float64
+	cutTo   float64
+	ownLoss float64 // the share of packets that the path loses when not overloaded
 	// burstLimit falls when bursts overflow a buffer too shallow to show as delay.
 	burstLimit time.Duration
 	overflowAt time.Duration
 
-	hint    float64 // the configured uplink, or 0
-	resting float64 // the part of the hint that the path has not disproved
-	step    float64
-	ownLoss float64 // the share of packets that the path loses when not overloaded
+	delay       oneWayDelay
+	news        tally // since the last sample
+	lastSampled time.Duration
+	trialFrom   uint64  // packets from this number on were sent at the present rate
+	trial       stretch // since the last verdict
+	standing    stretch // since the queue last was below highQueue
 
-	clock     uint32 // the first sample's one-way delay, which includes the clocks' offset
-	baseDelay windowedMin
-
-	trialFrom  uint64  // packets from this number on were sent at the present rate
-	trial      stretch // since the last verdict
-	queue      stretch // since the delay last was below highQueue
-	leastQueue time.Duration
-	limited    bool // pacing held data back during the trial
-	afterCut   bool
-	drained    bool // the next packet should meet no queue, so its delay is worth a ping
-	limitedAt  time.Duration
-	queuedAt   time.Duration
+	limited   bool // pacing held data back during the trial
+	afterCut  bool
+	drained   bool // the next packet should meet no queue, so its delay is worth a ping
+	limitedAt time.Duration
+	queuedAt  time.Duration
 }
 
-func newCongestion(uplinkKbit int) congestion {
-	c := congestion{step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
+func newCongestion(now time.Duration, uplinkKbit int) congestion {
+	c := congestion{pacer: pacer{busyUntil: now}, step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
 	rate := defaultRate
 	if uplinkKbit > 0 {
 		c.hint = min(max(float64(uplinkKbit)*1000/8, minRate), maxRate)
@@ -112,7 +93,10 @@ func newCongestion(uplinkKbit int) congestion {
 
 func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 	if rate == c.hint && rate != c.rate {
-		c.step = firstStepAtHint
+		c.step = firstStep
+		if math.Abs(c.cutTo/c.hint-1) < 0.1 {
+			c.step = firstStepAtHint
+		}
 	}
 	c.rate = min(max(rate, minRate), maxRate)
 	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit)
@@ -121,152 +105,138 @@ func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 
 func (c *congestion) noteLimited(now time.Duration) { c.limited, c.limitedAt = true, now }
 
-func (c *congestion) delivered(bytes int) {
-	for _, t := range [...]*tally{&c.trial.tally, &c.queue.tally} {
-		t.packets++
-		t.bytes += bytes
-	}
-}
-
-func (c *congestion) lost(bytes int) {
-	c.delivered(bytes)
-	for _, t := range [...]*tally{&c.trial.tally, &c.queue.tally} {
-		t.lostPackets++
-		t.lostBytes += bytes
-	}
-}
-
+// restartMeasuring ignores all packets before next.
 func (c *congestion) restartMeasuring(next uint64) {
-	c.trialFrom, c.trial, c.queue, c.limited = next, stretch{}, stretch{}, false
+	c.trialFrom, c.trial, c.standing, c.limited = next, stretch{}, stretch{}, false
 }
 
-// forgetPath discards delays measured on a path that is no longer used.
-func (c *congestion) forgetPath(next uint64) {
-	c.baseDelay = windowedMin{}
-	c.restartMeasuring(next)
-}
-
-// queueingDelay returns how much longer the sample took than the fastest packets do.
-func (c *congestion) queueingDelay(now time.Duration, s delaySample) time.Duration {
-	oneWay := s.arrival - microseconds(s.sent)
-	if !c.baseDelay.started {
-		c.clock = oneWay
+// count notes the fate of a packet with a payload.
+func (c *congestion) count(number uint64, bytes int, lost bool) {
+	if number >= c.trialFrom {
+		c.news.count(bytes, lost)
 	}
-	delay := time.Duration(int32(oneWay-c.clock)) * time.Microsecond
-	c.baseDelay.add(now, recentWindow, delay)
-	return delay - c.baseDelay.least() - s.queued
 }
 
+// observe takes the sample of an acknowledgement, after its packets were counted.
 func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Duration) {
-	queue := c.queueingDelay(now, s)
+	s.queue = c.delay.queueing(now, s)
+	if s.sent-c.lastSampled > outageGap && s.queue < highQueue {
+		c.news.lostPackets, c.news.lostBytes = 0, 0
+	}
 	rate := c.rate
 	if s.number >= c.trialFrom {
-		rate = c.judge(now, s, queue)
+		c.trial.add(s, c.news)
+		if s.queue > highQueue {
+			c.standing.add(s, c.news)
+			c.queuedAt = now
+		} else {
+			c.standing = stretch{}
+		}
+		rate = c.judge(now)
 	}
+	c.news, c.lastSampled = tally{}, s.sent
 	c.setRate(rate, roundTrip)
 }
 
-// judge returns the rate to use after a sample that was sent at the present rate.
-func (c *congestion) judge(now time.Duration, s delaySample, queue time.Duration) float64 {
-	if c.trial.samples == 0 || queue < c.leastQueue {
-		c.leastQueue = queue
+// judge returns the rate that the evidence so far calls for.
+func (c *congestion) judge(now time.Duration) float64 {
+	trial, standing := &c.trial, &c.standing
+	switch {
+	case trial.lostMoreThan(overflowLoss+2*c.ownLoss, minTrialPackets):
+		return c.cut(now, trial, true)
+	case standing.samples >= minTrialSamples && standing.packets >= minTrialPackets && standing.arriving() >= minTrialTime:
+		return c.cut(now, standing, standing.last.queue > fullQueue && standing.lostPackets > 0)
+	case standing.samples == 0 && trial.packets >= minTrialPackets && trial.sending() >= minTrialTime:
+		return c.endTrial(now)
 	}
-	c.trial.add(s)
-	if queue > highQueue {
-		c.queue.add(s)
-		c.queuedAt = now
-	} else {
-		c.queue = stretch{}
-	}
-
-	t := &c.trial
-	if t.lostPackets >= minTrialPackets+int(float64(t.packets)*(overflowLoss+2*c.ownLoss)) {
-		return c.cut(now, s, queue, t, true)
-	}
-	if q := &c.queue; q.samples > 0 {
-		if _, arriving := q.spans(s); q.samples >= minTrialSamples && q.packets >= minTrialPackets && arriving >= minTrialTime {
-			return c.cut(now, s, queue, q, queue > fullQueue && q.lostPackets > 0)
-		}
-		return c.rate
-	}
-	if sending, _ := t.spans(s); t.packets < minTrialPackets || sending < minTrialTime {
-		return c.rate
-	}
-	return c.raise(now, s, queue)
+	return c.rate
 }
 
 // cut slows down by as much as the stretch arrived slower than it was sent, and
 // pauses until the queue has gone.
-func (c *congestion) cut(now time.Duration, s delaySample, queue time.Duration, over *stretch, overflowed bool) float64 {
-	sending, arriving := over.spans(s)
-	share, arrived := 1.0, float64(over.bytes)
+func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) float64 {
+	last, arriving := over.last, over.arriving()
+	rate, arrived := c.rate, float64(over.bytes)
 	if overflowed {
 		arrived -= float64(over.lostBytes)
-		share = arrived / float64(over.bytes)
+		rate *= arrived / float64(over.bytes)
 	}
-	rate := c.rate * share
-	if arriving > max(sending, 0) {
-		rate = max(rate*float64(sending)/float64(arriving), min(arrived/arriving.Seconds(), rate))
-	}
-	if overflowed && queue > highQueue && arriving >= minTrialTime {
-		rate = min(rate, arrived/arriving.Seconds()) // the link was busy throughout, so this is its rate
+	throughput := arrived / arriving.Seconds()
+	rate = min(rate, max(rate*float64(over.sending())/float64(arriving), throughput))
+	if overflowed && last.queue > highQueue && arriving >= minTrialTime {
+		rate = min(rate, throughput) // the link was busy throughout, so this is its rate
 	}
 	rate = max(rate, c.rate/32)
-	if overflowed && queue < highQueue {
+
+	if overflowed && last.queue < highQueue {
 		c.burstLimit, c.overflowAt = max(c.burstLimit/2, minBurst), now
 	}
-	if overflowed || queue > fullQueue {
+	if overflowed || last.queue > fullQueue {
 		c.resting = min(c.resting, rate)
-	} else if rate < c.hint*1.03 && rate > c.hint*0.97 {
+	} else if math.Abs(rate-c.hint) < 0.03*c.hint {
 		rate = c.hint
 	}
 	if c.afterCut {
 		c.learnOwnLoss()
 	}
-	c.step, c.afterCut = firstStep, true
-	c.drain(now, queue+queue/4)
-	c.restartMeasuring(s.next)
+	c.step, c.cutTo, c.afterCut = firstStep, rate, true
+	c.drain(now, last.queue+last.queue/4)
+	c.restartMeasuring(last.next)
 	return rate
 }
 
-// raise ends a trial that showed no congestion.
-func (c *congestion) raise(now time.Duration, s delaySample, queue time.Duration) float64 {
-	rate, limited := c.rate, c.limited
-	lossy := float64(c.trial.lostPackets) > 2+float64(c.trial.packets)*(overflowLoss/2+2*c.ownLoss)
+// endTrial judges a trial that left no standing queue.
+func (c *congestion) endTrial(now time.Duration) float64 {
+	trial, limited, rate := c.trial, c.limited, c.rate
+	lossy := trial.lostMoreThan(mildLoss+2*c.ownLoss, 2)
 	if c.afterCut || !limited {
 		c.learnOwnLoss()
 	}
 	c.afterCut = false
-	if !limited || lossy || queue > lowQueue {
-		if limited && c.leastQueue > lowQueue {
-			c.drain(now, c.leastQueue)
-			c.restartMeasuring(s.next)
-		} else {
-			c.restartMeasuring(s.number)
-			c.trial.add(s)
-			c.leastQueue = queue
-		}
-		if limited {
-			c.step = min(c.step, max(c.step/4, firstStep))
-		}
-		return rate
+	c.restartMeasuring(trial.last.next)
+	switch {
+	case limited && lossy: // if the loss stays at a lower rate, it is the path's own
+		c.afterCut = true
+		return rate * (1 - mildLoss)
+	case limited && trial.leastQueue > lowQueue:
+		c.drain(now, trial.leastQueue)
+		c.step = min(c.step, firstStep)
+	case limited && c.hasRoom(&trial):
+		return c.raise()
+	default: // nothing changes, so packets already on their way count for the next trial
+		c.trialFrom = trial.last.number
+		c.trial.add(trial.last, tally{})
 	}
-	c.resting = max(c.resting, min(rate, c.hint))
-	rate *= 1 + c.step
+	return rate
+}
+
+// hasRoom reports whether a trial is reason to go faster. Short bursts say
+// little, so they never overrule the member's setting.
+func (c *congestion) hasRoom(trial *stretch) bool {
+	sustained := float64(trial.bytes) > 0.8*c.rate*trial.arriving().Seconds()
+	return trial.last.queue <= lowQueue && (sustained || c.rate < c.hint || c.hint == 0 && trial.mostQueue <= lowQueue)
+}
+
+func (c *congestion) raise() float64 {
+	c.resting = max(c.resting, min(c.rate, c.hint))
+	rate := c.rate * (1 + c.step)
 	if c.rate < c.hint {
 		rate = min(rate, c.hint)
 	}
-	c.step = min(2*c.step, 1)
-	c.restartMeasuring(s.next)
+	if c.step = min(2*c.step, 1); rate < c.cutTo*nearCut {
+		c.step = min(c.step, stepNearCut)
+	}
 	return rate
 }
 
 func (c *congestion) learnOwnLoss() {
-	weight := min(float64(c.trial.packets)/200, 0.25)
-	c.ownLoss += weight * (float64(c.trial.lostPackets)/float64(c.trial.packets) - c.ownLoss)
+	weight := min(float64(c.trial.packets)/100, 0.25)
+	c.ownLoss += weight * (float64(c.trial.lostPackets)/float64(max(c.trial.packets, 1)) - c.ownLoss)
+	c.ownLoss = min(c.ownLoss, maxOwnLoss)
 }
 
-// drain pauses a backlogged sender. Data would wait as long in the queue.
+// drain pauses a backlogged sender, whose data would wait as long in the queue.
+// The queue must really empty, or its rest would come to count as the path's delay.
 func (c *congestion) drain(now, queue time.Duration) {
 	if queue > 0 && now-c.limitedAt < minTrialTime {
 		c.pacer.busyUntil = max(c.pacer.busyUntil, now) + min(queue+c.burst/2, maxDrain)
@@ -274,7 +244,7 @@ func (c *congestion) drain(now, queue time.Duration) {
 	}
 }
 
-// rest undoes cuts that a passing disturbance caused, once the link is quiet.
+// rest undoes what a passing disturbance caused, once the link is quiet.
 func (c *congestion) rest(now time.Duration, next uint64, roundTrip time.Duration) {
 	if now-c.overflowAt > shallowMemory {
 		c.burstLimit = maxBurst

@@ -99,6 +99,7 @@ func (p *peer) moveTo(now time.Duration, to netip.AddrPort) {
 func (p *peer) forgetPath(now time.Duration) {
 	p.path.overhead = ipOverhead(p.address)
 	p.path.restart(now, p.sent.end)
-	p.congestion.forgetPath(p.sent.end)
+	p.congestion.delay = oneWayDelay{}
+	p.congestion.restartMeasuring(p.sent.end)
 	p.rtt.recent, p.rtt.long = windowedMin{}, windowedMin{}
 }

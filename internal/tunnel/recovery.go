@@ -90,7 +90,7 @@ func (p *peer) acknowledged(now time.Duration, number uint64) {
 	}
 	p.lastData = now
 	p.inFlight -= int(record.size)
-	p.congestion.delivered(p.wireSize(int(record.size)))
+	p.congestion.count(number, p.wireSize(int(record.size)), false)
 	s := p.unacknowledged(record.sequence)
 	if s == nil {
 		return
@@ -127,7 +127,7 @@ func (p *peer) detectLosses(now time.Duration) {
 			continue
 		}
 		p.lostPackets++
-		p.congestion.lost(p.wireSize(int(record.size)))
+		p.congestion.count(p.sent.first, p.wireSize(int(record.size)), true)
 		if s := p.requeue(record); s != nil {
 			s.losses++
 			p.path.lost(now, s, int(record.size))
