@@ -1,0 +1,137 @@
+package flow
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/sched"
+)
+
+const (
+	// repairWait is how long an open waits at a router whose route is under repair.
+	repairWait = 3 * time.Second
+	maxWaiting = 4096
+
+	// varySlack is the most that Options.Vary adds to a friend's metric.
+	varySlack = 8
+	// suspectPenalty sends opens round a tunnel that may be about to go down.
+	suspectPenalty = 50
+)
+
+// Options steer a flow that this router opens.
+type Options struct {
+	// Vary has every hop choose among its feasible friends partly at random.
+	Vary bool
+	// Via, if not empty, lists the only friends that may be the first hop,
+	// feasible or not.
+	Via []route.Friend
+}
+
+// open is a flow that has no way onward yet.
+type open struct {
+	ahead   *port
+	theirs  route.Rank // unused when the flow starts here
+	options Options
+	expires time.Duration
+}
+
+// waiting holds opens until a repair ends, oldest first.
+type waiting struct {
+	opens     []*open
+	addresses map[claim.Address]bool
+	task      sched.Task
+}
+
+// Open starts a flow to a block or door. Without a route, it comes back closed.
+func (s *Switch) Open(a claim.Address, options Options) *End {
+	back, ahead := newFlow(a)
+	end := s.newEnd(back)
+	s.forward(&open{ahead: ahead, options: options})
+	return end
+}
+
+// Pipe returns the two ends of a flow that stays inside this router.
+func (s *Switch) Pipe() (near, far *End) {
+	back, ahead := newFlow(claim.Address{})
+	return s.newEnd(back), s.newEnd(ahead)
+}
+
+// Changed tells the switch that the route to a may have changed.
+func (s *Switch) Changed(a claim.Address) {
+	if s.waiting.addresses[a] {
+		s.Loop.Wake(&s.waiting.task)
+	}
+}
+
+// forward delivers an open, passes it on, makes it wait or refuses it.
+func (s *Switch) forward(o *open) {
+	a, from := o.ahead.flow.address, o.ahead.other.link
+	r := s.Routes.Route(a, s.hops[:0])
+	s.hops = r.Hops
+	if from == nil || s.Routes.Admits(from.friend, a, o.theirs) {
+		if r.Local {
+			s.Accept(a, s.newEnd(o.ahead))
+			return
+		}
+		if l, rank := s.choose(o, &r); l != nil {
+			s.launch(o.ahead, l, Frame{Kind: KindOpen, Address: a, Rank: rank, Vary: o.options.Vary})
+			return
+		}
+	}
+
+	w, now := &s.waiting, s.Loop.Now()
+	if o.expires == 0 {
+		o.expires = now + repairWait
+	}
+	if !r.Repairing || now >= o.expires || len(w.opens) >= maxWaiting {
+		s.abort(o.ahead)
+		return
+	}
+	if w.addresses == nil {
+		w.addresses = map[claim.Address]bool{}
+	}
+	w.opens, w.addresses[a] = append(w.opens, o), true
+	s.Loop.By(&w.task, o.expires)
+}
+
+func (s *Switch) retryWaiting() {
+	opens := s.waiting.opens
+	s.waiting.opens, s.waiting.addresses = nil, nil
+	for _, o := range opens {
+		if !o.ahead.closed {
+			s.forward(o)
+		}
+	}
+}
+
+// choose picks the next hop for an open, and the rank to show it.
+func (s *Switch) choose(o *open, r *route.Route) (best *link, rank route.Rank) {
+	via, bestScore := o.options.Via, 0
+	for _, hop := range r.Hops {
+		l := s.link(hop.Friend)
+		if l == nil || !l.up || len(via) > 0 && !slices.Contains(via, hop.Friend) {
+			continue
+		}
+		score := hop.Metric
+		if o.options.Vary {
+			score += s.Rand.IntN(varySlack + 1)
+		}
+		if s.Health(hop.Friend).Suspect {
+			score += suspectPenalty
+		}
+		if best == nil || score < bestScore {
+			best, bestScore = l, score
+		}
+	}
+	if best != nil {
+		return best, r.Rank
+	}
+	for _, friend := range via {
+		if rank, ok := s.Routes.Via(friend, o.ahead.flow.address); ok && s.link(friend) != nil && s.link(friend).up {
+			return s.link(friend), rank
+		}
+	}
+	return nil, rank
+}
