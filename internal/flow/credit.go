@@ -63,6 +63,9 @@ func (s *Switch) drained(p *port, n int) {
 			p.window = windowFor(int64(p.passed) * int64(p.periodLen) / int64(max(elapsed, 1)))
 		}
 		p.passed, p.periodAt, p.periodLen = 0, now, s.Health(p.link.friend).RTT+ackSlack
+		if end := p.other.end; end != nil && end.lag != nil {
+			p.periodLen += end.lag.by
+		}
 	}
 	p.passed = min(p.passed+int32(n), maxWindow)
 	if p.window == 0 && p.allowed+int32(p.other.queue.Len()) > initialWindow/2 {

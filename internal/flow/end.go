@@ -29,6 +29,7 @@ type End struct {
 	port    *port
 	task    *sched.Task
 	masks   []mask
+	lag     *lag
 	record  int32 // length of the record being waited for, plus one
 	blocked bool  // Room has been found short
 }
@@ -80,21 +81,29 @@ func (e *End) Mask(key [32]byte) {
 }
 
 // Buffered returns how many bytes Read has.
-func (e *End) Buffered() int { return e.port.queue.Len() }
+func (e *End) Buffered() int {
+	if e.lag != nil {
+		return max(0, e.port.queue.Len()-e.lag.hidden)
+	}
+	return e.port.queue.Len()
+}
 
 // Closed reports whether the flow has ended. Read may still have bytes.
-func (e *End) Closed() bool { return e.port.closed }
+func (e *End) Closed() bool { return e.port.closed && (e.lag == nil || len(e.lag.arrivals) == 0) }
 
 // Close ends the flow. Bytes still on their way may be lost, unless they are few.
 func (e *End) Close() {
 	e.task, e.OnBranch = nil, nil
+	if e.lag != nil {
+		e.lag.arrivals, e.lag.hidden = nil, 0
+	}
 	e.s.discard(e.port)
 	e.s.close(e.port.other)
 }
 
 // Read takes bytes that have arrived.
 func (e *End) Read(p []byte) int {
-	n := e.port.queue.Read(p)
+	n := e.port.queue.Read(p[:min(len(p), e.Buffered())])
 	for _, m := range e.masks {
 		m.read.XORKeyStream(p[:n], p[:n])
 	}

@@ -59,7 +59,6 @@ type Switch struct {
 type flow struct {
 	ports   [2]port // towards the opener, towards the destination
 	address claim.Address
-	branch  bool // address is the parent's
 }
 
 // port is one side of a flow. It faces a link, a local End, or nothing yet.
@@ -209,7 +208,7 @@ func (s *Switch) started(l *link, f *Frame) {
 
 // follow sends a new flow the way that parent goes.
 func (s *Switch) follow(parent, ahead *port) {
-	ahead.flow.address, ahead.flow.branch = parent.flow.address, true
+	ahead.flow.address = parent.flow.address
 	switch {
 	case !parent.closed && parent.end != nil && parent.end.OnBranch != nil:
 		parent.end.OnBranch(s.newEnd(ahead))
@@ -238,6 +237,9 @@ func (s *Switch) enqueue(p *port, data []byte) {
 		p.served = 0
 	}
 	p.queue.Write(data)
+	if p.end != nil {
+		p.end.arrived(len(data))
+	}
 	if p.link != nil {
 		p.link.backlog += len(data)
 	}
@@ -274,6 +276,9 @@ func (s *Switch) discard(p *port) {
 func (s *Switch) close(p *port) {
 	if p.end == nil && p.queue.Len() > min(lastWords, int(p.credit)) {
 		s.discard(p)
+	}
+	if p.end != nil && !p.closed {
+		p.end.arrived(0)
 	}
 	p.closed, p.ignored = true, true
 	if p.start != nil && p.queue.Len() == 0 {

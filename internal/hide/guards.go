@@ -1,0 +1,170 @@
+package hide
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/route"
+)
+
+const (
+	// keptGuards are the guard and its standby. Every router has both, owner or not.
+	keptGuards = 2
+	maxGuards  = 5
+
+	// failOverAfter outlasts the repair of a leg to a guard that is still there.
+	failOverAfter = 1500 * time.Millisecond
+	// drawAfter is how long all guards must be out of reach before another is drawn.
+	drawAfter = 4 * time.Second
+	// returnAfter is how long an earlier guard must be back before it takes over again.
+	returnAfter = 15 * time.Second
+	// Guards beyond the kept ones go once those have worked for spareFor.
+	spareFor = 30 * time.Minute
+	// forsakeAfter is how long a guard may be away before it is replaced for good.
+	forsakeAfter = 24 * time.Hour
+	// A guard drawn when the mesh was this many times smaller is drawn again.
+	outgrown = 4
+)
+
+// guards is the ordered list of doors that this router keeps first legs to.
+// Each door that an owner uses is a new sample for observers, so the list
+// changes as little as it can, and the earliest guard that works is used.
+type guards struct {
+	h      *Hider
+	list   []*guard
+	backup *guard // carries the tethers too, while the first is away
+	decoys []*line
+}
+
+type guard struct {
+	line *line
+	pool int // doors known when it was drawn
+}
+
+func (gs *guards) add(door claim.Address, pool int) {
+	gs.list = append(gs.list, &guard{line: gs.h.newLine(door, true), pool: pool})
+}
+
+// lines returns the lines that should carry this router's tethers. The first
+// guard keeps them while it is away, so that going back needs no hand-over.
+func (gs *guards) lines() []*line {
+	switch {
+	case len(gs.list) == 0:
+		return nil
+	case gs.backup == nil:
+		return []*line{gs.list[0].line}
+	}
+	return []*line{gs.list[0].line, gs.backup.line}
+}
+
+// working returns the line that sessions arrive by, or nil.
+func (gs *guards) working() *line {
+	for _, l := range gs.lines() {
+		if l.ready {
+			return l
+		}
+	}
+	return nil
+}
+
+// review draws, drops and switches guards, and reports whether it wants another look soon.
+func (gs *guards) review() (again bool) {
+	before := gs.lines()
+	if gs.h.survey.settled() {
+		gs.prune()
+		gs.replenish()
+	}
+	gs.chooseBackup()
+	if !slices.Equal(before, gs.lines()) {
+		gs.h.owner.reload()
+	}
+	for _, l := range gs.lines() {
+		l.retrySealing()
+	}
+	return gs.working() == nil || gs.backup != nil && gs.list[0].line.ready
+}
+
+func (gs *guards) prune() {
+	h := gs.h
+	steady := len(gs.list) > keptGuards && gs.list[0].line.readyFor(true, spareFor) && gs.list[1].line.readyFor(true, spareFor)
+	for i, g := range slices.Backward(gs.list) {
+		gone := g.line.readyFor(false, forsakeAfter) && h.survey.onlineFor(forsakeAfter)
+		if gone || i >= keptGuards && steady || h.survey.doors > outgrown*max(g.pool, minPool) {
+			gs.drop(i)
+		}
+	}
+}
+
+func (gs *guards) drop(i int) {
+	if gs.backup == gs.list[i] {
+		gs.backup = nil
+	}
+	gs.list[i].line.close()
+	gs.list = slices.Delete(gs.list, i, i+1)
+	gs.h.saveSoon()
+}
+
+func (gs *guards) replenish() {
+	h := gs.h
+	stranded := h.survey.onlineFor(drawAfter) &&
+		!slices.ContainsFunc(gs.list, func(g *guard) bool { return !g.line.readyFor(false, drawAfter) })
+	for stranded || len(gs.list) < keptGuards {
+		door, ok := gs.draw(h.survey.near())
+		if !ok {
+			break
+		}
+		if len(gs.list) == maxGuards {
+			gs.drop(maxGuards - 1)
+		}
+		gs.add(door, h.survey.doors)
+		h.saveSoon()
+		stranded = false
+	}
+	for len(gs.decoys) < h.Policy.Decoys {
+		door, ok := gs.draw(h.survey.near())
+		if !ok {
+			break
+		}
+		gs.decoys = append(gs.decoys, h.newLine(door, true))
+	}
+}
+
+// draw picks another router's door that has no line from here yet. A group
+// that shares a route counts as two at most: it may be one friend's mint.
+func (gs *guards) draw(doors []route.Door) (claim.Address, bool) {
+	doors = thin(slices.DeleteFunc(slices.Clone(doors), func(d route.Door) bool {
+		return d.Address == gs.h.door.address ||
+			slices.ContainsFunc(gs.list, func(g *guard) bool { return g.line.door == d.Address }) ||
+			slices.ContainsFunc(gs.decoys, func(l *line) bool { return l.door == d.Address })
+	}), 2)
+	if len(doors) == 0 {
+		return claim.Address{}, false
+	}
+	return doors[gs.h.rand.IntN(len(doors))].Address, true
+}
+
+func (gs *guards) chooseBackup() {
+	switch {
+	case len(gs.list) == 0 || gs.list[0].line.readyFor(true, returnAfter) || gs.backup == gs.list[0]:
+		gs.backup = nil
+	case !slices.ContainsFunc(gs.lines(), func(l *line) bool { return !l.readyFor(false, failOverAfter) }):
+		// A spare that has only just answered may merely have won a race after a restart.
+		if i := slices.IndexFunc(gs.list, func(g *guard) bool { return g.line.readyFor(true, failOverAfter) }); i > 0 {
+			gs.backup = gs.list[i]
+		}
+	}
+}
+
+// distrust moves a guard that loses sessions to the end of the list. It draws
+// no new one, so failing on purpose earns observers no further samples.
+func (gs *guards) distrust(l *line) {
+	if i := slices.IndexFunc(gs.list, func(g *guard) bool { return g.line == l }); i >= 0 {
+		g := gs.list[i]
+		gs.list, gs.backup = append(slices.Delete(gs.list, i, i+1), g), nil
+		l.abandon()
+		gs.h.owner.reload()
+		gs.h.saveSoon()
+		gs.h.survey.poke()
+	}
+}

@@ -1,0 +1,279 @@
+package hide
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/channel"
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/fixed"
+	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/sched"
+)
+
+const (
+	// A door keeps an absent guest's tethers for a long, random time, so that
+	// their end does not tell the heralds when the owner left.
+	minGuestMemory = 24 * time.Hour
+	maxGuestMemory = 72 * time.Hour
+	// guardPatience is how long after a guest's leg breaks its sessions are parked.
+	guardPatience = 2500 * time.Millisecond
+
+	// A door has room for this many guests, and as many tethers.
+	maxTethers = 1 << 17
+)
+
+// guest is the door's side of a line.
+type guest struct {
+	d       *door
+	name    id
+	run     [8]byte
+	count   uint32
+	tethers map[id]*tether
+	digest  digest
+
+	leg      *leg // nil while absent
+	left     time.Duration
+	forgetAt time.Duration
+}
+
+// tether is one hand-over that a door keeps for a guest.
+type tether struct {
+	guest  *guest
+	id     id
+	marked bool
+
+	onward *line // when guarding
+
+	// When heralding:
+	block    claim.Address
+	flags    byte
+	failedAt time.Duration
+}
+
+// visit serves one leg of a guest.
+type visit struct {
+	d     *door
+	hello legHello
+	leg   leg
+	guest *guest // nil until the leg is known to be no replay
+	next  *order // waits for its turn
+	since time.Duration
+	task  sched.Task
+}
+
+func (d *door) welcome(c *channel.Channel, hello *legHello) bool {
+	g := d.guests[hello.Guest]
+	if g == nil && len(d.guests) >= maxTethers {
+		return false
+	}
+	v := &visit{d: d, hello: *hello, leg: leg{channel: c, mask: hello.Mask}, since: d.h.now()}
+	v.task.Run = v.run
+	v.answer()
+	if g != nil && g.run == hello.Run {
+		if hello.Count <= g.count {
+			return false
+		}
+		v.attach()
+	}
+	c.End.Watch(&v.task)
+	return true
+}
+
+func (v *visit) answer() {
+	answer := legAnswer{RadiusMs: uint16(v.d.h.survey.radius().Milliseconds())}
+	if g := v.d.guests[v.hello.Guest]; g != nil {
+		answer.Tethers = g.digest
+	}
+	sendPadded(v.leg.channel, &answer)
+}
+
+// attach makes this the guest's only leg.
+func (v *visit) attach() {
+	d, h := v.d, v.d.h
+	g := d.guests[v.hello.Guest]
+	if g == nil {
+		g = &guest{d: d, name: v.hello.Guest, tethers: map[id]*tether{}}
+		d.guests[g.name] = g
+		h.Loop.By(&d.sweeping, h.now()+sweepEvery)
+	}
+	if g.leg != nil {
+		g.leg.channel.End.Close()
+	}
+	v.guest, g.leg, g.run, g.count = g, &v.leg, v.hello.Run, v.hello.Count
+	v.leg.channel.End.OnBranch = v.relay
+	if h.Policy.Duty != nil {
+		for _, name := range sortedIDs(g.tethers) {
+			g.tethers[name].report()
+		}
+	}
+}
+
+// relay passes a guest's branch on to another door: an owner tests its block that way.
+func (v *visit) relay(end *flow.End) {
+	h := v.d.h
+	h.acceptBranch(&v.leg, end, func(door id, record []byte) {
+		far := h.openDoor(claim.Address(door[:]), flow.Options{})
+		far.WriteRecord(record)
+		h.join(end, far)
+	})
+}
+
+func (v *visit) run() {
+	h, c := v.d.h, v.leg.channel
+	for v.guest == nil || v.guest.leg == &v.leg {
+		if v.next == nil {
+			record, ok := c.Next()
+			if !ok {
+				break
+			}
+			v.next = new(order)
+			if _, ok := fixed.Cut(record, v.next); !ok || c.End.Room() == 0 {
+				v.next = nil
+				c.End.Close()
+				break
+			}
+		}
+		if v.guest == nil {
+			v.attach()
+		}
+		if v.next.Op == opPut && !h.work.Pass(&v.task) {
+			return
+		}
+		v.obey(v.next)
+		v.next = nil
+	}
+
+	giveUp := sched.Never
+	if v.guest == nil {
+		giveUp = v.since + greetingWait
+	}
+	if c.End.Closed() || h.now() >= giveUp {
+		giveUp = sched.Never
+		c.End.Close()
+		if v.guest != nil && v.guest.leg == &v.leg {
+			v.guest.leave()
+		}
+	}
+	h.Loop.At(&v.task, giveUp)
+}
+
+func (v *visit) obey(o *order) {
+	g := v.guest
+	switch o.Op {
+	case opKeepalive:
+		v.answer()
+	case opPut:
+		g.put(o)
+	case opDrop:
+		if t := g.tethers[o.Tether]; t != nil {
+			t.drop()
+		}
+	case opMark:
+		for _, t := range g.tethers {
+			t.marked = true
+		}
+	case opSweep:
+		for _, name := range sortedIDs(g.tethers) {
+			if t := g.tethers[name]; t.marked {
+				t.drop()
+			}
+		}
+	}
+}
+
+func (g *guest) leave() {
+	h := g.d.h
+	g.leg, g.left = nil, h.now()
+	g.forgetAt = h.now() + h.between(minGuestMemory, maxGuestMemory)
+	if len(g.tethers) == 0 {
+		g.forget()
+	}
+}
+
+func (g *guest) forget() {
+	for _, name := range sortedIDs(g.tethers) {
+		g.tethers[name].drop()
+	}
+	delete(g.d.guests, g.name)
+}
+
+func (g *guest) put(o *order) {
+	d, h := g.d, g.d.h
+	if t := g.tethers[o.Tether]; t != nil {
+		t.marked = false
+		return
+	}
+	// A guest gets no more than the room that it leaves for others.
+	if len(g.tethers) >= maxTethers-d.tethers {
+		return
+	}
+	t := &tether{guest: g, id: o.Tether}
+	g.tethers[t.id] = t
+	g.digest.toggle(t.id)
+	d.tethers++
+	if o.Herald == d.address {
+		h.herald.take(t, o.Sealed[:])
+	} else {
+		t.guard(o.Herald, o.Sealed)
+	}
+	t.report()
+}
+
+// guard keeps a line to the tether's herald. Each tether has its own, so that
+// a herald cannot tell that two of its blocks share a guard.
+func (t *tether) guard(herald claim.Address, sealed sealedHandOver) {
+	g, h := t.guest, t.guest.d.h
+	g.d.guarded++
+	t.onward = h.newLine(herald, false, g.name[:], t.id[:])
+	name := claim.Derive(h.Secret, "wick tether 1", g.name[:], t.id[:])
+	t.onward.add(&cargo{
+		id: id(name[:]), herald: herald,
+		seal:    func() (sealedHandOver, bool) { return sealed, true },
+		deliver: t.passToGuest,
+	})
+}
+
+// passToGuest sends a session down the guest's leg, waiting for one if it has just broken.
+func (t *tether) passToGuest(end *flow.End, hello []byte) {
+	g, h := t.guest, t.guest.d.h
+	wait := guardPatience
+	if g.leg == nil {
+		wait -= h.now() - g.left
+	}
+	var tried *leg
+	h.splice(end, wait, func() *flow.End {
+		if g.leg == nil || g.leg == tried {
+			return nil
+		}
+		tried = g.leg
+		return h.branch(g.leg, t.id, hello)
+	}, nil)
+}
+
+func (t *tether) drop() {
+	g := t.guest
+	delete(g.tethers, t.id)
+	g.digest.toggle(t.id)
+	g.d.tethers--
+	if t.onward != nil {
+		t.onward.close()
+		g.d.guarded--
+	} else {
+		g.d.h.herald.release(t)
+	}
+}
+
+func (t *tether) report() {
+	h := t.guest.d.h
+	if h.Policy.Duty == nil {
+		return
+	}
+	duty := Duty{Guest: t.guest.name, Herald: h.door.address, Block: t.block}
+	if t.onward != nil {
+		duty.Herald = t.onward.door
+	}
+	var remote bool
+	if duty.Friend, duty.Label, remote = t.guest.leg.channel.End.Link(); remote {
+		h.Policy.Duty(h.now(), duty)
+	}
+}

@@ -1,0 +1,214 @@
+package hide
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/channel"
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/fixed"
+	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/sched"
+)
+
+const (
+	// A herald goes on advertising for days after its last tether, so that
+	// routes do not show when an owner leaves.
+	minDutyMemory = 3 * 24 * time.Hour
+	maxDutyMemory = 7 * 24 * time.Hour
+	// resumeAfter gives guards time to reach a restarted herald before it
+	// attracts readers.
+	resumeAfter = 4 * time.Second
+
+	// A session that no tether answers is dropped after a random time, the same
+	// wherever the tether fails.
+	minParking = 3 * time.Second
+	maxParking = 5 * time.Second
+	// shunFor is how long a tether that failed a session is tried last.
+	shunFor = 10 * time.Second
+	// maxTethersPerBlock bounds a block's holders and their guards.
+	maxTethersPerBlock = 16
+)
+
+// herald originates other routers' blocks, without knowing whose.
+type herald struct {
+	h        *Hider
+	duties   map[claim.Address]*duty
+	changed  []claim.Address
+	checking sched.Task
+	resuming sched.Task
+}
+
+// duty is one block that this router originates.
+type duty struct {
+	claim   claim.Hash
+	metric  uint16
+	token   claim.Token
+	expires time.Duration
+	own     bool
+	dormant bool // read from disk, and not yet originated in this run
+	tethers []*tether
+}
+
+func (hd *herald) init(h *Hider) {
+	hd.h, hd.duties = h, map[claim.Address]*duty{}
+	hd.checking.Run, hd.resuming.Run = hd.check, hd.resume
+}
+
+// take starts to herald a tether, if its hand-over proves the block's current
+// serving key. Otherwise the tether is kept but gets nothing.
+func (hd *herald) take(t *tether, sealed []byte) {
+	h := hd.h
+	var o handOver
+	_, message, err := channel.Answer(nil, h.Source, h.door.key, sealed)
+	if _, ok := fixed.Cut(message, &o); err != nil || !ok || o.Claim.Door() || !o.Claim.Appoints(h.door.address, &o.Beacon, o.Proof[:]) {
+		return
+	}
+	block, hash := o.Claim.Address(h.Network), o.Claim.Hash()
+	d := hd.duties[block]
+	if o.Flags&flagWithdraw != 0 {
+		if d != nil && d.claim == hash {
+			hd.end(block)
+		}
+		return
+	}
+	if h.Table.Originate(h.now(), claim.Origin{Claim: o.Claim, Beacon: o.Beacon, Metric: int(o.Metric), Token: o.Token}) != nil {
+		return
+	}
+	if d == nil || d.claim != hash {
+		d = &duty{claim: hash}
+		hd.duties[block] = d
+	}
+	t.block, t.flags = block, o.Flags
+	d.metric, d.token, d.own, d.dormant = o.Metric, o.Token, o.Flags&flagOwn != 0, false
+	d.expires = h.now() + h.between(minDutyMemory, maxDutyMemory)
+	d.tethers = slices.Insert(d.tethers[:min(len(d.tethers), maxTethersPerBlock-1)], 0, t)
+	h.saveSoon()
+}
+
+func (hd *herald) release(t *tether) {
+	if d := hd.duties[t.block]; d != nil {
+		d.tethers = slices.DeleteFunc(d.tethers, func(other *tether) bool { return other == t })
+		if d.own && len(d.tethers) == 0 {
+			hd.end(t.block)
+		}
+	}
+}
+
+func (hd *herald) end(block claim.Address) {
+	hd.h.Table.Withdraw(hd.h.now(), block)
+	delete(hd.duties, block)
+	hd.h.saveSoon()
+}
+
+func (hd *herald) routeChanged(a claim.Address) {
+	if hd.duties[a] != nil {
+		hd.changed = append(hd.changed, a)
+		hd.h.Loop.Wake(&hd.checking)
+	}
+}
+
+// check ends the duties that a newer claim or beacon has retired.
+func (hd *herald) check() {
+	changed := hd.changed
+	hd.changed = nil
+	for _, block := range changed {
+		if d := hd.duties[block]; d != nil && !d.dormant && !hd.h.Table.Originating(block) {
+			hd.end(block)
+		}
+	}
+}
+
+func (hd *herald) blocks() []claim.Address {
+	return slices.SortedFunc(maps.Keys(hd.duties), func(a, b claim.Address) int { return bytes.Compare(a[:], b[:]) })
+}
+
+func (hd *herald) resumeSoon() { hd.h.Loop.By(&hd.resuming, hd.h.now()+resumeAfter) }
+
+// resume originates the duties from before a restart. The table has caught up
+// by now, so a token that does not fit its beacon belongs to a retired one.
+func (hd *herald) resume() {
+	h := hd.h
+	if !h.Table.CaughtUp() {
+		hd.resumeSoon()
+		return
+	}
+	for _, block := range hd.blocks() {
+		if d := hd.duties[block]; d.dormant {
+			origin := claim.Origin{Metric: int(d.metric), Token: d.token}
+			origin.Claim, _ = h.Table.Claim(block)
+			origin.Beacon, _ = h.Table.Beacon(block)
+			d.dormant = false
+			if origin.Claim.Hash() != d.claim || h.Table.Originate(h.now(), origin) != nil {
+				hd.end(block)
+			}
+		}
+	}
+}
+
+func (hd *herald) sweep() {
+	h := hd.h
+	for _, block := range hd.blocks() {
+		switch d := hd.duties[block]; {
+		case slices.ContainsFunc(d.tethers, func(t *tether) bool { return t.guest.leg != nil }):
+			if d.expires < h.now()+minDutyMemory {
+				d.expires = h.now() + h.between(minDutyMemory, maxDutyMemory)
+			}
+		case h.now() >= d.expires:
+			hd.end(block)
+		}
+	}
+	// Time left is stored, since no clock is trusted across a restart.
+	if len(hd.duties) > 0 {
+		h.Loop.By(&h.saving, h.now()+time.Hour)
+	}
+}
+
+// accept offers a reader's flow to the block's tethers until one answers.
+func (hd *herald) accept(block claim.Address, end *flow.End) {
+	h := hd.h
+	h.await(end, func(hello []byte) {
+		var tried []*leg
+		var last *tether
+		next := func() *flow.End {
+			// The reader's tag counts its failed attempts, so each starts elsewhere.
+			if last = hd.choose(block, tried, int(hello[0])); last == nil {
+				return nil
+			}
+			tried = append(tried, last.guest.leg)
+			return h.branch(last.guest.leg, last.id, hello)
+		}
+		h.splice(end, h.between(minParking, maxParking), next, func(answered bool) {
+			if last.failedAt = h.now(); answered {
+				last.failedAt = 0
+			}
+		})
+	})
+}
+
+// choose returns the skip'th best tether that has a leg not yet tried.
+func (hd *herald) choose(block claim.Address, tried []*leg, skip int) *tether {
+	d := hd.duties[block]
+	if d == nil || !hd.h.Table.Originating(block) {
+		return nil
+	}
+	usable := slices.DeleteFunc(slices.Clone(d.tethers), func(t *tether) bool {
+		return t.guest.leg == nil || slices.Contains(tried, t.guest.leg)
+	})
+	if len(usable) == 0 {
+		return nil
+	}
+	demerit := func(t *tether) (n int) {
+		if t.failedAt != 0 && hd.h.now()-t.failedAt < shunFor {
+			n += 2
+		}
+		if t.flags&flagSigner == 0 {
+			n++
+		}
+		return n
+	}
+	slices.SortStableFunc(usable, func(a, b *tether) int { return demerit(a) - demerit(b) })
+	return usable[skip%len(usable)]
+}

@@ -1,0 +1,354 @@
+package hide
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/channel"
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/fixed"
+	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/sched"
+)
+
+const (
+	// answerWait is how long a door may take over a hello or a keepalive.
+	answerWait = 6 * time.Second
+	// A leg that fails to open is tried again after gaps that double.
+	redialGap    = 60 * time.Millisecond
+	maxRedialGap = 4 * time.Second
+	// reopenSpread blurs how far along a first leg its opener is from a break.
+	reopenSpread = 200 * time.Millisecond
+	// maxRadius bounds the padding that a guard can ask for.
+	maxRadius = 400 * time.Millisecond
+)
+
+// cargo is a tether as a line sees it.
+type cargo struct {
+	id     id
+	herald claim.Address
+	// seal returns the hand-over, unless the herald's key is unknown just now.
+	seal func() (sealedHandOver, bool)
+	// deliver takes a reader's session that came by this tether.
+	deliver func(end *flow.End, hello []byte)
+}
+
+// line is the guest's side: it keeps one leg open to a door, and the door's
+// set of tethers equal to its own.
+type line struct {
+	h     *Hider
+	door  claim.Address
+	guest id
+	first bool // the line starts at the owner, or at a router that might be one
+
+	leg      *leg
+	ready    bool          // the door has answered on leg
+	since    time.Duration // when ready last changed
+	count    uint32        // hellos sent
+	failures int           // legs that never became ready
+	silences int           // legs given up for want of an answer
+	dialAt   time.Duration
+	asked    time.Duration // when the awaited answer was asked for, or 0
+	askAt    time.Duration // next keepalive
+	rtt      time.Duration // the least seen on this leg
+	radius   time.Duration
+
+	cargo  map[id]*cargo
+	held   map[id]bool // what the door has been sent
+	orders []pending
+	stuck  []id // could not be sealed; see retrySealing
+
+	closed bool
+	task   sched.Task
+}
+
+type pending struct {
+	op     byte
+	tether id
+}
+
+func (h *Hider) newLine(door claim.Address, first bool, context ...[]byte) *line {
+	guest := claim.Derive(h.Secret, "wick guest 1", append(context, door[:])...)
+	l := &line{h: h, door: door, guest: id(guest[:]), first: first, since: h.now(), cargo: map[id]*cargo{}, held: map[id]bool{}}
+	l.task.Run = l.run
+	h.Loop.Wake(&l.task)
+	return l
+}
+
+func (l *line) add(c *cargo) {
+	if l.cargo[c.id] == nil {
+		l.cargo[c.id] = c
+		l.order(opPut, c.id)
+	}
+}
+
+func (l *line) remove(tether id) {
+	if l.cargo[tether] != nil {
+		delete(l.cargo, tether)
+		l.order(opDrop, tether)
+	}
+}
+
+// order queues a record. Without a leg there is no need: the next one starts by comparing sets.
+func (l *line) order(op byte, tether id) {
+	if l.ready {
+		l.orders = append(l.orders, pending{op, tether})
+		l.h.Loop.Wake(&l.task)
+	}
+}
+
+// retrySealing is called when doors may have appeared.
+func (l *line) retrySealing() {
+	l.stuck = slices.DeleteFunc(l.stuck, func(tether id) bool {
+		c := l.cargo[tether]
+		if c == nil {
+			return true
+		}
+		routed, _ := l.h.routed(c.herald)
+		if routed {
+			l.order(opPut, tether)
+		}
+		return routed
+	})
+}
+
+// close drops the line's tethers at the door, if it can, and ends it.
+func (l *line) close() {
+	if l.ready {
+		sendPadded(l.leg.channel, &order{Op: opMark})
+		sendPadded(l.leg.channel, &order{Op: opSweep})
+	}
+	l.closed = true
+	l.hangUp()
+	l.h.Loop.At(&l.task, sched.Never)
+}
+
+// abandon gives up the leg's path, for one that may avoid whoever spoils it.
+func (l *line) abandon() {
+	l.silences++
+	l.hangUp()
+	l.h.Loop.Wake(&l.task)
+}
+
+func (l *line) hangUp() {
+	if l.leg == nil {
+		return
+	}
+	l.leg.channel.End.Close()
+	l.dialAt = l.h.now()
+	switch {
+	case !l.ready:
+		gap := min(redialGap<<min(l.failures, 10), maxRedialGap)
+		l.dialAt += l.h.between(gap/2, gap)
+		l.failures++
+	case l.first:
+		l.dialAt += l.h.between(0, reopenSpread)
+	case l.h.now()-l.since < time.Second:
+		l.dialAt += redialGap
+	}
+	l.leg, l.asked, l.orders, l.stuck = nil, 0, nil, nil
+	l.setReady(false)
+}
+
+func (l *line) setReady(ready bool) {
+	if l.ready != ready {
+		l.ready, l.since = ready, l.h.now()
+		if l.first {
+			l.h.survey.poke()
+			l.h.Changed()
+		}
+	}
+}
+
+// readyFor reports whether the line has been in that state for at least d.
+func (l *line) readyFor(ready bool, d time.Duration) bool {
+	return l.ready == ready && l.h.now()-l.since >= d
+}
+
+func (l *line) run() {
+	if l.closed {
+		return
+	}
+	if l.leg != nil {
+		l.receive()
+	}
+	now := l.h.now()
+	switch {
+	case l.leg == nil:
+	case l.leg.channel.End.Closed():
+		l.hangUp()
+	case l.asked != 0 && now >= l.asked+answerWait:
+		l.abandon()
+	case l.ready:
+		l.send()
+	}
+	if l.leg == nil && now >= l.dialAt {
+		l.dial()
+	}
+
+	alarm := sched.Never
+	switch {
+	case l.leg == nil && now < l.dialAt:
+		alarm = l.dialAt
+	case l.asked != 0:
+		alarm = l.asked + answerWait
+	case l.ready && l.askAt > now:
+		alarm = l.askAt
+	}
+	l.h.Loop.At(&l.task, alarm)
+}
+
+func (l *line) dial() {
+	h := l.h
+	to, ok := h.doorClaim(l.door)
+	if !ok {
+		if !slices.Contains(h.awaiting[l.door], &l.task) {
+			h.awaiting[l.door] = append(h.awaiting[l.door], &l.task)
+		}
+		l.failures = 0
+		return
+	}
+	if !h.work.Pass(&l.task) {
+		return
+	}
+	// Each new path of a first leg shows it to more routers, so it varies only
+	// once a router on the best path has proved to swallow it.
+	options := flow.Options{Vary: l.silences > 0 || !l.first && l.failures > 2}
+	if l.first {
+		options.Via = h.owner.firstHops
+	}
+	end := h.openDoor(l.door, options)
+	l.count++
+	hello := legHello{Guest: l.guest, Run: h.runID, Count: l.count}
+	h.fill(hello.Mask[:])
+	c, err := channel.Dial(end, h.Source, &to, tagLeg, fixed.Append(nil, &hello))
+	if err != nil {
+		end.Close()
+		c = &channel.Channel{End: end}
+	}
+	current := &leg{channel: c, mask: hello.Mask}
+	l.leg, l.asked, l.rtt = current, max(h.now(), 1), sched.Never
+	end.OnBranch = func(branch *flow.End) { l.acceptSession(current, branch) }
+	end.Watch(&l.task)
+}
+
+func (l *line) acceptSession(over *leg, end *flow.End) {
+	if l.first && l.door != l.h.door.address {
+		end.Lag(l.lag())
+	}
+	l.h.acceptBranch(over, end, func(tether id, hello []byte) {
+		if c := l.cargo[tether]; c != nil {
+			c.deliver(end, hello)
+		} else {
+			end.Close()
+		}
+	})
+}
+
+// lag makes the owner answer as late as if it sat at the guard's radius, so a
+// router on the leg cannot tell from the reply time how far off it is. The
+// secret wait covers what is left. It never changes, or it would average out.
+func (l *line) lag() time.Duration {
+	lag := l.h.owner.secretWait
+	if !l.h.Policy.NoPad {
+		lag += max(0, l.radius-l.rtt)
+	}
+	return lag
+}
+
+func (l *line) receive() {
+	for {
+		record, ok := l.leg.channel.Next()
+		var answer legAnswer
+		if ok {
+			_, ok = fixed.Cut(record, &answer)
+		}
+		if !ok {
+			return
+		}
+		if l.asked != 0 {
+			l.rtt, l.asked = min(l.rtt, l.h.now()-l.asked), 0
+		}
+		l.radius = min(time.Duration(answer.RadiusMs)*time.Millisecond, maxRadius)
+		if !l.ready {
+			l.setReady(true)
+			l.failures, l.silences, l.askAt = 0, 0, 0
+			l.compare(answer.Tethers)
+		}
+	}
+}
+
+// compare sends all tethers again unless the door has them. An owner that
+// comes back to its guard therefore says no more than any other router.
+func (l *line) compare(theirs digest) {
+	var wanted, held digest
+	for tether := range l.cargo {
+		wanted.toggle(tether)
+	}
+	for tether := range l.held {
+		held.toggle(tether)
+	}
+	sweep := theirs != wanted && theirs != held
+	if sweep {
+		l.order(opMark, id{})
+	}
+	if theirs != held {
+		clear(l.held)
+	}
+	for _, tether := range sortedIDs(l.held) {
+		if l.cargo[tether] == nil {
+			l.order(opDrop, tether)
+		}
+	}
+	for _, tether := range sortedIDs(l.cargo) {
+		if theirs == wanted {
+			l.held[tether] = true
+		} else {
+			l.order(opPut, tether)
+		}
+	}
+	if sweep {
+		l.order(opSweep, id{})
+	}
+}
+
+func sortedIDs[V any](set map[id]V) []id {
+	return slices.SortedFunc(maps.Keys(set), func(a, b id) int { return bytes.Compare(a[:], b[:]) })
+}
+
+func (l *line) send() {
+	h, c := l.h, l.leg.channel
+	// The first keepalive also proves to the door that the hello was no replay.
+	if l.asked == 0 && h.now() >= l.askAt {
+		sendPadded(c, &order{Op: opKeepalive})
+		l.asked, l.askAt = max(h.now(), 1), sched.Never
+		if l.first && l.door != h.door.address {
+			l.askAt = h.now() + h.around(h.Policy.Keepalive)
+		}
+	}
+	for ; len(l.orders) > 0 && c.End.Room() > flow.MaxRecord; l.orders = l.orders[1:] {
+		o := order{Op: l.orders[0].op, Tether: l.orders[0].tether}
+		switch cargo := l.cargo[o.Tether]; {
+		case o.Op == opDrop && !l.held[o.Tether], o.Op == opPut && (cargo == nil || l.held[o.Tether]):
+			continue
+		case o.Op == opDrop:
+			delete(l.held, o.Tether)
+		case o.Op == opPut:
+			if l.first && !h.work.Pass(&l.task) {
+				return
+			}
+			var ok bool
+			if o.Sealed, ok = cargo.seal(); !ok {
+				l.stuck = append(l.stuck, o.Tether)
+				continue
+			}
+			o.Herald, l.held[o.Tether] = cargo.herald, true
+		}
+		sendPadded(c, &o)
+	}
+	if len(l.orders) == 0 {
+		l.orders = nil
+	}
+}

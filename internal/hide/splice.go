@@ -1,0 +1,113 @@
+package hide
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/sched"
+	"lanternwick.org/wick/internal/session"
+)
+
+const (
+	// greetingWait is how long a stranger's flow may stay silent at its start.
+	greetingWait = 10 * time.Second
+	// maxHead is the longest first record that a door or herald passes on.
+	maxHead = session.MaxEarly + 256
+	// lookAgain is how often a parked session looks for a leg.
+	lookAgain = 25 * time.Millisecond
+)
+
+// await gives then a copy of the next record of end, or closes end.
+func (h *Hider) await(end *flow.End, then func(record []byte)) {
+	task, giveUp, done := &sched.Task{}, h.now()+greetingWait, false
+	task.Run = func() {
+		if done {
+			return
+		}
+		record, ok := end.ReadRecord()
+		if !ok && !end.Closed() && h.now() < giveUp {
+			h.Loop.At(task, giveUp)
+			return
+		}
+		done = true
+		h.Loop.At(task, sched.Never)
+		if ok && len(record) > 0 && len(record) <= maxHead {
+			then(slices.Clone(record))
+		} else {
+			end.Close()
+		}
+	}
+	end.Watch(task)
+}
+
+// splice joins an incoming flow to an onward one. Until a byte has passed, a
+// broken onward flow is replaced here, which saves the reader a round trip.
+type splice struct {
+	h         *Hider
+	near, far *flow.End
+	// next starts an onward flow, or returns nil if there is none just now.
+	next func() *flow.End
+	// answered, if set, is told whether each onward flow carried anything.
+	answered func(bool)
+	giveUp   time.Duration
+	task     sched.Task
+}
+
+func (h *Hider) splice(near *flow.End, wait time.Duration, next func() *flow.End, answered func(bool)) {
+	s := &splice{h: h, near: near, next: next, answered: answered, giveUp: h.now() + wait}
+	s.task.Run = s.run
+	near.Watch(&s.task)
+}
+
+// join is a splice with one onward flow.
+func (h *Hider) join(near, far *flow.End) {
+	s := &splice{h: h, near: near, far: far}
+	s.task.Run = s.run
+	near.Watch(&s.task)
+	far.Watch(&s.task)
+}
+
+func (s *splice) run() {
+	if s.next != nil && !s.near.Closed() && !s.seek() {
+		return
+	}
+	if s.far != nil {
+		s.near.Pass(s.far)
+		s.far.Pass(s.near)
+	}
+	if s.near.Closed() || s.far == nil || s.far.Closed() {
+		s.next = nil
+		s.near.Close()
+		if s.far != nil {
+			s.far.Close()
+		}
+	}
+}
+
+// seek looks for an onward flow that answers, and reports whether the search is over.
+func (s *splice) seek() bool {
+	if s.far != nil {
+		spoke := s.far.Buffered() > 0
+		if !spoke && !s.far.Closed() {
+			return false
+		}
+		if s.answered != nil {
+			s.answered(spoke)
+		}
+		if spoke {
+			s.next, s.answered = nil, nil
+			return true
+		}
+		s.far.Close()
+	}
+	if s.far = s.next(); s.far != nil {
+		s.far.Watch(&s.task)
+		return false
+	}
+	if s.h.now() >= s.giveUp {
+		return true
+	}
+	s.h.Loop.At(&s.task, s.h.now()+lookAgain)
+	return false
+}

@@ -1,0 +1,128 @@
+package hide
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/sched"
+	"lanternwick.org/wick/internal/session"
+)
+
+const (
+	probeWait = 5 * time.Second
+	// After one lost probe, this many more are sent at once. If more than
+	// tolerated of them are lost too, a herald or the guard is to blame.
+	inquiryProbes = 16
+	tolerated     = 2
+	// A reader that needed more attempts than this has its block tested next.
+	troubledAttempts = 1
+	// Readers cannot have blocks tested, or heralds replaced, more often than this.
+	hastenGap = 20 * time.Second
+)
+
+// tester pings the owner's blocks as a reader would, through the guard and
+// random doors, to find a herald or guard that loses sessions. It tests at
+// one rate however many blocks there are.
+type tester struct {
+	h       *Hider
+	block   *block // under test, or asked for
+	through *line
+	began   time.Duration
+	probes  []*session.Stream
+	planned bool
+	hastens sched.Budget
+	task    sched.Task
+}
+
+func (t *tester) init(h *Hider) {
+	t.h = h
+	t.task.Run = t.run
+}
+
+// plan makes sure that a test is coming.
+func (t *tester) plan() {
+	if t.probes == nil && t.h.Policy.SelfTest > 0 && !t.planned {
+		t.planned = true
+		t.h.Loop.At(&t.task, t.h.now()+t.h.around(t.h.Policy.SelfTest))
+	}
+}
+
+func (t *tester) hasten(b *block) {
+	if t.probes == nil && t.h.Policy.SelfTest > 0 && t.hastens.Take(t.h.now(), hastenGap, 1) {
+		t.block = b
+		t.h.Loop.By(&t.task, t.h.now()+t.h.between(time.Second, 5*time.Second))
+	}
+}
+
+func (t *tester) run() {
+	h := t.h
+	t.planned = false
+	sent, lost := len(t.probes), 0
+	for _, probe := range t.probes {
+		if !probe.Established() {
+			lost++
+		}
+		probe.Abort()
+	}
+	t.probes = nil
+
+	switch {
+	case sent == 0 && len(h.owner.order) > 0:
+		if t.block == nil {
+			t.block = h.owner.order[h.rand.IntN(len(h.owner.order))]
+		}
+		t.through, t.began = h.guards.working(), h.now()
+		t.send(1)
+	case sent == 1 && lost == 1:
+		t.send(inquiryProbes)
+	case lost > tolerated && t.fair():
+		t.judge(lost == sent)
+	}
+
+	if t.probes != nil {
+		h.Loop.At(&t.task, h.now()+probeWait)
+		return
+	}
+	t.block = nil
+	if len(h.owner.order) > 0 {
+		t.plan()
+	}
+}
+
+// fair reports whether lost probes can only be a herald's or guard's doing, as far as we can see.
+func (t *tester) fair() bool {
+	b := t.block
+	return t.through != nil && t.through.readyFor(true, t.h.now()-t.began+probeWait) && t.h.survey.settled() &&
+		!b.stopped && b.leaveAt == 0 && b.Legs > 0 && b.spread && !slices.ContainsFunc(b.plan.Heralds, b.lost)
+}
+
+func (t *tester) send(count int) {
+	for i := 0; i < count && t.fair(); i++ {
+		end := t.h.detour(t.block.holder.Block, func(door claim.Address, request []byte) *flow.End {
+			var subject id
+			copy(subject[:], door[:])
+			return t.h.branch(t.through.leg, subject, request)
+		})
+		if end != nil {
+			t.probes = append(t.probes, t.h.Sessions.Probe(t.block.holder.Block, end))
+		}
+	}
+}
+
+// judge blames the guard if nothing got through, or else a herald that delivered nothing.
+func (t *tester) judge(allLost bool) {
+	var idle []claim.Address
+	for _, tether := range t.block.tethers {
+		if tether.expires == 0 && !tether.provenSince(t.began) {
+			idle = append(idle, tether.herald)
+		}
+	}
+	if allLost {
+		t.h.guards.distrust(t.through)
+	}
+	if len(idle) > 0 && (!allLost || t.h.rand.IntN(2) == 0) {
+		t.block.blame(idle[t.h.rand.IntN(len(idle))])
+	}
+}

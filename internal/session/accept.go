@@ -1,0 +1,118 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/channel"
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/fixed"
+	"lanternwick.org/wick/internal/flow"
+)
+
+const (
+	// confirmWait is how long a holder keeps a stream whose reader has sent
+	// nothing but hellos.
+	confirmWait = 30 * time.Second
+	maxStreams  = 8192
+	// Hellos cost three key exchanges each; this keeps them to about half a core.
+	helloGap   = 500 * time.Microsecond
+	helloBurst = 1000
+)
+
+// Holder is a block that this router may answer for.
+type Holder struct {
+	Block claim.Address
+	Key   channel.Key
+	// Signed is the block's best beacon, if this router signed it. A hello
+	// names one beacon, so at most one holder acts on its early data.
+	Signed claim.Hash
+}
+
+// Serve answers the hello that arrived first on end. It returns the stream, or
+// nil if the hello was refused.
+func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder) *Stream {
+	s := m.serve(end, record, holder)
+	if s == nil {
+		end.Close()
+	}
+	return s
+}
+
+func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
+	if !m.hellos.Take(m.Loop.Now(), helloGap, helloBurst) {
+		return nil
+	}
+	c, message, err := channel.Answer(end, m.Source, holder.Key, record)
+	if err != nil {
+		return nil
+	}
+	var h hello
+	early, ok := fixed.Cut(message, &h)
+	if !ok || len(early) > MaxEarly {
+		return nil
+	}
+
+	s := m.accepted[h.ID]
+	switch {
+	case s == nil && h.Resume:
+		c.Send(fixed.Append(m.buffer(), &reply{}))
+		return nil
+	case s == nil:
+		if h.Received != 0 || !m.makeRoom() {
+			return nil
+		}
+		s = m.newStream(h.ID, holder.Block, h.Service)
+		m.accepted[h.ID] = s
+		s.in.Write(early)
+		s.received = uint64(len(early))
+		m.buffered += len(early)
+		if h.Beacon == [8]byte(holder.Signed[:]) && holder.Signed != (claim.Hash{}) && m.replays.fresh(h.ID, h.Stamp, m.Unix()) {
+			s.earlyStamp = h.Stamp
+		}
+	case s.block != holder.Block || h.Attempt <= s.attempt || h.Received < s.acked || s.acknowledged(h.Received) != nil:
+		return nil
+	}
+
+	if len(s.attachments) >= maxAttachments {
+		oldest := s.attachments[0]
+		s.detach(func(a *attachment) bool { return a == oldest })
+	}
+	s.attempt, s.heard = h.Attempt, m.Loop.Now()
+	s.attachments = append(s.attachments, &attachment{channel: c, attempt: h.Attempt, ready: true, sent: h.Received, arrived: s.received})
+	c.Send(fixed.Append(m.buffer(), &reply{Known: true, Received: s.received}))
+	s.ackOwed = h.Resume // the last ack may have been lost, and the reply has no Consumed
+	end.Watch(&s.task)
+	return s
+}
+
+// makeRoom evicts a stream that nobody is using, if the table is full.
+func (m *Manager) makeRoom() bool {
+	if len(m.accepted) < maxStreams {
+		return true
+	}
+	i := slices.IndexFunc(m.streams, func(s *Stream) bool {
+		return s.dialer == nil && (!s.established || len(s.attachments) == 0)
+	})
+	if i >= 0 {
+		m.streams[i].finish(ErrUnreachable)
+	}
+	return i >= 0
+}
+
+// announce gives the holder's program a stream once it cannot be a replay: its
+// hello was fresh, or its reader has used the keys of this handshake.
+func (s *Stream) announce() {
+	if s.announced || !s.established && s.earlyStamp == 0 {
+		return
+	}
+	s.announced = true
+	if s.established {
+		s.m.replays.spend(s.id, s.m.Unix())
+	}
+	if s.service.Kind == Ping {
+		s.Close()
+	} else {
+		s.m.Accept(s)
+	}
+}

@@ -1,0 +1,175 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/channel"
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/fixed"
+	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/sched"
+)
+
+const (
+	// raceAfter is how long a hello may go unanswered before another takes a
+	// different way. Nearly all round trips are shorter.
+	raceAfter    = 1500 * time.Millisecond
+	maxRaceAfter = 6 * time.Second
+	// After a flow breaks the next one starts at once, then at growing gaps.
+	retryGap    = 100 * time.Millisecond
+	maxRetryGap = time.Second
+	// maxAttachments bounds a race. The oldest attempt makes way.
+	maxAttachments = 3
+
+	// A reader pings after this much silence, and races a new attachment if the
+	// silence goes on until rescueAfter.
+	pingAfter   = 4 * time.Second
+	rescueAfter = 10 * time.Second
+	// speakEvery keeps the holder from giving up during a slow download.
+	speakEvery = 30 * time.Second
+
+	// A stream lives at one holder. Each "unknown" sends the reader to another
+	// of the herald's tethers, until this many have said so.
+	maxUnknown = 4
+)
+
+// dialer is the reader's half of a stream: it makes the attachments.
+type dialer struct {
+	only     *flow.End     // for Probe: the one flow to try
+	early    int           // bytes at the start of out that a hello may carry
+	last     time.Duration // when the newest attempt began
+	failures int           // attempts since the last reply
+	races    int           // those of them made while another was still open
+	unknown  int
+	spoke    time.Duration
+	pinged   time.Duration
+}
+
+// Dial starts a stream and keeps trying until it is closed or its patience
+// ends. Early is the start of the stream. No one else can replay it, but if
+// the holder fails, a retry may deliver it to a second holder as well.
+func (m *Manager) Dial(block claim.Address, service Service, early []byte) *Stream {
+	var id streamID
+	_, _ = m.Source.Read(id[:])
+	s := m.newStream(id, block, service)
+	s.dialer = &dialer{early: min(len(early), MaxEarly)}
+	s.out.Write(early)
+	m.buffered += len(early)
+	m.Loop.Wake(&s.task)
+	return s
+}
+
+// Probe pings a block once, over the given flow and no other.
+func (m *Manager) Probe(block claim.Address, over *flow.End) *Stream {
+	s := m.Dial(block, Service{Kind: Ping}, nil)
+	s.dialer.only = over
+	return s
+}
+
+// redial pings or starts an attempt if one is due, and returns when to look again.
+func (s *Stream) redial() time.Duration {
+	d, now := s.dialer, s.m.Loop.Now()
+	if now >= s.nextPing() {
+		d.pinged, d.spoke = now, now
+		s.sendAck(recordPing)
+	}
+	if now >= s.nextAttempt() {
+		s.attach()
+	}
+	return min(s.nextPing(), s.nextAttempt())
+}
+
+func (s *Stream) nextPing() time.Duration {
+	d := s.dialer
+	return min(max(s.heard, d.pinged)+pingAfter, max(d.spoke, d.pinged)+speakEvery)
+}
+
+func (s *Stream) nextAttempt() time.Duration {
+	d := s.dialer
+	if d.only != nil && s.attempt > 0 {
+		return sched.Never
+	}
+	if len(s.attachments) == 0 {
+		return d.last + min(retryGap*time.Duration(d.failures), maxRetryGap)
+	}
+	race := d.last + min(raceAfter+raceAfter/2*time.Duration(d.races), maxRaceAfter)
+	if s.attachments[0].ready {
+		if s.m.room(s.in.Len()) <= 0 {
+			s.heard = s.m.Loop.Now() // the silence is our own doing
+		}
+		return max(race, s.heard+rescueAfter)
+	}
+	return race
+}
+
+// way alternates, since no one way gets round every kind of failure.
+func (s *Stream) way() Way {
+	d := s.dialer
+	if len(s.attachments) > 0 {
+		d.races++
+		return []Way{Varied, Detour}[d.races%2]
+	}
+	if d.failures%4 == 3 {
+		return Detour
+	}
+	return Direct
+}
+
+func (s *Stream) attach() {
+	m, d := s.m, s.dialer
+	way := s.way()
+	d.last = m.Loop.Now()
+	d.failures++
+	current, beacon, ok := m.Lookup(s.block)
+	if !ok {
+		return
+	}
+	if len(s.attachments) >= maxAttachments {
+		oldest := s.attachments[slices.IndexFunc(s.attachments, func(a *attachment) bool { return !a.ready })]
+		s.detach(func(a *attachment) bool { return a == oldest })
+	}
+
+	s.attempt++
+	message := fixed.Append(m.buffer(), &hello{
+		ID: s.id, Attempt: s.attempt, Resume: s.established, Service: s.service,
+		Received: s.received, Beacon: [8]byte(beacon[:]), Stamp: m.Unix(),
+	})
+	if !s.established {
+		n := s.out.Peek(message[len(message):][:d.early], 0)
+		message, s.sent = message[:len(message)+n], uint64(n)
+	}
+	end := d.only
+	if end == nil {
+		end = m.Open(s.block, way)
+	}
+	c, err := channel.Dial(end, m.Source, &current, byte(d.races+d.unknown), message)
+	if err != nil {
+		end.Close()
+		return
+	}
+	s.attachments = append(s.attachments, &attachment{channel: c, attempt: s.attempt, arrived: s.received})
+	end.Watch(&s.task)
+}
+
+// replied handles the holder's answer to a hello. The first to answer wins.
+func (s *Stream) replied(a *attachment, record []byte) error {
+	var r reply
+	if _, ok := fixed.Cut(record, &r); !ok {
+		return errRecord
+	}
+	d := s.dialer
+	if !r.Known {
+		s.detach(func(other *attachment) bool { return other == a })
+		if d.unknown++; d.unknown >= maxUnknown {
+			return ErrReset
+		}
+		return nil
+	}
+	s.detach(func(other *attachment) bool { return other != a })
+	d.failures, d.races, d.unknown = 0, 0, 0
+	a.ready, a.sent = true, r.Received
+	// The ack also proves to the holder that the hello was no replay.
+	s.heard, s.established, s.ackOwed = s.m.Loop.Now(), true, true
+	return s.acknowledged(r.Received)
+}

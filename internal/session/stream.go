@@ -1,0 +1,209 @@
+package session
+
+import (
+	"io"
+	"time"
+
+	"lanternwick.org/wick/internal/bytequeue"
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/sched"
+)
+
+const (
+	// maxUnread is how far a writer may run ahead of the program that reads. A
+	// receiver takes in that much, so acks never wait behind data.
+	maxUnread = 8 << 20
+	// maxUnsent is how far a writer may run ahead of the flow.
+	maxUnsent = 128 << 10
+	// Past sharedBuffer bytes in all, each stream gets only guaranteedBuffer.
+	sharedBuffer     = 64 << 20
+	guaranteedBuffer = 128 << 10
+	ackEvery         = 64 << 10
+
+	// patience is how long a stream outlives the last word from its other end.
+	patience = 3 * time.Minute
+)
+
+// Stream is one connection. Its methods never block.
+type Stream struct {
+	// Notify is called, from the loop, when a Read or Write may now get further.
+	Notify func()
+
+	m       *Manager
+	task    sched.Task
+	index   int // in m.streams
+	id      streamID
+	block   claim.Address
+	service Service
+
+	dialer      *dialer // nil at the holder
+	attachments []*attachment
+	attempt     uint32 // of the newest hello
+	earlyStamp  int64
+	established bool // the other end has shown that it is live
+	announced   bool // the holder's program has been given the stream
+	heard       time.Duration
+
+	out          bytequeue.Queue // written and not yet acknowledged
+	acked        uint64          // offset of out's first byte
+	sent         uint64          // the most that any attachment has sent
+	peerConsumed uint64
+	outEnded     bool
+	endAcked     bool
+
+	in       bytequeue.Queue
+	received uint64
+	inEnded  bool
+	told     ack // the last ack sent
+	ackOwed  bool
+
+	closed bool  // by our program
+	err    error // set once the stream has finished
+}
+
+// Block returns the block that the stream is to.
+func (s *Stream) Block() claim.Address { return s.block }
+
+// Service returns what the reader asked for.
+func (s *Stream) Service() Service { return s.service }
+
+// Attempts returns how many times the reader has tried to attach.
+func (s *Stream) Attempts() int { return int(s.attempt) }
+
+// Established reports whether the other end has answered.
+func (s *Stream) Established() bool { return s.established }
+
+// Err returns why the stream has finished, or nil while it has not.
+func (s *Stream) Err() error { return s.err }
+
+// EarlyStamp returns a number that must be on disk, for Config.EarlyFloor,
+// before the stream's bytes are acted on. It is 0 if there is no need.
+func (s *Stream) EarlyStamp() int64 { return s.earlyStamp }
+
+// Read returns 0 and nil if nothing has arrived. It returns io.EOF only after
+// all that the other end meant to send.
+func (s *Stream) Read(p []byte) (int, error) {
+	n := s.in.Read(p)
+	if s.err == nil && n > 0 {
+		s.m.buffered -= n
+		s.m.Loop.Wake(&s.task)
+	}
+	switch {
+	case n > 0 || s.in.Len() > 0:
+		return n, nil
+	case s.closed:
+		return 0, ErrClosed
+	case s.inEnded:
+		return 0, io.EOF
+	}
+	return 0, s.err
+}
+
+// Write takes as much of p as there is room for, which may be nothing.
+func (s *Stream) Write(p []byte) (int, error) {
+	if s.err != nil {
+		return 0, s.err
+	}
+	if s.outEnded {
+		return 0, ErrClosed
+	}
+	written := s.written()
+	room := min(maxUnsent-int(written-s.sent), maxUnread-int(written-s.peerConsumed), s.m.room(s.out.Len()))
+	p = p[:max(0, min(len(p), room))]
+	if len(p) > 0 {
+		s.out.Write(p)
+		s.m.buffered += len(p)
+		s.m.Loop.Wake(&s.task)
+	}
+	return len(p), nil
+}
+
+// room returns how much more a queue that holds used bytes may take.
+func (m *Manager) room(used int) int { return max(sharedBuffer-m.buffered, guaranteedBuffer-used) }
+
+// written returns the offset after the last byte of data.
+func (s *Stream) written() uint64 { return s.acked + uint64(s.out.Len()) }
+
+// CloseWrite tells the other end that no more is coming.
+func (s *Stream) CloseWrite() {
+	s.outEnded = true
+	s.m.Loop.Wake(&s.task)
+}
+
+// Close delivers what was written, in the background, and discards what arrives.
+func (s *Stream) Close() {
+	if s.err == nil {
+		s.m.buffered -= s.in.Len()
+	}
+	s.in.Reset()
+	s.closed = true
+	s.CloseWrite()
+	if s.dialer != nil && !s.established && s.written() == 0 {
+		s.Abort()
+	}
+}
+
+// Abort ends the stream at once. The other end reads ErrReset.
+func (s *Stream) Abort() { s.leave(recordReset, ErrClosed) }
+
+// Refuse ends an accepted stream whose service is not published.
+func (s *Stream) Refuse() { s.leave(recordRefuse, ErrClosed) }
+
+// leave finishes the stream and says so. If that is lost, the other end finds
+// out when it tries to resume.
+func (s *Stream) leave(record byte, err error) {
+	for _, a := range s.attachments {
+		if a.ready {
+			a.channel.Send(append(s.m.buffer(), record))
+		}
+	}
+	s.finish(err)
+}
+
+func (s *Stream) finish(err error) {
+	if s.err != nil {
+		return
+	}
+	s.err = err
+	s.m.buffered -= s.in.Len() + s.out.Len()
+	s.out.Reset()
+	s.detachAll()
+	s.m.forget(s)
+	s.m.Loop.At(&s.task, sched.Never)
+	s.m.Loop.Wake(&s.task)
+}
+
+// run does everything that the stream can do now.
+func (s *Stream) run() {
+	if s.err == nil {
+		s.receive()
+	}
+	if s.err == nil && s.dialer == nil {
+		s.announce()
+	}
+	if s.err == nil {
+		s.send()
+		s.watch()
+	}
+	if s.Notify != nil {
+		s.Notify()
+	}
+}
+
+// watch finishes a stream that is complete or abandoned, and sets the alarm.
+func (s *Stream) watch() {
+	giveUp := s.heard + patience
+	if !s.established && (s.dialer == nil || s.closed) {
+		giveUp = s.heard + confirmWait
+	}
+	switch {
+	case s.endAcked && (s.closed || s.inEnded):
+		s.leave(recordReset, ErrClosed)
+	case s.m.Loop.Now() >= giveUp:
+		s.finish(ErrUnreachable)
+	case s.dialer != nil:
+		s.m.Loop.By(&s.task, min(giveUp, s.redial()))
+	default:
+		s.m.Loop.By(&s.task, giveUp)
+	}
+}
