@@ -93,7 +93,7 @@ func (p *port) grant() int32 { return p.window - p.allowed - int32(p.other.queue
 // shedBytes breaks the flows that hold the most of a friend's bytes. Their
 // sessions resume.
 func (s *Switch) shedBytes(l *link) {
-	ports := l.sorted()
+	ports := l.sorted(func(p *port) bool { return p.other.queue.Len() > 0 })
 	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(b.other.queue.Len(), a.other.queue.Len()) })
 	for _, p := range ports {
 		if l.held <= maxHeld*7/8 {
@@ -111,7 +111,7 @@ func (s *Switch) shedFlows(l *link) {
 		return
 	}
 	l.nextShed = s.Loop.Now() + 100*time.Millisecond
-	ports := slices.DeleteFunc(l.sorted(), func(p *port) bool { return p.closed })
+	ports := l.sorted(unclosed)
 	seen := map[claim.Address]int{}
 	place := make(map[*port]int, len(ports))
 	for _, p := range ports {

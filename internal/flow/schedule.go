@@ -142,12 +142,6 @@ func (s *Switch) signal(p *port) {
 	}
 }
 
-// Pending reports whether Fill may have something for a friend.
-func (s *Switch) Pending(friend route.Friend) bool {
-	l := s.link(friend)
-	return l != nil && (l.backlog > 0 || len(l.signals) > 0 || l.classes[0].filled != 0)
-}
-
 // Fill writes a friend's most urgent frames into buf, and returns their length.
 func (s *Switch) Fill(friend route.Friend, buf []byte) int {
 	l := s.link(friend)

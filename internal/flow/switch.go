@@ -7,7 +7,7 @@
 package flow
 
 import (
-	"maps"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -49,10 +49,11 @@ type Config struct {
 // Switch holds every flow that starts, ends or passes here.
 type Switch struct {
 	Config
-	links   []*link // by friend; nil until first up
-	waiting waiting
-	hops    []route.Hop
-	scratch []byte
+	links     []*link // by friend; nil until first up
+	noTransit bool
+	waiting   waiting
+	hops      []route.Hop
+	scratch   []byte
 }
 
 // A flow is two ports at each router: bytes that come in by one leave by the other.
@@ -108,7 +109,7 @@ func (s *Switch) Up(friend route.Friend, fresh bool) {
 func (s *Switch) Down(friend route.Friend) {
 	if l := s.link(friend); l != nil {
 		l.up = false
-		for _, p := range l.sorted() {
+		for _, p := range l.sorted(unclosed) {
 			s.abort(p)
 		}
 	}
@@ -116,19 +117,21 @@ func (s *Switch) Down(friend route.Friend) {
 
 // Void breaks every flow to a block whose claim has been replaced.
 func (s *Switch) Void(a claim.Address) {
+	s.abortAll(func(p *port) bool { return p.flow.address == a })
+}
+
+// SetTransit says whether friends may open flows here. Turning it off breaks all flows.
+func (s *Switch) SetTransit(transit bool) {
+	if !transit && !s.noTransit {
+		s.abortAll(func(*port) bool { return true })
+	}
+	s.noTransit = !transit
+}
+
+func (s *Switch) abortAll(doomed func(*port) bool) {
 	for _, l := range s.links {
-		if l == nil {
-			continue
-		}
-		var void []Label
-		for label, p := range l.ports {
-			if p.flow.address == a {
-				void = append(void, label)
-			}
-		}
-		slices.Sort(void)
-		for _, label := range void {
-			if p := l.ports[label]; p != nil {
+		if l != nil {
+			for _, p := range l.sorted(doomed) {
 				s.abort(p)
 			}
 		}
@@ -195,7 +198,7 @@ func (s *Switch) started(l *link, f *Frame) {
 	back, ahead := newFlow(f.Address)
 	l.attach(back, f.Label)
 	switch parent := l.ports[f.Parent]; {
-	case !l.up:
+	case !l.up, s.noTransit && f.Kind == KindOpen:
 		s.abort(back)
 	case f.Kind == KindOpen:
 		s.forward(&open{ahead: ahead, theirs: f.Rank, options: Options{Vary: f.Vary}})
@@ -321,11 +324,16 @@ func (l *link) attach(p *port, label Label) {
 	l.backlog += p.queue.Len()
 }
 
-// sorted lists the ports oldest first, since map order would not repeat.
-func (l *link) sorted() []*port {
-	ports := make([]*port, 0, len(l.ports))
-	for _, label := range slices.Sorted(maps.Keys(l.ports)) {
-		ports = append(ports, l.ports[label])
+// sorted lists some of the ports oldest first, since map order would not repeat.
+func (l *link) sorted(wanted func(*port) bool) []*port {
+	var ports []*port
+	for _, p := range l.ports {
+		if wanted(p) {
+			ports = append(ports, p)
+		}
 	}
+	slices.SortFunc(ports, func(a, b *port) int { return cmp.Compare(a.label, b.label) })
 	return ports
 }
+
+func unclosed(p *port) bool { return !p.closed || p.queue.Len() > 0 }

@@ -56,7 +56,10 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
 	s := m.accepted[h.ID]
 	switch {
 	case s == nil && h.Resume:
-		c.Send(fixed.Append(m.buffer(), &reply{}))
+		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeUnknown}))
+		return nil
+	case s == nil && h.Service.Kind != Ping && !m.Published(holder.Block, h.Service):
+		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeRefused}))
 		return nil
 	case s == nil:
 		if h.Received != 0 || !m.makeRoom() {
@@ -80,7 +83,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
 	}
 	s.attempt, s.heard = h.Attempt, m.Loop.Now()
 	s.attachments = append(s.attachments, &attachment{channel: c, attempt: h.Attempt, ready: true, sent: h.Received, arrived: s.received})
-	c.Send(fixed.Append(m.buffer(), &reply{Known: true, Received: s.received}))
+	c.Send(fixed.Append(m.buffer(), &reply{Received: s.received}))
 	s.ackOwed = h.Resume // the last ack may have been lost, and the reply has no Consumed
 	end.Watch(&s.task)
 	return s

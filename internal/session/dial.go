@@ -159,7 +159,11 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		return errRecord
 	}
 	d := s.dialer
-	if !r.Known {
+	if r.Outcome == outcomeRefused {
+		s.finish(ErrRefused)
+		return nil
+	}
+	if r.Outcome != outcomeAttached {
 		s.detach(func(other *attachment) bool { return other == a })
 		if d.unknown++; d.unknown >= maxUnknown {
 			return ErrReset

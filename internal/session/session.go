@@ -69,6 +69,8 @@ type Config struct {
 	Lookup func(claim.Address) (claim.Claim, claim.Hash, bool)
 	// Open starts a flow that ends at a block.
 	Open func(claim.Address, Way) *flow.End
+	// Published says whether a block that is held here has a service.
+	Published func(claim.Address, Service) bool
 	// Accept receives each stream that a reader starts, except for Ping.
 	Accept func(*Stream)
 }

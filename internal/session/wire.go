@@ -17,9 +17,16 @@ type hello struct {
 
 // reply answers a hello.
 type reply struct {
-	Known    bool // false: this holder has no such stream
+	Outcome  byte
 	Received uint64
 }
+
+// The outcomes of a hello.
+const (
+	outcomeAttached byte = iota
+	outcomeUnknown       // this holder has no such stream to resume
+	outcomeRefused       // the service is not published
+)
 
 // The first byte of each later record. Data and the end count towards offsets:
 // the end takes one.
