@@ -1,0 +1,170 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/udp"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// wire is the node's way to the current socket, and counts what passes.
+type wire struct {
+	udp.Socket
+	sent, received traffic
+}
+
+type traffic struct{ datagrams, bytes uint64 }
+
+func (t *traffic) add(datagram []byte) {
+	t.datagrams++
+	t.bytes += uint64(len(datagram))
+}
+
+func (w *wire) Send(to netip.AddrPort, datagram []byte) {
+	w.sent.add(datagram)
+	w.Socket.Send(to, datagram)
+}
+
+func (d *Daemon) now() time.Duration { return time.Since(d.started) }
+
+// With runs f with the node locked, then sends what f gave rise to. It does
+// nothing while the router is not running.
+func (d *Daemon) With(f func(now time.Duration, n *node.Node)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.stopped && d.wire.Socket != nil {
+		now := d.now()
+		f(now, d.node)
+		d.flush(now)
+	}
+}
+
+// turn is one round of the event loop.
+func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
+	d.With(func(now time.Duration, n *node.Node) {
+		if rang {
+			d.alarmAt = never
+		}
+		for _, datagram := range batch {
+			d.wire.received.add(datagram.Data)
+			n.Receive(now, datagram.From, datagram.Data)
+		}
+	})
+}
+
+func (d *Daemon) flush(now time.Duration) {
+	if d.stopped {
+		return
+	}
+	d.meter(now)
+	d.node.Flush(now)
+	d.wire.Flush()
+	// Nearly every packet puts some deadline off. One needless ring is cheaper
+	// than moving the alarm each time.
+	if deadline := d.node.Deadline(); deadline < d.alarmAt {
+		d.alarmAt = deadline
+		d.wire.WakeIn(deadline - now)
+	}
+	if len(d.waiters) > 0 {
+		d.waiters = slices.DeleteFunc(d.waiters, (*waiter).release)
+	}
+}
+
+// bind moves the tunnels to a new socket. Friends follow as they would any
+// change of address.
+func (d *Daemon) bind(address string) error {
+	socket, err := udp.Listen(address)
+	if err != nil {
+		return fmt.Errorf("cannot listen for friends: %w: stop the program that has the port, or change listen with \"wick set\"", err)
+	}
+	d.mu.Lock()
+	old := d.wire.Socket
+	d.wire.Socket, d.alarmAt = socket, never
+	d.flush(d.now())
+	d.mu.Unlock()
+	go socket.Run(d.turn)
+	if old != nil {
+		return old.Close()
+	}
+	return nil
+}
+
+// boundTo may only be called while reloading, which keeps the socket in place.
+func (d *Daemon) boundTo(address string) bool {
+	return d.wire.Socket != nil && d.wire.Addr().String() == address
+}
+
+// A waiter is a goroutine that waits for the node to reach some state.
+type waiter struct {
+	ready func() bool
+	done  chan struct{}
+}
+
+func (w *waiter) release() bool {
+	if !w.ready() {
+		return false
+	}
+	close(w.done)
+	return true
+}
+
+// await returns once ready holds. That runs under the lock after every flush,
+// so it must be quick.
+func (d *Daemon) await(ctx context.Context, ready func() bool) error {
+	w := &waiter{ready, make(chan struct{})}
+	d.mu.Lock()
+	if ready() {
+		d.mu.Unlock()
+		return nil
+	}
+	d.waiters = append(d.waiters, w)
+	d.mu.Unlock()
+
+	var err error
+	select {
+	case <-w.done:
+		return nil
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-d.running.Done():
+		err = control.ErrNotRunning
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waiters = slices.DeleteFunc(d.waiters, func(other *waiter) bool { return other == w })
+	return err
+}
+
+// A signal wakes one worker. Raising it never blocks, and repeats merge.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// pause waits for d or the signal, and reports false if ctx ended first.
+func (s signal) pause(ctx context.Context, d time.Duration) bool {
+	var elapsed <-chan time.Time
+	if d != never {
+		elapsed = time.After(d)
+	}
+	select {
+	case <-s:
+	case <-elapsed:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,225 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/folder"
+	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/netstack"
+	"lanternwick.org/wick/internal/relay"
+	"lanternwick.org/wick/internal/session"
+)
+
+const (
+	// targetWait is how long a published program may take to accept.
+	targetWait = 20 * time.Second
+	// udpIdle is how long a UDP visitor lasts without a datagram either way.
+	udpIdle = 5 * time.Minute
+	// backlog is how many visitors may wait for a Go program's Accept.
+	backlog = 128
+)
+
+// port names one service of one block.
+type port struct {
+	block   claim.Address
+	service session.Service
+}
+
+// accept is called by the node, under the lock.
+func (d *Daemon) accept(stream *session.Stream) {
+	p := port{stream.Block(), stream.Service()}
+	handle := d.handlerFor(p)
+	if handle == nil || d.running.Err() != nil {
+		stream.Refuse()
+		return
+	}
+	d.counters.Accepted++
+	d.early.note(stream.EarlyStamp())
+	c := d.newConn(p.block, p.service)
+	c.attach(stream)
+	d.workers.Go(func() {
+		if !d.awaitEarlyMark(stream) {
+			c.Abort()
+		} else if p.service.Kind != session.TCP {
+			handle(c)
+		} else if tcp, err := netstack.Accept(d.running, c); err == nil {
+			handle(tcp)
+		}
+	})
+}
+
+// handlerFor returns nil unless the port is published.
+func (d *Daemon) handlerFor(p port) func(control.Stream) {
+	b := d.blocks[p.block]
+	if b == nil {
+		return nil
+	}
+	for _, s := range b.Services {
+		switch {
+		case publishedAs(s) != p.service:
+		case s.Folder != "":
+			return func(c control.Stream) {
+				tagKey := claim.Derive(b.Key, "wick folder tags 1")
+				folder.Handler{Dir: s.Folder, TagKey: tagKey[:]}.Serve(c)
+			}
+		case s.UDP:
+			return func(c control.Stream) { d.passOn(c, "udp", s.Target, joinDatagrams) }
+		default:
+			return func(c control.Stream) { d.passOn(c, "tcp", s.Target, relay.Join) }
+		}
+	}
+	if l := d.listeners[p]; l != nil {
+		return l.offer
+	}
+	return nil
+}
+
+func publishedAs(s home.Service) session.Service {
+	if s.UDP {
+		return session.Service{Kind: session.UDP, Port: s.Port}
+	}
+	return session.Service{Kind: session.TCP, Port: s.Port}
+}
+
+// passOn connects a visitor to a published program.
+func (d *Daemon) passOn(visitor control.Stream, network, target string, join func(visitor, program net.Conn)) {
+	program, err := dialAsVisitor(d.running, network, target)
+	if err != nil {
+		visitor.Abort()
+		return
+	}
+	defer context.AfterFunc(d.running, func() { relay.Abort(program) })()
+	join(visitor, program)
+}
+
+// visitorPrefix is where visitors seem to come from, because programs trust
+// 127.0.0.1 with their admin pages. The machine's real address would be worse:
+// a program might repeat it to the visitor.
+var visitorPrefix = [2]byte{127, 77}
+
+// anyLoopback reports whether the system lets us send from all of 127/8.
+var anyLoopback = sync.OnceValue(func() bool {
+	probe, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(visitorAddress()))
+	return err == nil && probe.Close() == nil
+})
+
+// visitorAddress is random, so that a busy service does not run out of ports.
+func visitorAddress() netip.AddrPort {
+	ip := [4]byte{visitorPrefix[0], visitorPrefix[1], byte(rand.N(256)), byte(1 + rand.N(254))}
+	return netip.AddrPortFrom(netip.AddrFrom4(ip), 0)
+}
+
+func dialAsVisitor(ctx context.Context, network, target string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: targetWait}
+	if host, number, _ := net.SplitHostPort(target); host == "localhost" {
+		target = net.JoinHostPort("127.0.0.1", number)
+	}
+	if to, _ := netip.ParseAddrPort(target); to.Addr().Is4() && to.Addr().IsLoopback() && anyLoopback() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(visitorAddress())
+		if network == "udp" {
+			dialer.LocalAddr = net.UDPAddrFromAddrPort(visitorAddress())
+		}
+	}
+	program, err := dialer.DialContext(ctx, network, target)
+	if err != nil {
+		return nil, err
+	}
+	return relay.Guard(program), nil
+}
+
+// joinDatagrams passes datagrams between a visitor's stream and a UDP socket.
+func joinDatagrams(stream, socket net.Conn) {
+	hangUp := func() { _, _ = stream.Close(), socket.Close() }
+	idle := time.AfterFunc(udpIdle, hangUp)
+	defer idle.Stop()
+	pass := func(to, from net.Conn) {
+		defer hangUp()
+		datagram := make([]byte, control.MaxDatagram)
+		for {
+			n, err := from.Read(datagram)
+			if err == nil {
+				idle.Reset(udpIdle)
+				_, _ = to.Write(datagram[:n]) // a broken stream shows in its Read too
+			} else if from != socket || errors.Is(err, net.ErrClosed) {
+				return // the socket's other errors only report lost datagrams
+			}
+		}
+	}
+	framed := control.Datagrams(stream)
+	var back sync.WaitGroup
+	back.Go(func() { pass(framed, socket) })
+	pass(socket, framed)
+	back.Wait()
+}
+
+// listener is a port that a Go program has published.
+type listener struct {
+	d        *Daemon
+	port     port
+	visitors chan control.Stream // closed, and sent to, under the daemon's lock
+}
+
+// Listen implements control.Router.
+func (d *Daemon) Listen(_ context.Context, network, name string, number uint16) (control.Listener, error) {
+	service, err := serviceOf(network, number)
+	if err != nil {
+		return nil, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	b, err := d.heldBlock(name)
+	if err != nil {
+		return nil, err
+	}
+	l := &listener{d, port{b.Address, service}, make(chan control.Stream, backlog)}
+	if d.handlerFor(l.port) != nil {
+		return nil, fmt.Errorf("%s port %d of %q is already published", network, number, name)
+	}
+	d.listeners[l.port] = l
+	return l, nil
+}
+
+func (l *listener) offer(c control.Stream) {
+	l.d.mu.Lock()
+	taken := l.d.listeners[l.port] == l && len(l.visitors) < backlog
+	if taken {
+		l.visitors <- c
+	}
+	l.d.mu.Unlock()
+	if !taken {
+		c.Abort()
+	}
+}
+
+func (l *listener) Accept() (control.Stream, error) {
+	select {
+	case c, ok := <-l.visitors:
+		if ok {
+			return c, nil
+		}
+	case <-l.d.running.Done():
+	}
+	return nil, net.ErrClosed
+}
+
+func (l *listener) Close() error {
+	l.d.mu.Lock()
+	if l.d.listeners[l.port] == l {
+		delete(l.d.listeners, l.port)
+		close(l.visitors)
+	}
+	l.d.mu.Unlock()
+	for c := range l.visitors {
+		c.Abort()
+	}
+	return nil
+}
