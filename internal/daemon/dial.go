@@ -2,14 +2,12 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/netstack"
 	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/internal/session"
 )
@@ -93,7 +91,7 @@ func (c *conn) start(first []byte) int {
 	if c.stream != nil {
 		return 0
 	}
-	early := first // TCP's SYN, which is harmless to repeat
+	early := repeatable(first)
 	c.attach(c.d.node.Dial(c.d.now(), c.block, c.service, early))
 	c.timer.Stop()
 	c.timer = time.AfterFunc(answerWait, func() {
@@ -115,27 +113,14 @@ func (c *conn) startSilent() {
 	})
 }
 
-// open makes a TCP connection, in user space, over a new session.
+// open returns as soon as the block is known. The program can then send its
+// request at once, and have the answer after one round trip.
 func (d *Daemon) open(ctx context.Context, host string, port uint16) (control.Stream, error) {
 	c, err := d.prepare(ctx, host, session.Service{Kind: session.TCP, Port: port})
 	if err != nil {
 		return nil, err
 	}
-	tcp, err := netstack.Dial(ctx, c, netip.AddrPortFrom(c.block.IP(), port))
-	if err != nil {
-		return nil, c.cause()
-	}
-	return tcp, nil
-}
-
-// cause says why a session ended before its TCP handshake did.
-func (c *conn) cause() error {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
-	if c.stream != nil && errors.Is(c.stream.Err(), session.ErrRefused) {
-		return control.ErrRefused
-	}
-	return control.ErrUnreachable
+	return c, nil
 }
 
 // connect returns once the holder has answered.
@@ -165,9 +150,6 @@ func (d *Daemon) Dial(ctx context.Context, network, host string, port uint16) (c
 	service, err := serviceOf(network, port)
 	if err != nil {
 		return nil, err
-	}
-	if service.Kind == session.TCP {
-		return d.open(ctx, host, port)
 	}
 	c, err := d.connect(ctx, host, service)
 	if err != nil {

@@ -1,12 +1,40 @@
 package daemon
 
 import (
+	"bytes"
+	"encoding/binary"
 	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/internal/session"
 )
+
+// repeatable returns the start of a connection's first bytes that does no harm
+// if it reaches two holders of a block. Only that may travel as early data.
+func repeatable(first []byte) []byte {
+	const tlsHeader, tlsHandshake, tlsClientHello = 5, 22, 1
+	switch {
+	case bytes.HasPrefix(first, []byte("GET ")), bytes.HasPrefix(first, []byte("HEAD ")):
+		// Not what follows the header: that may be a pipelined POST. Servers
+		// take a bare line feed for a line's end too.
+		return through(through(first, "\n\r\n"), "\n\n")
+	case bytes.HasPrefix(first, []byte("SSH-")):
+		return through(first, "\n")
+	case len(first) > tlsHeader && first[0] == tlsHandshake && first[1] == 3 && first[tlsHeader] == tlsClientHello:
+		// Not the records after the hello: they would be TLS's own early data.
+		return first[:min(len(first), tlsHeader+int(binary.BigEndian.Uint16(first[3:])))]
+	}
+	return nil
+}
+
+// through cuts p after the first end in it, if there is one.
+func through(p []byte, end string) []byte {
+	if i := bytes.Index(p, []byte(end)); i >= 0 {
+		return p[:i+len(end)]
+	}
+	return p
+}
 
 // earlyLease is how many seconds the stored mark runs ahead. A busy service
 // thus never waits for the disk. The price is that for so long after a crash,

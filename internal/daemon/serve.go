@@ -14,7 +14,6 @@ import (
 	"lanternwick.org/wick/internal/control"
 	"lanternwick.org/wick/internal/folder"
 	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/netstack"
 	"lanternwick.org/wick/internal/relay"
 	"lanternwick.org/wick/internal/session"
 )
@@ -47,18 +46,16 @@ func (d *Daemon) accept(stream *session.Stream) {
 	c := d.newConn(p.block, p.service)
 	c.attach(stream)
 	d.workers.Go(func() {
-		if !d.awaitEarlyMark(stream) {
-			c.Abort()
-		} else if p.service.Kind != session.TCP {
+		if d.awaitEarlyMark(stream) {
 			handle(c)
-		} else if tcp, err := netstack.Accept(d.running, c); err == nil {
-			handle(tcp)
+		} else {
+			c.Abort()
 		}
 	})
 }
 
 // handlerFor returns nil unless the port is published.
-func (d *Daemon) handlerFor(p port) func(control.Stream) {
+func (d *Daemon) handlerFor(p port) func(*conn) {
 	b := d.blocks[p.block]
 	if b == nil {
 		return nil
@@ -67,14 +64,14 @@ func (d *Daemon) handlerFor(p port) func(control.Stream) {
 		switch {
 		case publishedAs(s) != p.service:
 		case s.Folder != "":
-			return func(c control.Stream) {
+			return func(c *conn) {
 				tagKey := claim.Derive(b.Key, "wick folder tags 1")
 				folder.Handler{Dir: s.Folder, TagKey: tagKey[:]}.Serve(c)
 			}
 		case s.UDP:
-			return func(c control.Stream) { d.passOn(c, "udp", s.Target, joinDatagrams) }
+			return func(c *conn) { d.passOn(c, "udp", s.Target, joinDatagrams) }
 		default:
-			return func(c control.Stream) { d.passOn(c, "tcp", s.Target, relay.Join) }
+			return func(c *conn) { d.passOn(c, "tcp", s.Target, relay.Join) }
 		}
 	}
 	if l := d.listeners[p]; l != nil {
@@ -91,10 +88,10 @@ func publishedAs(s home.Service) session.Service {
 }
 
 // passOn connects a visitor to a published program.
-func (d *Daemon) passOn(visitor control.Stream, network, target string, join func(visitor, program net.Conn)) {
+func (d *Daemon) passOn(visitor *conn, network, target string, join func(visitor, program net.Conn)) {
 	program, err := dialAsVisitor(d.running, network, target)
 	if err != nil {
-		visitor.Abort()
+		visitor.end(net.ErrClosed, (*session.Stream).Refuse)
 		return
 	}
 	defer context.AfterFunc(d.running, func() { relay.Abort(program) })()
@@ -165,7 +162,7 @@ func joinDatagrams(stream, socket net.Conn) {
 type listener struct {
 	d        *Daemon
 	port     port
-	visitors chan control.Stream // closed, and sent to, under the daemon's lock
+	visitors chan *conn // closed, and sent to, under the daemon's lock
 }
 
 // Listen implements control.Router.
@@ -180,7 +177,7 @@ func (d *Daemon) Listen(_ context.Context, network, name string, number uint16) 
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{d, port{b.Address, service}, make(chan control.Stream, backlog)}
+	l := &listener{d, port{b.Address, service}, make(chan *conn, backlog)}
 	if d.handlerFor(l.port) != nil {
 		return nil, fmt.Errorf("%s port %d of %q is already published", network, number, name)
 	}
@@ -188,7 +185,7 @@ func (d *Daemon) Listen(_ context.Context, network, name string, number uint16) 
 	return l, nil
 }
 
-func (l *listener) offer(c control.Stream) {
+func (l *listener) offer(c *conn) {
 	l.d.mu.Lock()
 	taken := l.d.listeners[l.port] == l && len(l.visitors) < backlog
 	if taken {

@@ -1,0 +1,257 @@
+// Package e2e tests wick as members use it: real processes, sockets and disks,
+// driven through the command line and the proxy.
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/localmesh"
+)
+
+const (
+	// repairPromise is the longest outage that one failure may cause.
+	repairPromise = 30 * time.Second
+	// patience ends a test that is stuck.
+	patience = 3 * time.Minute
+)
+
+var wick = flag.String("wick", "", "the wick `program` to test, instead of building one")
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if err := withProgram(func() { m.Run() }); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func withProgram(run func()) error {
+	if *wick == "" {
+		dir, err := os.MkdirTemp("", "wick-e2e")
+		if err != nil {
+			return err
+		}
+		defer func() { _ = os.RemoveAll(dir) }()
+		*wick = filepath.Join(dir, "wick.exe") // the suffix is for Windows, and harmless elsewhere
+		if out, err := exec.Command("go", "build", "-o", *wick, "../cmd/wick").CombinedOutput(); err != nil {
+			return fmt.Errorf("cannot build wick: %w\n%s", err, out)
+		}
+	}
+	run()
+	return nil
+}
+
+// world is one test's mesh.
+type world struct {
+	testing.TB
+	ctx  context.Context
+	mesh localmesh.Mesh
+}
+
+func newWorld(t testing.TB, routers int, links [][2]int) *world {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	w := &world{TB: t, ctx: ctx}
+	mesh, err := localmesh.New(ctx, *wick, t.TempDir(), routers, links)
+	w.check(err)
+	w.mesh = mesh
+	t.Cleanup(func() {
+		mesh.Kill()
+		for _, r := range mesh {
+			if t.Failed() {
+				t.Logf("log of %s:\n%s", r.Name, r.Log())
+			}
+		}
+	})
+	w.check(mesh.AwaitFriends(ctx))
+	return w
+}
+
+// newRing makes a mesh that no two failures split, and returns two routers that are far apart.
+func newRing(t testing.TB, routers int) (w *world, owner, reader *localmesh.Router) {
+	w = newWorld(t, routers, localmesh.Ring(routers, 1, 2))
+	return w, w.mesh[0], w.mesh[routers/2]
+}
+
+func newPair(t testing.TB) (w *world, owner, reader *localmesh.Router) {
+	w = newWorld(t, 2, [][2]int{{0, 1}})
+	return w, w.mesh[0], w.mesh[1]
+}
+
+func (w *world) check(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) run(r *localmesh.Router, args ...string) string {
+	w.Helper()
+	out, err := r.Wick(w.ctx, args...)
+	w.check(err)
+	return out
+}
+
+// A site is a member's web server with one document.
+type site struct {
+	*httptest.Server
+	document []byte
+	visits   atomic.Int64
+	resume   chan struct{} // /halting stops midway until this is closed
+	host     string
+}
+
+// newSite's document is 1 MiB, and differs from seed to seed.
+func (w *world) newSite(seed byte) *site {
+	s := &site{document: make([]byte, 1<<20), resume: make(chan struct{})}
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(s.document)
+	s.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		half := len(s.document) / 2
+		_, _ = out.Write(s.document[:half])
+		if r.URL.Path == "/halting" {
+			out.(http.Flusher).Flush()
+			select {
+			case <-s.resume:
+			case <-w.ctx.Done():
+			}
+		}
+		_, _ = out.Write(s.document[half:])
+	}))
+	s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			s.visits.Add(1)
+		}
+	}
+	s.Start()
+	w.Cleanup(s.Close)
+	return s
+}
+
+// publish hosts a new site under the block named "library".
+func (w *world) publish(owner *localmesh.Router, claimFlags ...string) *site {
+	w.Helper()
+	s := w.newSite(0)
+	host, err := owner.Host(w.ctx, "library", s.Listener.Addr(), claimFlags...)
+	w.check(err)
+	s.host = host
+	return s
+}
+
+// fetch gets the site's document at the first try, within the repair promise.
+func (w *world) fetch(reader *localmesh.Router, s *site) {
+	w.Helper()
+	ctx, cancel := context.WithTimeout(w.ctx, repairPromise)
+	defer cancel()
+	got, err := reader.Get(ctx, "socks5h", "http://"+s.host+"/")
+	w.check(err)
+	if !bytes.Equal(got, s.document) {
+		w.Fatalf("%s got %d bytes that are not the document", reader.Name, len(got))
+	}
+}
+
+// A download is a fetch that the site has halted midway.
+type download struct {
+	*world
+	site *site
+	body io.Reader
+	path localmesh.Mesh // the routers that carried the first half
+}
+
+func (w *world) beginDownload(reader *localmesh.Router, s *site) *download {
+	w.Helper()
+	d := &download{world: w, site: s}
+	half := make([]byte, len(s.document)/2)
+	request, err := http.NewRequestWithContext(w.ctx, http.MethodGet, "http://"+s.host+"/halting", nil)
+	w.check(err)
+	d.path, err = w.mesh.Carriers(w.ctx, len(half), func() error {
+		response, err := reader.Browser("socks5h").Do(request) //nolint:bodyclose // in the cleanup
+		if err == nil {
+			w.Cleanup(func() { response.Body.Close() })
+			d.body = io.MultiReader(bytes.NewReader(half), response.Body)
+			_, err = io.ReadFull(response.Body, half)
+		}
+		return err
+	})
+	w.check(err)
+	d.path = slices.DeleteFunc(d.path, func(r *localmesh.Router) bool { return r == reader })
+	return d
+}
+
+// finish lets the site go on, and expects the rest on the same connection.
+func (d *download) finish() {
+	d.Helper()
+	close(d.site.resume)
+	got, err := io.ReadAll(d.body)
+	d.check(err)
+	if !bytes.Equal(got, d.site.document) {
+		d.Fatalf("the download ended with %d bytes that are not the document", len(got))
+	}
+}
+
+// recovers checks the promise for a failure: the download goes on, and a new
+// fetch works, in time.
+func (d *download) recovers(reader *localmesh.Router, fail func()) {
+	d.Helper()
+	failed := time.Now()
+	fail()
+	d.fetch(reader, d.site)
+	fetched := time.Since(failed)
+	d.finish()
+	d.Logf("after the failure: a new fetch took %v, the download ended at %v", fetched, time.Since(failed))
+	if time.Since(failed) > repairPromise {
+		d.Fatalf("the outage was longer than %v", repairPromise)
+	}
+}
+
+// serveTCP runs a program that handles each connection.
+func (w *world) serveTCP(handle func(*net.TCPConn)) string {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	w.check(err)
+	w.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.AcceptTCP(); err == nil; conn, err = listener.AcceptTCP() {
+			go func() {
+				defer conn.Close()
+				handle(conn)
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// forward returns a local address that leads to a port of host.
+func (w *world) forward(r *localmesh.Router, host, port string) string {
+	w.Helper()
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	w.check(err)
+	free.Close()
+	w.run(r, "forward", "add", free.Addr().String(), net.JoinHostPort(host, port))
+	return free.Addr().String()
+}
+
+func (w *world) dial(address string) *net.TCPConn {
+	w.Helper()
+	conn, err := net.Dial("tcp", address)
+	w.check(err)
+	w.Cleanup(func() { conn.Close() })
+	w.check(conn.SetDeadline(time.Now().Add(patience)))
+	return conn.(*net.TCPConn)
+}
