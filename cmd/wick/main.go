@@ -73,6 +73,11 @@ func rootCommand(a *app) *cobra.Command {
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),
 		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a),
 	)
+	root.InitDefaultCompletionCmd()
+	if completion, _, err := root.Find([]string{"completion"}); err == nil {
+		completion.Use, completion.Long = "completion SHELL", "Print a script that completes commands and names in your shell."
+		completion.Example = "source <(wick completion bash)"
+	}
 	root.SetVersionTemplate("{{.Version}}\n")
 	root.SetHelpFunc(func(cmd *cobra.Command, _ []string) { fmt.Fprint(a.out, help(cmd)) })
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, err.Error()) })

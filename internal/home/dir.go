@@ -69,6 +69,9 @@ func Create(path string, config Config) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
+	if entries, err := os.ReadDir(path); err == nil && len(entries) == 0 {
+		_ = os.Chmod(path, 0o700) // each file is private anyway, and doctor reports an open directory
+	}
 	unlock, err := d.lock()
 	if err != nil {
 		return nil, err
@@ -138,6 +141,9 @@ func (d *Dir) RenewIdentity() error {
 
 // LockRouter admits one running router to the directory. The system lifts the lock if the process dies.
 func (d *Dir) LockRouter() (unlock func(), err error) {
+	if err := checkOwner(d.path); err != nil {
+		return nil, err
+	}
 	lock := flock.New(d.Path(routerLock))
 	locked, err := lock.TryLock()
 	if err != nil {
@@ -151,11 +157,14 @@ func (d *Dir) LockRouter() (unlock func(), err error) {
 
 // lock waits for other writers, then clears away what a killed one left, as it may hold keys.
 func (d *Dir) lock() (unlock func(), err error) {
+	if err := checkOwner(d.path); err != nil {
+		return nil, err
+	}
 	lock := flock.New(d.Path(editLock))
 	if err := lock.Lock(); err != nil {
 		return nil, fmt.Errorf("cannot change %s: %w", d.path, err)
 	}
-	for _, name := range []string{configFile, stateFile, keysFile} {
+	for _, name := range []string{configFile, identityFile, stateFile, keysFile} {
 		leftovers, _ := fs.Glob(os.DirFS(d.path), temporaryPattern(name)) // the pattern is well formed
 		for _, leftover := range leftovers {
 			_ = os.Remove(d.Path(leftover)) // the next writer tries again

@@ -21,9 +21,6 @@ const (
 	serialBits     = 39
 )
 
-// Generation returns how many claims led up to one: 1 for a block's first.
-func Generation(c *claim.Claim) uint64 { return c.Version() % (1 << generationBits) }
-
 // Keyring holds the secrets that own blocks. A running router never reads it.
 type Keyring struct {
 	Version int `json:"version"`

@@ -4,7 +4,9 @@ package home
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"syscall"
 )
 
 func syncDir(path string) error {
@@ -13,4 +15,16 @@ func syncDir(path string) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// checkOwner stops root from leaving files that the router's own user could not read.
+func checkOwner(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok && os.Geteuid() == 0 && stat.Uid != 0 {
+		return fmt.Errorf("%s belongs to another user, who could not read what root writes: run this with sudo -u '#%d'", path, stat.Uid)
+	}
+	return nil
 }

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/spf13/cobra"
+)
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"wick": main}) }
+
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata",
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend,
+		},
+	})
+}
+
+// capture VAR keeps the last line of standard output.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	lines := strings.Split(strings.TrimSpace(ts.ReadFile("stdout")), "\n")
+	ts.Setenv(args[0], lines[len(lines)-1])
+}
+
+// await PATTERN ARGS... runs wick until its output matches, for as long as a repair may take.
+func await(ts *testscript.TestScript, _ bool, args []string) {
+	pattern, deadline := regexp.MustCompile(args[0]), time.Now().Add(30*time.Second)
+	for ; time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		_ = ts.Exec("wick", args[1:]...) // only the output counts
+		if pattern.MatchString(ts.ReadFile("stdout")) {
+			return
+		}
+	}
+	ts.Fatalf("wick %v never printed %q", args[1:], args[0])
+}
+
+// router DIR... makes routers on loopback, and keeps each card in the variable DIR.
+func makeRouters(ts *testscript.TestScript, _ bool, dirs []string) {
+	for _, dir := range dirs {
+		ts.Check(ts.Exec("wick", "init", "--dir", dir, "--listen", "127.0.0.1:0", "--proxy", "127.0.0.1:0"))
+		capture(ts, false, []string{dir})
+	}
+}
+
+// befriend DIR OTHER... swaps cards between the first router and each other.
+func befriend(ts *testscript.TestScript, _ bool, dirs []string) {
+	for _, other := range dirs[1:] {
+		ts.Check(ts.Exec("wick", "--dir", dirs[0], "friend", "add", other, ts.Getenv(other)))
+		ts.Check(ts.Exec("wick", "--dir", other, "friend", "add", dirs[0], ts.Getenv(dirs[0])))
+	}
+}
+
+func TestEveryCommandIsExplained(t *testing.T) {
+	page, err := os.ReadFile("../../docs/commands.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		text := help(cmd)
+		if strings.Count(text, "\n") > 24 || regexp.MustCompile(`.{101}`).MatchString(text) || !strings.Contains(text, "\nExample:\n") {
+			t.Errorf("this help does not fit a screen or has no example:\n%s", text)
+		}
+		if cmd.Name() == "completion" {
+			return
+		}
+		for _, sub := range cmd.Commands() {
+			name := strings.TrimPrefix(sub.CommandPath(), "wick ")
+			if !strings.Contains(text, sub.Name()) || !strings.Contains(string(page), "`"+name) {
+				t.Errorf("%s is missing from the help or from docs/commands.md", name)
+			}
+			visit(sub)
+		}
+	}
+	visit(rootCommand(&app{}))
+}
