@@ -71,6 +71,7 @@ func (s *secret) forWriting(recipients []string) (err error) {
 		return s.obtain(true)
 	}
 	s.identities = []age.Identity{} // a public key opens nothing
+	//nolint:staticcheck // most members' age keys are still X25519
 	if s.recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(recipients, "\n"))); err != nil {
 		return fmt.Errorf("--recipient takes an age public key, age1...: %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 	"lanternwick.org/wick/internal/card"
 	"lanternwick.org/wick/internal/control"
 	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/node"
 )
 
 func friendCommand(a *app) *cobra.Command {
@@ -53,7 +54,7 @@ func friendAddCommand(a *app) *cobra.Command {
 			return err
 		case theirs.Network != config.Network:
 			return fmt.Errorf("that card is for the network %q, and you are on %q: one of you must run \"wick set network NAME\"", theirs.Network, config.Network)
-		case theirs.Key == ownKey(dir):
+		case theirs.Key == node.TunnelKey(dir.Secret()).Public():
 			return errors.New("that is your own card: add your friend's. If they run a copy of your directory, they need \"wick renew\" first")
 		}
 		addresses, err := chooseAddresses(at, theirs.Addresses)

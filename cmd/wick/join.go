@@ -11,10 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/card"
-	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/doctor"
 	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/node"
 )
 
 func initCommand(a *app) *cobra.Command {
@@ -98,7 +97,7 @@ func (a *app) printCard(at []string) error {
 	if err != nil {
 		return err
 	}
-	own := card.Card{Network: config.Network, Key: ownKey(dir)}
+	own := card.Card{Network: config.Network, Key: node.TunnelKey(dir.Secret()).Public()}
 	if own.Addresses, err = chooseAddresses(at, ownAddresses(config)); err != nil {
 		return err
 	}
@@ -184,8 +183,4 @@ func renewCommand(a *app) *cobra.Command {
 			return a.printCard(nil)
 		},
 	}
-}
-
-func ownKey(dir *home.Dir) tunnel.PublicKey {
-	return tunnel.NewPrivateKey(claim.Derive(dir.Secret(), "wick tunnel key 1")).Public()
 }

@@ -111,7 +111,7 @@ func (s *secret) readKeyFile(create bool) error {
 
 // createKeyFile returns the key that ends up in the file, even if another command got there first.
 func (s *secret) createKeyFile() ([]byte, error) {
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func TestStoredSample(t *testing.T) {
 }
 
 func TestSealAndOpen(t *testing.T) {
-	key, b := must(age.GenerateX25519Identity()), of(router(t, "essays"))
+	key, b := must(age.GenerateHybridIdentity()), of(router(t, "essays"))
 	sealed := must(b.Seal(key.Recipient()))
 	var armoured bytes.Buffer
 	w := armor.NewWriter(&armoured)
@@ -68,7 +68,7 @@ func TestSealAndOpen(t *testing.T) {
 			t.Errorf("got %+v, %v", got, err)
 		}
 	}
-	if _, err := open(sealed, must(age.GenerateX25519Identity())); !errors.Is(err, ErrWrongKey) {
+	if _, err := open(sealed, must(age.GenerateHybridIdentity())); !errors.Is(err, ErrWrongKey) {
 		t.Errorf("with another key: %v", err)
 	}
 	for i := range sealed {

@@ -76,14 +76,17 @@ func (d *Dir) configText() ([]byte, error) {
 	return PlainText(data)
 }
 
-// PlainText undoes what editors do on saving: byte-order marks, UTF-16 and other line ends.
+// PlainText undoes what editors do to text: byte-order marks, UTF-16, other line ends and no-break spaces.
 func PlainText(data []byte) ([]byte, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
-	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
-	return bytes.ReplaceAll(text, []byte("\r"), []byte("\n")), err
+	return []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ").Replace(string(text))), err
 }
 
 func parseConfig(path string, text []byte) (Config, error) {
+	// A failed save must not quietly lift the member's caps and first-hop friends.
+	if len(bytes.TrimSpace(text)) == 0 {
+		return Config{}, fmt.Errorf("%s is empty: put back a copy, or write version = %d in it to take the defaults", path, formatVersion)
+	}
 	config := DefaultConfig()
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if config.Version > formatVersion {

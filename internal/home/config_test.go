@@ -45,14 +45,15 @@ func TestConfigReadsTheSameHoweverSaved(t *testing.T) {
 	windows := strings.ReplaceAll(text, "\n", "\r\n")
 	d := newDir(t)
 	for name, saved := range map[string]string{
-		"as written":    text,
-		"CRLF":          windows,
-		"CR":            strings.ReplaceAll(text, "\n", "\r"),
-		"BOM":           "\ufeff" + windows,
-		"UTF-16":        must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)),
-		"Latin-1 note":  "# caf\xe9\n" + text,
-		"no final line": strings.TrimSpace(text),
-		"upper case":    strings.NewReplacer("network =", "Network =", `"lanternwick"`, `" Lanternwick"`).Replace(text),
+		"as written":     text,
+		"CRLF":           windows,
+		"CR":             strings.ReplaceAll(text, "\n", "\r"),
+		"BOM":            "\ufeff" + windows,
+		"UTF-16":         must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)),
+		"Latin-1 note":   "# caf\xe9\n" + text,
+		"no-break space": strings.ReplaceAll(text, " = ", "\u00a0=\u00a0"),
+		"no final line":  strings.TrimSpace(text),
+		"upper case":     strings.NewReplacer("network =", "Network =", `"lanternwick"`, `" Lanternwick"`).Replace(text),
 	} {
 		put(t, d, configFile, saved)
 		if got, err := d.Config(); err != nil || !reflect.DeepEqual(got, sampleConfig) {
@@ -82,6 +83,9 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		wantError(t, err, "config.toml, line 3: ")
 		wantError(t, err, want)
 	}
+	put(t, d, configFile, "")
+	_, err := d.Config()
+	wantError(t, err, "is empty")
 }
 
 func TestSetKeepsTheMembersOwnText(t *testing.T) {

@@ -190,7 +190,7 @@ func TestFriendsKeepTheirIDs(t *testing.T) {
 func TestCleanName(t *testing.T) {
 	for typed, want := range map[string]string{
 		" Ada ": "ada", "Zoe\u0308": "zoë", "नमस्ते": "नमस्ते", "my-site.2": "my-site.2",
-		"": "", "-f": "", "..": "", "a b": "", "a;b": "", "a\x1b": "", "a\u202e": "", strings.Repeat("a", 65): "",
+		"": "", "Ａｄａ": "ada", "ada.": "", "-f": "", "..": "", "a b": "", "a;b": "", "a\x1b": "", "a\u202e": "", strings.Repeat("a", 65): "",
 	} {
 		if got, err := CleanName("block", typed); got != want || (err == nil) != (want != "") {
 			t.Errorf("%q: got %q, %v", typed, got, err)

@@ -42,7 +42,7 @@ var wordList = sync.OnceValue(func() []string { return strings.Fields(english) }
 
 // Words returns the phrase.
 func (s Seed) Words() []string {
-	raw := append(s[:], version)
+	raw := slices.Concat(s[:], []byte{version})
 	number := new(big.Int).SetBytes(append(raw, checksum(raw)...))
 	words := make([]string, Words)
 	for i := range slices.Backward(words) {
