@@ -152,7 +152,7 @@ func (e *Endpoint) Wake(id PeerID) {
 func (e *Endpoint) Flush(now time.Duration) {
 	e.advance(now)
 	if now >= e.nextTick {
-		e.nextTick += (now-e.nextTick)/heartbeatInterval*heartbeatInterval + heartbeatInterval
+		e.nextTick = now - (now-e.nextTick)%heartbeatInterval + heartbeatInterval
 		for _, p := range e.peers {
 			p.tick(now)
 		}

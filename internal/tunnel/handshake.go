@@ -218,9 +218,10 @@ func newSession(now time.Duration, state *noise.HandshakeState, send, receive *n
 // one it replaced then turns out to be alive too, the key has been copied, and
 // the tunnel stays where it is.
 func (p *peer) adopt(now time.Duration, s *session, from netip.AddrPort) bool {
-	if s == p.offer {
+	switch s {
+	case p.offer:
 		p.offer = nil
-	} else if s == p.offerToOther {
+	case p.offerToOther:
 		p.offerToOther = nil
 	}
 	if old := p.theirIncarnation(); old != s.theirs.incarnation {

@@ -148,6 +148,10 @@ func (p *peer) watch(now time.Duration) {
 		p.fail(now)
 		p.ping(now) // if only our side is deaf, this is how the friend finds out
 	}
+	if p.inFlight > 0 && now-p.waitingSince > unansweredAfter || p.sent.len() >= maxLogged {
+		p.fail(now)
+		p.abandonFlight()
+	}
 	if now >= p.pingAt() {
 		p.ping(now)
 	}

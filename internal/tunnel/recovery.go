@@ -5,6 +5,8 @@ import "time"
 const (
 	// pingLifetime is how long an unanswered ping is remembered.
 	pingLifetime = 3 * time.Second
+	// maxLogged packets without an answer mean that the friend is not listening.
+	maxLogged = 4 * sequenceWindow
 	// maxTailBackoff keeps tail probes frequent: a dead link soon goes down anyway.
 	maxTailBackoff = 2
 	// minReorderWindow is the least patience on a path that reorders.

@@ -30,7 +30,7 @@ type segment struct {
 var segmentPool = sync.Pool{New: func() any { return new(segment) }}
 
 func newSegment(size int, missing partSet) *segment {
-	s := segmentPool.Get().(*segment) //nolint:errcheck // the pool holds nothing else
+	s := segmentPool.Get().(*segment)
 	s.size, s.missing, s.lost, s.losses = size, missing, 0, 0
 	return s
 }

@@ -19,6 +19,8 @@ const (
 	suspectAfter = 400 * time.Millisecond
 	pingInterval = 40 * time.Millisecond
 	downAfter    = 900 * time.Millisecond
+	// unansweredAfter ends a tunnel whose friend says that it hears us, yet acknowledges nothing.
+	unansweredAfter = 10 * time.Second
 
 	// sequenceLifetime is how long a tunnel may be down and still resume.
 	sequenceLifetime = 150 * time.Second
