@@ -29,6 +29,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(reportCommand())
+	root.AddCommand(simCommand())
 	root.AddCommand(generateCommand())
 	return root
 }

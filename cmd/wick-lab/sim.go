@@ -1,0 +1,154 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"runtime/pprof"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Every block is followed unless routers times blocks would pass this.
+const (
+	wholeTableLimit = 3_000_000
+	defaultOthers   = 200
+)
+
+type simFlags struct {
+	options           sim.Options
+	script            sim.Script
+	out, profile      string
+	legs, hot, others int
+	all               bool
+	every             int
+}
+
+func simCommand() *cobra.Command {
+	var f simFlags
+	cmd := &cobra.Command{
+		Use:   "sim WORKLOAD --out DIR",
+		Short: "Play a workload in virtual time, on the routers' own code",
+		Long: "Play a workload in virtual time. One seed gives one result, on any number of cores.\n" +
+			"In a large mesh only a sample of the blocks exists: those that events and special loads\n" +
+			"touch, and as many more as --hot and --blocks say. docs/simulator.md is the manual.",
+		Example: "  wick-lab sim workloads/medium.json.gz --out results\n" +
+			"  wick-lab sim workloads/lanternwick-steady.json.gz --out results --ideal --hot 100",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	flags, o := cmd.Flags(), &f.options
+	flags.StringVar(&f.out, "out", "", "folder for the journal and the report")
+	flags.IntVar(&f.legs, "legs", 2, "legs of every block: 0, 1 or 2")
+	flags.Uint64Var(&o.Seed, "seed", 1, "seed of all keys, draws and losses")
+	flags.IntVar(&f.others, "blocks", defaultOthers, "follow this many blocks drawn at random")
+	flags.IntVar(&f.hot, "hot", 0, "follow this many of the most fetched blocks")
+	flags.BoolVar(&f.all, "all", false, "follow every block, however large the mesh")
+	flags.IntSliceVar(&f.script.Sizes, "sizes", nil, "fetch only documents of these sizes, in bytes")
+	flags.BoolVar(&o.Ideal, "ideal", false, "use a model in place of the tunnels, which is several times faster")
+	flags.DurationVar(&o.Detect, "detect", time.Second, "how long an ideal link takes to notice a failure")
+	flags.DurationVar(&o.Warmup, "warmup", time.Minute, "time from the routers' start to the workload's")
+	flags.IntVar(&o.Workers, "cores", runtime.GOMAXPROCS(0), "cores to use")
+	flags.IntVar(&f.every, "progress", 10, "simulated seconds between lines of progress")
+	flags.StringVar(&f.profile, "profile", "", "write a CPU profile to this file")
+
+	policy := &o.Hiding
+	flags.IntVar(&policy.Heralds, "heralds", 0, "policy: heralds for each block (in all policy flags, 0 is the router's default)")
+	flags.Float64Var(&policy.DoorShare, "door-share", 0, "policy: share of routers that open a door, whatever their uplink")
+	flags.IntVar(&policy.MinDoors, "min-doors", 0, "policy: more routers open doors until there are this many")
+	flags.Float64Var(&policy.GuardPool, "guard-pool", 0, "policy: guards come from this nearest share of doors")
+	flags.BoolVar(&policy.NoPad, "no-pad", false, "policy: do not pad the first leg")
+	flags.DurationVar(&policy.Wait, "secret-wait", 0, "policy: bound of the owner's secret wait; negative for none")
+	flags.IntVar(&policy.Decoys, "decoys", 0, "policy: idle legs to further doors")
+	flags.DurationVar(&policy.Keepalive, "keepalive", 0, "policy: mean gap between keepalives on first legs")
+	flags.DurationVar(&policy.SelfTest, "self-test", 0, "policy: mean gap between an owner's tests; negative for none")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	cmd.MarkFlagsMutuallyExclusive("all", "blocks")
+	cmd.MarkFlagsMutuallyExclusive("all", "hot")
+	return cmd
+}
+
+func (f *simFlags) check() error {
+	switch o := &f.options; {
+	case f.legs < 0 || f.legs > 2:
+		return errors.New("--legs must be 0, 1 or 2")
+	case f.hot < 0 || f.others < 0:
+		return errors.New("--hot and --blocks cannot be negative")
+	case o.Workers < 1 || f.every < 1 || o.Detect <= 0:
+		return errors.New("--cores, --progress and --detect must be above 0")
+	case o.Warmup < 5*time.Second:
+		return errors.New("--warmup must be at least 5s")
+	case o.Hiding.Heralds < 0 || o.Hiding.Heralds > claim.MaxHeralds:
+		return fmt.Errorf("--heralds must be at most %d", claim.MaxHeralds)
+	}
+	return nil
+}
+
+func (f *simFlags) run(cmd *cobra.Command, path string) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	w, err := workload.Open(path)
+	if err != nil {
+		return err
+	}
+	progress, given := cmd.ErrOrStderr(), cmd.Flags().Changed
+	if given("legs") {
+		f.options.Legs = &f.legs
+	}
+	if given("hot") || given("blocks") || !f.all && len(w.Routers)*len(w.Blocks) > wholeTableLimit {
+		f.options.Follow = sim.Sample(w, f.hot, f.others, f.options.Seed)
+		fmt.Fprintf(progress, "following a sample: %d of %d blocks\n", len(f.options.Follow), len(w.Blocks))
+	}
+	if f.profile != "" {
+		stop, err := startProfile(f.profile)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	f.options.WatchRoutes = true
+	f.script.Progress = showSimProgress(progress, f.every)
+	if err := sim.New(w, f.options).Play(cmd.Context(), f.out, f.script); err != nil {
+		return err
+	}
+	return conclude(cmd, f.out)
+}
+
+func startProfile(path string) (stop func(), err error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		file.Close()
+	}, pprof.StartCPUProfile(file)
+}
+
+// showSimProgress prints a line for each so many seconds, with the peaks among them.
+func showSimProgress(to io.Writer, every int) func(sim.Progress) {
+	began, seconds := time.Now(), 0
+	var updates int64
+	var unrouted, queued int
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	fmt.Fprintln(to, "   time    wall  heap MiB  updates/s  unrouted   fetched  failed  doors  claims  queue KiB")
+	return func(p sim.Progress) {
+		updates, unrouted, queued = updates+p.Updates, max(unrouted, p.Unrouted), max(queued, p.QueuedBytes)
+		if seconds++; seconds < every {
+			return
+		}
+		metrics.Read(heap)
+		fmt.Fprintf(to, "%6ds %6.0fs %9d %10d %9d %9d %7d %6d %7d %10d\n", p.At/1000, time.Since(began).Seconds(),
+			heap[0].Value.Uint64()>>20, updates/int64(every), unrouted, p.Fetched, p.Failed, p.Doors, p.Claims, queued>>10)
+		seconds, updates, unrouted, queued = 0, 0, 0, 0
+	}
+}

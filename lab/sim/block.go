@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/hide"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/sim/engine"
+)
+
+const defaultLegs = 2
+
+// block is a followed block of the workload.
+type block struct {
+	number  int
+	key     claim.BlockKey
+	address claim.Address
+	holders []int // every router that has made a genuine claim
+	counts
+}
+
+// standing is how far a member has got with a claim.
+type standing int
+
+const (
+	wanted standing = iota // to be signed once the router knows the best version
+	unsaved
+	saved
+	superseded
+)
+
+// holding is one of a member's blocks, as kept on the router's disk.
+type holding struct {
+	hide.Holding
+	block    *block
+	standing standing
+	asked    time.Duration
+}
+
+func (s *Sim) makeBlocks() {
+	follow := s.Follow
+	if follow == nil {
+		for number := range s.Workload.Blocks {
+			follow = append(follow, number)
+		}
+	}
+	s.blocks, s.byName = make([]*block, len(s.Workload.Blocks)), map[claim.Address]*block{}
+	first := make([]hide.Holding, len(follow))
+	engine.Each(s.Workers, len(follow), func(i int) {
+		number := follow[i]
+		b := &block{number: number, key: s.secret("block", number), holders: slices.Clone(s.Workload.Blocks[number].Holders)}
+		b.address = b.key.Address(s.Network)
+		s.blocks[number], first[i] = b, s.sign(b, 1, s.secret("serving", number))
+	})
+	for i, number := range follow {
+		b := s.blocks[number]
+		s.byName[b.address] = b
+		for _, holder := range b.holders {
+			disk := s.routers[holder].disk
+			disk.holdings = append(disk.holdings, holding{Holding: first[i], block: b, standing: saved})
+		}
+	}
+}
+
+func (s *Sim) sign(b *block, version uint64, key claim.ServingKey) hide.Holding {
+	h := hide.Holding{Claim: b.key.Sign(s.Network, version, key), Key: key, Legs: defaultLegs}
+	if s.Legs != nil {
+		h.Legs = *s.Legs
+	}
+	return h
+}
+
+// Address returns a block's address, or zero if it is not followed.
+func (s *Sim) Address(number int) claim.Address {
+	if b := s.blocks[number]; b != nil {
+		return b.address
+	}
+	return claim.Address{}
+}
+
+// Followed returns the numbers of the blocks that exist.
+func (s *Sim) Followed() []int {
+	var numbers []int
+	for _, b := range s.blocks {
+		if b != nil {
+			numbers = append(numbers, b.number)
+		}
+	}
+	return numbers
+}
+
+// claim has the router's member make a new claim on b.
+func (r *Router) claim(b *block) {
+	if b == nil {
+		return
+	}
+	b.holders = append(b.holders, r.Number)
+	r.disk.holdings = slices.DeleteFunc(r.disk.holdings, func(h holding) bool { return h.block == b })
+	r.disk.holdings = append(r.disk.holdings, holding{block: b, standing: wanted, asked: r.sim.Now()})
+	r.sim.post(r, r.sim.Now(), r.when(func(time.Duration) { r.changed = true }))
+}
+
+func (r *Router) resumeHoldings() {
+	for _, h := range r.disk.holdings {
+		if h.standing == unsaved || h.standing == saved {
+			r.node.Hold(r.now, h.Holding)
+		}
+	}
+}
+
+// reviewHoldings does what the daemon and the member's command do when the
+// node has news, and reports whether it has called on the node.
+func (r *Router) reviewHoldings() (acted bool) {
+	for i := range r.disk.holdings {
+		h := &r.disk.holdings[i]
+		if h.standing == wanted && r.node.Table().CaughtUp() {
+			best, _ := r.node.Table().Claim(h.block.address)
+			h.Holding = r.sim.sign(h.block, best.Version()+1, r.sim.secret("serving", h.block.number, r.Number, int(r.now)))
+			h.standing, acted = unsaved, true
+			r.node.Hold(r.now, h.Holding)
+		}
+		switch status := r.node.Block(h.block.address); {
+		case status.Superseded:
+			h.standing, acted = superseded, true
+			r.node.Release(r.now, h.block.address, false)
+		case status.Saved && h.standing == unsaved:
+			h.standing = saved
+			r.note(record.Saved{
+				At: r.sim.millis(r.now), Started: r.sim.millis(h.asked), Block: h.block.number, Router: r.Number, Claim: claimID(h.Claim),
+			})
+		}
+	}
+	return acted
+}
+
+func claimID(c claim.Claim) record.ClaimID {
+	if c == (claim.Claim{}) {
+		return record.ClaimID{}
+	}
+	hash := c.Hash()
+	return record.ClaimID{Version: c.Version(), Hash: hex.EncodeToString(hash[:])}
+}

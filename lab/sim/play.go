@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"runtime"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Script says how much of a workload to play, and who hears of it.
+type Script struct {
+	// Sizes, if set, lists the only document sizes that are fetched.
+	Sizes []int
+	// Progress, if set, is called after each simulated second.
+	Progress func(Progress)
+	// Finish, if set, may add to the journal before it is closed.
+	Finish func(*record.Writer) error
+}
+
+// Progress is the state of a mesh at the end of a second.
+type Progress struct {
+	At       workload.Millis
+	Updates  int64 // in that second
+	Unrouted int   // blocks that some router should have a route to, and has not
+	Fetched  int   // so far
+	Failed   int   // so far, scored or not
+	Largest
+}
+
+// Largest holds the greatest figures of any one router.
+type Largest struct {
+	QueuedBytes, FlowPorts, Streams, Repairing, Doors, Claims int
+}
+
+// player plays a workload and keeps its journal.
+type player struct {
+	*Sim
+	Script
+	journal  *record.Writer
+	fetches  []workload.Fetch // yet to be started
+	finished [][]record.Fetch // by client
+	last     totals
+	progress Progress
+	startup  record.Startup
+	outages  outages
+}
+
+// totals are counted from the start of the warm-up.
+type totals struct {
+	updates, routingBytes, delivered int64
+	packets                          record.Packets
+}
+
+// Play runs the warm-up and the whole workload on a new Sim, and writes the
+// journal in dir. It needs Options.WatchRoutes.
+func (s *Sim) Play(ctx context.Context, dir string, script Script) error {
+	w := s.Workload
+	journal, err := record.Create(dir, w, record.Header{
+		Source: record.SourceSim, Seed: s.Seed, Legs: s.Legs, Blocks: s.Follow, Sizes: script.Sizes, Routers: len(w.Routers),
+		Host: fmt.Sprintf("%s, %d cores", runtime.GOARCH, s.Workers),
+	})
+	if err != nil {
+		return err
+	}
+	p := &player{
+		Sim: s, Script: script, journal: journal, finished: make([][]record.Fetch, len(w.Routers)),
+		startup: record.Startup{
+			Launched: workload.ToMillis(bootSpread), Zero: workload.ToMillis(s.Warmup),
+			Connected: record.Never, Routed: record.Never, Ready: record.Never,
+		},
+	}
+	p.fetches = slices.DeleteFunc(w.Fetches(), func(f workload.Fetch) bool {
+		return s.blocks[f.Block] == nil || script.Sizes != nil && !slices.Contains(script.Sizes, f.Bytes)
+	})
+	p.describe()
+	s.Schedule(w.Steps())
+	p.watchOutages()
+	for _, at := range record.Checkpoints(w) {
+		s.At(s.Time(at), func() { p.recordViews(at) })
+	}
+	if err = p.run(ctx); err == nil && script.Finish != nil {
+		err = script.Finish(journal)
+	}
+	if err == nil {
+		journal.Add(record.End{At: w.Duration})
+	}
+	return errors.Join(err, journal.Close())
+}
+
+func (p *player) describe() {
+	if p.Ideal {
+		p.journal.Add(record.Note{Text: fmt.Sprintf("Tunnels were replaced by ideal links, which notice a failure after %v.", p.Detect)})
+	}
+	if policy := p.Hiding; !reflect.ValueOf(policy).IsZero() {
+		p.journal.Add(record.Note{Text: fmt.Sprintf("Routers did not have the default policy, but %+v (zero is the default).", policy)})
+	}
+}
+
+func (p *player) run(ctx context.Context) error {
+	for p.Now() < p.Warmup && ctx.Err() == nil {
+		p.RunUntil(min(p.Now()+time.Second, p.Warmup))
+		p.watchStartup()
+		p.report()
+	}
+	p.journal.Add(p.startup)
+	if p.startup.Ready == record.Never {
+		p.journal.Add(record.Note{Text: "The mesh was not ready at time 0. Try a longer warm-up.", Trouble: true})
+	}
+	// Fetches may outlast the workload.
+	end := p.Workload.Duration
+	for _, f := range p.fetches {
+		end = max(end, f.At+p.Workload.Loads[f.Load].Deadline)
+	}
+	p.last = p.count()
+	for at := workload.Millis(0); at < end && ctx.Err() == nil; {
+		at = min(at+1000, end)
+		p.startFetches(at)
+		p.RunUntil(p.Time(at))
+		p.collect()
+		p.sample(at)
+		p.report()
+	}
+	p.outages.close(p)
+	p.recordCensus()
+	formed, longest := p.Loops()
+	p.journal.Add(record.Loops{Formed: int64(formed), Longest: workload.ToMillis(longest + time.Millisecond - 1)})
+	return ctx.Err()
+}
+
+// watchStartup notes when the mesh first reached each stage.
+func (p *player) watchStartup() {
+	if p.startup.Ready != record.Never {
+		return
+	}
+	held := 0
+	for _, b := range p.byName {
+		held += min(len(b.holders), 1)
+	}
+	routed, ready := true, true
+	for _, r := range p.routers {
+		routed = routed && r.node != nil && r.node.Table().Stats().Routes >= held
+		for i := 0; routed && i < len(r.disk.holdings); i++ {
+			status := r.node.Block(r.disk.holdings[i].block.address)
+			ready = ready && status.Saved && status.Reachable
+		}
+	}
+	if routed && p.startup.Routed == record.Never {
+		p.startup.Routed = workload.ToMillis(p.Now())
+	}
+	if routed && ready {
+		p.startup.Ready = workload.ToMillis(p.Now())
+	}
+}
+
+func (p *player) startFetches(before workload.Millis) {
+	for ; len(p.fetches) > 0 && p.fetches[0].At < before; p.fetches = p.fetches[1:] {
+		f := p.fetches[0]
+		// Events come before the fetches of their moment, and are applied before those run.
+		p.Fetch(f, p.Workload.Loads[f.Load].Deadline.Duration(), func(result record.Fetch) {
+			p.finished[f.Client] = append(p.finished[f.Client], result)
+		})
+	}
+}
+
+func (p *player) collect() {
+	for client, results := range p.finished {
+		for _, result := range results {
+			p.journal.Add(result)
+			if p.progress.Fetched++; result.Wait == record.Never {
+				p.progress.Failed++
+			}
+		}
+		p.finished[client] = nil
+	}
+	for _, e := range p.Entries() {
+		p.journal.Add(e)
+	}
+}
+
+func (s *Sim) count() (t totals) {
+	for _, r := range s.routers {
+		updates, bytes := r.sent()
+		t.updates += int64(updates)
+		t.routingBytes += int64(bytes)
+		t.delivered += r.delivered
+		t.packets.Carried += r.packets.Carried
+		t.packets.Bytes += r.packets.Bytes
+		t.packets.Lost += r.packets.Lost
+		t.packets.Overflowed += r.packets.Overflowed
+		t.packets.TooLarge += r.packets.TooLarge
+		t.packets.Cut += r.packets.Cut
+		r.packets = record.Packets{}
+	}
+	return t
+}
+
+func (p *player) sample(at workload.Millis) {
+	now := p.count()
+	p.progress.Unrouted = len(p.survey())
+	p.journal.Add(record.Sample{
+		At: at, Updates: new(now.updates - p.last.updates), RoutingBytes: new(now.routingBytes - p.last.routingBytes),
+		Delivered: new(now.delivered - p.last.delivered), Unreachable: new(p.progress.Unrouted), Packets: &now.packets,
+	})
+	p.progress.Updates, p.last = now.updates-p.last.updates, now
+}
+
+func (p *player) report() {
+	if p.Progress == nil {
+		return
+	}
+	if p.progress.At = p.millis(p.Now()); p.progress.At <= 0 {
+		now := p.count()
+		p.progress.Updates, p.last = now.updates-p.last.updates, now
+	}
+	p.progress.Largest = p.Largest()
+	p.Progress(p.progress)
+}
+
+// Largest looks at every running router.
+func (s *Sim) Largest() (l Largest) {
+	for _, r := range s.routers {
+		if r.node != nil {
+			status := r.node.Status()
+			l = Largest{
+				QueuedBytes: max(l.QueuedBytes, status.QueuedBytes), FlowPorts: max(l.FlowPorts, status.FlowPorts),
+				Streams: max(l.Streams, status.Streams), Repairing: max(l.Repairing, status.Repairing),
+				Doors: max(l.Doors, status.Doors), Claims: max(l.Claims, status.Claims),
+			}
+		}
+	}
+	return l
+}

@@ -1,0 +1,274 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/sim/engine"
+	"lanternwick.org/wick/lab/workload"
+)
+
+const (
+	// wallClock is the Unix time at which every simulation starts.
+	wallClock = 1_800_000_000
+	// A node whose deadline has passed is called again this much later.
+	timerSlack = 20 * time.Microsecond
+)
+
+// Router is the machine that a node runs on.
+type Router struct {
+	Number int
+
+	sim        *Sim
+	ports      []port
+	secret     [32]byte
+	key        tunnel.PublicKey
+	uplinkKbit int
+	random     *rand.Rand
+	disk       *disk
+	oldDisk    *disk // as at time 0, if the workload will want it
+	starts     int
+
+	now     time.Duration
+	paused  bool
+	backlog []engine.Event // what came while paused
+	process
+
+	ended     route.Stats // the counters of earlier processes
+	packets   record.Packets
+	delivered int64 // correct bytes of documents fetched here
+}
+
+// process is all that a kill wipes.
+type process struct {
+	node     *node.Node
+	alarm    time.Duration
+	ideal    *idealLinks
+	changed  bool // the node has news of its blocks
+	routeLog routeLog
+}
+
+// disk is what survives a kill.
+type disk struct {
+	archive    *route.MemoryArchive
+	state      []byte
+	earlyFloor int64
+	holdings   []holding
+}
+
+func (s *Sim) newRouter(number int) *Router {
+	r := &Router{
+		Number: number, sim: s, secret: s.secret("router", number),
+		random: rand.New(rand.NewChaCha8(s.secret("machine", number))),
+		disk:   &disk{archive: route.NewMemoryArchive()},
+	}
+	if !s.Ideal {
+		r.key = node.TunnelKey(r.secret).Public()
+	}
+	return r
+}
+
+// Node returns the running node, or nil. To change it, use Do.
+func (r *Router) Node() *node.Node { return r.node }
+
+// Starts returns how many times the router has started, the current one included.
+func (r *Router) Starts() int { return r.starts }
+
+// Friends returns the routers at the far ends of its tunnels, by tunnel.PeerID.
+func (r *Router) Friends() []int {
+	friends := make([]int, len(r.ports))
+	for i := range r.ports {
+		friends[i] = r.ports[i].Friend
+	}
+	return friends
+}
+
+// Do has f called as the router's next event, unless it is dead then. Call it
+// while the mesh stands still.
+func (r *Router) Do(f func(now time.Duration, n *node.Node)) {
+	r.sim.post(r, r.sim.Now(), r.when(func(now time.Duration) { f(now, r.node) }))
+}
+
+// after schedules something from inside one of the router's own events.
+func (r *Router) after(at time.Duration, f engine.Func) { r.sim.engine.Post(r.Number, r.Number, at, f) }
+
+// when returns an event that gives f the node. It waits out a pause.
+func (r *Router) when(f engine.Func) engine.Func {
+	return func(now time.Duration) {
+		if r.paused {
+			r.backlog = append(r.backlog, r.when(f))
+		} else if r.enter(now) {
+			f(now)
+			r.flush()
+		}
+	}
+}
+
+// enter starts an event, if there is a process to handle it. End it with flush.
+func (r *Router) enter(now time.Duration) bool {
+	r.now = now
+	return r.node != nil && !r.paused
+}
+
+func (r *Router) flush() {
+	r.node.Flush(r.now)
+	for r.changed {
+		r.changed = false
+		if r.reviewHoldings() {
+			r.node.Flush(r.now)
+		}
+	}
+	r.logRoutes()
+	r.setAlarm()
+}
+
+// setAlarm never cancels. An alarm that has come too early sets the next.
+func (r *Router) setAlarm() {
+	if at := max(r.node.Deadline(), r.now+timerSlack); at < r.alarm {
+		r.alarm = at
+		r.sim.engine.Post(r.Number, r.Number, at, (*alarm)(r))
+	}
+}
+
+type alarm Router
+
+func (a *alarm) Happen(now time.Duration) {
+	r := (*Router)(a)
+	if now != r.alarm {
+		return
+	}
+	r.alarm = tunnel.Never
+	switch {
+	case !r.enter(now):
+	case r.node.Deadline() <= now:
+		r.flush()
+	default:
+		r.setAlarm()
+	}
+}
+
+func (r *Router) boot(now time.Duration) {
+	s := r.sim
+	if r.node != nil || r.starts > 0 && !s.state.Running(r.Number) {
+		return // overtaken by another event of the same moment
+	}
+	r.starts++
+	config := node.Config{
+		Network: NetworkName, Secret: r.secret, Rand: rand.NewChaCha8(s.secret("node", r.Number, r.starts)),
+		UplinkKbit: r.uplinkKbit, Archive: r.disk.archive, Verifier: &s.verifier, Wire: &wire{router: r},
+		State: r.disk.state, Save: func(state []byte) { r.disk.state = slices.Clone(state) },
+		Unix: func() int64 { return wallClock + int64(r.now/time.Second) }, EarlyFloor: r.disk.earlyFloor,
+		Accept: r.accept, Changed: func() { r.changed = true }, Hiding: s.Hiding,
+	}
+	if s.Ideal {
+		config.Links = func(handler tunnel.Handler) node.Links {
+			r.ideal = &idealLinks{router: r, handler: handler}
+			return r.ideal
+		}
+	}
+	if s.Configure != nil {
+		s.Configure(r, &config)
+	}
+	if s.CountMessages {
+		intercept(&config, r.countUpdates)
+	}
+
+	r.now, r.alarm = now, tunnel.Never
+	var err error
+	if r.node, err = node.New(now, config); err != nil {
+		panic(fmt.Sprintf("router %d cannot read the state that it saved: %v", r.Number, err))
+	}
+	if s.routes != nil {
+		r.node.Table().Watch(r.routeLog.touch)
+	}
+	for i := range r.ports {
+		p := &r.ports[i]
+		r.node.SetFriend(now, p.id, p.far.router.key, []netip.AddrPort{p.address()})
+	}
+	r.resumeHoldings()
+	r.flush()
+}
+
+// intercept puts wrap between the tunnels and whatever handler there is so far.
+func intercept(config *node.Config, wrap func(tunnel.Handler) tunnel.Handler) {
+	inner := config.Intercept
+	config.Intercept = func(handler tunnel.Handler) tunnel.Handler {
+		if inner != nil {
+			handler = inner(handler)
+		}
+		return wrap(handler)
+	}
+}
+
+func (r *Router) kill() {
+	if r.node == nil {
+		return
+	}
+	r.ended.UpdatesSent, r.ended.BytesSent = r.sent()
+	r.process, r.paused, r.backlog = process{}, false, nil
+	r.disk.archive.Crash()
+	for i := range r.ports {
+		p := &r.ports[i]
+		p.idealTunnel = idealTunnel{}
+		p.link.sequence++
+	}
+	if r.sim.routes != nil {
+		r.sim.routes.forget(r)
+	}
+}
+
+// sent counts routing updates and their bytes over all of the router's processes.
+func (r *Router) sent() (updates, bytes uint64) {
+	var stats route.Stats
+	if r.node != nil {
+		stats = r.node.Table().Stats()
+	}
+	return r.ended.UpdatesSent + stats.UpdatesSent, r.ended.BytesSent + stats.BytesSent
+}
+
+func (r *Router) resume(now time.Duration) {
+	backlog := r.backlog
+	r.backlog = nil
+	for _, event := range backlog {
+		event.Happen(now)
+	}
+	if r.enter(now) {
+		r.flush()
+	}
+}
+
+func (s *Sim) keepOldDisks() {
+	for _, e := range s.Workload.Events {
+		if r := s.routers[e.Router]; e.Do == workload.Restart && e.Disk == workload.DiskOld {
+			r.oldDisk = r.disk.clone()
+		}
+	}
+}
+
+func (d *disk) clone() *disk {
+	return &disk{archive: d.archive.Clone(), state: d.state, earlyFloor: d.earlyFloor, holdings: slices.Clone(d.holdings)}
+}
+
+func (r *Router) diskAfter(kind workload.Disk) *disk {
+	switch kind {
+	case workload.DiskOld:
+		return r.oldDisk.clone()
+	case workload.DiskEmpty:
+		empty := &disk{archive: route.NewMemoryArchive()}
+		for _, h := range r.disk.holdings {
+			if h.standing != superseded {
+				empty.holdings = append(empty.holdings, holding{block: h.block, standing: wanted, asked: r.sim.Now()})
+			}
+		}
+		return empty
+	default:
+		return r.disk
+	}
+}

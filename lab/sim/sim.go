@@ -1,0 +1,234 @@
+// Package sim runs the shipped router, internal/node, in virtual time.
+//
+// A Sim is a mesh that its caller steps through time, breaks and fetches from.
+// Play does that for a whole workload and keeps a journal. Between calls of
+// RunUntil nothing moves, and any router may be inspected. During one, routers
+// run side by side, so a router's hooks may touch only that router's state. The
+// result depends on the workload and the Options, and not on Workers.
+package sim
+
+import (
+	"cmp"
+	"encoding/binary"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/hide"
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/sim/engine"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// NetworkName is the name of every simulated network.
+const NetworkName = "wick-lab"
+
+const (
+	defaultWarmup = time.Minute
+	defaultDetect = time.Second
+	// All routers start within bootSpread, with empty disks.
+	bootSpread = time.Second
+)
+
+// Options are the choices that a workload leaves open. The zero value follows
+// every block, with default routers and real tunnels.
+type Options struct {
+	Seed uint64
+	Legs *int // nil: the router's default
+	// Follow, if not nil, lists the only blocks that exist, in ascending order.
+	Follow []int
+	// Ideal replaces the tunnels with a model of them, which is much faster.
+	Ideal bool
+	// Detect is how long an ideal link takes to notice a failure. Default 1 s.
+	Detect time.Duration
+	// Warmup is the time from the first router's start to the workload's time 0. Default 1 minute.
+	Warmup time.Duration
+	Hiding hide.Policy
+	// WatchRoutes checks each change of next hops for loops.
+	WatchRoutes bool
+	// CountMessages counts the routing updates about each block.
+	CountMessages bool
+	// Configure may change a router's configuration each time that it starts.
+	Configure func(*Router, *node.Config)
+	Workers   int // default: every core
+}
+
+// Sim is a simulated mesh. Its clock, like the nodes', starts with the warm-up.
+type Sim struct {
+	Options
+	Workload *workload.Workload
+	Network  claim.Network
+
+	engine   *engine.Engine
+	state    *workload.State
+	islands  []workload.Island // nil after each event
+	routers  []*Router
+	links    []link
+	blocks   []*block // nil where not followed
+	byName   map[claim.Address]*block
+	verifier verifier
+	routes   *routeWatch
+	agenda   []appointment // the latest first
+
+	mu      sync.Mutex
+	entries []entry
+}
+
+type appointment struct {
+	at time.Duration
+	do func()
+}
+
+// entry is a fact for the journal, and the router that it happened at.
+type entry struct {
+	router int
+	record.Entry
+}
+
+// New builds a workload's mesh. Its events and fetches are left to the caller.
+func New(w *workload.Workload, o Options) *Sim {
+	o.Warmup, o.Detect = cmp.Or(o.Warmup, defaultWarmup), cmp.Or(o.Detect, defaultDetect)
+	o.Workers = cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
+	s := &Sim{Options: o, Workload: w, Network: claim.NetworkNamed(NetworkName), state: workload.NewState(w)}
+
+	delays := make([]engine.Link, len(w.Links))
+	for i, l := range w.Links {
+		delays[i] = engine.Link{A: l.A, B: l.B, Delay: min(delay(l.AToB), delay(l.BToA))}
+	}
+	s.engine = engine.New(len(w.Routers), delays, o.Workers)
+	s.routers = make([]*Router, len(w.Routers))
+	engine.Each(o.Workers, len(s.routers), func(i int) { s.routers[i] = s.newRouter(i) })
+	s.connect()
+	s.makeBlocks()
+	if o.WatchRoutes {
+		s.routes = newRouteWatch(s)
+	}
+	for _, r := range s.routers {
+		s.post(r, time.Duration(r.random.Int64N(int64(bootSpread))), r.boot)
+	}
+	s.At(o.Warmup, s.keepOldDisks)
+	return s
+}
+
+func delay(d workload.Direction) time.Duration { return time.Duration(d.DelayUS) * time.Microsecond }
+
+// secret depends only on the seed and its arguments, so that a change to one
+// part of a workload leaves the keys and draws of the others alone.
+func (s *Sim) secret(purpose string, numbers ...int) [32]byte {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], s.Seed)
+	var context []byte
+	for _, n := range numbers {
+		context = binary.BigEndian.AppendUint64(context, uint64(n))
+	}
+	return claim.Derive(seed, purpose, context)
+}
+
+// Now returns the time up to which the mesh has run.
+func (s *Sim) Now() time.Duration { return s.engine.Now() }
+
+// Time converts one of the workload's times.
+func (s *Sim) Time(at workload.Millis) time.Duration { return s.Warmup + at.Duration() }
+
+func (s *Sim) millis(now time.Duration) workload.Millis { return workload.ToMillis(now - s.Warmup) }
+
+// Events returns how many events have been simulated.
+func (s *Sim) Events() uint64 { return s.engine.Events() }
+
+// Router returns a router by its number in the workload.
+func (s *Sim) Router(number int) *Router { return s.routers[number] }
+
+// Routers returns all routers in order.
+func (s *Sim) Routers() []*Router { return s.routers }
+
+// At has do called at a time, with the whole mesh standing still.
+func (s *Sim) At(at time.Duration, do func()) {
+	i, _ := slices.BinarySearchFunc(s.agenda, at, func(a appointment, at time.Duration) int { return cmp.Compare(at, a.at) })
+	s.agenda = slices.Insert(s.agenda, i, appointment{at, do})
+}
+
+// RunUntil runs the mesh up to a time, and then the appointments for that time.
+func (s *Sim) RunUntil(end time.Duration) {
+	for n := len(s.agenda); n > 0 && s.agenda[n-1].at <= end; n = len(s.agenda) {
+		next := s.agenda[n-1]
+		s.agenda = s.agenda[:n-1]
+		s.advance(next.at)
+		next.do()
+	}
+	s.advance(end)
+}
+
+func (s *Sim) advance(end time.Duration) {
+	for s.routes != nil && s.Now() < end {
+		s.engine.RunUntil(min(end, s.Now()+replayPeriod))
+		s.routes.replay()
+	}
+	s.engine.RunUntil(end)
+}
+
+// Schedule has the events happen at their times. Flaps must be expanded, as by Steps.
+func (s *Sim) Schedule(steps []workload.Event) {
+	for _, e := range steps {
+		s.At(s.Time(e.At), func() { s.Apply(e) })
+	}
+}
+
+// Apply has one of a workload's Steps happen now.
+func (s *Sim) Apply(e workload.Event) {
+	s.state.Apply(e)
+	s.islands = nil
+	r := s.routers[e.Router]
+	switch e.Do {
+	case workload.Kill:
+		r.kill()
+	case workload.Restart:
+		r.kill()
+		r.disk = r.diskAfter(e.Disk)
+		s.post(r, s.Now(), r.boot)
+	case workload.Pause:
+		r.paused = true
+	case workload.Resume:
+		r.paused = false
+		s.post(r, s.Now(), r.resume)
+	case workload.Claim, workload.Rival:
+		r.claim(s.blocks[e.Block])
+	}
+
+	switch e.Do {
+	case workload.Cut, workload.Restore:
+		s.links[e.Link].update(s)
+	case workload.Partition, workload.Heal:
+		for i := range s.links {
+			s.links[i].update(s)
+		}
+	default:
+		for i := range r.ports {
+			r.ports[i].link.update(s)
+		}
+	}
+}
+
+// post schedules something at a router while the mesh stands still.
+func (s *Sim) post(r *Router, at time.Duration, f engine.Func) {
+	s.engine.Post(engine.Outside, r.Number, at, f)
+}
+
+func (r *Router) note(e record.Entry) {
+	r.sim.mu.Lock()
+	defer r.sim.mu.Unlock()
+	r.sim.entries = append(r.sim.entries, entry{r.Number, e})
+}
+
+// Entries returns the record.Saved and record.Delivery entries since the last call.
+func (s *Sim) Entries() []record.Entry {
+	slices.SortStableFunc(s.entries, func(a, b entry) int { return a.router - b.router })
+	entries := make([]record.Entry, len(s.entries))
+	for i, e := range s.entries {
+		entries[i] = e.Entry
+	}
+	s.entries = nil
+	return entries
+}
