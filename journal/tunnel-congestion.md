@@ -1,0 +1,48 @@
+# A rate that only evidence can move
+
+**Problem.** Most links are idle most of the time, and a fetch is one 50 KiB burst over 27 of them, with up to 2% random loss. Windows that
+shrink on loss or idleness would cost round trips on every hop. Routers also share processors, which looks like delay.
+
+**Choice.** A paced rate that starts at the configured uplink. It falls when one-way delay shows a lasting queue, and rises when pacing
+held data back without one. One-way delay costs four bytes in each acknowledgement, and keeps the friend's own queue out of our signal. Loss-based control
+and a BBR-like maximum filter were not built: 6 ms of jitter is 15% of a 40 ms sample, and a maximum keeps that error.
+
+All figures are from the simulated line in the package's tests.
+
+| What went wrong (first version: 2399887) | Seen | Remedy |
+| --- | --- | --- |
+| Samples come from the ends of bursts, so part of our own queue was learned as the path's delay | Median wait 24 ms on a full 10 Mbit/s line | Drain half a burst more after a cut, and ping with the next packet: 11 ms |
+| Bursts of 8 ms overflowed a 3 ms buffer at any rate | 47% of the line used | Halve the burst on loss without delay: 94% and more |
+| Short bursts passed as proof of room | Rate 3.8 times the line's, under processor stalls | Only a sustained transfer may exceed the setting: 1.0 to 1.2 times |
+| A shrunken MTU, like any brief outage, looked like an overflow | 1 MiB took over 3 s at 10 Mbit/s | A gap in arrivals with no queue after it is not congestion |
+| Losses declared late were charged to the next trial | Rate cut from 59 to 1.4 Mbit/s on a 25 Mbit/s line that reorders | Count only packets sent at the present rate |
+| Loss that we caused was learned as the path's own | 25% of the line used | Cap what is learned at 10% |
+
+## Wake-ups against delay
+
+A full 25 Mbit/s line with a 30 ms round trip. The last column is 50 KiB on the same line when idle, with 2% loss.
+
+| Burst | Ack delay | Sender's wake-ups a second | Acks a second | Queue, 99% | 50 KiB, 99% |
+| --- | --- | --- | --- | --- | --- |
+| 2 ms | 20 ms | 571 | 64 | 22 ms | 115 ms |
+| 4 ms | 20 ms | 347 | 65 | 21 ms | 113 ms |
+| **8 ms** | **20 ms** | 202 | 62 | 27 ms | 113 ms |
+| 16 ms | 20 ms | 127 | 62 | 35 ms | 127 ms |
+| 8 ms | 2 ms | 453 | 407 | 28 ms | 103 ms |
+| 8 ms | 5 ms | 287 | 203 | 27 ms | 92 ms |
+| 8 ms | 50 ms | 183 | 32 | 28 ms | 149 ms |
+
+Quicker acknowledgements gain 20 ms on the worst 1% of bursts over the lossiest links, and triple the acknowledgements on all links.
+
+## No forward error correction
+
+One loss holds up everything behind it for a round trip, so parity packets looked promising for long links. A rough model said otherwise. It took pairs of
+cheapest paths on the graph of `lanternwick-steady` at full load, and charged a link's round trip for each loss in or just ahead of a 37-packet burst.
+
+| Losses repaired for free on | Time lost: median / 99% | Path's round trip with it, 99% |
+| --- | --- | --- |
+| No link | 0 / 182 ms | 1.082 s |
+| Links with a round trip over 60 ms | 0 / 59 ms | 1.034 s |
+| All links | 0 / 0 | 1.030 s |
+
+Perfect repair would gain 50 ms at the slowest 1%, and real parity takes bandwidth from links that are already full.
