@@ -19,8 +19,6 @@ const (
 	// A leg that fails to open is tried again after gaps that double.
 	redialGap    = 60 * time.Millisecond
 	maxRedialGap = 4 * time.Second
-	// reopenSpread blurs how far along a first leg its opener is from a break.
-	reopenSpread = 200 * time.Millisecond
 	// maxRadius bounds the padding that a guard can ask for.
 	maxRadius = 400 * time.Millisecond
 )
@@ -52,6 +50,7 @@ type line struct {
 	dialAt   time.Duration
 	asked    time.Duration // when the awaited answer was asked for, or 0
 	askAt    time.Duration // next keepalive
+	speakAt  time.Duration // nothing is sent on a new leg before this
 	rtt      time.Duration // the least seen on this leg
 	radius   time.Duration
 
@@ -144,7 +143,7 @@ func (l *line) hangUp() {
 		l.dialAt += l.h.between(gap/2, gap)
 		l.failures++
 	case l.first:
-		l.dialAt += l.h.between(0, reopenSpread)
+		l.dialAt += l.lag()
 	case l.h.now()-l.since < time.Second:
 		l.dialAt += redialGap
 	}
@@ -181,7 +180,7 @@ func (l *line) run() {
 		l.hangUp()
 	case l.asked != 0 && now >= l.asked+answerWait:
 		l.abandon()
-	case l.ready:
+	case l.ready && now >= l.speakAt:
 		l.send()
 	}
 	if l.leg == nil && now >= l.dialAt {
@@ -235,9 +234,7 @@ func (l *line) dial() {
 }
 
 func (l *line) acceptSession(over *leg, end *flow.End) {
-	if l.first && l.door != l.h.door.address {
-		end.Lag(l.lag())
-	}
+	end.Lag(l.lag())
 	l.h.acceptBranch(over, end, func(tether id, hello []byte) {
 		if c := l.cargo[tether]; c != nil {
 			c.deliver(end, hello)
@@ -247,10 +244,13 @@ func (l *line) acceptSession(over *leg, end *flow.End) {
 	})
 }
 
-// lag makes the owner answer as late as if it sat at the guard's radius, so a
-// router on the leg cannot tell from the reply time how far off it is. The
+// lag makes a first leg's opener react to everything as late as if it sat at
+// the guard's radius, so a router on the leg cannot time how far off it is. The
 // secret wait covers what is left. It never changes, or it would average out.
 func (l *line) lag() time.Duration {
+	if !l.first || l.door == l.h.door.address {
+		return 0
+	}
 	lag := l.h.owner.secretWait
 	if !l.h.Policy.NoPad {
 		lag += max(0, l.radius-l.rtt)
@@ -274,7 +274,8 @@ func (l *line) receive() {
 		l.radius = min(time.Duration(answer.RadiusMs)*time.Millisecond, maxRadius)
 		if !l.ready {
 			l.setReady(true)
-			l.failures, l.silences, l.askAt = 0, 0, 0
+			l.failures, l.silences, l.askAt = 0, 0, l.h.now()+l.lag()
+			l.speakAt = l.askAt
 			l.compare(answer.Tethers)
 		}
 	}

@@ -103,7 +103,9 @@ func (t *tester) send(count int) {
 		end := t.h.detour(t.block.holder.Block, func(door claim.Address, request []byte) *flow.End {
 			var subject id
 			copy(subject[:], door[:])
-			return t.h.branch(t.through.leg, subject, request)
+			end := t.h.branch(t.through.leg, subject, request)
+			end.Lag(t.through.lag())
+			return end
 		})
 		if end != nil {
 			t.probes = append(t.probes, t.h.Sessions.Probe(t.block.holder.Block, end))

@@ -1,0 +1,248 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/channel"
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/fixed"
+	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/sched"
+)
+
+var (
+	serving = claim.ServingKey{1}
+	current = claim.BlockKey{2}.Sign(claim.Network{}, 1, serving)
+	beacon  = claim.Hash{3}
+)
+
+// rig joins a reader and a holder by flows that the test can hold up, break and replay.
+type rig struct {
+	loop           sched.Loop
+	flows          *flow.Switch
+	reader, server *Manager
+	holder         Holder
+	clock          int64
+	paths          []*path
+	hellos         [][]byte
+	accepted       []*Stream
+}
+
+type path struct {
+	near, far *flow.End
+	stalled   bool
+}
+
+func newRig() *rig {
+	r := &rig{clock: 1000}
+	r.flows = flow.New(flow.Config{Loop: &r.loop})
+	key, _ := channel.NewKey(&current, serving)
+	r.holder = Holder{Key: key, Signed: beacon}
+	r.reader, r.server = r.manager(0), r.manager(0)
+	r.clock += 10
+	return r
+}
+
+func (r *rig) manager(floor int64) *Manager {
+	return New(Config{
+		Loop: &r.loop, Source: rand.NewChaCha8([32]byte{byte(len(r.hellos))}), EarlyFloor: floor,
+		Unix:      func() int64 { return r.clock },
+		Lookup:    func(claim.Address) (claim.Claim, claim.Hash, bool) { return current, beacon, true },
+		Published: func(claim.Address, Service) bool { return true },
+		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
+		Open: func(claim.Address, Way) *flow.End {
+			end, near := r.flows.Pipe()
+			r.paths = append(r.paths, &path{near: near})
+			return end
+		},
+	})
+}
+
+func (r *rig) serve(hello []byte) *flow.End {
+	far, end := r.flows.Pipe()
+	r.server.Serve(end, slices.Clone(hello), &r.holder)
+	return far
+}
+
+func (r *rig) step(times int) {
+	for range times {
+		r.loop.Advance(r.loop.Now() + 50*time.Millisecond)
+		r.loop.Run()
+		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool {
+			if p.stalled {
+				return false
+			}
+			if p.far == nil {
+				hello, _ := p.near.ReadRecord()
+				r.hellos = append(r.hellos, slices.Clone(hello))
+				p.far = r.serve(hello)
+				return false
+			}
+			p.near.Pass(p.far)
+			p.far.Pass(p.near)
+			if !p.near.Closed() && !p.far.Closed() {
+				return false
+			}
+			p.near.Close()
+			p.far.Close()
+			return true
+		})
+	}
+}
+
+// side writes all of out and reads until the end.
+type side struct {
+	out, in []byte
+	err     error
+}
+
+func (s *side) work(stream *Stream) {
+	n, _ := stream.Write(s.out)
+	if s.out = s.out[n:]; len(s.out) == 0 {
+		stream.CloseWrite()
+	}
+	buf := make([]byte, 40<<10)
+	n, s.err = stream.Read(buf)
+	s.in = append(s.in, buf[:n]...)
+}
+
+func TestEveryByteArrivesOnceThroughBreaksAndRaces(t *testing.T) {
+	for seed := range 60 {
+		source := rand.NewChaCha8([32]byte{byte(seed)})
+		random, r := rand.New(source), newRig()
+		request, response := make([]byte, 10+random.IntN(1<<20)), make([]byte, random.IntN(1<<20))
+		_, _ = source.Read(request)
+		_, _ = source.Read(response)
+		client, server := side{out: request[10:]}, side{out: response}
+		stream := r.reader.Dial(claim.Address{}, Service{}, request[:10])
+		for step := 0; step < 50_000 && (client.err == nil || server.err == nil); step++ {
+			client.work(stream)
+			if len(r.accepted) > 0 {
+				server.work(r.accepted[0])
+			}
+			r.step(1)
+			for _, p := range r.paths {
+				switch chance := random.IntN(400); {
+				case p.stalled:
+					p.stalled = chance > 3
+				case chance < 30:
+					p.stalled = true
+				case chance < 50:
+					p.near.Close()
+				case chance < 70 && p.far != nil:
+					p.far.Close()
+				}
+			}
+		}
+		if !errors.Is(client.err, io.EOF) || !errors.Is(server.err, io.EOF) || len(r.accepted) != 1 ||
+			!bytes.Equal(client.in, response) || !bytes.Equal(server.in, request) {
+			t.Fatalf("seed %d: %v after %d of %d bytes; %v after %d of %d", seed,
+				client.err, len(client.in), len(response), server.err, len(server.in), len(request))
+		}
+		r.step(int(2 * patience / (50 * time.Millisecond)))
+		if r.reader.Len()+r.server.Len()+r.reader.buffered+r.server.buffered != 0 {
+			t.Fatalf("seed %d: streams or bytes are left over", seed)
+		}
+	}
+}
+
+func TestEarlyDataCannotBeReplayed(t *testing.T) {
+	for name, change := range map[string]func(r *rig, stamp int64){
+		"at once":                       func(*rig, int64) {},
+		"later":                         func(r *rig, _ int64) { r.clock += 100 },
+		"after a restart, old disk":     func(r *rig, _ int64) { r.server = r.manager(0) },
+		"at a holder that did not sign": func(r *rig, _ int64) { r.server.replays, r.holder.Signed = newReplayGuard(0, 0), claim.Hash{} },
+		"after a restart, clock set back": func(r *rig, stamp int64) {
+			r.clock -= 60
+			r.server = r.manager(stamp)
+			r.clock += 60
+		},
+		"once forgotten, clock set back": func(r *rig, _ int64) {
+			for i := range 3 {
+				r.server.replays.fresh(streamID{byte(i)}, 0, r.clock+100*int64(i+1))
+			}
+		},
+	} {
+		r := newRig()
+		stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+		r.step(1)
+		r.loop.Run()
+		if len(r.accepted) != 1 {
+			t.Fatal("a fresh hello is not acted on at once")
+		}
+		r.step(3)
+		stream.Abort()
+		r.step(3)
+		change(r, r.accepted[0].EarlyStamp())
+		r.serve(r.hellos[0])
+		r.step(1000)
+		if len(r.accepted) != 1 || r.server.Len() != 0 {
+			t.Errorf("a replay %s was accepted or kept", name)
+		}
+	}
+}
+
+func TestAReplayedHelloDoesNotDisturbItsStream(t *testing.T) {
+	r := newRig()
+	r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.step(4)
+	if replay := r.serve(r.hellos[0]); !replay.Closed() || replay.Buffered() != 0 || len(r.accepted[0].attachments) != 1 {
+		t.Error("the replay was answered")
+	}
+}
+
+func TestAnotherServingKeyReadsNothing(t *testing.T) {
+	r := newRig()
+	r.holder.Key, _ = channel.NewKey(&current, claim.ServingKey{9})
+	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("a secret request"))
+	r.step(100)
+	if len(r.accepted) != 0 || stream.Established() || bytes.Contains(r.hellos[0], []byte("secret")) {
+		t.Error("a stranger got the stream")
+	}
+}
+
+func TestARestartedHolderResetsAndNeverEndsCleanly(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.step(4)
+	r.server = r.manager(0)
+	r.paths[0].near.Close()
+	r.step(100)
+	if _, err := stream.Read(nil); !errors.Is(err, ErrReset) {
+		t.Error(err)
+	}
+}
+
+// Anyone can complete a handshake, so whatever follows it is hostile input.
+func FuzzHolder(f *testing.F) {
+	f.Add(fixed.Append(nil, &hello{Attempt: 1}), []byte{recordData, 1}, fixed.Append([]byte{recordAck}, &ack{Received: 1}))
+	f.Add(fixed.Append(nil, &hello{Resume: true, Received: 9}), []byte{recordEnd}, []byte{recordData, 1})
+	f.Fuzz(func(t *testing.T, greeting, first, second []byte) {
+		r := newRig()
+		for _, message := range [][]byte{fixed.Append(nil, &hello{}), greeting} {
+			near, end := r.flows.Pipe()
+			c, _ := channel.Dial(near, r.reader.Source, &current, 0, message[:min(len(message), channel.MaxPayload)])
+			record, _ := end.ReadRecord()
+			r.server.Serve(end, slices.Clone(record), &r.holder)
+			if _, ok := c.Next(); ok {
+				for _, record := range [][]byte{{recordData}, first, second} {
+					c.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))
+					r.step(1)
+					for _, s := range r.accepted {
+						(&side{out: []byte("reply")}).work(s)
+					}
+				}
+			}
+		}
+		r.loop.Advance(2 * patience)
+		if r.loop.Run(); r.server.Len() != 0 || r.server.buffered != 0 {
+			t.Error("streams or bytes are left over")
+		}
+	})
+}
