@@ -30,6 +30,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(reportCommand())
 	root.AddCommand(simCommand())
-	root.AddCommand(generateCommand())
+	root.AddCommand(runCommand(), benchCommand(), generateCommand(), labRouter())
 	return root
 }

@@ -43,6 +43,9 @@ func (j *judge) checkClaims() {
 		censuses: gather(j.run, func(r *record.Journal) []record.Census { return r.Censuses }),
 	}
 	for _, v := range gather(j.run, func(r *record.Journal) []record.View { return r.Views }) {
+		if v.Routers = slices.DeleteFunc(slices.Clone(v.Routers), func(r int) bool { return j.history.Forges(v.Block, r) }); len(v.Routers) == 0 {
+			continue
+		}
 		if c.views[v.At] == nil {
 			c.views[v.At] = map[int][]record.View{}
 		}

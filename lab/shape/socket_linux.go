@@ -73,7 +73,10 @@ func openSocket(routerPort uint16) (*socket, error) {
 	return s, nil
 }
 
-func (s *socket) close() { _ = unix.Close(s.fd) }
+func (s *socket) close() {
+	_ = unix.Close(s.fd)
+	s.fd = -1
+}
 
 func (b *batch) point(i, vectors, controlLength int) {
 	h := &b.messages[i].header

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/lab/run"
+	"lanternwick.org/wick/lab/workload"
+)
+
+const (
+	defaultPort      = "7480"
+	labRouterCommand = "lab-router"
+)
+
+// runFlags are shared by run and bench.
+type runFlags struct {
+	run.Options
+	legs int
+}
+
+func (f *runFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.Out, "out", "", "folder for the records and the report")
+	flags.StringVar(&f.Wick, "wick", "", "the router program (default: the wick beside wick-lab, or on PATH)")
+	flags.IntVar(&f.legs, "legs", 0, "legs between each owner and its heralds, 0 to 2 (default: the router's)")
+	flags.Uint64Var(&f.Seed, "seed", 1, "of the keys, and of the links' loss and jitter")
+	flags.StringVar(&f.Disks, "disks", "", "make the routers' folders and logs here, and leave them (default: a temporary folder)")
+	flags.DurationVar(&f.Warmup, "warmup", 3*time.Minute, "longest wait for all blocks to route before time 0")
+	flags.DurationVar(&f.Settle, "settle", 3*time.Second, "further wait once they do")
+}
+
+// complete fills in the options that flags do not give directly.
+func (f *runFlags) complete(cmd *cobra.Command) error {
+	if cmd.Flags().Changed("legs") {
+		if f.Legs = &f.legs; f.legs < 0 || f.legs > 2 {
+			return errors.New("--legs must be 0, 1 or 2")
+		}
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	f.LabRouter, f.Progress = []string{self, labRouterCommand}, cmd.ErrOrStderr()
+	candidates := []string{filepath.Join(filepath.Dir(self), "wick"), "wick"}
+	if f.Wick != "" {
+		candidates = []string{f.Wick}
+	}
+	for _, candidate := range candidates {
+		if f.Wick, err = exec.LookPath(candidate); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: build it with \"go build -o bin/ ./cmd/...\", or name it with --wick", err)
+}
+
+func runCommand() *cobra.Command {
+	var f runFlags
+	var hosts, start string
+	cmd := &cobra.Command{
+		Use:   "run WORKLOAD --out DIR",
+		Short: "Play a workload with real routers, sockets and disks, over shaped links",
+		Example: "  wick-lab run workloads/small.json --out out/small\n" +
+			"  wick-lab run big.json.gz --out out/big --hosts alder,birch,cedar --index 1",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if f.Workload, err = workload.Open(args[0]); err != nil {
+				return err
+			}
+			if f.Hosts, err = parseHosts(hosts); err != nil {
+				return err
+			}
+			if f.Start, err = parseStart(start); err != nil {
+				return err
+			}
+			if len(f.Hosts) > 1 && !cmd.Flags().Changed("index") {
+				return errors.New("say with --index which of the hosts this machine is, counting from 0")
+			}
+			if err := f.complete(cmd); err != nil {
+				return err
+			}
+			if err = run.Play(cmd.Context(), f.Options); len(f.Hosts) > 1 {
+				fmt.Fprintln(cmd.ErrOrStderr(), "gather every machine's folder, then run: wick-lab report DIR...")
+				return err
+			} else if err != nil && cmd.Context().Err() == nil {
+				return err
+			}
+			return conclude(cmd, f.Out)
+		},
+	}
+	f.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&hosts, "hosts", "", "all machines of the run, as HOST[:PORT],... (default port "+defaultPort+")")
+	flags.IntVar(&f.Index, "index", 0, "this machine's place in --hosts, from 0")
+	flags.StringVar(&start, "start", "", "when routers start, in Unix seconds or RFC 3339 (default: once all machines are prepared)")
+	_ = cmd.MarkFlagRequired("out") // the flag exists
+	return cmd
+}
+
+// parseHosts takes names separated by commas or any white space, so that "$(cat hosts)" works.
+func parseHosts(list string) (hosts []string, err error) {
+	seen := map[string]bool{}
+	for _, host := range strings.Fields(strings.ReplaceAll(strings.ToLower(list), ",", " ")) {
+		if _, _, err := net.SplitHostPort(host); err != nil {
+			host = net.JoinHostPort(strings.Trim(host, "[]"), defaultPort)
+		}
+		if seen[host] {
+			return nil, fmt.Errorf("--hosts names %s twice: machines that share a host need different ports", host)
+		}
+		seen[host], hosts = true, append(hosts, host)
+	}
+	return hosts, nil
+}
+
+func parseStart(text string) (time.Time, error) {
+	if text = strings.TrimSpace(text); text == "" {
+		return time.Time{}, nil
+	}
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	start, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	if err != nil {
+		return start, fmt.Errorf("--start %q is neither Unix seconds nor a time such as 2027-01-05T12:00:00Z", text)
+	}
+	return start, nil
+}
+
+// labRouter is what run starts in place of wick for observers and forgers.
+func labRouter() *cobra.Command {
+	return &cobra.Command{
+		Use: labRouterCommand + " ROLE", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return run.ServeLabRouter(cmd.Context(), args[0]) },
+	}
+}

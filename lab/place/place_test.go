@@ -1,0 +1,33 @@
+package place
+
+import (
+	"slices"
+	"testing"
+
+	"lanternwick.org/wick/lab/workload"
+)
+
+func TestPlacementIsEvenLocalAndRepeatable(t *testing.T) {
+	for _, c := range []struct {
+		file     string
+		machines int
+		crossing float64
+	}{{"medium.json.gz", 4, 0.35}, {"lanternwick-steady.json.gz", 120, 0.4}} {
+		w, err := workload.Open("../../workloads/" + c.file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p := Routers(w, c.machines)
+		counts := make([]int, c.machines)
+		for _, m := range p.Machine {
+			counts[m]++
+		}
+		t.Logf("%s: %.2f crosses, imbalance %.2f, %d to %d routers a machine", c.file, p.Crossing, p.Imbalance, slices.Min(counts), slices.Max(counts))
+		if p.Crossing > c.crossing || p.Imbalance > 1.1 || slices.Min(counts) == 0 {
+			t.Errorf("%s is badly placed", c.file)
+		}
+		if c.machines < 10 && !slices.Equal(p.Machine, Routers(w, c.machines).Machine) {
+			t.Errorf("%s is placed differently the second time", c.file)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package run
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/workload"
+)
+
+const (
+	censusLimit = time.Minute
+	// A router is asked only if it has been up for this long, and stays up as long again.
+	censusMargin workload.Millis = 2000
+)
+
+// askAboutClaims records which claims the routers hold: on the watched blocks at each checkpoint, and
+// on all others at the end.
+func (m *machine) askAboutClaims(ctx context.Context) {
+	watched := m.w.WatchedBlocks()
+	for _, at := range record.Checkpoints(m.w) {
+		if sleepUntil(ctx, m.timeOf(at)) != nil {
+			return
+		}
+		m.takeViews(ctx, at, watched)
+	}
+	var others []int
+	for block := range m.w.Blocks {
+		if _, found := slices.BinarySearch(watched, block); !found {
+			others = append(others, block)
+		}
+	}
+	m.takeCensus(ctx, others)
+}
+
+// askAll calls take, one router at a time, with its best claims on the blocks.
+func (m *machine) askAll(ctx context.Context, at workload.Millis, blocks []int, take func(router int, claims []claim.Claim)) {
+	addresses := make([]claim.Address, len(blocks))
+	for i, block := range blocks {
+		addresses[i] = m.keys.addresses[block]
+	}
+	limited, cancel := context.WithTimeout(ctx, censusLimit)
+	defer cancel()
+	var mu sync.Mutex
+	err := m.eachRouter(func(r *router) error {
+		if len(blocks) == 0 || r.running() == nil || !m.history.Joined(r.id, r.id, at-censusMargin, at+censusMargin) {
+			return nil
+		}
+		claims, err := r.control.Claims(limited, addresses)
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			take(r.id, claims)
+		}
+		return err
+	})
+	if err != nil && ctx.Err() == nil {
+		m.trouble("asking about claims: %v", err)
+	}
+}
+
+func (m *machine) takeViews(ctx context.Context, at workload.Millis, blocks []int) {
+	naming := make([]map[record.ClaimID][]int, len(blocks))
+	for i := range naming {
+		naming[i] = map[record.ClaimID][]int{}
+	}
+	m.askAll(ctx, at, blocks, func(router int, claims []claim.Claim) {
+		for i := range claims {
+			id := claimID(&claims[i])
+			naming[i][id] = append(naming[i][id], router)
+		}
+	})
+	for i, block := range blocks {
+		for id, routers := range naming[i] {
+			m.journal.Add(record.View{At: at, Block: block, Claim: id, Routers: routers})
+		}
+	}
+}
+
+func (m *machine) takeCensus(ctx context.Context, blocks []int) {
+	censuses := map[string]*record.Census{}
+	m.askAll(ctx, m.w.Duration, blocks, func(router int, claims []claim.Claim) {
+		hash, missing := sha256.New(), []int(nil)
+		for i := range claims {
+			hash.Write(claims[i][:])
+			if claims[i] == (claim.Claim{}) {
+				missing = append(missing, blocks[i])
+			}
+		}
+		digest := fmt.Sprintf("%.8x", hash.Sum(nil))
+		if censuses[digest] == nil {
+			censuses[digest] = &record.Census{At: m.w.Duration, Digest: digest, Missing: missing}
+		}
+		censuses[digest].Routers = append(censuses[digest].Routers, router)
+	})
+	for _, census := range censuses {
+		m.journal.Add(census)
+	}
+}

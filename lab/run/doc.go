@@ -1,0 +1,35 @@
+// Package run plays a workload against real router processes, on one Linux machine or many.
+//
+// Every key comes from the seed, so each machine writes its own routers' disks and knows all other
+// routers and blocks without asking. Machines exchange only link packets and two start times.
+package run
+
+import (
+	"io"
+	"time"
+
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Options describe one machine's part in a run. All machines need the same, apart from Index.
+type Options struct {
+	Workload *workload.Workload
+	Out      string // the folder for records
+	Disks    string // where the routers' folders are made and left; "" for a temporary folder
+	Wick     string // the program that ordinary routers run
+	// LabRouter is the command line of a process that calls ServeLabRouter with its last argument.
+	LabRouter []string
+	Seed      uint64
+	Legs      *int // nil: the router's default
+
+	Hosts []string  // HOST:PORT of each machine; none for a run on one
+	Index int       // this machine's place in Hosts
+	Start time.Time // when routers start; zero: as soon as all machines are prepared
+
+	Warmup time.Duration // the longest wait for the mesh to be ready
+	Settle time.Duration // from ready to time 0
+	// Record is the share of blocks about which observers keep records. At 0 they are ordinary routers.
+	Record   float64
+	Probes   []workload.Fetch // made besides the workload's own, and not scored
+	Progress io.Writer
+}

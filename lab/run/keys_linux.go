@@ -1,0 +1,59 @@
+package run
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/home"
+)
+
+// networkName keeps the lab's routers and guessable keys apart from any real mesh.
+const networkName = "wick-lab"
+
+// keys derives all secrets of a run from its seed.
+type keys struct {
+	root      [32]byte
+	network   claim.Network
+	addresses []claim.Address // by block
+}
+
+func newKeys(seed uint64, blocks int) *keys {
+	k := &keys{root: sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed)), network: claim.NetworkNamed(networkName)}
+	for block := range blocks {
+		k.addresses = append(k.addresses, k.blockKey(block).Address(k.network))
+	}
+	return k
+}
+
+// Addresses lists the addresses that the blocks have in a run with that seed.
+func Addresses(seed uint64, blocks int) []claim.Address { return newKeys(seed, blocks).addresses }
+
+func (k *keys) derive(label string, number int) [32]byte {
+	return claim.Derive(k.root, label, binary.BigEndian.AppendUint64(nil, uint64(number)))
+}
+
+func (k *keys) routerSecret(router int) [32]byte  { return k.derive("lab router", router) }
+func (k *keys) blockKey(block int) claim.BlockKey { return k.derive("lab block", block) }
+
+func blockName(block int) string { return fmt.Sprint("b", block) }
+
+// ownersKey is the entry of the owner's keyring.
+func (k *keys) ownersKey(block int) home.BlockKey {
+	return home.BlockKey{Name: blockName(block), Host: k.addresses[block].Host(), Key: home.Key(k.blockKey(block))}
+}
+
+// firstClaim is what all holders of a block share at time 0.
+func (k *keys) firstClaim(block, legs int) home.Block {
+	serving := claim.ServingKey(k.derive("lab serving key", block))
+	return home.Block{
+		Name: blockName(block), Address: k.addresses[block], Standing: home.Held, Legs: legs,
+		Claim: k.blockKey(block).Sign(k.network, 1, serving), Key: serving,
+	}
+}
+
+func blockNumber(name string) (block int, ok bool) {
+	_, err := fmt.Sscanf(name, "b%d", &block)
+	return block, err == nil
+}

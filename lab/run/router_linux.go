@@ -1,0 +1,173 @@
+package run
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/lab/shape"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// A crashed router's log is kept with the records, within limits that keep those small.
+const (
+	keptLogs     = 3
+	keptLogBytes = 32 << 10
+)
+
+// router is one router of this machine, through all its restarts.
+type router struct {
+	m           *machine
+	id          int
+	dir         string
+	control     control.Client
+	firstBlocks []int
+	process     atomic.Pointer[process] // the latest, which may have ended
+	starts      int
+	role        role
+
+	mu       sync.Mutex
+	services map[int][]home.Service // by block
+	claimed  map[int]bool           // the blocks of claim and rival events so far: true once saved
+}
+
+// process is a router from one start to its end.
+type process struct {
+	ctx    context.Context // ends with it
+	kill   context.CancelFunc
+	os     *os.Process
+	exited chan struct{}
+	paused atomic.Bool
+	health atomic.Pointer[health] // nil until it first answers
+	billed usage                  // already in a sample
+}
+
+func newRouter(m *machine, id int) *router {
+	r := &router{m: m, id: id, dir: filepath.Join(m.Disks, fmt.Sprint("r", id)), services: map[int][]home.Service{}, claimed: map[int]bool{}}
+	r.control = control.NewClient(r.dir)
+	for block, b := range m.w.Blocks {
+		if slices.Contains(b.Holders, id) {
+			r.firstBlocks = append(r.firstBlocks, block)
+		}
+	}
+	return r
+}
+
+func (r *router) address() netip.AddrPort { return netip.AddrPortFrom(shape.RouterIP(r.id), r.m.port) }
+
+// running returns the process unless it is dead or paused.
+func (r *router) running() *process {
+	if p := r.process.Load(); p != nil && p.ctx.Err() == nil && !p.paused.Load() {
+		return p
+	}
+	return nil
+}
+
+// command makes a process that dies with ctx or with the lab, and that a terminal's signals miss.
+func command(ctx context.Context, words ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, words[0], words[1:]...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	return cmd
+}
+
+// wick runs a command as the router's member would.
+func (r *router) wick(ctx context.Context, args ...string) error {
+	output, err := command(ctx, slices.Concat([]string{r.m.Wick}, args, []string{"--dir", r.dir})...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("wick %.80s: %w: %s", strings.Join(args, " "), err, lastLine(output))
+	}
+	return nil
+}
+
+func lastLine(text []byte) []byte {
+	text = bytes.TrimSpace(text)
+	return text[bytes.LastIndexByte(text, '\n')+1:]
+}
+
+func (r *router) logPath() string { return r.dir + ".log" }
+
+func (r *router) start(ctx context.Context) error {
+	words, err := r.commandLine()
+	if err != nil {
+		return err
+	}
+	log, err := os.OpenFile(r.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	p := &process{exited: make(chan struct{})}
+	p.ctx, p.kill = context.WithCancel(ctx)
+	cmd := command(p.ctx, words...)
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Start(); err != nil {
+		p.kill()
+		return err
+	}
+	p.os = cmd.Process
+	r.starts++
+	r.process.Store(p)
+	r.m.tasks.Go(func() { r.watch(p) })
+	r.m.tasks.Go(func() {
+		defer close(p.exited)
+		defer p.kill()
+		if err := cmd.Wait(); p.ctx.Err() == nil {
+			r.reportCrash(err)
+		}
+	})
+	return nil
+}
+
+func (r *router) reportCrash(cause error) {
+	log, _ := os.ReadFile(r.logPath()) // the note matters more than the log
+	line := lastLine(log)
+	for _, start := range []string{"\npanic: ", "\nfatal error: "} {
+		if i := bytes.LastIndex(log, []byte(start)); i >= 0 {
+			log = log[max(0, i-keptLogBytes/4):]
+			line, _, _ = bytes.Cut(log[bytes.LastIndex(log, []byte(start))+1:], []byte("\n"))
+			log = log[:min(len(log), keptLogBytes)]
+		}
+	}
+	if r.m.crashes.Add(1) <= keptLogs {
+		_ = os.WriteFile(filepath.Join(r.m.Out, fmt.Sprintf("crash-%d.log", r.id)), log[max(0, len(log)-keptLogBytes):], 0o644)
+	}
+	r.m.trouble("router %d ended by itself (%v): %.200s", r.id, cause, line)
+}
+
+// apply plays one event that concerns the router's process. Calls come one at a time.
+func (r *router) apply(ctx context.Context, e workload.Event) error {
+	p := r.process.Load()
+	switch e.Do {
+	case workload.Kill:
+		p.kill()
+		<-p.exited
+	case workload.Pause, workload.Resume:
+		p.paused.Store(e.Do == workload.Pause)
+		signal := map[workload.Action]syscall.Signal{workload.Pause: syscall.SIGSTOP, workload.Resume: syscall.SIGCONT}[e.Do]
+		_ = p.os.Signal(signal) // fails only if it has ended, which is reported elsewhere
+	case workload.Restart:
+		if err := r.changeDisk(ctx, e.Disk); err != nil {
+			return err
+		}
+		if err := r.start(ctx); err != nil {
+			return err
+		}
+		r.claimAgain(ctx)
+	case workload.Claim, workload.Rival:
+		r.claim(ctx, e)
+	case workload.Forge:
+		return r.forge(ctx, e.Block)
+	}
+	return nil
+}

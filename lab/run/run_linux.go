@@ -1,0 +1,196 @@
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"lanternwick.org/wick/lab/place"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/shape"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// routersPerShard keeps a shaper thread under about a third of a core at Lanternwick's load.
+const routersPerShard = 40
+
+// machine is this machine's share of a run.
+type machine struct {
+	Options
+	w            *workload.Workload
+	history      *workload.History
+	ends         [][]workload.End
+	keys         *keys
+	owed         *owedRoutes
+	loneFailures []workload.Event
+	placed       []int
+	routers      map[int]*router
+	port         uint16 // of every router's tunnels and proxy, each on its own address
+	peers        *peers
+	shaper       *shape.Shaper
+	journal      *record.Writer
+	zero         atomic.Pointer[time.Time] // nil during the warm-up
+	tasks        sync.WaitGroup            // all that write to the journal
+	crashes      atomic.Int64
+	received     atomic.Int64 // correct bytes since the last sample
+	done         atomic.Int64 // fetches
+	failed       atomic.Int64
+}
+
+// Play plays this machine's share of the workload, and leaves its journal in Out. No process outlives it.
+func Play(ctx context.Context, options Options) (err error) {
+	m := &machine{Options: options, w: options.Workload, routers: map[int]*router{}}
+	if m.Index < 0 || m.Index >= max(len(m.Hosts), 1) {
+		return fmt.Errorf("index %d is not a place in the list of %d hosts, which counts from 0", m.Index, len(m.Hosts))
+	}
+	if m.Disks == "" {
+		if m.Disks, err = os.MkdirTemp("", "wick-lab"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(m.Disks)) }()
+	}
+	m.plan()
+	header := record.Header{
+		Source: record.SourceRun, Machine: m.Index, Machines: len(m.Hosts), Seed: m.Seed, Legs: m.Legs,
+		Routers: len(m.routers), Host: describeHost(),
+	}
+	if m.journal, err = record.Create(m.Out, m.w, header); err != nil {
+		return err
+	}
+	if err = m.play(ctx); err != nil {
+		m.trouble("%v", err)
+	} else {
+		m.journal.Add(record.End{At: m.now()})
+	}
+	return errors.Join(err, m.journal.Close())
+}
+
+func (m *machine) plan() {
+	placement := place.Routers(m.w, len(m.Hosts))
+	m.placed, m.history, m.ends, m.keys = placement.Machine, workload.NewHistory(m.w), m.w.Ends(), newKeys(m.Seed, len(m.w.Blocks))
+	m.owed, m.loneFailures = &owedRoutes{w: m.w, history: m.history}, m.w.LoneFailures()
+	for id, machine := range m.placed {
+		if machine == m.Index {
+			m.routers[id] = newRouter(m, id)
+		}
+	}
+	m.say("%s: %d of %d routers are on this machine", m.w.Name, len(m.routers), len(m.w.Routers))
+	if len(m.Hosts) > 1 {
+		m.say("%.0f%% of traffic is expected to pass between machines", 100*placement.Crossing)
+	}
+}
+
+func (m *machine) play(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	release, err := m.reservePort()
+	if err != nil {
+		return err
+	}
+	defer release()
+	if m.peers, err = newPeers(m); err != nil {
+		return err
+	}
+	defer m.peers.close()
+	m.shaper, err = shape.Start(shape.Config{
+		Workload: m.w, Seed: m.Seed, Machine: m.Index, Placement: m.placed, RouterPort: m.port, Dial: m.peers.dialTrunk,
+		Shards: min((len(m.routers)+routersPerShard-1)/routersPerShard, runtime.NumCPU()/2),
+	})
+	if err != nil {
+		return err
+	}
+	defer m.shaper.Close()
+	go m.peers.serve(ctx)
+	defer func() {
+		cancel() // ends every process
+		m.tasks.Wait()
+	}()
+	if err := m.eachRouter(func(r *router) error { return r.provision(ctx, true) }); err != nil {
+		return err
+	}
+	if err := m.warmUp(ctx); err != nil {
+		return err
+	}
+	return m.playTimeline(ctx)
+}
+
+// reservePort holds a port on 127.0.0.1, so that nothing else is given it, on any address.
+func (m *machine) reservePort() (release func(), err error) {
+	for range 100 {
+		tcp, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			return nil, err
+		}
+		if udp, err := net.ListenPacket("udp4", tcp.Addr().String()); err == nil {
+			m.port = tcp.Addr().(*net.TCPAddr).AddrPort().Port()
+			return func() { tcp.Close(); udp.Close() }, nil
+		}
+		tcp.Close()
+	}
+	return nil, errors.New("no port is free for both TCP and UDP")
+}
+
+func (m *machine) eachRouter(do func(*router) error) error {
+	var group errgroup.Group
+	group.SetLimit(2 * runtime.NumCPU())
+	for _, r := range m.routers {
+		group.Go(func() error {
+			if err := do(r); err != nil {
+				return fmt.Errorf("router %d: %w", r.id, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// now is the workload's time, or Never during the warm-up.
+func (m *machine) now() workload.Millis {
+	if zero := m.zero.Load(); zero != nil {
+		return max(workload.ToMillis(time.Since(*zero)), record.Never)
+	}
+	return record.Never
+}
+
+func (m *machine) timeOf(at workload.Millis) time.Time { return m.zero.Load().Add(at.Duration()) }
+
+func sleepUntil(ctx context.Context, until time.Time) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(until)):
+	}
+	return ctx.Err()
+}
+
+func (m *machine) say(format string, args ...any) {
+	if m.Progress != nil {
+		_, _ = io.WriteString(m.Progress, fmt.Sprintf(format, args...)+"\n")
+	}
+}
+
+// trouble records that something did not go as the workload says. The run goes on.
+func (m *machine) trouble(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	m.say("trouble: %s", text)
+	m.journal.Add(record.Note{At: m.now(), Text: text, Trouble: true})
+}
+
+func describeHost() string {
+	model := runtime.GOARCH
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		if cpus, err := fs.CPUInfo(); err == nil && len(cpus) > 0 && cpus[0].ModelName != "" {
+			model = cpus[0].ModelName
+		}
+	}
+	return fmt.Sprintf("%d cores of %s", runtime.NumCPU(), model)
+}

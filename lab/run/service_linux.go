@@ -1,0 +1,68 @@
+package run
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+
+	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/lab/record"
+)
+
+const (
+	firstServicePort = 80
+	documentPath     = "/fetch/%d/bytes/%d"
+	routerHeader     = "Lab-Router"
+)
+
+// document is the endless content from which a fetch is answered. No two fetches share a byte of it.
+func document(block, service, fetch int) io.Reader {
+	var seed [32]byte
+	for i, n := range []int{block, service, fetch} {
+		binary.BigEndian.PutUint64(seed[8*i:], uint64(n))
+	}
+	return rand.NewChaCha8(seed)
+}
+
+// service is a web server that one router publishes. What it says about itself comes from the socket
+// that the router was told to connect to, never from the request.
+type service struct {
+	m                     *machine
+	router, block, number int
+}
+
+func (s service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	var fetch, size int
+	if _, err := fmt.Sscanf(request.URL.Path, documentPath, &fetch, &size); err != nil {
+		http.NotFound(w, request)
+		return
+	}
+	s.m.journal.Add(record.Delivery{At: s.m.now(), Fetch: fetch, Block: s.block, Router: s.router})
+	w.Header().Set(routerHeader, strconv.Itoa(s.router))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.Itoa(size))
+	// Hiding ReadFrom makes the head and the body leave together. A failed write is the reader's to report.
+	_, _ = io.CopyN(struct{ io.Writer }{w}, document(s.block, s.number, fetch), int64(size))
+}
+
+// servicesOf starts the router's servers for a block, once. They run until ctx ends.
+func (r *router) servicesOf(ctx context.Context, block int) ([]home.Service, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for number := len(r.services[block]); number < r.m.w.Blocks[block].Services; number++ {
+		listener, err := net.Listen("tcp4", net.JoinHostPort(r.address().Addr().String(), "0"))
+		if err != nil {
+			return nil, fmt.Errorf("%w (each service needs an open file: see ulimit -Hn)", err)
+		}
+		server := &http.Server{Handler: service{r.m, r.id, block, number}}
+		context.AfterFunc(ctx, func() { server.Close() })
+		go func() { _ = server.Serve(listener) }() // ends only by Close
+		r.services[block] = append(r.services[block], home.Service{Port: uint16(firstServicePort + number), Target: listener.Addr().String()})
+	}
+	return r.services[block], nil
+}

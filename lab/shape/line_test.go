@@ -1,0 +1,53 @@
+package shape
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/lab/workload"
+)
+
+func TestLineSendsAtItsRateThroughAQueueOf100ms(t *testing.T) {
+	line := NewLine(workload.Direction{DelayUS: 20_000, RateKbit: 12_000}, 1, 0, 0)
+	for i := 1; i <= 100; i++ {
+		// 1,500 bytes take 1 ms at 12 Mbit/s.
+		if arrival, fate := line.Send(0, MaxDatagram); fate != Arrives || arrival != time.Duration(20+i)*time.Millisecond {
+			t.Fatalf("packet %d: fate %d at %v", i, fate, arrival)
+		}
+	}
+	if _, fate := line.Send(0, MaxDatagram); fate != Overflows {
+		t.Errorf("a full queue gave fate %d", fate)
+	}
+	if _, fate := line.Send(time.Millisecond, MaxDatagram); fate != Arrives {
+		t.Errorf("a queue with room gave fate %d", fate)
+	}
+	if _, fate := line.Send(time.Second, MaxDatagram+1); fate != TooLarge {
+		t.Errorf("1,501 bytes gave fate %d", fate)
+	}
+}
+
+func TestLineLosesAndJittersInOrder(t *testing.T) {
+	line := NewLine(workload.Direction{DelayUS: 5000, JitterUS: 4000, LossPPM: 20_000, RateKbit: 1_000_000}, 1, 0, 0)
+	const count = 100_000
+	lost, total := 0, time.Duration(0)
+	for i := range count {
+		now := time.Duration(i) * 10 * time.Millisecond
+		arrival, fate := line.Send(now, 97)
+		if delay := arrival - now - time.Microsecond; fate == Lost {
+			lost++
+		} else if total += delay; delay < 5*time.Millisecond || delay > 9*time.Millisecond {
+			t.Fatalf("a packet took %v", delay)
+		}
+	}
+	if mean := total / time.Duration(count-lost); lost < 1850 || lost > 2150 || (mean-7*time.Millisecond).Abs() > 30*time.Microsecond {
+		t.Errorf("%d lost, want about 2,000; mean delay %v, want 7 ms", lost, mean)
+	}
+	var last time.Duration
+	for range 1000 {
+		if arrival, fate := line.Send(time.Hour, 97); fate == Arrives && arrival < last {
+			t.Fatal("a packet overtook another")
+		} else if fate == Arrives {
+			last = arrival
+		}
+	}
+}

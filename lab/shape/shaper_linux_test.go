@@ -1,0 +1,142 @@
+package shape
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/lab/workload"
+)
+
+const testDelay = 30 * time.Millisecond
+
+// pair is routers 0 and 1 and the link between them.
+type pair struct {
+	w       *workload.Workload
+	sockets [2]*net.UDPConn
+	shapers [2]*Shaper // by router
+}
+
+func newPair(t testing.TB, machines int, d workload.Direction) *pair {
+	t.Helper()
+	p := &pair{w: &workload.Workload{Routers: []int{0, 1}, Links: []workload.Link{{A: 0, B: 1, AToB: d, BToA: d}}}}
+	var port uint16
+	for r := range p.sockets {
+		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(RouterIP(r), port)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { socket.Close() })
+		_ = socket.SetReadBuffer(4 << 20)
+		p.sockets[r], port = socket, socket.LocalAddr().(*net.UDPAddr).AddrPort().Port()
+	}
+	started := make(chan struct{})
+	dial := func(_ context.Context, machine int) (net.Conn, error) {
+		<-started
+		near, far := net.Pipe()
+		go func() { _ = p.shapers[machine].Receive(far) }()
+		return near, nil
+	}
+	defer close(started)
+	for machine := range machines {
+		s, err := Start(Config{Workload: p.w, Machine: machine, Placement: []int{0, machines - 1}, RouterPort: port, Dial: dial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(s.Close)
+		p.shapers[machine], p.shapers[1] = s, s
+		time.Sleep(testDelay) // so that the machines' clocks differ
+	}
+	return p
+}
+
+func (p *pair) send(t testing.TB, from int, data []byte) {
+	t.Helper()
+	if _, err := p.sockets[from].WriteToUDPAddrPort(data, p.shapers[from].FriendAddress(0, from)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (p *pair) expect(t testing.TB, at int, want []byte) {
+	t.Helper()
+	buffer := make([]byte, 2000)
+	_ = p.sockets[at].SetReadDeadline(time.Now().Add(10 * time.Second))
+	n, from, err := p.sockets[at].ReadFromUDPAddrPort(buffer)
+	if err != nil || !bytes.Equal(buffer[:n], want) || from != p.shapers[at].FriendAddress(0, at) {
+		t.Fatalf("got %d bytes from %v (%v), want %d from %v", n, from, err, len(want), p.shapers[at].FriendAddress(0, at))
+	}
+}
+
+func TestPacketsArriveWholeInOrderAndNeverEarly(t *testing.T) {
+	for machines := 1; machines <= 2; machines++ {
+		p := newPair(t, machines, workload.Direction{DelayUS: int(testDelay.Microseconds()), JitterUS: 3000, RateKbit: 100_000})
+		for from := range 2 {
+			var sent [][]byte
+			start := time.Now()
+			for i := range 60 {
+				sent = append(sent, bytes.Repeat([]byte{byte(i)}, []int{MaxDatagram, MaxDatagram, 700, 1, 700}[i%5]))
+				p.send(t, from, sent[i])
+			}
+			for _, want := range sent {
+				if p.expect(t, 1-from, want); time.Since(start) < testDelay {
+					t.Fatalf("with %d machines a packet arrived after %v", machines, time.Since(start))
+				}
+			}
+		}
+	}
+}
+
+func TestSegmentedSendsAreShapedAsSinglePackets(t *testing.T) {
+	p := newPair(t, 1, workload.Direction{RateKbit: 100_000})
+	raw, _ := p.sockets[0].SyscallConn()
+	_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT, 1000) })
+	data := bytes.Repeat([]byte("0123456"), 500)
+	p.send(t, 0, data)
+	for offset := 0; offset < len(data); offset += 1000 {
+		p.expect(t, 1, data[offset:min(offset+1000, len(data))])
+	}
+}
+
+func TestOneWayCutIsSilentAndCounted(t *testing.T) {
+	p := newPair(t, 1, workload.Direction{RateKbit: 100_000})
+	state := workload.NewState(p.w)
+	state.Apply(workload.Event{Do: workload.Cut, From: new(0)})
+	p.shapers[0].Follow(state)
+	p.send(t, 0, []byte("dropped"))
+	p.send(t, 1, []byte("passes"))
+	p.expect(t, 0, []byte("passes"))
+	state.Apply(workload.Event{Do: workload.Restore})
+	p.shapers[0].Follow(state)
+	p.send(t, 0, make([]byte, MaxDatagram+1))
+	p.send(t, 0, []byte("restored"))
+	p.expect(t, 1, []byte("restored"))
+	p.shapers[0].Close()
+	if c := p.shapers[0].TakeCounts(); c.Cut != 1 || c.TooLarge != 1 || c.Carried != 2 {
+		t.Errorf("counts are %+v", c)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add(appendFrame(appendFrame(nil, clockLine, time.Second, nil), 0, time.Second, []byte("packet")))
+	f.Add(binary.BigEndian.AppendUint64(make([]byte, 6), 1<<64-1))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		sh := new(shard)
+		s := &Shaper{epoch: time.Now(), lines: []*liveLine{{shard: sh}, {shard: sh, trunk: new(trunk)}, nil}}
+		if s.Receive(bytes.NewReader(stream)) == nil {
+			t.Error("a stream ended without an error")
+		}
+		for _, p := range sh.inbox {
+			if p.line != s.lines[0] {
+				t.Error("took a packet for a line that does not end here")
+			}
+		}
+	})
+}
+
