@@ -58,6 +58,7 @@ func TestSavedClaimSurvivesTheKillOfEveryRouter(t *testing.T) {
 // The old holder is away during the rekey, and returns as the reader's friend,
 // still believing in its claim.
 func TestOutdatedHolderGetsNothing(t *testing.T) {
+	t.Parallel()
 	for _, legs := range []string{"0", "2"} {
 		t.Run(legs+" legs", func(t *testing.T) {
 			w, heir, reader := newRing(t, 8)

@@ -5,9 +5,11 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -16,6 +18,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,6 +59,13 @@ func withProgram(run func()) error {
 	return nil
 }
 
+// noteSources shows the test cache that results depend on the program's
+// source, which it cannot see through "go build".
+var noteSources = sync.OnceValue(func() error {
+	_, err := os.ReadDir("../cmd/wick")
+	return errors.Join(err, filepath.WalkDir("../internal", func(_ string, _ fs.DirEntry, err error) error { return err }))
+})
+
 // world is one test's mesh.
 type world struct {
 	testing.TB
@@ -70,6 +80,7 @@ func newWorld(t testing.TB, routers int, links [][2]int) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	w := &world{TB: t, ctx: ctx}
+	w.check(noteSources())
 	mesh, err := localmesh.New(ctx, *wick, t.TempDir(), routers, links)
 	w.check(err)
 	w.mesh = mesh

@@ -19,6 +19,7 @@ import (
 )
 
 func TestFetchAcrossTheMesh(t *testing.T) {
+	t.Parallel()
 	for _, legs := range []string{"0", "1", "2"} {
 		t.Run(legs+" legs", func(t *testing.T) {
 			w, owner, reader := newRing(t, 10)
@@ -129,6 +130,7 @@ func TestUDPService(t *testing.T) {
 // A response without a length ends when its connection does, so only a reset
 // tells the reader that it was cut off.
 func TestBrokenDownloadNeverLooksComplete(t *testing.T) {
+	t.Parallel()
 	type scene struct {
 		w             *world
 		owner, reader *localmesh.Router

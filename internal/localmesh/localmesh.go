@@ -23,6 +23,9 @@ import (
 	"lanternwick.org/wick/internal/control"
 )
 
+// Network is the name of every local mesh.
+const Network = "local"
+
 // pollGap is the pause between two looks at a router's status.
 const pollGap = 25 * time.Millisecond
 
@@ -51,7 +54,7 @@ func New(ctx context.Context, wick, dir string, routers int, links [][2]int) (Me
 	}
 	// A router takes any free port, and keeps it from then on.
 	err := m.Each(func(r *Router) error {
-		if _, err := r.Wick(ctx, "init", "--network", "local", "--listen", "127.0.0.1:0", "--proxy", "127.0.0.1:0"); err != nil {
+		if _, err := r.Wick(ctx, "init", "--network", Network, "--listen", "127.0.0.1:0", "--proxy", "127.0.0.1:0"); err != nil {
 			return err
 		}
 		if err := r.Start(ctx); err != nil {
@@ -156,6 +159,11 @@ func (r *Router) Start(ctx context.Context) error {
 		_ = command.Wait() // being killed is no error here
 		close(exited)
 	}()
+	return r.Attach(ctx)
+}
+
+// Attach waits until the router answers, whoever has started it.
+func (r *Router) Attach(ctx context.Context) error {
 	return r.Await(ctx, func(s control.Status) bool {
 		r.Listen, r.Proxy = s.Listen, s.Proxy
 		return true
@@ -182,14 +190,12 @@ func (r *Router) Await(ctx context.Context, wanted func(control.Status) bool) er
 // Signal sends the router's process a signal.
 func (r *Router) Signal(signal os.Signal) error { return r.process.Signal(signal) }
 
-// Wait returns once the router's process has ended.
-func (r *Router) Wait() { <-r.exited }
-
 // Kill ends the router's process without warning, if it has one.
 func (r *Router) Kill() {
 	if r.process != nil {
 		_ = r.process.Kill() // it may have ended already
-		r.Wait()
+		<-r.exited
+		r.process, r.exited = nil, nil
 	}
 }
 

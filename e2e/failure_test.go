@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/daemon"
+	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/route"
+)
+
+// adopt moves a router into this process, where its node can be looked at.
+func (w *world) adopt(r *localmesh.Router, configure func(*node.Config)) *daemon.Daemon {
+	w.Helper()
+	r.Kill()
+	ctx, stop := context.WithCancel(w.ctx)
+	ready, ended := make(chan *daemon.Daemon, 1), make(chan error, 1)
+	go func() {
+		ended <- daemon.Run(ctx, r.Dir, daemon.Options{Configure: configure, Ready: func(d *daemon.Daemon) { ready <- d }})
+		close(ready)
+	}()
+	w.Cleanup(func() {
+		stop()
+		w.check(<-ended)
+	})
+	d := <-ready
+	if d == nil {
+		w.FailNow()
+	}
+	w.check(r.Attach(w.ctx))
+	w.check(w.mesh.AwaitFriends(w.ctx))
+	return d
+}
+
+// behind returns the routers that stand behind some doors. No member could
+// tell: it takes each router's secret.
+func (w *world) behind(doors ...claim.Address) localmesh.Mesh {
+	return slices.DeleteFunc(slices.Clone(w.mesh), func(r *localmesh.Router) bool {
+		dir, err := home.Open(r.Dir)
+		w.check(err)
+		twin, err := node.New(0, node.Config{
+			Network: localmesh.Network, Secret: dir.Secret(), Rand: rand.NewChaCha8([32]byte{}), Archive: route.NewMemoryArchive(),
+		})
+		w.check(err)
+		door, _ := twin.Hider().Door()
+		return !slices.Contains(doors, door)
+	})
+}
+
+// parts says who does what for a block.
+type parts struct{ guard, heralds localmesh.Mesh }
+
+func (w *world) parts(owner *daemon.Daemon, host string) parts {
+	block, err := claim.ParseHost(host)
+	w.check(err)
+	var guards, heralds []claim.Address
+	owner.With(func(_ time.Duration, n *node.Node) {
+		guards, heralds = n.Hider().Guards(), slices.Clone(n.Block(block).Heralds)
+	})
+	return parts{w.behind(guards[0]), w.behind(heralds...)}
+}
+
+// Each case fails one router that is carrying a download.
+func TestFailureOnThePath(t *testing.T) {
+	t.Parallel()
+	roles := map[string]func(parts, *localmesh.Router) bool{
+		"guard":  func(p parts, r *localmesh.Router) bool { return slices.Contains(p.guard, r) },
+		"herald": func(p parts, r *localmesh.Router) bool { return slices.Contains(p.heralds, r) },
+		"transit": func(p parts, r *localmesh.Router) bool {
+			return !slices.Contains(p.guard, r) && !slices.Contains(p.heralds, r)
+		},
+	}
+	for role, plays := range roles {
+		for failure, fail := range failures {
+			t.Run(role+" "+failure, func(t *testing.T) {
+				w, owner, _ := newRing(t, 14)
+				inside := w.adopt(owner, nil)
+				s := w.publish(owner)
+				// Where the doors were drawn decides which reader's path has such a router.
+				for _, reader := range w.mesh[1:] {
+					d := w.beginDownload(reader, s)
+					p := w.parts(inside, s.host)
+					if i := slices.IndexFunc(d.path, func(r *localmesh.Router) bool { return r != owner && plays(p, r) }); i >= 0 {
+						d.recovers(reader, func() { w.check(d.path[i].Signal(fail)) })
+						return
+					}
+				}
+				t.Fatalf("no path has a %s", role)
+			})
+		}
+	}
+}
