@@ -36,6 +36,7 @@ func (d *Daemon) reload(starting bool) error {
 	}
 	firstHops, firstHopsErr := chooseFirstHops(config, state)
 	configErr = d.problems.note("settings", errors.Join(configErr, firstHopsErr))
+	foldersErr := d.checkFolders(d.state, state)
 	d.With(func(now time.Duration, n *node.Node) {
 		d.config, d.state = config, state
 		d.applyFriends(now, state)
@@ -56,7 +57,7 @@ func (d *Daemon) reload(starting bool) error {
 		}
 		return nil
 	}
-	return errors.Join(configErr, tasksErr)
+	return errors.Join(configErr, foldersErr, tasksErr)
 }
 
 // applyFixed deals with the settings that may fail to change, and puts the old
