@@ -50,6 +50,7 @@ type block struct {
 	feasible metric // the lowest that we advertised since the last repair; noRoute if no friend may route through us
 
 	parent      int8   // in repair: the friend whose retraction began it, or nobody
+	relapses    uint8  // how many repairs in a row began soon after the one before
 	repairWait  uint16 // in repair: when it ends, in ms after repairBegan
 	repairBegan uint32 // ms, wrapping
 

@@ -33,9 +33,12 @@ var defaultTuning = tuning{
 
 // Timers.
 const (
-	maxExtraWait = 2 * time.Second
-	pullTimeout  = 2 * time.Second // then another friend is asked too
-	sweepPeriod  = 30 * time.Second
+	maxExtraWait  = 2 * time.Second
+	maxPatience   = 15 * time.Second
+	relapsePeriod = 20 * time.Second
+	maxRelapses   = 6
+	pullTimeout   = 2 * time.Second // then another friend is asked too
+	sweepPeriod   = 30 * time.Second
 
 	// See checkCaughtUp.
 	catchUpGrace = time.Second

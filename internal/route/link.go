@@ -26,6 +26,7 @@ const (
 	weProved  // it has had a token for our metric or less
 	toldRoute // our last update had a route
 	awaited   // it has yet to answer our last retraction
+	mute      // it had not answered the one before either, so we do not wait for it
 
 	// What we are to say.
 	dirty // the cell is in at least one of the link's queues

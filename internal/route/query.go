@@ -86,7 +86,7 @@ func (t *Table) Admits(f Friend, a claim.Address, theirs Rank) bool {
 		return false
 	}
 	ours := t.rank(s)
-	refused := l.cells.at(s).is(awaited) && t.blocks.at(s).repair == notRepairing
+	refused := l.cells.at(s).is(awaited) && !t.blocks.at(s).is(reportedRepairing) // without next hops, nothing can loop
 	return !refused && ours.Metric != noRoute && ours.Beats(theirs)
 }
 

@@ -26,11 +26,18 @@ func (b *block) repairAge(now time.Duration) time.Duration {
 func (b *block) endRepairAt(age time.Duration) { b.repairWait = uint16(milliseconds(age)) }
 func (b *block) repairEnd() time.Duration      { return time.Duration(b.repairWait) * time.Millisecond }
 
+// patience is how long a repair passes over routes on offer. It doubles with
+// each relapse: a dead route may be going round a cycle that is slower than that.
+func (t *Table) patience(b *block) time.Duration {
+	return min(t.tuning.patience<<b.relapses, maxPatience)
+}
+
 func (t *Table) beginRepair(now time.Duration, s slot) {
 	b := t.blocks.at(s)
 	b.unset(advertised | impatient)
+	b.relapses = when(b.repairBegan != 0 && b.repairAge(now) < relapsePeriod, min(b.relapses+1, maxRelapses))
 	b.repair, b.parent, b.repairBegan = awaitingAnswers, nobody, milliseconds(now)
-	b.endRepairAt(t.tuning.repairLimit)
+	b.endRepairAt(max(t.tuning.repairLimit, t.patience(b)))
 	for _, l := range t.links {
 		if c := l.cells.at(s); l.usable && c.is(asked) && c.is(friendRepairing) && c.metric < b.feasible {
 			b.parent = int8(l.friend)
@@ -49,6 +56,7 @@ func (t *Table) retract(s slot) {
 			if !c.is(toAsk) {
 				c.rounds += 1 << 4
 			}
+			c.put(mute, c.is(awaited))
 			c.set(toAsk | awaited)
 			l.mark(s, urgent)
 		}
@@ -66,7 +74,7 @@ func (t *Table) repairIsOver(now time.Duration, s slot) bool {
 	for _, l := range t.links {
 		if c := l.cells.at(s); !c.is(awaited) {
 			onOffer = onOffer || l.preference(s, noRoute) != unusable
-		} else if l.up && c.is(holds) {
+		} else if l.up && c.is(holds) && !c.is(mute) {
 			allAnswered = false
 		}
 	}
@@ -78,7 +86,7 @@ func (t *Table) repairIsOver(now time.Duration, s slot) bool {
 			b.endRepairAt(min(b.repairEnd(), age+min(time.Duration(float64(age)*t.tuning.extraWait), maxExtraWait)))
 		}
 	}
-	b.put(impatient, age >= t.tuning.patience)
+	b.put(impatient, age >= t.patience(b))
 	if age >= b.repairEnd() || b.repair == awaitingRelease && b.parent == nobody || b.is(impatient) && onOffer {
 		return true
 	}
@@ -90,7 +98,7 @@ func (t *Table) repairIsOver(now time.Duration, s slot) bool {
 func (t *Table) repairDue(now time.Duration, b *block) time.Duration {
 	due := b.repairEnd()
 	if !b.is(impatient) {
-		due = min(due, t.tuning.patience)
+		due = min(due, t.patience(b))
 	}
 	return due - b.repairAge(now)
 }
