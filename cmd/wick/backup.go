@@ -165,6 +165,8 @@ func (a *app) printRestored(restored []backup.Restored) error {
 			continue
 		}
 		for _, service := range r.Block.Services {
+			// On this machine the same address may be another program, so the member must see it.
+			fmt.Fprintf(rows, "\t  port %s\n", describe(service))
 			if _, err := os.Stat(service.Folder); service.Folder != "" && err != nil {
 				a.sayf("%s publishes the folder %s, which is missing here: copy it, or run \"wick serve %[1]s %[3]d FOLDER\".", r.Name, service.Folder, service.Port)
 			}

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -118,7 +119,7 @@ func blockGiveUpCommand(a *app) *cobra.Command {
 				if b.Standing == home.Superseded {
 					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %[1]s\" here", b.Name)
 				}
-				b.Standing = home.GivenUp
+				b.GiveUp(time.Now())
 				return nil
 			})
 		},

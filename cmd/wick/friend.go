@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"lanternwick.org/wick/internal/card"
 	"lanternwick.org/wick/internal/control"
@@ -74,39 +73,14 @@ func (a *app) readCard(text string) (card.Card, error) {
 	if text != "" && text != "-" {
 		return card.Parse(text)
 	}
-	text, err := a.readPasted("Paste your friend's card:", card.MaxText, func(text string) bool {
+	text, err := a.readPasted("Paste your friend's card, and press Enter (twice to give up):", card.MaxText, func(text string) bool {
 		_, err := card.Parse(text)
-		return !errors.Is(err, card.ErrCut) && !errors.Is(err, card.ErrMissing)
+		return err == nil || errors.Is(err, card.ErrTypo)
 	})
 	if err != nil {
 		return card.Card{}, err
 	}
 	return card.Parse(text)
-}
-
-func (a *app) interactive() bool { return term.IsTerminal(int(a.in.Fd())) }
-
-// readPasted reads all of standard input, up to just past limit. At a terminal it
-// stops once the text is complete, or at an empty line.
-func (a *app) readPasted(prompt string, limit int, complete func(string) bool) (string, error) {
-	if !a.interactive() {
-		data, err := io.ReadAll(io.LimitReader(a.in, int64(limit)+1))
-		if err == nil {
-			data, err = home.PlainText(data)
-		}
-		return string(data), err
-	}
-	a.sayf("%s", prompt)
-	text, line := "", make([]byte, limit)
-	for len(text) <= limit && !complete(text) && !strings.HasSuffix(text, "\n\n") {
-		n, err := a.in.Read(line)
-		if text += string(line[:n]); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return "", err
-		}
-	}
-	return text, nil
 }
 
 func friendRemoveCommand(a *app) *cobra.Command {

@@ -143,9 +143,24 @@ const answerWait = 30 * time.Second
 var errNoAnswer = errors.New("the router does not answer: if it is paused or stuck, restart it")
 
 // apply has a running router read its directory again. One that starts later reads it anyway.
+// A router applies all that it can, so if it still answers, its complaint is about
+// something else, such as a forward whose port is taken, and fails no command.
 func (a *app) apply(ctx context.Context) error {
+	err := a.applyAll(ctx)
+	if err == nil || errors.Is(err, errNoAnswer) {
+		return err
+	}
+	if _, silent := a.status(ctx); silent != nil {
+		return err
+	}
+	a.sayf("Note: %v", errors.Unwrap(err))
+	return nil
+}
+
+// applyAll is apply for a change that the router may refuse.
+func (a *app) applyAll(ctx context.Context) error {
 	if err := a.reload(ctx); err != nil && !errors.Is(err, control.ErrNotRunning) {
-		return fmt.Errorf("the change is written, but not in effect: %w", err)
+		return fmt.Errorf("the change is written, but not all is in effect: %w", err)
 	}
 	return nil
 }

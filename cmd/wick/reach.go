@@ -105,7 +105,9 @@ func pingCommand(a *app) *cobra.Command {
 
 func explainReach(host string, err error) error {
 	switch {
-	case errors.Is(err, control.ErrUnknown), errors.Is(err, control.ErrUnreachable):
+	case errors.Is(err, control.ErrUnknown):
+		return fmt.Errorf("%s: %w. Check the name, and that \"wick doctor\" finds you joined to the mesh", host, err)
+	case errors.Is(err, control.ErrUnreachable):
 		return fmt.Errorf("%s: %w. If \"wick doctor\" finds nothing here, the trouble is at the other end", host, err)
 	case errors.Is(err, control.ErrNotRunning):
 		return err

@@ -40,7 +40,7 @@ func setCommand(a *app) *cobra.Command {
 				return err
 			}
 			a.printf("%s", setting.Line(config))
-			return a.apply(cmd.Context())
+			return a.applyAll(cmd.Context())
 		},
 	}
 }
@@ -96,7 +96,7 @@ func reloadCommand(a *app) *cobra.Command {
 			if _, _, err := a.settings(); err != nil {
 				return err
 			}
-			return a.apply(cmd.Context())
+			return a.applyAll(cmd.Context())
 		},
 	}
 }

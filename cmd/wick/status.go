@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -86,7 +87,12 @@ func (a *app) printStatus(r report, state *home.State) error {
 	}
 	if len(state.Blocks) > 0 {
 		a.printf("\nBlocks")
-		blocksErr = printBlocks(a.out, "  ", home.Owner{State: state, Ring: &home.Keyring{}}, live)
+		const most = 10
+		shown := &home.State{Blocks: state.Blocks[:min(most, len(state.Blocks))]}
+		blocksErr = printBlocks(a.out, "  ", home.Owner{State: shown, Ring: &home.Keyring{}}, live)
+		if more := len(state.Blocks) - most; more > 0 {
+			a.printf("  and %d more: see \"wick block list\"", more)
+		}
 	}
 	if len(r.Warnings) > 0 {
 		a.printf("\nWarnings")
@@ -97,11 +103,11 @@ func (a *app) printStatus(r report, state *home.State) error {
 	return errors.Join(friendsErr, blocksErr)
 }
 
-// wrap indents text, and breaks it into lines that fit a terminal.
+// wrap indents text, and breaks it into lines that fit a terminal. A quoted command stays whole.
 func wrap(indent, text string) string {
 	const width = 80
 	var lines []string
-	for _, word := range strings.Fields(text) {
+	for _, word := range regexp.MustCompile(`"[^"]*"\S*|\S+`).FindAllString(text, -1) {
 		if last := len(lines) - 1; last >= 0 && len(lines[last])+len(word) < width {
 			lines[last] += " " + word
 		} else {

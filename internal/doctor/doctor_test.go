@@ -37,7 +37,7 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 		{down(control.Friend{Problem: control.Flapping}), Friends, true, "resting"},
 		{func(s *control.Status) { s.Friends = append(s.Friends, control.Friend{Name: "ben"}) }, Friends, false, "ben"},
 		{func(s *control.Status) { s.Friends[0].Duplicate = true }, Friends, false, "identity of ada"},
-		{func(s *control.Status) { s.Friends[0].Copied = true }, Router, true, "wick renew"},
+		{down(control.Friend{Problem: control.OneWay, Copied: true}), Router, true, "wick renew"},
 		{func(s *control.Status) { s.Volume.Capped = true }, Router, false, "monthly_gb"},
 		{func(s *control.Status) { s.Problems = []string{"the disk is full"} }, Router, true, "disk is full"},
 		{func(s *control.Status) { s.CaughtUp = false }, Mesh, false, "learning"},

@@ -35,8 +35,9 @@ const (
 // Steps lists the steps in order.
 var Steps = []Step{Files, Router, Friends, Mesh, Blocks, Keys}
 
-// smallMesh is the number of doors below which a block's owner is one of few enough to guess.
-const smallMesh = 20
+// smallMesh is the number of doors below which a block's owner is one of few enough
+// to guess. In a mesh this small every router opens a door, so doors count routers.
+const smallMesh = 30
 
 // Warnings explains a running router's status. A cause hides its symptoms:
 // with no friend up, nothing is said about routes or unsaved claims.
@@ -50,7 +51,7 @@ func Warnings(status control.Status, state *home.State) []Finding {
 	}
 	connected := slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Up })
 	for _, friend := range status.Friends {
-		if !friend.Up {
+		if !friend.Up && !friend.Copied {
 			problem, remedy := whyDown(friend, status, state)
 			findings = append(findings, Finding{Friends, !connected, problem, remedy})
 		}
@@ -66,7 +67,7 @@ func Warnings(status control.Status, state *home.State) []Finding {
 	}
 	if connected && status.CaughtUp && status.Doors < smallMesh {
 		findings = append(findings, Finding{
-			Mesh, false, fmt.Sprintf("The mesh is too small to hide in: it has %d volunteer relays, and hiding needs at least %d.", status.Doors, smallMesh),
+			Mesh, false, fmt.Sprintf("The mesh is too small to hide in: it has fewer than %d routers.", smallMesh),
 			"Until more members join, assume that others can tell which blocks are yours.",
 		})
 	}
@@ -75,7 +76,7 @@ func Warnings(status control.Status, state *home.State) []Finding {
 
 func routerWarnings(status control.Status) (findings []Finding) {
 	for _, problem := range status.Problems {
-		findings = append(findings, Finding{Router, true, problem, "Put that right; if it is a setting, then run \"wick reload\"."})
+		findings = append(findings, Finding{Router, true, problem, "The rest of the router carries on meanwhile. After correcting a file, run \"wick reload\"."})
 	}
 	if slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Copied }) {
 		findings = append(findings, Finding{

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/claim"
 )
@@ -33,6 +34,7 @@ type Block struct {
 	Claim    claim.Claim      `json:"-"`
 	Key      claim.ServingKey `json:"-"`
 	Standing Standing         `json:"standing"`
+	LeftAt   int64            `json:"left_at,omitempty"` // when it was given up, in Unix seconds
 	Legs     int              `json:"legs"`
 	StayDark bool             `json:"stay_dark,omitempty"`
 	Services []Service        `json:"services,omitempty"`
@@ -44,6 +46,16 @@ type Service struct {
 	UDP    bool   `json:"udp,omitempty"`
 	Target string `json:"target,omitempty"` // HOST:PORT
 	Folder string `json:"folder,omitempty"` // an absolute path
+}
+
+// GiveUp stops the router from serving the block.
+func (b *Block) GiveUp(now time.Time) { b.Standing, b.LeftAt = GivenUp, now.Unix() }
+
+// Leaving reports whether a block was given up so recently that its heralds may
+// still advertise it, so that a router which has just started should tell them.
+func (b *Block) Leaving(now time.Time) bool {
+	const heraldsRemember = 7 * 24 * time.Hour
+	return b.Standing == GivenUp && now.Sub(time.Unix(b.LeftAt, 0)) < heraldsRemember
 }
 
 // Publish adds a service in place of any on its port.

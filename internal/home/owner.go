@@ -116,7 +116,7 @@ func (o Owner) sign(key BlockKey, after uint64) error {
 		o.State.Blocks = append(o.State.Blocks, Block{Name: key.Name, Address: key.Address(), Legs: DefaultLegs})
 		b = &o.State.Blocks[len(o.State.Blocks)-1]
 	}
-	b.Key, b.Standing = claim.ServingKey(randomKey()), Held
+	b.Key, b.Standing, b.LeftAt = claim.ServingKey(randomKey()), Held, 0
 	b.Claim = claim.BlockKey(key.Key).Sign(o.Network, max(after, key.Serial<<generationBits)+1, b.Key)
 	return nil
 }
@@ -154,7 +154,7 @@ func (o Owner) AddBlock(other Block) *Block {
 		return &o.State.Blocks[len(o.State.Blocks)-1]
 	}
 	if other.Claim.Beats(&b.Claim) {
-		b.Claim, b.Key, b.Standing = other.Claim, other.Key, other.Standing
+		b.Claim, b.Key, b.Standing, b.LeftAt = other.Claim, other.Key, other.Standing, other.LeftAt
 	}
 	for _, service := range other.Services {
 		if !slices.ContainsFunc(b.Services, func(s Service) bool { return s.Port == service.Port && s.UDP == service.UDP }) {
