@@ -1,0 +1,175 @@
+// Package analysis is what colluding observers can work out about owners. It
+// is given their logs and the friend map, and never who holds what: package
+// leak scores its guesses.
+package analysis
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/lab/friendmap"
+	"lanternwick.org/wick/lab/observe"
+)
+
+// Nobody is the guess of an analysis that has no evidence.
+const Nobody = -1
+
+// Evidence is the pooled logs, arranged by block.
+type Evidence struct {
+	m        *friendmap.Map
+	logs     []*observe.Log
+	observer []bool
+	until    time.Duration
+
+	blocks   []*subject // as asked for; the index is the caller's
+	doors    []*subject
+	subjects map[claim.Address]*subject
+	byMetric *locator
+	outages  [][]Span // by router
+	trees    sync.Map // router to *friendmap.Tree
+}
+
+// subject is a block or a door.
+type subject struct {
+	door     bool
+	editions []*edition // in order of appearance
+	lost     []Span     // when it had no route
+	sessions []*observe.Flow
+	router   int // where a door seems to be, or Nobody
+}
+
+// edition is one beacon of a subject.
+type edition struct {
+	route.Edition
+	appeared time.Duration
+	hearings []hearing
+	origin   int   // the router that the metrics fit best, or Nobody
+	heralds  []int // likewise among those with doors, best first
+}
+
+// hearing sums up what one friend told one observer about an edition.
+type hearing struct {
+	observer, friend int32
+	lowest           uint16
+	first            *observe.Update // the first with a route
+	saved            time.Duration   // when it first acknowledged the claim
+}
+
+const never = time.Duration(1<<63 - 1)
+
+// Pool arranges the logs for the given blocks.
+func Pool(m *friendmap.Map, logs []*observe.Log, blocks []claim.Address) *Evidence {
+	e := &Evidence{m: m, logs: logs, observer: make([]bool, m.Routers()), subjects: map[claim.Address]*subject{}}
+	for _, address := range blocks {
+		e.subjects[address] = &subject{router: Nobody}
+		e.blocks = append(e.blocks, e.subjects[address])
+	}
+	for _, log := range logs {
+		e.observer[log.Router], e.until = true, max(e.until, log.Until)
+		e.addHearings(log)
+		for i := range log.Flows {
+			if f, s := &log.Flows[i], e.subjects[log.Flows[i].Address]; s != nil && !s.door && !f.Inbound && f.Parent == observe.NoParent {
+				s.sessions = append(s.sessions, f)
+			}
+		}
+	}
+	for _, s := range e.subjects {
+		slices.SortStableFunc(s.editions, func(a, b *edition) int { return cmp.Compare(a.appeared, b.appeared) })
+		slices.SortStableFunc(s.sessions, func(a, b *observe.Flow) int { return cmp.Compare(a.Start, b.Start) })
+	}
+	e.locateOrigins()
+	e.findOutages()
+	return e
+}
+
+func (e *Evidence) editionOf(name route.Name) *edition {
+	s := e.subjects[name.Address]
+	if s == nil && name.Door {
+		s = &subject{door: true, router: Nobody}
+		e.subjects[name.Address], e.doors = s, append(e.doors, s)
+	}
+	if s == nil {
+		return nil
+	}
+	i := slices.IndexFunc(s.editions, func(d *edition) bool { return d.Edition == name.Edition })
+	if i < 0 {
+		i, s.editions = len(s.editions), append(s.editions, &edition{Edition: name.Edition, appeared: never})
+	}
+	return s.editions[i]
+}
+
+func (e *Evidence) addHearings(log *observe.Log) {
+	editions, from := make([]*edition, len(log.Names)), make([]int, len(log.Names))
+	for i, name := range log.Names {
+		if editions[i] = e.editionOf(name); editions[i] != nil {
+			from[i] = len(editions[i].hearings)
+		}
+	}
+	for i := range log.Updates {
+		u := &log.Updates[i]
+		d := editions[u.Name]
+		if d == nil {
+			continue
+		}
+		at := slices.IndexFunc(d.hearings[from[u.Name]:], func(h hearing) bool { return h.friend == u.Friend })
+		if at < 0 {
+			at = len(d.hearings) - from[u.Name]
+			d.hearings = append(d.hearings, hearing{observer: int32(log.Router), friend: u.Friend, saved: never})
+		}
+		h := &d.hearings[from[u.Name]+at]
+		d.appeared = min(d.appeared, u.At)
+		if u.Form&observe.Saved != 0 {
+			h.saved = min(h.saved, u.At)
+		}
+		if u.Form&observe.Routed != 0 {
+			if h.first == nil {
+				h.first, h.lowest = u, u.Metric
+			}
+			h.lowest = min(h.lowest, u.Metric)
+		}
+	}
+}
+
+func (e *Evidence) tree(root int) *friendmap.Tree {
+	t, known := e.trees.Load(root)
+	if !known {
+		t, _ = e.trees.LoadOrStore(root, e.m.Tree(root))
+	}
+	return t.(*friendmap.Tree)
+}
+
+// each maps items in parallel.
+func each[T, R any](items []T, f func(T) R) []R {
+	results := make([]R, len(items))
+	var group errgroup.Group
+	group.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	for i, item := range items {
+		group.Go(func() error {
+			results[i] = f(item)
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return results
+}
+
+// tally adds up the evidence against routers, or other numbered things.
+type tally map[int]float64
+
+// best returns the key with the highest score. Ties go to the lowest.
+func (t tally) best() int {
+	best := Nobody
+	for key, score := range t {
+		if best == Nobody || score > t[best] || score == t[best] && key < best {
+			best = key
+		}
+	}
+	return best
+}

@@ -1,0 +1,85 @@
+package analysis
+
+import (
+	"time"
+
+	"lanternwick.org/wick/lab/friendmap"
+)
+
+// Guesses names a router, or Nobody, for each block.
+type Guesses []int
+
+// tick is the period on which routers send their changes.
+const tick = 20 * time.Millisecond
+
+// Routing runs the analyses that use routing messages alone.
+func (e *Evidence) Routing() map[string]Guesses {
+	byTime := newLocator(e.m.Repriced(func(l friendmap.Link) int { return int((l.RTT + tick).Milliseconds() / 2) }), e.observer)
+	guesses := map[string]Guesses{
+		"routing-lowest": e.vote(func(d *edition) int { return e.leastOf(d, lowestMetric) }),
+		"routing-fit":    e.vote(func(d *edition) int { return d.origin }),
+		"routing-first":  e.vote(func(d *edition) int { return e.leastOf(d, e.sentAt) }),
+		"routing-first-fit": e.vote(func(d *edition) int {
+			return e.bestFit(byTime.misfits(d, func(h *hearing) float64 { return e.sentAt(h) - milliseconds(d.appeared) }), false)
+		}),
+		"routing-first-saved": e.vote(func(d *edition) int { return e.leastOf(d, func(h *hearing) float64 { return float64(h.saved) }) }),
+		"routing-centre":      each(e.blocks, e.centre),
+		"routing-coincidence": e.coincidences(),
+	}
+	return guesses
+}
+
+// vote asks each beacon of a block, and weighs most those that bring a new claim.
+func (e *Evidence) vote(guess func(*edition) int) Guesses {
+	return each(e.blocks, func(s *subject) int {
+		votes := tally{}
+		for i, d := range s.editions {
+			if router := guess(d); router != Nobody {
+				votes[router]++
+				if i == 0 || !d.SameClaim(s.editions[i-1].Edition) {
+					votes[router] += 0.5
+				}
+			}
+		}
+		return votes.best()
+	})
+}
+
+// leastOf blames the friend with the least reading. It needs no map.
+func (e *Evidence) leastOf(d *edition, reading func(*hearing) float64) int {
+	friend, least := Nobody, 0.0
+	for i := range d.hearings {
+		if h := &d.hearings[i]; h.first != nil && !e.observer[h.friend] {
+			if value := reading(h); friend == Nobody || value < least {
+				friend, least = int(h.friend), value
+			}
+		}
+	}
+	return friend
+}
+
+func (e *Evidence) sentAt(h *hearing) float64 {
+	return milliseconds(h.first.At - e.m.Link(int(h.friend), int(h.observer)).RTT/2)
+}
+
+func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
+
+// centre blames the router nearest to all the originators that a block has had.
+// It breaks any design whose originators tend to be near the owner.
+func (e *Evidence) centre(s *subject) int {
+	seen, distances := map[int]bool{}, make([]float64, e.m.Routers())
+	for _, d := range s.editions {
+		for _, herald := range d.heralds {
+			if !seen[herald] {
+				seen[herald] = true
+				for r, metric := range e.tree(herald).Metric {
+					distances[r] += float64(metric) * float64(metric)
+				}
+			}
+		}
+	}
+	if len(seen) == 0 {
+		return Nobody
+	}
+	return e.bestFit(distances, false)
+}

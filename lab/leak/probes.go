@@ -1,0 +1,35 @@
+package leak
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Probes are small, and of so many sizes that each stands out from other traffic.
+const (
+	smallestProbe = 200
+	probeSizes    = 6000
+)
+
+// Probes returns the fetches that observers make to find the given blocks: each
+// is fetched so many times, from random observers, evenly between two times.
+func Probes(w *workload.Workload, blocks []int, times int, from, to workload.Millis, seed uint64) []workload.Fetch {
+	if len(w.Observers) == 0 {
+		return nil
+	}
+	random, period := rand.New(rand.NewPCG(seed, 0)), max(1, int(to-from)/times)
+	var probes []workload.Fetch
+	for _, block := range blocks {
+		for round := range times {
+			probes = append(probes, workload.Fetch{
+				At: from + workload.Millis(round*period+random.IntN(period)), Block: block,
+				Client: w.Observers[random.IntN(len(w.Observers))], Bytes: smallestProbe + random.IntN(probeSizes),
+			})
+		}
+	}
+	slices.SortStableFunc(probes, func(a, b workload.Fetch) int { return cmp.Compare(a.At, b.At) })
+	return probes
+}
