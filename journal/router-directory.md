@@ -27,4 +27,5 @@ were all saved in 6.4 s, and `wick rekey --all` of 410 blocks took 1.3 s.
 - The prompt for a card stopped reading at the card's end, or at a mail's first empty line, which would leave the rest of the
   paste for the shell to run. It now reads until the paste pauses.
 - An empty `config.toml`, as a failed save leaves, read as all defaults and so lifted the caps and first-hop friends. It is refused.
+- On a full disk, `claim` failed but still printed a host name whose key was never stored. It prints one only after the write.
 - A copied directory made `status` blame a firewall as well. A cause now hides that symptom.

@@ -42,7 +42,7 @@ func backupCommand(a *app) *cobra.Command {
 		if err := dir.EnsureSeed(); err != nil { // so that the backup also covers blocks claimed later
 			return err
 		}
-		owner, err := readOwner(dir, config)
+		owner, err := dir.Owner(config.Network)
 		if err != nil {
 			return err
 		}
@@ -57,6 +57,9 @@ func backupCommand(a *app) *cobra.Command {
 			return err
 		}
 		a.sayf("Wrote %s and %s to %s.", plural(len(contents.Blocks), "claim"), plural(len(contents.Keys), "block key"), args[0])
+		if len(contents.Seeds) > 0 {
+			a.sayf("It also holds your seed, which owns the blocks that you claim later.")
+		}
 		if len(contents.Keys) < len(contents.Blocks) {
 			a.sayf("Some block keys are not on this router. Keep the backup or phrase that has them.")
 		}

@@ -31,7 +31,7 @@ func blockListCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			owner, err := readOwner(dir, config)
+			owner, err := dir.Owner(config.Network)
 			if err != nil {
 				return err
 			}

@@ -86,25 +86,13 @@ func cleanBlockNames(typed []string) (names []string, err error) {
 	return names, nil
 }
 
-// readOwner reads the member's blocks, for looking only.
-func readOwner(dir *home.Dir, config home.Config) (owner home.Owner, err error) {
-	owner.Network = claim.NetworkNamed(config.Network)
-	if owner.State, err = dir.State(); err == nil {
-		owner.Ring, err = dir.Keyring()
-	}
-	return owner, err
-}
-
 // changeBlocks updates blocks and their keys, and has a running router take that up.
 func (a *app) changeBlocks(ctx context.Context, change func(home.Owner) error) error {
 	dir, config, err := a.settings()
 	if err != nil {
 		return err
 	}
-	err = dir.UpdateKeys(func(state *home.State, ring *home.Keyring) error {
-		return change(home.Owner{Network: claim.NetworkNamed(config.Network), State: state, Ring: ring})
-	})
-	if err != nil {
+	if err := dir.UpdateOwner(config.Network, change); err != nil {
 		return err
 	}
 	return a.apply(ctx)
@@ -124,7 +112,7 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
-	owner, err := readOwner(dir, config)
+	owner, err := dir.Owner(config.Network)
 	if err != nil {
 		return err
 	}
@@ -142,17 +130,17 @@ func (c *claiming) run(typed []string, format string) error {
 	}
 	var blocks []home.Block
 	firstEver := false
-	err = c.changeBlocks(ctx, func(locked home.Owner) (err error) {
+	err = dir.UpdateOwner(config.Network, func(locked home.Owner) (err error) {
 		locked.Lent = owner.Lent
 		seeds := len(locked.Ring.Seeds)
 		blocks, err = c.write(locked, names, newest)
 		firstEver = len(locked.Ring.Seeds) > seeds
 		return err
 	})
-	if blocks == nil {
+	if err != nil {
 		return err
 	}
-	if err == nil {
+	if err = c.apply(ctx); err == nil {
 		err = c.awaitSaved(ctx, blocks)
 	}
 	if firstEver {

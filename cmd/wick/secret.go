@@ -73,6 +73,9 @@ func (s *secret) passphrase(confirm bool) (string, error) {
 		return string(typed), err
 	}
 	passphrase, err := ask("Passphrase of the backup: ")
+	if err == nil && passphrase == "" {
+		err = errors.New("the passphrase cannot be empty: try again")
+	}
 	if err != nil || !confirm {
 		return passphrase, err
 	}

@@ -51,7 +51,7 @@ func checkSetting(dir *home.Dir, setting home.Setting, value string) error {
 	if err := setting.Assign(&wanted, value); err != nil {
 		return err
 	}
-	owner, err := readOwner(dir, wanted)
+	owner, err := dir.Owner(wanted.Network)
 	if err != nil {
 		return err
 	}

@@ -17,15 +17,11 @@ import (
 
 var network = claim.NetworkNamed("lanternwick")
 
-func own(d *Dir, change func(Owner) error) error {
-	return d.UpdateKeys(func(s *State, r *Keyring) error { return change(Owner{Network: network, State: s, Ring: r}) })
-}
+func own(d *Dir, change func(Owner) error) error { return d.UpdateOwner("lanternwick", change) }
 
 func mint(d *Dir, name string) error { return own(d, func(o Owner) error { return o.Mint(name) }) }
 
-func read(d *Dir) Owner {
-	return Owner{Network: network, State: must(d.State()), Ring: must(d.Keyring())}
-}
+func read(d *Dir) Owner { return must(d.Owner("lanternwick")) }
 
 func check(t testing.TB, err error) {
 	t.Helper()

@@ -71,8 +71,7 @@ func (d *Dir) Keyring() (*Keyring, error) {
 	return ring, nil
 }
 
-// UpdateKeys is Update for changes that involve block keys. The keys are written
-// first, so a crash never leaves a claim whose key is lost.
+// UpdateKeys is Update with the keyring. It writes the keys first, so a crash never leaves a claim whose key is lost.
 func (d *Dir) UpdateKeys(change func(*State, *Keyring) error) error {
 	return d.Update(func(state *State) error {
 		ring, err := d.Keyring()

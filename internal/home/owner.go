@@ -14,12 +14,28 @@ import (
 // ErrNoKey means that signing needs a block key or seed that is not at hand.
 var ErrNoKey = errors.New(`name the backup that has it with --keys FILE, or type your recovery phrase with --phrase`)
 
-// An Owner changes which blocks a router holds. It lives inside one UpdateKeys.
+// An Owner changes which blocks a router holds. Its changes last only inside UpdateOwner.
 type Owner struct {
 	Network claim.Network
 	State   *State
 	Ring    *Keyring
 	Lent    *Keyring // keys to sign with and not to store; may be nil
+}
+
+// Owner reads the member's blocks, for looking only.
+func (d *Dir) Owner(network string) (owner Owner, err error) {
+	owner.Network = claim.NetworkNamed(network)
+	if owner.State, err = d.State(); err == nil {
+		owner.Ring, err = d.Keyring()
+	}
+	return owner, err
+}
+
+// UpdateOwner is UpdateKeys for changes to blocks.
+func (d *Dir) UpdateOwner(network string, change func(Owner) error) error {
+	return d.UpdateKeys(func(state *State, ring *Keyring) error {
+		return change(Owner{Network: claim.NetworkNamed(network), State: state, Ring: ring})
+	})
 }
 
 // Find returns the address under a local name, whether the router has a claim on it or only its key.
