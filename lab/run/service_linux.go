@@ -55,7 +55,7 @@ func (r *router) servicesOf(ctx context.Context, block int) ([]home.Service, err
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for number := len(r.services[block]); number < r.m.w.Blocks[block].Services; number++ {
-		listener, err := net.Listen("tcp4", net.JoinHostPort(r.address().Addr().String(), "0"))
+		listener, err := net.Listen("tcp4", "127.0.0.1:0")
 		if err != nil {
 			return nil, fmt.Errorf("%w (each service needs an open file: see ulimit -Hn)", err)
 		}
