@@ -5,6 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/lab/leak"
+	"lanternwick.org/wick/lab/observe"
+	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"
 )
 
@@ -21,9 +24,20 @@ func reportCommand() *cobra.Command {
 
 // conclude writes and prints the report of the run in the folders, and returns its verdict.
 func conclude(cmd *cobra.Command, dirs ...string) error {
-	r, err := report.Write(dirs...)
+	run, err := record.Read(dirs...)
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.Print(cmd.OutOrStdout()), r.Err())
+	addresses, logs, err := observe.Load(dirs...)
+	if err != nil {
+		return err
+	}
+	var leaks any
+	if len(logs) > 0 {
+		results := leak.Evaluate(run.Workload, addresses, logs)
+		leaks, run.Journals[0].Named = results, results.Named()
+	}
+	r := report.Build(run)
+	r.Leaks = leaks
+	return errors.Join(r.Save(dirs...), r.Print(cmd.OutOrStdout()), r.Err())
 }

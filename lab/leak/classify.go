@@ -13,7 +13,7 @@ const relaySample = 16
 // classify asks whether one routing message shows that its sender holds the
 // block. A naive Bayes classifier learns from half of the holders, as observers
 // could in a mesh of their own, and is tested on the rest.
-func (t *truth) classify(e *analysis.Evidence) map[string]*Separation {
+func (t *truth) classify(e *analysis.Evidence) map[string][]scored {
 	type example struct {
 		analysis.Message
 		holds bool
@@ -47,16 +47,16 @@ func (t *truth) classify(e *analysis.Evidence) map[string]*Separation {
 		return math.Log((counts[true][v] + prior*overall) / (totals[true] + prior) / overall)
 	}
 
-	results := map[string]*Separation{}
+	results := map[string][]scored{}
 	for name, features := range analysis.FeatureSets {
 		cases := make([]scored, len(test))
 		for i, x := range test {
-			cases[i] = scored{router: x.Friend, positive: x.holds}
+			cases[i] = scored{cluster: t.firstCluster + x.Friend, positive: x.holds}
 			for feature, v := range x.Features[:features] {
 				cases[i].score += logOdds(value{feature, v})
 			}
 		}
-		results[name] = separationOf(cases)
+		results[name] = cases
 	}
 	return results
 }

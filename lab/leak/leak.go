@@ -17,7 +17,7 @@ import (
 
 // Results holds every analysis's score. Whatever could not be measured is nil.
 type Results struct {
-	Observers int `json:"observers"`
+	Coalitions int `json:"coalitions"` // sets of observers whose trials are pooled
 	// Naming is how often the first guess at a block's holder is right.
 	Naming map[string]Naming `json:"naming"`
 	// Linking is how often the guess at another block of the same holder is
@@ -39,21 +39,48 @@ type Naming struct {
 	LargestHolder *Share `json:"largest_holder"`
 }
 
-// Named returns the share of blocks that each analysis names, and "blind".
-func (r *Results) Named() map[string]float64 {
-	named := map[string]float64{}
-	for name, n := range r.Naming {
-		if n.All != nil {
-			named[name], named["blind"] = n.All.Value, n.All.Blind
-		}
-	}
-	return named
+// Scorer pools the trials of several coalitions, or of several runs, for narrower intervals.
+type Scorer struct {
+	coalitions int
+	naming     map[string]*[groupCount][]trial
+	linking    map[string][]trial
+	owning     map[string][]scored
+	messages   map[string][]scored
 }
 
-// Evaluate runs every analysis. Addresses are by block, and zero for those that were not followed.
+// The groups of Naming.
+const (
+	groupAll = iota
+	groupFriends
+	groupStrangers
+	groupOneHolder
+	groupTwoHolders
+	groupLargestHolder
+	groupCount
+)
+
+// NewScorer returns a scorer with no trials.
+func NewScorer() *Scorer {
+	return &Scorer{
+		naming: map[string]*[groupCount][]trial{}, linking: map[string][]trial{},
+		owning: map[string][]scored{}, messages: map[string][]scored{},
+	}
+}
+
+// Evaluate scores the observers of one run.
 func Evaluate(w *workload.Workload, addresses []claim.Address, logs []*observe.Log) *Results {
+	s := NewScorer()
+	s.Add(w, addresses, logs)
+	return s.Results()
+}
+
+// Add runs every analysis on the logs of the workload's observers, and ignores
+// other logs. Addresses are by block, and zero for those that were not followed.
+func (s *Scorer) Add(w *workload.Workload, addresses []claim.Address, logs []*observe.Log) {
 	m := friendmap.New(w, node.LinkCost)
-	t := newTruth(w, m, addresses)
+	t := newTruth(w, m, addresses, s.coalitions*len(w.Routers))
+	s.coalitions++
+	logs = slices.DeleteFunc(slices.Clone(logs), func(l *observe.Log) bool { return !slices.Contains(w.Observers, l.Router) })
 	e := analysis.Pool(m, logs, t.addresses)
 
 	traffic, named := e.MatchTraffic(), e.Routing()
@@ -63,20 +90,45 @@ func Evaluate(w *workload.Workload, addresses []claim.Address, logs []*observe.L
 	// The one analysis that is told more than the logs: a bound for observers who see every outage.
 	named["traffic-uptime-if-public"] = e.Uptime(outages(w))
 
-	r := &Results{
-		Observers: len(w.Observers), Messages: t.classify(e),
-		Naming: map[string]Naming{}, Linking: map[string]*Share{}, Owning: map[string]*Separation{},
-	}
 	for name, guesses := range named {
-		r.Naming[name] = t.naming(guesses)
+		if s.naming[name] == nil {
+			s.naming[name] = new([groupCount][]trial)
+		}
+		t.naming(guesses, s.naming[name])
 	}
 	for name, partners := range e.Partners(traffic) {
-		r.Linking[name] = t.linking(partners)
+		s.linking[name] = append(s.linking[name], t.linking(partners)...)
 	}
 	for name, scores := range e.Ownership(named) {
-		r.Owning[name] = t.owning(scores)
+		for router, score := range scores {
+			s.owning[name] = append(s.owning[name], scored{t.firstCluster + router, score, t.held[router] > 0})
+		}
 	}
-	return r
+	for name, cases := range t.classify(e) {
+		s.messages[name] = append(s.messages[name], cases...)
+	}
+}
+
+// Results sums up the trials so far.
+func (s *Scorer) Results() *Results {
+	return &Results{
+		Coalitions: s.coalitions,
+		Naming: mapValues(s.naming, func(g *[groupCount][]trial) Naming {
+			return Naming{
+				shareOf(g[groupAll]), shareOf(g[groupFriends]), shareOf(g[groupStrangers]),
+				shareOf(g[groupOneHolder]), shareOf(g[groupTwoHolders]), shareOf(g[groupLargestHolder]),
+			}
+		}),
+		Linking: mapValues(s.linking, shareOf), Owning: mapValues(s.owning, separationOf), Messages: mapValues(s.messages, separationOf),
+	}
+}
+
+func mapValues[From, To any](from map[string]From, f func(From) To) map[string]To {
+	to := map[string]To{}
+	for name, value := range from {
+		to[name] = f(value)
+	}
+	return to
 }
 
 // outages lists when each router was killed, paused or flapping.
@@ -95,95 +147,3 @@ func outages(w *workload.Workload) [][]analysis.Span {
 	return spans
 }
 
-// truth is who holds the blocks that are scored: those followed, and not of an observer's member.
-type truth struct {
-	addresses []claim.Address
-	holders   [][]int
-	held      map[int]int // how many of them each router holds
-	isFriend  []bool      // of an observer
-	// How many routers a blind guess picks from.
-	friends, strangers int
-}
-
-func newTruth(w *workload.Workload, m *friendmap.Map, addresses []claim.Address) *truth {
-	t := &truth{held: map[int]int{}, isFriend: make([]bool, len(w.Routers))}
-	colluding := map[int]bool{}
-	for _, o := range w.Observers {
-		colluding[w.Routers[o]] = true
-		for _, l := range m.Links[o] {
-			t.isFriend[l.To] = true
-		}
-	}
-	for r, member := range w.Routers {
-		if !colluding[member] && t.isFriend[r] {
-			t.friends++
-		} else if !colluding[member] {
-			t.strangers++
-		}
-	}
-	history := workload.NewHistory(w)
-	for block, address := range addresses {
-		var holders []int
-		for _, c := range history.Claims(block) {
-			holders = append(holders, c.Holders...)
-		}
-		if address == (claim.Address{}) || len(holders) == 0 || colluding[w.Routers[holders[0]]] {
-			continue
-		}
-		t.addresses, t.holders = append(t.addresses, address), append(t.holders, holders)
-		for _, h := range holders {
-			t.held[h]++
-		}
-	}
-	return t
-}
-
-func (t *truth) naming(guesses analysis.Guesses) Naming {
-	largest := -1
-	for _, router := range slices.Sorted(maps.Keys(t.held)) {
-		if t.held[router] > t.held[largest] {
-			largest = router
-		}
-	}
-	// A group's blind guess knows the group, and so picks among fewer routers.
-	group := func(candidates int, includes func(holders []int) bool) *Share {
-		var trials []trial
-		for i, holders := range t.holders {
-			if includes(holders) {
-				trials = append(trials, trial{holders[0], slices.Contains(holders, guesses[i]), float64(len(holders)) / float64(candidates)})
-			}
-		}
-		return shareOf(trials)
-	}
-	befriended := func(holders []int) bool {
-		return slices.ContainsFunc(holders, func(h int) bool { return t.isFriend[h] })
-	}
-	everyone := t.friends + t.strangers
-	return Naming{
-		All:           group(everyone, func([]int) bool { return true }),
-		Friends:       group(t.friends, befriended),
-		Strangers:     group(t.strangers, func(holders []int) bool { return !befriended(holders) }),
-		OneHolder:     group(everyone, func(holders []int) bool { return len(holders) == 1 }),
-		TwoHolders:    group(everyone, func(holders []int) bool { return len(holders) > 1 }),
-		LargestHolder: group(everyone, func(holders []int) bool { return slices.Contains(holders, largest) }),
-	}
-}
-
-func (t *truth) linking(partners analysis.Guesses) *Share {
-	var trials []trial
-	for i, holders := range t.holders {
-		if siblings := t.held[holders[0]] - 1; siblings > 0 {
-			hit := partners[i] != analysis.Nobody && slices.Contains(t.holders[partners[i]], holders[0])
-			trials = append(trials, trial{holders[0], hit, float64(siblings) / float64(len(t.holders)-1)})
-		}
-	}
-	return shareOf(trials)
-}
-
-func (t *truth) owning(scores map[int]float64) *Separation {
-	var cases []scored
-	for router, score := range scores {
-		cases = append(cases, scored{router, score, t.held[router] > 0})
-	}
-	return separationOf(cases)
-}

@@ -29,7 +29,7 @@ func (s Share) String() string {
 
 // trial is one guess.
 type trial struct {
-	holder int
+	cluster int // trials on one holder go together
 	hit    bool
 	blind  float64
 }
@@ -41,13 +41,13 @@ func shareOf(trials []trial) *Share {
 		return nil
 	}
 	n, hits, blind := float64(len(trials)), 0.0, 0.0
-	clusters := make([][2]float64, slices.MaxFunc(trials, func(a, b trial) int { return a.holder - b.holder }).holder+1)
+	clusters := make([][2]float64, slices.MaxFunc(trials, func(a, b trial) int { return a.cluster - b.cluster }).cluster+1)
 	for _, t := range trials {
 		blind += t.blind
-		clusters[t.holder][0]++
+		clusters[t.cluster][0]++
 		if t.hit {
 			hits++
-			clusters[t.holder][1]++
+			clusters[t.cluster][1]++
 		}
 	}
 	p, effective := hits/n, n
@@ -80,7 +80,7 @@ func (s Separation) String() string {
 }
 
 type scored struct {
-	router   int
+	cluster int
 	score    float64
 	positive bool
 }
@@ -94,7 +94,7 @@ func separationOf(cases []scored) *Separation {
 	for len(cases) > 0 {
 		var tiedPositives, tiedNegatives float64
 		for score := cases[0].score; len(cases) > 0 && cases[0].score == score; cases = cases[1:] {
-			if routers[cases[0].positive][cases[0].router] = true; cases[0].positive {
+			if routers[cases[0].positive][cases[0].cluster] = true; cases[0].positive {
 				tiedPositives++
 			} else {
 				tiedNegatives++

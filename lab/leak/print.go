@@ -1,0 +1,74 @@
+package leak
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+
+	"lanternwick.org/wick/lab/record"
+)
+
+// Named returns the share of blocks that each analysis names, after that of a blind guess.
+func (r *Results) Named() (named []record.Named) {
+	value := func(s *Share) *float64 {
+		if s == nil {
+			return nil
+		}
+		return &s.Value
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Naming)) {
+		n := r.Naming[name]
+		if n.All == nil {
+			return nil
+		}
+		if named == nil {
+			named = append(named, record.Named{Attack: "blind", Share: n.All.Blind, Blocks: n.All.Of})
+		}
+		named = append(named, record.Named{Attack: name, Share: n.All.Value, Blocks: n.All.Of, Friends: value(n.Friends), Strangers: value(n.Strangers)})
+	}
+	return named
+}
+
+// Print writes all results as tables, with their 95% intervals.
+func (r *Results) Print(to io.Writer) error {
+	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "holder named\tall\tobservers' friends\tone holder\ttwo holders\tlargest holder")
+	for i, name := range slices.Sorted(maps.Keys(r.Naming)) {
+		n := r.Naming[name]
+		row := func(label string, cell func(Share) string) {
+			fmt.Fprint(w, label)
+			for _, share := range []*Share{n.All, n.Friends, n.OneHolder, n.TwoHolders, n.LargestHolder} {
+				fmt.Fprint(w, "\t", orDash(share, cell))
+			}
+			fmt.Fprintln(w)
+		}
+		if i == 0 {
+			row("blind", blindOf)
+		}
+		row(name, Share.String)
+	}
+	fmt.Fprintln(w, "\nblocks linked\tright\tblind")
+	for _, name := range slices.Sorted(maps.Keys(r.Linking)) {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", name, orDash(r.Linking[name], Share.String), orDash(r.Linking[name], blindOf))
+	}
+	separations := func(title string, rows map[string]*Separation) {
+		fmt.Fprintf(w, "\n%s\tarea under the curve; 0.5 is chance\n", title)
+		for _, name := range slices.Sorted(maps.Keys(rows)) {
+			fmt.Fprintf(w, "%s\t%s\n", name, orDash(rows[name], Separation.String))
+		}
+	}
+	separations("a friend holds something", r.Owning)
+	separations("a message is the holder's", r.Messages)
+	return w.Flush()
+}
+
+func blindOf(s Share) string { return fmt.Sprintf("%.3f%% of %d", 100*s.Blind, s.Of) }
+
+func orDash[T any](value *T, format func(T) string) string {
+	if value == nil {
+		return "-"
+	}
+	return format(*value)
+}

@@ -1,0 +1,81 @@
+package study
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/lab/observe"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Recording holds the logs of a simulation's observers.
+type Recording struct {
+	observers []int
+	starts    [][]start // by position in observers; each is touched by one router only
+}
+
+type start struct {
+	recorder *observe.Recorder
+	log      *bytes.Buffer
+}
+
+// Record has the given routers, in ascending order, keep logs in a simulation with these options.
+func Record(options *sim.Options, observers []int) *Recording {
+	r := &Recording{observers: observers, starts: make([][]start, len(observers))}
+	configure := options.Configure
+	options.Configure = func(router *sim.Router, config *node.Config) {
+		if configure != nil {
+			configure(router, config)
+		}
+		if i, observes := slices.BinarySearch(observers, router.Number); observes {
+			log := new(bytes.Buffer)
+			recorder := observe.New(observe.Config{Router: router.Number, Friends: router.Friends(), Out: log})
+			recorder.Attach(config)
+			r.starts[i] = append(r.starts[i], start{recorder, log})
+		}
+	}
+	return r
+}
+
+// Save ends the recording, and writes it to a run's folder in place of any earlier one.
+func (r *Recording) Save(s *sim.Sim, dir string) error {
+	if err := observe.Clear(dir); err != nil {
+		return err
+	}
+	for i, starts := range r.starts {
+		for _, st := range starts {
+			file, err := observe.CreateLog(dir, r.observers[i])
+			if err != nil {
+				return err
+			}
+			closeErr := st.recorder.Close()
+			_, writeErr := st.log.WriteTo(file)
+			if err := errors.Join(closeErr, writeErr, file.Close()); err != nil {
+				return err
+			}
+		}
+		r.starts[i] = nil
+	}
+	addresses := make([]claim.Address, len(s.Workload.Blocks))
+	for block := range addresses {
+		addresses[block] = s.Address(block)
+	}
+	return observe.Manifest{Addresses: addresses, Zero: s.Warmup}.Write(dir)
+}
+
+// fetchDeadline is how long a probe is given.
+const fetchDeadline = 10 * time.Second
+
+// Fetch starts fetches whose outcome matters only to the observers' logs.
+func Fetch(s *sim.Sim, fetches []workload.Fetch) {
+	for _, f := range fetches {
+		f.ID = -1
+		s.Fetch(f, fetchDeadline, func(record.Fetch) {})
+	}
+}

@@ -1,0 +1,163 @@
+// Package study runs leak experiments in the simulator: a workload's mesh with
+// more observers, longer churn or hostile doors than the file itself has.
+package study
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/lab/leak"
+	"lanternwick.org/wick/lab/observe"
+	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Study is one experiment.
+type Study struct {
+	Options sim.Options // Follow is set by Run
+	// Shares are the sizes of coalitions to score. The largest share of routers
+	// keeps logs, and is split into as many coalitions of each size as fit, up to four.
+	Shares []float64
+	// Owners is how many holders are followed, with up to two blocks each. The
+	// largest holder is always among them, with up to Largest.
+	Owners, Largest int
+	Probes          int // fetches of each block by each of the smallest coalitions
+
+	// Length, if set, replaces the workload's loads and events with churn: each
+	// router but the observers fails after Uptime and is back after Downtime, on average.
+	Length, Uptime, Downtime time.Duration
+
+	// OpenDoors has every observer open a door, and Mint gives each so many more.
+	OpenDoors bool
+	Mint      int
+	// Sabotage has every other observer fail for a third of the run, and the rest for another third.
+	Sabotage bool
+
+	Progress func(at, length time.Duration)
+}
+
+const maxCoalitions = 4
+
+// plan is what follows from a study and a workload.
+type plan struct {
+	w          *workload.Workload // its observers are all who keep logs
+	coalitions map[float64][][]int
+	follow     []int
+	fetches    []workload.Fetch
+}
+
+func (s *Study) plan(base *workload.Workload) *plan {
+	w, random := *base, rand.New(rand.NewPCG(s.Options.Seed, 4))
+	p := &plan{w: &w, coalitions: map[float64][][]int{}, follow: s.sample(base, random)}
+	recruits, most := recruit(base, random), slices.Max(s.Shares)
+	for _, share := range s.Shares {
+		count := min(int(most/share+0.01), maxCoalitions)
+		for i := range count {
+			p.coalitions[share] = append(p.coalitions[share], recruits.between(most*float64(i)/float64(count), share))
+		}
+	}
+	w.Observers = recruits.between(0, most)
+
+	if s.Length > 0 {
+		w.Duration, w.Loads, w.Events = workload.ToMillis(s.Length), nil, s.churn(&w, random)
+	}
+	if s.Sabotage {
+		sabotage(&w)
+	}
+	p.fetches = slices.DeleteFunc(w.Fetches(), func(f workload.Fetch) bool {
+		_, followed := slices.BinarySearch(p.follow, f.Block)
+		return !followed || f.Bytes > backgroundBytes
+	})
+	probing := w
+	for i, coalition := range p.coalitions[slices.Min(s.Shares)] {
+		probing.Observers = coalition
+		p.fetches = append(p.fetches, leak.Probes(&probing, p.follow, s.Probes, 0, w.Duration-workload.ToMillis(fetchDeadline), s.Options.Seed+uint64(i))...)
+	}
+	slices.SortStableFunc(p.fetches, func(a, b workload.Fetch) int { return int(a.At - b.At) })
+	p.mint(s.Mint)
+	return p
+}
+
+// backgroundBytes leaves out the long downloads, which cost most to simulate.
+// That helps observers: their clocks meet shorter queues.
+const backgroundBytes = 100 << 10
+
+// sample spreads the followed blocks over many holders, since one holder's blocks are named together.
+func (s *Study) sample(w *workload.Workload, random *rand.Rand) (follow []int) {
+	held := map[int][]int{}
+	for block, b := range w.Blocks {
+		if len(b.Holders) > 0 {
+			held[b.Holders[0]] = append(held[b.Holders[0]], block)
+		}
+	}
+	holders := slices.Sorted(maps.Keys(held))
+	if len(holders) == 0 {
+		return []int{}
+	}
+	largest := slices.MaxFunc(holders, func(a, b int) int { return len(held[a]) - len(held[b]) })
+	random.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	for _, holder := range append(holders[:min(len(holders), s.Owners)], largest) {
+		limit := 2
+		if holder == largest {
+			limit = s.Largest
+		}
+		follow = append(follow, held[holder][:min(len(held[holder]), limit)]...)
+	}
+	slices.Sort(follow)
+	return slices.Compact(follow)
+}
+
+// Run simulates the study, and leaves the observers' logs in dir.
+func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) error {
+	p, options := s.plan(base), s.Options
+	options.Follow = p.follow
+	options.Configure = func(r *sim.Router, config *node.Config) {
+		_, observes := slices.BinarySearch(p.w.Observers, r.Number)
+		config.Hiding.ForceDoor = observes && (s.OpenDoors || s.Mint > 0)
+		if s.Options.Configure != nil {
+			s.Options.Configure(r, config)
+		}
+	}
+	recording := Record(&options, p.w.Observers)
+	mesh := sim.New(p.w, options)
+	mesh.Schedule(p.w.Steps())
+	const steps = 20
+	fetches := p.fetches
+	for step := range workload.Millis(steps + 1) {
+		at := p.w.Duration * step / steps
+		due, _ := slices.BinarySearchFunc(fetches, at, func(f workload.Fetch, at workload.Millis) int { return int(f.At - at) })
+		Fetch(mesh, fetches[:due])
+		fetches = fetches[due:]
+		mesh.RunUntil(mesh.Time(at))
+		mesh.Entries()
+		if s.Progress != nil {
+			s.Progress(at.Duration(), p.w.Duration.Duration())
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return recording.Save(mesh, dir)
+}
+
+// Score analyses the logs that Run left in dir, and returns results for each of Shares.
+func (s *Study) Score(base *workload.Workload, dir string) ([]*leak.Results, error) {
+	addresses, logs, err := observe.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	p := s.plan(base)
+	var results []*leak.Results
+	for _, share := range s.Shares {
+		scorer, w := leak.NewScorer(), *p.w
+		for _, w.Observers = range p.coalitions[share] {
+			scorer.Add(&w, addresses, logs)
+		}
+		results = append(results, scorer.Results())
+	}
+	return results, nil
+}
