@@ -13,6 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/hide"
+	"lanternwick.org/wick/lab/leak"
+	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -28,8 +31,8 @@ type simFlags struct {
 	script            sim.Script
 	out, profile      string
 	legs, hot, others int
-	all               bool
-	every             int
+	all, observe      bool
+	every, probes     int
 }
 
 func simCommand() *cobra.Command {
@@ -60,7 +63,17 @@ func simCommand() *cobra.Command {
 	flags.IntVar(&f.every, "progress", 10, "simulated seconds between lines of progress")
 	flags.StringVar(&f.profile, "profile", "", "write a CPU profile to this file")
 
-	policy := &o.Hiding
+	flags.BoolVar(&f.observe, "observe", true, "keep the observers' logs, and report whom they name")
+	flags.IntVar(&f.probes, "probe", 0, "the observers also fetch each followed block this many times")
+	policyFlags(cmd, &o.Hiding)
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	cmd.MarkFlagsMutuallyExclusive("all", "blocks")
+	cmd.MarkFlagsMutuallyExclusive("all", "hot")
+	return cmd
+}
+
+func policyFlags(cmd *cobra.Command, policy *hide.Policy) {
+	flags := cmd.Flags()
 	flags.IntVar(&policy.Heralds, "heralds", 0, "policy: heralds for each block (in all policy flags, 0 is the router's default)")
 	flags.Float64Var(&policy.DoorShare, "door-share", 0, "policy: share of routers that open a door, whatever their uplink")
 	flags.IntVar(&policy.MinDoors, "min-doors", 0, "policy: more routers open doors until there are this many")
@@ -70,10 +83,6 @@ func simCommand() *cobra.Command {
 	flags.IntVar(&policy.Decoys, "decoys", 0, "policy: idle legs to further doors")
 	flags.DurationVar(&policy.Keepalive, "keepalive", 0, "policy: mean gap between keepalives on first legs")
 	flags.DurationVar(&policy.SelfTest, "self-test", 0, "policy: mean gap between an owner's tests; negative for none")
-	cobra.CheckErr(cmd.MarkFlagRequired("out"))
-	cmd.MarkFlagsMutuallyExclusive("all", "blocks")
-	cmd.MarkFlagsMutuallyExclusive("all", "hot")
-	return cmd
 }
 
 func (f *simFlags) check() error {
@@ -117,7 +126,17 @@ func (f *simFlags) run(cmd *cobra.Command, path string) error {
 	}
 	f.options.WatchRoutes = true
 	f.script.Progress = showSimProgress(progress, f.every)
-	if err := sim.New(w, f.options).Play(cmd.Context(), f.out, f.script); err != nil {
+	var observers []int
+	if f.observe {
+		observers = w.Observers
+	}
+	recording := study.Record(&f.options, observers)
+	mesh := sim.New(w, f.options)
+	study.Fetch(mesh, leak.Probes(w, mesh.Followed(), f.probes, 0, w.Duration, f.options.Seed))
+	if err := mesh.Play(cmd.Context(), f.out, f.script); err != nil {
+		return err
+	}
+	if err := recording.Save(mesh, f.out); err != nil {
 		return err
 	}
 	return conclude(cmd, f.out)

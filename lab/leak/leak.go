@@ -146,4 +146,3 @@ func outages(w *workload.Workload) [][]analysis.Span {
 	}
 	return spans
 }
-

@@ -17,7 +17,7 @@ const (
 // Probes returns the fetches that observers make to find the given blocks: each
 // is fetched so many times, from random observers, evenly between two times.
 func Probes(w *workload.Workload, blocks []int, times int, from, to workload.Millis, seed uint64) []workload.Fetch {
-	if len(w.Observers) == 0 {
+	if len(w.Observers) == 0 || times <= 0 {
 		return nil
 	}
 	random, period := rand.New(rand.NewPCG(seed, 0)), max(1, int(to-from)/times)

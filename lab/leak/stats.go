@@ -30,8 +30,8 @@ func (s Share) String() string {
 // trial is one guess.
 type trial struct {
 	cluster int // trials on one holder go together
-	hit    bool
-	blind  float64
+	hit     bool
+	blind   float64
 }
 
 // shareOf returns a Wilson interval, with the sample shrunk by the measured
@@ -80,7 +80,7 @@ func (s Separation) String() string {
 }
 
 type scored struct {
-	cluster int
+	cluster  int
 	score    float64
 	positive bool
 }

@@ -18,7 +18,7 @@ type truth struct {
 	isFriend  []bool      // of an observer
 	// How many routers a blind guess picks from.
 	friends, strangers int
-	firstCluster int // added to router numbers, to keep coalitions apart
+	firstCluster       int // added to router numbers, to keep coalitions apart
 }
 
 func newTruth(w *workload.Workload, m *friendmap.Map, addresses []claim.Address, firstCluster int) *truth {

@@ -4,6 +4,7 @@ package study
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -151,6 +152,9 @@ func (s *Study) Score(base *workload.Workload, dir string) ([]*leak.Results, err
 		return nil, err
 	}
 	p := s.plan(base)
+	if len(logs) == 0 || len(addresses) != len(base.Blocks) {
+		return nil, fmt.Errorf("%s holds no observers' logs of this workload", dir)
+	}
 	var results []*leak.Results
 	for _, share := range s.Shares {
 		scorer, w := leak.NewScorer(), *p.w

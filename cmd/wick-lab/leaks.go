@@ -1,0 +1,121 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/lab/leak"
+	"lanternwick.org/wick/lab/leak/study"
+	"lanternwick.org/wick/lab/workload"
+)
+
+type leaksFlags struct {
+	study.Study
+	out              string
+	legs             int
+	percents         []float64
+	tunnels, rescore bool
+}
+
+func leaksCommand() *cobra.Command {
+	var f leaksFlags
+	cmd := &cobra.Command{
+		Use:   "leaks WORKLOAD --out DIR",
+		Short: "Measure in the simulator what observers learn about owners",
+		Long: "Simulates the workload's mesh while observers keep logs and fetch from the followed blocks,\n" +
+			"then scores every analysis and leaves leaks.json in DIR. docs/leaks.md is the manual.",
+		Example: "  wick-lab leaks workloads/medium.json.gz --out out/leaks --legs 0\n" +
+			"  wick-lab leaks workloads/medium.json.gz --out out/day --length 24h --uptime 24h",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	flags, o := cmd.Flags(), &f.Options
+	flags.StringVar(&f.out, "out", "", "folder for the logs and the results")
+	flags.IntVar(&f.legs, "legs", 2, "legs of every block: 0, 1 or 2")
+	flags.Uint64Var(&o.Seed, "seed", 1, "seed of all keys, draws and losses")
+	flags.Float64SliceVar(&f.percents, "observers", []float64{5}, "percentages of routers that collude; the largest is split into coalitions of the others")
+	flags.IntVar(&f.Owners, "owners", 500, "follow up to two blocks of this many holders")
+	flags.IntVar(&f.Largest, "largest", 30, "and this many of the largest holder's")
+	flags.IntVar(&f.Probes, "probe", 6, "times that each coalition fetches each block")
+	flags.DurationVar(&f.Length, "length", 0, "replace the workload's loads and events with this much churn")
+	flags.DurationVar(&f.Uptime, "uptime", 0, "with --length: a router's mean time between failures; 0 for none")
+	flags.DurationVar(&f.Downtime, "downtime", 30*time.Minute, "with --length: how long a failure lasts on average")
+	flags.BoolVar(&f.OpenDoors, "open-doors", false, "every observer opens a door")
+	flags.IntVar(&f.Mint, "mint", 0, "every observer also runs this many more doors")
+	flags.BoolVar(&f.Sabotage, "sabotage", false, "observers fail on purpose, half at a time, to force new draws")
+	flags.BoolVar(&f.tunnels, "tunnels", false, "simulate the real tunnels, not a model of them")
+	flags.BoolVar(&f.rescore, "rescore", false, "only analyse the logs that the same command left in DIR")
+	flags.IntVar(&o.Workers, "cores", runtime.GOMAXPROCS(0), "cores to simulate on")
+	policyFlags(cmd, &o.Hiding)
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	return cmd
+}
+
+func (f *leaksFlags) check() error {
+	const maxMint = route.MaxFriends - workload.MaxLinks
+	switch {
+	case f.legs < 0 || f.legs > 2:
+		return errors.New("--legs must be 0, 1 or 2")
+	case slices.ContainsFunc(f.percents, func(p float64) bool { return !(p > 0 && p <= 50) }):
+		return errors.New("--observers takes percentages above 0 and up to 50, such as 1,5,10")
+	case min(f.Owners, f.Largest, f.Probes) < 0 || min(f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1:
+		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
+	case f.Length == 0 && f.Uptime != 0 || f.Length != 0 && f.Length < time.Minute:
+		return errors.New("churn needs a --length of at least 1m")
+	case f.Mint < 0 || f.Mint > maxMint:
+		return fmt.Errorf("--mint must be from 0 to %d", maxMint)
+	case f.Options.Hiding.Heralds < 0 || f.Options.Hiding.Heralds > claim.MaxHeralds:
+		return fmt.Errorf("--heralds must be at most %d", claim.MaxHeralds)
+	}
+	return nil
+}
+
+func (f *leaksFlags) run(cmd *cobra.Command, path string) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	w, err := workload.Open(path)
+	if err != nil {
+		return err
+	}
+	f.Options.Legs, f.Options.Ideal = &f.legs, !f.tunnels
+	for _, percent := range f.percents {
+		f.Shares = append(f.Shares, percent/100)
+	}
+	began := time.Now()
+	f.Progress = func(at, length time.Duration) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "simulated %v of %v in %v\n", at, length, time.Since(began).Round(time.Second))
+	}
+	if !f.rescore {
+		if err := f.Run(cmd.Context(), w, f.out); err != nil {
+			return err
+		}
+	}
+	results, err := f.Score(w, f.out)
+	if err != nil {
+		return err
+	}
+	byPercent := map[string]*leak.Results{}
+	for i, r := range results {
+		byPercent[fmt.Sprint(f.percents[i])] = r
+		fmt.Fprintf(cmd.OutOrStdout(), "\n%v%% observers; coalitions pooled: %d\n\n", f.percents[i], r.Coalitions)
+		if err := r.Print(cmd.OutOrStdout()); err != nil {
+			return err
+		}
+	}
+	data, err := json.MarshalIndent(byPercent, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(f.out, "leaks.json"), append(data, '\n'), 0o644)
+}
