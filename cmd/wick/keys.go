@@ -89,16 +89,18 @@ func (a *app) printPhrases(network string, ring *home.Keyring) error {
 }
 
 func recoverCommand(a *app) *cobra.Command {
+	var check bool
 	wait := &patience{app: a}
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Bring back every block from the recovery phrase",
 		Long: "Read the recovery phrase from standard input, and find its blocks in the mesh. The router\n" +
-			"must be running, with a friend up. Nothing changes in the mesh until you rekey, so this\nis also the way to check your paper copy.",
+			"must be running, with a friend up. Their keys are stored here, but nothing changes in\nthe mesh until you rekey.",
 		Example: "wick keys recover\nwick rekey --all",
 		Args:    arguments(0, 0),
 	}
 	wait.addFlags(cmd)
+	cmd.Flags().BoolVar(&check, "check", false, "only list the blocks, to test your paper copy; store nothing")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, config, err := a.settings()
 		if err != nil {
@@ -115,7 +117,18 @@ func recoverCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.keepRecovered(cmd.Context(), config.Network, seed, keys)
+		if len(keys) == 0 {
+			return fmt.Errorf("the phrase is valid, but owns no block that this router has heard of on the network %q: "+
+				"check the network's name, and that your friends are joined to the rest", config.Network)
+		}
+		a.sayf("The phrase owns %s.", plural(len(keys), "block"))
+		if !check {
+			return a.keepRecovered(cmd.Context(), seed, keys)
+		}
+		for _, key := range keys {
+			a.printf("%s", key.Host)
+		}
+		return nil
 	}
 	return cmd
 }
@@ -141,10 +154,7 @@ func (a *app) findKeys(ctx context.Context, network claim.Network, seed phrase.S
 	return keys, nil
 }
 
-func (a *app) keepRecovered(ctx context.Context, network string, seed phrase.Seed, keys []home.BlockKey) error {
-	if len(keys) == 0 {
-		return fmt.Errorf("the phrase is valid, but owns no block that this router has heard of on the network %q: check the network's name, and that your friends are joined to the rest", network)
-	}
+func (a *app) keepRecovered(ctx context.Context, seed phrase.Seed, keys []home.BlockKey) error {
 	rows, idle := newTable(a.out), 0
 	err := a.changeBlocks(ctx, func(owner home.Owner) error {
 		owner.Ring.AddSeed(seed)
@@ -159,7 +169,6 @@ func (a *app) keepRecovered(ctx context.Context, network string, seed phrase.See
 	if err != nil {
 		return err
 	}
-	a.sayf("The phrase owns %s.", plural(len(keys), "block"))
 	if err := rows.Flush(); err != nil || idle == 0 {
 		return err
 	}

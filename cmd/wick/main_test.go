@@ -1,8 +1,10 @@
 package main
 
 import (
+	"net"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,14 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"wick": main}
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
+		Setup: func(env *testscript.Env) error {
+			free, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				return err
+			}
+			env.Setenv("FREE_PORT", strconv.Itoa(free.Addr().(*net.TCPAddr).Port))
+			return free.Close()
+		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend,
 		},
