@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/session"
+	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/lab/forge"
+)
+
+// wiretap keeps all that a router's tunnels deliver, decrypted.
+type wiretap struct {
+	tunnel.Handler
+	mu    sync.Mutex
+	heard []byte
+}
+
+func (t *wiretap) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
+	t.mu.Lock()
+	t.heard = append(t.heard, payload...)
+	t.mu.Unlock()
+	t.Handler.Deliver(now, p, payload)
+}
+
+func (t *wiretap) hears(text []byte) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return bytes.Contains(t.heard, text)
+}
+
+func TestForgerGetsNothingReadable(t *testing.T) {
+	// The stranger is the shortest way from the reader to everything.
+	w := newWorld(t, 6, [][2]int{{0, 1}, {1, 2}, {0, 3}, {3, 4}, {4, 5}, {5, 2}})
+	owner, stranger, reader := w.mesh[0], w.mesh[1], w.mesh[2]
+	var forger *forge.Forger
+	var fooled atomic.Int64
+	var tap wiretap
+	inside := w.adopt(stranger, func(config *node.Config) {
+		forger = forge.Attach(config, func(*session.Stream) { fooled.Add(1) })
+		config.Intercept = func(h tunnel.Handler) tunnel.Handler {
+			tap.Handler = h
+			return &tap
+		}
+	})
+	s := w.publish(owner, "--legs", "0")
+	block, err := claim.ParseHost(s.host)
+	w.check(err)
+	path, err := w.mesh.Carriers(w.ctx, len(s.document), func() error {
+		w.fetch(reader, s)
+		return nil
+	})
+	w.check(err)
+	if !slices.Contains(path, stranger) {
+		t.Fatal("the stranger did not carry the first fetch")
+	}
+	genuine := w.knownClaim(reader, s.host)
+
+	inside.With(func(now time.Duration, n *node.Node) { forger.Forge(now, n, block) })
+	w.check(reader.Await(w.ctx, func(s control.Status) bool { return s.Counters.Rejected > 0 }))
+	for range 3 {
+		w.fetch(reader, s)
+	}
+	if w.knownClaim(reader, s.host) != genuine || fooled.Load() != 0 {
+		t.Errorf("the forgery was believed, and %d sessions reached the forger", fooled.Load())
+	}
+	if !tap.hears(genuine[1:33]) {
+		t.Error("the wiretap missed the block's key, which is public")
+	}
+	for _, secret := range [][]byte{[]byte("GET /"), []byte(s.host[:16]), s.document[:16], s.document[1000:1016]} {
+		if tap.hears(secret) {
+			t.Errorf("the stranger read %q", secret)
+		}
+	}
+}
