@@ -193,7 +193,7 @@ func (w *world) beginDownload(reader *localmesh.Router, s *site) *download {
 	request, err := http.NewRequestWithContext(w.ctx, http.MethodGet, "http://"+s.host+"/halting", nil)
 	w.check(err)
 	d.path, err = w.mesh.Carriers(w.ctx, len(half), func() error {
-		response, err := reader.Browser("socks5h").Do(request) //nolint:bodyclose // in the cleanup
+		response, err := reader.Browser("socks5h").Do(request)
 		if err == nil {
 			w.Cleanup(func() { response.Body.Close() })
 			d.body = io.MultiReader(bytes.NewReader(half), response.Body)

@@ -4,7 +4,7 @@ import "errors"
 
 // These errors keep their identity, for errors.Is, across the socket.
 var (
-	ErrNotRunning  = errors.New("the router is not running; start it with `wick run`")
+	ErrNotRunning  = errors.New("the router is not running; start it with \"wick run\"")
 	ErrBadHost     = errors.New("not a mesh name")
 	ErrUnknown     = errors.New("nobody on this network has claimed that address")
 	ErrUnreachable = errors.New("the service cannot be reached just now")

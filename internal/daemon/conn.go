@@ -29,6 +29,7 @@ type conn struct {
 	oneWriter        sync.Mutex  // keeps each Write in one piece
 	timer            *time.Timer // starts a dialled conn, and later gives up on it
 	failure          error       // why it was closed from this side
+	whenOver         func()
 	unwatch          func() bool
 }
 
@@ -43,7 +44,23 @@ func (d *Daemon) newConn(block claim.Address, service session.Service) *conn {
 }
 
 func (c *conn) attach(stream *session.Stream) {
-	c.stream, stream.Notify = stream, c.changed.Broadcast
+	c.stream, stream.Notify = stream, c.notify
+}
+
+func (c *conn) notify() {
+	c.changed.Broadcast()
+	if c.whenOver != nil && (c.failure != nil || c.stream.Err() != nil) {
+		go c.whenOver()
+		c.whenOver = nil
+	}
+}
+
+// WhenOver calls f once nothing more can be written, for relay.Join.
+func (c *conn) WhenOver(f func()) {
+	c.d.mu.Lock()
+	defer c.d.mu.Unlock()
+	c.whenOver = f
+	c.notify()
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -173,7 +190,7 @@ func (c *conn) end(cause error, finish func(*session.Stream)) {
 		finish(c.stream)
 		c.d.flush(c.d.now())
 	}
-	c.changed.Broadcast()
+	c.notify()
 }
 
 type deadline struct {

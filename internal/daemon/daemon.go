@@ -208,6 +208,10 @@ func (d *Daemon) archived() {
 // shutDown waits for the workers, whose connections the end of d.running has
 // reset, and only then silences the node.
 func (d *Daemon) shutDown() {
+	// Workers are started under these locks, by those who saw the router running.
+	d.reloading.Lock()
+	d.With(func(time.Duration, *node.Node) {})
+	d.reloading.Unlock()
 	d.workers.Wait()
 	d.mu.Lock()
 	d.stopped = true

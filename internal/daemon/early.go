@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"encoding/binary"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -10,12 +11,15 @@ import (
 	"lanternwick.org/wick/internal/session"
 )
 
+// safeRequest needs the whole line: other protocols have a GET too.
+var safeRequest = regexp.MustCompile(`^(GET|HEAD) \S+ HTTP/1\.[01]\r?\n`)
+
 // repeatable returns the start of a connection's first bytes that does no harm
 // if it reaches two holders of a block. Only that may travel as early data.
 func repeatable(first []byte) []byte {
 	const tlsHeader, tlsHandshake, tlsClientHello = 5, 22, 1
 	switch {
-	case bytes.HasPrefix(first, []byte("GET ")), bytes.HasPrefix(first, []byte("HEAD ")):
+	case safeRequest.Match(through(first, "\n")):
 		// Not what follows the header: that may be a pipelined POST. Servers
 		// take a bare line feed for a line's end too.
 		return through(through(first, "\n\r\n"), "\n\n")

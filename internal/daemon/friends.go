@@ -81,6 +81,7 @@ func (d *Daemon) followNames(ctx context.Context, f *friend, fixed []netip.AddrP
 			if addresses, err := d.lookUp(ctx, address); err == nil {
 				found[i] = addresses
 			} else { // what it last resolved to is still the best guess
+				d.log.Debug("cannot look up a friend", "name", f.Name, "error", err)
 				lookupError = cmp.Or(lookupError, err.Error())
 			}
 		}

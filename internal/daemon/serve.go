@@ -91,6 +91,7 @@ func publishedAs(s home.Service) session.Service {
 func (d *Daemon) passOn(visitor *conn, network, target string, join func(visitor, program net.Conn)) {
 	program, err := dialAsVisitor(d.running, network, target)
 	if err != nil {
+		d.log.Debug("a published program did not accept a visitor", "error", err)
 		visitor.end(net.ErrClosed, (*session.Stream).Refuse)
 		return
 	}

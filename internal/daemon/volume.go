@@ -27,6 +27,7 @@ type volume struct {
 	months  map[string]uint64 // up to the last fold
 	month   string
 	folded  uint64 // the wire's total at the last fold
+	stored  uint64 // this month's count on the disk
 	limit   uint64 // 0 = none
 	capped  bool
 	notable uint64 // the wire's total at which there is something to do
@@ -40,6 +41,7 @@ func (v *volume) load(path string) (err error) {
 		v.months = map[string]uint64{}
 	}
 	v.month = thisMonth()
+	v.stored = v.months[v.month]
 	return err
 }
 
@@ -61,7 +63,10 @@ func (d *Daemon) meter(now time.Duration) {
 func (d *Daemon) judgeVolume(now time.Duration) {
 	v, total := &d.volume, d.wire.total()
 	v.months[v.month] += total - v.folded
-	v.folded, v.month = total, thisMonth()
+	v.folded = total
+	if month := thisMonth(); month != v.month {
+		v.month, v.stored = month, 0
+	}
 	used := v.months[v.month]
 
 	if capped := v.limit > 0 && used >= v.limit; capped != v.capped {
@@ -90,21 +95,44 @@ func (d *Daemon) keepVolume() {
 	}
 }
 
-// saveVolume reports whether the disk is up to date. Without a cap, only the
-// final count is worth a write.
+// saveVolume reports whether the disk is up to date.
 func (d *Daemon) saveVolume(final bool) bool {
 	d.mu.Lock()
 	d.judgeVolume(d.now())
 	d.flush(d.now())
-	v := &d.volume
+	months, month := d.volume.toStore(final), d.volume.month
+	d.mu.Unlock()
+	if months == nil {
+		return true
+	}
+	if d.problems.note(volumeFile, storeJSON(d.dir.Path(volumeFile), months)) != nil {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if month == d.volume.month {
+		d.volume.stored = months[month]
+	}
+	return true
+}
+
+// toStore returns the counts to write, or nil if those on the disk will do.
+func (v *volume) toStore(final bool) map[string]uint64 {
 	for len(v.months) > monthsKept {
 		others := slices.DeleteFunc(slices.Collect(maps.Keys(v.months)), func(m string) bool { return m == v.month })
 		delete(v.months, slices.Min(others))
 	}
-	months, wanted := maps.Clone(v.months), final || v.limit > 0
-	if !final && !v.capped {
-		months[v.month] += v.step()
+	months, used := maps.Clone(v.months), v.months[v.month]
+	switch {
+	case final:
+	case v.limit == 0 || v.stored >= v.limit: // a crash can do no harm
+		if used < v.stored+maxStep {
+			return nil
+		}
+	case used+v.step()/2 < v.stored:
+		return nil
+	case !v.capped:
+		months[v.month] = min(used+v.step(), v.limit)
 	}
-	d.mu.Unlock()
-	return !wanted || d.problems.note(volumeFile, storeJSON(d.dir.Path(volumeFile), months)) == nil
+	return months
 }

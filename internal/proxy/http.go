@@ -115,12 +115,12 @@ func explain(w http.ResponseWriter, err error) {
 	case errors.Is(err, control.ErrBadHost):
 		status, advice = http.StatusForbidden, "This proxy reaches only .wick addresses and your nicknames for them, never the ordinary Internet."
 	case errors.Is(err, control.ErrUnknown):
-		advice = "Check the address, and that it is on the same network as you. If `wick status` shows no friend up, run `wick doctor`."
+		advice = "Check the address, and that it is on the same network as you. If \"wick status\" shows no friend up, run \"wick doctor\"."
 	case errors.Is(err, control.ErrRefused):
 		err, advice = control.ErrRefused, "The site's router answered, so the address is right. Check the port, or try later: the program behind it may be stopped."
 	case errors.Is(err, control.ErrUnreachable):
 		status, err = http.StatusGatewayTimeout, control.ErrUnreachable
-		advice = "Its router may be switched off. If no site loads at all, run `wick doctor`."
+		advice = "Its router may be switched off. If no site loads at all, run \"wick doctor\"."
 	}
 	http.Error(w, fmt.Sprintf("wick: %v.\n\n%s", err, advice), status)
 }

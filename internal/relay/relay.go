@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -41,7 +42,7 @@ type side struct {
 	net.Conn
 	writing  chan struct{} // holds a token during a Write; guards reset
 	reset    bool          // a Write failed because the other end broke off
-	complete bool          // it was sent everything, and told so
+	complete atomic.Bool   // it was sent everything, and told so
 }
 
 func newSide(conn net.Conn) *side { return &side{Conn: conn, writing: make(chan struct{}, 1)} }
@@ -57,12 +58,16 @@ func (s *side) fillFrom(source *side) {
 			return
 		}
 		if errors.Is(err, io.EOF) && source.trulyEnded() {
-			s.complete = CloseWrite(s.Conn) == nil
+			s.complete.Store(CloseWrite(s.Conn) == nil)
+			// Nobody reads source any more, so a silent s would hide its failure for ever.
+			if watched, ok := source.Conn.(interface{ WhenOver(func()) }); ok {
+				watched.WhenOver(func() { _ = s.SetReadDeadline(time.Now()) })
+			}
 			return
 		}
 		if err != nil {
-			Abort(s.Conn)
-			Abort(source.Conn)
+			s.close()
+			source.close()
 			return
 		}
 	}
@@ -93,7 +98,7 @@ func (s *side) trulyEnded() bool {
 }
 
 func (s *side) close() {
-	if s.complete {
+	if s.complete.Load() {
 		_ = s.Close()
 	} else {
 		Abort(s.Conn)

@@ -32,10 +32,21 @@ type mmsghdr struct {
 type slot struct {
 	iov     unix.Iovec
 	address unix.RawSockaddrInet6 // or, overlaid, an IPv4 one
-	control struct {
-		unix.Cmsghdr
-		segmentSize [8]byte
-	}
+	control [8]uint64             // room for a segment size and a local address; aligned as cmsghdr wants
+}
+
+func (s *slot) controlBytes() []byte {
+	return (*[unsafe.Sizeof(s.control)]byte)(unsafe.Pointer(&s.control))[:]
+}
+
+// attach adds a control message, and returns the room for its data.
+func (s *slot) attach(h *mmsghdr, level, kind int32, size int) []byte {
+	room := s.controlBytes()[h.Controllen:]
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&room[0]))
+	header.Level, header.Type = level, kind
+	header.SetLen(unix.CmsgLen(size))
+	h.SetControllen(int(h.Controllen) + unix.CmsgSpace(size))
+	return room[unix.CmsgLen(0):][:size]
 }
 
 func (s *slot) link(h *mmsghdr) {
@@ -90,11 +101,13 @@ func scope(zone string) uint32 {
 type inbox struct {
 	headers [inboxSlots]mmsghdr
 	slots   [inboxSlots]slot
+	sources *sources
 	data    []byte
 	batch   []Datagram
 }
 
-func (b *inbox) init() {
+func (b *inbox) init(sources *sources) {
+	b.sources = sources
 	b.data = make([]byte, inboxSlots*slotSize)
 	for i := range b.slots {
 		b.slots[i].link(&b.headers[i])
@@ -121,8 +134,16 @@ func (b *inbox) receive(fd uintptr) (batch []Datagram, more bool) {
 		h, s := &b.headers[i], &b.slots[i]
 		run, from := b.data[i*slotSize:][:h.transferred], s.peer()
 		size := len(run)
-		if h.Controllen > 0 && s.control.Level == unix.IPPROTO_UDP && s.control.Type == unix.UDP_GRO {
-			size = int(binary.NativeEndian.Uint32(s.control.segmentSize[:]))
+		for rest := s.controlBytes()[:h.Controllen]; len(rest) >= unix.SizeofCmsghdr; {
+			var header unix.Cmsghdr
+			var data []byte
+			header, data, rest, _ = unix.ParseOneSocketControlMessage(rest) // on an error all are empty
+			switch {
+			case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO:
+				size = int(binary.NativeEndian.Uint32(data))
+			case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:
+				b.sources.heard(from, [16]byte(data))
+			}
 		}
 		for datagram := range slices.Chunk(run, max(size, 1)) {
 			b.batch = append(b.batch, Datagram{from, datagram})
@@ -139,6 +160,7 @@ type outbox struct {
 	segment bool // the kernel and the network card take runs
 	headers [outboxSlots]mmsghdr
 	slots   [outboxSlots]slot
+	sources *sources
 	runs    []run
 	data    []byte
 }
@@ -148,15 +170,12 @@ type run struct {
 	start, bytes, size int
 }
 
-func (o *outbox) init(fd uintptr) {
+func (o *outbox) init(fd uintptr, sources *sources) {
 	_, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT)
-	o.fd, o.segment = fd, err == nil
+	o.fd, o.segment, o.sources = fd, err == nil, sources
 	o.data = make([]byte, 0, outboxSize)
 	for i := range o.slots {
-		s := &o.slots[i]
-		s.link(&o.headers[i])
-		s.control.Level, s.control.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-		s.control.SetLen(unix.CmsgLen(2))
+		o.slots[i].link(&o.headers[i])
 	}
 }
 
@@ -205,8 +224,11 @@ func (o *outbox) describe(i int, r run) {
 	s.iov.SetLen(r.bytes)
 	h.SetControllen(0)
 	if r.bytes > r.size {
-		binary.NativeEndian.PutUint16(s.control.segmentSize[:], uint16(r.size))
-		h.SetControllen(unix.CmsgSpace(2))
+		binary.NativeEndian.PutUint16(s.attach(h, unix.IPPROTO_UDP, unix.UDP_SEGMENT, 2), uint16(r.size))
+	}
+	if local, ok := o.sources.take(r.to); ok {
+		info := s.attach(h, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.SizeofInet6Pktinfo)
+		clear(info[copy(info, local[:]):]) // any interface
 	}
 }
 

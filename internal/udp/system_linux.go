@@ -42,8 +42,12 @@ func newSocket(conn *net.UDPConn) Socket {
 	s := &batched{conn: conn, alarm: os.NewFile(uintptr(alarmFD), "alarm"), alarmFD: uintptr(alarmFD)}
 	_ = rawConn(conn).Control(func(fd uintptr) { s.connFD = fd })
 	_ = unix.SetsockoptInt(int(s.connFD), unix.IPPROTO_UDP, unix.UDP_GRO, 1) // older kernels just do without
-	s.in.init()
-	s.init(s.connFD)
+	if s.Addr().Addr().IsUnspecified() {
+		_ = unix.SetsockoptInt(int(s.connFD), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) // covers IPv4 too
+	}
+	known := new(sources)
+	s.in.init(known)
+	s.init(s.connFD, known)
 	return s
 }
 

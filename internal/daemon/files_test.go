@@ -1,0 +1,94 @@
+package daemon
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestStoredSamplesOpen(t *testing.T) {
+	var mark earlyMark
+	check(t, mark.load(filepath.Join("testdata", earlyFile)))
+	var v volume
+	check(t, v.load(filepath.Join("testdata", volumeFile)))
+	if mark.stored.Load() != 1799150400 || v.months["2026-12"] != 481e9 {
+		t.Errorf("got %d and %v", mark.stored.Load(), v.months)
+	}
+}
+
+func TestUnreadableFileStopsTheStartAndStays(t *testing.T) {
+	for _, c := range []struct{ name, content, want string }{
+		{earlyFile, "", "damaged"},
+		{earlyFile, `{"value":1}`, "damaged"},
+		{volumeFile, `{"version":1,"value":{"2027-01":-1}}`, "damaged"},
+		{volumeFile, `{"version":2,"value":[]}`, "upgrade wick"},
+		{hidingFile, "nonsense", "delete it to draw new guards"},
+	} {
+		dir := newDir(t)
+		check(t, os.WriteFile(dir.Path(c.name), []byte(c.content), 0o600))
+		err := Run(t.Context(), dir.Path(""), Options{Ready: func(*Daemon) { t.Fatalf("it started with %q", c.content) }})
+		if err == nil || !strings.Contains(err.Error(), c.want) || !strings.Contains(err.Error(), c.name) {
+			t.Errorf("%s holding %q: %v", c.name, c.content, err)
+		}
+		if after, _ := os.ReadFile(dir.Path(c.name)); string(after) != c.content {
+			t.Errorf("%s was changed to %q", c.name, after)
+		}
+	}
+}
+
+func TestStoredVolumeStaysAheadOfTheTrueOne(t *testing.T) {
+	v := volume{months: map[string]uint64{"1970-01": 1, "2026-10": 2, "2026-11": 3, "2026-12": 4}, month: "2027-01", limit: 1e9}
+	writes := 0
+	for used := uint64(0); used < 2*v.limit; used += v.step() / 2 {
+		if used > 0 && v.stored < min(used, v.limit) {
+			t.Fatalf("a crash at %d bytes would leave %d", used, v.stored)
+		}
+		v.months[v.month], v.capped = used, used >= v.limit
+		if months := v.toStore(false); months != nil {
+			v.stored = months[v.month]
+			writes++
+		}
+	}
+	if writes > 2*stepsPerCap || len(v.months) != monthsKept || v.months["2026-12"] != 4 {
+		t.Errorf("%d writes left %v", writes, v.months)
+	}
+}
+
+var openings = []struct{ repeatable, rest string }{
+	{"GET / HTTP/1.1\r\nHost: a\r\n\r\n", "POST / HTTP/1.1\r\n\r\n"},
+	{"HEAD / HTTP/1.0\n\n", "DELETE / HTTP/1.0\r\n\r\n"},
+	{"GET / HTTP/1.0\n\r\n", "x\n\n"},
+	{"GET / HTTP/1.1\r\nUnfinis", ""},
+	{"SSH-2.0-OpenSSH_9.2\r\n", "\x00\x00\x06"},
+	{"\x16\x03\x01\x00\x03\x01ab", "\x17\x03\x03\x00\x01x"},
+	{"\x16\x03\x01\x40\x00\x01unfinished", ""},
+	{"", "POST / HTTP/1.1\r\n\r\n"},
+	{"", "GETDEL key\r\n"},
+	{"", "GET key\r\nDEL key\r\n"},
+	{"", "\x16\x03\x03\x00\x01\x10"},
+}
+
+func TestRepeatable(t *testing.T) {
+	for _, c := range openings {
+		if got := repeatable([]byte(c.repeatable + c.rest)); string(got) != c.repeatable {
+			t.Errorf("of %q: got %q, want %q", c.repeatable+c.rest, got, c.repeatable)
+		}
+	}
+}
+
+func FuzzRepeatable(f *testing.F) {
+	for _, c := range openings {
+		f.Add([]byte(c.repeatable + c.rest))
+	}
+	f.Fuzz(func(t *testing.T, first []byte) {
+		early := repeatable(first)
+		if !bytes.HasPrefix(first, early) {
+			t.Fatalf("%q is not the start", early)
+		}
+		if len(early) > 0 && early[0] == 'G' && bytes.Contains(early[:len(early)-1], []byte("\r\n\r\n")) {
+			t.Fatalf("%q goes on after its header", early)
+		}
+	})
+}
