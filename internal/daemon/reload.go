@@ -41,7 +41,7 @@ func (d *Daemon) reload(starting bool) error {
 		d.config, d.state = config, state
 		d.applyFriends(now, state)
 		n.SetFirstHops(firstHops)
-		d.applyBlocks(now, state)
+		d.applyBlocks(now, state, starting)
 		n.Tunnels().SetRateLimit(config.LimitBytesPerSecond())
 		d.volume.limit = config.MonthlyBytes()
 		d.judgeVolume(now)
@@ -91,7 +91,7 @@ func chooseFirstHops(config home.Config, state *home.State) (ids []tunnel.PeerID
 }
 
 // applyBlocks runs under the lock.
-func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
+func (d *Daemon) applyBlocks(now time.Duration, state *home.State, starting bool) {
 	held := make(map[claim.Address]*home.Block, len(state.Blocks))
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
@@ -105,6 +105,9 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 			}
 		case old != nil:
 			d.node.Release(now, b.Address, b.Standing == home.GivenUp)
+		case starting && b.Leaving(time.Now()): // given up while the router was stopped
+			d.node.Hold(now, holding(b))
+			d.node.Release(now, b.Address, true)
 		}
 	}
 	for address := range d.blocks {

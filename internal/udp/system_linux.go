@@ -14,6 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// floodSize is how many datagrams in a row may keep the process's other
+// sockets waiting: a few milliseconds' worth.
+const floodSize = 1024
+
 // batched is the Socket for Linux. Many datagrams pass in one call, and runs
 // to or from one friend cross the kernel as one (GSO, GRO).
 //
@@ -87,26 +91,24 @@ func (s *batched) Run(turn func([]Datagram, bool)) {
 func (s *batched) step(turn func([]Datagram, bool), rang bool) bool {
 	s.turning.Lock()
 	defer s.turning.Unlock()
-	for more := true; more && !s.closed; rang = false {
-		var batch []Datagram
-		batch, more = s.in.receive(s.connFD)
+	for handled := 0; !s.closed; rang = false {
+		batch, more := s.in.receive(s.connFD)
 		if len(batch) > 0 || rang {
 			turn(batch, rang)
 		}
-		if more {
-			s.turning.Unlock()
-			yield()
-			s.turning.Lock()
+		if !more {
+			break
 		}
+		s.turning.Unlock()
+		if handled += len(batch); handled >= floodSize {
+			handled = 0
+			// An ordinary call wakes the runtime's monitor, which polls the other sockets.
+			_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
+		}
+		runtime.Gosched()
+		s.turning.Lock()
 	}
 	return s.closed
-}
-
-// yield lets the rest of the process run during a flood. An ordinary system
-// call wakes the runtime's monitor, which then polls the other sockets.
-func yield() {
-	_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
-	runtime.Gosched()
 }
 
 func (s *batched) Close() error {
