@@ -32,7 +32,8 @@ type simFlags struct {
 	out, profile      string
 	legs, hot, others int
 	all, observe      bool
-	every, probes     int
+	probes            int
+	every             uint
 }
 
 func simCommand() *cobra.Command {
@@ -48,28 +49,34 @@ func simCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
-	flags, o := cmd.Flags(), &f.options
+	f.addMeshFlags(cmd)
+	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "folder for the journal and the report")
+	flags.IntSliceVar(&f.script.Sizes, "sizes", nil, "fetch only documents of these sizes, in bytes")
+	flags.UintVar(&f.every, "progress", 10, "simulated seconds between lines of progress; 0 for none")
+	flags.StringVar(&f.profile, "profile", "", "write a CPU profile to this file")
+	flags.BoolVar(&f.observe, "observe", true, "keep the observers' logs, and report whom they name")
+	flags.IntVar(&f.probes, "probe", 0, "the observers also fetch each followed block this many times")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	return cmd
+}
+
+// addMeshFlags adds the flags of every command that simulates.
+func (f *simFlags) addMeshFlags(cmd *cobra.Command) {
+	flags, o := cmd.Flags(), &f.options
 	flags.IntVar(&f.legs, "legs", 2, "legs of every block: 0, 1 or 2")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of all keys, draws and losses")
 	flags.IntVar(&f.others, "blocks", defaultOthers, "follow this many blocks drawn at random")
 	flags.IntVar(&f.hot, "hot", 0, "follow this many of the most fetched blocks")
 	flags.BoolVar(&f.all, "all", false, "follow every block, however large the mesh")
-	flags.IntSliceVar(&f.script.Sizes, "sizes", nil, "fetch only documents of these sizes, in bytes")
 	flags.BoolVar(&o.Ideal, "ideal", false, "use a model in place of the tunnels, which is several times faster")
 	flags.DurationVar(&o.Detect, "detect", time.Second, "how long an ideal link takes to notice a failure")
 	flags.DurationVar(&o.Warmup, "warmup", time.Minute, "time from the routers' start to the workload's")
 	flags.IntVar(&o.Workers, "cores", runtime.GOMAXPROCS(0), "cores to use")
-	flags.IntVar(&f.every, "progress", 10, "simulated seconds between lines of progress")
-	flags.StringVar(&f.profile, "profile", "", "write a CPU profile to this file")
 
-	flags.BoolVar(&f.observe, "observe", true, "keep the observers' logs, and report whom they name")
-	flags.IntVar(&f.probes, "probe", 0, "the observers also fetch each followed block this many times")
 	policyFlags(cmd, &o.Hiding)
-	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	cmd.MarkFlagsMutuallyExclusive("all", "blocks")
 	cmd.MarkFlagsMutuallyExclusive("all", "hot")
-	return cmd
 }
 
 func policyFlags(cmd *cobra.Command, policy *hide.Policy) {
@@ -91,8 +98,8 @@ func (f *simFlags) check() error {
 		return errors.New("--legs must be 0, 1 or 2")
 	case f.hot < 0 || f.others < 0:
 		return errors.New("--hot and --blocks cannot be negative")
-	case o.Workers < 1 || f.every < 1 || o.Detect <= 0:
-		return errors.New("--cores, --progress and --detect must be above 0")
+	case o.Workers < 1 || o.Detect <= 0:
+		return errors.New("--cores and --detect must be above 0")
 	case o.Warmup < 5*time.Second:
 		return errors.New("--warmup must be at least 5s")
 	case o.Hiding.Heralds < 0 || o.Hiding.Heralds > claim.MaxHeralds:
@@ -101,21 +108,31 @@ func (f *simFlags) check() error {
 	return nil
 }
 
-func (f *simFlags) run(cmd *cobra.Command, path string) error {
+// open reads the workload, and completes the options.
+func (f *simFlags) open(cmd *cobra.Command, path string) (*workload.Workload, error) {
 	if err := f.check(); err != nil {
-		return err
+		return nil, err
 	}
 	w, err := workload.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	progress, given := cmd.ErrOrStderr(), cmd.Flags().Changed
+	given := cmd.Flags().Changed
 	if given("legs") {
 		f.options.Legs = &f.legs
 	}
 	if given("hot") || given("blocks") || !f.all && len(w.Routers)*len(w.Blocks) > wholeTableLimit {
 		f.options.Follow = sim.Sample(w, f.hot, f.others, f.options.Seed)
-		fmt.Fprintf(progress, "following a sample: %d of %d blocks\n", len(f.options.Follow), len(w.Blocks))
+		fmt.Fprintf(cmd.ErrOrStderr(), "following a sample: %d of %d blocks\n", len(f.options.Follow), len(w.Blocks))
+	}
+	f.options.WatchRoutes = true
+	return w, nil
+}
+
+func (f *simFlags) run(cmd *cobra.Command, path string) error {
+	w, err := f.open(cmd, path)
+	if err != nil {
+		return err
 	}
 	if f.profile != "" {
 		stop, err := startProfile(f.profile)
@@ -124,8 +141,9 @@ func (f *simFlags) run(cmd *cobra.Command, path string) error {
 		}
 		defer stop()
 	}
-	f.options.WatchRoutes = true
-	f.script.Progress = showSimProgress(progress, f.every)
+	if f.every > 0 {
+		f.script.Progress = showSimProgress(cmd.ErrOrStderr(), int(f.every))
+	}
 	var observers []int
 	if f.observe {
 		observers = w.Observers

@@ -36,8 +36,18 @@ type door struct {
 	sweeping sched.Task
 }
 
+func deriveDoor(n claim.Network, secret [32]byte) (claim.Origin, claim.ServingKey) {
+	return claim.NewDoor(n, claim.Derive(secret, "wick door 1"))
+}
+
+// DoorAddress returns the address of the door of the router with this secret.
+func DoorAddress(n claim.Network, secret [32]byte) claim.Address {
+	origin, _ := deriveDoor(n, secret)
+	return origin.Claim.Address(n)
+}
+
 func (d *door) init(h *Hider) (err error) {
-	origin, serving := claim.NewDoor(h.Network, claim.Derive(h.Secret, "wick door 1"))
+	origin, serving := deriveDoor(h.Network, h.Secret)
 	*d = door{
 		h: h, origin: origin, address: origin.Claim.Address(h.Network), luck: h.fraction("wick door luck 1"),
 		guests: map[id]*guest{}, greeting: map[route.Friend]int{},

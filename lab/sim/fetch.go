@@ -227,8 +227,12 @@ func (v *service) readRequest() (complete bool) {
 	v.size = int(binary.BigEndian.Uint64(v.request[8:]))
 	v.header = make([]byte, headerSize)
 	binary.BigEndian.PutUint64(v.header, uint64(r.Number))
+	id := int(binary.BigEndian.Uint64(v.request))
+	if r.served != nil {
+		r.served[id]++
+	}
 	// The reader names who answered it, but a failed attempt would go unseen.
-	if id := int(binary.BigEndian.Uint64(v.request)); id >= 0 && !slices.Contains(r.sim.Workload.Blocks[v.block.number].Holders, r.Number) {
+	if id != probeID && !slices.Contains(r.sim.Workload.Blocks[v.block.number].Holders, r.Number) {
 		r.note(record.Delivery{At: r.sim.millis(r.now), Fetch: id, Block: v.block.number, Router: r.Number})
 	}
 	return true

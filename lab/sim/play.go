@@ -222,17 +222,20 @@ func (p *player) report() {
 	p.Progress(p.progress)
 }
 
-// Largest looks at every running router.
+// Largest looks at every honest router that has a process.
 func (s *Sim) Largest() (l Largest) {
 	for _, r := range s.routers {
-		if r.node != nil {
+		if r.node != nil && r.misconduct == nil {
 			status := r.node.Status()
-			l = Largest{
-				QueuedBytes: max(l.QueuedBytes, status.QueuedBytes), FlowPorts: max(l.FlowPorts, status.FlowPorts),
-				Streams: max(l.Streams, status.Streams), Repairing: max(l.Repairing, status.Repairing),
-				Doors: max(l.Doors, status.Doors), Claims: max(l.Claims, status.Claims),
-			}
+			l = l.or(Largest{status.QueuedBytes, status.FlowPorts, status.Streams, status.Repairing, status.Doors, status.Claims})
 		}
 	}
 	return l
+}
+
+func (l Largest) or(other Largest) Largest {
+	return Largest{
+		max(l.QueuedBytes, other.QueuedBytes), max(l.FlowPorts, other.FlowPorts), max(l.Streams, other.Streams),
+		max(l.Repairing, other.Repairing), max(l.Doors, other.Doors), max(l.Claims, other.Claims),
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim/engine"
 	"lanternwick.org/wick/lab/workload"
@@ -35,6 +36,7 @@ type Router struct {
 	disk       *disk
 	oldDisk    *disk // as at time 0, if the workload will want it
 	starts     int
+	misconduct *misconduct // nil if honest
 
 	now     time.Duration
 	paused  bool
@@ -43,7 +45,8 @@ type Router struct {
 
 	ended     route.Stats // the counters of earlier processes
 	packets   record.Packets
-	delivered int64 // correct bytes of documents fetched here
+	delivered int64       // correct bytes of documents fetched here
+	served    map[int]int // requests by fetch, if they are counted
 }
 
 // process is all that a kill wipes.
@@ -51,6 +54,7 @@ type process struct {
 	node     *node.Node
 	alarm    time.Duration
 	ideal    *idealLinks
+	hostile  *hostile.Router
 	changed  bool // the node has news of its blocks
 	routeLog routeLog
 }
@@ -175,6 +179,9 @@ func (r *Router) boot(now time.Duration) {
 	}
 	if s.Configure != nil {
 		s.Configure(r, &config)
+	}
+	if r.misconduct != nil {
+		r.turnHostile(now, &config)
 	}
 	if s.CountMessages {
 		intercept(&config, r.countUpdates)

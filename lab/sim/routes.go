@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/hide"
 	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/lab/sim/engine"
 	"lanternwick.org/wick/lab/sim/loops"
@@ -36,9 +37,10 @@ type routeChange struct {
 type routeWatch struct {
 	sim     *Sim
 	mesh    loops.Mesh
-	mu      sync.Mutex
-	mirrors sync.Map // by address
-	all     []*mirror
+	mirrors map[claim.Address]*mirror
+
+	mu  sync.Mutex
+	all []*mirror // those that have had a route
 }
 
 // mirror is the routes of one block or door.
@@ -55,7 +57,11 @@ type mirror struct {
 }
 
 func newRouteWatch(s *Sim) *routeWatch {
-	w := &routeWatch{sim: s, mesh: make(loops.Mesh, len(s.routers))}
+	w := &routeWatch{sim: s, mesh: make(loops.Mesh, len(s.routers)), mirrors: map[claim.Address]*mirror{}}
+	for a, b := range s.byName {
+		w.mirrors[a] = &mirror{block: b}
+	}
+	w.expectDoors()
 	for i, r := range s.routers {
 		for j := range r.ports {
 			w.mesh[i] = append(w.mesh[i], loops.Port{Router: int32(r.ports[j].Friend), Back: uint8(r.ports[j].far.id)})
@@ -64,19 +70,13 @@ func newRouteWatch(s *Sim) *routeWatch {
 	return w
 }
 
-func (w *routeWatch) mirrorOf(a claim.Address) *mirror {
-	if m, ok := w.mirrors.Load(a); ok {
-		return m.(*mirror)
+// expectDoors adds every router's door, open or not. What a flood makes up is not watched.
+func (w *routeWatch) expectDoors() {
+	doors := make([]claim.Address, len(w.mesh))
+	engine.Each(w.sim.Workers, len(doors), func(i int) { doors[i] = hide.DoorAddress(w.sim.Network, w.sim.routers[i].secret) })
+	for _, door := range doors {
+		w.mirrors[door] = &mirror{}
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if m, ok := w.mirrors.Load(a); ok {
-		return m.(*mirror)
-	}
-	m := &mirror{block: w.sim.byName[a], graph: loops.New(w.mesh), best: slices.Repeat([]uint8{noRoute}, len(w.mesh))}
-	w.mirrors.Store(a, m)
-	w.all = append(w.all, m)
-	return m
 }
 
 // routeLog is a router's side of the watch.
@@ -95,6 +95,10 @@ func (l *routeLog) touch(a claim.Address) {
 func (r *Router) logRoutes() {
 	table := r.node.Table()
 	for _, a := range r.routeLog.touched {
+		m := r.sim.routes.mirrors[a]
+		if m == nil {
+			continue
+		}
 		change := routeChange{at: r.now, router: int32(r.Number), best: noRoute}
 		found := table.Route(a, r.routeLog.hops[:0])
 		for _, hop := range found.Hops {
@@ -105,27 +109,35 @@ func (r *Router) logRoutes() {
 		} else if len(found.Hops) > 0 {
 			change.best = uint8(found.Hops[0].Friend)
 		}
-		// The worst rank is shown, so that the ranks in opens hide no loop of next hops.
+		// The worst rank is shown, so that the ranks in opens hide no loop of next
+		// hops. A hostile router can send traffic round in any case, so it is left out.
+		mayLoop := change.state.Hops != 0 && r.misconduct == nil
 		for i := range r.ports {
-			if change.state.Hops != 0 && table.Admits(route.Friend(i), a, route.Rank{}) {
+			if mayLoop && table.Admits(route.Friend(i), a, route.Rank{}) {
 				change.state.Admits |= 1 << i
 			}
 		}
-		r.sim.routes.mirrorOf(a).add(change)
+		r.sim.routes.add(m, change)
 	}
 	r.routeLog.touched = r.routeLog.touched[:0]
 }
 
-func (m *mirror) add(change routeChange) {
+func (w *routeWatch) add(m *mirror, change routeChange) {
 	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.graph == nil {
+		m.graph, m.best = loops.New(w.mesh), slices.Repeat([]uint8{noRoute}, len(w.mesh))
+		w.mu.Lock()
+		w.all = append(w.all, m)
+		w.mu.Unlock()
+	}
 	m.log = append(m.log, change)
-	m.mu.Unlock()
 }
 
 // forget takes a killed router out of every route.
 func (w *routeWatch) forget(r *Router) {
 	for _, m := range w.all {
-		m.add(routeChange{at: w.sim.Now(), router: int32(r.Number), best: noRoute})
+		w.add(m, routeChange{at: w.sim.Now(), router: int32(r.Number), best: noRoute})
 	}
 }
 

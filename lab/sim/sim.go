@@ -103,6 +103,7 @@ func New(w *workload.Workload, o Options) *Sim {
 	engine.Each(o.Workers, len(s.routers), func(i int) { s.routers[i] = s.newRouter(i) })
 	s.connect()
 	s.makeBlocks()
+	s.prepareForgers()
 	if o.WatchRoutes {
 		s.routes = newRouteWatch(s)
 	}
@@ -195,6 +196,8 @@ func (s *Sim) Apply(e workload.Event) {
 		s.post(r, s.Now(), r.resume)
 	case workload.Claim, workload.Rival:
 		r.claim(s.blocks[e.Block])
+	case workload.Forge:
+		r.forge(s.blocks[e.Block])
 	}
 
 	switch e.Do {

@@ -1,0 +1,155 @@
+// Package hostile turns a lab router into a friend who misbehaves.
+//
+// An ordinary node runs underneath. A Router sits between it and its tunnels,
+// and rewrites, drops and adds routing messages and flow frames. It works the
+// same in the simulator and in a real process. No member's router links it.
+package hostile
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/tunnel"
+)
+
+// TickPeriod is how often the host calls Tick.
+const TickPeriod = 50 * time.Millisecond
+
+// Config says what a Router does.
+type Config struct {
+	Misdeed Misdeed // may be empty, for a router that only forges what Forge says
+	From    time.Duration
+	Seed    [32]byte
+	// Targets are the blocks that floods aim at and that a forger starts with.
+	Targets []claim.Address
+	// Stolen is called if a forger ever decrypts the start of a reader's session.
+	Stolen func(block claim.Address, hello []byte)
+}
+
+// Router is the hostile part of one process.
+type Router struct {
+	Config
+	tunnel.Handler // the node's
+
+	network claim.Network
+	source  *rand.ChaCha8
+	rand    *rand.Rand
+	links   [tunnel.MaxPeers]*link // nil unless a sequence has begun
+	known   map[claim.Address]*knowledge
+	forger  *forger
+	tactics []tactic
+	acts    int
+
+	// Set by Tick, and nil until the misdeeds have begun.
+	node *node.Node
+	now  time.Duration
+
+	scratch [tunnel.MaxDatagram]byte
+}
+
+// A tactic has hooks, each of which may be nil. Those that return false drop
+// what they were shown. Messages are shown with the name that their ID stands for.
+type tactic struct {
+	hear, say           func(l *link, m *route.Message, about route.Name) bool
+	hearFrame, sayFrame func(l *link, f *flow.Frame) bool
+	tick                func()
+}
+
+// knowledge is the best that any friend has told of one edition of a block.
+type knowledge struct {
+	name   route.Name
+	record *route.Record
+	proved bool
+	metric uint16
+	token  claim.Token
+	older  *knowledge // the edition before
+}
+
+// New makes the router that node configures hostile, from the time given in config.
+func New(config Config, nodeConfig *node.Config) *Router {
+	r := &Router{
+		Config: config, network: claim.NetworkNamed(nodeConfig.Network),
+		source: rand.NewChaCha8(config.Seed), known: map[claim.Address]*knowledge{},
+	}
+	r.rand = rand.New(r.source)
+	r.forger = &forger{r: r, forgeries: map[claim.Address]*forgery{}}
+	r.tactics = []tactic{r.forger.tactic()}
+	if build := misdeeds[config.Misdeed]; build != nil {
+		r.tactics = append(r.tactics, build(r, nodeConfig))
+	}
+	inner := nodeConfig.Intercept
+	nodeConfig.Intercept = func(handler tunnel.Handler) tunnel.Handler {
+		if r.Handler = handler; inner != nil {
+			r.Handler = inner(handler)
+		}
+		return r
+	}
+	return r
+}
+
+// Tick lets the router act of its own accord. Flush the node afterwards.
+func (r *Router) Tick(now time.Duration, n *node.Node, wake func(tunnel.PeerID)) {
+	if now < r.From {
+		return
+	}
+	r.node, r.now = n, now
+	for _, t := range r.tactics {
+		if t.tick != nil {
+			t.tick()
+		}
+	}
+	for l := range r.upLinks {
+		if l.waiting() > 0 {
+			wake(l.id)
+		}
+	}
+}
+
+// Acts counts the things that the router has forged, changed, dropped or added.
+func (r *Router) Acts() int { return r.acts }
+
+// drop counts an act if bad holds, and returns what a hook should.
+func (r *Router) drop(bad bool) (keep bool) {
+	if bad {
+		r.acts++
+	}
+	return !bad
+}
+
+// every reports whether this is the tick for something done once in a period.
+func (r *Router) every(period time.Duration) bool { return (r.now-r.From)%period < TickPeriod }
+
+func (r *Router) secret() (secret [32]byte) {
+	_, _ = r.source.Read(secret[:]) // cannot fail
+	return secret
+}
+
+func (r *Router) noise(size int) []byte {
+	bytes := make([]byte, size)
+	_, _ = r.source.Read(bytes)
+	return bytes
+}
+
+func (r *Router) learn(m *route.Message, about route.Name) {
+	k := r.known[about.Address]
+	if k == nil || about.Edition.Compare(k.name.Edition) > 0 {
+		if k != nil {
+			k.older = nil
+		}
+		k = &knowledge{name: about, older: k}
+		r.known[about.Address] = k
+	}
+	if k.name != about {
+		return
+	}
+	if m.Record != nil {
+		k.record = m.Record
+	}
+	if m.HasToken && (!k.proved || m.Metric < k.metric) {
+		k.proved, k.metric, k.token = true, m.Metric, m.Token
+	}
+}
