@@ -59,7 +59,7 @@ func (t *Table) settle(now time.Duration, s slot) {
 	}
 	if b.repair != notRepairing && (best != noRoute || t.repairIsOver(now, s)) {
 		if best == noRoute {
-			b.feasible = noRoute
+			t.forgetDistance(s)
 			best = t.best(s, noRoute)
 		}
 		t.endRepair(s, best != noRoute)

@@ -28,7 +28,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	tick: 20 * time.Millisecond, improvementSlack: 2, worseSlack: 6,
-	patience: 600 * time.Millisecond, repairLimit: 5 * time.Second, extraWait: 1,
+	patience: 900 * time.Millisecond, repairLimit: 5 * time.Second, extraWait: 1,
 }
 
 // Timers.
@@ -81,14 +81,14 @@ const (
 // rate allows burst events at once, and after that one in every period.
 type rate struct {
 	every time.Duration
-	burst time.Duration // a count
+	burst int
 }
 
 // allowance is a token bucket, kept as the time at which it is full again.
 type allowance time.Duration
 
 func (a allowance) left(now time.Duration, r rate) bool {
-	return time.Duration(a)-now < r.every*r.burst
+	return time.Duration(a)-now < r.every*time.Duration(r.burst)
 }
 
 func (a *allowance) spend(now time.Duration, r rate, n int) {

@@ -133,6 +133,8 @@ func (t *Table) restart(now time.Duration, l *link) {
 	l.sequence = sequence{toList: true}
 	l.cells.growTo(t.blocks.len())
 	l.usable = true
+	// Friends start at different places, so together they cover the table sooner.
+	l.queues[listedBlocks].cursor = slot(t.rand.IntN(int(t.blocks.len())))
 	for s := range t.blocks.len() {
 		if b := t.blocks.at(s); b.is(isDoor) {
 			l.enqueue(s, listedDoors)

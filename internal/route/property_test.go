@@ -259,10 +259,13 @@ func TestCheckersCatchPlantedFaults(t *testing.T) {
 				l.cells.at(s).unset(awaited)
 			}
 		}},
-		"never ends a repair": {want: "still repairing", plant: func(table *Table, s slot) {
-			if b := table.blocks.at(s); b.repair != notRepairing {
-				b.repair, b.repairBegan, b.repairWait = lingering, milliseconds(table.repairAt), 60_000
-				table.repairAt = Never
+		"never ends a repair": {want: "still repairing", plant: func(table *Table, _ slot) {
+			table.repairing.clear()
+		}},
+		"loses updates": {want: "reachable is", plant: func(table *Table, s slot) {
+			for _, l := range table.links {
+				l.queues[unhurried].remove(s)
+				l.cells.at(s).unset(hasProved)
 			}
 		}},
 	} {

@@ -110,7 +110,7 @@ func (t *Table) receiveBare(now time.Duration, l *link, m *Message) {
 func (t *Table) apply(now time.Duration, l *link, s slot, m *Message, tokenMetric metric) {
 	b, c := t.blocks.at(s), l.cells.at(s)
 	wasFeasible := c.feasible(b.feasible)
-	if m.HasToken && !(c.is(hasProved) && tokenMetric >= c.metric) {
+	if m.HasToken && (!c.is(hasProved) || tokenMetric < c.metric) {
 		t.catchUp.lastNews = now
 		c.put(hasProved, t.checkToken(now, l, s, m, tokenMetric))
 		c.metric = tokenMetric

@@ -118,6 +118,24 @@ func (t *Table) wakeRepairs(now time.Duration) {
 	}
 }
 
+// forgetDistance makes every friend feasible, except those that have not
+// answered: their routes may lead back here. An answer repeats the route.
+func (t *Table) forgetDistance(s slot) {
+	b := t.blocks.at(s)
+	b.feasible = noRoute
+	for _, l := range t.links {
+		c := l.cells.at(s)
+		if !c.is(awaited) || !c.is(routed) {
+			continue
+		}
+		c.unset(routed)
+		if b.is(isDoor) { // the friend may not have known the door when we asked
+			c.set(toAsk)
+			l.mark(s, urgent)
+		}
+	}
+}
+
 // endRepair releases the friends that wait or may come to. A new route is
 // urgent for all.
 func (t *Table) endRepair(s slot, withRoute bool) {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -47,8 +48,6 @@ func lanternwick(b *testing.B, file string) *mesh {
 	}
 	return m.start()
 }
-
-func (m *mesh) anyRouter() *router { return m.routers[m.rand.IntN(len(m.routers))] }
 
 // path lists the routers after r on its best route, and sums the links' costs.
 func (r *router) path(a claim.Address) (path []*router, cost int) {
@@ -127,21 +126,22 @@ func BenchmarkRepair(b *testing.B) {
 			var updates uint64
 			var cost, hops, paths int
 			for trial := 0; b.Loop(); trial++ {
+				draw := rand.New(chacha(uint64(trial)))
 				o := fakeOrigin(0, 1, uint32(trial), 0)
 				for range c.origins {
-					m.anyRouter().mustOriginate(o)
+					m.routers[draw.IntN(len(m.routers))].mustOriginate(o)
 				}
 				m.run(2 * sweepPeriod)
 				a := addressOf(o)
 				var path []*router
 				for tries := 0; tries < 100 || len(path) < 2; tries++ {
 					var pathCost int
-					path, pathCost = m.anyRouter().path(a)
+					path, pathCost = m.routers[draw.IntN(len(m.routers))].path(a)
 					cost, hops, paths = cost+pathCost, hops+len(path), paths+1
 				}
 				victim := path[len(path)-1]
 				if !c.killOrigin {
-					victim = path[m.rand.IntN(len(path)-1)]
+					victim = path[draw.IntN(len(path)-1)]
 				}
 				victim.kill()
 				before := m.total(updatesSent)
@@ -173,7 +173,8 @@ func BenchmarkWithdrawal(b *testing.B) {
 	var flood, withdrawal, worst float64
 	var spread, gone time.Duration
 	for trial := 0; b.Loop(); trial++ {
-		origin, o := m.anyRouter(), fakeOrigin(0, 1, uint32(trial), 0)
+		draw := rand.New(chacha(uint64(trial)))
+		origin, o := m.routers[draw.IntN(len(m.routers))], fakeOrigin(0, 1, uint32(trial), 0)
 		a := addressOf(o)
 		flood += perDirection(func() {
 			origin.mustOriginate(o)

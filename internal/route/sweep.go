@@ -84,7 +84,7 @@ func (t *Table) dropLapsedDoors(now time.Duration) {
 // name, or is owed word of it. A friend that is down may yet resume.
 func (t *Table) stillDiscussed(s slot) bool {
 	for _, l := range t.links {
-		if l.cells.at(s).is(routed | toldRoute) {
+		if c := l.cells.at(s); c.is(routed|toldRoute) || c.is(awaited) && c.is(holds) {
 			return true
 		}
 	}

@@ -1,0 +1,137 @@
+package route
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func ladder(t *testing.T, rungs int) *mesh {
+	m := newMesh(t, 1, 2*rungs)
+	for i := 0; i < 2*rungs; i += 2 {
+		m.join(i, i+1, 10*ms+m.upTo(40*ms))
+		if i > 0 {
+			m.join(i-2, i, 10*ms+m.upTo(40*ms))
+			m.join(i-1, i+1, 10*ms+m.upTo(40*ms))
+		}
+	}
+	return m.start()
+}
+
+func longRing(t *testing.T, routers int) *mesh {
+	m := newMesh(t, 1, routers)
+	for i := range routers {
+		m.join(i, (i+1)%routers, 10*ms+m.upTo(80*ms))
+	}
+	return m.start()
+}
+
+func TestAWithdrawnBlockCostsAtMostFourUpdatesPerDirection(t *testing.T) {
+	const blocks = 10
+	for name, m := range map[string]*mesh{
+		"bushy": randomMesh(t, 3, 300, 500).start(), "ladder": ladder(t, 80), "ring": longRing(t, 100),
+	} {
+		for block := range blocks {
+			m.routers[7].mustOriginate(fakeBlock(block))
+		}
+		m.run(time.Minute)
+		m.routers[7].kill()
+		before := m.total(updatesSent)
+		m.run(30 * time.Second)
+		cost := float64(m.total(updatesSent)-before) / float64(2*len(m.wires)*blocks)
+		left := m.total(func(s Stats) uint64 { return uint64(s.Routes + s.Repairing) })
+		t.Logf("%s: %.2f updates per direction", name, cost)
+		if cost > 4 || left > 0 {
+			t.Errorf("%s: %.2f updates per direction, and %d routes or repairs are left", name, cost, left)
+		}
+	}
+}
+
+func TestLongThinMeshesRepairInTime(t *testing.T) {
+	for name, m := range map[string]*mesh{"ladder": ladder(t, 80), "ring": longRing(t, 100)} {
+		a := m.routers[0].mustOriginate(fakeBlock(1))
+		m.routers[len(m.routers)/2].mustOriginate(fakeBlock(1))
+		m.run(time.Minute)
+		m.routers[len(m.routers)/2].kill()
+		outages := m.outages(a, time.Minute)
+		t.Logf("%s: the longest outage is %v", name, slices.Max(outages))
+		if slices.Max(outages) > 30*time.Second {
+			t.Errorf("%s: an outage of %v", name, slices.Max(outages))
+		}
+	}
+}
+
+func TestAMuteFriendStallsNobody(t *testing.T) {
+	m := newMesh(t, 1, 6)
+	for i := range 5 {
+		m.join(i, (i+1)%5, 20*ms)
+	}
+	mute := m.join(5, 1, 20*ms).ends[0]
+	a := m.start().routers[0].mustOriginate(fakeBlock(1))
+	m.run(time.Second)
+	mute.silence()
+	r := m.routers[1]
+	for range 8 {
+		m.setCut(m.wires[0], true)
+		m.until(time.Second+m.tuning.patience+200*ms, "the repair", func() bool { return r.reaches(a) != nil })
+		if r.table.Admits(mute.peer.friend, a, Rank{Metric: noRoute}) {
+			t.Fatal("a friend that has not answered is admitted")
+		}
+		m.setCut(m.wires[0], false)
+		m.run(4 * sweepPeriod)
+	}
+}
+
+func TestAFlappingRouteStopsAttractingTraffic(t *testing.T) {
+	m := ring(t, 7)
+	o := signedOrigin(1, 1, 1)
+	a := m.routers[0].mustOriginate(o)
+	m.run(time.Second)
+	liar, victim := m.routers[1].ends[1], m.routers[2]
+	liar.silence()
+	flap := func() {
+		for _, update := range []Message{{ID: 1}, advertisement(1, o, 6)} {
+			if err := liar.inject(update); err != nil {
+				t.Fatal(err)
+			}
+			m.run(300 * ms)
+		}
+	}
+	for range 10 {
+		flap()
+	}
+	m.run(5 * time.Second)
+	m.afterStep = func() {
+		if hops := victim.route(a).Hops; len(hops) == 0 || hops[0].Friend == liar.peer.friend {
+			t.Fatalf("at %v the next hops are %v", m.now, hops)
+		}
+	}
+	before := m.total(updatesSent)
+	for range 500 {
+		flap()
+	}
+	if sent := m.total(updatesSent) - before; sent > 0 {
+		t.Errorf("the flapping caused %d more updates", sent)
+	}
+	m.afterStep = nil
+	m.run(3 * sweepPeriod)
+	if hops := victim.route(a).Hops; hops[0].Friend != liar.peer.friend {
+		t.Errorf("the route is steady again, but the next hops are %v", hops)
+	}
+}
+
+func TestAFlappingLinkIsUsedLastButUsed(t *testing.T) {
+	m := ring(t, 5)
+	a := m.routers[0].mustOriginate(signedOrigin(1, 1, 1))
+	for range 3 {
+		for _, cut := range []bool{true, false} {
+			m.setCut(m.wires[0], cut)
+			m.run(2 * time.Second)
+		}
+	}
+	if path, _ := m.routers[1].path(a); len(path) != 4 {
+		t.Errorf("the path has %d hops, so it takes the flapping link", len(path))
+	}
+	m.setCut(m.wires[4], true)
+	m.awaitRoutes(5*time.Second, a)
+}
