@@ -50,6 +50,7 @@ func leaksCommand() *cobra.Command {
 	flags.DurationVar(&f.Length, "length", 0, "replace the workload's loads and events with this much churn")
 	flags.DurationVar(&f.Uptime, "uptime", 0, "with --length: a router's mean time between failures; 0 for none")
 	flags.DurationVar(&f.Downtime, "downtime", 30*time.Minute, "with --length: how long a failure lasts on average")
+	flags.BoolVar(&f.ClaimLate, "claim-late", false, "claim the blocks one by one during the run, not at the mesh's start")
 	flags.BoolVar(&f.OpenDoors, "open-doors", false, "every observer opens a door")
 	flags.IntVar(&f.Mint, "mint", 0, "every observer also runs this many more doors")
 	flags.BoolVar(&f.Sabotage, "sabotage", false, "observers fail on purpose, half at a time, to force new draws")

@@ -73,6 +73,17 @@ func inOrder(events []workload.Event) []workload.Event {
 	return events
 }
 
+func (p *plan) claimBefore(end workload.Millis, random *rand.Rand) {
+	w := p.w
+	w.Blocks, w.Events = slices.Clone(w.Blocks), slices.Clone(w.Events)
+	for _, block := range p.follow {
+		b := &w.Blocks[block]
+		w.Events = append(w.Events, workload.Event{At: workload.Millis(random.IntN(int(end))), Do: workload.Claim, Block: block, Router: b.Holders[0]})
+		b.Holders = nil
+	}
+	inOrder(w.Events)
+}
+
 // sabotage makes owners leave the observers' guards and heralds while the other half of the observers watch.
 func sabotage(w *workload.Workload) {
 	events, third := slices.Clone(w.Events), w.Duration/3

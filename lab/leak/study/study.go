@@ -32,6 +32,10 @@ type Study struct {
 	// router but the observers fails after Uptime and is back after Downtime, on average.
 	Length, Uptime, Downtime time.Duration
 
+	// ClaimLate has the followed blocks claimed one by one in the first quarter
+	// of the run, each by one holder, and not all at the mesh's start.
+	ClaimLate bool
+
 	// OpenDoors has every observer open a door, and Mint gives each so many more.
 	OpenDoors bool
 	Mint      int
@@ -66,6 +70,11 @@ func (s *Study) plan(base *workload.Workload) *plan {
 	if s.Length > 0 {
 		w.Duration, w.Loads, w.Events = workload.ToMillis(s.Length), nil, s.churn(&w, random)
 	}
+	firstProbe := workload.Millis(0)
+	if s.ClaimLate {
+		firstProbe = w.Duration / 4
+		p.claimBefore(firstProbe, random)
+	}
 	if s.Sabotage {
 		sabotage(&w)
 	}
@@ -76,7 +85,7 @@ func (s *Study) plan(base *workload.Workload) *plan {
 	probing := w
 	for i, coalition := range p.coalitions[slices.Min(s.Shares)] {
 		probing.Observers = coalition
-		p.fetches = append(p.fetches, leak.Probes(&probing, p.follow, s.Probes, 0, w.Duration-workload.ToMillis(fetchDeadline), s.Options.Seed+uint64(i))...)
+		p.fetches = append(p.fetches, leak.Probes(&probing, p.follow, s.Probes, firstProbe, w.Duration-workload.ToMillis(fetchDeadline), s.Options.Seed+uint64(i))...)
 	}
 	slices.SortStableFunc(p.fetches, func(a, b workload.Fetch) int { return int(a.At - b.At) })
 	p.mint(s.Mint)
