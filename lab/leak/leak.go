@@ -39,7 +39,8 @@ type Naming struct {
 	LargestHolder *Share `json:"largest_holder"`
 }
 
-// Scorer pools the trials of several coalitions, or of several runs, for narrower intervals.
+// Scorer pools the trials of several coalitions in one mesh, for narrower intervals.
+// Where they all guess alike, the intervals allow for it.
 type Scorer struct {
 	coalitions int
 	naming     map[string]*[groupCount][]trial
@@ -78,7 +79,7 @@ func Evaluate(w *workload.Workload, addresses []claim.Address, logs []*observe.L
 // other logs. Addresses are by block, and zero for those that were not followed.
 func (s *Scorer) Add(w *workload.Workload, addresses []claim.Address, logs []*observe.Log) {
 	m := friendmap.New(w, node.LinkCost)
-	t := newTruth(w, m, addresses, s.coalitions*len(w.Routers))
+	t := newTruth(w, m, addresses)
 	s.coalitions++
 	logs = slices.DeleteFunc(slices.Clone(logs), func(l *observe.Log) bool { return !slices.Contains(w.Observers, l.Router) })
 	e := analysis.Pool(m, logs, t.addresses)
@@ -101,7 +102,7 @@ func (s *Scorer) Add(w *workload.Workload, addresses []claim.Address, logs []*ob
 	}
 	for name, scores := range e.Ownership(named) {
 		for router, score := range scores {
-			s.owning[name] = append(s.owning[name], scored{t.firstCluster + router, score, t.held[router] > 0})
+			s.owning[name] = append(s.owning[name], scored{router, score, t.held[router] > 0})
 		}
 	}
 	for name, cases := range t.classify(e) {

@@ -18,11 +18,10 @@ type truth struct {
 	isFriend  []bool      // of an observer
 	// How many routers a blind guess picks from.
 	friends, strangers int
-	firstCluster       int // added to router numbers, to keep coalitions apart
 }
 
-func newTruth(w *workload.Workload, m *friendmap.Map, addresses []claim.Address, firstCluster int) *truth {
-	t := &truth{firstCluster: firstCluster, held: map[int]int{}, isFriend: make([]bool, len(w.Routers))}
+func newTruth(w *workload.Workload, m *friendmap.Map, addresses []claim.Address) *truth {
+	t := &truth{held: map[int]int{}, isFriend: make([]bool, len(w.Routers))}
 	colluding := map[int]bool{}
 	for _, o := range w.Observers {
 		colluding[w.Routers[o]] = true
@@ -65,7 +64,7 @@ func (t *truth) naming(guesses analysis.Guesses, into *[groupCount][]trial) {
 		// A group's blind guess knows the group, and so picks among fewer routers.
 		add := func(group, candidates int) {
 			into[group] = append(into[group], trial{
-				cluster: t.firstCluster + holders[0], hit: slices.Contains(holders, guesses[i]), blind: float64(len(holders)) / float64(candidates),
+				cluster: holders[0], hit: slices.Contains(holders, guesses[i]), blind: float64(len(holders)) / float64(candidates),
 			})
 		}
 		everyone := t.friends + t.strangers
@@ -90,7 +89,7 @@ func (t *truth) linking(partners analysis.Guesses) (trials []trial) {
 	for i, holders := range t.holders {
 		if siblings := t.held[holders[0]] - 1; siblings > 0 {
 			hit := partners[i] != analysis.Nobody && slices.Contains(t.holders[partners[i]], holders[0])
-			trials = append(trials, trial{t.firstCluster + holders[0], hit, float64(siblings) / float64(len(t.holders)-1)})
+			trials = append(trials, trial{holders[0], hit, float64(siblings) / float64(len(t.holders)-1)})
 		}
 	}
 	return trials

@@ -43,6 +43,7 @@ type subject struct {
 	lost     []Span     // when it had no route
 	sessions []*observe.Flow
 	router   int // where a door seems to be, or Nobody
+	guard    int // likewise a block's guard, by routing messages alone
 }
 
 // edition is one beacon of a subject.
@@ -58,6 +59,7 @@ type edition struct {
 type hearing struct {
 	observer, friend int32
 	lowest           uint16
+	lowestAt         time.Duration
 	first            *observe.Update // the first with a route
 	saved            time.Duration   // when it first acknowledged the claim
 }
@@ -130,9 +132,11 @@ func (e *Evidence) addHearings(log *observe.Log) {
 		}
 		if u.Form&observe.Routed != 0 {
 			if h.first == nil {
-				h.first, h.lowest = u, u.Metric
+				h.first = u
 			}
-			h.lowest = min(h.lowest, u.Metric)
+			if h.first == u || u.Metric < h.lowest {
+				h.lowest, h.lowestAt = u.Metric, u.At
+			}
 		}
 	}
 }

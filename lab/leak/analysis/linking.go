@@ -7,7 +7,7 @@ import (
 )
 
 // Partners guesses, for each block, another with the same owner. The guesses
-// are indexes of blocks.
+// are indexes of blocks. Call Routing first.
 func (e *Evidence) Partners(traffic *Traffic) map[string]Guesses {
 	changes := each(e.blocks, e.changes)
 	timeline := e.newTimeline(changes)
@@ -26,6 +26,9 @@ func (e *Evidence) Partners(traffic *Traffic) map[string]Guesses {
 			return slices.DeleteFunc(routers, func(r int) bool { return r == Nobody })
 		})),
 		"routing-together": together,
+		"routing-hand-over": sharing(each(e.blocks, func(s *subject) []int {
+			return slices.DeleteFunc([]int{s.guard}, func(r int) bool { return r == Nobody })
+		})),
 		"traffic-leg": sharing(each(traffic.samples, func(samples []sample) (crossings []crossing) {
 			for _, s := range samples {
 				crossings = append(crossings, s.crossing)

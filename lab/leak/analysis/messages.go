@@ -17,8 +17,21 @@ const (
 	featureCount
 )
 
-// FeatureSets names the prefixes of Message.Features that classifiers are tried on.
-var FeatureSets = map[string]int{"form": featureMetric, "form-metric": featureOrder, "form-metric-order": featureCount}
+// FeatureSets names the classifiers. Each gives the features that it sees of a
+// message, or none if it leaves the message out. Whoever is first to tell an
+// observer sends more than those who come later, so form is compared among the first.
+var FeatureSets = map[string]func(*Message) []int{
+	"form":              func(m *Message) []int { return m.ifFirst(featureMetric) },
+	"form-metric":       func(m *Message) []int { return m.ifFirst(featureOrder) },
+	"form-metric-order": func(m *Message) []int { return m.Features[:] },
+}
+
+func (m *Message) ifFirst(features int) []int {
+	if m.Features[featureOrder] > 0 {
+		return nil
+	}
+	return m.Features[:features]
+}
 
 // Message is a friend's first offer of a route under a new beacon.
 type Message struct {

@@ -15,7 +15,8 @@ const tick = 20 * time.Millisecond
 // Routing runs the analyses that use routing messages alone.
 func (e *Evidence) Routing() map[string]Guesses {
 	byTime := newLocator(e.m.Repriced(func(l friendmap.Link) int { return int((l.RTT + tick).Milliseconds() / 2) }), e.observer)
-	guesses := map[string]Guesses{
+	e.locateGuards(byTime)
+	return map[string]Guesses{
 		"routing-lowest": e.vote(func(d *edition) int { return e.leastOf(d, lowestMetric) }),
 		"routing-fit":    e.vote(func(d *edition) int { return d.origin }),
 		"routing-first":  e.vote(func(d *edition) int { return e.leastOf(d, e.sentAt) }),
@@ -24,9 +25,9 @@ func (e *Evidence) Routing() map[string]Guesses {
 		}),
 		"routing-first-saved": e.vote(func(d *edition) int { return e.leastOf(d, func(h *hearing) float64 { return float64(h.saved) }) }),
 		"routing-centre":      each(e.blocks, e.centre),
+		"routing-hand-over":   each(e.blocks, e.besideGuard),
 		"routing-coincidence": e.coincidences(),
 	}
-	return guesses
 }
 
 // vote asks each beacon of a block, and weighs most those that bring a new claim.
