@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/run"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -63,9 +65,19 @@ func (f *runFlags) complete(cmd *cobra.Command) error {
 	return fmt.Errorf("%w: build it with \"go build -o bin/ ./cmd/...\", or name it with --wick", err)
 }
 
+// planObservers draws the blocks that observers attend to, alike on all machines.
+func (f *runFlags) planObservers(blocks, probes int) {
+	w := f.Workload
+	f.Observed = rand.New(rand.NewPCG(f.Seed, 0)).Perm(len(w.Blocks))[:min(max(blocks, 0), len(w.Blocks))]
+	if probes > 0 {
+		f.Probes = leak.Probes(w, f.Observed, probes, 0, w.Duration*9/10, f.Seed)
+	}
+}
+
 func runCommand() *cobra.Command {
 	var f runFlags
 	var hosts, start string
+	var observed, probes int
 	cmd := &cobra.Command{
 		Use:   "run WORKLOAD --out DIR",
 		Short: "Play a workload with real routers, sockets and disks, over shaped links",
@@ -88,6 +100,10 @@ func runCommand() *cobra.Command {
 			if err := f.complete(cmd); err != nil {
 				return err
 			}
+			if len(f.Hosts) > 1 && !cmd.Flags().Changed("observe") {
+				observed = 0
+			}
+			f.planObservers(observed, probes)
 			if err = run.Play(cmd.Context(), f.Options); len(f.Hosts) > 1 {
 				fmt.Fprintln(cmd.ErrOrStderr(), "gather every machine's folder, then run: wick-lab report DIR...")
 				return err
@@ -102,6 +118,8 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&hosts, "hosts", "", "all machines of the run, as HOST[:PORT],... (default port "+defaultPort+")")
 	flags.IntVar(&f.Index, "index", 0, "this machine's place in --hosts, from 0")
 	flags.StringVar(&start, "start", "", "when routers start, in Unix seconds or RFC 3339 (default: once all machines are prepared)")
+	flags.IntVar(&observed, "observe", 1500, "observers keep logs about this many blocks (with --hosts, none unless given)")
+	flags.IntVar(&probes, "probe", 0, "observers also fetch each of those blocks this many times")
 	_ = cmd.MarkFlagRequired("out") // the flag exists
 	return cmd
 }

@@ -172,6 +172,10 @@ func (j *judge) lostClaims(c claimRecords) (lost []int) {
 	for _, step := range j.steps {
 		final.Apply(step)
 	}
+	// The claims of time 0 are known to have been saved only if the warm-up ended well.
+	allSaved := !slices.ContainsFunc(gather(j.run, func(r *record.Journal) []record.Startup { return r.Startups }),
+		func(s record.Startup) bool { return s.Ready == record.Never })
+	savedAtZero := func(block int) bool { return allSaved && len(j.w.Blocks[block].Holders) > 0 }
 	for block, views := range c.views[j.w.Duration] {
 		best := bestClaim(views)
 		vanished := func(s record.Saved) bool {
@@ -179,14 +183,14 @@ func (j *judge) lostClaims(c claimRecords) (lost []int) {
 			hidden := !final.Running(s.Router) && slices.ContainsFunc(ends[s.Router], func(e workload.End) bool { return !final.Running(e.Friend) })
 			return s.At <= j.w.Duration && compareClaims(best, s.Claim) < 0 && !hidden
 		}
-		if slices.ContainsFunc(c.saved[block], vanished) || best.Hash == "" && len(j.w.Blocks[block].Holders) > 0 {
+		if slices.ContainsFunc(c.saved[block], vanished) || best.Hash == "" && savedAtZero(block) {
 			lost = append(lost, block)
 		}
 	}
 	missing := map[int]int{}
 	for _, census := range c.censuses {
 		for _, block := range census.Missing {
-			if missing[block]++; missing[block] == len(c.censuses) && len(j.w.Blocks[block].Holders) > 0 {
+			if missing[block]++; missing[block] == len(c.censuses) && savedAtZero(block) {
 				lost = append(lost, block)
 			}
 		}

@@ -28,8 +28,8 @@ type Options struct {
 
 	Warmup time.Duration // the longest wait for the mesh to be ready
 	Settle time.Duration // from ready to time 0
-	// Record is the share of blocks about which observers keep records. At 0 they are ordinary routers.
-	Record   float64
+	// Observed lists the blocks about which observers keep logs. With none, they are ordinary routers.
+	Observed []int
 	Probes   []workload.Fetch // made besides the workload's own, and not scored
 	Progress io.Writer
 }

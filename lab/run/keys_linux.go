@@ -27,9 +27,6 @@ func newKeys(seed uint64, blocks int) *keys {
 	return k
 }
 
-// Addresses lists the addresses that the blocks have in a run with that seed.
-func Addresses(seed uint64, blocks int) []claim.Address { return newKeys(seed, blocks).addresses }
-
 func (k *keys) derive(label string, number int) [32]byte {
 	return claim.Derive(k.root, label, binary.BigEndian.AppendUint64(nil, uint64(number)))
 }

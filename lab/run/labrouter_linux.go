@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
@@ -17,15 +19,27 @@ import (
 	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/internal/session"
 	"lanternwick.org/wick/lab/forge"
+	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/workload"
 )
 
-const rolePoll = 200 * time.Millisecond
+const (
+	rolePoll       = 200 * time.Millisecond
+	dismissalLimit = 5 * time.Second
+)
 
 // role is the file that tells a lab-built router what to do besides routing.
 type role struct {
-	Dir     string
-	Forging []forgery
+	Dir       string
+	Forging   []forgery
+	Observing *observation
+}
+
+type observation struct {
+	Out     string
+	Router  int
+	Friends []int // in the order they were added
+	Blocks  []claim.Address
 }
 
 type forgery struct {
@@ -54,11 +68,36 @@ func readRole(path string) (r role, err error) {
 // commandLine starts the unmodified wick, unless the router has a role.
 func (r *router) commandLine() ([]string, error) {
 	forges := slices.ContainsFunc(r.m.w.Events, func(e workload.Event) bool { return e.Do == workload.Forge && e.Router == r.id })
-	if !forges {
+	if len(r.m.Observed) > 0 && slices.Contains(r.m.w.Observers, r.id) {
+		r.role.Observing = r.observation()
+	} else if !forges {
 		return []string{r.m.Wick, "run", "--dir", r.dir}, nil
 	}
 	r.role.Dir = r.dir
 	return append(slices.Clone(r.m.LabRouter), r.rolePath()), r.writeRole()
+}
+
+func (r *router) observation() *observation {
+	o := &observation{Out: r.m.Out, Router: r.id}
+	for _, end := range r.m.ends[r.id] {
+		o.Friends = append(o.Friends, end.Friend)
+	}
+	for _, block := range r.m.Observed {
+		o.Blocks = append(o.Blocks, r.m.keys.addresses[block])
+	}
+	return o
+}
+
+// writeManifest tells the reader of the observers' logs which block is which, and when time 0 was.
+func (m *machine) writeManifest() error {
+	if len(m.Observed) == 0 || len(m.w.Observers) == 0 {
+		return nil
+	}
+	manifest := observe.Manifest{Addresses: make([]claim.Address, len(m.w.Blocks)), Zero: time.Duration(m.timeOf(0).UnixNano())}
+	for _, block := range m.Observed {
+		manifest.Addresses[block] = m.keys.addresses[block]
+	}
+	return manifest.Write(m.Out)
 }
 
 func (r *router) forge(ctx context.Context, block int) error {
@@ -73,7 +112,8 @@ func (r *router) forge(ctx context.Context, block int) error {
 // labRouter is the shipped daemon with the lab's hooks. Its fields are used under the daemon's lock.
 type labRouter struct {
 	role
-	forger *forge.Forger
+	forger   *forge.Forger
+	recorder *observe.Recorder // nil unless it observes
 }
 
 // ServeLabRouter runs an observer or forger, whose role is in the file.
@@ -81,6 +121,15 @@ func ServeLabRouter(ctx context.Context, rolePath string) (err error) {
 	l := new(labRouter)
 	if l.role, err = readRole(rolePath); err != nil {
 		return err
+	}
+	if l.Observing != nil {
+		log, err := observe.CreateLog(l.Observing.Out, l.Observing.Router)
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		l.recorder = l.Observing.newRecorder(log)
+		defer l.recorder.Close()
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -95,11 +144,30 @@ func ServeLabRouter(ctx context.Context, rolePath string) (err error) {
 
 func (l *labRouter) configure(config *node.Config) {
 	l.forger = forge.Attach(config, l.serveFooled)
+	if l.recorder != nil {
+		// The node's clock began a moment ago, and logs are in Unix time. follow corrects the moment.
+		l.recorder.Offset = time.Duration(time.Now().UnixNano())
+		l.recorder.Attach(config)
+	}
+}
+
+func (o *observation) newRecorder(log io.Writer) *observe.Recorder {
+	followed := map[claim.Address]bool{}
+	for _, block := range o.Blocks {
+		followed[block] = true
+	}
+	return observe.New(observe.Config{Router: o.Router, Friends: o.Friends, Out: log, Follow: func(a claim.Address) bool { return followed[a] }})
 }
 
 func (l *labRouter) follow(ctx context.Context, d *daemon.Daemon, rolePath string) error {
+	if l.recorder != nil {
+		d.With(func(now time.Duration, _ *node.Node) { l.recorder.Offset = time.Duration(time.Now().UnixNano()) - now })
+	}
 	for sleepUntil(ctx, time.Now().Add(rolePoll)) == nil {
 		latest, err := readRole(rolePath)
+		if err == nil && l.recorder != nil {
+			err = l.recorder.Flush()
+		}
 		if err != nil {
 			return err
 		}
@@ -138,4 +206,17 @@ func (l *labRouter) serveFooled(s *session.Stream) {
 		}()
 	}
 	s.Notify()
+}
+
+// closeLog ends an observer in good order, so that it logs the flows that are still open.
+func (r *router) closeLog() error {
+	p := r.running()
+	if p == nil || r.role.Observing == nil {
+		return nil
+	}
+	p.dismissed.Store(true)
+	defer time.AfterFunc(dismissalLimit, p.kill).Stop()
+	err := p.os.Signal(syscall.SIGTERM)
+	<-p.exited
+	return err
 }

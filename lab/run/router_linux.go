@@ -34,7 +34,6 @@ type router struct {
 	control     control.Client
 	firstBlocks []int
 	process     atomic.Pointer[process] // the latest, which may have ended
-	starts      int
 	role        role
 
 	mu       sync.Mutex
@@ -44,13 +43,14 @@ type router struct {
 
 // process is a router from one start to its end.
 type process struct {
-	ctx    context.Context // ends with it
-	kill   context.CancelFunc
-	os     *os.Process
-	exited chan struct{}
-	paused atomic.Bool
-	health atomic.Pointer[health] // nil until it first answers
-	billed usage                  // already in a sample
+	ctx       context.Context // ends with it
+	kill      context.CancelFunc
+	os        *os.Process
+	exited    chan struct{}
+	paused    atomic.Bool
+	dismissed atomic.Bool            // asked to end
+	health    atomic.Pointer[health] // nil until it first answers
+	billed    usage                  // already in a sample
 }
 
 func newRouter(m *machine, id int) *router {
@@ -116,13 +116,12 @@ func (r *router) start(ctx context.Context) error {
 		return err
 	}
 	p.os = cmd.Process
-	r.starts++
 	r.process.Store(p)
 	r.m.tasks.Go(func() { r.watch(p) })
 	r.m.tasks.Go(func() {
 		defer close(p.exited)
 		defer p.kill()
-		if err := cmd.Wait(); p.ctx.Err() == nil {
+		if err := cmd.Wait(); p.ctx.Err() == nil && !p.dismissed.Load() {
 			r.reportCrash(err)
 		}
 	})

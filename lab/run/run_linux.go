@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/place"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/shape"
@@ -58,6 +59,9 @@ func Play(ctx context.Context, options Options) (err error) {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(m.Disks)) }()
+	}
+	if err := observe.Clear(m.Out); err != nil {
+		return err
 	}
 	m.plan()
 	header := record.Header{
@@ -121,7 +125,13 @@ func (m *machine) play(ctx context.Context) (err error) {
 	if err := m.warmUp(ctx); err != nil {
 		return err
 	}
-	return m.playTimeline(ctx)
+	if err := m.writeManifest(); err != nil {
+		return err
+	}
+	if err := m.playTimeline(ctx); err != nil {
+		return err
+	}
+	return m.eachRouter((*router).closeLog)
 }
 
 // reservePort holds a port on 127.0.0.1, so that nothing else is given it, on any address.

@@ -5,14 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )
 
 // probeDeadline applies to fetches that belong to no load.
-const probeDeadline = 10 * time.Second
+const probeDeadline workload.Millis = 10_000
 
 // player goes through the events and this machine's fetches in order.
 type player struct {
@@ -81,16 +80,16 @@ func (p *player) step(ctx context.Context, e workload.Event) {
 }
 
 func (p *player) fetch(ctx context.Context, f workload.Fetch) {
-	if !p.state.Running(f.Client) || sleepUntil(ctx, p.timeOf(f.At)) != nil {
-		return
-	}
 	deadline := probeDeadline
 	if f.Load >= 0 {
-		deadline = p.w.Loads[f.Load].Deadline.Duration()
+		deadline = p.w.Loads[f.Load].Deadline
+	}
+	if !p.state.Running(f.Client) || p.history.FoolsItself(f, f.At+deadline) || sleepUntil(ctx, p.timeOf(f.At)) != nil {
+		return
 	}
 	p.pending.Go(func() {
 		count := func(bytes int) { p.received.Add(int64(bytes)) }
-		result := newReader(f, p.timeOf(f.At), p.routers[f.Client].address().String(), p.keys.addresses[f.Block].Host(), count).fetch(ctx, deadline)
+		result := newReader(f, p.timeOf(f.At), p.routers[f.Client].address().String(), p.keys.addresses[f.Block].Host(), count).fetch(ctx, deadline.Duration())
 		p.journal.Add(result)
 		p.done.Add(1)
 		if result.Wait == record.Never && f.Load >= 0 && p.history.Scored(f) {

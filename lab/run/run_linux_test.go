@@ -1,0 +1,230 @@
+package run
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/daemon"
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/lab/observe"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/report"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// programs holds wick, and this test under two further names.
+var programs string
+
+const (
+	labRouterName = "lab-router"
+	gullibleName  = "gullible-wick"
+)
+
+func TestMain(m *testing.M) {
+	var err error
+	switch filepath.Base(os.Args[0]) {
+	case labRouterName:
+		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		err = ServeLabRouter(ctx, os.Args[1])
+	case gullibleName:
+		err = gullibleWick()
+	default:
+		err = buildAndTest(m)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func buildAndTest(m *testing.M) (err error) {
+	if programs, err = os.MkdirTemp("", "programs"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(programs)) }()
+	if output, err := exec.Command("go", "build", "-o", programs, "../../cmd/wick").CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	self, err := os.Executable()
+	err = errors.Join(err, os.Symlink(self, filepath.Join(programs, labRouterName)), os.Symlink(self, filepath.Join(programs, gullibleName)))
+	if err == nil && m.Run() != 0 {
+		return errors.New("tests failed")
+	}
+	return err
+}
+
+type believesAnything struct{ route.Signatures }
+
+func (believesAnything) Signed(claim.Network, *route.Record) bool { return true }
+
+// gullibleWick is wick with a planted fault: its router checks no signatures.
+func gullibleWick() error {
+	if os.Args[1] != "run" {
+		return syscall.Exec(filepath.Join(filepath.Dir(os.Args[0]), "wick"), os.Args, os.Environ())
+	}
+	return daemon.Run(context.Background(), os.Args[3], daemon.Options{Configure: func(c *node.Config) { c.Verifier = believesAnything{} }})
+}
+
+// ring is eight routers, each a friend of the two nearest on either side. Block i is held by router i,
+// and block 4 is unclaimed.
+func ring(duration workload.Millis, events ...workload.Event) *workload.Workload {
+	w := &workload.Workload{
+		Format: workload.Version, Name: "ring", Duration: duration, Routers: []int{0, 1, 2, 3, 4, 5, 3, 0}, Observers: []int{5}, Events: events,
+		Blocks: []workload.Block{{Services: 2, Holders: []int{0, 7}}, {Services: 1, Holders: []int{1}}, {Services: 2, Holders: []int{2}}, {Services: 1, Holders: []int{3}}, {Services: 1}},
+		Loads: []workload.Load{{
+			Name: "main", End: duration / 2, PerS: 20, Blocks: workload.BlockRange{Count: 5}, Sizes: []workload.Size{{Bytes: 51200, Weight: 1}},
+			Deadline: duration / 2, Seed: 1,
+		}},
+	}
+	way := workload.Direction{DelayUS: 3000, JitterUS: 500, LossPPM: 1000, RateKbit: 100_000}
+	for a := range w.Routers {
+		for _, b := range []int{(a + 1) % 8, (a + 2) % 8} {
+			w.Links = append(w.Links, workload.Link{A: min(a, b), B: max(a, b), AToB: way, BToA: way})
+		}
+	}
+	return w
+}
+
+func optionsFor(t *testing.T, w *workload.Workload, wick string) Options {
+	return Options{
+		Workload: w, Out: t.TempDir(), Disks: t.TempDir(), Wick: filepath.Join(programs, wick), Observed: []int{1, 2},
+		LabRouter: []string{filepath.Join(programs, labRouterName)}, Seed: 1, Warmup: time.Minute, Progress: t.Output(),
+	}
+}
+
+func freeAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp4", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func expectNoProcessUses(t *testing.T, dir string) {
+	t.Helper()
+	paths, _ := filepath.Glob("/proc/*/cmdline")
+	for _, path := range paths {
+		if line, _ := os.ReadFile(path); bytes.Contains(line, []byte(dir)) {
+			t.Errorf("left behind: %q", line)
+		}
+	}
+}
+
+func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
+	t.Parallel()
+	w := ring(24_000,
+		workload.Event{At: 100, Do: workload.Forge, Block: 0, Router: 4},
+		workload.Event{At: 200, Do: workload.Kill, Router: 1},
+		workload.Event{At: 200, Do: workload.Kill, Router: 2},
+		workload.Event{At: 300, Do: workload.Pause, Router: 5},
+		workload.Event{At: 400, Do: workload.Cut, Link: 14, From: new(7)},
+		workload.Event{At: 1000, Do: workload.Restart, Router: 1, Disk: workload.DiskOld},
+		workload.Event{At: 1000, Do: workload.Restart, Router: 2, Disk: workload.DiskEmpty},
+		workload.Event{At: 2000, Do: workload.Resume, Router: 5},
+		workload.Event{At: 2000, Do: workload.Restore, Link: 14},
+		workload.Event{At: 2000, Do: workload.Kill, Router: 4},
+		workload.Event{At: 2100, Do: workload.Claim, Block: 4, Router: 4},
+		workload.Event{At: 2200, Do: workload.Restart, Router: 4, Disk: workload.DiskKept},
+		workload.Event{At: 2500, Do: workload.Flap, Router: 7, Down: 500, Up: 500, Count: 1},
+		workload.Event{At: 3000, Do: workload.Partition, Side: []int{0, 1, 2, 3}},
+		workload.Event{At: 3100, Do: workload.Rival, Block: 3, Router: 6},
+		workload.Event{At: 4000, Do: workload.Heal})
+	if err := w.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	hosts := []string{freeAddress(t), freeAddress(t)}
+	var machines errgroup.Group
+	var outs, disks []string
+	for index := range hosts {
+		options := optionsFor(t, w, "wick")
+		options.Hosts, options.Index = hosts, index
+		outs, disks = append(outs, options.Out), append(disks, options.Disks)
+		machines.Go(func() error { return Play(t.Context(), options) })
+	}
+	if err := machines.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	records, err := record.Read(outs...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := report.Build(records)
+	if main := r.Loads["main"]; r.Err() != nil || main.Scored < 100 || main.Failed > 0 || main.Skipped == 0 {
+		t.Errorf("verdict %v; fetches %+v; the slowest %+v", r.Err(), main, r.Slow.Worst[:3])
+	}
+	if p := r.Packets; r.ClaimsSaved.Scored != 3 || r.LostClaims == nil || *r.Updates == 0 || p.Cut == 0 || p.Lost == 0 || p.RemoteHeard == 0 {
+		t.Errorf("%d claims saved, want the new, the rival and the repeated one; packets %+v", r.ClaimsSaved.Scored, p)
+	}
+	if _, logs, err := observe.Load(outs...); err != nil || len(logs) != 1 || len(logs[0].Updates) == 0 {
+		t.Errorf("the observer left %d logs (%v)", len(logs), err)
+	}
+	for _, dir := range disks {
+		expectNoProcessUses(t, dir)
+	}
+}
+
+func TestForgerFoolsRoutersThatCheckNothingAndIsCaught(t *testing.T) {
+	t.Parallel()
+	options := optionsFor(t, ring(10_000, workload.Event{Do: workload.Forge, Block: 1, Router: 4}), gullibleName)
+	if err := Play(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+	r, err := report.Write(options.Out)
+	if err != nil || r.Misdelivered == 0 || !strings.Contains(fmt.Sprint(r.Err()), "reached router 4") {
+		t.Errorf("error %v, verdict %v", err, r.Err())
+	}
+}
+
+func TestInterruptedRunLeavesARecordAndNoProcess(t *testing.T) {
+	t.Parallel()
+	options := optionsFor(t, ring(60_000), "wick")
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if err := Play(ctx, options); err == nil {
+		t.Error("no error")
+	}
+	if r, err := report.Write(options.Out); err != nil || len(r.Trouble) == 0 {
+		t.Errorf("error %v, or no trouble reported", err)
+	}
+	expectNoProcessUses(t, options.Disks)
+}
+
+func TestReaderNoticesAnyWrongByte(t *testing.T) {
+	f := workload.Fetch{ID: 9, Block: 2, Service: 1, Bytes: 100_000}
+	content := func(block, service, id int) []byte {
+		data, _ := io.ReadAll(io.LimitReader(document(block, service, id), int64(f.Bytes)))
+		return data
+	}
+	right := content(2, 1, 9)
+	lastFlipped := slices.Clone(right)
+	lastFlipped[f.Bytes-1] ^= 1
+	for name, c := range map[string]struct {
+		body []byte
+		want error
+	}{
+		"right": {right, nil}, "short": {right[1:], errWrongBytes}, "cut": {right[:500], io.EOF}, "flipped": {lastFlipped, errWrongBytes},
+		"other block": {content(3, 1, 9), errWrongBytes}, "other service": {content(2, 0, 9), errWrongBytes}, "other fetch": {content(2, 1, 8), errWrongBytes},
+	} {
+		if err := newReader(f, time.Now(), "", "", func(int) {}).compare(bytes.NewReader(c.body)); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
