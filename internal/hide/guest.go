@@ -45,9 +45,10 @@ type tether struct {
 	onward *line // when guarding
 
 	// When heralding:
-	block    claim.Address
-	flags    byte
-	failedAt time.Duration
+	block     claim.Address
+	flags     byte
+	failedAt  time.Duration
+	withdraws *withdrawal
 }
 
 // visit serves one leg of a guest.

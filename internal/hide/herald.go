@@ -39,7 +39,12 @@ type herald struct {
 	changed  []claim.Address
 	checking sched.Task
 	resuming sched.Task
+	// withdrawn outranks the older hand-overs that guards repeat after a restart.
+	withdrawn map[withdrawal]*tether
 }
+
+// withdrawal names the claim and beacon of a block that was given up.
+type withdrawal struct{ claim, beacon claim.Hash }
 
 // duty is one block that this router originates.
 type duty struct {
@@ -53,7 +58,7 @@ type duty struct {
 }
 
 func (hd *herald) init(h *Hider) {
-	hd.h, hd.duties = h, map[claim.Address]*duty{}
+	hd.h, hd.duties, hd.withdrawn = h, map[claim.Address]*duty{}, map[withdrawal]*tether{}
 	hd.checking.Run, hd.resuming.Run = hd.check, hd.resume
 }
 
@@ -67,14 +72,15 @@ func (hd *herald) take(t *tether, sealed []byte) {
 		return
 	}
 	block, hash := o.Claim.Address(h.Network), o.Claim.Hash()
-	d := hd.duties[block]
+	d, name := hd.duties[block], withdrawal{hash, o.Beacon.Hash()}
 	if o.Flags&flagWithdraw != 0 {
+		hd.withdrawn[name], t.withdraws = t, &name
 		if d != nil && d.claim == hash {
 			hd.end(block)
 		}
 		return
 	}
-	if h.Table.Originate(h.now(), claim.Origin{Claim: o.Claim, Beacon: o.Beacon, Metric: int(o.Metric), Token: o.Token}) != nil {
+	if hd.withdrawn[name] != nil || h.Table.Originate(h.now(), claim.Origin{Claim: o.Claim, Beacon: o.Beacon, Metric: int(o.Metric), Token: o.Token}) != nil {
 		return
 	}
 	if d == nil || d.claim != hash {
@@ -89,6 +95,9 @@ func (hd *herald) take(t *tether, sealed []byte) {
 }
 
 func (hd *herald) release(t *tether) {
+	if t.withdraws != nil && hd.withdrawn[*t.withdraws] == t {
+		delete(hd.withdrawn, *t.withdraws)
+	}
 	if d := hd.duties[t.block]; d != nil {
 		d.tethers = slices.DeleteFunc(d.tethers, func(other *tether) bool { return other == t })
 		if d.own && len(d.tethers) == 0 {
