@@ -15,20 +15,20 @@ import (
 
 const usage = `usage: router [flags] transit|mesh wick|babeld|yggdrasil
 
-transit  one stream, then 500 messages a second, along a chain of four routers
+transit  500 messages a second, then TCP streams, through two transit routers
 mesh     cold start, idle cost and repair on a random graph; for wick, also
          a new router, a restart, claim and status
 `
 
 type options struct {
-	wick            string
-	firstCPU, cpus  int
-	routers, blocks int
-	legs, mtu       int
-	hello           float64
-	offload         bool
-	seed            uint64
-	idle, limit     time.Duration
+	wick               string
+	firstCPU, cpus     int
+	routers, blocks    int
+	legs, mtu, streams int
+	hello              float64
+	offload            bool
+	seed               uint64
+	idle, limit        time.Duration
 }
 
 func main() {
@@ -39,6 +39,7 @@ func main() {
 	flag.IntVar(&o.routers, "routers", 60, "routers in the mesh")
 	flag.IntVar(&o.blocks, "blocks", 25000, "blocks, or babeld's prefixes, in the mesh")
 	flag.IntVar(&o.legs, "legs", 2, "legs of wick's blocks in the mesh")
+	flag.IntVar(&o.streams, "streams", 1, "streams in transit, each with a sender and a receiver of its own")
 	flag.IntVar(&o.mtu, "mtu", 65535, "MTU of Yggdrasil's interface")
 	flag.Float64Var(&o.hello, "hello", 1, "babeld's hello interval, in seconds")
 	flag.BoolVar(&o.offload, "offload", true, "let links pass runs of packets whole, as a network card does")
@@ -57,7 +58,7 @@ func main() {
 	contender := map[string]newContender{
 		"wick": newWick, "babeld": newBabeld, "yggdrasil": newYggdrasil,
 	}[flag.Arg(1)]
-	if scenario == nil || contender == nil || flag.NArg() != 2 || o.routers < 10 || o.blocks < o.routers || o.cpus < 1 {
+	if scenario == nil || contender == nil || flag.NArg() != 2 || o.routers < 10 || o.blocks < o.routers || min(o.cpus, o.streams) < 1 {
 		flag.Usage()
 		os.Exit(2)
 	}

@@ -3,24 +3,34 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const transitTime = 5 * time.Second
 
-// measureTransit sends from one end of a chain of four routers to the other.
-// Each has a processor of its own, and the second is the one measured.
+// Routers 0 and 1 are the transit routers. Stream i runs from router 2+2i, through both, to router 3+2i.
+func senderOf(stream int) int   { return 2 + 2*stream }
+func receiverOf(stream int) int { return 3 + 2*stream }
+
+// measureTransit gives each router a processor of its own.
 func measureTransit(ctx context.Context, o options, newContender newContender) error {
-	const first, transit, last = 0, 1, 3
-	o.routers, o.blocks, o.legs = 4, 4, 0
-	t, err := newTestbed(o.routers, []link{{0, 1}, {1, 2}, {2, 3}}, func(r int) string { return strconv.Itoa(o.firstCPU + r) })
+	o.routers, o.blocks, o.legs = 2+2*o.streams, 2+2*o.streams, 0
+	links := []link{{0, 1}}
+	for i := range o.streams {
+		links = append(links, link{0, senderOf(i)}, link{1, receiverOf(i)})
+	}
+	t, err := newTestbed(o.routers, links, func(r int) string { return strconv.Itoa(o.firstCPU + r) })
 	if err != nil {
 		return err
 	}
 	defer t.close()
-	for i := 0; i < len(t.links) && !o.offload; i++ {
-		if err := t.bothEnds(t.links[i], "ethtool -K LINK tso off tx-udp-segmentation off"); err != nil {
+	for i := 0; i < len(links) && !o.offload; i++ {
+		if err := t.bothEnds(links[i], "ethtool -K LINK tso off tx-udp-segmentation off"); err != nil {
 			return err
 		}
 	}
@@ -29,61 +39,80 @@ func measureTransit(ctx context.Context, o options, newContender newContender) e
 		return err
 	}
 	routers, err := startAll(c, o.routers)
+	if err == nil {
+		err = measureTrickle(ctx, o, c, routers[0])
+	}
 	if err != nil {
 		return err
 	}
+	return measureStreams(o, t, c, routers)
+}
 
-	p := &probes{contender: c, interval: time.Second / 500, size: 1200, pairs: []pair{{from: first, to: last}}}
-	probing, stopProbing := context.WithCancel(ctx)
-	defer stopProbing()
-	if err := c.receive(probing, last, p.arrived); err != nil {
+// measureTrickle finds the cost of a message when each one wakes the router.
+func measureTrickle(ctx context.Context, o options, c contender, transit *process) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	p := &probes{contender: c, interval: time.Second / 500, size: 1200, pairs: []pair{{from: senderOf(0), to: receiverOf(0)}}}
+	if err := c.receive(ctx, receiverOf(0), p.arrived); err != nil {
 		return err
 	}
-	p.send(probing)
+	p.send(ctx)
 	if err := poll(ctx, "a path", o.limit, p.allArrive); err != nil {
 		return err
 	}
 	p.take()
-	before := routers[transit].cpu()
+	before := transit.cpu()
 	if err := sleep(ctx, transitTime); err != nil {
 		return err
 	}
 	_, messages := p.take()
-	report("transit, 500 messages a second", (routers[transit].cpu()-before).Seconds()*1e6/float64(messages), "µs each")
-	stopProbing()
+	report("transit, 500 messages a second", (transit.cpu()-before).Seconds()*1e6/float64(messages), "µs each")
+	return nil
+}
 
-	host, err := c.iperfHost(first, last)
-	if err != nil {
-		return err
-	}
-	server, err := t.start(last, "", "iperf3", "--server")
-	if err == nil {
-		err = server.awaitListening(iperfPort)
-	}
-	if err != nil {
-		return err
+func measureStreams(o options, t *testbed, c contender, routers []*process) error {
+	hosts := make([]string, o.streams)
+	for i := range hosts {
+		server, err := t.start(receiverOf(i), "", "iperf3", "--server")
+		if err == nil {
+			err = server.awaitListening(iperfPort)
+		}
+		if err == nil {
+			hosts[i], err = c.iperfHost(senderOf(i), receiverOf(i))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	var used []time.Duration
 	for _, r := range routers {
 		used = append(used, r.cpu())
 	}
-	text, err := t.run(first, "", "iperf3", "--json", "--client", host, "--time", strconv.Itoa(int(transitTime.Seconds())))
-	if err != nil {
-		return err
-	}
-	var result struct {
+	results := make([]struct {
 		End struct {
 			Received struct{ Bytes, Seconds float64 } `json:"sum_received"`
 		}
+	}, o.streams)
+	var clients errgroup.Group
+	for i, host := range hosts {
+		clients.Go(func() error {
+			text, err := t.run(senderOf(i), "", "iperf3", "--json", "--client", host, "--time", fmt.Sprint(transitTime.Seconds()))
+			return errors.Join(err, json.Unmarshal([]byte(text), &results[i]))
+		})
 	}
-	if err := json.Unmarshal([]byte(text), &result); err != nil {
+	if err := clients.Wait(); err != nil {
 		return err
 	}
-	gigabytes := result.End.Received.Bytes / 1e9
-	report("one stream", 8*gigabytes/result.End.Received.Seconds, "Gbit/s")
-	for r, role := range []string{"sender", "first transit router", "second transit router", "receiver"} {
-		report("processor time, "+role, (routers[r].cpu()-used[r]).Seconds()/gigabytes, "s/GB")
+	var gigabytes, rate float64
+	for _, result := range results {
+		gigabytes += result.End.Received.Bytes / 1e9
+		rate += result.End.Received.Bytes / 1e9 * 8 / result.End.Received.Seconds
 	}
+	report("all streams", rate, "Gbit/s")
+	perGB := func(r int, gigabytes float64) float64 { return (routers[r].cpu() - used[r]).Seconds() / gigabytes }
+	report("processor time, transit", (perGB(0, gigabytes)+perGB(1, gigabytes))/2, "s/GB")
+	report("processor time, sender", perGB(senderOf(0), results[0].End.Received.Bytes/1e9), "s/GB")
+	report("processor time, receiver", perGB(receiverOf(0), results[0].End.Received.Bytes/1e9), "s/GB")
 	return nil
 }
 
