@@ -58,7 +58,7 @@ type transfer struct {
 	offer, offerToOther *session // the follower's, unconfirmed: for the present incarnation, and for any other
 
 	sent         ring[sentPacket] // by packet number
-	outgoing     ring[*segment]   // by payload number; nil once acknowledged
+	outgoing     ring[segment]    // by payload number; zero once acknowledged
 	resend       ring[uint64]
 	inFlight     int
 	acked        uint64 // one above the largest packet number acknowledged
@@ -69,7 +69,7 @@ type transfer struct {
 	waitingSince time.Duration
 	lastData     time.Duration
 
-	incoming ring[*segment] // by payload number; nil until received
+	incoming ring[segment] // by payload number; zero until received
 	held     int
 	lastHeld time.Duration
 

@@ -82,12 +82,11 @@ func (p *peer) receiveData(now time.Duration, f *frame) {
 		return
 	}
 	for in.end <= n {
-		in.push(nil)
+		in.push(segment{})
 	}
-	s := *in.at(n)
-	if s == nil {
-		s = newSegment(f.size, partsOf(f.size))
-		*in.at(n) = s
+	s := in.at(n)
+	if s.data == nil {
+		*s = newSegment(f.size)
 		p.countHeld(1)
 		p.lastHeld = now
 	}
@@ -104,11 +103,11 @@ func (p *peer) receiveData(now time.Duration, f *frame) {
 }
 
 func (p *peer) deliverHeld(now time.Duration) {
-	for in := &p.incoming; p.begun && in.len() > 0 && *in.front() != nil && (*in.front()).missing == 0; {
+	for in := &p.incoming; p.begun && in.len() > 0 && in.front().data != nil && in.front().missing == 0; {
 		s := in.pop()
 		p.countHeld(-1)
 		p.endpoint.handler.Deliver(now, p.id, s.payload())
-		segmentPool.Put(s)
+		s.release()
 	}
 }
 

@@ -43,10 +43,10 @@ func (p *peer) tailTimeout() time.Duration {
 }
 
 func (p *peer) unacknowledged(sequence uint64) *segment {
-	if !p.outgoing.has(sequence) {
+	if !p.outgoing.has(sequence) || p.outgoing.at(sequence).data == nil {
 		return nil
 	}
-	return *p.outgoing.at(sequence)
+	return p.outgoing.at(sequence)
 }
 
 func (p *peer) receiveAck(now time.Duration, a *ack) {
@@ -100,9 +100,8 @@ func (p *peer) acknowledged(now time.Duration, number uint64) {
 	if s.missing &^= record.parts; s.missing != 0 {
 		return
 	}
-	segmentPool.Put(s)
-	*p.outgoing.at(record.sequence) = nil
-	for p.outgoing.len() > 0 && *p.outgoing.front() == nil {
+	s.release()
+	for p.outgoing.len() > 0 && p.outgoing.front().data == nil {
 		p.outgoing.pop()
 	}
 }

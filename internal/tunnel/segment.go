@@ -16,23 +16,27 @@ type partSet uint8
 
 func partsOf(size int) partSet { return 1<<((size+partSize-1)/partSize) - 1 }
 
-// segment stores a payload that awaits acknowledgement or delivery.
+// segment is a payload that awaits acknowledgement or delivery, or the zero
+// value. Its bytes lie elsewhere, so that an acknowledgement need not fetch them into the cache.
 type segment struct {
+	data    *[maxPayload]byte
+	packet  uint64 // the number of the packet that first carried it
 	size    int
 	missing partSet // not yet acknowledged, or not yet received
 	lost    partSet // to be sent again
 	losses  uint8
-	packet  uint64 // the number of the packet that first carried it
-	data    [maxPayload]byte
 }
 
-// Segments are pooled over all tunnels, so that an idle tunnel holds none.
-var segmentPool = sync.Pool{New: func() any { return new(segment) }}
+// Memory is pooled over all tunnels, so that an idle tunnel holds none.
+var payloadPool = sync.Pool{New: func() any { return new([maxPayload]byte) }}
 
-func newSegment(size int, missing partSet) *segment {
-	s := segmentPool.Get().(*segment)
-	s.size, s.missing, s.lost, s.losses = size, missing, 0, 0
-	return s
+func newSegment(size int) segment {
+	return segment{data: payloadPool.Get().(*[maxPayload]byte), size: size, missing: partsOf(size)}
+}
+
+func (s *segment) release() {
+	payloadPool.Put(s.data)
+	*s = segment{}
 }
 
 func (s *segment) payload() []byte { return s.data[:s.size] }

@@ -98,7 +98,7 @@ func (p *peer) sendNew(now time.Duration) {
 		return
 	}
 	p.woken = true
-	s := newSegment(n, partsOf(n))
+	s := newSegment(n)
 	s.packet = p.sent.end
 	copy(s.payload(), room)
 	p.outgoing.push(s)
@@ -131,7 +131,7 @@ func (p *peer) sendLost(now time.Duration) {
 // sendAgain sends a payload whole if it still fits the path, and else the first
 // of the wanted parts. It returns the parts that it sent.
 func (p *peer) sendAgain(now time.Duration, sequence uint64, wanted partSet, extra flags) partSet {
-	s := *p.outgoing.at(sequence)
+	s := p.outgoing.at(sequence)
 	b, f := p.startPacket(now)
 	parts := partsOf(s.size)
 	if s.size+dataOverhead <= p.path.datagram {
