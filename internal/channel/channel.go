@@ -10,13 +10,14 @@ import (
 	"github.com/flynn/noise"
 
 	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/curve"
 	"lanternwick.org/wick/internal/flow"
 )
 
 // MaxPayload is the longest record, hello or reply.
 const MaxPayload = flow.MaxRecord - 64
 
-var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256)
+var suite = noise.NewCipherSuite(curve.X25519, noise.CipherChaChaPoly, noise.HashSHA256)
 
 var errEmpty = errors.New("empty hello")
 

@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/flynn/noise"
+
+	"lanternwick.org/wick/internal/curve"
 )
 
 // Of two friends, the one with the greater key leads: only it initiates Noise
 // handshakes, and the other dials by knocking. So dialling from both ends at
 // once, or to several addresses, still yields one session.
 
-var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+var cipherSuite = noise.NewCipherSuite(curve.X25519, noise.CipherAESGCM, noise.HashSHA256)
 
 const (
 	termsSize        = 24

@@ -3,9 +3,10 @@ package tunnel
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/ecdh"
 	"crypto/hkdf"
 	"crypto/sha256"
+
+	"lanternwick.org/wick/internal/curve"
 )
 
 // PublicKey names a router to its friends. It is an X25519 public key.
@@ -15,13 +16,11 @@ type PublicKey [32]byte
 type PrivateKey struct {
 	secret [32]byte
 	public PublicKey
-	key    *ecdh.PrivateKey
 }
 
 // NewPrivateKey makes the key pair that belongs to a secret, uniformly random seed.
 func NewPrivateKey(seed [32]byte) PrivateKey {
-	key := must(ecdh.X25519().NewPrivateKey(seed[:]))
-	return PrivateKey{secret: seed, public: PublicKey(key.PublicKey().Bytes()), key: key}
+	return PrivateKey{seed, curve.Public(seed)}
 }
 
 // Public returns the half that is given to friends.
@@ -30,7 +29,7 @@ func (k PrivateKey) Public() PublicKey { return k.public }
 // pairKey returns the cipher that only we and a friend can compute, or nil if
 // the friend's key is our own or of low order.
 func (k PrivateKey) pairKey(friend PublicKey) cipher.AEAD {
-	shared, err := k.key.ECDH(must(ecdh.X25519().NewPublicKey(friend[:])))
+	shared, err := curve.X25519.DH(k.secret[:], friend[:])
 	if err != nil || friend == k.public {
 		return nil
 	}
