@@ -77,7 +77,7 @@ func (t *Table) settle(now time.Duration, s slot) {
 // What they know stays above our next hops' metrics either way.
 func (t *Table) advertise(s slot, m metric) {
 	b := t.blocks.at(s)
-	if b.is(advertised) && m+t.tuning.improvementSlack >= b.metric && m <= b.metric+t.tuning.worseSlack {
+	if b.is(advertised) && m+improvementSlack >= b.metric && m <= b.metric+worseningSlack {
 		return
 	}
 	for _, l := range t.links {

@@ -181,10 +181,11 @@ func (t *Table) retire(now time.Duration, s slot, next Edition) {
 	b := t.blocks.at(s)
 	b.coolAt = min(max(b.coolAt, seconds(now))+beaconHeat, seconds(now)+maxHeat)
 	t.repairing.remove(s)
+	t.damaged.remove(s)
 	for _, l := range t.links {
 		c := l.cells.at(s)
 		c.unset(^(bound | wantsRecord))
-		c.flaps = 0
+		c.demerits = 0
 	}
 	if !b.edition.SameClaim(next) {
 		notify(t.config.Replaced, b.address)
@@ -203,12 +204,22 @@ func (t *Table) acknowledge(key int) {
 }
 
 // read returns slot s's record, valid until the next read, or nil if the disk
-// cannot produce it.
+// cannot produce it. The next sweep then asks friends for it.
 func (t *Table) read(s slot) *Record {
 	if t.blocks.at(s).is(isDoor) {
 		t.record = t.doors[s].record.Value()
 	} else if t.config.Archive.Get(int(s), &t.record) != nil {
+		t.damaged.add(s)
 		return nil
 	}
 	return &t.record
+}
+
+// mend stores a friend's copy of a record that our disk has lost.
+func (t *Table) mend(s slot, record *Record) {
+	if t.config.Verifier.Signed(t.config.Network, record) {
+		t.damaged.remove(s)
+		t.config.Archive.Put(int(s), record)
+		t.storing = true
+	}
 }

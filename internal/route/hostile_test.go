@@ -241,7 +241,7 @@ func TestHashingForOneFriendIsBoundedAndRecovers(t *testing.T) {
 	liar.tamper = nil
 	m.run(time.Second)
 	victim := m.routers[0]
-	victim.table.link(0).hashing.spend(m.now, hashRate, hashRate.burst-10_000)
+	victim.table.link(0).checking.spend(m.now, hashRate, hashRate.burst-10_000)
 	proofs = 0
 	for range 1000 {
 		bad := Message{ID: uint32(liar.router.table.find(a)), Routed: true, Metric: 0, HasToken: true}
@@ -254,4 +254,38 @@ func TestHashingForOneFriendIsBoundedAndRecovers(t *testing.T) {
 		t.Errorf("%d tokens were checked; the route is %+v", proofs, victim.route(a))
 	}
 	m.until(sweepPeriod+time.Second, "the route", func() bool { return victim.reaches(a) != nil })
+}
+
+func TestHashingForOurOwnTokensIsBoundedAndRecovers(t *testing.T) {
+	m, liar := withLiar(t, 2, fakeVerifier{})
+	near, far := m.routers[0], m.routers[1]
+	near.table.link(0).proving.spend(m.now, hashRate, hashRate.burst+250_000)
+	// A low token and then a high metric leave us thousands of hashes for each friend.
+	costly, cheap := fakeBlock(1), fakeBlock(2)
+	if err := liar.inject(advertisement(1, costly, 0), Message{ID: 1, Routed: true, Metric: 4000}, advertisement(2, cheap, 0)); err != nil {
+		t.Fatal(err)
+	}
+	hasRoute := func(o claim.Origin) bool { return len(far.route(addressOf(o)).Hops) > 0 }
+	m.run(500 * ms)
+	if hasRoute(costly) || !hasRoute(cheap) {
+		t.Errorf("without allowance, costly: %v, cheap: %v", hasRoute(costly), hasRoute(cheap))
+	}
+	m.until(sweepPeriod+time.Second, "the costly route", func() bool { return hasRoute(costly) })
+}
+
+func TestARecordThatTheDiskLosesComesBack(t *testing.T) {
+	m := line(t, 2)
+	o := fakeBlock(1)
+	a := m.routers[0].mustOriginate(o)
+	m.run(time.Second)
+	r := m.routers[1]
+	clear(r.archive.durable)
+	if _, ok := r.table.Claim(a); ok {
+		t.Fatal("the claim was not lost")
+	}
+	r.flush()
+	m.run(sweepPeriod + time.Second)
+	if c, _ := r.table.Claim(a); c != o.Claim || r.archive.Len() != 1 {
+		t.Error("the claim has not come back")
+	}
 }

@@ -19,26 +19,29 @@ const (
 	creditBatch   = 256
 )
 
-type tuning struct {
-	tick                         time.Duration
-	improvementSlack, worseSlack metric
-	patience, repairLimit        time.Duration
-	extraWait                    float64
-}
+// What friends are told changes only once per tick, for all blocks alike.
+const tickPeriod = 20 * time.Millisecond
 
-var defaultTuning = tuning{
-	tick: 20 * time.Millisecond, improvementSlack: 2, worseSlack: 6,
-	patience: 900 * time.Millisecond, repairLimit: 5 * time.Second, extraWait: 1,
-}
-
-// Timers.
+// A metric that differs by no more than this from the advertised one is not sent.
 const (
-	maxExtraWait  = 2 * time.Second
+	improvementSlack = 4
+	worseningSlack   = 12
+)
+
+// The waits of a repair.
+const (
+	firstPatience = time.Second // see block.patience
 	maxPatience   = 15 * time.Second
 	relapsePeriod = 20 * time.Second
-	maxRelapses   = 6
-	pullTimeout   = 2 * time.Second // then another friend is asked too
-	sweepPeriod   = 30 * time.Second
+	maxRelapses   = 4
+	maxLingering  = 2 * time.Second
+	repairLimit   = 5 * time.Second // or the patience, if that is longer
+)
+
+// Other timers.
+const (
+	pullTimeout = 2 * time.Second // then another friend is asked too
+	sweepPeriod = 30 * time.Second
 
 	// See checkCaughtUp.
 	catchUpGrace = time.Second
@@ -46,11 +49,14 @@ const (
 	catchUpLimit = 30 * time.Second
 )
 
-// A link or a friend's route that has failed this often is used last. The
-// counts halve at each sweep.
+// Links, and each friend's routes, collect demerits, which halve at each sweep.
+// With too many they are unsteady, and used last.
 const (
-	unsteadyLinkFlaps  = 2
-	unsteadyRouteFlaps = 3
+	tokenDemerit  = 1  // a route got better
+	lossDemerit   = 16 // a route stopped being feasible
+	outageDemerit = 24
+	unsteadyAt    = 48
+	maxDemerits   = 4*unsteadyAt - 1 // so two quiet sweeps forgive anything
 )
 
 // Bounds on the work that one friend can cause.
@@ -58,15 +64,15 @@ const (
 	maxPulls      = 256 // records asked for or waiting to be verified
 	checksPerTick = 32  // records verified in one call, about 3 ms
 	forgeryCost   = 16  // a forged record uses the allowance of this many
-	nearTokens    = 128 // further apart, two tokens are compared through the beacon
+	nearTokens    = 128 // hashing up to this far is not rationed
 )
 
 // Allowances per friend.
 var (
-	noveltyRate = rate{every: 5 * time.Millisecond, burst: 65_536} // new blocks, and beacons of restless ones
-	renewalRate = rate{every: 2 * time.Millisecond, burst: 32_768} // beacons of established blocks
-	hashRate    = rate{every: 2 * time.Microsecond, burst: 1 << 24}
-	pushRate    = rate{every: 10 * time.Millisecond, burst: 64} // records we send unasked
+	noveltyRate = rate{every: 5 * time.Millisecond, burst: 65_536}  // new blocks, and beacons of restless ones
+	renewalRate = rate{every: 2 * time.Millisecond, burst: 32_768}  // beacons of established blocks
+	pushRate    = rate{every: 10 * time.Millisecond, burst: 64}     // records we send unasked
+	hashRate    = rate{every: 4 * time.Microsecond, burst: 1 << 24} // hashes for far or unsteady routes, each way
 )
 
 // Each new beacon heats its block, which cools in real time. A block is

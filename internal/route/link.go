@@ -37,9 +37,9 @@ const (
 // cell is the state of one block on one link: 6 bytes.
 type cell struct {
 	flags[cellFact]
-	metric metric // the last that the friend advertised
-	rounds uint8  // our last ask's in the high half, the friend's in the low half
-	flaps  uint8  // how often its route stopped being feasible of late
+	metric   metric // the last that the friend advertised
+	rounds   uint8  // our last ask's in the high half, the friend's in the low half
+	demerits demerits
 }
 
 func (c *cell) ourRound() uint8   { return c.rounds >> 4 }
@@ -65,14 +65,14 @@ const (
 
 // link is the routing state of one friend.
 type link struct {
-	friend Friend
-	cost   metric
-	up     bool
-	usable bool  // up, and its routes are not left over from before an outage
-	flaps  uint8 // outages of late
+	friend   Friend
+	cost     metric
+	up       bool
+	usable   bool // up, and its routes are not left over from before an outage
+	demerits demerits
 
 	// Allowances outlast a sequence, or reconnecting would refill them.
-	novelty, renewal, hashing, pushing allowance
+	novelty, renewal, checking, proving, pushing allowance
 
 	sequence
 }
@@ -87,9 +87,13 @@ type sequence struct {
 	credit     int // names dealt with, and not yet credited
 
 	ourSync, theirSync          uint32
+	syncAsked                   bool
 	toSync, toSynced, toList    bool
-	pulls, unproved             slotSet // of the friend's IDs
 	heardListed, friendCaughtUp bool
+
+	pulls      slotSet // the friend's IDs that we are to send a Pull for
+	unchecked  slotSet // the friend's IDs whose routes we ignored for lack of allowance
+	unprovable slotSet // slots whose tokens we left out for lack of allowance
 
 	inbox
 }
@@ -152,7 +156,7 @@ func (t *Table) Down(now time.Duration, f Friend) {
 		return
 	}
 	l.up, l.usable = false, false
-	t.countFlap(now, &l.flaps)
+	t.blame(now, &l.demerits, outageDemerit)
 	t.touchVia(now, l)
 	t.lostFriend()
 }
@@ -217,7 +221,7 @@ func (l *link) preference(s slot, distance metric) preference {
 	if !l.usable || !c.feasible(distance) || c.metric+l.cost > claim.MaxMetric {
 		return unusable
 	}
-	return preference(c.metric+l.cost) + when(l.flaps >= unsteadyLinkFlaps || c.flaps >= unsteadyRouteFlaps, unsteady)
+	return preference(c.metric+l.cost) + when(l.demerits.unsteady() || c.demerits.unsteady(), unsteady)
 }
 
 func (l *link) enqueue(s slot, q queue) {

@@ -23,7 +23,6 @@ type mesh struct {
 	wires   []*wire
 
 	verifier  Verifier
-	tuning    tuning
 	skew      time.Duration          // detection takes 1 s, less up to this much
 	touched   map[claim.Address]bool // by Watch
 	afterStep func()
@@ -102,7 +101,7 @@ func chacha(seed uint64) *rand.ChaCha8 {
 
 func newMesh(t testing.TB, seed uint64, routers int) *mesh {
 	m := &mesh{
-		TB: t, rand: rand.New(chacha(seed)), verifier: fakeVerifier{}, tuning: defaultTuning,
+		TB: t, rand: rand.New(chacha(seed)), verifier: fakeVerifier{},
 		skew: 250 * ms, touched: map[claim.Address]bool{},
 	}
 	for id := range routers {
@@ -198,8 +197,6 @@ func (r *router) boot() {
 		Archive: r.archive, Rand: chacha(m.rand.Uint64()), Verifier: m.verifier,
 		Wake: func(f Friend) { r.ends[f].woken = true },
 	})
-	r.table.tuning = m.tuning
-	r.table.phase = m.upTo(m.tuning.tick - 1)
 	r.table.Watch(func(a claim.Address) { m.touched[a] = true })
 	r.timer = Never
 	for _, e := range r.ends {

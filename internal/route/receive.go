@@ -1,10 +1,6 @@
 package route
 
-import (
-	"time"
-
-	"lanternwick.org/wick/internal/claim"
-)
+import "time"
 
 // Receive takes in the bytes of one Fill at f. After an error the rest of them
 // is dropped; the table and the link stay usable.
@@ -46,13 +42,8 @@ func (t *Table) receive(now time.Duration, l *link, m *Message) error {
 		l.uncredited -= int(min(m.Number, uint32(l.uncredited)))
 		t.wake(l)
 	case Sync:
-		if !l.toSynced {
-			l.queues[overdue].addAll(&l.queues[urgent])
-			l.queues[overdue].addAll(&l.queues[renewals])
-			l.relist()
-		}
-		l.theirSync, l.toSynced = m.Number, true
-		t.wake(l)
+		l.theirSync, l.syncAsked, l.toSynced = m.Number, true, false
+		t.scheduleTick(now)
 	case Synced:
 		if l.up && !l.usable && m.Number == l.ourSync {
 			l.usable = true
@@ -76,6 +67,9 @@ func (t *Table) receiveName(now time.Duration, l *link, m *Message) error {
 	}
 	if o := l.offers[m.ID]; o != nil {
 		t.closeOffer(now, o)
+	}
+	if order == 0 && m.Record != nil && t.damaged.has(s) {
+		t.mend(s, m.Record)
 	}
 	l.credit++
 	t.adopt(now, l, s, m, m.Metric)
@@ -110,19 +104,10 @@ func (t *Table) receiveBare(now time.Duration, l *link, m *Message) {
 func (t *Table) apply(now time.Duration, l *link, s slot, m *Message, tokenMetric metric) {
 	b, c := t.blocks.at(s), l.cells.at(s)
 	wasFeasible := c.feasible(b.feasible)
-	if m.HasToken && (!c.is(hasProved) || tokenMetric < c.metric) {
-		t.catchUp.lastNews = now
-		c.put(hasProved, t.checkToken(now, l, s, m, tokenMetric))
-		c.metric = tokenMetric
-	}
-	c.put(routed, m.Routed && c.is(hasProved) && m.Metric >= c.metric)
-	if c.is(routed) {
-		c.metric = m.Metric
-	}
+	t.applyRoute(now, l, s, m, tokenMetric)
 	if wasFeasible && !c.feasible(b.feasible) {
-		t.countFlap(now, &c.flaps)
+		t.blame(now, &c.demerits, lossDemerit)
 	}
-
 	c.put(friendRepairing, m.Repairing)
 	if m.Answer && m.AnswerRound == c.ourRound() {
 		c.unset(awaited)
@@ -141,45 +126,4 @@ func (t *Table) apply(now time.Duration, l *link, s slot, m *Message, tokenMetri
 		notify(t.config.Changed, b.address)
 	}
 	t.touch(now, s)
-}
-
-// checkToken reports whether m's token proves a metric. Tokens of one block
-// are usually a few hashes apart, so only the first needs the beacon.
-func (t *Table) checkToken(now time.Duration, l *link, s slot, m *Message, claimed metric) bool {
-	if !l.hashing.left(now, hashRate) {
-		l.unproved.add(slot(m.ID)) // the next sweep asks for it again
-		t.scheduleSweep(now)
-		return false
-	}
-	b := t.blocks.at(s)
-	low, high := int(min(claimed, b.proven)), int(max(claimed, b.proven))
-	hashes := high - low
-	var ok bool
-	switch {
-	case b.proven == noRoute || hashes > nearTokens:
-		record := t.read(s)
-		ok = record != nil && t.config.Verifier.Proves(&record.Beacon, m.Token, int(claimed))
-		// An edition's first good token is paid for by the allowance for editions.
-		hashes = when(!ok || b.proven != noRoute, hashesToCheckpoint(claimed))
-	case claimed < b.proven:
-		ok = b.chain.Advance(m.Token, low, high) == b.token
-	default:
-		ok = b.chain.Advance(b.token, low, high) == m.Token
-	}
-	l.hashing.spend(now, hashRate, hashes)
-	if ok {
-		b.learnToken(m.Token, claimed)
-	} else {
-		t.stats.Rejected++
-	}
-	return ok
-}
-
-// hashesToCheckpoint bounds the work of claim.Beacon.Proves.
-func hashesToCheckpoint(m metric) int {
-	const low = 1024
-	if m <= low {
-		return low / 2
-	}
-	return claim.MaxMetric - low
 }

@@ -28,8 +28,8 @@ func (b *block) repairEnd() time.Duration      { return time.Duration(b.repairWa
 
 // patience is how long a repair passes over routes on offer. It doubles with
 // each relapse: a dead route may be going round a cycle that is slower than that.
-func (t *Table) patience(b *block) time.Duration {
-	return min(t.tuning.patience<<b.relapses, maxPatience)
+func (b *block) patience() time.Duration {
+	return min(firstPatience<<b.relapses, maxPatience)
 }
 
 func (t *Table) beginRepair(now time.Duration, s slot) {
@@ -37,7 +37,7 @@ func (t *Table) beginRepair(now time.Duration, s slot) {
 	b.unset(advertised | impatient)
 	b.relapses = when(b.repairBegan != 0 && b.repairAge(now) < relapsePeriod, min(b.relapses+1, maxRelapses))
 	b.repair, b.parent, b.repairBegan = awaitingAnswers, nobody, milliseconds(now)
-	b.endRepairAt(max(t.tuning.repairLimit, t.patience(b)))
+	b.endRepairAt(max(repairLimit, b.patience()))
 	for _, l := range t.links {
 		if c := l.cells.at(s); l.usable && c.is(asked) && c.is(friendRepairing) && c.metric < b.feasible {
 			b.parent = int8(l.friend)
@@ -83,10 +83,10 @@ func (t *Table) repairIsOver(now time.Duration, s slot) bool {
 		b.repair = awaitingRelease
 		if b.parent == nobody {
 			b.repair = lingering
-			b.endRepairAt(min(b.repairEnd(), age+min(time.Duration(float64(age)*t.tuning.extraWait), maxExtraWait)))
+			b.endRepairAt(min(b.repairEnd(), age+min(age, maxLingering)))
 		}
 	}
-	b.put(impatient, age >= t.patience(b))
+	b.put(impatient, age >= b.patience())
 	if age >= b.repairEnd() || b.repair == awaitingRelease && b.parent == nobody || b.is(impatient) && onOffer {
 		return true
 	}
@@ -95,22 +95,22 @@ func (t *Table) repairIsOver(now time.Duration, s slot) bool {
 }
 
 // repairDue returns how long it is until a timer of b's repair runs out.
-func (t *Table) repairDue(now time.Duration, b *block) time.Duration {
+func (b *block) repairDue(now time.Duration) time.Duration {
 	due := b.repairEnd()
 	if !b.is(impatient) {
-		due = min(due, t.patience(b))
+		due = min(due, b.patience())
 	}
 	return due - b.repairAge(now)
 }
 
 func (t *Table) scheduleRepair(now time.Duration, b *block) {
-	t.repairAt = min(t.repairAt, t.onTick(now+t.repairDue(now, b)-time.Millisecond))
+	t.repairAt = min(t.repairAt, t.onTick(now+b.repairDue(now)-time.Millisecond))
 }
 
 func (t *Table) wakeRepairs(now time.Duration) {
 	t.repairAt = Never
 	for s := range t.repairing.all() {
-		if b := t.blocks.at(s); t.repairDue(now, b) <= 0 {
+		if b := t.blocks.at(s); b.repairDue(now) <= 0 {
 			t.unsettled.add(s)
 		} else {
 			t.scheduleRepair(now, b)

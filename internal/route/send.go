@@ -46,7 +46,7 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 	for q := renewals; q < queueCount; q++ {
 		t.drain(now, l, &out, q)
 	}
-	if !l.toSynced && l.queues[listedDoors].len+l.queues[listedBlocks].len == 0 {
+	if !l.syncAsked && !l.toSynced && l.queues[listedDoors].len+l.queues[listedBlocks].len == 0 {
 		out.control(&l.toList, Listed, when[uint32](t.catchUp.done, 1))
 	}
 	t.stats.BytesSent += uint64(len(out.bytes))
@@ -66,6 +66,16 @@ func (l *link) owes() bool {
 func (t *Table) wake(l *link) {
 	if l.up && l.owes() {
 		notify(t.config.Wake, l.friend)
+	}
+}
+
+// answerSync has a Synced sent once all the changes that we owe now have gone.
+func (l *link) answerSync() {
+	if l.syncAsked {
+		l.syncAsked, l.toSynced = false, true
+		l.queues[overdue].addAll(&l.queues[urgent])
+		l.queues[overdue].addAll(&l.queues[renewals])
+		l.relist()
 	}
 }
 
@@ -133,11 +143,11 @@ func (t *Table) sendUpdate(now time.Duration, l *link, out *batch, s slot, q que
 		l.pushing.spend(now, pushRate, when(push, 1))
 	}
 	if m.Routed {
-		m.Metric, m.HasToken = b.metric, m.Named || !c.is(weProved)
-	}
-	if m.HasToken {
-		m.Token = b.chain.Advance(b.token, int(b.proven), int(b.metric))
-		c.set(weProved)
+		m.Metric = b.metric
+		if m.Named || !c.is(weProved) {
+			m.Token, m.HasToken = t.prove(now, l, s)
+			c.put(weProved, m.HasToken)
+		}
 	}
 	// A friend that needs the name again may have forgotten the ask as well.
 	if m.Ask = c.is(toAsk) || m.Named && c.is(awaited); m.Ask {

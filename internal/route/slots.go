@@ -46,10 +46,13 @@ func (set *slotSet) add(s slot) {
 	}
 }
 
+func (set *slotSet) has(s slot) bool {
+	return int(s/64) < len(set.words) && set.words[s/64]>>(s%64)&1 != 0
+}
+
 func (set *slotSet) remove(s slot) {
-	word, bit := int(s/64), uint64(1)<<(s%64)
-	if word < len(set.words) && set.words[word]&bit != 0 {
-		set.words[word] &^= bit
+	if set.has(s) {
+		set.words[s/64] &^= 1 << (s % 64)
 		set.len--
 	}
 }

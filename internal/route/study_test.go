@@ -13,10 +13,7 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
-var (
-	variant  = flag.String("variant", "", "tick,improve,worse,patience,extra")
-	skewFlag = flag.Duration("skew", 250*ms, "")
-)
+var skew = flag.Duration("skew", 250*ms, "by how much the friends of a dead router differ in noticing it")
 
 // lanternwick returns a started mesh with the graph and links of a workload.
 func lanternwick(b *testing.B, file string) *mesh {
@@ -25,15 +22,7 @@ func lanternwick(b *testing.B, file string) *mesh {
 		b.Fatal(err)
 	}
 	m := newMesh(b, 1, len(w.Routers))
-	m.skew = *skewFlag
-	if *variant != "" {
-		var tick, patience int
-		v := &m.tuning
-		if _, err := fmt.Sscanf(*variant, "%d,%d,%d,%d,%f", &tick, &v.improvementSlack, &v.worseSlack, &patience, &v.extraWait); err != nil {
-			b.Fatal(err)
-		}
-		v.tick, v.patience = time.Duration(tick)*ms, time.Duration(patience)*ms
-	}
+	m.skew = *skew
 	uplink := make([]int, len(w.Routers))
 	for _, l := range w.Links {
 		uplink[l.A], uplink[l.B] = max(uplink[l.A], l.AToB.RateKbit), max(uplink[l.B], l.BToA.RateKbit)

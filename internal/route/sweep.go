@@ -10,37 +10,55 @@ func (t *Table) scheduleSweep(now time.Duration) {
 	}
 }
 
-func (t *Table) countFlap(now time.Duration, flaps *uint8) {
-	// The cap keeps the penalty from outlasting the flapping by more than two sweeps.
-	*flaps = min(*flaps+1, 4*unsteadyLinkFlaps-1)
+// demerits is a decaying count of trouble.
+type demerits uint8
+
+func (d demerits) unsteady() bool { return d >= unsteadyAt }
+
+func (t *Table) blame(now time.Duration, d *demerits, amount demerits) {
+	*d = min(*d+amount, maxDemerits)
 	t.scheduleSweep(now)
+}
+
+// forgive halves d, drops a small rest, and reports whether that makes it steady again.
+func (t *Table) forgive(now time.Duration, d *demerits) bool {
+	was := *d
+	if *d = when(was/2 >= lossDemerit, was/2); *d > 0 {
+		t.scheduleSweep(now)
+	}
+	return was.unsteady() && !d.unsteady()
 }
 
 // sweep does the slow housekeeping. It runs only while there is some.
 func (t *Table) sweep(now time.Duration) {
 	t.sweepAt = Never
 	for _, l := range t.links {
-		t.forgiveFlaps(now, l)
-		l.pulls.addAll(&l.unproved)
-		l.unproved.clear()
+		if t.forgive(now, &l.demerits) {
+			t.touchVia(now, l)
+		}
+		for s := range l.cells.len() {
+			if t.forgive(now, &l.cells.at(s).demerits) {
+				t.touch(now, s)
+			}
+		}
+		t.retry(l)
 	}
 	t.dropLapsedDoors(now)
 }
 
-func (t *Table) forgiveFlaps(now time.Duration, l *link) {
-	forgive := func(flaps *uint8, limit uint8) (steadyAgain bool) {
-		was := *flaps
-		if *flaps /= 2; *flaps > 0 {
-			t.scheduleSweep(now)
+// retry takes up what was put off for lack of allowance, or lost by the disk.
+func (t *Table) retry(l *link) {
+	l.pulls.addAll(&l.unchecked)
+	l.unchecked.clear()
+	for s := range l.unprovable.all() {
+		if l.cells.at(s).is(toldRoute) {
+			l.mark(s, unhurried)
 		}
-		return was >= limit && *flaps < limit
 	}
-	if forgive(&l.flaps, unsteadyLinkFlaps) {
-		t.touchVia(now, l)
-	}
-	for s := range l.cells.len() {
-		if c := l.cells.at(s); c.flaps > 0 && forgive(&c.flaps, unsteadyRouteFlaps) {
-			t.touch(now, s)
+	l.unprovable.clear()
+	for id := range when(t.damaged.len > 0, l.slots.len()) {
+		if s := l.slotOf(uint32(id)); t.damaged.has(s) && l.cells.at(s).is(holds) {
+			l.pulls.add(id)
 		}
 	}
 }

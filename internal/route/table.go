@@ -88,7 +88,6 @@ type Table struct {
 	rand   *rand.Rand
 	watch  func(claim.Address)
 	stats  Stats
-	tuning tuning
 
 	blocks paged[block]
 	index  index
@@ -103,7 +102,8 @@ type Table struct {
 
 	unsettled slotSet // to be looked at on the next tick
 	repairing slotSet
-	storing   bool // the archive has yet to report some record durable
+	damaged   slotSet // the archive could not produce their records
+	storing   bool    // the archive has yet to report some record durable
 
 	transit, wantTransit bool
 	catchUp              catchUp
@@ -124,12 +124,12 @@ func New(config Config) *Table {
 		config.Verifier = Signatures{}
 	}
 	t := &Table{
-		config: config, rand: rand.New(config.Rand), tuning: defaultTuning,
+		config: config, rand: rand.New(config.Rand),
 		doors: map[slot]door{}, transit: true, wantTransit: true,
 		catchUp: catchUp{firstDrained: Never, checkAt: Never},
 		tickAt:  Never, intakeAt: Never, repairAt: Never, sweepAt: Never,
 	}
-	t.phase = time.Duration(t.rand.Int64N(int64(t.tuning.tick)))
+	t.phase = time.Duration(t.rand.Int64N(int64(tickPeriod)))
 	t.load()
 	t.free = slices.Clone(t.free)
 	return t
@@ -148,8 +148,7 @@ func (t *Table) nextTick() time.Duration {
 
 // onTick returns the first tick after at.
 func (t *Table) onTick(at time.Duration) time.Duration {
-	period := t.tuning.tick
-	return at + period - (at+period-t.phase)%period
+	return at + tickPeriod - (at+tickPeriod-t.phase)%tickPeriod
 }
 
 func (t *Table) scheduleTick(now time.Duration) {
@@ -161,6 +160,9 @@ func (t *Table) scheduleTick(now time.Duration) {
 // Tick does the work that is due. Call it at Deadline, and when the archive has
 // made more records durable. It is cheap when there is nothing to do.
 func (t *Table) Tick(now time.Duration) {
+	if t.damaged.len > 0 {
+		t.scheduleSweep(now)
+	}
 	if now >= t.intakeAt {
 		t.intake(now)
 	}
@@ -195,6 +197,7 @@ func (t *Table) tick(now time.Duration) {
 	t.checkCaughtUp(now)
 	t.tickAt = Never
 	for _, l := range t.links {
+		l.answerSync()
 		t.wake(l)
 	}
 }

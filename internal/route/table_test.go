@@ -47,7 +47,7 @@ func TestNewsTakesOneTickAndOneDelayPerHop(t *testing.T) {
 	last := m.routers[hops]
 	for _, o := range []claim.Origin{fakeBlock(1), fakeOrigin(1, 1, 2, 0), fakeOrigin(1, 2, 1, 0), fakeDoor(1)} {
 		a := m.routers[0].mustOriginate(o)
-		m.until(hops*(21*ms+m.tuning.tick), "the flood", func() bool {
+		m.until(hops*(21*ms+tickPeriod), "the flood", func() bool {
 			r := last.route(a)
 			return len(r.Hops) > 0 && r.Rank.Edition == nameOf(o).Edition
 		})
