@@ -16,13 +16,17 @@ const (
 
 	// varySlack is the most that Options.Vary adds to a friend's metric.
 	varySlack = 8
+	// It also adds one for each queueUnit of data waiting to go to that friend.
+	queueUnit       = 8 * time.Millisecond
+	maxQueuePenalty = 30
 	// suspectPenalty sends opens round a tunnel that may be about to go down.
 	suspectPenalty = 50
 )
 
 // Options steer a flow that this router opens.
 type Options struct {
-	// Vary has every hop choose among its feasible friends partly at random.
+	// Vary has every hop choose among its feasible friends partly at random,
+	// and by its own queues.
 	Vary bool
 	// Via, if not empty, lists the only friends that may be the first hop,
 	// feasible or not.
@@ -114,11 +118,12 @@ func (s *Switch) choose(o *open, r *route.Route) (best *link, rank route.Rank) {
 		if l == nil || !l.up || len(via) > 0 && !slices.Contains(via, hop.Friend) {
 			continue
 		}
-		score := hop.Metric
+		score, health := hop.Metric, s.Health(hop.Friend)
 		if o.options.Vary {
-			score += s.Rand.IntN(varySlack + 1)
+			wait := time.Duration(l.backlog) * time.Second / time.Duration(max(health.Rate, 1))
+			score += s.Rand.IntN(varySlack+1) + min(int(wait/queueUnit), maxQueuePenalty)
 		}
-		if s.Health(hop.Friend).Suspect {
+		if health.Suspect {
 			score += suspectPenalty
 		}
 		if best == nil || score < bestScore {

@@ -9,14 +9,22 @@ import (
 )
 
 // A flow's class is the first limit that it has not yet been served on a link:
-// requests, pages, larger files, bulk. Lower classes go first, so a short
+// requests, pages, files, large files, bulk. Lower classes go first, so a short
 // transfer never waits behind a long one, and nobody has to declare a size.
-var classLimits = [...]int32{5 << 10, 80 << 10, 1280 << 10}
+var classLimits = [...]int32{5 << 10, 80 << 10, 1280 << 10, 20 << 20}
 
 const (
 	bulk = len(classLimits)
 	// A class lets those below it send one frame in this many.
 	yieldEvery = 12
+	// A flow that waits behind its lane's favourite still gets a trickle, so
+	// that its reader can tell a queue from a router that drops everything.
+	trickleEvery = 1500 * time.Millisecond
+	trickleSize  = 1100
+	// A favourite with nothing to send for this long has finished, or is slow for another reason.
+	favourIdle = 250 * time.Millisecond
+	// A lane longer than this is overloaded, and its oldest readers may have left.
+	longLane = 12
 	// restTime is the silence after which a flow counts as new again.
 	restTime = 5 * time.Second
 )
@@ -27,6 +35,7 @@ type sending struct {
 	served    int32
 	lastSent  time.Duration
 	next      *port // in its lane
+	lastClass uint8
 	inLane    bool
 	signalled bool
 }
@@ -60,9 +69,17 @@ type class struct {
 	streak int
 }
 
-type lane struct{ first, last *port }
+// lane is a ring of flows that take turns, and one favourite that goes before
+// them. Finishing transfers one by one ends most of them sooner than sharing
+// would, and in an overload it ends some instead of none.
+type lane struct {
+	first, last *port
+	length      int
+	favourite   *port
+	newest      *port // the last to enter this class
+}
 
-func (c *class) push(p *port) {
+func (c *class) push(p *port, class int) {
 	i := 0
 	if from := p.other.link; from != nil {
 		i = int(from.friend) + 1
@@ -70,34 +87,55 @@ func (c *class) push(p *port) {
 	for i >= len(c.lanes) {
 		c.lanes = append(c.lanes, lane{})
 	}
-	if l := &c.lanes[i]; l.first == nil {
+	l := &c.lanes[i]
+	if l.first == nil {
 		l.first, l.last = p, p
 	} else {
 		l.last.next, l.last = p, p
 	}
+	if int(p.lastClass) != class {
+		l.newest, p.lastClass = p, uint8(class)
+	}
+	l.length++
 	c.filled |= 1 << i
 	p.inLane = true
 }
 
-// advance gives the turn to the next lane, and returns its first port.
-func (c *class) advance() *port {
+// advance gives the turn to the next lane.
+func (c *class) advance() *lane {
 	later := c.filled &^ (2<<c.turn - 1)
 	if later == 0 {
 		later = c.filled
 	}
 	c.turn = bits.TrailingZeros64(later)
-	return c.lanes[c.turn].first
+	return &c.lanes[c.turn]
 }
 
-// pop removes the port that advance returned.
+// pop removes the first port of the lane that advance returned.
 func (c *class) pop() {
 	l := &c.lanes[c.turn]
 	p := l.first
 	l.first, p.next, p.inLane = p.next, nil, false
-	if l.first == nil {
-		l.last = nil
+	if l.length--; l.first == nil {
+		l.last, l.newest = nil, nil
 		c.filled &^= 1 << c.turn
 	}
+}
+
+// favour returns the lane's favourite if it can send, after replacing one that is done.
+func (l *lane) favour(class int, now time.Duration) *port {
+	f := l.favourite
+	if f == nil || f.link == nil || f.class() != class || !f.sendable() && now-f.lastSent > favourIdle {
+		f = l.first
+		if n := l.newest; l.length > longLane && n != nil && n.class() == class && n.sendable() {
+			f = n
+		}
+		l.favourite = f
+	}
+	if !f.sendable() {
+		return nil
+	}
+	return f
 }
 
 // nextClass returns the class whose turn it is, or -1.
@@ -126,7 +164,7 @@ func (s *Switch) schedule(p *port) {
 		s.Loop.Wake(p.end.task)
 	case p.sendable():
 		if !p.inLane {
-			p.link.classes[p.class()].push(p)
+			p.link.classes[p.class()].push(p, p.class())
 			s.Wake(p.link.friend)
 		}
 	case p.link != nil && p.closed:
@@ -158,21 +196,36 @@ func (s *Switch) Fill(friend route.Friend, buf []byte) int {
 		if i < 0 {
 			break
 		}
-		c := &l.classes[i]
-		p := c.advance()
-		if p.sendable() {
-			out = s.appendData(p, out)
-		}
-		// Within a lane, transfers finish one by one. Only bulk takes turns,
-		// as it may never finish.
-		if !p.sendable() || p.class() != i || i == bulk {
-			c.pop()
-			if p.link != nil {
-				s.schedule(p)
-			}
-		}
+		out = s.appendFrom(&l.classes[i], i, out)
 	}
 	return len(out)
+}
+
+// appendFrom gives one turn to the next lane of a class.
+func (s *Switch) appendFrom(c *class, class int, out []byte) []byte {
+	l, now := c.advance(), s.Loop.Now()
+	p, limit := l.first, maxWindow
+	// A favourite stays in the ring, so the ring may hold ports that are done here.
+	if p.sendable() && p.class() == class {
+		// Requests are too short to need a favourite, and bulk may never finish.
+		if class != 0 && class != bulk {
+			switch f := l.favour(class, now); {
+			case f == nil || f == p:
+			case now-p.lastSent >= trickleEvery:
+				limit = trickleSize
+			default:
+				out = s.appendData(f, limit, out)
+				if f.closed {
+					s.schedule(f)
+				}
+				return out
+			}
+		}
+		out = s.appendData(p, limit, out)
+	}
+	c.pop()
+	s.schedule(p)
+	return out
 }
 
 func (s *Switch) appendSignal(l *link, out []byte) []byte {
@@ -190,7 +243,7 @@ func (s *Switch) appendSignal(l *link, out []byte) []byte {
 	return out
 }
 
-func (s *Switch) appendData(p *port, out []byte) []byte {
+func (s *Switch) appendData(p *port, limit int, out []byte) []byte {
 	if start := p.start; start != nil {
 		p.start = nil
 		return start.Append(out)
@@ -198,7 +251,7 @@ func (s *Switch) appendData(p *port, out []byte) []byte {
 	// The header is written with no data, which then goes straight from the queue.
 	out = (&Frame{Kind: KindData, Label: p.label}).Append(out)
 	room := out[len(out):cap(out)]
-	n := p.queue.Read(room[:min(len(room), int(p.credit))])
+	n := p.queue.Read(room[:min(len(room), int(p.credit), limit)])
 	binary.BigEndian.PutUint16(out[len(out)-2:], uint16(n))
 	p.credit -= int32(n)
 	p.served = min(p.served+int32(n), classLimits[bulk-1])

@@ -19,6 +19,9 @@ const (
 	drawAfter = 4 * time.Second
 	// returnAfter is how long an earlier guard must be back before it takes over again.
 	returnAfter = 15 * time.Second
+	// spreadFor is how long the standby shares the load after pages last queued
+	// on the first guard's leg. Bulk never counts: one download fills any leg.
+	spreadFor = time.Hour
 	// Guards beyond the kept ones go once those have worked for spareFor.
 	spareFor = 30 * time.Minute
 	// forsakeAfter is how long a guard may be away before it is replaced for good.
@@ -33,7 +36,7 @@ const (
 type guards struct {
 	h      *Hider
 	list   []*guard
-	backup *guard // carries the tethers too, while the first is away
+	backup *guard // carries the tethers too, while the first is away or crowded
 	decoys []*line
 }
 
@@ -82,7 +85,7 @@ func (gs *guards) review() (again bool) {
 	for _, l := range gs.lines() {
 		l.retrySealing()
 	}
-	return gs.working() == nil || gs.backup != nil && gs.list[0].line.ready
+	return gs.working() == nil || gs.backup != nil && gs.list[0].line.ready && !gs.crowded()
 }
 
 func (gs *guards) prune() {
@@ -144,8 +147,19 @@ func (gs *guards) draw(doors []route.Door) (claim.Address, bool) {
 	return doors[gs.h.rand.IntN(len(doors))].Address, true
 }
 
+// crowded reports whether the first guard's leg is too narrow even for pages, and the standby can help.
+func (gs *guards) crowded() bool {
+	if len(gs.list) < keptGuards || !gs.list[1].line.ready {
+		return false
+	}
+	at := gs.list[0].line.crowdedAt
+	return at != 0 && gs.h.now()-at < spreadFor || gs.h.Policy.BothGuards
+}
+
 func (gs *guards) chooseBackup() {
 	switch {
+	case gs.crowded():
+		gs.backup = gs.list[1]
 	case len(gs.list) == 0 || gs.list[0].line.readyFor(true, returnAfter) || gs.backup == gs.list[0]:
 		gs.backup = nil
 	case !slices.ContainsFunc(gs.lines(), func(l *line) bool { return !l.readyFor(false, failOverAfter) }):

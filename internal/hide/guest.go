@@ -15,8 +15,6 @@ const (
 	// their end does not tell the heralds when the owner left.
 	minGuestMemory = 24 * time.Hour
 	maxGuestMemory = 72 * time.Hour
-	// guardPatience is how long after a guest's leg breaks its sessions are parked.
-	guardPatience = 2500 * time.Millisecond
 
 	// A door has room for this many guests, and as many tethers.
 	maxTethers = 1 << 17
@@ -42,12 +40,14 @@ type tether struct {
 	id     id
 	marked bool
 
-	onward *line // when guarding
+	sessions int           // that are being passed through
+	failedAt time.Duration // when one last went unanswered
+
+	guarded *guarded // nil when heralding
 
 	// When heralding:
 	block     claim.Address
 	flags     byte
-	failedAt  time.Duration
 	withdraws *withdrawal
 }
 
@@ -220,44 +220,13 @@ func (g *guest) put(o *order) {
 	t.report()
 }
 
-// guard keeps a line to the tether's herald. Each tether has its own, so that
-// a herald cannot tell that two of its blocks share a guard.
-func (t *tether) guard(herald claim.Address, sealed sealedHandOver) {
-	g, h := t.guest, t.guest.d.h
-	g.d.guarded++
-	t.onward = h.newLine(herald, false, g.name[:], t.id[:])
-	name := claim.Derive(h.Secret, "wick tether 1", g.name[:], t.id[:])
-	t.onward.add(&cargo{
-		id: id(name[:]), herald: herald,
-		seal:    func() (sealedHandOver, bool) { return sealed, true },
-		deliver: t.passToGuest,
-	})
-}
-
-// passToGuest sends a session down the guest's leg, waiting for one if it has just broken.
-func (t *tether) passToGuest(end *flow.End, hello []byte) {
-	g, h := t.guest, t.guest.d.h
-	wait := guardPatience
-	if g.leg == nil {
-		wait -= h.now() - g.left
-	}
-	var tried *leg
-	h.splice(end, wait, func() *flow.End {
-		if g.leg == nil || g.leg == tried {
-			return nil
-		}
-		tried = g.leg
-		return h.branch(g.leg, t.id, hello)
-	}, nil)
-}
-
 func (t *tether) drop() {
 	g := t.guest
 	delete(g.tethers, t.id)
 	g.digest.toggle(t.id)
 	g.d.tethers--
-	if t.onward != nil {
-		t.onward.close()
+	if t.guarded != nil {
+		t.guarded.close()
 		g.d.guarded--
 	} else {
 		g.d.h.herald.release(t)
@@ -270,8 +239,8 @@ func (t *tether) report() {
 		return
 	}
 	duty := Duty{Guest: t.guest.name, Herald: h.door.address, Block: t.block}
-	if t.onward != nil {
-		duty.Herald = t.onward.door
+	if t.guarded != nil {
+		duty.Herald = t.guarded.cargo.herald
 	}
 	var remote bool
 	if duty.Friend, duty.Label, remote = t.guest.leg.channel.End.Link(); remote {

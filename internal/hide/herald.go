@@ -27,9 +27,12 @@ const (
 	minParking = 3 * time.Second
 	maxParking = 5 * time.Second
 	// shunFor is how long a tether that failed a session is tried last.
-	shunFor = 10 * time.Second
-	// maxTethersPerBlock bounds a block's holders and their guards.
-	maxTethersPerBlock = 16
+	shunFor     = 10 * time.Second
+	shunDemerit = 1 << 20
+	// A holder that costs a second round trip is used once the other has this many more sessions.
+	slowHolderDemerit = 24
+	// maxTethersPerBlock bounds a block's holders, their guards and their lines.
+	maxTethersPerBlock = 24
 )
 
 // herald originates other routers' blocks, without knowing whose.
@@ -180,19 +183,14 @@ func (hd *herald) accept(block claim.Address, end *flow.End) {
 	h := hd.h
 	h.await(end, func(hello []byte) {
 		var tried []*leg
-		var last *tether
-		next := func() *flow.End {
+		h.splice(end, h.between(minParking, maxParking), func() (*tether, *flow.End) {
 			// The reader's tag counts its failed attempts, so each starts elsewhere.
-			if last = hd.choose(block, tried, int(hello[0])); last == nil {
-				return nil
+			t := hd.choose(block, tried, int(hello[0]))
+			if t == nil {
+				return nil, nil
 			}
-			tried = append(tried, last.guest.leg)
-			return h.branch(last.guest.leg, last.id, hello)
-		}
-		h.splice(end, h.between(minParking, maxParking), next, func(answered bool) {
-			if last.failedAt = h.now(); answered {
-				last.failedAt = 0
-			}
+			tried = append(tried, t.guest.leg)
+			return t, h.branch(t.guest.leg, t.id, hello)
 		})
 	})
 }
@@ -209,12 +207,14 @@ func (hd *herald) choose(block claim.Address, tried []*leg, skip int) *tether {
 	if len(usable) == 0 {
 		return nil
 	}
-	demerit := func(t *tether) (n int) {
+	// Sessions pile up on a narrow path, so the count balances the load.
+	demerit := func(t *tether) int {
+		n := t.sessions
 		if t.failedAt != 0 && hd.h.now()-t.failedAt < shunFor {
-			n += 2
+			n += shunDemerit
 		}
 		if t.flags&flagSigner == 0 {
-			n++
+			n += slowHolderDemerit
 		}
 		return n
 	}

@@ -32,16 +32,17 @@ const (
 // Policy holds the choices that the lab compares. The zero value is the
 // default, and members' routers use no other.
 type Policy struct {
-	Heralds   int           // for each block, up to claim.MaxHeralds
-	DoorShare float64       // of all routers, whatever their uplink
-	ForceDoor bool          // open a door in any case
-	MinDoors  int           // more routers open doors until there are this many
-	GuardPool float64       // guards come from this nearest share of doors
-	NoPad     bool          // do not pad the first leg to the guard's radius
-	Wait      time.Duration // bound of the owner's secret wait; negative for none
-	Decoys    int           // idle legs to further doors
-	Keepalive time.Duration // mean gap on first legs
-	SelfTest  time.Duration // mean gap between an owner's tests; negative for none
+	Heralds    int           // for each block, up to claim.MaxHeralds
+	DoorShare  float64       // of all routers, whatever their uplink
+	ForceDoor  bool          // open a door in any case
+	MinDoors   int           // more routers open doors until there are this many
+	GuardPool  float64       // guards come from this nearest share of doors
+	NoPad      bool          // do not pad the first leg to the guard's radius
+	Wait       time.Duration // bound of the owner's secret wait; negative for none
+	BothGuards bool          // always share the load with the standby
+	Decoys     int           // idle legs to further doors
+	Keepalive  time.Duration // mean gap on first legs
+	SelfTest   time.Duration // mean gap between an owner's tests; negative for none
 	// Plan may change a beacon's plan before it is signed.
 	Plan func(block claim.Address, plan *claim.Plan)
 	// Duty is told what this router's door learns each time it gains a tether or a leg.

@@ -19,6 +19,14 @@ const (
 	// A leg that fails to open is tried again after gaps that double.
 	redialGap    = 60 * time.Millisecond
 	maxRedialGap = 4 * time.Second
+	// A first leg is busy at more than one session in busyGap. A keepalive then
+	// follows enough filler to be queued like a page, and the leg is crowded if
+	// that delays it by crowdedDelay.
+	busyGap      = 250 * time.Millisecond
+	busyBurst    = 16
+	gaugeGap     = 6 * time.Second
+	gaugeOrders  = 11
+	crowdedDelay = 700 * time.Millisecond
 	// maxRadius bounds the padding that a guard can ask for.
 	maxRadius = 400 * time.Millisecond
 )
@@ -40,6 +48,7 @@ type line struct {
 	door  claim.Address
 	guest id
 	first bool // the line starts at the owner, or at a router that might be one
+	extra bool // it is there to widen another line, so it should take another path
 
 	leg      *leg
 	ready    bool          // the door has answered on leg
@@ -53,6 +62,10 @@ type line struct {
 	speakAt  time.Duration // nothing is sent on a new leg before this
 	rtt      time.Duration // the least seen on this leg
 	radius   time.Duration
+
+	sessions, gauges sched.Budget
+	gauging          bool          // the next keepalive is to queue like a page
+	crowdedAt        time.Duration // when such a keepalive was last late
 
 	cargo  map[id]*cargo
 	held   map[id]bool // what the door has been sent
@@ -214,7 +227,7 @@ func (l *line) dial() {
 	}
 	// Each new path of a first leg shows it to more routers, so it varies only
 	// once a router on the best path has proved to swallow it.
-	options := flow.Options{Vary: l.silences > 0 || !l.first && l.failures > 2}
+	options := flow.Options{Vary: l.extra || l.silences > 0 || !l.first && l.failures > 2}
 	if l.first {
 		options.Via = h.owner.firstHops
 	}
@@ -235,6 +248,9 @@ func (l *line) dial() {
 
 func (l *line) acceptSession(over *leg, end *flow.End) {
 	end.Lag(l.lag())
+	if l.first {
+		l.gauge()
+	}
 	l.h.acceptBranch(over, end, func(tether id, hello []byte) {
 		if c := l.cargo[tether]; c != nil {
 			c.deliver(end, hello)
@@ -258,6 +274,15 @@ func (l *line) lag() time.Duration {
 	return lag
 }
 
+// gauge measures, now and then, how long pages queue on a busy first leg.
+func (l *line) gauge() {
+	now := l.h.now()
+	if !l.sessions.Take(now, busyGap, busyBurst) && l.ready && l.asked == 0 && l.gauges.Take(now, gaugeGap, 1) {
+		l.gauging, l.askAt = true, now
+		l.h.Loop.Wake(&l.task)
+	}
+}
+
 func (l *line) receive() {
 	for {
 		record, ok := l.leg.channel.Next()
@@ -269,7 +294,12 @@ func (l *line) receive() {
 			return
 		}
 		if l.asked != 0 {
-			l.rtt, l.asked = min(l.rtt, l.h.now()-l.asked), 0
+			took := l.h.now() - l.asked
+			if l.gauging && took > l.rtt+crowdedDelay && l.ready {
+				l.crowdedAt = l.h.now()
+				l.h.survey.poke()
+			}
+			l.rtt, l.asked, l.gauging = min(l.rtt, took), 0, false
 		}
 		l.radius = min(time.Duration(answer.RadiusMs)*time.Millisecond, maxRadius)
 		if !l.ready {
@@ -323,6 +353,9 @@ func (l *line) send() {
 	h, c := l.h, l.leg.channel
 	// The first keepalive also proves to the door that the hello was no replay.
 	if l.asked == 0 && h.now() >= l.askAt {
+		for i := 0; l.gauging && i < gaugeOrders; i++ {
+			sendPadded(c, &order{Op: opFiller})
+		}
 		sendPadded(c, &order{Op: opKeepalive})
 		l.asked, l.askAt = max(h.now(), 1), sched.Never
 		if l.first && l.door != h.door.address {

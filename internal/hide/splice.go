@@ -46,16 +46,15 @@ func (h *Hider) await(end *flow.End, then func(record []byte)) {
 type splice struct {
 	h         *Hider
 	near, far *flow.End
-	// next starts an onward flow, or returns nil if there is none just now.
-	next func() *flow.End
-	// answered, if set, is told whether each onward flow carried anything.
-	answered func(bool)
-	giveUp   time.Duration
-	task     sched.Task
+	// next offers the session to a tether, or returns nil if there is none just now.
+	next    func() (*tether, *flow.End)
+	through *tether // that far belongs to
+	giveUp  time.Duration
+	task    sched.Task
 }
 
-func (h *Hider) splice(near *flow.End, wait time.Duration, next func() *flow.End, answered func(bool)) {
-	s := &splice{h: h, near: near, next: next, answered: answered, giveUp: h.now() + wait}
+func (h *Hider) splice(near *flow.End, wait time.Duration, next func() (*tether, *flow.End)) {
+	s := &splice{h: h, near: near, next: next, giveUp: h.now() + wait}
 	s.task.Run = s.run
 	near.Watch(&s.task)
 }
@@ -75,33 +74,41 @@ func (s *splice) run() {
 	if s.far != nil {
 		s.near.Pass(s.far)
 		s.far.Pass(s.near)
-	}
-	if s.near.Closed() || s.far == nil || s.far.Closed() {
-		s.next = nil
-		s.near.Close()
-		if s.far != nil {
-			s.far.Close()
+		if s.through != nil && s.far.Buffered() > 0 {
+			s.through.heldUp()
 		}
 	}
+	if s.near.Closed() || s.far == nil || s.far.Closed() {
+		s.near.Close()
+		s.closeFar()
+	}
+}
+
+func (s *splice) closeFar() {
+	if s.far != nil {
+		s.far.Close()
+	}
+	if s.through != nil {
+		s.through.sessions--
+	}
+	s.far, s.through = nil, nil
 }
 
 // seek looks for an onward flow that answers, and reports whether the search is over.
 func (s *splice) seek() bool {
 	if s.far != nil {
-		spoke := s.far.Buffered() > 0
-		if !spoke && !s.far.Closed() {
-			return false
-		}
-		if s.answered != nil {
-			s.answered(spoke)
-		}
-		if spoke {
-			s.next, s.answered = nil, nil
+		if s.far.Buffered() > 0 {
+			s.next, s.through.failedAt = nil, 0
 			return true
 		}
-		s.far.Close()
+		if !s.far.Closed() {
+			return false
+		}
+		s.through.failedAt = s.h.now()
+		s.closeFar()
 	}
-	if s.far = s.next(); s.far != nil {
+	if s.through, s.far = s.next(); s.far != nil {
+		s.through.sessions++
 		s.far.Watch(&s.task)
 		return false
 	}

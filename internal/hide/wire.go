@@ -46,6 +46,7 @@ const (
 	opDrop           // forget this tether
 	opMark           // all tethers are about to be put again,
 	opSweep          // and the rest are to be dropped
+	opFiller
 )
 
 // order is every record that a guest sends. All have one size, so that a

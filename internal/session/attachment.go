@@ -7,9 +7,14 @@ import (
 	"lanternwick.org/wick/internal/fixed"
 )
 
-// recordSize is the most data in one record. The reader sees none of a record
-// until all of it is there.
-const recordSize = 8 << 10
+// The reader sees none of a record until all of it is there, so records are
+// small enough to get through a long queue's trickle. Only a stream that has
+// proved to be bulk gets large ones, which cost less.
+const (
+	smallRecord = 2 << 10
+	largeRecord = 14 << 10
+	bulkAfter   = 32 << 20
+)
 
 // attachment is a stream's use of one flow. A reader may race several. The
 // holder sends on all of them until it hears which one the reader chose.
@@ -18,6 +23,7 @@ type attachment struct {
 	attempt uint32
 	ready   bool   // the handshake is done on this side
 	sent    uint64 // offset of the next byte to send
+	partial int    // bytes that have come of the next record
 	arrived uint64 // offset of the next byte to arrive
 }
 
@@ -39,6 +45,12 @@ func (s *Stream) receive() {
 		for s.err == nil && s.m.room(s.in.Len()) > 0 {
 			record, ok := a.channel.Next()
 			if !ok {
+				// Behind a long queue a record trickles in. A rescue would only lengthen the queue.
+				if partial := a.channel.End.Buffered(); partial != a.partial {
+					if a.partial = partial; partial > 0 && a.ready && s.dialer != nil {
+						s.heard = s.m.Loop.Now()
+					}
+				}
 				if a.channel.End.Closed() {
 					s.detach(func(other *attachment) bool { return other == a })
 				}
@@ -131,9 +143,12 @@ func (s *Stream) send() {
 		s.sendAck(recordAck)
 	}
 	for _, a := range s.attachments {
-		for a.ready && a.sent < s.written() && a.channel.End.Room() > recordSize {
-			record := append(s.m.buffer(), recordData)
-			n := s.out.Peek(record[1:1+recordSize], int(a.sent-s.acked))
+		for a.ready && a.sent < s.written() && a.channel.End.Room() > largeRecord {
+			record, size := append(s.m.buffer(), recordData), smallRecord
+			if a.sent >= bulkAfter {
+				size = largeRecord
+			}
+			n := s.out.Peek(record[1:1+size], int(a.sent-s.acked))
 			a.channel.Send(record[:1+n])
 			a.sent += uint64(n)
 		}

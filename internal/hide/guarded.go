@@ -1,0 +1,98 @@
+package hide
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/sched"
+)
+
+const (
+	// guardPatience is how long after a guest's leg breaks its sessions are parked.
+	guardPatience = 2500 * time.Millisecond
+
+	// A tether whose answers back up at the guard gets one more line to its
+	// herald every widenGap, while each line has crowdedSessions or more.
+	widenGap        = 2 * time.Second
+	crowdedSessions = 3
+	maxLines        = 5
+	// narrowAfter is the calm after which the newest extra line is closed.
+	narrowAfter = time.Minute
+)
+
+// guarded is the guard's half of a tether: lines to its herald. No two tethers
+// share a line, so a herald cannot tell that two of its blocks share a guard.
+type guarded struct {
+	cargo     cargo
+	lines     []*line
+	widenings sched.Budget
+	narrowing *sched.Task
+}
+
+func (t *tether) guard(herald claim.Address, sealed sealedHandOver) {
+	g := t.guest
+	g.d.guarded++
+	name := claim.Derive(g.d.h.Secret, "wick tether 1", g.name[:], t.id[:])
+	t.guarded = &guarded{cargo: cargo{
+		id: id(name[:]), herald: herald,
+		seal:    func() (sealedHandOver, bool) { return sealed, true },
+		deliver: t.passToGuest,
+	}}
+	t.addLine()
+}
+
+func (t *tether) addLine() {
+	g := t.guarded
+	l := t.guest.d.h.newLine(g.cargo.herald, false, g.cargo.id[:], []byte{byte(len(g.lines))})
+	l.extra = len(g.lines) > 0
+	l.add(&g.cargo)
+	g.lines = append(g.lines, l)
+}
+
+// heldUp notes that an answer is waiting for room towards the reader. Second
+// legs may spread freely: they lead to the guard, not to the owner.
+func (t *tether) heldUp() {
+	g, h := t.guarded, t.guest.d.h
+	if g == nil || len(g.lines) == 0 || t.sessions < crowdedSessions*len(g.lines) || !g.widenings.Take(h.now(), widenGap, 1) {
+		return
+	}
+	if len(g.lines) < maxLines {
+		t.addLine()
+	}
+	if g.narrowing == nil {
+		g.narrowing = &sched.Task{}
+		g.narrowing.Run = func() {
+			if last := len(g.lines) - 1; last > 0 {
+				g.lines[last].close()
+				g.lines = g.lines[:last]
+				h.Loop.At(g.narrowing, h.now()+narrowAfter)
+			}
+		}
+	}
+	h.Loop.At(g.narrowing, h.now()+narrowAfter)
+}
+
+func (g *guarded) close() {
+	for _, l := range g.lines {
+		l.close()
+	}
+	g.lines = nil
+}
+
+// passToGuest sends a session down the guest's leg, waiting for one if it has just broken.
+func (t *tether) passToGuest(end *flow.End, hello []byte) {
+	g, h := t.guest, t.guest.d.h
+	wait := guardPatience
+	if g.leg == nil {
+		wait -= h.now() - g.left
+	}
+	var tried *leg
+	h.splice(end, wait, func() (*tether, *flow.End) {
+		if g.leg == nil || g.leg == tried {
+			return nil, nil
+		}
+		tried = g.leg
+		return t, h.branch(g.leg, t.id, hello)
+	})
+}
