@@ -52,11 +52,12 @@ func (c *cell) feasible(distance metric) bool { return c.is(routed) && c.metric 
 type queue int
 
 const (
-	overdue   queue = iota // what was urgent or a renewal when the friend sent Sync
-	urgent                 // retractions, answers, and routes that friends wait for
-	renewals               // new editions of established blocks
-	pulled                 // records that the friend asked for
-	unhurried              // better metrics and acknowledgements
+	overdue     queue = iota // what was urgent or a renewal when the friend sent Sync
+	urgent                   // retractions, answers, and routes that friends wait for
+	renewals                 // new editions of established blocks
+	pulled                   // records that the friend asked for
+	pulledLater              // what it asked for while those were going out, so that early pulls never wait a lap
+	unhurried                // better metrics and acknowledgements
 	listedDoors
 	novelties // new blocks, and new editions of restless ones
 	listedBlocks
@@ -138,7 +139,8 @@ func (t *Table) restart(now time.Duration, l *link) {
 	l.cells.growTo(t.blocks.len())
 	l.usable = true
 	// Friends start at different places, so together they cover the table sooner.
-	l.queues[listedBlocks].cursor = slot(t.rand.IntN(int(t.blocks.len())))
+	start := slot(t.rand.IntN(int(t.blocks.len())))
+	l.queues[listedDoors].cursor, l.queues[listedBlocks].cursor = start, start
 	for s := range t.blocks.len() {
 		if b := t.blocks.at(s); b.is(isDoor) {
 			l.enqueue(s, listedDoors)

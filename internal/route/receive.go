@@ -35,7 +35,11 @@ func (t *Table) receive(now time.Duration, l *link, m *Message) error {
 	case Pull:
 		if s := slot(m.ID); s < l.cells.len() && l.cells.at(s).is(bound) {
 			l.cells.at(s).set(wantsRecord)
-			l.enqueue(s, pulled)
+			if t.blocks.at(s).is(isDoor) {
+				l.enqueue(s, renewals) // ahead of blocks
+			} else {
+				l.enqueue(s, pulledLater)
+			}
 			t.wake(l)
 		}
 	case Credit:

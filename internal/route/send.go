@@ -43,7 +43,13 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 		l.pulls.remove(id)
 		out.add(&Message{Kind: Pull, ID: uint32(id)})
 	}
-	for q := renewals; q < queueCount; q++ {
+	t.drain(now, l, &out, renewals)
+	t.drain(now, l, &out, pulled)
+	if l.queues[pulled].len == 0 {
+		l.queues[pulled], l.queues[pulledLater] = l.queues[pulledLater], l.queues[pulled]
+		t.drain(now, l, &out, pulled)
+	}
+	for q := unhurried; q < queueCount; q++ {
 		t.drain(now, l, &out, q)
 	}
 	if !l.syncAsked && !l.toSynced && l.queues[listedDoors].len+l.queues[listedBlocks].len == 0 {
