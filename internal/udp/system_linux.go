@@ -14,8 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var nap, _ = time.ParseDuration(os.Getenv("WICK_NAP"))
-
 // floodSize is how many datagrams in a row may keep the process's other
 // sockets waiting: a few milliseconds' worth.
 const floodSize = 1024
@@ -36,7 +34,6 @@ type batched struct {
 
 	turning sync.Mutex
 	closed  bool
-	last    time.Time
 	in      inbox
 	outbox
 }
@@ -94,25 +91,10 @@ func (s *batched) Run(turn func([]Datagram, bool)) {
 func (s *batched) step(turn func([]Datagram, bool), rang bool) bool {
 	s.turning.Lock()
 	defer s.turning.Unlock()
-	naps := 0
 	for handled := 0; !s.closed; rang = false {
 		batch, more := s.in.receive(s.connFD)
 		if len(batch) > 0 || rang {
 			turn(batch, rang)
-		}
-		if now := time.Now(); nap > 0 && !more && len(batch) > 0 && naps < 4 {
-			busy := now.Sub(s.last) < nap || naps > 0
-			s.last = now
-			if busy {
-				naps++
-				s.turning.Unlock()
-				runtime.Gosched()
-				ts := unix.NsecToTimespec(int64(nap))
-				_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
-				s.last = time.Now()
-				s.turning.Lock()
-				continue
-			}
 		}
 		if !more {
 			break
