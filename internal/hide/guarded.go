@@ -30,7 +30,7 @@ type guarded struct {
 	narrowing *sched.Task
 }
 
-func (t *tether) guard(herald claim.Address, sealed sealedHandOver) {
+func (t *tether) guard(herald claim.Address, sealed sealedHandOver, fresh bool) {
 	g := t.guest
 	g.d.guarded++
 	name := claim.Derive(g.d.h.Secret, "wick tether 1", g.name[:], t.id[:])
@@ -40,6 +40,9 @@ func (t *tether) guard(herald claim.Address, sealed sealedHandOver) {
 		deliver: t.passToGuest,
 	}}
 	t.addLine()
+	if h := t.guest.d.h; fresh {
+		t.guarded.lines[0].landAt = h.now() + h.survey.handOverTime()
+	}
 }
 
 func (t *tether) addLine() {

@@ -215,7 +215,7 @@ func (g *guest) put(o *order) {
 	if o.Herald == d.address {
 		h.herald.take(t, o.Sealed[:])
 	} else {
-		t.guard(o.Herald, o.Sealed)
+		t.guard(o.Herald, o.Sealed, o.Fresh)
 	}
 	t.report()
 }

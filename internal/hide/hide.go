@@ -37,7 +37,7 @@ type Policy struct {
 	ForceDoor  bool          // open a door in any case
 	MinDoors   int           // more routers open doors until there are this many
 	GuardPool  float64       // guards come from this nearest share of doors
-	NoPad      bool          // do not pad the first leg to the guard's radius
+	NoPad      bool          // do not pad the first leg to the guard's radius, nor hand-overs to one time
 	Wait       time.Duration // bound of the owner's secret wait; negative for none
 	BothGuards bool          // always share the load with the standby
 	Decoys     int           // idle legs to further doors

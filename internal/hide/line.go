@@ -37,6 +37,8 @@ type cargo struct {
 	herald claim.Address
 	// seal returns the hand-over, unless the herald's key is unknown just now.
 	seal func() (sealedHandOver, bool)
+	// fresh, if set, says whether the mesh has yet to hear of the beacon.
+	fresh func() bool
 	// deliver takes a reader's session that came by this tether.
 	deliver func(end *flow.End, hello []byte)
 }
@@ -60,6 +62,7 @@ type line struct {
 	asked    time.Duration // when the awaited answer was asked for, or 0
 	askAt    time.Duration // next keepalive
 	speakAt  time.Duration // nothing is sent on a new leg before this
+	landAt   time.Duration // the first hand-over is timed to reach the door no sooner
 	rtt      time.Duration // the least seen on this leg
 	radius   time.Duration
 
@@ -304,7 +307,7 @@ func (l *line) receive() {
 		l.radius = min(time.Duration(answer.RadiusMs)*time.Millisecond, maxRadius)
 		if !l.ready {
 			l.setReady(true)
-			l.failures, l.silences, l.askAt = 0, 0, l.h.now()+l.lag()
+			l.failures, l.silences, l.askAt = 0, 0, max(l.h.now()+l.lag(), l.landAt-l.rtt/2)
 			l.speakAt = l.askAt
 			l.compare(answer.Tethers)
 		}
@@ -378,7 +381,7 @@ func (l *line) send() {
 				l.stuck = append(l.stuck, o.Tether)
 				continue
 			}
-			o.Herald, l.held[o.Tether] = cargo.herald, true
+			o.Herald, o.Fresh, l.held[o.Tether] = cargo.herald, cargo.fresh != nil && cargo.fresh(), true
 		}
 		sendPadded(c, &o)
 	}

@@ -20,6 +20,8 @@ const (
 	maturity = 30 * time.Minute
 	// minPool is the fewest doors that a preference may narrow a draw to.
 	minPool = 16
+	// maxHandOverTime bounds what a new beacon waits for its farthest herald.
+	maxHandOverTime = 1500 * time.Millisecond
 	// metricUnit is the round trip that one unit of metric stands for.
 	metricUnit = 8 * time.Millisecond
 )
@@ -145,4 +147,15 @@ func (s *survey) radius() time.Duration {
 		}
 	}
 	return s.radiusIs
+}
+
+// handOverTime returns how long a hand-over takes from here to all but the
+// farthest doors: a hello, its answer, and the hand-over. If heralds began as
+// each was reached, the order of their first messages would locate the guard.
+func (s *survey) handOverTime() time.Duration {
+	pool := s.pool()
+	if len(pool) == 0 || s.h.Policy.NoPad {
+		return 0
+	}
+	return min(time.Duration(pool[len(pool)*9/10].Distance)*metricUnit*3/2, maxHandOverTime)
 }

@@ -54,6 +54,7 @@ const (
 type order struct {
 	Op     byte
 	Tether id
+	Fresh  bool // the beacon is not yet routed, so its heralds are to start together
 	Herald claim.Address
 	Sealed sealedHandOver
 }
@@ -88,7 +89,7 @@ type detour struct {
 
 // sendPadded writes a leg's record at the size of an order.
 func sendPadded(c *channel.Channel, message any) {
-	var record [1 + len(id{}) + claim.AddressSize + len(sealedHandOver{})]byte
+	var record [1 + len(id{}) + 1 + claim.AddressSize + len(sealedHandOver{})]byte
 	fixed.Append(record[:0], message)
 	c.Send(record[:])
 }
