@@ -41,7 +41,9 @@ func newLocator(m *friendmap.Map, observer []bool) *locator {
 	})}
 }
 
-// misfits returns, for each router, the variance of the starts that it implies.
+// misfits returns, for each router, how badly it fits as an origin: the
+// variance of the starts that it implies, and how far they are above the lowest
+// plausible start. The second part rules out a mere bottleneck.
 func (l *locator) misfits(d *edition, reading func(*hearing) float64) []float64 {
 	readings := slices.Repeat([]float64{math.Inf(1)}, l.routers)
 	for i := range d.hearings {
@@ -49,7 +51,7 @@ func (l *locator) misfits(d *edition, reading func(*hearing) float64) []float64 
 			readings[h.friend] = min(readings[h.friend], reading(h))
 		}
 	}
-	misfits := make([]float64, l.routers)
+	misfits, starts, lowest := make([]float64, l.routers), make([]float64, l.routers), math.Inf(1)
 	for r, near := range l.near {
 		var n, sum, squares float64
 		for _, v := range near {
@@ -58,8 +60,13 @@ func (l *locator) misfits(d *edition, reading func(*hearing) float64) []float64 
 			}
 		}
 		if misfits[r] = math.Inf(1); n >= max(2, float64(len(near))/2) {
-			misfits[r] = squares/n - sum*sum/n/n
+			misfits[r], starts[r] = max(0, squares/n-sum*sum/n/n), sum/n
+			lowest = min(lowest, starts[r]+4*math.Sqrt(misfits[r]))
 		}
+	}
+	for r, start := range starts {
+		above := max(0, start-lowest)
+		misfits[r] += above * above
 	}
 	return misfits
 }

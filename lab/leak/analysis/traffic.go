@@ -17,8 +17,10 @@ const (
 	maxSessions = 256
 	// baseWindow is how far around a session the usual traffic of a crossing is measured.
 	baseWindow = time.Minute
-	// enoughEvidence is the log odds at which a crossing is taken to carry a block.
-	enoughEvidence = 7
+	// The log odds at which a crossing is taken to carry a block. Few lead to
+	// the block's heralds, but thousands to some door.
+	enoughForHerald = 7
+	enoughForGuard  = 12
 )
 
 // The default padding, which observers know as well as anyone.
@@ -101,8 +103,8 @@ type record struct {
 	logChance   float64
 }
 
-func (r *record) convinces() bool {
-	return r != nil && r.hits >= 2 && binomialEvidence(r.hits, float64(r.last-r.first+1), r.logChance, 0) >= enoughEvidence
+func (r *record) convinces(enough float64) bool {
+	return r != nil && r.hits >= 2 && binomialEvidence(r.hits, float64(r.last-r.first+1), r.logChance, 0) >= enough
 }
 
 func matchBlock(s *subject, all []branch, byCrossing map[crossing][]branch) []sample {
@@ -131,14 +133,14 @@ func matchBlock(s *subject, all []branch, byCrossing map[crossing][]branch) []sa
 	var toGuards, toHeralds []sample
 	for _, branches := range matches {
 		for _, b := range slices.Backward(branches) {
-			if !records[b.leg.crossing].convinces() {
-				continue
-			}
-			found := sample{crossing: b.leg.crossing, reply: b.Reply, turn: b.leg.Turn}
-			if s.heraldedBy(found.door) {
+			found, r := sample{crossing: b.leg.crossing, reply: b.Reply, turn: b.leg.Turn}, records[b.leg.crossing]
+			switch toHerald := s.heraldedBy(found.door); {
+			case toHerald && r.convinces(enoughForHerald):
 				toHeralds = addSample(toHeralds, found)
-			} else {
+			case !toHerald && r.convinces(enoughForGuard):
 				toGuards = addSample(toGuards, found)
+			default:
+				continue
 			}
 			break
 		}
