@@ -3,6 +3,7 @@ package route
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -193,5 +194,46 @@ func BenchmarkWithdrawal(b *testing.B) {
 	b.ReportMetric(gone.Seconds()/n, "s-gone")
 	b.ReportMetric(withdrawal/n, "updates/direction")
 	b.ReportMetric(worst, "worst-updates/direction")
+	b.ReportMetric(0, "ns/op")
+}
+
+var studyBlocks = flag.Int("blocks", 25_000, "how many blocks BenchmarkBusyRepair has")
+
+// BenchmarkBusyRepair kills routers in a mesh of 300 with a full table, where
+// repair messages queue on slow links. Each block has three of 30 heralds. It
+// reports when the last router had a route again, over all blocks that needed
+// a repair, and the most bytes that one router sent.
+func BenchmarkBusyRepair(b *testing.B) {
+	m := lanternwick(b, "medium.json.gz")
+	draw := rand.New(chacha(1))
+	for block := range *studyBlocks {
+		for _, herald := range draw.Perm(30)[:3] {
+			m.routers[10*herald].mustOriginate(fakeBlock(block))
+		}
+	}
+	m.run(4 * sweepPeriod)
+	var samples []time.Duration
+	var mostBytes uint64
+	for b.Loop() {
+		victim, began := m.routers[draw.IntN(len(m.routers))], m.now
+		victim.kill()
+		settled, sent := map[claim.Address]time.Duration{}, map[*router]uint64{}
+		for _, r := range m.routers {
+			if r != victim {
+				r.table.config.Changed = func(a claim.Address) { settled[a] = m.now - began }
+				sent[r] = r.table.Stats().BytesSent
+			}
+		}
+		m.run(sweepPeriod)
+		samples = slices.AppendSeq(samples, maps.Values(settled))
+		for r, before := range sent {
+			mostBytes = max(mostBytes, r.table.Stats().BytesSent-before)
+			r.table.config.Changed = nil
+		}
+		victim.boot()
+		m.run(3 * sweepPeriod)
+	}
+	reportQuantiles(b, samples)
+	b.ReportMetric(float64(mostBytes)/1000, "kB-busiest")
 	b.ReportMetric(0, "ns/op")
 }
