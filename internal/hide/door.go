@@ -152,7 +152,9 @@ func (d *door) greet(end *flow.End, record []byte) bool {
 		return ok && d.welcome(c, &hello)
 	case tagDetour:
 		var request detour
-		if _, ok := fixed.Cut(message, &request); ok {
+		_, ok := fixed.Cut(message, &request)
+		// A detour to a door could be chained, to load the mesh many times over.
+		if _, door := d.h.doorClaim(request.Block); ok && !door {
 			end.Mask(request.Mask)
 			d.h.join(end, d.h.Flows.Open(request.Block, flow.Options{}))
 			return true
