@@ -11,8 +11,7 @@ import (
 const (
 	probedPairs   = 300
 	probeInterval = 200 * time.Millisecond
-	// settleTime passes before idle cost is measured, and repairTime at least after each failure.
-	settleTime = 10 * time.Second
+	// repairTime at least passes after each failure.
 	repairTime = 10 * time.Second
 	// The first victims routers are killed in turn, so no probe starts or ends there.
 	victims = 2
@@ -116,7 +115,7 @@ func (m *mesh) measureColdStart(ctx context.Context) (err error) {
 }
 
 func (m *mesh) measureIdle(ctx context.Context, links int) error {
-	if err := sleep(ctx, settleTime); err != nil {
+	if err := sleep(ctx, m.settle); err != nil {
 		return err
 	}
 	cpu, sent := m.sum(cpuSeconds), m.sum((*process).sentBytes)
