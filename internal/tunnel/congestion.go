@@ -239,7 +239,7 @@ func (c *congestion) learnOwnLoss() {
 // The queue must really empty, or its rest would come to count as the path's delay.
 func (c *congestion) drain(now, queue time.Duration) {
 	if queue > 0 && now-c.limitedAt < minTrialTime {
-		c.pacer.busyUntil = max(c.pacer.busyUntil, now) + min(queue+c.burst/2, maxDrain)
+		c.pacer.busyUntil = max(c.pacer.busyUntil, now) + min(queue+c.burst/2+c.pacer.lead, maxDrain)
 		c.drained = true
 	}
 }

@@ -7,6 +7,8 @@ import "time"
 type pacer struct {
 	busyUntil time.Duration
 	paused    bool // a burst has ended, and the next waits until it can be a long one
+	// lead is extra backlog that keeps the link busy while a loaded processor wakes us late.
+	lead time.Duration
 }
 
 func (p *pacer) charge(now time.Duration, bytes int, bytesPerSecond float64) {
@@ -17,10 +19,13 @@ func (p *pacer) backlog(now time.Duration) time.Duration { return max(p.busyUnti
 
 // allows reports whether a packet may leave, keeping the backlog near burst at most.
 func (p *pacer) allows(now, burst time.Duration) bool {
-	if p.paused {
-		p.paused = p.backlog(now) > burst/2
-	} else {
-		p.paused = p.backlog(now) >= burst
+	if !p.paused {
+		p.paused = p.backlog(now) >= burst+p.lead
+	} else if p.backlog(now) <= burst/2+p.lead {
+		late := now - p.resumeAt(burst)
+		wanted := min(max(2*late-burst/4, 0), 3*burst)
+		p.lead += (wanted - p.lead) / 8
+		p.paused = false
 	}
 	return !p.paused
 }
@@ -30,5 +35,5 @@ func (p *pacer) resumeAt(burst time.Duration) time.Duration {
 	if !p.paused {
 		return longAgo
 	}
-	return p.busyUntil - burst/4
+	return p.busyUntil - burst/4 - p.lead
 }

@@ -160,6 +160,20 @@ func TestBusyProcessorsDoNotMoveTheRate(t *testing.T) {
 	})
 }
 
+func TestBusyProcessorsStillFillTheLine(t *testing.T) {
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
+		n, a, b := connect(t, seed, line{mbit: 25, delay: 15 * ms, jitter: 2 * ms}, 25)
+		a.send(1 << 30)
+		const seconds = 30
+		stall(n, a, b, 6*ms<<seed, seconds*time.Second, func() {})
+		used := float64(b.friends[0].received) * 8 / seconds / (25e6 * payloadShare)
+		t.Logf("stalls of up to %v: used %.1f%%; queue: median %v", 6*ms<<seed, 100*used, quantile(a.line.waits, 0.5).Round(ms))
+		if used < 0.9 {
+			t.Fail()
+		}
+	})
+}
+
 func TestEachLossCostsAboutOneRoundTrip(t *testing.T) {
 	const packets = 10
 	for victim := range packets {
