@@ -200,3 +200,19 @@ func BenchmarkFullTable(b *testing.B) {
 	}
 	b.ReportMetric(float64(r.tableBytes())/(1<<20), "MiB")
 }
+
+func TestSlowFriendsDoNotCauseSecondPulls(t *testing.T) {
+	const blocks = 1000
+	m := star(t, 3, blocks)
+	r := m.routers[0]
+	r.ends[0].peer.kbit = 200 // its share of the records takes four seconds
+	r.restart(NewMemoryArchive())
+	records := 0
+	for _, e := range r.ends {
+		e.peer.listen(func(m Message) { records += when(m.Record != nil, 1) })
+	}
+	m.run(time.Minute)
+	if stats := r.table.Stats(); stats.Routes != blocks || records != stats.Routes+stats.Doors {
+		t.Errorf("%d records came for %+v", records, stats)
+	}
+}

@@ -17,7 +17,7 @@ type offer struct {
 	tokenMetric metric
 	serial      uint64
 	fetching    bool // its record is asked for or has arrived
-	wasDeferred bool
+	deferrals   int
 	since       time.Duration // of fetching, or of being in inbox.deferred
 
 	list    *list.List
@@ -32,7 +32,8 @@ type inbox struct {
 	deferred          list.List // being fetched from another friend
 	arrived           list.List // waiting to be verified
 	fetching          int
-	serial, lastOwed  uint64 // offers up to lastOwed came before the last Listed
+	lastRecord        time.Duration // when one arrived that we had asked for
+	serial, lastOwed  uint64        // offers up to lastOwed came before the last Listed
 	openBeforeListing int
 }
 
@@ -88,6 +89,7 @@ func (t *Table) park(now time.Duration, l *link, m *Message) error {
 	case o.fetching:
 		if o.update.Record != nil && o.list == nil {
 			o.moveTo(&l.arrived)
+			l.lastRecord = now
 		}
 	case o.update.Record != nil && l.fetching < maxPulls && t.allow(now, l, t.waitingList(now, o)):
 		o.startFetching(now)
@@ -301,15 +303,14 @@ func (t *Table) fetchMore(now time.Duration, l *link) {
 	}
 }
 
-// comingElsewhere is true only once for an offer, so friends that promise a
-// record and withhold it cannot take turns at delaying it.
+// comingElsewhere reports whether another friend is sending o's record. A slow
+// one gets more time while its records keep coming, but not without end: it
+// may be withholding this one.
 func (t *Table) comingElsewhere(now time.Duration, o *offer) bool {
-	if o.wasDeferred {
-		return false
-	}
-	for other := t.offers[o.update.Name.Address]; other != nil; other = other.sibling {
-		if other.fetching && other.link.up && now < other.since+pullTimeout && other.update.Name == o.update.Name {
-			o.wasDeferred = true
+	for other := t.offers[o.update.Name.Address]; other != nil && o.deferrals < maxDeferrals; other = other.sibling {
+		if other.fetching && other.link.up && other.update.Name == o.update.Name &&
+			(other.update.Record != nil || now < max(other.since, other.link.lastRecord)+pullTimeout) {
+			o.deferrals++
 			return true
 		}
 	}

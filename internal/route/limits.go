@@ -62,6 +62,7 @@ const (
 // Bounds on the work that one friend can cause.
 const (
 	maxPulls      = 256 // records asked for or waiting to be verified
+	maxDeferrals  = 5   // times that a pull waits pullTimeout for another friend
 	checksPerTick = 32  // records verified in one call, about 3 ms
 	forgeryCost   = 16  // a forged record uses the allowance of this many
 	nearTokens    = 128 // hashing up to this far is not rationed
