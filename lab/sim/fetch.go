@@ -119,8 +119,20 @@ func (rd *reader) read(now time.Duration) {
 			return
 		}
 		rd.stream.Close()
-		rd.stream = nil
+		rd.leave()
 		return
+	}
+}
+
+func (rd *reader) leave() {
+	rd.router.tally(rd.ID, -rd.stream.Attempts())
+	rd.stream = nil
+}
+
+// tally counts a fetch's requests as they are served, less the hellos that carried them.
+func (r *Router) tally(id, requests int) {
+	if r.requests != nil {
+		r.requests[id] += requests
 	}
 }
 
@@ -165,6 +177,7 @@ func (rd *reader) expire(now time.Duration) {
 	rd.finish(now)
 	if stream := rd.stream; stream != nil {
 		rd.router.when(func(time.Duration) { stream.Abort() })(now)
+		rd.leave()
 	}
 }
 
@@ -228,9 +241,7 @@ func (v *service) readRequest() (complete bool) {
 	v.header = make([]byte, headerSize)
 	binary.BigEndian.PutUint64(v.header, uint64(r.Number))
 	id := int(binary.BigEndian.Uint64(v.request))
-	if r.served != nil {
-		r.served[id]++
-	}
+	r.tally(id, 1)
 	// The reader names who answered it, but a failed attempt would go unseen.
 	if id != probeID && !slices.Contains(r.sim.Workload.Blocks[v.block.number].Holders, r.Number) {
 		r.note(record.Delivery{At: r.sim.millis(r.now), Fetch: id, Block: v.block.number, Router: r.Number})

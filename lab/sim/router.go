@@ -46,7 +46,7 @@ type Router struct {
 	ended     route.Stats // the counters of earlier processes
 	packets   record.Packets
 	delivered int64       // correct bytes of documents fetched here
-	served    map[int]int // requests by fetch, if they are counted
+	requests  map[int]int // by fetch; nil unless tallied
 }
 
 // process is all that a kill wipes.

@@ -71,7 +71,7 @@ func (s *Sim) Try(ctx context.Context, misdeed hostile.Misdeed, suspects []int, 
 		return e.Do == workload.Restart && slices.Contains(suspects, e.Router)
 	})
 	for _, r := range s.routers {
-		r.served = map[int]int{}
+		r.requests = map[int]int{}
 	}
 	for _, number := range suspects {
 		s.routers[number].Corrupt(misdeed, s.Warmup, targets)
@@ -93,8 +93,9 @@ func (s *Sim) Try(ctx context.Context, misdeed hostile.Misdeed, suspects []int, 
 	}
 	t.Updates += s.honestUpdates()
 	_, t.LongestLoop = s.Loops()
-	t.judgeFetches(s, workload.NewHistory(&without), fetches, results)
-	t.judgeRouters(s)
+	history := workload.NewHistory(&without)
+	t.judgeFetches(s, history, fetches, results)
+	t.judgeRouters(s, history)
 	return t, ctx.Err()
 }
 
@@ -113,10 +114,8 @@ func (t *Trial) judgeFetches(s *Sim, history *workload.History, fetches []worklo
 			t.Misdelivered++
 		}
 	}
-	attempts := map[int]int{}
 	for i, f := range fetches {
 		result := results[i]
-		attempts[f.ID] = result.Attempts
 		if result.WrongBytes {
 			t.Misdelivered++
 		}
@@ -129,15 +128,19 @@ func (t *Trial) judgeFetches(s *Sim, history *workload.History, fetches []worklo
 	}
 	slices.Sort(t.Waits)
 	t.Failed = t.Fetches - len(t.Waits)
+	excess := map[int]int{}
 	for _, r := range s.routers {
-		for id, served := range r.served {
-			t.Replayed += max(0, served-attempts[id])
+		for id, requests := range r.requests {
+			excess[id] += requests
 		}
+	}
+	for _, requests := range excess {
+		t.Replayed += max(0, requests)
 	}
 }
 
-func (t *Trial) judgeRouters(s *Sim) {
-	genuine := map[claim.Claim]bool{}
+func (t *Trial) judgeRouters(s *Sim, history *workload.History) {
+	genuine, end := map[claim.Claim]bool{}, s.millis(s.Now())
 	for _, r := range s.running() {
 		if r.misconduct != nil {
 			t.Acts += r.hostile.Acts()
@@ -146,7 +149,7 @@ func (t *Trial) judgeRouters(s *Sim) {
 		for _, block := range s.Followed() {
 			c, ok := r.node.Table().Claim(s.Address(block))
 			genuine[c] = genuine[c] || ok && c.Verify(s.Network)
-			if !genuine[c] && (ok || len(s.Workload.Blocks[block].Holders) > 0) {
+			if !genuine[c] && (ok || history.Reachable(block, r.Number, max(0, end-workload.AgreementLimit), end)) {
 				t.Dispossessed++
 			}
 		}
