@@ -31,7 +31,7 @@ type Frame struct {
 
 	Address claim.Address // open
 	Rank    route.Rank    // open: what the sender advertises for Address
-	Vary    bool          // open: prefer a path other than the best
+	Path    Path          // open
 	Parent  Label         // branch
 	Data    []byte        // data
 	Credit  int           // credit
@@ -47,11 +47,7 @@ func (f *Frame) Append(buf []byte) []byte {
 	buf = binary.AppendUvarint(append(buf, byte(f.Kind)), uint64(f.Label))
 	switch f.Kind {
 	case KindOpen:
-		vary := byte(0)
-		if f.Vary {
-			vary = 1
-		}
-		return f.Rank.Append(append(append(buf, vary), f.Address[:]...))
+		return f.Rank.Append(append(append(buf, byte(f.Path)), f.Address[:]...))
 	case KindBranch:
 		return binary.AppendUvarint(buf, uint64(f.Parent))
 	case KindData:
@@ -77,8 +73,8 @@ func (f *Frame) Parse(buf []byte) (rest []byte, err error) {
 	switch f.Kind {
 	case KindOpen:
 		const size = 1 + claim.AddressSize + route.RankSize
-		if len(buf) >= size && buf[0] <= 1 {
-			f.Vary, f.Address, f.Rank = buf[0] == 1, claim.Address(buf[1:]), route.ParseRank(buf[1+claim.AddressSize:])
+		if len(buf) >= size && Path(buf[0]) <= Stray {
+			f.Path, f.Address, f.Rank = Path(buf[0]), claim.Address(buf[1:]), route.ParseRank(buf[1+claim.AddressSize:])
 			return buf[size:], nil
 		}
 	case KindBranch:

@@ -14,20 +14,29 @@ const (
 	repairWait = 3 * time.Second
 	maxWaiting = 4096
 
-	// varySlack is the most that Options.Vary adds to a friend's metric.
-	varySlack = 8
-	// It also adds one for each queueUnit of data waiting to go to that friend.
+	// Except on the Best path, a friend's metric rises by one for each queueUnit of data waiting to go there.
 	queueUnit       = 8 * time.Millisecond
 	maxQueuePenalty = 30
 	// suspectPenalty sends opens round a tunnel that may be about to go down.
 	suspectPenalty = 50
 )
 
+// Path says how each hop chooses among its feasible friends.
+type Path byte
+
+// The paths, from the shortest to the least predictable.
+const (
+	Best  Path = iota
+	Vary       // among those that are nearly as good
+	Stray      // among nearly all, to get past a router that swallows flows
+)
+
+// slack is the most that each Path adds to a friend's metric, at random.
+var slack = [...]int{Best: 0, Vary: 8, Stray: 64}
+
 // Options steer a flow that this router opens.
 type Options struct {
-	// Vary has every hop choose among its feasible friends partly at random,
-	// and by its own queues.
-	Vary bool
+	Path Path
 	// Via, if not empty, lists the only friends that may be the first hop,
 	// feasible or not.
 	Via []route.Friend
@@ -80,7 +89,7 @@ func (s *Switch) forward(o *open) {
 			return
 		}
 		if l, rank := s.choose(o, &r); l != nil {
-			s.launch(o.ahead, l, Frame{Kind: KindOpen, Address: a, Rank: rank, Vary: o.options.Vary})
+			s.launch(o.ahead, l, Frame{Kind: KindOpen, Address: a, Rank: rank, Path: o.options.Path})
 			return
 		}
 	}
@@ -119,9 +128,9 @@ func (s *Switch) choose(o *open, r *route.Route) (best *link, rank route.Rank) {
 			continue
 		}
 		score, health := hop.Metric, s.Health(hop.Friend)
-		if o.options.Vary {
+		if path := o.options.Path; path != Best {
 			wait := time.Duration(l.backlog) * time.Second / time.Duration(max(health.Rate, 1))
-			score += s.Rand.IntN(varySlack+1) + min(int(wait/queueUnit), maxQueuePenalty)
+			score += s.Rand.IntN(slack[path]+1) + min(int(wait/queueUnit), maxQueuePenalty)
 		}
 		if health.Suspect {
 			score += suspectPenalty

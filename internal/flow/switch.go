@@ -201,7 +201,7 @@ func (s *Switch) started(l *link, f *Frame) {
 	case !l.up, s.noTransit && f.Kind == KindOpen:
 		s.abort(back)
 	case f.Kind == KindOpen:
-		s.forward(&open{ahead: ahead, theirs: f.Rank, options: Options{Vary: f.Vary}})
+		s.forward(&open{ahead: ahead, theirs: f.Rank, options: Options{Path: f.Path}})
 	case parent == nil || parent == back:
 		s.abort(back)
 	default:

@@ -167,12 +167,12 @@ func (d *door) greet(end *flow.End, record []byte) bool {
 // whatever spoils the direct route. Without doors it goes directly.
 func (h *Hider) Detour(block claim.Address) *flow.End {
 	end := h.detour(block, func(door claim.Address, request []byte) *flow.End {
-		end := h.openDoor(door, flow.Options{Vary: true})
+		end := h.openDoor(door, flow.Options{Path: flow.Vary})
 		end.WriteRecord(request)
 		return end
 	})
 	if end == nil {
-		return h.Flows.Open(block, flow.Options{Vary: true})
+		return h.Flows.Open(block, flow.Options{Path: flow.Vary})
 	}
 	return end
 }

@@ -24,6 +24,8 @@ const (
 	spreadFor = time.Hour
 	// Guards beyond the kept ones go once those have worked for spareFor.
 	spareFor = 30 * time.Minute
+	// doubtFor is how long a guard that lost sessions does not count as working.
+	doubtFor = 10 * time.Minute
 	// forsakeAfter is how long a guard may be away before it is replaced for good.
 	forsakeAfter = 24 * time.Hour
 	// A guard drawn when the mesh was this many times smaller is drawn again.
@@ -41,8 +43,9 @@ type guards struct {
 }
 
 type guard struct {
-	line *line
-	pool int // doors known when it was drawn
+	line       *line
+	pool       int           // doors known when it was drawn
+	doubtUntil time.Duration // it has lost sessions
 }
 
 func (gs *guards) add(door claim.Address, pool int) {
@@ -170,15 +173,33 @@ func (gs *guards) chooseBackup() {
 	}
 }
 
-// distrust moves a guard that loses sessions to the end of the list. It draws
-// no new one, so failing on purpose earns observers no further samples.
+// distrust moves a guard that loses sessions to the end of the list. Another is
+// drawn only if no other works and the list has room, so failing on purpose
+// earns observers no more samples than going silent would.
 func (gs *guards) distrust(l *line) {
-	if i := slices.IndexFunc(gs.list, func(g *guard) bool { return g.line == l }); i >= 0 {
-		g := gs.list[i]
-		gs.list, gs.backup = append(slices.Delete(gs.list, i, i+1), g), nil
-		l.abandon()
-		gs.h.owner.reload()
-		gs.h.saveSoon()
-		gs.h.survey.poke()
+	h := gs.h
+	i := slices.IndexFunc(gs.list, func(g *guard) bool { return g.line == l })
+	if i < 0 {
+		return
 	}
+	g := gs.list[i]
+	g.doubtUntil = h.now() + doubtFor
+	next := slices.IndexFunc(gs.list, func(g *guard) bool { return g.line.ready && h.now() >= g.doubtUntil })
+	if next < 0 && len(gs.list) < maxGuards && h.survey.settled() {
+		if door, ok := gs.draw(h.survey.near()); ok {
+			next = len(gs.list)
+			gs.add(door, h.survey.doors)
+		}
+	}
+	if gs.backup = nil; next >= 0 {
+		gs.backup = gs.list[next]
+	}
+	gs.list = append(slices.Delete(gs.list, i, i+1), g)
+	if gs.backup == gs.list[0] {
+		gs.backup = nil
+	}
+	l.abandon()
+	h.owner.reload()
+	h.saveSoon()
+	h.survey.poke()
 }

@@ -29,9 +29,10 @@ type guest struct {
 	tethers map[id]*tether
 	digest  digest
 
-	leg      *leg // nil while absent
-	left     time.Duration
-	forgetAt time.Duration
+	leg        *leg // nil while absent
+	left       time.Duration
+	forgetAt   time.Duration
+	answeredAt time.Duration // when the guest last answered a session
 }
 
 // tether is one hand-over that a door keeps for a guest.

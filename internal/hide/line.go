@@ -27,6 +27,12 @@ const (
 	gaugeGap     = 6 * time.Second
 	gaugeOrders  = 11
 	crowdedDelay = 700 * time.Millisecond
+	strikeMemory = 5 * time.Minute
+	// A guard cannot make a first leg stray more often than this.
+	strayGap   = 6 * time.Hour
+	strayBurst = 6
+	// Second legs are many, and have this many times fewer keepalives.
+	secondLegPace = 15
 	// maxRadius bounds the padding that a guard can ask for.
 	maxRadius = 400 * time.Millisecond
 )
@@ -52,19 +58,22 @@ type line struct {
 	first bool // the line starts at the owner, or at a router that might be one
 	extra bool // it is there to widen another line, so it should take another path
 
-	leg      *leg
-	ready    bool          // the door has answered on leg
-	since    time.Duration // when ready last changed
-	count    uint32        // hellos sent
-	failures int           // legs that never became ready
-	silences int           // legs given up for want of an answer
-	dialAt   time.Duration
-	asked    time.Duration // when the awaited answer was asked for, or 0
-	askAt    time.Duration // next keepalive
-	speakAt  time.Duration // nothing is sent on a new leg before this
-	landAt   time.Duration // the first hand-over is timed to reach the door no sooner
-	rtt      time.Duration // the least seen on this leg
-	radius   time.Duration
+	leg          *leg
+	ready        bool          // the door has answered on leg
+	since        time.Duration // when ready last changed
+	count        uint32        // hellos sent
+	failures     int           // legs that never became ready
+	silences     int           // legs given up for want of an answer
+	spoiled      bool          // the door says that the last leg lost its sessions
+	spoiledUntil time.Duration // until then, a second such leg counts against the guard
+	strays       sched.Budget
+	dialAt       time.Duration
+	asked        time.Duration // when the awaited answer was asked for, or 0
+	askAt        time.Duration // next keepalive
+	speakAt      time.Duration // nothing is sent on a new leg before this
+	landAt       time.Duration // the first hand-over is timed to reach the door no sooner
+	rtt          time.Duration // the least seen on this leg
+	radius       time.Duration
 
 	sessions, gauges sched.Budget
 	gauging          bool          // the next keepalive is to queue like a page
@@ -145,6 +154,16 @@ func (l *line) abandon() {
 	l.silences++
 	l.hangUp()
 	l.h.Loop.Wake(&l.task)
+}
+
+// spoil tries another path to the door, and if that has not helped, another guard.
+func (l *line) spoil() {
+	again := l.h.now() < l.spoiledUntil
+	l.spoiled, l.spoiledUntil = true, l.h.now()+strikeMemory
+	l.abandon()
+	if again {
+		l.h.guards.distrust(l)
+	}
 }
 
 func (l *line) hangUp() {
@@ -228,9 +247,7 @@ func (l *line) dial() {
 	if !h.work.Pass(&l.task) {
 		return
 	}
-	// Each new path of a first leg shows it to more routers, so it varies only
-	// once a router on the best path has proved to swallow it.
-	options := flow.Options{Vary: l.extra || l.silences > 0 || !l.first && l.failures > 2}
+	options := flow.Options{Path: l.path()}
 	if l.first {
 		options.Via = h.owner.firstHops
 	}
@@ -249,6 +266,18 @@ func (l *line) dial() {
 	end.Watch(&l.task)
 }
 
+// path varies only once a router on the best one has proved to swallow the leg,
+// since each new path of a first leg shows it to more routers.
+func (l *line) path() flow.Path {
+	switch {
+	case (l.spoiled || l.silences > 1) && (!l.first || l.strays.Take(l.h.now(), strayGap, strayBurst)):
+		return flow.Stray
+	case l.extra || l.spoiled || l.silences > 0 || !l.first && l.failures > 2:
+		return flow.Vary
+	}
+	return flow.Best
+}
+
 func (l *line) acceptSession(over *leg, end *flow.End) {
 	end.Lag(l.lag())
 	if l.first {
@@ -257,9 +286,12 @@ func (l *line) acceptSession(over *leg, end *flow.End) {
 	l.h.acceptBranch(over, end, func(tether id, hello []byte) {
 		if c := l.cargo[tether]; c != nil {
 			c.deliver(end, hello)
-		} else {
-			end.Close()
+			return
 		}
+		if tether == echoSubject {
+			end.WriteRecord(hello)
+		}
+		end.Close()
 	})
 }
 
@@ -296,6 +328,10 @@ func (l *line) receive() {
 		if !ok {
 			return
 		}
+		if answer.Spoiled {
+			l.spoil()
+			return
+		}
 		if l.asked != 0 {
 			took := l.h.now() - l.asked
 			if l.gauging && took > l.rtt+crowdedDelay && l.ready {
@@ -308,7 +344,7 @@ func (l *line) receive() {
 		if !l.ready {
 			l.setReady(true)
 			l.failures, l.silences, l.askAt = 0, 0, max(l.h.now()+l.lag(), l.landAt-l.rtt/2)
-			l.speakAt = l.askAt
+			l.speakAt, l.spoiled = l.askAt, false
 			l.compare(answer.Tethers)
 		}
 	}
@@ -361,8 +397,12 @@ func (l *line) send() {
 		}
 		sendPadded(c, &order{Op: opKeepalive})
 		l.asked, l.askAt = max(h.now(), 1), sched.Never
-		if l.first && l.door != h.door.address {
+		switch {
+		case l.door == h.door.address:
+		case l.first:
 			l.askAt = h.now() + h.around(h.Policy.Keepalive)
+		default:
+			l.askAt = h.now() + h.around(secondLegPace*h.Policy.Keepalive)
 		}
 	}
 	for ; len(l.orders) > 0 && c.End.Room() > flow.MaxRecord; l.orders = l.orders[1:] {

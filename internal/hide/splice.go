@@ -48,7 +48,8 @@ type splice struct {
 	near, far *flow.End
 	// next offers the session to a tether, or returns nil if there is none just now.
 	next    func() (*tether, *flow.End)
-	through *tether // that far belongs to
+	through *tether       // that far belongs to
+	testAt  time.Duration // when far's silence has that tether's leg tested
 	giveUp  time.Duration
 	task    sched.Task
 }
@@ -99,9 +100,16 @@ func (s *splice) seek() bool {
 	if s.far != nil {
 		if s.far.Buffered() > 0 {
 			s.next, s.through.failedAt = nil, 0
+			s.through.guest.answeredAt = s.h.now()
+			s.h.Loop.At(&s.task, sched.Never)
 			return true
 		}
 		if !s.far.Closed() {
+			if s.h.now() >= s.testAt {
+				s.testAt = sched.Never
+				s.through.guest.testLeg()
+			}
+			s.h.Loop.At(&s.task, s.testAt)
 			return false
 		}
 		s.through.failedAt = s.h.now()
@@ -109,6 +117,7 @@ func (s *splice) seek() bool {
 	}
 	if s.through, s.far = s.next(); s.far != nil {
 		s.through.sessions++
+		s.testAt = s.h.now() + echoAfter
 		s.far.Watch(&s.task)
 		return false
 	}

@@ -2,6 +2,7 @@ package hide
 
 import (
 	"crypto/subtle"
+	"time"
 
 	"lanternwick.org/wick/internal/channel"
 	"lanternwick.org/wick/internal/claim"
@@ -37,6 +38,7 @@ type legHello struct {
 type legAnswer struct {
 	Tethers  digest
 	RadiusMs uint16 // round trip that guests pad their legs to
+	Spoiled  bool   // the leg's path loses branches, and the door is closing it
 }
 
 // The operations of an order.
@@ -102,8 +104,9 @@ func branchMask(legMask [32]byte, nonce []byte) [32]byte {
 
 // leg is one flow between a guest and a door.
 type leg struct {
-	channel *channel.Channel
-	mask    [32]byte
+	channel   *channel.Channel
+	mask      [32]byte
+	testAfter time.Duration // at the door: no echo is sent before this
 }
 
 // branch opens a masked branch along l. Its first record is a subject (a

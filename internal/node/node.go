@@ -175,10 +175,16 @@ func (n *Node) lookup(a claim.Address) (claim.Claim, claim.Hash, bool) {
 }
 
 func (n *Node) open(a claim.Address, way session.Way) *flow.End {
-	if way == session.Detour {
+	var options flow.Options
+	switch way {
+	case session.Detour:
 		return n.hider.Detour(a)
+	case session.Varied:
+		options.Path = flow.Vary
+	case session.Strayed:
+		options.Path = flow.Stray
 	}
-	return n.flows.Open(a, flow.Options{Vary: way == session.Varied})
+	return n.flows.Open(a, options)
 }
 
 // SetFriend adds a friend, or changes its key or addresses.

@@ -15,12 +15,12 @@ const (
 	// raceAfter is how long a hello may go unanswered before another takes a
 	// different way. Nearly all round trips are shorter.
 	raceAfter    = 1500 * time.Millisecond
-	maxRaceAfter = 6 * time.Second
+	maxRaceAfter = 3 * time.Second
 	// After a flow breaks the next one starts at once, then at growing gaps.
 	retryGap    = 100 * time.Millisecond
 	maxRetryGap = time.Second
 	// maxAttachments bounds a race. The oldest attempt makes way.
-	maxAttachments = 3
+	maxAttachments = 5
 
 	// A reader pings after this much silence, and races a new attachment if the
 	// silence goes on until rescueAfter.
@@ -108,6 +108,9 @@ func (s *Stream) way() Way {
 	d := s.dialer
 	if len(s.attachments) > 0 {
 		d.races++
+		if d.races%2 == 0 && d.races > 2 {
+			return Strayed
+		}
 		return []Way{Varied, Detour}[d.races%2]
 	}
 	if d.failures%4 == 3 {

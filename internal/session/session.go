@@ -52,9 +52,10 @@ type Way int
 
 // The ways, in the order that a reader without an answer tries them.
 const (
-	Direct Way = iota
-	Detour     // by way of a random door, so perhaps to another herald
-	Varied     // along other feasible friends
+	Direct  Way = iota
+	Detour      // by way of a random door, so perhaps to another herald
+	Varied      // along other feasible friends
+	Strayed     // along any feasible friends
 )
 
 // Config connects a Manager to the rest of a router.
