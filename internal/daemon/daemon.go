@@ -93,6 +93,12 @@ func Run(ctx context.Context, path string, options Options) error {
 		return err
 	}
 	defer unlock()
+	// Before the state is read: a command that changes it later must find us.
+	socket, err := control.ListenSocket(dir.Path(""))
+	if err != nil {
+		return fmt.Errorf("cannot open the control socket: %w", err)
+	}
+	defer socket.Close()
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -100,7 +106,7 @@ func Run(ctx context.Context, path string, options Options) error {
 	if d.archive, err = store.Open(dir.Path(archiveFile), d.archived); err != nil {
 		return err
 	}
-	if err = d.start(options); err == nil {
+	if err = d.start(socket, options); err == nil {
 		<-ctx.Done()
 	}
 	stop()
@@ -126,16 +132,12 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	return d
 }
 
-func (d *Daemon) start(options Options) error {
+func (d *Daemon) start(socket net.Listener, options Options) error {
 	if err := d.startNode(options.Configure); err != nil {
 		return err
 	}
 	if err := d.reload(true); err != nil {
 		return err
-	}
-	socket, err := control.ListenSocket(d.dir.Path(""))
-	if err != nil {
-		return fmt.Errorf("cannot open the control socket: %w", err)
 	}
 	d.workers.Go(func() { control.Serve(d.running, socket, d) })
 	d.workers.Go(d.watch)

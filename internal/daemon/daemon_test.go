@@ -302,3 +302,13 @@ func TestFirstHopsAreNeverWidened(t *testing.T) {
 		t.Error("the block answered through a friend that is not allowed")
 	}
 }
+
+func TestCommandDuringTheStartIsNotLost(t *testing.T) {
+	t.Parallel()
+	dir, reloaded := newDir(t), make(chan error, 1)
+	start(t, dir, Options{Configure: func(*node.Config) {
+		go func() { reloaded <- control.NewClient(dir.Path("")).Reload(t.Context()) }()
+		time.Sleep(200 * time.Millisecond) // as with a large archive
+	}})
+	check(t, <-reloaded)
+}
