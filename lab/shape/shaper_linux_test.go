@@ -139,4 +139,3 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
-
