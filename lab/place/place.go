@@ -12,12 +12,15 @@ import (
 )
 
 const (
-	// fixedShare of the work does not depend on traffic: the table, heartbeats and the start.
-	fixedShare = 0.55
-	// slack is how far a machine may be from an even share.
-	slack        = 0.04
-	sampledTrees = 256
-	refinements  = 12
+	// How far a machine may exceed an even share. The fullest machine decides how long all wait for the
+	// first tables to be verified, so routers are held closer than traffic.
+	routersLimit = 1.12
+	trafficLimit = 1.35
+	// groupFullness limits the groups that are packed whole, and packedFullness leaves room to refine.
+	groupFullness  = 0.35
+	packedFullness = 0.9
+	sampledTrees   = 256
+	refinements    = 12
 	// A fetch travels about three paths, and the one at its holder is the same each time.
 	pathsPerFetch = 3
 )
@@ -25,29 +28,41 @@ const (
 // Placement is a division of the routers.
 type Placement struct {
 	Machine []int // by router
-	// Crossing is the expected share of link traffic that goes between machines, and Imbalance the
-	// busiest machine's expected work over the mean.
-	Crossing, Imbalance float64
+	// Crossing is the expected share of link traffic that goes between machines, and Busiest the most
+	// traffic on one machine over the mean.
+	Crossing, Busiest float64
 }
+
+// work is measured in even shares of one machine.
+type work struct{ routers, traffic float64 }
+
+func (w work) plus(v work) work  { return work{w.routers + v.routers, w.traffic + v.traffic} }
+func (w work) minus(v work) work { return work{w.routers - v.routers, w.traffic - v.traffic} }
+
+// fullness is 1 at a machine's limit.
+func (w work) fullness() float64 { return max(w.routers/routersLimit, w.traffic/trafficLimit) }
 
 type graph struct {
 	ends    [][]workload.End
 	traffic []float64 // by link
-	work    []float64 // by router; sums to 1
+	work    []work    // by router
 }
 
 // Routers places them on a number of machines.
 func Routers(w *workload.Workload, machines int) Placement {
 	if machines <= 1 {
-		return Placement{Machine: make([]int, len(w.Routers)), Imbalance: 1}
+		return Placement{Machine: make([]int, len(w.Routers)), Busiest: 1}
 	}
 	g := &graph{ends: w.Ends(), traffic: make([]float64, len(w.Links))}
-	g.estimate(w)
-	machine, load := g.pack(g.cluster(w, 0.5/float64(machines)), machines)
+	g.estimate(w, float64(machines))
+	machine, load := g.pack(g.cluster(w), machines)
 	for range refinements {
 		g.refine(machine, load)
 	}
-	p := Placement{Machine: machine, Imbalance: slices.Max(load) * float64(machines)}
+	p := Placement{Machine: machine}
+	for _, l := range load {
+		p.Busiest = max(p.Busiest, l.traffic)
+	}
 	for i, l := range w.Links {
 		if machine[l.A] != machine[l.B] {
 			p.Crossing += g.traffic[i]
@@ -57,7 +72,7 @@ func Routers(w *workload.Workload, machines int) Placement {
 }
 
 // estimate sends traffic along shortest paths: most between random routers, the rest from holders.
-func (g *graph) estimate(w *workload.Workload) {
+func (g *graph) estimate(w *workload.Workload, machines float64) {
 	n := len(w.Routers)
 	served, total := make([]float64, n), 1.0
 	for _, f := range w.Fetches() {
@@ -75,11 +90,11 @@ func (g *graph) estimate(w *workload.Workload) {
 		g.spread(holder, served[holder]/total)
 	}
 	normalize(g.traffic)
-	g.work = make([]float64, n)
+	g.work = make([]work, n)
 	for r, ends := range g.ends {
-		g.work[r] = fixedShare / float64(n)
+		g.work[r].routers = machines / float64(n)
 		for _, e := range ends {
-			g.work[r] += (1 - fixedShare) * g.traffic[e.Link] / 2
+			g.work[r].traffic += machines * g.traffic[e.Link] / 2
 		}
 	}
 }
@@ -145,25 +160,23 @@ func (g *graph) spread(source int, amount float64) {
 	}
 }
 
-// cluster joins routers across their busiest links, into groups of limited work.
-func (g *graph) cluster(w *workload.Workload, limit float64) [][]int {
-	groups, group, work := make([][]int, len(g.ends)), make([]int, len(g.ends)), slices.Clone(g.work)
+// cluster joins routers across their busiest links, into groups of limited work, heaviest first.
+func (g *graph) cluster(w *workload.Workload) (heaviestFirst [][]int) {
+	groups, group, weight := make([][]int, len(g.ends)), make([]int, len(g.ends)), slices.Clone(g.work)
 	for r := range groups {
 		groups[r], group[r] = []int{r}, r
 	}
 	for _, link := range sortedBy(len(w.Links), func(i int) float64 { return -g.traffic[i] }) {
 		a, b := group[w.Links[link].A], group[w.Links[link].B]
-		if a == b || work[a]+work[b] > limit {
+		if a == b || weight[a].plus(weight[b]).fullness() > groupFullness {
 			continue
 		}
 		for _, r := range groups[b] {
 			group[r] = a
 		}
-		groups[a], groups[b] = append(groups[a], groups[b]...), nil
-		work[a], work[b] = work[a]+work[b], 0
+		groups[a], groups[b], weight[a] = append(groups[a], groups[b]...), nil, weight[a].plus(weight[b])
 	}
-	var heaviestFirst [][]int
-	for _, i := range sortedBy(len(groups), func(i int) float64 { return -work[i] }) {
+	for _, i := range sortedBy(len(groups), func(i int) float64 { return -weight[i].fullness() }) {
 		if groups[i] != nil {
 			heaviestFirst = append(heaviestFirst, groups[i])
 		}
@@ -171,18 +184,24 @@ func (g *graph) cluster(w *workload.Workload, limit float64) [][]int {
 	return heaviestFirst
 }
 
-// pack puts each group where it has most traffic, if there is room, and otherwise where most room is.
-func (g *graph) pack(groups [][]int, machines int) (machine []int, load []float64) {
-	machine, load = slices.Repeat([]int{-1}, len(g.ends)), make([]float64, machines)
+// pack puts each group where it has most traffic, if there is room, and otherwise where it fits best.
+func (g *graph) pack(groups [][]int, machines int) (machine []int, load []work) {
+	machine, load = slices.Repeat([]int{-1}, len(g.ends)), make([]work, machines)
 	for _, group := range groups {
-		work, pull := g.ties(machine, machines, group...)
-		chosen := slices.Index(load, slices.Min(load))
+		weight, pull := g.ties(machine, machines, group...)
+		after := func(m int) float64 { return load[m].plus(weight).fullness() }
+		chosen := 0
 		for m := range load {
-			if pull[m] > pull[chosen] && load[m]+work <= 1/float64(machines) {
+			if after(m) < after(chosen) {
 				chosen = m
 			}
 		}
-		load[chosen] += work
+		for m := range load {
+			if pull[m] > pull[chosen] && after(m) <= packedFullness {
+				chosen = m
+			}
+		}
+		load[chosen] = load[chosen].plus(weight)
 		for _, r := range group {
 			machine[r] = chosen
 		}
@@ -191,39 +210,35 @@ func (g *graph) pack(groups [][]int, machines int) (machine []int, load []float6
 }
 
 // ties is the routers' work, and their traffic with each machine.
-func (g *graph) ties(machine []int, machines int, routers ...int) (work float64, pull []float64) {
+func (g *graph) ties(machine []int, machines int, routers ...int) (weight work, pull []float64) {
 	pull = make([]float64, machines)
 	for _, r := range routers {
-		work += g.work[r]
+		weight = weight.plus(g.work[r])
 		for _, e := range g.ends[r] {
 			if m := machine[e.Friend]; m >= 0 {
 				pull[m] += g.traffic[e.Link]
 			}
 		}
 	}
-	return work, pull
+	return weight, pull
 }
 
 // refine moves single routers to friends' machines, where that keeps more traffic local or relieves an
-// overloaded machine.
-func (g *graph) refine(machine []int, load []float64) {
-	even := 1 / float64(len(load))
+// overfull machine.
+func (g *graph) refine(machine []int, load []work) {
 	for r, ends := range g.ends {
-		work, pull := g.ties(machine, len(load), r)
+		weight, pull := g.ties(machine, len(load), r)
 		from, to := machine[r], machine[r]
-		if load[from]-work < even*(1-2*slack) {
-			continue
-		}
-		if load[from] > even*(1+slack) {
+		if load[from].fullness() > 1 {
 			pull[from] = -1
 		}
 		for _, e := range ends {
-			if m := machine[e.Friend]; pull[m] > pull[to] && load[m]+work <= even*(1+slack) {
+			if m := machine[e.Friend]; pull[m] > pull[to] && load[m].plus(weight).fullness() <= 1 {
 				to = m
 			}
 		}
 		machine[r] = to
-		load[from] -= work
-		load[to] += work
+		load[from] = load[from].minus(weight)
+		load[to] = load[to].plus(weight)
 	}
 }

@@ -22,8 +22,8 @@ func TestPlacementIsEvenLocalAndRepeatable(t *testing.T) {
 		for _, m := range p.Machine {
 			counts[m]++
 		}
-		t.Logf("%s: %.2f crosses, imbalance %.2f, %d to %d routers a machine", c.file, p.Crossing, p.Imbalance, slices.Min(counts), slices.Max(counts))
-		if p.Crossing > c.crossing || p.Imbalance > 1.1 || slices.Min(counts) == 0 {
+		t.Logf("%s: %.2f crosses, busiest %.2f, %d to %d routers a machine", c.file, p.Crossing, p.Busiest, slices.Min(counts), slices.Max(counts))
+		if p.Crossing > c.crossing || p.Busiest > 1.4 || slices.Max(counts)*c.machines > len(w.Routers)*115/100 || slices.Min(counts) == 0 {
 			t.Errorf("%s is badly placed", c.file)
 		}
 		if c.machines < 10 && !slices.Equal(p.Machine, Routers(w, c.machines).Machine) {

@@ -26,7 +26,7 @@ type Waits struct {
 type LoadSummary struct {
 	Waits
 	Fetches int `json:"fetches"`
-	Skipped int `json:"skipped"` // the client was killed, paused or forging the block
+	Skipped int `json:"skipped"` // the client was killed or paused
 	Retried int `json:"retried"`
 	// Offered counts scored fetches, and Delivered those of them that ended in time, both over the
 	// length of the load. The Total figures include fetches that are not scored.

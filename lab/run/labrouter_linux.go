@@ -1,6 +1,7 @@
 package run
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,20 +18,20 @@ import (
 	"lanternwick.org/wick/internal/daemon"
 	"lanternwick.org/wick/internal/home"
 	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/session"
-	"lanternwick.org/wick/lab/forge"
+	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/workload"
 )
 
 const (
-	rolePoll       = 200 * time.Millisecond
+	logEvery       = time.Second
 	dismissalLimit = 5 * time.Second
 )
 
 // role is the file that tells a lab-built router what to do besides routing.
 type role struct {
 	Dir       string
+	Forger    bool
 	Forging   []forgery
 	Observing *observation
 }
@@ -67,10 +68,10 @@ func readRole(path string) (r role, err error) {
 
 // commandLine starts the unmodified wick, unless the router has a role.
 func (r *router) commandLine() ([]string, error) {
-	forges := slices.ContainsFunc(r.m.w.Events, func(e workload.Event) bool { return e.Do == workload.Forge && e.Router == r.id })
+	r.role.Forger = slices.ContainsFunc(r.m.w.Events, func(e workload.Event) bool { return e.Do == workload.Forge && e.Router == r.id })
 	if len(r.m.Observed) > 0 && slices.Contains(r.m.w.Observers, r.id) {
 		r.role.Observing = r.observation()
-	} else if !forges {
+	} else if !r.role.Forger {
 		return []string{r.m.Wick, "run", "--dir", r.dir}, nil
 	}
 	r.role.Dir = r.dir
@@ -112,7 +113,7 @@ func (r *router) forge(ctx context.Context, block int) error {
 // labRouter is the shipped daemon with the lab's hooks. Its fields are used under the daemon's lock.
 type labRouter struct {
 	role
-	forger   *forge.Forger
+	forger   *hostile.Router   // nil unless it ever forges
 	recorder *observe.Recorder // nil unless it observes
 }
 
@@ -143,7 +144,9 @@ func ServeLabRouter(ctx context.Context, rolePath string) (err error) {
 }
 
 func (l *labRouter) configure(config *node.Config) {
-	l.forger = forge.Attach(config, l.serveFooled)
+	if l.Forger {
+		l.forger = hostile.New(hostile.Config{Seed: claim.Derive(config.Secret, "lab forger"), Stolen: l.passOn}, config)
+	}
 	if l.recorder != nil {
 		// The node's clock began a moment ago, and logs are in Unix time. follow corrects the moment.
 		l.recorder.Offset = time.Duration(time.Now().UnixNano())
@@ -163,7 +166,11 @@ func (l *labRouter) follow(ctx context.Context, d *daemon.Daemon, rolePath strin
 	if l.recorder != nil {
 		d.With(func(now time.Duration, _ *node.Node) { l.recorder.Offset = time.Duration(time.Now().UnixNano()) - now })
 	}
-	for sleepUntil(ctx, time.Now().Add(rolePoll)) == nil {
+	period := logEvery
+	if l.Forger {
+		period = hostile.TickPeriod
+	}
+	for sleepUntil(ctx, time.Now().Add(period)) == nil {
 		latest, err := readRole(rolePath)
 		if err == nil && l.recorder != nil {
 			err = l.recorder.Flush()
@@ -171,41 +178,38 @@ func (l *labRouter) follow(ctx context.Context, d *daemon.Daemon, rolePath strin
 		if err != nil {
 			return err
 		}
+		if latest.Forging == nil {
+			continue
+		}
 		d.With(func(now time.Duration, n *node.Node) {
 			l.Forging = latest.Forging
 			for _, f := range l.Forging {
-				if !l.forger.Forges(f.Block) {
-					l.forger.Forge(now, n, f.Block)
-				}
+				l.forger.Forge(f.Block)
 			}
+			l.forger.Tick(now, n, n.Tunnels().Wake)
 		})
 	}
 	return nil
 }
 
-// serveFooled passes a reader's request to the forger's service, which records the misdelivery. That
-// voids the run, so no answer is needed.
-func (l *labRouter) serveFooled(s *session.Stream) {
-	f := l.Forging[slices.IndexFunc(l.Forging, func(f forgery) bool { return f.Block == s.Block() })]
-	s.Notify = func() {
-		request := make([]byte, readBytes)
-		n, _ := s.Read(request)
-		if n == 0 {
-			return
-		}
-		s.Abort()
-		go func() {
-			conn, err := net.Dial("tcp", f.Services[0].Target)
-			if err == nil {
-				defer conn.Close()
-				_, err = conn.Write(request[:n])
-			}
-			if err != nil {
-				panic(fmt.Sprint("a misdelivery could not be recorded: ", err)) // the lab reports the crash
-			}
-		}()
+// passOn hands a request that the forger has decrypted to its service, which records the misdelivery.
+// That voids the run, so the reader needs no answer.
+func (l *labRouter) passOn(block claim.Address, hello []byte) {
+	request := fmt.Appendf(nil, "GET "+documentPath+" HTTP/1.0\r\n\r\n", -1, 0)
+	if start := bytes.Index(hello, []byte("GET /")); start >= 0 {
+		request = slices.Clone(hello[start:])
 	}
-	s.Notify()
+	f := l.Forging[slices.IndexFunc(l.Forging, func(f forgery) bool { return f.Block == block })]
+	go func() {
+		conn, err := net.Dial("tcp", f.Services[0].Target)
+		if err == nil {
+			defer conn.Close()
+			_, err = conn.Write(request)
+		}
+		if err != nil {
+			panic(fmt.Sprint("a misdelivery could not be recorded: ", err)) // the lab reports the crash
+		}
+	}()
 }
 
 // closeLog ends an observer in good order, so that it logs the flows that are still open.

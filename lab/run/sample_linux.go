@@ -26,7 +26,8 @@ type usage struct {
 type sampler struct {
 	*machine
 	fs          procfs.FS
-	busy, total float64 // the machine's processor time
+	taken       time.Time // the last sample
+	idleSeconds float64
 	labSeconds  float64
 	drops       map[uint64]uint64 // by socket
 }
@@ -119,11 +120,11 @@ func (s *sampler) measureMachine(load *record.Load) {
 	lab := s.cpuSeconds(os.Getpid())
 	load.LabCPU, s.labSeconds = toMillis(lab-s.labSeconds), lab
 	if stat, err := s.fs.Stat(); err == nil {
-		c := stat.CPUTotal
-		busy := c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
-		total := busy + c.Idle + c.Iowait
-		load.CPU = math.Round(1000*(busy-s.busy)/max(total-s.total, 0.01)) / 1000
-		s.busy, s.total = busy, total
+		// Idle time is measured, but busy time is sampled on a tick that beats against the shaper's.
+		now, idle := time.Now(), stat.CPUTotal.Idle+stat.CPUTotal.Iowait
+		available := now.Sub(s.taken).Seconds() * float64(len(stat.CPU))
+		load.CPU = max(0, math.Round(1000-1000*(idle-s.idleSeconds)/available)/1000)
+		s.taken, s.idleSeconds = now, idle
 	}
 	if memory, err := s.fs.Meminfo(); err == nil && memory.MemAvailable != nil {
 		load.MemoryShare = math.Round(1000-1000*float64(*memory.MemAvailable)/float64(*memory.MemTotal)) / 1000

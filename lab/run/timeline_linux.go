@@ -84,7 +84,7 @@ func (p *player) fetch(ctx context.Context, f workload.Fetch) {
 	if f.Load >= 0 {
 		deadline = p.w.Loads[f.Load].Deadline
 	}
-	if !p.state.Running(f.Client) || p.history.FoolsItself(f, f.At+deadline) || sleepUntil(ctx, p.timeOf(f.At)) != nil {
+	if !p.state.Running(f.Client) || sleepUntil(ctx, p.timeOf(f.At)) != nil {
 		return
 	}
 	p.pending.Go(func() {

@@ -12,7 +12,7 @@ type History struct {
 	w       *Workload
 	moves   [][]move // per router, when its island changed; most routers never leave the mainland
 	claims  [][]GenuineClaim
-	forgers map[[2]int]Millis // since when; by block and router
+	forgers map[[2]int]bool // block, router
 }
 
 type move struct {
@@ -28,7 +28,7 @@ type GenuineClaim struct {
 
 // NewHistory plays the timeline once.
 func NewHistory(w *Workload) *History {
-	h := &History{w: w, moves: make([][]move, len(w.Routers)), claims: make([][]GenuineClaim, len(w.Blocks)), forgers: map[[2]int]Millis{}}
+	h := &History{w: w, moves: make([][]move, len(w.Routers)), claims: make([][]GenuineClaim, len(w.Blocks)), forgers: map[[2]int]bool{}}
 	for i, b := range w.Blocks {
 		if len(b.Holders) > 0 {
 			h.claims[i] = []GenuineClaim{{Holders: b.Holders}}
@@ -39,8 +39,8 @@ func NewHistory(w *Workload) *History {
 	for i, e := range steps {
 		if e.Do == Claim || e.Do == Rival {
 			h.claims[e.Block] = append(h.claims[e.Block], GenuineClaim{At: e.At, Holders: []int{e.Router}})
-		} else if e.Do == Forge && !h.Forges(e.Block, e.Router) {
-			h.forgers[[2]int{e.Block, e.Router}] = e.At
+		} else if e.Do == Forge {
+			h.forgers[[2]int{e.Block, e.Router}] = true
 		}
 		changed = state.Apply(e) || changed
 		if !changed || i+1 < len(steps) && steps[i+1].At == e.At {
@@ -98,17 +98,7 @@ func (h *History) Genuine(block, router int, at Millis) bool {
 }
 
 // Forges reports whether the router ever forges the block.
-func (h *History) Forges(block, router int) bool {
-	_, forges := h.forgers[[2]int{block, router}]
-	return forges
-}
-
-// FoolsItself reports whether a fetch's client forges the block before that time. It would be answered
-// by its own forgery without a packet leaving it, so such a fetch is not made. It is never scored.
-func (h *History) FoolsItself(f Fetch, until Millis) bool {
-	since, forges := h.forgers[[2]int{f.Block, f.Client}]
-	return forges && since < until
-}
+func (h *History) Forges(block, router int) bool { return h.forgers[[2]int{block, router}] }
 
 // Reachable reports whether the block is owed to a client throughout a window: it was claimed by the
 // start, and each genuine claim made before the end has one holder joined to the client all along.
