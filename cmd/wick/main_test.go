@@ -1,11 +1,12 @@
 package main
 
 import (
-	"net"
+	"net/netip"
 	"os"
 	"regexp"
-	"strconv"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,17 +20,26 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
-			free, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				return err
-			}
-			env.Setenv("FREE_PORT", strconv.Itoa(free.Addr().(*net.TCPAddr).Port))
-			return free.Close()
+			env.Setenv("FREE", freeAddress())
+			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend,
 		},
 	})
+}
+
+var portsTaken atomic.Int32
+
+// freeAddress stays free while a router is stopped: the system hands out only
+// higher ports, and on Linux each test process has a loopback address of its own.
+func freeAddress() string {
+	const firstPort = 23000
+	ip, pid := [4]byte{127, 0, 0, 1}, os.Getpid()
+	if runtime.GOOS == "linux" {
+		ip = [4]byte{127, 64 + byte(pid>>16), byte(pid >> 8), byte(pid)}
+	}
+	return netip.AddrPortFrom(netip.AddrFrom4(ip), firstPort+uint16(portsTaken.Add(1))).String()
 }
 
 // capture VAR keeps the last line of standard output.
@@ -53,7 +63,7 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 // router DIR... makes routers on loopback, and keeps each card in the variable DIR.
 func makeRouters(ts *testscript.TestScript, _ bool, dirs []string) {
 	for _, dir := range dirs {
-		ts.Check(ts.Exec("wick", "init", "--dir", dir, "--listen", "127.0.0.1:0", "--proxy", "127.0.0.1:0"))
+		ts.Check(ts.Exec("wick", "init", "--dir", dir, "--listen", freeAddress(), "--proxy", "127.0.0.1:0"))
 		capture(ts, false, []string{dir})
 	}
 }
