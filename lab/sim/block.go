@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/hex"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
@@ -19,7 +20,7 @@ type block struct {
 	key     claim.BlockKey
 	address claim.Address
 	holders []int // every router that has made a genuine claim
-	counts
+	updates atomic.Int64 // sent about it, with Options.CountMessages
 }
 
 // standing is how far a member has got with a claim.

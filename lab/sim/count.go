@@ -1,23 +1,12 @@
 package sim
 
 import (
-	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/internal/tunnel"
 )
-
-// counts is what all routers have said about one block.
-type counts struct{ updates, records atomic.Int64 }
-
-// Messages returns how many updates about a block have been sent, and how many
-// of them carried its claim and beacon. It needs Options.CountMessages.
-func (s *Sim) Messages(block int) (updates, records int64) {
-	b := s.blocks[block]
-	return b.updates.Load(), b.records.Load()
-}
 
 // counter reads a router's routing messages as they leave.
 type counter struct {
@@ -47,9 +36,6 @@ func (c *counter) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 		// The warm-up is left out, also because all cores would fight over the counters.
 		if b := c.named[m.ID]; b != nil && now >= c.sim.Warmup {
 			b.updates.Add(1)
-			if m.Record != nil {
-				b.records.Add(1)
-			}
 		}
 	}
 	return n

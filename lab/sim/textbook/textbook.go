@@ -40,6 +40,7 @@ type Cost struct {
 	Loops             int           // how often a change of next hop closed one
 	Settled           time.Duration // when the last next hop changed
 	Routed            int           // routers that have a route afterwards
+	Sequence int // the origin's, afterwards
 }
 
 type offer struct{ sequence, metric int }
@@ -99,6 +100,7 @@ func Kill(w *workload.Workload, protocol Protocol, origin, victim int, seed uint
 			m.cost.Routed++
 		}
 	}
+	m.cost.Sequence = m.routers[origin].route.sequence
 	return m.cost
 }
 
