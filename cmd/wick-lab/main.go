@@ -29,7 +29,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(reportCommand())
-	root.AddCommand(simCommand(), hostileCommand(), leaksCommand())
+	root.AddCommand(simCommand(), hostileCommand(), departureCommand(), leaksCommand())
 	root.AddCommand(runCommand(), benchCommand(), generateCommand(), labRouter())
 	return root
 }

@@ -19,7 +19,7 @@ type block struct {
 	number  int
 	key     claim.BlockKey
 	address claim.Address
-	holders []int // every router that has made a genuine claim
+	holders []int        // every router that has made a genuine claim
 	updates atomic.Int64 // sent about it, with Options.CountMessages
 }
 

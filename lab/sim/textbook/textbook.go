@@ -40,7 +40,7 @@ type Cost struct {
 	Loops             int           // how often a change of next hop closed one
 	Settled           time.Duration // when the last next hop changed
 	Routed            int           // routers that have a route afterwards
-	Sequence int // the origin's, afterwards
+	Sequence          int           // the origin's, afterwards
 }
 
 type offer struct{ sequence, metric int }
