@@ -127,7 +127,7 @@ func (b *Beacon) signed(c *Claim) []byte { return join("wick beacon 1", c[:], b[
 
 // Verify reports whether c's serving key signed b for c.
 func (b *Beacon) Verify(c *Claim) bool {
-	return ed25519.Verify(c.servingKey(), b.signed(c), b[beaconSignature:])
+	return verify(c.servingKey(), b.signed(c), b[beaconSignature:])
 }
 
 // Sequence returns the number that a holder raises with each new beacon.

@@ -55,9 +55,11 @@ func (c *Claim) signed(n Network) []byte { return join("wick claim 1", n[:], c[:
 func (c *Claim) blockKey() []byte        { return c[claimBlockKey:claimVersion] }
 func (c *Claim) servingKey() []byte      { return c[claimServingKey:claimSignature] }
 
+func (c *Claim) knownKind() bool { return c[0] == kindBlock || c[0] == kindDoor }
+
 // Verify reports whether the block's own key signed c for this network.
 func (c *Claim) Verify(n Network) bool {
-	return (c[0] == kindBlock || c[0] == kindDoor) && ed25519.Verify(c.blockKey(), c.signed(n), c[claimSignature:])
+	return c.knownKind() && verify(c.blockKey(), c.signed(n), c[claimSignature:])
 }
 
 // Address returns the only block that c can be a claim on.

@@ -48,7 +48,7 @@ func (k ServingKey) Appoint(door Address, b *Beacon) [ed25519.SignatureSize]byte
 
 // Appoints reports whether proof is the serving key's result of Appoint.
 func (c *Claim) Appoints(door Address, b *Beacon, proof []byte) bool {
-	return ed25519.Verify(c.servingKey(), appointment(door, b), proof)
+	return verify(c.servingKey(), appointment(door, b), proof)
 }
 
 func appointment(door Address, b *Beacon) []byte { return join("wick appointment 1", door[:], b[:]) }

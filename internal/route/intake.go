@@ -232,27 +232,39 @@ func (t *Table) intake(now time.Duration) {
 }
 
 func (t *Table) verifySome(now time.Duration) (more bool) {
-	for checks, idle := 0, 0; idle < len(t.links); {
-		if checks == checksPerTick {
-			return true
-		}
-		t.turn = (t.turn + 1) % len(t.links)
-		if o := first(&t.links[t.turn].arrived); o != nil {
-			t.verify(now, o)
-			checks, idle = checks+1, 0
-		} else {
-			idle++
+	offers := t.nextArrived()
+	// One forgery fails the batch, and then each record is checked alone.
+	batcher, canBatch := t.config.Verifier.(batchVerifier)
+	allSigned := canBatch && len(offers) > 1 && batcher.allSigned(t.config.Network, offers)
+	for _, o := range offers {
+		if o.list != nil { // else an earlier one has settled it
+			t.verify(now, o, allSigned)
 		}
 	}
-	return false
+	return len(offers) == checksPerTick
 }
 
-func (t *Table) verify(now time.Duration, o *offer) {
+// nextArrived lists the records to verify now. Friends take turns.
+func (t *Table) nextArrived() (offers []*offer) {
+	var next [MaxFriends]*list.Element
+	for i, l := range t.links {
+		next[i] = l.arrived.Front()
+	}
+	for idle := 0; idle < len(t.links) && len(offers) < checksPerTick; idle++ {
+		t.turn = (t.turn + 1) % len(t.links)
+		if e := next[t.turn]; e != nil {
+			offers, next[t.turn], idle = append(offers, e.Value.(*offer)), e.Next(), -1
+		}
+	}
+	return offers
+}
+
+func (t *Table) verify(now time.Duration, o *offer, signed bool) {
 	if t.turnAway(now, o) {
 		return
 	}
 	t.stats.Verified++
-	if name := o.update.Name; t.config.Verifier.Signed(t.config.Network, o.update.Record) {
+	if name := o.update.Name; signed || t.config.Verifier.Signed(t.config.Network, o.update.Record) {
 		t.catchUp.lastNews = now
 		t.install(now, t.find(name.Address), &name, o.update.Record)
 		return

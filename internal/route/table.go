@@ -49,6 +49,19 @@ func (Signatures) Signed(n claim.Network, r *Record) bool {
 	return r.Claim.Verify(n) && r.Beacon.Verify(&r.Claim)
 }
 
+// batchVerifier is a Verifier that is quicker with many records at once.
+type batchVerifier interface {
+	allSigned(claim.Network, []*offer) bool
+}
+
+func (Signatures) allSigned(n claim.Network, offers []*offer) bool {
+	batch := claim.NewBatch(len(offers))
+	for _, o := range offers {
+		batch.Add(n, &o.update.Record.Claim, &o.update.Record.Beacon)
+	}
+	return batch.Verify()
+}
+
 // Proves reports whether token is b's token for metric.
 func (Signatures) Proves(b *claim.Beacon, token claim.Token, metric int) bool {
 	return b.Proves(token, metric)
