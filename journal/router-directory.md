@@ -29,3 +29,7 @@ were all saved in 6.4 s, and `wick rekey --all` of 410 blocks took 1.3 s.
 - An empty `config.toml`, as a failed save leaves, read as all defaults and so lifted the caps and first-hop friends. It is refused.
 - On a full disk, `claim` failed but still printed a host name whose key was never stored. It prints one only after the write.
 - A copied directory made `status` blame a firewall as well. A cause now hides that symptom.
+- Running the command tests 16 at a time showed two races. A command that wrote after a starting router had read the directory,
+  but before its socket was open, was never taken up (9 of 32 runs); the socket now opens first. And a block given up while its
+  router was stopped came back when a guard repeated an old hand-over (5 of 12); a herald now remembers the withdrawal. With both
+  fixed, 48 of 48 runs passed.
