@@ -289,3 +289,17 @@ func TestARecordThatTheDiskLosesComesBack(t *testing.T) {
 		t.Error("the claim has not come back")
 	}
 }
+
+func TestABlockCannotBePassedOffAsADoor(t *testing.T) {
+	m, liar := withLiar(t, 1, fakeVerifier{})
+	truth := advertisement(1, fakeBlock(1), 0)
+	lie := truth
+	lie.Record, lie.Name.Door = nil, true
+	if err := liar.inject(lie, truth); err != nil {
+		t.Fatal(err)
+	}
+	m.run(time.Second)
+	if stats := m.routers[0].table.Stats(); stats.Doors != 0 || stats.Claims != 1 || m.routers[0].archive.Len() != 1 {
+		t.Errorf("%+v", stats)
+	}
+}

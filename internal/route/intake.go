@@ -70,7 +70,7 @@ func (t *Table) park(now time.Duration, l *link, m *Message) error {
 	switch {
 	case o != nil:
 		l.credit++
-		if o.update.Name.Edition == m.Name.Edition {
+		if o.update.Name == m.Name {
 			t.foldName(o, m)
 		} else {
 			o.update, o.tokenMetric = *m, m.Metric
