@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +14,10 @@ import (
 	"lanternwick.org/wick/internal/claim"
 )
 
-const devicePath = "/dev/net/tun"
+const (
+	devicePath  = "/dev/net/tun"
+	addressWait = 10 * time.Second
+)
 
 // createDevice makes an interface that lasts as long as the returned file is open.
 func createDevice(name string) (*os.File, error) {
@@ -74,5 +78,16 @@ func configure(request *unix.Ifreq) error {
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(socket), unix.SIOCSIFADDR, uintptr(unsafe.Pointer(&address))); errno != 0 {
 		return errno
 	}
-	return nil
+	return awaitAddress(socket)
+}
+
+// awaitAddress returns once the kernel, which does so in the background, has accepted the new address.
+// Until then it would give a program some other source address, and that connection would hang.
+func awaitAddress(socket int) error {
+	for giveUp := time.Now().Add(addressWait); ; time.Sleep(time.Millisecond) {
+		err := unix.Bind(socket, &unix.SockaddrInet6{Addr: Local.As16()})
+		if !errors.Is(err, unix.EADDRNOTAVAIL) || time.Now().After(giveUp) {
+			return err
+		}
+	}
 }
