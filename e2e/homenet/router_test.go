@@ -92,10 +92,13 @@ func (r *router) background(args ...string) *os.Process {
 	command.Stderr, command.SysProcAttr = &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(r.t, r.do(command.Start))
 	r.t.Cleanup(func() {
+		if r.t.Failed() && command.Process.Signal(syscall.SIGQUIT) == nil {
+			time.Sleep(time.Second) // for it to log its goroutines
+		}
 		_ = command.Process.Kill()
 		_ = command.Wait()
 		if r.t.Failed() {
-			r.t.Logf("wick %s at %s:\n%s", args[0], r.public4, &log)
+			r.t.Logf("wick %s at %s (%v):\n%s", args[0], r.public4, command.ProcessState, &log)
 		}
 	})
 	return command.Process
@@ -107,9 +110,10 @@ func eventually(t *testing.T, what string, try func(context.Context) error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), promised)
 	defer cancel()
-	for err := try(ctx); err != nil; err = try(ctx) {
+	var before error
+	for err := try(ctx); err != nil; before, err = err, try(ctx) {
 		if ctx.Err() != nil {
-			t.Fatalf("%s: %v", what, err)
+			t.Fatalf("%s: %v (the try before: %v)", what, err, before)
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
