@@ -46,7 +46,7 @@ func leaksCommand() *cobra.Command {
 	flags.Float64SliceVar(&f.percents, "observers", []float64{5}, "percentages of routers that collude; the largest is split into coalitions of the others")
 	flags.IntVar(&f.Owners, "owners", 500, "follow up to two blocks of this many holders")
 	flags.IntVar(&f.Largest, "largest", 30, "and this many of the largest holder's")
-	flags.IntVar(&f.Probes, "probe", 6, "times that each coalition fetches each block")
+	flags.IntVar(&f.Probes, "probe", 8, "times that each coalition fetches each block")
 	flags.DurationVar(&f.Length, "length", 0, "replace the workload's loads and events with this much churn")
 	flags.DurationVar(&f.Uptime, "uptime", 0, "with --length: a router's mean time between failures; 0 for none")
 	flags.DurationVar(&f.Downtime, "downtime", 30*time.Minute, "with --length: how long a failure lasts on average")

@@ -87,6 +87,7 @@ func policyFlags(cmd *cobra.Command, policy *hide.Policy) {
 	flags.Float64Var(&policy.GuardPool, "guard-pool", 0, "policy: guards come from this nearest share of doors")
 	flags.BoolVar(&policy.NoPad, "no-pad", false, "policy: do not pad the first leg")
 	flags.DurationVar(&policy.Wait, "secret-wait", 0, "policy: bound of the owner's secret wait; negative for none")
+	flags.BoolVar(&policy.BothGuards, "both-guards", false, "policy: always share the load with the standby guard")
 	flags.IntVar(&policy.Decoys, "decoys", 0, "policy: idle legs to further doors")
 	flags.DurationVar(&policy.Keepalive, "keepalive", 0, "policy: mean gap between keepalives on first legs")
 	flags.DurationVar(&policy.SelfTest, "self-test", 0, "policy: mean gap between an owner's tests; negative for none")

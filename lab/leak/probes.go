@@ -14,18 +14,29 @@ const (
 	probeSizes    = 6000
 )
 
+// It takes a burst of probes to be sure of a leg that serves only for a while.
+const (
+	burstProbes = 4
+	burstLength = 20_000
+)
+
 // Probes returns the fetches that observers make to find the given blocks: each
-// is fetched so many times, from random observers, evenly between two times.
+// is fetched so many times from random observers, in bursts spread between two times.
 func Probes(w *workload.Workload, blocks []int, times int, from, to workload.Millis, seed uint64) []workload.Fetch {
 	if len(w.Observers) == 0 || times <= 0 {
 		return nil
 	}
-	random, period := rand.New(rand.NewPCG(seed, 0)), max(1, int(to-from)/times)
+	random, period := rand.New(rand.NewPCG(seed, 0)), max(1, int(to-from)/((times+burstProbes-1)/burstProbes))
+	length := min(period, burstLength)
 	var probes []workload.Fetch
 	for _, block := range blocks {
-		for round := range times {
+		burst := 0
+		for i := range times {
+			if i%burstProbes == 0 {
+				burst = i/burstProbes*period + random.IntN(period-length+1)
+			}
 			probes = append(probes, workload.Fetch{
-				At: from + workload.Millis(round*period+random.IntN(period)), Block: block,
+				At: from + workload.Millis(burst+random.IntN(length)), Block: block,
 				Client: w.Observers[random.IntN(len(w.Observers))], Bytes: smallestProbe + random.IntN(probeSizes),
 			})
 		}

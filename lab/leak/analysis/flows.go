@@ -2,7 +2,6 @@ package analysis
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 )
@@ -83,7 +82,7 @@ func (e *Evidence) guardedLegs(s *subject, guests []*guest) (legs []leg) {
 				}
 			}
 			if n := float64(len(d.heralds)); hits/n > chance {
-				scores[i] = max(scores[i], binomialEvidence(hits, n, hits*math.Log(chance), chance))
+				scores[i] = max(scores[i], binomialEvidence(hits, n, chance))
 			}
 		}
 	}

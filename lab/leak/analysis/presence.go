@@ -162,15 +162,15 @@ func (t *timeline) match(times []time.Duration, before time.Duration, into tally
 	for who, k := range hits {
 		chance := -math.Expm1(-float64(t.counts[who]) * float64(before+noticing) / float64(t.length))
 		if n := float64(len(times)); k/n > chance {
-			into[who] = max(into[who], binomialEvidence(k, n, k*math.Log(chance), chance))
+			into[who] = max(into[who], binomialEvidence(k, n, chance))
 		}
 	}
 }
 
 // binomialEvidence is the log of how much likelier k hits in n tries are at
-// their own rate than by chance. logHits is the log chance of all the hits.
-func binomialEvidence(k, n, logHits, chance float64) float64 {
-	evidence := k*math.Log(k/n) - logHits
+// their own rate than by chance.
+func binomialEvidence(k, n, chance float64) float64 {
+	evidence := k * math.Log(k/n/chance)
 	if k < n {
 		evidence += (n - k) * math.Log((1-k/n)/(1-chance))
 	}

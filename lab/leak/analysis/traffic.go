@@ -14,14 +14,24 @@ const (
 	// volumeSlack allows for acknowledgements that a close overtakes.
 	volumeSlack = 96
 	// maxSessions bounds the work on a popular block.
-	maxSessions = 256
+	maxSessions = 4096
 	// baseWindow is how far around a session the usual traffic of a crossing is measured.
 	baseWindow = time.Minute
-	// The log odds at which a crossing is taken to carry a block. Few lead to
-	// the block's heralds, but thousands to some door.
-	enoughForHerald = 7
-	enoughForGuard  = 12
 )
+
+// expectation is the share of a block's sessions that one of its legs carries,
+// and the log odds at which a crossing is taken for that leg.
+type expectation struct{ share, enough float64 }
+
+// Few legs lead to a block's heralds, but thousands to some door.
+var ofHerald, ofGuard = expectation{0.4, 6}, expectation{0.75, 12}
+
+func (s *subject) expectationAt(door int) expectation {
+	if s.heraldedBy(door) {
+		return ofHerald
+	}
+	return ofGuard
+}
 
 // The default padding, which observers know as well as anyone.
 const (
@@ -96,34 +106,35 @@ func (s *subject) telling() (sessions []*observe.Flow) {
 	return sessions
 }
 
-// record is how one crossing fared against a block's sessions.
-type record struct {
-	first, last int // sessions that it matched
-	hits        float64
-	logChance   float64
+// run is the evidence that one crossing carries a block: a sum of log odds that
+// starts afresh at 0, since a leg may serve for only a while.
+type run struct {
+	last      int // the latest session that it matched
+	sum, peak float64
 }
 
-func (r *record) convinces(enough float64) bool {
-	return r != nil && r.hits >= 2 && binomialEvidence(r.hits, float64(r.last-r.first+1), r.logChance, 0) >= enough
+// add counts a session that matched with this chance, after those that did not.
+func (r *run) add(session int, share, chance float64) {
+	r.sum = max(0, r.sum+float64(session-r.last-1)*math.Log(1-share)) + math.Log(share/chance)
+	r.last, r.peak = session, max(r.peak, r.sum)
 }
 
 func matchBlock(s *subject, all []branch, byCrossing map[crossing][]branch) []sample {
-	sessions, records := s.telling(), map[crossing]*record{}
+	sessions, runs := s.telling(), map[crossing]*run{}
 	matches := make([][]branch, len(sessions))
 	for i, session := range sessions {
 		answered := session.Start + session.Reply
 		for _, b := range alike(all, session, Span{session.Start, answered}) {
-			r := records[b.leg.crossing]
+			r := runs[b.leg.crossing]
 			if b.Start+b.Reply > answered || r != nil && r.last == i {
 				continue
 			}
 			if r == nil {
-				r = &record{first: i}
-				records[b.leg.crossing] = r
+				r = &run{last: -1}
+				runs[b.leg.crossing] = r
 			}
 			usual := len(alike(byCrossing[b.leg.crossing], session, Span{b.Start - baseWindow, b.Start + baseWindow}))
-			r.last, r.hits = i, r.hits+1
-			r.logChance += math.Log(-math.Expm1(-float64(usual) * float64(session.Reply) / float64(2*baseWindow)))
+			r.add(i, s.expectationAt(b.leg.door).share, -math.Expm1(-float64(usual)*float64(session.Reply)/float64(2*baseWindow)))
 			matches[i] = append(matches[i], b)
 		}
 	}
@@ -133,14 +144,14 @@ func matchBlock(s *subject, all []branch, byCrossing map[crossing][]branch) []sa
 	var toGuards, toHeralds []sample
 	for _, branches := range matches {
 		for _, b := range slices.Backward(branches) {
-			found, r := sample{crossing: b.leg.crossing, reply: b.Reply, turn: b.leg.Turn}, records[b.leg.crossing]
-			switch toHerald := s.heraldedBy(found.door); {
-			case toHerald && r.convinces(enoughForHerald):
-				toHeralds = addSample(toHeralds, found)
-			case !toHerald && r.convinces(enoughForGuard):
-				toGuards = addSample(toGuards, found)
-			default:
+			expected := s.expectationAt(b.leg.door)
+			if runs[b.leg.crossing].peak < expected.enough {
 				continue
+			}
+			if found := (sample{crossing: b.leg.crossing, reply: b.Reply, turn: b.leg.Turn}); expected == ofHerald {
+				toHeralds = addSample(toHeralds, found)
+			} else {
+				toGuards = addSample(toGuards, found)
 			}
 			break
 		}

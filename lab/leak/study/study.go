@@ -68,7 +68,8 @@ func (s *Study) plan(base *workload.Workload) *plan {
 	w.Observers = recruits.between(0, most)
 
 	if s.Length > 0 {
-		w.Duration, w.Loads, w.Events = workload.ToMillis(s.Length), nil, s.churn(&w, random)
+		w.Duration, w.Loads = workload.ToMillis(s.Length), nil
+		w.Events = s.churn(&w, random)
 	}
 	firstProbe := workload.Millis(0)
 	if s.ClaimLate {
