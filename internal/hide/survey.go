@@ -78,7 +78,10 @@ func (s *survey) run() {
 
 func (s *survey) onlineFor(d time.Duration) bool { return s.online && s.h.now()-s.onlineSince >= d }
 
-func (s *survey) settled() bool { return s.online && s.h.now()-s.quietSince >= settleTime }
+// settled is false before any door is counted: the first may be our own, just opened.
+func (s *survey) settled() bool {
+	return s.online && s.doors > 0 && s.h.now()-s.quietSince >= settleTime
+}
 
 // pool returns the doors to draw from, nearest first. Doors cost nothing to
 // mint, so new ones are left out when there are enough old ones, and a crowd
