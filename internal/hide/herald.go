@@ -83,7 +83,10 @@ func (hd *herald) take(t *tether, sealed []byte) {
 		}
 		return
 	}
-	if hd.withdrawn[name] != nil || h.Table.Originate(h.now(), claim.Origin{Claim: o.Claim, Beacon: o.Beacon, Metric: int(o.Metric), Token: o.Token}) != nil {
+	// A duty from before a restart resumes at its fixed time, not when its guard
+	// gets through: that moment would show how far off the guard is.
+	resumes := d != nil && d.dormant && d.claim == hash && d.token == o.Token
+	if hd.withdrawn[name] != nil || !resumes && h.Table.Originate(h.now(), claim.Origin{Claim: o.Claim, Beacon: o.Beacon, Metric: int(o.Metric), Token: o.Token}) != nil {
 		return
 	}
 	if d == nil || d.claim != hash {
@@ -91,7 +94,7 @@ func (hd *herald) take(t *tether, sealed []byte) {
 		hd.duties[block] = d
 	}
 	t.block, t.flags = block, o.Flags
-	d.metric, d.token, d.own, d.dormant = o.Metric, o.Token, o.Flags&flagOwn != 0, false
+	d.metric, d.token, d.own, d.dormant = o.Metric, o.Token, o.Flags&flagOwn != 0, resumes
 	d.expires = h.now() + h.between(minDutyMemory, maxDutyMemory)
 	d.tethers = slices.Insert(d.tethers[:min(len(d.tethers), maxTethersPerBlock-1)], 0, t)
 	h.saveSoon()
