@@ -30,15 +30,17 @@ func Probes(w *workload.Workload, blocks []int, times int, from, to workload.Mil
 	length := min(period, burstLength)
 	var probes []workload.Fetch
 	for _, block := range blocks {
-		burst := 0
+		burst, probe := 0, workload.Fetch{Block: block}
 		for i := range times {
 			if i%burstProbes == 0 {
 				burst = i/burstProbes*period + random.IntN(period-length+1)
 			}
-			probes = append(probes, workload.Fetch{
-				At: from + workload.Millis(burst+random.IntN(length)), Block: block,
-				Client: w.Observers[random.IntN(len(w.Observers))], Bytes: smallestProbe + random.IntN(probeSizes),
-			})
+			// Probes go in pairs, so that a herald with two tethers uses both.
+			if i%2 == 0 {
+				probe.At, probe.Client = from+workload.Millis(burst+random.IntN(length)), w.Observers[random.IntN(len(w.Observers))]
+			}
+			probe.Bytes = smallestProbe + random.IntN(probeSizes)
+			probes = append(probes, probe)
 		}
 	}
 	slices.SortStableFunc(probes, func(a, b workload.Fetch) int { return cmp.Compare(a.At, b.At) })

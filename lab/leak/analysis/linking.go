@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"lanternwick.org/wick/lab/observe"
@@ -15,8 +16,7 @@ func (e *Evidence) Partners(traffic *Traffic) map[string]Guesses {
 	for block, times := range changes {
 		scores := tally{}
 		timeline.match(times, noticing, scores)
-		delete(scores, block)
-		together[block] = scores.best()
+		together[block] = scores.partnerOf(block)
 	}
 	return map[string]Guesses{
 		"routing-origins": sharing(each(e.blocks, func(s *subject) (routers []int) {
@@ -38,6 +38,16 @@ func (e *Evidence) Partners(traffic *Traffic) map[string]Guesses {
 	}
 }
 
+// partnerOf returns the best block but one. Ties are broken anew for each block,
+// or one lucky favourite would make many guesses right.
+func (t tally) partnerOf(block int) int {
+	delete(t, block)
+	for other := range t {
+		t[other] += 1e-9 * rand.New(rand.NewPCG(uint64(block), uint64(other))).Float64()
+	}
+	return t.best()
+}
+
 // sharing pairs each block with the one that shares most of its marks, rare ones counting more.
 func sharing[Mark comparable](marks [][]Mark) Guesses {
 	bearers := map[Mark][]int{}
@@ -54,8 +64,7 @@ func sharing[Mark comparable](marks [][]Mark) Guesses {
 				scores[other] += 1 + 1/float64(len(bearers[mark]))
 			}
 		}
-		delete(scores, block)
-		partners[block] = scores.best()
+		partners[block] = scores.partnerOf(block)
 	}
 	return partners
 }
