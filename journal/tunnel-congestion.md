@@ -17,6 +17,7 @@ All figures are from the simulated line in the package's tests.
 | A shrunken MTU, like any brief outage, looked like an overflow | 1 MiB took over 3 s at 10 Mbit/s | A gap in arrivals with no queue after it is not congestion |
 | Losses declared late were charged to the next trial | Rate cut from 59 to 1.4 Mbit/s on a 25 Mbit/s line that reorders | Count only packets sent at the present rate |
 | A late timer left the line idle | 80% of the line used, under processor stalls of up to 24 ms | Send ahead by twice the recent lateness: 92% |
+| Tunnels on one uplink never emptied its queue together, and a new address forgot the least delay, so the queue was learned as delay | Median wait up to 50 ms with four tunnels; 116 ms added in nine moves | All full tunnels pause together every 5 s: under 30 ms |
 | Loss that we caused was learned as the path's own | 25% of the line used | Cap what is learned at 10% |
 
 ## Wake-ups against delay

@@ -33,6 +33,7 @@ type Endpoint struct {
 
 	now        time.Duration // of the latest call
 	nextTick   time.Duration
+	ticks      uint
 	graceUntil time.Duration
 
 	rateLimit float64
@@ -153,6 +154,7 @@ func (e *Endpoint) Flush(now time.Duration) {
 	e.advance(now)
 	if now >= e.nextTick {
 		e.nextTick = now - (now-e.nextTick)%heartbeatInterval + heartbeatInterval
+		e.ticks++
 		for _, p := range e.peers {
 			p.tick(now)
 		}

@@ -101,5 +101,5 @@ func (p *peer) forgetPath(now time.Duration) {
 	p.path.restart(now, p.sent.end)
 	p.congestion.delay = oneWayDelay{}
 	p.congestion.restartMeasuring(p.sent.end)
-	p.rtt.recent, p.rtt.long = windowedMin{}, windowedMin{}
+	p.rtt.recent = windowedMin{} // not the long minimum, or the load of the moment would show in it
 }

@@ -11,6 +11,9 @@ import (
 const (
 	// shrinkAfter without data, a tunnel gives back the memory of its queues.
 	shrinkAfter = 30 * time.Second
+	// Every drainTicks, all full tunnels pause together. One alone cannot empty
+	// the queue of a shared uplink, and each would learn it as the path's delay.
+	drainTicks = 20
 	// problemMemory is how long a hello explains why a tunnel is down.
 	problemMemory = 10 * time.Second
 )
@@ -113,6 +116,9 @@ func (p *peer) tick(now time.Duration) {
 	if p.current != nil {
 		p.detectLosses(now) // forgets old pings
 		p.congestion.rest(now, p.sent.end, p.rtt.recent.least())
+		if excess := p.rtt.smoothed - p.rtt.long.least(); p.endpoint.ticks%drainTicks == 0 && excess > highQueue+maxBurst {
+			p.congestion.drain(now, excess)
+		}
 		p.heartbeat(now)
 	}
 	p.dialOnTick(now)

@@ -2,6 +2,8 @@ package tunnel
 
 import (
 	"fmt"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
@@ -68,10 +70,49 @@ func TestQueueStaysShortForMinutesBothWays(t *testing.T) {
 	n, a, b := connect(t, 1, line{mbit: 4, delay: 15 * ms, jitter: 2 * ms, queue: 2 * time.Second}, 0)
 	a.drift = 100e-6
 	b.send(1 << 30)
-	saturate(n, a, b, 5*time.Minute)
+	minRTT := a.info().MinRTT
+	for minute := range 11 {
+		b.address = netip.AddrPortFrom(b.address.Addr().Next(), 1)
+		for range 600 {
+			if saturate(n, a, b, 100*ms); a.info().MinRTT != minRTT {
+				t.Fatalf("in minute %d, MinRTT moved from %v to %v", minute, minRTT, a.info().MinRTT)
+			}
+		}
+	}
 	if used, median := saturate(n, a, b, 10*time.Second), quantile(a.line.waits, 0.5); used < 0.9 || median > 20*ms {
 		t.Errorf("used %.2f with a queue of %v", used, median)
 	}
+}
+
+func TestTunnelsShareOneUplink(t *testing.T) {
+	eachSeed(t, 6, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed)
+		hub := n.addRouter(homeLine, float64(seed%2)*homeLine.mbit)
+		const friends, seconds = 4, 60
+		for id := range PeerID(friends) {
+			r := n.addRouter(line{mbit: 10, delay: time.Duration(1+id*20) * ms}, 10)
+			r.dial(0, hub)
+			hub.await(id, r)
+			hub.friends[id].backlog = 1 << 30
+			n.run(5 * time.Second)
+		}
+		hub.line.waits = nil
+		for _, r := range n.routers {
+			r.friends[0].received = 0
+		}
+		n.run(seconds * time.Second)
+		var shares []float64
+		total := 0.0
+		for _, r := range n.routers[1:] {
+			share := float64(r.friends[0].received) * 8 / seconds / (homeLine.mbit * 1e6 * payloadShare)
+			shares, total = append(shares, share), total+share
+		}
+		median := quantile(hub.line.waits, 0.5)
+		t.Logf("shares %.2f; queue: median %v", shares, median.Round(ms))
+		if total < 0.9 || slices.Min(shares) < 0.25/friends || median > 40*ms {
+			t.Fail()
+		}
+	})
 }
 
 func TestFollowsAChangingPath(t *testing.T) {
