@@ -36,8 +36,6 @@ type link struct {
 
 func (l *link) waiting() int { return len(l.messages) + len(l.payloads) }
 
-func (l *link) friend() route.Friend { return route.Friend(l.id) }
-
 // announce sends an update that the node knows nothing of.
 func (l *link) announce(m route.Message) {
 	l.lastID = (l.lastID + 1) % ownIDs

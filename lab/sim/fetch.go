@@ -31,7 +31,7 @@ const (
 var library = sync.OnceValue(func() []byte {
 	text := make([]byte, libraryPeriod)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(text) // cannot fail
-	return append(text, text[:chunkSize]...)
+	return slices.Concat(text, text[:chunkSize])
 })
 
 // document returns up to chunkSize bytes of the one document that is right for
@@ -42,6 +42,9 @@ func document(id, block, service, offset, size int) []byte {
 }
 
 var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+
+// probeID marks the fetches that are no part of the workload.
+const probeID = -1
 
 var errShort = errors.New("the answer ended early")
 

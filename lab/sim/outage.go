@@ -18,7 +18,6 @@ const (
 	// Every block is probed just before the failure too. A probe shows an outage
 	// if it takes this much longer than that one did.
 	probeMargin workload.Millis = 500
-	probeID                     = -1
 )
 
 type outages struct {

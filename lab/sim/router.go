@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/hide"
 	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/internal/tunnel"
@@ -81,6 +83,9 @@ func (s *Sim) newRouter(number int) *Router {
 
 // Node returns the running node, or nil. To change it, use Do.
 func (r *Router) Node() *node.Node { return r.node }
+
+// Door returns the address of the router's door, open or not.
+func (r *Router) Door() claim.Address { return hide.DoorAddress(r.sim.Network, r.secret) }
 
 // Starts returns how many times the router has started, the current one included.
 func (r *Router) Starts() int { return r.starts }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/hide"
 	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/lab/sim/engine"
 	"lanternwick.org/wick/lab/sim/loops"
@@ -73,7 +72,7 @@ func newRouteWatch(s *Sim) *routeWatch {
 // expectDoors adds every router's door, open or not. What a flood makes up is not watched.
 func (w *routeWatch) expectDoors() {
 	doors := make([]claim.Address, len(w.mesh))
-	engine.Each(w.sim.Workers, len(doors), func(i int) { doors[i] = hide.DoorAddress(w.sim.Network, w.sim.routers[i].secret) })
+	engine.Each(w.sim.Workers, len(doors), func(i int) { doors[i] = w.sim.routers[i].Door() })
 	for _, door := range doors {
 		w.mirrors[door] = &mirror{}
 	}

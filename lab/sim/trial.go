@@ -89,7 +89,7 @@ func (s *Sim) Try(ctx context.Context, misdeed hostile.Misdeed, suspects []int, 
 	t.Updates = -s.honestUpdates()
 	for s.Now() <= s.Time(end) && ctx.Err() == nil {
 		s.RunUntil(s.Now() + time.Second)
-		t.Largest = t.Largest.or(s.Largest())
+		t.Largest = s.Largest().or(t.Largest)
 	}
 	t.Updates += s.honestUpdates()
 	_, t.LongestLoop = s.Loops()

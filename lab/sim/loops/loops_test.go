@@ -46,7 +46,8 @@ func TestAgreesWithFullSearch(t *testing.T) {
 	const steps = 50_000
 	for now := range time.Duration(steps) {
 		bits := func() uint8 { return uint8(random.IntN(16)) }
-		g.Set(now, random.IntN(12), State{bits() & bits(), bits() | bits()})
+		hops, admits := bits(), bits()
+		g.Set(now, random.IntN(12), State{hops & bits(), admits | bits()})
 		if looping {
 			longest = max(longest, now-since)
 			loopingSteps++

@@ -1,0 +1,89 @@
+package hostile_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/lab/hostile"
+	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// trial sets hostile routers in a mesh of 40, over real tunnels and under churn.
+func trial(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline workload.Millis) sim.Trial {
+	t.Helper()
+	recipe := workload.NewRecipe(40, 3)
+	recipe.BlocksEach, recipe.FetchesPerS, recipe.FaultsPerS = 0.5, 0.15, 0.003
+	recipe.Fetching, recipe.Deadline = fetching, deadline
+	w, err := workload.Generate(recipe)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := sim.New(w, sim.Options{Seed: 1, Warmup: 12 * time.Second, WatchRoutes: true, Workers: 1})
+	suspects := sim.Suspects(w, count, 1)
+	if door := s.Router(suspects[0]).Door(); misdeed == hostile.DropHerald {
+		// Left to chance, it might herald nothing. This way no block can be rid of it.
+		s.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) {
+			if !slices.Contains(plan.Heralds, door) {
+				plan.Heralds[0] = door
+			}
+		}
+	}
+	result, err := s.Try(t.Context(), misdeed, suspects, 51200)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result.Waits = nil
+	if result.Acts == 0 || result.Fetches < 20 {
+		t.Fatalf("the trial tried nothing: %+v", result)
+	}
+	if result.Misdelivered+result.Replayed+result.Dispossessed > 0 || result.LongestLoop > workload.RepairLimit.Duration() {
+		t.Errorf("a promise was broken: %+v", result)
+	}
+	// A link holds 65,536 flows before it sheds some, and a friend may have 24 MiB waiting.
+	if result.FlowPorts > workload.MaxLinks<<16 || result.QueuedBytes > 24<<20 {
+		t.Errorf("an honest router holds too much: %+v", result)
+	}
+	return result
+}
+
+func TestMisdeedsThatMustCostNoFetch(t *testing.T) {
+	for _, misdeed := range []hostile.Misdeed{hostile.Replay, hostile.Mute, hostile.Flap, hostile.Garbage} {
+		t.Run(string(misdeed), func(t *testing.T) {
+			t.Parallel()
+			if result := trial(t, misdeed, 2, 30_000, 30_000); result.Failed > 0 {
+				t.Errorf("%+v", result)
+			}
+		})
+	}
+}
+
+func TestFloodsCostNoFetch(t *testing.T) {
+	for _, misdeed := range []hostile.Misdeed{hostile.FloodBlocks, hostile.FloodDoors, hostile.FloodBeacons, hostile.FloodFlows, hostile.FloodHandshakes} {
+		t.Run(string(misdeed), func(t *testing.T) {
+			t.Parallel()
+			if result := trial(t, misdeed, 1, 6000, 6000); result.Failed > 0 {
+				t.Errorf("%+v", result)
+			}
+		})
+	}
+}
+
+// A router that swallows flows cannot always be avoided in time, but nine
+// fetches in ten must get round the best connected one.
+func TestReadersAndOwnersGoRoundDroppers(t *testing.T) {
+	for _, misdeed := range []hostile.Misdeed{
+		hostile.Forge, hostile.Lie, hostile.BlackHole, hostile.Deaf,
+		hostile.DropTransit, hostile.DropSessions, hostile.DropHerald, hostile.DropGuard,
+	} {
+		t.Run(string(misdeed), func(t *testing.T) {
+			t.Parallel()
+			result := trial(t, misdeed, 1, 60_000, 60_000)
+			if t.Logf("%d of %d failed", result.Failed, result.Fetches); result.Failed > result.Fetches/10 {
+				t.Errorf("%+v", result)
+			}
+		})
+	}
+}
