@@ -184,7 +184,7 @@ func (t *Table) retire(now time.Duration, s slot, next Edition) {
 	t.damaged.remove(s)
 	for _, l := range t.links {
 		c := l.cells.at(s)
-		c.unset(^(bound | wantsRecord))
+		c.unset(^(bound | wantsRecord | toldRoute))
 		c.demerits = 0
 	}
 	if !b.edition.SameClaim(next) {

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -301,5 +303,68 @@ func TestABlockCannotBePassedOffAsADoor(t *testing.T) {
 	m.run(time.Second)
 	if stats := m.routers[0].table.Stats(); stats.Doors != 0 || stats.Claims != 1 || m.routers[0].archive.Len() != 1 {
 		t.Errorf("%+v", stats)
+	}
+}
+
+// endure has a friend send these batches. Once it is gone, the honest routers
+// must be sound. The fake verifier lets it sign better editions, which end routes.
+func endure(t *testing.T, batches [][]byte) {
+	m, liar := withLiar(t, 2, fakeVerifier{})
+	victim := m.routers[0]
+	a := m.routers[1].mustOriginate(fakeBlock(1))
+	for _, batch := range batches {
+		m.run([]time.Duration{0, 0, 0, ms, 30 * ms, time.Second, sweepPeriod}[len(batch)%7])
+		_ = victim.table.Receive(m.now, liar.peer.friend, batch) // errors are expected
+		if len(batch)%3 > 0 {
+			victim.flush()
+		}
+	}
+	l := victim.table.link(liar.peer.friend)
+	liar.router.kill()
+	m.run(2 * time.Second)
+	victim.table.Remove(m.now, l.friend)
+	victim.flush()
+	m.run(5 * sweepPeriod)
+	for _, r := range m.routers[:2] {
+		for _, block := range append(r.table.Blocks(), a) {
+			if err := r.checkAtRest(block, false); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if len(r.table.offers)+len(r.table.doors) > 0 || l.fetching != 0 || l.openBeforeListing != 0 || r.table.Deadline() != Never {
+			t.Fatalf("router %d is left with %d offers, %d doors, %d pulls and a deadline at %v",
+				r.id, len(r.table.offers), len(r.table.doors), l.fetching, r.table.Deadline())
+		}
+	}
+}
+
+// Fuzzers seldom hit on well-formed messages about the same few blocks.
+func TestWellFormedNonsense(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		random := rand.New(chacha(seed))
+		coin := func() bool { return random.IntN(2) == 0 }
+		var batches [][]byte
+		for range 100 {
+			var messages []Message
+			for range 1 + random.IntN(4) {
+				o := fakeOrigin(random.IntN(3), uint64(random.IntN(3)), uint32(random.IntN(3)), 0)
+				if random.IntN(3) == 0 {
+					o.Claim[0] = 2 // a door
+				}
+				if random.IntN(8) == 0 {
+					o.Claim[claim.ClaimSize-1] = forgeryMark
+				}
+				m := advertisement(random.IntN(4), o, random.IntN(2)*random.IntN(300))
+				m.Record, m.Named, m.Name.Door = when(random.IntN(3) == 0, m.Record), coin(), m.Name.Door != (random.IntN(8) == 0)
+				m.Routed, m.HasToken, m.Repairing, m.Saved = coin() || coin(), coin() || coin(), coin(), coin()
+				m.Ask, m.Answer, m.Waiting, m.AskRound, m.AnswerRound = coin(), coin(), coin(), uint8(random.IntN(3)), uint8(random.IntN(3))
+				if random.IntN(4) == 0 {
+					m = Message{Kind: Pull + Kind(random.IntN(5)), ID: uint32(random.IntN(pageSize + 9)), Number: uint32(random.IntN(3))}
+				}
+				messages = append(messages, m)
+			}
+			batches = append(batches, encode(messages...))
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { endure(t, batches) })
 	}
 }

@@ -137,12 +137,13 @@ func (o *offer) fold(m *Message) {
 	}
 }
 
-// amend takes in an update without a name. An unknown door that loses its
-// route is of no more interest.
+// amend takes in an update without a name. A door that loses its route is of
+// no more interest.
 func (t *Table) amend(now time.Duration, o *offer, m *Message) {
 	o.fold(m)
-	if name := &o.update.Name; name.Door && !m.Routed && t.find(name.Address) == noSlot {
+	if name := &o.update.Name; name.Door && !m.Routed {
 		t.closeOffer(now, o)
+		t.adopt(now, o.link, t.find(name.Address), &o.update, o.tokenMetric)
 	}
 }
 

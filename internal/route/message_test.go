@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"lanternwick.org/wick/internal/claim"
 )
@@ -99,8 +98,7 @@ func FuzzDecoder(f *testing.F) {
 	})
 }
 
-// FuzzReceive has a friend send anything, in batches parted by 0xee. Once that
-// friend is gone, the honest routers must be sound.
+// FuzzReceive has a friend send anything, in batches parted by 0xee.
 func FuzzReceive(f *testing.F) {
 	name := advertisement(2, fakeBlock(2), 0)
 	name.Record = nil
@@ -110,25 +108,5 @@ func FuzzReceive(f *testing.F) {
 		encode(Message{ID: 1, Repairing: true, Ask: true}, advertisement(2, fakeBlock(2), 0), Message{Kind: Sync}),
 		encode(Message{ID: 3}, Message{Kind: Pull, ID: 1}, advertisement(1, fakeOrigin(3, 1, 2, 0), 0)),
 	}, []byte{0xee}))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		m, liar := withLiar(t, 2, fakeVerifier{})
-		victim, owner := m.routers[0], m.routers[1]
-		o := fakeBlock(1)
-		a := owner.mustOriginate(o)
-		for batch := range bytes.SplitSeq(input, []byte{0xee}) {
-			m.run(time.Duration(len(batch)%4) * 30 * ms)
-			_ = victim.table.Receive(m.now, liar.peer.friend, batch) // errors are expected
-			victim.flush()
-		}
-		m.run(time.Second)
-		liar.router.kill()
-		m.run(2 * time.Second)
-		victim.table.Remove(m.now, liar.peer.friend)
-		victim.flush()
-		m.run(30 * time.Second)
-		// The fake verifier lets the fuzzer sign a better edition, which ends the route.
-		if err := victim.checkAtRest(a, false); err != nil || len(victim.table.offers) > 0 {
-			t.Fatal(err, victim.table.offers)
-		}
-	})
+	f.Fuzz(func(t *testing.T, input []byte) { endure(t, bytes.Split(input, []byte{0xee})) })
 }

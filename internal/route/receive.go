@@ -66,7 +66,7 @@ func (t *Table) receive(now time.Duration, l *link, m *Message) error {
 func (t *Table) receiveName(now time.Duration, l *link, m *Message) error {
 	t.catchUp.lastNews = now
 	s, order := t.compare(&m.Name)
-	if order > 0 && (s != noSlot || m.Routed || !m.Name.Door) {
+	if order > 0 && (m.Routed || !m.Name.Door) {
 		return t.park(now, l, m)
 	}
 	if o := l.offers[m.ID]; o != nil {
@@ -80,8 +80,8 @@ func (t *Table) receiveName(now time.Duration, l *link, m *Message) error {
 	return nil
 }
 
-// adopt binds an ID to slot s, whose edition is at least as good as the one
-// that m names. A token in m is for tokenMetric.
+// adopt binds an ID to slot s, and applies m if it names our edition. A token
+// in m is for tokenMetric.
 func (t *Table) adopt(now time.Duration, l *link, s slot, m *Message, tokenMetric metric) {
 	l.bind(m.ID, s)
 	if s == noSlot {

@@ -71,8 +71,8 @@ func (t *Table) dropLapsedDoors(now time.Duration) {
 		if !b.is(isDoor) || b.is(reportedRouted) {
 			continue
 		}
-		if !b.is(lapsing) || t.stillDiscussed(s) {
-			b.set(lapsing)
+		if discussed := t.stillDiscussed(s); discussed || !b.is(lapsing) {
+			b.put(lapsing, !discussed)
 			t.scheduleSweep(now)
 			continue
 		}
@@ -102,7 +102,7 @@ func (t *Table) dropLapsedDoors(now time.Duration) {
 // name, or is owed word of it. A friend that is down may yet resume.
 func (t *Table) stillDiscussed(s slot) bool {
 	for _, l := range t.links {
-		if c := l.cells.at(s); c.is(routed|toldRoute) || c.is(awaited) && c.is(holds) {
+		if c := l.cells.at(s); c.is(routed|toldRoute) || c.is(awaited) && !l.usable {
 			return true
 		}
 	}
