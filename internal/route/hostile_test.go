@@ -356,7 +356,7 @@ func TestWellFormedNonsense(t *testing.T) {
 				}
 				m := advertisement(random.IntN(4), o, random.IntN(2)*random.IntN(300))
 				m.Record, m.Named, m.Name.Door = when(random.IntN(3) == 0, m.Record), coin(), m.Name.Door != (random.IntN(8) == 0)
-				m.Routed, m.HasToken, m.Repairing, m.Saved = coin() || coin(), coin() || coin(), coin(), coin()
+				m.Routed, m.HasToken, m.Repairing, m.Saved = random.IntN(4) > 0, random.IntN(4) > 0, coin(), coin()
 				m.Ask, m.Answer, m.Waiting, m.AskRound, m.AnswerRound = coin(), coin(), coin(), uint8(random.IntN(3)), uint8(random.IntN(3))
 				if random.IntN(4) == 0 {
 					m = Message{Kind: Pull + Kind(random.IntN(5)), ID: uint32(random.IntN(pageSize + 9)), Number: uint32(random.IntN(3))}
