@@ -11,9 +11,8 @@ import (
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/control"
 	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/session"
 	"lanternwick.org/wick/internal/tunnel"
-	"lanternwick.org/wick/lab/forge"
+	"lanternwick.org/wick/lab/hostile"
 )
 
 // wiretap keeps all that a router's tunnels deliver, decrypted.
@@ -40,13 +39,14 @@ func TestForgerGetsNothingReadable(t *testing.T) {
 	// The stranger is the shortest way from the reader to everything.
 	w := newWorld(t, 6, [][2]int{{0, 1}, {1, 2}, {0, 3}, {3, 4}, {4, 5}, {5, 2}})
 	owner, stranger, reader := w.mesh[0], w.mesh[1], w.mesh[2]
-	var forger *forge.Forger
+	var forger *hostile.Router
 	var fooled atomic.Int64
 	var tap wiretap
 	inside := w.adopt(stranger, func(config *node.Config) {
-		forger = forge.Attach(config, func(*session.Stream) { fooled.Add(1) })
+		forger = hostile.New(hostile.Config{Stolen: func(claim.Address, []byte) { fooled.Add(1) }}, config)
+		inner := config.Intercept
 		config.Intercept = func(h tunnel.Handler) tunnel.Handler {
-			tap.Handler = h
+			tap.Handler = inner(h)
 			return &tap
 		}
 	})
@@ -63,10 +63,17 @@ func TestForgerGetsNothingReadable(t *testing.T) {
 	}
 	genuine := w.knownClaim(reader, s.host)
 
-	inside.With(func(now time.Duration, n *node.Node) { forger.Forge(now, n, block) })
+	inside.With(func(time.Duration, *node.Node) { forger.Forge(block) })
+	go func() {
+		for ; w.ctx.Err() == nil; time.Sleep(hostile.TickPeriod) {
+			inside.With(func(now time.Duration, n *node.Node) { forger.Tick(now, n, n.Tunnels().Wake) })
+		}
+	}()
 	w.check(reader.Await(w.ctx, func(s control.Status) bool { return s.Counters.Rejected > 0 }))
 	for range 3 {
+		begun := time.Now()
 		w.fetch(reader, s)
+		t.Logf("a fetch past the forger took %v", time.Since(begun))
 	}
 	if w.knownClaim(reader, s.host) != genuine || fooled.Load() != 0 {
 		t.Errorf("the forgery was believed, and %d sessions reached the forger", fooled.Load())

@@ -78,6 +78,9 @@ func TestMonthlyCapHolds(t *testing.T) {
 		time.Sleep(time.Second / 2) // the disk is written in the background
 		volunteer.Kill()
 		w.check(volunteer.Start(w.ctx))
+		if volume := w.status(volunteer).Volume; !volume.Capped {
+			t.Fatalf("after a crash: %+v", volume)
+		}
 		w.check(w.mesh.AwaitFriends(w.ctx))
 	}
 	w.fetch(volunteer, s) // the member's own reading goes on

@@ -67,9 +67,9 @@ func (d *Daemon) flush(now time.Duration) {
 	d.meter(now)
 	d.node.Flush(now)
 	d.wire.Flush()
-	// Nearly every packet puts some deadline off. One needless ring is cheaper
-	// than moving the alarm each time.
-	if deadline := d.node.Deadline(); deadline < d.alarmAt {
+	// Nearly every packet puts some deadline off a little. Moving the alarm each
+	// time would cost more than a needless ring, so it moves back only by much.
+	if deadline := d.node.Deadline(); deadline < d.alarmAt || deadline-d.alarmAt > d.alarmAt-now {
 		d.alarmAt = deadline
 		d.wire.WakeIn(deadline - now)
 	}
