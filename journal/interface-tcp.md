@@ -34,3 +34,10 @@ could only reset, and failed that test.
 
 Inside the router, the interface would need the router to start with `CAP_NET_ADMIN`. As `wick tun` it is one more
 client of the control socket, is root for a few system calls, and costs a copy through a Unix socket.
+
+## What went wrong
+
+On a loaded machine, 14 of 160 runs of the TCP test hung in `connect`. The pairing was the suspect, but the cause was
+earlier: the kernel accepts a new IPv6 address in the background, even where it detects no duplicates. A program that
+connects in that moment gets another source address, and the interface rightly drops it. `Open` now waits until the
+address can be bound, and none of 160 runs hung.
