@@ -129,3 +129,23 @@ func addSample(samples []sample, s sample) []sample {
 	samples[i].reply, samples[i].turn = least(samples[i].reply, s.reply), least(samples[i].turn, s.turn)
 	return samples
 }
+
+// behind scores owners that never let an observer be their first hop, and so
+// are a friend of whoever seems to have opened their legs.
+func (e *Evidence) behind(samples []sample) tally {
+	scores := tally{}
+	for _, s := range samples {
+		odds := tally{}
+		for _, suspect := range e.suspects(s.crossing) {
+			for _, l := range e.m.Links[suspect.router] {
+				if !e.observer[l.To] && l.To != s.friend {
+					odds[l.To] += suspect.odds / float64(len(e.m.Links[l.To]))
+				}
+			}
+		}
+		for router, chance := range odds {
+			scores[router] += math.Log1p(chance / unexplained)
+		}
+	}
+	return scores
+}

@@ -182,6 +182,7 @@ func (t *Traffic) Guesses() map[string]Guesses {
 	for name, fits := range clocks {
 		guesses[name] = each(t.samples, func(samples []sample) int { return t.e.intersect(samples, fits).best() })
 	}
+	guesses["traffic-behind"] = each(t.samples, func(samples []sample) int { return t.e.behind(samples).best() })
 	return guesses
 }
 

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -84,8 +87,8 @@ func (p *plan) claimBefore(end workload.Millis, random *rand.Rand) {
 	inOrder(w.Events)
 }
 
-// sabotage makes owners leave the observers' guards and heralds while the other half of the observers watch.
-func sabotage(w *workload.Workload) {
+// crash makes owners leave the observers' guards and heralds while the other half of the observers watch.
+func crash(w *workload.Workload) {
 	events, third := slices.Clone(w.Events), w.Duration/3
 	for i, observer := range w.Observers {
 		from := third * workload.Millis(1+i%2)
@@ -117,6 +120,29 @@ func (p *plan) mint(each int) {
 	for _, coalitions := range p.coalitions {
 		for i := range coalitions {
 			coalitions[i] = withMinted(coalitions[i])
+		}
+	}
+}
+
+// trustFriends sets each router's first hops whenever it has started, before it can have drawn a guard.
+func trustFriends(mesh *sim.Sim) {
+	trust := func(r *sim.Router) {
+		var trusted []tunnel.PeerID
+		for id, friend := range r.Friends() {
+			if _, observes := slices.BinarySearch(mesh.Workload.Observers, friend); !observes && len(trusted) < 2 {
+				trusted = append(trusted, tunnel.PeerID(id))
+			}
+		}
+		r.Do(func(_ time.Duration, n *node.Node) { n.SetFirstHops(trusted) })
+	}
+	mesh.At(time.Second, func() {
+		for _, r := range mesh.Routers() {
+			trust(r)
+		}
+	})
+	for _, e := range mesh.Workload.Events {
+		if e.Do == workload.Restart {
+			mesh.At(mesh.Time(e.At+1), func() { trust(mesh.Router(e.Router)) })
 		}
 	}
 }

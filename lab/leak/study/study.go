@@ -36,11 +36,16 @@ type Study struct {
 	// of the run, each by one holder, and not all at the mesh's start.
 	ClaimLate bool
 
+	// Trust has every router let two of its friends carry its first legs, neither an observer.
+	Trust bool
+
 	// OpenDoors has every observer open a door, and Mint gives each so many more.
 	OpenDoors bool
 	Mint      int
-	// Sabotage has every other observer fail for a third of the run, and the rest for another third.
-	Sabotage bool
+	// Crash has every other observer fail for a third of the run, and the rest for another third.
+	Crash bool
+	// Mute has observers swallow the keepalives of every leg that reaches them, after a while.
+	Mute bool
 
 	Progress func(at, length time.Duration)
 }
@@ -76,8 +81,8 @@ func (s *Study) plan(base *workload.Workload) *plan {
 		firstProbe = w.Duration / 4
 		p.claimBefore(firstProbe, random)
 	}
-	if s.Sabotage {
-		sabotage(&w)
+	if s.Crash {
+		crash(&w)
 	}
 	p.fetches = slices.DeleteFunc(w.Fetches(), func(f workload.Fetch) bool {
 		_, followed := slices.BinarySearch(p.follow, f.Block)
@@ -129,6 +134,9 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 	options.Configure = func(r *sim.Router, config *node.Config) {
 		_, observes := slices.BinarySearch(p.w.Observers, r.Number)
 		config.Hiding.ForceDoor = observes && (s.OpenDoors || s.Mint > 0)
+		if observes && s.Mute {
+			config.Intercept = mute
+		}
 		if s.Options.Configure != nil {
 			s.Options.Configure(r, config)
 		}
@@ -136,6 +144,9 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 	recording := Record(&options, p.w.Observers)
 	mesh := sim.New(p.w, options)
 	mesh.Schedule(p.w.Steps())
+	if s.Trust {
+		trustFriends(mesh)
+	}
 	const steps = 20
 	fetches := p.fetches
 	for step := range workload.Millis(steps + 1) {

@@ -1,0 +1,188 @@
+package study_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/hide"
+	"lanternwick.org/wick/lab/leak"
+	"lanternwick.org/wick/lab/leak/study"
+	"lanternwick.org/wick/lab/observe"
+	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/workload"
+)
+
+const routers = 250
+
+// experiment is a small study. A fifth of the routers observe, so that few blocks give clear results.
+type experiment struct {
+	study.Study
+	w   *workload.Workload
+	dir string
+}
+
+func run(t *testing.T, legs int, change func(*study.Study)) (*experiment, *leak.Results) {
+	t.Helper()
+	t.Parallel()
+	w, err := workload.Generate(workload.NewRecipe(routers, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	x := &experiment{w: w, dir: t.TempDir(), Study: study.Study{
+		Options: sim.Options{Seed: 1, Legs: &legs, Ideal: true, Warmup: 15 * time.Second, Workers: 1, Hiding: hide.Policy{SelfTest: -1}},
+		Shares:  []float64{0.2}, Owners: routers / 2, Largest: 4, Probes: 8, Length: time.Minute,
+	}}
+	change(&x.Study)
+	if err := x.Run(t.Context(), w, x.dir); err != nil {
+		t.Fatal(err)
+	}
+	results, err := x.Score(w, x.dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	if err := results[0].Print(&text); err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n" + text.String())
+	return x, results[0]
+}
+
+func namesAtLeast(t *testing.T, r *leak.Results, least float64, analyses ...string) {
+	t.Helper()
+	for _, name := range analyses {
+		if share := r.Naming[name].All; !share.Leaks() || share.Value < least {
+			t.Errorf("%s named %v, and should name at least %v of them", name, share, least)
+		}
+	}
+}
+
+func finds[R interface{ Leaks() bool }](t *testing.T, results map[string]R, analyses ...string) {
+	t.Helper()
+	for _, name := range analyses {
+		if !results[name].Leaks() {
+			t.Errorf("%s missed the leak: %v", name, results[name])
+		}
+	}
+}
+
+func TestRoutingAnalysesNameOwnersThatOriginate(t *testing.T) {
+	_, r := run(t, 0, func(s *study.Study) { s.ClaimLate, s.Probes = true, 0 })
+	namesAtLeast(t, r, 0.5, "routing-fit", "routing-first-fit")
+	namesAtLeast(t, r, 0.15, "routing-lowest", "routing-first", "routing-first-saved")
+	namesAtLeast(t, r, 0, "routing-centre")
+	finds(t, r.Linking, "routing-origins")
+	finds(t, r.Owning, "routing-fit", "routing-first")
+	finds(t, r.Messages, "form-metric-order")
+	if form := r.Messages["form"]; form.Leaks() {
+		t.Errorf("an originator's message has another form than a forwarder's: %v", form)
+	}
+}
+
+func TestClassifierFindsAPlantedMark(t *testing.T) {
+	x, _ := run(t, 0, func(s *study.Study) { s.Probes, s.Shares = 0, []float64{0.05} })
+	addresses, logs, err := observe.Load(x.dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for block, address := range addresses {
+		for _, log := range logs {
+			for i, u := range log.Updates {
+				if log.Names[u.Name].Address == address && int(u.Friend) == x.w.Blocks[block].Holders[0] {
+					log.Updates[i].Form |= observe.Waiting
+				}
+			}
+		}
+	}
+	if form := leak.Evaluate(x.w, addresses, logs).Messages["form"]; form.Value < 0.95 {
+		t.Errorf("one flag on every originator's message gave only %v", form)
+	}
+}
+
+func churn(s *study.Study) {
+	s.Length, s.Uptime, s.Downtime = 20*time.Minute, 20*time.Minute, 2*time.Minute
+	s.Options.Hiding.Keepalive = 5 * time.Minute
+}
+
+func TestBlocksThatVanishWithARouterNameIt(t *testing.T) {
+	_, r := run(t, 0, func(s *study.Study) { churn(s); s.Probes = 0 })
+	namesAtLeast(t, r, 0.15, "routing-coincidence")
+	finds(t, r.Linking, "routing-together")
+}
+
+func TestPollingNamesOwnersThatGoAway(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners = 32, 50 })
+	namesAtLeast(t, r, 0.1, "traffic-uptime", "traffic-uptime-if-public")
+	routingTellsNothing(t, r)
+}
+
+func TestHeraldsNameOwnersWithOneLeg(t *testing.T) {
+	_, r := run(t, 1, func(s *study.Study) { s.OpenDoors, s.Probes = true, 0 })
+	namesAtLeast(t, r, 0.1, "flows-herald")
+}
+
+func TestGuardsNameOwnersWhenObserversRunMostDoors(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.OpenDoors, s.Probes, s.Largest = true, 0, 2
+		s.Options.Hiding = hide.Policy{DoorShare: 0.01, MinDoors: 1, SelfTest: 10 * time.Second, Keepalive: time.Hour}
+	})
+	namesAtLeast(t, r, 0.05, "flows-guard")
+	namesAtLeast(t, r, 0, "flows-chain")
+	finds(t, r.Owning, "flows-leg-branches", "flows-leg-bytes")
+}
+
+func TestClocksNameOwnersThatDoNotPad(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.ClaimLate, s.Options.Hiding = true, hide.Policy{NoPad: true, Wait: -1, Heralds: 4, SelfTest: -1}
+	})
+	namesAtLeast(t, r, r.Naming["traffic-volume"].All.High, "traffic-reply", "traffic-handshake")
+	finds(t, r.Linking, "routing-hand-over")
+}
+
+func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) { s.ClaimLate = true })
+	routingTellsNothing(t, r)
+	// An observer that is the first hop cannot be hidden from; nothing may add to that.
+	namesAtLeast(t, r, 0.1, "traffic-volume", "traffic-padded")
+	for name, n := range r.Naming {
+		if n.All.Low > 0.2 {
+			t.Errorf("%s named %v, more than the observers' share", name, n.All)
+		}
+	}
+	finds(t, r.Linking, "traffic-leg")
+	finds(t, r.Owning, "traffic-volume")
+}
+
+func TestTrustedFirstHopsHideOwnersBehindTheirFriends(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) { s.Trust = true })
+	namesAtLeast(t, r, 0.02, "traffic-behind")
+	if share := r.Naming["traffic-volume"].All; share.High > 0.1 {
+		t.Errorf("no observer is a first hop, yet the router before one is the owner for %v", share)
+	}
+}
+
+func TestHostileDoorsLearnNothingFromRouting(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.Shares, s.Mint, s.Crash, s.Mute, s.Length, s.Probes = []float64{0.05}, 2, true, true, 2*time.Minute, 0
+	})
+	routingTellsNothing(t, r)
+	namesAtLeast(t, r, 0, "flows-guard")
+}
+
+// routingTellsNothing allows twice a blind guess, since one of so many 95% intervals may well miss it.
+func routingTellsNothing(t *testing.T, r *leak.Results) {
+	t.Helper()
+	check := func(name string, share *leak.Share) {
+		if strings.HasPrefix(name, "routing-") && share.Low > 2*share.Blind {
+			t.Errorf("%s was right for %v, against %.2f%% blind", name, share, 100*share.Blind)
+		}
+	}
+	for name, n := range r.Naming {
+		check(name, n.All)
+		check(name, n.Friends)
+	}
+	for name, share := range r.Linking {
+		check(name, share)
+	}
+}
