@@ -40,6 +40,9 @@ type Options struct {
 	// Via, if not empty, lists the only friends that may be the first hop,
 	// feasible or not.
 	Via []route.Friend
+	// NoReturn leaves out those of Via that are not feasible: their route may
+	// lead back through here, and on to any friend.
+	NoReturn bool
 }
 
 // open is a flow that has no way onward yet.
@@ -139,7 +142,7 @@ func (s *Switch) choose(o *open, r *route.Route) (best *link, rank route.Rank) {
 			best, bestScore = l, score
 		}
 	}
-	if best != nil {
+	if best != nil || o.options.NoReturn {
 		return best, r.Rank
 	}
 	for _, friend := range via {

@@ -116,7 +116,7 @@ func (gs *guards) replenish() {
 	stranded := h.survey.onlineFor(drawAfter) &&
 		!slices.ContainsFunc(gs.list, func(g *guard) bool { return !g.line.readyFor(false, drawAfter) })
 	for stranded || len(gs.list) < keptGuards {
-		door, ok := gs.draw(h.survey.near())
+		door, ok := gs.draw(gs.candidates())
 		if !ok {
 			break
 		}
@@ -128,12 +128,31 @@ func (gs *guards) replenish() {
 		stranded = false
 	}
 	for len(gs.decoys) < h.Policy.Decoys {
-		door, ok := gs.draw(h.survey.near())
+		door, ok := gs.draw(gs.candidates())
 		if !ok {
 			break
 		}
 		gs.decoys = append(gs.decoys, h.newLine(door, true))
 	}
+}
+
+func (gs *guards) has(l *line) bool {
+	return slices.ContainsFunc(gs.list, func(g *guard) bool { return g.line == l })
+}
+
+// candidates returns the near doors or, for a member who names its first hops,
+// as many of the nearest that those friends lead on to.
+func (gs *guards) candidates() []route.Door {
+	h, near := gs.h, gs.h.survey.near()
+	if len(h.owner.firstHops) == 0 {
+		return near
+	}
+	beyond := slices.DeleteFunc(slices.Clone(h.survey.pool()), func(d route.Door) bool {
+		return !slices.ContainsFunc(h.Table.Route(d.Address, nil).Hops, func(hop route.Hop) bool {
+			return slices.Contains(h.owner.firstHops, hop.Friend)
+		})
+	})
+	return beyond[:min(len(beyond), len(near))]
 }
 
 // draw picks another router's door that has no line from here yet. A group

@@ -249,7 +249,7 @@ func (l *line) dial() {
 	}
 	options := flow.Options{Path: l.path()}
 	if l.first {
-		options.Via = h.owner.firstHops
+		options.Via, options.NoReturn = h.owner.firstHops, h.guards.has(l)
 	}
 	end := h.openDoor(l.door, options)
 	l.count++
