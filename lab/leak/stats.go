@@ -54,7 +54,8 @@ func shareOf(trials []trial) *Share {
 	if 0 < p && p < 1 {
 		variance := 0.0
 		for _, c := range clusters {
-			variance += math.Pow((c[1]-p*c[0])/n, 2)
+			excess := (c[1] - p*c[0]) / n
+			variance += excess * excess
 		}
 		effective = min(n, p*(1-p)/variance)
 	}

@@ -32,7 +32,7 @@ func (e *Evidence) Flows() map[string]Guesses {
 		"flows-chain": each(e.blocks, func(s *subject) int {
 			guards := openers(heralded[s])
 			maps.DeleteFunc(guards, func(router int, _ float64) bool { return len(legs[router]) == 0 })
-			inSight := slices.DeleteFunc(slices.Clone(legs[guards.best()]), func(l leg) bool { return e.doorOf(l.friend) })
+			inSight := legs[guards.best()]
 			if len(inSight) == 0 {
 				return Nobody
 			}
@@ -43,10 +43,6 @@ func (e *Evidence) Flows() map[string]Guesses {
 
 // byTurnIfPrompt prefers an opener that answered the door at once, if there is one.
 func byTurnIfPrompt(s sample, who suspect) float64 { return 0.7 + 0.3*within(s.turn, who.rtt, who.rtt) }
-
-func (e *Evidence) doorOf(router int) bool {
-	return slices.ContainsFunc(e.doors, func(s *subject) bool { return s.router == router })
-}
 
 func (e *Evidence) duties() (guests []*guest, heralded map[*subject][]leg) {
 	heralded = map[*subject][]leg{}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/hide"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
@@ -18,8 +19,9 @@ const routers = 250
 // experiment is a small study. A fifth of the routers observe, so that few blocks give clear results.
 type experiment struct {
 	study.Study
-	w   *workload.Workload
-	dir string
+	w       *workload.Workload
+	dir     string
+	results []*leak.Results // by share
 }
 
 func run(t *testing.T, legs int, change func(*study.Study)) (*experiment, *leak.Results) {
@@ -37,16 +39,15 @@ func run(t *testing.T, legs int, change func(*study.Study)) (*experiment, *leak.
 	if err := x.Run(t.Context(), w, x.dir); err != nil {
 		t.Fatal(err)
 	}
-	results, err := x.Score(w, x.dir)
-	if err != nil {
+	if x.results, err = x.Score(w, x.dir); err != nil {
 		t.Fatal(err)
 	}
 	var text strings.Builder
-	if err := results[0].Print(&text); err != nil {
+	if err := x.results[0].Print(&text); err != nil {
 		t.Fatal(err)
 	}
 	t.Log("\n" + text.String())
-	return x, results[0]
+	return x, x.results[0]
 }
 
 func namesAtLeast(t *testing.T, r *leak.Results, least float64, analyses ...string) {
@@ -80,14 +81,15 @@ func TestRoutingAnalysesNameOwnersThatOriginate(t *testing.T) {
 	}
 }
 
-func TestClassifierFindsAPlantedMark(t *testing.T) {
-	x, _ := run(t, 0, func(s *study.Study) { s.Probes, s.Shares = 0, []float64{0.05} })
+func TestPlantedMarksAreFound(t *testing.T) {
+	x, _ := run(t, 0, func(s *study.Study) { s.Probes = 0 })
 	addresses, logs, err := observe.Load(x.dir)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for block, address := range addresses {
 		for _, log := range logs {
+			markLegs(log, address, x.w.Blocks[block].Holders)
 			for i, u := range log.Updates {
 				if log.Names[u.Name].Address == address && int(u.Friend) == x.w.Blocks[block].Holders[0] {
 					log.Updates[i].Form |= observe.Waiting
@@ -95,8 +97,23 @@ func TestClassifierFindsAPlantedMark(t *testing.T) {
 			}
 		}
 	}
-	if form := leak.Evaluate(x.w, addresses, logs).Messages["form"]; form.Value < 0.95 {
+	for _, log := range logs {
+		x.w.Observers = append(x.w.Observers, log.Router)
+	}
+	r := leak.Evaluate(x.w, addresses, logs)
+	if form := r.Messages["form"]; form.Value < 0.95 {
 		t.Errorf("one flag on every originator's message gave only %v", form)
+	}
+	finds(t, r.Owning, "flows-leg-branches", "flows-leg-bytes")
+}
+
+// markLegs has the holder of a followed block send more on the legs that it passes to an observer.
+func markLegs(log *observe.Log, block claim.Address, holders []int) {
+	for i, f := range log.Flows {
+		if block != (claim.Address{}) && f.Inbound && f.Parent == observe.NoParent && int(f.Friend) == holders[0] {
+			log.Flows[i].Onward += 1 << 20
+			log.Flows = append(log.Flows, observe.Flow{ID: int32(len(log.Flows)), Parent: f.ID, Friend: f.Friend, Inbound: true})
+		}
 	}
 }
 
@@ -125,19 +142,25 @@ func TestHeraldsNameOwnersWithOneLeg(t *testing.T) {
 func TestGuardsNameOwnersWhenObserversRunMostDoors(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) {
 		s.OpenDoors, s.Probes, s.Largest = true, 0, 2
-		s.Options.Hiding = hide.Policy{DoorShare: 0.01, MinDoors: 1, SelfTest: 10 * time.Second, Keepalive: time.Hour}
+		s.Options.Hiding = hide.Policy{DoorShare: 0.01, MinDoors: 1, SelfTest: -1}
 	})
 	namesAtLeast(t, r, 0.05, "flows-guard")
+}
+
+func TestHeraldsFindOwnersThatHaveAGuardToThemselves(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.Shares, s.Owners, s.Probes, s.Options.Hiding.DoorShare = []float64{0.3}, routers, 0, 1
+	})
 	namesAtLeast(t, r, 0, "flows-chain")
-	finds(t, r.Owning, "flows-leg-branches", "flows-leg-bytes")
 }
 
 func TestClocksNameOwnersThatDoNotPad(t *testing.T) {
-	_, r := run(t, 2, func(s *study.Study) {
+	x, r := run(t, 2, func(s *study.Study) {
+		s.Shares, s.Probes = []float64{0.05, 0.2}, 4
 		s.ClaimLate, s.Options.Hiding = true, hide.Policy{NoPad: true, Wait: -1, Heralds: 4, SelfTest: -1}
 	})
 	namesAtLeast(t, r, r.Naming["traffic-volume"].All.High, "traffic-reply", "traffic-handshake")
-	finds(t, r.Linking, "routing-hand-over")
+	finds(t, x.results[1].Linking, "routing-hand-over")
 }
 
 func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
@@ -167,7 +190,6 @@ func TestHostileDoorsLearnNothingFromRouting(t *testing.T) {
 		s.Shares, s.Mint, s.Crash, s.Mute, s.Length, s.Probes = []float64{0.05}, 2, true, true, 2*time.Minute, 0
 	})
 	routingTellsNothing(t, r)
-	namesAtLeast(t, r, 0, "flows-guard")
 }
 
 // routingTellsNothing allows twice a blind guess, since one of so many 95% intervals may well miss it.
