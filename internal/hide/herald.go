@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/fixed"
 	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/internal/sched"
 )
 
@@ -31,6 +32,8 @@ const (
 	shunDemerit = 1 << 20
 	// A holder that costs a second round trip is used once the other has this many more sessions.
 	slowHolderDemerit = 24
+	// maxUnanswered bounds a block's sessions from one friend that await an answer.
+	maxUnanswered = 128
 	// maxTethersPerBlock bounds a block's holders, their guards and their lines.
 	maxTethersPerBlock = 24
 )
@@ -58,6 +61,7 @@ type duty struct {
 	own     bool
 	dormant bool // read from disk, and not yet originated in this run
 	tethers []*tether
+	offers  []offered // includes all sessions that await an answer
 }
 
 func (hd *herald) init(h *Hider) {
@@ -185,8 +189,14 @@ func (hd *herald) sweep() {
 func (hd *herald) accept(block claim.Address, end *flow.End) {
 	h := hd.h
 	h.await(end, func(hello []byte) {
+		d := hd.duties[block]
+		friend, _, _ := end.Link()
+		if d == nil || !d.hasRoom(friend) {
+			end.Close()
+			return
+		}
 		var tried []*leg
-		h.splice(end, h.between(minParking, maxParking), func() (*tether, *flow.End) {
+		offer := h.splice(end, h.between(minParking, maxParking), func() (*tether, *flow.End) {
 			// The reader's tag counts its failed attempts, so each starts elsewhere.
 			t := hd.choose(block, tried, int(hello[0]))
 			if t == nil {
@@ -195,7 +205,26 @@ func (hd *herald) accept(block claim.Address, end *flow.End) {
 			tried = append(tried, t.guest.leg)
 			return t, h.branch(t.guest.leg, t.id, hello)
 		})
+		d.offers = append(d.offers, offered{offer, friend})
 	})
+}
+
+type offered struct {
+	*splice
+	from route.Friend
+}
+
+// hasRoom keeps a flood of hellos from filling the tether. Readers who come the
+// same way are turned away too, and reach the block by a detour.
+func (d *duty) hasRoom(friend route.Friend) bool {
+	d.offers = slices.DeleteFunc(d.offers, offered.settled)
+	waiting := 0
+	for _, o := range d.offers {
+		if o.from == friend {
+			waiting++
+		}
+	}
+	return waiting < maxUnanswered
 }
 
 // choose returns the skip'th best tether that has a leg not yet tried.

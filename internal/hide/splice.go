@@ -54,10 +54,11 @@ type splice struct {
 	task    sched.Task
 }
 
-func (h *Hider) splice(near *flow.End, wait time.Duration, next func() (*tether, *flow.End)) {
+func (h *Hider) splice(near *flow.End, wait time.Duration, next func() (*tether, *flow.End)) *splice {
 	s := &splice{h: h, near: near, next: next, giveUp: h.now() + wait}
 	s.task.Run = s.run
 	near.Watch(&s.task)
+	return s
 }
 
 // join is a splice with one onward flow.
@@ -67,6 +68,9 @@ func (h *Hider) join(near, far *flow.End) {
 	near.Watch(&s.task)
 	far.Watch(&s.task)
 }
+
+// settled reports whether the session has been answered or has ended.
+func (s *splice) settled() bool { return s.next == nil || s.near.Closed() }
 
 func (s *splice) run() {
 	if s.next != nil && !s.near.Closed() && !s.seek() {

@@ -108,10 +108,13 @@ func (s *Stream) way() Way {
 	d := s.dialer
 	if len(s.attachments) > 0 {
 		d.races++
-		if d.races%2 == 0 && d.races > 2 {
-			return Strayed
+		switch {
+		case d.races%3 != 2:
+			return Detour
+		case d.races == 2:
+			return Varied
 		}
-		return []Way{Varied, Detour}[d.races%2]
+		return Strayed
 	}
 	if d.failures%4 == 3 {
 		return Detour
