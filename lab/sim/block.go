@@ -125,7 +125,7 @@ func (r *Router) reviewHoldings() (acted bool) {
 		}
 		switch status := r.node.Block(h.block.address); {
 		case status.Superseded:
-			h.standing, acted = superseded, true
+			h.standing, r.outranked, acted = superseded, r.now, true
 			r.node.Release(r.now, h.block.address, false)
 		case status.Saved && h.standing == unsaved:
 			h.standing = saved

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ type player struct {
 	progress Progress
 	startup  record.Startup
 	outages  outages
+	peak     Largest
 }
 
 // totals are counted from the start of the warm-up.
@@ -128,6 +130,7 @@ func (p *player) run(ctx context.Context) error {
 	}
 	p.outages.close(p)
 	p.recordCensus()
+	p.summarize()
 	formed, longest := p.Loops()
 	p.journal.Add(record.Loops{Formed: int64(formed), Longest: workload.ToMillis(longest + time.Millisecond - 1)})
 	return ctx.Err()
@@ -210,16 +213,26 @@ func (p *player) sample(at workload.Millis) {
 	p.progress.Updates, p.last = now.updates-p.last.updates, now
 }
 
-func (p *player) report() {
-	if p.Progress == nil {
-		return
+func (p *player) summarize() {
+	end := p.millis(p.Now())
+	p.journal.Add(record.Note{At: end, Text: fmt.Sprintf(
+		"At any second, warm-up included, no router had more than %d KiB queued, %d flows on its links or %d streams.",
+		p.peak.QueuedBytes>>10, p.peak.FlowPorts, p.peak.Streams)})
+	if last := slices.MaxFunc(p.routers, func(a, b *Router) int { return cmp.Compare(a.outranked, b.outranked) }); last.outranked > 0 {
+		p.journal.Add(record.Note{At: end, Text: fmt.Sprintf("The last holder to give way to a better claim did so at %d ms.", p.millis(last.outranked))})
 	}
+}
+
+func (p *player) report() {
 	if p.progress.At = p.millis(p.Now()); p.progress.At <= 0 {
 		now := p.count()
 		p.progress.Updates, p.last = now.updates-p.last.updates, now
 	}
 	p.progress.Largest = p.Largest()
-	p.Progress(p.progress)
+	p.peak = p.peak.or(p.progress.Largest)
+	if p.Progress != nil {
+		p.Progress(p.progress)
+	}
 }
 
 // Largest looks at every honest router that has a process.

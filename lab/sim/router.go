@@ -45,7 +45,8 @@ type Router struct {
 	backlog []engine.Event // what came while paused
 	process
 
-	ended     route.Stats // the counters of earlier processes
+	outranked time.Duration // when it last stopped serving for a better claim
+	ended     route.Stats   // the counters of earlier processes
 	packets   record.Packets
 	delivered int64       // correct bytes of documents fetched here
 	requests  map[int]int // by fetch; nil unless tallied
