@@ -58,10 +58,10 @@ func demoCommand(a *app) *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, stop := untilStopped(cmd)
 			defer stop()
-			return demo.Run(ctx, demo.Options{Out: a.out, Stay: stay})
+			return demo.Run(ctx, demo.Options{Out: a.out, Stay: stay || a.interactive() && !cmd.Flags().Changed("stay")})
 		},
 	}
-	cmd.Flags().BoolVar(&stay, "stay", false, "keep the mesh up afterwards, until Ctrl-C")
+	cmd.Flags().BoolVar(&stay, "stay", false, "keep the mesh up afterwards, until Ctrl-C (the default at a terminal)")
 	return cmd
 }
 

@@ -48,6 +48,13 @@ func start(t testing.TB) string {
 	for host, handle := range map[string]func(context.Context, net.Conn){
 		"mirror.wick": func(ctx context.Context, c net.Conn) { relay.ServeHTTP(ctx, c, http.HandlerFunc(mirror)) },
 		"echo.wick":   func(_ context.Context, c net.Conn) { _, _ = io.Copy(c, c) },
+		"chat.wick": func(_ context.Context, c net.Conn) {
+			in := bufio.NewReader(c)
+			if r, err := http.ReadRequest(in); err == nil {
+				fmt.Fprintf(c, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", r.Header.Get("Upgrade"))
+				_, _ = io.Copy(c, in)
+			}
+		},
 		"broken.wick": func(_ context.Context, c net.Conn) {
 			_, _ = http.ReadRequest(bufio.NewReader(c))
 			_, _ = io.WriteString(c, "HTTP/1.0 200 OK\r\n\r\nhalf a docu")
@@ -160,6 +167,18 @@ func TestOneConnectionServesSeveralHosts(t *testing.T) {
 		if header.Get("Content-Type")+header.Get("Keep-Alive") != "" || header.Get("Via") != "1.1 wick" {
 			t.Errorf("the client got %v", header)
 		}
+	}
+}
+
+func TestUpgradeBecomesATwoWayStream(t *testing.T) {
+	conn := send(t, start(t), "GET http://chat.wick/ HTTP/1.1\r\nHost: chat.wick\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+	in := bufio.NewReader(conn)
+	if status, _, body := readResponse(t, in); status != http.StatusSwitchingProtocols {
+		t.Fatalf("got %d %s", status, body)
+	}
+	_, _ = io.WriteString(conn, "hello\n")
+	if got, err := in.ReadString('\n'); got != "hello\n" {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
 
