@@ -18,6 +18,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -251,11 +252,19 @@ func (w *world) serveTCP(handle func(*net.TCPConn)) string {
 // forward returns a local address that leads to a port of host.
 func (w *world) forward(r *localmesh.Router, host, port string) string {
 	w.Helper()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	w.check(err)
-	free.Close()
-	w.run(r, "forward", "add", free.Addr().String(), net.JoinHostPort(host, port))
-	return free.Addr().String()
+	for {
+		free, err := net.Listen("tcp", "127.0.0.1:0")
+		w.check(err)
+		free.Close()
+		address := free.Addr().String()
+		_, err = r.Wick(w.ctx, "forward", "add", address, net.JoinHostPort(host, port))
+		if err == nil || !strings.Contains(err.Error(), "in use") {
+			w.check(err)
+			return address
+		}
+		// Another program took the port in between.
+		_, _ = r.Wick(w.ctx, "forward", "remove", address)
+	}
 }
 
 func (w *world) dial(address string) *net.TCPConn {
