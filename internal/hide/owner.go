@@ -66,7 +66,8 @@ func (h *Hider) Hold(holding Holding) {
 	if err != nil {
 		return
 	}
-	b := &block{Holding: holding, h: h, holder: session.Holder{Block: address, Key: key}, stale: true}
+	holder := session.Holder{Block: address, Key: key, Secret: claim.Derive(h.Secret, "wick holder 1", holding.Claim[:])}
+	b := &block{Holding: holding, h: h, holder: holder, stale: true}
 	b.task.Run = b.run
 	o.blocks[address], o.order = b, append(o.order, b)
 	// Tethers must be known before a leg comes up, or the guard would be told to drop them.

@@ -27,6 +27,13 @@ type Holder struct {
 	// Signed is the block's best beacon, if this router signed it. A hello
 	// names one beacon, so at most one holder acts on its early data.
 	Signed claim.Hash
+	// Secret tells this holder from others of the claim, and outlasts a restart.
+	Secret [32]byte
+}
+
+func (h *Holder) mark(id streamID) [8]byte {
+	mark := claim.Derive(h.Secret, "wick ticket 1", id[:])
+	return [8]byte(mark[:])
 }
 
 // Serve answers the hello that arrived first on end. It returns the stream, or
@@ -53,10 +60,14 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
 		return nil
 	}
 
-	s := m.accepted[h.ID]
+	s, resumes := m.accepted[h.ID], h.Resume != ticket{}
 	switch {
-	case s == nil && h.Resume:
-		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeUnknown}))
+	case resumes && (s == nil || s.ticket != h.Resume):
+		outcome := outcomeElsewhere
+		if h.Resume.Holder == holder.mark(h.ID) {
+			outcome = outcomeGone
+		}
+		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcome}))
 		return nil
 	case s == nil && h.Service.Kind != Ping && !m.Published(holder.Block, h.Service):
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeRefused}))
@@ -66,7 +77,8 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
 			return nil
 		}
 		s = m.newStream(h.ID, holder.Block, h.Service)
-		m.accepted[h.ID] = s
+		m.accepted[h.ID], s.ticket.Holder = s, holder.mark(h.ID)
+		_, _ = m.Source.Read(s.ticket.Copy[:])
 		s.in.Write(early)
 		s.received = uint64(len(early))
 		m.buffered += len(early)
@@ -83,8 +95,8 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
 	}
 	s.attempt, s.heard = h.Attempt, m.Loop.Now()
 	s.attachments = append(s.attachments, &attachment{channel: c, attempt: h.Attempt, ready: true, sent: h.Received, arrived: s.received})
-	c.Send(fixed.Append(m.buffer(), &reply{Received: s.received}))
-	s.ackOwed = h.Resume // the last ack may have been lost, and the reply has no Consumed
+	c.Send(fixed.Append(m.buffer(), &reply{Received: s.received, Ticket: s.ticket}))
+	s.ackOwed = resumes // the last ack may have been lost, and the reply has no Consumed
 	end.Watch(&s.task)
 	return s
 }

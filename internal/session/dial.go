@@ -28,10 +28,6 @@ const (
 	rescueAfter = 10 * time.Second
 	// speakEvery keeps the holder from giving up during a slow download.
 	speakEvery = 30 * time.Second
-
-	// A stream lives at one holder. Each "unknown" sends the reader to another
-	// of the herald's tethers, until this many have said so.
-	maxUnknown = 4
 )
 
 // dialer is the reader's half of a stream: it makes the attachments.
@@ -41,7 +37,7 @@ type dialer struct {
 	last     time.Duration // when the newest attempt began
 	failures int           // attempts since the last reply
 	races    int           // those of them made while another was still open
-	unknown  int
+	misled   int           // replies from other holders; each moves on to another of the herald's tethers
 	spoke    time.Duration
 	pinged   time.Duration
 }
@@ -138,7 +134,7 @@ func (s *Stream) attach() {
 
 	s.attempt++
 	message := fixed.Append(m.buffer(), &hello{
-		ID: s.id, Attempt: s.attempt, Resume: s.established, Service: s.service,
+		ID: s.id, Attempt: s.attempt, Resume: s.ticket, Service: s.service,
 		Received: s.received, Beacon: [8]byte(beacon[:]), Stamp: m.Unix(),
 	})
 	if !s.established {
@@ -149,7 +145,7 @@ func (s *Stream) attach() {
 	if end == nil {
 		end = m.Open(s.block, way)
 	}
-	c, err := channel.Dial(end, m.Source, &current, byte(d.races+d.unknown), message)
+	c, err := channel.Dial(end, m.Source, &current, byte(d.races+d.misled), message)
 	if err != nil {
 		end.Close()
 		return
@@ -165,20 +161,21 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		return errRecord
 	}
 	d := s.dialer
-	if r.Outcome == outcomeRefused {
+	switch r.Outcome {
+	case outcomeAttached:
+	case outcomeRefused:
 		s.finish(ErrRefused)
 		return nil
-	}
-	if r.Outcome != outcomeAttached {
+	case outcomeElsewhere:
 		s.detach(func(other *attachment) bool { return other == a })
-		if d.unknown++; d.unknown >= maxUnknown {
-			return ErrReset
-		}
+		d.misled++
 		return nil
+	default:
+		return ErrReset
 	}
 	s.detach(func(other *attachment) bool { return other != a })
-	d.failures, d.races, d.unknown = 0, 0, 0
-	a.ready, a.sent = true, r.Received
+	d.failures, d.races, d.misled = 0, 0, 0
+	a.ready, a.sent, s.ticket = true, r.Received, r.Ticket
 	// The ack also proves to the holder that the hello was no replay.
 	s.heard, s.established, s.ackOwed = s.m.Loop.Now(), true, true
 	return s.acknowledged(r.Received)

@@ -222,7 +222,7 @@ func TestARestartedHolderResetsAndNeverEndsCleanly(t *testing.T) {
 // Anyone can complete a handshake, so whatever follows it is hostile input.
 func FuzzHolder(f *testing.F) {
 	f.Add(fixed.Append(nil, &hello{Attempt: 1}), []byte{recordData, 1}, fixed.Append([]byte{recordAck}, &ack{Received: 1}))
-	f.Add(fixed.Append(nil, &hello{Resume: true, Received: 9}), []byte{recordEnd}, []byte{recordData, 1})
+	f.Add(fixed.Append(nil, &hello{Resume: ticket{Copy: [8]byte{1}}, Received: 9}), []byte{recordEnd}, []byte{recordData, 1})
 	f.Fuzz(func(t *testing.T, greeting, first, second []byte) {
 		r := newRig()
 		for _, message := range [][]byte{fixed.Append(nil, &hello{}), greeting} {
@@ -245,4 +245,58 @@ func FuzzHolder(f *testing.F) {
 			t.Error("streams or bytes are left over")
 		}
 	})
+}
+
+// otherHolder makes the rig's flows lead to a second holder, until undone.
+func (r *rig) otherHolder() (undo func()) {
+	server, holder := r.server, r.holder
+	r.server, r.holder = r.manager(0), Holder{Key: holder.Key, Secret: [32]byte{9}}
+	return func() { r.server, r.holder = server, holder }
+}
+
+func (r *rig) breakPaths() {
+	for _, p := range r.paths {
+		p.near.Close()
+	}
+	r.paths = nil
+}
+
+func TestASecondHolderCannotEndTheFirstOnesStream(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.step(10)
+	undo := r.otherHolder()
+	r.breakPaths()
+	r.step(20 * 60)
+	undo()
+	_, _ = r.accepted[0].Write([]byte("still here"))
+	r.step(60)
+	if n, err := stream.Read(make([]byte, 20)); n != len("still here") || err != nil {
+		t.Fatalf("a minute after its holder was lost, the stream gave %d bytes and %v", n, err)
+	}
+}
+
+func TestAStreamResumesOnlyWhereItWasAnswered(t *testing.T) {
+	for name, replace := range map[string]func(*rig){
+		"second holder":    func(r *rig) { r.otherHolder() },
+		"restarted holder": func(r *rig) { r.server = r.manager(0) },
+	} {
+		r := newRig()
+		stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+		_, _ = stream.Write([]byte("POST /pay"))
+		r.step(10)
+		replace(r)
+		r.serve(r.hellos[0]) // as the loser of a race would arrive
+		r.breakPaths()
+		r.step(100)
+		deliveries := 0
+		for _, s := range r.accepted {
+			if n, _ := s.Read(make([]byte, 20)); n > 0 {
+				deliveries++
+			}
+		}
+		if deliveries != 1 {
+			t.Errorf("%s: the request was delivered %d times", name, deliveries)
+		}
+	}
 }

@@ -33,6 +33,7 @@ type Stream struct {
 	task    sched.Task
 	index   int // in m.streams
 	id      streamID
+	ticket  ticket
 	block   claim.Address
 	service Service
 

@@ -4,11 +4,18 @@ import "errors"
 
 type streamID [16]byte
 
+// ticket names one holder's copy of a stream. A hello that raced or was replayed
+// leaves other copies, and resuming at one of those would deliver bytes twice.
+type ticket struct {
+	Holder [8]byte // different for each stream, and the same after a restart
+	Copy   [8]byte // random
+}
+
 // hello starts an attachment. Early data follows it.
 type hello struct {
 	ID       streamID // secret, so only the reader can resume
 	Attempt  uint32   // rises with each hello, so an old one cannot take over
-	Resume   bool     // the reader has been answered before
+	Resume   ticket   // zero until the reader has been answered
 	Service  Service
 	Received uint64
 	Beacon   [8]byte // with Stamp, decides whether early data is fresh
@@ -19,13 +26,15 @@ type hello struct {
 type reply struct {
 	Outcome  byte
 	Received uint64
+	Ticket   ticket
 }
 
 // The outcomes of a hello.
 const (
-	outcomeAttached byte = iota
-	outcomeUnknown       // this holder has no such stream to resume
-	outcomeRefused       // the service is not published
+	outcomeAttached  byte = iota
+	outcomeGone           // this holder had the stream, and has lost it
+	outcomeRefused        // the service is not published
+	outcomeElsewhere      // the stream is another holder's
 )
 
 // The first byte of each later record. Data and the end count towards offsets:
