@@ -1,0 +1,46 @@
+package main
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/audit/plan"
+	"lanternwick.org/wick/audit/play"
+)
+
+func TestTheAuditSharesNoCodeWithWick(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", "-test", "./...").Output()
+	if err != nil || !strings.Contains(string(out), "lanternwick.org/wick/audit/check") {
+		t.Fatalf("go list: %v\n%s", err, out)
+	}
+	for name := range strings.Lines(string(out)) {
+		if strings.HasPrefix(name, "lanternwick.org/") && !strings.HasPrefix(name, "lanternwick.org/wick/audit") {
+			t.Errorf("the audit depends on %s", name)
+		}
+	}
+}
+
+func TestPromisesHoldThroughTheShortPlan(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs real routers for about a minute")
+	}
+	options := play.Options{Wick: filepath.Join(t.TempDir(), "wick"), Out: t.ArtifactDir(), Disks: t.TempDir(), Progress: t.Output()}
+	if out, err := exec.Command("go", "build", "-o", options.Wick, "../cmd/wick").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	p, err := plan.New("short", 1, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := complete(&options, nil); err != nil {
+		t.Fatal(err)
+	}
+	if err := play.Run(t.Context(), p, options); err != nil {
+		t.Fatal(err)
+	}
+	if err := judge(options.RecordPath()); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,147 @@
+// Package check judges an audit's record against what wick's documents promise.
+package check
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+// repairLimit is the time promised for routes to return and for claims to spread.
+const repairLimit = 30 * time.Second
+
+// Verdict is the result for one promise.
+type Verdict struct {
+	Name, Promise string
+	Cases         int // that the promise applied to
+	Breaches      []string
+
+	zero record.Time
+}
+
+// judge counts a case, and describes it if the promise was not kept.
+func (v *Verdict) judge(kept bool, at record.Time, format string, args ...any) {
+	v.Cases++
+	if !kept {
+		v.Breaches = append(v.Breaches, fmt.Sprintf("at %.1f s: ", (at-v.zero).Seconds())+fmt.Sprintf(format, args...))
+	}
+}
+
+var checks = []struct {
+	name, promise string
+	run           func(*history, *Verdict)
+}{
+	{"holder", "Requests reach only holders of the block asked for", onlyHolders},
+	{"current", "Once a reader has known a claim, it never reaches the holder of an older one", onlyCurrent},
+	{"on-disk", "A saved claim is on its owner's disk and on a friend's", savedIsOnDisk},
+	{"kept", "In the end every router has every saved claim, or a better one", savedIsKept},
+	{"agreed", "Routers that are joined for 30 s hold the same claim, the best by the documented order", claimsAgree},
+	{"standing", "In the end winners say that they serve, and losers that they are superseded", standingIsTold},
+	{"caught-up", "A router that says it has caught up has, whatever disk it started with", caughtUpIsTrue},
+	{"answered", "A request to a holder that is joined to the reader is answered within 30 s", answeredInTime},
+	{"survives", "A connection lasts while both its routers run and the claim stands", connectionsSurvive},
+	{"intact", "Bytes and datagrams arrive unchanged, in order and once", bytesAreIntact},
+	{"whole", "What was cut off never looks complete", endsAreTrue},
+	{"once", "An upload or echo arrives at most once, and an acknowledged one has arrived whole", atMostOnce},
+	{"runs", "No router crashes, or fails to start or stop", noCrashes},
+}
+
+// Report is the verdicts on one run.
+type Report struct {
+	Verdicts []Verdict
+	history  *history
+}
+
+// Record judges the merged records of all machines of a run.
+func Record(r *record.Record) (*Report, error) {
+	if len(r.Settings) == 0 {
+		return nil, errors.New("the record ends before the mesh was ready")
+	}
+	first := r.Settings[0]
+	machines := map[int]bool{}
+	for _, s := range r.Settings {
+		if s.Zero != first.Zero || machines[s.Machine] {
+			return nil, errors.New("the records are not those of one run, each once")
+		}
+		machines[s.Machine] = true
+	}
+	if len(machines) != first.Machines {
+		return nil, fmt.Errorf("the run had %d machines, and these are the records of %d", first.Machines, len(machines))
+	}
+	report := &Report{history: newHistory(r)}
+	for _, c := range checks {
+		v := Verdict{Name: c.name, Promise: c.promise, zero: first.Zero}
+		c.run(report.history, &v)
+		report.Verdicts = append(report.Verdicts, v)
+	}
+	return report, nil
+}
+
+// Err names the checks that found a breach, or nothing to judge.
+func (r *Report) Err() error {
+	var failed []string
+	for _, v := range r.Verdicts {
+		if len(v.Breaches) > 0 || v.Cases == 0 {
+			failed = append(failed, v.Name)
+		}
+	}
+	if failed != nil {
+		return fmt.Errorf("these checks fail: %s", strings.Join(failed, ", "))
+	}
+	return nil
+}
+
+// Print writes what the run contained, the verdicts, and the first breaches of each.
+func (r *Report) Print(w io.Writer) {
+	const shown = 8
+	h := r.history
+	faults, requests := map[record.FaultKind]int{}, map[record.Kind]int{}
+	for _, f := range h.Faults {
+		if f.Kind != record.Up && f.Kind != record.Resume && f.Kind != record.Mend {
+			faults[f.Kind]++
+		}
+	}
+	for _, q := range h.Requests {
+		requests[q.Kind]++
+	}
+	fmt.Fprintf(w, "plan %s, seed %d: %d routers, %d links, %d machines\n", h.Plan, h.Seed, h.Routers, len(h.Links), h.Machines)
+	fmt.Fprintf(w, "faults: %s\nrequests: %s\n%s\n\n", tally(faults), tally(requests), h.waits())
+
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "check\tcases\tbroken\tpromise")
+	for _, v := range r.Verdicts {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", v.Name, v.Cases, len(v.Breaches), v.Promise)
+	}
+	_ = table.Flush()
+	for _, v := range r.Verdicts {
+		for _, breach := range v.Breaches[:min(shown, len(v.Breaches))] {
+			fmt.Fprintf(w, "%s %s\n", v.Name, breach)
+		}
+	}
+}
+
+func tally[K ~string](counts map[K]int) string {
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s %d", kind, counts[kind]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func noCrashes(h *history, v *Verdict) {
+	for _, f := range h.Faults {
+		if f.Kind == record.Up || f.Kind == record.Crash {
+			v.judge(f.Kind == record.Up, f.At, "router %d: %s", f.Router, f.Detail)
+		}
+	}
+	for router := range h.Routers {
+		v.judge(h.final[router] != nil, h.Zero, "router %d did not answer at the end", router)
+	}
+}

@@ -1,0 +1,133 @@
+package check
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+// In the sample, routers 0, 1 and 2 form a line. Router 2 takes router 0's
+// block, 1 and 2 restart, and 1 then makes a GET and an upload.
+const site = "site.wick"
+
+func sample(t *testing.T) *record.Record {
+	t.Helper()
+	r, err := record.Read("testdata/clean.jsonl")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func census(r *record.Record, occasion record.Occasion, router int) *record.Census {
+	return &r.Censuses[slices.IndexFunc(r.Censuses, func(c record.Census) bool { return c.Occasion == occasion && c.Router == router })]
+}
+
+func broken(t *testing.T, r *record.Record) (names []string) {
+	t.Helper()
+	report, err := Record(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range report.Verdicts {
+		if len(v.Breaches) > 0 {
+			names = append(names, v.Name)
+		}
+	}
+	if names != nil && report.Err() == nil {
+		t.Error("a breach is no error")
+	}
+	return names
+}
+
+func TestACleanRecordPasses(t *testing.T) {
+	report, err := Record(sample(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := report.Err(); err != nil {
+		report.Print(t.Output())
+		t.Error(err)
+	}
+}
+
+func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
+	const get, upload = 0, 1
+	older := sample(t).Holdings[0].Claim
+	plants := []struct {
+		check, fault string
+		plant        func(*record.Record)
+	}{
+		{"holder", "a stranger gets the request", func(r *record.Record) { r.Arrivals[get].Holder = 1 }},
+		{"holder", "another block answers", func(r *record.Record) { r.Requests[get].By.Serves = "other.wick" }},
+		{"current", "the old holder gets the request", func(r *record.Record) { r.Arrivals[get].Holder = 0 }},
+		{"on-disk", "the friend has only the old claim", func(r *record.Record) { census(r, record.Booted, 1).Claims[site] = older }},
+		{"on-disk", "the owner has lost the block", func(r *record.Record) { census(r, record.Booted, 2).Own = nil }},
+		{"kept", "a router ends without the claim", func(r *record.Record) { census(r, record.Final, 1).Claims = nil }},
+		{"agreed", "a claim takes over 30 s", func(r *record.Record) { census(r, record.Routine, 0).Claims[site] = older }},
+		{"agreed", "a tie goes to the higher hash", func(r *record.Record) { r.Holdings[0].Claim.Version = 2 }},
+		{"standing", "the loser does not know", func(r *record.Record) { census(r, record.Final, 0).Own[site] = record.OwnBlock{} }},
+		{"standing", "the winner is unreachable", func(r *record.Record) { census(r, record.Final, 2).Own[site] = record.OwnBlock{Saved: true} }},
+		{"caught-up", "it says so too early", func(r *record.Record) { census(r, record.CaughtUp, 1).Claims[site] = older }},
+		{"answered", "no answer", func(r *record.Record) { r.Requests[get].By = nil }},
+		{"answered", "a late answer", func(r *record.Record) { r.Requests[get].Answered += 29 * time.Second }},
+		{"survives", "a reset", func(r *record.Record) { r.Requests[get].Error = "reset" }},
+		{"intact", "other bytes in an answer", func(r *record.Record) { r.Requests[get].Digest = r.Receipts[0].Digest }},
+		{"intact", "a byte too many in an upload", func(r *record.Record) { r.Receipts[0].Bytes++ }},
+		{"whole", "half a document ends cleanly", func(r *record.Record) {
+			r.Requests[get].Body = record.Consume(io.LimitReader(r.Requests[get].Payload(), 500))
+		}},
+		{"once", "an upload arrives twice", func(r *record.Record) { r.Arrivals = append(r.Arrivals, r.Arrivals[upload]) }},
+		{"once", "an acknowledged upload is missing", func(r *record.Record) { r.Receipts = nil }},
+		{"runs", "a crash", func(r *record.Record) { r.Faults = append(r.Faults, record.Fault{At: time.Hour, Kind: record.Crash}) }},
+	}
+	planted := map[string]bool{}
+	for _, p := range plants {
+		r := sample(t)
+		p.plant(r)
+		if got := broken(t, r); !slices.Contains(got, p.check) {
+			t.Errorf("%s: %s passes; broken are %v", p.fault, p.check, got)
+		}
+		planted[p.check] = true
+	}
+	for _, c := range checks {
+		if !planted[c.name] {
+			t.Errorf("no fault is planted for %s", c.name)
+		}
+	}
+}
+
+func TestOnlyAFaultThatPartsReaderAndHolderExcusesAFailure(t *testing.T) {
+	for _, c := range []struct {
+		fault   record.Fault
+		excuses bool
+	}{
+		{record.Fault{Kind: record.Kill, Router: 2}, true},
+		{record.Fault{Kind: record.Cut, Router: 2, Friend: 1}, true},
+		{record.Fault{Kind: record.Kill, Router: 0}, false},
+		{record.Fault{Kind: record.FullDisk, Router: 2}, false},
+		{record.Fault{Kind: record.WrongClock, Router: 1}, false},
+	} {
+		r := sample(t)
+		r.Requests[0].By, c.fault.At = nil, r.Requests[0].Begin+time.Second
+		r.Faults = append(r.Faults, c.fault)
+		if got := broken(t, r); slices.Contains(got, "answered") == c.excuses {
+			t.Errorf("after %+v, broken are %v", c.fault, got)
+		}
+	}
+}
+
+func TestAnIncompleteRecordFails(t *testing.T) {
+	r := sample(t)
+	r.Requests = nil
+	if report, err := Record(r); err != nil || report.Err() == nil {
+		t.Errorf("a run with no requests passes, or cannot be judged: %v", err)
+	}
+	r.Settings[0].Machines = 2
+	if _, err := Record(r); err == nil {
+		t.Error("one machine's record passes for two")
+	}
+}

@@ -1,0 +1,155 @@
+package check
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+func describe(q *record.Request) string {
+	return fmt.Sprintf("%s %s by %s from router %d to %s", q.Kind, q.ID, q.Via, q.Reader, q.Host)
+}
+
+func onlyHolders(h *history, v *Verdict) {
+	judge := func(order record.Order, s record.Service, at record.Time) {
+		_, holds := h.holders(order.Host, at+slack)[s.Holder]
+		v.judge(holds && s.Serves == order.Host, at, "%s for %s reached router %d's service for %s", order.ID, order.Host, s.Holder, s.Serves)
+	}
+	for _, a := range h.Arrivals {
+		judge(a.Order, a.Service, a.At)
+	}
+	for _, q := range h.Requests {
+		if q.By != nil {
+			judge(q.Order, *q.By, q.Answered)
+		}
+	}
+}
+
+// onlyCurrent makes no allowance for a reader that has since lost its disk.
+func onlyCurrent(h *history, v *Verdict) {
+	for _, a := range h.Arrivals {
+		q := h.requests[a.ID]
+		if q == nil {
+			continue
+		}
+		reached := h.holders(q.Host, a.At)[a.Holder]
+		outdated := slices.ContainsFunc(h.holdings[q.Host], func(held record.Holding) bool {
+			return held.Claim.Beats(reached.Claim) && h.knownSince(q.Reader, held) < q.Begin
+		})
+		v.judge(!outdated, a.At, "%s reached router %d, whose claim is outdated", describe(q), a.Holder)
+	}
+}
+
+// settled reports whether the reader knew the block's best claim when it
+// began, and no command touched the block until a time.
+func (h *history) settled(q *record.Request, until record.Time) bool {
+	return h.knownSince(q.Reader, h.best(q.Host, until)) <= q.Begin &&
+		!slices.ContainsFunc(h.holdings[q.Host], func(held record.Holding) bool {
+			return held.Begin <= until && q.Begin <= held.End+slack
+		})
+}
+
+// owed reports whether a request had to be answered: while it waited, some
+// holder was joined to the reader, and no other holder came or went.
+func (h *history) owed(q *record.Request) bool {
+	until := min(q.End, q.Begin+repairLimit) + slack
+	if q.By != nil {
+		until = min(until, q.Answered)
+	}
+	if !h.settled(q, until) {
+		return false
+	}
+	best, some := h.best(q.Host, until), false
+	for holder, held := range h.holders(q.Host, until) {
+		switch {
+		case held.Claim != best.Claim:
+		case h.joined(q.Reader, holder, q.Begin, until):
+			some = true
+		case !h.always(q.Begin, until, func(e epoch) bool { return !e.joins(q.Reader, holder) }):
+			return false
+		}
+	}
+	return some
+}
+
+// answeredInTime holds the mesh to the limit for one failure, however many there were.
+func answeredInTime(h *history, v *Verdict) {
+	for _, q := range h.Requests {
+		if h.owed(&q) {
+			v.judge(q.By != nil && q.Answered-q.Begin <= repairLimit, q.Begin, "%s ended after %.1f s: %s", describe(&q), (q.End - q.Begin).Seconds(), q.Error)
+		}
+	}
+}
+
+func (h *history) waits() string {
+	var waits []time.Duration
+	for _, q := range h.Requests {
+		if q.Kind == record.Get && q.By != nil && h.owed(&q) {
+			waits = append(waits, (q.Answered - q.Begin).Round(time.Millisecond))
+		}
+	}
+	if waits == nil {
+		return "no GET was answered"
+	}
+	slices.Sort(waits)
+	return fmt.Sprintf("first byte of a GET: median %v, 99%% %v, longest %v", waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
+}
+
+func connectionsSurvive(h *history, v *Verdict) {
+	for _, q := range h.Requests {
+		until := q.End + slack
+		if q.By != nil && h.runs(q.Reader, q.Begin, until) && h.runs(q.By.Holder, q.Begin, until) && h.settled(&q, until) {
+			v.judge(q.Error == "", q.End, "%s at router %d broke after %.1f s: %s", describe(&q), q.By.Holder, (q.End - q.Begin).Seconds(), q.Error)
+		}
+	}
+}
+
+// eachBody visits every payload that a client or a service began to read.
+func (h *history) eachBody(visit func(record.Order, record.Body, record.Time)) {
+	for _, q := range h.Requests {
+		if q.By != nil && q.Kind != record.Upload {
+			visit(q.Order, q.Body, q.End)
+		}
+	}
+	for _, r := range h.Receipts {
+		at := h.Zero
+		if q := h.requests[r.ID]; q != nil {
+			at = q.End
+		}
+		visit(r.Order, r.Body, at)
+	}
+}
+
+func bytesAreIntact(h *history, v *Verdict) {
+	h.eachBody(func(order record.Order, got record.Body, at record.Time) {
+		sent := record.Consume(io.LimitReader(order.Payload(), int64(got.Bytes)))
+		v.judge(got.Bytes == sent.Bytes && got.Digest == sent.Digest, at, "the %d bytes read of %s %s are not those sent", got.Bytes, order.Kind, order.ID)
+	})
+}
+
+func endsAreTrue(h *history, v *Verdict) {
+	h.eachBody(func(order record.Order, got record.Body, at record.Time) {
+		v.judge(got.Error != "" || got.Bytes >= order.Size, at, "%s %s ended cleanly after %d of %d bytes", order.Kind, order.ID, got.Bytes, order.Size)
+	})
+}
+
+func atMostOnce(h *history, v *Verdict) {
+	arrivals, whole := map[string]int{}, map[string]bool{}
+	for _, a := range h.Arrivals {
+		if a.Kind != record.Get && a.Kind != record.Download {
+			arrivals[a.ID]++
+			v.judge(arrivals[a.ID] == 1, a.At, "%s %s arrived again, at router %d", a.Kind, a.ID, a.Holder)
+		}
+	}
+	for _, r := range h.Receipts {
+		whole[r.ID] = r.Error == "" && r.Bytes == r.Size
+	}
+	for _, q := range h.Requests {
+		if q.Kind == record.Upload && q.By != nil {
+			v.judge(whole[q.ID], q.End, "%s was acknowledged, and has not arrived whole", describe(&q))
+		}
+	}
+}

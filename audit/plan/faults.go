@@ -1,0 +1,186 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Action is something done to one router.
+type Action int
+
+// The actions. Those from CopyDisk to WrongClock take a router that is down.
+const (
+	Kill Action = iota
+	Stop
+	Start
+	Pause
+	Resume
+	Cut  // what it sends to Other
+	Mend // undoes one Cut
+	CopyDisk
+	OldDisk    // puts the copy back
+	EmptyDisk  // a new router, restored from backup
+	SlowDisk   // for the next run
+	WrongClock // for the next run, by Other seconds
+	FillDisk   // until FreeDisk or the next start; Other is 1 if small files still fit
+	FreeDisk
+	NewCard // takes Other's card after its EmptyDisk
+	Rekey   // restores block Other, and signs a newer claim
+	Claim   // a new block, now
+)
+
+// Step is an action at a time. Each router takes its steps one after another.
+type Step struct {
+	At            time.Duration
+	Do            Action
+	Router, Other int
+}
+
+// at converts a percentage of the plan's length.
+func (p *Plan) at(percent float64) time.Duration {
+	return time.Duration(float64(p.Length) * percent / 100)
+}
+
+func (p *Plan) add(percent float64, router int, actions ...Action) {
+	for _, do := range actions {
+		p.addWith(percent, router, do, 0)
+	}
+}
+
+func (p *Plan) addWith(percent float64, router int, do Action, other int) {
+	p.Steps = append(p.Steps, Step{p.at(percent), do, router, other})
+}
+
+// drawFaults gives roles to the cast, which holds no block with a second holder.
+func (p *Plan) drawFaults(cast []int) {
+	seized, contested, emptied := cast[0], cast[1], cast[2]
+	// A seized router comes back with an old disk, among friends that mostly have one too.
+	rewound := append([]int{seized}, p.Friends(seized)[1:]...)
+	heirs := slices.DeleteFunc(slices.Clone(cast[3:]), func(r int) bool { return slices.Contains(rewound, r) })
+	if len(heirs) < 2 {
+		rewound, heirs = []int{seized}, cast[3:]
+	}
+	for _, r := range rewound {
+		p.add(1, r, Kill, CopyDisk, Start)
+		p.add(66, r, Kill, OldDisk)
+		p.add(67, r, Start)
+	}
+	p.rekey(4, seized, heirs[0])
+	p.churn(8, 25, heirs[0])
+	p.split(26, 44, contested, heirs[0], heirs[1])
+	p.badDisks(50, 57)
+	p.wrongClocks(59)
+	p.emptyDisk(72, emptied)
+	for i, r := range p.rand.Perm(p.Routers) {
+		p.add(78+12*float64(i)/float64(p.Routers), r, Stop, Start)
+	}
+	for r := range p.Routers {
+		p.add(94, r, Kill)
+		p.add(95, r, Start)
+	}
+	slices.SortStableFunc(p.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+}
+
+func (p *Plan) rekey(percent float64, block, heir int) {
+	p.addWith(percent, heir, Rekey, block)
+	p.Heirs = append(p.Heirs, [2]int{block, heir})
+}
+
+// churn kills, pauses and cuts, each router once at most. Holders of shared
+// blocks go first, since they have the most ways to go wrong.
+func (p *Plan) churn(from, until float64, spared int) {
+	victims := slices.Sorted(maps.Keys(p.Second))
+	for _, r := range p.rand.Perm(p.Routers) {
+		if r != spared && !slices.Contains(victims, r) && len(victims) < p.Routers/2 {
+			victims = append(victims, r)
+		}
+	}
+	for i, r := range victims {
+		begin := from + (until-from)*0.7*p.rand.Float64()
+		end := begin + (until-from)*(0.03+0.27*p.rand.Float64())
+		switch friends := p.Friends(r); i % 4 {
+		case 0:
+			p.add(begin, r, Pause)
+			p.add(end, r, Resume)
+		case 1:
+			p.add(begin, r, Kill)
+			p.add(end, r, Start)
+		case 2:
+			p.cut(begin, end, r, friends[p.rand.IntN(len(friends))])
+		case 3: // it is heard, but hears nobody
+			for _, friend := range friends {
+				p.cut(begin, end, friend, r)
+			}
+		}
+	}
+}
+
+func (p *Plan) cut(from, until float64, sender, receiver int) {
+	p.addWith(from, sender, Cut, receiver)
+	p.addWith(until, sender, Mend, receiver)
+}
+
+// split cuts the ring into two arcs, between the rivals, and has both rekey
+// one block. Their claims have one version, so only the hash decides.
+func (p *Plan) split(from, until float64, block, rival, other int) {
+	var first int
+	inside := func(r int) bool { return (r-first+p.Routers)%p.Routers < p.Routers/2 }
+	for first = p.rand.IntN(p.Routers); inside(rival) == inside(other); {
+		first = (first + 1) % p.Routers
+	}
+	for _, l := range p.Links {
+		if a, b := l.Ends[0], l.Ends[1]; inside(a) != inside(b) {
+			p.cut(from, until, a, b)
+			p.cut(from, until, b, a)
+		}
+	}
+	p.rekey(from+1, block, rival)
+	p.rekey(from+1, block, other)
+}
+
+// badDisks fills or slows the disks of all of one owner's friends while it
+// claims, and then kills them: a friend that acknowledged too soon shows.
+func (p *Plan) badDisks(from, until float64) {
+	cast := p.rand.Perm(p.Routers)
+	full := p.Friends(cast[0])
+	slow := slices.DeleteFunc(p.Friends(cast[1]), func(r int) bool { return slices.Contains(full, r) })
+	for i, r := range full {
+		p.addWith(from, r, FillDisk, i%2)
+	}
+	for _, r := range slow {
+		p.add(from-1, r, Kill, SlowDisk, Start)
+	}
+	for i := range 4 {
+		p.add(from+(until-from)*float64(i+1)/5, cast[0], Claim)
+		p.add(from+(until-from)*float64(i+1)/5, cast[1], Claim)
+	}
+	for _, r := range slices.Concat(full, slow) {
+		p.add(until, r, Kill, Start)
+	}
+	// One more recovers without a restart.
+	if r := cast[2]; !slices.Contains(full, r) && !slices.Contains(slow, r) {
+		p.add(from, r, FillDisk)
+		p.add(until, r, FreeDisk)
+	}
+}
+
+// wrongClocks last until the rolling restart, which sets them right again.
+func (p *Plan) wrongClocks(from float64) {
+	const hour, year = 3600, 365 * 24 * 3600
+	offsets := []int{-10, 2, hour, -hour, 10 * year, -30 * year, 10, -19}
+	for i, r := range p.rand.Perm(p.Routers)[:p.Routers/3] {
+		at := from + 4*p.rand.Float64()
+		p.add(at, r, Kill)
+		p.addWith(at, r, WrongClock, offsets[i%len(offsets)])
+		p.add(at, r, Start)
+	}
+}
+
+func (p *Plan) emptyDisk(at float64, router int) {
+	p.add(at, router, Kill, EmptyDisk, Start)
+	for _, friend := range p.Friends(router) {
+		p.addWith(at, friend, NewCard, router)
+	}
+}

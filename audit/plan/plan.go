@@ -1,0 +1,133 @@
+// Package plan draws an audit's graph, blocks and faults from a seed, so that
+// every machine has the same without being told.
+package plan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// The sizes of mesh that a plan can be drawn for.
+const (
+	MinRouters = 12
+	MaxRouters = 400
+)
+
+const maxFriends = 8
+
+// Plan is one audit. Router i claims block i before time 0.
+type Plan struct {
+	Name    string
+	Seed    uint64
+	Routers int
+	Links   []Link
+	Legs    []int       // by block
+	Second  map[int]int // the second holder of some blocks
+	Heirs   [][2]int    // block and router, for each Rekey step
+	Steps   []Step      // in order of time
+	Length  time.Duration
+	// Load is the GETs a second at each router, Claims the new blocks a second in all.
+	Load, Claims float64
+
+	rand *rand.Rand
+}
+
+// Link joins two friends.
+type Link struct {
+	Ends  [2]int
+	Delay time.Duration // one way
+	Loss  float64
+}
+
+// New draws a plan: "full", "short", or "outside", which has no faults of its
+// own and leaves them to whoever runs the machines. Routers may be 0.
+func New(name string, seed uint64, routers int) (*Plan, error) {
+	p, ok := map[string]*Plan{
+		"full":    {Routers: 40, Length: 200 * time.Second, Load: 1.5, Claims: 3},
+		"short":   {Routers: MinRouters, Length: 28 * time.Second, Load: 1.5, Claims: 3},
+		"outside": {Routers: 24, Length: 180 * time.Second, Load: 1.5, Claims: 12},
+	}[name]
+	if !ok {
+		return nil, fmt.Errorf("there is no plan %q: choose full, short or outside", name)
+	}
+	if routers != 0 {
+		p.Routers = routers
+	}
+	if p.Routers < MinRouters || p.Routers > MaxRouters {
+		return nil, fmt.Errorf("an audit takes %d to %d routers", MinRouters, MaxRouters)
+	}
+	p.Name, p.Seed, p.rand, p.Second = name, seed, rand.New(rand.NewPCG(seed, 0)), map[int]int{}
+	p.drawGraph()
+	for range p.Routers {
+		p.Legs = append(p.Legs, []int{2, 2, 2, 2, 1, 0}[p.rand.IntN(6)])
+	}
+	cast := p.rand.Perm(p.Routers)
+	for range p.Routers / MinRouters {
+		p.Second[cast[0]], cast = cast[1], cast[2:]
+	}
+	if name != "outside" {
+		p.drawFaults(cast)
+	}
+	return p, nil
+}
+
+// drawGraph makes a ring, so that any arc of it stays joined in a split, and
+// adds chords. The seed also decides how far they reach, and so the diameter.
+func (p *Plan) drawGraph() {
+	for r := range p.Routers {
+		p.link(r, (r+1)%p.Routers)
+	}
+	reach := 3 + p.rand.IntN(p.Routers/2-2)
+	for r := range p.Routers {
+		for tries := 0; len(p.Friends(r)) < 3 && tries < 100; tries++ {
+			p.link(r, (r+2+p.rand.IntN(reach))%p.Routers)
+		}
+	}
+}
+
+func (p *Plan) link(a, b int) {
+	if slices.Contains(p.Friends(a), b) || len(p.Friends(b)) == maxFriends {
+		return
+	}
+	p.Links = append(p.Links, Link{
+		Ends:  [2]int{a, b},
+		Delay: p.between(2*time.Millisecond, 30*time.Millisecond),
+		Loss:  []float64{0, 0, 0.001, 0.01}[p.rand.IntN(4)],
+	})
+}
+
+// Friends lists a router's friends.
+func (p *Plan) Friends(router int) (friends []int) {
+	for _, l := range p.Links {
+		if i := slices.Index(l.Ends[:], router); i >= 0 {
+			friends = append(friends, l.Ends[1-i])
+		}
+	}
+	return friends
+}
+
+// Holds lists the blocks that a router holds at some time.
+func (p *Plan) Holds(router int) []int {
+	blocks := []int{router}
+	for block := range p.Routers {
+		if second, ok := p.Second[block]; ok && second == router || slices.Contains(p.Heirs, [2]int{block, router}) {
+			blocks = append(blocks, block)
+		}
+	}
+	return blocks
+}
+
+// Shared lists the blocks that more than one router holds at some time.
+func (p *Plan) Shared() (blocks []int) {
+	for router := range p.Routers {
+		blocks = append(blocks, p.Holds(router)[1:]...)
+	}
+	slices.Sort(blocks)
+	return slices.Compact(blocks)
+}
+
+func (p *Plan) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(p.rand.Int64N(int64(high-low)))
+}

@@ -1,0 +1,139 @@
+package play
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/proxy"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+const (
+	// drainLimit is how long clients go on after the plan: a repair, and the longest echo.
+	drainLimit = 45 * time.Second
+	// An echo sends this much at a time, so that it lasts through faults.
+	echoPiece = 4 << 10
+	echoGap   = 150 * time.Millisecond
+)
+
+// client makes one request, with no retry.
+type client struct {
+	*router
+	record.Request
+	conn *net.TCPConn
+}
+
+// Dial is for the SOCKS library, which would otherwise keep the connection to itself.
+func (c *client) Dial(_, _ string) (net.Conn, error) { return c.conn, nil }
+
+func (c *client) run(ctx context.Context) error {
+	if c.Kind == record.Datagrams {
+		return c.runDatagrams(ctx)
+	}
+	conn, err := net.Dial("tcp", c.proxy())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
+	c.conn = conn.(*net.TCPConn)
+	_ = c.conn.SetLinger(0) // giving up must not look like finishing
+	in := bufio.NewReader(conn)
+	if err := c.connect(in); err != nil {
+		return err
+	}
+	request := c.message()
+	sent := make(chan error, 1)
+	go func() { sent <- c.send(ctx, request) }()
+	response, err := readResponse(in, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err := c.answeredBy([]byte(response.Header.Get(serviceHeader))); err != nil {
+		return err
+	}
+	c.Body = record.Consume(response.Body)
+	// Linux reports a reset once. If a write was told, a read sees an orderly end.
+	if err := <-sent; errors.Is(err, syscall.ECONNRESET) {
+		return err
+	}
+	return nil
+}
+
+// connect takes one of the three ways through the proxy.
+func (c *client) connect(in *bufio.Reader) error {
+	ways := []string{"socks", "connect", "http"}
+	if c.Kind == record.Echo {
+		ways = ways[:2]
+	}
+	target := net.JoinHostPort(c.Host, strconv.Itoa(servicePort))
+	switch c.Via = ways[rand.N(len(ways))]; c.Via {
+	case "socks":
+		socks, err := proxy.SOCKS5("tcp", c.proxy(), nil, c)
+		if err == nil {
+			_, err = socks.Dial("tcp", target)
+		}
+		return err
+	case "connect":
+		fmt.Fprintf(c.conn, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", target)
+		_, err := readResponse(in, &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // the body is the connection
+		return err
+	}
+	return nil
+}
+
+func (c *client) message() *http.Request {
+	request, _ := http.NewRequest(http.MethodGet, "http://"+c.Host+"/", nil) // a host name parses
+	request.Header.Set(orderHeader, string(asJSON(c.Order)))
+	switch c.Kind {
+	case record.Upload:
+		request.Method, request.Body, request.ContentLength = http.MethodPost, io.NopCloser(c.Payload()), int64(c.Size)
+	case record.Echo:
+		request.Method = http.MethodPut
+	}
+	return request
+}
+
+func readResponse(in *bufio.Reader, request *http.Request) (*http.Response, error) {
+	response, err := http.ReadResponse(in, request)
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the proxy says %s", response.Status)
+	}
+	return response, err
+}
+
+func (c *client) answeredBy(service []byte) error {
+	c.Answered, c.By = c.clock.now(), &record.Service{}
+	return json.Unmarshal(service, c.By)
+}
+
+func (c *client) send(ctx context.Context, request *http.Request) error {
+	if c.Via == "http" {
+		return request.WriteProxy(c.conn)
+	}
+	if err := request.Write(c.conn); err != nil || request.Method != http.MethodPut {
+		return err
+	}
+	payload := c.Payload()
+	for left := c.Size; left > 0 && sleep(ctx, echoGap); left -= echoPiece {
+		if _, err := io.CopyN(c.conn, payload, int64(min(left, echoPiece))); err != nil {
+			return err
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return c.conn.CloseWrite()
+}

@@ -1,0 +1,87 @@
+package play
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+const (
+	pageSize = 50 << 10
+	// sharedShare of requests go to the few blocks with more than one holder.
+	sharedShare = 0.3
+)
+
+// mix gives each kind's rate as a share of the GETs', and its range of sizes.
+var mix = []struct {
+	kind        record.Kind
+	share       float64
+	least, most int
+}{
+	{record.Get, 1, pageSize, pageSize},
+	{record.Download, 0.02, 1 << 20, 6 << 20},
+	{record.Upload, 0.25, 1, 200 << 10},
+	{record.Echo, 0.07, 50 << 10, 400 << 10},
+	{record.Datagrams, 0.07, 10 << 10, 100 << 10},
+}
+
+// startLoad starts the router's clients, which do not wait for each other.
+func (r *router) startLoad(ctx context.Context) {
+	random := func(perSecond float64, f func()) {
+		r.clients.Go(func() {
+			for r.running(ctx, time.Duration(rand.ExpFloat64()/perSecond*float64(time.Second))) {
+				f()
+			}
+		})
+	}
+	shared := r.plan.Shared()
+	for _, m := range mix {
+		random(r.plan.Load*m.share, func() {
+			block := rand.N(r.plan.Routers)
+			if rand.Float64() < sharedShare {
+				block = shared[rand.N(len(shared))]
+			}
+			r.request(ctx, m.kind, block, m.least+rand.N(m.most-m.least+1))
+		})
+	}
+	random(r.plan.Claims/float64(r.plan.Routers), r.claimAnother)
+
+	var addresses [][]byte
+	for _, block := range shared {
+		addresses = append(addresses, addressOf(r.hosts[block]))
+	}
+	r.clients.Go(func() {
+		for r.running(ctx, time.Second) {
+			r.noteCensus(record.Routine, addresses)
+		}
+	})
+}
+
+// readShared gives a router that has just started the chance to answer from stale knowledge.
+func (r *router) readShared(ctx context.Context) {
+	for _, block := range r.plan.Shared() {
+		r.request(ctx, record.Get, block, pageSize)
+	}
+}
+
+func (r *router) request(ctx context.Context, kind record.Kind, block, size int) {
+	if r.current() == nil {
+		return
+	}
+	r.clients.Go(func() {
+		c := client{router: r, Request: record.Request{
+			Order:  record.Order{ID: cryptorand.Text()[:16], Kind: kind, Host: r.hosts[block], Size: size},
+			Reader: r.id, Begin: r.clock.now(),
+		}}
+		ctx, cancel := context.WithTimeout(ctx, r.zero+r.plan.Length+drainLimit-c.Begin)
+		defer cancel()
+		if err := c.run(ctx); err != nil {
+			c.Error = err.Error()
+		}
+		c.End = r.clock.now()
+		r.record.Add(record.Entry{Request: &c.Request})
+	})
+}

@@ -1,0 +1,137 @@
+package play
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/audit/plan"
+	"lanternwick.org/wick/audit/record"
+)
+
+// take carries out one step of the plan.
+func (r *router) take(ctx context.Context, step plan.Step) error {
+	switch step.Do {
+	case plan.Kill:
+		r.note(record.Kill, 0, "")
+		r.end(os.Kill)
+	case plan.Stop:
+		r.note(record.Stop, 0, "")
+		r.end(syscall.SIGTERM)
+	case plan.Start:
+		return r.start(ctx)
+	case plan.Pause:
+		r.note(record.Pause, 0, "")
+		return r.current().process.Signal(syscall.SIGSTOP)
+	case plan.Resume:
+		defer r.note(record.Resume, 0, "")
+		return r.current().process.Signal(syscall.SIGCONT)
+	case plan.Cut:
+		r.note(record.Cut, step.Other, "")
+		r.wires[[2]int{r.id, step.Other}].cuts.Add(1)
+	case plan.Mend:
+		r.wires[[2]int{r.id, step.Other}].cuts.Add(-1)
+		r.note(record.Mend, step.Other, "")
+	case plan.WrongClock:
+		if r.SkewedWick != "" {
+			r.note(record.WrongClock, 0, (time.Duration(step.Other) * time.Second).String())
+			r.launch = []string{"env", fmt.Sprintf("CLOCK_OFFSET=%d", step.Other), r.SkewedWick}
+		}
+	case plan.NewCard:
+		return r.takeNewCard(ctx, step.Other)
+	case plan.Rekey:
+		if err := r.restore(ctx, step.Other); err != nil {
+			return err
+		}
+		r.alongside(func(ctx context.Context) {
+			_, _ = r.sign(ctx, "rekey", blockName(step.Other), "--wait", claimWait) // a rival may win first
+		})
+	case plan.Claim:
+		r.claimAnother()
+	default:
+		return r.harmDisk(ctx, step)
+	}
+	return nil
+}
+
+func (r *router) harmDisk(ctx context.Context, step plan.Step) error {
+	switch step.Do {
+	case plan.CopyDisk:
+		return exec.CommandContext(ctx, "cp", "-a", r.dir, r.dir+".old").Run()
+	case plan.OldDisk:
+		r.note(record.OldDisk, 0, "")
+		return errors.Join(os.RemoveAll(r.dir), os.Rename(r.dir+".old", r.dir))
+	case plan.EmptyDisk:
+		r.note(record.EmptyDisk, 0, "")
+		if err := os.RemoveAll(r.dir); err != nil {
+			return err
+		}
+		return errors.Join(r.create(ctx, "new-card"), r.restore(ctx, r.id))
+	case plan.SlowDisk:
+		if r.Strace != "" {
+			r.note(record.SlowDisk, 0, "")
+			const calls = "fsync,fdatasync,pwrite64"
+			r.launch = []string{r.Strace, "-Dfqq", "--seccomp-bpf", "-o", os.DevNull, "--trace=" + calls, "--inject=" + calls + ":delay_enter=400ms", r.Wick}
+		}
+	case plan.FillDisk:
+		r.note(record.FullDisk, 0, "")
+		archive, err := os.Stat(filepath.Join(r.dir, "claims.db"))
+		if err != nil {
+			return err
+		}
+		const tornAt = 50 // bytes into the next record
+		return r.limitFiles(uint64(step.Other) * uint64(archive.Size()+tornAt))
+	case plan.FreeDisk:
+		return r.limitFiles(unix.RLIM_INFINITY)
+	}
+	return nil
+}
+
+// limitFiles makes writes fail as on a full disk, without needing root.
+func (r *router) limitFiles(size uint64) error {
+	run := r.current()
+	run.diskFull.Store(size == 0)
+	return unix.Prlimit(run.process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil)
+}
+
+// takeNewCard counts as a cut, since there is no tunnel meanwhile.
+func (r *router) takeNewCard(ctx context.Context, friend int) error {
+	r.note(record.Cut, friend, "new card")
+	defer r.note(record.Mend, friend, "")
+	if _, err := r.wick(ctx, "friend", "remove", routerName(friend)); err != nil {
+		return err
+	}
+	return r.befriend(ctx, friend, "new-card")
+}
+
+// watchMachine records what is done to the machine from outside, so that a
+// report shows which faults a run really had.
+func (m *machine) watchMachine(ctx context.Context) {
+	const nearlyNothing = 16 // blocks
+	var seen []record.FaultKind
+	for m.running(ctx, time.Second) {
+		var now []record.FaultKind
+		if m.clock.skew().Abs() > time.Second {
+			now = append(now, record.WrongClock)
+		}
+		if disk := (unix.Statfs_t{}); unix.Statfs(m.Disks, &disk) == nil && disk.Bavail < nearlyNothing {
+			now = append(now, record.FullDisk)
+		}
+		for _, kind := range now {
+			for _, r := range m.routers {
+				if !slices.Contains(seen, kind) {
+					r.note(kind, 0, "the machine's")
+				}
+			}
+		}
+		seen = now
+	}
+}

@@ -1,0 +1,77 @@
+package play
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"lanternwick.org/wick/audit/plan"
+)
+
+const wireQueue = 1024
+
+// A wire is one router's end of a link. The router takes it for its friend,
+// and it passes datagrams to and from the wire at the friend's end.
+type wire struct {
+	plan.Link
+	socket      *net.UDPConn
+	address     netip.AddrPort
+	router, far netip.AddrPort
+	plugged     *atomic.Bool // the router's switch for all its wires
+	cuts        atomic.Int32 // of what the router sends
+}
+
+type datagram struct {
+	due  time.Time
+	data []byte
+}
+
+func (m *machine) openWires(ctx context.Context) error {
+	for i, link := range m.plan.Links {
+		end := func(side int) netip.AddrPort { return m.public(m.machineOf(link.Ends[side]), wirePorts+2*i+side) }
+		for side, id := range link.Ends {
+			if m.machineOf(id) != m.Index {
+				continue
+			}
+			socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(end(side)))
+			if err != nil {
+				return err
+			}
+			_ = socket.SetReadBuffer(4 << 20) // a smaller one only loses more
+			context.AfterFunc(ctx, func() { socket.Close() })
+			r := m.routers[id/len(m.Hosts)]
+			w := &wire{Link: link, socket: socket, address: end(side), router: r.tunnels(), far: end(1 - side), plugged: &r.plugged}
+			m.wires[[2]int{id, link.Ends[1-side]}] = w
+			go w.run()
+		}
+	}
+	return nil
+}
+
+func (w *wire) run() {
+	delayed := make(chan datagram, wireQueue)
+	defer close(delayed)
+	go func() {
+		for d := range delayed {
+			time.Sleep(time.Until(d.due))
+			_, _ = w.socket.WriteToUDPAddrPort(d.data, w.far) // links lose datagrams
+		}
+	}()
+	buffer := make([]byte, 1<<16)
+	for {
+		n, from, err := w.socket.ReadFromUDPAddrPort(buffer)
+		switch {
+		case err != nil:
+			return
+		case !w.plugged.Load():
+		case from == w.far:
+			_, _ = w.socket.WriteToUDPAddrPort(buffer[:n], w.router)
+		case from == w.router && w.cuts.Load() == 0 && rand.Float64() >= w.Loss && len(delayed) < wireQueue:
+			delayed <- datagram{time.Now().Add(w.Delay), bytes.Clone(buffer[:n])}
+		}
+	}
+}

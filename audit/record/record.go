@@ -1,0 +1,180 @@
+// Package record holds what an audit saw: one line of JSON for each event,
+// with no judgement in it.
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"time"
+)
+
+// Version is the format of a record.
+const Version = 1
+
+// Time is Unix time by a clock that setting the machine's date does not move.
+type Time = time.Duration
+
+// Entry is one line of a record. Exactly one field is set.
+type Entry struct {
+	Setting *Setting `json:",omitempty"`
+	Fault   *Fault   `json:",omitempty"`
+	Holding *Holding `json:",omitempty"`
+	Census  *Census  `json:",omitempty"`
+	Request *Request `json:",omitempty"`
+	Arrival *Arrival `json:",omitempty"`
+	Receipt *Receipt `json:",omitempty"`
+}
+
+// Setting opens one machine's record, once the mesh is ready.
+type Setting struct {
+	Version           int
+	Plan              string
+	Seed              uint64
+	Routers           int
+	Links             [][2]int
+	Machine, Machines int
+	Zero              Time // when load and faults start
+}
+
+// FaultKind says what happened to a router or link.
+type FaultKind string
+
+// Kill, Stop, PowerLoss and Crash last until Up, Pause until Resume, and Cut until Mend.
+const (
+	Kill       FaultKind = "kill"
+	Stop       FaultKind = "stop"
+	PowerLoss  FaultKind = "power loss"
+	Crash      FaultKind = "crash" // the router ended, or would not start, by itself
+	Up         FaultKind = "up"
+	Pause      FaultKind = "pause"
+	Resume     FaultKind = "resume"
+	Cut        FaultKind = "cut" // Router's datagrams do not reach Friend
+	Mend       FaultKind = "mend"
+	OldDisk    FaultKind = "old disk"
+	EmptyDisk  FaultKind = "empty disk"
+	FullDisk   FaultKind = "full disk"
+	SlowDisk   FaultKind = "slow disk"
+	WrongClock FaultKind = "wrong clock"
+)
+
+// Fault is recorded before it starts, and its end after it has ended.
+type Fault struct {
+	At             Time
+	Kind           FaultKind
+	Router, Friend int
+	Detail         string `json:",omitempty"`
+}
+
+// Claim identifies a signed claim by the two things that order claims.
+type Claim struct {
+	Version uint64
+	Hash    string
+}
+
+// ClaimSize is the length of a signed claim.
+const ClaimSize = 137
+
+// ClaimOf reads a claim as docs/protocol/claims.md lays it out.
+func ClaimOf(signed [ClaimSize]byte) Claim {
+	hash := sha256.Sum256(signed[:])
+	return Claim{binary.BigEndian.Uint64(signed[33:]), hex.EncodeToString(hash[:8])}
+}
+
+// Beats is the documented order. Every claim beats the zero Claim.
+func (c Claim) Beats(other Claim) bool {
+	if c.Version != other.Version {
+		return c.Version > other.Version
+	}
+	return c.Hash < other.Hash
+}
+
+// Holding is a command that gave a router a claim: claim, restore or rekey.
+type Holding struct {
+	Begin, End Time
+	Router     int
+	Host       string
+	Claim      Claim
+	Saved      bool // the command said so
+}
+
+// Occasion is why a census was taken.
+type Occasion string
+
+// All but Routine cover every block.
+const (
+	Booted   Occasion = "booted"    // before any tunnel could come up, so it shows the disk
+	CaughtUp Occasion = "caught up" // when the router first said so after a start
+	Routine  Occasion = "routine"   // of the blocks that change hands
+	Final    Occasion = "final"
+)
+
+// Census is what one router said that it knows.
+type Census struct {
+	Begin, End Time
+	Router     int
+	Occasion   Occasion
+	Claims     map[string]Claim    // by host name
+	Own        map[string]OwnBlock `json:",omitempty"`
+}
+
+// OwnBlock is a router's word on one of its own blocks.
+type OwnBlock struct{ Saved, Reachable, Superseded bool }
+
+// Kind is a kind of request.
+type Kind string
+
+// Get and Download send no body, and end when the service closes. Upload is a
+// POST. Echo is a long connection, and Datagrams its like over UDP.
+const (
+	Get       Kind = "get"
+	Download  Kind = "download"
+	Upload    Kind = "upload"
+	Echo      Kind = "echo"
+	Datagrams Kind = "datagrams"
+)
+
+// Order is what a client asks for. It travels in the request.
+type Order struct {
+	ID   string
+	Kind Kind
+	Host string
+	Size int
+}
+
+// Service is one router's program behind one block.
+type Service struct {
+	Holder int
+	Serves string // the host name
+}
+
+// Body describes the bytes that one end read.
+type Body struct {
+	Bytes  int
+	Digest string
+	Error  string `json:",omitempty"` // empty if they ended as if complete
+}
+
+// Request is a client's side of an order. For an Upload, Body is empty.
+type Request struct {
+	Order
+	Reader     int
+	Via        string
+	Begin, End Time
+	Answered   Time     `json:",omitempty"`
+	By         *Service `json:",omitempty"`
+	Body
+}
+
+// Arrival says that an order has reached a service.
+type Arrival struct {
+	Order
+	Service
+	At Time
+}
+
+// Receipt is what a service read of an Upload or Echo.
+type Receipt struct {
+	Order
+	Body
+}
