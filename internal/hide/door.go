@@ -1,6 +1,9 @@
 package hide
 
 import (
+	"cmp"
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/channel"
@@ -163,10 +166,10 @@ func (d *door) greet(end *flow.End, record []byte) bool {
 	return false
 }
 
-// Detour opens a flow to a block by way of a random door, and so past
+// Detour opens a flow to a block by way of the door that pick names, and so past
 // whatever spoils the direct route. Without doors it goes directly.
-func (h *Hider) Detour(block claim.Address) *flow.End {
-	end := h.detour(block, func(door claim.Address, request []byte) *flow.End {
+func (h *Hider) Detour(block claim.Address, pick uint64) *flow.End {
+	end := h.detour(block, pick, func(door claim.Address, request []byte) *flow.End {
 		end := h.openDoor(door, flow.Options{Path: flow.Vary})
 		end.WriteRecord(request)
 		return end
@@ -177,13 +180,15 @@ func (h *Hider) Detour(block claim.Address) *flow.End {
 	return end
 }
 
-// detour has open send a request to a random door, and masks the flow that it returns.
-func (h *Hider) detour(block claim.Address, open func(door claim.Address, request []byte) *flow.End) *flow.End {
+// detour has open send a request to a door, and masks the flow that it returns.
+func (h *Hider) detour(block claim.Address, pick uint64, open func(door claim.Address, request []byte) *flow.End) *flow.End {
 	pool := h.survey.pool()
 	if len(pool) == 0 {
 		return nil
 	}
-	door := pool[h.rand.IntN(len(pool))].Address
+	// The door nearest to pick stays the same while others come and go.
+	gap := func(d route.Door) uint64 { return binary.BigEndian.Uint64(d.Address[:]) - pick }
+	door := slices.MinFunc(pool, func(a, b route.Door) int { return cmp.Compare(gap(a), gap(b)) }).Address
 	to, _ := h.doorClaim(door)
 	request := detour{Block: block}
 	h.fill(request.Mask[:])

@@ -175,16 +175,10 @@ func (n *Node) lookup(a claim.Address) (claim.Claim, claim.Hash, bool) {
 }
 
 func (n *Node) open(a claim.Address, way session.Way) *flow.End {
-	var options flow.Options
-	switch way {
-	case session.Detour:
-		return n.hider.Detour(a)
-	case session.Varied:
-		options.Path = flow.Vary
-	case session.Strayed:
-		options.Path = flow.Stray
+	if way.Detour != 0 {
+		return n.hider.Detour(a, way.Detour)
 	}
-	return n.flows.Open(a, options)
+	return n.flows.Open(a, flow.Options{Path: way.Path})
 }
 
 // SetFriend adds a friend, or changes its key or addresses.

@@ -21,6 +21,7 @@ const (
 type attachment struct {
 	channel *channel.Channel
 	attempt uint32
+	way     Way
 	ready   bool   // the handshake is done on this side
 	sent    uint64 // offset of the next byte to send
 	partial int    // bytes that have come of the next record

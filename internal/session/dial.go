@@ -71,7 +71,11 @@ func (s *Stream) redial() time.Duration {
 		s.sendAck(recordPing)
 	}
 	if now >= s.nextAttempt() {
-		s.attach()
+		for _, way := range s.ways() {
+			s.attach(way)
+		}
+		d.last = now
+		d.failures++
 	}
 	return min(s.nextPing(), s.nextAttempt())
 }
@@ -99,30 +103,8 @@ func (s *Stream) nextAttempt() time.Duration {
 	return race
 }
 
-// way alternates, since no one way gets round every kind of failure.
-func (s *Stream) way() Way {
-	d := s.dialer
-	if len(s.attachments) > 0 {
-		d.races++
-		switch {
-		case d.races%3 != 2:
-			return Detour
-		case d.races == 2:
-			return Varied
-		}
-		return Strayed
-	}
-	if d.failures%4 == 3 {
-		return Detour
-	}
-	return Direct
-}
-
-func (s *Stream) attach() {
+func (s *Stream) attach(way Way) {
 	m, d := s.m, s.dialer
-	way := s.way()
-	d.last = m.Loop.Now()
-	d.failures++
 	current, beacon, ok := m.Lookup(s.block)
 	if !ok {
 		return
@@ -150,7 +132,7 @@ func (s *Stream) attach() {
 		end.Close()
 		return
 	}
-	s.attachments = append(s.attachments, &attachment{channel: c, attempt: s.attempt, arrived: s.received})
+	s.attachments = append(s.attachments, &attachment{channel: c, attempt: s.attempt, way: way, arrived: s.received})
 	end.Watch(&s.task)
 }
 
@@ -173,6 +155,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 	default:
 		return ErrReset
 	}
+	s.m.learn(s.block, a.way, len(s.attachments) > 1)
 	s.detach(func(other *attachment) bool { return other != a })
 	d.failures, d.races, d.misled = 0, 0, 0
 	a.ready, a.sent, s.ticket = true, r.Received, r.Ticket

@@ -48,15 +48,12 @@ var (
 const MaxEarly = 4 << 10
 
 // Way says how an attempt should look for the block.
-type Way int
-
-// The ways, in the order that a reader without an answer tries them.
-const (
-	Direct  Way = iota
-	Detour      // by way of a random door, so perhaps to another herald
-	Varied      // along other feasible friends
-	Strayed     // along any feasible friends
-)
+type Way struct {
+	Path flow.Path
+	// Detour, if not 0, picks a door to go by, and so perhaps another herald.
+	// The same number picks the same door.
+	Detour uint64
+}
 
 // Config connects a Manager to the rest of a router.
 type Config struct {
@@ -82,6 +79,7 @@ type Manager struct {
 	rand     *rand.Rand
 	streams  []*Stream
 	accepted map[streamID]*Stream
+	detours  map[claim.Address]knownDetour
 	buffered int // bytes in all streams' queues
 	hellos   sched.Budget
 	replays  replayGuard

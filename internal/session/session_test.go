@@ -300,3 +300,27 @@ func TestAStreamResumesOnlyWhereItWasAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestADetourThatWonIsTriedAtOnceNextTime(t *testing.T) {
+	r := newRig()
+	open, swallow := r.reader.Open, true
+	r.reader.Open = func(block claim.Address, way Way) *flow.End {
+		end := open(block, way)
+		r.paths[len(r.paths)-1].stalled = swallow == (way.Detour == 0)
+		return end
+	}
+	wait := func() time.Duration {
+		began, stream := r.loop.Now(), r.reader.Dial(claim.Address{}, Service{}, nil)
+		for i := 0; i < 1000 && !stream.Established(); i++ {
+			r.step(1)
+		}
+		return r.loop.Now() - began
+	}
+	if first, second := wait(), wait(); first < raceAfter || second >= raceAfter {
+		t.Error(first, second)
+	}
+	swallow = false
+	if took := wait(); took >= raceAfter || len(r.reader.detours) != 0 {
+		t.Error("the detour is not forgotten", took)
+	}
+}
