@@ -4,7 +4,7 @@ package bytequeue
 
 import "sync"
 
-const chunkSize = 4096
+const chunkSize = 2048
 
 type chunk [chunkSize]byte
 
@@ -62,6 +62,12 @@ func (q *Queue) Drop(n int) {
 	}
 	for _, c := range q.chunks[:spent] {
 		chunks.Put(c)
+	}
+	// Moving a few pointers down saves an allocation; moving many would cost more.
+	if len(q.chunks)-spent > 8 {
+		clear(q.chunks[:spent])
+		q.chunks = q.chunks[spent:]
+		return
 	}
 	kept := copy(q.chunks, q.chunks[spent:])
 	clear(q.chunks[kept:])

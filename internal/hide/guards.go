@@ -116,7 +116,7 @@ func (gs *guards) replenish() {
 	stranded := h.survey.onlineFor(drawAfter) &&
 		!slices.ContainsFunc(gs.list, func(g *guard) bool { return !g.line.readyFor(false, drawAfter) })
 	for stranded || len(gs.list) < keptGuards {
-		door, ok := gs.draw(gs.candidates())
+		door, ok := gs.drawGuard(stranded)
 		if !ok {
 			break
 		}
@@ -153,6 +153,26 @@ func (gs *guards) candidates() []route.Door {
 		})
 	})
 	return beyond[:min(len(beyond), len(near))]
+}
+
+// drawGuard draws from the candidates. If the present guards fail although they
+// have routes, a router on the way may be swallowing the legs, so the new one
+// should be close by and lie in another direction.
+func (gs *guards) drawGuard(failing bool) (claim.Address, bool) {
+	h, doors := gs.h, gs.candidates()
+	var tried []route.Friend
+	for _, g := range gs.list {
+		if hops := h.Table.Route(g.line.door, nil).Hops; failing && len(hops) > 0 {
+			tried = append(tried, hops[0].Friend)
+		}
+	}
+	if len(tried) > 0 {
+		aside := slices.DeleteFunc(slices.Clone(doors), func(d route.Door) bool { return slices.Contains(tried, d.Via) })
+		if door, ok := gs.draw(aside[:min(len(aside), len(doors)/4)]); ok {
+			return door, true
+		}
+	}
+	return gs.draw(doors)
 }
 
 // draw picks another router's door that has no line from here yet. A group
@@ -205,7 +225,7 @@ func (gs *guards) distrust(l *line) {
 	g.doubtUntil = h.now() + doubtFor
 	next := slices.IndexFunc(gs.list, func(g *guard) bool { return g.line.ready && h.now() >= g.doubtUntil })
 	if next < 0 && len(gs.list) < maxGuards && h.survey.settled() {
-		if door, ok := gs.draw(h.survey.near()); ok {
+		if door, ok := gs.drawGuard(true); ok {
 			next = len(gs.list)
 			gs.add(door, h.survey.doors)
 		}

@@ -1,7 +1,6 @@
 package hide
 
 import (
-	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
@@ -18,6 +17,9 @@ const (
 	tolerated     = 2
 	// A reader that needed more attempts than this has its block tested next.
 	troubledAttempts = 1
+	// A block is also tested when no session has come for this many usual gaps.
+	silentGaps = 4
+	minSilence = 2 * time.Second
 	// Readers cannot have blocks tested, or heralds replaced, more often than this.
 	hastenGap = 20 * time.Second
 )
@@ -34,18 +36,33 @@ type tester struct {
 	planned bool
 	hastens sched.Budget
 	task    sched.Task
+
+	visited   *block
+	visitedAt time.Duration
+	usualGap  time.Duration
+	silence   sched.Task
 }
 
 func (t *tester) init(h *Hider) {
 	t.h = h
 	t.task.Run = t.run
+	t.silence.Run = func() { t.hasten(t.visited) }
+}
+
+// arrived notes a reader's session. When sessions stop coming, the guard may
+// have begun to drop them, and no reader can get through to say so.
+func (t *tester) arrived(b *block) {
+	now := t.h.now()
+	t.usualGap += (min(now-t.visitedAt, t.h.Policy.SelfTest) - t.usualGap) / 4
+	t.visited, t.visitedAt = b, now
+	t.h.Loop.At(&t.silence, now+minSilence+silentGaps*t.usualGap)
 }
 
 // plan makes sure that a test is coming.
 func (t *tester) plan() {
 	if t.probes == nil && t.h.Policy.SelfTest > 0 && !t.planned {
 		t.planned = true
-		t.h.Loop.At(&t.task, t.h.now()+t.h.around(t.h.Policy.SelfTest))
+		t.h.Loop.At(&t.task, t.h.now()+t.h.between(0, 2*t.h.Policy.SelfTest))
 	}
 }
 
@@ -94,8 +111,9 @@ func (t *tester) run() {
 // fair reports whether lost probes can only be a herald's or guard's doing, as far as we can see.
 func (t *tester) fair() bool {
 	b := t.block
+	routed, _ := t.h.routed(b.holder.Block)
 	return t.through != nil && t.through.readyFor(true, t.h.now()-t.began+probeWait) && t.h.survey.settled() &&
-		!b.stopped && b.leaveAt == 0 && b.Legs > 0 && b.spread && !slices.ContainsFunc(b.plan.Heralds, b.lost)
+		!b.stopped && b.leaveAt == 0 && b.Legs > 0 && b.spread && routed
 }
 
 func (t *tester) send(count int) {
@@ -117,7 +135,7 @@ func (t *tester) send(count int) {
 func (t *tester) judge(allLost bool) {
 	var idle []claim.Address
 	for _, tether := range t.block.tethers {
-		if tether.expires == 0 && !tether.provenSince(t.began) {
+		if tether.expires == 0 && !t.block.lost(tether.herald) && !tether.provenSince(t.began) {
 			idle = append(idle, tether.herald)
 		}
 	}

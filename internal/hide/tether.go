@@ -104,6 +104,9 @@ func (t *ownTether) serve(end *flow.End, hello []byte) {
 		if t.latest == nil || h.now()-t.latestAt > probeWait {
 			t.latest, t.latestAt = s, h.now()
 		}
+		if s.Service().Kind != session.Ping {
+			h.owner.tester.arrived(b)
+		}
 		if s.Attempts() > troubledAttempts {
 			h.owner.tester.hasten(b)
 		}

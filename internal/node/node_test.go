@@ -20,8 +20,11 @@ func TestFetch(t *testing.T) {
 		for legs := range 3 {
 			t.Run(fmt.Sprintf("%d routers, %d legs", size, legs), func(t *testing.T) {
 				t.Parallel()
-				m := newMesh(t, size, 1).start()
+				m := newMesh(t, size, 1)
 				owner := m.routers[0]
+				// A self-test under way would count as a stream left over.
+				owner.adjust = func(c *node.Config) { c.Hiding.SelfTest = -1 }
+				m.start()
 				block := owner.claim(legs)
 				t.Log(m.routers[size/2].fetch(block, 50).from(owner, promised), m.routers[size/2].fetch(block, 4096).from(owner, promised))
 				owner.fetch(block, 50).from(owner, promised)

@@ -47,7 +47,7 @@ func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder) *Stream {
 }
 
 func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
-	if !m.hellos.Take(m.Loop.Now(), helloGap, helloBurst) {
+	if end.Closed() || !m.hellos.Take(m.Loop.Now(), helloGap, helloBurst) {
 		return nil
 	}
 	c, message, err := channel.Answer(end, m.Source, holder.Key, record)

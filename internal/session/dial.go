@@ -60,6 +60,7 @@ func (m *Manager) Dial(block claim.Address, service Service, early []byte) *Stre
 func (m *Manager) Probe(block claim.Address, over *flow.End) *Stream {
 	s := m.Dial(block, Service{Kind: Ping}, nil)
 	s.dialer.only = over
+	s.CloseWrite()
 	return s
 }
 
