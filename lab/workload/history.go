@@ -37,9 +37,10 @@ func NewHistory(w *Workload) *History {
 	state, steps := NewState(w), w.Steps()
 	before, changed := state.Islands(), false
 	for i, e := range steps {
-		if e.Do == Claim || e.Do == Rival {
+		switch e.Do {
+		case Claim, Rival:
 			h.claims[e.Block] = append(h.claims[e.Block], GenuineClaim{At: e.At, Holders: []int{e.Router}})
-		} else if e.Do == Forge {
+		case Forge:
 			h.forgers[[2]int{e.Block, e.Router}] = true
 		}
 		changed = state.Apply(e) || changed
