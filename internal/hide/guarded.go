@@ -38,6 +38,11 @@ func (t *tether) guard(herald claim.Address, sealed sealedHandOver, fresh bool) 
 		id: id(name[:]), herald: herald,
 		seal:    func() (sealedHandOver, bool) { return sealed, true },
 		deliver: t.passToGuest,
+		troubled: func() {
+			if g.leg != nil {
+				sendPadded(g.leg.channel, &legAnswer{Troubled: t.id})
+			}
+		},
 	}}
 	t.addLine()
 	if h := t.guest.d.h; fresh {

@@ -47,6 +47,8 @@ type cargo struct {
 	fresh func() bool
 	// deliver takes a reader's session that came by this tether.
 	deliver func(end *flow.End, hello []byte)
+	// troubled is told that the way to the herald keeps swallowing legs or sessions.
+	troubled func()
 }
 
 // line is the guest's side: it keeps one leg open to a door, and the door's
@@ -152,6 +154,11 @@ func (l *line) close() {
 // abandon gives up the leg's path, for one that may avoid whoever spoils it.
 func (l *line) abandon() {
 	l.silences++
+	if !l.first && (l.silences > 1 || l.h.now() < l.spoiledUntil) {
+		for _, c := range l.cargo { // a second leg has only one
+			c.troubled()
+		}
+	}
 	l.hangUp()
 	l.h.Loop.Wake(&l.task)
 }
@@ -159,8 +166,8 @@ func (l *line) abandon() {
 // spoil tries another path to the door, and if that has not helped, another guard.
 func (l *line) spoil() {
 	again := l.h.now() < l.spoiledUntil
-	l.spoiled, l.spoiledUntil = true, l.h.now()+strikeMemory
 	l.abandon()
+	l.spoiled, l.spoiledUntil = true, l.h.now()+strikeMemory
 	if again {
 		l.h.guards.distrust(l)
 	}
@@ -270,7 +277,8 @@ func (l *line) dial() {
 // since each new path of a first leg shows it to more routers.
 func (l *line) path() flow.Path {
 	switch {
-	case (l.spoiled || l.silences > 1) && (!l.first || l.strays.Take(l.h.now(), strayGap, strayBurst)):
+	case !l.first && (l.spoiled || l.silences > 0),
+		(l.spoiled || l.silences > 1) && l.strays.Take(l.h.now(), strayGap, strayBurst):
 		return flow.Stray
 	case l.extra || l.spoiled || l.silences > 0 || !l.first && l.failures > 2:
 		return flow.Vary
@@ -331,6 +339,12 @@ func (l *line) receive() {
 		if answer.Spoiled {
 			l.spoil()
 			return
+		}
+		if answer.Troubled != (id{}) {
+			if c := l.cargo[answer.Troubled]; c != nil {
+				c.troubled()
+			}
+			continue
 		}
 		if l.asked != 0 {
 			took := l.h.now() - l.asked

@@ -38,7 +38,10 @@ func (b *block) newTether(herald claim.Address) *ownTether {
 		t.flags |= flagOwn
 	}
 	name := claim.Derive(h.Secret, "wick own tether 1", b.beacon[:], herald[:], []byte{t.flags})
-	t.cargo = cargo{id: id(name[:]), herald: herald, seal: t.handOver, fresh: func() bool { return !b.spread }, deliver: t.serve}
+	t.cargo = cargo{
+		id: id(name[:]), herald: herald, seal: t.handOver, deliver: t.serve,
+		fresh: func() bool { return !b.spread }, troubled: func() { h.owner.tester.hasten(b) },
+	}
 	if b.Legs < 2 {
 		t.lines = []*line{h.newLine(herald, true, t.id[:])}
 		t.lines[0].add(&t.cargo)

@@ -39,6 +39,7 @@ type legAnswer struct {
 	Tethers  digest
 	RadiusMs uint16 // round trip that guests pad their legs to
 	Spoiled  bool   // the leg's path loses branches, and the door is closing it
+	Troubled id     // if set, a tether whose second legs keep being swallowed
 }
 
 // The operations of an order.
