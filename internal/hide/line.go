@@ -255,6 +255,7 @@ func (l *line) dial() {
 		return
 	}
 	options := flow.Options{Path: l.path()}
+	options.Roam = !l.first && options.Path == flow.Stray
 	if l.first {
 		options.Via, options.NoReturn = h.owner.firstHops, h.guards.has(l)
 	}
