@@ -250,3 +250,20 @@ func FuzzSplitPayload(f *testing.F) {
 		}
 	})
 }
+
+func TestSelfTestsLeaveNothingBehind(t *testing.T) {
+	m := newMesh(t, 24, 1).start()
+	owner := m.routers[0]
+	m.routers[12].fetch(owner.claim(2), 50).from(owner, promised)
+	idle := func() bool {
+		return !slices.ContainsFunc(m.routers, func(r *router) bool {
+			status := r.node.Status()
+			return status.Streams != 0 || status.QueuedBytes != 0 || status.Malformed != 0
+		})
+	}
+	m.must("an idle mesh", 5*time.Second, idle)
+	for range 3 {
+		m.must("a self-test", 10*time.Minute, func() bool { return owner.node.Status().Streams > 0 })
+		m.must("an idle mesh", 5*time.Second, idle)
+	}
+}
