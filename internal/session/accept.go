@@ -12,7 +12,8 @@ import (
 
 const (
 	// confirmWait is how long a holder keeps a stream whose reader has sent
-	// nothing but hellos.
+	// nothing but hellos, unless it has acted on them: then the reader may have
+	// half an answer, and the stream must outlast an outage like any other.
 	confirmWait = 30 * time.Second
 	maxStreams  = 8192
 	// Hellos cost three key exchanges each; this keeps them to about half a core.

@@ -324,3 +324,26 @@ func TestADetourThatWonIsTriedAtOnceNextTime(t *testing.T) {
 		t.Error("the detour is not forgotten", took)
 	}
 }
+
+func TestAStreamOutlastsAnOutageThatSwallowsItsFirstAck(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET"))
+	r.step(1)
+	r.loop.Run()
+	r.paths[0].far.Pass(r.paths[0].near)
+	if r.loop.Run(); !stream.Established() {
+		t.Fatal("no reply")
+	}
+	for range 20 * 150 {
+		r.breakPaths()
+		r.loop.Advance(r.loop.Now() + 50*time.Millisecond)
+		r.loop.Run()
+	}
+	if r.accepted[0].Established() {
+		t.Fatal("the ack was not lost")
+	}
+	r.step(100)
+	if stream.Err() != nil || !r.accepted[0].Established() {
+		t.Fatalf("after 150 s with no path, the reader has %v and the holder %v", stream.Err(), r.accepted[0].Err())
+	}
+}

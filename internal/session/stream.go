@@ -194,7 +194,7 @@ func (s *Stream) run() {
 // watch finishes a stream that is complete or abandoned, and sets the alarm.
 func (s *Stream) watch() {
 	giveUp := s.heard + patience
-	if !s.established && (s.dialer == nil || s.closed) {
+	if !s.established && !s.announced && (s.dialer == nil || s.closed) {
 		giveUp = s.heard + confirmWait
 	}
 	switch {
