@@ -145,9 +145,9 @@ func (p *Plan) split(from, until float64, block, rival, other int) {
 func (p *Plan) badDisks(from, until float64) {
 	cast := p.rand.Perm(p.Routers)
 	full := p.Friends(cast[0])
-	slow := slices.DeleteFunc(p.Friends(cast[1]), func(r int) bool { return slices.Contains(full, r) })
-	for i, r := range full {
-		p.addWith(from, r, FillDisk, i%2)
+	slow := slices.DeleteFunc(p.Friends(cast[1]), func(r int) bool { return r == cast[0] || slices.Contains(full, r) })
+	for _, r := range full {
+		p.add(from, r, FillDisk)
 	}
 	for _, r := range slow {
 		p.add(from-1, r, Kill, SlowDisk, Start)
@@ -159,10 +159,11 @@ func (p *Plan) badDisks(from, until float64) {
 	for _, r := range slices.Concat(full, slow) {
 		p.add(until, r, Kill, Start)
 	}
-	// One more recovers without a restart.
-	if r := cast[2]; !slices.Contains(full, r) && !slices.Contains(slow, r) {
-		p.add(from, r, FillDisk)
-		p.add(until, r, FreeDisk)
+	// Two more have a write torn. One recovers without a restart.
+	others := slices.DeleteFunc(cast[2:], func(r int) bool { return slices.Contains(full, r) || slices.Contains(slow, r) })
+	for i, ending := range [][]Action{{FreeDisk}, {Kill, Start}}[:min(2, len(others))] {
+		p.addWith(from, others[i], FillDisk, 1)
+		p.add(until, others[i], ending...)
 	}
 }
 
