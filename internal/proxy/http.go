@@ -9,7 +9,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/control"
@@ -26,7 +28,7 @@ func newWebProxy(open Open) *webProxy {
 	p := &webProxy{open: open}
 	p.forward = httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL.RawQuery = r.In.URL.RawQuery // ReverseProxy drops what it cannot parse
+			keepTarget(r.Out.URL, r.In)
 			r.Out.Header.Add("Via", via(r.In.ProtoMajor, r.In.ProtoMinor))
 		},
 		Transport: &http.Transport{
@@ -48,12 +50,32 @@ func newWebProxy(open Open) *webProxy {
 	return p
 }
 
+// keepTarget passes a request's path and query on as they were sent (RFC 9110, 7.7). Left to
+// itself, net/http drops a query that it cannot parse, and may turn %2F into a slash.
+func keepTarget(out *url.URL, in *http.Request) {
+	out.RawQuery = in.URL.RawQuery
+	switch sent := in.URL.RawPath; {
+	case in.Method == http.MethodOptions && in.URL.Path == "" && in.URL.RawQuery == "":
+		out.Opaque = "*" // RFC 9112, 3.2.4
+	case !strings.HasPrefix(sent, "//"): // which Opaque would take for a host
+		out.Opaque = sent
+	}
+}
+
 func via(major, minor int) string { return fmt.Sprintf("%d.%d wick", major, minor) }
 
 func (p *webProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch {
-	case r.Method == http.MethodConnect:
+	if r.Method == http.MethodConnect {
 		p.connect(w, r)
+		return
+	}
+	if old := !r.ProtoAtLeast(1, 1); old || len(r.TransferEncoding) > 0 {
+		w = lastResponse{w, old}
+		if old {
+			r.Header.Del("Upgrade") // RFC 9110, 7.8
+		}
+	}
+	switch {
 	case r.URL.Host == "":
 		http.Error(w, "This is wick's proxy, not a site. Give its address to your browser as a SOCKS5 or HTTP proxy, then open a .wick address.", http.StatusBadRequest)
 	case r.URL.Scheme != "http":
@@ -66,11 +88,29 @@ func (p *webProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// lastResponse closes the connection afterwards. RFC 9112 demands that for an HTTP/1.0 client (9.3),
+// and for a chunked request that also states a length (6.1), which net/http hides from us.
+type lastResponse struct {
+	http.ResponseWriter
+	finalOnly bool // HTTP/1.0 has no 1xx responses
+}
+
+func (w lastResponse) WriteHeader(status int) {
+	if status >= http.StatusOK {
+		w.Header().Set("Connection", "close")
+	} else if w.finalOnly {
+		return
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w lastResponse) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
 // spendForward counts Max-Forwards down (RFC 9110, 7.6.2), and reports whether
 // the request may go on.
 func spendForward(r *http.Request) bool {
 	left, err := strconv.ParseUint(r.Header.Get("Max-Forwards"), 10, 32)
-	if err != nil || r.Method != http.MethodTrace && r.Method != http.MethodOptions {
+	if errors.Is(err, strconv.ErrSyntax) || r.Method != http.MethodTrace && r.Method != http.MethodOptions {
 		return true
 	}
 	r.Header.Set("Max-Forwards", strconv.FormatUint(left-1, 10))

@@ -5,6 +5,7 @@ package proxy
 import (
 	"bufio"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -13,8 +14,12 @@ import (
 	"lanternwick.org/wick/internal/relay"
 )
 
-// handshakeWait is how long a client may take to say what it wants.
-const handshakeWait = 30 * time.Second
+const (
+	// handshakeWait is how long a client may take to say what it wants.
+	handshakeWait = 30 * time.Second
+	// refusalWait is how long a refused client has to hang up. RFC 1928 allows 10 s.
+	refusalWait = 2 * time.Second
+)
 
 // Open starts a TCP connection across the mesh. It may return before the other
 // end has answered; a refusal is then the error of the first Read.
@@ -36,7 +41,7 @@ func serveClient(ctx context.Context, conn net.Conn, open Open, web http.Handler
 	case first[0] == socksVersion:
 		serveSOCKS(ctx, c, open)
 	case first[0] == socks4Version:
-		_, _ = c.Write(socks4Refusal)
+		c.refuse(socks4Refusal)
 	default:
 		relay.ServeHTTP(ctx, c, web)
 	}
@@ -51,3 +56,11 @@ type client struct {
 func (c *client) Read(p []byte) (int, error) { return c.in.Read(p) }
 func (c *client) CloseWrite() error          { return relay.CloseWrite(c.Conn) }
 func (c *client) Abort()                     { relay.Abort(c.Conn) }
+
+// refuse sends last words. Closing with bytes unread would reset the connection, which may destroy them.
+func (c *client) refuse(answer []byte) {
+	_ = c.SetDeadline(time.Now().Add(refusalWait))
+	_, _ = c.Write(answer)
+	_ = c.CloseWrite()
+	_, _ = io.Copy(io.Discard, c.in)
+}

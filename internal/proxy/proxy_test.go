@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -54,6 +55,10 @@ func start(t testing.TB) string {
 				fmt.Fprintf(c, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", r.Header.Get("Upgrade"))
 				_, _ = io.Copy(c, in)
 			}
+		},
+		"hints.wick": func(_ context.Context, c net.Conn) {
+			_, _ = http.ReadRequest(bufio.NewReader(c))
+			_, _ = io.WriteString(c, "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok")
 		},
 		"broken.wick": func(_ context.Context, c net.Conn) {
 			_, _ = http.ReadRequest(bufio.NewReader(c))
@@ -116,6 +121,7 @@ var conversations = []struct{ name, sent, want string }{
 	{"empty name", connectTo(""), socksAnswer(2)},
 	{"unclaimed", connectTo("unknown.wick"), socksAnswer(4)},
 	{"refused", connectTo("closed.wick"), socksAnswer(5)},
+	{"refused, with data under way", connectTo("closed.wick") + strings.Repeat("x", 4000), socksAnswer(5)},
 	{"BIND", "\x05\x01\x00\x05\x02\x00\x01\x00\x00\x00\x00\x00\x00", socksAnswer(7)},
 	{"UDP ASSOCIATE", "\x05\x01\x00\x05\x03\x00\x01\x00\x00\x00\x00\x00\x00", socksAnswer(7)},
 	{"address type", "\x05\x01\x00\x05\x01\x00\x09", socksAnswer(8)},
@@ -166,6 +172,42 @@ func TestOneConnectionServesSeveralHosts(t *testing.T) {
 		}
 		if header.Get("Content-Type")+header.Get("Keep-Alive") != "" || header.Get("Via") != "1.1 wick" {
 			t.Errorf("the client got %v", header)
+		}
+	}
+}
+
+// RFC 9110, 7.6.2 and 7.7; RFC 9112, 3.2.4.
+func TestRequestsReachTheSiteAsTheyMust(t *testing.T) {
+	proxy := start(t)
+	for _, c := range []struct{ line, header, want string }{
+		{"GET http://mirror.wick", "", "GET / of"},
+		{"GET http://mirror.wick?a/b", "", "GET /?a/b of"},
+		{"GET http://mirror.wick/a%2Fb|{c}?d", "", "GET /a%2Fb|{c}?d of"},
+		{"GET http://mirror.wick//a/../b?", "", "GET //a/../b? of"},
+		{"OPTIONS http://mirror.wick", "", "OPTIONS * of"},
+		{"OPTIONS http://mirror.wick?a", "", "OPTIONS /?a of"},
+		{"TRACE http://mirror.wick/", "Max-Forwards: 99999999999\r\n", "Max-Forwards: 4294967294\r\n"},
+		{"TRACE http://mirror.wick/", "Max-Forwards: 0\r\n", "used up"},
+	} {
+		_, _, body := readResponse(t, bufio.NewReader(send(t, proxy, c.line+" HTTP/1.1\r\nHost: x\r\n"+c.header+"\r\n")))
+		if !strings.Contains(body, c.want) {
+			t.Errorf("%s: got %q, want %q", c.line, body, c.want)
+		}
+	}
+}
+
+// RFC 9110, 7.8 and 15.2; RFC 9112, 6.1 and 9.3.
+func TestDoubtfulFramingEndsTheConnection(t *testing.T) {
+	proxy := start(t)
+	for _, request := range []string{
+		"GET http://hints.wick/ HTTP/1.0\r\nConnection: keep-alive\r\n\r\n",
+		"GET http://mirror.wick/ HTTP/1.0\r\nConnection: keep-alive, Upgrade\r\nUpgrade: websocket\r\n\r\n",
+		"POST http://mirror.wick/ HTTP/1.1\r\nHost: x\r\nContent-Length: 99\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+	} {
+		in := bufio.NewReader(send(t, proxy, request))
+		status, _, body := readResponse(t, in)
+		if _, err := in.ReadByte(); status != http.StatusOK || strings.Contains(body, "Upgrade") || !errors.Is(err, io.EOF) {
+			t.Errorf("%q: got %d %q, and then %v", request, status, body, err)
 		}
 	}
 }

@@ -63,13 +63,15 @@ func serveSOCKS(ctx context.Context, c *client, open Open) {
 		_ = c.SetReadDeadline(time.Time{})
 		stream, err = open(ctx, host, port)
 	}
-	_, _ = c.Write(replyFor(err).message()) // a dead client shows in the relay too
-	if err == nil {
-		relay.Join(c, stream)
+	if err != nil {
+		c.refuse(replyFor(err).message())
+		return
 	}
+	_, _ = c.Write(replySucceeded.message()) // a dead client shows in the relay too
+	relay.Join(c, stream)
 }
 
-func negotiate(c io.ReadWriter) error {
+func negotiate(c *client) error {
 	if _, err := readBytes(c, 1); err != nil { // the version, already seen
 		return err
 	}
@@ -78,7 +80,7 @@ func negotiate(c io.ReadWriter) error {
 		return err
 	}
 	if !slices.Contains(methods, methodNoAuth) {
-		_, _ = c.Write([]byte{socksVersion, methodNone})
+		c.refuse([]byte{socksVersion, methodNone})
 		return errNoMethod
 	}
 	_, err = c.Write([]byte{socksVersion, methodNoAuth})
@@ -140,8 +142,6 @@ func readCounted(r io.Reader) ([]byte, error) {
 
 func replyFor(err error) socksReply {
 	switch {
-	case err == nil:
-		return replySucceeded
 	case errors.Is(err, errCommand):
 		return replyBadCommand
 	case errors.Is(err, errAddressType):
