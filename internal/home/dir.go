@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+
+	"lanternwick.org/wick/internal/disk"
 )
 
 const (
@@ -66,7 +68,7 @@ func Create(path string, config Config) (*Dir, error) {
 	if _, err := parseConfig(configFile, text); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := disk.MakeDir(path); err != nil {
 		return nil, err
 	}
 	if entries, err := os.ReadDir(path); err == nil && len(entries) == 0 {
@@ -87,7 +89,7 @@ func Create(path string, config Config) (*Dir, error) {
 	if err := d.writeIdentity(); err != nil {
 		return nil, err
 	}
-	return d, syncDir(filepath.Dir(path))
+	return d, disk.SyncDir(filepath.Dir(path)) // whoever made it may not have
 }
 
 func (d *Dir) writeIdentity() error {
@@ -164,11 +166,16 @@ func (d *Dir) lock() (unlock func(), err error) {
 	if err := lock.Lock(); err != nil {
 		return nil, fmt.Errorf("cannot change %s: %w", d.path, err)
 	}
-	for _, name := range []string{configFile, identityFile, stateFile, keysFile} {
+	d.RemoveLeftovers(configFile, identityFile, stateFile, keysFile)
+	return func() { _ = lock.Unlock() }, nil
+}
+
+// RemoveLeftovers removes the temporary files of killed writers. Nobody may be writing the named files.
+func (d *Dir) RemoveLeftovers(names ...string) {
+	for _, name := range names {
 		leftovers, _ := fs.Glob(os.DirFS(d.path), temporaryPattern(name)) // the pattern is well formed
 		for _, leftover := range leftovers {
 			_ = os.Remove(d.Path(leftover)) // the next writer tries again
 		}
 	}
-	return func() { _ = lock.Unlock() }, nil
 }

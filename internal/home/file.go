@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"lanternwick.org/wick/internal/disk"
 )
 
 // WriteFile replaces the file at path, readable by its owner only. A crash leaves the
@@ -42,7 +44,7 @@ func write(path string, data []byte, install func(from, to string) error) error 
 		_ = os.Remove(temporary.Name()) // the first error is the one to report
 		return fmt.Errorf("cannot write %s, which is unchanged: %w", path, err)
 	}
-	return syncDir(dir)
+	return disk.SyncDir(dir)
 }
 
 func temporaryPattern(path string) string { return "." + filepath.Base(path) + ".new*" }

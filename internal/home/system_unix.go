@@ -3,19 +3,10 @@
 package home
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"syscall"
 )
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
 
 // checkOwner stops root from leaving files that the router's own user could not read.
 func checkOwner(path string) error {

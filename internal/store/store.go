@@ -13,23 +13,28 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/route"
 )
 
-// disk is the part of *os.File that a store uses.
-type disk interface {
+// medium is what a store needs of a file.
+type medium interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
 	Sync() error
+	DropCache()
 }
+
+type osFile struct{ *os.File }
+
+func (f osFile) DropCache() { disk.DropCache(f.File) }
 
 // File is a route.Archive on disk. Its own goroutine does all writing.
 type File struct {
-	disk    disk
+	disk    medium
 	durable func()
 	work    chan struct{}
 	closing chan struct{}
@@ -57,11 +62,11 @@ func Open(path string, durable func()) (*File, error) {
 	}
 	info, err := file.Stat()
 	if err == nil {
-		err = syncDirectory(filepath.Dir(path))
+		err = disk.SyncDir(filepath.Dir(path))
 	}
 	var f *File
 	if err == nil {
-		f, err = open(file, info.Size(), durable)
+		f, err = open(osFile{file}, info.Size(), durable)
 	}
 	if err != nil {
 		file.Close()
@@ -70,19 +75,15 @@ func Open(path string, durable func()) (*File, error) {
 	return f, nil
 }
 
-func syncDirectory(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil // directories cannot be synced there, and need not be
+func open(d medium, size int64, durable func()) (*File, error) {
+	// After a crash of the process alone, the file may show records that are not
+	// durable yet, or whose fsync failed, and the table acknowledges all that it loads.
+	if size > 0 {
+		if err := d.Sync(); err != nil {
+			return nil, err
+		}
+		d.DropCache()
 	}
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
-}
-
-func open(d disk, size int64, durable func()) (*File, error) {
 	found := make([]byte, len(header()))
 	if _, err := d.ReadAt(found, 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -90,13 +91,6 @@ func open(d disk, size int64, durable func()) (*File, error) {
 	whole, err := checkHeader(found, size)
 	if err != nil {
 		return nil, err
-	}
-	// After a crash of the process alone, the file may show records that are
-	// not durable yet, and the table will acknowledge all that it loads.
-	if whole {
-		if err := d.Sync(); err != nil {
-			return nil, err
-		}
 	}
 	f := &File{
 		disk: d, durable: durable, end: cellsIn(size),

@@ -77,6 +77,8 @@ func (d *flakyDisk) Sync() error {
 	return d.syncErr
 }
 
+func (d *flakyDisk) DropCache() { d.change(func() { d.cached = slices.Clone(d.synced) }) }
+
 func (d *flakyDisk) change(do func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -147,7 +149,7 @@ func durableKeys(f *File) (keys []int) {
 
 // lostToPowerCuts rewrites a few keys without end, cuts the power again and
 // again, and counts the acknowledged records that are missing afterwards.
-func lostToPowerCuts(t *testing.T, seed uint64, wrap func(*flakyDisk) disk) (lost int) {
+func lostToPowerCuts(t *testing.T, seed uint64, wrap func(*flakyDisk) medium) (lost int) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	d, acknowledged, version := &flakyDisk{}, map[int]uint64{}, uint64(0)
 	for range 8 {
@@ -188,7 +190,7 @@ func lostToPowerCuts(t *testing.T, seed uint64, wrap func(*flakyDisk) disk) (los
 func TestPowerLossKeepsEveryAcknowledgedRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for seed := range uint64(100) {
-			if lost := lostToPowerCuts(t, seed, func(d *flakyDisk) disk { return d }); lost > 0 {
+			if lost := lostToPowerCuts(t, seed, func(d *flakyDisk) medium { return d }); lost > 0 {
 				t.Errorf("seed %d: %d records were lost", seed, lost)
 			}
 		}
@@ -201,7 +203,7 @@ func (neverSyncs) Sync() error { return nil }
 
 func TestThePowerLossCheckCatchesAMissingSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if lostToPowerCuts(t, 1, func(d *flakyDisk) disk { return neverSyncs{d} }) == 0 {
+		if lostToPowerCuts(t, 1, func(d *flakyDisk) medium { return neverSyncs{d} }) == 0 {
 			t.Error("nothing was lost")
 		}
 	})
@@ -246,6 +248,22 @@ func TestAFailingDiskDelaysAcknowledgementsAndLosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARestartAfterAFailedSyncLoadsOnlyWhatIsDurable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &flakyDisk{}
+		f := mustOpen(t, d)
+		f.Put(0, record(0, 1))
+		time.Sleep(time.Second)
+		d.change(func() { d.syncErr = syscall.EIO })
+		f.Put(0, record(0, 2))
+		f.Close()
+		d.syncErr = nil
+		if got := load(mustOpen(t, d)); !maps.Equal(got, map[int]uint64{0: 1}) {
+			t.Errorf("it loads %v, and the disk holds only version 1", got)
+		}
+	})
 }
 
 func TestADamagedCellIsNoticedAndCostsOnlyItself(t *testing.T) {

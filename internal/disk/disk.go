@@ -1,0 +1,45 @@
+// Package disk holds the steps to durability that syncing a file leaves out.
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+)
+
+// SyncDir makes the names in a directory durable, where its file system has a way to.
+func SyncDir(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // it cannot sync a directory, and NTFS journals names
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	// Some network shares and memory sticks answer EINVAL.
+	if err := dir.Sync(); !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	return nil
+}
+
+// MakeDir makes a private directory, and any that are missing above it, durably.
+func MakeDir(path string) error { return makeDir(filepath.Clean(path), SyncDir) }
+
+func makeDir(path string, sync func(string) error) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := makeDir(parent, sync); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return sync(parent)
+}
