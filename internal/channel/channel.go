@@ -6,6 +6,7 @@ package channel
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/flynn/noise"
 
@@ -42,33 +43,33 @@ func NewKey(c *claim.Claim, serving claim.ServingKey) (Key, error) {
 	return Key{c.Hash(), noise.DHKey{Private: secret[:], Public: public[:]}}, err
 }
 
-// configure binds a handshake to one claim, so it fails with any other.
-func configure(claimHash claim.Hash, random io.Reader) noise.Config {
+// configure binds a handshake to one claim and one tag, so it fails with any other.
+func configure(claimHash claim.Hash, tag byte, random io.Reader) noise.Config {
 	return noise.Config{
 		CipherSuite: suite, Pattern: noise.HandshakeNK, Random: random,
-		Prologue: append([]byte("wick channel 1\x00"), claimHash[:]...),
+		Prologue: slices.Concat([]byte("wick channel 1\x00"), claimHash[:], []byte{tag}),
 	}
 }
 
-func begin(random io.Reader, to *claim.Claim, prefix, hello []byte) (*noise.HandshakeState, []byte, error) {
+func begin(random io.Reader, to *claim.Claim, tag byte, hello []byte) (*noise.HandshakeState, []byte, error) {
 	public, err := to.SessionKey()
 	if err != nil {
 		return nil, nil, err
 	}
-	config := configure(to.Hash(), random)
+	config := configure(to.Hash(), tag, random)
 	config.Initiator, config.PeerStatic = true, public[:]
 	handshake, err := noise.NewHandshakeState(config)
 	if err != nil {
 		return nil, nil, err
 	}
-	message, _, _, err := handshake.WriteMessage(prefix, hello)
+	message, _, _, err := handshake.WriteMessage([]byte{tag}, hello)
 	return handshake, message, err
 }
 
 // Dial sends a hello on end. The tag travels in the clear before it, for
 // whoever passes the hello on. The first record from Next is the reply.
 func Dial(end *flow.End, random io.Reader, to *claim.Claim, tag byte, hello []byte) (*Channel, error) {
-	handshake, record, err := begin(random, to, []byte{tag}, hello)
+	handshake, record, err := begin(random, to, tag, hello)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +79,7 @@ func Dial(end *flow.End, random io.Reader, to *claim.Claim, tag byte, hello []by
 
 // Seal returns a hello that expects no reply, as a record that Answer opens.
 func Seal(random io.Reader, to *claim.Claim, tag byte, hello []byte) ([]byte, error) {
-	_, record, err := begin(random, to, []byte{tag}, hello)
+	_, record, err := begin(random, to, tag, hello)
 	return record, err
 }
 
@@ -87,7 +88,7 @@ func Answer(end *flow.End, random io.Reader, key Key, record []byte) (c *Channel
 	if len(record) == 0 {
 		return nil, nil, errEmpty
 	}
-	config := configure(key.claim, random)
+	config := configure(key.claim, record[0], random)
 	config.StaticKeypair = key.pair
 	handshake, err := noise.NewHandshakeState(config)
 	if err != nil {
