@@ -35,17 +35,25 @@ func answer(query []byte, resolve func(string) (claim.Address, error)) []byte {
 		Questions: []dnsmessage.Question{question},
 	}
 	host := strings.TrimSuffix(strings.ToLower(question.Name.String()), ".")
-	if header.OpCode != 0 || question.Class != dnsmessage.ClassINET || !strings.Contains("."+host+".", claim.Suffix+".") {
+	switch {
+	case header.OpCode != 0:
+		reply.RCode, reply.Authoritative = dnsmessage.RCodeNotImplemented, false
+	case question.Class != dnsmessage.ClassINET || !strings.Contains("."+host+".", claim.Suffix+"."):
 		// A refusal sends the C library on to its next name server. A mesh name must never get there, not
 		// even with a search domain appended.
 		reply.RCode, reply.Authoritative = dnsmessage.RCodeRefused, false
-	} else if block, err := resolve(host); err != nil {
-		reply.RCode = dnsmessage.RCodeNameError
-	} else if question.Type == dnsmessage.TypeAAAA {
-		reply.Answers = []dnsmessage.Resource{{
-			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class, TTL: dnsTTL},
-			Body:   &dnsmessage.AAAAResource{AAAA: block.IP().As16()},
-		}}
+	case "."+host == claim.Suffix:
+		// It exists: a name error would tell a caching resolver that nothing under it does (RFC 8020).
+	default:
+		block, err := resolve(host)
+		if err != nil {
+			reply.RCode = dnsmessage.RCodeNameError
+		} else if question.Type == dnsmessage.TypeAAAA {
+			reply.Answers = []dnsmessage.Resource{{
+				Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class, TTL: dnsTTL},
+				Body:   &dnsmessage.AAAAResource{AAAA: block.IP().As16()},
+			}}
+		}
 	}
 	packed, _ := reply.Pack() // nil if the name cannot be sent back
 	return packed
