@@ -93,6 +93,7 @@ func Run(ctx context.Context, path string, options Options) error {
 		return err
 	}
 	defer unlock()
+	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile)
 	// Before the state is read: a command that changes it later must find us.
 	socket, err := control.ListenSocket(dir.Path(""))
 	if err != nil {
@@ -193,7 +194,7 @@ func (d *Daemon) startNode(configure func(*node.Config)) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.config = home.Config{Network: config.Network, UplinkMbit: config.UplinkMbit}
+	d.config = home.Config{Network: config.Network}
 	d.node, err = node.New(d.now(), settings)
 	if errors.Is(err, hide.ErrDamagedState) {
 		// Not ours to shrug off: every new guard is one more stranger who learns something.

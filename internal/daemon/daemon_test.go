@@ -288,6 +288,16 @@ func TestReloadAppliesWhatItCan(t *testing.T) {
 	}
 }
 
+func TestANewUplinkNeedsNoRestart(t *testing.T) {
+	owner, reader := pair(t, Options{})
+	owner.hold(0)
+	check(t, owner.configure("uplink_mbit = 7"))
+	eventually(t, "the friend learns it", func() (learned bool) {
+		reader.With(func(now time.Duration, n *node.Node) { learned = n.Tunnels().Info(now, 0).PeerUplinkKbit == 7000 })
+		return learned
+	})
+}
+
 func TestFirstHopsAreNeverWidened(t *testing.T) {
 	owner, reader := pair(t, Options{})
 	host := owner.hold(2)

@@ -38,6 +38,16 @@ func TestUnreadableFileStopsTheStartAndStays(t *testing.T) {
 	}
 }
 
+func TestTheStartClearsAwayHalfWrittenFiles(t *testing.T) {
+	dir := newDir(t)
+	leftover := dir.Path("." + hidingFile + ".new123")
+	check(t, os.WriteFile(leftover, []byte("old guards"), 0o600))
+	start(t, dir, Options{})
+	if _, err := os.Stat(leftover); err == nil {
+		t.Error("it is still there")
+	}
+}
+
 func TestStoredVolumeStaysAheadOfTheTrueOne(t *testing.T) {
 	v := volume{months: map[string]uint64{"1970-01": 1, "2026-10": 2, "2026-11": 3, "2026-12": 4}, month: "2027-01", limit: 1e9}
 	writes := 0

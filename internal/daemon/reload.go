@@ -41,6 +41,7 @@ func (d *Daemon) reload(starting bool) error {
 		d.config, d.state = config, state
 		d.applyFriends(now, state)
 		n.SetFirstHops(firstHops)
+		n.SetUplink(config.UplinkKbit())
 		d.applyBlocks(now, state, starting)
 		n.Tunnels().SetRateLimit(config.LimitBytesPerSecond())
 		d.volume.limit = config.MonthlyBytes()
@@ -63,9 +64,9 @@ func (d *Daemon) reload(starting bool) error {
 // applyFixed deals with the settings that may fail to change, and puts the old
 // value back into config where they do.
 func (d *Daemon) applyFixed(config *home.Config) (err error) {
-	if config.Network != d.config.Network || config.UplinkMbit != d.config.UplinkMbit {
-		err = errors.New("a new network or uplink_mbit takes effect when the router is started again")
-		config.Network, config.UplinkMbit = d.config.Network, d.config.UplinkMbit
+	if config.Network != d.config.Network {
+		err = errors.New("a new network takes effect when the router is started again")
+		config.Network = d.config.Network
 	}
 	if config.Listen != d.config.Listen && !d.boundTo(config.Listen) {
 		if bindErr := d.bind(config.Listen); bindErr != nil {

@@ -131,6 +131,12 @@ func (h *Hider) RouteChanged(a claim.Address) {
 	}
 }
 
+// SetUplink changes the configured uplink, on which the chance of a door depends.
+func (h *Hider) SetUplink(kbit int) {
+	h.UplinkKbit = kbit
+	h.survey.poke()
+}
+
 // LinksChanged tells the hider that a tunnel went up or down, or that the table caught up.
 func (h *Hider) LinksChanged() { h.survey.poke() }
 

@@ -263,6 +263,18 @@ func (n *Node) SetFirstHops(ids []tunnel.PeerID) {
 	n.hider.SetFirstHops(friends)
 }
 
+// SetUplink changes Config.UplinkKbit. Link costs follow within costsEvery.
+func (n *Node) SetUplink(kbit int) {
+	if kbit == n.uplinkKbit {
+		return
+	}
+	n.uplinkKbit = kbit
+	n.hider.SetUplink(kbit)
+	if tunnels := n.Tunnels(); tunnels != nil {
+		tunnels.SetUplink(kbit)
+	}
+}
+
 // SetTransit says whether this router carries anything for others. Turning it
 // off also breaks the flows that are open; its own resume.
 func (n *Node) SetTransit(now time.Duration, transit bool) {

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -82,13 +83,16 @@ type congestion struct {
 
 func newCongestion(now time.Duration, uplinkKbit int) congestion {
 	c := congestion{pacer: pacer{busyUntil: now}, step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
-	rate := defaultRate
-	if uplinkKbit > 0 {
-		c.hint = min(max(float64(uplinkKbit)*1000/8, minRate), maxRate)
-		c.resting, rate = c.hint, c.hint
-	}
-	c.setRate(rate, 0)
+	c.setUplink(uplinkKbit)
+	c.setRate(cmp.Or(c.hint, defaultRate), 0)
 	return c
+}
+
+func (c *congestion) setUplink(kbit int) {
+	if c.hint = 0; kbit > 0 {
+		c.hint = min(max(float64(kbit)*1000/8, minRate), maxRate)
+	}
+	c.resting = c.hint
 }
 
 func (c *congestion) setRate(rate float64, roundTrip time.Duration) {

@@ -26,8 +26,10 @@ func (p *peer) dialOnTick(now time.Duration) {
 		if !hopeless || now-p.lastDial >= slowDialInterval {
 			p.dial(now)
 		}
-	case p.leader && (now-s.began >= rekeyAfter || s.packets >= rekeyAfterPackets):
+	case p.leader && (now-s.began >= rekeyAfter || s.packets >= rekeyAfterPackets || s.uplinkKbit != p.endpoint.uplinkKbit()):
 		p.initiate(now, p.address, 0)
+	case s.uplinkKbit != p.endpoint.uplinkKbit():
+		p.sendHello(now, p.address, kindKnock, 0, nil)
 	}
 }
 

@@ -192,6 +192,14 @@ func (e *Endpoint) SetRateLimit(bytesPerSecond int) {
 	}
 }
 
+// SetUplink changes the configured uplink. Friends learn it from a new handshake.
+func (e *Endpoint) SetUplink(kbit int) {
+	e.config.UplinkKbit = kbit
+	for _, p := range e.peers {
+		p.congestion.setUplink(kbit)
+	}
+}
+
 // Info describes the tunnel to a friend. It is zero for an unknown id.
 func (e *Endpoint) Info(now time.Duration, id PeerID) Info {
 	if p := e.byID[id]; p != nil {

@@ -72,6 +72,7 @@ type session struct {
 	localIndex, remoteIndex uint32
 	sequence                uint64
 	theirs                  terms
+	uplinkKbit              uint32 // ours, as the friend was told
 	began                   time.Duration
 	packets                 int
 	confirmed               bool   // a packet has arrived under it
@@ -97,7 +98,11 @@ func (p *peer) ourTerms() terms {
 	for p.sessionByIndex(index) != nil {
 		index = e.newIndex(p.id)
 	}
-	return terms{index, uint32(min(max(e.config.UplinkKbit, 0), math.MaxInt32)), p.incarnation, p.sequence}
+	return terms{index, e.uplinkKbit(), p.incarnation, p.sequence}
+}
+
+func (e *Endpoint) uplinkKbit() uint32 {
+	return uint32(min(max(e.config.UplinkKbit, 0), math.MaxInt32))
 }
 
 // mayExchange bounds the public-key work that one friend can cause.
@@ -207,7 +212,8 @@ func (p *peer) receiveResponse(now time.Duration, from netip.AddrPort, h hello) 
 func newSession(now time.Duration, state *noise.HandshakeState, send, receive *noise.CipherState, ours, theirs terms) *session {
 	s := &session{
 		send: newAEAD(send.UnsafeKey()), receive: newAEAD(receive.UnsafeKey()),
-		localIndex: ours.index, remoteIndex: theirs.index, sequence: ours.sequence, theirs: theirs, began: now,
+		localIndex: ours.index, remoteIndex: theirs.index, sequence: ours.sequence, theirs: theirs,
+		uplinkKbit: ours.uplinkKbit, began: now,
 	}
 	if ours.sequence == 0 || ours.sequence != theirs.sequence {
 		s.sequence = binary.BigEndian.Uint64(state.ChannelBinding()) | 1

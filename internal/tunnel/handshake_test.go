@@ -35,6 +35,21 @@ func TestEitherSideMayDial(t *testing.T) {
 	})
 }
 
+func TestANewUplinkReachesTheFriend(t *testing.T) {
+	eachSeed(t, 8, func(t *testing.T, seed uint64) {
+		n, a, b := connect(t, seed, homeLine, 10)
+		since := a.info().Since
+		for _, kbit := range []int{5000, 0, 40000} {
+			a.SetUplink(kbit)
+			n.expect("the new uplink", 2*time.Second, func() bool { return b.info().PeerUplinkKbit == kbit })
+			exchange(n, a, b)
+		}
+		if a.info().Since != since {
+			t.Error("the tunnel went down")
+		}
+	})
+}
+
 func TestDiallingAtOnceOpensTwoNATs(t *testing.T) {
 	eachSeed(t, 32, func(t *testing.T, seed uint64) {
 		n, a, b := twoRouters(t, seed)
