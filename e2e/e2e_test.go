@@ -249,21 +249,26 @@ func (w *world) serveTCP(handle func(*net.TCPConn)) string {
 	return listener.Addr().String()
 }
 
-// forward returns a local address that leads to a port of host.
-func (w *world) forward(r *localmesh.Router, host, port string) string {
+// forwardPorts counts the ports tried for forwards.
+var forwardPorts atomic.Int64
+
+// forward returns a local address that leads to a port of host. It is below the range from which
+// systems give ports to sockets, so none is given this one between the command's check and the router's bind.
+func (w *world) forward(r *localmesh.Router, host, port string, flags ...string) string {
 	w.Helper()
+	const lowest, count = 10_000, 20_000
 	for {
-		free, err := net.Listen("tcp", "127.0.0.1:0")
-		w.check(err)
-		free.Close()
-		address := free.Addr().String()
-		_, err = r.Wick(w.ctx, "forward", "add", address, net.JoinHostPort(host, port))
-		if err == nil || !strings.Contains(err.Error(), "in use") {
-			w.check(err)
-			return address
+		address := fmt.Sprintf("127.0.0.1:%d", lowest+(int64(os.Getpid())*50+forwardPorts.Add(1))%count)
+		_, err := r.Wick(w.ctx, append([]string{"forward", "add", address, net.JoinHostPort(host, port)}, flags...)...)
+		if err != nil && strings.Contains(err.Error(), "choose another local port") {
+			continue
 		}
-		// Another program took the port in between.
-		_, _ = r.Wick(w.ctx, "forward", "remove", address)
+		w.check(err)
+		// A router that lost the port after all only says so, and the test would talk to a stranger.
+		if status, err := r.Status(w.ctx); err != nil || len(status.Problems) > 0 {
+			w.Fatal(err, status.Problems)
+		}
+		return address
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/control"
 	"lanternwick.org/wick/internal/localmesh"
@@ -117,12 +118,22 @@ func TestUDPService(t *testing.T) {
 	stream, err := reader.Dial(w.ctx, "udp", s.host, 7)
 	w.check(err)
 	defer stream.Close()
-	conn, got := control.Datagrams(stream), make([]byte, control.MaxDatagram)
-	for _, size := range []int{1, 0, 1400, 9000} {
-		_, err := conn.Write(s.document[:size])
+	conns, forward := []net.Conn{control.Datagrams(stream)}, w.forward(reader, s.host, "7", "--udp")
+	for range 2 {
+		conn, err := net.Dial("udp", forward)
 		w.check(err)
-		if n, err := conn.Read(got); err != nil || !bytes.Equal(got[:n], s.document[:size]) {
-			t.Fatalf("sent %d bytes, got %d, %v", size, n, err)
+		defer conn.Close()
+		w.check(conn.SetDeadline(time.Now().Add(repairPromise)))
+		conns = append(conns, conn)
+	}
+	got := make([]byte, control.MaxDatagram)
+	for _, size := range []int{1, 0, 1400, 9000} {
+		for _, conn := range conns {
+			_, err := conn.Write(s.document[:size])
+			w.check(err)
+			if n, err := conn.Read(got); err != nil || !bytes.Equal(got[:n], s.document[:size]) {
+				t.Fatalf("sent %d bytes, got %d, %v", size, n, err)
+			}
 		}
 	}
 }

@@ -2,12 +2,12 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/doctor"
 	"lanternwick.org/wick/internal/home"
 )
 
@@ -23,7 +23,7 @@ func forwardCommand(a *app) *cobra.Command {
 		Example: "wick forward list",
 		Args:    arguments(0, 0),
 		RunE: a.list(func(s *home.State) []string {
-			return collect(s.Forwards, func(f home.Forward) string { return fmt.Sprintf("%s\t%s:%d", f.Listen, f.Host, f.Port) })
+			return collect(s.Forwards, func(f home.Forward) string { return fmt.Sprintf("%s\t%s:%d", localEnd(f), f.Host, f.Port) })
 		}),
 	})
 }
@@ -43,72 +43,84 @@ func (a *app) list(rows func(*home.State) []string) func(*cobra.Command, []strin
 	}
 }
 
-// localAddress reads [HOST:]PORT. Only a host that is spelled out can be other than loopback.
-func localAddress(typed string) (string, error) {
-	address, err := home.CleanListen(strings.TrimPrefix(typed, ":"), "127.0.0.1")
-	if err == nil && strings.HasSuffix(address, ":0") {
+// localEnd names a forward in the form that parseLocalEnd reads.
+func localEnd(f home.Forward) string {
+	if f.UDP {
+		return f.Listen + "/udp"
+	}
+	return f.Listen
+}
+
+// parseLocalEnd reads [HOST:]PORT[/udp]. Only a host that is spelled out can be other than loopback.
+func parseLocalEnd(typed string, udp bool) (f home.Forward, err error) {
+	typed, marked := cutProtocol(typed)
+	f.UDP = udp || marked
+	f.Listen, err = home.CleanListen(strings.TrimPrefix(typed, ":"), "127.0.0.1")
+	if err == nil && strings.HasSuffix(f.Listen, ":0") {
 		_, err = parsePort("0")
 	}
-	return address, err
+	return f, err
 }
 
 func forwardAddCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "add LOCALPORT HOST:PORT",
-		Short:   "Forward a local TCP port",
-		Example: "wick forward add 2222 ada.wick:22",
+		Short:   "Forward a local port",
+		Example: "wick forward add 2222 ada.wick:22\nwick forward add 5353/udp ada.wick:53",
 		Args:    arguments(2, 3),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			listen, err := localAddress(args[0])
-			if err != nil {
+	}
+	udp := udpFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var marked bool
+		args[len(args)-1], marked = cutProtocol(args[len(args)-1])
+		f, err := parseLocalEnd(args[0], *udp || marked)
+		if err != nil {
+			return err
+		}
+		return a.change(cmd.Context(), func(s *home.State) error {
+			if f.Host, f.Port, err = resolveService(s, args[1:]); err != nil {
 				return err
 			}
-			return a.change(cmd.Context(), func(s *home.State) error {
-				host, port, err := resolveService(s, args[1:])
-				if err != nil {
-					return err
+			if !removeForward(s, f) {
+				if err := doctor.CanListen(f.Listen, f.UDP); err != nil {
+					return fmt.Errorf("%w: choose another local port", err)
 				}
-				if !removeForward(s, listen) {
-					probe, err := net.Listen("tcp", listen)
-					if err != nil {
-						return fmt.Errorf("%w: choose another local port", err)
-					}
-					probe.Close()
-				}
-				s.Forwards = append(s.Forwards, home.Forward{Listen: listen, Host: host, Port: port})
-				return nil
-			})
-		},
+			}
+			s.Forwards = append(s.Forwards, f)
+			return nil
+		})
 	}
+	return cmd
 }
 
-func removeForward(s *home.State, listen string) (found bool) {
+// removeForward removes the forward with the same local end as f.
+func removeForward(s *home.State, f home.Forward) (found bool) {
 	before := len(s.Forwards)
-	s.Forwards = slices.DeleteFunc(s.Forwards, func(f home.Forward) bool { return f.Listen == listen })
+	s.Forwards = slices.DeleteFunc(s.Forwards, func(other home.Forward) bool { return localEnd(other) == localEnd(f) })
 	return len(s.Forwards) < before
 }
 
 func forwardRemoveCommand(a *app) *cobra.Command {
-	forwarded := func(s *home.State) []string {
-		return collect(s.Forwards, func(f home.Forward) string { return f.Listen })
-	}
-	return &cobra.Command{
+	forwarded := func(s *home.State) []string { return collect(s.Forwards, localEnd) }
+	cmd := &cobra.Command{
 		Use:               "remove LOCALPORT",
 		Short:             "Stop forwarding a port",
 		Example:           "wick forward remove 2222",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, forwarded),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			listen, err := localAddress(args[0])
-			if err != nil {
-				return err
-			}
-			return a.change(cmd.Context(), func(s *home.State) error {
-				if !removeForward(s, listen) {
-					return fmt.Errorf("%s is not forwarded; these are: %s", listen, orElse(forwarded(s), "none"))
-				}
-				return nil
-			})
-		},
 	}
+	udp := udpFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		f, err := parseLocalEnd(args[0], *udp)
+		if err != nil {
+			return err
+		}
+		return a.change(cmd.Context(), func(s *home.State) error {
+			if !removeForward(s, f) {
+				return fmt.Errorf("%s is not forwarded; these are: %s", localEnd(f), orElse(forwarded(s), "none"))
+			}
+			return nil
+		})
+	}
+	return cmd
 }

@@ -112,7 +112,7 @@ func within(path, folder string) bool {
 }
 
 func serveCommand(a *app) *cobra.Command {
-	var udp bool
+	var udp *bool
 	cmd := &cobra.Command{
 		Use:   "serve NAME PORT TARGET",
 		Short: "Publish a program or a folder on a block's port",
@@ -122,7 +122,7 @@ func serveCommand(a *app) *cobra.Command {
 		Args:              arguments(3, 3),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			service, err := a.parseService(args[1], args[2], udp)
+			service, err := a.parseService(args[1], args[2], *udp)
 			if err != nil {
 				return err
 			}
@@ -140,7 +140,7 @@ func serveCommand(a *app) *cobra.Command {
 			return err
 		},
 	}
-	cmd.Flags().BoolVar(&udp, "udp", false, "UDP instead of TCP")
+	udp = udpFlag(cmd)
 	return cmd
 }
 
@@ -177,9 +177,15 @@ func parsePort(typed string) (uint16, error) {
 	return uint16(port), nil
 }
 
-// parseProtocolPort also reads 53/udp, the form in which wick prints ports.
+func udpFlag(cmd *cobra.Command) *bool { return cmd.Flags().Bool("udp", false, "UDP instead of TCP") }
+
+// cutProtocol reads the end of 53/udp, the form in which wick prints ports.
+func cutProtocol(typed string) (rest string, udp bool) {
+	return strings.CutSuffix(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(typed)), "/tcp"), "/udp")
+}
+
 func parseProtocolPort(typed string, udp bool) (uint16, bool, error) {
-	number, marked := strings.CutSuffix(strings.TrimSuffix(strings.ToLower(typed), "/tcp"), "/udp")
+	number, marked := cutProtocol(typed)
 	port, err := parsePort(number)
 	return port, udp || marked, err
 }
@@ -198,7 +204,7 @@ func (a *app) changeBlock(ctx context.Context, typed string, change func(*home.B
 }
 
 func unserveCommand(a *app) *cobra.Command {
-	var udp bool
+	var udp *bool
 	cmd := &cobra.Command{
 		Use:               "unserve NAME PORT",
 		Short:             "Stop publishing a port",
@@ -206,7 +212,7 @@ func unserveCommand(a *app) *cobra.Command {
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			port, udp, err := parseProtocolPort(args[1], udp)
+			port, udp, err := parseProtocolPort(args[1], *udp)
 			if err != nil {
 				return err
 			}
@@ -218,6 +224,6 @@ func unserveCommand(a *app) *cobra.Command {
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&udp, "udp", false, "UDP instead of TCP")
+	udp = udpFlag(cmd)
 	return cmd
 }

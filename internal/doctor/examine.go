@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -67,26 +68,36 @@ func writeFailure(path string, err error) Finding {
 
 func whyNotRunning(config home.Config) []Finding {
 	findings := []Finding{{Router, true, "The router is not running.", "Start it with \"wick run\"."}}
-	if socket, err := net.ListenPacket("udp", config.Listen); err != nil {
+	if err := CanListen(config.Listen, true); err != nil {
 		findings = append(findings, Finding{
 			Router, true, fmt.Sprintf("Its port for friends cannot be opened: %v.", err),
 			"Stop the program that has it, or run \"wick set listen :PORT\" and give friends your new card.",
 		})
-	} else {
-		socket.Close()
 	}
 	if config.Proxy == "" {
 		return findings
 	}
-	if socket, err := net.Listen("tcp", config.Proxy); err != nil {
+	if err := CanListen(config.Proxy, false); err != nil {
 		findings = append(findings, Finding{
 			Router, true, fmt.Sprintf("Its proxy port cannot be opened: %v.", err),
 			"Stop the program that has it, or run \"wick set proxy 127.0.0.1:PORT\".",
 		})
-	} else {
-		socket.Close()
 	}
 	return findings
+}
+
+// CanListen checks that a local TCP or UDP port is free.
+func CanListen(address string, udp bool) (err error) {
+	var socket io.Closer
+	if udp {
+		socket, err = net.ListenPacket("udp", address)
+	} else {
+		socket, err = net.Listen("tcp", address)
+	}
+	if err != nil {
+		return err
+	}
+	return socket.Close()
 }
 
 func checkSettings(config home.Config, state *home.State) (findings []Finding) {

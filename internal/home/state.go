@@ -29,11 +29,12 @@ type Friend struct {
 	Addresses []string      `json:"addresses,omitempty"` // HOST:PORT, where HOST may be a DNS name
 }
 
-// A Forward passes TCP connections from a local address to a service in the mesh.
+// A Forward passes TCP connections or UDP datagrams from a local address to a service in the mesh.
 type Forward struct {
 	Listen string `json:"listen"`
 	Host   string `json:"host"` // a block's full host name, never a nickname
 	Port   uint16 `json:"port"`
+	UDP    bool   `json:"udp,omitempty"`
 }
 
 // A Nickname lets NAME.wick stand for a block's host name on this router.

@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/conversation"
 )
 
 // Every member has the same addresses, in the block whose hash is zero: nobody can hold that one.
@@ -46,7 +47,7 @@ type Interface struct {
 	router  Router
 	resolve func(host string) (claim.Address, error)
 	tcp     tcpPairs
-	udp     udpFlows
+	udp     conversation.Table[ends]
 	pings   chan struct{} // a semaphore
 	workers sync.WaitGroup
 }
@@ -59,7 +60,7 @@ func Open(name string, router Router, resolve func(host string) (claim.Address, 
 	}
 	return &Interface{
 		device: device, router: router, resolve: resolve, pings: make(chan struct{}, maxPings),
-		tcp: tcpPairs{sides: map[ends]*side{}}, udp: udpFlows{byEnds: map[ends]*udpFlow{}},
+		tcp: tcpPairs{sides: map[ends]*side{}},
 	}, nil
 }
 
@@ -68,6 +69,7 @@ func (i *Interface) Serve(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer i.device.Close()
 	defer i.workers.Wait()
+	defer i.udp.Wait()
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = i.device.SetReadDeadline(time.Now().Add(lastWords)) })
 	buffer := make([]byte, mtu)

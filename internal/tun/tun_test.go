@@ -22,6 +22,7 @@ import (
 
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/conversation"
 	"lanternwick.org/wick/internal/relay"
 )
 
@@ -217,7 +218,7 @@ func TestFailuresReachTheProgram(t *testing.T) {
 func TestUDPKeepsDatagramsWholeOverMoreFlowsThanFit(t *testing.T) {
 	start(t)
 	got := make([]byte, mtu)
-	for flow := range maxUDPFlows + 10 {
+	for flow := range conversation.Limit + 10 {
 		conn := dial(t, "udp", held.IP(), echoPort)
 		for _, size := range []int{flow, 0, maxDatagram - flow} {
 			sent := random(size)
@@ -259,6 +260,8 @@ func TestResolver(t *testing.T) {
 		{"b" + held.Host()[1:], "AAAA", "NXDOMAIN"},
 		{held.Host() + ".home.arpa", "AAAA", "NXDOMAIN"},
 		{"example.org", "AAAA", "REFUSED"},
+		{"wick.", "A", "NOERROR"},
+		{held.Host(), "+opcode=status", "NOTIMP"},
 	} {
 		if out := run(t, "dig", "@"+Resolver.String(), c.name, c.kind); !strings.Contains(out, c.want) {
 			t.Errorf("want %q in\n%s", c.want, out)
