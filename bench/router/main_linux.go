@@ -44,7 +44,7 @@ func main() {
 	flag.Float64Var(&o.hello, "hello", 1, "babeld's hello interval, in seconds")
 	flag.BoolVar(&o.offload, "offload", true, "let links pass runs of packets whole, as a network card does")
 	flag.Uint64Var(&o.seed, "seed", 1, "picks the graph, the probes and the failures")
-	flag.DurationVar(&o.settle, "settle", 30*time.Second, "the pause between the cold start and measuring idle cost")
+	flag.DurationVar(&o.settle, "settle", 60*time.Second, "the pause between the cold start and measuring idle cost")
 	flag.DurationVar(&o.idle, "idle", 30*time.Second, "how long idle cost is measured")
 	flag.DurationVar(&o.limit, "limit", 150*time.Second, "the longest wait for anything")
 	flag.Usage = func() {
