@@ -137,3 +137,18 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
+
+func FuzzAddress(f *testing.F) {
+	f.Add(" Example.ORG:07465 ")
+	f.Add("[::ffff:192.0.2.1]:1")
+	f.Fuzz(func(t *testing.T, typed string) {
+		clean, err := CleanAddress(typed)
+		if err != nil {
+			return
+		}
+		text, _ := Card{Network: "a", Addresses: []string{clean}}.Encode()
+		if got, err := Parse(text); err != nil || got.Addresses[0] != clean {
+			t.Errorf("%q came off a card as %q, %v", clean, got.Addresses, err)
+		}
+	})
+}

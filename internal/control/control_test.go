@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -198,6 +199,21 @@ func FuzzRequest(f *testing.F) {
 		}
 		if _, err := io.ReadAll(conn); err == nil && !bytes.Contains(sent, []byte{0, 0}) {
 			t.Fatal("a stream ended without its end mark")
+		}
+	})
+}
+
+func FuzzDatagrams(f *testing.F) {
+	f.Add([]byte("\x00\x02hi\x00\x00\xff\xffcut"))
+	f.Fuzz(func(t *testing.T, sent []byte) {
+		conn := &datagramConn{in: bufio.NewReaderSize(bytes.NewReader(sent), 2+MaxDatagram)}
+		var framed []byte
+		datagram := make([]byte, MaxDatagram)
+		for n, err := conn.Read(datagram); err == nil; n, err = conn.Read(datagram) {
+			framed = append(binary.BigEndian.AppendUint16(framed, uint16(n)), datagram[:n]...)
+		}
+		if !bytes.HasPrefix(sent, framed) {
+			t.Errorf("read %q", framed)
 		}
 	})
 }

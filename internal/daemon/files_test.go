@@ -102,3 +102,18 @@ func FuzzRepeatable(f *testing.F) {
 		}
 	})
 }
+
+func FuzzStoredCounts(f *testing.F) {
+	f.Add([]byte(`{"version":1,"value":{"2026-12":481,"":1,"x":2,"y":3,"z":18446744073709551615}}`))
+	f.Add([]byte(`{"version":1,"value":null}`))
+	f.Add([]byte(`{"version":1,"value":-1}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		path := filepath.Join(t.TempDir(), "file")
+		check(t, os.WriteFile(path, content, 0o600))
+		_ = new(earlyMark).load(path)
+		v := volume{limit: 1e9}
+		if v.load(path) == nil && len(v.toStore(true)) > monthsKept {
+			t.Errorf("it keeps %v", v.months)
+		}
+	})
+}

@@ -171,3 +171,26 @@ func FuzzOrders(f *testing.F) {
 		}
 	})
 }
+
+// Anyone can be a door, so its answers are hostile input.
+func FuzzAnswers(f *testing.F) {
+	f.Add(fixed.Append(nil, &legAnswer{RadiusMs: 1<<16 - 1}), fixed.Append(nil, &legAnswer{Spoiled: true}))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		h, _ := alone(nil)
+		near, far := h.Flows.Pipe()
+		ours, _ := channel.Dial(near, h.Source, &current, tagLeg, nil)
+		key, _ := channel.NewKey(&current, serving)
+		hello, _ := far.ReadRecord()
+		door, _, _ := channel.Answer(far, h.Source, key, hello)
+		l := h.newLine(address, true)
+		l.leg = &leg{channel: ours}
+		near.Watch(&l.task)
+		for _, record := range [][]byte{first, second} {
+			door.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))
+			h.pass(time.Second)
+			if l.radius < 0 || l.radius > maxRadius {
+				t.Errorf("the door makes us wait %v", l.radius)
+			}
+		}
+	})
+}

@@ -207,3 +207,24 @@ func FuzzState(f *testing.F) {
 		}
 	})
 }
+
+func FuzzKeyFiles(f *testing.F) {
+	f.Add(must(os.ReadFile("testdata/v1/" + identityFile)))
+	f.Add(must(os.ReadFile("testdata/v1/" + keysFile)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		d := &Dir{path: t.TempDir()}
+		if err := errors.Join(os.WriteFile(d.Path(identityFile), data, 0o600), os.WriteFile(d.Path(keysFile), data, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if opened, err := Open(d.path); err == nil && opened.Secret() == [32]byte{} {
+			t.Error("a router has no secret")
+		}
+		if ring, err := d.Keyring(); err == nil {
+			for _, key := range ring.Keys {
+				if key.Verify(claim.Network{}) == nil && key.Address() != claim.BlockKey(key.Key).Address(claim.Network{}) {
+					t.Errorf("%q passes for another block's key", key.Name)
+				}
+			}
+		}
+	})
+}

@@ -247,6 +247,31 @@ func FuzzHolder(f *testing.F) {
 	})
 }
 
+// A block's holder is a stranger too.
+func FuzzReader(f *testing.F) {
+	f.Add(fixed.Append(nil, &reply{}), []byte{recordData, 1}, fixed.Append([]byte{recordAck}, &ack{Received: 1, Consumed: 9}))
+	f.Add(fixed.Append(nil, &reply{Received: 1 << 63}), []byte{recordEnd}, []byte{recordData, 1})
+	f.Add(fixed.Append(nil, &reply{Outcome: outcomeElsewhere}), []byte{}, []byte{recordReset})
+	f.Fuzz(func(t *testing.T, answer, first, second []byte) {
+		r := newRig()
+		stream, client := r.reader.Dial(claim.Address{}, Service{}, []byte("early")), side{out: []byte("request")}
+		r.loop.Run()
+		end := r.paths[0].near
+		record, _ := end.ReadRecord()
+		c, _, _ := channel.Answer(end, r.server.Source, r.holder.Key, record)
+		for _, record := range [][]byte{answer, first, second} {
+			c.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))
+			r.loop.Run()
+			client.work(stream)
+		}
+		stream.Abort()
+		r.loop.Advance(2 * patience)
+		if r.loop.Run(); r.reader.Len() != 0 || r.reader.buffered != 0 || len(client.in) > len(first)+len(second) {
+			t.Error("streams or bytes are left over, or were made up")
+		}
+	})
+}
+
 // otherHolder makes the rig's flows lead to a second holder, until undone.
 func (r *rig) otherHolder() (undo func()) {
 	server, holder := r.server, r.holder
