@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -62,14 +63,18 @@ func hostileCommand() *cobra.Command {
 }
 
 func runTrials(cmd *cobra.Command, w *workload.Workload, o sim.Options, misdeeds []hostile.Misdeed, suspects []int, size int) error {
-	const row = "%-17v %7v %9v %7v %6v %6v %6v %6v %7v %9v %9v %6v %6v %6v\n"
+	const row = "%-17v %7v %9v %7v %6v %6v %6v %6v %7v %9v %8v %9v %6v %6v %6v %10v\n"
 	out, broken := cmd.OutOrStdout(), false
-	fmt.Fprintf(out, row, "misdeed", "hostile", "acts", "fetches", "failed", "p50 ms", "p99 ms", "stolen", "loop ms", "updates", "queue KiB", "flows", "claims", "doors")
+	fmt.Fprintf(out, row, "misdeed", "hostile", "acts", "fetches", "failed", "p50 ms", "p99 ms", "stolen", "loop ms",
+		"updates", "verified", "queue KiB", "flows", "claims", "doors", "KiB/router")
 	for _, misdeed := range misdeeds {
-		t, err := sim.New(w, o).Try(cmd.Context(), misdeed, suspects, size)
+		mesh := sim.New(w, o)
+		t, err := mesh.Try(cmd.Context(), misdeed, suspects, size)
 		if err != nil {
 			return err
 		}
+		runtime.GC()
+		heapEach := liveHeap() / uint64(len(mesh.Routers()))
 		wait := func(share float64) any {
 			if wait := t.Wait(share); wait != record.Never {
 				return wait
@@ -79,7 +84,7 @@ func runTrials(cmd *cobra.Command, w *workload.Workload, o sim.Options, misdeeds
 		stolen := t.Misdelivered + t.Replayed + t.Dispossessed
 		broken = broken || stolen > 0 || t.LongestLoop > workload.RepairLimit.Duration()
 		fmt.Fprintf(out, row, misdeed, t.Hostile, t.Acts, t.Fetches, t.Failed, wait(0.5), wait(0.99), stolen,
-			int(t.LongestLoop/time.Millisecond), t.Updates, t.QueuedBytes>>10, t.FlowPorts, t.Claims, t.Doors)
+			int(t.LongestLoop/time.Millisecond), t.Updates, t.Verified, t.QueuedBytes>>10, t.FlowPorts, t.Claims, t.Doors, heapEach>>10)
 	}
 	if broken {
 		return errors.New("a promise was broken: see the columns stolen and loop")

@@ -172,21 +172,26 @@ func startProfile(path string) (stop func(), err error) {
 	}, pprof.StartCPUProfile(file)
 }
 
+// liveHeap returns the bytes that the last garbage collection kept.
+func liveHeap() uint64 {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	return heap[0].Value.Uint64()
+}
+
 // showSimProgress prints a line for each so many seconds, with the peaks among them.
 func showSimProgress(to io.Writer, every int) func(sim.Progress) {
 	began, seconds := time.Now(), 0
 	var updates int64
 	var unrouted, queued int
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	fmt.Fprintln(to, "   time    wall  heap MiB  updates/s  unrouted   fetched  failed  doors  claims  queue KiB")
 	return func(p sim.Progress) {
 		updates, unrouted, queued = updates+p.Updates, max(unrouted, p.Unrouted), max(queued, p.QueuedBytes)
 		if seconds++; seconds < every {
 			return
 		}
-		metrics.Read(heap)
 		fmt.Fprintf(to, "%6ds %6.0fs %9d %10d %9d %9d %7d %6d %7d %10d\n", p.At/1000, time.Since(began).Seconds(),
-			heap[0].Value.Uint64()>>20, updates/int64(every), unrouted, p.Fetched, p.Failed, p.Doors, p.Claims, queued>>10)
+			liveHeap()>>20, updates/int64(every), unrouted, p.Fetched, p.Failed, p.Doors, p.Claims, queued>>10)
 		seconds, updates, unrouted, queued = 0, 0, 0, 0
 	}
 }

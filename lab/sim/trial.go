@@ -34,6 +34,7 @@ type Trial struct {
 	Dispossessed int
 	LongestLoop  time.Duration // among honest routers
 	Updates      int64         // sent by honest routers
+	Verified     uint64        // records checked by the honest router that checked the most
 	Largest                    // among honest routers, at any second
 }
 
@@ -140,13 +141,15 @@ func (t *Trial) judgeFetches(s *Sim, history *workload.History, fetches []worklo
 }
 
 func (t *Trial) judgeRouters(s *Sim, history *workload.History) {
+	followed := s.Followed()
 	genuine, end := map[claim.Claim]bool{}, s.millis(s.Now())
 	for _, r := range s.running() {
 		if r.misconduct != nil {
 			t.Acts += r.hostile.Acts()
 			continue
 		}
-		for _, block := range s.Followed() {
+		t.Verified = max(t.Verified, r.node.Table().Stats().Verified)
+		for _, block := range followed {
 			c, ok := r.node.Table().Claim(s.Address(block))
 			genuine[c] = genuine[c] || ok && c.Verify(s.Network)
 			if !genuine[c] && (ok || history.Reachable(block, r.Number, max(0, end-workload.AgreementLimit), end)) {
