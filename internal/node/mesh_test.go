@@ -23,6 +23,7 @@ const (
 	networkName = "test"
 	linkDelay   = 10 * time.Millisecond
 	byteTime    = 400 * time.Nanosecond // 20 Mbit/s
+	socketRoom  = 200                   // datagrams
 )
 
 var (
@@ -49,6 +50,8 @@ type router struct {
 	held    []hide.Holding
 	skew    int64
 	adjust  func(*node.Config)
+	paused  bool
+	unread  []func() // datagrams that wait in a paused router's socket
 
 	busy     map[int]time.Duration
 	buffer   [tunnel.MaxDatagram]byte
@@ -121,12 +124,20 @@ func (r *router) start() {
 }
 
 func (r *router) kill() {
-	r.node = nil
+	r.node, r.paused, r.unread = nil, false, nil
 	r.archive.Crash()
 }
 
+func (r *router) resume() {
+	for _, receive := range r.unread {
+		receive()
+	}
+	r.paused, r.unread = false, nil
+	r.flush()
+}
+
 func (r *router) flush() {
-	if now := r.m.loop.Now(); r.node != nil {
+	if now := r.m.loop.Now(); r.node != nil && !r.paused {
 		r.node.Flush(now)
 		r.m.loop.At(&r.alarm, max(r.node.Deadline(), now+100*time.Microsecond))
 	}
@@ -141,10 +152,14 @@ func (r *router) Send(to netip.AddrPort, datagram []byte) {
 	}
 	datagram = slices.Clone(datagram)
 	r.busy[peer.number] = max(r.busy[peer.number], m.loop.Now()) + time.Duration(len(datagram))*byteTime
+	receive := func() { peer.node.Receive(m.loop.Now(), address(r.number), datagram) }
 	m.loop.At(&sched.Task{Run: func() {
-		if peer.node != nil {
-			peer.node.Receive(m.loop.Now(), address(r.number), datagram)
+		switch {
+		case peer.node != nil && !peer.paused:
+			receive()
 			peer.flush()
+		case peer.paused && len(peer.unread) < socketRoom:
+			peer.unread = append(peer.unread, receive)
 		}
 	}}, r.busy[peer.number]+linkDelay)
 }
