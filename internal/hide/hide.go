@@ -86,9 +86,8 @@ type Config struct {
 // Hider plays all of a router's parts in hiding owners: door, herald, guard and owner.
 type Hider struct {
 	Config
-	rand  *rand.Rand
-	work  *sched.Gate
-	runID [8]byte // tells this run's legs from those before a restart
+	rand *rand.Rand
+	work *sched.Gate
 
 	survey   survey
 	door     door
@@ -106,7 +105,6 @@ func New(config Config) (*Hider, error) {
 		Config: config, rand: rand.New(config.Source), work: sched.NewGate(config.Loop, workGap, workBurst),
 		awaiting: map[claim.Address][]*sched.Task{},
 	}
-	h.fill(h.runID[:])
 	h.survey.init(h)
 	h.herald.init(h)
 	h.guards.h = h

@@ -57,8 +57,9 @@ type line struct {
 	h     *Hider
 	door  claim.Address
 	guest id
-	first bool // the line starts at the owner, or at a router that might be one
-	extra bool // it is there to widen another line, so it should take another path
+	runID [8]byte // tells its legs from an earlier line's; a shared one would link a router's lines
+	first bool    // the line starts at the owner, or at a router that might be one
+	extra bool    // it is there to widen another line, so it should take another path
 
 	leg          *leg
 	ready        bool          // the door has answered on leg
@@ -98,6 +99,7 @@ type pending struct {
 func (h *Hider) newLine(door claim.Address, first bool, context ...[]byte) *line {
 	guest := claim.Derive(h.Secret, "wick guest 1", append(context, door[:])...)
 	l := &line{h: h, door: door, guest: id(guest[:]), first: first, since: h.now(), cargo: map[id]*cargo{}, held: map[id]bool{}}
+	h.fill(l.runID[:])
 	l.task.Run = l.run
 	h.Loop.Wake(&l.task)
 	return l
@@ -261,7 +263,7 @@ func (l *line) dial() {
 	}
 	end := h.openDoor(l.door, options)
 	l.count++
-	hello := legHello{Guest: l.guest, Run: h.runID, Count: l.count}
+	hello := legHello{Guest: l.guest, Run: l.runID, Count: l.count}
 	h.fill(hello.Mask[:])
 	c, err := channel.Dial(end, h.Source, &to, tagLeg, fixed.Append(nil, &hello))
 	if err != nil {
