@@ -19,6 +19,8 @@ const (
 	maxLines        = 5
 	// narrowAfter is the calm after which the newest extra line is closed.
 	narrowAfter = time.Minute
+
+	troubleGap = time.Second
 )
 
 // guarded is the guard's half of a tether: lines to its herald. No two tethers
@@ -27,6 +29,7 @@ type guarded struct {
 	cargo     cargo
 	lines     []*line
 	widenings sched.Budget
+	troubles  sched.Budget
 	narrowing *sched.Task
 }
 
@@ -36,17 +39,20 @@ func (t *tether) guard(herald claim.Address, sealed sealedHandOver, fresh bool) 
 	name := claim.Derive(g.d.h.Secret, "wick tether 1", g.name[:], t.id[:])
 	t.guarded = &guarded{cargo: cargo{
 		id: id(name[:]), herald: herald,
-		seal:    func() (sealedHandOver, bool) { return sealed, true },
-		deliver: t.passToGuest,
-		troubled: func() {
-			if g.leg != nil {
-				sendPadded(g.leg.channel, &legAnswer{Troubled: t.id})
-			}
-		},
+		seal:     func() (sealedHandOver, bool) { return sealed, true },
+		deliver:  t.passToGuest,
+		troubled: t.passOnTrouble,
 	}}
 	t.addLine()
 	if h := t.guest.d.h; fresh {
 		t.guarded.lines[0].landAt = h.now() + h.survey.handOverTime()
+	}
+}
+
+// passOnTrouble is rationed, since a herald can cause it at will.
+func (t *tether) passOnTrouble() {
+	if l := t.guest.leg; l != nil && l.channel.End.Room() > flow.MaxRecord && t.guarded.troubles.Take(t.guest.d.h.now(), troubleGap, 1) {
+		sendPadded(l.channel, &legAnswer{Troubled: t.id})
 	}
 }
 

@@ -138,6 +138,10 @@ func (v *visit) run() {
 		if v.guest == nil {
 			v.attach()
 		}
+		// Nothing bounds what closed legs hold. The guest's next one puts the rest again.
+		if v.next.Op == opPut && c.End.Closed() {
+			break
+		}
 		if v.next.Op == opPut && !h.work.Pass(&v.task) {
 			return
 		}

@@ -94,7 +94,7 @@ type Hider struct {
 	herald   herald
 	guards   guards
 	owner    owner
-	awaiting map[claim.Address][]*sched.Task // lines whose door has no route
+	awaiting map[claim.Address]map[id]*line // by guest name: lines whose door has no route
 	saving   sched.Task
 }
 
@@ -103,7 +103,7 @@ func New(config Config) (*Hider, error) {
 	config.Policy = config.Policy.withDefaults()
 	h := &Hider{
 		Config: config, rand: rand.New(config.Source), work: sched.NewGate(config.Loop, workGap, workBurst),
-		awaiting: map[claim.Address][]*sched.Task{},
+		awaiting: map[claim.Address]map[id]*line{},
 	}
 	h.survey.init(h)
 	h.herald.init(h)
@@ -121,10 +121,10 @@ func (h *Hider) RouteChanged(a claim.Address) {
 	h.survey.poke()
 	h.owner.routeChanged(a)
 	h.herald.routeChanged(a)
-	if tasks, ok := h.awaiting[a]; ok {
+	if lines, ok := h.awaiting[a]; ok {
 		delete(h.awaiting, a)
-		for _, t := range tasks {
-			h.Loop.Wake(t)
+		for _, name := range sortedIDs(lines) {
+			h.Loop.Wake(&lines[name].task)
 		}
 	}
 }

@@ -151,6 +151,9 @@ func (l *line) close() {
 	l.closed = true
 	l.hangUp()
 	l.h.Loop.At(&l.task, sched.Never)
+	if delete(l.h.awaiting[l.door], l.guest); len(l.h.awaiting[l.door]) == 0 {
+		delete(l.h.awaiting, l.door)
+	}
 }
 
 // abandon gives up the leg's path, for one that may avoid whoever spoils it.
@@ -237,8 +240,8 @@ func (l *line) run() {
 		alarm = l.dialAt
 	case l.asked != 0:
 		alarm = l.asked + answerWait
-	case l.ready && l.askAt > now:
-		alarm = l.askAt
+	case l.ready:
+		alarm = max(l.askAt, l.speakAt)
 	}
 	l.h.Loop.At(&l.task, alarm)
 }
@@ -247,10 +250,10 @@ func (l *line) dial() {
 	h := l.h
 	to, ok := h.doorClaim(l.door)
 	if !ok {
-		if !slices.Contains(h.awaiting[l.door], &l.task) {
-			h.awaiting[l.door] = append(h.awaiting[l.door], &l.task)
+		if h.awaiting[l.door] == nil {
+			h.awaiting[l.door] = map[id]*line{}
 		}
-		l.failures = 0
+		h.awaiting[l.door][l.guest], l.failures = l, 0
 		return
 	}
 	if !h.work.Pass(&l.task) {

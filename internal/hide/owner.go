@@ -153,6 +153,11 @@ func (o *owner) routeChanged(a claim.Address) {
 func (o *owner) review() (again bool) {
 	for _, b := range o.order {
 		again = b.review() || again
+		if b.Legs < 2 {
+			for _, t := range b.tethers {
+				t.lines[0].retrySealing()
+			}
+		}
 		if b.redraw != nil {
 			o.h.Loop.Wake(&b.task)
 		}

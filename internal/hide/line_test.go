@@ -1,0 +1,71 @@
+package hide
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/fixed"
+	"lanternwick.org/wick/internal/flow"
+)
+
+func TestADoorCannotTellThatTwoLinesShareARouter(t *testing.T) {
+	h, _ := alone(nil)
+	a, b := h.newLine(h.door.address, false, []byte{1}), h.newLine(h.door.address, false, []byte{2})
+	h.pass(time.Second)
+	if h.door.guests[a.guest].run == h.door.guests[b.guest].run {
+		t.Error("both hellos name the same run")
+	}
+}
+
+func TestABusyLegStillSendsItsFirstOrders(t *testing.T) {
+	h, _ := alone(nil)
+	l := h.newLine(h.door.address, true)
+	l.landAt = time.Second
+	l.add(&cargo{id: id{1}, herald: h.door.address, seal: func() (sealedHandOver, bool) { return sealedHandOver{}, true }})
+	h.pass(time.Second / 2)
+	for range busyBurst + 1 {
+		l.gauge()
+	}
+	if h.pass(time.Second); h.door.tethers != 1 {
+		t.Error("the tether was never put")
+	}
+}
+
+func TestDroppedTethersToUnknownDoorsLeaveNothing(t *testing.T) {
+	h, _ := alone(nil)
+	c := h.call(t, legHello{})
+	for _, op := range []byte{opPut, opDrop} {
+		for i := range byte(50) {
+			c.Send(fixed.Append(nil, &order{Op: op, Tether: id{i}, Herald: claim.Address{i % 5}}))
+		}
+		h.pass(time.Second)
+	}
+	if len(h.awaiting) != 0 {
+		t.Errorf("lines still wait for %d doors", len(h.awaiting))
+	}
+}
+
+func TestAHeraldCannotFloodAGuestWithTrouble(t *testing.T) {
+	h, _ := alone(nil)
+	c := h.call(t, legHello{}, fixed.Append(nil, &order{Op: opPut, Tether: id{1}, Herald: claim.Address{1}}))
+	guest := h.door.guests[id{}]
+	for range 10_000 {
+		guest.tethers[id{1}].guarded.cargo.troubled()
+	}
+	if passed := c.End.Buffered(); passed == 0 || passed > flow.MaxRecord {
+		t.Errorf("%d bytes were passed on", passed)
+	}
+}
+
+func TestPutsOfALegThatHasClosedCostNothing(t *testing.T) {
+	h, _ := alone(nil)
+	c := h.call(t, legHello{})
+	for i := range byte(200) {
+		c.Send(fixed.Append(nil, &order{Op: opPut, Tether: id{i}, Herald: claim.Address{1}}))
+	}
+	c.End.Close()
+	if h.pass(time.Second); h.Stats() != (Stats{}) {
+		t.Error(h.Stats())
+	}
+}
