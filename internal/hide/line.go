@@ -31,6 +31,9 @@ const (
 	// A guard cannot make a first leg stray more often than this.
 	strayGap   = 6 * time.Hour
 	strayBurst = 6
+	// A leg that is cut more often than this counts as spoiled.
+	cutGap   = 2 * time.Minute
+	cutBurst = 6
 	// Second legs are many, and have this many times fewer keepalives.
 	secondLegPace = 15
 	// maxRadius bounds the padding that a guard can ask for.
@@ -69,7 +72,7 @@ type line struct {
 	silences     int           // legs given up for want of an answer
 	spoiled      bool          // the door says that the last leg lost its sessions
 	spoiledUntil time.Duration // until then, a second such leg counts against the guard
-	strays       sched.Budget
+	strays, cuts sched.Budget
 	dialAt       time.Duration
 	asked        time.Duration // when the awaited answer was asked for, or 0
 	askAt        time.Duration // next keepalive
@@ -178,6 +181,13 @@ func (l *line) spoil() {
 	}
 }
 
+// cutTooOften counts a leg that has closed. A line that keeps coming back is
+// never out of reach for long, and never steady enough to be tested.
+func (l *line) cutTooOften() bool {
+	_, _, ourLinkFailed := l.leg.channel.End.Link() // a friend's close takes the flow off its link
+	return l.ready && !ourLinkFailed && !l.cuts.Take(l.h.now(), cutGap, cutBurst)
+}
+
 func (l *line) hangUp() {
 	if l.leg == nil {
 		return
@@ -223,6 +233,8 @@ func (l *line) run() {
 	now := l.h.now()
 	switch {
 	case l.leg == nil:
+	case l.leg.channel.End.Closed() && l.cutTooOften():
+		l.spoil()
 	case l.leg.channel.End.Closed():
 		l.hangUp()
 	case l.asked != 0 && now >= l.asked+answerWait:

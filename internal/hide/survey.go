@@ -16,6 +16,8 @@ const (
 	// A table that is still filling holds the nearest doors, which would show
 	// where the owner is.
 	settleTime = 1500 * time.Millisecond
+	// maxUnsettled bounds that wait: anyone can keep doors coming and going.
+	maxUnsettled = 2 * time.Minute
 	// maturity is the age at which doors are preferred to newer ones.
 	maturity = 30 * time.Minute
 	// minPool is the fewest doors that a preference may narrow a draw to.
@@ -35,6 +37,7 @@ type survey struct {
 	doors       int
 	quietDoors  int // doors at quietSince
 	quietSince  time.Duration
+	busySince   time.Duration // when the number of doors last held for settleTime, or we came online
 
 	cached   []route.Door
 	cachedAt time.Duration
@@ -61,10 +64,13 @@ func (s *survey) run() {
 	h := s.h
 	s.due, s.cached = false, nil
 	if online := h.Table.CaughtUp(); online != s.online {
-		s.online, s.onlineSince = online, h.now()
+		s.online, s.onlineSince, s.busySince = online, h.now(), h.now()
 	}
 	s.doors = h.Table.Stats().Doors
 	if drift := s.doors - s.quietDoors; max(drift, -drift) > s.quietDoors/20 {
+		if s.quiet() {
+			s.busySince = h.now()
+		}
 		s.quietDoors, s.quietSince, s.radiusAt = s.doors, h.now(), 0
 	}
 	if !s.online {
@@ -80,8 +86,10 @@ func (s *survey) onlineFor(d time.Duration) bool { return s.online && s.h.now()-
 
 // settled is false before any door is counted: the first may be our own, just opened.
 func (s *survey) settled() bool {
-	return s.online && s.doors > 0 && s.h.now()-s.quietSince >= settleTime
+	return s.online && s.doors > 0 && (s.quiet() || s.h.now()-s.busySince >= maxUnsettled)
 }
+
+func (s *survey) quiet() bool { return s.h.now()-s.quietSince >= settleTime }
 
 // pool returns the doors to draw from, nearest first. Doors cost nothing to
 // mint, so new ones are left out when there are enough old ones, and a crowd

@@ -267,3 +267,46 @@ func TestSelfTestsLeaveNothingBehind(t *testing.T) {
 		m.must("an idle mesh", 5*time.Second, idle)
 	}
 }
+
+func TestAGuardThatKeepsCuttingItsLegIsLeft(t *testing.T) {
+	m := newMesh(t, 16, 13).start()
+	owner := m.routers[0]
+	block, first := owner.claim(2), owner.node.Hider().Guards()[0]
+	guard := m.doorOwner(first)
+	for range promised / (500 * time.Millisecond) {
+		guard.node.SetTransit(m.loop.Now(), false) // breaks its flows, and no route
+		guard.node.SetTransit(m.loop.Now(), true)
+		guard.flush()
+		m.run(500 * time.Millisecond)
+	}
+	if owner.node.Hider().Guards()[0] == first {
+		t.Error("the owner still relies on that guard")
+	}
+	m.routers[8].fetch(block, 50).from(owner, promised)
+}
+
+func TestBlinkingDoorsCannotKeepAnOwnerFromDrawing(t *testing.T) {
+	m := newMesh(t, 8, 14).start()
+	owner, minter := m.routers[0], m.routers[4]
+	door, _ := claim.NewDoor(network, m.secret())
+	blink := func() {
+		if err := minter.node.Table().Originate(m.loop.Now(), door); err != nil {
+			t.Fatal(err)
+		}
+		minter.flush()
+		m.run(time.Second)
+		minter.node.Table().Withdraw(m.loop.Now(), door.Claim.Address(network))
+		minter.flush()
+		m.run(time.Second)
+	}
+	blink()
+	holding := m.holding(m.secret(), 1, 2)
+	owner.node.Hold(m.loop.Now(), holding)
+	owner.flush()
+	for range 75 {
+		blink()
+	}
+	if status := owner.node.Block(holding.Claim.Address(network)); !status.Saved {
+		t.Errorf("after 150 s the block is %+v", status)
+	}
+}
