@@ -32,8 +32,9 @@ type Evidence struct {
 	doors    []*subject
 	subjects map[claim.Address]*subject
 	byMetric *locator
-	outages  [][]Span // by router
-	trees    sync.Map // router to *friendmap.Tree
+	radii    map[int]time.Duration // by door router: the round trip that its guests pad to
+	outages  [][]Span              // by router
+	trees    sync.Map              // router to *friendmap.Tree
 }
 
 // subject is a block or a door.
@@ -87,6 +88,7 @@ func Pool(m *friendmap.Map, logs []*observe.Log, blocks []claim.Address) *Eviden
 		slices.SortStableFunc(s.sessions, func(a, b *observe.Flow) int { return cmp.Compare(a.Start, b.Start) })
 	}
 	e.locateOrigins()
+	e.findRadii()
 	e.findOutages()
 	return e
 }

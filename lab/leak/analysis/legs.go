@@ -11,6 +11,7 @@ import (
 )
 
 // crossing is where legs to one door enter an observer. All are router numbers.
+// With all three the same, it stands for the legs that reach the door unseen.
 type crossing struct{ friend, observer, door int }
 
 // leg is a flow to a door, as the observer that it enters saw it.
@@ -69,11 +70,17 @@ func (e *Evidence) suspects(c crossing) (suspects []suspect) {
 	if e.observer[c.friend] {
 		return nil
 	}
-	toDoor, link := e.tree(c.door).Metric, e.m.Link(c.friend, c.observer)
+	toDoor, link, unseen := e.tree(c.door).Metric, friendmap.Link{}, c.friend == c.observer
+	if !unseen {
+		link = e.m.Link(c.friend, c.observer)
+	}
 	e.m.Explore(c.friend, func(p friendmap.Path) bool {
 		detour := p.Cost + int(toDoor[c.friend]-toDoor[p.End])
-		if e.observer[p.End] || detour > maxDetour {
+		if e.observer[p.End] || detour > maxDetour || unseen && p.RTT > e.radii[c.door] {
 			return false
+		}
+		if p.End == c.door {
+			return true // no router is its own guest
 		}
 		suspects = append(suspects, suspect{
 			router: p.End, odds: math.Exp(-float64(detour)/detourScale) * math.Pow(hopDoubt, float64(p.Hops)),

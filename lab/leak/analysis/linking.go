@@ -100,7 +100,6 @@ func (e *Evidence) Ownership(named map[string]Guesses) map[string]map[int]float6
 // only friends whose route to a near door passes the observer.
 func (e *Evidence) legActivity() (bytes, branches map[int]float64) {
 	bytes, branches = map[int]float64{}, map[int]float64{}
-	radii := e.radii()
 	for _, log := range e.logs {
 		started := map[int32]float64{}
 		for _, f := range log.Flows {
@@ -109,7 +108,7 @@ func (e *Evidence) legActivity() (bytes, branches map[int]float64) {
 			}
 		}
 		for i := range log.Flows {
-			if l, ok := e.legOf(log, int32(i)); ok && !e.observer[l.friend] && e.tree(l.door).RTT[l.friend] < radii[l.door] {
+			if l, ok := e.legOf(log, int32(i)); ok && !e.observer[l.friend] && e.tree(l.door).RTT[l.friend] < e.radii[l.door] {
 				bytes[l.friend], branches[l.friend] = max(bytes[l.friend], float64(l.Onward)), max(branches[l.friend], started[l.ID])
 			}
 		}

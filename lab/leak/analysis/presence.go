@@ -215,18 +215,16 @@ func (e *Evidence) Uptime(outages [][]Span) Guesses {
 			// A poll that a router's absence explains counts for it, and one that it rules out, against.
 			explained, refuted := countWithin(ignored, spans, noticing), countWithin(answered, spans, -noticing)
 			if explained > refuted && !e.observer[r] {
-				scores[r] = float64(explained-8*refuted) - 1e-9*length(spans).Seconds()
+				scores[r] = explained - 8*refuted - 1e-9*length(spans).Seconds()
 			}
 		}
 		return scores.best()
 	})
 }
 
-func countWithin(sorted []time.Duration, spans []Span, margin time.Duration) (count int) {
+func countWithin(sorted []time.Duration, spans []Span, margin time.Duration) (count float64) {
 	for _, s := range spans {
-		from, _ := slices.BinarySearch(sorted, s.From-margin)
-		to, _ := slices.BinarySearch(sorted, s.To+margin)
-		count += max(0, to-from)
+		count += max(0, between(sorted, s.From-margin, s.To+margin))
 	}
 	return count
 }

@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -12,19 +13,22 @@ import (
 
 const (
 	// volumeSlack allows for acknowledgements that a close overtakes.
-	volumeSlack = 96
+	volumeSlack = 48
 	// maxSessions bounds the work on a popular block.
 	maxSessions = 4096
+	// margin is the log odds by which a leg must beat the luckiest of all crossings.
+	margin = 3
+	// maxAtOnce bounds the search among a block's overlapping sessions.
+	maxAtOnce = 32
 	// baseWindow is how far around a session the usual traffic of a crossing is measured.
-	baseWindow = time.Minute
+	baseWindow = 10 * time.Second
 )
 
 // expectation is the share of a block's sessions that one of its legs carries,
-// and the log odds at which a crossing is taken for that leg.
-type expectation struct{ share, enough float64 }
+// and the share of all crossings among which that leg must be found.
+type expectation struct{ share, among float64 }
 
-// Few legs lead to a block's heralds, but thousands to some door.
-var ofHerald, ofGuard = expectation{0.4, 6}, expectation{0.75, 12}
+var ofHerald, ofGuard = expectation{0.4, 0.02}, expectation{0.75, 1}
 
 func (s *subject) expectationAt(door int) expectation {
 	if s.heraldedBy(door) {
@@ -68,35 +72,96 @@ func (e *Evidence) MatchTraffic() *Traffic {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b branch) int { return cmp.Compare(a.Start, b.Start) })
-	byCrossing := map[crossing][]branch{}
+	index := &branchIndex{all: all, starts: map[crossing][]time.Duration{}}
 	for _, b := range all {
-		byCrossing[b.leg.crossing] = append(byCrossing[b.leg.crossing], b)
+		index.starts[b.leg.crossing], index.volumes = append(index.starts[b.leg.crossing], b.Start), append(index.volumes, b.Back)
 	}
-	return &Traffic{e, each(e.blocks, func(s *subject) []sample { return matchBlock(s, all, byCrossing) })}
+	slices.Sort(index.volumes)
+	guests, heralded := e.duties()
+	noGuards := len(guests) == 0 && len(heralded) > 0
+	return &Traffic{e, each(e.blocks, func(s *subject) []sample {
+		switch m := index.match(s); {
+		case noGuards:
+			return m.toHeralds
+		case len(m.toGuards) > 0:
+			return m.toGuards
+		default:
+			return e.pastGuard(m.toHeralds)
+		}
+	})}
 }
 
-// alike returns the branches that began within a span and carried as much as a session.
-func alike(sorted []branch, session *observe.Flow, span Span) (found []branch) {
-	for _, b := range sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].Start >= span.From }):] {
-		if b.Start > span.To {
+// branchIndex is all the branches that observers passed on. Every list is sorted.
+type branchIndex struct {
+	all     []branch
+	starts  map[crossing][]time.Duration
+	volumes []int64
+}
+
+func between[T cmp.Ordered](sorted []T, low, high T) float64 {
+	from, _ := slices.BinarySearch(sorted, low)
+	to, _ := slices.BinarySearch(sorted, high)
+	return float64(to - from)
+}
+
+func slackOf(session *observe.Flow) int64 { return volumeSlack + session.Back/1000 }
+
+// fitting returns the branches that began and were answered while a session waited, and carried as much.
+func (x *branchIndex) fitting(session *observe.Flow) (found []branch) {
+	answered := session.Start + session.Reply
+	for _, b := range x.all[sort.Search(len(x.all), func(i int) bool { return x.all[i].Start >= session.Start }):] {
+		if b.Start > answered {
 			break
 		}
-		if difference := b.Back - session.Back; max(difference, -difference) <= volumeSlack+session.Back/1000 {
+		if b.Start+b.Reply <= answered && max(b.Back-session.Back, session.Back-b.Back) < slackOf(session) {
 			found = append(found, b)
 		}
 	}
 	return found
 }
 
+// chance returns how likely a crossing was to have a fitting branch if it does not carry the session.
+func (x *branchIndex) chance(c crossing, session *observe.Flow) float64 {
+	perWindow := between(x.starts[c], session.Start-baseWindow, session.Start+session.Reply+baseWindow)
+	alike := between(x.volumes, session.Back-slackOf(session), session.Back+slackOf(session)) / float64(len(x.volumes))
+	return -math.Expm1(-perWindow * alike * float64(session.Reply) / float64(2*baseWindow))
+}
+
+// match is the legs that carry a block's sessions.
+type match struct{ toGuards, toHeralds []sample }
+
+// pastGuard traces second legs to their guard, for an owner whose own leg no observer sees.
+func (e *Evidence) pastGuard(toHeralds []sample) []sample {
+	scores := e.intersect(toHeralds, untimed)
+	maps.DeleteFunc(scores, func(router int, _ float64) bool { _, isDoor := e.radii[router]; return !isDoor })
+	guard := scores.best()
+	if guard == Nobody {
+		return nil
+	}
+	unseen := sample{crossing: crossing{guard, guard, guard}}
+	for _, s := range toHeralds {
+		for _, who := range e.suspects(s.crossing) {
+			if who.router == guard && s.reply > who.rtt {
+				unseen.reply = least(unseen.reply, s.reply-who.rtt)
+			}
+		}
+	}
+	return []sample{unseen}
+}
+
 // telling returns a block's answered sessions, each once, preferring small ones: probes vary in size.
 func (s *subject) telling() (sessions []*observe.Flow) {
 	for _, f := range s.sessions {
-		last := len(sessions) - 1
-		switch {
-		case f.Reply == 0:
-		case last >= 0 && f.Start+f.Reply <= sessions[last].Start+sessions[last].Reply && f.Back == sessions[last].Back:
-			sessions[last] = f // the same session, seen nearer to the block
-		default:
+		if f.Reply == 0 {
+			continue
+		}
+		// A session that passes several observers would count as several. The last is nearest to the block.
+		recent := sessions[max(0, len(sessions)-maxAtOnce):]
+		if i := slices.IndexFunc(recent, func(earlier *observe.Flow) bool {
+			return f.Start+f.Reply <= earlier.Start+earlier.Reply && max(f.Back-earlier.Back, earlier.Back-f.Back) < slackOf(f)
+		}); i >= 0 {
+			recent[i] = f
+		} else {
 			sessions = append(sessions, f)
 		}
 	}
@@ -119,52 +184,44 @@ func (r *run) add(session int, share, chance float64) {
 	r.last, r.peak = session, max(r.peak, r.sum)
 }
 
-func matchBlock(s *subject, all []branch, byCrossing map[crossing][]branch) []sample {
+func (x *branchIndex) match(s *subject) (m match) {
 	sessions, runs := s.telling(), map[crossing]*run{}
 	matches := make([][]branch, len(sessions))
 	for i, session := range sessions {
-		answered := session.Start + session.Reply
-		for _, b := range alike(all, session, Span{session.Start, answered}) {
+		for _, b := range x.fitting(session) {
 			r := runs[b.leg.crossing]
-			if b.Start+b.Reply > answered || r != nil && r.last == i {
+			if r != nil && r.last == i {
 				continue
 			}
 			if r == nil {
 				r = &run{last: -1}
 				runs[b.leg.crossing] = r
 			}
-			usual := len(alike(byCrossing[b.leg.crossing], session, Span{b.Start - baseWindow, b.Start + baseWindow}))
-			r.add(i, s.expectationAt(b.leg.door).share, -math.Expm1(-float64(usual)*float64(session.Reply)/float64(2*baseWindow)))
+			r.add(i, s.expectationAt(b.leg.door).share, x.chance(b.leg.crossing, session))
 			matches[i] = append(matches[i], b)
 		}
 	}
 
-	// The last observer to pass a session on is nearest to the owner. A leg to a
-	// herald is the owner's own only if there is no guard, so others come first.
-	var toGuards, toHeralds []sample
+	// The last observer to pass a session on is nearest to the owner.
 	for _, branches := range matches {
 		for _, b := range slices.Backward(branches) {
 			expected := s.expectationAt(b.leg.door)
-			if runs[b.leg.crossing].peak < expected.enough {
+			if runs[b.leg.crossing].peak < margin+math.Log(expected.among*float64(len(x.starts)*len(sessions))) {
 				continue
 			}
 			if found := (sample{crossing: b.leg.crossing, reply: b.Reply, turn: b.leg.Turn}); expected == ofHerald {
-				toHeralds = addSample(toHeralds, found)
+				m.toHeralds = addSample(m.toHeralds, found)
 			} else {
-				toGuards = addSample(toGuards, found)
+				m.toGuards = addSample(m.toGuards, found)
 			}
 			break
 		}
 	}
-	if len(toGuards) == 0 {
-		return toHeralds
-	}
-	return toGuards
+	return m
 }
 
 // Guesses names owners from the legs found: by place alone, and by three ways of reading the clock.
 func (t *Traffic) Guesses() map[string]Guesses {
-	radii := t.e.radii()
 	clocks := map[string]clock{
 		"traffic-volume": untimed,
 		// The owner answers at once.
@@ -174,7 +231,7 @@ func (t *Traffic) Guesses() map[string]Guesses {
 		// The owner pads to its guard's radius, and then waits.
 		"traffic-padded": func(s sample, who suspect) float64 {
 			beyond := t.e.tree(s.door).RTT[s.observer]
-			soonest := max(who.rtt, radii[s.door]-beyond)
+			soonest := max(who.rtt, t.e.radii[s.door]-beyond)
 			return within(s.reply, max(who.rtt, soonest-2*metricUnit), soonest+secretWait+2*metricUnit)
 		},
 	}
@@ -186,11 +243,10 @@ func (t *Traffic) Guesses() map[string]Guesses {
 	return guesses
 }
 
-// radii returns the round trip that each door has its guests pad to.
-func (e *Evidence) radii() map[int]time.Duration {
+func (e *Evidence) findRadii() {
 	placed := slices.DeleteFunc(slices.Clone(e.doors), func(s *subject) bool { return s.router == Nobody })
 	pool := min(len(placed), max(minGuardPool, int(guardPool*float64(len(placed)))))
-	radii := map[int]time.Duration{}
+	e.radii = map[int]time.Duration{}
 	for i, radius := range each(placed, func(door *subject) time.Duration {
 		var metrics []int32
 		for _, other := range placed {
@@ -199,7 +255,6 @@ func (e *Evidence) radii() map[int]time.Duration {
 		slices.Sort(metrics)
 		return min(time.Duration(metrics[pool*6/10])*metricUnit, maxRadius)
 	}) {
-		radii[placed[i].router] = radius
+		e.radii[placed[i].router] = radius
 	}
-	return radii
 }
