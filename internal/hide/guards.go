@@ -160,6 +160,9 @@ func (gs *guards) candidates() []route.Door {
 // should be close by and lie in another direction.
 func (gs *guards) drawGuard(failing bool) (claim.Address, bool) {
 	h, doors := gs.h, gs.candidates()
+	if first := h.Policy.FirstGuard; len(gs.list) == 0 && first != (claim.Address{}) && first != h.door.address {
+		return first, true
+	}
 	var tried []route.Friend
 	for _, g := range gs.list {
 		if hops := h.Table.Route(g.line.door, nil).Hops; failing && len(hops) > 0 {

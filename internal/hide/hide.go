@@ -40,6 +40,7 @@ type Policy struct {
 	NoPad      bool          // do not pad the first leg to the guard's radius, nor hand-overs to one time
 	Wait       time.Duration // bound of the owner's secret wait; negative for none
 	BothGuards bool          // always share the load with the standby
+	FirstGuard claim.Address // stands in for the first draw of a guard
 	Decoys     int           // idle legs to further doors
 	Keepalive  time.Duration // mean gap on first legs
 	SelfTest   time.Duration // mean gap between an owner's tests; negative for none

@@ -23,7 +23,10 @@ func trial(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline 
 	}
 	s := sim.New(w, sim.Options{Seed: 1, Warmup: 12 * time.Second, WatchRoutes: true, Workers: 1})
 	suspects := sim.Suspects(w, count, 1)
-	if door := s.Router(suspects[0]).Door(); misdeed == hostile.DropHerald {
+	switch door := s.Router(suspects[0]).Door(); misdeed {
+	case hostile.DropGuard:
+		s.Hiding.FirstGuard = door // left to chance, it might guard no owner
+	case hostile.DropHerald:
 		// Left to chance, it might herald nothing. This way no block can be rid of it.
 		s.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) {
 			if !slices.Contains(plan.Heralds, door) {
