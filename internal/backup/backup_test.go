@@ -155,8 +155,8 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzOpen(f *testing.F) {
-	key := must(age.GenerateX25519Identity())
-	f.Add(must(of(router(f, "essays")).Seal(must(age.GenerateX25519Identity()).Recipient())))
+	key := must(age.GenerateHybridIdentity())
+	f.Add(must(of(router(f, "essays")).Seal(must(age.GenerateHybridIdentity()).Recipient())))
 	f.Add([]byte(armor.Header + "\r\nYWdl\r\n" + armor.Footer))
 	f.Fuzz(func(t *testing.T, sealed []byte) {
 		if _, err := open(sealed, key); err == nil {

@@ -33,6 +33,7 @@ const (
 	hidingFile  = "hiding.state"
 	earlyFile   = "early.json"
 	volumeFile  = "volume.json"
+	networkFile = "network.json"
 )
 
 // Options are the settings that only Go code can give.
@@ -93,7 +94,7 @@ func Run(ctx context.Context, path string, options Options) error {
 		return err
 	}
 	defer unlock()
-	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile)
+	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile)
 	// Before the state is read: a command that changes it later must find us.
 	socket, err := control.ListenSocket(dir.Path(""))
 	if err != nil {
@@ -101,13 +102,20 @@ func Run(ctx context.Context, path string, options Options) error {
 	}
 	defer socket.Close()
 
+	config, err := dir.Config()
+	if err != nil {
+		return err
+	}
+	if err := leaveOtherNetwork(dir, config.Network); err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	d := newDaemon(ctx, dir, options)
 	if d.archive, err = store.Open(dir.Path(archiveFile), d.archived); err != nil {
 		return err
 	}
-	if err = d.start(socket, options); err == nil {
+	if err = d.start(socket, config, options); err == nil {
 		<-ctx.Done()
 	}
 	stop()
@@ -133,8 +141,8 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	return d
 }
 
-func (d *Daemon) start(socket net.Listener, options Options) error {
-	if err := d.startNode(options.Configure); err != nil {
+func (d *Daemon) start(socket net.Listener, config home.Config, options Options) error {
+	if err := d.startNode(config, options.Configure); err != nil {
 		return err
 	}
 	if err := d.reload(true); err != nil {
@@ -154,11 +162,7 @@ func (d *Daemon) start(socket net.Listener, options Options) error {
 	return nil
 }
 
-func (d *Daemon) startNode(configure func(*node.Config)) error {
-	config, err := d.dir.Config()
-	if err != nil {
-		return err
-	}
+func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) error {
 	d.hiding = newKeeper(d.dir.Path(hidingFile), &d.problems)
 	hiding, err := readOptional(d.hiding.path)
 	if err != nil {

@@ -288,6 +288,22 @@ func TestReloadAppliesWhatItCan(t *testing.T) {
 	}
 }
 
+func TestClaimsDoNotFollowARouterToAnotherNetwork(t *testing.T) {
+	owner, reader := pair(t, Options{})
+	owner.hold(0)
+	for _, r := range []*router{owner, reader} {
+		_ = r.configure("network = 'other'") // it says that this needs a restart
+		r.stop()
+	}
+	if claims := start(t, reader.dir, Options{}).status().Claims; claims != 0 {
+		t.Errorf("it knows %d claims", claims)
+	}
+	err := Run(t.Context(), owner.dir.Path(""), Options{Ready: func(*Daemon) { t.Fatal("the owner started") }})
+	if _, missing := os.Stat(owner.dir.Path(archiveFile)); missing != nil || !strings.Contains(fmt.Sprint(err), "wick set network lanternwick") {
+		t.Error(err, missing)
+	}
+}
+
 func TestANewUplinkNeedsNoRestart(t *testing.T) {
 	owner, reader := pair(t, Options{})
 	owner.hold(0)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/home"
 )
 
@@ -58,6 +59,33 @@ func storeJSON[T any](path string, value T) error {
 		return err
 	}
 	return home.WriteFile(path, append(data, '\n'))
+}
+
+// leaveOtherNetwork removes the claims and guards of the network that the router last ran on, if that
+// was another. Stored claims are trusted, and under a new name they would pass for claims on other blocks.
+func leaveOtherNetwork(dir *home.Dir, network string) error {
+	last, err := loadJSON[string](dir.Path(networkFile))
+	switch {
+	case err != nil || last == network:
+		return err
+	case last == "":
+		_ = storeJSON(dir.Path(networkFile), network) // a full disk must not stop the start
+		return nil
+	}
+	// Only a slip in config.toml gets an owner here, and it must not cost the guards.
+	state, err := dir.State()
+	if err != nil {
+		return err
+	}
+	if len(state.Blocks) > 0 && state.Blocks[0].Verify(claim.NetworkNamed(network)) != nil {
+		return fmt.Errorf("your blocks belong to the network %q, not %q: run \"wick set network %[1]s\"", last, network)
+	}
+	for _, name := range []string{archiveFile, hidingFile} {
+		if err := os.Remove(dir.Path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return storeJSON(dir.Path(networkFile), network)
 }
 
 // A keeper writes the newest content of one file in the background.

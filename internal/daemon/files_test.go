@@ -11,6 +11,9 @@ import (
 func TestStoredSamplesOpen(t *testing.T) {
 	var mark earlyMark
 	check(t, mark.load(filepath.Join("testdata", earlyFile)))
+	if network, err := loadJSON[string](filepath.Join("testdata", networkFile)); network != "lanternwick" {
+		t.Errorf("got %q, %v", network, err)
+	}
 	var v volume
 	check(t, v.load(filepath.Join("testdata", volumeFile)))
 	if mark.stored.Load() != 1799150400 || v.months["2026-12"] != 481e9 {
