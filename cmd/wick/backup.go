@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
-	"filippo.io/age"
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/backup"
@@ -14,7 +12,6 @@ import (
 )
 
 func backupCommand(a *app) *cobra.Command {
-	var force bool
 	var recipients []string
 	key := &secret{app: a}
 	cmd := &cobra.Command{
@@ -28,7 +25,7 @@ func backupCommand(a *app) *cobra.Command {
 	}
 	key.addFlags(cmd)
 	cmd.Flags().StringSliceVar(&recipients, "recipient", nil, "encrypt to an age public `KEY` instead of a passphrase")
-	cmd.Flags().BoolVar(&force, "force", false, "replace FILE even if that could lose a key")
+	key.addForceFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("key-file", "recipient")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		names, err := cleanBlockNames(args[1:])
@@ -53,7 +50,7 @@ func backupCommand(a *app) *cobra.Command {
 		if err := key.forWriting(recipients); err != nil {
 			return err
 		}
-		if err := key.writeBackup(args[0], contents, force); err != nil {
+		if err := key.writeBackup(args[0], contents); err != nil {
 			return err
 		}
 		a.sayf("Wrote %s and %s to %s.", plural(len(contents.Blocks), "claim"), plural(len(contents.Keys), "block key"), args[0])
@@ -66,39 +63,6 @@ func backupCommand(a *app) *cobra.Command {
 		return nil
 	}
 	return cmd
-}
-
-// forWriting uses the given age public keys, or else asks for the secret.
-func (s *secret) forWriting(recipients []string) (err error) {
-	if len(recipients) == 0 {
-		return s.obtain(true)
-	}
-	s.identities = []age.Identity{} // a public key opens nothing
-	//nolint:staticcheck // most members' age keys are still X25519
-	if s.recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(recipients, "\n"))); err != nil {
-		return fmt.Errorf("--recipient takes an age public key, age1...: %w", err)
-	}
-	return nil
-}
-
-// writeBackup replaces an older backup only if no key goes with it.
-func (s *secret) writeBackup(path string, contents *backup.Backup, force bool) error {
-	info, err := os.Stat(path)
-	if err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a file: name one, such as blocks.age", path)
-	}
-	if err == nil && info.Size() > 0 && !force {
-		if old, err := s.openBackup(path); err != nil {
-			return fmt.Errorf("%s exists, and is not a backup that opens the same way: choose another name, or add --force", path)
-		} else if !contents.Replaces(old) {
-			return fmt.Errorf("%s holds keys that this router does not, which would be lost: choose another name, or add --force", path)
-		}
-	}
-	sealed, err := contents.Seal(s.recipients...)
-	if err != nil {
-		return err
-	}
-	return home.WriteFile(path, sealed)
 }
 
 func restoreCommand(a *app) *cobra.Command {

@@ -27,11 +27,7 @@ func blockListCommand(a *app) *cobra.Command {
 		Example: "wick block list",
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			dir, config, err := a.settings()
-			if err != nil {
-				return err
-			}
-			owner, err := dir.Owner(config.Network)
+			_, _, owner, err := a.owner()
 			if err != nil {
 				return err
 			}

@@ -108,11 +108,7 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
-	dir, config, err := c.settings()
-	if err != nil {
-		return err
-	}
-	owner, err := dir.Owner(config.Network)
+	dir, config, owner, err := c.owner()
 	if err != nil {
 		return err
 	}

@@ -28,21 +28,6 @@ func forwardCommand(a *app) *cobra.Command {
 	})
 }
 
-// list prints rows of tab-separated cells as a table.
-func (a *app) list(rows func(*home.State) []string) func(*cobra.Command, []string) error {
-	return func(*cobra.Command, []string) error {
-		state, err := a.state()
-		if err != nil {
-			return err
-		}
-		table := newTable(a.out)
-		for _, row := range rows(state) {
-			fmt.Fprintln(table, row)
-		}
-		return table.Flush()
-	}
-}
-
 // localEnd names a forward in the form that parseLocalEnd reads.
 func localEnd(f home.Forward) string {
 	if f.UDP {

@@ -97,13 +97,17 @@ func friendRemoveCommand(a *app) *cobra.Command {
 			}
 			return a.change(cmd.Context(), func(s *home.State) error {
 				if s.Friend(name) == nil {
-					return fmt.Errorf("you have no friend named %q; your friends are: %s", name, orElse(friendNames(s), "none"))
+					return noSuchFriend(s, name)
 				}
 				s.Friends = slices.DeleteFunc(s.Friends, func(f home.Friend) bool { return f.Name == name })
 				return nil
 			})
 		},
 	}
+}
+
+func noSuchFriend(s *home.State, name string) error {
+	return fmt.Errorf("you have no friend named %q; your friends are: %s", name, orElse(friendNames(s), "none"))
 }
 
 func friendListCommand(a *app) *cobra.Command {

@@ -178,7 +178,6 @@ func (a *app) keepRecovered(ctx context.Context, seed phrase.Seed, keys []home.B
 }
 
 func keysRemoveCommand(a *app) *cobra.Command {
-	var force bool
 	key := &secret{app: a}
 	cmd := &cobra.Command{
 		Use:   "remove FILE",
@@ -189,7 +188,7 @@ func keysRemoveCommand(a *app) *cobra.Command {
 		Args:    arguments(1, 1),
 	}
 	key.addFlags(cmd)
-	cmd.Flags().BoolVar(&force, "force", false, "replace FILE even if that could lose a key")
+	key.addForceFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		path := args[0]
 		dir, config, err := a.settings()
@@ -208,7 +207,7 @@ func keysRemoveCommand(a *app) *cobra.Command {
 		err = dir.RemoveKeys(func(state *home.State, ring *home.Keyring) error {
 			contents, err := backup.Of(config.Network, state, ring, nil)
 			if err == nil {
-				err = key.writeBackup(path, contents, force)
+				err = key.writeBackup(path, contents)
 			}
 			if err == nil {
 				_, err = key.openBackup(path)

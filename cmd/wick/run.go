@@ -2,12 +2,9 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -63,25 +60,4 @@ func demoCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&stay, "stay", false, "keep the mesh up afterwards, until Ctrl-C (the default at a terminal)")
 	return cmd
-}
-
-// version is set by release builds.
-var version string
-
-func versionText() string {
-	text := version
-	if info, ok := debug.ReadBuildInfo(); ok && text == "" {
-		text = info.Main.Version
-	}
-	return fmt.Sprintf("wick %s (%s, %s/%s)", text, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-}
-
-func versionCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:     "version",
-		Short:   "Print the version",
-		Example: "wick version",
-		Args:    arguments(0, 0),
-		Run:     func(*cobra.Command, []string) { a.printf("%s", versionText()) },
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 
 	"filippo.io/age"
 	"github.com/spf13/cobra"
@@ -13,7 +14,6 @@ import (
 
 	"lanternwick.org/wick/internal/backup"
 	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/phrase"
 )
 
 // maxWorkFactor keeps a crafted file from costing more than 1 GiB of memory. age writes 18.
@@ -23,12 +23,17 @@ const maxWorkFactor = 20
 type secret struct {
 	*app
 	keyFile    string
+	force      bool
 	identities []age.Identity
 	recipients []age.Recipient
 }
 
 func (s *secret) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.keyFile, "key-file", "", "use the age key in `FILE` instead of a passphrase")
+}
+
+func (s *secret) addForceFlag(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&s.force, "force", false, "replace FILE even if that could lose a key")
 }
 
 // forReading asks for the secret, once.
@@ -127,6 +132,39 @@ func (s *secret) createKeyFile() ([]byte, error) {
 	return os.ReadFile(s.keyFile)
 }
 
+// forWriting uses the given age public keys, or else asks for the secret.
+func (s *secret) forWriting(recipients []string) (err error) {
+	if len(recipients) == 0 {
+		return s.obtain(true)
+	}
+	s.identities = []age.Identity{} // a public key opens nothing
+	//nolint:staticcheck // most members' age keys are still X25519
+	if s.recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(recipients, "\n"))); err != nil {
+		return fmt.Errorf("--recipient takes an age public key, age1...: %w", err)
+	}
+	return nil
+}
+
+// writeBackup replaces an older backup only if no key goes with it.
+func (s *secret) writeBackup(path string, contents *backup.Backup) error {
+	info, err := os.Stat(path)
+	if err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a file: name one, such as blocks.age", path)
+	}
+	if err == nil && info.Size() > 0 && !s.force {
+		if old, err := s.openBackup(path); err != nil {
+			return fmt.Errorf("%s exists, and is not a backup that opens the same way: choose another name, or add --force", path)
+		} else if !contents.Replaces(old) {
+			return fmt.Errorf("%s holds keys that this router does not, which would be lost: choose another name, or add --force", path)
+		}
+	}
+	sealed, err := contents.Seal(s.recipients...)
+	if err != nil {
+		return err
+	}
+	return home.WriteFile(path, sealed)
+}
+
 func (s *secret) openBackup(path string) (*backup.Backup, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -138,46 +176,4 @@ func (s *secret) openBackup(path string) (*backup.Backup, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return opened, nil
-}
-
-// A lender hands a command block keys that are kept off the router.
-type lender struct {
-	*app
-	file   string
-	paper  bool
-	secret secret
-}
-
-func (l *lender) addFlags(cmd *cobra.Command) {
-	l.secret.app = l.app
-	cmd.Flags().StringVar(&l.file, "keys", "", "sign with the keys in a backup `FILE`, without storing them")
-	cmd.Flags().BoolVar(&l.paper, "phrase", false, "sign with your recovery phrase, without storing it")
-	l.secret.addFlags(cmd)
-	cmd.MarkFlagsMutuallyExclusive("keys", "phrase")
-}
-
-// lend returns nil if the member named no keys.
-func (l *lender) lend() (*home.Keyring, error) {
-	switch {
-	case l.paper:
-		seed, err := l.readPhrase()
-		return &home.Keyring{Seeds: []phrase.Seed{seed}}, err
-	case l.file != "":
-		opened, err := l.secret.openBackup(l.file)
-		if err != nil {
-			return nil, err
-		}
-		return opened.Keyring(), nil
-	}
-	return nil, nil
-}
-
-// readPhrase never takes the phrase as an argument, which would leave it in the shell's history.
-func (a *app) readPhrase() (phrase.Seed, error) {
-	text, err := a.readPasted(fmt.Sprintf("Type the %d words of your recovery phrase:", phrase.Words), phrase.MaxText,
-		func(text string) bool { return len(phrase.Split(text)) >= phrase.Words })
-	if err != nil {
-		return phrase.Seed{}, err
-	}
-	return phrase.Parse(text)
 }

@@ -57,7 +57,7 @@ func checkSetting(dir *home.Dir, setting home.Setting, value string) error {
 	}
 	for _, name := range wanted.FirstHopFriends {
 		if owner.State.Friend(name) == nil {
-			return fmt.Errorf("you have no friend named %q; your friends are: %s", name, orElse(friendNames(owner.State), "none"))
+			return noSuchFriend(owner.State, name)
 		}
 	}
 	if wanted.Network != "" && owner.Verify() != nil {

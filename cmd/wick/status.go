@@ -1,13 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"regexp"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -101,54 +96,4 @@ func (a *app) printStatus(r report, state *home.State) error {
 		a.printf("%s\n%s", wrap("  ", w.Problem), wrap("    ", w.Remedy))
 	}
 	return errors.Join(friendsErr, blocksErr)
-}
-
-// wrap indents text, and breaks it into lines that fit a terminal. A quoted command stays whole.
-func wrap(indent, text string) string {
-	const width = 80
-	var lines []string
-	for _, word := range regexp.MustCompile(`"[^"]*"\S*|\S+`).FindAllString(text, -1) {
-		if last := len(lines) - 1; last >= 0 && len(lines[last])+len(word) < width {
-			lines[last] += " " + word
-		} else {
-			lines = append(lines, indent+word)
-		}
-	}
-	return strings.Join(lines, "\n")
-}
-
-func doctorCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:   "doctor",
-		Short: "Find which step is failing, and what to do",
-		Long: "Check each thing that must work, in order: files, router, friends, mesh, blocks, keys.\n" +
-			"It fails if one does not work; a warning alone is no failure.",
-		Example: "wick doctor",
-		Args:    arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			dir, err := a.open()
-			if err != nil {
-				return err
-			}
-			findings, last := doctor.Examine(cmd.Context(), dir, a.router())
-			var failed error
-			for _, step := range doctor.Steps[:slices.Index(doctor.Steps, last)+1] {
-				own := slices.DeleteFunc(slices.Clone(findings), func(f doctor.Finding) bool { return f.Step != step })
-				verdict := "ok"
-				switch {
-				case slices.ContainsFunc(own, func(f doctor.Finding) bool { return f.Severe }):
-					verdict, failed = "FAIL", cmp.Or(failed, fmt.Errorf("the first step that fails is: %s", step))
-				case len(own) > 0:
-					verdict = "warn"
-				case failed != nil && (step == doctor.Mesh || step == doctor.Blocks):
-					continue // with no friend up there was nothing to check
-				}
-				a.printf("%-4s  %s", verdict, step)
-				for _, f := range own {
-					a.printf("%s\n%s", wrap("      ", f.Problem), wrap("        ", f.Remedy))
-				}
-			}
-			return failed
-		},
-	}
 }

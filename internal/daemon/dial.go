@@ -64,12 +64,6 @@ func (d *Daemon) find(ctx context.Context, host string) (claim.Address, error) {
 	return block, nil
 }
 
-func (d *Daemon) awaitFor(ctx context.Context, limit time.Duration, ready func() bool) error {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	return d.await(ctx, ready)
-}
-
 // prepare returns a conn that starts with its first Write.
 func (d *Daemon) prepare(ctx context.Context, host string, service session.Service) (*conn, error) {
 	block, err := d.find(ctx, host)

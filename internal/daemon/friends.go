@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-
 	"net/netip"
 	"slices"
 	"time"

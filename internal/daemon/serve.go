@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -23,8 +22,6 @@ const (
 	targetWait = 20 * time.Second
 	// udpIdle is how long a UDP visitor lasts without a datagram either way.
 	udpIdle = 5 * time.Minute
-	// backlog is how many visitors may wait for a Go program's Accept.
-	backlog = 128
 )
 
 // port names one service of one block.
@@ -157,67 +154,4 @@ func joinDatagrams(stream, socket net.Conn) {
 	back.Go(func() { pass(framed, socket) })
 	pass(socket, framed)
 	back.Wait()
-}
-
-// listener is a port that a Go program has published.
-type listener struct {
-	d        *Daemon
-	port     port
-	visitors chan *conn // closed, and sent to, under the daemon's lock
-}
-
-// Listen implements control.Router.
-func (d *Daemon) Listen(_ context.Context, network, name string, number uint16) (control.Listener, error) {
-	service, err := serviceOf(network, number)
-	if err != nil {
-		return nil, err
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	b, err := d.heldBlock(name)
-	if err != nil {
-		return nil, err
-	}
-	l := &listener{d, port{b.Address, service}, make(chan *conn, backlog)}
-	if d.handlerFor(l.port) != nil {
-		return nil, fmt.Errorf("%s port %d of %q is already published", network, number, name)
-	}
-	d.listeners[l.port] = l
-	return l, nil
-}
-
-func (l *listener) offer(c *conn) {
-	l.d.mu.Lock()
-	taken := l.d.listeners[l.port] == l && len(l.visitors) < backlog
-	if taken {
-		l.visitors <- c
-	}
-	l.d.mu.Unlock()
-	if !taken {
-		c.Abort()
-	}
-}
-
-func (l *listener) Accept() (control.Stream, error) {
-	select {
-	case c, ok := <-l.visitors:
-		if ok {
-			return c, nil
-		}
-	case <-l.d.running.Done():
-	}
-	return nil, net.ErrClosed
-}
-
-func (l *listener) Close() error {
-	l.d.mu.Lock()
-	if l.d.listeners[l.port] == l {
-		delete(l.d.listeners, l.port)
-		close(l.visitors)
-	}
-	l.d.mu.Unlock()
-	for c := range l.visitors {
-		c.Abort()
-	}
-	return nil
 }

@@ -130,7 +130,7 @@ func checkServices(ctx context.Context, state *home.State) (findings []Finding) 
 				continue
 			}
 			checked[backend] = true
-			if err := Reach(ctx, service); err != nil {
+			if err := reach(ctx, service); err != nil {
 				findings = append(findings, Finding{
 					Blocks, true, fmt.Sprintf("Port %d of %s leads nowhere: %v.", service.Port, b.Name, err),
 					fmt.Sprintf("Start that program or put the folder back, or run \"wick unserve %s %d\".", b.Name, service.Port),
@@ -141,8 +141,8 @@ func checkServices(ctx context.Context, state *home.State) (findings []Finding) 
 	return findings
 }
 
-// Reach checks that a TCP service's program answers, or that its folder can be read.
-func Reach(ctx context.Context, service home.Service) error {
+// reach checks that a TCP service's program answers, or that its folder can be read.
+func reach(ctx context.Context, service home.Service) error {
 	if service.Folder != "" {
 		folder, err := os.OpenRoot(service.Folder)
 		if err != nil {

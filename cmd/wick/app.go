@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/home"
+)
+
+// app is what every command shares.
+type app struct {
+	in            *os.File
+	out, progress io.Writer
+	path          string
+	pathErr       error
+}
+
+func (a *app) open() (*home.Dir, error) {
+	if a.pathErr != nil {
+		return nil, a.pathErr
+	}
+	return home.Open(a.path)
+}
+
+// settings opens the directory and reads its configuration.
+func (a *app) settings() (*home.Dir, home.Config, error) {
+	dir, err := a.open()
+	if err != nil {
+		return nil, home.Config{}, err
+	}
+	config, err := dir.Config()
+	return dir, config, err
+}
+
+// owner opens the directory and reads its blocks and their keys.
+func (a *app) owner() (*home.Dir, home.Config, home.Owner, error) {
+	dir, config, err := a.settings()
+	if err != nil {
+		return nil, config, home.Owner{}, err
+	}
+	owner, err := dir.Owner(config.Network)
+	return dir, config, owner, err
+}
+
+func (a *app) state() (*home.State, error) {
+	dir, err := a.open()
+	if err != nil {
+		return nil, err
+	}
+	return dir.State()
+}
+
+func (a *app) router() control.Client { return control.NewClient(a.path) }
+
+// printf writes a line of the result.
+func (a *app) printf(format string, args ...any) { fmt.Fprintf(a.out, format+"\n", args...) }
+
+// sayf writes a line that is no part of the result.
+func (a *app) sayf(format string, args ...any) { fmt.Fprintf(a.progress, format+"\n", args...) }
+
+// change updates the state, and has a running router take it up.
+func (a *app) change(ctx context.Context, change func(*home.State) error) error {
+	dir, err := a.open()
+	if err != nil {
+		return err
+	}
+	if err := dir.Update(change); err != nil {
+		return err
+	}
+	return a.apply(ctx)
+}
+
+// answerWait is how long a router may take over a request that does not involve the mesh.
+const answerWait = 30 * time.Second
+
+var errNoAnswer = errors.New("the router does not answer: if it is paused or stuck, restart it")
+
+// apply has a running router read its directory again. One that starts later reads it anyway.
+// A router applies all that it can, so if it still answers, its complaint is about
+// something else, such as a forward whose port is taken, and fails no command.
+func (a *app) apply(ctx context.Context) error {
+	err := a.applyAll(ctx)
+	if err == nil || errors.Is(err, errNoAnswer) {
+		return err
+	}
+	if _, silent := a.status(ctx); silent != nil {
+		return err
+	}
+	a.sayf("Note: %v", errors.Unwrap(err))
+	return nil
+}
+
+// applyAll is apply for a change that the router may refuse.
+func (a *app) applyAll(ctx context.Context) error {
+	if err := a.reload(ctx); err != nil && !errors.Is(err, control.ErrNotRunning) {
+		return fmt.Errorf("the change is written, but not all is in effect: %w", err)
+	}
+	return nil
+}
+
+func (a *app) reload(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	defer cancel()
+	return withCause(ctx, a.router().Reload(ctx))
+}
+
+func (a *app) status(ctx context.Context) (control.Status, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	defer cancel()
+	status, err := a.router().Status(ctx)
+	return status, withCause(ctx, err)
+}
+
+// withCause replaces a bare "context canceled" with the reason for it.
+func withCause(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
