@@ -64,7 +64,12 @@ func arguments(least, most int) cobra.PositionalArgs {
 func group(parent *cobra.Command, children ...*cobra.Command) *cobra.Command {
 	parent.AddCommand(children...)
 	parent.Use += " COMMAND"
-	parent.Args = arguments(0, 0)
+	parent.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 {
+			return nil
+		}
+		return usageError(cmd, fmt.Sprintf("there is no command %q; these are: %s", args[0], strings.Join(collect(children, (*cobra.Command).Name), ", ")))
+	}
 	parent.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 	return parent
 }

@@ -14,7 +14,7 @@ import (
 const rootHelp = `wick joins a private network in which members host services that cannot be traced to them.
 
 Join    init, card, friend, run    make a router, swap cards with a friend, start it
-Host    publish                    put a folder on the mesh
+Host    publish, unpublish         put a folder on the mesh, or take it off
         claim, serve, unserve      get a host name, and publish ports on it
         block                      list, rename or give up your host names
 Read    forward, connect           reach a service with ssh, git or rsync
@@ -61,7 +61,7 @@ func rootCommand(a *app) *cobra.Command {
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for an unknown flag
 	root.AddCommand(
 		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a),
-		publishCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), blockCommand(a),
+		publishCommand(a), unpublishCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), blockCommand(a),
 		forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),

@@ -41,10 +41,52 @@ func publishCommand(a *app) *cobra.Command {
 			}
 		}
 		c.adjust = func(b *home.Block) { b.Publish(service) }
-		return c.run([]string{name}, "http://%s/")
+		if err := c.run([]string{name}, "http://%s/"); err != nil {
+			return err
+		}
+		// Pasted into an ordinary browser, the link fails, and shows the name to a DNS provider.
+		a.sayf("Members open it through their own router's proxy: \"wick status\" shows them how.")
+		return nil
 	}
 	return cmd
 }
+
+func unpublishCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "unpublish FOLDER",
+		Short:   "Take a folder off the mesh",
+		Long:    "Take a folder off the mesh. Its block, and so its link, stays yours.",
+		Example: "wick unpublish ~/essays",
+		Args:    arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			folder, err := filepath.Abs(args[0])
+			if err != nil {
+				return err
+			}
+			var names []string
+			err = a.change(cmd.Context(), func(s *home.State) error {
+				for i := range s.Blocks {
+					b := &s.Blocks[i]
+					before := len(b.Services)
+					b.Services = slices.DeleteFunc(b.Services, func(s home.Service) bool { return sameFolder(s.Folder, folder) })
+					if len(b.Services) < before {
+						names = append(names, b.Name)
+					}
+				}
+				if len(names) == 0 {
+					return fmt.Errorf("%s is not published: \"wick block list\" shows what is", folder)
+				}
+				return nil
+			})
+			if err == nil {
+				a.sayf("Unpublished. For the same link again, run \"wick publish FOLDER --as %s\".", names[0])
+			}
+			return err
+		},
+	}
+}
+
+func sameFolder(a, b string) bool { return a == b || within(a, b) && within(b, a) }
 
 // nameAfter names a block for a folder. It never picks a block that publishes
 // something else, since readers would learn that the two belong together.

@@ -67,7 +67,7 @@ func (a *app) printStatus(r report, state *home.State) error {
 	live := control.Status{}
 	if r.Running {
 		live = r.Status
-		a.printf("Running on the network %q, with routes to %s.", r.Network, plural(r.Routes, "block"))
+		a.printf("Running on the network %q as process %d, with routes to %s.", r.Network, r.PID, plural(r.Routes, "block"))
 		if r.Proxy != "" {
 			a.printf("Read with: curl -x socks5h://%s http://HOST.wick/", r.Proxy)
 		}
