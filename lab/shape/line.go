@@ -64,5 +64,3 @@ func (l *Line) Send(now time.Duration, size int) (arrival time.Duration, fate Fa
 	return l.lastArrival, Arrives
 }
 
-// Backlog is how long a packet sent now would queue.
-func (l *Line) Backlog(now time.Duration) time.Duration { return max(0, l.idleAt-now) }
