@@ -264,3 +264,27 @@ func FuzzReceive(f *testing.F) {
 		c.mustBeEmpty(t)
 	})
 }
+
+func TestFlowsThatCloseUnsentCannotPileUp(t *testing.T) {
+	for _, refusing := range []bool{true, false} {
+		c := newChain()
+		c.refusing = refusing
+		s := c.switches[1]
+		for label := Label(0); label < 2*3*maxPorts; label += 2 {
+			_ = s.Receive(back, (&Frame{Kind: KindClose, Label: label}).Append((&Frame{Kind: KindOpen, Label: label}).Append(nil)))
+		}
+		kept := 0
+		for _, l := range s.links {
+			kept = max(kept, len(l.signals))
+			for _, lane := range l.classes[0].lanes {
+				kept = max(kept, lane.length)
+			}
+		}
+		if kept > 2*maxPorts {
+			t.Errorf("a link that sends nothing keeps %d closed flows", kept)
+		}
+		for s.Fill(back, make([]byte, 1400))+s.Fill(ahead, make([]byte, 1400)) > 0 {
+		}
+		c.mustBeEmpty(t)
+	}
+}

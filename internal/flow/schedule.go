@@ -57,6 +57,7 @@ func (p *port) sendable() bool {
 type scheduler struct {
 	signals  []*port // owed a credit or close frame
 	classes  [bulk + 1]class
+	inLanes  int
 	nextShed time.Duration
 }
 
@@ -165,6 +166,7 @@ func (s *Switch) schedule(p *port) {
 	case p.sendable():
 		if !p.inLane {
 			p.link.classes[p.class()].push(p, p.class())
+			p.link.inLanes++
 			s.Wake(p.link.friend)
 		}
 	case p.link != nil && p.closed:
@@ -196,13 +198,14 @@ func (s *Switch) Fill(friend route.Friend, buf []byte) int {
 		if i < 0 {
 			break
 		}
-		out = s.appendFrom(&l.classes[i], i, out)
+		out = s.appendFrom(&l.scheduler, i, out)
 	}
 	return len(out)
 }
 
 // appendFrom gives one turn to the next lane of a class.
-func (s *Switch) appendFrom(c *class, class int, out []byte) []byte {
+func (s *Switch) appendFrom(from *scheduler, class int, out []byte) []byte {
+	c := &from.classes[class]
 	l, now := c.advance(), s.Loop.Now()
 	p, limit := l.first, maxWindow
 	// A favourite stays in the ring, so the ring may hold ports that are done here.
@@ -224,6 +227,7 @@ func (s *Switch) appendFrom(c *class, class int, out []byte) []byte {
 		out = s.appendData(p, limit, out)
 	}
 	c.pop()
+	from.inLanes--
 	s.schedule(p)
 	return out
 }

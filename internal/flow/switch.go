@@ -192,7 +192,7 @@ func (s *Switch) started(l *link, f *Frame) {
 	if len(l.ports) >= maxPorts {
 		s.shedFlows(l)
 	}
-	if len(l.ports) >= 2*maxPorts {
+	if len(l.ports) >= 2*maxPorts || len(l.signals) >= 2*maxPorts {
 		return // the friend does not even read our closes
 	}
 	back, ahead := newFlow(f.Address)
@@ -226,6 +226,10 @@ func (s *Switch) follow(parent, ahead *port) {
 func (s *Switch) launch(p *port, l *link, start Frame) {
 	if len(l.ports) >= maxPorts {
 		s.shedFlows(l)
+	}
+	if l.inLanes >= 2*maxPorts {
+		s.abort(p) // closed flows stay in their lanes until the link gets to them
+		return
 	}
 	start.Label = l.nextLabel
 	l.nextLabel += 2
