@@ -1,8 +1,8 @@
 // Package claim defines who holds a block: key-derived addresses, signed
 // claims and their total order, beacons, and the tokens that prove a metric.
 //
-// Every signature is Ed25519 as crypto/ed25519 checks it. A second rule would
-// let routers disagree about a crafted claim.
+// Every signature is Ed25519, checked by the one rule in verify. A second rule
+// would let routers disagree about a crafted claim.
 package claim
 
 import (

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/hide"
 	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/internal/session"
+	"lanternwick.org/wick/internal/tunnel"
 )
 
 const promised = 30 * time.Second
@@ -309,4 +311,44 @@ func TestBlinkingDoorsCannotKeepAnOwnerFromDrawing(t *testing.T) {
 	if status := owner.node.Block(holding.Claim.Address(network)); !status.Saved {
 		t.Errorf("after 150 s the block is %+v", status)
 	}
+}
+
+// slowNews passes flows at once, and keeps routing messages back while late is set.
+type slowNews struct {
+	tunnel.Handler
+	late bool
+	kept []func(now time.Duration)
+}
+
+func (s *slowNews) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
+	if routing, frames, _ := node.SplitPayload(payload); s.late && len(routing) > 0 {
+		routing = node.AppendRouting(nil, routing)
+		s.kept, payload = append(s.kept, func(now time.Duration) { s.Handler.Deliver(now, p, routing) }), frames
+	}
+	s.Handler.Deliver(now, p, payload)
+}
+
+func TestAHolderThatHearsOfItsOwnClaimLateKeepsItsReaders(t *testing.T) {
+	m := newMesh(t, 16, 15)
+	owner, news := m.routers[0], &slowNews{}
+	owner.adjust = func(c *node.Config) {
+		c.Intercept = func(h tunnel.Handler) tunnel.Handler { news.Handler = h; return news }
+		c.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) {
+			plan.Heralds = []claim.Address{hide.DoorAddress(network, identity(9))}
+		}
+	}
+	m.start()
+	key := claim.BlockKey(m.secret())
+	block := owner.hold(m.holding(key, 1, 2))
+	news.late = true
+	owner.node.Hold(m.loop.Now(), m.holding(key, 2, 2))
+	owner.flush()
+	m.run(3 * time.Second)
+	download := m.routers[8].fetch(block, 4096)
+	m.must("a start", promised, func() bool { return download.body.Len() > 0 })
+	news.late = false
+	for _, deliver := range news.kept {
+		deliver(m.loop.Now())
+	}
+	download.from(owner, promised)
 }

@@ -94,7 +94,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
 		oldest := s.attachments[0]
 		s.detach(func(a *attachment) bool { return a == oldest })
 	}
-	s.attempt, s.heard = h.Attempt, m.Loop.Now()
+	s.attempt, s.stamp, s.heard = h.Attempt, max(s.stamp, h.Stamp), m.Loop.Now()
 	s.attachments = append(s.attachments, &attachment{channel: c, attempt: h.Attempt, ready: true, sent: h.Received, arrived: s.received})
 	c.Send(fixed.Append(m.buffer(), &reply{Received: s.received, Ticket: s.ticket}))
 	s.ackOwed = resumes // the last ack may have been lost, and the reply has no Consumed
@@ -123,9 +123,6 @@ func (s *Stream) announce() {
 		return
 	}
 	s.announced = true
-	if s.established {
-		s.m.replays.spend(s.id, s.m.Unix())
-	}
 	if s.service.Kind == Ping {
 		s.Close()
 	} else {

@@ -16,6 +16,9 @@ type replayGuard struct {
 	spent, old map[streamID]struct{}
 	oldUntil   int64 // no stamp accepted for a stream in old is above this
 	newest     int64 // the same for spent
+	// A hello from a fast clock becomes fresh later. The floor cannot rise that
+	// far, or anyone could end early data for good, so only numbers push these out.
+	ahead, oldAhead map[streamID]struct{}
 }
 
 // newReplayGuard starts above anything that an earlier run can have accepted:
@@ -29,18 +32,31 @@ func (g *replayGuard) fresh(id streamID, stamp, now int64) bool {
 	if g.oldUntil < now-stampBehind {
 		g.rotate()
 	}
-	_, seen := g.spent[id]
-	_, seenBefore := g.old[id]
-	if seen || seenBefore || stamp <= g.floor || stamp < now-stampBehind || stamp > now+stampAhead {
+	if g.knows(id) || stamp <= g.floor || stamp < now-stampBehind || stamp > now+stampAhead {
 		return false
 	}
-	g.spend(id, now)
+	g.spend(id, stamp, now)
 	return true
 }
 
-// spend notes a stream that has been acted on. Every hello of it so far that
-// could pass as fresh has a stamp of at most now+stampAhead.
-func (g *replayGuard) spend(id streamID, now int64) {
+func (g *replayGuard) knows(id streamID) bool {
+	for _, set := range []map[streamID]struct{}{g.spent, g.old, g.ahead, g.oldAhead} {
+		if _, ok := set[id]; ok {
+			return true
+		}
+	}
+	return false
+}
+
+// spend notes a stream that has been acted on. Unless its latest stamp shows a
+// fast clock, no hello of it so far has one above now+stampAhead.
+func (g *replayGuard) spend(id streamID, stamp, now int64) {
+	if stamp > now+stampAhead {
+		if g.ahead == nil || len(g.ahead) >= maxSpent {
+			g.oldAhead, g.ahead = g.ahead, map[streamID]struct{}{}
+		}
+		g.ahead[id] = struct{}{}
+	}
 	if len(g.spent) >= maxSpent {
 		g.rotate()
 	}

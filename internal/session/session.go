@@ -97,13 +97,14 @@ func New(config Config) *Manager {
 // Len returns the number of open streams.
 func (m *Manager) Len() int { return len(m.streams) }
 
-// Void ends the streams to and from a block whose claim has been replaced. A
-// reader that has had no answer yet starts again with the new claim.
+// Void ends the streams to a block whose claim has been replaced. One that has
+// had no answer yet starts again with the new claim. Accepted streams are left
+// to Drop: their readers may have heard of the new claim before its holder did.
 func (m *Manager) Void(block claim.Address) {
 	for _, s := range slices.Clone(m.streams) {
 		switch {
-		case s.block != block:
-		case s.dialer != nil && !s.established:
+		case s.block != block || s.dialer == nil:
+		case !s.established:
 			s.detachAll()
 			m.Loop.Wake(&s.task)
 		default:
@@ -116,7 +117,7 @@ func (m *Manager) Void(block claim.Address) {
 func (m *Manager) Drop(block claim.Address) {
 	for _, s := range slices.Clone(m.streams) {
 		if s.block == block && s.dialer == nil {
-			s.Abort()
+			s.leave(recordReset, ErrClosed)
 		}
 	}
 }
@@ -134,6 +135,9 @@ func (m *Manager) forget(s *Stream) {
 	m.streams[last], m.streams = nil, m.streams[:last]
 	if s.dialer == nil {
 		delete(m.accepted, s.id)
+	}
+	if s.announced {
+		m.replays.spend(s.id, s.stamp, m.Unix())
 	}
 }
 

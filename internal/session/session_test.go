@@ -372,3 +372,63 @@ func TestAStreamOutlastsAnOutageThatSwallowsItsFirstAck(t *testing.T) {
 		t.Fatalf("after 150 s with no path, the reader has %v and the holder %v", stream.Err(), r.accepted[0].Err())
 	}
 }
+
+// forgetHellos has the holder drop every id that its clock allows it to.
+func (r *rig) forgetHellos() {
+	for range 3 {
+		r.server.replays.fresh(streamID{}, 0, r.clock)
+	}
+}
+
+func TestAHelloFromAFastClockCannotBeReplayedWhenItsTimeComes(t *testing.T) {
+	r := newRig()
+	r.reader.Unix = func() int64 { return r.clock + 600 }
+	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+	r.step(10)
+	stream.Abort()
+	r.step(3)
+	r.clock += 600
+	r.forgetHellos()
+	r.serve(r.hellos[0])
+	if r.step(3); len(r.accepted) != 1 {
+		t.Errorf("the request was delivered %d times", len(r.accepted))
+	}
+}
+
+func TestALaterHelloOfAStreamCannotBeReplayed(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+	r.step(1)
+	r.clock += 10
+	r.breakPaths()
+	r.step(10)
+	stream.Abort()
+	r.step(3)
+	r.clock += 15
+	r.forgetHellos()
+	r.serve(r.hellos[1])
+	if r.step(3); len(r.accepted) != 1 {
+		t.Errorf("the request was delivered %d times", len(r.accepted))
+	}
+}
+
+func TestResetStreamsCountTowardsMemoryUntilTheyAreRead(t *testing.T) {
+	r := newRig()
+	for range 2 * sharedBuffer / maxUnread {
+		stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+		for range 250 {
+			_, _ = stream.Write(make([]byte, maxUnsent))
+			r.step(1)
+		}
+		stream.Abort()
+		r.step(3)
+	}
+	held := 0
+	for _, s := range r.accepted {
+		held += s.in.Len()
+		s.Abort()
+	}
+	if held > sharedBuffer+len(r.accepted)*guaranteedBuffer || r.server.buffered != 0 {
+		t.Errorf("a service that never reads was left %d MiB, and %d bytes count still", held>>20, r.server.buffered)
+	}
+}

@@ -40,6 +40,7 @@ type Stream struct {
 	dialer      *dialer // nil at the holder
 	attachments []*attachment
 	attempt     uint32 // of the newest hello
+	stamp       int64  // the highest of any hello
 	earlyStamp  int64
 	established bool // the other end has shown that it is live
 	announced   bool // the holder's program has been given the stream
@@ -85,8 +86,7 @@ func (s *Stream) EarlyStamp() int64 { return s.earlyStamp }
 // all that the other end meant to send.
 func (s *Stream) Read(p []byte) (int, error) {
 	n := s.in.Read(p)
-	if s.err == nil && n > 0 {
-		s.m.buffered -= n
+	if s.m.buffered -= n; s.err == nil && n > 0 {
 		s.m.Loop.Wake(&s.task)
 	}
 	switch {
@@ -133,22 +133,32 @@ func (s *Stream) CloseWrite() {
 
 // Close delivers what was written, in the background, and discards what arrives.
 func (s *Stream) Close() {
-	if s.err == nil {
-		s.m.buffered -= s.in.Len()
-	}
-	s.in.Reset()
-	s.closed = true
+	s.stopReading()
 	s.CloseWrite()
 	if s.dialer != nil && !s.established && s.written() == 0 {
 		s.Abort()
 	}
 }
 
+// stopReading frees what has arrived. Until then it counts as buffered, also
+// after the stream has finished: the other end can finish it at will.
+func (s *Stream) stopReading() {
+	s.m.buffered -= s.in.Len()
+	s.in.Reset()
+	s.closed = true
+}
+
 // Abort ends the stream at once. The other end reads ErrReset.
-func (s *Stream) Abort() { s.leave(recordReset, ErrClosed) }
+func (s *Stream) Abort() {
+	s.stopReading()
+	s.leave(recordReset, ErrClosed)
+}
 
 // Refuse ends an accepted stream whose service is not published.
-func (s *Stream) Refuse() { s.leave(recordRefuse, ErrClosed) }
+func (s *Stream) Refuse() {
+	s.stopReading()
+	s.leave(recordRefuse, ErrClosed)
+}
 
 // leave finishes the stream and says so. If that is lost, the other end finds
 // out when it tries to resume.
@@ -166,7 +176,10 @@ func (s *Stream) finish(err error) {
 		return
 	}
 	s.err = err
-	s.m.buffered -= s.in.Len() + s.out.Len()
+	if s.dialer == nil && !s.announced {
+		s.stopReading()
+	}
+	s.m.buffered -= s.out.Len()
 	s.out.Reset()
 	s.detachAll()
 	s.m.forget(s)
