@@ -26,3 +26,6 @@ same check fails when `fsync` does nothing.
 
 Two cases are easy to miss. After a crash of the process alone, the file can show records that are only in the page cache, so opening syncs
 before the table acknowledges them. And after a failed `fsync` Linux may drop the pages, so those records are written again.
+
+We missed a third at first. Linux may also keep such pages, marked clean. A router restarted just then synced without error, read the records
+from the cache and acknowledged them. Opening now drops the file's cache, which took the load from 25 ms to 34.

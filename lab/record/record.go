@@ -3,8 +3,10 @@
 package record
 
 import (
+	"encoding/hex"
 	"slices"
 
+	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -154,6 +156,15 @@ type Loops struct {
 type ClaimID struct {
 	Version uint64 `json:"version"`
 	Hash    string `json:"hash"`
+}
+
+// IDOf returns the ID of a claim, or of none if it is all zeros.
+func IDOf(c claim.Claim) ClaimID {
+	if c == (claim.Claim{}) {
+		return ClaimID{}
+	}
+	hash := c.Hash()
+	return ClaimID{Version: c.Version(), Hash: hex.EncodeToString(hash[:8])}
 }
 
 // Saved says that a router reported a claim as saved. Claims held at time 0 need no entry.

@@ -71,7 +71,7 @@ func (m *machine) takeViews(ctx context.Context, at workload.Millis, blocks []in
 	}
 	m.askAll(ctx, at, blocks, func(router int, claims []claim.Claim) {
 		for i := range claims {
-			id := claimID(&claims[i])
+			id := record.IDOf(claims[i])
 			naming[i][id] = append(naming[i][id], router)
 		}
 	})

@@ -2,27 +2,17 @@ package run
 
 import (
 	"context"
-	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/home"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )
 
 const ownerPoll = 25 * time.Millisecond
-
-func claimID(c *claim.Claim) record.ClaimID {
-	if *c == (claim.Claim{}) {
-		return record.ClaimID{}
-	}
-	hash := c.Hash()
-	return record.ClaimID{Version: c.Version(), Hash: hex.EncodeToString(hash[:8])}
-}
 
 // claim plays a claim or rival event, as the owner would at the keyboard.
 func (r *router) claim(ctx context.Context, e workload.Event) {
@@ -71,7 +61,7 @@ func (r *router) own(ctx context.Context, verb string, blocks []int) {
 				r.mu.Lock()
 				r.claimed[block] = true
 				r.mu.Unlock()
-				r.m.journal.Add(record.Saved{At: r.m.now(), Started: started, Block: block, Router: r.id, Claim: claimID(&held.Claim)})
+				r.m.journal.Add(record.Saved{At: r.m.now(), Started: started, Block: block, Router: r.id, Claim: record.IDOf(held.Claim)})
 			case held == nil || held.Standing != home.Superseded:
 				r.m.trouble("router %d could not claim block %d: %v", r.id, block, err)
 			}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/hex"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -130,17 +129,9 @@ func (r *Router) reviewHoldings() (acted bool) {
 		case status.Saved && h.standing == unsaved:
 			h.standing = saved
 			r.note(record.Saved{
-				At: r.sim.millis(r.now), Started: r.sim.millis(h.asked), Block: h.block.number, Router: r.Number, Claim: claimID(h.Claim),
+				At: r.sim.millis(r.now), Started: r.sim.millis(h.asked), Block: h.block.number, Router: r.Number, Claim: record.IDOf(h.Claim),
 			})
 		}
 	}
 	return acted
-}
-
-func claimID(c claim.Claim) record.ClaimID {
-	if c == (claim.Claim{}) {
-		return record.ClaimID{}
-	}
-	hash := c.Hash()
-	return record.ClaimID{Version: c.Version(), Hash: hex.EncodeToString(hash[:])}
 }

@@ -25,7 +25,7 @@ func (p *player) recordViews(at workload.Millis) {
 		}
 		engine.Each(p.Workers, len(routers), func(i int) { named[i], _ = routers[i].node.Table().Claim(p.Address(block)) })
 		for _, group := range groups(named) {
-			p.journal.Add(record.View{At: at, Block: block, Claim: claimID(named[group[0]]), Routers: numbers(routers, group)})
+			p.journal.Add(record.View{At: at, Block: block, Claim: record.IDOf(named[group[0]]), Routers: numbers(routers, group)})
 		}
 	}
 }
