@@ -157,12 +157,13 @@ func IsLoopback(address string) bool {
 	return err == nil && parsed.Addr().IsLoopback()
 }
 
+// cleanLocal opens a port to other machines only if the member spells out a host.
 func cleanLocal(address *string) (err error) {
 	if text := strings.TrimSpace(*address); text == "" || strings.EqualFold(text, "off") {
 		*address = ""
 		return nil
 	}
-	*address, err = CleanListen(*address, loopback)
+	*address, err = CleanListen(strings.TrimPrefix(strings.TrimSpace(*address), ":"), loopback)
 	return err
 }
 
