@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
@@ -67,8 +66,6 @@ func leaksCommand() *cobra.Command {
 func (f *leaksFlags) check() error {
 	const maxMint = route.MaxFriends - workload.MaxLinks
 	switch {
-	case f.legs < 0 || f.legs > 2:
-		return errors.New("--legs must be 0, 1 or 2")
 	case slices.ContainsFunc(f.percents, func(p float64) bool { return !(p > 0 && p <= 50) }):
 		return errors.New("--observers takes percentages above 0 and up to 50, such as 1,5,10")
 	case min(f.Owners, f.Largest, f.Probes) < 0 || min(f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1:
@@ -77,10 +74,8 @@ func (f *leaksFlags) check() error {
 		return errors.New("churn needs a --length of at least 1m")
 	case f.Mint < 0 || f.Mint > maxMint:
 		return fmt.Errorf("--mint must be from 0 to %d", maxMint)
-	case f.Options.Hiding.Heralds < 0 || f.Options.Hiding.Heralds > claim.MaxHeralds:
-		return fmt.Errorf("--heralds must be at most %d", claim.MaxHeralds)
 	}
-	return nil
+	return checkHiding(f.legs, f.Options.Hiding)
 }
 
 func (f *leaksFlags) run(cmd *cobra.Command, path string) error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/hide"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/run"
 	"lanternwick.org/wick/lab/workload"
@@ -44,9 +45,10 @@ func (f *runFlags) register(cmd *cobra.Command) {
 // complete fills in the options that flags do not give directly.
 func (f *runFlags) complete(cmd *cobra.Command) error {
 	if cmd.Flags().Changed("legs") {
-		if f.Legs = &f.legs; f.legs < 0 || f.legs > 2 {
-			return errors.New("--legs must be 0, 1 or 2")
-		}
+		f.Legs = &f.legs
+	}
+	if err := checkHiding(f.legs, hide.Policy{}); err != nil {
+		return err
 	}
 	self, err := os.Executable()
 	if err != nil {

@@ -12,8 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/hide"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/sim"
@@ -79,34 +77,16 @@ func (f *simFlags) addMeshFlags(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("all", "hot")
 }
 
-func policyFlags(cmd *cobra.Command, policy *hide.Policy) {
-	flags := cmd.Flags()
-	flags.IntVar(&policy.Heralds, "heralds", 0, "policy: heralds for each block (in all policy flags, 0 is the router's default)")
-	flags.Float64Var(&policy.DoorShare, "door-share", 0, "policy: share of routers that open a door, whatever their uplink")
-	flags.IntVar(&policy.MinDoors, "min-doors", 0, "policy: more routers open doors until there are this many")
-	flags.Float64Var(&policy.GuardPool, "guard-pool", 0, "policy: guards come from this nearest share of doors")
-	flags.BoolVar(&policy.NoPad, "no-pad", false, "policy: do not pad the first leg")
-	flags.DurationVar(&policy.Wait, "secret-wait", 0, "policy: bound of the owner's secret wait; negative for none")
-	flags.BoolVar(&policy.BothGuards, "both-guards", false, "policy: always share the load with the standby guard")
-	flags.IntVar(&policy.Decoys, "decoys", 0, "policy: idle legs to further doors")
-	flags.DurationVar(&policy.Keepalive, "keepalive", 0, "policy: mean gap between keepalives on first legs")
-	flags.DurationVar(&policy.SelfTest, "self-test", 0, "policy: mean gap between an owner's tests; negative for none")
-}
-
 func (f *simFlags) check() error {
 	switch o := &f.options; {
-	case f.legs < 0 || f.legs > 2:
-		return errors.New("--legs must be 0, 1 or 2")
 	case f.hot < 0 || f.others < 0:
 		return errors.New("--hot and --blocks cannot be negative")
 	case o.Workers < 1 || o.Detect <= 0:
 		return errors.New("--cores and --detect must be above 0")
 	case o.Warmup < 5*time.Second:
 		return errors.New("--warmup must be at least 5s")
-	case o.Hiding.Heralds < 0 || o.Hiding.Heralds > claim.MaxHeralds:
-		return fmt.Errorf("--heralds must be at most %d", claim.MaxHeralds)
 	}
-	return nil
+	return checkHiding(f.legs, f.options.Hiding)
 }
 
 // open reads the workload, and completes the options.

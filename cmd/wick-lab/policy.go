@@ -1,0 +1,35 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/hide"
+)
+
+func policyFlags(cmd *cobra.Command, policy *hide.Policy) {
+	flags := cmd.Flags()
+	flags.IntVar(&policy.Heralds, "heralds", 0, "policy: heralds for each block (in all policy flags, 0 is the router's default)")
+	flags.Float64Var(&policy.DoorShare, "door-share", 0, "policy: share of routers that open a door, whatever their uplink")
+	flags.IntVar(&policy.MinDoors, "min-doors", 0, "policy: more routers open doors until there are this many")
+	flags.Float64Var(&policy.GuardPool, "guard-pool", 0, "policy: guards come from this nearest share of doors")
+	flags.BoolVar(&policy.NoPad, "no-pad", false, "policy: do not pad the first leg")
+	flags.DurationVar(&policy.Wait, "secret-wait", 0, "policy: bound of the owner's secret wait; negative for none")
+	flags.BoolVar(&policy.BothGuards, "both-guards", false, "policy: always share the load with the standby guard")
+	flags.IntVar(&policy.Decoys, "decoys", 0, "policy: idle legs to further doors")
+	flags.DurationVar(&policy.Keepalive, "keepalive", 0, "policy: mean gap between keepalives on first legs")
+	flags.DurationVar(&policy.SelfTest, "self-test", 0, "policy: mean gap between an owner's tests; negative for none")
+}
+
+func checkHiding(legs int, policy hide.Policy) error {
+	switch {
+	case legs < 0 || legs > 2:
+		return errors.New("--legs must be 0, 1 or 2")
+	case policy.Heralds < 0 || policy.Heralds > claim.MaxHeralds:
+		return fmt.Errorf("--heralds must be at most %d", claim.MaxHeralds)
+	}
+	return nil
+}
