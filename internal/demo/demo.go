@@ -80,7 +80,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	s.say("\nTry it yourself, or give a browser %s as its proxy:\n", s.reader.Proxy)
 	s.say("    curl -x socks5h://%s %s", s.reader.Proxy, s.url)
-	s.say("    wick status --dir %s", s.owner.Dir)
+	s.say("    %s status --dir %s", options.Wick, s.owner.Dir) // after "go run", wick is not on PATH
 	s.say("\nPress Ctrl-C to stop the routers and remove their files.")
 	<-ctx.Done()
 	return nil

@@ -47,7 +47,7 @@ func explain(name string, err error) error {
 	case errors.Is(err, os.ErrPermission):
 		return fmt.Errorf("making a network interface needs root or CAP_NET_ADMIN; run this command with sudo: %w", err)
 	case errors.Is(err, unix.EBUSY):
-		return fmt.Errorf("the interface %s exists already; is `wick tun` running elsewhere?", name)
+		return fmt.Errorf("the interface %s exists already; is \"wick tun\" running elsewhere?", name)
 	default:
 		return fmt.Errorf("make the interface %s: %w", name, err)
 	}
