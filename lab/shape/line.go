@@ -63,4 +63,3 @@ func (l *Line) Send(now time.Duration, size int) (arrival time.Duration, fate Fa
 	l.lastArrival = max(l.lastArrival, arrival)
 	return l.lastArrival, Arrives
 }
-
