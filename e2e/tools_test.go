@@ -87,16 +87,20 @@ func TestGitClone(t *testing.T) {
 
 func TestSSH(t *testing.T) {
 	need(t, "ssh", "ssh-keygen", "/usr/sbin/sshd")
-	if _, err := os.Stat("/run/sshd"); err != nil && os.Geteuid() == 0 {
-		t.Skip("as root, sshd needs /run/sshd")
-	}
 	w, owner, reader := newRing(t, 6)
 	key := filepath.Join(t.TempDir(), "key")
 	w.tool("ssh-keygen", "-t", "ed25519", "-N", "", "-f", key)
-	address := w.inetd(owner, reader, "/usr/sbin/sshd", "-i", "-f", os.DevNull, "-h", key,
-		"-o", "AuthorizedKeysFile="+key+".pub", "-o", "StrictModes=no", "-o", "PasswordAuthentication=no")
-	got := w.tool("ssh", "-F", os.DevNull, "-i", key, "-o", "IdentitiesOnly=yes", "-o", "BatchMode=yes",
-		"-o", "UserKnownHostsFile="+key+".hosts", "-o", "StrictHostKeyChecking=accept-new", "ssh://"+address, "echo hello")
+	server := []string{"-i", "-f", os.DevNull, "-h", key,
+		"-o", "AuthorizedKeysFile=" + key + ".pub", "-o", "StrictModes=no", "-o", "PasswordAuthentication=no"}
+	client := []string{"-F", os.DevNull, "-i", key, "-o", "IdentitiesOnly=yes", "-o", "BatchMode=yes",
+		"-o", "UserKnownHostsFile=" + key + ".hosts", "-o", "StrictHostKeyChecking=accept-new"}
+	// A locked account cannot log in, and neither can root without /run/sshd.
+	direct := []string{"-o", "ProxyCommand=/usr/sbin/sshd " + strings.Join(server, " "), "direct", "true"}
+	if out, err := exec.CommandContext(w.ctx, "ssh", slices.Concat(client, direct)...).CombinedOutput(); err != nil {
+		t.Skipf("ssh does not work here even without the mesh: %v\n%s", err, out)
+	}
+	address := w.inetd(owner, reader, "/usr/sbin/sshd", server...)
+	got := w.tool("ssh", append(client, "ssh://"+address, "echo hello")...)
 	if !strings.HasSuffix(string(got), "hello\n") {
 		t.Errorf("ssh printed %q", got)
 	}
