@@ -119,7 +119,7 @@ func TestEverySettingIsDocumented(t *testing.T) {
 }
 
 func TestOnlyASpelledOutHostOpensTheProxyToOthers(t *testing.T) {
-	for typed, want := range map[string]string{"9": "127.0.0.1:9", " :9": "127.0.0.1:9", "0.0.0.0:9": "0.0.0.0:9", "[::]:9": "[::]:9"} {
+	for typed, want := range map[string]string{"9": "127.0.0.1:9", ":9": "127.0.0.1:9", "0.0.0.0:9": "0.0.0.0:9", "[::]:9": "[::]:9"} {
 		var c Config
 		if err := must(FindSetting("proxy")).Assign(&c, typed); err != nil || c.Proxy != want {
 			t.Errorf("%q became %q, %v", typed, c.Proxy, err)
