@@ -38,6 +38,7 @@ type mesh struct {
 	rand    *rand.Rand
 	routers []*router
 	cut     map[[2]int]bool
+	delay   time.Duration // of every link
 }
 
 type router struct {
@@ -61,7 +62,7 @@ type router struct {
 
 // newMesh makes a ring with chords, or a pair.
 func newMesh(t testing.TB, size int, seed uint64) *mesh {
-	m := &mesh{t: t, rand: rand.New(rand.NewPCG(seed, 1)), cut: map[[2]int]bool{}}
+	m := &mesh{t: t, delay: linkDelay, rand: rand.New(rand.NewPCG(seed, 1)), cut: map[[2]int]bool{}}
 	for i := range size {
 		r := &router{m: m, number: i, archive: route.NewMemoryArchive(), busy: map[int]time.Duration{}}
 		r.alarm.Run = r.flush
@@ -114,13 +115,18 @@ func (r *router) start() {
 	if r.node, err = node.New(m.loop.Now(), config); err != nil {
 		m.t.Fatal(err)
 	}
-	for id, f := range r.friends {
-		r.node.SetFriend(m.loop.Now(), tunnel.PeerID(id), node.TunnelKey(identity(f)).Public(), []netip.AddrPort{address(f)})
+	for id := range r.friends {
+		r.befriend(id)
 	}
 	for _, h := range r.held {
 		r.node.Hold(m.loop.Now(), h)
 	}
 	r.flush()
+}
+
+func (r *router) befriend(id int) {
+	f := r.friends[id]
+	r.node.SetFriend(r.m.loop.Now(), tunnel.PeerID(id), node.TunnelKey(identity(f)).Public(), []netip.AddrPort{address(f)})
 }
 
 func (r *router) kill() {
@@ -161,7 +167,7 @@ func (r *router) Send(to netip.AddrPort, datagram []byte) {
 		case peer.paused && len(peer.unread) < socketRoom:
 			peer.unread = append(peer.unread, receive)
 		}
-	}}, r.busy[peer.number]+linkDelay)
+	}}, r.busy[peer.number]+m.delay)
 }
 
 func (m *mesh) run(d time.Duration) { m.until(d, func() bool { return false }) }

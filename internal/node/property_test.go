@@ -33,7 +33,7 @@ func TestRandomFaults(t *testing.T) {
 			s := newStorm(t, seed)
 			for range 1 + s.rand.IntN(14) {
 				s.browse()
-				s.run(time.Duration(s.rand.ExpFloat64() * float64(3*time.Second)))
+				s.run(s.gap())
 				s.fault()
 			}
 			s.calm(seed%2 == 0)
@@ -44,7 +44,7 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-// storm is a mesh with one block for each number of legs, and a history of faults.
+// storm is a mesh with three blocks, at first one for each number of legs, and a history of faults.
 type storm struct {
 	*mesh
 	blocks  []*stormBlock
@@ -57,6 +57,7 @@ type stormBlock struct {
 	key     claim.BlockKey
 	address claim.Address
 	current hide.Holding
+	latest  int            // the router that was last given it
 	held    map[int]uint64 // the newest version that each router has held
 }
 
@@ -73,8 +74,11 @@ type visit struct {
 }
 
 func newStorm(t *testing.T, seed uint64) *storm {
-	s := &storm{mesh: newMesh(t, 4+int(seed/2%11), seed), backups: map[*router]backup{}, spies: map[*router]*spy{}}
+	sizes := [...]int{2, 3, 4, 5, 6, 7, 8, 10, 12, 16, 24}
+	s := &storm{mesh: newMesh(t, sizes[seed/2%uint64(len(sizes))], seed), backups: map[*router]backup{}, spies: map[*router]*spy{}}
+	s.delay = time.Duration(2+s.rand.IntN(60)) * time.Millisecond
 	for _, r := range s.routers {
+		r.skew = [...]int64{0, 0, 0, 2, -60, 60}[s.rand.IntN(6)]
 		r.adjust = func(c *node.Config) {
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 				s.spies[r] = &spy{Handler: h, storm: s, sessions: map[tunnel.PeerID]map[flow.Label]bool{}}
@@ -109,8 +113,8 @@ func (r *router) running() bool { return r.node != nil && !r.paused }
 
 // give has r hold the block's current claim.
 func (s *storm) give(b *stormBlock, r *router) {
-	s.logf("router %d holds version %d with %d legs", r.number, b.current.Claim.Version(), b.current.Legs)
-	b.held[r.number] = b.current.Claim.Version()
+	s.logf("router %d holds version %d of block %d with %d legs", r.number, b.current.Claim.Version(), slices.Index(s.blocks, b), b.current.Legs)
+	b.held[r.number], b.latest = b.current.Claim.Version(), r.number
 	r.held = slices.DeleteFunc(r.held, func(h hide.Holding) bool { return h.Claim.Address(network) == b.address })
 	r.held = append(r.held, b.current)
 	if r.node != nil {
@@ -135,9 +139,21 @@ func (s *storm) browse() {
 	}
 }
 
+// gap is mostly within a round trip or a repair, and sometimes outlasts sessions and tunnels.
+func (s *storm) gap() time.Duration {
+	mean := 3 * time.Second
+	switch draw := s.rand.IntN(24); {
+	case draw == 0:
+		mean = 2 * time.Minute
+	case draw < 8:
+		mean = 200 * time.Millisecond
+	}
+	return time.Duration(s.rand.ExpFloat64() * float64(mean))
+}
+
 func (s *storm) fault() {
 	r, b := s.anyRouter(), s.anyBlock()
-	switch s.rand.IntN(11) {
+	switch s.rand.IntN(14) {
 	case 0, 1:
 		s.logf("router %d is killed", r.number)
 		r.kill()
@@ -155,7 +171,7 @@ func (s *storm) fault() {
 		s.logf("the routers below %d are split off", r.number)
 		s.split(r.number, true)
 	case 7:
-		b.current = s.holding(b.key, b.current.Claim.Version()+1, b.current.Legs)
+		b.current = s.holding(b.key, b.current.Claim.Version()+1, s.rand.IntN(3))
 		s.give(b, r)
 	case 8:
 		s.give(b, r)
@@ -164,6 +180,25 @@ func (s *storm) fault() {
 		clear(s.cut)
 	case 10:
 		s.revive()
+	case 11:
+		b.current.Legs = s.rand.IntN(3)
+		s.give(b, s.routers[b.latest])
+	case 12:
+		if r = s.routers[b.latest]; r.running() {
+			s.logf("router %d gives a block up", r.number)
+			r.node.Release(s.loop.Now(), b.address, true)
+			r.flush()
+			s.run(s.gap())
+			b.current = s.holding(b.key, b.current.Claim.Version()+1, b.current.Legs)
+			s.give(b, r)
+		}
+	case 13:
+		if id := s.rand.IntN(len(r.friends)); r.running() {
+			s.logf("router %d removes friend %d and adds it again", r.number, r.friends[id])
+			r.node.RemoveFriend(s.loop.Now(), tunnel.PeerID(id))
+			r.befriend(id)
+			r.flush()
+		}
 	}
 }
 
@@ -252,8 +287,8 @@ func (s *storm) mustServe() {
 	check := func(when string) {
 		for _, w := range wishes {
 			if !w.current() {
-				s.t.Fatalf("%s, router %d has %d bytes and %v from the block with %d legs",
-					when, w.reader.number, w.body.Len(), w.err, w.block.current.Legs)
+				s.t.Fatalf("%s, router %d has %d bytes and %v from block %d",
+					when, w.reader.number, w.body.Len(), w.err, slices.Index(s.blocks, w.block))
 			}
 		}
 	}
