@@ -352,3 +352,17 @@ func TestAHolderThatHearsOfItsOwnClaimLateKeepsItsReaders(t *testing.T) {
 	}
 	download.from(owner, promised)
 }
+
+func TestAPausedHolderCatchesUpBeforeItAnswers(t *testing.T) {
+	for legs := range 3 {
+		m := newMesh(t, 8, 16).start()
+		old, current := m.routers[0], m.routers[4]
+		key := claim.BlockKey(m.secret())
+		block := old.hold(m.holding(key, 1, legs))
+		old.paused = true
+		m.run(10 * time.Second)
+		current.hold(m.holding(key, 2, legs))
+		old.resume()
+		old.fetch(block, 1).from(current, promised)
+	}
+}
