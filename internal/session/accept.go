@@ -1,7 +1,6 @@
 package session
 
 import (
-	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/channel"
@@ -16,6 +15,9 @@ const (
 	// half an answer, and the stream must outlast an outage like any other.
 	confirmWait = 30 * time.Second
 	maxStreams  = 8192
+	// A full table spares a stream in use for leastLife, and the oldest safeStreams for good.
+	safeStreams = maxStreams / 4
+	leastLife   = 10 * time.Second
 	// Hellos cost three key exchanges each; this keeps them to about half a core.
 	helloGap   = 500 * time.Microsecond
 	helloBurst = 1000
@@ -102,18 +104,38 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
 	return s
 }
 
-// makeRoom evicts a stream that nobody is using, if the table is full.
+// makeRoom evicts a stream if the table is full.
 func (m *Manager) makeRoom() bool {
 	if len(m.accepted) < maxStreams {
 		return true
 	}
-	i := slices.IndexFunc(m.streams, func(s *Stream) bool {
-		return s.dialer == nil && (!s.established || len(s.attachments) == 0)
-	})
-	if i >= 0 {
-		m.streams[i].finish(ErrUnreachable)
+	victim := m.expendable()
+	if victim != nil {
+		victim.finish(ErrUnreachable)
 	}
-	return i >= 0
+	return victim != nil
+}
+
+// expendable returns a stream that nobody is using, or else the newest that has
+// had its time. So idle streams that fill the table stop no page, and end no
+// connection that was there before them.
+func (m *Manager) expendable() (newest *Stream) {
+	grown := 0
+	for _, s := range m.streams {
+		switch {
+		case s.dialer != nil:
+		case !s.established || len(s.attachments) == 0:
+			return s
+		case m.Loop.Now()-s.began >= leastLife:
+			if grown++; newest == nil || s.began > newest.began {
+				newest = s
+			}
+		}
+	}
+	if grown <= safeStreams {
+		return nil
+	}
+	return newest
 }
 
 // announce gives the holder's program a stream once it cannot be a replay: its

@@ -123,7 +123,7 @@ func (m *Manager) Drop(block claim.Address) {
 }
 
 func (m *Manager) newStream(id streamID, block claim.Address, service Service) *Stream {
-	s := &Stream{m: m, id: id, block: block, service: service, index: len(m.streams), heard: m.Loop.Now()}
+	s := &Stream{m: m, id: id, block: block, service: service, index: len(m.streams), began: m.Loop.Now(), heard: m.Loop.Now()}
 	s.task.Run = s.run
 	m.streams = append(m.streams, s)
 	return s

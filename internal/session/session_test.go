@@ -432,3 +432,19 @@ func TestResetStreamsCountTowardsMemoryUntilTheyAreRead(t *testing.T) {
 		t.Errorf("a service that never reads was left %d MiB, and %d bytes count still", held>>20, r.server.buffered)
 	}
 }
+
+func TestIdleStreamsCannotLockReadersOut(t *testing.T) {
+	r := newRig()
+	old := r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.step(10)
+	for i := 1; i < maxStreams; i++ {
+		id := streamID{1, byte(i), byte(i >> 8)}
+		s := r.server.newStream(id, claim.Address{}, Service{})
+		r.server.accepted[id], s.established, s.attachments = s, true, []*attachment{{channel: &channel.Channel{}}}
+		_, s.attachments[0].channel.End = r.flows.Pipe()
+	}
+	late := r.reader.Dial(claim.Address{}, Service{}, nil)
+	if r.step(20 * 15); !late.Established() || old.Err() != nil {
+		t.Error(late.Established(), old.Err())
+	}
+}

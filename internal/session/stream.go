@@ -37,14 +37,14 @@ type Stream struct {
 	block   claim.Address
 	service Service
 
-	dialer      *dialer // nil at the holder
-	attachments []*attachment
-	attempt     uint32 // of the newest hello
-	stamp       int64  // the highest of any hello
-	earlyStamp  int64
-	established bool // the other end has shown that it is live
-	announced   bool // the holder's program has been given the stream
-	heard       time.Duration
+	dialer       *dialer // nil at the holder
+	attachments  []*attachment
+	attempt      uint32 // of the newest hello
+	stamp        int64  // the highest of any hello
+	earlyStamp   int64
+	established  bool // the other end has shown that it is live
+	announced    bool // the holder's program has been given the stream
+	began, heard time.Duration
 
 	out          bytequeue.Queue // written and not yet acknowledged
 	acked        uint64          // offset of out's first byte
