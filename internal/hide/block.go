@@ -260,7 +260,10 @@ func (b *block) sign() {
 		sequence = b.beacon.Sequence() + 1
 	}
 	if b.silentAt != 0 {
-		b.silentRounds++
+		// Two draws of heralds that all keep silent have probably been told nothing.
+		if b.silentRounds++; b.silentRounds > 1 && b.Legs == 2 && h.owner.suspicions.Take(h.now(), silentAfter, 1) {
+			h.guards.distrust(h.guards.working())
+		}
 	}
 	// The salt covers the plan, so no two plans are ever sealed with one key.
 	salt := claim.Derive(b.Key, "wick salt 1", fixed.Append(nil, [2]uint32{sequence, uint32(plan.Pool)}), plan.Signer[:], fixed.Append(nil, plan.Heralds))

@@ -89,6 +89,7 @@ func (d *door) review() (again bool) {
 		turn := time.Duration(d.luck * float64(2*time.Second))
 		if regular || d.wasOpen || scarce && h.survey.onlineFor(turn) {
 			d.open = h.Table.Originate(h.now(), d.origin) == nil
+			h.saveSoon()
 			h.herald.resumeSoon()
 			h.Loop.By(&d.sweeping, h.now()+sweepEvery)
 		}

@@ -49,6 +49,7 @@ type tether struct {
 	// When heralding:
 	block     claim.Address
 	flags     byte
+	seal      [8]byte // the same for all copies of one sealed hand-over
 	withdraws *withdrawal
 }
 

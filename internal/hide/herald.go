@@ -97,11 +97,27 @@ func (hd *herald) take(t *tether, sealed []byte) {
 		d = &duty{claim: hash}
 		hd.duties[block] = d
 	}
-	t.block, t.flags = block, o.Flags
+	if d.token != o.Token {
+		d.tethers = nil // an older beacon's may lead to a guard that the owner has left
+	}
+	t.block, t.flags, t.seal = block, o.Flags, [8]byte(sealed[1:])
 	d.metric, d.token, d.own, d.dormant = o.Metric, o.Token, o.Flags&flagOwn != 0, resumes
 	d.expires = h.now() + h.between(minDutyMemory, maxDutyMemory)
-	d.tethers = slices.Insert(d.tethers[:min(len(d.tethers), maxTethersPerBlock-1)], 0, t)
+	d.add(t)
 	h.saveSoon()
+}
+
+// add puts t first. A guard that repeats its hand-over pushes out only its own tethers.
+func (d *duty) add(t *tether) {
+	copies := 0
+	d.tethers = slices.DeleteFunc(slices.Insert(d.tethers, 0, t), func(other *tether) bool {
+		if other.seal != t.seal {
+			return false
+		}
+		copies++
+		return copies > maxLines
+	})
+	d.tethers = d.tethers[:min(len(d.tethers), maxTethersPerBlock)]
 }
 
 func (hd *herald) release(t *tether) {

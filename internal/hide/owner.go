@@ -7,6 +7,7 @@ import (
 	"lanternwick.org/wick/internal/channel"
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/sched"
 	"lanternwick.org/wick/internal/session"
 )
 
@@ -42,6 +43,7 @@ type owner struct {
 	order      []*block
 	firstHops  []route.Friend
 	secretWait time.Duration
+	suspicions sched.Budget // of the guard; many blocks fall silent together
 	tester     tester
 }
 

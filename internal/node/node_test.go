@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/flow"
 	"lanternwick.org/wick/internal/hide"
 	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/internal/route"
@@ -365,4 +366,45 @@ func TestAPausedHolderCatchesUpBeforeItAnswers(t *testing.T) {
 		old.resume()
 		old.fetch(block, 1).from(current, promised)
 	}
+}
+
+// misdirects sends every open to an address that does not exist, once it is on.
+type misdirects struct {
+	tunnel.Handler
+	on bool
+}
+
+func (d *misdirects) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
+	n := d.Handler.Fill(now, p, buf)
+	_, frames, _ := node.SplitPayload(buf[:n])
+	for f := (flow.Frame{}); d.on && len(frames) > 0; {
+		rest, _ := f.Parse(frames)
+		if f.Kind == flow.KindOpen {
+			f.Address = claim.Address{}
+			f.Append(frames[:0])
+		}
+		frames = rest
+	}
+	return n
+}
+
+func TestAGuardThatPassesNoHandOverOnIsLeft(t *testing.T) {
+	m := newMesh(t, 16, 17)
+	misdirect := map[*router]*misdirects{}
+	var guard claim.Address
+	for _, r := range m.routers {
+		r.adjust = func(c *node.Config) {
+			c.Intercept = func(h tunnel.Handler) tunnel.Handler { misdirect[r] = &misdirects{Handler: h}; return misdirect[r] }
+			c.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) {
+				plan.Heralds = slices.DeleteFunc(plan.Heralds, func(door claim.Address) bool { return door == guard })
+			}
+		}
+	}
+	owner := m.start().routers[0]
+	guard = owner.node.Hider().Guards()[0]
+	misdirect[m.doorOwner(guard)].on = true
+	holding := m.holding(m.secret(), 1, 2)
+	owner.node.Hold(m.loop.Now(), holding)
+	owner.flush()
+	m.must("the claim is saved", 2*time.Minute, func() bool { return owner.node.Block(holding.Claim.Address(network)).Saved })
 }

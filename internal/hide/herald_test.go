@@ -1,0 +1,42 @@
+package hide
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/fixed"
+)
+
+func heraldsFor(h *Hider, guest id) bool {
+	return slices.ContainsFunc(h.herald.duties[address].tethers, func(t *tether) bool { return t.guest.name == guest })
+}
+
+func TestAGuardCannotCrowdOutAnotherByRepeatingItsHandOver(t *testing.T) {
+	h, _ := alone(nil)
+	h.call(t, legHello{Guest: id{1}}, put(h, func(*handOver) {}))
+	var repeated order
+	fixed.Cut(put(h, func(*handOver) {}), &repeated)
+	c := h.call(t, legHello{Guest: id{2}})
+	for i := range byte(2 * maxTethersPerBlock) {
+		repeated.Tether = id{i}
+		c.Send(fixed.Append(nil, &repeated))
+	}
+	if h.pass(time.Second); !heraldsFor(h, id{1}) || !heraldsFor(h, id{2}) {
+		t.Error("a guard has lost its place")
+	}
+}
+
+func TestANewBeaconShutsOutAFormerGuard(t *testing.T) {
+	h, _ := alone(nil)
+	h.call(t, legHello{Guest: id{1}}, put(h, func(*handOver) {}))
+	h.call(t, legHello{Guest: id{2}}, put(h, func(o *handOver) {
+		o.Beacon = serving.Beacon(&current, 2, [claim.SaltSize]byte{}, claim.Plan{})
+		origin := serving.Origin(&current, &o.Beacon)
+		o.Metric, o.Token, o.Proof = uint16(origin.Metric), origin.Token, serving.Appoint(h.door.address, &o.Beacon)
+	}))
+	if heraldsFor(h, id{1}) || !heraldsFor(h, id{2}) {
+		t.Error("sessions still go by the old beacon's tether")
+	}
+}
