@@ -23,6 +23,8 @@ const (
 
 	// maxHeld bounds the bytes that one friend can have waiting here.
 	maxHeld = 24 << 20
+	// maxBacklog bounds the bytes that local Ends can leave waiting for one friend.
+	maxBacklog = 128 << 20
 	// maxPorts bounds the flows on one link.
 	maxPorts = 1 << 16
 )
@@ -47,9 +49,7 @@ func (s *Switch) received(p *port, data []byte) {
 	}
 	p.allowed -= int32(len(data))
 	s.enqueue(p.other, data)
-	if p.link.held > maxHeld {
-		s.shedBytes(p.link)
-	}
+	s.shedBytes(p.link, &p.link.held, maxHeld, func(p *port) *port { return p.other })
 }
 
 // drained notes that n bytes that came in by p have gone on their way.
@@ -90,16 +90,19 @@ func windowFor(perRoundTrip int64) int32 {
 // grant returns the credit that would fill p's window.
 func (p *port) grant() int32 { return p.window - p.allowed - int32(p.other.queue.Len()) }
 
-// shedBytes breaks the flows that hold the most of a friend's bytes. Their
-// sessions resume.
-func (s *Switch) shedBytes(l *link) {
-	ports := l.sorted(func(p *port) bool { return p.other.queue.Len() > 0 })
-	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(b.other.queue.Len(), a.other.queue.Len()) })
+// shedBytes keeps one of a link's totals within its limit, by breaking the flows
+// whose side adds the most to it. Their sessions resume.
+func (s *Switch) shedBytes(l *link, total *int, limit int, side func(*port) *port) {
+	if *total <= limit {
+		return
+	}
+	ports := l.sorted(func(p *port) bool { return side(p).queue.Len() > 0 })
+	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(side(b).queue.Len(), side(a).queue.Len()) })
 	for _, p := range ports {
-		if l.held <= maxHeld*7/8 {
+		if *total <= limit*7/8 {
 			return
 		}
-		s.discard(p.other)
+		s.discard(side(p))
 		s.abort(p)
 	}
 }

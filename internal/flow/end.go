@@ -129,6 +129,9 @@ func (e *End) Write(p []byte) {
 		m.write.XORKeyStream(p, p)
 	}
 	e.s.enqueue(e.port.other, p)
+	if l := e.port.other.link; l != nil {
+		e.s.shedBytes(l, &l.backlog, maxBacklog, func(p *port) *port { return p })
+	}
 }
 
 // WriteRecord writes p after its length, and may overwrite it.

@@ -288,3 +288,18 @@ func TestFlowsThatCloseUnsentCannotPileUp(t *testing.T) {
 		c.mustBeEmpty(t)
 	}
 }
+
+// A door joins strangers' flows to new ones, whose bytes count against no friend.
+func TestLocalWritersCannotFillALinkWithoutBound(t *testing.T) {
+	c := newChain()
+	s := c.switches[0]
+	leg := s.Open(claim.Address{1}, Options{})
+	leg.Write([]byte("a keepalive"))
+	for range 2 * maxBacklog / localWindow {
+		end := s.Open(claim.Address{2}, Options{})
+		end.Write(make([]byte, end.Room()))
+	}
+	if _, queued := s.Stats(); queued > maxBacklog || leg.Closed() {
+		t.Errorf("%d MiB are queued, and the leg's closing is %v", queued>>20, leg.Closed())
+	}
+}
