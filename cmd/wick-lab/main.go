@@ -30,6 +30,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(reportCommand())
 	root.AddCommand(simCommand(), hostileCommand(), departureCommand(), leaksCommand())
-	root.AddCommand(runCommand(), benchCommand(), generateCommand(), labRouter())
+	root.AddCommand(runCommand(), benchCommand(), generateCommand(), foldCommand(), labRouter())
 	return root
 }
