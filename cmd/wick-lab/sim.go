@@ -70,6 +70,7 @@ func (f *simFlags) addMeshFlags(cmd *cobra.Command) {
 	flags.BoolVar(&o.Ideal, "ideal", false, "use a model in place of the tunnels, which is several times faster")
 	flags.DurationVar(&o.Detect, "detect", time.Second, "how long an ideal link takes to notice a failure")
 	flags.DurationVar(&o.Warmup, "warmup", time.Minute, "time from the routers' start to the workload's")
+	flags.DurationVar(&o.Stagger, "stagger", 0, "start serving the blocks one by one over this much of the warm-up")
 	flags.IntVar(&o.Workers, "cores", runtime.GOMAXPROCS(0), "cores to use")
 
 	policyFlags(cmd, &o.Hiding)
@@ -83,8 +84,8 @@ func (f *simFlags) check() error {
 		return errors.New("--hot and --blocks cannot be negative")
 	case o.Workers < 1 || o.Detect <= 0:
 		return errors.New("--cores and --detect must be above 0")
-	case o.Warmup < 5*time.Second:
-		return errors.New("--warmup must be at least 5s")
+	case o.Stagger < 0 || o.Warmup < o.Stagger+10*time.Second:
+		return errors.New("--warmup must be at least 10s, and that much longer than --stagger")
 	}
 	return checkHiding(f.legs, f.options.Hiding)
 }

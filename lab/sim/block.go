@@ -11,7 +11,11 @@ import (
 	"lanternwick.org/wick/lab/sim/engine"
 )
 
-const defaultLegs = 2
+const (
+	defaultLegs = 2
+	// doorsSettled is when a mesh that has just started is ready for blocks.
+	doorsSettled = 6 * time.Second
+)
 
 // block is a followed block of the workload.
 type block struct {
@@ -59,10 +63,21 @@ func (s *Sim) makeBlocks() {
 		b := s.blocks[number]
 		s.byName[b.address] = b
 		for _, holder := range b.holders {
-			disk := s.routers[holder].disk
-			disk.holdings = append(disk.holdings, holding{Holding: first[i], block: b, standing: saved})
+			s.routers[holder].firstHold(holding{Holding: first[i], block: b, standing: saved}, s.Stagger*time.Duration(i)/time.Duration(len(follow)))
 		}
 	}
+}
+
+// firstHold gives the router a claim of time 0: on its disk from the start, or later in the warm-up.
+func (r *Router) firstHold(h holding, later time.Duration) {
+	if later == 0 {
+		r.disk.holdings = append(r.disk.holdings, h)
+		return
+	}
+	r.sim.post(r, doorsSettled+later, r.when(func(now time.Duration) {
+		r.disk.holdings = append(r.disk.holdings, h)
+		r.node.Hold(now, h.Holding)
+	}))
 }
 
 func (s *Sim) sign(b *block, version uint64, key claim.ServingKey) hide.Holding {

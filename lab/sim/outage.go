@@ -67,7 +67,7 @@ func (o *outages) close(p *player) {
 func (p *player) probe(history *workload.History, failure workload.Event) {
 	random := rand.New(rand.NewChaCha8(p.secret("probes", int(failure.At))))
 	from, to := failure.At-probeGap, failure.At+workload.RepairLimit
-	for _, block := range p.Followed() {
+	for _, block := range p.routes.blocks {
 		client := random.IntN(len(p.routers))
 		if !history.Reachable(block, client, max(from, 0), to) {
 			continue

@@ -99,6 +99,9 @@ func (p *player) describe() {
 	if p.Ideal {
 		p.journal.Add(record.Note{Text: fmt.Sprintf("Tunnels were replaced by ideal links, which notice a failure after %v.", p.Detect)})
 	}
+	if watched := len(p.routes.blocks); watched < len(p.byName) {
+		p.journal.Add(record.Note{Text: fmt.Sprintf("Loops, outages and unreachable blocks were measured on %d of the blocks.", watched)})
+	}
 	if policy := p.Hiding; !reflect.ValueOf(policy).IsZero() {
 		p.journal.Add(record.Note{Text: fmt.Sprintf("Routers did not have the default policy, but %+v (zero is the default).", policy)})
 	}

@@ -16,6 +16,9 @@ import (
 // replayPeriod bounds the log of changes. The check is exact whatever it is.
 const replayPeriod = 100 * time.Millisecond
 
+// watchLimit bounds routers times the blocks that are watched and probed.
+const watchLimit = 6_000_000
+
 // What a router does with a block's traffic, if not send it out by a port.
 const (
 	noRoute    = 0xff
@@ -30,12 +33,13 @@ type routeChange struct {
 	best   uint8
 }
 
-// routeWatch mirrors the next hops of every router, for followed blocks and all
+// routeWatch mirrors the next hops of every router, for some blocks and all
 // doors. Routers log their changes as they run, and the logs are replayed in
 // order of time, so each state that the mesh passed through is checked.
 type routeWatch struct {
 	sim     *Sim
 	mesh    loops.Mesh
+	blocks  []int
 	mirrors map[claim.Address]*mirror
 
 	mu  sync.Mutex
@@ -57,8 +61,9 @@ type mirror struct {
 
 func newRouteWatch(s *Sim) *routeWatch {
 	w := &routeWatch{sim: s, mesh: make(loops.Mesh, len(s.routers)), mirrors: map[claim.Address]*mirror{}}
-	for a, b := range s.byName {
-		w.mirrors[a] = &mirror{block: b}
+	w.blocks = s.watchable()
+	for _, number := range w.blocks {
+		w.mirrors[s.Address(number)] = &mirror{block: s.blocks[number]}
 	}
 	w.expectDoors()
 	for i, r := range s.routers {
@@ -67,6 +72,20 @@ func newRouteWatch(s *Sim) *routeWatch {
 		}
 	}
 	return w
+}
+
+// watchable returns the followed blocks or, if those are too many, the ones
+// that events touch and an even share of the rest.
+func (s *Sim) watchable() []int {
+	followed, touched := s.Followed(), s.Workload.WatchedBlocks()
+	var blocks []int
+	stride := 1 + len(followed)*len(s.routers)/watchLimit
+	for i, block := range followed {
+		if _, found := slices.BinarySearch(touched, block); found || i%stride == 0 {
+			blocks = append(blocks, block)
+		}
+	}
+	return blocks
 }
 
 // expectDoors adds every router's door, open or not. What a flood makes up is not watched.
@@ -169,7 +188,7 @@ func (s *Sim) Loops() (formed int, longest time.Duration) {
 	return formed, longest
 }
 
-// survey returns the followed blocks for which some router is joined to a
+// survey returns the watched blocks for which some router is joined to a
 // holder, and its best hops do not lead to an origin over working links.
 func (s *Sim) survey() (broken []int) {
 	w, meshChanged := s.routes, s.islands == nil

@@ -46,8 +46,12 @@ type Options struct {
 	Detect time.Duration
 	// Warmup is the time from the first router's start to the workload's time 0. Default 1 minute.
 	Warmup time.Duration
-	Hiding hide.Policy
-	// WatchRoutes checks each change of next hops for loops.
+	// Stagger, if set, spreads the first serving of blocks over this much of the
+	// warm-up. With a whole table that saves much time and memory.
+	Stagger time.Duration
+	Hiding  hide.Policy
+	// WatchRoutes checks each change of next hops for loops, for all doors and
+	// for as many blocks as watchLimit allows.
 	WatchRoutes bool
 	// CountMessages counts the routing updates about each block.
 	CountMessages bool
