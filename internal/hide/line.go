@@ -1,9 +1,6 @@
 package hide
 
 import (
-	"bytes"
-	"maps"
-	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/channel"
@@ -39,20 +36,6 @@ const (
 	// maxRadius bounds the padding that a guard can ask for.
 	maxRadius = 400 * time.Millisecond
 )
-
-// cargo is a tether as a line sees it.
-type cargo struct {
-	id     id
-	herald claim.Address
-	// seal returns the hand-over, unless the herald's key is unknown just now.
-	seal func() (sealedHandOver, bool)
-	// fresh, if set, says whether the mesh has yet to hear of the beacon.
-	fresh func() bool
-	// deliver takes a reader's session that came by this tether.
-	deliver func(end *flow.End, hello []byte)
-	// troubled is told that the way to the herald keeps swallowing legs or sessions.
-	troubled func()
-}
 
 // line is the guest's side: it keeps one leg open to a door, and the door's
 // set of tethers equal to its own.
@@ -94,11 +77,6 @@ type line struct {
 	task   sched.Task
 }
 
-type pending struct {
-	op     byte
-	tether id
-}
-
 func (h *Hider) newLine(door claim.Address, first bool, context ...[]byte) *line {
 	guest := claim.Derive(h.Secret, "wick guest 1", append(context, door[:])...)
 	l := &line{h: h, door: door, guest: id(guest[:]), first: first, since: h.now(), cargo: map[id]*cargo{}, held: map[id]bool{}}
@@ -106,43 +84,6 @@ func (h *Hider) newLine(door claim.Address, first bool, context ...[]byte) *line
 	l.task.Run = l.run
 	h.Loop.Wake(&l.task)
 	return l
-}
-
-func (l *line) add(c *cargo) {
-	if l.cargo[c.id] == nil {
-		l.cargo[c.id] = c
-		l.order(opPut, c.id)
-	}
-}
-
-func (l *line) remove(tether id) {
-	if l.cargo[tether] != nil {
-		delete(l.cargo, tether)
-		l.order(opDrop, tether)
-	}
-}
-
-// order queues a record. Without a leg there is no need: the next one starts by comparing sets.
-func (l *line) order(op byte, tether id) {
-	if l.ready {
-		l.orders = append(l.orders, pending{op, tether})
-		l.h.Loop.Wake(&l.task)
-	}
-}
-
-// retrySealing is called when doors may have appeared.
-func (l *line) retrySealing() {
-	l.stuck = slices.DeleteFunc(l.stuck, func(tether id) bool {
-		c := l.cargo[tether]
-		if c == nil {
-			return true
-		}
-		routed, _ := l.h.routed(c.herald)
-		if routed {
-			l.order(opPut, tether)
-		}
-		return routed
-	})
 }
 
 // close drops the line's tethers at the door, if it can, and ends it.
@@ -382,44 +323,6 @@ func (l *line) receive() {
 	}
 }
 
-// compare sends all tethers again unless the door has them. An owner that
-// comes back to its guard therefore says no more than any other router.
-func (l *line) compare(theirs digest) {
-	var wanted, held digest
-	for tether := range l.cargo {
-		wanted.toggle(tether)
-	}
-	for tether := range l.held {
-		held.toggle(tether)
-	}
-	sweep := theirs != wanted && theirs != held
-	if sweep {
-		l.order(opMark, id{})
-	}
-	if theirs != held {
-		clear(l.held)
-	}
-	for _, tether := range sortedIDs(l.held) {
-		if l.cargo[tether] == nil {
-			l.order(opDrop, tether)
-		}
-	}
-	for _, tether := range sortedIDs(l.cargo) {
-		if theirs == wanted {
-			l.held[tether] = true
-		} else {
-			l.order(opPut, tether)
-		}
-	}
-	if sweep {
-		l.order(opSweep, id{})
-	}
-}
-
-func sortedIDs[V any](set map[id]V) []id {
-	return slices.SortedFunc(maps.Keys(set), func(a, b id) int { return bytes.Compare(a[:], b[:]) })
-}
-
 func (l *line) send() {
 	h, c := l.h, l.leg.channel
 	// The first keepalive also proves to the door that the hello was no replay.
@@ -437,27 +340,5 @@ func (l *line) send() {
 			l.askAt = h.now() + h.around(secondLegPace*h.Policy.Keepalive)
 		}
 	}
-	for ; len(l.orders) > 0 && c.End.Room() > flow.MaxRecord; l.orders = l.orders[1:] {
-		o := order{Op: l.orders[0].op, Tether: l.orders[0].tether}
-		switch cargo := l.cargo[o.Tether]; {
-		case o.Op == opDrop && !l.held[o.Tether], o.Op == opPut && (cargo == nil || l.held[o.Tether]):
-			continue
-		case o.Op == opDrop:
-			delete(l.held, o.Tether)
-		case o.Op == opPut:
-			if l.first && !h.work.Pass(&l.task) {
-				return
-			}
-			var ok bool
-			if o.Sealed, ok = cargo.seal(); !ok {
-				l.stuck = append(l.stuck, o.Tether)
-				continue
-			}
-			o.Herald, o.Fresh, l.held[o.Tether] = cargo.herald, cargo.fresh != nil && cargo.fresh(), true
-		}
-		sendPadded(c, &o)
-	}
-	if len(l.orders) == 0 {
-		l.orders = nil
-	}
+	l.sendOrders()
 }

@@ -1,7 +1,10 @@
 package hide
 
 import (
+	"bytes"
 	"crypto/subtle"
+	"maps"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/channel"
@@ -20,10 +23,21 @@ const (
 // id names a guest or a tether. Both are secrets derived by the guest.
 type id [16]byte
 
+func sortedIDs[V any](set map[id]V) []id {
+	return slices.SortedFunc(maps.Keys(set), func(a, b id) int { return bytes.Compare(a[:], b[:]) })
+}
+
 // digest stands for a set of tethers: the XOR of their ids.
 type digest [16]byte
 
 func (d *digest) toggle(tether id) { subtle.XORBytes(d[:], d[:], tether[:]) }
+
+func digestOf[V any](set map[id]V) (d digest) {
+	for tether := range set {
+		d.toggle(tether)
+	}
+	return d
+}
 
 // legHello opens a leg. If Run is the guest's last and Count is higher, it is
 // no replay, and the door uses the leg at once.
