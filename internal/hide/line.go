@@ -68,10 +68,11 @@ type line struct {
 	gauging          bool          // the next keepalive is to queue like a page
 	crowdedAt        time.Duration // when such a keepalive was last late
 
-	cargo  map[id]*cargo
-	held   map[id]bool // what the door has been sent
-	orders []pending
-	stuck  []id // could not be sealed; see retrySealing
+	cargo    map[id]*cargo
+	held     map[id]bool // what the door has been sent
+	expected *digest     // in the answer to the last keepalive, unless orders were waiting
+	orders   []pending
+	stuck    []id // could not be sealed; see retrySealing
 
 	closed bool
 	task   sched.Task
@@ -319,7 +320,10 @@ func (l *line) receive() {
 			l.failures, l.silences, l.askAt = 0, 0, max(l.h.now()+l.lag(), l.landAt-l.rtt/2)
 			l.speakAt, l.spoiled = l.askAt, false
 			l.compare(answer.Tethers)
+		} else if l.expected != nil && *l.expected != answer.Tethers {
+			l.compare(answer.Tethers)
 		}
+		l.expected = nil
 	}
 }
 
@@ -332,6 +336,10 @@ func (l *line) send() {
 		}
 		sendPadded(c, &order{Op: opKeepalive})
 		l.asked, l.askAt = max(h.now(), 1), sched.Never
+		if len(l.orders) == 0 {
+			held := digestOf(l.held)
+			l.expected = &held
+		}
 		switch {
 		case l.door == h.door.address:
 		case l.first:

@@ -69,3 +69,17 @@ func TestPutsOfALegThatHasClosedCostNothing(t *testing.T) {
 		t.Error(h.Stats())
 	}
 }
+
+// A door can lose a tether when it is full, or when an earlier line's farewell comes late.
+func TestAKeepaliveRestoresWhatTheDoorHasLost(t *testing.T) {
+	h, _ := alone(nil)
+	l := h.newLine(h.door.address, true)
+	l.add(&cargo{id: id{1}, herald: h.door.address, seal: func() (sealedHandOver, bool) { return sealedHandOver{}, true }})
+	h.pass(time.Second)
+	h.door.guests[l.guest].tethers[id{1}].drop()
+	l.askAt = h.now()
+	h.Loop.Wake(&l.task)
+	if h.pass(time.Second); h.door.tethers != 1 {
+		t.Error("the tether is not put again")
+	}
+}
