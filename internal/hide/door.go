@@ -3,6 +3,7 @@ package hide
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -187,9 +188,7 @@ func (h *Hider) detour(block claim.Address, pick uint64, open func(door claim.Ad
 	if len(pool) == 0 {
 		return nil
 	}
-	// The door nearest to pick stays the same while others come and go.
-	gap := func(d route.Door) uint64 { return binary.BigEndian.Uint64(d.Address[:]) - pick }
-	door := slices.MinFunc(pool, func(a, b route.Door) int { return cmp.Compare(gap(a), gap(b)) }).Address
+	door := pickDoor(pool, pick)
 	to, _ := h.doorClaim(door)
 	request := detour{Block: block}
 	h.fill(request.Mask[:])
@@ -200,4 +199,11 @@ func (h *Hider) detour(block claim.Address, pick uint64, open func(door claim.Ad
 	end := open(door, record)
 	end.Mask(request.Mask)
 	return end
+}
+
+// pickDoor gives every door the same chance, whatever addresses are minted
+// around it. One pick keeps its door while others come and go.
+func pickDoor(doors []route.Door, pick uint64) claim.Address {
+	lot := func(d route.Door) uint64 { return rand.NewPCG(binary.BigEndian.Uint64(d.Address[:]), pick).Uint64() }
+	return slices.MinFunc(doors, func(a, b route.Door) int { return cmp.Compare(lot(a), lot(b)) }).Address
 }

@@ -194,3 +194,19 @@ func FuzzAnswers(f *testing.F) {
 		}
 	})
 }
+
+func TestDetoursGoEvenlyByAllDoors(t *testing.T) {
+	random, doors := rand.New(rand.NewPCG(1, 1)), make([]route.Door, 8)
+	for i := range doors {
+		doors[i].Address = DoorAddress(claim.Network{}, [32]byte{byte(i)})
+	}
+	picked := map[claim.Address]int{}
+	for range 1000 * len(doors) {
+		picked[pickDoor(doors, random.Uint64())]++
+	}
+	for i, d := range doors {
+		if n := picked[d.Address]; n < 850 || n > 1150 {
+			t.Errorf("door %d is picked %d times, not about 1000", i, n)
+		}
+	}
+}
