@@ -107,8 +107,9 @@ func (b *block) retether() {
 		}
 	}
 	heralds := b.plan.Heralds
-	if b.Legs == 0 && b.beacon != nil {
-		heralds = []claim.Address{b.h.door.address}
+	// Another holder's heralds advertise even while it is away, so they need a tether too.
+	if own := b.h.door.address; b.Legs == 0 && b.beacon != nil && !slices.Contains(heralds, own) {
+		heralds = append(slices.Clone(heralds), own)
 	}
 	for _, herald := range heralds {
 		b.tethers = append(b.tethers, b.newTether(herald))

@@ -34,7 +34,7 @@ func (b *block) newTether(herald claim.Address) *ownTether {
 	if b.leaveAt != 0 {
 		t.flags |= flagWithdraw
 	}
-	if b.Legs == 0 {
+	if b.Legs == 0 && herald == h.door.address {
 		t.flags |= flagOwn
 	}
 	name := claim.Derive(h.Secret, "wick own tether 1", b.beacon[:], herald[:], []byte{t.flags})

@@ -408,3 +408,20 @@ func TestAGuardThatPassesNoHandOverOnIsLeft(t *testing.T) {
 	owner.flush()
 	m.must("the claim is saved", 2*time.Minute, func() bool { return owner.node.Block(holding.Claim.Address(network)).Saved })
 }
+
+func TestAnOpenHolderServesTheHeraldsOfAHiddenOne(t *testing.T) {
+	m := newMesh(t, 16, 18).start()
+	open, hidden := m.routers[0], m.routers[8]
+	holding := m.holding(m.secret(), 1, 0)
+	block := open.hold(holding)
+	holding.Legs = 2
+	hidden.hold(holding)
+	m.run(5 * time.Second)
+	hidden.kill()
+	m.run(10 * time.Second)
+	for _, herald := range open.node.Block(block).Heralds {
+		if r := m.doorOwner(herald); r.fetch(block, 1).from(open, promised) > time.Second {
+			t.Errorf("herald %d leads nowhere", r.number)
+		}
+	}
+}
