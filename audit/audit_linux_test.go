@@ -1,8 +1,11 @@
 package main
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,6 +21,26 @@ func TestTheAuditSharesNoCodeWithWick(t *testing.T) {
 	for name := range strings.Lines(string(out)) {
 		if strings.HasPrefix(name, "lanternwick.org/") && !strings.HasPrefix(name, "lanternwick.org/wick/audit") {
 			t.Errorf("the audit depends on %s", name)
+		}
+	}
+}
+
+func TestTheTableOfPromisesNamesTestsThatExist(t *testing.T) {
+	table, err := os.ReadFile("../docs/promises.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	named := regexp.MustCompile("`([a-z0-9/]+)\\.(Test\\w+)`").FindAllStringSubmatch(string(table), -1)
+	if named == nil {
+		t.Fatal("the table names no tests")
+	}
+	for _, name := range named {
+		files, _ := filepath.Glob(filepath.Join("..", name[1], "*_test.go"))
+		if !slices.ContainsFunc(files, func(path string) bool {
+			source, _ := os.ReadFile(path)
+			return strings.Contains(string(source), "func "+name[2]+"(")
+		}) {
+			t.Errorf("%s has no %s", name[1], name[2])
 		}
 	}
 }

@@ -76,6 +76,9 @@ func Record(r *record.Record) (*Report, error) {
 		return nil, fmt.Errorf("the run had %d machines, and these are the records of %d", first.Machines, len(machines))
 	}
 	report := &Report{history: newHistory(r)}
+	if len(report.history.final) == 0 {
+		return nil, errors.New("the record ends before the run did")
+	}
 	for _, c := range checks {
 		v := Verdict{Name: c.name, Promise: c.promise, zero: first.Zero}
 		c.run(report.history, &v)

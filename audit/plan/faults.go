@@ -62,6 +62,9 @@ func (p *Plan) drawFaults(cast []int) {
 	if len(heirs) < 2 {
 		rewound, heirs = []int{seized}, cast[3:]
 	}
+	if p.Seed%2 == 1 {
+		p.Legs[seized] = 0 // no herald stands between it and its readers
+	}
 	for _, r := range rewound {
 		p.add(1, r, Kill, CopyDisk, Start)
 		p.add(66, r, Kill, OldDisk)
