@@ -67,6 +67,9 @@ type congestion struct {
 	burstLimit time.Duration
 	overflowAt time.Duration
 
+	tolerance tolerance
+	busyRate  func(now time.Duration) float64 // of all the router's full tunnels
+
 	delay       oneWayDelay
 	news        tally // since the last sample
 	lastSampled time.Duration
@@ -81,8 +84,8 @@ type congestion struct {
 	queuedAt  time.Duration
 }
 
-func newCongestion(now time.Duration, uplinkKbit int) congestion {
-	c := congestion{pacer: pacer{busyUntil: now}, step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
+func newCongestion(now time.Duration, uplinkKbit int, busyRate func(time.Duration) float64) congestion {
+	c := congestion{busyRate: busyRate, pacer: pacer{busyUntil: now}, step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
 	c.setUplink(uplinkKbit)
 	c.setRate(cmp.Or(c.hint, defaultRate), 0)
 	return c
@@ -109,6 +112,9 @@ func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 
 func (c *congestion) noteLimited(now time.Duration) { c.limited, c.limitedAt = true, now }
 
+// full reports whether the rate has lately held data back.
+func (c *congestion) full(now time.Duration) bool { return now-c.limitedAt < restAfter }
+
 // restartMeasuring ignores all packets before next.
 func (c *congestion) restartMeasuring(next uint64) {
 	c.trialFrom, c.trial, c.standing, c.limited = next, stretch{}, stretch{}, false
@@ -123,7 +129,9 @@ func (c *congestion) count(number uint64, bytes int, lost bool) {
 
 // observe takes the sample of an acknowledgement, after its packets were counted.
 func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Duration) {
+	base := c.delay.base.least()
 	s.queue = c.delay.queueing(now, s)
+	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.least()-base)
 	if s.sent-c.lastSampled > outageGap && s.queue < highQueue {
 		c.news.lostPackets, c.news.lostBytes = 0, 0
 	}
@@ -171,6 +179,11 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) floa
 		rate = min(rate, throughput) // the link was busy throughout, so this is its rate
 	}
 	rate = max(rate, c.rate/32)
+	if overflowed {
+		c.tolerance = tolerance{} // so the queue was real
+	} else if c.full(now) {
+		rate = c.tolerance.review(now, rate, c.busyRate(now), over.mostQueue)
+	}
 
 	if overflowed && last.queue < highQueue {
 		c.burstLimit, c.overflowAt = max(c.burstLimit/2, minBurst), now
@@ -222,6 +235,7 @@ func (c *congestion) hasRoom(trial *stretch) bool {
 }
 
 func (c *congestion) raise() float64 {
+	c.tolerance.cuts = 0
 	c.resting = max(c.resting, min(c.rate, c.hint))
 	rate := c.rate * (1 + c.step)
 	if c.rate < c.hint {
@@ -254,6 +268,7 @@ func (c *congestion) rest(now time.Duration, next uint64, roundTrip time.Duratio
 		c.burstLimit = maxBurst
 	}
 	if c.rate < c.resting && now-max(c.limitedAt, c.queuedAt) > restAfter {
+		c.tolerance.cuts = 0
 		c.setRate(c.resting, roundTrip)
 		c.restartMeasuring(next)
 	}

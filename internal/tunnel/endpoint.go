@@ -192,6 +192,16 @@ func (e *Endpoint) SetRateLimit(bytesPerSecond int) {
 	}
 }
 
+// busyRate sums the rates of the tunnels that their rates hold back.
+func (e *Endpoint) busyRate(now time.Duration) (sum float64) {
+	for _, p := range e.peers {
+		if p.congestion.full(now) {
+			sum += p.congestion.rate
+		}
+	}
+	return sum
+}
+
 // SetUplink changes the configured uplink. Friends learn it from a new handshake.
 func (e *Endpoint) SetUplink(kbit int) {
 	e.config.UplinkKbit = kbit

@@ -87,7 +87,7 @@ func newPeer(e *Endpoint, now time.Duration, id PeerID, key PublicKey) *peer {
 		pairKey:     e.config.Key.pairKey(key),
 		leader:      bytes.Compare(e.config.Key.public[:], key[:]) > 0,
 		incarnation: e.config.Rand.Uint64() | 1,
-		congestion:  newCongestion(now, e.config.UplinkKbit),
+		congestion:  newCongestion(now, e.config.UplinkKbit, e.busyRate),
 		liveness:    liveness{since: now, lastHeard: longAgo, lastSent: longAgo, flapsUntil: longAgo},
 		exchanges:   pacer{busyUntil: now},
 		lastDial:    longAgo, lastHello: longAgo, mismatchAt: longAgo, duplicateAt: longAgo, copiedAt: longAgo,

@@ -1,0 +1,45 @@
+package tunnel
+
+import "time"
+
+const (
+	// So many cuts in a row bring any rate down to the line's.
+	settlingCuts = 4
+	// If further cuts take away this share of all that the router sends, and the
+	// delay is still there, it is not our queue.
+	futileShare  = 0.5
+	maxTolerated = 200 * time.Millisecond
+	tolerateFor  = time.Minute
+)
+
+// tolerance learns delay that slowing down does not remove: jitter, or somebody
+// else's queue. Without it such delay takes the rate down to nothing.
+type tolerance struct {
+	delay   time.Duration
+	learned time.Duration
+
+	cuts                  int     // in a row, for delay alone
+	settled, settledTotal float64 // this tunnel's rate, and the router's, after settlingCuts
+}
+
+// discount returns the part of a queue that counts. The path's least delay has
+// just risen by baseRise, which must not be allowed for twice.
+func (t *tolerance) discount(now, queue, baseRise time.Duration) time.Duration {
+	if t.delay = max(t.delay-max(baseRise, 0), 0); now-t.learned > tolerateFor {
+		t.delay = 0
+	}
+	return queue - t.delay
+}
+
+// review counts a cut to rate, and returns the rate to use instead. Tunnels
+// that share a line take from each other, so it judges by their total.
+func (t *tolerance) review(now time.Duration, rate, total float64, queue time.Duration) float64 {
+	switch t.cuts++; {
+	case t.cuts <= settlingCuts:
+		t.settled, t.settledTotal = rate, total
+	case total < (1-futileShare)*t.settledTotal:
+		t.cuts, t.delay, t.learned = 0, min(t.delay+queue, maxTolerated), now
+		return t.settled
+	}
+	return rate
+}
