@@ -148,7 +148,7 @@ func (b *block) run() {
 	if b.review() {
 		h.survey.poke()
 	}
-	if b.redraw != nil && b.maySign() && h.work.Pass(&b.task) {
+	if b.redraw != nil && b.maySign() && h.ownWork.Pass(&b.task) {
 		b.sign()
 	}
 	for _, at := range []time.Duration{b.leaveAt, b.replaceAt} {

@@ -101,7 +101,7 @@ func (l *line) sendOrders() {
 		case o.Op == opDrop:
 			delete(l.held, o.Tether)
 		case o.Op == opPut:
-			if l.first && !h.work.Pass(&l.task) {
+			if l.first && !h.ownWork.Pass(&l.task) {
 				return
 			}
 			var ok bool

@@ -88,7 +88,8 @@ type Config struct {
 type Hider struct {
 	Config
 	rand *rand.Rand
-	work *sched.Gate
+	// Anyone can fill the queue of work for others, so this router's own has another.
+	work, ownWork *sched.Gate
 
 	survey   survey
 	door     door
@@ -103,7 +104,8 @@ type Hider struct {
 func New(config Config) (*Hider, error) {
 	config.Policy = config.Policy.withDefaults()
 	h := &Hider{
-		Config: config, rand: rand.New(config.Source), work: sched.NewGate(config.Loop, workGap, workBurst),
+		Config: config, rand: rand.New(config.Source),
+		work: sched.NewGate(config.Loop, workGap, workBurst), ownWork: sched.NewGate(config.Loop, workGap, workBurst),
 		awaiting: map[claim.Address]map[id]*line{},
 	}
 	h.survey.init(h)

@@ -210,7 +210,11 @@ func (l *line) dial() {
 		h.awaiting[l.door][l.guest], l.failures = l, 0
 		return
 	}
-	if !h.work.Pass(&l.task) {
+	gate := h.work
+	if l.first {
+		gate = h.ownWork
+	}
+	if !gate.Pass(&l.task) {
 		return
 	}
 	options := flow.Options{Path: l.path()}

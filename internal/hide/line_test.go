@@ -83,3 +83,15 @@ func TestAKeepaliveRestoresWhatTheDoorHasLost(t *testing.T) {
 		t.Error("the tether is not put again")
 	}
 }
+
+func TestStrangersAtTheDoorDoNotHoldUpOurOwnLegs(t *testing.T) {
+	h, _ := alone(nil)
+	for range maxGreetings {
+		h.openDoor(h.door.address, flow.Options{}).WriteRecord([]byte{tagLeg})
+	}
+	h.pass(time.Millisecond)
+	l := h.newLine(h.door.address, true)
+	if h.pass(time.Millisecond); l.count == 0 {
+		t.Error("the leg waits behind them")
+	}
+}
