@@ -272,8 +272,9 @@ func (b *block) sign() {
 	b.adopt(b.Key.Beacon(&b.Claim, sequence, [claim.SaltSize]byte(salt[:]), plan))
 }
 
-// drawHeralds draws evenly from all doors, our own among them, so that the
-// heralds say nothing about where the owner is.
+// drawHeralds draws evenly from all doors, so that the heralds say nothing about
+// where the owner is. Our own would be the one herald that is never replaced, so
+// it is left out, unless doors are so few that this would show instead.
 func (b *block) drawHeralds() []claim.Address {
 	h, pool := b.h, b.h.survey.pool()
 	count := h.Policy.Heralds
@@ -287,6 +288,7 @@ func (b *block) drawHeralds() []claim.Address {
 		switch door := pool[i].Address; {
 		case len(heralds) >= count:
 			return heralds
+		case door == h.door.address && len(pool) > minPool:
 		case !slices.Contains(b.plan.Heralds, door):
 			heralds = append(heralds, door)
 		case !slices.Contains(heralds, door):
