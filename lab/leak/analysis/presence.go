@@ -195,6 +195,31 @@ func (e *Evidence) coincidences() Guesses {
 	})
 }
 
+// forgiven blames the herald that was away longest without being replaced. An
+// owner that heralded itself would never see its own door go.
+func (e *Evidence) forgiven(s *subject) int {
+	type absence struct {
+		router int
+		Span
+	}
+	unreplaced, scores := map[absence]time.Duration{}, tally{}
+	for i, d := range s.editions {
+		until := e.until
+		if i+1 < len(s.editions) {
+			until = s.editions[i+1].appeared
+		}
+		for _, herald := range d.heralds {
+			for _, outage := range e.outages[herald] {
+				if overlap := min(until, outage.To) - max(d.appeared, outage.From); overlap > 0 && !e.observer[herald] {
+					unreplaced[absence{herald, outage}] += overlap
+					scores[herald] = max(scores[herald], unreplaced[absence{herald, outage}].Seconds())
+				}
+			}
+		}
+	}
+	return scores.best()
+}
+
 // Uptime blames the router that was away whenever a block did not answer, and
 // never when it did. With nil outages it uses those that the observers saw.
 func (e *Evidence) Uptime(outages [][]Span) Guesses {

@@ -26,6 +26,7 @@ func (e *Evidence) Routing() map[string]Guesses {
 		"routing-first-saved": e.vote(func(d *edition) int { return e.leastOf(d, func(h *hearing) float64 { return float64(h.saved) }) }),
 		"routing-centre":      each(e.blocks, e.centre),
 		"routing-hand-over":   each(e.blocks, e.besideGuard),
+		"routing-forgiven":    each(e.blocks, e.forgiven),
 		"routing-coincidence": e.coincidences(),
 	}
 }

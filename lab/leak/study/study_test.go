@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/hide"
+	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/observe"
@@ -132,6 +133,18 @@ func TestPollingNamesOwnersThatGoAway(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners = 32, 50 })
 	namesAtLeast(t, r, 0.1, "traffic-uptime", "traffic-uptime-if-public")
 	routingTellsNothing(t, r)
+}
+
+func TestOwnersThatHeraldThemselvesAreNeverReplaced(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.Length, s.Uptime, s.Downtime, s.Probes = 4*time.Hour, 10*time.Hour, 3*time.Hour, 0
+		s.Options.Hiding.Keepalive, s.Options.Hiding.DoorShare = time.Hour, 0.5
+		s.Options.Configure = func(_ *sim.Router, config *node.Config) {
+			own := hide.DoorAddress(claim.NetworkNamed(config.Network), config.Secret)
+			config.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) { plan.Heralds[0] = own }
+		}
+	})
+	namesAtLeast(t, r, 0.03, "routing-forgiven")
 }
 
 func TestHeraldsNameOwnersWithOneLeg(t *testing.T) {
