@@ -43,8 +43,8 @@ type dialer struct {
 }
 
 // Dial starts a stream and keeps trying until it is closed or its patience
-// ends. Early is the start of the stream. No one else can replay it, but if
-// the holder fails, a retry may deliver it to a second holder as well.
+// ends. Early is the start of the stream. A holder acts on no replay of it, but
+// a retry, or a stranger's copy, may deliver it to a second holder as well.
 func (m *Manager) Dial(block claim.Address, service Service, early []byte) *Stream {
 	var id streamID
 	_, _ = m.Source.Read(id[:])

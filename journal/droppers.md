@@ -1,0 +1,39 @@
+# Getting round routers that swallow flows
+
+**Problem.** A router that advertises honestly and drops traffic is invisible to routing. The first trial (e5adcae) put 5% of them among 200
+routers, and 42% of fetches missed a 30 s deadline. Three things were wrong:
+
+- A router that passed a leg's keepalives and swallowed its branches killed the leg for good, and second legs had no keepalives at all.
+- A varied path added at most 8 to each friend's metric, about one link's cost, so it seldom left the best one.
+- An owner whose guard had died and whose standby was hostile never drew another.
+
+Each row adds to the one before. They are failed fetches with 5% hostile routers, over one run each.
+
+| Step | Mesh | Transit droppers | Black holes |
+| --- | --- | --- | --- |
+| As first built | 200 routers, 60 s, deadline 30 s | 42% | 51% |
+| The door tests a silent leg with an echo; legs and readers stray along any feasible friend | The same | 31% | 47% |
+| The same code | 200 routers, 240 s, deadline 60 s | 0.9% | 28% |
+| An owner with no guard left to trust draws another (580ee60) | The same | 0.7% | 24% |
+| Readers race every 3 s, mostly by detours (401faa3) | 1,000 routers, 180 s, deadline 60 s | 4.8% | 20% |
+| The guard names a troubled tether, and the owner tests that block next (9a8fc86) | The same | 3.0% | 7.8% |
+| A straying second leg starts at any friend (ef9e484) | The same | 0.3% | 6.3% |
+
+Other changes to hiding landed between the rows, except between the last two, so the gains are not those of each step alone.
+
+Counting failures by block found each next step. They were nearly never spread over readers. They were whole blocks, whose four second legs all left
+the guard through one dropper: 10% of router-to-door pairs had no feasible path without one, and 23% with black holes. So more heralds do
+not help, and another guard or first hop does.
+
+**Limits kept for hiding.** Each new path of a first leg is a new sample for observers. So a first leg strays on a budget and never starts at
+an infeasible friend, and an echo cannot condemn a leg that still carries answers, or readers could move a leg by crowding it.
+
+**Not built: friends that test each other.** Each router would ping doors through each friend, and avoid a friend that loses nearly all. That
+would take a black hole out of routing altogether. But doors are free to mint, so one member with dead doors could get honest friends
+shunned all over the mesh. It would also let traffic move metrics.
+
+**Floods of hellos.** Three routers sending 6,000 false hellos a second filled one owner's leg, and 17 of 347 fetches failed. A herald now
+keeps at most 128 unanswered sessions of a block from each friend (401faa3). None failed, and the longest queue fell from 14 MiB to 47 KiB.
+
+**Not solved.** With two holders, a copy of a hello can reach the holder that takes early data after the other has served the original.
+Neither can know of the other's session. It happened to 2 fetches in 3,000 beside 50 replaying routers.
