@@ -38,6 +38,7 @@ type dialer struct {
 	failures int           // attempts since the last reply
 	races    int           // those of them made while another was still open
 	misled   int           // replies from other holders; each moves on to another of the herald's tethers
+	borrowed Way           // the known detour that this stream has tried
 	spoke    time.Duration
 	pinged   time.Duration
 }

@@ -350,6 +350,29 @@ func TestADetourThatWonIsTriedAtOnceNextTime(t *testing.T) {
 	}
 }
 
+func TestAWaitingStreamTakesTheDetourThatAnotherFound(t *testing.T) {
+	r := newRig()
+	open := r.reader.Open
+	var good Way // the third detour tried, and no other way
+	var detours int
+	r.reader.Open = func(block claim.Address, way Way) *flow.End {
+		if way.Detour != 0 {
+			if detours++; detours == 3 {
+				good = way
+			}
+		}
+		end := open(block, way)
+		r.paths[len(r.paths)-1].stalled = way.Detour == 0 || way != good
+		return end
+	}
+	first := r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.step(10)
+	second := r.reader.Dial(claim.Address{}, Service{}, nil)
+	if r.step(100); !first.Established() || !second.Established() {
+		t.Error(first.Established(), second.Established())
+	}
+}
+
 func TestAStreamOutlastsAnOutageThatSwallowsItsFirstAck(t *testing.T) {
 	r := newRig()
 	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET"))

@@ -24,17 +24,22 @@ type knownDetour struct {
 // paths avoid a router further on.
 func (s *Stream) ways() []Way {
 	m, d := s.m, s.dialer
-	direct, detour := Way{}, Way{Detour: m.rand.Uint64() | 1}
+	direct, detour, known := Way{}, m.newDetour(), m.detours[s.block]
+	fresh := m.Loop.Now() < known.until
 	if len(s.attachments) > 0 {
+		if fresh && known.way != d.borrowed { // another stream has found it meanwhile
+			detour, d.borrowed = known.way, known.way
+		}
 		switch d.races++; d.races {
 		case 1:
 			return []Way{detour}
 		case 2:
 			return []Way{detour, {Path: flow.Vary}}
 		}
-		return []Way{detour, {Path: flow.Stray}}
+		return []Way{detour, m.newDetour(), {Path: flow.Stray}}
 	}
-	if known := m.detours[s.block]; d.failures == 0 && d.only == nil && m.Loop.Now() < known.until {
+	if fresh && d.failures == 0 && d.only == nil {
+		d.borrowed = known.way
 		// Direct goes last, so that the holder drops the detour's hello if that comes later.
 		return []Way{known.way, direct}
 	}
@@ -43,6 +48,8 @@ func (s *Stream) ways() []Way {
 	}
 	return []Way{direct}
 }
+
+func (m *Manager) newDetour() Way { return Way{Detour: m.rand.Uint64() | 1} }
 
 // learn notes which way was answered first.
 func (m *Manager) learn(block claim.Address, way Way, raced bool) {
