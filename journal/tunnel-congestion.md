@@ -20,6 +20,18 @@ All figures are from the simulated line in the package's tests.
 | Tunnels on one uplink never emptied its queue together, and a new address forgot the least delay, so the queue was learned as delay | Median wait up to 50 ms with four tunnels; 116 ms added in nine moves | All full tunnels pause together every 5 s: under 30 ms |
 | Loss that we caused was learned as the path's own | 25% of the line used | Cap what is learned at 10% |
 
+## Delay that is not ours
+
+Cuts only lower the rate, so noise in the delay took it down to nothing. The tunnel now notices when cuts achieve nothing, undoes them and discounts
+that delay. The figures are shares of a 25 Mbit/s line, over three seeds where a range is given.
+
+| Evidence asked for | 30 ms of jitter | 100 ms | Least share of four tunnels on one uplink |
+| --- | --- | --- | --- |
+| No such rule | 33% | 2% | 14% |
+| Four cuts in a row, then half the rate gone (497e18d) | 26 to 91% | 36 to 93% | 14% |
+| Three cuts, less raises, then 15% gone | 96 to 100% | 79 to 94% | 2%: each took the others' queue for jitter |
+| The same for a lone tunnel, and half for several (chosen) | 96 to 100% | 79 to 94% | 14% |
+
 ## Wake-ups against delay
 
 A full 25 Mbit/s line with a 30 ms round trip. The last column is 50 KiB on the same line when idle, with 2% loss.

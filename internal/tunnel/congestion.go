@@ -182,7 +182,7 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) floa
 	if overflowed {
 		c.tolerance = tolerance{} // so the queue was real
 	} else if c.full(now) {
-		rate = c.tolerance.review(now, rate, c.busyRate(now), over.mostQueue)
+		rate = c.tolerance.review(now, c.rate, rate, c.busyRate(now), over.mostQueue)
 	}
 
 	if overflowed && last.queue < highQueue {
@@ -235,7 +235,7 @@ func (c *congestion) hasRoom(trial *stretch) bool {
 }
 
 func (c *congestion) raise() float64 {
-	c.tolerance.cuts = 0
+	c.tolerance.cuts = max(c.tolerance.cuts-1, 0)
 	c.resting = max(c.resting, min(c.rate, c.hint))
 	rate := c.rate * (1 + c.step)
 	if c.rate < c.hint {

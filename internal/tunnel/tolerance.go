@@ -3,13 +3,15 @@ package tunnel
 import "time"
 
 const (
-	// So many cuts in a row bring any rate down to the line's.
-	settlingCuts = 4
+	// So many cuts bring any rate down to the line's.
+	settlingCuts = 3
 	// If further cuts take away this share of all that the router sends, and the
-	// delay is still there, it is not our queue.
-	futileShare  = 0.5
-	maxTolerated = 200 * time.Millisecond
-	tolerateFor  = time.Minute
+	// delay is still there, it is not our queue. A tunnel that shares the line
+	// with no other needs less evidence.
+	futileShare      = 0.5
+	futileShareAlone = 0.15
+	maxTolerated     = 200 * time.Millisecond
+	tolerateFor      = time.Minute
 )
 
 // tolerance learns delay that slowing down does not remove: jitter, or somebody
@@ -18,7 +20,8 @@ type tolerance struct {
 	delay   time.Duration
 	learned time.Duration
 
-	cuts                  int     // in a row, for delay alone
+	cuts                  int     // for delay alone, less the raises since
+	alone                 bool    // no other tunnel was full at any of them
 	settled, settledTotal float64 // this tunnel's rate, and the router's, after settlingCuts
 }
 
@@ -31,13 +34,17 @@ func (t *tolerance) discount(now, queue, baseRise time.Duration) time.Duration {
 	return queue - t.delay
 }
 
-// review counts a cut to rate, and returns the rate to use instead. Tunnels
+// review counts a cut from old to rate, and returns the rate to use instead. Tunnels
 // that share a line take from each other, so it judges by their total.
-func (t *tolerance) review(now time.Duration, rate, total float64, queue time.Duration) float64 {
+func (t *tolerance) review(now time.Duration, old, rate, total float64, queue time.Duration) float64 {
+	futile := futileShare
+	if t.alone = total == old && (t.alone || t.cuts == 0); t.alone {
+		futile = futileShareAlone
+	}
 	switch t.cuts++; {
 	case t.cuts <= settlingCuts:
 		t.settled, t.settledTotal = rate, total
-	case total < (1-futileShare)*t.settledTotal:
+	case total < (1-futile)*t.settledTotal:
 		t.cuts, t.delay, t.learned = 0, min(t.delay+queue, maxTolerated), now
 		return t.settled
 	}

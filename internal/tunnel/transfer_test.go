@@ -55,14 +55,14 @@ func TestFillsTheLineAndKeepsItsQueueShort(t *testing.T) {
 }
 
 func TestHeavyJitterDoesNotStarveATunnel(t *testing.T) {
-	for _, jitter := range []time.Duration{50 * ms, 100 * ms} {
+	for _, jitter := range []time.Duration{30 * ms, 50 * ms, 100 * ms} {
 		t.Run(jitter.String(), func(t *testing.T) {
 			eachSeed(t, 3, func(t *testing.T, seed uint64) {
 				n, a, b := connect(t, seed, line{mbit: 25, delay: 15 * ms, jitter: jitter}, 25)
 				saturate(n, a, b, 10*time.Second)
 				used := saturate(n, a, b, 20*time.Second)
 				t.Logf("used %.1f%%; queue: median %v", 100*used, quantile(a.line.waits, 0.5).Round(ms))
-				if used < 0.25 {
+				if used < 0.7 {
 					t.Fail()
 				}
 			})
