@@ -56,6 +56,7 @@ const (
 	FullDisk   FaultKind = "full disk"
 	SlowDisk   FaultKind = "slow disk"
 	WrongClock FaultKind = "wrong clock"
+	Starved    FaultKind = "starved of CPU" // by other programs; it excuses nothing
 )
 
 // Fault is recorded before it starts, and its end after it has ended.
