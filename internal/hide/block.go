@@ -21,6 +21,9 @@ const (
 	// silentAfter is how long heralds that can be reached may fail to advertise
 	// a beacon. It doubles each time.
 	silentAfter = 30 * time.Second
+	// desertedAfter is the same once a failure has left only such heralds. It
+	// outlasts a herald's restart, and leaves time to repair within 30 s.
+	desertedAfter = 12 * time.Second
 	// overlap is how long a retired beacon's tethers stay, for routes that still follow it.
 	overlap = 30 * time.Second
 )
@@ -47,6 +50,7 @@ type block struct {
 	suspect      claim.Address            // a herald that loses sessions
 	replaceAt    time.Duration
 	orphanedAt   time.Duration
+	desertedAt   time.Duration
 	silentAt     time.Duration
 	silentRounds int
 	task         sched.Task
@@ -91,7 +95,7 @@ func (b *block) signer() [8]byte {
 
 func (b *block) adopt(beacon claim.Beacon) {
 	b.beacon, b.plan, b.spread = &beacon, b.Key.Plan(&beacon), false
-	b.redraw, b.replaceAt, b.orphanedAt, b.silentAt = nil, 0, 0, 0
+	b.redraw, b.replaceAt, b.orphanedAt, b.desertedAt, b.silentAt = nil, 0, 0, 0, 0
 	b.holder.Signed = claim.Hash{}
 	if b.plan.Signer == b.signer() {
 		b.holder.Signed = beacon.Hash()
@@ -209,6 +213,8 @@ func (b *block) reviewHeralds() (again bool) {
 		b.orphanedAt, b.replaceAt = 0, 0
 		return false
 	case due(&b.orphanedAt, orphaned, now, orphanedAfter) && h.survey.onlineFor(orphanedAfter):
+		b.redraw = every
+	case due(&b.desertedAt, silent && b.spread && lost > 0, now, desertedAfter) && h.survey.onlineFor(desertedAfter):
 		b.redraw = every
 	case due(&b.silentAt, silent, now, silentAfter<<min(b.silentRounds, 8)):
 		b.redraw = every

@@ -425,3 +425,22 @@ func TestAnOpenHolderServesTheHeraldsOfAHiddenOne(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockReturnsInTimeWhenItsLastHeraldKeepsSilent(t *testing.T) {
+	m := newMesh(t, 16, 19)
+	owner, silent, dying := m.routers[0], m.routers[5], m.routers[10]
+	first := []claim.Address{hide.DoorAddress(network, identity(silent.number)), hide.DoorAddress(network, identity(dying.number))}
+	owner.adjust = func(c *node.Config) {
+		c.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) {
+			if first != nil {
+				plan.Heralds, first = first, nil
+			}
+		}
+	}
+	block := m.start().routers[0].claim(2)
+	silent.node.Table().Withdraw(m.loop.Now(), block)
+	silent.flush()
+	m.run(5 * time.Second)
+	dying.kill()
+	t.Log(m.routers[8].fetch(block, 50).from(owner, promised))
+}
