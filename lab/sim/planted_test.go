@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/hide"
 	"lanternwick.org/wick/internal/node"
 	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/internal/session"
@@ -81,7 +82,9 @@ func TestASavedClaimThatIsLostShows(t *testing.T) {
 }
 
 func TestSlowRepairShows(t *testing.T) {
-	r := planted(t, sim.Options{Detect: 40 * time.Second}, workload.Event{At: 5000, Do: workload.Kill, Router: 7})
+	// An owner's self-test would replace the dead herald, and so mend the planted fault.
+	o := sim.Options{Detect: 40 * time.Second, Hiding: hide.Policy{SelfTest: -1}}
+	r := planted(t, o, workload.Event{At: 5000, Do: workload.Kill, Router: 7})
 	if r.Err() == nil || *r.Repairs[0].Routed <= workload.RepairLimit {
 		t.Errorf("the longest outage was %d ms", *r.Repairs[0].Routed)
 	}
