@@ -19,8 +19,8 @@ const (
 	drawAfter = 4 * time.Second
 	// returnAfter is how long an earlier guard must be back before it takes over again.
 	returnAfter = 15 * time.Second
-	// spreadFor is how long the standby shares the load after files have queued
-	// on the first guard's leg. Bulk never counts: one long download fills any leg.
+	// spreadFor is how long the standby shares the load after pages last queued
+	// on the first guard's leg. Bulk never counts: one download fills any leg.
 	spreadFor = time.Hour
 	// Guards beyond the kept ones go once those have worked for spareFor.
 	spareFor = 30 * time.Minute
@@ -192,12 +192,13 @@ func (gs *guards) draw(doors []route.Door) (claim.Address, bool) {
 	return doors[gs.h.rand.IntN(len(doors))].Address, true
 }
 
-// crowded reports whether the first guard's leg is too narrow for its readers, and the standby can help.
+// crowded reports whether the first guard's leg is too narrow even for pages, and the standby can help.
 func (gs *guards) crowded() bool {
 	if len(gs.list) < keptGuards || !gs.list[1].line.ready {
 		return false
 	}
-	return gs.list[0].line.crowded() || gs.h.Policy.BothGuards
+	at := gs.list[0].line.crowdedAt
+	return at != 0 && gs.h.now()-at < spreadFor || gs.h.Policy.BothGuards
 }
 
 func (gs *guards) chooseBackup() {

@@ -17,14 +17,13 @@ const (
 	redialGap    = 60 * time.Millisecond
 	maxRedialGap = 4 * time.Second
 	// A first leg is busy at more than one session in busyGap. A keepalive then
-	// follows enough filler to be queued like a file, and the leg is crowded if
+	// follows enough filler to be queued like a page, and the leg is crowded if
 	// that delays it by crowdedDelay.
 	busyGap      = 250 * time.Millisecond
 	busyBurst    = 16
-	gaugeGap     = 8 * time.Second
-	gaugeOrders  = 170
-	gaugeWait    = time.Minute
-	crowdedDelay = 3 * time.Second
+	gaugeGap     = 6 * time.Second
+	gaugeOrders  = 11
+	crowdedDelay = 700 * time.Millisecond
 	strikeMemory = 5 * time.Minute
 	// A guard cannot make a first leg stray more often than this.
 	strayGap   = 6 * time.Hour
@@ -66,7 +65,7 @@ type line struct {
 	radius       time.Duration
 
 	sessions, gauges sched.Budget
-	gauging          bool          // the next keepalive is to queue like a file
+	gauging          bool          // the next keepalive is to queue like a page
 	crowdedAt        time.Duration // when such a keepalive was last late
 
 	cargo    map[id]*cargo
@@ -147,7 +146,7 @@ func (l *line) hangUp() {
 	case l.h.now()-l.since < time.Second:
 		l.dialAt += redialGap
 	}
-	l.leg, l.asked, l.gauging, l.orders, l.stuck = nil, 0, false, nil, nil
+	l.leg, l.asked, l.orders, l.stuck = nil, 0, nil, nil
 	l.setReady(false)
 }
 
@@ -180,7 +179,7 @@ func (l *line) run() {
 		l.spoil()
 	case l.leg.channel.End.Closed():
 		l.hangUp()
-	case l.asked != 0 && now >= l.overdueAt():
+	case l.asked != 0 && now >= l.asked+answerWait:
 		l.abandon()
 	case l.ready && now >= l.speakAt:
 		l.send()
@@ -194,7 +193,7 @@ func (l *line) run() {
 	case l.leg == nil && now < l.dialAt:
 		alarm = l.dialAt
 	case l.asked != 0:
-		alarm = l.overdueAt()
+		alarm = l.asked + answerWait
 	case l.ready:
 		alarm = max(l.askAt, l.speakAt)
 	}
@@ -282,29 +281,13 @@ func (l *line) lag() time.Duration {
 	return lag
 }
 
-// gauge measures, now and then, how long files queue on a busy first leg. It is
-// called for each session that arrives.
+// gauge measures, now and then, how long pages queue on a busy first leg.
 func (l *line) gauge() {
 	now := l.h.now()
-	switch busy := !l.sessions.Take(now, busyGap, busyBurst); {
-	case l.crowded():
-	case l.gauging && l.asked != 0 && now-l.asked > crowdedDelay:
-		l.crowdedAt = now
-		l.h.survey.poke()
-	case busy && l.ready && l.asked == 0 && l.gauges.Take(now, gaugeGap, 1):
+	if !l.sessions.Take(now, busyGap, busyBurst) && l.ready && l.asked == 0 && l.gauges.Take(now, gaugeGap, 1) {
 		l.gauging, l.askAt = true, now
 		l.h.Loop.Wake(&l.task)
 	}
-}
-
-func (l *line) crowded() bool { return l.crowdedAt != 0 && l.h.now()-l.crowdedAt < spreadFor }
-
-// overdueAt is later for a gauge, or readers could move the leg by crowding it.
-func (l *line) overdueAt() time.Duration {
-	if l.gauging {
-		return l.asked + gaugeWait
-	}
-	return l.asked + answerWait
 }
 
 func (l *line) receive() {
@@ -329,6 +312,10 @@ func (l *line) receive() {
 		}
 		if l.asked != 0 {
 			took := l.h.now() - l.asked
+			if l.gauging && took > l.rtt+crowdedDelay && l.ready {
+				l.crowdedAt = l.h.now()
+				l.h.survey.poke()
+			}
 			l.rtt, l.asked, l.gauging = min(l.rtt, took), 0, false
 		}
 		l.radius = min(time.Duration(answer.RadiusMs)*time.Millisecond, maxRadius)
