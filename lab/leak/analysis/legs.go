@@ -84,7 +84,7 @@ func (e *Evidence) suspects(c crossing) (suspects []suspect) {
 		}
 		suspects = append(suspects, suspect{
 			router: p.End, odds: math.Exp(-float64(detour)/detourScale) * math.Pow(hopDoubt, float64(p.Hops)),
-			rtt: (p.RTT + link.RTT + p.MinRTT + link.MinRTT) / 2,
+			rtt: (3*(p.RTT+link.RTT) + p.MinRTT + link.MinRTT) / 4, // the least of a few tries
 		})
 		return true
 	})
@@ -97,7 +97,7 @@ type clock func(sample, suspect) float64
 func untimed(sample, suspect) float64 { return 1 }
 
 // blur is the spread that jitter and processing add to a measured round trip.
-const blur = 5 * time.Millisecond
+const blur = 3 * time.Millisecond
 
 // within is 1 from low to high, and falls off outside as measuring errors do.
 func within(measured, low, high time.Duration) float64 {

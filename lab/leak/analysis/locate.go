@@ -13,6 +13,9 @@ import (
 // least from unsent changes, and are not served by another origin.
 const nearPoints = 40
 
+// startSlack allows for a router beside the origin implying a lower start than the true one.
+const startSlack = 12
+
 // locator finds the origin of anything that grows along the map's cheapest
 // paths from an unknown start: around the origin, a reading minus the distance
 // is the same at every vantage point.
@@ -23,16 +26,19 @@ type locator struct {
 
 type vantage struct{ router, distance int32 }
 
-// newLocator takes the observers' friends as vantage points.
+// isVantage reports whether observers hear from a router.
+func isVantage(m *friendmap.Map, observer []bool, router int) bool {
+	return slices.ContainsFunc(m.Links[router], func(l friendmap.Link) bool { return observer[l.To] })
+}
+
 func newLocator(m *friendmap.Map, observer []bool) *locator {
-	isVantage, routers := make([]bool, m.Routers()), make([]int, m.Routers())
-	for r, links := range m.Links {
+	routers := make([]int, m.Routers())
+	for r := range routers {
 		routers[r] = r
-		isVantage[r] = slices.ContainsFunc(links, func(l friendmap.Link) bool { return observer[l.To] })
 	}
 	return &locator{routers: m.Routers(), near: each(routers, func(r int) (near []vantage) {
 		m.Explore(r, func(p friendmap.Path) bool {
-			if isVantage[p.End] && len(near) < nearPoints {
+			if isVantage(m, observer, p.End) && len(near) < nearPoints {
 				near = append(near, vantage{int32(p.End), int32(p.Cost)})
 			}
 			return len(near) < nearPoints
@@ -65,7 +71,7 @@ func (l *locator) misfits(d *edition, reading func(*hearing) float64) []float64 
 		}
 	}
 	for r, start := range starts {
-		above := max(0, start-lowest)
+		above := max(0, start-lowest-startSlack)
 		misfits[r] += above * above
 	}
 	return misfits
@@ -96,6 +102,7 @@ func (e *Evidence) locateOrigins() {
 	slices.Sort(withDoors)
 	withDoors = slices.Compact(withDoors)
 
+	anycast := e.newAnycastFit(withDoors)
 	var editions []*edition
 	for _, s := range e.blocks {
 		editions = append(editions, s.editions...)
@@ -103,7 +110,7 @@ func (e *Evidence) locateOrigins() {
 	each(editions, func(d *edition) bool {
 		misfits, ranked := e.byMetric.misfits(d, lowestMetric), slices.Clone(withDoors)
 		slices.SortStableFunc(ranked, func(a, b int) int { return cmp.Compare(misfits[a], misfits[b]) })
-		d.origin, d.heralds = e.bestFit(misfits, false), slices.Clone(ranked[:min(len(ranked), claim.MaxHeralds)])
+		d.origin, d.heralds = e.bestFit(misfits, false), anycast.refine(d, ranked[:min(len(ranked), claim.MaxHeralds)])
 		return true
 	})
 }

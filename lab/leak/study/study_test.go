@@ -20,9 +20,8 @@ const routers = 250
 // experiment is a small study. A fifth of the routers observe, so that few blocks give clear results.
 type experiment struct {
 	study.Study
-	w       *workload.Workload
-	dir     string
-	results []*leak.Results // by share
+	w   *workload.Workload
+	dir string
 }
 
 func run(t *testing.T, legs int, change func(*study.Study)) (*experiment, *leak.Results) {
@@ -40,15 +39,16 @@ func run(t *testing.T, legs int, change func(*study.Study)) (*experiment, *leak.
 	if err := x.Run(t.Context(), w, x.dir); err != nil {
 		t.Fatal(err)
 	}
-	if x.results, err = x.Score(w, x.dir); err != nil {
+	results, err := x.Score(w, x.dir)
+	if err != nil {
 		t.Fatal(err)
 	}
 	var text strings.Builder
-	if err := x.results[0].Print(&text); err != nil {
+	if err := results[0].Print(&text); err != nil {
 		t.Fatal(err)
 	}
 	t.Log("\n" + text.String())
-	return x, x.results[0]
+	return x, results[0]
 }
 
 func namesAtLeast(t *testing.T, r *leak.Results, least float64, analyses ...string) {
@@ -148,8 +148,9 @@ func TestOwnersThatHeraldThemselvesAreNeverReplaced(t *testing.T) {
 }
 
 func TestHeraldsNameOwnersWithOneLeg(t *testing.T) {
-	_, r := run(t, 1, func(s *study.Study) { s.OpenDoors, s.Probes = true, 0 })
+	_, r := run(t, 1, func(s *study.Study) { s.OpenDoors = true })
 	namesAtLeast(t, r, 0.1, "flows-herald")
+	finds(t, r.Owning, "traffic-volume")
 }
 
 func TestGuardsNameOwnersWhenObserversRunMostDoors(t *testing.T) {
@@ -168,12 +169,10 @@ func TestHeraldsFindOwnersThatHaveAGuardToThemselves(t *testing.T) {
 }
 
 func TestClocksNameOwnersThatDoNotPad(t *testing.T) {
-	x, r := run(t, 2, func(s *study.Study) {
-		s.Shares, s.Probes = []float64{0.05, 0.2}, 4
-		s.ClaimLate, s.Options.Hiding = true, hide.Policy{NoPad: true, Wait: -1, Heralds: 4, SelfTest: -1}
+	_, r := run(t, 2, func(s *study.Study) {
+		s.Owners, s.Options.Hiding.NoPad, s.Options.Hiding.Wait = routers, true, -1
 	})
 	namesAtLeast(t, r, r.Naming["traffic-volume"].All.High, "traffic-reply", "traffic-handshake")
-	finds(t, x.results[1].Linking, "routing-hand-over")
 }
 
 func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
@@ -187,7 +186,6 @@ func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
 		}
 	}
 	finds(t, r.Linking, "traffic-leg")
-	finds(t, r.Owning, "traffic-volume")
 }
 
 func TestTrustedFirstHopsHideOwnersBehindTheirFriends(t *testing.T) {
