@@ -63,10 +63,11 @@ func linkedByHandOvers(t *testing.T, start func(guardToHerald time.Duration) tim
 
 func TestHeraldsThatStartInTurnLinkBlocksByTheirGuard(t *testing.T) {
 	t.Parallel()
-	if share := linkedByHandOvers(t, func(rtt time.Duration) time.Duration { return rtt * 3 / 2 }); share.Low < 5*share.Blind {
+	const beyondLuck = 5 // times a blind guess, which a few lucky pairs cannot reach
+	if share := linkedByHandOvers(t, func(rtt time.Duration) time.Duration { return rtt * 3 / 2 }); share.Low < beyondLuck*share.Blind {
 		t.Errorf("heralds that start as they are reached: %v linked", share)
 	}
-	if share := linkedByHandOvers(t, func(time.Duration) time.Duration { return time.Second }); share.Leaks() {
+	if share := linkedByHandOvers(t, func(time.Duration) time.Duration { return time.Second }); share.Low >= beyondLuck*share.Blind {
 		t.Errorf("heralds that start together: %v linked", share)
 	}
 }
