@@ -30,6 +30,12 @@ We thought that stopping replays made early data exactly-once. It does not: a re
 at a second holder, and a herald can deliver the first hello late. No rule at the holder fixes that. So the proxy sends early
 only what is safe to repeat, and all else waits for the handshake.
 
+Nor did we see that a holder which *waits* for the reader and then uses the hello's data has used a packet that the signer may
+also accept. The simulator's replaying routers found it (2 of 3,000 fetches). Such data is now dropped and sent again, so no
+packet is used twice. The service can still see the opening twice, once from the packet and once from the reader. Removing that
+means no early data for any block with a second holder: 3% of Lanternwick's blocks would take two round trips, and they would be
+the slowest 1%. We kept the round trip.
+
 ## Left open
 
 An old disk together with a clock that was set back lets a recorded hello through once more. The stamp shows the holder the

@@ -82,11 +82,12 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder) *Stream {
 		s = m.newStream(h.ID, holder.Block, h.Service)
 		m.accepted[h.ID], s.ticket.Holder = s, holder.mark(h.ID)
 		_, _ = m.Source.Read(s.ticket.Copy[:])
-		s.in.Write(early)
-		s.received = uint64(len(early))
-		m.buffered += len(early)
+		// Other early data is dropped, and the reader sends it again. So what one
+		// hello carries is used at most once, by all holders and their restarts together.
 		if h.Beacon == [8]byte(holder.Signed[:]) && holder.Signed != (claim.Hash{}) && m.replays.fresh(h.ID, h.Stamp, m.Unix()) {
-			s.earlyStamp = h.Stamp
+			s.in.Write(early)
+			s.earlyStamp, s.received = h.Stamp, uint64(len(early))
+			m.buffered += len(early)
 		}
 	case s.block != holder.Block || h.Attempt <= s.attempt || h.Received < s.acked || s.acknowledged(h.Received) != nil:
 		return nil

@@ -471,3 +471,17 @@ func TestIdleStreamsCannotLockReadersOut(t *testing.T) {
 		t.Error(late.Established(), old.Err())
 	}
 }
+
+func TestEarlyDataThatIsNotFreshComesFromTheReaderAgain(t *testing.T) {
+	r := newRig()
+	r.holder.Signed = claim.Hash{}
+	r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+	if r.step(1); r.server.Len() != 1 || r.server.buffered != 0 {
+		t.Fatal("the holder kept the hello's data")
+	}
+	r.step(4)
+	request := make([]byte, 9)
+	if n, _ := r.accepted[0].Read(request); string(request[:n]) != "GET /" {
+		t.Errorf("%q", request[:n])
+	}
+}
