@@ -18,10 +18,10 @@ The ticket lets a reader ask one holder of a block whether it is up, even after 
 For the delay, three rules were tried. Tolerating it after six cuts in a row made tunnels that share an uplink fill its queue (median 99 ms, one share of 3%).
 Also asking that the tunnel's rate had halved did little better. Judging by the total of all full tunnels left 24 seeds of the sharing test unchanged.
 
-## What was not the router's fault
+## Other breaches
 
 - An echo seemed to end cleanly when its router was killed. Linux had given the reset to the client's write. The client now counts that as being told.
-- With ten times as much waiting for a processor as running, up to 4% of requests took over 30 s. No answer was wrong. Few requests finished for the
+- With ten times as much waiting for a processor as running, up to 6% of requests took over 30 s. No answer was wrong, and the same seeds passed once the machine had room. Few requests finished for the
   bytes that tunnels carried then, which suggests that races waste capacity in an overload. That has not been shown.
 
 ## Does it notice?
