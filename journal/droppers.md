@@ -37,3 +37,18 @@ keeps at most 128 unanswered sessions of a block from each friend (401faa3). Non
 
 **Not solved.** With two holders, a copy of a hello can reach the holder that takes early data after the other has served the original.
 Neither can know of the other's session. It happened to 2 fetches in 3,000 beside 50 replaying routers.
+
+## Dropping guards, and lures
+
+With the best connected of 40 routers as a black hole, a change of random draws took one trial from under a tenth of fetches
+failing to 28 of 265. Eight more seeds showed 0 to 71 failures each, nearly all for one or two owners.
+
+| Tried | Failed, eight seeds of black holes together (of 1,868) |
+| --- | --- |
+| Readers remember a detour that won | 167 |
+| And a rescue guard is drawn close by, behind another first hop | 126 |
+| And second legs may take detours (not kept) | 127 |
+| The rescue guard, and an owner tests its block when sessions stop coming | 77 |
+
+The guess behind the third row was wrong: the dropper was the guard itself, and the owner's tests were too rare and were
+skipped while any one herald was down.

@@ -17,6 +17,9 @@ const (
 	widenGap        = 2 * time.Second
 	crowdedSessions = 3
 	maxLines        = 5
+	// Pages fit in the credit of the first hop and never back up, so this many
+	// sessions on each line count as well.
+	piledSessions = 16
 	// narrowAfter is the calm after which the newest extra line is closed.
 	narrowAfter = time.Minute
 
@@ -64,7 +67,7 @@ func (t *tether) addLine() {
 	g.lines = append(g.lines, l)
 }
 
-// heldUp notes that an answer is waiting for room towards the reader. Second
+// heldUp notes that answers are waiting on their way to readers. Second
 // legs may spread freely: they lead to the guard, not to the owner.
 func (t *tether) heldUp() {
 	g, h := t.guarded, t.guest.d.h
@@ -97,6 +100,9 @@ func (g *guarded) close() {
 // passToGuest sends a session down the guest's leg, waiting for one if it has just broken.
 func (t *tether) passToGuest(end *flow.End, hello []byte) {
 	g, h := t.guest, t.guest.d.h
+	if t.sessions >= piledSessions*len(t.guarded.lines) {
+		t.heldUp()
+	}
 	wait := guardPatience
 	if g.leg == nil {
 		wait -= h.now() - g.left
