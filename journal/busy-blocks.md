@@ -58,3 +58,9 @@ for the owners' sake**. A busy archive's remedy is a second holder, which its me
 
 The rule for pages stays, though an attacker can set it off. Without it a service is down, and whoever can saturate a leg can
 also trace it by the delay that this causes to others.
+
+## Raced attempts in an overload
+
+A holder answers on every attempt that a reader races, which could multiply the load just when there is too much. Sending on the
+oldest attempt only made no clear difference on two overloaded thin graphs (slowest 1% of pages: 10.2 to 7.9 s on one, 7.0 to
+7.9 s on the other), and would cost a round trip after some failures. Not kept.
