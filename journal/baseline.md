@@ -30,7 +30,7 @@ Twelve pairs of runs on a quiet machine, with 200 to 1,000 real routers and fres
 The slowest fetches wait seconds for their first byte, probably on a failure, and a saved round trip shortens that by less than half.
 
 **Delivery did not improve** on those graphs, and the tail of 1 MiB fetches got worse: 7.7 to 12.8 s and 10.7 to 22.7 s, in the two
-pairs where none failed. The cause of that was not found. The failures belong to a few owners. With 300 routers and seed 7102, router 154
+pairs where none failed. Finishing one transfer at a time may be why; that was not tested. The failures belong to a few owners. With 300 routers and seed 7102, router 154
 is asked for 15 Mbit/s and has seven links of 10 Mbit/s, but one path to its guard. In the simulator it was answering 34 of the 36 fetches
 that began and did not finish. [busy-blocks.md](busy-blocks.md) tells why files are not spread over a second path.
 
