@@ -1,0 +1,29 @@
+# Leaks that the analyses found
+
+**Problem.** Heralds are drawn without regard to the owner, so routing was thought to leak nothing by construction. What is sent does not,
+but when it is sent did, and so did who is replaced. The analyses were written apart from the hiding code, against its logs alone.
+
+| Leak | How it showed | Fix | Commit |
+| --- | --- | --- | --- |
+| Heralds nearer to the guard began to advertise sooner, which places the guard | `routing-first` stayed at twice the blind guess in two runs. `routing-hand-over`, written for the suspicion, named 0.27% of owners at 9,000 routers against 0.012%, and at 1,000 linked 2.1% of blocks against 0.26% | The guard times a new beacon's hand-overs to land together. Linking fell to 0.4% | 135b8de |
+| A restarted herald resumed each block when its guard got through | The byte-for-byte test differed on 21 link directions, and only when a herald restarted | It resumes all at a fixed time | e3ea6b2 |
+| In a mesh just starting, an owner with one leg could find its own door the only one | Metrics named 9% of owners: the share with doors | No draw before a door is counted | 9fa7854 |
+| A trusted first hop could route the leg back through the owner, and out by any friend | With a fifth of routers observing and none of them trusted, 8.7% of owners were still named | Guards are reached only through feasible trusted friends, and drawn beyond them: 0.6% | d40adc1 |
+| An owner's own door, once drawn as a herald, was never replaced | After a simulated month, three routing analyses named 0.46% against 0.11%. That was only a few blocks, but the cause is plain: an owner never sees its own door go | It is left out of the draw | a501829 |
+
+A random wait at the herald was the other way to fix the first. It was not built: like the owner's secret wait it only blurs, and each new
+beacon would be another sample. Padding costs a new claim about 0.4 s, and a change of guard nothing.
+
+Leaving out the owner's door tells observers four routers that do not own the block. With 16 doors or fewer that would matter, so there it stays in.
+
+## Mistakes in measuring
+
+Each of these made the design look better than it is, and showed only against a control or the model.
+
+- Churn was generated for the first minutes of a day only. Polling named nobody, where it should name a third.
+- A session that passed several observers counted as several. False legs then buried the true one, and 20% of routers did worse than 5%.
+- Heralds were placed one by one from nearby metrics, and in small meshes about half were wrong. Fitted as a set, the linking of unpadded
+  hand-overs rose from 1.7% to 5.7%.
+- Probes went one at a time, so a herald never used its second tether, and a standby in use seemed to cost nothing. They now go in pairs.
+
+One made it look worse. Coalitions in one mesh often make the same guess, so pooling them as independent gave intervals that were too narrow.
