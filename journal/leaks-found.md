@@ -20,7 +20,7 @@ Leaving out the owner's door tells observers four routers that do not own the bl
 
 Each of these made the design look better than it is, and showed only against a control or the model.
 
-- Churn was generated for the first minutes of a day only. Polling named nobody, where it should name a third.
+- Churn was generated for the first minutes of a day only. Polling named almost nobody, where it should name a third.
 - A session that passed several observers counted as several. False legs then buried the true one, and 20% of routers did worse than 5%.
 - Heralds were placed one by one from nearby metrics, and in small meshes about half were wrong. Fitted as a set, the linking of unpadded
   hand-overs rose from 1.7% to 5.7%.
