@@ -73,4 +73,4 @@ it only while its pages queue. At 1,000 routers the pool is only 16 doors, and t
 same clock. `traffic-handshake` is the analysis for that.
 
 **Not solved.** Over a day of churn the traffic figure more than doubles. Each failure of the first hop or the guard shows another path, and
-staying dark instead would break the promise of repair in 30 s. Polling finds as many owners from their own downtime in that day.
+staying dark instead would break the promise of repair in 30 s. Hourly polling finds nearly as many owners from their own downtime in that day.
