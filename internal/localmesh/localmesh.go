@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -52,16 +54,11 @@ func New(ctx context.Context, wick, dir string, routers int, links [][2]int) (Me
 		path := filepath.Join(dir, name)
 		m[i] = &Router{Client: control.NewClient(path), Name: name, Dir: path, wick: wick}
 	}
-	// A router takes any free port, and keeps it from then on.
 	err := m.Each(func(r *Router) error {
-		if _, err := r.Wick(ctx, "init", "--network", Network, "--listen", "127.0.0.1:0", "--proxy", "127.0.0.1:0"); err != nil {
+		if _, err := r.Wick(ctx, "init", "--network", Network, "--listen", ownLoopback()+":0", "--proxy", "127.0.0.1:0"); err != nil {
 			return err
 		}
-		if err := r.Start(ctx); err != nil {
-			return err
-		}
-		_, err := r.Wick(ctx, "set", "listen", r.Listen)
-		return err
+		return r.Start(ctx)
 	})
 	if err == nil {
 		var all errgroup.Group
@@ -75,6 +72,15 @@ func New(ctx context.Context, wick, dir string, routers int, links [][2]int) (Me
 		return nil, err
 	}
 	return m, nil
+}
+
+// ownLoopback returns an address for one router, so that no other takes its
+// port while it is not running. Only Linux answers on all of 127.0.0.0/8.
+func ownLoopback() string {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1"
+	}
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(60), rand.IntN(256), 1+rand.IntN(254))
 }
 
 // Ring links each of n routers to those that are some steps further round.
