@@ -216,7 +216,7 @@ func (b *block) reviewHeralds() (again bool) {
 		b.redraw = every
 	case due(&b.desertedAt, silent && b.spread && lost > 0, now, desertedAfter) && h.survey.onlineFor(desertedAfter):
 		b.redraw = every
-	case due(&b.silentAt, silent, now, silentAfter<<min(b.silentRounds, 8)):
+	case due(&b.silentAt, silent && !h.survey.flooded(), now, silentAfter<<min(b.silentRounds, 8)):
 		b.redraw = every
 	case lost == 0 && !outgrown && !b.blamed():
 		b.replaceAt = 0

@@ -210,3 +210,19 @@ func TestDetoursGoEvenlyByAllDoors(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFloodOfRecordsCountsAsOne(t *testing.T) {
+	h, _ := alone(nil)
+	var verified uint64
+	take := func(perSecond uint64) bool {
+		for range 30 {
+			verified += perSecond
+			h.survey.noteIntake(verified)
+			h.pass(time.Second)
+		}
+		return h.survey.flooded()
+	}
+	if calm, flood, after := take(30), take(500), take(30); calm || !flood || after {
+		t.Error(calm, flood, after)
+	}
+}

@@ -113,7 +113,7 @@ func (t *tester) fair() bool {
 	b := t.block
 	routed, _ := t.h.routed(b.holder.Block)
 	return t.through != nil && t.through.readyFor(true, t.h.now()-t.began+probeWait) && t.h.survey.settled() &&
-		!b.stopped && b.leaveAt == 0 && b.Legs > 0 && b.spread && routed
+		!t.h.survey.flooded() && !b.stopped && b.leaveAt == 0 && b.Legs > 0 && b.spread && routed
 }
 
 func (t *tester) send(count int) {
