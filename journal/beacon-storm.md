@@ -22,3 +22,8 @@ fixed waits would only move the size at which the storm starts, and slow the ans
 
 Replacing heralds that are all out of reach is not suspended, since the 30 s promise rests on it. The price is that whoever floods beacons also
 delays the replacement of a herald or guard that drops traffic.
+
+## Result
+
+On the same machines, c9fbc42 routed everything in 97 s and then fell silent. None of 139,568 pages failed under churn. The unit test covers
+only what counts as a flood; nothing smaller than the full run reproduces the storm yet.
