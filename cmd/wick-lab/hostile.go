@@ -4,90 +4,189 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/run"
 	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
 )
 
 // honest is the misdeed of the control: the suspects are left out of the count, and behave.
 const honest hostile.Misdeed = "none"
 
+type hostileFlags struct {
+	simulated simFlags
+	processes runFlags
+	real      bool
+	names     []string
+	share     float64
+	size      int
+}
+
 func hostileCommand() *cobra.Command {
-	var (
-		f     simFlags
-		names []string
-		share float64
-		size  int
-	)
-	all := append([]hostile.Misdeed{honest}, hostile.Misdeeds()...)
+	var f hostileFlags
 	cmd := &cobra.Command{
 		Use:   "hostile WORKLOAD",
-		Short: "Simulate a workload beside routers that misbehave, once for each misdeed",
-		Long: "Simulate a workload beside routers that misbehave, and print how the honest members fared.\n" +
-			fmt.Sprintf("Misdeeds: %v", all),
-		Example: "  wick-lab hostile workloads/medium.json.gz --ideal --share 0.05 --misdeeds none,drop-herald",
-		Args:    cobra.ExactArgs(1),
+		Short: "Play a workload beside routers that misbehave, once for each misdeed",
+		Long: "Play a workload beside routers that misbehave, in the simulator or with real processes,\n" +
+			fmt.Sprintf("and print how the honest members fared.\nMisdeeds: %v", allMisdeeds()),
+		Example: "  wick-lab hostile workloads/medium.json.gz --ideal --share 0.05 --misdeeds none,drop-herald\n" +
+			"  wick-lab hostile eighty.json.gz --real --misdeeds none,flood-flows",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
-	f.addMeshFlags(cmd)
-	cmd.Flags().StringSliceVar(&names, "misdeeds", nil, "which to try (default all)")
-	cmd.Flags().Float64Var(&share, "share", 0, "share of routers that are hostile (default one, the best connected)")
-	cmd.Flags().IntVar(&size, "size", 51200, "fetch only documents of this size, in bytes")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var chosen []hostile.Misdeed
-		for _, name := range names {
-			if chosen = append(chosen, hostile.Misdeed(name)); !slices.Contains(all, hostile.Misdeed(name)) {
-				return fmt.Errorf("no misdeed is called %q: choose from %v", name, all)
-			}
+	flags := cmd.Flags()
+	f.simulated.addMeshFlags(cmd)
+	var onlySimulated []string
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if !slices.Contains([]string{"legs", "seed", "warmup"}, flag.Name) {
+			onlySimulated = append(onlySimulated, flag.Name)
 		}
-		if chosen == nil {
-			chosen = all
-		}
-		if !(share >= 0 && share < 1) {
-			return errors.New("--share must be at least 0 and below 1")
-		}
-		w, err := f.open(cmd, args[0])
-		if err != nil {
-			return err
-		}
-		suspects := sim.Suspects(w, max(1, int(math.Round(share*float64(len(w.Routers))))), f.options.Seed)
-		return runTrials(cmd, w, f.options, chosen, suspects, size)
+	})
+	flags.BoolVar(&f.real, "real", false, "run one process for each router, in place of the simulator")
+	flags.StringVar(&f.processes.Wick, "wick", "", "with --real: the honest routers' program (default: as for run)")
+	flags.StringVar(&f.processes.Out, "out", "", "with --real: keep each misdeed's journal, routers' folders and logs here")
+	flags.StringSliceVar(&f.names, "misdeeds", nil, "which to try (default all)")
+	flags.Float64Var(&f.share, "share", 0, "share of routers that are hostile (default one, the best connected)")
+	flags.IntVar(&f.size, "size", 51200, "fetch only documents of this size, in bytes")
+	for _, name := range onlySimulated {
+		cmd.MarkFlagsMutuallyExclusive("real", name)
 	}
 	return cmd
 }
 
-func runTrials(cmd *cobra.Command, w *workload.Workload, o sim.Options, misdeeds []hostile.Misdeed, suspects []int, size int) error {
-	const row = "%-17v %7v %9v %7v %6v %6v %6v %6v %7v %9v %8v %9v %6v %6v %6v %10v\n"
-	out, broken := cmd.OutOrStdout(), false
-	fmt.Fprintf(out, row, "misdeed", "hostile", "acts", "fetches", "failed", "p50 ms", "p99 ms", "stolen", "loop ms",
-		"updates", "verified", "queue KiB", "flows", "claims", "doors", "KiB/router")
-	for _, misdeed := range misdeeds {
-		mesh := sim.New(w, o)
-		t, err := mesh.Try(cmd.Context(), misdeed, suspects, size)
-		if err != nil {
+func allMisdeeds() []hostile.Misdeed { return append([]hostile.Misdeed{honest}, hostile.Misdeeds()...) }
+
+func parseMisdeeds(names []string) (chosen []hostile.Misdeed, err error) {
+	all := allMisdeeds()
+	for _, name := range names {
+		misdeed := hostile.Misdeed(strings.ToLower(strings.TrimSpace(name)))
+		if chosen = append(chosen, misdeed); !slices.Contains(all, misdeed) {
+			return nil, fmt.Errorf("no misdeed is called %q: choose from %v", name, all)
+		}
+	}
+	if chosen == nil {
+		return all, nil
+	}
+	return chosen, nil
+}
+
+func (f *hostileFlags) run(cmd *cobra.Command, path string) error {
+	misdeeds, err := parseMisdeeds(f.names)
+	switch {
+	case err != nil:
+		return err
+	case !(f.share >= 0 && f.share < 1):
+		return errors.New("--share must be at least 0 and below 1")
+	case !f.real && f.processes.Wick+f.processes.Out != "":
+		return errors.New("--wick and --out need --real")
+	}
+	f.simulated.all = f.simulated.all || f.real
+	w, err := f.simulated.open(cmd, path)
+	if err != nil {
+		return err
+	}
+	o, try := f.simulated.options, f.simulate
+	if f.real {
+		f.processes.legs, f.processes.Seed, f.processes.Warmup, f.processes.Settle = f.simulated.legs, o.Seed, o.Warmup, defaultSettle
+		if err := f.processes.complete(cmd); err != nil {
 			return err
 		}
-		runtime.GC()
-		heapEach := liveHeap() / uint64(len(mesh.Routers()))
-		wait := func(share float64) any {
-			if wait := t.Wait(share); wait != record.Never {
-				return wait
-			}
-			return "never"
+		f.processes.Progress, try = nil, f.runProcesses
+	}
+	plan := trial.Plan{Workload: w, Size: f.size}
+	plan.Suspects = trial.Suspects(w, max(1, int(math.Round(f.share*float64(len(w.Routers))))), o.Seed)
+	var faults []error
+	for i, misdeed := range misdeeds {
+		plan.Misdeed = misdeed
+		r, err := try(cmd, &plan)
+		if err != nil {
+			return errors.Join(append(faults, err)...)
 		}
-		stolen := t.Misdelivered + t.Replayed + t.Dispossessed
-		broken = broken || stolen > 0 || t.LongestLoop > workload.RepairLimit.Duration()
-		fmt.Fprintf(out, row, misdeed, t.Hostile, t.Acts, t.Fetches, t.Failed, wait(0.5), wait(0.99), stolen,
-			int(t.LongestLoop/time.Millisecond), t.Updates, t.Verified, t.QueuedBytes>>10, t.FlowPorts, t.Claims, t.Doors, heapEach>>10)
+		r.print(cmd, &plan, i == 0)
+		if v := r.Verdict; v.Stolen() > 0 {
+			r.faults = append(r.faults, fmt.Sprintf("%d requests misdelivered, %d replayed, %d claims wrong or missing", v.Misdelivered, v.Replayed, v.Dispossessed))
+		}
+		for _, fault := range r.faults {
+			faults = append(faults, fmt.Errorf("%s: %s", misdeed, fault))
+		}
 	}
-	if broken {
-		return errors.New("a promise was broken: see the columns stolen and loop")
+	return errors.Join(faults...)
+}
+
+// trialRow is a line of the table.
+type trialRow struct {
+	trial.Verdict
+	acts   int
+	costs  []cell
+	faults []string
+}
+
+type cell struct {
+	title string
+	value any
+}
+
+func (r *trialRow) print(cmd *cobra.Command, plan *trial.Plan, withTitles bool) {
+	wait := func(share float64) any {
+		if wait := r.Wait(share); wait != record.Never {
+			return wait
+		}
+		return "never"
 	}
-	return nil
+	titles, values := fmt.Sprintf("%-16s", "misdeed"), fmt.Sprintf("%-16s", plan.Misdeed)
+	for _, c := range append([]cell{
+		{"hostile", len(plan.Suspects)}, {"     acts", r.acts}, {"fetches", r.Fetches}, {"failed", r.Failed},
+		{"p50 ms", wait(0.5)}, {"p99 ms", wait(0.99)}, {"stolen", r.Stolen()}, {"twice", r.Repeated},
+	}, r.costs...) {
+		titles, values = titles+"  "+c.title, values+fmt.Sprintf("  %*v", len(c.title), c.value)
+	}
+	if withTitles {
+		fmt.Fprintln(cmd.OutOrStdout(), titles)
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), values)
+}
+
+func (f *hostileFlags) simulate(cmd *cobra.Command, plan *trial.Plan) (trialRow, error) {
+	mesh := sim.New(plan.Workload, f.simulated.options)
+	t, err := mesh.Try(cmd.Context(), plan)
+	runtime.GC()
+	heapEach := liveHeap() / uint64(len(mesh.Routers()))
+	r := trialRow{Verdict: t.Verdict, acts: t.Acts, costs: []cell{
+		{"loop ms", t.LongestLoop.Milliseconds()}, {"  updates", t.Updates}, {"verified", t.Verified}, {"queue KiB", t.QueuedBytes >> 10},
+		{" flows", t.FlowPorts}, {"claims", t.Claims}, {"doors", t.Doors}, {"KiB/router", heapEach >> 10},
+	}}
+	if t.LongestLoop > workload.RepairLimit.Duration() {
+		r.faults = []string{fmt.Sprint("a loop lasted ", t.LongestLoop)}
+	}
+	return r, err
+}
+
+func (f *hostileFlags) runProcesses(cmd *cobra.Command, plan *trial.Plan) (r trialRow, err error) {
+	o := f.processes.Options
+	if o.Out == "" {
+		if o.Out, err = os.MkdirTemp("", "wick-trial"); err != nil {
+			return r, err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(o.Out)) }()
+	} else {
+		o.Out = filepath.Join(o.Out, string(plan.Misdeed))
+		o.Disks = filepath.Join(o.Out, "disks")
+	}
+	t, err := run.Try(cmd.Context(), o, plan)
+	percent := func(share float64) int { return int(math.Round(100 * share)) }
+	return trialRow{Verdict: t.Verdict, acts: t.Acts, faults: t.Trouble, costs: []cell{
+		{"  updates", t.Updates}, {"claims", t.Claims}, {"doors", t.Doors}, {"drops", t.TunnelDrops}, {" MiB", t.MemoryKiB >> 10},
+		{"CPU %", percent(t.MeanCPU)}, {"peak %", percent(t.PeakCPU)}, {"host %", percent(t.HostCPU)}, {"saturated", t.Saturated},
+	}}, err
 }

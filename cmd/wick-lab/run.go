@@ -23,6 +23,7 @@ import (
 const (
 	defaultPort      = "7480"
 	labRouterCommand = "lab-router"
+	defaultSettle    = 3 * time.Second
 )
 
 // runFlags are shared by run and bench.
@@ -39,7 +40,7 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	flags.Uint64Var(&f.Seed, "seed", 1, "of the keys, and of the links' loss and jitter")
 	flags.StringVar(&f.Disks, "disks", "", "make the routers' folders and logs here, and leave them (default: a temporary folder)")
 	flags.DurationVar(&f.Warmup, "warmup", 3*time.Minute, "longest wait for all blocks to route before time 0")
-	flags.DurationVar(&f.Settle, "settle", 3*time.Second, "further wait once they do")
+	flags.DurationVar(&f.Settle, "settle", defaultSettle, "further wait once they do")
 }
 
 // complete fills in the options that flags do not give directly.
@@ -155,7 +156,7 @@ func parseStart(text string) (time.Time, error) {
 	return start, nil
 }
 
-// labRouter is what run starts in place of wick for observers and forgers.
+// labRouter is what run starts in place of wick for observers and hostile routers.
 func labRouter() *cobra.Command {
 	return &cobra.Command{
 		Use: labRouterCommand + " ROLE", Hidden: true, Args: cobra.ExactArgs(1),

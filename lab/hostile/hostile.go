@@ -45,8 +45,8 @@ type Router struct {
 	acts    int
 
 	// Set by Tick, and nil until the misdeeds have begun.
-	node *node.Node
-	now  time.Duration
+	node        *node.Node
+	now, before time.Duration // of this tick and the last
 
 	scratch [tunnel.MaxDatagram]byte
 }
@@ -96,7 +96,10 @@ func (r *Router) Tick(now time.Duration, n *node.Node, wake func(tunnel.PeerID))
 	if now < r.From {
 		return
 	}
-	r.node, r.now = n, now
+	if r.node == nil {
+		r.now = now - TickPeriod
+	}
+	r.node, r.now, r.before = n, now, r.now
 	for _, t := range r.tactics {
 		if t.tick != nil {
 			t.tick()
@@ -121,7 +124,8 @@ func (r *Router) drop(bad bool) (keep bool) {
 }
 
 // every reports whether this is the tick for something done once in a period.
-func (r *Router) every(period time.Duration) bool { return (r.now-r.From)%period < TickPeriod }
+// A real process's ticks come late, or not at all.
+func (r *Router) every(period time.Duration) bool { return (r.now-r.From)%period < r.now-r.before }
 
 func (r *Router) secret() (secret [32]byte) {
 	_, _ = r.source.Read(secret[:]) // cannot fail

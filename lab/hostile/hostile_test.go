@@ -8,11 +8,12 @@ import (
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
 )
 
-// trial sets hostile routers in a mesh of 40, over real tunnels and under churn.
-func trial(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline workload.Millis) sim.Trial {
+// try sets hostile routers in a mesh of 40, over real tunnels and under churn.
+func try(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline workload.Millis) sim.Trial {
 	t.Helper()
 	recipe := workload.NewRecipe(40, 3)
 	recipe.BlocksEach, recipe.FetchesPerS, recipe.FaultsPerS = 0.5, 0.15, 0.003
@@ -22,7 +23,7 @@ func trial(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline 
 		t.Fatal(err)
 	}
 	s := sim.New(w, sim.Options{Seed: 1, Warmup: 12 * time.Second, WatchRoutes: true, Workers: 1})
-	suspects := sim.Suspects(w, count, 1)
+	suspects := trial.Suspects(w, count, 1)
 	switch door := s.Router(suspects[0]).Door(); misdeed {
 	case hostile.DropGuard:
 		s.Hiding.FirstGuard = door // left to chance, it might guard no owner
@@ -34,7 +35,7 @@ func trial(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline 
 			}
 		}
 	}
-	result, err := s.Try(t.Context(), misdeed, suspects, 51200)
+	result, err := s.Try(t.Context(), &trial.Plan{Workload: w, Misdeed: misdeed, Suspects: suspects, Size: 51200})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,7 +57,7 @@ func TestMisdeedsThatMustCostNoFetch(t *testing.T) {
 	for _, misdeed := range []hostile.Misdeed{hostile.Replay, hostile.Mute, hostile.Flap, hostile.Garbage} {
 		t.Run(string(misdeed), func(t *testing.T) {
 			t.Parallel()
-			if result := trial(t, misdeed, 2, 30_000, 30_000); result.Failed > 0 {
+			if result := try(t, misdeed, 2, 30_000, 30_000); result.Failed > 0 {
 				t.Errorf("%+v", result)
 			}
 		})
@@ -67,7 +68,7 @@ func TestFloodsCostNoFetch(t *testing.T) {
 	for _, misdeed := range []hostile.Misdeed{hostile.FloodBlocks, hostile.FloodDoors, hostile.FloodBeacons, hostile.FloodFlows, hostile.FloodHandshakes} {
 		t.Run(string(misdeed), func(t *testing.T) {
 			t.Parallel()
-			if result := trial(t, misdeed, 1, 6000, 6000); result.Failed > 0 {
+			if result := try(t, misdeed, 1, 6000, 6000); result.Failed > 0 {
 				t.Errorf("%+v", result)
 			}
 		})
@@ -83,7 +84,7 @@ func TestReadersAndOwnersGoRoundDroppers(t *testing.T) {
 	} {
 		t.Run(string(misdeed), func(t *testing.T) {
 			t.Parallel()
-			result := trial(t, misdeed, 1, 60_000, 60_000)
+			result := try(t, misdeed, 1, 60_000, 60_000)
 			if t.Logf("%d of %d failed", result.Failed, result.Fetches); result.Failed > result.Fetches/10 {
 				t.Errorf("%+v", result)
 			}

@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -52,7 +53,7 @@ func TestOldClaimsAndBeaconsDoNotComeBack(t *testing.T) {
 			}}
 		}
 	}})
-	for _, number := range sim.Suspects(w, 2, 1) {
+	for _, number := range trial.Suspects(w, 2, 1) {
 		s.Router(number).Corrupt(hostile.Replay, s.Warmup, nil)
 	}
 	dir := t.TempDir()

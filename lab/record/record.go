@@ -72,7 +72,7 @@ type Delivery struct {
 	Router int    `json:"router"`
 }
 
-// Sample covers a machine's routers since its last sample, normally a second earlier.
+// Sample covers a machine's honest routers since its last sample, normally a second earlier.
 // A nil field was not measured.
 type Sample struct {
 	At           Millis `json:"at"`
@@ -92,6 +92,7 @@ type Sample struct {
 type Load struct {
 	CPU          float64 `json:"cpu"`           // share of all cores, from 0 to 1
 	RouterCPU    Millis  `json:"router_cpu"`    // processor time of all routers
+	BusiestCPU   Millis  `json:"busiest_cpu"`   // of the one that used the most
 	LabCPU       Millis  `json:"lab_cpu"`       // of the shaper, readers and services
 	MemoryShare  float64 `json:"memory_share"`  // of the machine's memory in use
 	SocketDrops  int64   `json:"socket_drops"`  // by the kernel, because a UDP buffer was full

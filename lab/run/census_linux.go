@@ -35,7 +35,9 @@ func (m *machine) askAboutClaims(ctx context.Context) {
 			others = append(others, block)
 		}
 	}
-	m.takeCensus(ctx, others)
+	if m.takeCensus(ctx, others); m.inquiry != nil {
+		m.inquiry.conclude(ctx, m)
+	}
 }
 
 // askAll calls take, one router at a time, with its best claims on the blocks.
@@ -48,7 +50,7 @@ func (m *machine) askAll(ctx context.Context, at workload.Millis, blocks []int, 
 	defer cancel()
 	var mu sync.Mutex
 	err := m.eachRouter(func(r *router) error {
-		if len(blocks) == 0 || r.running() == nil || !m.history.Joined(r.id, r.id, at-censusMargin, at+censusMargin) {
+		if len(blocks) == 0 || r.running() == nil || r.hostile() || !m.history.Joined(r.id, r.id, at-censusMargin, at+censusMargin) {
 			return nil
 		}
 		claims, err := r.control.Claims(limited, addresses)

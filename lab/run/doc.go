@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -32,4 +33,21 @@ type Options struct {
 	Observed []int
 	Probes   []workload.Fetch // made besides the workload's own, and not scored
 	Progress io.Writer
+}
+
+// Trial is the verdict on a plan, and what it cost the honest routers from time 0 on.
+type Trial struct {
+	trial.Verdict
+	Acts        int   // things that hostile routers forged, changed, dropped or added
+	Updates     int64 // sent by all
+	TunnelDrops int   // times that one saw a tunnel to another go down, on a link that never failed
+	// The most of any one, at any second.
+	Claims, Doors int
+	MemoryKiB     int64
+	// MeanCPU and PeakCPU are the share of a core that each second's busiest router used.
+	MeanCPU, PeakCPU float64
+
+	HostCPU   float64  // the machine's mean share of all cores
+	Saturated bool     // as in a report
+	Trouble   []string // ways in which the workload was not played as written, such as a crash
 }

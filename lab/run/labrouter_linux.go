@@ -3,6 +3,7 @@ package run
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,10 +31,19 @@ const (
 
 // role is the file that tells a lab-built router what to do besides routing.
 type role struct {
-	Dir       string
-	Forger    bool
-	Forging   []forgery
-	Observing *observation
+	Dir        string
+	Hostile    bool // now or later
+	Forging    []forgery
+	Observing  *observation
+	Misconduct *misconduct
+}
+
+// begun reports whether it is time to misbehave.
+func (r *role) begun() bool {
+	if c := r.Misconduct; c != nil {
+		return !c.From.IsZero() && time.Now().After(c.From)
+	}
+	return r.Forging != nil
 }
 
 type observation struct {
@@ -68,10 +78,13 @@ func readRole(path string) (r role, err error) {
 
 // commandLine starts the unmodified wick, unless the router has a role.
 func (r *router) commandLine() ([]string, error) {
-	r.role.Forger = slices.ContainsFunc(r.m.w.Events, func(e workload.Event) bool { return e.Do == workload.Forge && e.Router == r.id })
+	r.role.Hostile = slices.ContainsFunc(r.m.w.Events, func(e workload.Event) bool { return e.Do == workload.Forge && e.Router == r.id })
+	if r.hostile() {
+		r.role.Hostile, r.role.Misconduct = true, r.misconduct()
+	}
 	if len(r.m.Observed) > 0 && slices.Contains(r.m.w.Observers, r.id) {
 		r.role.Observing = r.observation()
-	} else if !r.role.Forger {
+	} else if !r.role.Hostile {
 		return []string{r.m.Wick, "run", "--dir", r.dir}, nil
 	}
 	r.role.Dir = r.dir
@@ -113,11 +126,11 @@ func (r *router) forge(ctx context.Context, block int) error {
 // labRouter is the shipped daemon with the lab's hooks. Its fields are used under the daemon's lock.
 type labRouter struct {
 	role
-	forger   *hostile.Router   // nil unless it ever forges
+	hostile  *hostile.Router   // nil unless it ever misbehaves
 	recorder *observe.Recorder // nil unless it observes
 }
 
-// ServeLabRouter runs an observer or forger, whose role is in the file.
+// ServeLabRouter runs an observer or a hostile router, whose role is in the file.
 func ServeLabRouter(ctx context.Context, rolePath string) (err error) {
 	l := new(labRouter)
 	if l.role, err = readRole(rolePath); err != nil {
@@ -144,8 +157,13 @@ func ServeLabRouter(ctx context.Context, rolePath string) (err error) {
 }
 
 func (l *labRouter) configure(config *node.Config) {
-	if l.Forger {
-		l.forger = hostile.New(hostile.Config{Seed: claim.Derive(config.Secret, "lab forger"), Stolen: l.passOn}, config)
+	if l.Hostile {
+		conduct := hostile.Config{Stolen: l.passOn}
+		_, _ = config.Rand.Read(conduct.Seed[:]) // cannot fail
+		if c := l.Misconduct; c != nil {
+			conduct.Misdeed, conduct.Targets = c.Misdeed, c.Targets
+		}
+		l.hostile = hostile.New(conduct, config)
 	}
 	if l.recorder != nil {
 		// The node's clock began a moment ago, and logs are in Unix time. follow corrects the moment.
@@ -167,10 +185,17 @@ func (l *labRouter) follow(ctx context.Context, d *daemon.Daemon, rolePath strin
 		d.With(func(now time.Duration, _ *node.Node) { l.recorder.Offset = time.Duration(time.Now().UnixNano()) - now })
 	}
 	period := logEvery
-	if l.Forger {
+	if l.Hostile {
 		period = hostile.TickPeriod
 	}
-	for sleepUntil(ctx, time.Now().Add(period)) == nil {
+	acts, err := os.Create(actsPath(l.Dir))
+	if err != nil {
+		return err
+	}
+	defer acts.Close()
+	ticks := time.NewTicker(period)
+	defer ticks.Stop()
+	for ; ctx.Err() == nil; <-ticks.C {
 		latest, err := readRole(rolePath)
 		if err == nil && l.recorder != nil {
 			err = l.recorder.Flush()
@@ -178,16 +203,21 @@ func (l *labRouter) follow(ctx context.Context, d *daemon.Daemon, rolePath strin
 		if err != nil {
 			return err
 		}
-		if latest.Forging == nil {
+		if !latest.begun() {
 			continue
 		}
+		var count []byte
 		d.With(func(now time.Duration, n *node.Node) {
 			l.Forging = latest.Forging
 			for _, f := range l.Forging {
-				l.forger.Forge(f.Block)
+				l.hostile.Forge(f.Block)
 			}
-			l.forger.Tick(now, n, n.Tunnels().Wake)
+			l.hostile.Tick(now, n, n.Tunnels().Wake)
+			count = binary.BigEndian.AppendUint64(nil, uint64(l.hostile.Acts()))
 		})
+		if _, err := acts.WriteAt(count, 0); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -40,6 +40,7 @@ type machine struct {
 	peers        *peers
 	shaper       *shape.Shaper
 	journal      *record.Writer
+	inquiry      *inquiry                  // nil unless routers are on trial
 	zero         atomic.Pointer[time.Time] // nil during the warm-up
 	tasks        sync.WaitGroup            // all that write to the journal
 	crashes      atomic.Int64
@@ -49,8 +50,13 @@ type machine struct {
 }
 
 // Play plays this machine's share of the workload, and leaves its journal in Out. No process outlives it.
-func Play(ctx context.Context, options Options) (err error) {
-	m := &machine{Options: options, w: options.Workload, routers: map[int]*router{}}
+func Play(ctx context.Context, options Options) error { return newMachine(options).run(ctx) }
+
+func newMachine(options Options) *machine {
+	return &machine{Options: options, w: options.Workload, routers: map[int]*router{}}
+}
+
+func (m *machine) run(ctx context.Context) (err error) {
 	if m.Index < 0 || m.Index >= max(len(m.Hosts), 1) {
 		return fmt.Errorf("index %d is not a place in the list of %d hosts, which counts from 0", m.Index, len(m.Hosts))
 	}
@@ -67,6 +73,9 @@ func Play(ctx context.Context, options Options) (err error) {
 	header := record.Header{
 		Source: record.SourceRun, Machine: m.Index, Machines: len(m.Hosts), Seed: m.Seed, Legs: m.Legs,
 		Routers: len(m.routers), Host: describeHost(),
+	}
+	if m.inquiry != nil {
+		header.Sizes = []int{m.inquiry.Size}
 	}
 	if m.journal, err = record.Create(m.Out, m.w, header); err != nil {
 		return err
@@ -126,6 +135,9 @@ func (m *machine) play(ctx context.Context) (err error) {
 		return err
 	}
 	if err := m.writeManifest(); err != nil {
+		return err
+	}
+	if err := m.eachRouter(func(r *router) error { return r.turnHostile(ctx) }); err != nil {
 		return err
 	}
 	if err := m.playTimeline(ctx); err != nil {

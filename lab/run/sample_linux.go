@@ -57,11 +57,11 @@ func (m *machine) sampleUntilEnd(ctx context.Context) {
 
 func (s *sampler) take(at workload.Millis) record.Sample {
 	var updates, routingBytes int64
-	var routerSeconds float64
+	var routerSeconds, busiestSeconds float64
 	unreachable, missingRoutes := 0, 0
 	for _, r := range s.routers {
 		p := r.running()
-		if p == nil {
+		if p == nil || r.hostile() {
 			continue
 		}
 		now := p.billed
@@ -74,10 +74,11 @@ func (s *sampler) take(at workload.Millis) record.Sample {
 		updates += now.updates - p.billed.updates
 		routingBytes += now.routingBytes - p.billed.routingBytes
 		routerSeconds += now.cpuSeconds - p.billed.cpuSeconds
+		busiestSeconds = max(busiestSeconds, now.cpuSeconds-p.billed.cpuSeconds)
 		p.billed = now
 	}
 	largest, all := s.memory()
-	load := &record.Load{RouterCPU: toMillis(routerSeconds), RouterMemKiB: all}
+	load := &record.Load{RouterCPU: toMillis(routerSeconds), BusiestCPU: toMillis(busiestSeconds), RouterMemKiB: all}
 	s.measureMachine(load)
 	s.countDrops(load)
 	// Summed over machines, this is the holders' own count plus the mean router's missing routes.
@@ -102,10 +103,10 @@ func (s *sampler) cpuSeconds(pid int) float64 {
 	return 0
 }
 
-// memory is the resident memory that is not backed by files, in KiB.
+// memory is the honest routers' resident memory that is not backed by files, in KiB.
 func (m *machine) memory() (largest, all int64) {
 	for _, r := range m.routers {
-		if p := r.running(); p != nil {
+		if p := r.running(); p != nil && !r.hostile() {
 			if proc, err := procfs.NewProc(p.os.Pid); err == nil {
 				statm, _ := proc.Statm() // zero if it has just ended
 				private := int64(statm.ResidentBytes()-statm.SHRBytes()) >> 10

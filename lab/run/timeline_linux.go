@@ -42,6 +42,9 @@ func (m *machine) playTimeline(ctx context.Context) error {
 
 func (m *machine) ownFetches() []workload.Fetch {
 	fetches := m.w.Fetches()
+	if m.inquiry != nil {
+		fetches = m.inquiry.Fetches(m.inquiry.blocks)
+	}
 	for _, probe := range m.Probes {
 		probe.ID, probe.Load = len(fetches), -1
 		fetches = append(fetches, probe)

@@ -31,6 +31,7 @@ type watcher struct {
 	// since holds when each present outage began. A block is listed, as Never, once it has worked:
 	// the wait for a first route after a restart is no outage.
 	since map[int]workload.Millis
+	last  control.Status
 }
 
 func (r *router) watch(p *process) {
@@ -52,6 +53,10 @@ func (r *router) watch(p *process) {
 }
 
 func (w *watcher) digest(status control.Status) *health {
+	if q := w.m.inquiry; q != nil {
+		q.note(w.router, w.last, status)
+		w.last = status
+	}
 	now := w.m.now()
 	h := &health{routes: status.Routes, updates: int64(status.Counters.Updates), routingBytes: int64(status.Counters.RoutingBytes)}
 	for _, f := range status.Friends {

@@ -128,15 +128,10 @@ func (rd *reader) read(now time.Duration) {
 }
 
 func (rd *reader) leave() {
-	rd.router.tally(rd.ID, -rd.stream.Attempts())
-	rd.stream = nil
-}
-
-// tally counts a fetch's requests as they are served, less the hellos that carried them.
-func (r *Router) tally(id, requests int) {
-	if r.requests != nil {
-		r.requests[id] += requests
+	if requests := rd.router.requests; requests != nil {
+		requests[rd.ID] += rd.stream.Attempts()
 	}
+	rd.stream = nil
 }
 
 func (rd *reader) check(now time.Duration, data []byte) {
@@ -244,9 +239,8 @@ func (v *service) readRequest() (complete bool) {
 	v.header = make([]byte, headerSize)
 	binary.BigEndian.PutUint64(v.header, uint64(r.Number))
 	id := int(binary.BigEndian.Uint64(v.request))
-	r.tally(id, 1)
-	// The reader names who answered it, but a failed attempt would go unseen.
-	if id != probeID && !slices.Contains(r.sim.Workload.Blocks[v.block.number].Holders, r.Number) {
+	// The reader names who answered it, but a failed attempt would go unseen. A trial counts every request.
+	if id != probeID && (r.requests != nil || !slices.Contains(r.sim.Workload.Blocks[v.block.number].Holders, r.Number)) {
 		r.note(record.Delivery{At: r.sim.millis(r.now), Fetch: id, Block: v.block.number, Router: r.Number})
 	}
 	return true

@@ -49,7 +49,7 @@ type Router struct {
 	ended     route.Stats   // the counters of earlier processes
 	packets   record.Packets
 	delivered int64       // correct bytes of documents fetched here
-	requests  map[int]int // by fetch; nil unless tallied
+	requests  map[int]int // sent from here, by fetch; nil except in a trial
 }
 
 // process is all that a kill wipes.
