@@ -5,106 +5,71 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/control"
 	"lanternwick.org/wick/internal/relay"
 )
 
+const (
+	// continueWait is how long a site has to say whether it wants an upload that waits to be asked for.
+	continueWait = 10 * time.Second
+	// maxAnswerHeader bounds what a site can make a reader's router hold.
+	maxAnswerHeader = 256 << 10
+)
+
 // webProxy is the HTTP side: CONNECT, and requests for absolute http URIs.
 type webProxy struct {
-	open    Open
-	forward httputil.ReverseProxy
+	open  Open
+	sites http.Transport
 }
 
 func newWebProxy(open Open) *webProxy {
 	p := &webProxy{open: open}
-	p.forward = httputil.ReverseProxy{
-		Rewrite: func(r *httputil.ProxyRequest) {
-			keepTarget(r.Out.URL, r.In)
-			r.Out.Header.Add("Via", via(r.In.ProtoMajor, r.In.ProtoMinor))
-		},
-		Transport: &http.Transport{
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return p.dial(ctx, address) },
-			// A new session takes no longer than an old one, and a site cannot
-			// link two of them.
-			DisableKeepAlives:     true,
-			DisableCompression:    true,
-			ExpectContinueTimeout: 10 * time.Second,
-		},
-		ModifyResponse: func(r *http.Response) error {
-			r.Header.Add("Via", via(r.ProtoMajor, r.ProtoMinor))
-			return nil
-		},
-		FlushInterval: -1,
-		ErrorHandler:  func(w http.ResponseWriter, _ *http.Request, err error) { explain(w, err) },
-		ErrorLog:      log.New(io.Discard, "", 0), // it would name the sites visited
+	p.sites = http.Transport{
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return p.dial(ctx, address) },
+		// A new session takes no longer than an old one, and a site cannot link two of them.
+		DisableKeepAlives:      true,
+		DisableCompression:     true,
+		ExpectContinueTimeout:  continueWait,
+		MaxResponseHeaderBytes: maxAnswerHeader,
 	}
 	return p
 }
-
-// keepTarget passes a request's path and query on as they were sent (RFC 9110, 7.7). Left to
-// itself, net/http drops a query that it cannot parse, and may turn %2F into a slash.
-func keepTarget(out *url.URL, in *http.Request) {
-	out.RawQuery = in.URL.RawQuery
-	switch sent := in.URL.RawPath; {
-	case in.Method == http.MethodOptions && in.URL.Path == "" && in.URL.RawQuery == "":
-		out.Opaque = "*" // RFC 9112, 3.2.4
-	case !strings.HasPrefix(sent, "//"): // which Opaque would take for a host
-		out.Opaque = sent
-	}
-}
-
-func via(major, minor int) string { return fmt.Sprintf("%d.%d wick", major, minor) }
 
 func (p *webProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodConnect {
 		p.connect(w, r)
 		return
 	}
-	if old := !r.ProtoAtLeast(1, 1); old || len(r.TransferEncoding) > 0 {
-		w = lastResponse{w, old}
-		if old {
-			r.Header.Del("Upgrade") // RFC 9110, 7.8
+	if !r.ProtoAtLeast(1, 1) { // RFC 9110, 7.8 and 10.1.1
+		r.Header.Del("Upgrade")
+		r.Header.Del("Expect")
+	}
+	refuse := func(status int, text string) {
+		if mustClose(r) {
+			w.Header().Set("Connection", "close")
 		}
+		http.Error(w, text, status)
 	}
 	switch {
 	case r.URL.Host == "":
-		http.Error(w, "This is wick's proxy, not a site. Give its address to your browser as a SOCKS5 or HTTP proxy, then open a .wick address.", http.StatusBadRequest)
+		refuse(http.StatusBadRequest, "This is wick's proxy, not a site. Give its address to your browser as a SOCKS5 or HTTP proxy, then open a .wick address.")
 	case r.URL.Scheme != "http":
-		http.Error(w, "wick: only http:// addresses can be requested this way. For the rest, use CONNECT or SOCKS5.", http.StatusNotImplemented)
+		refuse(http.StatusNotImplemented, "wick: only http:// addresses can be requested this way. For the rest, use CONNECT or SOCKS5.")
 	case !spendForward(r):
-		http.Error(w, "wick: Max-Forwards is used up, and the proxy itself answers no "+r.Method+" requests.", http.StatusNotImplemented)
+		refuse(http.StatusNotImplemented, "wick: Max-Forwards is used up, and the proxy itself answers no "+r.Method+" requests.")
 	default:
-		w.Header()["Content-Type"] = nil // or net/http would guess one that the site left out
-		p.forward.ServeHTTP(w, r)
+		forward(w, r, &p.sites)
 	}
 }
 
-// lastResponse closes the connection afterwards. RFC 9112 demands that for an HTTP/1.0 client (9.3),
+// mustClose reports whether a request ends its connection. RFC 9112 demands that for an HTTP/1.0 client (9.3),
 // and for a chunked request that also states a length (6.1), which net/http hides from us.
-type lastResponse struct {
-	http.ResponseWriter
-	finalOnly bool // HTTP/1.0 has no 1xx responses
-}
-
-func (w lastResponse) WriteHeader(status int) {
-	if status >= http.StatusOK {
-		w.Header().Set("Connection", "close")
-	} else if w.finalOnly {
-		return
-	}
-	w.ResponseWriter.WriteHeader(status)
-}
-
-func (w lastResponse) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func mustClose(r *http.Request) bool { return !r.ProtoAtLeast(1, 1) || len(r.TransferEncoding) > 0 }
 
 // spendForward counts Max-Forwards down (RFC 9110, 7.6.2), and reports whether
 // the request may go on.
@@ -131,7 +96,7 @@ func (p *webProxy) connect(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_, _ = io.WriteString(conn, "HTTP/1.1 200 Connection established\r\n\r\n")
-	relay.Join(&client{Conn: conn, in: buffered.Reader}, stream)
+	relay.Join(&readAhead{conn, buffered.Reader}, stream)
 }
 
 var errBadTarget = errors.New("the target must be HOST:PORT, with a port from 1 to 65535")

@@ -33,7 +33,7 @@ func Serve(ctx context.Context, listener net.Listener, open Open) {
 
 // serveClient tells the protocols apart by their first byte.
 func serveClient(ctx context.Context, conn net.Conn, open Open, web http.Handler) {
-	c := &client{Conn: conn, in: bufio.NewReaderSize(conn, 512)}
+	c := &readAhead{Conn: conn, in: bufio.NewReaderSize(conn, 512)}
 	_ = c.SetReadDeadline(time.Now().Add(handshakeWait))
 	first, err := c.in.Peek(1)
 	switch {
@@ -47,18 +47,18 @@ func serveClient(ctx context.Context, conn net.Conn, open Open, web http.Handler
 	}
 }
 
-// client is a connection whose first bytes were read ahead.
-type client struct {
+// readAhead is a connection whose first bytes were read ahead.
+type readAhead struct {
 	net.Conn
 	in *bufio.Reader
 }
 
-func (c *client) Read(p []byte) (int, error) { return c.in.Read(p) }
-func (c *client) CloseWrite() error          { return relay.CloseWrite(c.Conn) }
-func (c *client) Abort()                     { relay.Abort(c.Conn) }
+func (c *readAhead) Read(p []byte) (int, error) { return c.in.Read(p) }
+func (c *readAhead) CloseWrite() error          { return relay.CloseWrite(c.Conn) }
+func (c *readAhead) Abort()                     { relay.Abort(c.Conn) }
 
 // refuse sends last words. Closing with bytes unread would reset the connection, which may destroy them.
-func (c *client) refuse(answer []byte) {
+func (c *readAhead) refuse(answer []byte) {
 	_ = c.SetDeadline(time.Now().Add(refusalWait))
 	_, _ = c.Write(answer)
 	_ = c.CloseWrite()

@@ -83,14 +83,18 @@ func start(t testing.TB) string {
 			if sites[host] == nil {
 				return nil, fmt.Errorf("%s: %w", host, control.ErrBadHost)
 			}
-			conn, err := net.Dial("tcp", sites[host].Addr().String())
-			if err != nil {
-				return nil, err
-			}
-			return relay.Guard(conn).(control.Stream), nil
+			return dialSite(sites[host])
 		})
 	})
 	return listener.Addr().String()
+}
+
+func dialSite(site net.Listener) (control.Stream, error) {
+	conn, err := net.Dial("tcp", site.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	return relay.Guard(conn).(control.Stream), nil
 }
 
 func send(t testing.TB, proxy, text string) net.Conn {
@@ -125,7 +129,9 @@ var conversations = []struct{ name, sent, want string }{
 	{"BIND", "\x05\x01\x00\x05\x02\x00\x01\x00\x00\x00\x00\x00\x00", socksAnswer(7)},
 	{"UDP ASSOCIATE", "\x05\x01\x00\x05\x03\x00\x01\x00\x00\x00\x00\x00\x00", socksAnswer(7)},
 	{"address type", "\x05\x01\x00\x05\x01\x00\x09", socksAnswer(8)},
-	{"password only", "\x05\x01\x02", "\x05\xff"},
+	{"GSSAPI only", "\x05\x01\x01", "\x05\xff"},
+	{"password only", "\x05\x01\x02" + "\x01\x03ada\x01x" + connectTo("echo.wick")[3:] + "hello", "\x05\x02" + "\x01\x00" + socksAnswer(0)[2:] + "hello"},
+	{"password of another version", "\x05\x01\x02" + "\x05\x01a\x01x", "\x05\x02" + "\x01\x01"},
 	{"SOCKS4", "\x04\x01\x00\x50\x00\x00\x00\x01\x00", "\x00\x5b\x00\x00\x00\x00\x00\x00"},
 	{"CONNECT", "CONNECT echo.wick:7 HTTP/1.1\r\nHost: echo.wick:7\r\n\r\nhello", "HTTP/1.1 200 Connection established\r\n\r\nhello"},
 }
@@ -176,7 +182,7 @@ func TestOneConnectionServesSeveralHosts(t *testing.T) {
 	}
 }
 
-// RFC 9110, 7.6.2 and 7.7; RFC 9112, 3.2.4.
+// RFC 9110, 7.6.2, 7.7 and 10.1.4; RFC 9112, 3.2.4.
 func TestRequestsReachTheSiteAsTheyMust(t *testing.T) {
 	proxy := start(t)
 	for _, c := range []struct{ line, header, want string }{
@@ -188,6 +194,7 @@ func TestRequestsReachTheSiteAsTheyMust(t *testing.T) {
 		{"OPTIONS http://mirror.wick?a", "", "OPTIONS /?a of"},
 		{"TRACE http://mirror.wick/", "Max-Forwards: 99999999999\r\n", "Max-Forwards: 4294967294\r\n"},
 		{"TRACE http://mirror.wick/", "Max-Forwards: 0\r\n", "used up"},
+		{"GET http://mirror.wick/", "TE: trailers\r\nConnection: TE\r\n", "Connection: TE\r\n"},
 	} {
 		_, _, body := readResponse(t, bufio.NewReader(send(t, proxy, c.line+" HTTP/1.1\r\nHost: x\r\n"+c.header+"\r\n")))
 		if !strings.Contains(body, c.want) {
@@ -271,6 +278,20 @@ type script struct {
 func (s script) Read(p []byte) (int, error)  { return s.Reader.Read(p) }
 func (s script) Write(p []byte) (int, error) { return len(p), nil }
 
+// reportPanics fails the test on a panic, which net/http would swallow.
+func reportPanics(t *testing.T, handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if cause := recover(); cause == http.ErrAbortHandler { //nolint:errorlint // it is never wrapped
+				panic(cause)
+			} else if cause != nil {
+				t.Errorf("panic: %v", cause)
+			}
+		}()
+		handler.ServeHTTP(w, r)
+	})
+}
+
 func FuzzClient(f *testing.F) {
 	for _, c := range conversations {
 		f.Add([]byte(c.sent))
@@ -279,16 +300,7 @@ func FuzzClient(f *testing.F) {
 	open := func(context.Context, string, uint16) (control.Stream, error) { return nil, control.ErrUnknown }
 	web := newWebProxy(open)
 	f.Fuzz(func(t *testing.T, sent []byte) {
-		// net/http would swallow a handler's panic.
-		watched := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			defer func() {
-				if cause := recover(); cause != nil {
-					t.Errorf("panic: %v", cause)
-				}
-			}()
-			web.ServeHTTP(w, r)
-		})
 		conn, _ := net.Pipe()
-		serveClient(t.Context(), script{conn, bytes.NewReader(sent)}, open, watched)
+		serveClient(t.Context(), script{conn, bytes.NewReader(sent)}, open, reportPanics(t, web))
 	})
 }

@@ -13,13 +13,16 @@ import (
 	"lanternwick.org/wick/internal/relay"
 )
 
-// The numbers of RFC 1928.
+// The numbers of RFC 1928 and 1929.
 const (
 	socksVersion  = 5
 	socks4Version = 4
 
-	methodNoAuth = 0
-	methodNone   = 0xff
+	methodNoAuth   = 0
+	methodPassword = 2
+	methodNone     = 0xff
+
+	passwordVersion = 1
 
 	commandConnect = 1
 
@@ -43,7 +46,7 @@ const (
 
 var (
 	socks4Refusal  = []byte{0, 91, 0, 0, 0, 0, 0, 0}
-	errNoMethod    = errors.New("the client insists on authentication")
+	errNoMethod    = errors.New("the client insists on another kind of authentication")
 	errVersion     = errors.New("the request is not SOCKS5")
 	errCommand     = errors.New("only CONNECT is supported")
 	errAddressType = errors.New("unknown address type")
@@ -53,7 +56,7 @@ func (r socksReply) message() []byte {
 	return []byte{socksVersion, byte(r), 0, addressIPv4, 0, 0, 0, 0, 0, 0}
 }
 
-func serveSOCKS(ctx context.Context, c *client, open Open) {
+func serveSOCKS(ctx context.Context, c *readAhead, open Open) {
 	if negotiate(c) != nil {
 		return
 	}
@@ -71,7 +74,7 @@ func serveSOCKS(ctx context.Context, c *client, open Open) {
 	relay.Join(c, stream)
 }
 
-func negotiate(c *client) error {
+func negotiate(c *readAhead) error {
 	if _, err := readBytes(c, 1); err != nil { // the version, already seen
 		return err
 	}
@@ -79,11 +82,32 @@ func negotiate(c *client) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(methods, methodNoAuth) {
-		c.refuse([]byte{socksVersion, methodNone})
+	switch {
+	case slices.Contains(methods, methodNoAuth):
+		_, err = c.Write([]byte{socksVersion, methodNoAuth})
+		return err
+	case slices.Contains(methods, methodPassword):
+		return acceptAnyPassword(c)
+	}
+	c.refuse([]byte{socksVersion, methodNone})
+	return errNoMethod
+}
+
+// acceptAnyPassword serves programs that send a made-up name to keep their connections apart, as
+// they would for Tor. Here every connection is apart already.
+func acceptAnyPassword(c *readAhead) error {
+	_, _ = c.Write([]byte{socksVersion, methodPassword}) // a dead client shows in the read
+	version, err := readBytes(c, 1)
+	if err != nil || version[0] != passwordVersion {
+		c.refuse([]byte{passwordVersion, byte(replyFailure)})
 		return errNoMethod
 	}
-	_, err = c.Write([]byte{socksVersion, methodNoAuth})
+	for range 2 { // the name, then the password
+		if _, err := readCounted(c); err != nil {
+			return err
+		}
+	}
+	_, err = c.Write([]byte{passwordVersion, byte(replySucceeded)})
 	return err
 }
 
