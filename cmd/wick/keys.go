@@ -195,7 +195,7 @@ func keysRemoveCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if within(filepath.Dir(path), dir.Path("")) {
+		if within(filepath.Dir(path), dir.Path("")) || within(path, dir.Path("")) {
 			return errors.New("that would leave the keys in the router's directory: name a file on another disk, such as a memory stick")
 		}
 		if ring, err := dir.Keyring(); err == nil && ring.Removed && len(ring.Keys) == 0 {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/home"
 )
 
@@ -80,10 +81,9 @@ func leaveOtherNetwork(dir *home.Dir, network string) error {
 	if len(state.Blocks) > 0 && state.Blocks[0].Verify(claim.NetworkNamed(network)) != nil {
 		return fmt.Errorf("your blocks belong to the network %q, not %q: run \"wick set network %[1]s\"", last, network)
 	}
-	for _, name := range []string{archiveFile, hidingFile} {
-		if err := os.Remove(dir.Path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	// The new name must not reach the disk before the removals do.
+	if err := disk.Remove(dir.Path(""), archiveFile, hidingFile); err != nil {
+		return err
 	}
 	return storeJSON(dir.Path(networkFile), network)
 }

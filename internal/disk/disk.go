@@ -27,6 +27,18 @@ func SyncDir(path string) error {
 	return nil
 }
 
+// Remove durably removes those of the named files that are in a directory.
+func Remove(dir string, names ...string) error { return remove(dir, names, SyncDir) }
+
+func remove(dir string, names []string, sync func(string) error) error {
+	for _, name := range names {
+		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return sync(dir)
+}
+
 // MakeDir makes a private directory, and any that are missing above it, durably.
 func MakeDir(path string) error { return makeDir(filepath.Clean(path), SyncDir) }
 

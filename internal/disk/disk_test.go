@@ -19,6 +19,22 @@ func TestEveryNewDirectoryIsSyncedIntoItsParent(t *testing.T) {
 	}
 }
 
+func TestRemovalIsSyncedOnceItIsDone(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "a"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	left := -1
+	err := remove(dir, []string{"missing", "a"}, func(path string) error {
+		entries, err := os.ReadDir(path)
+		left = len(entries)
+		return err
+	})
+	if err != nil || left != 0 {
+		t.Errorf("synced with %d files left: %v", left, err)
+	}
+}
+
 func TestAFileSystemThatCannotSyncDirectoriesIsNoError(t *testing.T) {
 	if _, err := os.Stat("/proc/self"); err != nil {
 		t.Skip("needs /proc as an example")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"os/exec"
 	"reflect"
 	"strings"
@@ -227,4 +228,37 @@ func FuzzKeyFiles(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestWritingThroughALinkKeepsTheLink(t *testing.T) {
+	link, target := filepath.Join(t.TempDir(), "keys"), filepath.Join(t.TempDir(), "keys")
+	if err := os.Symlink(target, link); err != nil {
+		t.Skip("needs symbolic links: ", err)
+	}
+	if err := WriteFile(link, []byte("new")); err == nil {
+		t.Error("wrote through a link to a disk that is not there")
+	}
+	check(t, os.WriteFile(target, []byte("old"), 0o600))
+	check(t, WriteFile(link, []byte("new")))
+	if got, err := os.ReadFile(target); string(got) != "new" {
+		t.Errorf("the link's target has %q: %v", got, err)
+	}
+}
+
+func TestKeysAreWipedOnlyOnceTheyAreReplaced(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "keys")
+	check(t, WriteFile(path, []byte("secret")))
+	check(t, os.Link(path, path+".old"))
+	for _, c := range []struct {
+		replace func(string) error
+		want    string
+	}{
+		{func(string) error { return os.ErrPermission }, "secret"},
+		{func(path string) error { return WriteFile(path, nil) }, "\x00\x00\x00\x00\x00\x00"},
+	} {
+		_ = wipeAfter(path, c.replace)
+		if got, err := os.ReadFile(path + ".old"); string(got) != c.want {
+			t.Errorf("the old content is %q, want %q: %v", got, c.want, err)
+		}
+	}
 }

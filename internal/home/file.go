@@ -14,7 +14,17 @@ import (
 
 // WriteFile replaces the file at path, readable by its owner only. A crash leaves the
 // old content or the new, and once WriteFile returns the new content survives one.
-func WriteFile(path string, data []byte) error { return write(path, data, os.Rename) }
+func WriteFile(path string, data []byte) error {
+	// Renaming would replace a link, and so put keys that were meant for another disk on this one.
+	if target, err := os.Readlink(path); err == nil {
+		resolved, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return fmt.Errorf("cannot write %s, a link to %s: %w", path, target, err)
+		}
+		path = resolved
+	}
+	return write(path, data, os.Rename)
+}
 
 // CreateFile is WriteFile for a file that must not exist yet.
 func CreateFile(path string, data []byte) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"runtime"
 	"slices"
 
 	"lanternwick.org/wick/internal/claim"
@@ -99,20 +100,31 @@ func (d *Dir) RemoveKeys(keep func(*State, *Keyring) error) error {
 		if err := keep(state, ring); err != nil {
 			return err
 		}
-		wipe(d.Path(keysFile))
-		return writeJSON(d.Path(keysFile), Keyring{Version: formatVersion, Removed: true})
+		return wipeAfter(d.Path(keysFile), func(path string) error {
+			return writeJSON(path, Keyring{Version: formatVersion, Removed: true})
+		})
 	})
 }
 
-// wipe overwrites a keyring in place with an empty one. Not every disk honours that, so failure is no error.
-func wipe(path string) {
-	if info, err := os.Stat(path); err == nil {
-		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-			_, _ = fmt.Fprintf(file, "%-*s", info.Size(), fmt.Sprintf(`{"version":%d,"removed":true}`, formatVersion))
-			_ = file.Sync()
-			_ = file.Close()
-		}
+// wipeAfter overwrites a file's old content once replace has succeeded. Doing so before could leave
+// half a file after a crash. Not every disk honours it, so its failure is no error.
+func wipeAfter(path string, replace func(path string) error) error {
+	old, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return replace(path)
 	}
+	defer old.Close()
+	if runtime.GOOS == "windows" { // which cannot replace an open file
+		old.Close()
+	}
+	if err := replace(path); err != nil {
+		return err
+	}
+	if info, err := old.Stat(); err == nil {
+		_, _ = old.Write(make([]byte, info.Size()))
+		_ = old.Sync()
+	}
+	return nil
 }
 
 func (r *Keyring) ensureSeed() {
