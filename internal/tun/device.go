@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -22,7 +23,7 @@ const (
 // createDevice makes an interface that lasts as long as the returned file is open.
 func createDevice(name string) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
-	if err != nil || name == "" {
+	if err != nil || name == "" || strings.ContainsAny(name, "%/: ") { // for a % the kernel would choose another name
 		return nil, fmt.Errorf("%q cannot name an interface: use 1 to 15 letters and digits", name)
 	}
 	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
@@ -46,6 +47,8 @@ func explain(name string, err error) error {
 	switch {
 	case errors.Is(err, os.ErrPermission):
 		return fmt.Errorf("making a network interface needs root or CAP_NET_ADMIN; run this command with sudo: %w", err)
+	case errors.Is(err, unix.ENOENT), errors.Is(err, unix.ENODEV):
+		return fmt.Errorf("%w: run \"modprobe tun\", or give this container the device", err)
 	case errors.Is(err, unix.EBUSY):
 		return fmt.Errorf("the interface %s exists already; is \"wick tun\" running elsewhere?", name)
 	default:

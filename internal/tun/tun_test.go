@@ -282,7 +282,7 @@ func TestOnlyTheInterfacesOwnAddressMaySend(t *testing.T) {
 
 func TestOpenSaysWhatIsWrong(t *testing.T) {
 	start(t)
-	for name, want := range map[string]string{"wick0": "exists already", "a-name-that-is-far-too-long": "1 to 15"} {
+	for name, want := range map[string]string{"wick0": "exists already", "a-name-that-is-far-too-long": "1 to 15", "wick%d": "letters and digits"} {
 		if _, err := Open(name, oneBlock{}, claim.ParseHost); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", name, err)
 		}
