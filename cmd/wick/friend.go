@@ -52,7 +52,7 @@ func friendAddCommand(a *app) *cobra.Command {
 		case err != nil:
 			return err
 		case theirs.Network != config.Network:
-			return fmt.Errorf("that card is for the network %q, and you are on %q: one of you must run \"wick set network NAME\"", theirs.Network, config.Network)
+			return fmt.Errorf("that card is for the network %q, and you are on %q: one of you must run \"wick set network NAME\", and restart a running router", theirs.Network, config.Network)
 		case theirs.Key == node.TunnelKey(dir.Secret()).Public():
 			return errors.New("that is your own card: add your friend's. If they run a copy of your directory, they need \"wick renew\" first")
 		}

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
@@ -65,7 +66,7 @@ func (d *Daemon) reload(starting bool) error {
 // value back into config where they do.
 func (d *Daemon) applyFixed(config *home.Config) (err error) {
 	if config.Network != d.config.Network {
-		err = errors.New("a new network takes effect when the router is started again")
+		err = fmt.Errorf("the router stays on the network %q until you restart it: stop it, then run \"wick run\" again", d.config.Network)
 		config.Network = d.config.Network
 	}
 	if config.Listen != d.config.Listen && !d.boundTo(config.Listen) {

@@ -43,7 +43,7 @@ func Examine(ctx context.Context, dir *home.Dir, router control.Router) ([]Findi
 	} else if err != nil {
 		return append(findings, Finding{Router, true, fmt.Sprintf("The router does not answer: %v.", err), "Stop it, and start it again with \"wick run\"."}), Router
 	}
-	return slices.Concat(findings, checkSettings(config, state), Warnings(status, state),
+	return slices.Concat(findings, checkSettings(config, state), warnings(status, state, knockAtSilent(ctx, status, state)),
 		checkServices(ctx, state), checkKeys(claim.NetworkNamed(config.Network), state, ring)), Keys
 }
 

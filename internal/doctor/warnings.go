@@ -42,6 +42,11 @@ const smallMesh = 30
 // Warnings explains a running router's status. A cause hides its symptoms:
 // with no friend up, nothing is said about routes or unsaved claims.
 func Warnings(status control.Status, state *home.State) []Finding {
+	return warnings(status, state, nil)
+}
+
+// warnings also takes what knocking at friends' addresses found.
+func warnings(status control.Status, state *home.State, knocks map[string]knock) []Finding {
 	findings := routerWarnings(status)
 	if len(status.Friends) == 0 {
 		findings = append(findings, Finding{
@@ -52,7 +57,7 @@ func Warnings(status control.Status, state *home.State) []Finding {
 	connected := slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Up })
 	for _, friend := range status.Friends {
 		if !friend.Up && !friend.Copied {
-			problem, remedy := whyDown(friend, status, state)
+			problem, remedy := whyDown(friend, status, addressesOf(state, friend.Name), knocks[friend.Name])
 			findings = append(findings, Finding{Friends, !connected, problem, remedy})
 		}
 		if friend.Duplicate {
@@ -93,12 +98,12 @@ func routerWarnings(status control.Status) (findings []Finding) {
 	return findings
 }
 
-func whyDown(friend control.Friend, status control.Status, state *home.State) (problem, remedy string) {
+func whyDown(friend control.Friend, status control.Status, addresses []string, knock knock) (problem, remedy string) {
 	name, port := friend.Name, status.Listen[strings.LastIndexByte(status.Listen, ':')+1:]
 	switch {
 	case friend.Problem == control.OtherNetwork:
 		return fmt.Sprintf("%s is on another network than %q.", name, status.Network),
-			"Compare \"wick set network\" on both routers, and change one."
+			"Compare \"wick set network\" on both routers, then change one and restart it."
 	case friend.Problem == control.OtherVersion:
 		return fmt.Sprintf("%s runs a wick that speaks another protocol version (%d).", name, friend.PeerVersion),
 			"Compare \"wick version\", and upgrade the older."
@@ -111,6 +116,9 @@ func whyDown(friend control.Friend, status control.Status, state *home.State) (p
 	case friend.LookupError != "":
 		return fmt.Sprintf("The host name of %s does not resolve: %s.", name, friend.LookupError),
 			fmt.Sprintf("Check your connection, or add their card again with \"wick friend add %s CARD --at HOST:PORT\".", name)
+	case friend.Heard && knock == refused:
+		return fmt.Sprintf("%s has stopped answering, and their port is now closed.", name),
+			"Their machine is on, but wick is not running there, or has moved. The tunnel comes back once it runs."
 	case friend.Heard:
 		return fmt.Sprintf("%s has stopped answering.", name),
 			"Their router or one of your connections is down. The tunnel comes back by itself."
@@ -118,15 +126,35 @@ func whyDown(friend control.Friend, status control.Status, state *home.State) (p
 		return fmt.Sprintf("The card of %s has no address, so they must reach us, and have not.", name),
 			fmt.Sprintf("Ask whether they have added your card and run wick. Let UDP port %s through your firewall and home router.", port)
 	}
-	var addresses []string
-	if f := state.Friend(name); f != nil {
-		addresses = f.Addresses
-	}
-	remedy = fmt.Sprintf("Ask whether they have added your card and run wick. If so, the port is closed: one of you must let UDP in (here, port %s) through firewall and home router.", port)
+	problem, remedy = whyNeverHeard(name, strings.Join(addresses, " or "), port, knock)
 	if !slices.ContainsFunc(addresses, Public) {
 		remedy += " Their address works only inside their own network: from outside, they need \"wick set public_addresses HOST:PORT\" and a new card."
 	}
-	return fmt.Sprintf("%s does not answer at %s.", name, strings.Join(addresses, " or ")), remedy
+	return problem, remedy
+}
+
+func whyNeverHeard(name, at, port string, knock knock) (problem, remedy string) {
+	const letIn = "one of you must let UDP in (here, port %s) through firewall and home router."
+	switch knock {
+	case refused:
+		return fmt.Sprintf("The port of %s at %s is closed.", name, at),
+			fmt.Sprintf("Ask whether wick is running there, on that port. If so, "+letIn, port)
+	case unreachable:
+		return fmt.Sprintf("The network has no way to %s at %s.", name, at),
+			"Check your connection, and ask whether their machine is on and their card is current. A firewall may also say this."
+	case swallowed:
+		return fmt.Sprintf("%s does not answer at %s, and nothing refuses us there.", name, at),
+			fmt.Sprintf("Ask whether they have added your card: a router is silent to strangers. If they have, their machine is off, or "+letIn, port)
+	}
+	return fmt.Sprintf("%s does not answer at %s.", name, at),
+		fmt.Sprintf("Ask whether they have added your card and run wick. If so, "+letIn+" \"wick doctor\" tests their port.", port)
+}
+
+func addressesOf(state *home.State, name string) []string {
+	if f := state.Friend(name); f != nil {
+		return f.Addresses
+	}
+	return nil
 }
 
 func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
