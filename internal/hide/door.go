@@ -34,6 +34,7 @@ type door struct {
 	wasOpen  bool          // before the restart, and owners rely on it
 	closeAt  time.Duration // for a door that only a small mesh needed
 	guests   map[id]*guest
+	arrivals uint64 // of guests and tethers
 	tethers  int
 	guarded  int
 	greeting map[route.Friend]int

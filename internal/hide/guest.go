@@ -7,6 +7,7 @@ import (
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/fixed"
 	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/route"
 	"lanternwick.org/wick/internal/sched"
 )
 
@@ -15,15 +16,14 @@ const (
 	// their end does not tell the heralds when the owner left.
 	minGuestMemory = 24 * time.Hour
 	maxGuestMemory = 72 * time.Hour
-
-	// A door has room for this many guests, and as many tethers.
-	maxTethers = 1 << 17
 )
 
 // guest is the door's side of a line.
 type guest struct {
 	d       *door
 	name    id
+	arrival uint64
+	via     route.Friend // that its latest leg came by
 	run     [8]byte
 	count   uint32
 	tethers map[id]*tether
@@ -37,9 +37,10 @@ type guest struct {
 
 // tether is one hand-over that a door keeps for a guest.
 type tether struct {
-	guest  *guest
-	id     id
-	marked bool
+	guest   *guest
+	id      id
+	arrival uint64
+	marked  bool
 
 	sessions int           // that are being passed through
 	failedAt time.Duration // when one last went unanswered
@@ -58,6 +59,7 @@ type visit struct {
 	d     *door
 	hello legHello
 	leg   leg
+	via   route.Friend
 	guest *guest // nil until the leg is known to be no replay
 	next  *order // waits for its turn
 	since time.Duration
@@ -66,10 +68,8 @@ type visit struct {
 
 func (d *door) welcome(c *channel.Channel, hello *legHello) bool {
 	g := d.guests[hello.Guest]
-	if g == nil && len(d.guests) >= maxTethers {
-		return false
-	}
 	v := &visit{d: d, hello: *hello, leg: leg{channel: c, mask: hello.Mask}, since: d.h.now()}
+	v.via, _, _ = c.End.Link()
 	v.task.Run = v.run
 	v.answer()
 	if g != nil && g.run == hello.Run {
@@ -95,14 +95,15 @@ func (v *visit) attach() {
 	d, h := v.d, v.d.h
 	g := d.guests[v.hello.Guest]
 	if g == nil {
-		g = &guest{d: d, name: v.hello.Guest, tethers: map[id]*tether{}}
+		d.makeRoomForGuest()
+		g = &guest{d: d, name: v.hello.Guest, arrival: d.nextArrival(), tethers: map[id]*tether{}}
 		d.guests[g.name] = g
 		h.Loop.By(&d.sweeping, h.now()+sweepEvery)
 	}
 	if g.leg != nil {
 		g.leg.channel.End.Close()
 	}
-	v.guest, g.leg, g.run, g.count = g, &v.leg, v.hello.Run, v.hello.Count
+	v.guest, g.leg, g.via, g.run, g.count = g, &v.leg, v.via, v.hello.Run, v.hello.Count
 	v.leg.channel.End.OnBranch = v.relay
 	if h.Policy.Duty != nil {
 		for _, name := range sortedIDs(g.tethers) {
@@ -198,6 +199,10 @@ func (g *guest) leave() {
 }
 
 func (g *guest) forget() {
+	if g.leg != nil {
+		g.leg.channel.End.Close()
+		g.leg = nil
+	}
 	for _, name := range sortedIDs(g.tethers) {
 		g.tethers[name].drop()
 	}
@@ -210,11 +215,12 @@ func (g *guest) put(o *order) {
 		t.marked = false
 		return
 	}
-	// A guest gets no more than the room that it leaves for others.
-	if len(g.tethers) >= maxTethers-d.tethers {
+	// One guest gets half the room at most, or it would push out its own tethers without end.
+	if !d.holds(2 * (len(g.tethers) + 1)) {
 		return
 	}
-	t := &tether{guest: g, id: o.Tether}
+	d.makeRoomForTether()
+	t := &tether{guest: g, id: o.Tether, arrival: d.nextArrival()}
 	g.tethers[t.id] = t
 	g.digest.toggle(t.id)
 	d.tethers++

@@ -2,6 +2,7 @@ package hide
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -104,20 +105,28 @@ func (hd *herald) take(t *tether, sealed []byte) {
 	d.metric, d.token, d.own, d.dormant = o.Metric, o.Token, o.Flags&flagOwn != 0, resumes
 	d.expires = h.now() + h.between(minDutyMemory, maxDutyMemory)
 	d.add(t)
-	h.saveSoon()
+	hd.saveSoon()
 }
 
-// add puts t first. A guard that repeats its hand-over pushes out only its own tethers.
+// add puts t first. If there is no room, the oldest tether of the seal with the
+// most goes, so a guard that repeats its hand-over pushes out only its own.
 func (d *duty) add(t *tether) {
-	copies := 0
-	d.tethers = slices.DeleteFunc(slices.Insert(d.tethers, 0, t), func(other *tether) bool {
-		if other.seal != t.seal {
-			return false
-		}
-		copies++
-		return copies > maxLines
-	})
-	d.tethers = d.tethers[:min(len(d.tethers), maxTethersPerBlock)]
+	d.tethers = slices.Insert(d.tethers, 0, t)
+	places := placesBySeal(d.tethers)
+	last := slices.MaxFunc(d.tethers, func(a, b *tether) int { return cmp.Or(places[a]-places[b], cmp.Compare(b.arrival, a.arrival)) })
+	if places[last] >= maxLines || len(d.tethers) > maxTethersPerBlock {
+		d.tethers = slices.DeleteFunc(d.tethers, func(other *tether) bool { return other == last })
+	}
+}
+
+// placesBySeal gives each tether the number of those before it that have its seal, and so its guard.
+func placesBySeal(tethers []*tether) map[*tether]int {
+	places, counts := map[*tether]int{}, map[[8]byte]int{}
+	for _, t := range tethers {
+		places[t] = counts[t.seal]
+		counts[t.seal]++
+	}
+	return places
 }
 
 func (hd *herald) release(t *tether) {
@@ -135,7 +144,12 @@ func (hd *herald) release(t *tether) {
 func (hd *herald) end(block claim.Address) {
 	hd.h.Table.Withdraw(hd.h.now(), block)
 	delete(hd.duties, block)
-	hd.h.saveSoon()
+	hd.saveSoon()
+}
+
+// saveSoon waits longer the more there is to write, since strangers can cause changes without end.
+func (hd *herald) saveSoon() {
+	hd.h.Loop.By(&hd.h.saving, hd.h.now()+saveDelay*time.Duration(1+len(hd.duties)/dutiesPerSave))
 }
 
 func (hd *herald) routeChanged(a claim.Address) {
@@ -267,5 +281,9 @@ func (hd *herald) choose(block claim.Address, tried []*leg, skip int) *tether {
 		return n
 	}
 	slices.SortStableFunc(usable, func(a, b *tether) int { return demerit(a) - demerit(b) })
+	if skip > 0 { // another guard is a better second try than another line to the same one
+		places := placesBySeal(usable)
+		slices.SortStableFunc(usable, func(a, b *tether) int { return places[a] - places[b] })
+	}
 	return usable[skip%len(usable)]
 }

@@ -40,3 +40,17 @@ func TestANewBeaconShutsOutAFormerGuard(t *testing.T) {
 		t.Error("sessions still go by the old beacon's tether")
 	}
 }
+
+func TestGuardsThatRepeatTogetherPushOutOnlyEachOther(t *testing.T) {
+	h, _ := alone(nil)
+	h.call(t, legHello{Guest: id{1}}, put(h, func(*handOver) {}))
+	for guard := range byte(2 * maxGuards) {
+		repeated := put(h, func(*handOver) {})
+		for i := range byte(maxLines) {
+			h.call(t, legHello{Guest: id{2, guard, i}}, repeated)
+		}
+	}
+	if kept := len(h.herald.duties[address].tethers); !heraldsFor(h, id{1}) || kept != maxTethersPerBlock {
+		t.Errorf("the first guard has lost its place, or %d tethers are too many", kept)
+	}
+}

@@ -27,6 +27,8 @@ import (
 const (
 	workGap   = 600 * time.Microsecond
 	workBurst = 40
+	// Second legs that keep failing get three quarters of that work at most.
+	retryGap = workGap * 4 / 3
 )
 
 // Policy holds the choices that the lab compares. The zero value is the
@@ -90,6 +92,8 @@ type Hider struct {
 	rand *rand.Rand
 	// Anyone can fill the queue of work for others, so this router's own has another.
 	work, ownWork *sched.Gate
+	// A guest can name heralds that refuse every leg, so such legs queue here first.
+	retries *sched.Gate
 
 	survey   survey
 	door     door
@@ -106,6 +110,7 @@ func New(config Config) (*Hider, error) {
 	h := &Hider{
 		Config: config, rand: rand.New(config.Source),
 		work: sched.NewGate(config.Loop, workGap, workBurst), ownWork: sched.NewGate(config.Loop, workGap, workBurst),
+		retries:  sched.NewGate(config.Loop, retryGap, workBurst*3/4),
 		awaiting: map[claim.Address]map[id]*line{},
 	}
 	h.survey.init(h)

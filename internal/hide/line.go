@@ -31,6 +31,9 @@ const (
 	// A leg that is cut more often than this counts as spoiled.
 	cutGap   = 2 * time.Minute
 	cutBurst = 6
+	// A second leg that is opened more often than this waits behind others like it.
+	dialGap   = 10 * time.Minute
+	dialBurst = 3
 	// Second legs are many, and have this many times fewer keepalives.
 	secondLegPace = 15
 	// maxRadius bounds the padding that a guard can ask for.
@@ -47,22 +50,23 @@ type line struct {
 	first bool    // the line starts at the owner, or at a router that might be one
 	extra bool    // it is there to widen another line, so it should take another path
 
-	leg          *leg
-	ready        bool          // the door has answered on leg
-	since        time.Duration // when ready last changed
-	count        uint32        // hellos sent
-	failures     int           // legs that never became ready
-	silences     int           // legs given up for want of an answer
-	spoiled      bool          // the door says that the last leg lost its sessions
-	spoiledUntil time.Duration // until then, a second such leg counts against the guard
-	strays, cuts sched.Budget
-	dialAt       time.Duration
-	asked        time.Duration // when the awaited answer was asked for, or 0
-	askAt        time.Duration // next keepalive
-	speakAt      time.Duration // nothing is sent on a new leg before this
-	landAt       time.Duration // the first hand-over is timed to reach the door no sooner
-	rtt          time.Duration // the least seen on this leg
-	radius       time.Duration
+	leg                 *leg
+	ready               bool          // the door has answered on leg
+	since               time.Duration // when ready last changed
+	count               uint32        // hellos sent
+	failures            int           // legs that never became ready
+	silences            int           // legs given up for want of an answer
+	spoiled             bool          // the door says that the last leg lost its sessions
+	spoiledUntil        time.Duration // until then, a second such leg counts against the guard
+	strays, cuts, dials sched.Budget
+	restless            bool // it has used up its dials
+	dialAt              time.Duration
+	asked               time.Duration // when the awaited answer was asked for, or 0
+	askAt               time.Duration // next keepalive
+	speakAt             time.Duration // nothing is sent on a new leg before this
+	landAt              time.Duration // the first hand-over is timed to reach the door no sooner
+	rtt                 time.Duration // the least seen on this leg
+	radius              time.Duration
 
 	sessions, gauges sched.Budget
 	gauging          bool          // the next keepalive is to queue like a page
@@ -210,11 +214,7 @@ func (l *line) dial() {
 		h.awaiting[l.door][l.guest], l.failures = l, 0
 		return
 	}
-	gate := h.work
-	if l.first {
-		gate = h.ownWork
-	}
-	if !gate.Pass(&l.task) {
+	if !l.mayDial() {
 		return
 	}
 	options := flow.Options{Path: l.path()}
@@ -224,6 +224,7 @@ func (l *line) dial() {
 	}
 	end := h.openDoor(l.door, options)
 	l.count++
+	l.restless = !l.dials.Take(h.now(), dialGap, dialBurst)
 	hello := legHello{Guest: l.guest, Run: l.runID, Count: l.count}
 	h.fill(hello.Mask[:])
 	c, err := channel.Dial(end, h.Source, &to, tagLeg, fixed.Append(nil, &hello))
@@ -235,6 +236,15 @@ func (l *line) dial() {
 	l.leg, l.asked, l.rtt = current, max(h.now(), 1), sched.Never
 	end.OnBranch = func(branch *flow.End) { l.acceptSession(current, branch) }
 	end.Watch(&l.task)
+}
+
+// mayDial reports whether it is this line's turn for a key exchange. If not, the line runs again when it is.
+func (l *line) mayDial() bool {
+	if l.first {
+		return l.h.ownWork.Pass(&l.task)
+	}
+	l.restless = l.restless && !l.h.retries.Pass(&l.task)
+	return !l.restless && l.h.work.Pass(&l.task)
 }
 
 // path varies only once a router on the best one has proved to swallow the leg,

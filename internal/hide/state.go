@@ -14,6 +14,8 @@ const (
 	stateVersion = 1
 	// saveDelay gathers changes. Whatever a crash loses, guards hand over again.
 	saveDelay = time.Second
+	// dutiesPerSave is how many duties, of 65 bytes each, may be written in each saveDelay.
+	dutiesPerSave = 1024
 )
 
 // The stored state is a header, the guards, the duties and a CRC-32 of them all.
