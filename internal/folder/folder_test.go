@@ -164,3 +164,46 @@ func FuzzPath(f *testing.F) {
 		}
 	})
 }
+
+// visitor sends fixed bytes, and keeps what comes back.
+type visitor struct {
+	net.Conn
+	sent     io.Reader
+	received *strings.Builder
+}
+
+func (v visitor) Read(p []byte) (int, error)  { return v.sent.Read(p) }
+func (v visitor) Write(p []byte) (int, error) { return v.received.Write(p) }
+
+func visit(h Handler, sent string) string {
+	conn, _ := net.Pipe()
+	v := visitor{conn, strings.NewReader(sent), new(strings.Builder)}
+	h.Serve(v)
+	return v.received.String()
+}
+
+// net/http answers some requests by itself, so this goes in at the connection.
+func FuzzVisitor(f *testing.F) {
+	h := site(f)
+	for _, header := range []string{"", "Expect: x\r\n", "Expect: 100-continue\r\nContent-Length: 1\r\n", "Range: bytes=1-2,4-,99-\r\n", "If-Range: x\r\nRange: x\r\n", "Transfer-Encoding: x\r\n"} {
+		f.Add("GET /poem.txt HTTP/1.1\r\nHost: a\r\n" + header + "\r\nHEAD /plain HTTP/1.0\r\n" + header + "\r\n")
+		f.Add("GET / HTTP/1.1\r\nHost: a\r\n\r\nOPTIONS * HTTP/1.0\r\n" + header + "\r\n")
+	}
+	f.Fuzz(func(t *testing.T, sent string) {
+		got := visit(h, sent)
+		for _, private := range []string{secret, h.Dir, "\r\nDate:", "\r\nLast-Modified:"} {
+			if strings.Contains(got, private) && !strings.Contains(sent, private) {
+				t.Fatalf("%q shows %q", sent, got)
+			}
+		}
+	})
+}
+
+func TestAFileMayHoldADate(t *testing.T) {
+	const mail = "From: ada\r\nDate: today\r\n"
+	h := site(t)
+	must(t, os.WriteFile(filepath.Join(h.Dir, "mail"), []byte(mail), 0o600))
+	if got := visit(h, "GET /mail HTTP/1.0\r\n\r\n"); !strings.HasSuffix(got, mail) {
+		t.Errorf("got %q", got)
+	}
+}
