@@ -70,3 +70,31 @@ func TestCraftedSignatureIsJudgedTheSameWayInABatch(t *testing.T) {
 		}
 	}
 }
+
+// Routers check records alone or in batches, as they happen to arrive, and must agree.
+func FuzzRecord(f *testing.F) {
+	n, serving := NetworkNamed("test"), ServingKey{2}
+	genuine := BlockKey{1}.Sign(n, 1, serving)
+	signed := serving.Beacon(&genuine, 1, [SaltSize]byte{}, Plan{Heralds: []Address{{1}}})
+	origin := serving.Origin(&genuine, &signed)
+	f.Add(genuine[:], signed[:], origin.Token[:], origin.Metric)
+	f.Add([]byte{kindBlock, 1}, []byte{}, []byte{}, -1)
+	f.Fuzz(func(t *testing.T, rawClaim, rawBeacon, rawToken []byte, metric int) {
+		var c Claim
+		var b Beacon
+		var token Token
+		copy(c[:], rawClaim)
+		copy(b[:], rawBeacon)
+		copy(token[:], rawToken)
+		alone := c.Verify(n) && b.Verify(&c)
+		if alone != verifyTogether(n, c, b) || alone != (c == genuine && b == signed) {
+			t.Errorf("alone it verifies: %v", alone)
+		}
+		if signed.Proves(token, metric) && metric < origin.Metric {
+			t.Errorf("proved the metric %d, below the start", metric)
+		}
+		if _, err := c.SessionKey(); alone && err != nil || len(serving.Plan(&b).Heralds) > MaxHeralds {
+			t.Error("the key or the plan is misread: ", err)
+		}
+	})
+}
