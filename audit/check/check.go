@@ -39,7 +39,7 @@ var checks = []struct {
 	run           func(*history, *Verdict)
 }{
 	{"holder", "Requests reach only holders of the block asked for", onlyHolders},
-	{"current", "Once a reader has known a claim, it never reaches the holder of an older one", onlyCurrent},
+	{"current", "Once a reader or an old holder has known a claim, no request passes under an older one", onlyCurrent},
 	{"on-disk", "A saved claim is on its owner's disk and on a friend's", savedIsOnDisk},
 	{"kept", "In the end every router has every saved claim, or a better one", savedIsKept},
 	{"agreed", "Routers that are joined for 30 s hold the same claim, the best by the documented order", claimsAgree},
@@ -50,6 +50,7 @@ var checks = []struct {
 	{"intact", "Bytes and datagrams arrive unchanged, in order and once", bytesAreIntact},
 	{"whole", "What was cut off never looks complete", endsAreTrue},
 	{"once", "An upload or echo arrives at most once, and an acknowledged one has arrived whole", atMostOnce},
+	{"discreet", "A log names no block, and no router but friends", logsAreDiscreet},
 	{"runs", "No router crashes, or fails to start or stop", noCrashes},
 }
 
@@ -116,6 +117,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "plan %s, seed %d: %d routers, %d links, %d machines\n", h.Plan, h.Seed, h.Routers, len(h.Links), h.Machines)
 	fmt.Fprintf(w, "faults: %s\nrequests: %s\n%s\n\n", tally(faults), tally(requests), h.waits())
+	h.printOutages(w)
 
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "check\tcases\tbroken\tpromise")

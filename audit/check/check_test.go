@@ -3,6 +3,7 @@ package check
 import (
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,6 +65,11 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		{"holder", "a stranger gets the request", func(r *record.Record) { r.Arrivals[get].Holder = 1 }},
 		{"holder", "another block answers", func(r *record.Record) { r.Requests[get].By.Serves = "other.wick" }},
 		{"current", "the old holder gets the request", func(r *record.Record) { r.Arrivals[get].Holder = 0 }},
+		{"current", "the old holder answers though it knows better", func(r *record.Record) {
+			c := census(r, record.Routine, 0)
+			r.Arrivals[get].Holder, c.Begin, c.End = 0, 30*time.Second, 30*time.Second
+			r.Censuses = slices.DeleteFunc(r.Censuses, func(c record.Census) bool { return c.Router == 1 && c.Occasion != record.Final })
+		}},
 		{"on-disk", "the friend has only the old claim", func(r *record.Record) { census(r, record.Booted, 1).Claims[site] = older }},
 		{"on-disk", "the owner has lost the block", func(r *record.Record) { census(r, record.Booted, 2).Own = nil }},
 		{"kept", "a router ends without the claim", func(r *record.Record) { census(r, record.Final, 1).Claims = nil }},
@@ -82,6 +88,10 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		}},
 		{"once", "an upload arrives twice", func(r *record.Record) { r.Arrivals = append(r.Arrivals, r.Arrivals[upload]) }},
 		{"once", "an acknowledged upload is missing", func(r *record.Record) { r.Receipts = nil }},
+		{"discreet", "a log has a host name", func(r *record.Record) { r.Logs[0].Text += "host=KQ26Y3M2TOFSQTYY55HKAJMI" }},
+		{"discreet", "a log has a mesh address", func(r *record.Record) { r.Logs[0].Text += "to=[fd77:5435::1]:80" }},
+		{"discreet", "a log has a block's name", func(r *record.Record) { r.Logs[0].Text += "block=b0" }},
+		{"discreet", "a log has a stranger's name", func(r *record.Record) { r.Logs[0].Text += "name=r2" }},
 		{"runs", "a crash", func(r *record.Record) { r.Faults = append(r.Faults, record.Fault{At: time.Hour, Kind: record.Crash}) }},
 	}
 	planted := map[string]bool{}
@@ -117,6 +127,19 @@ func TestOnlyAFaultThatPartsReaderAndHolderExcusesAFailure(t *testing.T) {
 		if got := broken(t, r); slices.Contains(got, "answered") == c.excuses {
 			t.Errorf("after %+v, broken are %v", c.fault, got)
 		}
+	}
+}
+
+func TestTheReportSaysHowCloseALossOfPowerCame(t *testing.T) {
+	r := sample(t)
+	saved := r.Holdings[1].End
+	r.Faults = slices.Insert(r.Faults, 3,
+		record.Fault{At: saved + 7*time.Millisecond, Kind: record.PowerLoss, Router: 1, Unsynced: 9 * time.Second},
+		record.Fault{At: saved + 12*time.Millisecond, Kind: record.PowerLoss, Router: 2, Unsynced: 4 * time.Second})
+	var out strings.Builder
+	newHistory(r).printOutages(&out)
+	if rows := strings.Split(out.String(), "\n"); strings.Join(strings.Fields(rows[1]), " ") != "11.0 s 2 1 12ms 4s" {
+		t.Error(out.String())
 	}
 }
 

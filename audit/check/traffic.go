@@ -28,7 +28,7 @@ func onlyHolders(h *history, v *Verdict) {
 	}
 }
 
-// onlyCurrent makes no allowance for a reader that has since lost its disk.
+// onlyCurrent makes no allowance for a router that has since lost its disk.
 func onlyCurrent(h *history, v *Verdict) {
 	for _, a := range h.Arrivals {
 		q := h.requests[a.ID]
@@ -37,7 +37,7 @@ func onlyCurrent(h *history, v *Verdict) {
 		}
 		reached := h.holders(q.Host, a.At)[a.Holder]
 		outdated := slices.ContainsFunc(h.holdings[q.Host], func(held record.Holding) bool {
-			return held.Claim.Beats(reached.Claim) && h.knownSince(q.Reader, held) < q.Begin
+			return held.Claim.Beats(reached.Claim) && (h.knownSince(q.Reader, held) < q.Begin || h.knownSince(a.Holder, held) < q.Begin-slack)
 		})
 		v.judge(!outdated, a.At, "%s reached router %d, whose claim is outdated", describe(q), a.Holder)
 	}

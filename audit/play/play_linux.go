@@ -119,7 +119,7 @@ func (m *machine) earlierRun() (*record.Record, error) {
 
 func (m *machine) machineOf(router int) int { return router % len(m.Hosts) }
 
-// A machine's ports follow its first, which is for notices.
+// A machine's ports follow its first, which is for notices and beats.
 const (
 	tunnelPorts  = 1
 	proxyPorts   = tunnelPorts + plan.MaxRouters
@@ -196,17 +196,13 @@ func (m *machine) setUp(lasting context.Context) error {
 	return nil
 }
 
-// resume dates the loss of power by the last census, of which there is one a second.
 func (m *machine) resume(ctx context.Context, earlier *record.Record) error {
 	m.zero = earlier.Settings[0].Zero
+	m.notePowerLoss(earlier)
 	if err := m.openServices(ctx); err != nil {
 		return err
 	}
-	return m.each(func(r *router) error {
-		lost := earlier.Censuses[len(earlier.Censuses)-1].End
-		m.record.Add(record.Entry{Fault: &record.Fault{At: lost, Kind: record.PowerLoss, Router: r.id}})
-		return r.start(ctx)
-	})
+	return m.each(func(r *router) error { return r.start(ctx) })
 }
 
 // meet waits for all machines to get this far, and returns when the last did.
@@ -232,7 +228,9 @@ func (m *machine) meet(ctx context.Context, name string) (last record.Time, err 
 func (m *machine) play(ctx context.Context) error {
 	fmt.Fprintf(m.Progress, "%d routers here; load and faults end in %.0f s\n", len(m.routers), (m.zero + m.plan.Length - m.clock.now()).Seconds())
 	m.clock.sleepUntil(ctx, m.zero)
-	m.clients.Go(func() { m.watchMachine(ctx) })
+	if err := m.watch(ctx); err != nil {
+		return err
+	}
 	err := m.each(func(r *router) error {
 		r.startLoad(ctx)
 		for _, step := range m.plan.Steps {
@@ -264,6 +262,9 @@ func (m *machine) finish(ctx context.Context) error {
 	}
 	for _, r := range m.routers {
 		r.noteCensus(record.Final, nil)
+		if err := r.noteLog(); err != nil {
+			return err
+		}
 	}
 	_, err = m.meet(ctx, "done")
 	if len(m.Hosts) > 1 {

@@ -51,6 +51,13 @@ func routerName(id int) string { return fmt.Sprintf("r%d", id) }
 
 func (r *router) tunnels() netip.AddrPort { return r.public(r.Index, tunnelPorts+r.id) }
 func (r *router) proxy() string           { return r.private(proxyPorts + r.id).String() }
+func (r *router) logPath() string         { return filepath.Join(r.Out, routerName(r.id)+".log") }
+
+func (r *router) noteLog() error {
+	text, err := os.ReadFile(r.logPath())
+	r.record.Add(record.Entry{Log: &record.Log{Router: r.id, Text: string(text)}})
+	return err
+}
 
 func (r *router) current() *run {
 	r.mu.Lock()
@@ -91,7 +98,7 @@ func (r *router) wick(ctx context.Context, args ...string) (string, error) {
 
 // start keeps the router unplugged until a census has shown what its disk held.
 func (r *router) start(ctx context.Context) error {
-	log, err := os.OpenFile(filepath.Join(r.Out, routerName(r.id)+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	log, err := os.OpenFile(r.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return err
 	}

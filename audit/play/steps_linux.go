@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -110,39 +109,4 @@ func (r *router) takeNewCard(ctx context.Context, friend int) error {
 		return err
 	}
 	return r.befriend(ctx, friend, "new-card")
-}
-
-// watchMachine records what is done to the machine from outside, so that a
-// report shows which faults a run really had.
-func (m *machine) watchMachine(ctx context.Context) {
-	const nearlyNothing, starvedAbove = 16, 50 // blocks, percent
-	var seen []record.FaultKind
-	for m.running(ctx, time.Second) {
-		var now []record.FaultKind
-		if m.clock.skew().Abs() > time.Second {
-			now = append(now, record.WrongClock)
-		}
-		if disk := (unix.Statfs_t{}); unix.Statfs(m.Disks, &disk) == nil && disk.Bavail < nearlyNothing {
-			now = append(now, record.FullDisk)
-		}
-		if cpuPressure() > starvedAbove {
-			now = append(now, record.Starved)
-		}
-		for _, kind := range now {
-			for _, r := range m.routers {
-				if !slices.Contains(seen, kind) {
-					r.note(kind, 0, "the machine's")
-				}
-			}
-		}
-		seen = now
-	}
-}
-
-// cpuPressure is the percentage of the last 10 s in which work waited for a
-// processor, or 0 if the kernel does not say.
-func cpuPressure() (percent float64) {
-	text, _ := os.ReadFile("/proc/pressure/cpu")
-	_, _ = fmt.Sscanf(string(text), "some avg10=%f", &percent)
-	return percent
 }

@@ -49,6 +49,7 @@ type Record struct {
 	Requests []Request
 	Arrivals []Arrival
 	Receipts []Receipt
+	Logs     []Log
 }
 
 // Read merges record files.
@@ -88,6 +89,7 @@ func (r *Record) readFile(path string) error {
 		collect(&r.Requests, e.Request)
 		collect(&r.Arrivals, e.Arrival)
 		collect(&r.Receipts, e.Receipt)
+		collect(&r.Logs, e.Log)
 	}
 }
 

@@ -24,6 +24,7 @@ type Entry struct {
 	Request *Request `json:",omitempty"`
 	Arrival *Arrival `json:",omitempty"`
 	Receipt *Receipt `json:",omitempty"`
+	Log     *Log     `json:",omitempty"`
 }
 
 // Setting opens one machine's record, once the mesh is ready.
@@ -59,12 +60,14 @@ const (
 	Starved    FaultKind = "starved of CPU" // by other programs; it excuses nothing
 )
 
-// Fault is recorded before it starts, and its end after it has ended.
+// Fault is dated before it starts, and its end after it has ended.
 type Fault struct {
 	At             Time
 	Kind           FaultKind
 	Router, Friend int
 	Detail         string `json:",omitempty"`
+	// Unsynced is how far a PowerLoss set back a file that was never synced.
+	Unsynced time.Duration `json:",omitempty"`
 }
 
 // Claim identifies a signed claim by the two things that order claims.
@@ -178,4 +181,11 @@ type Arrival struct {
 type Receipt struct {
 	Order
 	Body
+}
+
+// Log is all that a router wrote to standard error. Its member calls router 7
+// r7, block 7 b7, and later blocks new-something.
+type Log struct {
+	Router int
+	Text   string
 }
