@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/control"
 	"lanternwick.org/wick/internal/home"
@@ -47,6 +51,19 @@ func (a *app) owner() (*home.Dir, home.Config, home.Owner, error) {
 	return dir, config, owner, err
 }
 
+// seededOwner first makes the seed if need be, so that a copy of the keys also covers blocks claimed later.
+func (a *app) seededOwner() (home.Config, home.Owner, error) {
+	dir, config, err := a.settings()
+	if err == nil {
+		err = dir.EnsureSeed()
+	}
+	if err != nil {
+		return config, home.Owner{}, err
+	}
+	owner, err := dir.Owner(config.Network)
+	return config, owner, err
+}
+
 func (a *app) state() (*home.State, error) {
 	dir, err := a.open()
 	if err != nil {
@@ -63,45 +80,10 @@ func (a *app) printf(format string, args ...any) { fmt.Fprintf(a.out, format+"\n
 // sayf writes a line that is no part of the result.
 func (a *app) sayf(format string, args ...any) { fmt.Fprintf(a.progress, format+"\n", args...) }
 
-// change updates the state, and has a running router take it up.
-func (a *app) change(ctx context.Context, change func(*home.State) error) error {
-	dir, err := a.open()
-	if err != nil {
-		return err
-	}
-	if err := dir.Update(change); err != nil {
-		return err
-	}
-	return a.apply(ctx)
-}
-
 // answerWait is how long a router may take over a request that does not involve the mesh.
 const answerWait = 30 * time.Second
 
 var errNoAnswer = errors.New("the router does not answer: if it is paused or stuck, restart it")
-
-// apply has a running router read its directory again. One that starts later reads it anyway.
-// A router applies all that it can, so if it still answers, its complaint is about
-// something else, such as a forward whose port is taken, and fails no command.
-func (a *app) apply(ctx context.Context) error {
-	err := a.applyAll(ctx)
-	if err == nil || errors.Is(err, errNoAnswer) {
-		return err
-	}
-	if _, silent := a.status(ctx); silent != nil {
-		return err
-	}
-	a.sayf("Note: %v", errors.Unwrap(err))
-	return nil
-}
-
-// applyAll is apply for a change that the router may refuse.
-func (a *app) applyAll(ctx context.Context) error {
-	if err := a.reload(ctx); err != nil && !errors.Is(err, control.ErrNotRunning) {
-		return fmt.Errorf("the change is written, but not all is in effect: %w", err)
-	}
-	return nil
-}
 
 func (a *app) reload(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
@@ -122,4 +104,9 @@ func withCause(ctx context.Context, err error) error {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// untilStopped ends at Ctrl-C or a request to terminate.
+func untilStopped(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 }

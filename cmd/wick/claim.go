@@ -22,18 +22,17 @@ type claiming struct {
 	all      bool
 	legs     int
 	stayDark bool
-	patience patience
-	lender   lender
+	patience *patience
+	lender   *lender
 	adjust   func(*home.Block) // a further change to each block
 }
 
 func newClaiming(a *app, cmd *cobra.Command) *claiming {
-	c := &claiming{app: a, cmd: cmd, patience: patience{app: a}, lender: lender{app: a}}
+	c := &claiming{app: a, cmd: cmd}
 	cmd.Flags().SortFlags = false
 	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` relays hide you: 0 shows everyone that the block is yours")
 	cmd.Flags().BoolVar(&c.stayDark, "stay-dark", false, "do not serve while cut off with a few routers, who would learn of you")
-	c.patience.addFlags(cmd)
-	c.lender.addFlags(cmd)
+	c.patience, c.lender = newPatience(a, cmd), newLender(a, cmd)
 	return c
 }
 
@@ -84,18 +83,6 @@ func cleanBlockNames(typed []string) (names []string, err error) {
 		}
 	}
 	return names, nil
-}
-
-// changeBlocks updates blocks and their keys, and has a running router take that up.
-func (a *app) changeBlocks(ctx context.Context, change func(home.Owner) error) error {
-	dir, config, err := a.settings()
-	if err != nil {
-		return err
-	}
-	if err := dir.UpdateOwner(config.Network, change); err != nil {
-		return err
-	}
-	return a.apply(ctx)
 }
 
 // run writes the claims, waits until they are saved, and prints each host name in a format.

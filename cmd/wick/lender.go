@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/home"
@@ -14,15 +12,16 @@ type lender struct {
 	*app
 	file   string
 	paper  bool
-	secret secret
+	secret *secret
 }
 
-func (l *lender) addFlags(cmd *cobra.Command) {
-	l.secret.app = l.app
+func newLender(a *app, cmd *cobra.Command) *lender {
+	l := &lender{app: a}
 	cmd.Flags().StringVar(&l.file, "keys", "", "sign with the keys in a backup `FILE`, without storing them")
 	cmd.Flags().BoolVar(&l.paper, "phrase", false, "sign with your recovery phrase, without storing it")
-	l.secret.addFlags(cmd)
+	l.secret = readingSecret(a, cmd)
 	cmd.MarkFlagsMutuallyExclusive("keys", "phrase")
+	return l
 }
 
 // lend returns nil if the member named no keys.
@@ -39,14 +38,4 @@ func (l *lender) lend() (*home.Keyring, error) {
 		return opened.Keyring(), nil
 	}
 	return nil, nil
-}
-
-// readPhrase never takes the phrase as an argument, which would leave it in the shell's history.
-func (a *app) readPhrase() (phrase.Seed, error) {
-	text, err := a.readPasted(fmt.Sprintf("Type the %d words of your recovery phrase:", phrase.Words), phrase.MaxText,
-		func(text string) bool { return len(phrase.Split(text)) >= phrase.Words })
-	if err != nil {
-		return phrase.Seed{}, err
-	}
-	return phrase.Parse(text)
 }

@@ -33,8 +33,10 @@ type patience struct {
 	hadHope time.Time
 }
 
-func (p *patience) addFlags(cmd *cobra.Command) {
+func newPatience(a *app, cmd *cobra.Command) *patience {
+	p := &patience{app: a}
 	cmd.Flags().DurationVar(&p.limit, "wait", 0, "wait this long (`TIME`: 90s, 10m), even with no router or friend up")
+	return p
 }
 
 // wait returns the result of a request to the router, or the reason to stop hoping for one.

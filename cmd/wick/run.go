@@ -1,22 +1,12 @@
 package main
 
 import (
-	"context"
 	"log/slog"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/daemon"
-	"lanternwick.org/wick/internal/demo"
 )
-
-// untilStopped ends at Ctrl-C or a request to terminate.
-func untilStopped(cmd *cobra.Command) (context.Context, context.CancelFunc) {
-	return signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
-}
 
 func runCommand(a *app) *cobra.Command {
 	var verbose bool
@@ -42,22 +32,5 @@ func runCommand(a *app) *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log more")
-	return cmd
-}
-
-func demoCommand(a *app) *cobra.Command {
-	var stay bool
-	cmd := &cobra.Command{
-		Use:     "demo",
-		Short:   "Start a small mesh on this machine, host a page and fetch it",
-		Example: "wick demo --stay",
-		Args:    arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			ctx, stop := untilStopped(cmd)
-			defer stop()
-			return demo.Run(ctx, demo.Options{Out: a.out, Stay: stay || a.interactive() && !cmd.Flags().Changed("stay")})
-		},
-	}
-	cmd.Flags().BoolVar(&stay, "stay", false, "keep the mesh up afterwards, until Ctrl-C (the default at a terminal)")
 	return cmd
 }

@@ -28,12 +28,18 @@ type secret struct {
 	recipients []age.Recipient
 }
 
-func (s *secret) addFlags(cmd *cobra.Command) {
+// readingSecret gives cmd the flag for opening a backup.
+func readingSecret(a *app, cmd *cobra.Command) *secret {
+	s := &secret{app: a}
 	cmd.Flags().StringVar(&s.keyFile, "key-file", "", "use the age key in `FILE` instead of a passphrase")
+	return s
 }
 
-func (s *secret) addForceFlag(cmd *cobra.Command) {
+// writingSecret gives cmd the flags for writing one.
+func writingSecret(a *app, cmd *cobra.Command) *secret {
+	s := readingSecret(a, cmd)
 	cmd.Flags().BoolVar(&s.force, "force", false, "replace FILE even if that could lose a key")
+	return s
 }
 
 // forReading asks for the secret, once.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"os"
@@ -70,40 +69,6 @@ func (a *app) parseService(port, target string, udp bool) (service home.Service,
 	}
 	service.Folder, err = a.checkFolder(target)
 	return service, err
-}
-
-func parsePort(typed string) (uint16, error) {
-	port, err := strconv.ParseUint(strings.TrimSpace(typed), 10, 16)
-	if err != nil || port == 0 {
-		return 0, fmt.Errorf("%q is not a port: use a number from 1 to 65535", typed)
-	}
-	return uint16(port), nil
-}
-
-func udpFlag(cmd *cobra.Command) *bool { return cmd.Flags().Bool("udp", false, "UDP instead of TCP") }
-
-// cutProtocol reads the end of 53/udp, the form in which wick prints ports.
-func cutProtocol(typed string) (rest string, udp bool) {
-	return strings.CutSuffix(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(typed)), "/tcp"), "/udp")
-}
-
-func parseProtocolPort(typed string, udp bool) (uint16, bool, error) {
-	number, marked := cutProtocol(typed)
-	port, err := parsePort(number)
-	return port, udp || marked, err
-}
-
-func (a *app) changeBlock(ctx context.Context, typed string, change func(*home.Block) error) error {
-	name, err := home.CleanName("block", typed)
-	if err != nil {
-		return err
-	}
-	return a.change(ctx, func(s *home.State) error {
-		if b := s.Block(name); b != nil {
-			return change(b)
-		}
-		return home.NoSuchBlock(name)
-	})
 }
 
 func unserveCommand(a *app) *cobra.Command {

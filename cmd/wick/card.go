@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -15,68 +14,6 @@ import (
 	"lanternwick.org/wick/internal/home"
 	"lanternwick.org/wick/internal/node"
 )
-
-func initCommand(a *app) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "init",
-		Short:   "Make a router, and print its card",
-		Example: "wick init --address home.example.org:7465 --uplink 20",
-		Args:    arguments(0, 0),
-	}
-	flags := []struct{ flag, setting, help string }{
-		{"listen", "listen", "UDP `HOST:PORT` for friends (default :7465)"},
-		{"address", "public_addresses", "the `HOST:PORT` to put on your card (default: this machine's own)"},
-		{"proxy", "proxy", "`HOST:PORT` of the proxy for your browser (default 127.0.0.1:7466)"},
-		{"network", "network", "`NAME` of the mesh to join (default lanternwick)"},
-		{"uplink", "uplink_mbit", "your upload speed in `MBIT`/s"},
-	}
-	cmd.Flags().SortFlags = false
-	for _, f := range flags {
-		cmd.Flags().String(f.flag, "", f.help)
-	}
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config := home.DefaultConfig()
-		for _, f := range flags {
-			if flag := cmd.Flags().Lookup(f.flag); flag.Changed {
-				setting, err := home.FindSetting(f.setting)
-				if err == nil {
-					err = setting.Assign(&config, flag.Value.String())
-				}
-				if err != nil {
-					return err
-				}
-			}
-		}
-		dir, err := a.create(config)
-		if err != nil {
-			return err
-		}
-		a.sayf("Made a router in %s. Send this card to a friend:", dir.Path(""))
-		if err := a.printCard(nil); err != nil {
-			return err
-		}
-		a.sayf("Next: add theirs with \"wick friend add NAME CARD\", then \"wick run\".")
-		return nil
-	}
-	return cmd
-}
-
-func (a *app) create(config home.Config) (*home.Dir, error) {
-	if a.pathErr != nil {
-		return nil, a.pathErr
-	}
-	// A card must stay true, so port 0 is settled once and not at every start.
-	if host, port, _ := net.SplitHostPort(config.Listen); port == "0" {
-		socket, err := net.ListenPacket("udp", config.Listen)
-		if err != nil {
-			return nil, err
-		}
-		_, port, _ = net.SplitHostPort(socket.LocalAddr().String())
-		config.Listen = net.JoinHostPort(host, port)
-		socket.Close()
-	}
-	return home.Create(a.path, config)
-}
 
 func cardCommand(a *app) *cobra.Command {
 	var at []string
@@ -159,28 +96,4 @@ func ownAddresses(config home.Config) []string {
 		}
 	}
 	return slices.DeleteFunc([]string{best4, best6}, func(address string) bool { return address == "" })
-}
-
-func renewCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:   "renew",
-		Short: "Give the router a new identity",
-		Long: "Give a stopped router a new identity, and print its new card. Do this in a copied\n" +
-			"directory, or if somebody else may have a copy. Blocks and friends stay, but each\nfriend must replace your card.",
-		Example: "cp -r ~/.config/wick second && wick --dir second renew",
-		Args:    arguments(0, 0),
-		RunE: func(*cobra.Command, []string) error {
-			dir, err := a.open()
-			if err != nil {
-				return err
-			}
-			if err := dir.RenewIdentity(); errors.Is(err, home.ErrRunning) {
-				return errors.New("the router is running: stop it first")
-			} else if err != nil {
-				return err
-			}
-			a.sayf("The router has a new identity. No friend knows it until they add this card:")
-			return a.printCard(nil)
-		},
-	}
 }

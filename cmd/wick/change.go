@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/home"
+)
+
+// change updates the state, and has a running router take it up.
+func (a *app) change(ctx context.Context, change func(*home.State) error) error {
+	dir, err := a.open()
+	if err != nil {
+		return err
+	}
+	if err := dir.Update(change); err != nil {
+		return err
+	}
+	return a.apply(ctx)
+}
+
+// apply has a running router read its directory again. One that starts later reads it anyway.
+// A router applies all that it can, so if it still answers, its complaint is about
+// something else, such as a forward whose port is taken, and fails no command.
+func (a *app) apply(ctx context.Context) error {
+	err := a.applyAll(ctx)
+	if err == nil || errors.Is(err, errNoAnswer) {
+		return err
+	}
+	if _, silent := a.status(ctx); silent != nil {
+		return err
+	}
+	a.sayf("Note: %v", errors.Unwrap(err))
+	return nil
+}
+
+// applyAll is apply for a change that the router may refuse.
+func (a *app) applyAll(ctx context.Context) error {
+	if err := a.reload(ctx); err != nil && !errors.Is(err, control.ErrNotRunning) {
+		return fmt.Errorf("the change is written, but not all is in effect: %w", err)
+	}
+	return nil
+}
+
+// changeBlocks updates blocks and their keys, and has a running router take that up.
+func (a *app) changeBlocks(ctx context.Context, change func(home.Owner) error) error {
+	dir, config, err := a.settings()
+	if err != nil {
+		return err
+	}
+	if err := dir.UpdateOwner(config.Network, change); err != nil {
+		return err
+	}
+	return a.apply(ctx)
+}
+
+func (a *app) changeBlock(ctx context.Context, typed string, change func(*home.Block) error) error {
+	name, err := home.CleanName("block", typed)
+	if err != nil {
+		return err
+	}
+	return a.change(ctx, func(s *home.State) error {
+		if b := s.Block(name); b != nil {
+			return change(b)
+		}
+		return home.NoSuchBlock(name)
+	})
+}
