@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -16,11 +17,18 @@ func (w *world) status(r *localmesh.Router) control.Status {
 	return status
 }
 
-func TestAddressChangesInMidTransfer(t *testing.T) {
+func TestAddressChangesInMidTransfer(t *testing.T) { moveInMidTransfer(t, "127.0.0.1") }
+func TestPortChangesInMidTransfer(t *testing.T)    { moveInMidTransfer(t, "") }
+
+// moveInMidTransfer gives the owner a new port on a host, or on the one that it has.
+func moveInMidTransfer(t *testing.T, host string) {
 	w, owner, reader := newPair(t)
 	d := w.beginDownload(reader, w.publish(owner))
 	before := owner.Listen
-	d.recovers(reader, func() { w.run(owner, "set", "listen", "127.0.0.1:0") })
+	if host == "" {
+		host, _, _ = net.SplitHostPort(before)
+	}
+	d.recovers(reader, func() { w.run(owner, "set", "listen", host+":0") })
 	if after := w.status(reader).Friends[0].Address; after == before || after != w.status(owner).Listen {
 		t.Errorf("the owner moved from %s, and its friend sends to %s", before, after)
 	}

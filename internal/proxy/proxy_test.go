@@ -278,13 +278,15 @@ type script struct {
 func (s script) Read(p []byte) (int, error)  { return s.Reader.Read(p) }
 func (s script) Write(p []byte) (int, error) { return len(p), nil }
 
-// reportPanics fails the test on a panic, which net/http would swallow.
-func reportPanics(t *testing.T, handler http.Handler) http.Handler {
+// reportPanics fails the test on a panic, which net/http would swallow, unless its cause is the expected one.
+func reportPanics(t *testing.T, handler http.Handler, expected any) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer func() {
-			if cause := recover(); cause == http.ErrAbortHandler { //nolint:errorlint // it is never wrapped
+			switch cause := recover(); cause {
+			case nil:
+			case expected:
 				panic(cause)
-			} else if cause != nil {
+			default:
 				t.Errorf("panic: %v", cause)
 			}
 		}()
@@ -301,6 +303,6 @@ func FuzzClient(f *testing.F) {
 	web := newWebProxy(open)
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		conn, _ := net.Pipe()
-		serveClient(t.Context(), script{conn, bytes.NewReader(sent)}, open, reportPanics(t, web))
+		serveClient(t.Context(), script{conn, bytes.NewReader(sent)}, open, reportPanics(t, web, nil))
 	})
 }

@@ -148,6 +148,6 @@ func FuzzSite(f *testing.F) {
 				response.Body.Close()
 			}
 		}()
-		relay.ServeHTTP(t.Context(), theirs, reportPanics(t, web))
+		relay.ServeHTTP(t.Context(), theirs, reportPanics(t, web, http.ErrAbortHandler))
 	})
 }

@@ -88,9 +88,6 @@ func (r *Router) Node() *node.Node { return r.node }
 // Door returns the address of the router's door, open or not.
 func (r *Router) Door() claim.Address { return hide.DoorAddress(r.sim.Network, r.secret) }
 
-// Starts returns how many times the router has started, the current one included.
-func (r *Router) Starts() int { return r.starts }
-
 // Friends returns the routers at the far ends of its tunnels, by tunnel.PeerID.
 func (r *Router) Friends() []int {
 	friends := make([]int, len(r.ports))
