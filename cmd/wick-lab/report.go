@@ -2,6 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +27,11 @@ func reportCommand() *cobra.Command {
 
 // conclude writes and prints the report of the run in the folders, and returns its verdict.
 func conclude(cmd *cobra.Command, dirs ...string) error {
+	return concludeWith(cmd, func(*report.Report) error { return nil }, dirs...)
+}
+
+// concludeWith also holds the report to a further check.
+func concludeWith(cmd *cobra.Command, check func(*report.Report) error, dirs ...string) error {
 	run, err := record.Read(dirs...)
 	if err != nil {
 		return err
@@ -39,5 +47,24 @@ func conclude(cmd *cobra.Command, dirs ...string) error {
 	}
 	r := report.Build(run)
 	r.Leaks = leaks
-	return errors.Join(r.Save(dirs...), r.Print(cmd.OutOrStdout()), r.Err())
+	return errors.Join(r.Save(dirs...), r.Print(cmd.OutOrStdout()), r.Err(), check(r))
+}
+
+// checkFailures fails if, in any load, so many percent of one size's scored fetches failed, or more.
+func checkFailures(r *report.Report, percent float64) error {
+	var faults []error
+	scored := 0
+	for _, load := range slices.Sorted(maps.Keys(r.Fetches)) {
+		for _, size := range slices.Sorted(maps.Keys(r.Fetches[load])) {
+			w := r.Fetches[load][size]
+			if scored += w.Scored; w.Failed > 0 && 100*float64(w.Failed)/float64(w.Scored) >= percent {
+				faults = append(faults, fmt.Errorf("%d of %d scored fetches of %d bytes failed in load %s, and the limit is below %v%%",
+					w.Failed, w.Scored, size, load, percent))
+			}
+		}
+	}
+	if scored == 0 {
+		return errors.New("no fetch was scored, so --failed-below shows nothing")
+	}
+	return errors.Join(faults...)
 }

@@ -14,6 +14,7 @@ import (
 
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
+	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -32,6 +33,7 @@ type simFlags struct {
 	all, observe      bool
 	probes            int
 	every             uint
+	failedBelow       float64
 }
 
 func simCommand() *cobra.Command {
@@ -55,6 +57,7 @@ func simCommand() *cobra.Command {
 	flags.StringVar(&f.profile, "profile", "", "write a CPU profile to this file")
 	flags.BoolVar(&f.observe, "observe", true, "keep the observers' logs, and report whom they name")
 	flags.IntVar(&f.probes, "probe", 0, "the observers also fetch each followed block this many times")
+	flags.Float64Var(&f.failedBelow, "failed-below", 0, "exit non-zero unless fewer than this percentage of scored fetches fail, of each load and size")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }
@@ -82,6 +85,8 @@ func (f *simFlags) check() error {
 	switch o := &f.options; {
 	case f.hot < 0 || f.others < 0:
 		return errors.New("--hot and --blocks cannot be negative")
+	case !(f.failedBelow >= 0 && f.failedBelow <= 100):
+		return errors.New("--failed-below is a percentage, from 0 to 100")
 	case o.Workers < 1 || o.Detect <= 0:
 		return errors.New("--cores and --detect must be above 0")
 	case o.Stagger < 0 || o.Warmup < o.Stagger+10*time.Second:
@@ -139,7 +144,10 @@ func (f *simFlags) run(cmd *cobra.Command, path string) error {
 	if err := recording.Save(mesh, f.out); err != nil {
 		return err
 	}
-	return conclude(cmd, f.out)
+	if !cmd.Flags().Changed("failed-below") {
+		return conclude(cmd, f.out)
+	}
+	return concludeWith(cmd, func(r *report.Report) error { return checkFailures(r, f.failedBelow) }, f.out)
 }
 
 func startProfile(path string) (stop func(), err error) {
