@@ -4,7 +4,7 @@
 
 | It tells | Why that matters | What we do |
 | --- | --- | --- |
-| `Date` | A clock's error can be matched with another server's | No `Date`, also for `OPTIONS *`, which `net/http` answers before any handler |
+| `Date` | A clock's error can be matched with another server's | No `Date`, also for `OPTIONS *` and an unknown `Expect`, which `net/http` answers before any handler. Fuzzing whole connections found the second |
 | `Last-Modified`, and 304 for `If-Modified-Since` | When the writer is awake, and so the time zone | Neither |
 | Types from `/etc/mime.types` or the registry | The operating system | A fixed table, then the content |
 | 403 or 404 | Which hidden files exist | Always 404 |

@@ -11,7 +11,7 @@ import (
 	"lanternwick.org/wick/internal/home"
 )
 
-const rootHelp = `wick joins a private network in which members host services that cannot be traced to them.
+const rootHelp = `wick joins a private network in which members host services whose routes do not lead to them.
 
 Join    init, card, friend, run    make a router, swap cards with a friend, start it
 Host    publish, unpublish         put a folder on the mesh, or take it off
