@@ -30,6 +30,7 @@ type conn struct {
 	timer            *time.Timer // starts a dialled conn, and later gives up on it
 	failure          error       // why it was closed from this side
 	whenOver         func()
+	whenEvicted      func()
 	unwatch          func() bool
 }
 
@@ -52,6 +53,20 @@ func (c *conn) notify() {
 	if c.whenOver != nil && (c.failure != nil || c.stream.Err() != nil) {
 		go c.whenOver()
 		c.whenOver = nil
+	}
+	if c.whenEvicted != nil && c.stream.Evicted() {
+		go c.whenEvicted()
+		c.whenEvicted = nil
+	}
+}
+
+// WhenEvicted calls the last f that it was given, if the router evicts this visitor.
+func (c *conn) WhenEvicted(f func()) {
+	c.d.mu.Lock()
+	defer c.d.mu.Unlock()
+	if !c.dialled {
+		c.whenEvicted = f
+		c.notify()
 	}
 }
 

@@ -86,7 +86,10 @@ func publishedAs(s home.Service) session.Service {
 
 // passOn connects a visitor to a published program.
 func (d *Daemon) passOn(visitor *conn, network, target string, join func(visitor, program net.Conn)) {
-	program, err := dialAsVisitor(d.running, network, target)
+	dialling, giveUp := context.WithCancel(d.running)
+	visitor.WhenEvicted(giveUp)
+	program, err := dialAsVisitor(dialling, network, target)
+	giveUp()
 	if err != nil {
 		d.log.Debug("a published program did not accept a visitor", "error", err)
 		visitor.end(net.ErrClosed, (*session.Stream).Refuse)

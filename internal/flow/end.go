@@ -111,9 +111,12 @@ func (e *End) Read(p []byte) int {
 	return n
 }
 
+// Unsent returns how many bytes that were written are still in this router.
+func (e *End) Unsent() int { return e.port.other.queue.Len() }
+
 // Room returns how many bytes should be written before waiting to be woken.
 func (e *End) Room() int {
-	room := max(0, localWindow-e.port.other.queue.Len())
+	room := max(0, localWindow-e.Unsent())
 	if room <= MaxRecord {
 		e.blocked = true
 	}

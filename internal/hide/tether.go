@@ -102,7 +102,7 @@ func (t *ownTether) serve(end *flow.End, hello []byte) {
 		end.Close()
 		return
 	}
-	if s := h.Sessions.Serve(end, hello, &b.holder); s != nil {
+	if s := h.Sessions.Serve(end, hello, &b.holder, t.herald); s != nil {
 		t.provenSince(0)
 		if t.latest == nil || h.now()-t.latestAt > probeWait {
 			t.latest, t.latestAt = s, h.now()

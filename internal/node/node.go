@@ -163,11 +163,11 @@ func (n *Node) routeChanged(a claim.Address) {
 }
 
 func (n *Node) lookup(a claim.Address) (claim.Claim, claim.Hash, bool) {
-	// A router that has not caught up might encrypt to a claim that has been replaced.
-	if !n.table.CaughtUp() {
-		if r := n.table.Route(a, nil); len(r.Hops) == 0 {
-			return claim.Claim{}, claim.Hash{}, false
-		}
+	// Without a route a hello is wasted work, and a router that has not caught up
+	// might encrypt it to a claim that has been replaced.
+	r := n.table.Route(a, nil)
+	if routed := len(r.Hops) > 0 || n.table.CaughtUp() && (r.Local || r.Repairing); !routed {
+		return claim.Claim{}, claim.Hash{}, false
 	}
 	current, ok := n.table.Claim(a)
 	beacon, _ := n.table.Beacon(a)

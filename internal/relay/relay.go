@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// Most connections are idle, and wait with a buffer that just holds a request.
+	idleSize   = 4 << 10
 	bufferSize = 16 << 10
 	// drainWait is how long a connection that has stopped reading may go on
 	// writing: what it sends may be the answer that explains why.
@@ -30,6 +32,12 @@ var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 // so a download that was cut off never looks complete.
 func Join(a, b net.Conn) {
 	x, y := newSide(a), newSide(b)
+	for _, conn := range []net.Conn{a, b} {
+		// Both copies may be stuck on the other connection, and never find out.
+		if watched, ok := conn.(interface{ WhenEvicted(func()) }); ok {
+			watched.WhenEvicted(func() { Abort(a); Abort(b) })
+		}
+	}
 	var back sync.WaitGroup
 	back.Go(func() { x.fillFrom(y) })
 	y.fillFrom(x)
@@ -48,11 +56,16 @@ type side struct {
 func newSide(conn net.Conn) *side { return &side{Conn: conn, writing: make(chan struct{}, 1)} }
 
 func (s *side) fillFrom(source *side) {
-	buffer := buffers.Get().(*[bufferSize]byte)
-	defer buffers.Put(buffer)
-	for {
-		n, err := source.Read(buffer[:])
-		if n > 0 && !s.write(buffer[:n]) {
+	for idle := make([]byte, idleSize); ; {
+		more, written, err := s.copyOnce(source, idle)
+		if more {
+			buffer := buffers.Get().(*[bufferSize]byte)
+			for more {
+				more, written, err = s.copyOnce(source, buffer[:])
+			}
+			buffers.Put(buffer)
+		}
+		if !written {
 			giveUp := time.Now().Add(drainWait)
 			_, _ = s.SetReadDeadline(giveUp), source.SetWriteDeadline(giveUp)
 			return
@@ -71,6 +84,13 @@ func (s *side) fillFrom(source *side) {
 			return
 		}
 	}
+}
+
+// copyOnce returns the read's error. With more, all went well and filled the buffer.
+func (s *side) copyOnce(source *side, buffer []byte) (more, written bool, err error) {
+	n, err := source.Read(buffer)
+	written = n == 0 || s.write(buffer[:n])
+	return written && err == nil && n == len(buffer), written, err
 }
 
 func (s *side) write(p []byte) bool {

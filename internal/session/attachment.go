@@ -17,12 +17,14 @@ const (
 )
 
 // attachment is a stream's use of one flow. A reader may race several. The
-// holder sends on all of them until it hears which one the reader chose.
+// holder may send on all of them until it hears which one the reader chose.
 type attachment struct {
 	channel *channel.Channel
 	attempt uint32
 	way     Way
+	retry   bool   // the reader made it because another had failed, or might
 	ready   bool   // the handshake is done on this side
+	muted   bool   // it gets no data until the reader has chosen it
 	sent    uint64 // offset of the next byte to send
 	partial int    // bytes that have come of the next record
 	arrived uint64 // offset of the next byte to arrive
@@ -43,7 +45,7 @@ func (s *Stream) detachAll() { s.detach(func(*attachment) bool { return true }) 
 // receive handles what has arrived on every attachment, and drops the broken ones.
 func (s *Stream) receive() {
 	for _, a := range slices.Clone(s.attachments) {
-		for s.err == nil && s.m.room(s.in.Len()) > 0 {
+		for s.err == nil && s.room(&s.in) > 0 {
 			record, ok := a.channel.Next()
 			if !ok {
 				// Behind a long queue a record trickles in. A rescue would only lengthen the queue.
@@ -71,7 +73,7 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 	if len(record) == 0 {
 		return errRecord
 	}
-	s.heard, s.established = s.m.Loop.Now(), true
+	s.heard, s.established, a.muted = s.m.Loop.Now(), true, false
 	if len(s.attachments) > 1 {
 		// A reader only speaks on the attachment it chose, and gives up on a
 		// rescue once the old one speaks again.
@@ -112,7 +114,7 @@ func (s *Stream) take(a *attachment, data []byte) error {
 	s.received += uint64(len(data))
 	if !s.closed {
 		s.in.Write(data)
-		s.m.buffered += len(data)
+		s.hold(len(data))
 	}
 	return nil
 }
@@ -124,9 +126,11 @@ func (s *Stream) acknowledged(offset uint64) error {
 	}
 	s.endAcked = s.endAcked || offset > s.written()
 	if offset = min(offset, s.written()); offset > s.acked {
-		s.out.Drop(int(offset - s.acked))
-		s.m.buffered -= int(offset - s.acked)
+		n := int(offset - s.acked)
+		s.out.Drop(n)
 		s.acked = offset
+		s.hold(-n)
+		s.moved(n)
 	}
 	// An attachment that lags behind the ack has lost the race.
 	s.detach(func(a *attachment) bool { return a.ready && a.sent < s.acked })
@@ -144,7 +148,10 @@ func (s *Stream) send() {
 		s.sendAck(recordAck)
 	}
 	for _, a := range s.attachments {
-		for a.ready && a.sent < s.written() && a.channel.End.Room() > largeRecord {
+		if !a.ready || a.muted {
+			continue
+		}
+		for a.sent < s.written() && a.channel.End.Room() > largeRecord {
 			record, size := append(s.m.buffer(), recordData), smallRecord
 			if a.sent >= bulkAfter {
 				size = largeRecord
@@ -153,11 +160,16 @@ func (s *Stream) send() {
 			a.channel.Send(record[:1+n])
 			a.sent += uint64(n)
 		}
-		if a.ready && s.outEnded && a.sent == s.written() {
+		if s.outEnded && a.sent == s.written() {
 			a.channel.Send(append(s.m.buffer(), recordEnd))
 			a.sent++
 		}
 		s.sent = max(s.sent, a.sent)
+	}
+	// A queue that is kept short may never hold enough for the reader to acknowledge unasked.
+	if s.cramped && s.sent == s.written() && s.sent > s.asked && s.room(&s.out) <= 0 {
+		s.asked = s.sent
+		s.sendAck(recordPing)
 	}
 }
 

@@ -32,15 +32,16 @@ const (
 
 // dialer is the reader's half of a stream: it makes the attachments.
 type dialer struct {
-	only     *flow.End     // for Probe: the one flow to try
-	early    int           // bytes at the start of out that a hello may carry
-	last     time.Duration // when the newest attempt began
-	failures int           // attempts since the last reply
-	races    int           // those of them made while another was still open
-	misled   int           // replies from other holders; each moves on to another of the herald's tethers
-	borrowed Way           // the known detour that this stream has tried
-	spoke    time.Duration
-	pinged   time.Duration
+	only      *flow.End     // for Probe: the one flow to try
+	early     int           // bytes at the start of out that a hello may carry
+	last      time.Duration // when the newest attempt began
+	notBefore time.Duration // set while there is no route or no budget
+	failures  int           // attempts since the last reply
+	races     int           // those of them made while another was still open
+	misled    int           // replies from busy or other holders; each moves on to another of the herald's tethers
+	borrowed  Way           // the known detour that this stream has tried
+	spoke     time.Duration
+	pinged    time.Duration
 }
 
 // Dial starts a stream and keeps trying until it is closed or its patience
@@ -52,7 +53,7 @@ func (m *Manager) Dial(block claim.Address, service Service, early []byte) *Stre
 	s := m.newStream(id, block, service)
 	s.dialer = &dialer{early: min(len(early), MaxEarly)}
 	s.out.Write(early)
-	m.buffered += len(early)
+	s.hold(len(early))
 	m.Loop.Wake(&s.task)
 	return s
 }
@@ -72,14 +73,10 @@ func (s *Stream) redial() time.Duration {
 		d.pinged, d.spoke = now, now
 		s.sendAck(recordPing)
 	}
-	if now >= s.nextAttempt() {
-		for _, way := range s.ways() {
-			s.attach(way)
-		}
-		d.last = now
-		d.failures++
+	if now >= max(s.nextAttempt(), d.notBefore) {
+		s.try()
 	}
-	return min(s.nextPing(), s.nextAttempt())
+	return min(s.nextPing(), max(s.nextAttempt(), d.notBefore))
 }
 
 func (s *Stream) nextPing() time.Duration {
@@ -97,7 +94,7 @@ func (s *Stream) nextAttempt() time.Duration {
 	}
 	race := d.last + min(raceAfter+raceAfter/2*time.Duration(d.races), maxRaceAfter)
 	if s.attachments[0].ready {
-		if s.m.room(s.in.Len()) <= 0 {
+		if s.room(&s.in) <= 0 {
 			s.heard = s.m.Loop.Now() // the silence is our own doing
 		}
 		return max(race, s.heard+rescueAfter)
@@ -105,12 +102,9 @@ func (s *Stream) nextAttempt() time.Duration {
 	return race
 }
 
-func (s *Stream) attach(way Way) {
+func (s *Stream) attach(way Way, retry bool) {
 	m, d := s.m, s.dialer
-	current, beacon, ok := m.Lookup(s.block)
-	if !ok {
-		return
-	}
+	current, beacon, _ := m.Lookup(s.block)
 	if len(s.attachments) >= maxAttachments {
 		oldest := s.attachments[slices.IndexFunc(s.attachments, func(a *attachment) bool { return !a.ready })]
 		s.detach(func(a *attachment) bool { return a == oldest })
@@ -134,7 +128,7 @@ func (s *Stream) attach(way Way) {
 		end.Close()
 		return
 	}
-	s.attachments = append(s.attachments, &attachment{channel: c, attempt: s.attempt, way: way, arrived: s.received})
+	s.attachments = append(s.attachments, &attachment{channel: c, attempt: s.attempt, way: way, retry: retry, arrived: s.received})
 	end.Watch(&s.task)
 }
 
@@ -157,9 +151,10 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 	default:
 		return ErrReset
 	}
+	s.m.retries.earn(s.earnings(a))
 	s.m.learn(s.block, a.way, len(s.attachments) > 1)
 	s.detach(func(other *attachment) bool { return other != a })
-	d.failures, d.races, d.misled = 0, 0, 0
+	d.failures, d.races, d.misled, d.notBefore = 0, 0, 0, 0
 	a.ready, a.sent, s.ticket = true, r.Received, r.Ticket
 	// The ack also proves to the holder that the hello was no replay.
 	s.heard, s.established, s.ackOwed = s.m.Loop.Now(), true, true

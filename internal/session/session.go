@@ -63,7 +63,8 @@ type Config struct {
 	Unix func() int64
 	// EarlyFloor is at least every EarlyStamp that earlier runs acted on.
 	EarlyFloor int64
-	// Lookup returns a block's best claim and the hash of its best beacon.
+	// Lookup returns a block's best claim and the hash of its best beacon, if a
+	// flow to it may get anywhere.
 	Lookup func(claim.Address) (claim.Claim, claim.Hash, bool)
 	// Open starts a flow that ends at a block.
 	Open func(claim.Address, Way) *flow.End
@@ -76,22 +77,27 @@ type Config struct {
 // Manager holds a router's streams.
 type Manager struct {
 	Config
-	rand     *rand.Rand
-	streams  []*Stream
-	accepted map[streamID]*Stream
-	detours  map[claim.Address]knownDetour
-	buffered int // bytes in all streams' queues
-	hellos   sched.Budget
-	replays  replayGuard
-	record   []byte
+	rand       *rand.Rand
+	streams    []*Stream
+	accepted   map[streamID]*Stream
+	detours    map[claim.Address]knownDetour
+	buffered   int // bytes in all streams' queues
+	host       host
+	retries    retryBudget
+	hellos     sched.Budget
+	duplicates sched.Budget
+	replays    replayGuard
+	record     []byte
 }
 
 // New returns a manager with no streams.
 func New(config Config) *Manager {
-	return &Manager{
+	m := &Manager{
 		Config: config, rand: rand.New(config.Source), accepted: map[streamID]*Stream{},
 		replays: newReplayGuard(config.Unix(), config.EarlyFloor),
 	}
+	m.host.loop, m.host.task.Run = config.Loop, m.host.review
+	return m
 }
 
 // Len returns the number of open streams.
@@ -123,7 +129,7 @@ func (m *Manager) Drop(block claim.Address) {
 }
 
 func (m *Manager) newStream(id streamID, block claim.Address, service Service) *Stream {
-	s := &Stream{m: m, id: id, block: block, service: service, index: len(m.streams), began: m.Loop.Now(), heard: m.Loop.Now()}
+	s := &Stream{m: m, id: id, block: block, service: service, index: len(m.streams), heard: m.Loop.Now()}
 	s.task.Run = s.run
 	m.streams = append(m.streams, s)
 	return s
@@ -135,9 +141,12 @@ func (m *Manager) forget(s *Stream) {
 	m.streams[last], m.streams = nil, m.streams[:last]
 	if s.dialer == nil {
 		delete(m.accepted, s.id)
+		m.host.reviewSoon()
 	}
 	if s.announced {
 		m.replays.spend(s.id, s.stamp, m.Unix())
+	} else if s.dialer == nil {
+		m.host.waiting.add(s.entrance, -1)
 	}
 }
 

@@ -66,7 +66,7 @@ func (r *rig) manager(floor int64) *Manager {
 
 func (r *rig) serve(hello []byte) *flow.End {
 	far, end := r.flows.Pipe()
-	r.server.Serve(end, slices.Clone(hello), &r.holder)
+	r.server.Serve(end, slices.Clone(hello), &r.holder, claim.Address{})
 	return far
 }
 
@@ -192,8 +192,22 @@ func TestAReplayedHelloDoesNotDisturbItsStream(t *testing.T) {
 	r := newRig()
 	r.reader.Dial(claim.Address{}, Service{}, nil)
 	r.step(4)
-	if replay := r.serve(r.hellos[0]); !replay.Closed() || replay.Buffered() != 0 || len(r.accepted[0].attachments) != 1 {
-		t.Error("the replay was answered")
+	served := r.accepted[0]
+	_, _ = served.Write([]byte("for the reader"))
+
+	// A copy whose keys are known shows what the answer to any copy holds.
+	near, end := r.flows.Pipe()
+	c, _ := channel.Dial(near, r.reader.Source, &current, 0, fixed.Append(nil, &hello{ID: served.id, Attempt: 1}))
+	record, _ := end.ReadRecord()
+	r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{})
+	replay := r.serve(r.hellos[0])
+	r.step(4)
+	if !replay.Closed() || replay.Buffered() != near.Buffered() || len(served.attachments) != 1 {
+		t.Error("the replay was attached")
+	}
+	answer, _ := c.Next()
+	if !bytes.Equal(answer, fixed.Append(nil, &reply{Outcome: outcomeElsewhere})) || !near.Closed() || near.Buffered() != 0 {
+		t.Errorf("the answer is %x, with %d bytes after it", answer, near.Buffered())
 	}
 }
 
@@ -229,7 +243,7 @@ func FuzzHolder(f *testing.F) {
 			near, end := r.flows.Pipe()
 			c, _ := channel.Dial(near, r.reader.Source, &current, 0, message[:min(len(message), channel.MaxPayload)])
 			record, _ := end.ReadRecord()
-			r.server.Serve(end, slices.Clone(record), &r.holder)
+			r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{})
 			if _, ok := c.Next(); ok {
 				for _, record := range [][]byte{{recordData}, first, second} {
 					c.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))
@@ -453,22 +467,6 @@ func TestResetStreamsCountTowardsMemoryUntilTheyAreRead(t *testing.T) {
 	}
 	if held > sharedBuffer+len(r.accepted)*guaranteedBuffer || r.server.buffered != 0 {
 		t.Errorf("a service that never reads was left %d MiB, and %d bytes count still", held>>20, r.server.buffered)
-	}
-}
-
-func TestIdleStreamsCannotLockReadersOut(t *testing.T) {
-	r := newRig()
-	old := r.reader.Dial(claim.Address{}, Service{}, nil)
-	r.step(10)
-	for i := 1; i < maxStreams; i++ {
-		id := streamID{1, byte(i), byte(i >> 8)}
-		s := r.server.newStream(id, claim.Address{}, Service{})
-		r.server.accepted[id], s.established, s.attachments = s, true, []*attachment{{channel: &channel.Channel{}}}
-		_, s.attachments[0].channel.End = r.flows.Pipe()
-	}
-	late := r.reader.Dial(claim.Address{}, Service{}, nil)
-	if r.step(20 * 15); !late.Established() || old.Err() != nil {
-		t.Error(late.Established(), old.Err())
 	}
 }
 

@@ -15,10 +15,17 @@ const (
 	maxUnread = 8 << 20
 	// maxUnsent is how far a writer may run ahead of the flow.
 	maxUnsent = 128 << 10
-	// Past sharedBuffer bytes in all, each stream gets only guaranteedBuffer.
+	// Past sharedBuffer bytes in all, each stream dialled here gets only guaranteedBuffer.
 	sharedBuffer     = 64 << 20
 	guaranteedBuffer = 128 << 10
-	ackEvery         = 64 << 10
+	// Past freeBuffer in all, a visitor gets its first page and then leastBuffer.
+	// It earns more by moving bytes, while those that move hold under movingBuffer.
+	freeBuffer   = 16 << 20
+	leastBuffer  = 16 << 10
+	earnedGain   = 4
+	movingBuffer = 32 << 20
+
+	ackEvery = 64 << 10
 
 	// patience is how long a stream outlives the last word from its other end.
 	patience = 3 * time.Minute
@@ -37,14 +44,15 @@ type Stream struct {
 	block   claim.Address
 	service Service
 
-	dialer       *dialer // nil at the holder
-	attachments  []*attachment
-	attempt      uint32 // of the newest hello
-	stamp        int64  // the highest of any hello
-	earlyStamp   int64
-	established  bool // the other end has shown that it is live
-	announced    bool // the holder's program has been given the stream
-	began, heard time.Duration
+	dialer      *dialer // nil at the holder
+	attachments []*attachment
+	attempt     uint32 // of the newest hello
+	stamp       int64  // the highest of any hello
+	earlyStamp  int64
+	established bool // the other end has shown that it is live
+	announced   bool // the holder's program has been given the stream
+	heard       time.Duration
+	visitor     // unused at the reader
 
 	out          bytequeue.Queue // written and not yet acknowledged
 	acked        uint64          // offset of out's first byte
@@ -86,7 +94,8 @@ func (s *Stream) EarlyStamp() int64 { return s.earlyStamp }
 // all that the other end meant to send.
 func (s *Stream) Read(p []byte) (int, error) {
 	n := s.in.Read(p)
-	if s.m.buffered -= n; s.err == nil && n > 0 {
+	if s.hold(-n); s.err == nil && n > 0 {
+		s.moved(n)
 		s.m.Loop.Wake(&s.task)
 	}
 	switch {
@@ -109,18 +118,45 @@ func (s *Stream) Write(p []byte) (int, error) {
 		return 0, ErrClosed
 	}
 	written := s.written()
-	room := min(maxUnsent-int(written-s.sent), maxUnread-int(written-s.peerConsumed), s.m.room(s.out.Len()))
-	p = p[:max(0, min(len(p), room))]
-	if len(p) > 0 {
-		s.out.Write(p)
-		s.m.buffered += len(p)
+	ahead := maxUnsent
+	if s.dialer == nil && s.m.host.bytes >= freeBuffer {
+		ahead = 2 * leastBuffer
+	}
+	room := min(ahead-int(written-s.sent), maxUnread-int(written-s.peerConsumed), s.room(&s.out))
+	n := max(0, min(len(p), room))
+	cramped := n < len(p) && s.dialer == nil
+	if n > 0 || cramped && !s.cramped {
+		s.out.Write(p[:n])
+		s.hold(n)
 		s.m.Loop.Wake(&s.task)
 	}
-	return len(p), nil
+	if len(p) > 0 {
+		s.cramped = cramped
+	}
+	return n, nil
 }
 
-// room returns how much more a queue that holds used bytes may take.
-func (m *Manager) room(used int) int { return max(sharedBuffer-m.buffered, guaranteedBuffer-used) }
+// room returns how much more one of the stream's queues may take.
+func (s *Stream) room(queue *bytequeue.Queue) int {
+	h, used, least := &s.m.host, queue.Len(), leastBuffer
+	if s.dialer != nil {
+		return max(sharedBuffer-(s.m.buffered-h.bytes), guaranteedBuffer-used)
+	}
+	if queue == &s.out && s.acked < pageSize {
+		least = max(least, pageSize-int(s.acked))
+	}
+	return max(freeBuffer-h.bytes, least-used, min(earnedGain*s.earned-used, movingBuffer-(h.bytes-h.stalled)))
+}
+
+// hold accounts for bytes that enter or leave the stream's queues.
+func (s *Stream) hold(n int) {
+	s.m.buffered += n
+	if h := &s.m.host; s.dialer == nil {
+		if h.bytes += n; h.bytes >= freeBuffer {
+			h.reviewSoon()
+		}
+	}
+}
 
 // written returns the offset after the last byte of data.
 func (s *Stream) written() uint64 { return s.acked + uint64(s.out.Len()) }
@@ -143,7 +179,7 @@ func (s *Stream) Close() {
 // stopReading frees what has arrived. Until then it counts as buffered, also
 // after the stream has finished: the other end can finish it at will.
 func (s *Stream) stopReading() {
-	s.m.buffered -= s.in.Len()
+	s.hold(-s.in.Len())
 	s.in.Reset()
 	s.closed = true
 }
@@ -179,7 +215,7 @@ func (s *Stream) finish(err error) {
 	if s.dialer == nil && !s.announced {
 		s.stopReading()
 	}
-	s.m.buffered -= s.out.Len()
+	s.hold(-s.out.Len())
 	s.out.Reset()
 	s.detachAll()
 	s.m.forget(s)
@@ -193,7 +229,7 @@ func (s *Stream) run() {
 		s.receive()
 	}
 	if s.err == nil && s.dialer == nil {
-		s.announce()
+		s.m.host.admit(s)
 	}
 	if s.err == nil {
 		s.send()

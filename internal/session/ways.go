@@ -43,7 +43,8 @@ func (s *Stream) ways() []Way {
 		// Direct goes last, so that the holder drops the detour's hello if that comes later.
 		return []Way{known.way, direct}
 	}
-	if d.failures%4 == 3 {
+	// A holder that turns a new stream away may have room at another herald.
+	if d.failures%4 == 3 || d.misled > 0 && !s.established {
 		return []Way{detour}
 	}
 	return []Way{direct}

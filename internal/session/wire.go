@@ -34,7 +34,7 @@ const (
 	outcomeAttached  byte = iota
 	outcomeGone           // this holder had the stream, and has lost it
 	outcomeRefused        // the service is not published
-	outcomeElsewhere      // the stream is another holder's
+	outcomeElsewhere      // not this way: the stream is another holder's, the hello is late, or there is no room
 )
 
 // The first byte of each later record. Data and the end count towards offsets:

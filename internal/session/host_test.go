@@ -1,0 +1,242 @@
+package session
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/channel"
+	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/fixed"
+	"lanternwick.org/wick/internal/flow"
+)
+
+const (
+	second    = 20 // steps of the rig
+	floodStep = 30 // 600 sessions a second
+)
+
+var (
+	page     = []byte{0, 50}
+	download = []byte{16, 0}
+	zeros    = make([]byte, 32<<10)
+)
+
+// site is a rig whose holder answers a size in KiB with that many bytes.
+type site struct {
+	*rig
+	open int         // streams that the program has not let go of
+	ends []*flow.End // the holder's, of the flood's flows
+}
+
+func newSite() *site {
+	w := &site{rig: newRig()}
+	w.server.Accept = func(s *Stream) {
+		w.open++
+		left := -1
+		s.Notify = func() {
+			var request [2]byte
+			n, err := s.Read(request[:])
+			if n > 0 {
+				left = (int(request[0])<<8 | int(request[1])) << 10
+			}
+			for n = 1; left > 0 && n > 0 && err == nil; left -= n {
+				n, err = s.Write(zeros[:min(left, len(zeros))])
+			}
+			if left == 0 || err != nil {
+				w.open--
+				s.Notify = nil
+				s.Close()
+			}
+		}
+	}
+	return w
+}
+
+// flood opens sessions by a herald, confirms them, and reads no more.
+func (w *site) flood(sessions int, herald byte, request []byte) {
+	for range sessions {
+		h := hello{Attempt: 1}
+		_, _ = w.reader.Source.Read(h.ID[:])
+		near, end := w.flows.Pipe()
+		c, _ := channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &h))
+		record, _ := end.ReadRecord()
+		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald})
+		if _, ok := c.Next(); ok {
+			c.Send(append([]byte{recordData}, request...))
+		}
+		w.ends = append(w.ends, end)
+	}
+}
+
+// memory is what the holder takes, with the daemon's least for each connection.
+func (w *site) memory() int {
+	total := w.server.buffered + w.open*(24<<10)
+	for _, end := range w.ends {
+		total += end.Unsent()
+	}
+	return total
+}
+
+type visit struct {
+	bytes int
+	err   error
+	took  time.Duration
+}
+
+func (w *site) ask(s *Stream, request []byte) *visit {
+	v, began := &visit{}, w.loop.Now()
+	_, _ = s.Write(request)
+	s.Notify = func() {
+		for n := 1; n > 0 && v.err == nil; v.bytes += n {
+			n, v.err = s.Read(make([]byte, 16<<10))
+			v.took = w.loop.Now() - began
+		}
+		if v.err != nil {
+			s.Notify = nil
+			s.Close()
+		}
+	}
+	return v
+}
+
+func (w *site) dial() *Stream { return w.reader.Dial(claim.Address{}, Service{}, nil) }
+
+func (v *visit) expect(t *testing.T, what string, kib int, within time.Duration) {
+	t.Helper()
+	if !errors.Is(v.err, io.EOF) || v.bytes != kib<<10 || v.took > within {
+		t.Fatalf("%s gave %d bytes and %v after %v; wanted %d KiB within %v", what, v.bytes, v.err, v.took, kib, within)
+	}
+}
+
+func TestStalledDownloadsTakeBoundedMemoryAndSlowNobody(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	alone := w.ask(w.dial(), download)
+	w.step(30 * second)
+	alone.expect(t, "a download", 4096, time.Minute)
+
+	for step := range 8192/floodStep + 30*second {
+		if len(w.ends) < 8192 {
+			w.flood(floodStep, 0, download)
+		}
+		if w.step(1); w.memory() > 120<<20 {
+			t.Fatalf("after %d steps the holder has %d MiB", step, w.memory()>>20)
+		}
+	}
+	after := w.ask(w.dial(), download)
+	w.step(30 * second)
+	after.expect(t, "a download beside the stalled ones", 4096, alone.took*5/4)
+}
+
+func TestIdleStreamsCannotLockReadersOut(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	old := w.dial()
+	w.step(10)
+	var pages []*visit
+	for step := range 20 * second {
+		w.flood(floodStep, 0, nil)
+		if w.step(1); step%7 == 0 {
+			pages = append(pages, w.ask(w.dial(), page))
+		}
+		if w.memory() > 120<<20 {
+			t.Fatalf("after %d steps the holder has %d MiB", step, w.memory()>>20)
+		}
+	}
+	pages = append(pages, w.ask(old, page))
+	w.step(second)
+	for _, v := range pages {
+		v.expect(t, "a page", 50, time.Second)
+	}
+}
+
+func TestAFloodAtOneHeraldCostsTheOthersNothing(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	var pages []*visit
+	var paused []*Stream
+	for step := range 15 * second {
+		w.flood(floodStep, 1, download)
+		if w.step(1); step%7 == 0 {
+			pages, paused = append(pages, w.ask(w.dial(), page)), append(paused, w.dial())
+		}
+	}
+	for _, s := range paused {
+		pages = append(pages, w.ask(s, page))
+	}
+	w.step(second)
+	for _, v := range pages {
+		v.expect(t, "a page", 50, time.Second)
+	}
+}
+
+func TestAnEvictedStreamIsBrokenAtBothEnds(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	accept := w.server.Accept
+	var served *Stream
+	w.server.Accept = func(s *Stream) {
+		served, w.server.Accept = s, accept
+		_, _ = s.Write(make([]byte, maxUnsent)) // more than the flow takes
+		s.Close()                               // the program is done, and only the delivery is left
+	}
+	v := w.ask(w.dial(), page)
+	for served == nil {
+		w.step(1)
+	}
+	stalled := w.paths[0]
+	stalled.stalled = true
+	for range 15 * second {
+		w.flood(floodStep, 0, nil)
+		w.step(1)
+	}
+	stalled.stalled = false
+	w.step(20 * second)
+	if _, err := served.Write(zeros); !errors.Is(v.err, ErrReset) || !errors.Is(err, ErrReset) {
+		t.Errorf("the reader got %d bytes and %v, and the program %v", v.bytes, v.err, err)
+	}
+}
+
+func TestAFewFastDownloadsOutlastAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	var downloads []*visit
+	for range 100 {
+		downloads = append(downloads, w.ask(w.dial(), []byte{4, 0}))
+	}
+	w.step(8)
+	for range 60 * second {
+		w.breakPaths()
+		w.loop.Advance(w.loop.Now() + 50*time.Millisecond)
+		w.loop.Run()
+	}
+	w.step(20 * second)
+	for _, v := range downloads {
+		v.expect(t, "a download", 1024, 2*time.Minute)
+	}
+}
+
+func TestRacesAreNotAllAnsweredTwice(t *testing.T) {
+	w := newSite()
+	const readers, hellos = 200, maxAttachments
+	var ends []*flow.End
+	for i := range readers * hellos {
+		h := hello{ID: streamID{byte(i / hellos)}, Attempt: uint32(i + 1), Beacon: [8]byte(beacon[:]), Stamp: w.clock}
+		near, end := w.flows.Pipe()
+		_, _ = channel.Dial(near, w.reader.Source, &current, 0, append(fixed.Append(nil, &h), page...))
+		record, _ := end.ReadRecord()
+		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{})
+		ends = append(ends, near)
+	}
+	w.step(10 * second)
+	sent := 0
+	for _, end := range ends {
+		sent += end.Buffered()
+	}
+	if pages := sent / (50 << 10); pages < readers || pages > readers*5/4 {
+		t.Errorf("%d readers were sent %d pages", readers, pages)
+	}
+}
