@@ -179,6 +179,7 @@ func (t *Table) install(now time.Duration, s slot, name *Name, record *Record) s
 // retire ends all that concerns the edition in slot s, which next replaces.
 func (t *Table) retire(now time.Duration, s slot, next Edition) {
 	b := t.blocks.at(s)
+	t.stats.Renewed++
 	b.coolAt = min(max(b.coolAt, seconds(now))+beaconHeat, seconds(now)+maxHeat)
 	t.repairing.remove(s)
 	t.damaged.remove(s)

@@ -2,6 +2,7 @@ package route
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
@@ -292,7 +293,11 @@ func (t *Table) fetchMore(now time.Duration, l *link) {
 	for o := first(&l.deferred); o != nil && now >= o.since+pullTimeout; o = first(&l.deferred) {
 		o.moveTo(t.waitingList(now, o))
 	}
-	for _, from := range [...]*list.List{&l.renewing, &l.novel} {
+	lists := [...]*list.List{&l.renewing, &l.novel}
+	if l.novel.Len() <= fewNovelties {
+		slices.Reverse(lists[:])
+	}
+	for _, from := range lists {
 		for o := first(from); o != nil && l.fetching < maxPulls; o = first(from) {
 			if t.turnAway(now, o) {
 				continue

@@ -17,6 +17,9 @@ const (
 	nameWindow    = 2048
 	renewalWindow = 4096
 	creditBatch   = 256
+
+	// This many new blocks are no flood, and need not wait for a healed split's beacons and metrics.
+	fewNovelties = 128
 )
 
 // What friends are told changes only once per tick, for all blocks alike.

@@ -71,6 +71,7 @@ type link struct {
 	up       bool
 	usable   bool // up, and its routes are not left over from before an outage
 	demerits demerits
+	downAt   time.Duration // its last outage
 
 	// Allowances outlast a sequence, or reconnecting would refill them.
 	novelty, renewal, checking, proving, pushing allowance
@@ -157,7 +158,7 @@ func (t *Table) Down(now time.Duration, f Friend) {
 	if l == nil || !l.up {
 		return
 	}
-	l.up, l.usable = false, false
+	l.up, l.usable, l.downAt = false, false, now
 	t.blame(now, &l.demerits, outageDemerit)
 	t.touchVia(now, l)
 	t.lostFriend()

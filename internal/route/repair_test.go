@@ -135,3 +135,21 @@ func TestAFlappingLinkIsUsedLastButUsed(t *testing.T) {
 	m.setCut(m.wires[4], true)
 	m.awaitRoutes(5*time.Second, a)
 }
+
+func TestALinkThatFlapsSlowlyIsNotTrustedBetweenFlaps(t *testing.T) {
+	m := ring(t, 5)
+	a := m.routers[0].mustOriginate(signedOrigin(1, 1, 1))
+	for flap := range 20 {
+		m.setCut(m.wires[0], true)
+		m.run(4 * time.Second)
+		m.setCut(m.wires[0], false)
+		m.run(11 * time.Second)
+		if path, _ := m.routers[1].path(a); flap > 0 && len(path) != 4 {
+			t.Fatalf("after flap %d the path takes the flapping link again", flap)
+		}
+	}
+	m.run(4 * sweepPeriod)
+	if path, _ := m.routers[1].path(a); len(path) != 1 {
+		t.Errorf("the link is steady again, but the path has %d hops", len(path))
+	}
+}

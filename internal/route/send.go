@@ -43,6 +43,9 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 		l.pulls.remove(id)
 		out.add(&Message{Kind: Pull, ID: uint32(id)})
 	}
+	if l.queues[novelties].len <= fewNovelties {
+		t.drain(now, l, &out, novelties)
+	}
 	t.drain(now, l, &out, renewals)
 	t.drain(now, l, &out, pulled)
 	if l.queues[pulled].len == 0 {

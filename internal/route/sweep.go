@@ -33,7 +33,10 @@ func (t *Table) forgive(now time.Duration, d *demerits) bool {
 func (t *Table) sweep(now time.Duration) {
 	t.sweepAt = Never
 	for _, l := range t.links {
-		if t.forgive(now, &l.demerits) {
+		// A link that was forgiven between its flaps would draw all its routes back for the next.
+		if l.demerits > 0 && now-l.downAt < sweepPeriod {
+			t.scheduleSweep(now)
+		} else if t.forgive(now, &l.demerits) {
 			t.touchVia(now, l)
 		}
 		for s := range l.cells.len() {

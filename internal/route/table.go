@@ -91,6 +91,7 @@ type Stats struct {
 	BytesSent, BytesReceived     uint64
 	Repairs                      uint64 // repairs begun
 	Verified                     uint64 // claims and beacons whose signatures were checked
+	Renewed                      uint64 // editions that replaced a known one
 	Rejected                     uint64 // malformed messages, forgeries and bad tokens
 	Refused                      uint64 // blocks and doors turned away by a full table
 }
