@@ -12,7 +12,8 @@ import (
 
 const (
 	// orphanedAfter is how long all heralds must be out of reach before new
-	// ones are drawn. It outlasts an ordinary repair.
+	// ones are drawn. It outlasts an ordinary repair. In turmoil a herald that
+	// is still under repair gets desertedAfter.
 	orphanedAfter = 4 * time.Second
 	// While another herald works, a lost one is replaced after a random delay.
 	// It has usually come back by then, and the new beacon is tied to no event.
@@ -46,14 +47,14 @@ type block struct {
 	signedOne bool // in this run
 	tethers   []*ownTether
 
-	redraw       func(claim.Address) bool // set when a beacon is due: which heralds to replace
-	suspect      claim.Address            // a herald that loses sessions
-	replaceAt    time.Duration
-	orphanedAt   time.Duration
-	desertedAt   time.Duration
-	silentAt     time.Duration
-	silentRounds int
-	task         sched.Task
+	redraw        func(claim.Address) bool // set when a beacon is due: which heralds to replace
+	suspect       claim.Address            // a herald that loses sessions
+	replaceAt     time.Duration
+	orphanedSince time.Duration
+	desertedSince time.Duration
+	silentSince   time.Duration
+	silentRounds  int
+	task          sched.Task
 }
 
 // refresh reads the block's best claim and beacon from the table.
@@ -95,7 +96,7 @@ func (b *block) signer() [8]byte {
 
 func (b *block) adopt(beacon claim.Beacon) {
 	b.beacon, b.plan, b.spread = &beacon, b.Key.Plan(&beacon), false
-	b.redraw, b.replaceAt, b.orphanedAt, b.desertedAt, b.silentAt = nil, 0, 0, 0, 0
+	b.redraw, b.replaceAt, b.orphanedSince, b.desertedSince, b.silentSince = nil, 0, 0, 0, 0
 	b.holder.Signed = claim.Hash{}
 	if b.plan.Signer == b.signer() {
 		b.holder.Signed = beacon.Hash()
@@ -191,10 +192,13 @@ func (b *block) review() (again bool) {
 
 func (b *block) reviewHeralds() (again bool) {
 	h, now := b.h, b.h.now()
-	lost := 0
+	lost, orphanWait := 0, orphanedAfter
 	for _, herald := range b.plan.Heralds {
-		if b.lost(herald) {
+		if routed, repairing := h.routed(herald); !routed {
 			lost++
+			if repairing && h.survey.flooded() {
+				orphanWait = desertedAfter
+			}
 		}
 	}
 	routed, _ := h.routed(b.holder.Block)
@@ -210,13 +214,13 @@ func (b *block) reviewHeralds() (again bool) {
 	b.redraw = nil
 	switch {
 	case b.StayDark && inIsland:
-		b.orphanedAt, b.replaceAt = 0, 0
+		b.orphanedSince, b.replaceAt = 0, 0
 		return false
-	case due(&b.orphanedAt, orphaned, now, orphanedAfter) && h.survey.onlineFor(orphanedAfter):
+	case due(&b.orphanedSince, orphaned, now, orphanWait) && h.survey.onlineFor(orphanedAfter):
 		b.redraw = every
-	case due(&b.desertedAt, silent && b.spread && lost > 0, now, desertedAfter) && h.survey.onlineFor(desertedAfter):
+	case due(&b.desertedSince, silent && b.spread && lost > 0, now, desertedAfter) && h.survey.onlineFor(desertedAfter):
 		b.redraw = every
-	case due(&b.silentAt, silent && !h.survey.flooded(), now, silentAfter<<min(b.silentRounds, 8)):
+	case due(&b.silentSince, silent && !h.survey.flooded(), now, silentAfter<<min(b.silentRounds, 8)):
 		b.redraw = every
 	case lost == 0 && !outgrown && !b.blamed():
 		b.replaceAt = 0
@@ -231,14 +235,14 @@ func (b *block) reviewHeralds() (again bool) {
 	return orphaned || silent
 }
 
-// due reports whether a condition has held for wait. It keeps the deadline in at.
-func due(at *time.Duration, holds bool, now, wait time.Duration) bool {
+// due reports whether a condition has held for wait. It keeps the start in since.
+func due(since *time.Duration, holds bool, now, wait time.Duration) bool {
 	if !holds {
-		*at = 0
-	} else if *at == 0 {
-		*at = now + wait
+		*since = 0
+	} else if *since == 0 {
+		*since = max(now, 1)
 	}
-	return holds && now >= *at
+	return holds && now >= *since+wait
 }
 
 func (b *block) blamed() bool { return slices.Contains(b.plan.Heralds, b.suspect) }
@@ -266,7 +270,7 @@ func (b *block) sign() {
 	if b.beacon != nil {
 		sequence = b.beacon.Sequence() + 1
 	}
-	if b.silentAt != 0 {
+	if b.silentSince != 0 {
 		// Two draws of heralds that all keep silent have probably been told nothing.
 		if b.silentRounds++; b.silentRounds > 1 && b.Legs == 2 && h.owner.suspicions.Take(h.now(), silentAfter, 1) {
 			h.guards.distrust(h.guards.working())

@@ -217,7 +217,7 @@ func TestOnlyAFloodOfRecordsCountsAsOne(t *testing.T) {
 	take := func(perSecond uint64) bool {
 		for range 30 {
 			verified += perSecond
-			h.survey.noteIntake(verified)
+			h.survey.turmoil.note(h.now(), route.Stats{Verified: verified})
 			h.pass(time.Second)
 		}
 		return h.survey.flooded()

@@ -24,11 +24,6 @@ const (
 	minPool = 16
 	// maxHandOverTime bounds what a new beacon waits for its farthest herald.
 	maxHandOverTime = 1500 * time.Millisecond
-	// A table that takes in more than one record in floodGap is in a flood, and
-	// floodMemory later it is over.
-	floodGap    = 20 * time.Millisecond
-	floodBurst  = 200
-	floodMemory = 10 * time.Second
 	// metricUnit is the round trip that one unit of metric stands for.
 	metricUnit = 8 * time.Millisecond
 )
@@ -44,9 +39,7 @@ type survey struct {
 	quietSince  time.Duration
 	busySince   time.Duration // when the number of doors last held for settleTime, or we came online
 
-	verified     uint64 // records, at the last look
-	intake       sched.Budget
-	floodedUntil time.Duration
+	turmoil turmoil
 
 	cached   []route.Door
 	cachedAt time.Duration
@@ -82,7 +75,7 @@ func (s *survey) run() {
 		}
 		s.quietDoors, s.quietSince, s.radiusAt = s.doors, h.now(), 0
 	}
-	s.noteIntake(h.Table.Stats().Verified)
+	s.turmoil.note(h.now(), h.Table.Stats())
 	if !s.online {
 		return // with no live tunnel, nothing may change
 	}
@@ -92,18 +85,7 @@ func (s *survey) run() {
 	}
 }
 
-func (s *survey) noteIntake(verified uint64) {
-	for ; s.verified < verified; s.verified++ {
-		if !s.intake.Take(s.h.now(), floodGap, floodBurst) {
-			s.verified, s.floodedUntil = verified, s.h.now()+floodMemory
-			return
-		}
-	}
-}
-
-// flooded reports whether so many beacons are spreading that ours may only be
-// queued behind them. If owners signed again then, the flood would never end.
-func (s *survey) flooded() bool { return s.h.now() < s.floodedUntil }
+func (s *survey) flooded() bool { return s.turmoil.lasts(s.h.now()) }
 
 func (s *survey) onlineFor(d time.Duration) bool { return s.online && s.h.now()-s.onlineSince >= d }
 

@@ -10,7 +10,11 @@ import (
 )
 
 const (
-	probeWait = 5 * time.Second
+	// A probe is lost after probeWait, or after slowFactor times as long as the
+	// last test's slowest answer took: a slow mesh is not a hostile one.
+	probeWait    = 5 * time.Second
+	maxProbeWait = time.Minute
+	slowFactor   = 2
 	// After one lost probe, this many more are sent at once. If more than
 	// tolerated of them are lost too, a herald or the guard is to blame.
 	inquiryProbes = 16
@@ -33,6 +37,8 @@ type tester struct {
 	through *line
 	began   time.Duration
 	probes  []*session.Stream
+	wait    time.Duration // for each round of this test
+	slowest time.Duration // of its answers
 	planned bool
 	hastens sched.Budget
 	task    sched.Task
@@ -81,9 +87,7 @@ func (t *tester) run() {
 		if !probe.Established() {
 			lost++
 		}
-		probe.Abort()
 	}
-	t.probes = nil
 
 	switch {
 	case sent == 0 && len(h.owner.order) > 0:
@@ -91,18 +95,22 @@ func (t *tester) run() {
 			t.block = h.owner.order[h.rand.IntN(len(h.owner.order))]
 		}
 		t.through, t.began = h.guards.working(), h.now()
+		t.wait, t.slowest = min(max(probeWait, slowFactor*t.slowest), maxProbeWait), 0
 		t.send(1)
 	case sent == 1 && lost == 1:
-		t.send(inquiryProbes)
-	case lost > tolerated && t.fair():
+		t.send(inquiryProbes) // the first stays open, in case it is only late
+	case lost > tolerated+1 && t.slowest < t.wait*3/4 && t.fair():
 		t.judge(lost == sent)
 	}
 
-	if t.probes != nil {
-		h.Loop.At(&t.task, h.now()+probeWait)
+	if len(t.probes) > sent {
+		h.Loop.At(&t.task, h.now()+t.wait)
 		return
 	}
-	t.block = nil
+	for _, probe := range t.probes {
+		probe.Abort()
+	}
+	t.probes, t.block = nil, nil
 	if len(h.owner.order) > 0 {
 		t.plan()
 	}
@@ -126,12 +134,19 @@ func (t *tester) send(count int) {
 			return end
 		})
 		if end != nil {
-			t.probes = append(t.probes, t.h.Sessions.Probe(t.block.holder.Block, end))
+			probe, sentAt := t.h.Sessions.Probe(t.block.holder.Block, end), t.h.now()
+			probe.Notify = func() {
+				if probe.Established() {
+					t.slowest, probe.Notify = max(t.slowest, t.h.now()-sentAt), nil
+				}
+			}
+			t.probes = append(t.probes, probe)
 		}
 	}
 }
 
 // judge blames the guard if nothing got through, or else a herald that delivered nothing.
+// When nothing got through, heralds come under suspicion only in a second, longer test.
 func (t *tester) judge(allLost bool) {
 	var idle []claim.Address
 	for _, tether := range t.block.tethers {
@@ -141,8 +156,9 @@ func (t *tester) judge(allLost bool) {
 	}
 	if allLost {
 		t.h.guards.distrust(t.through)
+		t.slowest = t.wait // they may all be later still, so the next test waits longer
 	}
-	if len(idle) > 0 && (!allLost || t.h.rand.IntN(2) == 0) {
+	if len(idle) > 0 && (!allLost || t.wait > probeWait && t.h.rand.IntN(2) == 0) {
 		t.block.blame(idle[t.h.rand.IntN(len(idle))])
 	}
 }
