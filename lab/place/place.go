@@ -14,7 +14,7 @@ import (
 const (
 	// How far a machine may exceed an even share. The fullest machine decides how long all wait for the
 	// first tables to be verified, so routers are held closer than traffic.
-	routersLimit = 1.12
+	routersLimit = 1.03
 	trafficLimit = 1.35
 	// groupFullness limits the groups that are packed whole, and packedFullness leaves room to refine.
 	groupFullness  = 0.35
