@@ -42,6 +42,7 @@ func generateCommand() *cobra.Command {
 	flags.Float64Var(&load, "load", 1, "fetches per router, as a multiple of Lanternwick's")
 	flags.Float64Var(&churn, "churn", 1, "faults per router, as a multiple of Lanternwick's")
 	flags.IntVar(&recipe.LoneFailures, "lone-failures", 0, "failures 35 s apart, before the churn")
+	flags.BoolVar(&recipe.Split, "split", false, "in place of the churn: flapping routers, a split, rival claims and a heal")
 	flags.DurationVar(&fetching, "duration", fetching, "how long the load and the churn last")
 	flags.DurationVar(&deadline, "deadline", deadline, "of each fetch; the run lasts that much longer")
 	return cmd

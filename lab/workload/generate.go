@@ -31,6 +31,7 @@ type Recipe struct {
 	FetchesPerS   float64 // per router
 	FaultsPerS    float64 // per router
 	LoneFailures  int     // 35 s apart, before the churn begins
+	Split         bool    // flapping routers, a split and rival claims, in place of the churn
 }
 
 // NewRecipe has the proportions of Lanternwick, at any size.
@@ -70,6 +71,8 @@ func Generate(r Recipe) (*Workload, error) {
 		return nil, fmt.Errorf("there must be 1 to %d blocks", maxBlocks)
 	case !within(r.Fetching, 1, maxMillis) || !within(r.Deadline, 1, maxMillis) || !within(r.LoneFailures, 0, 1000):
 		return nil, errors.New("the times must be positive and under a week, with at most 1,000 lone failures")
+	case r.Split && (r.LoneFailures > 0 || r.Fetching < 30_000):
+		return nil, errors.New("a split needs a duration of 30 s or more, and no lone failures")
 	case !(r.FetchesPerS >= 0 && r.FetchesPerS <= 100 && r.FaultsPerS >= 0 && r.FaultsPerS <= 1):
 		return nil, errors.New("each router may have 0 to 100 fetches and 0 to 1 faults a second")
 	}
@@ -214,6 +217,10 @@ func (g *generator) makeTimeline() {
 	times := make([]Millis, int(math.Round(g.FaultsPerS*float64(g.Routers)*g.Fetching.Duration().Seconds())))
 	for i := range times {
 		times[i] = churnStart + Millis(g.IntN(int(g.Fetching)))
+	}
+	if g.Split {
+		times = nil
+		g.addSplit(churnStart)
 	}
 	slices.Sort(times)
 	for _, at := range times {

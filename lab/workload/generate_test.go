@@ -18,3 +18,21 @@ func TestGeneratedWorkloadsAreValidAndRepeatable(t *testing.T) {
 		}
 	}
 }
+
+func TestAGeneratedSplitHasFlapsRivalsAndAHeal(t *testing.T) {
+	for seed := range uint64(20) {
+		recipe := NewRecipe(200, seed)
+		recipe.Split = true
+		w, err := Generate(recipe)
+		if err != nil {
+			t.Fatal(err)
+		}
+		counts := map[Action]int{}
+		for _, e := range w.Events {
+			counts[e.Do]++
+		}
+		if len(counts) != 4 || counts[Flap] != 10 || counts[Partition] != 1 || counts[Rival] == 0 || counts[Heal] != 1 {
+			t.Errorf("seed %d has %v", seed, counts)
+		}
+	}
+}
