@@ -1,10 +1,6 @@
 package hide
 
 import (
-	"cmp"
-	"encoding/binary"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/channel"
@@ -167,44 +163,4 @@ func (d *door) greet(end *flow.End, record []byte) bool {
 		}
 	}
 	return false
-}
-
-// Detour opens a flow to a block by way of the door that pick names, and so past
-// whatever spoils the direct route. Without doors it goes directly.
-func (h *Hider) Detour(block claim.Address, pick uint64) *flow.End {
-	end := h.detour(block, pick, func(door claim.Address, request []byte) *flow.End {
-		end := h.openDoor(door, flow.Options{Path: flow.Vary})
-		end.WriteRecord(request)
-		return end
-	})
-	if end == nil {
-		return h.Flows.Open(block, flow.Options{Path: flow.Vary})
-	}
-	return end
-}
-
-// detour has open send a request to a door, and masks the flow that it returns.
-func (h *Hider) detour(block claim.Address, pick uint64, open func(door claim.Address, request []byte) *flow.End) *flow.End {
-	pool := h.survey.pool()
-	if len(pool) == 0 {
-		return nil
-	}
-	door := pickDoor(pool, pick)
-	to, _ := h.doorClaim(door)
-	request := detour{Block: block}
-	h.fill(request.Mask[:])
-	record, err := channel.Seal(h.Source, &to, tagDetour, fixed.Append(nil, &request))
-	if err != nil {
-		return nil
-	}
-	end := open(door, record)
-	end.Mask(request.Mask)
-	return end
-}
-
-// pickDoor gives every door the same chance, whatever addresses are minted
-// around it. One pick keeps its door while others come and go.
-func pickDoor(doors []route.Door, pick uint64) claim.Address {
-	lot := func(d route.Door) uint64 { return rand.NewPCG(binary.BigEndian.Uint64(d.Address[:]), pick).Uint64() }
-	return slices.MinFunc(doors, func(a, b route.Door) int { return cmp.Compare(lot(a), lot(b)) }).Address
 }

@@ -126,7 +126,7 @@ func (t *tester) fair() bool {
 
 func (t *tester) send(count int) {
 	for i := 0; i < count && t.fair(); i++ {
-		end := t.h.detour(t.block.holder.Block, t.h.rand.Uint64(), func(door claim.Address, request []byte) *flow.End {
+		end := t.h.detour(t.block.holder.Block, t.h.survey.pool(), session.Way{Detour: t.h.rand.Uint64()}, func(door claim.Address, request []byte) *flow.End {
 			var subject id
 			copy(subject[:], door[:])
 			end := t.h.branch(t.through.leg, subject, request)

@@ -176,7 +176,7 @@ func (n *Node) lookup(a claim.Address) (claim.Claim, claim.Hash, bool) {
 
 func (n *Node) open(a claim.Address, way session.Way) *flow.End {
 	if way.Detour != 0 {
-		return n.hider.Detour(a, way.Detour)
+		return n.hider.Detour(a, way)
 	}
 	return n.flows.Open(a, flow.Options{Path: way.Path})
 }

@@ -39,6 +39,7 @@ type dialer struct {
 	failures  int           // attempts since the last reply
 	races     int           // those of them made while another was still open
 	misled    int           // replies from busy or other holders; each moves on to another of the herald's tethers
+	detour    Way           // the last new one
 	borrowed  Way           // the known detour that this stream has tried
 	spoke     time.Duration
 	pinged    time.Duration

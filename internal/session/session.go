@@ -51,8 +51,9 @@ const MaxEarly = 4 << 10
 type Way struct {
 	Path flow.Path
 	// Detour, if not 0, picks a door to go by, and so perhaps another herald.
-	// The same number picks the same door.
+	// The same number and Turn pick the same door, and the next Turn another.
 	Detour uint64
+	Turn   int
 }
 
 // Config connects a Manager to the rest of a router.

@@ -11,6 +11,8 @@ const (
 	// detourMemory is short, since a door can tell that streams by it share a reader.
 	detourMemory = 5 * time.Minute
 	maxDetours   = 1024
+	// One race in strayEvery has a direct attempt: those that fail tend to fail again.
+	strayEvery = 4
 )
 
 // knownDetour reached a block while the direct way was silent.
@@ -24,19 +26,24 @@ type knownDetour struct {
 // paths avoid a router further on.
 func (s *Stream) ways() []Way {
 	m, d := s.m, s.dialer
-	direct, detour, known := Way{}, m.newDetour(), m.detours[s.block]
+	direct, known := Way{}, m.detours[s.block]
 	fresh := m.Loop.Now() < known.until
 	if len(s.attachments) > 0 {
-		if fresh && known.way != d.borrowed { // another stream has found it meanwhile
-			detour, d.borrowed = known.way, known.way
+		detour := known.way // another stream may have found it meanwhile
+		if fresh && detour != d.borrowed {
+			d.borrowed = detour
+		} else {
+			detour = s.newDetour()
 		}
-		switch d.races++; d.races {
-		case 1:
+		switch d.races++; {
+		case d.races == 1:
 			return []Way{detour}
-		case 2:
+		case d.races == 2:
 			return []Way{detour, {Path: flow.Vary}}
+		case d.races%strayEvery == 3:
+			return []Way{detour, s.newDetour(), {Path: flow.Stray}}
 		}
-		return []Way{detour, m.newDetour(), {Path: flow.Stray}}
+		return []Way{detour, s.newDetour(), s.newDetour()}
 	}
 	if fresh && d.failures == 0 && d.only == nil {
 		d.borrowed = known.way
@@ -45,12 +52,23 @@ func (s *Stream) ways() []Way {
 	}
 	// A holder that turns a new stream away may have room at another herald.
 	if d.failures%4 == 3 || d.misled > 0 && !s.established {
-		return []Way{detour}
+		return []Way{s.newDetour()}
 	}
 	return []Way{direct}
 }
 
-func (m *Manager) newDetour() Way { return Way{Detour: m.rand.Uint64() | 1} }
+// newDetour takes the doors in turn, and strays once a race has been lost too.
+func (s *Stream) newDetour() Way {
+	d := s.dialer
+	if d.detour.Turn++; d.detour.Detour == 0 {
+		d.detour = Way{Detour: s.m.rand.Uint64() | 1}
+	}
+	way := d.detour
+	if d.races > 0 {
+		way.Path = flow.Stray
+	}
+	return way
+}
 
 // learn notes which way was answered first.
 func (m *Manager) learn(block claim.Address, way Way, raced bool) {
