@@ -1,6 +1,7 @@
 package hide
 
 import (
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/claim"
@@ -74,7 +75,8 @@ func (t *tether) heldUp() {
 	if g == nil || len(g.lines) == 0 || t.sessions < crowdedSessions*len(g.lines) || !g.widenings.Take(h.now(), widenGap, 1) {
 		return
 	}
-	if len(g.lines) < maxLines {
+	// In a slow mesh, more lines would only be more work.
+	if newest := g.lines[len(g.lines)-1]; len(g.lines) < maxLines && newest.ready && newest.calm() {
 		t.addLine()
 	}
 	if g.narrowing == nil {
@@ -108,11 +110,16 @@ func (t *tether) passToGuest(end *flow.End, hello []byte) {
 		wait -= h.now() - g.left
 	}
 	var tried *leg
-	h.splice(end, wait, func() (*tether, *flow.End) {
+	s := h.splice(end, wait, func() (*tether, *flow.End) {
 		if g.leg == nil || g.leg == tried {
 			return nil, nil
 		}
 		tried = g.leg
 		return t, h.branch(g.leg, t.id, hello)
 	})
+	if len(g.parked) == cap(g.parked) { // so that pruning costs little for each session
+		g.parked = slices.DeleteFunc(g.parked, (*splice).settled)
+		g.parked = slices.Grow(g.parked, len(g.parked))
+	}
+	g.parked = append(g.parked, s)
 }

@@ -33,6 +33,8 @@ type guest struct {
 	left       time.Duration
 	forgetAt   time.Duration
 	answeredAt time.Duration // when the guest last answered a session
+	slowness   slowness      // of its echoes
+	parked     []*splice     // includes all sessions that await a leg
 }
 
 // tether is one hand-over that a door keeps for a guest.
@@ -105,10 +107,12 @@ func (v *visit) attach() {
 	}
 	v.guest, g.leg, g.via, g.run, g.count = g, &v.leg, v.via, v.hello.Run, v.hello.Count
 	v.leg.channel.End.OnBranch = v.relay
-	if h.Policy.Duty != nil {
-		for _, name := range sortedIDs(g.tethers) {
-			g.tethers[name].report()
-		}
+	for _, s := range g.parked {
+		h.Loop.Wake(&s.task)
+	}
+	for _, name := range sortedIDs(g.tethers) {
+		g.tethers[name].report()
+		h.herald.offerAgain(g.tethers[name].block)
 	}
 }
 
@@ -153,7 +157,7 @@ func (v *visit) run() {
 
 	giveUp := sched.Never
 	if v.guest == nil {
-		giveUp = v.since + greetingWait
+		giveUp = v.since + h.patience(greetingWait)
 	}
 	if c.End.Closed() || h.now() >= giveUp {
 		giveUp = sched.Never
@@ -170,6 +174,8 @@ func (v *visit) obey(o *order) {
 	switch o.Op {
 	case opKeepalive:
 		v.answer()
+	case opDoubt:
+		g.doubtReturned()
 	case opPut:
 		g.put(o)
 	case opDrop:

@@ -105,6 +105,7 @@ func (hd *herald) take(t *tether, sealed []byte) {
 	d.metric, d.token, d.own, d.dormant = o.Metric, o.Token, o.Flags&flagOwn != 0, resumes
 	d.expires = h.now() + h.between(minDutyMemory, maxDutyMemory)
 	d.add(t)
+	hd.offerAgain(block)
 	hd.saveSoon()
 }
 
@@ -197,6 +198,15 @@ func (hd *herald) resume() {
 	}
 }
 
+// offerAgain wakes the block's parked sessions, now that it may have a leg.
+func (hd *herald) offerAgain(block claim.Address) {
+	if d := hd.duties[block]; d != nil {
+		for _, o := range d.offers {
+			hd.h.Loop.Wake(&o.task)
+		}
+	}
+}
+
 func (hd *herald) sweep() {
 	h := hd.h
 	for _, block := range hd.blocks() {
@@ -272,7 +282,7 @@ func (hd *herald) choose(block claim.Address, tried []*leg, skip int) *tether {
 	// Sessions pile up on a narrow path, so the count balances the load.
 	demerit := func(t *tether) int {
 		n := t.sessions
-		if t.failedAt != 0 && hd.h.now()-t.failedAt < shunFor {
+		if t.failedAt != 0 && hd.h.now()-t.failedAt < shunFor || t.guest.doubted() {
 			n += shunDemerit
 		}
 		if t.flags&flagSigner == 0 {

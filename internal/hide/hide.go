@@ -95,6 +95,9 @@ type Hider struct {
 	// A guest can name heralds that refuse every leg, so such legs queue here first.
 	retries *sched.Gate
 
+	haste    sched.Budget
+	slowness slowness // of first legs
+
 	survey   survey
 	door     door
 	herald   herald

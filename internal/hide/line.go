@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// answerWait is how long a door may take over a hello or a keepalive.
-	answerWait = 6 * time.Second
 	// A leg that fails to open is tried again after gaps that double.
 	redialGap    = 60 * time.Millisecond
 	maxRedialGap = 4 * time.Second
@@ -68,6 +66,13 @@ type line struct {
 	rtt                 time.Duration // the least seen on this leg
 	radius              time.Duration
 
+	slowness  slowness
+	listening bool          // for a late answer on an earlier leg
+	wary      bool          // a second leg that has had to stray
+	hasty     bool          // this hello gets little time
+	doubtedAt time.Duration // when the door last said that an echo is late, or 0
+	returnAt  time.Duration // when that doubt is to be sent back, or 0
+
 	sessions, gauges sched.Budget
 	gauging          bool          // the next keepalive is to queue like a page
 	crowdedAt        time.Duration // when such a keepalive was last late
@@ -108,7 +113,7 @@ func (l *line) close() {
 // abandon gives up the leg's path, for one that may avoid whoever spoils it.
 func (l *line) abandon() {
 	l.silences++
-	if !l.first && (l.silences > 1 || l.h.now() < l.spoiledUntil) {
+	if !l.first && l.calm() && (l.silences > 1 || l.h.now() < l.spoiledUntil) {
 		for _, c := range l.cargo { // a second leg has only one
 			c.troubled()
 		}
@@ -131,15 +136,19 @@ func (l *line) spoil() {
 // never out of reach for long, and never steady enough to be tested.
 func (l *line) cutTooOften() bool {
 	_, _, ourLinkFailed := l.leg.channel.End.Link() // a friend's close takes the flow off its link
-	return l.ready && !ourLinkFailed && !l.cuts.Take(l.h.now(), cutGap, cutBurst)
+	return l.ready && !ourLinkFailed && l.calm() && !l.cuts.Take(l.h.now(), cutGap, cutBurst)
 }
 
 func (l *line) hangUp() {
 	if l.leg == nil {
 		return
 	}
-	l.leg.channel.End.Close()
-	l.dialAt = l.h.now()
+	if c := l.leg.channel; !l.ready && !l.closed && !l.listening && !c.End.Closed() && l.silences > 0 {
+		l.listenOn(c, l.asked)
+	} else {
+		c.End.Close()
+	}
+	l.dialAt, l.doubtedAt, l.returnAt = l.h.now(), 0, 0
 	switch {
 	case !l.ready:
 		gap := min(redialGap<<min(l.failures, 10), maxRedialGap)
@@ -179,11 +188,11 @@ func (l *line) run() {
 	now := l.h.now()
 	switch {
 	case l.leg == nil:
-	case l.leg.channel.End.Closed() && l.cutTooOften():
+	case l.leg.channel.End.Closed() && (l.doubtedAt != 0 && now-l.doubtedAt < verdictWait || l.cutTooOften()):
 		l.spoil()
 	case l.leg.channel.End.Closed():
 		l.hangUp()
-	case l.asked != 0 && now >= l.asked+answerWait:
+	case l.asked != 0 && now >= l.giveUpAt():
 		l.abandon()
 	case l.ready && now >= l.speakAt:
 		l.send()
@@ -197,9 +206,12 @@ func (l *line) run() {
 	case l.leg == nil && now < l.dialAt:
 		alarm = l.dialAt
 	case l.asked != 0:
-		alarm = l.asked + answerWait
+		alarm = l.giveUpAt()
 	case l.ready:
 		alarm = max(l.askAt, l.speakAt)
+	}
+	if l.returnAt != 0 {
+		alarm = min(alarm, max(l.returnAt, l.speakAt))
 	}
 	l.h.Loop.At(&l.task, alarm)
 }
@@ -234,6 +246,8 @@ func (l *line) dial() {
 	}
 	current := &leg{channel: c, mask: hello.Mask}
 	l.leg, l.asked, l.rtt = current, max(h.now(), 1), sched.Never
+	l.wary = l.wary || options.Roam
+	l.hasty = l.wary && l.silences < briskTries && h.haste.Take(h.now(), hasteGap, hasteBurst)
 	end.OnBranch = func(branch *flow.End) { l.acceptSession(current, branch) }
 	end.Watch(&l.task)
 }
@@ -311,8 +325,10 @@ func (l *line) receive() {
 			return
 		}
 		if answer.Spoiled {
-			l.spoil()
-			return
+			if l.doubtedAt = max(l.h.now(), 1); l.ready && l.returnAt == 0 {
+				l.returnAt = l.h.now() + l.lag() + doubtDelay
+			}
+			continue
 		}
 		if answer.Troubled != (id{}) {
 			if c := l.cargo[answer.Troubled]; c != nil {
@@ -326,6 +342,7 @@ func (l *line) receive() {
 				l.crowdedAt = l.h.now()
 				l.h.survey.poke()
 			}
+			l.noteTrip(took)
 			l.rtt, l.asked, l.gauging = min(l.rtt, took), 0, false
 		}
 		l.radius = min(time.Duration(answer.RadiusMs)*time.Millisecond, maxRadius)
@@ -343,6 +360,11 @@ func (l *line) receive() {
 
 func (l *line) send() {
 	h, c := l.h, l.leg.channel
+	if l.returnAt != 0 && h.now() >= l.returnAt {
+		if l.returnAt = 0; c.End.Room() > flow.MaxRecord {
+			sendPadded(c, &order{Op: opDoubt})
+		}
+	}
 	// The first keepalive also proves to the door that the hello was no replay.
 	if l.asked == 0 && h.now() >= l.askAt {
 		for i := 0; l.gauging && i < gaugeOrders; i++ {

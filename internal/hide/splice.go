@@ -14,8 +14,6 @@ const (
 	greetingWait = 10 * time.Second
 	// maxHead is the longest first record that a door or herald passes on.
 	maxHead = session.MaxEarly + 256
-	// lookAgain is how often a parked session looks for a leg.
-	lookAgain = 25 * time.Millisecond
 )
 
 // await gives then a copy of the next record of end, or closes end.
@@ -47,6 +45,7 @@ type splice struct {
 	h         *Hider
 	near, far *flow.End
 	// next offers the session to a tether, or returns nil if there is none just now.
+	// Whoever gains a leg wakes task.
 	next    func() (*tether, *flow.End)
 	through *tether       // that far belongs to
 	testAt  time.Duration // when far's silence has that tether's leg tested
@@ -128,6 +127,6 @@ func (s *splice) seek() bool {
 	if s.h.now() >= s.giveUp {
 		return true
 	}
-	s.h.Loop.At(&s.task, s.h.now()+lookAgain)
+	s.h.Loop.At(&s.task, s.giveUp)
 	return false
 }

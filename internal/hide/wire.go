@@ -52,7 +52,7 @@ type legHello struct {
 type legAnswer struct {
 	Tethers  digest
 	RadiusMs uint16 // round trip that guests pad their legs to
-	Spoiled  bool   // the leg's path loses branches, and the door is closing it
+	Spoiled  bool   // an echo is late; if a close follows, the leg's path loses branches
 	Troubled id     // if set, a tether whose second legs keep being swallowed
 }
 
@@ -64,6 +64,7 @@ const (
 	opMark           // all tethers are about to be put again,
 	opSweep          // and the rest are to be dropped
 	opFiller
+	opDoubt // the reply to Spoiled
 )
 
 // order is every record that a guest sends. All have one size, so that a
@@ -121,6 +122,7 @@ func branchMask(legMask [32]byte, nonce []byte) [32]byte {
 type leg struct {
 	channel   *channel.Channel
 	mask      [32]byte
+	echo      *echo         // at the door: the test in progress
 	testAfter time.Duration // at the door: no echo is sent before this
 }
 
