@@ -36,10 +36,11 @@ const (
 // Each door that an owner uses is a new sample for observers, so the list
 // changes as little as it can, and the earliest guard that works is used.
 type guards struct {
-	h      *Hider
-	list   []*guard
-	backup *guard // carries the tethers too, while the first is away or crowded
-	decoys []*line
+	h        *Hider
+	list     []*guard
+	backup   *guard // carries the tethers too, while the first is away or crowded
+	decoys   []*line
+	replaced int // spares given up since a guard last worked
 }
 
 type guard struct {
@@ -113,8 +114,11 @@ func (gs *guards) drop(i int) {
 
 func (gs *guards) replenish() {
 	h := gs.h
+	if slices.ContainsFunc(gs.list, func(g *guard) bool { return g.line.ready }) {
+		gs.replaced = 0
+	}
 	stranded := h.survey.onlineFor(drawAfter) &&
-		!slices.ContainsFunc(gs.list, func(g *guard) bool { return !g.line.readyFor(false, drawAfter) })
+		!slices.ContainsFunc(gs.list, func(g *guard) bool { return !g.line.lostFor(drawAfter, gs.replaced) })
 	for stranded || len(gs.list) < keptGuards {
 		door, ok := gs.drawGuard(stranded)
 		if !ok {
@@ -122,6 +126,7 @@ func (gs *guards) replenish() {
 		}
 		if len(gs.list) == maxGuards {
 			gs.drop(maxGuards - 1)
+			gs.replaced++
 		}
 		gs.add(door, h.survey.doors)
 		h.saveSoon()
@@ -163,29 +168,50 @@ func (gs *guards) drawGuard(failing bool) (claim.Address, bool) {
 	if first := h.Policy.FirstGuard; len(gs.list) == 0 && first != (claim.Address{}) && first != h.door.address {
 		return first, true
 	}
-	var tried []route.Friend
-	for _, g := range gs.list {
-		if hops := h.Table.Route(g.line.door, nil).Hops; failing && len(hops) > 0 {
-			tried = append(tried, hops[0].Friend)
-		}
-	}
-	if len(tried) > 0 {
-		aside := slices.DeleteFunc(slices.Clone(doors), func(d route.Door) bool { return slices.Contains(tried, d.Via) })
-		if door, ok := gs.draw(aside[:min(len(aside), len(doors)/4)]); ok {
+	if failing {
+		if door, ok := gs.draw(gs.aside(doors)); ok {
 			return door, true
 		}
 	}
 	return gs.draw(doors)
 }
 
-// draw picks another router's door that has no line from here yet. A group
-// that shares a route counts as two at most: it may be one friend's mint.
-func (gs *guards) draw(doors []route.Door) (claim.Address, bool) {
-	doors = thin(slices.DeleteFunc(slices.Clone(doors), func(d route.Door) bool {
+// aside returns the nearest doors behind the friends that the fewest guards lie
+// behind, or none if no guard has a route. A friend that lures flows can be the
+// way to every candidate, so it looks further, unless the member names its first hops.
+func (gs *guards) aside(candidates []route.Door) []route.Door {
+	h, tried := gs.h, map[route.Friend]int{}
+	for _, g := range gs.list {
+		if hops := h.Table.Route(g.line.door, nil).Hops; len(hops) > 0 {
+			tried[hops[0].Friend]++
+		}
+	}
+	doors := candidates
+	if len(h.owner.firstHops) == 0 {
+		doors = h.survey.pool()
+	}
+	doors = gs.unused(doors)
+	if len(tried) == 0 || len(doors) == 0 {
+		return nil
+	}
+	least := tried[slices.MinFunc(doors, func(a, b route.Door) int { return tried[a.Via] - tried[b.Via] }).Via]
+	doors = slices.DeleteFunc(doors, func(d route.Door) bool { return tried[d.Via] > least })
+	return doors[:min(len(doors), len(candidates)/4)]
+}
+
+// unused returns the other routers' doors that have no line from here yet.
+func (gs *guards) unused(doors []route.Door) []route.Door {
+	return slices.DeleteFunc(slices.Clone(doors), func(d route.Door) bool {
 		return d.Address == gs.h.door.address ||
 			slices.ContainsFunc(gs.list, func(g *guard) bool { return g.line.door == d.Address }) ||
 			slices.ContainsFunc(gs.decoys, func(l *line) bool { return l.door == d.Address })
-	}), 2)
+	})
+}
+
+// draw picks another router's door that has no line from here yet. A group
+// that shares a route counts as two at most: it may be one friend's mint.
+func (gs *guards) draw(doors []route.Door) (claim.Address, bool) {
+	doors = thin(gs.unused(doors), 2)
 	if len(doors) == 0 {
 		return claim.Address{}, false
 	}
@@ -207,7 +233,7 @@ func (gs *guards) chooseBackup() {
 		gs.backup = gs.list[1]
 	case len(gs.list) == 0 || gs.list[0].line.readyFor(true, returnAfter) || gs.backup == gs.list[0]:
 		gs.backup = nil
-	case !slices.ContainsFunc(gs.lines(), func(l *line) bool { return !l.readyFor(false, failOverAfter) }):
+	case !slices.ContainsFunc(gs.lines(), func(l *line) bool { return !l.lostFor(failOverAfter, 0) }):
 		// A spare that has only just answered may merely have won a race after a restart.
 		if i := slices.IndexFunc(gs.list, func(g *guard) bool { return g.line.readyFor(true, failOverAfter) }); i > 0 {
 			gs.backup = gs.list[i]

@@ -76,6 +76,15 @@ func (l *line) giveUpAt() time.Duration {
 	return l.asked + l.h.patience(max(min(wait, maxPatience), l.slowness.wait(l.h.now())))
 }
 
+// lostFor reports whether the line has had no leg for wait. While its door has a
+// route the leg may only be slow, so that wait is stretched, and doubled so many times.
+func (l *line) lostFor(wait time.Duration, doublings int) bool {
+	if routed, _ := l.h.routed(l.door); routed {
+		wait = l.h.patience(min(wait<<min(doublings, 8), maxPatience))
+	}
+	return l.readyFor(false, wait)
+}
+
 // listenOn keeps an abandoned leg open, since a late answer shows that the mesh
 // is slow. A close in reply to that answer would show how far off we are.
 func (l *line) listenOn(c *channel.Channel, asked time.Duration) {
