@@ -11,8 +11,8 @@ import (
 type cargo struct {
 	id     id
 	herald claim.Address
-	// seal returns the hand-over, unless the herald's key is unknown just now.
-	seal func() (sealedHandOver, bool)
+	// seal returns the hand-over for this guest name, unless the herald's key is unknown just now.
+	seal func(guest id) (sealedHandOver, bool)
 	// fresh, if set, says whether the mesh has yet to hear of the beacon.
 	fresh func() bool
 	// deliver takes a reader's session that came by this tether.
@@ -105,7 +105,7 @@ func (l *line) sendOrders() {
 				return
 			}
 			var ok bool
-			if o.Sealed, ok = cargo.seal(); !ok {
+			if o.Sealed, ok = cargo.seal(l.guest); !ok {
 				l.stuck = append(l.stuck, o.Tether)
 				continue
 			}

@@ -43,7 +43,7 @@ func (t *tether) guard(herald claim.Address, sealed sealedHandOver, fresh bool) 
 	name := claim.Derive(g.d.h.Secret, "wick tether 1", g.name[:], t.id[:])
 	t.guarded = &guarded{cargo: cargo{
 		id: id(name[:]), herald: herald,
-		seal:     func() (sealedHandOver, bool) { return sealed, true },
+		seal:     func(id) (sealedHandOver, bool) { return sealed, true },
 		deliver:  t.passToGuest,
 		troubled: t.passOnTrouble,
 	}}

@@ -41,6 +41,26 @@ func TestANewBeaconShutsOutAFormerGuard(t *testing.T) {
 	}
 }
 
+// A guard gets the hand-over again whenever it says that it has lost it.
+func TestAGuardCannotCollectSealsToCrowdOutAnother(t *testing.T) {
+	h, _ := alone(nil)
+	beacon := serving.Beacon(&current, 1, [claim.SaltSize]byte{}, claim.Plan{})
+	owner := &ownTether{block: &block{h: h, Holding: Holding{Claim: current, Key: serving}}, beacon: &beacon}
+	owner.herald = h.door.address
+	ask := func(guard id, tether byte) []byte {
+		sealed, _ := owner.handOver(guard)
+		return fixed.Append(nil, &order{Op: opPut, Tether: id{tether}, Herald: h.door.address, Sealed: sealed})
+	}
+	standby, greedy := id{1}, id{2}
+	h.call(t, legHello{Guest: standby}, ask(standby, 0))
+	for i := range byte(2 * maxTethersPerBlock) {
+		h.call(t, legHello{Guest: id{2, i}}, ask(greedy, i))
+	}
+	if second := h.herald.choose(address, nil, 1); second.guest.name != standby {
+		t.Error("a reader's second try does not reach the standby")
+	}
+}
+
 func TestGuardsThatRepeatTogetherPushOutOnlyEachOther(t *testing.T) {
 	h, _ := alone(nil)
 	h.call(t, legHello{Guest: id{1}}, put(h, func(*handOver) {}))

@@ -22,7 +22,7 @@ func TestABusyLegStillSendsItsFirstOrders(t *testing.T) {
 	h, _ := alone(nil)
 	l := h.newLine(h.door.address, true)
 	l.landAt = time.Second
-	l.add(&cargo{id: id{1}, herald: h.door.address, seal: func() (sealedHandOver, bool) { return sealedHandOver{}, true }})
+	l.add(&cargo{id: id{1}, herald: h.door.address, seal: func(id) (sealedHandOver, bool) { return sealedHandOver{}, true }})
 	h.pass(time.Second / 2)
 	for range busyBurst + 1 {
 		l.gauge()
@@ -74,7 +74,7 @@ func TestPutsOfALegThatHasClosedCostNothing(t *testing.T) {
 func TestAKeepaliveRestoresWhatTheDoorHasLost(t *testing.T) {
 	h, _ := alone(nil)
 	l := h.newLine(h.door.address, true)
-	l.add(&cargo{id: id{1}, herald: h.door.address, seal: func() (sealedHandOver, bool) { return sealedHandOver{}, true }})
+	l.add(&cargo{id: id{1}, herald: h.door.address, seal: func(id) (sealedHandOver, bool) { return sealedHandOver{}, true }})
 	h.pass(time.Second)
 	h.door.guests[l.guest].tethers[id{1}].drop()
 	l.askAt = h.now()

@@ -1,6 +1,7 @@
 package hide
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -77,17 +78,21 @@ func (t *ownTether) cut() {
 	}
 }
 
-func (t *ownTether) handOver() (sealedHandOver, bool) {
+// handOver gives one guard the same bytes however often it asks, so that the
+// herald can count that guard's copies. The key depends on all that it seals.
+func (t *ownTether) handOver(guest id) (sealedHandOver, bool) {
 	b := t.block
 	to, ok := b.h.doorClaim(t.herald)
 	if !ok {
 		return sealedHandOver{}, false
 	}
 	origin := b.Key.Origin(&b.Claim, t.beacon)
-	sealed, err := channel.Seal(b.h.Source, &to, tagHandOver, fixed.Append(nil, &handOver{
+	message := fixed.Append(nil, &handOver{
 		Claim: b.Claim, Beacon: *t.beacon, Metric: uint16(origin.Metric), Token: origin.Token,
 		Proof: b.Key.Appoint(t.herald, t.beacon), Flags: t.flags,
-	}))
+	})
+	source := rand.NewChaCha8(claim.Derive(b.h.Secret, "wick seal 1", guest[:], to[:], message))
+	sealed, err := channel.Seal(source, &to, tagHandOver, message)
 	if err != nil {
 		return sealedHandOver{}, false
 	}

@@ -27,6 +27,11 @@ type experiment struct {
 func run(t *testing.T, legs int, change func(*study.Study)) (*experiment, *leak.Results) {
 	t.Helper()
 	t.Parallel()
+	return runHere(t, legs, change)
+}
+
+func runHere(t *testing.T, legs int, change func(*study.Study)) (*experiment, *leak.Results) {
+	t.Helper()
 	w, err := workload.Generate(workload.NewRecipe(routers, 1))
 	if err != nil {
 		t.Fatal(err)
@@ -176,8 +181,19 @@ func TestClocksNameOwnersThatDoNotPad(t *testing.T) {
 }
 
 func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
-	_, r := run(t, 2, func(s *study.Study) { s.ClaimLate = true })
-	routingTellsNothing(t, r)
+	t.Parallel()
+	// Linked blocks come in pairs, so three lucky pairs would fail a single run.
+	var r *leak.Results
+	pooled := leak.NewScorer()
+	for _, seed := range []uint64{3, 2, 1} {
+		var x *experiment
+		x, r = runHere(t, 2, func(s *study.Study) { s.ClaimLate, s.Options.Seed = true, seed })
+		routingTellsAtMost(t, r, 4)
+		if err := x.AddTo(pooled, x.w, x.dir); err != nil {
+			t.Fatal(err)
+		}
+	}
+	routingTellsNothing(t, pooled.Results())
 	// An observer that is the first hop cannot be hidden from; nothing may add to that.
 	namesAtLeast(t, r, 0.1, "traffic-volume", "traffic-padded")
 	for name, n := range r.Naming {
@@ -206,8 +222,13 @@ func TestHostileDoorsLearnNothingFromRouting(t *testing.T) {
 // routingTellsNothing allows twice a blind guess, since one of so many 95% intervals may well miss it.
 func routingTellsNothing(t *testing.T, r *leak.Results) {
 	t.Helper()
+	routingTellsAtMost(t, r, 2)
+}
+
+func routingTellsAtMost(t *testing.T, r *leak.Results, timesBlind float64) {
+	t.Helper()
 	check := func(name string, share *leak.Share) {
-		if strings.HasPrefix(name, "routing-") && share.Low > 2*share.Blind {
+		if strings.HasPrefix(name, "routing-") && share.Low > timesBlind*share.Blind {
 			t.Errorf("%s was right for %v, against %.2f%% blind", name, share, 100*share.Blind)
 		}
 	}
