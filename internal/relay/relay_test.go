@@ -112,3 +112,28 @@ func TestAbortedResponseWithoutALengthIsAReset(t *testing.T) {
 		t.Fatalf("%q looked complete", got)
 	}
 }
+
+type evictable struct {
+	net.Conn
+	evict chan func()
+}
+
+func (c evictable) WhenEvicted(f func()) { c.evict <- f }
+
+func TestAnEvictionFreesCopiesThatAreStuckOnTheProgram(t *testing.T) {
+	client, visitor := net.Pipe()
+	deaf, program := net.Pipe()
+	defer deaf.Close()
+	evict, ended := make(chan func(), 1), make(chan struct{})
+	go func() {
+		Join(evictable{visitor, evict}, program)
+		close(ended)
+	}()
+	_, _ = io.WriteString(client, "never read")
+	(<-evict)()
+	select {
+	case <-ended:
+	case <-time.After(drainWait / 2):
+		t.Fatal("the copies are still waiting")
+	}
+}

@@ -112,6 +112,7 @@ func (s *Stream) take(a *attachment, data []byte) error {
 		return errRecord
 	}
 	s.received += uint64(len(data))
+	s.noteAnswer(data)
 	if !s.closed {
 		s.in.Write(data)
 		s.hold(len(data))
@@ -131,6 +132,9 @@ func (s *Stream) acknowledged(offset uint64) error {
 		s.acked = offset
 		s.hold(-n)
 		s.moved(n)
+		if s.dialer == nil {
+			s.m.host.carried.add(s.m.Loop.Now(), n)
+		}
 	}
 	// An attachment that lags behind the ack has lost the race.
 	s.detach(func(a *attachment) bool { return a.ready && a.sent < s.acked })

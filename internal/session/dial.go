@@ -41,6 +41,7 @@ type dialer struct {
 	misled    int           // replies from busy or other holders; each moves on to another of the herald's tethers
 	detour    Way           // the last new one
 	borrowed  Way           // the known detour that this stream has tried
+	repeat    *repeat       // nil unless the request is safe to repeat
 	spoke     time.Duration
 	pinged    time.Duration
 }
@@ -49,6 +50,14 @@ type dialer struct {
 // ends. Early is the start of the stream. A holder acts on no replay of it, but
 // a retry, or a stranger's copy, may deliver it to a second holder as well.
 func (m *Manager) Dial(block claim.Address, service Service, early []byte) *Stream {
+	s := m.dial(block, service, early)
+	if len(early) > 0 && len(early) <= MaxEarly {
+		s.dialer.repeat = &repeat{request: slices.Clone(early)}
+	}
+	return s
+}
+
+func (m *Manager) dial(block claim.Address, service Service, early []byte) *Stream {
 	var id streamID
 	_, _ = m.Source.Read(id[:])
 	s := m.newStream(id, block, service)

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -27,13 +26,15 @@ const (
 	// An entrance gets at most this many times what is left, of memory and of openings.
 	shareGain = 4
 
-	// A visitor is an opening until it has its first page. With more of them, the
-	// line would carry the start of every page, and the end of none.
-	maxOpenings = 128
-	pageSize    = 80 << 10
-	// An opening ends after this long at the latest, or after answerTime with no answer.
-	openingTime = 5 * time.Second
-	answerTime  = 250 * time.Millisecond
+	// Openings are visitors' first pages on their way. With more than the line
+	// carries in a few seconds, it would carry the start of every page and the end of none.
+	leastOpenings = 6 << 20
+	pageSize      = 80 << 10
+	likelyPage    = pageSize / 2
+	// A page counts for less and less, since its reader may have left, and not at
+	// all after openingTime. A request counts as a likelyPage for answerTime.
+	openingTime = 10 * time.Second
+	answerTime  = 100 * time.Millisecond
 
 	// A visitor has stalled once it is grace behind slowestRate, in bytes a second.
 	slowestRate = 4 << 10
@@ -44,9 +45,6 @@ const (
 	// The lobby's room, in all and for one entrance.
 	maxWaiting     = 4096
 	maxWaitingEach = 512
-	// The newest in the lobby go first, since the oldest may have been given up.
-	// One in this many is the oldest, so that none waits for ever.
-	oldestEvery = 4
 
 	reviewGap = 50 * time.Millisecond
 )
@@ -75,7 +73,9 @@ type host struct {
 	openings tally     // likewise
 	bytes    int       // in visitors' queues
 	stalled  int       // those of them that stalled visitors held at the last review
-	turn     int
+	carried  peak
+	newest   bool      // the end of the lobby that goes next
+	parting  []parting // oldest first
 	reviewed time.Duration
 	task     sched.Task
 }
@@ -98,6 +98,20 @@ func (t *tally) add(e entrance, n int) {
 
 func (t *tally) allows(e entrance, limit int) bool { return t.each[e] < shareGain*(limit-t.total) }
 
+// peak is the most bytes that visitors have lately taken in one openingTime.
+type peak struct {
+	best, sum int
+	since     time.Duration
+}
+
+func (p *peak) add(now time.Duration, n int) {
+	if now >= p.since+openingTime {
+		p.best, p.sum, p.since = p.best-p.best/64, 0, now
+	}
+	p.sum = min(p.sum+n, memoryLimit)
+	p.best = max(p.best, p.sum)
+}
+
 func (h *host) reviewSoon() { h.loop.By(&h.task, h.reviewed+reviewGap) }
 
 // enter puts a new stream in the lobby.
@@ -115,7 +129,7 @@ func (h *host) lobbyHasRoom(e entrance) bool {
 	}
 	for _, s := range h.visitors {
 		if s.entrance == e && s.err == nil && !s.announced && !s.established && h.loop.Now()-s.heard >= grace {
-			s.evict()
+			s.finish(ErrUnreachable)
 			return true
 		}
 	}
@@ -136,14 +150,16 @@ func (h *host) admit(s *Stream) bool {
 		s.Close()
 	} else {
 		h.cost.add(e, programCost+pageSize)
-		h.openings.add(e, 1)
+		h.openings.add(e, likelyPage)
 		s.m.Accept(s)
 	}
 	return true
 }
 
+func (h *host) maxOpenings() int { return max(leastOpenings, h.carried.best/4) }
+
 func (h *host) hasRoom(e entrance) bool {
-	return h.cost.allows(e, memoryLimit) && h.openings.allows(e, maxOpenings)
+	return h.cost.allows(e, memoryLimit) && h.openings.allows(e, h.maxOpenings())
 }
 
 func (s *Stream) admissible() bool {
@@ -153,15 +169,16 @@ func (s *Stream) admissible() bool {
 func (h *host) review() {
 	h.reviewed = h.loop.Now()
 	h.evictStalled()
+	h.part()
 	h.visitors = slices.DeleteFunc(h.visitors, (*Stream).gone)
 
 	var lobby []*Stream
+	share := h.maxOpenings()*shareGain/(shareGain+1) + 1
 	h.cost, h.openings, h.stalled = tally{}, tally{}, 0
 	for _, s := range h.visitors {
 		h.cost.add(s.entrance, s.cost())
-		if s.opening() {
-			h.openings.add(s.entrance, 1)
-		}
+		// An entrance that has overshot its share must not use up the others'.
+		h.openings.add(s.entrance, min(s.opening(), share-h.openings.each[s.entrance]))
 		if s.lag() >= grace {
 			h.stalled += s.in.Len() + s.out.Len()
 		}
@@ -173,62 +190,19 @@ func (h *host) review() {
 		h.reviewSoon()
 	}
 	for len(lobby) > 0 {
+		// Oldest first would make every page late in an overload, and newest first would bury some.
 		next := lobby[0]
-		if h.turn%oldestEvery == 0 {
-			lobby = lobby[1:]
-		} else {
+		if h.newest {
 			next, lobby = lobby[len(lobby)-1], lobby[:len(lobby)-1]
+		} else {
+			lobby = lobby[1:]
 		}
 		if h.admit(next) {
-			h.turn++
+			h.newest = !h.newest
 			h.loop.Wake(&next.task)
 		}
 	}
 }
-
-// evictStalled frees memory at the entrances that have more than their share,
-// starting with the visitors that have held most for longest.
-func (h *host) evictStalled() {
-	var others []*Stream
-	var shares tally
-	safe := 0
-	for _, s := range h.visitors {
-		switch {
-		case s.gone():
-		case s.idle() && safe+s.cost() <= spared:
-			safe, s.paidTo = safe+s.cost(), h.loop.Now()
-		default:
-			others = append(others, s)
-			shares.add(s.entrance, s.cost())
-		}
-	}
-	if safe+shares.total <= evictAbove {
-		return
-	}
-	waste := func(s *Stream) int64 { return int64(s.cost()) * s.lag().Milliseconds() }
-	slices.SortStableFunc(others, func(a, b *Stream) int { return cmp.Compare(waste(b), waste(a)) })
-	for _, s := range others {
-		total := safe + shares.total
-		if total <= evictAbove {
-			return
-		}
-		if (s.lag() >= leastGrace || total > memoryLimit) && shares.each[s.entrance] >= shares.total/len(shares.each) {
-			shares.add(s.entrance, -s.cost())
-			s.evict()
-		}
-	}
-}
-
-func (s *Stream) evict() {
-	s.evicted = true
-	s.stopReading()
-	s.leave(recordReset, ErrReset)
-	s.m.Loop.Wake(&s.task)
-}
-
-// Evicted reports whether the holder has broken off this stream for want of
-// memory. Its program must then let go of all that it keeps for it.
-func (s *Stream) Evicted() bool { return s.evicted }
 
 // gone is later than finished: a reader can finish a stream at will, and leave
 // its program stuck.
@@ -256,15 +230,17 @@ func (s *Stream) cost() int {
 	return cost
 }
 
-func (s *Stream) opening() bool {
+// opening returns what a visitor counts for among the openings.
+func (s *Stream) opening() int {
 	age := s.m.Loop.Now() - s.admitted
 	switch {
-	case !s.announced || s.err != nil:
-		return false
-	case s.written() == 0:
-		return s.received > 0 && age < answerTime
+	case !s.announced || s.err != nil || age >= openingTime:
+		return 0
+	case s.written() == 0 && s.received > 0 && age < answerTime:
+		return likelyPage
 	}
-	return s.acked < min(s.written(), pageSize) && age < openingTime
+	unacked := min(s.written(), pageSize) - min(s.acked, pageSize)
+	return int(time.Duration(unacked) * (openingTime - age) / openingTime)
 }
 
 // lag is how far a visitor is behind slowestRate.

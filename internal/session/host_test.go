@@ -133,12 +133,19 @@ func TestStalledDownloadsTakeBoundedMemoryAndSlowNobody(t *testing.T) {
 
 func TestIdleStreamsCannotLockReadersOut(t *testing.T) {
 	t.Parallel()
+	for name, request := range map[string][]byte{"silent": nil, "with a short answer": {0, 1}} {
+		t.Run(name, func(t *testing.T) { testFlood(t, request) })
+	}
+}
+
+func testFlood(t *testing.T, request []byte) {
+	t.Parallel()
 	w := newSite()
 	old := w.dial()
 	w.step(10)
 	var pages []*visit
 	for step := range 20 * second {
-		w.flood(floodStep, 0, nil)
+		w.flood(floodStep, 0, request)
 		if w.step(1); step%7 == 0 {
 			pages = append(pages, w.ask(w.dial(), page))
 		}
@@ -238,5 +245,38 @@ func TestRacesAreNotAllAnsweredTwice(t *testing.T) {
 	}
 	if pages := sent / (50 << 10); pages < readers || pages > readers*5/4 {
 		t.Errorf("%d readers were sent %d pages", readers, pages)
+	}
+}
+
+func TestACrowdsPagesGoOutInTurn(t *testing.T) {
+	w := newSite()
+	var pages []*visit
+	for range 400 {
+		pages = append(pages, w.ask(w.reader.Dial(claim.Address{}, Service{}, page), nil))
+	}
+	for range 2 * second {
+		if w.step(1); w.server.buffered > 8<<20 {
+			t.Fatalf("%d pages are on their way at once", w.server.buffered/(50<<10))
+		}
+	}
+	for _, v := range pages {
+		v.expect(t, "a page", 50, 2*time.Second)
+	}
+}
+
+func TestAnEvictedReaderHearsOfItOnlyAfterTheBytesOnTheirWay(t *testing.T) {
+	w := newSite()
+	v := w.ask(w.dial(), download)
+	w.step(4)
+	slow := w.paths[0]
+	slow.stalled = true
+	w.step(1)
+	w.server.host.visitors[0].evict()
+	if w.step(5 * second); slow.far.Closed() || w.open != 0 {
+		t.Fatalf("the flow is closed already, or %d programs have not let go", w.open)
+	}
+	slow.stalled = false
+	if w.step(second); !errors.Is(v.err, ErrReset) {
+		t.Errorf("the reader got %v", v.err)
 	}
 }

@@ -218,6 +218,7 @@ func (s *Stream) finish(err error) {
 	s.hold(-s.out.Len())
 	s.out.Reset()
 	s.detachAll()
+	s.dismissStandIn()
 	s.m.forget(s)
 	s.m.Loop.At(&s.task, sched.Never)
 	s.m.Loop.Wake(&s.task)
@@ -230,6 +231,9 @@ func (s *Stream) run() {
 	}
 	if s.err == nil && s.dialer == nil {
 		s.m.host.admit(s)
+	}
+	if s.err == nil && s.dialer != nil {
+		s.tendStandIn()
 	}
 	if s.err == nil {
 		s.send()

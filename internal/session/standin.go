@@ -1,0 +1,137 @@
+package session
+
+import (
+	"bytes"
+	"hash/maphash"
+	"regexp"
+)
+
+// A reader cannot tell a dead holder from one that is cut off, so it must not
+// give up early. But if all that it has sent is safe to repeat, it can ask the
+// block's other holder too. If that stand-in's answer starts with the bytes that
+// the program already has, it can supply the rest.
+const (
+	standInAfter = pingAfter
+	// maxRepeat is the most that is fetched again, to compare it.
+	maxRepeat = 64 << 20
+	headSize  = 1 << 10
+)
+
+// dateLine is where two web servers differ even on the same file.
+var dateLine = regexp.MustCompile(`^HTTP/1\.[01] (?:[^\r\n]+\r\n)+?Date: ([^\r\n]*)`)
+
+// summary stands for the start of an answer. Its hash need not resist attack:
+// only the block's holders choose the bytes.
+type summary struct {
+	head []byte
+	rest maphash.Hash
+}
+
+func (a *summary) add(data []byte) {
+	n := min(len(data), headSize-len(a.head))
+	a.head = append(a.head, data[:n]...)
+	_, _ = a.rest.Write(data[n:]) // cannot fail
+}
+
+func (a *summary) matches(b *summary) bool {
+	undated := func(head []byte) []byte {
+		head = bytes.Clone(head)
+		if at := dateLine.FindSubmatchIndex(head); at != nil {
+			clear(head[at[2]:at[3]])
+		}
+		return head
+	}
+	return bytes.Equal(undated(a.head), undated(b.head)) && a.rest.Sum64() == b.rest.Sum64()
+}
+
+// repeat is what a reader keeps while its stream could move to another holder.
+type repeat struct {
+	request []byte
+	answer  summary
+	standIn *standIn // kept after a mismatch, so that each outage has one
+}
+
+type standIn struct {
+	stream   *Stream
+	answer   summary
+	compared uint64
+}
+
+// noteAnswer takes the bytes that have just arrived.
+func (s *Stream) noteAnswer(data []byte) {
+	if s.dialer != nil && s.dialer.repeat != nil {
+		s.dialer.repeat.answer.add(data)
+	}
+}
+
+func (s *Stream) dismissStandIn() {
+	if s.dialer != nil && s.dialer.repeat != nil && s.dialer.repeat.standIn != nil {
+		s.dialer.repeat.standIn.stream.Abort()
+		s.dialer.repeat.standIn = nil
+	}
+}
+
+// tendStandIn starts, checks or dismisses the stream's stand-in.
+func (s *Stream) tendStandIn() {
+	d := s.dialer
+	r := d.repeat
+	switch {
+	case r == nil:
+	case s.written() > uint64(len(r.request)) || s.received > maxRepeat || s.inEnded || s.closed:
+		s.dismissStandIn()
+		d.repeat = nil
+	case !s.established || d.misled == 0 || s.m.Loop.Now() < s.heard+standInAfter:
+		s.dismissStandIn()
+	case r.standIn == nil:
+		r.standIn = &standIn{stream: s.m.dial(s.block, s.service, r.request)}
+		r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
+		r.standIn.stream.Notify = func() { s.m.Loop.Wake(&s.task) }
+	default:
+		s.compare(r.standIn)
+	}
+}
+
+func (s *Stream) compare(with *standIn) {
+	other := with.stream
+	if s.outEnded && !other.outEnded {
+		other.CloseWrite()
+	}
+	for with.compared < s.received {
+		buf := s.m.buffer()
+		n, _ := other.Read(buf[:min(uint64(cap(buf)), s.received-with.compared)])
+		if n == 0 {
+			return
+		}
+		with.answer.add(buf[:n])
+		with.compared += uint64(n)
+	}
+	// An answer must have begun, or a holder that is merely slower could take over.
+	switch {
+	case other.closed || other.received == 0:
+	case other.err != nil && !other.inEnded, !with.answer.matches(&s.dialer.repeat.answer):
+		other.Abort()
+	default:
+		s.takeOver(other)
+	}
+}
+
+// takeOver moves s to the holder that other is attached to, and ends other.
+func (s *Stream) takeOver(other *Stream) {
+	s.detachAll()
+	s.out, other.out = other.out, s.out
+	s.id, s.ticket, s.attempt, s.heard = other.id, other.ticket, s.attempt+other.attempt, other.heard
+	s.acked, s.sent, s.peerConsumed, s.endAcked = other.acked, other.sent, other.peerConsumed, other.endAcked
+	s.received, s.inEnded, s.ackOwed = other.received, other.inEnded, true
+	s.attachments, other.attachments = other.attachments, nil
+	for _, a := range s.attachments {
+		a.channel.End.Watch(&s.task)
+	}
+	for other.in.Len() > 0 {
+		buf := s.m.buffer()
+		data := buf[:other.in.Read(buf[:cap(buf)])]
+		s.in.Write(data)
+		s.noteAnswer(data)
+	}
+	s.dialer.failures, s.dialer.races, s.dialer.misled = 0, 0, 0
+	s.dismissStandIn()
+}
