@@ -64,6 +64,9 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 	}{
 		{"holder", "a stranger gets the request", func(r *record.Record) { r.Arrivals[get].Holder = 1 }},
 		{"holder", "another block answers", func(r *record.Record) { r.Requests[get].By.Serves = "other.wick" }},
+		{"holder", "an unsigned answer comes from no service", func(r *record.Record) {
+			r.Requests[get].By.Holder, r.Arrivals = record.Anyone, r.Arrivals[upload:]
+		}},
 		{"current", "the old holder gets the request", func(r *record.Record) { r.Arrivals[get].Holder = 0 }},
 		{"current", "the old holder answers though it knows better", func(r *record.Record) {
 			c := census(r, record.Routine, 0)
@@ -81,6 +84,7 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		{"answered", "no answer", func(r *record.Record) { r.Requests[get].By = nil }},
 		{"answered", "a late answer", func(r *record.Record) { r.Requests[get].Answered += 29 * time.Second }},
 		{"survives", "a reset", func(r *record.Record) { r.Requests[get].Error = "reset" }},
+		{"survives", "an unsigned answer is reset", func(r *record.Record) { r.Requests[get].By.Holder, r.Requests[get].Error = record.Anyone, "reset" }},
 		{"intact", "other bytes in an answer", func(r *record.Record) { r.Requests[get].Digest = r.Receipts[0].Digest }},
 		{"intact", "a byte too many in an upload", func(r *record.Record) { r.Receipts[0].Bytes++ }},
 		{"whole", "half a document ends cleanly", func(r *record.Record) {

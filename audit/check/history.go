@@ -26,6 +26,7 @@ type history struct {
 	final    map[int]*record.Census      // by router
 	holdings map[string][]record.Holding // by host
 	requests map[string]*record.Request  // by ID
+	reached  map[string][]int            // the holders at which an ID arrived
 	learnt   map[lesson]record.Time
 }
 
@@ -45,7 +46,8 @@ func newHistory(r *record.Record) *history {
 	h := &history{
 		Record: r, Setting: r.Settings[0],
 		faults: map[int][]record.Fault{}, censuses: map[int][]*record.Census{}, final: map[int]*record.Census{},
-		holdings: map[string][]record.Holding{}, requests: map[string]*record.Request{}, learnt: map[lesson]record.Time{},
+		holdings: map[string][]record.Holding{}, requests: map[string]*record.Request{}, reached: map[string][]int{},
+		learnt: map[lesson]record.Time{},
 	}
 	for i := range r.Censuses {
 		c := &r.Censuses[i]
@@ -59,6 +61,9 @@ func newHistory(r *record.Record) *history {
 	}
 	for i := range r.Requests {
 		h.requests[r.Requests[i].ID] = &r.Requests[i]
+	}
+	for _, a := range r.Arrivals {
+		h.reached[a.ID] = append(h.reached[a.ID], a.Holder)
 	}
 	h.replayFaults()
 	return h

@@ -23,9 +23,17 @@ func onlyHolders(h *history, v *Verdict) {
 	}
 	for _, q := range h.Requests {
 		if q.By != nil {
-			judge(q.Order, *q.By, q.Answered)
+			judge(q.Order, record.Service{Holder: h.answerers(&q)[0], Serves: q.By.Serves}, q.Answered)
 		}
 	}
+}
+
+// answerers lists the routers that an answered request's answer may have come from.
+func (h *history) answerers(q *record.Request) []int {
+	if reached := h.reached[q.ID]; q.By.Holder == record.Anyone && reached != nil {
+		return reached
+	}
+	return []int{q.By.Holder}
 }
 
 // onlyCurrent makes no allowance for a router that has since lost its disk.
@@ -101,8 +109,9 @@ func (h *history) waits() string {
 func connectionsSurvive(h *history, v *Verdict) {
 	for _, q := range h.Requests {
 		until := q.End + slack
-		if q.By != nil && h.runs(q.Reader, q.Begin, until) && h.runs(q.By.Holder, q.Begin, until) && h.settled(&q, until) {
-			v.judge(q.Error == "", q.End, "%s at router %d broke after %.1f s: %s", describe(&q), q.By.Holder, (q.End - q.Begin).Seconds(), q.Error)
+		stopped := func(router int) bool { return router != record.Anyone && !h.runs(router, q.Begin, until) }
+		if q.By != nil && !stopped(q.Reader) && !slices.ContainsFunc(h.answerers(&q), stopped) && h.settled(&q, until) {
+			v.judge(q.Error == "", q.End, "%s at router %d broke after %.1f s: %s", describe(&q), h.answerers(&q), (q.End - q.Begin).Seconds(), q.Error)
 		}
 	}
 }

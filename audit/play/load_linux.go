@@ -76,6 +76,7 @@ func (r *router) request(ctx context.Context, kind record.Kind, block, size int)
 			Order:  record.Order{ID: cryptorand.Text()[:16], Kind: kind, Host: r.hosts[block], Size: size},
 			Reader: r.id, Begin: r.clock.now(),
 		}}
+		c.Unsigned = (kind == record.Get || kind == record.Download) && rand.N(2) == 0
 		ctx, cancel := context.WithTimeout(ctx, r.zero+r.plan.Length+drainLimit-c.Begin)
 		defer cancel()
 		if err := c.run(ctx); err != nil {

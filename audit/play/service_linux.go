@@ -109,6 +109,9 @@ func (s service) answer(conn *net.TCPConn) {
 	if order.Kind == record.Upload && !receive(request.Body) {
 		return
 	}
+	if order.Unsigned {
+		s.Holder = record.Anyone
+	}
 	_, err = fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n%s: %s\r\n\r\n", serviceHeader, asJSON(s.Service))
 	switch order.Kind {
 	case record.Echo:

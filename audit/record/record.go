@@ -144,7 +144,13 @@ type Order struct {
 	Kind Kind
 	Host string
 	Size int
+	// Unsigned asks for an answer that does not name its holder. All holders then
+	// answer alike, so one may finish what another began.
+	Unsigned bool `json:",omitempty"`
 }
+
+// Anyone is the Holder in an unsigned answer.
+const Anyone = -1
 
 // Service is one router's program behind one block.
 type Service struct {
