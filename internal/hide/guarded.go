@@ -76,7 +76,7 @@ func (t *tether) heldUp() {
 		return
 	}
 	// In a slow mesh, more lines would only be more work.
-	if newest := g.lines[len(g.lines)-1]; len(g.lines) < maxLines && newest.ready && newest.calm() {
+	if newest := g.lines[len(g.lines)-1]; len(g.lines) < maxLines && newest.ready && !newest.slow() {
 		t.addLine()
 	}
 	if g.narrowing == nil {

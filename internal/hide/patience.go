@@ -58,10 +58,10 @@ func (l *line) noteTrip(trip time.Duration) {
 	}
 }
 
+func (l *line) slow() bool { return l.h.patience(l.slowness.wait(l.h.now())) > 0 }
+
 // calm reports whether nothing suggests that the mesh is slow or in turmoil.
-func (l *line) calm() bool {
-	return l.h.patience(l.slowness.wait(l.h.now())) == 0 && !l.h.survey.flooded()
-}
+func (l *line) calm() bool { return !l.slow() && !l.h.survey.flooded() }
 
 // giveUpAt returns when the awaited answer is overdue.
 func (l *line) giveUpAt() time.Duration {
