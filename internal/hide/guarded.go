@@ -117,9 +117,14 @@ func (t *tether) passToGuest(end *flow.End, hello []byte) {
 		tried = g.leg
 		return t, h.branch(g.leg, t.id, hello)
 	})
-	if len(g.parked) == cap(g.parked) { // so that pruning costs little for each session
-		g.parked = slices.DeleteFunc(g.parked, (*splice).settled)
-		g.parked = slices.Grow(g.parked, len(g.parked))
-	}
 	g.parked = append(g.parked, s)
+	h.Loop.By(&g.pruning, h.now()+guardPatience)
+}
+
+func (g *guest) pruneParked() {
+	if g.parked = slices.DeleteFunc(g.parked, (*splice).settled); len(g.parked) > 0 {
+		g.d.h.Loop.At(&g.pruning, g.d.h.now()+guardPatience)
+	} else {
+		g.parked = nil
+	}
 }

@@ -35,6 +35,7 @@ type guest struct {
 	answeredAt time.Duration // when the guest last answered a session
 	slowness   slowness      // of its echoes
 	parked     []*splice     // includes all sessions that await a leg
+	pruning    sched.Task
 }
 
 // tether is one hand-over that a door keeps for a guest.
@@ -99,7 +100,7 @@ func (v *visit) attach() {
 	if g == nil {
 		d.makeRoomForGuest()
 		g = &guest{d: d, name: v.hello.Guest, arrival: d.nextArrival(), tethers: map[id]*tether{}}
-		d.guests[g.name] = g
+		d.guests[g.name], g.pruning.Run = g, g.pruneParked
 		h.Loop.By(&d.sweeping, h.now()+sweepEvery)
 	}
 	if g.leg != nil {

@@ -58,7 +58,7 @@ func (l *line) noteTrip(trip time.Duration) {
 	}
 }
 
-func (l *line) slow() bool { return l.h.patience(l.slowness.wait(l.h.now())) > 0 }
+func (l *line) slow() bool { return l.h.patience(l.slowness.wait(l.h.now())) > helloWait }
 
 // calm reports whether nothing suggests that the mesh is slow or in turmoil.
 func (l *line) calm() bool { return !l.slow() && !l.h.survey.flooded() }
