@@ -1,0 +1,26 @@
+# Telling a slow leg from a spoiled one
+
+**Problem.** When 9,000 routers overloaded after a split, round trips were 3 to 10 s for minutes. Echoes had 3 s and hellos 6 s. So doors called sound legs
+spoiled, owners strayed and drew guards, and each new guard opened every second leg again. That was more load, and more samples for observers.
+
+| 24 routers, 1 s at each hop, a fetch a second for 2 minutes | New legs beside the 17 that work | Guards |
+| --- | --- | --- |
+| Fixed waits | 162 | Changed |
+| Now | 0 | The same |
+
+## Options
+
+- **Longer waits, or waits that double with each strike.** Beside black holes most strays are swallowed, so recovery takes several strikes and needs them short.
+- **Waits that follow measured round trips.** When the mesh slows at once, the first echo is overdue before any slow answer has come. And a leg that is closed for
+  silence never delivers its late answer, so nothing is learned.
+- **Order in place of time.** An echo and its leg share a path and a class in every queue. If a round trip on the leg that starts 3 s later ends first, the echo was
+  not merely slow. This needs no estimate, and costs 0.3 s and one round trip more when the leg is spoiled.
+
+Echoes use the third. A hello has no working leg to be compared with, so it uses the second, and one abandoned leg stays open to hear a late answer. That leg closes at
+a fixed time: a close in reply to the answer would let a router on it time its opener, past the padding.
+
+Only first legs slow down the whole router, since anyone can name a herald that answers late. A hostile guard can still do it.
+
+Parked sessions looked for a leg every 25 ms, up to 200 times each. They are now woken when one comes.
+
+Routers from before the doubt order work beside these. Such a door closes after its first `spoiled`, which reads as a verdict, and such a guest reopens at the first.
