@@ -21,6 +21,13 @@ a fixed time: a close in reply to the answer would let a router on it time its o
 
 Only first legs slow down the whole router, since anyone can name a herald that answers late. A hostile guard can still do it.
 
+The same mistake had a second form. An owner took a late keepalive behind fillers for a crowded leg, so in the slow mesh five of six went to their
+standbys too. It now compares that keepalive with a plain one sent just before. Likewise a guard asks for a keepalive before it widens a busy second leg.
+
+The first test of the opposite case showed that the holder's lobby had silenced that rule: it keeps the queue off the leg, so fillers took 0.1 s at twice
+the leg's capacity. The lobby's wait now counts too. With 55 pages a second offered to a leg of 20 Mbit/s, the median went from 3.1 s to 0.3 s, and 1,111 of 1,111
+arrived in place of 907.
+
 Parked sessions looked for a leg every 25 ms, up to 200 times each. They are now woken when one comes.
 
 Routers from before the doubt order work beside these. Such a door closes after its first `spoiled`, which reads as a verdict, and such a guest reopens at the first.

@@ -76,7 +76,7 @@ func (t *tether) heldUp() {
 		return
 	}
 	// In a slow mesh, more lines would only be more work.
-	if newest := g.lines[len(g.lines)-1]; len(g.lines) < maxLines && newest.ready && !newest.slow() {
+	if len(g.lines) < maxLines && g.lines[len(g.lines)-1].brisk() {
 		t.addLine()
 	}
 	if g.narrowing == nil {
@@ -102,7 +102,11 @@ func (g *guarded) close() {
 // passToGuest sends a session down the guest's leg, waiting for one if it has just broken.
 func (t *tether) passToGuest(end *flow.End, hello []byte) {
 	g, h := t.guest, t.guest.d.h
-	if t.sessions >= piledSessions*len(t.guarded.lines) {
+	lines := t.guarded.lines
+	if len(lines) > 0 && t.sessions >= crowdedSessions*len(lines) {
+		lines[len(lines)-1].measure()
+	}
+	if t.sessions >= piledSessions*len(lines) {
 		t.heldUp()
 	}
 	wait := guardPatience

@@ -14,14 +14,15 @@ const (
 	// A leg that fails to open is tried again after gaps that double.
 	redialGap    = 60 * time.Millisecond
 	maxRedialGap = 4 * time.Second
-	// A first leg is busy at more than one session in busyGap. A keepalive then
-	// follows enough filler to be queued like a page, and the leg is crowded if
-	// that delays it by crowdedDelay.
+	// A first leg is busy at more than one session in busyGap. Two keepalives then
+	// have enough filler between them to be queued like a page, and the leg is
+	// crowded if their answers are crowdedDelay apart. A slow mesh delays both.
 	busyGap      = 250 * time.Millisecond
 	busyBurst    = 16
 	gaugeGap     = 6 * time.Second
 	gaugeOrders  = 11
 	crowdedDelay = 700 * time.Millisecond
+	fullDelay    = 50 * time.Millisecond
 	strikeMemory = 5 * time.Minute
 	// A guard cannot make a first leg stray more often than this.
 	strayGap   = 6 * time.Hour
@@ -75,6 +76,7 @@ type line struct {
 
 	sessions, gauges sched.Budget
 	gauging          bool          // the next keepalive is to queue like a page
+	plainTrip        time.Duration // of the keepalive before the filler, once it is answered
 	crowdedAt        time.Duration // when such a keepalive was last late
 
 	cargo    map[id]*cargo
@@ -160,6 +162,7 @@ func (l *line) hangUp() {
 		l.dialAt += redialGap
 	}
 	l.leg, l.asked, l.orders, l.stuck = nil, 0, nil, nil
+	l.gauging, l.plainTrip = false, 0
 	l.setReady(false)
 }
 
@@ -314,6 +317,29 @@ func (l *line) gauge() {
 	}
 }
 
+// crowded judges the time that the filler took. The holder keeps most of a long
+// queue in its lobby, and then a short one shows that this leg is the cause.
+func (l *line) crowded(queued time.Duration) bool {
+	return !l.slow() && (queued > crowdedDelay || queued > fullDelay && l.h.Sessions.LobbyWait() > crowdedDelay)
+}
+
+// timeAnswer takes the time of an answer, and reports whether it is the last that was asked for.
+func (l *line) timeAnswer() bool {
+	took := l.h.now() - l.asked
+	if l.plainTrip == 0 {
+		l.noteTrip(took)
+		if l.rtt = min(l.rtt, took); l.gauging {
+			l.plainTrip = max(took, 1)
+			return false
+		}
+	} else if l.crowded(took - l.plainTrip) {
+		l.crowdedAt = l.h.now()
+		l.h.survey.poke()
+	}
+	l.asked, l.gauging, l.plainTrip = 0, false, 0
+	return true
+}
+
 func (l *line) receive() {
 	for {
 		record, ok := l.leg.channel.Next()
@@ -336,14 +362,8 @@ func (l *line) receive() {
 			}
 			continue
 		}
-		if l.asked != 0 {
-			took := l.h.now() - l.asked
-			if l.gauging && took > l.rtt+crowdedDelay && l.ready {
-				l.crowdedAt = l.h.now()
-				l.h.survey.poke()
-			}
-			l.noteTrip(took)
-			l.rtt, l.asked, l.gauging = min(l.rtt, took), 0, false
+		if l.asked != 0 && !l.timeAnswer() {
+			continue
 		}
 		l.radius = min(time.Duration(answer.RadiusMs)*time.Millisecond, maxRadius)
 		if !l.ready {
@@ -367,8 +387,11 @@ func (l *line) send() {
 	}
 	// The first keepalive also proves to the door that the hello was no replay.
 	if l.asked == 0 && h.now() >= l.askAt {
-		for i := 0; l.gauging && i < gaugeOrders; i++ {
-			sendPadded(c, &order{Op: opFiller})
+		if l.gauging {
+			sendPadded(c, &order{Op: opKeepalive})
+			for range gaugeOrders {
+				sendPadded(c, &order{Op: opFiller})
+			}
 		}
 		sendPadded(c, &order{Op: opKeepalive})
 		l.asked, l.askAt = max(h.now(), 1), sched.Never

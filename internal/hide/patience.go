@@ -60,6 +60,19 @@ func (l *line) noteTrip(trip time.Duration) {
 
 func (l *line) slow() bool { return l.h.patience(l.slowness.wait(l.h.now())) > helloWait }
 
+// brisk reports whether the line works, and nothing that it has asked for is late.
+func (l *line) brisk() bool {
+	return l.ready && !l.slow() && (l.asked == 0 || l.h.now()-l.asked < slowTrip)
+}
+
+// measure brings a second leg's next keepalive forward. They are too rare to show that it has turned slow.
+func (l *line) measure() {
+	if now := l.h.now(); l.ready && l.asked == 0 && l.gauges.Take(now, gaugeGap, 1) {
+		l.askAt = now
+		l.h.Loop.Wake(&l.task)
+	}
+}
+
 // calm reports whether nothing suggests that the mesh is slow or in turmoil.
 func (l *line) calm() bool { return !l.slow() && !l.h.survey.flooded() }
 

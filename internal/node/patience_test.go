@@ -91,3 +91,17 @@ func TestLegsThatBreakInASlowMeshAreReopened(t *testing.T) {
 	owner.start()
 	m.must("the owner is tethered again", 2*time.Minute, func() bool { return owner.node.Block(m.blocks[0]).Reachable })
 }
+
+func TestPagesThatQueueBringInTheStandby(t *testing.T) {
+	t.Parallel()
+	m := newSlowMesh(t)
+	standby := m.doorOwner(m.routers[0].node.Hider().Guards()[1]).node.Hider()
+	before := standby.Stats().Guarded
+	for range 1000 { // 40 Mbit/s, on links of 20
+		m.routers[1+m.rand.IntN(23)].fetch(m.blocks[0], 50)
+		if m.run(10 * time.Millisecond); standby.Stats().Guarded > before {
+			return
+		}
+	}
+	t.Error("the standby has no tether")
+}

@@ -166,6 +166,14 @@ func (s *Stream) admissible() bool {
 	return !s.announced && s.err == nil && len(s.attachments) > 0 && (s.established || s.earlyStamp != 0)
 }
 
+// LobbyWait returns how long the oldest stream in the lobby has waited.
+func (m *Manager) LobbyWait() time.Duration {
+	if i := slices.IndexFunc(m.host.visitors, (*Stream).admissible); i >= 0 {
+		return m.host.visitors[i].lag()
+	}
+	return 0
+}
+
 func (h *host) review() {
 	h.reviewed = h.loop.Now()
 	h.evictStalled()
