@@ -131,7 +131,7 @@ func (c *congestion) count(number uint64, bytes int, lost bool) {
 func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Duration) {
 	base := c.delay.base.least()
 	s.queue = c.delay.queueing(now, s)
-	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.least()-base)
+	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.least()-base) - s.excused
 	if s.sent-c.lastSampled > outageGap && s.queue < highQueue {
 		c.news.lostPackets, c.news.lostBytes = 0, 0
 	}

@@ -16,6 +16,8 @@ const (
 	// running. It then has stallGrace to read what came, before it judges silence.
 	stallAfter = heartbeatInterval + heartbeatSlack
 	stallGrace = 50 * time.Millisecond
+	// usualLateness is what timers have on a machine with time to spare.
+	usualLateness = 4 * time.Millisecond
 )
 
 // Endpoint holds all tunnels of one router. It is not safe for concurrent use.
@@ -35,6 +37,7 @@ type Endpoint struct {
 	nextTick   time.Duration
 	ticks      uint
 	graceUntil time.Duration
+	lateness   time.Duration // the worst of recent ticks, fading
 
 	rateLimit float64
 	limiter   pacer
@@ -153,6 +156,7 @@ func (e *Endpoint) Wake(id PeerID) {
 func (e *Endpoint) Flush(now time.Duration) {
 	e.advance(now)
 	if now >= e.nextTick {
+		e.lateness = max(min(now-e.nextTick, maxTolerated), e.lateness-e.lateness/8)
 		e.nextTick = now - (now-e.nextTick)%heartbeatInterval + heartbeatInterval
 		e.ticks++
 		for _, p := range e.peers {
@@ -191,6 +195,10 @@ func (e *Endpoint) SetRateLimit(bytesPerSecond int) {
 		e.rateLimit, e.limiter = limit, pacer{busyUntil: longAgo}
 	}
 }
+
+// processorDelay is how much of a packet's delay may be a wait for a processor,
+// here or at a friend that is as busy. Slowing down would not shorten it.
+func (e *Endpoint) processorDelay() time.Duration { return 2 * max(e.lateness-usualLateness, 0) }
 
 // busyRate sums the rates of the tunnels that their rates hold back.
 func (e *Endpoint) busyRate(now time.Duration) (sum float64) {

@@ -7,6 +7,7 @@ type delaySample struct {
 	number, next uint64 // its number, and that of the next packet we shall send
 	sent         time.Duration
 	queued       time.Duration // behind our own burst, if the rate is right
+	excused      time.Duration // may be a wait for a processor
 	arrival      uint32        // on the friend's clock
 	queue        time.Duration // the delay that neither the path nor our burst explains
 }

@@ -75,7 +75,8 @@ func (p *peer) receiveAck(now time.Duration, a *ack) {
 	p.detectLosses(now)
 	if isNews {
 		p.congestion.observe(now, delaySample{
-			number: largest, next: p.sent.end, sent: newest.at, queued: newest.queued, arrival: a.arrival,
+			excused: p.endpoint.processorDelay(),
+			number:  largest, next: p.sent.end, sent: newest.at, queued: newest.queued, arrival: a.arrival,
 		}, p.rtt.recent.least())
 	}
 }
