@@ -19,6 +19,23 @@ its 12 s ran out, and went on drawing blindly after another stream of the same r
 The second row was measured before doors were drawn evenly, which made no difference to the first (22 of 300). The last row gains
 nothing, and would add flows after 3.75 s, when a crowded holder is the likelier cause. Streams that are answered within 6.75 s open no more flows than before.
 
+## Why the draws still missed
+
+We had pictured three good doors among eight. In the traces of the seeds that still failed there was one: the forger had the best metric at every
+router, so every door sent the flow on to it, except the door that was itself the herald. Draws with replacement miss one door in seven too often.
+
+| Variant | Seeds that lose a fetch |
+| --- | --- |
+| As above | 4 of 900 |
+| Friends take turns, with a budget of 32 retries for the whole router | 33 of 2,856 |
+| The budget doubled, and refunded after a quick answer; also with no budget | 2 of 1,200 |
+| That, and the door strays onward too | 5 of 1,200 |
+| **That budget, and each friend's turn takes a door not yet tried** | **0 of 4,200** |
+| Both | 1 of 1,200 |
+
+The last four rows fetched 1,000 bytes in place of 50 KiB, which is quicker to simulate. With the small budget, readers with seven waiting streams spent it on hellos
+that a kill or a partition had refused. Friends' turns alone repeated doors: one stream tried 3, 2, 6, 7, 3, 3, 6.
+
 ## What is left
 
-The draws can still all miss. Nothing here tells a reader which friend is to blame.
+A stream makes seven detours in 12 s, and those made while the mesh is broken are spent too. Nothing here tells a reader which friend is to blame.

@@ -36,7 +36,23 @@ packet is used twice. The service can still see the opening twice, once from the
 means no early data for any block with a second holder: 3% of Lanternwick's blocks would take two round trips, and they would be
 the slowest 1%. We kept the round trip.
 
+The trial of replays still failed now and then, and we suspected its check: the packet's data had been used once, and the reader's
+router had itself sent the second copy. A trace showed that the replayer had arranged this.
+
+| Time | Event |
+| --- | --- |
+| 48.9 s | A copy of an old hello reaches the signer, which closes its flow in silence. The herald takes the tether for broken, and shuns it for 10 s |
+| 54.4 s | So a reader's hello goes to the second holder, which drops the data. The reader sends it again, and is served |
+| 57.2 s | A copy of that hello reaches the signer, where it is fresh, and is served |
+
+A holder now answers an old hello with a bare reply, so the herald has no cause to doubt it. Over four seeds, 0 of 216 fetches of blocks with
+two holders then went to the second, against 3. The check stays as it was.
+
 ## Left open
+
+A hello can still reach the second holder first: when the signer is cut off or crowded, or the herald is hostile. Its copy is then
+served too if it reaches the signer within 20 s. No rule removes that. The signer must act on the packet alone, and the second holder cannot
+tell a dead signer from one that a stranger can still reach, so it would have to wait out the 20 s.
 
 An old disk together with a clock that was set back lets a recorded hello through once more. The stamp shows the holder the
 reader's clock to the second.
