@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/channel"
 	"lanternwick.org/wick/internal/fixed"
@@ -22,6 +23,7 @@ type attachment struct {
 	channel *channel.Channel
 	attempt uint32
 	way     Way
+	began   time.Duration
 	retry   bool   // the reader made it because another had failed, or might
 	ready   bool   // the handshake is done on this side
 	muted   bool   // it gets no data until the reader has chosen it

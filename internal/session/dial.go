@@ -37,6 +37,7 @@ type dialer struct {
 	last      time.Duration // when the newest attempt began
 	notBefore time.Duration // set while there is no route or no budget
 	failures  int           // attempts since the last reply
+	hellos    int           // retries since the last reply
 	races     int           // those of them made while another was still open
 	misled    int           // replies from busy or other holders; each moves on to another of the herald's tethers
 	detour    Way           // the last new one
@@ -121,6 +122,9 @@ func (s *Stream) attach(way Way, retry bool) {
 	}
 
 	s.attempt++
+	if retry {
+		d.hellos++
+	}
 	message := fixed.Append(m.buffer(), &hello{
 		ID: s.id, Attempt: s.attempt, Resume: s.ticket, Service: s.service,
 		Received: s.received, Beacon: [8]byte(beacon[:]), Stamp: m.Unix(),
@@ -138,7 +142,7 @@ func (s *Stream) attach(way Way, retry bool) {
 		end.Close()
 		return
 	}
-	s.attachments = append(s.attachments, &attachment{channel: c, attempt: s.attempt, way: way, retry: retry, arrived: s.received})
+	s.attachments = append(s.attachments, &attachment{channel: c, attempt: s.attempt, way: way, retry: retry, began: m.Loop.Now(), arrived: s.received})
 	end.Watch(&s.task)
 }
 
@@ -164,7 +168,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 	s.m.retries.earn(s.earnings(a))
 	s.m.learn(s.block, a.way, len(s.attachments) > 1)
 	s.detach(func(other *attachment) bool { return other != a })
-	d.failures, d.races, d.misled, d.notBefore = 0, 0, 0, 0
+	d.failures, d.races, d.misled, d.hellos, d.notBefore = 0, 0, 0, 0, 0
 	a.ready, a.sent, s.ticket = true, r.Received, r.Ticket
 	// The ack also proves to the holder that the hello was no replay.
 	s.heard, s.established, s.ackOwed = s.m.Loop.Now(), true, true

@@ -8,10 +8,10 @@ import "time"
 const (
 	// The budget is kept as the time that it would take to refill.
 	retryPrice = 3 * time.Second
-	retryBurst = 32 * retryPrice
-	// Half is kept for each stream's first youngRetries, so streams that wait for
+	retryBurst = 64 * retryPrice
+	// A quarter is kept for each stream's first youngRetries, so streams that wait for
 	// a dead block do not hold up the others.
-	retryReserve = retryBurst / 2
+	retryReserve = retryBurst / 4
 	youngRetries = 4
 	// However little is left, a stream tries once in this time.
 	slowRetryGap = 8 * time.Second
@@ -23,6 +23,7 @@ const (
 	firstTryEarns = retryPrice / 5
 	raceEarns     = retryPrice
 	retryEarns    = 2 * retryPrice
+	quickAnswer   = 2 * time.Second
 )
 
 // retryBudget is full at its zero value.
@@ -75,6 +76,9 @@ func (s *Stream) earnings(a *attachment) time.Duration {
 	switch {
 	case !a.retry:
 		return firstTryEarns
+	case len(s.attachments) > 1 && s.m.Loop.Now()-a.began < quickAnswer:
+		// The mesh is fast, so the other ways were dead and all the retries were needed.
+		return time.Duration(s.dialer.hellos) * raceEarns
 	case len(s.attachments) > 1:
 		return raceEarns
 	}

@@ -93,3 +93,27 @@ func TestNoHelloIsMadeWithoutARoute(t *testing.T) {
 		t.Errorf("%d hellos gave %d answers in half a second", len(r.hellos), established())
 	}
 }
+
+func TestAReaderBesideADropperKeepsItsBudget(t *testing.T) {
+	r := newRig()
+	open, swallow := r.reader.Open, 0
+	r.reader.Open = func(block claim.Address, way Way) *flow.End {
+		end := open(block, way)
+		r.paths[len(r.paths)-1].stalled = swallow > 0
+		swallow--
+		return end
+	}
+	for i := range byte(10) {
+		swallow = 25
+		stream := r.reader.Dial(claim.Address{i}, Service{}, nil)
+		for range 28 {
+			if !stream.Established() {
+				r.step(second)
+			}
+		}
+		if !stream.Established() {
+			t.Fatalf("stream %d has had too few tries", i)
+		}
+		stream.Abort()
+	}
+}
