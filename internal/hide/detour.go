@@ -1,7 +1,9 @@
 package hide
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -17,16 +19,14 @@ import (
 // the direct route. Without doors it goes directly.
 func (h *Hider) Detour(block claim.Address, way session.Way) *flow.End {
 	doors, options := h.survey.pool(), flow.Options{Path: max(way.Path, flow.Vary)}
-	// A friend that lures flows is the best hop to nearly every door, so stray
-	// detours take the friends in turn. A feasible one cannot tell who opened the flow.
-	if way.Path == flow.Stray {
-		if exits := h.exits(doors); len(exits) > 0 {
-			exit := exits[(int(way.Detour>>48)+way.Turn)%len(exits)]
-			doors, options.Via, options.NoReturn = exit.doors, []route.Friend{exit.friend}, true
-		}
-	}
 	if len(doors) > 0 && doors[0].Address == h.door.address {
 		doors = doors[1:] // our own would only be the direct way again
+	}
+	if way.Turn > 0 && len(doors) > 0 {
+		door, friend := tour(h.stops(doors), way)
+		if doors = []route.Door{door}; way.Path == flow.Stray && friend != nil {
+			options.Via, options.NoReturn = friend, true
+		}
 	}
 	end := h.detour(block, doors, way, func(door claim.Address, request []byte) *flow.End {
 		end := h.openDoor(door, options)
@@ -39,22 +39,48 @@ func (h *Hider) Detour(block claim.Address, way session.Way) *flow.End {
 	return end
 }
 
-// exit is a friend, and the doors for which it is a feasible next hop.
-type exit struct {
-	friend route.Friend
-	doors  []route.Door
+// tourLength is how many of a stream's detours pass before a door comes again.
+const tourLength = 32
+
+// stop is a door, with a bit for each friend that is a feasible next hop to it.
+type stop struct {
+	route.Door
+	friends uint32
 }
 
-// exits groups doors by their feasible friends, keeping their order.
-func (h *Hider) exits(doors []route.Door) []exit {
+func (h *Hider) stops(doors []route.Door) []stop {
 	var hops [route.MaxFriends]route.Hop
-	exits := make([]exit, route.MaxFriends)
-	for _, d := range doors {
+	stops := make([]stop, len(doors))
+	for i, d := range doors {
+		stops[i].Door = d
 		for _, hop := range h.Table.Route(d.Address, hops[:0]).Hops {
-			exits[hop.Friend] = exit{hop.Friend, append(exits[hop.Friend].doors, d)}
+			stops[i].friends |= 1 << hop.Friend
 		}
 	}
-	return slices.DeleteFunc(exits, func(e exit) bool { return e.doors == nil })
+	return stops
+}
+
+// tour uses up stops to find the door of a stream's detour, and the friend to reach it by, if any.
+// A friend that lures flows is the best hop to nearly every door, so the friends take
+// turns, each with a door not yet tried. A feasible one cannot tell who opened the flow.
+func tour(stops []stop, way session.Way) (door route.Door, via []route.Friend) {
+	slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(lot(a.Door, way.Detour), lot(b.Door, way.Detour)) })
+	var all uint32
+	for _, s := range stops {
+		all |= s.friends
+	}
+	next, friend := 0, int(way.Detour>>48)%max(bits.Len32(all), 1)
+	for range way.Turn % min(len(stops), tourLength) {
+		stops, next, via = slices.Delete(stops, next, next+1), 0, nil
+		for range route.MaxFriends {
+			friend = (friend + 1) % route.MaxFriends
+			if i := slices.IndexFunc(stops, func(s stop) bool { return s.friends>>friend&1 != 0 }); i >= 0 {
+				next, via = i, []route.Friend{route.Friend(friend)}
+				break
+			}
+		}
+	}
+	return stops[next].Door, via
 }
 
 // detour has open send a request to a door, and masks the flow that it returns.
@@ -62,7 +88,7 @@ func (h *Hider) detour(block claim.Address, doors []route.Door, way session.Way,
 	if len(doors) == 0 {
 		return nil
 	}
-	door := pickDoor(doors, way.Detour, way.Turn)
+	door := pickDoor(doors, way.Detour)
 	to, _ := h.doorClaim(door)
 	request := detour{Block: block}
 	h.fill(request.Mask[:])
@@ -76,16 +102,11 @@ func (h *Hider) detour(block claim.Address, doors []route.Door, way session.Way,
 }
 
 // pickDoor gives every door the same chance, whatever addresses are minted
-// around it. One pick keeps its door while others come and go, and its turns
-// lead through all doors.
-func pickDoor(doors []route.Door, pick uint64, turn int) claim.Address {
-	lots := make([]uint64, len(doors))
-	for i, d := range doors {
-		lots[i] = rand.NewPCG(binary.BigEndian.Uint64(d.Address[:]), pick).Uint64()
-	}
-	winner := slices.Min(lots)
-	if turn > 0 {
-		winner = slices.Sorted(slices.Values(lots))[turn%len(lots)]
-	}
-	return doors[slices.Index(lots, winner)].Address
+// around it. One pick keeps its door while others come and go.
+func pickDoor(doors []route.Door, pick uint64) claim.Address {
+	return slices.MinFunc(doors, func(a, b route.Door) int { return cmp.Compare(lot(a, pick), lot(b, pick)) }).Address
+}
+
+func lot(d route.Door, pick uint64) uint64 {
+	return rand.NewPCG(binary.BigEndian.Uint64(d.Address[:]), pick).Uint64()
 }

@@ -202,7 +202,7 @@ func TestDetoursGoEvenlyByAllDoors(t *testing.T) {
 	}
 	picked := map[claim.Address]int{}
 	for range 1000 * len(doors) {
-		picked[pickDoor(doors, random.Uint64(), 0)]++
+		picked[pickDoor(doors, random.Uint64())]++
 	}
 	for i, d := range doors {
 		if n := picked[d.Address]; n < 850 || n > 1150 {
