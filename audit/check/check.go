@@ -50,7 +50,7 @@ var checks = []struct {
 	{"intact", "Bytes and datagrams arrive unchanged, in order and once", bytesAreIntact},
 	{"whole", "What was cut off never looks complete", endsAreTrue},
 	{"once", "An upload or echo arrives at most once, and an acknowledged one has arrived whole", atMostOnce},
-	{"discreet", "A log names no block, and no router but friends", logsAreDiscreet},
+	{"discreet", "A log names no block and no router but friends, and files are their owner's alone", tracesAreDiscreet},
 	{"runs", "No router crashes, or fails to start or stop", noCrashes},
 }
 

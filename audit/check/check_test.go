@@ -92,10 +92,11 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		}},
 		{"once", "an upload arrives twice", func(r *record.Record) { r.Arrivals = append(r.Arrivals, r.Arrivals[upload]) }},
 		{"once", "an acknowledged upload is missing", func(r *record.Record) { r.Receipts = nil }},
-		{"discreet", "a log has a host name", func(r *record.Record) { r.Logs[0].Text += "host=KQ26Y3M2TOFSQTYY55HKAJMI" }},
-		{"discreet", "a log has a mesh address", func(r *record.Record) { r.Logs[0].Text += "to=[fd77:5435::1]:80" }},
-		{"discreet", "a log has a block's name", func(r *record.Record) { r.Logs[0].Text += "block=b0" }},
-		{"discreet", "a log has a stranger's name", func(r *record.Record) { r.Logs[0].Text += "name=r2" }},
+		{"discreet", "a log has a host name", func(r *record.Record) { r.Traces[0].Log += "host=KQ26Y3M2TOFSQTYY55HKAJMI" }},
+		{"discreet", "a log has a mesh address", func(r *record.Record) { r.Traces[0].Log += "to=[fd77:5435::1]:80" }},
+		{"discreet", "a log has a block's name", func(r *record.Record) { r.Traces[0].Log += "block=b0" }},
+		{"discreet", "a log has a stranger's name", func(r *record.Record) { r.Traces[0].Log += "name=r2" }},
+		{"discreet", "others can read a file", func(r *record.Record) { r.Traces[0].Modes["state.json"] = 0o640 }},
 		{"runs", "a crash", func(r *record.Record) { r.Faults = append(r.Faults, record.Fault{At: time.Hour, Kind: record.Crash}) }},
 	}
 	planted := map[string]bool{}

@@ -32,6 +32,8 @@ const (
 // Options say where and with what a plan is played.
 type Options struct {
 	Wick string
+	// OldWick, if set, is what each router runs until the plan first restarts it.
+	OldWick string
 	// SkewedWick is a build whose wall clock is off by $CLOCK_OFFSET seconds.
 	// Without it, or without Strace for slow disks, those faults are left out.
 	SkewedWick, Strace string
@@ -262,7 +264,7 @@ func (m *machine) finish(ctx context.Context) error {
 	}
 	for _, r := range m.routers {
 		r.noteCensus(record.Final, nil)
-		if err := r.noteLog(); err != nil {
+		if err := r.noteTraces(); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -24,10 +25,11 @@ const startLimit = time.Minute
 
 type router struct {
 	*machine
-	id      int
-	dir     string
-	plugged atomic.Bool
-	launch  []string // how the next run starts, if not as plain wick
+	id        int
+	dir       string
+	plugged   atomic.Bool
+	restarted atomic.Bool
+	launch    []string // how the next run starts, if not as plain wick
 
 	mu  sync.Mutex
 	run *run // nil while down
@@ -53,10 +55,17 @@ func (r *router) tunnels() netip.AddrPort { return r.public(r.Index, tunnelPorts
 func (r *router) proxy() string           { return r.private(proxyPorts + r.id).String() }
 func (r *router) logPath() string         { return filepath.Join(r.Out, routerName(r.id)+".log") }
 
-func (r *router) noteLog() error {
-	text, err := os.ReadFile(r.logPath())
-	r.record.Add(record.Entry{Log: &record.Log{Router: r.id, Text: string(text)}})
-	return err
+func (r *router) noteTraces() error {
+	log, err := os.ReadFile(r.logPath())
+	traces := &record.Traces{Router: r.id, Log: string(log), Modes: map[string]fs.FileMode{}}
+	entries, listErr := os.ReadDir(r.dir)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil { // temporary files come and go
+			traces.Modes[entry.Name()] = info.Mode().Perm()
+		}
+	}
+	r.record.Add(record.Entry{Traces: traces})
+	return errors.Join(err, listErr)
 }
 
 func (r *router) current() *run {
@@ -69,9 +78,16 @@ func (r *router) note(kind record.FaultKind, friend int, detail string) {
 	r.record.Add(record.Entry{Fault: &record.Fault{At: r.clock.now(), Kind: kind, Router: r.id, Friend: friend, Detail: detail}})
 }
 
+func (r *router) program() string {
+	if r.OldWick != "" && !r.restarted.Load() {
+		return r.OldWick
+	}
+	return r.Wick
+}
+
 func (r *router) command(ctx context.Context, launch []string, args ...string) *exec.Cmd {
 	if launch == nil {
-		launch = []string{r.Wick}
+		launch = []string{r.program()}
 	}
 	command := exec.CommandContext(ctx, launch[0], append(launch[1:], args...)...)
 	command.Env = append(os.Environ(), "WICK_DIR="+r.dir)
@@ -83,7 +99,7 @@ func (r *router) command(ctx context.Context, launch []string, args ...string) *
 func (r *router) wick(ctx context.Context, args ...string) (string, error) {
 	var launch []string
 	if run := r.current(); run != nil && run.diskFull.Load() {
-		launch = []string{"sh", "-c", `ulimit -f 0; exec "$0" "$@"`, r.Wick}
+		launch = []string{"sh", "-c", `ulimit -f 0; exec "$0" "$@"`, r.program()}
 	}
 	var complaint bytes.Buffer
 	command := r.command(ctx, launch, args...)

@@ -26,6 +26,7 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		r.note(record.Stop, 0, "")
 		r.end(syscall.SIGTERM)
 	case plan.Start:
+		r.restarted.Store(true)
 		return r.start(ctx)
 	case plan.Pause:
 		r.note(record.Pause, 0, "")

@@ -49,7 +49,7 @@ type Record struct {
 	Requests []Request
 	Arrivals []Arrival
 	Receipts []Receipt
-	Logs     []Log
+	Traces   []Traces
 }
 
 // Read merges record files.
@@ -89,7 +89,7 @@ func (r *Record) readFile(path string) error {
 		collect(&r.Requests, e.Request)
 		collect(&r.Arrivals, e.Arrival)
 		collect(&r.Receipts, e.Receipt)
-		collect(&r.Logs, e.Log)
+		collect(&r.Traces, e.Traces)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"io/fs"
 	"time"
 )
 
@@ -24,7 +25,7 @@ type Entry struct {
 	Request *Request `json:",omitempty"`
 	Arrival *Arrival `json:",omitempty"`
 	Receipt *Receipt `json:",omitempty"`
-	Log     *Log     `json:",omitempty"`
+	Traces  *Traces  `json:",omitempty"`
 }
 
 // Setting opens one machine's record, once the mesh is ready.
@@ -189,9 +190,11 @@ type Receipt struct {
 	Body
 }
 
-// Log is all that a router wrote to standard error. Its member calls router 7
-// r7, block 7 b7, and later blocks new-something.
-type Log struct {
+// Traces are what a router has left on its machine.
+type Traces struct {
 	Router int
-	Text   string
+	// Log is all that it wrote to standard error. Its member calls router 7 r7,
+	// block 7 b7, and later blocks new-something.
+	Log   string
+	Modes map[string]fs.FileMode // of the files in its directory
 }
