@@ -77,6 +77,7 @@ func benchmarkCrowd(b *testing.B, port, request string) {
 			go func() {
 				got, took := get("/page")
 				if !bytes.Equal(got, page) {
+					b.Logf("a page failed after %v", took)
 					took = repairPromise
 				}
 				waits <- took

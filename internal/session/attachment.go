@@ -172,8 +172,7 @@ func (s *Stream) send() {
 		}
 		s.sent = max(s.sent, a.sent)
 	}
-	// A queue that is kept short may never hold enough for the reader to acknowledge unasked.
-	if s.cramped && s.sent == s.written() && s.sent > s.asked && s.room(&s.out) <= 0 {
+	if s.dialer == nil && s.sent == s.written() && s.sent > s.asked && s.wantsAck() {
 		s.asked = s.sent
 		s.sendAck(recordPing)
 	}

@@ -13,19 +13,27 @@ import (
 // heard at once would start again at once, and its new first page would go ahead of others'.
 const (
 	partingTime = 30 * time.Second
-	partingCost = 8 << 20
+	partingCost = 16 << 20 // counting those bytes, wherever they are
+)
+
+const (
+	// lobbyCost is what an ordinary stream costs while it waits.
+	lobbyCost = 12 << 10
+	// Costs above heavy count the same: a fast download holds much, and acks come in bursts.
+	heavy = 256 << 10
 )
 
 type parting struct {
 	end   *flow.End
 	until time.Duration
+	cost  int
 }
 
 // part closes the flows of evicted streams that have had their time, or cost too much.
 func (h *host) part() {
 	cost := 0
 	for _, p := range slices.Backward(h.parting) {
-		if cost += 2*stateCost + p.end.Unsent() + p.end.Buffered(); cost > partingCost || p.end.Closed() || h.loop.Now() >= p.until {
+		if cost += p.cost + p.end.Buffered(); cost > partingCost || p.end.Closed() || h.loop.Now() >= p.until {
 			p.end.Close()
 		}
 	}
@@ -47,6 +55,9 @@ func (h *host) evictStalled() {
 		case s.idle() && safe+s.cost() <= spared:
 			safe, s.paidTo = safe+s.cost(), h.loop.Now()
 		default:
+			if s.admissible() && s.cost() <= lobbyCost {
+				s.paidTo = h.loop.Now() // the wait is our doing
+			}
 			others = append(others, s)
 			shares.add(s.entrance, s.cost())
 		}
@@ -54,14 +65,15 @@ func (h *host) evictStalled() {
 	if safe+shares.total <= evictAbove {
 		return
 	}
-	waste := func(s *Stream) int64 { return int64(s.cost()) * s.lag().Milliseconds() }
+	waste := func(s *Stream) int64 { return int64(min(s.cost(), heavy)) * s.lag().Milliseconds() }
 	slices.SortStableFunc(others, func(a, b *Stream) int { return cmp.Compare(waste(b), waste(a)) })
 	for _, s := range others {
 		total := safe + shares.total
-		if total <= evictAbove {
+		// Those after one that still has grace are better visitors than it is.
+		if total <= evictAbove || total <= memoryLimit && s.lag() < leastGrace {
 			return
 		}
-		if (s.lag() >= leastGrace || total > memoryLimit) && shares.each[s.entrance] >= shares.total/len(shares.each) {
+		if shares.each[s.entrance] >= shares.total/len(shares.each) {
 			shares.add(s.entrance, -s.cost())
 			s.evict()
 		}
@@ -73,7 +85,8 @@ func (s *Stream) evict() {
 	s.stopReading()
 	for _, a := range s.attachments {
 		a.channel.Send(append(s.m.buffer(), recordReset))
-		s.m.host.parting = append(s.m.host.parting, parting{a.channel.End, s.m.Loop.Now() + partingTime})
+		cost := 2*stateCost + int(a.sent-s.acked)
+		s.m.host.parting = append(s.m.host.parting, parting{a.channel.End, s.m.Loop.Now() + partingTime, cost})
 	}
 	s.attachments = nil
 	s.finish(ErrReset)

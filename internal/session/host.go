@@ -11,9 +11,10 @@ import (
 // What visitors may cost a holder, in bytes of memory.
 const (
 	// Above evictAbove, visitors that have stalled are evicted.
-	evictAbove = 68 << 20
-	// At memoryLimit none is admitted, and above it none has any grace.
-	memoryLimit = 96 << 20
+	evictAbove = 64 << 20
+	// At memoryLimit none is admitted, and above it none has any grace. One
+	// entrance's share of it must exceed evictAbove, or its stalled visitors would stay.
+	memoryLimit = 88 << 20
 	// The oldest idle visitors, up to this cost, outlast any flood.
 	spared = 16 << 20
 
@@ -249,6 +250,12 @@ func (s *Stream) opening() int {
 	}
 	unacked := min(s.written(), pageSize) - min(s.acked, pageSize)
 	return int(time.Duration(unacked) * (openingTime - age) / openingTime)
+}
+
+// wantsAck reports whether the holder is held up by fewer bytes than a reader
+// acknowledges unasked.
+func (s *Stream) wantsAck() bool {
+	return s.cramped && s.room(&s.out) <= 0 || s.opening() > 0 && s.m.host.openings.total > leastOpenings/4
 }
 
 // lag is how far a visitor is behind slowestRate.

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/fixed"
 	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/sched"
 )
 
 const (
@@ -91,8 +92,9 @@ func (w *site) ask(s *Stream, request []byte) *visit {
 	_, _ = s.Write(request)
 	s.Notify = func() {
 		for n := 1; n > 0 && v.err == nil; v.bytes += n {
-			n, v.err = s.Read(make([]byte, 16<<10))
-			v.took = w.loop.Now() - began
+			if n, v.err = s.Read(make([]byte, 16<<10)); n > 0 || v.err != nil {
+				v.took = w.loop.Now() - began
+			}
 		}
 		if v.err != nil {
 			s.Notify = nil
@@ -264,6 +266,26 @@ func TestACrowdsPagesGoOutInTurn(t *testing.T) {
 	}
 }
 
+func TestPagesOnConnectionsThatStayOpenAreNotHeldBack(t *testing.T) {
+	w := newSite()
+	w.server.Accept = func(s *Stream) { // it answers after the reader's first ack
+		w.loop.At(&sched.Task{Run: func() { _, _ = s.Write(make([]byte, 50<<10)) }}, w.loop.Now()+100*time.Millisecond)
+	}
+	var pages []*visit
+	for range 5 * second {
+		for range 5 {
+			pages = append(pages, w.ask(w.reader.Dial(claim.Address{}, Service{}, page), nil))
+		}
+		w.step(1)
+	}
+	w.step(second)
+	for _, v := range pages {
+		if v.bytes != 50<<10 || v.took > time.Second/2 {
+			t.Fatalf("a page gave %d bytes after %v", v.bytes, v.took)
+		}
+	}
+}
+
 func TestAnEvictedReaderHearsOfItOnlyAfterTheBytesOnTheirWay(t *testing.T) {
 	w := newSite()
 	v := w.ask(w.dial(), download)
@@ -278,5 +300,27 @@ func TestAnEvictedReaderHearsOfItOnlyAfterTheBytesOnTheirWay(t *testing.T) {
 	slow.stalled = false
 	if w.step(second); !errors.Is(v.err, ErrReset) {
 		t.Errorf("the reader got %v", v.err)
+	}
+}
+
+func TestReadersInTheLobbyAreNotEvictedForWaiting(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	w.server.host.carried.best = memoryLimit // a fast line, so that memory is the limit
+	var readers []*Stream
+	for range 10 * second {
+		w.flood(floodStep, 0, download)
+		readers = append(readers, w.dial())
+		for _, s := range w.server.host.visitors { // the crowd reads, for now
+			if s.announced {
+				s.paidTo = w.loop.Now()
+			}
+		}
+		w.step(1)
+	}
+	for i, s := range readers {
+		if s.Err() != nil {
+			t.Fatalf("reader %d: %v", i, s.Err())
+		}
 	}
 }

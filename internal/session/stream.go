@@ -142,6 +142,9 @@ func (s *Stream) room(queue *bytequeue.Queue) int {
 	if s.dialer != nil {
 		return max(sharedBuffer-(s.m.buffered-h.bytes), guaranteedBuffer-used)
 	}
+	if !s.announced {
+		return MaxEarly + 1 - used // pings must be read after early data
+	}
 	if queue == &s.out && s.acked < pageSize {
 		least = max(least, pageSize-int(s.acked))
 	}
