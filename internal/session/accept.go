@@ -76,6 +76,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeRefused}))
 		return nil
 	case s == nil && h.Service.Kind != Ping && !m.host.lobbyHasRoom(from):
+		m.replays.spend(h.ID, h.Stamp, m.Unix()) // its reader may be served by another holder
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeElsewhere}))
 		return nil
 	case s == nil:

@@ -55,13 +55,13 @@ type entrance struct{ block, herald claim.Address }
 
 // visitor is the holder's half of a stream.
 type visitor struct {
-	entrance entrance
-	admitted time.Duration
-	paidTo   time.Duration // how long its progress would have taken at slowestRate
-	earned   int           // bytes moved since it last fell behind that rate
-	cramped  bool          // the program has more to write than was taken
-	asked    uint64        // offset at which an ack was last asked for
-	evicted  bool
+	entrance          entrance
+	entered, admitted time.Duration
+	paidTo            time.Duration // how long its progress would have taken at slowestRate
+	earned            int           // bytes moved since it last fell behind that rate
+	cramped           bool          // the program has more to write than was taken
+	asked             uint64        // offset at which an ack was last asked for
+	evicted           bool
 }
 
 // host decides which visitors the holder's programs serve. A stream waits in
@@ -117,7 +117,7 @@ func (h *host) reviewSoon() { h.loop.By(&h.task, h.reviewed+reviewGap) }
 
 // enter puts a new stream in the lobby.
 func (h *host) enter(s *Stream, e entrance) {
-	s.entrance, s.paidTo = e, h.loop.Now()
+	s.entrance, s.entered, s.paidTo = e, h.loop.Now(), h.loop.Now()
 	h.visitors = append(h.visitors, s)
 	h.waiting.add(e, 1)
 	h.reviewSoon()
@@ -170,7 +170,7 @@ func (s *Stream) admissible() bool {
 // LobbyWait returns how long the oldest stream in the lobby has waited.
 func (m *Manager) LobbyWait() time.Duration {
 	if i := slices.IndexFunc(m.host.visitors, (*Stream).admissible); i >= 0 {
-		return m.host.visitors[i].lag()
+		return m.Loop.Now() - m.host.visitors[i].entered
 	}
 	return 0
 }

@@ -324,3 +324,26 @@ func TestReadersInTheLobbyAreNotEvictedForWaiting(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderThatIsTurnedAwayTakesADetour(t *testing.T) {
+	w := newSite()
+	w.flood(maxWaitingEach, 0, download)
+	w.step(1)
+	w.flood(maxWaitingEach/2, 0, download)
+	var ways []Way
+	open := w.reader.Open
+	w.reader.Open = func(block claim.Address, way Way) *flow.End {
+		ways = append(ways, way)
+		return open(block, way)
+	}
+	stream := w.reader.Dial(claim.Address{}, Service{}, page)
+	for len(ways) < 2 && !stream.Established() {
+		w.step(1)
+	}
+	if len(ways) != 2 || ways[1].Detour == 0 || w.loop.Now() >= raceAfter {
+		t.Fatalf("the reader tried %v in %v", ways, w.loop.Now())
+	}
+	if w.server.replays.fresh(stream.id, w.clock, w.clock) {
+		t.Error("a copy of the first hello would still be acted on")
+	}
+}
