@@ -121,7 +121,11 @@ func dialAsVisitor(ctx context.Context, network, target string) (net.Conn, error
 	if host, number, _ := net.SplitHostPort(target); host == "localhost" {
 		target = net.JoinHostPort("127.0.0.1", number)
 	}
-	if to, _ := netip.ParseAddrPort(target); to.Addr().Is4() && to.Addr().IsLoopback() && anyLoopback() {
+	to, _ := netip.ParseAddrPort(target)
+	if to.Addr().IsLoopback() {
+		dialer.Control = keepBuffersSmall
+	}
+	if to.Addr().Is4() && to.Addr().IsLoopback() && anyLoopback() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(visitorAddress())
 		if network == "udp" {
 			dialer.LocalAddr = net.UDPAddrFromAddrPort(visitorAddress())

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package daemon
+
+import "syscall"
+
+func keepBuffersSmall(string, string, syscall.RawConn) error { return nil }
