@@ -26,9 +26,10 @@ const (
 	WrongClock // for the next run, by Other seconds
 	FillDisk   // until FreeDisk or the next start; Other is 1 if small files still fit
 	FreeDisk
-	NewCard // takes Other's card after its EmptyDisk
-	Rekey   // restores block Other, and signs a newer claim
-	Claim   // a new block, now
+	NewCard  // takes Other's card after its EmptyDisk
+	Rekey    // restores block Other, and signs a newer claim
+	Claim    // a new block, now
+	Download // from block Other, now
 )
 
 // Step is an action at a time. Each router takes its steps one after another.
@@ -103,6 +104,9 @@ func (p *Plan) churn(from, until float64, spared int) {
 	for i, r := range victims {
 		begin := from + (until-from)*0.7*p.rand.Float64()
 		end := begin + (until-from)*(0.03+0.27*p.rand.Float64())
+		if _, shared := p.Second[r]; shared {
+			p.interruptDownloads(begin, r, victims)
+		}
 		switch friends := p.Friends(r); i % 4 {
 		case 0:
 			p.add(begin, r, Pause)
@@ -116,6 +120,17 @@ func (p *Plan) churn(from, until float64, spared int) {
 			for _, friend := range friends {
 				p.cut(begin, end, friend, r)
 			}
+		}
+	}
+}
+
+// interruptDownloads has a holder fail in the middle of answers that another could finish.
+func (p *Plan) interruptDownloads(percent float64, block int, victims []int) {
+	const lead = 700 * time.Millisecond
+	for reader, wanted := block+p.Routers/2, 3; wanted > 0; reader++ {
+		if reader %= p.Routers; !slices.Contains(victims, reader) {
+			p.Steps = append(p.Steps, Step{p.at(percent) - lead, Download, reader, block})
+			wanted--
 		}
 	}
 }

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	pageSize = 50 << 10
+	pageSize    = 50 << 10
+	largestSize = 6 << 20
 	// sharedShare of requests go to the few blocks with more than one holder.
 	sharedShare = 0.3
 )
@@ -22,7 +23,7 @@ var mix = []struct {
 	least, most int
 }{
 	{record.Get, 1, pageSize, pageSize},
-	{record.Download, 0.02, 1 << 20, 6 << 20},
+	{record.Download, 0.02, 1 << 20, largestSize},
 	{record.Upload, 0.25, 1, 200 << 10},
 	{record.Echo, 0.07, 50 << 10, 400 << 10},
 	{record.Datagrams, 0.07, 10 << 10, 100 << 10},
@@ -44,7 +45,8 @@ func (r *router) startLoad(ctx context.Context) {
 			if rand.Float64() < sharedShare {
 				block = shared[rand.N(len(shared))]
 			}
-			r.request(ctx, m.kind, block, m.least+rand.N(m.most-m.least+1))
+			unsigned := (m.kind == record.Get || m.kind == record.Download) && rand.N(2) == 0
+			r.request(ctx, record.Order{Kind: m.kind, Size: m.least + rand.N(m.most-m.least+1), Unsigned: unsigned}, block)
 		})
 	}
 	random(r.plan.Claims/float64(r.plan.Routers), r.claimAnother)
@@ -63,20 +65,17 @@ func (r *router) startLoad(ctx context.Context) {
 // readShared gives a router that has just started the chance to answer from stale knowledge.
 func (r *router) readShared(ctx context.Context) {
 	for _, block := range r.plan.Shared() {
-		r.request(ctx, record.Get, block, pageSize)
+		r.request(ctx, record.Order{Kind: record.Get, Size: pageSize}, block)
 	}
 }
 
-func (r *router) request(ctx context.Context, kind record.Kind, block, size int) {
+func (r *router) request(ctx context.Context, order record.Order, block int) {
 	if r.current() == nil {
 		return
 	}
+	order.ID, order.Host = cryptorand.Text()[:16], r.hosts[block]
 	r.clients.Go(func() {
-		c := client{router: r, Request: record.Request{
-			Order:  record.Order{ID: cryptorand.Text()[:16], Kind: kind, Host: r.hosts[block], Size: size},
-			Reader: r.id, Begin: r.clock.now(),
-		}}
-		c.Unsigned = (kind == record.Get || kind == record.Download) && rand.N(2) == 0
+		c := client{router: r, Request: record.Request{Order: order, Reader: r.id, Begin: r.clock.now()}}
 		ctx, cancel := context.WithTimeout(ctx, r.zero+r.plan.Length+drainLimit-c.Begin)
 		defer cancel()
 		if err := c.run(ctx); err != nil {

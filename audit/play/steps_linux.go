@@ -56,6 +56,8 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		})
 	case plan.Claim:
 		r.claimAnother()
+	case plan.Download:
+		r.request(ctx, record.Order{Kind: record.Download, Size: largestSize, Unsigned: true}, step.Other)
 	default:
 		return r.harmDisk(ctx, step)
 	}
