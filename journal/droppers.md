@@ -52,3 +52,60 @@ failing to 28 of 265. Eight more seeds showed 0 to 71 failures each, nearly all 
 
 The guess behind the third row was wrong: the dropper was the guard itself, and the owner's tests were too rare and were
 skipped while any one herald was down.
+
+## A black hole next door
+
+With 5% black holes, 1.9% of 21,042 fetches on eight graphs of 1,000 routers still failed. This time they were counted by reader as well:
+
+| Failed fetches | Share |
+| --- | --- |
+| The owner served others meanwhile, and the reader is a black hole's friend | 59% |
+| The owner served nobody, and is a black hole's friend | 22% |
+| All others | 19% |
+
+So the cause was nearly always the first hop. A black hole is its friends' best hop to almost every door, and it swallowed their detours and their new guards' legs alike.
+One owner drew a guard every 4 s for the whole run.
+
+A model then walked the real tables of three of those runs, for readers whose direct flow is swallowed (half of all). It assumes that four tethers in five work.
+
+| Each further attempt | Works | Fetches that 9 miss | That 40 miss |
+| --- | --- | --- | --- |
+| Direct, with `stray` | 13% | 30% | 25% |
+| The same from any friend, feasible or not | 18% | 19% | 9.2% |
+| A detour by any door, as before | 13% | 19% | 4.1% |
+| By a door that is probably near | 13% | 21% | 6.5% |
+| By two doors | 9% | 24% | 4.0% |
+| A friend first, then a door whose best hop it is | 17% | 14% | 2.8% |
+| **A friend first, then a door for which it is feasible** | 16% | 14% | 1.6% |
+
+Near doors were the wrong guess: they are near the black hole too. An infeasible first hop would show that friend who is reading.
+
+| Step, on five graphs (the last three rows on four of them) | Failed | Slowest 5% |
+| --- | --- | --- |
+| Before | 2.6% | 38 s |
+| Later detours take a friend first, and replace most direct strays | 1.1% | 26 s |
+| A straying second leg waits about three round trips, not 6 s | 0.9% | 23 s |
+| A rescue guard lies behind the least tried friend, however far | 0.6% | 23 s |
+| With the readers' retry budget, which came in meanwhile | 2.1% | 31 s |
+| That budget's burst doubled | 1.0% | 23 s |
+| And a race that is won quickly refunds its stream's retries | 0.8% | 23 s |
+
+Four other graphs, which none of this was tuned on, with `--seed` 9 to 12 in the [usual recipe](../docs/performance/reports/hostile.txt). The new code has that period's other changes too.
+
+| 5% of routers | Failed, before | Now | Slowest 1%, before | Now |
+| --- | --- | --- | --- | --- |
+| `black-hole` | 1.70% | 0.61% | Never | 50 s |
+| `drop-transit` | 0.02% | 0 | 16.7 s | 12.6 s |
+| `deaf` (seeds 2 and 9 to 11) | 0.36% | 0.36% | 30 s | 35 s |
+| `drop-herald` (the same) | 0.57% | 1.2% | | |
+
+Hiding was measured on `generate --routers 500 --seed 21`, with `leaks --observers 5,20 --owners 500 --largest 2 --length 3m --probe 8 --self-test 10m`. At 5%, traffic
+named 5.4% before and after. With `--open-doors --mute` it named 7.4% (6.3 to 8.8) and 8.0% (6.7 to 9.4), and flows 1.7% and 1.5%.
+
+**Left.**
+
+- One attempt in six works, so a reader beside a black hole still waits tens of seconds. More attempts would feed an overload. Reusing a good door for other blocks
+  would tell that door what one reader reads.
+- A second leg that a deaf router stalls is found only by its own keepalive, minutes later, since the herald's word cannot get through. That keepalive now waits 15 s, not 6.
+- The `drop-herald` failures are a few blocks whose four heralds are all hostile, which is the luck of the draw: two busy blocks now, and one before. No session arrives to
+  prompt a test, and an owner of many blocks seldom tests any one.
