@@ -7,7 +7,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -58,4 +60,27 @@ func TestUnmodifiedProgramsThroughTheInterface(t *testing.T) {
 			t.Errorf("%s: want %q in\n%s", script, want, out)
 		}
 	}
+}
+
+func TestTheInterfaceGivesUpRoot(t *testing.T) {
+	const member = 4242
+	r := &router{home: &home{machine: newMachine(t)}, dir: filepath.Join(t.TempDir(), "wick")}
+	r.wick("init")
+	must(t, os.Chown(r.dir, member, member))
+	process := r.background("tun")
+	eventually(t, "every thread is the member's", func(context.Context) error {
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", process.Pid))
+		must(t, err)
+		for _, path := range threads {
+			status, _ := os.ReadFile(path)
+			words := strings.Join(strings.Fields(string(status)), " ")
+			ids := strings.Repeat(fmt.Sprint(" ", member), 4)
+			for _, want := range []string{"Uid:" + ids, "Gid:" + ids, "Groups: NStgid:", "CapPrm: 0000000000000000"} {
+				if !strings.Contains(words, want) {
+					return fmt.Errorf("no %q in %s", want, words)
+				}
+			}
+		}
+		return r.do(exec.Command("ip", "link", "show", "wick0").Run) // so it has not just ended
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -69,6 +70,8 @@ func (u *upload) Read(p []byte) (int, error) {
 func rewrite(r *httputil.ProxyRequest) {
 	keepTarget(r.Out.URL, r.In)
 	header := r.Out.Header
+	// ReverseProxy removes only the three best known.
+	maps.DeleteFunc(header, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Forwarded-") })
 	header.Add("Via", via(r.In.ProtoMajor, r.In.ProtoMinor))
 	if header.Get("Te") != "" {
 		header.Add("Connection", "TE") // RFC 9110, 10.1.4

@@ -203,6 +203,18 @@ func TestRequestsReachTheSiteAsTheyMust(t *testing.T) {
 	}
 }
 
+// A proxy in front of this one may have written the member's address into them.
+func TestForwardingFieldsStayBehind(t *testing.T) {
+	request := "GET http://mirror.wick/ HTTP/1.1\r\nHost: x\r\nX-Kept: yes\r\n"
+	for _, name := range []string{"Forwarded", "X-Forwarded-For", "x-forwarded-host", "X-Forwarded-Proto", "X-Forwarded-Server"} {
+		request += name + ": 192.0.2.7\r\n"
+	}
+	_, _, seen := readResponse(t, bufio.NewReader(send(t, start(t), request+"\r\n")))
+	if !strings.Contains(seen, "X-Kept: yes") || strings.Contains(seen, "Forwarded") {
+		t.Errorf("the site saw\n%s", seen)
+	}
+}
+
 // RFC 9110, 7.8 and 15.2; RFC 9112, 6.1 and 9.3.
 func TestDoubtfulFramingEndsTheConnection(t *testing.T) {
 	proxy := start(t)
