@@ -139,3 +139,17 @@ func TestAnOwnerWhoseLegsAreAllSwallowedDrawsFewGuards(t *testing.T) {
 		t.Errorf("%d guards were drawn in five minutes", draws)
 	}
 }
+
+func TestALegThatPassesOnlyKeepalivesIsReopened(t *testing.T) {
+	t.Parallel()
+	var guard *router
+	strayed := false
+	m := watched(t, func(from *router, f *flow.Frame) bool {
+		strayed = strayed || from.number == 0 && f.Kind == flow.KindOpen && f.Path == flow.Stray && from.node.Hider().Guards()[0] == f.Address
+		return from == guard && f.Kind == flow.KindBranch
+	})
+	block := m.routers[0].claim(2)
+	guard = m.doorOwner(m.routers[0].node.Hider().Guards()[0])
+	m.routers[12].fetch(block, 1)
+	m.must("the first leg strays", 6*time.Second, func() bool { return strayed })
+}
