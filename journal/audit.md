@@ -18,11 +18,33 @@ The ticket lets a reader ask one holder of a block whether it is up, even after 
 For the delay, three rules were tried. Tolerating it after six cuts in a row made tunnels that share an uplink fill its queue (median 99 ms, one share of 3%).
 Also asking that the tunnel's rate had halved did little better. Judging by the total of all full tunnels left 24 seeds of the sharing test unchanged.
 
-## Other breaches
+An echo seemed to end cleanly when its router was killed. Linux had given the reset to the client's write. The client now counts that as being told.
 
-- An echo seemed to end cleanly when its router was killed. Linux had given the reset to the client's write. The client now counts that as being told.
-- With ten times as much waiting for a processor as running, up to 6% of requests took over 30 s. No answer was wrong, and the same seeds passed once the machine had room. Few requests finished for the
-  bytes that tunnels carried then, which suggests that races waste capacity in an overload. That has not been shown.
+## A collapse that fed itself
+
+**Problem.** On a starved host, 562 of 10,119 requests took over 30 s, and finished requests fell from 7 MB/s to 1. Plain overload would have kept the rate.
+
+Pinning the whole audit to a core showed nothing, since its own clients and links stalled. With only the routers pinned, and no fault at all, 40 routers on one
+core fell from 10 MB/s to 0.05 within 25 s. Three loops showed in their counters and in `perf`:
+
+| Loop | Evidence |
+| --- | --- |
+| Tunnels take a wait for a processor for a queue | On two cores, the slowest tenth of tunnels fell from 40 Mbit/s to 1 while a fifth of the CPU was idle. Smaller batches then raised the cost of a gigabyte from under 30 s to 80 |
+| Every waiting stream sent three hellos each 3 s | Making hellos took 10% of the core after 5 s and 31% after 35 s, and detours 10% more. Answering them took under 1% |
+| Routers wait over 900 ms for their turn, and tunnels drop | 160 drops in 10 s, each of which closes flows and so brings more hellos |
+
+These changes were tried, each beside an unchanged build. The host was busy and its cores differed by a third, so only large differences count.
+
+| Change | Result |
+| --- | --- |
+| One budget of retries for a router | Five times the bytes carried on one core, and few drops. On two cores it recovered in one run and not in the next. A better one was built in, and hellos now take 8% |
+| The kernel's time of arrival, in place of the time of reading | No gain |
+| Discounting delay that late timers explain | No gain |
+| No tunnel below 20 Mbit/s | 1.6 MB/s for 1.1 after 70 s, but round trips of 0.5 s and ten times the drops |
+| No trickle for waiting flows | No gain, though by arithmetic the trickle alone could fill the links |
+| Pings after 60 s of silence and rescues after 90, not 4 and 10 | 3.4 MB/s for 2.6. Within the noise, and not pursued |
+
+One run with both the budget and the floor carried the whole load on two cores. So did the budget alone a few minutes later: the host had become quieter.
 
 ## Does it notice?
 
