@@ -39,6 +39,7 @@ type tester struct {
 	probes  []*session.Stream
 	wait    time.Duration // for each round of this test
 	slowest time.Duration // of its answers
+	again   bool // the last test of this block got nothing through, by another guard
 	planned bool
 	hastens sched.Budget
 	task    sched.Task
@@ -73,7 +74,7 @@ func (t *tester) plan() {
 }
 
 func (t *tester) hasten(b *block) {
-	if t.probes == nil && t.h.Policy.SelfTest > 0 && t.hastens.Take(t.h.now(), hastenGap, 1) {
+	if t.probes == nil && !t.again && t.h.Policy.SelfTest > 0 && t.hastens.Take(t.h.now(), hastenGap, 1) {
 		t.block = b
 		t.h.Loop.By(&t.task, t.h.now()+t.h.between(time.Second, 5*time.Second))
 	}
@@ -82,7 +83,7 @@ func (t *tester) hasten(b *block) {
 func (t *tester) run() {
 	h := t.h
 	t.planned = false
-	sent, lost := len(t.probes), 0
+	sent, lost, again := len(t.probes), 0, false
 	for _, probe := range t.probes {
 		if !probe.Established() {
 			lost++
@@ -100,7 +101,7 @@ func (t *tester) run() {
 	case sent == 1 && lost == 1:
 		t.send(inquiryProbes) // the first stays open, in case it is only late
 	case lost > tolerated+1 && t.slowest < t.wait*3/4 && t.fair():
-		t.judge(lost == sent)
+		again = t.judge(lost == sent)
 	}
 
 	if len(t.probes) > sent {
@@ -110,7 +111,12 @@ func (t *tester) run() {
 	for _, probe := range t.probes {
 		probe.Abort()
 	}
-	t.probes, t.block = nil, nil
+	if t.probes, t.again = nil, again; again {
+		t.planned = true
+		h.Loop.At(&t.task, h.now()+h.between(probeWait/2, probeWait))
+		return
+	}
+	t.block = nil
 	if len(h.owner.order) > 0 {
 		t.plan()
 	}
@@ -145,20 +151,22 @@ func (t *tester) send(count int) {
 	}
 }
 
-// judge blames the guard if nothing got through, or else a herald that delivered nothing.
-// When nothing got through, heralds come under suspicion only in a second, longer test.
-func (t *tester) judge(allLost bool) {
+// judge blames a herald that delivered nothing. If nothing at all got through, it
+// blames the guard first, and asks for a longer test by the next guard.
+func (t *tester) judge(allLost bool) (again bool) {
+	if allLost && !t.again {
+		t.h.guards.distrust(t.through)
+		t.slowest = t.wait
+		return true
+	}
 	var idle []claim.Address
 	for _, tether := range t.block.tethers {
 		if tether.expires == 0 && !t.block.lost(tether.herald) && !tether.provenSince(t.began) {
 			idle = append(idle, tether.herald)
 		}
 	}
-	if allLost {
-		t.h.guards.distrust(t.through)
-		t.slowest = t.wait // they may all be later still, so the next test waits longer
-	}
-	if len(idle) > 0 && (!allLost || t.wait > probeWait && t.h.rand.IntN(2) == 0) {
+	if len(idle) > 0 {
 		t.block.blame(idle[t.h.rand.IntN(len(idle))])
 	}
+	return false
 }
