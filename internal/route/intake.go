@@ -218,8 +218,7 @@ func (t *Table) allow(now time.Duration, l *link, from *list.List) bool {
 // intake verifies a few records and asks for more. It returns soon, so that the
 // host gets to its heartbeats, and is due again at once if work is left.
 func (t *Table) intake(now time.Duration) {
-	more := t.verifySome(now)
-	t.intakeAt = Never
+	t.intakeAt = t.verifyOrRest(now)
 	for _, l := range t.links {
 		if l.up {
 			t.fetchMore(now, l)
@@ -228,13 +227,9 @@ func (t *Table) intake(now time.Duration) {
 			t.wake(l)
 		}
 	}
-	if more {
-		t.intakeAt = now + time.Microsecond
-	}
 }
 
-func (t *Table) verifySome(now time.Duration) (more bool) {
-	offers := t.nextArrived()
+func (t *Table) verifyAll(now time.Duration, offers []*offer) {
 	// One forgery fails the batch, and then each record is checked alone.
 	batcher, canBatch := t.config.Verifier.(batchVerifier)
 	allSigned := canBatch && len(offers) > 1 && batcher.allSigned(t.config.Network, offers)
@@ -243,7 +238,6 @@ func (t *Table) verifySome(now time.Duration) (more bool) {
 			t.verify(now, o, allSigned)
 		}
 	}
-	return len(offers) == checksPerTick
 }
 
 // nextArrived lists the records to verify now. Friends take turns.

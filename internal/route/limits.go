@@ -71,6 +71,14 @@ const (
 	nearTokens    = 128 // hashing up to this far is not rationed
 )
 
+// Verifying that takes longer than briskCheck a record is followed by a rest of
+// restFactor times the excess.
+const (
+	briskCheck = 250 * time.Microsecond
+	restFactor = 3
+	maxRest    = time.Second
+)
+
 // Allowances per friend.
 var (
 	noveltyRate = rate{every: 5 * time.Millisecond, burst: 65_536}  // new blocks, and beacons of restless ones

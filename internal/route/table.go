@@ -124,6 +124,7 @@ type Table struct {
 
 	phase    time.Duration // ticks fall at phase + k*tickPeriod
 	tickAt   time.Duration
+	effort   effort
 	intakeAt time.Duration
 	repairAt time.Duration
 	sweepAt  time.Duration
