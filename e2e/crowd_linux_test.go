@@ -33,6 +33,7 @@ func BenchmarkCrowd(b *testing.B) {
 		{"stalled", "81", "GET /large HTTP/1.0\r\n\r\n"},
 		{"stalled-folder", "82", "GET /large HTTP/1.0\r\n\r\n"},
 		{"idle", "81", ""},
+		{"silent-folder", "82", ""},
 		{"idle-folder", "82", "GET /page HTTP/1.1\r\nHost: x\r\n\r\n"},
 	} {
 		b.Run(crowd.name, func(b *testing.B) { benchmarkCrowd(b, crowd.port, crowd.request) })
@@ -91,7 +92,10 @@ func benchmarkCrowd(b *testing.B, port, request string) {
 	}
 	slices.Sort(sorted)
 	served, _ := slices.BinarySearch(sorted, repairPromise)
-	time.Sleep(5 * time.Second)
+	// The download is to share the holder with the crowd's streams, not with their arrival.
+	for seen := uint64(0); seen != w.status(owner).Counters.Accepted; time.Sleep(3 * time.Second) {
+		seen = w.status(owner).Counters.Accepted
+	}
 	b.ReportMetric(download(), "Mbit/s-after")
 	b.ReportMetric(w.peakMiB(owner), "holder-peak-MiB")
 	b.ReportMetric(float64(max(descriptors, w.descriptors(owner))), "holder-descriptors")
