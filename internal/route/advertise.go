@@ -57,6 +57,7 @@ func (t *Table) settle(now time.Duration, s slot) {
 	if best == noRoute && b.is(advertised) {
 		t.beginRepair(now, s)
 	}
+	doubted := b.repair == doubting
 	if b.repair != notRepairing && (best != noRoute || t.repairIsOver(now, s)) {
 		if best == noRoute {
 			t.forgetDistance(s)
@@ -64,7 +65,7 @@ func (t *Table) settle(now time.Duration, s slot) {
 		}
 		t.endRepair(s, best != noRoute)
 	}
-	if best != noRoute {
+	if best != noRoute && (b.is(advertised) || doubted || !t.doubt(now, s)) {
 		t.advertise(s, best)
 	} else if b.is(isDoor) {
 		t.scheduleSweep(now)

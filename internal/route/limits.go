@@ -39,6 +39,12 @@ const (
 	maxRelapses   = 4
 	maxLingering  = 2 * time.Second
 	repairLimit   = 5 * time.Second // or the patience, if that is longer
+
+	// After doubtAfter relapses, a route that is doubtAbove longer than the best
+	// ever heard waits for firstDoubt, which doubles with each further relapse.
+	doubtAfter = 2
+	doubtAbove = 16
+	firstDoubt = time.Second
 )
 
 // Other timers.

@@ -13,6 +13,7 @@ const (
 	awaitingAnswers             // the parent, if there is one, is not answered yet
 	awaitingRelease             // all have answered, and so have we
 	lingering                   // all have answered, and the repair began here
+	doubting                    // the repair is over, but the route on offer may be a dead one; see doubt
 )
 
 const nobody = -1
@@ -32,10 +33,15 @@ func (b *block) patience() time.Duration {
 	return min(firstPatience<<b.relapses, maxPatience)
 }
 
+// lately reports whether a repair that began now would be a relapse.
+func (b *block) lately(now time.Duration) bool {
+	return b.repairBegan != 0 && b.repairAge(now) < relapsePeriod+2*b.patience()
+}
+
 func (t *Table) beginRepair(now time.Duration, s slot) {
 	b := t.blocks.at(s)
 	b.unset(advertised | impatient)
-	b.relapses = when(b.repairBegan != 0 && b.repairAge(now) < relapsePeriod, min(b.relapses+1, maxRelapses))
+	b.relapses = when(b.lately(now), min(b.relapses+1, maxRelapses))
 	b.repair, b.parent, b.repairBegan = awaitingAnswers, nobody, milliseconds(now)
 	b.endRepairAt(max(repairLimit, b.patience()))
 	for _, l := range t.links {
@@ -47,6 +53,25 @@ func (t *Table) beginRepair(now time.Duration, s slot) {
 	t.retract(s)
 	t.repairing.add(s)
 	t.stats.Repairs++
+}
+
+// doubt holds back a longer route that may be a dead one, and reports whether it
+// did. Where retractions are slow, repairs end too soon, and a dead route goes
+// round for ever ahead of its retraction. Routers that it has fooled twice
+// delay it, so the retraction catches up. It is always longer than the real one
+// was, so a route that has merely come back does not wait.
+func (t *Table) doubt(now time.Duration, s slot) bool {
+	b := t.blocks.at(s)
+	near := b.proven + doubtAbove
+	if b.relapses < doubtAfter || !b.lately(now) || t.best(s, near) != noRoute {
+		return false
+	}
+	b.set(impatient)
+	b.repair, b.repairBegan, b.feasible = doubting, milliseconds(now), min(b.feasible, near)
+	b.endRepairAt(firstDoubt << (b.relapses - doubtAfter))
+	t.repairing.add(s)
+	t.scheduleRepair(now, b)
+	return true
 }
 
 // retract takes back our route from the friends that have it.
@@ -67,6 +92,13 @@ func (t *Table) retract(s slot) {
 // the feasible distance.
 func (t *Table) repairIsOver(now time.Duration, s slot) bool {
 	b := t.blocks.at(s)
+	if b.repair == doubting {
+		over := b.repairDue(now) <= 0
+		if !over {
+			t.scheduleRepair(now, b)
+		}
+		return over
+	}
 	if parent := t.link(Friend(b.parent)); parent == nil || !parent.usable || !parent.cells.at(s).is(friendRepairing) {
 		b.parent = nobody
 	}

@@ -153,3 +153,33 @@ func TestALinkThatFlapsSlowlyIsNotTrustedBetweenFlaps(t *testing.T) {
 		t.Errorf("the link is steady again, but the path has %d hops", len(path))
 	}
 }
+
+// Overloaded routers pass updates on late, while link costs stay what they were.
+func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
+	// In the slowest mesh a hop takes up to 2 s, and the retraction alone about 15 s.
+	for lateness, limit := range map[time.Duration]time.Duration{60 * ms: 30 * time.Second, 150 * ms: 30 * time.Second, 500 * ms: 45 * time.Second} {
+		t.Run(lateness.String(), func(t *testing.T) {
+			t.Parallel()
+			m := randomMesh(t, 3, 1000, 1300).start()
+			m.routers[7].mustOriginate(fakeBlock(0))
+			m.run(10 * time.Second)
+			for _, r := range m.routers {
+				late := m.upTo(lateness * time.Duration(m.rand.IntN(3)))
+				for _, e := range r.ends {
+					e.delay += late
+					e.peer.delay += late
+				}
+			}
+			m.routers[7].kill()
+			before := m.total(updatesSent)
+			m.run(limit)
+			left := m.total(func(s Stats) uint64 { return uint64(s.Routes) })
+			m.run(time.Minute)
+			cost := float64(m.total(updatesSent)-before) / float64(2*len(m.wires))
+			t.Logf("%.1f updates per direction, %d routes left", cost, left)
+			if cost > 20 || left > 0 {
+				t.Fail()
+			}
+		})
+	}
+}

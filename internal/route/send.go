@@ -137,7 +137,7 @@ func (t *Table) sendUpdate(now time.Duration, l *link, out *batch, s slot, q que
 	push := !c.is(named|holds) && (q == renewals || q == novelties) && l.heardListed && l.pushing.left(now, pushRate)
 	m := Message{
 		ID: uint32(s), Named: !c.is(named) || c.is(wantsRecord),
-		Routed: t.offersRoute(b), Repairing: b.repair != notRepairing, Saved: b.is(stored),
+		Routed: t.offersRoute(b), Repairing: b.repair != notRepairing && b.repair != doubting, Saved: b.is(stored),
 	}
 	withRecord := push || c.is(wantsRecord)
 	if !out.fits(max(maxBareSize, when(m.Named, maxNamedSize), when(withRecord, MaxMessageSize))) {
