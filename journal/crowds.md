@@ -40,6 +40,11 @@ the allowance: about 10 Mbit/s of pages, or half of what the line has lately car
 On three graphs of 400 routers, with the owner away for 90 s, pages that failed went from 1,115, 0 and 14 of 2,100 to none (fe2df98 against b479e17). The most
 queued at one router went from 75 MiB to 7, and the slowest 1% took 44 to 47 s.
 
+**The full `lanternwick-big-owner` was worse in the simulator:** at b479e17, 626 of 1,950 pages failed, against none at ef9e484. In that run the owner's two legs together
+finished only about 13 pages a second, where 30 were asked for, and its queue was already growing before it left. Whether the earlier run had drawn better guards, or the lobby costs throughput there, is not
+known: no run with the same guards and no lobby was made. A separate allowance for each guard's leg was tried, in case a narrow leg kept the other empty. It finished
+fewer pages (1,224 fetches in the first 170 s, against 1,382) and queued 43 MiB against 16, so it was dropped.
+
 ## Eviction
 
 Readers have no names. The herald that they come by is the only thing to be fair between, and a reader can reach every herald by detours. So a flood
