@@ -151,7 +151,7 @@ func (m *machine) open(ctx context.Context) error {
 			m.routers = append(m.routers, m.newRouter(id))
 		}
 	}
-	return errors.Join(m.notices.serve(ctx, m.Index), m.openWires(ctx))
+	return errors.Join(m.notices.serve(ctx, m.Index, m.clock), m.openWires(ctx))
 }
 
 func (m *machine) each(f func(*router) error) error {
@@ -165,6 +165,11 @@ func (m *machine) each(f func(*router) error) error {
 func (m *machine) setUp(lasting context.Context) error {
 	ctx, cancel := context.WithTimeout(lasting, setUpLimit)
 	defer cancel()
+	for other := range m.Hosts {
+		if err := m.notices.compareClocks(ctx, other, m.clock); err != nil {
+			return err
+		}
+	}
 	err := m.each(func(r *router) error {
 		if err := r.create(ctx, "card"); err != nil {
 			return err
