@@ -46,13 +46,19 @@ These changes were tried, each beside an unchanged build. The host was busy and 
 
 One run with both the budget and the floor carried the whole load on two cores. So did the budget alone a few minutes later: the host had become quieter.
 
+## On several machines
+
+The first run of the full plan on five machines (77229e8, seed 695361260) broke **answered** 4 times and **survives** 11 times. The run before it had set the
+machines' dates wrong and back in whole seconds, which left two of them 1.0 s behind. So resets seemed to come before the kills that caused them. With each record moved by its
+machine's offset, read from its clock files, no breach was left. The audit now compares clocks first, and refuses to start.
+
 ## Does it notice?
 
 Each check fails on a doctored record. These builds were also spoilt on purpose:
 
 | Build | Breaches |
 | --- | --- |
-| No `fsync` of claims, with loss of power | **on-disk** 940, **caught-up** 4,604 |
+| No `fsync` of claims, when five machines lose power | **on-disk** 1,464 of 3,190, **caught-up** 1,118 |
 | Acknowledges a write that failed | **on-disk** 7 |
 | The higher hash wins a tie | **agreed** 12, **standing** 2 |
 | Caught up as soon as a friend is up | **caught-up** 100, **current** 1 |

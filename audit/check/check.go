@@ -49,7 +49,7 @@ var checks = []struct {
 	{"survives", "A connection lasts while both its routers run and the claim stands", connectionsSurvive},
 	{"intact", "Bytes and datagrams arrive unchanged, in order and once", bytesAreIntact},
 	{"whole", "What was cut off never looks complete", endsAreTrue},
-	{"once", "An upload or echo arrives at most once, and an acknowledged one has arrived whole", atMostOnce},
+	{"once", "A request arrives at most once (a GET: at each run of each holder), and an acknowledged upload whole", atMostOnce},
 	{"discreet", "A log names no block and no router but friends, and files are their owner's alone", tracesAreDiscreet},
 	{"runs", "No router crashes, or fails to start or stop", noCrashes},
 }

@@ -91,6 +91,7 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 			r.Requests[get].Body = record.Consume(io.LimitReader(r.Requests[get].Payload(), 500))
 		}},
 		{"once", "an upload arrives twice", func(r *record.Record) { r.Arrivals = append(r.Arrivals, r.Arrivals[upload]) }},
+		{"once", "one holder gets a GET twice", func(r *record.Record) { r.Arrivals = append(r.Arrivals, r.Arrivals[get]) }},
 		{"once", "an acknowledged upload is missing", func(r *record.Record) { r.Receipts = nil }},
 		{"discreet", "a log has a host name", func(r *record.Record) { r.Traces[0].Log += "host=KQ26Y3M2TOFSQTYY55HKAJMI" }},
 		{"discreet", "a log has a mesh address", func(r *record.Record) { r.Traces[0].Log += "to=[fd77:5435::1]:80" }},

@@ -146,12 +146,19 @@ func endsAreTrue(h *history, v *Verdict) {
 }
 
 func atMostOnce(h *history, v *Verdict) {
-	arrivals, whole := map[string]int{}, map[string]bool{}
+	type arrival struct {
+		id      string
+		holder  int
+		started record.Time
+	}
+	arrivals, whole := map[arrival]int{}, map[string]bool{}
 	for _, a := range h.Arrivals {
-		if a.Kind != record.Get && a.Kind != record.Download {
-			arrivals[a.ID]++
-			v.judge(arrivals[a.ID] == 1, a.At, "%s %s arrived again, at router %d", a.Kind, a.ID, a.Holder)
+		key := arrival{id: a.ID}
+		if a.Kind == record.Get || a.Kind == record.Download { // repeatable, but not at one run of one holder
+			key.holder, key.started = a.Holder, h.lastUp(a.Holder, a.At)
 		}
+		arrivals[key]++
+		v.judge(arrivals[key] == 1, a.At, "%s %s arrived again, at router %d", a.Kind, a.ID, a.Holder)
 	}
 	for _, r := range h.Receipts {
 		whole[r.ID] = r.Error == "" && r.Bytes == r.Size
