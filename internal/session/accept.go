@@ -94,8 +94,8 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 			s.earlyStamp, s.received = h.Stamp, uint64(len(early))
 			s.hold(len(early))
 		}
-	case s.block == holder.Block && h.Attempt <= s.attempt:
-		// Unanswered, a late hello would be offered to every tether, and this one shunned.
+	case s.block == holder.Block && (h.Attempt <= s.attempt || s.established && !resumes):
+		// Unanswered, a late hello or a stand-in's would be offered to every tether, and this one shunned.
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeElsewhere}))
 		return nil
 	case s.block != holder.Block || h.Received < s.acked || s.acknowledged(h.Received) != nil:

@@ -43,6 +43,7 @@ type dialer struct {
 	detour    Way           // the last new one
 	borrowed  Way           // the known detour that this stream has tried
 	repeat    *repeat       // nil unless the request is safe to repeat
+	standsFor *Stream       // set on a stand-in, which wants any holder but that stream's
 	spoke     time.Duration
 	pinged    time.Duration
 }
@@ -51,16 +52,16 @@ type dialer struct {
 // ends. Early is the start of the stream. A holder acts on no replay of it, but
 // a retry, or a stranger's copy, may deliver it to a second holder as well.
 func (m *Manager) Dial(block claim.Address, service Service, early []byte) *Stream {
-	s := m.dial(block, service, early)
+	var id streamID
+	_, _ = m.Source.Read(id[:])
+	s := m.dial(id, block, service, early)
 	if len(early) > 0 && len(early) <= MaxEarly {
 		s.dialer.repeat = &repeat{request: slices.Clone(early)}
 	}
 	return s
 }
 
-func (m *Manager) dial(block claim.Address, service Service, early []byte) *Stream {
-	var id streamID
-	_, _ = m.Source.Read(id[:])
+func (m *Manager) dial(id streamID, block claim.Address, service Service, early []byte) *Stream {
 	s := m.newStream(id, block, service)
 	s.dialer = &dialer{early: min(len(early), MaxEarly)}
 	s.out.Write(early)
@@ -153,6 +154,9 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		return errRecord
 	}
 	d := s.dialer
+	if d.standsFor != nil && r.Outcome == outcomeAttached && r.Ticket.Holder == d.standsFor.ticket.Holder {
+		r.Outcome = outcomeElsewhere
+	}
 	switch r.Outcome {
 	case outcomeAttached:
 	case outcomeRefused:

@@ -66,6 +66,7 @@ func (s *Stream) noteAnswer(data []byte) {
 
 func (s *Stream) dismissStandIn() {
 	if s.dialer != nil && s.dialer.repeat != nil && s.dialer.repeat.standIn != nil {
+		s.attempt += s.dialer.repeat.standIn.stream.attempt
 		s.dialer.repeat.standIn.stream.Abort()
 		s.dialer.repeat.standIn = nil
 	}
@@ -83,7 +84,9 @@ func (s *Stream) tendStandIn() {
 	case !s.established || d.misled == 0 || s.m.Loop.Now() < s.heard+standInAfter:
 		s.dismissStandIn()
 	case r.standIn == nil:
-		r.standIn = &standIn{stream: s.m.dial(s.block, s.service, r.request)}
+		// It keeps the ID, so that a holder which is only slow does not take the request again.
+		r.standIn = &standIn{stream: s.m.dial(s.id, s.block, s.service, r.request)}
+		r.standIn.stream.dialer.standsFor = s
 		r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
 		r.standIn.stream.Notify = func() { s.m.Loop.Wake(&s.task) }
 	default:
@@ -119,7 +122,7 @@ func (s *Stream) compare(with *standIn) {
 func (s *Stream) takeOver(other *Stream) {
 	s.detachAll()
 	s.out, other.out = other.out, s.out
-	s.id, s.ticket, s.attempt, s.heard = other.id, other.ticket, s.attempt+other.attempt, other.heard
+	s.ticket, s.heard = other.ticket, other.heard
 	s.acked, s.sent, s.peerConsumed, s.endAcked = other.acked, other.sent, other.peerConsumed, other.endAcked
 	s.received, s.inEnded, s.ackOwed = other.received, other.inEnded, true
 	s.attachments, other.attachments = other.attachments, nil

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/claim"
 )
@@ -96,6 +97,44 @@ func TestAnyOtherStreamWaitsForItsOwnHolder(t *testing.T) {
 		c.run(15*second, 2)
 		if !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, first) {
 			t.Errorf("%s: with its holder back, the reader has %d bytes and %v", name, len(c.client.in), c.client.err)
+		}
+	}
+}
+
+// A holder answers "elsewhere" to a late hello too, and a herald may have no other holder to offer.
+func TestAHolderNeverStandsInForItself(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	for name, ackLost := range map[string]bool{"established": false, "its ack was lost": true} {
+		r := newRig()
+		stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+		for !stream.Established() {
+			r.loop.Advance(r.loop.Now() + time.Millisecond)
+			if r.loop.Run(); !stream.Established() {
+				r.step(1)
+			}
+		}
+		if !ackLost {
+			r.step(2)
+		}
+		if r.accepted[0].Established() == ackLost {
+			t.Fatalf("%s: the holder is not in that state", name)
+		}
+		slow := r.paths[0]
+		slow.stalled, stream.dialer.misled = true, 1
+		r.step(8 * second)
+		if stream.dialer.repeat.standIn == nil {
+			t.Fatalf("%s: no stand-in was tried", name)
+		}
+		slow.stalled = false
+		client, server := side{}, side{out: answer}
+		for range 20 * second {
+			client.work(stream)
+			server.work(r.accepted[0])
+			r.step(1)
+		}
+		if len(r.accepted) != 1 || !errors.Is(client.err, io.EOF) || !bytes.Equal(client.in, answer) || stream.Attempts() != len(r.hellos) {
+			t.Errorf("%s: served %d times; the reader has %d bytes and %v, and counts %d of its %d hellos",
+				name, len(r.accepted), len(client.in), client.err, stream.Attempts(), len(r.hellos))
 		}
 	}
 }
