@@ -39,7 +39,7 @@ type tester struct {
 	probes  []*session.Stream
 	wait    time.Duration // for each round of this test
 	slowest time.Duration // of its answers
-	again   bool // the last test of this block got nothing through, by another guard
+	again   bool          // the last test of this block got nothing through, by another guard
 	planned bool
 	hastens sched.Budget
 	task    sched.Task
