@@ -52,13 +52,18 @@ The first run of the full plan on five machines (77229e8, seed 695361260) broke 
 machines' dates wrong and back in whole seconds, which left two of them 1.0 s behind. So resets seemed to come before the kills that caused them. With each record moved by its
 machine's offset, read from its clock files, no breach was left. The audit now compares clocks first, and refuses to start.
 
+## A check that was too narrow
+
+**once** left GETs out, since two holders may both get one. So it passed a build in which a slow holder stood in for itself, which a hostile trial then found.
+It now allows a GET once at each run of each holder, and finds 166 breaches in the record of that build's starved run.
+
 ## Does it notice?
 
 Each check fails on a doctored record. These builds were also spoilt on purpose:
 
 | Build | Breaches |
 | --- | --- |
-| No `fsync` of claims, when five machines lose power | **on-disk** 1,464 of 3,190, **caught-up** 1,118 |
+| No `fsync` of claims, when five machines lose power | **on-disk** 1,330, **caught-up** 202 |
 | Acknowledges a write that failed | **on-disk** 7 |
 | The higher hash wins a tie | **agreed** 12, **standing** 2 |
 | Caught up as soon as a friend is up | **caught-up** 100, **current** 1 |
