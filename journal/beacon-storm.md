@@ -27,3 +27,5 @@ delays the replacement of a herald or guard that drops traffic.
 
 On the same machines, c9fbc42 routed everything in 97 s and then fell silent. None of 139,568 pages failed under churn. The unit test covers
 only what counts as a flood; nothing smaller than the full run reproduces the storm yet.
+
+This rule proved too weak in a split: see [the overload](overload.md#beacons).

@@ -1,0 +1,61 @@
+# An overload that fed itself
+
+## Problem
+
+The first run of `lanternwick-split` with 9,000 real processes (fe2df98, 98 machines of 8 cores) broke promise 2. The split saturated the machines, as expected.
+But they stayed saturated for 290 s, until the load ended, although the split healed after 100. Three in five scored pages failed. 60 s after the heal, 4,016 of 2.5 million
+pairs of a router and a block still had the wrong claim. [Its summary](../docs/performance/reports/run-split-0.1.0.txt) is kept.
+
+The simulator had passed this workload, because it gives computing no time. The audit had seen the same thing on one starved machine, and we had blamed the machine.
+
+Every fixed timeout answered slowness with more work:
+
+| What we saw | Cause | Remedy |
+| --- | --- | --- |
+| The wire carried up to 76 bytes for each one delivered; 25 is usual | Some 26,000 readers waited for owners across the split, each racing three hellos every 3 s. Holders answered every copy | [A budget for retries](crowds.md) |
+| One router's disk held 11,166 new beacons; the split called for about 1,700 | Self-tests that took over 5 s counted as lost, so owners replaced heralds | Below |
+| Legs were dropped and guards changed | A late echo counted as a swallowed one | [Proof by order, not by time](slow-legs.md) |
+| 5% of routers flapping cost 30 million updates a second | Demerits halved every 30 s, even between the flaps of one link, so it drew its routes back | A link is forgiven only after a quiet period |
+| New claims were the last to arrive after the heal | They queued behind all beacons and better metrics | Up to 128 go first |
+| Tunnels' rates fell from 80 Mbit/s to about 1, and stayed there | A wait for the processor looked like a queue | Below |
+
+With these, the next run showed one more cause, which the others had hidden: [dead routes](dead-routes.md).
+
+## Beacons
+
+We thought that [the first beacon storm](beacon-storm.md) had settled this: above 50 records a second, owners run no tests. The traffic instead
+came to about 50 beacons a second, in bursts. All owners saw the calm together, tested together and signed together. And 50 a second is no calm: each beacon
+is checked and stored 9,000 times, which we put at 4 processor-seconds.
+
+Now each new beacon asks for a quarter of a second of calm, up to two minutes, so a burst pays for itself whatever its size. A burst of repairs does the same.
+The tests also stopped misjudging: an answer that comes late voids the verdict, and the next test waits twice as long as that answer took.
+
+The price is that anyone who floods beacons or flaps routes delays the replacement of a herald that drops traffic, and needs only 4 beacons a second for it.
+
+## Tunnels
+
+| Option | Result |
+| --- | --- |
+| The kernel's time of arrival, in place of the time of reading | No gain in the audit's starved mesh. The sender waits for a processor too |
+| A floor of 20 Mbit/s | Two to three times the goodput, but round trips of 0.5 s and tunnels that flapped. It would also flood a slow line |
+| **Discount twice the lateness of the router's own timers** | Below. No gain in the audit's mesh at 1.4 times its capacity |
+
+    wick-lab generate w.json --routers 200 --seed 8101 --duration 45s --deadline 20s --churn 5 --load 1.5 --observers 0
+    taskset -c CORES wick-lab run w.json --out out --warmup 25s --observe 0
+
+Three runs each, in turn, of b52942b and of that with the discount, on an otherwise idle machine:
+
+| Cores | Slowest 1% of 1,066 pages before, s | After |
+| --- | --- | --- |
+| 16 | 2.1, 2.2, 1.6 | 1.9, 0.9, 1.6 |
+| 6 | 4.1, 2.2, 1.7 | 1.9, 2.1, 2.3 |
+| 4 | 2.9, 5.6, 4.9 | 2.4, 3.5, 2.3 |
+| 3 | 1,040, 756 and 714 failed | 686, 881 and 556 failed |
+| 2 | All but one failed | All failed |
+
+It helps near the limit. Well past it nothing that we tried helps, and the fall is steep: a quarter less processor than the load needs loses most pages. There
+the lab's links starve along with the routers.
+
+## Not kept
+
+Skipping the route decision for updates from friends that are further away saved 7% of the time spent receiving, within the noise of one run. Tokens are 28% of routing's time.
