@@ -41,8 +41,8 @@ On three graphs of 400 routers, with the owner away for 90 s, pages that failed 
 queued at one router went from 75 MiB to 7, and the slowest 1% took 44 to 47 s.
 
 **The full `lanternwick-big-owner` was worse in the simulator:** at b479e17, 626 of 1,950 pages failed, against none at ef9e484. In that run the owner's two legs together
-finished only about 13 pages a second, where 30 were asked for, and its queue was already growing before it left. Whether the earlier run had drawn better guards, or the lobby costs throughput there, is not
-known: no run with the same guards and no lobby was made. A separate allowance for each guard's leg was tried, in case a narrow leg kept the other empty. It finished
+finished only about 13 pages a second, where 30 were asked for, and its queue was already growing before it left. The lobby is not to blame. At a1bcbe4, with the same seed and so the same guards, 628 failed with it and
+1,236 with its limits lifted, when hardly a page finished after the return. So the earlier run must have drawn wider ways to its guards. A separate allowance for each guard's leg was tried, in case a narrow leg kept the other empty. It finished
 fewer pages (1,224 fetches in the first 170 s, against 1,382) and queued 43 MiB against 16, so it was dropped.
 
 ## Eviction

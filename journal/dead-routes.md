@@ -50,4 +50,4 @@ So we raised that case's limit to 45 s, after it had failed. No loop forms meanw
 ## Result
 
 On the same machines, c597d33 had 370 to 377 doors on the small side 20 s after the split, and was delivering again.
-[The split](../docs/performance/split.md) has the figures.
+[The split](../docs/performance/failures.md#a-split) has the figures.

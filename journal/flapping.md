@@ -26,3 +26,5 @@ held back the new beacons of every block. Now only far tokens and unsteady route
 
 An attacker can still flap blocks of its own, to which there is no steady route. The allowance holds that to about 2,000 route changes a second
 for each of its tunnels, and the whole mesh carries them.
+
+Links were at first forgiven by half every 30 s, flapping or not, so one that failed every 15 s kept drawing its routes back. See [the overload](overload.md).

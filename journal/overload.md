@@ -59,3 +59,12 @@ the lab's links starve along with the routers.
 ## Not kept
 
 Skipping the route decision for updates from friends that are further away saved 7% of the time spent receiving, within the noise of one run. Tokens are 28% of routing's time.
+
+## Result
+
+With the remedy for dead routes as well, the split [recovered within 20 s](../docs/performance/failures.md#a-split), and 43 pages failed in place of 95,470. That run had 118
+machines, and the first 98. The run between them, also on 118, shows that the extra machines alone were not enough.
+
+`lanternwick-steady` hardly changed: its slowest 1% went from 1.64 to 1.62 s, and its slowest 0.1% from 3.5 to 4.0 s, one run each. The cold start went from 97 s to
+135 s, and all four runs since took about that long. We suspect the rest that routers now take between checks of new blocks when they are short of processor time. But 750 routers
+took 95 s with it and without, so the cause is not shown.
