@@ -109,3 +109,39 @@ named 5.4% before and after. With `--open-doors --mute` it named 7.4% (6.3 to 8.
 - A second leg that a deaf router stalls is found only by its own keepalive, minutes later, since the herald's word cannot get through. That keepalive now waits 15 s, not 6.
 - The `drop-herald` failures are a few blocks whose four heralds are all hostile, which is the luck of the draw: two busy blocks now, and one before. No session arrives to
   prompt a test, and an owner of many blocks seldom tests any one.
+
+## An owner that is away for a whole run
+
+Beside one deaf router, or three black holes, one busy owner of 60 sometimes served nobody for 70 s. The guess was that the dropper stretched the waits that follow a slow mesh.
+It did not: no line in the traces was slow. Logging every leg, test and draw in the simulator showed two causes.
+
+**A convicted guard counted as working.** One owner's guard was the black hole, and its standby lay behind it. A test convicted the guard 20 s in, and the standby's leg was spoiled 7 s later.
+The guard still answered keepalives, so the owner went back to it, and drew no other until a second test convicted it again at 47 s. Now a doubted guard counts as out of reach,
+and the draw comes at 31 s. That holds only while the list has room and the line is calm, so it gives observers no more samples than a guard that goes silent.
+
+| Failed fetches | Routers, `--duration`, graph seed | Seeds | Before | Now |
+| --- | --- | --- | --- | --- |
+| `black-hole`, 5% | 60, 40s, 21 | 1 to 24 | 221 | 194 |
+| The same, `--ideal` | 60, 80s, 22 | 1 to 32 | 464 | 371 |
+| The same | 100, 60s, 23 | 1 to 24 | 793 | 738 |
+| `drop-transit`, 5%, `--ideal` | The same | The same | 123 | 101 |
+| `drop-guard`, likewise | The same | The same | 3 | 3 |
+| `deaf`, likewise | The same | The same | 1,314 | 1,322 |
+| `deaf`, one router | 60, 40s, 21 | 1 to 24 | 359 | 359 |
+
+Each graph is from `generate --deadline 30s --churn 10 --load 3`, and each run has `--warmup 20s`. A row of 100 routers has 27,983 fetches. The gain is small and comes from a few
+seeds, and others get worse. The traced run went from 88 failures to 67: its next guard lost every test too. `sim workloads/medium.json.gz` gives the same report as before.
+
+**Only a keepalive finds a stalled first leg. Not solved.** A deaf router stalls legs without closing them. The guard doubts the leg within 5 s, but its word would have to cross that leg.
+The owner's next keepalive is a Poisson draw of 20 s on average, and waits 15 s, and the standby takes over 1.5 s later. So the outage has a median of 30 s, and lasts over 70 s one time in 14.
+In four traced runs the owner moved after 17, 32, 32 and 41 s, in two of them only because a failure broke the leg.
+
+An owner also tests itself when sessions stop coming, but a trial's load starts with the misdeed, so none had come. One periodic test that fell in the outage was skipped as unfair, and a skipped test is not made up.
+
+| Tried, one deaf router, seeds 1 to 24 | Failed | Why it was not kept |
+| --- | --- | --- |
+| Nothing | 359 | |
+| A standby that takes over from a silent guard sends a keepalive at once | 369 | No gain |
+| `--keepalive 5s` | 183 | Four times the keepalives on every first leg of a healthy mesh, and their effect on hiding was not measured |
+
+Not tried: a cap on the gap between keepalives, which would cut the tail for far less, but makes one keepalive say something of the next. Nor was a wait under 15 s, which is what keeps legs in a slow mesh.
