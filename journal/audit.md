@@ -48,7 +48,7 @@ One run with both the budget and the floor carried the whole load on two cores. 
 
 ## On several machines
 
-The first run of the full plan on five machines (77229e8, seed 695361260) broke **answered** 4 times and **survives** 11 times. The run before it had set the
+The first run of the full plan on five machines (routers of 9f40009, seed 695361260) broke **answered** 4 times and **survives** 11 times. The run before it had set the
 machines' dates wrong and back in whole seconds, which left two of them 1.0 s behind. So resets seemed to come before the kills that caused them. With each record moved by its
 machine's offset, read from its clock files, no breach was left. The audit now compares clocks first, and refuses to start.
 
