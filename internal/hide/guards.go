@@ -49,9 +49,6 @@ type guard struct {
 	doubtUntil time.Duration // it has lost sessions
 }
 
-// doubted reports whether g has lost sessions lately, and no slow mesh explains it.
-func (g *guard) doubted() bool { return g.line.h.now() < g.doubtUntil && g.line.calm() }
-
 func (gs *guards) add(door claim.Address, pool int) {
 	gs.list = append(gs.list, &guard{line: gs.h.newLine(door, true), pool: pool})
 }
@@ -92,7 +89,7 @@ func (gs *guards) review() (again bool) {
 	for _, l := range gs.lines() {
 		l.retrySealing()
 	}
-	return gs.working() == nil || gs.backup != nil && (gs.list[0].line.ready && !gs.crowded() || gs.backup.doubted())
+	return gs.working() == nil || gs.backup != nil && gs.list[0].line.ready && !gs.crowded()
 }
 
 func (gs *guards) prune() {
@@ -120,10 +117,8 @@ func (gs *guards) replenish() {
 	if slices.ContainsFunc(gs.list, func(g *guard) bool { return g.line.ready }) {
 		gs.replaced = 0
 	}
-	// As in distrust, doubt adds a guard only while the list has room.
-	stranded := h.survey.onlineFor(drawAfter) && !slices.ContainsFunc(gs.list, func(g *guard) bool {
-		return !g.line.lostFor(drawAfter, gs.replaced) && (len(gs.list) == maxGuards || !g.doubted())
-	})
+	stranded := h.survey.onlineFor(drawAfter) &&
+		!slices.ContainsFunc(gs.list, func(g *guard) bool { return !g.line.lostFor(drawAfter, gs.replaced) })
 	for stranded || len(gs.list) < keptGuards {
 		door, ok := gs.drawGuard(stranded)
 		if !ok {
@@ -241,10 +236,6 @@ func (gs *guards) chooseBackup() {
 	case !slices.ContainsFunc(gs.lines(), func(l *line) bool { return !l.lostFor(failOverAfter, 0) }):
 		// A spare that has only just answered may merely have won a race after a restart.
 		if i := slices.IndexFunc(gs.list, func(g *guard) bool { return g.line.readyFor(true, failOverAfter) }); i > 0 {
-			gs.backup = gs.list[i]
-		}
-	case gs.backup != nil && gs.backup.doubted():
-		if i := slices.IndexFunc(gs.list, func(g *guard) bool { return g.line.readyFor(true, failOverAfter) && !g.doubted() }); i > 0 {
 			gs.backup = gs.list[i]
 		}
 	}

@@ -153,21 +153,3 @@ func TestALegThatPassesOnlyKeepalivesIsReopened(t *testing.T) {
 	m.routers[12].fetch(block, 1)
 	m.must("the first leg strays", 6*time.Second, func() bool { return strayed })
 }
-
-func TestAnOwnerDoesNotSettleForAGuardThatLostSessions(t *testing.T) {
-	t.Parallel()
-	var dropper *router
-	m := watched(t, func(from *router, f *flow.Frame) bool { return from == dropper && f.Kind == flow.KindBranch })
-	owner, reader := m.routers[0], m.routers[12]
-	block := owner.claim(2)
-	guards := owner.node.Hider().Guards()
-	dropper = m.doorOwner(guards[0])
-	reader.fetch(block, 1).from(owner, time.Minute)
-	reader.fetch(block, 1)
-	m.must("the guard is moved behind the standby", time.Minute, func() bool { return owner.node.Hider().Guards()[0] == guards[1] })
-	m.run(20 * time.Second)
-
-	m.doorOwner(guards[1]).kill()
-	m.run(12 * time.Second)
-	reader.fetch(block, 1).from(owner, 2*time.Second)
-}
