@@ -15,6 +15,8 @@ const (
 	probeWait    = 5 * time.Second
 	maxProbeWait = time.Minute
 	slowFactor   = 2
+	// A probe's way is about this many times as long as a first leg.
+	probeLegs = 5
 	// After one lost probe, this many more are sent at once. If more than
 	// tolerated of them are lost too, a herald or the guard is to blame.
 	inquiryProbes = 16
@@ -100,6 +102,10 @@ func (t *tester) run() {
 		t.send(1)
 	case sent == 1 && lost == 1:
 		t.send(inquiryProbes) // the first stays open, in case it is only late
+		t.through.measure()
+	case lost > tolerated+1 && h.now() < t.verdictAt():
+		h.Loop.At(&t.task, t.verdictAt())
+		return
 	case lost > tolerated+1 && t.slowest < t.wait*3/4 && t.fair():
 		again = t.judge(lost == sent)
 	}
@@ -120,6 +126,17 @@ func (t *tester) run() {
 	if len(h.owner.order) > 0 {
 		t.plan()
 	}
+}
+
+// verdictAt puts the verdict off while the leg itself is slow, or its keepalive is
+// still on the way. A wrong one would move the guard, and show observers another path.
+func (t *tester) verdictAt() time.Duration {
+	l := t.through
+	slow := t.h.patience(0)
+	if late := t.h.now() - l.asked; l.asked != 0 && late > slowTrip {
+		slow = max(slow, tripsToWait*late)
+	}
+	return t.began + t.wait + min(probeLegs*slow, maxProbeWait)
 }
 
 // fair reports whether lost probes can only be a herald's or guard's doing, as far as we can see.

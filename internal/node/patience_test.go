@@ -43,7 +43,6 @@ func newSlowMesh(t *testing.T) *slowMesh {
 	for _, r := range m.routers {
 		r.adjust = func(c *node.Config) {
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler { return &backlog{Handler: h, router: r, delay: &m.delay} }
-			c.Hiding.SelfTest = -1
 			c.Hiding.Duty = func(_ time.Duration, d hide.Duty) { m.legs[[3]int{r.number, int(d.Friend), int(d.Label)}] = true }
 		}
 	}
