@@ -116,10 +116,11 @@ Beside one deaf router, or three black holes, one busy owner of 60 sometimes ser
 It did not: no line in the traces was slow. Logging every leg, test and draw in the simulator showed two causes.
 
 **A convicted guard counted as working.** One owner's guard was the black hole, and its standby lay behind it. A test convicted the guard 20 s in, and the standby's leg was spoiled 7 s later.
-The guard still answered keepalives, so the owner went back to it, and drew no other until a second test convicted it again at 47 s. Now a doubted guard counts as out of reach,
-and the draw comes at 31 s. That holds only while the list has room and the line is calm, so it gives observers no more samples than a guard that goes silent.
+The guard still answered keepalives, so the owner went back to it, and drew no other until a second test convicted it again at 47 s. In 8c705fd a doubted guard counted as out of reach,
+and the draw came at 31 s. **We took that back.** Doubt lasts ten minutes and slowness is remembered for two. So after a slow spell in an honest mesh, 120 owners drew 106 guards that they did not
+need, for the small gain below.
 
-| Failed fetches | Routers, `--duration`, graph seed | Seeds | Before | Now |
+| Failed fetches | Routers, `--duration`, graph seed | Seeds | Without | With 8c705fd |
 | --- | --- | --- | --- | --- |
 | `black-hole`, 5% | 60, 40s, 21 | 1 to 24 | 221 | 194 |
 | The same, `--ideal` | 60, 80s, 22 | 1 to 32 | 464 | 371 |

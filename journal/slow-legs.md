@@ -28,6 +28,23 @@ The first test of the opposite case showed that the holder's lobby had silenced 
 the leg's capacity. The lobby's wait now counts too. With 55 pages a second offered to a leg of 20 Mbit/s, the median went from 3.1 s to 0.3 s, and 1,111 of 1,111
 arrived in place of 907.
 
+We then believed that a slow mesh changed no guard, but the test had self-tests switched off. A test's way is about five times as long as the first leg, so all its
+probes were late, and the guard was blamed. Now a keepalive goes with the probes, and the verdict waits in proportion to the leg's round trip. Refusing any verdict on a slow
+leg would have let a guard escape by answering late. The table counts the guards that 120 owners drew beyond their first two, in meshes of 24 honest routers over five minutes:
+
+| Delay at each hop | Before | Now |
+| --- | --- | --- |
+| None, or 0.3 s | 0 | 0 |
+| 1 s | 137 | 0 |
+| 2 s | 226 | 0 |
+| 1.5 s, for 40 s in every 100 | 120 | 0 |
+| 0.5 s, with a router down at all times | 74 | 8 |
+
+Beside three hostile routers of 60, over 16 seeds, failed fetches of 6,341 went from 218 to 241 for deaf ones, from 129 to 116 for black holes, and stayed at 1 for guards that drop.
+
+This change (146d130) came after the last run of 9,000 real routers. With `wick-lab bench` on two graphs, three times each in turn, the slowest 1% took 1.04 to 1.80 s before it and
+1.22 to 2.03 s after; the means were 1.43 and 1.66 s. Each rests on 14 fetches. In twelve simulated pairs of 300 routers, eleven were within 15 ms, and one went from 1.36 to 1.58 s.
+
 Parked sessions looked for a leg every 25 ms, up to 200 times each. They are now woken when one comes.
 
 Routers from before the doubt order work beside these. Such a door closes after its first `spoiled`, which reads as a verdict, and such a guest reopens at the first.
