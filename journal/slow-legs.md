@@ -42,6 +42,11 @@ leg would have let a guard escape by answering late. The table counts the guards
 
 Beside three hostile routers of 60, over 16 seeds, failed fetches of 6,341 went from 218 to 241 for deaf ones, from 129 to 116 for black holes, and stayed at 1 for guards that drop.
 
+**The wait has a price.** A verdict needs the leg to have been up throughout, and closes are not counted on a slow leg. So a guard that drops sessions, answers 3 s late and closes the leg after 35 s
+voids every verdict. It was still in use after 30 minutes in 4 of 8 seeds, where it had been left within 272 s, and readers then got 2 to 12 of about 57 pages. We kept the wait, since the extra guards
+show an owner to observers and this only silences one. A patch that counts closes on slow legs, and lets a verdict stand if the leg was closed while it waited, ended all 64 trials within 600 s and changed no
+honest one. It has not been audited, and is not in the router.
+
 This change (146d130) came after the last run of 9,000 real routers. With `wick-lab bench` on two graphs, three times each in turn, the slowest 1% took 1.04 to 1.80 s before it and
 1.22 to 2.03 s after; the means were 1.43 and 1.66 s. Each rests on 14 fetches. In twelve simulated pairs of 300 routers, eleven were within 15 ms, and one went from 1.36 to 1.58 s.
 
