@@ -86,6 +86,23 @@ type Sample struct {
 	MemoryKiB   *int64   `json:"memory_kib,omitempty"` // private memory of the largest router
 	Load        *Load    `json:"load,omitempty"`
 	Packets     *Packets `json:"packets,omitempty"`
+	Tables      *Tables  `json:"tables,omitempty"`
+}
+
+// Tables bounds the number of blocks to which each honest router of the mainland last said it had a route.
+type Tables struct {
+	At      Millis `json:"at"` // when they were read, which on a busy machine is after the sample's time
+	Routers int    `json:"routers"`
+	Fewest  int    `json:"fewest"`
+	Most    int    `json:"most"`
+}
+
+// Join returns the bounds over both sets of routers. The receiver may be nil.
+func (t *Tables) Join(u Tables) *Tables {
+	if t == nil {
+		return &u
+	}
+	return &Tables{At: max(t.At, u.At), Routers: t.Routers + u.Routers, Fewest: min(t.Fewest, u.Fewest), Most: max(t.Most, u.Most)}
 }
 
 // Load says how busy a machine was.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
@@ -12,9 +13,10 @@ import (
 // Agreement compares routers' claims on the watched blocks at one checkpoint. It counts pairs of a
 // block and a router that had been joined to all of the block's claims for RepairLimit.
 type Agreement struct {
-	At        Millis `json:"at_ms"`
-	Compared  int    `json:"compared"`
-	Differing int    `json:"differing"`
+	At        Millis      `json:"at_ms"`
+	Compared  int         `json:"compared"`
+	Differing int         `json:"differing"`
+	Late      map[int]int `json:"late,omitempty"` // for each router that differs, on how many blocks
 }
 
 // claimRecords is what the routers said about claims.
@@ -70,6 +72,7 @@ func (j *judge) checkClaims() {
 	if len(c.views[j.w.Duration]) == 0 && len(c.censuses) == 0 {
 		return
 	}
+	j.timeLosers(c)
 	lost := j.lostClaims(c)
 	if j.LostClaims = new(len(lost)); len(lost) > 0 {
 		j.breaks(2, "the saved claims on %d blocks were lost (block %d is one)", len(lost), lost[0])
@@ -86,32 +89,35 @@ func (j *judge) settled(c claimRecords, block, router int, at, long Millis) bool
 		!slices.ContainsFunc(c.saved[block], func(s record.Saved) bool { return made(s.Started) })
 }
 
-// differing counts the settled routers, and those of them that do not name the best claim that any does.
-func (j *judge) differing(c claimRecords, views []record.View, long Millis) (compared, differing int) {
-	named := map[record.ClaimID]int{}
+// differing counts the settled routers, and lists those of them that do not name the best claim that any does.
+func (j *judge) differing(c claimRecords, views []record.View, long Millis) (compared int, late []int) {
+	naming := map[record.ClaimID][]int{}
 	for _, v := range views {
 		for _, router := range v.Routers {
 			if j.settled(c, v.Block, router, v.At, long) {
-				named[v.Claim]++
+				naming[v.Claim] = append(naming[v.Claim], router)
 				compared++
 			}
 		}
 	}
-	if compared == 0 {
-		return 0, 0
+	if compared > 0 {
+		delete(naming, slices.MaxFunc(slices.Collect(maps.Keys(naming)), compareClaims))
 	}
-	return compared, compared - named[slices.MaxFunc(slices.Collect(maps.Keys(named)), compareClaims)]
+	return compared, slices.Concat(slices.Collect(maps.Values(naming))...)
 }
 
 func (j *judge) differingViews(c claimRecords) (total int) {
 	for _, at := range slices.Sorted(maps.Keys(c.views)) {
-		agreement := Agreement{At: at}
+		agreement := Agreement{At: at, Late: map[int]int{}}
 		for _, views := range c.views[at] {
-			compared, differing := j.differing(c, views, workload.RepairLimit)
+			compared, late := j.differing(c, views, workload.RepairLimit)
 			agreement.Compared += compared
-			agreement.Differing += differing
-			_, differing = j.differing(c, views, workload.AgreementLimit)
-			total += differing
+			agreement.Differing += len(late)
+			for _, router := range late {
+				agreement.Late[router]++
+			}
+			_, late = j.differing(c, views, workload.AgreementLimit)
+			total += len(late)
 		}
 		j.Agreement = append(j.Agreement, agreement)
 	}
@@ -137,16 +143,41 @@ func (j *judge) differingCensuses(c claimRecords) int {
 // fetchesFromLosers counts fetches that a losing rival answered for a settled client.
 func (j *judge) fetchesFromLosers(c claimRecords) (count int) {
 	for _, o := range j.outcomes {
-		claims, final := j.history.Claims(o.Block), c.views[j.w.Duration][o.Block]
-		if len(claims) < 2 || final == nil || o.got == nil || o.got.Router < 0 || o.At < claims[len(claims)-1].At ||
-			!j.settled(c, o.Block, o.Client, o.At, workload.AgreementLimit) {
-			continue
-		}
-		if winners := winningHolders(claims, c.saved[o.Block], bestClaim(final), o.At); winners != nil && !slices.Contains(winners, o.got.Router) {
+		if o.got != nil && o.got.Router >= 0 && j.loses(c, o.Block, o.got.Router, o.At) && j.settled(c, o.Block, o.Client, o.At, workload.AgreementLimit) {
 			count++
 		}
 	}
 	return count
+}
+
+// timeLosers finds how long after a heal a request last reached a losing rival. Only the services of
+// a real run record every request.
+func (j *judge) timeLosers(c claimRecords) {
+	splits := slices.DeleteFunc(slices.Clone(j.steps), func(e workload.Event) bool { return e.Do != workload.Partition && e.Do != workload.Heal })
+	if j.Source != record.SourceRun || !slices.ContainsFunc(splits, func(e workload.Event) bool { return e.Do == workload.Heal }) {
+		return
+	}
+	j.LastLoser = new(Millis)
+	for _, d := range gather(j.run, func(r *record.Journal) []record.Delivery { return r.Deliveries }) {
+		latest := sort.Search(len(splits), func(i int) bool { return splits[i].At > d.At }) - 1
+		if latest >= 0 && splits[latest].Do == workload.Heal && j.loses(c, d.Block, d.Router, splits[latest].At) {
+			raise(&j.LastLoser, d.At-splits[latest].At)
+		}
+	}
+}
+
+// loses reports whether all rival claims on the block had been made by that time, and the router's did not win.
+func (j *judge) loses(c claimRecords, block, router int, at Millis) bool {
+	final := c.views[j.w.Duration][block]
+	if final == nil {
+		return false
+	}
+	claims := j.history.Claims(block)
+	if len(claims) < 2 || at < claims[len(claims)-1].At {
+		return false
+	}
+	winners := winningHolders(claims, c.saved[block], bestClaim(final), at)
+	return winners != nil && !slices.Contains(winners, router)
 }
 
 // winningHolders is who held the claim that won in the end, or nil if the records do not show that it

@@ -34,8 +34,9 @@ type Report struct {
 	Trouble []string `json:"trouble"` // ways in which the workload was not played as written
 	Notes   []string `json:"notes"`
 
-	Fetches map[string]map[int]*Waits `json:"fetches"`
-	Loads   map[string]*LoadSummary   `json:"loads"`
+	Fetches  map[string]map[int]*Waits `json:"fetches"`
+	Loads    map[string]*LoadSummary   `json:"loads"`
+	BigOwner *BigOwner                 `json:"big_owner"`
 
 	Misdelivered  int         `json:"misdelivered"`
 	WrongBytes    int         `json:"wrong_bytes"`
@@ -43,12 +44,14 @@ type Report struct {
 	Disagreements *int        `json:"disagreements"`
 	Agreement     []Agreement `json:"agreement"`
 	ClaimsSaved   *Waits      `json:"claims_saved"`
+	LastLoser     *Millis     `json:"last_loser_ms"`
 
-	LongestLoop  *Millis  `json:"longest_loop_ms"`
-	LoopsFormed  *int64   `json:"loops_formed"`
-	WorstRepair  *Millis  `json:"worst_repair_ms"`
-	MedianRepair *Millis  `json:"median_repair_ms"`
-	Repairs      []Repair `json:"repairs"`
+	LongestLoop  *Millis   `json:"longest_loop_ms"`
+	LoopsFormed  *int64    `json:"loops_formed"`
+	WorstRepair  *Millis   `json:"worst_repair_ms"`
+	MedianRepair *Millis   `json:"median_repair_ms"`
+	Repairs      []Repair  `json:"repairs"`
+	Episodes     []Episode `json:"episodes"`
 
 	Updates        *int64 `json:"updates"`
 	RoutingBytes   *int64 `json:"routing_bytes"`
@@ -103,6 +106,8 @@ func Build(run *record.Run) *Report {
 	j.checkRepairs()
 	j.checkLeaks()
 	j.sumSamples()
+	j.explainEpisodes()
+	j.explainBigOwner()
 	j.explainSlowFetches()
 	return r
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -178,6 +179,36 @@ func TestSaturationIsFlagged(t *testing.T) {
 		if got := *Build(run).Saturated; got != c.want {
 			t.Errorf("%s: saturated is %v", name, got)
 		}
+	}
+}
+
+func TestSaturatedMachinesShareOneNote(t *testing.T) {
+	run, _ := flawless(t)
+	for machine := range 30 {
+		run.Journals = append(run.Journals, &record.Journal{
+			Header: record.Header{Machine: 1 + machine}, Samples: []record.Sample{{Load: &record.Load{CPU: 0.705 + float64(machine)/100}}},
+		})
+	}
+	run.Journals[0].Header.Machines = len(run.Journals)
+	if notes := Build(run).Notes; len(notes) != 1 || !strings.HasPrefix(notes[0], "15 of 31 machines were saturated (16 17 18 19 20 21 22 23 24 25 and 5 more)") {
+		t.Errorf("got %q", notes)
+	}
+}
+
+func TestTheAftermathOfAHealIsNamedAndTimed(t *testing.T) {
+	run, j := flawless(t)
+	heal := run.Workload.Events[len(run.Workload.Events)-1].At
+	j.Views = append(j.Views,
+		record.View{At: heal + 30_000, Block: rivalBlock, Claim: firstClaim, Routers: []int{5}},
+		record.View{At: heal + 30_000, Block: rivalBlock, Claim: rivalClaim, Routers: []int{6, 7}})
+	j.Deliveries = []record.Delivery{
+		{At: heal - 1, Fetch: -1, Block: rivalBlock, Router: firstHolder},
+		{At: heal + 2400, Fetch: -1, Block: rivalBlock, Router: firstHolder},
+		{At: heal + 9000, Fetch: -1, Block: rivalBlock, Router: rival},
+		{At: heal + 9000, Fetch: -1, Block: itsBlock, Router: killedRouter},
+	}
+	if r := Build(run); show(r.LastLoser) != "2400" || !maps.Equal(r.Agreement[0].Late, map[int]int{5: 1}) {
+		t.Errorf("the last loser after %s ms; %+v", show(r.LastLoser), r.Agreement)
 	}
 }
 

@@ -37,6 +37,7 @@ type second struct {
 	updates, delivered *int64
 	unreachable        *int
 	cpu                *float64
+	tables             *record.Tables
 	waits              []Millis // of the small fetches that started in it
 }
 
@@ -49,6 +50,7 @@ func (t timeline) at(when Millis) *second { return &t[min(max(int(when-500)/1000
 
 // machineUse sums the samples of one machine.
 type machineUse struct {
+	machine           int
 	cpu               []float64
 	routerCPU, labCPU Millis
 	memoryShare       float64
@@ -61,21 +63,22 @@ type machineUse struct {
 func (j *judge) sumSamples() {
 	var machines []machineUse
 	for _, journal := range j.run.Journals {
-		var use machineUse
+		use := machineUse{machine: journal.Header.Machine}
 		for _, s := range journal.Samples {
 			j.addSample(s)
 			use.add(s)
 		}
 		if use.cpu != nil {
 			machines = append(machines, use)
-			j.checkSaturation(journal.Header.Machine, use)
 		}
 		for _, s := range journal.Startups {
 			j.addStartup(s)
 		}
 	}
-	j.sumCost(machines)
-	j.Notes = abridge(j.Notes)
+	if machines != nil {
+		j.sumCost(machines)
+		j.checkSaturation(machines)
+	}
 }
 
 func (j *judge) addSample(s record.Sample) {
@@ -85,6 +88,9 @@ func (j *judge) addSample(s record.Sample) {
 	add(&point.updates, s.Updates)
 	add(&point.delivered, s.Delivered)
 	add(&point.unreachable, s.Unreachable)
+	if s.Tables != nil {
+		point.tables = point.tables.Join(*s.Tables)
+	}
 	if s.MemoryKiB != nil {
 		raise(&j.MemoryMiB, float64(*s.MemoryKiB)/1024)
 	}
@@ -130,22 +136,27 @@ func (u *machineUse) peakCPU() (peak float64) {
 
 func ratio[T int | int64](part, whole T) float64 { return float64(part) / float64(max(whole, 1)) }
 
-func (j *judge) checkSaturation(machine int, u machineUse) {
-	if j.Cost == nil {
-		j.Cost, j.Saturated = new(Cost), new(false)
+func (j *judge) checkSaturation(machines []machineUse) {
+	var saturated []int
+	var worst struct{ cpu, memory, late, dropped float64 }
+	for _, u := range machines {
+		cpu, late, dropped := u.peakCPU(), ratio(u.packets.Late, u.packets.Carried), ratio(u.drops+u.packets.Unsent, u.packets.Carried)
+		if cpu > saturatedCPU || u.memoryShare > saturatedMemory || late > saturatedLateShare || dropped > saturatedDropShare {
+			saturated = append(saturated, u.machine)
+			worst.cpu, worst.memory = max(worst.cpu, cpu), max(worst.memory, u.memoryShare)
+			worst.late, worst.dropped = max(worst.late, late), max(worst.dropped, dropped)
+		}
 	}
-	late, dropped := ratio(u.packets.Late, u.packets.Carried), ratio(u.drops+u.packets.Unsent, u.packets.Carried)
-	if u.peakCPU() > saturatedCPU || u.memoryShare > saturatedMemory || late > saturatedLateShare || dropped > saturatedDropShare {
-		*j.Saturated = true
-		j.Cost.SaturatedMachines++
+	if j.Cost.SaturatedMachines, j.Saturated = len(saturated), new(saturated != nil); *j.Saturated {
 		j.Notes = append(j.Notes, fmt.Sprintf(
-			"machine %d was saturated: CPU up to %.0f%%, memory %.0f%%, %.2f%% of packets over %d ms late, %.2f%% dropped by the kernel",
-			machine, 100*u.peakCPU(), 100*u.memoryShare, 100*late, record.LateAfter, 100*dropped))
+			"%d of %d machines were saturated (%s): at worst CPU %.0f%%, memory %.0f%%, %.2f%% of packets over %d ms late, %.2f%% dropped by the kernel",
+			len(saturated), j.Machines, firstFew(saturated), 100*worst.cpu, 100*worst.memory, 100*worst.late, record.LateAfter, 100*worst.dropped))
 	}
 }
 
 func (j *judge) sumCost(machines []machineUse) {
-	c := j.Cost
+	c := new(Cost)
+	j.Cost = c
 	for _, u := range machines {
 		seconds := max(u.seconds, 1)
 		raise(&j.HostCPU, mean(u.cpu))
@@ -158,7 +169,7 @@ func (j *judge) sumCost(machines []machineUse) {
 		c.SocketDrops += u.drops
 		c.BusiestRemoteMbit = max(c.BusiestRemoteMbit, float64(u.packets.RemoteBytes)*8/1e6/seconds)
 	}
-	if c != nil && c.PacketsPerS > 0 {
+	if c.PacketsPerS > 0 {
 		c.RouterUSPerPacket, c.LabUSPerPacket = c.RouterCores*1e6/c.PacketsPerS, c.LabCores*1e6/c.PacketsPerS
 		c.MeanLatenessUS = ratio(j.Packets.LatenessUS, j.Packets.Carried)
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"lanternwick.org/wick/lab/record"
@@ -48,6 +49,16 @@ func show(figure any) string {
 	return fmt.Sprint(value.Interface())
 }
 
+// firstFew lists numbers of machines or routers, as far as they fit in a line.
+func firstFew(numbers []int) string {
+	const keep = 10
+	list := strings.Trim(fmt.Sprint(numbers[:min(keep, len(numbers))]), "[]")
+	if len(numbers) > keep {
+		list += fmt.Sprintf(" and %d more", len(numbers)-keep)
+	}
+	return list
+}
+
 type figure struct{ Name, Value string }
 
 // figures is the summary that the terminal and the page share.
@@ -63,6 +74,12 @@ func (r *Report) figures() (figures []figure) {
 	list("lost claims, disagreements", "%s, %s", r.LostClaims, r.Disagreements)
 	for _, a := range r.Agreement {
 		list(fmt.Sprintf("claims at %d s", a.At/1000), "%s of %s differ after 30 s joined", a.Differing, a.Compared)
+		if len(a.Late) > 0 {
+			list("  late routers", "%s", firstFew(slices.Sorted(maps.Keys(a.Late))))
+		}
+	}
+	if r.LastLoser != nil {
+		list("last request at a losing rival", "%s ms after a heal", r.LastLoser)
 	}
 	list("repair after lone failures", "median %s ms, worst %s ms, of %s failures", r.MedianRepair, r.WorstRepair, len(r.Repairs))
 	list("longest loop", "%s ms", r.LongestLoop)
@@ -71,6 +88,22 @@ func (r *Report) figures() (figures []figure) {
 		list("delivered: "+load.Name, "%s of %s Gbit/s scored, %s of %s in all", l.DeliveredGbit, l.OfferedGbit, l.TotalDeliveredGbit, l.TotalOfferedGbit)
 	}
 	list("routing", "%s updates, %s bytes", r.Updates, r.RoutingBytes)
+	for _, e := range r.Episodes {
+		list(fmt.Sprintf("  from %d s", e.At/1000), "%s: %s updates within 30 s, %s later", e.Events, e.Updates, e.Later)
+		if w := e.Withdrawal; w != nil {
+			list("    withdrawn", "%s blocks, at most %s updates for each and each link direction", w.Blocks, w.UpdatesEach)
+			list("    their routes", "last seen after %s ms; gone from all %s routers after %s ms", w.Lingered, w.Routers, w.Dropped)
+		}
+	}
+	if b := r.BigOwner; b != nil {
+		pages := func(name string, w *Waits) {
+			list(name, "%s of %s failed, p50 %s ms, p99 %s ms", w.Failed, w.Scored, w.P50, w.P99)
+		}
+		pages(fmt.Sprintf("pages of router %d's %d blocks", b.Router, b.Blocks), b.Own)
+		list("  arrived in each 10 s", "%s", b.Arrived)
+		list("  failed, asked in each 10 s", "%s", b.Failed)
+		pages("pages of other owners", b.Others)
+	}
 	for _, a := range r.Attacks {
 		list("named: "+a.Attack, "%s (observers' friends %s, others %s)", a.Share, a.Friends, a.Strangers)
 	}

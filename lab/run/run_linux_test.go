@@ -193,6 +193,24 @@ func TestForgerFoolsRoutersThatCheckNothingAndIsCaught(t *testing.T) {
 	}
 }
 
+func TestBlocksOfNoLegsAreSeenToBeWithdrawn(t *testing.T) {
+	t.Parallel()
+	w := ring(20_000, workload.Event{At: 1000, Do: workload.Kill, Router: 2})
+	w.Loads = nil
+	options := optionsFor(t, w, "wick")
+	options.Legs = new(0)
+	if err := Play(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+	r, err := report.Write(options.Out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := r.Episodes[0].Withdrawal; r.Err() != nil || got.Blocks != 1 || got.Dropped == nil || *got.Routers != 7 || *got.UpdatesEach == 0 {
+		t.Errorf("verdict %v; %+v", r.Err(), got)
+	}
+}
+
 func TestInterruptedRunLeavesARecordAndNoProcess(t *testing.T) {
 	t.Parallel()
 	options := optionsFor(t, ring(60_000), "wick")

@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/netip"
@@ -85,8 +86,23 @@ func (s *sampler) take(at workload.Millis) record.Sample {
 	unreachable += int(math.Round(float64(missingRoutes) / float64(len(s.w.Routers))))
 	return record.Sample{
 		At: at, Updates: &updates, RoutingBytes: &routingBytes, Delivered: new(s.received.Swap(0)), Unreachable: &unreachable,
-		MemoryKiB: &largest, Load: load, Packets: new(s.shaper.TakeCounts()),
+		MemoryKiB: &largest, Load: load, Packets: new(s.shaper.TakeCounts()), Tables: s.tables(at),
 	}
+}
+
+// tables counts a router that has crashed, or never answered, as one with no routes.
+func (s *sampler) tables(at workload.Millis) (all *record.Tables) {
+	for _, r := range s.routers {
+		if r.hostile() || !s.history.OnMainland(r.id, at, at) {
+			continue
+		}
+		routes := 0
+		if p := r.running(); p != nil {
+			routes = cmp.Or(p.health.Load(), new(health)).routes
+		}
+		all = all.Join(record.Tables{At: s.now(), Routers: 1, Fewest: routes, Most: routes})
+	}
+	return all
 }
 
 func toMillis(seconds float64) workload.Millis {
