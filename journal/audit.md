@@ -57,6 +57,25 @@ machine's offset, read from its clock files, no breach was left. The audit now c
 **once** left GETs out, since two holders may both get one. So it passed a build in which a slow holder stood in for itself, which a hostile trial then found.
 It now allows a GET once at each run of each holder, and finds 166 breaches in the record of that build's starved run.
 
+## A router that is alone
+
+**Problem.** A partition of 36 s took all three tunnels of one router (seed 527129235). Its member's upload to its own block began 1.7 s into that, and was answered
+0.4 s after the end. **answered** called the 34.8 s a breach, since it took a router to be joined to itself. The router had followed its rule: with no tunnel it is not caught up.
+
+| Option | For | Against |
+| --- | --- | --- |
+| The router serves its own member | An island is served within 30 s, and one router is the smallest island. "Current" is only the best claim on this side of a split | After a start from an old disk it would hand uploads to a replaced holder. And any page open in the member's browser could poll a list of sites: when the line drops, those that still answer are the visitor's. Whoever can jam the line chooses the moment |
+| The check leaves out such requests | Simple | A router that never recovered would pass |
+| The check stops its clock while the router is alone | The same requests are judged, and the rest of the 30 s still binds | A member cannot read their own site offline |
+
+The last was chosen. Promise 3 is about reachable blocks after one failure, and this took three. The rule that was held against the router is now itself checked, as **alone**.
+The plan leaves two routers alone on every run. One has a block of no legs, since with legs it has no path to itself, whatever it believes.
+In a full run (seed 896877355) their ten early requests waited 33 to 36 s, of which 33 s alone. The old check calls all ten breaches.
+
+On that record the old check finds 1 breach in 6,015 requests, and the new one none in the same 6,015. In 19 other records of several machines, **answered** judges the same number of
+requests as before, with the same number of breaches. **alone** fails only in the run above whose clocks were 1 s apart: two GETs seem to arrive 0.6 and 0.7 s before a mend.
+In the others, no request arrived later than 0.75 s after its holder's last path was lost.
+
 ## Does it notice?
 
 Each check fails on a doctored record. These builds were also spoilt on purpose:
@@ -67,7 +86,9 @@ Each check fails on a doctored record. These builds were also spoilt on purpose:
 | Acknowledges a write that failed | **on-disk** 7 |
 | The higher hash wins a tie | **agreed** 12, **standing** 2 |
 | Caught up as soon as a friend is up | **caught-up** 100, **current** 1 |
+| Stays caught up when its last tunnel goes down | **alone** 10 |
+| Takes 31 s longer to catch up after that | **answered** 29 |
 | Sockets close in order when the router is killed | **whole** 28 |
 
 The second passed at first: a file that may not grow still takes records into its free cells. The audit's full disks now refuse every write. The short
-plan's full disks last 2 s, which was too brief to catch it.
+plan's full disks last 2 s, which was too brief to catch it. It also misses the slow catching up, since it restarts every router within 30 s.

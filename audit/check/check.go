@@ -23,15 +23,20 @@ type Verdict struct {
 	Cases         int // that the promise applied to
 	Breaches      []string
 
-	zero record.Time
+	zero      record.Time
+	mayBeIdle bool // having no cases is no failure
 }
 
 // judge counts a case, and describes it if the promise was not kept.
 func (v *Verdict) judge(kept bool, at record.Time, format string, args ...any) {
 	v.Cases++
 	if !kept {
-		v.Breaches = append(v.Breaches, fmt.Sprintf("at %.1f s: ", (at-v.zero).Seconds())+fmt.Sprintf(format, args...))
+		v.breach(at, format, args...)
 	}
+}
+
+func (v *Verdict) breach(at record.Time, format string, args ...any) {
+	v.Breaches = append(v.Breaches, fmt.Sprintf("at %.1f s: ", (at-v.zero).Seconds())+fmt.Sprintf(format, args...))
 }
 
 var checks = []struct {
@@ -45,7 +50,8 @@ var checks = []struct {
 	{"agreed", "Routers that are joined for 30 s hold the same claim, the best by the documented order", claimsAgree},
 	{"standing", "In the end winners say that they serve, and losers that they are superseded", standingIsTold},
 	{"caught-up", "A router that says it has caught up has, whatever disk it started with", caughtUpIsTrue},
-	{"answered", "A request to a holder that is joined to the reader is answered within 30 s", answeredInTime},
+	{"answered", "A request to a holder that is joined to the reader is answered within 30 s, not counting its router's time alone", answeredInTime},
+	{"alone", "A router that has had no path to any friend for 2 s answers nobody", aloneAnswersNobody},
 	{"survives", "A connection lasts while both its routers run and the claim stands", connectionsSurvive},
 	{"intact", "Bytes and datagrams arrive unchanged, in order and once", bytesAreIntact},
 	{"whole", "What was cut off never looks complete", endsAreTrue},
@@ -92,7 +98,7 @@ func Record(r *record.Record) (*Report, error) {
 func (r *Report) Err() error {
 	var failed []string
 	for _, v := range r.Verdicts {
-		if len(v.Breaches) > 0 || v.Cases == 0 {
+		if len(v.Breaches) > 0 || v.Cases == 0 && !v.mayBeIdle {
 			failed = append(failed, v.Name)
 		}
 	}

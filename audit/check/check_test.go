@@ -11,8 +11,12 @@ import (
 )
 
 // In the sample, routers 0, 1 and 2 form a line. Router 2 takes router 0's
-// block, 1 and 2 restart, and 1 then makes a GET and an upload.
+// block, 1 and 2 restart, and 1 then makes a GET and an upload. From 110 to 146 s
+// router 2 is alone, and its member asks for its block at 113 s.
 const site = "site.wick"
+
+// The sample's requests and arrivals.
+const get, upload, own = 0, 1, 2
 
 func sample(t *testing.T) *record.Record {
 	t.Helper()
@@ -56,7 +60,6 @@ func TestACleanRecordPasses(t *testing.T) {
 }
 
 func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
-	const get, upload = 0, 1
 	older := sample(t).Holdings[0].Claim
 	plants := []struct {
 		check, fault string
@@ -83,6 +86,8 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		{"caught-up", "it says so too early", func(r *record.Record) { census(r, record.CaughtUp, 1).Claims[site] = older }},
 		{"answered", "no answer", func(r *record.Record) { r.Requests[get].By = nil }},
 		{"answered", "a late answer", func(r *record.Record) { r.Requests[get].Answered += 29 * time.Second }},
+		{"answered", "no answer after being alone", func(r *record.Record) { r.Requests[own].By = nil }},
+		{"alone", "it answers its own member", func(r *record.Record) { r.Arrivals[own].At = 114 * time.Second }},
 		{"survives", "a reset", func(r *record.Record) { r.Requests[get].Error = "reset" }},
 		{"survives", "an unsigned answer is reset", func(r *record.Record) { r.Requests[get].By.Holder, r.Requests[get].Error = record.Anyone, "reset" }},
 		{"intact", "other bytes in an answer", func(r *record.Record) { r.Requests[get].Digest = r.Receipts[0].Digest }},
@@ -129,9 +134,71 @@ func TestOnlyAFaultThatPartsReaderAndHolderExcusesAFailure(t *testing.T) {
 	} {
 		r := sample(t)
 		r.Requests[0].By, c.fault.At = nil, r.Requests[0].Begin+time.Second
-		r.Faults = append(r.Faults, c.fault)
+		r.Faults = slices.Insert(r.Faults, len(r.Faults)-2, c.fault) // before the cut and the mend
 		if got := broken(t, r); slices.Contains(got, "answered") == c.excuses {
 			t.Errorf("after %+v, broken are %v", c.fault, got)
+		}
+	}
+}
+
+func TestOnlyTheTimeAloneIsExcusedAndNothingIsAnsweredInIt(t *testing.T) {
+	const none = 0
+	for _, c := range []struct {
+		name                    string
+		cut, mend, arrival, end float64 // seconds after the request began
+		broken                  []string
+	}{
+		{"30 s after the mend", -3, 33, 62.9, 62.9, nil},
+		{"any later", -3, 33, 63.1, 63.1, []string{"answered"}},
+		{"30 s before the cut and after the mend together", 10, 46, 65.9, 65.9, nil},
+		{"any later than that", 10, 46, 66.1, 66.1, []string{"answered"}},
+		{"late before the cut", 31, 67, 68, 68, []string{"answered"}},
+		{"late after an earlier cut", -3, -1, 30.1, 30.1, []string{"answered"}},
+		{"refused while alone", -3, 33, none, 31, []string{"answered"}},
+		{"given up while alone", -3, 50, none, 45, nil},
+		{"given up after the mend", -3, 33, none, 45, []string{"answered"}},
+		{"given up alone, but late before", 31, 67, none, 45, []string{"answered"}},
+		{"before the tunnels time out", -1, 33, 0.9, 0.9, nil},
+		{"after they have", -1, 33, 1.1, 1.1, []string{"alone"}},
+		{"just before the mend", -3, 33, 32.7, 32.7, []string{"alone"}},
+	} {
+		r := sample(t)
+		q, faults := &r.Requests[own], r.Faults[len(r.Faults)-2:]
+		at := func(seconds float64) record.Time { return q.Begin + time.Duration(seconds*float64(time.Second)) }
+		faults[0].At, faults[1].At, r.Arrivals[own].At, q.Answered, q.End = at(c.cut), at(c.mend), at(c.arrival), at(c.arrival), at(c.end)
+		if c.arrival == none {
+			q.By, r.Arrivals = nil, r.Arrivals[:own]
+		}
+		if got := broken(t, r); !slices.Equal(got, c.broken) {
+			t.Errorf("%s: broken are %v, not %v", c.name, got, c.broken)
+		}
+	}
+}
+
+func TestARouterWithOneFriendLeftIsNotExcused(t *testing.T) {
+	r := sample(t)
+	r.Settings[0].Links = append(r.Settings[0].Links, [2]int{0, 2})
+	if got := broken(t, r); !slices.Equal(got, []string{"answered"}) {
+		t.Errorf("broken are %v", got)
+	}
+}
+
+func TestAHolderThatComesWithTheMendExcusesNothing(t *testing.T) {
+	r := sample(t)
+	second := r.Holdings[1]
+	second.Router, second.Saved = 1, false
+	r.Holdings, r.Requests[own].By = append(r.Holdings, second), nil
+	if got := broken(t, r); !slices.Contains(got, "answered") {
+		t.Errorf("broken are %v", got)
+	}
+}
+
+func TestOnlyAnOutsidePlanMayLeaveNoRouterAlone(t *testing.T) {
+	for _, plan := range []string{"full", "outside"} {
+		r := sample(t)
+		r.Settings[0].Plan, r.Requests = plan, r.Requests[:own]
+		if report, err := Record(r); err != nil || (report.Err() == nil) != (plan == "outside") {
+			t.Errorf("plan %s is judged wrongly: %v", plan, err)
 		}
 	}
 }

@@ -21,6 +21,7 @@ type history struct {
 	*record.Record
 	record.Setting
 	epochs   []epoch
+	spells   [][]spell                   // by router
 	faults   map[int][]record.Fault      // by router
 	censuses map[int][]*record.Census    // by router
 	final    map[int]*record.Census      // by router
@@ -66,6 +67,9 @@ func newHistory(r *record.Record) *history {
 		h.reached[a.ID] = append(h.reached[a.ID], a.Holder)
 	}
 	h.replayFaults()
+	for router := range h.Routers {
+		h.spells = append(h.spells, h.findSpells(router))
+	}
 	return h
 }
 

@@ -61,9 +61,11 @@ func (h *history) settled(q *record.Request, until record.Time) bool {
 }
 
 // owed reports whether a request had to be answered: while it waited, some
-// holder was joined to the reader, and no other holder came or went.
+// holder was joined to the reader, and no other holder came or went. A router
+// is joined to itself even when it is alone, and another holder excuses only
+// if it comes or goes in the first 30 s.
 func (h *history) owed(q *record.Request) bool {
-	until := min(q.End, q.Begin+repairLimit) + slack
+	until := min(q.End, h.deadline(q)) + slack
 	if q.By != nil {
 		until = min(until, q.Answered)
 	}
@@ -76,7 +78,7 @@ func (h *history) owed(q *record.Request) bool {
 		case held.Claim != best.Claim:
 		case h.joined(q.Reader, holder, q.Begin, until):
 			some = true
-		case !h.always(q.Begin, until, func(e epoch) bool { return !e.joins(q.Reader, holder) }):
+		case !h.always(q.Begin, min(until, q.Begin+repairLimit+slack), func(e epoch) bool { return !e.joins(q.Reader, holder) }):
 			return false
 		}
 	}
@@ -86,16 +88,17 @@ func (h *history) owed(q *record.Request) bool {
 // answeredInTime holds the mesh to the limit for one failure, however many there were.
 func answeredInTime(h *history, v *Verdict) {
 	for _, q := range h.Requests {
-		if h.owed(&q) {
-			v.judge(q.By != nil && q.Answered-q.Begin <= repairLimit, q.Begin, "%s ended after %.1f s: %s", describe(&q), (q.End - q.Begin).Seconds(), q.Error)
+		if h.owed(&q) && !h.gaveUpAlone(&q) {
+			v.judge(q.By != nil && q.Answered <= h.deadline(&q), q.Begin, "%s ended after %.1f s: %s", describe(&q), (q.End - q.Begin).Seconds(), q.Error)
 		}
 	}
 }
 
+// waits leaves out readers that were alone, whose wait is the fault's length.
 func (h *history) waits() string {
 	var waits []time.Duration
 	for _, q := range h.Requests {
-		if q.Kind == record.Get && q.By != nil && h.owed(&q) {
+		if q.Kind == record.Get && q.By != nil && h.owed(&q) && h.always(q.Begin, q.Answered, func(e epoch) bool { return !e.alone(q.Reader) }) {
 			waits = append(waits, (q.Answered - q.Begin).Round(time.Millisecond))
 		}
 	}

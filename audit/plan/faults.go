@@ -30,6 +30,7 @@ const (
 	Rekey    // restores block Other, and signs a newer claim
 	Claim    // a new block, now
 	Download // from block Other, now
+	Visit    // block Other, now, with one request of each kind
 )
 
 // Step is an action at a time. Each router takes its steps one after another.
@@ -156,6 +157,38 @@ func (p *Plan) split(from, until float64, block, rival, other int) {
 	}
 	p.rekey(from+1, block, rival)
 	p.rekey(from+1, block, other)
+
+	// Two more are left alone, from the arcs' ends inwards, so that the rest of
+	// each arc stays joined. Each rival keeps a friend to save its claim.
+	spared := p.Shared()
+	for _, r := range []int{rival, other} {
+		near := slices.DeleteFunc(p.Friends(r), func(friend int) bool { return inside(friend) != inside(r) })
+		spared = append(spared, r, near[0])
+	}
+	var loners []int
+	for i := range p.Routers / 4 {
+		for _, offset := range []int{i, p.Routers/2 + i, p.Routers/2 - 1 - i, p.Routers - 1 - i} {
+			if r := (first + offset) % p.Routers; !slices.Contains(spared, r) {
+				loners = append(loners, r)
+			}
+		}
+	}
+	// With no legs a router could answer by itself. With two it must find its guard again.
+	p.isolate(from, until, loners[0], 0)
+	p.isolate(from, until, loners[1], 2)
+}
+
+// isolate cuts a router off from all its friends. Its member visits the
+// router's own block once the tunnels are down, and again just before the end.
+func (p *Plan) isolate(from, until float64, router, legs int) {
+	p.Legs[router] = legs
+	for _, friend := range p.Friends(router) {
+		p.cut(from, until, router, friend)
+		p.cut(from, until, friend, router)
+	}
+	for _, at := range []time.Duration{p.at(from) + 3*time.Second, p.at(until) - time.Second} {
+		p.Steps = append(p.Steps, Step{at, Visit, router, router})
+	}
 }
 
 // badDisks fills or slows the disks of all of one owner's friends while it

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -20,13 +21,23 @@ func TestEverySeedGivesAPlanThatCanBePlayed(t *testing.T) {
 				t.Errorf("seed %d: router %d has %d friends", seed, r, n)
 			}
 		}
-		down := map[int]bool{}
+		down, cuts, askedAlone := map[int]bool{}, map[[2]int]int{}, map[int]bool{}
 		for _, s := range p.Steps {
+			cuts[[2]int{s.Router, s.Other}] += map[Action]int{Cut: 1, Mend: -1}[s.Do]
+			switch alone := !slices.ContainsFunc(p.Friends(s.Router), func(f int) bool { return cuts[[2]int{s.Router, f}] == 0 }); {
+			case alone && s.Do == Visit:
+				askedAlone[p.Legs[s.Other]] = true
+			case alone && s.Do == Rekey:
+				t.Errorf("seed %d: router %d has no friend to save its rekey", seed, s.Router)
+			}
 			needsDown := s.Do == Start || CopyDisk <= s.Do && s.Do <= WrongClock
 			if s.Do != Cut && s.Do != Mend && s.Do != Claim && down[s.Router] != needsDown {
 				t.Errorf("seed %d: %+v finds the router in the wrong state", seed, s)
 			}
 			down[s.Router] = s.Do == Kill || s.Do == Stop || down[s.Router] && s.Do != Start
+		}
+		if !askedAlone[0] || !askedAlone[2] {
+			t.Errorf("seed %d: routers that are alone are asked for blocks with legs %v", seed, askedAlone)
 		}
 	}
 }

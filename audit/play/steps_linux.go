@@ -58,6 +58,10 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		r.claimAnother()
 	case plan.Download:
 		r.request(ctx, record.Order{Kind: record.Download, Size: largestSize, Unsigned: true}, step.Other)
+	case plan.Visit:
+		for _, m := range mix {
+			r.request(ctx, record.Order{Kind: m.kind, Size: m.least}, step.Other)
+		}
 	default:
 		return r.harmDisk(ctx, step)
 	}

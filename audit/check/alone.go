@@ -1,0 +1,86 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+// A router with no tunnel cannot know that its claims are current, so it must
+// not answer even its own member.
+
+const (
+	// tunnelLimit covers 900 ms of silence, and a deaf friend's saying so.
+	tunnelLimit = 2 * time.Second
+	// giveUpLimit is how long a router waits for a holder before it reports failure.
+	giveUpLimit = 45 * time.Second
+)
+
+// A spell is a time in which a router runs and is joined to no other.
+type spell struct{ from, until record.Time }
+
+func (e epoch) alone(router int) bool {
+	for other := range e.island {
+		if other != router && e.joins(router, other) {
+			return false
+		}
+	}
+	return e.island[router] != away
+}
+
+func (h *history) findSpells(router int) (spells []spell) {
+	was := false
+	for _, e := range h.epochs {
+		is := e.alone(router)
+		if is && !was {
+			spells = append(spells, spell{e.from, never})
+		} else if was && !is {
+			spells[len(spells)-1].until = e.from
+		}
+		was = is
+	}
+	return spells
+}
+
+// deadline is when a request has waited for the repair limit, not counting the
+// time that its reader was alone. It is never if the reader stays so.
+func (h *history) deadline(q *record.Request) record.Time {
+	at := q.Begin + repairLimit
+	for _, s := range h.spells[q.Reader] {
+		if q.Begin < s.until && s.from < at {
+			if s.until == never {
+				return never
+			}
+			at += s.until - max(s.from, q.Begin)
+		}
+	}
+	return at
+}
+
+// gaveUpAlone reports whether a request ran out of time before its reader had a friend again.
+func (h *history) gaveUpAlone(q *record.Request) bool {
+	return q.By == nil && q.Begin+giveUpLimit <= q.End && q.End < h.deadline(q) && h.epochs[h.epochAt(q.End)].alone(q.Reader)
+}
+
+// hasNoTunnel reports whether a router has been alone for long enough to know it.
+func (h *history) hasNoTunnel(router int, at record.Time) bool {
+	return slices.ContainsFunc(h.spells[router], func(s spell) bool { return s.from+tunnelLimit < at && at < s.until-slack })
+}
+
+func aloneAnswersNobody(h *history, v *Verdict) {
+	// Faults from outside need not leave any router alone.
+	v.mayBeIdle = h.Plan == "outside"
+	for _, q := range h.Requests {
+		if h.hasNoTunnel(q.Reader, q.Begin) {
+			if _, holds := h.holders(q.Host, q.Begin)[q.Reader]; holds {
+				v.Cases++ // only its own member can give it the chance
+			}
+		}
+	}
+	for _, a := range h.Arrivals {
+		if h.hasNoTunnel(a.Holder, a.At) {
+			v.breach(a.At, "%s %s reached router %d, which had no tunnel", a.Kind, a.ID, a.Holder)
+		}
+	}
+}
