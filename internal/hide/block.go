@@ -196,7 +196,7 @@ func (b *block) reviewHeralds() (again bool) {
 	for _, herald := range b.plan.Heralds {
 		if routed, repairing := h.routed(herald); !routed {
 			lost++
-			if repairing && h.survey.flooded() {
+			if repairing && h.inTurmoil() {
 				orphanWait = desertedAfter
 			}
 		}
@@ -220,7 +220,7 @@ func (b *block) reviewHeralds() (again bool) {
 		b.redraw = every
 	case due(&b.desertedSince, silent && b.spread && lost > 0, now, desertedAfter) && h.survey.onlineFor(desertedAfter):
 		b.redraw = every
-	case due(&b.silentSince, silent && !h.survey.flooded(), now, silentAfter<<min(b.silentRounds, 8)):
+	case due(&b.silentSince, silent && !h.inTurmoil(), now, silentAfter<<min(b.silentRounds, 8)):
 		b.redraw = every
 	case lost == 0 && !outgrown && !b.blamed():
 		b.replaceAt = 0

@@ -23,7 +23,7 @@ func (h *Hider) Detour(block claim.Address, way session.Way) *flow.End {
 		doors = doors[1:] // our own would only be the direct way again
 	}
 	if way.Turn > 0 && len(doors) > 0 {
-		door, friend := tour(h.stops(doors), way)
+		door, friend := tour(doors, way)
 		if doors = []route.Door{door}; way.Path == flow.Stray && friend != nil {
 			options.Via, options.NoReturn = friend, true
 		}
@@ -42,45 +42,27 @@ func (h *Hider) Detour(block claim.Address, way session.Way) *flow.End {
 // tourLength is how many of a stream's detours pass before a door comes again.
 const tourLength = 32
 
-// stop is a door, with a bit for each friend that is a feasible next hop to it.
-type stop struct {
-	route.Door
-	friends uint32
-}
-
-func (h *Hider) stops(doors []route.Door) []stop {
-	var hops [route.MaxFriends]route.Hop
-	stops := make([]stop, len(doors))
-	for i, d := range doors {
-		stops[i].Door = d
-		for _, hop := range h.Table.Route(d.Address, hops[:0]).Hops {
-			stops[i].friends |= 1 << hop.Friend
-		}
-	}
-	return stops
-}
-
-// tour uses up stops to find the door of a stream's detour, and the friend to reach it by, if any.
+// tour finds the door of a stream's detour, and the friend to reach it by, if any.
 // A friend that lures flows is the best hop to nearly every door, so the friends take
 // turns, each with a door not yet tried. A feasible one cannot tell who opened the flow.
-func tour(stops []stop, way session.Way) (door route.Door, via []route.Friend) {
-	slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(lot(a.Door, way.Detour), lot(b.Door, way.Detour)) })
+func tour(doors []route.Door, way session.Way) (door route.Door, via []route.Friend) {
+	stops := slices.SortedFunc(slices.Values(doors), byLot(way.Detour))
 	var all uint32
 	for _, s := range stops {
-		all |= s.friends
+		all |= s.Feasible
 	}
 	next, friend := 0, int(way.Detour>>48)%max(bits.Len32(all), 1)
 	for range way.Turn % min(len(stops), tourLength) {
 		stops, next, via = slices.Delete(stops, next, next+1), 0, nil
 		for range route.MaxFriends {
 			friend = (friend + 1) % route.MaxFriends
-			if i := slices.IndexFunc(stops, func(s stop) bool { return s.friends>>friend&1 != 0 }); i >= 0 {
+			if i := slices.IndexFunc(stops, func(d route.Door) bool { return d.Behind(route.Friend(friend)) }); i >= 0 {
 				next, via = i, []route.Friend{route.Friend(friend)}
 				break
 			}
 		}
 	}
-	return stops[next].Door, via
+	return stops[next], via
 }
 
 // detour has open send a request to a door, and masks the flow that it returns.
@@ -88,7 +70,7 @@ func (h *Hider) detour(block claim.Address, doors []route.Door, way session.Way,
 	if len(doors) == 0 {
 		return nil
 	}
-	door := pickDoor(doors, way.Detour)
+	door := slices.MinFunc(doors, byLot(way.Detour)).Address
 	to, _ := h.doorClaim(door)
 	request := detour{Block: block}
 	h.fill(request.Mask[:])
@@ -101,12 +83,9 @@ func (h *Hider) detour(block claim.Address, doors []route.Door, way session.Way,
 	return end
 }
 
-// pickDoor gives every door the same chance, whatever addresses are minted
-// around it. One pick keeps its door while others come and go.
-func pickDoor(doors []route.Door, pick uint64) claim.Address {
-	return slices.MinFunc(doors, func(a, b route.Door) int { return cmp.Compare(lot(a, pick), lot(b, pick)) }).Address
-}
-
-func lot(d route.Door, pick uint64) uint64 {
-	return rand.NewPCG(binary.BigEndian.Uint64(d.Address[:]), pick).Uint64()
+// byLot gives every door the same chance to come first, whatever addresses are
+// minted around it. One pick keeps its door while others come and go.
+func byLot(pick uint64) func(a, b route.Door) int {
+	lot := func(d route.Door) uint64 { return rand.NewPCG(binary.BigEndian.Uint64(d.Address[:]), pick).Uint64() }
+	return func(a, b route.Door) int { return cmp.Compare(lot(a), lot(b)) }
 }

@@ -153,9 +153,7 @@ func (gs *guards) candidates() []route.Door {
 		return near
 	}
 	beyond := slices.DeleteFunc(slices.Clone(h.survey.pool()), func(d route.Door) bool {
-		return !slices.ContainsFunc(h.Table.Route(d.Address, nil).Hops, func(hop route.Hop) bool {
-			return slices.Contains(h.owner.firstHops, hop.Friend)
-		})
+		return !slices.ContainsFunc(h.owner.firstHops, d.Behind)
 	})
 	return beyond[:min(len(beyond), len(near))]
 }

@@ -202,7 +202,7 @@ func TestDetoursGoEvenlyByAllDoors(t *testing.T) {
 	}
 	picked := map[claim.Address]int{}
 	for range 1000 * len(doors) {
-		picked[pickDoor(doors, random.Uint64())]++
+		picked[slices.MinFunc(doors, byLot(random.Uint64())).Address]++
 	}
 	for i, d := range doors {
 		if n := picked[d.Address]; n < 850 || n > 1150 {
@@ -220,7 +220,7 @@ func TestOnlyAFloodOfRecordsCountsAsOne(t *testing.T) {
 			h.survey.turmoil.note(h.now(), route.Stats{Verified: verified})
 			h.pass(time.Second)
 		}
-		return h.survey.flooded()
+		return h.inTurmoil()
 	}
 	if calm, flood, after := take(30), take(500), take(30); calm || !flood || after {
 		t.Error(calm, flood, after)

@@ -34,7 +34,7 @@ const (
 	dialGap   = 10 * time.Minute
 	dialBurst = 3
 	// Second legs are many, and have this many times fewer keepalives.
-	secondLegPace = 15
+	secondLegPace = 30
 	// maxRadius bounds the padding that a guard can ask for.
 	maxRadius = 400 * time.Millisecond
 )
@@ -135,10 +135,12 @@ func (l *line) spoil() {
 }
 
 // cutTooOften counts a leg that has closed. A line that keeps coming back is
-// never out of reach for long, and never steady enough to be tested.
+// never out of reach for long, and never steady enough to be tested. Slowness
+// is no excuse on a first leg, whose guard could answer late on purpose.
 func (l *line) cutTooOften() bool {
 	_, _, ourLinkFailed := l.leg.channel.End.Link() // a friend's close takes the flow off its link
-	return l.ready && !ourLinkFailed && l.calm() && !l.cuts.Take(l.h.now(), cutGap, cutBurst)
+	excused := ourLinkFailed || l.h.inTurmoil() || l.slow() && !l.first
+	return l.ready && !excused && !l.cuts.Take(l.h.now(), cutGap, cutBurst)
 }
 
 func (l *line) hangUp() {
@@ -327,7 +329,9 @@ func (l *line) crowded(queued time.Duration) bool {
 func (l *line) timeAnswer() bool {
 	took := l.h.now() - l.asked
 	if l.plainTrip == 0 {
-		l.noteTrip(took)
+		if l.noteTrip(took); l.h.guards.has(l) {
+			l.h.owner.tester.timed(l.asked, took)
+		}
 		if l.rtt = min(l.rtt, took); l.gauging {
 			l.plainTrip = max(took, 1)
 			return false

@@ -7,6 +7,8 @@ import (
 	"lanternwick.org/wick/internal/claim"
 	"lanternwick.org/wick/internal/fixed"
 	"lanternwick.org/wick/internal/flow"
+	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/session"
 )
 
 func TestADoorCannotTellThatTwoLinesShareARouter(t *testing.T) {
@@ -93,5 +95,36 @@ func TestStrangersAtTheDoorDoNotHoldUpOurOwnLegs(t *testing.T) {
 	l := h.newLine(h.door.address, true)
 	if h.pass(time.Millisecond); l.count == 0 {
 		t.Error("the leg waits behind them")
+	}
+}
+
+func TestAWorkingLegIsGivenLongerInTurmoil(t *testing.T) {
+	h, _ := alone(nil)
+	l := h.newLine(h.door.address, true)
+	h.pass(time.Second)
+	calm := l.giveUpAt()
+	h.survey.turmoil.note(h.now(), route.Stats{Repairs: 25_000})
+	if longer := l.giveUpAt() - calm; longer != keepaliveWait {
+		t.Errorf("it is given %v longer", longer)
+	}
+}
+
+func TestTheQuickestGuardTimesAVerdict(t *testing.T) {
+	h, _ := alone(nil)
+	const asked = time.Minute
+	test := &h.owner.tester
+	test.probes, test.wait, test.inquiredAt, test.verdictAt = make([]*session.Stream, inquiryProbes), probeWait, asked, asked+maxProbeWait
+	for _, step := range []struct {
+		why               string
+		asked, trip, want time.Duration
+	}{
+		{"a trip from before the inquiry says nothing", asked - 1, time.Millisecond, maxProbeWait},
+		{"a slow one leaves time", asked, 2 * time.Second, 40 * time.Second},
+		{"a quick one to another guard ends it", asked + time.Second, time.Millisecond, time.Second + probeWait},
+		{"a slow one cannot undo that", asked + 2*time.Second, 3 * time.Second, time.Second + probeWait},
+	} {
+		if test.timed(step.asked, step.trip); test.verdictAt != asked+step.want {
+			t.Errorf("%s, but the verdict comes after %v", step.why, test.verdictAt-asked)
+		}
 	}
 }

@@ -74,12 +74,14 @@ func (l *line) measure() {
 }
 
 // calm reports whether nothing suggests that the mesh is slow or in turmoil.
-func (l *line) calm() bool { return !l.slow() && !l.h.survey.flooded() }
+func (l *line) calm() bool { return !l.slow() && !l.h.inTurmoil() }
 
 // giveUpAt returns when the awaited answer is overdue.
 func (l *line) giveUpAt() time.Duration {
 	wait := helloWait << min(max(l.silences-briskTries, 0), 4)
 	switch {
+	case l.ready && l.h.inTurmoil():
+		wait = 2 * keepaliveWait
 	case l.ready:
 		wait = keepaliveWait
 	case l.hasty && l.calm():

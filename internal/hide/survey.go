@@ -85,8 +85,6 @@ func (s *survey) run() {
 	}
 }
 
-func (s *survey) flooded() bool { return s.turmoil.lasts(s.h.now()) }
-
 func (s *survey) onlineFor(d time.Duration) bool { return s.online && s.h.now()-s.onlineSince >= d }
 
 // settled is false before any door is counted: the first may be our own, just opened.

@@ -15,8 +15,8 @@ const (
 	probeWait    = 5 * time.Second
 	maxProbeWait = time.Minute
 	slowFactor   = 2
-	// A probe's way is about this many times as long as a first leg.
-	probeLegs = 5
+	// A probe's way is about five times as long as a first leg, and may take this many of its round trips.
+	probeTrips = 5 * tripsToWait
 	// After one lost probe, this many more are sent at once. If more than
 	// tolerated of them are lost too, a herald or the guard is to blame.
 	inquiryProbes = 16
@@ -46,6 +46,8 @@ type tester struct {
 	hastens sched.Budget
 	task    sched.Task
 
+	inquiredAt, verdictAt time.Duration
+
 	visited   *block
 	visitedAt time.Duration
 	usualGap  time.Duration
@@ -71,7 +73,7 @@ func (t *tester) arrived(b *block) {
 func (t *tester) plan() {
 	if t.probes == nil && t.h.Policy.SelfTest > 0 && !t.planned {
 		t.planned = true
-		t.h.Loop.At(&t.task, t.h.now()+t.h.between(0, 2*t.h.Policy.SelfTest))
+		t.h.Loop.At(&t.task, t.h.now()+t.h.around(t.h.Policy.SelfTest))
 	}
 }
 
@@ -102,9 +104,10 @@ func (t *tester) run() {
 		t.send(1)
 	case sent == 1 && lost == 1:
 		t.send(inquiryProbes) // the first stays open, in case it is only late
+		t.inquiredAt, t.verdictAt = h.now(), h.now()+maxProbeWait
 		t.through.measure()
-	case lost > tolerated+1 && h.now() < t.verdictAt():
-		h.Loop.At(&t.task, t.verdictAt())
+	case lost > tolerated+1 && h.now() < t.verdictAt:
+		h.Loop.At(&t.task, t.verdictAt)
 		return
 	case lost > tolerated+1 && t.slowest < t.wait*3/4 && t.fair():
 		again = t.judge(lost == sent)
@@ -128,15 +131,13 @@ func (t *tester) run() {
 	}
 }
 
-// verdictAt puts the verdict off while the leg itself is slow, or its keepalive is
-// still on the way. A wrong one would move the guard, and show observers another path.
-func (t *tester) verdictAt() time.Duration {
-	l := t.through
-	slow := t.h.patience(0)
-	if late := t.h.now() - l.asked; l.asked != 0 && late > slowTrip {
-		slow = max(slow, tripsToWait*late)
+// timed brings the verdict forward, by a round trip to any guard. A slow mesh delays them all, and a
+// wrong verdict would show observers another path. One guard that answers late cannot put its own off.
+func (t *tester) timed(asked, trip time.Duration) {
+	if len(t.probes) > 1 && asked >= t.inquiredAt {
+		t.verdictAt = min(t.verdictAt, asked+max(t.wait, probeTrips*trip))
+		t.h.Loop.By(&t.task, t.verdictAt)
 	}
-	return t.began + t.wait + min(probeLegs*slow, maxProbeWait)
 }
 
 // fair reports whether lost probes can only be a herald's or guard's doing, as far as we can see.
@@ -144,7 +145,7 @@ func (t *tester) fair() bool {
 	b := t.block
 	routed, _ := t.h.routed(b.holder.Block)
 	return t.through != nil && t.through.readyFor(true, t.h.now()-t.began+probeWait) && t.h.survey.settled() &&
-		!t.h.survey.flooded() && !b.stopped && b.leaveAt == 0 && b.Legs > 0 && b.spread && routed
+		!t.h.inTurmoil() && !b.stopped && b.leaveAt == 0 && b.Legs > 0 && b.spread && routed
 }
 
 func (t *tester) send(count int) {

@@ -40,6 +40,8 @@ func (t *turmoil) note(now time.Duration, stats route.Stats) {
 	t.repairs.note(now, stats.Repairs, repairToll)
 }
 
+func (h *Hider) inTurmoil() bool { return h.survey.turmoil.lasts(h.now()) }
+
 func (t *turmoil) lasts(now time.Duration) bool {
 	return now < max(t.records.calmAt, t.renewals.calmAt, t.repairs.calmAt)
 }

@@ -29,8 +29,12 @@ type Door struct {
 	Address  claim.Address
 	Distance int           // the metric, since doors start at 0
 	Via      Friend        // the best next hop; -1 for our own door
+	Feasible uint32        // a bit for each friend that is a next hop
 	Since    time.Duration // when we learned of it
 }
+
+// Behind reports whether f is a feasible next hop to the door.
+func (d Door) Behind(f Friend) bool { return d.Feasible>>f&1 != 0 }
 
 // Route looks up a. The result's Hops use the memory of hops, so with a
 // capacity of MaxFriends it does not allocate.
@@ -145,6 +149,9 @@ func (t *Table) Doors(into []Door) []Door {
 			entry := Door{Address: b.address, Distance: r.Metric, Via: nobody, Since: d.since}
 			if len(r.Hops) > 0 {
 				entry.Via = r.Hops[0].Friend
+			}
+			for _, hop := range r.Hops {
+				entry.Feasible |= 1 << hop.Friend
 			}
 			into = append(into, entry)
 		}
