@@ -39,7 +39,8 @@ type dialer struct {
 	failures  int           // attempts since the last reply
 	hellos    int           // retries since the last reply
 	races     int           // those of them made while another was still open
-	misled    int           // replies from busy or other holders; each moves on to another of the herald's tethers
+	misled    int           // replies from busy or other holders
+	skip      int           // the last hello's tag: how many of the herald's tethers to pass over
 	detour    Way           // the last new one
 	borrowed  Way           // the known detour that this stream has tried
 	repeat    *repeat       // nil unless the request is safe to repeat
@@ -88,6 +89,7 @@ func (s *Stream) redial() time.Duration {
 	if now >= max(s.nextAttempt(), d.notBefore) {
 		s.try()
 	}
+	s.borrow()
 	return min(s.nextPing(), max(s.nextAttempt(), d.notBefore))
 }
 
@@ -138,7 +140,11 @@ func (s *Stream) attach(way Way, retry bool) {
 	if end == nil {
 		end = m.Open(s.block, way)
 	}
-	c, err := channel.Dial(end, m.Source, &current, byte(d.races+d.misled), message)
+	// Once a holder has turned us away, hellos take the tethers in turn, as only one may lead to ours.
+	if d.skip++; d.misled == 0 {
+		d.skip = d.races
+	}
+	c, err := channel.Dial(end, m.Source, &current, byte(d.skip), message)
 	if err != nil {
 		end.Close()
 		return

@@ -81,5 +81,28 @@ func (m *Manager) learn(block claim.Address, way Way, raced bool) {
 			m.detours = map[claim.Address]knownDetour{}
 		}
 		m.detours[block] = knownDetour{way, now + detourMemory}
+		for _, s := range m.streams {
+			if s.block == block && s.stuck() {
+				m.Loop.Wake(&s.task)
+			}
+		}
+	}
+}
+
+// stuck reports whether a reader's stream has had no answer to two races.
+func (s *Stream) stuck() bool {
+	return s.dialer != nil && s.dialer.races >= 2 && s.dialer.misled == 0 && len(s.attachments) > 0 && !s.attachments[0].ready
+}
+
+// borrow has a stuck stream try a detour that another has found, without waiting for its next race.
+func (s *Stream) borrow() {
+	if !s.stuck() {
+		return
+	}
+	m, now := s.m, s.m.Loop.Now()
+	_, _, routed := m.Lookup(s.block)
+	if known := m.detours[s.block]; routed && now < known.until && known.way != s.dialer.borrowed && m.retries.take(now, false) {
+		s.dialer.borrowed = known.way
+		s.attach(known.way, true)
 	}
 }
