@@ -42,12 +42,24 @@ leg would have let a guard escape by answering late. The table counts the guards
 
 Beside three hostile routers of 60, over 16 seeds, failed fetches of 6,341 went from 218 to 241 for deaf ones, from 129 to 116 for black holes, and stayed at 1 for guards that drop.
 
-**The wait has a price.** A verdict needs the leg to have been up throughout, and closes are not counted on a slow leg. So a guard that drops sessions, answers 3 s late and closes the leg after 35 s
-voids every verdict. It was still in use after 30 minutes in 4 of 8 seeds, where it had been left within 272 s, and readers then got 2 to 12 of about 57 pages. We kept the wait, since the extra guards
-show an owner to observers and this only silences one. A patch that counts closes on slow legs, and lets a verdict stand if the leg was closed while it waited, ended all 64 trials within 600 s and changed no
-honest one. It has not been audited, and is not in the router.
+**That wait (146d130) had a price.** A verdict needs the leg to have been up throughout, and closes were not counted on a slow leg. So a guard that dropped sessions, answered 3 s late and closed the leg
+voided every verdict. The mistake was to let the accused say how slow the mesh is.
 
-This change (146d130) came after the last run of 9,000 real routers. With `wick-lab bench` on two graphs, three times each in turn, the slowest 1% took 1.04 to 1.80 s before it and
+- **Let a verdict stand if the leg was closed while it waited.** That ended all trials within 600 s, but it convicts on a test that was not fair, and readers were still worse off in 3 of 8 seeds.
+- **Send a keepalive to the standby too.** Not built: a herald that drops a probe could then make a standby's leg speak, and so link the two.
+- **Wait for the quickest guard's next keepalive, which comes anyway (a3c4bde).** A slow mesh delays both guards, and one guard can delay only itself. Closes of a slow first leg now count as well.
+
+| A guard drops sessions and answers 3 s late; 8 seeds | 146d130 | The quickest guard | And [bounded gaps between keepalives](droppers.md#an-owner-that-is-away-for-a-whole-run) |
+| --- | --- | --- | --- |
+| It closes legs at an age of 1 s: left after | 84 s once, else never | 48 to 98 s | 48 to 80 s |
+| At 15 s | Never in 6 | 56 to 358 s | 32 to 222 s |
+| At 35 s | Never in 4 | 56 to 688 s | 32 to 132 s |
+| The same: pages answered of about 57, in 20 minutes | 2 to 56 | 35 to 57 | 53 to 60 |
+| Honest meshes as in the table above: extra guards | 8 | 2 | 2 |
+
+"Never" is 30 minutes. A guard that passes the sessions that follow a probe, and drops the others, beats any such test.
+
+146d130 came after a run of 9,000 real routers, so it was compared at a smaller size. With `wick-lab bench` on two graphs, three times each in turn, the slowest 1% took 1.04 to 1.80 s before it and
 1.22 to 2.03 s after; the means were 1.43 and 1.66 s. Each rests on 14 fetches. In twelve simulated pairs of 300 routers, eleven were within 15 ms, and one went from 1.36 to 1.58 s.
 
 Parked sessions looked for a leg every 25 ms, up to 200 times each. They are now woken when one comes.
