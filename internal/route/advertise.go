@@ -46,7 +46,10 @@ func (t *Table) best(s slot, distance metric) metric {
 func (t *Table) settle(now time.Duration, s slot) {
 	b := t.blocks.at(s)
 	if b.is(renewed) {
-		b.unset(renewed)
+		for _, l := range when(b.is(reclaimed), t.links) {
+			l.queues[claims].add(s)
+		}
+		b.unset(renewed | reclaimed)
 		q := novelties
 		if b.established(now) {
 			q = renewals

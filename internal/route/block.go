@@ -28,6 +28,7 @@ const (
 	local                // we originate the block
 	advertised           // friends are told block.metric
 	renewed              // the edition changed after the last tick, so nothing may be said of it yet
+	reclaimed            // and so did the claim; see newClaim
 	impatient            // the repair has lasted long enough to take any route on offer
 	lapsing              // a door that had no route at the last sweep, and none since
 
@@ -75,7 +76,7 @@ func (b *block) learnToken(token claim.Token, m metric) {
 
 // become starts a new edition, with no routes.
 func (b *block) become(name *Name, record *Record) {
-	keep := isDoor | reportedRouted | reportedRepairing | when(b.edition.SameClaim(name.Edition), stored|saved)
+	keep := isDoor | reclaimed | reportedRouted | reportedRepairing | when(b.edition.SameClaim(name.Edition), stored|saved)
 	*b = block{
 		edition: name.Edition, chain: record.Beacon.Chain(), address: name.Address,
 		flags:  flags[blockFact]{b.bits&keep | used},
@@ -93,6 +94,15 @@ func (t *Table) compare(name *Name) (s slot, order int) {
 		return s, 1
 	}
 	return s, name.Edition.Compare(t.blocks.at(s).edition)
+}
+
+// newClaim reports whether a name that is news to us brings a claim that may
+// go ahead of other news. A heal brings a few among thousands of beacons and
+// routes, and only they decide who gets a block's traffic. To a router that
+// has never caught up, all claims are new.
+func (t *Table) newClaim(name *Name) bool {
+	s := t.find(name.Address)
+	return t.catchUp.ever && !name.Door && (s == noSlot || !t.blocks.at(s).edition.SameClaim(name.Edition))
 }
 
 // full reports whether a new door, or a new block, must be turned away.
@@ -155,6 +165,7 @@ func (t *Table) load() {
 // install takes in a verified record that is better than the one in slot s, or
 // new if s is noSlot. All routes of the old one are void.
 func (t *Table) install(now time.Duration, s slot, name *Name, record *Record) slot {
+	newClaim := t.newClaim(name)
 	if s == noSlot {
 		s = t.add(name)
 		t.blocks.at(s).coolAt = when(t.catchUp.ever, seconds(now)+newbornHeat)
@@ -163,7 +174,7 @@ func (t *Table) install(now time.Duration, s slot, name *Name, record *Record) s
 	}
 	b := t.blocks.at(s)
 	b.become(name, record)
-	b.set(renewed)
+	b.set(renewed | when(newClaim, reclaimed))
 	if name.Door {
 		t.doors[s] = door{record: unique.Make(*record), since: now}
 	} else {

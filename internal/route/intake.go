@@ -82,6 +82,7 @@ func (t *Table) park(now time.Duration, l *link, m *Message) error {
 		o = t.openOffer(l, m)
 	}
 
+	ahead := m.Record != nil && t.newClaim(&m.Name) && l.claimsIn.take(now, claimRate)
 	switch {
 	case o.update.Record == nil && o.list == &l.arrived:
 		// A newer name has overtaken the record that was waiting.
@@ -92,7 +93,7 @@ func (t *Table) park(now time.Duration, l *link, m *Message) error {
 			o.moveTo(&l.arrived)
 			l.lastRecord = now
 		}
-	case o.update.Record != nil && l.fetching < maxPulls && t.allow(now, l, t.waitingList(now, o)):
+	case o.update.Record != nil && (ahead || l.fetching < maxPulls) && t.allow(now, l, t.waitingList(now, o)):
 		o.startFetching(now)
 		o.moveTo(&l.arrived)
 	default:
@@ -100,6 +101,9 @@ func (t *Table) park(now time.Duration, l *link, m *Message) error {
 		if o.list == nil {
 			o.moveTo(t.waitingList(now, o))
 		}
+	}
+	if ahead && o.list == &l.arrived {
+		l.arrived.MoveToFront(o.element)
 	}
 	t.intakeAt = now
 	return nil

@@ -90,6 +90,7 @@ var (
 	noveltyRate = rate{every: 5 * time.Millisecond, burst: 65_536}  // new blocks, and beacons of restless ones
 	renewalRate = rate{every: 2 * time.Millisecond, burst: 32_768}  // beacons of established blocks
 	pushRate    = rate{every: 10 * time.Millisecond, burst: 64}     // records we send unasked
+	claimRate   = rate{every: 100 * time.Millisecond, burst: 512}   // new claims that go ahead of all else, each way
 	hashRate    = rate{every: 4 * time.Microsecond, burst: 1 << 24} // hashes for far or unsteady routes, each way
 )
 

@@ -52,7 +52,8 @@ func (c *cell) feasible(distance metric) bool { return c.is(routed) && c.metric 
 type queue int
 
 const (
-	overdue     queue = iota // what was urgent or a renewal when the friend sent Sync
+	claims      queue = iota // new claims, which are in a later queue too in case there are many
+	overdue                  // what was urgent or a renewal when the friend sent Sync
 	urgent                   // retractions, answers, and routes that friends wait for
 	renewals                 // new editions of established blocks
 	pulled                   // records that the friend asked for
@@ -74,7 +75,7 @@ type link struct {
 	downAt   time.Duration // its last outage
 
 	// Allowances outlast a sequence, or reconnecting would refill them.
-	novelty, renewal, checking, proving, pushing allowance
+	novelty, renewal, checking, proving, pushing, claimsIn, claimsOut allowance
 
 	sequence
 }

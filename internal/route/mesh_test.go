@@ -35,6 +35,7 @@ type router struct {
 	archive *MemoryArchive
 	ends    []*end // by Friend
 	timer   time.Duration
+	cpu     *processor // nil: computing takes no time
 }
 
 type wire struct {
@@ -59,6 +60,7 @@ type end struct {
 	sequence  int
 	busyUntil time.Duration
 	flight    []payload
+	unread    int                 // payloads that wait for the other router's processor
 	tamper    func([]byte) []byte // may record, rewrite or swallow what is sent
 }
 
@@ -257,12 +259,16 @@ func (e *end) setUp(up bool) {
 // flush is what a host does after any call into the table.
 func (r *router) flush() {
 	m, table := r.mesh, r.table
-	if table == nil {
+	if table == nil || r.cpu.busy(m.now) {
 		return
 	}
-	table.Tick(m.now)
-	for _, e := range r.ends {
-		e.send()
+	if r.cpu != nil {
+		r.turn()
+	} else {
+		table.Tick(m.now)
+		for _, e := range r.ends {
+			e.send(0)
+		}
 	}
 	if at := table.Deadline(); at < r.timer {
 		r.timer = at
@@ -275,18 +281,19 @@ func (r *router) flush() {
 	}
 }
 
-func (e *end) send() {
+// send sends one payload, if the wire is free within lead.
+func (e *end) send(lead time.Duration) (sent bool) {
 	r, m := e.router, e.router.mesh
-	if !e.woken || !e.up || m.now < e.busyUntil {
-		return
+	if !e.woken || !e.up || m.now+lead < e.busyUntil || e.unread >= window {
+		return false
 	}
 	var buf [1200]byte
 	bytes := append([]byte(nil), buf[:r.table.Fill(m.now, e.friend, buf[:])]...)
 	if e.woken = len(bytes) > 0; !e.woken {
-		return
+		return false
 	}
 	const overhead = 60
-	busy := time.Duration(len(bytes)+overhead) * 8 * ms / time.Duration(e.kbit)
+	busy := max(e.busyUntil-m.now, 0) + time.Duration(len(bytes)+overhead)*8*ms/time.Duration(e.kbit)
 	e.busyUntil = m.now + busy
 	m.after(busy, r.flush)
 	if e.tamper != nil {
@@ -298,6 +305,7 @@ func (e *end) send() {
 	}
 	e.flight = append(e.flight, payload{e.sequence, m.now + travel, bytes})
 	m.after(travel, e.deliver)
+	return true
 }
 
 func (e *end) deliver() {
@@ -311,11 +319,20 @@ func (e *end) deliver() {
 		if p.sequence != e.wire.sequence {
 			continue
 		}
-		if err := to.router.table.Receive(m.now, to.friend, p.bytes); err != nil && e.tamper == nil {
-			m.Fatalf("router %d refused an honest friend's batch: %v", to.router.id, err)
+		if cpu := to.router.cpu; cpu != nil {
+			cpu.enqueue(e, p)
+		} else {
+			e.hand(p)
 		}
 	}
 	to.router.flush()
+}
+
+func (e *end) hand(p payload) {
+	m, to := e.router.mesh, e.peer
+	if err := to.router.table.Receive(m.now, to.friend, p.bytes); err != nil && e.tamper == nil {
+		m.Fatalf("router %d refused an honest friend's batch: %v", to.router.id, err)
+	}
 }
 
 func (r *router) originate(o claim.Origin) error {

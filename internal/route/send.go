@@ -33,6 +33,7 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 		out.control(&due, Credit, uint32(l.credit))
 		l.credit = when(due, l.credit)
 	}
+	t.drain(now, l, &out, claims)
 	t.drain(now, l, &out, overdue)
 	if l.queues[overdue].len == 0 {
 		out.control(&l.toSynced, Synced, l.theirSync)
@@ -114,8 +115,8 @@ func (t *Table) drain(now time.Duration, l *link, out *batch, q queue) {
 		case b.is(renewed):
 			set.cursor++
 			continue
-		case !c.is(dirty):
-		case blocked && (q == renewals || q >= listedDoors):
+		case !c.is(dirty), q == claims && !l.claimsOut.left(now, claimRate):
+		case blocked && (q == claims || q == renewals || q >= listedDoors):
 			return
 		case blocked: // it is also in a queue that waits for credit
 		case b.is(isDoor) && !t.offersRoute(b) && !c.is(toldRoute|toAsk|toAnswer|waits):
@@ -134,7 +135,8 @@ func (t *Table) sendUpdate(now time.Duration, l *link, out *batch, s slot, q que
 	b, c := t.blocks.at(s), l.cells.at(s)
 	// News goes with its record, to save a round trip on each hop. In bulk only
 	// names go, since the friend is likely to get the records from others.
-	push := !c.is(named|holds) && (q == renewals || q == novelties) && l.heardListed && l.pushing.left(now, pushRate)
+	trickle := (q == renewals || q == novelties) && l.heardListed && l.pushing.left(now, pushRate)
+	push := !c.is(named|holds) && (trickle || q == claims)
 	m := Message{
 		ID: uint32(s), Named: !c.is(named) || c.is(wantsRecord),
 		Routed: t.offersRoute(b), Repairing: b.repair != notRepairing && b.repair != doubting, Saved: b.is(stored),
@@ -149,8 +151,9 @@ func (t *Table) sendUpdate(now time.Duration, l *link, out *batch, s slot, q que
 	}
 	if withRecord {
 		m.Record = t.read(s)
-		l.pushing.spend(now, pushRate, when(push, 1))
+		l.pushing.spend(now, pushRate, when(push && trickle, 1))
 	}
+	l.claimsOut.spend(now, claimRate, when(q == claims, 1))
 	if m.Routed {
 		m.Metric = b.metric
 		if m.Named || !c.is(weProved) {
