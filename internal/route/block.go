@@ -30,6 +30,8 @@ const (
 	renewed              // the edition changed after the last tick, so nothing may be said of it yet
 	reclaimed            // and so did the claim; see newClaim
 	impatient            // the repair has lasted long enough to take any route on offer
+	answered             // some friend has answered in the last repair
+	sluggish             // and even the first took over slowAnswer
 	lapsing              // a door that had no route at the last sweep, and none since
 
 	// What Config.Changed last reported.

@@ -45,6 +45,9 @@ const (
 	doubtAfter = 2
 	doubtAbove = 16
 	firstDoubt = time.Second
+
+	// Where no friend answers a retraction within this, one relapse brings the longest doubt.
+	slowAnswer = 750 * time.Millisecond
 )
 
 // Other timers.

@@ -114,6 +114,7 @@ func (t *Table) apply(now time.Duration, l *link, s slot, m *Message, tokenMetri
 	}
 	c.put(friendRepairing, m.Repairing)
 	if m.Answer && m.AnswerRound == c.ourRound() {
+		b.timeAnswer(now)
 		c.unset(awaited)
 		c.put(waits, m.Waiting)
 	}

@@ -38,9 +38,26 @@ func (b *block) lately(now time.Duration) bool {
 	return b.repairBegan != 0 && b.repairAge(now) < relapsePeriod+2*b.patience()
 }
 
+// timeAnswer judges the mesh by a repair's first answer, which one slow friend
+// among several cannot make late.
+func (b *block) timeAnswer(now time.Duration) {
+	if b.repair == awaitingAnswers && !b.is(answered) {
+		b.set(answered | when(b.repairAge(now) > slowAnswer, sluggish))
+	}
+}
+
+// suspicion counts the relapses. Where one hop takes most of the first patience,
+// a relapse is no accident, and short doubts would not let a retraction catch up.
+func (b *block) suspicion() uint8 {
+	if b.relapses > 0 && b.is(sluggish) {
+		return maxRelapses
+	}
+	return b.relapses
+}
+
 func (t *Table) beginRepair(now time.Duration, s slot) {
 	b := t.blocks.at(s)
-	b.unset(advertised | impatient)
+	b.unset(advertised | impatient | answered | sluggish)
 	b.relapses = when(b.lately(now), min(b.relapses+1, maxRelapses))
 	b.repair, b.parent, b.repairBegan = awaitingAnswers, nobody, milliseconds(now)
 	b.endRepairAt(max(repairLimit, b.patience()))
@@ -63,12 +80,12 @@ func (t *Table) beginRepair(now time.Duration, s slot) {
 func (t *Table) doubt(now time.Duration, s slot) bool {
 	b := t.blocks.at(s)
 	near := b.proven + doubtAbove
-	if b.relapses < doubtAfter || !b.lately(now) || t.best(s, near) != noRoute {
+	if b.suspicion() < doubtAfter || !b.lately(now) || t.best(s, near) != noRoute {
 		return false
 	}
 	b.set(impatient)
 	b.repair, b.repairBegan, b.feasible = doubting, milliseconds(now), min(b.feasible, near)
-	b.endRepairAt(firstDoubt << (b.relapses - doubtAfter))
+	b.endRepairAt(firstDoubt << (b.suspicion() - doubtAfter))
 	t.repairing.add(s)
 	t.scheduleRepair(now, b)
 	return true
@@ -93,7 +110,8 @@ func (t *Table) retract(s slot) {
 func (t *Table) repairIsOver(now time.Duration, s slot) bool {
 	b := t.blocks.at(s)
 	if b.repair == doubting {
-		over := b.repairDue(now) <= 0
+		// In a slow mesh, the next dead route must not profit from the wait for this one.
+		over := b.repairDue(now) <= 0 || b.is(sluggish) && t.best(s, noRoute) == noRoute
 		if !over {
 			t.scheduleRepair(now, b)
 		}

@@ -156,8 +156,8 @@ func TestALinkThatFlapsSlowlyIsNotTrustedBetweenFlaps(t *testing.T) {
 
 // Overloaded routers pass updates on late, while link costs stay what they were.
 func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
-	// In the slowest mesh a hop takes up to 2 s, and the retraction alone about 15 s.
-	for lateness, limit := range map[time.Duration]time.Duration{60 * ms: 30 * time.Second, 150 * ms: 30 * time.Second, 500 * ms: 45 * time.Second} {
+	// In the slowest mesh a hop takes up to 2 s, and the longest chain of next hops 17 s.
+	for _, lateness := range []time.Duration{60 * ms, 150 * ms, 500 * ms} {
 		t.Run(lateness.String(), func(t *testing.T) {
 			t.Parallel()
 			m := randomMesh(t, 3, 1000, 1300).start()
@@ -172,7 +172,7 @@ func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
 			}
 			m.routers[7].kill()
 			before := m.total(updatesSent)
-			m.run(limit)
+			m.run(30 * time.Second)
 			left := m.total(func(s Stats) uint64 { return uint64(s.Routes) })
 			m.run(time.Minute)
 			cost := float64(m.total(updatesSent)-before) / float64(2*len(m.wires))
