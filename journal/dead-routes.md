@@ -39,13 +39,36 @@ We first tried only longer waits: patience that grows fourfold or goes straight 
 lingering. With 2,000 routers and 150 ms, none of seven such settings had finished its run after a minute of computing. Waiting longer *in* a repair does
 not help, since most repairs end early, by release, and an idle router takes any route at once.
 
-## A miss
+## Hops of up to 2 s
 
-The test first asked that a mesh with 500 ms more a hop, and up to 2 s on some links, be clear in 30 s as well. It was not: 104 of 1,000 routers still had the route.
-We tried fifteen other settings: doubt after one or two relapses, from 8 to 16 above the best, for 0.25 to 3 s, with patience growing 2, 4 or 16 times, and longer limits. Eleven left 23 to 288
-routers with the route. Three cleared that mesh but not the one with 150 ms. The one that cleared all three has 15 s of patience at the first relapse, which would put the 30 s promise at risk.
+The test also asks that a mesh with 500 ms more a hop, and up to 2 s on some links, be clear in 30 s. At first it was not: 104 of 1,000 routers still had the route.
+None of fifteen other fixed settings would do. The one that cleared all three meshes had 15 s of patience at the first relapse. We then raised that case's limit to 45 s, which
+was wrong: 30 s is within reach, and the limit is back.
 
-So we raised that case's limit to 45 s, after it had failed. No loop forms meanwhile, and no reachable block is affected.
+A bare flood crosses that mesh in 4.4 s. But a router retracts only when its last feasible friend has, and updates name no origin, so the floor is the slowest
+chain of next hops: 13 hops and 17.1 s. A trace showed where the rest went. The last router began its first repair at 20 s, and by then dead routes were everywhere. Each
+router had to be fooled twice more before it doubted, at several seconds a round. Its doubt of 1 s was then shorter than a hop. And when a doubted route was retracted, the next
+dead one was taken as soon as the old doubt ran out.
+
+No fixed setting suits quick and slow meshes alike, but a repair can measure its mesh, by how long its first answer takes. Figures are seconds until the last route has gone, with
+500 ms. We chose on 24 other meshes, since one mesh's result moves by 4 s at any small change.
+
+| Rule | The test's mesh | Median of 24 others | Of those, over 30 s | Their updates per direction |
+| --- | --- | --- | --- | --- |
+| 0.1.1 | 36.0 | 33.0 | 15 | 13.3 |
+| Patience of 4 to 16 times the first answer, 7 settings | 34.5 to 45.0 | | | |
+| A doubt ends when its route is retracted | 32.5 | | | |
+| The longest doubt after one relapse, if the first answer took over 300 ms | 34.8 | | | |
+| Both, over 300 ms | 29.0 | 23.0 | 1 | 9.0 |
+| Both, only over 500 ms | 25.8 | 23.2 | 1 | 9.5 |
+| **Both, only over 750 ms** | 27.2 | 24.0 | 2 | 10.2 |
+| Both, only over 1 s | 29.2 | 26.0 | 2 | 11.0 |
+
+The price falls on a live route that is much longer than the lost one. In 14 meshes where a second originator survived, with 150 ms, the last router had its route
+up to 6 s later with the threshold of 500 ms. With 750 ms it was at most 4 s later, and in most meshes 0 or 1. With hops of 500 ms it was between 4 s sooner and 4 s later. Where first answers take under
+750 ms, nothing changes.
+
+One of the first eight meshes that we tried has a chain of 34 s, and no rule of this kind can clear it in 30.
 
 ## Result
 

@@ -65,6 +65,39 @@ Skipping the route decision for updates from friends that are further away saved
 With the remedy for dead routes as well, the split [recovered within 20 s](../docs/performance/failures.md#a-split), and 43 pages failed in place of 95,470. That run had 118
 machines, and the first 98. The run between them, also on 118, shows that the extra machines alone were not enough.
 
-`lanternwick-steady` hardly changed: its slowest 1% went from 1.64 to 1.62 s, and its slowest 0.1% from 3.5 to 4.0 s, one run each. The cold start went from 97 s to
-135 s, and all four runs since took about that long. We suspect the rest that routers now take between checks of new blocks when they are short of processor time. But 750 routers
-took 95 s with it and without, so the cause is not shown.
+`lanternwick-steady` hardly changed: its slowest 1% went from 1.64 to 1.62 s, and its slowest 0.1% from 3.5 to 4.0 s, one run each.
+
+## One late router
+
+30 s after the heal, one router still held the old claim on 7 of the 130 blocks that were news to it. It had not flapped, and its six friends all had the new claims. Its links
+carry 10 Mbit/s, and its machine was among the slowest and still 90% busy. All 7 were rivals. None was a new block, which "up to 128 go first" had covered.
+
+So we gave the routing tests a processor, with the cost of an update taken from that run. 12 routers had 25,000 blocks and a 13th of a core each, and one had a 40th. A trace of that one showed
+the names of the rivals arriving within seconds. It asked for their records, and those waited at its friends behind 60,000 urgent updates and the names of all new beacons.
+
+| Rule | Seconds until every router has all claims, in three meshes |
+| --- | --- |
+| 0.1.1 | 25, 28, 32 |
+| The receiver pulls and verifies claims first | 25, 27, 33 |
+| **The sender also puts them first, with their records** | 1.8, 3.0, 6.8 |
+
+The rest between checks of new blocks is not the cause: with 300 starved routers, the last had all claims after 27.5 s with it and 28.8 s without.
+
+Claims cost nothing to make, so their precedence is rationed: without that, a flood of them held up beacons. The first ration, one a second, would not have refilled between a cold start and the heal.
+The real run kept no queue lengths, so the cause is shown only in this model.
+
+## The cold start
+
+The cold start of 9,000 routers went from 97 s to between 127 and 138 s, and we suspected the rest between checks of new blocks. We found no sign that it is to blame:
+
+| Real processes | With the rest | Without |
+| --- | --- | --- |
+| 20 routers and 3,400 blocks on 2 cores | 21.3, 21.9, 20.0 s | 22.5, 22.0, 20.3 s |
+| 750 routers on 9 machines, each machine's time | 69 to 92 s | All 91 s |
+
+    wick-lab generate w.json --routers 20 --blocks-each 170 --duration 3s --deadline 2s --churn 0 --load 0.1 --observers 0
+    taskset -c CORES wick-lab run w.json --out out --observe 0
+
+The figure is that of the slowest machine, and the 97 s came from another set of machines. In the four slow starts the median machine was done after 83 to 87 s. In the three that we compared, the
+ten slowest machines went on to spend 37 or 38 µs of router time on a packet, and the ten quickest 22 to 24. That is about the ratio of their starts, 115 to 64 s. No full-size run has been made both ways on the same
+machines, so the rest is not cleared entirely. It stays as it is.
