@@ -68,6 +68,9 @@ The price falls on a live route that is much longer than the lost one. In 14 mes
 up to 6 s later with the threshold of 500 ms. With 750 ms it was at most 4 s later, and in most meshes 0 or 1. With hops of 500 ms it was between 4 s sooner and 4 s later. Where first answers take under
 750 ms, nothing changes.
 
+We also split the 9,000 routers of `lanternwick-split` in the tests' model of a processor, with 50 blocks, each costing as much as 500. Live routes came back as before: 1.8% were missing after 15 s,
+with the rule and without. It took 4.4 million updates in place of 4.7, and at half that speed 5.7 in place of 5.9.
+
 One of the first eight meshes that we tried has a chain of 34 s, and no rule of this kind can clear it in 30.
 
 ## Result

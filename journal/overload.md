@@ -93,7 +93,7 @@ The cold start of 9,000 routers went from 97 s to between 127 and 138 s, and we 
 | Real processes | With the rest | Without |
 | --- | --- | --- |
 | 20 routers and 3,400 blocks on 2 cores | 21.3, 21.9, 20.0 s | 22.5, 22.0, 20.3 s |
-| 750 routers on 9 machines, each machine's time | 69 to 92 s | All 91 s |
+| 750 routers on 9 machines | 95 s | 95 s |
 
     wick-lab generate w.json --routers 20 --blocks-each 170 --duration 3s --deadline 2s --churn 0 --load 0.1 --observers 0
     taskset -c CORES wick-lab run w.json --out out --observe 0

@@ -19,8 +19,7 @@ const (
 
 // processor makes a router's computing take time.
 type processor struct {
-	slowdown  time.Duration // against a whole core
-	perTurn   int
+	slowdown  int // against a whole core
 	busyUntil time.Duration
 	socket    []datagram
 }
@@ -31,7 +30,7 @@ type datagram struct {
 }
 
 func (r *router) starve(slowdown int) {
-	r.cpu = &processor{slowdown: time.Duration(slowdown), perTurn: payloadsPerTurn}
+	r.cpu = &processor{slowdown: slowdown}
 }
 
 func (p *processor) busy(now time.Duration) bool { return p != nil && now < p.busyUntil }
@@ -44,7 +43,7 @@ func (p *processor) enqueue(from *end, what payload) {
 // turn is one round of the event loop. The next waits until its work is paid for.
 func (r *router) turn() {
 	m, p, before := r.mesh, r.cpu, r.table.Stats()
-	n := min(len(p.socket), p.perTurn)
+	n := min(len(p.socket), payloadsPerTurn)
 	for _, d := range p.socket[:n] {
 		if d.from.unread--; d.from.unread == window-1 {
 			m.after(d.from.peer.delay, d.from.router.flush)
@@ -63,7 +62,7 @@ func (r *router) turn() {
 	after := r.table.Stats()
 	updates := after.UpdatesSent + after.UpdatesReceived - before.UpdatesSent - before.UpdatesReceived
 	work := updateCost*time.Duration(updates) + recordCost*time.Duration(after.Verified-before.Verified)
-	if p.busyUntil = m.now + work*p.slowdown; work > 0 || len(p.socket) > 0 {
+	if p.busyUntil = m.now + work*time.Duration(p.slowdown); work > 0 || len(p.socket) > 0 {
 		m.after(p.busyUntil-m.now, r.flush)
 	}
 }
