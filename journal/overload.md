@@ -86,6 +86,17 @@ The rest between checks of new blocks is not the cause: with 300 starved routers
 Claims cost nothing to make, so their precedence is rationed: without that, a flood of them held up beacons. The first ration, one a second, would not have refilled between a cold start and the heal.
 The real run kept no queue lengths, so the cause is shown only in this model.
 
+This rule and [the sooner doubt](dead-routes.md#hops-of-up-to-2-s) together changed little else. A simulated split of 600 routers took 12.52 million updates, and 12.51 before. These are three runs each of 60 real routers on 3 cores
+of a busy machine. Their start took 2 s longer, perhaps since more records come twice.
+
+    wick-lab generate w.json --split --routers 60 --blocks-each 40 --duration 90s --deadline 20s --observers 0
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Updates, millions | 1.64, 1.61, 1.66 | 1.78, 1.59, 1.56 |
+| Slowest 1% of 333 pages, s; none failed | 5.3, 5.9, 6.7 | 8.0, 5.3, 6.9 |
+| Cold start, s | 22.6, 19.6, 21.8 | 24.6, 21.4, 23.6 |
+
 ## The cold start
 
 The cold start of 9,000 routers went from 97 s to between 127 and 138 s, and we suspected the rest between checks of new blocks. We found no sign that it is to blame:
