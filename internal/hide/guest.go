@@ -231,12 +231,31 @@ func (g *guest) put(o *order) {
 	g.tethers[t.id] = t
 	g.digest.toggle(t.id)
 	d.tethers++
-	if o.Herald == d.address {
-		h.herald.take(t, o.Sealed[:])
-	} else {
+	switch {
+	case o.Herald != d.address:
 		t.guard(o.Herald, o.Sealed, o.Fresh)
+	case o.Fresh:
+		t.heraldWithTheOthers(o.Sealed)
+		return
+	default:
+		h.herald.take(t, o.Sealed[:])
 	}
 	t.report()
+}
+
+// heraldWithTheOthers takes a new beacon's hand-over when those that this door
+// passes on will land. The one herald that began early would be the guard.
+func (t *tether) heraldWithTheOthers(sealed sealedHandOver) {
+	g, h, task := t.guest, t.guest.d.h, &sched.Task{}
+	task.Run = func() {
+		if g.tethers[t.id] != t || !h.work.Pass(task) {
+			return
+		}
+		if h.herald.take(t, sealed[:]); g.leg != nil {
+			t.report()
+		}
+	}
+	h.Loop.At(task, h.now()+h.survey.handOverTime())
 }
 
 func (t *tether) drop() {

@@ -41,7 +41,7 @@ func (b *block) newTether(herald claim.Address) *ownTether {
 	name := claim.Derive(h.Secret, "wick own tether 1", b.beacon[:], herald[:], []byte{t.flags})
 	t.cargo = cargo{
 		id: id(name[:]), herald: herald, seal: t.handOver, deliver: t.serve,
-		fresh: func() bool { return !b.spread }, troubled: func() { h.owner.tester.hasten(b) },
+		fresh: func() bool { return b.Legs == 2 && !b.spread }, troubled: func() { h.owner.tester.hasten(b) },
 	}
 	if b.Legs < 2 {
 		t.lines = []*line{h.newLine(herald, true, t.id[:])}
