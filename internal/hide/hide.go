@@ -56,7 +56,7 @@ func (p Policy) withDefaults() Policy {
 	p.MinDoors = cmp.Or(p.MinDoors, 32)
 	p.GuardPool = cmp.Or(p.GuardPool, 0.05)
 	p.Wait = cmp.Or(p.Wait, 64*time.Millisecond)
-	p.Keepalive = cmp.Or(p.Keepalive, 10*time.Second)
+	p.Keepalive = cmp.Or(p.Keepalive, 20*time.Second)
 	p.SelfTest = cmp.Or(p.SelfTest, time.Minute)
 	return p
 }
@@ -178,8 +178,10 @@ func (h *Hider) between(low, high time.Duration) time.Duration {
 	return low + time.Duration(h.rand.Int64N(int64(high-low)))
 }
 
-// around draws a gap that gives a leg no rhythm to be known by, yet bounds how long a stall goes unnoticed.
-func (h *Hider) around(mean time.Duration) time.Duration { return h.between(0, 2*mean) }
+// around draws a gap of a Poisson process, so the last event says nothing of the next.
+func (h *Hider) around(mean time.Duration) time.Duration {
+	return time.Duration(h.rand.ExpFloat64() * float64(mean))
+}
 
 // fraction returns a secret number below 1 that is the same in every run.
 func (h *Hider) fraction(label string) float64 {

@@ -34,7 +34,7 @@ const (
 	dialGap   = 10 * time.Minute
 	dialBurst = 3
 	// Second legs are many, and have this many times fewer keepalives.
-	secondLegPace = 30
+	secondLegPace = 15
 	// maxRadius bounds the padding that a guard can ask for.
 	maxRadius = 400 * time.Millisecond
 )
@@ -330,7 +330,7 @@ func (l *line) timeAnswer() bool {
 	took := l.h.now() - l.asked
 	if l.plainTrip == 0 {
 		if l.noteTrip(took); l.h.guards.has(l) {
-			l.h.owner.tester.timed(l.asked, took)
+			l.h.owner.tester.timed(l, took)
 		}
 		if l.rtt = min(l.rtt, took); l.gauging {
 			l.plainTrip = max(took, 1)
@@ -378,7 +378,8 @@ func (l *line) receive() {
 		} else if l.expected != nil && *l.expected != answer.Tethers {
 			l.compare(answer.Tethers)
 		}
-		l.expected = nil
+		// A keepalive that fell due meanwhile would go out at once, and show the door our distance.
+		l.expected, l.askAt = nil, max(l.askAt, l.h.now()+l.lag())
 	}
 }
 

@@ -112,18 +112,22 @@ func TestAWorkingLegIsGivenLongerInTurmoil(t *testing.T) {
 func TestTheQuickestGuardTimesAVerdict(t *testing.T) {
 	h, _ := alone(nil)
 	const asked = time.Minute
-	test := &h.owner.tester
-	test.probes, test.wait, test.inquiredAt, test.verdictAt = make([]*session.Stream, inquiryProbes), probeWait, asked, asked+maxProbeWait
+	test, tested := &h.owner.tester, &line{}
+	test.probes, test.through, test.wait = make([]*session.Stream, inquiryProbes), tested, probeWait
+	test.inquiredAt, test.verdictAt = asked, asked+maxProbeWait
 	for _, step := range []struct {
 		why               string
+		line              *line
 		asked, trip, want time.Duration
 	}{
-		{"a trip from before the inquiry says nothing", asked - 1, time.Millisecond, maxProbeWait},
-		{"a slow one leaves time", asked, 2 * time.Second, 40 * time.Second},
-		{"a quick one to another guard ends it", asked + time.Second, time.Millisecond, time.Second + probeWait},
-		{"a slow one cannot undo that", asked + 2*time.Second, 3 * time.Second, time.Second + probeWait},
+		{"a trip from before the inquiry says nothing", tested, asked - 1, time.Millisecond, maxProbeWait},
+		{"a slow one leaves time", tested, asked, 2 * time.Second, 40 * time.Second},
+		{"a quick one to another guard leaves less", &line{}, asked + time.Second, time.Millisecond, hearsayWait},
+		{"a quick one to the tested guard ends it", tested, asked + 2*time.Second, time.Millisecond, 2*time.Second + probeWait},
+		{"a slow one cannot undo that", tested, asked + 3*time.Second, 3 * time.Second, 2*time.Second + probeWait},
 	} {
-		if test.timed(step.asked, step.trip); test.verdictAt != asked+step.want {
+		step.line.asked = step.asked
+		if test.timed(step.line, step.trip); test.verdictAt != asked+step.want {
 			t.Errorf("%s, but the verdict comes after %v", step.why, test.verdictAt-asked)
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	slowFactor   = 2
 	// A probe's way is about five times as long as a first leg, and may take this many of its round trips.
 	probeTrips = 5 * tripsToWait
+	// Only a part of the mesh may be slow, so another guard's speed leaves the probes this long.
+	hearsayWait = 25 * time.Second
 	// After one lost probe, this many more are sent at once. If more than
 	// tolerated of them are lost too, a herald or the guard is to blame.
 	inquiryProbes = 16
@@ -73,7 +75,7 @@ func (t *tester) arrived(b *block) {
 func (t *tester) plan() {
 	if t.probes == nil && t.h.Policy.SelfTest > 0 && !t.planned {
 		t.planned = true
-		t.h.Loop.At(&t.task, t.h.now()+t.h.around(t.h.Policy.SelfTest))
+		t.h.Loop.At(&t.task, t.h.now()+t.h.between(0, 2*t.h.Policy.SelfTest))
 	}
 }
 
@@ -106,7 +108,7 @@ func (t *tester) run() {
 		t.send(inquiryProbes) // the first stays open, in case it is only late
 		t.inquiredAt, t.verdictAt = h.now(), h.now()+maxProbeWait
 		t.through.measure()
-	case lost > tolerated+1 && h.now() < t.verdictAt:
+	case lost > tolerated+1 && h.now() < t.verdictAt && t.fair():
 		h.Loop.At(&t.task, t.verdictAt)
 		return
 	case lost > tolerated+1 && t.slowest < t.wait*3/4 && t.fair():
@@ -120,9 +122,11 @@ func (t *tester) run() {
 	for _, probe := range t.probes {
 		probe.Abort()
 	}
-	if t.probes, t.again = nil, again; again {
+	t.probes, t.again = nil, again
+	// A guard that closes the leg to void a test must soon do so again, and that is counted.
+	if voided := lost > 0 && !t.through.readyFor(true, h.now()-t.began); again || voided {
 		t.planned = true
-		h.Loop.At(&t.task, h.now()+h.between(probeWait/2, probeWait))
+		h.Loop.At(&t.task, h.now()+h.between(probeWait, probeWait*3/2))
 		return
 	}
 	t.block = nil
@@ -133,11 +137,16 @@ func (t *tester) run() {
 
 // timed brings the verdict forward, by a round trip to any guard. A slow mesh delays them all, and a
 // wrong verdict would show observers another path. One guard that answers late cannot put its own off.
-func (t *tester) timed(asked, trip time.Duration) {
-	if len(t.probes) > 1 && asked >= t.inquiredAt {
-		t.verdictAt = min(t.verdictAt, asked+max(t.wait, probeTrips*trip))
-		t.h.Loop.By(&t.task, t.verdictAt)
+func (t *tester) timed(l *line, trip time.Duration) {
+	if len(t.probes) <= 1 || l.asked < t.inquiredAt {
+		return
 	}
+	least := l.asked + t.wait
+	if l != t.through {
+		least = max(least, t.inquiredAt+hearsayWait)
+	}
+	t.verdictAt = min(t.verdictAt, max(least, l.asked+probeTrips*trip))
+	t.h.Loop.By(&t.task, t.verdictAt)
 }
 
 // fair reports whether lost probes can only be a herald's or guard's doing, as far as we can see.

@@ -18,11 +18,16 @@ type spoiler struct {
 	router   *router
 	late     time.Duration
 	swallows func(f *flow.Frame) bool
-	cutsAt   time.Duration // the age at which it garbles its guests' legs, which closes them
+	onLeg    func(data *flow.Frame, age time.Duration) // sees what its guests send
 }
 
+// garble makes the door close the leg.
+func garble(data *flow.Frame) { data.Data[len(data.Data)-1]++ }
+
+func isBranch(f *flow.Frame) bool { return f.Kind == flow.KindBranch }
+
 // spoiledMesh returns a mesh whose first router owns a block, and a spoiler that has yet to be given a router.
-func spoiledMesh(t *testing.T, seed uint64) (*mesh, claim.Address, *spoiler) {
+func spoiledMesh(t *testing.T, seed uint64) (*mesh, *spoiler) {
 	m, s := newMesh(t, 24, seed), &spoiler{}
 	for _, r := range m.routers {
 		legs, delay := map[[2]int]time.Duration{}, new(time.Duration)
@@ -32,8 +37,8 @@ func spoiledMesh(t *testing.T, seed uint64) (*mesh, claim.Address, *spoiler) {
 			}
 			*delay = s.late
 			leg := [2]int{int(p), int(f.Label / 2)}
-			if born, ok := legs[leg]; ok && s.cutsAt > 0 && f.Kind == flow.KindData && m.loop.Now() > born+s.cutsAt {
-				f.Data[len(f.Data)-1]++
+			if born, ok := legs[leg]; ok && s.onLeg != nil && f.Kind == flow.KindData {
+				s.onLeg(f, m.loop.Now()-born)
 			}
 			return s.swallows(f)
 		}
@@ -48,9 +53,9 @@ func spoiledMesh(t *testing.T, seed uint64) (*mesh, claim.Address, *spoiler) {
 			}
 		}
 	}
-	block := m.start().routers[0].claim(2)
+	m.start().routers[0].claim(2)
 	m.run(30 * time.Second)
-	return m, block, s
+	return m, s
 }
 
 func TestAGuardThatDropsSessionsIsLeftThoughItAnswersLateAndCuts(t *testing.T) {
@@ -58,29 +63,67 @@ func TestAGuardThatDropsSessionsIsLeftThoughItAnswersLateAndCuts(t *testing.T) {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(cutsAt, seed), func(t *testing.T) {
 				t.Parallel()
-				m, _, s := spoiledMesh(t, seed)
+				m, s := spoiledMesh(t, seed)
 				owner := m.routers[0].node.Hider()
 				guard := owner.Guards()[0]
-				*s = spoiler{m.doorOwner(guard), 3 * time.Second, func(f *flow.Frame) bool { return f.Kind == flow.KindBranch }, cutsAt}
+				*s = spoiler{m.doorOwner(guard), 3 * time.Second, isBranch, func(f *flow.Frame, age time.Duration) {
+					if age > cutsAt {
+						garble(f)
+					}
+				}}
 				m.must("the guard is left", 10*time.Minute, func() bool { return owner.Guards()[0] != guard })
 			})
 		}
 	}
 }
 
-func TestAStalledGuardIsRelievedInBoundedTime(t *testing.T) {
-	for seed := range uint64(12) {
+func TestAGuardThatCutsEveryInquiryShortIsLeft(t *testing.T) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m, block, s := spoiledMesh(t, seed)
-			guards := m.routers[0].node.Hider().Guards()
-			*s = spoiler{router: m.doorOwner(guards[0]), swallows: func(*flow.Frame) bool { return true }}
-			// The longest gap between keepalives, the wait for one, and the fail-over. The standby may be stalled too, and then another is drawn.
-			relief := func() bool {
-				others := slices.DeleteFunc(m.routers[0].node.Hider().Guards(), func(a claim.Address) bool { return a == guards[0] })
-				return len(others) > 1 || m.doorOwner(others[0]).node.Hider().Stats().Guarded >= len(m.routers[0].node.Block(block).Heralds)
+			m, s := spoiledMesh(t, seed)
+			owner, probes := m.routers[0].node.Hider(), 0
+			guard := owner.Guards()[0]
+			*s = spoiler{router: m.doorOwner(guard), late: 1400 * time.Millisecond, swallows: func(f *flow.Frame) bool {
+				if isBranch(f) {
+					probes++
+				}
+				return isBranch(f)
+			}}
+			s.onLeg = func(f *flow.Frame, _ time.Duration) {
+				if probes >= 16 {
+					probes = 0
+					garble(f)
+				}
 			}
-			m.must("another guard is called on", (20+15+5)*time.Second, relief)
+			m.must("the guard is left", 10*time.Minute, func() bool { return owner.Guards()[0] != guard })
 		})
+	}
+}
+
+func TestAQuickGuardThatDropsSessionsGetsNoGrace(t *testing.T) {
+	t.Parallel()
+	m, s := spoiledMesh(t, 1)
+	owner, probed := m.routers[0].node.Hider(), false
+	guard := owner.Guards()[0]
+	*s = spoiler{router: m.doorOwner(guard), swallows: func(f *flow.Frame) bool {
+		probed = probed || isBranch(f)
+		return isBranch(f)
+	}}
+	m.must("a test begins", 2*time.Minute, func() bool { return probed })
+	m.must("the guard is left", 11*time.Second, func() bool { return owner.Guards()[0] != guard })
+}
+
+func TestAGuardThatAnswersLateCannotTimeItsGuest(t *testing.T) {
+	t.Parallel()
+	const late, padded = 8 * time.Second, 10 * linkDelay // no guard is that far off
+	m, s := spoiledMesh(t, 1)
+	var gaps []time.Duration
+	last := m.loop.Now()
+	*s = spoiler{router: m.doorOwner(m.routers[0].node.Hider().Guards()[0]), late: late, swallows: func(*flow.Frame) bool { return false }}
+	m.run(time.Minute)
+	s.onLeg = func(*flow.Frame, time.Duration) { gaps, last = append(gaps, m.loop.Now()-last), m.loop.Now() }
+	if m.run(5 * time.Minute); len(gaps) < 8 || slices.Min(gaps) < late+padded {
+		t.Errorf("with answers %v late, keepalives came at gaps of %v", late, gaps)
 	}
 }
