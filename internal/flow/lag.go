@@ -20,11 +20,14 @@ type arrival struct {
 }
 
 // Lag shows the End everything that arrives from now on, also the close, this
-// much later, as if it were further down the path.
+// much later, as if it were further down the path. Nothing overtakes when it changes.
 func (e *End) Lag(by time.Duration) {
-	if by > 0 {
-		e.lag = &lag{by: by}
+	if e.lag == nil && by > 0 {
+		e.lag = &lag{}
 		e.lag.task.Run = e.ripen
+	}
+	if e.lag != nil {
+		e.lag.by = by
 	}
 }
 

@@ -188,8 +188,8 @@ func FuzzAnswers(f *testing.F) {
 		for _, record := range [][]byte{first, second} {
 			door.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))
 			h.pass(time.Second)
-			if l.radius < 0 || l.radius > maxRadius {
-				t.Errorf("the door makes us wait %v", l.radius)
+			if l.lag < 0 || l.lag > maxRadius+h.owner.secretWait {
+				t.Errorf("the door makes us wait %v", l.lag)
 			}
 		}
 	})

@@ -65,7 +65,7 @@ type line struct {
 	speakAt             time.Duration // nothing is sent on a new leg before this
 	landAt              time.Duration // the first hand-over is timed to reach the door no sooner
 	rtt                 time.Duration // the least seen on this leg
-	radius              time.Duration
+	lag                 time.Duration // of all that arrives by it; see pad
 
 	slowness  slowness
 	listening bool          // for a late answer on an earlier leg
@@ -93,6 +93,7 @@ func (h *Hider) newLine(door claim.Address, first bool, context ...[]byte) *line
 	guest := claim.Derive(h.Secret, "wick guest 1", append(context, door[:])...)
 	l := &line{h: h, door: door, guest: id(guest[:]), first: first, since: h.now(), cargo: map[id]*cargo{}, held: map[id]bool{}}
 	h.fill(l.runID[:])
+	l.lag = l.pad(0)
 	l.task.Run = l.run
 	h.Loop.Wake(&l.task)
 	return l
@@ -158,9 +159,7 @@ func (l *line) hangUp() {
 		gap := min(redialGap<<min(l.failures, 10), maxRedialGap)
 		l.dialAt += l.h.between(gap/2, gap)
 		l.failures++
-	case l.first:
-		l.dialAt += l.lag()
-	case l.h.now()-l.since < time.Second:
+	case !l.first && l.h.now()-l.since < time.Second:
 		l.dialAt += redialGap
 	}
 	l.leg, l.asked, l.orders, l.stuck = nil, 0, nil, nil
@@ -240,6 +239,7 @@ func (l *line) dial() {
 		options.Via, options.NoReturn = h.owner.firstHops, h.guards.has(l)
 	}
 	end := h.openDoor(l.door, options)
+	end.Lag(l.lag) // the last leg's, until this one has been timed
 	l.count++
 	l.restless = !l.dials.Take(h.now(), dialGap, dialBurst)
 	hello := legHello{Guest: l.guest, Run: l.runID, Count: l.count}
@@ -280,11 +280,11 @@ func (l *line) path() flow.Path {
 }
 
 func (l *line) acceptSession(over *leg, end *flow.End) {
-	end.Lag(l.lag())
-	if l.first {
-		l.gauge()
-	}
+	end.Lag(l.lag)
 	l.h.acceptBranch(over, end, func(tether id, hello []byte) {
+		if l.first {
+			l.gauge()
+		}
 		if c := l.cargo[tether]; c != nil {
 			c.deliver(end, hello)
 			return
@@ -296,16 +296,16 @@ func (l *line) acceptSession(over *leg, end *flow.End) {
 	})
 }
 
-// lag makes a first leg's opener react to everything as late as if it sat at
-// the guard's radius, so a router on the leg cannot time how far off it is. The
-// secret wait covers what is left. It never changes, or it would average out.
-func (l *line) lag() time.Duration {
+// pad returns the lag that makes a first leg's opener see everything as late as if it sat
+// at the guard's radius, so a router on the leg cannot time how far off it is, whatever it
+// provokes. The secret wait covers what is left. It never changes, or it would average out.
+func (l *line) pad(radius time.Duration) time.Duration {
 	if !l.first || l.door == l.h.door.address {
 		return 0
 	}
 	lag := l.h.owner.secretWait
 	if !l.h.Policy.NoPad {
-		lag += max(0, l.radius-l.rtt)
+		lag += max(0, min(radius, maxRadius)-l.rtt)
 	}
 	return lag
 }
@@ -327,7 +327,7 @@ func (l *line) crowded(queued time.Duration) bool {
 
 // timeAnswer takes the time of an answer, and reports whether it is the last that was asked for.
 func (l *line) timeAnswer() bool {
-	took := l.h.now() - l.asked
+	took := max(0, l.h.now()-l.asked-l.lag)
 	if l.plainTrip == 0 {
 		if l.noteTrip(took); l.h.guards.has(l) {
 			l.h.owner.tester.timed(l, took)
@@ -356,7 +356,7 @@ func (l *line) receive() {
 		}
 		if answer.Spoiled {
 			if l.doubtedAt = max(l.h.now(), 1); l.ready && l.returnAt == 0 {
-				l.returnAt = l.h.now() + l.lag() + doubtDelay
+				l.returnAt = l.h.now() + doubtDelay
 			}
 			continue
 		}
@@ -369,17 +369,18 @@ func (l *line) receive() {
 		if l.asked != 0 && !l.timeAnswer() {
 			continue
 		}
-		l.radius = min(time.Duration(answer.RadiusMs)*time.Millisecond, maxRadius)
+		arrived := l.h.now() - l.lag
+		l.lag = l.pad(time.Duration(answer.RadiusMs) * time.Millisecond)
+		l.leg.channel.End.Lag(l.lag)
 		if !l.ready {
 			l.setReady(true)
-			l.failures, l.silences, l.askAt = 0, 0, max(l.h.now()+l.lag(), l.landAt-l.rtt/2)
+			l.failures, l.silences, l.askAt = 0, 0, max(arrived+l.lag, l.landAt-l.rtt/2)
 			l.speakAt, l.spoiled = l.askAt, false
 			l.compare(answer.Tethers)
 		} else if l.expected != nil && *l.expected != answer.Tethers {
 			l.compare(answer.Tethers)
 		}
-		// A keepalive that fell due meanwhile would go out at once, and show the door our distance.
-		l.expected, l.askAt = nil, max(l.askAt, l.h.now()+l.lag())
+		l.expected = nil
 	}
 }
 

@@ -163,7 +163,7 @@ func (t *tester) send(count int) {
 			var subject id
 			copy(subject[:], door[:])
 			end := t.h.branch(t.through.leg, subject, request)
-			end.Lag(t.through.lag())
+			end.Lag(t.through.lag)
 			return end
 		})
 		if end != nil {

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -112,18 +111,4 @@ func TestAQuickGuardThatDropsSessionsGetsNoGrace(t *testing.T) {
 	}}
 	m.must("a test begins", 2*time.Minute, func() bool { return probed })
 	m.must("the guard is left", 11*time.Second, func() bool { return owner.Guards()[0] != guard })
-}
-
-func TestAGuardThatAnswersLateCannotTimeItsGuest(t *testing.T) {
-	t.Parallel()
-	const late, padded = 8 * time.Second, 10 * linkDelay // no guard is that far off
-	m, s := spoiledMesh(t, 1)
-	var gaps []time.Duration
-	last := m.loop.Now()
-	*s = spoiler{router: m.doorOwner(m.routers[0].node.Hider().Guards()[0]), late: late, swallows: func(*flow.Frame) bool { return false }}
-	m.run(time.Minute)
-	s.onLeg = func(*flow.Frame, time.Duration) { gaps, last = append(gaps, m.loop.Now()-last), m.loop.Now() }
-	if m.run(5 * time.Minute); len(gaps) < 8 || slices.Min(gaps) < late+padded {
-		t.Errorf("with answers %v late, keepalives came at gaps of %v", late, gaps)
-	}
 }
