@@ -38,5 +38,5 @@ that a kill or a partition had refused. Friends' turns alone repeated doors: one
 
 ## What is left
 
-At a1bcbe4, 1 of 1,500 seeds still lost a fetch, and we did not trace it. With real processes, 256 of 256 runs passed at 9f40009.
+At a1bcbe4, 1 of 1,500 seeds still lost a fetch; [two more causes](droppers.md#two-fetches-in-2700) were found later. With real processes, 256 of 256 runs passed at 9f40009.
 A stream makes seven detours in 12 s, and those made while the mesh is broken are spent too. Nothing here tells a reader which friend is to blame.

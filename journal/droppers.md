@@ -133,8 +133,8 @@ need, for the small gain below.
 Each graph is from `generate --deadline 30s --churn 10 --load 3`, and each run has `--warmup 20s`. A row of 100 routers has 27,983 fetches. The gain is small and comes from a few
 seeds, and others get worse. The traced run went from 88 failures to 67: its next guard lost every test too. `sim workloads/medium.json.gz` gives the same report as before.
 
-**Only a keepalive finds a stalled first leg.** A deaf router stalls legs without closing them. The guard doubts the leg within 5 s, but its word would have to cross that leg.
-The owner's next keepalive was a Poisson draw of 20 s on average, and waits 15 s, and the standby takes over 1.5 s later. So the outage had a median of 30 s, and lasted over 70 s one time in 14.
+**Only a keepalive finds a stalled first leg. Not solved.** A deaf router stalls legs without closing them. The guard doubts the leg within 5 s, but its word would have to cross that leg.
+The owner's next keepalive is a Poisson draw of 20 s on average, and waits 15 s, and the standby takes over 1.5 s later. So the outage has a median of 30 s, and lasts over 70 s one time in 14.
 In four traced runs the owner moved after 17, 32, 32 and 41 s, in two of them only because a failure broke the leg.
 
 An owner also tests itself when sessions stop coming, but a trial's load starts with the misdeed, so none had come. One periodic test that fell in the outage was skipped as unfair, and a skipped test is not made up.
@@ -145,20 +145,26 @@ An owner also tests itself when sessions stop coming, but a trial's load starts 
 | A standby that takes over from a silent guard sends a keepalive at once | 369 | No gain |
 | `--keepalive 5s` | 183 | Four times the keepalives on every first leg of a healthy mesh, and their effect on hiding was not measured |
 
-**Bounded gaps (a3c4bde).** A gap is now drawn evenly up to twice its mean, which cuts the tail off for fewer keepalives than a shorter Poisson gap would. The graphs are those above, with seeds 1 to 24.
+**Bounded gaps (a3c4bde), taken back (9bd5761).** A gap drawn evenly up to twice its mean cuts the tail off. The hostile graphs are those above, with seeds 1 to 24. The last column counts the guards
+that 720 honest routers drew when all stalled for 30 s.
 
-| Mean gap on first legs | On second legs | One deaf router: failed of 10,269 | 5% deaf: of 27,983 | 5% black holes: of 27,983 |
-| --- | --- | --- | --- | --- |
-| 20 s, Poisson | 5 minutes, Poisson | 370 | 1,339 | 893 |
-| **10 s** | **5 minutes** | 282 | 1,142 | 785 |
-| 7.5 s | 5 minutes | 243 | 1,146 | 897 |
-| The same, with 8c705fd again | 5 minutes | 243 | 1,163 | 832 |
-| 7.5 s | 1 minute | 157 | 769 | |
-| 7.5 s | 30 s | 168 | 470 | |
+| Mean gap on first legs | Wait | On second legs | One deaf router: failed of 10,269 | 5% deaf: of 27,983 | Guards drawn in a stall |
+| --- | --- | --- | --- | --- | --- |
+| **20 s, Poisson** | **15 s** | **5 minutes** | 370 | 1,339 | 227 |
+| 20 s | 15 s | 5 minutes | 375 | 1,391 | 288 |
+| 15 s | 18 s | 5 minutes | 303 | 1,352 | 283 |
+| 10 s (a3c4bde) | 15 s | 5 minutes | 282 | 1,142 | 917 |
+| 10 s | 30 s | 5 minutes | | | 0 |
+| 7.5 s | 15 s | 5 minutes | 243 | 1,146 | |
+| The same, with 8c705fd again | 15 s | 5 minutes | 243 | 1,163 | |
+| 7.5 s | 15 s | 1 minute | 157 | 769 | |
+| 7.5 s | 15 s | 30 s | 168 | 470 | |
 
-We expected more. Counting by owner showed that most of the rest are blocks that are away for most of the run, and the last two rows point at their second legs. A keepalive has 492 bytes, and
+A stalled mesh and a deaf friend look the same from a leg, so whatever finds the second sooner draws more guards in the first, and each is a sample for observers. We had not measured that
+when we chose 10 s. Observers that swallow keepalives also named a few more owners with it (8.0% against 7.6%). What stays is that a working leg gets twice as long in turmoil.
+
+We also expected more gain. Counting by owner showed that most failures are of blocks that are away for most of the run, and the last two rows point at their second legs. A keepalive has 492 bytes, and
 100,000 second legs are already most of the idle traffic in a small mesh with a full table, so those rows would multiply it by five and ten. They would also put far more legs at risk of timing out in an overload.
-For the same reason a working leg now gets twice as long in turmoil: most first legs have a keepalive out during a stall of 20 s.
 
 Not built: a pace that depends on how many legs a guard has, or keepalives on all its legs once one stalls. Either would let heralds sort blocks by guard.
 Nor a neighbour that tests whether its friend reads: a hostile one would read just that.

@@ -74,3 +74,8 @@ same clock. `traffic-handshake` is the analysis for that.
 
 **Not solved.** Over a day of churn the traffic figure more than doubles. Each failure of the first hop or the guard shows another path, and
 staying dark instead would break the promise of repair in 30 s. Hourly polling finds nearly as many owners from their own downtime in that day.
+
+**The same wrong guess again.** We then delayed each reaction that we could think of, one rule for each. A review had a guard answer late, and read the owner's exact round trip from the next keepalive: 20, 41 and 61 ms
+at one, two and three hops, where padding should show 139. Looking for its like found three more: the gauge that a burst of sessions starts, the orders that follow a wrong digest, and the close that follows a damaged record.
+So the whole leg now sits behind the delay line that sessions already used (e966498), and the separate rules are gone. In six simulated meshes of 300 routers under churn, the slowest 1% of pages went from
+1.92 to 1.94 s on average. A router that delays every answer can still shrink the padding to its secret part, since the least round trip is all that an owner can measure.

@@ -49,15 +49,26 @@ voided every verdict. The mistake was to let the accused say how slow the mesh i
 - **Send a keepalive to the standby too.** Not built: a herald that drops a probe could then make a standby's leg speak, and so link the two.
 - **Wait for the quickest guard's next keepalive, which comes anyway (a3c4bde).** A slow mesh delays both guards, and one guard can delay only itself. Closes of a slow first leg now count as well.
 
-| A guard drops sessions and answers 3 s late; 8 seeds | 146d130 | The quickest guard | And [bounded gaps between keepalives](droppers.md#an-owner-that-is-away-for-a-whole-run) |
+A review found two faults in that. Where only some routers are slow, a quick standby convicted an honest guard. And a guard that closed the leg whenever it saw an inquiry closed it too seldom to be counted.
+So in 9bd5761 another guard's speed leaves the probes 25 s, and a test that a close has voided is repeated at once.
+
+| A guard drops sessions and answers 3 s late | 146d130 | a3c4bde, with Poisson keepalives | Now |
 | --- | --- | --- | --- |
-| It closes legs at an age of 1 s: left after | 84 s once, else never | 48 to 98 s | 48 to 80 s |
-| At 15 s | Never in 6 | 56 to 358 s | 32 to 222 s |
-| At 35 s | Never in 4 | 56 to 688 s | 32 to 132 s |
-| The same: pages answered of about 57, in 20 minutes | 2 to 56 | 35 to 57 | 53 to 60 |
-| Honest meshes as in the table above: extra guards | 8 | 2 | 2 |
+| It closes legs at an age of 1 s: left after (8 seeds) | Never in 7 | 48 to 98 s | 48 to 98 s |
+| At 15 s | Never in 6 | 56 to 358 s | 56 to 350 s |
+| At 35 s | Never in 4 | 56 to 688 s | 56 to 358 s |
+| The same: pages answered of about 57, in 20 minutes | 2 to 56 | 35 to 57 | 40 to 58 |
+| On seeing an inquiry (6 seeds) | 242 s to over 20 minutes | | 88 to 1,054 s |
 
 "Never" is 30 minutes. A guard that passes the sessions that follow a probe, and drops the others, beats any such test.
+
+| Honest meshes: times that 180 owners moved their guard | 146d130 | a3c4bde | Now |
+| --- | --- | --- | --- |
+| 6 routers of 24 are 3 s slow | 16 | 48 | 18 |
+| 4 are 6 s slow | 24 | 53 | 33 |
+| All are 0.5 s slow, and one is down | 26 | | 5 |
+
+When every router stalls for 30 s with no turmoil, 720 of them still draw 224 guards, as they did before (227).
 
 146d130 came after a run of 9,000 real routers, so it was compared at a smaller size. With `wick-lab bench` on two graphs, three times each in turn, the slowest 1% took 1.04 to 1.80 s before it and
 1.22 to 2.03 s after; the means were 1.43 and 1.66 s. Each rests on 14 fetches. In twelve simulated pairs of 300 routers, eleven were within 15 ms, and one went from 1.36 to 1.58 s.
