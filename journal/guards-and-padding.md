@@ -77,5 +77,6 @@ staying dark instead would break the promise of repair in 30 s. Hourly polling f
 
 **The same wrong guess again.** We then delayed each reaction that we could think of, one rule for each. A review had a guard answer late, and read the owner's exact round trip from the next keepalive: 20, 41 and 61 ms
 at one, two and three hops, where padding should show 139. Looking for its like found three more: the gauge that a burst of sessions starts, the orders that follow a wrong digest, and the close that follows a damaged record.
-So the whole leg now sits behind the delay line that sessions already used (e966498), and the separate rules are gone. In six simulated meshes of 300 routers under churn, the slowest 1% of pages went from
+So the whole leg now sits behind the delay line that sessions already used (e966498), and the separate rules are gone. A second review still found two, in which nothing arrives to be delayed: the refusal of a branch of a branch, and
+the time limit on a silent branch. Both now add the padding. In six simulated meshes of 300 routers under churn, the slowest 1% of pages went from
 1.92 to 1.94 s on average. A router that delays every answer can still shrink the padding to its secret part, since the least round trip is all that an owner can measure.

@@ -66,9 +66,11 @@ So in 9bd5761 another guard's speed leaves the probes 25 s, and a test that a cl
 | --- | --- | --- | --- |
 | 6 routers of 24 are 3 s slow | 16 | 48 | 18 |
 | 4 are 6 s slow | 24 | 53 | 33 |
+| 6 are 3 s slow, and one is down (300 owners) | 42 | | 86 |
 | All are 0.5 s slow, and one is down | 26 | | 5 |
 
-When every router stalls for 30 s with no turmoil, 720 of them still draw 224 guards, as they did before (227).
+So where a mesh is slow in patches, owners move more than they did. A floor of remembered slowness cured that (38 for 86), and let the hostile guard escape again. We chose to leave a guard
+that gets nothing through for half a minute, whoever's fault that is. When every router stalls for 30 s with no turmoil, 720 of them still draw 224 guards, as they did before (227).
 
 146d130 came after a run of 9,000 real routers, so it was compared at a smaller size. With `wick-lab bench` on two graphs, three times each in turn, the slowest 1% took 1.04 to 1.80 s before it and
 1.22 to 2.03 s after; the means were 1.43 and 1.66 s. Each rests on 14 fetches. In twelve simulated pairs of 300 routers, eleven were within 15 ms, and one went from 1.36 to 1.58 s.

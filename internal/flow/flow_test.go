@@ -303,3 +303,17 @@ func TestLocalWritersCannotFillALinkWithoutBound(t *testing.T) {
 		t.Errorf("%d MiB are queued, and the leg's closing is %v", queued>>20, leg.Closed())
 	}
 }
+
+func TestALaggingEndRefusesABranchLate(t *testing.T) {
+	const lag = 50 * time.Millisecond
+	var loop sched.Loop
+	near, far := New(Config{Loop: &loop}).Pipe()
+	far.Lag(lag)
+	branch := near.Branch()
+	for _, at := range []time.Duration{lag - 1, lag} {
+		loop.Advance(at)
+		if loop.Run(); branch.Closed() != (at == lag) {
+			t.Errorf("after %v, closed is %v", at, branch.Closed())
+		}
+	}
+}

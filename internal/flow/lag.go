@@ -31,6 +31,20 @@ func (e *End) Lag(by time.Duration) {
 	}
 }
 
+// Lagging returns what Lag has set.
+func (e *End) Lagging() time.Duration {
+	if e.lag == nil {
+		return 0
+	}
+	return e.lag.by
+}
+
+// refuseAfter closes an unwanted branch of a lagging End, as late as all its other reactions.
+func (e *End) refuseAfter(by time.Duration) {
+	e.Lag(by)
+	e.s.Loop.At(&sched.Task{Run: e.Close}, (e.s.Loop.Now() + by).Truncate(time.Millisecond))
+}
+
 // arrived holds back n new bytes, or the close.
 func (e *End) arrived(n int) {
 	l := e.lag

@@ -215,6 +215,8 @@ func (s *Switch) follow(parent, ahead *port) {
 	switch {
 	case !parent.closed && parent.end != nil && parent.end.OnBranch != nil:
 		parent.end.OnBranch(s.newEnd(ahead))
+	case !parent.closed && parent.end != nil && parent.end.lag != nil:
+		s.newEnd(ahead).refuseAfter(parent.end.lag.by)
 	case !parent.closed && parent.link != nil && parent.start == nil:
 		s.launch(ahead, parent.link, Frame{Kind: KindBranch, Parent: parent.label})
 	default:

@@ -132,3 +132,27 @@ func TestTheQuickestGuardTimesAVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentBranchIsClosedAsLateAsAnyOther(t *testing.T) {
+	h, _ := alone(nil)
+	const lag = 100 * time.Millisecond
+	near, far := h.Flows.Pipe()
+	(&line{h: h, lag: lag}).acceptSession(&leg{}, near)
+	if h.pass(greetingWait + lag - 1); far.Closed() {
+		t.Error("it is closed too soon")
+	}
+	if h.pass(1); !far.Closed() {
+		t.Error("it is not closed")
+	}
+}
+
+func TestPaddingPutsAnOwnerAtTheRadius(t *testing.T) {
+	h, _ := alone(nil)
+	const radius = 150 * time.Millisecond
+	for _, rtt := range []time.Duration{time.Millisecond, radius / 2, radius, 2 * radius} {
+		l := &line{h: h, first: true, door: claim.Address{1}, rtt: rtt}
+		if seen := rtt + l.pad(radius); seen != max(rtt, radius)+h.owner.secretWait {
+			t.Errorf("an owner %v away reacts after %v", rtt, seen)
+		}
+	}
+}

@@ -18,7 +18,7 @@ const (
 
 // await gives then a copy of the next record of end, or closes end.
 func (h *Hider) await(end *flow.End, then func(record []byte)) {
-	task, giveUp, done := &sched.Task{}, h.now()+greetingWait, false
+	task, giveUp, done := &sched.Task{}, h.now()+greetingWait+end.Lagging(), false
 	task.Run = func() {
 		if done {
 			return
