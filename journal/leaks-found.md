@@ -10,11 +10,30 @@ but when it is sent did, and so did who is replaced. The analyses were written a
 | In a mesh just starting, an owner with one leg could find its own door the only one | Metrics named 9% of owners: the share with doors | No draw before a door is counted | 9fa7854 |
 | A trusted first hop could route the leg back through the owner, and out by any friend | With a fifth of routers observing and none of them trusted, 8.7% of owners were still named | Guards are reached only through feasible trusted friends, and drawn beyond them: 0.6% | d40adc1 |
 | An owner's own door, once drawn as a herald, was never replaced | After a simulated month, three routing analyses named 0.46% against 0.11%. That was only a few blocks, but the cause is plain: an owner never sees its own door go | It is left out of the draw | a501829 |
+| A guard that was drawn as a herald began before the others | A few links too many at 9,000 routers. With the true guards logged, routing named 97% of such guards | [It waits like them](guard-as-herald.md) | 7a3b374 |
 
 A random wait at the herald was the other way to fix the first. It was not built: like the owner's secret wait it only blurs, and each new
 beacon would be another sample. Padding costs a new claim about 0.4 s, and a change of guard nothing.
 
 Leaving out the owner's door tells observers four routers that do not own the block. With 16 doors or fewer that would matter, so there it stays in.
+
+## More frequent keepalives
+
+Commit a3c4bde changed first legs' keepalives from Poisson gaps with a mean of 20 s to even gaps of 0 to 20 s, and 9bd5761 took that back for other reasons.
+The same seeds ran before, during and after, on `generate --routers 500 --seed 21` with
+`leaks --observers 5,20 --owners 500 --largest 2 --length 3m --probe 8 --self-test 10m`. Each later commit has other changes too.
+
+| Percentage named, and the paired change with its 95% interval | dc9354c | a1785ac: even gaps | e966498: Poisson again |
+| --- | --- | --- | --- |
+| Seeds 1 to 4, 5% observers: traffic | 5.2 | 5.2 | 5.2 |
+| Flows | 0.39 | 0.47 | 0.43 |
+| Seeds 1 to 12 with `--open-doors --mute`, 5%: traffic | 7.2 | 7.4 (+0.19 ± 0.18) | 7.2 (+0.06 ± 0.26) |
+| Flows | 1.7 | 1.9 (+0.15 ± 0.12) | 1.7 (+0.03 ± 0.15) |
+| The same, 20%: traffic | 28.1 | 29.3 (+1.2 ± 0.7) | 28.5 (+0.4 ± 0.8) |
+| Flows | 17.0 | 18.0 (+1.0 ± 0.7) | 17.3 (+0.3 ± 1.0) |
+
+Observers that only watch gained nothing. Those that swallow keepalives gained a little, probably because a leg that is found dead sooner tries more paths
+in three minutes. No analysis matches the rhythm of keepalives, so this says nothing of that.
 
 ## Mistakes in measuring
 
