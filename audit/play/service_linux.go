@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
 	"slices"
+	"syscall"
 
 	"lanternwick.org/wick/audit/record"
 )
@@ -103,6 +105,10 @@ func (s service) answer(conn *net.TCPConn) {
 	s.arrived(order)
 	receive := func(from io.Reader) bool {
 		body := record.Consume(from)
+		// Linux reports a reset once. If the header's write was told, a read sees an orderly end.
+		if body.Error == "" && errors.Is(err, syscall.ECONNRESET) {
+			body.Error = err.Error()
+		}
 		s.record.Add(record.Entry{Receipt: &record.Receipt{Order: order, Body: body}})
 		return body.Error == ""
 	}
