@@ -76,6 +76,23 @@ On that record the old check finds 1 breach in 6,015 requests, and the new one n
 requests as before, with the same number of breaches. **alone** fails only in the run above whose clocks were 1 s apart: two GETs seem to arrive 0.6 and 0.7 s before a mend.
 In the others, no request arrived later than 0.75 s after its holder's last path was lost.
 
+## A reset that the service dropped
+
+A run of e07ba57 on five machines (seed 295690379) broke **whole** once: a service read a clean end where an echo's body should have begun. The reader's router had been stopped 69 ms
+before the request reached the service, so the reset was close behind the request. Either a router had turned that break into an end, or the service's write of its header had been given the reset.
+The service ignored that write's error, so the record fits both.
+
+To tell them apart, we stopped a reader's router of that build 144 times, each within 5 ms of ten such requests through `CONNECT`. In half of the stops the holder was paused, so that request and reset arrived together.
+
+| The service's write | Its read to the end | Connections |
+| --- | --- | --- |
+| Succeeded | Reset | 805 |
+| Reset | Clean, as in the record | 585 |
+| Succeeded, or another error | Clean, which would be the router's fault | 0 |
+
+So the service now records a reset that its write got, as the clients already did. Only `ECONNRESET` counts. After a true end Linux answers `EPIPE`, so a router that ends a cut stream and then resets it
+is still caught. `TestAnEchoTellsAResetFromAnEndBeforeItsHeader` has these cases.
+
 ## Does it notice?
 
 Each check fails on a doctored record. These builds were also spoilt on purpose:
