@@ -100,12 +100,17 @@ const closeWait = 30 * time.Second
 
 // Close ends the stream in good order, unless it interrupts a Write.
 func (c *Conn) Close() error {
+	ended := false
 	if c.writing.TryLock() {
 		_ = c.SetWriteDeadline(time.Now().Add(closeWait))
-		_ = c.finish() // if this fails the other side sees a reset, which is right
+		ended = !c.finished && c.finish() == nil // if this fails the other side sees a reset, which is right
 		c.writing.Unlock()
 	}
-	return c.Conn.Close()
+	// The end may already have led another goroutine to abort, which is no failure of this call.
+	if err := c.Conn.Close(); !ended {
+		return err
+	}
+	return nil
 }
 
 // Abort implements Stream.
