@@ -318,3 +318,32 @@ func FuzzClient(f *testing.F) {
 		serveClient(t.Context(), script{conn, bytes.NewReader(sent)}, open, reportPanics(t, web, nil))
 	})
 }
+
+// The proxy's reply is then the first to be told of the reset, and the system tells nobody else.
+func TestAClientThatResetsBeforeTheReplyNeverLooksComplete(t *testing.T) {
+	for name, request := range map[string]string{
+		"SOCKS":   "\x05\x01\x00\x05\x01\x00\x03\x06a.wick\x00\x50",
+		"CONNECT": "CONNECT a.wick:80 HTTP/1.1\r\nHost: a.wick\r\n\r\n",
+	} {
+		for _, upload := range []string{"", "half an upload"} {
+			site, proxy, clients := listen(t), listen(t), make(chan net.Conn, 1)
+			defer site.Close()
+			background(t, func(ctx context.Context) {
+				Serve(ctx, proxy, func(context.Context, string, uint16) (control.Stream, error) {
+					relay.Abort(<-clients)
+					time.Sleep(20 * time.Millisecond) // for net/http's own read to be told, if it is waiting
+					return dialSite(site)
+				})
+			})
+			clients <- send(t, proxy.Addr().String(), request+upload)
+			visit, err := site.Accept()
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got, err := io.ReadAll(visit); err == nil {
+				t.Errorf("%s: %q looked complete", name, got)
+			}
+			visit.Close()
+		}
+	}
+}

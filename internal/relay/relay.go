@@ -9,7 +9,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -20,9 +19,6 @@ const (
 	// drainWait is how long a connection that has stopped reading may go on
 	// writing: what it sends may be the answer that explains why.
 	drainWait = 30 * time.Second
-	// verdictWait is how long an end of file waits for a write under way.
-	// After a reset that write fails at once.
-	verdictWait = time.Second
 )
 
 var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
@@ -48,12 +44,11 @@ func Join(a, b net.Conn) {
 
 type side struct {
 	net.Conn
-	writing  chan struct{} // holds a token during a Write; guards reset
-	reset    bool          // a Write failed because the other end broke off
-	complete atomic.Bool   // it was sent everything, and told so
+	data     *remembering
+	complete atomic.Bool // it was sent everything, and told so
 }
 
-func newSide(conn net.Conn) *side { return &side{Conn: conn, writing: make(chan struct{}, 1)} }
+func newSide(conn net.Conn) *side { return &side{Conn: conn, data: remember(conn)} }
 
 func (s *side) fillFrom(source *side) {
 	for idle := make([]byte, idleSize); ; {
@@ -70,7 +65,7 @@ func (s *side) fillFrom(source *side) {
 			_, _ = s.SetReadDeadline(giveUp), source.SetWriteDeadline(giveUp)
 			return
 		}
-		if errors.Is(err, io.EOF) && source.trulyEnded() {
+		if errors.Is(err, io.EOF) {
 			s.complete.Store(CloseWrite(s.Conn) == nil)
 			// Nobody reads source any more, so a silent s would hide its failure for ever.
 			if watched, ok := source.Conn.(interface{ WhenOver(func()) }); ok {
@@ -88,33 +83,14 @@ func (s *side) fillFrom(source *side) {
 
 // copyOnce returns the read's error. With more, all went well and filled the buffer.
 func (s *side) copyOnce(source *side, buffer []byte) (more, written bool, err error) {
-	n, err := source.Read(buffer)
+	n, err := source.data.Read(buffer)
 	written = n == 0 || s.write(buffer[:n])
 	return written && err == nil && n == len(buffer), written, err
 }
 
 func (s *side) write(p []byte) bool {
-	s.writing <- struct{}{}
-	defer func() { <-s.writing }()
-	_, err := s.Write(p)
-	s.reset = errors.Is(err, syscall.ECONNRESET)
+	_, err := s.data.Write(p)
 	return err == nil
-}
-
-// trulyEnded judges an end of file. Linux reports a reset only once: if a
-// Write was told, Read sees what looks like an orderly end.
-func (s *side) trulyEnded() bool {
-	select {
-	case s.writing <- struct{}{}:
-	default: // most connections need no timer
-		select {
-		case s.writing <- struct{}{}:
-		case <-time.After(verdictWait):
-			return true
-		}
-	}
-	defer func() { <-s.writing }()
-	return !s.reset
 }
 
 func (s *side) close() {
@@ -131,35 +107,6 @@ func CloseWrite(conn net.Conn) error {
 		return half.CloseWrite()
 	}
 	return conn.Close()
-}
-
-// Abort closes a connection so that its other end sees a reset.
-func Abort(conn net.Conn) {
-	if conn, ok := Guard(conn).(interface{ Abort() }); ok {
-		conn.Abort()
-		return
-	}
-	_ = conn.Close()
-}
-
-// Guard makes a TCP connection end in a reset unless Close is called. If the
-// process is killed, the system would otherwise send an orderly end.
-func Guard(conn net.Conn) net.Conn {
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
-		return conn
-	}
-	_ = tcp.SetLinger(0)
-	return guarded{tcp}
-}
-
-type guarded struct{ *net.TCPConn }
-
-func (c guarded) Abort() { _ = c.TCPConn.Close() }
-
-func (c guarded) Close() error {
-	_ = c.SetLinger(-1)
-	return c.TCPConn.Close()
 }
 
 // acceptPause is the wait after a failed accept, as when descriptors run out.
