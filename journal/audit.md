@@ -93,6 +93,35 @@ To tell them apart, we stopped a reader's router of that build 144 times, each w
 So the service now records a reset that its write got, as the clients already did. Only `ECONNRESET` counts. After a true end Linux answers `EPIPE`, so a router that ends a cut stream and then resets it
 is still caught. `TestAnEchoTellsAResetFromAnEndBeforeItsHeader` has these cases.
 
+A change that makes a failed check pass needs its own check. A build that closed cut streams in order still broke **whole** in 11 of 755 cases, and one that ended and then reset them in 7 of 761.
+About 3,400 connections to a service that never writes, cut by 50 stops of a real router, gave no clean end. The same seed then had no breach in 12,994 requests.
+The old record still cannot prove its cause.
+
+## A reset that the router dropped
+
+**Problem.** The router had made the same mistake. It ignored the error of its reply to SOCKS or `CONNECT`, trusting that a dead client would show in the relay. If that write, or net/http's own read,
+was given the reset, the relay read an orderly end and passed half an upload on as complete: 395 times in 400. The audit missed it, since its clients wait for the reply.
+
+Since 27c6345 a connection remembers a break from the moment it is accepted, whoever is told. The risk is the opposite error, an end that becomes a reset. So two real routers of that commit and of 36b744f carried
+200 connections for each ending below and each of SOCKS, `CONNECT`, a forward, an upgrade and plain HTTP, with 3,000 bytes each. The clients' resets and half-closes were also tried with 0 and 14 bytes.
+
+| Ending | What the other program sees, before | After |
+| --- | --- | --- |
+| The client resets before the reply to SOCKS or `CONNECT` | A clean end in 226 of 400 | Never a clean end |
+| It resets after that reply, after an upgrade, or on a forward | Never a clean end | The same |
+| It resets before the 101 of an upgrade, having sent 3,000 bytes | Those bytes and a clean end, 200 of 200 | A reset |
+| The same, having sent 0 or 14 | No bytes and a clean end in 116 of 400. The other requests never arrive | The same, in 114 |
+| It half-closes, or closes after the reply | All bytes and a clean end, but see below for a half-close before the 101 | The same |
+| The service resets, whether or not the client is writing | A reset | The same |
+| The service closes or half-closes | All bytes and a clean end | The same |
+
+Three things remain, all older than the change:
+
+- Until the 101, an upgrade is a plain request. When its client resets, net/http closes the connection to the service in order, and a client that half-closes gets a 502. The service gets none of the new protocol's bytes.
+- A plain HTTP upload that is cut may likewise end in order, and only its length or missing last chunk shows the cut. An HTTP server took none of 600 for complete.
+- A reset during a stream's first round trip may not reach the holder, as the reader has no session to send it in. That left a silent connection at the service for about 3 in 10 clients that reset within 16 ms.
+  None had ended after 50 s, and all had been reset after 230 s. A holder gives up after three minutes of silence.
+
 ## Does it notice?
 
 Each check fails on a doctored record. These builds were also spoilt on purpose:
