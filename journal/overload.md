@@ -112,3 +112,18 @@ The cold start of 9,000 routers went from 97 s to between 127 and 138 s, and we 
 The figure is that of the slowest machine, and the 97 s came from another set of machines. In the four slow starts the median machine was done after 83 to 87 s. In the three that we compared, the
 ten slowest machines went on to spend 37 or 38 µs of router time on a packet, and the ten quickest 22 to 24. That is about the ratio of their starts, 115 to 64 s. No full-size run has been made both ways on the same
 machines, so the rest is not cleared entirely. It stays as it is.
+
+## The split again
+
+The whole split was played once more with real processes, after new claims were made to go first. The second run had a tenth more machines, and several other changes.
+
+| | c597d33, 118 machines | 27c6345, 130 machines |
+| --- | --- | --- |
+| Pairs that differ 30 s after the heal | 7 | 0 |
+| Last request at a losing rival | 2.4 s | 0.3 s |
+| Failed pages, of 160,288 | 43 | 156 |
+| Slowest 1% | 35 s | 39 s |
+| Longest until a claim was saved | 11.5 s | 21.6 s |
+
+The first two are what the change was for. The last three are worse, and one run of each cannot say whether that is the code or the draw. Nearly all the failed pages were
+of the most fetched blocks, and in the steady workload too, more of those had drawn guards behind narrow links, or so we suppose: 9% of 1 MiB fetches failed, against 6%.
