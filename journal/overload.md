@@ -127,3 +127,13 @@ The whole split was played once more with real processes, after new claims were 
 
 The first two are what the change was for. The last three are worse, and one run of each cannot say whether that is the code or the draw. Nearly all the failed pages were
 of the most fetched blocks, and in the steady workload too, more of those had drawn guards behind narrow links, or so we suppose: 9% of 1 MiB fetches failed, against 6%.
+
+The simulator can hold the seed still, so `lanternwick-steady` was played there with both releases. Its sample of 270 blocks is mostly the ten most fetched.
+
+| Seed | 0.1.1: 1 MiB failed | Longest silence | Slowest 1% of pages | 27c6345: 1 MiB failed | Longest silence | Slowest 1% of pages |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 822 | 23.8 s | 9.6 s | 819 | 25.7 s | 12.0 s |
+| 2 | 1,058 | 15.3 s | 2.9 s | 1,050 | 17.5 s | 2.9 s |
+| 3 | 1,084 | 17.2 s | 6.2 s | 1,068 | 14.7 s | 15.8 s |
+
+So failed downloads and long silences follow the seed, and not the code. The slowest pages of those few blocks were worse with two seeds of three, and we have not found out why.
