@@ -99,9 +99,11 @@ func (s *Stream) borrow() {
 	if !s.stuck() {
 		return
 	}
-	m, now := s.m, s.m.Loop.Now()
-	_, _, routed := m.Lookup(s.block)
-	if known := m.detours[s.block]; routed && now < known.until && known.way != s.dialer.borrowed && m.retries.take(now, false) {
+	m, now, known := s.m, s.m.Loop.Now(), s.m.detours[s.block]
+	if now >= known.until || known.way == s.dialer.borrowed {
+		return
+	}
+	if _, _, routed := m.Lookup(s.block); routed && m.retries.take(now, false) {
 		s.dialer.borrowed = known.way
 		s.attach(known.way, true)
 	}
