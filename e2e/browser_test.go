@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"lanternwick.org/wick/internal/browsertest"
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/browsertest"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 // publishFolder puts files on the mesh, and returns their folder and host name.

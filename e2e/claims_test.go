@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 func (w *world) knownClaim(r *localmesh.Router, host string) claim.Claim {

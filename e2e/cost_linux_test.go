@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 // usage is what a router's process has used so far.

@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 var (

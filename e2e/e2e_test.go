@@ -24,7 +24,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 const (

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/daemon"
-	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/localmesh"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/daemon"
 )
 
 // adopt moves a router into this process, where its node can be looked at.

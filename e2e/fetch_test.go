@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 func TestFetchAcrossTheMesh(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/hostile"
 )
 

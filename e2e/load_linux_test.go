@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 var loadKills = flag.Int("load-kills", 3, "how many routers are killed and restarted under load")

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/mesh"
 )
 

@@ -19,8 +19,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/localmesh"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 var rsyncMiB = flag.Int("rsync-mib", 32, "the size of the file that rsync copies")

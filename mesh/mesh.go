@@ -14,8 +14,8 @@ import (
 	"strconv"
 	"strings"
 
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // Errors to test for with [errors.Is].

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/access/control"
 )
 
 // probedBlock is the first of each router's blocks.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/workload"

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/hide"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/hide"
 )
 
 func policyFlags(cmd *cobra.Command, policy *hide.Policy) {

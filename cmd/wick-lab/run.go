@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/hide"
+	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/run"
 	"lanternwick.org/wick/lab/workload"

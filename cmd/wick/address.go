@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // resolve reads a host as members paste it: a host name, a link, a mesh IP address,

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/backup"
+	"lanternwick.org/wick/internal/member/backup"
 )
 
 func backupCommand(a *app) *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func blockCommand(a *app) *cobra.Command {

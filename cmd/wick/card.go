@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/card"
-	"lanternwick.org/wick/internal/doctor"
-	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/member/card"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func cardCommand(a *app) *cobra.Command {

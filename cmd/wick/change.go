@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // change updates the state, and has a running router take it up.

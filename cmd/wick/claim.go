@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // claiming is one run of claim, rekey or publish.

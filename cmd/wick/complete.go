@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // complete offers names from the state for the arguments at positions first to last.

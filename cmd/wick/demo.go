@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/demo"
+	"lanternwick.org/wick/internal/harness/demo"
 )
 
 func demoCommand(a *app) *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/doctor"
+	"lanternwick.org/wick/internal/access/doctor"
 )
 
 func doctorCommand(a *app) *cobra.Command {

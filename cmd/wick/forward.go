@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/doctor"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func forwardCommand(a *app) *cobra.Command {

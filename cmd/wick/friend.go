@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/card"
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/member/card"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func friendCommand(a *app) *cobra.Command {

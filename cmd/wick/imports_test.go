@@ -9,7 +9,7 @@ import (
 // All that records or misbehaves is in the lab.
 func TestMembersProgramsContainNothingOfTheLab(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", ".", "../../mesh").Output()
-	if err != nil || !strings.Contains(string(out), "lanternwick.org/wick/internal/node") {
+	if err != nil || !strings.Contains(string(out), "lanternwick.org/wick/internal/core/node") {
 		t.Fatalf("go list: %v\n%s", err, out)
 	}
 	for name := range strings.Lines(string(out)) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/backup"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/backup"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func keysCommand(a *app) *cobra.Command {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/phrase"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/phrase"
 )
 
 // A lender hands a command block keys that are kept off the router.

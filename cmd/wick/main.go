@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 const rootHelp = `wick joins a private network in which members host services whose routes do not lead to them.

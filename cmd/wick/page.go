@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/doctor"
-	"lanternwick.org/wick/internal/statuspage"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/access/statuspage"
 )
 
 func pageCommand(a *app) *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/term"
 
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // pastePause is longer than any gap between the lines of one paste.

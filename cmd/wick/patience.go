@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/access/control"
 )
 
 const (

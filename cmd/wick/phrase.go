@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/phrase"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/phrase"
 )
 
 func phraseCommand(a *app) *cobra.Command {

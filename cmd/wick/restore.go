@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/backup"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/backup"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func restoreCommand(a *app) *cobra.Command {

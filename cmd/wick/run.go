@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/daemon"
+	"lanternwick.org/wick/internal/router/daemon"
 )
 
 func runCommand(a *app) *cobra.Command {

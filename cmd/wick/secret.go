@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"lanternwick.org/wick/internal/backup"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/backup"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // maxWorkFactor keeps a crafted file from costing more than 1 GiB of memory. age writes 18.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/card"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/card"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func serveCommand(a *app) *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func setCommand(a *app) *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func plural(n int, noun string) string {

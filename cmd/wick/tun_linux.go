@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/tun"
+	"lanternwick.org/wick/internal/access/tun"
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 func (a *app) runInterface(cmd *cobra.Command, name string) error {

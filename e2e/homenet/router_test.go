@@ -19,7 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/mesh"
 )
 

@@ -3,7 +3,7 @@ package friendmap_test
 import (
 	"testing"
 
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/workload"
 )

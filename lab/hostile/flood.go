@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
 )
 
 // What a flood adds each second. Records cost their maker about a millisecond

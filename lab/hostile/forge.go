@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/channel"
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/flow"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/route"
 )
 
 // forger tries everything that a stranger can do to take a block. It announces

@@ -4,10 +4,10 @@ import (
 	"net/netip"
 	"slices"
 
-	"lanternwick.org/wick/internal/flow"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/tunnel"
 )
 
 // garbage sends, beside the node's own traffic, random payloads and damaged

@@ -9,11 +9,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/flow"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/tunnel"
 )
 
 // TickPeriod is how often the host calls Tick.

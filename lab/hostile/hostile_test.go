@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/trial"

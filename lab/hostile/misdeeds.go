@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/flow"
-	"lanternwick.org/wick/internal/hide"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
 )
 
 // Misdeed is one way to misbehave.

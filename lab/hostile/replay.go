@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/flow"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
 )
 
 // replay announces claims and beacons that have been replaced, and sends the

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/sim"

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/flow"
-	"lanternwick.org/wick/internal/hide"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )

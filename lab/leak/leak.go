@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/leak/analysis"
 	"lanternwick.org/wick/lab/observe"

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/hide"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/leak/analysis"
 	"lanternwick.org/wick/lab/workload"

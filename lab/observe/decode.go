@@ -3,8 +3,8 @@ package observe
 import (
 	"time"
 
-	"lanternwick.org/wick/internal/flow"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/route"
 )
 
 // link is what it takes to read one tunnel's payloads.

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"io"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
 )
 
 // Version is the format of a log: a gob stream of Logs, each adding to the last.

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/hide"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/tunnel"
 )
 
 // Config places a Recorder in a run.

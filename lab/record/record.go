@@ -6,7 +6,7 @@ import (
 	"encoding/hex"
 	"slices"
 
-	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/workload"
 )
 

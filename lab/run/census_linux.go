@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"strconv"
 
-	"lanternwick.org/wick/internal/home"
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/lab/workload"
 )
 

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // networkName keeps the lab's routers and guessable keys apart from any real mesh.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )

@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"lanternwick.org/wick/internal/control"
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/lab/shape"
 	"lanternwick.org/wick/lab/workload"
 )

@@ -19,10 +19,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/daemon"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/router/daemon"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"

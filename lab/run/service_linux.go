@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"lanternwick.org/wick/internal/home"
+	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/lab/record"
 )
 

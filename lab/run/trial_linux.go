@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"

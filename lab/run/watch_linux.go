@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/control"
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )

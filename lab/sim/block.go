@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/hide"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim/engine"
 )

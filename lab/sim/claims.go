@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"slices"
 
-	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim/engine"
 	"lanternwick.org/wick/lab/workload"

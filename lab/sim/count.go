@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/tunnel"
 )
 
 // counter reads a router's routing messages as they leave.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/session"
+	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )

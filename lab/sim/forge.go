@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"

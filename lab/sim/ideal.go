@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/tunnel"
 )
 
 // An ideal link is what a perfect tunnel would make of a workload's link. It

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/shape"
 	"lanternwick.org/wick/lab/workload"
 )

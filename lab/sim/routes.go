@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/lab/sim/engine"
 	"lanternwick.org/wick/lab/sim/loops"
 	"lanternwick.org/wick/lab/workload"

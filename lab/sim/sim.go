@@ -1,4 +1,4 @@
-// Package sim runs the shipped router, internal/node, in virtual time.
+// Package sim runs the shipped router, internal/core/node, in virtual time.
 //
 // A Sim is a mesh that its caller steps through time, breaks and fetches from.
 // Play does that for a whole workload and keeps a journal. Between calls of
@@ -15,9 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/hide"
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim/engine"
 	"lanternwick.org/wick/lab/workload"

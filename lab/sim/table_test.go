@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/sim/engine"

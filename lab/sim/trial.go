@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/trial"
 )

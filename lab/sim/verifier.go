@@ -3,8 +3,8 @@ package sim
 import (
 	"sync"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
 )
 
 // verifier does each real check once for all routers. It remembers only the

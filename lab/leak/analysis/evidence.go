@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/observe"
 )

@@ -3,9 +3,9 @@ package study
 import (
 	"time"
 
-	"lanternwick.org/wick/internal/flow"
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
 )
 
 // muteAfter leaves a leg time to show its path, and lets readers' flows finish.

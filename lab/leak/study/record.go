@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim"

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/node"
-	"lanternwick.org/wick/internal/tunnel"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/sim"

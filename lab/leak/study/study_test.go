@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/claim"
-	"lanternwick.org/wick/internal/hide"
-	"lanternwick.org/wick/internal/node"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/observe"

@@ -1,0 +1,170 @@
+package control
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// requestWait is how long a connection may stay silent before its request.
+const requestWait = 10 * time.Second
+
+type server struct {
+	router Router
+
+	mu        sync.Mutex
+	listeners map[uint64]*lease
+	lastID    uint64
+}
+
+// lease is a port that stays published while its program stays connected.
+type lease struct {
+	visitors chan Stream
+	over     <-chan struct{}
+}
+
+// Serve answers requests on the socket until ctx ends.
+func Serve(ctx context.Context, socket net.Listener, router Router) {
+	s := &server{router: router, listeners: map[uint64]*lease{}}
+	relay.Accept(ctx, socket, s.handle)
+}
+
+func (s *server) handle(ctx context.Context, socket net.Conn) {
+	conn := newConn(socket, bufio.NewReaderSize(socket, maxRequest))
+	_ = conn.SetReadDeadline(time.Now().Add(requestWait))
+	req, err := readRequest(conn.in)
+	if err != nil {
+		_ = writeLine(socket, reply{Error: newFailure(err)})
+		return
+	}
+	_ = conn.SetReadDeadline(time.Time{})
+
+	// Anything from the client before our reply means that it has given up.
+	waiting, hungUp := context.WithCancel(ctx)
+	defer hungUp()
+	go func() {
+		_, _ = conn.in.Peek(1)
+		hungUp()
+	}()
+
+	r, stream, err := s.answer(waiting, req, socket)
+	if err != nil {
+		r = reply{Error: newFailure(err)}
+	}
+	_ = writeLine(socket, r) // a dead client shows in the relay too
+	if stream != nil {
+		relay.Join(&afterPeek{conn, waiting.Done(), ctx}, stream)
+	}
+}
+
+// afterPeek holds reads back until the hang-up watcher has let go of the reader.
+type afterPeek struct {
+	*Conn
+	peeked <-chan struct{}
+	ctx    context.Context
+}
+
+func (c *afterPeek) Read(p []byte) (int, error) {
+	<-c.peeked
+	if err := c.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(p)
+}
+
+func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r reply, stream Stream, err error) {
+	switch req.Op {
+	case opStatus:
+		r.Status, err = s.router.Status(ctx)
+	case opReload:
+		err = s.router.Reload(ctx)
+	case opWaitSaved:
+		err = s.router.WaitSaved(ctx, req.Name)
+	case opWaitCaughtUp:
+		err = s.router.WaitCaughtUp(ctx)
+	case opBlocks:
+		var blocks []claim.Address
+		blocks, err = s.router.Blocks(ctx)
+		r.Blocks = packBlocks(blocks)
+	case opClaims:
+		var claims []claim.Claim
+		claims, err = s.router.Claims(ctx, unpackBlocks(req.Blocks))
+		for i := range claims {
+			r.Claims = append(r.Claims, claims[i][:])
+		}
+	case opPing:
+		r.RTT, err = s.router.Ping(ctx, req.Name)
+	case opDial:
+		stream, err = s.router.Dial(ctx, req.Network, req.Name, req.Port)
+	case opListen:
+		err = s.listen(ctx, req, socket)
+	case opAccept:
+		stream, err = s.accept(ctx, req.Listener)
+	default:
+		err = fmt.Errorf("this router does not know the request %q; restart it after an upgrade", req.Op)
+	}
+	return r, stream, err
+}
+
+// listen publishes a port until the client hangs up.
+func (s *server) listen(ctx context.Context, req request, socket net.Conn) error {
+	listener, err := s.router.Listen(ctx, req.Network, req.Name, req.Port)
+	if err != nil {
+		return err
+	}
+	l := &lease{visitors: make(chan Stream), over: ctx.Done()}
+	s.mu.Lock()
+	s.lastID++
+	id := s.lastID
+	s.listeners[id] = l
+	s.mu.Unlock()
+
+	go l.fill(listener)
+	if writeLine(socket, reply{Listener: id}) == nil {
+		<-ctx.Done()
+	}
+	s.mu.Lock()
+	delete(s.listeners, id)
+	s.mu.Unlock()
+	return listener.Close()
+}
+
+func (l *lease) fill(listener Listener) {
+	for {
+		visitor, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		select {
+		case l.visitors <- visitor:
+		case <-l.over:
+			visitor.Abort()
+		}
+	}
+}
+
+var errNoListener = errors.New("the port is no longer published")
+
+func (s *server) accept(ctx context.Context, id uint64) (Stream, error) {
+	s.mu.Lock()
+	l := s.listeners[id]
+	s.mu.Unlock()
+	if l == nil {
+		return nil, errNoListener
+	}
+	select {
+	case visitor := <-l.visitors:
+		return visitor, nil
+	case <-l.over:
+		return nil, errNoListener
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,145 @@
+// Package control is the protocol between a running router and its member's
+// other programs, over a Unix socket inside the router's directory.
+//
+// A connection carries one request and one reply, each a line of JSON. After
+// a dial or an accept it goes on to carry a mesh stream (see Conn).
+package control
+
+import (
+	"context"
+	"io"
+	"net"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// Version is sent with every request. A router refuses any other.
+const Version = 1
+
+// Status is all that a router tells about itself. It names no router beyond
+// direct friends.
+type Status struct {
+	Network       string   `json:"network"`
+	Listen        string   `json:"listen"` // the tunnels' UDP address, as bound
+	Proxy         string   `json:"proxy"`  // as bound; empty if there is none
+	PID           int      `json:"pid"`
+	UptimeSeconds int64    `json:"uptime_s"`
+	Friends       []Friend `json:"friends"`
+	Routes        int      `json:"routes"` // blocks with a route
+	Doors         int      `json:"doors"`
+	Claims        int      `json:"claims"`
+	CaughtUp      bool     `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
+	Blocks        []Block  `json:"blocks"`
+	Counters      Counters `json:"counters"`
+	Volume        Volume   `json:"volume"`
+	// Problems are the router's own troubles in plain words: a full disk, a
+	// forward whose port is taken, a configuration that did not load.
+	Problems []string `json:"problems"`
+}
+
+// Friend is the state of one tunnel.
+type Friend struct {
+	Name          string  `json:"name"`
+	Up            bool    `json:"up"`
+	Suspect       bool    `json:"suspect"`           // answers are overdue
+	Address       string  `json:"address,omitempty"` // where it was last heard from
+	RTTMillis     float64 `json:"rtt_ms"`
+	MinRTTMillis  float64 `json:"min_rtt_ms"`
+	Rate          int     `json:"rate"` // estimated capacity, bytes a second
+	SentBytes     uint64  `json:"sent_bytes"`
+	ReceivedBytes uint64  `json:"received_bytes"`
+	LookupError   string  `json:"lookup_error,omitempty"` // its host name does not resolve
+	Problem       Problem `json:"problem,omitempty"`
+	PeerVersion   int     `json:"peer_version,omitempty"` // its wire version, once heard from
+	Heard         bool    `json:"heard"`                  // ever, since this router started
+	SinceSeconds  int64   `json:"since_s"`                // since Up last changed
+	Duplicate     bool    `json:"duplicate,omitempty"`    // two running routers seem to share its key
+	Copied        bool    `json:"copied,omitempty"`       // it says the same of ours
+}
+
+// Problem is the likeliest reason why a tunnel is down.
+type Problem string
+
+// The reasons that one side of a tunnel can tell apart.
+const (
+	NoAddress    Problem = "no-address" // we wait to be dialled, and have not been
+	NoAnswer     Problem = "no-answer"  // the friend is off, unreachable, or has not added us
+	OneWay       Problem = "one-way"    // we hear the friend, who does not hear us
+	OtherNetwork Problem = "other-network"
+	OtherVersion Problem = "other-version"
+	Flapping     Problem = "flapping" // the link failed so often that it is held down for a while
+)
+
+// Block is the state of one of the member's own blocks.
+type Block struct {
+	Name       string `json:"name"`
+	Host       string `json:"host"`
+	Saved      bool   `json:"saved"`
+	Reachable  bool   `json:"reachable"`
+	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it
+}
+
+// Counters are totals since the router started.
+type Counters struct {
+	Updates           uint64 `json:"updates"`       // route updates sent
+	RoutingBytes      uint64 `json:"routing_bytes"` // all routing messages sent
+	Rejected          uint64 `json:"rejected"`      // routing messages that failed a check
+	SentBytes         uint64 `json:"sent_bytes"`    // UDP payload, to all friends
+	ReceivedBytes     uint64 `json:"received_bytes"`
+	SentDatagrams     uint64 `json:"sent_datagrams"`
+	ReceivedDatagrams uint64 `json:"received_datagrams"`
+	DroppedDatagrams  uint64 `json:"dropped_datagrams"` // malformed, forged, replayed or stale
+	Dialled           uint64 `json:"dialled"`           // connections this member opened
+	Accepted          uint64 `json:"accepted"`          // connections to its published ports
+}
+
+// Volume is the traffic of the calendar month (UTC) against the member's cap.
+type Volume struct {
+	Month     string `json:"month"` // as 2027-01
+	UsedBytes uint64 `json:"used_bytes"`
+	CapBytes  uint64 `json:"cap_bytes"` // 0 = no cap
+	Capped    bool   `json:"capped"`    // the router has stopped carrying others' traffic
+}
+
+// Stream is a TCP-like connection across the mesh. Read returns io.EOF only
+// if the other side finished writing; a break is always another error.
+type Stream interface {
+	net.Conn
+	CloseWrite() error
+	// Abort closes the stream so that the other side sees an error, not an end.
+	Abort()
+}
+
+// Listener yields the visitors of one port, which is published until Close.
+type Listener interface {
+	Accept() (Stream, error)
+	io.Closer
+}
+
+// Router is what a running router offers. The daemon implements it, and
+// Client implements it across the socket.
+//
+// A host is a ….wick name, possibly with subdomains, a nickname, or a mesh
+// IPv6 address. A block is the local name of one of the member's blocks. A
+// network is "tcp" or "udp"; a UDP stream holds datagrams, each after a 2-byte
+// big-endian length (see Datagrams).
+type Router interface {
+	Status(ctx context.Context) (Status, error)
+	// Reload reads the directory again and returns once it is in effect.
+	Reload(ctx context.Context) error
+	// WaitSaved returns once the block's claim is saved, or fails with
+	// ErrSuperseded. It waits even while no friend is up.
+	WaitSaved(ctx context.Context, block string) error
+	// WaitCaughtUp returns once the router holds all that some friend knows.
+	WaitCaughtUp(ctx context.Context) error
+	// Blocks lists every block with a known claim.
+	Blocks(ctx context.Context) ([]claim.Address, error)
+	// Claims returns the best known claim on each block, or a zero Claim.
+	Claims(ctx context.Context, blocks []claim.Address) ([]claim.Claim, error)
+	// Ping returns the time for a fresh session to the block's holder and back.
+	Ping(ctx context.Context, host string) (time.Duration, error)
+	// Dial returns once the holder has accepted the connection.
+	Dial(ctx context.Context, network, host string, port uint16) (Stream, error)
+	Listen(ctx context.Context, network, block string, port uint16) (Listener, error)
+}

@@ -1,0 +1,84 @@
+package control
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+const (
+	opStatus       = "status"
+	opReload       = "reload"
+	opWaitSaved    = "wait-saved"
+	opWaitCaughtUp = "wait-caught-up"
+	opBlocks       = "blocks"
+	opClaims       = "claims"
+	opPing         = "ping"
+	opDial         = "dial"
+	opListen       = "listen"
+	opAccept       = "accept"
+
+	maxRequest = 16 << 10
+	// claimsBatch is how many addresses fit well within a request.
+	claimsBatch = 512
+)
+
+type request struct {
+	Version  int      `json:"version"`
+	Op       string   `json:"op"`
+	Network  string   `json:"network,omitempty"`
+	Name     string   `json:"name,omitempty"` // a host or a block
+	Port     uint16   `json:"port,omitempty"`
+	Listener uint64   `json:"listener,omitempty"`
+	Blocks   [][]byte `json:"blocks,omitempty"`
+}
+
+type reply struct {
+	Error    *failure      `json:"error,omitempty"`
+	Status   Status        `json:"status,omitzero"`
+	Claims   [][]byte      `json:"claims,omitempty"`
+	Blocks   [][]byte      `json:"blocks,omitempty"`
+	RTT      time.Duration `json:"rtt_ns,omitempty"`
+	Listener uint64        `json:"listener,omitempty"`
+}
+
+// JSON spells a byte slice in base64, but a byte array as a list of numbers.
+func packBlocks(blocks []claim.Address) [][]byte {
+	raw := make([][]byte, len(blocks))
+	for i := range blocks {
+		raw[i] = blocks[i][:]
+	}
+	return raw
+}
+
+func unpackBlocks(raw [][]byte) []claim.Address {
+	blocks := make([]claim.Address, len(raw))
+	for i := range raw {
+		copy(blocks[i][:], raw[i])
+	}
+	return blocks
+}
+
+func writeLine(w io.Writer, message any) error {
+	return json.NewEncoder(w).Encode(message)
+}
+
+// readRequest needs a reader whose buffer holds maxRequest bytes.
+func readRequest(r *bufio.Reader) (request, error) {
+	var req request
+	line, err := r.ReadSlice('\n')
+	if err == nil {
+		err = json.Unmarshal(line, &req)
+	}
+	if err != nil {
+		return req, fmt.Errorf("unreadable control request: %w", err)
+	}
+	if req.Version != Version {
+		return req, fmt.Errorf("this command speaks control version %d and the router %d; restart the router after an upgrade", req.Version, Version)
+	}
+	return req, nil
+}

@@ -1,0 +1,81 @@
+package doctor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func TestEachFaultGivesOneFinding(t *testing.T) {
+	down := func(f control.Friend) func(*control.Status) {
+		return func(s *control.Status) {
+			f.Name = "ada"
+			// The symptoms of having no friend up must stay unsaid.
+			s.Friends, s.CaughtUp, s.Doors, s.Blocks = []control.Friend{f}, false, 0, []control.Block{{Name: "essays"}}
+		}
+	}
+	for _, c := range []struct {
+		fault  func(*control.Status)
+		step   Step
+		severe bool
+		want   string
+	}{
+		{func(s *control.Status) { s.Friends = nil }, Friends, true, "wick friend add"},
+		{down(control.Friend{Problem: control.NoAnswer}), Friends, true, "added your card"},
+		{down(control.Friend{Problem: control.NoAnswer}), Friends, true, "only inside their own network"},
+		{down(control.Friend{Problem: control.NoAnswer, Heard: true}), Friends, true, "stopped answering"},
+		{down(control.Friend{Problem: control.NoAddress}), Friends, true, "UDP port 7465"},
+		{down(control.Friend{Problem: control.NoAddress, LookupError: "no such host"}), Friends, true, "does not resolve"},
+		{down(control.Friend{Problem: control.OneWay}), Friends, true, "firewall"},
+		{down(control.Friend{Problem: control.OtherNetwork}), Friends, true, "another network"},
+		{down(control.Friend{Problem: control.OtherVersion, PeerVersion: 2}), Friends, true, "version (2)"},
+		{down(control.Friend{Problem: control.Flapping}), Friends, true, "resting"},
+		{func(s *control.Status) { s.Friends = append(s.Friends, control.Friend{Name: "ben"}) }, Friends, false, "ben"},
+		{func(s *control.Status) { s.Friends[0].Duplicate = true }, Friends, false, "identity of ada"},
+		{down(control.Friend{Problem: control.OneWay, Copied: true}), Router, true, "wick renew"},
+		{func(s *control.Status) { s.Volume.Capped = true }, Router, false, "monthly_gb"},
+		{func(s *control.Status) { s.Problems = []string{"the disk is full"} }, Router, true, "disk is full"},
+		{func(s *control.Status) { s.CaughtUp = false }, Mesh, false, "learning"},
+		{func(s *control.Status) { s.Doors = smallMesh - 1 }, Mesh, false, "too small to hide in"},
+		{func(s *control.Status) { s.Blocks[0].Superseded = true }, Blocks, true, "wick rekey essays"},
+		{func(s *control.Status) { s.Blocks[0].Saved = false }, Blocks, false, "saved the claim on essays"},
+		{func(s *control.Status) { s.Blocks = slices.Repeat([]control.Block{{Name: "b", Saved: true}}, 300) }, Blocks, true, "b, b, b and 297 more"},
+	} {
+		state := &home.State{Friends: []home.Friend{{Name: "ada", Addresses: []string{"192.168.1.5:7465"}}}}
+		status := control.Status{
+			Listen: "[::]:7465", CaughtUp: true, Doors: smallMesh,
+			Friends: []control.Friend{{Name: "ada", Up: true}},
+			Blocks:  []control.Block{{Name: "essays", Saved: true, Reachable: true}},
+		}
+		if got := Warnings(status, state); len(got) != 0 {
+			t.Fatalf("a healthy router has %+v", got)
+		}
+		c.fault(&status)
+		got := Warnings(status, state)
+		if len(got) != 1 || got[0].Step != c.step || got[0].Severe != c.severe || !strings.Contains(got[0].Problem+got[0].Remedy, c.want) {
+			t.Errorf("want %q, got %+v", c.want, got)
+		}
+	}
+}
+
+func TestFullDiskIsNamed(t *testing.T) {
+	if got := writeFailure("dir", fmt.Errorf("write: %w", syscall.ENOSPC)); !strings.Contains(got.Problem, "is full") {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestPublic(t *testing.T) {
+	for address, want := range map[string]bool{
+		"example.org:1": true, "192.0.2.1:1": true, "[2001:db8::1]:1": true,
+		"10.0.0.1:1": false, "100.64.0.1:1": false, "127.0.0.1:1": false, "[fd00::1]:1": false,
+	} {
+		if Public(address) != want {
+			t.Errorf("Public(%s) = %v", address, !want)
+		}
+	}
+}

@@ -1,0 +1,198 @@
+// Package doctor turns what a router knows about itself into plain words:
+// which step is failing, and what to do about it.
+package doctor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A Finding is one thing that is wrong.
+type Finding struct {
+	Step    Step   `json:"step"`
+	Severe  bool   `json:"severe"` // something does not work, as opposed to a risk
+	Problem string `json:"problem"`
+	Remedy  string `json:"remedy"`
+}
+
+// A Step is one of the things that must work, each of which needs those before it.
+type Step string
+
+// The steps.
+const (
+	Files   Step = "files"
+	Router  Step = "router"
+	Friends Step = "friends"
+	Mesh    Step = "mesh"
+	Blocks  Step = "blocks"
+	Keys    Step = "keys"
+)
+
+// Steps lists the steps in order.
+var Steps = []Step{Files, Router, Friends, Mesh, Blocks, Keys}
+
+// smallMesh is the number of doors below which a block's owner is one of few enough
+// to guess. In a mesh this small every router opens a door, so doors count routers.
+const smallMesh = 30
+
+// Warnings explains a running router's status. A cause hides its symptoms:
+// with no friend up, nothing is said about routes or unsaved claims.
+func Warnings(status control.Status, state *home.State) []Finding {
+	return warnings(status, state, nil)
+}
+
+// warnings also takes what knocking at friends' addresses found.
+func warnings(status control.Status, state *home.State, knocks map[string]knock) []Finding {
+	findings := routerWarnings(status)
+	if len(status.Friends) == 0 {
+		findings = append(findings, Finding{
+			Friends, true, "You have no friends yet, so this router is alone.",
+			"Send a member the output of \"wick card\", and add theirs with \"wick friend add NAME CARD\".",
+		})
+	}
+	connected := slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Up })
+	for _, friend := range status.Friends {
+		if !friend.Up && !friend.Copied {
+			problem, remedy := whyDown(friend, status, addressesOf(state, friend.Name), knocks[friend.Name])
+			findings = append(findings, Finding{Friends, !connected, problem, remedy})
+		}
+		if friend.Duplicate {
+			findings = append(findings, Finding{
+				Friends, false, fmt.Sprintf("Two running routers seem to use the identity of %s.", friend.Name),
+				"Tell them: they probably run a copy of their directory, and should run \"wick renew\" in one.",
+			})
+		}
+	}
+	if connected && !status.CaughtUp {
+		findings = append(findings, Finding{Mesh, false, "The router is still learning the mesh from its friends.", "Wait a minute."})
+	}
+	if connected && status.CaughtUp && status.Doors < smallMesh {
+		findings = append(findings, Finding{
+			Mesh, false, fmt.Sprintf("The mesh is too small to hide in: it has fewer than %d routers.", smallMesh),
+			"Until more members join, assume that others can tell which blocks are yours.",
+		})
+	}
+	return append(findings, blockWarnings(status, state, connected)...)
+}
+
+func routerWarnings(status control.Status) (findings []Finding) {
+	for _, problem := range status.Problems {
+		findings = append(findings, Finding{Router, true, problem, "The rest of the router carries on meanwhile. After correcting a file, run \"wick reload\"."})
+	}
+	if slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Copied }) {
+		findings = append(findings, Finding{
+			Router, true, "A copy of this router's directory seems to be running elsewhere.",
+			"Stop one. To keep both, run \"wick renew\" in one and give friends its new card. If you made no copy, run \"wick renew\" and \"wick rekey --all\".",
+		})
+	}
+	if status.Volume.Capped {
+		findings = append(findings, Finding{
+			Router, false, "This month's traffic cap is reached, so the router carries nobody else's traffic.",
+			"Wait for next month, or raise it with \"wick set monthly_gb GB\".",
+		})
+	}
+	return findings
+}
+
+func whyDown(friend control.Friend, status control.Status, addresses []string, knock knock) (problem, remedy string) {
+	name, port := friend.Name, status.Listen[strings.LastIndexByte(status.Listen, ':')+1:]
+	switch {
+	case friend.Problem == control.OtherNetwork:
+		return fmt.Sprintf("%s is on another network than %q.", name, status.Network),
+			"Compare \"wick set network\" on both routers, then change one and restart it."
+	case friend.Problem == control.OtherVersion:
+		return fmt.Sprintf("%s runs a wick that speaks another protocol version (%d).", name, friend.PeerVersion),
+			"Compare \"wick version\", and upgrade the older."
+	case friend.Problem == control.Flapping:
+		return fmt.Sprintf("The link to %s failed so often that it is resting.", name),
+			"It comes back by itself. If this repeats, one of you has an unsteady connection."
+	case friend.Problem == control.OneWay:
+		return fmt.Sprintf("We hear %s, who does not hear us.", name),
+			fmt.Sprintf("A firewall drops what we send: allow UDP out from port %s here, and in at theirs.", port)
+	case friend.LookupError != "":
+		return fmt.Sprintf("The host name of %s does not resolve: %s.", name, friend.LookupError),
+			fmt.Sprintf("Check your connection, or add their card again with \"wick friend add %s CARD --at HOST:PORT\".", name)
+	case friend.Heard && knock == refused:
+		return fmt.Sprintf("%s has stopped answering, and their port is now closed.", name),
+			"Their machine is on, but wick is not running there, or has moved. The tunnel comes back once it runs."
+	case friend.Heard:
+		return fmt.Sprintf("%s has stopped answering.", name),
+			"Their router or one of your connections is down. The tunnel comes back by itself."
+	case friend.Problem == control.NoAddress:
+		return fmt.Sprintf("The card of %s has no address, so they must reach us, and have not.", name),
+			fmt.Sprintf("Ask whether they have added your card and run wick. Let UDP port %s through your firewall and home router.", port)
+	}
+	problem, remedy = whyNeverHeard(name, strings.Join(addresses, " or "), port, knock)
+	if !slices.ContainsFunc(addresses, Public) {
+		remedy += " Their address works only inside their own network: from outside, they need \"wick set public_addresses HOST:PORT\" and a new card."
+	}
+	return problem, remedy
+}
+
+func whyNeverHeard(name, at, port string, knock knock) (problem, remedy string) {
+	const letIn = "one of you must let UDP in (here, port %s) through firewall and home router."
+	switch knock {
+	case refused:
+		return fmt.Sprintf("The port of %s at %s is closed.", name, at),
+			fmt.Sprintf("Ask whether wick is running there, on that port. If so, "+letIn, port)
+	case unreachable:
+		return fmt.Sprintf("The network has no way to %s at %s.", name, at),
+			"Check your connection, and ask whether their machine is on and their card is current. A firewall may also say this."
+	case swallowed:
+		return fmt.Sprintf("%s does not answer at %s, and nothing refuses us there.", name, at),
+			fmt.Sprintf("Ask whether they have added your card: a router is silent to strangers. If they have, their machine is off, or "+letIn, port)
+	}
+	return fmt.Sprintf("%s does not answer at %s.", name, at),
+		fmt.Sprintf("Ask whether they have added your card and run wick. If so, "+letIn+" \"wick doctor\" tests their port.", port)
+}
+
+func addressesOf(state *home.State, name string) []string {
+	if f := state.Friend(name); f != nil {
+		return f.Addresses
+	}
+	return nil
+}
+
+func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
+	var superseded, unsaved, unreachable, exposed []string
+	for _, b := range status.Blocks {
+		switch {
+		case b.Superseded:
+			superseded = append(superseded, b.Name)
+		case connected && !b.Saved:
+			unsaved = append(unsaved, b.Name)
+		case connected && !b.Reachable:
+			unreachable = append(unreachable, b.Name)
+		}
+	}
+	for i := range state.Blocks {
+		if b := &state.Blocks[i]; b.Standing == home.Held && b.Legs == 0 {
+			exposed = append(exposed, b.Name)
+		}
+	}
+	about := func(names []string, severe bool, problem, remedy string) {
+		if len(names) > 0 {
+			findings = append(findings, Finding{Blocks, severe, fmt.Sprintf(problem, list(names)), strings.ReplaceAll(remedy, "NAME", names[0])})
+		}
+	}
+	about(superseded, true, "A newer claim has replaced this router's on %s, which it no longer serves.",
+		"If you moved the block, run \"wick block forget NAME\". To take it back, run \"wick rekey NAME\".")
+	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
+	about(unreachable, true, "Readers cannot reach %s just now.",
+		"The router is looking for new relays, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
+	about(exposed, false, "Routing shows that you own %s, set to 0 legs.", "\"wick claim NAME --legs 2\" hides it from now on, but others may remember.")
+	return findings
+}
+
+// list keeps a finding short for the owner of hundreds of blocks.
+func list(names []string) string {
+	const most = 3
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

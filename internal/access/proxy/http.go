@@ -1,0 +1,131 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/relay"
+)
+
+const (
+	// continueWait is how long a site has to say whether it wants an upload that waits to be asked for.
+	continueWait = 10 * time.Second
+	// maxAnswerHeader bounds what a site can make a reader's router hold.
+	maxAnswerHeader = 256 << 10
+)
+
+// webProxy is the HTTP side: CONNECT, and requests for absolute http URIs.
+type webProxy struct {
+	open  Open
+	sites http.Transport
+}
+
+func newWebProxy(open Open) *webProxy {
+	p := &webProxy{open: open}
+	p.sites = http.Transport{
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return p.dial(ctx, address) },
+		// A new session takes no longer than an old one, and a site cannot link two of them.
+		DisableKeepAlives:      true,
+		DisableCompression:     true,
+		ExpectContinueTimeout:  continueWait,
+		MaxResponseHeaderBytes: maxAnswerHeader,
+	}
+	return p
+}
+
+func (p *webProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodConnect {
+		p.connect(w, r)
+		return
+	}
+	if !r.ProtoAtLeast(1, 1) { // RFC 9110, 7.8 and 10.1.1
+		r.Header.Del("Upgrade")
+		r.Header.Del("Expect")
+	}
+	refuse := func(status int, text string) {
+		if mustClose(r) {
+			w.Header().Set("Connection", "close")
+		}
+		http.Error(w, text, status)
+	}
+	switch {
+	case r.URL.Host == "":
+		refuse(http.StatusBadRequest, "This is wick's proxy, not a site. Give its address to your browser as a SOCKS5 or HTTP proxy, then open a .wick address.")
+	case r.URL.Scheme != "http":
+		refuse(http.StatusNotImplemented, "wick: only http:// addresses can be requested this way. For the rest, use CONNECT or SOCKS5.")
+	case !spendForward(r):
+		refuse(http.StatusNotImplemented, "wick: Max-Forwards is used up, and the proxy itself answers no "+r.Method+" requests.")
+	default:
+		forward(w, r, &p.sites)
+	}
+}
+
+// mustClose reports whether a request ends its connection. RFC 9112 demands that for an HTTP/1.0 client (9.3),
+// and for a chunked request that also states a length (6.1), which net/http hides from us.
+func mustClose(r *http.Request) bool { return !r.ProtoAtLeast(1, 1) || len(r.TransferEncoding) > 0 }
+
+// spendForward counts Max-Forwards down (RFC 9110, 7.6.2), and reports whether
+// the request may go on.
+func spendForward(r *http.Request) bool {
+	left, err := strconv.ParseUint(r.Header.Get("Max-Forwards"), 10, 32)
+	if errors.Is(err, strconv.ErrSyntax) || r.Method != http.MethodTrace && r.Method != http.MethodOptions {
+		return true
+	}
+	r.Header.Set("Max-Forwards", strconv.FormatUint(left-1, 10))
+	return left > 0
+}
+
+func (p *webProxy) connect(w http.ResponseWriter, r *http.Request) {
+	// A client may send all it has and half-close, which ends r's context.
+	stream, err := p.dial(context.WithoutCancel(r.Context()), r.URL.Host)
+	if err != nil {
+		w.Header().Set("Connection", "close") // bytes meant for the tunnel may follow
+		explain(w, err)
+		return
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		stream.Abort()
+		return
+	}
+	_, _ = io.WriteString(conn, "HTTP/1.1 200 Connection established\r\n\r\n")
+	relay.Join(&readAhead{conn, buffered.Reader}, stream)
+}
+
+var errBadTarget = errors.New("the target must be HOST:PORT, with a port from 1 to 65535")
+
+func (p *webProxy) dial(ctx context.Context, address string) (control.Stream, error) {
+	host, digits, _ := net.SplitHostPort(address) // on an error, digits is empty
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil || port == 0 {
+		return nil, errBadTarget
+	}
+	return p.open(ctx, host, uint16(port))
+}
+
+// explain writes an error page. It is plain text, so a host name in it cannot
+// become markup.
+func explain(w http.ResponseWriter, err error) {
+	status, advice := http.StatusBadGateway, "The site broke off or did not answer in HTTP. Try again."
+	switch {
+	case errors.Is(err, errBadTarget):
+		status, advice = http.StatusBadRequest, "Check the address."
+	case errors.Is(err, control.ErrBadHost):
+		status, advice = http.StatusForbidden, "This proxy reaches only .wick addresses and your nicknames for them, never the ordinary Internet."
+	case errors.Is(err, control.ErrUnknown):
+		advice = "Check the address, and that it is on the same network as you. If \"wick status\" shows no friend up, run \"wick doctor\"."
+	case errors.Is(err, control.ErrRefused):
+		err, advice = control.ErrRefused, "The site's router answered, so the address is right. Check the port, or try later: the program behind it may be stopped."
+	case errors.Is(err, control.ErrUnreachable):
+		status, err = http.StatusGatewayTimeout, control.ErrUnreachable
+		advice = "Its router may be switched off. If no site loads at all, run \"wick doctor\"."
+	}
+	http.Error(w, fmt.Sprintf("wick: %v.\n\n%s", err, advice), status)
+}

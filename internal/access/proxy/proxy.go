@@ -1,0 +1,66 @@
+// Package proxy lets ordinary programs reach the mesh: SOCKS5 and HTTP on one
+// port. It has no way to reach anything else, and never asks DNS.
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/relay"
+)
+
+const (
+	// handshakeWait is how long a client may take to say what it wants.
+	handshakeWait = 30 * time.Second
+	// refusalWait is how long a refused client has to hang up. RFC 1928 allows 10 s.
+	refusalWait = 2 * time.Second
+)
+
+// Open starts a TCP connection across the mesh. It may return before the other
+// end has answered; a refusal is then the error of the first Read.
+type Open func(ctx context.Context, host string, port uint16) (control.Stream, error)
+
+// Serve is the proxy on listener, until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, open Open) {
+	web := newWebProxy(open)
+	relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) { serveClient(ctx, conn, open, web) })
+}
+
+// serveClient tells the protocols apart by their first byte.
+func serveClient(ctx context.Context, conn net.Conn, open Open, web http.Handler) {
+	c := &readAhead{Conn: conn, in: bufio.NewReaderSize(conn, 512)}
+	_ = c.SetReadDeadline(time.Now().Add(handshakeWait))
+	first, err := c.in.Peek(1)
+	switch {
+	case err != nil:
+	case first[0] == socksVersion:
+		serveSOCKS(ctx, c, open)
+	case first[0] == socks4Version:
+		c.refuse(socks4Refusal)
+	default:
+		relay.ServeHTTP(ctx, c, web)
+	}
+}
+
+// readAhead is a connection whose first bytes were read ahead.
+type readAhead struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+func (c *readAhead) Read(p []byte) (int, error) { return c.in.Read(p) }
+func (c *readAhead) CloseWrite() error          { return relay.CloseWrite(c.Conn) }
+func (c *readAhead) Abort()                     { relay.Abort(c.Conn) }
+
+// refuse sends last words. Closing with bytes unread would reset the connection, which may destroy them.
+func (c *readAhead) refuse(answer []byte) {
+	_ = c.SetDeadline(time.Now().Add(refusalWait))
+	_, _ = c.Write(answer)
+	_ = c.CloseWrite()
+	_, _ = io.Copy(io.Discard, c.in)
+}

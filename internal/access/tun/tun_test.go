@@ -1,0 +1,338 @@
+//go:build linux
+
+package tun
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/conversation"
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+var held, unheld = claim.Address{1}, claim.Address{2}
+
+const (
+	echoPort   = 7
+	zerosPort  = 19
+	brokenPort = 666
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// oneBlock is a mesh with one block, whose services are listeners on loopback.
+type oneBlock map[uint16]string
+
+type tcpStream struct{ *net.TCPConn }
+
+func (s tcpStream) Abort() { relay.Abort(s.TCPConn) }
+
+func (b oneBlock) Dial(ctx context.Context, _, host string, port uint16) (control.Stream, error) {
+	if _, err := b.Ping(ctx, host); err != nil {
+		return nil, err
+	}
+	if b[port] == "" {
+		return nil, control.ErrRefused
+	}
+	conn, err := net.Dial("tcp", b[port])
+	if err != nil {
+		return nil, err
+	}
+	return tcpStream{conn.(*net.TCPConn)}, nil
+}
+
+func (oneBlock) Ping(_ context.Context, host string) (time.Duration, error) {
+	if host != held.IP().String() {
+		return 0, control.ErrUnknown
+	}
+	return 0, nil
+}
+
+const inNamespace = "WICK_TEST_NAMESPACE"
+
+// TestMain starts again in a network namespace of its own, if it may.
+func TestMain(m *testing.M) {
+	if os.Getenv(inNamespace) == "" {
+		again := exec.Command(os.Args[0], os.Args[1:]...)
+		again.Env, again.Stdout, again.Stderr = append(os.Environ(), inNamespace+"=1"), os.Stdout, os.Stderr
+		again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+		if again.Start() == nil {
+			_ = again.Wait() // the exit code tells
+			os.Exit(again.ProcessState.ExitCode())
+		}
+	}
+	m.Run()
+}
+
+// start opens the interface, and returns a function that stops it.
+func start(t testing.TB) (stop func()) {
+	if _, err := os.Stat(devicePath); err != nil || os.Getenv(inNamespace) == "" {
+		t.Skip("needs root, for a network namespace and", devicePath)
+	}
+	run(t, "ip", "link", "set", "lo", "up")
+	block := oneBlock{}
+	for port, serve := range map[uint16]func(net.Conn){
+		echoPort: func(c net.Conn) { _, _ = io.Copy(c, c) },
+		zerosPort: func(c net.Conn) {
+			var err error
+			for zeros := make([]byte, 1<<20); err == nil; {
+				_, err = c.Write(zeros)
+			}
+		},
+		brokenPort: func(c net.Conn) { _, _ = io.CopyN(c, c, 1); relay.Abort(c) },
+	} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		block[port] = listener.Addr().String()
+		go relay.Accept(t.Context(), listener, func(_ context.Context, c net.Conn) { serve(c) })
+	}
+	iface, err := Open("wick0", block, claim.ParseHost)
+	must(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		if err := iface.Serve(ctx); err != nil {
+			t.Error(err)
+		}
+	}()
+	stop = func() { cancel(); <-stopped }
+	t.Cleanup(stop)
+	return stop
+}
+
+func dial(t testing.TB, network string, ip netip.Addr, port uint16) net.Conn {
+	t.Helper()
+	conn, err := net.DialTimeout(network, netip.AddrPortFrom(ip, port).String(), time.Minute)
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	return conn
+}
+
+func random(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(data)
+	return data
+}
+
+func TestTCPCarriesBytesBothWaysAndHalfCloses(t *testing.T) {
+	start(t)
+	sizes := []int{0, 1, 50 << 10, 30<<20 + 1}
+	results := make(chan error)
+	for _, size := range sizes {
+		conn, sent := dial(t, "tcp", held.IP(), echoPort), random(size)
+		go func() {
+			_, _ = conn.Write(sent)
+			_ = conn.(*net.TCPConn).CloseWrite()
+		}()
+		go func() {
+			got, err := io.ReadAll(conn)
+			if err == nil && !bytes.Equal(got, sent) {
+				err = errors.New("the echo differs at size " + strconv.Itoa(size))
+			}
+			results <- err
+		}()
+	}
+	for range sizes {
+		if err := <-results; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestTCPPassesAFirewallThatLetsNothingIn(t *testing.T) {
+	start(t)
+	if out := run(t, "nft", `table inet wall { chain in { type filter hook input priority 0; policy drop; iif lo accept; ct state established,related accept; }; }`); out != "" {
+		t.Skip("no firewall:", out)
+	}
+	defer run(t, "nft", "delete table inet wall")
+	_, err := io.CopyN(io.Discard, dial(t, "tcp", held.IP(), zerosPort), 30<<20)
+	must(t, err)
+}
+
+func TestOneSourcePortServesConnectionAfterConnection(t *testing.T) {
+	start(t)
+	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(Local, 4000)), Timeout: time.Minute}
+	for range 200 {
+		conn, err := dialer.Dial("tcp", netip.AddrPortFrom(held.IP(), zerosPort).String())
+		must(t, err)
+		_, err = conn.Read(make([]byte, 1))
+		must(t, err)
+		relay.Abort(conn)
+	}
+}
+
+func TestFailuresReachTheProgram(t *testing.T) {
+	stop := start(t)
+	if _, err := net.Dial("tcp", netip.AddrPortFrom(held.IP(), 22).String()); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("an unpublished port: %v", err)
+	}
+	if _, err := net.Dial("tcp", netip.AddrPortFrom(unheld.IP(), echoPort).String()); !errors.Is(err, syscall.EHOSTUNREACH) {
+		t.Errorf("an unclaimed block: %v", err)
+	}
+	for _, c := range []struct {
+		what, network string
+		port          uint16
+		then          func()
+		want          error
+	}{
+		{"an unpublished UDP port", "udp", 22, func() {}, syscall.ECONNREFUSED},
+		{"a broken stream", "tcp", brokenPort, func() {}, syscall.ECONNRESET},
+		{"stopping the interface", "tcp", echoPort, stop, syscall.ECONNRESET},
+	} {
+		conn := dial(t, c.network, held.IP(), c.port)
+		_, err := conn.Write([]byte{1})
+		must(t, err)
+		if _, err = conn.Read(make([]byte, 1)); err == nil {
+			c.then()
+			_, err = io.ReadAll(conn)
+		}
+		if !errors.Is(err, c.want) {
+			t.Errorf("%s: %v", c.what, err)
+		}
+	}
+}
+
+func TestUDPKeepsDatagramsWholeOverMoreFlowsThanFit(t *testing.T) {
+	start(t)
+	got := make([]byte, mtu)
+	for flow := range conversation.Limit + 10 {
+		conn := dial(t, "udp", held.IP(), echoPort)
+		for _, size := range []int{flow, 0, maxDatagram - flow} {
+			sent := random(size)
+			_, err := conn.Write(sent)
+			must(t, err)
+			if n, err := conn.Read(got); err != nil || !bytes.Equal(got[:n], sent) {
+				t.Fatalf("flow %d: %d of %d bytes: %v", flow, n, size, err)
+			}
+		}
+	}
+}
+
+func run(t testing.TB, program string, args ...string) string {
+	if _, err := exec.LookPath(program); err != nil {
+		t.Skip(err)
+	}
+	command := exec.Command(program, args...)
+	command.Env = []string{"LC_ALL=C"}
+	out, _ := command.CombinedOutput()
+	return string(out)
+}
+
+func TestPing(t *testing.T) {
+	start(t)
+	for block, want := range map[claim.Address]string{held: " 1 received", unheld: "Address unreachable"} {
+		if out := run(t, "ping", "-nc1", "-s1001", block.IP().String()); !strings.Contains(out, want) {
+			t.Errorf("want %q in\n%s", want, out)
+		}
+	}
+}
+
+func TestResolver(t *testing.T) {
+	start(t)
+	for _, c := range []struct{ name, kind, want string }{
+		{held.Host(), "AAAA", held.IP().String()},
+		{"WWW." + strings.ToUpper(held.Host()), "AAAA", held.IP().String()},
+		{held.Host(), "A", "ANSWER: 0"},
+		{held.Host(), "A", "NOERROR"},
+		{"b" + held.Host()[1:], "AAAA", "NXDOMAIN"},
+		{held.Host() + ".home.arpa", "AAAA", "NXDOMAIN"},
+		{"example.org", "AAAA", "REFUSED"},
+		{"wick.", "A", "NOERROR"},
+		{held.Host(), "+opcode=status", "NOTIMP"},
+	} {
+		if out := run(t, "dig", "@"+Resolver.String(), c.name, c.kind); !strings.Contains(out, c.want) {
+			t.Errorf("want %q in\n%s", c.want, out)
+		}
+	}
+}
+
+func TestOnlyTheInterfacesOwnAddressMaySend(t *testing.T) {
+	start(t)
+	other := netip.MustParseAddr("fd00::2")
+	run(t, "ip", "address", "add", other.String(), "dev", "wick0", "nodad")
+	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(other, 0)), Timeout: 300 * time.Millisecond}
+	var failure net.Error
+	if _, err := dialer.Dial("tcp", netip.AddrPortFrom(held.IP(), echoPort).String()); !errors.As(err, &failure) || !failure.Timeout() {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestOpenSaysWhatIsWrong(t *testing.T) {
+	start(t)
+	for name, want := range map[string]string{"wick0": "exists already", "a-name-that-is-far-too-long": "1 to 15", "wick%d": "letters and digits"} {
+		if _, err := Open(name, oneBlock{}, claim.ParseHost); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func FuzzPacket(f *testing.F) {
+	f.Add([]byte(newPacket(protocolUDP, make([]byte, udpHeaderSize), []byte("odd"))))
+	f.Add([]byte(newPacket(protocolTCP, make([]byte, tcpHeaderSize), nil)))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		p, ok := parse(raw)
+		if !ok {
+			return
+		}
+		replies := []packet{p.echoReply(), p.unreachable(codeNoPort), p.udpReply(p.datagram())}
+		if p.protocol() == protocolTCP {
+			replies = append(replies, p.reset(), p.synACK(p))
+		}
+		for _, made := range replies {
+			if _, ok := parse(made); !ok || made.destination().Addr() != p.source().Addr() {
+				t.Fatalf("the reply %x is malformed", made)
+			}
+		}
+	})
+}
+
+func FuzzResolver(f *testing.F) {
+	seed, err := (&dnsmessage.Message{Questions: []dnsmessage.Question{
+		{Name: dnsmessage.MustNewName(held.Host() + "."), Type: dnsmessage.TypeAAAA, Class: dnsmessage.ClassINET},
+	}}).Pack()
+	must(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, query []byte) {
+		reply := answer(query, claim.ParseHost)
+		if reply == nil {
+			return
+		}
+		must(t, new(dnsmessage.Message).Unpack(reply))
+		if answer(reply, claim.ParseHost) != nil {
+			t.Fatal("a reply was answered")
+		}
+	})
+}
+
+func BenchmarkDownload(b *testing.B) {
+	start(b)
+	conn, megabyte := dial(b, "tcp", held.IP(), zerosPort), make([]byte, 1<<20)
+	b.SetBytes(1 << 20)
+	for b.Loop() {
+		_, err := io.ReadFull(conn, megabyte)
+		must(b, err)
+	}
+}

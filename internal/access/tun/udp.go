@@ -1,0 +1,26 @@
+//go:build linux
+
+package tun
+
+import (
+	"context"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/conversation"
+)
+
+const maxDatagram = mtu - ipHeaderSize - udpHeaderSize
+
+func (i *Interface) sendUDP(ctx context.Context, p packet) {
+	i.udp.Send(ctx, p.ends(), p.datagram(), func() conversation.Ends {
+		first := p.clone()
+		return conversation.Ends{
+			Dial: func(ctx context.Context) (control.Stream, error) { return i.dial(ctx, "udp", first) },
+			Reply: func(datagram []byte) {
+				if len(datagram) <= maxDatagram {
+					i.write(first.udpReply(datagram))
+				}
+			},
+		}
+	})
+}

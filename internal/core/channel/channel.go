@@ -1,0 +1,136 @@
+// Package channel encrypts records over one flow, from an anonymous opener to
+// the holder of a claim's serving key (Noise NK). The opener's hello is
+// replayable and has no forward secrecy; every later record has neither flaw.
+package channel
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/flynn/noise"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/curve"
+	"lanternwick.org/wick/internal/core/flow"
+)
+
+// MaxPayload is the longest record, hello or reply.
+const MaxPayload = flow.MaxRecord - 64
+
+var suite = noise.NewCipherSuite(curve.X25519, noise.CipherChaChaPoly, noise.HashSHA256)
+
+var errEmpty = errors.New("empty hello")
+
+// Channel is one side of the encryption over a flow.
+type Channel struct {
+	End *flow.End
+
+	handshake  *noise.HandshakeState // nil once complete
+	send, open *noise.CipherState
+}
+
+// Key is what a channel is answered with.
+type Key struct {
+	claim claim.Hash
+	pair  noise.DHKey
+}
+
+// NewKey prepares the serving key of c.
+func NewKey(c *claim.Claim, serving claim.ServingKey) (Key, error) {
+	public, err := c.SessionKey()
+	secret := serving.SessionSecret()
+	return Key{c.Hash(), noise.DHKey{Private: secret[:], Public: public[:]}}, err
+}
+
+// configure binds a handshake to one claim and one tag, so it fails with any other.
+func configure(claimHash claim.Hash, tag byte, random io.Reader) noise.Config {
+	return noise.Config{
+		CipherSuite: suite, Pattern: noise.HandshakeNK, Random: random,
+		Prologue: slices.Concat([]byte("wick channel 1\x00"), claimHash[:], []byte{tag}),
+	}
+}
+
+func begin(random io.Reader, to *claim.Claim, tag byte, hello []byte) (*noise.HandshakeState, []byte, error) {
+	public, err := to.SessionKey()
+	if err != nil {
+		return nil, nil, err
+	}
+	config := configure(to.Hash(), tag, random)
+	config.Initiator, config.PeerStatic = true, public[:]
+	handshake, err := noise.NewHandshakeState(config)
+	if err != nil {
+		return nil, nil, err
+	}
+	message, _, _, err := handshake.WriteMessage([]byte{tag}, hello)
+	return handshake, message, err
+}
+
+// Dial sends a hello on end. The tag travels in the clear before it, for
+// whoever passes the hello on. The first record from Next is the reply.
+func Dial(end *flow.End, random io.Reader, to *claim.Claim, tag byte, hello []byte) (*Channel, error) {
+	handshake, record, err := begin(random, to, tag, hello)
+	if err != nil {
+		return nil, err
+	}
+	end.WriteRecord(record)
+	return &Channel{End: end, handshake: handshake}, nil
+}
+
+// Seal returns a hello that expects no reply, as a record that Answer opens.
+func Seal(random io.Reader, to *claim.Claim, tag byte, hello []byte) ([]byte, error) {
+	_, record, err := begin(random, to, tag, hello)
+	return record, err
+}
+
+// Answer opens the first record of end. The first Send is the reply.
+func Answer(end *flow.End, random io.Reader, key Key, record []byte) (c *Channel, hello []byte, err error) {
+	if len(record) == 0 {
+		return nil, nil, errEmpty
+	}
+	config := configure(key.claim, record[0], random)
+	config.StaticKeypair = key.pair
+	handshake, err := noise.NewHandshakeState(config)
+	if err != nil {
+		return nil, nil, err
+	}
+	hello, _, _, err = handshake.ReadMessage(nil, record[1:])
+	return &Channel{End: end, handshake: handshake}, hello, err
+}
+
+// Send encrypts and writes one record. It may overwrite payload, and uses its
+// spare capacity for the tag.
+func (c *Channel) Send(payload []byte) {
+	var record []byte
+	var err error
+	if c.handshake != nil {
+		record, c.open, c.send, err = c.handshake.WriteMessage(nil, payload)
+		c.handshake = nil
+	} else if c.send != nil {
+		record, err = c.send.Encrypt(payload[:0], nil, payload)
+	}
+	if err != nil {
+		c.End.Close()
+	}
+	c.End.WriteRecord(record)
+}
+
+// Next returns the next record, which lasts as long as one from
+// flow.End.ReadRecord. A record that is not authentic closes the flow.
+func (c *Channel) Next() (payload []byte, ok bool) {
+	record, ok := c.End.ReadRecord()
+	if !ok {
+		return nil, false
+	}
+	var err error
+	if c.handshake != nil {
+		payload, c.send, c.open, err = c.handshake.ReadMessage(nil, record)
+		c.handshake = nil
+	} else {
+		payload, err = c.open.Decrypt(record[:0], nil, record)
+	}
+	if err != nil {
+		c.End.Close()
+	}
+	return payload, err == nil
+}

@@ -1,0 +1,128 @@
+package flow
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+const (
+	// initialWindow is what a new flow may send over a link without credit. Up
+	// to half of it, no credit frame is sent at all.
+	initialWindow = 128 << 10
+	// minWindow lets a whole record through; see MaxRecord.
+	minWindow = 32 << 10
+	maxWindow = 4 << 20
+	// A window is this many times what the flow passed on in one round trip of
+	// its link, so it opens within a few of them and shrinks behind a bottleneck.
+	windowGain = 4
+	// ackSlack is added to the round trip, for batching and delayed frames.
+	ackSlack = 10 * time.Millisecond
+
+	// maxHeld bounds the bytes that one friend can have waiting here.
+	maxHeld = 24 << 20
+	// maxBacklog bounds the bytes that local Ends can leave waiting for one friend.
+	maxBacklog = 128 << 20
+	// maxPorts bounds the flows on one link.
+	maxPorts = 1 << 16
+)
+
+// receiving is the state for bytes that come in by a port from its link.
+type receiving struct {
+	allowed   int32 // credit that the friend has not used
+	window    int32 // 0 until half the initial window is used
+	passed    int32 // bytes passed on since periodAt
+	ignored   bool  // nothing more is taken in
+	periodAt  time.Duration
+	periodLen time.Duration
+}
+
+func (s *Switch) received(p *port, data []byte) {
+	if p.ignored {
+		return
+	}
+	if len(data) > int(p.allowed) {
+		s.abort(p)
+		return
+	}
+	p.allowed -= int32(len(data))
+	s.enqueue(p.other, data)
+	s.shedBytes(p.link, &p.link.held, maxHeld, func(p *port) *port { return p.other })
+}
+
+// drained notes that n bytes that came in by p have gone on their way.
+func (s *Switch) drained(p *port, n int) {
+	if p.ignored {
+		return
+	}
+	now := s.Loop.Now()
+	if elapsed := now - p.periodAt; elapsed >= p.periodLen {
+		if p.window != 0 {
+			p.window = windowFor(int64(p.passed) * int64(p.periodLen) / int64(max(elapsed, 1)))
+		}
+		p.passed, p.periodAt, p.periodLen = 0, now, s.Health(p.link.friend).RTT+ackSlack
+		if end := p.other.end; end != nil && end.lag != nil {
+			p.periodLen += end.lag.by
+		}
+	}
+	p.passed = min(p.passed+int32(n), maxWindow)
+	if p.window == 0 && p.allowed+int32(p.other.queue.Len()) > initialWindow/2 {
+		return
+	}
+	if p.window == 0 {
+		p.window = initialWindow
+	}
+	p.window = max(p.window, windowFor(int64(p.passed)))
+	if p.link.held > maxHeld/2 {
+		p.window = minWindow
+	}
+	if p.grant() >= p.window/2 {
+		s.signal(p)
+	}
+}
+
+func windowFor(perRoundTrip int64) int32 {
+	return int32(min(max(windowGain*perRoundTrip, minWindow), maxWindow))
+}
+
+// grant returns the credit that would fill p's window.
+func (p *port) grant() int32 { return p.window - p.allowed - int32(p.other.queue.Len()) }
+
+// shedBytes keeps one of a link's totals within its limit, by breaking the flows
+// whose side adds the most to it. Their sessions resume.
+func (s *Switch) shedBytes(l *link, total *int, limit int, side func(*port) *port) {
+	if *total <= limit {
+		return
+	}
+	ports := l.sorted(func(p *port) bool { return side(p).queue.Len() > 0 })
+	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(side(b).queue.Len(), side(a).queue.Len()) })
+	for _, p := range ports {
+		if *total <= limit*7/8 {
+			return
+		}
+		s.discard(side(p))
+		s.abort(p)
+	}
+}
+
+// shedFlows makes room on a full link at the cost of the destinations with the
+// most flows, newest first, so that a flood pushes out only itself.
+func (s *Switch) shedFlows(l *link) {
+	if s.Loop.Now() < l.nextShed {
+		return
+	}
+	l.nextShed = s.Loop.Now() + 100*time.Millisecond
+	ports := l.sorted(unclosed)
+	seen := map[claim.Address]int{}
+	place := make(map[*port]int, len(ports))
+	for _, p := range ports {
+		seen[p.flow.address]++
+		place[p] = seen[p.flow.address]
+	}
+	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(place[a], place[b]) })
+	for _, p := range ports[min(len(ports), maxPorts*7/8):] {
+		s.abort(p)
+	}
+}

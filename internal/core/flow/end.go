@@ -1,0 +1,182 @@
+package flow
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// localWindow is how far a local writer may run ahead of its link.
+	localWindow = 64 << 10
+	// MaxRecord is the longest record. It is under half of minWindow, so that a
+	// reader waiting for the rest of one has always granted the credit for it.
+	MaxRecord = 15 << 10
+)
+
+// End is where a flow starts or finishes in this router. Nothing blocks: the
+// task given to Watch is woken when there may be more to do.
+type End struct {
+	// OnBranch receives the branches that arrive along this flow. While it is
+	// nil they are refused.
+	OnBranch func(*End)
+
+	s       *Switch
+	port    *port
+	task    *sched.Task
+	masks   []mask
+	lag     *lag
+	record  int32 // length of the record being waited for, plus one
+	blocked bool  // Room has been found short
+}
+
+type mask struct{ read, write cipher.Stream }
+
+func (s *Switch) newEnd(p *port) *End {
+	p.end = &End{s: s, port: p}
+	return p.end
+}
+
+// Watch has t woken now, and whenever bytes arrive, room returns or the flow closes.
+func (e *End) Watch(t *sched.Task) {
+	e.task = t
+	e.s.Loop.Wake(t)
+}
+
+// Branch opens a new flow along e's path, in either direction. It has its own
+// queues and credit, and outlives e.
+func (e *End) Branch() *End {
+	back, ahead := newFlow(claim.Address{})
+	branch := e.s.newEnd(back)
+	e.s.follow(e.port.other, ahead)
+	return branch
+}
+
+// Link returns the friend and label that the flow leaves this router by.
+func (e *End) Link() (friend route.Friend, label Label, ok bool) {
+	if p := e.port.other; p.link != nil {
+		return p.link.friend, p.label, true
+	}
+	return 0, 0, false
+}
+
+// Mask encrypts all later bytes with AES-CTR, so that they cannot be matched
+// with the same bytes elsewhere on their path. It authenticates nothing. Both
+// ends call it at the same place in the stream, with a key used only once.
+func (e *End) Mask(key [32]byte) {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // only for a key of the wrong length
+	}
+	onward, back := [aes.BlockSize]byte{}, [aes.BlockSize]byte{1}
+	m := mask{read: cipher.NewCTR(block, onward[:]), write: cipher.NewCTR(block, back[:])}
+	if opener := e.port == &e.port.flow.ports[0]; opener {
+		m.read, m.write = m.write, m.read
+	}
+	e.masks = append(e.masks, m)
+}
+
+// Buffered returns how many bytes Read has.
+func (e *End) Buffered() int {
+	if e.lag != nil {
+		return max(0, e.port.queue.Len()-e.lag.hidden)
+	}
+	return e.port.queue.Len()
+}
+
+// Closed reports whether the flow has ended. Read may still have bytes.
+func (e *End) Closed() bool { return e.port.closed && (e.lag == nil || len(e.lag.arrivals) == 0) }
+
+// Close ends the flow. Bytes still on their way may be lost, unless they are few.
+func (e *End) Close() {
+	e.task, e.OnBranch = nil, nil
+	if e.lag != nil {
+		e.lag.arrivals, e.lag.hidden = nil, 0
+	}
+	e.s.discard(e.port)
+	e.s.close(e.port.other)
+}
+
+// Read takes bytes that have arrived.
+func (e *End) Read(p []byte) int {
+	n := e.port.queue.Read(p[:min(len(p), e.Buffered())])
+	for _, m := range e.masks {
+		m.read.XORKeyStream(p[:n], p[:n])
+	}
+	e.s.dequeued(e.port, n)
+	return n
+}
+
+// Unsent returns how many bytes that were written are still in this router.
+func (e *End) Unsent() int { return e.port.other.queue.Len() }
+
+// Room returns how many bytes should be written before waiting to be woken.
+func (e *End) Room() int {
+	room := max(0, localWindow-e.Unsent())
+	if room <= MaxRecord {
+		e.blocked = true
+	}
+	return room
+}
+
+// Write queues p, which it may overwrite. Callers keep to Room.
+func (e *End) Write(p []byte) {
+	if e.port.other.closed {
+		return
+	}
+	for _, m := range e.masks {
+		m.write.XORKeyStream(p, p)
+	}
+	e.s.enqueue(e.port.other, p)
+	if l := e.port.other.link; l != nil {
+		e.s.shedBytes(l, &l.backlog, maxBacklog, func(p *port) *port { return p })
+	}
+}
+
+// WriteRecord writes p after its length, and may overwrite it.
+func (e *End) WriteRecord(p []byte) {
+	e.Write(binary.BigEndian.AppendUint16(e.s.buffer()[MaxRecord:MaxRecord], uint16(len(p))))
+	e.Write(p)
+}
+
+// ReadRecord returns the next record once all of it has arrived. The record
+// lasts until the next ReadRecord or Pass on any End. An oversized one closes the flow.
+func (e *End) ReadRecord() ([]byte, bool) {
+	buf := e.s.buffer()
+	if e.record == 0 {
+		if e.Buffered() < 2 {
+			return nil, false
+		}
+		e.Read(buf[:2])
+		e.record = int32(binary.BigEndian.Uint16(buf)) + 1
+	}
+	size := int(e.record - 1)
+	if size > MaxRecord {
+		e.Close()
+	}
+	if e.Buffered() < size {
+		return nil, false
+	}
+	e.record = 0
+	return buf[:e.Read(buf[:size])], true
+}
+
+// Pass moves bytes from e to another flow, as far as it has room.
+func (e *End) Pass(to *End) {
+	buf := e.s.buffer()
+	for e.Buffered() > 0 && to.Room() > 0 {
+		to.Write(buf[:e.Read(buf[:min(MaxRecord, to.Room())])])
+	}
+}
+
+// buffer has room for a record and, after it, for a length.
+func (s *Switch) buffer() []byte {
+	if s.scratch == nil {
+		s.scratch = make([]byte, MaxRecord+2)
+	}
+	return s.scratch
+}

@@ -1,0 +1,345 @@
+// Package flow switches flows: reliable two-way byte pipes that are opened
+// along the routes and then follow per-link labels.
+//
+// Tunnels lose nothing, so a flow needs no end-to-end congestion control: each
+// hop grants credit to the one before, and sends for the least-served flows
+// first. A flow can break, and then both of its ends see it closed.
+package flow
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/bytequeue"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// lastWords is the most that a closed flow still sends. A longer queue would
+// hold back the news of a break.
+const lastWords = 4 << 10
+
+// Routes is the part of the routing table that opens follow.
+type Routes interface {
+	Route(a claim.Address, hops []route.Hop) route.Route
+	Admits(f route.Friend, a claim.Address, theirs route.Rank) bool
+	Via(f route.Friend, a claim.Address) (route.Rank, bool)
+}
+
+// Health is what a tunnel knows about its path.
+type Health struct {
+	RTT     time.Duration
+	Rate    int  // bytes a second
+	Suspect bool // answers are overdue
+}
+
+// Config connects a Switch to the rest of a router.
+type Config struct {
+	Loop   *sched.Loop
+	Rand   *rand.Rand
+	Routes Routes
+	Health func(route.Friend) Health
+	Wake   func(route.Friend)        // Fill has something for this friend
+	Accept func(claim.Address, *End) // a flow reached a block or door that we originate
+}
+
+// Switch holds every flow that starts, ends or passes here.
+type Switch struct {
+	Config
+	links     []*link // by friend; nil until first up
+	noTransit bool
+	waiting   waiting
+	hops      []route.Hop
+	scratch   []byte
+}
+
+// A flow is two ports at each router: bytes that come in by one leave by the other.
+type flow struct {
+	ports   [2]port // towards the opener, towards the destination
+	address claim.Address
+}
+
+// port is one side of a flow. It faces a link, a local End, or nothing yet.
+type port struct {
+	flow  *flow
+	other *port
+	link  *link
+	end   *End
+	label Label
+	start *Frame // the open or branch frame, until it is sent
+
+	queue  bytequeue.Queue // bytes waiting to leave by this port
+	closed bool            // nothing more enters the queue
+	sending
+	receiving
+}
+
+func newFlow(address claim.Address) (back, ahead *port) {
+	f := &flow{address: address}
+	back, ahead = &f.ports[0], &f.ports[1]
+	*back, *ahead = port{flow: f, other: ahead}, port{flow: f, other: back}
+	return back, ahead
+}
+
+// New returns a switch with no links.
+func New(config Config) *Switch {
+	s := &Switch{Config: config}
+	s.waiting.task.Run = s.retryWaiting
+	return s
+}
+
+// Up lets flows use a friend's link. With fresh, the friend has forgotten all
+// labels; otherwise it still gets the closes from the last Down.
+func (s *Switch) Up(friend route.Friend, fresh bool) {
+	for int(friend) >= len(s.links) {
+		s.links = append(s.links, nil)
+	}
+	if fresh || s.links[friend] == nil {
+		s.Down(friend)
+		s.links[friend] = &link{friend: friend, ports: map[Label]*port{}}
+	}
+	s.links[friend].up = true
+	s.Wake(friend)
+}
+
+// Down breaks every flow on a friend's link.
+func (s *Switch) Down(friend route.Friend) {
+	if l := s.link(friend); l != nil {
+		l.up = false
+		for _, p := range l.sorted(unclosed) {
+			s.abort(p)
+		}
+	}
+}
+
+// Void breaks every flow to a block whose claim has been replaced.
+func (s *Switch) Void(a claim.Address) {
+	s.abortAll(func(p *port) bool { return p.flow.address == a })
+}
+
+// SetTransit says whether friends may open flows here. Turning it off breaks all flows.
+func (s *Switch) SetTransit(transit bool) {
+	if !transit && !s.noTransit {
+		s.abortAll(func(*port) bool { return true })
+	}
+	s.noTransit = !transit
+}
+
+func (s *Switch) abortAll(doomed func(*port) bool) {
+	for _, l := range s.links {
+		if l != nil {
+			for _, p := range l.sorted(doomed) {
+				s.abort(p)
+			}
+		}
+	}
+}
+
+// Stats counts the flows on all links and the bytes queued for them.
+func (s *Switch) Stats() (ports, queued int) {
+	for _, l := range s.links {
+		if l != nil {
+			ports, queued = ports+len(l.ports), queued+l.backlog
+		}
+	}
+	return ports, queued
+}
+
+func (s *Switch) link(friend route.Friend) *link {
+	if int(friend) < len(s.links) {
+		return s.links[friend]
+	}
+	return nil
+}
+
+// Receive handles the frames of one payload from a friend.
+func (s *Switch) Receive(friend route.Friend, frames []byte) (err error) {
+	l := s.link(friend)
+	var f Frame
+	for l != nil && len(frames) > 0 {
+		if frames, err = f.Parse(frames); err != nil {
+			return err
+		}
+		f.Label, f.Parent = f.Label^1, f.Parent^1
+		p := l.ports[f.Label]
+		switch {
+		case f.Kind == KindOpen || f.Kind == KindBranch:
+			if p != nil || f.Label&1 == 0 {
+				return errFrame
+			}
+			s.started(l, &f)
+		case p == nil:
+			// Closed here while the frame was on its way.
+		case f.Kind == KindData:
+			s.received(p, f.Data)
+		case f.Kind == KindCredit:
+			p.credit = min(p.credit+int32(f.Credit), maxWindow)
+			s.schedule(p)
+		case f.Kind == KindClose:
+			s.discard(p)
+			s.detach(p)
+			s.close(p.other)
+		}
+	}
+	return nil
+}
+
+// started handles a friend's open or branch.
+func (s *Switch) started(l *link, f *Frame) {
+	if len(l.ports) >= maxPorts {
+		s.shedFlows(l)
+	}
+	if len(l.ports) >= 2*maxPorts || len(l.signals) >= 2*maxPorts {
+		return // the friend does not even read our closes
+	}
+	back, ahead := newFlow(f.Address)
+	l.attach(back, f.Label)
+	switch parent := l.ports[f.Parent]; {
+	case !l.up, s.noTransit && f.Kind == KindOpen:
+		s.abort(back)
+	case f.Kind == KindOpen:
+		s.forward(&open{ahead: ahead, theirs: f.Rank, options: Options{Path: f.Path}})
+	case parent == nil || parent == back:
+		s.abort(back)
+	default:
+		s.follow(parent.other, ahead)
+	}
+}
+
+// follow sends a new flow the way that parent goes.
+func (s *Switch) follow(parent, ahead *port) {
+	ahead.flow.address = parent.flow.address
+	switch {
+	case !parent.closed && parent.end != nil && parent.end.OnBranch != nil:
+		parent.end.OnBranch(s.newEnd(ahead))
+	case !parent.closed && parent.end != nil && parent.end.lag != nil:
+		s.newEnd(ahead).refuseAfter(parent.end.lag.by)
+	case !parent.closed && parent.link != nil && parent.start == nil:
+		s.launch(ahead, parent.link, Frame{Kind: KindBranch, Parent: parent.label})
+	default:
+		s.abort(ahead)
+	}
+}
+
+// launch continues a flow on a link.
+func (s *Switch) launch(p *port, l *link, start Frame) {
+	if len(l.ports) >= maxPorts {
+		s.shedFlows(l)
+	}
+	if l.inLanes >= 2*maxPorts {
+		s.abort(p) // closed flows stay in their lanes until the link gets to them
+		return
+	}
+	start.Label = l.nextLabel
+	l.nextLabel += 2
+	p.start = &start
+	l.attach(p, start.Label)
+	s.schedule(p)
+}
+
+// enqueue adds bytes that will leave by p.
+func (s *Switch) enqueue(p *port, data []byte) {
+	if p.queue.Len() == 0 && s.Loop.Now()-p.lastSent > restTime {
+		p.served = 0
+	}
+	p.queue.Write(data)
+	if p.end != nil {
+		p.end.arrived(len(data))
+	}
+	if p.link != nil {
+		p.link.backlog += len(data)
+	}
+	if from := p.other.link; from != nil {
+		from.held += len(data)
+	}
+	s.schedule(p)
+}
+
+// dequeued accounts for n bytes that have left p's queue.
+func (s *Switch) dequeued(p *port, n int) {
+	if p.link != nil {
+		p.link.backlog -= n
+	}
+	from := p.other
+	if from.link != nil {
+		from.link.held -= n
+		s.drained(from, n)
+	} else if from.end != nil && from.end.blocked && p.queue.Len() <= localWindow/2 {
+		from.end.blocked = false
+		s.Loop.Wake(from.end.task)
+	}
+}
+
+// discard closes p and drops what it has not sent.
+func (s *Switch) discard(p *port) {
+	p.closed, p.other.ignored = true, true
+	n := p.queue.Len()
+	p.queue.Reset()
+	s.dequeued(p, n)
+}
+
+// close tells whatever p faces that the flow's other side is gone.
+func (s *Switch) close(p *port) {
+	if p.end == nil && p.queue.Len() > min(lastWords, int(p.credit)) {
+		s.discard(p)
+	}
+	if p.end != nil && !p.closed {
+		p.end.arrived(0)
+	}
+	p.closed, p.ignored = true, true
+	if p.start != nil && p.queue.Len() == 0 {
+		s.detach(p) // the friend never heard of it
+	}
+	s.schedule(p)
+}
+
+// abort breaks p's flow in both directions.
+func (s *Switch) abort(p *port) {
+	s.discard(p)
+	s.close(p)
+	s.close(p.other)
+}
+
+// detach takes p off its link, once its queue is empty.
+func (s *Switch) detach(p *port) {
+	if l := p.link; l != nil {
+		delete(l.ports, p.label)
+		l.held -= p.other.queue.Len()
+		p.link, p.start = nil, nil
+	}
+}
+
+// link is the flows on one friend's tunnel.
+type link struct {
+	friend    route.Friend
+	up        bool
+	ports     map[Label]*port
+	nextLabel Label
+	backlog   int // bytes waiting to go to the friend
+	held      int // bytes from the friend that wait here
+	scheduler
+}
+
+func (l *link) attach(p *port, label Label) {
+	p.link, p.label = l, label
+	p.credit, p.allowed = initialWindow, initialWindow
+	l.ports[label] = p
+	l.backlog += p.queue.Len()
+}
+
+// sorted lists some of the ports oldest first, since map order would not repeat.
+func (l *link) sorted(wanted func(*port) bool) []*port {
+	var ports []*port
+	for _, p := range l.ports {
+		if wanted(p) {
+			ports = append(ports, p)
+		}
+	}
+	slices.SortFunc(ports, func(a, b *port) int { return cmp.Compare(a.label, b.label) })
+	return ports
+}
+
+func unclosed(p *port) bool { return !p.closed || p.queue.Len() > 0 }

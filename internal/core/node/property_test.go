@@ -1,0 +1,397 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/tunnel"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 24, "how many random histories of faults to try")
+	firstSeed = flag.Uint64("first-seed", 0, "the first of them")
+)
+
+// A session outlasts its other end by three minutes.
+const lingering = 4 * time.Minute
+
+func TestRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStorm(t, seed)
+			for range 1 + s.rand.IntN(14) {
+				s.browse()
+				s.run(s.gap())
+				s.fault()
+			}
+			s.calm(seed%2 == 0)
+			s.mustServe()
+			s.mustGoIdle()
+			s.mustHaveBeenRight()
+		})
+	}
+}
+
+// storm is a mesh with three blocks, at first one for each number of legs, and a history of faults.
+type storm struct {
+	*mesh
+	blocks  []*stormBlock
+	backups map[*router]backup
+	spies   map[*router]*spy
+	visits  []visit
+}
+
+type stormBlock struct {
+	key     claim.BlockKey
+	address claim.Address
+	current hide.Holding
+	latest  int            // the router that was last given it
+	held    map[int]uint64 // the newest version that each router has held
+}
+
+type backup struct {
+	archive *route.MemoryArchive
+	state   []byte
+}
+
+// visit is a fetch, and the version of the claim that its reader knew at the start.
+type visit struct {
+	*fetch
+	block *stormBlock
+	known uint64
+}
+
+func newStorm(t *testing.T, seed uint64) *storm {
+	sizes := [...]int{2, 3, 4, 5, 6, 7, 8, 10, 12, 16, 24}
+	s := &storm{mesh: newMesh(t, sizes[seed/2%uint64(len(sizes))], seed), backups: map[*router]backup{}, spies: map[*router]*spy{}}
+	s.delay = time.Duration(2+s.rand.IntN(60)) * time.Millisecond
+	for _, r := range s.routers {
+		r.skew = [...]int64{0, 0, 0, 2, -60, 60}[s.rand.IntN(6)]
+		r.adjust = func(c *node.Config) {
+			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
+				s.spies[r] = &spy{Handler: h, storm: s, sessions: map[tunnel.PeerID]map[flow.Label]bool{}}
+				return s.spies[r]
+			}
+		}
+	}
+	s.start()
+	for legs := range 3 {
+		b := &stormBlock{key: s.secret(), held: map[int]uint64{}}
+		b.address, b.current = b.key.Address(network), s.holding(b.key, 1, legs)
+		s.blocks = append(s.blocks, b)
+		s.give(b, s.anyRouter())
+	}
+	s.run(time.Duration(s.rand.Int64N(int64(6 * time.Second))))
+	for _, r := range s.routers {
+		s.backups[r] = backup{r.archive.Clone(), r.state}
+	}
+	return s
+}
+
+func (s *storm) anyRouter() *router { return s.routers[s.rand.IntN(len(s.routers))] }
+
+func (s *storm) anyBlock() *stormBlock { return s.blocks[s.rand.IntN(len(s.blocks))] }
+
+func (s *storm) logf(format string, args ...any) {
+	s.t.Helper()
+	s.t.Logf("%v: %s", s.loop.Now().Round(time.Millisecond), fmt.Sprintf(format, args...))
+}
+
+func (r *router) running() bool { return r.node != nil && !r.paused }
+
+// give has r hold the block's current claim.
+func (s *storm) give(b *stormBlock, r *router) {
+	s.logf("router %d holds version %d of block %d with %d legs", r.number, b.current.Claim.Version(), slices.Index(s.blocks, b), b.current.Legs)
+	b.held[r.number], b.latest = b.current.Claim.Version(), r.number
+	r.held = slices.DeleteFunc(r.held, func(h hide.Holding) bool { return h.Claim.Address(network) == b.address })
+	r.held = append(r.held, b.current)
+	if r.node != nil {
+		r.resume()
+		r.node.Hold(s.loop.Now(), b.current)
+		r.flush()
+	}
+}
+
+func (s *storm) visit(r *router, b *stormBlock, kib int) visit {
+	known, _ := r.node.Table().Claim(b.address)
+	s.visits = append(s.visits, visit{r.fetch(b.address, kib), b, known.Version()})
+	return s.visits[len(s.visits)-1]
+}
+
+// browse starts fetches for the next fault to hit.
+func (s *storm) browse() {
+	for _, kib := range []int{1, 50, 600} {
+		if r := s.anyRouter(); r.running() {
+			s.visit(r, s.anyBlock(), kib)
+		}
+	}
+}
+
+// gap is mostly within a round trip or a repair, and sometimes outlasts sessions and tunnels.
+func (s *storm) gap() time.Duration {
+	mean := 3 * time.Second
+	switch draw := s.rand.IntN(24); {
+	case draw == 0:
+		mean = 2 * time.Minute
+	case draw < 8:
+		mean = 200 * time.Millisecond
+	}
+	return time.Duration(s.rand.ExpFloat64() * float64(mean))
+}
+
+func (s *storm) fault() {
+	r, b := s.anyRouter(), s.anyBlock()
+	switch s.rand.IntN(14) {
+	case 0, 1:
+		s.logf("router %d is killed", r.number)
+		r.kill()
+	case 2, 3:
+		r.kill()
+		s.restart(r)
+	case 4:
+		s.logf("router %d is paused", r.number)
+		r.paused = r.node != nil
+	case 5:
+		friend := r.friends[s.rand.IntN(len(r.friends))]
+		s.logf("router %d is no longer heard by %d", r.number, friend)
+		s.cut[[2]int{r.number, friend}] = true
+	case 6:
+		s.logf("the routers below %d are split off", r.number)
+		s.split(r.number, true)
+	case 7:
+		b.current = s.holding(b.key, b.current.Claim.Version()+1, s.rand.IntN(3))
+		s.give(b, r)
+	case 8:
+		s.give(b, r)
+	case 9:
+		s.logf("all links work")
+		clear(s.cut)
+	case 10:
+		s.revive()
+	case 11:
+		b.current.Legs = s.rand.IntN(3)
+		s.give(b, s.routers[b.latest])
+	case 12:
+		if r = s.routers[b.latest]; r.running() {
+			s.logf("router %d gives a block up", r.number)
+			r.node.Release(s.loop.Now(), b.address, true)
+			r.flush()
+			s.run(s.gap())
+			b.current = s.holding(b.key, b.current.Claim.Version()+1, b.current.Legs)
+			s.give(b, r)
+		}
+	case 13:
+		if id := s.rand.IntN(len(r.friends)); r.running() {
+			s.logf("router %d removes friend %d and adds it again", r.number, r.friends[id])
+			r.node.RemoveFriend(s.loop.Now(), tunnel.PeerID(id))
+			r.befriend(id)
+			r.flush()
+		}
+	}
+}
+
+func (s *storm) restart(r *router) {
+	disk := [...]string{"own", "old", "empty"}[s.rand.IntN(3)]
+	s.logf("router %d starts with its %s disk", r.number, disk)
+	switch disk {
+	case "old":
+		r.archive, r.state = s.backups[r].archive.Clone(), s.backups[r].state
+	case "empty":
+		r.archive, r.state = route.NewMemoryArchive(), nil
+	}
+	r.start()
+}
+
+func (s *storm) revive() {
+	for _, r := range s.routers {
+		if r.node == nil {
+			s.restart(r)
+		} else if r.paused {
+			s.logf("router %d resumes", r.number)
+			r.resume()
+		}
+	}
+}
+
+// calm ends the faults. Without heal, whatever is dead or cut stays so.
+func (s *storm) calm(heal bool) {
+	if heal {
+		s.logf("all links work")
+		clear(s.cut)
+		s.revive()
+	}
+	for _, r := range s.routers {
+		if r.paused {
+			r.kill()
+		}
+	}
+}
+
+// linked reports whether two friends are alive and hear each other.
+func (s *storm) linked(a, b int) bool {
+	return s.routers[a].node != nil && s.routers[b].node != nil && !s.cut[[2]int{a, b}] && !s.cut[[2]int{b, a}]
+}
+
+// readers returns the routers that have a path to a holder of the current claim.
+func (s *storm) readers(b *stormBlock) (numbers []int) {
+	for _, r := range s.routers {
+		alone := !slices.ContainsFunc(r.friends, func(f int) bool { return s.linked(r.number, f) })
+		if b.held[r.number] == b.current.Claim.Version() && !alone {
+			numbers = append(numbers, r.number)
+		}
+	}
+	for i := 0; i < len(numbers); i++ {
+		for _, f := range s.routers[numbers[i]].friends {
+			if s.linked(numbers[i], f) && !slices.Contains(numbers, f) {
+				numbers = append(numbers, f)
+			}
+		}
+	}
+	return numbers
+}
+
+func (v visit) complete() bool { return errors.Is(v.err, io.EOF) }
+
+func (v visit) servedVersion() uint64 { return v.block.held[int(v.body.Bytes()[0])] }
+
+func (v visit) current() bool {
+	return v.complete() && v.servedVersion() == v.block.current.Claim.Version()
+}
+
+// mustServe has every reader fetch every block in the promised time. While news
+// of a claim spreads, a fetch may fail or reach the last holder, and is then
+// made again. Afterwards none may.
+func (s *storm) mustServe() {
+	type wish struct {
+		reader *router
+		visit
+	}
+	var wishes []*wish
+	for _, b := range s.blocks {
+		for _, number := range s.readers(b) {
+			wishes = append(wishes, &wish{s.routers[number], s.visit(s.routers[number], b, 8)})
+		}
+	}
+	check := func(when string) {
+		for _, w := range wishes {
+			if !w.current() {
+				s.t.Fatalf("%s, router %d has %d bytes and %v from block %d",
+					when, w.reader.number, w.body.Len(), w.err, slices.Index(s.blocks, w.block))
+			}
+		}
+	}
+	const step = 500 * time.Millisecond
+	for range promised / step {
+		for _, w := range wishes {
+			if w.done() && !w.current() {
+				w.visit = s.visit(w.reader, w.block, 8)
+			}
+		}
+		s.run(step)
+	}
+	check("30 s after the last fault")
+	for _, w := range wishes {
+		w.visit = s.visit(w.reader, w.block, 8)
+	}
+	s.run(10 * time.Second)
+	check("at a later fetch")
+}
+
+// mustGoIdle waits for a moment with no stream, no queue, and no flow but legs.
+func (s *storm) mustGoIdle() {
+	var left string
+	for range lingering / time.Second {
+		left = ""
+		for _, r := range s.routers {
+			if r.node == nil {
+				continue
+			}
+			if status, flows := r.node.Status(), s.spies[r].count(); status.Streams+status.QueuedBytes+flows > 0 || status.Malformed > 0 {
+				left = fmt.Sprintf("router %d is left with %d sessions' flows and %+v", r.number, flows, status)
+			}
+		}
+		if left == "" {
+			return
+		}
+		s.run(time.Second)
+	}
+	s.t.Error(left)
+}
+
+func (s *storm) mustHaveBeenRight() {
+	for _, v := range s.visits {
+		got := v.body.Bytes()
+		if len(got) == 0 && !v.complete() {
+			continue
+		}
+		if len(got) == 0 || !bytes.HasPrefix(document(int(got[0]), v.kib), got) || v.complete() && len(got) != v.kib<<10 {
+			s.t.Fatalf("the fetch of %d KiB at %v gave %d wrong bytes and %v", v.kib, v.began, len(got), v.err)
+		}
+		if v.servedVersion() < max(v.known, 1) {
+			s.t.Errorf("the fetch at %v knew version %d, and was served by router %d", v.began, v.known, got[0])
+		}
+	}
+}
+
+// spy follows the flows that carry sessions on one router's links: all but those opened to doors.
+type spy struct {
+	tunnel.Handler
+	storm    *storm
+	sessions map[tunnel.PeerID]map[flow.Label]bool
+}
+
+func (s *spy) Up(now time.Duration, p tunnel.PeerID, fresh bool) {
+	if s.sessions[p] == nil {
+		s.sessions[p] = map[flow.Label]bool{}
+	}
+	s.Handler.Up(now, p, fresh)
+}
+
+func (s *spy) Down(now time.Duration, p tunnel.PeerID) {
+	clear(s.sessions[p])
+	s.Handler.Down(now, p)
+}
+
+func (s *spy) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
+	n := s.Handler.Fill(now, p, buf)
+	s.read(p, buf[:n], 0)
+	return n
+}
+
+func (s *spy) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
+	s.read(p, payload, 1)
+	s.Handler.Deliver(now, p, payload)
+}
+
+func (s *spy) read(p tunnel.PeerID, payload []byte, side flow.Label) {
+	_, frames, err := node.SplitPayload(payload)
+	for f := (flow.Frame{}); err == nil && len(frames) > 0; {
+		frames, err = f.Parse(frames)
+		toBlock := slices.ContainsFunc(s.storm.blocks, func(b *stormBlock) bool { return b.address == f.Address })
+		switch {
+		case f.Kind == flow.KindClose:
+			delete(s.sessions[p], f.Label^side)
+		case side == 0 && (f.Kind == flow.KindBranch || f.Kind == flow.KindOpen && toBlock):
+			s.sessions[p][f.Label] = true
+		}
+	}
+}
+
+func (s *spy) count() (n int) {
+	for _, labels := range s.sessions {
+		n += len(labels)
+	}
+	return n
+}

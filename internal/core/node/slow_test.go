@@ -1,0 +1,30 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// Lost self-tests once made the owners of an overloaded mesh sign beacons, which overloaded it more.
+func TestOwnersInASlowMeshKeepTheirHeralds(t *testing.T) {
+	for _, delay := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond} {
+		m := newMesh(t, 24, 21).start()
+		var blocks []claim.Address
+		for _, owner := range m.routers[:12] {
+			blocks = append(blocks, owner.claim(2))
+		}
+		for m.delay < delay {
+			m.delay += 10 * time.Millisecond
+			m.run(time.Second)
+		}
+		for i := range 300 {
+			m.routers[12+i%12].fetch(blocks[i*5%12], 1)
+			m.run(time.Second)
+		}
+		if renewed := m.routers[0].node.Table().Stats().Renewed; renewed > 0 {
+			t.Errorf("links of %v caused %d new beacons", delay, renewed)
+		}
+	}
+}

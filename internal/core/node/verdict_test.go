@@ -1,0 +1,114 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
+)
+
+// spoiler is what one router of a mesh does to all that reaches it.
+type spoiler struct {
+	router   *router
+	late     time.Duration
+	swallows func(f *flow.Frame) bool
+	onLeg    func(data *flow.Frame, age time.Duration) // sees what its guests send
+}
+
+// garble makes the door close the leg.
+func garble(data *flow.Frame) { data.Data[len(data.Data)-1]++ }
+
+func isBranch(f *flow.Frame) bool { return f.Kind == flow.KindBranch }
+
+// spoiledMesh returns a mesh whose first router owns a block, and a spoiler that has yet to be given a router.
+func spoiledMesh(t *testing.T, seed uint64) (*mesh, *spoiler) {
+	m, s := newMesh(t, 24, seed), &spoiler{}
+	for _, r := range m.routers {
+		legs, delay := map[[2]int]time.Duration{}, new(time.Duration)
+		spoil := func(p tunnel.PeerID, f *flow.Frame) bool {
+			if r != s.router {
+				return false
+			}
+			*delay = s.late
+			leg := [2]int{int(p), int(f.Label / 2)}
+			if born, ok := legs[leg]; ok && s.onLeg != nil && f.Kind == flow.KindData {
+				s.onLeg(f, m.loop.Now()-born)
+			}
+			return s.swallows(f)
+		}
+		r.adjust = func(c *node.Config) {
+			c.Hiding.Duty = func(now time.Duration, d hide.Duty) {
+				if leg := [2]int{int(d.Friend), int(d.Label / 2)}; legs[leg] == 0 && d.Block == (claim.Address{}) {
+					legs[leg] = now
+				}
+			}
+			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
+				return &backlog{Handler: sieve{h, spoil}, router: r, delay: delay}
+			}
+		}
+	}
+	m.start().routers[0].claim(2)
+	m.run(30 * time.Second)
+	return m, s
+}
+
+func TestAGuardThatDropsSessionsIsLeftThoughItAnswersLateAndCuts(t *testing.T) {
+	for _, cutsAt := range []time.Duration{time.Second, 15 * time.Second, 35 * time.Second} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(cutsAt, seed), func(t *testing.T) {
+				t.Parallel()
+				m, s := spoiledMesh(t, seed)
+				owner := m.routers[0].node.Hider()
+				guard := owner.Guards()[0]
+				*s = spoiler{m.doorOwner(guard), 3 * time.Second, isBranch, func(f *flow.Frame, age time.Duration) {
+					if age > cutsAt {
+						garble(f)
+					}
+				}}
+				m.must("the guard is left", 10*time.Minute, func() bool { return owner.Guards()[0] != guard })
+			})
+		}
+	}
+}
+
+func TestAGuardThatCutsEveryInquiryShortIsLeft(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m, s := spoiledMesh(t, seed)
+			owner, probes := m.routers[0].node.Hider(), 0
+			guard := owner.Guards()[0]
+			*s = spoiler{router: m.doorOwner(guard), late: 1400 * time.Millisecond, swallows: func(f *flow.Frame) bool {
+				if isBranch(f) {
+					probes++
+				}
+				return isBranch(f)
+			}}
+			s.onLeg = func(f *flow.Frame, _ time.Duration) {
+				if probes >= 16 {
+					probes = 0
+					garble(f)
+				}
+			}
+			m.must("the guard is left", 10*time.Minute, func() bool { return owner.Guards()[0] != guard })
+		})
+	}
+}
+
+func TestAQuickGuardThatDropsSessionsGetsNoGrace(t *testing.T) {
+	t.Parallel()
+	m, s := spoiledMesh(t, 1)
+	owner, probed := m.routers[0].node.Hider(), false
+	guard := owner.Guards()[0]
+	*s = spoiler{router: m.doorOwner(guard), swallows: func(f *flow.Frame) bool {
+		probed = probed || isBranch(f)
+		return isBranch(f)
+	}}
+	m.must("a test begins", 2*time.Minute, func() bool { return probed })
+	m.must("the guard is left", 11*time.Second, func() bool { return owner.Guards()[0] != guard })
+}

@@ -1,0 +1,263 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+type cellFact uint16
+
+const (
+	// What the friend has said.
+	holds           cellFact = 1 << iota // it has our edition; without this its updates mean nothing
+	hasProved                            // it has shown a token for cell.metric or less
+	routed                               // it advertises cell.metric
+	friendRepairing                      // it is retracted, and has not released us
+	asked                                // it awaits an answer that we are not ready to give
+	waits                                // it awaits our release
+	wantsRecord                          // it has sent a Pull
+
+	// What we have said.
+	bound     // it has heard of the slot, in some edition
+	named     // it has heard the present edition
+	weProved  // it has had a token for our metric or less
+	toldRoute // our last update had a route
+	awaited   // it has yet to answer our last retraction
+	mute      // it had not answered the one before either, so we do not wait for it
+
+	// What we are to say.
+	dirty // the cell is in at least one of the link's queues
+	toAsk
+	toAnswer
+)
+
+// cell is the state of one block on one link: 6 bytes.
+type cell struct {
+	flags[cellFact]
+	metric   metric // the last that the friend advertised
+	rounds   uint8  // our last ask's in the high half, the friend's in the low half
+	demerits demerits
+}
+
+func (c *cell) ourRound() uint8   { return c.rounds >> 4 }
+func (c *cell) theirRound() uint8 { return c.rounds & roundMask }
+
+func (c *cell) feasible(distance metric) bool { return c.is(routed) && c.metric < distance }
+
+// queue names the sets of blocks that a friend is owed an update on. They are
+// sent in this order.
+type queue int
+
+const (
+	claims      queue = iota // new claims, which are in a later queue too in case there are many
+	overdue                  // what was urgent or a renewal when the friend sent Sync
+	urgent                   // retractions, answers, and routes that friends wait for
+	renewals                 // new editions of established blocks
+	pulled                   // records that the friend asked for
+	pulledLater              // what it asked for while those were going out, so that early pulls never wait a lap
+	unhurried                // better metrics and acknowledgements
+	listedDoors
+	novelties // new blocks, and new editions of restless ones
+	listedBlocks
+	queueCount
+)
+
+// link is the routing state of one friend.
+type link struct {
+	friend   Friend
+	cost     metric
+	up       bool
+	usable   bool // up, and its routes are not left over from before an outage
+	demerits demerits
+	downAt   time.Duration // its last outage
+
+	// Allowances outlast a sequence, or reconnecting would refill them.
+	novelty, renewal, checking, proving, pushing, claimsIn, claimsOut allowance
+
+	sequence
+}
+
+// sequence is the part of a link that dies with the tunnel's sequence.
+type sequence struct {
+	cells paged[cell]
+	slots paged[slot] // by the friend's ID: our slot plus one
+
+	queues     [queueCount]slotSet
+	uncredited int // names sent
+	credit     int // names dealt with, and not yet credited
+
+	ourSync, theirSync          uint32
+	syncAsked                   bool
+	toSync, toSynced, toList    bool
+	heardListed, friendCaughtUp bool
+
+	pulls      slotSet // the friend's IDs that we are to send a Pull for
+	unchecked  slotSet // the friend's IDs whose routes we ignored for lack of allowance
+	unprovable slotSet // slots whose tokens we left out for lack of allowance
+
+	inbox
+}
+
+func (t *Table) link(f Friend) *link {
+	if f < 0 || f >= MaxFriends {
+		return nil
+	}
+	return t.byFriend[f]
+}
+
+// Up reports that the tunnel to f works. If fresh, both sides have forgotten
+// all that was said. Otherwise nothing was lost. Cost is 1 to MaxCost.
+func (t *Table) Up(now time.Duration, f Friend, cost int, fresh bool) {
+	l := t.byFriend[f]
+	if l == nil {
+		l, fresh = &link{friend: f}, true
+		t.byFriend[f] = l
+		t.links = append(t.links, l)
+		slices.SortFunc(t.links, func(a, b *link) int { return cmp.Compare(a.friend, b.friend) })
+	}
+	t.Down(now, f)
+	l.up, l.cost = true, linkCost(cost)
+	if fresh {
+		t.restart(now, l)
+	} else {
+		// The friend may not have noticed the outage, so we ask.
+		l.ourSync++
+		l.toSync, l.heardListed = true, false
+	}
+	t.watchAll()
+	t.intakeAt = now
+	t.scheduleTick(now)
+}
+
+func linkCost(cost int) metric { return metric(min(max(cost, 1), MaxCost)) }
+
+// restart begins a new sequence by listing every block, doors first.
+func (t *Table) restart(now time.Duration, l *link) {
+	t.dropOffers(now, l)
+	l.sequence = sequence{toList: true}
+	l.cells.growTo(t.blocks.len())
+	l.usable = true
+	// Friends start at different places, so together they cover the table sooner.
+	start := slot(t.rand.IntN(int(t.blocks.len())))
+	l.queues[listedDoors].cursor, l.queues[listedBlocks].cursor = start, start
+	for s := range t.blocks.len() {
+		if b := t.blocks.at(s); b.is(isDoor) {
+			l.enqueue(s, listedDoors)
+		} else if b.is(used) {
+			l.enqueue(s, listedBlocks)
+		}
+	}
+}
+
+// Down reports that the tunnel to f has stopped working. What f has said is
+// kept, unused, in case the sequence resumes.
+func (t *Table) Down(now time.Duration, f Friend) {
+	l := t.link(f)
+	if l == nil || !l.up {
+		return
+	}
+	l.up, l.usable, l.downAt = false, false, now
+	t.blame(now, &l.demerits, outageDemerit)
+	t.touchVia(now, l)
+	t.lostFriend()
+}
+
+// Remove forgets f.
+func (t *Table) Remove(now time.Duration, f Friend) {
+	if l := t.link(f); l != nil {
+		t.Down(now, f)
+		t.dropOffers(now, l)
+		t.byFriend[f] = nil
+		t.links = slices.DeleteFunc(t.links, func(other *link) bool { return other == l })
+	}
+}
+
+// SetCost changes the cost of the link to f.
+func (t *Table) SetCost(now time.Duration, f Friend, cost int) {
+	if l := t.link(f); l != nil && l.cost != linkCost(cost) {
+		l.cost = linkCost(cost)
+		t.touchVia(now, l)
+	}
+}
+
+// touchVia has every block looked at that depends on l.
+func (t *Table) touchVia(now time.Duration, l *link) {
+	for s := range l.cells.len() {
+		if l.cells.at(s).is(routed | awaited | friendRepairing) {
+			t.touch(now, s)
+		}
+	}
+	t.scheduleTick(now)
+}
+
+func (t *Table) watchAll() {
+	if t.watch == nil {
+		return
+	}
+	for s := range t.blocks.len() {
+		if b := t.blocks.at(s); b.is(used) {
+			t.watch(b.address)
+		}
+	}
+}
+
+// preference orders next hops, lowest first: steady ones, then by metric.
+type preference int
+
+const (
+	unsteady preference = 1 << 16
+	unusable preference = 1 << 17
+)
+
+func (p preference) metric() metric {
+	if p == unusable {
+		return noRoute
+	}
+	return metric(p % unsteady)
+}
+
+// preference rates l as a next hop for a router with this feasible distance.
+func (l *link) preference(s slot, distance metric) preference {
+	c := l.cells.at(s)
+	if !l.usable || !c.feasible(distance) || c.metric+l.cost > claim.MaxMetric {
+		return unusable
+	}
+	return preference(c.metric+l.cost) + when(l.demerits.unsteady() || c.demerits.unsteady(), unsteady)
+}
+
+func (l *link) enqueue(s slot, q queue) {
+	l.cells.at(s).set(dirty)
+	l.queues[q].add(s)
+}
+
+// mark notes that the friend is owed an update on slot s. If that update has to
+// name the block, it goes in one of the queues that wait for credit.
+func (l *link) mark(s slot, q queue) {
+	switch c := l.cells.at(s); {
+	case c.is(named):
+		l.enqueue(s, q)
+	case c.is(dirty):
+	case c.is(wantsRecord):
+		l.enqueue(s, pulled)
+	case c.is(bound) && q != novelties:
+		l.enqueue(s, renewals)
+	default:
+		l.enqueue(s, novelties)
+	}
+}
+
+// slotOf returns the slot that the friend's ID is bound to, or noSlot.
+func (l *link) slotOf(id uint32) slot {
+	if slot(id) >= l.slots.len() {
+		return noSlot
+	}
+	return *l.slots.at(slot(id)) - 1
+}
+
+func (l *link) bind(id uint32, s slot) {
+	l.slots.growTo(slot(id) + 1)
+	*l.slots.at(slot(id)) = s + 1
+}

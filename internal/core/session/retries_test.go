@@ -1,0 +1,119 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+)
+
+var deadBlock = claim.Address{1}
+
+// outage counts the reader's hellos to deadBlock, and fails them while it is on.
+type outage struct {
+	on     bool
+	hellos int
+}
+
+func (r *rig) outage(fail func(*path)) *outage {
+	o, open := &outage{on: true}, r.reader.Open
+	r.reader.Open = func(block claim.Address, way Way) *flow.End {
+		end := open(block, way)
+		if block == deadBlock && o.on {
+			o.hellos++
+			p := r.paths[len(r.paths)-1]
+			r.paths = r.paths[:len(r.paths)-1]
+			fail(p)
+		}
+		return end
+	}
+	return o
+}
+
+var failures = map[string]func(*path){"silence": func(*path) {}, "closes": func(p *path) { p.near.Close() }}
+
+func (r *rig) dialMany(streams int) (established func() int) {
+	var all []*Stream
+	for range streams {
+		all = append(all, r.reader.Dial(deadBlock, Service{}, nil))
+	}
+	return func() (n int) {
+		for _, s := range all {
+			if s.Established() {
+				n++
+			}
+		}
+		return n
+	}
+}
+
+func TestWaitingStreamsShareABudgetAndAllComeBack(t *testing.T) {
+	const streams = 100
+	for name, fail := range failures {
+		r := newRig()
+		o := r.outage(fail)
+		established := r.dialMany(streams)
+		if r.step(40 * second); o.hellos > 7*streams {
+			t.Errorf("%s: %d streams sent %d hellos in 40 s", name, streams, o.hellos)
+		}
+		o.on = false
+		if r.step(9 * second); established() != streams {
+			t.Errorf("%s: 9 s after the outage, %d of %d streams are answered", name, established(), streams)
+		}
+	}
+}
+
+func TestStreamsThatWaitForADeadBlockDoNotDelayAnothersRace(t *testing.T) {
+	for name, fail := range failures {
+		r := newRig()
+		r.outage(fail)
+		r.dialMany(5)
+		r.step(60 * second)
+		stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+		r.loop.Run()
+		r.paths[len(r.paths)-1].stalled = true
+		if r.step(2 * second); !stream.Established() {
+			t.Errorf("%s: no answer within 2 s", name)
+		}
+	}
+}
+
+func TestNoHelloIsMadeWithoutARoute(t *testing.T) {
+	r := newRig()
+	lookup, routed := r.reader.Lookup, false
+	r.reader.Lookup = func(a claim.Address) (claim.Claim, claim.Hash, bool) {
+		current, beacon, _ := lookup(a)
+		return current, beacon, routed
+	}
+	established := r.dialMany(100)
+	r.step(int(time.Minute/time.Second) * second)
+	routed = true
+	if r.step(second / 2); established() != 100 || len(r.hellos) != 100 {
+		t.Errorf("%d hellos gave %d answers in half a second", len(r.hellos), established())
+	}
+}
+
+func TestAReaderBesideADropperKeepsItsBudget(t *testing.T) {
+	r := newRig()
+	open, swallow := r.reader.Open, 0
+	r.reader.Open = func(block claim.Address, way Way) *flow.End {
+		end := open(block, way)
+		r.paths[len(r.paths)-1].stalled = swallow > 0
+		swallow--
+		return end
+	}
+	for i := range byte(10) {
+		swallow = 25
+		stream := r.reader.Dial(claim.Address{i}, Service{}, nil)
+		for range 28 {
+			if !stream.Established() {
+				r.step(second)
+			}
+		}
+		if !stream.Established() {
+			t.Fatalf("stream %d has had too few tries", i)
+		}
+		stream.Abort()
+	}
+}

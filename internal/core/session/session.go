@@ -1,0 +1,160 @@
+// Package session carries one connection from a reader to the holder of a
+// block, encrypted to the block's current claim.
+//
+// A stream rides on one flow after another. Each is an attachment with its own
+// handshake, which says where to resume. Flows lose nothing while they last,
+// so there is no slow start and no retransmission timer, and a request that
+// fits in the hello is answered in one round trip.
+package session
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// Kind is the protocol of a Service.
+type Kind byte
+
+// The kinds of service.
+const (
+	TCP  Kind = iota
+	UDP       // datagrams, each after a two-byte length
+	Ping      // answered by the router itself, for every block that it holds
+)
+
+// Service names what a reader wants from a block.
+type Service struct {
+	Kind Kind
+	Port uint16
+}
+
+// Why a stream can fail.
+var (
+	ErrRefused     = errors.New("nothing is published on that port")
+	ErrUnreachable = errors.New("the block does not answer")
+	ErrReset       = errors.New("the connection was reset")
+	ErrReplaced    = errors.New("a newer claim has replaced the block's holder")
+	ErrClosed      = errors.New("the connection is closed")
+)
+
+// MaxEarly is the most early data that a hello carries. Dial sends the rest
+// after the handshake.
+const MaxEarly = 4 << 10
+
+// Way says how an attempt should look for the block.
+type Way struct {
+	Path flow.Path
+	// Detour, if not 0, picks a door to go by, and so perhaps another herald.
+	// The same number and Turn pick the same door, and the next Turn another.
+	Detour uint64
+	Turn   int
+}
+
+// Config connects a Manager to the rest of a router.
+type Config struct {
+	Loop   *sched.Loop
+	Source *rand.ChaCha8
+	// Unix is the wall clock. A wrong one costs a round trip and nothing else.
+	Unix func() int64
+	// EarlyFloor is at least every EarlyStamp that earlier runs acted on.
+	EarlyFloor int64
+	// Lookup returns a block's best claim and the hash of its best beacon, if a
+	// flow to it may get anywhere.
+	Lookup func(claim.Address) (claim.Claim, claim.Hash, bool)
+	// Open starts a flow that ends at a block.
+	Open func(claim.Address, Way) *flow.End
+	// Published says whether a block that is held here has a service.
+	Published func(claim.Address, Service) bool
+	// Accept receives each stream that a reader starts, except for Ping.
+	Accept func(*Stream)
+}
+
+// Manager holds a router's streams.
+type Manager struct {
+	Config
+	rand       *rand.Rand
+	streams    []*Stream
+	accepted   map[streamID]*Stream
+	detours    map[claim.Address]knownDetour
+	buffered   int // bytes in all streams' queues
+	host       host
+	retries    retryBudget
+	hellos     sched.Budget
+	duplicates sched.Budget
+	replays    replayGuard
+	record     []byte
+}
+
+// New returns a manager with no streams.
+func New(config Config) *Manager {
+	m := &Manager{
+		Config: config, rand: rand.New(config.Source), accepted: map[streamID]*Stream{},
+		replays: newReplayGuard(config.Unix(), config.EarlyFloor),
+	}
+	m.host.loop, m.host.task.Run = config.Loop, m.host.review
+	return m
+}
+
+// Len returns the number of open streams.
+func (m *Manager) Len() int { return len(m.streams) }
+
+// Void ends the streams to a block whose claim has been replaced. One that has
+// had no answer yet starts again with the new claim. Accepted streams are left
+// to Drop: their readers may have heard of the new claim before its holder did.
+func (m *Manager) Void(block claim.Address) {
+	for _, s := range slices.Clone(m.streams) {
+		switch {
+		case s.block != block || s.dialer == nil:
+		case !s.established:
+			s.detachAll()
+			m.Loop.Wake(&s.task)
+		default:
+			s.finish(ErrReplaced)
+		}
+	}
+}
+
+// Drop resets the streams that readers have open to a block that is no longer served here.
+func (m *Manager) Drop(block claim.Address) {
+	for _, s := range slices.Clone(m.streams) {
+		if s.block == block && s.dialer == nil {
+			s.leave(recordReset, ErrClosed)
+		}
+	}
+}
+
+func (m *Manager) newStream(id streamID, block claim.Address, service Service) *Stream {
+	s := &Stream{m: m, id: id, block: block, service: service, index: len(m.streams), heard: m.Loop.Now()}
+	s.task.Run = s.run
+	m.streams = append(m.streams, s)
+	return s
+}
+
+func (m *Manager) forget(s *Stream) {
+	last := len(m.streams) - 1
+	m.streams[s.index], m.streams[last].index = m.streams[last], s.index
+	m.streams[last], m.streams = nil, m.streams[:last]
+	if s.dialer == nil {
+		delete(m.accepted, s.id)
+		m.host.reviewSoon()
+	}
+	if s.announced {
+		m.replays.spend(s.id, s.stamp, m.Unix())
+	} else if s.dialer == nil {
+		m.host.waiting.add(s.entrance, -1)
+	}
+}
+
+// buffer returns an empty record with room for a full one and its tag.
+func (m *Manager) buffer() []byte {
+	if m.record == nil {
+		m.record = make([]byte, channel.MaxPayload+64)
+	}
+	return m.record[:0]
+}

@@ -1,0 +1,485 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+var (
+	serving = claim.ServingKey{1}
+	current = claim.BlockKey{2}.Sign(claim.Network{}, 1, serving)
+	beacon  = claim.Hash{3}
+)
+
+// rig joins a reader and a holder by flows that the test can hold up, break and replay.
+type rig struct {
+	loop           sched.Loop
+	flows          *flow.Switch
+	reader, server *Manager
+	holder         Holder
+	clock          int64
+	paths          []*path
+	hellos         [][]byte
+	accepted       []*Stream
+}
+
+type path struct {
+	near, far *flow.End
+	stalled   bool
+}
+
+func newRig() *rig {
+	r := &rig{clock: 1000}
+	r.flows = flow.New(flow.Config{Loop: &r.loop})
+	key, _ := channel.NewKey(&current, serving)
+	r.holder = Holder{Key: key, Signed: beacon}
+	r.reader, r.server = r.manager(0), r.manager(0)
+	r.clock += 10
+	return r
+}
+
+func (r *rig) manager(floor int64) *Manager {
+	return New(Config{
+		Loop: &r.loop, Source: rand.NewChaCha8([32]byte{byte(len(r.hellos))}), EarlyFloor: floor,
+		Unix:      func() int64 { return r.clock },
+		Lookup:    func(claim.Address) (claim.Claim, claim.Hash, bool) { return current, beacon, true },
+		Published: func(claim.Address, Service) bool { return true },
+		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
+		Open: func(claim.Address, Way) *flow.End {
+			end, near := r.flows.Pipe()
+			r.paths = append(r.paths, &path{near: near})
+			return end
+		},
+	})
+}
+
+func (r *rig) serve(hello []byte) *flow.End {
+	far, end := r.flows.Pipe()
+	r.server.Serve(end, slices.Clone(hello), &r.holder, claim.Address{})
+	return far
+}
+
+func (r *rig) step(times int) {
+	for range times {
+		r.loop.Advance(r.loop.Now() + 50*time.Millisecond)
+		r.loop.Run()
+		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool {
+			if p.stalled {
+				return false
+			}
+			if p.far == nil {
+				hello, _ := p.near.ReadRecord()
+				r.hellos = append(r.hellos, slices.Clone(hello))
+				p.far = r.serve(hello)
+				return false
+			}
+			p.near.Pass(p.far)
+			p.far.Pass(p.near)
+			if !p.near.Closed() && !p.far.Closed() {
+				return false
+			}
+			p.near.Close()
+			p.far.Close()
+			return true
+		})
+	}
+}
+
+// side writes all of out and reads until the end.
+type side struct {
+	out, in []byte
+	err     error
+}
+
+func (s *side) work(stream *Stream) {
+	n, _ := stream.Write(s.out)
+	if s.out = s.out[n:]; len(s.out) == 0 {
+		stream.CloseWrite()
+	}
+	buf := make([]byte, 40<<10)
+	n, s.err = stream.Read(buf)
+	s.in = append(s.in, buf[:n]...)
+}
+
+func TestEveryByteArrivesOnceThroughBreaksAndRaces(t *testing.T) {
+	for seed := range 60 {
+		source := rand.NewChaCha8([32]byte{byte(seed)})
+		random, r := rand.New(source), newRig()
+		request, response := make([]byte, 10+random.IntN(1<<20)), make([]byte, random.IntN(1<<20))
+		_, _ = source.Read(request)
+		_, _ = source.Read(response)
+		client, server := side{out: request[10:]}, side{out: response}
+		stream := r.reader.Dial(claim.Address{}, Service{}, request[:10])
+		for step := 0; step < 50_000 && (client.err == nil || server.err == nil); step++ {
+			client.work(stream)
+			if len(r.accepted) > 0 {
+				server.work(r.accepted[0])
+			}
+			r.step(1)
+			for _, p := range r.paths {
+				switch chance := random.IntN(400); {
+				case p.stalled:
+					p.stalled = chance > 3
+				case chance < 30:
+					p.stalled = true
+				case chance < 50:
+					p.near.Close()
+				case chance < 70 && p.far != nil:
+					p.far.Close()
+				}
+			}
+		}
+		if !errors.Is(client.err, io.EOF) || !errors.Is(server.err, io.EOF) || len(r.accepted) != 1 ||
+			!bytes.Equal(client.in, response) || !bytes.Equal(server.in, request) {
+			t.Fatalf("seed %d: %v after %d of %d bytes; %v after %d of %d", seed,
+				client.err, len(client.in), len(response), server.err, len(server.in), len(request))
+		}
+		r.step(int(2 * patience / (50 * time.Millisecond)))
+		if r.reader.Len()+r.server.Len()+r.reader.buffered+r.server.buffered != 0 {
+			t.Fatalf("seed %d: streams or bytes are left over", seed)
+		}
+	}
+}
+
+func TestEarlyDataCannotBeReplayed(t *testing.T) {
+	for name, change := range map[string]func(r *rig, stamp int64){
+		"at once":                       func(*rig, int64) {},
+		"later":                         func(r *rig, _ int64) { r.clock += 100 },
+		"after a restart, old disk":     func(r *rig, _ int64) { r.server = r.manager(0) },
+		"at a holder that did not sign": func(r *rig, _ int64) { r.server.replays, r.holder.Signed = newReplayGuard(0, 0), claim.Hash{} },
+		"after a restart, clock set back": func(r *rig, stamp int64) {
+			r.clock -= 60
+			r.server = r.manager(stamp)
+			r.clock += 60
+		},
+		"once forgotten, clock set back": func(r *rig, _ int64) {
+			for i := range 3 {
+				r.server.replays.fresh(streamID{byte(i)}, 0, r.clock+100*int64(i+1))
+			}
+		},
+	} {
+		r := newRig()
+		stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+		r.step(1)
+		r.loop.Run()
+		if len(r.accepted) != 1 {
+			t.Fatal("a fresh hello is not acted on at once")
+		}
+		r.step(3)
+		stream.Abort()
+		r.step(3)
+		change(r, r.accepted[0].EarlyStamp())
+		r.serve(r.hellos[0])
+		r.step(1000)
+		if len(r.accepted) != 1 || r.server.Len() != 0 {
+			t.Errorf("a replay %s was accepted or kept", name)
+		}
+	}
+}
+
+func TestAReplayedHelloDoesNotDisturbItsStream(t *testing.T) {
+	r := newRig()
+	r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.step(4)
+	served := r.accepted[0]
+	_, _ = served.Write([]byte("for the reader"))
+
+	// A copy whose keys are known shows what the answer to any copy holds.
+	near, end := r.flows.Pipe()
+	c, _ := channel.Dial(near, r.reader.Source, &current, 0, fixed.Append(nil, &hello{ID: served.id, Attempt: 1}))
+	record, _ := end.ReadRecord()
+	r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{})
+	replay := r.serve(r.hellos[0])
+	r.step(4)
+	if !replay.Closed() || replay.Buffered() != near.Buffered() || len(served.attachments) != 1 {
+		t.Error("the replay was attached")
+	}
+	answer, _ := c.Next()
+	if !bytes.Equal(answer, fixed.Append(nil, &reply{Outcome: outcomeElsewhere})) || !near.Closed() || near.Buffered() != 0 {
+		t.Errorf("the answer is %x, with %d bytes after it", answer, near.Buffered())
+	}
+}
+
+func TestAnotherServingKeyReadsNothing(t *testing.T) {
+	r := newRig()
+	r.holder.Key, _ = channel.NewKey(&current, claim.ServingKey{9})
+	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("a secret request"))
+	r.step(100)
+	if len(r.accepted) != 0 || stream.Established() || bytes.Contains(r.hellos[0], []byte("secret")) {
+		t.Error("a stranger got the stream")
+	}
+}
+
+func TestARestartedHolderResetsAndNeverEndsCleanly(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.step(4)
+	r.server = r.manager(0)
+	r.paths[0].near.Close()
+	r.step(100)
+	if _, err := stream.Read(nil); !errors.Is(err, ErrReset) {
+		t.Error(err)
+	}
+}
+
+// Anyone can complete a handshake, so whatever follows it is hostile input.
+func FuzzHolder(f *testing.F) {
+	f.Add(fixed.Append(nil, &hello{Attempt: 1}), []byte{recordData, 1}, fixed.Append([]byte{recordAck}, &ack{Received: 1}))
+	f.Add(fixed.Append(nil, &hello{Resume: ticket{Copy: [8]byte{1}}, Received: 9}), []byte{recordEnd}, []byte{recordData, 1})
+	f.Fuzz(func(t *testing.T, greeting, first, second []byte) {
+		r := newRig()
+		for _, message := range [][]byte{fixed.Append(nil, &hello{}), greeting} {
+			near, end := r.flows.Pipe()
+			c, _ := channel.Dial(near, r.reader.Source, &current, 0, message[:min(len(message), channel.MaxPayload)])
+			record, _ := end.ReadRecord()
+			r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{})
+			if _, ok := c.Next(); ok {
+				for _, record := range [][]byte{{recordData}, first, second} {
+					c.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))
+					r.step(1)
+					for _, s := range r.accepted {
+						(&side{out: []byte("reply")}).work(s)
+					}
+				}
+			}
+		}
+		r.loop.Advance(2 * patience)
+		if r.loop.Run(); r.server.Len() != 0 || r.server.buffered != 0 {
+			t.Error("streams or bytes are left over")
+		}
+	})
+}
+
+// A block's holder is a stranger too.
+func FuzzReader(f *testing.F) {
+	f.Add(fixed.Append(nil, &reply{}), []byte{recordData, 1}, fixed.Append([]byte{recordAck}, &ack{Received: 1, Consumed: 9}))
+	f.Add(fixed.Append(nil, &reply{Received: 1 << 63}), []byte{recordEnd}, []byte{recordData, 1})
+	f.Add(fixed.Append(nil, &reply{Outcome: outcomeElsewhere}), []byte{}, []byte{recordReset})
+	f.Fuzz(func(t *testing.T, answer, first, second []byte) {
+		r := newRig()
+		stream, client := r.reader.Dial(claim.Address{}, Service{}, []byte("early")), side{out: []byte("request")}
+		r.loop.Run()
+		end := r.paths[0].near
+		record, _ := end.ReadRecord()
+		c, _, _ := channel.Answer(end, r.server.Source, r.holder.Key, record)
+		for _, record := range [][]byte{answer, first, second} {
+			c.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))
+			r.loop.Run()
+			client.work(stream)
+		}
+		stream.Abort()
+		r.loop.Advance(2 * patience)
+		if r.loop.Run(); r.reader.Len() != 0 || r.reader.buffered != 0 || len(client.in) > len(first)+len(second) {
+			t.Error("streams or bytes are left over, or were made up")
+		}
+	})
+}
+
+// otherHolder makes the rig's flows lead to a second holder, until undone.
+func (r *rig) otherHolder() (undo func()) {
+	server, holder := r.server, r.holder
+	r.server, r.holder = r.manager(0), Holder{Key: holder.Key, Secret: [32]byte{9}}
+	return func() { r.server, r.holder = server, holder }
+}
+
+func (r *rig) breakPaths() {
+	for _, p := range r.paths {
+		p.near.Close()
+	}
+	r.paths = nil
+}
+
+func TestASecondHolderCannotEndTheFirstOnesStream(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.step(10)
+	undo := r.otherHolder()
+	r.breakPaths()
+	r.step(20 * 60)
+	undo()
+	_, _ = r.accepted[0].Write([]byte("still here"))
+	r.step(60)
+	if n, err := stream.Read(make([]byte, 20)); n != len("still here") || err != nil {
+		t.Fatalf("a minute after its holder was lost, the stream gave %d bytes and %v", n, err)
+	}
+}
+
+func TestAStreamResumesOnlyWhereItWasAnswered(t *testing.T) {
+	for name, replace := range map[string]func(*rig){
+		"second holder":    func(r *rig) { r.otherHolder() },
+		"restarted holder": func(r *rig) { r.server = r.manager(0) },
+	} {
+		r := newRig()
+		stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+		_, _ = stream.Write([]byte("POST /pay"))
+		r.step(10)
+		replace(r)
+		r.serve(r.hellos[0]) // as the loser of a race would arrive
+		r.breakPaths()
+		r.step(100)
+		deliveries := 0
+		for _, s := range r.accepted {
+			if n, _ := s.Read(make([]byte, 20)); n > 0 {
+				deliveries++
+			}
+		}
+		if deliveries != 1 {
+			t.Errorf("%s: the request was delivered %d times", name, deliveries)
+		}
+	}
+}
+
+func TestADetourThatWonIsTriedAtOnceNextTime(t *testing.T) {
+	r := newRig()
+	open, swallow := r.reader.Open, true
+	r.reader.Open = func(block claim.Address, way Way) *flow.End {
+		end := open(block, way)
+		r.paths[len(r.paths)-1].stalled = swallow == (way.Detour == 0)
+		return end
+	}
+	wait := func() time.Duration {
+		began, stream := r.loop.Now(), r.reader.Dial(claim.Address{}, Service{}, nil)
+		for i := 0; i < 1000 && !stream.Established(); i++ {
+			r.step(1)
+		}
+		return r.loop.Now() - began
+	}
+	if first, second := wait(), wait(); first < raceAfter || second >= raceAfter {
+		t.Error(first, second)
+	}
+	swallow = false
+	if took := wait(); took >= raceAfter || len(r.reader.detours) != 0 {
+		t.Error("the detour is not forgotten", took)
+	}
+}
+
+func TestAWaitingStreamTakesTheDetourThatAnotherFound(t *testing.T) {
+	r := newRig()
+	open := r.reader.Open
+	var good Way // the third detour tried, and no other way
+	var detours int
+	r.reader.Open = func(block claim.Address, way Way) *flow.End {
+		if way.Detour != 0 {
+			if detours++; detours == 3 {
+				good = way
+			}
+		}
+		end := open(block, way)
+		r.paths[len(r.paths)-1].stalled = way.Detour == 0 || way != good
+		return end
+	}
+	first := r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.step(10)
+	second := r.reader.Dial(claim.Address{}, Service{}, nil)
+	if r.step(100); !first.Established() || !second.Established() {
+		t.Error(first.Established(), second.Established())
+	}
+}
+
+func TestAStreamOutlastsAnOutageThatSwallowsItsFirstAck(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET"))
+	r.step(1)
+	r.loop.Run()
+	r.paths[0].far.Pass(r.paths[0].near)
+	if r.loop.Run(); !stream.Established() {
+		t.Fatal("no reply")
+	}
+	for range 20 * 150 {
+		r.breakPaths()
+		r.loop.Advance(r.loop.Now() + 50*time.Millisecond)
+		r.loop.Run()
+	}
+	if r.accepted[0].Established() {
+		t.Fatal("the ack was not lost")
+	}
+	r.step(100)
+	if stream.Err() != nil || !r.accepted[0].Established() {
+		t.Fatalf("after 150 s with no path, the reader has %v and the holder %v", stream.Err(), r.accepted[0].Err())
+	}
+}
+
+// forgetHellos has the holder drop every id that its clock allows it to.
+func (r *rig) forgetHellos() {
+	for range 3 {
+		r.server.replays.fresh(streamID{}, 0, r.clock)
+	}
+}
+
+func TestAHelloFromAFastClockCannotBeReplayedWhenItsTimeComes(t *testing.T) {
+	r := newRig()
+	r.reader.Unix = func() int64 { return r.clock + 600 }
+	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+	r.step(10)
+	stream.Abort()
+	r.step(3)
+	r.clock += 600
+	r.forgetHellos()
+	r.serve(r.hellos[0])
+	if r.step(3); len(r.accepted) != 1 {
+		t.Errorf("the request was delivered %d times", len(r.accepted))
+	}
+}
+
+func TestALaterHelloOfAStreamCannotBeReplayed(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+	r.step(1)
+	r.clock += 10
+	r.breakPaths()
+	r.step(10)
+	stream.Abort()
+	r.step(3)
+	r.clock += 15
+	r.forgetHellos()
+	r.serve(r.hellos[1])
+	if r.step(3); len(r.accepted) != 1 {
+		t.Errorf("the request was delivered %d times", len(r.accepted))
+	}
+}
+
+func TestResetStreamsCountTowardsMemoryUntilTheyAreRead(t *testing.T) {
+	r := newRig()
+	for range 2 * sharedBuffer / maxUnread {
+		stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+		for range 250 {
+			_, _ = stream.Write(make([]byte, maxUnsent))
+			r.step(1)
+		}
+		stream.Abort()
+		r.step(3)
+	}
+	held := 0
+	for _, s := range r.accepted {
+		held += s.in.Len()
+		s.Abort()
+	}
+	if held > sharedBuffer+len(r.accepted)*guaranteedBuffer || r.server.buffered != 0 {
+		t.Errorf("a service that never reads was left %d MiB, and %d bytes count still", held>>20, r.server.buffered)
+	}
+}
+
+func TestEarlyDataThatIsNotFreshComesFromTheReaderAgain(t *testing.T) {
+	r := newRig()
+	r.holder.Signed = claim.Hash{}
+	r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+	if r.step(1); r.server.Len() != 1 || r.server.buffered != 0 {
+		t.Fatal("the holder kept the hello's data")
+	}
+	r.step(4)
+	request := make([]byte, 9)
+	if n, _ := r.accepted[0].Read(request); string(request[:n]) != "GET /" {
+		t.Errorf("%q", request[:n])
+	}
+}

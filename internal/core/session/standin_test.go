@@ -1,0 +1,140 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+func webAnswer(date string, seed byte) []byte {
+	body := make([]byte, 300<<10)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(body)
+	return append([]byte("HTTP/1.1 200 OK\r\nETag: 7\r\nDate: "+date+"\r\n\r\n"), body...)
+}
+
+// cutOff is a fetch whose holder is lost after sending a part of its answer.
+type cutOff struct {
+	*rig
+	stream  *Stream
+	client  side
+	servers []side // by r.accepted
+	back    func()
+}
+
+func newCutOff(request string, first, other []byte, sent int) *cutOff {
+	c := &cutOff{rig: newRig(), servers: []side{{out: first[sent:]}, {out: other}}}
+	c.stream = c.reader.Dial(claim.Address{}, Service{}, []byte(request[:5]))
+	c.client.out = []byte(request[5:])
+	c.step(4)
+	for part := first[:sent]; len(part) > 0; c.run(1, 0) {
+		n, _ := c.accepted[0].Write(part)
+		part = part[n:]
+	}
+	c.run(second, 0)
+	c.back = c.otherHolder()
+	c.breakPaths()
+	return c
+}
+
+// run lets the reader work, and so many of the holders that have its request.
+func (c *cutOff) run(steps, holders int) {
+	for range steps {
+		c.client.work(c.stream)
+		for i, s := range c.accepted[:min(holders, len(c.accepted))] {
+			c.servers[i].work(s)
+		}
+		c.step(1)
+	}
+}
+
+func TestAnotherHolderFinishesTheSameAnswer(t *testing.T) {
+	first, other := webAnswer("10:00:00", 1), webAnswer("10:00:07", 1)
+	for _, sent := range []int{0, 10, 100, 5000, 200 << 10, len(first)} {
+		c := newCutOff("GET /", first, other, sent)
+		c.run(8*second, 2)
+		if want := slices.Concat(first[:sent], other[sent:]); !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, want) {
+			t.Errorf("cut off after %d bytes: 8 s later the reader has %d, and %v", sent, len(c.client.in), c.client.err)
+		}
+		c.stream.Close()
+		c.step(second)
+		if c.reader.Len()+c.reader.buffered != 0 {
+			t.Errorf("cut off after %d bytes: streams or bytes are left over", sent)
+		}
+	}
+}
+
+func TestAnyOtherStreamWaitsForItsOwnHolder(t *testing.T) {
+	const sent = 5000
+	first := webAnswer("10:00:00", 1)
+	changed := func(at int) []byte {
+		other := bytes.Clone(first)
+		other[at]++
+		return other
+	}
+	for name, test := range map[string]struct {
+		request  string
+		other    []byte
+		requests int
+	}{
+		"another header":          {"GET /", changed(23), 2},
+		"another body":            {"GET /", changed(100), 2},
+		"another last byte":       {"GET /", changed(sent - 1), 2},
+		"a shorter answer":        {"GET /", first[:sent-1], 2},
+		"a request with a sequel": {"GET / POST", first, 1},
+	} {
+		c := newCutOff(test.request, first, test.other, sent)
+		c.run(100*second, 2)
+		if len(c.client.in) != sent || c.client.err != nil || len(c.accepted) != test.requests {
+			t.Errorf("%s: the reader got %d bytes and %v, and %d holders its request", name, len(c.client.in), c.client.err, len(c.accepted))
+		}
+		c.back()
+		c.run(15*second, 2)
+		if !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, first) {
+			t.Errorf("%s: with its holder back, the reader has %d bytes and %v", name, len(c.client.in), c.client.err)
+		}
+	}
+}
+
+// A holder answers "elsewhere" to a late hello too, and a herald may have no other holder to offer.
+func TestAHolderNeverStandsInForItself(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	for name, ackLost := range map[string]bool{"established": false, "its ack was lost": true} {
+		r := newRig()
+		stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+		for !stream.Established() {
+			r.loop.Advance(r.loop.Now() + time.Millisecond)
+			if r.loop.Run(); !stream.Established() {
+				r.step(1)
+			}
+		}
+		if !ackLost {
+			r.step(2)
+		}
+		if r.accepted[0].Established() == ackLost {
+			t.Fatalf("%s: the holder is not in that state", name)
+		}
+		slow := r.paths[0]
+		slow.stalled, stream.dialer.misled = true, 1
+		r.step(8 * second)
+		if stream.dialer.repeat.standIn == nil {
+			t.Fatalf("%s: no stand-in was tried", name)
+		}
+		slow.stalled = false
+		client, server := side{}, side{out: answer}
+		for range 20 * second {
+			client.work(stream)
+			server.work(r.accepted[0])
+			r.step(1)
+		}
+		if len(r.accepted) != 1 || !errors.Is(client.err, io.EOF) || !bytes.Equal(client.in, answer) || stream.Attempts() != len(r.hellos) {
+			t.Errorf("%s: served %d times; the reader has %d bytes and %v, and counts %d of its %d hellos",
+				name, len(r.accepted), len(client.in), client.err, stream.Attempts(), len(r.hellos))
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package session
+
+import (
+	"io"
+	"time"
+
+	"lanternwick.org/wick/internal/core/bytequeue"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// maxUnread is how far a writer may run ahead of the program that reads. A
+	// receiver takes in that much, so acks never wait behind data.
+	maxUnread = 8 << 20
+	// maxUnsent is how far a writer may run ahead of the flow.
+	maxUnsent = 128 << 10
+	// Past sharedBuffer bytes in all, each stream dialled here gets only guaranteedBuffer.
+	sharedBuffer     = 64 << 20
+	guaranteedBuffer = 128 << 10
+	// Past freeBuffer in all, a visitor gets its first page and then leastBuffer.
+	// It earns more by moving bytes, while those that move hold under movingBuffer.
+	freeBuffer   = 16 << 20
+	leastBuffer  = 16 << 10
+	earnedGain   = 4
+	movingBuffer = 32 << 20
+
+	ackEvery = 64 << 10
+
+	// patience is how long a stream outlives the last word from its other end.
+	patience = 3 * time.Minute
+)
+
+// Stream is one connection. Its methods never block.
+type Stream struct {
+	// Notify is called, from the loop, when a Read or Write may now get further.
+	Notify func()
+
+	m       *Manager
+	task    sched.Task
+	index   int // in m.streams
+	id      streamID
+	ticket  ticket
+	block   claim.Address
+	service Service
+
+	dialer      *dialer // nil at the holder
+	attachments []*attachment
+	attempt     uint32 // of the newest hello
+	stamp       int64  // the highest of any hello
+	earlyStamp  int64
+	established bool // the other end has shown that it is live
+	announced   bool // the holder's program has been given the stream
+	heard       time.Duration
+	visitor     // unused at the reader
+
+	out          bytequeue.Queue // written and not yet acknowledged
+	acked        uint64          // offset of out's first byte
+	sent         uint64          // the most that any attachment has sent
+	peerConsumed uint64
+	outEnded     bool
+	endAcked     bool
+
+	in       bytequeue.Queue
+	received uint64
+	inEnded  bool
+	told     ack // the last ack sent
+	ackOwed  bool
+
+	closed bool  // by our program
+	err    error // set once the stream has finished
+}
+
+// Block returns the block that the stream is to.
+func (s *Stream) Block() claim.Address { return s.block }
+
+// Service returns what the reader asked for.
+func (s *Stream) Service() Service { return s.service }
+
+// Attempts returns how many times the reader has tried to attach.
+func (s *Stream) Attempts() int { return int(s.attempt) }
+
+// Established reports whether the other end has answered.
+func (s *Stream) Established() bool { return s.established }
+
+// Err returns why the stream has finished, or nil while it has not.
+func (s *Stream) Err() error { return s.err }
+
+// EarlyStamp returns a number that must be on disk, for Config.EarlyFloor,
+// before the stream's bytes are acted on. It is 0 if there is no need.
+func (s *Stream) EarlyStamp() int64 { return s.earlyStamp }
+
+// Read returns 0 and nil if nothing has arrived. It returns io.EOF only after
+// all that the other end meant to send.
+func (s *Stream) Read(p []byte) (int, error) {
+	n := s.in.Read(p)
+	if s.hold(-n); s.err == nil && n > 0 {
+		s.moved(n)
+		s.m.Loop.Wake(&s.task)
+	}
+	switch {
+	case n > 0 || s.in.Len() > 0:
+		return n, nil
+	case s.closed:
+		return 0, ErrClosed
+	case s.inEnded:
+		return 0, io.EOF
+	}
+	return 0, s.err
+}
+
+// Write takes as much of p as there is room for, which may be nothing.
+func (s *Stream) Write(p []byte) (int, error) {
+	if s.err != nil {
+		return 0, s.err
+	}
+	if s.outEnded {
+		return 0, ErrClosed
+	}
+	written := s.written()
+	ahead := maxUnsent
+	if s.dialer == nil && s.m.host.bytes >= freeBuffer {
+		ahead = 2 * leastBuffer
+	}
+	room := min(ahead-int(written-s.sent), maxUnread-int(written-s.peerConsumed), s.room(&s.out))
+	n := max(0, min(len(p), room))
+	cramped := n < len(p) && s.dialer == nil
+	if n > 0 || cramped && !s.cramped {
+		s.out.Write(p[:n])
+		s.hold(n)
+		s.m.Loop.Wake(&s.task)
+	}
+	if len(p) > 0 {
+		s.cramped = cramped
+	}
+	return n, nil
+}
+
+// room returns how much more one of the stream's queues may take.
+func (s *Stream) room(queue *bytequeue.Queue) int {
+	h, used, least := &s.m.host, queue.Len(), leastBuffer
+	if s.dialer != nil {
+		return max(sharedBuffer-(s.m.buffered-h.bytes), guaranteedBuffer-used)
+	}
+	if !s.announced {
+		return MaxEarly + 1 - used // pings must be read after early data
+	}
+	if queue == &s.out && s.acked < pageSize {
+		least = max(least, pageSize-int(s.acked))
+	}
+	return max(freeBuffer-h.bytes, least-used, min(earnedGain*s.earned-used, movingBuffer-(h.bytes-h.stalled)))
+}
+
+// hold accounts for bytes that enter or leave the stream's queues.
+func (s *Stream) hold(n int) {
+	s.m.buffered += n
+	if h := &s.m.host; s.dialer == nil {
+		if h.bytes += n; h.bytes >= freeBuffer {
+			h.reviewSoon()
+		}
+	}
+}
+
+// written returns the offset after the last byte of data.
+func (s *Stream) written() uint64 { return s.acked + uint64(s.out.Len()) }
+
+// CloseWrite tells the other end that no more is coming.
+func (s *Stream) CloseWrite() {
+	s.outEnded = true
+	s.m.Loop.Wake(&s.task)
+}
+
+// Close delivers what was written, in the background, and discards what arrives.
+func (s *Stream) Close() {
+	s.stopReading()
+	s.CloseWrite()
+	if s.dialer != nil && !s.established && s.written() == 0 {
+		s.Abort()
+	}
+}
+
+// stopReading frees what has arrived. Until then it counts as buffered, also
+// after the stream has finished: the other end can finish it at will.
+func (s *Stream) stopReading() {
+	s.hold(-s.in.Len())
+	s.in.Reset()
+	s.closed = true
+}
+
+// Abort ends the stream at once. The other end reads ErrReset.
+func (s *Stream) Abort() {
+	s.stopReading()
+	s.leave(recordReset, ErrClosed)
+}
+
+// Refuse ends an accepted stream whose service is not published.
+func (s *Stream) Refuse() {
+	s.stopReading()
+	s.leave(recordRefuse, ErrClosed)
+}
+
+// leave finishes the stream and says so. If that is lost, the other end finds
+// out when it tries to resume.
+func (s *Stream) leave(record byte, err error) {
+	for _, a := range s.attachments {
+		if a.ready {
+			a.channel.Send(append(s.m.buffer(), record))
+		}
+	}
+	s.finish(err)
+}
+
+func (s *Stream) finish(err error) {
+	if s.err != nil {
+		return
+	}
+	s.err = err
+	if s.dialer == nil && !s.announced {
+		s.stopReading()
+	}
+	s.hold(-s.out.Len())
+	s.out.Reset()
+	s.detachAll()
+	s.dismissStandIn()
+	s.m.forget(s)
+	s.m.Loop.At(&s.task, sched.Never)
+	s.m.Loop.Wake(&s.task)
+}
+
+// run does everything that the stream can do now.
+func (s *Stream) run() {
+	if s.err == nil {
+		s.receive()
+	}
+	if s.err == nil && s.dialer == nil {
+		s.m.host.admit(s)
+	}
+	if s.err == nil && s.dialer != nil {
+		s.tendStandIn()
+	}
+	if s.err == nil {
+		s.send()
+		s.watch()
+	}
+	if s.Notify != nil {
+		s.Notify()
+	}
+}
+
+// watch finishes a stream that is complete or abandoned, and sets the alarm.
+func (s *Stream) watch() {
+	giveUp := s.heard + patience
+	if !s.established && !s.announced && (s.dialer == nil || s.closed) {
+		giveUp = s.heard + confirmWait
+	}
+	switch {
+	case s.endAcked && (s.closed || s.inEnded):
+		s.leave(recordReset, ErrClosed)
+	case s.m.Loop.Now() >= giveUp:
+		s.finish(ErrUnreachable)
+	case s.dialer != nil:
+		s.m.Loop.By(&s.task, min(giveUp, s.redial()))
+	default:
+		s.m.Loop.By(&s.task, giveUp)
+	}
+}

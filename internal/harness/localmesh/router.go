@@ -1,0 +1,169 @@
+package localmesh
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+)
+
+// pollGap is the pause between two looks at a router's status.
+const pollGap = 25 * time.Millisecond
+
+// Router is one router's directory and, while it runs, its process.
+type Router struct {
+	control.Client
+	Name, Dir string
+	Listen    string // the tunnels' address
+	Proxy     string // as of the last Start
+
+	wick    string
+	process *os.Process
+	exited  chan struct{}
+}
+
+func (r *Router) add(ctx context.Context, friend *Router) error {
+	card, err := friend.Wick(ctx, "card")
+	if err == nil {
+		_, err = r.Wick(ctx, "friend", "add", friend.Name, card)
+	}
+	return err
+}
+
+// Wick runs one command on the router and returns the last line of its output.
+func (r *Router) Wick(ctx context.Context, args ...string) (string, error) {
+	var complaint bytes.Buffer
+	command := r.command(ctx, args...)
+	command.Stderr = &complaint
+	out, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("%s: wick %s: %w: %s", r.Name, args[0], err, bytes.TrimSpace(complaint.Bytes()))
+	}
+	text := strings.TrimSpace(string(out))
+	return text[strings.LastIndexByte(text, '\n')+1:], nil
+}
+
+func (r *Router) command(ctx context.Context, args ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, r.wick, append([]string{"--dir", r.Dir}, args...)...)
+	command.SysProcAttr = dieWithParent()
+	return command
+}
+
+// Log returns all that the router's processes have printed.
+func (r *Router) Log() string {
+	text, _ := os.ReadFile(r.Dir + ".log") // empty before the first Start
+	return string(text)
+}
+
+// Start runs the router and waits until it answers.
+func (r *Router) Start(ctx context.Context) error {
+	log, err := os.OpenFile(r.Dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command := r.command(context.WithoutCancel(ctx), "run")
+	command.Stdout, command.Stderr = log, log
+	if err := command.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	r.process, r.exited = command.Process, exited
+	go func() {
+		_ = command.Wait() // being killed is no error here
+		close(exited)
+	}()
+	return r.Attach(ctx)
+}
+
+// Attach waits until the router answers, whoever has started it.
+func (r *Router) Attach(ctx context.Context) error {
+	return r.Await(ctx, func(s control.Status) bool {
+		r.Listen, r.Proxy = s.Listen, s.Proxy
+		return true
+	})
+}
+
+// Await waits until the router's status is as wanted.
+func (r *Router) Await(ctx context.Context, wanted func(control.Status) bool) error {
+	for {
+		status, err := r.Status(ctx)
+		if err == nil && wanted(status) {
+			return nil
+		}
+		select {
+		case <-r.exited:
+			return fmt.Errorf("%s has stopped:\n%s", r.Name, r.Log())
+		case <-ctx.Done():
+			return fmt.Errorf("waiting for %s: %w", r.Name, ctx.Err())
+		case <-time.After(pollGap):
+		}
+	}
+}
+
+// Signal sends the router's process a signal.
+func (r *Router) Signal(signal os.Signal) error { return r.process.Signal(signal) }
+
+// Kill ends the router's process without warning, if it has one.
+func (r *Router) Kill() {
+	if r.process != nil {
+		_ = r.process.Kill() // it may have ended already
+		<-r.exited
+		r.process, r.exited = nil, nil
+	}
+}
+
+// Browser returns an HTTP client that goes through the router's proxy, with a
+// new connection for each request. The scheme is "socks5h" or "http".
+func (r *Router) Browser(scheme string) *http.Client {
+	proxy := http.ProxyURL(&url.URL{Scheme: scheme, Host: r.Proxy})
+	return &http.Client{Transport: &http.Transport{Proxy: proxy, DisableKeepAlives: true}}
+}
+
+// Get fetches a whole document through the router's proxy.
+func (r *Router) Get(ctx context.Context, scheme, address string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := r.Browser(scheme).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", response.Status, body)
+	}
+	return body, err
+}
+
+// Host claims a block, publishes a local address on its port 80, and returns
+// the host name once the block can be reached.
+func (r *Router) Host(ctx context.Context, block string, site net.Addr, claimFlags ...string) (string, error) {
+	host, err := r.Wick(ctx, append([]string{"claim", block}, claimFlags...)...)
+	if err != nil {
+		return "", err
+	}
+	if _, err := r.Wick(ctx, "serve", block, "80", site.String()); err != nil {
+		return "", err
+	}
+	return host, r.AwaitReachable(ctx, host)
+}
+
+// AwaitReachable waits until the router says that readers can reach it at host.
+func (r *Router) AwaitReachable(ctx context.Context, host string) error {
+	return r.Await(ctx, func(s control.Status) bool {
+		return slices.ContainsFunc(s.Blocks, func(b control.Block) bool { return b.Host == host && b.Reachable })
+	})
+}

@@ -1,0 +1,188 @@
+// Package backup moves a member's blocks between routers, as JSON inside an age file.
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"filippo.io/age"
+	"filippo.io/age/armor"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/member/phrase"
+)
+
+const (
+	kind    = "wick backup"
+	version = 1
+	maxSize = 64 << 20 // about 80,000 blocks
+)
+
+// Errors from Open.
+var (
+	ErrNotBackup = errors.New(`this is not a file made by "wick backup"`)
+	ErrWrongKey  = errors.New("the passphrase or key does not open this backup")
+)
+
+// Backup is what a backup holds. The router's identity and friends are no part of it,
+// so restoring one never makes two routers the same.
+type Backup struct {
+	Kind      string          `json:"kind"`
+	Version   int             `json:"version"`
+	Network   string          `json:"network"`
+	Seeds     []phrase.Seed   `json:"seeds,omitempty"`
+	Keys      []home.BlockKey `json:"keys,omitempty"`
+	Blocks    []home.Block    `json:"blocks,omitempty"`
+	Nicknames []home.Nickname `json:"nicknames,omitempty"`
+}
+
+// Of collects a backup. With names it holds just those blocks, and no seed, which would own all the others.
+func Of(network string, state *home.State, ring *home.Keyring, names []string) (*Backup, error) {
+	b := &Backup{Kind: kind, Version: version, Network: network}
+	owner := home.Owner{Network: claim.NetworkNamed(network), State: state, Ring: ring}
+	if len(names) == 0 {
+		names, b.Seeds, b.Nicknames = owner.Names(), ring.Seeds, state.Nicknames
+	}
+	for _, name := range names {
+		switch key, err := owner.Key(name); {
+		case err == nil:
+			b.Keys = append(b.Keys, key)
+		case !errors.Is(err, home.ErrNoKey):
+			return nil, err
+		}
+		if block := state.Block(name); block != nil {
+			b.Blocks = append(b.Blocks, *block)
+		}
+	}
+	return b, b.verify()
+}
+
+// Keyring returns the backup's seeds and block keys.
+func (b *Backup) Keyring() *home.Keyring { return &home.Keyring{Seeds: b.Seeds, Keys: b.Keys} }
+
+// Replaces reports whether b holds every seed and block key that old does.
+func (b *Backup) Replaces(old *Backup) bool {
+	ring, network := b.Keyring(), claim.NetworkNamed(b.Network)
+	return !slices.ContainsFunc(old.Seeds, func(s phrase.Seed) bool { return !slices.Contains(b.Seeds, s) }) &&
+		!slices.ContainsFunc(old.Keys, func(k home.BlockKey) bool { return ring.At(k.Host) == nil && !ring.Covers(network, k) })
+}
+
+// Restored tells what became of one block.
+type Restored struct {
+	Name, NameInBackup, Host string
+	Block                    *home.Block // nil if the backup has only its key
+}
+
+// Restore adds the backup to a router, and takes nothing away from it.
+func (b *Backup) Restore(owner home.Owner) []Restored {
+	var restored []Restored
+	for _, seed := range b.Seeds {
+		owner.Ring.AddSeed(seed)
+	}
+	for _, block := range b.Blocks {
+		here := *owner.AddBlock(block)
+		restored = append(restored, Restored{here.Name, block.Name, block.Address.Host(), &here})
+	}
+	for _, key := range b.Keys {
+		if name := owner.AddKey(key); owner.State.Block(name) == nil {
+			restored = append(restored, Restored{name, key.Name, key.Host, nil})
+		}
+	}
+	for _, nickname := range b.Nicknames {
+		if !slices.ContainsFunc(owner.State.Nicknames, func(n home.Nickname) bool { return n.Name == nickname.Name }) {
+			owner.State.Nicknames = append(owner.State.Nicknames, nickname)
+		}
+	}
+	return restored
+}
+
+// Seal encrypts the backup.
+func (b *Backup) Seal(recipients ...age.Recipient) ([]byte, error) {
+	var sealed bytes.Buffer
+	w, err := age.Encrypt(&sealed, recipients...)
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(json.NewEncoder(w).Encode(b), w.Close())
+	return sealed.Bytes(), err
+}
+
+// Open decrypts and checks a backup, in age's binary or armoured form.
+// It asks for identities only once the file looks like a backup.
+func Open(file io.Reader, identities func() ([]age.Identity, error)) (*Backup, error) {
+	const ageHeader = "age-encryption.org/"
+	buffered := bufio.NewReader(file)
+	start, err := buffered.Peek(len(armor.Header))
+	switch file = buffered; {
+	case string(start) == armor.Header:
+		file = armor.NewReader(buffered)
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, err
+	case !bytes.HasPrefix(start, []byte(ageHeader)):
+		return nil, ErrNotBackup
+	}
+	keys, err := identities()
+	if err != nil {
+		return nil, err
+	}
+	var plain []byte
+	if file, err = age.Decrypt(io.LimitReader(file, 2*maxSize), keys...); err == nil {
+		plain, err = io.ReadAll(io.LimitReader(file, maxSize+1))
+	}
+	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+		return nil, ErrWrongKey
+	} else if err != nil {
+		return nil, fmt.Errorf("the backup is damaged or cut short (%w): use another copy", err)
+	}
+	return decode(plain)
+}
+
+func decode(plain []byte) (*Backup, error) {
+	if len(plain) > maxSize {
+		return nil, ErrNotBackup
+	}
+	b := &Backup{}
+	err := json.Unmarshal(plain, b)
+	switch {
+	case b.Kind != kind:
+		return nil, ErrNotBackup
+	case b.Version != version:
+		return nil, fmt.Errorf("the backup has format version %d and this wick reads version %d: upgrade wick", b.Version, version)
+	case err == nil:
+		err = b.verify()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup is damaged: %w", err)
+	}
+	return b, nil
+}
+
+func (b *Backup) verify() error {
+	network := claim.NetworkNamed(b.Network)
+	problems := []error{checkName("network", b.Network)}
+	for _, key := range b.Keys {
+		problems = append(problems, checkName("block", key.Name), key.Verify(network))
+	}
+	for _, block := range b.Blocks {
+		problems = append(problems, checkName("block", block.Name), block.Verify(network))
+	}
+	for _, nickname := range b.Nicknames {
+		_, err := claim.ParseHost(nickname.Host)
+		problems = append(problems, checkName("nickname", nickname.Name), err)
+	}
+	return cmp.Or(problems...)
+}
+
+func checkName(kind, name string) error {
+	if clean, err := home.CleanName(kind, name); err != nil || clean != name {
+		return fmt.Errorf("%q cannot be a %s's name", name, kind)
+	}
+	return nil
+}

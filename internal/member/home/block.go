@@ -1,0 +1,134 @@
+package home
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// Limits on the number of legs between a block's owner and its heralds.
+const (
+	DefaultLegs = 2
+	MaxLegs     = 2
+)
+
+// Standing says whether a router should serve a block.
+type Standing string
+
+// The standings of a block.
+const (
+	Held       Standing = "held"
+	Superseded Standing = "superseded" // a better claim was seen; only the member's rekey ends this
+	GivenUp    Standing = "given-up"   // its heralds are to stop advertising it
+)
+
+// A Block is a claim that this router holds or has held, and what it publishes there.
+type Block struct {
+	Name     string           `json:"name"`
+	Address  claim.Address    `json:"-"`
+	Claim    claim.Claim      `json:"-"`
+	Key      claim.ServingKey `json:"-"`
+	Standing Standing         `json:"standing"`
+	LeftAt   int64            `json:"left_at,omitempty"` // when it was given up, in Unix seconds
+	Legs     int              `json:"legs"`
+	StayDark bool             `json:"stay_dark,omitempty"`
+	Services []Service        `json:"services,omitempty"`
+}
+
+// A Service is one published port. It has a Target or a Folder, and a Folder is served over HTTP.
+type Service struct {
+	Port   uint16 `json:"port"`
+	UDP    bool   `json:"udp,omitempty"`
+	Target string `json:"target,omitempty"` // HOST:PORT
+	Folder string `json:"folder,omitempty"` // an absolute path
+}
+
+// GiveUp stops the router from serving the block.
+func (b *Block) GiveUp(now time.Time) { b.Standing, b.LeftAt = GivenUp, now.Unix() }
+
+// Leaving reports whether a block was given up so recently that its heralds may
+// still advertise it, so that a router which has just started should tell them.
+func (b *Block) Leaving(now time.Time) bool {
+	const heraldsRemember = 7 * 24 * time.Hour
+	return b.Standing == GivenUp && now.Sub(time.Unix(b.LeftAt, 0)) < heraldsRemember
+}
+
+// Publish adds a service in place of any on its port.
+func (b *Block) Publish(service Service) {
+	b.Unpublish(service.Port, service.UDP)
+	b.Services = append(b.Services, service)
+}
+
+// Unpublish removes the service on a port, and reports whether there was one.
+func (b *Block) Unpublish(port uint16, udp bool) bool {
+	before := len(b.Services)
+	b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Port == port && s.UDP == udp })
+	return len(b.Services) < before
+}
+
+// Supersede records that these claims have lost. A block that was rekeyed meanwhile is left alone.
+func (d *Dir) Supersede(lost ...claim.Claim) error {
+	return d.Update(func(s *State) error {
+		for i := range s.Blocks {
+			if b := &s.Blocks[i]; b.Standing == Held && slices.Contains(lost, b.Claim) {
+				b.Standing = Superseded
+			}
+		}
+		return nil
+	})
+}
+
+// Verify checks that the block's claim is genuine, and matches its address and serving key.
+func (b *Block) Verify(network claim.Network) error {
+	if !b.Claim.Verify(network) || b.Claim.Door() || b.Claim.Address(network) != b.Address || !b.Key.Serves(&b.Claim) {
+		return fmt.Errorf("the claim on %q is damaged or belongs to another network", b.Name)
+	}
+	return b.check()
+}
+
+func (b *Block) check() error {
+	if b.Standing != Held && b.Standing != Superseded && b.Standing != GivenUp {
+		return fmt.Errorf("block %q has the unknown standing %q", b.Name, b.Standing)
+	}
+	if b.Legs < 0 || b.Legs > MaxLegs {
+		return fmt.Errorf("block %q has %d legs, not 0 to %d", b.Name, b.Legs, MaxLegs)
+	}
+	for _, s := range b.Services {
+		if s.Port == 0 || (s.Target == "") == (s.Folder == "") || s.UDP && s.Folder != "" {
+			return fmt.Errorf("block %q has a malformed service on port %d", b.Name, s.Port)
+		}
+	}
+	return nil
+}
+
+type plainBlock Block
+
+// storedBlock spells a Block's byte arrays as text.
+type storedBlock struct {
+	*plainBlock
+	Host       string `json:"host"`
+	ClaimText  string `json:"claim"`
+	ServingKey Key    `json:"serving_key"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (b *Block) MarshalJSON() ([]byte, error) {
+	return json.Marshal(storedBlock{(*plainBlock)(b), b.Address.Host(), hex.EncodeToString(b.Claim[:]), Key(b.Key)})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (b *Block) UnmarshalJSON(data []byte) error {
+	stored := storedBlock{plainBlock: (*plainBlock)(b)}
+	err := json.Unmarshal(data, &stored)
+	if err != nil {
+		return err
+	}
+	b.Key = claim.ServingKey(stored.ServingKey)
+	b.Address, err = claim.ParseHost(stored.Host)
+	return errors.Join(err, decodeHex(b.Claim[:], []byte(stored.ClaimText)))
+}

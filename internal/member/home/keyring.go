@@ -1,0 +1,196 @@
+package home
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"reflect"
+	"runtime"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/phrase"
+)
+
+// A block's key derives from a seed and a random serial number. The serial is
+// published as the high bits of every claim's version, so a seed finds its
+// blocks among the mesh's claims, and no counter has to survive or be shared.
+const (
+	generationBits = 24
+	serialBits     = 39
+)
+
+// Keyring holds the secrets that own blocks. A running router never reads it.
+type Keyring struct {
+	Version int `json:"version"`
+	// Removed says that the member keeps the keys elsewhere, so no new seed may be made here.
+	Removed bool          `json:"removed,omitempty"`
+	Seeds   []phrase.Seed `json:"seeds,omitempty"` // new blocks come from the first
+	Keys    []BlockKey    `json:"keys,omitempty"`
+}
+
+// A BlockKey can sign claims on one block.
+type BlockKey struct {
+	Name   string `json:"name"`
+	Host   string `json:"host"`
+	Serial uint64 `json:"serial"`
+	Key    Key    `json:"key"`
+}
+
+func deriveKey(seed phrase.Seed, network claim.Network, serial uint64) BlockKey {
+	key := claim.Derive(sha256.Sum256(seed[:]), "wick block key 1", network[:], binary.BigEndian.AppendUint64(nil, serial))
+	return BlockKey{Host: claim.BlockKey(key).Address(network).Host(), Serial: serial, Key: key}
+}
+
+// Address returns the key's block.
+func (k *BlockKey) Address() claim.Address {
+	address, _ := claim.ParseHost(k.Host) // checked on reading
+	return address
+}
+
+// Verify checks that the key owns the host it is filed under.
+func (k *BlockKey) Verify(network claim.Network) error {
+	if claim.BlockKey(k.Key).Address(network).Host() != k.Host || k.Serial>>serialBits != 0 {
+		return fmt.Errorf("the block key of %q is damaged or belongs to another network", k.Name)
+	}
+	return nil
+}
+
+// Keyring reads the block keys that are on this router.
+func (d *Dir) Keyring() (*Keyring, error) {
+	ring := &Keyring{}
+	if err := d.load(keysFile, ring, &ring.Version); err != nil {
+		return nil, err
+	}
+	for _, key := range ring.Keys {
+		if _, err := claim.ParseHost(key.Host); err != nil {
+			return nil, fmt.Errorf("%s is damaged: block %q: %w", d.Path(keysFile), key.Name, err)
+		}
+	}
+	return ring, nil
+}
+
+// UpdateKeys is Update with the keyring. It writes the keys first, so a crash never leaves a claim whose key is lost.
+func (d *Dir) UpdateKeys(change func(*State, *Keyring) error) error {
+	return d.Update(func(state *State) error {
+		ring, err := d.Keyring()
+		if err != nil {
+			return err
+		}
+		before := *ring
+		before.Seeds, before.Keys = slices.Clone(ring.Seeds), slices.Clone(ring.Keys)
+		if err := change(state, ring); err != nil || reflect.DeepEqual(before, *ring) {
+			return err
+		}
+		return writeJSON(d.Path(keysFile), ring)
+	})
+}
+
+// RemoveKeys takes every seed and block key off the router, once keep has stored them elsewhere.
+// A router with no seed yet gets one, which is never written here.
+func (d *Dir) RemoveKeys(keep func(*State, *Keyring) error) error {
+	return d.Update(func(state *State) error {
+		ring, err := d.Keyring()
+		if err != nil {
+			return err
+		}
+		ring.ensureSeed()
+		if err := keep(state, ring); err != nil {
+			return err
+		}
+		return wipeAfter(d.Path(keysFile), func(path string) error {
+			return writeJSON(path, Keyring{Version: formatVersion, Removed: true})
+		})
+	})
+}
+
+// wipeAfter overwrites a file's old content once replace has succeeded. Doing so before could leave
+// half a file after a crash. Not every disk honours it, so its failure is no error.
+func wipeAfter(path string, replace func(path string) error) error {
+	old, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return replace(path)
+	}
+	defer old.Close()
+	if runtime.GOOS == "windows" { // which cannot replace an open file
+		old.Close()
+	}
+	if err := replace(path); err != nil {
+		return err
+	}
+	if info, err := old.Stat(); err == nil {
+		_, _ = old.Write(make([]byte, info.Size()))
+		_ = old.Sync()
+	}
+	return nil
+}
+
+func (r *Keyring) ensureSeed() {
+	if len(r.Seeds) == 0 && !r.Removed {
+		r.Seeds = make([]phrase.Seed, 1)
+		_, _ = rand.Read(r.Seeds[0][:]) // documented never to fail
+	}
+}
+
+// AddSeed keeps a seed that came from a backup or from paper.
+func (r *Keyring) AddSeed(seed phrase.Seed) {
+	if r.Removed = false; !slices.Contains(r.Seeds, seed) {
+		r.Seeds = append(r.Seeds, seed)
+	}
+}
+
+// Named returns the key filed under a local name, or nil.
+func (r *Keyring) Named(name string) *BlockKey {
+	return find(r.Keys, func(k *BlockKey) bool { return k.Name == name })
+}
+
+// At returns the key filed under a host name, or nil.
+func (r *Keyring) At(host string) *BlockKey {
+	return find(r.Keys, func(k *BlockKey) bool { return k.Host == host })
+}
+
+// Derives returns the key of a claim's block, if it comes from one of the seeds.
+func (r *Keyring) Derives(network claim.Network, c *claim.Claim) (BlockKey, bool) {
+	return r.derives(network, c.Address(network).Host(), c.Version()>>generationBits)
+}
+
+// Covers reports whether one of the seeds can bring a key back.
+func (r *Keyring) Covers(network claim.Network, key BlockKey) bool {
+	_, ok := r.derives(network, key.Host, key.Serial)
+	return ok
+}
+
+func (r *Keyring) derives(network claim.Network, host string, serial uint64) (BlockKey, bool) {
+	for _, seed := range r.Seeds {
+		if key := deriveKey(seed, network, serial); key.Host == host {
+			return key, true
+		}
+	}
+	return BlockKey{}, false
+}
+
+// KeyOf returns the key that can sign a newer claim on a block.
+func (r *Keyring) KeyOf(network claim.Network, b *Block) (BlockKey, bool) {
+	if key := r.At(b.Address.Host()); key != nil {
+		return *key, true
+	}
+	return r.Derives(network, &b.Claim)
+}
+
+func (r *Keyring) mint(network claim.Network) BlockKey {
+	random := randomKey()
+	return deriveKey(r.Seeds[0], network, binary.BigEndian.Uint64(random[:])>>(64-serialBits))
+}
+
+// EnsureSeed stores the first seed, unless there is one or the member keeps it elsewhere.
+func (d *Dir) EnsureSeed() error {
+	if ring, err := d.Keyring(); err != nil || len(ring.Seeds) > 0 || ring.Removed {
+		return err
+	}
+	return d.UpdateKeys(func(_ *State, ring *Keyring) error {
+		ring.ensureSeed()
+		return nil
+	})
+}

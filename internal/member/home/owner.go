@@ -1,0 +1,222 @@
+package home
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// ErrNoKey means that signing needs a block key or seed that is not at hand.
+var ErrNoKey = errors.New(`name the backup that has it with --keys FILE, or type your recovery phrase with --phrase`)
+
+// An Owner changes which blocks a router holds. Its changes last only inside UpdateOwner.
+type Owner struct {
+	Network claim.Network
+	State   *State
+	Ring    *Keyring
+	Lent    *Keyring // keys to sign with and not to store; may be nil
+}
+
+// Owner reads the member's blocks, for looking only.
+func (d *Dir) Owner(network string) (owner Owner, err error) {
+	owner.Network = claim.NetworkNamed(network)
+	if owner.State, err = d.State(); err == nil {
+		owner.Ring, err = d.Keyring()
+	}
+	return owner, err
+}
+
+// UpdateOwner is UpdateKeys for changes to blocks.
+func (d *Dir) UpdateOwner(network string, change func(Owner) error) error {
+	return d.UpdateKeys(func(state *State, ring *Keyring) error {
+		return change(Owner{Network: claim.NetworkNamed(network), State: state, Ring: ring})
+	})
+}
+
+// Find returns the address under a local name, whether the router has a claim on it or only its key.
+func (o Owner) Find(name string) (claim.Address, bool) {
+	if b := o.State.Block(name); b != nil {
+		return b.Address, true
+	}
+	if key := o.Ring.Named(name); key != nil && o.State.BlockAt(key.Address()) == nil {
+		return key.Address(), true
+	}
+	return claim.Address{}, false
+}
+
+// Names returns every name that Find knows.
+func (o Owner) Names() []string {
+	var names []string
+	for i := range o.State.Blocks {
+		names = append(names, o.State.Blocks[i].Name)
+	}
+	for _, key := range o.Ring.Keys {
+		if o.State.BlockAt(key.Address()) == nil {
+			names = append(names, key.Name)
+		}
+	}
+	return names
+}
+
+// NoSuchBlock is the error for a name that is not in use.
+func NoSuchBlock(name string) error {
+	return fmt.Errorf("you have no block named %q: \"wick block list\" shows yours, and \"wick claim %s\" makes it", name, name)
+}
+
+// Mint makes a new block under an unused name, and signs its first claim.
+func (o Owner) Mint(name string) error {
+	source := o.Lent
+	if source == nil {
+		source = o.Ring
+		source.ensureSeed()
+	}
+	if len(source.Seeds) == 0 {
+		return fmt.Errorf("a new block needs your seed, which is not here: %w", ErrNoKey)
+	}
+	key := source.mint(o.Network)
+	if key.Name = name; o.Lent == nil {
+		o.Ring.Keys = append(o.Ring.Keys, key)
+	}
+	return o.sign(key, 0)
+}
+
+// Reclaim signs a claim that beats ours and newest, the best that the mesh knows, with a fresh serving key.
+func (o Owner) Reclaim(name string, newest *claim.Claim) error {
+	key, err := o.Key(name)
+	if err != nil {
+		return err
+	}
+	version := newest.Version()
+	if b := o.State.Block(name); b != nil {
+		version = max(version, b.Claim.Version())
+	}
+	return o.sign(key, version)
+}
+
+// Key returns the block key for a local name.
+func (o Owner) Key(name string) (BlockKey, error) {
+	if _, ok := o.Find(name); !ok {
+		return BlockKey{}, NoSuchBlock(name)
+	}
+	b := o.State.Block(name)
+	if b == nil {
+		return *o.Ring.Named(name), nil
+	}
+	key, ok := o.Ring.KeyOf(o.Network, b)
+	if !ok && o.Lent != nil {
+		if key, ok = o.Lent.KeyOf(o.Network, b); !ok {
+			return BlockKey{}, fmt.Errorf("those keys do not own %q: %w", name, ErrNoKey)
+		}
+	}
+	if !ok {
+		return BlockKey{}, fmt.Errorf("the block key of %q is not on this router: %w", name, ErrNoKey)
+	}
+	key.Name = name
+	return key, nil
+}
+
+func (o Owner) sign(key BlockKey, after uint64) error {
+	if err := key.Verify(o.Network); err != nil {
+		return err
+	}
+	if after == math.MaxUint64 {
+		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block with a new seed, and tell your readers", key.Name)
+	}
+	b := o.State.Block(key.Name)
+	if b == nil {
+		o.State.Blocks = append(o.State.Blocks, Block{Name: key.Name, Address: key.Address(), Legs: DefaultLegs})
+		b = &o.State.Blocks[len(o.State.Blocks)-1]
+	}
+	b.Key, b.Standing, b.LeftAt = claim.ServingKey(randomKey()), Held, 0
+	b.Claim = claim.BlockKey(key.Key).Sign(o.Network, max(after, key.Serial<<generationBits)+1, b.Key)
+	return nil
+}
+
+// NameFor returns the name that a block has here, or else an unused one close to wanted.
+func (o Owner) NameFor(address claim.Address, wanted string) string {
+	if b := o.State.BlockAt(address); b != nil {
+		return b.Name
+	}
+	if key := o.Ring.At(address.Host()); key != nil {
+		return key.Name
+	}
+	name := wanted
+	for n := 2; o.State.Block(name) != nil || o.Ring.Named(name) != nil; n++ {
+		name = fmt.Sprintf("%s-%d", strings.ToValidUTF8(wanted[:min(len(wanted), maxName-8)], ""), n)
+	}
+	return name
+}
+
+// AddKey files a block key, and returns the block's name here.
+func (o Owner) AddKey(key BlockKey) string {
+	if key.Name = o.NameFor(key.Address(), key.Name); o.Ring.At(key.Host) == nil {
+		o.Ring.Keys = append(o.Ring.Keys, key)
+	}
+	return key.Name
+}
+
+// AddBlock makes the router a holder of another's claim, and returns the block as it stands here.
+// A better claim or a published port that is already here stays.
+func (o Owner) AddBlock(other Block) *Block {
+	b := o.State.BlockAt(other.Address)
+	if b == nil {
+		other.Name = o.NameFor(other.Address, other.Name)
+		o.State.Blocks = append(o.State.Blocks, other)
+		return &o.State.Blocks[len(o.State.Blocks)-1]
+	}
+	if other.Claim.Beats(&b.Claim) {
+		b.Claim, b.Key, b.Standing, b.LeftAt = other.Claim, other.Key, other.Standing, other.LeftAt
+	}
+	for _, service := range other.Services {
+		if !slices.ContainsFunc(b.Services, func(s Service) bool { return s.Port == service.Port && s.UDP == service.UDP }) {
+			b.Publish(service)
+		}
+	}
+	return b
+}
+
+// Rename changes a block's local name.
+func (o Owner) Rename(name, to string) error {
+	address, ok := o.Find(name)
+	if !ok {
+		return NoSuchBlock(name)
+	}
+	if _, taken := o.Find(to); taken {
+		return fmt.Errorf("you already have a block named %q: choose another name", to)
+	}
+	if b := o.State.BlockAt(address); b != nil {
+		b.Name = to
+	}
+	if key := o.Ring.At(address.Host()); key != nil {
+		key.Name = to
+	}
+	return nil
+}
+
+// Forget removes every trace of a block, and tells the mesh nothing.
+func (o Owner) Forget(name string) error {
+	address, ok := o.Find(name)
+	if !ok {
+		return NoSuchBlock(name)
+	}
+	o.State.Blocks = slices.DeleteFunc(o.State.Blocks, func(b Block) bool { return b.Address == address })
+	o.Ring.Keys = slices.DeleteFunc(o.Ring.Keys, func(k BlockKey) bool { return k.Address() == address })
+	return nil
+}
+
+// Verify checks every claim and key against the network.
+func (o Owner) Verify() error {
+	var problems []error
+	for _, b := range o.State.Blocks {
+		problems = append(problems, b.Verify(o.Network))
+	}
+	for _, key := range o.Ring.Keys {
+		problems = append(problems, key.Verify(o.Network))
+	}
+	return cmp.Or(problems...)
+}

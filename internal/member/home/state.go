@@ -1,0 +1,164 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/tunnel"
+)
+
+// State is what the member has told the router to do. Commands change it; it holds no block key.
+type State struct {
+	Version   int        `json:"version"`
+	Friends   []Friend   `json:"friends,omitempty"`
+	Blocks    []Block    `json:"blocks,omitempty"`
+	Forwards  []Forward  `json:"forwards,omitempty"`
+	Nicknames []Nickname `json:"nicknames,omitempty"`
+}
+
+// A Friend is a router that we keep a tunnel to.
+type Friend struct {
+	Name      string        `json:"name"`
+	ID        tunnel.PeerID `json:"id"` // fixed while the friend stays; used again after a removal
+	Key       Key           `json:"key"`
+	Addresses []string      `json:"addresses,omitempty"` // HOST:PORT, where HOST may be a DNS name
+}
+
+// A Forward passes TCP connections or UDP datagrams from a local address to a service in the mesh.
+type Forward struct {
+	Listen string `json:"listen"`
+	Host   string `json:"host"` // a block's full host name, never a nickname
+	Port   uint16 `json:"port"`
+	UDP    bool   `json:"udp,omitempty"`
+}
+
+// A Nickname lets NAME.wick stand for a block's host name on this router.
+type Nickname struct {
+	Name string `json:"name"`
+	Host string `json:"host"`
+}
+
+// State reads the current state.
+func (d *Dir) State() (*State, error) {
+	state := &State{}
+	if err := d.load(stateFile, state, &state.Version); err != nil {
+		return nil, err
+	}
+	if err := state.check(); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", d.Path(stateFile), err)
+	}
+	return state, nil
+}
+
+// load reads a file whose absence means that it is empty.
+func (d *Dir) load(name string, value any, version *int) error {
+	data, err := os.ReadFile(d.Path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		*version = formatVersion
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return decodeJSON(d.Path(name), data, value, version)
+}
+
+func (s *State) check() error {
+	var taken [tunnel.MaxPeers]bool
+	for _, f := range s.Friends {
+		if f.ID < 0 || f.ID >= tunnel.MaxPeers || taken[f.ID] {
+			return fmt.Errorf("friend %q has the id %d, which is taken or out of range", f.Name, f.ID)
+		}
+		taken[f.ID] = true
+	}
+	for i := range s.Blocks {
+		if err := s.Blocks[i].check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Update changes the state durably, with other writers locked out. If change fails, nothing is written.
+func (d *Dir) Update(change func(*State) error) error {
+	unlock, err := d.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	state, err := d.State()
+	if err != nil {
+		return err
+	}
+	if err := change(state); err != nil {
+		return err
+	}
+	if err := state.check(); err != nil {
+		return err
+	}
+	return writeJSON(d.Path(stateFile), state)
+}
+
+// Friend returns the friend with a name, or nil.
+func (s *State) Friend(name string) *Friend {
+	return find(s.Friends, func(f *Friend) bool { return f.Name == name })
+}
+
+// Block returns the block with a local name, or nil.
+func (s *State) Block(name string) *Block {
+	return find(s.Blocks, func(b *Block) bool { return b.Name == name })
+}
+
+// BlockAt returns the block with an address, or nil.
+func (s *State) BlockAt(address claim.Address) *Block {
+	return find(s.Blocks, func(b *Block) bool { return b.Address == address })
+}
+
+func find[T any](items []T, matches func(*T) bool) *T {
+	for i := range items {
+		if matches(&items[i]) {
+			return &items[i]
+		}
+	}
+	return nil
+}
+
+// AddFriend adds a friend, or gives new addresses to the one with that name and key.
+func (s *State) AddFriend(name string, key Key, addresses []string) error {
+	if same := find(s.Friends, func(f *Friend) bool { return f.Key == key }); same != nil {
+		if same.Name != name {
+			return fmt.Errorf("that card is already your friend %q: use that name to update it", same.Name)
+		}
+		same.Addresses = addresses
+		return nil
+	}
+	if s.Friend(name) != nil {
+		return fmt.Errorf("your friend %q has another key: choose another name, or first run: wick friend remove %s", name, name)
+	}
+	for id := range tunnel.PeerID(tunnel.MaxPeers) {
+		if !slices.ContainsFunc(s.Friends, func(f Friend) bool { return f.ID == id }) {
+			s.Friends = append(s.Friends, Friend{Name: name, ID: id, Key: key, Addresses: addresses})
+			return nil
+		}
+	}
+	return fmt.Errorf("a router has at most %d friends: remove one first", tunnel.MaxPeers)
+}
+
+// Resolve returns the block that a host name or NICKNAME.wick stands for.
+// Its errors are those of claim.ParseHost.
+func (s *State) Resolve(host string) (claim.Address, error) {
+	address, err := claim.ParseHost(host)
+	if err == nil || errors.Is(err, claim.ErrNotMesh) {
+		return address, err
+	}
+	labels := strings.Split(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(host)), "."), ".")
+	name := labels[len(labels)-2]
+	if nickname := find(s.Nicknames, func(n *Nickname) bool { return n.Name == name }); nickname != nil {
+		return claim.ParseHost(nickname.Host)
+	}
+	return address, err
+}

@@ -1,0 +1,235 @@
+// Package daemon runs a node as a router: it owns the sockets, the clock, the
+// disk and the goroutines that the node itself does without.
+//
+// One mutex guards the node. Whoever holds it may not touch the disk or wait
+// for anything, and flushes the node before letting go (see With).
+package daemon
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/store"
+)
+
+// The files that a router keeps in its directory, beside its member's.
+const (
+	archiveFile = "claims.db"
+	hidingFile  = "hiding.state"
+	earlyFile   = "early.json"
+	volumeFile  = "volume.json"
+	networkFile = "network.json"
+)
+
+// Options are the settings that only Go code can give.
+type Options struct {
+	Log *slog.Logger // nil = no log
+	// Configure may change the node's configuration before it starts.
+	Configure func(*node.Config)
+	// Ready is called once the router listens on all its sockets.
+	Ready func(*Daemon)
+	// LookUpHost resolves friends' host names; nil = the system's resolver.
+	LookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+// Daemon is a running router.
+type Daemon struct {
+	dir        *home.Dir
+	log        *slog.Logger
+	lookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	started    time.Time
+	running    context.Context // ends when the router stops
+	workers    sync.WaitGroup
+
+	archive  *store.File
+	problems problems
+	hiding   *keeper
+	early    earlyMark
+	changed  signal // the node may have news about a friend or a block
+
+	reloading sync.Mutex
+	tasks     map[task]*runningTask
+
+	mu        sync.Mutex // guards all below
+	node      *node.Node
+	wire      wire
+	alarmAt   time.Duration
+	waiters   []*waiter
+	stopped   bool
+	config    home.Config
+	state     *home.State // replaced, never changed
+	friends   map[string]*friend
+	blocks    map[claim.Address]*home.Block // those that the node holds
+	listeners map[port]*listener
+	proxy     string
+	volume    volume
+	counters  control.Counters
+}
+
+var _ control.Router = (*Daemon)(nil)
+
+// Run runs the router in a directory until ctx ends.
+func Run(ctx context.Context, path string, options Options) error {
+	dir, err := home.Open(path)
+	if err != nil {
+		return err
+	}
+	unlock, err := dir.LockRouter()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile)
+	// Before the state is read: a command that changes it later must find us.
+	socket, err := control.ListenSocket(dir.Path(""))
+	if err != nil {
+		return fmt.Errorf("cannot open the control socket: %w", err)
+	}
+	defer socket.Close()
+
+	config, err := dir.Config()
+	if err != nil {
+		return err
+	}
+	if err := leaveOtherNetwork(dir, config.Network); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	d := newDaemon(ctx, dir, options)
+	if d.archive, err = store.Open(dir.Path(archiveFile), d.archived); err != nil {
+		return err
+	}
+	if err = d.start(socket, config, options); err == nil {
+		<-ctx.Done()
+	}
+	stop()
+	d.shutDown()
+	return errors.Join(err, d.archive.Close())
+}
+
+func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
+	log := cmp.Or(options.Log, slog.New(slog.DiscardHandler))
+	if options.LookUpHost == nil {
+		options.LookUpHost = net.DefaultResolver.LookupNetIP
+	}
+	d := &Daemon{
+		dir: dir, log: log, lookUpHost: options.LookUpHost, started: time.Now(), running: ctx,
+		changed:   newSignal(),
+		tasks:     map[task]*runningTask{},
+		state:     &home.State{},
+		friends:   map[string]*friend{},
+		listeners: map[port]*listener{},
+	}
+	d.volume.wake = newSignal()
+	d.problems.log, d.problems.current = log, map[string]string{}
+	return d
+}
+
+func (d *Daemon) start(socket net.Listener, config home.Config, options Options) error {
+	if err := d.startNode(config, options.Configure); err != nil {
+		return err
+	}
+	if err := d.reload(true); err != nil {
+		return err
+	}
+	d.workers.Go(func() { control.Serve(d.running, socket, d) })
+	d.workers.Go(d.watch)
+	d.workers.Go(d.keepVolume)
+	d.workers.Go(d.keepEarlyMark)
+	d.workers.Go(func() { d.hiding.run(d.running) })
+
+	status, _ := d.Status(d.running)
+	d.log.Info("router started", "network", status.Network, "listen", status.Listen, "proxy", status.Proxy, "friends", len(status.Friends))
+	if options.Ready != nil {
+		options.Ready(d)
+	}
+	return nil
+}
+
+func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) error {
+	d.hiding = newKeeper(d.dir.Path(hidingFile), &d.problems)
+	hiding, err := readOptional(d.hiding.path)
+	if err != nil {
+		return err
+	}
+	if err := d.early.load(d.dir.Path(earlyFile)); err != nil {
+		return err
+	}
+	if err := d.volume.load(d.dir.Path(volumeFile)); err != nil {
+		return err
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // documented never to fail
+	settings := node.Config{
+		Network:    config.Network,
+		Secret:     d.dir.Secret(),
+		Rand:       rand.NewChaCha8(seed),
+		UplinkKbit: config.UplinkKbit(),
+		Archive:    d.archive,
+		Wire:       &d.wire,
+		State:      hiding,
+		Save:       d.hiding.save,
+		Unix:       func() int64 { return time.Now().Unix() },
+		EarlyFloor: d.early.stored.Load(),
+		Published: func(block claim.Address, service session.Service) bool {
+			return d.handlerFor(port{block, service}) != nil
+		},
+		Accept:  d.accept,
+		Changed: d.changed.raise,
+	}
+	if configure != nil {
+		configure(&settings)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.config = home.Config{Network: config.Network}
+	d.node, err = node.New(d.now(), settings)
+	if errors.Is(err, hide.ErrDamagedState) {
+		// Not ours to shrug off: every new guard is one more stranger who learns something.
+		return fmt.Errorf("%s: %w: put back a copy, or delete it to draw new guards", d.hiding.path, err)
+	}
+	return err
+}
+
+// archived is called when more of the archive is on disk.
+func (d *Daemon) archived() {
+	d.With(func(time.Duration, *node.Node) {}) // the flush tells friends
+}
+
+// shutDown waits for the workers, whose connections the end of d.running has
+// reset, and only then silences the node.
+func (d *Daemon) shutDown() {
+	// Workers are started under these locks, by those who saw the router running.
+	d.reloading.Lock()
+	d.With(func(time.Duration, *node.Node) {})
+	d.reloading.Unlock()
+	d.workers.Wait()
+	d.mu.Lock()
+	d.stopped = true
+	socket := d.wire.Socket
+	d.mu.Unlock()
+	if socket == nil {
+		return
+	}
+	_ = socket.Close()
+	d.hiding.write()
+	d.early.settle()
+	d.saveVolume(true)
+	d.log.Info("router stopped")
+}

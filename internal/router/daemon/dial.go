@@ -1,0 +1,166 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+const (
+	// openingWait is how long a connection waits for its program's first bytes,
+	// so that they can travel with the hello. Only protocols in which the
+	// server speaks first wait it out.
+	openingWait = 100 * time.Millisecond
+	// answerWait outlasts the 30 s within which the mesh repairs a failure.
+	answerWait = 45 * time.Second
+	// newsWait is how long a fresh claim may take to reach a router that is
+	// otherwise caught up.
+	newsWait = 5 * time.Second
+)
+
+// resolve finds the block that a host stands for, without asking anybody.
+func (d *Daemon) resolve(host string) (claim.Address, error) {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		if block, ok := claim.AddressOf(ip); ok {
+			return block, nil
+		}
+		return claim.Address{}, fmt.Errorf("%s: %w: if a program looked it up, tell it to leave names to the proxy (socks5h)", ip, control.ErrBadHost)
+	}
+	d.mu.Lock()
+	state := d.state
+	d.mu.Unlock()
+	block, err := state.Resolve(host)
+	if err != nil {
+		return block, badHostError{fmt.Errorf("%q: %w", host, err)}
+	}
+	return block, nil
+}
+
+type badHostError struct{ error }
+
+func (e badHostError) Unwrap() []error { return []error{e.error, control.ErrBadHost} }
+
+// find resolves a host and waits until its claim is known. It need not have a
+// route: a session waits for one by itself.
+func (d *Daemon) find(ctx context.Context, host string) (claim.Address, error) {
+	block, err := d.resolve(host)
+	if err != nil {
+		return block, err
+	}
+	table := d.node.Table()
+	known := func() bool { return table.Route(block, nil).Known }
+	if err := d.awaitFor(ctx, answerWait, func() bool { return known() || table.CaughtUp() }); err != nil {
+		return block, fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
+	}
+	if err := d.awaitFor(ctx, newsWait, known); err != nil {
+		return block, control.ErrUnknown
+	}
+	return block, nil
+}
+
+// prepare returns a conn that starts with its first Write.
+func (d *Daemon) prepare(ctx context.Context, host string, service session.Service) (*conn, error) {
+	block, err := d.find(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.counters.Dialled++
+	c := d.newConn(block, service)
+	c.dialled = true
+	c.timer = time.AfterFunc(openingWait, c.startSilent)
+	return c, nil
+}
+
+// start dials, if that is still to do, and returns how much of first it took
+// along. It runs under the lock.
+func (c *conn) start(first []byte) int {
+	if c.stream != nil {
+		return 0
+	}
+	early := repeatable(first)
+	c.attach(c.d.node.Dial(c.d.now(), c.block, c.service, early))
+	c.timer.Stop()
+	c.timer = time.AfterFunc(answerWait, func() {
+		c.d.mu.Lock()
+		answered := c.stream.Established()
+		c.d.mu.Unlock()
+		if !answered {
+			c.end(control.ErrUnreachable, (*session.Stream).Abort)
+		}
+	})
+	return len(early)
+}
+
+func (c *conn) startSilent() {
+	c.d.With(func(time.Duration, *node.Node) {
+		if c.failure == nil {
+			c.start(nil)
+		}
+	})
+}
+
+// open returns as soon as the block is known. The program can then send its
+// request at once, and have the answer after one round trip.
+func (d *Daemon) open(ctx context.Context, host string, port uint16) (control.Stream, error) {
+	c, err := d.prepare(ctx, host, session.Service{Kind: session.TCP, Port: port})
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// connect returns once the holder has answered.
+func (d *Daemon) connect(ctx context.Context, host string, service session.Service) (*conn, error) {
+	c, err := d.prepare(ctx, host, service)
+	if err != nil {
+		return nil, err
+	}
+	c.startSilent()
+	if err := c.waitUntil(ctx, func() bool { return c.stream.Established() }); err != nil {
+		c.Abort()
+		return nil, err
+	}
+	return c, nil
+}
+
+func serviceOf(network string, port uint16) (session.Service, error) {
+	kind, ok := map[string]session.Kind{"tcp": session.TCP, "udp": session.UDP}[network]
+	if !ok || port == 0 {
+		return session.Service{}, fmt.Errorf("%q port %d is not tcp or udp with a port from 1 to 65535", network, port)
+	}
+	return session.Service{Kind: kind, Port: port}, nil
+}
+
+// Dial implements control.Router.
+func (d *Daemon) Dial(ctx context.Context, network, host string, port uint16) (control.Stream, error) {
+	service, err := serviceOf(network, port)
+	if err != nil {
+		return nil, err
+	}
+	c, err := d.connect(ctx, host, service)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Ping implements control.Router.
+func (d *Daemon) Ping(ctx context.Context, host string) (time.Duration, error) {
+	if _, err := d.find(ctx, host); err != nil {
+		return 0, err
+	}
+	begun := time.Now()
+	c, err := d.connect(ctx, host, session.Service{Kind: session.Ping})
+	if err != nil {
+		return 0, err
+	}
+	return time.Since(begun), c.Close()
+}

@@ -1,0 +1,101 @@
+package daemon
+
+import (
+	"bytes"
+	"encoding/binary"
+	"regexp"
+	"sync/atomic"
+	"time"
+
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+// safeRequest needs the whole line: other protocols have a GET too.
+var safeRequest = regexp.MustCompile(`^(GET|HEAD) \S+ HTTP/1\.[01]\r?\n`)
+
+// repeatable returns the start of a connection's first bytes that does no harm
+// if it reaches two holders of a block. Only that may travel as early data.
+func repeatable(first []byte) []byte {
+	const tlsHeader, tlsHandshake, tlsClientHello = 5, 22, 1
+	switch {
+	case safeRequest.Match(through(first, "\n")):
+		// Not what follows the header: that may be a pipelined POST. Servers
+		// take a bare line feed for a line's end too.
+		return through(through(first, "\n\r\n"), "\n\n")
+	case bytes.HasPrefix(first, []byte("SSH-")):
+		return through(first, "\n")
+	case len(first) > tlsHeader && first[0] == tlsHandshake && first[1] == 3 && first[tlsHeader] == tlsClientHello:
+		// Not the records after the hello: they would be TLS's own early data.
+		return first[:min(len(first), tlsHeader+int(binary.BigEndian.Uint16(first[3:])))]
+	}
+	return nil
+}
+
+// through cuts p after the first end in it, if there is one.
+func through(p []byte, end string) []byte {
+	if i := bytes.Index(p, []byte(end)); i >= 0 {
+		return p[:i+len(end)]
+	}
+	return p
+}
+
+// earlyLease is how many seconds the stored mark runs ahead. A busy service
+// thus never waits for the disk. The price is that for so long after a crash,
+// fetches take a second round trip.
+const earlyLease = 20
+
+// earlyMark keeps early data from being replayed across a restart: the disk
+// always holds a time at least as late as any early data that was acted on.
+type earlyMark struct {
+	path   string
+	stored atomic.Int64
+	latest atomic.Int64 // the latest stamp accepted; written under the daemon's lock
+	wake   signal
+}
+
+func (m *earlyMark) load(path string) error {
+	stored, err := loadJSON[int64](path)
+	m.path, m.wake = path, newSignal()
+	m.stored.Store(stored)
+	m.latest.Store(stored)
+	return err
+}
+
+// note runs under the daemon's lock.
+func (m *earlyMark) note(stamp int64) {
+	m.latest.Store(max(m.latest.Load(), stamp))
+	if stamp != 0 && m.runningOut() {
+		m.wake.raise()
+	}
+}
+
+func (m *earlyMark) runningOut() bool { return m.stored.Load()-m.latest.Load() < earlyLease/2 }
+
+// settle gives up the lease, once nothing more is accepted.
+func (m *earlyMark) settle() {
+	if m.latest.Load() < m.stored.Load() {
+		_ = storeJSON(m.path, m.latest.Load()) // the later mark is safe too
+	}
+}
+
+// keepEarlyMark moves the stored mark on before stamps catch up with it.
+func (d *Daemon) keepEarlyMark() {
+	for m := &d.early; m.wake.pause(d.running, never); {
+		mark := m.latest.Load() + earlyLease
+		if m.runningOut() && d.problems.note(m.path, storeJSON(m.path, mark)) == nil {
+			d.With(func(time.Duration, *node.Node) { m.stored.Store(mark) }) // which wakes the waiters
+		}
+	}
+}
+
+// awaitEarlyMark returns once a visitor's early data may be acted on: the mark
+// covers it, or the visitor has shown that it is no recording. A slow or full
+// disk thus costs one round trip at most.
+func (d *Daemon) awaitEarlyMark(stream *session.Stream) (safe bool) {
+	err := d.await(d.running, func() bool {
+		safe = stream.EarlyStamp() <= d.early.stored.Load() || stream.Established()
+		return safe || stream.Err() != nil
+	})
+	return err == nil && safe
+}

@@ -1,0 +1,180 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/card"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// While a friend is down its host names are looked up again, ever less often.
+const (
+	firstLookupGap = 2 * time.Second
+	lastLookupGap  = time.Minute
+	lookupWait     = 10 * time.Second
+)
+
+type friend struct {
+	home.Friend
+	up          bool // as last logged
+	lookupError string
+	wentDown    signal
+	forget      context.CancelFunc
+}
+
+// applyFriends runs under the lock.
+func (d *Daemon) applyFriends(now time.Duration, state *home.State) {
+	for name, f := range d.friends {
+		next := state.Friend(name)
+		same := next != nil && next.ID == f.ID && next.Key == f.Key
+		if same && slices.Equal(next.Addresses, f.Addresses) {
+			continue
+		}
+		f.forget()
+		delete(d.friends, name)
+		if !same {
+			d.node.RemoveFriend(now, f.ID)
+		}
+	}
+	for _, stored := range state.Friends {
+		if d.friends[stored.Name] == nil {
+			d.addFriend(now, stored)
+		}
+	}
+}
+
+func (d *Daemon) addFriend(now time.Duration, stored home.Friend) {
+	ctx, forget := context.WithCancel(d.running)
+	f := &friend{Friend: stored, wentDown: newSignal(), forget: forget}
+	d.friends[f.Name] = f
+	var fixed []netip.AddrPort
+	var named []string
+	for _, address := range f.Addresses {
+		if parsed, err := netip.ParseAddrPort(address); err == nil {
+			fixed = append(fixed, parsed)
+		} else {
+			named = append(named, address)
+		}
+	}
+	d.node.SetFriend(now, f.ID, tunnel.PublicKey(f.Key), fixed)
+	if len(named) > 0 {
+		d.workers.Go(func() { d.followNames(ctx, f, fixed, named) })
+	}
+}
+
+// followNames keeps a friend's addresses current. A tunnel that works needs no
+// look-up. One that went down, also because this machine slept, gets one at once.
+func (d *Daemon) followNames(ctx context.Context, f *friend, fixed []netip.AddrPort, named []string) {
+	found := make([][]netip.AddrPort, len(named))
+	var last []netip.AddrPort
+	for gap := firstLookupGap; ; {
+		lookupError := ""
+		for i, address := range named {
+			if addresses, err := d.lookUp(ctx, address); err == nil {
+				found[i] = addresses
+			} else { // what it last resolved to is still the best guess
+				d.log.Debug("cannot look up a friend", "name", f.Name, "error", err)
+				lookupError = cmp.Or(lookupError, err.Error())
+			}
+		}
+		all := slices.Concat(fixed, slices.Concat(found...))
+		d.With(func(now time.Duration, n *node.Node) {
+			if ctx.Err() == nil && !slices.Equal(all, last) {
+				n.SetFriend(now, f.ID, tunnel.PublicKey(f.Key), all)
+			}
+			f.lookupError, last = lookupError, all
+		})
+		for wait := gap; f.wentDown.pause(ctx, wait) && d.isUp(f); {
+			wait, gap = never, firstLookupGap/2
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		gap = min(2*gap, lastLookupGap)
+	}
+}
+
+func (d *Daemon) isUp(f *friend) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return f.up
+}
+
+func (d *Daemon) lookUp(ctx context.Context, address string) ([]netip.AddrPort, error) {
+	host, port, err := card.SplitAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupWait)
+	defer cancel()
+	ips, err := d.lookUpHost(ctx, "ip", host)
+	addresses := make([]netip.AddrPort, len(ips))
+	for i, ip := range ips {
+		addresses[i] = netip.AddrPortFrom(ip.Unmap(), port)
+	}
+	slices.SortFunc(addresses, netip.AddrPort.Compare)
+	return addresses, err
+}
+
+// noticeFriends logs the tunnels that came up or went down.
+func (d *Daemon) noticeFriends() {
+	changes := map[string]bool{}
+	d.mu.Lock()
+	for name, f := range d.friends {
+		if up := d.node.Tunnels().Info(d.now(), f.ID).Up; up != f.up {
+			f.up, changes[name] = up, up
+			if !up {
+				f.wentDown.raise()
+			}
+		}
+	}
+	d.mu.Unlock()
+	for name, up := range changes { // outside the lock: a log can block
+		if up {
+			d.log.Info("friend is up", "name", name)
+		} else {
+			d.log.Info("friend is down", "name", name)
+		}
+	}
+}
+
+var tunnelProblems = map[tunnel.Problem]control.Problem{
+	tunnel.NoAddress:    control.NoAddress,
+	tunnel.NoAnswer:     control.NoAnswer,
+	tunnel.OneWay:       control.OneWay,
+	tunnel.OtherNetwork: control.OtherNetwork,
+	tunnel.OtherVersion: control.OtherVersion,
+	tunnel.Flapping:     control.Flapping,
+}
+
+func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
+	info := d.node.Tunnels().Info(now, f.ID)
+	status := control.Friend{
+		Name:          f.Name,
+		Up:            info.Up,
+		Suspect:       info.Suspect,
+		RTTMillis:     float64(info.RTT.Microseconds()) / 1e3,
+		MinRTTMillis:  float64(info.MinRTT.Microseconds()) / 1e3,
+		Rate:          info.Rate,
+		SentBytes:     info.SentBytes,
+		ReceivedBytes: info.ReceivedBytes,
+		LookupError:   f.lookupError,
+		Problem:       tunnelProblems[info.Problem],
+		PeerVersion:   info.PeerVersion,
+		Heard:         info.Heard,
+		SinceSeconds:  int64((now - info.Since) / time.Second),
+		Duplicate:     info.Duplicate,
+		Copied:        info.Copied,
+	}
+	if info.Address.IsValid() {
+		status.Address = info.Address.String()
+	}
+	return status
+}

@@ -1,0 +1,101 @@
+package daemon
+
+import (
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/router/udp"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// wire is the node's way to the current socket, and counts what passes.
+type wire struct {
+	udp.Socket
+	sent, received traffic
+}
+
+type traffic struct{ datagrams, bytes uint64 }
+
+func (t *traffic) add(datagram []byte) {
+	t.datagrams++
+	t.bytes += uint64(len(datagram))
+}
+
+func (w *wire) Send(to netip.AddrPort, datagram []byte) {
+	w.sent.add(datagram)
+	w.Socket.Send(to, datagram)
+}
+
+func (d *Daemon) now() time.Duration { return time.Since(d.started) }
+
+// With runs f with the node locked, then sends what f gave rise to. It does
+// nothing while the router is not running.
+func (d *Daemon) With(f func(now time.Duration, n *node.Node)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.stopped && d.wire.Socket != nil {
+		now := d.now()
+		f(now, d.node)
+		d.flush(now)
+	}
+}
+
+// turn is one round of the event loop.
+func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
+	d.With(func(now time.Duration, n *node.Node) {
+		if rang {
+			d.alarmAt = never
+		}
+		for _, datagram := range batch {
+			d.wire.received.add(datagram.Data)
+			n.Receive(now, datagram.From, datagram.Data)
+		}
+	})
+}
+
+func (d *Daemon) flush(now time.Duration) {
+	if d.stopped {
+		return
+	}
+	d.meter(now)
+	d.node.Flush(now)
+	d.wire.Flush()
+	// Nearly every packet puts some deadline off a little. Moving the alarm each
+	// time would cost more than a needless ring, so it moves back only by much.
+	if deadline := d.node.Deadline(); deadline < d.alarmAt || deadline-d.alarmAt > d.alarmAt-now {
+		d.alarmAt = deadline
+		d.wire.WakeIn(deadline - now)
+	}
+	if len(d.waiters) > 0 {
+		d.waiters = slices.DeleteFunc(d.waiters, (*waiter).release)
+	}
+}
+
+// bind moves the tunnels to a new socket. Friends follow as they would any
+// change of address.
+func (d *Daemon) bind(address string) error {
+	socket, err := udp.Listen(address)
+	if err != nil {
+		return fmt.Errorf("cannot listen for friends: %w: stop the program that has the port, or change listen with \"wick set\"", err)
+	}
+	d.mu.Lock()
+	old := d.wire.Socket
+	d.wire.Socket, d.alarmAt = socket, never
+	d.flush(d.now())
+	d.mu.Unlock()
+	go socket.Run(d.turn)
+	if old != nil {
+		return old.Close()
+	}
+	return nil
+}
+
+// boundTo may only be called while reloading, which keeps the socket in place.
+func (d *Daemon) boundTo(address string) bool {
+	return d.wire.Socket != nil && d.wire.Addr().String() == address
+}

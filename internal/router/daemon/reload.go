@@ -1,0 +1,153 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// Reload implements control.Router. What cannot be applied is reported and
+// left as it was; the rest takes effect.
+func (d *Daemon) Reload(context.Context) error { return d.reload(false) }
+
+func (d *Daemon) reload(starting bool) error {
+	d.reloading.Lock()
+	defer d.reloading.Unlock()
+	if !starting && d.running.Err() != nil {
+		return control.ErrNotRunning
+	}
+	// A typo in the settings must not keep a friend from being removed.
+	config, configErr := d.dir.Config()
+	state, err := d.dir.State()
+	if starting && configErr != nil || err != nil {
+		return errors.Join(configErr, err)
+	}
+	if configErr != nil {
+		config = d.config
+	} else if configErr = d.applyFixed(&config); starting && configErr != nil {
+		return configErr
+	}
+	firstHops, firstHopsErr := chooseFirstHops(config, state)
+	configErr = d.problems.note("settings", errors.Join(configErr, firstHopsErr))
+	foldersErr := d.checkFolders(d.state, state)
+	d.With(func(now time.Duration, n *node.Node) {
+		d.config, d.state = config, state
+		d.applyFriends(now, state)
+		n.SetFirstHops(firstHops)
+		n.SetUplink(config.UplinkKbit())
+		d.applyBlocks(now, state, starting)
+		n.Tunnels().SetRateLimit(config.LimitBytesPerSecond())
+		d.volume.limit = config.MonthlyBytes()
+		d.judgeVolume(now)
+	})
+	d.volume.wake.raise()
+	d.changed.raise()
+
+	tasksErr := d.applyTasks(config, state)
+	if starting {
+		// Friends rely on this router, so only a missing proxy keeps it from starting.
+		if running := d.tasks[proxyTask(config)]; running != nil {
+			return running.err
+		}
+		return nil
+	}
+	return errors.Join(configErr, foldersErr, tasksErr)
+}
+
+// applyFixed deals with the settings that may fail to change, and puts the old
+// value back into config where they do.
+func (d *Daemon) applyFixed(config *home.Config) (err error) {
+	if config.Network != d.config.Network {
+		err = fmt.Errorf("the router stays on the network %q until you restart it: stop it, then run \"wick run\" again", d.config.Network)
+		config.Network = d.config.Network
+	}
+	if config.Listen != d.config.Listen && !d.boundTo(config.Listen) {
+		if bindErr := d.bind(config.Listen); bindErr != nil {
+			config.Listen, err = d.config.Listen, errors.Join(err, bindErr)
+		}
+	}
+	return err
+}
+
+// chooseFirstHops never widens the member's choice to everybody, even if all
+// the friends it names are gone.
+func chooseFirstHops(config home.Config, state *home.State) (ids []tunnel.PeerID, err error) {
+	for _, name := range config.FirstHopFriends {
+		if f := state.Friend(name); f != nil {
+			ids = append(ids, f.ID)
+		}
+	}
+	if len(ids) == 0 && len(config.FirstHopFriends) > 0 {
+		const nobody = tunnel.MaxPeers
+		return []tunnel.PeerID{nobody}, errors.New("none of first_hop_friends is a friend, so your blocks are not served: change it with \"wick set\"")
+	}
+	return ids, nil
+}
+
+// applyBlocks runs under the lock.
+func (d *Daemon) applyBlocks(now time.Duration, state *home.State, starting bool) {
+	held := make(map[claim.Address]*home.Block, len(state.Blocks))
+	for i := range state.Blocks {
+		b := &state.Blocks[i]
+		old := d.blocks[b.Address]
+		delete(d.blocks, b.Address)
+		switch {
+		case b.Standing == home.Held:
+			held[b.Address] = b
+			if old == nil || holding(old) != holding(b) {
+				d.node.Hold(now, holding(b))
+			}
+		case old != nil:
+			d.node.Release(now, b.Address, b.Standing == home.GivenUp)
+		case starting && b.Leaving(time.Now()): // given up while the router was stopped
+			d.node.Hold(now, holding(b))
+			d.node.Release(now, b.Address, true)
+		}
+	}
+	for address := range d.blocks {
+		d.node.Release(now, address, false)
+	}
+	d.blocks = held
+}
+
+func holding(b *home.Block) hide.Holding {
+	return hide.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark}
+}
+
+// watch acts on the node's news, away from the lock.
+func (d *Daemon) watch() {
+	for wait := never; d.changed.pause(d.running, wait); {
+		d.noticeFriends()
+		wait = retryAfter(d.recordSuperseded())
+	}
+}
+
+// recordSuperseded makes sure that a claim which has lost is not held again
+// after a restart. It reports whether the disk is up to date.
+func (d *Daemon) recordSuperseded() bool {
+	var lost []claim.Claim
+	d.mu.Lock()
+	for address, b := range d.blocks {
+		if d.node.Block(address).Superseded {
+			lost = append(lost, b.Claim)
+		}
+	}
+	d.mu.Unlock()
+	if len(lost) == 0 {
+		return true
+	}
+	if d.problems.note("superseded", d.dir.Supersede(lost...)) != nil {
+		return false
+	}
+	d.log.Warn("a newer claim has replaced one that this router served; see \"wick status\"")
+	_ = d.reload(false) // its failures are noted as problems
+	return true
+}

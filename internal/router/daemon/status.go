@@ -1,0 +1,114 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// Status implements control.Router.
+func (d *Daemon) Status(context.Context) (control.Status, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now, table := d.now(), d.node.Table()
+	routing := table.Stats()
+	status := control.Status{
+		Network:       d.config.Network,
+		Listen:        d.wire.Addr().String(),
+		Proxy:         d.proxy,
+		PID:           os.Getpid(),
+		UptimeSeconds: int64(now / time.Second),
+		Friends:       make([]control.Friend, len(d.state.Friends)),
+		Routes:        routing.Routes,
+		Doors:         routing.Doors,
+		Claims:        routing.Claims,
+		CaughtUp:      table.CaughtUp(),
+		Blocks:        make([]control.Block, 0, len(d.state.Blocks)),
+		Counters:      d.counters,
+		Volume:        d.volumeStatus(),
+		Problems:      d.problems.list(),
+	}
+	if err := d.archive.Err(); err != nil {
+		status.Problems = append(status.Problems, "cannot store claims: "+err.Error())
+	}
+	c := &status.Counters
+	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected
+	c.SentBytes, c.SentDatagrams = d.wire.sent.bytes, d.wire.sent.datagrams
+	c.ReceivedBytes, c.ReceivedDatagrams = d.wire.received.bytes, d.wire.received.datagrams
+	c.DroppedDatagrams = d.node.Tunnels().Stats().Dropped
+	for i, f := range d.state.Friends {
+		status.Friends[i] = d.friendStatus(now, d.friends[f.Name])
+	}
+	for i := range d.state.Blocks {
+		if b := &d.state.Blocks[i]; b.Standing != home.GivenUp {
+			status.Blocks = append(status.Blocks, d.blockStatus(b))
+		}
+	}
+	return status, nil
+}
+
+func (d *Daemon) blockStatus(b *home.Block) control.Block {
+	status := control.Block{Name: b.Name, Host: b.Address.Host(), Superseded: b.Standing == home.Superseded}
+	if b.Standing == home.Held {
+		held := d.node.Block(b.Address)
+		status.Saved, status.Reachable, status.Superseded = held.Saved, held.Reachable, held.Superseded
+	}
+	return status
+}
+
+// WaitSaved implements control.Router.
+func (d *Daemon) WaitSaved(ctx context.Context, name string) error {
+	var outcome error
+	if err := d.await(ctx, func() bool {
+		var b *home.Block
+		if b, outcome = d.heldBlock(name); outcome != nil {
+			return true
+		}
+		return d.node.Block(b.Address).Saved
+	}); err != nil {
+		return err
+	}
+	return outcome
+}
+
+// heldBlock finds a block that this router serves.
+func (d *Daemon) heldBlock(name string) (*home.Block, error) {
+	b := d.state.Block(name)
+	switch {
+	case b == nil || b.Standing == home.GivenUp:
+		return nil, fmt.Errorf("this router has no block named %q: see \"wick status\"", name)
+	case b.Standing == home.Superseded || d.node.Block(b.Address).Superseded:
+		return nil, control.ErrSuperseded
+	}
+	return b, nil
+}
+
+// WaitCaughtUp implements control.Router.
+func (d *Daemon) WaitCaughtUp(ctx context.Context) error {
+	return d.await(ctx, func() bool { return d.node.Table().CaughtUp() })
+}
+
+// Claims implements control.Router.
+func (d *Daemon) Claims(_ context.Context, blocks []claim.Address) ([]claim.Claim, error) {
+	claims := make([]claim.Claim, len(blocks))
+	for i, block := range blocks {
+		d.mu.Lock() // one at a time, as each may read the archive
+		if best, ok := d.node.Table().Claim(block); ok {
+			claims[i] = best
+		}
+		d.mu.Unlock()
+	}
+	return claims, nil
+}
+
+// Blocks implements control.Router.
+func (d *Daemon) Blocks(context.Context) ([]claim.Address, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.node.Table().Blocks(), nil
+}

@@ -1,0 +1,93 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"lanternwick.org/wick/internal/access/metrics"
+	"lanternwick.org/wick/internal/access/proxy"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A task is a local port that the settings ask for.
+type task struct {
+	kind    string // as the member knows it
+	listen  string
+	forward home.Forward
+}
+
+// An opener binds a task's address.
+type opener func(address string) (*localPort, error)
+
+type localPort struct {
+	io.Closer
+	address net.Addr
+	serve   func(context.Context)
+}
+
+func overTCP(serve func(context.Context, net.Listener)) opener {
+	return func(address string) (*localPort, error) {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		return &localPort{listener, listener.Addr(), func(ctx context.Context) { serve(ctx, listener) }}, nil
+	}
+}
+
+func proxyTask(config home.Config) task { return task{kind: "proxy", listen: config.Proxy} }
+
+// applyTasks closes the ports that are no longer wanted, with their
+// connections, and opens the new ones.
+func (d *Daemon) applyTasks(config home.Config, state *home.State) (err error) {
+	wanted := map[task]opener{
+		proxyTask(config): overTCP(func(ctx context.Context, l net.Listener) { proxy.Serve(ctx, l, d.open) }),
+		{kind: "metrics port", listen: config.Metrics}: overTCP(func(ctx context.Context, l net.Listener) { metrics.Serve(ctx, l, d) }),
+	}
+	for _, f := range state.Forwards {
+		wanted[task{"forward", f.Listen, f}] = d.openForward(f)
+	}
+	for t, running := range d.tasks {
+		if wanted[t] == nil || running.err != nil {
+			running.stop()
+			delete(d.tasks, t)
+		}
+	}
+	for t, open := range wanted {
+		if t.listen != "" && d.tasks[t] == nil {
+			d.tasks[t] = d.startTask(t, open)
+			err = errors.Join(err, d.tasks[t].err)
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.proxy = ""
+	if running := d.tasks[proxyTask(config)]; running != nil {
+		d.proxy = running.address
+	}
+	return err
+}
+
+type runningTask struct {
+	address string // as bound
+	err     error
+	stop    func()
+}
+
+func (d *Daemon) startTask(t task, open opener) *runningTask {
+	bound, err := open(t.listen)
+	if err != nil {
+		what := fmt.Sprint(t)
+		err = d.problems.note(what, fmt.Errorf("cannot open the %s: %w: stop the program that has the port, or choose another", t.kind, err))
+		return &runningTask{err: err, stop: func() { _ = d.problems.note(what, nil) }}
+	}
+	ctx, cancel := context.WithCancel(d.running)
+	d.workers.Go(func() { bound.serve(ctx) })
+	return &runningTask{address: bound.address.String(), stop: func() {
+		cancel()
+		_ = bound.Close() // now, so that another task can have the port
+	}}
+}

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"lanternwick.org/wick/internal/core/route"
+)
+
+// The file is a header page and then pages of cells. A cell is a record and its
+// checksum; one with a wrong checksum is empty. No cell spans two pages.
+const (
+	pageSize     = 4096
+	cellSize     = route.RecordSize + crc32.Size
+	cellsPerPage = pageSize / cellSize
+
+	magic   = "wick claims\n"
+	version = 1
+)
+
+// Errors from Open and Get.
+var (
+	ErrNotStore = errors.New("not a wick claim store; move it away, and friends will send the claims again")
+	ErrVersion  = errors.New("the claim store is from another version of wick")
+	ErrDamaged  = errors.New("a stored claim is damaged")
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// position numbers the cells from 1, so that 0 can mean none.
+type position uint32
+
+func (p position) offset() int64 {
+	i := int(p - 1)
+	return int64(1+i/cellsPerPage)*pageSize + int64(i%cellsPerPage*cellSize)
+}
+
+// cellsIn returns how many whole cells fit in a file of this size.
+func cellsIn(size int64) position {
+	size = max(size-pageSize, 0)
+	return position(int(size/pageSize)*cellsPerPage + int(size%pageSize)/cellSize)
+}
+
+func header() []byte { return binary.BigEndian.AppendUint32([]byte(magic), version) }
+
+// checkHeader reports whether the header is whole. A crash while the file is
+// created may leave any part of it as zeros, and no records.
+func checkHeader(found []byte, size int64) (whole bool, err error) {
+	want := header()
+	if bytes.Equal(found, want) {
+		return true, nil
+	}
+	torn := size <= pageSize
+	for i, b := range found {
+		torn = torn && (b == 0 || b == want[i])
+	}
+	switch {
+	case torn:
+		return false, nil
+	case bytes.HasPrefix(found, []byte(magic)):
+		return false, fmt.Errorf("%w: format %d, not %d", ErrVersion, binary.BigEndian.Uint32(found[len(magic):]), version)
+	default:
+		return false, ErrNotStore
+	}
+}
+
+func appendCell(to []byte, r *route.Record) []byte {
+	to = r.Append(to)
+	return binary.BigEndian.AppendUint32(to, crc32.Checksum(to[len(to)-route.RecordSize:], castagnoli))
+}
+
+func decodeCell(cell []byte, into *route.Record) bool {
+	if crc32.Checksum(cell[:route.RecordSize], castagnoli) != binary.BigEndian.Uint32(cell[route.RecordSize:]) {
+		return false
+	}
+	into.Decode(cell)
+	return true
+}
