@@ -10,7 +10,6 @@ import (
 	"encoding/base32"
 	"errors"
 	"net/netip"
-	"strings"
 )
 
 // Network identifies one mesh. Addresses and signatures mean nothing in another.
@@ -33,10 +32,10 @@ const Suffix = ".wick"
 // Prefix holds every block.
 var Prefix = netip.MustParsePrefix("fd77::/16")
 
-// Errors from ParseHost.
+// Errors from ParseLink.
 var (
 	ErrNotMesh  = errors.New("not a mesh name: it does not end in " + Suffix)
-	ErrHostForm = errors.New("a mesh name has 24 letters and digits before " + Suffix)
+	ErrHostForm = errors.New("a mesh name has 24 or 63 letters and digits before " + Suffix)
 	ErrHostTypo = errors.New("the mesh name has a typo: its checksum does not match")
 )
 
@@ -55,23 +54,10 @@ func (a Address) Host() string {
 	return hostEncoding.EncodeToString(append(a[:], sum[:checksumSize]...)) + Suffix
 }
 
-// ParseHost reads a host name in any letter case, with or without subdomains
-// and a final dot.
+// ParseHost returns the block that a host name leads to; see ParseLink.
 func ParseHost(host string) (Address, error) {
-	name, ok := strings.CutSuffix(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(host)), "."), Suffix)
-	if !ok {
-		return Address{}, ErrNotMesh
-	}
-	label := name[strings.LastIndexByte(name, '.')+1:]
-	raw, err := hostEncoding.DecodeString(label)
-	if err != nil || len(raw) != AddressSize+checksumSize {
-		return Address{}, ErrHostForm
-	}
-	a := Address(raw[:AddressSize])
-	if a.Host() != label+Suffix {
-		return Address{}, ErrHostTypo
-	}
-	return a, nil
+	l, err := ParseLink(host)
+	return l.Block, err
 }
 
 // IP returns address 1 of the block's /120.

@@ -1,0 +1,102 @@
+package claim
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"strings"
+)
+
+// Secret is what all the secret links of one block share. It gets a hello past
+// heralds and guards, and tells no reader from another.
+type Secret [16]byte
+
+// Pass is the part of a secret link that only the holder checks. Each link has
+// its own, so that one can be revoked. It can only be guessed online.
+type Pass [8]byte
+
+// Link is what a reader knows of a block. A bare link has only the address.
+type Link struct {
+	Block  Address
+	Secret Secret
+	Pass   Pass
+}
+
+// secretLinkSize fills the 63 characters that DNS allows a label.
+const secretLinkSize = AddressSize + len(Secret{}) + len(Pass{}) + checksumSize
+
+// MainLink returns the secret link that the block key alone can bring back.
+func (k BlockKey) MainLink(n Network) Link {
+	raw := Derive(k, "wick main link 1", n[:])
+	return Link{k.Address(n), Secret(raw[:]), Pass(raw[len(Secret{}):])}
+}
+
+// Bare reports whether l has no secret.
+func (l Link) Bare() bool { return l.Secret == Secret{} }
+
+// Host returns the checksummed host name that a reader types.
+func (l Link) Host() string {
+	if l.Bare() {
+		return l.Block.Host()
+	}
+	raw := append(append(l.Block[:], l.Secret[:]...), l.Pass[:]...)
+	sum := sha256.Sum256(join("wick link 1", raw))
+	return hostEncoding.EncodeToString(append(raw, sum[:checksumSize]...)) + Suffix
+}
+
+// String leaves the secret out, so that a link cannot reach a log by accident.
+func (l Link) String() string { return l.Block.Host() }
+
+// ParseLink reads a bare or secret host name in any letter case, with or
+// without subdomains and a final dot.
+func ParseLink(host string) (Link, error) {
+	name, ok := strings.CutSuffix(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(host)), "."), Suffix)
+	if !ok {
+		return Link{}, ErrNotMesh
+	}
+	label := name[strings.LastIndexByte(name, '.')+1:]
+	raw, err := hostEncoding.DecodeString(label)
+	if err != nil || len(raw) != AddressSize+checksumSize && len(raw) != secretLinkSize {
+		return Link{}, ErrHostForm
+	}
+	l := Link{Block: Address(raw)}
+	if len(raw) == secretLinkSize {
+		l.Secret, l.Pass = Secret(raw[AddressSize:]), Pass(raw[AddressSize+len(l.Secret):])
+	}
+	if l.Host() != label+Suffix {
+		return Link{}, ErrHostTypo
+	}
+	return l, nil
+}
+
+// Signature is an Ed25519 signature.
+type Signature [ed25519.SignatureSize]byte
+
+// Signer signs short statements. Each kind of statement has its own label.
+type Signer ed25519.PrivateKey
+
+// PublicKey checks what a Signer has signed.
+type PublicKey [ed25519.PublicKeySize]byte
+
+// NewSigner returns the signer with this seed.
+func NewSigner(seed [32]byte) Signer { return Signer(ed25519.NewKeyFromSeed(seed[:])) }
+
+// Signer returns the key that everyone with the secret has for one purpose under one claim.
+func (s Secret) Signer(purpose string, c *Claim) Signer {
+	return NewSigner(Derive(sha256.Sum256(s[:]), purpose, c[:]))
+}
+
+// Public returns the key that checks s's signatures.
+func (s Signer) Public() PublicKey { return PublicKey(s[ed25519.SeedSize:]) }
+
+// Sign signs the parts of a statement, all but the last of which have a fixed length.
+func (s Signer) Sign(label string, parts ...[]byte) Signature {
+	return Signature(ed25519.Sign(ed25519.PrivateKey(s), join(label, parts...)))
+}
+
+// Signed reports whether signature is the result of Sign.
+func (k PublicKey) Signed(signature Signature, label string, parts ...[]byte) bool {
+	return verify(k[:], join(label, parts...), signature[:])
+}
+
+// Serving returns the public half of the claim's serving key.
+func (c *Claim) Serving() PublicKey { return PublicKey(c.servingKey()) }
