@@ -6,6 +6,7 @@
 package claim
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
@@ -25,6 +26,9 @@ const AddressSize = 13
 
 // Address names a block or a door.
 type Address [AddressSize]byte
+
+// Compare orders addresses as bytes.
+func (a Address) Compare(b Address) int { return bytes.Compare(a[:], b[:]) }
 
 // Suffix ends every mesh host name.
 const Suffix = ".wick"

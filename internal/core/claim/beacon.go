@@ -4,124 +4,65 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-
-	"golang.org/x/crypto/chacha20"
+	"math"
+	"slices"
 )
 
 // MaxHeralds is how many heralds a beacon has room for.
-const MaxHeralds = 4
+const MaxHeralds = 8
 
-// SaltSize is the length of the random salt that makes each beacon unique.
-const SaltSize = 12
-
-// Offsets in a Beacon.
+// Offsets in a Beacon. A block's has a Salt and heralds; a door's has a Chain
+// and its checkpoints in the same place.
 const (
 	beaconSalt        = 4
-	beaconCheckpoints = beaconSalt + SaltSize
-	beaconPlan        = beaconCheckpoints + len(checkpoints)*TokenSize
-	beaconSignature   = beaconPlan + planSize
+	beaconHeralds     = beaconSalt + SaltSize
+	beaconCheckpoints = beaconSalt + len(Chain{})
+	beaconSignature   = beaconHeralds + MaxHeralds*AddressSize
 	// BeaconSize is the length of every beacon.
 	BeaconSize = beaconSignature + ed25519.SignatureSize
 )
 
-// Offsets in a sealed Plan.
-const (
-	planPool    = 1
-	planSigner  = planPool + 3
-	planHeralds = planSigner + 8
-	planSize    = planHeralds + MaxHeralds*AddressSize
-)
+// namesHeralds is set in the sequence number of a beacon that names heralds.
+// Release 0.1 sealed them and counted from 1, so its stored beacons always lose.
+const namesHeralds = 1 << 31
 
-// Beacon starts a generation of routes under one claim: sequence number, salt,
-// commitments to the token chain, the sealed Plan, and the serving key's signature.
+// Beacon is the serving key's latest word under one claim. A block's beacon
+// names its heralds, and a door's commits to a chain of tokens.
 type Beacon [BeaconSize]byte
 
-// Plan is the part of a beacon that only holders of the serving key can read.
-type Plan struct {
-	Heralds []Address // at most MaxHeralds; none when the owner originates
-	Pool    int       // how many doors they were drawn from
-	Signer  [8]byte   // tells apart the routers that hold the claim
-}
-
-// Origin is what a router needs to originate a block.
-type Origin struct {
-	Claim  Claim
-	Beacon Beacon
-	Metric int // the beacon's starting height
-	Token  Token
-}
-
-// Beacon signs a beacon under c.
-func (k ServingKey) Beacon(c *Claim, sequence uint32, salt [SaltSize]byte, plan Plan) Beacon {
+// Announce signs a beacon of c that follows after, which is nil for the first.
+// It names the first MaxHeralds of heralds, sorted so that their order says nothing.
+func (k ServingKey) Announce(c *Claim, after *Beacon, salt Salt, heralds []Address) Beacon {
+	sequence := uint32(namesHeralds)
+	if after != nil {
+		sequence = max(sequence, min(after.Sequence(), math.MaxUint32-1)+1)
+	}
 	var b Beacon
 	binary.BigEndian.PutUint32(b[:], sequence)
 	copy(b[beaconSalt:], salt[:])
-
-	token, _ := k.chainStart(&b)
-	at := 0
-	for i, checkpoint := range checkpoints {
-		token, at = b.Advance(token, at, checkpoint), checkpoint
-		commitment := b.commit(token)
-		copy(b[beaconCheckpoints+i*TokenSize:], commitment[:])
+	sorted := slices.SortedFunc(slices.Values(heralds[:min(len(heralds), MaxHeralds)]), Address.Compare)
+	for i, herald := range slices.Compact(sorted) {
+		copy(b[beaconHeralds+i*AddressSize:], herald[:])
 	}
-
-	sealed := b[beaconPlan:beaconSignature]
-	binary.BigEndian.PutUint32(sealed, uint32(len(plan.Heralds))<<24|uint32(min(plan.Pool, 1<<24-1)))
-	copy(sealed[planSigner:], plan.Signer[:])
-	for i, herald := range plan.Heralds {
-		copy(sealed[planHeralds+i*AddressSize:], herald[:])
-	}
-	k.cryptPlan(&b, sealed)
-
 	copy(b[beaconSignature:], sign(k, b.signed(c)))
 	return b
 }
 
-// Plan unseals a verified beacon of k's claim.
-func (k ServingKey) Plan(b *Beacon) Plan {
-	raw := [planSize]byte(b[beaconPlan:beaconSignature])
-	k.cryptPlan(b, raw[:])
-	plan := Plan{Pool: int(binary.BigEndian.Uint32(raw[:]) & (1<<24 - 1)), Signer: [8]byte(raw[planSigner:])}
-	for i := range min(int(raw[0]), MaxHeralds) {
-		plan.Heralds = append(plan.Heralds, Address(raw[planHeralds+i*AddressSize:]))
+// Heralds returns the doors that a block's beacon names. One from release 0.1 names none.
+func (b *Beacon) Heralds() (heralds []Address) {
+	if b.Sequence()&namesHeralds == 0 {
+		return nil
 	}
-	return plan
-}
-
-// cryptPlan needs no tag: the key is unique to the beacon, which is signed.
-func (k ServingKey) cryptPlan(b *Beacon, plan []byte) {
-	key := Derive(k, "wick plan 1", b[:beaconCheckpoints])
-	stream, err := chacha20.NewUnauthenticatedCipher(key[:], make([]byte, chacha20.NonceSize))
-	if err != nil {
-		panic(err) // only for a key or nonce of the wrong length
+	for raw := range slices.Chunk(b[beaconHeralds:beaconSignature], AddressSize) {
+		if door := Address(raw); door != (Address{}) && !slices.Contains(heralds, door) {
+			heralds = append(heralds, door)
+		}
 	}
-	stream.XORKeyStream(plan, plan)
+	return heralds
 }
 
-func (k ServingKey) chainStart(b *Beacon) (seed Token, height int) {
-	secret := Derive(k, "wick chain 1", b[:beaconCheckpoints])
-	return Token(secret[:]), int(secret[TokenSize])
-}
-
-// Origin returns the route that b's heralds start from. Its height is a secret
-// number below 256, so that no metric means "origin". Doors have nothing to
-// hide and start at 0.
-func (k ServingKey) Origin(c *Claim, b *Beacon) Origin {
-	seed, height := k.chainStart(b)
-	if c.Door() {
-		height = 0
-	}
-	return Origin{Claim: *c, Beacon: *b, Metric: height, Token: b.Advance(seed, 0, height)}
-}
-
-// NewDoor derives a door from a secret, the same way at every start.
-func NewDoor(n Network, secret [32]byte) (Origin, ServingKey) {
-	serving := ServingKey(Derive(secret, "wick door serving key 1"))
-	c := BlockKey(Derive(secret, "wick door key 1")).sign(n, kindDoor, 1, serving)
-	salt := Derive(secret, "wick door salt 1")
-	b := serving.Beacon(&c, 1, [SaltSize]byte(salt[:]), Plan{})
-	return serving.Origin(&c, &b), serving
-}
+// Salt returns the salt of a block's beacon. Later beacons keep its work by repeating it.
+func (b *Beacon) Salt() Salt { return Salt(b[beaconSalt:]) }
 
 func (b *Beacon) signed(c *Claim) []byte { return join("wick beacon 1", c[:], b[:beaconSignature]) }
 
@@ -142,5 +83,5 @@ func (b *Beacon) Beats(other *Beacon) bool {
 	return beats(uint64(b.Sequence()), uint64(other.Sequence()), b.Hash(), other.Hash())
 }
 
-// Chain returns what Advance needs of b, for tables that keep beacons on disk.
+// Chain returns what Advance needs of b, for tables that do not keep the beacon.
 func (b *Beacon) Chain() Chain { return Chain(b[beaconSalt:]) }

@@ -45,7 +45,7 @@ func TestHostNamesAsPeopleTypeThem(t *testing.T) {
 }
 
 func TestEveryBitOfClaimAndBeaconIsSigned(t *testing.T) {
-	beacon := serving.Beacon(&sample, 1, [claim.SaltSize]byte{}, claim.Plan{})
+	beacon := serving.Announce(&sample, nil, claim.Salt{}, nil)
 	if !sample.Verify(network) || !beacon.Verify(&sample) || sample.Address(network) != key.Address(network) || !serving.Serves(&sample) {
 		t.Fatal("the originals do not verify")
 	}
@@ -82,8 +82,11 @@ func TestClaimsAreTotallyOrdered(t *testing.T) {
 }
 
 func TestTokensProveOnlyTheirMetric(t *testing.T) {
-	beacon := serving.Beacon(&sample, 1, [claim.SaltSize]byte{7}, claim.Plan{})
-	origin := serving.Origin(&sample, &beacon)
+	origin, _ := claim.NewDoor(network, [32]byte{7})
+	beacon := origin.Beacon
+	if origin.Metric >= claim.MaxHeight || beacon.Heralds() != nil {
+		t.Error("a door starts at", origin.Metric, "and names", beacon.Heralds())
+	}
 	for _, metric := range []int{origin.Metric, 383, 384, 385, 1024, 1025, claim.MaxMetric} {
 		token := beacon.Advance(origin.Token, origin.Metric, metric)
 		if !beacon.Proves(token, metric) || beacon.Proves(token, metric-1) || beacon.Proves(token, metric+1) {
@@ -97,14 +100,29 @@ func TestTokensProveOnlyTheirMetric(t *testing.T) {
 	}
 }
 
-func TestOnlyTheServingKeyReadsThePlan(t *testing.T) {
-	plan := claim.Plan{Heralds: []claim.Address{{1}, {2}, {3}, {4}}, Pool: 900, Signer: [8]byte{5}}
-	beacon := serving.Beacon(&sample, 1, [claim.SaltSize]byte{}, plan)
-	if !reflect.DeepEqual(serving.Plan(&beacon), plan) || reflect.DeepEqual(claim.ServingKey{3}.Plan(&beacon), plan) {
-		t.Error(serving.Plan(&beacon))
+func TestBeaconNamesHeraldsAndFollowsAnyOther(t *testing.T) {
+	old := serving.Originate(&sample, 900).Beacon // laid out like a block's in release 0.1
+	first := serving.Announce(&sample, &old, claim.Salt{1}, []claim.Address{{3}, {1}, {2}, {1}})
+	second := serving.Announce(&sample, &first, first.Salt(), nil)
+	if !reflect.DeepEqual(first.Heralds(), []claim.Address{{1}, {2}, {3}}) || second.Heralds() != nil || second.Salt() != (claim.Salt{1}) {
+		t.Error(first.Heralds(), second.Heralds(), second.Salt())
 	}
-	if proof := serving.Appoint(plan.Heralds[0], &beacon); !sample.Appoints(plan.Heralds[0], &beacon, proof[:]) || sample.Appoints(plan.Heralds[1], &beacon, proof[:]) {
-		t.Error("an appointment does not name one door")
+	if unaware := serving.Announce(&sample, nil, claim.Salt{}, nil); !unaware.Beats(&old) || !second.Beats(&first) {
+		t.Error("a later beacon loses")
+	}
+}
+
+func TestWorkIsGroundInStepsForOneBlock(t *testing.T) {
+	var salt claim.Salt
+	block, calls := key.Address(network), 0
+	if !salt.Grind(block, 0, 0) {
+		t.Error("no work takes a step")
+	}
+	for !salt.Grind(block, 16, 100) {
+		calls++
+	}
+	if calls == 0 || salt.Work(block) < 16 || salt.Work(claim.Address{}) >= 16 {
+		t.Error(calls, salt.Work(block), salt.Work(claim.Address{}))
 	}
 }
 

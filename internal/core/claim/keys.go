@@ -40,15 +40,3 @@ func (k ServingKey) SessionSecret() [32]byte {
 	sum := sha512.Sum512(k[:])
 	return [32]byte(sum[:32])
 }
-
-// Appoint signs the statement that a door may herald a beacon.
-func (k ServingKey) Appoint(door Address, b *Beacon) [ed25519.SignatureSize]byte {
-	return [ed25519.SignatureSize]byte(sign(k, appointment(door, b)))
-}
-
-// Appoints reports whether proof is the serving key's result of Appoint.
-func (c *Claim) Appoints(door Address, b *Beacon, proof []byte) bool {
-	return verify(c.servingKey(), appointment(door, b), proof)
-}
-
-func appointment(door Address, b *Beacon) []byte { return join("wick appointment 1", door[:], b[:]) }

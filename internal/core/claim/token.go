@@ -21,7 +21,7 @@ var checkpoints = [...]int{384, 1024, MaxMetric}
 type Token [TokenSize]byte
 
 // Chain is the salt of one beacon's hash chain.
-type Chain [SaltSize]byte
+type Chain [12]byte
 
 // Advance turns the token for one metric into the token for a higher one.
 func (c Chain) Advance(token Token, from, to int) Token {
@@ -32,10 +32,10 @@ func (c Chain) Advance(token Token, from, to int) Token {
 }
 
 func (c Chain) step(token Token, position uint16) Token {
-	var in [TokenSize + SaltSize + 2]byte
+	var in [TokenSize + len(c) + 2]byte
 	copy(in[:], token[:])
 	copy(in[TokenSize:], c[:])
-	binary.BigEndian.PutUint16(in[TokenSize+SaltSize:], position)
+	binary.BigEndian.PutUint16(in[TokenSize+len(c):], position)
 	sum := sha256.Sum256(in[:])
 	return Token(sum[:])
 }
@@ -47,7 +47,7 @@ func (b *Beacon) Advance(token Token, from, to int) Token { return b.Chain().Adv
 func (b *Beacon) commit(token Token) Token { return b.Chain().step(token, 0xffff) }
 
 // Proves reports whether token is b's token for metric. A serving key can sign
-// checkpoints that disagree; that only cuts off its own block.
+// checkpoints that disagree; that only cuts off its own door.
 func (b *Beacon) Proves(token Token, metric int) bool {
 	for i, checkpoint := range checkpoints {
 		if 0 <= metric && metric <= checkpoint {

@@ -13,7 +13,7 @@ import (
 func verifyTogether(n Network, c Claim, b Beacon) bool {
 	other, serving := BlockKey{7}, ServingKey{8}
 	good := other.Sign(n, 1, serving)
-	beacon := serving.Beacon(&good, 1, [SaltSize]byte{}, Plan{})
+	beacon := serving.Announce(&good, nil, Salt{}, nil)
 	batch := NewBatch(2)
 	batch.Add(n, &good, &beacon)
 	batch.Add(n, &c, &b)
@@ -23,7 +23,7 @@ func verifyTogether(n Network, c Claim, b Beacon) bool {
 func TestBatchCatchesEveryChange(t *testing.T) {
 	n, serving := NetworkNamed("test"), ServingKey{2}
 	claim := BlockKey{1}.Sign(n, 1, serving)
-	beacon := serving.Beacon(&claim, 1, [SaltSize]byte{}, Plan{})
+	beacon := serving.Announce(&claim, nil, Salt{}, nil)
 	if !verifyTogether(n, claim, beacon) {
 		t.Fatal("the originals do not verify")
 	}
@@ -36,7 +36,7 @@ func TestBatchCatchesEveryChange(t *testing.T) {
 		}
 	}
 	strange := BlockKey{1}.sign(n, 0xff, 1, serving)
-	if verifyTogether(n, strange, serving.Beacon(&strange, 1, [SaltSize]byte{}, Plan{})) {
+	if verifyTogether(n, strange, serving.Announce(&strange, nil, Salt{}, nil)) {
 		t.Error("a claim of an unknown kind passes")
 	}
 }
@@ -63,7 +63,7 @@ func TestCraftedSignatureIsJudgedTheSameWayInABatch(t *testing.T) {
 	if ed25519.Verify(c.blockKey(), c.signed(n), c[claimSignature:]) {
 		t.Fatal("the signature is an ordinary one")
 	}
-	beacon := serving.Beacon(&c, 1, [SaltSize]byte{}, Plan{})
+	beacon := serving.Announce(&c, nil, Salt{}, nil)
 	for range 32 {
 		if !c.Verify(n) || !verifyTogether(n, c, beacon) {
 			t.Fatal("rejected")
@@ -75,8 +75,8 @@ func TestCraftedSignatureIsJudgedTheSameWayInABatch(t *testing.T) {
 func FuzzRecord(f *testing.F) {
 	n, serving := NetworkNamed("test"), ServingKey{2}
 	genuine := BlockKey{1}.Sign(n, 1, serving)
-	signed := serving.Beacon(&genuine, 1, [SaltSize]byte{}, Plan{Heralds: []Address{{1}}})
-	origin := serving.Origin(&genuine, &signed)
+	origin := serving.Originate(&genuine, 1)
+	signed := origin.Beacon
 	f.Add(genuine[:], signed[:], origin.Token[:], origin.Metric)
 	f.Add([]byte{kindBlock, 1}, []byte{}, []byte{}, -1)
 	f.Fuzz(func(t *testing.T, rawClaim, rawBeacon, rawToken []byte, metric int) {
@@ -93,8 +93,8 @@ func FuzzRecord(f *testing.F) {
 		if signed.Proves(token, metric) && metric < origin.Metric {
 			t.Errorf("proved the metric %d, below the start", metric)
 		}
-		if _, err := c.SessionKey(); alone && err != nil || len(serving.Plan(&b).Heralds) > MaxHeralds {
-			t.Error("the key or the plan is misread: ", err)
+		if _, err := c.SessionKey(); alone && err != nil || len(b.Heralds()) > MaxHeralds {
+			t.Error("the key or the heralds are misread: ", err)
 		}
 	})
 }
