@@ -51,7 +51,10 @@ func configure(claimHash claim.Hash, tag byte, random io.Reader) noise.Config {
 	}
 }
 
-func begin(random io.Reader, to *claim.Claim, tag byte, hello []byte) (*noise.HandshakeState, []byte, error) {
+// Begin seals a hello, for the caller to send. The tag travels in the clear
+// before it, for whoever passes the hello on. The caller must set the channel's
+// End to the flow that the reply will come by: it is the first record from Next.
+func Begin(random io.Reader, to *claim.Claim, tag byte, hello []byte) (c *Channel, record []byte, err error) {
 	public, err := to.SessionKey()
 	if err != nil {
 		return nil, nil, err
@@ -62,24 +65,24 @@ func begin(random io.Reader, to *claim.Claim, tag byte, hello []byte) (*noise.Ha
 	if err != nil {
 		return nil, nil, err
 	}
-	message, _, _, err := handshake.WriteMessage([]byte{tag}, hello)
-	return handshake, message, err
+	record, _, _, err = handshake.WriteMessage([]byte{tag}, hello)
+	return &Channel{handshake: handshake}, record, err
 }
 
-// Dial sends a hello on end. The tag travels in the clear before it, for
-// whoever passes the hello on. The first record from Next is the reply.
+// Dial begins a channel by sending its hello on end.
 func Dial(end *flow.End, random io.Reader, to *claim.Claim, tag byte, hello []byte) (*Channel, error) {
-	handshake, record, err := begin(random, to, tag, hello)
+	c, record, err := Begin(random, to, tag, hello)
 	if err != nil {
 		return nil, err
 	}
+	c.End = end
 	end.WriteRecord(record)
-	return &Channel{End: end, handshake: handshake}, nil
+	return c, nil
 }
 
 // Seal returns a hello that expects no reply, as a record that Answer opens.
 func Seal(random io.Reader, to *claim.Claim, tag byte, hello []byte) ([]byte, error) {
-	_, record, err := begin(random, to, tag, hello)
+	_, record, err := Begin(random, to, tag, hello)
 	return record, err
 }
 

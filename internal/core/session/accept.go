@@ -27,9 +27,6 @@ const (
 type Holder struct {
 	Block claim.Address
 	Key   channel.Key
-	// Signed is the block's best beacon, if this router signed it. A hello
-	// names one beacon, so at most one holder acts on its early data.
-	Signed claim.Hash
 	// Secret tells this holder from others of the claim, and outlasts a restart.
 	Secret [32]byte
 	// Admits says which links open the block; nil admits all. A hello that it
@@ -55,7 +52,7 @@ func (h *Holder) mark(id streamID) [8]byte {
 }
 
 // Serve answers the hello that arrived first on end, by way of a herald. It
-// returns the stream, or nil if the hello was refused.
+// returns the stream, or nil if the hello needs none: a ping, or one refused.
 func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald claim.Address) *Stream {
 	s := m.serve(end, record, holder, entrance{holder.Block, herald})
 	if s == nil {
@@ -78,57 +75,76 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 	if !ok || len(early) > MaxEarly || !holder.admits(link, h.Service) {
 		return nil
 	}
-
-	s, resumes := m.accepted[h.ID], h.Resume != ticket{}
-	switch {
-	case resumes && (s == nil || s.ticket != h.Resume):
-		outcome := outcomeElsewhere
-		if h.Resume.Holder == holder.mark(h.ID) {
-			outcome = outcomeGone
-		}
+	s := m.accepted[h.ID]
+	if s != nil && (s.link != link || h.Attempt <= s.attempt) {
+		return nil // an answer to a copy might overtake the answer to the original
+	}
+	if outcome := m.judge(&h, s, holder, from); outcome != outcomeAttached {
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcome}))
 		return nil
-	case s == nil && h.Service.Kind != Ping && !m.Published(holder.Block, h.Service):
-		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeRefused}))
-		return nil
-	case s == nil && h.Service.Kind != Ping && !m.host.lobbyHasRoom(from):
-		m.replays.spend(h.ID, h.Stamp, m.Unix()) // its reader may be served by another holder
-		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeElsewhere}))
-		return nil
-	case s == nil:
-		if h.Received != 0 {
-			return nil
-		}
-		s = m.newStream(h.ID, link, h.Service)
-		m.host.enter(s, from)
-		m.accepted[h.ID], s.ticket.Holder = s, holder.mark(h.ID)
-		_, _ = m.Source.Read(s.ticket.Copy[:])
-		// Other early data is dropped, and the reader sends it again. So what one
-		// hello carries is used at most once, by all holders and their restarts together.
-		if h.Beacon == [8]byte(holder.Signed[:]) && holder.Signed != (claim.Hash{}) && m.replays.fresh(h.ID, h.Stamp, m.Unix()) {
-			s.in.Write(early)
-			s.earlyStamp, s.received = h.Stamp, uint64(len(early))
-			s.hold(len(early))
-		}
-	case s.link == link && (h.Attempt <= s.attempt || s.established && !resumes):
-		// Unanswered, a late hello or a stand-in's would be offered to every tether, and this one shunned.
-		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeElsewhere}))
-		return nil
-	case s.link != link || h.Received < s.acked || s.acknowledged(h.Received) != nil:
+	}
+	if s == nil {
+		s = m.visit(&h, early, link, holder, from)
+	} else if h.Received < s.acked || s.acknowledged(h.Received) != nil {
 		return nil
 	}
+	s.answer(c, &h)
+	return s
+}
 
-	if len(s.attachments) >= maxAttachments {
-		oldest := s.attachments[0]
-		s.detach(func(a *attachment) bool { return a == oldest })
+// judge returns the outcome of a hello, whose stream s may be unknown.
+func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from entrance) byte {
+	resumes := h.Resume != ticket{}
+	switch {
+	case h.Service.Kind == Ping:
+		return outcomePong
+	case resumes && s != nil && s.ticket == h.Resume:
+		if h.Ping != 0 && h.Ping == s.visitor.ping && len(s.attachments) > 0 && s.sent > h.Received {
+			return outcomeQueued
+		}
+	case resumes && h.Resume.Holder == holder.mark(h.ID):
+		return outcomeGone
+	case resumes, s != nil && s.established:
+		return outcomeElsewhere
+	case s != nil:
+	case h.Received != 0:
+		return outcomeGone
+	case !m.Published(holder.Block, h.Service):
+		return outcomeRefused
+	case h.Attempt == 1 && m.pool.busy(from):
+		// If there is no other holder, the reader comes back and has not lost its place.
+		return outcomeElsewhere
 	}
-	s.attempt, s.stamp, s.heard = h.Attempt, max(s.stamp, h.Stamp), m.Loop.Now()
-	muted := len(s.attachments) > 0 && !m.duplicates.Take(m.Loop.Now(), duplicateGap, duplicateBurst)
+	return outcomeAttached
+}
+
+// visit starts the holder's half of a stream.
+func (m *Manager) visit(h *hello, early []byte, link claim.Link, holder *Holder, from entrance) *Stream {
+	s := m.newStream(h.ID, link, h.Service)
+	m.pool.enter(s, from, time.Duration(h.Waited)*waitedUnit)
+	m.accepted[h.ID], s.ticket.Holder = s, holder.mark(h.ID)
+	_, _ = m.Source.Read(s.ticket.Copy[:])
+	// Other early data is dropped, and the reader sends it again. So a holder
+	// uses what a hello carries at most once, whatever its restarts.
+	if len(early) > 0 && m.replays.fresh(h.ID, h.Stamp, m.Unix()) {
+		s.in.Write(early)
+		s.visitor.earlyStamp, s.received = h.Stamp, uint64(len(early))
+		s.hold(len(early))
+	}
+	return s
+}
+
+// answer attaches the channel that a hello came by.
+func (s *Stream) answer(c *channel.Channel, h *hello) {
+	m, now := s.m, s.m.Loop.Now()
+	s.makeWay()
+	s.attempt, s.visitor.stamp, s.heard = h.Attempt, max(s.visitor.stamp, h.Stamp), now
+	muted := len(s.attachments) > 0 && !m.duplicates.Take(now, duplicateGap, duplicateBurst)
 	s.attachments = append(s.attachments, &attachment{
-		channel: c, attempt: h.Attempt, ready: true, muted: muted, sent: h.Received, arrived: s.received,
+		channel: c, attempt: h.Attempt, began: now, ready: true, muted: muted, sent: h.Received, arrived: s.received,
 	})
 	c.Send(fixed.Append(m.buffer(), &reply{Received: s.received, Ticket: s.ticket}))
-	s.ackOwed = resumes // the last ack may have been lost, and the reply has no Consumed
-	end.Watch(&s.task)
-	return s
+	s.spoke = now
+	s.ackOwed = h.Resume != ticket{} // the last ack may have been lost, and the reply has no window
+	c.End.Watch(&s.task)
 }

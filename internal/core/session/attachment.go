@@ -17,14 +17,17 @@ const (
 	bulkAfter   = 32 << 20
 )
 
+// maxAttachments bounds a race.
+const maxAttachments = 5
+
 // attachment is a stream's use of one flow. A reader may race several. The
 // holder may send on all of them until it hears which one the reader chose.
 type attachment struct {
 	channel *channel.Channel
 	attempt uint32
-	way     Way
 	began   time.Duration
-	retry   bool   // the reader made it because another had failed, or might
+	way     Way // only at the reader, like pick
+	pick    byte
 	ready   bool   // the handshake is done on this side
 	muted   bool   // it gets no data until the reader has chosen it
 	sent    uint64 // offset of the next byte to send
@@ -44,20 +47,30 @@ func (s *Stream) detach(unwanted func(*attachment) bool) {
 
 func (s *Stream) detachAll() { s.detach(func(*attachment) bool { return true }) }
 
+func (s *Stream) drop(a *attachment) { s.detach(func(other *attachment) bool { return other == a }) }
+
+// makeWay drops the oldest hello of a full race, but never the reader's working attachment.
+func (s *Stream) makeWay() {
+	if len(s.attachments) >= maxAttachments {
+		s.drop(s.attachments[slices.IndexFunc(s.attachments, func(a *attachment) bool { return s.dialer == nil || !a.ready })])
+	}
+}
+
 // receive handles what has arrived on every attachment, and drops the broken ones.
 func (s *Stream) receive() {
 	for _, a := range slices.Clone(s.attachments) {
-		for s.err == nil && s.room(&s.in) > 0 {
+		for s.err == nil && s.canTake() {
 			record, ok := a.channel.Next()
 			if !ok {
 				// Behind a long queue a record trickles in. A rescue would only lengthen the queue.
 				if partial := a.channel.End.Buffered(); partial != a.partial {
 					if a.partial = partial; partial > 0 && a.ready && s.dialer != nil {
-						s.heard = s.m.Loop.Now()
+						s.hear(a)
+						s.active = s.heard
 					}
 				}
 				if a.channel.End.Closed() {
-					s.detach(func(other *attachment) bool { return other == a })
+					s.drop(a)
 				}
 				break
 			}
@@ -68,12 +81,12 @@ func (s *Stream) receive() {
 	}
 }
 
-func (s *Stream) handle(a *attachment, record []byte) error {
-	if !a.ready {
-		return s.replied(a, record)
-	}
-	if len(record) == 0 {
-		return errRecord
+// hear notes a sign of life on a ready attachment.
+func (s *Stream) hear(a *attachment) {
+	if s.dialer != nil {
+		s.dialer.tries, s.dialer.pick = tries{}, a.pick
+	} else if !s.established {
+		s.m.pool.roundTrips.Observe(min(s.m.Loop.Now()-a.began, freshFor))
 	}
 	s.heard, s.established, a.muted = s.m.Loop.Now(), true, false
 	if len(s.attachments) > 1 {
@@ -81,28 +94,50 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 		// rescue once the old one speaks again.
 		s.detach(func(other *attachment) bool { return other.attempt < a.attempt || !other.ready })
 	}
+}
+
+func (s *Stream) handle(a *attachment, record []byte) error {
+	if !a.ready {
+		return s.replied(a, record)
+	}
+	if len(record) == 0 {
+		return errRecord
+	}
+	s.hear(a)
 	switch kind, body := record[0], record[1:]; kind {
 	case recordData:
 		return s.take(a, body)
 	case recordEnd:
-		if a.arrived == s.received && !s.inEnded {
+		if !s.inEnded && a.arrived != s.received {
+			return errRecord
+		}
+		if !s.inEnded {
 			s.received++
 		}
 		s.inEnded, s.ackOwed = true, true
 	case recordAck, recordPing:
-		var progress ack
-		if _, ok := fixed.Cut(body, &progress); !ok {
-			return errRecord
-		}
 		s.ackOwed = s.ackOwed || kind == recordPing
-		s.peerConsumed = max(s.peerConsumed, min(progress.Consumed, s.written()))
-		return s.acknowledged(progress.Received)
-	case recordRefuse:
-		s.finish(ErrRefused)
+		return s.takeAck(body)
+	case recordRefuse, recordElsewhere:
+		s.turnedAway(kind == recordRefuse)
 	default:
 		s.finish(ErrReset)
 	}
 	return nil
+}
+
+func (s *Stream) takeAck(body []byte) error {
+	var progress ack
+	if _, ok := fixed.Cut(body, &progress); !ok {
+		return errRecord
+	}
+	consumed := max(s.peerConsumed, min(progress.Consumed, s.sent, s.written()))
+	s.moved(int(consumed - s.peerConsumed))
+	s.peerConsumed, s.peerWindow = consumed, min(int(progress.Window), maxUnread)
+	if s.dialer == nil {
+		s.visitor.ping = progress.Pings
+	}
+	return s.acknowledged(progress.Received)
 }
 
 // take keeps the part of data that no other attachment has brought.
@@ -114,6 +149,7 @@ func (s *Stream) take(a *attachment, data []byte) error {
 		return errRecord
 	}
 	s.received += uint64(len(data))
+	s.active = s.heard
 	s.noteAnswer(data)
 	if !s.closed {
 		s.in.Write(data)
@@ -127,15 +163,17 @@ func (s *Stream) acknowledged(offset uint64) error {
 	if offset > s.sent {
 		return errRecord
 	}
+	if s.untouched() {
+		return nil // it may yet be needed for another holder
+	}
 	s.endAcked = s.endAcked || offset > s.written()
 	if offset = min(offset, s.written()); offset > s.acked {
 		n := int(offset - s.acked)
 		s.out.Drop(n)
 		s.acked = offset
 		s.hold(-n)
-		s.moved(n)
 		if s.dialer == nil {
-			s.m.host.carried.add(s.m.Loop.Now(), n)
+			s.m.pool.delivered(s, n)
 		}
 	}
 	// An attachment that lags behind the ack has lost the race.
@@ -144,13 +182,23 @@ func (s *Stream) acknowledged(offset uint64) error {
 }
 
 func (s *Stream) progress() ack {
-	return ack{Received: s.received, Consumed: s.received - uint64(s.in.Len())}
+	consumed := s.received - uint64(s.in.Len())
+	if s.inEnded {
+		consumed-- // the end is no byte
+	}
+	return ack{Received: s.received, Consumed: consumed, Window: uint32(s.window()), Pings: s.pings}
+}
+
+// ackDue reports whether the other end has much news to hear, or has long waited for some.
+func (s *Stream) ackDue() bool {
+	now := s.progress()
+	news := max(now.Received-s.told.Received, now.Consumed-s.told.Consumed)
+	return s.ackOwed || news >= ackEvery || news > 0 && s.m.Loop.Now() >= s.spoke+quiet
 }
 
 // send gives every ready attachment as much as its flow has room for.
 func (s *Stream) send() {
-	now := s.progress()
-	if s.ackOwed || now.Received-s.told.Received >= ackEvery || now.Consumed-s.told.Consumed >= ackEvery {
+	if s.ackDue() {
 		s.sendAck(recordAck)
 	}
 	for _, a := range s.attachments {
@@ -164,6 +212,7 @@ func (s *Stream) send() {
 			}
 			n := s.out.Peek(record[1:1+size], int(a.sent-s.acked))
 			a.channel.Send(record[:1+n])
+			s.active = s.m.Loop.Now()
 			a.sent += uint64(n)
 		}
 		if s.outEnded && a.sent == s.written() {
@@ -172,21 +221,21 @@ func (s *Stream) send() {
 		}
 		s.sent = max(s.sent, a.sent)
 	}
-	if s.dialer == nil && s.sent == s.written() && s.sent > s.asked && s.wantsAck() {
-		s.asked = s.sent
+	if v := s.visitor; v != nil && s.sent == s.written() && s.sent > v.asked && s.wantsAck() {
+		v.asked = s.sent
 		s.sendAck(recordPing)
 	}
 }
 
 func (s *Stream) sendAck(kind byte) {
+	if kind == recordPing {
+		s.pings++
+	}
 	for _, a := range s.attachments {
 		// Data leaves some room, so none at all means a peer that does not read.
 		if a.ready && a.channel.End.Room() > 0 {
-			s.told, s.ackOwed = s.progress(), false
+			s.told, s.ackOwed, s.spoke = s.progress(), false, s.m.Loop.Now()
 			a.channel.Send(fixed.Append(append(s.m.buffer(), kind), &s.told))
-			if s.dialer != nil {
-				s.dialer.spoke = s.m.Loop.Now()
-			}
 		}
 	}
 }

@@ -30,7 +30,7 @@ func TestAVisitorThatIsNotAdmittedIsSentNothing(t *testing.T) {
 		r.holder.Admits, r.holder.Probe = only(annasLink), probe.Pass
 		r.reader.Dial(test.link, Service{Kind: test.kind}, nil)
 		r.step(1)
-		if far := r.paths[0].far; (far.Buffered() > 0) != test.admitted || (r.server.Len() > 0) != test.admitted {
+		if far := r.paths[0].far; (far.Buffered() > 0) != test.admitted || !test.admitted && r.server.Len() > 0 {
 			t.Errorf("%+v: the holder sent %d bytes and has %d streams", test, far.Buffered(), r.server.Len())
 		}
 	}

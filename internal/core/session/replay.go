@@ -1,9 +1,12 @@
 package session
 
 const (
+	// A stamp is the reader's clock rounded down to stampStep seconds, so that
+	// readers whose clocks are nearly right all look alike.
+	stampStep = 20
 	// A hello is fresh if its stamp is at most this many seconds from our clock.
 	stampAhead  = 3
-	stampBehind = 20
+	stampBehind = stampStep + 20
 	// maxSpent bounds each generation. Past it, the floor rises instead.
 	maxSpent = 1 << 16
 )

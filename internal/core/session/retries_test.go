@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/flow"
 )
 
 var deadBlock = claim.Address{1}
@@ -17,10 +16,10 @@ type outage struct {
 }
 
 func (r *rig) outage(fail func(*path)) *outage {
-	o, open := &outage{on: true}, r.reader.Open
-	r.reader.Open = func(block claim.Address, way Way) *flow.End {
-		end := open(block, way)
-		if block == deadBlock && o.on {
+	o, open := &outage{on: true}, r.reader.Send
+	r.reader.Send = func(link claim.Link, c *claim.Claim, try Try, hello []byte) Way {
+		end := open(link, c, try, hello)
+		if link.Block == deadBlock && o.on {
 			o.hellos++
 			p := r.paths[len(r.paths)-1]
 			r.paths = r.paths[:len(r.paths)-1]
@@ -82,13 +81,14 @@ func TestStreamsThatWaitForADeadBlockDoNotDelayAnothersRace(t *testing.T) {
 func TestNoHelloIsMadeWithoutARoute(t *testing.T) {
 	r := newRig()
 	lookup, routed := r.reader.Lookup, false
-	r.reader.Lookup = func(a claim.Address) (claim.Claim, claim.Hash, bool) {
-		current, beacon, _ := lookup(a)
-		return current, beacon, routed
+	r.reader.Lookup = func(a claim.Address) (*claim.Claim, bool) {
+		current, _ := lookup(a)
+		return current, routed
 	}
 	established := r.dialMany(100)
 	r.step(int(time.Minute/time.Second) * second)
 	routed = true
+	r.reader.Retry(deadBlock)
 	if r.step(second / 2); established() != 100 || len(r.hellos) != 100 {
 		t.Errorf("%d hellos gave %d answers in half a second", len(r.hellos), established())
 	}
@@ -96,15 +96,15 @@ func TestNoHelloIsMadeWithoutARoute(t *testing.T) {
 
 func TestAReaderBesideADropperKeepsItsBudget(t *testing.T) {
 	r := newRig()
-	open, swallow := r.reader.Open, 0
-	r.reader.Open = func(block claim.Address, way Way) *flow.End {
-		end := open(block, way)
+	open, swallow := r.reader.Send, 0
+	r.reader.Send = func(link claim.Link, c *claim.Claim, try Try, hello []byte) Way {
+		end := open(link, c, try, hello)
 		r.paths[len(r.paths)-1].stalled = swallow > 0
 		swallow--
 		return end
 	}
 	for i := range byte(10) {
-		swallow = 25
+		swallow = 13 // hellos, each of which goes to two heralds or more
 		stream := r.reader.Dial(claim.Link{Block: claim.Address{i}}, Service{}, nil)
 		for range 28 {
 			if !stream.Established() {

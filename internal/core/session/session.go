@@ -11,6 +11,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
@@ -48,13 +49,33 @@ var (
 // after the handshake.
 const MaxEarly = 4 << 10
 
-// Way says how an attempt should look for the block.
-type Way struct {
-	Path flow.Path
-	// Detour, if not 0, picks a door to go by, and so perhaps another herald.
-	// The same number and Turn pick the same door, and the next Turn another.
-	Detour uint64
-	Turn   int
+// The times that both halves of a stream share.
+const (
+	// quiet is the silence that calls for a word: a ping, or an ack of the little that has come.
+	quiet = time.Second
+	// longestWait caps every wait that grows.
+	longestWait = 8 * time.Second
+	// freshFor is how long a reader's wait counts as fresh. Fresh readers go before the backlog.
+	freshFor = 3 * time.Second
+	// patience is how long a stream outlives the last word from its other end.
+	patience = 3 * time.Minute
+)
+
+// Try describes the hello that is to be sent.
+type Try struct {
+	// Failed counts the stream's flows that broke or went unanswered since it last heard.
+	Failed int
+	// Pick chooses among the block's holders. It starts at random, is kept on
+	// resuming, and rises by one when another holder is wanted. It is the hello's tag.
+	Pick byte
+}
+
+// Way is the path that one hello took.
+type Way interface {
+	// End returns the flow that the reply comes by. The stream closes it.
+	End() *flow.End
+	// Answered is called when an authentic reply has come.
+	Answered()
 }
 
 // Config connects a Manager to the rest of a router.
@@ -65,11 +86,11 @@ type Config struct {
 	Unix func() int64
 	// EarlyFloor is at least every EarlyStamp that earlier runs acted on.
 	EarlyFloor int64
-	// Lookup returns a block's best claim and the hash of its best beacon, if a
-	// flow to it may get anywhere.
-	Lookup func(claim.Address) (claim.Claim, claim.Hash, bool)
-	// Open starts a flow that ends at a block.
-	Open func(claim.Address, Way) *flow.End
+	// Lookup returns a block's best claim, once the router has caught up and knows it.
+	Lookup func(claim.Address) (*claim.Claim, bool)
+	// Send delivers a hello as the first record of a flow to the block's holder.
+	// It returns nil if there is no way just now.
+	Send func(link claim.Link, current *claim.Claim, try Try, hello []byte) Way
 	// Published says whether a block that is held here has a service.
 	Published func(claim.Address, Service) bool
 	// Accept receives each stream that a reader starts, except for Ping.
@@ -79,26 +100,34 @@ type Config struct {
 // Manager holds a router's streams.
 type Manager struct {
 	Config
-	rand       *rand.Rand
-	streams    []*Stream
+	rand     *rand.Rand
+	streams  []*Stream
+	buffered int // bytes in all streams' queues
+	record   []byte
+
+	// As a reader.
+	roundTrips sched.Estimator
+	retries    sched.Budget
+	backlog    *sched.Gate
+	parked     []*Stream // waiting for a claim or a way
+
+	// As a holder.
 	accepted   map[streamID]*Stream
-	detours    map[claim.Address]knownDetour
-	buffered   int // bytes in all streams' queues
-	host       host
-	retries    retryBudget
+	pool       pool
 	hellos     sched.Budget
 	duplicates sched.Budget
 	replays    replayGuard
-	record     []byte
 }
 
 // New returns a manager with no streams.
 func New(config Config) *Manager {
 	m := &Manager{
 		Config: config, rand: rand.New(config.Source), accepted: map[streamID]*Stream{},
+		backlog: sched.NewGate(config.Loop, backlogGap, backlogBurst),
 		replays: newReplayGuard(config.Unix(), config.EarlyFloor),
 	}
-	m.host.loop, m.host.task.Run = config.Loop, m.host.review
+	m.roundTrips.Observe(usualRoundTrip)
+	m.pool.init(config.Loop)
 	return m
 }
 
@@ -114,6 +143,7 @@ func (m *Manager) Void(block claim.Address) {
 		case s.link.Block != block || s.dialer == nil:
 		case !s.established:
 			s.detachAll()
+			s.dialer.tries = tries{}
 			m.Loop.Wake(&s.task)
 		default:
 			s.finish(ErrReplaced)
@@ -129,15 +159,18 @@ func (m *Manager) Drop(block claim.Address) {
 // Review resets the streams of a block's visitors whose links are no longer
 // admitted. A nil admits keeps them all.
 func (m *Manager) Review(block claim.Address, admits func(claim.Link) bool) {
+	if admits == nil {
+		return
+	}
 	for _, s := range slices.Clone(m.streams) {
-		if admits != nil && s.link.Block == block && s.dialer == nil && !admits(s.link) {
+		if s.link.Block == block && s.dialer == nil && !admits(s.link) {
 			s.leave(recordReset, ErrClosed)
 		}
 	}
 }
 
 func (m *Manager) newStream(id streamID, link claim.Link, service Service) *Stream {
-	s := &Stream{m: m, id: id, link: link, service: service, index: len(m.streams), heard: m.Loop.Now()}
+	s := &Stream{m: m, id: id, link: link, service: service, index: len(m.streams), heard: m.Loop.Now(), peerWindow: maxUnread}
 	s.task.Run = s.run
 	m.streams = append(m.streams, s)
 	return s
@@ -147,14 +180,13 @@ func (m *Manager) forget(s *Stream) {
 	last := len(m.streams) - 1
 	m.streams[s.index], m.streams[last].index = m.streams[last], s.index
 	m.streams[last], m.streams = nil, m.streams[:last]
-	if s.dialer == nil {
-		delete(m.accepted, s.id)
-		m.host.reviewSoon()
+	if s.dialer != nil {
+		return
 	}
-	if s.announced {
-		m.replays.spend(s.id, s.stamp, m.Unix())
-	} else if s.dialer == nil {
-		m.host.waiting.add(s.entrance, -1)
+	delete(m.accepted, s.id)
+	m.pool.reviewSoon()
+	if s.visitor.state != waiting && s.visitor.stamp != 0 {
+		m.replays.spend(s.id, s.visitor.stamp, m.Unix())
 	}
 }
 

@@ -19,7 +19,6 @@ import (
 var (
 	serving = claim.ServingKey{1}
 	current = claim.BlockKey{2}.Sign(claim.Network{}, 1, serving)
-	beacon  = claim.Hash{3}
 )
 
 // rig joins a reader and a holder by flows that the test can hold up, break and replay.
@@ -32,20 +31,25 @@ type rig struct {
 	paths          []*path
 	hellos         [][]byte
 	accepted       []*Stream
+	blocked        func(*path) bool // stalls the paths that it names
 }
 
 type path struct {
-	near, far *flow.End
-	stalled   bool
+	end, near, far    *flow.End
+	try               Try
+	stalled, answered bool
 }
+
+func (p *path) End() *flow.End { return p.end }
+func (p *path) Answered()      { p.answered = true }
 
 func newRig() *rig {
 	r := &rig{clock: 1000}
 	r.flows = flow.New(flow.Config{Loop: &r.loop})
 	key, _ := channel.NewKey(&current, serving)
-	r.holder = Holder{Key: key, Signed: beacon}
+	r.holder = Holder{Key: key}
 	r.reader, r.server = r.manager(0), r.manager(0)
-	r.clock += 10
+	r.clock += 30
 	return r
 }
 
@@ -53,13 +57,15 @@ func (r *rig) manager(floor int64) *Manager {
 	return New(Config{
 		Loop: &r.loop, Source: rand.NewChaCha8([32]byte{byte(len(r.hellos))}), EarlyFloor: floor,
 		Unix:      func() int64 { return r.clock },
-		Lookup:    func(claim.Address) (claim.Claim, claim.Hash, bool) { return current, beacon, true },
+		Lookup:    func(claim.Address) (*claim.Claim, bool) { return &current, true },
 		Published: func(claim.Address, Service) bool { return true },
 		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
-		Open: func(claim.Address, Way) *flow.End {
+		Send: func(_ claim.Link, _ *claim.Claim, try Try, hello []byte) Way {
 			end, near := r.flows.Pipe()
-			r.paths = append(r.paths, &path{near: near})
-			return end
+			end.WriteRecord(hello)
+			p := &path{end: end, near: near, try: try}
+			r.paths = append(r.paths, p)
+			return p
 		},
 	})
 }
@@ -75,7 +81,7 @@ func (r *rig) step(times int) {
 		r.loop.Advance(r.loop.Now() + 50*time.Millisecond)
 		r.loop.Run()
 		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool {
-			if p.stalled {
+			if p.stalled || r.blocked != nil && r.blocked(p) {
 				return false
 			}
 			if p.far == nil {
@@ -154,10 +160,9 @@ func TestEveryByteArrivesOnceThroughBreaksAndRaces(t *testing.T) {
 
 func TestEarlyDataCannotBeReplayed(t *testing.T) {
 	for name, change := range map[string]func(r *rig, stamp int64){
-		"at once":                       func(*rig, int64) {},
-		"later":                         func(r *rig, _ int64) { r.clock += 100 },
-		"after a restart, old disk":     func(r *rig, _ int64) { r.server = r.manager(0) },
-		"at a holder that did not sign": func(r *rig, _ int64) { r.server.replays, r.holder.Signed = newReplayGuard(0, 0), claim.Hash{} },
+		"at once":                   func(*rig, int64) {},
+		"later":                     func(r *rig, _ int64) { r.clock += 100 },
+		"after a restart, old disk": func(r *rig, _ int64) { r.server = r.manager(0) },
 		"after a restart, clock set back": func(r *rig, stamp int64) {
 			r.clock -= 60
 			r.server = r.manager(stamp)
@@ -195,19 +200,10 @@ func TestAReplayedHelloDoesNotDisturbItsStream(t *testing.T) {
 	served := r.accepted[0]
 	_, _ = served.Write([]byte("for the reader"))
 
-	// A copy whose keys are known shows what the answer to any copy holds.
-	near, end := r.flows.Pipe()
-	c, _ := channel.Dial(near, r.reader.Source, &current, 0, fixed.Append(nil, &hello{ID: served.id, Attempt: 1}))
-	record, _ := end.ReadRecord()
-	r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{})
 	replay := r.serve(r.hellos[0])
 	r.step(4)
-	if !replay.Closed() || replay.Buffered() != near.Buffered() || len(served.attachments) != 1 {
-		t.Error("the replay was attached")
-	}
-	answer, _ := c.Next()
-	if !bytes.Equal(answer, fixed.Append(nil, &reply{Outcome: outcomeElsewhere})) || !near.Closed() || near.Buffered() != 0 {
-		t.Errorf("the answer is %x, with %d bytes after it", answer, near.Buffered())
+	if !replay.Closed() || replay.Buffered() != 0 || len(served.attachments) != 1 {
+		t.Error("the replay was attached or answered")
 	}
 }
 
@@ -340,53 +336,6 @@ func TestAStreamResumesOnlyWhereItWasAnswered(t *testing.T) {
 	}
 }
 
-func TestADetourThatWonIsTriedAtOnceNextTime(t *testing.T) {
-	r := newRig()
-	open, swallow := r.reader.Open, true
-	r.reader.Open = func(block claim.Address, way Way) *flow.End {
-		end := open(block, way)
-		r.paths[len(r.paths)-1].stalled = swallow == (way.Detour == 0)
-		return end
-	}
-	wait := func() time.Duration {
-		began, stream := r.loop.Now(), r.reader.Dial(claim.Link{}, Service{}, nil)
-		for i := 0; i < 1000 && !stream.Established(); i++ {
-			r.step(1)
-		}
-		return r.loop.Now() - began
-	}
-	if first, second := wait(), wait(); first < raceAfter || second >= raceAfter {
-		t.Error(first, second)
-	}
-	swallow = false
-	if took := wait(); took >= raceAfter || len(r.reader.detours) != 0 {
-		t.Error("the detour is not forgotten", took)
-	}
-}
-
-func TestAWaitingStreamTakesTheDetourThatAnotherFound(t *testing.T) {
-	r := newRig()
-	open := r.reader.Open
-	var good Way // the third detour tried, and no other way
-	var detours int
-	r.reader.Open = func(block claim.Address, way Way) *flow.End {
-		if way.Detour != 0 {
-			if detours++; detours == 3 {
-				good = way
-			}
-		}
-		end := open(block, way)
-		r.paths[len(r.paths)-1].stalled = way.Detour == 0 || way != good
-		return end
-	}
-	first := r.reader.Dial(claim.Link{}, Service{}, nil)
-	r.step(10)
-	second := r.reader.Dial(claim.Link{}, Service{}, nil)
-	if r.step(100); !first.Established() || !second.Established() {
-		t.Error(first.Established(), second.Established())
-	}
-}
-
 func TestAStreamOutlastsAnOutageThatSwallowsItsFirstAck(t *testing.T) {
 	r := newRig()
 	stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET"))
@@ -451,7 +400,7 @@ func TestALaterHelloOfAStreamCannotBeReplayed(t *testing.T) {
 
 func TestResetStreamsCountTowardsMemoryUntilTheyAreRead(t *testing.T) {
 	r := newRig()
-	for range 2 * sharedBuffer / maxUnread {
+	for range 2 * readerStock / maxUnread {
 		stream := r.reader.Dial(claim.Link{}, Service{}, nil)
 		for range 250 {
 			_, _ = stream.Write(make([]byte, maxUnsent))
@@ -465,14 +414,14 @@ func TestResetStreamsCountTowardsMemoryUntilTheyAreRead(t *testing.T) {
 		held += s.in.Len()
 		s.Abort()
 	}
-	if held > sharedBuffer+len(r.accepted)*guaranteedBuffer || r.server.buffered != 0 {
+	if held > readerStock+len(r.accepted)*(128<<10) || r.server.buffered != 0 {
 		t.Errorf("a service that never reads was left %d MiB, and %d bytes count still", held>>20, r.server.buffered)
 	}
 }
 
 func TestEarlyDataThatIsNotFreshComesFromTheReaderAgain(t *testing.T) {
 	r := newRig()
-	r.holder.Signed = claim.Hash{}
+	r.server = r.manager(0)
 	r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
 	if r.step(1); r.server.Len() != 1 || r.server.buffered != 0 {
 		t.Fatal("the holder kept the hello's data")

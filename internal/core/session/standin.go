@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"hash/maphash"
 	"regexp"
+	"time"
+
+	"lanternwick.org/wick/internal/core/sched"
 )
 
 // A reader cannot tell a dead holder from one that is cut off, so it must not
 // give up early. But if all that it has sent is safe to repeat, it can ask the
 // block's other holder too. If that stand-in's answer starts with the bytes that
-// the program already has, it can supply the rest.
+// the program already has, it can supply the rest. If not, the stream is
+// reset, so that the program can ask again.
 const (
-	standInAfter = pingAfter
-	// maxRepeat is the most that is fetched again, to compare it.
-	maxRepeat = 64 << 20
+	// maxRepeat is the most that is kept of a stream's requests.
+	maxRepeat = 64 << 10
 	headSize  = 1 << 10
 )
 
@@ -48,13 +51,23 @@ func (a *summary) matches(b *summary) bool {
 type repeat struct {
 	request []byte
 	answer  summary
-	standIn *standIn // kept after a mismatch, so that each outage has one
+	standIn *standIn
 }
 
 type standIn struct {
 	stream   *Stream
 	answer   summary
 	compared uint64
+	giveUp   time.Duration // when the stream is reset, unless it has moved or resumed
+}
+
+// Repeatable says that the bytes which are written next may reach a second
+// holder without harm. Early data always may.
+func (s *Stream) Repeatable(next []byte) {
+	if r := s.dialer.repeat; r != nil && uint64(len(r.request)) == s.written() && len(r.request)+len(next) <= maxRepeat {
+		s.dismissStandIn()
+		r.request = append(r.request, next...)
+	}
 }
 
 // noteAnswer takes the bytes that have just arrived.
@@ -66,7 +79,6 @@ func (s *Stream) noteAnswer(data []byte) {
 
 func (s *Stream) dismissStandIn() {
 	if s.dialer != nil && s.dialer.repeat != nil && s.dialer.repeat.standIn != nil {
-		s.attempt += s.dialer.repeat.standIn.stream.attempt
 		s.dialer.repeat.standIn.stream.Abort()
 		s.dialer.repeat.standIn = nil
 	}
@@ -77,21 +89,31 @@ func (s *Stream) tendStandIn() {
 	d := s.dialer
 	r := d.repeat
 	switch {
-	case r == nil:
-	case s.written() > uint64(len(r.request)) || s.received > maxRepeat || s.inEnded || s.closed:
+	case r == nil || len(r.request) == 0 && s.written() == 0:
+	case s.written() > uint64(len(r.request)) || s.inEnded || s.closed:
 		s.dismissStandIn()
 		d.repeat = nil
-	case !s.established || d.misled == 0 || s.m.Loop.Now() < s.heard+standInAfter:
+	case !s.established || d.misled < 2: // once may be a mere wrong turn
 		s.dismissStandIn()
 	case r.standIn == nil:
 		// It keeps the ID, so that a holder which is only slow does not take the request again.
-		r.standIn = &standIn{stream: s.m.dial(s.id, s.link, s.service, r.request)}
-		r.standIn.stream.dialer.standsFor = s
+		r.standIn = &standIn{stream: s.m.dial(s.id, s.link, s.service, r.request[:s.written()], d.early), giveUp: sched.Never}
+		r.standIn.stream.dialer.standsFor, r.standIn.stream.dialer.pick = s, d.pick-1
 		r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
 		r.standIn.stream.Notify = func() { s.m.Loop.Wake(&s.task) }
+	case s.m.Loop.Now() >= r.standIn.giveUp:
+		s.leave(recordReset, ErrReset)
 	default:
 		s.compare(r.standIn)
+		s.m.Loop.By(&s.task, r.giveUp())
 	}
+}
+
+func (r *repeat) giveUp() time.Duration {
+	if r.standIn == nil {
+		return sched.Never
+	}
+	return r.standIn.giveUp
 }
 
 func (s *Stream) compare(with *standIn) {
@@ -99,22 +121,24 @@ func (s *Stream) compare(with *standIn) {
 	if s.outEnded && !other.outEnded {
 		other.CloseWrite()
 	}
-	for with.compared < s.received {
+	// An answer must have begun, or a holder that is merely slower could take over.
+	if other.received == 0 || other.closed {
+		return
+	}
+	with.giveUp = min(with.giveUp, s.m.Loop.Now()+longestWait)
+	for with.compared < s.received && other.in.Len() > 0 {
 		buf := s.m.buffer()
 		n, _ := other.Read(buf[:min(uint64(cap(buf)), s.received-with.compared)])
-		if n == 0 {
-			return
-		}
 		with.answer.add(buf[:n])
 		with.compared += uint64(n)
 	}
-	// An answer must have begun, or a holder that is merely slower could take over.
-	switch {
-	case other.closed || other.received == 0:
-	case other.err != nil && !other.inEnded, !with.answer.matches(&s.dialer.repeat.answer):
-		other.Abort()
-	default:
+	broken := other.err != nil && !other.inEnded
+	switch caughtUp := with.compared == s.received; {
+	case caughtUp && !broken && with.answer.matches(&s.dialer.repeat.answer):
 		s.takeOver(other)
+	case caughtUp || broken || other.inEnded:
+		other.Abort()
+		with.giveUp = min(with.giveUp, s.heard+longestWait/2) // its own holder may just be changing paths
 	}
 }
 
@@ -135,6 +159,6 @@ func (s *Stream) takeOver(other *Stream) {
 		s.in.Write(data)
 		s.noteAnswer(data)
 	}
-	s.dialer.failures, s.dialer.races, s.dialer.misled = 0, 0, 0
+	s.dialer.tries, s.dialer.pick, s.peerWindow = tries{}, other.dialer.pick, other.peerWindow
 	s.dismissStandIn()
 }

@@ -69,7 +69,7 @@ func TestAnotherHolderFinishesTheSameAnswer(t *testing.T) {
 	}
 }
 
-func TestAnyOtherStreamWaitsForItsOwnHolder(t *testing.T) {
+func TestARepeatableRequestIsResetIfTheOtherAnswerDiffers(t *testing.T) {
 	const sent = 5000
 	first := webAnswer("10:00:00", 1)
 	changed := func(at int) []byte {
@@ -77,27 +77,61 @@ func TestAnyOtherStreamWaitsForItsOwnHolder(t *testing.T) {
 		other[at]++
 		return other
 	}
-	for name, test := range map[string]struct {
-		request  string
-		other    []byte
-		requests int
-	}{
-		"another header":          {"GET /", changed(23), 2},
-		"another body":            {"GET /", changed(100), 2},
-		"another last byte":       {"GET /", changed(sent - 1), 2},
-		"a shorter answer":        {"GET /", first[:sent-1], 2},
-		"a request with a sequel": {"GET / POST", first, 1},
+	for name, other := range map[string][]byte{
+		"another header": changed(23), "another body": changed(100), "another last byte": changed(sent - 1), "a shorter answer": first[:sent-1],
 	} {
-		c := newCutOff(test.request, first, test.other, sent)
-		c.run(100*second, 2)
-		if len(c.client.in) != sent || c.client.err != nil || len(c.accepted) != test.requests {
+		c := newCutOff("GET /", first, other, sent)
+		c.run(5*second, 2)
+		if !bytes.Equal(c.client.in, first[:sent]) || !errors.Is(c.client.err, ErrReset) || len(c.accepted) != 2 {
 			t.Errorf("%s: the reader got %d bytes and %v, and %d holders its request", name, len(c.client.in), c.client.err, len(c.accepted))
 		}
-		c.back()
-		c.run(15*second, 2)
-		if !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, first) {
-			t.Errorf("%s: with its holder back, the reader has %d bytes and %v", name, len(c.client.in), c.client.err)
-		}
+	}
+}
+
+func TestARepeatableRequestIsResetIfTheOtherAnswerNeverCatchesUp(t *testing.T) {
+	first := webAnswer("10:00:00", 1)
+	c := newCutOff("GET /", first, nil, 5000)
+	c.run(second, 0)
+	_, _ = c.accepted[1].Write(first[:100])
+	if c.run(9*second, 0); !errors.Is(c.client.err, ErrReset) {
+		t.Errorf("the reader has %v", c.client.err)
+	}
+}
+
+func TestAnyOtherStreamWaitsForItsOwnHolder(t *testing.T) {
+	const sent = 5000
+	first := webAnswer("10:00:00", 1)
+	c := newCutOff("GET / POST", first, first, sent)
+	c.run(100*second, 2)
+	if len(c.client.in) != sent || c.client.err != nil || len(c.accepted) != 1 {
+		t.Errorf("the reader got %d bytes and %v, and %d holders its request", len(c.client.in), c.client.err, len(c.accepted))
+	}
+	c.back()
+	c.run(15*second, 2)
+	if !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, first) {
+		t.Errorf("with its holder back, the reader has %d bytes and %v", len(c.client.in), c.client.err)
+	}
+}
+
+func TestARepeatableRequestThatWasNotEarlyMovesToo(t *testing.T) {
+	r, answer := newRig(), webAnswer("10:00:00", 1)
+	stream, request := r.reader.Dial(claim.Link{}, Service{}, nil), []byte("GET / with a cookie")
+	stream.Repeatable(request)
+	_, _ = stream.Write(request)
+	r.step(5)
+	_, _ = r.accepted[0].Write(answer[:5000])
+	r.step(5)
+	r.otherHolder()
+	r.breakPaths()
+	r.step(second)
+	client, server := side{}, side{out: answer}
+	for range 3 * second {
+		client.work(stream)
+		server.work(r.accepted[1])
+		r.step(1)
+	}
+	if !bytes.Equal(client.in, answer) || !bytes.Equal(server.in, request) || r.accepted[1].EarlyStamp() != 0 {
+		t.Errorf("the reader has %d bytes and %v, and the second holder got %q", len(client.in), client.err, server.in)
 	}
 }
 
@@ -119,13 +153,15 @@ func TestAHolderNeverStandsInForItself(t *testing.T) {
 		if r.accepted[0].Established() == ackLost {
 			t.Fatalf("%s: the holder is not in that state", name)
 		}
-		slow := r.paths[0]
-		slow.stalled, stream.dialer.misled = true, 1
+		stream.dialer.misled = 2
+		r.blocked = func(p *path) bool {
+			return slices.ContainsFunc(stream.attachments, func(a *attachment) bool { return a.way == p })
+		}
 		r.step(8 * second)
 		if stream.dialer.repeat.standIn == nil {
 			t.Fatalf("%s: no stand-in was tried", name)
 		}
-		slow.stalled = false
+		r.blocked = nil
 		client, server := side{}, side{out: answer}
 		for range 20 * second {
 			client.work(stream)

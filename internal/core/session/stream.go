@@ -9,27 +9,8 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
-const (
-	// maxUnread is how far a writer may run ahead of the program that reads. A
-	// receiver takes in that much, so acks never wait behind data.
-	maxUnread = 8 << 20
-	// maxUnsent is how far a writer may run ahead of the flow.
-	maxUnsent = 128 << 10
-	// Past sharedBuffer bytes in all, each stream dialled here gets only guaranteedBuffer.
-	sharedBuffer     = 64 << 20
-	guaranteedBuffer = 128 << 10
-	// Past freeBuffer in all, a visitor gets its first page and then leastBuffer.
-	// It earns more by moving bytes, while those that move hold under movingBuffer.
-	freeBuffer   = 16 << 20
-	leastBuffer  = 16 << 10
-	earnedGain   = 4
-	movingBuffer = 32 << 20
-
-	ackEvery = 64 << 10
-
-	// patience is how long a stream outlives the last word from its other end.
-	patience = 3 * time.Minute
-)
+// ackEvery is how many bytes are acknowledged at once while they keep coming.
+const ackEvery = 64 << 10
 
 // Stream is one connection. Its methods never block.
 type Stream struct {
@@ -44,20 +25,21 @@ type Stream struct {
 	link    claim.Link
 	service Service
 
-	dialer      *dialer // nil at the holder
+	dialer      *dialer  // nil at the holder
+	visitor     *visitor // nil at the reader
 	attachments []*attachment
 	attempt     uint32 // of the newest hello
-	stamp       int64  // the highest of any hello
-	earlyStamp  int64
-	established bool // the other end has shown that it is live
-	announced   bool // the holder's program has been given the stream
-	heard       time.Duration
-	visitor     // unused at the reader
+	established bool   // the other end has shown that it is live
+
+	heard, spoke time.Duration // when anything last came, and when the last ack went
+	active       time.Duration // when data last came or went
+	pings        uint32
 
 	out          bytequeue.Queue // written and not yet acknowledged
 	acked        uint64          // offset of out's first byte
 	sent         uint64          // the most that any attachment has sent
 	peerConsumed uint64
+	peerWindow   int
 	outEnded     bool
 	endAcked     bool
 
@@ -91,7 +73,12 @@ func (s *Stream) Err() error { return s.err }
 
 // EarlyStamp returns a number that must be on disk, for Config.EarlyFloor,
 // before the stream's bytes are acted on. It is 0 if there is no need.
-func (s *Stream) EarlyStamp() int64 { return s.earlyStamp }
+func (s *Stream) EarlyStamp() int64 {
+	if s.visitor == nil {
+		return 0
+	}
+	return s.visitor.earlyStamp
+}
 
 // Read returns 0 and nil if nothing has arrived. It returns io.EOF only after
 // all that the other end meant to send.
@@ -120,48 +107,17 @@ func (s *Stream) Write(p []byte) (int, error) {
 	if s.outEnded {
 		return 0, ErrClosed
 	}
-	written := s.written()
-	ahead := maxUnsent
-	if s.dialer == nil && s.m.host.bytes >= freeBuffer {
-		ahead = 2 * leastBuffer
+	n := max(0, min(len(p), s.room()))
+	if v := s.visitor; v != nil && len(p) > 0 && v.cramped != (n < len(p)) {
+		v.cramped = n < len(p)
+		s.m.Loop.Wake(&s.task)
 	}
-	room := min(ahead-int(written-s.sent), maxUnread-int(written-s.peerConsumed), s.room(&s.out))
-	n := max(0, min(len(p), room))
-	cramped := n < len(p) && s.dialer == nil
-	if n > 0 || cramped && !s.cramped {
+	if n > 0 {
 		s.out.Write(p[:n])
 		s.hold(n)
 		s.m.Loop.Wake(&s.task)
 	}
-	if len(p) > 0 {
-		s.cramped = cramped
-	}
 	return n, nil
-}
-
-// room returns how much more one of the stream's queues may take.
-func (s *Stream) room(queue *bytequeue.Queue) int {
-	h, used, least := &s.m.host, queue.Len(), leastBuffer
-	if s.dialer != nil {
-		return max(sharedBuffer-(s.m.buffered-h.bytes), guaranteedBuffer-used)
-	}
-	if !s.announced {
-		return MaxEarly + 1 - used // pings must be read after early data
-	}
-	if queue == &s.out && s.acked < pageSize {
-		least = max(least, pageSize-int(s.acked))
-	}
-	return max(freeBuffer-h.bytes, least-used, min(earnedGain*s.earned-used, movingBuffer-(h.bytes-h.stalled)))
-}
-
-// hold accounts for bytes that enter or leave the stream's queues.
-func (s *Stream) hold(n int) {
-	s.m.buffered += n
-	if h := &s.m.host; s.dialer == nil {
-		if h.bytes += n; h.bytes >= freeBuffer {
-			h.reviewSoon()
-		}
-	}
 }
 
 // written returns the offset after the last byte of data.
@@ -196,10 +152,15 @@ func (s *Stream) Abort() {
 	s.leave(recordReset, ErrClosed)
 }
 
-// Refuse ends an accepted stream whose service is not published.
+// Refuse ends an accepted stream that its service did not take. If nothing has
+// been read or written, the reader tries the block's other holders before it fails.
 func (s *Stream) Refuse() {
+	record := recordRefuse
+	if s.progress().Consumed > 0 {
+		record = recordReset // what was read must not reach a second holder
+	}
 	s.stopReading()
-	s.leave(recordRefuse, ErrClosed)
+	s.leave(record, ErrClosed)
 }
 
 // leave finishes the stream and says so. If that is lost, the other end finds
@@ -218,7 +179,7 @@ func (s *Stream) finish(err error) {
 		return
 	}
 	s.err = err
-	if s.dialer == nil && !s.announced {
+	if s.waiting() {
 		s.stopReading()
 	}
 	s.hold(-s.out.Len())
@@ -232,11 +193,14 @@ func (s *Stream) finish(err error) {
 
 // run does everything that the stream can do now.
 func (s *Stream) run() {
+	if s.Evicted() {
+		s.part()
+	}
 	if s.err == nil {
 		s.receive()
 	}
 	if s.err == nil && s.dialer == nil {
-		s.m.host.admit(s)
+		s.m.pool.admit(s)
 	}
 	if s.err == nil && s.dialer != nil {
 		s.tendStandIn()
@@ -253,7 +217,7 @@ func (s *Stream) run() {
 // watch finishes a stream that is complete or abandoned, and sets the alarm.
 func (s *Stream) watch() {
 	giveUp := s.heard + patience
-	if !s.established && !s.announced && (s.dialer == nil || s.closed) {
+	if !s.established && (s.waiting() || s.dialer != nil && s.closed) {
 		giveUp = s.heard + confirmWait
 	}
 	switch {

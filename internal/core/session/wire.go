@@ -24,9 +24,12 @@ type hello struct {
 	Secret   claim.Secret // of the reader's link, like Pass
 	Pass     claim.Pass
 	Received uint64
-	Beacon   [8]byte // with Stamp, decides whether early data is fresh
-	Stamp    int64
+	Ping     uint32 // if not 0: the stream need not move if this ping has arrived
+	Waited   uint8  // since the stream was dialled, in waitedUnit
+	Stamp    int64  // decides whether early data is fresh; 0 without any
 }
+
+const waitedUnit = quiet / 4
 
 // reply answers a hello.
 type reply struct {
@@ -40,23 +43,28 @@ const (
 	outcomeAttached  byte = iota
 	outcomeGone           // this holder had the stream, and has lost it
 	outcomeRefused        // the service is not published
-	outcomeElsewhere      // not this way: the stream is another holder's, the hello is late, or there is no room
+	outcomeElsewhere      // the stream is another holder's, or this one is busy
+	outcomeQueued         // the old attachment works, and its bytes are on their way
+	outcomePong           // the whole answer to a Ping
 )
 
 // The first byte of each later record. Data and the end count towards offsets:
 // the end takes one.
 const (
-	recordData   byte = iota
-	recordEnd         // no more data in this direction
-	recordAck         // an ack
-	recordPing        // an ack that asks for one
-	recordRefuse      // the service is not published
-	recordReset       // the sender has forgotten the stream
+	recordData      byte = iota
+	recordEnd            // no more data in this direction
+	recordAck            // an ack
+	recordPing           // an ack that asks for one
+	recordRefuse         // the service did not take the stream
+	recordReset          // the sender has forgotten the stream
+	recordElsewhere      // the holder had no room, and no program has seen the stream
 )
 
 type ack struct {
 	Received uint64 // the sender need not keep bytes before this
-	Consumed uint64 // the sender may run maxUnread ahead of this
+	Consumed uint64 // the program has read up to here
+	Window   uint32 // how far the sender should run ahead of Consumed
+	Pings    uint32 // how many the ack's sender has sent
 }
 
 var errRecord = errors.New("malformed session record")

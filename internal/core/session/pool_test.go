@@ -196,13 +196,12 @@ func TestAnEvictedStreamIsBrokenAtBothEnds(t *testing.T) {
 	for served == nil {
 		w.step(1)
 	}
-	stalled := w.paths[0]
-	stalled.stalled = true
+	w.blocked = func(*path) bool { return true }
 	for range 15 * second {
 		w.flood(floodStep, 0, nil)
 		w.step(1)
 	}
-	stalled.stalled = false
+	w.blocked = nil
 	w.step(20 * second)
 	if _, err := served.Write(zeros); !errors.Is(v.err, ErrReset) || !errors.Is(err, ErrReset) {
 		t.Errorf("the reader got %d bytes and %v, and the program %v", v.bytes, v.err, err)
@@ -233,7 +232,7 @@ func TestRacesAreNotAllAnsweredTwice(t *testing.T) {
 	const readers, hellos = 200, maxAttachments
 	var ends []*flow.End
 	for i := range readers * hellos {
-		h := hello{ID: streamID{byte(i / hellos)}, Attempt: uint32(i + 1), Beacon: [8]byte(beacon[:]), Stamp: w.clock}
+		h := hello{ID: streamID{byte(i / hellos)}, Attempt: uint32(i + 1), Stamp: w.clock}
 		near, end := w.flows.Pipe()
 		_, _ = channel.Dial(near, w.reader.Source, &current, 0, append(fixed.Append(nil, &h), page...))
 		record, _ := end.ReadRecord()
@@ -293,7 +292,7 @@ func TestAnEvictedReaderHearsOfItOnlyAfterTheBytesOnTheirWay(t *testing.T) {
 	slow := w.paths[0]
 	slow.stalled = true
 	w.step(1)
-	w.server.host.visitors[0].evict()
+	w.server.pool.visitors[0].evict()
 	if w.step(5 * second); slow.far.Closed() || w.open != 0 {
 		t.Fatalf("the flow is closed already, or %d programs have not let go", w.open)
 	}
@@ -306,14 +305,14 @@ func TestAnEvictedReaderHearsOfItOnlyAfterTheBytesOnTheirWay(t *testing.T) {
 func TestReadersInTheLobbyAreNotEvictedForWaiting(t *testing.T) {
 	t.Parallel()
 	w := newSite()
-	w.server.host.carried.best = memoryLimit // a fast line, so that memory is the limit
 	var readers []*Stream
 	for range 10 * second {
+		w.server.pool.carried = maxMemory // a fast line, so that memory is the limit
 		w.flood(floodStep, 0, download)
 		readers = append(readers, w.dial())
-		for _, s := range w.server.host.visitors { // the crowd reads, for now
-			if s.announced {
-				s.paidTo = w.loop.Now()
+		for _, s := range w.server.pool.visitors { // the crowd reads, for now
+			if !s.waiting() {
+				s.visitor.paidTo = w.loop.Now()
 			}
 		}
 		w.step(1)
@@ -325,25 +324,89 @@ func TestReadersInTheLobbyAreNotEvictedForWaiting(t *testing.T) {
 	}
 }
 
-func TestAReaderThatIsTurnedAwayTakesADetour(t *testing.T) {
-	w := newSite()
-	w.flood(maxWaitingEach, 0, download)
-	w.step(1)
-	w.flood(maxWaitingEach/2, 0, download)
-	var ways []Way
-	open := w.reader.Open
-	w.reader.Open = func(block claim.Address, way Way) *flow.End {
-		ways = append(ways, way)
-		return open(block, way)
+// knock sends a hello and never confirms it.
+func (w *site) knock(h hello, early []byte) *channel.Channel {
+	_, _ = w.reader.Source.Read(h.ID[:])
+	near, end := w.flows.Pipe()
+	c, _ := channel.Dial(near, w.reader.Source, &current, 0, append(fixed.Append(nil, &h), early...))
+	record, _ := end.ReadRecord()
+	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{})
+	return c
+}
+
+func TestUnconfirmedHellosCannotLockReadersOut(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []Kind{Ping, TCP} {
+		w := newSite()
+		var pages []*visit
+		for step := range 10 * second {
+			for range floodStep {
+				w.knock(hello{Attempt: 1, Service: Service{Kind: kind}}, nil)
+			}
+			if w.step(1); step%7 == 0 {
+				pages = append(pages, w.ask(w.dial(), page))
+			}
+		}
+		if w.step(second); w.server.Len() > maxPlaces {
+			t.Errorf("the holder keeps %d streams", w.server.Len())
+		}
+		for _, v := range pages {
+			v.expect(t, "a page", 50, time.Second)
+		}
 	}
+}
+
+func TestAReaderThatIsTurnedAwayTriesTheNextHolder(t *testing.T) {
+	w := newSite()
+	w.flood(512, 0, download)
+	w.step(second)
 	stream := w.reader.Dial(claim.Link{}, Service{}, page)
-	for len(ways) < 2 && !stream.Established() {
+	w.loop.Run()
+	first := w.paths[0].try
+	w.step(second / 2)
+	if last := w.paths[len(w.paths)-1].try; !stream.Established() || last != (Try{Pick: first.Pick + 1}) {
+		t.Errorf("the reader tried %+v and then %+v", first, last)
+	}
+}
+
+func TestFreshPagesGoBeforeABacklog(t *testing.T) {
+	w := newSite()
+	for range 1500 {
+		w.knock(hello{Attempt: 9, Waited: 200, Stamp: w.clock}, page)
+	}
+	w.step(2 * second)
+	var pages []*visit
+	for range 10 {
+		pages = append(pages, w.ask(w.reader.Dial(claim.Link{}, Service{}, page), nil))
+		w.step(second / 2)
+	}
+	w.step(second)
+	for _, v := range pages {
+		v.expect(t, "a page", 50, time.Second)
+	}
+}
+
+// Programs take their bytes in bursts, since the kernel buffers megabytes for them.
+func TestSlowSteadyDownloadsAreNeverEvicted(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	var streams []*Stream
+	burst := make([]byte, 1200<<10)
+	for step := range 60 * second {
+		if step%(second/2) == 0 && len(streams) < 100 {
+			streams = append(streams, w.reader.Dial(claim.Link{}, Service{}, []byte{255, 255}))
+		}
+		for i, s := range streams {
+			if (step+i*7)%(6*second) != 0 {
+				continue
+			}
+			if _, err := s.Read(burst); err != nil {
+				t.Fatalf("download %d: %v", i, err)
+			}
+		}
 		w.step(1)
 	}
-	if len(ways) != 2 || ways[1].Detour == 0 || w.loop.Now() >= raceAfter {
-		t.Fatalf("the reader tried %v in %v", ways, w.loop.Now())
-	}
-	if w.server.replays.fresh(stream.id, w.clock, w.clock) {
-		t.Error("a copy of the first hello would still be acted on")
+	if w.server.buffered > len(streams)*ackEvery || w.reader.buffered > readerStock {
+		t.Errorf("the holder keeps %d KiB and the reader %d", w.server.buffered>>10, w.reader.buffered>>10)
 	}
 }

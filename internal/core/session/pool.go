@@ -1,0 +1,240 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// What a holder's visitors share.
+const (
+	places = iota // in the accept queue
+	memory        // bytes that those in service take
+	line          // bytes of first pages on their way
+	resources
+)
+
+// load is an amount of each resource.
+type load [resources]int
+
+const (
+	maxPlaces = 2048
+	// Above evictAbove, visitors that have stalled are evicted. At maxMemory none is
+	// admitted, and above it any is evicted. One entrance's share must exceed evictAbove.
+	evictAbove = 64 << 20
+	maxMemory  = 88 << 20
+	// The oldest idle visitors, up to this much memory, outlast any flood.
+	spared = 16 << 20
+	// The line takes twice what it has carried in a round trip, or leastLine. With
+	// much more, it would carry the start of every page and the end of none.
+	leastLine = 4 << 20
+
+	// An entrance gets at most this many times what is left.
+	shareGain = 4
+	// The backlog has one turn in this many while fresh visitors wait.
+	backlogTurn = 8
+
+	reviewGap = 50 * time.Millisecond
+)
+
+// pool shares a holder's resources among the entrances that visitors come by.
+// A visitor waits, at next to no cost, until its entrance has room. When a
+// resource runs out all the same, the entrances with most of it lose their worst visitors.
+type pool struct {
+	loop     *sched.Loop
+	visitors []*Stream     // oldest first
+	used     tally         // as of the last review, and admissions since
+	bytes    int           // in visitors' queues
+	stalled  int           // those of them that stalled visitors held at the last review
+	delay    time.Duration // that fresh visitors wait for room
+	turn     int           // counts admissions from the queue
+
+	roundTrips sched.Estimator
+	carried    int // bytes delivered in a round trip, smoothed
+	carrying   int // those of the present one
+	carriedAt  time.Duration
+
+	reviewed time.Duration
+	task     sched.Task
+}
+
+// tally is a sum of loads by entrance.
+type tally struct {
+	total load
+	each  map[entrance]load
+}
+
+func (t *tally) add(e entrance, l load) {
+	if t.each == nil {
+		t.each = map[entrance]load{}
+	}
+	sum := t.each[e]
+	for r, n := range l {
+		t.total[r] += n
+		sum[r] += n
+	}
+	t.each[e] = sum
+}
+
+func (p *pool) init(loop *sched.Loop) {
+	p.loop, p.task.Run = loop, p.review
+	p.roundTrips.Observe(usualRoundTrip)
+}
+
+func (p *pool) reviewSoon() { p.loop.By(&p.task, p.reviewed+reviewGap) }
+
+// enter adds a stream whose reader has already waited so long.
+func (p *pool) enter(s *Stream, e entrance, waited time.Duration) {
+	s.visitor = &visitor{entrance: e, dialled: p.loop.Now() - waited}
+	s.visitor.become(waiting, p.loop.Now())
+	p.visitors = append(p.visitors, s)
+	p.reviewSoon()
+}
+
+// delivered notes that a visitor's reader has acknowledged n more bytes.
+func (p *pool) delivered(s *Stream, n int) {
+	p.age()
+	p.carrying += n
+	if s.moved(n); s.stalled() {
+		s.visitor.earned = 0
+	} else if s.acked > pageSize {
+		s.visitor.earned = min(s.visitor.earned+earnedGain*n, maxUnread)
+	}
+}
+
+func (p *pool) age() {
+	if trips := (p.loop.Now() - p.carriedAt) / max(p.roundTrips.Mean(), 2*reviewGap); trips > 0 {
+		p.carried, p.carrying, p.carriedAt = (p.carried+p.carrying)>>trips, 0, p.loop.Now()
+	}
+}
+
+func (p *pool) maxLine() int { return max(leastLine, 2*p.carried) }
+
+func (p *pool) hasRoom(e entrance) bool {
+	own, total := p.used.each[e], p.used.total
+	return own[memory] < shareGain*(maxMemory-total[memory]) && own[line] < shareGain*(p.maxLine()-total[line])
+}
+
+// busy reports whether a newcomer would wait for longer than it takes to ask another holder.
+func (p *pool) busy(e entrance) bool { return p.delay > p.roundTrips.Mean() && !p.hasRoom(e) }
+
+// QueueDelay returns how long fresh visitors now wait for room.
+func (m *Manager) QueueDelay() time.Duration { return m.pool.delay }
+
+// admit gives a queued visitor to the holder's program, if there is room.
+func (p *pool) admit(s *Stream) bool {
+	if !s.queued() || !p.hasRoom(s.visitor.entrance) {
+		return false
+	}
+	s.visitor.become(served, p.loop.Now())
+	p.used.add(s.visitor.entrance, load{memory: programCost + pageSize, line: likelyPage})
+	p.reviewSoon()
+	s.m.Accept(s)
+	return true
+}
+
+func (p *pool) review() {
+	p.reviewed = p.loop.Now()
+	p.age()
+	p.count()
+	if p.used.total[places] > maxPlaces || p.used.total[memory] > evictAbove {
+		p.shedPlaces()
+		p.shedMemory()
+		p.count()
+	}
+	if queued := p.serveQueue(); queued || p.used.total[memory] > evictAbove || p.bytes >= visitorStock/2 {
+		p.reviewSoon()
+	}
+}
+
+func (p *pool) count() {
+	p.visitors = slices.DeleteFunc(p.visitors, (*Stream).gone)
+	p.used, p.stalled = tally{}, 0
+	share := p.maxLine()*shareGain/(shareGain+1) + 1
+	for _, s := range p.visitors {
+		l, e := s.load(), s.visitor.entrance
+		// An entrance that has overshot its share must not use up the others'.
+		l[line] = min(l[line], share-p.used.each[e][line])
+		p.used.add(e, l)
+		if s.stalled() {
+			p.stalled += s.in.Len() + s.out.Len()
+		}
+	}
+}
+
+// serveQueue admits fresh visitors before the backlog, and each kind in the order
+// of dialling. It reports whether there were any.
+func (p *pool) serveQueue() bool {
+	queue := slices.DeleteFunc(slices.Clone(p.visitors), func(s *Stream) bool { return !s.queued() })
+	slices.SortStableFunc(queue, func(a, b *Stream) int { return cmp.Compare(a.visitor.dialled, b.visitor.dialled) })
+	split, _ := slices.BinarySearchFunc(queue, p.loop.Now()-freshFor, func(s *Stream, t time.Duration) int { return cmp.Compare(s.visitor.dialled, t) })
+	p.delay = 0
+	for backlog, fresh := queue[:split], queue[split:]; len(backlog)+len(fresh) > 0; {
+		from := &fresh
+		if len(fresh) == 0 || len(backlog) > 0 && p.turn%backlogTurn == 0 {
+			from = &backlog
+		}
+		s := (*from)[0]
+		*from = (*from)[1:]
+		if p.admit(s) {
+			p.turn++
+			p.loop.Wake(&s.task)
+		} else if from == &fresh {
+			p.delay = max(p.delay, p.loop.Now()-s.visitor.since)
+		}
+	}
+	return len(queue) > 0
+}
+
+// shedPlaces sends those that have waited longest elsewhere.
+func (p *pool) shedPlaces() {
+	candidates := slices.DeleteFunc(slices.Clone(p.visitors), func(s *Stream) bool { return !s.waiting() })
+	p.shed(places, candidates, func(*Stream) int { return maxPlaces })
+}
+
+// shedMemory evicts those that have held most for longest without progress.
+func (p *pool) shedMemory() {
+	var candidates []*Stream
+	safe := 0
+	for _, s := range p.visitors {
+		if s.idle() && safe+s.memory() <= spared {
+			safe, s.visitor.paidTo = safe+s.memory(), p.loop.Now()
+		} else if !s.waiting() {
+			candidates = append(candidates, s)
+		}
+	}
+	// Above a few pages all count the same: a fast download holds much, and acks come in bursts.
+	waste := func(s *Stream) int64 { return int64(min(s.memory(), 3*pageSize)) * s.lag().Milliseconds() }
+	slices.SortStableFunc(candidates, func(a, b *Stream) int { return cmp.Compare(waste(b), waste(a)) })
+	p.shed(memory, candidates, func(s *Stream) int {
+		if s.lag() < quiet {
+			return maxMemory - safe
+		}
+		return evictAbove - safe
+	})
+}
+
+// shed evicts candidates, worst first, from the entrances that have at least an even
+// share of a resource. It stops at the first for whose sake the total is within limit.
+func (p *pool) shed(resource int, candidates []*Stream, limit func(*Stream) int) {
+	var shares tally
+	for _, s := range candidates {
+		shares.add(s.visitor.entrance, s.load())
+	}
+	for _, s := range candidates {
+		e, total := s.visitor.entrance, shares.total[resource]
+		if total <= limit(s) {
+			return
+		}
+		if shares.each[e][resource] >= total/len(shares.each) {
+			var change load
+			change[resource] = -s.load()[resource]
+			if s.evict(); !s.gone() {
+				change[resource] += s.load()[resource]
+			}
+			shares.add(e, change)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package session
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// What a visitor is taken to cost, in bytes.
+const (
+	stateCost    = 2 << 10   // a stream, and each of its attachments
+	programCost  = 32 << 10  // goroutines and a socket; as much again behind a full queue
+	datagramCost = 128 << 10 // buffers for the largest datagram, both ways
+
+	// pageSize is the part of an answer that links send first.
+	pageSize   = 80 << 10
+	likelyPage = pageSize / 2
+
+	// slowestRate is the least that counts as progress, in bytes a second.
+	slowestRate = 4 << 10
+	// A visitor earns this many bytes of buffer for each one that it takes.
+	earnedGain = 4
+)
+
+// visitState says how far the holder has come with a visitor.
+type visitState byte
+
+const (
+	waiting visitState = iota // for its reader to show that it is live, and for room
+	served                    // the holder's program has it
+	evicted                   // all that is left is its flows, with a reset on the way
+)
+
+// entrance is all that a holder knows of where a reader comes from.
+type entrance struct{ block, herald claim.Address }
+
+// visitor is the holder's half of a stream.
+type visitor struct {
+	state    visitState
+	entrance entrance
+	dialled  time.Duration // by its reader's word
+	since    time.Duration // when it entered its state
+	paidTo   time.Duration // how long its progress would have taken at slowestRate
+	earned   int           // buffer, since it last stalled
+
+	stamp      int64  // the highest of any hello
+	earlyStamp int64  // of the hello whose early data was taken
+	ping       uint32 // the reader's last one that arrived
+	cramped    bool   // the program has more to write than was taken
+	asked      uint64 // offset at which an ack was last asked for
+}
+
+func (v *visitor) become(state visitState, now time.Duration) {
+	v.state, v.since, v.paidTo = state, now, now
+}
+
+func (s *Stream) waiting() bool { return s.visitor != nil && s.visitor.state == waiting }
+
+// queued reports whether a visitor waits for room alone. It is no replay: its
+// hello was fresh, or its reader has used the keys of this handshake.
+func (s *Stream) queued() bool {
+	return s.waiting() && s.err == nil && len(s.attachments) > 0 && (s.established || s.visitor.earlyStamp != 0)
+}
+
+// gone is later than finished: a reader can finish a stream at will, and leave its program stuck.
+func (s *Stream) gone() bool { return s.err != nil && s.closed && len(s.attachments) == 0 }
+
+func (s *Stream) idle() bool {
+	return !s.waiting() && !s.closed && s.err == nil && !s.visitor.cramped && s.in.Len()+s.out.Len() <= leastBuffer
+}
+
+// load returns what a visitor takes of the pool.
+func (s *Stream) load() load {
+	if s.waiting() {
+		return load{places: 1}
+	}
+	return load{memory: s.memory(), line: s.opening()}
+}
+
+// memory estimates the bytes that a visitor takes, here and in the daemon.
+func (s *Stream) memory() int {
+	cost := stateCost + s.in.Len() + s.out.Len()
+	for _, a := range s.attachments {
+		cost += stateCost + a.channel.End.Unsent()
+	}
+	if !s.closed {
+		cost += programCost
+		if s.visitor.cramped || s.in.Len() > 0 {
+			cost += programCost
+		}
+		if s.service.Kind == UDP {
+			cost += datagramCost
+		}
+	}
+	return cost
+}
+
+// opening returns how much of a visitor's first page is on its way. That counts
+// for less and less, since its reader may have left. A request that the program
+// has only just been given counts as a likelyPage.
+func (s *Stream) opening() int {
+	age := s.m.Loop.Now() - s.visitor.since
+	switch {
+	case s.err != nil || age >= longestWait:
+		return 0
+	case s.written() == 0 && s.received > 0 && age < 2*reviewGap:
+		return likelyPage
+	}
+	unacked := min(s.written(), pageSize) - min(s.acked, pageSize)
+	return int(time.Duration(unacked) * (longestWait - age) / longestWait)
+}
+
+// wantsAck reports whether the holder is held up by fewer bytes than a reader
+// acknowledges unasked.
+func (s *Stream) wantsAck() bool {
+	return s.visitor.cramped && s.room() <= 0 || s.opening() > 0 && s.m.pool.used.total[line] > leastLine/4
+}
+
+// lag is how far a visitor is behind slowestRate.
+func (s *Stream) lag() time.Duration { return s.m.Loop.Now() - s.visitor.paidTo }
+
+func (s *Stream) stalled() bool { return s.lag() >= freshFor }
+
+// moved credits a visitor with bytes that its reader or its program has taken.
+// They are counted, so that a trickle does not pass for progress.
+func (s *Stream) moved(n int) {
+	if v, now := s.visitor, s.m.Loop.Now(); v != nil && n > 0 {
+		v.paidTo = min(now, max(v.paidTo, now-longestWait)+time.Duration(n)*time.Second/slowestRate)
+	}
+}
+
+// evict takes one step towards being rid of a visitor. One that was served keeps
+// its flows for now, so that the reset waits behind the bytes on their way: if the
+// line is why it stalled, its reader would otherwise start again ahead of others.
+func (s *Stream) evict() {
+	switch s.visitor.state {
+	case waiting:
+		s.leave(recordElsewhere, ErrReset)
+	case served:
+		s.visitor.become(evicted, s.m.Loop.Now())
+		s.stopReading()
+		flows := s.attachments
+		s.attachments = nil
+		s.finish(ErrReset)
+		for _, a := range flows {
+			a.channel.Send(append(s.m.buffer(), recordReset))
+		}
+		s.attachments = flows
+		s.m.Loop.Wake(&s.task)
+	case evicted:
+		s.detachAll()
+	}
+}
+
+// part closes an evicted visitor's flows once the reset has had its time.
+func (s *Stream) part() {
+	until := s.visitor.since + confirmWait
+	s.detach(func(a *attachment) bool {
+		return a.channel.End.Closed() || a.channel.End.Buffered() > leastBuffer || s.m.Loop.Now() >= until
+	})
+	if s.m.pool.reviewSoon(); len(s.attachments) > 0 {
+		s.m.Loop.At(&s.task, until)
+	} else {
+		s.m.Loop.At(&s.task, sched.Never)
+	}
+}
+
+// Evicted reports whether the holder has broken off this stream for want of
+// memory. Its program must then let go of all that it keeps for it.
+func (s *Stream) Evicted() bool { return s.visitor != nil && s.visitor.state == evicted }
