@@ -18,7 +18,7 @@ type Origin struct {
 func NewDoor(n Network, secret [32]byte) (Origin, ServingKey) {
 	serving := ServingKey(Derive(secret, "wick door serving key 1"))
 	c := BlockKey(Derive(secret, "wick door key 1")).sign(n, kindDoor, 1, serving)
-	return serving.Originate(&c, 1), serving
+	return serving.Originate(&c, 2), serving // 0.1 signed number 1, which must lose if it is replayed
 }
 
 // Originate signs the beacon with this sequence number of the door that c

@@ -7,20 +7,20 @@ import (
 
 // catchUp tracks whether we know what the mesh knows.
 type catchUp struct {
-	done, ever   bool
-	firstDrained time.Duration // when we first held all that some friend had listed
-	lastNews     time.Duration // the last name or token from any friend
-	checkAt      time.Duration
+	done, ever  bool
+	firstListed time.Duration // when some friend had first listed all its doors
+	lastNews    time.Duration // the last new token from any friend
+	checkAt     time.Duration
 }
 
 // CaughtUp reports whether the table can be taken for the mesh's: some friend
-// is up and we hold all it listed, and either it was caught up itself or
+// is up and has listed its doors, and either it was caught up itself or
 // nobody near us knows more.
 func (t *Table) CaughtUp() bool { return t.catchUp.done }
 
 func (t *Table) lostFriend() {
 	if !slices.ContainsFunc(t.links, func(l *link) bool { return l.up }) {
-		t.catchUp.done, t.catchUp.firstDrained = false, Never
+		t.catchUp.done, t.catchUp.firstListed = false, Never
 	}
 }
 
@@ -36,20 +36,20 @@ func (t *Table) checkCaughtUp(now time.Duration) {
 	some, all, vouched := false, true, false
 	for _, l := range t.links {
 		if l.up {
-			drained := l.heardListed && l.openBeforeListing == 0
-			some, all, vouched = some || drained, all && drained, vouched || drained && l.friendCaughtUp
+			listed := l.heardListed
+			some, all, vouched = some || listed, all && listed, vouched || listed && l.friendCaughtUp
 		}
 	}
 	if !some {
 		return
 	}
-	c.firstDrained = min(c.firstDrained, now)
-	at := c.firstDrained + catchUpLimit
+	c.firstListed = min(c.firstListed, now)
+	at := c.firstListed + sweepPeriod
 	switch {
 	case vouched:
-		at = c.firstDrained + when(!all, catchUpGrace)
+		at = c.firstListed + when(!all, catchUpGrace)
 	case all:
-		at = min(at, max(c.firstDrained, c.lastNews)+catchUpQuiet)
+		at = min(at, max(c.firstListed, c.lastNews)+catchUpGrace)
 	}
 	if now < at {
 		c.checkAt = t.onTick(at)
@@ -57,6 +57,6 @@ func (t *Table) checkCaughtUp(now time.Duration) {
 	}
 	c.done, c.ever = true, true
 	for _, l := range t.links {
-		l.relist()
+		l.toList = true
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// A signed origin takes half a millisecond to make, so tests with many blocks
+// A signed origin takes half a millisecond to make, so tests with many doors
 // use unsigned ones whose tokens still form a hash chain. Tests of forgery use
 // signedOrigin and the real Verifier.
 
@@ -18,7 +18,7 @@ const (
 
 type fakeVerifier struct{}
 
-func (fakeVerifier) Signed(_ claim.Network, r *Record) bool {
+func (fakeVerifier) Signed(_ claim.Network, r *claim.Record) bool {
 	return r.Claim[claim.ClaimSize-1] != forgeryMark
 }
 
@@ -26,43 +26,48 @@ func (fakeVerifier) Proves(b *claim.Beacon, token claim.Token, metric int) bool 
 	return metric >= fakeHeight && b.Advance(claim.Token{}, fakeHeight, metric) == token
 }
 
-// fakeOrigin makes an edition of a block. Rivals differ in nothing but their hashes.
-func fakeOrigin(block int, version uint64, sequence uint32, rival byte) claim.Origin {
-	o := claim.Origin{Claim: claim.Claim{1}, Metric: fakeHeight}
-	binary.BigEndian.PutUint64(o.Claim[1:], uint64(block))
-	binary.BigEndian.PutUint64(o.Claim[33:], uint64(block%1000)<<52|version) // real versions are this long
+// fakeOrigin makes a record of a door. Rivals differ in nothing but their hashes.
+func fakeOrigin(door int, version uint64, sequence uint32, rival byte) claim.Origin {
+	const kindDoor = 2
+	o := claim.Origin{Claim: claim.Claim{kindDoor}, Metric: fakeHeight}
+	binary.BigEndian.PutUint64(o.Claim[1:], uint64(door))
+	binary.BigEndian.PutUint64(o.Claim[33:], version)
 	o.Claim[41] = rival / 2
 	binary.BigEndian.PutUint32(o.Beacon[:], sequence)
-	binary.BigEndian.PutUint64(o.Beacon[4:], uint64(block)<<32|version<<24|uint64(sequence)<<8|uint64(rival))
+	binary.BigEndian.PutUint64(o.Beacon[4:], uint64(door)<<32|version<<24|uint64(sequence)<<8)
+	o.Beacon[claim.BeaconSize-1] = rival
 	return o
 }
 
-func fakeBlock(block int) claim.Origin { return fakeOrigin(block, 1, 1, 0) }
+func fakeDoor(door int) claim.Origin { return fakeOrigin(door, 1, 1, 0) }
 
-func fakeDoor(door int) claim.Origin {
-	o := fakeBlock(door)
-	o.Claim[0] = 2
-	return o
+func signedOrigin(door byte, sequence uint32) claim.Origin {
+	o, serving := claim.NewDoor(claim.Network{}, [32]byte{door})
+	return serving.Originate(&o.Claim, sequence)
 }
 
-func signedOrigin(block byte, version uint64, sequence uint32) claim.Origin {
-	serving := claim.ServingKey{block, byte(version)}
-	c := claim.BlockKey{block}.Sign(claim.Network{}, version, serving)
-	b := serving.Beacon(&c, sequence, [claim.SaltSize]byte{byte(sequence)}, claim.Plan{})
-	return serving.Origin(&c, &b)
-}
-
-func recordOf(o claim.Origin) *Record        { return &Record{Claim: o.Claim, Beacon: o.Beacon} }
-func nameOf(o claim.Origin) Name             { return recordOf(o).Name(claim.Network{}) }
+func recordOf(o claim.Origin) *claim.Record  { return &claim.Record{Claim: o.Claim, Beacon: o.Beacon} }
 func addressOf(o claim.Origin) claim.Address { return o.Claim.Address(claim.Network{}) }
 
 // advertisement is an update with the record, and an honest route this much above the origin's.
 func advertisement(id int, o claim.Origin, distance int) Message {
 	return Message{
-		ID: uint32(id), Record: recordOf(o), Named: true, Name: nameOf(o),
+		ID: uint32(id), Record: recordOf(o),
 		Routed: true, Metric: uint16(o.Metric + distance),
 		HasToken: true, Token: o.Beacon.Advance(o.Token, o.Metric, o.Metric+distance),
 	}
+}
+
+// byName returns m with its record's name in place of the record.
+func byName(m Message) Message {
+	m.Named, m.Name, m.Record = true, nameOf(m.Record.Claim.Address(claim.Network{}), m.Record), nil
+	return m
+}
+
+// holds reports whether r's record of o's door is o's.
+func (r *router) holds(o claim.Origin) bool {
+	s := r.table.find(addressOf(o))
+	return s != noSlot && r.table.doors.at(s).has(recordOf(o))
 }
 
 func encode(messages ...Message) (batch []byte) {

@@ -6,24 +6,24 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/sched"
 )
 
 type cellFact uint16
 
 const (
 	// What the friend has said.
-	holds           cellFact = 1 << iota // it has our edition; without this its updates mean nothing
-	hasProved                            // it has shown a token for cell.metric or less
+	holds           cellFact = 1 << iota // it has our record, and calls the door cell.id
 	routed                               // it advertises cell.metric
 	friendRepairing                      // it is retracted, and has not released us
 	asked                                // it awaits an answer that we are not ready to give
 	waits                                // it awaits our release
-	wantsRecord                          // it has sent a Pull
+	wantsRecord                          // it has sent a Pull, or a worse record
 
 	// What we have said.
-	bound     // it has heard of the slot, in some edition
-	named     // it has heard the present edition
-	weProved  // it has had a token for our metric or less
+	mentioned // it has had an update on this door
+	named     // it knows which door the slot stands for
+	replaced  // it takes the slot for a door that has been evicted
 	toldRoute // our last update had a route
 	awaited   // it has yet to answer our last retraction
 	mute      // it had not answered the one before either, so we do not wait for it
@@ -34,12 +34,14 @@ const (
 	toAnswer
 )
 
-// cell is the state of one block on one link: 6 bytes.
+// cell is the state of one door on one link.
 type cell struct {
 	flags[cellFact]
-	metric   metric // the last that the friend advertised
-	rounds   uint8  // our last ask's in the high half, the friend's in the low half
-	demerits demerits
+	id            slot
+	metric        metric // the last that the friend advertised
+	proved, shown proof  // by the friend, and by us
+	rounds        uint8  // our last ask's in the high half, the friend's in the low half
+	demerits      demerits
 }
 
 func (c *cell) ourRound() uint8   { return c.rounds >> 4 }
@@ -47,21 +49,15 @@ func (c *cell) theirRound() uint8 { return c.rounds & roundMask }
 
 func (c *cell) feasible(distance metric) bool { return c.is(routed) && c.metric < distance }
 
-// queue names the sets of blocks that a friend is owed an update on. They are
+// queue names the sets of doors that a friend is owed an update on. They are
 // sent in this order.
 type queue int
 
 const (
-	claims      queue = iota // new claims, which are in a later queue too in case there are many
-	overdue                  // what was urgent or a renewal when the friend sent Sync
-	urgent                   // retractions, answers, and routes that friends wait for
-	renewals                 // new editions of established blocks
-	pulled                   // records that the friend asked for
-	pulledLater              // what it asked for while those were going out, so that early pulls never wait a lap
-	unhurried                // better metrics and acknowledgements
-	listedDoors
-	novelties // new blocks, and new editions of restless ones
-	listedBlocks
+	overdue   queue = iota // what was urgent when the friend sent Sync
+	urgent                 // retractions, answers, and routes that friends wait for
+	naming                 // doors that are new to the friend, or that it has pulled
+	improving              // better metrics
 	queueCount
 )
 
@@ -74,8 +70,8 @@ type link struct {
 	demerits demerits
 	downAt   time.Duration // its last outage
 
-	// Allowances outlast a sequence, or reconnecting would refill them.
-	novelty, renewal, checking, proving, pushing, claimsIn, claimsOut allowance
+	// Budgets outlast a sequence, or reconnecting would refill them.
+	strangers, checking, proving sched.Budget
 
 	sequence
 }
@@ -85,9 +81,7 @@ type sequence struct {
 	cells paged[cell]
 	slots paged[slot] // by the friend's ID: our slot plus one
 
-	queues     [queueCount]slotSet
-	uncredited int // names sent
-	credit     int // names dealt with, and not yet credited
+	queues [queueCount]slotSet
 
 	ourSync, theirSync          uint32
 	syncAsked                   bool
@@ -95,10 +89,10 @@ type sequence struct {
 	heardListed, friendCaughtUp bool
 
 	pulls      slotSet // the friend's IDs that we are to send a Pull for
-	unchecked  slotSet // the friend's IDs whose routes we ignored for lack of allowance
-	unprovable slotSet // slots whose tokens we left out for lack of allowance
+	unchecked  slotSet // the friend's IDs whose routes we ignored for lack of budget
+	unprovable slotSet // slots whose tokens we left out for lack of budget
 
-	inbox
+	declined map[slot]offer // by the friend's ID
 }
 
 func (t *Table) link(f Friend) *link {
@@ -121,33 +115,27 @@ func (t *Table) Up(now time.Duration, f Friend, cost int, fresh bool) {
 	t.Down(now, f)
 	l.up, l.cost = true, linkCost(cost)
 	if fresh {
-		t.restart(now, l)
+		t.restart(l)
 	} else {
 		// The friend may not have noticed the outage, so we ask.
 		l.ourSync++
 		l.toSync, l.heardListed = true, false
 	}
 	t.watchAll()
-	t.intakeAt = now
 	t.scheduleTick(now)
 }
 
 func linkCost(cost int) metric { return metric(min(max(cost, 1), MaxCost)) }
 
-// restart begins a new sequence by listing every block, doors first.
-func (t *Table) restart(now time.Duration, l *link) {
-	t.dropOffers(now, l)
-	l.sequence = sequence{toList: true}
-	l.cells.growTo(t.blocks.len())
-	l.usable = true
+// restart begins a new sequence by listing every door that we have a route to.
+func (t *Table) restart(l *link) {
+	l.sequence, l.usable = sequence{toList: true}, true
+	l.cells.growTo(t.doors.len())
 	// Friends start at different places, so together they cover the table sooner.
-	start := slot(t.rand.IntN(int(t.blocks.len())))
-	l.queues[listedDoors].cursor, l.queues[listedBlocks].cursor = start, start
-	for s := range t.blocks.len() {
-		if b := t.blocks.at(s); b.is(isDoor) {
-			l.enqueue(s, listedDoors)
-		} else if b.is(used) {
-			l.enqueue(s, listedBlocks)
+	l.queues[naming].cursor = slot(t.rand.IntN(int(t.doors.len()) + 1))
+	for s := range t.doors.len() {
+		if t.transit && t.doors.at(s).is(advertised) {
+			l.mark(s, naming)
 		}
 	}
 }
@@ -169,7 +157,6 @@ func (t *Table) Down(now time.Duration, f Friend) {
 func (t *Table) Remove(now time.Duration, f Friend) {
 	if l := t.link(f); l != nil {
 		t.Down(now, f)
-		t.dropOffers(now, l)
 		t.byFriend[f] = nil
 		t.links = slices.DeleteFunc(t.links, func(other *link) bool { return other == l })
 	}
@@ -183,7 +170,7 @@ func (t *Table) SetCost(now time.Duration, f Friend, cost int) {
 	}
 }
 
-// touchVia has every block looked at that depends on l.
+// touchVia has every door looked at that depends on l.
 func (t *Table) touchVia(now time.Duration, l *link) {
 	for s := range l.cells.len() {
 		if l.cells.at(s).is(routed | awaited | friendRepairing) {
@@ -197,9 +184,9 @@ func (t *Table) watchAll() {
 	if t.watch == nil {
 		return
 	}
-	for s := range t.blocks.len() {
-		if b := t.blocks.at(s); b.is(used) {
-			t.watch(b.address)
+	for s := range t.doors.len() {
+		if d := t.doors.at(s); d.is(used) {
+			t.watch(d.address)
 		}
 	}
 }
@@ -228,36 +215,31 @@ func (l *link) preference(s slot, distance metric) preference {
 	return preference(c.metric+l.cost) + when(l.demerits.unsteady() || c.demerits.unsteady(), unsteady)
 }
 
-func (l *link) enqueue(s slot, q queue) {
-	l.cells.at(s).set(dirty)
+// mark notes that the friend is owed an update on slot s. Records are long, so
+// they never hold up a repair.
+func (l *link) mark(s slot, q queue) {
+	c := l.cells.at(s)
+	if !c.is(named) && (q == improving || !c.is(holds|replaced)) {
+		q = naming
+	}
+	c.set(dirty)
 	l.queues[q].add(s)
 }
 
-// mark notes that the friend is owed an update on slot s. If that update has to
-// name the block, it goes in one of the queues that wait for credit.
-func (l *link) mark(s slot, q queue) {
-	switch c := l.cells.at(s); {
-	case c.is(named):
-		l.enqueue(s, q)
-	case c.is(dirty):
-	case c.is(wantsRecord):
-		l.enqueue(s, pulled)
-	case c.is(bound) && q != novelties:
-		l.enqueue(s, renewals)
-	default:
-		l.enqueue(s, novelties)
-	}
+func (l *link) owesRecord(s slot) {
+	l.cells.at(s).set(wantsRecord)
+	l.mark(s, naming)
 }
 
 // slotOf returns the slot that the friend's ID is bound to, or noSlot.
-func (l *link) slotOf(id uint32) slot {
-	if slot(id) >= l.slots.len() {
+func (l *link) slotOf(id slot) slot {
+	if id >= l.slots.len() {
 		return noSlot
 	}
-	return *l.slots.at(slot(id)) - 1
+	return *l.slots.at(id) - 1
 }
 
-func (l *link) bind(id uint32, s slot) {
-	l.slots.growTo(slot(id) + 1)
-	*l.slots.at(slot(id)) = s + 1
+func (l *link) bind(id, s slot) {
+	l.slots.growTo(id + 1)
+	*l.slots.at(id) = s + 1
 }

@@ -22,20 +22,19 @@ type mesh struct {
 	routers []*router
 	wires   []*wire
 
-	verifier  Verifier
-	skew      time.Duration          // detection takes 1 s, less up to this much
-	touched   map[claim.Address]bool // by Watch
-	afterStep func()
+	verifier   claim.Verifier
+	skew       time.Duration          // detection takes 1 s, less up to this much
+	touched    map[claim.Address]bool // by Watch
+	remembered func(claim.Address) bool
+	afterStep  func()
 }
 
 type router struct {
-	mesh    *mesh
-	id      int
-	table   *Table // nil while dead
-	archive *MemoryArchive
-	ends    []*end // by Friend
-	timer   time.Duration
-	cpu     *processor // nil: computing takes no time
+	mesh  *mesh
+	id    int
+	table *Table // nil while dead
+	ends  []*end // by Friend
+	timer time.Duration
 }
 
 type wire struct {
@@ -60,7 +59,6 @@ type end struct {
 	sequence  int
 	busyUntil time.Duration
 	flight    []payload
-	unread    int                 // payloads that wait for the other router's processor
 	tamper    func([]byte) []byte // may record, rewrite or swallow what is sent
 }
 
@@ -107,7 +105,7 @@ func newMesh(t testing.TB, seed uint64, routers int) *mesh {
 		skew: 250 * ms, touched: map[claim.Address]bool{},
 	}
 	for id := range routers {
-		m.routers = append(m.routers, &router{mesh: m, id: id, archive: NewMemoryArchive()})
+		m.routers = append(m.routers, &router{mesh: m, id: id})
 	}
 	return m
 }
@@ -194,9 +192,8 @@ func (m *mesh) until(limit time.Duration, what string, done func() bool) time.Du
 
 func (r *router) boot() {
 	m := r.mesh
-	r.archive.Crash()
 	r.table = New(Config{
-		Archive: r.archive, Rand: chacha(m.rand.Uint64()), Verifier: m.verifier,
+		Remembered: m.remembered, Rand: chacha(m.rand.Uint64()), Verifier: m.verifier,
 		Wake: func(f Friend) { r.ends[f].woken = true },
 	})
 	r.table.Watch(func(a claim.Address) { m.touched[a] = true })
@@ -259,16 +256,12 @@ func (e *end) setUp(up bool) {
 // flush is what a host does after any call into the table.
 func (r *router) flush() {
 	m, table := r.mesh, r.table
-	if table == nil || r.cpu.busy(m.now) {
+	if table == nil {
 		return
 	}
-	if r.cpu != nil {
-		r.turn()
-	} else {
-		table.Tick(m.now)
-		for _, e := range r.ends {
-			e.send(0)
-		}
+	table.Tick(m.now)
+	for _, e := range r.ends {
+		e.send()
 	}
 	if at := table.Deadline(); at < r.timer {
 		r.timer = at
@@ -281,16 +274,16 @@ func (r *router) flush() {
 	}
 }
 
-// send sends one payload, if the wire is free within lead.
-func (e *end) send(lead time.Duration) (sent bool) {
+// send sends one payload, if the wire is free.
+func (e *end) send() {
 	r, m := e.router, e.router.mesh
-	if !e.woken || !e.up || m.now+lead < e.busyUntil || e.unread >= window {
-		return false
+	if !e.woken || !e.up || m.now < e.busyUntil {
+		return
 	}
 	var buf [1200]byte
 	bytes := append([]byte(nil), buf[:r.table.Fill(m.now, e.friend, buf[:])]...)
 	if e.woken = len(bytes) > 0; !e.woken {
-		return false
+		return
 	}
 	const overhead = 60
 	busy := max(e.busyUntil-m.now, 0) + time.Duration(len(bytes)+overhead)*8*ms/time.Duration(e.kbit)
@@ -305,7 +298,6 @@ func (e *end) send(lead time.Duration) (sent bool) {
 	}
 	e.flight = append(e.flight, payload{e.sequence, m.now + travel, bytes})
 	m.after(travel, e.deliver)
-	return true
 }
 
 func (e *end) deliver() {
@@ -316,12 +308,7 @@ func (e *end) deliver() {
 			break
 		}
 		e.flight = e.flight[1:]
-		if p.sequence != e.wire.sequence {
-			continue
-		}
-		if cpu := to.router.cpu; cpu != nil {
-			cpu.enqueue(e, p)
-		} else {
+		if p.sequence == e.wire.sequence {
 			e.hand(p)
 		}
 	}
@@ -393,4 +380,6 @@ func (m *mesh) total(of func(Stats) uint64) (sum uint64) {
 	return sum
 }
 
+func bytesSent(s Stats) uint64   { return s.BytesSent }
+func routes(s Stats) uint64      { return uint64(s.Doors) }
 func updatesSent(s Stats) uint64 { return s.UpdatesSent }

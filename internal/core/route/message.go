@@ -1,6 +1,7 @@
 package route
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 
@@ -12,38 +13,60 @@ type Kind uint8
 
 // The kinds of message.
 const (
-	Update Kind = iota // the sender's whole state for one block
-	Pull               // send the record of your block ID
-	Credit             // Number more of your names are dealt with
+	Update Kind = iota // the sender's whole state for one door
+	Pull               // send the record of your door ID
 	Sync               // send what you owe me, then Synced with this Number, then Listed
 	Synced             // you now have every change from before your Sync
-	Listed             // you now have the name of every block I hold; Number is 1 if I am caught up
+	Listed             // you have now heard of every door I have a route to; Number is 1 if I am caught up
+
+	// This kind and all above it are for later versions. Number bytes follow, and are skipped.
+	firstUnknown
 )
+
+// Name stands for a door's record, where the receiver is known to have it.
+type Name struct {
+	Address claim.Address
+	Hash    [nameHashSize]byte // of the record
+}
+
+const nameHashSize = 16
+
+func nameOf(a claim.Address, r *claim.Record) Name {
+	sum := sha256.Sum256(r.Append(make([]byte, 0, claim.RecordSize)))
+	return Name{a, [nameHashSize]byte(sum[:])}
+}
 
 // Message is one routing message.
 type Message struct {
 	Kind   Kind
 	Number uint32 // not in Update and Pull
 
-	// ID is a number for a block that the sender of its Updates chose. An Update
-	// with a Name binds it, for as long as the tunnel's sequence lasts.
+	// ID is a number for a door that the sender of its Updates chose. An Update
+	// with a Name or a Record binds it, until the next such Update.
 	ID     uint32
 	Named  bool
 	Name   Name
-	Record *Record // if not nil, it is sent in place of Name
+	Record *claim.Record // if not nil, it is sent in place of Name
 
 	Routed   bool
 	Metric   uint16
 	HasToken bool // without it, an earlier token proves a metric that is no higher
 	Token    claim.Token
 
-	Saved       bool // the claim is on the sender's disk
 	Repairing   bool // not Routed, and those who wait for the sender should go on waiting
 	Ask         bool // answer when you no longer depend on my earlier route
 	Answer      bool
 	Waiting     bool // with Answer: tell me when your repair is over
 	AskRound    uint8
 	AnswerRound uint8
+}
+
+// names reports whether m's name or record is r.
+func (m *Message) names(r claim.Record) bool {
+	if m.Record != nil {
+		return *m.Record == r
+	}
+	return m.Name == nameOf(m.Name.Address, &r)
 }
 
 // The first byte of a message.
@@ -60,7 +83,7 @@ const (
 	routeMetric    = 2 << 2
 	routeToken     = 3 << 2
 
-	bitSaved   = 1 << 4
+	// Bit 4 is for later versions, and is ignored.
 	bitAsk     = 1 << 5
 	bitAnswer  = 1 << 6
 	bitWaiting = 1 << 7
@@ -72,10 +95,13 @@ const (
 const (
 	maxControlSize = 1 + binary.MaxVarintLen32
 	maxBareSize    = 1 + 3 + 1 + 2 + claim.TokenSize
-	maxNamedSize   = maxBareSize + claim.AddressSize + binary.MaxVarintLen64 + 8 + binary.MaxVarintLen32 + 4
 	// MaxMessageSize is the length of the longest message.
-	MaxMessageSize = maxBareSize + RecordSize
+	MaxMessageSize = maxBareSize + claim.RecordSize
 )
+
+func (m *Message) sizeAtMost() int {
+	return maxBareSize + when(m.Named, claim.AddressSize+nameHashSize) + when(m.Record != nil, claim.RecordSize)
+}
 
 // Encoder writes one batch of messages: the bytes of one Fill and one Receive.
 // IDs are written as differences, so batches cannot be joined or split.
@@ -94,7 +120,7 @@ func (e *Encoder) Append(to []byte, m *Message) []byte {
 	if m.Record != nil {
 		to = m.Record.Append(to)
 	} else if m.Named {
-		to = m.Name.append(to)
+		to = append(append(to, m.Name.Address[:]...), m.Name.Hash[:]...)
 	}
 	if m.Ask || m.Answer {
 		to = append(to, m.AskRound<<4|m.AnswerRound&roundMask)
@@ -115,8 +141,7 @@ func (e *Encoder) appendID(to []byte, id uint32) []byte {
 }
 
 func (m *Message) head() byte {
-	head := when[byte](m.Saved, bitSaved) | when[byte](m.Ask, bitAsk) |
-		when[byte](m.Answer, bitAnswer) | when[byte](m.Waiting, bitWaiting)
+	head := when[byte](m.Ask, bitAsk) | when[byte](m.Answer, bitAnswer) | when[byte](m.Waiting, bitWaiting)
 	switch {
 	case m.Record != nil:
 		head |= formRecord
@@ -134,33 +159,16 @@ func (m *Message) head() byte {
 	return head
 }
 
-func (n *Name) append(to []byte) []byte {
-	to = append(to, n.Address[:]...)
-	to = binary.AppendUvarint(to, n.Edition.Version)
-	to = binary.BigEndian.AppendUint64(to, n.Edition.ClaimHash)
-	to = binary.AppendUvarint(to, uint64(n.Edition.Sequence)<<1|when[uint64](n.Door, 1))
-	return binary.BigEndian.AppendUint32(to, n.Edition.BeaconHash)
-}
-
-// when returns value if condition holds, and zero otherwise.
-func when[T any](condition bool, value T) (result T) {
-	if condition {
-		result = value
-	}
-	return result
-}
-
 // Decoder reads one batch of messages.
 type Decoder struct {
-	Network claim.Network // for the names of records
-	Rest    []byte        // what is left of the batch
+	Rest []byte // what is left of the batch
 
 	lastID uint32
 	bad    bool
 }
 
-// Next decodes the next message into m. Call it while Rest is not empty. A
-// message with a Record also gets the Name; nothing is verified.
+// Next decodes the next message into m. Call it while Rest is not empty.
+// Nothing is verified.
 func (d *Decoder) Next(m *Message) error {
 	*m = Message{}
 	if head := d.take(1)[0]; head&formMask == formControl {
@@ -180,10 +188,12 @@ func (d *Decoder) control(m *Message, kind Kind) {
 	switch kind {
 	case Pull:
 		m.ID = d.id()
-	case Credit, Sync, Synced, Listed:
+	case Sync, Synced, Listed:
 		m.Number = uint32(d.number(math.MaxUint32))
 	default:
-		d.bad = true
+		size := d.number(uint64(len(d.Rest)))
+		d.take(int(min(size, uint64(len(d.Rest)+1))))
+		d.bad = d.bad || kind < firstUnknown
 	}
 }
 
@@ -191,13 +201,12 @@ func (d *Decoder) update(m *Message, head byte) {
 	m.ID = d.id()
 	switch head & formMask {
 	case formName:
-		m.Named, m.Name = true, d.name()
+		m.Named, m.Name = true, Name{claim.Address(d.take(claim.AddressSize)), [nameHashSize]byte(d.take(nameHashSize))}
 	case formRecord:
-		m.Record = new(Record)
-		m.Record.Decode(d.take(RecordSize))
-		m.Named, m.Name = true, m.Record.Name(d.Network)
+		m.Record = new(claim.Record)
+		m.Record.Decode(d.take(claim.RecordSize))
 	}
-	m.Saved, m.Waiting = head&bitSaved != 0, head&bitWaiting != 0
+	m.Waiting = head&bitWaiting != 0
 	m.Ask, m.Answer = head&bitAsk != 0, head&bitAnswer != 0
 	if m.Ask || m.Answer {
 		rounds := d.take(1)[0]
@@ -212,16 +221,6 @@ func (d *Decoder) update(m *Message, head byte) {
 	if m.HasToken {
 		m.Token = claim.Token(d.take(claim.TokenSize))
 	}
-}
-
-func (d *Decoder) name() Name {
-	n := Name{Address: claim.Address(d.take(claim.AddressSize))}
-	n.Edition.Version = d.number(math.MaxUint64)
-	n.Edition.ClaimHash = binary.BigEndian.Uint64(d.take(8))
-	sequence := d.number(math.MaxUint32<<1 | 1)
-	n.Edition.Sequence, n.Door = uint32(sequence>>1), sequence&1 != 0
-	n.Edition.BeaconHash = binary.BigEndian.Uint32(d.take(4))
-	return n
 }
 
 // take returns the next n bytes, or zeros if the batch is too short.

@@ -13,18 +13,16 @@ import (
 )
 
 func sampleMessages() []Message {
-	named := advertisement(70_000, signedOrigin(1, 1<<62, 300), 9)
-	named.Record, named.Saved = nil, true
+	named := byName(advertisement(7000, signedOrigin(1, 300), 9))
 	door, _ := claim.NewDoor(claim.Network{}, [32]byte{1})
 	return []Message{
 		advertisement(5, door, 0),
 		named,
-		{ID: 70_001, Repairing: true, Ask: true, AskRound: 3},
-		{ID: 70_002, Routed: true, Metric: 300, Answer: true, AnswerRound: 15},
+		{ID: 7001, Repairing: true, Ask: true, AskRound: 3},
+		{ID: 7002, Routed: true, Metric: 300, Answer: true, AnswerRound: 15},
 		{ID: 7, Repairing: true, Answer: true, Waiting: true, AnswerRound: 1},
 		{ID: 8},
 		{Kind: Pull, ID: MaxID - 1},
-		{Kind: Credit, Number: 256},
 		{Kind: Sync, Number: 2},
 		{Kind: Synced, Number: math.MaxUint32},
 		{Kind: Listed, Number: 1},
@@ -32,7 +30,7 @@ func sampleMessages() []Message {
 }
 
 func TestTheStoredSampleStillDecodes(t *testing.T) {
-	text, err := os.ReadFile("testdata/batch-v1.hex")
+	text, err := os.ReadFile("testdata/batch-v2.hex")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,14 +47,13 @@ func TestTheStoredSampleStillDecodes(t *testing.T) {
 }
 
 func TestSizes(t *testing.T) {
-	longest := advertisement(MaxID-1, fakeBlock(1), 0)
-	longest.Ask, longest.Name.Edition = true, Edition{Version: math.MaxUint64, Sequence: math.MaxUint32}
+	longest := advertisement(MaxID-1, fakeDoor(1), 0)
+	longest.Ask = true
 	if got := len(encode(longest)); got != MaxMessageSize {
 		t.Errorf("the longest record has %d bytes, not %d", got, MaxMessageSize)
 	}
-	longest.Record = nil
-	if got := len(encode(longest)); got != maxNamedSize {
-		t.Errorf("the longest name has %d bytes, not %d", got, maxNamedSize)
+	if longest = byName(longest); len(encode(longest)) != longest.sizeAtMost() {
+		t.Errorf("the longest name has %d bytes, not %d", len(encode(longest)), longest.sizeAtMost())
 	}
 	if got := len(encode(Message{ID: 9, Repairing: true, Ask: true}, Message{ID: 60, Routed: true, Answer: true})); got != 3+5 {
 		t.Errorf("a retraction and an answer have %d bytes", got)
@@ -65,7 +62,7 @@ func TestSizes(t *testing.T) {
 
 func TestMalformedMessagesAreRefused(t *testing.T) {
 	bad := [][]byte{
-		{formControl}, {byte(Listed+1)<<2 | formControl, 0}, {0, 1} /* ID -1 */, encode(Message{ID: MaxID}),
+		{formControl}, {byte(firstUnknown)<<2 | formControl, 1}, {0, 1} /* ID -1 */, encode(Message{ID: MaxID}),
 		encode(Message{Routed: true, Metric: claim.MaxMetric + 1}), append([]byte{0}, bytes.Repeat([]byte{0xff}, 11)...),
 	}
 	for _, m := range sampleMessages() {
@@ -81,6 +78,14 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 	}
 }
 
+func TestMessagesOfLaterVersionsAreSkipped(t *testing.T) {
+	m, liar := withLiar(t, 1, fakeVerifier{})
+	batch := append([]byte{byte(firstUnknown)<<2 | formControl, 2, 0xff, 0xff}, encode(advertisement(1, fakeDoor(1), 0))...)
+	if table := m.routers[0].table; table.Receive(m.now, liar.peer.friend, batch) != nil || table.Stats().Doors != 1 {
+		t.Errorf("%+v", table.Stats())
+	}
+}
+
 func FuzzDecoder(f *testing.F) {
 	for _, m := range sampleMessages() {
 		f.Add(encode(m))
@@ -91,6 +96,9 @@ func FuzzDecoder(f *testing.F) {
 			if d.Next(&m) != nil {
 				return
 			}
+			if m.Kind >= firstUnknown {
+				continue
+			}
 			if again := decode(t, encode(m)); len(again) != 1 || !reflect.DeepEqual(again[0], m) {
 				t.Fatalf("%+v comes back as %+v", m, again)
 			}
@@ -100,12 +108,11 @@ func FuzzDecoder(f *testing.F) {
 
 // FuzzReceive has a friend send anything, in batches parted by 0xee.
 func FuzzReceive(f *testing.F) {
-	name := advertisement(2, fakeBlock(2), 0)
-	name.Record = nil
+	name := byName(advertisement(2, fakeDoor(2), 0))
 	f.Add(encode(sampleMessages()...))
 	f.Add(bytes.Join([][]byte{
-		encode(advertisement(1, fakeBlock(1), 0), name, advertisement(3, fakeDoor(1), 1)),
-		encode(Message{ID: 1, Repairing: true, Ask: true}, advertisement(2, fakeBlock(2), 0), Message{Kind: Sync}),
+		encode(advertisement(1, fakeDoor(1), 0), name, advertisement(3, fakeDoor(1), 1)),
+		encode(Message{ID: 1, Repairing: true, Ask: true}, advertisement(2, fakeDoor(2), 0), Message{Kind: Sync}),
 		encode(Message{ID: 3}, Message{Kind: Pull, ID: 1}, advertisement(1, fakeOrigin(3, 1, 2, 0), 0)),
 	}, []byte{0xee}))
 	f.Fuzz(func(t *testing.T, input []byte) { endure(t, bytes.Split(input, []byte{0xee})) })

@@ -60,8 +60,8 @@ func (r *router) island() []*router {
 	return island
 }
 
-// checkAtRest compares one router's view of a block with its island's.
-func (r *router) checkAtRest(a claim.Address, door bool) error {
+// checkAtRest compares one router's view of a door with its island's.
+func (r *router) checkAtRest(a claim.Address) error {
 	island := r.island()
 	reachable := slices.ContainsFunc(island, func(other *router) bool { return other.table.Originating(a) })
 	route := r.route(a)
@@ -70,19 +70,15 @@ func (r *router) checkAtRest(a claim.Address, door bool) error {
 		return fmt.Errorf("router %d is still repairing", r.id)
 	case reachable != (route.Local || len(route.Hops) > 0), reachable != (r.reaches(a) != nil):
 		return fmt.Errorf("router %d: reachable is %v, but the route is %+v", r.id, reachable, route)
-	case door:
-		return nil
-	case route.Known && len(island) > 1 && !r.table.Saved(a):
-		return fmt.Errorf("router %d has no acknowledgement", r.id)
 	}
 	for _, hop := range route.Hops {
 		if !r.ends[hop.Friend].passes(a, route.Rank) {
 			return fmt.Errorf("router %d is not admitted by its next hop %d", r.id, hop.Friend)
 		}
 	}
-	for _, other := range island {
-		if theirs := other.route(a).Rank.Edition; theirs != route.Rank.Edition {
-			return fmt.Errorf("routers %d and %d disagree: %v, %v", r.id, other.id, route.Rank.Edition, theirs)
+	for _, other := range when(reachable, island) {
+		if s := other.table.find(a); s != noSlot && other.table.doors.at(s).record != r.table.doors.at(r.table.find(a)).record {
+			return fmt.Errorf("routers %d and %d disagree: %+v, %+v", r.id, other.id, route, other.route(a))
 		}
 	}
 	return nil
@@ -91,9 +87,8 @@ func (r *router) checkAtRest(a claim.Address, door bool) error {
 // chaos throws overlapping faults and changes at a random mesh.
 type chaos struct {
 	*mesh
-	origins  []claim.Origin // the newest of each block and door
-	oldDisks []*MemoryArchive
-	err      error
+	origins []claim.Origin // the newest of each door
+	err     error
 }
 
 func newChaos(t testing.TB, seed uint64) *chaos {
@@ -106,10 +101,9 @@ func newChaos(t testing.TB, seed uint64) *chaos {
 			e.kbit = []int{100, 4000, 100_000}[c.rand.IntN(3)]
 		}
 	}
-	for i := range 4 {
-		c.origins = append(c.origins, fakeBlock(i))
+	for i := range 6 {
+		c.origins = append(c.origins, fakeDoor(i))
 	}
-	c.origins = append(c.origins, fakeDoor(0), fakeDoor(1))
 	c.afterStep = func() {
 		for a := range c.touched {
 			if c.err == nil {
@@ -123,9 +117,6 @@ func newChaos(t testing.TB, seed uint64) *chaos {
 		c.routers[c.rand.IntN(routers)].mustOriginate(o)
 	}
 	c.run(c.upTo(2 * time.Second))
-	for _, r := range c.routers {
-		c.oldDisks = append(c.oldDisks, r.archive.Clone())
-	}
 	return c
 }
 
@@ -133,12 +124,11 @@ func (c *chaos) strike() {
 	r := c.routers[c.rand.IntN(len(c.routers))]
 	e := r.ends[c.rand.IntN(len(r.ends))]
 	if r.table == nil {
-		r.archive = []*MemoryArchive{r.archive, c.oldDisks[r.id].Clone(), NewMemoryArchive()}[c.rand.IntN(3)]
 		r.boot()
 		return
 	}
-	block := c.rand.IntN(len(c.origins))
-	o := &c.origins[block]
+	door := c.rand.IntN(len(c.origins))
+	o := &c.origins[door]
 	switch c.rand.IntN(12) {
 	case 0:
 		r.kill()
@@ -170,8 +160,8 @@ func (c *chaos) strike() {
 			}
 		}
 	case 9:
-		if !o.Claim.Door() {
-			*o = fakeOrigin(block, o.Claim.Version()&0xff+uint64(c.rand.IntN(4)/3), uint32(c.rand.IntN(4)), byte(c.rand.IntN(4)))
+		if door < 4 { // the key's holder signs another record
+			*o = fakeOrigin(door, o.Claim.Version()&0xff+uint64(c.rand.IntN(4)/3), uint32(c.rand.IntN(4)), byte(c.rand.IntN(4)))
 		}
 		fallthrough
 	default:
@@ -205,18 +195,16 @@ func (c *chaos) checkRest() error {
 		}
 		var want Stats
 		for i, o := range c.origins {
-			if err := r.checkAtRest(addressOf(o), o.Claim.Door()); err != nil {
-				return fmt.Errorf("block %d: %w", i, err)
+			if err := r.checkAtRest(addressOf(o)); err != nil {
+				return fmt.Errorf("door %d: %w", i, err)
 			}
-			routed := r.reaches(addressOf(o)) != nil
-			want.Doors += when(routed && o.Claim.Door(), 1)
-			want.Routes += when(routed && !o.Claim.Door(), 1)
+			want.Doors += when(r.reaches(addressOf(o)) != nil, 1)
 		}
-		if got := r.table.Stats(); got.Doors != want.Doors || got.Routes != want.Routes || got.Repairing+int(got.Rejected) > 0 {
-			return fmt.Errorf("router %d counts %+v, and has %d routes and %d doors", r.id, got, want.Routes, want.Doors)
+		if got := r.table.Stats(); got.Doors != want.Doors || got.Repairing+int(got.Rejected) > 0 {
+			return fmt.Errorf("router %d counts %+v, and has %d doors", r.id, got, want.Doors)
 		}
-		if joined := len(r.island()) > 1; r.table.CaughtUp() != joined || joined && len(r.table.offers) > 0 && !r.hasDownFriend() {
-			return fmt.Errorf("router %d: caught up is %v, with %d offers open", r.id, r.table.CaughtUp(), len(r.table.offers))
+		if joined := len(r.island()) > 1; r.table.CaughtUp() != joined {
+			return fmt.Errorf("router %d: caught up is %v", r.id, r.table.CaughtUp())
 		}
 	}
 	return nil
@@ -250,7 +238,7 @@ func TestCheckersCatchPlantedFaults(t *testing.T) {
 		want  string
 	}{
 		"forgets its feasible distance": {want: "loop", plant: func(table *Table, s slot) {
-			if b := table.blocks.at(s); b.is(advertised) {
+			if b := table.doors.at(s); b.is(advertised) {
 				b.feasible = claim.MaxMetric
 			}
 		}},
@@ -264,8 +252,8 @@ func TestCheckersCatchPlantedFaults(t *testing.T) {
 		}},
 		"loses updates": {want: "reachable is", plant: func(table *Table, s slot) {
 			for _, l := range table.links {
-				l.queues[unhurried].remove(s)
-				l.cells.at(s).unset(hasProved)
+				l.queues[improving].remove(s)
+				l.cells.at(s).proved = 0
 			}
 		}},
 	} {

@@ -1,16 +1,15 @@
 package route
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// Route says where traffic for a block can go now.
+// Route says where traffic for a door can go now.
 type Route struct {
-	Known     bool  // there is a claim
+	Known     bool  // its record is in the table
 	Local     bool  // we originate it
 	Repairing bool  // no next hop, but one may come soon; Config.Changed tells
 	Rank      Rank  // the best we have advertised; every next hop admits it
@@ -27,7 +26,7 @@ type Hop struct {
 // Door is a door with a route.
 type Door struct {
 	Address  claim.Address
-	Distance int           // the metric, since doors start at 0
+	Distance int           // the metric
 	Via      Friend        // the best next hop; -1 for our own door
 	Feasible uint32        // a bit for each friend that is a next hop
 	Since    time.Duration // when we learned of it
@@ -47,10 +46,10 @@ func (t *Table) Route(a claim.Address, hops []Hop) Route {
 }
 
 func (t *Table) route(s slot, hops []Hop) Route {
-	b := t.blocks.at(s)
-	r := Route{Known: true, Local: b.is(local), Repairing: b.is(reportedRepairing), Rank: t.rank(s), Hops: hops[:0]}
+	d := t.doors.at(s)
+	r := Route{Known: true, Local: d.is(local), Repairing: d.is(reportedRepairing), Rank: t.rank(s), Hops: hops[:0]}
 	if r.Local {
-		r.Metric = int(b.proven)
+		r.Metric = int(d.proven)
 		return r
 	}
 	var order [MaxFriends]preference
@@ -74,11 +73,11 @@ func (t *Table) route(s slot, hops []Hop) Route {
 // rank is our feasible distance or, for a route that has just come, what the
 // next tick will make it.
 func (t *Table) rank(s slot) Rank {
-	b := t.blocks.at(s)
-	if b.feasible == noRoute {
-		return Rank{Edition: b.edition, Metric: t.best(s, noRoute)}
+	m := t.doors.at(s).feasible
+	if m == noRoute {
+		m, _ = t.best(s, noRoute)
 	}
-	return Rank{Edition: b.edition, Metric: b.feasible}
+	return Rank{m}
 }
 
 // Admits reports whether f may send us traffic for a, given the rank that f
@@ -89,9 +88,8 @@ func (t *Table) Admits(f Friend, a claim.Address, theirs Rank) bool {
 	if l == nil || !l.up || !t.transit || s == noSlot {
 		return false
 	}
-	ours := t.rank(s)
-	refused := l.cells.at(s).is(awaited) && !t.blocks.at(s).is(reportedRepairing) // without next hops, nothing can loop
-	return !refused && ours.Metric != noRoute && ours.Beats(theirs)
+	refused := l.cells.at(s).is(awaited) && !t.doors.at(s).is(reportedRepairing) // without next hops, nothing can loop
+	return !refused && t.rank(s).Beats(theirs)
 }
 
 // Via returns a rank that f admits for a, whether or not f is feasible.
@@ -108,72 +106,41 @@ func (t *Table) Via(f Friend, a claim.Address) (Rank, bool) {
 }
 
 // Originating reports whether Originate is in force for a.
-func (t *Table) Originating(a claim.Address) bool { return t.has(a, local) }
-
-// Saved reports whether some friend has said that our best claim for a is on its disk.
-func (t *Table) Saved(a claim.Address) bool { return t.has(a, saved) }
-
-func (t *Table) has(a claim.Address, fact blockFact) bool {
+func (t *Table) Originating(a claim.Address) bool {
 	s := t.find(a)
-	return s != noSlot && t.blocks.at(s).is(fact)
+	return s != noSlot && t.doors.at(s).is(local)
 }
 
-// Claim returns the best claim known for a, routed or not. It may read the disk.
+// Claim returns the claim of a door in the table, routed or not.
 func (t *Table) Claim(a claim.Address) (claim.Claim, bool) {
-	r, ok := t.lookUp(a)
-	return r.Claim, ok
-}
-
-// Beacon returns the best beacon known under a's best claim. It may read the disk.
-func (t *Table) Beacon(a claim.Address) (claim.Beacon, bool) {
-	r, ok := t.lookUp(a)
-	return r.Beacon, ok
-}
-
-func (t *Table) lookUp(a claim.Address) (Record, bool) {
-	if s := t.find(a); s != noSlot {
-		if r := t.read(s); r != nil {
-			return *r, true
-		}
+	s := t.find(a)
+	if s == noSlot {
+		return claim.Claim{}, false
 	}
-	return Record{}, false
+	return t.doors.at(s).record.Value().Claim, true
 }
 
 // Doors returns the routed doors, ordered by address, in the memory of into.
 func (t *Table) Doors(into []Door) []Door {
 	into = into[:0]
 	var hops [MaxFriends]Hop
-	for s, d := range t.doors {
-		if b := t.blocks.at(s); b.is(reportedRouted) {
+	for s := range t.doors.len() {
+		if d := t.doors.at(s); d.is(reportedRouted) {
 			r := t.route(s, hops[:])
-			entry := Door{Address: b.address, Distance: r.Metric, Via: nobody, Since: d.since}
-			if len(r.Hops) > 0 {
-				entry.Via = r.Hops[0].Friend
-			}
+			entry := Door{Address: d.address, Distance: r.Metric, Via: Friend(d.via), Since: time.Duration(d.since) * time.Second}
 			for _, hop := range r.Hops {
 				entry.Feasible |= 1 << hop.Friend
 			}
 			into = append(into, entry)
 		}
 	}
-	slices.SortFunc(into, func(a, b Door) int { return bytes.Compare(a.Address[:], b.Address[:]) })
+	slices.SortFunc(into, func(a, b Door) int { return a.Address.Compare(b.Address) })
 	return into
 }
 
 // Stats is cheap.
 func (t *Table) Stats() Stats {
 	stats := t.stats
-	stats.Repairing = t.repairing.len
+	stats.Known, stats.Repairing = len(t.index), t.repairing.len
 	return stats
-}
-
-// Blocks returns every block with a known claim, in no meaningful order.
-func (t *Table) Blocks() []claim.Address {
-	blocks := make([]claim.Address, 0, t.stats.Claims)
-	for s := range t.blocks.len() {
-		if b := t.blocks.at(s); b.is(used) && !b.is(isDoor) {
-			blocks = append(blocks, b.address)
-		}
-	}
-	return blocks
 }

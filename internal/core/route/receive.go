@@ -1,6 +1,10 @@
 package route
 
-import "time"
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
 
 // Receive takes in the bytes of one Fill at f. After an error the rest of them
 // is dropped; the table and the link stay usable.
@@ -11,40 +15,25 @@ func (t *Table) Receive(now time.Duration, f Friend, messages []byte) error {
 	}
 	t.stats.BytesReceived += uint64(len(messages))
 	var m Message
-	var err error
-	for d := (Decoder{Network: t.config.Network, Rest: messages}); len(d.Rest) > 0 && err == nil; {
-		if err = d.Next(&m); err == nil {
-			err = t.receive(now, l, &m)
+	for d := (Decoder{Rest: messages}); len(d.Rest) > 0; {
+		if err := d.Next(&m); err != nil {
+			t.stats.Rejected++
+			return err
 		}
+		t.receive(now, l, &m)
 	}
-	t.stats.Rejected += when[uint64](err != nil, 1)
-	if l.credit >= creditBatch {
-		t.wake(l)
-	}
-	return err
+	return nil
 }
 
-func (t *Table) receive(now time.Duration, l *link, m *Message) error {
+func (t *Table) receive(now time.Duration, l *link, m *Message) {
 	switch m.Kind {
 	case Update:
-		t.stats.UpdatesReceived++
-		if m.Named {
-			return t.receiveName(now, l, m)
-		}
-		t.receiveBare(now, l, m)
+		t.receiveUpdate(now, l, m)
 	case Pull:
-		if s := slot(m.ID); s < l.cells.len() && l.cells.at(s).is(bound) {
-			l.cells.at(s).set(wantsRecord)
-			if t.blocks.at(s).is(isDoor) {
-				l.enqueue(s, renewals) // ahead of blocks
-			} else {
-				l.enqueue(s, pulledLater)
-			}
+		if s := slot(m.ID); s < l.cells.len() && l.cells.at(s).is(mentioned) {
+			l.owesRecord(s)
 			t.wake(l)
 		}
-	case Credit:
-		l.uncredited -= int(min(m.Number, uint32(l.uncredited)))
-		t.wake(l)
 	case Sync:
 		l.theirSync, l.syncAsked, l.toSynced = m.Number, true, false
 		t.scheduleTick(now)
@@ -56,79 +45,93 @@ func (t *Table) receive(now time.Duration, l *link, m *Message) error {
 	case Listed:
 		if l.usable {
 			l.heardListed, l.friendCaughtUp = true, m.Number == 1
-			l.markListed()
 			t.scheduleTick(now)
 		}
 	}
-	return nil
 }
 
-func (t *Table) receiveName(now time.Duration, l *link, m *Message) error {
-	t.catchUp.lastNews = now
-	s, order := t.compare(&m.Name)
-	if order > 0 && (m.Routed || !m.Name.Door) {
-		return t.park(now, l, m)
+func (t *Table) receiveUpdate(now time.Duration, l *link, m *Message) {
+	t.stats.UpdatesReceived++
+	id := slot(m.ID)
+	if m.Named || m.Record != nil {
+		t.rebind(now, l, m)
 	}
-	if o := l.offers[m.ID]; o != nil {
-		t.closeOffer(now, o)
+	if s := l.slotOf(id); s != noSlot {
+		t.apply(now, l, s, m)
+	} else if o, ok := l.declined[id]; ok {
+		l.decline(id, o.address, m.Routed)
+		t.scheduleSweep(now)
 	}
-	if order == 0 && m.Record != nil && t.damaged.has(s) {
-		t.mend(s, m.Record)
-	}
-	l.credit++
-	t.adopt(now, l, s, m, m.Metric)
-	return nil
 }
 
-// adopt binds an ID to slot s, and applies m if it names our edition. A token
-// in m is for tokenMetric.
-func (t *Table) adopt(now time.Duration, l *link, s slot, m *Message, tokenMetric metric) {
-	l.bind(m.ID, s)
+// rebind makes the friend's ID stand for the door that m names, taking in its
+// record if that is new.
+func (t *Table) rebind(now time.Duration, l *link, m *Message) {
+	id, a := slot(m.ID), m.Name.Address
+	if m.Record != nil {
+		a = m.Record.Claim.Address(t.config.Network)
+	}
+	s := t.find(a)
+	if s == noSlot || !m.names(t.doors.at(s).record.Value()) {
+		s = t.receiveNews(now, l, a, m)
+	}
+	if old := l.slotOf(id); old != noSlot && old != s {
+		l.cells.at(old).unset(holds | routed | friendRepairing)
+		t.touch(now, old)
+	}
 	if s == noSlot {
+		l.decline(id, a, m.Routed)
 		return
 	}
-	if c := l.cells.at(s); m.Name.Edition == t.blocks.at(s).edition {
-		c.set(holds)
-		t.apply(now, l, s, m, tokenMetric)
-	} else if c.is(holds) {
-		c.unset(holds | hasProved | routed | friendRepairing)
-		t.touch(now, s)
+	c := l.cells.at(s)
+	if c.is(holds) {
+		l.bind(c.id, noSlot)
 	}
+	delete(l.declined, id)
+	l.bind(id, s)
+	c.id = id
+	c.set(holds)
 }
 
-func (t *Table) receiveBare(now time.Duration, l *link, m *Message) {
-	if o := l.offers[m.ID]; o != nil {
-		t.amend(now, o, m)
-	} else if s := l.slotOf(m.ID); s != noSlot && l.cells.at(s).is(holds) {
-		t.apply(now, l, s, m, m.Metric)
+// receiveNews deals with the name or record of a door that we do not hold in
+// that form. It returns the door's slot if we now do.
+func (t *Table) receiveNews(now time.Duration, l *link, a claim.Address, m *Message) slot {
+	s := t.find(a)
+	switch {
+	case s == noSlot && !m.Routed:
+	case m.Record == nil: // the friend took us to have it
+		l.pulls.add(slot(m.ID))
+		t.scheduleTick(now)
+	case s != noSlot && !m.Record.Beats(new(t.doors.at(s).record.Value())):
+		l.owesRecord(s) // even without a route, so that all settle on one
+		t.scheduleTick(now)
+	default:
+		return t.takeIn(now, l, a, m.Record)
 	}
+	return noSlot
 }
 
-// apply takes in an update on the edition that we hold.
-func (t *Table) apply(now time.Duration, l *link, s slot, m *Message, tokenMetric metric) {
-	b, c := t.blocks.at(s), l.cells.at(s)
-	wasFeasible := c.feasible(b.feasible)
-	t.applyRoute(now, l, s, m, tokenMetric)
-	if wasFeasible && !c.feasible(b.feasible) {
+// apply takes in an update on the door in slot s.
+func (t *Table) apply(now time.Duration, l *link, s slot, m *Message) {
+	d, c := t.doors.at(s), l.cells.at(s)
+	wasFeasible := c.feasible(d.feasible)
+	t.applyRoute(now, l, s, m)
+	if wasFeasible && !c.feasible(d.feasible) {
 		t.blame(now, &c.demerits, lossDemerit)
 	}
 	c.put(friendRepairing, m.Repairing)
 	if m.Answer && m.AnswerRound == c.ourRound() {
-		b.timeAnswer(now)
+		d.timeAnswer(now)
 		c.unset(awaited)
 		c.put(waits, m.Waiting)
 	}
 	if m.Ask {
-		if m.AskRound != c.theirRound() && b.parent == int8(l.friend) {
-			b.parent = nobody // the repair that we were part of is over
+		if m.AskRound != c.theirRound() && d.parent == int8(l.friend) {
+			d.parent = nobody // the repair that we were part of is over
 		}
 		c.rounds = c.rounds&^roundMask | m.AskRound
 		c.unset(toAnswer)
 		c.set(asked)
-	}
-	if m.Saved && !b.is(saved|isDoor) {
-		b.set(saved)
-		notify(t.config.Changed, b.address)
 	}
 	t.touch(now, s)
 }

@@ -20,50 +20,50 @@ const nobody = -1
 
 func milliseconds(d time.Duration) uint32 { return uint32(d / time.Millisecond) }
 
-func (b *block) repairAge(now time.Duration) time.Duration {
-	return time.Duration(milliseconds(now)-b.repairBegan) * time.Millisecond
+func (d *door) repairAge(now time.Duration) time.Duration {
+	return time.Duration(milliseconds(now)-d.repairBegan) * time.Millisecond
 }
 
-func (b *block) endRepairAt(age time.Duration) { b.repairWait = uint16(milliseconds(age)) }
-func (b *block) repairEnd() time.Duration      { return time.Duration(b.repairWait) * time.Millisecond }
+func (d *door) endRepairAt(age time.Duration) { d.repairWait = uint16(milliseconds(age)) }
+func (d *door) repairEnd() time.Duration      { return time.Duration(d.repairWait) * time.Millisecond }
 
 // patience is how long a repair passes over routes on offer. It doubles with
 // each relapse: a dead route may be going round a cycle that is slower than that.
-func (b *block) patience() time.Duration {
-	return min(firstPatience<<b.relapses, maxPatience)
+func (d *door) patience() time.Duration {
+	return min(firstPatience<<d.relapses, maxPatience)
 }
 
 // lately reports whether a repair that began now would be a relapse.
-func (b *block) lately(now time.Duration) bool {
-	return b.repairBegan != 0 && b.repairAge(now) < relapsePeriod+2*b.patience()
+func (d *door) lately(now time.Duration) bool {
+	return d.repairBegan != 0 && d.repairAge(now) < relapsePeriod+2*d.patience()
 }
 
 // timeAnswer judges the mesh by a repair's first answer, which one slow friend
 // among several cannot make late.
-func (b *block) timeAnswer(now time.Duration) {
-	if b.repair == awaitingAnswers && !b.is(answered) {
-		b.set(answered | when(b.repairAge(now) > slowAnswer, sluggish))
+func (d *door) timeAnswer(now time.Duration) {
+	if d.repair == awaitingAnswers && !d.is(answered) {
+		d.set(answered | when(d.repairAge(now) > slowAnswer, sluggish))
 	}
 }
 
 // suspicion counts the relapses. Where one hop takes most of the first patience,
 // a relapse is no accident, and short doubts would not let a retraction catch up.
-func (b *block) suspicion() uint8 {
-	if b.relapses > 0 && b.is(sluggish) {
+func (d *door) suspicion() uint8 {
+	if d.relapses > 0 && d.is(sluggish) {
 		return maxRelapses
 	}
-	return b.relapses
+	return d.relapses
 }
 
 func (t *Table) beginRepair(now time.Duration, s slot) {
-	b := t.blocks.at(s)
-	b.unset(advertised | impatient | answered | sluggish)
-	b.relapses = when(b.lately(now), min(b.relapses+1, maxRelapses))
-	b.repair, b.parent, b.repairBegan = awaitingAnswers, nobody, milliseconds(now)
-	b.endRepairAt(max(repairLimit, b.patience()))
+	d := t.doors.at(s)
+	d.unset(advertised | impatient | answered | sluggish)
+	d.relapses = when(d.lately(now), min(d.relapses+1, maxRelapses))
+	d.repair, d.parent, d.repairBegan = awaitingAnswers, nobody, milliseconds(now)
+	d.endRepairAt(max(repairLimit, d.patience()))
 	for _, l := range t.links {
-		if c := l.cells.at(s); l.usable && c.is(asked) && c.is(friendRepairing) && c.metric < b.feasible {
-			b.parent = int8(l.friend)
+		if c := l.cells.at(s); l.usable && c.is(asked) && c.is(friendRepairing) && c.metric < d.feasible {
+			d.parent = int8(l.friend)
 			break
 		}
 	}
@@ -78,16 +78,16 @@ func (t *Table) beginRepair(now time.Duration, s slot) {
 // delay it, so the retraction catches up. It is always longer than the real one
 // was, so a route that has merely come back does not wait.
 func (t *Table) doubt(now time.Duration, s slot) bool {
-	b := t.blocks.at(s)
-	near := b.proven + doubtAbove
-	if b.suspicion() < doubtAfter || !b.lately(now) || t.best(s, near) != noRoute {
+	d := t.doors.at(s)
+	near := d.proven + doubtAbove
+	if best, _ := t.best(s, near); d.suspicion() < doubtAfter || !d.lately(now) || best != noRoute {
 		return false
 	}
-	b.set(impatient)
-	b.repair, b.repairBegan, b.feasible = doubting, milliseconds(now), min(b.feasible, near)
-	b.endRepairAt(firstDoubt << (b.suspicion() - doubtAfter))
+	d.set(impatient)
+	d.repair, d.repairBegan, d.feasible = doubting, milliseconds(now), min(d.feasible, near)
+	d.endRepairAt(firstDoubt << (d.suspicion() - doubtAfter))
 	t.repairing.add(s)
-	t.scheduleRepair(now, b)
+	t.scheduleRepair(now, d)
 	return true
 }
 
@@ -108,17 +108,18 @@ func (t *Table) retract(s slot) {
 // repairIsOver moves the repair on, and reports whether it is time to forget
 // the feasible distance.
 func (t *Table) repairIsOver(now time.Duration, s slot) bool {
-	b := t.blocks.at(s)
-	if b.repair == doubting {
+	d := t.doors.at(s)
+	if d.repair == doubting {
 		// In a slow mesh, the next dead route must not profit from the wait for this one.
-		over := b.repairDue(now) <= 0 || b.is(sluggish) && t.best(s, noRoute) == noRoute
+		best, _ := t.best(s, noRoute)
+		over := d.repairDue(now) <= 0 || d.is(sluggish) && best == noRoute
 		if !over {
-			t.scheduleRepair(now, b)
+			t.scheduleRepair(now, d)
 		}
 		return over
 	}
-	if parent := t.link(Friend(b.parent)); parent == nil || !parent.usable || !parent.cells.at(s).is(friendRepairing) {
-		b.parent = nobody
+	if parent := t.link(Friend(d.parent)); parent == nil || !parent.usable || !parent.cells.at(s).is(friendRepairing) {
+		d.parent = nobody
 	}
 	allAnswered, onOffer := true, false
 	for _, l := range t.links {
@@ -128,42 +129,42 @@ func (t *Table) repairIsOver(now time.Duration, s slot) bool {
 			allAnswered = false
 		}
 	}
-	age := b.repairAge(now)
-	if b.repair == awaitingAnswers && allAnswered {
-		b.repair = awaitingRelease
-		if b.parent == nobody {
-			b.repair = lingering
-			b.endRepairAt(min(b.repairEnd(), age+min(age, maxLingering)))
+	age := d.repairAge(now)
+	if d.repair == awaitingAnswers && allAnswered {
+		d.repair = awaitingRelease
+		if d.parent == nobody {
+			d.repair = lingering
+			d.endRepairAt(min(d.repairEnd(), age+min(age, maxLingering)))
 		}
 	}
-	b.put(impatient, age >= b.patience())
-	if age >= b.repairEnd() || b.repair == awaitingRelease && b.parent == nobody || b.is(impatient) && onOffer {
+	d.put(impatient, age >= d.patience())
+	if age >= d.repairEnd() || d.repair == awaitingRelease && d.parent == nobody || d.is(impatient) && onOffer {
 		return true
 	}
-	t.scheduleRepair(now, b)
+	t.scheduleRepair(now, d)
 	return false
 }
 
-// repairDue returns how long it is until a timer of b's repair runs out.
-func (b *block) repairDue(now time.Duration) time.Duration {
-	due := b.repairEnd()
-	if !b.is(impatient) {
-		due = min(due, b.patience())
+// repairDue returns how long it is until a timer of d's repair runs out.
+func (d *door) repairDue(now time.Duration) time.Duration {
+	due := d.repairEnd()
+	if !d.is(impatient) {
+		due = min(due, d.patience())
 	}
-	return due - b.repairAge(now)
+	return due - d.repairAge(now)
 }
 
-func (t *Table) scheduleRepair(now time.Duration, b *block) {
-	t.repairAt = min(t.repairAt, t.onTick(now+b.repairDue(now)-time.Millisecond))
+func (t *Table) scheduleRepair(now time.Duration, d *door) {
+	t.repairAt = min(t.repairAt, t.onTick(now+d.repairDue(now)-time.Millisecond))
 }
 
 func (t *Table) wakeRepairs(now time.Duration) {
 	t.repairAt = Never
 	for s := range t.repairing.all() {
-		if b := t.blocks.at(s); b.repairDue(now) <= 0 {
+		if d := t.doors.at(s); d.repairDue(now) <= 0 {
 			t.unsettled.add(s)
 		} else {
-			t.scheduleRepair(now, b)
+			t.scheduleRepair(now, d)
 		}
 	}
 }
@@ -171,17 +172,11 @@ func (t *Table) wakeRepairs(now time.Duration) {
 // forgetDistance makes every friend feasible, except those that have not
 // answered: their routes may lead back here. An answer repeats the route.
 func (t *Table) forgetDistance(s slot) {
-	b := t.blocks.at(s)
-	b.feasible = noRoute
+	d := t.doors.at(s)
+	d.feasible = noRoute
 	for _, l := range t.links {
-		c := l.cells.at(s)
-		if !c.is(awaited) || !c.is(routed) {
-			continue
-		}
-		c.unset(routed)
-		if b.is(isDoor) { // the friend may not have known the door when we asked
-			c.set(toAsk)
-			l.mark(s, urgent)
+		if c := l.cells.at(s); c.is(awaited) {
+			c.unset(routed)
 		}
 	}
 }
@@ -189,7 +184,7 @@ func (t *Table) forgetDistance(s slot) {
 // endRepair releases the friends that wait or may come to. A new route is
 // urgent for all.
 func (t *Table) endRepair(s slot, withRoute bool) {
-	t.blocks.at(s).repair = notRepairing
+	t.doors.at(s).repair = notRepairing
 	t.repairing.remove(s)
 	for _, l := range t.links {
 		if withRoute && t.transit || l.cells.at(s).is(waits|awaited) {
@@ -198,13 +193,16 @@ func (t *Table) endRepair(s slot, withRoute bool) {
 	}
 }
 
-// answer answers every ask that can be.
+// answer answers every ask that can be. It also ends the route of a door that
+// this one has replaced.
 func (t *Table) answer(s slot) {
-	b := t.blocks.at(s)
+	d := t.doors.at(s)
 	for _, l := range t.links {
-		if c := l.cells.at(s); c.is(asked) && (b.repair != awaitingAnswers || b.parent != int8(l.friend)) {
+		if c := l.cells.at(s); c.is(asked) && (d.repair != awaitingAnswers || d.parent != int8(l.friend)) {
 			c.unset(asked)
 			c.set(toAnswer)
+			l.mark(s, urgent)
+		} else if c.is(replaced) {
 			l.mark(s, urgent)
 		}
 	}

@@ -26,20 +26,20 @@ func longRing(t *testing.T, routers int) *mesh {
 	return m.start()
 }
 
-func TestAWithdrawnBlockCostsAtMostFourUpdatesPerDirection(t *testing.T) {
-	const blocks = 10
+func TestAWithdrawnDoorCostsAtMostFourUpdatesPerDirection(t *testing.T) {
+	const doors = 10
 	for name, m := range map[string]*mesh{
 		"bushy": randomMesh(t, 3, 300, 500).start(), "ladder": ladder(t, 80), "ring": longRing(t, 100),
 	} {
-		for block := range blocks {
-			m.routers[7].mustOriginate(fakeBlock(block))
+		for door := range doors {
+			m.routers[7].mustOriginate(fakeDoor(door))
 		}
 		m.run(time.Minute)
 		m.routers[7].kill()
 		before := m.total(updatesSent)
 		m.run(30 * time.Second)
-		cost := float64(m.total(updatesSent)-before) / float64(2*len(m.wires)*blocks)
-		left := m.total(func(s Stats) uint64 { return uint64(s.Routes + s.Repairing) })
+		cost := float64(m.total(updatesSent)-before) / float64(2*len(m.wires)*doors)
+		left := m.total(func(s Stats) uint64 { return uint64(s.Doors + s.Repairing) })
 		t.Logf("%s: %.2f updates per direction", name, cost)
 		if cost > 4 || left > 0 {
 			t.Errorf("%s: %.2f updates per direction, and %d routes or repairs are left", name, cost, left)
@@ -49,8 +49,8 @@ func TestAWithdrawnBlockCostsAtMostFourUpdatesPerDirection(t *testing.T) {
 
 func TestLongThinMeshesRepairInTime(t *testing.T) {
 	for name, m := range map[string]*mesh{"ladder": ladder(t, 80), "ring": longRing(t, 100)} {
-		a := m.routers[0].mustOriginate(fakeBlock(1))
-		m.routers[len(m.routers)/2].mustOriginate(fakeBlock(1))
+		a := m.routers[0].mustOriginate(fakeDoor(1))
+		m.routers[len(m.routers)/2].mustOriginate(fakeDoor(1))
 		m.run(time.Minute)
 		m.routers[len(m.routers)/2].kill()
 		outages := m.outages(a, time.Minute)
@@ -67,7 +67,7 @@ func TestAMuteFriendStallsNobody(t *testing.T) {
 		m.join(i, (i+1)%5, 20*ms)
 	}
 	mute := m.join(5, 1, 20*ms).ends[0]
-	a := m.start().routers[0].mustOriginate(fakeBlock(1))
+	a := m.start().routers[0].mustOriginate(fakeDoor(1))
 	m.run(time.Second)
 	mute.silence()
 	r := m.routers[1]
@@ -84,7 +84,7 @@ func TestAMuteFriendStallsNobody(t *testing.T) {
 
 func TestAFlappingRouteStopsAttractingTraffic(t *testing.T) {
 	m := ring(t, 7)
-	o := signedOrigin(1, 1, 1)
+	o := signedOrigin(1, 1)
 	a := m.routers[0].mustOriginate(o)
 	m.run(time.Second)
 	liar, victim := m.routers[1].ends[1], m.routers[2]
@@ -122,7 +122,7 @@ func TestAFlappingRouteStopsAttractingTraffic(t *testing.T) {
 
 func TestAFlappingLinkIsUsedLastButUsed(t *testing.T) {
 	m := ring(t, 5)
-	a := m.routers[0].mustOriginate(signedOrigin(1, 1, 1))
+	a := m.routers[0].mustOriginate(signedOrigin(1, 1))
 	for range 3 {
 		for _, cut := range []bool{true, false} {
 			m.setCut(m.wires[0], cut)
@@ -138,7 +138,7 @@ func TestAFlappingLinkIsUsedLastButUsed(t *testing.T) {
 
 func TestALinkThatFlapsSlowlyIsNotTrustedBetweenFlaps(t *testing.T) {
 	m := ring(t, 5)
-	a := m.routers[0].mustOriginate(signedOrigin(1, 1, 1))
+	a := m.routers[0].mustOriginate(signedOrigin(1, 1))
 	for flap := range 20 {
 		m.setCut(m.wires[0], true)
 		m.run(4 * time.Second)
@@ -161,7 +161,7 @@ func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
 		t.Run(lateness.String(), func(t *testing.T) {
 			t.Parallel()
 			m := randomMesh(t, 3, 1000, 1300).start()
-			m.routers[7].mustOriginate(fakeBlock(0))
+			m.routers[7].mustOriginate(fakeDoor(0))
 			m.run(10 * time.Second)
 			for _, r := range m.routers {
 				late := m.upTo(lateness * time.Duration(m.rand.IntN(3)))
@@ -173,7 +173,7 @@ func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
 			m.routers[7].kill()
 			before := m.total(updatesSent)
 			m.run(30 * time.Second)
-			left := m.total(func(s Stats) uint64 { return uint64(s.Routes) })
+			left := m.total(func(s Stats) uint64 { return uint64(s.Doors) })
 			m.run(time.Minute)
 			cost := float64(m.total(updatesSent)-before) / float64(2*len(m.wires))
 			t.Logf("%.1f updates per direction, %d routes left", cost, left)

@@ -29,11 +29,6 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 	}
 	out := batch{bytes: buf[:0:len(buf)]}
 	out.control(&l.toSync, Sync, l.ourSync)
-	if due := l.credit >= creditBatch; due {
-		out.control(&due, Credit, uint32(l.credit))
-		l.credit = when(due, l.credit)
-	}
-	t.drain(now, l, &out, claims)
 	t.drain(now, l, &out, overdue)
 	if l.queues[overdue].len == 0 {
 		out.control(&l.toSynced, Synced, l.theirSync)
@@ -44,21 +39,11 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 		l.pulls.remove(id)
 		out.add(&Message{Kind: Pull, ID: uint32(id)})
 	}
-	if l.queues[novelties].len <= fewNovelties {
-		t.drain(now, l, &out, novelties)
-	}
-	t.drain(now, l, &out, renewals)
-	t.drain(now, l, &out, pulled)
-	if l.queues[pulled].len == 0 {
-		l.queues[pulled], l.queues[pulledLater] = l.queues[pulledLater], l.queues[pulled]
-		t.drain(now, l, &out, pulled)
-	}
-	for q := unhurried; q < queueCount; q++ {
-		t.drain(now, l, &out, q)
-	}
-	if !l.syncAsked && !l.toSynced && l.queues[listedDoors].len+l.queues[listedBlocks].len == 0 {
+	t.drain(now, l, &out, naming)
+	if !l.syncAsked && !l.toSynced && l.queues[naming].len == 0 {
 		out.control(&l.toList, Listed, when[uint32](t.catchUp.done, 1))
 	}
+	t.drain(now, l, &out, improving)
 	t.stats.BytesSent += uint64(len(out.bytes))
 	return len(out.bytes)
 }
@@ -70,7 +55,7 @@ func (l *link) owes() bool {
 			return true
 		}
 	}
-	return l.toSync || l.toSynced || l.toList || l.pulls.len > 0 || l.credit >= creditBatch
+	return l.toSync || l.toSynced || l.toList || l.pulls.len > 0
 }
 
 func (t *Table) wake(l *link) {
@@ -79,101 +64,73 @@ func (t *Table) wake(l *link) {
 	}
 }
 
-// answerSync has a Synced sent once all the changes that we owe now have gone.
+// answerSync has a Synced sent once the urgent changes that we owe now have gone.
 func (l *link) answerSync() {
 	if l.syncAsked {
-		l.syncAsked, l.toSynced = false, true
+		l.syncAsked, l.toSynced, l.toList = false, true, true
 		l.queues[overdue].addAll(&l.queues[urgent])
-		l.queues[overdue].addAll(&l.queues[renewals])
-		l.relist()
 	}
 }
 
-// relist has a Listed sent once all the names that we owe now have gone.
-func (l *link) relist() {
-	l.queues[listedBlocks].addAll(&l.queues[renewals])
-	l.queues[listedBlocks].addAll(&l.queues[novelties])
-	l.toList = true
-}
-
-// drain sends updates from one queue while there is room and credit.
+// drain sends updates from one queue while there is room.
 func (t *Table) drain(now time.Duration, l *link, out *batch, q queue) {
-	set := &l.queues[q]
-	turns := set.len
-	if q == novelties && l.queues[listedBlocks].len > 0 {
-		turns = min(turns, 2) // a flood must not starve the listing
-	}
-	window := nameWindow
-	if q < listedDoors {
-		window = renewalWindow
-	}
-	for range turns {
+	for set := &l.queues[q]; set.len > 0; {
 		s := set.next()
-		b, c := t.blocks.at(s), l.cells.at(s)
-		blocked := !c.is(named|wantsRecord) && l.uncredited >= window
-		switch {
-		case b.is(renewed):
-			set.cursor++
-			continue
-		case !c.is(dirty), q == claims && !l.claimsOut.left(now, claimRate):
-		case blocked && (q == claims || q == renewals || q >= listedDoors):
-			return
-		case blocked: // it is also in a queue that waits for credit
-		case b.is(isDoor) && !t.offersRoute(b) && !c.is(toldRoute|toAsk|toAnswer|waits):
-			c.unset(dirty | wantsRecord)
-		case !t.sendUpdate(now, l, out, s, q):
-			return
+		if c := l.cells.at(s); c.is(dirty) {
+			m := t.update(l, s)
+			if !m.Routed && !c.is(named|replaced|toAnswer|wantsRecord) {
+				c.unset(dirty) // the route went before the friend heard of it
+				continue
+			}
+			if !out.fits(m.sizeAtMost()) {
+				return
+			}
+			t.send(now, l, out, s, &m)
 		}
 		set.remove(s)
 	}
 }
 
-func (t *Table) offersRoute(b *block) bool { return t.transit && b.is(advertised) }
-
-// sendUpdate adds our present state of slot s, and reports whether it fitted.
-func (t *Table) sendUpdate(now time.Duration, l *link, out *batch, s slot, q queue) bool {
-	b, c := t.blocks.at(s), l.cells.at(s)
-	// News goes with its record, to save a round trip on each hop. In bulk only
-	// names go, since the friend is likely to get the records from others.
-	trickle := (q == renewals || q == novelties) && l.heardListed && l.pushing.left(now, pushRate)
-	push := !c.is(named|holds) && (trickle || q == claims)
+// update returns our present state of slot s for one friend, without its token.
+// It names the door if the friend has not heard of it from us, and brings the
+// record unless the friend has shown that it has it.
+func (t *Table) update(l *link, s slot) Message {
+	d, c := t.doors.at(s), l.cells.at(s)
 	m := Message{
-		ID: uint32(s), Named: !c.is(named) || c.is(wantsRecord),
-		Routed: t.offersRoute(b), Repairing: b.repair != notRepairing && b.repair != doubting, Saved: b.is(stored),
+		ID: uint32(s), Routed: t.transit && d.is(advertised), Metric: d.metric,
+		Repairing: d.repair != notRepairing && d.repair != doubting,
 	}
-	withRecord := push || c.is(wantsRecord)
-	if !out.fits(max(maxBareSize, when(m.Named, maxNamedSize), when(withRecord, MaxMessageSize))) {
-		return false
-	}
-	if m.Named {
-		m.Name = Name{Address: b.address, Door: b.is(isDoor), Edition: b.edition}
-		l.uncredited++
-	}
-	if withRecord {
-		m.Record = t.read(s)
-		l.pushing.spend(now, pushRate, when(push && trickle, 1))
-	}
-	l.claimsOut.spend(now, claimRate, when(q == claims, 1))
-	if m.Routed {
-		m.Metric = b.metric
-		if m.Named || !c.is(weProved) {
-			m.Token, m.HasToken = t.prove(now, l, s)
-			c.put(weProved, m.HasToken)
+	if c.is(wantsRecord) || !c.is(named) {
+		if record := d.record.Value(); c.is(wantsRecord) || m.Routed && !c.is(holds) {
+			m.Record = new(record)
+		} else {
+			m.Named, m.Name = true, nameOf(d.address, &record)
 		}
 	}
-	// A friend that needs the name again may have forgotten the ask as well.
-	if m.Ask = c.is(toAsk) || m.Named && c.is(awaited); m.Ask {
+	// A friend that needs the record may never have heard the ask.
+	if m.Ask = c.is(toAsk) || c.is(wantsRecord) && c.is(awaited); m.Ask {
 		m.AskRound = c.ourRound()
 	}
 	if m.Answer = c.is(toAnswer); m.Answer {
-		m.AnswerRound, m.Waiting = c.theirRound(), b.repair == awaitingRelease && b.parent == int8(l.friend)
+		m.AnswerRound, m.Waiting = c.theirRound(), d.repair == awaitingRelease && d.parent == int8(l.friend)
 	}
-	out.add(&m)
-	t.stats.UpdatesSent++
+	return m
+}
 
-	c.unset(dirty | toAsk | toAnswer | wantsRecord | when(!m.Repairing, waits))
-	c.set(bound)
+// send adds an update, with a token if it needs one, and notes what has been said.
+func (t *Table) send(now time.Duration, l *link, out *batch, s slot, m *Message) {
+	c := l.cells.at(s)
+	if c.is(wantsRecord) {
+		c.shown = 0
+	}
+	if m.Routed && !c.shown.covers(m.Metric) {
+		if m.Token, m.HasToken = t.prove(now, l, s); m.HasToken {
+			c.shown = proofOf(m.Metric)
+		}
+	}
+	out.add(m)
+	t.stats.UpdatesSent++
+	c.unset(dirty | toAsk | toAnswer | wantsRecord | replaced | when(!m.Repairing, waits))
+	c.set(mentioned | when(m.Routed || c.is(holds), named)) // a name alone means nothing to a friend without the record
 	c.put(toldRoute, m.Routed)
-	c.put(named, m.Routed || !b.is(isDoor)) // friends forget doors without routes
-	return true
 }

@@ -1,20 +1,16 @@
 package route
 
 import (
-	"hash/maphash"
 	"iter"
 	"math/bits"
-
-	"lanternwick.org/wick/internal/core/claim"
 )
 
-// slot is a block's position in every per-block array. It is also the block's
-// key in the archive, and its ID in the updates we send.
-type slot uint32
+// slot is a door's position in every per-door array, and its ID in the updates we send.
+type slot uint16
 
 const noSlot = ^slot(0)
 
-const pageSize = 256
+const pageSize = 128
 
 // paged is an array that grows without copying and without spare capacity.
 type paged[T any] []*[pageSize]T
@@ -96,32 +92,4 @@ func (set *slotSet) all() iter.Seq[slot] {
 			}
 		}
 	}
-}
-
-// index finds slots by address, with linear probing. An entry is a slot plus
-// one. It takes a fifth of the memory of a map, as the keys stay in the blocks.
-type index []slot
-
-// Addresses can be mined, so the hash is keyed. Only speed depends on the key.
-var indexSeed = maphash.MakeSeed()
-
-// probe returns the entry that holds a, or the empty one where a belongs.
-func (x index) probe(blocks paged[block], a claim.Address) *slot {
-	for i := maphash.Comparable(indexSeed, a); ; i++ {
-		entry := &x[i&uint64(len(x)-1)]
-		if *entry == 0 || blocks.at(*entry-1).address == a {
-			return entry
-		}
-	}
-}
-
-// newIndex indexes the blocks in use, with room for all the others.
-func newIndex(blocks paged[block]) index {
-	x := make(index, 1<<bits.Len32(uint32(blocks.len()*3/2)))
-	for s := range blocks.len() {
-		if b := blocks.at(s); b.is(used) {
-			*x.probe(blocks, b.address) = s + 1
-		}
-	}
-	return x
 }

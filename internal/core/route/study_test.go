@@ -3,7 +3,6 @@ package route
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -109,7 +108,7 @@ func BenchmarkRepair(b *testing.B) {
 		name       string
 		origins    int
 		killOrigin bool
-	}{{"transit-to-door", 1, false}, {"transit-to-3-heralds", 3, false}, {"one-of-3-heralds", 3, true}} {
+	}{{"transit-to-door", 1, false}, {"one-of-3-origins", 3, true}} {
 		b.Run(c.name, func(b *testing.B) {
 			m := lanternwick(b, "lanternwick-steady.json.gz")
 			var samples []time.Duration
@@ -152,7 +151,7 @@ func BenchmarkRepair(b *testing.B) {
 	}
 }
 
-// BenchmarkWithdrawal floods a block and kills its only originator.
+// BenchmarkWithdrawal floods a door and kills its only originator.
 func BenchmarkWithdrawal(b *testing.B) {
 	m := lanternwick(b, "lanternwick-steady.json.gz")
 	perDirection := func(do func()) float64 {
@@ -169,7 +168,7 @@ func BenchmarkWithdrawal(b *testing.B) {
 		flood += perDirection(func() {
 			origin.mustOriginate(o)
 			spread += m.until(time.Minute, "the flood", func() bool {
-				return !slices.ContainsFunc(m.routers, func(r *router) bool { return r.route(a).Rank.Edition != nameOf(o).Edition })
+				return !slices.ContainsFunc(m.routers, func(r *router) bool { return !r.holds(o) })
 			})
 			m.run(2 * sweepPeriod)
 		})
@@ -177,7 +176,7 @@ func BenchmarkWithdrawal(b *testing.B) {
 		cost := perDirection(func() {
 			began, last := m.now, m.now
 			for ; m.now-began < time.Minute; m.run(50 * ms) {
-				if m.touched[a] && m.total(func(s Stats) uint64 { return uint64(s.Routes) }) > 0 {
+				if m.touched[a] && m.total(func(s Stats) uint64 { return uint64(s.Doors) }) > 0 {
 					last = m.now
 				}
 				clear(m.touched)
@@ -194,46 +193,5 @@ func BenchmarkWithdrawal(b *testing.B) {
 	b.ReportMetric(gone.Seconds()/n, "s-gone")
 	b.ReportMetric(withdrawal/n, "updates/direction")
 	b.ReportMetric(worst, "worst-updates/direction")
-	b.ReportMetric(0, "ns/op")
-}
-
-var studyBlocks = flag.Int("blocks", 25_000, "how many blocks BenchmarkBusyRepair has")
-
-// BenchmarkBusyRepair kills routers in a mesh of 300 with a full table, where
-// repair messages queue on slow links. Each block has three of 30 heralds. It
-// reports when the last router had a route again, over all blocks that needed
-// a repair, and the most bytes that one router sent.
-func BenchmarkBusyRepair(b *testing.B) {
-	m := lanternwick(b, "medium.json.gz")
-	draw := rand.New(chacha(1))
-	for block := range *studyBlocks {
-		for _, herald := range draw.Perm(30)[:3] {
-			m.routers[10*herald].mustOriginate(fakeBlock(block))
-		}
-	}
-	m.run(4 * sweepPeriod)
-	var samples []time.Duration
-	var mostBytes uint64
-	for b.Loop() {
-		victim, began := m.routers[draw.IntN(len(m.routers))], m.now
-		victim.kill()
-		settled, sent := map[claim.Address]time.Duration{}, map[*router]uint64{}
-		for _, r := range m.routers {
-			if r != victim {
-				r.table.config.Changed = func(a claim.Address) { settled[a] = m.now - began }
-				sent[r] = r.table.Stats().BytesSent
-			}
-		}
-		m.run(sweepPeriod)
-		samples = slices.AppendSeq(samples, maps.Values(settled))
-		for r, before := range sent {
-			mostBytes = max(mostBytes, r.table.Stats().BytesSent-before)
-			r.table.config.Changed = nil
-		}
-		victim.boot()
-		m.run(3 * sweepPeriod)
-	}
-	reportQuantiles(b, samples)
-	b.ReportMetric(float64(mostBytes)/1000, "kB-busiest")
 	b.ReportMetric(0, "ns/op")
 }

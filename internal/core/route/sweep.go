@@ -1,8 +1,6 @@
 package route
 
-import (
-	"time"
-)
+import "time"
 
 func (t *Table) scheduleSweep(now time.Duration) {
 	if t.sweepAt == Never {
@@ -44,70 +42,19 @@ func (t *Table) sweep(now time.Duration) {
 				t.touch(now, s)
 			}
 		}
-		t.retry(l)
+		l.retry()
+		t.reconsider(now, l)
 	}
-	t.dropLapsedDoors(now)
 }
 
-// retry takes up what was put off for lack of allowance, or lost by the disk.
-func (t *Table) retry(l *link) {
+// retry takes up the tokens that were put off for lack of budget.
+func (l *link) retry() {
 	l.pulls.addAll(&l.unchecked)
 	l.unchecked.clear()
 	for s := range l.unprovable.all() {
 		if l.cells.at(s).is(toldRoute) {
-			l.mark(s, unhurried)
+			l.mark(s, improving)
 		}
 	}
 	l.unprovable.clear()
-	for id := range when(t.damaged.len > 0, l.slots.len()) {
-		if s := l.slotOf(uint32(id)); t.damaged.has(s) && l.cells.at(s).is(holds) {
-			l.pulls.add(id)
-		}
-	}
-}
-
-// dropLapsedDoors frees the doors that have had no route since the last sweep.
-func (t *Table) dropLapsedDoors(now time.Duration) {
-	before := len(t.doors)
-	for s := range t.blocks.len() {
-		b := t.blocks.at(s)
-		if !b.is(isDoor) || b.is(reportedRouted) {
-			continue
-		}
-		if discussed := t.stillDiscussed(s); discussed || !b.is(lapsing) {
-			b.put(lapsing, !discussed)
-			t.scheduleSweep(now)
-			continue
-		}
-		notify(t.config.Changed, b.address)
-		*b = block{}
-		delete(t.doors, s)
-		t.unsettled.remove(s)
-		t.free = append(t.free, s)
-		for _, l := range t.links {
-			*l.cells.at(s) = cell{}
-		}
-	}
-	if len(t.doors) == before {
-		return
-	}
-	t.index = newIndex(t.blocks)
-	for _, l := range t.links {
-		for id := range l.slots.len() {
-			if entry := l.slots.at(id); *entry != 0 && !t.blocks.at(*entry-1).is(used) {
-				*entry = 0
-			}
-		}
-	}
-}
-
-// stillDiscussed reports whether some friend may refer to slot s without its
-// name, or is owed word of it. A friend that is down may yet resume.
-func (t *Table) stillDiscussed(s slot) bool {
-	for _, l := range t.links {
-		if c := l.cells.at(s); c.is(routed|toldRoute) || c.is(awaited) && !l.usable {
-			return true
-		}
-	}
-	return t.blocks.at(s).repair != notRepairing
 }

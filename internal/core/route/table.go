@@ -1,21 +1,18 @@
-// Package route is wick's loop-free distance-vector protocol. It spreads claims
-// and beacons to every router, and keeps for each block the friends that lead
-// strictly closer to it. docs/protocol/routing.md is the specification.
+// Package route is wick's loop-free distance-vector protocol. It keeps, for
+// each door, the friends that lead strictly closer to it. It knows nothing of
+// blocks. docs/protocol/routing.md is the specification.
 //
 // A Table is a single-threaded state machine without sockets, clocks or
-// goroutines. Input changes what it knows at once (receive.go, intake.go), but
-// what it says changes only on a fixed tick (advertise.go, repair.go) and is
-// encoded when a tunnel has room (send.go). An originated route enters as one
-// more candidate, so nothing that is sent can tell it from a forwarded one.
-//
-// The package must not learn which blocks this router's member owns.
+// goroutines. Input changes what it knows at once (receive.go), but what it
+// says changes only on a fixed tick (advertise.go, repair.go) and is encoded
+// when a tunnel has room (send.go). An originated route enters as one more
+// candidate, so nothing that is sent can tell it from a forwarded one.
 package route
 
 import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -26,7 +23,7 @@ const Never = time.Duration(math.MaxInt64)
 
 // Errors from Originate and Receive.
 var (
-	ErrOutdated  = errors.New("a better claim or beacon is known")
+	ErrOutdated  = errors.New("a better record of this door is known")
 	ErrFull      = errors.New("the routing table is full")
 	ErrMalformed = errors.New("malformed routing message")
 )
@@ -34,66 +31,30 @@ var (
 // Friend numbers a tunnel. It is below MaxFriends.
 type Friend int
 
-// Verifier does the costly checks, so that a simulator can share their results.
-// It must not keep its arguments.
-type Verifier interface {
-	Signed(claim.Network, *Record) bool
-	Proves(b *claim.Beacon, token claim.Token, metric int) bool
-}
-
-// Signatures is the Verifier that computes every check.
-type Signatures struct{}
-
-// Signed reports whether both signatures of r hold.
-func (Signatures) Signed(n claim.Network, r *Record) bool {
-	return r.Claim.Verify(n) && r.Beacon.Verify(&r.Claim)
-}
-
-// batchVerifier is a Verifier that is quicker with many records at once.
-type batchVerifier interface {
-	allSigned(claim.Network, []*offer) bool
-}
-
-func (Signatures) allSigned(n claim.Network, offers []*offer) bool {
-	batch := claim.NewBatch(len(offers))
-	for _, o := range offers {
-		batch.Add(n, &o.update.Record.Claim, &o.update.Record.Beacon)
-	}
-	return batch.Verify()
-}
-
-// Proves reports whether token is b's token for metric.
-func (Signatures) Proves(b *claim.Beacon, token claim.Token, metric int) bool {
-	return b.Proves(token, metric)
-}
-
 // Config is what a Table needs from its host. The callbacks may be nil, and
 // must not call back into the table.
 type Config struct {
 	Network  claim.Network
-	Archive  Archive // nil: a new MemoryArchive
 	Rand     *rand.ChaCha8
-	Verifier Verifier // nil: Signatures
+	Verifier claim.Verifier // nil: claim.Signatures
 
-	Wake     func(Friend)        // Fill has something for this friend
-	Changed  func(claim.Address) // claim, beacon, reachability, repair state or Saved changed
-	Replaced func(claim.Address) // a known claim gave way to a better one; Changed follows
+	Wake       func(Friend)             // Fill has something for this friend
+	Changed    func(claim.Address)      // a door's reachability, best next hop or repair state changed
+	Remembered func(claim.Address) bool // this door keeps its room in a flood; see room.go
 }
 
 // Stats counts what a table holds and what it has done since New.
 type Stats struct {
-	Routes    int // blocks with a route
 	Doors     int // doors with a route
-	Claims    int // blocks with a claim, routed or not
-	Repairing int // blocks and doors that are retracted and waiting
+	Known     int // doors in the table, with a route or without
+	Repairing int // doors that are retracted and waiting
 
 	UpdatesSent, UpdatesReceived uint64
 	BytesSent, BytesReceived     uint64
 	Repairs                      uint64 // repairs begun
-	Verified                     uint64 // claims and beacons whose signatures were checked
-	Renewed                      uint64 // editions that replaced a known one
+	Verified                     uint64 // records whose signatures were checked
 	Rejected                     uint64 // malformed messages, forgeries and bad tokens
-	Refused                      uint64 // blocks and doors turned away by a full table
+	Refused                      uint64 // records turned away for lack of room or budget
 }
 
 // Table is one router's routing state.
@@ -103,61 +64,47 @@ type Table struct {
 	watch  func(claim.Address)
 	stats  Stats
 
-	blocks paged[block]
-	index  index
-	free   []slot
-	doors  map[slot]door
-	record Record // scratch for reads from the archive
+	doors paged[door]
+	index map[claim.Address]slot
+	free  []slot
+	room  int // how many doors may be held; see room.go
 
 	links    []*link // ordered by friend
 	byFriend [MaxFriends]*link
-	offers   map[claim.Address]*offer // heads of lists
-	turn     int                      // which link's record is verified next
 
 	unsettled slotSet // to be looked at on the next tick
 	repairing slotSet
-	damaged   slotSet // the archive could not produce their records
-	storing   bool    // the archive has yet to report some record durable
 
 	transit, wantTransit bool
 	catchUp              catchUp
 
 	phase    time.Duration // ticks fall at phase + k*tickPeriod
 	tickAt   time.Duration
-	effort   effort
-	intakeAt time.Duration
 	repairAt time.Duration
 	sweepAt  time.Duration
 }
 
-// New returns a table with the claims and beacons of the archive, and no routes.
+// New returns an empty table.
 func New(config Config) *Table {
-	if config.Archive == nil {
-		config.Archive = NewMemoryArchive()
-	}
 	if config.Verifier == nil {
-		config.Verifier = Signatures{}
+		config.Verifier = claim.Signatures{}
 	}
 	t := &Table{
 		config: config, rand: rand.New(config.Rand),
-		doors: map[slot]door{}, transit: true, wantTransit: true,
-		catchUp: catchUp{firstDrained: Never, checkAt: Never},
-		tickAt:  Never, intakeAt: Never, repairAt: Never, sweepAt: Never,
+		index: map[claim.Address]slot{}, room: leastRoom, transit: true, wantTransit: true,
+		catchUp: catchUp{firstListed: Never, checkAt: Never},
+		tickAt:  Never, repairAt: Never, sweepAt: Never,
 	}
 	t.phase = time.Duration(t.rand.Int64N(int64(tickPeriod)))
-	t.load()
-	t.free = slices.Clone(t.free)
 	return t
 }
 
-// Watch has changed called whenever a block's hops, rank or refusals may have
+// Watch has changed called whenever a door's hops, rank or refusals may have
 // changed. It is for loop checkers, and has the limits of Config's callbacks.
 func (t *Table) Watch(changed func(claim.Address)) { t.watch = changed }
 
 // Deadline returns when Tick is next needed. It may be in the past.
-func (t *Table) Deadline() time.Duration { return min(t.intakeAt, t.nextTick()) }
-
-func (t *Table) nextTick() time.Duration {
+func (t *Table) Deadline() time.Duration {
 	return min(t.tickAt, t.repairAt, t.sweepAt, t.catchUp.checkAt)
 }
 
@@ -172,26 +119,11 @@ func (t *Table) scheduleTick(now time.Duration) {
 	}
 }
 
-// Tick does the work that is due. Call it at Deadline, and when the archive has
-// made more records durable. It is cheap when there is nothing to do.
+// Tick is the only place where what we tell friends about a door changes. Call
+// it at Deadline. Before that it does nothing.
 func (t *Table) Tick(now time.Duration) {
-	if t.damaged.len > 0 {
-		t.scheduleSweep(now)
-	}
-	if now >= t.intakeAt {
-		t.intake(now)
-	}
-	if now >= t.nextTick() {
-		t.tick(now)
-	} else if t.storing {
-		t.scheduleTick(now)
-	}
-}
-
-// tick is the only place where what we tell friends about a block changes.
-func (t *Table) tick(now time.Duration) {
-	if t.storing {
-		t.storing = t.config.Archive.Durable(t.acknowledge)
+	if now < t.Deadline() {
+		return
 	}
 	if now >= t.sweepAt {
 		t.sweep(now)
@@ -217,42 +149,44 @@ func (t *Table) tick(now time.Duration) {
 	}
 }
 
-// Originate makes this router a destination of the block, until Withdraw or
-// until a better claim or beacon arrives.
+// Originate makes this router the destination of a door, until Withdraw.
 func (t *Table) Originate(now time.Duration, o claim.Origin) error {
-	record := &Record{Claim: o.Claim, Beacon: o.Beacon}
-	name := record.Name(t.config.Network)
-	s, order := t.compare(&name)
-	switch {
-	case order < 0:
-		return ErrOutdated
-	case s == noSlot && t.full(name.Door):
-		return ErrFull
-	case order > 0 && !t.config.Verifier.Signed(t.config.Network, record),
-		o.Metric < 0 || o.Metric > claim.MaxMetric,
-		!t.config.Verifier.Proves(&record.Beacon, o.Token, o.Metric):
+	record := &claim.Record{Claim: o.Claim, Beacon: o.Beacon}
+	if !o.Claim.Door() || o.Metric < 0 || o.Metric > claim.MaxMetric ||
+		!t.config.Verifier.Signed(t.config.Network, record) || !t.config.Verifier.Proves(&o.Beacon, o.Token, o.Metric) {
 		return claim.ErrForged
 	}
-	if order > 0 {
-		s = t.install(now, s, &name, record)
+	a := o.Claim.Address(t.config.Network)
+	s := t.find(a)
+	if s == noSlot || !t.doors.at(s).has(record) {
+		p := t.findPlace(a, record, true)
+		switch {
+		case p.ok:
+			s = t.install(now, p.slot, a, record)
+		case s == noSlot:
+			return ErrFull
+		default:
+			return ErrOutdated
+		}
 	}
-	b := t.blocks.at(s)
-	b.learnToken(o.Token, metric(o.Metric))
-	b.set(local)
+	d := t.doors.at(s)
+	d.learnToken(o.Token, metric(o.Metric))
+	d.set(local)
 	t.touch(now, s)
 	return nil
 }
 
 // Withdraw ends Originate. Friends see what they would if we had lost a next hop.
 func (t *Table) Withdraw(now time.Duration, a claim.Address) {
-	if s := t.find(a); s != noSlot && t.blocks.at(s).is(local) {
-		t.blocks.at(s).unset(local)
+	if t.Originating(a) {
+		s := t.find(a)
+		t.doors.at(s).unset(local)
 		t.touch(now, s)
 	}
 }
 
 // SetTransit says whether friends may send through this router. Without
-// transit it advertises no route, but still uses routes and spreads claims.
+// transit it advertises no route, but still uses routes.
 func (t *Table) SetTransit(now time.Duration, transit bool) {
 	if t.wantTransit != transit {
 		t.wantTransit = transit
@@ -264,4 +198,12 @@ func notify[T any](callback func(T), about T) {
 	if callback != nil {
 		callback(about)
 	}
+}
+
+// when returns value if condition holds, and zero otherwise.
+func when[T any](condition bool, value T) (result T) {
+	if condition {
+		result = value
+	}
+	return result
 }

@@ -4,47 +4,72 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/sched"
 )
 
-// A block keeps one token, for the lowest metric ever proved to us. Tokens that
+// Whoever has the token for one metric has those for all higher ones, so a
+// token crosses a link only with a metric that is the lowest yet on that link.
+//
+// A door keeps one token, for the lowest metric ever proved to us. Tokens that
 // we send or check are nearly always a few hashes above or below it, and that
 // work is free. Far tokens, and routes that keep changing, spend the friend's
-// allowance. Only those wait when it runs out, so steady blocks never suffer.
+// budget. Only those wait when it runs out, so steady doors never suffer.
+
+// afford spends a budget on hashes. What it refuses is taken up by the next sweep.
+func (t *Table) afford(now time.Duration, budget *sched.Budget, hashes int) bool {
+	ok := budget.Take(now, time.Duration(hashes)*hashGap, hashBurst/hashes)
+	if !ok {
+		t.scheduleSweep(now)
+	}
+	return ok
+}
 
 // applyRoute takes in the route of an update, if it is proved.
-func (t *Table) applyRoute(now time.Duration, l *link, s slot, m *Message, tokenMetric metric) {
-	b, c := t.blocks.at(s), l.cells.at(s)
-	check := m.HasToken && (!c.is(hasProved) || tokenMetric < c.metric)
-	far := check && b.proven != noRoute && gap(tokenMetric, b.proven) > nearTokens
-	if far || c.demerits.unsteady() && (check || m.Routed && !c.is(routed)) {
-		if !l.checking.left(now, hashRate) {
-			c.unset(routed)
-			l.unchecked.add(slot(m.ID))
-			t.scheduleSweep(now)
-			return
-		}
-		l.checking.spend(now, hashRate, max(nearTokens, when(far || b.proven == noRoute, hashesToCheckpoint(tokenMetric))))
+func (t *Table) applyRoute(now time.Duration, l *link, s slot, m *Message) {
+	c := l.cells.at(s)
+	if m.HasToken && !c.proved.covers(m.Metric) {
+		t.checkToken(now, l, s, m)
 	}
-	if check {
-		t.catchUp.lastNews = now
-		switch {
-		case !t.proves(s, m.Token, tokenMetric):
-			t.stats.Rejected++
-			t.blame(now, &c.demerits, unsteadyAt)
-			c.unset(hasProved)
-		case c.is(hasProved):
-			t.blame(now, &c.demerits, tokenDemerit)
-		default:
-			c.set(hasProved)
-		}
-		c.metric = tokenMetric
-	}
-	// Whoever has the token for one metric has those for all higher ones.
-	c.put(routed, m.Routed && c.is(hasProved) && m.Metric >= c.metric)
+	c.put(routed, m.Routed && c.proved.covers(m.Metric))
 	if c.is(routed) {
 		c.metric = m.Metric
 	}
 }
+
+func (t *Table) checkToken(now time.Duration, l *link, s slot, m *Message) {
+	d, c := t.doors.at(s), l.cells.at(s)
+	far := gap(m.Metric, d.proven) > nearTokens
+	if rationed := far && d.proven != noRoute || c.demerits.unsteady(); rationed {
+		if !t.afford(now, &l.checking, max(nearTokens, when(far, hashesToCheckpoint(m.Metric)))) {
+			l.unchecked.add(c.id)
+			return
+		}
+	}
+	var ok bool
+	switch {
+	case far:
+		record := d.record.Value()
+		ok = t.config.Verifier.Proves(&record.Beacon, m.Token, int(m.Metric))
+	case m.Metric < d.proven:
+		ok = d.chain.Advance(m.Token, int(m.Metric), int(d.proven)) == d.token
+	default:
+		ok = d.chain.Advance(d.token, int(d.proven), int(m.Metric)) == m.Token
+	}
+	if !ok {
+		t.stats.Rejected++
+		t.blame(now, &c.demerits, unsteadyAt)
+		return
+	}
+	t.catchUp.lastNews = now
+	d.learnToken(m.Token, m.Metric)
+	c.proved = proofOf(m.Metric)
+}
+
+// proof is the lowest metric whose token has crossed a link. The zero value is none.
+type proof uint16
+
+func proofOf(m metric) proof         { return proof(m + 1) }
+func (p proof) covers(m metric) bool { return p != 0 && p <= proofOf(m) }
 
 func gap(a, b metric) metric { return max(a, b) - min(a, b) }
 
@@ -57,35 +82,15 @@ func hashesToCheckpoint(m metric) int {
 	return claim.MaxMetric - low
 }
 
-// proves checks a token, and keeps it if it is the lowest yet.
-func (t *Table) proves(s slot, token claim.Token, m metric) (ok bool) {
-	b := t.blocks.at(s)
-	switch {
-	case gap(m, b.proven) > nearTokens:
-		record := t.read(s)
-		ok = record != nil && t.config.Verifier.Proves(&record.Beacon, token, int(m))
-	case m < b.proven:
-		ok = b.chain.Advance(token, int(m), int(b.proven)) == b.token
-	default:
-		ok = b.chain.Advance(b.token, int(b.proven), int(m)) == token
-	}
-	if ok {
-		b.learnToken(token, m)
-	}
-	return ok
-}
-
 // prove returns the token for the metric that we advertise. Without it the
 // friend ignores the route.
 func (t *Table) prove(now time.Duration, l *link, s slot) (claim.Token, bool) {
-	b := t.blocks.at(s)
-	if hashes := int(b.metric - b.proven); hashes > nearTokens {
-		if !l.proving.left(now, hashRate) {
+	d := t.doors.at(s)
+	if hashes := int(d.metric - d.proven); hashes > nearTokens {
+		if !t.afford(now, &l.proving, hashes) {
 			l.unprovable.add(s)
-			t.scheduleSweep(now)
 			return claim.Token{}, false
 		}
-		l.proving.spend(now, hashRate, hashes)
 	}
-	return b.chain.Advance(b.token, int(b.proven), int(b.metric)), true
+	return d.chain.Advance(d.token, int(d.proven), int(d.metric)), true
 }

@@ -1,0 +1,162 @@
+package route
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// Doors cost nothing to make, so a table has room for less than twice the doors
+// that its router remembers. The others are strangers. In a full table the
+// strangers with the lowest addresses stay. An address is a hash, so that is a
+// proof of work, and since all routers rank alike, a door that wins has a route
+// from everywhere. Each friend brings strangers only at a bounded rate.
+
+// place is where a record that we do not hold may go.
+type place struct {
+	ok   bool
+	slot slot // whose door gives way; noSlot for a free one
+}
+
+// HasRoomFor reports whether a new door is likely to be taken in everywhere:
+// there is room, or few strangers rank above it. Merely winning a place is not
+// enough, since the best go first where budgets are spent. In a flood, draw
+// secrets for a new door until it is.
+func (t *Table) HasRoomFor(a claim.Address) bool {
+	const few = 16
+	ahead := map[claim.Address]bool{}
+	count := func(other claim.Address) {
+		if len(ahead) < few && other.Compare(a) < 0 && !t.remembered(other) {
+			ahead[other] = true
+		}
+	}
+	for other := range t.index {
+		count(other)
+	}
+	for _, l := range t.links {
+		for _, o := range l.declined {
+			count(o.address)
+		}
+	}
+	return len(t.index) < t.room || len(ahead) < few
+}
+
+func (t *Table) remembered(a claim.Address) bool {
+	return t.config.Remembered != nil && t.config.Remembered(a)
+}
+
+// findPlace decides whether door a may enter. If we hold another record of it,
+// the better one wins.
+func (t *Table) findPlace(a claim.Address, record *claim.Record, remembered bool) place {
+	if s := t.find(a); s != noSlot {
+		ours := t.doors.at(s).record.Value()
+		return place{record.Beats(&ours), s}
+	}
+	if len(t.index) < t.room {
+		return place{true, noSlot}
+	}
+	weakest, usual := t.survey()
+	t.room = min(max(t.room, usual*roomPercent/100), MaxDoors)
+	switch {
+	case len(t.index) < t.room:
+		return place{true, noSlot}
+	case weakest == noSlot:
+		return place{}
+	}
+	d := t.doors.at(weakest)
+	return place{remembered || d.dead() || a.Compare(d.address) < 0, weakest}
+}
+
+// survey returns the stranger that would give way first, and the usual size of
+// the table. A router that remembers nothing takes the mesh as it first finds it.
+func (t *Table) survey() (weakest slot, usual int) {
+	weakest = noSlot
+	for s := range t.doors.len() {
+		switch d := t.doors.at(s); {
+		case !d.is(used) || d.is(local):
+		case t.remembered(d.address):
+			usual++
+		case weakest == noSlot || d.weakerThan(t.doors.at(weakest)):
+			weakest = s
+		}
+	}
+	if usual == 0 && !t.catchUp.ever {
+		usual = len(t.index)
+	}
+	return weakest, usual
+}
+
+func (d *door) weakerThan(other *door) bool {
+	if d.dead() != other.dead() {
+		return d.dead()
+	}
+	return d.address.Compare(other.address) > 0
+}
+
+// charge spends a friend's budget for strangers on one that is to go in place p.
+// Before we have first caught up, every door is news and none is charged for.
+func (t *Table) charge(now time.Duration, budget *sched.Budget, p place) bool {
+	cost := 1 + when(p.slot != noSlot, evictionCost)
+	return !t.catchUp.ever || budget.Take(now, time.Duration(cost)*strangerGap, leastRoom/cost)
+}
+
+// takeIn verifies and installs a record from a friend. It returns noSlot if the
+// record has no place, is beyond the friend's budgets, or is forged.
+func (t *Table) takeIn(now time.Duration, l *link, a claim.Address, record *claim.Record) slot {
+	if !t.afford(now, &l.checking, recordHashes) {
+		t.stats.Refused++
+		return noSlot
+	}
+	remembered := t.find(a) == noSlot && t.remembered(a)
+	p := t.findPlace(a, record, remembered)
+	if admitted := p.ok && (remembered || t.charge(now, &l.strangers, p)); !admitted {
+		t.stats.Refused++
+		return noSlot
+	}
+	t.stats.Verified++
+	if !record.Claim.Door() || !t.config.Verifier.Signed(t.config.Network, record) {
+		t.stats.Rejected++
+		return noSlot
+	}
+	return t.install(now, p.slot, a, record)
+}
+
+// offer is a friend's door that we have not taken in.
+type offer struct {
+	address claim.Address
+	routed  bool
+}
+
+func (l *link) decline(id slot, a claim.Address, routed bool) {
+	if l.declined == nil {
+		l.declined = map[slot]offer{}
+	}
+	l.declined[id] = offer{a, routed}
+	l.bind(id, noSlot)
+}
+
+// reconsider pulls the declined doors that would be taken in now: all that are
+// known or remembered, and the best strangers. It goes on while some are left.
+func (t *Table) reconsider(now time.Duration, l *link) {
+	ids := slices.SortedFunc(maps.Keys(l.declined), func(a, b slot) int {
+		return l.declined[a].address.Compare(l.declined[b].address)
+	})
+	budget, strangersFit := l.strangers, true // a copy: they are charged for when they come
+	for _, id := range ids {
+		switch o := l.declined[id]; {
+		case !o.routed:
+			continue
+		case t.find(o.address) != noSlot || t.remembered(o.address):
+			l.pulls.add(id)
+		case strangersFit:
+			p := t.findPlace(o.address, nil, false)
+			if strangersFit = p.ok && t.charge(now, &budget, p); strangersFit {
+				l.pulls.add(id)
+			}
+		}
+		t.scheduleSweep(now)
+	}
+}
