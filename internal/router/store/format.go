@@ -7,25 +7,24 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 // The file is a header page and then pages of cells. A cell is a record and its
 // checksum; one with a wrong checksum is empty. No cell spans two pages.
 const (
 	pageSize     = 4096
-	cellSize     = route.RecordSize + crc32.Size
+	cellSize     = claim.RecordSize + crc32.Size
 	cellsPerPage = pageSize / cellSize
 
 	magic   = "wick claims\n"
 	version = 1
 )
 
-// Errors from Open and Get.
+// Errors from Open.
 var (
 	ErrNotStore = errors.New("not a wick claim store; move it away, and friends will send the claims again")
 	ErrVersion  = errors.New("the claim store is from another version of wick")
-	ErrDamaged  = errors.New("a stored claim is damaged")
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -67,13 +66,13 @@ func checkHeader(found []byte, size int64) (whole bool, err error) {
 	}
 }
 
-func appendCell(to []byte, r *route.Record) []byte {
+func appendCell(to []byte, r *claim.Record) []byte {
 	to = r.Append(to)
-	return binary.BigEndian.AppendUint32(to, crc32.Checksum(to[len(to)-route.RecordSize:], castagnoli))
+	return binary.BigEndian.AppendUint32(to, crc32.Checksum(to[len(to)-claim.RecordSize:], castagnoli))
 }
 
-func decodeCell(cell []byte, into *route.Record) bool {
-	if crc32.Checksum(cell[:route.RecordSize], castagnoli) != binary.BigEndian.Uint32(cell[route.RecordSize:]) {
+func decodeCell(cell []byte, into *claim.Record) bool {
+	if crc32.Checksum(cell[:claim.RecordSize], castagnoli) != binary.BigEndian.Uint32(cell[claim.RecordSize:]) {
 		return false
 	}
 	into.Decode(cell)

@@ -4,7 +4,7 @@
 // A record is never overwritten by its successor: the new one goes to a free
 // cell, and the old cell is freed once fsync has returned. So whatever a crash
 // tears, the last durable record of each block is whole. At the next start the
-// routing table picks the best record of each block, which needs no log.
+// directory picks the best record of each block, which needs no log.
 package store
 
 import (
@@ -15,7 +15,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -32,30 +33,35 @@ type osFile struct{ *os.File }
 
 func (f osFile) DropCache() { disk.DropCache(f.File) }
 
-// File is a route.Archive on disk. Its own goroutine does all writing.
+// File is a directory.Store on disk. One goroutine writes and another reads,
+// and neither holds the lock meanwhile, so a stalled disk holds up no caller.
 type File struct {
-	disk    medium
-	durable func()
-	work    chan struct{}
-	closing chan struct{}
-	closed  chan struct{}
-	close   func() error
+	disk            medium
+	finished        func()
+	toWrite, toRead chan struct{}
+	closing         chan struct{}
+	close           func() error
 
-	mu        sync.Mutex
-	positions []position            // by key: where its last durable record is
-	unwritten map[int]*route.Record // by key: a newer record, until it is durable
-	finished  []int                 // keys for Durable to report
-	free      []position
-	end       position // cells up to here are in positions or free, or being written
-	err       error
-	cell      [cellSize]byte // scratch for Get
+	mu     sync.Mutex
+	writes []write // not yet durable, oldest first
+	reads  []read
+	done   []directory.Result
+	free   []position
+	end    position // cells up to here are in use or free, or being written
+	err    error
 }
 
-var _ route.Archive = (*File)(nil)
+// read is a cell that the directory has asked for.
+type read struct {
+	block claim.Address
+	at    position
+}
 
-// Open opens or creates a store. It calls durable, on the store's goroutine,
-// whenever the table's Tick would find more records durable.
-func Open(path string, durable func()) (*File, error) {
+var _ directory.Store = (*File)(nil)
+
+// Open opens or creates a store. It calls finished, on one of the store's
+// goroutines, whenever Done has something new.
+func Open(path string, finished func()) (*File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -66,7 +72,7 @@ func Open(path string, durable func()) (*File, error) {
 	}
 	var f *File
 	if err == nil {
-		f, err = open(osFile{file}, info.Size(), durable)
+		f, err = open(osFile{file}, info.Size(), finished)
 	}
 	if err != nil {
 		file.Close()
@@ -75,9 +81,9 @@ func Open(path string, durable func()) (*File, error) {
 	return f, nil
 }
 
-func open(d medium, size int64, durable func()) (*File, error) {
+func open(d medium, size int64, finished func()) (*File, error) {
 	// After a crash of the process alone, the file may show records that are not
-	// durable yet, or whose fsync failed, and the table acknowledges all that it loads.
+	// durable yet, or whose fsync failed, and the directory acknowledges all that it loads.
 	if size > 0 {
 		if err := d.Sync(); err != nil {
 			return nil, err
@@ -92,21 +98,26 @@ func open(d medium, size int64, durable func()) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{
-		disk: d, durable: durable, end: cellsIn(size),
-		work: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{}),
+	if finished == nil {
+		finished = func() {}
 	}
+	f := &File{
+		disk: d, finished: finished, end: cellsIn(size),
+		toWrite: make(chan struct{}, 1), toRead: make(chan struct{}, 1), closing: make(chan struct{}),
+	}
+	var running sync.WaitGroup
+	running.Go((&writer{File: f, hasHeader: whole}).run)
+	running.Go(f.serveReads)
 	f.close = sync.OnceValue(func() error {
 		close(f.closing)
-		<-f.closed
+		running.Wait()
 		return errors.Join(f.Err(), d.Close())
 	})
-	go (&writer{File: f, hasHeader: whole}).run()
 	return f, nil
 }
 
-// Close writes what is left and stops the store's goroutine, so the caller must
-// not hold a lock that durable takes.
+// Close writes what is left and stops the store's goroutines, so the caller must
+// not hold a lock that finished takes.
 func (f *File) Close() error { return f.close() }
 
 // Err returns why records are not becoming durable, or nil. The store keeps
@@ -117,92 +128,87 @@ func (f *File) Err() error {
 	return f.err
 }
 
-// Len implements route.Archive.
-func (f *File) Len() int {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return int(f.end)
-}
-
-// Load implements route.Archive. Cells that cannot be read are left alone.
-func (f *File) Load(place func(*route.Record) (key int, keep bool)) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+// Load implements directory.Store. Cells that cannot be read are left alone.
+func (f *File) Load(network claim.Network) (index directory.Index) {
 	const pagesPerRead = 16
 	buffer := make([]byte, pagesPerRead*pageSize)
-	var record route.Record
+	var record claim.Record
 	for first := position(1); first <= f.end; first += position(pagesPerRead * cellsPerPage) {
 		n, _ := f.disk.ReadAt(buffer, first.offset()) // short at the end of the file
 		for p := first; p <= f.end && p.offset()-first.offset() <= int64(n-cellSize); p++ {
-			unused := p
+			unused := directory.Place(p)
 			if decodeCell(buffer[p.offset()-first.offset():], &record) {
-				if key, keep := place(&record); keep {
-					unused = f.move(key, p)
-				}
+				unused = index.Add(network, &record, unused)
 			}
-			f.release(unused)
+			if unused != 0 {
+				f.free = append(f.free, position(unused))
+			}
 		}
 	}
+	return index
 }
 
-// move points key at a new cell, and returns the old one.
-func (f *File) move(key int, to position) (from position) {
-	if missing := key + 1 - len(f.positions); missing > 0 {
-		f.positions = append(f.positions, make([]position, missing)...)
-	}
-	from, f.positions[key] = f.positions[key], to
-	return from
-}
-
-func (f *File) release(p position) {
-	if p != 0 {
-		f.free = append(f.free, p)
-	}
-}
-
-// Put implements route.Archive.
-func (f *File) Put(key int, r *route.Record) {
+// Write implements directory.Store.
+func (f *File) Write(block claim.Address, r *claim.Record, replaces directory.Place) {
 	f.mu.Lock()
-	if f.unwritten == nil {
-		f.unwritten = map[int]*route.Record{}
-	}
-	f.unwritten[key] = new(*r)
-	f.mu.Unlock()
+	defer f.mu.Unlock()
+	f.writes = append(f.writes, write{block: block, record: r, replaces: position(replaces)})
+	signal(f.toWrite)
+}
+
+// Read implements directory.Store.
+func (f *File) Read(block claim.Address, at directory.Place) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.reads = append(f.reads, read{block, position(at)})
+	signal(f.toRead)
+}
+
+func signal(c chan<- struct{}) {
 	select {
-	case f.work <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
 
-// Get implements route.Archive.
-func (f *File) Get(key int, into *route.Record) error {
-	f.mu.Lock() // also keeps the cell from being reused during the read
-	defer f.mu.Unlock()
-	if r := f.unwritten[key]; r != nil {
-		*into = *r
-		return nil
-	}
-	if key >= len(f.positions) || f.positions[key] == 0 {
-		return route.ErrNoRecord
-	}
-	if _, err := f.disk.ReadAt(f.cell[:], f.positions[key].offset()); err != nil {
-		return err
-	}
-	if !decodeCell(f.cell[:], into) {
-		return ErrDamaged
-	}
-	return nil
-}
-
-// Durable implements route.Archive.
-func (f *File) Durable(each func(key int)) (pending bool) {
+// Done implements directory.Store.
+func (f *File) Done() (done []directory.Result) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, key := range f.finished {
-		if f.unwritten[key] == nil {
-			each(key)
+	done, f.done = f.done, nil
+	return done
+}
+
+func (f *File) serveReads() {
+	cell := make([]byte, cellSize)
+	for {
+		select {
+		case <-f.toRead:
+		case <-f.closing:
+			return
 		}
+		f.mu.Lock()
+		reads := f.reads
+		f.reads = nil
+		f.mu.Unlock()
+
+		results := make([]directory.Result, len(reads))
+		for i, r := range reads {
+			record := new(claim.Record)
+			if n, _ := f.disk.ReadAt(cell, r.at.offset()); n < cellSize || !decodeCell(cell, record) {
+				record = nil
+			}
+			results[i] = directory.Result{Block: r.block, Record: record}
+		}
+		f.report(results)
 	}
-	f.finished = nil
-	return len(f.unwritten) > 0
+}
+
+func (f *File) report(results []directory.Result) {
+	if len(results) > 0 {
+		f.mu.Lock()
+		f.done = append(f.done, results...)
+		f.mu.Unlock()
+		f.finished()
+	}
 }

@@ -16,7 +16,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/directory"
+	"lanternwick.org/wick/internal/core/sched"
 )
 
 // flakyDisk is a file in memory that knows which writes are not yet synced.
@@ -120,32 +121,72 @@ func mustOpen(t *testing.T, d *flakyDisk) *File {
 	return f
 }
 
-func record(key int, version uint64) *route.Record {
-	var r route.Record
-	binary.BigEndian.PutUint64(r.Claim[:], uint64(key))
-	binary.BigEndian.PutUint64(r.Beacon[claim.BeaconSize-8:], version)
-	return &r
+func record(key int, version uint64) *claim.Record {
+	r := &claim.Record{Claim: claim.Claim{1}}
+	binary.BigEndian.PutUint64(r.Claim[1:], uint64(key))
+	binary.BigEndian.PutUint64(r.Claim[33:], version)
+	return r
 }
 
-func versionOf(r *route.Record) uint64 { return binary.BigEndian.Uint64(r.Beacon[claim.BeaconSize-8:]) }
+func blockOf(key int) claim.Address { return record(key, 0).Claim.Address(claim.Network{}) }
 
-// load keeps the newest record of each key, as a table would.
-func load(f *File) map[int]uint64 {
+type trusting struct{ claim.Signatures }
+
+func (trusting) Signed(claim.Network, *claim.Record) bool { return true }
+
+// user is a directory on a store, on the clock of synctest.
+type user struct {
+	*directory.Directory
+	loop    sched.Loop
+	started time.Time
+}
+
+func use(f *File) *user {
+	u := &user{started: time.Now()}
+	u.Directory = directory.New(directory.Config{Store: f, Verifier: trusting{}, Loop: &u.loop, Rand: rand.NewChaCha8([32]byte{})})
+	return u
+}
+
+func (u *user) wait(d time.Duration) {
+	for end := time.Now().Add(d); ; time.Sleep(min(time.Until(end), 5*time.Millisecond)) {
+		synctest.Wait()
+		u.loop.Advance(time.Since(u.started))
+		for u.Poll(); u.loop.Deadline() <= u.loop.Now(); {
+			u.loop.Run()
+		}
+		if !time.Now().Before(end) {
+			return
+		}
+	}
+}
+
+func (u *user) put(key int, version uint64) {
+	u.Offer(record(key, version))
+	u.wait(time.Millisecond)
+}
+
+// get returns the version that a key reads as, or 0.
+func (u *user) get(key int) uint64 {
+	u.Get(blockOf(key))
+	u.wait(0)
+	if r, ok := u.Get(blockOf(key)); ok {
+		return r.Claim.Version()
+	}
+	return 0
+}
+
+// stored returns the versions that the directory would acknowledge, by key.
+func (u *user) stored() map[int]uint64 {
 	versions := map[int]uint64{}
-	f.Load(func(r *route.Record) (int, bool) {
-		key := int(binary.BigEndian.Uint16(r.Claim[6:]))
-		newer := versionOf(r) > versions[key]
-		versions[key] = max(versions[key], versionOf(r))
-		return key, newer
-	})
+	for key := range 400 {
+		if name, _ := u.Name(blockOf(key)); name.Stored() {
+			versions[key] = name.Version()
+		}
+	}
 	return versions
 }
 
-func durableKeys(f *File) (keys []int) {
-	f.Durable(func(key int) { keys = append(keys, key) })
-	slices.Sort(keys)
-	return keys
-}
+func load(f *File) map[int]uint64 { return use(f).stored() }
 
 // lostToPowerCuts rewrites a few keys without end, cuts the power again and
 // again, and counts the acknowledged records that are missing afterwards.
@@ -158,7 +199,8 @@ func lostToPowerCuts(t *testing.T, seed uint64, wrap func(*flakyDisk) medium) (l
 		if err != nil {
 			return lost + 1
 		}
-		latest := load(f)
+		u := use(f)
+		latest := u.stored()
 		for key, want := range acknowledged {
 			if latest[key] < want {
 				lost++
@@ -169,13 +211,12 @@ func lostToPowerCuts(t *testing.T, seed uint64, wrap func(*flakyDisk) medium) (l
 			key := random.IntN(30)
 			version++
 			latest[key] = version
-			f.Put(key, record(key, version))
-			time.Sleep(time.Duration(random.IntN(10_000)) * time.Microsecond)
-			f.Durable(func(key int) { acknowledged[key] = latest[key] })
+			u.put(key, version)
+			u.wait(time.Duration(random.IntN(10_000)) * time.Microsecond)
+			maps.Copy(acknowledged, u.stored())
 
-			var got route.Record
-			if key = random.IntN(30); latest[key] != 0 && (f.Get(key, &got) != nil || versionOf(&got) != latest[key]) {
-				t.Fatalf("key %d reads as version %d, not %d", key, versionOf(&got), latest[key])
+			if key = random.IntN(30); u.get(key) != latest[key] {
+				t.Fatalf("key %d reads as version %d, not %d", key, u.get(key), latest[key])
 			}
 		}
 		survivor := d.afterPowerLoss(random)
@@ -221,16 +262,15 @@ func TestAFailingDiskDelaysAcknowledgementsAndLosesNothing(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				d := &flakyDisk{}
 				f := mustOpen(t, d)
-				f.Put(0, record(0, 1))
-				time.Sleep(time.Second)
-				durableKeys(f)
+				u := use(f)
+				u.put(0, 1)
+				u.wait(time.Second)
 
 				d.change(func() { c.fail(d) })
-				f.Put(0, record(0, 2))
-				f.Put(1, record(1, 3))
-				time.Sleep(time.Minute)
-				var got route.Record
-				if keys := durableKeys(f); keys != nil || !errors.Is(f.Err(), c.want) || f.Get(1, &got) != nil {
+				u.put(0, 2)
+				u.put(1, 3)
+				u.wait(time.Minute)
+				if keys := u.stored(); len(keys) > 0 || !errors.Is(f.Err(), c.want) || u.get(1) != 3 {
 					t.Errorf("durable: %v; error: %v", keys, f.Err())
 				}
 				if got := load(mustOpen(t, diskWith(d.synced))); !maps.Equal(got, map[int]uint64{0: 1}) {
@@ -238,8 +278,8 @@ func TestAFailingDiskDelaysAcknowledgementsAndLosesNothing(t *testing.T) {
 				}
 
 				d.change(func() { d.limit, d.syncErr = 0, nil })
-				time.Sleep(2 * restAfterFailure)
-				if keys := durableKeys(f); !slices.Equal(keys, []int{0, 1}) || f.Err() != nil {
+				u.wait(2 * restAfterFailure)
+				if keys := u.stored(); len(keys) != 2 || f.Err() != nil {
 					t.Errorf("durable: %v; error: %v", keys, f.Err())
 				}
 				if got := load(mustOpen(t, diskWith(d.synced))); !maps.Equal(got, map[int]uint64{0: 2, 1: 3}) {
@@ -254,10 +294,11 @@ func TestARestartAfterAFailedSyncLoadsOnlyWhatIsDurable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &flakyDisk{}
 		f := mustOpen(t, d)
-		f.Put(0, record(0, 1))
-		time.Sleep(time.Second)
+		u := use(f)
+		u.put(0, 1)
+		u.wait(time.Second)
 		d.change(func() { d.syncErr = syscall.EIO })
-		f.Put(0, record(0, 2))
+		u.put(0, 2)
 		f.Close()
 		d.syncErr = nil
 		if got := load(mustOpen(t, d)); !maps.Equal(got, map[int]uint64{0: 1}) {
@@ -270,17 +311,21 @@ func TestADamagedCellIsNoticedAndCostsOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &flakyDisk{}
 		f := mustOpen(t, d)
+		u := use(f)
 		for key := range 400 {
-			f.Put(key, record(key, 1))
+			u.put(key, 1)
 		}
-		time.Sleep(time.Second)
-		durableKeys(f)
-		d.change(func() { d.cached[f.positions[7].offset()+100] ^= 1 })
-		if err := f.Get(7, new(route.Record)); !errors.Is(err, ErrDamaged) {
-			t.Errorf("Get: %v", err)
+		u.wait(time.Second)
+		d.change(func() { d.cached[bytes.Index(d.cached, record(7, 1).Append(nil))+100] ^= 1 })
+		if u.get(7) != 0 || u.get(8) != 1 || u.Stats().Damaged != 1 || !u.Outranks(blockOf(7), &record(7, 0).Claim) {
+			t.Errorf("%+v", u.Stats())
 		}
 		if got := load(mustOpen(t, diskWith(d.cached))); len(got) != 399 || got[7] != 0 {
 			t.Errorf("%d records load", len(got))
+		}
+		u.put(7, 1)
+		if u.wait(time.Second); load(mustOpen(t, diskWith(d.cached)))[7] != 1 {
+			t.Error("the same record is not taken again")
 		}
 	})
 }
@@ -300,57 +345,64 @@ func TestOtherFilesAreRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
-func sampleOrigin(block byte, version uint64) claim.Origin {
-	serving := claim.ServingKey{block, byte(version)}
-	c := claim.BlockKey{block}.Sign(claim.Network{}, version, serving)
-	b := serving.Beacon(&c, 1, [claim.SaltSize]byte{}, claim.Plan{})
-	return serving.Origin(&c, &b)
+// stalling is a disk whose reads and writes hang while it is shut.
+type stalling struct {
+	*flakyDisk
+	open chan struct{}
 }
 
-func tableOn(t *testing.T, path string, durable func()) (*route.Table, *File) {
-	t.Helper()
-	f, err := Open(path, durable)
+func (d *stalling) ReadAt(p []byte, offset int64) (int, error) {
+	<-d.open
+	return d.flakyDisk.ReadAt(p, offset)
+}
+
+func (d *stalling) Sync() error {
+	<-d.open
+	return d.flakyDisk.Sync()
+}
+
+// A caller that waited would stop the clock of synctest, and so fail the test.
+func TestAStalledDiskHoldsUpNoCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &stalling{&flakyDisk{}, make(chan struct{})}
+		close(d.open)
+		f, _ := open(d, 0, nil)
+		defer f.Close()
+		u := use(f)
+		u.put(0, 1)
+		u.put(1, 1)
+		u.wait(time.Second)
+
+		d.open = make(chan struct{})
+		u.put(1, 2)
+		if u.wait(time.Minute); u.get(0) != 0 || u.get(1) != 2 || u.stored()[1] != 0 {
+			t.Errorf("stalled, they read as %d and %d", u.get(0), u.get(1))
+		}
+		close(d.open)
+		if u.wait(time.Second); u.get(0) != 1 || u.stored()[1] != 2 {
+			t.Error("the store did not go on")
+		}
+	})
+}
+
+// The sample is from release 0.1. It has blocks 1 and 2, and block 1's replaced claim.
+func TestTheStoredSampleLoads(t *testing.T) {
+	sample, err := os.ReadFile("testdata/claims-v1")
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { f.Close() })
-	return route.New(route.Config{Archive: f, Rand: rand.NewChaCha8([32]byte{})}), f
-}
-
-// writeSample stores blocks 1 and 2, and then replaces block 1's claim.
-func writeSample(t *testing.T, path string) {
-	t.Helper()
-	synced := make(chan struct{}, 1)
-	table, f := tableOn(t, path, func() { synced <- struct{}{} })
-	for _, o := range []claim.Origin{sampleOrigin(1, 1), sampleOrigin(2, 1), sampleOrigin(1, 2)} {
-		if err := table.Originate(0, o); err != nil {
-			t.Fatal(err)
-		}
-		<-synced
-	}
-	if err := f.Close(); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestATableLoadsWhatItWroteAndTheStoredSample(t *testing.T) {
-	written, copied := filepath.Join(t.TempDir(), "claims"), filepath.Join(t.TempDir(), "claims")
-	writeSample(t, written)
-	sample, err := os.ReadFile("testdata/claims-v1")
-	if err = errors.Join(err, os.WriteFile(copied, sample, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	for _, path := range []string{written, copied} {
-		table, _ := tableOn(t, path, nil)
-		for _, want := range []claim.Origin{sampleOrigin(1, 2), sampleOrigin(2, 1)} {
-			a := want.Claim.Address(claim.Network{})
-			c, _ := table.Claim(a)
-			b, _ := table.Beacon(a)
-			if c != want.Claim || b != want.Beacon || table.Stats().Claims != 2 || table.Stats().Routes != 0 {
-				t.Errorf("%s: version %d of %d claims", path, c.Version(), table.Stats().Claims)
+	synctest.Test(t, func(t *testing.T) {
+		u := use(mustOpen(t, diskWith(sample)))
+		for block, version := range map[byte]uint64{1: 2, 2: 1} {
+			want := claim.BlockKey{block}.Sign(claim.Network{}, version, claim.ServingKey{block, byte(version)})
+			u.Get(want.Address(claim.Network{}))
+			u.wait(0)
+			r, ok := u.Get(want.Address(claim.Network{}))
+			if !ok || r.Claim != want || !r.Beacon.Verify(&want) || r.Beacon.Heralds() != nil || u.Len() != 2 {
+				t.Errorf("block %d of %d: %v", block, u.Len(), r)
 			}
 		}
-	}
+	})
 }
 
 // FuzzOpen checks that any file either is refused or works as a store.
@@ -369,8 +421,8 @@ func FuzzOpen(f *testing.F) {
 			return
 		}
 		want := load(file)
-		want[1<<16-1] = 1<<64 - 1
-		file.Put(1<<16-1, record(1<<16-1, 1<<64-1))
+		want[399] = 1<<64 - 1
+		file.Write(blockOf(399), record(399, 1<<64-1), 0)
 		if err := file.Close(); err != nil {
 			t.Fatal(err)
 		}
@@ -380,7 +432,7 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
-// BenchmarkRestart times opening a store of 25,000 blocks and loading a table from it.
+// BenchmarkRestart times opening a store of 25,000 blocks and loading a directory from it.
 func BenchmarkRestart(b *testing.B) {
 	path := filepath.Join(b.TempDir(), "claims")
 	f, err := Open(path, nil)
@@ -388,14 +440,14 @@ func BenchmarkRestart(b *testing.B) {
 		b.Fatal(err)
 	}
 	for key := range 25_000 {
-		f.Put(key, record(key, 1))
+		f.Write(blockOf(key), record(key, 1), 0)
 	}
 	for f.Close(); b.Loop(); f.Close() {
 		if f, err = Open(path, nil); err != nil {
 			b.Fatal(err)
 		}
-		if table := route.New(route.Config{Archive: f, Rand: rand.NewChaCha8([32]byte{})}); table.Stats().Claims != 25_000 {
-			b.Fatal(table.Stats())
+		if blocks := use(f).Len(); blocks != 25_000 {
+			b.Fatal(blocks)
 		}
 	}
 }

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	restAfterFailure = time.Second
 )
 
-// writer is the store's goroutine.
+// writer is the goroutine that writes.
 type writer struct {
 	*File
 	hasHeader bool
@@ -24,17 +25,16 @@ type writer struct {
 
 // write is one record on its way to a cell.
 type write struct {
-	key    int
-	record *route.Record
-	to     position
+	block claim.Address
+	record *claim.Record
+	replaces, to position
 }
 
 func (w *writer) run() {
-	defer close(w.closed)
 	for more := false; ; {
 		if !more {
 			select {
-			case <-w.work:
+			case <-w.toWrite:
 			case <-w.closing:
 			}
 		}
@@ -67,28 +67,26 @@ func (w *writer) flush() (more bool) {
 			written, err = 0, syncErr
 		}
 	}
-	more = w.finishBatch(batch, written, err)
-	if written > 0 && w.durable != nil {
-		w.durable()
+	more = w.finishBatch(batch[:written], batch[written:], err)
+	results := make([]directory.Result, written)
+	for i, done := range batch[:written] {
+		results[i] = directory.Result{Block: done.block, Record: done.record, Written: directory.Place(done.to)}
 	}
+	w.report(results)
 	return more
 }
 
 // takeBatch gives free cells to unwritten records, in the order of the file.
-// Blocks that already have a cell go first: on a full disk each frees another.
+// Those that replace one go first: on a full disk each frees another cell.
 func (w *writer) takeBatch() []write {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	batch := make([]write, 0, min(len(w.unwritten), maxBatch))
-	for _, replacing := range [...]bool{true, false} {
-		for key, record := range w.unwritten {
-			if len(batch) == maxBatch {
-				break
-			}
-			if replacing == (key < len(w.positions) && w.positions[key] != 0) {
-				batch = append(batch, write{key: key, record: record, to: w.takeCell()})
-			}
-		}
+	slices.SortStableFunc(w.writes, func(a, b write) int { return cmp.Compare(b.replaces, a.replaces) })
+	n := min(len(w.writes), maxBatch)
+	batch := w.writes[:n:n]
+	w.writes = append([]write(nil), w.writes[n:]...)
+	for i := range batch {
+		batch[i].to = w.takeCell()
 	}
 	slices.SortFunc(batch, func(a, b write) int { return cmp.Compare(a.to, b.to) })
 	return batch
@@ -129,26 +127,23 @@ func (w *writer) write(batch []write) (written int, err error) {
 	return written, nil
 }
 
-func (w *writer) finishBatch(batch []write, written int, err error) (more bool) {
+// finishBatch frees the cells that were replaced, and queues what failed again.
+func (w *writer) finishBatch(durable, failed []write, err error) (more bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.err = err
-	for _, failed := range slices.Backward(batch[written:]) {
+	for _, failed := range slices.Backward(failed) {
 		if failed.to == w.end {
 			w.end--
 		} else {
-			w.release(failed.to)
+			w.free = append(w.free, failed.to)
 		}
 	}
-	for _, done := range batch[:written] {
-		w.release(w.move(done.key, done.to))
-		if w.unwritten[done.key] == done.record {
-			delete(w.unwritten, done.key)
-			w.finished = append(w.finished, done.key)
+	for _, done := range durable {
+		if done.replaces != 0 {
+			w.free = append(w.free, done.replaces)
 		}
 	}
-	if len(w.unwritten) == 0 {
-		w.unwritten = nil // maps never shrink
-	}
-	return w.unwritten != nil
+	w.writes = slices.Concat(failed, w.writes)
+	return len(w.writes) > 0
 }

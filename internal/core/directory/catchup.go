@@ -1,0 +1,150 @@
+package directory
+
+import (
+	"cmp"
+	"time"
+
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// catchUp decides when a router that starts, or comes back, knows enough to answer.
+//
+// A friend may be catching up itself, and two such friends cannot each wait for
+// the other. So routers count levels. One at level n has all that its friends
+// had at level n-1, and so all that is known within n-1 hops. A router at
+// topLevel has caught up, and stays there until it is alone or is paused.
+type catchUp struct {
+	level  uint8
+	active bool          // some friend is up, or we have caught up
+	began  time.Duration // when the first friend came up
+	ranAt  time.Duration
+	filled bool // since the start, we have had all the blocks of a router that had caught up
+}
+
+func (c *catchUp) done() bool { return c.level == topLevel }
+
+// standing is how far we have caught up with one friend.
+type standing struct {
+	told, reached uint8 // its level, and the highest for which we have all its records
+	// We have reached barrier.level once its offers up to barrier.serial are settled.
+	barrier struct {
+		level  uint8
+		serial uint64
+		open   int
+	}
+	awaitedUntil time.Duration // zero until it has been up in this catch-up
+	lastUp       time.Duration
+}
+
+func (s *standing) hear(level uint8) {
+	s.told = min(level, topLevel)
+	s.reached, s.barrier.level = min(s.reached, s.told), min(s.barrier.level, s.told)
+}
+
+// credit gives a friend more time, for a record that it has brought.
+func (s *standing) credit() {
+	if s.awaitedUntil != 0 {
+		s.awaitedUntil += recordPatience
+	}
+}
+
+// distrust has us compare directories with f before we count on it again.
+func (f *friend) distrust() {
+	f.walk.missed, f.standing.reached, f.standing.barrier.level = true, 0, 0
+}
+
+func (f *friend) advanceStanding() {
+	s := &f.standing
+	for s.barrier.open == 0 {
+		if s.reached = s.barrier.level; s.reached == s.told || f.walk.behind() {
+			return
+		}
+		s.barrier.level, s.barrier.serial, s.barrier.open = s.told, f.serial, f.open
+	}
+}
+
+// CaughtUp reports whether we have what the friends that are up have, and what
+// their friends have if they are catching up too. It may change in any run of the loop.
+func (d *Directory) CaughtUp() bool { return d.catchUp.done() && !d.paused() }
+
+func (d *Directory) paused() bool {
+	return d.catchUp.active && d.loop.Now()-d.catchUp.ranAt > 2*pulse
+}
+
+func (d *Directory) noticePause() {
+	if d.paused() {
+		d.Resync()
+	}
+	d.catchUp.ranAt = d.loop.Now()
+}
+
+// Resync has the directory catch up again. It notices a pause by itself, except
+// one in which its clock stood still too, as when a laptop sleeps.
+func (d *Directory) Resync() {
+	d.catchUp.level, d.catchUp.active, d.news.level = 1, false, 1
+	for f := range d.each {
+		f.distrust()
+		f.standing.awaitedUntil = 0
+	}
+	d.loop.Wake(&d.task)
+}
+
+func (d *Directory) checkAlone() {
+	for f := range d.each {
+		if f.up {
+			return
+		}
+	}
+	d.Resync()
+}
+
+// review works out our level.
+func (d *Directory) review() {
+	c, now := &d.catchUp, d.loop.Now()
+	for f := range d.each {
+		f.advanceStanding()
+		if f.up && !c.active {
+			c.active, c.began = true, now
+		}
+	}
+	if !c.active {
+		return
+	}
+	d.due(now + pulse)
+	if c.done() {
+		return
+	}
+	least, most := uint8(topLevel), uint8(0)
+	for f := range d.each {
+		if d.awaits(f) {
+			least = min(least, f.reached())
+		}
+		most = max(most, f.reached())
+	}
+	// However long it takes, one friend at least has to finish.
+	if c.level = min(least+1, topLevel); most == 0 {
+		c.level = 1
+	}
+	c.filled = c.filled || c.done() || most == topLevel
+}
+
+func (f *friend) reached() uint8 {
+	if !f.up {
+		return 0
+	}
+	return f.standing.reached
+}
+
+// awaits reports whether our level still depends on f. One that drops out keeps
+// a moment to come back, but flapping wins it no time beyond its patience.
+func (d *Directory) awaits(f *friend) bool {
+	s, now := &f.standing, d.loop.Now()
+	if f.up {
+		s.awaitedUntil, s.lastUp = cmp.Or(s.awaitedUntil, now+friendPatience), now
+	}
+	until := min(cmp.Or(s.awaitedUntil, sched.Never), d.catchUp.began+longestCatchUp)
+	if !f.up {
+		until = min(until, max(s.lastUp, d.catchUp.began)+expectedWait)
+	}
+	return f.expected && !d.due(until)
+}

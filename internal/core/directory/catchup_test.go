@@ -1,0 +1,208 @@
+package directory
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// staleAndInformed returns two routers that have caught up in their own islands.
+func staleAndInformed(m *mesh) (stale, informed *router, rekey *claim.Record) {
+	rekey = record(7, 2, 1, 0)
+	stale, informed = m.add(filled(500)), m.add(filled(500))
+	for _, r := range []*router{stale, informed} {
+		m.join(r, m.add(filled(500)), step)
+	}
+	informed.Offer(rekey)
+	m.run(3 * time.Second)
+	return stale, informed, rekey
+}
+
+// knowsBeforeItAnswers runs until r has caught up, and fails if it then lacks want.
+func (m *mesh) knowsBeforeItAnswers(r *router, want *claim.Record) time.Duration {
+	m.Helper()
+	took := m.within(time.Minute, "it catches up", r.CaughtUp)
+	if !r.holds(want) {
+		m.Errorf("it caught up after %v with the old claim", took)
+	}
+	return took
+}
+
+func TestAFarFriendThatComesUpLateIsHeardFirst(t *testing.T) {
+	m := newMesh(t, 1)
+	stale, informed, rekey := staleAndInformed(m)
+	r := m.add(filled(500))
+	far := m.befriend(r, informed, 75*time.Millisecond)
+	m.join(r, stale, step)
+	if m.until(2200*time.Millisecond, r.CaughtUp); r.CaughtUp() {
+		t.Fatal("it did not wait for the far friend")
+	}
+	m.connect(far)
+	if took := m.knowsBeforeItAnswers(r, rekey); took > time.Second {
+		t.Error("it took", took)
+	}
+}
+
+func TestFriendsThatAreCatchingUpThemselvesAreWaitedFor(t *testing.T) {
+	m := newMesh(t, 1)
+	stale, last, rekey := staleAndInformed(m)
+	for range 10 {
+		next := m.add(filled(500))
+		m.join(last, next, 75*time.Millisecond)
+		last = next
+	}
+	m.join(last, stale, step)
+	m.knowsBeforeItAnswers(last, rekey)
+}
+
+func TestRegainedTunnelsAndPausesCallForCatchingUpAgain(t *testing.T) {
+	for _, how := range []string{"cut", "pause"} {
+		m := newMesh(t, 1)
+		stale, informed, _ := staleAndInformed(m)
+		r := m.add(filled(500))
+		near, far := m.join(r, stale, step), m.join(r, informed, 75*time.Millisecond)
+		m.settle()
+		if r.paused = how == "pause"; how == "cut" {
+			m.cut(near)
+			m.cut(far)
+		}
+		rekey := record(7, 3, 1, 0)
+		informed.Offer(rekey)
+		m.run(5 * time.Second)
+		r.paused = false
+		r.loop.Advance(m.now)
+		m.connect(near)
+		if how == "cut" {
+			m.run(time.Second)
+		}
+		if r.CaughtUp() {
+			t.Error("it answers straight after a", how)
+		}
+		m.connect(far)
+		m.knowsBeforeItAnswers(r, rekey)
+	}
+}
+
+func TestAWholeMeshThatStartsAtOnceLearnsWhatOneDiskHolds(t *testing.T) {
+	m := newMesh(t, 1)
+	rekey, warm := record(7, 2, 1, 0), filled(25_000)
+	for i := range 60 {
+		r := m.add(warm.Clone())
+		for range min(i, 2) {
+			m.join(r, m.routers[m.rand.IntN(i)], 40*time.Millisecond)
+		}
+	}
+	last := m.routers[59]
+	last.store.Preload(network, rekey)
+	m.kill(last)
+	m.start(last)
+	for _, e := range last.ends {
+		m.connect(e.link)
+	}
+	m.watch = func() {
+		for _, r := range m.routers {
+			if r.CaughtUp() && !r.holds(rekey) {
+				t.Fatal("one caught up with the old claim")
+			}
+		}
+	}
+	took, sent := m.settle(), uint64(0)
+	for _, r := range m.routers {
+		sent += r.Stats().SentBytes
+	}
+	t.Logf("%v, and %d bytes each way on a link", took, sent/uint64(2*len(m.links)))
+	if took > 5*time.Second || sent > uint64(2*len(m.links))*5000 {
+		t.Error("that is too much")
+	}
+}
+
+func TestAFriendThatNeverFinishesDelaysUsOnlySoLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		hear  func(m *mesh, e *end, message *Message)
+		limit time.Duration
+	}{
+		"silent": {func(*mesh, *end, *Message) {}, friendPatience},
+		"endless digests": {func(m *mesh, e *end, message *Message) {
+			if message.Kind == KindExpand {
+				for i := 0; i < fanOut && message.Range.Digits < maxDigits; i++ {
+					m.say(e, Message{Kind: KindDigest, Digest: claim.Hash{1}})
+				}
+				m.say(e, Message{Kind: KindEnd})
+			}
+		}, friendPatience},
+		"flapping": {func(m *mesh, e *end, _ *Message) {
+			m.cut(e.link)
+			e.link.begun = false
+			m.connect(e.link)
+		}, friendPatience},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, 1)
+			_, informed, rekey := staleAndInformed(m)
+			r := m.add(filled(500))
+			m.join(r, informed, step)
+			e := m.played(r)
+			e.hear = func(message *Message) { c.hear(m, e, message) }
+			if took := m.knowsBeforeItAnswers(r, rekey); took > c.limit+time.Second {
+				t.Error("it took", took)
+			}
+			if todo := len(r.friends[1].walk.todo); todo > expandWindow*fanOut*maxDigits {
+				t.Error("the walk holds", todo)
+			}
+		})
+	}
+}
+
+func TestNobodyCatchesUpWithoutAFriendThatFinishes(t *testing.T) {
+	m := newMesh(t, 1)
+	r := m.add(filled(10))
+	m.run(time.Minute)
+	m.played(r).hear = nil
+	if m.until(3*time.Minute, r.CaughtUp); r.CaughtUp() {
+		t.Error("it caught up with nobody")
+	}
+}
+
+func TestAnEmptyDiskFetchesEachRecordAboutOnce(t *testing.T) {
+	m := newMesh(t, 1)
+	friends := m.line(5, filled(25_000))
+	r := m.add(NewMemoryStore())
+	for i, friend := range friends {
+		m.join(r, friend, time.Duration(10+10*i)*time.Millisecond)
+	}
+	took := m.within(time.Minute, "it catches up", r.CaughtUp)
+	blocks := r.Len()
+	m.settle()
+	m.run(5 * time.Second)
+	s := r.Stats()
+	t.Logf("%v, %d records, %d kB in, %d kB out", took, s.Records, s.ReceivedBytes/1000, s.SentBytes/1000)
+	if blocks != 25_000 || s.Records > 25_500 || s.ReceivedBytes > 13e6 || s.SentBytes > 3e6 {
+		t.Errorf("%d blocks: %+v", blocks, s)
+	}
+}
+
+func TestARestartCostsTheDifferencesAndIdlingNothing(t *testing.T) {
+	for _, changes := range []int{0, 1, 100} {
+		m := newMesh(t, 1)
+		line := m.line(3, filled(25_000))
+		r := line[2]
+		m.kill(r)
+		for i := range changes {
+			line[0].Offer(record(i, 2, 1, 0))
+		}
+		m.run(time.Second)
+		m.start(r)
+		m.connect(r.ends[0].link)
+		took := m.settle()
+		m.run(2 * time.Second)
+		s := r.Stats()
+		t.Logf("%d changes: %v, %d bytes in, %d out", changes, took, s.ReceivedBytes, s.SentBytes)
+		if s.ReceivedBytes+s.SentBytes > uint64(1500+6000*changes) || r.replaced != changes {
+			t.Errorf("%d replaced: %+v", r.replaced, s)
+		}
+		if m.run(time.Minute); r.Stats() != s {
+			t.Errorf("idle: %+v", r.Stats())
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package directory
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// ErrMalformed is returned for a message that does not parse or breaks the protocol.
+var ErrMalformed = errors.New("malformed directory message")
+
+// Kind tells messages apart. Routers skip kinds that they do not know.
+type Kind uint8
+
+// The messages, each with the fields of Message that it uses.
+const (
+	KindNews   Kind = 1 + iota // Name: the sender has this record now, or has stored its claim
+	KindPush                   // Record: the same, with the record itself
+	KindMissed                 // the sender has left news out
+	KindLevel                  // Level: how far the sender has caught up
+
+	KindExpand // Range: asks for Listed or Digest messages, and then End
+	KindListed // Name: a record in the range, if that has few
+	KindDigest // Digest: of the range's next part, if it has many
+	KindEnd    // the oldest Expand has been answered
+
+	KindPull    // Block: asks for an Answer
+	KindAnswer  // Record, Stored
+	KindMissing // Block: the sender cannot read the record
+)
+
+// headerSize covers a message's kind and the length of its body.
+const headerSize = 3
+
+// Message is one message in decoded form.
+type Message struct {
+	Kind   Kind
+	Level  uint8
+	Stored bool
+	Block  claim.Address
+	Range  Range
+	Digest claim.Hash
+	Name   Name
+	Record *claim.Record
+}
+
+var bodySize = map[Kind]int{
+	KindNews: NameSize, KindListed: NameSize, KindPush: 1 + claim.RecordSize, KindAnswer: 1 + claim.RecordSize,
+	KindLevel: 1, KindExpand: 1 + claim.AddressSize, KindDigest: len(claim.Hash{}),
+	KindPull: claim.AddressSize, KindMissing: claim.AddressSize,
+}
+
+// Append encodes m.
+func (m *Message) Append(to []byte) []byte {
+	to = binary.BigEndian.AppendUint16(append(to, byte(m.Kind)), uint16(bodySize[m.Kind]))
+	switch m.Kind {
+	case KindNews, KindListed:
+		return append(to, m.Name[:]...)
+	case KindPush, KindAnswer:
+		var flags byte
+		if m.Stored {
+			flags = storedFlag
+		}
+		return m.Record.Append(append(to, flags))
+	case KindLevel:
+		return append(to, m.Level)
+	case KindExpand:
+		return append(append(to, m.Range.Digits), m.Range.Prefix[:]...)
+	case KindDigest:
+		return append(to, m.Digest[:]...)
+	case KindPull, KindMissing:
+		return append(to, m.Block[:]...)
+	default:
+		return to
+	}
+}
+
+func messageSize(batch []byte) int { return headerSize + int(binary.BigEndian.Uint16(batch[1:])) }
+
+// Cut decodes the first message of a batch, and returns the others. Bytes past
+// the known fields are skipped, so that later versions can add some.
+func (m *Message) Cut(batch []byte) (rest []byte, err error) {
+	if len(batch) < headerSize || len(batch) < messageSize(batch) {
+		return nil, ErrMalformed
+	}
+	*m = Message{Kind: Kind(batch[0])}
+	body, rest := batch[headerSize:messageSize(batch)], batch[messageSize(batch):]
+	if len(body) < bodySize[m.Kind] {
+		return nil, ErrMalformed
+	}
+	switch m.Kind {
+	case KindNews, KindListed:
+		m.Name = Name(body)
+	case KindPush, KindAnswer:
+		m.Stored, m.Record = body[0]&storedFlag != 0, new(claim.Record)
+		m.Record.Decode(body[1:])
+	case KindLevel:
+		m.Level = body[0]
+	case KindExpand:
+		if m.Range = (Range{body[0], claim.Address(body[1:])}); m.Range.Digits > maxDigits {
+			return nil, ErrMalformed
+		}
+	case KindDigest:
+		m.Digest = claim.Hash(body)
+	case KindPull, KindMissing:
+		m.Block = claim.Address(body)
+	}
+	return rest, nil
+}

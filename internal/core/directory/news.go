@@ -1,0 +1,126 @@
+package directory
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// item is a block that a friend is to hear of.
+type item struct {
+	block   claim.Address
+	missed  bool          // it stands for news that was left out, and has no block
+	holders uint64        // a bit for each friend that has offered the record to us
+	record  *claim.Record // to be sent whole, unless it is replaced first
+}
+
+// news is one queue for all friends, each of which has its own position in it.
+// Positions count from the start of the process.
+type news struct {
+	queue    []item
+	first    int   // position of queue[0]
+	released int   // the end of the queue at the last tick
+	level    uint8 // our level at the last tick
+
+	phase, tickAt time.Duration // tickAt is zero while there is nothing to release
+	pushes        [acknowledgement + 1]sched.Budget
+	leftOut       bool
+	resyncs       sched.Budget
+}
+
+func (n *news) end() int { return n.first + len(n.queue) }
+
+// tell queues news for the next tick. A trickle goes out as whole records, which
+// saves each hop a round trip, and a flood as names. But friends already have
+// nearly all of what we get while catching up, so a flood of that is left out.
+func (d *Directory) tell(news item, kind change) {
+	n := &d.news
+	if !d.take(&n.pushes[kind], pushRate) {
+		if news.record = nil; !d.catchUp.done() {
+			n.leftOut = true
+			return
+		}
+	}
+	n.queue = append(n.queue, news)
+}
+
+// release lets out, once in a tick, the news and the level that follows it.
+func (d *Directory) release() {
+	n, now := &d.news, d.loop.Now()
+	n.level = min(n.level, d.catchUp.level)
+	if n.tickAt == 0 && (n.released < n.end() || n.leftOut || n.level != d.catchUp.level) {
+		n.tickAt = now + tickPeriod - (now+n.phase)%tickPeriod
+	}
+	if n.tickAt != 0 && d.due(n.tickAt) {
+		if n.leftOut && (n.level != d.catchUp.level || d.take(&n.resyncs, resyncRate)) {
+			n.queue, n.leftOut = append(n.queue, item{missed: true}), false
+		}
+		n.released, n.level, n.tickAt = n.end(), d.catchUp.level, 0
+		if n.leftOut {
+			d.due(now + resyncRate.gap)
+		}
+	}
+
+	needed := n.released
+	for f := range d.each {
+		if f.up {
+			needed = min(needed, f.nextNews)
+		}
+	}
+	for needed = max(needed, n.released-maxNews); n.first < needed; n.first++ {
+		pop(&n.queue)
+	}
+}
+
+// levelDue reports whether f is to be told our level. A higher one vouches for
+// all earlier news, so it waits for that.
+func (d *Directory) levelDue(f *friend) bool {
+	return d.news.level < f.levelSent || d.news.level > f.levelSent && f.nextNews >= d.news.released
+}
+
+func (d *Directory) sendNews(f *friend) {
+	n := &d.news
+	if f.nextNews < n.first {
+		f.nextNews = n.first
+		f.send(Message{Kind: KindMissed})
+		return
+	}
+	news := n.queue[f.nextNews-n.first]
+	f.nextNews++
+	switch {
+	case news.missed:
+		f.send(Message{Kind: KindMissed})
+	case news.holders&f.bit() != 0:
+	case news.record != nil && d.current(news.record):
+		d.sendRecord(f, KindPush, news.block, news.record)
+	default:
+		e, _ := d.index.find(news.block)
+		f.send(Message{Kind: KindNews, Name: e.name})
+	}
+}
+
+func (f *friend) bit() uint64 { return 1 << uint(f.id) }
+
+// hearNews takes in a name that we did not ask for, and perhaps its record.
+func (d *Directory) hearNews(f *friend, name Name, r *claim.Record) {
+	// A friend that spreads a beaten claim may have had to turn the better one
+	// away while it did not know the block. Now that it does, it will take it.
+	if e, known := d.index.find(name.Block()); known && name.compareClaim(&e.name) < 0 {
+		d.correct(f, e.name)
+	}
+	if len(f.arrived) >= 2*pullWindow {
+		r = nil
+	}
+	if f.open >= maxOffers && d.wanted(&name) {
+		f.walk.missed = true
+		return
+	}
+	d.hear(f, name, r)
+}
+
+func (d *Directory) correct(f *friend, better Name) {
+	if len(f.out) < leafSize*NameSize {
+		f.send(Message{Kind: KindNews, Name: better})
+	}
+}

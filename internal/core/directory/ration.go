@@ -1,0 +1,174 @@
+package directory
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// change is what a record does to the directory. Each kind has its own ration,
+// so that a flood of one delays no other.
+type change uint8
+
+const (
+	newBlock change = iota
+	newClaim
+	newBeacon
+	acknowledgement // only a kind of news: a claim has become durable
+)
+
+func changeFrom(e *entry, known bool, to *Name) change {
+	switch {
+	case !known:
+		return newBlock
+	case to.compareClaim(&e.name) != 0:
+		return newClaim
+	default:
+		return newBeacon
+	}
+}
+
+// ration limits how fast one kind of change is installed, and in a flood takes
+// the records of most merit first. Merit decides only when a record gets in and
+// never whether, so routers that judge differently still agree in the end.
+type ration struct {
+	budget  sched.Budget
+	waiting []candidate // best first
+}
+
+type candidate struct {
+	*offer
+	merit int
+}
+
+type rations struct {
+	of [acknowledgement]ration
+	// The latest new blocks, from which Price is estimated.
+	sales [32]sale
+	sold  int
+}
+
+type sale struct {
+	at   time.Duration
+	work int
+}
+
+// stamp is a coarse time that wraps after six days. Zero is before the start.
+type stamp uint16
+
+func stampAt(now time.Duration) stamp { return max(stamp(now/(8*time.Second)), 1) }
+
+func (s stamp) age(now time.Duration) int {
+	if s == 0 {
+		return math.MaxUint16
+	}
+	return int(stampAt(now) - s)
+}
+
+// weigh returns the kind of change that a name would be, and its merit. A new
+// block has the merit of its work. A known one has that of the time for which
+// it has been left alone, which a flooder's blocks have not.
+func (d *Directory) weigh(name *Name) (kind change, merit int) {
+	e, known := d.index.find(name.Block())
+	switch kind = changeFrom(&e, known, name); kind {
+	case newClaim:
+		return kind, e.claimed.age(d.loop.Now())
+	case newBeacon:
+		return kind, e.announced.age(d.loop.Now())
+	default:
+		return kind, name.work()
+	}
+}
+
+func (d *Directory) rateOf(kind change) rate {
+	if kind == newBlock {
+		return rate{blockRate.gap * time.Duration(d.Len()) / freeBlocks, blockRate.burst}
+	}
+	return changeRate
+}
+
+// rationed reports whether a change from f has to take its turn. A router that
+// is catching up needs every better claim, and at its start every block too,
+// until it has all those of one friend that has caught up.
+func (d *Directory) rationed(f *friend, kind change) bool {
+	if kind == newBlock {
+		return d.Len() >= freeBlocks && (f == &d.door || d.catchUp.filled)
+	}
+	return f == &d.door || d.catchUp.done()
+}
+
+// hasRoom reports whether a record is worth fetching now. If not, we come back for it.
+func (d *Directory) hasRoom(f *friend, name *Name) bool {
+	kind, merit := d.weigh(name)
+	waiting := d.rations.of[kind].waiting
+	if !d.rationed(f, kind) || len(waiting) < maxWaiting || merit > waiting[maxWaiting-1].merit {
+		return true
+	}
+	d.revisit(f)
+	return false
+}
+
+// admit installs a verified record, or has it wait.
+func (d *Directory) admit(o *offer) {
+	kind, merit := d.weigh(&o.name)
+	r := &d.rations.of[kind]
+	if !d.rationed(o.from, kind) {
+		d.install(o)
+		return
+	}
+	o.from.count(o, -1)
+	o.state = waiting
+	i, _ := slices.BinarySearchFunc(r.waiting, merit, func(c candidate, merit int) int {
+		return cmp.Or(cmp.Compare(merit, c.merit), -1) // after its equals
+	})
+	if r.waiting = slices.Insert(r.waiting, i, candidate{o, merit}); len(r.waiting) > maxWaiting {
+		last := r.waiting[maxWaiting].offer
+		d.revisit(last.from)
+		d.close(last)
+	}
+}
+
+func (rs *rations) remove(o *offer) {
+	for i := range rs.of {
+		r := &rs.of[i]
+		r.waiting = slices.DeleteFunc(r.waiting, func(c candidate) bool { return c.offer == o })
+	}
+}
+
+func (d *Directory) serveRations() {
+	rs := &d.rations
+	for kind := range acknowledgement {
+		r := &rs.of[kind]
+		for len(r.waiting) > 0 {
+			best := r.waiting[0]
+			if d.rationed(best.from, kind) && !d.take(&r.budget, d.rateOf(kind)) {
+				d.due(d.loop.Now() + d.rateOf(kind).gap/2)
+				break
+			}
+			if kind == newBlock {
+				rs.sales[rs.sold%len(rs.sales)] = sale{d.loop.Now(), best.merit}
+				rs.sold++
+			}
+			d.install(best.offer)
+		}
+	}
+}
+
+// Price returns the bits of work that get a new block in promptly. While blocks
+// come as fast as their ration allows, that is one more than the cheaper of them have.
+func (d *Directory) Price() int {
+	if d.Len() < freeBlocks-blockRate.burst { // a little early, as other routers may know more blocks
+		return 0
+	}
+	rs := &d.rations
+	sales := rs.sales
+	oldest := sales[rs.sold%len(sales)]
+	if rs.sold < len(sales) || d.loop.Now()-oldest.at > 2*time.Duration(len(sales))*d.rateOf(newBlock).gap {
+		return leastPrice
+	}
+	slices.SortFunc(sales[:], func(a, b sale) int { return cmp.Compare(a.work, b.work) })
+	return max(sales[len(sales)/4].work+1, leastPrice)
+}
