@@ -26,7 +26,7 @@ const (
 	// maxBacklog bounds the bytes that local Ends can leave waiting for one friend.
 	maxBacklog = 128 << 20
 	// maxPorts bounds the flows on one link.
-	maxPorts = 1 << 16
+	maxPorts = 1 << 17
 )
 
 // receiving is the state for bytes that come in by a port from its link.
@@ -107,14 +107,18 @@ func (s *Switch) shedBytes(l *link, total *int, limit int, side func(*port) *por
 	}
 }
 
-// shedFlows makes room on a full link at the cost of the destinations with the
-// most flows, newest first, so that a flood pushes out only itself.
+// shedFlows makes room on a full link at the cost of the doors with the most
+// flows, so that a flood pushes out only itself. Among one door's, those that
+// have rested longest go: they are spare legs, and not sessions.
 func (s *Switch) shedFlows(l *link) {
 	if s.Loop.Now() < l.nextShed {
 		return
 	}
 	l.nextShed = s.Loop.Now() + 100*time.Millisecond
 	ports := l.sorted(unclosed)
+	slices.SortStableFunc(ports, func(a, b *port) int {
+		return cmp.Compare(max(b.lastSent, b.other.lastSent), max(a.lastSent, a.other.lastSent))
+	})
 	seen := map[claim.Address]int{}
 	place := make(map[*port]int, len(ports))
 	for _, p := range ports {

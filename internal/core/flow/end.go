@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
@@ -30,6 +31,7 @@ type End struct {
 	task    *sched.Task
 	masks   []mask
 	lag     *lag
+	moved   time.Duration
 	record  int32 // length of the record being waited for, plus one
 	blocked bool  // Room has been found short
 }
@@ -108,8 +110,12 @@ func (e *End) Read(p []byte) int {
 		m.read.XORKeyStream(p[:n], p[:n])
 	}
 	e.s.dequeued(e.port, n)
+	e.moved = e.s.Loop.Now()
 	return n
 }
+
+// Moved returns when bytes were last read or written.
+func (e *End) Moved() time.Duration { return e.moved }
 
 // Unsent returns how many bytes that were written are still in this router.
 func (e *End) Unsent() int { return e.port.other.queue.Len() }
@@ -132,6 +138,7 @@ func (e *End) Write(p []byte) {
 		m.write.XORKeyStream(p, p)
 	}
 	e.s.enqueue(e.port.other, p)
+	e.moved = e.s.Loop.Now()
 	if l := e.port.other.link; l != nil {
 		e.s.shedBytes(l, &l.backlog, maxBacklog, func(p *port) *port { return p })
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// repairWait is how long an open waits at a router whose route is under repair.
-	repairWait = 3 * time.Second
+	// RepairWait is how long an open waits at a router whose route is under repair.
+	RepairWait = 3 * time.Second
 	maxWaiting = 4096
 
 	// Except on the Best path, a friend's metric rises by one for each queueUnit of data waiting to go there.
@@ -31,8 +31,11 @@ const (
 	Stray      // among nearly all, to get past a router that swallows flows
 )
 
+// VarySlack is how much worse than the best a friend may be, for Vary to choose it.
+const VarySlack = 8
+
 // slack is the most that each Path adds to a friend's metric, at random.
-var slack = [...]int{Best: 0, Vary: 8, Stray: 64}
+var slack = [...]int{Best: 0, Vary: VarySlack, Stray: 64}
 
 // Options steer a flow that this router opens.
 type Options struct {
@@ -62,7 +65,7 @@ type waiting struct {
 	task      sched.Task
 }
 
-// Open starts a flow to a block or door. Without a route, it comes back closed.
+// Open starts a flow to a door. Without a route, it comes back closed.
 func (s *Switch) Open(a claim.Address, options Options) *End {
 	back, ahead := newFlow(a)
 	end := s.newEnd(back)
@@ -101,7 +104,7 @@ func (s *Switch) forward(o *open) {
 
 	w, now := &s.waiting, s.Loop.Now()
 	if o.expires == 0 {
-		o.expires = now + repairWait
+		o.expires = now + RepairWait
 	}
 	if !r.Repairing || now >= o.expires || len(w.opens) >= maxWaiting {
 		s.abort(o.ahead)

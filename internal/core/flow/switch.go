@@ -43,7 +43,7 @@ type Config struct {
 	Routes Routes
 	Health func(route.Friend) Health
 	Wake   func(route.Friend)        // Fill has something for this friend
-	Accept func(claim.Address, *End) // a flow reached a block or door that we originate
+	Accept func(claim.Address, *End) // a flow reached a door that we originate
 }
 
 // Switch holds every flow that starts, ends or passes here.
@@ -115,27 +115,16 @@ func (s *Switch) Down(friend route.Friend) {
 	}
 }
 
-// Void breaks every flow to a block whose claim has been replaced.
-func (s *Switch) Void(a claim.Address) {
-	s.abortAll(func(p *port) bool { return p.flow.address == a })
-}
-
 // SetTransit says whether friends may open flows here. Turning it off breaks all flows.
 func (s *Switch) SetTransit(transit bool) {
-	if !transit && !s.noTransit {
-		s.abortAll(func(*port) bool { return true })
-	}
-	s.noTransit = !transit
-}
-
-func (s *Switch) abortAll(doomed func(*port) bool) {
 	for _, l := range s.links {
-		if l != nil {
-			for _, p := range l.sorted(doomed) {
+		if l != nil && !transit && !s.noTransit {
+			for _, p := range l.sorted(unclosed) {
 				s.abort(p)
 			}
 		}
 	}
+	s.noTransit = !transit
 }
 
 // Stats counts the flows on all links and the bytes queued for them.

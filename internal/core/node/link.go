@@ -1,8 +1,6 @@
 package node
 
 import (
-	"encoding/binary"
-	"errors"
 	"time"
 
 	"lanternwick.org/wick/internal/core/flow"
@@ -11,19 +9,14 @@ import (
 )
 
 const (
-	// A payload may start with routing messages: a zero and their length. The rest is flow frames.
-	routingHeader = 3
-
 	// A link costs one unit for each costRTT of its round trip, and costRate
 	// divided by its rate: 4 at 10 Mbit/s, which keeps paths off slow lines.
 	costRTT           = 8 * time.Millisecond
 	costRateKbit      = 40_000
 	assumedUplinkKbit = 20_000
 	// costsEvery is how often costs follow a lasting change of a link's delay.
-	costsEvery = 30 * time.Second
+	costsEvery = 5 * time.Second
 )
-
-var errPayload = errors.New("malformed payload")
 
 // LinkCost returns the metric of a link from its least round trip and the
 // uplinks that its two ends are configured with. Load plays no part: it would
@@ -40,30 +33,10 @@ func orAssumed(uplinkKbit int) int {
 	return uplinkKbit
 }
 
-// SplitPayload returns a payload's routing messages and flow frames.
-func SplitPayload(payload []byte) (routing, frames []byte, err error) {
-	if len(payload) == 0 || payload[0] != 0 {
-		return nil, payload, nil
-	}
-	if len(payload) < routingHeader {
-		return nil, nil, errPayload
-	}
-	end := routingHeader + int(binary.BigEndian.Uint16(payload[1:]))
-	if end > len(payload) {
-		return nil, nil, errPayload
-	}
-	return payload[routingHeader:end], payload[end:], nil
-}
-
-// AppendRouting starts a payload with routing messages.
-func AppendRouting(payload, routing []byte) []byte {
-	return append(binary.BigEndian.AppendUint16(append(payload, 0), uint16(len(routing))), routing...)
-}
-
 type friend struct {
 	up        bool
 	cost      int
-	flowsTurn bool // routing filled the last payload
+	flowsTurn bool // routes or records filled the last payload
 	malformed uint64
 }
 
@@ -80,7 +53,7 @@ func (h *linkHandler) Up(now time.Duration, p tunnel.PeerID, fresh bool) {
 	f.up, f.cost = true, n.cost(now, p)
 	n.table.Up(now, route.Friend(p), f.cost, fresh)
 	n.flows.Up(route.Friend(p), fresh)
-	n.hider.LinksChanged()
+	n.directory.Up(route.Friend(p), fresh)
 	n.changed()
 }
 
@@ -89,11 +62,11 @@ func (h *linkHandler) Down(now time.Duration, p tunnel.PeerID) {
 	h.friends[p].up = false
 	h.table.Down(now, route.Friend(p))
 	h.flows.Down(route.Friend(p))
-	h.hider.LinksChanged()
+	h.directory.Down(route.Friend(p))
 	h.changed()
 }
 
-// Fill puts routing first. A whole table takes seconds on a slow line, so
+// Fill puts routing first. A whole directory takes seconds on a slow line, so
 // while it is being sent, flows get every other payload.
 func (h *linkHandler) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 	f, to := &h.friends[p], route.Friend(p)
@@ -103,29 +76,32 @@ func (h *linkHandler) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 			return size
 		}
 	}
-	size := h.table.Fill(now, to, buf[routingHeader:])
-	if size > 0 {
-		f.flowsTurn = size > len(buf)/2
-		size = len(AppendRouting(buf[:0], buf[routingHeader:][:size]))
+	size := closeSection(buf, routingSection, h.table.Fill(now, to, buf[sectionHeader:]))
+	if size <= len(buf)/2 {
+		size += closeSection(buf[size:], directorySection, h.directory.Fill(to, buf[size+sectionHeader:]))
 	}
+	f.flowsTurn = size > len(buf)/2
 	return size + h.flows.Fill(to, buf[size:])
 }
 
 func (h *linkHandler) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
 	h.loop.Advance(now)
-	routing, frames, err := SplitPayload(payload)
-	if len(routing) > 0 {
-		// The table counts what it rejects.
-		_ = h.table.Receive(now, route.Friend(p), routing)
+	parts, err := SplitPayload(payload)
+	// The table and the directory count what they reject.
+	if len(parts.Routing) > 0 {
+		_ = h.table.Receive(now, route.Friend(p), parts.Routing)
 	}
-	if err != nil || h.flows.Receive(route.Friend(p), frames) != nil {
+	if len(parts.Directory) > 0 {
+		_ = h.directory.Receive(route.Friend(p), parts.Directory)
+	}
+	if err != nil || h.flows.Receive(route.Friend(p), parts.Frames) != nil {
 		h.friends[p].malformed++
 	}
 }
 
 func (n *Node) cost(now time.Duration, p tunnel.PeerID) int {
 	info := n.links.Info(now, p)
-	return LinkCost(info.MinRTT, n.uplinkKbit, info.PeerUplinkKbit)
+	return LinkCost(info.MinRTT, n.door.UplinkKbit, info.PeerUplinkKbit)
 }
 
 func (n *Node) reviewCosts(now time.Duration) {

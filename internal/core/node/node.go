@@ -1,7 +1,6 @@
-// Package node joins tunnels, routing, flows, sessions and hiding into one
-// router. It owns no socket, disk, clock or goroutine, so the daemon and the
-// simulator run the same code. Call Flush after any other method, also a
-// stream's, and at Deadline.
+// Package node joins the core's state machines into one router. It owns no
+// socket, disk, clock or goroutine, so the daemon and the simulator run the
+// same code. Call Flush after any other method, also a stream's, and at Deadline.
 package node
 
 import (
@@ -9,14 +8,23 @@ import (
 	"net/netip"
 	"time"
 
+	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/owner"
+	"lanternwick.org/wick/internal/core/reader"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
+
+// reviewEvery is how often choices are looked at again while routes change, and
+// how long changes of the stored state are gathered.
+const reviewEvery = 250 * time.Millisecond
 
 // Links carries payloads to and from friends. *tunnel.Endpoint is the real one.
 type Links interface {
@@ -36,12 +44,12 @@ type Config struct {
 	Secret     [32]byte // the tunnel key, the door and all guest names derive from it
 	Rand       *rand.ChaCha8
 	UplinkKbit int // 0 if unknown
-	Archive    route.Archive
-	Verifier   route.Verifier
+	Store      directory.Store
+	Verifier   claim.Verifier
 	Wire       tunnel.Wire
 
-	// Save is given the guards and herald duties when they change, to be stored
-	// atomically and passed as State at the next start.
+	// Save is given the guards, the entries and the remembered doors when they
+	// change, to be stored atomically and passed as State at the next start.
 	Save  func(state []byte)
 	State []byte
 
@@ -57,26 +65,39 @@ type Config struct {
 	Changed func()
 
 	// The rest is for the lab, and no setting of a member's router reaches it.
-	Hiding    hide.Policy
+	Hiding    Policy
 	Intercept func(tunnel.Handler) tunnel.Handler // sees every payload in the clear
 	Links     func(tunnel.Handler) Links          // replaces the tunnels
 }
 
 // Node is one router.
 type Node struct {
-	uplinkKbit int
-	changed    func()
-	loop       sched.Loop
-	links      Links
-	table      *route.Table
-	flows      *flow.Switch
-	sessions   *session.Manager
-	hider      *hide.Hider
+	changed   func()
+	loop      sched.Loop
+	links     Links
+	table     *route.Table
+	directory *directory.Directory
+	flows     *flow.Switch
+	sessions  *session.Manager
+	census    *census.Census
+	dialer    *leg.Dialer
+	teams     *leg.Teams
+	door      *door.Door
+	owner     *owner.Owner
+	reader    reader.Reader
 
 	friends  []friend // by tunnel.PeerID
 	caughtUp bool
-	replaced []claim.Address
 	costsAt  time.Duration
+	// reviewing looks at the router's choices, and saving stores them.
+	reviewing, saving sched.Task
+	// blocksSaw is the doors as they were when the blocks last looked at them.
+	blocksSaw doorsSeen
+}
+
+type doorsSeen struct {
+	online, settled          bool
+	routed, known, repairing int
 }
 
 // TunnelKey returns the key that a router's friends know it by.
@@ -85,59 +106,30 @@ func TunnelKey(secret [32]byte) tunnel.PrivateKey {
 }
 
 // New returns a router with no friends and no blocks. It fails only if State
-// is unreadable; see hide.ErrDamagedState.
+// is unreadable; see ErrDamagedState.
 func New(now time.Duration, config Config) (*Node, error) {
 	config.fillDefaults()
-	n := &Node{uplinkKbit: config.UplinkKbit, changed: config.Changed}
-	n.loop.Advance(now)
-	network := claim.NetworkNamed(config.Network)
-	wake := func(f route.Friend) { n.links.Wake(tunnel.PeerID(f)) }
-
-	// Each part draws from its own source, so that what one does cannot show in another's choices.
-	fork := func() *rand.ChaCha8 {
-		var seed [32]byte
-		_, _ = config.Rand.Read(seed[:])
-		return rand.NewChaCha8(seed)
-	}
-
-	var handler tunnel.Handler = (*linkHandler)(n)
-	if config.Intercept != nil {
-		handler = config.Intercept(handler)
-	}
-	if source := fork(); config.Links != nil {
-		n.links = config.Links(handler)
-	} else {
-		n.links = tunnel.New(tunnel.Config{
-			Network: config.Network, Key: TunnelKey(config.Secret), Rand: source, UplinkKbit: config.UplinkKbit,
-		}, config.Wire, handler)
-	}
-	n.table = route.New(route.Config{
-		Network: network, Archive: config.Archive, Verifier: config.Verifier, Rand: fork(),
-		Wake: wake, Changed: n.routeChanged,
-		Replaced: func(a claim.Address) { n.replaced = append(n.replaced, a) },
-	})
-	source := fork()
-	n.flows = flow.New(flow.Config{
-		Loop: &n.loop, Rand: rand.New(source), Routes: n.table, Health: n.health, Wake: wake,
-		Accept: func(a claim.Address, end *flow.End) { n.hider.Accept(a, end) },
-	})
-	n.sessions = session.New(session.Config{
-		Loop: &n.loop, Source: source, Unix: config.Unix, EarlyFloor: config.EarlyFloor,
-		Lookup: n.lookup, Open: n.open, Published: config.Published, Accept: config.Accept,
-	})
-	var err error
-	n.hider, err = hide.New(hide.Config{
-		Policy: config.Hiding, Network: network, Secret: config.Secret, UplinkKbit: config.UplinkKbit,
-		Loop: &n.loop, Source: fork(), Table: n.table, Flows: n.flows, Sessions: n.sessions,
-		State: config.State, Save: config.Save, Changed: config.Changed,
-	})
+	stored, err := decodeState(config.State)
 	if err != nil {
 		return nil, err
 	}
+	n := &Node{changed: config.Changed}
+	n.loop.Advance(now)
+	n.reviewing.Run = n.review
+	n.saving.Run = func() {
+		config.Save((&state{n.door.WasOpen, n.teams.Guards.Stored(), n.teams.Entries.Stored(), n.census.Memory}).encode())
+	}
+	n.startLinks(&config)
+	if err := n.startDoor(&config, &stored); err != nil {
+		return nil, err
+	}
+	n.startOwnUse(&config, &stored)
+	n.loop.Wake(&n.reviewing)
 	return n, nil
 }
 
 func (c *Config) fillDefaults() {
+	c.Hiding = c.Hiding.withDefaults()
 	if c.Save == nil {
 		c.Save = func([]byte) {}
 	}
@@ -155,35 +147,151 @@ func (c *Config) fillDefaults() {
 	}
 }
 
+// fork gives each part its own source, so that what one does cannot show in another's choices.
+func (c *Config) fork() *rand.ChaCha8 {
+	var seed [32]byte
+	_, _ = c.Rand.Read(seed[:])
+	return rand.NewChaCha8(seed)
+}
+
+// startLinks makes the parts that speak to friends.
+func (n *Node) startLinks(c *Config) {
+	network := claim.NetworkNamed(c.Network)
+	wake := func(f route.Friend) { n.links.Wake(tunnel.PeerID(f)) }
+	var handler tunnel.Handler = (*linkHandler)(n)
+	if c.Intercept != nil {
+		handler = c.Intercept(handler)
+	}
+	if source := c.fork(); c.Links != nil {
+		n.links = c.Links(handler)
+	} else {
+		n.links = tunnel.New(tunnel.Config{Network: c.Network, Key: TunnelKey(c.Secret), Rand: source, UplinkKbit: c.UplinkKbit}, c.Wire, handler)
+	}
+	n.table = route.New(route.Config{
+		Network: network, Verifier: c.Verifier, Rand: c.fork(), Wake: wake, Changed: n.routeChanged,
+		Remembered: func(a claim.Address) bool { return n.census.Remembers(a) },
+	})
+	n.directory = directory.New(directory.Config{
+		Network: network, Store: c.Store, Verifier: c.Verifier, Rand: c.fork(), Loop: &n.loop, Wake: wake,
+		Changed: n.recordChanged, Replaced: func(block claim.Address) { n.sessions.Void(block) },
+	})
+	n.flows = flow.New(flow.Config{
+		Loop: &n.loop, Rand: rand.New(c.fork()), Routes: n.table, Health: n.health, Wake: wake,
+		Accept: func(_ claim.Address, end *flow.End) { n.door.Accept(end) },
+	})
+}
+
+// startDoor makes the parts that work for strangers.
+func (n *Node) startDoor(c *Config, stored *state) (err error) {
+	p, network := &c.Hiding, claim.NetworkNamed(c.Network)
+	n.census = census.New(&n.loop, n.table, n.saveSoon)
+	n.census.Memory = stored.memory
+	origin, serving := door.Derive(network, c.Secret)
+	n.dialer = leg.NewDialer(leg.DialerConfig{
+		Loop: &n.loop, Source: c.fork(), Table: n.table, Flows: n.flows,
+		Self: origin.Claim.Address(network), SelfClaim: origin.Claim, Accept: func(end *flow.End) { n.door.Accept(end) },
+	})
+	n.door, err = door.New(door.Config{
+		Policy: door.Policy{
+			Share: p.DoorShare, Force: p.ForceDoor, MinDoors: p.MinDoors, Race: p.Race, Copies: p.Copies, Backtrack: p.Backtrack,
+			Pools: [...]float64{leg.Guard: p.GuardPool, leg.Entry: p.EntryPool}, Learn: p.Learn,
+		},
+		Network: network, Secret: c.Secret, UplinkKbit: c.UplinkKbit, Dialer: n.dialer, Census: n.census, Directory: n.directory,
+		WasOpen: stored.doorOpen, Stored: n.saveSoon,
+	}, origin, serving)
+	return err
+}
+
+// startOwnUse makes the parts that read and serve for the router's member.
+func (n *Node) startOwnUse(c *Config, stored *state) {
+	p := &c.Hiding
+	n.sessions = session.New(session.Config{
+		Loop: &n.loop, Source: c.fork(), Unix: c.Unix, EarlyFloor: c.EarlyFloor,
+		Lookup: n.lookup, Send: n.send, Published: c.Published, Accept: c.Accept,
+	})
+	// The waits differ, or an entry and a guard could tell that they have the same guest.
+	options := func(role leg.Role) leg.Options {
+		secret := rand.New(rand.NewChaCha8(claim.Derive(c.Secret, "wick wait 2", []byte{byte(role)})))
+		return leg.Options{Role: role, Wait: time.Duration(secret.Float64() * float64(max(p.Wait, 0))), Unpadded: p.NoPad, Keepalive: p.Keepalive}
+	}
+	guards := leg.TeamConfig{Options: options(leg.Guard), Share: p.GuardPool, First: p.FirstGuard, Seats: stored.guards}
+	guards.Complete = func() bool { return n.owner.Complete() }
+	guards.Visit = func(end *flow.End, over *leg.Leg, header []byte) { n.owner.Visit(end, over, header) }
+	entries := leg.TeamConfig{Options: options(leg.Entry), Share: p.EntryPool, Local: p.NoEntry, Seats: stored.entries}
+	entries.Unpadded = p.NoPad || p.NoEntry
+	n.teams = leg.NewTeams(n.dialer, n.census, c.Secret, guards, entries, n.saveSoon)
+
+	n.owner = owner.New(owner.Config{
+		Policy:  owner.Policy{Heralds: p.Heralds, Keepalive: p.Keepalive, SelfTest: p.SelfTest, Draw: p.Draw, PostAt: p.PostAt},
+		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, Teams: n.teams, Census: n.census,
+		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed,
+	})
+	n.reader = reader.Reader{Census: n.census, Team: func(block claim.Address) *leg.Team {
+		if n.owner.Holds(block) {
+			return &n.teams.Guards // an entry must not see who is first to visit a new block
+		}
+		return &n.teams.Entries
+	}}
+	n.teams.Guards.OnChange = n.owner.GuardsChanged
+	n.teams.OnUsable = n.sessions.RetryAll
+}
+
 func (n *Node) routeChanged(a claim.Address) {
-	if n.hider != nil { // the table may report what it loads
-		n.flows.Changed(a)
-		n.hider.RouteChanged(a)
+	n.flows.Changed(a)
+	n.dialer.Changed(a)
+	n.reviewSoon()
+}
+
+func (n *Node) recordChanged(block claim.Address) {
+	n.owner.RecordChanged(block)
+	n.sessions.Retry(block)
+}
+
+func (n *Node) reviewSoon() { n.loop.By(&n.reviewing, n.loop.Now().Truncate(reviewEvery)+reviewEvery) }
+
+func (n *Node) saveSoon() { n.loop.By(&n.saving, n.loop.Now()+reviewEvery) }
+
+// review has each part look at the doors again.
+func (n *Node) review() {
+	next := n.census.Review(n.caughtUp)
+	n.door.Need(n.owner.NamesOwnDoor())
+	next = min(next, n.door.Review())
+	n.teams.Review()
+	stats := n.table.Stats()
+	if seen := (doorsSeen{n.caughtUp, n.census.Settled(), stats.Doors, len(n.census.Known), stats.Repairing}); seen != n.blocksSaw {
+		n.blocksSaw = seen
+		n.owner.Review()
+	}
+	if n.loop.At(&n.reviewing, next); next <= n.loop.Now() {
+		n.loop.At(&n.reviewing, sched.Never)
+		n.reviewSoon()
 	}
 }
 
-func (n *Node) lookup(a claim.Address) (claim.Claim, claim.Hash, bool) {
-	// Without a route a hello is wasted work, and a router that has not caught up
-	// might encrypt it to a claim that has been replaced.
-	r := n.table.Route(a, nil)
-	if routed := len(r.Hops) > 0 || n.table.CaughtUp() && (r.Local || r.Repairing); !routed {
-		return claim.Claim{}, claim.Hash{}, false
+// lookup gives no claim until the router has caught up, since it may have been replaced.
+func (n *Node) lookup(block claim.Address) (*claim.Claim, bool) {
+	if record, ok := n.directory.Get(block); ok && n.directory.CaughtUp() {
+		return &record.Claim, true
 	}
-	current, ok := n.table.Claim(a)
-	beacon, _ := n.table.Beacon(a)
-	return current, beacon.Hash(), ok && !current.Door()
+	return nil, false
 }
 
-func (n *Node) open(a claim.Address, way session.Way) *flow.End {
-	if way.Detour != 0 {
-		return n.hider.Detour(a, way)
+func (n *Node) send(link claim.Link, _ *claim.Claim, try session.Try, hello []byte) session.Way {
+	record, ok := n.directory.Get(link.Block)
+	if !ok {
+		return nil
 	}
-	return n.flows.Open(a, flow.Options{Path: way.Path})
+	way := n.reader.Send(link, record, try, hello)
+	if way != nil {
+		n.door.Note(way.End(), func() door.Fact { return door.Fact{Kind: door.OwnVisit, Block: link.Block} })
+	}
+	return way
 }
 
 // SetFriend adds a friend, or changes its key or addresses.
 func (n *Node) SetFriend(now time.Duration, id tunnel.PeerID, key tunnel.PublicKey, addresses []netip.AddrPort) {
 	n.loop.Advance(now)
+	n.directory.Expect(route.Friend(id))
 	n.links.SetPeer(now, id, key, addresses)
 }
 
@@ -192,6 +300,7 @@ func (n *Node) RemoveFriend(now time.Duration, id tunnel.PeerID) {
 	n.loop.Advance(now)
 	n.links.RemovePeer(now, id)
 	n.table.Remove(now, route.Friend(id))
+	n.directory.Remove(route.Friend(id))
 }
 
 // Receive takes one datagram from the network, and may overwrite it.
@@ -207,25 +316,18 @@ func (n *Node) Flush(now time.Duration) {
 		n.reviewCosts(now)
 	}
 	n.table.Tick(now)
-	if caughtUp := n.table.CaughtUp(); caughtUp != n.caughtUp {
-		n.caughtUp = caughtUp
-		n.hider.LinksChanged()
-		n.changed()
-	}
+	n.directory.Poll()
 	// Sending makes room, which wakes writers, who have more to send.
 	for again := true; again; again = n.loop.Busy() {
-		n.voidReplaced()
 		n.loop.Run()
+		if caughtUp := n.table.CaughtUp() && n.directory.CaughtUp(); caughtUp != n.caughtUp {
+			n.caughtUp = caughtUp
+			n.loop.Wake(&n.reviewing)
+			n.sessions.RetryAll()
+			n.changed()
+		}
 		n.links.Flush(now)
 	}
-}
-
-func (n *Node) voidReplaced() {
-	for _, a := range n.replaced {
-		n.sessions.Void(a)
-		n.flows.Void(a)
-	}
-	n.replaced = nil
 }
 
 // Deadline returns when Flush must next be called. It may be in the past.
@@ -233,20 +335,21 @@ func (n *Node) Deadline() time.Duration {
 	return min(n.links.Deadline(), n.table.Deadline(), n.loop.Deadline())
 }
 
-// Hold starts to serve a claim.
-func (n *Node) Hold(now time.Duration, holding hide.Holding) {
+// Hold starts to serve a claim; see owner.Owner.Hold.
+func (n *Node) Hold(now time.Duration, holding owner.Holding) {
 	n.loop.Advance(now)
-	n.hider.Hold(holding)
+	n.owner.Hold(holding)
+	n.reviewSoon()
 }
 
-// Release stops serving a block. With giveUp, its heralds stop advertising it too.
-func (n *Node) Release(now time.Duration, block claim.Address, giveUp bool) {
+// Release stops serving a block.
+func (n *Node) Release(now time.Duration, block claim.Address) {
 	n.loop.Advance(now)
-	n.hider.Release(block, giveUp)
+	n.owner.Release(block)
 }
 
 // Block returns the state of a held block.
-func (n *Node) Block(block claim.Address) hide.BlockStatus { return n.hider.Block(block) }
+func (n *Node) Block(block claim.Address) owner.Status { return n.owner.Block(block) }
 
 // Dial starts a stream to a block's service; see session.Manager.Dial.
 func (n *Node) Dial(now time.Duration, link claim.Link, service session.Service, early []byte) *session.Stream {
@@ -254,22 +357,22 @@ func (n *Node) Dial(now time.Duration, link claim.Link, service session.Service,
 	return n.sessions.Dial(link, service, early)
 }
 
-// SetFirstHops limits the friends that may carry first legs. None means any.
+// SetFirstHops limits the friends that may carry an owner's legs. None means any.
 func (n *Node) SetFirstHops(ids []tunnel.PeerID) {
 	var friends []route.Friend
 	for _, id := range ids {
 		friends = append(friends, route.Friend(id))
 	}
-	n.hider.SetFirstHops(friends)
+	n.owner.Restrict(friends)
 }
 
 // SetUplink changes Config.UplinkKbit. Link costs follow within costsEvery.
 func (n *Node) SetUplink(kbit int) {
-	if kbit == n.uplinkKbit {
+	if kbit == n.door.UplinkKbit {
 		return
 	}
-	n.uplinkKbit = kbit
-	n.hider.SetUplink(kbit)
+	n.door.UplinkKbit = kbit
+	n.reviewSoon()
 	if tunnels := n.Tunnels(); tunnels != nil {
 		tunnels.SetUplink(kbit)
 	}
@@ -283,11 +386,23 @@ func (n *Node) SetTransit(now time.Duration, transit bool) {
 	n.flows.SetTransit(transit)
 }
 
-// Table returns the routing table.
+// CaughtUp reports whether the router has its friends' routes and records.
+func (n *Node) CaughtUp() bool { return n.table.CaughtUp() && n.directory.CaughtUp() }
+
+// Table returns the routes to doors.
 func (n *Node) Table() *route.Table { return n.table }
 
-// Hider returns the part that plays door, herald, guard and owner.
-func (n *Node) Hider() *hide.Hider { return n.hider }
+// Directory returns the blocks' records.
+func (n *Node) Directory() *directory.Directory { return n.directory }
+
+// Door returns the part that works for strangers.
+func (n *Node) Door() *door.Door { return n.door }
+
+// Guards returns the router's guards, starting with those that are in use.
+func (n *Node) Guards() []claim.Address { return n.teams.Guards.Doors() }
+
+// Entries returns the router's entries in the same way.
+func (n *Node) Entries() []claim.Address { return n.teams.Entries.Doors() }
 
 // Tunnels returns the tunnels, or nil if Config.Links has replaced them.
 func (n *Node) Tunnels() *tunnel.Endpoint {
@@ -298,8 +413,11 @@ func (n *Node) Tunnels() *tunnel.Endpoint {
 // Status counts what a router holds.
 type Status struct {
 	route.Stats
-	Duties      hide.Stats
-	CaughtUp    bool
+	Directory directory.Stats
+	Duties    door.Stats
+	CaughtUp  bool
+	// Reading says that the router has caught up and has a leg to an entry.
+	Reading     bool
 	Streams     int
 	FlowPorts   int // a flow has one on each of its links
 	QueuedBytes int
@@ -308,7 +426,10 @@ type Status struct {
 
 // Status is cheap.
 func (n *Node) Status() Status {
-	status := Status{Stats: n.table.Stats(), Duties: n.hider.Stats(), CaughtUp: n.caughtUp, Streams: n.sessions.Len()}
+	status := Status{
+		Stats: n.table.Stats(), Directory: n.directory.Stats(), Duties: n.door.Stats(), Streams: n.sessions.Len(),
+		CaughtUp: n.CaughtUp(), Reading: n.CaughtUp() && len(n.teams.Entries.Usable()) > 0,
+	}
 	status.FlowPorts, status.QueuedBytes = n.flows.Stats()
 	for i := range n.friends {
 		status.Malformed += n.friends[i].malformed

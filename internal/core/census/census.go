@@ -1,0 +1,208 @@
+// Package census keeps track of the mesh's doors: which can be reached now, and
+// which the router remembers. Every draw of a door is made from it.
+package census
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// settleTime is how long the number of doors must hold before any is drawn.
+	// A table that is still filling holds the nearest doors, which would show
+	// where the router is.
+	settleTime = 1500 * time.Millisecond
+	// maxUnsettled bounds that wait: anyone can keep doors coming and going.
+	maxUnsettled = 2 * time.Minute
+	// MinPool is the fewest doors that a preference may narrow a draw to.
+	MinPool = 16
+)
+
+// Census is one router's view of the doors.
+type Census struct {
+	loop  *sched.Loop
+	table *route.Table
+	// Memory is what outlasts a restart. It may be set before the first Review.
+	Memory
+	changed func()
+
+	online      bool
+	onlineSince time.Duration
+	doors       int
+	quietDoors  int // doors at quietSince
+	quietSince  time.Duration
+	busySince   time.Duration // when the number of doors last held, or we came online
+	counted     int           // doors when the memory was last brought up to date
+	roundAt     time.Duration
+
+	reachable, pool []route.Door // until the next Review
+}
+
+// New returns a census that calls changed whenever Memory should be stored.
+func New(loop *sched.Loop, table *route.Table, changed func()) *Census {
+	return &Census{loop: loop, table: table, changed: changed, roundAt: loop.Now() + round}
+}
+
+// Review takes in the table's changes, and returns when it must next be called.
+// A router is online while it has caught up with its friends.
+func (c *Census) Review(online bool) time.Duration {
+	now := c.loop.Now()
+	c.reachable, c.pool = nil, nil
+	if online != c.online {
+		c.online, c.onlineSince, c.busySince = online, now, now
+	}
+	c.doors = c.table.Stats().Doors
+	if drifted(c.doors, c.quietDoors) {
+		if c.quiet() {
+			c.busySince = now
+		}
+		c.quietDoors, c.quietSince = c.doors, now
+	}
+	switch {
+	case !online:
+		return sched.Never
+	case !c.Settled():
+		return now
+	case now >= c.roundAt:
+		c.roundAt = now + round
+		c.age(c.Reachable())
+		c.count()
+	case !c.Mature() && drifted(c.doors, c.counted):
+		c.count()
+	}
+	return c.roundAt
+}
+
+func drifted(now, before int) bool { return max(now-before, before-now) > before/20 }
+
+func (c *Census) count() {
+	c.counted = c.doors
+	c.admit(thinned(c.Reachable()), c.loop.Now())
+	c.reachable, c.pool = nil, nil
+	c.changed()
+}
+
+// Doors returns how many doors had a route at the last Review.
+func (c *Census) Doors() int { return c.doors }
+
+// OnlineFor reports whether the router has been online for d.
+func (c *Census) OnlineFor(d time.Duration) bool {
+	return c.online && c.loop.Now()-c.onlineSince >= d
+}
+
+// Settled reports whether a draw would be from the whole mesh.
+func (c *Census) Settled() bool {
+	return c.online && c.doors > 0 && (c.quiet() || c.loop.Now()-c.busySince >= maxUnsettled)
+}
+
+func (c *Census) quiet() bool { return c.loop.Now()-c.quietSince >= settleTime }
+
+// CutOff reports whether so many remembered doors are missing that the router
+// is probably in an island.
+func (c *Census) CutOff() bool {
+	missing := 0
+	for _, d := range c.Known {
+		if !c.Reaches(d.Door) {
+			missing++
+		}
+	}
+	return missing > len(c.Known)/3
+}
+
+// Reaches reports whether a flow to a door has somewhere to go, now or after a repair.
+func (c *Census) Reaches(door claim.Address) bool {
+	var hops [8]route.Hop
+	r := c.table.Route(door, hops[:0])
+	return r.Local || r.Repairing || len(r.Hops) > 0
+}
+
+// Reachable returns the doors that have a route, by address. Do not change it.
+func (c *Census) Reachable() []route.Door {
+	if c.reachable == nil {
+		c.reachable = c.table.Doors(nil)
+	}
+	return c.reachable
+}
+
+// Pool returns the reachable doors that may be drawn, nearest first. Doors cost
+// nothing to mint, so a mature router keeps to those that it remembers. Do not change it.
+func (c *Census) Pool() []route.Door {
+	if c.pool == nil {
+		doors := c.Reachable()
+		known := slices.DeleteFunc(slices.Clone(doors), func(d route.Door) bool { return !c.Remembers(d.Address) })
+		if c.Mature() && len(known) >= MinPool {
+			doors = known
+		}
+		c.pool = thinned(doors)
+	}
+	return c.pool
+}
+
+// Near returns the nearest share of the Pool.
+func (c *Census) Near(share float64) []route.Door {
+	pool := c.Pool()
+	return pool[:min(len(pool), max(MinPool, int(share*float64(len(pool)))))]
+}
+
+// Closest returns the n reachable doors whose addresses are closest to target,
+// so two routers in one island find the same ones.
+func (c *Census) Closest(target claim.Address, n int) []claim.Address {
+	compare := func(a, b claim.Address) int {
+		for i := range a {
+			if a[i] != b[i] {
+				return cmp.Compare(a[i]^target[i], b[i]^target[i])
+			}
+		}
+		return 0
+	}
+	closest := make([]claim.Address, 0, n+1)
+	for _, d := range c.Reachable() {
+		if len(closest) < n || compare(d.Address, closest[n-1]) < 0 {
+			i, _ := slices.BinarySearchFunc(closest, d.Address, compare)
+			closest = slices.Insert(closest, i, d.Address)
+			closest = closest[:min(len(closest), n)]
+		}
+	}
+	return closest
+}
+
+// thinned sorts a copy of doors by distance. A crowd that shares one route may
+// be one member's mint, so it counts for little more than an ordinary group.
+func thinned(doors []route.Door) []route.Door {
+	doors = slices.Clone(doors)
+	slices.SortStableFunc(doors, func(a, b route.Door) int {
+		return cmp.Or(cmp.Compare(a.Distance, b.Distance), cmp.Compare(a.Via, b.Via))
+	})
+	var sizes []int
+	for i, d := range doors {
+		if i == 0 || !sameRoute(d, doors[i-1]) {
+			sizes = append(sizes, 0)
+		}
+		sizes[len(sizes)-1]++
+	}
+	// A mint spreads over MaxHeight distances, so the group that sets the limit lies beyond those.
+	const ordinary = 2*claim.MaxHeight + 1
+	if len(sizes) < ordinary {
+		return doors
+	}
+	slices.Sort(sizes)
+	return Thin(doors, 2*sizes[len(sizes)-ordinary]+2)
+}
+
+func sameRoute(a, b route.Door) bool { return a.Distance == b.Distance && a.Via == b.Via }
+
+// Thin keeps at most limit doors of each run that shares a route.
+func Thin(sorted []route.Door, limit int) []route.Door {
+	kept := make([]route.Door, 0, len(sorted))
+	for i, d := range sorted {
+		if i < limit || !sameRoute(d, sorted[i-limit]) {
+			kept = append(kept, d)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,327 @@
+// Package door does what a router does for strangers. Its door is a throwaway
+// address at which it plays three parts:
+//
+//   - As an entry, it races a guest's hello to a block's heralds.
+//   - As a herald, it passes a hello down one of the block's tethers.
+//   - As a guard, it keeps a guest's tethers at their heralds, and passes on what comes by them.
+//
+// All three are one mechanism, the junction. Nothing here depends on which
+// blocks the router owns.
+package door
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// maxQueued bounds the work that waits its turn for one friend or guest, to
+	// what is done in a fraction of a second. The rest is refused at once.
+	maxQueued = 256
+	// There is room for minRoom guests and tethers, and for roomPerBlock more for
+	// each block that the mesh has to a door. That is 16 times the average need.
+	minRoom      = 1 << 14
+	roomPerBlock = 384
+	maxRoom      = 1 << 17
+	// openWithin is how long doors take to open one by one in a mesh that has too few.
+	openWithin = 2 * time.Second
+	// Such a door closes again within closeWithin, once the mesh has eight times enough.
+	closeWithin = 24 * time.Hour
+)
+
+// Policy holds the choices that the lab compares; see node.Policy.
+type Policy struct {
+	Share    float64
+	Force    bool
+	MinDoors int
+	Race     int
+	Copies   int
+	// Backtrack lets an entry send a hello back by the link that it came in on.
+	Backtrack bool
+	// Pools gives the nearest share of doors that guests of each role draw from.
+	Pools [leg.Entry + 1]float64
+	Learn func(now time.Duration, fact Fact)
+}
+
+// Fact is what a router learns about a flow on one of its links.
+type Fact struct {
+	Kind   FactKind
+	Friend route.Friend
+	Label  flow.Label
+	Guest  leg.ID        // if the flow is a guest's
+	Herald claim.Address // of a tether, or of a visit to a guard
+	Block  claim.Address // zero if the router cannot tell
+	// Heralds are those that a reader has named to its entry.
+	Heralds []claim.Address
+}
+
+// FactKind says what a flow is.
+type FactKind byte
+
+// The flow of a tether is its leg, and that of a visit is the one that it came by.
+const (
+	Guarded FactKind = iota
+	Heralded
+	EntryVisit
+	HeraldVisit
+	GuardVisit
+	OwnVisit // the router's own hello, on the flow that it leaves by
+)
+
+// Directory is what a door needs of the router's directory.
+type Directory interface {
+	Len() int
+	Offer(*claim.Record)
+	Outranks(claim.Address, *claim.Claim) bool
+}
+
+// Config connects a Door to the rest of a router.
+type Config struct {
+	Policy
+	Network    claim.Network
+	Secret     [32]byte
+	UplinkKbit int
+	// Dialer's own door is this one.
+	Dialer    *leg.Dialer
+	Census    *census.Census
+	Directory Directory
+	// WasOpen says that the door was open before the restart, so owners rely on it.
+	WasOpen bool
+	Stored  func() // Open has changed
+}
+
+// Door is a router's door, open or not. The router itself can always use it.
+type Door struct {
+	Config
+	loop   *sched.Loop
+	rand   *rand.Rand
+	origin claim.Origin
+	key    channel.Key
+	luck   float64 // decides whether and how soon the door opens
+
+	open    bool
+	needed  bool
+	closeAt time.Duration
+
+	host   *leg.Host
+	queued map[any]int // by friend or guest
+	radii  [leg.Entry + 1]radius
+	entry  entry
+	herald herald
+	guard  guard
+	buffer [2][]byte // for junctions
+}
+
+type radius struct {
+	is    time.Duration
+	doors int // when it was worked out
+}
+
+// Derive returns the door of the router with this secret.
+func Derive(n claim.Network, secret [32]byte) (claim.Origin, claim.ServingKey) {
+	return claim.NewDoor(n, claim.Derive(secret, "wick door 1"))
+}
+
+// AddressOf returns the address of the door of the router with this secret.
+func AddressOf(n claim.Network, secret [32]byte) claim.Address {
+	origin, _ := Derive(n, secret)
+	return origin.Claim.Address(n)
+}
+
+// New returns the door that Derive gave. It opens at a Review, if at all.
+func New(config Config, origin claim.Origin, serving claim.ServingKey) (*Door, error) {
+	dialer := config.Dialer
+	d := &Door{
+		Config: config, loop: dialer.Loop, rand: rand.New(dialer.Source), origin: origin, queued: map[any]int{},
+		luck: rand.New(rand.NewChaCha8(claim.Derive(config.Secret, "wick door luck 1"))).Float64(),
+	}
+	d.entry.Door, d.herald.Door, d.guard.Door = d, d, d
+	d.host = leg.NewHost(leg.HostConfig{
+		Loop: d.loop, Source: dialer.Source, Work: dialer.Work, Room: d.room, Radius: d.radius, Put: d.put, Call: d.entry.call,
+	})
+	var err error
+	d.key, err = channel.NewKey(&origin.Claim, serving)
+	return d, err
+}
+
+// Address returns the door's address.
+func (d *Door) Address() claim.Address { return d.Dialer.Self }
+
+// Open reports whether the router originates its door.
+func (d *Door) Open() bool { return d.open }
+
+// Need says whether the router names its own door as a herald, which then must be open.
+func (d *Door) Need(needed bool) { d.needed = needed }
+
+// Stats counts what a door does for others.
+type Stats struct{ Guests, Guarded, Heralded, Junctions int }
+
+// Stats returns the current counts.
+func (d *Door) Stats() Stats {
+	return Stats{d.host.Guests(), d.guard.tethers, d.herald.tethers, d.entry.live + d.herald.live + d.guard.live}
+}
+
+// share returns the part of routers like this one that open a door. It comes to
+// about a tenth in all.
+func (d *Door) share() float64 {
+	switch mbit := d.UplinkKbit / 1000; {
+	case d.Force || d.needed:
+		return 1
+	case d.Share != 0:
+		return d.Share
+	case d.UplinkKbit == 0:
+		return 0.1
+	case mbit < 20:
+		return 0.005
+	case mbit < 50:
+		return 0.1
+	}
+	return 0.3
+}
+
+// Review opens or closes the door, and returns when it must next be called.
+func (d *Door) Review() time.Duration {
+	now, regular, scarce := d.loop.Now(), d.luck < d.share(), d.Census.Doors() < d.MinDoors
+	switch {
+	case d.open && (regular || d.Census.Doors() < 8*d.MinDoors):
+		d.closeAt = 0
+	case d.open && d.closeAt == 0:
+		d.closeAt = now + sched.Between(d.rand, closeWithin/24, closeWithin)
+		return d.closeAt
+	case d.open && now < d.closeAt:
+		return d.closeAt
+	case d.open:
+		d.Dialer.Table.Withdraw(now, d.Address())
+		d.open, d.WasOpen, d.closeAt = false, false, 0
+		d.Stored()
+	case regular || d.WasOpen || scarce && d.Census.OnlineFor(time.Duration(d.luck*float64(openWithin))):
+		d.open = d.Dialer.Table.Originate(now, d.origin) == nil
+		d.WasOpen = d.WasOpen || d.open
+		d.Stored()
+	case scarce && d.Census.OnlineFor(0):
+		return now
+	}
+	return sched.Never
+}
+
+func (d *Door) room() int {
+	return min(minRoom+roomPerBlock*d.Directory.Len()/max(d.Census.Doors(), 1), maxRoom)
+}
+
+// radius depends on the door alone, so padding to it tells nothing of a guest.
+func (d *Door) radius(role leg.Role) time.Duration {
+	if role == leg.Herald || role > leg.Entry {
+		return 0
+	}
+	r, doors := &d.radii[role], d.Census.Doors()
+	if doors > r.doors*5/4 || doors < r.doors*4/5 {
+		*r = radius{doors: doors}
+		if near := d.Census.Near(d.Pools[role]); len(near) > 0 {
+			r.is = time.Duration(near[int(float64(len(near))*radiusPart)].Distance) * leg.MetricUnit
+		}
+	}
+	return r.is
+}
+
+// radiusPart is the part of a door's guests that its radius should take in.
+const radiusPart = 0.6
+
+func (d *Door) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
+	kind, keep := Guarded, d.guard.put
+	if t.Herald == d.Address() {
+		kind, keep = Heralded, d.herald.put
+	}
+	if drop = keep(c, id, t); drop != nil && d.Learn != nil {
+		if friend, label, ok := c.Link(); ok {
+			d.Learn(d.loop.Now(), Fact{Kind: kind, Friend: friend, Label: label, Guest: c.Name(), Herald: t.Herald, Block: d.blockOf(t)})
+		}
+	}
+	return drop
+}
+
+func (d *Door) blockOf(t *leg.Tether) claim.Address {
+	if t.Veiled() {
+		return claim.Address{}
+	}
+	return t.Claim.Address(d.Network)
+}
+
+// Note tells the lab what the router has learnt about the flow at end.
+func (d *Door) Note(end *flow.End, fact func() Fact) {
+	if friend, label, ok := end.Link(); ok && d.Learn != nil {
+		f := fact()
+		f.Friend, f.Label = friend, label
+		d.Learn(d.loop.Now(), f)
+	}
+}
+
+// inTurn runs a costly step for a flow when the router has time, unless the flow has closed by then.
+func (d *Door) inTurn(whose any, end *flow.End, step func()) {
+	if d.queued[whose] >= maxQueued {
+		end.Close()
+		return
+	}
+	d.queued[whose]++
+	task := &sched.Task{}
+	task.Run = func() {
+		if !end.Closed() {
+			if turn := d.Dialer.Work.Pass(task); !turn {
+				return
+			}
+		}
+		if d.queued[whose]--; d.queued[whose] == 0 {
+			delete(d.queued, whose)
+		}
+		if end.Closed() {
+			end.Close()
+		} else {
+			step()
+		}
+	}
+	task.Run()
+}
+
+// Accept takes a flow that has reached the door.
+func (d *Door) Accept(end *flow.End) {
+	leg.Await(d.loop, end, func(record []byte) {
+		friend, _, _ := end.Link()
+		record = append([]byte(nil), record...)
+		d.inTurn(friend, end, func() {
+			if !d.greet(end, record) {
+				end.Close()
+			}
+		})
+	})
+}
+
+// greet opens a flow's hello, and reports whether the flow goes on.
+func (d *Door) greet(end *flow.End, record []byte) bool {
+	c, message, err := channel.Answer(end, d.Dialer.Source, d.key, record)
+	if err != nil {
+		return false
+	}
+	switch record[0] {
+	case leg.TagLeg:
+		return d.host.Welcome(c, message)
+	case leg.TagKnock:
+		var knock leg.Knock
+		hello, ok := fixed.Cut(message, &knock)
+		return ok && d.herald.knock(end, &knock, hello)
+	case leg.TagPost:
+		if len(message) >= claim.RecordSize {
+			var r claim.Record
+			r.Decode(message)
+			d.Directory.Offer(&r)
+		}
+	}
+	return false
+}

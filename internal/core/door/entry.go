@@ -1,0 +1,104 @@
+package door
+
+import (
+	"cmp"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/route"
+)
+
+// entry sends its guests' hellos on, so that their friends see neither the
+// block nor where a flow starts, and sites see only the entry.
+type entry struct{ part }
+
+// way is a herald, and how to set out for it.
+type way struct {
+	door    claim.Address
+	options flow.Options
+	metric  int
+}
+
+func (e *entry) call(c *leg.Client, end *flow.End, header []byte) {
+	var call leg.Call
+	body, ok := fixed.Cut(header, &call)
+	if !ok {
+		end.Close()
+		return
+	}
+	e.Note(end, func() Fact { return Fact{Kind: EntryVisit, Guest: c.Name(), Heralds: call.Doors()} })
+	e.inTurn(c, end, func() {
+		ways := e.ways(&call, end)
+		tag, width := leg.TagKnock, e.Race
+		if call.Name == (leg.Name{}) {
+			tag, width = leg.TagPost, 1
+		}
+		e.join(&strand{end: end}, &junction{width: width, next: func() *strand {
+			for len(ways) > 0 {
+				w := ways[0]
+				ways = ways[1:]
+				if ahead := e.knock(w, tag, &call, body); ahead != nil {
+					return &strand{end: ahead}
+				}
+			}
+			return nil
+		}})
+	})
+}
+
+// ways orders a call's heralds, nearest first. Each retry starts further down the list.
+func (e *entry) ways(call *leg.Call, from *flow.End) (ways []way) {
+	// A flow that went back the way its leg came would show the reader's friend which block it reads.
+	const backtracking = claim.MaxMetric
+	came, _, remote := from.Link()
+	path := flow.Path(min(call.Failed/2, byte(flow.Stray)))
+	for _, door := range call.Doors() {
+		var hops [8]route.Hop
+		r := e.Dialer.Table.Route(door, hops[:0])
+		w := way{door: door, options: flow.Options{Path: path}, metric: r.Metric}
+		onward := slices.DeleteFunc(r.Hops, func(h route.Hop) bool { return remote && !e.Backtrack && h.Friend == came })
+		switch {
+		case door == e.Address():
+		case len(onward) > 0:
+			w.metric = onward[0].Metric
+			for _, hop := range onward {
+				w.options.Via = append(w.options.Via, hop.Friend)
+			}
+		case len(r.Hops) > 0:
+			w.metric += backtracking
+		case r.Repairing:
+			w.metric = 2 * backtracking
+		default:
+			continue
+		}
+		ways = append(ways, w)
+	}
+	slices.SortStableFunc(ways, func(a, b way) int { return cmp.Compare(a.metric, b.metric) })
+	// A reader's retries take turns among its entries, whose nearest heralds are much the same.
+	first := int(call.Failed) * e.Race % max(len(ways), 1)
+	return slices.Concat(ways[first:], ways[:first])
+}
+
+func (e *entry) knock(w way, tag byte, call *leg.Call, body []byte) *flow.End {
+	herald, known := e.Dialer.Claim(w.door)
+	if !known {
+		return nil
+	}
+	knock, message := leg.Knock{Wish: call.Wish}, body
+	if tag == leg.TagKnock {
+		_, _ = e.Dialer.Source.Read(knock.Mask[:])
+		message = append(fixed.Append(nil, &knock), body...)
+	}
+	sealed, err := channel.Seal(e.Dialer.Source, &herald, tag, message)
+	if err != nil {
+		return nil
+	}
+	end := e.Dialer.Open(w.door, w.options)
+	end.WriteRecord(sealed)
+	end.Mask(knock.Mask)
+	return end
+}

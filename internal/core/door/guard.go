@@ -1,0 +1,135 @@
+package door
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// Second legs are many, and their heralds probe them when a session is late.
+	secondKeepalive = 30 * time.Minute
+	// urgentBelow is how many second legs a block must have before others can wait.
+	urgentBelow = 2
+	// maxSeen bounds each of the two generations of hellos that are remembered for a guest.
+	maxSeen = 8192
+	// A guest's replies go on several copies at Policy.Copies a second, and this many times as many at once.
+	copyBurst = 4
+)
+
+// guard stands between an owner and its heralds, so that none of them sees
+// where the owner is. It knows its guest's blocks, and not who the guest is.
+type guard struct {
+	part
+	tethers int
+}
+
+// ward is what a guard keeps for one guest.
+type ward struct {
+	guest     *leg.Client
+	blocks    map[leg.Name][]*leg.Guest // second legs
+	junctions map[helloHash]*junction
+	// A copy of a hello that came later would be a stranger's way to cause traffic on the guest's leg.
+	seen, seenBefore map[helloHash]struct{}
+	copies           sched.Budget
+}
+
+type helloHash [12]byte
+
+func (g *guard) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
+	w, _ := c.Data.(*ward)
+	if w == nil {
+		w = &ward{guest: c, blocks: map[leg.Name][]*leg.Guest{}, junctions: map[helloHash]*junction{}}
+		c.Data = w
+	}
+	name, alias := t.Name(), claim.Derive(g.Secret, "wick second leg 1", id[:])
+	second := g.Dialer.Guest(t.Herald, leg.ID(alias[:]), leg.Options{
+		Keepalive: secondKeepalive,
+		Urgent:    func() bool { return w.hopeful(name) < urgentBelow },
+		Visit: func(end *flow.End, over *leg.Leg, header []byte) {
+			g.visit(w, id, t, &strand{end: end, over: over}, header)
+		},
+	})
+	second.Put(id, t)
+	w.blocks[name] = append(w.blocks[name], second)
+	g.tethers++
+	return func() {
+		second.Close()
+		g.tethers--
+		if w.blocks[name] = slices.DeleteFunc(w.blocks[name], func(other *leg.Guest) bool { return other == second }); len(w.blocks[name]) == 0 {
+			delete(w.blocks, name)
+		}
+	}
+}
+
+func (w *ward) hopeful(name leg.Name) (n int) {
+	for _, second := range w.blocks[name][:min(len(w.blocks[name]), 2*claim.MaxHeralds)] {
+		if second.Hopeful() {
+			n++
+		}
+	}
+	return n
+}
+
+// visit takes a hello from a herald.
+func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *strand, header []byte) {
+	var v leg.Visit
+	hello, ok := fixed.Cut(header, &v)
+	if !ok {
+		from.end.Close()
+		return
+	}
+	g.Note(from.end, func() Fact {
+		return Fact{Kind: GuardVisit, Guest: w.guest.Name(), Herald: t.Herald, Block: g.blockOf(t)}
+	})
+	sum := sha256.Sum256(hello)
+	hash := helloHash(sum[:])
+	g.inTurn(from.over, from.end, func() {
+		switch j := w.junctions[hash]; {
+		case j != nil:
+			// A busy guest's line is worth more than the time that a second copy saves.
+			from.muted = g.Copies <= 0 || !w.copies.Take(g.loop.Now(), time.Second/time.Duration(g.Copies), copyBurst*g.Copies)
+			ok = j.copy(from)
+		case t.Gate != claim.PublicKey{}:
+			ok = t.Admits(v.Proof, hello) && w.firstSight(hash)
+		}
+		if !ok {
+			from.end.Close()
+		} else if w.junctions[hash] == nil {
+			v.Tether = id
+			w.junctions[hash] = g.pass(w, from, append(fixed.Append(nil, &v), hello...), hash)
+		}
+	})
+}
+
+func (g *guard) pass(w *ward, from *strand, header []byte, hash helloHash) *junction {
+	var tried []*leg.Leg
+	return g.join(from, &junction{
+		width: 1, holds: true, logged: true, ended: func() { delete(w.junctions, hash) },
+		next: func() *strand {
+			over := w.guest.Leg(tried)
+			if over == nil {
+				return nil
+			}
+			tried = append(tried, over)
+			return &strand{end: over.Branch(header), over: over}
+		},
+	})
+}
+
+// firstSight notes a hello, and reports whether it is new.
+func (w *ward) firstSight(hash helloHash) bool {
+	_, seen := w.seen[hash]
+	_, seenBefore := w.seenBefore[hash]
+	if w.seen == nil || len(w.seen) >= maxSeen {
+		w.seen, w.seenBefore = map[helloHash]struct{}{}, w.seen
+	}
+	w.seen[hash] = struct{}{}
+	return !seen && !seenBefore
+}

@@ -1,0 +1,313 @@
+package door
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// copied is how much of each direction goes on every strand. It holds a page.
+	copied = 64 << 10
+	// holdFor is how long a hello waits for a leg that is being opened again, and
+	// how long a junction takes in further copies.
+	holdFor = 3 * time.Second
+	// A hello with nowhere to go looks for a way this often.
+	lookEvery = 100 * time.Millisecond
+	// No answer is late sooner than this.
+	leastLate = 600 * time.Millisecond
+)
+
+// part is what a junction needs to know of the part that its door is playing.
+type part struct {
+	*Door
+	rtt  sched.Estimator // from passing a hello on to its reply
+	live int             // junctions
+}
+
+// A junction passes one hello on, and then joins the flows that it came by to
+// those that it went by. Each of those is a strand. All strands on one side
+// carry the same bytes, so whichever is ahead is read, and a page is as quick
+// as the best of its paths. After the first bytes only one strand goes on.
+//
+// Before the reply, a strand may carry an empty record. That says that the
+// hello has nowhere to go for now, so the junction before should try another way.
+type junction struct {
+	part *part
+	// next passes the hello on by a way that has not been tried, or returns nil.
+	next func() *strand
+	// width is how many ways are tried at once.
+	width int
+	// holds says that a way may yet come, so the hello waits for one.
+	holds bool
+	// logged says that copies may join.
+	logged bool
+	ended  func()
+
+	began   time.Duration
+	back    side // towards the reader
+	ahead   side
+	reply   []byte
+	stalled bool // the empty record has been sent
+	over    bool
+	task    sched.Task
+}
+
+// hope is what a strand that leads ahead has shown so far.
+type hope byte
+
+const (
+	awaited hope = iota
+	doubted      // it is late, or has nowhere to go
+	replied
+)
+
+type strand struct {
+	end *flow.End
+	// over is the leg that the strand is a branch of, if any.
+	over *leg.Leg
+	// judged, if not nil, is told when the strand is doubted or has replied.
+	judged func(good bool)
+	// muted strands get the reply, and nothing more unless they lead.
+	muted bool
+
+	hope      hope
+	since     time.Duration
+	got, sent uint64
+}
+
+// side is the strands towards one end, and the bytes that are sent on them.
+type side struct {
+	strands []*strand
+	lead    *strand // it gets every byte
+	total   uint64
+	log     []byte // all bytes so far, while a strand may still join
+}
+
+func (p *part) join(from *strand, j *junction) *junction {
+	j.part, j.began, j.back.strands, j.task.Run = p, p.loop.Now(), []*strand{from}, j.run
+	p.live++
+	from.hope = replied
+	from.end.Watch(&j.task)
+	return j
+}
+
+// copy takes in another flow with the same hello, and reports whether there was still time.
+func (j *junction) copy(from *strand) bool {
+	if j.over || len(j.back.strands) >= 8 || uint64(len(j.back.log)) != j.back.total {
+		return false
+	}
+	j.back.strands, from.hope = append(j.back.strands, from), replied
+	from.end.Watch(&j.task)
+	if j.reply != nil {
+		from.end.WriteRecord(slices.Clone(j.reply))
+		if !from.muted {
+			from.sent = j.back.total
+			from.end.Write(slices.Clone(j.back.log))
+		}
+	}
+	return true
+}
+
+func (j *junction) run() {
+	if j.over {
+		return
+	}
+	now, next := j.part.loop.Now(), sched.Never
+	for _, s := range j.ahead.strands {
+		j.listen(s)
+	}
+	if j.reply != nil {
+		young := now < j.began+holdFor
+		j.pass(&j.ahead, &j.back, young && j.logged)
+		j.pass(&j.back, &j.ahead, false)
+		if young && j.back.log != nil {
+			next = j.began + holdFor
+		}
+	}
+	alive := j.back.prune(j.reply != nil) && (j.ahead.prune(true) || j.reply == nil)
+	if alive && j.reply == nil {
+		next, alive = j.ask()
+	}
+	if alive {
+		j.part.loop.At(&j.task, next)
+	} else {
+		j.finish()
+	}
+}
+
+func (s *strand) doubt() {
+	if s.hope == awaited {
+		if s.hope = doubted; s.judged != nil {
+			s.judged(false)
+		}
+	}
+}
+
+// listen reads a strand's answer to the hello.
+func (j *junction) listen(s *strand) {
+	for s.hope != replied {
+		record, ok := s.end.ReadRecord()
+		switch {
+		case !ok:
+			if s.end.Closed() {
+				s.doubt()
+				s.end.Close() // with any part of a record
+			}
+			return
+		case len(record) == 0:
+			s.doubt()
+			continue
+		case j.reply == nil:
+			j.reply, j.ahead.lead, j.next = slices.Clone(record), s, nil
+			j.part.rtt.Observe(j.part.loop.Now() - s.since)
+			for _, back := range j.back.strands {
+				back.end.WriteRecord(slices.Clone(j.reply))
+			}
+		case !bytes.Equal(record, j.reply):
+			s.end.Close() // it leads to another holder
+			return
+		}
+		if s.hope = replied; s.judged != nil {
+			s.judged(true)
+		}
+	}
+}
+
+// ask keeps the hello on its way, and returns when to look again, and whether there is any point.
+func (j *junction) ask() (next time.Duration, alive bool) {
+	now, timeout := j.part.loop.Now(), j.part.rtt.Timeout(leastLate, 2*leastLate)
+	next = j.began + 2*leg.Patience
+	hopeful := 0
+	for _, s := range j.ahead.strands {
+		if s.hope == awaited && now >= s.since+timeout {
+			if s.doubt(); s.over != nil {
+				s.over.Probe()
+			}
+		} else if s.hope == awaited {
+			hopeful, next = hopeful+1, min(next, s.since+timeout)
+		}
+	}
+	for ; hopeful < j.width; hopeful++ {
+		s := j.next()
+		if s == nil {
+			break
+		}
+		s.since, j.ahead.strands, next = now, append(j.ahead.strands, s), min(next, now+timeout)
+		s.end.Watch(&j.task)
+	}
+	holding := j.holds && hopeful == 0 && now < j.began+holdFor
+	if holding {
+		next = now + lookEvery
+	}
+	if holding && !j.stalled {
+		j.stalled = true
+		for _, back := range j.back.strands {
+			back.end.WriteRecord(nil)
+		}
+	}
+	return next, now < j.began+2*leg.Patience && (holding || len(j.ahead.strands) > 0)
+}
+
+// pass moves what has come on one side to the other.
+func (j *junction) pass(from, to *side, logged bool) {
+	if !logged || to.total > copied {
+		to.log = nil
+	}
+	buffer := &j.part.buffer
+	if buffer[0] == nil {
+		buffer[0], buffer[1] = make([]byte, flow.MaxRecord), make([]byte, flow.MaxRecord)
+	}
+	for _, s := range from.strands {
+		for s.hope == replied && s.end.Buffered() > 0 {
+			if known := to.total - s.got; known > 0 {
+				s.got += uint64(s.end.Read(buffer[0][:min(known, flow.MaxRecord)]))
+				continue
+			}
+			lead := to.leader()
+			if lead == nil || lead.end.Room() == 0 {
+				break
+			}
+			data := buffer[0][:s.end.Read(buffer[0][:min(lead.end.Room(), flow.MaxRecord)])]
+			s.got += uint64(len(data))
+			if logged && uint64(len(to.log)) == to.total {
+				to.log = append(to.log, data...)
+			}
+			to.write(data, buffer[1])
+		}
+	}
+}
+
+// write may overwrite data.
+func (s *side) write(data, scratch []byte) {
+	after := s.total + uint64(len(data))
+	for _, other := range s.strands {
+		if other != s.lead && !other.muted && other.sent == s.total && after <= copied {
+			other.sent = after
+			other.end.Write(append(scratch[:0], data...))
+		}
+	}
+	s.total, s.lead.sent = after, after
+	s.lead.end.Write(data)
+	if s.total < copied && s.total+flow.MaxRecord > copied {
+		s.lead = nil // this is the last chance to take a less loaded one
+	}
+}
+
+// leader returns the strand that gets every byte: the least loaded of those that have missed none.
+func (s *side) leader() *strand {
+	if s.lead != nil && !s.lead.end.Closed() {
+		return s.lead
+	}
+	s.lead = nil
+	least := math.MaxInt
+	for _, candidate := range s.strands {
+		if candidate.sent != s.total || candidate.end.Closed() {
+			continue
+		}
+		if load := candidate.load(); load < least {
+			s.lead, least = candidate, load
+		}
+	}
+	return s.lead
+}
+
+func (s *strand) load() int {
+	switch {
+	case s.hope != replied:
+		return math.MaxInt - 1
+	case s.over != nil:
+		return s.over.Load() / leg.Heavy // a session or two is no reason to leave the quickest
+	}
+	return 0
+}
+
+// prune drops the strands that have ended, and reports whether the side can go
+// on. With drain, a strand stays until all that came on it has been read.
+func (s *side) prune(drain bool) bool {
+	s.strands = slices.DeleteFunc(s.strands, func(t *strand) bool {
+		ended := t.end.Closed() && (!drain || t.hope != replied || t.end.Buffered() == 0)
+		if ended {
+			t.end.Close()
+		}
+		return ended
+	})
+	return slices.ContainsFunc(s.strands, func(t *strand) bool { return t.sent == s.total || t.end.Closed() })
+}
+
+func (j *junction) finish() {
+	j.over = true
+	for _, s := range slices.Concat(j.back.strands, j.ahead.strands) {
+		s.end.Close()
+	}
+	j.part.live--
+	j.part.loop.At(&j.task, sched.Never)
+	if j.ended != nil {
+		j.ended()
+	}
+}

@@ -1,0 +1,97 @@
+package leg
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/fixed"
+)
+
+// ledger brings a door's copy of a guest's tethers up to date. A door keeps
+// them while its guest is away, so an owner that returns says no more on its
+// leg than a router that owns nothing.
+type ledger struct {
+	wanted map[ID]*Tether
+	sum    ID // of the wanted tethers
+	sent   ID // what the door's sum is once it has all that was sent
+	theirs ID // what the door said on the newest leg
+	// compared is false from a welcome until theirs has been acted on.
+	compared bool
+	orders   []order
+}
+
+type order struct {
+	op byte
+	id ID
+}
+
+// Put has the door keep a tether.
+func (g *Guest) Put(id ID, t *Tether) {
+	l := &g.ledger
+	if l.wanted[id] != nil {
+		return
+	}
+	if l.wanted == nil {
+		l.wanted = map[ID]*Tether{}
+	}
+	l.wanted[id], l.orders = t, append(l.orders, order{opPut, id})
+	l.sum.toggle(id)
+	g.Wake()
+}
+
+// Drop has the door forget a tether.
+func (g *Guest) Drop(id ID) {
+	l := &g.ledger
+	if l.wanted[id] == nil {
+		return
+	}
+	delete(l.wanted, id)
+	l.orders = append(l.orders, order{opDrop, id})
+	l.sum.toggle(id)
+	if len(l.orders) > 4*len(l.wanted)+64 {
+		l.restate() // the door has been away for long
+	}
+	g.Wake()
+}
+
+// Settled reports whether a leg is up, and the door has been told of every tether.
+func (g *Guest) Settled() bool { return g.ledger.compared && len(g.ledger.orders) == 0 && g.Up() }
+
+func (l *ledger) resume(theirs ID) { l.theirs, l.compared = theirs, false }
+
+func (l *ledger) restate() {
+	l.orders = []order{{op: opMark}}
+	for _, id := range slices.SortedFunc(maps.Keys(l.wanted), compareIDs) {
+		l.orders = append(l.orders, order{opPut, id})
+	}
+	l.orders = append(l.orders, order{op: opSweep})
+}
+
+func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
+
+func (l *ledger) send(over *Leg) {
+	if !l.compared {
+		switch l.compared = true; {
+		case l.theirs == l.sum:
+			l.orders = nil
+		case l.theirs != l.sent || slices.ContainsFunc(l.orders, func(o order) bool { return o.op == opSweep }):
+			l.restate()
+		}
+	}
+	for len(l.orders) > 0 && over.channel.End.Room() > 0 {
+		switch o := l.orders[0]; {
+		case o.op == opDrop:
+			over.send(opDrop, o.id[:])
+		case o.op != opPut:
+			over.send(o.op, nil)
+		case l.wanted[o.id] != nil:
+			over.send(opPut, fixed.Append(nil, l.wanted[o.id]))
+		}
+		l.orders = l.orders[1:]
+	}
+	// Orders that are left have been sent in part, and then only a full restatement is safe.
+	if l.sent = (ID{1}); len(l.orders) == 0 {
+		l.orders, l.sent = nil, l.sum
+	}
+}

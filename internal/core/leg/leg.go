@@ -1,0 +1,255 @@
+package leg
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// Patience is how long anything that was asked for may take. A flow that
+	// breaks is closed, so only a slow mesh or a router that swallows flows is silent.
+	Patience = 30 * time.Second
+	// leastTimeout keeps one lost packet from making an answer late.
+	leastTimeout = 700 * time.Millisecond
+	// A session counts towards a leg's load until it has rested for this long.
+	loadWindow = 1500 * time.Millisecond
+	// Heavy is what a session counts for, in place of 1, once it has lasted as long.
+	Heavy = 4
+	// Headers are padded to a multiple of this, so their length says little.
+	headerUnit = 256
+	nonceSize  = 16
+)
+
+// verdict is what a probe has shown of a leg.
+type verdict byte
+
+const (
+	sound   verdict = iota
+	late            // the probe is overdue, and a ping has been sent after it
+	spoiled         // the ping overtook the probe, or nothing came at all
+)
+
+// Leg is either end of one standing flow.
+type Leg struct {
+	loop    *sched.Loop
+	source  *rand.ChaCha8
+	channel *channel.Channel
+	secret  [32]byte
+	task    *sched.Task // its keeper's
+	rtt     *sched.Estimator
+
+	sessions []session
+	probe    *probe // at most one is under way
+	verdict  verdict
+	heard    bool // an authentic record has come
+}
+
+type session struct {
+	end   *flow.End
+	began time.Duration
+}
+
+// probe is a branch that the other end answers itself. It is the one test of a
+// path: it looks like a session, so a router cannot pass it and drop those.
+type probe struct {
+	end  *flow.End
+	key  cipher.AEAD
+	sent time.Duration
+}
+
+// The nonces under a branch's key.
+var headerNonce, echoNonce = [chacha20poly1305.NonceSize]byte{}, [chacha20poly1305.NonceSize]byte{1}
+
+func (l *Leg) keys(nonce []byte) (header cipher.AEAD, mask [32]byte) {
+	key := claim.Derive(l.secret, "wick branch key 1", nonce)
+	header, err := chacha20poly1305.New(key[:])
+	if err != nil {
+		panic(err) // only for a key of the wrong length
+	}
+	return header, claim.Derive(l.secret, "wick branch mask 1", nonce)
+}
+
+func (l *Leg) branch(kind byte, header []byte) (*flow.End, cipher.AEAD) {
+	plain := append(binary.BigEndian.AppendUint16([]byte{kind}, uint16(len(header))), header...)
+	plain = append(plain, make([]byte, -len(plain)&(headerUnit-1))...)
+	record := make([]byte, nonceSize, nonceSize+len(plain)+chacha20poly1305.Overhead)
+	_, _ = l.source.Read(record)
+	key, mask := l.keys(record)
+
+	end := l.channel.End.Branch()
+	end.Lag(l.channel.End.Lagging())
+	end.WriteRecord(key.Seal(record, headerNonce[:], plain, nil))
+	end.Mask(mask)
+	return end, key
+}
+
+// Branch starts a session. The other end gets the header first.
+func (l *Leg) Branch(header []byte) *flow.End {
+	end, _ := l.branch(branchSession, header)
+	l.carry(end)
+	return end
+}
+
+func (l *Leg) carry(end *flow.End) {
+	l.Load() // which forgets those that have ended
+	l.sessions = append(l.sessions, session{end, l.loop.Now()})
+}
+
+// listen passes the sessions that the other end starts to accept, and answers its probes.
+func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
+	l.channel.End.OnBranch = func(end *flow.End) {
+		end.Lag(l.channel.End.Lagging())
+		Await(l.loop, end, func(record []byte) {
+			if len(record) < nonceSize {
+				end.Close()
+				return
+			}
+			key, mask := l.keys(record[:nonceSize])
+			plain, err := key.Open(nil, headerNonce[:], record[nonceSize:], nil)
+			end.Mask(mask)
+			switch {
+			case err != nil || len(plain) < 3 || len(plain) < 3+int(binary.BigEndian.Uint16(plain[1:])):
+				end.Close()
+			case plain[0] == branchSession:
+				l.carry(end)
+				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
+			default:
+				end.WriteRecord(key.Seal(nil, echoNonce[:], make([]byte, headerUnit), nil))
+				end.Close()
+			}
+		})
+	}
+}
+
+// Await gives a flow's first record to then, or closes the flow if none comes.
+// The record lasts only as long as one from flow.End.ReadRecord.
+func Await(loop *sched.Loop, end *flow.End, then func(record []byte)) {
+	task, expires := &sched.Task{}, loop.Now()+Patience
+	task.Run = func() {
+		record, ok := end.ReadRecord()
+		if !ok && !end.Closed() && loop.Now() < expires {
+			loop.At(task, expires)
+			return
+		}
+		task.Run = func() {} // it may have been woken again
+		loop.At(task, sched.Never)
+		if ok {
+			then(record)
+		} else {
+			end.Close()
+		}
+	}
+	end.Watch(task)
+}
+
+// Load says how backed up the leg is. Sessions on a slow path last longer, so
+// counting those under way judges the path from end to end.
+func (l *Leg) Load() (load int) {
+	now := l.loop.Now()
+	l.sessions = slices.DeleteFunc(l.sessions, func(s session) bool {
+		return s.end.Closed() || now-max(s.began, s.end.Moved()) > loadWindow
+	})
+	for _, s := range l.sessions {
+		if load++; now-s.began > loadWindow {
+			load += Heavy - 1
+		}
+	}
+	return load
+}
+
+// Probe tests the leg, unless a test is under way. Call it when a session is late.
+func (l *Leg) Probe() {
+	if l.probe == nil && !l.closed() {
+		end, key := l.branch(branchProbe, nil)
+		l.probe = &probe{end, key, l.loop.Now()}
+		end.Watch(l.task)
+	}
+}
+
+// judge follows the probe. It returns the round trip if that has just been
+// answered, and when to look again.
+func (l *Leg) judge() (rtt, next time.Duration) {
+	p, now := l.probe, l.loop.Now()
+	if p == nil || l.verdict == spoiled {
+		return 0, sched.Never
+	}
+	if record, ok := p.end.ReadRecord(); ok {
+		if _, err := p.key.Open(nil, echoNonce[:], record, nil); err == nil {
+			p.end.Close()
+			l.probe, l.verdict = nil, sound
+			l.rtt.Observe(now - p.sent)
+			return now - p.sent, sched.Never
+		}
+	}
+	overdue := p.sent + l.rtt.Timeout(leastTimeout, 2*leastTimeout)
+	switch {
+	case now < overdue:
+		return 0, overdue
+	case now >= overdue+Patience:
+		l.verdict = spoiled
+	case l.verdict == sound:
+		// Time alone condemns nothing: a slow mesh keeps things in order, and a dropper does not.
+		l.verdict = late
+		l.send(opPing, nil)
+	}
+	return 0, overdue + Patience
+}
+
+// receive returns the next record that is not the leg's own business.
+func (l *Leg) receive() (op byte, body []byte, ok bool) {
+	for {
+		record, ok := l.channel.Next()
+		l.heard = l.heard || ok
+		switch {
+		case !ok:
+			return 0, nil, false
+		case len(record) == 0:
+		case record[0] == opPing && l.channel.End.Room() > 0:
+			l.send(opPong, nil)
+		case record[0] == opPong:
+			if l.judge(); l.verdict == late {
+				l.verdict = spoiled
+			}
+		default:
+			return record[0], record[1:], true
+		}
+	}
+}
+
+func (l *Leg) send(op byte, body []byte) { l.channel.Send(append([]byte{op}, body...)) }
+
+func (l *Leg) closed() bool { return l.channel.End.Closed() }
+
+// close ends the leg. Its sessions go on.
+func (l *Leg) close() {
+	l.channel.End.Close()
+	if l.probe != nil {
+		l.probe.end.Close()
+	}
+}
+
+// lightest returns the leg that a new session should take, or nil. The first
+// leg has the best route, so it wins until it is clearly busier.
+func lightest(legs []*Leg) (best *Leg) {
+	least := 0
+	for i, l := range legs {
+		score := l.Load() + min(i, 1)*Heavy
+		if l.verdict != sound {
+			score += 1 << 20
+		}
+		if best == nil || score < least {
+			best, least = l, score
+		}
+	}
+	return best
+}

@@ -1,0 +1,197 @@
+// Package leg keeps standing flows from a guest to a door, called legs.
+//
+//	reader ──leg──▶ entry ──raced flows──▶ heralds ◀──legs── guard ◀──leg── owner
+//
+// All of them speak one protocol. A guest keeps a set of tethers at the door,
+// and either side starts a session as a branch of the leg. Guest is one end
+// and Host the other. Team chooses the doors that a router's own legs go to.
+package leg
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+)
+
+// The tag of a hello to a door says what the flow is for.
+const (
+	TagLeg   byte = 1 + iota
+	TagKnock      // a Knock, from an entry to a herald
+	TagPost       // a claim.Record for the directory
+)
+
+// ID names a guest or a tether.
+type ID [16]byte
+
+func (a *ID) toggle(b ID) {
+	for i := range a {
+		a[i] ^= b[i]
+	}
+}
+
+// Role says what a guest wants of a door, and so how its legs are padded.
+type Role byte
+
+// The roles of a door. A leg to a herald is not padded.
+const (
+	Herald Role = iota
+	Guard
+	Entry
+)
+
+// maxWidth is how many legs a guest may have to one door.
+const maxWidth = 4
+
+// hello opens a leg.
+type hello struct {
+	Guest  ID      // a secret, different for each door
+	Run    [8]byte // random for each start of Count
+	Count  uint32  // rises with each hello, so that a replay can be told
+	Slot   uint8   // which of the guest's legs this one replaces; orders go by slot 0
+	Role   Role
+	Secret [32]byte // keys the leg's branches
+}
+
+// welcome answers a hello.
+type welcome struct {
+	Tethers  ID     // the XOR of the ids of those that the door keeps for this guest
+	RadiusMS uint16 // see Guest.pad
+}
+
+// The first byte of each later record on a leg. Others are ignored.
+const (
+	opPing    byte = iota
+	opPong         // answers a ping
+	opSpoiled      // from the door: this leg loses branches, so take another path
+	opPut          // keep this Tether
+	opDrop         // forget the tether with this ID
+	opMark         // forget every tether that is not put between this and the next opSweep
+	opSweep
+)
+
+// The first byte of a branch's header.
+const (
+	branchSession byte = iota
+	branchProbe        // answer on the branch, and close it
+)
+
+// Name is what a reader asks a herald for.
+type Name [16]byte
+
+// OpenName is the name of a claim. Whoever has the directory can work it out.
+func OpenName(c *claim.Claim) Name { return nameOf("wick open name 1\x00", c[:]) }
+
+// VeiledName is the name that goes with a key which only a link can give.
+func VeiledName(key claim.PublicKey) Name { return nameOf("wick veiled name 1\x00", key[:]) }
+
+func nameOf(label string, of []byte) Name {
+	sum := sha256.Sum256(append([]byte(label), of...))
+	return Name(sum[:])
+}
+
+// Fallbacks is how many of the doors closest to a name's Target are its fallback heralds.
+const Fallbacks = 3
+
+// Target returns the address that the name's fallback heralds lie closest to.
+func (n Name) Target() claim.Address { return claim.Address(n[:]) }
+
+// Purposes of the keys that an unlisted block's secret gives. They differ, so
+// that a named herald cannot recognise the block at a fallback herald.
+const (
+	GateKey = "wick gate key 1"
+	VeilKey = "wick veil key 1"
+)
+
+// Tether is a holder's request that one door herald its block.
+type Tether struct {
+	Herald claim.Address
+	// Claim is zero if the tether is veiled: the herald must not learn the block.
+	Claim claim.Claim
+	// Gate checks hellos; see Visit. It is zero for a public block.
+	Gate   claim.PublicKey
+	Holder [4]byte // the same in all of one holder's tethers for a claim
+	Seat   [8]byte // different for each guard, so that no guard can take another's place
+	Proof  claim.Signature
+}
+
+const tetherLabel = "wick tether 1"
+
+func (t *Tether) signed() []byte {
+	raw := fixed.Append(nil, t)
+	return raw[:len(raw)-len(t.Proof)]
+}
+
+// Veiled reports whether t has no claim.
+func (t *Tether) Veiled() bool { return t.Claim == claim.Claim{} }
+
+// Sign sets t's proof. The key is the claim's serving key, or for a veiled tether its gate's.
+func (t *Tether) Sign(key claim.Signer) { t.Proof = key.Sign(tetherLabel, t.signed()) }
+
+// Verify reports whether t was made by the holder of the key that its name stands for.
+func (t *Tether) Verify() bool {
+	key := t.Claim.Serving()
+	if t.Veiled() {
+		key = t.Gate
+	}
+	return key.Signed(t.Proof, tetherLabel, t.signed())
+}
+
+// Name returns what readers ask for.
+func (t *Tether) Name() Name {
+	if t.Veiled() {
+		return VeiledName(t.Gate)
+	}
+	return OpenName(&t.Claim)
+}
+
+// ID identifies t.
+func (t *Tether) ID() ID {
+	sum := sha256.Sum256(fixed.Append(nil, t))
+	return ID(sum[:])
+}
+
+const gateLabel = "wick gate 1"
+
+// SignHello shows heralds and guards that a hello comes from someone with the link.
+func SignHello(key claim.Signer, hello []byte) claim.Signature { return key.Sign(gateLabel, hello) }
+
+// Admits reports whether a hello may go down t.
+func (t *Tether) Admits(proof claim.Signature, hello []byte) bool {
+	return t.Gate == claim.PublicKey{} || t.Gate.Signed(proof, gateLabel, hello)
+}
+
+// Wish is what a reader wants of a herald.
+type Wish struct {
+	Name   Name // zero to post a record
+	Proof  claim.Signature
+	Pick   byte // chooses among holders
+	Failed byte // how many earlier hellos came to nothing; each takes other ways
+}
+
+// Call starts a guest's branch. A reader's hello, or a record to post, follows it.
+type Call struct {
+	Wish
+	Heralds [claim.MaxHeralds]claim.Address // then zeros
+}
+
+// Doors returns the heralds that c names.
+func (c *Call) Doors() []claim.Address {
+	if end := slices.Index(c.Heralds[:], claim.Address{}); end >= 0 {
+		return c.Heralds[:end]
+	}
+	return c.Heralds[:]
+}
+
+// Knock is sealed to a herald, with the hello after it. All later bytes are masked.
+type Knock struct {
+	Wish
+	Mask [32]byte
+}
+
+// Visit starts a door's branch. The hello follows it.
+type Visit struct {
+	Tether ID
+	Proof  claim.Signature
+}

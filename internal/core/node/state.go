@@ -1,0 +1,115 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/route"
+)
+
+// state is what a router has drawn, and must not draw again after a restart.
+type state struct {
+	doorOpen        bool
+	guards, entries []leg.Seat
+	memory          census.Memory
+}
+
+// The stored state is a header, the guards, the entries, the remembered doors
+// and a CRC-32 of them all. See docs/stored-formats.md.
+type (
+	stateHeader struct {
+		Magic    [8]byte
+		Version  uint16
+		DoorOpen bool
+		Guards   uint8
+	}
+	stateCounts struct {
+		Entries, Rounds uint8
+		Known           uint16
+	}
+	storedSeat struct {
+		Door claim.Address
+		Pool uint32
+		Via  int8
+	}
+	// Format 1 has a count of duties in place of stateCounts, guards with no
+	// first hop, and then the duties, which heralds no longer have.
+	storedGuard1 struct {
+		Door claim.Address
+		Pool uint32
+	}
+)
+
+const stateVersion = 2
+
+var stateMagic = [8]byte([]byte("wickhide"))
+
+// ErrDamagedState says that Config.State is not what Save was given.
+var ErrDamagedState = errors.New("the stored guards and entries are damaged")
+
+func (s *state) encode() []byte {
+	out := fixed.Append(nil, &stateHeader{stateMagic, stateVersion, s.doorOpen, uint8(len(s.guards))})
+	out = fixed.Append(out, &stateCounts{uint8(len(s.entries)), s.memory.Rounds, uint16(len(s.memory.Known))})
+	for _, seats := range [][]leg.Seat{s.guards, s.entries} {
+		for _, seat := range seats {
+			out = fixed.Append(out, &storedSeat{seat.Door, uint32(seat.Pool), int8(seat.Via)})
+		}
+	}
+	for _, k := range s.memory.Known {
+		out = append(append(out, k.Door[:]...), k.Missed)
+	}
+	return fixed.Append(out, crc32.ChecksumIEEE(out))
+}
+
+func decodeState(raw []byte) (s state, err error) {
+	if len(raw) == 0 {
+		return s, nil
+	}
+	var header stateHeader
+	var counts stateCounts
+	rest, whole := raw, true
+	cut := func(part any) {
+		var ok bool
+		rest, ok = fixed.Cut(rest, part)
+		whole = whole && ok
+	}
+	if cut(&header); whole && header.Magic == stateMagic && header.Version > stateVersion {
+		return s, fmt.Errorf("the stored guards and entries have format %d, and this wick reads %d: upgrade it", header.Version, stateVersion)
+	}
+	cut(&counts)
+	var sum uint32
+	body := raw[:max(len(raw)-crc32.Size, 0)]
+	if _, ok := fixed.Cut(raw[len(body):], &sum); !ok || header.Magic != stateMagic || sum != crc32.ChecksumIEEE(body) {
+		return s, ErrDamagedState
+	}
+
+	s.doorOpen = header.DoorOpen
+	seats := func(count uint8) (seats []leg.Seat) {
+		for range count {
+			seat := storedSeat{Via: int8(leg.Anyone)}
+			if old := (storedGuard1{}); header.Version == 1 {
+				cut(&old)
+				seat.Door, seat.Pool = old.Door, old.Pool
+			} else {
+				cut(&seat)
+			}
+			seats = append(seats, leg.Seat{Door: seat.Door, Via: route.Friend(seat.Via), Pool: int(seat.Pool)})
+		}
+		whole = whole && count <= leg.MaxMembers
+		return seats
+	}
+	if s.guards = seats(header.Guards); header.Version == stateVersion {
+		s.entries = seats(counts.Entries)
+		s.memory = census.Memory{Rounds: counts.Rounds, Known: make([]census.Known, counts.Known)}
+		cut(s.memory.Known)
+	}
+	if !whole {
+		return state{}, ErrDamagedState
+	}
+	return s, nil
+}

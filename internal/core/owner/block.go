@@ -1,0 +1,264 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+const (
+	// No failure calls for a beacon. Heralds that are lost or too few are replaced
+	// at a random time within lazily, so the beacon is tied to no event and to no other block.
+	lazily = time.Hour
+	// One herald is replaced this often on average, so the draw follows the mesh as it grows.
+	renewEvery = 72 * time.Hour
+	// A record that has not come back from the directory in postAgain is posted at another door.
+	postAgain = 2 * time.Second
+	// grindSteps is how many hashes fit in one turn at the gate.
+	grindSteps = 2000
+)
+
+// block is one held claim.
+type block struct {
+	Holding
+	o      *Owner
+	holder session.Holder
+	task   sched.Task
+
+	ready   bool // its tethers have been worked out once
+	stopped bool
+
+	current bool          // beacon takes in all that the directory knows
+	listed  bool          // the directory has this claim
+	beacon  *claim.Beacon // the best seen or signed
+	heralds []claim.Address
+	spread  bool // the directory has that beacon
+	signed  bool // this router has signed one since Legs was set
+	salt    claim.Salt
+	mendAt  time.Duration // when heralds that are lost or too few are replaced
+	renewAt time.Duration
+
+	post   *flow.End
+	posts  int
+	postAt time.Duration
+
+	tethers []*tether
+}
+
+// read takes the block's record from the directory, if that is in memory.
+func (b *block) read() {
+	o, address := b.o, b.holder.Block
+	r, ok := o.Directory.Get(address)
+	if b.current = ok || !o.Directory.Has(address); !ok {
+		return
+	}
+	if b.listed = r.Claim == b.Claim; b.listed {
+		if b.beacon == nil || r.Beacon.Beats(b.beacon) {
+			b.adopt(r.Beacon)
+		}
+		b.spread = r.Beacon == *b.beacon
+	}
+	o.Changed()
+}
+
+func (b *block) adopt(beacon claim.Beacon) {
+	b.beacon, b.heralds, b.salt, b.spread = &beacon, beacon.Heralds(), beacon.Salt(), false
+	b.mendAt, b.posts, b.postAt = 0, 0, 0
+	b.renewAt = b.o.loop.Now() + sched.Around(b.o.rand, renewEvery)
+}
+
+func (b *block) stop() {
+	b.stopped = true
+	b.retether(nil)
+	b.becomeReady()
+	b.closePost()
+	b.o.Sessions.Drop(b.holder.Block)
+	b.o.loop.At(&b.task, sched.Never)
+	b.o.Changed()
+}
+
+func (b *block) becomeReady() {
+	if o := b.o; !b.ready {
+		b.ready = true
+		if o.unready--; o.unready == 0 {
+			o.carriers.wake()
+		}
+	}
+}
+
+func (b *block) run() {
+	o := b.o
+	if !b.stopped && o.Directory.Outranks(b.holder.Block, &b.Claim) {
+		b.stop()
+	}
+	if b.stopped || !o.Census.OnlineFor(0) {
+		return // while cut off from everyone, nothing may change
+	}
+	if !b.current {
+		b.read()
+	}
+	if !b.current {
+		return
+	}
+	next := b.announce()
+	if b.beacon != nil {
+		next = min(next, b.tether(), b.spreadBeacon())
+	} else {
+		b.becomeReady()
+	}
+	o.loop.At(&b.task, next)
+}
+
+// wanted returns how many heralds a block should have. More shorten paths, which a small mesh has no need of.
+func (b *block) wanted() int {
+	known := len(b.o.Census.Known)
+	if b.o.Heralds != 0 {
+		return min(b.o.Heralds, known)
+	}
+	return min(max(known/8, 3), claim.MaxHeralds, known)
+}
+
+func (b *block) lost(herald claim.Address) bool { return !b.o.Census.Reaches(herald) }
+
+// announce signs a beacon if one is due, and returns when to look again.
+func (b *block) announce() time.Duration {
+	o, now := b.o, b.o.loop.Now()
+	own := []claim.Address{o.Dialer.Self}
+	if b.Legs == 0 {
+		if !b.signed && !slices.Equal(b.heralds, own) {
+			b.sign(func() []claim.Address { return own })
+		}
+		return sched.Never
+	}
+
+	few, lost := len(b.heralds) < b.wanted(), 0
+	for _, herald := range b.heralds {
+		if b.lost(herald) {
+			lost++
+		}
+	}
+	if !few && lost == 0 {
+		b.mendAt = sched.Never
+	} else if b.mendAt == 0 || b.mendAt == sched.Never {
+		b.mendAt = now + sched.Between(o.rand, lazily/12, lazily)
+	}
+	switch due := min(b.mendAt, b.renewAt); {
+	case len(o.Census.Known) == 0 || !o.Census.Settled() && !o.Census.Mature():
+	case b.beacon == nil, !b.signed && b.wanted() > 1 && slices.Equal(b.heralds, own):
+		b.sign(func() []claim.Address { return b.draw(nil) })
+	case now < due:
+		return due
+	case o.Census.CutOff() || 2*lost > len(b.heralds) && !o.Census.Mature():
+		// Which heralds it kept, and where it first appeared, would show the island.
+		b.mendAt, b.renewAt = 0, max(b.renewAt, now+sched.Around(o.rand, renewEvery))
+		return now + lazily/12
+	case few:
+		b.sign(func() []claim.Address { return b.draw(nil) })
+	default:
+		b.sign(func() []claim.Address {
+			kept := slices.DeleteFunc(slices.Clone(b.heralds), b.lost)
+			if lost == 0 {
+				i := o.rand.IntN(len(kept))
+				kept = slices.Delete(kept, i, i+1)
+			}
+			return b.draw(kept)
+		})
+	}
+	return sched.Never
+}
+
+// draw adds to kept evenly from all remembered doors, whether or not they can be
+// reached now, so that the heralds say nothing of where the owner is. Our own
+// door is left out, unless doors are so few that this would show instead.
+func (b *block) draw(kept []claim.Address) []claim.Address {
+	o, known := b.o, b.o.Census.Known
+	for tries := 0; len(kept) < b.wanted() && tries < 64*claim.MaxHeralds; tries++ {
+		door := known[o.rand.IntN(len(known))].Door
+		if !slices.Contains(kept, door) && (door != o.Dialer.Self || len(known) <= census.MinPool) {
+			kept = append(kept, door)
+		}
+	}
+	if o.Draw != nil {
+		return o.Draw(b.holder.Block, kept)
+	}
+	return kept
+}
+
+// sign signs the next beacon when its turn comes, and the salt has the work that a new block costs.
+func (b *block) sign(heralds func() []claim.Address) {
+	o := b.o
+	if turn := o.Dialer.OwnWork.Pass(&b.task); !turn {
+		return
+	}
+	if b.salt == (claim.Salt{}) {
+		_, _ = o.Dialer.Source.Read(b.salt[:])
+	}
+	price := 0
+	if !o.Directory.Has(b.holder.Block) {
+		price = o.Directory.Price()
+	}
+	if paid := b.salt.Grind(b.holder.Block, price, grindSteps); paid {
+		b.signed = true
+		b.adopt(b.Key.Announce(&b.Claim, b.beacon, b.salt, heralds()))
+	}
+	o.loop.Wake(&b.task)
+}
+
+// spreadBeacon posts the record at one random door after another, until it has
+// come back from a friend. It returns when to look again.
+func (b *block) spreadBeacon() time.Duration {
+	o, now := b.o, b.o.loop.Now()
+	if b.spread {
+		b.closePost()
+		return sched.Never
+	}
+	if now < b.postAt {
+		return b.postAt
+	}
+	if !o.Directory.Has(b.holder.Block) && b.salt.Work(b.holder.Block) < o.Directory.Price() {
+		heralds := b.heralds
+		b.sign(func() []claim.Address { return heralds }) // the price has risen
+		return sched.Never
+	}
+	usable := o.Teams.Guards.Usable()
+	if len(usable) == 0 {
+		return now + postAgain/8
+	}
+	if turn := o.Dialer.OwnWork.Pass(&b.task); !turn {
+		return sched.Never
+	}
+	via, call := usable[b.posts/2%len(usable)], &leg.Call{Wish: leg.Wish{Failed: byte(min(b.posts, 255))}}
+	call.Heralds[0] = o.postDoor(via.Door())
+	b.closePost()
+	b.post = via.Call(call, (&claim.Record{Claim: b.Claim, Beacon: *b.beacon}).Append(nil))
+	b.postAt = now + sched.Doubled(postAgain, b.posts/2, leg.Patience/2)
+	b.posts++
+	return b.postAt
+}
+
+func (b *block) closePost() {
+	if b.post != nil {
+		b.post.Close()
+		b.post = nil
+	}
+}
+
+// postDoor draws the door at which a record enters the mesh.
+func (o *Owner) postDoor(guard claim.Address) claim.Address {
+	pool := o.Census.Pool()
+	if o.PostAt != (claim.Address{}) || len(pool) == 0 {
+		return o.PostAt
+	}
+	for {
+		door := pool[o.rand.IntN(len(pool))].Address
+		if len(pool) <= census.MinPool || door != guard && door != o.Dialer.Self {
+			return door
+		}
+	}
+}

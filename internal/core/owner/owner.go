@@ -1,0 +1,216 @@
+// Package owner serves a router's own blocks. It signs their beacons, brings
+// those into the directory by way of strangers, and keeps a tether at each
+// herald. It never tells its own router's routes or directory anything.
+package owner
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+// Holding is a claim that this router serves.
+type Holding struct {
+	Claim claim.Claim
+	Key   claim.ServingKey
+	// Legs is 2 to hide behind a guard, 1 to reach the heralds directly, and 0
+	// to name the router's own door as the only herald.
+	Legs int
+	// StayDark leaves the block unreachable in an island without its heralds,
+	// rather than show a door of the island that the owner is there.
+	StayDark bool
+	// Secret is zero for a public block.
+	Secret claim.Secret
+	// Admits says whether a visitor's link is good. If nil, all are.
+	Admits func(claim.Link) bool
+}
+
+// Status is the state of a held block.
+type Status struct {
+	Held      bool
+	Saved     bool // a friend has acknowledged that the claim is on its disk
+	Reachable bool // the directory has the claim, and a leg leads here from a herald that has a route
+	// Superseded says that a better claim exists, and serving has stopped.
+	Superseded bool
+	Heralds    []claim.Address // those that the beacon names
+}
+
+// Policy holds the choices that the lab compares; see node.Policy.
+type Policy struct {
+	Heralds   int
+	Keepalive time.Duration
+	SelfTest  time.Duration
+	Draw      func(block claim.Address, heralds []claim.Address) []claim.Address
+	PostAt    claim.Address
+}
+
+// Directory is what an owner may do with its router's directory: only read.
+type Directory interface {
+	CaughtUp() bool
+	Has(claim.Address) bool
+	Get(claim.Address) (*claim.Record, bool)
+	Outranks(claim.Address, *claim.Claim) bool
+	Saved(claim.Address, *claim.Claim) bool
+	Price() int
+}
+
+// Config connects an Owner to the rest of a router.
+type Config struct {
+	Policy
+	Network   claim.Network
+	Secret    [32]byte
+	Dialer    *leg.Dialer
+	Teams     *leg.Teams
+	Census    *census.Census
+	Directory Directory
+	Sessions  *session.Manager
+	Changed   func() // the Status of a block may have changed
+}
+
+// Owner holds a router's blocks.
+type Owner struct {
+	Config
+	loop     *sched.Loop
+	rand     *rand.Rand
+	blocks   map[claim.Address]*block
+	order    []*block
+	tethers  map[leg.ID]*tether
+	unready  int // blocks whose tethers have not been worked out yet
+	open     int // blocks with no legs
+	carriers carriers
+	tester   tester
+}
+
+// New returns an owner of nothing.
+func New(config Config) *Owner {
+	o := &Owner{
+		Config: config, loop: config.Dialer.Loop, rand: rand.New(config.Dialer.Source),
+		blocks: map[claim.Address]*block{}, tethers: map[leg.ID]*tether{},
+	}
+	o.carriers.o, o.carriers.task.Run = o, o.carriers.review
+	o.tester.o, o.tester.task.Run = o, o.tester.run
+	return o
+}
+
+// Hold starts to serve a claim, in place of any other on its block. For the
+// same claim it takes in the changes, and ends the visits that are no longer admitted.
+func (o *Owner) Hold(h Holding) {
+	address := h.Claim.Address(o.Network)
+	b := o.blocks[address]
+	if b == nil || b.Claim != h.Claim {
+		key, err := channel.NewKey(&h.Claim, h.Key)
+		if o.Release(address); err != nil {
+			return
+		}
+		b = &block{o: o, Holding: Holding{Legs: 2}, holder: session.Holder{
+			Block: address, Key: key, Probe: session.ProbePass(h.Key), Secret: claim.Derive(o.Secret, "wick holder 1", h.Claim[:]),
+		}}
+		b.task.Run = b.run
+		o.blocks[address], o.order = b, append(o.order, b)
+		o.unready++
+	}
+	if b.Legs != h.Legs {
+		b.signed = false
+	}
+	o.countOpen(b, -1)
+	b.Holding, b.holder.Admits = h, h.Admits
+	o.countOpen(b, 1)
+	o.Sessions.Review(address, h.Admits)
+	o.loop.Wake(&b.task)
+	o.tester.plan()
+}
+
+func (o *Owner) countOpen(b *block, by int) {
+	if b.Legs == 0 {
+		o.open += by
+	}
+}
+
+// NamesOwnDoor reports whether a block has no legs, so the router's door must be open.
+func (o *Owner) NamesOwnDoor() bool { return o.open > 0 }
+
+// Release stops serving a block.
+func (o *Owner) Release(address claim.Address) {
+	if b := o.blocks[address]; b != nil {
+		b.stop()
+		o.countOpen(b, -1)
+		delete(o.blocks, address)
+		o.order = slices.DeleteFunc(o.order, func(other *block) bool { return other == b })
+	}
+}
+
+// Holds reports whether the router has been given a claim on the block.
+func (o *Owner) Holds(address claim.Address) bool { return o.blocks[address] != nil }
+
+// Block returns the state of a held block.
+func (o *Owner) Block(address claim.Address) Status {
+	b := o.blocks[address]
+	if b == nil {
+		return Status{}
+	}
+	return Status{
+		Held: true, Heralds: b.heralds, Superseded: o.Directory.Outranks(address, &b.Claim),
+		Saved: o.Directory.Saved(address, &b.Claim), Reachable: b.listed && b.reachable(),
+	}
+}
+
+// RecordChanged says that the directory has news of a block.
+func (o *Owner) RecordChanged(address claim.Address) {
+	if b := o.blocks[address]; b != nil {
+		b.current = false
+		b.read() // now, while the record is in memory
+		o.loop.Wake(&b.task)
+	}
+}
+
+// Review has every block look at the doors that can be reached.
+func (o *Owner) Review() {
+	for _, b := range o.order {
+		o.loop.Wake(&b.task)
+	}
+}
+
+// Restrict limits the friends that may carry the owner's legs. None means any.
+func (o *Owner) Restrict(friends []route.Friend) {
+	if slices.Equal(friends, o.Teams.Restriction()) {
+		return
+	}
+	o.Teams.Restrict(friends)
+	for _, m := range o.Teams.Guards.Members() {
+		m.HangUp()
+	}
+	for _, b := range o.order {
+		for _, t := range b.tethers {
+			t.guest.HangUp()
+		}
+	}
+}
+
+// GuardsChanged says that the state of the team of guards may have changed.
+func (o *Owner) GuardsChanged() { o.loop.Wake(&o.carriers.task) }
+
+// Complete reports whether every block's tethers have been given to the guards.
+func (o *Owner) Complete() bool { return o.unready == 0 }
+
+// Visit takes a hello that has come down a tether. A router that has not caught
+// up may be holding a replaced claim, so it answers nobody.
+func (o *Owner) Visit(end *flow.End, _ *leg.Leg, header []byte) {
+	var v leg.Visit
+	hello, ok := fixed.Cut(header, &v)
+	t := o.tethers[v.Tether]
+	if !ok || t == nil || !o.Directory.CaughtUp() || o.Directory.Outranks(t.block.holder.Block, &t.block.Claim) {
+		end.Close()
+		return
+	}
+	o.Sessions.Serve(end, hello, &t.block.holder, t.herald)
+}

@@ -1,0 +1,119 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+// leastTest is the least time that a test is given.
+const leastTest = 2 * time.Second
+
+// tester finds out a guard that passes no sessions, which nothing else would
+// show an owner. It pings one of the owner's blocks through another guard, so
+// the one under test cannot tell the ping from a reader's.
+//
+// Every ping is a chance for a herald and a friend to compare notes. So the
+// first always goes by the same herald, and only a second goes by all of them.
+type tester struct {
+	o      *Owner
+	ping   *session.Stream
+	tested *leg.Member
+	second bool
+	sent   time.Duration
+	dueAt  time.Duration
+	rtt    sched.Estimator
+	task   sched.Task
+}
+
+// testWay is a ping's flow.
+type testWay struct{ end *flow.End }
+
+func (w testWay) End() *flow.End { return w.end }
+func (testWay) Answered()        {}
+
+// plan makes sure that a test is due.
+func (t *tester) plan() {
+	if t.dueAt == 0 {
+		t.postpone()
+	}
+}
+
+// postpone gives up the test under way. New tethers need time to reach their heralds.
+func (t *tester) postpone() {
+	o := t.o
+	if t.ping != nil {
+		t.ping.Abort()
+	}
+	t.ping, t.second, t.dueAt = nil, false, 0
+	if o.SelfTest > 0 && len(o.order) > 0 {
+		t.dueAt = o.loop.Now() + sched.Between(o.rand, o.SelfTest*2/3, o.SelfTest*4/3)
+		o.loop.At(&t.task, t.dueAt)
+	}
+}
+
+func (t *tester) run() {
+	now := t.o.loop.Now()
+	switch {
+	case t.dueAt == 0:
+	case t.ping != nil && t.ping.Established():
+		t.rtt.Observe(now - t.sent)
+		t.postpone()
+	case now < t.dueAt:
+		t.o.loop.At(&t.task, t.dueAt)
+	case t.ping == nil:
+		t.start()
+	case !t.second:
+		t.ping.Abort()
+		t.second = true
+		t.start()
+	default:
+		// The mesh may only have turned slow, so the next test waits longer.
+		t.rtt.Observe(min(now-t.sent, leg.Patience/4))
+		t.tested.Fault()
+		t.postpone()
+	}
+}
+
+func (t *tester) start() {
+	o := t.o
+	usable := o.Teams.Guards.Usable()
+	i := slices.IndexFunc(o.order, func(b *block) bool { return b.Legs == 2 && b.spread && b.reachable() })
+	if i < 0 || len(usable) == 0 || t.second && usable[0] != t.tested {
+		t.postpone()
+		return
+	}
+	b := o.order[i]
+	heralds := slices.DeleteFunc(slices.Clone(b.heralds), b.lost)
+	if len(heralds) == 0 {
+		t.postpone()
+		return
+	}
+	via := usable[min(1, len(usable)-1)]
+	if !t.second {
+		heralds = heralds[:1]
+	} else if i := slices.IndexFunc(o.Teams.Guards.Members(), func(m *leg.Member) bool { return m != usable[0] && m != via && m.Sound() }); i >= 0 {
+		via = o.Teams.Guards.Members()[i] // or a standby could promote itself
+	}
+
+	link := claim.Link{Block: b.holder.Block, Secret: b.Secret, Pass: b.holder.Probe}
+	t.tested, t.sent = usable[0], o.loop.Now()
+	t.ping = o.Sessions.Probe(link, func(current *claim.Claim, hello []byte) session.Way {
+		if !via.Up() {
+			return nil
+		}
+		call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(current)}}
+		if copy(call.Heralds[:], heralds); !link.Bare() {
+			call.Proof = leg.SignHello(link.Secret.Signer(leg.GateKey, current), hello)
+		}
+		return testWay{via.Call(call, hello)}
+	})
+	t.ping.Notify = func() { o.loop.Wake(&t.task) }
+	t.dueAt = t.sent + t.rtt.Timeout(leastTest, 2*leastTest)
+	o.loop.At(&t.task, t.dueAt)
+}

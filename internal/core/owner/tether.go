@@ -1,0 +1,227 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// linger is how long a tether outlasts its need, for readers that have not heard the news.
+	linger = 30 * time.Second
+	// failOverAfter lets a leg to a guard that is still there be opened again first.
+	failOverAfter = 500 * time.Millisecond
+	// shareFor is how long a second guard shares the load after the first was last crowded.
+	shareFor = 10 * time.Minute
+)
+
+// post is where a tether goes, and how.
+type post struct {
+	herald claim.Address
+	guard  *leg.Member // nil for a leg straight to the herald
+	secret claim.Secret
+	veiled bool
+}
+
+// tether is one of a block's posts.
+type tether struct {
+	post
+	block   *block
+	id      leg.ID
+	guest   *leg.Guest
+	expires time.Duration // 0 while it is wanted
+}
+
+// wantedPosts returns where the block should be tethered now.
+func (b *block) wantedPosts() (posts []post) {
+	o := b.o
+	reached := 0
+	for _, herald := range b.heralds {
+		posts = append(posts, post{herald: herald, secret: b.Secret})
+		if !b.lost(herald) {
+			reached++
+		}
+	}
+	short := reached < max(1, min(leg.Fallbacks, len(b.heralds)-1))
+	if dark := b.StayDark && (len(b.heralds) > 0 || o.Census.CutOff()); short && !dark {
+		name, veiled := leg.OpenName(&b.Claim), b.Secret != claim.Secret{}
+		if veiled {
+			name = leg.VeiledName(b.Secret.Signer(leg.VeilKey, &b.Claim).Public())
+		}
+		for _, herald := range o.Census.Closest(name.Target(), leg.Fallbacks) {
+			if veiled || !slices.Contains(b.heralds, herald) {
+				posts = append(posts, post{herald: herald, secret: b.Secret, veiled: veiled})
+			}
+		}
+	}
+	if b.Legs < 2 {
+		return posts
+	}
+	var guarded []post
+	for _, guard := range o.carriers.guards {
+		for _, p := range posts {
+			p.guard = guard
+			guarded = append(guarded, p)
+		}
+	}
+	return guarded
+}
+
+// tether brings the block's tethers up to date, and returns when to look again.
+func (b *block) tether() time.Duration {
+	o, now, next := b.o, b.o.loop.Now(), sched.Never
+	posts := b.wantedPosts()
+	b.retether(func(t *tether) bool {
+		i := slices.Index(posts, t.post)
+		switch {
+		case i >= 0:
+			t.expires, posts = 0, slices.Delete(posts, i, i+1)
+			return true
+		case t.secret != b.Secret, (t.guard != nil) != (b.Legs == 2), t.guard != nil && !slices.Contains(o.carriers.guards, t.guard):
+			return false
+		case t.expires == 0:
+			t.expires = now + linger
+		}
+		if now < t.expires {
+			next = min(next, t.expires)
+		}
+		return now < t.expires
+	})
+	if len(posts) > 0 {
+		if turn := o.Dialer.OwnWork.Pass(&b.task); !turn {
+			return next
+		}
+		b.add(posts)
+		o.Changed()
+	}
+	b.becomeReady()
+	return next
+}
+
+// retether cuts the tethers that are not to be kept.
+func (b *block) retether(keep func(*tether) bool) {
+	b.tethers = slices.DeleteFunc(b.tethers, func(t *tether) bool {
+		if keep != nil && keep(t) {
+			return false
+		}
+		delete(b.o.tethers, t.id)
+		if t.guest.Drop(t.id); t.guard == nil {
+			t.guest.Close()
+		}
+		return true
+	})
+}
+
+func (b *block) add(posts []post) {
+	o, serving := b.o, claim.NewSigner(b.Key)
+	var gate claim.PublicKey
+	if b.Secret != (claim.Secret{}) {
+		gate = b.Secret.Signer(leg.GateKey, &b.Claim).Public()
+	}
+	for _, p := range posts {
+		guard := claim.Address{}
+		if p.guard != nil {
+			guard = p.guard.Door()
+		}
+		wire, key := &leg.Tether{Herald: p.herald, Claim: b.Claim, Gate: gate}, serving
+		if p.veiled {
+			key = b.Secret.Signer(leg.VeilKey, &b.Claim)
+			wire.Claim, wire.Gate = claim.Claim{}, key.Public()
+		}
+		name := wire.Name()
+		holder, seat := claim.Derive(o.Secret, "wick holder mark 1", name[:]), claim.Derive(o.Secret, "wick seat 1", name[:], guard[:], p.herald[:])
+		wire.Holder, wire.Seat = [4]byte(holder[:]), [8]byte(seat[:])
+		wire.Sign(key)
+
+		t := &tether{post: p, block: b, id: wire.ID()}
+		if p.guard != nil {
+			t.guest = p.guard.Guest
+		} else {
+			t.guest = o.Dialer.Guest(p.herald, leg.ID(seat[len(wire.Seat):]), leg.Options{Keepalive: o.Keepalive, FirstHop: o.firstHop, Visit: o.Visit})
+		}
+		t.guest.Put(t.id, wire)
+		b.tethers, o.tethers[t.id] = append(b.tethers, t), t
+	}
+}
+
+// firstHop keeps a leg that goes straight to a herald to the friends that the member allows.
+func (o *Owner) firstHop(route.Route) (flow.Options, bool) {
+	return flow.Options{Via: o.Teams.Restriction()}, true
+}
+
+func (b *block) reachable() bool {
+	return slices.ContainsFunc(b.tethers, func(t *tether) bool { return t.guest.Settled() && !b.lost(t.herald) })
+}
+
+// carriers is the guards that have the router's tethers. Each one learns the
+// router's blocks, so there are as few as will serve.
+type carriers struct {
+	o      *Owner
+	guards []*leg.Member
+	needed map[*leg.Member]time.Duration // until when
+	// failOverAt is when another guard takes over; 0 while one of these is sound.
+	failOverAt time.Duration
+	task       sched.Task
+}
+
+func (c *carriers) wake() {
+	for _, m := range c.o.Teams.Guards.Members() {
+		m.Wake()
+	}
+}
+
+func (c *carriers) review() {
+	o, now, next := c.o, c.o.loop.Now(), sched.Never
+	members, usable := o.Teams.Guards.Members(), o.Teams.Guards.Usable()
+	if c.needed == nil {
+		c.needed = map[*leg.Member]time.Duration{}
+	}
+	switch {
+	case len(usable) == 0 || !o.Census.OnlineFor(0):
+		c.failOverAt = 0
+	case slices.Contains(c.guards, usable[0]) || usable[0] == members[0]:
+		c.failOverAt = 0
+		c.need(usable[0], linger)
+	case c.failOverAt == 0:
+		c.failOverAt, next = now+failOverAfter, now+failOverAfter
+	case now < c.failOverAt:
+		next = c.failOverAt
+	default:
+		c.need(usable[0], linger)
+	}
+	if len(usable) > 1 && usable[0].Crowded() {
+		c.need(usable[1], shareFor)
+	}
+
+	// The first guard keeps its tethers while it is away, so going back takes no message.
+	var guards []*leg.Member
+	for i, m := range members {
+		if until := c.needed[m]; i == 0 || now < until || len(usable) == 0 && slices.Contains(c.guards, m) {
+			guards = append(guards, m)
+		}
+		if until := c.needed[m]; i > 0 && now < until {
+			next = min(next, now+(until-now)/2+failOverAfter)
+		}
+	}
+	for m := range c.needed {
+		if !slices.Contains(guards, m) {
+			delete(c.needed, m)
+		}
+	}
+	if !slices.Equal(guards, c.guards) {
+		c.guards = guards
+		o.tester.postpone()
+		o.Review()
+	}
+	o.Changed()
+	o.loop.At(&c.task, next)
+}
+
+func (c *carriers) need(m *leg.Member, d time.Duration) {
+	c.needed[m] = max(c.needed[m], c.o.loop.Now()+d)
+}

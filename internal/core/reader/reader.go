@@ -1,0 +1,102 @@
+// Package reader sends a router's hellos on their way: it chooses the entry
+// that each goes through, and the heralds that the entry is to try.
+package reader
+
+import (
+	"slices"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+const (
+	// While named heralds can be reached, one hello in fallbackEvery goes to the fallback heralds.
+	fallbackEvery = 4
+	// After this many hellos have come to nothing, every entry in use has had two.
+	reinforceAfter = 4
+	// An entry is held down once others have brought this many replies in a row that it did not.
+	missesAllowed = 2
+)
+
+// Reader chooses ways for one router.
+type Reader struct {
+	Census *census.Census
+	// Team returns the doors that hellos to a block go through.
+	Team func(block claim.Address) *leg.Team
+
+	lead   *leg.Member // the entry that misses counts for
+	misses int
+}
+
+// way is one hello's flow.
+type way struct {
+	r         *Reader
+	end       *flow.End
+	via, lead *leg.Member
+}
+
+// Send passes a hello for the claim of a record to an entry. It returns nil if none works.
+func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, hello []byte) session.Way {
+	team := r.Team(link.Block)
+	if try.Failed >= reinforceAfter {
+		team.Reinforce()
+	}
+	usable := team.Usable()
+	if len(usable) == 0 {
+		return nil
+	}
+	if l := usable[0].Leg(); try.Failed == 1 && l != nil {
+		l.Probe()
+	}
+	via := usable[try.Failed%len(usable)]
+	call := r.call(link, record, try, hello)
+	if call.Heralds[0] == (claim.Address{}) {
+		return nil
+	}
+	return &way{r, via.Call(call, hello), via, usable[0]}
+}
+
+// call asks for the heralds that the beacon names or, failing those, for the fallback heralds.
+func (r *Reader) call(link claim.Link, record *claim.Record, try session.Try, hello []byte) *leg.Call {
+	call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(&record.Claim), Pick: try.Pick, Failed: byte(min(try.Failed, 255))}}
+	named := record.Beacon.Heralds()
+	heralds := slices.DeleteFunc(slices.Clone(named), func(door claim.Address) bool { return !r.Census.Reaches(door) })
+	round, purpose := try.Failed, leg.GateKey
+	if len(heralds) > 0 {
+		round = try.Failed / fallbackEvery
+	}
+	fallback := len(heralds) == 0 || try.Failed%fallbackEvery == fallbackEvery-1
+	// A secret link may be to a block that has since been made public.
+	if fallback && round%2 == 0 {
+		purpose = leg.VeilKey
+	}
+	if !link.Bare() {
+		key := link.Secret.Signer(purpose, &record.Claim)
+		if call.Proof = leg.SignHello(key, hello); purpose == leg.VeilKey {
+			call.Name = leg.VeiledName(key.Public())
+		}
+	}
+	if fallback {
+		heralds = r.Census.Closest(call.Name.Target(), leg.Fallbacks+1) // our tables may differ by a door
+	}
+	copy(call.Heralds[:], heralds)
+	return call
+}
+
+func (w *way) End() *flow.End { return w.end }
+
+// Answered judges the first entry. A site that is down fails by every entry, and counts against none.
+func (w *way) Answered() {
+	r := w.r
+	if w.lead != r.lead || w.via == w.lead {
+		r.lead, r.misses = w.lead, 0
+	}
+	if w.via != w.lead {
+		if r.misses++; r.misses == missesAllowed {
+			w.lead.Fault()
+		}
+	}
+}
