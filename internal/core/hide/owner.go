@@ -24,6 +24,11 @@ type Holding struct {
 	// StayDark leaves the block unreachable in a small island, rather than show
 	// the island that its owner is there.
 	StayDark bool
+	// Secret is what the block's secret links share, and zero for a public block.
+	Secret claim.Secret
+	// Admits says which links open the block; nil admits all. Holding the
+	// claim again ends the streams of those that it no longer admits.
+	Admits func(claim.Link) bool
 }
 
 // BlockStatus is the state of a held block.
@@ -57,9 +62,10 @@ func (o *owner) init(h *Hider) {
 // routing table is not told: it hears of the claim from a herald, like any other.
 func (h *Hider) Hold(holding Holding) {
 	o, address := &h.owner, holding.Claim.Address(h.Network)
+	h.Sessions.Review(address, holding.Admits)
 	if old := o.blocks[address]; old != nil {
 		if old.Claim == holding.Claim && old.Legs == holding.Legs && old.leaveAt == 0 {
-			old.StayDark = holding.StayDark
+			old.Holding, old.holder.Admits = holding, holding.Admits
 			return
 		}
 		o.remove(old)
@@ -69,6 +75,7 @@ func (h *Hider) Hold(holding Holding) {
 		return
 	}
 	holder := session.Holder{Block: address, Key: key, Secret: claim.Derive(h.Secret, "wick holder 1", holding.Claim[:])}
+	holder.Admits, holder.Probe = holding.Admits, session.ProbePass(holding.Key)
 	b := &block{Holding: holding, h: h, holder: holder, stale: true}
 	b.task.Run = b.run
 	o.blocks[address], o.order = b, append(o.order, b)

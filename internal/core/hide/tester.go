@@ -167,7 +167,7 @@ func (t *tester) send(count int) {
 			return end
 		})
 		if end != nil {
-			probe, sentAt := t.h.Sessions.Probe(t.block.holder.Block, end), t.h.now()
+			probe, sentAt := t.h.Sessions.Probe(claim.Link{Block: t.block.holder.Block, Pass: t.block.holder.Probe}, end), t.h.now()
 			probe.Notify = func() {
 				if probe.Established() {
 					t.slowest, probe.Notify = max(t.slowest, t.h.now()-sentAt), nil

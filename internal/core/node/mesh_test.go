@@ -272,7 +272,7 @@ type fetch struct {
 
 func (r *router) fetch(block claim.Address, kib int) *fetch {
 	f := &fetch{m: r.m, kib: kib, began: r.m.loop.Now()}
-	s := r.node.Dial(f.began, block, web, []byte{byte(kib >> 8), byte(kib)})
+	s := r.node.Dial(f.began, claim.Link{Block: block}, web, []byte{byte(kib >> 8), byte(kib)})
 	buf := make([]byte, 32<<10)
 	s.Notify = func() {
 		for n := 1; n > 0 && f.err == nil; {

@@ -249,9 +249,9 @@ func (n *Node) Release(now time.Duration, block claim.Address, giveUp bool) {
 func (n *Node) Block(block claim.Address) hide.BlockStatus { return n.hider.Block(block) }
 
 // Dial starts a stream to a block's service; see session.Manager.Dial.
-func (n *Node) Dial(now time.Duration, block claim.Address, service session.Service, early []byte) *session.Stream {
+func (n *Node) Dial(now time.Duration, link claim.Link, service session.Service, early []byte) *session.Stream {
 	n.loop.Advance(now)
-	return n.sessions.Dial(block, service, early)
+	return n.sessions.Dial(link, service, early)
 }
 
 // SetFirstHops limits the friends that may carry first legs. None means any.

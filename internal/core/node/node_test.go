@@ -45,7 +45,7 @@ func TestFetch(t *testing.T) {
 func TestUnpublishedPortIsRefused(t *testing.T) {
 	m := newMesh(t, 6, 1).start()
 	block := m.routers[0].claim(2)
-	s := m.routers[3].node.Dial(m.loop.Now(), block, session.Service{Port: 22}, nil)
+	s := m.routers[3].node.Dial(m.loop.Now(), claim.Link{Block: block}, session.Service{Port: 22}, nil)
 	m.routers[3].flush()
 	m.must("an answer", promised, func() bool { return s.Err() != nil })
 	if !errors.Is(s.Err(), session.ErrRefused) || s.Established() {

@@ -32,6 +32,21 @@ type Holder struct {
 	Signed claim.Hash
 	// Secret tells this holder from others of the claim, and outlasts a restart.
 	Secret [32]byte
+	// Admits says which links open the block; nil admits all. A hello that it
+	// refuses gets no reply.
+	Admits func(claim.Link) bool
+	// Probe is the block's ProbePass. A ping that carries it needs no link.
+	Probe claim.Pass
+}
+
+// ProbePass returns the pass with which a claim's holders ping it.
+func ProbePass(key claim.ServingKey) claim.Pass {
+	raw := claim.Derive(key, "wick probe pass 1")
+	return claim.Pass(raw[:])
+}
+
+func (h *Holder) admits(link claim.Link, service Service) bool {
+	return h.Admits == nil || h.Admits(link) || service.Kind == Ping && h.Probe != claim.Pass{} && link.Pass == h.Probe
 }
 
 func (h *Holder) mark(id streamID) [8]byte {
@@ -59,7 +74,8 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 	}
 	var h hello
 	early, ok := fixed.Cut(message, &h)
-	if !ok || len(early) > MaxEarly {
+	link := claim.Link{Block: holder.Block, Secret: h.Secret, Pass: h.Pass}
+	if !ok || len(early) > MaxEarly || !holder.admits(link, h.Service) {
 		return nil
 	}
 
@@ -83,7 +99,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 		if h.Received != 0 {
 			return nil
 		}
-		s = m.newStream(h.ID, holder.Block, h.Service)
+		s = m.newStream(h.ID, link, h.Service)
 		m.host.enter(s, from)
 		m.accepted[h.ID], s.ticket.Holder = s, holder.mark(h.ID)
 		_, _ = m.Source.Read(s.ticket.Copy[:])
@@ -94,11 +110,11 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 			s.earlyStamp, s.received = h.Stamp, uint64(len(early))
 			s.hold(len(early))
 		}
-	case s.block == holder.Block && (h.Attempt <= s.attempt || s.established && !resumes):
+	case s.link == link && (h.Attempt <= s.attempt || s.established && !resumes):
 		// Unanswered, a late hello or a stand-in's would be offered to every tether, and this one shunned.
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeElsewhere}))
 		return nil
-	case s.block != holder.Block || h.Received < s.acked || s.acknowledged(h.Received) != nil:
+	case s.link != link || h.Received < s.acked || s.acknowledged(h.Received) != nil:
 		return nil
 	}
 

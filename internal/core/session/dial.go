@@ -52,18 +52,18 @@ type dialer struct {
 // Dial starts a stream and keeps trying until it is closed or its patience
 // ends. Early is the start of the stream. A holder acts on no replay of it, but
 // a retry, or a stranger's copy, may deliver it to a second holder as well.
-func (m *Manager) Dial(block claim.Address, service Service, early []byte) *Stream {
+func (m *Manager) Dial(link claim.Link, service Service, early []byte) *Stream {
 	var id streamID
 	_, _ = m.Source.Read(id[:])
-	s := m.dial(id, block, service, early)
+	s := m.dial(id, link, service, early)
 	if len(early) > 0 && len(early) <= MaxEarly {
 		s.dialer.repeat = &repeat{request: slices.Clone(early)}
 	}
 	return s
 }
 
-func (m *Manager) dial(id streamID, block claim.Address, service Service, early []byte) *Stream {
-	s := m.newStream(id, block, service)
+func (m *Manager) dial(id streamID, link claim.Link, service Service, early []byte) *Stream {
+	s := m.newStream(id, link, service)
 	s.dialer = &dialer{early: min(len(early), MaxEarly)}
 	s.out.Write(early)
 	s.hold(len(early))
@@ -72,8 +72,8 @@ func (m *Manager) dial(id streamID, block claim.Address, service Service, early 
 }
 
 // Probe pings a block once, over the given flow and no other.
-func (m *Manager) Probe(block claim.Address, over *flow.End) *Stream {
-	s := m.Dial(block, Service{Kind: Ping}, nil)
+func (m *Manager) Probe(link claim.Link, over *flow.End) *Stream {
+	s := m.Dial(link, Service{Kind: Ping}, nil)
 	s.dialer.only = over
 	s.CloseWrite()
 	return s
@@ -118,7 +118,7 @@ func (s *Stream) nextAttempt() time.Duration {
 
 func (s *Stream) attach(way Way, retry bool) {
 	m, d := s.m, s.dialer
-	current, beacon, _ := m.Lookup(s.block)
+	current, beacon, _ := m.Lookup(s.link.Block)
 	if len(s.attachments) >= maxAttachments {
 		oldest := s.attachments[slices.IndexFunc(s.attachments, func(a *attachment) bool { return !a.ready })]
 		s.detach(func(a *attachment) bool { return a == oldest })
@@ -129,7 +129,7 @@ func (s *Stream) attach(way Way, retry bool) {
 		d.hellos++
 	}
 	message := fixed.Append(m.buffer(), &hello{
-		ID: s.id, Attempt: s.attempt, Resume: s.ticket, Service: s.service,
+		ID: s.id, Attempt: s.attempt, Resume: s.ticket, Service: s.service, Secret: s.link.Secret, Pass: s.link.Pass,
 		Received: s.received, Beacon: [8]byte(beacon[:]), Stamp: m.Unix(),
 	})
 	if !s.established {
@@ -138,7 +138,7 @@ func (s *Stream) attach(way Way, retry bool) {
 	}
 	end := d.only
 	if end == nil {
-		end = m.Open(s.block, way)
+		end = m.Open(s.link.Block, way)
 	}
 	// Once a holder has turned us away, hellos take the tethers in turn, as only one may lead to ours.
 	if d.skip++; d.misled == 0 {
@@ -176,7 +176,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		return ErrReset
 	}
 	s.m.retries.earn(s.earnings(a))
-	s.m.learn(s.block, a.way, len(s.attachments) > 1)
+	s.m.learn(s.link.Block, a.way, len(s.attachments) > 1)
 	s.detach(func(other *attachment) bool { return other != a })
 	d.failures, d.races, d.misled, d.hellos, d.notBefore = 0, 0, 0, 0, 0
 	a.ready, a.sent, s.ticket = true, r.Received, r.Ticket

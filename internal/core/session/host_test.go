@@ -104,7 +104,7 @@ func (w *site) ask(s *Stream, request []byte) *visit {
 	return v
 }
 
-func (w *site) dial() *Stream { return w.reader.Dial(claim.Address{}, Service{}, nil) }
+func (w *site) dial() *Stream { return w.reader.Dial(claim.Link{}, Service{}, nil) }
 
 func (v *visit) expect(t *testing.T, what string, kib int, within time.Duration) {
 	t.Helper()
@@ -254,7 +254,7 @@ func TestACrowdsPagesGoOutInTurn(t *testing.T) {
 	w := newSite()
 	var pages []*visit
 	for range 400 {
-		pages = append(pages, w.ask(w.reader.Dial(claim.Address{}, Service{}, page), nil))
+		pages = append(pages, w.ask(w.reader.Dial(claim.Link{}, Service{}, page), nil))
 	}
 	for range 2 * second {
 		if w.step(1); w.server.buffered > 8<<20 {
@@ -274,7 +274,7 @@ func TestPagesOnConnectionsThatStayOpenAreNotHeldBack(t *testing.T) {
 	var pages []*visit
 	for range 5 * second {
 		for range 5 {
-			pages = append(pages, w.ask(w.reader.Dial(claim.Address{}, Service{}, page), nil))
+			pages = append(pages, w.ask(w.reader.Dial(claim.Link{}, Service{}, page), nil))
 		}
 		w.step(1)
 	}
@@ -336,7 +336,7 @@ func TestAReaderThatIsTurnedAwayTakesADetour(t *testing.T) {
 		ways = append(ways, way)
 		return open(block, way)
 	}
-	stream := w.reader.Dial(claim.Address{}, Service{}, page)
+	stream := w.reader.Dial(claim.Link{}, Service{}, page)
 	for len(ways) < 2 && !stream.Established() {
 		w.step(1)
 	}

@@ -48,7 +48,7 @@ func (b *retryBudget) earn(amount time.Duration) { b.fullAt -= amount }
 func (s *Stream) try() {
 	m, d, now := s.m, s.dialer, s.m.Loop.Now()
 	d.notBefore = now + budgetPoll
-	if _, _, ok := m.Lookup(s.block); !ok {
+	if _, _, ok := m.Lookup(s.link.Block); !ok {
 		return
 	}
 	// The start of a stream is free, and so is the first try after a break.

@@ -36,7 +36,7 @@ var failures = map[string]func(*path){"silence": func(*path) {}, "closes": func(
 func (r *rig) dialMany(streams int) (established func() int) {
 	var all []*Stream
 	for range streams {
-		all = append(all, r.reader.Dial(deadBlock, Service{}, nil))
+		all = append(all, r.reader.Dial(claim.Link{Block: deadBlock}, Service{}, nil))
 	}
 	return func() (n int) {
 		for _, s := range all {
@@ -70,7 +70,7 @@ func TestStreamsThatWaitForADeadBlockDoNotDelayAnothersRace(t *testing.T) {
 		r.outage(fail)
 		r.dialMany(5)
 		r.step(60 * second)
-		stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+		stream := r.reader.Dial(claim.Link{}, Service{}, nil)
 		r.loop.Run()
 		r.paths[len(r.paths)-1].stalled = true
 		if r.step(2 * second); !stream.Established() {
@@ -105,7 +105,7 @@ func TestAReaderBesideADropperKeepsItsBudget(t *testing.T) {
 	}
 	for i := range byte(10) {
 		swallow = 25
-		stream := r.reader.Dial(claim.Address{i}, Service{}, nil)
+		stream := r.reader.Dial(claim.Link{Block: claim.Address{i}}, Service{}, nil)
 		for range 28 {
 			if !stream.Established() {
 				r.step(second)

@@ -31,6 +31,7 @@ const (
 // Service names what a reader wants from a block.
 type Service struct {
 	Kind Kind
+	Host byte // one of the block's 256 addresses; host names lead to 0
 	Port uint16
 }
 
@@ -110,7 +111,7 @@ func (m *Manager) Len() int { return len(m.streams) }
 func (m *Manager) Void(block claim.Address) {
 	for _, s := range slices.Clone(m.streams) {
 		switch {
-		case s.block != block || s.dialer == nil:
+		case s.link.Block != block || s.dialer == nil:
 		case !s.established:
 			s.detachAll()
 			m.Loop.Wake(&s.task)
@@ -122,15 +123,21 @@ func (m *Manager) Void(block claim.Address) {
 
 // Drop resets the streams that readers have open to a block that is no longer served here.
 func (m *Manager) Drop(block claim.Address) {
+	m.Review(block, func(claim.Link) bool { return false })
+}
+
+// Review resets the streams of a block's visitors whose links are no longer
+// admitted. A nil admits keeps them all.
+func (m *Manager) Review(block claim.Address, admits func(claim.Link) bool) {
 	for _, s := range slices.Clone(m.streams) {
-		if s.block == block && s.dialer == nil {
+		if admits != nil && s.link.Block == block && s.dialer == nil && !admits(s.link) {
 			s.leave(recordReset, ErrClosed)
 		}
 	}
 }
 
-func (m *Manager) newStream(id streamID, block claim.Address, service Service) *Stream {
-	s := &Stream{m: m, id: id, block: block, service: service, index: len(m.streams), heard: m.Loop.Now()}
+func (m *Manager) newStream(id streamID, link claim.Link, service Service) *Stream {
+	s := &Stream{m: m, id: id, link: link, service: service, index: len(m.streams), heard: m.Loop.Now()}
 	s.task.Run = s.run
 	m.streams = append(m.streams, s)
 	return s

@@ -120,7 +120,7 @@ func TestEveryByteArrivesOnceThroughBreaksAndRaces(t *testing.T) {
 		_, _ = source.Read(request)
 		_, _ = source.Read(response)
 		client, server := side{out: request[10:]}, side{out: response}
-		stream := r.reader.Dial(claim.Address{}, Service{}, request[:10])
+		stream := r.reader.Dial(claim.Link{}, Service{}, request[:10])
 		for step := 0; step < 50_000 && (client.err == nil || server.err == nil); step++ {
 			client.work(stream)
 			if len(r.accepted) > 0 {
@@ -170,7 +170,7 @@ func TestEarlyDataCannotBeReplayed(t *testing.T) {
 		},
 	} {
 		r := newRig()
-		stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+		stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
 		r.step(1)
 		r.loop.Run()
 		if len(r.accepted) != 1 {
@@ -190,7 +190,7 @@ func TestEarlyDataCannotBeReplayed(t *testing.T) {
 
 func TestAReplayedHelloDoesNotDisturbItsStream(t *testing.T) {
 	r := newRig()
-	r.reader.Dial(claim.Address{}, Service{}, nil)
+	r.reader.Dial(claim.Link{}, Service{}, nil)
 	r.step(4)
 	served := r.accepted[0]
 	_, _ = served.Write([]byte("for the reader"))
@@ -214,7 +214,7 @@ func TestAReplayedHelloDoesNotDisturbItsStream(t *testing.T) {
 func TestAnotherServingKeyReadsNothing(t *testing.T) {
 	r := newRig()
 	r.holder.Key, _ = channel.NewKey(&current, claim.ServingKey{9})
-	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("a secret request"))
+	stream := r.reader.Dial(claim.Link{}, Service{}, []byte("a secret request"))
 	r.step(100)
 	if len(r.accepted) != 0 || stream.Established() || bytes.Contains(r.hellos[0], []byte("secret")) {
 		t.Error("a stranger got the stream")
@@ -223,7 +223,7 @@ func TestAnotherServingKeyReadsNothing(t *testing.T) {
 
 func TestARestartedHolderResetsAndNeverEndsCleanly(t *testing.T) {
 	r := newRig()
-	stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+	stream := r.reader.Dial(claim.Link{}, Service{}, nil)
 	r.step(4)
 	r.server = r.manager(0)
 	r.paths[0].near.Close()
@@ -268,7 +268,7 @@ func FuzzReader(f *testing.F) {
 	f.Add(fixed.Append(nil, &reply{Outcome: outcomeElsewhere}), []byte{}, []byte{recordReset})
 	f.Fuzz(func(t *testing.T, answer, first, second []byte) {
 		r := newRig()
-		stream, client := r.reader.Dial(claim.Address{}, Service{}, []byte("early")), side{out: []byte("request")}
+		stream, client := r.reader.Dial(claim.Link{}, Service{}, []byte("early")), side{out: []byte("request")}
 		r.loop.Run()
 		end := r.paths[0].near
 		record, _ := end.ReadRecord()
@@ -302,7 +302,7 @@ func (r *rig) breakPaths() {
 
 func TestASecondHolderCannotEndTheFirstOnesStream(t *testing.T) {
 	r := newRig()
-	stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+	stream := r.reader.Dial(claim.Link{}, Service{}, nil)
 	r.step(10)
 	undo := r.otherHolder()
 	r.breakPaths()
@@ -321,7 +321,7 @@ func TestAStreamResumesOnlyWhereItWasAnswered(t *testing.T) {
 		"restarted holder": func(r *rig) { r.server = r.manager(0) },
 	} {
 		r := newRig()
-		stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+		stream := r.reader.Dial(claim.Link{}, Service{}, nil)
 		_, _ = stream.Write([]byte("POST /pay"))
 		r.step(10)
 		replace(r)
@@ -349,7 +349,7 @@ func TestADetourThatWonIsTriedAtOnceNextTime(t *testing.T) {
 		return end
 	}
 	wait := func() time.Duration {
-		began, stream := r.loop.Now(), r.reader.Dial(claim.Address{}, Service{}, nil)
+		began, stream := r.loop.Now(), r.reader.Dial(claim.Link{}, Service{}, nil)
 		for i := 0; i < 1000 && !stream.Established(); i++ {
 			r.step(1)
 		}
@@ -379,9 +379,9 @@ func TestAWaitingStreamTakesTheDetourThatAnotherFound(t *testing.T) {
 		r.paths[len(r.paths)-1].stalled = way.Detour == 0 || way != good
 		return end
 	}
-	first := r.reader.Dial(claim.Address{}, Service{}, nil)
+	first := r.reader.Dial(claim.Link{}, Service{}, nil)
 	r.step(10)
-	second := r.reader.Dial(claim.Address{}, Service{}, nil)
+	second := r.reader.Dial(claim.Link{}, Service{}, nil)
 	if r.step(100); !first.Established() || !second.Established() {
 		t.Error(first.Established(), second.Established())
 	}
@@ -389,7 +389,7 @@ func TestAWaitingStreamTakesTheDetourThatAnotherFound(t *testing.T) {
 
 func TestAStreamOutlastsAnOutageThatSwallowsItsFirstAck(t *testing.T) {
 	r := newRig()
-	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET"))
+	stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET"))
 	r.step(1)
 	r.loop.Run()
 	r.paths[0].far.Pass(r.paths[0].near)
@@ -420,7 +420,7 @@ func (r *rig) forgetHellos() {
 func TestAHelloFromAFastClockCannotBeReplayedWhenItsTimeComes(t *testing.T) {
 	r := newRig()
 	r.reader.Unix = func() int64 { return r.clock + 600 }
-	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+	stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
 	r.step(10)
 	stream.Abort()
 	r.step(3)
@@ -434,7 +434,7 @@ func TestAHelloFromAFastClockCannotBeReplayedWhenItsTimeComes(t *testing.T) {
 
 func TestALaterHelloOfAStreamCannotBeReplayed(t *testing.T) {
 	r := newRig()
-	stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+	stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
 	r.step(1)
 	r.clock += 10
 	r.breakPaths()
@@ -452,7 +452,7 @@ func TestALaterHelloOfAStreamCannotBeReplayed(t *testing.T) {
 func TestResetStreamsCountTowardsMemoryUntilTheyAreRead(t *testing.T) {
 	r := newRig()
 	for range 2 * sharedBuffer / maxUnread {
-		stream := r.reader.Dial(claim.Address{}, Service{}, nil)
+		stream := r.reader.Dial(claim.Link{}, Service{}, nil)
 		for range 250 {
 			_, _ = stream.Write(make([]byte, maxUnsent))
 			r.step(1)
@@ -473,7 +473,7 @@ func TestResetStreamsCountTowardsMemoryUntilTheyAreRead(t *testing.T) {
 func TestEarlyDataThatIsNotFreshComesFromTheReaderAgain(t *testing.T) {
 	r := newRig()
 	r.holder.Signed = claim.Hash{}
-	r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+	r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
 	if r.step(1); r.server.Len() != 1 || r.server.buffered != 0 {
 		t.Fatal("the holder kept the hello's data")
 	}

@@ -85,7 +85,7 @@ func (s *Stream) tendStandIn() {
 		s.dismissStandIn()
 	case r.standIn == nil:
 		// It keeps the ID, so that a holder which is only slow does not take the request again.
-		r.standIn = &standIn{stream: s.m.dial(s.id, s.block, s.service, r.request)}
+		r.standIn = &standIn{stream: s.m.dial(s.id, s.link, s.service, r.request)}
 		r.standIn.stream.dialer.standsFor = s
 		r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
 		r.standIn.stream.Notify = func() { s.m.Loop.Wake(&s.task) }

@@ -29,7 +29,7 @@ type cutOff struct {
 
 func newCutOff(request string, first, other []byte, sent int) *cutOff {
 	c := &cutOff{rig: newRig(), servers: []side{{out: first[sent:]}, {out: other}}}
-	c.stream = c.reader.Dial(claim.Address{}, Service{}, []byte(request[:5]))
+	c.stream = c.reader.Dial(claim.Link{}, Service{}, []byte(request[:5]))
 	c.client.out = []byte(request[5:])
 	c.step(4)
 	for part := first[:sent]; len(part) > 0; c.run(1, 0) {
@@ -106,7 +106,7 @@ func TestAHolderNeverStandsInForItself(t *testing.T) {
 	answer := webAnswer("10:00:00", 1)
 	for name, ackLost := range map[string]bool{"established": false, "its ack was lost": true} {
 		r := newRig()
-		stream := r.reader.Dial(claim.Address{}, Service{}, []byte("GET /"))
+		stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
 		for !stream.Established() {
 			r.loop.Advance(r.loop.Now() + time.Millisecond)
 			if r.loop.Run(); !stream.Established() {

@@ -41,7 +41,7 @@ type Stream struct {
 	index   int // in m.streams
 	id      streamID
 	ticket  ticket
-	block   claim.Address
+	link    claim.Link
 	service Service
 
 	dialer      *dialer // nil at the holder
@@ -72,7 +72,10 @@ type Stream struct {
 }
 
 // Block returns the block that the stream is to.
-func (s *Stream) Block() claim.Address { return s.block }
+func (s *Stream) Block() claim.Address { return s.link.Block }
+
+// Link returns the link that the reader used.
+func (s *Stream) Link() claim.Link { return s.link }
 
 // Service returns what the reader asked for.
 func (s *Stream) Service() Service { return s.service }

@@ -26,7 +26,7 @@ type knownDetour struct {
 // paths avoid a router further on.
 func (s *Stream) ways() []Way {
 	m, d := s.m, s.dialer
-	direct, known := Way{}, m.detours[s.block]
+	direct, known := Way{}, m.detours[s.link.Block]
 	fresh := m.Loop.Now() < known.until
 	if len(s.attachments) > 0 {
 		detour := known.way // another stream may have found it meanwhile
@@ -82,7 +82,7 @@ func (m *Manager) learn(block claim.Address, way Way, raced bool) {
 		}
 		m.detours[block] = knownDetour{way, now + detourMemory}
 		for _, s := range m.streams {
-			if s.block == block && s.stuck() {
+			if s.link.Block == block && s.stuck() {
 				m.Loop.Wake(&s.task)
 			}
 		}
@@ -99,11 +99,11 @@ func (s *Stream) borrow() {
 	if !s.stuck() {
 		return
 	}
-	m, now, known := s.m, s.m.Loop.Now(), s.m.detours[s.block]
+	m, now, known := s.m, s.m.Loop.Now(), s.m.detours[s.link.Block]
 	if now >= known.until || known.way == s.dialer.borrowed {
 		return
 	}
-	if _, _, routed := m.Lookup(s.block); routed && m.retries.take(now, false) {
+	if _, _, routed := m.Lookup(s.link.Block); routed && m.retries.take(now, false) {
 		s.dialer.borrowed = known.way
 		s.attach(known.way, true)
 	}

@@ -20,7 +20,7 @@ func (r *rig) openOnly(works func(Way) bool) {
 func TestAStreamThatWasTurnedAwayTriesEveryTether(t *testing.T) {
 	r := newRig()
 	r.openOnly(func(Way) bool { return false })
-	r.reader.Dial(claim.Address{}, Service{}, nil).dialer.misled = 1
+	r.reader.Dial(claim.Link{}, Service{}, nil).dialer.misled = 1
 	r.step(8 * second)
 	if len(r.paths) < 7 {
 		t.Fatalf("only %d hellos were sent", len(r.paths))
@@ -44,9 +44,9 @@ func TestAStuckStreamTakesTheDetourThatAnotherHasFound(t *testing.T) {
 		}
 		return good.Detour != 0 && way == good
 	})
-	stuck := r.reader.Dial(claim.Address{}, Service{}, nil)
+	stuck := r.reader.Dial(claim.Link{}, Service{}, nil)
 	r.step(3 * second) // its races are at 1.5, 3.75 and 6.75 s
-	lucky := r.reader.Dial(claim.Address{}, Service{}, nil)
+	lucky := r.reader.Dial(claim.Link{}, Service{}, nil)
 	r.step(second)
 	finding = true
 	if r.step(second); !lucky.Established() || !stuck.Established() {

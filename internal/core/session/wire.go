@@ -1,6 +1,10 @@
 package session
 
-import "errors"
+import (
+	"errors"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
 
 type streamID [16]byte
 
@@ -17,6 +21,8 @@ type hello struct {
 	Attempt  uint32   // rises with each hello, so an old one cannot take over
 	Resume   ticket   // zero until the reader has been answered
 	Service  Service
+	Secret   claim.Secret // of the reader's link, like Pass
+	Pass     claim.Pass
 	Received uint64
 	Beacon   [8]byte // with Stamp, decides whether early data is fresh
 	Stamp    int64

@@ -86,7 +86,7 @@ func (c *conn) start(first []byte) int {
 		return 0
 	}
 	early := repeatable(first)
-	c.attach(c.d.node.Dial(c.d.now(), c.block, c.service, early))
+	c.attach(c.d.node.Dial(c.d.now(), claim.Link{Block: c.block}, c.service, early))
 	c.timer.Stop()
 	c.timer = time.AfterFunc(answerWait, func() {
 		c.d.mu.Lock()

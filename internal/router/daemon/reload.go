@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -102,7 +103,7 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State, starting bool
 		switch {
 		case b.Standing == home.Held:
 			held[b.Address] = b
-			if old == nil || holding(old) != holding(b) {
+			if !reflect.DeepEqual(old, b) {
 				d.node.Hold(now, holding(b))
 			}
 		case old != nil:
