@@ -15,3 +15,6 @@ func (b *Budget) Take(now, gap time.Duration, burst int) bool {
 	b.spentUntil = next
 	return true
 }
+
+// Refund gives back what the passing of so much time would.
+func (b *Budget) Refund(worth time.Duration) { b.spentUntil = max(0, b.spentUntil-worth) }
