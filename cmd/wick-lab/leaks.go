@@ -30,7 +30,7 @@ func leaksCommand() *cobra.Command {
 	var f leaksFlags
 	cmd := &cobra.Command{
 		Use:   "leaks WORKLOAD --out DIR",
-		Short: "Measure in the simulator what observers learn about owners",
+		Short: "Measure in the simulator what observers learn about owners and readers",
 		Long: "Simulates the workload's mesh while observers keep logs and fetch from the followed blocks,\n" +
 			"then scores every analysis and leaves leaks.json in DIR. docs/leaks.md is the manual.",
 		Example: "  wick-lab leaks workloads/medium.json.gz --out out/leaks --legs 0\n" +
@@ -50,6 +50,12 @@ func leaksCommand() *cobra.Command {
 	flags.DurationVar(&f.Uptime, "uptime", 0, "with --length: a router's mean time between failures; 0 for none")
 	flags.DurationVar(&f.Downtime, "downtime", 30*time.Minute, "with --length: how long a failure lasts on average")
 	flags.BoolVar(&f.ClaimLate, "claim-late", false, "claim the blocks one by one during the run, not at the mesh's start")
+	flags.BoolVar(&f.OwnVisit, "own-visit", false, "with --claim-late: each holder is its new block's first visitor")
+	flags.BoolVar(&f.AllBlocks, "all", false, "the other blocks exist and are read too")
+	flags.IntVar(&f.Pages, "pages", 0, "with --length: pages that members fetch each second, of all the workload's blocks")
+	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")
+	flags.DurationVar(&f.Split, "split", 0, "cut each holder off once, for this long")
+	flags.IntVar(&f.Island, "island", 8, "with --split: the most routers that are cut off with a holder")
 	flags.BoolVar(&f.Trust, "trust", false, "each router names two friends, neither an observer, to carry its first legs")
 	flags.BoolVar(&f.OpenDoors, "open-doors", false, "every observer opens a door")
 	flags.IntVar(&f.Mint, "mint", 0, "every observer also runs this many more doors")
@@ -68,10 +74,12 @@ func (f *leaksFlags) check() error {
 	switch {
 	case slices.ContainsFunc(f.percents, func(p float64) bool { return !(p > 0 && p <= 50) }):
 		return errors.New("--observers takes percentages above 0 and up to 50, such as 1,5,10")
-	case min(f.Owners, f.Largest, f.Probes) < 0 || min(f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1:
+	case min(f.Owners, f.Largest, f.Probes, f.Pages, f.Lured, f.Island) < 0 || min(f.Split, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1:
 		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
-	case f.Length == 0 && f.Uptime != 0 || f.Length != 0 && f.Length < time.Minute:
-		return errors.New("churn needs a --length of at least 1m")
+	case f.OwnVisit && !f.ClaimLate:
+		return errors.New("--own-visit needs --claim-late")
+	case f.Length == 0 && (f.Uptime != 0 || f.Pages != 0 || f.Split != 0) || f.Length != 0 && f.Length < time.Minute:
+		return errors.New("--uptime, --pages and --split need a --length of at least 1m")
 	case f.Mint < 0 || f.Mint > maxMint:
 		return fmt.Errorf("--mint must be from 0 to %d", maxMint)
 	}

@@ -36,17 +36,18 @@ func concludeWith(cmd *cobra.Command, check func(*report.Report) error, dirs ...
 	if err != nil {
 		return err
 	}
-	addresses, logs, err := observe.Load(dirs...)
+	manifest, logs, err := observe.Load(dirs...)
 	if err != nil {
 		return err
 	}
 	var leaks any
+	var readers map[string]*float64
 	if len(logs) > 0 {
-		results := leak.Evaluate(run.Workload, addresses, logs)
-		leaks, run.Journals[0].Named = results, results.Named()
+		results := leak.Evaluate(run.Workload, manifest, logs)
+		leaks, readers, run.Journals[0].Named = results, results.ReadersNamed(), results.Named()
 	}
 	r := report.Build(run)
-	r.Leaks = leaks
+	r.Leaks, r.ReadersNamed = leaks, readers
 	return errors.Join(r.Save(dirs...), r.Print(cmd.OutOrStdout()), r.Err(), check(r))
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -73,7 +74,9 @@ func (f *runFlags) planObservers(blocks, probes int) {
 	w := f.Workload
 	f.Observed = rand.New(rand.NewPCG(f.Seed, 0)).Perm(len(w.Blocks))[:min(max(blocks, 0), len(w.Blocks))]
 	if probes > 0 {
-		f.Probes = leak.Probes(w, f.Observed, probes, 0, w.Duration*9/10, f.Seed)
+		f.Lures = leak.Lures(w, f.Observed, probes*leak.LuredPerProbe, 0, w.Duration*9/10, f.Seed)
+		f.Probes = append(leak.Probes(w, f.Observed, probes, 0, w.Duration*9/10, f.Seed), slices.Concat(f.Lures...)...)
+		slices.SortStableFunc(f.Probes, func(a, b workload.Fetch) int { return int(a.At - b.At) })
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,7 +57,7 @@ func simCommand() *cobra.Command {
 	flags.UintVar(&f.every, "progress", 10, "simulated seconds between lines of progress; 0 for none")
 	flags.StringVar(&f.profile, "profile", "", "write a CPU profile to this file")
 	flags.BoolVar(&f.observe, "observe", true, "keep the observers' logs, and report whom they name")
-	flags.IntVar(&f.probes, "probe", 0, "the observers also fetch each followed block this many times")
+	flags.IntVar(&f.probes, "probe", 0, "the observers also fetch each followed block this many times, and lure readers")
 	flags.Float64Var(&f.failedBelow, "failed-below", 0, "exit non-zero unless fewer than this percentage of scored fetches fail, of each load and size")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
@@ -138,6 +139,8 @@ func (f *simFlags) run(cmd *cobra.Command, path string) error {
 	recording := study.Record(&f.options, observers)
 	mesh := sim.New(w, f.options)
 	study.Fetch(mesh, leak.Probes(w, mesh.Followed(), f.probes, 0, w.Duration, f.options.Seed))
+	recording.Lures = leak.Lures(w, mesh.Followed(), f.probes*leak.LuredPerProbe, 0, w.Duration, f.options.Seed)
+	study.Fetch(mesh, slices.Concat(recording.Lures...))
 	if err := mesh.Play(cmd.Context(), f.out, f.script); err != nil {
 		return err
 	}

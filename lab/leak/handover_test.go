@@ -48,7 +48,7 @@ func linkedByHandOvers(t *testing.T, start func(guardToHerald time.Duration) tim
 		announce(route.Name{Address: claim.Address{1, byte(i)}, Door: true}, []int{router}, []time.Duration{0})
 	}
 	var addresses []claim.Address
-	w.Blocks, w.Events = make([]workload.Block, blocks), nil
+	w.Blocks, w.Loads, w.Events = make([]workload.Block, blocks), nil, nil
 	for block := range w.Blocks {
 		w.Blocks[block].Holders, addresses = []int{block / 2}, append(addresses, claim.Address{2, byte(block)})
 		var heralds []int
@@ -58,7 +58,7 @@ func linkedByHandOvers(t *testing.T, start func(guardToHerald time.Duration) tim
 		}
 		announce(route.Name{Address: addresses[block]}, heralds, starts)
 	}
-	return leak.Evaluate(w, addresses, logs).Linking["routing-hand-over"]
+	return leak.Evaluate(w, observe.Manifest{Addresses: addresses}, logs).Linking["routing-hand-over"]
 }
 
 func TestHeraldsThatStartInTurnLinkBlocksByTheirGuard(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package leak measures what a workload's observers learn about owners. Package
+// Package leak measures what a workload's observers learn about owners and readers. Package
 // analysis makes the guesses; this one holds the truth, and only scores them.
 package leak
 
@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/leak/analysis"
@@ -27,6 +26,8 @@ type Results struct {
 	Owning map[string]*Separation `json:"owning"`
 	// Messages is how well they tell a holder's routing message from anyone else's.
 	Messages map[string]*Separation `json:"messages"`
+	// Readers is how often they name the block that a friend reads, or the router that reads a site.
+	Readers map[string]*Share `json:"readers"`
 }
 
 // Naming is one analysis's score on the blocks of members who run no observer, and on some groups of them.
@@ -47,6 +48,7 @@ type Scorer struct {
 	linking    map[string][]trial
 	owning     map[string][]scored
 	messages   map[string][]scored
+	readers    map[string][]trial
 }
 
 // The groups of Naming.
@@ -64,25 +66,36 @@ const (
 func NewScorer() *Scorer {
 	return &Scorer{
 		naming: map[string]*[groupCount][]trial{}, linking: map[string][]trial{},
-		owning: map[string][]scored{}, messages: map[string][]scored{},
+		owning: map[string][]scored{}, messages: map[string][]scored{}, readers: map[string][]trial{},
 	}
 }
 
-// Evaluate scores the observers of one run.
-func Evaluate(w *workload.Workload, addresses []claim.Address, logs []*observe.Log) *Results {
+// Run is what happened in one mesh.
+type Run struct {
+	Workload *workload.Workload
+	observe.Manifest
+	Logs []*observe.Log
+	// Visits are the fetches of the workload's loads that were made.
+	Visits []workload.Fetch
+	// Sought, if set, lists in ascending order the only blocks whose holders are guessed.
+	Sought []int
+}
+
+// Evaluate scores the observers of a run that played its whole workload.
+func Evaluate(w *workload.Workload, manifest observe.Manifest, logs []*observe.Log) *Results {
 	s := NewScorer()
-	s.Add(w, addresses, logs)
+	s.Add(Run{Workload: w, Manifest: manifest, Logs: logs, Visits: w.Fetches()})
 	return s.Results()
 }
 
-// Add runs every analysis on the logs of the workload's observers, and ignores
-// other logs. Addresses are by block, and zero for those that were not followed.
-func (s *Scorer) Add(w *workload.Workload, addresses []claim.Address, logs []*observe.Log) {
+// Add runs every analysis on the logs of the workload's observers, and ignores other logs.
+func (s *Scorer) Add(run Run) {
+	w := run.Workload
 	m := friendmap.New(w, node.LinkCost)
-	t := newTruth(w, m, addresses)
+	t := newTruth(run, m)
 	s.coalitions++
-	logs = slices.DeleteFunc(slices.Clone(logs), func(l *observe.Log) bool { return !slices.Contains(w.Observers, l.Router) })
-	e := analysis.Pool(m, logs, t.addresses)
+	logs := slices.DeleteFunc(slices.Clone(run.Logs), func(l *observe.Log) bool { return !slices.Contains(w.Observers, l.Router) })
+	e := analysis.Pool(m, logs, t.addresses, t.others)
 
 	traffic, named := e.MatchTraffic(), e.Routing()
 	maps.Copy(named, e.Flows())
@@ -108,6 +121,8 @@ func (s *Scorer) Add(w *workload.Workload, addresses []claim.Address, logs []*ob
 	for name, cases := range t.classify(e) {
 		s.messages[name] = append(s.messages[name], cases...)
 	}
+	t.reading(e, run, s.readers)
+	t.lured(e, run, s.readers)
 }
 
 // Results sums up the trials so far.
@@ -121,6 +136,7 @@ func (s *Scorer) Results() *Results {
 			}
 		}),
 		Linking: mapValues(s.linking, shareOf), Owning: mapValues(s.owning, separationOf), Messages: mapValues(s.messages, separationOf),
+		Readers: mapValues(s.readers, shareOf),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"lanternwick.org/wick/lab/record"
@@ -31,6 +32,19 @@ func (r *Results) Named() (named []record.Named) {
 	return named
 }
 
+// ReadersNamed returns the share of trials in which each analysis of readers was right, or nil where it had
+// none. Those that begin with "blind-" are guesses without evidence: the most popular block, and any router.
+func (r *Results) ReadersNamed() map[string]*float64 {
+	named := map[string]*float64{}
+	for name, share := range r.Readers {
+		if named[name] = nil; share != nil {
+			kind, _, _ := strings.Cut(name, "-")
+			named[name], named["blind-"+kind] = &share.Value, &share.Blind
+		}
+	}
+	return named
+}
+
 // Print writes all results as tables, with their 95% intervals.
 func (r *Results) Print(to io.Writer) error {
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
@@ -49,10 +63,14 @@ func (r *Results) Print(to io.Writer) error {
 		}
 		row(name, Share.String)
 	}
-	fmt.Fprintln(w, "\nblocks linked\tright\tblind")
-	for _, name := range slices.Sorted(maps.Keys(r.Linking)) {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", name, orDash(r.Linking[name], Share.String), orDash(r.Linking[name], blindOf))
+	shares := func(title string, rows map[string]*Share) {
+		fmt.Fprintf(w, "\n%s\tright\tblind\n", title)
+		for _, name := range slices.Sorted(maps.Keys(rows)) {
+			fmt.Fprintf(w, "%s\t%s\t%s\n", name, orDash(rows[name], Share.String), orDash(rows[name], blindOf))
+		}
 	}
+	shares("blocks linked", r.Linking)
+	shares("readers", r.Readers)
 	separations := func(title string, rows map[string]*Separation) {
 		fmt.Fprintf(w, "\n%s\tarea under the curve; 0.5 is chance\n", title)
 		for _, name := range slices.Sorted(maps.Keys(rows)) {

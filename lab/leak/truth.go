@@ -13,14 +13,17 @@ import (
 // truth is who holds the blocks that are scored: those followed, and not of an observer's member.
 type truth struct {
 	addresses []claim.Address
+	others    []claim.Address // followed, and not scored
 	holders   [][]int
+	colludes  []bool      // by router
 	held      map[int]int // how many of them each router holds
 	isFriend  []bool      // of an observer
 	// How many routers a blind guess picks from.
 	friends, strangers int
 }
 
-func newTruth(w *workload.Workload, m *friendmap.Map, addresses []claim.Address) *truth {
+func newTruth(run Run, m *friendmap.Map) *truth {
+	w := run.Workload
 	t := &truth{held: map[int]int{}, isFriend: make([]bool, len(w.Routers))}
 	colluding := map[int]bool{}
 	for _, o := range w.Observers {
@@ -30,6 +33,7 @@ func newTruth(w *workload.Workload, m *friendmap.Map, addresses []claim.Address)
 		}
 	}
 	for r, member := range w.Routers {
+		t.colludes = append(t.colludes, colluding[member])
 		if !colluding[member] && t.isFriend[r] {
 			t.friends++
 		} else if !colluding[member] {
@@ -37,12 +41,16 @@ func newTruth(w *workload.Workload, m *friendmap.Map, addresses []claim.Address)
 		}
 	}
 	history := workload.NewHistory(w)
-	for block, address := range addresses {
+	for block, address := range run.Addresses {
 		var holders []int
 		for _, c := range history.Claims(block) {
 			holders = append(holders, c.Holders...)
 		}
-		if address == (claim.Address{}) || len(holders) == 0 || colluding[w.Routers[holders[0]]] {
+		if address == (claim.Address{}) || len(holders) == 0 {
+			continue
+		}
+		if _, listed := slices.BinarySearch(run.Sought, block); t.colludes[holders[0]] || run.Sought != nil && !listed {
+			t.others = append(t.others, address)
 			continue
 		}
 		t.addresses, t.holders = append(t.addresses, address), append(t.holders, holders)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/lab/workload"
 )
 
 const (
@@ -23,6 +24,8 @@ type Manifest struct {
 	Addresses []claim.Address // by block; zero where the block is not followed
 	// Zero is the workload's time 0 in the logs' time, for runs that cannot know it in advance.
 	Zero time.Duration
+	// Lures holds the fetches that a hostile page caused, for each of its readers.
+	Lures [][]workload.Fetch `json:",omitempty"`
 }
 
 func folder(runDir string) (string, error) {
@@ -61,8 +64,8 @@ func (m Manifest) Write(runDir string) error {
 }
 
 // Load reads the logs in and below the folders of a run, in the workload's
-// time, and the blocks' addresses. A run without observers gives none.
-func Load(runDirs ...string) (addresses []claim.Address, logs []*Log, err error) {
+// time, and its manifest. A run without observers gives none.
+func Load(runDirs ...string) (m Manifest, logs []*Log, err error) {
 	seen := map[string]bool{}
 	for _, root := range runDirs {
 		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
@@ -71,14 +74,14 @@ func Load(runDirs ...string) (addresses []claim.Address, logs []*Log, err error)
 			}
 			seen[path] = true
 			manifest, found, err := loadFolder(filepath.Dir(path))
-			addresses, logs = manifest.Addresses, append(logs, found...)
+			m, logs = manifest, append(logs, found...)
 			return err
 		})
 		if err != nil {
-			return nil, nil, err
+			return m, nil, err
 		}
 	}
-	return addresses, logs, nil
+	return m, logs, nil
 }
 
 func loadFolder(dir string) (m Manifest, logs []*Log, err error) {

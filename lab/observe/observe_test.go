@@ -169,9 +169,9 @@ func TestLoadCountsFromTimeZero(t *testing.T) {
 	if err := (observe.Manifest{Addresses: []claim.Address{followed.Address}, Zero: 30 * ms}).Write(dir); err != nil {
 		t.Fatal(err)
 	}
-	addresses, logs, err := observe.Load(dir, dir)
-	if err != nil || len(logs) != 1 || addresses[0] != followed.Address || logs[0].Flows[0].Start != 0 {
-		t.Errorf("%v, %+v, %v", addresses, logs, err)
+	manifest, logs, err := observe.Load(dir, dir)
+	if err != nil || len(logs) != 1 || manifest.Addresses[0] != followed.Address || logs[0].Flows[0].Start != 0 {
+		t.Errorf("%v, %+v, %v", manifest, logs, err)
 	}
 }
 

@@ -59,7 +59,9 @@ type Report struct {
 
 	Named   map[string]float64 `json:"named"`
 	Attacks []record.Named     `json:"attacks"`
-	Leaks   any                `json:"leaks,omitempty"` // the attacks' own account, set by the caller
+	// ReadersNamed is the same for readers: the block that a friend reads, or the router that reads a site.
+	ReadersNamed map[string]*float64 `json:"readers_named"`
+	Leaks        any                 `json:"leaks,omitempty"` // the attacks' own account, set by the caller
 
 	MemoryMiB *float64        `json:"memory_mib"`
 	HostCPU   *float64        `json:"host_cpu"`

@@ -31,7 +31,8 @@ type Options struct {
 	Settle time.Duration // from ready to time 0
 	// Observed lists the blocks about which observers keep logs. With none, they are ordinary routers.
 	Observed []int
-	Probes   []workload.Fetch // made besides the workload's own, and not scored
+	Probes   []workload.Fetch   // made besides the workload's own, and not scored
+	Lures    [][]workload.Fetch // the probes that a hostile page causes, for each of its readers
 	Progress io.Writer
 }
 

@@ -107,7 +107,7 @@ func (m *machine) writeManifest() error {
 	if len(m.Observed) == 0 || len(m.w.Observers) == 0 {
 		return nil
 	}
-	manifest := observe.Manifest{Addresses: make([]claim.Address, len(m.w.Blocks)), Zero: time.Duration(m.timeOf(0).UnixNano())}
+	manifest := observe.Manifest{Addresses: make([]claim.Address, len(m.w.Blocks)), Zero: time.Duration(m.timeOf(0).UnixNano()), Lures: m.Lures}
 	for _, block := range m.Observed {
 		manifest.Addresses[block] = m.keys.addresses[block]
 	}

@@ -28,17 +28,20 @@ type Evidence struct {
 	observer []bool
 	until    time.Duration
 
-	blocks   []*subject // as asked for; the index is the caller's
-	doors    []*subject
-	subjects map[claim.Address]*subject
-	byMetric *locator
-	radii    map[int]time.Duration // by door router: the round trip that its guests pad to
-	outages  [][]Span              // by router
-	trees    sync.Map              // router to *friendmap.Tree
+	blocks    []*subject // as asked for; the index is the caller's
+	allBlocks []*subject // and those whose holders are not sought
+	passages  []passage
+	doors     []*subject
+	subjects  map[claim.Address]*subject
+	byMetric  *locator
+	radii     map[int]time.Duration // by door router: the round trip that its guests pad to
+	outages   [][]Span              // by router
+	trees     sync.Map              // router to *friendmap.Tree
 }
 
 // subject is a block or a door.
 type subject struct {
+	address  claim.Address
 	door     bool
 	editions []*edition // in order of appearance
 	lost     []Span     // when it had no route
@@ -67,13 +70,14 @@ type hearing struct {
 
 const never = time.Duration(1<<63 - 1)
 
-// Pool arranges the logs for the given blocks.
-func Pool(m *friendmap.Map, logs []*observe.Log, blocks []claim.Address) *Evidence {
+// Pool arranges the logs for the blocks whose holders are sought, and for others that are only read.
+func Pool(m *friendmap.Map, logs []*observe.Log, blocks, others []claim.Address) *Evidence {
 	e := &Evidence{m: m, logs: logs, observer: make([]bool, m.Routers()), subjects: map[claim.Address]*subject{}}
-	for _, address := range blocks {
-		e.subjects[address] = &subject{router: Nobody}
-		e.blocks = append(e.blocks, e.subjects[address])
+	for _, address := range slices.Concat(blocks, others) {
+		e.subjects[address] = &subject{address: address, router: Nobody}
+		e.allBlocks = append(e.allBlocks, e.subjects[address])
 	}
+	e.blocks = e.allBlocks[:len(blocks)]
 	for _, log := range logs {
 		e.observer[log.Router], e.until = true, max(e.until, log.Until)
 		e.addHearings(log)
@@ -90,6 +94,7 @@ func Pool(m *friendmap.Map, logs []*observe.Log, blocks []claim.Address) *Eviden
 	e.locateOrigins()
 	e.findRadii()
 	e.findOutages()
+	e.findPassages()
 	return e
 }
 

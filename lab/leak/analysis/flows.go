@@ -13,7 +13,7 @@ type guest struct {
 }
 
 // Flows runs the analyses of the observers' flow tables and door duties. None
-// of them looks at readers' traffic.
+// of them needs the observers to fetch anything.
 func (e *Evidence) Flows() map[string]Guesses {
 	legs := e.inboundLegs()
 	guests, heralded := e.duties()
@@ -26,8 +26,9 @@ func (e *Evidence) Flows() map[string]Guesses {
 		return e.intersect(samples, byTurnIfPrompt)
 	}
 	return map[string]Guesses{
-		"flows-guard":  each(e.blocks, func(s *subject) int { return openers(e.guardedLegs(s, guests)).best() }),
-		"flows-herald": each(e.blocks, func(s *subject) int { return openers(heralded[s]).best() }),
+		"flows-guard":       each(e.blocks, func(s *subject) int { return openers(e.guardedLegs(s, guests)).best() }),
+		"flows-first-visit": e.firstVisitors(),
+		"flows-herald":      each(e.blocks, func(s *subject) int { return openers(heralded[s]).best() }),
 		// The herald traces its legs to the guard, and blames the guard's busiest guest in sight.
 		"flows-chain": each(e.blocks, func(s *subject) int {
 			guards := openers(heralded[s])

@@ -104,7 +104,7 @@ func (e *Evidence) locateOrigins() {
 
 	anycast := e.newAnycastFit(withDoors)
 	var editions []*edition
-	for _, s := range e.blocks {
+	for _, s := range e.allBlocks {
 		editions = append(editions, s.editions...)
 	}
 	each(editions, func(d *edition) bool {

@@ -23,11 +23,13 @@ func (e *Evidence) Routing() map[string]Guesses {
 		"routing-first-fit": e.vote(func(d *edition) int {
 			return e.bestFit(byTime.misfits(d, func(h *hearing) float64 { return e.sentAt(h) - milliseconds(d.appeared) }), false)
 		}),
-		"routing-first-saved": e.vote(func(d *edition) int { return e.leastOf(d, func(h *hearing) float64 { return float64(h.saved) }) }),
-		"routing-centre":      each(e.blocks, e.centre),
-		"routing-hand-over":   each(e.blocks, e.besideGuard),
-		"routing-forgiven":    each(e.blocks, e.forgiven),
-		"routing-coincidence": e.coincidences(),
+		"routing-first-saved":  e.vote(func(d *edition) int { return e.leastOf(d, func(h *hearing) float64 { return float64(h.saved) }) }),
+		"routing-centre":       each(e.blocks, func(s *subject) int { return e.centre(s.editions) }),
+		"routing-split-fit":    e.afterSplit(func(d *edition) int { return d.origin }),
+		"routing-split-centre": e.afterSplit(func(d *edition) int { return e.centre([]*edition{d}) }),
+		"routing-hand-over":    each(e.blocks, e.besideGuard),
+		"routing-forgiven":     each(e.blocks, e.forgiven),
+		"routing-coincidence":  e.coincidences(),
 	}
 }
 
@@ -44,6 +46,16 @@ func (e *Evidence) vote(guess func(*edition) int) Guesses {
 			}
 		}
 		return votes.best()
+	})
+}
+
+// afterSplit asks only the beacon that last replaced another, in case it was drawn in an island.
+func (e *Evidence) afterSplit(guess func(*edition) int) Guesses {
+	return each(e.blocks, func(s *subject) int {
+		if len(s.editions) < 2 {
+			return Nobody
+		}
+		return guess(s.editions[len(s.editions)-1])
 	})
 }
 
@@ -66,11 +78,11 @@ func (e *Evidence) sentAt(h *hearing) float64 {
 
 func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 
-// centre blames the router nearest to all the originators that a block has had.
+// centre blames the router nearest to all the originators of some beacons.
 // It breaks any design whose originators tend to be near the owner.
-func (e *Evidence) centre(s *subject) int {
+func (e *Evidence) centre(editions []*edition) int {
 	seen, distances := map[int]bool{}, make([]float64, e.m.Routers())
-	for _, d := range s.editions {
+	for _, d := range editions {
 		for _, herald := range d.heralds {
 			if !seen[herald] {
 				seen[herald] = true

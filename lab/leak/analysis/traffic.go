@@ -220,26 +220,29 @@ func (x *branchIndex) match(s *subject) (m match) {
 	return m
 }
 
-// Guesses names owners from the legs found: by place alone, and by three ways of reading the clock.
-func (t *Traffic) Guesses() map[string]Guesses {
+// Guesses names owners from the legs found.
+func (t *Traffic) Guesses() map[string]Guesses { return t.e.openers("traffic-", t.samples) }
+
+// openers names the opener of each set of legs: by place alone, and by three ways of reading the clock.
+func (e *Evidence) openers(prefix string, legs [][]sample) map[string]Guesses {
 	clocks := map[string]clock{
-		"traffic-volume": untimed,
-		// The owner answers at once.
-		"traffic-reply": func(s sample, who suspect) float64 { return within(s.reply, who.rtt, who.rtt) },
-		// The owner answers its guard at once when it opens a leg.
-		"traffic-handshake": func(s sample, who suspect) float64 { return within(s.turn, who.rtt, who.rtt) },
-		// The owner pads to its guard's radius, and then waits.
-		"traffic-padded": func(s sample, who suspect) float64 {
-			beyond := t.e.tree(s.door).RTT[s.observer]
-			soonest := max(who.rtt, t.e.radii[s.door]-beyond)
+		"volume": untimed,
+		// The opener answers at once.
+		"reply": func(s sample, who suspect) float64 { return within(s.reply, who.rtt, who.rtt) },
+		// The opener answers the door at once when it opens a leg.
+		"handshake": func(s sample, who suspect) float64 { return within(s.turn, who.rtt, who.rtt) },
+		// The opener pads to the door's radius, and then waits.
+		"padded": func(s sample, who suspect) float64 {
+			beyond := e.tree(s.door).RTT[s.observer]
+			soonest := max(who.rtt, e.radii[s.door]-beyond)
 			return within(s.reply, max(who.rtt, soonest-2*metricUnit), soonest+secretWait+2*metricUnit)
 		},
 	}
 	guesses := map[string]Guesses{}
 	for name, fits := range clocks {
-		guesses[name] = each(t.samples, func(samples []sample) int { return t.e.intersect(samples, fits).best() })
+		guesses[prefix+name] = each(legs, func(samples []sample) int { return e.intersect(samples, fits).best() })
 	}
-	guesses["traffic-behind"] = each(t.samples, func(samples []sample) int { return t.e.behind(samples).best() })
+	guesses[prefix+"behind"] = each(legs, func(samples []sample) int { return e.behind(samples).best() })
 	return guesses
 }
 

@@ -8,13 +8,11 @@ import (
 
 // AddTo pools the trials of the study's first coalition with those of other studies.
 func (s *Study) AddTo(scorer *leak.Scorer, base *workload.Workload, dir string) error {
-	addresses, logs, err := observe.Load(dir)
+	manifest, logs, err := observe.Load(dir)
 	if err != nil {
 		return err
 	}
 	p := s.plan(base)
-	w := *p.w
-	w.Observers = p.coalitions[s.Shares[0]][0]
-	scorer.Add(&w, addresses, logs)
+	scorer.Add(p.seenBy(p.coalitions[s.Shares[0]][0], manifest, logs))
 	return nil
 }

@@ -16,6 +16,8 @@ import (
 
 // Recording holds the logs of a simulation's observers.
 type Recording struct {
+	Lures [][]workload.Fetch // for the manifest
+
 	observers []int
 	starts    [][]start // by position in observers; each is touched by one router only
 }
@@ -66,7 +68,7 @@ func (r *Recording) Save(s *sim.Sim, dir string) error {
 	for block := range addresses {
 		addresses[block] = s.Address(block)
 	}
-	return observe.Manifest{Addresses: addresses, Zero: s.Warmup}.Write(dir)
+	return observe.Manifest{Addresses: addresses, Zero: s.Warmup, Lures: r.Lures}.Write(dir)
 }
 
 // fetchDeadline is how long a probe is given.

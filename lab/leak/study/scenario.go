@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -76,15 +77,53 @@ func inOrder(events []workload.Event) []workload.Event {
 	return events
 }
 
-func (p *plan) claimBefore(end workload.Millis, random *rand.Rand) {
+// ownVisitAfter is how long after claiming a block its holder looks at it.
+const ownVisitAfter = 6000
+
+func (p *plan) claimBefore(end workload.Millis, visit bool, random *rand.Rand) {
 	w := p.w
 	w.Blocks, w.Events = slices.Clone(w.Blocks), slices.Clone(w.Events)
-	for _, block := range p.follow {
-		b := &w.Blocks[block]
-		w.Events = append(w.Events, workload.Event{At: workload.Millis(random.IntN(int(end))), Do: workload.Claim, Block: block, Router: b.Holders[0]})
+	for _, block := range p.sought {
+		b, at := &w.Blocks[block], workload.Millis(random.IntN(int(end)))
+		w.Events = append(w.Events, workload.Event{At: at, Do: workload.Claim, Block: block, Router: b.Holders[0]})
+		if visit {
+			p.fetches = append(p.fetches, workload.Fetch{At: at + ownVisitAfter, Client: b.Holders[0], Block: block, Bytes: pageBytes})
+		}
 		b.Holders = nil
 	}
 	inOrder(w.Events)
+}
+
+// splitRest is the time that the mesh gets to settle after each split.
+const splitRest = 15_000
+
+// split cuts off each holder once, with at least one of its friends and up to so many
+// routers in all. The holders take turns, in as many rounds as the run has time for.
+func (p *plan) split(length workload.Millis, island int, random *rand.Rand) {
+	w, m := p.w, friendmap.New(p.w, node.LinkCost)
+	sides, history := make([][]int, max(1, int(w.Duration/(length+splitRest)))), workload.NewHistory(w)
+	done := map[int]bool{}
+	for _, block := range p.sought {
+		holder := history.Claims(block)[0].Holders[0]
+		if done[holder] {
+			continue
+		}
+		side, left := &sides[len(done)%len(sides)], 2+random.IntN(max(1, island-1))
+		done[holder] = true
+		m.Explore(holder, func(near friendmap.Path) bool {
+			if left--; left >= 0 {
+				*side = append(*side, near.End)
+			}
+			return left > 0
+		})
+	}
+	events := slices.Clone(w.Events)
+	for round, side := range sides {
+		at := 1000 + workload.Millis(round)*(length+splitRest)
+		slices.Sort(side)
+		events = append(events, workload.Event{At: at, Do: workload.Partition, Side: slices.Compact(side)}, workload.Event{At: at + length, Do: workload.Heal})
+	}
+	w.Events = inOrder(events)
 }
 
 // crash makes owners leave the observers' guards and heralds while the other half of the observers watch.

@@ -27,14 +27,26 @@ type Study struct {
 	// largest holder is always among them, with up to Largest.
 	Owners, Largest int
 	Probes          int // fetches of each block by each of the smallest coalitions
+	// AllBlocks has the workload's other blocks exist and be read too, though their holders are not sought.
+	AllBlocks bool
+	// Lured is how many readers a hostile page makes fetch from many blocks at once.
+	Lured int
 
 	// Length, if set, replaces the workload's loads and events with churn: each
 	// router but the observers fails after Uptime and is back after Downtime, on average.
 	Length, Uptime, Downtime time.Duration
+	// Pages is how many pages the mesh's members fetch each second meanwhile, of any of the workload's blocks.
+	Pages int
+
+	// Split, if set, cuts each holder off for so long, with up to Island of the routers nearest to it.
+	Split  time.Duration
+	Island int
 
 	// ClaimLate has the followed blocks claimed one by one in the first quarter
 	// of the run, each by one holder, and not all at the mesh's start.
 	ClaimLate bool
+	// OwnVisit has each such holder fetch its new block before anyone else does.
+	OwnVisit bool
 
 	// Trust has every router let two of its friends carry its first legs, neither an observer.
 	Trust bool
@@ -54,15 +66,23 @@ const maxCoalitions = 4
 
 // plan is what follows from a study and a workload.
 type plan struct {
-	w          *workload.Workload // its observers are all who keep logs
-	coalitions map[float64][][]int
-	follow     []int
-	fetches    []workload.Fetch
+	w              *workload.Workload // its observers are all who keep logs
+	coalitions     map[float64][][]int
+	sought, follow []int            // blocks
+	visits         []workload.Fetch // of the loads
+	lures          [][]workload.Fetch
+	fetches        []workload.Fetch // all, in order
 }
 
 func (s *Study) plan(base *workload.Workload) *plan {
 	w, random := *base, rand.New(rand.NewPCG(s.Options.Seed, 4))
-	p := &plan{w: &w, coalitions: map[float64][][]int{}, follow: s.sample(base, random)}
+	p := &plan{w: &w, coalitions: map[float64][][]int{}, sought: s.sample(base, random)}
+	if p.follow = p.sought; s.AllBlocks {
+		p.follow = make([]int, len(w.Blocks))
+		for block := range p.follow {
+			p.follow[block] = block
+		}
+	}
 	recruits, most := recruit(base, random), slices.Max(s.Shares)
 	for _, share := range s.Shares {
 		count := min(int(most/share+0.01), maxCoalitions)
@@ -79,19 +99,34 @@ func (s *Study) plan(base *workload.Workload) *plan {
 	firstProbe := workload.Millis(0)
 	if s.ClaimLate {
 		firstProbe = w.Duration / 4
-		p.claimBefore(firstProbe, random)
+		p.claimBefore(firstProbe, s.OwnVisit, random)
+	}
+	if s.OwnVisit {
+		firstProbe += 2 * ownVisitAfter
+	}
+	lastProbe := w.Duration - workload.ToMillis(fetchDeadline)
+	if s.Pages > 0 {
+		w.Loads = []workload.Load{{
+			Name: "pages", Start: firstProbe, End: lastProbe, PerS: s.Pages, Seed: s.Options.Seed,
+			Blocks: workload.BlockRange{Count: len(w.Blocks)}, Zipf: pageZipf, Sizes: []workload.Size{{Bytes: pageBytes, Weight: 1}},
+		}}
+	}
+	if s.Split > 0 {
+		p.split(workload.ToMillis(s.Split), s.Island, random)
 	}
 	if s.Crash {
 		crash(&w)
 	}
-	p.fetches = slices.DeleteFunc(w.Fetches(), func(f workload.Fetch) bool {
+	p.visits = slices.DeleteFunc(w.Fetches(), func(f workload.Fetch) bool {
 		_, followed := slices.BinarySearch(p.follow, f.Block)
 		return !followed || f.Bytes > backgroundBytes
 	})
+	p.lures = leak.Lures(&w, p.sought, s.Lured, firstProbe, lastProbe, s.Options.Seed)
+	p.fetches = slices.Concat(p.fetches, p.visits, slices.Concat(p.lures...))
 	probing := w
 	for i, coalition := range p.coalitions[slices.Min(s.Shares)] {
 		probing.Observers = coalition
-		p.fetches = append(p.fetches, leak.Probes(&probing, p.follow, s.Probes, firstProbe, w.Duration-workload.ToMillis(fetchDeadline), s.Options.Seed+uint64(i))...)
+		p.fetches = append(p.fetches, leak.Probes(&probing, p.sought, s.Probes, firstProbe, lastProbe, s.Options.Seed+uint64(i))...)
 	}
 	slices.SortStableFunc(p.fetches, func(a, b workload.Fetch) int { return int(a.At - b.At) })
 	p.mint(s.Mint)
@@ -101,6 +136,12 @@ func (s *Study) plan(base *workload.Workload) *plan {
 // backgroundBytes leaves out the long downloads, which cost most to simulate.
 // That helps observers: their clocks meet shorter queues.
 const backgroundBytes = 100 << 10
+
+// The pages of a study with churn are like those of the workloads.
+const (
+	pageBytes = 50 << 10
+	pageZipf  = 0.8
+)
 
 // sample spreads the followed blocks over many holders, since one holder's blocks are named together.
 func (s *Study) sample(w *workload.Workload, random *rand.Rand) (follow []int) {
@@ -142,6 +183,7 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 		}
 	}
 	recording := Record(&options, p.w.Observers)
+	recording.Lures = p.lures
 	mesh := sim.New(p.w, options)
 	mesh.Schedule(p.w.Steps())
 	if s.Trust {
@@ -168,21 +210,27 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 
 // Score analyses the logs that Run left in dir, and returns results for each of Shares.
 func (s *Study) Score(base *workload.Workload, dir string) ([]*leak.Results, error) {
-	addresses, logs, err := observe.Load(dir)
+	manifest, logs, err := observe.Load(dir)
 	if err != nil {
 		return nil, err
 	}
 	p := s.plan(base)
-	if len(logs) == 0 || len(addresses) != len(base.Blocks) {
+	if len(logs) == 0 || len(manifest.Addresses) != len(base.Blocks) {
 		return nil, fmt.Errorf("%s holds no observers' logs of this workload", dir)
 	}
 	var results []*leak.Results
 	for _, share := range s.Shares {
-		scorer, w := leak.NewScorer(), *p.w
-		for _, w.Observers = range p.coalitions[share] {
-			scorer.Add(&w, addresses, logs)
+		scorer := leak.NewScorer()
+		for _, coalition := range p.coalitions[share] {
+			scorer.Add(p.seenBy(coalition, manifest, logs))
 		}
 		results = append(results, scorer.Results())
 	}
 	return results, nil
+}
+
+func (p *plan) seenBy(coalition []int, manifest observe.Manifest, logs []*observe.Log) leak.Run {
+	w := *p.w
+	w.Observers = coalition
+	return leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Sought: p.sought}
 }

@@ -89,11 +89,11 @@ func TestRoutingAnalysesNameOwnersThatOriginate(t *testing.T) {
 
 func TestPlantedMarksAreFound(t *testing.T) {
 	x, _ := run(t, 0, func(s *study.Study) { s.Probes = 0 })
-	addresses, logs, err := observe.Load(x.dir)
+	manifest, logs, err := observe.Load(x.dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for block, address := range addresses {
+	for block, address := range manifest.Addresses {
 		for _, log := range logs {
 			markLegs(log, address, x.w.Blocks[block].Holders)
 			for i, u := range log.Updates {
@@ -106,7 +106,7 @@ func TestPlantedMarksAreFound(t *testing.T) {
 	for _, log := range logs {
 		x.w.Observers = append(x.w.Observers, log.Router)
 	}
-	r := leak.Evaluate(x.w, addresses, logs)
+	r := leak.Evaluate(x.w, manifest, logs)
 	if form := r.Messages["form"]; form.Value < 0.95 {
 		t.Errorf("one flag on every originator's message gave only %v", form)
 	}
@@ -239,4 +239,25 @@ func routingTellsAtMost(t *testing.T, r *leak.Results, timesBlind float64) {
 	for name, share := range r.Linking {
 		check(name, share)
 	}
+}
+
+func TestSplitsShowWhereOwnersAre(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.Length, s.Split, s.Island, s.Probes, s.Owners = 2*time.Minute, 8*time.Second, 3, 0, 60
+	})
+	namesAtLeast(t, r, 0.05, "routing-split-fit", "routing-split-centre")
+}
+
+func TestReadersWithoutAnEntryAreNamed(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) { s.Pages, s.Lured, s.Probes = 20, 40, 0 })
+	for _, name := range []string{"friend-flows", "friend-pooled", "site-opens"} {
+		if share := r.Readers[name]; share.Low < 0.7 {
+			t.Errorf("%s was right for only %v", name, share)
+		}
+	}
+}
+
+func TestFirstVisitorsAreOwners(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) { s.ClaimLate, s.OwnVisit, s.Probes = true, true, 0 })
+	namesAtLeast(t, r, 0.15, "flows-first-visit")
 }

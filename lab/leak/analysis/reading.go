@@ -1,0 +1,164 @@
+package analysis
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+const (
+	// linkBlur and pathBlur are how far a flow's start may be from what the map predicts, over one link and over many.
+	linkBlur = 4 * time.Millisecond
+	pathBlur = 10 * time.Millisecond
+	// raced is how many of its nearest heralds a hello is sent to at once.
+	raced = 2
+	// favourites is how many popular blocks are weighed even when no flow points at them.
+	favourites = 20
+	// overlooked is the chance that a flow takes another way than the map's, and so misses an observer.
+	overlooked = 0.3
+)
+
+// Library is what observers know of the blocks that members read.
+type Library struct {
+	e          *Evidence
+	popularity map[*subject]float64
+	favourites []*subject         // the most popular first
+	heralded   map[int][]*subject // by the router of a door
+	demand     map[int]float64    // likewise, the popularity of all that it heralds
+	total      float64
+	starts     map[crossing][]time.Duration
+}
+
+// Library prepares to tell what friends read, given how often each block is fetched.
+func (e *Evidence) Library(popularity map[claim.Address]float64) *Library {
+	l := &Library{e: e, popularity: map[*subject]float64{}, heralded: map[int][]*subject{}, demand: map[int]float64{}, starts: map[crossing][]time.Duration{}}
+	for _, s := range e.allBlocks {
+		if l.popularity[s] = popularity[s.address]; l.popularity[s] == 0 {
+			continue
+		}
+		l.favourites, l.total = append(l.favourites, s), l.total+l.popularity[s]
+		for _, d := range s.editions {
+			for _, herald := range d.heralds {
+				l.heralded[herald] = append(l.heralded[herald], s)
+				l.demand[herald] += l.popularity[s]
+			}
+		}
+	}
+	slices.SortStableFunc(l.favourites, func(a, b *subject) int { return cmp.Compare(l.popularity[b], l.popularity[a]) })
+	l.favourites = l.favourites[:min(len(l.favourites), favourites)]
+	for _, p := range e.passages {
+		l.starts[p.crossing] = append(l.starts[p.crossing], p.Start)
+	}
+	return l
+}
+
+// Visit is a fetch that observers know a router to have begun. Being told so only helps them.
+type Visit struct {
+	Router int
+	At     time.Duration
+	Bytes  int
+}
+
+// Reading names the block of each visit in several ways. A visit that passed no friend who observes gets nil.
+func (l *Library) Reading(visits []Visit) []map[string]claim.Address {
+	return each(visits, func(v Visit) map[string]claim.Address {
+		first, seen := l.e.firstHop(v)
+		if !seen || len(l.favourites) == 0 {
+			return nil
+		}
+		return map[string]claim.Address{
+			"friend-flows":  l.likeliest(first, func(c crossing) bool { return c.friend == v.Router }),
+			"friend-alone":  l.likeliest(first, func(c crossing) bool { return c.observer == first.observer }),
+			"friend-pooled": l.likeliest(first, func(crossing) bool { return true }),
+		}
+	})
+}
+
+// firstHop finds the flow that a visit began with, if it went to an observer.
+func (e *Evidence) firstHop(v Visit) (first passage, seen bool) {
+	const longestLink = 300 * time.Millisecond
+	least := never
+	for _, p := range e.passagesBetween(v.At, v.At+longestLink) {
+		if p.friend != v.Router || p.Back < int64(v.Bytes) {
+			continue
+		}
+		link := e.m.Link(p.friend, p.observer)
+		if miss := (p.Start - v.At - link.RTT/2).Abs(); miss < least && miss < linkBlur+link.RTT-link.MinRTT {
+			first, least, seen = p, miss, true
+		}
+	}
+	return first, seen
+}
+
+// likeliest weighs each block's popularity by how well the flows in view fit a race to its heralds.
+// The race begins at the door that the first flow's leg leads to, or else at the reader.
+func (l *Library) likeliest(first passage, inView func(crossing) bool) claim.Address {
+	if first.block != nil {
+		return first.block.address
+	}
+	e, source, began := l.e, first.friend, first.Start-l.e.m.Link(first.friend, first.observer).RTT/2
+	if first.leg != nil {
+		source, began = first.door, first.Start+e.oneWay(first.observer, first.door)
+	}
+	toDoor, toBlock := tally{}, map[*subject]float64{}
+	candidates := slices.Clone(l.favourites)
+	for _, p := range e.passagesBetween(first.Start-linkBlur, began+longestApproach) {
+		if !inView(p.crossing) {
+			continue
+		}
+		switch odds := l.odds(p, source, began); {
+		case odds < 1:
+		case p.block != nil && p.leg != nil:
+			toBlock[p.block], candidates = max(toBlock[p.block], odds*l.total), append(candidates, p.block)
+		case p.block != nil:
+			toBlock[p.block], candidates = max(toBlock[p.block], odds*l.demand[p.door]), append(candidates, p.block)
+		case p.leg == nil:
+			toDoor[p.door], candidates = max(toDoor[p.door], odds), append(candidates, l.heralded[p.door]...)
+		}
+	}
+	best, highest := candidates[0], 0.0
+	for _, s := range candidates {
+		weight := l.popularity[s] + toBlock[s]
+		heralds := e.nearestHeralds(s, source, began)
+		for rank, herald := range heralds {
+			switch {
+			case toDoor[herald] > 0:
+				weight *= 1 + toDoor[herald]*math.Pow(overlooked, float64(max(0, rank+1-raced)))
+			case rank < raced && toBlock[s] == 0 && e.passesView(source, herald, inView):
+				weight *= overlooked
+			}
+		}
+		if weight > highest {
+			best, highest = s, weight
+		}
+	}
+	return best.address
+}
+
+// odds says how much likelier a passage is if it belongs to a session that left source at some time, than by chance.
+func (l *Library) odds(p passage, source int, began time.Duration) float64 {
+	e := l.e
+	due, detour := began-e.oneWay(p.observer, p.door), 0.0
+	if p.leg == nil {
+		toObserver, toDoor := e.tree(p.observer), e.tree(p.door).Metric
+		due, detour = began+toObserver.RTT[source]/2, float64(toObserver.Metric[source]+toDoor[p.observer]-toDoor[source])
+	} else if p.door != source {
+		return 0
+	}
+	miss := float64(p.Start-due) / float64(pathBlur)
+	chance := between(l.starts[p.crossing], p.Start-baseWindow, p.Start+baseWindow) * float64(pathBlur) / float64(baseWindow)
+	return math.Exp(-detour/(2*detourScale)) / (1 + miss*miss*miss*miss) / chance
+}
+
+// passesView reports whether the map's route from a router to a door enters an observer by a link in view.
+func (e *Evidence) passesView(router, door int, inView func(crossing) bool) bool {
+	for next := e.tree(door).Next; next[router] >= 0; router = int(next[router]) {
+		if e.observer[next[router]] && inView(crossing{router, int(next[router]), door}) {
+			return true
+		}
+	}
+	return false
+}

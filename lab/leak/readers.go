@@ -1,0 +1,101 @@
+package leak
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/lab/leak/analysis"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// LureBlocks is how many blocks a hostile page makes its reader fetch from.
+const LureBlocks = 50
+
+// LuredPerProbe is how many readers are lured in a run, for each time that its observers fetch each block.
+const LuredPerProbe = 16
+
+// Lures returns, for so many readers, the fetches that a hostile page makes each begin
+// at one moment between two times: one from each block, of a size that stands out.
+func Lures(w *workload.Workload, blocks []int, readers int, from, to workload.Millis, seed uint64) (lures [][]workload.Fetch) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	blocks, readers = blocks[:min(len(blocks), LureBlocks)], min(readers, len(w.Routers))
+	for i, reader := range random.Perm(len(w.Routers))[:readers] {
+		var lure []workload.Fetch
+		for _, block := range blocks {
+			at := from + (to-from)*workload.Millis(i)/workload.Millis(readers)
+			lure = append(lure, workload.Fetch{At: at, Client: reader, Block: block, Bytes: smallestProbe + random.IntN(lureSizes)})
+		}
+		if lure != nil {
+			lures = append(lures, lure)
+		}
+	}
+	return lures
+}
+
+// lureSizes keeps a lure small enough not to fill a slow reader's line.
+const lureSizes = 2000
+
+// popularity returns how many fetches the workload's loads are expected to make of each followed block.
+func popularity(w *workload.Workload, addresses []claim.Address) map[claim.Address]float64 {
+	fetches := map[claim.Address]float64{}
+	for _, l := range w.Loads {
+		weight, total := func(rank int) float64 { return math.Pow(float64(rank+1), -l.Zipf) }, 0.0
+		for rank := range l.Blocks.Count {
+			total += weight(rank)
+		}
+		for rank, address := range addresses[l.Blocks.First:][:l.Blocks.Count] {
+			fetches[address] += float64(l.Count()) * weight(rank) / total
+		}
+	}
+	delete(fetches, claim.Address{})
+	return fetches
+}
+
+// reading scores the guesses at what friends read. The blind guess is the most popular block.
+func (t *truth) reading(e *analysis.Evidence, run Run, into map[string][]trial) {
+	expected, favourite := popularity(run.Workload, run.Addresses), claim.Address{}
+	for _, address := range run.Addresses {
+		if expected[address] > expected[favourite] {
+			favourite = address
+		}
+	}
+	var visits []analysis.Visit
+	var read []claim.Address
+	for _, f := range run.Visits {
+		if address := run.Addresses[f.Block]; expected[address] > 0 && t.isFriend[f.Client] && !t.colludes[f.Client] {
+			visits, read = append(visits, analysis.Visit{Router: f.Client, At: f.At.Duration(), Bytes: f.Bytes}), append(read, address)
+		}
+	}
+	for i, guesses := range e.Library(expected).Reading(visits) {
+		blind := 0.0
+		if read[i] == favourite {
+			blind = 1
+		}
+		for name, guess := range guesses {
+			into[name] = append(into[name], trial{visits[i].Router, guess == read[i], blind})
+		}
+	}
+}
+
+// lured scores the guesses at who read a hostile page.
+func (t *truth) lured(e *analysis.Evidence, run Run, into map[string][]trial) {
+	var lures []analysis.Lure
+	var readers []int
+	for _, fetches := range run.Lures {
+		if first := fetches[0]; !t.colludes[first.Client] {
+			lure := analysis.Lure{At: first.At.Duration()}
+			for _, f := range fetches {
+				lure.Sizes = append(lure.Sizes, f.Bytes)
+			}
+			lures, readers = append(lures, lure), append(readers, first.Client)
+		}
+	}
+	for name, guesses := range e.Lured(lures) {
+		trials := into[name]
+		for i, guess := range guesses {
+			trials = append(trials, trial{readers[i], guess == readers[i], 1 / float64(t.friends+t.strangers)})
+		}
+		into[name] = trials
+	}
+}
