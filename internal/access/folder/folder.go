@@ -1,29 +1,23 @@
-// Package folder publishes a directory over HTTP and tells visitors nothing about the machine it is on:
+// Package folder publishes a directory or one file over HTTP, and tells visitors nothing about the machine it is on:
 // no host name, path, clock, time zone, file time or software name.
 package folder
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
-	"io/fs"
+	"mime"
 	"net/http"
 	"net/url"
-	"os"
 	"path"
 	"path/filepath"
 	"strings"
-	"syscall"
-	"time"
 )
 
-const indexPage = "index.html"
-
-// Handler serves the files under Dir, read-only. Names that start with a dot are hidden, and a symbolic link
-// is followed only to something that is published anyway.
+// Handler serves what is published under Path, read-only.
 type Handler struct {
-	Dir string
+	Path string
+	// OneFile says that Path is a file. It is never guessed, so that a folder put in its place stays private.
+	OneFile bool
+	// Private is a directory that is never served, wherever links and renames put it.
+	Private string
 	// TagKey keeps file times out of entity tags. It must be secret, and must outlive restarts for
 	// interrupted downloads to resume.
 	TagKey []byte
@@ -37,75 +31,104 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "This site is read-only.", http.StatusMethodNotAllowed)
 		return
 	}
-	name := path.Clean("/" + r.URL.Path)
-	file, info, err := h.open(name)
+	t, err := h.openTree()
 	if err != nil {
-		// One answer for every cause: errors name paths, and a different status would show that a hidden file exists.
-		http.Error(w, "Not found.", http.StatusNotFound)
+		http.Error(w, "This site is not available just now.", http.StatusServiceUnavailable)
 		return
 	}
-	defer file.Close()
+	defer t.Close()
+	name := path.Clean("/" + r.URL.Path)
+	if h.OneFile {
+		h.serveOneFile(w, r, t, name)
+		return
+	}
+	found, err := t.find(name)
+	if err != nil {
+		notFound(w)
+		return
+	}
+	defer found.Close()
 	switch {
-	case !info.IsDir():
-		h.serveFile(w, r, name, file, info)
+	case !found.info.IsDir():
+		h.serveFile(w, r, found, wantsPage(r))
 	case name != "/" && !strings.HasSuffix(r.URL.Path, "/"):
 		w.Header().Set("Location", (&url.URL{Path: name + "/", RawQuery: r.URL.RawQuery}).String())
 		w.WriteHeader(http.StatusMovedPermanently)
 	default:
-		h.serveDirectory(w, r, name, file)
+		h.serveDirectory(w, r, t, name, found)
 	}
 }
 
-func (h Handler) serveDirectory(w http.ResponseWriter, r *http.Request, name string, directory *os.File) {
-	if index, info, err := h.open(path.Join(name, indexPage)); err == nil {
-		defer index.Close()
-		if !info.IsDir() {
-			h.serveFile(w, r, path.Join(name, indexPage), index, info)
+// notFound is the one answer for every cause: errors name paths, and another status would show that a hidden file exists.
+func notFound(w http.ResponseWriter) { http.Error(w, "Not found.", http.StatusNotFound) }
+
+// Check returns the reason why nothing can be served, if there is one.
+func (h Handler) Check() error {
+	t, err := h.openTree()
+	if err != nil {
+		return err
+	}
+	defer t.Close()
+	top, err := t.open(t.start, "")
+	if err != nil {
+		return err
+	}
+	return top.Close()
+}
+
+func (h Handler) serveOneFile(w http.ResponseWriter, r *http.Request, t *tree, name string) {
+	own := filepath.Base(h.Path)
+	file, err := t.open(t.start, own)
+	if err != nil {
+		notFound(w)
+		return
+	}
+	defer file.Close()
+	if name != "/" && !sameName(name[1:], own) {
+		notFound(w)
+		return
+	}
+	w.Header().Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": own}))
+	h.serveFile(w, r, file, wantsPage(r))
+}
+
+func (h Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree, name string, directory *item) {
+	front, err := t.child(directory.place, frontPages[0])
+	if err != nil || front.info.IsDir() {
+		if err == nil {
+			front.Close()
+		}
+		entries, err := directory.ReadDir(-1)
+		if err != nil {
+			notFound(w)
+			return
+		}
+		if !hasFrontPage(entries) {
+			h.serveListing(w, r, name, t.list(directory.place, entries))
+			return
+		}
+		if front, err = t.frontPage(directory.place, entries); err != nil {
+			notFound(w)
 			return
 		}
 	}
-	h.serveListing(w, name, directory)
+	defer front.Close()
+	h.serveFile(w, r, front, !r.URL.Query().Has(sourceQuery))
 }
 
-func (h Handler) serveFile(w http.ResponseWriter, r *http.Request, name string, file *os.File, info fs.FileInfo) {
-	tag := hmac.New(sha256.New, h.TagKey)
-	fmt.Fprintf(tag, "%d %d %s", info.Size(), info.ModTime().UnixNano(), name)
-	w.Header().Set("ETag", `"`+hex.EncodeToString(tag.Sum(nil)[:12])+`"`)
-	// An empty name makes ServeContent judge an unknown type by content, not by this machine's tables.
-	if kind, known := contentTypes[strings.ToLower(path.Ext(name))]; known {
-		w.Header().Set("Content-Type", kind)
+func (h Handler) serveFile(w http.ResponseWriter, r *http.Request, file *item, asPage bool) {
+	content, err := readVersion(file)
+	if err != nil {
+		notFound(w)
+		return
 	}
-	http.ServeContent(w, r, "", time.Time{}, file)
+	if isMarkdown(file.name) {
+		w.Header().Set("Vary", "Accept")
+		if asPage && content.utf8 && content.size <= maxMarkdown {
+			h.serveMarkdown(w, r, file.name, content)
+			return
+		}
+	}
+	w.Header().Set("Content-Type", contentType(file.name, content))
+	h.send(w, r, content.sum, content.reader())
 }
-
-// open opens a published file or directory, given its clean URL path.
-func (h Handler) open(name string) (*os.File, fs.FileInfo, error) {
-	if hidden(name) {
-		return nil, nil, fs.ErrNotExist
-	}
-	top, err := filepath.EvalSymlinks(h.Dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	// The root confines every look-up, even if a link is swapped in meanwhile.
-	root, err := os.OpenRoot(top)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer root.Close()
-	info, err := root.Stat("." + name)
-	if err != nil {
-		return nil, nil, err
-	}
-	target, err := filepath.EvalSymlinks(filepath.Join(top, filepath.FromSlash(name)))
-	if err == nil {
-		target, err = filepath.Rel(top, target)
-	}
-	if err != nil || target != "." && hidden("/"+filepath.ToSlash(target)) || !info.IsDir() && !info.Mode().IsRegular() {
-		return nil, nil, fs.ErrNotExist
-	}
-	file, err := root.OpenFile(target, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	return file, info, err
-}
-
-func hidden(name string) bool { return strings.Contains(name, "/.") }

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -45,7 +46,7 @@ func site(t testing.TB) Handler {
 		must(t, os.Symlink(target, filepath.Join(dir, name)))
 	}
 	must(t, syscall.Mkfifo(filepath.Join(dir, "bad-pipe"), 0o600))
-	return Handler{Dir: dir, TagKey: []byte("key")}
+	return Handler{Path: dir, TagKey: []byte("key")}
 }
 
 func get(h Handler, path string, headers ...string) *httptest.ResponseRecorder {
@@ -108,7 +109,7 @@ func TestDownloadResumesUnlessTheFileChanged(t *testing.T) {
 	if reply := get(h, "/poem.txt", "Range", "bytes=6-", "If-Range", tag); reply.Code != http.StatusPartialContent || reply.Body.String() != "6789" {
 		t.Errorf("resumed: %d %q", reply.Code, reply.Body)
 	}
-	poem := filepath.Join(h.Dir, "poem.txt")
+	poem := filepath.Join(h.Path, "poem.txt")
 	must(t, os.WriteFile(poem, []byte("abcdefghij"), 0o600))
 	must(t, os.Chtimes(poem, time.Time{}, time.Now().Add(time.Second)))
 	if reply := get(h, "/poem.txt", "Range", "bytes=6-", "If-Range", tag); reply.Body.String() != "abcdefghij" {
@@ -125,11 +126,14 @@ func TestFileTimesCannotBeProbed(t *testing.T) {
 			t.Errorf("%s: %d", header, reply.Code)
 		}
 	}
-	other := Handler{Dir: h.Dir, TagKey: []byte("another key")}
+	other := Handler{Path: h.Path, TagKey: []byte("another key")}
 	if get(h, "/poem.txt").Header().Get("ETag") == get(other, "/poem.txt").Header().Get("ETag") {
 		t.Error("anyone can compute the tag from a guessed time")
 	}
 }
+
+// madeUpDate is the only date that a reply may hold.
+var madeUpDate = regexp.MustCompile(`Last-Modified: \w+, \d+ \w+ 1980 [\d:]+ GMT\r\n`)
 
 func TestRepliesTellNothingAboutTheHost(t *testing.T) {
 	h := site(t)
@@ -145,8 +149,8 @@ func TestRepliesTellNothingAboutTheHost(t *testing.T) {
 		if !strings.HasPrefix(string(reply), "HTTP/1.1 ") {
 			t.Errorf("%s: %q", line, reply)
 		}
-		for _, leak := range []string{"Date:", "Last-Modified:", "Server:", "GMT", h.Dir} {
-			if strings.Contains(string(reply), leak) {
+		for _, leak := range []string{"Date:", "Last-Modified:", "Server:", "GMT", h.Path} {
+			if strings.Contains(madeUpDate.ReplaceAllString(string(reply), ""), leak) {
 				t.Errorf("%s: %s in\n%s", line, leak, reply)
 			}
 		}
@@ -159,7 +163,7 @@ func FuzzPath(f *testing.F) {
 		f.Add(path)
 	}
 	f.Fuzz(func(t *testing.T, path string) {
-		if body := get(h, path).Body.String(); strings.Contains(body, secret) || strings.Contains(body, h.Dir) {
+		if body := get(h, path).Body.String(); strings.Contains(body, secret) || strings.Contains(body, h.Path) {
 			t.Fatalf("%q shows %q", path, body)
 		}
 	})
@@ -190,8 +194,11 @@ func FuzzVisitor(f *testing.F) {
 		f.Add("GET / HTTP/1.1\r\nHost: a\r\n\r\nOPTIONS * HTTP/1.0\r\n" + header + "\r\n")
 	}
 	f.Fuzz(func(t *testing.T, sent string) {
-		got := visit(h, sent)
-		for _, private := range []string{secret, h.Dir, "\r\nDate:", "\r\nLast-Modified:"} {
+		got := madeUpDate.ReplaceAllString(visit(h, sent), "")
+		if strings.Contains(strings.ToLower(sent), "if-modified-since") { // the date then follows the visitor's own
+			got = strings.ReplaceAll(got, "Last-Modified:", "")
+		}
+		for _, private := range []string{secret, h.Path, "\r\nDate:", "\r\nLast-Modified:"} {
 			if strings.Contains(got, private) && !strings.Contains(sent, private) {
 				t.Fatalf("%q shows %q", sent, got)
 			}
@@ -202,7 +209,7 @@ func FuzzVisitor(f *testing.F) {
 func TestAFileMayHoldADate(t *testing.T) {
 	const mail = "From: ada\r\nDate: today\r\n"
 	h := site(t)
-	must(t, os.WriteFile(filepath.Join(h.Dir, "mail"), []byte(mail), 0o600))
+	must(t, os.WriteFile(filepath.Join(h.Path, "mail"), []byte(mail), 0o600))
 	if got := visit(h, "GET /mail HTTP/1.0\r\n\r\n"); !strings.HasSuffix(got, mail) {
 		t.Errorf("got %q", got)
 	}

@@ -1,67 +1,66 @@
 package folder
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
 	"fmt"
-	"html"
 	"io/fs"
 	"net/http"
 	"net/url"
-	"os"
-	"path"
 	"slices"
 	"strings"
+
+	"github.com/maruel/natural"
+	"golang.org/x/text/unicode/norm"
 )
 
-const listingHead = `<!doctype html>
-<meta charset="utf-8">
-<meta name="viewport" content="width=device-width">
-<meta name="color-scheme" content="light dark">
-<title>%[1]s</title>
-<body style="font: 1rem/1.6 system-ui, sans-serif; max-width: 48rem; margin: 2rem auto; padding: 0 1rem">
-<h1>%[1]s</h1>
-<ul>
-`
-
-// serveListing lists names alone, sorted: the order on disk would tell the file system and the order of writing.
-func (h Handler) serveListing(w http.ResponseWriter, name string, directory *os.File) {
-	entries, err := directory.ReadDir(-1)
-	if err != nil {
-		http.Error(w, "This folder cannot be listed.", http.StatusInternalServerError)
-		return
-	}
-	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
-
-	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
-	page := bufio.NewWriter(w)
-	fmt.Fprintf(page, listingHead, html.EscapeString(name))
-	if name != "/" {
-		fmt.Fprintln(page, `<li><a href="../">../</a>`)
-	}
-	for _, entry := range entries {
-		if suffix, published := h.listed(name, entry); published {
-			link := "./" + url.PathEscape(entry.Name()) + suffix
-			fmt.Fprintf(page, "<li><a href=\"%s\">%s</a>\n", html.EscapeString(link), html.EscapeString(entry.Name()+suffix))
-		}
-	}
-	fmt.Fprintln(page, "</ul>")
-	_ = page.Flush() // the visitor may have left
+// A row is one published entry of a directory.
+type row struct {
+	name, key string
+	fs.FileInfo
 }
 
-// listed tells whether an entry is published, and the suffix that marks a directory.
-func (h Handler) listed(directory string, entry fs.DirEntry) (suffix string, published bool) {
-	name, kind := path.Join(directory, entry.Name()), entry.Type()
-	if kind&fs.ModeSymlink != 0 {
-		target, info, err := h.open(name)
-		if err != nil {
-			return "", false
+// list sorts folders first, then as people count: the order on disk would tell the file system and the order of writing.
+func (t *tree) list(directory string, entries []fs.DirEntry) (rows []row) {
+	for _, entry := range entries {
+		if found, err := t.child(directory, entry.Name()); err == nil {
+			found.Close()
+			key := "2"
+			if found.info.IsDir() {
+				key = "1"
+			}
+			rows = append(rows, row{entry.Name(), key + " " + strings.ToLower(norm.NFKD.String(entry.Name())), found.info})
 		}
-		target.Close()
-		kind = info.Mode().Type()
 	}
-	if kind.IsDir() {
-		suffix = "/"
+	slices.SortFunc(rows, func(a, b row) int { return cmp.Or(natural.Compare(a.key, b.key), strings.Compare(a.name, b.name)) })
+	return rows
+}
+
+func (h Handler) serveListing(w http.ResponseWriter, r *http.Request, name string, rows []row) {
+	var page bytes.Buffer
+	fmt.Fprintf(&page, "<h1>%s</h1>\n<table class=list>\n", asText(name))
+	if name != "/" {
+		fmt.Fprintln(&page, `<tr><td><a href="../">../</a><td>`)
 	}
-	return suffix, !hidden(name) && (kind.IsDir() || kind.IsRegular())
+	for _, entry := range rows {
+		suffix, size := "", Size(entry.Size())
+		if entry.IsDir() {
+			suffix, size = "/", ""
+		}
+		fmt.Fprintf(&page, "<tr><td><a href=\"./%s\">%s</a><td>%s\n", asText(url.PathEscape(entry.name)+suffix), asText(entry.name+suffix), size)
+	}
+	fmt.Fprintln(&page, "</table>")
+	h.servePage(w, r, name, page.Bytes())
+}
+
+// Size words a number of bytes.
+func Size(count int64) string {
+	if count < 1000 {
+		return fmt.Sprintf("%d B", count)
+	}
+	value, units := float64(count)/1000, "kMGTPE"
+	for ; value >= 999.95; value /= 1000 {
+		units = units[1:]
+	}
+	return fmt.Sprintf("%.1f %cB", value, units[0])
 }

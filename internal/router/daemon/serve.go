@@ -63,7 +63,7 @@ func (d *Daemon) handlerFor(p port) func(*conn) {
 		case s.Folder != "":
 			return func(c *conn) {
 				tagKey := claim.Derive(b.Key, "wick folder tags 1")
-				folder.Handler{Dir: s.Folder, TagKey: tagKey[:]}.Serve(c)
+				folder.Handler{Path: s.Folder, TagKey: tagKey[:]}.Serve(c)
 			}
 		case s.UDP:
 			return func(c *conn) { d.passOn(c, "udp", s.Target, joinDatagrams) }
