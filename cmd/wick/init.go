@@ -20,6 +20,7 @@ func initCommand(a *app) *cobra.Command {
 		{"listen", "listen", "UDP `HOST:PORT` for friends (default :7465)"},
 		{"address", "public_addresses", "the `HOST:PORT` to put on your card (default: this machine's own)"},
 		{"proxy", "proxy", "`HOST:PORT` of the proxy for your browser (default 127.0.0.1:7466)"},
+		{"proxy-password", "proxy_password", "its `PASSWORD`, without which other machines may not use it"},
 		{"network", "network", "`NAME` of the mesh to join (default lanternwick)"},
 		{"uplink", "uplink_mbit", "your upload speed in `MBIT`/s"},
 	}
@@ -39,6 +40,9 @@ func initCommand(a *app) *cobra.Command {
 					return err
 				}
 			}
+		}
+		if config.CheckProxy() != nil {
+			return errors.New("a proxy that other machines can reach needs a password: add --proxy-password, or leave --proxy out")
 		}
 		dir, err := a.create(config)
 		if err != nil {

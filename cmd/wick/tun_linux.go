@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/tun"
-	"lanternwick.org/wick/internal/core/claim"
 )
 
 func (a *app) runInterface(cmd *cobra.Command, name string) error {
@@ -26,7 +25,7 @@ func (a *app) runInterface(cmd *cobra.Command, name string) error {
 	}
 	ctx, stop := untilStopped(cmd)
 	defer stop()
-	iface, err := tun.Open(name, a.router(), a.resolve)
+	iface, err := tun.Open(name, a.router(), a.expand)
 	if err != nil {
 		return err
 	}
@@ -43,16 +42,13 @@ func (a *app) runInterface(cmd *cobra.Command, name string) error {
 	return iface.Serve(ctx)
 }
 
-// resolve reads nicknames anew each time, so that a change needs no restart.
-func (a *app) resolve(host string) (claim.Address, error) {
-	if block, err := claim.ParseHost(host); err == nil {
-		return block, nil
-	}
+// expand reads nicknames anew each time, so that a change needs no restart.
+func (a *app) expand(host string) string {
 	state, err := a.state()
 	if err != nil {
-		return claim.Address{}, err
+		return host
 	}
-	return state.Resolve(host)
+	return state.Expand(host)
 }
 
 // tellResolved has systemd-resolved send .wick names, and only those, to the interface. It forgets when that goes.

@@ -101,12 +101,6 @@ func CanListen(address string, udp bool) (err error) {
 }
 
 func checkSettings(config home.Config, state *home.State) (findings []Finding) {
-	if config.Proxy != "" && !home.IsLoopback(config.Proxy) {
-		findings = append(findings, Finding{
-			Router, false, "Other machines can use your proxy at " + config.Proxy + ", and read the mesh as you.",
-			"Unless you mean that, run \"wick set proxy 127.0.0.1:PORT\".",
-		})
-	}
 	for _, name := range config.FirstHopFriends {
 		if state.Friend(name) == nil {
 			findings = append(findings, Finding{

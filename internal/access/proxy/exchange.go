@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,16 +11,25 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/http/httputil"
 	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
+)
+
+const (
+	// continueWait is how long a site has to say whether it wants an upload that waits to be asked for.
+	continueWait = 10 * time.Second
+	// maxAnswerHeader bounds what a site can make a reader's router hold.
+	maxAnswerHeader = 256 << 10
 )
 
 var (
@@ -34,42 +45,85 @@ var (
 type exchange struct {
 	http.ResponseWriter
 	request *http.Request
-	site    net.Conn
-	upload  upload
+	visit   discreet.Visit
+	site    control.Stream
+	upload  body
+	answer  body
 }
 
-func forward(w http.ResponseWriter, r *http.Request, sites http.RoundTripper) {
-	e := &exchange{ResponseWriter: w, request: r, upload: upload{ReadCloser: r.Body}}
-	r = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{
-		GotConn: func(got httptrace.GotConnInfo) { e.site = got.Conn },
-	}))
-	r.Body = &e.upload
+// forward opens a session for each request. That takes no longer than using an old one, and a site cannot link two.
+func (p Proxy) forward(w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
+	e := &exchange{ResponseWriter: w, request: r, visit: visit, upload: body{ReadCloser: r.Body}}
+	var err error
+	if e.site, err = p.dial(r.Context(), visit.Host, cmp.Or(r.URL.Port(), "80")); err != nil {
+		e.fail(err)
+		return
+	}
+	defer e.finish()
 	proxy := httputil.ReverseProxy{
-		Rewrite: rewrite, Transport: sites, ModifyResponse: e.inspect, FlushInterval: -1, ErrorLog: noLog,
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			if !errors.Is(err, errSwitched) {
-				explain(w, err)
-			}
+		Rewrite: e.rewrite, ModifyResponse: e.inspect, FlushInterval: -1, ErrorLog: noLog,
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) { e.fail(err) },
+		Transport: &http.Transport{
+			DialContext:            func(context.Context, string, string) (net.Conn, error) { return lent{e.site}, nil },
+			DisableKeepAlives:      true,
+			DisableCompression:     true,
+			ExpectContinueTimeout:  continueWait,
+			MaxResponseHeaderBytes: maxAnswerHeader,
 		},
 	}
-	proxy.ServeHTTP(e, r)
+	counted := *r
+	counted.Body = &e.upload
+	proxy.ServeHTTP(e, &counted)
 }
 
-// upload is a request's body, and knows whether all of it has been read.
-type upload struct {
+func (e *exchange) fail(err error) {
+	switch {
+	case errors.Is(err, errSwitched):
+	case e.request.Context().Err() != nil:
+		panic(http.ErrAbortHandler) // the client has left, and an error page would blame the site
+	default:
+		explain(e, err)
+	}
+}
+
+// finish lets the site see an orderly end only if both the request and the answer were whole.
+func (e *exchange) finish() {
+	if e.uploaded() && e.answer.ended.Load() {
+		_ = e.site.Close()
+	} else {
+		e.site.Abort()
+	}
+}
+
+func (e *exchange) uploaded() bool { return e.request.ContentLength == 0 || e.upload.ended.Load() }
+
+// lent is a connection that net/http may stop using, but not end: it would end a broken one in good order.
+type lent struct{ net.Conn }
+
+func (c lent) Close() error { return c.SetDeadline(time.Now()) }
+
+// body knows whether all of it has been read.
+type body struct {
 	io.ReadCloser
 	ended atomic.Bool
 }
 
-func (u *upload) Read(p []byte) (int, error) {
-	n, err := u.ReadCloser.Read(p)
-	u.ended.Store(errors.Is(err, io.EOF))
+func (b *body) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.ended.Store(errors.Is(err, io.EOF))
 	return n, err
 }
 
-func rewrite(r *httputil.ProxyRequest) {
+func (e *exchange) rewrite(r *httputil.ProxyRequest) {
 	keepTarget(r.Out.URL, r.In)
+	r.Out.Host = e.visit.Field("Host", r.In.URL.Host)
 	header := r.Out.Header
+	for _, name := range discreet.Fields {
+		told := e.visit.Field(name, header.Get(name))
+		if header.Del(name); told != "" {
+			header.Set(name, told)
+		}
+	}
 	// ReverseProxy removes only the three best known.
 	maps.DeleteFunc(header, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Forwarded-") })
 	header.Add("Via", via(r.In.ProtoMajor, r.In.ProtoMinor))
@@ -104,7 +158,22 @@ func (e *exchange) inspect(answer *http.Response) error {
 	if answer.StatusCode == http.StatusSwitchingProtocols {
 		return e.switchProtocols(answer)
 	}
+	e.restoreNames(answer)
+	e.answer.ReadCloser, answer.Body = answer.Body, &e.answer
 	return nil
+}
+
+// restoreNames undoes rewrite where the site repeats a name that it was told.
+func (e *exchange) restoreNames(answer *http.Response) {
+	for _, name := range []string{"Location", "Content-Location"} {
+		for i, value := range answer.Header[name] {
+			answer.Header[name][i] = e.visit.Back(value)
+		}
+	}
+	const allowed = "Access-Control-Allow-Origin"
+	if told := answer.Request.Header.Get("Origin"); told != "" && answer.Header.Get(allowed) == told {
+		answer.Header.Set(allowed, e.request.Header.Get("Origin"))
+	}
 }
 
 // trimNames removes spaces before a field's colon (RFC 9112, 5.1), for which net/http would drop
@@ -150,7 +219,7 @@ func (e *exchange) WriteHeader(status int) {
 			header["Content-Type"] = nil // or net/http would guess one
 		}
 		// While the connection is to be used again, net/http takes the rest of an upload away from the site.
-		if mustClose(e.request) || e.request.ContentLength != 0 && !e.upload.ended.Load() {
+		if mustClose(e.request) || !e.uploaded() {
 			header.Set("Connection", "close")
 		}
 	case !e.request.ProtoAtLeast(1, 1):

@@ -1,48 +1,30 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
-	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
 )
 
-const (
-	// continueWait is how long a site has to say whether it wants an upload that waits to be asked for.
-	continueWait = 10 * time.Second
-	// maxAnswerHeader bounds what a site can make a reader's router hold.
-	maxAnswerHeader = 256 << 10
-)
-
-// webProxy is the HTTP side: CONNECT, and requests for absolute http URIs.
-type webProxy struct {
-	open  Open
-	sites http.Transport
-}
-
-func newWebProxy(open Open) *webProxy {
-	p := &webProxy{open: open}
-	p.sites = http.Transport{
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return p.dial(ctx, address) },
-		// A new session takes no longer than an old one, and a site cannot link two of them.
-		DisableKeepAlives:      true,
-		DisableCompression:     true,
-		ExpectContinueTimeout:  continueWait,
-		MaxResponseHeaderBytes: maxAnswerHeader,
+// ServeHTTP is the HTTP side: CONNECT, and requests for absolute http URIs.
+func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if _, password, _ := (&http.Request{Header: http.Header{"Authorization": r.Header["Proxy-Authorization"]}}).BasicAuth(); !p.admits(password) {
+		w.Header().Set("Proxy-Authenticate", `Basic realm="wick", charset="UTF-8"`)
+		w.Header().Set("Connection", "close")
+		http.Error(w, "wick: this proxy needs its password, with any user name. On its router, \"wick set proxy_password\" shows it.", http.StatusProxyAuthRequired)
+		return
 	}
-	return p
-}
-
-func (p *webProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	visit := discreet.NewVisit(r.URL.Hostname(), p.Expand)
 	if r.Method == http.MethodConnect {
-		p.connect(w, r)
+		p.connect(w, r, visit)
 		return
 	}
 	if !r.ProtoAtLeast(1, 1) { // RFC 9110, 7.8 and 10.1.1
@@ -62,9 +44,26 @@ func (p *webProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusNotImplemented, "wick: only http:// addresses can be requested this way. For the rest, use CONNECT or SOCKS5.")
 	case !spendForward(r):
 		refuse(http.StatusNotImplemented, "wick: Max-Forwards is used up, and the proxy itself answers no "+r.Method+" requests.")
+	case visit.ByNickname() && askedByPage(r):
+		// Or a page could try nicknames until it found one that leads back to its own site.
+		refuse(http.StatusForbidden, "wick: pages cannot use your nicknames. Type it into the address bar yourself.")
+	case visit.ByNickname() && opensPage(r):
+		// A page's scripts can read the address bar, so the nickname must leave that too.
+		link := *r.URL
+		link.Host = visit.Field("Host", link.Host)
+		w.Header().Set("Location", link.String())
+		refuse(http.StatusTemporaryRedirect, "wick: this nickname stands for "+visit.Host)
 	default:
-		forward(w, r, &p.sites)
+		p.forward(w, r, visit)
 	}
+}
+
+// opensPage reports whether a browser is about to show the answer. No other program sends this field.
+func opensPage(r *http.Request) bool { return r.Header.Get("Upgrade-Insecure-Requests") != "" }
+
+// askedByPage reports whether a browser says that a page, and not its user, made the request.
+func askedByPage(r *http.Request) bool {
+	return cmp.Or(r.Header.Get("Sec-Fetch-Site"), "none") != "none"
 }
 
 // mustClose reports whether a request ends its connection. RFC 9112 demands that for an HTTP/1.0 client (9.3),
@@ -82,9 +81,9 @@ func spendForward(r *http.Request) bool {
 	return left > 0
 }
 
-func (p *webProxy) connect(w http.ResponseWriter, r *http.Request) {
+func (p Proxy) connect(w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
 	// A client may send all it has and half-close, which ends r's context.
-	stream, err := p.dial(context.WithoutCancel(r.Context()), r.URL.Host)
+	stream, err := p.dial(context.WithoutCancel(r.Context()), visit.Host, r.URL.Port())
 	if err != nil {
 		w.Header().Set("Connection", "close") // bytes meant for the tunnel may follow
 		explain(w, err)
@@ -96,18 +95,17 @@ func (p *webProxy) connect(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_, _ = io.WriteString(conn, "HTTP/1.1 200 Connection established\r\n\r\n")
-	relay.Join(&readAhead{conn, buffered.Reader}, stream)
+	relay.Join(visit.Filter(&readAhead{conn, buffered.Reader}), stream)
 }
 
 var errBadTarget = errors.New("the target must be HOST:PORT, with a port from 1 to 65535")
 
-func (p *webProxy) dial(ctx context.Context, address string) (control.Stream, error) {
-	host, digits, _ := net.SplitHostPort(address) // on an error, digits is empty
+func (p Proxy) dial(ctx context.Context, host, digits string) (control.Stream, error) {
 	port, err := strconv.ParseUint(digits, 10, 16)
 	if err != nil || port == 0 {
 		return nil, errBadTarget
 	}
-	return p.open(ctx, host, uint16(port))
+	return p.Open(ctx, host, uint16(port))
 }
 
 // explain writes an error page. It is plain text, so a host name in it cannot

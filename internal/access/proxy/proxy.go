@@ -5,12 +5,13 @@ package proxy
 import (
 	"bufio"
 	"context"
+	"crypto/subtle"
 	"io"
 	"net"
-	"net/http"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
 )
 
@@ -25,26 +26,37 @@ const (
 // end has answered; a refusal is then the error of the first Read.
 type Open func(ctx context.Context, host string, port uint16) (control.Stream, error)
 
-// Serve is the proxy on listener, until ctx ends.
-func Serve(ctx context.Context, listener net.Listener, open Open) {
-	web := newWebProxy(open)
-	relay.Accept(ctx, listener, func(ctx context.Context, conn net.Conn) { serveClient(ctx, conn, open, web) })
+// A Proxy is a way into the mesh.
+type Proxy struct {
+	Open   Open
+	Expand discreet.Expand
+	// Password, unless empty, is demanded of every client. Any user name goes with it.
+	Password string
+}
+
+// Serve answers clients on listener, until ctx ends.
+func (p Proxy) Serve(ctx context.Context, listener net.Listener) {
+	relay.Accept(ctx, listener, p.serveClient)
 }
 
 // serveClient tells the protocols apart by their first byte.
-func serveClient(ctx context.Context, conn net.Conn, open Open, web http.Handler) {
+func (p Proxy) serveClient(ctx context.Context, conn net.Conn) {
 	c := &readAhead{Conn: conn, in: bufio.NewReaderSize(conn, 512)}
 	_ = c.SetReadDeadline(time.Now().Add(handshakeWait))
 	first, err := c.in.Peek(1)
 	switch {
 	case err != nil:
 	case first[0] == socksVersion:
-		serveSOCKS(ctx, c, open)
+		p.serveSOCKS(ctx, c)
 	case first[0] == socks4Version:
 		c.refuse(socks4Refusal)
 	default:
-		relay.ServeHTTP(ctx, c, web)
+		relay.ServeHTTP(ctx, c, p)
 	}
+}
+
+func (p Proxy) admits(password string) bool {
+	return p.Password == "" || subtle.ConstantTimeCompare([]byte(password), []byte(p.Password)) == 1
 }
 
 // readAhead is a connection whose first bytes were read ahead.

@@ -76,7 +76,7 @@ func start(t testing.TB) string {
 
 	listener := listen(t)
 	background(t, func(ctx context.Context) {
-		Serve(ctx, listener, func(_ context.Context, host string, _ uint16) (control.Stream, error) {
+		proxyFor(func(_ context.Context, host string, _ uint16) (control.Stream, error) {
 			if err := failures[host]; err != nil {
 				return nil, err
 			}
@@ -84,7 +84,7 @@ func start(t testing.TB) string {
 				return nil, fmt.Errorf("%s: %w", host, control.ErrBadHost)
 			}
 			return dialSite(sites[host])
-		})
+		}).Serve(ctx, listener)
 	})
 	return listener.Addr().String()
 }
@@ -312,10 +312,11 @@ func FuzzClient(f *testing.F) {
 	}
 	f.Add([]byte("TRACE http://a.wick:1/ HTTP/1.1\r\nHost: a\r\nMax-Forwards: 1\r\n\r\nGET http://[fd77::1]/ HTTP/1.0\r\n\r\n"))
 	open := func(context.Context, string, uint16) (control.Stream, error) { return nil, control.ErrUnknown }
-	web := newWebProxy(open)
+	proxy := proxyFor(open)
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		conn, _ := net.Pipe()
-		serveClient(t.Context(), script{conn, bytes.NewReader(sent)}, open, reportPanics(t, web, nil))
+		proxy.serveClient(t.Context(), script{conn, bytes.NewReader(sent)})
+		relay.ServeHTTP(t.Context(), script{conn, bytes.NewReader(sent)}, reportPanics(t, proxy, http.ErrAbortHandler))
 	})
 }
 
@@ -329,11 +330,11 @@ func TestAClientThatResetsBeforeTheReplyNeverLooksComplete(t *testing.T) {
 			site, proxy, clients := listen(t), listen(t), make(chan net.Conn, 1)
 			defer site.Close()
 			background(t, func(ctx context.Context) {
-				Serve(ctx, proxy, func(context.Context, string, uint16) (control.Stream, error) {
+				proxyFor(func(context.Context, string, uint16) (control.Stream, error) {
 					relay.Abort(<-clients)
 					time.Sleep(20 * time.Millisecond) // for net/http's own read to be told, if it is waiting
 					return dialSite(site)
-				})
+				}).Serve(ctx, proxy)
 			})
 			clients <- send(t, proxy.Addr().String(), request+upload)
 			visit, err := site.Accept()

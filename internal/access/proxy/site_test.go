@@ -26,7 +26,7 @@ func startWith(t *testing.T, site func(conn net.Conn, in *bufio.Reader, r *http.
 		})
 	})
 	background(t, func(ctx context.Context) {
-		Serve(ctx, listener, func(context.Context, string, uint16) (control.Stream, error) { return dialSite(port) })
+		proxyFor(func(context.Context, string, uint16) (control.Stream, error) { return dialSite(port) }).Serve(ctx, listener)
 	})
 	return listener.Addr().String()
 }
@@ -134,7 +134,7 @@ func FuzzSite(f *testing.F) {
 		if upgrade {
 			request = upgradeRequest
 		}
-		web := newWebProxy(func(context.Context, string, uint16) (control.Stream, error) {
+		web := proxyFor(func(context.Context, string, uint16) (control.Stream, error) {
 			conn, _ := net.Pipe()
 			return scriptedSite{script{conn, strings.NewReader(answer)}}, nil
 		})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
 )
 
@@ -47,6 +48,7 @@ const (
 var (
 	socks4Refusal  = []byte{0, 91, 0, 0, 0, 0, 0, 0}
 	errNoMethod    = errors.New("the client insists on another kind of authentication")
+	errPassword    = errors.New("wrong password")
 	errVersion     = errors.New("the request is not SOCKS5")
 	errCommand     = errors.New("only CONNECT is supported")
 	errAddressType = errors.New("unknown address type")
@@ -56,25 +58,26 @@ func (r socksReply) message() []byte {
 	return []byte{socksVersion, byte(r), 0, addressIPv4, 0, 0, 0, 0, 0, 0}
 }
 
-func serveSOCKS(ctx context.Context, c *readAhead, open Open) {
-	if negotiate(c) != nil {
+func (p Proxy) serveSOCKS(ctx context.Context, c *readAhead) {
+	if p.negotiate(c) != nil {
 		return
 	}
 	var stream control.Stream
 	host, port, err := readSOCKSRequest(c)
+	visit := discreet.NewVisit(host, p.Expand)
 	if err == nil {
 		_ = c.SetReadDeadline(time.Time{})
-		stream, err = open(ctx, host, port)
+		stream, err = p.Open(ctx, visit.Host, port)
 	}
 	if err != nil {
 		c.refuse(replyFor(err).message())
 		return
 	}
 	_, _ = c.Write(replySucceeded.message()) // a dead client shows in the relay too
-	relay.Join(c, stream)
+	relay.Join(visit.Filter(c), stream)
 }
 
-func negotiate(c *readAhead) error {
+func (p Proxy) negotiate(c *readAhead) error {
 	if _, err := readBytes(c, 1); err != nil { // the version, already seen
 		return err
 	}
@@ -83,32 +86,37 @@ func negotiate(c *readAhead) error {
 		return err
 	}
 	switch {
-	case slices.Contains(methods, methodNoAuth):
+	case p.Password == "" && slices.Contains(methods, methodNoAuth):
 		_, err = c.Write([]byte{socksVersion, methodNoAuth})
 		return err
 	case slices.Contains(methods, methodPassword):
-		return acceptAnyPassword(c)
+		return p.checkPassword(c)
 	}
 	c.refuse([]byte{socksVersion, methodNone})
 	return errNoMethod
 }
 
-// acceptAnyPassword serves programs that send a made-up name to keep their connections apart, as
+// checkPassword also serves programs that send a made-up name to keep their connections apart, as
 // they would for Tor. Here every connection is apart already.
-func acceptAnyPassword(c *readAhead) error {
+func (p Proxy) checkPassword(c *readAhead) error {
 	_, _ = c.Write([]byte{socksVersion, methodPassword}) // a dead client shows in the read
-	version, err := readBytes(c, 1)
-	if err != nil || version[0] != passwordVersion {
+	password, err := readPassword(c)
+	if err != nil || !p.admits(string(password)) {
 		c.refuse([]byte{passwordVersion, byte(replyFailure)})
-		return errNoMethod
-	}
-	for range 2 { // the name, then the password
-		if _, err := readCounted(c); err != nil {
-			return err
-		}
+		return errPassword
 	}
 	_, err = c.Write([]byte{passwordVersion, byte(replySucceeded)})
 	return err
+}
+
+func readPassword(r io.Reader) ([]byte, error) {
+	if version, err := readBytes(r, 1); err != nil || version[0] != passwordVersion {
+		return nil, errVersion
+	}
+	if _, err := readCounted(r); err != nil { // the name
+		return nil, err
+	}
+	return readCounted(r)
 }
 
 func readSOCKSRequest(r io.Reader) (host string, port uint16, err error) {

@@ -48,7 +48,12 @@ type side struct {
 	complete atomic.Bool // it was sent everything, and told so
 }
 
-func newSide(conn net.Conn) *side { return &side{Conn: conn, data: remember(conn)} }
+func newSide(conn net.Conn) *side {
+	if already, ok := conn.(guarded); ok {
+		return &side{Conn: conn, data: already.remembering}
+	}
+	return &side{Conn: conn, data: remember(conn)}
+}
 
 func (s *side) fillFrom(source *side) {
 	for idle := make([]byte, idleSize); ; {

@@ -5,6 +5,7 @@ package tun
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -63,6 +64,9 @@ func configure(request *unix.Ifreq) error {
 		return err
 	}
 	defer unix.Close(socket)
+	if err := fence(socket); err != nil {
+		return err
+	}
 	request.SetUint32(mtu)
 	if err := unix.IoctlIfreq(socket, unix.SIOCSIFMTU, request); err != nil {
 		return err
@@ -82,6 +86,27 @@ func configure(request *unix.Ifreq) error {
 		return errno
 	}
 	return awaitAddress(socket)
+}
+
+// fence makes mesh addresses unreachable whenever the interface is gone, however its process ended. They
+// would otherwise follow the default route, and show the provider what was being read. The route stays until the next boot.
+func fence(socket int) error {
+	route := struct { // struct in6_rtmsg
+		destination, source, gateway [16]byte
+		kind                         uint32
+		bits, sourceBits             uint16
+		metric                       uint32
+		info                         uint
+		flags                        uint32
+		index                        int32
+	}{
+		destination: claim.Prefix.Addr().As16(), bits: uint16(claim.Prefix.Bits()),
+		kind: unix.RTN_UNREACHABLE, metric: math.MaxInt32, flags: unix.RTF_UP | unix.RTF_REJECT,
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(socket), unix.SIOCADDRT, uintptr(unsafe.Pointer(&route))); errno != 0 && errno != unix.EEXIST {
+		return errno
+	}
+	return nil
 }
 
 // awaitAddress returns once the kernel, which does so in the background, has accepted the new address.

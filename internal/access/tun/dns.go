@@ -3,6 +3,8 @@
 package tun
 
 import (
+	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -14,10 +16,44 @@ const (
 	dnsPort = 53
 	// dnsTTL is short because a nickname can change, and a cache is a record of what was read.
 	dnsTTL = 5
+	// linkLike is the length from which a label is taken for a link, even a mistyped one.
+	linkLike = 24
 )
 
+var resolvConf = "/etc/resolv.conf"
+
+// meantForMesh reports whether a name must never reach another name server. Besides those that end in
+// .wick, these are the same with a search domain appended, as the C library tries them after a failure.
+// Ordinary names such as www.wick.de are not among them.
+func meantForMesh(host string) bool {
+	for rest := "." + host + "."; ; {
+		before, after, found := strings.Cut(rest, claim.Suffix+".")
+		switch label := before[strings.LastIndexByte(before, '.')+1:]; {
+		case !found:
+			return false
+		case after == "", len(label) >= linkLike, isSearchDomain(strings.TrimSuffix(after, ".")):
+			return true
+		}
+		rest = claim.Suffix[1:] + "." + after
+	}
+}
+
+// isSearchDomain reads the file each time, since it changes with the network.
+func isSearchDomain(domain string) bool {
+	conf, _ := os.ReadFile(resolvConf) // without it there is only the host name's domain
+	hostname, _ := os.Hostname()
+	_, own, _ := strings.Cut(hostname, ".")
+	for line := range strings.Lines(strings.ToLower("domain " + own + "\n" + string(conf))) {
+		if words := strings.Fields(line); len(words) > 1 && (words[0] == "search" || words[0] == "domain") &&
+			(slices.Contains(words[1:], domain) || slices.Contains(words[1:], domain+".")) {
+			return true
+		}
+	}
+	return false
+}
+
 // answer replies to a DNS query, or returns nil if it is none. It never asks anybody else.
-func answer(query []byte, resolve func(string) (claim.Address, error)) []byte {
+func (n *names) answer(query []byte) []byte {
 	var parser dnsmessage.Parser
 	header, err := parser.Start(query)
 	if err != nil || header.Response {
@@ -38,20 +74,19 @@ func answer(query []byte, resolve func(string) (claim.Address, error)) []byte {
 	switch {
 	case header.OpCode != 0:
 		reply.RCode, reply.Authoritative = dnsmessage.RCodeNotImplemented, false
-	case question.Class != dnsmessage.ClassINET || !strings.Contains("."+host+".", claim.Suffix+"."):
-		// A refusal sends the C library on to its next name server. A mesh name must never get there, not
-		// even with a search domain appended.
+	case question.Class != dnsmessage.ClassINET || !meantForMesh(host):
+		// A refusal sends the C library on to its next name server.
 		reply.RCode, reply.Authoritative = dnsmessage.RCodeRefused, false
 	case "."+host == claim.Suffix:
 		// It exists: a name error would tell a caching resolver that nothing under it does (RFC 8020).
 	default:
-		block, err := resolve(host)
+		ip, err := n.lookUp(host)
 		if err != nil {
 			reply.RCode = dnsmessage.RCodeNameError
 		} else if question.Type == dnsmessage.TypeAAAA {
 			reply.Answers = []dnsmessage.Resource{{
 				Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class, TTL: dnsTTL},
-				Body:   &dnsmessage.AAAAResource{AAAA: block.IP().As16()},
+				Body:   &dnsmessage.AAAAResource{AAAA: ip.As16()},
 			}}
 		}
 	}

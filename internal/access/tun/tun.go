@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/conversation"
+	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/core/claim"
 )
 
@@ -45,21 +46,21 @@ type Router interface {
 type Interface struct {
 	device  *os.File
 	router  Router
-	resolve func(host string) (claim.Address, error)
+	names   names
 	tcp     tcpPairs
 	udp     conversation.Table[ends]
 	pings   chan struct{} // a semaphore
 	workers sync.WaitGroup
 }
 
-// Open creates the interface. resolve turns a ….wick name into its block.
-func Open(name string, router Router, resolve func(host string) (claim.Address, error)) (*Interface, error) {
+// Open creates the interface.
+func Open(name string, router Router, expand discreet.Expand) (*Interface, error) {
 	device, err := createDevice(name)
 	if err != nil {
 		return nil, err
 	}
 	return &Interface{
-		device: device, router: router, resolve: resolve, pings: make(chan struct{}, maxPings),
+		device: device, router: router, names: names{expand: expand, known: map[netip.Addr]*lookup{}}, pings: make(chan struct{}, maxPings),
 		tcp: tcpPairs{sides: map[ends]*side{}},
 	}, nil
 }
@@ -94,7 +95,7 @@ func (i *Interface) handle(ctx context.Context, raw []byte) {
 	case p.protocol() == protocolTCP:
 		i.sendTCP(ctx, p)
 	case p.protocol() == protocolUDP && p.destination() == netip.AddrPortFrom(Resolver, dnsPort):
-		if reply := answer(p.datagram(), i.resolve); reply != nil {
+		if reply := i.names.answer(p.datagram()); reply != nil {
 			i.write(p.udpReply(reply))
 		}
 	case p.protocol() == protocolUDP:
@@ -115,7 +116,7 @@ func (i *Interface) ping(ctx context.Context, request packet) {
 		defer func() { <-i.pings }()
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		if _, err := i.router.Ping(ctx, request.destination().Addr().String()); err != nil {
+		if _, err := i.router.Ping(ctx, i.names.visit(request.destination().Addr()).Host); err != nil {
 			i.write(request.unreachable(codeNoAddress))
 			return
 		}
@@ -127,7 +128,7 @@ func (i *Interface) ping(ctx context.Context, request packet) {
 func (i *Interface) dial(ctx context.Context, network string, first packet) (control.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stream, err := i.router.Dial(ctx, network, first.destination().Addr().String(), first.destination().Port())
+	stream, err := i.router.Dial(ctx, network, i.names.visit(first.destination().Addr()).Host, first.destination().Port())
 	if errors.Is(err, control.ErrRefused) {
 		i.write(first.unreachable(codeNoPort))
 	} else if err != nil {

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -27,6 +28,11 @@ import (
 )
 
 var held, unheld = claim.Address{1}, claim.Address{2}
+
+var (
+	unlisted = claim.Link{Block: claim.Address{3}, Secret: claim.Secret{3}}
+	expand   = strings.NewReplacer("diary.wick", unlisted.Host()).Replace
+)
 
 const (
 	echoPort   = 7
@@ -63,7 +69,7 @@ func (b oneBlock) Dial(ctx context.Context, _, host string, port uint16) (contro
 }
 
 func (oneBlock) Ping(_ context.Context, host string) (time.Duration, error) {
-	if host != held.IP().String() {
+	if link, _ := claim.ParseLink(host); host != held.IP().String() && link.Block != held && link != unlisted {
 		return 0, control.ErrUnknown
 	}
 	return 0, nil
@@ -107,7 +113,7 @@ func start(t testing.TB) (stop func()) {
 		block[port] = listener.Addr().String()
 		go relay.Accept(t.Context(), listener, func(_ context.Context, c net.Conn) { serve(c) })
 	}
-	iface, err := Open("wick0", block, claim.ParseHost)
+	iface, err := Open("wick0", block, expand)
 	must(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan struct{})
@@ -251,6 +257,8 @@ func TestPing(t *testing.T) {
 }
 
 func TestResolver(t *testing.T) {
+	resolvConf = filepath.Join(t.TempDir(), "resolv.conf")
+	must(t, os.WriteFile(resolvConf, []byte("nameserver fd77::53\nsearch lan Office.example.\n"), 0o600))
 	start(t)
 	for _, c := range []struct{ name, kind, want string }{
 		{held.Host(), "AAAA", held.IP().String()},
@@ -260,11 +268,54 @@ func TestResolver(t *testing.T) {
 		{"b" + held.Host()[1:], "AAAA", "NXDOMAIN"},
 		{held.Host() + ".home.arpa", "AAAA", "NXDOMAIN"},
 		{"example.org", "AAAA", "REFUSED"},
+		{"www.wick.de", "A", "REFUSED"},
+		{"wick.de", "A", "REFUSED"},
+		{"a.wick.wick.org.uk", "A", "REFUSED"},
+		{"www.wick.de.lan", "A", "REFUSED"},
+		{"candlewick", "A", "REFUSED"},
+		{"typo.wick.lan", "A", "NXDOMAIN"},
+		{"a.wick.typo.wick.office.example", "A", "NXDOMAIN"},
+		{unlisted.Host()[1:] + ".elsewhere.example", "A", "NXDOMAIN"},
 		{"wick.", "A", "NOERROR"},
 		{held.Host(), "+opcode=status", "NOTIMP"},
 	} {
 		if out := run(t, "dig", "@"+Resolver.String(), c.name, c.kind); !strings.Contains(out, c.want) {
 			t.Errorf("want %q in\n%s", c.want, out)
+		}
+	}
+}
+
+func TestALookUpLetsProgramsReachAnUnlistedSiteByItsAddress(t *testing.T) {
+	start(t)
+	address := netip.AddrPortFrom(unlisted.Block.IP(), echoPort)
+	if _, err := net.Dial("tcp", address.String()); !errors.Is(err, syscall.EHOSTUNREACH) {
+		t.Fatalf("before the look-up: %v", err)
+	}
+	// Neither the bare name nor the link may undo what the nickname began.
+	for _, name := range []string{"diary.wick", unlisted.Block.Host(), unlisted.Host()} {
+		if out := run(t, "dig", "@"+Resolver.String(), name, "AAAA"); !strings.Contains(out, address.Addr().String()) {
+			t.Fatal(out)
+		}
+		conn := dial(t, "tcp", address.Addr(), echoPort)
+		const request = "GET / HTTP/1.1\r\nHost: diary.wick\r\n\r\n"
+		_, _ = io.WriteString(conn, request)
+		must(t, relay.CloseWrite(conn))
+		if heard, err := io.ReadAll(conn); string(heard) != expand(request) {
+			t.Errorf("after a look-up of %s the site heard %q, %v", name, heard, err)
+		}
+	}
+}
+
+func TestMeshAddressesNeverFollowTheDefaultRoute(t *testing.T) {
+	stop := start(t)
+	run(t, "ip", "link", "add", "uplink", "up", "type", "veth", "peer", "name", "provider")
+	defer run(t, "ip", "link", "delete", "uplink")
+	run(t, "ip", "link", "set", "provider", "up")
+	run(t, "ip", "-6", "route", "add", "default", "dev", "uplink")
+	stop()
+	for ip, leaves := range map[string]bool{"2001:db8::1": true, held.IP().String(): false} {
+		if out, _ := exec.Command("ip", "route", "get", ip).CombinedOutput(); strings.Contains(string(out), "uplink") != leaves {
+			t.Errorf("the route to %s: %s", ip, out)
 		}
 	}
 }
@@ -283,7 +334,7 @@ func TestOnlyTheInterfacesOwnAddressMaySend(t *testing.T) {
 func TestOpenSaysWhatIsWrong(t *testing.T) {
 	start(t)
 	for name, want := range map[string]string{"wick0": "exists already", "a-name-that-is-far-too-long": "1 to 15", "wick%d": "letters and digits"} {
-		if _, err := Open(name, oneBlock{}, claim.ParseHost); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Open(name, oneBlock{}, expand); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -316,12 +367,13 @@ func FuzzResolver(f *testing.F) {
 	must(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, query []byte) {
-		reply := answer(query, claim.ParseHost)
+		n := names{expand: expand, known: map[netip.Addr]*lookup{}}
+		reply := n.answer(query)
 		if reply == nil {
 			return
 		}
 		must(t, new(dnsmessage.Message).Unpack(reply))
-		if answer(reply, claim.ParseHost) != nil {
+		if n.answer(reply) != nil {
 			t.Fatal("a reply was answered")
 		}
 	})

@@ -25,6 +25,7 @@ type Config struct {
 	Listen          string   `toml:"listen"`
 	PublicAddresses []string `toml:"public_addresses"`
 	Proxy           string   `toml:"proxy"`
+	ProxyPassword   string   `toml:"proxy_password"`
 	UplinkMbit      float64  `toml:"uplink_mbit"`
 	LimitMbit       float64  `toml:"limit_mbit"`
 	MonthlyGB       float64  `toml:"monthly_gb"`

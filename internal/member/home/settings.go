@@ -35,9 +35,13 @@ var Settings = []Setting{
 		`["home.example.org:7465"]`, func(c *Config) any { return &c.PublicAddresses },
 		func(c *Config) error { return cleanPublic(c.PublicAddresses) },
 	}, {
-		"proxy", "The SOCKS5 and HTTP proxy through which your programs reach .wick hosts.\nAnyone who can reach it reads the mesh as you. \"\" turns it off.",
+		"proxy", "The SOCKS5 and HTTP proxy through which your programs reach .wick hosts.\nAny other address than this machine's own loopback needs proxy_password.\n\"\" turns it off.",
 		`"127.0.0.1:7466"`, func(c *Config) any { return &c.Proxy },
 		func(c *Config) error { return cleanLocal(&c.Proxy) },
+	}, {
+		"proxy_password", "The password that programs must give the proxy, with any user name. \"\" means none.",
+		`"five random words make one"`, func(c *Config) any { return &c.ProxyPassword },
+		func(c *Config) error { return checkPassword(c.ProxyPassword) },
 	}, {
 		"uplink_mbit", "Your connection's upload speed in Mbit/s, so that routes prefer fast links.\n0 means unknown.",
 		"20", func(c *Config) any { return &c.UplinkMbit },
@@ -154,6 +158,9 @@ func (d *Dir) Set(s Setting, typed string) (Config, error) {
 		text = append(text, s.paragraph(wanted)...)
 	}
 	config, err := parseConfig(d.Path(configFile), text)
+	if err == nil && strings.HasPrefix(s.Name, "proxy") {
+		err = config.CheckProxy()
+	}
 	if err != nil {
 		return Config{}, err
 	}

@@ -56,11 +56,12 @@ type Daemon struct {
 	running    context.Context // ends when the router stops
 	workers    sync.WaitGroup
 
-	archive  *store.File
-	problems problems
-	hiding   *keeper
-	early    earlyMark
-	changed  signal // the node may have news about a friend or a block
+	archive     *store.File
+	problems    problems
+	descriptors descriptors
+	hiding      *keeper
+	early       earlyMark
+	changed     signal // the node may have news about a friend or a block
 
 	reloading sync.Mutex
 	tasks     map[task]*runningTask
@@ -138,6 +139,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	}
 	d.volume.wake = newSignal()
 	d.problems.log, d.problems.current = log, map[string]string{}
+	d.descriptors.log = log
 	return d
 }
 
@@ -148,7 +150,7 @@ func (d *Daemon) start(socket net.Listener, config home.Config, options Options)
 	if err := d.reload(true); err != nil {
 		return err
 	}
-	d.workers.Go(func() { control.Serve(d.running, socket, d) })
+	d.workers.Go(func() { control.Serve(d.running, socket, rationedRouter{d}) })
 	d.workers.Go(d.watch)
 	d.workers.Go(d.keepVolume)
 	d.workers.Go(d.keepEarlyMark)

@@ -14,7 +14,7 @@ import (
 
 func (d *Daemon) openForward(f home.Forward) opener {
 	if !f.UDP {
-		return overTCP(func(ctx context.Context, listener net.Listener) { d.forwardConnections(ctx, listener, f) })
+		return d.overTCP(func(ctx context.Context, listener net.Listener) { d.forwardConnections(ctx, listener, f) })
 	}
 	return func(address string) (*localPort, error) {
 		socket, err := net.ListenPacket("udp", address)

@@ -43,7 +43,7 @@ func (d *Daemon) accept(stream *session.Stream) {
 	c := d.newConn(p.block, p.service)
 	c.attach(stream)
 	d.workers.Go(func() {
-		if d.awaitEarlyMark(stream) {
+		if d.awaitEarlyMark(stream) && d.descriptors.admit() == nil {
 			handle(c)
 		} else {
 			c.Abort()

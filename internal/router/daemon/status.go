@@ -36,6 +36,9 @@ func (d *Daemon) Status(context.Context) (control.Status, error) {
 	if err := d.archive.Err(); err != nil {
 		status.Problems = append(status.Problems, "cannot store claims: "+err.Error())
 	}
+	if err := d.descriptors.problem(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	c := &status.Counters
 	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected
 	c.SentBytes, c.SentDatagrams = d.wire.sent.bytes, d.wire.sent.datagrams

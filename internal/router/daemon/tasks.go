@@ -17,6 +17,8 @@ type task struct {
 	kind    string // as the member knows it
 	listen  string
 	forward home.Forward
+	// A new password is a new task, which ends the connections of those who knew the old one.
+	password string
 }
 
 // An opener binds a task's address.
@@ -28,27 +30,43 @@ type localPort struct {
 	serve   func(context.Context)
 }
 
-func overTCP(serve func(context.Context, net.Listener)) opener {
+func (d *Daemon) overTCP(serve func(context.Context, net.Listener)) opener {
 	return func(address string) (*localPort, error) {
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
 			return nil, err
 		}
-		return &localPort{listener, listener.Addr(), func(ctx context.Context) { serve(ctx, listener) }}, nil
+		return &localPort{listener, listener.Addr(), func(ctx context.Context) { serve(ctx, rationedListener{listener, &d.descriptors}) }}, nil
 	}
 }
 
-func proxyTask(config home.Config) task { return task{kind: "proxy", listen: config.Proxy} }
+// proxyTask keeps a proxy that lacks its password to this machine.
+func proxyTask(config home.Config) task {
+	if config.CheckProxy() != nil {
+		_, port, _ := net.SplitHostPort(config.Proxy)
+		config.Proxy = net.JoinHostPort("127.0.0.1", port)
+	}
+	return task{kind: "proxy", listen: config.Proxy, password: config.ProxyPassword}
+}
+
+// expand is a discreet.Expand for the member's nicknames.
+func (d *Daemon) expand(host string) string {
+	d.mu.Lock()
+	state := d.state
+	d.mu.Unlock()
+	return state.Expand(host)
+}
 
 // applyTasks closes the ports that are no longer wanted, with their
 // connections, and opens the new ones.
 func (d *Daemon) applyTasks(config home.Config, state *home.State) (err error) {
+	err = d.problems.note("proxy password", config.CheckProxy())
 	wanted := map[task]opener{
-		proxyTask(config): overTCP(func(ctx context.Context, l net.Listener) { proxy.Serve(ctx, l, d.open) }),
-		{kind: "metrics port", listen: config.Metrics}: overTCP(func(ctx context.Context, l net.Listener) { metrics.Serve(ctx, l, d) }),
+		proxyTask(config): d.overTCP(proxy.Proxy{Open: d.open, Expand: d.expand, Password: config.ProxyPassword}.Serve),
+		{kind: "metrics port", listen: config.Metrics}: d.overTCP(func(ctx context.Context, l net.Listener) { metrics.Serve(ctx, l, d) }),
 	}
 	for _, f := range state.Forwards {
-		wanted[task{"forward", f.Listen, f}] = d.openForward(f)
+		wanted[task{kind: "forward", listen: f.Listen, forward: f}] = d.openForward(f)
 	}
 	for t, running := range d.tasks {
 		if wanted[t] == nil || running.err != nil {

@@ -1,0 +1,73 @@
+// Package discreet keeps a reader's own names out of what a site is sent: the
+// nicknames that the reader chose, and the secret links of other sites.
+package discreet
+
+import (
+	"net/url"
+	"strings"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// Expand replaces the nickname in a host name with the link that it stands for.
+// It returns any other name unchanged.
+type Expand func(host string) string
+
+// A Visit is a program's connection to one host.
+type Visit struct {
+	Typed  string // the host as the program named it
+	Host   string // the same with no nickname in it
+	expand Expand
+}
+
+// NewVisit begins a visit to the host that a program named.
+func NewVisit(typed string, expand Expand) Visit { return Visit{typed, expand(typed), expand} }
+
+// ByNickname reports whether the program named the host by a nickname.
+func (v Visit) ByNickname() bool {
+	_, err := claim.ParseLink(v.Typed)
+	return v.Host != v.Typed && err != nil
+}
+
+// Fields are the fields of an HTTP request in which programs put the names of hosts.
+var Fields = []string{"Host", "Origin", "Referer", "Ping-From", "Ping-To", "Destination"}
+
+// Field returns what the site may be told of one of the Fields, or "" if nothing.
+func (v Visit) Field(name, value string) string {
+	address := &url.URL{Host: value}
+	if name != "Host" {
+		var err error
+		if address, err = url.Parse(value); err != nil {
+			return ""
+		}
+	}
+	host := v.expand(address.Hostname())
+	switch {
+	case host == "" || siteOf(host) == siteOf(v.Host):
+		return strings.Replace(value, address.Hostname(), host, 1)
+	case name == "Referer" || name == "Ping-From":
+		return ""
+	}
+	// A site decides by Origin whether to trust a request, so another site keeps a name: its bare one.
+	if link, err := claim.ParseLink(host); err == nil {
+		return strings.Replace(value, address.Hostname(), link.Block.Host(), 1)
+	}
+	return value
+}
+
+// Back turns an address in the site's answer into the one that the program knows.
+func (v Visit) Back(value string) string {
+	if address, err := url.Parse(value); err == nil && strings.EqualFold(address.Hostname(), v.Host) {
+		return strings.Replace(value, address.Hostname(), v.Typed, 1)
+	}
+	return value
+}
+
+// siteOf leaves subdomains out of a mesh name.
+func siteOf(host string) string {
+	name, inMesh := strings.CutSuffix(strings.TrimSuffix(strings.ToLower(host), "."), claim.Suffix)
+	if !inMesh {
+		return name
+	}
+	return name[strings.LastIndexByte(name, '.')+1:] + claim.Suffix
+}
