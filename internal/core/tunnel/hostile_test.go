@@ -182,8 +182,8 @@ func TestFriendsHandshakeFloodIsRationed(t *testing.T) {
 // The sample is what one router received from its friend:
 // a handshake, pings and one payload. Our own random draws must stay the same
 // for it to fit, so it is regenerated only when Version changes.
-func TestStoredVersion1Sample(t *testing.T) {
-	const path = "testdata/version1.txt"
+func TestStoredSample(t *testing.T) {
+	const path = "testdata/version2.txt"
 	n := newNetwork(t, 1)
 	a, b := n.addRouter(homeLine, 10), n.addRouter(homeLine, 10)
 	a.config.Key, b.config.Key = NewPrivateKey([32]byte{1: 1}), NewPrivateKey([32]byte{1: 2})
@@ -204,17 +204,32 @@ func TestStoredVersion1Sample(t *testing.T) {
 		}
 		return
 	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
 	a.dead = true
-	for row := range strings.Lines(string(text)) {
-		at, data, _ := strings.Cut(strings.TrimSpace(row), " ")
-		n.inject(datagram{at: must(time.ParseDuration(at)) + homeLine.delay, from: a.address, to: b.address, data: must(hex.DecodeString(data))})
-	}
-	n.run(500 * ms)
+	n.replay(path, a.address, b)
 	if f := b.friends[0]; f.received != 100 || b.Stats().Dropped != 0 || b.info().PeerUplinkKbit != 10000 {
 		t.Errorf("received %d bytes, dropped %d datagrams", f.received, b.Stats().Dropped)
 	}
+}
+
+// The sample is what a router of release 0.1.2 sent to its friend.
+func TestAFriendOnVersion1IsRecognised(t *testing.T) {
+	n := newNetwork(t, 1)
+	b := n.addRouter(homeLine, 10)
+	b.config.Key = NewPrivateKey([32]byte{1: 2})
+	b.restart()
+	b.SetPeer(b.now(), 0, NewPrivateKey([32]byte{1: 1}).Public(), nil)
+	n.replay("testdata/version1.txt", netip.MustParseAddrPort("192.0.2.9:7000"), b)
+	if info := b.info(); info.Up || info.Problem != OtherVersion || info.PeerVersion != 1 {
+		t.Errorf("%+v", info)
+	}
+}
+
+func (n *network) replay(path string, from netip.AddrPort, to *router) {
+	text, err := os.ReadFile(path)
+	n.check(err)
+	for row := range strings.Lines(string(text)) {
+		at, data, _ := strings.Cut(strings.TrimSpace(row), " ")
+		n.inject(datagram{at: must(time.ParseDuration(at)) + homeLine.delay, from: from, to: to.address, data: must(hex.DecodeString(data))})
+	}
+	n.run(500 * ms)
 }

@@ -159,6 +159,8 @@ func (p *peer) watch(now time.Duration) {
 
 func (p *peer) heartbeat(now time.Duration) {
 	switch {
+	case p.rtt.rising() && p.lastData < now-heartbeatInterval:
+		p.ping(now)
 	case now-p.lastSent < heartbeatSlack:
 	case !p.proven || now-max(p.lastPing, p.lastData) >= idlePingInterval:
 		p.ping(now)

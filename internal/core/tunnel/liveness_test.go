@@ -202,5 +202,65 @@ func TestMinRTTRecoversFromABadStart(t *testing.T) {
 	a.line.delay, b.line.delay = 10*ms, 10*ms
 	n.expect("lower", 2*idlePingInterval, func() bool { return a.info().MinRTT < 21*ms })
 	a.line.delay, b.line.delay = 50*ms, 50*ms
-	n.expect("higher", 3*steadyWindow, func() bool { return a.info().MinRTT > 99*ms })
+	n.expect("higher", 30*time.Second, func() bool { return a.info().MinRTT > 99*ms })
+}
+
+func TestMinRTTFollowsALastingRiseAtAnyLoad(t *testing.T) {
+	eachSeed(t, 24, func(t *testing.T, seed uint64) {
+		n, a, b := connect(t, seed, line{mbit: 4, delay: 10 * ms, jitter: 3 * ms, loss: 0.01}, 4)
+		load, delay := []int{0, 2000, 1 << 30}[seed%3], []time.Duration{160 * ms, 40 * ms}[seed%2]
+		work := func(seconds int) {
+			for range seconds {
+				a.send(load)
+				b.send(load)
+				n.run(time.Second)
+			}
+		}
+		work(20 + int(seed))
+		first := a.info().MinRTT
+		a.line.delay, b.line.delay = delay, delay
+		work(12)
+		a.line.delay, b.line.delay = 10*ms, 10*ms
+		work(5)
+		if now := a.info().MinRTT; now != first {
+			t.Errorf("a passing rise took MinRTT from %v to %v", first, now)
+		}
+		a.line.delay, b.line.delay = delay, delay
+		work(30)
+		for _, r := range []*router{a, b} {
+			if now := r.info().MinRTT; now < 2*delay || now > 2*delay+10*ms {
+				t.Errorf("MinRTT is %v on a path of %v", now, 2*delay)
+			}
+		}
+	})
+}
+
+// The queue of a shared uplink delays an idle tunnel too, which has few samples.
+func TestMinRTTIgnoresOtherTunnelsLoad(t *testing.T) {
+	eachSeed(t, 12, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed)
+		narrow := line{mbit: []float64{0.5, 2, 8}[seed%3], delay: 5 * ms, jitter: 2 * ms, queue: time.Second}
+		hub := n.addRouter(narrow, []float64{0, narrow.mbit}[seed%2])
+		var first [5]time.Duration
+		for id := range PeerID(len(first)) {
+			r := n.addRouter(narrow, 0)
+			r.dial(0, hub)
+			hub.dial(id, r)
+			n.run(time.Second)
+			first[id] = hub.Info(hub.now(), id).MinRTT
+		}
+		for id := range PeerID(len(first) - 1) {
+			hub.friends[id].backlog = 1 << 30
+			hub.Wake(id)
+			n.routers[1+id].send(1 << 30)
+		}
+		for range 150 {
+			n.run(time.Second)
+			for id, want := range first {
+				if now := hub.Info(hub.now(), PeerID(id)).MinRTT; now > want {
+					t.Fatalf("at %v, MinRTT of tunnel %d rose from %v to %v", n.now, id, want, now)
+				}
+			}
+		}
+	})
 }
