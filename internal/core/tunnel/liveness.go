@@ -159,10 +159,10 @@ func (p *peer) watch(now time.Duration) {
 
 func (p *peer) heartbeat(now time.Duration) {
 	switch {
-	case p.rtt.rising() && p.lastData < now-heartbeatInterval:
+	case p.proven && now-max(p.lastPing, p.lastData) >= p.rtt.rise.idleAfter():
 		p.ping(now)
 	case now-p.lastSent < heartbeatSlack:
-	case !p.proven || now-max(p.lastPing, p.lastData) >= idlePingInterval:
+	case !p.proven:
 		p.ping(now)
 	default:
 		p.sendControl(now, 0, 0)

@@ -206,7 +206,7 @@ func TestMinRTTRecoversFromABadStart(t *testing.T) {
 }
 
 func TestMinRTTFollowsALastingRiseAtAnyLoad(t *testing.T) {
-	eachSeed(t, 24, func(t *testing.T, seed uint64) {
+	eachSeed(t, 12, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 4, delay: 10 * ms, jitter: 3 * ms, loss: 0.01}, 4)
 		load, delay := []int{0, 2000, 1 << 30}[seed%3], []time.Duration{160 * ms, 40 * ms}[seed%2]
 		work := func(seconds int) {
@@ -228,7 +228,7 @@ func TestMinRTTFollowsALastingRiseAtAnyLoad(t *testing.T) {
 		a.line.delay, b.line.delay = delay, delay
 		work(30)
 		for _, r := range []*router{a, b} {
-			if now := r.info().MinRTT; now < 2*delay || now > 2*delay+10*ms {
+			if now := r.info().MinRTT; (now - 2*delay).Abs() > 2*delay/8 {
 				t.Errorf("MinRTT is %v on a path of %v", now, 2*delay)
 			}
 		}

@@ -68,6 +68,7 @@ func (p *peer) receiveAck(now time.Duration, a *ack) {
 		p.acked, p.reorders = largest+1, a.reordered
 		p.waitingSince, p.tailProbes = now, 0
 		p.rtt.add(now, now-newest.at, a.delay)
+		p.followRise(now, &newest, a)
 		if largest >= p.proveFrom && p.theirFlags&flagDeaf == 0 {
 			p.prove(now)
 		}
