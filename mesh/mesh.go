@@ -12,7 +12,6 @@ import (
 	"errors"
 	"net"
 	"strconv"
-	"strings"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
@@ -44,12 +43,12 @@ func Listen(ctx context.Context, network, address string) (net.Listener, error) 
 	return Router{}.Listen(ctx, network, address)
 }
 
-// Dial connects to HOST:PORT, where the host is a ….wick name, a nickname or a mesh IPv6 address.
+// Dial connects to HOST:PORT, where the host is a ….wick name (bare or secret), a nickname or a mesh IPv6 address.
 // Ordinary DNS is never asked. The network is "tcp" or "udp"; on "udp", each Write sends one datagram and
 // each Read returns one. The context limits only the dialling.
 func (r Router) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	remote := Addr{network, address}
-	client, host, port, err := r.prepare(remote)
+	remote := Addr{network, address}.redacted()
+	client, host, port, err := r.prepare(Addr{network, address})
 	var stream control.Stream
 	if err == nil {
 		stream, err = client.Dial(ctx, network, host, port)
@@ -61,7 +60,8 @@ func (r Router) Dial(ctx context.Context, network, address string) (net.Conn, er
 }
 
 // Listen publishes BLOCK:PORT, where the block is the name given to "wick claim", until the listener is closed or
-// the program ends. The listener's Addr has the block's host name. On "udp", Accept returns one connection for
+// the program ends. The listener's Addr has the block's host name, with its secret if it is unlisted. No other
+// address or error shows a secret. On "udp", Accept returns one connection for
 // each visitor. The context limits only this call. If the router stops, Accept fails; call Listen again.
 func (r Router) Listen(ctx context.Context, network, address string) (net.Listener, error) {
 	l, err := r.listen(ctx, Addr{network, address})
@@ -76,12 +76,15 @@ func (r Router) listen(ctx context.Context, local Addr) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	if name, err = home.CleanName("block", name); err != nil {
+		return nil, err
+	}
 	status, err := client.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, block := range status.Blocks {
-		if strings.EqualFold(block.Name, name) {
+		if block.Name == name {
 			visitors, err := client.Listen(ctx, local.network, block.Name, port)
 			return listener{visitors, Addr{local.network, net.JoinHostPort(block.Host, strconv.Itoa(int(port)))}}, err
 		}
@@ -95,7 +98,7 @@ func (r Router) prepare(a Addr) (client control.Client, host string, port uint16
 	}
 	host, digits, err := net.SplitHostPort(a.address)
 	if err != nil {
-		return client, "", 0, err
+		return client, "", 0, errors.New("the address must be HOST:PORT") // the library's error would repeat a secret
 	}
 	number, err := strconv.ParseUint(digits, 10, 16)
 	if err != nil || number == 0 {
@@ -116,6 +119,15 @@ func (a Addr) Network() string { return a.network }
 // String returns HOST:PORT.
 func (a Addr) String() string { return a.address }
 
+// redacted leaves out a link's secret, since programs log addresses and errors.
+func (a Addr) redacted() Addr {
+	host, port, err := net.SplitHostPort(a.address)
+	if err != nil {
+		return Addr{a.network, home.Redact(a.address)}
+	}
+	return Addr{a.network, net.JoinHostPort(home.Redact(host), port)}
+}
+
 func anonymous(network string) Addr { return Addr{network, "anonymous:0"} }
 
 type listener struct {
@@ -128,9 +140,9 @@ func (l listener) Addr() net.Addr { return l.local }
 func (l listener) Accept() (net.Conn, error) {
 	stream, err := l.Listener.Accept()
 	if err != nil {
-		return nil, &net.OpError{Op: "accept", Net: l.local.network, Addr: l.local, Err: err}
+		return nil, &net.OpError{Op: "accept", Net: l.local.network, Addr: l.local.redacted(), Err: err}
 	}
-	return wrap(stream, l.local, anonymous(l.local.network)), nil
+	return wrap(stream, l.local.redacted(), anonymous(l.local.network)), nil
 }
 
 // conn reports mesh addresses in place of the path of the control socket.

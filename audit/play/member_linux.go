@@ -48,7 +48,7 @@ func (r *router) befriend(ctx context.Context, friend int, title string) error {
 // claimOwn claims the router's block, and posts its host name and a backup.
 func (r *router) claimOwn(ctx context.Context) error {
 	name := blockName(r.id)
-	host, err := r.sign(ctx, "claim", name, "--legs", strconv.Itoa(r.plan.Legs[r.id]), "--wait", setUpLimit.String())
+	host, err := r.sign(ctx, "claim", name, "--public", "--legs", strconv.Itoa(r.plan.Legs[r.id]), "--wait", setUpLimit.String())
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (r *router) sign(ctx context.Context, verb, name string, flags ...string) (
 // claimAnother claims a block that serves nothing. It may well fail.
 func (r *router) claimAnother() {
 	r.alongside(func(ctx context.Context) {
-		_, _ = r.sign(ctx, "claim", "new-"+rand.Text()[:10], "--wait", claimWait)
+		_, _ = r.sign(ctx, "claim", "new-"+rand.Text()[:10], "--public", "--wait", claimWait)
 	})
 }
 

@@ -52,16 +52,15 @@ func (a *app) owner() (*home.Dir, home.Config, home.Owner, error) {
 }
 
 // seededOwner first makes the seed if need be, so that a copy of the keys also covers blocks claimed later.
-func (a *app) seededOwner() (home.Config, home.Owner, error) {
-	dir, config, err := a.settings()
+func (a *app) seededOwner() (*home.Dir, home.Config, home.Owner, error) {
+	dir, err := a.open()
 	if err == nil {
 		err = dir.EnsureSeed()
 	}
 	if err != nil {
-		return config, home.Owner{}, err
+		return nil, home.Config{}, home.Owner{}, err
 	}
-	owner, err := dir.Owner(config.Network)
-	return config, owner, err
+	return a.owner()
 }
 
 func (a *app) state() (*home.State, error) {

@@ -11,7 +11,7 @@ func backupCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE [NAME...]",
 		Short: "Write your blocks' keys and services to an encrypted file",
-		Long: "Write your blocks' keys and what they publish to an encrypted file: all blocks, or just\n" +
+		Long: "Write your blocks' keys, links and what they publish to an encrypted file: all blocks, or just\n" +
 			"those named. The passphrase may come from $WICK_PASSPHRASE. The published files\nthemselves, your friends and this router's identity are not in it.",
 		Example:           "wick backup /media/stick/blocks.age",
 		Args:              arguments(1, unlimited),
@@ -25,7 +25,7 @@ func backupCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		config, owner, err := a.seededOwner()
+		dir, config, owner, err := a.seededOwner()
 		if err != nil {
 			return err
 		}
@@ -33,6 +33,7 @@ func backupCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		contents.Origin = backup.OriginOf(dir)
 		if err := key.forWriting(recipients); err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ func blockCommand(a *app) *cobra.Command {
 		Short:   "List, rename and give up blocks",
 		Long:    "A block is one of your host names in the mesh, with its ports. \"wick claim\" makes one.",
 		Example: "wick block rename essays drafts",
-	}, blockListCommand(a), blockRenameCommand(a), blockGiveUpCommand(a), blockForgetCommand(a))
+	}, blockListCommand(a), blockRenameCommand(a), blockResumeCommand(a), blockGiveUpCommand(a), blockForgetCommand(a))
 }
 
 func blockListCommand(a *app) *cobra.Command {
@@ -44,16 +44,18 @@ func printBlocks(w io.Writer, indent string, owner home.Owner, status control.St
 	}
 	rows := newTable(w)
 	for _, name := range owner.Names() {
-		address, _ := owner.Find(name)
-		fmt.Fprintf(rows, "%s%s\t%s\t", indent, name, address.Host())
+		fmt.Fprintf(rows, "%s%s\t%s\t", indent, name, owner.Link(name).Host())
 		b := owner.State.Block(name)
 		if b == nil {
-			fmt.Fprintf(rows, "key only: \"wick claim %s\" serves it\n", name)
+			fmt.Fprintf(rows, "key only: \"wick claim %s\" serves it\n", home.Quote(name))
 			continue
 		}
 		fmt.Fprintln(rows, condition(b, running))
 		for _, service := range b.Services {
 			fmt.Fprintf(rows, "%s\t  port %s\n", indent, describe(service))
+		}
+		for _, service := range b.Paused {
+			fmt.Fprintf(rows, "%s\t  port %s, paused\n", indent, describe(service))
 		}
 	}
 	return rows.Flush()
@@ -74,6 +76,12 @@ func condition(b *home.Block, running map[string]control.Block) string {
 		text = "saved, unreachable"
 	default:
 		text = "saved, reachable"
+	}
+	if b.Public() {
+		text += ", public"
+	}
+	if b.HasPaused() {
+		text += fmt.Sprintf(", paused until \"wick block resume %s\"", home.Quote(b.Name))
 	}
 	if b.Legs != home.DefaultLegs {
 		text += ", " + plural(b.Legs, "leg")
@@ -101,6 +109,32 @@ func blockRenameCommand(a *app) *cobra.Command {
 	}
 }
 
+func blockResumeCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "resume NAME",
+		Short: "Publish the ports and readers' links that a restore has paused",
+		Long: "Publish the ports and readers' links that a restore or rekey has paused. First look at\n" +
+			"\"wick block list\" and \"wick link list\": here a port may belong to another program.",
+		Example:           "wick block resume essays",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.changeBlock(cmd.Context(), args[0], a.resume)
+		},
+	}
+}
+
+// resume holds folders to the rules of "wick publish", which on this machine they have not yet met.
+func (a *app) resume(b *home.Block) error {
+	for _, service := range b.Paused {
+		if service.Folder != "" && within(a.path, service.Folder) {
+			return fmt.Errorf("%s holds the router's directory, with its keys: first run \"wick unserve %s %d\"", service.Folder, home.Quote(b.Name), service.Port)
+		}
+	}
+	b.Resume()
+	return nil
+}
+
 func blockGiveUpCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "give-up NAME",
@@ -113,7 +147,7 @@ func blockGiveUpCommand(a *app) *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error {
 				if b.Standing == home.Superseded {
-					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %[1]s\" here", b.Name)
+					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %s\" here", b.Name, home.Quote(b.Name))
 				}
 				b.GiveUp(time.Now())
 				return nil

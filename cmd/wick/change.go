@@ -26,7 +26,7 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 // something else, such as a forward whose port is taken, and fails no command.
 func (a *app) apply(ctx context.Context) error {
 	err := a.applyAll(ctx)
-	if err == nil || errors.Is(err, errNoAnswer) {
+	if err == nil || errors.Is(err, errNoAnswer) || errors.Is(err, control.ErrStale) {
 		return err
 	}
 	if _, silent := a.status(ctx); silent != nil {

@@ -17,19 +17,23 @@ import (
 // claiming is one run of claim, rekey or publish.
 type claiming struct {
 	*app
-	cmd      *cobra.Command
-	rekey    bool
-	all      bool
-	legs     int
-	stayDark bool
-	patience *patience
-	lender   *lender
-	adjust   func(*home.Block) // a further change to each block
+	cmd              *cobra.Command
+	rekey            bool
+	all              bool
+	legs             int
+	stayDark         bool
+	public, unlisted bool
+	patience         *patience
+	lender           *lender
+	adjust           func(*home.Block) // a further change to each block
 }
 
 func newClaiming(a *app, cmd *cobra.Command) *claiming {
 	c := &claiming{app: a, cmd: cmd}
 	cmd.Flags().SortFlags = false
+	cmd.Flags().BoolVar(&c.public, "public", false, "let every member find and visit the block")
+	cmd.Flags().BoolVar(&c.unlisted, "unlisted", false, "let in only those who have its secret link, as for a new block")
+	cmd.MarkFlagsMutuallyExclusive("public", "unlisted")
 	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` relays hide you: 0 shows everyone that the block is yours")
 	cmd.Flags().BoolVar(&c.stayDark, "stay-dark", false, "do not serve while cut off with a few routers, who would learn of you")
 	c.patience, c.lender = newPatience(a, cmd), newLender(a, cmd)
@@ -41,7 +45,8 @@ func claimCommand(a *app) *cobra.Command {
 		Use:   "claim NAME...",
 		Short: "Claim a block, and print its host name",
 		Long: "Claim a block of addresses under a name that only you see, or look at the one already\n" +
-			"there. Wait until a friend has saved the claim, then print the block's host name.",
+			"there. Wait until a friend has saved the claim, then print the block's host name.\n" +
+			"A new block is unlisted: its host name is a secret that readers need.",
 		Example:           "wick claim essays\nwick serve essays 80 127.0.0.1:8080",
 		Args:              arguments(1, unlimited),
 		ValidArgsFunction: a.complete(0, unlimited, blockNames),
@@ -56,7 +61,8 @@ func rekeyCommand(a *app) *cobra.Command {
 		Use:   "rekey NAME...",
 		Short: "Sign a newer claim, so that only this router serves a block",
 		Long: "Sign a newer claim, so that only this router serves the block. Its host name stays.\n" +
-			"Use it when another router that served the block was lost or seized.",
+			"Use it when another router that served the block was lost or seized.\n" +
+			"It signs nothing until a friend has told this router of the claim to beat.",
 		Example:           "wick restore blocks.age\nwick rekey --all",
 		ValidArgsFunction: a.complete(0, unlimited, blockNames),
 	}
@@ -127,10 +133,12 @@ func (c *claiming) run(typed []string, format string) error {
 		err = c.awaitSaved(ctx, blocks)
 	}
 	if firstEver {
-		c.sayf("Only this disk proves that the block is yours. Write down \"wick keys phrase\", or run \"wick backup FILE\".")
+		c.sayf("Only this disk proves that the block is yours. If it is lost or seized, so is the block.\nMove the keys onto paper with \"wick keys remove\".")
 	}
 	for i := range blocks {
-		c.printf(format, blocks[i].Address.Host())
+		c.sayPaused(&blocks[i])
+		c.sayListing(&blocks[i])
+		c.printf(format, blocks[i].Host())
 	}
 	return err
 }
@@ -140,38 +148,51 @@ func givenUp(owner home.Owner, name string) bool {
 	return b != nil && b.Standing == home.GivenUp
 }
 
-// needsSigning reports whether an existing block needs a newer claim.
-func (c *claiming) needsSigning(owner home.Owner, name string) bool {
+func (c *claiming) listing() home.Listing {
+	switch {
+	case c.public:
+		return home.Public
+	case c.unlisted || c.cmd.Flags().Changed("public"):
+		return home.Unlisted
+	}
+	return home.AsBefore
+}
+
+// takesOver reports whether an existing block needs a claim that beats whatever the mesh has.
+func (c *claiming) takesOver(owner home.Owner, name string) bool {
 	return c.rekey || owner.State.Block(name) == nil || givenUp(owner, name)
 }
 
-// newestClaims asks the mesh for the claims that the new ones must beat.
+// unlists reports whether a block needs a newer claim so that no copy of it stays public.
+func (c *claiming) unlists(owner home.Owner, name string) bool {
+	b := owner.State.Block(name)
+	return b != nil && b.Standing == home.Held && b.Public() && c.listing() == home.Unlisted
+}
+
+// newestClaims asks the mesh for the claims that the new ones must beat. Unlisting alone
+// needs none, as it must hold here at once, with or without the mesh.
 func (c *claiming) newestClaims(ctx context.Context, owner home.Owner, names []string) (map[claim.Address]claim.Claim, error) {
 	var addresses []claim.Address
-	var onlyKeys []string
 	for _, name := range names {
 		address, exists := owner.Find(name)
-		if !exists && !c.rekey || !c.needsSigning(owner, name) {
+		if !exists && !c.rekey || !c.takesOver(owner, name) {
 			continue
 		}
 		if _, err := owner.Key(name); err != nil {
 			return nil, err
 		}
-		if addresses = append(addresses, address); owner.State.Block(name) == nil {
-			onlyKeys = append(onlyKeys, name)
-		}
+		addresses = append(addresses, address)
 	}
 	if len(addresses) == 0 {
 		return nil, nil
 	}
-	// With a claim of our own to go on, we can sign without the mesh. If that was stale, the member is told so.
-	if err := c.patience.wait(ctx, "to learn the mesh's claims", c.router().WaitCaughtUp); err != nil && len(onlyKeys) > 0 {
-		return nil, fmt.Errorf("only the key of %s is here, so its newest claim must come from the mesh, but %w", onlyKeys[0], err)
+	if err := c.patience.forNews(ctx); err != nil {
+		return nil, fmt.Errorf("nothing was signed, since the claim to beat must come from the mesh, but %w.\nRun this again once a friend is up, or add --wait 10m", err)
 	}
 	asking, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
 	defer cancel()
 	claims, err := c.router().Claims(asking, addresses)
-	if err != nil && (len(onlyKeys) > 0 || !errors.Is(err, control.ErrNotRunning)) {
+	if err != nil {
 		return nil, withCause(asking, err)
 	}
 	newest := map[claim.Address]claim.Claim{}
@@ -185,15 +206,22 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 	var blocks []home.Block
 	for _, name := range names {
 		var err error
-		if address, exists := owner.Find(name); !exists && !c.rekey {
-			err = owner.Mint(name)
-		} else if known := newest[address]; c.needsSigning(owner, name) {
-			err = owner.Reclaim(name, &known)
+		address, exists := owner.Find(name)
+		switch known, asked := newest[address]; {
+		case !exists && !c.rekey:
+			err = owner.Mint(name, c.listing())
+		case c.takesOver(owner, name) && !asked:
+			err = fmt.Errorf("another command has just changed %s: run this one again", name)
+		case c.takesOver(owner, name) || c.unlists(owner, name):
+			err = owner.Reclaim(name, &known, c.listing())
 		}
 		if err != nil {
 			return nil, err
 		}
 		b := owner.State.Block(name)
+		if c.public {
+			b.MakePublic()
+		}
 		if c.cmd.Flags().Changed("legs") {
 			b.Legs = c.legs
 		}
@@ -217,9 +245,9 @@ func (c *claiming) awaitSaved(ctx context.Context, blocks []home.Block) error {
 			err = c.patience.wait(ctx, "for a friend to save the claim", func(ctx context.Context) error { return c.router().WaitSaved(ctx, b.Name) })
 		}
 		if errors.Is(err, control.ErrSuperseded) {
-			superseded = append(superseded, b.Name)
+			superseded = append(superseded, home.Quote(b.Name))
 		} else if err != nil {
-			return fmt.Errorf("the claim on %s is written but not yet saved: %w.\nThe router saves it by itself once a friend is up; \"wick claim %s\" confirms that", b.Name, err, b.Name)
+			return fmt.Errorf("the claim on %s is written but not yet saved: %w.\nThe router offers it to the mesh once a friend is up; \"wick claim %s\" tells how that went", b.Name, err, home.Quote(b.Name))
 		}
 	}
 	if names := strings.Join(superseded, " "); names != "" {

@@ -11,6 +11,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -47,13 +48,14 @@ func friendAddCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		theirs, err := a.readCard(strings.Join(args[1:], " "))
+		own := node.TunnelKey(dir.Secret()).Public()
+		theirs, err := a.readCard(strings.Join(args[1:], " "), own)
 		switch {
 		case err != nil:
 			return err
 		case theirs.Network != config.Network:
 			return fmt.Errorf("that card is for the network %q, and you are on %q: one of you must run \"wick set network NAME\", and restart a running router", theirs.Network, config.Network)
-		case theirs.Key == node.TunnelKey(dir.Secret()).Public():
+		case theirs.Key == own:
 			return errors.New("that is your own card: add your friend's. If they run a copy of your directory, they need \"wick renew\" first")
 		}
 		addresses, err := chooseAddresses(at, theirs.Addresses)
@@ -69,18 +71,36 @@ func friendAddCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) readCard(text string) (card.Card, error) {
+func (a *app) readCard(text string, own tunnel.PublicKey) (card.Card, error) {
 	if text != "" && text != "-" {
-		return card.Parse(text)
+		return findCard(text, own)
 	}
-	text, err := a.readPasted("Paste your friend's card, and press Enter (twice to give up):", card.MaxText, func(text string) bool {
-		_, err := card.Parse(text)
+	text, err := a.readPasted("Paste your friend's card, and press Enter (twice to give up):", maxMail, func(text string) bool {
+		_, err := findCard(text, own)
 		return err == nil || errors.Is(err, card.ErrTypo)
 	})
 	if err != nil {
 		return card.Card{}, err
 	}
-	return card.Parse(text)
+	return findCard(text, own)
+}
+
+// findCard returns the first reading's card, or else the first reason that says more than that there is none.
+func findCard(text string, own tunnel.PublicKey) (card.Card, error) {
+	if len(text) > maxMail {
+		return card.Card{}, card.ErrTooLong
+	}
+	failure := card.ErrMissing
+	for _, reading := range readings(text) {
+		found, err := card.ParseReply(reading, &own)
+		if err == nil || errors.Is(err, card.ErrSeveral) {
+			return found, err
+		}
+		if errors.Is(failure, card.ErrMissing) {
+			failure = err
+		}
+	}
+	return card.Card{}, failure
 }
 
 func friendRemoveCommand(a *app) *cobra.Command {

@@ -16,7 +16,7 @@ const rootHelp = `wick joins a private network in which members host services wh
 Join    init, card, friend, run    make a router, swap cards with a friend, start it
 Host    publish, unpublish         put a folder on the mesh, or take it off
         claim, serve, unserve      get a host name, and publish ports on it
-        block                      list, rename or give up your host names
+        block, link                manage your blocks; give each reader a link to revoke
 Read    forward, connect           reach a service with ssh, git or rsync
         nickname                   a short name for a long host name
         tun                        a network interface for every program (Linux)
@@ -61,7 +61,7 @@ func rootCommand(a *app) *cobra.Command {
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for an unknown flag
 	root.AddCommand(
 		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a),
-		publishCommand(a), unpublishCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), blockCommand(a),
+		publishCommand(a), unpublishCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), blockCommand(a), linkCommand(a),
 		forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),

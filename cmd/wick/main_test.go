@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/netip"
 	"os"
 	"regexp"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/disk"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"wick": main}) }
@@ -22,6 +25,12 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("FREE", freeAddress())
 			return nil
+		},
+		Condition: func(name string) (bool, error) {
+			if name != "lasting" {
+				return false, fmt.Errorf("unknown condition %q", name)
+			}
+			return !disk.Volatile(os.TempDir()), nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend,

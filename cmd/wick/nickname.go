@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +15,7 @@ func nicknameCommand(a *app) *cobra.Command {
 		Use:   "nickname",
 		Short: "Give short names to long host names",
 		Long: "A nickname lets NAME.wick stand for a long host name, on this router only.\n" +
-			"Browsers tell a site the name that you used for it, so keep nicknames bland.",
+			"It may be in any script.",
 		Example: "wick nickname add library HOST.wick\ncurl -x socks5h://127.0.0.1:7466 http://library.wick/",
 	}, nicknameAddCommand(a), nicknameRemoveCommand(a), &cobra.Command{
 		Use:     "list",
@@ -29,16 +28,6 @@ func nicknameCommand(a *app) *cobra.Command {
 	})
 }
 
-// cleanNickname allows one DNS label, too short to be taken for a real host name.
-func cleanNickname(typed string) (string, error) {
-	const longest = 20
-	name := strings.TrimSuffix(strings.ToLower(strings.TrimSpace(typed)), claim.Suffix)
-	if name == "" || len(name) > longest || name != strings.Trim(name, "-") || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
-		return "", fmt.Errorf("%q cannot be a nickname: use up to %d letters a to z and digits, joined by hyphens if you like", typed, longest)
-	}
-	return name, nil
-}
-
 func nicknameAddCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "add NAME HOST",
@@ -46,7 +35,7 @@ func nicknameAddCommand(a *app) *cobra.Command {
 		Example: "wick nickname add library HOST.wick",
 		Args:    arguments(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := cleanNickname(args[0])
+			name, err := home.CleanNickname(args[0])
 			if err != nil {
 				return err
 			}
@@ -58,7 +47,7 @@ func nicknameAddCommand(a *app) *cobra.Command {
 				if i := slices.Index(nicknames(s), name); i < 0 {
 					s.Nicknames = append(s.Nicknames, home.Nickname{Name: name, Host: host})
 				} else if s.Nicknames[i].Host != host {
-					return fmt.Errorf("%s already stands for %s: first run \"wick nickname remove %[1]s\"", name, s.Nicknames[i].Host)
+					return fmt.Errorf("%s already stands for %s: first run \"wick nickname remove %[1]s\"", name, home.Redact(s.Nicknames[i].Host))
 				}
 				return nil
 			})
@@ -74,7 +63,7 @@ func nicknameRemoveCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, nicknames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name, err := cleanNickname(args[0])
+			name, err := home.CleanNickname(args[0])
 			if err != nil {
 				return err
 			}

@@ -67,6 +67,26 @@ func (p *patience) wait(ctx context.Context, what string, request func(context.C
 	}
 }
 
+// forNews waits until the router has a friend up, and knows the claims that its friends do.
+func (p *patience) forNews(ctx context.Context) error {
+	return p.wait(ctx, "to learn the mesh's claims", func(ctx context.Context) error {
+		for {
+			if err := p.router().WaitCaughtUp(ctx); err != nil {
+				return err
+			}
+			// A router that has lost its friends may still count as caught up.
+			if status, err := p.router().Status(ctx); err != nil || status.CaughtUp && friendUp(status) {
+				return err
+			}
+			time.Sleep(startInterval)
+		}
+	})
+}
+
+func friendUp(status control.Status) bool {
+	return slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Up })
+}
+
 func (p *patience) watch(ctx context.Context, what string, limit time.Duration) error {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
@@ -81,7 +101,7 @@ func (p *patience) watch(ctx context.Context, what string, limit time.Duration) 
 		case err != nil:
 		case len(status.Friends) == 0:
 			err = errNoFriends
-		case !slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Up }):
+		case !friendUp(status):
 			err = errNoFriendUp
 		default:
 			p.hadHope = time.Now()

@@ -32,7 +32,7 @@ func phraseCommand(a *app) *cobra.Command {
 			}
 			return a.printPhrases(opened.Network, opened.Keyring())
 		}
-		config, owner, err := a.seededOwner()
+		_, config, owner, err := a.seededOwner()
 		if err != nil {
 			return err
 		}
@@ -85,7 +85,7 @@ func recoverCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := wait.wait(cmd.Context(), "to learn the mesh's claims", a.router().WaitCaughtUp); err != nil {
+		if err := wait.forNews(cmd.Context()); err != nil {
 			return fmt.Errorf("your blocks are found through the mesh, but %w", err)
 		}
 		seed, err := a.readPhrase()
@@ -105,7 +105,7 @@ func recoverCommand(a *app) *cobra.Command {
 			return a.keepRecovered(cmd.Context(), seed, keys)
 		}
 		for _, key := range keys {
-			a.printf("%s", key.Host)
+			a.printf("%s", key.Link(claim.NetworkNamed(config.Network)).Host())
 		}
 		return nil
 	}
@@ -139,7 +139,7 @@ func (a *app) keepRecovered(ctx context.Context, seed phrase.Seed, keys []home.B
 		owner.Ring.AddSeed(seed)
 		for _, key := range keys {
 			name := owner.AddKey(key)
-			if fmt.Fprintf(rows, "%s\t%s\n", name, key.Host); owner.State.Block(name) == nil {
+			if fmt.Fprintf(rows, "%s\t%s\n", name, owner.Link(name).Host()); owner.State.Block(name) == nil {
 				idle++
 			}
 		}
@@ -151,8 +151,9 @@ func (a *app) keepRecovered(ctx context.Context, seed phrase.Seed, keys []home.B
 	if err := rows.Flush(); err != nil || idle == 0 {
 		return err
 	}
-	a.sayf("Next: \"wick rekey --all\" moves them to this router. Paper cannot hold names or services,\n" +
-		"so use \"wick block rename\", then \"wick serve\" or \"wick publish FOLDER --as NAME\".")
+	a.sayf("Next: \"wick rekey --all\" moves them to this router. Paper holds no names, services or\n" +
+		"readers' links, so tell the blocks by their links, and use \"wick block rename\" and\n" +
+		"\"wick publish FOLDER --as NAME\". Then \"wick keys remove\" takes the keys off again.")
 	return nil
 }
 

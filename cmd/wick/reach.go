@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // reachWait is longer than the mesh needs to repair a route.
@@ -49,7 +50,7 @@ func pingCommand(a *app) *cobra.Command {
 			if err != nil {
 				return explainReach(host, err)
 			}
-			a.printf("%s answered in %.1f ms", host, rtt.Seconds()*1e3)
+			a.printf("%s answered in %.1f ms", home.Redact(host), rtt.Seconds()*1e3)
 		}
 		return nil
 	}
@@ -57,11 +58,12 @@ func pingCommand(a *app) *cobra.Command {
 }
 
 func explainReach(host string, err error) error {
+	host = home.Redact(host) // ssh and cron keep errors in logs
 	switch {
 	case errors.Is(err, control.ErrUnknown):
 		return fmt.Errorf("%s: %w. Check the name, and that \"wick doctor\" finds you joined to the mesh", host, err)
 	case errors.Is(err, control.ErrUnreachable):
-		return fmt.Errorf("%s: %w. If \"wick doctor\" finds nothing here, the trouble is at the other end", host, err)
+		return fmt.Errorf("%s: %w. If \"wick doctor\" finds nothing here, the holder is off or does not accept this link", host, err)
 	case errors.Is(err, control.ErrNotRunning):
 		return err
 	}

@@ -12,18 +12,20 @@ import (
 )
 
 func restoreCommand(a *app) *cobra.Command {
-	var noKeys bool
+	var noKeys, resume bool
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Bring the blocks in a backup to this router",
 		Long: "Bring the blocks in a backup to this router, new or old; nothing here is lost. If the\n" +
-			"first router still runs, both now serve them, and either covers for the other.\nTo shut the first out, follow with \"wick rekey --all\".",
+			"first router still runs, both now serve them, and either covers for the other.\nTo shut the first out, follow with \"wick rekey --all\".\n" +
+			"On another machine, ports and readers' links stay paused until \"wick block resume\".",
 		Example: "wick restore /media/stick/blocks.age",
 		Args:    arguments(1, 1),
 	}
 	key := readingSecret(a, cmd)
 	cmd.Flags().StringVar(&key.keyFile, "identity", "", "age's name for --key-file `FILE`")
 	cmd.Flags().BoolVar(&noKeys, "no-keys", false, "serve the blocks, but keep the keys that own them off this router")
+	cmd.Flags().BoolVar(&resume, "resume", false, "pause nothing: the backup is up to date, and fits this machine")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		contents, err := key.openBackup(args[0])
 		if err != nil {
@@ -35,14 +37,26 @@ func restoreCommand(a *app) *cobra.Command {
 		if noKeys {
 			contents.Seeds, contents.Keys = nil, nil
 		}
+		contents.Vet()
 		var restored []backup.Restored
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) error {
 			restored = contents.Restore(owner)
+			for i := 0; resume && i < len(restored); i++ {
+				if b := owner.State.Block(restored[i].Name); b != nil {
+					if err := a.resume(b); err != nil {
+						return err
+					}
+					restored[i].Block = b
+				}
+			}
 			return nil
 		}); err != nil {
 			return err
 		}
 		a.sayf("Restored %s.", plural(len(restored), "block"))
+		if len(contents.Keys) > 0 {
+			a.sayf("Their keys are now on this router: \"wick keys remove\" takes them off.")
+		}
 		return a.printRestored(restored)
 	}
 	return cmd
@@ -72,15 +86,18 @@ func (a *app) printRestored(restored []backup.Restored) error {
 		if r.Name != r.NameInBackup {
 			a.sayf("The backup's %q is named %q here.", r.NameInBackup, r.Name)
 		}
+		if r.Block != nil {
+			a.sayListing(r.Block)
+			a.sayPaused(r.Block)
+		}
 		if r.Block == nil || r.Block.Standing != home.Held {
-			a.sayf("This router does not serve %s until you run \"wick rekey %[1]s\".", r.Name)
+			a.sayf("This router does not serve %s until you run \"wick rekey %s\".", r.Name, home.Quote(r.Name))
 			continue
 		}
 		for _, service := range r.Block.Services {
-			// On this machine the same address may be another program, so the member must see it.
 			fmt.Fprintf(rows, "\t  port %s\n", describe(service))
 			if _, err := os.Stat(service.Folder); service.Folder != "" && err != nil {
-				a.sayf("%s publishes the folder %s, which is missing here: copy it, or run \"wick serve %[1]s %[3]d FOLDER\".", r.Name, service.Folder, service.Port)
+				a.sayf("%s publishes the folder %s, which is missing here: copy it, or run \"wick serve %s %d FOLDER\".", r.Name, service.Folder, home.Quote(r.Name), service.Port)
 			}
 		}
 	}

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"golang.org/x/text/unicode/norm"
 
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/backup"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -60,13 +64,17 @@ func (s *secret) obtain(writing bool) error {
 	if err != nil {
 		return err
 	}
-	identity, err := age.NewScryptIdentity(passphrase)
-	if err != nil {
-		return err
+	// Keyboards differ in how they spell an accent.
+	for _, spelling := range slices.Compact([]string{norm.NFC.String(passphrase), passphrase, norm.NFD.String(passphrase)}) {
+		identity, err := age.NewScryptIdentity(spelling)
+		if err != nil {
+			return err
+		}
+		identity.SetMaxWorkFactor(maxWorkFactor)
+		s.identities = append(s.identities, identity)
 	}
-	identity.SetMaxWorkFactor(maxWorkFactor)
 	recipient, err := age.NewScryptRecipient(passphrase)
-	s.identities, s.recipients = []age.Identity{identity}, []age.Recipient{recipient}
+	s.recipients = []age.Recipient{recipient}
 	return err
 }
 
@@ -99,7 +107,12 @@ func (s *secret) passphrase(confirm bool) (string, error) {
 }
 
 func (s *secret) readKeyFile(create bool) error {
-	text, err := os.ReadFile(s.keyFile)
+	if create {
+		if err := s.checkUnpublished(s.keyFile); err != nil {
+			return err
+		}
+	}
+	text, err := disk.ReadBack(s.keyFile)
 	if create && errors.Is(err, fs.ErrNotExist) {
 		text, err = s.createKeyFile()
 	}
@@ -135,7 +148,7 @@ func (s *secret) createKeyFile() ([]byte, error) {
 	} else if !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	return os.ReadFile(s.keyFile)
+	return disk.ReadBack(s.keyFile)
 }
 
 // forWriting uses the given age public keys, or else asks for the secret.
@@ -151,9 +164,31 @@ func (s *secret) forWriting(recipients []string) (err error) {
 	return nil
 }
 
-// writeBackup replaces an older backup only if no key goes with it.
+// checkUnpublished keeps a file of keys out of the folders that readers can fetch from.
+func (s *secret) checkUnpublished(path string) error {
+	state, err := s.state()
+	if err != nil {
+		return err
+	}
+	for _, b := range state.Blocks {
+		for _, service := range b.Services {
+			if service.Folder != "" && (within(filepath.Dir(path), service.Folder) || within(path, service.Folder)) {
+				return fmt.Errorf("%s would be published with the folder %s: choose another place", path, service.Folder)
+			}
+		}
+	}
+	return nil
+}
+
+// writeBackup replaces an older backup only if nothing is lost with it, and returns once the disk has given the new one back.
 func (s *secret) writeBackup(path string, contents *backup.Backup) error {
+	if err := s.checkUnpublished(path); err != nil {
+		return err
+	}
 	info, err := os.Stat(path)
+	if key, missing := os.Stat(s.keyFile); err == nil && missing == nil && os.SameFile(info, key) {
+		return fmt.Errorf("%s cannot be both the backup and its key file", path)
+	}
 	if err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a file: name one, such as blocks.age", path)
 	}
@@ -162,13 +197,21 @@ func (s *secret) writeBackup(path string, contents *backup.Backup) error {
 			return fmt.Errorf("%s exists, and is not a backup that opens the same way: choose another name, or add --force", path)
 		} else if !contents.Replaces(old) {
 			return fmt.Errorf("%s holds keys that this router does not, which would be lost: choose another name, or add --force", path)
+		} else if !contents.Outdates(old) {
+			return fmt.Errorf("%s holds claims that this router lacks, and their ports and links would be lost: restore it first, choose another name, or add --force", path)
 		}
 	}
 	sealed, err := contents.Seal(s.recipients...)
 	if err != nil {
 		return err
 	}
-	return home.WriteFile(path, sealed)
+	if err := home.WriteFile(path, sealed); err != nil {
+		return err
+	}
+	if stored, err := disk.ReadBack(path); err != nil || !bytes.Equal(stored, sealed) {
+		return fmt.Errorf("the disk does not give back what was written to %s: use another disk", path)
+	}
+	return nil
 }
 
 func (s *secret) openBackup(path string) (*backup.Backup, error) {

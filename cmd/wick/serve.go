@@ -31,7 +31,7 @@ func serveCommand(a *app) *cobra.Command {
 			var done string
 			err = a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error {
 				b.Publish(service)
-				if done = b.Address.Host() + ":" + describe(service); b.Standing != home.Held {
+				if done = b.Host() + ":" + describe(service); b.Standing != home.Held {
 					done += fmt.Sprintf("\nBut this router does not serve %s until you run \"wick rekey %[1]s\".", b.Name)
 				}
 				return nil

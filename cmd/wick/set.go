@@ -32,6 +32,9 @@ func setCommand(a *app) *cobra.Command {
 				return err
 			}
 			value := strings.Join(args[1:], " ")
+			if setting.Name == "first_hop_friends" {
+				value = a.friendList(args[1:])
+			}
 			if err := checkSetting(dir, setting, value); err != nil {
 				return err
 			}
@@ -43,6 +46,20 @@ func setCommand(a *app) *cobra.Command {
 			return a.applyAll(cmd.Context())
 		},
 	}
+}
+
+// friendList puts commas between friends' names. A space within an argument separates two, unless it is part of a name.
+func (a *app) friendList(args []string) string {
+	state, err := a.state()
+	var names []string
+	for piece := range strings.SplitSeq(strings.Join(args, ","), ",") {
+		if name, _ := home.CleanName("friend", piece); err == nil && state.Friend(name) != nil {
+			names = append(names, name)
+		} else {
+			names = append(names, strings.Fields(piece)...)
+		}
+	}
+	return strings.Join(names, ",")
 }
 
 // checkSetting refuses a value that is well formed, but would cut this router's blocks off.

@@ -57,7 +57,7 @@ func stoppedStatus(state *home.State) control.Status {
 	}
 	for _, b := range state.Blocks {
 		if b.Standing != home.GivenUp {
-			status.Blocks = append(status.Blocks, control.Block{Name: b.Name, Host: b.Address.Host(), Superseded: b.Standing == home.Superseded})
+			status.Blocks = append(status.Blocks, control.Block{Name: b.Name, Host: b.Host(), BareHost: b.Address.Host(), Superseded: b.Standing == home.Superseded})
 		}
 	}
 	return status

@@ -3,6 +3,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -54,4 +55,16 @@ func makeDir(path string, sync func(string) error) error {
 		return err
 	}
 	return sync(parent)
+}
+
+// ReadBack returns what the disk holds of a file, and not what the system remembers having written.
+func ReadBack(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	_ = file.Sync() // for a file that another program wrote; read-only disks and Windows refuse
+	DropCache(file)
+	return io.ReadAll(file)
 }

@@ -11,6 +11,7 @@ var (
 	ErrRefused     = errors.New("nothing is published on that port")
 	ErrReset       = errors.New("the connection broke before its end")
 	ErrSuperseded  = errors.New("a newer claim on this block exists, so this router does not serve it")
+	ErrStale       = errors.New("the router cannot read its state, and goes on as before")
 )
 
 var errorsByCode = map[string]error{
@@ -19,6 +20,7 @@ var errorsByCode = map[string]error{
 	"unreachable": ErrUnreachable,
 	"refused":     ErrRefused,
 	"superseded":  ErrSuperseded,
+	"stale":       ErrStale,
 }
 
 // failure is an error in transit.

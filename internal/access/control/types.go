@@ -74,7 +74,8 @@ const (
 // Block is the state of one of the member's own blocks.
 type Block struct {
 	Name       string `json:"name"`
-	Host       string `json:"host"`
+	Host       string `json:"host"`      // what a reader types; it is secret unless the block is public
+	BareHost   string `json:"bare_host"` // without any secret, as every member can work it out
 	Saved      bool   `json:"saved"`
 	Reachable  bool   `json:"reachable"`
 	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it

@@ -21,7 +21,7 @@ import (
 
 const (
 	kind    = "wick backup"
-	version = 1
+	version = 2        // 1 lacks links and the origin
 	maxSize = 64 << 20 // about 80,000 blocks
 )
 
@@ -37,6 +37,7 @@ type Backup struct {
 	Kind      string          `json:"kind"`
 	Version   int             `json:"version"`
 	Network   string          `json:"network"`
+	Origin    Origin          `json:"origin,omitzero"`
 	Seeds     []phrase.Seed   `json:"seeds,omitempty"`
 	Keys      []home.BlockKey `json:"keys,omitempty"`
 	Blocks    []home.Block    `json:"blocks,omitempty"`
@@ -58,7 +59,7 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 			return nil, err
 		}
 		if block := state.Block(name); block != nil {
-			b.Blocks = append(b.Blocks, *block)
+			b.Blocks = append(b.Blocks, block.Clone())
 		}
 	}
 	return b, b.verify()
@@ -74,25 +75,37 @@ func (b *Backup) Replaces(old *Backup) bool {
 		!slices.ContainsFunc(old.Keys, func(k home.BlockKey) bool { return ring.At(k.Host) == nil && !ring.Covers(network, k) })
 }
 
+// Outdates reports whether b is no poorer than old in claims, and in the ports and links that go with them.
+// A block that the member has forgotten does not count, unless all have gone.
+func (b *Backup) Outdates(old *Backup) bool {
+	state, ring := home.State{Blocks: b.Blocks}, b.Keyring()
+	return !slices.ContainsFunc(old.Blocks, func(was home.Block) bool {
+		if now := state.BlockAt(was.Address); now != nil {
+			return was.Claim.Beats(&now.Claim)
+		}
+		return len(b.Blocks) == 0 || ring.At(was.Address.Host()) != nil
+	})
+}
+
 // Restored tells what became of one block.
 type Restored struct {
 	Name, NameInBackup, Host string
 	Block                    *home.Block // nil if the backup has only its key
 }
 
-// Restore adds the backup to a router, and takes nothing away from it.
+// Restore adds the backup to a router, and takes nothing away from it but revoked links. Vet comes first.
 func (b *Backup) Restore(owner home.Owner) []Restored {
 	var restored []Restored
 	for _, seed := range b.Seeds {
 		owner.Ring.AddSeed(seed)
 	}
 	for _, block := range b.Blocks {
-		here := *owner.AddBlock(block)
-		restored = append(restored, Restored{here.Name, block.Name, block.Address.Host(), &here})
+		here := owner.AddBlock(block.Clone()).Clone()
+		restored = append(restored, Restored{here.Name, block.Name, here.Host(), &here})
 	}
 	for _, key := range b.Keys {
 		if name := owner.AddKey(key); owner.State.Block(name) == nil {
-			restored = append(restored, Restored{name, key.Name, key.Host, nil})
+			restored = append(restored, Restored{name, key.Name, owner.Link(name).Host(), nil})
 		}
 	}
 	for _, nickname := range b.Nicknames {
@@ -149,11 +162,12 @@ func decode(plain []byte) (*Backup, error) {
 		return nil, ErrNotBackup
 	}
 	b := &Backup{}
-	err := json.Unmarshal(plain, b)
+	_ = json.Unmarshal(plain, b) // for the kind and version, which say how to judge the rest
+	err := home.Unmarshal(plain, b)
 	switch {
 	case b.Kind != kind:
 		return nil, ErrNotBackup
-	case b.Version != version:
+	case b.Version < 1 || b.Version > version:
 		return nil, fmt.Errorf("the backup has format version %d and this wick reads version %d: upgrade wick", b.Version, version)
 	case err == nil:
 		err = b.verify()
@@ -166,23 +180,17 @@ func decode(plain []byte) (*Backup, error) {
 
 func (b *Backup) verify() error {
 	network := claim.NetworkNamed(b.Network)
-	problems := []error{checkName("network", b.Network)}
+	problems := []error{home.CheckName("network", b.Network)}
 	for _, key := range b.Keys {
-		problems = append(problems, checkName("block", key.Name), key.Verify(network))
+		problems = append(problems, home.CheckName("block", key.Name), key.Verify(network))
 	}
 	for _, block := range b.Blocks {
-		problems = append(problems, checkName("block", block.Name), block.Verify(network))
+		problems = append(problems, home.CheckName("block", block.Name), block.Verify(network))
 	}
 	for _, nickname := range b.Nicknames {
-		_, err := claim.ParseHost(nickname.Host)
-		problems = append(problems, checkName("nickname", nickname.Name), err)
+		_, hostErr := claim.ParseLink(nickname.Host)
+		_, nameErr := home.CleanNickname(nickname.Name)
+		problems = append(problems, hostErr, nameErr)
 	}
 	return cmp.Or(problems...)
-}
-
-func checkName(kind, name string) error {
-	if clean, err := home.CleanName(kind, name); err != nil || clean != name {
-		return fmt.Errorf("%q cannot be a %s's name", name, kind)
-	}
-	return nil
 }

@@ -29,7 +29,7 @@ func router(t testing.TB, blocks ...string) home.Owner {
 	t.Helper()
 	owner := home.Owner{Network: claim.NetworkNamed(networkName), State: &home.State{}, Ring: &home.Keyring{}}
 	for _, name := range blocks {
-		if err := owner.Mint(name); err != nil {
+		if err := owner.Mint(name, home.AsBefore); err != nil {
 			t.Fatal(err)
 		}
 		owner.State.Block(name).Publish(home.Service{Port: 80, Target: "127.0.0.1:8080"})
@@ -122,7 +122,7 @@ func TestRestoreTakesNothingAway(t *testing.T) {
 		t.Errorf("the second holder has %+v", moved)
 	}
 
-	if err := second.Reclaim("essays-2", &claim.Claim{}); err != nil {
+	if err := second.Reclaim("essays-2", &claim.Claim{}, home.AsBefore); err != nil {
 		t.Fatal(err)
 	}
 	moved.Services = []home.Service{{Port: 80, Target: "127.0.0.1:9090"}}

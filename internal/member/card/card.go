@@ -102,11 +102,14 @@ func checksum(raw []byte) []byte {
 }
 
 // Parse finds the card in a text.
-func Parse(text string) (Card, error) {
+func Parse(text string) (Card, error) { return ParseReply(text, nil) }
+
+// ParseReply is Parse for a text that may also quote our own card, which it returns only if there is no other.
+func ParseReply(text string, own *tunnel.PublicKey) (Card, error) {
 	if len(text) > MaxText {
 		return Card{}, ErrTooLong
 	}
-	var found []byte
+	var found, ours []byte
 	failure := ErrMissing
 	// Mail copied from a web page may quote with "&gt;".
 	for _, candidate := range strings.Split(lettersAndDigits(html.UnescapeString(text)), prefix)[1:] {
@@ -115,11 +118,16 @@ func Parse(text string) (Card, error) {
 		case err != nil && (errors.Is(failure, ErrMissing) || errors.Is(failure, ErrVersion)):
 			failure = err // "my wick card: ..." also holds the prefix, so prefer the most specific reason
 		case err != nil:
+		case own != nil && bytes.HasPrefix(raw, own[:]):
+			ours = raw
 		case found != nil && !bytes.Equal(found, raw):
 			return Card{}, ErrSeveral
 		default:
 			found = raw
 		}
+	}
+	if found == nil && ours != nil && !errors.Is(failure, ErrTypo) && !errors.Is(failure, ErrCut) {
+		found = ours
 	}
 	if found == nil {
 		return Card{}, failure

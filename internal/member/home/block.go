@@ -33,11 +33,14 @@ type Block struct {
 	Address  claim.Address    `json:"-"`
 	Claim    claim.Claim      `json:"-"`
 	Key      claim.ServingKey `json:"-"`
+	Copied   bool             `json:"copied,omitempty"` // the claim was signed on another router
 	Standing Standing         `json:"standing"`
 	LeftAt   int64            `json:"left_at,omitempty"` // when it was given up, in Unix seconds
 	Legs     int              `json:"legs"`
 	StayDark bool             `json:"stay_dark,omitempty"`
 	Services []Service        `json:"services,omitempty"`
+	Paused   []Service        `json:"paused_services,omitempty"` // came from a backup, and are not published until the member says so
+	Links    Links            `json:"links,omitzero"`
 }
 
 // A Service is one published port. It has a Target or a Folder, and a Folder is served over HTTP.
@@ -47,6 +50,8 @@ type Service struct {
 	Target string `json:"target,omitempty"` // HOST:PORT
 	Folder string `json:"folder,omitempty"` // an absolute path
 }
+
+func (s Service) samePort(other Service) bool { return s.Port == other.Port && s.UDP == other.UDP }
 
 // GiveUp stops the router from serving the block.
 func (b *Block) GiveUp(now time.Time) { b.Standing, b.LeftAt = GivenUp, now.Unix() }
@@ -66,9 +71,9 @@ func (b *Block) Publish(service Service) {
 
 // Unpublish removes the service on a port, and reports whether there was one.
 func (b *Block) Unpublish(port uint16, udp bool) bool {
-	before := len(b.Services)
-	b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Port == port && s.UDP == udp })
-	return len(b.Services) < before
+	before, onPort := len(b.Services)+len(b.Paused), Service{Port: port, UDP: udp}.samePort
+	b.Services, b.Paused = slices.DeleteFunc(b.Services, onPort), slices.DeleteFunc(b.Paused, onPort)
+	return len(b.Services)+len(b.Paused) < before
 }
 
 // Supersede records that these claims have lost. A block that was rekeyed meanwhile is left alone.
@@ -98,12 +103,12 @@ func (b *Block) check() error {
 	if b.Legs < 0 || b.Legs > MaxLegs {
 		return fmt.Errorf("block %q has %d legs, not 0 to %d", b.Name, b.Legs, MaxLegs)
 	}
-	for _, s := range b.Services {
+	for _, s := range slices.Concat(b.Services, b.Paused) {
 		if s.Port == 0 || (s.Target == "") == (s.Folder == "") || s.UDP && s.Folder != "" {
 			return fmt.Errorf("block %q has a malformed service on port %d", b.Name, s.Port)
 		}
 	}
-	return nil
+	return b.checkLinks()
 }
 
 type plainBlock Block
@@ -124,7 +129,8 @@ func (b *Block) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler.
 func (b *Block) UnmarshalJSON(data []byte) error {
 	stored := storedBlock{plainBlock: (*plainBlock)(b)}
-	err := json.Unmarshal(data, &stored)
+	b.Legs = DefaultLegs
+	err := Unmarshal(data, &stored)
 	if err != nil {
 		return err
 	}

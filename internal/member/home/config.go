@@ -91,7 +91,7 @@ func parseConfig(path string, text []byte) (Config, error) {
 	config := DefaultConfig()
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if config.Version > formatVersion {
-		return Config{}, checkVersion(path, config.Version)
+		return Config{}, checkVersion(path, config.Version, formatVersion)
 	}
 	if err != nil {
 		return Config{}, explainTOML(path, text, err)

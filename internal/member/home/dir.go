@@ -79,7 +79,7 @@ func Create(path string, config Config) (*Dir, error) {
 		return nil, err
 	}
 	defer unlock()
-	if _, err := os.Stat(d.Path(identityFile)); err == nil {
+	if _, err := os.Lstat(d.Path(identityFile)); err == nil {
 		return nil, fmt.Errorf("%s: %w: change it with \"wick set\", or make another with --dir", path, ErrExists)
 	}
 	if err := WriteFile(d.Path(configFile), text); err != nil {
@@ -109,20 +109,29 @@ func Open(path string) (*Dir, error) {
 		return nil, err
 	}
 	d := &Dir{path: path}
-	data, err := os.ReadFile(d.Path(identityFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	data, err := ReadOptional(d.Path(identityFile))
+	if data == nil && (err == nil || errors.Is(err, fs.ErrNotExist)) {
 		return nil, fmt.Errorf("%s: %w: make one with \"wick init\", or name yours with --dir", path, ErrNoRouter)
 	} else if err != nil {
 		return nil, err
 	}
 	var stored identity
-	if err := decodeJSON(d.Path(identityFile), data, &stored, &stored.Version); err != nil {
+	if err := decodeJSON(d.Path(identityFile), data, &stored, formatVersion); err != nil {
 		return nil, err
 	}
 	if d.secret = stored.Secret; d.secret == (Key{}) {
 		return nil, fmt.Errorf("%s is damaged: it holds no secret", d.Path(identityFile))
 	}
 	return d, nil
+}
+
+// Present checks that the directory has not been moved, unmounted or replaced since it was opened.
+func (d *Dir) Present() error {
+	now, err := Open(d.path)
+	if errors.Is(err, ErrNoRouter) || err == nil && now.secret != d.secret {
+		return fmt.Errorf("%s is no longer this router's directory: put that back, or restart the router where it is now", d.path)
+	}
+	return err
 }
 
 // Path returns the absolute path of a file in the directory, or of the directory itself for "".
@@ -154,6 +163,7 @@ func (d *Dir) LockRouter() (unlock func(), err error) {
 	if !locked {
 		return nil, fmt.Errorf("%s: %w: see \"wick status\"", d.path, ErrRunning)
 	}
+	d.expect(stateFile, keysFile)
 	return func() { _ = lock.Unlock() }, nil // closing the file cannot leave it locked
 }
 
@@ -173,9 +183,13 @@ func (d *Dir) lock() (unlock func(), err error) {
 // RemoveLeftovers removes the temporary files of killed writers. Nobody may be writing the named files.
 func (d *Dir) RemoveLeftovers(names ...string) {
 	for _, name := range names {
-		leftovers, _ := fs.Glob(os.DirFS(d.path), temporaryPattern(name)) // the pattern is well formed
+		path := d.Path(name)
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			path = target
+		}
+		leftovers, _ := fs.Glob(os.DirFS(filepath.Dir(path)), temporaryPattern(path)) // an odd name matches nothing
 		for _, leftover := range leftovers {
-			_ = os.Remove(d.Path(leftover)) // the next writer tries again
+			discard(filepath.Join(filepath.Dir(path), leftover))
 		}
 	}
 }

@@ -20,7 +20,9 @@ var network = claim.NetworkNamed("lanternwick")
 
 func own(d *Dir, change func(Owner) error) error { return d.UpdateOwner("lanternwick", change) }
 
-func mint(d *Dir, name string) error { return own(d, func(o Owner) error { return o.Mint(name) }) }
+func mint(d *Dir, name string) error {
+	return own(d, func(o Owner) error { return o.Mint(name, AsBefore) })
+}
 
 func read(d *Dir) Owner { return must(d.Owner("lanternwick")) }
 
@@ -50,7 +52,7 @@ func TestStoredSample(t *testing.T) {
 	if key, ok := owner.Ring.Derives(network, &essays.Claim); !ok || key.Key != owner.Ring.Named("essays").Key {
 		t.Error("the stored seed no longer gives the stored key")
 	}
-	if address, err := owner.State.Resolve("WWW.Library.wick."); err != nil || address != essays.Address {
+	if address, err := owner.State.Resolve("WWW.Library.wick."); err != nil || address != essays.Link() {
 		t.Errorf("the nickname gives %v, %v", address, err)
 	}
 	if ada := owner.State.Friend("ada"); len(ada.Addresses) != 3 || ada.Key[31] != 255 || owner.State.Forwards[0].Port != 22 {
@@ -62,7 +64,7 @@ func TestNewerAndDamagedFilesAreRefusedAndKept(t *testing.T) {
 	for _, name := range []string{identityFile, stateFile, keysFile} {
 		whole := string(must(os.ReadFile("testdata/v1/" + name)))
 		for text, want := range map[string]string{
-			`{"version": 2, "secret": 1, "blocks": 1, "keys": 1}`: "upgrade wick",
+			`{"version": 3, "secret": 1, "blocks": 1, "keys": 1}`: "upgrade wick",
 			whole[:len(whole)/2]: "damaged",
 			"":                   "damaged",
 			"{}":                 "damaged",
@@ -187,7 +189,7 @@ func TestFriendsKeepTheirIDs(t *testing.T) {
 func TestCleanName(t *testing.T) {
 	for typed, want := range map[string]string{
 		" Ada ": "ada", "Zoe\u0308": "zoë", "नमस्ते": "नमस्ते", "my-site.2": "my-site.2",
-		"": "", "Ａｄａ": "ada", "ada.": "", "-f": "", "..": "", "a b": "", "a;b": "", "a\x1b": "", "a\u202e": "", strings.Repeat("a", 65): "",
+		"": "", "Ａｄａ": "ada", "Mary  O’Brien": "mary o'brien", "J. R.": "j. r.", "a\u200bb": "ab", "oʼb": "oʼb", "a\xe9": "", "-f": "", "..": "", "a,b": "", "a;b": "", "a\x1b": "", "a\u202e": "a", strings.Repeat("a", 65): "",
 	} {
 		if got, err := CleanName("block", typed); got != want || (err == nil) != (want != "") {
 			t.Errorf("%q: got %q, %v", typed, got, err)
@@ -200,7 +202,7 @@ func FuzzState(f *testing.F) {
 	f.Add([]byte(`{"version":1,"blocks":[null],"friends":[{"id":32}]}`), ".wick")
 	f.Fuzz(func(t *testing.T, data []byte, host string) {
 		state := &State{}
-		if decodeJSON("fuzz", data, state, &state.Version) != nil || state.check() != nil {
+		if decodeJSON("fuzz", data, state, stateVersion) != nil || state.check() != nil {
 			return
 		}
 		if _, err := state.Resolve(host); err == nil && !strings.Contains(strings.ToLower(host), claim.Suffix) {
@@ -250,13 +252,13 @@ func TestKeysAreWipedOnlyOnceTheyAreReplaced(t *testing.T) {
 	check(t, WriteFile(path, []byte("secret")))
 	check(t, os.Link(path, path+".old"))
 	for _, c := range []struct {
-		replace func(string) error
+		replace func() error
 		want    string
 	}{
-		{func(string) error { return os.ErrPermission }, "secret"},
-		{func(path string) error { return WriteFile(path, nil) }, "\x00\x00\x00\x00\x00\x00"},
+		{func() error { return os.ErrPermission }, "secret"},
+		{func() error { return WriteFile(path, nil) }, "\x00\x00\x00\x00\x00\x00"},
 	} {
-		_ = wipeAfter(path, c.replace)
+		_ = wipeAfter(path, true, c.replace)
 		if got, err := os.ReadFile(path + ".old"); string(got) != c.want {
 			t.Errorf("the old content is %q, want %q: %v", got, c.want, err)
 		}

@@ -2,7 +2,6 @@ package home
 
 import (
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -51,43 +50,13 @@ func write(path string, data []byte, install func(from, to string) error) error 
 		err = install(temporary.Name(), path)
 	}
 	if err != nil {
-		_ = os.Remove(temporary.Name()) // the first error is the one to report
+		discard(temporary.Name())
 		return fmt.Errorf("cannot write %s, which is unchanged: %w", path, err)
 	}
 	return disk.SyncDir(dir)
 }
 
 func temporaryPattern(path string) string { return "." + filepath.Base(path) + ".new*" }
-
-// formatVersion is the version of every file that this package writes.
-const formatVersion = 1
-
-func checkVersion(name string, version int) error {
-	switch {
-	case version > formatVersion:
-		return fmt.Errorf("%s has format version %d and this wick reads version %d: upgrade wick", name, version, formatVersion)
-	case version < 1:
-		return fmt.Errorf("%s is damaged: it names no format version", name)
-	}
-	return nil
-}
-
-// decodeJSON fills value, whose field version must then hold a format version that we read.
-func decodeJSON(name string, data []byte, value any, version *int) error {
-	err := json.Unmarshal(data, value)
-	if err != nil && *version <= formatVersion {
-		return fmt.Errorf("%s is damaged (%w): put back a copy of it, or start a new directory and use: wick restore", name, err)
-	}
-	return checkVersion(name, *version)
-}
-
-func writeJSON(path string, value any) error {
-	data, err := json.MarshalIndent(value, "", "\t")
-	if err != nil {
-		return err
-	}
-	return WriteFile(path, append(data, '\n'))
-}
 
 // Key is 32 bytes, stored in hexadecimal.
 type Key [32]byte

@@ -5,21 +5,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"os"
 	"reflect"
-	"runtime"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/phrase"
-)
-
-// A block's key derives from a seed and a random serial number. The serial is
-// published as the high bits of every claim's version, so a seed finds its
-// blocks among the mesh's claims, and no counter has to survive or be shared.
-const (
-	generationBits = 24
-	serialBits     = 39
 )
 
 // Keyring holds the secrets that own blocks. A running router never reads it.
@@ -37,6 +27,8 @@ type BlockKey struct {
 	Host   string `json:"host"`
 	Serial uint64 `json:"serial"`
 	Key    Key    `json:"key"`
+	// Unlisted is how to claim the block if no claim on it is known.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 func deriveKey(seed phrase.Seed, network claim.Network, serial uint64) BlockKey {
@@ -50,6 +42,14 @@ func (k *BlockKey) Address() claim.Address {
 	return address
 }
 
+// Link returns what readers of the block type, as far as the key knows.
+func (k *BlockKey) Link(network claim.Network) claim.Link {
+	if k.Unlisted {
+		return claim.BlockKey(k.Key).MainLink(network)
+	}
+	return claim.Link{Block: k.Address()}
+}
+
 // Verify checks that the key owns the host it is filed under.
 func (k *BlockKey) Verify(network claim.Network) error {
 	if claim.BlockKey(k.Key).Address(network).Host() != k.Host || k.Serial>>serialBits != 0 {
@@ -60,8 +60,8 @@ func (k *BlockKey) Verify(network claim.Network) error {
 
 // Keyring reads the block keys that are on this router.
 func (d *Dir) Keyring() (*Keyring, error) {
-	ring := &Keyring{}
-	if err := d.load(keysFile, ring, &ring.Version); err != nil {
+	ring := &Keyring{Version: formatVersion}
+	if err := d.load(keysFile, ring, formatVersion); err != nil {
 		return nil, err
 	}
 	for _, key := range ring.Keys {
@@ -84,50 +84,26 @@ func (d *Dir) UpdateKeys(change func(*State, *Keyring) error) error {
 		if err := change(state, ring); err != nil || reflect.DeepEqual(before, *ring) {
 			return err
 		}
-		return writeJSON(d.Path(keysFile), ring)
+		return wipeAfter(d.Path(keysFile), false, func() error { return d.store(keysFile, ring) })
 	})
 }
 
 // RemoveKeys takes every seed and block key off the router, once keep has stored them elsewhere.
-// A router with no seed yet gets one, which is never written here.
 func (d *Dir) RemoveKeys(keep func(*State, *Keyring) error) error {
 	return d.Update(func(state *State) error {
 		ring, err := d.Keyring()
 		if err != nil {
 			return err
 		}
-		ring.ensureSeed()
 		if err := keep(state, ring); err != nil {
 			return err
 		}
-		return wipeAfter(d.Path(keysFile), func(path string) error {
-			return writeJSON(path, Keyring{Version: formatVersion, Removed: true})
-		})
+		return wipeAfter(d.Path(keysFile), true, func() error { return d.store(keysFile, Keyring{Version: formatVersion, Removed: true}) })
 	})
 }
 
-// wipeAfter overwrites a file's old content once replace has succeeded. Doing so before could leave
-// half a file after a crash. Not every disk honours it, so its failure is no error.
-func wipeAfter(path string, replace func(path string) error) error {
-	old, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return replace(path)
-	}
-	defer old.Close()
-	if runtime.GOOS == "windows" { // which cannot replace an open file
-		old.Close()
-	}
-	if err := replace(path); err != nil {
-		return err
-	}
-	if info, err := old.Stat(); err == nil {
-		_, _ = old.Write(make([]byte, info.Size()))
-		_ = old.Sync()
-	}
-	return nil
-}
-
-func (r *Keyring) ensureSeed() {
+// EnsureSeed makes the first seed, unless there is one or the member keeps it elsewhere.
+func (r *Keyring) EnsureSeed() {
 	if len(r.Seeds) == 0 && !r.Removed {
 		r.Seeds = make([]phrase.Seed, 1)
 		_, _ = rand.Read(r.Seeds[0][:]) // documented never to fail
@@ -153,7 +129,9 @@ func (r *Keyring) At(host string) *BlockKey {
 
 // Derives returns the key of a claim's block, if it comes from one of the seeds.
 func (r *Keyring) Derives(network claim.Network, c *claim.Claim) (BlockKey, bool) {
-	return r.derives(network, c.Address(network).Host(), c.Version()>>generationBits)
+	key, ok := r.derives(network, c.Address(network).Host(), serialOf(c))
+	key.Unlisted = ok && WasUnlisted(c)
+	return key, ok
 }
 
 // Covers reports whether one of the seeds can bring a key back.
@@ -190,7 +168,7 @@ func (d *Dir) EnsureSeed() error {
 		return err
 	}
 	return d.UpdateKeys(func(_ *State, ring *Keyring) error {
-		ring.ensureSeed()
+		ring.EnsureSeed()
 		return nil
 	})
 }

@@ -1,27 +1,121 @@
 package home
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
+	"golang.org/x/net/idna"
 	"golang.org/x/text/unicode/norm"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/card"
 )
 
-const maxName = 64
+const (
+	maxName = 64
+	// punctuation leaves out what separates a name from the rest of a list, an address or a path.
+	punctuation = " -_.'&()+#@!?"
+)
 
-// CleanName returns the one spelling of a name that a member gave to a kind of thing.
-// Names are safe to print and to paste into a shell.
-func CleanName(kind, typed string) (string, error) {
-	name := norm.NFKC.String(strings.ToLower(norm.NFKC.String(strings.TrimSpace(typed))))
-	if name == "" || len(name) > maxName {
-		return "", fmt.Errorf("a %s's name has 1 to %d characters", kind, maxName)
-	}
-	for i, r := range name {
-		joins := strings.ContainsRune("-_.", r) && i < len(name)-1
-		if !unicode.IsLetter(r) && !unicode.IsDigit(r) && (i == 0 || !unicode.IsMark(r) && !joins) {
-			return "", fmt.Errorf("%q cannot be a %s's name: use letters and digits, joined by - _ or . if you like", typed, kind)
+var (
+	apostrophes = strings.NewReplacer("’", "'", "‘", "'")
+	// plainName matches the names that a shell leaves alone, and that a network may have.
+	plainName = regexp.MustCompile(`^[\pL\p{Nd}]([\pL\p{Nd}\pM_.-]*[\pL\p{Nd}\pM])?$`)
+	notInWord = regexp.MustCompile(`[^\pL\p{Nd}\pM_.-]+`)
+)
+
+// Visible drops the characters that have no shape, which editors and chat programs slip into text.
+func Visible(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Cf, r) {
+			return -1
 		}
+		return r
+	}, text)
+}
+
+// fold gives one spelling to all the ways of typing a name.
+func fold(typed string) string {
+	name := norm.NFKC.String(strings.ToLower(norm.NFKC.String(Visible(typed))))
+	return apostrophes.Replace(strings.Join(strings.Fields(name), " "))
+}
+
+// CleanName returns the one spelling of a name that a member gave to a kind of thing. Names are safe to print.
+func CleanName(kind, typed string) (string, error) {
+	name := fold(typed)
+	if err := CheckName(kind, name); err != nil {
+		return "", err
 	}
 	return name, nil
 }
+
+// CheckName checks a name that is already spelt as it is stored.
+func CheckName(kind, name string) error {
+	if name == "" || utf8.RuneCountInString(name) > maxName {
+		return fmt.Errorf("a %s's name has 1 to %d characters", kind, maxName)
+	}
+	inWord := func(r rune) bool { return r != utf8.RuneError && unicode.In(r, unicode.L, unicode.Nd, unicode.So) }
+	stray := func(r rune) bool {
+		return !inWord(r) && !unicode.IsMark(r) && (r < utf8.RuneSelf || !unicode.In(r, unicode.P, unicode.Sk)) && !strings.ContainsRune(punctuation, r)
+	}
+	if name[0] == '-' || !strings.ContainsFunc(name, inWord) || strings.ContainsFunc(name, stray) {
+		return fmt.Errorf("%q cannot be a %s's name: use letters, digits, spaces and %s, and do not start with -", name, kind, punctuation[1:])
+	}
+	return nil
+}
+
+func cleanNetwork(typed string) (string, error) {
+	name, err := CleanName("network", typed)
+	if err != nil || len(name) > card.MaxNetwork || !plainName.MatchString(name) {
+		return "", fmt.Errorf("%q cannot be a network's name: use up to %d letters and digits, joined by - _ or . if you like", typed, card.MaxNetwork)
+	}
+	return name, nil
+}
+
+// NameAfter makes a block's name that is easy to type from that of any folder or file.
+func NameAfter(path string) string {
+	words := notInWord.ReplaceAllString(strings.ReplaceAll(fold(filepath.Base(path)), "'", ""), "-")
+	return cmp.Or(strings.TrimFunc(shorten(words, maxName), func(r rune) bool { return strings.ContainsRune(punctuation, r) }), "site")
+}
+
+func shorten(name string, most int) string {
+	letters := []rune(name)
+	return string(letters[:min(most, len(letters))])
+}
+
+// unusedName returns wanted, with a number added if it is taken.
+func unusedName(wanted string, taken func(string) bool) string {
+	name := wanted
+	for n := 2; taken(name); n++ {
+		name = fmt.Sprintf("%s-%d", shorten(wanted, maxName-8), n)
+	}
+	return name
+}
+
+// Quote returns a name as it must be typed into a shell.
+func Quote(name string) string {
+	if plainName.MatchString(name) {
+		return name
+	}
+	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
+}
+
+// CleanNickname returns the one spelling of a nickname, which is one DNS label in any
+// script, and too short to be taken for a mistyped host name. Browsers send it as Punycode.
+func CleanNickname(typed string) (string, error) {
+	const longest, longestLabel = 20, 63
+	name, err := idna.Lookup.ToUnicode(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(typed)), claim.Suffix))
+	if label, _ := idna.Lookup.ToASCII(name); err != nil && !oldNickname.MatchString(name) ||
+		name == "" || strings.Contains(name, ".") || utf8.RuneCountInString(name) > longest || len(label) > longestLabel {
+		return "", fmt.Errorf("%q cannot be a nickname, which is part of a web address: use up to %d letters and digits, joined by hyphens if you like", Redact(typed), longest)
+	}
+	return name, nil
+}
+
+// oldNickname matches stored nicknames, such as ab--c, that the rules for other scripts would refuse.
+var oldNickname = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?$`)

@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -49,6 +48,14 @@ func (o Owner) Find(name string) (claim.Address, bool) {
 	return claim.Address{}, false
 }
 
+// Link returns what readers of a block type. The name must be one that Find knows.
+func (o Owner) Link(name string) claim.Link {
+	if b := o.State.Block(name); b != nil {
+		return b.Link()
+	}
+	return o.Ring.Named(name).Link(o.Network)
+}
+
 // Names returns every name that Find knows.
 func (o Owner) Names() []string {
 	var names []string
@@ -65,38 +72,67 @@ func (o Owner) Names() []string {
 
 // NoSuchBlock is the error for a name that is not in use.
 func NoSuchBlock(name string) error {
-	return fmt.Errorf("you have no block named %q: \"wick block list\" shows yours, and \"wick claim %s\" makes it", name, name)
+	return fmt.Errorf("you have no block named %q: \"wick block list\" shows yours, and \"wick claim %s\" makes it", name, Quote(name))
 }
 
+// Listing is the member's choice of who may visit a block.
+type Listing int
+
+// The choices.
+const (
+	AsBefore Listing = iota // a new block is unlisted
+	Public
+	Unlisted
+)
+
 // Mint makes a new block under an unused name, and signs its first claim.
-func (o Owner) Mint(name string) error {
+func (o Owner) Mint(name string, listing Listing) error {
 	source := o.Lent
 	if source == nil {
 		source = o.Ring
-		source.ensureSeed()
+		source.EnsureSeed()
 	}
 	if len(source.Seeds) == 0 {
 		return fmt.Errorf("a new block needs your seed, which is not here: %w", ErrNoKey)
 	}
 	key := source.mint(o.Network)
-	if key.Name = name; o.Lent == nil {
+	if key.Name, key.Unlisted = name, listing != Public; o.Lent == nil {
 		o.Ring.Keys = append(o.Ring.Keys, key)
 	}
-	return o.sign(key, 0)
+	o.sign(key, key.Serial<<generationBits+1, key.Unlisted)
+	return nil
 }
 
 // Reclaim signs a claim that beats ours and newest, the best that the mesh knows, with a fresh serving key.
-func (o Owner) Reclaim(name string, newest *claim.Claim) error {
+// Whoever signed a claim that is news to us may have shut readers out, so their links are then paused,
+// and a block that may be unlisted is taken to be.
+func (o Owner) Reclaim(name string, newest *claim.Claim, listing Listing) error {
 	key, err := o.Key(name)
 	if err != nil {
 		return err
 	}
-	version := newest.Version()
-	if b := o.State.Block(name); b != nil {
-		version = max(version, b.Claim.Version())
+	if err := key.Verify(o.Network); err != nil {
+		return err
 	}
-	return o.sign(key, version)
+	best, unlisted, takeover := *newest, key.Unlisted || WasUnlisted(newest), true
+	switch b := o.State.Block(name); {
+	case b == nil:
+	case newest.Beats(&b.Claim):
+		unlisted = WasUnlisted(newest)
+		b.Links.pause()
+	default:
+		best, unlisted, takeover = b.Claim, !b.Public(), b.Copied
+	}
+	version := versionAfter(best.Version(), key.Serial, takeover, time.Now())
+	if version == best.Version() {
+		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block with a new seed, and tell your readers", key.Name)
+	}
+	o.sign(key, version, listing == Unlisted || listing == AsBefore && unlisted)
+	return nil
 }
+
+// MakePublic lets any member visit a block. The way back is Reclaim, whose newer claim stops every public copy.
+func (b *Block) MakePublic() { b.Links.Public = !b.Links.Main.Bare() }
 
 // Key returns the block key for a local name.
 func (o Owner) Key(name string) (BlockKey, error) {
@@ -120,21 +156,20 @@ func (o Owner) Key(name string) (BlockKey, error) {
 	return key, nil
 }
 
-func (o Owner) sign(key BlockKey, after uint64) error {
-	if err := key.Verify(o.Network); err != nil {
-		return err
-	}
-	if after == math.MaxUint64 {
-		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block with a new seed, and tell your readers", key.Name)
-	}
+func (o Owner) sign(key BlockKey, version uint64, unlisted bool) {
 	b := o.State.Block(key.Name)
 	if b == nil {
 		o.State.Blocks = append(o.State.Blocks, Block{Name: key.Name, Address: key.Address(), Legs: DefaultLegs})
 		b = &o.State.Blocks[len(o.State.Blocks)-1]
 	}
-	b.Key, b.Standing, b.LeftAt = claim.ServingKey(randomKey()), Held, 0
-	b.Claim = claim.BlockKey(key.Key).Sign(o.Network, max(after, key.Serial<<generationBits)+1, b.Key)
-	return nil
+	if unlisted {
+		version |= unlistedBit
+	}
+	b.Key, b.Copied, b.Standing, b.LeftAt = claim.ServingKey(randomKey()), false, Held, 0
+	b.Claim = claim.BlockKey(key.Key).Sign(o.Network, version, b.Key)
+	if WasUnlisted(&b.Claim) {
+		b.Links.Main, b.Links.Public = Link{claim.BlockKey(key.Key).MainLink(o.Network)}, !unlisted
+	}
 }
 
 // NameFor returns the name that a block has here, or else an unused one close to wanted.
@@ -145,11 +180,7 @@ func (o Owner) NameFor(address claim.Address, wanted string) string {
 	if key := o.Ring.At(address.Host()); key != nil {
 		return key.Name
 	}
-	name := wanted
-	for n := 2; o.State.Block(name) != nil || o.Ring.Named(name) != nil; n++ {
-		name = fmt.Sprintf("%s-%d", strings.ToValidUTF8(wanted[:min(len(wanted), maxName-8)], ""), n)
-	}
-	return name
+	return unusedName(wanted, func(name string) bool { return o.State.Block(name) != nil || o.Ring.Named(name) != nil })
 }
 
 // AddKey files a block key, and returns the block's name here.
@@ -158,26 +189,6 @@ func (o Owner) AddKey(key BlockKey) string {
 		o.Ring.Keys = append(o.Ring.Keys, key)
 	}
 	return key.Name
-}
-
-// AddBlock makes the router a holder of another's claim, and returns the block as it stands here.
-// A better claim or a published port that is already here stays.
-func (o Owner) AddBlock(other Block) *Block {
-	b := o.State.BlockAt(other.Address)
-	if b == nil {
-		other.Name = o.NameFor(other.Address, other.Name)
-		o.State.Blocks = append(o.State.Blocks, other)
-		return &o.State.Blocks[len(o.State.Blocks)-1]
-	}
-	if other.Claim.Beats(&b.Claim) {
-		b.Claim, b.Key, b.Standing, b.LeftAt = other.Claim, other.Key, other.Standing, other.LeftAt
-	}
-	for _, service := range other.Services {
-		if !slices.ContainsFunc(b.Services, func(s Service) bool { return s.Port == service.Port && s.UDP == service.UDP }) {
-			b.Publish(service)
-		}
-	}
-	return b
 }
 
 // Rename changes a block's local name.

@@ -25,7 +25,7 @@ var Settings = []Setting{
 	{
 		"network", "The mesh to join. Friends must use the same name. Blocks belong to it, so it\ncannot change once you have claimed one. A change needs a restart, and a new card.",
 		`"lanternwick"`, func(c *Config) any { return &c.Network },
-		func(c *Config) (err error) { c.Network, err = CleanName("network", c.Network); return err },
+		func(c *Config) (err error) { c.Network, err = cleanNetwork(c.Network); return err },
 	}, {
 		"listen", "The UDP address for tunnels to friends. With no host, every IPv4 and IPv6 address.",
 		`":7465"`, func(c *Config) any { return &c.Listen },
@@ -116,7 +116,8 @@ func (s Setting) Assign(c *Config, typed string) (err error) {
 			return fmt.Errorf("%s: %q is not a number: write it without a unit, such as %s or 0.5", s.Name, typed, s.Example)
 		}
 	case *[]string:
-		*field = strings.FieldsFunc(typed, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+		names := field == &c.FirstHopFriends // which may hold spaces
+		*field = strings.FieldsFunc(strings.TrimSpace(typed), func(r rune) bool { return r == ',' || !names && unicode.IsSpace(r) })
 	}
 	if err := s.clean(c); err != nil {
 		return fmt.Errorf("%s: %w", s.Name, err)

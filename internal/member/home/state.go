@@ -3,8 +3,6 @@ package home
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 
@@ -46,25 +44,14 @@ type Nickname struct {
 // State reads the current state.
 func (d *Dir) State() (*State, error) {
 	state := &State{}
-	if err := d.load(stateFile, state, &state.Version); err != nil {
+	if err := d.load(stateFile, state, stateVersion); err != nil {
 		return nil, err
 	}
+	state.Version = stateVersion // version 1 only lacks fields
 	if err := state.check(); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", d.Path(stateFile), err)
 	}
 	return state, nil
-}
-
-// load reads a file whose absence means that it is empty.
-func (d *Dir) load(name string, value any, version *int) error {
-	data, err := os.ReadFile(d.Path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		*version = formatVersion
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return decodeJSON(d.Path(name), data, value, version)
 }
 
 func (s *State) check() error {
@@ -100,7 +87,7 @@ func (d *Dir) Update(change func(*State) error) error {
 	if err := state.check(); err != nil {
 		return err
 	}
-	return writeJSON(d.Path(stateFile), state)
+	return d.store(stateFile, state)
 }
 
 // Friend returns the friend with a name, or nil.
@@ -137,7 +124,7 @@ func (s *State) AddFriend(name string, key Key, addresses []string) error {
 		return nil
 	}
 	if s.Friend(name) != nil {
-		return fmt.Errorf("your friend %q has another key: choose another name, or first run: wick friend remove %s", name, name)
+		return fmt.Errorf("your friend %q has another key: choose another name, or first run: wick friend remove %s", name, Quote(name))
 	}
 	for id := range tunnel.PeerID(tunnel.MaxPeers) {
 		if !slices.ContainsFunc(s.Friends, func(f Friend) bool { return f.ID == id }) {
@@ -148,17 +135,17 @@ func (s *State) AddFriend(name string, key Key, addresses []string) error {
 	return fmt.Errorf("a router has at most %d friends: remove one first", tunnel.MaxPeers)
 }
 
-// Resolve returns the block that a host name or NICKNAME.wick stands for.
-// Its errors are those of claim.ParseHost.
-func (s *State) Resolve(host string) (claim.Address, error) {
-	address, err := claim.ParseHost(host)
+// Resolve returns the link that a host name or NICKNAME.wick stands for.
+// Its errors are those of claim.ParseLink.
+func (s *State) Resolve(host string) (claim.Link, error) {
+	link, err := claim.ParseLink(host)
 	if err == nil || errors.Is(err, claim.ErrNotMesh) {
-		return address, err
+		return link, err
 	}
-	labels := strings.Split(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(host)), "."), ".")
-	name := labels[len(labels)-2]
+	labels := strings.Split(strings.TrimSuffix(strings.TrimSpace(host), "."), ".")
+	name, _ := CleanNickname(labels[len(labels)-2]) // no nickname is empty
 	if nickname := find(s.Nicknames, func(n *Nickname) bool { return n.Name == name }); nickname != nil {
-		return claim.ParseHost(nickname.Host)
+		return claim.ParseLink(nickname.Host)
 	}
-	return address, err
+	return link, err
 }

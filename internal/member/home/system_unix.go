@@ -19,3 +19,9 @@ func checkOwner(path string) error {
 	}
 	return nil
 }
+
+// nameless reports whether an open file is in no directory any more.
+func nameless(info os.FileInfo) bool {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return ok && stat.Nlink == 0
+}

@@ -20,6 +20,7 @@ import (
 type conn struct {
 	d       *Daemon
 	block   claim.Address
+	link    claim.Link // what was dialled
 	service session.Service
 	stream  *session.Stream // nil until a dialled conn has started
 	dialled bool

@@ -166,7 +166,7 @@ func (d *Daemon) start(socket net.Listener, config home.Config, options Options)
 
 func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) error {
 	d.hiding = newKeeper(d.dir.Path(hidingFile), &d.problems)
-	hiding, err := readOptional(d.hiding.path)
+	hiding, err := home.ReadOptional(d.hiding.path)
 	if err != nil {
 		return err
 	}

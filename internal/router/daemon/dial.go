@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 const (
@@ -25,21 +26,21 @@ const (
 )
 
 // resolve finds the block that a host stands for, without asking anybody.
-func (d *Daemon) resolve(host string) (claim.Address, error) {
+func (d *Daemon) resolve(host string) (claim.Link, error) {
 	if ip, err := netip.ParseAddr(host); err == nil {
 		if block, ok := claim.AddressOf(ip); ok {
-			return block, nil
+			return claim.Link{Block: block}, nil
 		}
-		return claim.Address{}, fmt.Errorf("%s: %w: if a program looked it up, tell it to leave names to the proxy (socks5h)", ip, control.ErrBadHost)
+		return claim.Link{}, fmt.Errorf("%s: %w: if a program looked it up, tell it to leave names to the proxy (socks5h)", ip, control.ErrBadHost)
 	}
 	d.mu.Lock()
 	state := d.state
 	d.mu.Unlock()
-	block, err := state.Resolve(host)
+	link, err := state.Resolve(host)
 	if err != nil {
-		return block, badHostError{fmt.Errorf("%q: %w", host, err)}
+		return link, badHostError{fmt.Errorf("%q: %w", home.Redact(host), err)}
 	}
-	return block, nil
+	return link, nil
 }
 
 type badHostError struct{ error }
@@ -48,33 +49,33 @@ func (e badHostError) Unwrap() []error { return []error{e.error, control.ErrBadH
 
 // find resolves a host and waits until its claim is known. It need not have a
 // route: a session waits for one by itself.
-func (d *Daemon) find(ctx context.Context, host string) (claim.Address, error) {
-	block, err := d.resolve(host)
+func (d *Daemon) find(ctx context.Context, host string) (claim.Link, error) {
+	link, err := d.resolve(host)
 	if err != nil {
-		return block, err
+		return link, err
 	}
 	table := d.node.Table()
-	known := func() bool { return table.Route(block, nil).Known }
+	known := func() bool { return table.Route(link.Block, nil).Known }
 	if err := d.awaitFor(ctx, answerWait, func() bool { return known() || table.CaughtUp() }); err != nil {
-		return block, fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
+		return link, fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
 	}
 	if err := d.awaitFor(ctx, newsWait, known); err != nil {
-		return block, control.ErrUnknown
+		return link, control.ErrUnknown
 	}
-	return block, nil
+	return link, nil
 }
 
 // prepare returns a conn that starts with its first Write.
 func (d *Daemon) prepare(ctx context.Context, host string, service session.Service) (*conn, error) {
-	block, err := d.find(ctx, host)
+	link, err := d.find(ctx, host)
 	if err != nil {
 		return nil, err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.counters.Dialled++
-	c := d.newConn(block, service)
-	c.dialled = true
+	c := d.newConn(link.Block, service)
+	c.link, c.dialled = link, true
 	c.timer = time.AfterFunc(openingWait, c.startSilent)
 	return c, nil
 }
@@ -86,7 +87,7 @@ func (c *conn) start(first []byte) int {
 		return 0
 	}
 	early := repeatable(first)
-	c.attach(c.d.node.Dial(c.d.now(), claim.Link{Block: c.block}, c.service, early))
+	c.attach(c.d.node.Dial(c.d.now(), c.link, c.service, early))
 	c.timer.Stop()
 	c.timer = time.AfterFunc(answerWait, func() {
 		c.d.mu.Lock()

@@ -2,10 +2,7 @@ package daemon
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"time"
 
 	"lanternwick.org/wick/internal/member/home"
@@ -24,18 +21,10 @@ type versioned[T any] struct {
 	Value   T   `json:"value"`
 }
 
-func readOptional(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return data, err
-}
-
 // loadJSON returns the zero value if there is no such file.
 func loadJSON[T any](path string) (T, error) {
 	var stored versioned[T]
-	data, err := readOptional(path)
+	data, err := home.ReadOptional(path)
 	if data == nil || err != nil {
 		return stored.Value, err
 	}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +29,11 @@ func (d *Daemon) reload(starting bool) error {
 	// A typo in the settings must not keep a friend from being removed.
 	config, configErr := d.dir.Config()
 	state, err := d.dir.State()
-	if starting && configErr != nil || err != nil {
-		return errors.Join(configErr, err)
+	if err = cmp.Or(d.dir.Present(), err); err != nil && !starting {
+		err = fmt.Errorf("%w: %w", control.ErrStale, err)
+	}
+	if d.problems.note("state", err) != nil || starting && configErr != nil {
+		return cmp.Or(err, configErr)
 	}
 	if configErr != nil {
 		config = d.config
@@ -120,7 +124,7 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State, starting bool
 }
 
 func holding(b *home.Block) hide.Holding {
-	return hide.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark}
+	return hide.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, Secret: b.Secret(), Admits: b.Admits}
 }
 
 // watch acts on the node's news, away from the lock.

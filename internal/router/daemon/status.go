@@ -56,7 +56,7 @@ func (d *Daemon) Status(context.Context) (control.Status, error) {
 }
 
 func (d *Daemon) blockStatus(b *home.Block) control.Block {
-	status := control.Block{Name: b.Name, Host: b.Address.Host(), Superseded: b.Standing == home.Superseded}
+	status := control.Block{Name: b.Name, Host: b.Host(), BareHost: b.Address.Host(), Superseded: b.Standing == home.Superseded}
 	if b.Standing == home.Held {
 		held := d.node.Block(b.Address)
 		status.Saved, status.Reachable, status.Superseded = held.Saved, held.Reachable, held.Superseded

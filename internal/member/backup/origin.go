@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// Origin tells where a backup was made. Its ports and paths mean something only there.
+type Origin struct {
+	Machine home.Key `json:"machine"` // a hash of the machine's names for itself
+	Router  home.Key `json:"router"`  // a hash of the router's secret
+	Dir     string   `json:"dir"`
+}
+
+// OriginOf describes a router on this machine.
+func OriginOf(dir *home.Dir) Origin {
+	secret := dir.Secret()
+	return Origin{thisMachine(), sha256.Sum256(append([]byte("wick origin 1\x00"), secret[:]...)), dir.Path("")}
+}
+
+// thisMachine changes when the system is installed afresh.
+func thisMachine() home.Key {
+	name, _ := os.Hostname()
+	id, _ := os.ReadFile("/etc/machine-id") // where there is none, the name must do
+	return sha256.Sum256(fmt.Appendf(nil, "wick machine 1\x00%s\x00%s", name, id))
+}
+
+// Vet pauses whatever the backup might publish against the member's present wishes. On
+// another machine that is everything. On the same one, it is what its router has since taken back.
+func (b *Backup) Vet() {
+	if b.Origin.Machine != thisMachine() {
+		for i := range b.Blocks {
+			b.Blocks[i].Pause()
+		}
+		return
+	}
+	dir, err := home.Open(b.Origin.Dir)
+	if err != nil || OriginOf(dir) != b.Origin {
+		return // the backup is that router's last word
+	}
+	present, err := dir.State()
+	if err != nil {
+		return // likewise
+	}
+	for i := range b.Blocks {
+		block := &b.Blocks[i]
+		if original := present.BlockAt(block.Address); original != nil && original.Standing != home.GivenUp {
+			block.Follow(original)
+		} else {
+			block.Pause()
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package home
+
+import "slices"
+
+// A copy of a block, as a backup brings it, may be stale or meant for another machine.
+// What it would publish stays paused unless that can be ruled out.
+
+// Pause stops all of a block's services and readers' links until Resume.
+func (b *Block) Pause() {
+	b.Paused, b.Services = slices.Concat(b.Paused, b.Services), nil
+	b.Links.pause()
+}
+
+// Resume publishes every paused service and reader's link.
+func (b *Block) Resume() {
+	b.Services, b.Paused = slices.Concat(b.Services, b.Paused), nil
+	for i := range b.Links.Readers {
+		b.Links.Readers[i].Paused = false
+	}
+}
+
+// HasPaused reports whether Resume would change anything.
+func (b *Block) HasPaused() bool {
+	return len(b.Paused) > 0 || slices.ContainsFunc(b.Links.Readers, func(r Reader) bool { return r.Paused })
+}
+
+// Follow takes back from a copy what the original has unpublished or revoked since.
+func (b *Block) Follow(original *Block) {
+	for _, service := range slices.Clone(b.Services) {
+		if !slices.Contains(original.Services, service) {
+			b.Unpublish(service.Port, service.UDP)
+			b.Paused = append(b.Paused, service)
+		}
+	}
+	for _, link := range original.Links.Revoked {
+		b.Links.revoke(link)
+	}
+	for i := range b.Links.Readers {
+		r := &b.Links.Readers[i]
+		r.Paused = r.Paused || original.ReaderOf(r.Link.Link) == ""
+	}
+}
+
+// Clone returns a copy that shares nothing with b.
+func (b *Block) Clone() Block {
+	c := *b
+	c.Services, c.Paused = slices.Clone(b.Services), slices.Clone(b.Paused)
+	c.Links.Readers, c.Links.Revoked = slices.Clone(b.Links.Readers), slices.Clone(b.Links.Revoked)
+	return c
+}
+
+// AddBlock makes the router a holder of another's claim, and returns the block as it stands here.
+// Of a block that is already here it keeps the better claim, and publishes no further port.
+func (o Owner) AddBlock(other Block) *Block {
+	other.Copied = true
+	b := o.State.BlockAt(other.Address)
+	if b == nil {
+		other.Name = o.NameFor(other.Address, other.Name)
+		o.State.Blocks = append(o.State.Blocks, other)
+		return &o.State.Blocks[len(o.State.Blocks)-1]
+	}
+	b.Links.merge(other.Links)
+	switch {
+	case other.Claim.Beats(&b.Claim):
+		b.Claim, b.Key, b.Copied, b.Standing, b.LeftAt = other.Claim, other.Key, true, other.Standing, other.LeftAt
+		b.Links.Public = !b.Links.Main.Bare() && other.Public()
+	case other.Claim == b.Claim: // under one claim, a block can only have gone from unlisted to public
+		b.Links.Public = b.Links.Public || other.Links.Public
+	}
+	for _, service := range slices.Concat(other.Services, other.Paused) {
+		if !slices.ContainsFunc(slices.Concat(b.Services, b.Paused), service.samePort) {
+			b.Paused = append(b.Paused, service)
+		}
+	}
+	return b
+}

@@ -1,0 +1,136 @@
+package home
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// The newest versions of the files. An older wick must refuse a state that
+// has links, since it would serve an unlisted block to everyone.
+const (
+	formatVersion = 1
+	stateVersion  = 2
+)
+
+func checkVersion(name string, version, newest int) error {
+	switch {
+	case version > newest:
+		return fmt.Errorf("%s has format version %d and this wick reads version %d: upgrade wick", name, version, newest)
+	case version < 1:
+		return fmt.Errorf("%s is damaged: it names no format version", name)
+	}
+	return nil
+}
+
+// decodeJSON fills value from a file whose format version is at most newest.
+func decodeJSON(name string, data []byte, value any, newest int) error {
+	var header struct{ Version int }
+	err := json.Unmarshal(data, &header)
+	if err == nil {
+		if err := checkVersion(name, header.Version, newest); err != nil {
+			return err
+		}
+		err = Unmarshal(data, value)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is damaged (%w): put back a copy of it, or start a new directory and use: wick restore", name, err)
+	}
+	return nil
+}
+
+// Unmarshal is json.Unmarshal without its guesses. That reads a null or a misspelt
+// field as zero, and zero means no hiding, no friends or no keys.
+func Unmarshal(data []byte, value any) error {
+	for tokens := json.NewDecoder(bytes.NewReader(data)); ; {
+		if token, err := tokens.Token(); err != nil {
+			break // Decode says what is wrong, if anything is
+		} else if token == nil {
+			return fmt.Errorf("line %d has null in place of a value", 1+bytes.Count(data[:tokens.InputOffset()], []byte("\n")))
+		}
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(value)
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "\t")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(data, '\n'))
+}
+
+// ReadOptional returns nil for a file that does not exist. A file that is only
+// out of reach, behind a broken link or in a folder that has gone, is an error.
+func ReadOptional(path string) ([]byte, error) {
+	data, err := readSettled(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return data, err
+	}
+	if target, notLink := os.Readlink(path); notLink == nil {
+		return nil, fmt.Errorf("%s is a link to %s, which is not there now: mount that disk", path, target)
+	}
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return nil, fmt.Errorf("cannot read %s, as its folder has gone: %w", path, err)
+	}
+	return nil, nil
+}
+
+// readSettled reads again if the file was replaced meanwhile, since a writer may wipe the old one.
+func readSettled(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	read, _ := file.Stat()
+	current, _ := os.Stat(path)
+	replaced := read != nil && current != nil && !os.SameFile(read, current)
+	if file.Close(); replaced && bytes.IndexByte(data, 0) >= 0 {
+		return readSettled(path)
+	}
+	return data, err
+}
+
+// A marker is an empty file which says that another has been written, so that its absence is a fault.
+func marker(name string) string { return name + ".expected" }
+
+// load reads a file that is empty until it is first written.
+func (d *Dir) load(name string, value any, newest int) error {
+	_, unmarked := os.Lstat(d.Path(marker(name))) // first, as it is written last
+	data, err := ReadOptional(d.Path(name))
+	switch {
+	case err != nil:
+		return err
+	case data != nil:
+		return decodeJSON(d.Path(name), data, value, newest)
+	case unmarked == nil:
+		return fmt.Errorf("%s is missing: put it back, or delete %s to go on without it", d.Path(name), d.Path(marker(name)))
+	}
+	return d.Present()
+}
+
+// store writes a file for load.
+func (d *Dir) store(name string, value any) error {
+	if err := writeJSON(d.Path(name), value); err != nil {
+		return err
+	}
+	d.expect(name)
+	return nil
+}
+
+// expect marks those of the files that exist.
+func (d *Dir) expect(names ...string) {
+	for _, name := range names {
+		if _, err := os.Lstat(d.Path(name)); err == nil {
+			_ = os.WriteFile(d.Path(marker(name)), nil, 0o600) // the next writer tries again
+		}
+	}
+}
