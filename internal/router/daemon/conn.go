@@ -242,5 +242,5 @@ func (c *conn) address(ofService bool) net.Addr {
 	if !ofService {
 		return &net.TCPAddr{IP: net.IPv6unspecified}
 	}
-	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(c.block.IP(), c.service.Port))
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(c.block.IPOf(c.service.Host), c.service.Port))
 }

@@ -47,8 +47,9 @@ type badHostError struct{ error }
 
 func (e badHostError) Unwrap() []error { return []error{e.error, control.ErrBadHost} }
 
-// find resolves a host and waits until its claim is known. It need not have a
-// route: a session waits for one by itself.
+// find resolves a host and waits until its claim is known. A claim from the disk
+// may have been replaced, so friends must have had their say first. The block
+// need not have a route: a session waits for one by itself.
 func (d *Daemon) find(ctx context.Context, host string) (claim.Link, error) {
 	link, err := d.resolve(host)
 	if err != nil {
@@ -56,7 +57,7 @@ func (d *Daemon) find(ctx context.Context, host string) (claim.Link, error) {
 	}
 	table := d.node.Table()
 	known := func() bool { return table.Route(link.Block, nil).Known }
-	if err := d.awaitFor(ctx, answerWait, func() bool { return known() || table.CaughtUp() }); err != nil {
+	if err := d.awaitFor(ctx, answerWait, table.CaughtUp); err != nil {
 		return link, fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
 	}
 	if err := d.awaitFor(ctx, newsWait, known); err != nil {
@@ -74,6 +75,7 @@ func (d *Daemon) prepare(ctx context.Context, host string, service session.Servi
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.counters.Dialled++
+	service.Host = claim.HostOf(host)
 	c := d.newConn(link.Block, service)
 	c.link, c.dialled = link, true
 	c.timer = time.AfterFunc(openingWait, c.startSilent)
@@ -86,7 +88,7 @@ func (c *conn) start(first []byte) int {
 	if c.stream != nil {
 		return 0
 	}
-	early := repeatable(first)
+	early := earlyPart(first)
 	c.attach(c.d.node.Dial(c.d.now(), c.link, c.service, early))
 	c.timer.Stop()
 	c.timer = time.AfterFunc(answerWait, func() {

@@ -15,7 +15,7 @@ import (
 var safeRequest = regexp.MustCompile(`^(GET|HEAD) \S+ HTTP/1\.[01]\r?\n`)
 
 // repeatable returns the start of a connection's first bytes that does no harm
-// if it reaches two holders of a block. Only that may travel as early data.
+// if it reaches two holders of a block.
 func repeatable(first []byte) []byte {
 	const tlsHeader, tlsHandshake, tlsClientHello = 5, 22, 1
 	switch {
@@ -30,6 +30,25 @@ func repeatable(first []byte) []byte {
 		return first[:min(len(first), tlsHeader+int(binary.BigEndian.Uint16(first[3:])))]
 	}
 	return nil
+}
+
+// plainRequest matches a request whose target names no user, and whose every
+// field is known to hold no credential. Sites invent their own names for those,
+// so no list of them could be complete.
+var plainRequest = regexp.MustCompile(`(?i)^[A-Z]+ (/|\w+://[^/@\s]*[/ ])[^\n]*\n(` +
+	`(Host|User-Agent|Accept(-Charset|-Encoding|-Language)?|(Proxy-)?Connection|Keep-Alive|TE|Via|Cache-Control|Pragma|Priority|` +
+	`Range|If-(Range|Match|None-Match|Modified-Since|Unmodified-Since)|Referer|Origin|DNT|Upgrade-Insecure-Requests|` +
+	`Sec-(Fetch-[a-z]+|CH-[a-z-]+|GPC|Purpose)):[^\r\n]*\r?\n)*(\r?\n)?$`)
+
+// earlyPart returns the start of a connection's first bytes that may travel as
+// early data. Whoever recorded a hello can read it once the holder's key is
+// seized, so credentials wait for the handshake.
+func earlyPart(first []byte) []byte {
+	part := repeatable(first)
+	if safeRequest.Match(part) && !plainRequest.Match(part) {
+		return nil
+	}
+	return part
 }
 
 // through cuts p after the first end in it, if there is one.

@@ -1,0 +1,36 @@
+package daemon
+
+import "testing"
+
+func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
+	const start = "GET /a?b=c HTTP/1.1\r\nHost: a\r\n"
+	for _, request := range []string{
+		start + "\r\n",
+		"HEAD / HTTP/1.0\n\n",
+		"GET http://a.wick/b@c HTTP/1.1\r\n\r\n",
+		start + "user-agent: Mozilla/5.0\r\nAccept: */*\r\nAccept-Encoding: gzip\r\nSec-Fetch-Mode: navigate\r\n" +
+			"sec-ch-ua-mobile: ?0\r\nReferer: http://a/\r\nIf-None-Match: \"7\"\r\nConnection: keep-alive\r\n\r\n",
+		"SSH-2.0-OpenSSH_9.2\r\n",
+	} {
+		if got := earlyPart([]byte(request)); string(got) != request {
+			t.Errorf("of %q, only %q is early", request, got)
+		}
+	}
+	for _, request := range []string{
+		start + "Cookie: s=1\r\n\r\n",
+		start + "cOOKIE: s=1\r\nAccept: */*\r\n\r\n",
+		start + "Authorization: Basic YTpi\r\n\r\n",
+		start + "Proxy-Authorization: Basic YTpi\r\n\r\n",
+		start + "X-Api-Key: 1\r\n\r\n",
+		start + "Sec-WebSocket-Protocol: bearer, 1\r\n\r\n",
+		start + "Cookie: cut off before its end",
+		start + "Accept: */*\r\n Cookie: folded\r\n\r\n",
+		start + "Accept: */*\rCookie: s=1\r\n\r\n",
+		"GET / HTTP/1.0\nCookie : s=1\n\n",
+		"GET http://anna:secret@a.wick/ HTTP/1.1\r\n\r\n",
+	} {
+		if got := earlyPart([]byte(request)); len(got) > 0 {
+			t.Errorf("of %q, %q is early", request, got)
+		}
+	}
+}
