@@ -20,8 +20,9 @@ import (
 const servicePort = 80
 
 // Orders and the services that answer them travel as JSON in these headers.
+// A request with a field of our own would never be sent as early data.
 const (
-	orderHeader   = "Audit-Order"
+	orderHeader   = "Pragma"
 	serviceHeader = "Audit-Service"
 )
 
