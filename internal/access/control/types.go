@@ -26,7 +26,7 @@ type Status struct {
 	PID           int      `json:"pid"`
 	UptimeSeconds int64    `json:"uptime_s"`
 	Friends       []Friend `json:"friends"`
-	Routes        int      `json:"routes"` // blocks with a route
+	Routes        int      `json:"routes"` // blocks that can be asked for: all that are known, or 0 while the router cannot read
 	Doors         int      `json:"doors"`
 	Claims        int      `json:"claims"`
 	CaughtUp      bool     `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
@@ -74,7 +74,8 @@ const (
 // Block is the state of one of the member's own blocks.
 type Block struct {
 	Name       string `json:"name"`
-	Host       string `json:"host"`
+	Host       string `json:"host"`      // what a reader types; it is secret unless the block is public
+	BareHost   string `json:"bare_host"` // without any secret, as every member can work it out
 	Saved      bool   `json:"saved"`
 	Reachable  bool   `json:"reachable"`
 	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it
@@ -82,10 +83,11 @@ type Block struct {
 
 // Counters are totals since the router started.
 type Counters struct {
-	Updates           uint64 `json:"updates"`       // route updates sent
-	RoutingBytes      uint64 `json:"routing_bytes"` // all routing messages sent
-	Rejected          uint64 `json:"rejected"`      // routing messages that failed a check
-	SentBytes         uint64 `json:"sent_bytes"`    // UDP payload, to all friends
+	Updates           uint64 `json:"updates"`         // route updates sent
+	RoutingBytes      uint64 `json:"routing_bytes"`   // all routing messages sent
+	DirectoryBytes    uint64 `json:"directory_bytes"` // all messages about claims and beacons sent
+	Rejected          uint64 `json:"rejected"`        // routing messages that failed a check
+	SentBytes         uint64 `json:"sent_bytes"`      // UDP payload, to all friends
 	ReceivedBytes     uint64 `json:"received_bytes"`
 	SentDatagrams     uint64 `json:"sent_datagrams"`
 	ReceivedDatagrams uint64 `json:"received_datagrams"`

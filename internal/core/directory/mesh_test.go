@@ -32,7 +32,9 @@ func blockOf(r *claim.Record) claim.Address { return r.Claim.Address(network) }
 
 type trusting struct{ claim.Signatures }
 
-func (trusting) Signed(_ claim.Network, r *claim.Record) bool { return r.Beacon[claim.BeaconSize-1] == 0 }
+func (trusting) Signed(_ claim.Network, r *claim.Record) bool {
+	return r.Beacon[claim.BeaconSize-1] == 0
+}
 
 func filled(blocks int) *MemoryStore {
 	records := make([]*claim.Record, blocks)
@@ -86,7 +88,9 @@ type payload struct {
 	bytes []byte
 }
 
-func newMesh(t testing.TB, seed uint64) *mesh { return &mesh{TB: t, rand: rand.New(rand.NewPCG(seed, 0))} }
+func newMesh(t testing.TB, seed uint64) *mesh {
+	return &mesh{TB: t, rand: rand.New(rand.NewPCG(seed, 0))}
+}
 
 func (m *mesh) add(store *MemoryStore) *router {
 	r := &router{store: store}

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	recentWindow = 15 * time.Second
-	steadyWindow = 5 * time.Minute
+	longWindow   = 5 * time.Minute
 	// steadyMargin is the change in the least round trip that jitter cannot explain.
 	steadyMargin = 6 * time.Millisecond
 )
@@ -37,16 +37,18 @@ type roundTrips struct {
 	// the tunnel carries anything, and then moves only in large steps: traffic
 	// yields more samples and so a lower minimum, which must not show in metrics.
 	steady  time.Duration
+	rise    rise
 	samples int
 }
 
 func (r *roundTrips) add(now, sample, ackDelay time.Duration) {
 	sample = max(sample, time.Microsecond)
 	r.recent.add(now, recentWindow, sample)
-	r.long.add(now, steadyWindow, sample)
-	least := r.long.least()
-	if r.samples < samplesBeforeUp || (least-r.steady).Abs() > steadyMargin+r.steady/8 {
-		r.steady = least
+	r.long.add(now, longWindow, sample)
+	if r.samples < samplesBeforeUp {
+		r.steady = r.long.least()
+	} else if sample < r.steady-r.margin() {
+		r.steady = sample
 	}
 
 	sample = max(sample-ackDelay, r.recent.least())
@@ -57,3 +59,5 @@ func (r *roundTrips) add(now, sample, ackDelay time.Duration) {
 	r.smoothed += (sample - r.smoothed) / 8
 	r.samples = min(r.samples+1, samplesBeforeUp)
 }
+
+func (r *roundTrips) margin() time.Duration { return steadyMargin + r.steady/8 }

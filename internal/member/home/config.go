@@ -25,6 +25,7 @@ type Config struct {
 	Listen          string   `toml:"listen"`
 	PublicAddresses []string `toml:"public_addresses"`
 	Proxy           string   `toml:"proxy"`
+	ProxyPassword   string   `toml:"proxy_password"`
 	UplinkMbit      float64  `toml:"uplink_mbit"`
 	LimitMbit       float64  `toml:"limit_mbit"`
 	MonthlyGB       float64  `toml:"monthly_gb"`
@@ -90,7 +91,7 @@ func parseConfig(path string, text []byte) (Config, error) {
 	config := DefaultConfig()
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if config.Version > formatVersion {
-		return Config{}, checkVersion(path, config.Version)
+		return Config{}, checkVersion(path, config.Version, formatVersion)
 	}
 	if err != nil {
 		return Config{}, explainTOML(path, text, err)

@@ -25,7 +25,7 @@ var Settings = []Setting{
 	{
 		"network", "The mesh to join. Friends must use the same name. Blocks belong to it, so it\ncannot change once you have claimed one. A change needs a restart, and a new card.",
 		`"lanternwick"`, func(c *Config) any { return &c.Network },
-		func(c *Config) (err error) { c.Network, err = CleanName("network", c.Network); return err },
+		func(c *Config) (err error) { c.Network, err = cleanNetwork(c.Network); return err },
 	}, {
 		"listen", "The UDP address for tunnels to friends. With no host, every IPv4 and IPv6 address.",
 		`":7465"`, func(c *Config) any { return &c.Listen },
@@ -35,9 +35,13 @@ var Settings = []Setting{
 		`["home.example.org:7465"]`, func(c *Config) any { return &c.PublicAddresses },
 		func(c *Config) error { return cleanPublic(c.PublicAddresses) },
 	}, {
-		"proxy", "The SOCKS5 and HTTP proxy through which your programs reach .wick hosts.\nAnyone who can reach it reads the mesh as you. \"\" turns it off.",
+		"proxy", "The SOCKS5 and HTTP proxy through which your programs reach .wick hosts.\nAny other address than this machine's own loopback needs proxy_password.\n\"\" turns it off.",
 		`"127.0.0.1:7466"`, func(c *Config) any { return &c.Proxy },
 		func(c *Config) error { return cleanLocal(&c.Proxy) },
+	}, {
+		"proxy_password", "The password that programs must give the proxy, with any user name. \"\" means none.",
+		`"five random words make one"`, func(c *Config) any { return &c.ProxyPassword },
+		func(c *Config) error { return checkPassword(c.ProxyPassword) },
 	}, {
 		"uplink_mbit", "Your connection's upload speed in Mbit/s, so that routes prefer fast links.\n0 means unknown.",
 		"20", func(c *Config) any { return &c.UplinkMbit },
@@ -112,7 +116,8 @@ func (s Setting) Assign(c *Config, typed string) (err error) {
 			return fmt.Errorf("%s: %q is not a number: write it without a unit, such as %s or 0.5", s.Name, typed, s.Example)
 		}
 	case *[]string:
-		*field = strings.FieldsFunc(typed, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+		names := field == &c.FirstHopFriends // which may hold spaces
+		*field = strings.FieldsFunc(strings.TrimSpace(typed), func(r rune) bool { return r == ',' || !names && unicode.IsSpace(r) })
 	}
 	if err := s.clean(c); err != nil {
 		return fmt.Errorf("%s: %w", s.Name, err)
@@ -154,6 +159,9 @@ func (d *Dir) Set(s Setting, typed string) (Config, error) {
 		text = append(text, s.paragraph(wanted)...)
 	}
 	config, err := parseConfig(d.Path(configFile), text)
+	if err == nil && strings.HasPrefix(s.Name, "proxy") {
+		err = config.CheckProxy()
+	}
 	if err != nil {
 		return Config{}, err
 	}

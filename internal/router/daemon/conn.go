@@ -20,6 +20,7 @@ import (
 type conn struct {
 	d       *Daemon
 	block   claim.Address
+	link    claim.Link // what was dialled
 	service session.Service
 	stream  *session.Stream // nil until a dialled conn has started
 	dialled bool
@@ -241,5 +242,5 @@ func (c *conn) address(ofService bool) net.Addr {
 	if !ofService {
 		return &net.TCPAddr{IP: net.IPv6unspecified}
 	}
-	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(c.block.IP(), c.service.Port))
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(c.block.IPOf(c.service.Host), c.service.Port))
 }

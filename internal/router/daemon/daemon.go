@@ -20,7 +20,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
@@ -56,11 +55,12 @@ type Daemon struct {
 	running    context.Context // ends when the router stops
 	workers    sync.WaitGroup
 
-	archive  *store.File
-	problems problems
-	hiding   *keeper
-	early    earlyMark
-	changed  signal // the node may have news about a friend or a block
+	archive     *store.File
+	problems    problems
+	descriptors descriptors
+	hiding      *keeper
+	early       earlyMark
+	changed     signal // the node may have news about a friend or a block
 
 	reloading sync.Mutex
 	tasks     map[task]*runningTask
@@ -69,6 +69,7 @@ type Daemon struct {
 	node      *node.Node
 	wire      wire
 	alarmAt   time.Duration
+	slept     time.Duration // how far the wall clock has run ahead of now
 	waiters   []*waiter
 	stopped   bool
 	config    home.Config
@@ -138,6 +139,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	}
 	d.volume.wake = newSignal()
 	d.problems.log, d.problems.current = log, map[string]string{}
+	d.descriptors.log = log
 	return d
 }
 
@@ -148,7 +150,7 @@ func (d *Daemon) start(socket net.Listener, config home.Config, options Options)
 	if err := d.reload(true); err != nil {
 		return err
 	}
-	d.workers.Go(func() { control.Serve(d.running, socket, d) })
+	d.workers.Go(func() { control.Serve(d.running, socket, rationedRouter{d}) })
 	d.workers.Go(d.watch)
 	d.workers.Go(d.keepVolume)
 	d.workers.Go(d.keepEarlyMark)
@@ -164,7 +166,7 @@ func (d *Daemon) start(socket net.Listener, config home.Config, options Options)
 
 func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) error {
 	d.hiding = newKeeper(d.dir.Path(hidingFile), &d.problems)
-	hiding, err := readOptional(d.hiding.path)
+	hiding, err := home.ReadOptional(d.hiding.path)
 	if err != nil {
 		return err
 	}
@@ -181,7 +183,7 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		Secret:     d.dir.Secret(),
 		Rand:       rand.NewChaCha8(seed),
 		UplinkKbit: config.UplinkKbit(),
-		Archive:    d.archive,
+		Store:      d.archive,
 		Wire:       &d.wire,
 		State:      hiding,
 		Save:       d.hiding.save,
@@ -200,14 +202,14 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 	defer d.mu.Unlock()
 	d.config = home.Config{Network: config.Network}
 	d.node, err = node.New(d.now(), settings)
-	if errors.Is(err, hide.ErrDamagedState) {
+	if errors.Is(err, node.ErrDamagedState) {
 		// Not ours to shrug off: every new guard is one more stranger who learns something.
 		return fmt.Errorf("%s: %w: put back a copy, or delete it to draw new guards", d.hiding.path, err)
 	}
 	return err
 }
 
-// archived is called when more of the archive is on disk.
+// archived is called when the store has finished a read or a write.
 func (d *Daemon) archived() {
 	d.With(func(time.Duration, *node.Node) {}) // the flush tells friends
 }

@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 const (
@@ -25,56 +26,57 @@ const (
 )
 
 // resolve finds the block that a host stands for, without asking anybody.
-func (d *Daemon) resolve(host string) (claim.Address, error) {
+func (d *Daemon) resolve(host string) (claim.Link, error) {
 	if ip, err := netip.ParseAddr(host); err == nil {
 		if block, ok := claim.AddressOf(ip); ok {
-			return block, nil
+			return claim.Link{Block: block}, nil
 		}
-		return claim.Address{}, fmt.Errorf("%s: %w: if a program looked it up, tell it to leave names to the proxy (socks5h)", ip, control.ErrBadHost)
+		return claim.Link{}, fmt.Errorf("%s: %w: if a program looked it up, tell it to leave names to the proxy (socks5h)", ip, control.ErrBadHost)
 	}
 	d.mu.Lock()
 	state := d.state
 	d.mu.Unlock()
-	block, err := state.Resolve(host)
+	link, err := state.Resolve(host)
 	if err != nil {
-		return block, badHostError{fmt.Errorf("%q: %w", host, err)}
+		return link, badHostError{fmt.Errorf("%q: %w", home.Redact(host), err)}
 	}
-	return block, nil
+	return link, nil
 }
 
 type badHostError struct{ error }
 
 func (e badHostError) Unwrap() []error { return []error{e.error, control.ErrBadHost} }
 
-// find resolves a host and waits until its claim is known. It need not have a
-// route: a session waits for one by itself.
-func (d *Daemon) find(ctx context.Context, host string) (claim.Address, error) {
-	block, err := d.resolve(host)
+// find resolves a host and waits until its claim is known. A claim from the disk
+// may have been replaced, so friends must have had their say first. The block
+// need not have a route: a session waits for one by itself.
+func (d *Daemon) find(ctx context.Context, host string) (claim.Link, error) {
+	link, err := d.resolve(host)
 	if err != nil {
-		return block, err
+		return link, err
 	}
-	table := d.node.Table()
-	known := func() bool { return table.Route(block, nil).Known }
-	if err := d.awaitFor(ctx, answerWait, func() bool { return known() || table.CaughtUp() }); err != nil {
-		return block, fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
+	known := func() bool { return d.node.Directory().Has(link.Block) }
+	if err := d.awaitFor(ctx, answerWait, d.node.CaughtUp); err != nil {
+		return link, fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
 	}
 	if err := d.awaitFor(ctx, newsWait, known); err != nil {
-		return block, control.ErrUnknown
+		return link, control.ErrUnknown
 	}
-	return block, nil
+	return link, nil
 }
 
 // prepare returns a conn that starts with its first Write.
 func (d *Daemon) prepare(ctx context.Context, host string, service session.Service) (*conn, error) {
-	block, err := d.find(ctx, host)
+	link, err := d.find(ctx, host)
 	if err != nil {
 		return nil, err
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.counters.Dialled++
-	c := d.newConn(block, service)
-	c.dialled = true
+	service.Host = claim.HostOf(host)
+	c := d.newConn(link.Block, service)
+	c.link, c.dialled = link, true
 	c.timer = time.AfterFunc(openingWait, c.startSilent)
 	return c, nil
 }
@@ -85,8 +87,8 @@ func (c *conn) start(first []byte) int {
 	if c.stream != nil {
 		return 0
 	}
-	early := repeatable(first)
-	c.attach(c.d.node.Dial(c.d.now(), claim.Link{Block: c.block}, c.service, early))
+	early := earlyPart(first)
+	c.attach(c.d.node.Dial(c.d.now(), c.link, c.service, early))
 	c.timer.Stop()
 	c.timer = time.AfterFunc(answerWait, func() {
 		c.d.mu.Lock()

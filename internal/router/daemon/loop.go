@@ -33,13 +33,26 @@ func (w *wire) Send(to netip.AddrPort, datagram []byte) {
 
 func (d *Daemon) now() time.Duration { return time.Since(d.started) }
 
+// noticeSleep returns now. That clock stands still while a laptop sleeps, and the
+// wall clock does not, so a gap between them means that news may have been missed.
+func (d *Daemon) noticeSleep() time.Duration {
+	clock := time.Now()
+	now := clock.Sub(d.started)
+	slept := time.Duration(clock.UnixNano()-d.started.UnixNano()) - now
+	if slept > d.slept+time.Second {
+		d.node.Directory().Resync()
+	}
+	d.slept = slept
+	return now
+}
+
 // With runs f with the node locked, then sends what f gave rise to. It does
 // nothing while the router is not running.
 func (d *Daemon) With(f func(now time.Duration, n *node.Node)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.stopped && d.wire.Socket != nil {
-		now := d.now()
+		now := d.noticeSleep()
 		f(now, d.node)
 		d.flush(now)
 	}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +10,8 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -28,8 +29,11 @@ func (d *Daemon) reload(starting bool) error {
 	// A typo in the settings must not keep a friend from being removed.
 	config, configErr := d.dir.Config()
 	state, err := d.dir.State()
-	if starting && configErr != nil || err != nil {
-		return errors.Join(configErr, err)
+	if err = cmp.Or(d.dir.Present(), err); err != nil && !starting {
+		err = fmt.Errorf("%w: %w", control.ErrStale, err)
+	}
+	if d.problems.note("state", err) != nil || starting && configErr != nil {
+		return cmp.Or(err, configErr)
 	}
 	if configErr != nil {
 		config = d.config
@@ -44,7 +48,7 @@ func (d *Daemon) reload(starting bool) error {
 		d.applyFriends(now, state)
 		n.SetFirstHops(firstHops)
 		n.SetUplink(config.UplinkKbit())
-		d.applyBlocks(now, state, starting)
+		d.applyBlocks(now, state)
 		n.Tunnels().SetRateLimit(config.LimitBytesPerSecond())
 		d.volume.limit = config.MonthlyBytes()
 		d.judgeVolume(now)
@@ -94,7 +98,7 @@ func chooseFirstHops(config home.Config, state *home.State) (ids []tunnel.PeerID
 }
 
 // applyBlocks runs under the lock.
-func (d *Daemon) applyBlocks(now time.Duration, state *home.State, starting bool) {
+func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 	held := make(map[claim.Address]*home.Block, len(state.Blocks))
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
@@ -107,20 +111,17 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State, starting bool
 				d.node.Hold(now, holding(b))
 			}
 		case old != nil:
-			d.node.Release(now, b.Address, b.Standing == home.GivenUp)
-		case starting && b.Leaving(time.Now()): // given up while the router was stopped
-			d.node.Hold(now, holding(b))
-			d.node.Release(now, b.Address, true)
+			d.node.Release(now, b.Address)
 		}
 	}
 	for address := range d.blocks {
-		d.node.Release(now, address, false)
+		d.node.Release(now, address)
 	}
 	d.blocks = held
 }
 
-func holding(b *home.Block) hide.Holding {
-	return hide.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark}
+func holding(b *home.Block) owner.Holding {
+	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, Secret: b.Secret(), Admits: b.Admits}
 }
 
 // watch acts on the node's news, away from the lock.

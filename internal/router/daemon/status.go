@@ -15,8 +15,7 @@ import (
 func (d *Daemon) Status(context.Context) (control.Status, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	now, table := d.now(), d.node.Table()
-	routing := table.Stats()
+	now, routing := d.now(), d.node.Status()
 	status := control.Status{
 		Network:       d.config.Network,
 		Listen:        d.wire.Addr().String(),
@@ -24,20 +23,26 @@ func (d *Daemon) Status(context.Context) (control.Status, error) {
 		PID:           os.Getpid(),
 		UptimeSeconds: int64(now / time.Second),
 		Friends:       make([]control.Friend, len(d.state.Friends)),
-		Routes:        routing.Routes,
 		Doors:         routing.Doors,
-		Claims:        routing.Claims,
-		CaughtUp:      table.CaughtUp(),
+		Claims:        routing.Directory.Blocks,
+		CaughtUp:      routing.CaughtUp,
 		Blocks:        make([]control.Block, 0, len(d.state.Blocks)),
 		Counters:      d.counters,
 		Volume:        d.volumeStatus(),
 		Problems:      d.problems.list(),
 	}
+	if routing.Reading {
+		status.Routes = status.Claims // every block that is known can be asked for
+	}
 	if err := d.archive.Err(); err != nil {
 		status.Problems = append(status.Problems, "cannot store claims: "+err.Error())
 	}
+	if err := d.descriptors.problem(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	c := &status.Counters
-	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected
+	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected+routing.Directory.Rejected
+	c.DirectoryBytes = routing.Directory.SentBytes
 	c.SentBytes, c.SentDatagrams = d.wire.sent.bytes, d.wire.sent.datagrams
 	c.ReceivedBytes, c.ReceivedDatagrams = d.wire.received.bytes, d.wire.received.datagrams
 	c.DroppedDatagrams = d.node.Tunnels().Stats().Dropped
@@ -53,7 +58,7 @@ func (d *Daemon) Status(context.Context) (control.Status, error) {
 }
 
 func (d *Daemon) blockStatus(b *home.Block) control.Block {
-	status := control.Block{Name: b.Name, Host: b.Address.Host(), Superseded: b.Standing == home.Superseded}
+	status := control.Block{Name: b.Name, Host: b.Host(), BareHost: b.Address.Host(), Superseded: b.Standing == home.Superseded}
 	if b.Standing == home.Held {
 		held := d.node.Block(b.Address)
 		status.Saved, status.Reachable, status.Superseded = held.Saved, held.Reachable, held.Superseded
@@ -90,18 +95,23 @@ func (d *Daemon) heldBlock(name string) (*home.Block, error) {
 
 // WaitCaughtUp implements control.Router.
 func (d *Daemon) WaitCaughtUp(ctx context.Context) error {
-	return d.await(ctx, func() bool { return d.node.Table().CaughtUp() })
+	return d.await(ctx, d.node.CaughtUp)
 }
 
 // Claims implements control.Router.
-func (d *Daemon) Claims(_ context.Context, blocks []claim.Address) ([]claim.Claim, error) {
+func (d *Daemon) Claims(ctx context.Context, blocks []claim.Address) ([]claim.Claim, error) {
 	claims := make([]claim.Claim, len(blocks))
 	for i, block := range blocks {
-		d.mu.Lock() // one at a time, as each may read the archive
-		if best, ok := d.node.Table().Claim(block); ok {
-			claims[i] = best
+		read := func() bool {
+			record, ok := d.node.Directory().Get(block)
+			if ok {
+				claims[i] = record.Claim
+			}
+			return ok || !d.node.Directory().Has(block)
 		}
-		d.mu.Unlock()
+		if err := d.await(ctx, read); err != nil {
+			return nil, err
+		}
 	}
 	return claims, nil
 }
@@ -110,5 +120,5 @@ func (d *Daemon) Claims(_ context.Context, blocks []claim.Address) ([]claim.Clai
 func (d *Daemon) Blocks(context.Context) ([]claim.Address, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.node.Table().Blocks(), nil
+	return d.node.Directory().Blocks(), nil
 }

@@ -25,8 +25,8 @@ type writer struct {
 
 // write is one record on its way to a cell.
 type write struct {
-	block claim.Address
-	record *claim.Record
+	block        claim.Address
+	record       *claim.Record
 	replaces, to position
 }
 
