@@ -4,6 +4,7 @@ package census
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 type Census struct {
 	loop  *sched.Loop
 	table *route.Table
+	rand  *rand.Rand
 	// Memory is what outlasts a restart. It may be set before the first Review.
 	Memory
 	changed func()
@@ -44,8 +46,8 @@ type Census struct {
 }
 
 // New returns a census that calls changed whenever Memory should be stored.
-func New(loop *sched.Loop, table *route.Table, changed func()) *Census {
-	return &Census{loop: loop, table: table, changed: changed, roundAt: loop.Now() + round}
+func New(loop *sched.Loop, table *route.Table, source *rand.ChaCha8, changed func()) *Census {
+	return &Census{loop: loop, table: table, rand: rand.New(source), changed: changed, roundAt: loop.Now() + round}
 }
 
 // Review takes in the table's changes, and returns when it must next be called.
@@ -82,7 +84,7 @@ func drifted(now, before int) bool { return max(now-before, before-now) > before
 
 func (c *Census) count() {
 	c.counted = c.doors
-	c.admit(thinned(c.Reachable()), c.loop.Now())
+	c.admit(thinned(c.Reachable()), c.loop.Now(), c.rand)
 	c.reachable, c.pool = nil, nil
 	c.changed()
 }

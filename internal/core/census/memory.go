@@ -2,6 +2,7 @@ package census
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func (m *Memory) age(reachable []route.Door) {
 	m.Known = slices.DeleteFunc(m.Known, func(k Known) bool { return k.Missed >= uint8(forgetAfter) })
 }
 
-func (m *Memory) admit(doors []route.Door, now time.Duration) {
+func (m *Memory) admit(doors []route.Door, now time.Duration, chance *rand.Rand) {
 	doors = slices.DeleteFunc(doors, func(d route.Door) bool {
 		return m.Remembers(d.Address) || m.Mature() && len(m.Known) >= MinPool && now-d.Since < matureAfter*round/2
 	})
@@ -65,10 +66,10 @@ func (m *Memory) admit(doors []route.Door, now time.Duration) {
 	if m.Mature() {
 		room = min(room, MinPool+len(m.Known)/growth)
 	}
-	// The oldest go first. To take the nearest would make the memory show where the router is.
-	slices.SortFunc(doors, func(a, b route.Door) int {
-		return cmp.Or(cmp.Compare(a.Since/round, b.Since/round), a.Address.Compare(b.Address))
-	})
+	// The oldest go first. Among equals chance decides: nearness would show where
+	// the router is, and a minter can choose its addresses.
+	chance.Shuffle(len(doors), func(i, j int) { doors[i], doors[j] = doors[j], doors[i] })
+	slices.SortStableFunc(doors, func(a, b route.Door) int { return cmp.Compare(a.Since/round, b.Since/round) })
 	doors = doors[:min(len(doors), room)]
 	m.Known = slices.Grow(m.Known, len(doors))
 	for _, d := range doors {

@@ -148,6 +148,9 @@ func New(config Config, origin claim.Origin, serving claim.ServingKey) (*Door, e
 	d.host = leg.NewHost(leg.HostConfig{
 		Loop: d.loop, Source: dialer.Source, Work: dialer.Work, Room: d.room, Radius: d.radius, Put: d.put, Call: d.entry.call,
 	})
+	if d.Learn != nil {
+		d.host.Seated = d.noteTether
+	}
 	var err error
 	d.key, err = channel.NewKey(&origin.Claim, serving)
 	return d, err
@@ -236,16 +239,23 @@ func (d *Door) radius(role leg.Role) time.Duration {
 const radiusPart = 0.6
 
 func (d *Door) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
-	kind, keep := Guarded, d.guard.put
-	if t.Herald == d.Address() {
-		kind, keep = Heralded, d.herald.put
+	switch {
+	case c.Role() == leg.Guard:
+		return d.guard.put(c, id, t) // also if it is the herald: all copies of a hello must meet
+	case c.Role() == leg.Herald && t.Herald == d.Address():
+		return d.herald.put(c, id, t)
 	}
-	if drop = keep(c, id, t); drop != nil && d.Learn != nil {
-		if friend, label, ok := c.Link(); ok {
-			d.Learn(d.loop.Now(), Fact{Kind: kind, Friend: friend, Label: label, Guest: c.Name(), Herald: t.Herald, Block: d.blockOf(t)})
-		}
+	return nil
+}
+
+func (d *Door) noteTether(c *leg.Client, t *leg.Tether) {
+	kind := Guarded
+	if c.Role() == leg.Herald {
+		kind = Heralded
 	}
-	return drop
+	if friend, label, ok := c.Link(); ok {
+		d.Learn(d.loop.Now(), Fact{Kind: kind, Friend: friend, Label: label, Guest: c.Name(), Herald: t.Herald, Block: d.blockOf(t)})
+	}
 }
 
 func (d *Door) blockOf(t *leg.Tether) claim.Address {

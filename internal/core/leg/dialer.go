@@ -26,6 +26,7 @@ type DialerConfig struct {
 	Source *rand.ChaCha8
 	Table  *route.Table
 	Flows  *flow.Switch
+	Cost   func(route.Friend) int // of the link to a friend
 	// The router's own door, which it can use whether or not that is open to others.
 	Self      claim.Address
 	SelfClaim claim.Claim
@@ -110,4 +111,9 @@ func (d *Dialer) Open(door claim.Address, options flow.Options) *flow.End {
 	near, far := d.Flows.Pipe()
 	d.Accept(far)
 	return near
+}
+
+// mayBeAFriends reports whether a door's next hop advertises so low a metric that it may be its origin.
+func (d *Dialer) mayBeAFriends(door route.Door) bool {
+	return door.Via >= 0 && door.Distance-d.Cost(door.Via) < claim.MaxHeight
 }

@@ -27,7 +27,8 @@ const (
 	// Another leg is opened when all have this load.
 	widenAt = 6 * Heavy
 	// A leg is opened again when the route has become better by this many units, and a tenth.
-	renewBy = 3
+	renewBy    = 3
+	briskTries = 10
 )
 
 // Options say what kind of guest one is.
@@ -48,7 +49,7 @@ type Options struct {
 	Complete func() bool
 	// Visit takes each session that the door starts. If nil, they are refused.
 	Visit func(end *flow.End, over *Leg, header []byte)
-	// Changed, if not nil, is woken when Hopeful, Sound or Crowded may have changed.
+	// Changed, if not nil, is woken when Hopeful, Sound, Late or Crowded may have changed.
 	Changed *sched.Task
 }
 
@@ -65,7 +66,7 @@ type Guest struct {
 	rtt    sched.Estimator
 	lag    time.Duration // of the last leg that was timed
 	score  score
-	seen   [3]bool // Hopeful, Sound and Crowded, as last reported
+	seen   [4]bool // Hopeful, Sound, Late and Crowded, as last reported
 
 	failures int // legs in a row that never worked
 	retryAt  time.Duration
@@ -99,7 +100,6 @@ type line struct {
 type score struct {
 	faults    int // of any kind
 	strays    int // those that were a path's doing
-	last      time.Duration
 	heldUntil time.Duration
 	breaks    sched.Budget
 }
@@ -136,9 +136,30 @@ func (g *Guest) Call(call *Call, body []byte) *flow.End {
 // Up reports whether a leg works.
 func (g *Guest) Up() bool { return len(g.legs()) > 0 }
 
-// Sound reports whether the guest is up, on time and not held down.
-func (g *Guest) Sound() bool {
-	return g.now() >= g.score.heldUntil && slices.ContainsFunc(g.legs(), func(l *Leg) bool { return l.verdict == sound })
+// Sound reports whether the guest is up and not held down.
+func (g *Guest) Sound() bool { return g.now() >= g.score.heldUntil && g.Up() }
+
+// Late returns when the probe was sent that is overdue, or Never.
+func (g *Guest) Late() time.Duration {
+	if l := g.lines[0]; l != nil && l.verdict == late {
+		return l.probe.sent
+	}
+	return sched.Never
+}
+
+// TimelySince reports whether a probe has been answered quickly since then.
+func (g *Guest) TimelySince(then time.Duration) bool {
+	return g.lines[0] != nil && g.lines[0].timely > then
+}
+
+// RoundTrip returns the mean time that the door has lately taken to answer.
+func (g *Guest) RoundTrip() time.Duration { return g.rtt.Mean() }
+
+// Probe tests all the guest's legs.
+func (g *Guest) Probe() {
+	for _, l := range g.legs() {
+		l.Probe()
+	}
 }
 
 // Hopeful reports whether nothing yet speaks against the guest: it has a leg,
@@ -157,8 +178,10 @@ func (g *Guest) Crowded() bool {
 // Fault counts a loss of sessions against the guest.
 func (g *Guest) Fault() {
 	s := &g.score
-	s.heldUntil, s.last = g.now()+sched.Doubled(holdDown, s.faults, memory), g.now()
-	s.faults++
+	if g.now() >= s.heldUntil { // faults in one hold-down count once
+		s.faults++
+	}
+	s.heldUntil = g.now() + sched.Doubled(holdDown, s.faults-1, memory)
 	g.Wake()
 }
 
@@ -194,7 +217,7 @@ func (g *Guest) run() {
 		return
 	}
 	now, next := g.now(), sched.Never
-	if s := &g.score; s.faults > 0 && now >= max(s.last, s.heldUntil)+memory {
+	if s := &g.score; s.faults > 0 && now >= s.heldUntil+memory {
 		s.faults, s.strays = 0, 0
 	}
 	for slot, l := range g.lines {
@@ -213,7 +236,7 @@ func (g *Guest) run() {
 	if g.Changed == nil {
 		return
 	}
-	if seen := [...]bool{g.Hopeful(), g.Sound(), g.Crowded()}; seen != g.seen {
+	if seen := [...]bool{g.Hopeful(), g.Sound(), g.Late() != sched.Never, g.Crowded()}; seen != g.seen {
 		g.seen = seen
 		g.d.Loop.Wake(g.Changed)
 	}
@@ -237,6 +260,7 @@ func (g *Guest) tend(slot int, l *line) time.Duration {
 		if rtt, next = l.judge(); rtt > 0 {
 			l.stage, g.failures = working, 0
 			g.pad(l, rtt)
+			g.d.Loop.Wake(g.Changed)
 		}
 	}
 
@@ -244,7 +268,9 @@ func (g *Guest) tend(slot int, l *line) time.Duration {
 	case l.verdict == spoiled || silent:
 		g.failures++
 		if slot == 0 {
-			g.score.strays++
+			if g.score.strays++; !silent {
+				g.score.strays++ // it is no accident
+			}
 			g.Fault()
 		}
 	case !l.closed():
@@ -265,11 +291,15 @@ func (g *Guest) broke() {
 	}
 }
 
-// helloTimeout is generous, since an open may wait for a repair and other legs
-// carry the sessions meanwhile. It doubles, so that the slowest mesh is reached too.
+// helloTimeout is generous at first, since an open may wait for a repair. Then
+// several paths are tried briskly, in case a router swallows flows. After that
+// it doubles, in case the mesh is slow.
 func (g *Guest) helloTimeout(l *line) time.Duration {
-	first := max(g.rtt.Timeout(0, 0), 2*time.Duration(l.metric)*MetricUnit) + flow.RepairWait
-	return sched.Doubled(first, g.failures, 2*Patience)
+	expected := max(g.rtt.Timeout(0, 0), 2*time.Duration(l.metric)*MetricUnit+g.lag)
+	if 0 < g.failures && g.failures <= briskTries && g.score.strays > 0 {
+		return expected + leastTimeout
+	}
+	return sched.Doubled(expected+flow.RepairWait, g.failures-briskTries, 2*Patience)
 }
 
 func (g *Guest) welcomed(slot int, l *line, record []byte) {
@@ -311,9 +341,7 @@ func (g *Guest) pad(l *line, rtt time.Duration) {
 func (g *Guest) keepAlive() time.Duration {
 	if g.now() >= g.probeAt {
 		g.probeAt = g.now() + sched.Around(g.d.rand, g.Keepalive)
-		for _, l := range g.legs() {
-			l.Probe()
-		}
+		g.Probe()
 	}
 	return g.probeAt
 }

@@ -29,6 +29,8 @@ type HostConfig struct {
 	Radius func(Role) time.Duration
 	// Put takes a new tether, and returns how to drop it. It returns nil for one that is invalid.
 	Put func(c *Client, id ID, t *Tether) (drop func())
+	// Seated, if not nil, is told of each tether when it comes, and when its guest has a new leg.
+	Seated func(c *Client, t *Tether)
 	// Call takes each session that a guest starts.
 	Call func(c *Client, end *flow.End, header []byte)
 }
@@ -72,6 +74,7 @@ type berth struct {
 }
 
 type kept struct {
+	tether *Tether
 	drop   func()
 	marked bool
 }
@@ -148,10 +151,18 @@ func (h *Host) seat(b *berth, m *hello) {
 	b.task, b.rtt = &c.task, &c.rtt
 	b.listen(func(end *flow.End, header []byte) { h.Call(c, end, header) })
 	b.channel.End.Watch(&c.task)
+	if h.Seated != nil && m.Slot == 0 {
+		for _, id := range slices.SortedFunc(maps.Keys(c.tethers), compareIDs) {
+			h.Seated(c, c.tethers[id].tether)
+		}
+	}
 }
 
 // Name returns the name that the guest gave.
 func (c *Client) Name() ID { return c.name }
+
+// Role returns what the guest wants of the door.
+func (c *Client) Role() Role { return c.role }
 
 // Link returns the friend and label by which the guest's first leg arrives.
 func (c *Client) Link() (route.Friend, flow.Label, bool) {
@@ -277,9 +288,12 @@ func (c *Client) keep(t *Tether) {
 		if c.tethers == nil {
 			c.tethers = map[ID]*kept{}
 		}
-		c.tethers[id] = &kept{drop: drop}
+		c.tethers[id] = &kept{tether: t, drop: drop}
 		c.sum.toggle(id)
 		h.tethers++
+		if h.Seated != nil {
+			h.Seated(c, t)
+		}
 	}
 }
 

@@ -51,7 +51,8 @@ type Leg struct {
 	sessions []session
 	probe    *probe // at most one is under way
 	verdict  verdict
-	heard    bool // an authentic record has come
+	timely   time.Duration // when a probe was last answered as quickly as a mesh that is not slow would
+	heard    bool          // an authentic record has come
 }
 
 type session struct {
@@ -167,9 +168,9 @@ func (l *Leg) Load() (load int) {
 	return load
 }
 
-// Probe tests the leg, unless a test is under way. Call it when a session is late.
+// Probe tests the leg, unless a test is under way or has just been passed. Call it when a session is late.
 func (l *Leg) Probe() {
-	if l.probe == nil && !l.closed() {
+	if recent := l.timely > 0 && l.loop.Now() < l.timely+leastTimeout; l.probe == nil && !recent && !l.closed() {
 		end, key := l.branch(branchProbe, nil)
 		l.probe = &probe{end, key, l.loop.Now()}
 		end.Watch(l.task)
@@ -186,6 +187,9 @@ func (l *Leg) judge() (rtt, next time.Duration) {
 	if record, ok := p.end.ReadRecord(); ok {
 		if _, err := p.key.Open(nil, echoNonce[:], record, nil); err == nil {
 			p.end.Close()
+			if now-p.sent <= 2*leastTimeout {
+				l.timely = now
+			}
 			l.probe, l.verdict = nil, sound
 			l.rtt.Observe(now - p.sent)
 			return now - p.sent, sched.Never

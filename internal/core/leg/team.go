@@ -146,6 +146,7 @@ func (t *Teams) run() {
 			team.prune()
 			next = min(next, team.rescue())
 			team.sort()
+			team.compare()
 		}
 	}
 	t.d.Loop.At(&t.task, next)
@@ -175,7 +176,10 @@ func (t *Team) Stored() (seats []Seat) {
 // Usable returns the members that sessions may go by, best first. They share
 // one first hop, and it is the router's first while that works.
 func (t *Team) Usable() []*Member {
-	lead := slices.IndexFunc(t.members, (*Member).Sound)
+	// A member that is late is passed over only if another shows that the mesh is not slow.
+	lead := slices.IndexFunc(t.members, func(m *Member) bool {
+		return m.Sound() && !slices.ContainsFunc(t.members, func(other *Member) bool { return other.TimelySince(m.Late()) && other != m })
+	})
 	if lead < 0 {
 		lead = slices.IndexFunc(t.members, (*Member).Up)
 	}
@@ -201,13 +205,16 @@ func (t *Team) Doors() (doors []claim.Address) {
 	return doors
 }
 
-// Reinforce adds a member behind the first hop that is in use, if there is room.
-// It is for when all those seem to lose sessions, which a hostile site can bring about.
+// Reinforce adds a member behind the first hop that is in use, up to three.
+// It is for when those pass their probes and yet bring no reply, which a hostile site can bring about.
 func (t *Team) Reinforce() {
-	if usable := t.Usable(); len(usable) > 0 && len(usable) < 3 && len(t.members) < MaxMembers && !t.Local {
-		if !slices.ContainsFunc(t.members, func(m *Member) bool { return m.Via == usable[0].Via && !m.Up() }) {
-			t.draw(t.behind(usable[0].Via))
-		}
+	usable := t.Usable()
+	if t.Local || len(usable) == 0 || len(t.members) >= MaxMembers || !usable[0].TimelySince(t.t.d.Loop.Now()-holdDown) {
+		return
+	}
+	behind := slices.DeleteFunc(slices.Clone(t.members), func(m *Member) bool { return m.Via != usable[0].Via })
+	if len(behind) < 3 {
+		t.draw(t.behind(usable[0].Via))
 	}
 }
 
@@ -287,6 +294,17 @@ func (t *Team) sort() {
 		places[m] = t.place(m)
 	}
 	slices.SortStableFunc(t.members, func(a, b *Member) int { return cmp.Compare(places[a], places[b]) })
+}
+
+// compare probes the other members when one is late, to learn whether they are too.
+func (t *Team) compare() {
+	for _, late := range t.members {
+		for _, m := range t.members {
+			if since := late.Late(); since != sched.Never && !m.TimelySince(since) {
+				m.Probe()
+			}
+		}
+	}
 }
 
 // prune lets go of members that are long gone, outgrown, or no longer needed.
@@ -415,6 +433,10 @@ func (t *Team) behind(friend route.Friend) []route.Door {
 func (t *Team) choice(suits func(route.Door) bool) []route.Door {
 	near := t.t.census.Near(t.Share)
 	doors := slices.DeleteFunc(t.unused(), func(d route.Door) bool { return !suits(d) })
+	// A friend's own door would see both who we are and what we do.
+	if strangers := slices.DeleteFunc(slices.Clone(doors), t.t.d.mayBeAFriends); len(strangers) > 0 {
+		doors = strangers
+	}
 	within := 0
 	for within < len(doors) && (within < leastChoice || doors[within].Distance <= near[len(near)-1].Distance) {
 		within++

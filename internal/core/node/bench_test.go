@@ -26,7 +26,7 @@ func BenchmarkHiddenBlocks(b *testing.B) {
 			r.flush()
 		}
 		m.run(20 * time.Second)
-		if routes := m.routers[0].node.Status().Routes; routes != blocks {
+		if routes := m.routers[0].node.Directory().Len(); routes != blocks {
 			b.Fatal(routes)
 		}
 		b.ReportMetric((heap()-before)/blocks, "B/block")

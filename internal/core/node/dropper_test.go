@@ -7,7 +7,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
@@ -19,7 +18,8 @@ type sieve struct {
 }
 
 func (s sieve) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
-	_, frames, _ := node.SplitPayload(payload)
+	parts, _ := node.SplitPayload(payload)
+	frames := parts.Frames
 	kept := slices.Clone(payload[:len(payload)-len(frames)])
 	for f := new(flow.Frame); len(frames) > 0; {
 		if frames, _ = f.Parse(frames); !s.swallows(p, f) {
@@ -42,7 +42,7 @@ func besideADropper(t *testing.T) (m *mesh, victim *router, dropping *bool) {
 	}
 	for i, r := range m.routers {
 		r.friends, r.adjust = nil, func(c *node.Config) {
-			c.Hiding = hide.Policy{ForceDoor: 0 < i && i < ring, DoorShare: 1e-9, MinDoors: -1}
+			c.Hiding = node.Policy{ForceDoor: 0 < i && i < ring, DoorShare: 1e-9, MinDoors: -1}
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 				return sieve{h, func(_ tunnel.PeerID, f *flow.Frame) bool { return i == 0 && *dropping && starts(f) }}
 			}
@@ -110,7 +110,7 @@ func TestASwallowedSecondLegStraysBriskly(t *testing.T) {
 	})
 	owner := m.routers[0]
 	block := owner.claim(2)
-	guard = m.doorOwner(owner.node.Hider().Guards()[0])
+	guard = m.doorOwner(owner.node.Guards()[0])
 	herald = slices.DeleteFunc(slices.Clone(owner.node.Block(block).Heralds), func(a claim.Address) bool { return m.doorOwner(a) == guard })[0]
 	guard.kill()
 	guard.start()
@@ -128,10 +128,10 @@ func TestAnOwnerWhoseLegsAreAllSwallowedDrawsFewGuards(t *testing.T) {
 	owner = m.routers[0]
 	owner.kill()
 	owner.start()
-	draws, last := 0, owner.node.Hider().Guards()
+	draws, last := 0, owner.node.Guards()
 	for range 300 {
 		m.run(time.Second)
-		if now := owner.node.Hider().Guards(); !slices.Equal(now, last) {
+		if now := owner.node.Guards(); !slices.Equal(now, last) {
 			draws, last = draws+1, now
 		}
 	}
@@ -145,11 +145,11 @@ func TestALegThatPassesOnlyKeepalivesIsReopened(t *testing.T) {
 	var guard *router
 	strayed := false
 	m := watched(t, func(from *router, f *flow.Frame) bool {
-		strayed = strayed || from.number == 0 && f.Kind == flow.KindOpen && f.Path == flow.Stray && from.node.Hider().Guards()[0] == f.Address
+		strayed = strayed || guard != nil && from.number == 0 && f.Kind == flow.KindOpen && f.Path == flow.Stray && guard.node.Door().Address() == f.Address
 		return from == guard && f.Kind == flow.KindBranch
 	})
 	block := m.routers[0].claim(2)
-	guard = m.doorOwner(m.routers[0].node.Hider().Guards()[0])
+	guard = m.doorOwner(m.routers[0].node.Guards()[0])
 	m.routers[12].fetch(block, 1)
 	m.must("the first leg strays", 6*time.Second, func() bool { return strayed })
 }

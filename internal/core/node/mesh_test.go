@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
@@ -31,6 +31,9 @@ var (
 	web     = session.Service{Kind: session.TCP, Port: 80}
 )
 
+// Holding saves the tests from naming package owner, so they can call a router that.
+type Holding = owner.Holding
+
 // mesh runs whole routers over lossless links in virtual time.
 type mesh struct {
 	t       testing.TB
@@ -46,9 +49,9 @@ type router struct {
 	number  int
 	friends []int
 	node    *node.Node
-	archive *route.MemoryArchive
+	archive *directory.MemoryStore
 	state   []byte
-	held    []hide.Holding
+	held    []Holding
 	skew    int64
 	adjust  func(*node.Config)
 	paused  bool
@@ -64,7 +67,7 @@ type router struct {
 func newMesh(t testing.TB, size int, seed uint64) *mesh {
 	m := &mesh{t: t, delay: linkDelay, rand: rand.New(rand.NewPCG(seed, 1)), cut: map[[2]int]bool{}}
 	for i := range size {
-		r := &router{m: m, number: i, archive: route.NewMemoryArchive(), busy: map[int]time.Duration{}}
+		r := &router{m: m, number: i, archive: directory.NewMemoryStore(), busy: map[int]time.Duration{}}
 		r.alarm.Run = r.flush
 		m.routers = append(m.routers, r)
 	}
@@ -103,7 +106,7 @@ func (r *router) start() {
 	m := r.m
 	config := node.Config{
 		Network: networkName, Secret: identity(r.number), Rand: rand.NewChaCha8(m.secret()), UplinkKbit: 20_000,
-		Archive: r.archive, Wire: r, State: r.state, Save: func(state []byte) { r.state = state },
+		Store: r.archive, Wire: r, State: r.state, Save: func(state []byte) { r.state = state },
 		Unix:      func() int64 { return 1e9 + r.skew + int64(m.loop.Now()/time.Second) },
 		Published: func(_ claim.Address, s session.Service) bool { return s == web },
 		Accept:    r.serve,
@@ -131,7 +134,6 @@ func (r *router) befriend(id int) {
 
 func (r *router) kill() {
 	r.node, r.paused, r.unread = nil, false, nil
-	r.archive.Crash()
 }
 
 func (r *router) resume() {
@@ -199,13 +201,13 @@ func (m *mesh) split(n int, cut bool) {
 	}
 }
 
-func (m *mesh) holding(key claim.BlockKey, version uint64, legs int) hide.Holding {
+func (m *mesh) holding(key claim.BlockKey, version uint64, legs int) Holding {
 	serving := claim.ServingKey(m.secret())
-	return hide.Holding{Claim: key.Sign(network, version, serving), Key: serving, Legs: legs}
+	return Holding{Claim: key.Sign(network, version, serving), Key: serving, Legs: legs}
 }
 
 // hold serves a claim, and waits until it is saved.
-func (r *router) hold(h hide.Holding) claim.Address {
+func (r *router) hold(h Holding) claim.Address {
 	r.m.t.Helper()
 	block := h.Claim.Address(network)
 	r.held = append(r.held, h)
@@ -226,12 +228,20 @@ func (r *router) claim(legs int) claim.Address {
 
 func (m *mesh) doorOwner(door claim.Address) *router {
 	return m.routers[slices.IndexFunc(m.routers, func(r *router) bool {
-		if r.node == nil {
-			return false
-		}
-		own, _ := r.node.Hider().Door()
-		return own == door
+		return r.node != nil && r.node.Door().Address() == door
 	})]
+}
+
+// record returns what a router's directory has of a block.
+func (r *router) record(block claim.Address) (record claim.Record) {
+	r.m.must("the record is read", time.Second, func() bool {
+		found, ok := r.node.Directory().Get(block)
+		if r.flush(); ok {
+			record = *found
+		}
+		return ok || !r.node.Directory().Has(block)
+	})
+	return record
 }
 
 // document is what a router answers with: its number, then bytes that depend on their offset.
@@ -271,8 +281,12 @@ type fetch struct {
 }
 
 func (r *router) fetch(block claim.Address, kib int) *fetch {
+	return r.follow(claim.Link{Block: block}, kib)
+}
+
+func (r *router) follow(link claim.Link, kib int) *fetch {
 	f := &fetch{m: r.m, kib: kib, began: r.m.loop.Now()}
-	s := r.node.Dial(f.began, claim.Link{Block: block}, web, []byte{byte(kib >> 8), byte(kib)})
+	s := r.node.Dial(f.began, link, web, []byte{byte(kib >> 8), byte(kib)})
 	buf := make([]byte, 32<<10)
 	s.Notify = func() {
 		for n := 1; n > 0 && f.err == nil; {

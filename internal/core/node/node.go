@@ -184,11 +184,11 @@ func (n *Node) startLinks(c *Config) {
 // startDoor makes the parts that work for strangers.
 func (n *Node) startDoor(c *Config, stored *state) (err error) {
 	p, network := &c.Hiding, claim.NetworkNamed(c.Network)
-	n.census = census.New(&n.loop, n.table, n.saveSoon)
+	n.census = census.New(&n.loop, n.table, c.fork(), n.saveSoon)
 	n.census.Memory = stored.memory
 	origin, serving := door.Derive(network, c.Secret)
 	n.dialer = leg.NewDialer(leg.DialerConfig{
-		Loop: &n.loop, Source: c.fork(), Table: n.table, Flows: n.flows,
+		Loop: &n.loop, Source: c.fork(), Table: n.table, Flows: n.flows, Cost: func(f route.Friend) int { return n.friends[f].cost },
 		Self: origin.Claim.Address(network), SelfClaim: origin.Claim, Accept: func(end *flow.End) { n.door.Accept(end) },
 	})
 	n.door, err = door.New(door.Config{

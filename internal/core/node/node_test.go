@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,10 +9,10 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
@@ -81,7 +82,7 @@ func TestBlockOutlivesAllItsHeraldsAndGuards(t *testing.T) {
 	owner := m.routers[0]
 	block := owner.claim(2)
 	var victims []*router
-	for _, door := range append(owner.node.Hider().Guards(), owner.node.Block(block).Heralds...) {
+	for _, door := range append(owner.node.Guards(), owner.node.Block(block).Heralds...) {
 		victims = append(victims, m.doorOwner(door))
 	}
 	for _, r := range victims {
@@ -95,10 +96,18 @@ func TestBlockOutlivesAllItsHeraldsAndGuards(t *testing.T) {
 
 func beaconsOf(r *router, blocks []claim.Address) (beacons []claim.Beacon) {
 	for _, block := range blocks {
-		beacon, _ := r.node.Table().Beacon(block)
-		beacons = append(beacons, beacon)
+		beacons = append(beacons, r.record(block).Beacon)
 	}
 	return beacons
+}
+
+func (m *mesh) heralded() (tethers int) {
+	for _, r := range m.routers {
+		if r.node != nil {
+			tethers += r.node.Status().Duties.Heralded
+		}
+	}
+	return tethers
 }
 
 func TestOwnerLeavesAndReturnsWithoutNewBeacons(t *testing.T) {
@@ -108,18 +117,18 @@ func TestOwnerLeavesAndReturnsWithoutNewBeacons(t *testing.T) {
 	for range 10 {
 		blocks = append(blocks, owner.claim(2))
 	}
-	beacons, guards := beaconsOf(reader, blocks), owner.node.Hider().Guards()
+	beacons, guards, heralded := beaconsOf(reader, blocks), owner.node.Guards(), m.heralded()-owner.node.Status().Duties.Heralded
 	owner.kill()
 	m.run(time.Minute)
-	if routes := reader.node.Status().Routes; routes != len(blocks) {
-		t.Fatalf("%d of %d blocks are routed while their owner is away", routes, len(blocks))
+	if tethers := m.heralded(); tethers != heralded {
+		t.Fatalf("%d of %d tethers are at their heralds while their owner is away", tethers, heralded)
 	}
 	owner.start()
 	for _, block := range blocks {
 		reader.fetch(block, 50).from(owner, promised)
 	}
 	m.run(time.Minute)
-	if !slices.Equal(beacons, beaconsOf(reader, blocks)) || !slices.Equal(guards, owner.node.Hider().Guards()) {
+	if !slices.Equal(beacons, beaconsOf(reader, blocks)) || !slices.Equal(guards, owner.node.Guards()) {
 		t.Error("the owner's return changed its beacons or guards")
 	}
 }
@@ -175,7 +184,12 @@ func TestSecondHolderTakesOver(t *testing.T) {
 	holding := m.holding(m.secret(), 1, 2)
 	block := first.hold(holding)
 	second.hold(holding)
-	reader.fetch(block, 50).from(first, promised)
+	for range 20 {
+		reader.m.must("the fetch ends", promised, reader.fetch(block, 50).done)
+	}
+	if first.requests+second.requests != 20 || min(first.requests, second.requests) < 4 {
+		t.Errorf("the holders served %d and %d of 20 requests", first.requests, second.requests)
+	}
 	first.kill()
 	t.Log(reader.fetch(block, 50).from(second, promised), reader.fetch(block, 50).from(second, promised))
 }
@@ -190,32 +204,33 @@ func TestIslandIsServedUnlessTheBlockStaysDark(t *testing.T) {
 			holding := m.holding(m.secret(), 1, 2)
 			holding.StayDark = dark
 			block := owner.hold(holding)
-			if heralds := owner.node.Block(block).Heralds; outside(heralds[0]) && outside(heralds[1]) {
+			if !slices.ContainsFunc(owner.node.Block(block).Heralds, func(door claim.Address) bool { return !outside(door) }) {
 				return block
 			}
 		}
 	}
 	open, dark := hold(false), hold(true)
-	darkBeacon := beaconsOf(owner, []claim.Address{dark})
+	beacons := beaconsOf(owner, []claim.Address{open, dark})
 	m.split(island, true)
 	t.Log(m.routers[0].fetch(open, 50).from(owner, promised))
-	m.run(promised)
-	if !slices.Equal(darkBeacon, beaconsOf(owner, []claim.Address{dark})) {
-		t.Error("the dark block drew heralds in the island")
+	unanswered := m.routers[0].fetch(dark, 1)
+	if m.run(promised); unanswered.body.Len() > 0 {
+		t.Error("the dark block was served in the island")
+	}
+	if m.run(90 * time.Minute); !slices.Equal(beacons, beaconsOf(owner, []claim.Address{open, dark})) {
+		t.Error("a block drew heralds in the island")
 	}
 	m.split(island, false)
 	t.Log(m.routers[20].fetch(open, 50).from(owner, promised), m.routers[20].fetch(dark, 50).from(owner, promised))
 }
 
-func TestGivenUpBlockLosesItsRoutes(t *testing.T) {
+func TestGivenUpBlockLosesItsTethers(t *testing.T) {
 	for legs := range 3 {
 		m := newMesh(t, 12, 10).start()
 		block := m.routers[0].claim(legs)
-		m.routers[0].node.Release(m.loop.Now(), block, true)
+		m.routers[0].node.Release(m.loop.Now(), block)
 		m.routers[0].flush()
-		m.must("no route", promised, func() bool {
-			return !slices.ContainsFunc(m.routers, func(r *router) bool { return r.node.Status().Routes > 0 })
-		})
+		m.must("no tether", promised, func() bool { return m.heralded() == 0 })
 	}
 }
 
@@ -225,7 +240,7 @@ func TestEmptyDisksCatchUp(t *testing.T) {
 	block := owner.claim(2)
 	for _, r := range m.routers {
 		r.kill()
-		r.archive, r.state = route.NewMemoryArchive(), nil
+		r.archive, r.state = directory.NewMemoryStore(), nil
 		r.start()
 		m.routers[6].fetch(block, 50).from(owner, promised)
 		m.run(3 * time.Second)
@@ -236,6 +251,7 @@ func TestWrongClockCostsOneRoundTrip(t *testing.T) {
 	m := newMesh(t, 12, 12).start()
 	owner, reader := m.routers[0], m.routers[6]
 	block := owner.claim(2)
+	m.run(promised) // a holder takes no early data just after its start
 	right := reader.fetch(block, 1).from(owner, promised)
 	reader.skew = -3600
 	if wrong := reader.fetch(block, 1).from(owner, promised); wrong < right*3/2 || wrong > right*5/2 {
@@ -247,8 +263,8 @@ func FuzzSplitPayload(f *testing.F) {
 	f.Add(node.AppendRouting(nil, []byte("routes")))
 	f.Add([]byte{0, 9})
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		routing, frames, err := node.SplitPayload(payload)
-		if err == nil && len(routing) > 0 && !slices.Equal(append(node.AppendRouting(nil, routing), frames...), payload) {
+		parts, err := node.SplitPayload(payload)
+		if again, _ := node.SplitPayload(parts.Append(nil)); err == nil && !slices.Equal(again.Append(nil), parts.Append(nil)) || !bytes.HasSuffix(payload, parts.Frames) {
 			t.Error("the parts do not add up")
 		}
 	})
@@ -274,7 +290,7 @@ func TestSelfTestsLeaveNothingBehind(t *testing.T) {
 func TestAGuardThatKeepsCuttingItsLegIsLeft(t *testing.T) {
 	m := newMesh(t, 16, 13).start()
 	owner := m.routers[0]
-	block, first := owner.claim(2), owner.node.Hider().Guards()[0]
+	block, first := owner.claim(2), owner.node.Guards()[0]
 	guard := m.doorOwner(first)
 	for range promised / (500 * time.Millisecond) {
 		guard.node.SetTransit(m.loop.Now(), false) // breaks its flows, and no route
@@ -282,7 +298,7 @@ func TestAGuardThatKeepsCuttingItsLegIsLeft(t *testing.T) {
 		guard.flush()
 		m.run(500 * time.Millisecond)
 	}
-	if owner.node.Hider().Guards()[0] == first {
+	if owner.node.Guards()[0] == first {
 		t.Error("the owner still relies on that guard")
 	}
 	m.routers[8].fetch(block, 50).from(owner, promised)
@@ -322,9 +338,9 @@ type slowNews struct {
 }
 
 func (s *slowNews) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
-	if routing, frames, _ := node.SplitPayload(payload); s.late && len(routing) > 0 {
-		routing = node.AppendRouting(nil, routing)
-		s.kept, payload = append(s.kept, func(now time.Duration) { s.Handler.Deliver(now, p, routing) }), frames
+	if parts, _ := node.SplitPayload(payload); s.late {
+		news := node.Payload{Routing: parts.Routing, Directory: parts.Directory}.Append(nil)
+		s.kept, payload = append(s.kept, func(now time.Duration) { s.Handler.Deliver(now, p, news) }), parts.Frames
 	}
 	s.Handler.Deliver(now, p, payload)
 }
@@ -334,9 +350,7 @@ func TestAHolderThatHearsOfItsOwnClaimLateKeepsItsReaders(t *testing.T) {
 	owner, news := m.routers[0], &slowNews{}
 	owner.adjust = func(c *node.Config) {
 		c.Intercept = func(h tunnel.Handler) tunnel.Handler { news.Handler = h; return news }
-		c.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) {
-			plan.Heralds = []claim.Address{hide.DoorAddress(network, identity(9))}
-		}
+		c.Hiding.PostAt = door.AddressOf(network, identity(9))
 	}
 	m.start()
 	key := claim.BlockKey(m.secret())
@@ -376,7 +390,8 @@ type misdirects struct {
 
 func (d *misdirects) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 	n := d.Handler.Fill(now, p, buf)
-	_, frames, _ := node.SplitPayload(buf[:n])
+	parts, _ := node.SplitPayload(buf[:n])
+	frames := parts.Frames
 	for f := (flow.Frame{}); d.on && len(frames) > 0; {
 		rest, _ := f.Parse(frames)
 		if f.Kind == flow.KindOpen {
@@ -395,13 +410,13 @@ func TestAGuardThatPassesNoHandOverOnIsLeft(t *testing.T) {
 	for _, r := range m.routers {
 		r.adjust = func(c *node.Config) {
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler { misdirect[r] = &misdirects{Handler: h}; return misdirect[r] }
-			c.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) {
-				plan.Heralds = slices.DeleteFunc(plan.Heralds, func(door claim.Address) bool { return door == guard })
+			c.Hiding.Draw = func(_ claim.Address, heralds []claim.Address) []claim.Address {
+				return slices.DeleteFunc(heralds, func(door claim.Address) bool { return door == guard })
 			}
 		}
 	}
 	owner := m.start().routers[0]
-	guard = owner.node.Hider().Guards()[0]
+	guard = owner.node.Guards()[0]
 	misdirect[m.doorOwner(guard)].on = true
 	holding := m.holding(m.secret(), 1, 2)
 	owner.node.Hold(m.loop.Now(), holding)
@@ -429,17 +444,20 @@ func TestAnOpenHolderServesTheHeraldsOfAHiddenOne(t *testing.T) {
 func TestBlockReturnsInTimeWhenItsLastHeraldKeepsSilent(t *testing.T) {
 	m := newMesh(t, 16, 19)
 	owner, silent, dying := m.routers[0], m.routers[5], m.routers[10]
-	first := []claim.Address{hide.DoorAddress(network, identity(silent.number)), hide.DoorAddress(network, identity(dying.number))}
+	first := []claim.Address{door.AddressOf(network, identity(silent.number)), door.AddressOf(network, identity(dying.number))}
 	owner.adjust = func(c *node.Config) {
-		c.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) {
-			if first != nil {
-				plan.Heralds, first = first, nil
-			}
+		c.Hiding.Draw = func(claim.Address, []claim.Address) []claim.Address { return first }
+	}
+	keepsSilent := false
+	silent.adjust = func(c *node.Config) {
+		c.Intercept = func(h tunnel.Handler) tunnel.Handler {
+			return sieve{h, func(_ tunnel.PeerID, f *flow.Frame) bool {
+				return keepsSilent && f.Kind == flow.KindOpen && f.Address == first[0]
+			}}
 		}
 	}
 	block := m.start().routers[0].claim(2)
-	silent.node.Table().Withdraw(m.loop.Now(), block)
-	silent.flush()
+	keepsSilent = true
 	m.run(5 * time.Second)
 	dying.kill()
 	t.Log(m.routers[8].fetch(block, 50).from(owner, promised))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
@@ -19,7 +18,7 @@ func TestAFriendCannotProvokeAnUnpaddedReaction(t *testing.T) {
 		garbles bool
 		readers int
 	}{
-		"late answers":    {late: 8 * time.Second},
+		"late answers":    {late: 8 * time.Second, readers: 1},
 		"garbled answers": {garbles: true},
 		"many sessions":   {readers: 200},
 	} {
@@ -35,15 +34,15 @@ func TestAFriendCannotProvokeAnUnpaddedReaction(t *testing.T) {
 			var late time.Duration
 			told, reactions := map[flow.Label]time.Duration{}, 0
 			owner.adjust = func(c *node.Config) {
-				c.Hiding = hide.Policy{DoorShare: 1e-9, MinDoors: -1, SelfTest: -1}
+				c.Hiding = node.Policy{DoorShare: 1e-9, MinDoors: -1, SelfTest: -1}
 				c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 					return &backlog{router: owner, delay: &late, Handler: sieve{h, func(_ tunnel.PeerID, f *flow.Frame) bool {
 						switch {
 						case !provoking:
 						case f.Kind == flow.KindBranch:
-							told[f.Parent^1] = m.loop.Now()
-						case f.Kind == flow.KindData && f.Label%2 == 1:
-							if told[f.Label^1] = m.loop.Now(); provocation.garbles {
+							told[f.Parent^1], told[f.Label^1] = m.loop.Now(), m.loop.Now()
+						case f.Kind == flow.KindData && f.Label%2 == 1, f.Kind == flow.KindClose && f.Label%2 == 1:
+							if told[f.Label^1] = m.loop.Now(); provocation.garbles && f.Kind == flow.KindData {
 								garble(f)
 							}
 						}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/tunnel"
@@ -43,7 +43,11 @@ func newSlowMesh(t *testing.T) *slowMesh {
 	for _, r := range m.routers {
 		r.adjust = func(c *node.Config) {
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler { return &backlog{Handler: h, router: r, delay: &m.delay} }
-			c.Hiding.Duty = func(_ time.Duration, d hide.Duty) { m.legs[[3]int{r.number, int(d.Friend), int(d.Label)}] = true }
+			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {
+				if d.Kind == door.Guarded || d.Kind == door.Heralded {
+					m.legs[[3]int{r.number, int(d.Friend), int(d.Label)}] = true
+				}
+			}
 		}
 	}
 	m.start()
@@ -55,7 +59,7 @@ func newSlowMesh(t *testing.T) *slowMesh {
 
 func (m *slowMesh) guards() (all []claim.Address) {
 	for _, r := range m.routers {
-		all = append(all, r.node.Hider().Guards()...)
+		all = append(all, r.node.Guards()...)
 	}
 	return all
 }
@@ -94,11 +98,11 @@ func TestLegsThatBreakInASlowMeshAreReopened(t *testing.T) {
 func TestPagesThatQueueBringInTheStandby(t *testing.T) {
 	t.Parallel()
 	m := newSlowMesh(t)
-	standby := m.doorOwner(m.routers[0].node.Hider().Guards()[1]).node.Hider()
-	before := standby.Stats().Guarded
+	standby := m.doorOwner(m.routers[0].node.Guards()[1]).node
+	before := standby.Status().Duties.Guarded
 	for range 1000 { // 40 Mbit/s, on links of 20
 		m.routers[1+m.rand.IntN(23)].fetch(m.blocks[0], 50)
-		if m.run(10 * time.Millisecond); standby.Stats().Guarded > before {
+		if m.run(10 * time.Millisecond); standby.Status().Duties.Guarded > before {
 			return
 		}
 	}

@@ -11,10 +11,9 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
 
@@ -56,13 +55,13 @@ type storm struct {
 type stormBlock struct {
 	key     claim.BlockKey
 	address claim.Address
-	current hide.Holding
+	current Holding
 	latest  int            // the router that was last given it
 	held    map[int]uint64 // the newest version that each router has held
 }
 
 type backup struct {
-	archive *route.MemoryArchive
+	archive *directory.MemoryStore
 	state   []byte
 }
 
@@ -115,7 +114,7 @@ func (r *router) running() bool { return r.node != nil && !r.paused }
 func (s *storm) give(b *stormBlock, r *router) {
 	s.logf("router %d holds version %d of block %d with %d legs", r.number, b.current.Claim.Version(), slices.Index(s.blocks, b), b.current.Legs)
 	b.held[r.number], b.latest = b.current.Claim.Version(), r.number
-	r.held = slices.DeleteFunc(r.held, func(h hide.Holding) bool { return h.Claim.Address(network) == b.address })
+	r.held = slices.DeleteFunc(r.held, func(h Holding) bool { return h.Claim.Address(network) == b.address })
 	r.held = append(r.held, b.current)
 	if r.node != nil {
 		r.resume()
@@ -125,7 +124,7 @@ func (s *storm) give(b *stormBlock, r *router) {
 }
 
 func (s *storm) visit(r *router, b *stormBlock, kib int) visit {
-	known, _ := r.node.Table().Claim(b.address)
+	known, _ := r.node.Directory().Name(b.address)
 	s.visits = append(s.visits, visit{r.fetch(b.address, kib), b, known.Version()})
 	return s.visits[len(s.visits)-1]
 }
@@ -186,7 +185,7 @@ func (s *storm) fault() {
 	case 12:
 		if r = s.routers[b.latest]; r.running() {
 			s.logf("router %d gives a block up", r.number)
-			r.node.Release(s.loop.Now(), b.address, true)
+			r.node.Release(s.loop.Now(), b.address)
 			r.flush()
 			s.run(s.gap())
 			b.current = s.holding(b.key, b.current.Claim.Version()+1, b.current.Legs)
@@ -209,7 +208,7 @@ func (s *storm) restart(r *router) {
 	case "old":
 		r.archive, r.state = s.backups[r].archive.Clone(), s.backups[r].state
 	case "empty":
-		r.archive, r.state = route.NewMemoryArchive(), nil
+		r.archive, r.state = directory.NewMemoryStore(), nil
 	}
 	r.start()
 }
@@ -318,7 +317,7 @@ func (s *storm) mustGoIdle() {
 			if r.node == nil {
 				continue
 			}
-			if status, flows := r.node.Status(), s.spies[r].count(); status.Streams+status.QueuedBytes+flows > 0 || status.Malformed > 0 {
+			if status, flows := r.node.Status(), s.spies[r].count(); status.Streams+status.QueuedBytes+status.Duties.Junctions+flows > 0 || status.Malformed > 0 {
 				left = fmt.Sprintf("router %d is left with %d sessions' flows and %+v", r.number, flows, status)
 			}
 		}
@@ -345,7 +344,7 @@ func (s *storm) mustHaveBeenRight() {
 	}
 }
 
-// spy follows the flows that carry sessions on one router's links: all but those opened to doors.
+// spy follows the flows that carry sessions on one router's links: every session has a branch, and a junction for each open.
 type spy struct {
 	tunnel.Handler
 	storm    *storm
@@ -376,14 +375,14 @@ func (s *spy) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
 }
 
 func (s *spy) read(p tunnel.PeerID, payload []byte, side flow.Label) {
-	_, frames, err := node.SplitPayload(payload)
+	parts, err := node.SplitPayload(payload)
+	frames := parts.Frames
 	for f := (flow.Frame{}); err == nil && len(frames) > 0; {
 		frames, err = f.Parse(frames)
-		toBlock := slices.ContainsFunc(s.storm.blocks, func(b *stormBlock) bool { return b.address == f.Address })
 		switch {
 		case f.Kind == flow.KindClose:
 			delete(s.sessions[p], f.Label^side)
-		case side == 0 && (f.Kind == flow.KindBranch || f.Kind == flow.KindOpen && toBlock):
+		case side == 0 && f.Kind == flow.KindBranch:
 			s.sessions[p][f.Label] = true
 		}
 	}

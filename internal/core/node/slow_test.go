@@ -15,6 +15,8 @@ func TestOwnersInASlowMeshKeepTheirHeralds(t *testing.T) {
 		for _, owner := range m.routers[:12] {
 			blocks = append(blocks, owner.claim(2))
 		}
+		m.run(time.Second)
+		before := m.routers[0].node.Directory().Digest()
 		for m.delay < delay {
 			m.delay += 10 * time.Millisecond
 			m.run(time.Second)
@@ -23,8 +25,8 @@ func TestOwnersInASlowMeshKeepTheirHeralds(t *testing.T) {
 			m.routers[12+i%12].fetch(blocks[i*5%12], 1)
 			m.run(time.Second)
 		}
-		if renewed := m.routers[0].node.Table().Stats().Renewed; renewed > 0 {
-			t.Errorf("links of %v caused %d new beacons", delay, renewed)
+		if m.routers[0].node.Directory().Digest() != before {
+			t.Errorf("links of %v caused new beacons", delay)
 		}
 	}
 }

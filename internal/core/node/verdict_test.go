@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
@@ -42,8 +41,8 @@ func spoiledMesh(t *testing.T, seed uint64) (*mesh, *spoiler) {
 			return s.swallows(f)
 		}
 		r.adjust = func(c *node.Config) {
-			c.Hiding.Duty = func(now time.Duration, d hide.Duty) {
-				if leg := [2]int{int(d.Friend), int(d.Label / 2)}; legs[leg] == 0 && d.Block == (claim.Address{}) {
+			c.Hiding.Learn = func(now time.Duration, d door.Fact) {
+				if leg := [2]int{int(d.Friend), int(d.Label / 2)}; legs[leg] == 0 && d.Kind == door.Guarded {
 					legs[leg] = now
 				}
 			}
@@ -63,7 +62,7 @@ func TestAGuardThatDropsSessionsIsLeftThoughItAnswersLateAndCuts(t *testing.T) {
 			t.Run(fmt.Sprint(cutsAt, seed), func(t *testing.T) {
 				t.Parallel()
 				m, s := spoiledMesh(t, seed)
-				owner := m.routers[0].node.Hider()
+				owner := m.routers[0].node
 				guard := owner.Guards()[0]
 				*s = spoiler{m.doorOwner(guard), 3 * time.Second, isBranch, func(f *flow.Frame, age time.Duration) {
 					if age > cutsAt {
@@ -81,7 +80,7 @@ func TestAGuardThatCutsEveryInquiryShortIsLeft(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m, s := spoiledMesh(t, seed)
-			owner, probes := m.routers[0].node.Hider(), 0
+			owner, probes := m.routers[0].node, 0
 			guard := owner.Guards()[0]
 			*s = spoiler{router: m.doorOwner(guard), late: 1400 * time.Millisecond, swallows: func(f *flow.Frame) bool {
 				if isBranch(f) {
@@ -103,12 +102,9 @@ func TestAGuardThatCutsEveryInquiryShortIsLeft(t *testing.T) {
 func TestAQuickGuardThatDropsSessionsGetsNoGrace(t *testing.T) {
 	t.Parallel()
 	m, s := spoiledMesh(t, 1)
-	owner, probed := m.routers[0].node.Hider(), false
+	owner := m.routers[0].node
 	guard := owner.Guards()[0]
-	*s = spoiler{router: m.doorOwner(guard), swallows: func(f *flow.Frame) bool {
-		probed = probed || isBranch(f)
-		return isBranch(f)
-	}}
-	m.must("a test begins", 2*time.Minute, func() bool { return probed })
+	*s = spoiler{router: m.doorOwner(guard), swallows: isBranch}
+	m.must("a test begins", 2*time.Minute, func() bool { return owner.Status().Streams > 0 || owner.Guards()[0] != guard })
 	m.must("the guard is left", 11*time.Second, func() bool { return owner.Guards()[0] != guard })
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -11,8 +12,11 @@ import (
 	"lanternwick.org/wick/internal/core/session"
 )
 
-// leastTest is the least time that a test is given.
-const leastTest = 2 * time.Second
+// A ping is given leastTest at least, and as long as legsInATest round trips of the leg that it leaves by.
+const (
+	leastTest   = 2 * time.Second
+	legsInATest = 12
+)
 
 // tester finds out a guard that passes no sessions, which nothing else would
 // show an owner. It pings one of the owner's blocks through another guard, so
@@ -21,14 +25,14 @@ const leastTest = 2 * time.Second
 // Every ping is a chance for a herald and a friend to compare notes. So the
 // first always goes by the same herald, and only a second goes by all of them.
 type tester struct {
-	o      *Owner
-	ping   *session.Stream
-	tested *leg.Member
-	second bool
-	sent   time.Duration
-	dueAt  time.Duration
-	rtt    sched.Estimator
-	task   sched.Task
+	o           *Owner
+	ping        *session.Stream
+	tested, via *leg.Member
+	second      bool
+	sent        time.Duration
+	dueAt       time.Duration
+	rtt         sched.Estimator
+	task        sched.Task
 }
 
 // testWay is a ping's flow.
@@ -72,9 +76,9 @@ func (t *tester) run() {
 		t.ping.Abort()
 		t.second = true
 		t.start()
+	case !t.via.TimelySince(t.sent - leastTest):
+		t.postpone() // the mesh has turned slow, and a lost ping proves nothing
 	default:
-		// The mesh may only have turned slow, so the next test waits longer.
-		t.rtt.Observe(min(now-t.sent, leg.Patience/4))
 		t.tested.Fault()
 		t.postpone()
 	}
@@ -96,13 +100,20 @@ func (t *tester) start() {
 	}
 	via := usable[min(1, len(usable)-1)]
 	if !t.second {
-		heralds = heralds[:1]
+		// By a secret order, or a stranger could mint the door that comes first.
+		heralds = []claim.Address{slices.MinFunc(heralds, func(a, b claim.Address) int {
+			x, y := claim.Derive(o.Secret, "wick test herald 1", a[:]), claim.Derive(o.Secret, "wick test herald 1", b[:])
+			return bytes.Compare(x[:], y[:])
+		})}
 	} else if i := slices.IndexFunc(o.Teams.Guards.Members(), func(m *leg.Member) bool { return m != usable[0] && m != via && m.Sound() }); i >= 0 {
 		via = o.Teams.Guards.Members()[i] // or a standby could promote itself
 	}
 
 	link := claim.Link{Block: b.holder.Block, Secret: b.Secret, Pass: b.holder.Probe}
-	t.tested, t.sent = usable[0], o.loop.Now()
+	t.tested, t.via, t.sent = usable[0], via, o.loop.Now()
+	if t.second {
+		via.Probe()
+	}
 	t.ping = o.Sessions.Probe(link, func(current *claim.Claim, hello []byte) session.Way {
 		if !via.Up() {
 			return nil
@@ -114,6 +125,6 @@ func (t *tester) start() {
 		return testWay{via.Call(call, hello)}
 	})
 	t.ping.Notify = func() { o.loop.Wake(&t.task) }
-	t.dueAt = t.sent + t.rtt.Timeout(leastTest, 2*leastTest)
+	t.dueAt = t.sent + t.rtt.Timeout(max(leastTest, legsInATest*via.RoundTrip()), 2*leastTest)
 	o.loop.At(&t.task, t.dueAt)
 }

@@ -47,7 +47,7 @@ func (b *block) wantedPosts() (posts []post) {
 			reached++
 		}
 	}
-	short := reached < max(1, min(leg.Fallbacks, len(b.heralds)-1))
+	short := reached < max(1, min(leg.Fallbacks, len(b.heralds)))
 	if dark := b.StayDark && (len(b.heralds) > 0 || o.Census.CutOff()); short && !dark {
 		name, veiled := leg.OpenName(&b.Claim), b.Secret != claim.Secret{}
 		if veiled {

@@ -41,15 +41,15 @@ type way struct {
 // Send passes a hello for the claim of a record to an entry. It returns nil if none works.
 func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, hello []byte) session.Way {
 	team := r.Team(link.Block)
-	if try.Failed >= reinforceAfter {
+	if try.Failed >= reinforceAfter && team.Role == leg.Entry {
 		team.Reinforce()
 	}
 	usable := team.Usable()
 	if len(usable) == 0 {
 		return nil
 	}
-	if l := usable[0].Leg(); try.Failed == 1 && l != nil {
-		l.Probe()
+	for _, m := range usable[:min(try.Failed, len(usable))] {
+		m.Probe()
 	}
 	via := usable[try.Failed%len(usable)]
 	call := r.call(link, record, try, hello)
@@ -91,6 +91,9 @@ func (w *way) End() *flow.End { return w.end }
 // Answered judges the first entry. A site that is down fails by every entry, and counts against none.
 func (w *way) Answered() {
 	r := w.r
+	if w.via.Role != leg.Entry {
+		return // an owner has its own test of guards
+	}
 	if w.lead != r.lead || w.via == w.lead {
 		r.lead, r.misses = w.lead, 0
 	}

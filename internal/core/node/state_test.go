@@ -1,0 +1,54 @@
+package node
+
+import (
+	"errors"
+	"hash/crc32"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/leg"
+)
+
+func TestStoredStateOpens(t *testing.T) {
+	first, err := os.ReadFile("testdata/state-1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := decodeState(first)
+	if err != nil || len(s.guards) != 2 || s.guards[0].Door != (claim.Address{7}) || s.guards[1].Door != (claim.Address{8}) || s.guards[0].Via != leg.Anyone {
+		t.Fatalf("format 1 gives %+v, %v", s, err)
+	}
+	s.entries = []leg.Seat{{Door: claim.Address{9}, Via: 3, Pool: 900}}
+	s.memory = census.Memory{Rounds: 2, Known: []census.Known{{Door: claim.Address{1}, Missed: 5}}}
+	if again, err := decodeState(s.encode()); err != nil || !reflect.DeepEqual(again, s) {
+		t.Fatalf("%+v came back as %+v, %v", s, again, err)
+	}
+	for _, stored := range [][]byte{first, s.encode()} {
+		for i := range stored {
+			damaged := slices.Clone(stored)
+			damaged[i]++
+			_, changed := decodeState(damaged)
+			_, cut := decodeState(stored[:max(i, 1)])
+			if changed == nil || !errors.Is(cut, ErrDamagedState) {
+				t.Errorf("damage at byte %d gives %v and %v", i, changed, cut)
+			}
+		}
+	}
+}
+
+func FuzzState(f *testing.F) {
+	stored, _ := os.ReadFile("testdata/state-1")
+	f.Add(stored[:len(stored)-crc32.Size])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if s, err := decodeState(fixed.Append(slices.Clone(body), crc32.ChecksumIEEE(body))); err == nil {
+			if _, err := decodeState(s.encode()); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
