@@ -260,10 +260,13 @@ func (d *Directory) nextArrived(f *friend) *offer {
 
 func (d *Directory) reject(o *offer) {
 	d.stats.Rejected++
+	d.close(o)
+	if o.from == &d.door {
+		return // all its guests would pay for one forger
+	}
 	for range forgeryCost {
 		d.take(&o.from.checks, checkRate)
 	}
-	d.close(o)
 }
 
 // install makes a verified record ours, and settles the offers that it is as good as.

@@ -5,7 +5,8 @@ import (
 )
 
 // Pool holds the records of MemoryStores. One that serves many of them lets a
-// simulator keep a single copy of all that its routers have in common.
+// simulator keep a single copy of all that its routers have in common. Their
+// rations then forget when a block last changed, so judge floods without it.
 type Pool interface {
 	// Keep returns a place for r, and Record what is at a place. A pool that
 	// shares nodes must give equal records the same place.
@@ -57,6 +58,9 @@ func (s *MemoryStore) Clone() *MemoryStore { return &MemoryStore{durable: s.dura
 // Load implements Store.
 func (s *MemoryStore) Load(network claim.Network) Index {
 	s.network, s.begun = network, nil
+	if _, private := s.durable.pool.(*privatePool); private {
+		return Index{root: s.durable.root} // sharing would gain nothing, and lose the stamps
+	}
 	return s.durable
 }
 

@@ -255,7 +255,7 @@ func (m *mesh) send(e *end) {
 		buf := make([]byte, payloadSize)
 		n := e.router.Fill(e.id, buf)
 		if e.woken = n > 0; e.woken {
-			e.other.incoming = append(queue, payload{m.now + e.link.delay, buf[:n]})
+			e.other.incoming = append(e.other.incoming, payload{m.now + e.link.delay, buf[:n]})
 		}
 	}
 }

@@ -92,7 +92,7 @@ func storm(t *testing.T, seed uint64, plant func(*router)) (broken []string) {
 			e, _ := r.index.find(block)
 			held := r.unwritten[block]
 			if held == nil {
-				held = r.index.pool.Record(e.place)
+				held = r.store.durable.pool.Record(e.place)
 			}
 			if best[block] == nil || held.Beats(best[block]) {
 				best[block] = held
