@@ -86,7 +86,7 @@ func (s *Stream) hear(a *attachment) {
 	if s.dialer != nil {
 		s.dialer.tries, s.dialer.pick = tries{}, a.pick
 	} else if !s.established {
-		s.m.pool.roundTrips.Observe(min(s.m.Loop.Now()-a.began, freshFor))
+		s.m.pool.observe(s.m.Loop.Now() - a.began)
 	}
 	s.heard, s.established, a.muted = s.m.Loop.Now(), true, false
 	if len(s.attachments) > 1 {

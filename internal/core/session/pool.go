@@ -27,9 +27,9 @@ const (
 	maxMemory  = 88 << 20
 	// The oldest idle visitors, up to this much memory, outlast any flood.
 	spared = 16 << 20
-	// The line takes twice what it has carried in a round trip, or leastLine. With
+	// The line takes three times what it has carried in a round trip, or leastLine. With
 	// much more, it would carry the start of every page and the end of none.
-	leastLine = 4 << 20
+	leastLine = 2 << 20
 
 	// An entrance gets at most this many times what is left.
 	shareGain = 4
@@ -96,11 +96,19 @@ func (p *pool) enter(s *Stream, e entrance, waited time.Duration) {
 // delivered notes that a visitor's reader has acknowledged n more bytes.
 func (p *pool) delivered(s *Stream, n int) {
 	p.age()
-	p.carrying += n
+	p.carrying, s.visitor.ackedAt = p.carrying+n, p.loop.Now()
 	if s.moved(n); s.stalled() {
 		s.visitor.earned = 0
 	} else if s.acked > pageSize {
 		s.visitor.earned = min(s.visitor.earned+earnedGain*n, maxUnread)
+	}
+}
+
+// observe takes a new visitor's round trip, unless our own queue may be in it:
+// a longer round trip would admit more, and so lengthen the next.
+func (p *pool) observe(roundTrip time.Duration) {
+	if p.used.total[line] < leastLine/2 {
+		p.roundTrips.Observe(min(roundTrip, freshFor))
 	}
 }
 
@@ -110,7 +118,7 @@ func (p *pool) age() {
 	}
 }
 
-func (p *pool) maxLine() int { return max(leastLine, 2*p.carried) }
+func (p *pool) maxLine() int { return max(leastLine, 3*p.carried) }
 
 func (p *pool) hasRoom(e entrance) bool {
 	own, total := p.used.each[e], p.used.total

@@ -41,6 +41,7 @@ type visitor struct {
 	entrance entrance
 	dialled  time.Duration // by its reader's word
 	since    time.Duration // when it entered its state
+	ackedAt  time.Duration // when its reader last acknowledged new bytes
 	paidTo   time.Duration // how long its progress would have taken at slowestRate
 	earned   int           // buffer, since it last stalled
 
@@ -52,7 +53,7 @@ type visitor struct {
 }
 
 func (v *visitor) become(state visitState, now time.Duration) {
-	v.state, v.since, v.paidTo = state, now, now
+	v.state, v.since, v.ackedAt, v.paidTo = state, now, now, now
 }
 
 func (s *Stream) waiting() bool { return s.visitor != nil && s.visitor.state == waiting }
@@ -96,19 +97,22 @@ func (s *Stream) memory() int {
 	return cost
 }
 
-// opening returns how much of a visitor's first page is on its way. That counts
-// for less and less, since its reader may have left. A request that the program
-// has only just been given counts as a likelyPage.
+// opening returns how much of a visitor's first page is on its way. A silent
+// reader's counts for less and less, since it may have left. A request that the
+// program has only just been given counts as a likelyPage.
 func (s *Stream) opening() int {
-	age := s.m.Loop.Now() - s.visitor.since
-	switch {
-	case s.err != nil || age >= longestWait:
+	now, fade := s.m.Loop.Now(), longestWait
+	if s.acked == 0 {
+		fade /= 2 // links send the very first bytes ahead of any queue
+	}
+	switch age := now - s.visitor.since; {
+	case s.err != nil || age >= confirmWait:
 		return 0
 	case s.written() == 0 && s.received > 0 && age < 2*reviewGap:
 		return likelyPage
 	}
 	unacked := min(s.written(), pageSize) - min(s.acked, pageSize)
-	return int(time.Duration(unacked) * (longestWait - age) / longestWait)
+	return int(time.Duration(unacked) * max(0, s.visitor.ackedAt+fade-now) / fade)
 }
 
 // wantsAck reports whether the holder is held up by fewer bytes than a reader
