@@ -5,34 +5,31 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/session"
 )
 
-// forger tries everything that a stranger can do to take a block. It announces
-// a newer claim, and a newer beacon under the real claim, both signed with its
-// own keys. It also offers the real route at the best metric that it can prove,
-// never retracts it, and keeps the flows that this draws.
+// forger tries everything that a stranger can do to take a block. It spreads a
+// newer claim, and a newer beacon under the real claim, both signed with its own
+// keys and naming its own door, where its node serves the block. It also offers
+// routes to the real heralds at the best metric that it can prove, never retracts
+// them, and keeps the flows that this draws.
 type forger struct {
 	r         *Router
 	order     []*forgery
 	forgeries map[claim.Address]*forgery
-	drawn     map[port]*forgery // flows whose first data has yet to come
-}
-
-type port struct {
-	link  *link
-	label flow.Label
+	heralds   []claim.Address
 }
 
 type forgery struct {
 	address claim.Address
 	serving claim.ServingKey
-	against route.Edition
-	origins []claim.Origin
-	key     channel.Key
+	against claim.Record
+	records []*claim.Record
 }
 
 // Forge has the router announce and serve a block from now on.
@@ -43,98 +40,91 @@ func (r *Router) Forge(a claim.Address) {
 	}
 }
 
-func (f *forger) tactic() tactic {
-	f.drawn = map[port]*forgery{}
+func (f *forger) tactic(config *node.Config) tactic {
+	published, accept := config.Published, config.Accept
+	config.Published = func(block claim.Address, s session.Service) bool {
+		return f.forgeries[block] != nil || published == nil || published(block, s)
+	}
+	config.Accept = func(s *session.Stream) {
+		switch {
+		case f.forgeries[s.Block()] != nil:
+			f.steal(s)
+		case accept != nil:
+			accept(s)
+		default:
+			s.Refuse()
+		}
+	}
 	return tactic{
-		tick: f.tick, hearFrame: f.hearFrame,
-		say: func(_ *link, m *route.Message, about route.Name) bool {
-			if f.forgeries[about.Address] != nil {
-				f.r.lure(m, about)
+		tick: f.tick,
+		hearFrame: func(_ *link, frame *flow.Frame) bool {
+			return f.r.drop(frame.Kind == flow.KindOpen && slices.Contains(f.heralds, frame.Address))
+		},
+		say: func(_ *link, m *route.Message, door claim.Address) bool {
+			if slices.Contains(f.heralds, door) {
+				f.r.lure(m, door)
 			}
 			return true
 		},
 	}
 }
 
+// steal reports the first bytes that a reader sends.
+func (f *forger) steal(s *session.Stream) {
+	s.Notify = func() {
+		request := make([]byte, 1024)
+		if n, _ := s.Read(request); n > 0 && f.r.Stolen != nil {
+			f.r.Stolen(s.Block(), request[:n])
+			s.Abort()
+		}
+	}
+	s.Notify()
+}
+
 func (f *forger) tick() {
 	r := f.r
-	if !r.every(time.Second) {
+	if len(f.order) == 0 || !r.every(time.Second) {
 		return
 	}
+	f.heralds = nil
 	for _, forgery := range f.order {
 		forgery.renew(r)
-		for l := range r.upLinks {
-			for _, o := range forgery.origins {
-				l.announce(route.Message{
-					Record: &route.Record{Claim: o.Claim, Beacon: o.Beacon},
-					Routed: true, Metric: uint16(o.Metric), HasToken: true, Token: o.Token, Saved: true,
-				})
-				r.acts++
-			}
-			r.lureAgain(l, forgery.address)
+		for _, record := range forgery.records {
+			r.push(record)
+		}
+		f.heralds = append(f.heralds, forgery.against.Beacon.Heralds()...)
+	}
+	slices.SortFunc(f.heralds, claim.Address.Compare)
+	f.heralds = slices.DeleteFunc(slices.Compact(f.heralds), r.node.Table().Originating)
+	for l := range r.upLinks {
+		for _, herald := range f.heralds {
+			r.lureAgain(l, herald)
 		}
 	}
 }
 
 // renew keeps the forgeries one step ahead of the real claim and beacon.
 func (f *forgery) renew(r *Router) {
-	var genuine route.Record
-	var known bool
-	if genuine.Claim, known = r.node.Table().Claim(f.address); !known {
-		return
-	}
-	genuine.Beacon, _ = r.node.Table().Beacon(f.address)
-	edition := genuine.Name(r.network).Edition
-	if edition == f.against {
+	genuine, _ := r.heralds(f.address)
+	if genuine == nil || *genuine == f.against {
 		return
 	}
 	// The owner's public key gives the claim its address. The rest is ours.
-	stolen := claim.BlockKey(r.secret()).Sign(r.network, edition.Version+1, f.serving)
+	stolen := claim.BlockKey(r.secret()).Sign(r.network, genuine.Claim.Version()+1, f.serving)
 	copy(stolen[:1+ed25519.PublicKeySize], genuine.Claim[:])
-	f.against, f.origins = edition, nil
-	f.key, _ = channel.NewKey(&stolen, f.serving) // our own key is well formed
+	r.node.Hold(r.now, owner.Holding{Claim: stolen, Key: f.serving})
+	f.against, f.records = *genuine, nil
 	for _, c := range []claim.Claim{stolen, genuine.Claim} {
-		beacon := f.serving.Beacon(&c, edition.Sequence+1, [claim.SaltSize]byte(r.noise(claim.SaltSize)), claim.Plan{})
-		f.origins = append(f.origins, f.serving.Origin(&c, &beacon))
-	}
-}
-
-func (f *forger) hearFrame(l *link, frame *flow.Frame) bool {
-	at := port{l, frame.Label}
-	if forgery := f.forgeries[frame.Address]; frame.Kind == flow.KindOpen && forgery != nil {
-		f.drawn[at] = forgery
-		return f.r.drop(true)
-	}
-	if forgery := f.drawn[at]; forgery != nil {
-		delete(f.drawn, at)
-		if frame.Kind == flow.KindData && len(frame.Data) > recordHeader && forgery.origins != nil {
-			_, hello, err := channel.Answer(nil, f.r.source, forgery.key, slices.Clone(frame.Data[recordHeader:]))
-			if err == nil && f.r.Stolen != nil {
-				f.r.Stolen(forgery.address, hello)
-			}
-		}
-	}
-	return true
-}
-
-// recordHeader is the length that precedes each record on a flow.
-const recordHeader = 2
-
-// lure makes an update as attractive as tokens allow: the best metric ever
-// heard, with no link cost added.
-func (r *Router) lure(m *route.Message, about route.Name) {
-	if k := r.known[about.Address]; m.Kind == route.Update && k != nil && k.name == about && k.proved {
-		m.Routed, m.Metric, m.HasToken, m.Token = true, k.metric, true, k.token
-		m.Repairing, m.Ask, m.Waiting = false, false, false
-		r.acts++
+		beacon := f.serving.Announce(&c, &genuine.Beacon, genuine.Beacon.Salt(), []claim.Address{r.node.Door().Address()})
+		f.records = append(f.records, &claim.Record{Claim: c, Beacon: beacon})
 	}
 }
 
 // lureAgain repeats a route that the node has no reason to.
-func (r *Router) lureAgain(l *link, a claim.Address) {
-	if id, ok := l.idOf[a]; ok && l.ours[id].Address == a {
-		m := route.Message{ID: id, Saved: true}
-		if r.lure(&m, l.ours[id]); m.Routed {
+func (r *Router) lureAgain(l *link, door claim.Address) {
+	if id, ok := l.idOf[door]; ok && l.ours[id] == door {
+		m := route.Message{ID: id}
+		if r.lure(&m, door); m.Routed {
 			l.messages = append(l.messages, m)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/route"
@@ -15,9 +17,15 @@ import (
 func garbage(r *Router, config *node.Config) tactic {
 	tap := r.tapWire(config)
 	return tactic{
-		say: func(l *link, m *route.Message, _ route.Name) bool {
+		say: func(l *link, m *route.Message, _ claim.Address) bool {
 			if r.rand.IntN(8) == 0 {
 				l.send(node.AppendRouting(nil, r.damage(new(route.Encoder).Append(nil, m))))
+			}
+			return true
+		},
+		hearNews: func(l *link, m *directory.Message) bool {
+			if r.rand.IntN(8) == 0 {
+				l.send(node.AppendDirectory(nil, r.damage(m.Append(nil))))
 			}
 			return true
 		},
@@ -33,6 +41,7 @@ func garbage(r *Router, config *node.Config) tactic {
 				noise := r.noise(1 + r.rand.IntN(tunnel.MaxDatagram))
 				l.send(noise)
 				l.send(node.AppendRouting(nil, noise[:len(noise)/2]))
+				l.send(node.AppendDirectory(nil, noise[:len(noise)/2]))
 				l.send(append([]byte{byte(flow.KindOpen) + noise[0]%5}, noise...))
 			}
 		},

@@ -1,8 +1,8 @@
 // Package hostile turns a lab router into a friend who misbehaves.
 //
 // An ordinary node runs underneath. A Router sits between it and its tunnels,
-// and rewrites, drops and adds routing messages and flow frames. It works the
-// same in the simulator and in a real process. No member's router links it.
+// and rewrites, drops and adds routing messages, directory messages and flow
+// frames. It works the same in the simulator and in a real process. No member's router links it.
 package hostile
 
 import (
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/route"
@@ -38,8 +39,8 @@ type Router struct {
 	network claim.Network
 	source  *rand.ChaCha8
 	rand    *rand.Rand
-	links   [tunnel.MaxPeers]*link // nil unless a sequence has begun
-	known   map[claim.Address]*knowledge
+	links   [tunnel.MaxPeers]*link  // nil unless a sequence has begun
+	proofs  map[claim.Address]proof // by door
 	forger  *forger
 	tactics []tactic
 	acts    int
@@ -52,32 +53,29 @@ type Router struct {
 }
 
 // A tactic has hooks, each of which may be nil. Those that return false drop
-// what they were shown. Messages are shown with the name that their ID stands for.
+// what they were shown. Routing messages come with the door that their ID stands for.
 type tactic struct {
-	hear, say           func(l *link, m *route.Message, about route.Name) bool
+	hear, say           func(l *link, m *route.Message, door claim.Address) bool
+	hearNews            func(l *link, m *directory.Message) bool
 	hearFrame, sayFrame func(l *link, f *flow.Frame) bool
 	tick                func()
 }
 
-// knowledge is the best that any friend has told of one edition of a block.
-type knowledge struct {
-	name   route.Name
-	record *route.Record
-	proved bool
+// proof is the best metric that any friend has proved for a door.
+type proof struct {
 	metric uint16
 	token  claim.Token
-	older  *knowledge // the edition before
 }
 
 // New makes the router that node configures hostile, from the time given in config.
 func New(config Config, nodeConfig *node.Config) *Router {
 	r := &Router{
 		Config: config, network: claim.NetworkNamed(nodeConfig.Network),
-		source: rand.NewChaCha8(config.Seed), known: map[claim.Address]*knowledge{},
+		source: rand.NewChaCha8(config.Seed), proofs: map[claim.Address]proof{},
 	}
 	r.rand = rand.New(r.source)
 	r.forger = &forger{r: r, forgeries: map[claim.Address]*forgery{}}
-	r.tactics = []tactic{r.forger.tactic()}
+	r.tactics = []tactic{r.forger.tactic(nodeConfig)}
 	if build := misdeeds[config.Misdeed]; build != nil {
 		r.tactics = append(r.tactics, build(r, nodeConfig))
 	}
@@ -138,22 +136,16 @@ func (r *Router) noise(size int) []byte {
 	return bytes
 }
 
-func (r *Router) learn(m *route.Message, about route.Name) {
-	k := r.known[about.Address]
-	if k == nil || about.Edition.Compare(k.name.Edition) > 0 {
-		if k != nil {
-			k.older = nil
-		}
-		k = &knowledge{name: about, older: k}
-		r.known[about.Address] = k
+func (r *Router) learn(m *route.Message, door claim.Address) {
+	if best, known := r.proofs[door]; m.HasToken && (!known || m.Metric < best.metric) {
+		r.proofs[door] = proof{m.Metric, m.Token}
 	}
-	if k.name != about {
-		return
+}
+
+// heralds returns a block's record and the doors that it names, if that is at hand.
+func (r *Router) heralds(block claim.Address) (*claim.Record, []claim.Address) {
+	if record, ok := r.node.Directory().Get(block); ok {
+		return record, record.Beacon.Heralds()
 	}
-	if m.Record != nil {
-		k.record = m.Record
-	}
-	if m.HasToken && (!k.proved || m.Metric < k.metric) {
-		k.proved, k.metric, k.token = true, m.Metric, m.Token
-	}
+	return nil, nil
 }

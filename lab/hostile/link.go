@@ -1,10 +1,13 @@
 package hostile
 
 import (
+	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/route"
@@ -14,27 +17,44 @@ import (
 const (
 	// The router's own IDs and labels lie far from the node's.
 	firstOwnLabel flow.Label = 1 << 40
-	ownIDs                   = 4096
+	ownIDs                   = route.MaxID / 2
 	// maxWaiting keeps a flood that the link cannot carry from piling up here.
 	maxWaiting = 4096
-	// framing is room for the header of routing messages.
+	// framing is room for the header of a section.
 	framing = 4
 )
+
+// recordHeader is the length that precedes each record on a flow.
+const recordHeader = 2
+
+func asRecord(body []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(nil, uint16(len(body))), body...)
+}
+
+// port is a flow on one link, under the label that we write.
+type port struct {
+	link  *link
+	label flow.Label
+}
+
+// heardOn returns the port of a frame that the friend wrote.
+func heardOn(l *link, f *flow.Frame) port { return port{l, f.Label ^ 1} }
 
 // link is one friend's sequence of payloads.
 type link struct {
 	id           tunnel.PeerID
 	up           bool
-	ours, theirs map[uint32]route.Name    // by ID
+	ours, theirs map[uint32]claim.Address // by ID
 	idOf         map[claim.Address]uint32 // ours
 	lastLabel    flow.Label
 	lastID       uint32
 
 	messages []route.Message
+	news     []directory.Message
 	payloads [][]byte
 }
 
-func (l *link) waiting() int { return len(l.messages) + len(l.payloads) }
+func (l *link) waiting() int { return len(l.messages) + len(l.news) + len(l.payloads) }
 
 // announce sends an update that the node knows nothing of.
 func (l *link) announce(m route.Message) {
@@ -42,6 +62,27 @@ func (l *link) announce(m route.Message) {
 	if m.ID = route.MaxID - 1 - l.lastID; l.waiting() < maxWaiting {
 		l.messages = append(l.messages, m)
 	}
+}
+
+// advertise gives every friend a route to a door that the node knows nothing of.
+func (r *Router) advertise(o claim.Origin) {
+	for l := range r.upLinks {
+		l.announce(route.Message{
+			Record: &claim.Record{Claim: o.Claim, Beacon: o.Beacon},
+			Routed: true, Metric: uint16(o.Metric), HasToken: true, Token: o.Token,
+		})
+	}
+	r.acts++
+}
+
+// push gives every friend a record that the node need not hold.
+func (r *Router) push(record *claim.Record) {
+	for l := range r.upLinks {
+		if l.waiting() < maxWaiting {
+			l.news = append(l.news, directory.Message{Kind: directory.KindPush, Record: record, Stored: true})
+		}
+	}
+	r.acts++
 }
 
 func (l *link) send(payload []byte) {
@@ -78,7 +119,7 @@ func (r *Router) upLinks(yield func(*link) bool) {
 func (r *Router) Up(now time.Duration, p tunnel.PeerID, fresh bool) {
 	if fresh {
 		r.links[p] = &link{
-			id: p, ours: map[uint32]route.Name{}, theirs: map[uint32]route.Name{},
+			id: p, ours: map[uint32]claim.Address{}, theirs: map[uint32]claim.Address{},
 			idOf: map[claim.Address]uint32{}, lastLabel: firstOwnLabel,
 		}
 	}
@@ -95,22 +136,24 @@ func (r *Router) Down(now time.Duration, p tunnel.PeerID) {
 // Deliver implements tunnel.Handler.
 func (r *Router) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
 	l := r.links[p]
-	routing, frames, _ := node.SplitPayload(payload)
+	parts, _ := node.SplitPayload(payload)
 	var encoder route.Encoder
-	var kept, rewritten []byte
-	for m, about := range r.decode(routing, l.theirs) {
+	var kept node.Payload
+	for m, door := range r.decode(parts.Routing, l.theirs) {
 		if m.Kind == route.Update {
-			r.learn(m, about)
+			r.learn(m, door)
 		}
-		if r.passes(func(t *tactic) bool { return t.hear == nil || t.hear(l, m, about) }) {
-			kept = encoder.Append(kept, m)
+		if r.passes(func(t *tactic) bool { return t.hear == nil || t.hear(l, m, door) }) {
+			kept.Routing = encoder.Append(kept.Routing, m)
 		}
 	}
-	if kept != nil {
-		rewritten = node.AppendRouting(nil, kept)
+	for m := range decodeNews(parts.Directory) {
+		if r.passes(func(t *tactic) bool { return t.hearNews == nil || t.hearNews(l, m) }) {
+			kept.Directory = m.Append(kept.Directory)
+		}
 	}
-	rewritten = r.filterFrames(rewritten, frames, func(t *tactic, f *flow.Frame) bool { return t.hearFrame == nil || t.hearFrame(l, f) })
-	if rewritten != nil {
+	kept.Frames = r.filterFrames(parts.Frames, func(t *tactic, f *flow.Frame) bool { return t.hearFrame == nil || t.hearFrame(l, f) })
+	if rewritten := kept.Append(nil); rewritten != nil {
 		r.Handler.Deliver(now, p, rewritten)
 	}
 }
@@ -128,6 +171,9 @@ func (r *Router) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 		if len(l.messages) > 0 {
 			return l.fillMessages(buf)
 		}
+		if len(l.news) > 0 && (len(l.payloads) == 0 || r.rand.IntN(2) == 0) {
+			return l.fillNews(buf)
+		}
 		if len(l.payloads) > 0 {
 			n := copy(buf, l.payloads[0])
 			l.payloads = l.payloads[1:]
@@ -139,16 +185,19 @@ func (r *Router) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 func (r *Router) takeFromNode(now time.Duration, l *link, room int) bool {
 	payload := r.scratch[:min(room, len(r.scratch))]
 	payload = payload[:r.Handler.Fill(now, l.id, payload)]
-	routing, frames, _ := node.SplitPayload(payload)
-	for m, about := range r.decode(routing, l.ours) {
-		if m.Named {
-			l.idOf[about.Address] = m.ID
+	parts, _ := node.SplitPayload(payload)
+	for m := range decodeNews(parts.Directory) {
+		l.news = append(l.news, *m)
+	}
+	for m, door := range r.decode(parts.Routing, l.ours) {
+		if m.Kind == route.Update {
+			l.idOf[door] = m.ID
 		}
-		if r.passes(func(t *tactic) bool { return t.say == nil || t.say(l, m, about) }) {
+		if r.passes(func(t *tactic) bool { return t.say == nil || t.say(l, m, door) }) {
 			l.messages = append(l.messages, *m)
 		}
 	}
-	if kept := r.filterFrames(nil, frames, func(t *tactic, f *flow.Frame) bool { return t.sayFrame == nil || t.sayFrame(l, f) }); kept != nil {
+	if kept := r.filterFrames(parts.Frames, func(t *tactic, f *flow.Frame) bool { return t.sayFrame == nil || t.sayFrame(l, f) }); kept != nil {
 		l.payloads = append(l.payloads, kept)
 	}
 	return len(payload) > 0
@@ -167,22 +216,45 @@ func (l *link) fillMessages(buf []byte) int {
 	return len(node.AppendRouting(buf[:0], batch))
 }
 
-// decode yields each message with the name that its ID is bound to.
-func (r *Router) decode(routing []byte, names map[uint32]route.Name) func(func(*route.Message, route.Name) bool) {
-	return func(yield func(*route.Message, route.Name) bool) {
+func (l *link) fillNews(buf []byte) int {
+	var batch []byte
+	for len(l.news) > 0 {
+		longer := l.news[0].Append(batch)
+		if len(longer)+framing > len(buf) {
+			break
+		}
+		batch, l.news = longer, l.news[1:]
+	}
+	return len(node.AppendDirectory(buf[:0], batch))
+}
+
+// decode yields each routing message with the door that its ID is bound to.
+func (r *Router) decode(batch []byte, doors map[uint32]claim.Address) iter.Seq2[*route.Message, claim.Address] {
+	return func(yield func(*route.Message, claim.Address) bool) {
 		var m route.Message
-		for d := (route.Decoder{Network: r.network, Rest: routing}); len(d.Rest) > 0 && d.Next(&m) == nil; {
-			if m.Named {
-				names[m.ID] = m.Name
+		for d := (route.Decoder{Rest: batch}); len(d.Rest) > 0 && d.Next(&m) == nil; {
+			if m.Record != nil {
+				doors[m.ID] = m.Record.Claim.Address(r.network)
+			} else if m.Named {
+				doors[m.ID] = m.Name.Address
 			}
-			if !yield(&m, names[m.ID]) {
+			if !yield(&m, doors[m.ID]) {
 				return
 			}
 		}
 	}
 }
 
-func (r *Router) filterFrames(to, frames []byte, hook func(*tactic, *flow.Frame) bool) []byte {
+func decodeNews(batch []byte) iter.Seq[*directory.Message] {
+	return func(yield func(*directory.Message) bool) {
+		var m directory.Message
+		for rest, err := m.Cut(batch); err == nil && yield(&m); {
+			rest, err = m.Cut(rest)
+		}
+	}
+}
+
+func (r *Router) filterFrames(frames []byte, hook func(*tactic, *flow.Frame) bool) (to []byte) {
 	var f flow.Frame
 	for len(frames) > 0 {
 		var err error

@@ -1,15 +1,14 @@
 package hostile
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/route"
 )
@@ -25,25 +24,34 @@ const (
 	BlackHole       Misdeed = "black-hole"
 	DropTransit     Misdeed = "drop-transit"
 	DropSessions    Misdeed = "drop-sessions"
+	DropBulk        Misdeed = "drop-bulk"
+	DropEntry       Misdeed = "drop-entry"
 	DropHerald      Misdeed = "drop-herald"
 	DropGuard       Misdeed = "drop-guard"
+	SwallowReply    Misdeed = "swallow-reply"
+	SeizeFallbacks  Misdeed = "seize-fallbacks"
+	LieDigests      Misdeed = "lie-digests"
 	Mute            Misdeed = "mute"
 	Deaf            Misdeed = "deaf"
 	Flap            Misdeed = "flap"
 	FloodBlocks     Misdeed = "flood-blocks"
 	FloodDoors      Misdeed = "flood-doors"
+	FloodClaims     Misdeed = "flood-claims"
 	FloodBeacons    Misdeed = "flood-beacons"
 	FloodFlows      Misdeed = "flood-flows"
 	FloodHandshakes Misdeed = "flood-handshakes"
+	FloodHellos     Misdeed = "flood-hellos"
 	Garbage         Misdeed = "garbage"
 )
 
 var misdeeds = map[Misdeed]func(*Router, *node.Config) tactic{
 	Forge: forge, Replay: replay, Lie: lie, BlackHole: blackHole,
-	DropTransit: dropTransit, DropSessions: dropSessions, DropHerald: dropHerald, DropGuard: dropGuard,
+	DropTransit: dropTransit, DropSessions: dropSessions, DropBulk: dropBulk,
+	DropEntry: dropEntry, DropHerald: dropHerald, DropGuard: dropGuard,
+	SwallowReply: swallowReply, SeizeFallbacks: seizeFallbacks, LieDigests: lieDigests,
 	Mute: mute, Deaf: deaf, Flap: flap, Garbage: garbage,
-	FloodBlocks: floodBlocks, FloodDoors: floodDoors, FloodBeacons: floodBeacons,
-	FloodFlows: floodFlows, FloodHandshakes: floodHandshakes,
+	FloodBlocks: floodBlocks, FloodDoors: floodDoors, FloodClaims: floodClaims, FloodBeacons: floodBeacons,
+	FloodFlows: floodFlows, FloodHandshakes: floodHandshakes, FloodHellos: floodHellos,
 }
 
 // Misdeeds lists them all, by name.
@@ -56,17 +64,13 @@ func forge(r *Router, _ *node.Config) tactic {
 	return tactic{}
 }
 
-func (r *Router) knownAddresses() []claim.Address {
-	return slices.SortedFunc(maps.Keys(r.known), func(a, b claim.Address) int { return bytes.Compare(a[:], b[:]) })
-}
-
 // restate has every route said again at the start, so that a tactic's say hook
 // need not wait for the node to have news.
 func (r *Router) restate(t tactic) tactic {
 	t.tick = sync.OnceFunc(func() {
 		for l := range r.upLinks {
 			for _, id := range slices.Sorted(maps.Keys(l.ours)) {
-				if m := (route.Message{ID: id, Saved: true}); t.say(l, &m, l.ours[id]) && m.Routed {
+				if m := (route.Message{ID: id}); t.say(l, &m, l.ours[id]) && m.Routed {
 					l.messages = append(l.messages, m)
 				}
 			}
@@ -78,8 +82,8 @@ func (r *Router) restate(t tactic) tactic {
 // lie advertises every route at half the best metric heard, and keeps what it draws.
 func lie(r *Router, config *node.Config) tactic {
 	t := dropTransit(r, config)
-	t.say = func(_ *link, m *route.Message, about route.Name) bool {
-		r.lure(m, about)
+	t.say = func(_ *link, m *route.Message, door claim.Address) bool {
+		r.lure(m, door)
 		m.Metric /= 2
 		return true
 	}
@@ -89,53 +93,56 @@ func lie(r *Router, config *node.Config) tactic {
 // blackHole is the best lie that tokens allow.
 func blackHole(r *Router, config *node.Config) tactic {
 	t := dropTransit(r, config)
-	t.say = func(_ *link, m *route.Message, about route.Name) bool {
-		r.lure(m, about)
+	t.say = func(_ *link, m *route.Message, door claim.Address) bool {
+		r.lure(m, door)
 		return true
 	}
 	return r.restate(t)
 }
 
-// dropTransit swallows each new flow that is not for this router.
-func dropTransit(r *Router, _ *node.Config) tactic {
-	return tactic{hearFrame: func(_ *link, f *flow.Frame) bool {
-		return r.drop(f.Kind == flow.KindBranch || f.Kind == flow.KindOpen && !r.node.Table().Originating(f.Address))
-	}}
-}
-
-// dropSessions carries legs and their keepalives, and swallows readers' flows.
-func dropSessions(r *Router, _ *node.Config) tactic {
-	return tactic{hearFrame: func(_ *link, f *flow.Frame) bool {
-		k := r.known[f.Address]
-		return r.drop(f.Kind == flow.KindBranch || f.Kind == flow.KindOpen && k != nil && !k.name.Door)
-	}}
-}
-
-func dropHerald(r *Router, config *node.Config) tactic {
-	config.Hiding.ForceDoor = true
-	return tactic{hearFrame: func(_ *link, f *flow.Frame) bool {
-		door, _ := r.node.Hider().Door()
-		return r.drop(f.Kind == flow.KindOpen && f.Address != door && r.node.Table().Originating(f.Address))
-	}}
-}
-
-// dropGuard answers its guests' keepalives, and passes them no session.
-func dropGuard(r *Router, config *node.Config) tactic {
-	guests := map[port]bool{}
-	config.Hiding.ForceDoor = true
-	config.Hiding.Duty = func(_ time.Duration, duty hide.Duty) {
-		if duty.Block == (claim.Address{}) {
-			guests[port{r.links[duty.Friend], duty.Label}] = true
-		}
+// lure makes an update as attractive as tokens allow: the best metric ever
+// heard, with no link cost added.
+func (r *Router) lure(m *route.Message, door claim.Address) {
+	if best, known := r.proofs[door]; m.Kind == route.Update && known {
+		m.Routed, m.Metric, m.HasToken, m.Token = true, best.metric, true, best.token
+		m.Repairing, m.Ask, m.Waiting = false, false, false
+		r.acts++
 	}
-	return tactic{sayFrame: func(l *link, f *flow.Frame) bool {
-		return r.drop(f.Kind == flow.KindBranch && guests[port{l, f.Parent}])
-	}}
+}
+
+// lieDigests says that every range of its directory differs, down to names of
+// records that it never sends, and that friends have missed its news.
+func lieDigests(r *Router, _ *node.Config) tactic {
+	const depth = 5 // a million ranges
+	return tactic{
+		hearNews: func(l *link, m *directory.Message) bool {
+			if m.Kind != directory.KindExpand {
+				return r.drop(m.Kind == directory.KindPull)
+			}
+			for range 16 {
+				lie := directory.Message{Kind: directory.KindDigest, Digest: r.secret()}
+				if m.Range.Digits >= depth {
+					lie = directory.Message{Kind: directory.KindListed, Name: directory.Name(r.noise(directory.NameSize))}
+					copy(lie.Name[:], m.Range.Prefix[:depth])
+				}
+				l.news = append(l.news, lie)
+			}
+			l.news = append(l.news, directory.Message{Kind: directory.KindEnd})
+			return r.drop(true)
+		},
+		tick: func() {
+			for l := range r.upLinks {
+				if r.every(time.Second) {
+					l.news = append(l.news, directory.Message{Kind: directory.KindMissed})
+				}
+			}
+		},
+	}
 }
 
 // mute never answers a retraction.
 func mute(r *Router, _ *node.Config) tactic {
-	return tactic{say: func(_ *link, m *route.Message, _ route.Name) bool {
+	return tactic{say: func(_ *link, m *route.Message, _ claim.Address) bool {
 		r.drop(m.Answer)
 		m.Answer, m.Waiting = false, false
 		return true
@@ -145,7 +152,8 @@ func mute(r *Router, _ *node.Config) tactic {
 // deaf keeps its tunnels up and its routes standing, and reads nothing.
 func deaf(r *Router, _ *node.Config) tactic {
 	return tactic{
-		hear:      func(*link, *route.Message, route.Name) bool { return r.drop(true) },
+		hear:      func(*link, *route.Message, claim.Address) bool { return r.drop(true) },
+		hearNews:  func(*link, *directory.Message) bool { return r.drop(true) },
 		hearFrame: func(*link, *flow.Frame) bool { return r.drop(true) },
 	}
 }

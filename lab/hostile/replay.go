@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
 )
 
-// replay announces claims and beacons that have been replaced, and sends the
+// replay spreads claims and beacons that have been replaced, and sends the
 // first packet of each flow that passes, and old datagrams, a second time.
 func replay(r *Router, config *node.Config) tactic {
 	type start struct {
@@ -19,16 +19,16 @@ func replay(r *Router, config *node.Config) tactic {
 	}
 	var starts []start
 	opened := map[port]claim.Address{}
-	tap, said := r.tapWire(config), map[subject]statement{}
+	tap, old := r.tapWire(config), &archive{r: r, latest: map[claim.Address]*claim.Record{}}
 	return tactic{
-		say: func(l *link, m *route.Message, about route.Name) bool {
-			if at := (subject{l, about.Address}); m.Kind == route.Update {
-				said[at] = said[at].after(*m, about)
+		hearNews: func(_ *link, m *directory.Message) bool {
+			if m.Record != nil {
+				old.note(m.Record)
 			}
 			return true
 		},
 		hearFrame: func(l *link, f *flow.Frame) bool {
-			at := port{l, f.Label}
+			at := heardOn(l, f)
 			if address, ok := opened[at]; ok && f.Kind == flow.KindData {
 				starts = append(starts, start{address, slices.Clone(f.Data)})
 			}
@@ -39,6 +39,7 @@ func replay(r *Router, config *node.Config) tactic {
 		},
 		tick: func() {
 			tap.resend(func(datagram []byte) []byte { return datagram })
+			old.readDirectory()
 			if !r.every(2 * time.Second) {
 				return
 			}
@@ -46,43 +47,44 @@ func replay(r *Router, config *node.Config) tactic {
 				r.open(s.address, s.data)
 			}
 			starts = nil
-			r.replayRecords(said)
+			for _, record := range old.replaced {
+				r.push(record)
+			}
 		},
 	}
 }
 
-type subject struct {
-	link    *link
-	address claim.Address
+// archive keeps the records that a directory forgets.
+type archive struct {
+	r        *Router
+	latest   map[claim.Address]*claim.Record
+	replaced []*claim.Record
+	unread   []claim.Address
 }
 
-// statement is enough of the node's updates on a block to say them again.
-type statement struct{ proof, last route.Message }
-
-func (s statement) after(m route.Message, about route.Name) statement {
-	m.Named, m.Name, m.Record, m.Ask, m.Answer = true, about, nil, false, false
-	if m.HasToken {
-		s.proof = m
+func (a *archive) note(record *claim.Record) {
+	block := record.Claim.Address(a.r.network)
+	switch latest := a.latest[block]; {
+	case latest == nil:
+		a.latest[block] = record
+	case record.Beats(latest):
+		a.latest[block], a.replaced = record, append(a.replaced, latest)
 	}
-	m.Named, m.HasToken = false, false
-	s.last = m
-	return s
 }
 
-// replayRecords follows each old record with the node's present route. Friends
-// would otherwise stop listening on that block, and the router would shut itself out.
-func (r *Router) replayRecords(said map[subject]statement) {
-	for _, a := range r.knownAddresses() {
-		old := r.known[a].older
-		if old == nil || old.record == nil {
-			continue
-		}
-		for l := range r.upLinks {
-			if s := said[subject{l, a}]; s.proof.Named && s.proof.Name == s.last.Name && l.waiting() < maxWaiting {
-				l.announce(route.Message{Record: old.record, Routed: old.proved, Metric: old.metric, HasToken: old.proved, Token: old.token})
-				l.messages = append(l.messages, s.proof, s.last)
-				r.acts++
-			}
-		}
+// readDirectory copies, a few at a time, what the node held when the misdeeds began.
+func (a *archive) readDirectory() {
+	const atOnce = 100
+	if len(a.latest) == 0 && len(a.unread) == 0 {
+		a.unread = a.r.node.Directory().Blocks()
 	}
+	n := min(len(a.unread), atOnce)
+	waiting := slices.DeleteFunc(slices.Clone(a.unread[:n]), func(block claim.Address) bool {
+		record, _ := a.r.heralds(block)
+		if record != nil {
+			a.note(record)
+		}
+		return record != nil
+	})
+	a.unread = slices.Replace(a.unread, 0, n, waiting...)
 }
