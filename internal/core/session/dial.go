@@ -114,7 +114,9 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		return errRecord
 	}
 	d, now := s.dialer, s.m.Loop.Now()
-	a.way.Answered()
+	if r.Outcome != outcomeQueued { // which says that the old way is no worse
+		a.way.Answered()
+	}
 	timely := s.m.observe(now - a.began)
 	switch {
 	case r.Outcome == outcomePong && s.service.Kind == Ping:

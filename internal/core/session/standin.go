@@ -64,7 +64,7 @@ type standIn struct {
 // Repeatable says that the bytes which are written next may reach a second
 // holder without harm. Early data always may.
 func (s *Stream) Repeatable(next []byte) {
-	if r := s.dialer.repeat; r != nil && uint64(len(r.request)) == s.written() && len(r.request)+len(next) <= maxRepeat {
+	if r := s.dialer.repeat; r != nil && len(next) > 0 && uint64(len(r.request)) == s.written() && len(r.request)+len(next) <= maxRepeat {
 		s.dismissStandIn()
 		r.request = append(r.request, next...)
 	}

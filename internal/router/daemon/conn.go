@@ -106,6 +106,9 @@ func (c *conn) Write(p []byte) (written int, err error) {
 			return written, err
 		}
 		early := c.start(p)
+		if c.dialled && written == 0 {
+			c.stream.Repeatable(repeatable(p)[early:])
+		}
 		n, err := c.stream.Write(p[early:])
 		n += early
 		p, written = p[n:], written+n
