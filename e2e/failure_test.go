@@ -2,14 +2,13 @@ package e2e
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/daemon"
@@ -44,12 +43,7 @@ func (w *world) behind(doors ...claim.Address) localmesh.Mesh {
 	return slices.DeleteFunc(slices.Clone(w.mesh), func(r *localmesh.Router) bool {
 		dir, err := home.Open(r.Dir)
 		w.check(err)
-		twin, err := node.New(0, node.Config{
-			Network: localmesh.Network, Secret: dir.Secret(), Rand: rand.NewChaCha8([32]byte{}), Archive: route.NewMemoryArchive(),
-		})
-		w.check(err)
-		door, _ := twin.Hider().Door()
-		return !slices.Contains(doors, door)
+		return !slices.Contains(doors, door.AddressOf(claim.NetworkNamed(localmesh.Network), dir.Secret()))
 	})
 }
 
@@ -61,7 +55,7 @@ func (w *world) parts(owner *daemon.Daemon, host string) parts {
 	w.check(err)
 	var guards, heralds []claim.Address
 	owner.With(func(_ time.Duration, n *node.Node) {
-		guards, heralds = n.Hider().Guards(), slices.Clone(n.Block(block).Heralds)
+		guards, heralds = n.Guards(), slices.Clone(n.Block(block).Heralds)
 	})
 	return parts{w.behind(guards[0]), w.behind(heralds...)}
 }
