@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/run"
 	"lanternwick.org/wick/lab/workload"
@@ -38,10 +38,12 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.Out, "out", "", "folder for the records and the report")
 	flags.StringVar(&f.Wick, "wick", "", "the router program (default: the wick beside wick-lab, or on PATH)")
 	flags.IntVar(&f.legs, "legs", 0, "legs between each owner and its heralds, 0 to 2 (default: the router's)")
+	flags.BoolVar(&f.Public, "public", false, "make the blocks public, and not unlisted")
+	flags.BoolVar(&f.Restart, "restart", false, "after the end, restart all routers at once and time a ping to every block")
 	flags.Uint64Var(&f.Seed, "seed", 1, "of the keys, and of the links' loss and jitter")
 	flags.StringVar(&f.Disks, "disks", "", "make the routers' folders and logs here, and leave them (default: a temporary folder)")
-	flags.DurationVar(&f.Warmup, "warmup", 3*time.Minute, "longest wait for all blocks to route before time 0")
-	flags.DurationVar(&f.Settle, "settle", defaultSettle, "further wait once they do")
+	flags.DurationVar(&f.Warmup, "warmup", 3*time.Minute, "longest wait for all blocks to be reachable before time 0")
+	flags.DurationVar(&f.Settle, "settle", defaultSettle, "further wait once they are")
 }
 
 // complete fills in the options that flags do not give directly.
@@ -49,7 +51,7 @@ func (f *runFlags) complete(cmd *cobra.Command) error {
 	if cmd.Flags().Changed("legs") {
 		f.Legs = &f.legs
 	}
-	if err := checkHiding(f.legs, hide.Policy{}); err != nil {
+	if err := checkHiding(f.legs, node.Policy{}); err != nil {
 		return err
 	}
 	self, err := os.Executable()

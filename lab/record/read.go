@@ -35,6 +35,7 @@ type Journal struct {
 	Views      []View
 	Censuses   []Census
 	Startups   []Startup
+	Restarts   []Restart
 	Named      []Named
 	Notes      []Note
 	Ends       []End // empty if the machine stopped early
@@ -138,6 +139,8 @@ func (j *Journal) add(line []byte) error {
 		return appendEntry(&j.Censuses, data)
 	case Startup{}.kind():
 		return appendEntry(&j.Startups, data)
+	case Restart{}.kind():
+		return appendEntry(&j.Restarts, data)
 	case Named{}.kind():
 		return appendEntry(&j.Named, data)
 	case Note{}.kind():

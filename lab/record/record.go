@@ -75,9 +75,10 @@ type Delivery struct {
 // Sample covers a machine's honest routers since its last sample, normally a second earlier.
 // A nil field was not measured.
 type Sample struct {
-	At           Millis `json:"at"`
-	Updates      *int64 `json:"updates,omitempty"`
-	RoutingBytes *int64 `json:"routing_bytes,omitempty"`
+	At             Millis `json:"at"`
+	Updates        *int64 `json:"updates,omitempty"`
+	RoutingBytes   *int64 `json:"routing_bytes,omitempty"`
+	DirectoryBytes *int64 `json:"directory_bytes,omitempty"`
 	// Delivered counts correct document bytes as they arrive. If no sample has it, the report uses
 	// the ends of fetches.
 	Delivered *int64 `json:"delivered,omitempty"`
@@ -89,7 +90,7 @@ type Sample struct {
 	Tables      *Tables  `json:"tables,omitempty"`
 }
 
-// Tables bounds the number of blocks to which each honest router of the mainland last said it had a route.
+// Tables bounds the number of doors to which each honest router of the mainland last said it had a route.
 type Tables struct {
 	At      Millis `json:"at"` // when they were read, which on a busy machine is after the sample's time
 	Routers int    `json:"routers"`
@@ -215,10 +216,20 @@ type Census struct {
 type Startup struct {
 	Launched  Millis `json:"launched"`  // all routers had been started
 	Connected Millis `json:"connected"` // all tunnels were up, or Never
-	Routed    Millis `json:"routed"`    // all routers had routes to all blocks, or Never
+	Routed    Millis `json:"routed"`    // all routers knew all blocks and had an entry, or Never
 	Ready     Millis `json:"ready"`     // and all held blocks were saved and reachable, or Never
 	Zero      Millis `json:"zero"`      // the timeline began
 	MemoryKiB int64  `json:"memory_kib"`
+}
+
+// Restart says how it went when all routers were killed after the end, and
+// started at once with their disks. Times count from that start.
+type Restart struct {
+	Launched Millis `json:"launched"`
+	// Answered has, for each block that this machine pinged, when it first answered, or Never.
+	Answered       []Millis `json:"answered"`
+	Updates        int64    `json:"updates"`
+	DirectoryBytes int64    `json:"directory_bytes"`
 }
 
 // Named is the success of one attack by the observers.
@@ -254,6 +265,7 @@ func (Saved) kind() string    { return "saved" }
 func (View) kind() string     { return "view" }
 func (Census) kind() string   { return "census" }
 func (Startup) kind() string  { return "startup" }
+func (Restart) kind() string  { return "restart" }
 func (Named) kind() string    { return "named" }
 func (Note) kind() string     { return "note" }
 func (End) kind() string      { return "end" }

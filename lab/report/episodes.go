@@ -10,7 +10,7 @@ import (
 // episodeGap is the quiet that ends an episode. Routing has normally settled by then.
 const episodeGap Millis = 10_000
 
-// Episode is a series of events with no long gap, and what routers did until the next one.
+// Episode is a series of events with no long gap, or from a split or heal on, and what routers did until the next one.
 type Episode struct {
 	At     Millis `json:"at_ms"`
 	Events string `json:"events"`
@@ -20,15 +20,16 @@ type Episode struct {
 	Withdrawal *Withdrawal `json:"withdrawal,omitempty"`
 }
 
-// Withdrawal follows an episode of one event that leaves blocks of no legs without a holder.
+// Withdrawal follows an episode of one kill that leaves blocks of no legs without
+// a holder, so that the routes to its door must go.
 type Withdrawal struct {
 	Blocks int `json:"blocks"`
-	// UpdatesEach is an upper bound for one block and link direction. It charges these blocks with
+	// UpdatesEach is an upper bound for one link direction. It charges the door with
 	// all updates until the next episode, also those that repair the routes to others.
 	UpdatesEach *float64 `json:"updates_each"`
-	// Lingered is the last time that a router of the mainland had more routes than it had blocks left.
-	// Dropped is the first time after that when all its Routers had exactly that many. A loop needs
-	// routes, so none to a withdrawn block lasted longer.
+	// Lingered is the last time that a router of the mainland had routes to as many doors as before.
+	// Dropped is the first time after that when all its Routers had exactly one fewer. A loop needs
+	// routes, so none to the withdrawn door lasted longer.
 	Lingered *Millis `json:"lingered_ms"`
 	Dropped  *Millis `json:"dropped_ms"`
 	Routers  *int    `json:"routers"`
@@ -37,7 +38,7 @@ type Withdrawal struct {
 func (j *judge) explainEpisodes() {
 	for steps := j.steps; len(steps) > 0 && steps[0].At < j.w.Duration; {
 		count, end := 1, j.w.Duration
-		for count < len(steps) && steps[count].At-steps[count-1].At < episodeGap {
+		for count < len(steps) && !startsEpisode(steps[count], steps[count-1]) {
 			count++
 		}
 		first, last := steps[0], steps[count-1]
@@ -51,11 +52,15 @@ func (j *judge) explainEpisodes() {
 		}
 		if count > 1 {
 			episode.Events += fmt.Sprintf(", and %d more", count-1)
-		} else if j.Legs != nil && *j.Legs == 0 {
+		} else if j.Legs != nil && *j.Legs == 0 && first.Do == workload.Kill {
 			episode.Withdrawal = j.checkWithdrawal(first, end)
 		}
 		j.Episodes = append(j.Episodes, episode)
 	}
+}
+
+func startsEpisode(e, previous workload.Event) bool {
+	return e.At-previous.At >= episodeGap || e.At > previous.At && (e.Do == workload.Partition || e.Do == workload.Heal)
 }
 
 func (t timeline) between(from, to Millis) timeline { return t[from/1000 : to/1000] }
@@ -69,14 +74,18 @@ func (t timeline) updates() (sum *int64) {
 
 // checkWithdrawal tests the third promise's limit on loops, as far as real routers show it.
 func (j *judge) checkWithdrawal(e workload.Event, end Millis) *Withdrawal {
-	left, after := j.mainlandBlocks(e.At), j.timeline.between(e.At, end)
-	w := &Withdrawal{Blocks: j.mainlandBlocks(e.At-1) - left}
+	before, after := j.timeline.at(e.At-1000).tables, j.timeline.between(e.At, end)
+	w := &Withdrawal{Blocks: j.mainlandBlocks(e.At-1) - j.mainlandBlocks(e.At)}
 	if w.Blocks <= 0 {
 		return nil
 	}
 	if updates := after.updates(); updates != nil {
-		w.UpdatesEach = new(float64(*updates) / float64(w.Blocks) / float64(2*len(j.w.Links)))
+		w.UpdatesEach = new(float64(*updates) / float64(2*len(j.w.Links)))
 	}
+	if before == nil {
+		return w
+	}
+	left := before.Most - 1
 	for _, s := range after {
 		switch t := s.tables; {
 		case t == nil, t.At >= end: // it may already show the next event
@@ -87,7 +96,7 @@ func (j *judge) checkWithdrawal(e workload.Event, end Millis) *Withdrawal {
 		}
 	}
 	if w.Lingered != nil && *w.Lingered > workload.RepairLimit {
-		j.breaks(3, "a router had routes to withdrawn blocks %d ms after %v, so a loop may have lasted as long", *w.Lingered, e)
+		j.breaks(3, "a router had a route to a withdrawn door %d ms after %v, so a loop may have lasted as long", *w.Lingered, e)
 	}
 	return w
 }

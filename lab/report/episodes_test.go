@@ -11,6 +11,7 @@ import (
 
 const (
 	ownersBlocks, othersBlocks = 100, 10
+	doors                      = 12 // the owner has one
 	deathAt, returnAt          = 20_000, 80_000
 )
 
@@ -31,7 +32,7 @@ func departure(legs int, routes func(machine int, sinceDeath Millis) int) *recor
 	for machine := range 2 {
 		j := &record.Journal{Header: record.Header{Machine: machine, Machines: 2, Legs: &legs}, Ends: []record.End{{}}}
 		for at := Millis(1000); at <= w.Duration; at += 1000 {
-			count := ownersBlocks + othersBlocks
+			count := doors
 			if at > deathAt && at < returnAt {
 				count = routes(machine, at-deathAt)
 			}
@@ -47,11 +48,11 @@ func offBy(routes int, from, to Millis) func(int, Millis) int {
 	return func(machine int, since Millis) int {
 		switch {
 		case machine == 1 && since >= from && since <= to:
-			return othersBlocks + routes
+			return doors - 1 + routes
 		case since <= 2000:
-			return othersBlocks + ownersBlocks
+			return doors
 		}
-		return othersBlocks
+		return doors - 1
 	}
 }
 
@@ -61,7 +62,7 @@ func TestEpisodesShareOutAllUpdates(t *testing.T) {
 		t.Fatalf("got %+v", r.Episodes)
 	}
 	death, rest := r.Episodes[0], r.Episodes[1]
-	if w := death.Withdrawal; *death.Updates != 30*6 || *death.Later != 30*6 || w.Blocks != ownersBlocks || *w.UpdatesEach != 0.6 || *w.Routers != 2 {
+	if w := death.Withdrawal; *death.Updates != 30*6 || *death.Later != 30*6 || w.Blocks != ownersBlocks || *w.UpdatesEach != 60 || *w.Routers != 2 {
 		t.Errorf("the death: %d and %d updates, %+v", *death.Updates, *death.Later, w)
 	}
 	if *rest.Updates != 35*6 || *rest.Later != 5*6 || rest.Withdrawal != nil || !strings.HasSuffix(rest.Events, "and 1 more") {
@@ -88,8 +89,8 @@ func TestRoutesThatOutlastAWithdrawalAreCaught(t *testing.T) {
 			t.Errorf("%s: dropped after %s ms, verdict %v", name, got, r.Err())
 		}
 	}
-	if r := Build(departure(2, offBy(ownersBlocks, 0, returnAt))); r.Err() != nil || r.Episodes[0].Withdrawal != nil {
-		t.Errorf("heralds keep a hidden owner's routes, but: %v", r.Err())
+	if r := Build(departure(2, offBy(1, 0, returnAt))); r.Err() != nil || r.Episodes[0].Withdrawal != nil {
+		t.Errorf("a hidden owner need have no door, but: %v", r.Err())
 	}
 }
 

@@ -20,6 +20,7 @@ type Waits struct {
 	P90    *Millis `json:"p90_ms"`
 	P99    *Millis `json:"p99_ms"`
 	P999   *Millis `json:"p999_ms"`
+	Max    *Millis `json:"max_ms"`
 }
 
 // LoadSummary covers all sizes of one load.
@@ -51,6 +52,7 @@ func summarize(waits []Millis) *Waits {
 	return &Waits{
 		Scored: len(waits), Failed: len(waits) - finite,
 		P50: percentile(waits, 500), P90: percentile(waits, 900), P99: percentile(waits, 990), P999: percentile(waits, 999),
+		Max: percentile(waits, 1000),
 	}
 }
 

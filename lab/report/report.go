@@ -55,6 +55,7 @@ type Report struct {
 
 	Updates        *int64 `json:"updates"`
 	RoutingBytes   *int64 `json:"routing_bytes"`
+	DirectoryBytes *int64 `json:"directory_bytes"`
 	DeliveredBytes int64  `json:"delivered_bytes"`
 
 	Named   map[string]float64 `json:"named"`
@@ -69,6 +70,7 @@ type Report struct {
 	Cost      *Cost           `json:"cost"`
 	Packets   *record.Packets `json:"packets"`
 	Startup   *record.Startup `json:"startup"`
+	Restart   *Restart        `json:"restart"`
 
 	Slow   *Breakdown `json:"slow"`
 	Errors []Tally    `json:"errors"`
@@ -108,6 +110,7 @@ func Build(run *record.Run) *Report {
 	j.checkRepairs()
 	j.checkLeaks()
 	j.sumSamples()
+	j.sumRestarts()
 	j.explainEpisodes()
 	j.explainBigOwner()
 	j.explainSlowFetches()

@@ -85,6 +85,7 @@ func (j *judge) addSample(s record.Sample) {
 	point := j.timeline.at(s.At)
 	add(&j.Updates, s.Updates)
 	add(&j.RoutingBytes, s.RoutingBytes)
+	add(&j.DirectoryBytes, s.DirectoryBytes)
 	add(&point.updates, s.Updates)
 	add(&point.delivered, s.Delivered)
 	add(&point.unreachable, s.Unreachable)

@@ -78,6 +78,9 @@ func (r *Report) figures() (figures []figure) {
 			list("  late routers", "%s", firstFew(slices.Sorted(maps.Keys(a.Late))))
 		}
 	}
+	if w := r.ClaimsSaved; w != nil {
+		list("until a claim was saved", "median %s ms, longest %s ms, of %s", w.P50, w.Max, w.Scored)
+	}
 	if r.LastLoser != nil {
 		list("last request at a losing rival", "%s ms after a heal", r.LastLoser)
 	}
@@ -87,12 +90,12 @@ func (r *Report) figures() (figures []figure) {
 		l := r.Loads[load.Name]
 		list("delivered: "+load.Name, "%s of %s Gbit/s scored, %s of %s in all", l.DeliveredGbit, l.OfferedGbit, l.TotalDeliveredGbit, l.TotalOfferedGbit)
 	}
-	list("routing", "%s updates, %s bytes", r.Updates, r.RoutingBytes)
+	list("routing", "%s updates, %s bytes; directory %s bytes", r.Updates, r.RoutingBytes, r.DirectoryBytes)
 	for _, e := range r.Episodes {
 		list(fmt.Sprintf("  from %d s", e.At/1000), "%s: %s updates within 30 s, %s later", e.Events, e.Updates, e.Later)
 		if w := e.Withdrawal; w != nil {
-			list("    withdrawn", "%s blocks, at most %s updates for each and each link direction", w.Blocks, w.UpdatesEach)
-			list("    their routes", "last seen after %s ms; gone from all %s routers after %s ms", w.Lingered, w.Routers, w.Dropped)
+			list("    withdrawn", "the door of %s blocks, at most %s updates for each link direction", w.Blocks, w.UpdatesEach)
+			list("    its routes", "last seen after %s ms; gone from all %s routers after %s ms", w.Lingered, w.Routers, w.Dropped)
 		}
 	}
 	if b := r.BigOwner; b != nil {
@@ -109,6 +112,11 @@ func (r *Report) figures() (figures []figure) {
 	}
 	if s := r.Startup; s != nil {
 		list("start-up", "launched %s, connected %s, routed %s, ready %s ms; largest router %s MiB", s.Launched, s.Connected, s.Routed, s.Ready, s.MemoryKiB>>10)
+	}
+	if s := r.Restart; s != nil {
+		w := s.Answered
+		list("restart of all", "launched %s ms; of %s blocks half answered by %s ms, 99%% by %s, all by %s; %s never", s.Launched, w.Scored, w.P50, w.P99, w.Max, w.Failed)
+		list("  its cost", "%s updates; directory %s bytes", s.Updates, s.DirectoryBytes)
 	}
 	list("largest router", "%s MiB", r.MemoryMiB)
 	if c := r.Cost; c != nil {

@@ -1,7 +1,7 @@
 // Package run plays a workload against real router processes, on one Linux machine or many.
 //
 // Every key comes from the seed, so each machine writes its own routers' disks and knows all other
-// routers and blocks without asking. Machines exchange only link packets and two start times.
+// routers and blocks without asking. Machines exchange only link packets and a few start times.
 package run
 
 import (
@@ -22,6 +22,9 @@ type Options struct {
 	LabRouter []string
 	Seed      uint64
 	Legs      *int // nil: the router's default
+	Public    bool // blocks are public, and not unlisted
+	// Restart kills all routers after the end, starts them at once, and times a ping to every block.
+	Restart bool
 
 	Hosts []string  // HOST:PORT of each machine; none for a run on one
 	Index int       // this machine's place in Hosts

@@ -12,15 +12,19 @@ import (
 // networkName keeps the lab's routers and guessable keys apart from any real mesh.
 const networkName = "wick-lab"
 
+// unlistedVersions is set in the version of a block that has been unlisted; see home.WasUnlisted.
+const unlistedVersions = 1 << 63
+
 // keys derives all secrets of a run from its seed.
 type keys struct {
 	root      [32]byte
 	network   claim.Network
+	public    bool
 	addresses []claim.Address // by block
 }
 
-func newKeys(seed uint64, blocks int) *keys {
-	k := &keys{root: sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed)), network: claim.NetworkNamed(networkName)}
+func newKeys(seed uint64, blocks int, public bool) *keys {
+	k := &keys{root: sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed)), network: claim.NetworkNamed(networkName), public: public}
 	for block := range blocks {
 		k.addresses = append(k.addresses, k.blockKey(block).Address(k.network))
 	}
@@ -34,20 +38,30 @@ func (k *keys) derive(label string, number int) [32]byte {
 func (k *keys) routerSecret(router int) [32]byte  { return k.derive("lab router", router) }
 func (k *keys) blockKey(block int) claim.BlockKey { return k.derive("lab block", block) }
 
+// host is what a block's readers are given.
+func (k *keys) host(block int) string {
+	if k.public {
+		return k.addresses[block].Host()
+	}
+	return k.blockKey(block).MainLink(k.network).Host()
+}
+
 func blockName(block int) string { return fmt.Sprint("b", block) }
 
 // ownersKey is the entry of the owner's keyring.
 func (k *keys) ownersKey(block int) home.BlockKey {
-	return home.BlockKey{Name: blockName(block), Host: k.addresses[block].Host(), Key: home.Key(k.blockKey(block))}
+	return home.BlockKey{Name: blockName(block), Host: k.addresses[block].Host(), Key: home.Key(k.blockKey(block)), Unlisted: !k.public}
 }
 
 // firstClaim is what all holders of a block share at time 0.
 func (k *keys) firstClaim(block, legs int) home.Block {
 	serving := claim.ServingKey(k.derive("lab serving key", block))
-	return home.Block{
-		Name: blockName(block), Address: k.addresses[block], Standing: home.Held, Legs: legs,
-		Claim: k.blockKey(block).Sign(k.network, 1, serving), Key: serving,
+	b, version := home.Block{Name: blockName(block), Address: k.addresses[block], Standing: home.Held, Legs: legs, Key: serving}, uint64(1)
+	if !k.public {
+		b.Links.Main, version = home.Link{Link: k.blockKey(block).MainLink(k.network)}, version|unlistedVersions
 	}
+	b.Claim = k.blockKey(block).Sign(k.network, version, serving)
+	return b
 }
 
 func blockNumber(name string) (block int, ok bool) {

@@ -16,6 +16,9 @@ const (
 	purposeTrunk = "trunk"
 	meetPrepared = "prepared"
 	meetReady    = "ready"
+	meetEnded    = "ended"
+	meetStopped  = "stopped"
+	meetPinged   = "pinged"
 
 	greetingLimit = 30 * time.Second
 	// answerGrace is how much longer than machine 0 the others wait for a meeting to end.
@@ -38,12 +41,12 @@ type meeting struct {
 }
 
 func newPeers(m *machine) (*peers, error) {
-	sum := sha256.Sum256(fmt.Append(nil, m.w.Digest(), m.Seed, m.Hosts, m.placed))
+	sum := sha256.Sum256(fmt.Append(nil, m.w.Digest(), m.Seed, m.Public, m.Restart, m.Hosts, m.placed))
 	p := &peers{m: m, fingerprint: fmt.Sprintf("wick-lab-%x", sum[:12]), meetings: map[string]*meeting{}}
 	if len(m.Hosts) <= 1 {
 		return p, nil
 	}
-	for _, name := range []string{meetPrepared, meetReady} {
+	for _, name := range []string{meetPrepared, meetReady, meetEnded, meetStopped, meetPinged} {
 		p.meetings[name] = &meeting{arrived: make(chan int), decided: make(chan struct{})}
 	}
 	host, port, err := net.SplitHostPort(m.Hosts[m.Index])
@@ -89,7 +92,9 @@ func (p *peers) answer(ctx context.Context, conn net.Conn) {
 	meeting := p.meetings[purpose]
 	switch {
 	case fingerprint != p.fingerprint:
-		p.mismatch.Do(func() { p.m.say("ignoring %v: its workload, seed, host list or version differs", conn.RemoteAddr()) })
+		p.mismatch.Do(func() {
+			p.m.say("ignoring %v: its workload, seed, flags, host list or version differs", conn.RemoteAddr())
+		})
 	case purpose == purposeTrunk:
 		_ = p.m.shaper.Receive(stream) // the sender dials again, and the counts show what was lost
 	case meeting != nil && p.m.Index == 0:

@@ -90,7 +90,7 @@ func (m *machine) run(ctx context.Context) (err error) {
 
 func (m *machine) plan() {
 	placement := place.Routers(m.w, len(m.Hosts))
-	m.placed, m.history, m.ends, m.keys = placement.Machine, workload.NewHistory(m.w), m.w.Ends(), newKeys(m.Seed, len(m.w.Blocks))
+	m.placed, m.history, m.ends, m.keys = placement.Machine, workload.NewHistory(m.w), m.w.Ends(), newKeys(m.Seed, len(m.w.Blocks), m.Public)
 	m.owed, m.loneFailures = &owedRoutes{w: m.w, history: m.history}, m.w.LoneFailures()
 	for id, machine := range m.placed {
 		if machine == m.Index {
@@ -143,7 +143,10 @@ func (m *machine) play(ctx context.Context) (err error) {
 	if err := m.playTimeline(ctx); err != nil {
 		return err
 	}
-	return m.eachRouter((*router).closeLog)
+	if err := m.eachRouter((*router).closeLog); err != nil || !m.Restart {
+		return err
+	}
+	return m.restartAll(ctx)
 }
 
 // reservePort holds a port on 127.0.0.1, so that nothing else is given it, on any address.

@@ -21,7 +21,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/router/daemon"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/record"
@@ -70,9 +69,9 @@ func buildAndTest(m *testing.M) (err error) {
 	return err
 }
 
-type believesAnything struct{ route.Signatures }
+type believesAnything struct{ claim.Signatures }
 
-func (believesAnything) Signed(claim.Network, *route.Record) bool { return true }
+func (believesAnything) Signed(claim.Network, *claim.Record) bool { return true }
 
 // gullibleWick is wick with a planted fault: its router checks no signatures.
 func gullibleWick() error {
@@ -155,7 +154,7 @@ func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
 	var outs, disks []string
 	for index := range hosts {
 		options := optionsFor(t, w, "wick")
-		options.Hosts, options.Index = hosts, index
+		options.Hosts, options.Index, options.Restart = hosts, index, true
 		outs, disks = append(outs, options.Out), append(disks, options.Disks)
 		machines.Go(func() error { return Play(t.Context(), options) })
 	}
@@ -172,6 +171,9 @@ func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
 	}
 	if p := r.Packets; r.ClaimsSaved.Scored != 3 || r.LostClaims == nil || *r.Updates == 0 || p.Cut == 0 || p.Lost == 0 || p.RemoteHeard == 0 {
 		t.Errorf("%d claims saved, want the new, the rival and the repeated one; packets %+v", r.ClaimsSaved.Scored, p)
+	}
+	if got := r.Restart.Answered; got.Scored < 4 || got.Failed > 0 {
+		t.Errorf("after the restart of all: %+v", got)
 	}
 	if _, logs, err := observe.Load(outs...); err != nil || len(logs) != 1 || len(logs[0].Updates) == 0 {
 		t.Errorf("the observer left %d logs (%v)", len(logs), err)
@@ -193,9 +195,9 @@ func TestForgerFoolsRoutersThatCheckNothingAndIsCaught(t *testing.T) {
 	}
 }
 
-func TestBlocksOfNoLegsAreSeenToBeWithdrawn(t *testing.T) {
+func TestTheDoorOfBlocksOfNoLegsIsSeenToBeWithdrawn(t *testing.T) {
 	t.Parallel()
-	w := ring(20_000, workload.Event{At: 1000, Do: workload.Kill, Router: 2})
+	w := ring(20_000, workload.Event{At: 3000, Do: workload.Kill, Router: 2})
 	w.Loads = nil
 	options := optionsFor(t, w, "wick")
 	options.Legs = new(0)

@@ -19,8 +19,8 @@ const sampleEvery workload.Millis = 1000
 
 // usage is a process's totals since it started.
 type usage struct {
-	updates, routingBytes int64
-	cpuSeconds            float64
+	updates, routingBytes, directoryBytes int64
+	cpuSeconds                            float64
 }
 
 // sampler turns running totals into one Sample a second.
@@ -57,7 +57,7 @@ func (m *machine) sampleUntilEnd(ctx context.Context) {
 }
 
 func (s *sampler) take(at workload.Millis) record.Sample {
-	var updates, routingBytes int64
+	var updates, routingBytes, directoryBytes int64
 	var routerSeconds, busiestSeconds float64
 	unreachable, missingRoutes := 0, 0
 	for _, r := range s.routers {
@@ -68,12 +68,13 @@ func (s *sampler) take(at workload.Millis) record.Sample {
 		now := p.billed
 		now.cpuSeconds = max(now.cpuSeconds, s.cpuSeconds(p.os.Pid))
 		if h := p.health.Load(); h != nil {
-			now.updates, now.routingBytes = h.updates, h.routingBytes
+			now.updates, now.routingBytes, now.directoryBytes = h.updates, h.routingBytes, h.directoryBytes
 			unreachable += h.unreachable
 			missingRoutes += h.missingRoutes
 		}
 		updates += now.updates - p.billed.updates
 		routingBytes += now.routingBytes - p.billed.routingBytes
+		directoryBytes += now.directoryBytes - p.billed.directoryBytes
 		routerSeconds += now.cpuSeconds - p.billed.cpuSeconds
 		busiestSeconds = max(busiestSeconds, now.cpuSeconds-p.billed.cpuSeconds)
 		p.billed = now
@@ -85,7 +86,8 @@ func (s *sampler) take(at workload.Millis) record.Sample {
 	// Summed over machines, this is the holders' own count plus the mean router's missing routes.
 	unreachable += int(math.Round(float64(missingRoutes) / float64(len(s.w.Routers))))
 	return record.Sample{
-		At: at, Updates: &updates, RoutingBytes: &routingBytes, Delivered: new(s.received.Swap(0)), Unreachable: &unreachable,
+		At: at, Updates: &updates, RoutingBytes: &routingBytes, DirectoryBytes: &directoryBytes,
+		Delivered: new(s.received.Swap(0)), Unreachable: &unreachable,
 		MemoryKiB: &largest, Load: load, Packets: new(s.shaper.TakeCounts()), Tables: s.tables(at),
 	}
 }
@@ -98,7 +100,7 @@ func (s *sampler) tables(at workload.Millis) (all *record.Tables) {
 		}
 		routes := 0
 		if p := r.running(); p != nil {
-			routes = cmp.Or(p.health.Load(), new(health)).routes
+			routes = cmp.Or(p.health.Load(), new(health)).doors
 		}
 		all = all.Join(record.Tables{At: s.now(), Routers: 1, Fewest: routes, Most: routes})
 	}

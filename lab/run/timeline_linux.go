@@ -92,7 +92,7 @@ func (p *player) fetch(ctx context.Context, f workload.Fetch) {
 	}
 	p.pending.Go(func() {
 		count := func(bytes int) { p.received.Add(int64(bytes)) }
-		result := newReader(f, p.timeOf(f.At), p.routers[f.Client].address().String(), p.keys.addresses[f.Block].Host(), count).fetch(ctx, deadline.Duration())
+		result := newReader(f, p.timeOf(f.At), p.routers[f.Client].address().String(), p.keys.host(f.Block), count).fetch(ctx, deadline.Duration())
 		p.journal.Add(result)
 		p.done.Add(1)
 		if result.Wait == record.Never && f.Load >= 0 && p.history.Scored(f) {

@@ -23,7 +23,7 @@ const (
 type readiness struct{ routers, connected, routed, ready, fewestRoutes, unreachable int }
 
 func (r readiness) String() string {
-	return fmt.Sprintf("of %d routers, %d have all tunnels, %d all routes (fewest: %d) and %d all blocks reachable (%d are not)",
+	return fmt.Sprintf("of %d routers, %d have all tunnels, %d can ask for all blocks (fewest: %d) and %d have their own reachable (%d are not)",
 		r.routers, r.connected, r.routed, r.fewestRoutes, r.ready, r.unreachable)
 }
 

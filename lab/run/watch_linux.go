@@ -13,16 +13,17 @@ import (
 
 const (
 	statusEvery = time.Second
-	// anyBlock stands for the routing table as a whole, in an Outage.
+	// anyBlock stands in an Outage for a router that cannot read: it lacks a record, or an entry.
 	anyBlock = -1
 )
 
 // health is the gist of a router's latest status.
 type health struct {
-	friendsUp, routes     int
-	served, unreachable   int // of its own blocks
-	missingRoutes         int
-	updates, routingBytes int64
+	friendsUp, doors                      int
+	routes                                int // blocks that it can ask for
+	served, unreachable                   int // of its own blocks
+	missingRoutes                         int
+	updates, routingBytes, directoryBytes int64
 }
 
 // watcher turns one process's statuses into its health and into outages.
@@ -58,7 +59,11 @@ func (w *watcher) digest(status control.Status) *health {
 		w.last = status
 	}
 	now := w.m.now()
-	h := &health{routes: status.Routes, updates: int64(status.Counters.Updates), routingBytes: int64(status.Counters.RoutingBytes)}
+	c := status.Counters
+	h := &health{
+		routes: status.Routes, doors: status.Doors,
+		updates: int64(c.Updates), routingBytes: int64(c.RoutingBytes), directoryBytes: int64(c.DirectoryBytes),
+	}
 	for _, f := range status.Friends {
 		if f.Up {
 			h.friendsUp++
@@ -93,7 +98,7 @@ func (w *watcher) track(block int, out bool, now workload.Millis) {
 		w.since[block] = record.Never
 		// Only outages that follow a lone failure are judged, and all would be too many to keep.
 		follows := func(e workload.Event) bool { return now > e.At && since < e.At+workload.RepairLimit }
-		if worked && since != record.Never && slices.ContainsFunc(w.m.loneFailures, follows) {
+		if worked && since != record.Never && since < w.m.w.Duration && slices.ContainsFunc(w.m.loneFailures, follows) {
 			outage := record.Outage{Block: block, Router: -1, From: since, To: now}
 			if block == anyBlock {
 				outage.Router = w.id
@@ -110,7 +115,7 @@ func (w *watcher) endOutages() {
 	clear(w.since)
 }
 
-// owedRoutes counts the blocks to which each island's routers should have routes.
+// owedRoutes counts the blocks to which each island's routers should be able to send.
 type owedRoutes struct {
 	w       *workload.Workload
 	history *workload.History

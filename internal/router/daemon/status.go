@@ -100,14 +100,22 @@ func (d *Daemon) WaitCaughtUp(ctx context.Context) error {
 
 // Claims implements control.Router.
 func (d *Daemon) Claims(ctx context.Context, blocks []claim.Address) ([]claim.Claim, error) {
+	const atOnce = 128 // reads share a turn of the loop, and fit in the directory's cache
 	claims := make([]claim.Claim, len(blocks))
-	for i, block := range blocks {
-		read := func() bool {
-			record, ok := d.node.Directory().Get(block)
-			if ok {
-				claims[i] = record.Claim
+	for first := 0; first < len(blocks); first += atOnce {
+		read := func() (all bool) {
+			all = true
+			for i := first; i < min(first+atOnce, len(blocks)); i++ {
+				if claims[i] != (claim.Claim{}) {
+					continue
+				}
+				if record, ok := d.node.Directory().Get(blocks[i]); ok {
+					claims[i] = record.Claim
+				} else if d.node.Directory().Has(blocks[i]) {
+					all = false
+				}
 			}
-			return ok || !d.node.Directory().Has(block)
+			return all
 		}
 		if err := d.await(ctx, read); err != nil {
 			return nil, err
