@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -70,16 +71,25 @@ func TestBandwidthCapHolds(t *testing.T) {
 }
 
 func TestMonthlyCapHolds(t *testing.T) {
-	// The short way is through the volunteer, and there is a long way round.
+	// One way is through the volunteer, and the way round opens once it is capped.
 	const capBytes, slack = 5e6, 1e6
 	w := newWorld(t, 6, localmesh.Ring(6, 1))
 	owner, volunteer, reader := w.mesh[0], w.mesh[1], w.mesh[2]
 	w.run(volunteer, "set", "monthly_gb", "0.005")
+	round := w.mesh[5]
+	round.Kill()
 	s := w.publish(owner, "--legs", "0")
 	s.document = append(s.document, make([]byte, 15<<20)...) // one download is far over the cap
+	opened := make(chan error, 1)
+	go func() {
+		capped := volunteer.Await(w.ctx, func(s control.Status) bool { return s.Volume.Capped })
+		opened <- errors.Join(capped, round.Start(w.ctx))
+	}()
 
-	for range 2 {
-		w.fetch(reader, s)
+	for i := range 2 {
+		if w.fetch(reader, s); i == 0 {
+			w.check(<-opened)
+		}
 		if volume := w.status(volunteer).Volume; !volume.Capped || volume.UsedBytes > capBytes+slack {
 			t.Fatalf("with a cap of %.0f bytes: %+v", capBytes, volume)
 		}
