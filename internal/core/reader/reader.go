@@ -17,7 +17,7 @@ const (
 	fallbackEvery = 4
 	// After this many hellos have come to nothing, every entry in use has had two.
 	reinforceAfter = 4
-	// An entry is held down once others have brought this many replies in a row that it did not.
+	// Another entry goes first once it has brought this many replies in a row that the first did not.
 	missesAllowed = 2
 )
 
@@ -27,7 +27,7 @@ type Reader struct {
 	// Team returns the doors that hellos to a block go through.
 	Team func(block claim.Address) *leg.Team
 
-	lead   *leg.Member // the entry that misses counts for
+	favourite *leg.Member // nil for the team's first
 	misses int
 }
 
@@ -47,6 +47,9 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, he
 	usable := team.Usable()
 	if len(usable) == 0 {
 		return nil
+	}
+	if i := slices.Index(usable, r.favourite); i > 0 {
+		usable = slices.Concat(usable[i:], usable[:i])
 	}
 	for _, m := range usable[:min(try.Failed, len(usable))] {
 		m.Probe()
@@ -88,18 +91,17 @@ func (r *Reader) call(link claim.Link, record *claim.Record, try session.Try, he
 
 func (w *way) End() *flow.End { return w.end }
 
-// Answered judges the first entry. A site that is down fails by every entry, and counts against none.
+// Answered judges the first entry. A site can make any entry look bad, so this
+// only chooses among those behind one friend, and never holds one down.
 func (w *way) Answered() {
 	r := w.r
 	if w.via.Role != leg.Entry {
 		return // an owner has its own test of guards
 	}
-	if w.lead != r.lead || w.via == w.lead {
-		r.lead, r.misses = w.lead, 0
+	if r.misses++; w.via == w.lead {
+		r.misses = 0
 	}
-	if w.via != w.lead {
-		if r.misses++; r.misses == missesAllowed {
-			w.lead.Fault()
-		}
+	if r.misses >= missesAllowed {
+		r.favourite, r.misses = w.via, 0
 	}
 }

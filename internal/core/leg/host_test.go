@@ -1,0 +1,232 @@
+package leg
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// rig is a router that is a guest of its own door.
+type rig struct {
+	*Dialer
+	host   *Host
+	room   int
+	held   map[ID]bool
+	puts   int
+	hellos [][]byte
+	radius time.Duration
+	delay  time.Duration // of all that reaches the door
+}
+
+func newRig(t testing.TB) *rig {
+	loop, source, network := new(sched.Loop), rand.NewChaCha8([32]byte{}), claim.NetworkNamed("test")
+	origin, serving := claim.NewDoor(network, [32]byte{1})
+	key, err := channel.NewKey(&origin.Claim, serving)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, table := &rig{room: 1000, held: map[ID]bool{}}, route.New(route.Config{Network: network, Rand: source})
+	r.Dialer = NewDialer(DialerConfig{
+		Loop: loop, Source: source, Table: table, Flows: flow.New(flow.Config{Loop: loop, Routes: table}),
+		Self: origin.Claim.Address(network), SelfClaim: origin.Claim,
+		Accept: func(end *flow.End) {
+			end.Lag(r.delay)
+			Await(loop, end, func(record []byte) {
+				r.hellos = append(r.hellos, slices.Clone(record))
+				if c, message, err := channel.Answer(end, source, key, record); err != nil || !r.host.Welcome(c, message) {
+					end.Close()
+				}
+			})
+		},
+	})
+	r.host = NewHost(HostConfig{
+		Loop: loop, Source: source, Work: r.Work, Room: func() int { return r.room }, Radius: func(Role) time.Duration { return r.radius },
+		Call: func(_ *Client, end *flow.End, _ []byte) { end.Close() },
+		Put: func(_ *Client, id ID, _ *Tether) func() {
+			r.held[id], r.puts = true, r.puts+1
+			return func() { delete(r.held, id) }
+		},
+	})
+	return r
+}
+
+func (r *rig) pass(d time.Duration) {
+	end := r.Loop.Now() + d
+	for r.Loop.Run(); r.Loop.Deadline() <= end; r.Loop.Run() {
+		r.Loop.Advance(r.Loop.Deadline())
+	}
+	r.Loop.Advance(end)
+}
+
+func (r *rig) guest(name int, tethers ...int) *Guest {
+	g := r.Guest(r.Self, ID{byte(name), byte(name >> 8)}, Options{Role: Guard, Keepalive: time.Minute})
+	for _, n := range tethers {
+		g.Put(numbered(n).ID(), numbered(n))
+	}
+	return g
+}
+
+func numbered(n int) *Tether { return &Tether{Seat: [8]byte{byte(n), byte(n >> 8)}} }
+
+// vanish ends a guest without a word, as a crash does.
+func vanish(g *Guest) {
+	g.closed = true
+	g.HangUp()
+}
+
+func TestTheDoorEndsUpWithJustTheWantedTethers(t *testing.T) {
+	for seed := range uint64(50) {
+		r, chance := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		r.delay = 20 * time.Millisecond
+		g, wanted := r.guest(1), map[int]bool{}
+		for range 200 {
+			switch n := chance.IntN(40); chance.IntN(12) {
+			case 0:
+				g.HangUp()
+			case 1:
+				vanish(g)
+				g = r.guest(1)
+				for n := range 40 {
+					if wanted[n] {
+						g.Put(numbered(n).ID(), numbered(n))
+					}
+				}
+			case 2, 3, 4:
+				g.Drop(numbered(n).ID())
+				delete(wanted, n)
+			case 5, 6, 7:
+				r.pass(time.Duration(chance.IntN(60)) * time.Millisecond)
+			default:
+				g.Put(numbered(n).ID(), numbered(n))
+				wanted[n] = true
+			}
+		}
+		r.pass(time.Minute)
+		for n := range 40 {
+			if r.held[numbered(n).ID()] != wanted[n] {
+				t.Fatalf("seed %d: tether %d is wanted: %v", seed, n, wanted[n])
+			}
+		}
+	}
+}
+
+func TestAGuestThatReturnsRepeatsNothingAndIsRememberedForADay(t *testing.T) {
+	r := newRig(t)
+	g := r.guest(1, 1, 2, 3)
+	r.pass(time.Second)
+	vanish(g)
+	r.pass(absence - time.Minute)
+	g = r.guest(1, 1, 2, 3)
+	if r.pass(time.Second); r.puts != 3 || !g.Settled() {
+		t.Errorf("%d puts", r.puts)
+	}
+	vanish(g)
+	if r.pass(3*absence + time.Minute); len(r.held) != 0 || r.host.Guests() != 0 {
+		t.Errorf("%d tethers outlast their guest", len(r.held))
+	}
+}
+
+func TestAReplayedHelloDoesNotTakeALegOver(t *testing.T) {
+	r := newRig(t)
+	g := r.guest(1, 1)
+	r.pass(time.Second)
+	g.HangUp()
+	r.pass(time.Second)
+	before := g.lines[0]
+	for _, hello := range r.hellos[:2] {
+		r.Open(r.Self, flow.Options{}).WriteRecord(slices.Clone(hello))
+	}
+	if r.pass(5 * time.Minute); g.lines[0] != before || !g.Up() {
+		t.Error("the leg was replaced")
+	}
+}
+
+func TestPaddingPutsAGuestAtTheRadius(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond} {
+		r := newRig(t)
+		r.radius, r.delay = 200*time.Millisecond, delay
+		g := r.guest(1)
+		g.Wait = 7 * time.Millisecond
+		if r.pass(time.Second); (g.lag + delay - 207*time.Millisecond).Abs() > 2*time.Millisecond {
+			t.Errorf("a guest %v away is padded by %v", delay, g.lag)
+		}
+	}
+}
+
+func TestAFloodOfGuestsKeepsNeitherTheFirstNorTheLastOut(t *testing.T) {
+	r := newRig(t)
+	r.room = 200
+	r.guest(0, 0)
+	r.pass(time.Second)
+	for i := 1; i < 1000; i++ {
+		g := r.guest(i, i)
+		r.pass(10 * time.Millisecond)
+		vanish(g)
+	}
+	r.guest(1000, 1000)
+	if r.pass(time.Second); !r.held[numbered(0).ID()] || !r.held[numbered(1000).ID()] || r.host.Guests()+len(r.held) > r.room {
+		t.Errorf("%d guests and %d tethers are left", r.host.Guests(), len(r.held))
+	}
+}
+
+func TestADoorCannotTellThatTwoGuestsShareARouter(t *testing.T) {
+	r := newRig(t)
+	a, b := r.guest(1), r.guest(2)
+	a.HangUp()
+	if r.pass(time.Second); a.hello.Run == b.hello.Run || a.hello.Secret == b.hello.Secret || b.hello.Count != 1 {
+		t.Errorf("%+v and %+v", a.hello, b.hello)
+	}
+}
+
+func TestOnlyTheKeyBehindANameCanTetherIt(t *testing.T) {
+	serving := claim.ServingKey{2}
+	c := claim.BlockKey{1}.Sign(claim.NetworkNamed("test"), 1, serving)
+	veil := claim.Secret{3}.Signer(VeilKey, &c)
+	for _, test := range []struct {
+		tether      Tether
+		right, fake claim.Signer
+	}{
+		{Tether{Claim: c, Gate: veil.Public()}, claim.NewSigner(serving), veil},
+		{Tether{Gate: veil.Public()}, veil, claim.NewSigner(serving)},
+	} {
+		good, forged := test.tether, test.tether
+		good.Sign(test.right)
+		forged.Sign(test.fake)
+		moved := good
+		moved.Herald[0]++
+		if !good.Verify() || forged.Verify() || moved.Verify() {
+			t.Errorf("veiled %v: %v %v %v", good.Veiled(), good.Verify(), forged.Verify(), moved.Verify())
+		}
+	}
+}
+
+// Anyone can be a guest, so its orders and branches are hostile input.
+func FuzzOrders(f *testing.F) {
+	f.Add(fixed.Append([]byte{opPut}, numbered(1)), []byte{opMark}, []byte{opSweep})
+	f.Add([]byte{opDrop}, []byte{opPing}, []byte{})
+	f.Fuzz(func(t *testing.T, first, second, third []byte) {
+		r := newRig(t)
+		g := r.guest(1)
+		r.pass(time.Second)
+		for _, record := range [][]byte{first, second, third} {
+			record = record[:min(len(record), channel.MaxPayload-2*headerUnit)]
+			l := g.lines[0]
+			l.channel.Send(slices.Clone(record))
+			l.Branch(record)
+			l.channel.End.Branch().WriteRecord(slices.Clone(record))
+		}
+		r.pass(time.Second)
+		vanish(g)
+		if r.pass(4 * absence); len(r.held) != 0 || r.host.Guests() != 0 {
+			t.Error("something is left at the door")
+		}
+	})
+}
