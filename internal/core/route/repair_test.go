@@ -163,13 +163,7 @@ func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
 			m := randomMesh(t, 3, 1000, 1300).start()
 			m.routers[7].mustOriginate(fakeDoor(0))
 			m.run(10 * time.Second)
-			for _, r := range m.routers {
-				late := m.upTo(lateness * time.Duration(m.rand.IntN(3)))
-				for _, e := range r.ends {
-					e.delay += late
-					e.peer.delay += late
-				}
-			}
+			m.slowDown(lateness)
 			m.routers[7].kill()
 			before := m.total(updatesSent)
 			m.run(30 * time.Second)

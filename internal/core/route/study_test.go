@@ -15,13 +15,17 @@ import (
 
 var skew = flag.Duration("skew", 250*ms, "by how much the friends of a dead router differ in noticing it")
 
-// lanternwick returns a started mesh with the graph and links of a workload.
-func lanternwick(b *testing.B, file string) *mesh {
-	w, err := workload.Open("../../../workloads/" + file)
+func openWorkload(b *testing.B, file string) *workload.Workload {
+	w, err := workload.Open("../../../workloads/" + file + ".json.gz")
 	if err != nil {
 		b.Fatal(err)
 	}
-	m := newMesh(b, 1, len(w.Routers))
+	return w
+}
+
+// meshOf returns a started mesh with the graph and links of a workload.
+func meshOf(b *testing.B, w *workload.Workload, seed uint64) *mesh {
+	m := newMesh(b, seed, len(w.Routers))
 	m.skew = *skew
 	uplink := make([]int, len(w.Routers))
 	for _, l := range w.Links {
@@ -110,7 +114,7 @@ func BenchmarkRepair(b *testing.B) {
 		killOrigin bool
 	}{{"transit-to-door", 1, false}, {"one-of-3-origins", 3, true}} {
 		b.Run(c.name, func(b *testing.B) {
-			m := lanternwick(b, "lanternwick-steady.json.gz")
+			m := meshOf(b, openWorkload(b, "lanternwick-steady"), 1)
 			var samples []time.Duration
 			var updates uint64
 			var cost, hops, paths int
@@ -153,7 +157,7 @@ func BenchmarkRepair(b *testing.B) {
 
 // BenchmarkWithdrawal floods a door and kills its only originator.
 func BenchmarkWithdrawal(b *testing.B) {
-	m := lanternwick(b, "lanternwick-steady.json.gz")
+	m := meshOf(b, openWorkload(b, "lanternwick-steady"), 1)
 	perDirection := func(do func()) float64 {
 		before := m.total(updatesSent)
 		do()
