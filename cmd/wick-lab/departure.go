@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	departureRow = "%-13v %-8v %-7v %6v %10v %12v %8v %8v %9v\n"
-	// The models treat all of one origin's blocks alike, so a few runs stand for them.
-	modelRuns = 8
+	departureRow = "%-13v %-8v %-7v %6v %10v %14v %7v %9v\n"
+	// The models run this often for the dead door, and for as many of the others.
+	modelRuns = 32
 )
 
 func departureCommand() *cobra.Command {
@@ -27,7 +27,7 @@ func departureCommand() *cobra.Command {
 		Use:   "departure WORKLOAD",
 		Short: "Count the routing messages when a router dies and returns",
 		Long: "Simulate the death and return of the first router that the workload kills, and count the updates\n" +
-			"about its blocks and about others. With --legs 0 its blocks are withdrawn for real, and models\n" +
+			"about its door and about others. With --legs 0 its blocks name that door, and models\n" +
 			"of Bellman-Ford and Babel are set beside wick.",
 		Example: "  wick-lab departure workloads/lanternwick-big-owner.json.gz --ideal --legs 0",
 		Args:    cobra.ExactArgs(1),
@@ -49,15 +49,18 @@ func departureCommand() *cobra.Command {
 			return err
 		}
 		out := cmd.OutOrStdout()
-		fmt.Fprintf(out, departureRow, "protocol", "event", "blocks", "count", "per block", "and direction", "beacons", "routed", "quiet ms")
+		fmt.Fprintf(out, departureRow, "protocol", "event", "doors", "count", "updates", "each direction", "routed", "quiet ms")
 		for _, phase := range phases {
-			showChatter(out, w, "wick", phase.Event.Do, "its", phase.Held)
+			showChatter(out, w, "wick", phase.Event.Do, "its", phase.Own)
 			showChatter(out, w, "wick", phase.Event.Do, "others", phase.Others)
+		}
+		for _, phase := range phases {
+			fmt.Fprintf(out, "wick: after the %s, %d new beacons and %d directory bytes\n", phase.Event.Do, phase.Beacons, phase.DirectoryBytes)
 		}
 		formed, longest := mesh.Loops()
 		fmt.Fprintf(out, "wick: %d loops formed, the longest for %v\n", formed, longest)
 		if f.legs == 0 {
-			showModels(out, w, mesh.Followed(), victim, f.options.Seed)
+			showModels(out, w, mesh.OpenDoors(), victim, f.options.Seed)
 		}
 		return nil
 	}
@@ -65,16 +68,15 @@ func departureCommand() *cobra.Command {
 }
 
 func showChatter(out io.Writer, w *workload.Workload, protocol any, event workload.Action, whose string, c sim.Chatter) {
-	each := float64(c.Updates) / float64(max(c.Blocks, 1))
-	fmt.Fprintf(out, departureRow, protocol, event, whose, c.Blocks, fmt.Sprintf("%.1f", each),
-		fmt.Sprintf("%.4f", each/float64(2*len(w.Links))), c.Beacons, c.Routed, c.LastWord.Milliseconds())
+	each := float64(c.Updates) / float64(max(c.Doors, 1)) / float64(2*len(w.Links))
+	fmt.Fprintf(out, departureRow, protocol, event, whose, c.Doors, c.Updates, fmt.Sprintf("%.4f", each), c.Routed, c.LastWord.Milliseconds())
 }
 
-func showModels(out io.Writer, w *workload.Workload, blocks []int, victim int, seed uint64) {
+func showModels(out io.Writer, w *workload.Workload, doors []*sim.Router, victim int, seed uint64) {
 	var others []int
-	for _, block := range blocks {
-		if holders := w.Blocks[block].Holders; len(holders) > 0 && !slices.Contains(holders, victim) {
-			others = append(others, holders[0])
+	for i := 0; i < len(doors); i += 1 + len(doors)/modelRuns {
+		if doors[i].Number != victim {
+			others = append(others, doors[i].Number)
 		}
 	}
 	for _, protocol := range []textbook.Protocol{textbook.BellmanFord, textbook.Babel} {
@@ -82,18 +84,17 @@ func showModels(out io.Writer, w *workload.Workload, blocks []int, victim int, s
 		rest, restLoops := runModel(w, protocol, others, victim, seed)
 		showChatter(out, w, protocol, workload.Kill, "its", held)
 		showChatter(out, w, protocol, workload.Kill, "others", rest)
-		fmt.Fprintf(out, "%s: %d loops formed for each of its blocks, and %d for all the others\n", protocol, heldLoops/modelRuns, restLoops)
+		fmt.Fprintf(out, "%s: %d loops formed for its door, and %d for all the others\n", protocol, heldLoops/modelRuns, restLoops)
 	}
 }
 
-// runModel counts requests as updates, and a new sequence number as a beacon.
+// runModel counts requests as updates.
 func runModel(w *workload.Workload, protocol textbook.Protocol, origins []int, victim int, seed uint64) (c sim.Chatter, loops int) {
 	costs := make([]textbook.Cost, len(origins))
 	engine.Each(runtime.GOMAXPROCS(0), len(origins), func(i int) { costs[i] = textbook.Kill(w, protocol, origins[i], victim, seed+uint64(i)) })
 	for _, cost := range costs {
-		c.Blocks++
+		c.Doors++
 		c.Updates += int64(cost.Updates + cost.Requests)
-		c.Beacons += min(cost.Sequence, 1)
 		c.Routed += min(cost.Routed, 1)
 		c.LastWord = max(c.LastWord, cost.Settled)
 		loops += cost.Loops

@@ -7,10 +7,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/node"
 )
 
-func policyFlags(cmd *cobra.Command, policy *hide.Policy) {
+func policyFlags(cmd *cobra.Command, policy *node.Policy) {
 	flags := cmd.Flags()
 	flags.IntVar(&policy.Heralds, "heralds", 0, "policy: heralds for each block (in all policy flags, 0 is the router's default)")
 	flags.Float64Var(&policy.DoorShare, "door-share", 0, "policy: share of routers that open a door, whatever their uplink")
@@ -18,13 +18,16 @@ func policyFlags(cmd *cobra.Command, policy *hide.Policy) {
 	flags.Float64Var(&policy.GuardPool, "guard-pool", 0, "policy: guards come from this nearest share of doors")
 	flags.BoolVar(&policy.NoPad, "no-pad", false, "policy: do not pad the first leg")
 	flags.DurationVar(&policy.Wait, "secret-wait", 0, "policy: bound of the owner's secret wait; negative for none")
-	flags.BoolVar(&policy.BothGuards, "both-guards", false, "policy: always share the load with the standby guard")
-	flags.IntVar(&policy.Decoys, "decoys", 0, "policy: idle legs to further doors")
+	flags.Float64Var(&policy.EntryPool, "entry-pool", 0, "policy: entries come from this nearest share of doors")
+	flags.BoolVar(&policy.NoEntry, "no-entry", false, "policy: send hellos straight to the heralds")
+	flags.BoolVar(&policy.Backtrack, "backtrack", false, "policy: an entry may use the link that its guest came by")
+	flags.IntVar(&policy.Race, "race", 0, "policy: heralds that an entry tries at once")
+	flags.IntVar(&policy.Copies, "copies", 0, "policy: replies a second that go by every raced path; negative for none")
 	flags.DurationVar(&policy.Keepalive, "keepalive", 0, "policy: mean gap between keepalives on first legs")
 	flags.DurationVar(&policy.SelfTest, "self-test", 0, "policy: mean gap between an owner's tests; negative for none")
 }
 
-func checkHiding(legs int, policy hide.Policy) error {
+func checkHiding(legs int, policy node.Policy) error {
 	switch {
 	case legs < 0 || legs > 2:
 		return errors.New("--legs must be 0, 1 or 2")

@@ -20,18 +20,15 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
-// Every block is followed unless routers times blocks would pass this.
-const (
-	wholeTableLimit = 3_000_000
-	defaultOthers   = 200
-)
+// A run starts warm if routers times blocks would pass this.
+const coldLimit = 100_000
 
 type simFlags struct {
 	options           sim.Options
 	script            sim.Script
 	out, profile      string
 	legs, hot, others int
-	all, observe      bool
+	observe           bool
 	probes            int
 	every             uint
 	failedBelow       float64
@@ -43,10 +40,9 @@ func simCommand() *cobra.Command {
 		Use:   "sim WORKLOAD --out DIR",
 		Short: "Play a workload in virtual time, on the routers' own code",
 		Long: "Play a workload in virtual time. One seed gives one result, on any number of cores.\n" +
-			"In a large mesh only a sample of the blocks exists: those that events and special loads\n" +
-			"touch, and as many more as --hot and --blocks say. docs/simulator.md is the manual.",
+			"A large mesh starts from disks that already hold every block. docs/simulator.md is the manual.",
 		Example: "  wick-lab sim workloads/medium.json.gz --out results\n" +
-			"  wick-lab sim workloads/lanternwick-steady.json.gz --out results --ideal --hot 100",
+			"  wick-lab sim workloads/lanternwick-steady.json.gz --out results --ideal",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
@@ -68,9 +64,10 @@ func (f *simFlags) addMeshFlags(cmd *cobra.Command) {
 	flags, o := cmd.Flags(), &f.options
 	flags.IntVar(&f.legs, "legs", 2, "legs of every block: 0, 1 or 2")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of all keys, draws and losses")
-	flags.IntVar(&f.others, "blocks", defaultOthers, "follow this many blocks drawn at random")
-	flags.IntVar(&f.hot, "hot", 0, "follow this many of the most fetched blocks")
-	flags.BoolVar(&f.all, "all", false, "follow every block, however large the mesh")
+	flags.IntVar(&f.others, "blocks", 0, "follow only a sample: this many blocks drawn at random, and those that events touch")
+	flags.IntVar(&f.hot, "hot", 0, "follow only a sample: this many of the most fetched blocks")
+	flags.BoolVar(&o.Warm, "warm", false, "start from disks that hold every block (the default in a large mesh)")
+	flags.BoolVar(&o.Public, "public", false, "make the blocks public, not unlisted")
 	flags.BoolVar(&o.Ideal, "ideal", false, "use a model in place of the tunnels, which is several times faster")
 	flags.DurationVar(&o.Detect, "detect", time.Second, "how long an ideal link takes to notice a failure")
 	flags.DurationVar(&o.Warmup, "warmup", time.Minute, "time from the routers' start to the workload's")
@@ -78,8 +75,6 @@ func (f *simFlags) addMeshFlags(cmd *cobra.Command) {
 	flags.IntVar(&o.Workers, "cores", runtime.GOMAXPROCS(0), "cores to use")
 
 	policyFlags(cmd, &o.Hiding)
-	cmd.MarkFlagsMutuallyExclusive("all", "blocks")
-	cmd.MarkFlagsMutuallyExclusive("all", "hot")
 }
 
 func (f *simFlags) check() error {
@@ -109,9 +104,14 @@ func (f *simFlags) open(cmd *cobra.Command, path string) (*workload.Workload, er
 	if given("legs") {
 		f.options.Legs = &f.legs
 	}
-	if given("hot") || given("blocks") || !f.all && len(w.Routers)*len(w.Blocks) > wholeTableLimit {
+	blocks := len(w.Blocks)
+	if given("hot") || given("blocks") {
 		f.options.Follow = sim.Sample(w, f.hot, f.others, f.options.Seed)
 		fmt.Fprintf(cmd.ErrOrStderr(), "following a sample: %d of %d blocks\n", len(f.options.Follow), len(w.Blocks))
+		blocks = len(f.options.Follow)
+	}
+	if !given("warm") {
+		f.options.Warm = len(w.Routers)*blocks > coldLimit && f.options.Stagger == 0
 	}
 	f.options.WatchRoutes = true
 	return w, nil
@@ -175,15 +175,15 @@ func liveHeap() uint64 {
 func showSimProgress(to io.Writer, every int) func(sim.Progress) {
 	began, seconds := time.Now(), 0
 	var updates int64
-	var unrouted, queued int
-	fmt.Fprintln(to, "   time    wall  heap MiB  updates/s  unrouted   fetched  failed  doors  claims  queue KiB")
+	var untethered, queued int
+	fmt.Fprintln(to, "   time    wall  heap MiB  updates/s untethered reading  fetched  failed  doors  claims  queue KiB")
 	return func(p sim.Progress) {
-		updates, unrouted, queued = updates+p.Updates, max(unrouted, p.Unrouted), max(queued, p.QueuedBytes)
+		updates, untethered, queued = updates+p.Updates, max(untethered, p.Untethered), max(queued, p.QueuedBytes)
 		if seconds++; seconds < every {
 			return
 		}
-		fmt.Fprintf(to, "%6ds %6.0fs %9d %10d %9d %9d %7d %6d %7d %10d\n", p.At/1000, time.Since(began).Seconds(),
-			liveHeap()>>20, updates/int64(every), unrouted, p.Fetched, p.Failed, p.Doors, p.Claims, queued>>10)
-		seconds, updates, unrouted, queued = 0, 0, 0, 0
+		fmt.Fprintf(to, "%6ds %6.0fs %9d %10d %10d %7d %8d %7d %6d %7d %10d\n", p.At/1000, time.Since(began).Seconds(),
+			liveHeap()>>20, updates/int64(every), untethered, p.Reading, p.Fetched, p.Failed, p.Doors, p.Claims, queued>>10)
+		seconds, updates, untethered, queued = 0, 0, 0, 0
 	}
 }

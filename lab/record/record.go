@@ -159,7 +159,7 @@ const LateAfter Millis = 5
 // Outage is a time during which a block could not be reached from a router. The report ignores the
 // part during which the workload did not join them.
 type Outage struct {
-	Block  int    `json:"block"`  // -1: some block had no route
+	Block  int    `json:"block"`  // -1: some door had no route
 	Router int    `json:"router"` // -1: some router that was joined to the holder
 	From   Millis `json:"from"`
 	To     Millis `json:"to"`
@@ -222,7 +222,7 @@ type Startup struct {
 	MemoryKiB int64  `json:"memory_kib"`
 }
 
-// Restart says how it went when all routers were killed after the end, and
+// Restart says how it went when all routers were killed, and
 // started at once with their disks. Times count from that start.
 type Restart struct {
 	Launched Millis `json:"launched"`

@@ -15,9 +15,10 @@ type Episode struct {
 	At     Millis `json:"at_ms"`
 	Events string `json:"events"`
 	// Updates were sent until RepairLimit after its last event, and Later ones from then on.
-	Updates    *int64      `json:"updates"`
-	Later      *int64      `json:"later_updates"`
-	Withdrawal *Withdrawal `json:"withdrawal,omitempty"`
+	Updates        *int64      `json:"updates"`
+	Later          *int64      `json:"later_updates"`
+	DirectoryBytes *int64      `json:"directory_bytes"` // until the next episode
+	Withdrawal     *Withdrawal `json:"withdrawal,omitempty"`
 }
 
 // Withdrawal follows an episode of one kill that leaves blocks of no legs without
@@ -49,6 +50,9 @@ func (j *judge) explainEpisodes() {
 		episode := Episode{
 			At: first.At, Events: first.String(),
 			Updates: j.timeline.between(first.At, repaired).updates(), Later: j.timeline.between(repaired, end).updates(),
+		}
+		for _, s := range j.timeline.between(first.At, end) {
+			add(&episode.DirectoryBytes, s.directoryBytes)
 		}
 		if count > 1 {
 			episode.Events += fmt.Sprintf(", and %d more", count-1)

@@ -22,6 +22,8 @@ type Repair struct {
 	Outages int     `json:"outages"`
 	Median  *Millis `json:"median_ms"`
 	Routed  *Millis `json:"routed_ms"`
+	// Doors is the longest of those in which some router lacked a route to a door.
+	Doors *Millis `json:"doors_ms"`
 	// Stall is the longest that a fetch of a reachable block got no byte, whatever the cause.
 	Stall *Millis `json:"stall_ms"`
 }
@@ -73,6 +75,9 @@ func (j *judge) repairOf(failure workload.Event, outages []record.Outage) Repair
 		}
 		if length := owed(o); length > 0 {
 			lengths = append(lengths, length)
+			if o.Block < 0 {
+				raise(&repair.Doors, length)
+			}
 			raise(&repair.Routed, length)
 			raise(&repair.Worst, length)
 		}

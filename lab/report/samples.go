@@ -35,6 +35,7 @@ type Cost struct {
 // second is one point of the plots.
 type second struct {
 	updates, delivered *int64
+	directoryBytes     *int64
 	unreachable        *int
 	cpu                *float64
 	tables             *record.Tables
@@ -86,6 +87,7 @@ func (j *judge) addSample(s record.Sample) {
 	add(&j.Updates, s.Updates)
 	add(&j.RoutingBytes, s.RoutingBytes)
 	add(&j.DirectoryBytes, s.DirectoryBytes)
+	add(&point.directoryBytes, s.DirectoryBytes)
 	add(&point.updates, s.Updates)
 	add(&point.delivered, s.Delivered)
 	add(&point.unreachable, s.Unreachable)

@@ -85,6 +85,10 @@ func (r *Report) figures() (figures []figure) {
 		list("last request at a losing rival", "%s ms after a heal", r.LastLoser)
 	}
 	list("repair after lone failures", "median %s ms, worst %s ms, of %s failures", r.MedianRepair, r.WorstRepair, len(r.Repairs))
+	for _, repair := range r.Repairs[:min(len(r.Repairs), 10)] {
+		list(fmt.Sprintf("  at %d s", repair.At/1000), "%s: longest outage %s ms (of routes %s), longest silence of a fetch %s ms",
+			repair.Failure, repair.Routed, repair.Doors, repair.Stall)
+	}
 	list("longest loop", "%s ms", r.LongestLoop)
 	for _, load := range r.w.Loads {
 		l := r.Loads[load.Name]
@@ -92,7 +96,7 @@ func (r *Report) figures() (figures []figure) {
 	}
 	list("routing", "%s updates, %s bytes; directory %s bytes", r.Updates, r.RoutingBytes, r.DirectoryBytes)
 	for _, e := range r.Episodes {
-		list(fmt.Sprintf("  from %d s", e.At/1000), "%s: %s updates within 30 s, %s later", e.Events, e.Updates, e.Later)
+		list(fmt.Sprintf("  from %d s", e.At/1000), "%s: %s updates within 30 s, %s later; directory %s bytes", e.Events, e.Updates, e.Later, e.DirectoryBytes)
 		if w := e.Withdrawal; w != nil {
 			list("    withdrawn", "the door of %s blocks, at most %s updates for each link direction", w.Blocks, w.UpdatesEach)
 			list("    its routes", "last seen after %s ms; gone from all %s routers after %s ms", w.Lingered, w.Routers, w.Dropped)

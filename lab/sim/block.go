@@ -2,11 +2,10 @@ package sim
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim/engine"
 )
@@ -22,8 +21,9 @@ type block struct {
 	number  int
 	key     claim.BlockKey
 	address claim.Address
-	holders []int        // every router that has made a genuine claim
-	updates atomic.Int64 // sent about it, with Options.CountMessages
+	holders []int         // every router that has made a genuine claim
+	link    claim.Link    // what readers know
+	first   owner.Holding // the claim of time 0
 }
 
 // standing is how far a member has got with a claim.
@@ -38,7 +38,7 @@ const (
 
 // holding is one of a member's blocks, as kept on the router's disk.
 type holding struct {
-	hide.Holding
+	owner.Holding
 	block    *block
 	standing standing
 	asked    time.Duration
@@ -52,18 +52,27 @@ func (s *Sim) makeBlocks() {
 		}
 	}
 	s.blocks, s.byName = make([]*block, len(s.Workload.Blocks)), map[claim.Address]*block{}
-	first := make([]hide.Holding, len(follow))
 	engine.Each(s.Workers, len(follow), func(i int) {
 		number := follow[i]
 		b := &block{number: number, key: s.secret("block", number), holders: slices.Clone(s.Workload.Blocks[number].Holders)}
 		b.address = b.key.Address(s.Network)
-		s.blocks[number], first[i] = b, s.sign(b, 1, s.secret("serving", number))
+		if b.link.Block = b.address; !s.Public {
+			b.link = b.key.MainLink(s.Network)
+		}
+		s.blocks[number], b.first = b, s.sign(b, 1, s.secret("serving", number))
 	})
+	for _, number := range follow {
+		s.byName[s.blocks[number].address] = s.blocks[number]
+	}
+}
+
+// handOutClaims gives the holders their claims of time 0.
+func (s *Sim) handOutClaims() {
+	follow := s.Followed()
 	for i, number := range follow {
 		b := s.blocks[number]
-		s.byName[b.address] = b
 		for _, holder := range b.holders {
-			s.routers[holder].firstHold(holding{Holding: first[i], block: b, standing: saved}, s.Stagger*time.Duration(i)/time.Duration(len(follow)))
+			s.routers[holder].firstHold(holding{Holding: b.first, block: b, standing: saved}, s.Stagger*time.Duration(i)/time.Duration(len(follow)))
 		}
 	}
 }
@@ -74,14 +83,17 @@ func (r *Router) firstHold(h holding, later time.Duration) {
 		r.disk.holdings = append(r.disk.holdings, h)
 		return
 	}
-	r.sim.post(r, doorsSettled+later, r.when(func(now time.Duration) {
+	r.sim.post(r, r.sim.Now()+doorsSettled+later, r.when(func(now time.Duration) {
 		r.disk.holdings = append(r.disk.holdings, h)
 		r.node.Hold(now, h.Holding)
 	}))
 }
 
-func (s *Sim) sign(b *block, version uint64, key claim.ServingKey) hide.Holding {
-	h := hide.Holding{Claim: b.key.Sign(s.Network, version, key), Key: key, Legs: defaultLegs}
+func (s *Sim) sign(b *block, version uint64, key claim.ServingKey) owner.Holding {
+	h := owner.Holding{Claim: b.key.Sign(s.Network, version, key), Key: key, Legs: defaultLegs, Secret: b.link.Secret}
+	if !s.Public {
+		h.Admits = func(l claim.Link) bool { return l == b.link }
+	}
 	if s.Legs != nil {
 		h.Legs = *s.Legs
 	}
@@ -96,6 +108,9 @@ func (s *Sim) Address(number int) claim.Address {
 	return claim.Address{}
 }
 
+// Link returns what a reader of a followed block knows of it.
+func (s *Sim) Link(number int) claim.Link { return s.blocks[number].link }
+
 // Followed returns the numbers of the blocks that exist.
 func (s *Sim) Followed() []int {
 	var numbers []int
@@ -105,6 +120,11 @@ func (s *Sim) Followed() []int {
 		}
 	}
 	return numbers
+}
+
+// held returns the followed blocks that have a holder.
+func (s *Sim) held() []*block {
+	return slices.DeleteFunc(slices.Clone(s.blocks), func(b *block) bool { return b == nil || len(b.holders) == 0 })
 }
 
 // claim has the router's member make a new claim on b.
@@ -131,16 +151,19 @@ func (r *Router) resumeHoldings() {
 func (r *Router) reviewHoldings() (acted bool) {
 	for i := range r.disk.holdings {
 		h := &r.disk.holdings[i]
-		if h.standing == wanted && r.node.Table().CaughtUp() {
-			best, _ := r.node.Table().Claim(h.block.address)
+		if h.standing == wanted && r.node.CaughtUp() {
+			best, _ := r.node.Directory().Name(h.block.address)
 			h.Holding = r.sim.sign(h.block, best.Version()+1, r.sim.secret("serving", h.block.number, r.Number, int(r.now)))
 			h.standing, acted = unsaved, true
 			r.node.Hold(r.now, h.Holding)
 		}
+		if h.standing == wanted || h.standing == superseded {
+			continue
+		}
 		switch status := r.node.Block(h.block.address); {
 		case status.Superseded:
 			h.standing, r.outranked, acted = superseded, r.now, true
-			r.node.Release(r.now, h.block.address, false)
+			r.node.Release(r.now, h.block.address)
 		case status.Saved && h.standing == unsaved:
 			h.standing = saved
 			r.note(record.Saved{

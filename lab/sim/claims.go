@@ -15,6 +15,14 @@ func (s *Sim) running() []*Router {
 	return slices.DeleteFunc(slices.Clone(s.routers), func(r *Router) bool { return r.node == nil || r.paused })
 }
 
+// claimOn returns the best claim that is durable on the router's disk, or zero.
+func (r *Router) claimOn(a claim.Address) claim.Claim {
+	if record := r.disk.store.Peek(a); record != nil {
+		return record.Claim
+	}
+	return claim.Claim{}
+}
+
 // recordViews asks every running router for its claim on each watched block.
 func (p *player) recordViews(at workload.Millis) {
 	routers := p.running()
@@ -23,7 +31,7 @@ func (p *player) recordViews(at workload.Millis) {
 		if p.blocks[block] == nil {
 			continue
 		}
-		engine.Each(p.Workers, len(routers), func(i int) { named[i], _ = routers[i].node.Table().Claim(p.Address(block)) })
+		engine.Each(p.Workers, len(routers), func(i int) { named[i] = routers[i].claimOn(p.Address(block)) })
 		for _, group := range groups(named) {
 			p.journal.Add(record.View{At: at, Block: block, Claim: record.IDOf(named[group[0]]), Routers: numbers(routers, group)})
 		}
@@ -38,15 +46,22 @@ func (p *player) recordCensus() {
 		return found
 	})
 	digests, missing := make([]string, len(routers)), make([][]int, len(routers))
-	engine.Each(p.Workers, len(routers), func(i int) {
-		digest := sha256.New()
+	// Routers whose directories are alike need only one look.
+	wholes := make([]claim.Hash, len(routers))
+	engine.Each(p.Workers, len(routers), func(i int) { wholes[i] = routers[i].node.Directory().Digest() })
+	alike := groups(wholes)
+	engine.Each(p.Workers, len(alike), func(i int) {
+		digest, lacks := sha256.New(), []int(nil)
 		for _, block := range blocks {
-			c, ok := routers[i].node.Table().Claim(p.Address(block))
-			if digest.Write(c[:]); !ok {
-				missing[i] = append(missing[i], block)
+			c := routers[alike[i][0]].claimOn(p.Address(block))
+			if digest.Write(c[:]); c == (claim.Claim{}) {
+				lacks = append(lacks, block)
 			}
 		}
-		digests[i] = hex.EncodeToString(digest.Sum(nil))
+		sum := hex.EncodeToString(digest.Sum(nil))
+		for _, position := range alike[i] {
+			digests[position], missing[position] = sum, lacks
+		}
 	})
 	for _, group := range groups(digests) {
 		p.journal.Add(record.Census{At: p.millis(p.Now()), Digest: digests[group[0]], Missing: missing[group[0]], Routers: numbers(routers, group)})

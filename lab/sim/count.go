@@ -11,8 +11,8 @@ import (
 // counter reads a router's routing messages as they leave.
 type counter struct {
 	tunnel.Handler
-	sim   *Sim
-	named []*block // by ID; a router uses the same IDs on all its links
+	sim    *Sim
+	owners []*Router // of doors, by ID; a router uses the same IDs on all its links
 }
 
 func (r *Router) countUpdates(handler tunnel.Handler) tunnel.Handler {
@@ -21,21 +21,23 @@ func (r *Router) countUpdates(handler tunnel.Handler) tunnel.Handler {
 
 func (c *counter) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 	n := c.Handler.Fill(now, p, buf)
-	routing, _, _ := node.SplitPayload(buf[:n])
+	payload, _ := node.SplitPayload(buf[:n])
 	var m route.Message
-	for d := (route.Decoder{Network: c.sim.Network, Rest: routing}); len(d.Rest) > 0 && d.Next(&m) == nil; {
+	for d := (route.Decoder{Rest: payload.Routing}); len(d.Rest) > 0 && d.Next(&m) == nil; {
 		if m.Kind != route.Update {
 			continue
 		}
-		if missing := int(m.ID) + 1 - len(c.named); missing > 0 {
-			c.named = append(c.named, make([]*block, missing)...)
+		if missing := int(m.ID) + 1 - len(c.owners); missing > 0 {
+			c.owners = append(c.owners, make([]*Router, missing)...)
 		}
 		if m.Named {
-			c.named[m.ID] = c.sim.byName[m.Name.Address]
+			c.owners[m.ID] = c.sim.doors[m.Name.Address]
+		} else if m.Record != nil {
+			c.owners[m.ID] = c.sim.doors[m.Record.Claim.Address(c.sim.Network)]
 		}
 		// The warm-up is left out, also because all cores would fight over the counters.
-		if b := c.named[m.ID]; b != nil && now >= c.sim.Warmup {
-			b.updates.Add(1)
+		if r := c.owners[m.ID]; r != nil && now >= c.sim.Warmup {
+			r.doorUpdates.Add(1)
 		}
 	}
 	return n

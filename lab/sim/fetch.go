@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
@@ -90,7 +89,7 @@ func (rd *reader) dial(now time.Duration) {
 	service := session.Service{Kind: session.TCP, Port: uint16(firstPort + rd.Service)}
 	rd.result.Attempts++
 	rd.header, rd.offset = nil, 0
-	stream := rd.router.node.Dial(now, claim.Link{Block: rd.router.sim.Address(rd.Block)}, service, request)
+	stream := rd.router.node.Dial(now, rd.router.sim.Link(rd.Block), service, request)
 	rd.stream = stream
 	stream.Notify = func() {
 		if rd.stream == stream && rd.done != nil {

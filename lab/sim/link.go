@@ -50,13 +50,6 @@ func (s *Sim) connect() {
 			}
 		}
 	}
-	// Ideal links connect once both routers have certainly started.
-	s.At(bootSpread, func() {
-		for i := range s.links {
-			s.links[i].sequence++
-			s.links[i].update(s)
-		}
-	})
 }
 
 // update follows a change of the workload's state.

@@ -7,67 +7,107 @@ import (
 	"time"
 
 	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/sim/engine"
 	"lanternwick.org/wick/lab/workload"
 )
 
-// After a lone failure, outages are measured twice. Surveys of the routes see
-// every router, but end at the heralds. Probes go all the way to the holder.
+// After a lone failure, outages are measured in three ways. Surveys follow every
+// router's routes to every door. Holders say which of their blocks have no
+// tether. Probes of some blocks go all the way from a reader to the holder.
 const (
 	surveyGap workload.Millis = 100
 	probeGap  workload.Millis = 3000
 	// Every block is probed just before the failure too. A probe shows an outage
 	// if it takes this much longer than that one did.
 	probeMargin workload.Millis = 500
+	// More probes would outweigh the workload's own fetches.
+	maxProbed = 600
 )
 
+// outages holds when each one began.
 type outages struct {
-	since map[int]workload.Millis // of the blocks that lack routes now
+	doors  map[int]workload.Millis // by router
+	blocks map[int]workload.Millis
 }
 
 func (p *player) watchOutages() {
-	p.outages.since = map[int]workload.Millis{}
+	p.outages = outages{map[int]workload.Millis{}, map[int]workload.Millis{}}
 	history := workload.NewHistory(p.Workload)
 	for _, failure := range p.Workload.LoneFailures() {
 		end := failure.At + workload.RepairLimit
 		for at := failure.At; at <= end; at += surveyGap {
-			p.At(p.Time(at), func() { p.outages.update(p, at) })
+			p.At(p.Time(at), func() { p.noteOutages(p.survey(), p.untethered()) })
 		}
 		// What is still out by then has broken the promise, however long it lasts.
-		p.At(p.Time(end+surveyGap), func() { p.outages.close(p) })
+		p.At(p.Time(end+surveyGap), func() { p.noteOutages(nil, nil) })
 		p.At(p.Time(failure.At-probeGap), func() { p.probe(history, failure) })
 	}
 }
 
-func (o *outages) update(p *player, at workload.Millis) {
-	broken := p.survey()
-	for _, block := range slices.Sorted(maps.Keys(o.since)) {
-		if _, still := slices.BinarySearch(broken, block); !still {
-			o.end(p, block)
+// noteOutages is given all that is out now, in order.
+func (p *player) noteOutages(doors, blocks []int) {
+	now := p.millis(p.Now())
+	track(p.outages.doors, doors, now, func(_ int, from workload.Millis) {
+		p.journal.Add(record.Outage{Block: -1, Router: -1, From: from, To: now})
+	})
+	track(p.outages.blocks, blocks, now, func(block int, from workload.Millis) {
+		p.journal.Add(record.Outage{Block: block, Router: -1, From: from, To: now})
+	})
+}
+
+func track(since map[int]workload.Millis, out []int, now workload.Millis, ended func(int, workload.Millis)) {
+	for _, n := range slices.Sorted(maps.Keys(since)) {
+		if _, still := slices.BinarySearch(out, n); !still {
+			ended(n, since[n])
+			delete(since, n)
 		}
 	}
-	for _, block := range broken {
-		if _, known := o.since[block]; !known {
-			o.since[block] = at
+	for _, n := range out {
+		if _, known := since[n]; !known {
+			since[n] = now
 		}
 	}
 }
 
-func (o *outages) end(p *player, block int) {
-	p.journal.Add(record.Outage{Block: block, Router: -1, From: o.since[block], To: p.millis(p.Now())})
-	delete(o.since, block)
-}
-
-func (o *outages) close(p *player) {
-	for _, block := range slices.Sorted(maps.Keys(o.since)) {
-		o.end(p, block)
+// untethered returns the blocks that are served on the mainland, and that no holder there calls reachable.
+func (s *Sim) untethered() (blocks []int) {
+	islands, out := s.currentIslands(), make([]bool, len(s.blocks))
+	engine.Each(s.Workers, len(s.blocks), func(number int) {
+		b := s.blocks[number]
+		if b == nil {
+			return
+		}
+		for _, holder := range b.holders {
+			if r := s.routers[holder]; r.node != nil && islands[holder] == workload.Mainland {
+				status := r.node.Block(b.address)
+				if out[number] = !status.Reachable && (out[number] || status.Held); status.Reachable {
+					return
+				}
+			}
+		}
+	})
+	for number := range out {
+		if out[number] {
+			blocks = append(blocks, number)
+		}
 	}
+	return blocks
 }
 
-// probe has one reader of each block fetch a byte, again and again, while the mesh heals.
+// probed returns an even share of the followed blocks.
+func (s *Sim) probed() (blocks []int) {
+	followed := s.Followed()
+	for i := 0; i < len(followed); i += 1 + (len(followed)-1)/maxProbed {
+		blocks = append(blocks, followed[i])
+	}
+	return blocks
+}
+
+// probe has one reader of each probed block fetch a byte, again and again, while the mesh heals.
 func (p *player) probe(history *workload.History, failure workload.Event) {
 	random := rand.New(rand.NewChaCha8(p.secret("probes", int(failure.At))))
 	from, to := failure.At-probeGap, failure.At+workload.RepairLimit
-	for _, block := range p.routes.blocks {
+	for _, block := range p.probed() {
 		client := random.IntN(len(p.routers))
 		if !history.Reachable(block, client, max(from, 0), to) {
 			continue

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/session"
@@ -36,14 +35,14 @@ func everywhere(change func(*node.Config)) sim.Options {
 
 // verdict gives its own answer on signatures.
 type verdict struct {
-	route.Verifier
-	on func(*route.Record) bool
+	claim.Verifier
+	on func(*claim.Record) bool
 }
 
-func (v verdict) Signed(_ claim.Network, r *route.Record) bool { return v.on(r) }
+func (v verdict) Signed(_ claim.Network, r *claim.Record) bool { return v.on(r) }
 
 func TestAForgerThatIsBelievedShows(t *testing.T) {
-	gullible := everywhere(func(c *node.Config) { c.Verifier = verdict{c.Verifier, func(*route.Record) bool { return true }} })
+	gullible := everywhere(func(c *node.Config) { c.Verifier = verdict{c.Verifier, func(*claim.Record) bool { return true }} })
 	if r := planted(t, gullible, workload.Event{Do: workload.Forge, Block: 0, Router: 3}); r.Misdelivered == 0 {
 		t.Error("nothing was misdelivered")
 	}
@@ -61,7 +60,7 @@ func TestWrongBytesShow(t *testing.T) {
 func TestARouterThatRefusesAClaimShows(t *testing.T) {
 	stubborn := sim.Options{Configure: func(r *sim.Router, c *node.Config) {
 		if r.Number == 5 {
-			c.Verifier = verdict{c.Verifier, func(r *route.Record) bool { return r.Claim.Version() == 1 }}
+			c.Verifier = verdict{c.Verifier, func(r *claim.Record) bool { return r.Claim.Version() == 1 }}
 		}
 	}}
 	if r := planted(t, stubborn, workload.Event{Do: workload.Rival, Block: contested, Router: 0}); *r.Disagreements == 0 {
@@ -83,7 +82,7 @@ func TestASavedClaimThatIsLostShows(t *testing.T) {
 
 func TestSlowRepairShows(t *testing.T) {
 	// An owner's self-test would replace the dead herald, and so mend the planted fault.
-	o := sim.Options{Detect: 40 * time.Second, Hiding: hide.Policy{SelfTest: -1}}
+	o := sim.Options{Detect: 40 * time.Second, Hiding: node.Policy{SelfTest: -1}}
 	r := planted(t, o, workload.Event{At: 5000, Do: workload.Kill, Router: 7})
 	if r.Err() == nil || *r.Repairs[0].Routed <= workload.RepairLimit {
 		t.Errorf("the longest outage was %d ms", *r.Repairs[0].Routed)
@@ -99,9 +98,12 @@ type hasty struct {
 }
 
 func messages(payload []byte) (all []route.Message) {
-	routing, _, _ := node.SplitPayload(payload)
+	parts, _ := node.SplitPayload(payload)
 	var m route.Message
-	for d := (route.Decoder{Network: claim.NetworkNamed(sim.NetworkName), Rest: routing}); len(d.Rest) > 0 && d.Next(&m) == nil; {
+	for d := (route.Decoder{Rest: parts.Routing}); len(d.Rest) > 0 && d.Next(&m) == nil; {
+		if m.Record != nil {
+			m.Named, m.Name.Address = true, m.Record.Claim.Address(claim.NetworkNamed(sim.NetworkName))
+		}
 		all = append(all, m)
 	}
 	return all

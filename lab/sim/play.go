@@ -26,11 +26,12 @@ type Script struct {
 
 // Progress is the state of a mesh at the end of a second.
 type Progress struct {
-	At       workload.Millis
-	Updates  int64 // in that second
-	Unrouted int   // blocks that some router should have a route to, and has not
-	Fetched  int   // so far
-	Failed   int   // so far, scored or not
+	At         workload.Millis
+	Updates    int64 // in that second
+	Untethered int   // blocks whose holders are on the mainland and call them unreachable
+	Reading    int   // routers that have caught up and have an entry
+	Fetched    int   // so far
+	Failed     int   // so far, scored or not
 	Largest
 }
 
@@ -55,8 +56,9 @@ type player struct {
 
 // totals are counted from the start of the warm-up.
 type totals struct {
-	updates, routingBytes, delivered int64
-	packets                          record.Packets
+	traffic
+	delivered int64
+	packets   record.Packets
 }
 
 // Play runs the warm-up and the whole workload on a new Sim, and writes the
@@ -73,7 +75,7 @@ func (s *Sim) Play(ctx context.Context, dir string, script Script) error {
 	p := &player{
 		Sim: s, Script: script, journal: journal, finished: make([][]record.Fetch, len(w.Routers)),
 		startup: record.Startup{
-			Launched: workload.ToMillis(bootSpread), Zero: workload.ToMillis(s.Warmup),
+			Launched: workload.ToMillis(bootSpread), Zero: workload.ToMillis(s.Warmup - s.launched),
 			Connected: record.Never, Routed: record.Never, Ready: record.Never,
 		},
 	}
@@ -81,6 +83,9 @@ func (s *Sim) Play(ctx context.Context, dir string, script Script) error {
 		return s.blocks[f.Block] == nil || script.Sizes != nil && !slices.Contains(script.Sizes, f.Bytes)
 	})
 	p.describe()
+	if s.Warm {
+		s.At(s.launched, p.timeRestart)
+	}
 	s.Schedule(w.Steps())
 	p.watchOutages()
 	for _, at := range record.Checkpoints(w) {
@@ -99,8 +104,11 @@ func (p *player) describe() {
 	if p.Ideal {
 		p.journal.Add(record.Note{Text: fmt.Sprintf("Tunnels were replaced by ideal links, which notice a failure after %v.", p.Detect)})
 	}
-	if watched := len(p.routes.blocks); watched < len(p.byName) {
-		p.journal.Add(record.Note{Text: fmt.Sprintf("Loops, outages and unreachable blocks were measured on %d of the blocks.", watched)})
+	if p.Warm {
+		p.journal.Add(record.Note{Text: "The warm-up began with a restart of all routers, from disks on which the simulator had put every block."})
+	}
+	if probed := len(p.probed()); probed < len(p.byName) && len(p.Workload.LoneFailures()) > 0 {
+		p.journal.Add(record.Note{Text: fmt.Sprintf("After lone failures all doors and tethers were watched, and %d of the blocks were also probed.", probed)})
 	}
 	if policy := p.Hiding; !reflect.ValueOf(policy).IsZero() {
 		p.journal.Add(record.Note{Text: fmt.Sprintf("Routers did not have the default policy, but %+v (zero is the default).", policy)})
@@ -131,37 +139,12 @@ func (p *player) run(ctx context.Context) error {
 		p.sample(at)
 		p.report()
 	}
-	p.outages.close(p)
+	p.noteOutages(nil, nil)
 	p.recordCensus()
 	p.summarize()
 	formed, longest := p.Loops()
 	p.journal.Add(record.Loops{Formed: int64(formed), Longest: workload.ToMillis(longest + time.Millisecond - 1)})
 	return ctx.Err()
-}
-
-// watchStartup notes when the mesh first reached each stage.
-func (p *player) watchStartup() {
-	if p.startup.Ready != record.Never {
-		return
-	}
-	held := 0
-	for _, b := range p.byName {
-		held += min(len(b.holders), 1)
-	}
-	routed, ready := true, true
-	for _, r := range p.routers {
-		routed = routed && r.node != nil && r.node.Table().Stats().Routes >= held
-		for i := 0; routed && i < len(r.disk.holdings); i++ {
-			status := r.node.Block(r.disk.holdings[i].block.address)
-			ready = ready && status.Saved && status.Reachable
-		}
-	}
-	if routed && p.startup.Routed == record.Never {
-		p.startup.Routed = workload.ToMillis(p.Now())
-	}
-	if routed && ready {
-		p.startup.Ready = workload.ToMillis(p.Now())
-	}
 }
 
 func (p *player) startFetches(before workload.Millis) {
@@ -191,9 +174,7 @@ func (p *player) collect() {
 
 func (s *Sim) count() (t totals) {
 	for _, r := range s.routers {
-		updates, bytes := r.sent()
-		t.updates += int64(updates)
-		t.routingBytes += int64(bytes)
+		t.traffic = t.plus(r.sent())
 		t.delivered += r.delivered
 		t.packets.Carried += r.packets.Carried
 		t.packets.Bytes += r.packets.Bytes
@@ -208,10 +189,10 @@ func (s *Sim) count() (t totals) {
 
 func (p *player) sample(at workload.Millis) {
 	now := p.count()
-	p.progress.Unrouted = len(p.survey())
 	p.journal.Add(record.Sample{
 		At: at, Updates: new(now.updates - p.last.updates), RoutingBytes: new(now.routingBytes - p.last.routingBytes),
-		Delivered: new(now.delivered - p.last.delivered), Unreachable: new(p.progress.Unrouted), Packets: &now.packets,
+		DirectoryBytes: new(now.directoryBytes - p.last.directoryBytes),
+		Delivered:      new(now.delivered - p.last.delivered), Unreachable: new(len(p.untethered())), Packets: &now.packets,
 	})
 	p.progress.Updates, p.last = now.updates-p.last.updates, now
 }
@@ -234,6 +215,12 @@ func (p *player) report() {
 	p.progress.Largest = p.Largest()
 	p.peak = p.peak.or(p.progress.Largest)
 	if p.Progress != nil {
+		p.progress.Untethered, p.progress.Reading = len(p.untethered()), 0
+		for _, r := range p.running() {
+			if r.node.Status().Reading {
+				p.progress.Reading++
+			}
+		}
 		p.Progress(p.progress)
 	}
 }
@@ -243,7 +230,7 @@ func (s *Sim) Largest() (l Largest) {
 	for _, r := range s.routers {
 		if r.node != nil && r.misconduct == nil {
 			status := r.node.Status()
-			l = l.or(Largest{status.QueuedBytes, status.FlowPorts, status.Streams, status.Repairing, status.Doors, status.Claims})
+			l = l.or(Largest{status.QueuedBytes, status.FlowPorts, status.Streams, status.Repairing, status.Doors, status.Directory.Blocks})
 		}
 	}
 	return l

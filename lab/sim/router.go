@@ -5,12 +5,13 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/directory"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/record"
@@ -32,6 +33,7 @@ type Router struct {
 	sim        *Sim
 	ports      []port
 	secret     [32]byte
+	door       claim.Address
 	key        tunnel.PublicKey
 	uplinkKbit int
 	random     *rand.Rand
@@ -45,11 +47,12 @@ type Router struct {
 	backlog []engine.Event // what came while paused
 	process
 
-	outranked time.Duration // when it last stopped serving for a better claim
-	ended     route.Stats   // the counters of earlier processes
-	packets   record.Packets
-	delivered int64       // correct bytes of documents fetched here
-	requests  map[int]int // sent from here, by fetch; nil except in a trial
+	outranked   time.Duration // when it last stopped serving for a better claim
+	ended       traffic       // the counters of earlier processes
+	doorUpdates atomic.Int64  // sent about its door by all routers, with Options.CountMessages
+	packets     record.Packets
+	delivered   int64       // correct bytes of documents fetched here
+	requests    map[int]int // sent from here, by fetch; nil except in a trial
 }
 
 // process is all that a kill wipes.
@@ -64,7 +67,7 @@ type process struct {
 
 // disk is what survives a kill.
 type disk struct {
-	archive    *route.MemoryArchive
+	store      *directory.MemoryStore
 	state      []byte
 	earlyFloor int64
 	holdings   []holding
@@ -74,8 +77,9 @@ func (s *Sim) newRouter(number int) *Router {
 	r := &Router{
 		Number: number, sim: s, secret: s.secret("router", number),
 		random: rand.New(rand.NewChaCha8(s.secret("machine", number))),
-		disk:   &disk{archive: route.NewMemoryArchive()},
+		disk:   &disk{store: s.emptyStore.Clone()},
 	}
+	r.door = door.AddressOf(s.Network, r.secret)
 	if !s.Ideal {
 		r.key = node.TunnelKey(r.secret).Public()
 	}
@@ -86,7 +90,7 @@ func (s *Sim) newRouter(number int) *Router {
 func (r *Router) Node() *node.Node { return r.node }
 
 // Door returns the address of the router's door, open or not.
-func (r *Router) Door() claim.Address { return hide.DoorAddress(r.sim.Network, r.secret) }
+func (r *Router) Door() claim.Address { return r.door }
 
 // Friends returns the routers at the far ends of its tunnels, by tunnel.PeerID.
 func (r *Router) Friends() []int {
@@ -169,7 +173,7 @@ func (r *Router) boot(now time.Duration) {
 	r.starts++
 	config := node.Config{
 		Network: NetworkName, Secret: r.secret, Rand: rand.NewChaCha8(s.secret("node", r.Number, r.starts)),
-		UplinkKbit: r.uplinkKbit, Archive: r.disk.archive, Verifier: &s.verifier, Wire: &wire{router: r},
+		UplinkKbit: r.uplinkKbit, Store: r.disk.store, Verifier: &s.verifier, Wire: &wire{router: r},
 		State: r.disk.state, Save: func(state []byte) { r.disk.state = slices.Clone(state) },
 		Unix: func() int64 { return wallClock + int64(r.now/time.Second) }, EarlyFloor: r.disk.earlyFloor,
 		Accept: r.accept, Changed: func() { r.changed = true }, Hiding: s.Hiding,
@@ -221,9 +225,9 @@ func (r *Router) kill() {
 	if r.node == nil {
 		return
 	}
-	r.ended.UpdatesSent, r.ended.BytesSent = r.sent()
+	r.ended = r.sent()
 	r.process, r.paused, r.backlog = process{}, false, nil
-	r.disk.archive.Crash()
+	r.disk.store = r.disk.store.Clone() // only what was durable
 	for i := range r.ports {
 		p := &r.ports[i]
 		p.idealTunnel = idealTunnel{}
@@ -234,13 +238,20 @@ func (r *Router) kill() {
 	}
 }
 
-// sent counts routing updates and their bytes over all of the router's processes.
-func (r *Router) sent() (updates, bytes uint64) {
-	var stats route.Stats
-	if r.node != nil {
-		stats = r.node.Table().Stats()
+// traffic counts what routers have told their friends.
+type traffic struct{ updates, routingBytes, directoryMessages, directoryBytes int64 }
+
+func (t traffic) plus(u traffic) traffic {
+	return traffic{t.updates + u.updates, t.routingBytes + u.routingBytes, t.directoryMessages + u.directoryMessages, t.directoryBytes + u.directoryBytes}
+}
+
+// sent covers all of the router's processes.
+func (r *Router) sent() traffic {
+	if r.node == nil {
+		return r.ended
 	}
-	return r.ended.UpdatesSent + stats.UpdatesSent, r.ended.BytesSent + stats.BytesSent
+	routes, records := r.node.Table().Stats(), r.node.Directory().Stats()
+	return r.ended.plus(traffic{int64(routes.UpdatesSent), int64(routes.BytesSent), int64(records.Sent), int64(records.SentBytes)})
 }
 
 func (r *Router) resume(now time.Duration) {
@@ -263,7 +274,7 @@ func (s *Sim) keepOldDisks() {
 }
 
 func (d *disk) clone() *disk {
-	return &disk{archive: d.archive.Clone(), state: d.state, earlyFloor: d.earlyFloor, holdings: slices.Clone(d.holdings)}
+	return &disk{store: d.store.Clone(), state: d.state, earlyFloor: d.earlyFloor, holdings: slices.Clone(d.holdings)}
 }
 
 func (r *Router) diskAfter(kind workload.Disk) *disk {
@@ -271,7 +282,7 @@ func (r *Router) diskAfter(kind workload.Disk) *disk {
 	case workload.DiskOld:
 		return r.oldDisk.clone()
 	case workload.DiskEmpty:
-		empty := &disk{archive: route.NewMemoryArchive()}
+		empty := &disk{store: r.sim.emptyStore.Clone()}
 		for _, h := range r.disk.holdings {
 			if h.standing != superseded {
 				empty.holdings = append(empty.holdings, holding{block: h.block, standing: wanted, asked: r.sim.Now()})

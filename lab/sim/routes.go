@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,16 +17,13 @@ import (
 // replayPeriod bounds the log of changes. The check is exact whatever it is.
 const replayPeriod = 100 * time.Millisecond
 
-// watchLimit bounds routers times the blocks that are watched and probed.
-const watchLimit = 6_000_000
-
-// What a router does with a block's traffic, if not send it out by a port.
+// What a router does with a door's traffic, if not send it out by a port.
 const (
 	noRoute    = 0xff
 	originates = 0xfe
 )
 
-// routeChange is a router's routing state for one block after one of its events.
+// routeChange is a router's routing state for one door after one of its events.
 type routeChange struct {
 	at     time.Duration
 	router int32
@@ -33,22 +31,22 @@ type routeChange struct {
 	best   uint8
 }
 
-// routeWatch mirrors the next hops of every router, for some blocks and all
+// routeWatch mirrors the next hops of every router, for all
 // doors. Routers log their changes as they run, and the logs are replayed in
 // order of time, so each state that the mesh passed through is checked.
 type routeWatch struct {
-	sim     *Sim
-	mesh    loops.Mesh
-	blocks  []int
-	mirrors map[claim.Address]*mirror
+	sim      *Sim
+	mesh     loops.Mesh
+	surveyed int // Sim.applied at the last survey
+	mirrors  map[claim.Address]*mirror
 
 	mu  sync.Mutex
 	all []*mirror // those that have had a route
 }
 
-// mirror is the routes of one block or door.
+// mirror is the routes of one door.
 type mirror struct {
-	block *block // nil for a door
+	owner *Router
 	graph *loops.Graph
 	best  []uint8 // by router
 
@@ -61,40 +59,15 @@ type mirror struct {
 
 func newRouteWatch(s *Sim) *routeWatch {
 	w := &routeWatch{sim: s, mesh: make(loops.Mesh, len(s.routers)), mirrors: map[claim.Address]*mirror{}}
-	w.blocks = s.watchable()
-	for _, number := range w.blocks {
-		w.mirrors[s.Address(number)] = &mirror{block: s.blocks[number]}
+	for a, r := range s.doors { // what a flood makes up is not watched
+		w.mirrors[a] = &mirror{owner: r}
 	}
-	w.expectDoors()
 	for i, r := range s.routers {
 		for j := range r.ports {
 			w.mesh[i] = append(w.mesh[i], loops.Port{Router: int32(r.ports[j].Friend), Back: uint8(r.ports[j].far.id)})
 		}
 	}
 	return w
-}
-
-// watchable returns the followed blocks or, if those are too many, the ones
-// that events touch and an even share of the rest.
-func (s *Sim) watchable() []int {
-	followed, touched := s.Followed(), s.Workload.WatchedBlocks()
-	var blocks []int
-	stride := 1 + len(followed)*len(s.routers)/watchLimit
-	for i, block := range followed {
-		if _, found := slices.BinarySearch(touched, block); found || i%stride == 0 {
-			blocks = append(blocks, block)
-		}
-	}
-	return blocks
-}
-
-// expectDoors adds every router's door, open or not. What a flood makes up is not watched.
-func (w *routeWatch) expectDoors() {
-	doors := make([]claim.Address, len(w.mesh))
-	engine.Each(w.sim.Workers, len(doors), func(i int) { doors[i] = w.sim.routers[i].Door() })
-	for _, door := range doors {
-		w.mirrors[door] = &mirror{}
-	}
 }
 
 // routeLog is a router's side of the watch.
@@ -109,7 +82,7 @@ func (l *routeLog) touch(a claim.Address) {
 	}
 }
 
-// logRoutes notes the state of the blocks that the router's last event touched.
+// logRoutes notes the state of the doors that the router's last event touched.
 func (r *Router) logRoutes() {
 	table := r.node.Table()
 	for _, a := range r.routeLog.touched {
@@ -131,7 +104,7 @@ func (r *Router) logRoutes() {
 		// hops. A hostile router can send traffic round in any case, so it is left out.
 		mayLoop := change.state.Hops != 0 && r.misconduct == nil
 		for i := range r.ports {
-			if mayLoop && table.Admits(route.Friend(i), a, route.Rank{}) {
+			if mayLoop && table.Admits(route.Friend(i), a, route.Rank{Metric: math.MaxUint16}) {
 				change.state.Admits |= 1 << i
 			}
 		}
@@ -179,7 +152,7 @@ func (m *mirror) replay() {
 	m.log = nil
 }
 
-// Loops returns how often a loop has formed, and the longest that a block had
+// Loops returns how often a loop has formed, and the longest that a door had
 // one. It needs Options.WatchRoutes.
 func (s *Sim) Loops() (formed int, longest time.Duration) {
 	for _, m := range s.routes.all {
@@ -188,24 +161,23 @@ func (s *Sim) Loops() (formed int, longest time.Duration) {
 	return formed, longest
 }
 
-// survey returns the watched blocks for which some router is joined to a
-// holder, and its best hops do not lead to an origin over working links.
+// survey returns the routers whose door is open and joined to some router whose
+// best hops do not lead there over working links.
 func (s *Sim) survey() (broken []int) {
-	w, meshChanged := s.routes, s.islands == nil
-	if meshChanged {
-		s.islands = s.state.Islands()
-	}
+	w, islands := s.routes, s.currentIslands()
+	meshChanged := w.surveyed != s.applied
+	w.surveyed = s.applied
 	w.replay()
 	var due []*mirror
 	for _, m := range w.all {
-		if m.block != nil && (meshChanged || m.changed) {
+		if meshChanged || m.changed {
 			due = append(due, m)
 		}
 	}
-	engine.Each(w.sim.Workers, len(due), func(i int) { due[i].broken, due[i].changed = w.isBroken(due[i], s.islands), false })
+	engine.Each(w.sim.Workers, len(due), func(i int) { due[i].broken, due[i].changed = w.isBroken(due[i], islands), false })
 	for _, m := range w.all {
 		if m.broken {
-			broken = append(broken, m.block.number)
+			broken = append(broken, m.owner.Number)
 		}
 	}
 	slices.Sort(broken)
@@ -213,16 +185,14 @@ func (s *Sim) survey() (broken []int) {
 }
 
 func (w *routeWatch) isBroken(m *mirror, islands []workload.Island) bool {
-	var served []workload.Island
-	for _, holder := range m.block.holders {
-		if islands[holder] != workload.Nowhere {
-			served = append(served, islands[holder])
-		}
+	home := islands[m.owner.Number]
+	if home == workload.Nowhere || m.best[m.owner.Number] != originates {
+		return false
 	}
 	// A walk that meets an earlier one has succeeded, and one that meets itself has looped.
 	walk := make([]int32, len(islands))
 	for start, island := range islands {
-		if !slices.Contains(served, island) {
+		if island != home {
 			continue
 		}
 		for at := start; m.best[at] != originates; {

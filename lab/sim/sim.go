@@ -16,10 +16,11 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim/engine"
+	"lanternwick.org/wick/lab/warm"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -29,7 +30,7 @@ const NetworkName = "wick-lab"
 const (
 	defaultWarmup = time.Minute
 	defaultDetect = time.Second
-	// All routers start within bootSpread, with empty disks.
+	// All routers start within bootSpread.
 	bootSpread = time.Second
 )
 
@@ -38,6 +39,8 @@ const (
 type Options struct {
 	Seed uint64
 	Legs *int // nil: the router's default
+	// Public makes blocks that need no secret link.
+	Public bool
 	// Follow, if not nil, lists the only blocks that exist, in ascending order.
 	Follow []int
 	// Ideal replaces the tunnels with a model of them, which is much faster.
@@ -46,14 +49,16 @@ type Options struct {
 	Detect time.Duration
 	// Warmup is the time from the first router's start to the workload's time 0. Default 1 minute.
 	Warmup time.Duration
-	// Stagger, if set, spreads the first serving of blocks over this much of the
-	// warm-up. With a whole table that saves much time and memory.
+	// Warm has the warm-up begin with a restart of all routers, from disks that
+	// hold every block. Otherwise disks are empty, and each record is flooded.
+	Warm bool
+	// Stagger, if set, spreads the first serving of blocks over this much of a
+	// cold warm-up.
 	Stagger time.Duration
-	Hiding  hide.Policy
-	// WatchRoutes checks each change of next hops for loops, for all doors and
-	// for as many blocks as watchLimit allows.
+	Hiding  node.Policy
+	// WatchRoutes checks each change of next hops for loops, for all doors.
 	WatchRoutes bool
-	// CountMessages counts the routing updates about each block.
+	// CountMessages counts the routing updates about each door.
 	CountMessages bool
 	// Configure may change a router's configuration each time that it starts.
 	Configure func(*Router, *node.Config)
@@ -66,16 +71,20 @@ type Sim struct {
 	Workload *workload.Workload
 	Network  claim.Network
 
-	engine   *engine.Engine
-	state    *workload.State
-	islands  []workload.Island // nil after each event
-	routers  []*Router
-	links    []link
-	blocks   []*block // nil where not followed
-	byName   map[claim.Address]*block
-	verifier verifier
-	routes   *routeWatch
-	agenda   []appointment // the latest first
+	launched   time.Duration // when the routers started for the warm-up
+	emptyStore *directory.MemoryStore
+	doors      map[claim.Address]*Router
+	engine     *engine.Engine
+	state      *workload.State
+	islands    []workload.Island // nil after each event
+	applied    int               // events
+	routers    []*Router
+	links      []link
+	blocks     []*block // nil where not followed
+	byName     map[claim.Address]*block
+	verifier   verifier
+	routes     *routeWatch
+	agenda     []appointment // the latest first
 
 	mu      sync.Mutex
 	entries []entry
@@ -97,6 +106,7 @@ func New(w *workload.Workload, o Options) *Sim {
 	o.Warmup, o.Detect = cmp.Or(o.Warmup, defaultWarmup), cmp.Or(o.Detect, defaultDetect)
 	o.Workers = cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
 	s := &Sim{Options: o, Workload: w, Network: claim.NetworkNamed(NetworkName), state: workload.NewState(w)}
+	s.emptyStore = warm.NewStore()
 
 	delays := make([]engine.Link, len(w.Links))
 	for i, l := range w.Links {
@@ -105,17 +115,48 @@ func New(w *workload.Workload, o Options) *Sim {
 	s.engine = engine.New(len(w.Routers), delays, o.Workers)
 	s.routers = make([]*Router, len(w.Routers))
 	engine.Each(o.Workers, len(s.routers), func(i int) { s.routers[i] = s.newRouter(i) })
+	s.doors = map[claim.Address]*Router{}
+	for _, r := range s.routers {
+		s.doors[r.door] = r
+	}
 	s.connect()
 	s.makeBlocks()
+	if o.Warm {
+		s.launched = preludeTime
+		s.Warmup += preludeTime
+		s.launch()
+		s.At(preludeTime, s.restartWarm)
+	} else {
+		s.handOutClaims()
+		s.watchAndLaunch()
+	}
 	s.prepareForgers()
-	if o.WatchRoutes {
+	s.At(s.Warmup, s.keepOldDisks)
+	return s
+}
+
+func (s *Sim) watchAndLaunch() {
+	if s.WatchRoutes {
 		s.routes = newRouteWatch(s)
 	}
+	s.launch()
+}
+
+// launch starts all routers, none of which has a process.
+func (s *Sim) launch() {
 	for _, r := range s.routers {
-		s.post(r, time.Duration(r.random.Int64N(int64(bootSpread))), r.boot)
+		s.post(r, s.Now()+time.Duration(r.random.Int64N(int64(bootSpread))), r.boot)
 	}
-	s.At(o.Warmup, s.keepOldDisks)
-	return s
+	for i := range s.links {
+		s.links[i].working, s.links[i].changedAt = false, s.Now()
+	}
+	// Ideal links connect once both routers have certainly started.
+	s.At(s.Now()+bootSpread, func() {
+		for i := range s.links {
+			s.links[i].sequence++
+			s.links[i].update(s)
+		}
+	})
 }
 
 func delay(d workload.Direction) time.Duration { return time.Duration(d.DelayUS) * time.Microsecond }
@@ -185,6 +226,7 @@ func (s *Sim) Schedule(steps []workload.Event) {
 func (s *Sim) Apply(e workload.Event) {
 	s.state.Apply(e)
 	s.islands = nil
+	s.applied++
 	r := s.routers[e.Router]
 	switch e.Do {
 	case workload.Kill:
@@ -216,6 +258,13 @@ func (s *Sim) Apply(e workload.Event) {
 			r.ports[i].link.update(s)
 		}
 	}
+}
+
+func (s *Sim) currentIslands() []workload.Island {
+	if s.islands == nil {
+		s.islands = s.state.Islands()
+	}
+	return s.islands
 }
 
 // post schedules something at a router while the mesh stands still.

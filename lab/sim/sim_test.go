@@ -39,8 +39,8 @@ func play(t *testing.T, w *workload.Workload, o sim.Options) *record.Run {
 }
 
 func TestEveryKindOfEventKeepsThePromises(t *testing.T) {
-	for _, o := range []sim.Options{{}, {Ideal: true}, {Ideal: true, Legs: new(1)}, {Ideal: true, Legs: new(0)}} {
-		t.Run(fmt.Sprint("ideal=", o.Ideal, ",default-legs=", o.Legs == nil), func(t *testing.T) {
+	for _, o := range []sim.Options{{}, {Ideal: true}, {Ideal: true, Warm: true, Public: true}, {Ideal: true, Legs: new(1)}, {Ideal: true, Legs: new(0)}} {
+		t.Run(fmt.Sprint("ideal=", o.Ideal, ",default-legs=", o.Legs == nil, ",warm=", o.Warm), func(t *testing.T) {
 			t.Parallel()
 			r := report.Build(play(t, open(t, "small.json"), o))
 			if err := r.Err(); err != nil {
@@ -100,12 +100,12 @@ func TestDeparture(t *testing.T) {
 			if formed, _ := s.Loops(); formed != 0 {
 				t.Errorf("%d loops", formed)
 			}
-			gone, directions := phases[0].Held, int64(2*len(w.Links))
-			if legs == 0 && (gone.Routed != 0 || gone.Updates < held*directions/2 || gone.Updates > 4*held*directions) {
+			gone, directions := phases[0].Own, int64(2*len(w.Links))
+			if legs == 0 && (gone.Routed != 0 || gone.Updates < directions/2 || gone.Updates > 4*directions) {
 				t.Errorf("a withdrawal over %d link directions: %+v", directions, gone)
 			}
 			for _, phase := range phases {
-				if legs == 2 && (phase.Held.Beacons != 0 || phase.Held.Routed != held || phase.Held.Updates > 2*phase.Others.Updates) {
+				if phase.Beacons != 0 || legs == 2 && phase.Own.Updates != 0 {
 					t.Errorf("routing shows whose blocks they are: %+v", phase)
 				}
 			}

@@ -52,7 +52,7 @@ func (s *Sim) Try(ctx context.Context, plan *trial.Plan) (t Trial, err error) {
 		if r.misconduct != nil {
 			t.Acts += r.hostile.Acts()
 		} else {
-			t.Verified = max(t.Verified, r.node.Table().Stats().Verified)
+			t.Verified = max(t.Verified, r.node.Table().Stats().Verified+r.node.Directory().Stats().Verified)
 		}
 	}
 	t.Verdict = plan.Judge(s.evidence(blocks, results))
@@ -61,8 +61,8 @@ func (s *Sim) Try(ctx context.Context, plan *trial.Plan) (t Trial, err error) {
 
 func (s *Sim) honestUpdates() (total int64) {
 	for _, r := range s.routers {
-		if updates, _ := r.sent(); r.misconduct == nil {
-			total += int64(updates)
+		if r.misconduct == nil {
+			total += r.sent().updates
 		}
 	}
 	return total
@@ -84,9 +84,7 @@ func (s *Sim) evidence(blocks []int, results []record.Fetch) trial.Evidence {
 		for _, r := range s.running() {
 			claims := make([]claim.Claim, len(blocks))
 			for i, block := range blocks {
-				if c, ok := r.node.Table().Claim(s.Address(block)); ok {
-					claims[i] = c
-				}
+				claims[i] = r.claimOn(s.Address(block))
 			}
 			if !yield(r.Number, claims) {
 				return

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/route"
 )
 
 // verifier does each real check once for all routers. It remembers only the
@@ -19,8 +18,8 @@ type proof struct {
 	metric int
 }
 
-func (v *verifier) Signed(n claim.Network, r *route.Record) bool {
-	return remember(&v.records, *r, func() bool { return route.Signatures{}.Signed(n, r) })
+func (v *verifier) Signed(n claim.Network, r *claim.Record) bool {
+	return remember(&v.records, *r, func() bool { return claim.Signatures{}.Signed(n, r) })
 }
 
 func (v *verifier) Proves(b *claim.Beacon, token claim.Token, metric int) bool {

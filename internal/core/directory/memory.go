@@ -55,6 +55,14 @@ func (s *MemoryStore) Preload(network claim.Network, records ...*claim.Record) {
 // Clone returns a store with what is durable in s. It copies nothing.
 func (s *MemoryStore) Clone() *MemoryStore { return &MemoryStore{durable: s.durable} }
 
+// Peek returns the durable record of a block, or nil. It is for checkers.
+func (s *MemoryStore) Peek(block claim.Address) *claim.Record {
+	if e, ok := s.durable.find(block); ok {
+		return s.durable.pool.Record(e.place)
+	}
+	return nil
+}
+
 // Load implements Store.
 func (s *MemoryStore) Load(network claim.Network) Index {
 	s.network, s.begun = network, nil

@@ -115,14 +115,16 @@ func (b *block) run() {
 	o.loop.At(&b.task, next)
 }
 
-// wanted returns how many heralds a block should have. More shorten paths, which a small mesh has no need of.
-func (b *block) wanted() int {
-	known := len(b.o.Census.Known)
-	if b.o.Heralds != 0 {
-		return min(b.o.Heralds, known)
+// HeraldsAmong returns how many heralds a block should have among so many doors.
+// More shorten paths, which a small mesh has no need of.
+func (p *Policy) HeraldsAmong(doors int) int {
+	if p.Heralds != 0 {
+		return min(p.Heralds, doors)
 	}
-	return min(max(known/8, 3), claim.MaxHeralds, known)
+	return min(max(doors/8, 3), claim.MaxHeralds, doors)
 }
+
+func (b *block) wanted() int { return b.o.HeraldsAmong(len(b.o.Census.Known)) }
 
 func (b *block) lost(herald claim.Address) bool { return !b.o.Census.Reaches(herald) }
 

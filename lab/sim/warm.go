@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/owner"
+	"lanternwick.org/wick/lab/sim/engine"
+)
+
+// Flooding every record of a large mesh would take a billion messages. So a warm
+// start first runs the routers without blocks for preludeTime, in which they open
+// doors and choose guards. It then writes the records as owners would have.
+const preludeTime = 10 * time.Second
+
+// restartWarm kills all routers, puts every block on every disk, and starts them again.
+func (s *Sim) restartWarm() {
+	var doors []claim.Address
+	for _, r := range s.OpenDoors() {
+		doors = append(doors, r.door)
+	}
+	held := s.held()
+	records := make([]*claim.Record, len(held))
+	engine.Each(s.Workers, len(held), func(i int) { records[i] = s.firstRecord(held[i], doors) })
+	full := s.emptyStore.Clone()
+	full.Preload(s.Network, records...)
+	for _, r := range s.routers {
+		r.kill()
+		r.disk.store = full.Clone()
+	}
+	s.handOutClaims()
+	s.watchAndLaunch()
+}
+
+func (s *Sim) firstRecord(b *block, doors []claim.Address) *claim.Record {
+	source := rand.NewChaCha8(s.secret("heralds", b.number))
+	random, own := rand.New(source), s.routers[b.holders[0]].door
+	var heralds []claim.Address
+	if b.first.Legs == 0 {
+		heralds = append(heralds, own)
+	} else {
+		policy := owner.Policy{Heralds: s.Hiding.Heralds}
+		for len(heralds) < min(policy.HeraldsAmong(len(doors)), len(doors)-1) {
+			if door := doors[random.IntN(len(doors))]; door != own && !slices.Contains(heralds, door) {
+				heralds = append(heralds, door)
+			}
+		}
+	}
+	var salt claim.Salt
+	_, _ = source.Read(salt[:]) // cannot fail
+	return &claim.Record{Claim: b.first.Claim, Beacon: b.first.Key.Announce(&b.first.Claim, nil, salt, heralds)}
+}
