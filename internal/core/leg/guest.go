@@ -27,8 +27,10 @@ const (
 	// Another leg is opened when all have this load.
 	widenAt = 6 * Heavy
 	// A leg is opened again when the route has become better by this many units, and a tenth.
-	renewBy    = 3
-	briskTries = 10
+	renewBy = 3
+	// briskTries is how many paths are tried quickly, and refusalsAllowed how often the best may close a new leg.
+	briskTries      = 10
+	refusalsAllowed = 2
 )
 
 // Options say what kind of guest one is.
@@ -217,7 +219,7 @@ func (g *Guest) run() {
 		return
 	}
 	now, next := g.now(), sched.Never
-	if s := &g.score; s.faults > 0 && now >= s.heldUntil+memory {
+	if s := &g.score; now >= s.heldUntil+memory {
 		s.faults, s.strays = 0, 0
 	}
 	for slot, l := range g.lines {
@@ -312,6 +314,9 @@ func (g *Guest) welcomed(slot int, l *line, record []byte) {
 	g.rtt.Observe(rtt)
 	l.radius = min(time.Duration(w.RadiusMS)*time.Millisecond, maxRadius)
 	g.pad(l, rtt)
+	if g.failures > refusalsAllowed && g.score.strays == 0 {
+		g.score.strays, g.score.heldUntil = 1, max(g.score.heldUntil, g.now()) // or it would be renewed at once
+	}
 	if l.stage = proving; g.score.strays == 0 {
 		l.stage, g.failures = working, 0
 	}
@@ -354,7 +359,8 @@ func (g *Guest) way(slot int, r route.Route) (options flow.Options, ok bool) {
 	if ok = len(r.Hops) > 0; ok && g.FirstHop != nil {
 		options, ok = g.FirstHop(r)
 	}
-	switch strays := g.score.strays; {
+	// A router that refuses flows is got round in the same way as one that swallows them.
+	switch strays := max(g.score.strays, g.failures-refusalsAllowed); {
 	case strays > 1:
 		options.Path, options.Roam = flow.Stray, strays > 2 && g.FirstHop == nil
 	case strays > 0 || slot > 0:
