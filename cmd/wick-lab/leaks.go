@@ -20,10 +20,10 @@ import (
 
 type leaksFlags struct {
 	study.Study
-	out              string
-	legs             int
-	percents         []float64
-	tunnels, rescore bool
+	out                        string
+	legs                       int
+	percents                   []float64
+	tunnels, rescore, unlisted bool
 }
 
 func leaksCommand() *cobra.Command {
@@ -51,16 +51,20 @@ func leaksCommand() *cobra.Command {
 	flags.DurationVar(&f.Downtime, "downtime", 30*time.Minute, "with --length: how long a failure lasts on average")
 	flags.BoolVar(&f.ClaimLate, "claim-late", false, "claim the blocks one by one during the run, not at the mesh's start")
 	flags.BoolVar(&f.OwnVisit, "own-visit", false, "with --claim-late: each holder is its new block's first visitor")
-	flags.BoolVar(&f.AllBlocks, "all", false, "the other blocks exist and are read too")
+	flags.BoolVar(&f.AllBlocks, "all", false, "the other blocks exist and are read too, and all disks hold them from the start")
 	flags.IntVar(&f.Pages, "pages", 0, "with --length: pages that members fetch each second, of all the workload's blocks")
 	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")
 	flags.DurationVar(&f.Split, "split", 0, "cut each holder off once, for this long")
 	flags.IntVar(&f.Island, "island", 8, "with --split: the most routers that are cut off with a holder")
+	flags.BoolVar(&f.unlisted, "unlisted", false, "the blocks are unlisted, and observers have no link")
+	flags.BoolVar(&o.Upgrade, "upgrade", false, "start from disks that hold the beacons of release 0.1")
+	flags.DurationVar(&o.Warmup, "warmup", 30*time.Second, "time from the routers' start to the workload's")
 	flags.BoolVar(&f.Trust, "trust", false, "each router names two friends, neither an observer, to carry its first legs")
 	flags.BoolVar(&f.OpenDoors, "open-doors", false, "every observer opens a door")
 	flags.IntVar(&f.Mint, "mint", 0, "every observer also runs this many more doors")
 	flags.BoolVar(&f.Crash, "crash", false, "observers fail on purpose, half at a time, to force new draws")
 	flags.BoolVar(&f.Mute, "mute", false, "observers swallow legs' keepalives, to force new paths")
+	flags.DurationVar(&f.Steer, "steer", 0, "observers hold back the routes to others' doors for this long after a tunnel comes up")
 	flags.BoolVar(&f.tunnels, "tunnels", false, "simulate the real tunnels, not a model of them")
 	flags.BoolVar(&f.rescore, "rescore", false, "only analyse the logs that the same command left in DIR")
 	flags.IntVar(&o.Workers, "cores", runtime.GOMAXPROCS(0), "cores to simulate on")
@@ -74,7 +78,7 @@ func (f *leaksFlags) check() error {
 	switch {
 	case slices.ContainsFunc(f.percents, func(p float64) bool { return !(p > 0 && p <= 50) }):
 		return errors.New("--observers takes percentages above 0 and up to 50, such as 1,5,10")
-	case min(f.Owners, f.Largest, f.Probes, f.Pages, f.Lured, f.Island) < 0 || min(f.Split, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1:
+	case min(f.Owners, f.Largest, f.Probes, f.Pages, f.Lured, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
 		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
 	case f.OwnVisit && !f.ClaimLate:
 		return errors.New("--own-visit needs --claim-late")
@@ -94,7 +98,8 @@ func (f *leaksFlags) run(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	f.Options.Legs, f.Options.Ideal = &f.legs, !f.tunnels
+	f.Options.Legs, f.Options.Ideal, f.Options.Public = &f.legs, !f.tunnels, !f.unlisted
+	f.Options.Warm = f.AllBlocks || f.Options.Upgrade
 	for _, percent := range f.percents {
 		f.Shares = append(f.Shares, percent/100)
 	}

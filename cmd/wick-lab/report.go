@@ -42,7 +42,7 @@ func concludeWith(cmd *cobra.Command, check func(*report.Report) error, dirs ...
 	}
 	var leaks any
 	var readers map[string]*float64
-	if len(logs) > 0 {
+	if len(logs) > 0 && logs[0].Version == observe.Version { // the analyses are of today's protocol
 		results := leak.Evaluate(run.Workload, manifest, logs)
 		leaks, readers, run.Journals[0].Named = results, results.ReadersNamed(), results.Named()
 	}

@@ -26,7 +26,7 @@ type Results struct {
 	Owning map[string]*Separation `json:"owning"`
 	// Messages is how well they tell a holder's routing message from anyone else's.
 	Messages map[string]*Separation `json:"messages"`
-	// Readers is how often they name the block that a friend reads, or the router that reads a site.
+	// Readers is how often they name the block that a friend reads, the router that reads a site, or what a block's holder reads.
 	Readers map[string]*Share `json:"readers"`
 }
 
@@ -95,7 +95,7 @@ func (s *Scorer) Add(run Run) {
 	t := newTruth(run, m)
 	s.coalitions++
 	logs := slices.DeleteFunc(slices.Clone(run.Logs), func(l *observe.Log) bool { return !slices.Contains(w.Observers, l.Router) })
-	e := analysis.Pool(m, logs, t.addresses, t.others)
+	e := analysis.Pool(m, logs, run.Directory, t.addresses, t.others)
 
 	traffic, named := e.MatchTraffic(), e.Routing()
 	maps.Copy(named, e.Flows())
@@ -123,6 +123,7 @@ func (s *Scorer) Add(run Run) {
 	}
 	t.reading(e, run, s.readers)
 	t.lured(e, run, s.readers)
+	t.habits(e, run, s.readers)
 }
 
 // Results sums up the trials so far.

@@ -3,6 +3,8 @@ package leak
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/leak/analysis"
@@ -97,5 +99,22 @@ func (t *truth) lured(e *analysis.Evidence, run Run, into map[string][]trial) {
 			trials = append(trials, trial{readers[i], guess == readers[i], 1 / float64(t.friends+t.strangers)})
 		}
 		into[name] = trials
+	}
+}
+
+// habits scores the guesses at what the holders of blocks read, among those that read anything.
+func (t *truth) habits(e *analysis.Evidence, run Run, into map[string][]trial) {
+	const name, approach = "owner-reads", 2 * time.Second
+	visits := map[int][]workload.Fetch{}
+	for _, f := range run.Visits {
+		visits[f.Client] = append(visits[f.Client], f)
+	}
+	for i, guess := range e.Habits() {
+		if holder := t.holders[i][0]; len(visits[holder]) > 0 {
+			hit := guess != nil && slices.ContainsFunc(visits[holder], func(f workload.Fetch) bool {
+				return run.Addresses[f.Block] == guess.Block && f.At.Duration() <= guess.At && guess.At < f.At.Duration()+approach
+			})
+			into[name] = append(into[name], trial{cluster: holder, hit: hit})
+		}
 	}
 }

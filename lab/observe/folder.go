@@ -24,6 +24,8 @@ type Manifest struct {
 	Addresses []claim.Address // by block; zero where the block is not followed
 	// Zero is the workload's time 0 in the logs' time, for runs that cannot know it in advance.
 	Zero time.Duration
+	// Directory is an observer's directory at the end, for the records that no message brought.
+	Directory []Name `json:",omitempty"`
 	// Lures holds the fetches that a hostile page caused, for each of its readers.
 	Lures [][]workload.Fetch `json:",omitempty"`
 }

@@ -1,6 +1,6 @@
 // Package observe records what one router legitimately sees: its friends'
-// routing messages, the flows on its links, and the duties of its door. The lab
-// runs it inside the workload's observers; nothing that members install imports it.
+// routing and directory messages, the flows on its links, and which blocks they
+// are for where it can tell. The lab runs it inside the workload's observers; nothing that members install imports it.
 package observe
 
 import (
@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/core/leg"
 )
 
 // Version is the format of a log: a gob stream of Logs, each adding to the last.
-const Version = 1
+// Version 1 has the same fields, but is of routers that kept a route for each block.
+const Version = 2
 
 // Log is what an observer saw between one start and the next. Times are the
 // workload's, and friends are the workload's router numbers.
@@ -23,11 +25,32 @@ type Log struct {
 	Version int
 	Router  int
 	Until   time.Duration // the log is complete up to here
-	Names   []route.Name
+	Names   []Name
 	Tunnels []Tunnel
 	Updates []Update
 	Flows   []Flow // by ID
 	Duties  []Duty
+}
+
+// Name stands for one record of a block, or for a door.
+type Name struct {
+	Address claim.Address
+	Door    bool
+	Edition Edition
+	// These are known if the record itself came.
+	Heralds []claim.Address
+	Open    leg.Name
+}
+
+// Edition tells a block's records apart, by their counters and the first bytes of their hashes.
+type Edition struct {
+	Version, ClaimHash   uint64
+	Sequence, BeaconHash uint32
+}
+
+// SameClaim reports whether two records differ at most in their beacons.
+func (e Edition) SameClaim(other Edition) bool {
+	return e.Version == other.Version && e.ClaimHash == other.ClaimHash
 }
 
 // Tunnel says that the tunnel to a friend came up or went down.
@@ -37,7 +60,7 @@ type Tunnel struct {
 	Up, Fresh bool
 }
 
-// Update is a routing message that a friend sent about a block or door.
+// Update is a friend's routing message about a door, or its directory message about a block.
 type Update struct {
 	At     time.Duration
 	Friend int32
@@ -51,7 +74,7 @@ type Update struct {
 // Form is the set of optional parts and flags that an update has.
 type Form uint16
 
-// The bits of a Form; see route.Message.
+// The bits of a Form; see route.Message and directory.Message.
 const (
 	Routed Form = 1 << iota
 	Named
@@ -84,12 +107,15 @@ type Flow struct {
 // NoParent marks a flow that was opened along the routes.
 const NoParent = -1
 
-// Duty is a tether that the observer's door guards or heralds.
+// Duty says what the observer learned of a flow by being its end; see door.Fact.
 type Duty struct {
-	At     time.Duration
-	Flow   int32 // the ID of the leg that it came by
-	Herald claim.Address
-	Block  claim.Address // zero unless the observer is the herald
+	At      time.Duration
+	Kind    door.FactKind
+	Flow    int32         // the ID of a tether's leg, or of a session
+	Herald  claim.Address // of a tether
+	Block   claim.Address // zero if the observer is not told
+	Name    leg.Name      // what a guest asked its entry for
+	ToGuard bool          // that guest has the door as a guard
 }
 
 // Read loads a log. One whose writer was killed ends at its last whole part.
@@ -113,8 +139,8 @@ func Read(r io.Reader) (*Log, error) {
 var errReference = errors.New("an entry refers to one that is missing")
 
 func (l *Log) add(part *Log) error {
-	if part.Version != Version {
-		return fmt.Errorf("it has format %d, and this program reads %d", part.Version, Version)
+	if part.Version < 1 || part.Version > Version {
+		return fmt.Errorf("it has format %d, and this program reads up to %d", part.Version, Version)
 	}
 	l.Version, l.Router, l.Until = part.Version, part.Router, part.Until
 	l.Names = append(l.Names, part.Names...)

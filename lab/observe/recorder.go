@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
 
@@ -35,8 +36,8 @@ type Recorder struct {
 	encoder *gob.Encoder
 	part    Log // not yet written
 	links   []link
-	names   map[route.Name]int32
-	doors   map[claim.Address]bool
+	names   map[nameKey]nameEntry
+	named   int32
 	flows   int32
 	changed map[int32]*Flow
 }
@@ -45,7 +46,7 @@ type Recorder struct {
 func New(config Config) *Recorder {
 	return &Recorder{
 		Config: config, encoder: gob.NewEncoder(config.Out), links: make([]link, len(config.Friends)),
-		names: map[route.Name]int32{}, doors: map[claim.Address]bool{}, changed: map[int32]*Flow{},
+		names: map[nameKey]nameEntry{}, changed: map[int32]*Flow{},
 	}
 }
 
@@ -53,7 +54,7 @@ func New(config Config) *Recorder {
 // between the recorder and the node.
 func (r *Recorder) Attach(config *node.Config) {
 	r.network = claim.NetworkNamed(config.Network)
-	config.Hiding.Duty = r.duty
+	config.Hiding.Learn = r.duty
 	inner := config.Intercept
 	config.Intercept = func(h tunnel.Handler) tunnel.Handler {
 		if inner != nil {
@@ -97,12 +98,21 @@ func (r *Recorder) with(now time.Duration, p tunnel.PeerID, record func(at time.
 	record(now+r.Offset, &r.links[p])
 }
 
-func (r *Recorder) duty(now time.Duration, d hide.Duty) {
-	r.with(now, tunnel.PeerID(d.Friend), func(at time.Duration, l *link) {
-		if leg := l.flows[d.Label]; leg != nil {
-			r.part.Duties = append(r.part.Duties, Duty{At: at, Flow: leg.ID, Herald: d.Herald, Block: d.Block})
+// duty may be told of a flow of our own before its first frame is sent.
+func (r *Recorder) duty(now time.Duration, fact door.Fact) {
+	r.with(now, tunnel.PeerID(fact.Friend), func(at time.Duration, l *link) {
+		d := Duty{At: at, Kind: fact.Kind, Herald: fact.Herald, Block: fact.Block, Name: fact.Name, ToGuard: fact.Role == leg.Guard}
+		if f := l.flows[fact.Label]; f != nil {
+			r.addDuty(d, f)
+		} else if fact.Kind == door.OwnVisit {
+			l.unsent[fact.Label] = d
 		}
 	})
+}
+
+func (r *Recorder) addDuty(d Duty, f *Flow) {
+	d.Flow = f.ID
+	r.part.Duties = append(r.part.Duties, d)
 }
 
 // tap sits between the tunnels and the node.
@@ -113,17 +123,18 @@ type tap struct {
 
 func (t *tap) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 	n := t.next.Fill(now, p, buf)
-	if _, frames, err := node.SplitPayload(buf[:n]); err == nil && len(frames) > 0 {
-		t.r.with(now, p, func(at time.Duration, l *link) { t.r.readFrames(at, l, frames, false) })
+	if sent, err := node.SplitPayload(buf[:n]); err == nil && len(sent.Frames) > 0 {
+		t.r.with(now, p, func(at time.Duration, l *link) { t.r.readFrames(at, l, sent.Frames, false) })
 	}
 	return n
 }
 
 func (t *tap) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
-	if messages, frames, err := node.SplitPayload(payload); err == nil {
+	if got, err := node.SplitPayload(payload); err == nil {
 		t.r.with(now, p, func(at time.Duration, l *link) {
-			t.r.readMessages(at, l, messages)
-			t.r.readFrames(at, l, frames, true)
+			t.r.readRouting(at, l, got.Routing)
+			t.r.readDirectory(at, l, got.Directory)
+			t.r.readFrames(at, l, got.Frames, true)
 		})
 	}
 	t.next.Deliver(now, p, payload)
@@ -132,8 +143,9 @@ func (t *tap) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
 func (t *tap) Up(now time.Duration, p tunnel.PeerID, fresh bool) {
 	t.r.with(now, p, func(at time.Duration, l *link) {
 		t.r.part.Tunnels = append(t.r.part.Tunnels, Tunnel{At: at, Friend: l.friend, Up: true, Fresh: fresh})
-		if fresh {
-			l.names = nil
+		l.unsent = map[flow.Label]Duty{}
+		if fresh || l.doors == nil {
+			l.doors = map[uint32]int32{}
 		}
 	})
 	t.next.Up(now, p, fresh)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
@@ -89,7 +90,11 @@ func (rd *reader) dial(now time.Duration) {
 	service := session.Service{Kind: session.TCP, Port: uint16(firstPort + rd.Service)}
 	rd.result.Attempts++
 	rd.header, rd.offset = nil, 0
-	stream := rd.router.node.Dial(now, rd.router.sim.Link(rd.Block), service, request)
+	link := rd.router.sim.Link(rd.Block)
+	if _, stranger := slices.BinarySearch(rd.router.sim.Strangers, rd.Client); stranger {
+		link = claim.Link{Block: link.Block}
+	}
+	stream := rd.router.node.Dial(now, link, service, request)
 	rd.stream = stream
 	stream.Notify = func() {
 		if rd.stream == stream && rd.done != nil {

@@ -41,6 +41,8 @@ type Options struct {
 	Legs *int // nil: the router's default
 	// Public makes blocks that need no secret link.
 	Public bool
+	// Strangers lists, in ascending order, the routers that know no secret link.
+	Strangers []int
 	// Follow, if not nil, lists the only blocks that exist, in ascending order.
 	Follow []int
 	// Ideal replaces the tunnels with a model of them, which is much faster.
@@ -52,6 +54,8 @@ type Options struct {
 	// Warm has the warm-up begin with a restart of all routers, from disks that
 	// hold every block. Otherwise disks are empty, and each record is flooded.
 	Warm bool
+	// Upgrade gives a warm start the beacons of release 0.1, which name no heralds.
+	Upgrade bool
 	// Stagger, if set, spreads the first serving of blocks over this much of a
 	// cold warm-up.
 	Stagger time.Duration

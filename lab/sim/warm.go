@@ -35,6 +35,10 @@ func (s *Sim) restartWarm() {
 }
 
 func (s *Sim) firstRecord(b *block, doors []claim.Address) *claim.Record {
+	if s.Upgrade {
+		// They had the form that a door's still has.
+		return &claim.Record{Claim: b.first.Claim, Beacon: b.first.Key.Originate(&b.first.Claim, 1).Beacon}
+	}
 	source := rand.NewChaCha8(s.secret("heralds", b.number))
 	random, own := rand.New(source), s.routers[b.holders[0]].door
 	var heralds []claim.Address

@@ -60,8 +60,9 @@ type Fact struct {
 	Guest  leg.ID        // if the flow is a guest's
 	Herald claim.Address // of a tether, or of a visit to a guard
 	Block  claim.Address // zero if the router cannot tell
-	// Heralds are those that a reader has named to its entry.
-	Heralds []claim.Address
+	// Name is what a guest has asked its entry for, and Role what the guest has this door for.
+	Name leg.Name
+	Role leg.Role
 }
 
 // FactKind says what a flow is.

@@ -30,7 +30,7 @@ func (e *entry) call(c *leg.Client, end *flow.End, header []byte) {
 		end.Close()
 		return
 	}
-	e.Note(end, func() Fact { return Fact{Kind: EntryVisit, Guest: c.Name(), Heralds: call.Doors()} })
+	e.Note(end, func() Fact { return Fact{Kind: EntryVisit, Guest: c.Name(), Name: call.Name, Role: c.Role()} })
 	e.inTurn(c, end, func() {
 		ways := e.ways(&call, end)
 		tag, width := leg.TagKnock, e.Race

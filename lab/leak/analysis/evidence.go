@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/observe"
 )
@@ -28,15 +28,17 @@ type Evidence struct {
 	observer []bool
 	until    time.Duration
 
-	blocks    []*subject // as asked for; the index is the caller's
-	allBlocks []*subject // and those whose holders are not sought
-	passages  []passage
-	doors     []*subject
-	subjects  map[claim.Address]*subject
-	byMetric  *locator
-	radii     map[int]time.Duration // by door router: the round trip that its guests pad to
-	outages   [][]Span              // by router
-	trees     sync.Map              // router to *friendmap.Tree
+	blocks            []*subject            // as asked for; the index is the caller's
+	allBlocks         []*subject            // and those whose holders are not sought
+	byName            map[[16]byte]*subject // what readers ask for
+	guarded, heralded map[*subject][]leg    // the legs that brought its tethers to observers
+	passages          []passage
+	doors             []*subject
+	subjects          map[claim.Address]*subject
+	byMetric          *locator
+	radii             map[int]time.Duration // by door router: the round trip that its guests pad to
+	outages           [][]Span              // by router
+	trees             sync.Map              // router to *friendmap.Tree
 }
 
 // subject is a block or a door.
@@ -45,34 +47,43 @@ type subject struct {
 	door     bool
 	editions []*edition // in order of appearance
 	lost     []Span     // when it had no route
-	sessions []*observe.Flow
+	sessions []session
 	router   int // where a door seems to be, or Nobody
-	guard    int // likewise a block's guard, by routing messages alone
+}
+
+// session is a flow that an observer knows to be for a block.
+type session struct {
+	*observe.Flow
+	kind door.FactKind
 }
 
 // edition is one beacon of a subject.
 type edition struct {
-	route.Edition
+	observe.Edition
 	appeared time.Duration
 	hearings []hearing
-	origin   int   // the router that the metrics fit best, or Nobody
-	heralds  []int // likewise among those with doors, best first
+	doors    []claim.Address // of a block's heralds
+	heralds  []int           // the routers where those seem to be
+	entered  int             // the router that a block's record seems to have spread from, or Nobody
 }
 
 // hearing sums up what one friend told one observer about an edition.
 type hearing struct {
 	observer, friend int32
 	lowest           uint16
-	lowestAt         time.Duration
-	first            *observe.Update // the first with a route
+	first            *observe.Update // for a door, the first with a route
 	saved            time.Duration   // when it first acknowledged the claim
 }
 
-const never = time.Duration(1<<63 - 1)
+const (
+	never   = time.Duration(1<<63 - 1)
+	longAgo = -24 * time.Hour
+)
 
-// Pool arranges the logs for the blocks whose holders are sought, and for others that are only read.
-func Pool(m *friendmap.Map, logs []*observe.Log, blocks, others []claim.Address) *Evidence {
-	e := &Evidence{m: m, logs: logs, observer: make([]bool, m.Routers()), subjects: map[claim.Address]*subject{}}
+// Pool arranges the logs and a directory for the blocks whose holders are sought, and for
+// others that are only read.
+func Pool(m *friendmap.Map, logs []*observe.Log, directory []observe.Name, blocks, others []claim.Address) *Evidence {
+	e := &Evidence{m: m, logs: logs, observer: make([]bool, m.Routers()), subjects: map[claim.Address]*subject{}, byName: map[[16]byte]*subject{}}
 	for _, address := range slices.Concat(blocks, others) {
 		e.subjects[address] = &subject{address: address, router: Nobody}
 		e.allBlocks = append(e.allBlocks, e.subjects[address])
@@ -81,24 +92,26 @@ func Pool(m *friendmap.Map, logs []*observe.Log, blocks, others []claim.Address)
 	for _, log := range logs {
 		e.observer[log.Router], e.until = true, max(e.until, log.Until)
 		e.addHearings(log)
-		for i := range log.Flows {
-			if f, s := &log.Flows[i], e.subjects[log.Flows[i].Address]; s != nil && !s.door && !f.Inbound && f.Parent == observe.NoParent {
-				s.sessions = append(s.sessions, f)
-			}
+	}
+	for _, name := range directory {
+		if d := e.editionOf(name); d != nil && d.appeared == never {
+			d.appeared = longAgo
 		}
 	}
+	e.findSessions()
 	for _, s := range e.subjects {
 		slices.SortStableFunc(s.editions, func(a, b *edition) int { return cmp.Compare(a.appeared, b.appeared) })
-		slices.SortStableFunc(s.sessions, func(a, b *observe.Flow) int { return cmp.Compare(a.Start, b.Start) })
+		slices.SortStableFunc(s.sessions, func(a, b session) int { return cmp.Compare(a.Start, b.Start) })
 	}
-	e.locateOrigins()
-	e.findRadii()
+	e.locateDoors()
+	e.radii = e.radiiFor(guardPool)
 	e.findOutages()
+	e.findTethers()
 	e.findPassages()
 	return e
 }
 
-func (e *Evidence) editionOf(name route.Name) *edition {
+func (e *Evidence) editionOf(name observe.Name) *edition {
 	s := e.subjects[name.Address]
 	if s == nil && name.Door {
 		s = &subject{door: true, router: Nobody}
@@ -110,6 +123,9 @@ func (e *Evidence) editionOf(name route.Name) *edition {
 	i := slices.IndexFunc(s.editions, func(d *edition) bool { return d.Edition == name.Edition })
 	if i < 0 {
 		i, s.editions = len(s.editions), append(s.editions, &edition{Edition: name.Edition, appeared: never})
+	}
+	if name.Heralds != nil {
+		s.editions[i].doors, e.byName[name.Open] = name.Heralds, s
 	}
 	return s.editions[i]
 }
@@ -137,12 +153,12 @@ func (e *Evidence) addHearings(log *observe.Log) {
 		if u.Form&observe.Saved != 0 {
 			h.saved = min(h.saved, u.At)
 		}
-		if u.Form&observe.Routed != 0 {
+		if u.Form&observe.Routed != 0 || !log.Names[u.Name].Door {
 			if h.first == nil {
 				h.first = u
 			}
 			if h.first == u || u.Metric < h.lowest {
-				h.lowest, h.lowestAt = u.Metric, u.At
+				h.lowest = u.Metric
 			}
 		}
 	}

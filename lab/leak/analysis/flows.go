@@ -4,19 +4,15 @@ import (
 	"maps"
 	"slices"
 	"time"
-)
 
-// guest is what an observer's door knows of whoever keeps tethers over one leg.
-type guest struct {
-	leg     leg
-	heralds map[int]bool // the routers that it has the door, as a guard, reach
-}
+	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/lab/observe"
+)
 
 // Flows runs the analyses of the observers' flow tables and door duties. None
 // of them needs the observers to fetch anything.
 func (e *Evidence) Flows() map[string]Guesses {
 	legs := e.inboundLegs()
-	guests, heralded := e.duties()
 	openers := func(of []leg) tally {
 		var samples []sample
 		for _, l := range of {
@@ -26,12 +22,13 @@ func (e *Evidence) Flows() map[string]Guesses {
 		return e.intersect(samples, byTurnIfPrompt)
 	}
 	return map[string]Guesses{
-		"flows-guard":       each(e.blocks, func(s *subject) int { return openers(e.guardedLegs(s, guests)).best() }),
+		"flows-guard":       each(e.blocks, func(s *subject) int { return openers(e.guarded[s]).best() }),
 		"flows-first-visit": e.firstVisitors(),
-		"flows-herald":      each(e.blocks, func(s *subject) int { return openers(heralded[s]).best() }),
+		"flows-uptime":      each(e.blocks, e.awayFromDoors),
+		"flows-herald":      each(e.blocks, func(s *subject) int { return openers(e.heralded[s]).best() }),
 		// The herald traces its legs to the guard, and blames the guard's busiest guest in sight.
 		"flows-chain": each(e.blocks, func(s *subject) int {
-			guards := openers(heralded[s])
+			guards := openers(e.heralded[s])
 			maps.DeleteFunc(guards, func(router int, _ float64) bool { return len(legs[router]) == 0 })
 			inSight := legs[guards.best()]
 			if len(inSight) == 0 {
@@ -45,50 +42,21 @@ func (e *Evidence) Flows() map[string]Guesses {
 // byTurnIfPrompt prefers an opener that answered the door at once, if there is one.
 func byTurnIfPrompt(s sample, who suspect) float64 { return 0.7 + 0.3*within(s.turn, who.rtt, who.rtt) }
 
-func (e *Evidence) duties() (guests []*guest, heralded map[*subject][]leg) {
-	heralded = map[*subject][]leg{}
+func (e *Evidence) findTethers() {
+	e.guarded, e.heralded = map[*subject][]leg{}, map[*subject][]leg{}
+	byKind := map[door.FactKind]map[*subject][]leg{door.Guarded: e.guarded, door.Heralded: e.heralded}
 	for _, log := range e.logs {
-		byLeg := map[int32]*guest{}
 		for _, d := range log.Duties {
-			l, ok := e.legOf(log, d.Flow)
-			if block := e.subjects[d.Block]; ok && block != nil {
-				heralded[block] = append(heralded[block], l)
-			} else if ok && d.Herald != l.Address {
-				if byLeg[d.Flow] == nil {
-					byLeg[d.Flow] = &guest{l, map[int]bool{}}
-					guests = append(guests, byLeg[d.Flow])
-				}
-				byLeg[d.Flow].heralds[e.doorAt(d.Herald)] = true
+			legs, block, id := byKind[d.Kind], e.blockOf(d), d.Flow
+			// A guest asks a guard only for its own blocks.
+			if d.Kind == door.EntryVisit && d.ToGuard && log.Flows[id].Parent != observe.NoParent {
+				legs, id = e.guarded, log.Flows[id].Parent
+			}
+			if l, ok := e.legOf(log, id); ok && legs != nil && block != nil && !slices.Contains(legs[block], l) {
+				legs[block] = append(legs[block], l)
 			}
 		}
 	}
-	return guests, heralded
-}
-
-// guardedLegs returns the legs whose tethers go to a block's heralds far more
-// exactly than chance would have it.
-func (e *Evidence) guardedLegs(s *subject, guests []*guest) (legs []leg) {
-	scores := make([]float64, len(guests))
-	for i, g := range guests {
-		chance := min(float64(len(g.heralds))/float64(len(e.doors)), 0.99)
-		for _, d := range s.editions {
-			hits := 0.0
-			for _, herald := range d.heralds {
-				if g.heralds[herald] {
-					hits++
-				}
-			}
-			if n := float64(len(d.heralds)); hits/n > chance {
-				scores[i] = max(scores[i], binomialEvidence(hits, n, chance))
-			}
-		}
-	}
-	for i, g := range guests {
-		if scores[i] > 0 && scores[i] >= 0.9*slices.Max(scores) {
-			legs = append(legs, g.leg)
-		}
-	}
-	return legs
 }
 
 // upstream returns the first observer's view of a leg, from among all that lead

@@ -19,16 +19,20 @@ func (e *Evidence) Partners(traffic *Traffic) map[string]Guesses {
 		together[block] = scores.partnerOf(block)
 	}
 	return map[string]Guesses{
-		"routing-origins": sharing(each(e.blocks, func(s *subject) (routers []int) {
+		"routing-heralds": sharing(each(e.blocks, func(s *subject) (routers []int) {
 			for _, d := range s.editions {
-				routers = append(append(routers, d.origin), d.heralds...)
+				routers = append(routers, d.heralds...)
+			}
+			return routers
+		})),
+		"routing-together": together,
+		"routing-entered": sharing(each(e.blocks, func(s *subject) (routers []int) {
+			for _, d := range s.editions {
+				routers = append(routers, d.entered)
 			}
 			return slices.DeleteFunc(routers, func(r int) bool { return r == Nobody })
 		})),
-		"routing-together": together,
-		"routing-hand-over": sharing(each(e.blocks, func(s *subject) []int {
-			return slices.DeleteFunc([]int{s.guard}, func(r int) bool { return r == Nobody })
-		})),
+		"flows-guard": sharing(each(e.blocks, func(s *subject) []leg { return e.guarded[s] })),
 		"traffic-leg": sharing(each(traffic.samples, func(samples []sample) (crossings []crossing) {
 			for _, s := range samples {
 				crossings = append(crossings, s.crossing)

@@ -1,11 +1,11 @@
 package analysis
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/lab/friendmap"
 )
 
@@ -90,29 +90,29 @@ func (e *Evidence) bestFit(misfits []float64, mayObserve bool) int {
 	return best
 }
 
-// locateOrigins places each door on the map, and then each beacon's originators.
-func (e *Evidence) locateOrigins() {
-	e.byMetric = newLocator(e.m, e.observer)
-	var withDoors []int
-	for i, router := range each(e.doors, func(s *subject) int { return e.bestFit(e.byMetric.misfits(s.editions[0], lowestMetric), true) }) {
-		if e.doors[i].router = router; router != Nobody {
-			withDoors = append(withDoors, router)
+// locateDoors places each door on the map, and so each beacon's heralds.
+func (e *Evidence) locateDoors() {
+	byMetric := newLocator(e.m, e.observer)
+	for i, router := range each(e.doors, func(s *subject) int { return e.bestFit(byMetric.misfits(s.editions[0], lowestMetric), true) }) {
+		e.doors[i].router = router
+	}
+	// Observers know their own doors.
+	for _, log := range e.logs {
+		for _, d := range log.Duties {
+			if own := e.subjects[log.Flows[d.Flow].Address]; own != nil && d.Kind != door.OwnVisit && d.Kind != door.GuardVisit {
+				own.router = log.Router
+			}
 		}
 	}
-	slices.Sort(withDoors)
-	withDoors = slices.Compact(withDoors)
-
-	anycast := e.newAnycastFit(withDoors)
-	var editions []*edition
 	for _, s := range e.allBlocks {
-		editions = append(editions, s.editions...)
+		for _, d := range s.editions {
+			for _, herald := range d.doors {
+				if router := e.doorAt(herald); router != Nobody {
+					d.heralds = append(d.heralds, router)
+				}
+			}
+		}
 	}
-	each(editions, func(d *edition) bool {
-		misfits, ranked := e.byMetric.misfits(d, lowestMetric), slices.Clone(withDoors)
-		slices.SortStableFunc(ranked, func(a, b int) int { return cmp.Compare(misfits[a], misfits[b]) })
-		d.origin, d.heralds = e.bestFit(misfits, false), anycast.refine(d, ranked[:min(len(ranked), claim.MaxHeralds)])
-		return true
-	})
 }
 
 // heraldedBy reports whether a router ever seemed to herald the block.
@@ -126,4 +126,12 @@ func (e *Evidence) doorAt(a claim.Address) int {
 		return s.router
 	}
 	return Nobody
+}
+
+// onlyHerald returns the door that a block's first beacon names, if it names just one.
+func (e *Evidence) onlyHerald(s *subject) *subject {
+	if len(s.editions) == 0 || len(s.editions[0].doors) != 1 {
+		return nil
+	}
+	return e.subjects[s.editions[0].doors[0]]
 }

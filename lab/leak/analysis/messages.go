@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 )
 
@@ -21,25 +22,30 @@ const (
 // message, or none if it leaves the message out. Whoever is first to tell an
 // observer sends more than those who come later, so form is compared among the first.
 var FeatureSets = map[string]func(*Message) []int{
-	"form":              func(m *Message) []int { return m.ifFirst(featureMetric) },
-	"form-metric":       func(m *Message) []int { return m.ifFirst(featureOrder) },
-	"form-metric-order": func(m *Message) []int { return m.Features[:] },
+	"record-form":             func(m *Message) []int { return m.featuresIf(!m.Route && m.first(), featureMetric) },
+	"record-form-order":       func(m *Message) []int { return m.featuresIf(!m.Route, featureCount) },
+	"route-form":              func(m *Message) []int { return m.featuresIf(m.Route && m.first(), featureMetric) },
+	"route-form-metric":       func(m *Message) []int { return m.featuresIf(m.Route && m.first(), featureOrder) },
+	"route-form-metric-order": func(m *Message) []int { return m.featuresIf(m.Route, featureCount) },
 }
 
-func (m *Message) ifFirst(features int) []int {
-	if m.Features[featureOrder] > 0 {
+func (m *Message) first() bool { return m.Features[featureOrder] == 0 }
+
+func (m *Message) featuresIf(wanted bool, features int) []int {
+	if !wanted {
 		return nil
 	}
 	return m.Features[:features]
 }
 
-// Message is a friend's first offer of a route under a new beacon.
+// Message is a friend's first news of a record, or its first offer of a route to a block's only herald.
 type Message struct {
 	Block, Friend int
+	Route         bool
 	Features      [featureCount]int
 }
 
-// Messages calls visit with every such offer.
+// Messages calls visit with every such message.
 func (e *Evidence) Messages(visit func(Message)) {
 	const slots = 5
 	type link struct{ observer, friend int32 }
@@ -56,13 +62,17 @@ func (e *Evidence) Messages(visit func(Message)) {
 		}
 	}
 	for block, s := range e.blocks {
-		for _, d := range s.editions {
+		editions := slices.Clone(s.editions)
+		if door := e.onlyHerald(s); door != nil {
+			editions = append(editions, door.editions...)
+		}
+		for at, d := range editions {
 			for i, h := range d.hearings {
 				if h.first == nil || e.observer[h.friend] {
 					continue
 				}
 				u, rhythm := h.first, rhythms[link{h.observer, h.friend}]
-				visit(Message{block, int(h.friend), [featureCount]int{
+				visit(Message{block, int(h.friend), at >= len(s.editions), [featureCount]int{
 					featureForm: int(u.Form), featureSize: int(u.Size), featurePlace: bits.Len16(u.Place),
 					featureRhythm: 4 * rhythm[slot(u.At)] / rhythm[slots], featureMetric: int(u.Metric / 16), featureOrder: d.order(i),
 				}})

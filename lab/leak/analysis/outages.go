@@ -20,7 +20,8 @@ const (
 	witnesses = 8
 )
 
-// findOutages notes when friends' tunnels were down, and when doors and blocks had no route.
+// findOutages notes when friends' tunnels were down, and when doors had no route. A block
+// had none while its only herald had none.
 func (e *Evidence) findOutages() {
 	e.outages = make([][]Span, e.m.Routers())
 	for _, log := range e.logs {
@@ -46,6 +47,11 @@ func (e *Evidence) findOutages() {
 			e.outages[s.router] = append(e.outages[s.router], s.lost...)
 		}
 	}
+	for _, s := range e.blocks {
+		if door := e.onlyHerald(s); door != nil {
+			s.lost = door.lost
+		}
+	}
 	for r := range e.outages {
 		e.outages[r] = merge(e.outages[r])
 	}
@@ -69,7 +75,7 @@ func (e *Evidence) findLosses(log *observe.Log) {
 	}
 	for _, u := range log.Updates {
 		s := e.subjects[log.Names[u.Name].Address]
-		if s == nil {
+		if s == nil || !s.door {
 			continue
 		}
 		had := len(offers[s]) > 0

@@ -3,6 +3,8 @@ package analysis
 import (
 	"slices"
 	"time"
+
+	"lanternwick.org/wick/internal/core/door"
 )
 
 // changes lists when, after the start of the run, a block appeared, moved or vanished.
@@ -76,23 +78,76 @@ func (e *Evidence) Uptime(outages [][]Span) Guesses {
 	return each(e.blocks, func(s *subject) int {
 		var answered, ignored []time.Duration
 		for _, f := range s.sessions {
+			if f.kind != door.OwnVisit {
+				continue
+			}
 			if f.Reply != 0 {
 				answered = append(answered, f.Start)
 			} else if f.Lasted == 0 || f.Lasted > time.Second {
 				ignored = append(ignored, f.Start)
 			}
 		}
-		scores := tally{}
-		for r, spans := range outages {
-			// A poll that a router's absence explains counts for it, and one that it rules out, against.
-			explained, refuted := countWithin(ignored, spans, noticing), countWithin(answered, spans, -noticing)
-			if explained > refuted && !e.observer[r] {
-				scores[r] = explained - 8*refuted - 1e-9*length(spans).Seconds()
-			}
-		}
-		return scores.best()
+		return e.absentee(outages, answered, ignored)
 	})
 }
+
+// absentee blames the router that was away at the ignored times, and never at the answered ones.
+func (e *Evidence) absentee(outages [][]Span, answered, ignored []time.Duration) int {
+	scores := tally{}
+	for r, spans := range outages {
+		// A poll that a router's absence explains counts for it, and one that it rules out, against.
+		explained, refuted := countWithin(ignored, spans, noticing), countWithin(answered, spans, -noticing)
+		if explained > refuted && !e.observer[r] {
+			scores[r] = explained - 8*refuted - 1e-9*length(spans).Seconds()
+		}
+	}
+	return scores.best()
+}
+
+// awayFromDoors is Uptime without a fetch: a guard sees its guest's leg come
+// and go, and a herald sees the owner's tests of its block stop.
+func (e *Evidence) awayFromDoors(s *subject) int {
+	const every, leastTests = 10 * time.Second, 8
+	var present []Span
+	for _, l := range e.guarded[s] {
+		if present = append(present, Span{l.Start, l.Start + l.Lasted}); l.Lasted == 0 {
+			present[len(present)-1].To = e.until
+		}
+	}
+	var tests, gaps []time.Duration
+	for _, f := range s.sessions {
+		if f.kind == door.HeraldVisit && f.Reply != 0 && f.Back < smallestProbe {
+			if tests = append(tests, f.Start); len(tests) > 1 {
+				gaps = append(gaps, f.Start-tests[len(tests)-2])
+			}
+		}
+	}
+	if slices.Sort(gaps); len(present) == 0 && len(gaps) >= leastTests {
+		for i, at := range tests[1:] {
+			if at-tests[i] < gaps[len(gaps)/2]*3/2 {
+				present = append(present, Span{tests[i], at})
+			}
+		}
+	}
+	if present = merge(present); len(present) == 0 {
+		return Nobody
+	}
+	var answered, ignored []time.Duration
+	for at := present[0].From; at < e.until; at += every {
+		for len(present) > 0 && present[0].To < at {
+			present = present[1:]
+		}
+		if len(present) > 0 && present[0].From <= at {
+			answered = append(answered, at)
+		} else {
+			ignored = append(ignored, at)
+		}
+	}
+	return e.absentee(e.outages, answered, ignored)
+}
+
+// smallestProbe tells any document from the answer to an owner's test.
+const smallestProbe = 200
 
 func countWithin(sorted []time.Duration, spans []Span, margin time.Duration) (count float64) {
 	for _, s := range spans {

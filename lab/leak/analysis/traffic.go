@@ -20,6 +20,8 @@ const (
 	margin = 3
 	// maxAtOnce bounds the search among a block's overlapping sessions.
 	maxAtOnce = 32
+	// raceLead is how much sooner the other copy of a session may have reached the guard.
+	raceLead = 100 * time.Millisecond
 	// baseWindow is how far around a session the usual traffic of a crossing is measured.
 	baseWindow = 10 * time.Second
 )
@@ -28,7 +30,7 @@ const (
 // and the share of all crossings among which that leg must be found.
 type expectation struct{ share, among float64 }
 
-var ofHerald, ofGuard = expectation{0.4, 0.02}, expectation{0.75, 1}
+var ofHerald, ofGuard = expectation{0.3, 0.02}, expectation{0.75, 1}
 
 func (s *subject) expectationAt(door int) expectation {
 	if s.heraldedBy(door) {
@@ -40,6 +42,7 @@ func (s *subject) expectationAt(door int) expectation {
 // The default padding, which observers know as well as anyone.
 const (
 	guardPool    = 0.05
+	entryPool    = 0.02
 	minGuardPool = 16
 	secretWait   = 64 * time.Millisecond
 	metricUnit   = 8 * time.Millisecond
@@ -59,7 +62,7 @@ type Traffic struct {
 }
 
 // MatchTraffic finds the legs that carry each block's sessions. It uses every
-// session that an observer made or relayed.
+// session that an observer made, or took as an entry, herald or guard.
 func (e *Evidence) MatchTraffic() *Traffic {
 	var all []branch
 	for _, log := range e.logs {
@@ -77,8 +80,7 @@ func (e *Evidence) MatchTraffic() *Traffic {
 		index.starts[b.leg.crossing], index.volumes = append(index.starts[b.leg.crossing], b.Start), append(index.volumes, b.Back)
 	}
 	slices.Sort(index.volumes)
-	guests, heralded := e.duties()
-	noGuards := len(guests) == 0 && len(heralded) > 0
+	noGuards := len(e.guarded) == 0 && len(e.heralded) > 0
 	return &Traffic{e, each(e.blocks, func(s *subject) []sample {
 		switch m := index.match(s); {
 		case noGuards:
@@ -109,11 +111,11 @@ func slackOf(session *observe.Flow) int64 { return volumeSlack + session.Back/10
 // fitting returns the branches that began and were answered while a session waited, and carried as much.
 func (x *branchIndex) fitting(session *observe.Flow) (found []branch) {
 	answered := session.Start + session.Reply
-	for _, b := range x.all[sort.Search(len(x.all), func(i int) bool { return x.all[i].Start >= session.Start }):] {
+	for _, b := range x.all[sort.Search(len(x.all), func(i int) bool { return x.all[i].Start >= session.Start-raceLead }):] {
 		if b.Start > answered {
 			break
 		}
-		if b.Start+b.Reply <= answered && max(b.Back-session.Back, session.Back-b.Back) < slackOf(session) {
+		if b.Start+b.Reply <= answered && alike(session.Back, b.Back) {
 			found = append(found, b)
 		}
 	}
@@ -124,7 +126,7 @@ func (x *branchIndex) fitting(session *observe.Flow) (found []branch) {
 func (x *branchIndex) chance(c crossing, session *observe.Flow) float64 {
 	perWindow := between(x.starts[c], session.Start-baseWindow, session.Start+session.Reply+baseWindow)
 	alike := between(x.volumes, session.Back-slackOf(session), session.Back+slackOf(session)) / float64(len(x.volumes))
-	return -math.Expm1(-perWindow * alike * float64(session.Reply) / float64(2*baseWindow))
+	return -math.Expm1(-perWindow * alike * float64(session.Reply+raceLead) / float64(2*baseWindow))
 }
 
 // match is the legs that carry a block's sessions.
@@ -151,17 +153,16 @@ func (e *Evidence) pastGuard(toHeralds []sample) []sample {
 
 // telling returns a block's answered sessions, each once, preferring small ones: probes vary in size.
 func (s *subject) telling() (sessions []*observe.Flow) {
-	for _, f := range s.sessions {
+	for _, known := range s.sessions {
+		f := known.Flow
 		if f.Reply == 0 {
 			continue
 		}
-		// A session that passes several observers would count as several. The last is nearest to the block.
+		// A session that passes several observers would count as several. The first spans the others.
 		recent := sessions[max(0, len(sessions)-maxAtOnce):]
 		if i := slices.IndexFunc(recent, func(earlier *observe.Flow) bool {
-			return f.Start+f.Reply <= earlier.Start+earlier.Reply && max(f.Back-earlier.Back, earlier.Back-f.Back) < slackOf(f)
-		}); i >= 0 {
-			recent[i] = f
-		} else {
+			return f.Start <= earlier.Start+earlier.Reply && f.Start+f.Reply <= earlier.Start+earlier.Reply+raceLead && alike(f.Back, earlier.Back)
+		}); i < 0 {
 			sessions = append(sessions, f)
 		}
 	}
@@ -221,10 +222,10 @@ func (x *branchIndex) match(s *subject) (m match) {
 }
 
 // Guesses names owners from the legs found.
-func (t *Traffic) Guesses() map[string]Guesses { return t.e.openers("traffic-", t.samples) }
+func (t *Traffic) Guesses() map[string]Guesses { return t.e.openers("traffic-", t.samples, t.e.radii) }
 
 // openers names the opener of each set of legs: by place alone, and by three ways of reading the clock.
-func (e *Evidence) openers(prefix string, legs [][]sample) map[string]Guesses {
+func (e *Evidence) openers(prefix string, legs [][]sample, radii map[int]time.Duration) map[string]Guesses {
 	clocks := map[string]clock{
 		"volume": untimed,
 		// The opener answers at once.
@@ -234,7 +235,7 @@ func (e *Evidence) openers(prefix string, legs [][]sample) map[string]Guesses {
 		// The opener pads to the door's radius, and then waits.
 		"padded": func(s sample, who suspect) float64 {
 			beyond := e.tree(s.door).RTT[s.observer]
-			soonest := max(who.rtt, e.radii[s.door]-beyond)
+			soonest := max(who.rtt, radii[s.door]-beyond)
 			return within(s.reply, max(who.rtt, soonest-2*metricUnit), soonest+secretWait+2*metricUnit)
 		},
 	}
@@ -246,10 +247,11 @@ func (e *Evidence) openers(prefix string, legs [][]sample) map[string]Guesses {
 	return guesses
 }
 
-func (e *Evidence) findRadii() {
+// radiiFor returns, by router, the round trip that guests of its door pad to if they come from this share of doors.
+func (e *Evidence) radiiFor(share float64) map[int]time.Duration {
 	placed := slices.DeleteFunc(slices.Clone(e.doors), func(s *subject) bool { return s.router == Nobody })
-	pool := min(len(placed), max(minGuardPool, int(guardPool*float64(len(placed)))))
-	e.radii = map[int]time.Duration{}
+	pool := min(len(placed), max(minGuardPool, int(share*float64(len(placed)))))
+	radii := map[int]time.Duration{}
 	for i, radius := range each(placed, func(door *subject) time.Duration {
 		var metrics []int32
 		for _, other := range placed {
@@ -258,6 +260,7 @@ func (e *Evidence) findRadii() {
 		slices.Sort(metrics)
 		return min(time.Duration(metrics[pool*6/10])*metricUnit, maxRadius)
 	}) {
-		e.radii[placed[i].router] = radius
+		radii[placed[i].router] = radius
 	}
+	return radii
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/lab/observe"
 )
 
@@ -17,19 +18,36 @@ type passage struct {
 	block *subject      // nil unless the observer can tell
 }
 
+// findSessions gathers each block's flows that observers knew to be for it.
+func (e *Evidence) findSessions() {
+	for _, log := range e.logs {
+		for _, d := range log.Duties {
+			if s := e.blockOf(d); s != nil && d.Kind >= door.EntryVisit {
+				s.sessions = append(s.sessions, session{&log.Flows[d.Flow], d.Kind})
+			}
+		}
+	}
+}
+
+// blockOf returns the block that a duty is about, or nil.
+func (e *Evidence) blockOf(d observe.Duty) *subject {
+	return cmp.Or(e.subjects[d.Block], e.byName[d.Name])
+}
+
 // findPassages lists, in order of time, the flows that may be sessions coming from their readers.
 func (e *Evidence) findPassages() {
 	for _, log := range e.logs {
+		blocks := map[int32]*subject{}
+		for _, d := range log.Duties {
+			if d.Kind == door.EntryVisit || d.Kind == door.HeraldVisit {
+				blocks[d.Flow] = e.blockOf(d)
+			}
+		}
 		for i := range log.Flows {
 			f := &log.Flows[i]
-			p := passage{crossing: crossing{int(f.Friend), log.Router, e.doorAt(f.Address)}, Flow: f}
+			p := passage{crossing: crossing{int(f.Friend), log.Router, e.doorAt(f.Address)}, Flow: f, block: blocks[f.ID]}
 			if f.Parent != observe.NoParent {
 				p.leg = &log.Flows[f.Parent]
-			}
-			if s := e.subjects[f.Address]; s != nil && !s.door {
-				if heralds := e.nearestHeralds(s, log.Router, f.Start); len(heralds) > 0 {
-					p.block, p.door = s, heralds[0]
-				}
 			}
 			if f.Inbound && (p.leg == nil || p.leg.Inbound) && p.door != Nobody {
 				e.passages = append(e.passages, p)

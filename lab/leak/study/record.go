@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/record"
@@ -17,9 +18,12 @@ import (
 // Recording holds the logs of a simulation's observers.
 type Recording struct {
 	Lures [][]workload.Fetch // for the manifest
+	// Watch, if set before the mesh runs, holds the only blocks whose directory messages are logged.
+	Watch map[claim.Address]bool
 
 	observers []int
-	starts    [][]start // by position in observers; each is touched by one router only
+	store     *directory.MemoryStore // the first observer's
+	starts    [][]start              // by position in observers; each is touched by one router only
 }
 
 type start struct {
@@ -37,7 +41,12 @@ func Record(options *sim.Options, observers []int) *Recording {
 		}
 		if i, observes := slices.BinarySearch(observers, router.Number); observes {
 			log := new(bytes.Buffer)
-			recorder := observe.New(observe.Config{Router: router.Number, Friends: router.Friends(), Out: log})
+			recorder := observe.New(observe.Config{
+				Router: router.Number, Friends: router.Friends(), Out: log, Follow: func(a claim.Address) bool { return r.Watch == nil || r.Watch[a] },
+			})
+			if i == 0 {
+				r.store, _ = config.Store.(*directory.MemoryStore)
+			}
 			recorder.Attach(config)
 			r.starts[i] = append(r.starts[i], start{recorder, log})
 		}
@@ -64,11 +73,16 @@ func (r *Recording) Save(s *sim.Sim, dir string) error {
 		}
 		r.starts[i] = nil
 	}
-	addresses := make([]claim.Address, len(s.Workload.Blocks))
-	for block := range addresses {
-		addresses[block] = s.Address(block)
+	m := observe.Manifest{Addresses: make([]claim.Address, len(s.Workload.Blocks)), Zero: s.Warmup, Lures: r.Lures}
+	for block := range m.Addresses {
+		if m.Addresses[block] = s.Address(block); r.store == nil {
+			continue
+		}
+		if stored := r.store.Peek(m.Addresses[block]); stored != nil {
+			m.Directory = append(m.Directory, observe.NameOf(s.Network, stored))
+		}
 	}
-	return observe.Manifest{Addresses: addresses, Zero: s.Warmup, Lures: r.Lures}.Write(dir)
+	return m.Write(dir)
 }
 
 // fetchDeadline is how long a probe is given.

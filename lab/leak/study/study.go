@@ -10,7 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/sim"
@@ -19,7 +21,7 @@ import (
 
 // Study is one experiment.
 type Study struct {
-	Options sim.Options // Follow is set by Run
+	Options sim.Options // Follow is set by Run. Observers have no link to an unlisted block.
 	// Shares are the sizes of coalitions to score. The largest share of routers
 	// keeps logs, and is split into as many coalitions of each size as fit, up to four.
 	Shares []float64
@@ -58,6 +60,8 @@ type Study struct {
 	Crash bool
 	// Mute has observers swallow the keepalives of every leg that reaches them, after a while.
 	Mute bool
+	// Steer has observers hold back the routes to other doors than theirs for so long after a tunnel comes up.
+	Steer time.Duration
 
 	Progress func(at, length time.Duration)
 }
@@ -171,12 +175,24 @@ func (s *Study) sample(w *workload.Workload, random *rand.Rand) (follow []int) {
 // Run simulates the study, and leaves the observers' logs in dir.
 func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) error {
 	p, options := s.plan(base), s.Options
-	options.Follow = p.follow
+	if options.Follow = p.follow; !options.Public {
+		options.Strangers = p.w.Observers
+	}
+	hostileDoors := map[claim.Address]bool{}
 	options.Configure = func(r *sim.Router, config *node.Config) {
 		_, observes := slices.BinarySearch(p.w.Observers, r.Number)
 		config.Hiding.ForceDoor = observes && (s.OpenDoors || s.Mint > 0)
-		if observes && s.Mute {
-			config.Intercept = mute
+		if observes {
+			config.Hiding.NoEntry = false // an observer's log tells its own sessions by their branches
+			config.Intercept = func(h tunnel.Handler) tunnel.Handler {
+				if s.Mute {
+					h = mute(h)
+				}
+				if s.Steer > 0 {
+					h = &steerer{h, s.Steer, claim.NetworkNamed(config.Network), hostileDoors, map[tunnel.PeerID]*steered{}}
+				}
+				return h
+			}
 		}
 		if s.Options.Configure != nil {
 			s.Options.Configure(r, config)
@@ -185,6 +201,15 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 	recording := Record(&options, p.w.Observers)
 	recording.Lures = p.lures
 	mesh := sim.New(p.w, options)
+	for _, observer := range p.w.Observers {
+		hostileDoors[mesh.Router(observer).Door()] = true
+	}
+	if s.AllBlocks {
+		recording.Watch = map[claim.Address]bool{}
+		for _, block := range p.sought {
+			recording.Watch[mesh.Address(block)] = true
+		}
+	}
 	mesh.Schedule(p.w.Steps())
 	if s.Trust {
 		trustFriends(mesh)

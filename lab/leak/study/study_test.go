@@ -1,12 +1,13 @@
 package study_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/hide"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
@@ -37,7 +38,7 @@ func runHere(t *testing.T, legs int, change func(*study.Study)) (*experiment, *l
 		t.Fatal(err)
 	}
 	x := &experiment{w: w, dir: t.TempDir(), Study: study.Study{
-		Options: sim.Options{Seed: 1, Legs: &legs, Ideal: true, Warmup: 15 * time.Second, Workers: 1, Hiding: hide.Policy{SelfTest: -1}},
+		Options: sim.Options{Seed: 1, Public: true, Legs: &legs, Ideal: true, Warmup: 15 * time.Second, Workers: 1, Hiding: node.Policy{SelfTest: -1}},
 		Shares:  []float64{0.2}, Owners: routers / 2, Largest: 4, Probes: 8, Length: time.Minute,
 	}}
 	change(&x.Study)
@@ -145,8 +146,13 @@ func TestOwnersThatHeraldThemselvesAreNeverReplaced(t *testing.T) {
 		s.Length, s.Uptime, s.Downtime, s.Probes = 4*time.Hour, 10*time.Hour, 3*time.Hour, 0
 		s.Options.Hiding.Keepalive, s.Options.Hiding.DoorShare = time.Hour, 0.5
 		s.Options.Configure = func(_ *sim.Router, config *node.Config) {
-			own := hide.DoorAddress(claim.NetworkNamed(config.Network), config.Secret)
-			config.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) { plan.Heralds[0] = own }
+			own := door.AddressOf(claim.NetworkNamed(config.Network), config.Secret)
+			config.Hiding.Draw = func(_ claim.Address, heralds []claim.Address) []claim.Address {
+				if !slices.Contains(heralds, own) {
+					heralds[0] = own
+				}
+				return heralds
+			}
 		}
 	})
 	namesAtLeast(t, r, 0.03, "routing-forgiven")
@@ -161,7 +167,7 @@ func TestHeraldsNameOwnersWithOneLeg(t *testing.T) {
 func TestGuardsNameOwnersWhenObserversRunMostDoors(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) {
 		s.OpenDoors, s.Probes, s.Largest = true, 0, 2
-		s.Options.Hiding = hide.Policy{DoorShare: 0.01, MinDoors: 1, SelfTest: -1}
+		s.Options.Hiding = node.Policy{DoorShare: 0.01, MinDoors: 1, SelfTest: -1}
 	})
 	namesAtLeast(t, r, 0.05, "flows-guard")
 }
