@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/lab/record"
@@ -71,23 +72,22 @@ func track(since map[int]workload.Millis, out []int, now workload.Millis, ended 
 
 // untethered returns the blocks that are served on the mainland, and that no holder there calls reachable.
 func (s *Sim) untethered() (blocks []int) {
-	islands, out := s.currentIslands(), make([]bool, len(s.blocks))
-	engine.Each(s.Workers, len(s.blocks), func(number int) {
-		b := s.blocks[number]
-		if b == nil {
-			return
-		}
-		for _, holder := range b.holders {
-			if r := s.routers[holder]; r.node != nil && islands[holder] == workload.Mainland {
-				status := r.node.Block(b.address)
-				if out[number] = !status.Reachable && (out[number] || status.Held); status.Reachable {
-					return
+	islands := s.currentIslands()
+	const served, reachable = 1, 2
+	states := make([]atomic.Int32, len(s.blocks))
+	engine.Each(s.Workers, len(s.routers), func(i int) {
+		if r := s.routers[i]; r.node != nil && islands[i] == workload.Mainland {
+			for _, h := range r.disk.holdings {
+				if status := r.node.Block(h.block.address); status.Reachable {
+					states[h.block.number].Or(reachable)
+				} else if status.Held {
+					states[h.block.number].Or(served)
 				}
 			}
 		}
 	})
-	for number := range out {
-		if out[number] {
+	for number := range states {
+		if states[number].Load() == served {
 			blocks = append(blocks, number)
 		}
 	}
