@@ -50,25 +50,32 @@ func (e *entry) call(c *leg.Client, end *flow.End, header []byte) {
 	})
 }
 
-// ways orders a call's heralds, nearest first. Each retry starts further down the list.
+// ways orders a call's heralds, nearest first. A retry takes them in any order,
+// and by looser paths, since the nearest have probably failed.
 func (e *entry) ways(call *leg.Call, from *flow.End) (ways []way) {
 	// A flow that went back the way its leg came would show the reader's friend which block it reads.
 	const backtracking = claim.MaxMetric
 	came, _, remote := from.Link()
-	path := flow.Path(min(call.Failed/2, byte(flow.Stray)))
+	if !remote || e.Backtrack {
+		came = leg.Anyone
+	}
+	path := flow.Path(min(call.Failed, byte(flow.Stray)))
 	for _, door := range call.Doors() {
 		var hops [8]route.Hop
 		r := e.Dialer.Table.Route(door, hops[:0])
 		w := way{door: door, options: flow.Options{Path: path}, metric: r.Metric}
-		onward := slices.DeleteFunc(r.Hops, func(h route.Hop) bool { return remote && !e.Backtrack && h.Friend == came })
+		routed := len(r.Hops) > 0
+		onward := slices.DeleteFunc(r.Hops, func(h route.Hop) bool { return h.Friend == came })
 		switch {
 		case door == e.Address():
+		case path == flow.Stray && routed && e.rand.IntN(2) == 0:
+			w.options.Via = e.Dialer.Roam(door, came)
 		case len(onward) > 0:
 			w.metric = onward[0].Metric
 			for _, hop := range onward {
 				w.options.Via = append(w.options.Via, hop.Friend)
 			}
-		case len(r.Hops) > 0:
+		case routed:
 			w.metric += backtracking
 		case r.Repairing:
 			w.metric = 2 * backtracking
@@ -77,10 +84,14 @@ func (e *entry) ways(call *leg.Call, from *flow.End) (ways []way) {
 		}
 		ways = append(ways, w)
 	}
+	if call.Failed > 0 {
+		e.rand.Shuffle(len(ways), func(i, j int) { ways[i], ways[j] = ways[j], ways[i] })
+		for i := range ways {
+			ways[i].metric /= backtracking
+		}
+	}
 	slices.SortStableFunc(ways, func(a, b way) int { return cmp.Compare(a.metric, b.metric) })
-	// A reader's retries take turns among its entries, whose nearest heralds are much the same.
-	first := int(call.Failed) * e.Race % max(len(ways), 1)
-	return slices.Concat(ways[first:], ways[:first])
+	return ways
 }
 
 func (e *entry) knock(w way, tag byte, call *leg.Call, body []byte) *flow.End {

@@ -46,8 +46,6 @@ type Options struct {
 	// NoReturn leaves out those of Via that are not feasible: their route may
 	// lead back through here, and on to any friend.
 	NoReturn bool
-	// Roam draws the first hop from all friends, which shows that the flow starts here.
-	Roam bool
 }
 
 // open is a flow that has no way onward yet.
@@ -130,9 +128,6 @@ func (s *Switch) retryWaiting() {
 // choose picks the next hop for an open, and the rank to show it.
 func (s *Switch) choose(o *open, r *route.Route) (best *link, rank route.Rank) {
 	via, bestScore := o.options.Via, 0
-	if o.options.Roam {
-		via = []route.Friend{route.Friend(s.Rand.IntN(len(s.links)))}
-	}
 	for _, hop := range r.Hops {
 		l := s.link(hop.Friend)
 		if l == nil || !l.up || len(via) > 0 && !slices.Contains(via, hop.Friend) {

@@ -117,3 +117,18 @@ func (d *Dialer) Open(door claim.Address, options flow.Options) *flow.End {
 func (d *Dialer) mayBeAFriends(door route.Door) bool {
 	return door.Via >= 0 && door.Distance-d.Cost(door.Via) < claim.MaxHeight
 }
+
+// Roam draws a first hop from all friends but one that have a route to a door,
+// feasible or not. It shows that friend that the flow starts here.
+func (d *Dialer) Roam(door claim.Address, except route.Friend) []route.Friend {
+	var friends []route.Friend
+	for f := range route.Friend(route.MaxFriends) {
+		if _, routed := d.Table.Via(f, door); routed && f != except {
+			friends = append(friends, f)
+		}
+	}
+	if len(friends) == 0 {
+		return nil
+	}
+	return friends[d.rand.IntN(len(friends)):][:1]
+}

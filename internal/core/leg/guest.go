@@ -361,8 +361,10 @@ func (g *Guest) way(slot int, r route.Route) (options flow.Options, ok bool) {
 	}
 	// A router that refuses flows is got round in the same way as one that swallows them.
 	switch strays := max(g.score.strays, g.failures-refusalsAllowed); {
+	case strays > 2 && g.FirstHop == nil:
+		options = flow.Options{Path: flow.Stray, Via: g.d.Roam(g.door, Anyone)}
 	case strays > 1:
-		options.Path, options.Roam = flow.Stray, strays > 2 && g.FirstHop == nil
+		options.Path = flow.Stray
 	case strays > 0 || slot > 0:
 		options.Path = flow.Vary
 	}
