@@ -49,7 +49,7 @@ func hostileCommand() *cobra.Command {
 	f.simulated.addMeshFlags(cmd)
 	var onlySimulated []string
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if !slices.Contains([]string{"legs", "seed", "warmup"}, flag.Name) {
+		if !slices.Contains([]string{"legs", "public", "seed", "warmup"}, flag.Name) {
 			onlySimulated = append(onlySimulated, flag.Name)
 		}
 	})
@@ -91,7 +91,6 @@ func (f *hostileFlags) run(cmd *cobra.Command, path string) error {
 	case !f.real && f.processes.Wick+f.processes.Out != "":
 		return errors.New("--wick and --out need --real")
 	}
-	f.simulated.all = f.simulated.all || f.real
 	w, err := f.simulated.open(cmd, path)
 	if err != nil {
 		return err
@@ -99,6 +98,7 @@ func (f *hostileFlags) run(cmd *cobra.Command, path string) error {
 	o, try := f.simulated.options, f.simulate
 	if f.real {
 		f.processes.legs, f.processes.Seed, f.processes.Warmup, f.processes.Settle = f.simulated.legs, o.Seed, o.Warmup, defaultSettle
+		f.processes.Public = o.Public
 		if err := f.processes.complete(cmd); err != nil {
 			return err
 		}

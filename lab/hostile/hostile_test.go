@@ -27,12 +27,13 @@ func try(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline wo
 	switch door := s.Router(suspects[0]).Door(); misdeed {
 	case hostile.DropGuard:
 		s.Hiding.FirstGuard = door // left to chance, it might guard no owner
-	case hostile.DropHerald:
+	case hostile.DropHerald, hostile.SwallowReply:
 		// Left to chance, it might herald nothing. This way no block can be rid of it.
-		s.Hiding.Plan = func(_ claim.Address, plan *claim.Plan) {
-			if !slices.Contains(plan.Heralds, door) {
-				plan.Heralds[0] = door
+		s.Hiding.Draw = func(_ claim.Address, heralds []claim.Address) []claim.Address {
+			if !slices.Contains(heralds, door) {
+				heralds[0] = door
 			}
+			return heralds
 		}
 	}
 	result, err := s.Try(t.Context(), &trial.Plan{Workload: w, Misdeed: misdeed, Suspects: suspects, Size: 51200})
@@ -54,7 +55,7 @@ func try(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline wo
 }
 
 func TestMisdeedsThatMustCostNoFetch(t *testing.T) {
-	for _, misdeed := range []hostile.Misdeed{hostile.Replay, hostile.Mute, hostile.Flap, hostile.Garbage} {
+	for _, misdeed := range []hostile.Misdeed{hostile.Replay, hostile.Mute, hostile.Flap, hostile.Garbage, hostile.SeizeFallbacks, hostile.LieDigests} {
 		t.Run(string(misdeed), func(t *testing.T) {
 			t.Parallel()
 			if result := try(t, misdeed, 2, 30_000, 30_000); result.Failed > 0 {
@@ -65,7 +66,10 @@ func TestMisdeedsThatMustCostNoFetch(t *testing.T) {
 }
 
 func TestFloodsCostNoFetch(t *testing.T) {
-	for _, misdeed := range []hostile.Misdeed{hostile.FloodBlocks, hostile.FloodDoors, hostile.FloodBeacons, hostile.FloodFlows, hostile.FloodHandshakes} {
+	for _, misdeed := range []hostile.Misdeed{
+		hostile.FloodBlocks, hostile.FloodDoors, hostile.FloodClaims, hostile.FloodBeacons,
+		hostile.FloodFlows, hostile.FloodHandshakes, hostile.FloodHellos,
+	} {
 		t.Run(string(misdeed), func(t *testing.T) {
 			t.Parallel()
 			if result := try(t, misdeed, 1, 6000, 6000); result.Failed > 0 {
@@ -80,7 +84,8 @@ func TestFloodsCostNoFetch(t *testing.T) {
 func TestReadersAndOwnersGoRoundDroppers(t *testing.T) {
 	for _, misdeed := range []hostile.Misdeed{
 		hostile.Forge, hostile.Lie, hostile.BlackHole, hostile.Deaf,
-		hostile.DropTransit, hostile.DropSessions, hostile.DropHerald, hostile.DropGuard,
+		hostile.DropTransit, hostile.DropSessions, hostile.DropBulk,
+		hostile.DropEntry, hostile.DropHerald, hostile.SwallowReply, hostile.DropGuard,
 	} {
 		t.Run(string(misdeed), func(t *testing.T) {
 			t.Parallel()

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/report"
@@ -17,13 +18,13 @@ import (
 // witness shows heard each record that reaches an honest router.
 type witness struct {
 	tunnel.Handler
-	heard func(*route.Record)
+	heard func(*claim.Record)
 }
 
 func (w witness) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
-	routing, _, _ := node.SplitPayload(payload)
-	var m route.Message
-	for d := (route.Decoder{Rest: routing}); len(d.Rest) > 0 && d.Next(&m) == nil; {
+	parts, _ := node.SplitPayload(payload)
+	var m directory.Message
+	for rest, err := m.Cut(parts.Directory); err == nil; rest, err = m.Cut(rest) {
 		if m.Record != nil {
 			w.heard(m.Record)
 		}
@@ -42,12 +43,12 @@ func TestOldClaimsAndBeaconsDoNotComeBack(t *testing.T) {
 	oldClaims, oldBeacons := 0, 0
 	s = sim.New(w, sim.Options{Ideal: true, WatchRoutes: true, Warmup: 15 * time.Second, Workers: 1, Configure: func(r *sim.Router, c *node.Config) {
 		c.Intercept = func(h tunnel.Handler) tunnel.Handler {
-			return witness{h, func(record *route.Record) {
+			return witness{h, func(record *claim.Record) {
 				a := record.Claim.Address(s.Network)
-				best, _ := r.Node().Table().Claim(a)
-				if beacon, _ := r.Node().Table().Beacon(a); best.Beats(&record.Claim) {
+				d := r.Node().Directory()
+				if best, _ := d.Name(a); d.Outranks(a, &record.Claim) {
 					oldClaims++
-				} else if best == record.Claim && beacon.Beats(&record.Beacon) {
+				} else if d.Holds(a, &record.Claim) && best.Sequence() > record.Beacon.Sequence() {
 					oldBeacons++
 				}
 			}}
