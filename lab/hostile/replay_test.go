@@ -32,16 +32,18 @@ func (w witness) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {
 	w.Handler.Deliver(now, p, payload)
 }
 
-// The small workload replaces claims and beacons, and restarts routers with old and empty disks.
+// The small workload replaces claims, and restarts routers with old and empty disks.
+// Beacons are replaced lazily, so they start as those of release 0.1, and the run goes on a while.
 func TestOldClaimsAndBeaconsDoNotComeBack(t *testing.T) {
 	t.Parallel()
 	w, err := workload.Open("../../workloads/small.json")
 	if err != nil {
 		t.Fatal(err)
 	}
+	w.Duration = 600_000
 	var s *sim.Sim
 	oldClaims, oldBeacons := 0, 0
-	s = sim.New(w, sim.Options{Ideal: true, WatchRoutes: true, Warmup: 15 * time.Second, Workers: 1, Configure: func(r *sim.Router, c *node.Config) {
+	s = sim.New(w, sim.Options{Ideal: true, Warm: true, Upgrade: true, WatchRoutes: true, Warmup: 15 * time.Second, Workers: 1, Configure: func(r *sim.Router, c *node.Config) {
 		c.Intercept = func(h tunnel.Handler) tunnel.Handler {
 			return witness{h, func(record *claim.Record) {
 				a := record.Claim.Address(s.Network)

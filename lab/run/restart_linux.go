@@ -10,8 +10,12 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
-// restartLimit is how long blocks have to answer, and machines to meet.
-const restartLimit = 2 * time.Minute
+const (
+	// restartLimit is how long blocks have to answer, and machines to meet.
+	restartLimit = 2 * time.Minute
+	// pingsAtOnce is for each router, which has three blocks to ping on average at Lanternwick's size.
+	pingsAtOnce = 32
+)
 
 // restartAll kills every router that the workload leaves running, starts them
 // all at one moment with their disks, and times the first answer of each block.
@@ -66,6 +70,10 @@ func (m *machine) pingAll(ctx context.Context, launch time.Time) (answered []wor
 	var mu sync.Mutex
 	var pinging sync.WaitGroup
 	random, end := rand.New(rand.NewPCG(m.Seed, 2)), m.w.Duration
+	turns := map[*router]chan struct{}{}
+	for _, r := range m.routers {
+		turns[r] = make(chan struct{}, pingsAtOnce)
+	}
 	var mainland []int
 	for id := range m.w.Routers {
 		if m.history.OnMainland(id, end, end) {
@@ -78,6 +86,8 @@ func (m *machine) pingAll(ctx context.Context, launch time.Time) (answered []wor
 			continue
 		}
 		pinging.Go(func() {
+			turns[r] <- struct{}{}
+			defer func() { <-turns[r] }()
 			wait := record.Never
 			if r.pingUntilAnswered(ctx, block) {
 				wait = workload.ToMillis(time.Since(launch))

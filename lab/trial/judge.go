@@ -32,7 +32,7 @@ type Verdict struct {
 	Waits           []workload.Millis // of those that succeeded, ascending
 	// Misdelivered counts requests that reached a router without a genuine claim, and wrong bytes.
 	Misdelivered int
-	// Replayed counts requests that services saw beyond those that were sent.
+	// Replayed counts requests that one holder saw beyond those that were sent.
 	Replayed int
 	// Repeated counts requests that services saw beyond those that the reader's program made.
 	Repeated int
@@ -80,7 +80,7 @@ func (p *Plan) Judge(e Evidence) (v Verdict) {
 		v.Repeated += max(0, len(deliveries)-result.Attempts)
 		replayed := p.servedAgain(deliveries, result.Attempts)
 		if e.Sent != nil {
-			replayed = max(replayed, len(deliveries)-e.Sent[f.ID])
+			replayed = max(replayed, beyondHellos(deliveries, e.Sent[f.ID]))
 		}
 		v.Replayed += replayed
 	}
@@ -109,6 +109,18 @@ func (p *Plan) servedAgain(deliveries []record.Delivery, made int) (again int) {
 		}
 	}
 	return again
+}
+
+// beyondHellos counts the requests of one fetch that a holder, whatever its
+// restarts, took beyond the hellos that were sent. A raced hello may reach each holder.
+func beyondHellos(deliveries []record.Delivery, hellos int) (beyond int) {
+	taken := map[int]int{}
+	for _, d := range deliveries {
+		if taken[d.Router]++; taken[d.Router] > hellos {
+			beyond++
+		}
+	}
+	return beyond
 }
 
 func (p *Plan) dispossessed(e Evidence, history *workload.History) (count int) {

@@ -191,7 +191,7 @@ func heapMiB() float64 {
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
-	return float64(stats.HeapInuse) / (1 << 20)
+	return float64(stats.HeapAlloc) / (1 << 20)
 }
 
 func indexMiB(r *router) float64 {
@@ -200,7 +200,7 @@ func indexMiB(r *router) float64 {
 	for name := range r.index.root.names {
 		x.put(entry{name: *name})
 	}
-	defer runtime.KeepAlive(&x)
+	defer runtime.KeepAlive([]any{&x, r})
 	return heapMiB() - before
 }
 
