@@ -71,6 +71,7 @@ type Daemon struct {
 	alarmAt   time.Duration
 	slept     time.Duration // how far the wall clock has run ahead of now
 	waiters   []*waiter
+	admission admission
 	stopped   bool
 	config    home.Config
 	state     *home.State // replaced, never changed

@@ -71,12 +71,16 @@ func (d *Daemon) prepare(ctx context.Context, host string, service session.Servi
 	if err != nil {
 		return nil, err
 	}
+	leave, err := d.awaitPlace(ctx)
+	if err != nil {
+		return nil, err
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.counters.Dialled++
 	service.Host = claim.HostOf(host)
 	c := d.newConn(link.Block, service)
-	c.link, c.dialled = link, true
+	c.link, c.dialled, c.leavePlace = link, true, leave
 	c.timer = time.AfterFunc(openingWait, c.startSilent)
 	return c, nil
 }
