@@ -53,6 +53,7 @@ func initCommand(a *app) *cobra.Command {
 			return err
 		}
 		a.sayf("Next: add theirs with \"wick friend add NAME CARD\", then \"wick run\".")
+		a.sayf("If you will publish, first put your keys on paper and off this machine: \"wick keys remove\".")
 		return nil
 	}
 	return cmd

@@ -22,7 +22,9 @@ func readings(text string) (all []string) {
 	if strings.HasPrefix(source, "From ") { // a mailbox's separator
 		_, source, _ = strings.Cut(source, "\n")
 	}
-	if message, err := mail.ReadMessage(strings.NewReader(source)); err == nil {
+	// A line of chat, "Ada: ...", also passes for a header.
+	message, err := mail.ReadMessage(strings.NewReader(source))
+	if err == nil && message.Header.Get("Content-Type")+message.Header.Get("Content-Transfer-Encoding") != "" {
 		all = append(all, mailText(textproto.MIMEHeader(message.Header), message.Body, 0))
 	}
 	unquoted, _ := io.ReadAll(quotedprintable.NewReader(strings.NewReader(text))) // what precedes a fault may be enough

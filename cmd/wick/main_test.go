@@ -27,13 +27,14 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Condition: func(name string) (bool, error) {
-			if name != "lasting" {
+			holds, known := map[string]bool{"lasting": !disk.Volatile(os.TempDir()), "memory": disk.Volatile("/dev/shm")}[name]
+			if !known {
 				return false, fmt.Errorf("unknown condition %q", name)
 			}
-			return !disk.Volatile(os.TempDir()), nil
+			return holds, nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend,
+			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend, "samples": copySamples,
 		},
 	})
 }
@@ -75,6 +76,11 @@ func makeRouters(ts *testscript.TestScript, _ bool, dirs []string) {
 		ts.Check(ts.Exec("wick", "init", "--dir", dir, "--listen", freeAddress(), "--proxy", "127.0.0.1:0"))
 		capture(ts, false, []string{dir})
 	}
+}
+
+// samples copies what wick 0.1.2 wrote to the folder "old".
+func copySamples(ts *testscript.TestScript, _ bool, _ []string) {
+	ts.Check(os.CopyFS(ts.MkAbs("old"), os.DirFS("testdata/0.1.2")))
 }
 
 // befriend DIR OTHER... swaps cards between the first router and each other.

@@ -74,7 +74,7 @@ func fullHost(state *home.State, label string) (string, error) {
 	link, err := state.Resolve(label + claim.Suffix)
 	const secretLabel, bareLabel = 63, 24
 	for _, length := range []int{secretLabel, bareLabel} {
-		if errors.Is(err, claim.ErrHostForm) && len(label) > length {
+		if err != nil && len(label) > length && len(label) != secretLabel {
 			if tail, mistyped := claim.ParseLink(label[len(label)-length:] + claim.Suffix); mistyped == nil {
 				link, err = tail, nil
 			}
@@ -95,7 +95,7 @@ func findShortName(state *home.State, text string) (found destination, _ error) 
 	}
 	ip, notIP := netip.ParseAddr(strings.Trim(name, "[]"))
 	if address, inMesh := claim.AddressOf(ip); notIP == nil && inMesh {
-		found.host = address.Host()
+		found.host = claim.HostLabel(claim.HostOf(ip.String())) + address.Host()
 		return found, nil
 	}
 	link, err := state.Resolve(name + claim.Suffix)

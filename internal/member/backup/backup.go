@@ -161,14 +161,18 @@ func decode(plain []byte) (*Backup, error) {
 	if len(plain) > maxSize {
 		return nil, ErrNotBackup
 	}
+	var header struct {
+		Kind    string
+		Version int
+	}
+	_ = json.Unmarshal(plain, &header) // whatever fails here has no kind
 	b := &Backup{}
-	_ = json.Unmarshal(plain, b) // for the kind and version, which say how to judge the rest
 	err := home.Unmarshal(plain, b)
 	switch {
-	case b.Kind != kind:
+	case header.Kind != kind:
 		return nil, ErrNotBackup
-	case b.Version < 1 || b.Version > version:
-		return nil, fmt.Errorf("the backup has format version %d and this wick reads version %d: upgrade wick", b.Version, version)
+	case header.Version < 1 || header.Version > version:
+		return nil, fmt.Errorf("the backup has format version %d and this wick reads version %d: upgrade wick", header.Version, version)
 	case err == nil:
 		err = b.verify()
 	}

@@ -141,6 +141,24 @@ func TestRestoreTakesNothingAway(t *testing.T) {
 	}
 }
 
+func TestAnotherMachinePublishesNothingUntilResumed(t *testing.T) {
+	first := router(t, "essays")
+	ada := must(first.State.Blocks[0].AddReader("ada"))
+	for machine, paused := range map[home.Key]bool{thisMachine(): false, {1}: true, {}: true} {
+		b, second := of(first), router(t)
+		b.Origin = Origin{Machine: machine, Dir: t.TempDir()}
+		b.Vet()
+		b.Restore(second)
+		block := second.State.Block("essays")
+		if block.Admits(ada) == paused || (len(block.Services) == 0) != paused || block.Link() != first.State.Blocks[0].Link() {
+			t.Errorf("paused is %v, and the block is %+v", paused, block)
+		}
+		if block.Resume(); !block.Admits(ada) || !reflect.DeepEqual(block.Services, first.State.Blocks[0].Services) {
+			t.Errorf("resuming gave %+v", block)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(must(json.Marshal(of(router(f, "essays", "poems")))))
 	f.Fuzz(func(t *testing.T, plain []byte) {

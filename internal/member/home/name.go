@@ -1,7 +1,6 @@
 package home
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -80,7 +79,11 @@ func cleanNetwork(typed string) (string, error) {
 // NameAfter makes a block's name that is easy to type from that of any folder or file.
 func NameAfter(path string) string {
 	words := notInWord.ReplaceAllString(strings.ReplaceAll(fold(filepath.Base(path)), "'", ""), "-")
-	return cmp.Or(strings.TrimFunc(shorten(words, maxName), func(r rune) bool { return strings.ContainsRune(punctuation, r) }), "site")
+	name := strings.Trim(shorten(words, maxName), punctuation)
+	if CheckName("block", name) != nil {
+		return "site"
+	}
+	return name
 }
 
 func shorten(name string, most int) string {
