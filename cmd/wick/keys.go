@@ -106,7 +106,10 @@ func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret) e
 			return err
 		}
 		contents.Origin = backup.OriginOf(dir)
-		return key.writeBackup(path, contents)
+		if err = key.writeBackup(path, contents); err == nil {
+			_, err = key.openBackup(path)
+		}
+		return err
 	})
 	if err != nil {
 		return err
