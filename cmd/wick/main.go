@@ -14,16 +14,16 @@ import (
 const rootHelp = `wick joins a private network in which members host services whose routes do not lead to them.
 
 Join    init, card, friend, run    make a router, swap cards with a friend, start it
+        service                    keep the router running in the background
 Host    publish, unpublish         put a folder on the mesh, or take it off
         claim, serve, unserve      get a host name, and publish ports on it
         block, link                manage your blocks; give each reader a link to revoke
-Read    forward, connect           reach a service with ssh, git or rsync
-        nickname                   a short name for a long host name
-        tun                        a network interface for every program (Linux)
+Read    browse, nickname           a browser for the mesh; a short name for a long link
+        forward, connect, tun      reach a site with ssh, git or any other program
 Keys    backup, restore, keys      keep your blocks safe: in a file, on paper, off the router
         rekey, renew               take a block back; give a copied router its own identity
 Check   status, page, doctor, ping what works, and what to do if not
-Other   set, reload, demo, version, completion
+Other   set, reload, demo, version, completion, manual
 
 Every command takes --dir DIR (default $WICK_DIR, else your configuration folder).
 "wick help COMMAND" tells more.
@@ -31,7 +31,7 @@ Every command takes --dir DIR (default $WICK_DIR, else your configuration folder
 Example:
   wick init                        # prints your card: send it to a friend
   wick friend add ada wickcard1... # their card
-  wick run &
+  wick service install
   wick publish ~/essays            # prints http://....wick/
 `
 
@@ -60,12 +60,12 @@ func rootCommand(a *app) *cobra.Command {
 	root.PersistentFlags().StringVar(&a.path, "dir", "", "the router's `DIR`ectory")
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for an unknown flag
 	root.AddCommand(
-		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a),
+		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
 		publishCommand(a), unpublishCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), blockCommand(a), linkCommand(a),
-		forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
+		browseCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),
-		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a),
+		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a), manualCommand(a),
 	)
 	root.InitDefaultCompletionCmd()
 	if completion, _, err := root.Find([]string{"completion"}); err == nil {

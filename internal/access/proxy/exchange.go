@@ -118,6 +118,10 @@ func (e *exchange) rewrite(r *httputil.ProxyRequest) {
 	keepTarget(r.Out.URL, r.In)
 	r.Out.Host = e.visit.Field("Host", r.In.URL.Host)
 	header := r.Out.Header
+	// Told to send no referrers, Chromium also blanks the Origin of a site's own forms, which sites refuse.
+	if header.Get("Origin") == "null" && header.Get("Sec-Fetch-Site") == "same-origin" {
+		header.Set("Origin", "http://"+r.In.URL.Host)
+	}
 	for _, name := range discreet.Fields {
 		told := e.visit.Field(name, header.Get(name))
 		if header.Del(name); told != "" {

@@ -4,6 +4,7 @@ package tun
 
 import (
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,11 +17,13 @@ const (
 	dnsPort = 53
 	// dnsTTL is short because a nickname can change, and a cache is a record of what was read.
 	dnsTTL = 5
-	// linkLike is the length from which a label is taken for a link, even a mistyped one.
-	linkLike = 24
 )
 
-var resolvConf = "/etc/resolv.conf"
+var (
+	resolvConf = "/etc/resolv.conf"
+	// linkLike matches the label of a link, even a mistyped one.
+	linkLike = regexp.MustCompile(`^[a-z0-9]{22,}$`)
+)
 
 // meantForMesh reports whether a name must never reach another name server. Besides those that end in
 // .wick, these are the same with a search domain appended, as the C library tries them after a failure.
@@ -31,7 +34,7 @@ func meantForMesh(host string) bool {
 		switch label := before[strings.LastIndexByte(before, '.')+1:]; {
 		case !found:
 			return false
-		case after == "", len(label) >= linkLike, isSearchDomain(strings.TrimSuffix(after, ".")):
+		case after == "", linkLike.MatchString(label), isSearchDomain(strings.TrimSuffix(after, ".")):
 			return true
 		}
 		rest = claim.Suffix[1:] + "." + after

@@ -37,7 +37,7 @@ func (n *names) lookUp(host string) (netip.Addr, error) {
 	if err != nil {
 		return netip.Addr{}, err
 	}
-	ip := link.Block.IP()
+	ip := link.Block.IPOf(claim.HostOf(visit.Host))
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	// Programs that looked the address up earlier may still be using it, so a plainer name takes nothing away.

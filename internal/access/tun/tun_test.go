@@ -263,6 +263,7 @@ func TestResolver(t *testing.T) {
 	for _, c := range []struct{ name, kind, want string }{
 		{held.Host(), "AAAA", held.IP().String()},
 		{"WWW." + strings.ToUpper(held.Host()), "AAAA", held.IP().String()},
+		{"7.diary.wick", "AAAA", unlisted.Block.IPOf(claim.HostNumber(7)).String()},
 		{held.Host(), "A", "ANSWER: 0"},
 		{held.Host(), "A", "NOERROR"},
 		{"b" + held.Host()[1:], "AAAA", "NXDOMAIN"},

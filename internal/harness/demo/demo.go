@@ -78,7 +78,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		s.say("\nTo try it yourself with curl or a browser, run: wick demo --stay")
 		return nil
 	}
-	s.say("\nTry it yourself, or give a browser %s as its proxy:\n", s.reader.Proxy)
+	s.say("\nTry it yourself:\n")
+	s.say("    %s browse --dir %s %s", options.Wick, s.reader.Dir, s.url)
 	s.say("    curl -x socks5h://%s %s", s.reader.Proxy, s.url)
 	s.say("    %s status --dir %s", options.Wick, s.owner.Dir) // after "go run", wick is not on PATH
 	s.say("\nPress Ctrl-C to stop the routers and remove their files.")

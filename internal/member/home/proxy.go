@@ -12,15 +12,16 @@ import (
 // Expand replaces the nickname in a host name with its link, and keeps the subdomains.
 // It returns any other name unchanged.
 func (s *State) Expand(host string) string {
-	if _, err := claim.ParseLink(host); err == nil {
+	labels := strings.Split(strings.TrimSuffix(strings.TrimSpace(host), "."), ".")
+	if _, err := claim.ParseLink(host); err == nil || errors.Is(err, claim.ErrNotMesh) {
 		return host
 	}
-	link, err := s.Resolve(host)
-	labels := strings.Split(strings.TrimSuffix(host, "."), ".")
-	if err != nil || len(labels) < 2 {
+	name, _ := CleanNickname(labels[len(labels)-2]) // no nickname is empty
+	nickname := find(s.Nicknames, func(n *Nickname) bool { return n.Name == name })
+	if nickname == nil {
 		return host
 	}
-	return strings.Join(append(labels[:len(labels)-2], link.Host()), ".")
+	return strings.Join(append(labels[:len(labels)-2], nickname.Host), ".")
 }
 
 // CheckProxy refuses a proxy that other machines could use without a password.
