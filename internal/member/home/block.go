@@ -130,7 +130,7 @@ func (b *Block) MarshalJSON() ([]byte, error) {
 func (b *Block) UnmarshalJSON(data []byte) error {
 	stored := storedBlock{plainBlock: (*plainBlock)(b)}
 	b.Legs = DefaultLegs
-	err := Unmarshal(data, &stored)
+	err := unmarshalKnown(data, &stored)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package home
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"math"
 	"os"
@@ -139,25 +138,15 @@ func TestNoOldKeyringIsLeftOnTheDisk(t *testing.T) {
 }
 
 func TestReadersNeverSeeAWipedKeyring(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows cannot replace an open file")
+	}
 	d := newDir(t)
-	done := make(chan error)
-	go func() {
-		var err error
-		for i := 0; i < 100 && err == nil; i++ {
-			err = mint(d, fmt.Sprint("b", i))
-		}
-		done <- err
-	}()
-	for {
-		select {
-		case err := <-done:
-			check(t, err)
-			return
-		default:
-			if _, err := d.Keyring(); err != nil {
-				t.Error(err)
-			}
-		}
+	check(t, mint(d, "essays"))
+	opened := must(os.Open(d.Path(keysFile)))
+	check(t, mint(d, "poems"))
+	if got := must(readSettled(opened)); !bytes.Contains(got, []byte("poems")) {
+		t.Errorf("read %q", got)
 	}
 }
 

@@ -54,6 +54,10 @@ func Unmarshal(data []byte, value any) error {
 			return fmt.Errorf("line %d has null in place of a value", 1+bytes.Count(data[:tokens.InputOffset()], []byte("\n")))
 		}
 	}
+	return unmarshalKnown(data, value)
+}
+
+func unmarshalKnown(data []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	return decoder.Decode(value)
@@ -70,7 +74,7 @@ func writeJSON(path string, value any) error {
 // ReadOptional returns nil for a file that does not exist. A file that is only
 // out of reach, behind a broken link or in a folder that has gone, is an error.
 func ReadOptional(path string) ([]byte, error) {
-	data, err := readSettled(path)
+	data, err := readFile(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return data, err
 	}
@@ -83,18 +87,23 @@ func ReadOptional(path string) ([]byte, error) {
 	return nil, nil
 }
 
-// readSettled reads again if the file was replaced meanwhile, since a writer may wipe the old one.
-func readSettled(path string) ([]byte, error) {
+func readFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
+	return readSettled(file)
+}
+
+// readSettled reads and closes a file. It reads the new one if a writer has replaced and wiped this one meanwhile.
+func readSettled(file *os.File) ([]byte, error) {
+	path := file.Name()
 	data, err := io.ReadAll(file)
 	read, _ := file.Stat()
 	current, _ := os.Stat(path)
 	replaced := read != nil && current != nil && !os.SameFile(read, current)
 	if file.Close(); replaced && bytes.IndexByte(data, 0) >= 0 {
-		return readSettled(path)
+		return readFile(path)
 	}
 	return data, err
 }
