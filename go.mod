@@ -5,6 +5,7 @@ go 1.26.0
 require (
 	filippo.io/age v1.4.0
 	filippo.io/edwards25519 v1.2.0
+	github.com/bep/imagemeta v1.2.1
 	github.com/cloudflare/circl v1.6.5
 	github.com/flynn/noise v1.1.0
 	github.com/gofrs/flock v0.13.2
