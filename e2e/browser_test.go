@@ -67,11 +67,14 @@ func TestFolderKeepsItsClockPrivateAndIsMissedWhenGone(t *testing.T) {
 	reply, err := reader.Browser("socks5h").Do(request)
 	w.check(err)
 	reply.Body.Close()
-	if reply.Header.Get("Content-Range") != "bytes 6-9/10" || reply.Header.Get("Date")+reply.Header.Get("Last-Modified") != "" {
+	if reply.Header.Get("Content-Range") != "bytes 6-9/10" || reply.Header.Get("Date") != "" || !strings.Contains(reply.Header.Get("Last-Modified"), " 1980 ") {
 		t.Errorf("%s %v", reply.Status, reply.Header)
 	}
 
 	w.check(os.RemoveAll(folder))
-	w.run(owner, "reload")
-	w.check(owner.Await(w.ctx, func(s control.Status) bool { return len(s.Problems) == 1 && strings.Contains(s.Problems[0], "folder") }))
+	status, err := owner.Status(w.ctx)
+	w.check(err)
+	if b := status.Blocks[0]; b.Reachable || b.Services[0].Trouble != control.Missing {
+		t.Errorf("with its folder gone, the block is %+v", b)
+	}
 }

@@ -57,6 +57,7 @@ func TestTwoRouters(t *testing.T) {
 func TestOnlyPublishedPortsOfMeshNamesAnswer(t *testing.T) {
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
+	s.visits.Store(0) // "wick serve" has looked for private pages
 	_, localPort, _ := net.SplitHostPort(s.Listener.Addr().String())
 	refused := func(host, want string) {
 		t.Helper()

@@ -149,8 +149,14 @@ func (l listener) Accept() (net.Conn, error) {
 type conn struct {
 	net.Conn
 	local, remote Addr
+	reader        string
 }
 
+// Reader returns the name that "wick link add" gave to the link by which an accepted connection came.
+// It is "" for the block's own link. The router vouches for it, and the visitor has no say.
+func Reader(accepted net.Conn) string { return control.ReaderOf(accepted) }
+
+func (c conn) Reader() string       { return c.reader }
 func (c conn) LocalAddr() net.Addr  { return c.local }
 func (c conn) RemoteAddr() net.Addr { return c.remote }
 
@@ -163,7 +169,7 @@ func (c streamConn) CloseWrite() error { return c.stream.CloseWrite() }
 
 func wrap(stream control.Stream, local, remote Addr) net.Conn {
 	if local.network == "udp" {
-		return conn{control.Datagrams(stream), local, remote}
+		return conn{control.Datagrams(stream), local, remote, control.ReaderOf(stream)}
 	}
-	return streamConn{conn{stream, local, remote}, stream}
+	return streamConn{conn{stream, local, remote, control.ReaderOf(stream)}, stream}
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -18,117 +21,121 @@ func publishCommand(a *app) *cobra.Command {
 	var name string
 	cmd := &cobra.Command{
 		Use:   "publish FOLDER",
-		Short: "Put a folder on the mesh, and print its link",
-		Long: "Put a folder on the mesh as a web site, and print its link. This claims a block named\n" +
-			"after the folder, and serves the folder on its port 80. Hidden files stay private.",
-		Example: "wick publish ~/essays",
+		Short: "Put a folder or a file on the mesh, and print its link",
+		Long: "Put a folder or one file on the mesh as a web site, and print its link. The site gets a\n" +
+			"block of its own. Hidden files and editors' leftovers stay private.",
+		Example: "wick publish ~/essays\nwick publish letter.pdf",
 		Args:    arguments(1, 1),
-		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
-			return nil, cobra.ShellCompDirectiveFilterDirs
-		},
 	}
 	cmd.Flags().StringVar(&name, "as", "", "the block's `NAME`, new or already yours")
 	c := newClaiming(a, cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		folder, err := a.checkFolder(args[0])
+		service := home.Service{Port: httpPort}
+		err := a.chooseFiles(&service, args[0])
+		if err == nil && name == "" {
+			name, err = a.nameAfter(service)
+		}
 		if err != nil {
 			return err
 		}
-		service := home.Service{Port: httpPort, Folder: folder}
-		if name == "" {
-			if name, err = a.nameAfter(service); err != nil {
-				return err
-			}
+		link := "http://%s/"
+		if service.OneFile {
+			link += strings.ReplaceAll(url.PathEscape(filepath.Base(service.Folder)), "%", "%%")
 		}
 		c.adjust = func(b *home.Block) { b.Publish(service) }
-		if err := c.run([]string{name}, "http://%s/"); err != nil {
+		if err := c.run([]string{name}, link); err != nil {
+			return err
+		}
+		if err := a.confirmReadable(cmd.Context(), service); err != nil {
 			return err
 		}
 		// Pasted into an ordinary browser, the link fails, and shows the name to a DNS provider.
-		a.sayf("Members open it through their own router's proxy: \"wick status\" shows them how.")
+		a.sayf("Members open it with \"wick browse LINK\", and never in their usual browser.")
 		return nil
 	}
 	return cmd
 }
 
+// confirmReadable asks a running router, which as a system service sees less than this command does.
+func (a *app) confirmReadable(ctx context.Context, service home.Service) error {
+	status, _ := a.status(ctx) // a router that starts later tells in its status
+	for _, b := range status.Blocks {
+		if slices.ContainsFunc(b.Services, func(s control.Service) bool {
+			return s.Source == string([]rune(service.Folder)) && s.Trouble != "" // as JSON spells a path that is not UTF-8
+		}) {
+			return fmt.Errorf("the router cannot read %s, so nobody can visit it. As a system service it sees only ~/Public of your home: "+
+				"move it there, and run \"wick publish NEW-PATH --as %s\"", service.Folder, home.Quote(b.Name))
+		}
+	}
+	return nil
+}
+
 func unpublishCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "unpublish FOLDER",
-		Short:   "Take a folder off the mesh",
-		Long:    "Take a folder off the mesh. Its block, and so its link, stays yours.",
+		Short:   "Take a folder or a file off the mesh",
+		Long:    "Take a folder or a file off the mesh, and end its visits. Its block, and so its link, stays yours.",
 		Example: "wick unpublish ~/essays",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			folder, err := filepath.Abs(args[0])
+			path, err := filepath.Abs(args[0])
 			if err != nil {
 				return err
 			}
-			var names []string
+			var name, outer string
 			err = a.change(cmd.Context(), func(s *home.State) error {
-				for i := range s.Blocks {
-					b := &s.Blocks[i]
-					before := len(b.Services)
-					b.Services = slices.DeleteFunc(b.Services, func(s home.Service) bool { return sameFolder(s.Folder, folder) })
-					if len(b.Services) < before {
-						names = append(names, b.Name)
-					}
-				}
-				if len(names) == 0 {
-					return fmt.Errorf("%s is not published: \"wick block list\" shows what is", folder)
+				if name, outer = unpublish(s, path); name == "" && outer == "" {
+					return fmt.Errorf("%s is not published: \"wick block list\" shows what is", path)
 				}
 				return nil
 			})
-			if err == nil {
-				a.sayf("Unpublished. For the same link again, run \"wick publish FOLDER --as %s\".", names[0])
+			if err == nil && name != "" {
+				a.sayf("Unpublished. For the same link again, run \"wick publish FOLDER --as %s\".", home.Quote(name))
+			}
+			if err == nil && outer != "" {
+				return fmt.Errorf("%s is still inside %s, which is published: move it out, or unpublish that", path, outer)
 			}
 			return err
 		},
 	}
 }
 
+// unpublish removes a path's services. It returns a block that had one, and any published folder that holds the path.
+func unpublish(state *home.State, path string) (name, outer string) {
+	for i := range state.Blocks {
+		b := &state.Blocks[i]
+		for _, s := range slices.Concat(b.Services, b.Paused) {
+			if sameFolder(s.Folder, path) {
+				b.Unpublish(s)
+				name = b.Name
+			} else if _, err := os.Lstat(path); err == nil && b.Standing == home.Held && slices.Contains(b.Services, s) && within(path, s.Folder) {
+				outer = s.Folder
+			}
+		}
+	}
+	return name, outer
+}
+
 func sameFolder(a, b string) bool { return a == b || within(a, b) && within(b, a) }
 
-// nameAfter names a block for a folder. It never picks a block that publishes
-// something else, since readers would learn that the two belong together.
+// nameAfter names a block for a folder. It picks none that exists unless that has this very folder now:
+// whoever was given its link for something else would get this too.
 func (a *app) nameAfter(service home.Service) (string, error) {
-	state, err := a.state()
+	_, _, owner, err := a.owner()
 	if err != nil {
 		return "", err
 	}
-	for _, b := range state.Blocks {
-		if slices.Contains(b.Services, service) {
+	for _, b := range owner.State.Blocks {
+		if slices.Contains(b.Services, service) || slices.Contains(b.Paused, service) {
 			return b.Name, nil
 		}
 	}
-	name, err := home.CleanName("block", strings.Join(strings.Fields(filepath.Base(service.Folder)), "-"))
-	if err != nil {
-		return "", fmt.Errorf("%w; name the block with --as NAME", err)
-	}
-	if b := state.Block(name); b != nil && len(b.Services) > 0 {
-		return "", fmt.Errorf("your block %q already publishes something else: use --as with a new name, or --as %s to replace that", name, name)
+	wanted := home.NameAfter(service.Folder)
+	name := owner.UnusedName(wanted)
+	if name != wanted {
+		a.sayf("You already have a block named %s, so this is %s, with a new link. To use the old link, add --as %[1]s.", wanted, name)
 	}
 	return name, nil
-}
-
-// checkFolder returns a folder's absolute path, unless publishing it would give away the router's keys.
-func (a *app) checkFolder(typed string) (string, error) {
-	dir, err := a.open()
-	if err != nil {
-		return "", err
-	}
-	folder, err := filepath.Abs(typed)
-	if err != nil {
-		return "", err
-	}
-	if info, err := os.Stat(folder); err != nil {
-		return "", fmt.Errorf("cannot publish that folder: %w", err)
-	} else if !info.IsDir() {
-		return "", fmt.Errorf("%s is a file: publish the folder that holds it", typed)
-	}
-	if within(dir.Path(""), folder) {
-		return "", fmt.Errorf("%s holds the router's directory, with its keys: publish a folder that has only what readers should see", folder)
-	}
-	return folder, nil
 }
 
 // within reports whether path is folder or lies inside it, whatever links lead there.

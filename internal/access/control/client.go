@@ -104,8 +104,9 @@ type remoteListener struct {
 }
 
 func (l *remoteListener) Accept() (Stream, error) {
-	conn, _, err := l.client.open(l.open, request{Op: opAccept, Listener: l.id})
+	conn, r, err := l.client.open(l.open, request{Op: opAccept, Listener: l.id})
 	if err == nil {
+		conn.reader = r.Reader
 		return conn, nil
 	}
 	if l.open.Err() != nil {

@@ -19,6 +19,7 @@ const maxChunk = 1<<16 - 1
 // only an empty chunk means the end.
 type Conn struct {
 	net.Conn
+	reader string
 
 	reading sync.Mutex
 	in      *bufio.Reader
@@ -32,6 +33,17 @@ type Conn struct {
 }
 
 func newConn(socket net.Conn, in *bufio.Reader) *Conn { return &Conn{Conn: socket, in: in} }
+
+// Reader is for ReaderOf.
+func (c *Conn) Reader() string { return c.reader }
+
+// ReaderOf returns the member's name for the link by which an accepted stream came, or "" for the block's own.
+func ReaderOf(conn net.Conn) string {
+	if visit, ok := conn.(interface{ Reader() string }); ok {
+		return visit.Reader()
+	}
+	return ""
+}
 
 func (c *Conn) Read(p []byte) (int, error) {
 	c.reading.Lock()

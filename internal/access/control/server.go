@@ -107,6 +107,7 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		err = s.listen(ctx, req, socket)
 	case opAccept:
 		stream, err = s.accept(ctx, req.Listener)
+		r.Reader = ReaderOf(stream)
 	default:
 		err = fmt.Errorf("this router does not know the request %q; restart it after an upgrade", req.Op)
 	}

@@ -79,7 +79,30 @@ type Block struct {
 	Saved      bool   `json:"saved"`
 	Reachable  bool   `json:"reachable"`
 	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it
+	// Services are checked afresh for each Status. A block is not Reachable while all of them are in trouble.
+	Services []Service `json:"services,omitempty"`
 }
+
+// Service is the present state of one published port.
+type Service struct {
+	Port    uint16  `json:"port"`
+	UDP     bool    `json:"udp,omitempty"`
+	Address byte    `json:"address"` // which of the block's 256; its link leads to 1
+	Source  string  `json:"source"`  // a path, or a program's address
+	Trouble Trouble `json:"trouble,omitempty"`
+	Detail  string  `json:"detail,omitempty"` // the page, for PrivatePage
+}
+
+// Trouble is the reason why a service turns visitors away.
+type Trouble string
+
+// The troubles of a service. They are what the router sees, which may be less than its member does.
+const (
+	Missing      Trouble = "missing"       // the folder or file
+	Unreadable   Trouble = "unreadable"    // the folder, file or socket is closed to the router, or its disk does not answer
+	NotListening Trouble = "not-listening" // the program
+	PrivatePage  Trouble = "private-page"  // the program would show a page that it keeps for its own machine
+)
 
 // Counters are totals since the router started.
 type Counters struct {

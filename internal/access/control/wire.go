@@ -44,6 +44,7 @@ type reply struct {
 	Blocks   [][]byte      `json:"blocks,omitempty"`
 	RTT      time.Duration `json:"rtt_ns,omitempty"`
 	Listener uint64        `json:"listener,omitempty"`
+	Reader   string        `json:"reader,omitempty"`
 }
 
 // JSON spells a byte slice in base64, but a byte array as a list of numbers.

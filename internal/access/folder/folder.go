@@ -4,11 +4,14 @@ package folder
 
 import (
 	"mime"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
 	"path/filepath"
 	"strings"
+
+	"lanternwick.org/wick/internal/access/relay"
 )
 
 // Handler serves what is published under Path, read-only.
@@ -23,8 +26,10 @@ type Handler struct {
 	TagKey []byte
 }
 
+// Serve answers one visitor's requests, and returns once it has closed conn.
+func (h Handler) Serve(conn net.Conn) { relay.ServeVisitor(conn, h) }
+
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header()["Date"] = nil // a clock's error is a fingerprint
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		w.Header().Set("Allow", "GET, HEAD")

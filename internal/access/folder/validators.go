@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -36,14 +37,15 @@ func (h Handler) send(w http.ResponseWriter, r *http.Request, sum [sha256.Size]b
 	w.Header().Set("ETag", `"`+hex.EncodeToString(tag[:12])+`"`)
 	w.Header().Set("Cache-Control", "no-cache") // or a browser would keep a file with so old a date for years
 
-	copied, _ := http.ParseTime(r.Header.Get("If-Modified-Since")) // without one, any date is later
-	date := dateAfter(tag[12:], copied)
-	if date.Equal(copied) && r.Header.Get("If-None-Match") == "" {
-		w.WriteHeader(http.StatusNotModified)
-		return
-	}
-	// Whoever asks with HEAD compares dates by itself, and would take a new version for an older one.
-	if r.Method == http.MethodGet {
+	// Two kinds of reply have no date. Whoever asks with HEAD compares dates by itself, and would take a new version
+	// for an older one. And wget follows no link of a page that it is told is current, so its mirror would go stale.
+	if r.Method == http.MethodGet && !strings.Contains(w.Header().Get("Content-Type"), "html") {
+		copied, _ := http.ParseTime(r.Header.Get("If-Modified-Since")) // without one, any date is later
+		date := dateAfter(tag[12:], copied)
+		if date.Equal(copied) && r.Header.Get("If-None-Match") == "" {
+			w.WriteHeader(http.StatusNotModified)
+			return
+		}
 		w.Header().Set("Last-Modified", date.Format(http.TimeFormat))
 	}
 	// If the content fails midway, the reply is shorter than it says, and its connection is closed.

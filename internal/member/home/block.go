@@ -43,16 +43,6 @@ type Block struct {
 	Links    Links            `json:"links,omitzero"`
 }
 
-// A Service is one published port. It has a Target or a Folder, and a Folder is served over HTTP.
-type Service struct {
-	Port   uint16 `json:"port"`
-	UDP    bool   `json:"udp,omitempty"`
-	Target string `json:"target,omitempty"` // HOST:PORT
-	Folder string `json:"folder,omitempty"` // an absolute path
-}
-
-func (s Service) samePort(other Service) bool { return s.Port == other.Port && s.UDP == other.UDP }
-
 // GiveUp stops the router from serving the block.
 func (b *Block) GiveUp(now time.Time) { b.Standing, b.LeftAt = GivenUp, now.Unix() }
 
@@ -61,19 +51,6 @@ func (b *Block) GiveUp(now time.Time) { b.Standing, b.LeftAt = GivenUp, now.Unix
 func (b *Block) Leaving(now time.Time) bool {
 	const heraldsRemember = 7 * 24 * time.Hour
 	return b.Standing == GivenUp && now.Sub(time.Unix(b.LeftAt, 0)) < heraldsRemember
-}
-
-// Publish adds a service in place of any on its port.
-func (b *Block) Publish(service Service) {
-	b.Unpublish(service.Port, service.UDP)
-	b.Services = append(b.Services, service)
-}
-
-// Unpublish removes the service on a port, and reports whether there was one.
-func (b *Block) Unpublish(port uint16, udp bool) bool {
-	before, onPort := len(b.Services)+len(b.Paused), Service{Port: port, UDP: udp}.samePort
-	b.Services, b.Paused = slices.DeleteFunc(b.Services, onPort), slices.DeleteFunc(b.Paused, onPort)
-	return len(b.Services)+len(b.Paused) < before
 }
 
 // Supersede records that these claims have lost. A block that was rekeyed meanwhile is left alone.
@@ -104,7 +81,7 @@ func (b *Block) check() error {
 		return fmt.Errorf("block %q has %d legs, not 0 to %d", b.Name, b.Legs, MaxLegs)
 	}
 	for _, s := range slices.Concat(b.Services, b.Paused) {
-		if s.Port == 0 || (s.Target == "") == (s.Folder == "") || s.UDP && s.Folder != "" {
+		if s.malformed() {
 			return fmt.Errorf("block %q has a malformed service on port %d", b.Name, s.Port)
 		}
 	}

@@ -8,6 +8,9 @@ import "slices"
 // Pause stops all of a block's services and readers' links until Resume.
 func (b *Block) Pause() {
 	b.Paused, b.Services = slices.Concat(b.Paused, b.Services), nil
+	for i := range b.Paused {
+		b.Paused[i].Insist = false // that was said of another machine's program
+	}
 	b.Links.pause()
 }
 
@@ -28,7 +31,7 @@ func (b *Block) HasPaused() bool {
 func (b *Block) Follow(original *Block) {
 	for _, service := range slices.Clone(b.Services) {
 		if !slices.Contains(original.Services, service) {
-			b.Unpublish(service.Port, service.UDP)
+			b.Unpublish(service)
 			b.Paused = append(b.Paused, service)
 		}
 	}
@@ -68,7 +71,7 @@ func (o Owner) AddBlock(other Block) *Block {
 		b.Links.Public = b.Links.Public || other.Links.Public
 	}
 	for _, service := range slices.Concat(other.Services, other.Paused) {
-		if !slices.ContainsFunc(slices.Concat(b.Services, b.Paused), service.samePort) {
+		if !slices.ContainsFunc(slices.Concat(b.Services, b.Paused), service.SamePort) {
 			b.Paused = append(b.Paused, service)
 		}
 	}

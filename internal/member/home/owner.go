@@ -180,6 +180,11 @@ func (o Owner) NameFor(address claim.Address, wanted string) string {
 	if key := o.Ring.At(address.Host()); key != nil {
 		return key.Name
 	}
+	return o.UnusedName(wanted)
+}
+
+// UnusedName returns wanted, with a number added if a block or a key has that name.
+func (o Owner) UnusedName(wanted string) string {
 	return unusedName(wanted, func(name string) bool { return o.State.Block(name) != nil || o.Ring.Named(name) != nil })
 }
 

@@ -76,6 +76,7 @@ type Daemon struct {
 	state     *home.State // replaced, never changed
 	friends   map[string]*friend
 	blocks    map[claim.Address]*home.Block // those that the node holds
+	services  map[port]*service
 	listeners map[port]*listener
 	proxy     string
 	volume    volume

@@ -15,7 +15,7 @@ const backlog = 128
 type listener struct {
 	d        *Daemon
 	port     port
-	visitors chan *conn // closed, and sent to, under the daemon's lock
+	visitors chan visit // closed, and sent to, under the daemon's lock
 }
 
 // Listen implements control.Router.
@@ -30,15 +30,15 @@ func (d *Daemon) Listen(_ context.Context, network, name string, number uint16) 
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{d, port{b.Address, service}, make(chan *conn, backlog)}
-	if d.handlerFor(l.port) != nil {
+	l := &listener{d, port{b.Address, service}, make(chan visit, backlog)}
+	if d.handlerAt(l.port) != nil {
 		return nil, fmt.Errorf("%s port %d of %q is already published", network, number, name)
 	}
 	d.listeners[l.port] = l
 	return l, nil
 }
 
-func (l *listener) offer(c *conn) {
+func (l *listener) offer(c visit) {
 	l.d.mu.Lock()
 	taken := l.d.listeners[l.port] == l && len(l.visitors) < backlog
 	if taken {

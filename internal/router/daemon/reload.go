@@ -42,13 +42,13 @@ func (d *Daemon) reload(starting bool) error {
 	}
 	firstHops, firstHopsErr := chooseFirstHops(config, state)
 	configErr = d.problems.note("settings", errors.Join(configErr, firstHopsErr))
-	foldersErr := d.checkFolders(d.state, state)
 	d.With(func(now time.Duration, n *node.Node) {
 		d.config, d.state = config, state
 		d.applyFriends(now, state)
 		n.SetFirstHops(firstHops)
 		n.SetUplink(config.UplinkKbit())
 		d.applyBlocks(now, state, starting)
+		d.applyServices()
 		n.Tunnels().SetRateLimit(config.LimitBytesPerSecond())
 		d.volume.limit = config.MonthlyBytes()
 		d.judgeVolume(now)
@@ -64,7 +64,7 @@ func (d *Daemon) reload(starting bool) error {
 		}
 		return nil
 	}
-	return errors.Join(configErr, foldersErr, tasksErr)
+	return errors.Join(configErr, tasksErr)
 }
 
 // applyFixed deals with the settings that may fail to change, and puts the old

@@ -2,32 +2,72 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"math/rand/v2"
-	"net"
-	"net/netip"
-	"sync"
-	"time"
 
-	"lanternwick.org/wick/internal/access/control"
+	"golang.org/x/sync/singleflight"
+
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
 )
 
-const (
-	// targetWait is how long a published program may take to accept.
-	targetWait = 20 * time.Second
-	// udpIdle is how long a UDP visitor lasts without a datagram either way.
-	udpIdle = 5 * time.Minute
-)
-
 // port names one service of one block.
 type port struct {
 	block   claim.Address
 	service session.Service
+}
+
+// A service is a published folder or program, from when the router takes it up until the member changes it.
+type service struct {
+	home.Service
+	files     folder.Handler
+	program   *program.Program
+	published context.Context
+	withdraw  func()
+	checks    singleflight.Group
+}
+
+// A visit is an accepted connection.
+type visit struct {
+	*conn
+	who program.Visitor
+}
+
+// Reader is for control.ReaderOf.
+func (v visit) Reader() string { return v.who.Reader }
+
+// applyServices runs under the lock. It resets the visitors of whatever is no longer published:
+// a browser would otherwise go on reading it over a connection that it keeps open.
+func (d *Daemon) applyServices() {
+	services := map[port]*service{}
+	for _, b := range d.blocks {
+		tagKey := claim.Derive(b.Key, "wick folder tags 1")
+		for _, wanted := range b.Services {
+			p := portOf(b, wanted)
+			if services[p] = d.services[p]; services[p] == nil || services[p].Service != wanted || string(services[p].files.TagKey) != string(tagKey[:]) {
+				s := &service{Service: wanted, program: program.New(wanted)}
+				s.files = folder.Handler{Path: s.Folder, OneFile: s.OneFile, Private: d.dir.Path(""), TagKey: tagKey[:]}
+				s.published, s.withdraw = context.WithCancel(d.running)
+				services[p] = s
+			}
+		}
+	}
+	for p, old := range d.services {
+		if services[p] != old {
+			old.withdraw()
+		}
+	}
+	d.services = services
+}
+
+func portOf(b *home.Block, s home.Service) port {
+	p := port{b.Address, session.Service{Kind: session.TCP, Host: s.Host, Port: s.Port}}
+	if s.UDP {
+		p.service.Kind = session.UDP
+	}
+	return p
 }
 
 // accept is called by the node, under the lock.
@@ -42,34 +82,34 @@ func (d *Daemon) accept(stream *session.Stream) {
 	d.early.note(stream.EarlyStamp())
 	c := d.newConn(p.block, p.service)
 	c.attach(stream)
+	who := program.Visitor{Link: stream.Link(), Reader: d.blocks[p.block].ReaderOf(stream.Link())}
 	d.workers.Go(func() {
-		if d.awaitEarlyMark(stream) && d.descriptors.admit() == nil {
-			handle(c)
+		if d.awaitEarlyMark(stream) {
+			handle(visit{c, who})
 		} else {
 			c.Abort()
 		}
 	})
 }
 
-// handlerFor returns nil unless the port is published.
-func (d *Daemon) handlerFor(p port) func(*conn) {
+// handlerFor returns nil unless the port is published. An address with no services of its own leads to the usual one's.
+func (d *Daemon) handlerFor(p port) func(visit) {
 	b := d.blocks[p.block]
 	if b == nil {
 		return nil
 	}
 	for _, s := range b.Services {
-		switch {
-		case publishedAs(s) != p.service:
-		case s.Folder != "":
-			return func(c *conn) {
-				tagKey := claim.Derive(b.Key, "wick folder tags 1")
-				folder.Handler{Path: s.Folder, TagKey: tagKey[:]}.Serve(c)
-			}
-		case s.UDP:
-			return func(c *conn) { d.passOn(c, "udp", s.Target, joinDatagrams) }
-		default:
-			return func(c *conn) { d.passOn(c, "tcp", s.Target, relay.Join) }
+		if s.Host == p.service.Host {
+			return d.handlerAt(p)
 		}
+	}
+	p.service.Host = 0
+	return d.handlerAt(p)
+}
+
+func (d *Daemon) handlerAt(p port) func(visit) {
+	if s := d.services[p]; s != nil {
+		return func(v visit) { d.admit(s, v) }
 	}
 	if l := d.listeners[p]; l != nil {
 		return l.offer
@@ -77,88 +117,35 @@ func (d *Daemon) handlerFor(p port) func(*conn) {
 	return nil
 }
 
-func publishedAs(s home.Service) session.Service {
-	if s.UDP {
-		return session.Service{Kind: session.UDP, Port: s.Port}
+// admit serves a visitor, or refuses before it has read anything, which sends the reader on to any other holder.
+func (d *Daemon) admit(s *service, v visit) {
+	defer context.AfterFunc(s.published, v.Abort)()
+	err := d.descriptors.admit()
+	if err == nil {
+		err = s.serve(v)
 	}
-	return session.Service{Kind: session.TCP, Port: s.Port}
+	if err != nil {
+		d.log.Debug("a visitor was turned away", "trouble", s.troubleOf(err))
+		v.end(err, (*session.Stream).Refuse)
+	}
 }
 
-// passOn connects a visitor to a published program.
-func (d *Daemon) passOn(visitor *conn, network, target string, join func(visitor, program net.Conn)) {
-	dialling, giveUp := context.WithCancel(d.running)
-	visitor.WhenEvicted(giveUp)
-	program, err := dialAsVisitor(dialling, network, target)
+func (s *service) serve(v visit) error {
+	if s.Folder != "" {
+		err := s.files.Check()
+		if err == nil {
+			s.files.Serve(v)
+		}
+		return err
+	}
+	dialling, giveUp := context.WithCancel(s.published)
+	v.WhenEvicted(giveUp)
+	conn, err := s.program.Connect(dialling, v.who)
 	giveUp()
 	if err != nil {
-		d.log.Debug("a published program did not accept a visitor", "error", err)
-		visitor.end(net.ErrClosed, (*session.Stream).Refuse)
-		return
+		return err
 	}
-	defer context.AfterFunc(d.running, func() { relay.Abort(program) })()
-	join(visitor, program)
-}
-
-// visitorPrefix is where visitors seem to come from, because programs trust
-// 127.0.0.1 with their admin pages. The machine's real address would be worse:
-// a program might repeat it to the visitor.
-var visitorPrefix = [2]byte{127, 77}
-
-// anyLoopback reports whether the system lets us send from all of 127/8.
-var anyLoopback = sync.OnceValue(func() bool {
-	probe, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(visitorAddress()))
-	return err == nil && probe.Close() == nil
-})
-
-// visitorAddress is random, so that a busy service does not run out of ports.
-func visitorAddress() netip.AddrPort {
-	ip := [4]byte{visitorPrefix[0], visitorPrefix[1], byte(rand.N(256)), byte(1 + rand.N(254))}
-	return netip.AddrPortFrom(netip.AddrFrom4(ip), 0)
-}
-
-func dialAsVisitor(ctx context.Context, network, target string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: targetWait}
-	if host, number, _ := net.SplitHostPort(target); host == "localhost" {
-		target = net.JoinHostPort("127.0.0.1", number)
-	}
-	to, _ := netip.ParseAddrPort(target)
-	if to.Addr().IsLoopback() {
-		dialer.Control = keepBuffersSmall
-	}
-	if to.Addr().Is4() && to.Addr().IsLoopback() && anyLoopback() {
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(visitorAddress())
-		if network == "udp" {
-			dialer.LocalAddr = net.UDPAddrFromAddrPort(visitorAddress())
-		}
-	}
-	program, err := dialer.DialContext(ctx, network, target)
-	if err != nil {
-		return nil, err
-	}
-	return relay.Guard(program), nil
-}
-
-// joinDatagrams passes datagrams between a visitor's stream and a UDP socket.
-func joinDatagrams(stream, socket net.Conn) {
-	hangUp := func() { _, _ = stream.Close(), socket.Close() }
-	idle := time.AfterFunc(udpIdle, hangUp)
-	defer idle.Stop()
-	pass := func(to, from net.Conn) {
-		defer hangUp()
-		datagram := make([]byte, control.MaxDatagram)
-		for {
-			n, err := from.Read(datagram)
-			if err == nil {
-				idle.Reset(udpIdle)
-				_, _ = to.Write(datagram[:n]) // a broken stream shows in its Read too
-			} else if from != socket || errors.Is(err, net.ErrClosed) {
-				return // the socket's other errors only report lost datagrams
-			}
-		}
-	}
-	framed := control.Datagrams(stream)
-	var back sync.WaitGroup
-	back.Go(func() { pass(framed, socket) })
-	pass(socket, framed)
-	back.Wait()
+	defer context.AfterFunc(s.published, func() { relay.Abort(conn) })()
+	s.program.Serve(v.who, v, conn)
+	return nil
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // Status implements control.Router.
-func (d *Daemon) Status(context.Context) (control.Status, error) {
+func (d *Daemon) Status(ctx context.Context) (control.Status, error) {
+	health := d.checkServices(ctx)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now, table := d.now(), d.node.Table()
@@ -49,7 +50,7 @@ func (d *Daemon) Status(context.Context) (control.Status, error) {
 	}
 	for i := range d.state.Blocks {
 		if b := &d.state.Blocks[i]; b.Standing != home.GivenUp {
-			status.Blocks = append(status.Blocks, d.blockStatus(b))
+			status.Blocks = append(status.Blocks, health.addTo(d.blockStatus(b), b))
 		}
 	}
 	return status, nil

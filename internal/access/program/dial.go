@@ -1,0 +1,148 @@
+package program
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// acceptWait is how long a program may take to accept.
+const acceptWait = 20 * time.Second
+
+// localhost is either of these: a program that is told to listen there takes whichever its resolver names first.
+var localhost = []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()}
+
+// presence is what the system says of a listener.
+type presence int
+
+const (
+	unknown presence = iota
+	absent
+	present
+)
+
+// loopbacks returns the addresses to try for a target on this machine's loopback interface, and none for any other.
+func loopbacks(target string) (addresses []netip.AddrPort) {
+	host, number, _ := net.SplitHostPort(target)
+	port, _ := strconv.ParseUint(number, 10, 16)
+	var ips []netip.Addr
+	switch ip, _ := netip.ParseAddr(host); {
+	case strings.EqualFold(strings.TrimSuffix(host, "."), "localhost"), ip.IsUnspecified():
+		ips = localhost
+	case ip.IsLoopback():
+		ips = []netip.Addr{ip.Unmap()}
+	}
+	for _, ip := range ips {
+		addresses = append(addresses, netip.AddrPortFrom(ip, uint16(port)))
+	}
+	return addresses
+}
+
+func (p *Program) network() string {
+	if p.service.UDP {
+		return "udp"
+	}
+	return "tcp"
+}
+
+// listener returns the address that the program listens on, if the system tells.
+func (p *Program) listener() (bound netip.Addr, listens presence) {
+	for _, address := range loopbacks(p.service.Target) {
+		if bound, listens = listenerAt(p.network(), address); listens == present {
+			break
+		}
+	}
+	return bound, listens
+}
+
+func (p *Program) dial(ctx context.Context, reader string) (net.Conn, error) {
+	conn, err := p.dialTarget(ctx)
+	if err != nil {
+		return nil, err
+	}
+	conn = relay.Guard(conn)
+	if p.service.TellReader == home.ByProxyProtocol {
+		if _, err := conn.Write(proxyHeader(p.service.Port, reader)); err != nil {
+			return nil, errors.Join(err, conn.Close())
+		}
+	}
+	return conn, nil
+}
+
+func (p *Program) dialTarget(ctx context.Context) (conn net.Conn, err error) {
+	dialer := net.Dialer{Timeout: acceptWait}
+	if path, ok := p.service.Socket(); ok {
+		return dialer.DialContext(ctx, "unix", path)
+	}
+	addresses := loopbacks(p.service.Target)
+	if addresses == nil {
+		return dialer.DialContext(ctx, p.network(), p.service.Target)
+	}
+	dialer.Control, err = keepBuffersSmall, ErrAbsent
+	for _, to := range addresses {
+		from := netip.AddrPortFrom(p.source(to), 0)
+		if dialer.LocalAddr = net.TCPAddrFromAddrPort(from); p.service.UDP {
+			dialer.LocalAddr = net.UDPAddrFromAddrPort(from)
+			if _, listens := listenerAt("udp", to); listens == absent { // dialling would succeed all the same
+				continue
+			}
+		}
+		if conn, err = dialer.DialContext(ctx, p.network(), to.String()); err == nil {
+			break
+		}
+	}
+	return conn, err
+}
+
+// lookUpPorts are those of programs that, as installed, ask the machine's resolver for each visitor's name and
+// grant localhost nothing: FTP, telnet, gopher, finger, IRC and rsync.
+var lookUpPorts = []uint16{21, 23, 70, 79, 194, 873, 990, 994, 6660, 6661, 6662, 6663, 6664, 6665, 6666, 6667, 6668, 6669, 6697}
+
+// source returns the address that a visitor seems to come from, or the zero address for localhost itself.
+//
+// Many programs trust 127.0.0.1 with their administration, so most get another address. But only 127.0.0.1 has a name
+// on every machine: a look-up of any other goes to the provider's resolver, at a moment that the visitor chooses.
+// The machine's real address would be worst, since a program may repeat it. See journal/visitors-address.md.
+func (p *Program) source(to netip.AddrPort) netip.Addr {
+	switch {
+	case p.service.From.IsValid() && p.service.From.Is4() == to.Addr().Is4():
+		return p.service.From
+	case !to.Addr().Is4(), p.onPort(lookUpPorts), !anyLoopback():
+		return netip.Addr{}
+	}
+	return strangerAddress()
+}
+
+// onPort reports whether the service's port in the mesh, or its target's, is one of these.
+func (p *Program) onPort(ports []uint16) bool {
+	_, own, _ := net.SplitHostPort(p.service.Target)
+	return slices.ContainsFunc(ports, func(port uint16) bool { return port == p.service.Port || strconv.Itoa(int(port)) == own })
+}
+
+// anyLoopback reports whether the system lets us send from all of 127/8.
+var anyLoopback = sync.OnceValue(func() bool {
+	probe, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(strangerAddress(), 0)))
+	return err == nil && probe.Close() == nil
+})
+
+// strangerAddress is random, so that a busy service does not run out of ports.
+func strangerAddress() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 77, byte(rand.N(256)), byte(1 + rand.N(254))})
+}
+
+// Reaches reports whether a target leads to what listens on an address of this machine.
+func Reaches(target, listening string) bool {
+	return target == listening || slices.ContainsFunc(loopbacks(target), func(to netip.AddrPort) bool {
+		return slices.Contains(loopbacks(listening), to)
+	})
+}

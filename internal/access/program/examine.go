@@ -1,0 +1,77 @@
+package program
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+)
+
+// greetingWait is how long a program that speaks first may take to do so.
+const greetingWait = 2 * time.Second
+
+// A program's ports tell what it may be asked. One that is asked in the wrong language might print the question.
+var (
+	webPorts  = []uint16{80, 3000, 5000, 8000, 8008, 8080, 8081, 8888}
+	tlsPorts  = []uint16{443, 8443}
+	sshPorts  = []uint16{22, 2222}
+	mailPorts = []uint16{25, 587}
+)
+
+// Errors from Examine, beside PrivatePageError.
+var (
+	ErrMachinesSSH = errors.New("that ssh server also answers outside the mesh, so its host key would lead visitors to this machine's address")
+	ErrMailServer  = errors.New("a mail server takes visitors for localhost, and mail that it sends for them shows this machine's address")
+)
+
+// Findings are what a member should know of a program that may be published all the same.
+type Findings struct {
+	Absent      bool // nothing listens there now
+	Everywhere  bool // it also listens on the machine's other addresses
+	AsLocalhost bool // visitors come from 127.0.0.1 or ::1
+}
+
+// Examine looks at a program as a visitor would, and fails if visits would give the machine away.
+// With web, the program is known to be a web server, whatever its ports.
+func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error) {
+	if f.Absent = p.Check(ctx) != nil; f.Absent {
+		return f, nil
+	}
+	bound, _ := p.listener()
+	f.Everywhere = bound.IsUnspecified()
+	for _, to := range loopbacks(p.service.Target) {
+		if _, listens := listenerAt(p.network(), to); listens == present || !bound.IsValid() {
+			from := p.source(to)
+			f.AsLocalhost = from == netip.Addr{} || from == localhost[0]
+			break
+		}
+	}
+	switch {
+	case p.service.UDP || p.service.Insist:
+	case web || p.onPort(webPorts) || p.onPort(tlsPorts):
+		err = p.exposed(ctx)
+	case p.onPort(sshPorts) && (f.Everywhere || p.isRemote()) && p.greets(ctx, "SSH-"):
+		err = ErrMachinesSSH
+	case p.onPort(mailPorts) && p.greets(ctx, "220"):
+		err = ErrMailServer
+	}
+	return f, err
+}
+
+func (p *Program) isRemote() bool {
+	_, socket := p.service.Socket()
+	return !socket && loopbacks(p.service.Target) == nil
+}
+
+func (p *Program) greets(ctx context.Context, greeting string) bool {
+	conn, err := p.dial(ctx, "")
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(greetingWait))
+	first := make([]byte, 512)
+	n, _ := conn.Read(first) // silence is no greeting
+	return bytes.HasPrefix(first[:n], []byte(greeting))
+}

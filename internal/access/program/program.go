@@ -1,0 +1,75 @@
+// Package program passes visitors to a member's own program, which takes them for users of its own machine.
+// It finds out what the program would show them for that reason, and whether it is there at all.
+package program
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// ErrAbsent says that nothing listens at a program's address.
+var ErrAbsent = errors.New("nothing listens there")
+
+// A Program is the target of one service. It remembers what it has seen of the program's private pages.
+type Program struct {
+	service home.Service
+
+	mu       sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
+	triedAt  time.Time
+	exposure *PrivatePageError
+}
+
+// New returns the program of a service that has a target.
+func New(service home.Service) *Program { return &Program{service: service} }
+
+// A Visitor is all that the router knows of one.
+type Visitor struct {
+	Link   claim.Link
+	Reader string // the member's name for that link; empty for the site's own
+}
+
+// Connect opens a visitor's connection to the program. If it fails, the program has seen nothing of the visit.
+func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
+	if err := p.stillExposed(ctx); err != nil {
+		return nil, err
+	}
+	conn, err := p.dial(ctx, v.Reader)
+	if err != nil || p.service.UDP || p.service.Insist {
+		return conn, err
+	}
+	return &watched{Conn: conn, program: p}, nil
+}
+
+// Serve passes a visit on over the connection from Connect, and closes both.
+func (p *Program) Serve(v Visitor, visit, conn net.Conn) {
+	switch {
+	case p.service.UDP:
+		joinDatagrams(visit, conn)
+	case p.service.TellReader == home.ByHeader:
+		p.serveRequests(v, visit, conn)
+	default:
+		relay.Join(visit, conn)
+	}
+}
+
+// Check returns the reason why a visitor would be turned away now, if there is one.
+func (p *Program) Check(ctx context.Context) error {
+	if err := p.stillExposed(ctx); err != nil {
+		return err
+	}
+	if _, listens := p.listener(); listens == present {
+		return nil
+	}
+	conn, err := p.dial(ctx, "")
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}

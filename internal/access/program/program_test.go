@@ -1,0 +1,170 @@
+package program
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func listen(t *testing.T, network, address string) net.Listener {
+	listener, err := net.Listen(network, address)
+	if err != nil {
+		t.Skipf("cannot listen on %s here: %v", address, err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+func onLocalhost(address net.Addr) string {
+	_, port, _ := net.SplitHostPort(address.String())
+	return net.JoinHostPort("localhost", port)
+}
+
+func webServer(t *testing.T, network, address string, handle http.HandlerFunc) net.Addr {
+	listener := listen(t, network, address)
+	go func() { _ = http.Serve(listener, handle) }()
+	return listener.Addr()
+}
+
+// begin starts a visit.
+func begin(t *testing.T, p *Program, v Visitor) (net.Conn, error) {
+	conn, err := p.Connect(t.Context(), v)
+	if err != nil {
+		return nil, err
+	}
+	near, far := net.Pipe()
+	t.Cleanup(func() { near.Close() })
+	go p.Serve(v, far, conn)
+	return near, near.SetDeadline(time.Now().Add(time.Minute))
+}
+
+// visit returns all that a visitor gets.
+func visit(t *testing.T, p *Program, v Visitor, request string) string {
+	conn, err := begin(t, p, v)
+	if err != nil {
+		return ""
+	}
+	go func() { _, _ = io.WriteString(conn, request) }()
+	reply, _ := io.ReadAll(conn)
+	return string(reply)
+}
+
+func TestLocalhostOnIPv6AndUnixSockets(t *testing.T) {
+	hello := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "hello") }
+	for _, target := range []string{
+		home.SocketPrefix + webServer(t, "unix", filepath.Join(t.TempDir(), "s"), hello).String(),
+		onLocalhost(webServer(t, "tcp", "[::1]:0", hello)),
+	} {
+		p := New(home.Service{Target: target})
+		check(t, p.Check(t.Context()))
+		if got := visit(t, p, Visitor{}, "GET / HTTP/1.0\r\n\r\n"); !strings.HasSuffix(got, "hello") {
+			t.Errorf("%s: %q", target, got)
+		}
+	}
+}
+
+func TestAStatusPageKeepsVisitorsOutUntilItIsClosed(t *testing.T) {
+	var closed atomic.Bool
+	service := home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Server", "Apache")
+		if r.URL.Path == "/server-status" && !closed.Load() {
+			fmt.Fprint(w, "Apache Server Status for ada's laptop")
+		}
+	}).String()}
+	const request = "GET /server-status HTTP/1.0\r\n\r\n"
+	if _, err := New(service).Examine(t.Context(), false); err == nil || !strings.Contains(err.Error(), "/server-status") {
+		t.Errorf("examined: %v", err)
+	}
+	unexamined := New(service)
+	if got := visit(t, unexamined, Visitor{}, request); got != "" {
+		t.Errorf("the first visitor got %q", got)
+	}
+	if _, ok := errors.AsType[*PrivatePageError](unexamined.Check(t.Context())); !ok {
+		t.Error("the check does not tell")
+	}
+	service.Insist = true
+	if got := visit(t, New(service), Visitor{}, request); !strings.Contains(got, "laptop") {
+		t.Errorf("the member insisted, and a visitor got %q", got)
+	}
+	closed.Store(true)
+	time.Sleep(closedFor)
+	if got := visit(t, unexamined, Visitor{}, request); !strings.Contains(got, "200 OK") {
+		t.Errorf("with the page closed, a visitor got %q", got)
+	}
+}
+
+func TestTheReaderHeaderIsOursAndHoldsNoSecret(t *testing.T) {
+	link := claim.BlockKey{1}.MainLink(claim.Network{})
+	seen := make(chan string, 4)
+	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.ReadAll(r.Body)
+		seen <- fmt.Sprint(r.Host, r.Header, r.Trailer)
+		w.Header()["Date"] = nil
+		http.Redirect(w, r, "http://"+r.Host+"/next", http.StatusFound)
+	}).String()})
+	head := " HTTP/1.1\r\nHost: www." + link.Host() + "\r\nReferer: http://" + link.Host() + "/\r\nWick-Reader: eve\r\nwick_reader: eve\r\n"
+	got := visit(t, p, Visitor{link, "zoë"},
+		"POST /"+head+"Connection: Wick-Reader\r\nTransfer-Encoding: chunked\r\nTrailer: Wick-Reader\r\n\r\n0\r\nWick-Reader: eve\r\n\r\n"+
+			"GET /"+head+"Connection: close\r\n\r\n")
+	if strings.Count(got, "Location: http://www."+link.Host()+"/next") != 2 || strings.Contains(got, "Date:") {
+		t.Fatalf("the visitor got %q", got)
+	}
+	for range 2 {
+		if request := <-seen; !strings.Contains(request, "Wick-Reader:[zo%C3%AB]") || strings.Contains(request, "[eve]") || strings.Contains(request, link.Host()) {
+			t.Errorf("the program got %s", request)
+		}
+	}
+}
+
+func TestUpgradesPassWithTheReaderHeader(t *testing.T) {
+	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			defer conn.Close()
+			fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n")
+			_, _ = io.Copy(conn, conn)
+		}
+	}).String()})
+	conn, err := begin(t, p, Visitor{})
+	check(t, err)
+	fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n")
+	in := bufio.NewReader(conn)
+	reply, err := http.ReadResponse(in, nil)
+	check(t, err)
+	defer reply.Body.Close()
+	fmt.Fprintln(conn, "ping")
+	if line, err := in.ReadString('\n'); line != "ping\n" {
+		t.Errorf("after %s came %q, %v", reply.Status, line, err)
+	}
+}
+
+func TestProxyProtocolNamesTheReader(t *testing.T) {
+	listener := listen(t, "tcp", "127.0.0.1:0")
+	conn, err := New(home.Service{Port: 80, TellReader: home.ByProxyProtocol, Target: listener.Addr().String()}).Connect(t.Context(), Visitor{Reader: "bo"})
+	check(t, err)
+	conn.Close()
+	accepted, err := listener.Accept()
+	check(t, err)
+	defer accepted.Close()
+	const want = "\r\n\r\n\x00\r\nQUIT\n\x21\x11\x00\x11" + "\xc0\x00\x02\x01\xc0\x00\x02\x02\xff\xff\x00\x50" + "\xe0\x00\x02bo"
+	if got, _ := io.ReadAll(accepted); string(got) != want {
+		t.Errorf("got %q", got)
+	}
+}

@@ -1,0 +1,80 @@
+package program
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/relay"
+)
+
+// ReaderHeader holds the member's name for the link that a visitor used, percent-encoded.
+const ReaderHeader = "Wick-Reader"
+
+// proxyHeader starts a connection in version 2 of the PROXY protocol. Its addresses are those kept for
+// documentation, which no program takes for its own machine's.
+func proxyHeader(port uint16, reader string) []byte {
+	const proxyCommand, tcpOverIPv4, firstCustomField = 0x21, 0x11, 0xe0
+	body := binary.BigEndian.AppendUint16([]byte{192, 0, 2, 1, 192, 0, 2, 2, 0xff, 0xff}, port)
+	if reader != "" {
+		body = append(binary.BigEndian.AppendUint16(append(body, firstCustomField), uint16(len(reader))), reader...)
+	}
+	head := append([]byte("\r\n\r\n\x00\r\nQUIT\n"), proxyCommand, tcpOverIPv4)
+	return append(binary.BigEndian.AppendUint16(head, uint16(len(body))), body...)
+}
+
+var secretLink = regexp.MustCompile(`(?i)[a-z2-7]{63}\.wick`)
+
+// serveRequests reads each request and writes it anew, so that nothing a visitor sends can pass for our header.
+// The program sees the block's bare name in place of the secret link, which it might log or show to another reader.
+func (p *Program) serveRequests(v Visitor, visit, first net.Conn) {
+	spare := make(chan net.Conn, 1)
+	spare <- first
+	defer first.Close()
+	web := &http.Transport{DisableCompression: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		select {
+		case conn := <-spare:
+			return conn, nil
+		default:
+			return p.Connect(ctx, v)
+		}
+	}}
+	defer web.CloseIdleConnections()
+	bare := v.Link.Block.Host()
+	proxy := &httputil.ReverseProxy{
+		Transport: web, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", bare, r.In.URL.RawQuery
+			r.Out.Host, r.Out.Trailer = secretLink.ReplaceAllString(r.In.Host, bare), nil
+			for name, values := range r.Out.Header {
+				for i := range values {
+					values[i] = secretLink.ReplaceAllString(values[i], bare)
+				}
+				if passesForOurs(name) {
+					delete(r.Out.Header, name)
+				}
+			}
+			r.Out.Header.Set(ReaderHeader, url.PathEscape(v.Reader))
+		},
+		ModifyResponse: func(reply *http.Response) error {
+			if to, err := url.Parse(reply.Header.Get("Location")); err == nil && strings.HasSuffix(to.Hostname(), bare) {
+				to.Host = strings.Replace(to.Host, bare, v.Link.Host(), 1)
+				reply.Header.Set("Location", to.String())
+			}
+			return nil
+		},
+	}
+	relay.ServeVisitor(visit, proxy)
+}
+
+// passesForOurs knows that many programs read any punctuation in a header's name as an underscore.
+func passesForOurs(name string) bool {
+	return len(name) == len(ReaderHeader) && strings.EqualFold(name[:len("Wick")]+"-"+name[len("Wick-"):], ReaderHeader)
+}

@@ -1,0 +1,106 @@
+package program
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"syscall"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func TestAProgramKeepsLittleInTheKernelForAVisitor(t *testing.T) {
+	listener := listen(t, "tcp", "127.0.0.1:0")
+	conn, err := New(home.Service{Target: listener.Addr().String()}).Connect(t.Context(), Visitor{})
+	check(t, err)
+	defer conn.Close()
+	visitor, err := listener.Accept()
+	check(t, err)
+	defer visitor.Close()
+	raw, err := visitor.(*net.TCPConn).SyscallConn()
+	check(t, err)
+	check(t, raw.Control(func(fd uintptr) {
+		if size, err := syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG); err != nil || size > programSegment {
+			t.Errorf("its segments have %d bytes: %v", size, err)
+		}
+	}))
+}
+
+func TestCheckLeavesAProgramUndisturbed(t *testing.T) {
+	listener := listen(t, "tcp", "127.0.0.1:0")
+	if _, listens := listenerAt("tcp", netip.MustParseAddrPort(listener.Addr().String())); listens != present {
+		t.Skip("this kernel tells nothing of its sockets")
+	}
+	p := New(home.Service{Target: listener.Addr().String()})
+	check(t, p.Check(t.Context()))
+	check(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(50*time.Millisecond)))
+	if _, err := listener.Accept(); err == nil {
+		t.Error("the program got a connection")
+	}
+	listener.Close()
+	if p.Check(t.Context()) == nil {
+		t.Error("a program that has gone is healthy")
+	}
+}
+
+func TestUDPOnEitherLocalhost(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
+		socket, err := net.ListenPacket("udp", address)
+		if err != nil || !tellsOfUDP() {
+			t.Skip("no IPv6, or this kernel tells nothing of its sockets")
+		}
+		p := New(home.Service{UDP: true, Target: onLocalhost(socket.LocalAddr())})
+		conn, err := p.Connect(t.Context(), Visitor{})
+		check(t, err)
+		if conn.Close(); conn.RemoteAddr().String() != socket.LocalAddr().String() {
+			t.Errorf("datagrams for %s go to %s", socket.LocalAddr(), conn.RemoteAddr())
+		}
+		if socket.Close(); !errors.Is(p.Check(t.Context()), ErrAbsent) {
+			t.Error("a program that has gone is healthy")
+		}
+	}
+}
+
+func TestWhereVisitorsComeFrom(t *testing.T) {
+	for want, service := range map[string]home.Service{
+		"127.77.0.0/16": {Port: 6379},
+		"127.0.0.1/32":  {Port: 6667}, // an IRC server would look any other address up
+		"127.3.2.1/32":  {Port: 6667, From: netip.MustParseAddr("127.3.2.1")},
+	} {
+		listener := listen(t, "tcp", "127.0.0.1:0")
+		_, port, _ := net.SplitHostPort(listener.Addr().String())
+		for _, host := range []string{"127.0.0.1", "LocalHost", "0.0.0.0", "::ffff:127.0.0.1"} {
+			service.Target = net.JoinHostPort(host, port)
+			conn, err := New(service).Connect(t.Context(), Visitor{})
+			check(t, err)
+			if conn.Close(); !netip.MustParsePrefix(want).Contains(netip.MustParseAddrPort(conn.LocalAddr().String()).Addr()) {
+				t.Errorf("%s, port %d: from %s", host, service.Port, conn.LocalAddr())
+			}
+		}
+	}
+}
+
+func TestServersThatWouldGiveTheMachineAway(t *testing.T) {
+	for _, c := range []struct {
+		port             uint16
+		listen, greeting string
+		want             error
+	}{
+		{22, ":0", "SSH-2.0-x\r\n", ErrMachinesSSH}, {22, "127.0.0.1:0", "SSH-2.0-x\r\n", nil},
+		{25, "127.0.0.1:0", "220 mail\r\n", ErrMailServer}, {25, "127.0.0.1:0", "hello\n", nil},
+	} {
+		listener := listen(t, "tcp", c.listen)
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				_, _ = io.WriteString(conn, c.greeting)
+				conn.Close()
+			}
+		}()
+		if _, err := New(home.Service{Port: c.port, Target: onLocalhost(listener.Addr())}).Examine(t.Context(), false); !errors.Is(err, c.want) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package program
+
+import (
+	"net/netip"
+	"syscall"
+)
+
+func keepBuffersSmall(string, string, syscall.RawConn) error { return nil }
+
+func listenerAt(string, netip.AddrPort) (netip.Addr, presence) { return netip.Addr{}, unknown }

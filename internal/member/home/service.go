@@ -1,0 +1,96 @@
+package home
+
+import (
+	"encoding/json"
+	"net/netip"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// A Service is one published port. It has a Target or a Folder, and a Folder is served over HTTP.
+type Service struct {
+	Port uint16 `json:"port"`
+	UDP  bool   `json:"udp,omitempty"`
+	Host byte   `json:"host_number,omitempty"` // which of the block's addresses; see claim.HostNumber
+
+	Folder  string `json:"folder,omitempty"`   // an absolute path
+	OneFile bool   `json:"one_file,omitempty"` // Folder is a file
+
+	Target     string     `json:"target,omitempty"` // HOST:PORT, or SocketPrefix and an absolute path
+	From       netip.Addr `json:"from,omitzero"`    // where visitors seem to come from, if the member chose
+	TellReader Telling    `json:"tell_reader,omitempty"`
+	// Insist publishes a program even if it shows visitors what it keeps for its own machine. It is for a page that
+	// the member has read and found harmless, and is off because most name the machine: journal/visitors-address.md.
+	Insist bool `json:"insist,omitempty"`
+}
+
+// SocketPrefix marks a target that is a Unix socket.
+const SocketPrefix = "unix:"
+
+// Telling is how a program learns which reader's link a visitor used. By default it does not, because either way
+// changes the bytes that it gets, and only a program that expects them gains: journal/visitors-address.md.
+type Telling string
+
+// The ways to tell a program.
+const (
+	ByHeader        Telling = "header"
+	ByProxyProtocol Telling = "proxy-protocol"
+)
+
+// Known reports whether t is one of the ways, or none.
+func (t Telling) Known() bool { return t == "" || t == ByHeader || t == ByProxyProtocol }
+
+// Socket returns the path of a target that is a Unix socket.
+func (s Service) Socket() (path string, ok bool) { return strings.CutPrefix(s.Target, SocketPrefix) }
+
+// SamePort reports whether two services would take each other's place.
+func (s Service) SamePort(other Service) bool {
+	return s.Port == other.Port && s.UDP == other.UDP && s.Host == other.Host
+}
+
+func (s Service) malformed() bool {
+	_, socket := s.Socket()
+	return s.Port == 0 || (s.Target == "") == (s.Folder == "") || !s.TellReader.Known() ||
+		s.UDP && (s.Folder != "" || socket || s.TellReader != "") || s.From.IsValid() && !s.From.IsLoopback()
+}
+
+// Publish adds a service in place of any on its port.
+func (b *Block) Publish(service Service) {
+	b.Unpublish(service)
+	b.Services = append(b.Services, service)
+}
+
+// Unpublish removes the service on the port of another, and reports whether there was one.
+func (b *Block) Unpublish(port Service) bool {
+	before := len(b.Services) + len(b.Paused)
+	b.Services, b.Paused = slices.DeleteFunc(b.Services, port.SamePort), slices.DeleteFunc(b.Paused, port.SamePort)
+	return len(b.Services)+len(b.Paused) < before
+}
+
+type plainService Service
+
+// storedService also holds the bytes of a path that is not UTF-8, which JSON would replace.
+type storedService struct {
+	plainService
+	FolderBytes []byte `json:"folder_bytes,omitempty"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (s Service) MarshalJSON() ([]byte, error) {
+	stored := storedService{plainService: plainService(s)}
+	if !utf8.ValidString(s.Folder) {
+		stored.FolderBytes = []byte(s.Folder)
+	}
+	return json.Marshal(stored)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *Service) UnmarshalJSON(data []byte) error {
+	var stored storedService
+	err := Unmarshal(data, &stored)
+	if *s = Service(stored.plainService); stored.FolderBytes != nil {
+		s.Folder = string(stored.FolderBytes)
+	}
+	return err
+}

@@ -1,0 +1,91 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/program"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// checkWait is how long a status waits for a disk or a program that does not answer.
+const checkWait = 2 * time.Second
+
+// health is what a visitor would find at each port now. Commands outside the router's sandbox cannot tell.
+type health map[port]control.Service
+
+// checkServices runs away from the lock. Callers share a check that is under way, so a stalled disk holds one thread.
+func (d *Daemon) checkServices(ctx context.Context) health {
+	d.mu.Lock()
+	services := d.services // replaced, never changed
+	d.mu.Unlock()
+	checks := map[port]<-chan singleflight.Result{}
+	for p, s := range services {
+		checks[p] = s.checks.DoChan("", func() (any, error) { return nil, s.check() })
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkWait)
+	defer cancel()
+	found := health{}
+	for p, s := range services {
+		err := outcome(ctx, checks[p])
+		state := control.Service{Port: s.Port, UDP: s.UDP, Address: claim.HostNumber(s.Host), Source: s.Target + s.Folder, Trouble: s.troubleOf(err)}
+		if page, ok := errors.AsType[*program.PrivatePageError](err); ok {
+			state.Detail = page.Path
+		}
+		found[p] = state
+	}
+	return found
+}
+
+// outcome prefers a check's result to the end of ctx, which another check may have used up.
+func outcome(ctx context.Context, check <-chan singleflight.Result) error {
+	select {
+	case result := <-check:
+		return result.Err
+	case <-ctx.Done():
+		if len(check) > 0 {
+			return (<-check).Err
+		}
+		return ctx.Err()
+	}
+}
+
+func (s *service) check() error {
+	if s.Folder != "" {
+		return s.files.Check()
+	}
+	return s.program.Check(s.published)
+}
+
+func (s *service) troubleOf(err error) control.Trouble {
+	switch _, private := errors.AsType[*program.PrivatePageError](err); {
+	case err == nil:
+		return ""
+	case private:
+		return control.PrivatePage
+	case s.Folder == "" && !errors.Is(err, fs.ErrPermission):
+		return control.NotListening
+	case errors.Is(err, fs.ErrNotExist):
+		return control.Missing
+	}
+	return control.Unreadable
+}
+
+func (h health) addTo(status control.Block, b *home.Block) control.Block {
+	for _, s := range b.Services {
+		if state, checked := h[portOf(b, s)]; checked {
+			status.Services = append(status.Services, state)
+		}
+	}
+	if len(status.Services) > 0 && !slices.ContainsFunc(status.Services, func(s control.Service) bool { return s.Trouble == "" }) {
+		status.Reachable = false
+	}
+	return status
+}
