@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"io"
 	"net"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/access/control"
 )
 
 func TestAProxyIsNeverOpenToOtherMachinesWithoutAPassword(t *testing.T) {
@@ -48,9 +51,10 @@ func TestAProxyIsNeverOpenToOtherMachinesWithoutAPassword(t *testing.T) {
 func TestASiteNeverHearsItsNickname(t *testing.T) {
 	w, owner, reader := newPair(t)
 	program := w.serveTCP(func(conn *net.TCPConn) {
-		request := make([]byte, 4096)
-		n, _ := conn.Read(request)
-		_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\n"+string(request[:n]))
+		if request, err := http.ReadRequest(bufio.NewReader(conn)); err == nil && request.URL.Path == "/" {
+			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\n")
+			_ = request.Write(conn)
+		}
 	})
 	address, err := net.ResolveTCPAddr("tcp", program)
 	w.check(err)
@@ -62,6 +66,13 @@ func TestASiteNeverHearsItsNickname(t *testing.T) {
 		if err != nil || strings.Contains(string(heard), "bore") || !strings.Contains(string(heard), "Host: www."+host) {
 			t.Errorf("through %s: %q, %v", scheme, heard, err)
 		}
+	}
+	stream, err := control.NewClient(reader.Dir).Dial(w.ctx, "tcp", "the-bore.wick", 80) // as the Go package does
+	w.check(err)
+	defer stream.Close()
+	_, _ = io.WriteString(stream, "GET / HTTP/1.1\r\nHost: the-bore.wick\r\n\r\n")
+	if heard, err := io.ReadAll(stream); !strings.Contains(string(heard), "Host: "+host) {
+		t.Errorf("through the control socket: %q, %v", heard, err)
 	}
 	if label, _, _ := strings.Cut(host, "."); strings.Contains(reader.Log()+owner.Log(), label) {
 		t.Error("the link is in a log")

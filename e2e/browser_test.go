@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"bufio"
+	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/browsertest"
@@ -40,22 +44,74 @@ func TestChromiumReadsAFolderThroughTheProxy(t *testing.T) {
 	}
 }
 
-func TestChromiumShowsARealRoutersPage(t *testing.T) {
-	w, owner, reader := newPair(t)
-	_, host := w.publishFolder(owner, nil)
-	page := exec.CommandContext(w.ctx, *wick, "--dir", owner.Dir, "page")
+// servePage returns the link to a router's status page.
+func (w *world) servePage(r *localmesh.Router, flags ...string) string {
+	page := exec.CommandContext(w.ctx, *wick, append([]string{"--dir", r.Dir, "page"}, flags...)...)
 	out, err := page.StdoutPipe()
 	w.check(err)
 	w.check(page.Start())
-	defer func() { _, _ = page.Process.Kill(), page.Wait() }()
+	w.Cleanup(func() { _, _ = page.Process.Kill(), page.Wait() })
 	link, err := bufio.NewReader(out).ReadString('\n')
 	w.check(err)
-	document := browsertest.Load(t, strings.TrimSpace(link))
-	for _, want := range []string{"is working", reader.Name, host, ">reachable<"} {
+	return strings.TrimSpace(link)
+}
+
+func TestChromiumShowsARealRoutersPageAndFollowsItsLinks(t *testing.T) {
+	w, owner, reader := newPair(t)
+	_, host := w.publishFolder(owner, map[string]string{"index.html": `<body><script>document.body.append("at " + origin + " " + isSecureContext)</script>`})
+	w.run(owner, "nickname", "add", "bücher", host)
+	// The links start this browser, which writes down the page that it is shown.
+	browser, shown := filepath.Join(t.TempDir(), "chromium"), filepath.Join(t.TempDir(), "shown")
+	flags := strings.Join(browsertest.Headless(), " ")
+	w.check(os.WriteFile(browser, fmt.Appendf(nil, "#!/bin/sh\nchromium %s \"$@\" >%[2]s.new && mv %[2]s.new %[2]s\n", flags, shown), 0o700))
+	link := w.servePage(owner, "--browser", browser)
+
+	document := browsertest.Load(t, link)
+	for _, want := range []string{"is working", reader.Name, host, ">saved, reachable<"} {
 		if !strings.Contains(document, want) {
 			t.Errorf("no %q in\n%s", want, document)
 		}
 	}
+	links := regexp.MustCompile(`href="([^"]*)"`).FindAllStringSubmatch(document, -1)
+	if len(links) != 2 {
+		t.Fatalf("the links are %q", links)
+	}
+	for _, href := range links {
+		if after := browsertest.Load(t, link+href[1]); !strings.Contains(after, "is working") {
+			t.Fatalf("%s led to\n%s", href[1], after)
+		}
+		site, err := os.ReadFile(shown)
+		for ; err != nil && w.ctx.Err() == nil; site, err = os.ReadFile(shown) {
+			time.Sleep(50 * time.Millisecond)
+		}
+		if !strings.Contains(string(site), "at http://"+host+" true") {
+			t.Errorf("%s showed\n%s", href[1], site)
+		}
+		w.check(os.Remove(shown))
+	}
+}
+
+func TestStatusPageAndDoctorTellTheSamePresentTruth(t *testing.T) {
+	w, owner, _ := newPair(t)
+	folder, _ := w.publishFolder(owner, nil)
+	link := w.servePage(owner)
+	check := func(missing bool) {
+		page, err := http.Get(link)
+		w.check(err)
+		defer page.Body.Close()
+		html, _ := io.ReadAll(page.Body)
+		status, _ := exec.Command(*wick, "--dir", owner.Dir, "status").Output()
+		doctor, err := exec.Command(*wick, "--dir", owner.Dir, "doctor").Output()
+		for _, text := range []string{string(html), string(status), string(doctor)} {
+			if strings.Contains(text, "wick unserve essays 80") != missing || missing && strings.Contains(text, ", reachable") || (err != nil) != missing {
+				t.Errorf("with the folder missing: %v, doctor ended with %v, and one said\n%s", missing, err, text)
+			}
+		}
+	}
+	w.check(os.Rename(folder, folder+"-away"))
+	check(true)
+	w.check(os.Rename(folder+"-away", folder))
+	check(false)
 }
 
 func TestFolderKeepsItsClockPrivateAndIsMissedWhenGone(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -62,21 +63,14 @@ func printBlocks(w io.Writer, indent string, owner home.Owner, status control.St
 }
 
 func condition(b *home.Block, running map[string]control.Block) string {
-	var text string
-	switch live, ok := running[b.Name]; {
+	live, ok := running[b.Name]
+	switch {
 	case b.Standing == home.GivenUp:
 		return "given up"
 	case b.Standing == home.Superseded || live.Superseded:
 		return "superseded"
-	case !ok:
-		text = "router stopped"
-	case !live.Saved:
-		text = "not yet saved"
-	case !live.Reachable:
-		text = "saved, unreachable"
-	default:
-		text = "saved, reachable"
 	}
+	text := doctor.Condition(live, ok)
 	if b.Public() {
 		text += ", public"
 	}

@@ -23,18 +23,18 @@ func doctorCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			findings, last := doctor.Examine(cmd.Context(), dir, a.router())
+			r := doctor.Examine(cmd.Context(), dir, a.router(), doctor.Probe)
 			var failed error
-			for _, step := range doctor.Steps[:slices.Index(doctor.Steps, last)+1] {
-				own := slices.DeleteFunc(slices.Clone(findings), func(f doctor.Finding) bool { return f.Step != step })
+			for _, step := range doctor.Steps {
+				own := slices.DeleteFunc(slices.Clone(r.Warnings), func(f doctor.Finding) bool { return f.Step != step })
 				verdict := "ok"
 				switch {
 				case slices.ContainsFunc(own, func(f doctor.Finding) bool { return f.Severe }):
 					verdict, failed = "FAIL", cmp.Or(failed, fmt.Errorf("the first step that fails is: %s", step))
 				case len(own) > 0:
 					verdict = "warn"
-				case failed != nil && (step == doctor.Mesh || step == doctor.Blocks):
-					continue // with no friend up there was nothing to check
+				case failed != nil && step != doctor.Router && (step != doctor.Friends || !r.Running):
+					continue // it needs the step that failed, and may not have been checked
 				}
 				a.printf("%-4s  %s", verdict, step)
 				for _, f := range own {

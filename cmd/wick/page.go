@@ -3,20 +3,21 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/statuspage"
 )
 
 func pageCommand(a *app) *cobra.Command {
 	var port uint16
+	var choice string
 	cmd := &cobra.Command{
 		Use:     "page",
 		Short:   "Show the router's status in your browser",
-		Long:    "Print a private link to a page with warnings, traffic plots, friends and your blocks.\nThe page is on this machine only, and lasts until Ctrl-C.",
+		Long:    "Print a private link to a page with warnings, traffic plots, friends, your sites and your\nnicknames. Its links open in \"wick browse\". The page is on this machine only, and lasts\nuntil Ctrl-C.",
 		Example: "wick page",
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -24,17 +25,11 @@ func pageCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			page, err := statuspage.Listen(port, func(ctx context.Context) (control.Status, []doctor.Finding, error) {
-				status, err := a.status(ctx)
-				if err != nil {
-					return status, nil, err
-				}
-				state, err := dir.State()
-				if err != nil {
-					return status, nil, err
-				}
-				return status, doctor.Warnings(status, state), nil
-			})
+			page, err := statuspage.Listen(port,
+				func(ctx context.Context) doctor.Report { return doctor.Examine(ctx, dir, a.router(), doctor.Look) },
+				func(ctx context.Context, host string) error {
+					return a.startBrowser(ctx, browsing{choice: choice, link: host})
+				})
 			if err != nil {
 				return fmt.Errorf("%w; choose another --port, or leave it out", err)
 			}
@@ -47,5 +42,21 @@ func pageCommand(a *app) *cobra.Command {
 		},
 	}
 	cmd.Flags().Uint16Var(&port, "port", 0, "the `PORT` on 127.0.0.1 (default: any free one)")
+	browserFlag(cmd, &choice)
 	return cmd
+}
+
+// startBrowser leaves the browser running, unless it fails at once.
+func (a *app) startBrowser(ctx context.Context, b browsing) error {
+	program, err := a.browser(ctx, b)
+	if err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- program.Run() }()
+	select {
+	case err = <-ended:
+	case <-time.After(time.Second):
+	}
+	return err
 }

@@ -11,13 +11,6 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// report is the output of status --json.
-type report struct {
-	Running bool `json:"running"`
-	control.Status
-	Warnings []doctor.Finding `json:"warnings"`
-}
-
 func statusCommand(a *app) *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -29,47 +22,28 @@ func statusCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, for scripts")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		state, err := a.state()
+		dir, err := a.open()
 		if err != nil {
 			return err
 		}
-		status, routerErr := a.status(cmd.Context())
-		r := report{Running: routerErr == nil, Status: status, Warnings: []doctor.Finding{}}
-		if r.Running {
-			r.Warnings = append(r.Warnings, doctor.Warnings(status, state)...)
-		} else {
-			r.Status = stoppedStatus(state)
-		}
+		r := doctor.Examine(cmd.Context(), dir, a.router(), doctor.Look)
 		if asJSON {
 			encoder := json.NewEncoder(a.out)
 			encoder.SetIndent("", "  ")
-			return errors.Join(routerErr, encoder.Encode(r))
+			return errors.Join(r.Err, encoder.Encode(r))
 		}
-		return errors.Join(routerErr, a.printStatus(r, state))
+		return errors.Join(r.Err, a.printStatus(r, r.State))
 	}
 	return cmd
 }
 
-func stoppedStatus(state *home.State) control.Status {
-	status := control.Status{Friends: []control.Friend{}, Blocks: []control.Block{}, Problems: []string{}}
-	for _, f := range state.Friends {
-		status.Friends = append(status.Friends, control.Friend{Name: f.Name})
-	}
-	for _, b := range state.Blocks {
-		if b.Standing != home.GivenUp {
-			status.Blocks = append(status.Blocks, control.Block{Name: b.Name, Host: b.Host(), BareHost: b.Address.Host(), Superseded: b.Standing == home.Superseded})
-		}
-	}
-	return status
-}
-
-func (a *app) printStatus(r report, state *home.State) error {
+func (a *app) printStatus(r doctor.Report, state *home.State) error {
 	live := control.Status{}
 	if r.Running {
 		live = r.Status
 		a.printf("Running on the network %q as process %d, with routes to %s.", r.Network, r.PID, plural(r.Routes, "block"))
 		if r.Proxy != "" {
-			a.printf("Read with: curl -x socks5h://%s http://HOST.wick/", r.Proxy)
+			a.printf("Read with \"wick browse LINK\", or with: curl -x socks5h://%s http://HOST.wick/", r.Proxy)
 		}
 		if v := r.Volume; v.CapBytes > 0 {
 			a.printf("Traffic in %s: %.2f of %g GB.", v.Month, float64(v.UsedBytes)/1e9, float64(v.CapBytes)/1e9)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -60,8 +61,17 @@ func (s *server) handle(ctx context.Context, socket net.Conn) {
 	}
 	_ = writeLine(socket, r) // a dead client shows in the relay too
 	if stream != nil {
-		relay.Join(&afterPeek{conn, waiting.Done(), ctx}, stream)
+		relay.Join(s.withoutNickname(req, &afterPeek{conn, waiting.Done(), ctx}), stream)
 	}
+}
+
+// withoutNickname keeps the nickname that a program has dialled out of its requests.
+func (s *server) withoutNickname(req request, program net.Conn) net.Conn {
+	names, ok := s.router.(interface{ Expand(host string) string })
+	if !ok || req.Op != opDial || req.Network != "tcp" {
+		return program
+	}
+	return discreet.NewVisit(req.Name, names.Expand).Filter(program)
 }
 
 // afterPeek holds reads back until the hang-up watcher has let go of the reader.

@@ -19,6 +19,11 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 			s.Friends, s.CaughtUp, s.Doors, s.Blocks = []control.Friend{f}, false, 0, []control.Block{{Name: "essays"}}
 		}
 	}
+	ailing := func(service control.Service) func(*control.Status) {
+		return func(s *control.Status) {
+			s.Blocks[0].Reachable, s.Blocks[0].Services = false, []control.Service{service}
+		}
+	}
 	for _, c := range []struct {
 		fault  func(*control.Status)
 		step   Step
@@ -33,7 +38,12 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 		{down(control.Friend{Problem: control.NoAddress, LookupError: "no such host"}), Friends, true, "does not resolve"},
 		{down(control.Friend{Problem: control.OneWay}), Friends, true, "firewall"},
 		{down(control.Friend{Problem: control.OtherNetwork}), Friends, true, "another network"},
-		{down(control.Friend{Problem: control.OtherVersion, PeerVersion: 2}), Friends, true, "version (2)"},
+		{down(control.Friend{Problem: control.OtherVersion, PeerVersion: 99}), Friends, true, "version (99)"},
+		{down(control.Friend{Problem: control.OtherVersion, PeerVersion: 1}), Friends, true, "ada has not upgraded"},
+		{ailing(control.Service{Port: 80, Address: 1, Source: "/srv/essays", Trouble: control.Missing}), Blocks, true, "wick unserve essays 80"},
+		{ailing(control.Service{Source: "/srv/essays", Trouble: control.Unreadable}), Blocks, true, "cannot read /srv/essays"},
+		{ailing(control.Service{Source: "127.0.0.1:8080", Trouble: control.NotListening}), Blocks, true, "Start that program"},
+		{ailing(control.Service{Trouble: control.PrivatePage, Detail: "/server-status"}), Blocks, true, "/server-status"},
 		{down(control.Friend{Problem: control.Flapping}), Friends, true, "resting"},
 		{func(s *control.Status) { s.Friends = append(s.Friends, control.Friend{Name: "ben"}) }, Friends, false, "ben"},
 		{func(s *control.Status) { s.Friends[0].Duplicate = true }, Friends, false, "identity of ada"},
@@ -52,11 +62,11 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 			Friends: []control.Friend{{Name: "ada", Up: true}},
 			Blocks:  []control.Block{{Name: "essays", Saved: true, Reachable: true}},
 		}
-		if got := Warnings(status, state); len(got) != 0 {
+		if got := warnings(status, state, nil); len(got) != 0 {
 			t.Fatalf("a healthy router has %+v", got)
 		}
 		c.fault(&status)
-		got := Warnings(status, state)
+		got := warnings(status, state, nil)
 		if len(got) != 1 || got[0].Step != c.step || got[0].Severe != c.severe || !strings.Contains(got[0].Problem+got[0].Remedy, c.want) {
 			t.Errorf("want %q, got %+v", c.want, got)
 		}

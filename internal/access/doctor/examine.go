@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,40 +20,94 @@ import (
 )
 
 const (
-	routerWait = 5 * time.Second
+	// routerWait outlasts the slowest start, during which a router does not answer.
+	routerWait = 30 * time.Second
 	targetWait = 2 * time.Second
 	probeSize  = 1 << 20 // the free space without which the router soon cannot save claims
 )
 
-// Examine checks a router's directory, its ports and its published services, then its status.
-// It returns the last step that it could check.
-func Examine(ctx context.Context, dir *home.Dir, router control.Router) ([]Finding, Step) {
+var errNoAnswer = errors.New("the router does not answer: if it is paused or stuck, restart it")
+
+// A Report is all that is known about a router now. Its JSON is the output of "wick status --json".
+type Report struct {
+	Running        bool      `json:"running"`
+	control.Status           // of a stopped router, only its friends' and blocks' names
+	Warnings       []Finding `json:"warnings"`
+
+	State *home.State `json:"-"` // empty if it cannot be read
+	Err   error       `json:"-"` // why the state or the router cannot be consulted
+}
+
+// Depth is how far an examination goes.
+type Depth bool
+
+const (
+	// Look only reads, so it may be repeated at will.
+	Look Depth = false
+	// Probe also tries the disk, a stopped router's ports and silent friends' ports. It can take seconds.
+	Probe Depth = true
+)
+
+// Examine is the one source of what "wick status", the status page and "wick doctor" say.
+func Examine(ctx context.Context, dir *home.Dir, router control.Router, depth Depth) Report {
 	config, configErr := dir.Config()
 	state, stateErr := dir.State()
 	ring, ringErr := dir.Keyring()
-	if err := errors.Join(configErr, stateErr, ringErr); err != nil {
-		return []Finding{{Files, true, err.Error(), "Correct the file, then run \"wick reload\"."}}, Files
+	r := Report{State: cmp.Or(state, &home.State{}), Warnings: []Finding{}}
+	unread := errors.Join(configErr, stateErr, ringErr)
+	if unread != nil {
+		r.Warnings = append(r.Warnings, Finding{Files, true, unread.Error(), "Correct the file, then run \"wick reload\"."})
 	}
-	findings := checkFiles(dir)
+	r.Warnings = append(r.Warnings, checkFiles(dir, depth)...)
 
-	asking, cancel := context.WithTimeout(ctx, routerWait)
-	defer cancel()
-	status, err := router.Status(asking)
-	if errors.Is(err, control.ErrNotRunning) {
-		return append(findings, whyNotRunning(config)...), Router
-	} else if err != nil {
-		return append(findings, Finding{Router, true, fmt.Sprintf("The router does not answer: %v.", err), "Stop it, and start it again with \"wick run\"."}), Router
+	status, err := ask(ctx, router)
+	if r.Running, r.Status, r.Err = err == nil, status, cmp.Or(stateErr, err); !r.Running {
+		r.Status, r.Warnings = stoppedStatus(r.State), append(r.Warnings, whySilent(err, config, depth)...)
+		return r
 	}
-	return slices.Concat(findings, checkSettings(config, state), warnings(status, state, knockAtSilent(ctx, status, state)),
-		checkServices(ctx, state), checkKeys(claim.NetworkNamed(config.Network), state, ring)), Keys
+	var knocks map[string]knock
+	if depth == Probe {
+		knocks = knockAtSilent(ctx, status, r.State)
+	}
+	r.Warnings = append(r.Warnings, warnings(status, r.State, knocks)...)
+	if unread == nil {
+		r.Warnings = slices.Concat(r.Warnings, checkSettings(config, state), checkKeys(claim.NetworkNamed(config.Network), state, ring))
+	}
+	slices.SortStableFunc(r.Warnings, func(a, b Finding) int { return slices.Index(Steps, a.Step) - slices.Index(Steps, b.Step) })
+	return r
 }
 
-func checkFiles(dir *home.Dir) (findings []Finding) {
-	probe := dir.Path("doctor-probe")
-	if err := home.WriteFile(probe, make([]byte, probeSize)); err != nil {
-		findings = append(findings, writeFailure(dir.Path(""), err))
+func ask(ctx context.Context, router control.Router) (control.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, routerWait)
+	defer cancel()
+	status, err := router.Status(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errNoAnswer
 	}
-	_ = os.Remove(probe) // absent if the write failed
+	return status, err
+}
+
+func stoppedStatus(state *home.State) control.Status {
+	status := control.Status{Friends: []control.Friend{}, Blocks: []control.Block{}, Problems: []string{}}
+	for _, f := range state.Friends {
+		status.Friends = append(status.Friends, control.Friend{Name: f.Name})
+	}
+	for _, b := range state.Blocks {
+		if b.Standing != home.GivenUp {
+			status.Blocks = append(status.Blocks, control.Block{Name: b.Name, Host: b.Host(), BareHost: b.Address.Host(), Superseded: b.Standing == home.Superseded})
+		}
+	}
+	return status
+}
+
+func checkFiles(dir *home.Dir, depth Depth) (findings []Finding) {
+	if depth == Probe {
+		probe := dir.Path("doctor-probe")
+		if err := home.WriteFile(probe, make([]byte, probeSize)); err != nil {
+			findings = append(findings, writeFailure(dir.Path(""), err))
+		}
+		_ = os.Remove(probe) // absent if the write failed
+	}
 	if info, err := os.Stat(dir.Path("")); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
 		findings = append(findings, Finding{Files, false, "Other users of this machine can look into " + dir.Path("") + ".", "Run \"chmod 700\" on it."})
 	}
@@ -66,8 +121,17 @@ func writeFailure(path string, err error) Finding {
 	return Finding{Files, true, fmt.Sprintf("The router cannot write to its directory: %v.", err), "Check who owns it, and that the disk is not read-only."}
 }
 
-func whyNotRunning(config home.Config) []Finding {
-	findings := []Finding{{Router, true, "The router is not running.", "Start it with \"wick run\"."}}
+func whySilent(err error, config home.Config, depth Depth) []Finding {
+	switch {
+	case errors.Is(err, errNoAnswer):
+		return []Finding{{Router, true, "The router is running, but does not answer.", "It may be paused or stuck. Stop it, and start it again."}}
+	case !errors.Is(err, control.ErrNotRunning):
+		return []Finding{{Router, true, fmt.Sprintf("The router cannot be asked: %v.", err), "Run this command as the router's user, with the same release of wick."}}
+	}
+	findings := []Finding{{Router, true, "The router is not running.", "Start it with \"wick run\", or for good with \"wick service install\"."}}
+	if depth == Look { // trying its ports could take them from a router that is just starting
+		return findings
+	}
 	if err := CanListen(config.Listen, true); err != nil {
 		findings = append(findings, Finding{
 			Router, true, fmt.Sprintf("Its port for friends cannot be opened: %v.", err),
@@ -112,62 +176,23 @@ func checkSettings(config home.Config, state *home.State) (findings []Finding) {
 	return findings
 }
 
-func checkServices(ctx context.Context, state *home.State) (findings []Finding) {
-	checked := map[home.Service]bool{}
-	for _, b := range state.Blocks {
-		if b.Standing != home.Held {
-			continue
-		}
-		for _, service := range b.Services {
-			backend := home.Service{Target: service.Target, Folder: service.Folder}
-			if service.UDP || checked[backend] {
-				continue
-			}
-			checked[backend] = true
-			if err := reach(ctx, service); err != nil {
-				findings = append(findings, Finding{
-					Blocks, true, fmt.Sprintf("Port %d of %s leads nowhere: %v.", service.Port, b.Name, err),
-					fmt.Sprintf("Start that program or put the folder back, or run \"wick unserve %s %d\".", b.Name, service.Port),
-				})
-			}
-		}
-	}
-	return findings
-}
-
-// reach checks that a TCP service's program answers, or that its folder can be read.
-func reach(ctx context.Context, service home.Service) error {
-	if service.Folder != "" {
-		folder, err := os.OpenRoot(service.Folder)
-		if err != nil {
-			return err
-		}
-		return folder.Close()
-	}
-	conn, err := (&net.Dialer{Timeout: targetWait}).DialContext(ctx, "tcp", service.Target)
-	if err != nil {
-		return err
-	}
-	return conn.Close()
-}
-
 func checkKeys(network claim.Network, state *home.State, ring *home.Keyring) (findings []Finding) {
 	const remedy = "If you changed the network, change it back. Otherwise run \"wick block forget %s\", then \"wick restore FILE\"."
 	for _, b := range state.Blocks {
 		if err := b.Verify(network); err != nil {
-			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, b.Name)})
+			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, home.Quote(b.Name))})
 		}
 	}
 	var idle []string
 	for _, key := range ring.Keys {
 		if err := key.Verify(network); err != nil {
-			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, key.Name)})
+			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, home.Quote(key.Name))})
 		} else if state.BlockAt(key.Address()) == nil {
 			idle = append(idle, key.Name)
 		}
 	}
 	if len(idle) > 0 {
-		findings = append(findings, Finding{Keys, false, "This router has the key of " + list(idle) + ", and no claim.", fmt.Sprintf("To serve it here, run \"wick claim %s\".", idle[0])})
+		findings = append(findings, Finding{Keys, false, "This router has the key of " + list(idle) + ", and no claim.", fmt.Sprintf("To serve it here, run \"wick claim %s\".", home.Quote(idle[0]))})
 	}
 	return findings
 }

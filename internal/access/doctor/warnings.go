@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -39,13 +40,8 @@ var Steps = []Step{Files, Router, Friends, Mesh, Blocks, Keys}
 // to guess. In a mesh this small every router opens a door, so doors count routers.
 const smallMesh = 30
 
-// Warnings explains a running router's status. A cause hides its symptoms:
-// with no friend up, nothing is said about routes or unsaved claims.
-func Warnings(status control.Status, state *home.State) []Finding {
-	return warnings(status, state, nil)
-}
-
-// warnings also takes what knocking at friends' addresses found.
+// warnings explains a running router's status, and what knocking at friends' addresses found.
+// A cause hides its symptoms: with no friend up, nothing is said about routes or unsaved claims.
 func warnings(status control.Status, state *home.State, knocks map[string]knock) []Finding {
 	findings := routerWarnings(status)
 	if len(status.Friends) == 0 {
@@ -81,7 +77,7 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 
 func routerWarnings(status control.Status) (findings []Finding) {
 	for _, problem := range status.Problems {
-		findings = append(findings, Finding{Router, true, problem, "The rest of the router carries on meanwhile. After correcting a file, run \"wick reload\"."})
+		findings = append(findings, Finding{Router, true, problem, "The rest of the router carries on meanwhile. If this is still shown once you have put it right, run \"wick reload\"."})
 	}
 	if slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Copied }) {
 		findings = append(findings, Finding{
@@ -104,9 +100,12 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 	case friend.Problem == control.OtherNetwork:
 		return fmt.Sprintf("%s is on another network than %q.", name, status.Network),
 			"Compare \"wick set network\" on both routers, then change one and restart it."
+	case friend.Problem == control.OtherVersion && friend.PeerVersion < tunnel.Version:
+		return fmt.Sprintf("%s has not upgraded wick, and the two releases cannot talk to each other.", name),
+			"Ask them to upgrade. The tunnel then comes back by itself, with the same cards."
 	case friend.Problem == control.OtherVersion:
-		return fmt.Sprintf("%s runs a wick that speaks another protocol version (%d).", name, friend.PeerVersion),
-			"Compare \"wick version\", and upgrade the older."
+		return fmt.Sprintf("%s runs a newer wick, with another protocol version (%d).", name, friend.PeerVersion),
+			"Upgrade wick here, and restart the router."
 	case friend.Problem == control.Flapping:
 		return fmt.Sprintf("The link to %s failed so often that it is resting.", name),
 			"It comes back by itself. If this repeats, one of you has an unsteady connection."
@@ -115,7 +114,7 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 			fmt.Sprintf("A firewall drops what we send: allow UDP out from port %s here, and in at theirs.", port)
 	case friend.LookupError != "":
 		return fmt.Sprintf("The host name of %s does not resolve: %s.", name, friend.LookupError),
-			fmt.Sprintf("Check your connection, or add their card again with \"wick friend add %s CARD --at HOST:PORT\".", name)
+			fmt.Sprintf("Check your connection, or add their card again with \"wick friend add %s CARD --at HOST:PORT\".", home.Quote(name))
 	case friend.Heard && knock == refused:
 		return fmt.Sprintf("%s has stopped answering, and their port is now closed.", name),
 			"Their machine is on, but wick is not running there, or has moved. The tunnel comes back once it runs."
@@ -155,37 +154,6 @@ func addressesOf(state *home.State, name string) []string {
 		return f.Addresses
 	}
 	return nil
-}
-
-func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
-	var superseded, unsaved, unreachable, exposed []string
-	for _, b := range status.Blocks {
-		switch {
-		case b.Superseded:
-			superseded = append(superseded, b.Name)
-		case connected && !b.Saved:
-			unsaved = append(unsaved, b.Name)
-		case connected && !b.Reachable:
-			unreachable = append(unreachable, b.Name)
-		}
-	}
-	for i := range state.Blocks {
-		if b := &state.Blocks[i]; b.Standing == home.Held && b.Legs == 0 {
-			exposed = append(exposed, b.Name)
-		}
-	}
-	about := func(names []string, severe bool, problem, remedy string) {
-		if len(names) > 0 {
-			findings = append(findings, Finding{Blocks, severe, fmt.Sprintf(problem, list(names)), strings.ReplaceAll(remedy, "NAME", names[0])})
-		}
-	}
-	about(superseded, true, "A newer claim has replaced this router's on %s, which it no longer serves.",
-		"If you moved the block, run \"wick block forget NAME\". To take it back, run \"wick rekey NAME\".")
-	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
-	about(unreachable, true, "Readers cannot reach %s just now.",
-		"The router is looking for new relays, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
-	about(exposed, false, "Routing shows that you own %s, set to 0 legs.", "\"wick claim NAME --legs 2\" hides it from now on, but others may remember.")
-	return findings
 }
 
 // list keeps a finding short for the owner of hundreds of blocks.

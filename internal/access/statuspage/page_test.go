@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/browsertest"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 var screenshot = flag.String("screenshot", "", "keep a picture of the page in this file")
@@ -36,15 +38,19 @@ func serve(t *testing.T) *Page {
 		Friends: []control.Friend{{Name: "ada", Up: true, RTTMillis: 23, SinceSeconds: 9000}, {Name: hostile, SinceSeconds: 400}},
 		Blocks:  []control.Block{{Name: "poems", Host: ownHost, Saved: true, Reachable: true}, {Name: hostile, Host: claim.Address{9}.Host()}},
 	}
-	page, err := Listen(0, func(context.Context) (control.Status, []doctor.Finding, error) {
+	var mu sync.Mutex
+	state := &home.State{Nicknames: []home.Nickname{{Name: "library", Host: claim.Link{Block: claim.Address{7, 99, 4, 200, 31}, Secret: claim.Secret{77, 5, 140}}.Host()}}}
+	page, err := Listen(0, func(context.Context) doctor.Report {
+		mu.Lock()
+		defer mu.Unlock()
 		ada := &status.Friends[0]
 		ada.SentBytes += uint64(random.ExpFloat64() * 2e5)
 		ada.ReceivedBytes += uint64(4e5 + 3e5*math.Sin(float64(ada.SentBytes)/4e7))
 		status.Counters.SentBytes, status.Counters.ReceivedBytes = ada.SentBytes, ada.ReceivedBytes
 		snapshot := status
 		snapshot.Friends = []control.Friend{*ada, status.Friends[1]}
-		return snapshot, []doctor.Finding{{Severe: true, Problem: hostile + " does not answer.", Remedy: "Ask them to add your card."}}, nil
-	})
+		return doctor.Report{Running: true, Status: snapshot, State: state, Warnings: []doctor.Finding{{Severe: true, Problem: hostile + " does not answer.", Remedy: "Ask them to add your card."}}}
+	}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,12 +90,13 @@ func TestOnlyTheExactLinkShowsThePage(t *testing.T) {
 
 func TestAStoppedRouterIsSaidToBeSo(t *testing.T) {
 	page := serve(t)
-	stopped := &Page{source: func(context.Context) (control.Status, []doctor.Finding, error) {
-		return control.Status{}, nil, control.ErrNotRunning
-	}}
-	stopped.sample(t.Context(), time.Now())
-	if !strings.Contains(stopped.render(), "wick run") || strings.Contains(page.render(), "wick run") {
-		t.Error(stopped.render())
+	dir, err := home.Create(filepath.Join(t.TempDir(), "wick"), home.DefaultConfig())
+	if err != nil {
+		t.Fatal(err)
+	}
+	stopped := page.render(doctor.Examine(t.Context(), dir, control.NewClient(dir.Path("")), doctor.Look))
+	if !strings.Contains(stopped, "wick run") || strings.Contains(page.render(page.examine(t.Context())), "wick run") {
+		t.Error(stopped)
 	}
 }
 

@@ -2,20 +2,20 @@ package statuspage
 
 import (
 	"cmp"
+	"net/url"
 	"slices"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/member/home"
 )
 
-func (p *Page) render() string {
+func (p *Page) render(r doctor.Report) string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var body markup
-	if p.failure != nil {
-		body = format(`<h1 class="bad">The router does not answer</h1><p>%s`, p.failure)
-	} else {
-		body = headline(p.findings) + summary(p.status) + p.plots() + p.friends() + blocks(p.status.Blocks)
+	body := headline(r.Warnings)
+	if r.Running {
+		body += summary(r.Status) + p.plots() + p.friends(r.Friends) + sites(r.Blocks) + nicknames(r.State.Nicknames)
 	}
 	return string(format(`<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">`+
 		`<meta http-equiv="refresh" content="%.0f"><title>wick</title><style>%s</style><main>%s</main></html>`,
@@ -59,36 +59,44 @@ func (p *Page) plots() markup {
 		})
 }
 
-func (p *Page) friends() markup {
-	if len(p.status.Friends) == 0 {
+func (p *Page) friends(friends []control.Friend) markup {
+	if len(friends) == 0 {
 		return `<h2>Friends</h2><p>None yet. Swap cards with one: <code>wick card</code>, then <code>wick friend add</code>.`
 	}
 	return format(`<h2>Friends</h2><table><tr><th>Name<th>Tunnel<th>Round trip<th>Sent<th>Received<th>Lately%s</table>`,
-		each(p.status.Friends, func(f control.Friend) markup {
+		each(friends, func(f control.Friend) markup {
 			state, roundTrip := markup(`<span class="bad">down</span>`), markup("")
 			if f.Up {
 				state, roundTrip = `<span class="good">up</span>`, format("%.0f ms", f.RTTMillis)
 			}
 			return format(`<tr><td>%s<td>%s for %s<td>%s<td>%s<td>%s<td>%s`, f.Name, state, period(f.SinceSeconds), roundTrip,
-				amount(float64(f.SentBytes), "B"), amount(float64(f.ReceivedBytes), "B"), p.traffic.friends[f.Name].plot("Traffic with "+f.Name))
+				amount(float64(f.SentBytes), "B"), amount(float64(f.ReceivedBytes), "B"), cmp.Or(p.traffic.friends[f.Name], &series{}).plot("Traffic with "+f.Name))
 		}))
 }
 
-// blocks shows host names as text: following a link without the proxy would give the name to ordinary DNS.
-func blocks(blocks []control.Block) markup {
+func sites(blocks []control.Block) markup {
 	if len(blocks) == 0 {
-		return `<h2>Your blocks</h2><p>None. To host something, start with <code>wick claim NAME</code>.`
+		return `<h2>Your sites</h2><p>None. To host one, run <code>wick publish FOLDER</code>.`
 	}
-	return format(`<h2>Your blocks</h2><table><tr><th>Name<th>Address<th>State%s</table>`, each(blocks, func(b control.Block) markup {
-		state := markup(`<span class="good">reachable</span>`)
-		switch {
-		case b.Superseded:
-			state = `<span class="bad">replaced by a newer claim</span>`
-		case !b.Saved:
-			state = `<span class="risk">not yet saved</span>`
-		case !b.Reachable:
-			state = `<span class="bad">not reachable</span>`
+	return format(`<h2>Your sites</h2><table><tr><th>Name<th>Link<th>State%s</table>`, each(blocks, func(b control.Block) markup {
+		class := "bad"
+		if doctor.Healthy(b) {
+			class = "good"
 		}
-		return format(`<tr><td>%s<td><code>%s</code><td>%s`, b.Name, b.Host, state)
+		return format(`%s<td><span class="%s">%s</span>`, linkRow("site", b.Name, b.Host), class, doctor.Condition(b, true))
 	}))
+}
+
+func nicknames(all []home.Nickname) markup {
+	if len(all) == 0 {
+		return `<h2>Your nicknames</h2><p>None. To keep a link under a short name, run <code>wick nickname add NAME LINK</code>.`
+	}
+	return format(`<h2>Your nicknames</h2><table><tr><th>Name<th>Link%s</table>`, each(all, func(n home.Nickname) markup {
+		return linkRow("nickname", n.Name, n.Host)
+	}))
+}
+
+// linkRow leads back to the page's own server, which opens the site: see Open.
+func linkRow(kind, name, host string) markup {
+	return format(`<tr><td><a href="?%s=%s">%s</a><td><code>http://%s/</code>`, kind, url.QueryEscape(name), name, host)
 }

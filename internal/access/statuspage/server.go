@@ -1,7 +1,7 @@
 // Package statuspage shows a router's state in a browser.
 //
 // The page names the member's blocks, so it is kept from other users of the machine (its path is a secret) and from
-// other sites in the same browser. It has no script and no form, and cannot change anything.
+// other sites in the same browser. It has no script and no form, and changes nothing.
 package statuspage
 
 import (
@@ -18,9 +18,9 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 const (
@@ -31,29 +31,31 @@ const (
 //go:embed style.css
 var style string
 
-// Source returns the router's status, and what is wrong with it.
-type Source func(context.Context) (control.Status, []doctor.Finding, error)
+// Source examines the router.
+type Source func(context.Context) doctor.Report
+
+// Open shows a site in a browser that is safe for it. The one that shows the page is not:
+// it would give the site's link to the provider's name server.
+type Open func(ctx context.Context, host string) error
 
 // Page is a status page on a port of its own.
 type Page struct {
 	listener net.Listener
 	path     string
 	source   Source
+	open     Open
 
-	mu       sync.Mutex
-	status   control.Status
-	findings []doctor.Finding
-	failure  error
-	traffic  traffic
+	mu      sync.Mutex
+	traffic traffic
 }
 
 // Listen opens the page's port on loopback. Port 0 picks a free one.
-func Listen(port uint16, source Source) (*Page, error) {
+func Listen(port uint16, source Source, open Open) (*Page, error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)})
 	if err != nil {
 		return nil, err
 	}
-	return &Page{listener: listener, path: "/" + rand.Text(), source: source}, nil
+	return &Page{listener: listener, path: "/" + rand.Text(), source: source, open: open}, nil
 }
 
 // URL is the only way to the page.
@@ -77,15 +79,17 @@ func (p *Page) Serve(ctx context.Context) {
 	})
 }
 
-func (p *Page) sample(ctx context.Context, now time.Time) {
+func (p *Page) examine(ctx context.Context) doctor.Report {
 	ctx, cancel := context.WithTimeout(ctx, refreshEvery)
 	defer cancel()
-	status, findings, err := p.source(ctx)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.status, p.findings, p.failure = status, findings, err
-	if err == nil {
-		p.traffic.record(now, status)
+	return p.source(ctx)
+}
+
+func (p *Page) sample(ctx context.Context, now time.Time) {
+	if report := p.examine(ctx); report.Running {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.traffic.record(now, report.Status)
 	}
 }
 
@@ -109,8 +113,24 @@ func (p *Page) answer(w http.ResponseWriter, r *http.Request) {
 	case r.Method != http.MethodGet && r.Method != http.MethodHead:
 		w.Header().Set("Allow", "GET, HEAD")
 		http.Error(w, "This page changes nothing.", http.StatusMethodNotAllowed)
+	case r.URL.RawQuery != "" && r.Method == http.MethodGet:
+		p.follow(w, r)
 	default:
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		_, _ = io.WriteString(w, p.render()) // the browser may have left
+		_, _ = io.WriteString(w, p.render(p.examine(r.Context()))) // the browser may have left
 	}
+}
+
+// follow answers a click on a link. That holds only a name, so the browser's history gets no secret.
+func (p *Page) follow(w http.ResponseWriter, r *http.Request) {
+	state, query := p.examine(r.Context()).State, r.URL.Query()
+	host := state.Expand(query.Get("nickname") + claim.Suffix)
+	if b := state.Block(query.Get("site")); b != nil {
+		host = b.Host()
+	}
+	if err := p.open(r.Context(), host); err != nil {
+		http.Error(w, fmt.Sprintf("wick cannot open that site: %v.", err), http.StatusInternalServerError)
+		return
+	}
+	http.Redirect(w, r, p.path, http.StatusSeeOther)
 }

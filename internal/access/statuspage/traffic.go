@@ -53,7 +53,12 @@ func increase(before, after uint64) uint64 {
 	return after - before
 }
 
-func (s *series) span() time.Duration { return s.points[len(s.points)-1].at.Sub(s.points[0].at) }
+func (s *series) span() time.Duration {
+	if len(s.points) == 0 { // the router has started since the last sample
+		return 0
+	}
+	return s.points[len(s.points)-1].at.Sub(s.points[0].at)
+}
 
 // rates returns the bits a second between point i and the one before it.
 func (s *series) rates(i int) (sent, received float64) {

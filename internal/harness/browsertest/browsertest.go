@@ -10,6 +10,18 @@ import (
 	"time"
 )
 
+// Headless returns the flags with which Chromium prints a page once it has settled, and ends.
+func Headless() []string {
+	flags := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--virtual-time-budget=3000", "--dump-dom",
+	}
+	if os.Geteuid() == 0 {
+		flags = append(flags, "--no-sandbox") // it refuses to start as root otherwise
+	}
+	return flags
+}
+
 // Load returns the document at url once it and its scripts have settled. It skips the test without Chromium.
 func Load(t testing.TB, url string, flags ...string) string {
 	t.Helper()
@@ -23,15 +35,9 @@ func Load(t testing.TB, url string, flags ...string) string {
 	}
 	// Not t.TempDir: Chromium's last processes may still be writing, which would fail the test.
 	defer func() { _ = os.RemoveAll(profile) }()
-	flags = append([]string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--user-data-dir=" + profile, "--virtual-time-budget=3000", "--dump-dom",
-		// Every name under .test is this machine, and no other name is looked up.
-		"--host-resolver-rules=MAP *.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-	}, flags...)
-	if os.Geteuid() == 0 {
-		flags = append(flags, "--no-sandbox") // it refuses to start as root otherwise
-	}
+	// Every name under .test is this machine, and no other name is looked up.
+	const names = "--host-resolver-rules=MAP *.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
+	flags = append(append(Headless(), "--user-data-dir="+profile, names), flags...)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	var log bytes.Buffer

@@ -49,8 +49,8 @@ func proxyTask(config home.Config) task {
 	return task{kind: "proxy", listen: config.Proxy, password: config.ProxyPassword}
 }
 
-// expand is a discreet.Expand for the member's nicknames.
-func (d *Daemon) expand(host string) string {
+// Expand is a discreet.Expand for the member's nicknames.
+func (d *Daemon) Expand(host string) string {
 	d.mu.Lock()
 	state := d.state
 	d.mu.Unlock()
@@ -62,7 +62,7 @@ func (d *Daemon) expand(host string) string {
 func (d *Daemon) applyTasks(config home.Config, state *home.State) (err error) {
 	err = d.problems.note("proxy password", config.CheckProxy())
 	wanted := map[task]opener{
-		proxyTask(config): d.overTCP(proxy.Proxy{Open: d.open, Expand: d.expand, Password: config.ProxyPassword}.Serve),
+		proxyTask(config): d.overTCP(proxy.Proxy{Open: d.open, Expand: d.Expand, Password: config.ProxyPassword}.Serve),
 		{kind: "metrics port", listen: config.Metrics}: d.overTCP(func(ctx context.Context, l net.Listener) { metrics.Serve(ctx, l, d) }),
 	}
 	for _, f := range state.Forwards {

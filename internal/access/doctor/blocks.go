@@ -1,0 +1,113 @@
+package doctor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func inTrouble(s control.Service) bool { return s.Trouble != "" }
+
+// Healthy reports whether readers get all that a block publishes.
+func Healthy(b control.Block) bool {
+	return b.Saved && b.Reachable && !b.Superseded && !slices.ContainsFunc(b.Services, inTrouble)
+}
+
+// Condition sums a block up in a few words.
+func Condition(b control.Block, running bool) string {
+	switch {
+	case b.Superseded:
+		return "superseded"
+	case !running:
+		return "router stopped"
+	case !b.Saved:
+		return "not yet saved"
+	case !b.Reachable:
+		return "saved, unreachable"
+	case !Healthy(b):
+		return "saved, partly unreachable"
+	}
+	return "saved, reachable"
+}
+
+func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
+	var superseded, unsaved, unreachable, exposed, paused []string
+	for _, b := range status.Blocks {
+		switch {
+		case b.Superseded:
+			superseded = append(superseded, b.Name)
+		case connected && !b.Saved:
+			unsaved = append(unsaved, b.Name)
+		case connected && !b.Reachable && !slices.ContainsFunc(b.Services, inTrouble):
+			unreachable = append(unreachable, b.Name)
+		}
+	}
+	for i := range state.Blocks {
+		b := &state.Blocks[i]
+		if b.Standing == home.Held && b.Legs == 0 {
+			exposed = append(exposed, b.Name)
+		}
+		if b.Standing == home.Held && b.HasPaused() {
+			paused = append(paused, b.Name)
+		}
+	}
+	about := func(names []string, severe bool, problem, remedy string) {
+		if len(names) > 0 {
+			findings = append(findings, Finding{Blocks, severe, fmt.Sprintf(problem, list(names)), strings.ReplaceAll(remedy, "NAME", home.Quote(names[0]))})
+		}
+	}
+	about(superseded, true, "A newer claim has replaced this router's on %s, which it no longer serves.",
+		"If you moved the block, run \"wick block forget NAME\". To take it back, run \"wick rekey NAME\".")
+	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
+	about(unreachable, true, "Readers cannot reach %s just now.",
+		"The router is looking for new relays, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
+	about(paused, false, "A restore has paused ports or readers' links of %s.", "Check them with \"wick block list\", then run \"wick block resume NAME\".")
+	about(exposed, false, "Routing shows that you own %s, set to 0 legs.", "\"wick claim NAME --legs 2\" hides it from now on, but others may remember.")
+	return append(findings, serviceWarnings(status.Blocks)...)
+}
+
+// serviceWarnings tells of each ailing folder or program once, however many ports lead to it.
+func serviceWarnings(blocks []control.Block) (findings []Finding) {
+	told := map[string]bool{}
+	for _, b := range blocks {
+		for _, s := range b.Services {
+			if inTrouble(s) && !b.Superseded && !told[s.Source] {
+				told[s.Source] = true
+				cause, remedy := whyTurnedAway(s)
+				findings = append(findings, Finding{
+					Blocks, true, fmt.Sprintf("Port %d of %s leads nowhere: %s.", s.Port, b.Name, cause),
+					fmt.Sprintf("%s To stop publishing it, run \"wick unserve %s\".", remedy, unserveArguments(b.Name, s)),
+				})
+			}
+		}
+	}
+	return findings
+}
+
+func whyTurnedAway(s control.Service) (cause, remedy string) {
+	const sandbox = " The packaged service sees only ~/Public of your home, unless you add a BindReadOnlyPaths line to it."
+	switch s.Trouble {
+	case control.Missing:
+		return "the router does not find " + s.Source, "Put it back, or mount its disk." + sandbox
+	case control.Unreadable:
+		return "the router cannot read " + s.Source, "Let the router's user read it, and check its disk." + sandbox
+	case control.PrivatePage:
+		return fmt.Sprintf("the program at %s would show visitors %s, which is meant for its own machine", s.Source, s.Detail),
+			"Switch that page off in the program, or run your \"wick serve\" again with --insist."
+	}
+	return "nothing is listening at " + s.Source, "Start that program."
+}
+
+func unserveArguments(block string, s control.Service) string {
+	text := fmt.Sprintf("%s %d", home.Quote(block), s.Port)
+	if s.Address != 1 {
+		text += fmt.Sprintf(" --at %d", s.Address)
+	}
+	if s.UDP {
+		text += " --udp"
+	}
+	return text
+}
