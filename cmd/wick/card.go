@@ -1,18 +1,22 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/card"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/gateway"
 )
 
 func cardCommand(a *app) *cobra.Command {
@@ -35,7 +39,11 @@ func (a *app) printCard(at []string) error {
 		return err
 	}
 	own := card.Card{Network: config.Network, Key: node.TunnelKey(dir.Secret()).Public()}
-	if own.Addresses, err = chooseAddresses(at, ownAddresses(config)); err != nil {
+	var found []string
+	if len(at) == 0 {
+		found = ownAddresses(dir, config)
+	}
+	if own.Addresses, err = chooseAddresses(at, found); err != nil {
 		return err
 	}
 	text, err := own.Encode()
@@ -44,7 +52,7 @@ func (a *app) printCard(at []string) error {
 	}
 	a.printf("%s", text)
 	if len(at) == 0 && !slices.ContainsFunc(own.Addresses, doctor.Public) {
-		a.sayf("The card has no public address (%s). That is fine if your friend's has one.\n"+
+		a.sayf("The card has no public address (%s). That is fine if your friend's has one, or if you have a friend in common.\n"+
 			"If not, run \"wick set public_addresses HOST:PORT\", then \"wick card\".", orElse(own.Addresses, "none"))
 	}
 	return nil
@@ -67,11 +75,36 @@ func chooseAddresses(at, otherwise []string) (addresses []string, err error) {
 	return addresses, err
 }
 
-// ownAddresses returns the configured addresses, or else this machine's best for each IP version.
-func ownAddresses(config home.Config) []string {
+// findGateway is replaced in tests, which must leave the real network alone.
+var findGateway = gateway.Find
+
+// ownAddresses returns the configured addresses, or else the public ones that can be found, and the machine's own.
+func ownAddresses(dir *home.Dir, config home.Config) []string {
 	if len(config.PublicAddresses) > 0 {
 		return config.PublicAddresses
 	}
+	own := machineAddresses(config)
+	public := slices.DeleteFunc(publicAddresses(dir, config), func(address string) bool { return slices.Contains(own, address) })
+	return append(public[:min(len(public), card.MaxAddresses-len(own))], own...)
+}
+
+// publicAddresses asks the gateway for the port that the router will keep, or else the router where its friends see it.
+func publicAddresses(dir *home.Dir, config home.Config) []string {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	if listen, err := net.ResolveUDPAddr("udp", config.Listen); err == nil {
+		if found, err := findGateway(netip.AddrPortFrom(listen.AddrPort().Addr().Unmap(), uint16(listen.Port))); err == nil {
+			if mapping, err := found.Map(ctx, false); err == nil {
+				return []string{mapping.Address.String()}
+			}
+		}
+	}
+	status, _ := control.NewClient(dir.Path("")).Status(ctx) // a stopped router knows none
+	return status.PublicAddresses
+}
+
+// machineAddresses returns this machine's best address for each IP version.
+func machineAddresses(config home.Config) []string {
 	host, port, _ := net.SplitHostPort(config.Listen)
 	if number, _ := strconv.Atoi(port); number == 0 {
 		return nil

@@ -12,12 +12,17 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
 	"github.com/spf13/cobra"
+	"lanternwick.org/wick/internal/router/gateway"
 
 	"lanternwick.org/wick/internal/disk"
 )
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"wick": main}) }
+func TestMain(m *testing.M) {
+	findGateway = func(netip.AddrPort) (gateway.Gateway, error) { return gateway.Gateway{}, gateway.ErrNone }
+	testscript.Main(m, map[string]func(){"wick": main})
+}
 
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{

@@ -20,19 +20,23 @@ const Version = 1
 // Status is all that a router tells about itself. It names no router beyond
 // direct friends.
 type Status struct {
-	Network       string   `json:"network"`
-	Listen        string   `json:"listen"` // the tunnels' UDP address, as bound
-	Proxy         string   `json:"proxy"`  // as bound; empty if there is none
-	PID           int      `json:"pid"`
-	UptimeSeconds int64    `json:"uptime_s"`
-	Friends       []Friend `json:"friends"`
-	Routes        int      `json:"routes"` // blocks with a route
-	Doors         int      `json:"doors"`
-	Claims        int      `json:"claims"`
-	CaughtUp      bool     `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
-	Blocks        []Block  `json:"blocks"`
-	Counters      Counters `json:"counters"`
-	Volume        Volume   `json:"volume"`
+	Network string `json:"network"`
+	Listen  string `json:"listen"` // the tunnels' UDP address, as bound
+	// PublicAddresses are where friends may reach this router, as they and the gateway say.
+	PublicAddresses []string `json:"public_addresses,omitempty"`
+	Gateway         string   `json:"gateway,omitempty"`   // what came of asking it for a port, in plain words
+	TCPError        string   `json:"tcp_error,omitempty"` // why friends whose UDP is blocked cannot dial us
+	Proxy           string   `json:"proxy"`               // as bound; empty if there is none
+	PID             int      `json:"pid"`
+	UptimeSeconds   int64    `json:"uptime_s"`
+	Friends         []Friend `json:"friends"`
+	Routes          int      `json:"routes"` // blocks with a route
+	Doors           int      `json:"doors"`
+	Claims          int      `json:"claims"`
+	CaughtUp        bool     `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
+	Blocks          []Block  `json:"blocks"`
+	Counters        Counters `json:"counters"`
+	Volume          Volume   `json:"volume"`
 	// Problems are the router's own troubles in plain words: a full disk, a
 	// forward whose port is taken, a configuration that did not load.
 	Problems []string `json:"problems"`
@@ -44,6 +48,7 @@ type Friend struct {
 	Up            bool    `json:"up"`
 	Suspect       bool    `json:"suspect"`           // answers are overdue
 	Address       string  `json:"address,omitempty"` // where it was last heard from
+	Carrier       Carrier `json:"carrier,omitempty"`
 	RTTMillis     float64 `json:"rtt_ms"`
 	MinRTTMillis  float64 `json:"min_rtt_ms"`
 	Rate          int     `json:"rate"` // estimated capacity, bytes a second
@@ -69,6 +74,15 @@ const (
 	OtherNetwork Problem = "other-network"
 	OtherVersion Problem = "other-version"
 	Flapping     Problem = "flapping" // the link failed so often that it is held down for a while
+)
+
+// Carrier says what a tunnel runs on, if that is not the router's UDP port.
+type Carrier string
+
+// The carriers that a tunnel falls back on.
+const (
+	SparePort Carrier = "spare_port"
+	TCP       Carrier = "tcp"
 )
 
 // Block is the state of one of the member's own blocks.

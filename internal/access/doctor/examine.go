@@ -16,6 +16,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -197,11 +198,8 @@ func checkKeys(network claim.Network, state *home.State, ring *home.Keyring) (fi
 	return findings
 }
 
-var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
-
 // Public reports whether a HOST:PORT could be reached from the Internet. A host name is taken to be.
 func Public(address string) bool {
 	parsed, err := netip.ParseAddrPort(address)
-	ip := parsed.Addr()
-	return err != nil || ip.IsGlobalUnicast() && !ip.IsPrivate() && !carrierNAT.Contains(ip)
+	return err != nil || tunnel.Public(parsed.Addr())
 }

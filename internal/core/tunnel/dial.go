@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"iter"
 	"net/netip"
 	"slices"
 	"time"
@@ -12,7 +13,7 @@ const (
 	slowDialInterval = 2 * time.Second
 	// redialAfter of silence, the friend may have restarted or moved.
 	redialAfter = 600 * time.Millisecond
-	// learnedAddressLifetime ends dialling to an address that may now be a stranger's.
+	// learnedAddressLifetime ends dialling to an address that the friend only used, and never called its own.
 	learnedAddressLifetime = time.Hour
 	maxAddresses           = 16
 )
@@ -20,49 +21,84 @@ const (
 // dialOnTick sends hellos if a new session is needed.
 func (p *peer) dialOnTick(now time.Duration) {
 	s := p.current
-	switch {
-	case s == nil || now-s.began >= settleTime && (now-p.lastHeard >= redialAfter || p.theirFlags&flagDeaf != 0):
-		hopeless := now-max(p.since, p.lastHeard) > sequenceLifetime || now-p.copiedAt < duplicateMemory
+	if s == nil || now-s.began >= settleTime && (now-p.lastHeard >= redialAfter || p.theirFlags&flagDeaf != 0) {
+		hopeless := now-max(p.since, p.lastHeard, p.toldAt) > sequenceLifetime || now-p.copiedAt < duplicateMemory
 		if !hopeless || now-p.lastDial >= slowDialInterval {
 			p.dial(now)
 		}
+		return
+	}
+	if p.proven {
+		p.leaveFallback(now)
+	}
+	switch {
 	case p.leader && (now-s.began >= rekeyAfter || s.packets >= rekeyAfterPackets || s.uplinkKbit != p.endpoint.uplinkKbit()):
-		p.initiate(now, p.address, 0)
+		p.initiate(now, p.way, 0)
 	case s.uplinkKbit != p.endpoint.uplinkKbit():
-		p.sendHello(now, p.address, kindKnock, 0, nil)
+		p.sendHello(now, p.way, kindKnock, 0, nil)
 	}
 }
 
-// dial tries every address of the friend. Of hellos that overtake each other
-// only the later is answered, so the addresses take turns at being last.
+// dial tries every address of the friend, the best carrier first.
 func (p *peer) dial(now time.Duration) {
-	p.lastDial, p.dialNow = now, false
+	p.lastDial, p.dialNow, p.dialSince = now, false, min(p.dialSince, now)
 	p.dials++
-	var room [maxAddresses + 1]netip.AddrPort
-	targets := append(room[:0], p.addresses...)
-	if now-p.lastHeard < learnedAddressLifetime && !slices.Contains(targets, p.address) {
-		targets = append(targets, p.address)
-	}
-	for i := range targets {
-		to := targets[(uint(i)+p.dials)%uint(len(targets))]
+	p.callBy(now, MainPort)
+	p.tryFallbacks(now)
+}
+
+func (p *peer) callBy(now time.Duration, carrier Carrier) {
+	for to := range p.targets(now) {
 		if p.leader {
-			p.initiate(now, to, 0)
+			p.initiate(now, Way{to, carrier}, 0)
 		} else {
-			p.sendHello(now, to, kindKnock, 0, nil)
+			p.sendHello(now, Way{to, carrier}, kindKnock, 0, nil)
 		}
 	}
+}
+
+// targets yields the addresses on the friend's card, those that it has told us,
+// and the last that it used. Of hellos that overtake each other only the later
+// is answered, so the addresses take turns at being last.
+func (p *peer) targets(now time.Duration) iter.Seq[netip.AddrPort] {
+	return func(yield func(netip.AddrPort) bool) {
+		var room [maxAddresses + maxTold + 1]netip.AddrPort
+		all := append(room[:0], p.addresses...)
+		for _, address := range p.told {
+			all = appendNew(all, address)
+		}
+		if now-p.lastHeard < learnedAddressLifetime && p.way.Carrier != Accepted {
+			all = appendNew(all, p.way.Address)
+		}
+		for i := range all {
+			if !yield(all[(uint(i)+p.dials)%uint(len(all))]) {
+				return
+			}
+		}
+	}
+}
+
+func appendNew(list []netip.AddrPort, address netip.AddrPort) []netip.AddrPort {
+	if !address.IsValid() || slices.Contains(list, address) {
+		return list
+	}
+	return append(list, address)
 }
 
 func (p *peer) setAddresses(addresses []netip.AddrPort) {
 	var usable []netip.AddrPort
-	for _, a := range addresses {
-		if a = unmap(a); a.IsValid() && len(usable) < maxAddresses && !slices.Contains(usable, a) {
-			usable = append(usable, a)
+	for _, address := range addresses {
+		if len(usable) < maxAddresses {
+			usable = appendNew(usable, unmap(address))
 		}
 	}
 	if !slices.Equal(usable, p.addresses) {
-		p.addresses, p.dialNow = usable, !p.up && p.pairKey != nil
+		p.addresses = usable
+		p.redial()
 	}
 }
+
+// redial has a tunnel that is down try every carrier without waiting.
+func (p *peer) redial() { p.dialNow, p.lastFallback = !p.up && p.pairKey != nil, longAgo }
 
 func unmap(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

@@ -25,6 +25,7 @@ type Endpoint struct {
 	config      Config
 	wire        Wire
 	handler     Handler
+	host        Host // nil if there is only the Wire
 	version     uint8
 	networkHash [8]byte
 
@@ -43,6 +44,9 @@ type Endpoint struct {
 	limiter   pacer
 	held      int // payloads that wait for earlier ones, over all peers
 	stats     Stats
+
+	own    ownAddresses
+	passed []passedNote // the latest notes that were spread, oldest first
 
 	// Working memory, here so that handling a packet allocates nothing.
 	nonce   [nonceSize]byte
@@ -86,6 +90,7 @@ func (e *Endpoint) RemovePeer(now time.Duration, id PeerID) {
 		return
 	}
 	p.endSequence(now)
+	p.closeSpare()
 	e.byID[id] = nil
 	e.peers = slices.DeleteFunc(e.peers, func(other *peer) bool { return other == p })
 	if len(e.peers) == 0 {
@@ -110,12 +115,12 @@ func (e *Endpoint) advance(now time.Duration) {
 // Receive takes one datagram, and may overwrite it. Call Flush after each batch.
 func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, datagram []byte) {
 	e.advance(now)
-	if !e.receive(now, unmap(from), datagram) {
+	if !e.receive(now, Way{Address: unmap(from)}, datagram) {
 		e.stats.Dropped++
 	}
 }
 
-func (e *Endpoint) receive(now time.Duration, from netip.AddrPort, datagram []byte) bool {
+func (e *Endpoint) receive(now time.Duration, from Way, datagram []byte) bool {
 	size := len(datagram)
 	switch {
 	case size >= packetOverhead && size <= MaxDatagram && datagram[0] == typePacket:
@@ -124,8 +129,8 @@ func (e *Endpoint) receive(now time.Duration, from netip.AddrPort, datagram []by
 		return p != nil && p.receivePacket(now, from, index, datagram)
 	case size >= helloOverhead && size <= maxHelloSize && datagram[0] == typeHello:
 		for _, p := range e.peers {
-			if h, ok := p.openHello(datagram); ok {
-				p.receivedBytes += uint64(size + ipOverhead(from))
+			if h, ok := p.openHello(datagram[1:], nil); ok {
+				p.receivedBytes += uint64(size + ipOverhead(from.Address))
 				return p.receiveHello(now, from, h)
 			}
 		}
@@ -159,6 +164,7 @@ func (e *Endpoint) Flush(now time.Duration) {
 		e.lateness = max(min(now-e.nextTick, maxTolerated), e.lateness-e.lateness/8)
 		e.nextTick = now - (now-e.nextTick)%heartbeatInterval + heartbeatInterval
 		e.ticks++
+		e.reviewOwnAddresses(now)
 		for _, p := range e.peers {
 			p.tick(now)
 		}

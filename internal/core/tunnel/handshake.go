@@ -1,10 +1,10 @@
 package tunnel
 
 import (
+	"bytes"
 	"crypto/cipher"
 	"encoding/binary"
 	"math"
-	"net/netip"
 	"time"
 
 	"github.com/flynn/noise"
@@ -15,6 +15,10 @@ import (
 // Of two friends, the one with the greater key leads: only it initiates Noise
 // handshakes, and the other dials by knocking. So dialling from both ends at
 // once, or to several addresses, still yields one session.
+
+func (e *Endpoint) leads(friend PublicKey) bool {
+	return bytes.Compare(e.config.Key.public[:], friend[:]) > 0
+}
 
 var cipherSuite = noise.NewCipherSuite(curve.X25519, noise.CipherAESGCM, noise.HashSHA256)
 
@@ -107,14 +111,10 @@ func (e *Endpoint) uplinkKbit() uint32 {
 
 // mayExchange bounds the public-key work that one friend can cause.
 func (p *peer) mayExchange(now time.Duration) bool {
-	if p.exchanges.backlog(now) >= exchangeBurst {
-		return false
-	}
-	p.exchanges.charge(now, 1, exchangesPerSecond)
-	return true
+	return p.exchanges.admits(now, exchangesPerSecond, exchangeBurst)
 }
 
-func (p *peer) initiate(now time.Duration, to netip.AddrPort, answers uint64) bool {
+func (p *peer) initiate(now time.Duration, to Way, answers uint64) bool {
 	if p.attempt == nil {
 		if !p.mayExchange(now) {
 			return false
@@ -134,7 +134,7 @@ func (p *peer) initiate(now time.Duration, to netip.AddrPort, answers uint64) bo
 	return true
 }
 
-func (p *peer) receiveKnock(now time.Duration, from netip.AddrPort, h hello) bool {
+func (p *peer) receiveKnock(now time.Duration, from Way, h hello) bool {
 	if p.current != nil && p.current.theirs.incarnation == h.incarnation && now-p.current.began < settleTime {
 		return true // it crossed our own hello
 	}
@@ -143,7 +143,7 @@ func (p *peer) receiveKnock(now time.Duration, from netip.AddrPort, h hello) boo
 
 // receiveInitiation answers, but changes nothing until a packet confirms the
 // session: only that shows the initiation to be no replay.
-func (p *peer) receiveInitiation(now time.Duration, from netip.AddrPort, h hello) bool {
+func (p *peer) receiveInitiation(now time.Duration, from Way, h hello) bool {
 	if len(h.body) != noiseMessageSize {
 		return false
 	}
@@ -191,10 +191,13 @@ func (p *peer) respond(now time.Duration, h hello) *session {
 	return s
 }
 
-func (p *peer) receiveResponse(now time.Duration, from netip.AddrPort, h hello) bool {
+func (p *peer) receiveResponse(now time.Duration, from Way, h hello) bool {
 	a := p.attempt
 	if a == nil || len(h.body) != attemptSize+noiseMessageSize || [attemptSize]byte(h.body) != [attemptSize]byte(a.message) {
 		return false
+	}
+	if p.shuns(now, from) {
+		return true
 	}
 	p.attempt = nil // Noise forbids going on after a failure, too
 	payload, toFollower, fromFollower, err := a.state.ReadMessage(nil, h.body[attemptSize:])
@@ -225,7 +228,7 @@ func newSession(now time.Duration, state *noise.HandshakeState, send, receive *n
 // A new incarnation takes over at once, as it is nearly always a restart. If the
 // one it replaced then turns out to be alive too, the key has been copied, and
 // the tunnel stays where it is.
-func (p *peer) adopt(now time.Duration, s *session, from netip.AddrPort) bool {
+func (p *peer) adopt(now time.Duration, s *session, from Way) bool {
 	switch s {
 	case p.offer:
 		p.offer = nil
@@ -243,13 +246,14 @@ func (p *peer) adopt(now time.Duration, s *session, from netip.AddrPort) bool {
 	}
 	if s.sequence != p.sequence {
 		p.endSequence(now)
-		p.sequence, p.address = s.sequence, from
+		p.sequence = s.sequence
 		p.lastHeard, p.deaf = now, false
+		p.moveTo(now, from)
 		p.forgetPath(now)
 	}
 	p.previous, p.current = p.current, s
 	p.theirUplinkKbit = int(s.theirs.uplinkKbit)
-	p.moveTo(now, from)
+	p.choose(now, from)
 	return true
 }
 

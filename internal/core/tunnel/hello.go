@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"time"
 )
 
@@ -29,6 +28,9 @@ const (
 	kindKnock                     // the follower asks the leader to initiate
 	kindInitiate                  // the first Noise message
 	kindRespond                   // the second
+	kindProbe                     // does the main port work again?
+	kindEcho                      // it does
+	kindNote                      // the sender's addresses; only ever passed on by other friends
 )
 
 const (
@@ -73,29 +75,33 @@ func parseHello(b []byte) (hello, bool) {
 	}, true
 }
 
-func (p *peer) sendHello(now time.Duration, to netip.AddrPort, kind helloKind, answers uint64, body []byte) {
+func (p *peer) sendHello(now time.Duration, to Way, kind helloKind, answers uint64, body []byte) {
+	b := p.sealHello(now, append(p.endpoint.wire.Buffer()[:0], typeHello), kind, answers, body, nil)
+	p.transmit(to, b)
+	p.sentBytes += uint64(len(b) + ipOverhead(to.Address))
+}
+
+// sealHello appends a nonce and a sealed hello to b. Only the same label opens it.
+func (p *peer) sealHello(now time.Duration, b []byte, kind helloKind, answers uint64, body, label []byte) []byte {
 	e := p.endpoint
 	p.hellos++
 	h := hello{
 		version: e.version, kind: kind, fromLeader: p.leader, copied: now-p.duplicateAt < duplicateMemory,
 		network: e.networkHash, incarnation: p.incarnation, counter: p.hellos, answers: answers, body: body,
 	}
-	const start = 1 + nonceSize
-	b := e.wire.Buffer()[:start]
-	b[0] = typeHello
-	_, _ = e.config.Rand.Read(b[1:]) // cannot fail
+	start := len(b) + nonceSize
+	b = append(b, make([]byte, nonceSize)...)
+	_, _ = e.config.Rand.Read(b[start-nonceSize:]) // cannot fail
 	b = h.append(b)
-	b = p.pairKey.Seal(b[:start], b[1:start], b[start:], nil)
-	e.wire.Send(to, b)
-	p.sentBytes += uint64(len(b) + ipOverhead(to))
+	return p.pairKey.Seal(b[:start], b[start-nonceSize:start], b[start:], label)
 }
 
-// openHello returns the hello in a datagram, if this friend sealed it.
-func (p *peer) openHello(datagram []byte) (hello, bool) {
+// openHello returns the hello that follows a nonce, if this friend sealed it.
+func (p *peer) openHello(sealed, label []byte) (hello, bool) {
 	if p.pairKey == nil {
 		return hello{}, false
 	}
-	plain, err := p.pairKey.Open(p.endpoint.scratch[:0], datagram[1:1+nonceSize], datagram[1+nonceSize:], nil)
+	plain, err := p.pairKey.Open(p.endpoint.scratch[:0], sealed[:nonceSize], sealed[nonceSize:], label)
 	if err != nil {
 		return hello{}, false
 	}
@@ -104,11 +110,14 @@ func (p *peer) openHello(datagram []byte) (hello, bool) {
 }
 
 // receiveHello reports whether the hello was of any use.
-func (p *peer) receiveHello(now time.Duration, from netip.AddrPort, h hello) bool {
+func (p *peer) receiveHello(now time.Duration, from Way, h hello) bool {
 	if h.answers != 0 && h.answers != p.incarnation || !p.acquaintances.admit(h.incarnation, h.counter, p.theirIncarnation()) {
 		return false
 	}
 	p.lastHello = now
+	if from.Carrier.Stream() {
+		p.streamHeard = now
+	}
 	if h.copied && h.answers != 0 {
 		p.copiedAt = now
 	}
@@ -128,6 +137,8 @@ func (p *peer) receiveHello(now time.Duration, from netip.AddrPort, h hello) boo
 		return p.receiveInitiation(now, from, h)
 	case h.kind == kindRespond && p.leader:
 		return p.receiveResponse(now, from, h)
+	case h.kind == kindProbe || h.kind == kindEcho:
+		return p.receiveProbe(now, from, h)
 	}
 	return false
 }

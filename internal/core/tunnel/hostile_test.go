@@ -54,7 +54,7 @@ func FuzzFriendsHellos(f *testing.F) {
 			a, b = b, a
 		}
 		n.run(2 * time.Second)
-		b.byID[0].sendHello(b.now(), a.address, helloKind(kind), answers, body[:min(len(body), 1000)])
+		b.byID[0].sendHello(b.now(), Way{Address: a.address}, helloKind(kind), answers, body[:min(len(body), 1000)])
 		exchange(n, a, b)
 		if a.friends[0].downs != 0 {
 			t.Error("disturbed")

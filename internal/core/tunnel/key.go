@@ -26,14 +26,27 @@ func NewPrivateKey(seed [32]byte) PrivateKey {
 // Public returns the half that is given to friends.
 func (k PrivateKey) Public() PublicKey { return k.public }
 
-// pairKey returns the cipher that only we and a friend can compute, or nil if
-// the friend's key is our own or of low order.
-func (k PrivateKey) pairKey(friend PublicKey) cipher.AEAD {
+// pairSecret returns a secret that only we and a friend can compute, another for
+// each purpose. It fails if the friend's key is our own or of low order.
+func (k PrivateKey) pairSecret(friend PublicKey, purpose string) ([32]byte, bool) {
 	shared, err := curve.X25519.DH(k.secret[:], friend[:])
 	if err != nil || friend == k.public {
-		return nil
+		return [32]byte{}, false
 	}
-	return newAEAD([32]byte(must(hkdf.Key(sha256.New, shared, nil, "wick tunnel hello", 32))))
+	return [32]byte(must(hkdf.Key(sha256.New, shared, nil, purpose, 32))), true
+}
+
+// StreamSecret returns the secret that disguises TCP connections with a friend, if the friend's key is usable.
+func (k PrivateKey) StreamSecret(friend PublicKey) ([32]byte, bool) {
+	return k.pairSecret(friend, "wick tunnel stream")
+}
+
+// pairKey returns the cipher that seals hellos, or nil.
+func (k PrivateKey) pairKey(friend PublicKey) cipher.AEAD {
+	if secret, ok := k.pairSecret(friend, "wick tunnel hello"); ok {
+		return newAEAD(secret)
+	}
+	return nil
 }
 
 func newAEAD(key [32]byte) cipher.AEAD {

@@ -1,6 +1,9 @@
 package tunnel
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 const (
 	// A new tunnel sends openingPings in quick succession and comes up after
@@ -91,6 +94,7 @@ func (p *peer) tryUp(now time.Duration) {
 	}
 	fresh := !p.begun
 	p.up, p.begun, p.woken, p.since = true, true, true, now
+	p.reportsLeft = reportRepeats
 	p.endpoint.handler.Up(now, p.id, fresh)
 	p.deliverHeld(now)
 }
@@ -108,6 +112,7 @@ func (p *peer) fail(now time.Duration) {
 func (p *peer) goDown(now time.Duration) {
 	if p.up {
 		p.up, p.since, p.resumableFrom = false, now, now
+		p.seesUsAt = netip.AddrPort{}
 		p.abandonFlight()
 		p.endpoint.handler.Down(now, p.id)
 	}

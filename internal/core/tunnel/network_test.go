@@ -37,6 +37,7 @@ type datagram struct {
 	order    int
 	from, to netip.AddrPort
 	data     []byte
+	carrier  Carrier // as the receiver sees it
 }
 
 type inTransit []datagram
@@ -62,6 +63,7 @@ type network struct {
 	transit inTransit
 	sent    int
 	tap     func(datagram)
+	drop    func(datagram) bool
 }
 
 func newNetwork(tb testing.TB, seed uint64) *network {
@@ -80,6 +82,7 @@ type router struct {
 	clock   time.Duration           // added to the network's time
 	drift   float64
 	dead    bool
+	machine *machine // nil if there is only the main port
 
 	pausedUntil time.Duration
 	buffered    []datagram
@@ -200,19 +203,22 @@ func (r *router) Down(_ time.Duration, p PeerID) {
 func (r *router) Buffer() []byte { return r.buffer[:] }
 
 func (r *router) Send(to netip.AddrPort, data []byte) {
-	n, l := r.net, &r.line
 	if r.nat != nil {
 		r.nat[to] = true
 	}
-	d := datagram{from: r.address, to: to, data: slices.Clone(data)}
+	r.transmit(datagram{from: r.address, to: to, data: slices.Clone(data)})
+}
+
+func (r *router) transmit(d datagram) {
+	n, l := r.net, &r.line
 	if n.tap != nil {
 		n.tap(d)
 	}
-	size := len(data) + ipOverhead(to)
+	size := len(d.data) + ipOverhead(d.to)
 	l.bytes += size + ethernetHeader
 	l.packets++
 	wait := max(l.busyUntil-n.now, 0)
-	if l.cut || size > orDefault(l.mtu, 1500) {
+	if l.cut || n.drop != nil && n.drop(d) || size > orDefault(l.mtu, 1500) {
 		return
 	}
 	if wait > orDefault(l.queue, 100*ms) {
@@ -310,7 +316,7 @@ func (r *router) wake() {
 		r.Flush(r.now()) // the timer may win the race with the socket
 	}
 	for _, d := range r.buffered {
-		r.Receive(r.now(), d.from, d.data)
+		r.ReceiveBy(r.now(), Way{d.from, d.carrier}, d.data)
 	}
 	r.buffered = r.buffered[:0]
 	r.Flush(r.now())
@@ -347,7 +353,9 @@ func (n *network) runUntil(limit time.Duration, done func() bool) time.Duration 
 
 func (n *network) arrive(d datagram) {
 	for _, r := range n.routers {
-		if (r.address == d.to || slices.Contains(r.aliases, d.to)) && !r.dead && (r.nat == nil || r.nat[d.from]) {
+		if r.machine != nil && r.machine.takes(&d) {
+			r.buffered = append(r.buffered, d)
+		} else if (r.address == d.to || slices.Contains(r.aliases, d.to)) && !r.dead && (r.nat == nil || r.nat[d.from]) {
 			r.buffered = append(r.buffered, d)
 		}
 	}

@@ -17,6 +17,15 @@ func (p *pacer) charge(now time.Duration, bytes int, bytesPerSecond float64) {
 
 func (p *pacer) backlog(now time.Duration) time.Duration { return max(p.busyUntil-now, 0) }
 
+// admits counts an event, unless events have run ahead of their rate by burst.
+func (p *pacer) admits(now time.Duration, perSecond float64, burst time.Duration) bool {
+	if p.backlog(now) >= burst {
+		return false
+	}
+	p.charge(now, 1, perSecond)
+	return true
+}
+
 // allows reports whether a packet may leave, keeping the backlog near burst at most.
 func (p *pacer) allows(now, burst time.Duration) bool {
 	if !p.paused {

@@ -98,7 +98,7 @@ type frame struct {
 	sequence uint32
 	size     int // of the whole payload
 	part     int
-	data     []byte
+	data     []byte // without flagData, an aside or padding
 }
 
 func (f *frame) parse(b []byte) (ok bool) {
@@ -112,7 +112,8 @@ func (f *frame) parse(b []byte) (ok bool) {
 		}
 	}
 	if f.flags&flagData == 0 {
-		return f.flags&flagPart == 0 // the rest is padding
+		f.data = b
+		return f.flags&flagPart == 0
 	}
 	if len(b) <= 4 {
 		return false

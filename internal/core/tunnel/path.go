@@ -87,17 +87,8 @@ func (p *peer) searchPath(now time.Duration) {
 	}
 }
 
-// moveTo follows the friend to the source of its newest genuine packet.
-func (p *peer) moveTo(now time.Duration, to netip.AddrPort) {
-	samePath := to.Addr() == p.address.Addr()
-	p.address = to
-	if !samePath {
-		p.forgetPath(now)
-	}
-}
-
 func (p *peer) forgetPath(now time.Duration) {
-	p.path.overhead = ipOverhead(p.address)
+	p.path.overhead = ipOverhead(p.way.Address)
 	p.path.restart(now, p.sent.end)
 	p.congestion.delay = oneWayDelay{}
 	p.congestion.restartMeasuring(p.sent.end)

@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"bytes"
 	"crypto/cipher"
 	"math"
 	"net/netip"
@@ -23,7 +22,7 @@ type peer struct {
 	endpoint *Endpoint
 	id       PeerID
 	woken    bool // Fill may have something
-	address  netip.AddrPort
+	way      Way  // where packets are sent
 	liveness
 	transfer
 	congestion congestion
@@ -40,6 +39,9 @@ type peer struct {
 	hellos        uint64
 	acquaintances acquaintances
 	exchanges     pacer
+	fallback
+	whereabouts
+	notes
 
 	// For Info.
 	lastHello, mismatchAt, duplicateAt, copiedAt time.Duration
@@ -85,11 +87,14 @@ func newPeer(e *Endpoint, now time.Duration, id PeerID, key PublicKey) *peer {
 	p := &peer{
 		endpoint: e, id: id, key: key,
 		pairKey:     e.config.Key.pairKey(key),
-		leader:      bytes.Compare(e.config.Key.public[:], key[:]) > 0,
+		leader:      e.leads(key),
 		incarnation: e.config.Rand.Uint64() | 1,
 		congestion:  newCongestion(now, e.config.UplinkKbit, e.busyRate),
 		liveness:    liveness{since: now, lastHeard: longAgo, lastSent: longAgo, flapsUntil: longAgo},
 		exchanges:   pacer{busyUntil: now},
+		whereabouts: whereabouts{toldAt: longAgo},
+		fallback:    newFallback(),
+		notes:       newNotes(e, now, key),
 		lastDial:    longAgo, lastHello: longAgo, mismatchAt: longAgo, duplicateAt: longAgo, copiedAt: longAgo,
 	}
 	p.endSequence(now)
@@ -119,9 +124,11 @@ func (p *peer) tick(now time.Duration) {
 		if excess := p.rtt.smoothed - p.rtt.long.least(); p.endpoint.ticks%drainTicks == 0 && excess > highQueue+maxBurst {
 			p.congestion.drain(now, excess)
 		}
+		p.reportOnTick(now)
 		p.heartbeat(now)
 	}
 	p.dialOnTick(now)
+	p.noteOnTick(now)
 	if now-p.lastData > shrinkAfter {
 		p.sent.shrink()
 		p.outgoing.shrink()
@@ -192,7 +199,7 @@ func (p *peer) info(now time.Duration) Info {
 		Up: p.up, Suspect: p.suspect(now),
 		Duplicate: now-p.duplicateAt < duplicateMemory, Copied: now-p.copiedAt < duplicateMemory,
 		MinRTT: p.rtt.steady, RTT: p.rtt.smoothed, Rate: int(min(p.congestion.rate, math.MaxInt32)),
-		PeerUplinkKbit: p.theirUplinkKbit, Address: p.address, Datagram: p.path.datagram,
+		PeerUplinkKbit: p.theirUplinkKbit, Address: p.way.Address, Carrier: p.way.Carrier, Datagram: p.path.datagram,
 		Since: p.since, Heard: heard != longAgo,
 		SentBytes: p.sentBytes, ReceivedBytes: p.receivedBytes, SentPackets: p.sentPackets, LostPackets: p.lostPackets,
 	}
@@ -212,7 +219,7 @@ func (p *peer) info(now time.Duration) Info {
 		info.Problem = Flapping
 	case now-heard < downAfter || now-p.lastHello < 2*slowDialInterval:
 		info.Problem = OneWay
-	case len(p.addresses) == 0 && !p.address.IsValid():
+	case len(p.addresses) == 0 && len(p.told) == 0 && !p.way.Address.IsValid():
 		info.Problem = NoAddress
 	default:
 		info.Problem = NoAnswer

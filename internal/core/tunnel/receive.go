@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"time"
 )
 
@@ -14,7 +13,7 @@ const (
 )
 
 // receivePacket takes a datagram of typePacket, and reports whether it was genuine and new.
-func (p *peer) receivePacket(now time.Duration, from netip.AddrPort, index uint32, datagram []byte) bool {
+func (p *peer) receivePacket(now time.Duration, from Way, index uint32, datagram []byte) bool {
 	s := p.sessionByIndex(index)
 	if s == nil {
 		return false
@@ -38,12 +37,12 @@ func (p *peer) receivePacket(now time.Duration, from netip.AddrPort, index uint3
 	}
 	s.packets++
 	s.confirmed = true
-	p.receivedBytes += uint64(len(datagram) + ipOverhead(from))
+	p.receivedBytes += uint64(len(datagram) + ipOverhead(from.Address))
 
 	newest := number >= p.arrivals.next
 	p.arrivals.add(now, number, f.flags)
 	if newest {
-		p.moveTo(now, from)
+		p.follow(now, from)
 		p.hear(now, f.flags)
 	}
 	if f.flags&flagAck != 0 {
@@ -51,6 +50,8 @@ func (p *peer) receivePacket(now time.Duration, from netip.AddrPort, index uint3
 	}
 	if f.flags&flagData != 0 {
 		p.receiveData(now, f)
+	} else if len(f.data) > 0 {
+		p.receiveAside(now, f.data, newest)
 	}
 	if !p.up {
 		p.tryUp(now)

@@ -29,12 +29,12 @@ func (p *peer) finishPacket(now time.Duration, b []byte, f flags, record sentPac
 	binary.BigEndian.PutUint32(b[4:], uint32(number))
 	b[headerSize] = byte(f | p.stateFlags(now))
 	b = s.send.Seal(b[:headerSize], e.nonceFor(number), b[headerSize:], b[:headerSize])
-	e.wire.Send(p.address, b)
+	p.transmit(p.way, b)
 
 	s.packets++
 	p.lastSent = now
 	p.sentPackets++
-	p.sentBytes += uint64(len(b) + ipOverhead(p.address))
+	p.sentBytes += uint64(len(b) + ipOverhead(p.way.Address))
 	cost := p.wireSize(len(b))
 	if f&flagAck != 0 {
 		p.arrivals.ackSent()

@@ -1,5 +1,6 @@
 // Package tunnel carries one reliable, ordered, encrypted sequence of payloads
-// between each pair of friends, over UDP.
+// between each pair of friends, in datagrams. They go by UDP, or by whatever
+// else the Host offers where that fails.
 //
 // An Endpoint is a state machine that owns no socket, clock or goroutine. The
 // caller passes in datagrams and the time, then calls Flush, and calls Flush
@@ -91,6 +92,7 @@ type Info struct {
 	PeerUplinkKbit int
 	PeerVersion    int            // wire version; 0 until heard from
 	Address        netip.AddrPort // where packets are sent
+	Carrier        Carrier        // and how
 	Datagram       int            // largest UDP payload known to pass
 
 	Since     time.Duration // when Up last changed

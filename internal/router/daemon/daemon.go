@@ -24,6 +24,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/gateway"
 	"lanternwick.org/wick/internal/router/store"
 )
 
@@ -34,6 +35,7 @@ const (
 	earlyFile   = "early.json"
 	volumeFile  = "volume.json"
 	networkFile = "network.json"
+	toldFile    = "addresses.json"
 )
 
 // Options are the settings that only Go code can give.
@@ -45,6 +47,8 @@ type Options struct {
 	Ready func(*Daemon)
 	// LookUpHost resolves friends' host names; nil = the system's resolver.
 	LookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	// FindGateway is gateway.Find in a member's router; nil = no gateway is ever asked for a port.
+	FindGateway func(listen netip.AddrPort) (gateway.Gateway, error)
 }
 
 // Daemon is a running router.
@@ -69,6 +73,7 @@ type Daemon struct {
 	mu        sync.Mutex // guards all below
 	node      *node.Node
 	wire      wire
+	reach     reach
 	alarmAt   time.Duration
 	waiters   []*waiter
 	stopped   bool
@@ -96,7 +101,7 @@ func Run(ctx context.Context, path string, options Options) error {
 		return err
 	}
 	defer unlock()
-	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile)
+	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile)
 	// Before the state is read: a command that changes it later must find us.
 	socket, err := control.ListenSocket(dir.Path(""))
 	if err != nil {
@@ -148,9 +153,11 @@ func (d *Daemon) start(socket net.Listener, config home.Config, options Options)
 	if err := d.startNode(config, options.Configure); err != nil {
 		return err
 	}
+	d.prepareReach(options)
 	if err := d.reload(true); err != nil {
 		return err
 	}
+	d.workers.Go(d.keepReachable)
 	d.workers.Go(func() { control.Serve(d.running, socket, rationedRouter{d}) })
 	d.workers.Go(d.watch)
 	d.workers.Go(d.keepVolume)
@@ -223,6 +230,7 @@ func (d *Daemon) shutDown() {
 	d.With(func(time.Duration, *node.Node) {})
 	d.reloading.Unlock()
 	d.workers.Wait()
+	d.reach.close()
 	d.mu.Lock()
 	d.stopped = true
 	socket := d.wire.Socket

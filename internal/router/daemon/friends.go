@@ -14,10 +14,11 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// While a friend is down its host names are looked up again, ever less often.
+// While a friend is down its host names are looked up again, ever less often,
+// but so that a name which works again is found within the 30 s that healing may take.
 const (
 	firstLookupGap = 2 * time.Second
-	lastLookupGap  = time.Minute
+	lastLookupGap  = 15 * time.Second
 	lookupWait     = 10 * time.Second
 )
 
@@ -41,6 +42,7 @@ func (d *Daemon) applyFriends(now time.Duration, state *home.State) {
 		delete(d.friends, name)
 		if !same {
 			d.node.RemoveFriend(now, f.ID)
+			d.reach.RemoveFriend(f.ID)
 		}
 	}
 	for _, stored := range state.Friends {
@@ -64,6 +66,7 @@ func (d *Daemon) addFriend(now time.Duration, stored home.Friend) {
 		}
 	}
 	d.node.SetFriend(now, f.ID, tunnel.PublicKey(f.Key), fixed)
+	d.prepareFriend(stored)
 	if len(named) > 0 {
 		d.workers.Go(func() { d.followNames(ctx, f, fixed, named) })
 	}
@@ -130,6 +133,7 @@ func (d *Daemon) noticeFriends() {
 	for name, f := range d.friends {
 		if up := d.node.Tunnels().Info(d.now(), f.ID).Up; up != f.up {
 			f.up, changes[name] = up, up
+			d.reach.wake.raise()
 			if !up {
 				f.wentDown.raise()
 			}
@@ -154,6 +158,12 @@ var tunnelProblems = map[tunnel.Problem]control.Problem{
 	tunnel.Flapping:     control.Flapping,
 }
 
+var carriers = map[tunnel.Carrier]control.Carrier{
+	tunnel.SparePort: control.SparePort,
+	tunnel.Dialled:   control.TCP,
+	tunnel.Accepted:  control.TCP,
+}
+
 func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 	info := d.node.Tunnels().Info(now, f.ID)
 	status := control.Friend{
@@ -172,6 +182,7 @@ func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 		SinceSeconds:  int64((now - info.Since) / time.Second),
 		Duplicate:     info.Duplicate,
 		Copied:        info.Copied,
+		Carrier:       carriers[info.Carrier],
 	}
 	if info.Address.IsValid() {
 		status.Address = info.Address.String()

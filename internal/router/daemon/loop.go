@@ -86,6 +86,8 @@ func (d *Daemon) bind(address string) error {
 	d.mu.Lock()
 	old := d.wire.Socket
 	d.wire.Socket, d.alarmAt = socket, never
+	d.reach.Bind(socket.Addr().Addr())
+	d.node.Tunnels().SetPort(d.now(), socket.Addr().Port(), netip.AddrPort{})
 	d.flush(d.now())
 	d.mu.Unlock()
 	go socket.Run(d.turn)

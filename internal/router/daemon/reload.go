@@ -56,7 +56,10 @@ func (d *Daemon) reload(starting bool) error {
 	d.volume.wake.raise()
 	d.changed.raise()
 
+	d.reach.StopListening() // the member's own ports come first
 	tasksErr := d.applyTasks(config, state)
+	d.listenForStreams()
+	d.reach.wake.raise()
 	if starting {
 		// Friends rely on this router, so only a missing proxy keeps it from starting.
 		if running := d.tasks[proxyTask(config)]; running != nil {

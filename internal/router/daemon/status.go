@@ -40,6 +40,7 @@ func (d *Daemon) Status(ctx context.Context) (control.Status, error) {
 	if err := d.descriptors.problem(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
+	d.describeReach(&status)
 	c := &status.Counters
 	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected
 	c.SentBytes, c.SentDatagrams = d.wire.sent.bytes, d.wire.sent.datagrams

@@ -42,14 +42,15 @@ type Socket interface {
 
 // Listen opens a socket. A wildcard address takes both IPv4 and IPv6.
 func Listen(address string) (Socket, error) {
-	conn, err := listen(address)
+	conn, err := ListenPlain(address)
 	if err != nil {
 		return nil, err
 	}
 	return newSocket(conn), nil
 }
 
-func listen(address string) (*net.UDPConn, error) {
+// ListenPlain opens a socket with the same options, for use with the standard library.
+func ListenPlain(address string) (*net.UDPConn, error) {
 	packets, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ type end struct {
 }
 
 func open(t testing.TB, kind func(*net.UDPConn) Socket, address string) *end {
-	conn, err := listen(address)
+	conn, err := ListenPlain(address)
 	if err != nil {
 		t.Skipf("this machine cannot listen on %s: %v", address, err)
 	}

@@ -1,0 +1,213 @@
+package tunnel
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+)
+
+// chain returns two friends behind gateways, who have each other's key and no
+// address. A chain of reachable routers joins them, on their tunnels 1.
+func chain(t *testing.T, seed uint64, between int) (n *network, a, b *router, others []*router) {
+	n = newNetwork(t, seed)
+	a, b = n.addRouter(homeLine, 10).onMachine(), n.addRouter(homeLine, 10).onMachine()
+	a.nat, b.nat = map[netip.AddrPort]bool{}, map[netip.AddrPort]bool{}
+	for last := a; len(others) < between; last = others[len(others)-1] {
+		r := n.addRouter(homeLine, 10).onMachine()
+		last.dial(1, r)
+		r.await(0, last)
+		others = append(others, r)
+	}
+	b.dial(1, others[between-1])
+	others[between-1].await(1, b)
+	n.run(2 * time.Second)
+	a.await(0, b)
+	b.await(0, a)
+	return n, a, b, others
+}
+
+func (r *router) renumber(host byte) {
+	r.address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, host}), r.address.Port())
+	clear(r.nat)
+	clear(r.machine.written)
+}
+
+func TestFriendsBehindGatewaysFindEachOther(t *testing.T) {
+	eachSeed(t, 16, func(t *testing.T, seed uint64) {
+		between := 1 + int(seed)%spreadHops
+		limit := 15 * time.Second
+		if between == 1 {
+			limit = 7 * time.Second
+		}
+		n, a, b, _ := chain(t, seed, between)
+		n.expect("first meeting", limit, bothUp(a, b))
+		for i, movers := range [][]*router{{a}, {b}, {a, b}} {
+			n.run(time.Minute)
+			for j, r := range movers {
+				r.renumber(byte(1 + 2*i + j))
+			}
+			n.expect("down", 2*time.Second, bothDown(a, b))
+			n.expect("meeting after a move", limit, bothUp(a, b))
+			exchange(n, a, b)
+		}
+		n.run(time.Second)
+		if own := a.OwnAddresses(); !slices.Equal(own, []netip.AddrPort{a.address}) || !slices.Equal(b.Told(0), own) {
+			t.Errorf("a is at %v, thinks %v and has told %v", a.address, own, b.Told(0))
+		}
+	})
+}
+
+func TestAFriendWhoWasOffForHoursLearnsOfAMove(t *testing.T) {
+	n, a, b, others := chain(t, 1, 1)
+	n.expect("up", 10*time.Second, bothUp(a, b))
+	b.dead = true
+	n.run(10 * time.Minute)
+	a.renumber(1)
+	n.run(2 * time.Hour)
+	b.restart()
+	b.onMachine().renumber(2)
+	b.await(0, a)
+	b.dial(1, others[0])
+	n.expect("up", 8*time.Second, bothUp(a, b))
+}
+
+func TestAMoveThatLeavesADeadEntryIsMendedByTheSparePort(t *testing.T) {
+	eachSeed(t, 8, func(t *testing.T, seed uint64) {
+		n, a, b, _ := chain(t, seed, 1)
+		n.expect("up", 10*time.Second, bothUp(a, b))
+		n.run(5 * time.Second)
+		a.renumber(1)
+		n.drop = func(d datagram) bool { return d.from == a.address || d.to == a.address }
+		n.expect("down", 2*time.Second, bothDown(a, b))
+		n.expect("up", 15*time.Second, bothUp(a, b))
+	})
+}
+
+// asidesTo returns, from now on, the asides of a kind that a router gets, in the clear.
+func (n *network) asidesTo(r *router, kind byte) *[][]byte {
+	var asides [][]byte
+	n.tap = func(d datagram) {
+		if d.to != r.address || d.data[0] != typePacket {
+			return
+		}
+		for _, p := range r.peers {
+			if p.current == nil {
+				continue
+			}
+			var f frame
+			nonce := append(make([]byte, 8), d.data[4:headerSize]...)
+			plain, err := p.current.receive.Open(nil, nonce, d.data[headerSize:], d.data[:headerSize])
+			if err == nil && f.parse(plain) && f.flags&flagData == 0 && len(f.data) > 0 && f.data[0] == kind {
+				asides = append(asides, f.data[1:])
+			}
+		}
+	}
+	return &asides
+}
+
+func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
+	n, a, b, others := chain(t, 1, 3)
+	n.expect("up", 15*time.Second, bothUp(a, b))
+	n.run(time.Minute)
+	notes := n.asidesTo(others[1], asideNote)
+
+	b.dead = true
+	n.run(5 * time.Minute)
+	a.restart()
+	a.onMachine().await(0, b)
+	a.dial(1, others[0])
+	n.run(time.Minute)
+	a.renumber(1)
+	n.run(time.Minute)
+	if len(*notes) != 0 {
+		t.Fatalf("a friend who is off caused %d notes at a stranger", len(*notes))
+	}
+
+	b.restart()
+	b.onMachine().dial(1, others[2])
+	n.run(time.Second)
+	b.await(0, a)
+	n.expect("up", 20*time.Second, bothUp(a, b))
+	if len(*notes) == 0 || len(*notes) > 2*spreadNotes {
+		t.Errorf("%d notes", len(*notes))
+	}
+	for _, note := range *notes {
+		if bytes.Contains(note, a.address.Addr().AsSlice()) || bytes.Contains(note, b.address.Addr().AsSlice()) {
+			t.Error("an address is in the clear")
+		}
+		// Somebody who passed a note on must not be able to ask a machine whether it is the reader.
+		for _, r := range []*router{a, b} {
+			if r.receive(r.now(), Way{Address: others[1].address}, append([]byte{typeHello}, note[noteHeadSize:]...)) {
+				t.Error("a note passed for a hello")
+			}
+		}
+	}
+}
+
+func TestAnOldNoteChangesNothing(t *testing.T) {
+	n, a, b, others := chain(t, 1, 1)
+	notes := n.asidesTo(b, asideDelivery)
+	n.expect("up", 10*time.Second, bothUp(a, b))
+	a.renumber(1)
+	n.run(20 * time.Second)
+	a.dead = true
+	n.run(2 * time.Second)
+	others[0].byID[1].sendAside(others[0].now(), asideDelivery, (*notes)[0])
+	n.run(time.Second)
+	if told := b.Told(0); !slices.Equal(told, []netip.AddrPort{a.address}) {
+		t.Errorf("b has been told %v", told)
+	}
+}
+
+func TestAFloodOfNotesIsRationed(t *testing.T) {
+	n, a, _, others := chain(t, 1, 2)
+	n.run(time.Minute)
+	passed := n.asidesTo(others[1], asideNote)
+	for range 10000 {
+		var junk note
+		_, _ = a.config.Rand.Read(junk[:])
+		junk[0] = byte(n.rand.IntN(spreadHops + 2))
+		a.byID[1].sendAside(a.now(), asideNote, junk[:])
+		n.run(6 * ms)
+	}
+	if awaited := len(others[0].byID[0].awaits); len(*passed) == 0 || len(*passed) > 60+MaxPeers || awaited > 500 {
+		t.Errorf("%d notes were passed on in a minute, and %d are remembered", len(*passed), awaited)
+	}
+}
+
+func TestOneFriendCannotGiveUsAnAddress(t *testing.T) {
+	n := newNetwork(t, 1)
+	a := n.addRouter(homeLine, 10).onMachine()
+	befriend := func(id PeerID) *router {
+		r := n.addRouter(homeLine, 10)
+		if id > 0 {
+			r.onMachine()
+		}
+		a.dial(id, r)
+		r.await(0, a)
+		n.run(2 * time.Second)
+		return r
+	}
+	expect := func(what string, want ...netip.AddrPort) {
+		t.Helper()
+		if own := a.OwnAddresses(); !slices.Equal(own, want) {
+			t.Errorf("%s: %v, want %v", what, own, want)
+		}
+	}
+	liar, lie := befriend(0), netip.MustParseAddrPort("203.0.113.1:7000")
+	liar.byID[0].sendAside(liar.now(), asideReport, appendAddresses(nil, 1+maxTold, lie, netip.MustParseAddrPort("127.0.0.1:22")))
+	n.run(time.Second)
+	expect("the only witness", lie)
+	if told := a.Told(0); len(told) != 0 {
+		t.Errorf("took %v for a friend's address", told)
+	}
+	a.SetPort(a.now(), a.address.Port(), a.address)
+	expect("against the gateway", a.address)
+	a.SetPort(a.now(), a.address.Port(), netip.AddrPort{})
+	befriend(1)
+	expect("one against one")
+	befriend(2)
+	expect("two against one", a.address)
+}

@@ -1,0 +1,126 @@
+// Package gateway asks the home gateway to pass a port to this machine, by
+// NAT-PMP or UPnP. It speaks to no other machine, and trusts none on the LAN
+// that offers to stand in for the gateway.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	routes "github.com/jackpal/gateway"
+
+	"lanternwick.org/wick/internal/core/tunnel"
+)
+
+// Lease is how long a gateway is asked to keep a port. Call Map again well before.
+const Lease = time.Hour
+
+// Reasons for which there is no port.
+var (
+	ErrNone   = errors.New("there is no home gateway to ask")
+	ErrSilent = errors.New("the gateway does not answer NAT-PMP or UPnP")
+	ErrShared = errors.New("the gateway is itself behind another")
+)
+
+// Gateway is a home gateway, as seen from one of this machine's addresses.
+type Gateway struct {
+	address, local netip.Addr
+	port           uint16 // on this machine
+}
+
+// Find returns the gateway in front of a listening address. It sends nothing.
+func Find(listen netip.AddrPort) (Gateway, error) {
+	if listen.Addr().IsLoopback() || listen.Port() == 0 {
+		return Gateway{}, ErrNone
+	}
+	ip, err := routes.DiscoverGateway()
+	if err != nil {
+		return Gateway{}, ErrNone
+	}
+	address, _ := netip.AddrFromSlice(ip)
+	return choose(listen, address.Unmap(), sourceFor)
+}
+
+// anywhere stands for the Internet when the system is asked for a route.
+var anywhere = netip.MustParseAddr("203.0.113.1")
+
+// choose accepts a gateway only if it is a home's, and the router's datagrams go
+// by it. Under a VPN they do not, and its address is what the member hides.
+func choose(listen netip.AddrPort, address netip.Addr, sourceFor func(netip.Addr) netip.Addr) (Gateway, error) {
+	if !address.Is4() || !address.IsPrivate() {
+		return Gateway{}, ErrNone
+	}
+	local, bound := sourceFor(address), listen.Addr()
+	if !local.IsPrivate() || local != sourceFor(anywhere) || bound.IsValid() && !bound.IsUnspecified() && bound != local {
+		return Gateway{}, ErrNone
+	}
+	return Gateway{address, local, listen.Port()}, nil
+}
+
+// sourceFor returns the address that the system would send from. Connecting a UDP socket sends nothing.
+func sourceFor(to netip.Addr) netip.Addr {
+	conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(to, 9)))
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer conn.Close()
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+}
+
+// A mapper speaks one protocol to a gateway. Transports are "udp" and "tcp".
+type mapper interface {
+	externalIP(context.Context) (netip.Addr, error)
+	// add returns the outside port, which need not be the wanted one.
+	add(ctx context.Context, transport string, wanted uint16) (outside uint16, lease time.Duration, err error)
+	remove(ctx context.Context, transport string, outside uint16)
+}
+
+// Mapping is a public address that the gateway passes to this machine.
+type Mapping struct {
+	Address netip.AddrPort
+	Lease   time.Duration
+	by      mapper
+}
+
+// Map asks for the port, or renews it. With tcp, it asks for that too. It takes about two seconds if nothing answers.
+func (g Gateway) Map(ctx context.Context, tcp bool) (Mapping, error) {
+	mapping, pmpErr := g.mapBy(ctx, newPMP(g), tcp)
+	if pmpErr == nil || errors.Is(pmpErr, ErrShared) {
+		return mapping, pmpErr
+	}
+	by, err := findUPnP(ctx, g)
+	if err != nil {
+		return Mapping{}, pmpErr
+	}
+	return g.mapBy(ctx, by, tcp)
+}
+
+func (g Gateway) mapBy(ctx context.Context, by mapper, tcp bool) (Mapping, error) {
+	ip, err := by.externalIP(ctx)
+	if err != nil {
+		return Mapping{}, ErrSilent
+	}
+	if !tunnel.Public(ip) {
+		return Mapping{}, ErrShared
+	}
+	port, lease, err := by.add(ctx, "udp", g.port)
+	if err != nil {
+		return Mapping{}, fmt.Errorf("the gateway refuses to pass port %d: %w", g.port, err)
+	}
+	if tcp {
+		_, _, _ = by.add(ctx, "tcp", port) // UDP is worth having alone
+	}
+	return Mapping{netip.AddrPortFrom(ip, port), min(lease, Lease), by}, nil
+}
+
+// Release gives the port back. If the gateway does not hear that, the lease runs out.
+func (m Mapping) Release(ctx context.Context) {
+	if m.by != nil {
+		m.by.remove(ctx, "udp", m.Address.Port())
+		m.by.remove(ctx, "tcp", m.Address.Port())
+	}
+}

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/huin/goupnp"
+	"github.com/huin/goupnp/httpu"
+	"github.com/huin/goupnp/soap"
+	"github.com/huin/goupnp/ssdp"
+)
+
+const (
+	searchWait     = 1300 * time.Millisecond
+	requestWait    = 3 * time.Second
+	maxDescription = 1 << 20
+	// Another computer in the home may have the port, so the next few are tried too.
+	portsTried = 4
+
+	errorPortTaken     = 718
+	errorOnlyPermanent = 725
+)
+
+// upnp is a gateway's connection service. Its three kinds have the same actions.
+type upnp struct {
+	Gateway
+	client  *soap.SOAPClient
+	service string
+}
+
+var services = []string{
+	"urn:schemas-upnp-org:service:WANIPConnection:2",
+	"urn:schemas-upnp-org:service:WANIPConnection:1",
+	"urn:schemas-upnp-org:service:WANPPPConnection:1",
+}
+
+func findUPnP(ctx context.Context, g Gateway) (mapper, error) {
+	searcher, err := httpu.NewHTTPUClientAddr(g.local.String())
+	if err != nil {
+		return nil, err
+	}
+	defer searcher.Close()
+	search, cancel := context.WithTimeout(ctx, searchWait)
+	defer cancel()
+	answers, _ := ssdp.RawSearch(search, searcher, ssdp.UPNPRootDevice, 2) // none is none, for whatever reason
+	for _, answer := range answers {
+		if location, err := answer.Location(); err == nil {
+			if found := g.serviceAt(ctx, location); found != nil {
+				return found, nil
+			}
+		}
+	}
+	return nil, ErrSilent
+}
+
+// web reaches the gateway alone, whatever its answers and redirections name.
+func (g Gateway) web() http.Client {
+	return http.Client{Timeout: requestWait, Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if to, _ := netip.ParseAddrPort(address); to.Addr() != g.address {
+				return nil, errors.New("that is not the gateway")
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+	}}
+}
+
+// serviceAt returns the first connected service in a device's description, or nil.
+func (g Gateway) serviceAt(ctx context.Context, location *url.URL) mapper {
+	web := g.web()
+	request := (&http.Request{URL: location, Header: http.Header{}}).WithContext(ctx)
+	reply, err := web.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer reply.Body.Close()
+	var root goupnp.RootDevice
+	if xml.NewDecoder(io.LimitReader(reply.Body, maxDescription)).Decode(&root) != nil {
+		return nil
+	}
+	if base, err := url.Parse(root.URLBaseStr); err == nil && base.Host != "" {
+		location = base
+	}
+	root.SetURLBase(location)
+	for _, kind := range services {
+		for _, service := range root.Device.FindService(kind) {
+			u := upnp{g, service.NewSOAPClient(), kind}
+			u.client.HTTPClient = web
+			if ip, err := u.externalIP(ctx); err == nil && !ip.IsUnspecified() {
+				return u
+			}
+		}
+	}
+	return nil
+}
+
+func (u upnp) externalIP(ctx context.Context) (netip.Addr, error) {
+	var reply struct{ NewExternalIPAddress string }
+	if err := u.client.PerformActionCtx(ctx, u.service, "GetExternalIPAddress", nil, &reply); err != nil {
+		return netip.Addr{}, err
+	}
+	return netip.ParseAddr(reply.NewExternalIPAddress)
+}
+
+func (u upnp) add(ctx context.Context, transport string, wanted uint16) (outside uint16, lease time.Duration, err error) {
+	for outside = wanted; outside-wanted < portsTried; outside++ {
+		if err = u.addExactly(ctx, transport, outside, Lease); errorCode(err) == errorOnlyPermanent {
+			err = u.addExactly(ctx, transport, outside, 0)
+		}
+		if errorCode(err) != errorPortTaken || transport == "tcp" { // that must have the same number as UDP
+			break
+		}
+	}
+	return outside, Lease, err
+}
+
+func (u upnp) addExactly(ctx context.Context, transport string, outside uint16, lease time.Duration) error {
+	return u.client.PerformActionCtx(ctx, u.service, "AddPortMapping", &struct {
+		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient string
+		NewEnabled, NewPortMappingDescription, NewLeaseDuration                         string
+	}{
+		"", number(outside), strings.ToUpper(transport), number(u.port), u.local.String(),
+		"1", "tunnel", number(uint16(lease.Seconds())), // the gateway's page need not name wick
+	}, nil)
+}
+
+func (u upnp) remove(ctx context.Context, transport string, outside uint16) {
+	_ = u.client.PerformActionCtx(ctx, u.service, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{
+		"", number(outside), strings.ToUpper(transport),
+	}, nil)
+}
+
+func number(n uint16) string { return strconv.Itoa(int(n)) }
+
+func errorCode(err error) int {
+	if fault, ok := errors.AsType[*soap.SOAPFaultError](err); ok {
+		return fault.Detail.UPnPError.Errorcode
+	}
+	return 0
+}
