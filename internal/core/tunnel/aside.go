@@ -9,9 +9,14 @@ import (
 // An aside is a short message between the two Endpoints, in place of a packet's
 // padding. It may be lost, so it is repeated. Unknown kinds are skipped.
 const (
-	asideReport   = 1 // where the sender sees the receiver, and where it is itself
-	asideNote     = 2
-	asideDelivery = 3 // a note, for the receiver itself
+	asideReport  = 1 // where the sender sees the receiver, where it is itself, and its roll
+	asideMatches = 2 // the friends that the two have in common
+	asideRelay   = 3 // a slot of the sender's roll, and a note for that friend
+	asideNote    = 4 // the hops that a note has left, and the note
+
+	// What one friend may have us read: twice a note for each other friend in each noteInterval, and the reports.
+	asidesPerSecond = 24
+	asidesBurst     = 10 * time.Second
 
 	addressSize = 16 + 2
 )
@@ -23,11 +28,16 @@ func (p *peer) sendAside(now time.Duration, kind byte, body []byte) {
 
 func (p *peer) receiveAside(now time.Duration, aside []byte, newest bool) {
 	switch kind, body := aside[0], aside[1:]; {
-	case p.endpoint.host == nil:
+	case kind == 0 || p.endpoint.host == nil || !p.taken.admits(now, asidesPerSecond, asidesBurst):
 	case kind == asideReport && newest && len(body) == reportSize:
 		p.receiveReport(now, body)
-	case (kind == asideNote || kind == asideDelivery) && len(body) == noteSize:
-		p.receiveNote(now, note(body), kind == asideDelivery)
+	case kind == asideMatches && len(body) <= MaxPeers*matchSize:
+		p.receiveMatches(body)
+	case len(body) != 1+noteSize:
+	case kind == asideRelay:
+		p.relayNote(now, body[0], (*note)(body[1:]))
+	case kind == asideNote:
+		p.receiveNote(now, body[0], (*note)(body[1:]))
 	}
 }
 

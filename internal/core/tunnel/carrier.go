@@ -38,7 +38,10 @@ type Host interface {
 }
 
 // SetHost turns on all that goes beyond dialling known addresses from the main port.
-func (e *Endpoint) SetHost(host Host) { e.host = host }
+// Call it before SetPeer.
+func (e *Endpoint) SetHost(host Host) {
+	e.host, e.fillerSecret = host, derive(e.config.Key.secret[:], "wick tunnel filler")
+}
 
 // ReceiveBy is Receive for the Host's carriers.
 func (e *Endpoint) ReceiveBy(now time.Duration, from Way, datagram []byte) {

@@ -45,8 +45,9 @@ type Endpoint struct {
 	held      int // payloads that wait for earlier ones, over all peers
 	stats     Stats
 
-	own    ownAddresses
-	passed []passedNote // the latest notes that were spread, oldest first
+	own          ownAddresses
+	fillerSecret [32]byte     // makes the entries of a roll that stand for nobody
+	passed       []passedNote // the latest notes that were spread, oldest first
 
 	// Working memory, here so that handling a packet allocates nothing.
 	nonce   [nonceSize]byte
@@ -75,6 +76,7 @@ func (e *Endpoint) SetPeer(now time.Duration, id PeerID, key PublicKey, addresse
 	if e.byID[id] == nil {
 		e.byID[id] = newPeer(e, now, id, key)
 		e.peers = append(e.peers, e.byID[id])
+		e.changeRolls(id)
 	}
 	if e.nextTick == Never {
 		// A random phase keeps routers that started together from waking together.
@@ -93,6 +95,7 @@ func (e *Endpoint) RemovePeer(now time.Duration, id PeerID) {
 	p.closeSpare()
 	e.byID[id] = nil
 	e.peers = slices.DeleteFunc(e.peers, func(other *peer) bool { return other == p })
+	e.changeRolls(id)
 	if len(e.peers) == 0 {
 		e.nextTick = Never
 	}

@@ -33,7 +33,11 @@ func (k PrivateKey) pairSecret(friend PublicKey, purpose string) ([32]byte, bool
 	if err != nil || friend == k.public {
 		return [32]byte{}, false
 	}
-	return [32]byte(must(hkdf.Key(sha256.New, shared, nil, purpose, 32))), true
+	return derive(shared, purpose), true
+}
+
+func derive(secret []byte, purpose string) [32]byte {
+	return [32]byte(must(hkdf.Key(sha256.New, secret, nil, purpose, 32)))
 }
 
 // StreamSecret returns the secret that disguises TCP connections with a friend, if the friend's key is usable.

@@ -1,54 +1,36 @@
 package tunnel
 
 import (
-	"encoding/binary"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
 )
 
-// Two friends who cannot reach each other swap addresses in sealed notes. Each
-// shows its notes to its other friends, and one who is shown both sides' passes
-// them across. Nobody else sees that anything happens, which matters: a stranger
-// who could tell that a router nearby is running might match that with a site.
+// Two friends who cannot reach each other swap addresses in sealed notes, by
+// their friends in common. Nobody else sees that anything happens, which matters:
+// a stranger who could tell when a router nearby is off might match that with a site.
 //
-// Only when an address is news, and that has not helped, are a few notes spread further.
+// Only when an address is news, and that has not helped, are a few notes spread to all routers nearby.
 const (
 	noteAfter    = time.Second
 	noteInterval = 5 * time.Second
-	// noteMemory is how long a friend's note shows that it awaits the other side's.
-	noteMemory = 3 * noteInterval
 
 	spreadAfter = 6 * time.Second
 	spreadNotes = 3
-	spreadHops  = 4
+	spreadHops  = 5
 	// A move is announced to the friends that we have heard within movedWithin. The others are just off.
 	movedWithin = 2 * time.Minute
 
-	// What one friend may show us and have us spread, each second and at once.
-	shownPerSecond  = 2 * MaxPeers * float64(time.Second) / float64(noteInterval)
-	shownBurst      = 2 * noteInterval
+	// What one friend may have us spread, each second and at once.
 	spreadPerSecond = 1
 	spreadBurst     = MaxPeers * time.Second
 	maxPassed       = 256
 )
 
-// A note is its hops, its tag, and a sealed hello with the sender's addresses.
-// With no hops it is only shown, and with 1 it has been spread as far as it may.
+// A note is a sealed hello with the writer's addresses. It names neither friend.
 type note [noteSize]byte
 
-const (
-	noteHeadSize = 1 + 8
-	noteSize     = noteHeadSize + nonceSize + helloHeadSize + maxTold*addressSize + tagSize
-)
-
-// noteTag names a pair of friends. Its lowest bit says which of them wrote the note.
-type noteTag uint64
-
-func (n *note) hops() byte     { return n[0] }
-func (n *note) tag() noteTag   { return noteTag(binary.BigEndian.Uint64(n[1:])) }
-func (n *note) sealed() []byte { return n[noteHeadSize:] }
+const noteSize = nonceSize + helloHeadSize + maxTold*addressSize + tagSize
 
 // noteLabel keeps a note from being sent as a hello, to see who answers.
 var noteLabel = []byte("note")
@@ -60,25 +42,16 @@ type passedNote struct {
 
 // notes is our part in the notes to and from one friend, and in those that it passes us.
 type notes struct {
-	tag        noteTag // on ours to it
 	noteAt     time.Duration
+	relayedAt  time.Duration // when a friend in common last brought one
 	spreadAt   time.Duration
 	spreadLeft int
 
-	awaits        map[noteTag]time.Duration // until when
-	shown, spread pacer
+	taken, spread pacer
 }
 
-func newNotes(e *Endpoint, now time.Duration, key PublicKey) notes {
-	n := notes{noteAt: now, shown: pacer{busyUntil: now}, spread: pacer{busyUntil: now}}
-	if e.host == nil {
-		return n
-	}
-	secret, _ := e.config.Key.pairSecret(key, "wick tunnel note"+e.config.Network)
-	n.tag = noteTag(binary.BigEndian.Uint64(secret[:])) &^ 1
-	if e.leads(key) {
-		n.tag |= 1
-	}
+func (e *Endpoint) newNotes(now time.Duration) notes {
+	n := notes{noteAt: now, relayedAt: longAgo, taken: pacer{busyUntil: now}, spread: pacer{busyUntil: now}}
 	// A friend who is added to a running router may have a card that leads nowhere.
 	if slices.ContainsFunc(e.peers, func(p *peer) bool { return p.up }) {
 		n.planSpread(now + spreadAfter)
@@ -98,102 +71,78 @@ func (e *Endpoint) announceMove(now time.Duration) {
 
 func (p *peer) noteOnTick(now time.Duration) {
 	e := p.endpoint
-	if len(p.awaits) > 0 {
-		maps.DeleteFunc(p.awaits, func(_ noteTag, until time.Duration) bool { return until < now })
-	}
-	needed := e.host != nil && p.dialSince <= now-noteAfter
+	needed := len(e.own.list) > 0 && p.dialSince <= now-noteAfter
 	if needed && now >= p.noteAt {
 		p.noteAt = now + noteInterval
 		n := p.writeNote(now)
-		e.passOn(now, &n, p)
+		for _, relay := range e.peers {
+			if relay.up && p.knownTo[relay.id] {
+				relay.sendNote(now, asideRelay, byte(p.id), n)
+			}
+		}
 	}
-	if p.spreadLeft == 0 || now < p.spreadAt {
-		return
-	}
-	p.spreadAt, p.spreadLeft = now+noteInterval, p.spreadLeft-1
-	if needed && len(e.own.list) > 0 {
-		n := p.writeNote(now)
-		n[0] = spreadHops
-		e.firstPassing(&n)
-		e.passOn(now, &n, p)
+	if p.spreadLeft > 0 && now >= p.spreadAt {
+		p.spreadAt, p.spreadLeft = now+noteInterval, p.spreadLeft-1
+		if needed && now-p.relayedAt > noteInterval+time.Second {
+			e.spreadNote(now, p.writeNote(now), spreadHops, p)
+		}
 	}
 }
 
-func (p *peer) writeNote(now time.Duration) note {
+func (p *peer) writeNote(now time.Duration) *note {
 	own := &p.endpoint.own
 	addresses := slices.Clone(own.list)
 	if seen := own.seen[0].Addr(); p.spare != 0 && slices.ContainsFunc(addresses, func(a netip.AddrPort) bool { return a.Addr() == seen }) {
 		addresses = append(addresses, netip.AddrPortFrom(seen, p.spare)) // most gateways keep a port's number
 	}
-	head := binary.BigEndian.AppendUint64(make([]byte, 1, noteSize), uint64(p.tag))
-	return note(p.sealHello(now, head, kindNote, 0, appendAddresses(nil, maxTold, addresses...), noteLabel))
+	return (*note)(p.sealHello(now, make([]byte, 0, noteSize), kindNote, 0, appendAddresses(nil, maxTold, addresses...), noteLabel))
 }
 
-func (e *Endpoint) passOn(now time.Duration, n *note, except *peer) {
+func (p *peer) sendNote(now time.Duration, kind, detail byte, n *note) {
+	p.sendAside(now, kind, append([]byte{detail}, n[:]...))
+}
+
+// relayNote passes a note to the friend in a slot of the writer's roll.
+func (p *peer) relayNote(now time.Duration, slot byte, n *note) {
+	if reader, _ := p.match(int(slot % MaxPeers)); reader != nil && reader.up {
+		reader.sendNote(now, asideNote, 0, n)
+	}
+}
+
+// receiveNote spreads a note in the same way whether or not it is for us. One with no hops has been relayed.
+func (p *peer) receiveNote(now time.Duration, hops byte, n *note) {
+	e := p.endpoint
+	for _, writer := range e.peers {
+		writer.readNote(now, n, hops == 0)
+	}
+	if hops > 1 && hops <= spreadHops && !e.hasSpread(n, hops-1) && p.spread.admits(now, spreadPerSecond, spreadBurst) {
+		e.spreadNote(now, n, hops-1, p)
+	}
+}
+
+func (e *Endpoint) hasSpread(n *note, hops byte) bool {
+	return slices.ContainsFunc(e.passed, func(old passedNote) bool { return old.nonce == [nonceSize]byte(n[:]) && old.hops >= hops })
+}
+
+func (e *Endpoint) spreadNote(now time.Duration, n *note, hops byte, except *peer) {
+	e.passed = append(e.passed[max(len(e.passed)+1-maxPassed, 0):], passedNote{[nonceSize]byte(n[:]), hops})
 	for _, p := range e.peers {
 		if p.up && p != except {
-			p.sendAside(now, asideNote, n[:])
+			p.sendNote(now, asideNote, hops, n)
 		}
 	}
 }
 
-// firstPassing records a note, and reports whether it may go further than any copy before it.
-func (e *Endpoint) firstPassing(n *note) bool {
-	this := passedNote{[nonceSize]byte(n.sealed()), n.hops()}
-	if slices.ContainsFunc(e.passed, func(old passedNote) bool { return old.nonce == this.nonce && old.hops >= this.hops }) {
-		return false
-	}
-	e.passed = append(e.passed[max(len(e.passed)+1-maxPassed, 0):], this)
-	return true
-}
-
-// receiveNote passes a note on in the same way whether or not it is for us.
-func (p *peer) receiveNote(now time.Duration, n note, delivered bool) {
-	e := p.endpoint
-	if n.hops() > spreadHops || !p.shown.admits(now, shownPerSecond, shownBurst) {
-		return
-	}
-	for _, writer := range e.peers {
-		if writer.tag^1 == n.tag() {
-			writer.readNote(now, &n)
-		}
-	}
-	switch {
-	case delivered:
-		return
-	case n.hops() == 0:
-		if p.awaits == nil {
-			p.awaits = map[noteTag]time.Duration{}
-		}
-		p.awaits[n.tag()^1] = now + noteMemory
-	case p.spread.backlog(now) >= spreadBurst || !e.firstPassing(&n):
-		return
-	default:
-		p.spread.charge(now, 1, spreadPerSecond)
-	}
-	for _, reader := range e.peers {
-		if _, awaited := reader.awaits[n.tag()]; awaited && reader.up && reader != p {
-			reader.sendAside(now, asideDelivery, n[:])
-		}
-	}
-	if n.hops() > 1 {
-		n[0]--
-		e.passOn(now, &n, p)
-	}
-}
-
-func (p *peer) readNote(now time.Duration, n *note) {
-	h, ok := p.openHello(n.sealed(), noteLabel)
+func (p *peer) readNote(now time.Duration, n *note, relayed bool) {
+	h, ok := p.openHello(n[:], noteLabel)
 	if !ok || p.proven || h.kind != kindNote || !p.acquaintances.admit(h.incarnation, h.counter, p.theirIncarnation()) {
 		return
 	}
 	told := parseAddresses(h.body)
-	if len(told) == 0 {
-		return
-	}
-	// No friend in common has passed us this address, so none will pass ours.
-	if n.hops() > 0 && p.isNews(told) {
-		p.planSpread(now)
+	if relayed {
+		p.relayedAt = now
+	} else if p.isNews(told) { // the friend may lack our address too
+		p.planSpread(now + spreadAfter/2)
 	}
 	p.tell(now, told)
 }

@@ -36,7 +36,7 @@ func (r *router) renumber(host byte) {
 
 func TestFriendsBehindGatewaysFindEachOther(t *testing.T) {
 	eachSeed(t, 16, func(t *testing.T, seed uint64) {
-		between := 1 + int(seed)%spreadHops
+		between := 1 + int(seed)%(spreadHops-1)
 		limit := 15 * time.Second
 		if between == 1 {
 			limit = 7 * time.Second
@@ -85,8 +85,8 @@ func TestAMoveThatLeavesADeadEntryIsMendedByTheSparePort(t *testing.T) {
 	})
 }
 
-// asidesTo returns, from now on, the asides of a kind that a router gets, in the clear.
-func (n *network) asidesTo(r *router, kind byte) *[][]byte {
+// asidesTo returns, from now on, the asides of some kinds that a router gets, in the clear.
+func (n *network) asidesTo(r *router, kinds ...byte) *[][]byte {
 	var asides [][]byte
 	n.tap = func(d datagram) {
 		if d.to != r.address || d.data[0] != typePacket {
@@ -99,7 +99,7 @@ func (n *network) asidesTo(r *router, kind byte) *[][]byte {
 			var f frame
 			nonce := append(make([]byte, 8), d.data[4:headerSize]...)
 			plain, err := p.current.receive.Open(nil, nonce, d.data[headerSize:], d.data[:headerSize])
-			if err == nil && f.parse(plain) && f.flags&flagData == 0 && len(f.data) > 0 && f.data[0] == kind {
+			if err == nil && f.parse(plain) && f.flags&flagData == 0 && len(f.data) > 0 && slices.Contains(kinds, f.data[0]) {
 				asides = append(asides, f.data[1:])
 			}
 		}
@@ -111,7 +111,7 @@ func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
 	n, a, b, others := chain(t, 1, 3)
 	n.expect("up", 15*time.Second, bothUp(a, b))
 	n.run(time.Minute)
-	notes := n.asidesTo(others[1], asideNote)
+	notes := n.asidesTo(others[1], asideNote, asideRelay)
 
 	b.dead = true
 	n.run(5 * time.Minute)
@@ -139,7 +139,7 @@ func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
 		}
 		// Somebody who passed a note on must not be able to ask a machine whether it is the reader.
 		for _, r := range []*router{a, b} {
-			if r.receive(r.now(), Way{Address: others[1].address}, append([]byte{typeHello}, note[noteHeadSize:]...)) {
+			if r.receive(r.now(), Way{Address: others[1].address}, append([]byte{typeHello}, note[1:]...)) {
 				t.Error("a note passed for a hello")
 			}
 		}
@@ -148,13 +148,13 @@ func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
 
 func TestAnOldNoteChangesNothing(t *testing.T) {
 	n, a, b, others := chain(t, 1, 1)
-	notes := n.asidesTo(b, asideDelivery)
+	notes := n.asidesTo(b, asideNote)
 	n.expect("up", 10*time.Second, bothUp(a, b))
 	a.renumber(1)
 	n.run(20 * time.Second)
 	a.dead = true
 	n.run(2 * time.Second)
-	others[0].byID[1].sendAside(others[0].now(), asideDelivery, (*notes)[0])
+	others[0].byID[1].sendAside(others[0].now(), asideNote, (*notes)[0])
 	n.run(time.Second)
 	if told := b.Told(0); !slices.Equal(told, []netip.AddrPort{a.address}) {
 		t.Errorf("b has been told %v", told)
@@ -168,12 +168,11 @@ func TestAFloodOfNotesIsRationed(t *testing.T) {
 	for range 10000 {
 		var junk note
 		_, _ = a.config.Rand.Read(junk[:])
-		junk[0] = byte(n.rand.IntN(spreadHops + 2))
-		a.byID[1].sendAside(a.now(), asideNote, junk[:])
+		a.byID[1].sendNote(a.now(), asideRelay+byte(n.rand.IntN(2)), byte(n.rand.IntN(spreadHops+2)), &junk)
 		n.run(6 * ms)
 	}
-	if awaited := len(others[0].byID[0].awaits); len(*passed) == 0 || len(*passed) > 60+MaxPeers || awaited > 500 {
-		t.Errorf("%d notes were passed on in a minute, and %d are remembered", len(*passed), awaited)
+	if len(*passed) == 0 || len(*passed) > 60+MaxPeers {
+		t.Errorf("%d notes were passed on in a minute", len(*passed))
 	}
 }
 
@@ -197,7 +196,7 @@ func TestOneFriendCannotGiveUsAnAddress(t *testing.T) {
 		}
 	}
 	liar, lie := befriend(0), netip.MustParseAddrPort("203.0.113.1:7000")
-	liar.byID[0].sendAside(liar.now(), asideReport, appendAddresses(nil, 1+maxTold, lie, netip.MustParseAddrPort("127.0.0.1:22")))
+	liar.byID[0].sendAside(liar.now(), asideReport, append(appendAddresses(nil, 1+maxTold, lie, netip.MustParseAddrPort("127.0.0.1:22")), make([]byte, rollSize)...))
 	n.run(time.Second)
 	expect("the only witness", lie)
 	if told := a.Told(0); len(told) != 0 {
@@ -210,4 +209,43 @@ func TestOneFriendCannotGiveUsAnAddress(t *testing.T) {
 	expect("one against one")
 	befriend(2)
 	expect("two against one", a.address)
+}
+
+// What a friend gets must not show whether our other friends are running, even if it claims to be theirs.
+func TestAFriendLearnsNothingOfOurOtherFriends(t *testing.T) {
+	watch := func(restarts bool) [][]byte {
+		n, a, b, others := chain(t, 1, 3)
+		n.expect("up", 20*time.Second, bothUp(a, b))
+		n.run(time.Minute)
+		spy := others[0]
+		for slot, entry := range spy.byID[0].roll {
+			spy.byID[0].sendAside(spy.now(), asideMatches, append([]byte{byte(slot)}, entry.proof[:]...))
+		}
+		seen := n.asidesTo(spy, asideReport, asideMatches, asideRelay, asideNote)
+		b.dead = restarts
+		n.run(time.Minute)
+		if restarts {
+			b.restart()
+			b.onMachine().dial(0, a)
+			b.dial(1, others[2])
+		}
+		n.run(time.Minute)
+		return *seen
+	}
+	if calm, eventful := watch(false), watch(true); len(calm) == 0 || !slices.EqualFunc(calm, eventful, bytes.Equal) {
+		t.Errorf("%d asides while the other friend runs, and %d or other ones while it restarts", len(calm), len(eventful))
+	}
+}
+
+func FuzzFriendsAsides(f *testing.F) {
+	for kind, size := range map[byte]int{asideReport: reportSize, asideMatches: 2 * matchSize, asideRelay: 1 + noteSize, asideNote: 1 + noteSize} {
+		f.Add(kind, bytes.Repeat([]byte{3}, size))
+	}
+	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
+		n, a, b, others := chain(t, 1, 1)
+		for _, p := range others[0].peers {
+			p.sendAside(others[0].now(), kind, body[:min(len(body), reportSize+1)])
+		}
+		n.expect("up", 45*time.Second, bothUp(a, b))
+	})
 }

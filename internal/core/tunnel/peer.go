@@ -41,6 +41,7 @@ type peer struct {
 	exchanges     pacer
 	fallback
 	whereabouts
+	mutual
 	notes
 
 	// For Info.
@@ -94,8 +95,11 @@ func newPeer(e *Endpoint, now time.Duration, id PeerID, key PublicKey) *peer {
 		exchanges:   pacer{busyUntil: now},
 		whereabouts: whereabouts{toldAt: longAgo},
 		fallback:    newFallback(),
-		notes:       newNotes(e, now, key),
+		notes:       e.newNotes(now),
 		lastDial:    longAgo, lastHello: longAgo, mismatchAt: longAgo, duplicateAt: longAgo, copiedAt: longAgo,
+	}
+	if e.host != nil {
+		p.rollSecret, _ = e.config.Key.pairSecret(key, "wick tunnel roll")
 	}
 	p.endSequence(now)
 	return p

@@ -10,7 +10,7 @@ import (
 // report where they see it, and it tells them all where it can be dialled.
 const (
 	maxTold    = 5
-	reportSize = (1 + maxTold) * addressSize
+	reportSize = (1+maxTold)*addressSize + rollSize
 	// A report goes out on reportRepeats ticks after a change, and once in reportTicks.
 	reportRepeats = 3
 	reportTicks   = 120
@@ -54,12 +54,15 @@ func (e *Endpoint) Recall(id PeerID, told []netip.AddrPort) {
 
 func (p *peer) reportOnTick(now time.Duration) {
 	e := p.endpoint
-	if e.host == nil || !p.proven || p.reportsLeft == 0 && e.ticks%reportTicks != 0 {
+	if e.host == nil || !p.up || p.reportsLeft == 0 && e.ticks%reportTicks != 0 {
 		return
 	}
 	p.reportsLeft = max(p.reportsLeft-1, 0)
 	var room [reportSize]byte
-	p.sendAside(now, asideReport, appendAddresses(appendAddresses(room[:0], 1, p.way.Address), maxTold, e.own.list...))
+	p.sendAside(now, asideReport, p.appendRoll(appendAddresses(appendAddresses(room[:0], 1, p.way.Address), maxTold, e.own.list...)))
+	if matches := p.appendMatches(room[:0]); len(matches) > 0 {
+		p.sendAside(now, asideMatches, matches)
+	}
 }
 
 func (p *peer) receiveReport(now time.Duration, report []byte) {
@@ -69,7 +72,8 @@ func (p *peer) receiveReport(now time.Duration, report []byte) {
 			p.seesUsAt = netip.AddrPortFrom(seen.Addr(), p.endpoint.own.port)
 		}
 	}
-	p.tell(now, parseAddresses(report[addressSize:]))
+	p.tell(now, parseAddresses(report[addressSize:reportSize-rollSize]))
+	p.receiveRoll(report[reportSize-rollSize:])
 }
 
 // tell takes the friend's own addresses.
