@@ -93,12 +93,13 @@ func (m *machine) plug(child *machine, name, prefix4, prefix6 string) {
 // internet is one machine that forwards between homes.
 type internet struct {
 	*machine
-	homes int
+	homes  int
+	prefix string // of their public IPv4 addresses
 }
 
 func newInternet(t *testing.T) *internet {
 	t.Parallel()
-	return &internet{machine: newMachine(t)}
+	return &internet{machine: newMachine(t), prefix: "198.18"}
 }
 
 // home is a computer behind a gateway that masquerades IPv4, and lets nothing in unasked on IPv4 or IPv6.
@@ -122,7 +123,7 @@ const (
 
 func (i *internet) addHome(translation string) *home {
 	i.homes++
-	h := &home{machine: newMachine(i.t), gateway: newMachine(i.t), line: fmt.Sprint("line", i.homes), prefix4: fmt.Sprintf("198.18.%d.", i.homes)}
+	h := &home{machine: newMachine(i.t), gateway: newMachine(i.t), line: fmt.Sprint("line", i.homes), prefix4: fmt.Sprintf("%s.%d.", i.prefix, i.homes)}
 	wan6, lan6 := fmt.Sprintf("2001:db8:%d::", i.homes), fmt.Sprintf("2001:db8:%d:1::", i.homes)
 	h.public4, h.public6 = h.prefix4+"2", lan6+"2"
 	i.plug(h.gateway, h.line, h.prefix4, wan6)

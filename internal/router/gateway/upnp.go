@@ -51,7 +51,7 @@ func findUPnP(ctx context.Context, g Gateway) (mapper, error) {
 	defer searcher.Close()
 	search, cancel := context.WithTimeout(ctx, searchWait)
 	defer cancel()
-	answers, _ := ssdp.RawSearch(search, searcher, ssdp.UPNPRootDevice, 2) // none is none, for whatever reason
+	answers, _ := ssdp.RawSearch(search, searcher, ssdp.UPNPRootDevice, 2) //nolint:bodyclose // these were datagrams; on an error there are none
 	for _, answer := range answers {
 		if location, err := answer.Location(); err == nil {
 			if found := g.serviceAt(ctx, location); found != nil {
