@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/card"
@@ -152,7 +153,7 @@ func printFriends(w io.Writer, indent string, state *home.State, status control.
 	for _, friend := range state.Friends {
 		condition := "down"
 		if i := slices.IndexFunc(status.Friends, func(f control.Friend) bool { return f.Name == friend.Name && f.Up }); i >= 0 {
-			condition = fmt.Sprintf("up, %.0f ms", status.Friends[i].RTTMillis)
+			condition = fmt.Sprintf("%s, %.0f ms", doctor.Tunnel(status.Friends[i]), status.Friends[i].RTTMillis)
 		}
 		fmt.Fprintf(rows, "%s%s\t%s\t%s\n", indent, friend.Name, condition, orElse(friend.Addresses, "calls us"))
 	}

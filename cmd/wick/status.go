@@ -45,6 +45,9 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 		if r.Proxy != "" {
 			a.printf("Read with \"wick browse LINK\", or with: curl -x socks5h://%s http://HOST.wick/", r.Proxy)
 		}
+		if len(r.PublicAddresses) > 0 {
+			a.printf("Friends can try this router at %s.", orElse(r.PublicAddresses, ""))
+		}
 		if v := r.Volume; v.CapBytes > 0 {
 			a.printf("Traffic in %s: %.2f of %g GB.", v.Month, float64(v.UsedBytes)/1e9, float64(v.CapBytes)/1e9)
 		}

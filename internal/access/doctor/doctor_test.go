@@ -73,6 +73,15 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 	}
 }
 
+func TestASilentFriendBringsUpTheGatewayAndTheTCPPort(t *testing.T) {
+	status := control.Status{
+		Gateway: "the gateway refused", TCPError: "address in use", Friends: []control.Friend{{Name: "ada", Problem: control.NoAnswer}},
+	}
+	if got := fmt.Sprint(warnings(status, &home.State{}, nil)); !strings.Contains(got, status.Gateway) || !strings.Contains(got, status.TCPError) {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestFullDiskIsNamed(t *testing.T) {
 	if got := writeFailure("dir", fmt.Errorf("write: %w", syscall.ENOSPC)); !strings.Contains(got.Problem, "is full") {
 		t.Errorf("got %+v", got)

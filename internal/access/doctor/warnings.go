@@ -63,6 +63,12 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 			})
 		}
 	}
+	if status.TCPError != "" && slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return !f.Up }) {
+		findings = append(findings, Finding{
+			Friends, false, fmt.Sprintf("A friend whose network blocks UDP cannot call this router: %s.", status.TCPError),
+			"Stop the program that has that TCP port, or run \"wick set listen :PORT\" and give friends your new card.",
+		})
+	}
 	if connected && !status.CaughtUp {
 		findings = append(findings, Finding{Mesh, false, "The router is still learning the mesh from its friends.", "Wait a minute."})
 	}
@@ -73,6 +79,17 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 		})
 	}
 	return append(findings, blockWarnings(status, state, connected)...)
+}
+
+// Tunnel sums a friend's tunnel up in a few words.
+func Tunnel(friend control.Friend) string {
+	switch {
+	case !friend.Up:
+		return "down"
+	case friend.Carrier == control.TCP:
+		return "up over TCP"
+	}
+	return "up"
 }
 
 func routerWarnings(status control.Status) (findings []Finding) {
@@ -126,6 +143,9 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 			fmt.Sprintf("Ask whether they have added your card and run wick. Let UDP port %s through your firewall and home router.", port)
 	}
 	problem, remedy = whyNeverHeard(name, strings.Join(addresses, " or "), port, knock)
+	if status.Gateway != "" {
+		remedy += " Here, " + status.Gateway + "."
+	}
 	if !slices.ContainsFunc(addresses, Public) {
 		remedy += " Their address works only inside their own network: from outside, they need \"wick set public_addresses HOST:PORT\" and a new card."
 	}
@@ -133,7 +153,7 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 }
 
 func whyNeverHeard(name, at, port string, knock knock) (problem, remedy string) {
-	const letIn = "one of you must let UDP in (here, port %s) through firewall and home router."
+	const letIn = "one of you must let UDP or TCP in (here, port %s) through firewall and home router."
 	switch knock {
 	case refused:
 		return fmt.Sprintf("The port of %s at %s is closed.", name, at),

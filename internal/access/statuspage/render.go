@@ -65,10 +65,11 @@ func (p *Page) friends(friends []control.Friend) markup {
 	}
 	return format(`<h2>Friends</h2><table><tr><th>Name<th>Tunnel<th>Round trip<th>Sent<th>Received<th>Lately%s</table>`,
 		each(friends, func(f control.Friend) markup {
-			state, roundTrip := markup(`<span class="bad">down</span>`), markup("")
+			class, roundTrip := "bad", markup("")
 			if f.Up {
-				state, roundTrip = `<span class="good">up</span>`, format("%.0f ms", f.RTTMillis)
+				class, roundTrip = "good", format("%.0f ms", f.RTTMillis)
 			}
+			state := format(`<span class="%s">%s</span>`, class, doctor.Tunnel(f))
 			return format(`<tr><td>%s<td>%s for %s<td>%s<td>%s<td>%s<td>%s`, f.Name, state, period(f.SinceSeconds), roundTrip,
 				amount(float64(f.SentBytes), "B"), amount(float64(f.ReceivedBytes), "B"), cmp.Or(p.traffic.friends[f.Name], &series{}).plot("Traffic with "+f.Name))
 		}))
