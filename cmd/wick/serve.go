@@ -130,8 +130,10 @@ func (a *app) examine(ctx context.Context, service home.Service, web bool) error
 		return err
 	}
 	found, err := program.New(service).Examine(ctx, web || service.TellReader == home.ByHeader)
-	if err != nil {
-		remedy := "Close that page to localhost too, or have the program listen on a Unix socket"
+	if errors.Is(err, program.ErrTwoPrograms) {
+		return err
+	} else if err != nil {
+		remedy := "Turn that page off (for Apache: a2dismod status), or close it to localhost too"
 		if errors.Is(err, program.ErrMachinesSSH) {
 			remedy = "Run a second sshd on 127.0.0.1 with a host key of its own"
 		} else if errors.Is(err, program.ErrMailServer) {

@@ -121,7 +121,7 @@ var (
 	)
 	places = compile(
 		`exif:GPSLatitude[=>]`, `<trkpt `,
-		`com\.apple\.quicktime\.location\.ISO6709`, `xyz(?s:.{4})[+-]\d\d\.\d`, // films from telephones
+		`com\.apple\.quicktime\.location\.ISO6709`, `xyz(?s:.{2,4})[+-]\d\d\.\d`, "loci\x00\x00\x00\x00", // films from telephones
 	)
 	// packedObjects starts a stream in which a PDF may keep its properties.
 	packedObjects = regexp.MustCompile(`/ObjStm(?s:.*?)stream\r?\n`)

@@ -22,6 +22,12 @@ const acceptWait = 20 * time.Second
 // localhost is either of these: a program that is told to listen there takes whichever its resolver names first.
 var localhost = []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()}
 
+// A socket is one that a program listens on.
+type socket struct {
+	bound       netip.Addr
+	user, inode uint32
+}
+
 // presence is what the system says of a listener.
 type presence int
 
@@ -55,14 +61,14 @@ func (p *Program) network() string {
 	return "tcp"
 }
 
-// listener returns the address that the program listens on, if the system tells.
-func (p *Program) listener() (bound netip.Addr, listens presence) {
+// listeners returns the sockets that the system knows at the target's addresses.
+func (p *Program) listeners() (found []socket) {
 	for _, address := range loopbacks(p.service.Target) {
-		if bound, listens = listenerAt(p.network(), address); listens == present {
-			break
+		if s, listens := listenerAt(p.network(), address); listens == present {
+			found = append(found, s)
 		}
 	}
-	return bound, listens
+	return found
 }
 
 func (p *Program) dial(ctx context.Context, reader string) (net.Conn, error) {

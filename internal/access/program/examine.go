@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -21,6 +22,7 @@ var (
 
 // Errors from Examine, beside PrivatePageError.
 var (
+	ErrTwoPrograms = errors.New("two programs have that port, one on 127.0.0.1 and one on [::1]: name the address of the one to publish")
 	ErrMachinesSSH = errors.New("that ssh server also answers outside the mesh, so its host key would lead visitors to this machine's address")
 	ErrMailServer  = errors.New("a mail server takes visitors for localhost, and mail that it sends for them shows this machine's address")
 )
@@ -38,10 +40,13 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	if f.Absent = p.Check(ctx) != nil; f.Absent {
 		return f, nil
 	}
-	bound, _ := p.listener()
-	f.Everywhere = bound.IsUnspecified()
+	sockets := p.listeners()
+	if len(sockets) == len(localhost) && (sockets[0].user != sockets[1].user || sockets[0].holder() != sockets[1].holder()) {
+		return f, ErrTwoPrograms
+	}
+	f.Everywhere = slices.ContainsFunc(sockets, func(s socket) bool { return s.bound.IsUnspecified() })
 	for _, to := range loopbacks(p.service.Target) {
-		if _, listens := listenerAt(p.network(), to); listens == present || !bound.IsValid() {
+		if _, listens := listenerAt(p.network(), to); listens == present || sockets == nil {
 			from := p.source(to)
 			f.AsLocalhost = from == netip.Addr{} || from == localhost[0]
 			break

@@ -64,7 +64,7 @@ func (p *Program) Check(ctx context.Context) error {
 	if err := p.stillExposed(ctx); err != nil {
 		return err
 	}
-	if _, listens := p.listener(); listens == present {
+	if len(p.listeners()) > 0 {
 		return nil
 	}
 	conn, err := p.dial(ctx, "")

@@ -38,6 +38,15 @@ func onLocalhost(address net.Addr) string {
 	return net.JoinHostPort("localhost", port)
 }
 
+// onlyOnIPv6 returns an address on ::1 whose port refuses connections on 127.0.0.1: one end of a connection holds it there.
+func onlyOnIPv6(t *testing.T) string {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}
+	conn, err := dialer.Dial("tcp", listen(t, "tcp", "127.0.0.1:0").Addr().String())
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return fmt.Sprintf("[::1]:%d", conn.LocalAddr().(*net.TCPAddr).Port)
+}
+
 func webServer(t *testing.T, network, address string, handle http.HandlerFunc) net.Addr {
 	listener := listen(t, network, address)
 	go func() { _ = http.Serve(listener, handle) }()
@@ -71,7 +80,7 @@ func TestLocalhostOnIPv6AndUnixSockets(t *testing.T) {
 	hello := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "hello") }
 	for _, target := range []string{
 		home.SocketPrefix + webServer(t, "unix", filepath.Join(t.TempDir(), "s"), hello).String(),
-		onLocalhost(webServer(t, "tcp", "[::1]:0", hello)),
+		onLocalhost(webServer(t, "tcp", onlyOnIPv6(t), hello)),
 	} {
 		p := New(home.Service{Target: target})
 		check(t, p.Check(t.Context()))

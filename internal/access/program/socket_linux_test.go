@@ -2,9 +2,12 @@ package program
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 	"time"
@@ -102,5 +105,23 @@ func TestServersThatWouldGiveTheMachineAway(t *testing.T) {
 		if _, err := New(home.Service{Port: c.port, Target: onLocalhost(listener.Addr())}).Examine(t.Context(), false); !errors.Is(err, c.want) {
 			t.Errorf("%+v: %v", c, err)
 		}
+	}
+}
+
+func TestLocalhostIsRefusedIfItMeansTwoPrograms(t *testing.T) {
+	first := listen(t, "tcp", "127.0.0.1:0")
+	second := listen(t, "tcp", fmt.Sprintf("[::1]:%d", first.Addr().(*net.TCPAddr).Port))
+	p := New(home.Service{Target: onLocalhost(first.Addr())})
+	if _, err := p.Examine(t.Context(), false); err != nil {
+		t.Errorf("one program on both: %v", err)
+	}
+	file, err := second.(*net.TCPListener).File()
+	check(t, err)
+	other := exec.Command("sleep", "60")
+	other.ExtraFiles = []*os.File{file}
+	check(t, errors.Join(other.Start(), file.Close(), second.Close()))
+	defer func() { _, _ = other.Process.Kill(), other.Wait() }()
+	if _, err := p.Examine(t.Context(), false); len(p.listeners()) > 0 && !errors.Is(err, ErrTwoPrograms) {
+		t.Errorf("two programs: %v", err)
 	}
 }

@@ -9,4 +9,6 @@ import (
 
 func keepBuffersSmall(string, string, syscall.RawConn) error { return nil }
 
-func listenerAt(string, netip.AddrPort) (netip.Addr, presence) { return netip.Addr{}, unknown }
+func listenerAt(string, netip.AddrPort) (socket, presence) { return socket{}, unknown }
+
+func (socket) holder() string { return "" }
