@@ -15,4 +15,19 @@ would mean reading a 4 GiB file before its first byte. A plain hash of size and 
 So the tag is an HMAC of size, time and path. The price: two routers serving copies of one folder give different tags
 unless the times were copied too, and a download that moves between them starts again.
 
+That tag, and having no date at all, were replaced later: see [folder-versions.md](folder-versions.md).
+
 `os.Root` stops links that leave the folder, but not a link to `.git` inside it, so the resolved path is checked as well.
+
+## What else a folder must not claim
+
+- **An encoding.** Every text went out as UTF-8, and a browser believes the header before the page, so 4 of 5 sample files were
+  garbled. Guessing the encoding would be another claim. Now UTF-8 is stated only if the whole file is valid and declares nothing else.
+- **That it has no front page.** A front page that was spelt otherwise, or could not be opened, gave a list of the drafts beside it.
+  Now any name that looks like one rules the list out, including the `index.html~` of an editor in mid-save.
+- **That a name means the same folder.** After `unpublish a/drafts`, `b/drafts` got its link. Remembering the path was
+  considered, but `~/Desktop/drafts` is also reused for other readers. So only `--as` reuses a block.
+- **That it is unpublished.** A connection kept open went on reading the folder. Its visitors are now reset.
+
+Markdown is a page only for a request that accepts HTML, so that mirrors get the writer's bytes. goldmark drops raw HTML by default,
+which would lose "Dear <name>", so its HTML parsers are left out. It and imagemeta allocate 0.7 MB when any `wick` process starts.

@@ -1,0 +1,49 @@
+# Where a visitor seems to come from
+
+## The problem
+
+Visitors came from 127.77.x.y, so as not to look like localhost. That failed in two opposite ways. Apache's `Require local`
+trusts all of 127.0.0.0/8, and its stock status page showed the machine's name and clock. And ngIRCd looked each address up at
+the machine's resolver, which tells the provider that the house hosts a site, at a moment that the visitor picks.
+
+| Source | nginx, `allow 127.0.0.1` | Apache, `Require local` | Look-ups for 3 visits to ngIRCd |
+| --- | --- | --- | --- |
+| 127.77.x.y | 403 | Open | 3 |
+| 127.0.0.1 | Open, by its rule | Open, by its rule | 0 |
+| The machine's real address | Not tried: a program may repeat it | | |
+| Any other | Not tried: needs root to route | | |
+
+## The choice
+
+No address is safe for all, so it goes by the kind of program, which its ports tell before the first connection does any harm.
+Servers that look names up and grant localhost nothing (IRC, FTP, rsync and a few more) get 127.0.0.1. All others keep
+127.77.x.y, because the opposite mistake is worse: databases and web applications give exactly 127.0.0.1 their administration.
+Mail servers do both, and are refused. The miss that remains is a server that looks names up on an unusual port, which needs `--from`.
+
+## Private pages
+
+| Option | Verdict |
+| --- | --- |
+| Filter requests by path | Means parsing every visitor's HTTP exactly as the server does |
+| Try the pages when `serve` runs | Misses a server that starts later, or was published by 0.1 |
+| Try them on every program | Sends HTTP to printers, logs and one-shot listeners |
+| **Try them in `serve` on web ports, and in the router when a first answer names a stock web server** | Chosen. The answer is held back meanwhile, and a verdict lasts a minute |
+
+The router also tries them when a `GET` is answered without a header, since Apache answers HTTP/0.9 so. The list of pages is
+finite, and knows nothing of an application's own. Matching a page by its path's words refused a server that echoes its
+requests, so each has a phrase of its own. `--insist` is for a page that the member has read and found harmless.
+
+## Health
+
+A connection to test a program shows in its log, and uses up a one-shot listener. On Linux one `sock_diag` request tells whether
+a socket listens, and on which address. The router connects only if that finds nothing. Taking over needs no stored health: a
+holder that cannot open the folder or reach the program refuses before reading, and the reader tries the next.
+
+`localhost` is tried as 127.0.0.1 and then as ::1. On a busy test machine another program once had the same port on 127.0.0.1,
+and got the visitors. `serve` now refuses when the two belong to different programs.
+
+## Telling a program whose link was used
+
+An address for each reader would leak through the look-ups above, and mean nothing on a Unix socket. Adding a header to raw bytes
+can be forged with a second request on the connection. So `--tell-reader header` parses and rewrites each request. Both it and
+the PROXY header are off by default, since they change what a program receives.
