@@ -12,12 +12,17 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
 	"github.com/spf13/cobra"
+	"lanternwick.org/wick/internal/router/gateway"
 
 	"lanternwick.org/wick/internal/disk"
 )
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"wick": main}) }
+func TestMain(m *testing.M) {
+	findGateway = func(netip.AddrPort) (gateway.Gateway, error) { return gateway.Gateway{}, gateway.ErrNone }
+	testscript.Main(m, map[string]func(){"wick": main})
+}
 
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
@@ -27,13 +32,14 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Condition: func(name string) (bool, error) {
-			if name != "lasting" {
+			holds, known := map[string]bool{"lasting": !disk.Volatile(os.TempDir()), "memory": disk.Volatile("/dev/shm")}[name]
+			if !known {
 				return false, fmt.Errorf("unknown condition %q", name)
 			}
-			return !disk.Volatile(os.TempDir()), nil
+			return holds, nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend,
+			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend, "samples": copySamples,
 		},
 	})
 }
@@ -75,6 +81,11 @@ func makeRouters(ts *testscript.TestScript, _ bool, dirs []string) {
 		ts.Check(ts.Exec("wick", "init", "--dir", dir, "--listen", freeAddress(), "--proxy", "127.0.0.1:0"))
 		capture(ts, false, []string{dir})
 	}
+}
+
+// samples copies what wick 0.1.2 wrote to the folder "old".
+func copySamples(ts *testscript.TestScript, _ bool, _ []string) {
+	ts.Check(os.CopyFS(ts.MkAbs("old"), os.DirFS("testdata/0.1.2")))
 }
 
 // befriend DIR OTHER... swaps cards between the first router and each other.

@@ -20,19 +20,23 @@ const Version = 1
 // Status is all that a router tells about itself. It names no router beyond
 // direct friends.
 type Status struct {
-	Network       string   `json:"network"`
-	Listen        string   `json:"listen"` // the tunnels' UDP address, as bound
-	Proxy         string   `json:"proxy"`  // as bound; empty if there is none
-	PID           int      `json:"pid"`
-	UptimeSeconds int64    `json:"uptime_s"`
-	Friends       []Friend `json:"friends"`
-	Routes        int      `json:"routes"` // blocks that can be asked for: all that are known, or 0 while the router cannot read
-	Doors         int      `json:"doors"`
-	Claims        int      `json:"claims"`
-	CaughtUp      bool     `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
-	Blocks        []Block  `json:"blocks"`
-	Counters      Counters `json:"counters"`
-	Volume        Volume   `json:"volume"`
+	Network string `json:"network"`
+	Listen  string `json:"listen"` // the tunnels' UDP address, as bound
+	// PublicAddresses are where friends may reach this router, as they and the gateway say.
+	PublicAddresses []string `json:"public_addresses,omitempty"`
+	Gateway         string   `json:"gateway,omitempty"`   // what came of asking it for a port, in plain words
+	TCPError        string   `json:"tcp_error,omitempty"` // why friends whose UDP is blocked cannot dial us
+	Proxy           string   `json:"proxy"`               // as bound; empty if there is none
+	PID             int      `json:"pid"`
+	UptimeSeconds   int64    `json:"uptime_s"`
+	Friends         []Friend `json:"friends"`
+	Routes          int      `json:"routes"` // blocks that can be asked for: all that are known, or 0 while the router cannot read
+	Doors           int      `json:"doors"`
+	Claims          int      `json:"claims"`
+	CaughtUp        bool     `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
+	Blocks          []Block  `json:"blocks"`
+	Counters        Counters `json:"counters"`
+	Volume          Volume   `json:"volume"`
 	// Problems are the router's own troubles in plain words: a full disk, a
 	// forward whose port is taken, a configuration that did not load.
 	Problems []string `json:"problems"`
@@ -44,6 +48,7 @@ type Friend struct {
 	Up            bool    `json:"up"`
 	Suspect       bool    `json:"suspect"`           // answers are overdue
 	Address       string  `json:"address,omitempty"` // where it was last heard from
+	Carrier       Carrier `json:"carrier,omitempty"`
 	RTTMillis     float64 `json:"rtt_ms"`
 	MinRTTMillis  float64 `json:"min_rtt_ms"`
 	Rate          int     `json:"rate"` // estimated capacity, bytes a second
@@ -71,6 +76,15 @@ const (
 	Flapping     Problem = "flapping" // the link failed so often that it is held down for a while
 )
 
+// Carrier says what a tunnel runs on, if that is not the router's UDP port.
+type Carrier string
+
+// The carriers that a tunnel falls back on.
+const (
+	SparePort Carrier = "spare_port"
+	TCP       Carrier = "tcp"
+)
+
 // Block is the state of one of the member's own blocks.
 type Block struct {
 	Name       string `json:"name"`
@@ -79,7 +93,30 @@ type Block struct {
 	Saved      bool   `json:"saved"`
 	Reachable  bool   `json:"reachable"`
 	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it
+	// Services are checked afresh for each Status. A block is not Reachable while all of them are in trouble.
+	Services []Service `json:"services,omitempty"`
 }
+
+// Service is the present state of one published port.
+type Service struct {
+	Port    uint16  `json:"port"`
+	UDP     bool    `json:"udp,omitempty"`
+	Address byte    `json:"address"` // which of the block's 256; its link leads to 1
+	Source  string  `json:"source"`  // a path, or a program's address
+	Trouble Trouble `json:"trouble,omitempty"`
+	Detail  string  `json:"detail,omitempty"` // the page, for PrivatePage
+}
+
+// Trouble is the reason why a service turns visitors away.
+type Trouble string
+
+// The troubles of a service. They are what the router sees, which may be less than its member does.
+const (
+	Missing      Trouble = "missing"       // the folder or file
+	Unreadable   Trouble = "unreadable"    // the folder, file or socket is closed to the router, or its disk does not answer
+	NotListening Trouble = "not-listening" // the program
+	PrivatePage  Trouble = "private-page"  // the program would show a page that it keeps for its own machine
+)
 
 // Counters are totals since the router started.
 type Counters struct {

@@ -42,13 +42,13 @@ func (d *Daemon) reload(starting bool) error {
 	}
 	firstHops, firstHopsErr := chooseFirstHops(config, state)
 	configErr = d.problems.note("settings", errors.Join(configErr, firstHopsErr))
-	foldersErr := d.checkFolders(d.state, state)
 	d.With(func(now time.Duration, n *node.Node) {
 		d.config, d.state = config, state
 		d.applyFriends(now, state)
 		n.SetFirstHops(firstHops)
 		n.SetUplink(config.UplinkKbit())
 		d.applyBlocks(now, state)
+		d.applyServices()
 		n.Tunnels().SetRateLimit(config.LimitBytesPerSecond())
 		d.volume.limit = config.MonthlyBytes()
 		d.judgeVolume(now)
@@ -56,7 +56,10 @@ func (d *Daemon) reload(starting bool) error {
 	d.volume.wake.raise()
 	d.changed.raise()
 
+	d.reach.StopListening() // the member's own ports come first
 	tasksErr := d.applyTasks(config, state)
+	d.listenForStreams()
+	d.reach.wake.raise()
 	if starting {
 		// Friends rely on this router, so only a missing proxy keeps it from starting.
 		if running := d.tasks[proxyTask(config)]; running != nil {
@@ -64,7 +67,7 @@ func (d *Daemon) reload(starting bool) error {
 		}
 		return nil
 	}
-	return errors.Join(configErr, foldersErr, tasksErr)
+	return errors.Join(configErr, tasksErr)
 }
 
 // applyFixed deals with the settings that may fail to change, and puts the old

@@ -12,7 +12,8 @@ import (
 )
 
 // Status implements control.Router.
-func (d *Daemon) Status(context.Context) (control.Status, error) {
+func (d *Daemon) Status(ctx context.Context) (control.Status, error) {
+	health := d.checkServices(ctx)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now, routing := d.now(), d.node.Status()
@@ -40,6 +41,7 @@ func (d *Daemon) Status(context.Context) (control.Status, error) {
 	if err := d.descriptors.problem(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
+	d.describeReach(&status)
 	c := &status.Counters
 	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected+routing.Directory.Rejected
 	c.DirectoryBytes = routing.Directory.SentBytes
@@ -51,7 +53,7 @@ func (d *Daemon) Status(context.Context) (control.Status, error) {
 	}
 	for i := range d.state.Blocks {
 		if b := &d.state.Blocks[i]; b.Standing != home.GivenUp {
-			status.Blocks = append(status.Blocks, d.blockStatus(b))
+			status.Blocks = append(status.Blocks, health.addTo(d.blockStatus(b), b))
 		}
 	}
 	return status, nil
