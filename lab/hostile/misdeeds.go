@@ -105,7 +105,7 @@ func blackHole(r *Router, config *node.Config) tactic {
 func (r *Router) lure(m *route.Message, door claim.Address) {
 	if best, known := r.proofs[door]; m.Kind == route.Update && known {
 		m.Routed, m.Metric, m.HasToken, m.Token = true, best.metric, true, best.token
-		m.Repairing, m.Ask, m.Waiting = false, false, false
+		m.Ask = false
 		r.acts++
 	}
 }
@@ -144,7 +144,7 @@ func lieDigests(r *Router, _ *node.Config) tactic {
 func mute(r *Router, _ *node.Config) tactic {
 	return tactic{say: func(_ *link, m *route.Message, _ claim.Address) bool {
 		r.drop(m.Answer)
-		m.Answer, m.Waiting = false, false
+		m.Answer = false
 		return true
 	}}
 }

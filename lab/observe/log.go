@@ -81,10 +81,8 @@ const (
 	HasRecord
 	HasToken
 	Saved
-	Repairing
 	Ask
 	Answer
-	Waiting
 )
 
 // Flow is one flow on one link. A flow that passes through is logged twice.

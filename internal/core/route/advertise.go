@@ -15,8 +15,8 @@ func (t *Table) report(s slot) {
 	d := t.doors.at(s)
 	notify(t.watch, d.address)
 	best, via := t.best(s, d.feasible)
-	hasRoute := best != noRoute
-	state := when(hasRoute, reportedRouted) | when(!hasRoute && d.feasible != noRoute, reportedRepairing)
+	hasRoute := best != unusable
+	state := when(hasRoute, reportedRouted) | when(!hasRoute && (d.is(advertised) || t.repairing.has(s)), reportedRepairing)
 	if state == d.bits&(reportedRouted|reportedRepairing) && via == d.via {
 		return
 	}
@@ -27,11 +27,11 @@ func (t *Table) report(s slot) {
 	notify(t.config.Changed, d.address)
 }
 
-// best returns the metric and next hop of the route that we prefer among those
-// feasible at this distance, or noRoute.
-func (t *Table) best(s slot, distance metric) (m metric, via int8) {
+// best returns the route that we prefer among those feasible at this distance,
+// and its next hop.
+func (t *Table) best(s slot, distance metric) (preference, int8) {
 	if d := t.doors.at(s); d.is(local) {
-		return d.proven, nobody
+		return preference(d.proven), nobody
 	}
 	best, via := unusable, int8(nobody)
 	for _, l := range t.links {
@@ -39,28 +39,26 @@ func (t *Table) best(s slot, distance metric) (m metric, via int8) {
 			best, via = p, int8(l.friend)
 		}
 	}
-	return best.metric(), via
+	return best, via
 }
 
 // settle decides, on a tick, what friends are to hear about slot s.
 func (t *Table) settle(now time.Duration, s slot) {
 	d := t.doors.at(s)
 	best, _ := t.best(s, d.feasible)
-	if best == noRoute && d.is(advertised) {
+	if best == unusable && d.is(advertised) {
 		t.beginRepair(now, s)
 	}
-	doubted := d.repair == doubting
-	if d.repair != notRepairing && (best != noRoute || t.repairIsOver(now, s)) {
-		if best == noRoute {
-			t.forgetDistance(s)
-			best, _ = t.best(s, noRoute)
-		}
-		t.endRepair(s, best != noRoute)
+	// An unsteady route ends no repair by itself, or it would keep out the steady ones.
+	if d.retracted() && best >= unsteady {
+		t.repair(now, s)
+		best, _ = t.best(s, d.feasible)
 	}
-	if best != noRoute && (d.is(advertised) || doubted || !t.doubt(now, s)) {
-		t.advertise(s, best)
+	if best != unusable && (!d.retracted() || best < unsteady) {
+		t.repairing.remove(s)
+		t.advertise(s, best.metric())
 	}
-	t.answer(s)
+	t.answer(s, best != unusable)
 	t.report(s)
 }
 
@@ -71,20 +69,18 @@ func (t *Table) advertise(s slot, m metric) {
 	if d.is(advertised) && m+improvementSlack >= d.metric && m <= d.metric+worseningSlack {
 		return
 	}
-	if t.transit {
-		for _, l := range t.links {
-			if l.cells.at(s).is(toldRoute) && m > d.metric {
-				l.mark(s, urgent)
-			} else {
-				l.mark(s, improving)
-			}
-		}
+	q := improving
+	if !d.is(advertised) || m > d.metric {
+		q = urgent
+	}
+	for _, l := range when(t.transit, t.links) {
+		l.mark(s, q)
 	}
 	d.set(advertised)
 	d.metric, d.feasible = m, min(d.feasible, m)
 }
 
-func (t *Table) switchTransit() {
+func (t *Table) switchTransit(now time.Duration) {
 	t.transit = t.wantTransit
 	for s := range t.doors.len() {
 		if !t.doors.at(s).is(advertised) {
@@ -95,7 +91,7 @@ func (t *Table) switchTransit() {
 				l.mark(s, improving)
 			}
 		} else {
-			t.retract(s)
+			t.retract(now, s)
 		}
 	}
 	t.watchAll()

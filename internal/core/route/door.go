@@ -24,9 +24,7 @@ const (
 	used       doorFact = 1 << iota
 	local               // we originate the door
 	advertised          // friends are told door.metric
-	impatient           // the repair has lasted long enough to take any route on offer
-	answered            // some friend has answered in the last repair
-	sluggish            // and even the first took over slowAnswer
+	relapsed            // the last repair began soon after one that ended with a longer route
 
 	// What Config.Changed last reported.
 	reportedRouted
@@ -47,10 +45,7 @@ type door struct {
 	metric   metric // the last that we advertised
 	feasible metric // the lowest that we advertised since the last repair; noRoute if no friend may route through us
 
-	repair      repairPhase
-	parent      int8   // in repair: the friend whose retraction began it, or nobody
-	relapses    uint8  // how many repairs in a row began soon after the one before
-	repairWait  uint16 // in repair: when it ends, in ms after repairBegan
+	lost        metric // the feasible distance when the last repair began, or the first of a series
 	repairBegan uint32 // ms, wrapping
 
 	since uint32 // s; when we learned of it

@@ -245,8 +245,8 @@ func TestWellFormedNonsense(t *testing.T) {
 					m = byName(m)
 					m.Named = coin()
 				}
-				m.Routed, m.HasToken, m.Repairing = random.IntN(4) > 0, random.IntN(4) > 0, coin()
-				m.Ask, m.Answer, m.Waiting, m.AskRound, m.AnswerRound = coin(), coin(), coin(), uint8(random.IntN(3)), uint8(random.IntN(3))
+				m.Routed, m.HasToken = random.IntN(4) > 0, random.IntN(4) > 0
+				m.Ask, m.Answer, m.AskRound, m.AnswerRound = coin(), coin(), uint8(random.IntN(3)), uint8(random.IntN(3))
 				if random.IntN(4) == 0 {
 					m = Message{Kind: Pull + Kind(random.IntN(4)), ID: uint32(random.IntN(pageSize + 9)), Number: uint32(random.IntN(3))}
 				}

@@ -29,23 +29,15 @@ const (
 	worseningSlack   = 12
 )
 
-// The waits of a repair.
+// The hold-down of a repair is counted in round trips to a friend; see repair.go
+// and journal/door-routes.md.
 const (
-	firstPatience = time.Second // see door.patience
-	maxPatience   = 15 * time.Second
-	relapsePeriod = 20 * time.Second
-	maxRelapses   = 4
-	maxLingering  = 2 * time.Second
-	repairLimit   = 5 * time.Second // or the patience, if that is longer
+	leastPace   = 100 * time.Millisecond // a round trip counts as at least this
+	maxHoldDown = 20 * time.Second
 
-	// After doubtAfter relapses, a route that is doubtAbove longer than the best
-	// ever heard waits for firstDoubt, which doubles with each further relapse.
-	doubtAfter = 2
-	doubtAbove = 16
-	firstDoubt = time.Second
-
-	// Where no friend answers a retraction within this, one relapse brings the longest doubt.
-	slowAnswer = 750 * time.Millisecond
+	leastRoundTrips    = 3 // cover the spread with which a dead router's friends notice
+	excessPerRoundTrip = 8
+	firstExcess        = 192 // counts at most, until a relapse; also how long a repair hopes for a route
 )
 
 // Links, and each friend's routes, collect demerits, which halve at each sweep.
@@ -59,10 +51,10 @@ const (
 
 // The room in a table; see room.go.
 const (
-	leastRoom    = 1536 // also the strangers that a friend may bring at once
-	roomPercent  = 175  // of the doors that are remembered
-	strangerGap  = 5 * time.Second
-	evictionCost = 3 // a stranger that pushes out another door counts as this many more
+	leastRoom    = 1536
+	roomPercent  = 175             // of the doors that are remembered
+	strangerGap  = 5 * time.Second // for each friend, after a whole room of them
+	evictionCost = 3               // a stranger that pushes out another door counts as this many more
 )
 
 // Bounds on the hashing that one friend can cause; see token.go.

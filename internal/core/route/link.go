@@ -13,12 +13,10 @@ type cellFact uint16
 
 const (
 	// What the friend has said.
-	holds           cellFact = 1 << iota // it has our record, and calls the door cell.id
-	routed                               // it advertises cell.metric
-	friendRepairing                      // it is retracted, and has not released us
-	asked                                // it awaits an answer that we are not ready to give
-	waits                                // it awaits our release
-	wantsRecord                          // it has sent a Pull, or a worse record
+	holds       cellFact = 1 << iota // it has our record, and calls the door cell.id
+	routed                           // it advertises cell.metric
+	asked                            // it has sent a retraction since the last tick
+	wantsRecord                      // it has sent a Pull, or a worse record
 
 	// What we have said.
 	mentioned // it has had an update on this door
@@ -26,7 +24,6 @@ const (
 	replaced  // it takes the slot for a door that has been evicted
 	toldRoute // our last update had a route
 	awaited   // it has yet to answer our last retraction
-	mute      // it had not answered the one before either, so we do not wait for it
 
 	// What we are to say.
 	dirty // the cell is in at least one of the link's queues
@@ -84,7 +81,8 @@ type sequence struct {
 	queues [queueCount]slotSet
 
 	ourSync, theirSync          uint32
-	syncAsked                   bool
+	syncAt, lag                 time.Duration // when we last sent Sync, and how long the last Synced took
+	syncOpen, syncAsked         bool
 	toSync, toSynced, toList    bool
 	heardListed, friendCaughtUp bool
 
@@ -118,11 +116,16 @@ func (t *Table) Up(now time.Duration, f Friend, cost int, fresh bool) {
 		t.restart(l)
 	} else {
 		// The friend may not have noticed the outage, so we ask.
-		l.ourSync++
-		l.toSync, l.heardListed = true, false
+		l.sync(now)
+		l.heardListed = false
 	}
 	t.watchAll()
 	t.scheduleTick(now)
+}
+
+func (l *link) sync(now time.Duration) {
+	l.ourSync++
+	l.toSync, l.syncOpen, l.syncAt = true, true, now
 }
 
 func linkCost(cost int) metric { return metric(min(max(cost, 1), MaxCost)) }
@@ -173,7 +176,7 @@ func (t *Table) SetCost(now time.Duration, f Friend, cost int) {
 // touchVia has every door looked at that depends on l.
 func (t *Table) touchVia(now time.Duration, l *link) {
 	for s := range l.cells.len() {
-		if l.cells.at(s).is(routed | awaited | friendRepairing) {
+		if l.cells.at(s).is(routed | awaited) {
 			t.touch(now, s)
 		}
 	}
@@ -219,7 +222,7 @@ func (l *link) preference(s slot, distance metric) preference {
 // they never hold up a repair.
 func (l *link) mark(s slot, q queue) {
 	c := l.cells.at(s)
-	if !c.is(named) && (q == improving || !c.is(holds|replaced)) {
+	if !c.is(named | replaced) {
 		q = naming
 	}
 	c.set(dirty)

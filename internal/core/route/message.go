@@ -53,10 +53,8 @@ type Message struct {
 	HasToken bool // without it, an earlier token proves a metric that is no higher
 	Token    claim.Token
 
-	Repairing   bool // not Routed, and those who wait for the sender should go on waiting
 	Ask         bool // answer when you no longer depend on my earlier route
 	Answer      bool
-	Waiting     bool // with Answer: tell me when your repair is over
 	AskRound    uint8
 	AnswerRound uint8
 }
@@ -77,16 +75,11 @@ const (
 	formRecord  = 2
 	formControl = 3 // the other six bits are the Kind
 
-	routeMask      = 0b11 << 2
-	routeNone      = 0 << 2
-	routeRepairing = 1 << 2
-	routeMetric    = 2 << 2
-	routeToken     = 3 << 2
-
-	// Bit 4 is for later versions, and is ignored.
-	bitAsk     = 1 << 5
-	bitAnswer  = 1 << 6
-	bitWaiting = 1 << 7
+	bitRouted = 1 << 2
+	bitToken  = 1 << 3 // only with bitRouted
+	bitAsk    = 1 << 4
+	bitAnswer = 1 << 5
+	// The other two bits are for later versions, and are ignored.
 
 	roundMask = 0xf
 )
@@ -141,20 +134,13 @@ func (e *Encoder) appendID(to []byte, id uint32) []byte {
 }
 
 func (m *Message) head() byte {
-	head := when[byte](m.Ask, bitAsk) | when[byte](m.Answer, bitAnswer) | when[byte](m.Waiting, bitWaiting)
+	head := when[byte](m.Routed, bitRouted) | when[byte](m.Routed && m.HasToken, bitToken) |
+		when[byte](m.Ask, bitAsk) | when[byte](m.Answer, bitAnswer)
 	switch {
 	case m.Record != nil:
 		head |= formRecord
 	case m.Named:
 		head |= formName
-	}
-	switch {
-	case m.Routed && m.HasToken:
-		head |= routeToken
-	case m.Routed:
-		head |= routeMetric
-	case m.Repairing:
-		head |= routeRepairing
 	}
 	return head
 }
@@ -206,14 +192,13 @@ func (d *Decoder) update(m *Message, head byte) {
 		m.Record = new(claim.Record)
 		m.Record.Decode(d.take(claim.RecordSize))
 	}
-	m.Waiting = head&bitWaiting != 0
 	m.Ask, m.Answer = head&bitAsk != 0, head&bitAnswer != 0
 	if m.Ask || m.Answer {
 		rounds := d.take(1)[0]
 		m.AskRound, m.AnswerRound = rounds>>4, rounds&roundMask
 	}
-	route := head & routeMask
-	m.Repairing, m.Routed, m.HasToken = route == routeRepairing, route >= routeMetric, route == routeToken
+	m.Routed = head&bitRouted != 0
+	m.HasToken = m.Routed && head&bitToken != 0
 	if m.Routed {
 		m.Metric = binary.BigEndian.Uint16(d.take(2))
 		d.bad = d.bad || m.Metric > claim.MaxMetric

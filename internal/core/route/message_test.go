@@ -18,9 +18,9 @@ func sampleMessages() []Message {
 	return []Message{
 		advertisement(5, door, 0),
 		named,
-		{ID: 7001, Repairing: true, Ask: true, AskRound: 3},
+		{ID: 7001, Ask: true, AskRound: 3},
 		{ID: 7002, Routed: true, Metric: 300, Answer: true, AnswerRound: 15},
-		{ID: 7, Repairing: true, Answer: true, Waiting: true, AnswerRound: 1},
+		{ID: 7, Answer: true, AnswerRound: 1},
 		{ID: 8},
 		{Kind: Pull, ID: MaxID - 1},
 		{Kind: Sync, Number: 2},
@@ -55,7 +55,7 @@ func TestSizes(t *testing.T) {
 	if longest = byName(longest); len(encode(longest)) != longest.sizeAtMost() {
 		t.Errorf("the longest name has %d bytes, not %d", len(encode(longest)), longest.sizeAtMost())
 	}
-	if got := len(encode(Message{ID: 9, Repairing: true, Ask: true}, Message{ID: 60, Routed: true, Answer: true})); got != 3+5 {
+	if got := len(encode(Message{ID: 9, Ask: true}, Message{ID: 60, Routed: true, Answer: true})); got != 3+5 {
 		t.Errorf("a retraction and an answer have %d bytes", got)
 	}
 }
@@ -112,7 +112,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(encode(sampleMessages()...))
 	f.Add(bytes.Join([][]byte{
 		encode(advertisement(1, fakeDoor(1), 0), name, advertisement(3, fakeDoor(1), 1)),
-		encode(Message{ID: 1, Repairing: true, Ask: true}, advertisement(2, fakeDoor(2), 0), Message{Kind: Sync}),
+		encode(Message{ID: 1, Ask: true}, advertisement(2, fakeDoor(2), 0), Message{Kind: Sync}),
 		encode(Message{ID: 3}, Message{Kind: Pull, ID: 1}, advertisement(1, fakeOrigin(3, 1, 2, 0), 0)),
 	}, []byte{0xee}))
 	f.Fuzz(func(t *testing.T, input []byte) { endure(t, bytes.Split(input, []byte{0xee})) })

@@ -73,11 +73,11 @@ func (t *Table) route(s slot, hops []Hop) Route {
 // rank is our feasible distance or, for a route that has just come, what the
 // next tick will make it.
 func (t *Table) rank(s slot) Rank {
-	m := t.doors.at(s).feasible
-	if m == noRoute {
-		m, _ = t.best(s, noRoute)
+	if d := t.doors.at(s); d.feasible != noRoute {
+		return Rank{d.feasible}
 	}
-	return Rank{m}
+	best, _ := t.best(s, noRoute)
+	return Rank{best.metric()}
 }
 
 // Admits reports whether f may send us traffic for a, given the rank that f

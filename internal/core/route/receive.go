@@ -38,9 +38,13 @@ func (t *Table) receive(now time.Duration, l *link, m *Message) {
 		l.theirSync, l.syncAsked, l.toSynced = m.Number, true, false
 		t.scheduleTick(now)
 	case Synced:
-		if l.up && !l.usable && m.Number == l.ourSync {
-			l.usable = true
-			t.touchVia(now, l)
+		if l.up && l.syncOpen && m.Number == l.ourSync {
+			l.syncOpen, l.lag = false, now-l.syncAt
+			t.repairAt = min(t.repairAt, t.onTick(now)) // the pace may have changed
+			if !l.usable {
+				l.usable = true
+				t.touchVia(now, l)
+			}
 		}
 	case Listed:
 		if l.usable {
@@ -76,7 +80,7 @@ func (t *Table) rebind(now time.Duration, l *link, m *Message) {
 		s = t.receiveNews(now, l, a, m)
 	}
 	if old := l.slotOf(id); old != noSlot && old != s {
-		l.cells.at(old).unset(holds | routed | friendRepairing)
+		l.cells.at(old).unset(holds | routed)
 		t.touch(now, old)
 	}
 	if s == noSlot {
@@ -119,16 +123,10 @@ func (t *Table) apply(now time.Duration, l *link, s slot, m *Message) {
 	if wasFeasible && !c.feasible(d.feasible) {
 		t.blame(now, &c.demerits, lossDemerit)
 	}
-	c.put(friendRepairing, m.Repairing)
 	if m.Answer && m.AnswerRound == c.ourRound() {
-		d.timeAnswer(now)
 		c.unset(awaited)
-		c.put(waits, m.Waiting)
 	}
 	if m.Ask {
-		if m.AskRound != c.theirRound() && d.parent == int8(l.friend) {
-			d.parent = nobody // the repair that we were part of is over
-		}
 		c.rounds = c.rounds&^roundMask | m.AskRound
 		c.unset(toAnswer)
 		c.set(asked)

@@ -1,20 +1,18 @@
 package route
 
-import "time"
-
-// A router without a feasible friend must forget its feasible distance before
-// it can take a longer route. That is safe once each friend has answered its
-// retraction or is refused (see Admits). All the waiting here only keeps it from
-// taking a route that is about to be retracted too.
-type repairPhase uint8
-
-const (
-	notRepairing    repairPhase = iota
-	awaitingAnswers             // the parent, if there is one, is not answered yet
-	awaitingRelease             // all have answered, and so have we
-	lingering                   // all have answered, and the repair began here
-	doubting                    // the repair is over, but the route on offer may be a dead one; see doubt
+import (
+	"slices"
+	"time"
 )
+
+// A router without a feasible friend retracts its route, and must forget its
+// feasible distance before it can take a longer one. That is safe at any time,
+// since a friend that has not answered the retraction is refused (see Admits).
+//
+// But a longer route may lead through the same failure, with its retraction
+// still on the way. That is late by about as much as the route is longer. So a
+// route is held down for a time that grows with its excess over the lost one,
+// and with how long friends now take to answer.
 
 const nobody = -1
 
@@ -24,155 +22,87 @@ func (d *door) repairAge(now time.Duration) time.Duration {
 	return time.Duration(milliseconds(now)-d.repairBegan) * time.Millisecond
 }
 
-func (d *door) endRepairAt(age time.Duration) { d.repairWait = uint16(milliseconds(age)) }
-func (d *door) repairEnd() time.Duration      { return time.Duration(d.repairWait) * time.Millisecond }
+// retracted reports whether we had a route, and have taken it back.
+func (d *door) retracted() bool { return !d.is(advertised) && d.feasible != noRoute }
 
-// patience is how long a repair passes over routes on offer. It doubles with
-// each relapse: a dead route may be going round a cycle that is slower than that.
-func (d *door) patience() time.Duration {
-	return min(firstPatience<<d.relapses, maxPatience)
-}
-
-// lately reports whether a repair that began now would be a relapse.
-func (d *door) lately(now time.Duration) bool {
-	return d.repairBegan != 0 && d.repairAge(now) < relapsePeriod+2*d.patience()
-}
-
-// timeAnswer judges the mesh by a repair's first answer, which one slow friend
-// among several cannot make late.
-func (d *door) timeAnswer(now time.Duration) {
-	if d.repair == awaitingAnswers && !d.is(answered) {
-		d.set(answered | when(d.repairAge(now) > slowAnswer, sluggish))
+// holdDown returns the age of the repair from which a route that is longer by excess may be taken.
+func (t *Table) holdDown(d *door, excess metric) time.Duration {
+	if !d.is(relapsed) {
+		excess = min(excess, firstExcess)
 	}
+	return min(t.pace*leastRoundTrips+t.pace*time.Duration(excess)/excessPerRoundTrip, maxHoldDown)
 }
 
-// suspicion counts the relapses. Where one hop takes most of the first patience,
-// a relapse is no accident, and short doubts would not let a retraction catch up.
-func (d *door) suspicion() uint8 {
-	if d.relapses > 0 && d.is(sluggish) {
-		return maxRelapses
+// measurePace takes the round trip of the median friend, so that one slow or
+// hostile friend among several holds up nothing.
+func (t *Table) measurePace(now time.Duration) {
+	var room [MaxFriends]time.Duration
+	lags := room[:0]
+	for _, l := range t.links {
+		if l.usable {
+			lags = append(lags, max(l.lag, when(l.syncOpen, now-l.syncAt)))
+		}
 	}
-	return d.relapses
+	slices.Sort(lags)
+	t.pace = leastPace
+	if len(lags) > 0 {
+		t.pace = max(t.pace, lags[(len(lags)-1)/2])
+	}
 }
 
 func (t *Table) beginRepair(now time.Duration, s slot) {
 	d := t.doors.at(s)
-	d.unset(advertised | impatient | answered | sluggish)
-	d.relapses = when(d.lately(now), min(d.relapses+1, maxRelapses))
-	d.repair, d.parent, d.repairBegan = awaitingAnswers, nobody, milliseconds(now)
-	d.endRepairAt(max(repairLimit, d.patience()))
-	for _, l := range t.links {
-		if c := l.cells.at(s); l.usable && c.is(asked) && c.is(friendRepairing) && c.metric < d.feasible {
-			d.parent = int8(l.friend)
-			break
-		}
+	d.unset(advertised)
+	// If the longer route that ended the last repair is lost so soon, it may have been a dead one.
+	d.put(relapsed, d.repairBegan != 0 && d.repairAge(now) < sweepPeriod && d.feasible > d.lost)
+	if !d.is(relapsed) {
+		d.lost = d.feasible
 	}
-	t.retract(s)
-	t.repairing.add(s)
+	d.repairBegan = milliseconds(now)
+	t.retract(now, s)
 	t.stats.Repairs++
 }
 
-// doubt holds back a longer route that may be a dead one, and reports whether it
-// did. Where retractions are slow, repairs end too soon, and a dead route goes
-// round for ever ahead of its retraction. Routers that it has fooled twice
-// delay it, so the retraction catches up. It is always longer than the real one
-// was, so a route that has merely come back does not wait.
-func (t *Table) doubt(now time.Duration, s slot) bool {
-	d := t.doors.at(s)
-	near := d.proven + doubtAbove
-	if best, _ := t.best(s, near); d.suspicion() < doubtAfter || !d.lately(now) || best != noRoute {
-		return false
-	}
-	d.set(impatient)
-	d.repair, d.repairBegan, d.feasible = doubting, milliseconds(now), min(d.feasible, near)
-	d.endRepairAt(firstDoubt << (d.suspicion() - doubtAfter))
-	t.repairing.add(s)
-	t.scheduleRepair(now, d)
-	return true
-}
-
 // retract takes back our route from the friends that have it.
-func (t *Table) retract(s slot) {
+func (t *Table) retract(now time.Duration, s slot) {
 	for _, l := range t.links {
 		if c := l.cells.at(s); c.is(toldRoute) {
 			if !c.is(toAsk) {
 				c.rounds += 1 << 4
 			}
-			c.put(mute, c.is(awaited))
 			c.set(toAsk | awaited)
 			l.mark(s, urgent)
+			if l.usable && !l.syncOpen {
+				l.sync(now)
+			}
 		}
 	}
 }
 
-// repairIsOver moves the repair on, and reports whether it is time to forget
-// the feasible distance.
-func (t *Table) repairIsOver(now time.Duration, s slot) bool {
-	d := t.doors.at(s)
-	if d.repair == doubting {
-		// In a slow mesh, the next dead route must not profit from the wait for this one.
-		best, _ := t.best(s, noRoute)
-		over := d.repairDue(now) <= 0 || d.is(sluggish) && best == noRoute
-		if !over {
-			t.scheduleRepair(now, d)
-		}
-		return over
-	}
-	if parent := t.link(Friend(d.parent)); parent == nil || !parent.usable || !parent.cells.at(s).is(friendRepairing) {
-		d.parent = nobody
-	}
-	allAnswered, onOffer := true, false
+// repair forgets the feasible distance of a retracted door, once a route on offer
+// has been held down. Until then, or until it has waited in vain, the door counts
+// as repairing.
+func (t *Table) repair(now time.Duration, s slot) {
+	d, offer := t.doors.at(s), unusable
 	for _, l := range t.links {
-		if c := l.cells.at(s); !c.is(awaited) {
-			onOffer = onOffer || l.preference(s, noRoute) != unusable
-		} else if l.up && c.is(holds) && !c.is(mute) {
-			allAnswered = false
+		if !l.cells.at(s).is(awaited) {
+			offer = min(offer, l.preference(s, noRoute))
 		}
 	}
-	age := d.repairAge(now)
-	if d.repair == awaitingAnswers && allAnswered {
-		d.repair = awaitingRelease
-		if d.parent == nobody {
-			d.repair = lingering
-			d.endRepairAt(min(d.repairEnd(), age+min(age, maxLingering)))
-		}
+	excess := metric(firstExcess)
+	if offer != unusable {
+		excess = offer.metric() - min(d.lost, offer.metric())
 	}
-	d.put(impatient, age >= d.patience())
-	if age >= d.repairEnd() || d.repair == awaitingRelease && d.parent == nobody || d.is(impatient) && onOffer {
-		return true
+	if wait := t.holdDown(d, excess) - d.repairAge(now); wait > 0 {
+		t.repairing.add(s)
+		t.repairAt = min(t.repairAt, t.onTick(now+wait))
+		return
 	}
-	t.scheduleRepair(now, d)
-	return false
-}
-
-// repairDue returns how long it is until a timer of d's repair runs out.
-func (d *door) repairDue(now time.Duration) time.Duration {
-	due := d.repairEnd()
-	if !d.is(impatient) {
-		due = min(due, d.patience())
+	t.repairing.remove(s)
+	if offer == unusable {
+		return
 	}
-	return due - d.repairAge(now)
-}
-
-func (t *Table) scheduleRepair(now time.Duration, d *door) {
-	t.repairAt = min(t.repairAt, t.onTick(now+d.repairDue(now)-time.Millisecond))
-}
-
-func (t *Table) wakeRepairs(now time.Duration) {
-	t.repairAt = Never
-	for s := range t.repairing.all() {
-		if d := t.doors.at(s); d.repairDue(now) <= 0 {
-			t.unsettled.add(s)
-		} else {
-			t.scheduleRepair(now, d)
-		}
-	}
-}
-
-// forgetDistance makes every friend feasible, except those that have not
-// answered: their routes may lead back here. An answer repeats the route.
-func (t *Table) forgetDistance(s slot) {
-	d := t.doors.at(s)
+	// The routes of friends that have not answered may lead back here. An answer repeats the route.
 	d.feasible = noRoute
 	for _, l := range t.links {
 		if c := l.cells.at(s); c.is(awaited) {
@@ -181,28 +111,17 @@ func (t *Table) forgetDistance(s slot) {
 	}
 }
 
-// endRepair releases the friends that wait or may come to. A new route is
-// urgent for all.
-func (t *Table) endRepair(s slot, withRoute bool) {
-	t.doors.at(s).repair = notRepairing
-	t.repairing.remove(s)
+// answer answers every ask while we have a route. Without one we send the
+// friend nothing that it could refuse, so the answer goes with our next update.
+// It also ends the route of a door that this one has replaced.
+func (t *Table) answer(s slot, haveRoute bool) {
 	for _, l := range t.links {
-		if withRoute && t.transit || l.cells.at(s).is(waits|awaited) {
-			l.mark(s, urgent)
-		}
-	}
-}
-
-// answer answers every ask that can be. It also ends the route of a door that
-// this one has replaced.
-func (t *Table) answer(s slot) {
-	d := t.doors.at(s)
-	for _, l := range t.links {
-		if c := l.cells.at(s); c.is(asked) && (d.repair != awaitingAnswers || d.parent != int8(l.friend)) {
+		c := l.cells.at(s)
+		if c.is(asked) {
 			c.unset(asked)
 			c.set(toAnswer)
-			l.mark(s, urgent)
-		} else if c.is(replaced) {
+		}
+		if c.is(replaced) || c.is(toAnswer) && haveRoute {
 			l.mark(s, urgent)
 		}
 	}

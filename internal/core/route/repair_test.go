@@ -73,7 +73,7 @@ func TestAMuteFriendStallsNobody(t *testing.T) {
 	r := m.routers[1]
 	for range 8 {
 		m.setCut(m.wires[0], true)
-		m.until(time.Second+firstPatience+200*ms, "the repair", func() bool { return r.reaches(a) != nil })
+		m.until(2*time.Second+200*ms, "the repair", func() bool { return r.reaches(a) != nil })
 		if r.table.Admits(mute.peer.friend, a, Rank{Metric: noRoute}) {
 			t.Fatal("a friend that has not answered is admitted")
 		}

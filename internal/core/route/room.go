@@ -100,7 +100,7 @@ func (d *door) weakerThan(other *door) bool {
 // Before we have first caught up, every door is news and none is charged for.
 func (t *Table) charge(now time.Duration, budget *sched.Budget, p place) bool {
 	cost := 1 + when(p.slot != noSlot, evictionCost)
-	return !t.catchUp.ever || budget.Take(now, time.Duration(cost)*strangerGap, leastRoom/cost)
+	return !t.catchUp.ever || budget.Take(now, time.Duration(cost)*strangerGap, t.room/cost)
 }
 
 // takeIn verifies and installs a record from a friend. It returns noSlot if the

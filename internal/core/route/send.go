@@ -96,10 +96,7 @@ func (t *Table) drain(now time.Duration, l *link, out *batch, q queue) {
 // record unless the friend has shown that it has it.
 func (t *Table) update(l *link, s slot) Message {
 	d, c := t.doors.at(s), l.cells.at(s)
-	m := Message{
-		ID: uint32(s), Routed: t.transit && d.is(advertised), Metric: d.metric,
-		Repairing: d.repair != notRepairing && d.repair != doubting,
-	}
+	m := Message{ID: uint32(s), Routed: t.transit && d.is(advertised), Metric: d.metric}
 	if c.is(wantsRecord) || !c.is(named) {
 		if record := d.record.Value(); c.is(wantsRecord) || m.Routed && !c.is(holds) {
 			m.Record = new(record)
@@ -112,7 +109,7 @@ func (t *Table) update(l *link, s slot) Message {
 		m.AskRound = c.ourRound()
 	}
 	if m.Answer = c.is(toAnswer); m.Answer {
-		m.AnswerRound, m.Waiting = c.theirRound(), d.repair == awaitingRelease && d.parent == int8(l.friend)
+		m.AnswerRound = c.theirRound()
 	}
 	return m
 }
@@ -130,7 +127,7 @@ func (t *Table) send(now time.Duration, l *link, out *batch, s slot, m *Message)
 	}
 	out.add(m)
 	t.stats.UpdatesSent++
-	c.unset(dirty | toAsk | toAnswer | wantsRecord | replaced | when(!m.Repairing, waits))
+	c.unset(dirty | toAsk | toAnswer | wantsRecord | replaced)
 	c.set(mentioned | when(m.Routed || c.is(holds), named)) // a name alone means nothing to a friend without the record
 	c.put(toldRoute, m.Routed)
 }

@@ -74,6 +74,7 @@ type Table struct {
 
 	unsettled slotSet // to be looked at on the next tick
 	repairing slotSet
+	pace      time.Duration // how long friends take to answer
 
 	transit, wantTransit bool
 	catchUp              catchUp
@@ -129,11 +130,13 @@ func (t *Table) Tick(now time.Duration) {
 		t.sweep(now)
 	}
 	if now >= t.repairAt {
-		t.wakeRepairs(now)
+		t.repairAt = Never
+		t.unsettled.addAll(&t.repairing)
 	}
 	if t.transit != t.wantTransit {
-		t.switchTransit()
+		t.switchTransit(now)
 	}
+	t.measurePace(now)
 	for s := range t.unsettled.all() {
 		t.settle(now, s)
 	}

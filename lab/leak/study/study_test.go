@@ -99,7 +99,7 @@ func TestPlantedMarksAreFound(t *testing.T) {
 			markLegs(log, address, x.w.Blocks[block].Holders)
 			for i, u := range log.Updates {
 				if log.Names[u.Name].Address == address && int(u.Friend) == x.w.Blocks[block].Holders[0] {
-					log.Updates[i].Form |= observe.Waiting
+					log.Updates[i].Form |= observe.Answer << 1 // a flag that no other update has
 				}
 			}
 		}
