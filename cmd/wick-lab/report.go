@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -49,6 +50,37 @@ func concludeWith(cmd *cobra.Command, check func(*report.Report) error, dirs ...
 	r := report.Build(run)
 	r.Leaks, r.ReadersNamed = leaks, readers
 	return errors.Join(r.Save(dirs...), r.Print(cmd.OutOrStdout()), r.Err(), check(r))
+}
+
+// checkUpdates fails if an episode cost so many routing updates, or more.
+func checkUpdates(r *report.Report, limit int64) error {
+	if len(r.Episodes) == 0 {
+		return errors.New("nothing happened, so --updates-below shows nothing")
+	}
+	var faults []error
+	for _, e := range r.Episodes {
+		var updates int64
+		for _, part := range []*int64{e.Updates, e.Later} {
+			if part != nil {
+				updates += *part
+			}
+		}
+		if updates >= limit {
+			faults = append(faults, fmt.Errorf("%s cost %d updates, and the limit is below %d", e.Events, updates, limit))
+		}
+	}
+	return errors.Join(faults...)
+}
+
+// checkRepair fails if an outage after a lone failure lasted so long, or longer.
+func checkRepair(r *report.Report, limit time.Duration) error {
+	switch {
+	case r.WorstRepair == nil:
+		return errors.New("no lone failure was measured, so --repair-below shows nothing")
+	case r.WorstRepair.Duration() >= limit:
+		return fmt.Errorf("an outage lasted %v, and the limit is below %v", r.WorstRepair.Duration(), limit)
+	}
+	return nil
 }
 
 // checkFailures fails if, in any load, so many percent of one size's scored fetches failed, or more.

@@ -31,6 +31,9 @@ type simFlags struct {
 	observe           bool
 	probes            int
 	every             uint
+	until             time.Duration
+	updatesBelow      int64
+	repairBelow       time.Duration
 	failedBelow       float64
 }
 
@@ -50,11 +53,14 @@ func simCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "folder for the journal and the report")
 	flags.IntSliceVar(&f.script.Sizes, "sizes", nil, "fetch only documents of these sizes, in bytes")
+	flags.DurationVar(&f.until, "until", 0, "leave out the workload's events and fetches from this time on")
 	flags.UintVar(&f.every, "progress", 10, "simulated seconds between lines of progress; 0 for none")
 	flags.StringVar(&f.profile, "profile", "", "write a CPU profile to this file")
 	flags.BoolVar(&f.observe, "observe", true, "keep the observers' logs, and report whom they name")
 	flags.IntVar(&f.probes, "probe", 0, "the observers also fetch each followed block this many times, and lure readers")
 	flags.Float64Var(&f.failedBelow, "failed-below", 0, "exit non-zero unless fewer than this percentage of scored fetches fail, of each load and size")
+	flags.Int64Var(&f.updatesBelow, "updates-below", 0, "exit non-zero unless every episode costs fewer routing updates than this")
+	flags.DurationVar(&f.repairBelow, "repair-below", 0, "exit non-zero unless every outage after a lone failure is shorter than this")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }
@@ -99,6 +105,9 @@ func (f *simFlags) open(cmd *cobra.Command, path string) (*workload.Workload, er
 	w, err := workload.Open(path)
 	if err != nil {
 		return nil, err
+	}
+	if f.until > 0 {
+		w.EndAt(workload.ToMillis(f.until))
 	}
 	given := cmd.Flags().Changed
 	if given("legs") {
@@ -147,10 +156,19 @@ func (f *simFlags) run(cmd *cobra.Command, path string) error {
 	if err := recording.Save(mesh, f.out); err != nil {
 		return err
 	}
-	if !cmd.Flags().Changed("failed-below") {
-		return conclude(cmd, f.out)
-	}
-	return concludeWith(cmd, func(r *report.Report) error { return checkFailures(r, f.failedBelow) }, f.out)
+	return concludeWith(cmd, func(r *report.Report) (err error) {
+		given := cmd.Flags().Changed
+		if given("failed-below") {
+			err = checkFailures(r, f.failedBelow)
+		}
+		if given("updates-below") {
+			err = errors.Join(err, checkUpdates(r, f.updatesBelow))
+		}
+		if given("repair-below") {
+			err = errors.Join(err, checkRepair(r, f.repairBelow))
+		}
+		return err
+	}, f.out)
 }
 
 func startProfile(path string) (stop func(), err error) {

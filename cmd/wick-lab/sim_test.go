@@ -36,6 +36,19 @@ func TestFailedFetchesFailASimulationOnlyWhenAsked(t *testing.T) {
 	}
 }
 
+// The planted fault is a link that takes long to notice that it is cut.
+func TestBoundsOnRepairAndUpdatesFailASimulation(t *testing.T) {
+	for _, c := range []struct{ flag, want string }{
+		{"--detect=1s", ""}, {"--detect=20s", "an outage lasted"}, {"--updates-below=1000", "updates, and the limit"},
+	} {
+		err := execute(t, "sim", "../../workloads/islands-600.json.gz", "--out", t.TempDir(), "--ideal", "--warmup=15s", "--until=50s",
+			"--blocks=10", "--sizes=1", "--observe=false", "--repair-below=15s", "--updates-below=200000", c.flag)
+		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
 func TestTheLimitOnFailuresIsExclusiveAndNeedsFetches(t *testing.T) {
 	for _, c := range []struct {
 		failed, scored int
