@@ -72,7 +72,14 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 	var h hello
 	early, ok := fixed.Cut(message, &h)
 	link := claim.Link{Block: holder.Block, Secret: h.Secret, Pass: h.Pass}
-	if !ok || len(early) > MaxEarly || !holder.admits(link, h.Service) {
+	if !ok || len(early) > MaxEarly {
+		return nil
+	}
+	if !holder.admits(link, h.Service) {
+		// The reset of a revoked stream may have been lost. Its reader may not ask for ever whether we are up.
+		if m.Loop.Now() < m.revoked[h.ID] {
+			c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeGone}))
+		}
 		return nil
 	}
 	s := m.accepted[h.ID]

@@ -43,8 +43,14 @@ func TestRevokingALinkEndsItsStreamsAlone(t *testing.T) {
 	if s := r.accepted[0]; s.Link() != annasLink || s.Service() != service {
 		t.Errorf("the holder saw pass %x and service %v", s.Link().Pass, s.Service())
 	}
-	r.server.Review(claim.Address{}, only(annasLink))
+	r.holder.Admits = only(annasLink)
+	r.server.Review(claim.Address{}, r.holder.Admits)
+	r.breakPaths() // with the reset on one of them
 	if r.step(5); kept.Err() != nil || !errors.Is(revoked.Err(), ErrReset) {
 		t.Error(kept.Err(), revoked.Err())
+	}
+	r.loop.Advance(r.loop.Now() + patience)
+	if r.serve(r.hellos[1]).Buffered() > 0 {
+		t.Error("a revoked reader can still tell that the holder is up")
 	}
 }

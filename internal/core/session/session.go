@@ -9,6 +9,7 @@ package session
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -113,6 +114,7 @@ type Manager struct {
 
 	// As a holder.
 	accepted   map[streamID]*Stream
+	revoked    map[streamID]time.Duration // until when their readers are told so
 	pool       pool
 	hellos     sched.Budget
 	duplicates sched.Budget
@@ -122,7 +124,7 @@ type Manager struct {
 // New returns a manager with no streams.
 func New(config Config) *Manager {
 	m := &Manager{
-		Config: config, rand: rand.New(config.Source), accepted: map[streamID]*Stream{},
+		Config: config, rand: rand.New(config.Source), accepted: map[streamID]*Stream{}, revoked: map[streamID]time.Duration{},
 		backlog: sched.NewGate(config.Loop, backlogGap, backlogBurst),
 		replays: newReplayGuard(config.Unix(), config.EarlyFloor),
 	}
@@ -162,8 +164,11 @@ func (m *Manager) Review(block claim.Address, admits func(claim.Link) bool) {
 	if admits == nil {
 		return
 	}
+	now := m.Loop.Now()
+	maps.DeleteFunc(m.revoked, func(_ streamID, until time.Duration) bool { return now >= until })
 	for _, s := range slices.Clone(m.streams) {
 		if s.link.Block == block && s.dialer == nil && !admits(s.link) {
+			m.revoked[s.id] = now + patience
 			s.leave(recordReset, ErrClosed)
 		}
 	}
