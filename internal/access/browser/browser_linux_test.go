@@ -182,6 +182,8 @@ func (f *findings) serveMesh(t *testing.T) netip.AddrPort {
 }
 
 func startScreen(t *testing.T) {
+	// Every namespace has a screen 0, and they would overwrite one file with their keyboard maps.
+	_ = unix.Mount("tmpfs", "/var/lib/xkb", "tmpfs", 0, "") // other systems keep it elsewhere
 	screen := exec.Command("Xvfb", "-displayfd", "1", "-nolisten", "tcp", "-nolisten", "unix", "-screen", "0", "1280x900x24")
 	out, err := screen.StdoutPipe()
 	must(t, err)
