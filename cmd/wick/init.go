@@ -17,8 +17,8 @@ func initCommand(a *app) *cobra.Command {
 		Args:    arguments(0, 0),
 	}
 	flags := []struct{ flag, setting, help string }{
-		{"listen", "listen", "UDP `HOST:PORT` for friends (default :7465)"},
-		{"address", "public_addresses", "the `HOST:PORT` to put on your card (default: this machine's own)"},
+		{"listen", "listen", "`HOST:PORT` for friends (default :7465)"},
+		{"address", "public_addresses", "the `HOST:PORT` to put on your card (default: ask the home gateway)"},
 		{"proxy", "proxy", "`HOST:PORT` of the proxy for your browser (default 127.0.0.1:7466)"},
 		{"proxy-password", "proxy_password", "its `PASSWORD`, without which other machines may not use it"},
 		{"network", "network", "`NAME` of the mesh to join (default lanternwick)"},

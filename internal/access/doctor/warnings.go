@@ -147,7 +147,7 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 		remedy += " Here, " + status.Gateway + "."
 	}
 	if !slices.ContainsFunc(addresses, Public) {
-		remedy += " Their address works only inside their own network: from outside, they need \"wick set public_addresses HOST:PORT\" and a new card."
+		remedy += " Their address works only inside their own network: from outside, you two need a friend in common, or a new card once they have turned on UPnP or NAT-PMP in their home router."
 	}
 	return problem, remedy
 }

@@ -1,8 +1,8 @@
 package tunnel
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"slices"
 )
 
@@ -27,10 +27,10 @@ type mutual struct {
 
 // entries returns what the follower and the leader of a pair put on their rolls for one reader.
 func entries(secret [32]byte, reader PublicKey, slot int) (follower, leader rollEntry) {
-	mac := hmac.New(sha256.New, secret[:])
-	mac.Write(append(reader[:], byte(slot)))
-	sum := mac.Sum(nil)
-	return rollEntry{[4]byte(sum), [4]byte(sum[4:])}, rollEntry{[4]byte(sum), [4]byte(sum[8:])}
+	// The input has a fixed length, so a plain hash is as good as HMAC, and leaves an idle router no garbage.
+	var input [len(secret) + len(reader) + 1]byte
+	sum := sha256.Sum256(append(append(append(input[:0], secret[:]...), reader[:]...), byte(slot)))
+	return rollEntry{[4]byte(sum[:]), [4]byte(sum[4:])}, rollEntry{[4]byte(sum[:]), [4]byte(sum[8:])}
 }
 
 // entriesFor returns our entry for this friend on a reader's roll, and the friend's for us.
@@ -97,7 +97,7 @@ func (p *peer) receiveMatches(b []byte) {
 	for match := range slices.Chunk(b, matchSize) {
 		if other := p.endpoint.byID[match[0]%MaxPeers]; other != nil && other != p && !other.knownTo[p.id] {
 			_, theirs := other.entriesFor(p)
-			if hmac.Equal(match[1:], theirs.proof[:]) {
+			if subtle.ConstantTimeCompare(match[1:], theirs.proof[:]) == 1 {
 				other.knownTo[p.id], other.noteAt = true, longAgo
 			}
 		}

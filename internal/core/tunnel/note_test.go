@@ -139,7 +139,7 @@ func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
 		}
 		// Somebody who passed a note on must not be able to ask a machine whether it is the reader.
 		for _, r := range []*router{a, b} {
-			if r.receive(r.now(), Way{Address: others[1].address}, append([]byte{typeHello}, note[1:]...)) {
+			if _, ok := r.byID[0].openHello(note[1:], nil); ok {
 				t.Error("a note passed for a hello")
 			}
 		}
@@ -248,4 +248,13 @@ func FuzzFriendsAsides(f *testing.F) {
 		}
 		n.expect("up", 45*time.Second, bothUp(a, b))
 	})
+}
+
+func TestReportsLeaveNoGarbage(t *testing.T) {
+	n, _, _, others := chain(t, 1, 1)
+	n.run(time.Minute)
+	p, room := others[0].byID[0], make([]byte, 0, reportSize)
+	if garbage := testing.AllocsPerRun(10, func() { p.receiveRoll(p.appendRoll(p.appendMatches(room)[:0])) }); garbage != 0 {
+		t.Errorf("%v allocations", garbage)
+	}
 }

@@ -13,7 +13,7 @@ const (
 	reportSize = (1+maxTold)*addressSize + rollSize
 	// A report goes out on reportRepeats ticks after a change, and once in reportTicks.
 	reportRepeats = 3
-	reportTicks   = 120
+	reportTicks   = 240
 )
 
 // whereabouts is what one friend has said about addresses.

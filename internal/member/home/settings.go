@@ -27,11 +27,11 @@ var Settings = []Setting{
 		`"lanternwick"`, func(c *Config) any { return &c.Network },
 		func(c *Config) (err error) { c.Network, err = cleanNetwork(c.Network); return err },
 	}, {
-		"listen", "The UDP address for tunnels to friends. With no host, every IPv4 and IPv6 address.",
+		"listen", "The UDP and TCP address for tunnels to friends. With no host, every IPv4 and IPv6 address.",
 		`":7465"`, func(c *Config) any { return &c.Listen },
 		func(c *Config) (err error) { c.Listen, err = CleanListen(c.Listen, ""); return err },
 	}, {
-		"public_addresses", "Where friends reach you, as written on your card. If empty, the card carries\nthis machine's own addresses.",
+		"public_addresses", "Where friends reach you, as written on your card. If empty, the router finds out,\nand asks your home gateway to pass it a port.",
 		`["home.example.org:7465"]`, func(c *Config) any { return &c.PublicAddresses },
 		func(c *Config) error { return cleanPublic(c.PublicAddresses) },
 	}, {
