@@ -87,6 +87,9 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 		return nil // an answer to a copy might overtake the answer to the original
 	}
 	if outcome := m.judge(&h, s, holder, from); outcome != outcomeAttached {
+		if outcome == outcomeElsewhere && len(early) > 0 {
+			m.replays.spend(h.ID, h.Stamp, m.Unix()) // a copy must not be served here as well
+		}
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcome}))
 		return nil
 	}

@@ -85,8 +85,8 @@ func (s *Stream) receive() {
 func (s *Stream) hear(a *attachment) {
 	if s.dialer != nil {
 		s.dialer.tries, s.dialer.pick = tries{}, a.pick
-	} else if !s.established {
-		s.m.pool.observe(s.m.Loop.Now() - a.began)
+	} else if !s.established && s.visitor.timed {
+		s.m.pool.roundTrips.Observe(min(s.m.Loop.Now()-a.began, freshFor))
 	}
 	s.heard, s.established, a.muted = s.m.Loop.Now(), true, false
 	if len(s.attachments) > 1 {

@@ -36,7 +36,7 @@ func TestAHelloShowsTheClockOnlyWithEarlyDataAndOnlyRoughly(t *testing.T) {
 	}
 }
 
-func TestASilentHelloIsRacedAtAnotherHolder(t *testing.T) {
+func TestASilentHelloIsRaced(t *testing.T) {
 	r := newRig()
 	stream := r.reader.Dial(claim.Link{}, Service{}, nil)
 	r.loop.Run()
@@ -47,8 +47,17 @@ func TestASilentHelloIsRacedAtAnotherHolder(t *testing.T) {
 	}
 	r.step(second * 3 / 4)
 	if last := r.paths[len(r.paths)-1]; !stream.Established() || first.answered || !last.answered ||
-		first.try.Failed != 0 || last.try != (Try{Failed: 1, Pick: first.try.Pick + 1}) {
+		first.try.Failed != 0 || last.try != (Try{Failed: 1, Pick: first.try.Pick}) {
 		t.Errorf("after 1.75 s the tries are %+v and %+v", first, last)
+	}
+}
+
+func TestSilenceSoonTriesAnotherHolder(t *testing.T) {
+	r := newRig()
+	r.blocked = func(p *path) bool { return p.try.Pick == r.paths[0].try.Pick }
+	stream := r.reader.Dial(claim.Link{}, Service{}, nil)
+	if r.step(7 * second / 2); !stream.Established() {
+		t.Error("the reader keeps to a dead holder")
 	}
 }
 

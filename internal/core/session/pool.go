@@ -33,8 +33,8 @@ const (
 
 	// An entrance gets at most this many times what is left.
 	shareGain = 4
-	// The backlog has one turn in this many while fresh visitors wait.
-	backlogTurn = 8
+	// The backlog has one turn in this many while others wait.
+	backlogTurn = 5
 
 	reviewGap = 50 * time.Millisecond
 )
@@ -87,7 +87,8 @@ func (p *pool) reviewSoon() { p.loop.By(&p.task, p.reviewed+reviewGap) }
 
 // enter adds a stream whose reader has already waited so long.
 func (p *pool) enter(s *Stream, e entrance, waited time.Duration) {
-	s.visitor = &visitor{entrance: e, dialled: p.loop.Now() - waited}
+	// A round trip behind our own queue would admit more, and so lengthen the next.
+	s.visitor = &visitor{entrance: e, dialled: p.loop.Now() - waited, timed: p.used.total[line] < leastLine/2}
 	s.visitor.become(waiting, p.loop.Now())
 	p.visitors = append(p.visitors, s)
 	p.reviewSoon()
@@ -101,14 +102,6 @@ func (p *pool) delivered(s *Stream, n int) {
 		s.visitor.earned = 0
 	} else if s.acked > pageSize {
 		s.visitor.earned = min(s.visitor.earned+earnedGain*n, maxUnread)
-	}
-}
-
-// observe takes a new visitor's round trip, unless our own queue may be in it:
-// a longer round trip would admit more, and so lengthen the next.
-func (p *pool) observe(roundTrip time.Duration) {
-	if p.used.total[line] < leastLine/2 {
-		p.roundTrips.Observe(min(roundTrip, freshFor))
 	}
 }
 
@@ -172,28 +165,51 @@ func (p *pool) count() {
 	}
 }
 
-// serveQueue admits fresh visitors before the backlog, and each kind in the order
-// of dialling. It reports whether there were any.
-func (p *pool) serveQueue() bool {
+// queues returns the queued visitors in the order of dialling. The backlog is those that
+// came late, as after an outage. A passing overload is served in order, which makes the
+// longest wait least. Once it has lasted, all that have waited join the backlog,
+// or every page would be late.
+func (p *pool) queues() (fresh, backlog []*Stream) {
+	now := p.loop.Now()
 	queue := slices.DeleteFunc(slices.Clone(p.visitors), func(s *Stream) bool { return !s.queued() })
+	lasting := len(queue) > 0 && now >= queue[0].visitor.since+2*longestWait
 	slices.SortStableFunc(queue, func(a, b *Stream) int { return cmp.Compare(a.visitor.dialled, b.visitor.dialled) })
-	split, _ := slices.BinarySearchFunc(queue, p.loop.Now()-freshFor, func(s *Stream, t time.Duration) int { return cmp.Compare(s.visitor.dialled, t) })
-	p.delay = 0
-	for backlog, fresh := queue[:split], queue[split:]; len(backlog)+len(fresh) > 0; {
-		from := &fresh
-		if len(fresh) == 0 || len(backlog) > 0 && p.turn%backlogTurn == 0 {
-			from = &backlog
+	for _, s := range queue {
+		if until := s.visitor.dialled + freshFor; s.visitor.since >= until || lasting && now >= until {
+			backlog = append(backlog, s)
+		} else {
+			fresh = append(fresh, s)
 		}
-		s := (*from)[0]
-		*from = (*from)[1:]
+	}
+	return fresh, backlog
+}
+
+// serveQueue admits visitors while there is room, and reports whether any were waiting.
+// The backlog takes turns from both its ends: the oldest are the likeliest to give
+// up in mid-page, but must not be buried.
+func (p *pool) serveQueue() bool {
+	fresh, backlog := p.queues()
+	waited := len(fresh)+len(backlog) > 0
+	for p.delay = 0; len(fresh)+len(backlog) > 0; {
+		var s *Stream
+		last := len(backlog) - 1
+		isFresh := len(fresh) > 0 && (last < 0 || p.turn%backlogTurn != 0)
+		switch {
+		case isFresh:
+			s, fresh = fresh[0], fresh[1:]
+		case p.turn%2 == 0:
+			s, backlog = backlog[0], backlog[1:]
+		default:
+			s, backlog = backlog[last], backlog[:last]
+		}
 		if p.admit(s) {
 			p.turn++
 			p.loop.Wake(&s.task)
-		} else if from == &fresh {
+		} else if isFresh {
 			p.delay = max(p.delay, p.loop.Now()-s.visitor.since)
 		}
 	}
-	return len(queue) > 0
+	return waited
 }
 
 // shedPlaces sends those that have waited longest elsewhere.

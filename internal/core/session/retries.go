@@ -180,8 +180,8 @@ func (s *Stream) try() {
 		d.notBefore = min(d.notBefore, anyway)
 		return
 	}
-	// Silence may be a dead holder's. A stream that has one gives it a second chance.
-	if n := len(s.attachments); n > 0 && !s.attachments[n-1].ready && s.attachments[n-1].pick == d.pick && (!s.established || d.hellos%2 == 0) {
+	// Silence may be a dead holder's. But if it is a queue, a second holder would send the page too.
+	if n := len(s.attachments); n > 0 && !s.attachments[n-1].ready && s.attachments[n-1].pick == d.pick && d.hellos%2 == 0 {
 		d.pick++
 	}
 	if !s.attach(current) {

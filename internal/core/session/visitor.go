@@ -45,6 +45,7 @@ type visitor struct {
 	paidTo   time.Duration // how long its progress would have taken at slowestRate
 	earned   int           // buffer, since it last stalled
 
+	timed      bool   // its first round trip is a fair sample
 	stamp      int64  // the highest of any hello
 	earlyStamp int64  // of the hello whose early data was taken
 	ping       uint32 // the reader's last one that arrived
