@@ -25,6 +25,7 @@ type herald struct {
 	part
 	names   map[leg.Name][]*seat // oldest first
 	tethers int
+	probes  sched.Budget
 }
 
 // seat is a tether at its herald.
@@ -144,13 +145,24 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 		for _, s := range seats {
 			if over := s.guest.Leg(tried); over != nil && !slices.ContainsFunc(tried, s.guest.Has) {
 				tried = append(tried, over)
-				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof}), hello...)
+				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Stalled: wish.Stalled, Proof: wish.Proof}), hello...)
+				h.checkStall(&wish, over)
 				return &strand{end: over.Branch(header), over: over, judged: func(good bool) { s.judge(good, h.loop.Now()) }}
 			}
 		}
 		return nil
 	}})
 	return true
+}
+
+// checkStall tests a leg for a session that has stalled. In an
+// overload many do, and probes would add to it.
+func (h *herald) checkStall(wish *leg.Wish, over *leg.Leg) {
+	if wish.Stalled {
+		if allowed := h.probes.Take(h.loop.Now(), holdFor, 4); allowed {
+			over.ProbePage()
+		}
+	}
 }
 
 func (s *seat) judge(good bool, now time.Duration) {

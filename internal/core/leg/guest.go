@@ -141,10 +141,10 @@ func (g *Guest) Up() bool { return len(g.legs()) > 0 }
 // Sound reports whether the guest is up and not held down.
 func (g *Guest) Sound() bool { return g.now() >= g.score.heldUntil && g.Up() }
 
-// Late returns when the probe was sent that is overdue, or Never.
+// Late returns since when a probe has been awaited that is overdue, or Never.
 func (g *Guest) Late() time.Duration {
 	if l := g.lines[0]; l != nil && l.verdict == late {
-		return l.probe.sent
+		return l.probe.moved
 	}
 	return sched.Never
 }

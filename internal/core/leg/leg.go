@@ -30,15 +30,6 @@ const (
 	nonceSize  = 16
 )
 
-// verdict is what a probe has shown of a leg.
-type verdict byte
-
-const (
-	sound   verdict = iota
-	late            // the probe is overdue, and a ping has been sent after it
-	spoiled         // the ping overtook the probe, or nothing came at all
-)
-
 // Leg is either end of one standing flow.
 type Leg struct {
 	loop    *sched.Loop
@@ -52,6 +43,7 @@ type Leg struct {
 	probe    *probe // at most one is under way
 	verdict  verdict
 	timely   time.Duration // when a probe was last answered as quickly as a mesh that is not slow would
+	pages    sched.Budget  // for ProbePage
 	heard    bool          // an authentic record has come
 }
 
@@ -60,16 +52,8 @@ type session struct {
 	began time.Duration
 }
 
-// probe is a branch that the other end answers itself. It is the one test of a
-// path: it looks like a session, so a router cannot pass it and drop those.
-type probe struct {
-	end  *flow.End
-	key  cipher.AEAD
-	sent time.Duration
-}
-
-// The nonces under a branch's key.
-var headerNonce, echoNonce = [chacha20poly1305.NonceSize]byte{}, [chacha20poly1305.NonceSize]byte{1}
+// Each branch has its own key, which seals one header.
+var headerNonce [chacha20poly1305.NonceSize]byte
 
 func (l *Leg) keys(nonce []byte) (header cipher.AEAD, mask [32]byte) {
 	key := claim.Derive(l.secret, "wick branch key 1", nonce)
@@ -80,7 +64,7 @@ func (l *Leg) keys(nonce []byte) (header cipher.AEAD, mask [32]byte) {
 	return header, claim.Derive(l.secret, "wick branch mask 1", nonce)
 }
 
-func (l *Leg) branch(kind byte, header []byte) (*flow.End, cipher.AEAD) {
+func (l *Leg) branch(kind byte, header []byte) *flow.End {
 	plain := append(binary.BigEndian.AppendUint16([]byte{kind}, uint16(len(header))), header...)
 	plain = append(plain, make([]byte, -len(plain)&(headerUnit-1))...)
 	record := make([]byte, nonceSize, nonceSize+len(plain)+chacha20poly1305.Overhead)
@@ -91,12 +75,12 @@ func (l *Leg) branch(kind byte, header []byte) (*flow.End, cipher.AEAD) {
 	end.Lag(l.channel.End.Lagging())
 	end.WriteRecord(key.Seal(record, headerNonce[:], plain, nil))
 	end.Mask(mask)
-	return end, key
+	return end
 }
 
 // Branch starts a session. The other end gets the header first.
 func (l *Leg) Branch(header []byte) *flow.End {
-	end, _ := l.branch(branchSession, header)
+	end := l.branch(branchSession, header)
 	l.carry(end)
 	return end
 }
@@ -125,8 +109,7 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 				l.carry(end)
 				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
 			default:
-				end.WriteRecord(key.Seal(nil, echoNonce[:], make([]byte, headerUnit), nil))
-				end.Close()
+				l.echo(end)
 			}
 		})
 	}
@@ -166,47 +149,6 @@ func (l *Leg) Load() (load int) {
 		}
 	}
 	return load
-}
-
-// Probe tests the leg, unless a test is under way or has just been passed. Call it when a session is late.
-func (l *Leg) Probe() {
-	if recent := l.timely > 0 && l.loop.Now() < l.timely+leastTimeout; l.probe == nil && !recent && !l.closed() {
-		end, key := l.branch(branchProbe, nil)
-		l.probe = &probe{end, key, l.loop.Now()}
-		end.Watch(l.task)
-	}
-}
-
-// judge follows the probe. It returns the round trip if that has just been
-// answered, and when to look again.
-func (l *Leg) judge() (rtt, next time.Duration) {
-	p, now := l.probe, l.loop.Now()
-	if p == nil || l.verdict == spoiled {
-		return 0, sched.Never
-	}
-	if record, ok := p.end.ReadRecord(); ok {
-		if _, err := p.key.Open(nil, echoNonce[:], record, nil); err == nil {
-			p.end.Close()
-			if now-p.sent <= 2*leastTimeout {
-				l.timely = now
-			}
-			l.probe, l.verdict = nil, sound
-			l.rtt.Observe(now - p.sent)
-			return now - p.sent, sched.Never
-		}
-	}
-	overdue := p.sent + l.rtt.Timeout(leastTimeout, 2*leastTimeout)
-	switch {
-	case now < overdue:
-		return 0, overdue
-	case now >= overdue+Patience:
-		l.verdict = spoiled
-	case l.verdict == sound:
-		// Time alone condemns nothing: a slow mesh keeps things in order, and a dropper does not.
-		l.verdict = late
-		l.send(opPing, nil)
-	}
-	return 0, overdue + Patience
 }
 
 // receive returns the next record that is not the leg's own business.

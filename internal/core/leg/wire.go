@@ -74,7 +74,7 @@ const (
 // The first byte of a branch's header.
 const (
 	branchSession byte = iota
-	branchProbe        // answer on the branch, and close it
+	branchProbe        // send its bytes back
 )
 
 // Name is what a reader asks a herald for.
@@ -164,10 +164,11 @@ func (t *Tether) Admits(proof claim.Signature, hello []byte) bool {
 
 // Wish is what a reader wants of a herald.
 type Wish struct {
-	Name   Name // zero to post a record
-	Proof  claim.Signature
-	Pick   byte // chooses among holders
-	Failed byte // how many earlier hellos came to nothing; each takes other ways
+	Name    Name // zero to post a record
+	Proof   claim.Signature
+	Pick    byte // chooses among holders
+	Stalled bool // the session had been answered, and then fell silent
+	Failed  byte // how many earlier hellos came to nothing; each takes other ways
 }
 
 // Call starts a guest's branch. A reader's hello, or a record to post, follows it.
@@ -192,6 +193,7 @@ type Knock struct {
 
 // Visit starts a door's branch. The hello follows it.
 type Visit struct {
-	Tether ID
-	Proof  claim.Signature
+	Tether  ID
+	Stalled bool // as in the Wish
+	Proof   claim.Signature
 }

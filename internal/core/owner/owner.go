@@ -204,7 +204,7 @@ func (o *Owner) Complete() bool { return o.unready == 0 }
 
 // Visit takes a hello that has come down a tether. A router that has not caught
 // up may be holding a replaced claim, so it answers nobody.
-func (o *Owner) Visit(end *flow.End, _ *leg.Leg, header []byte) {
+func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 	var v leg.Visit
 	hello, ok := fixed.Cut(header, &v)
 	t := o.tethers[v.Tether]
@@ -212,5 +212,7 @@ func (o *Owner) Visit(end *flow.End, _ *leg.Leg, header []byte) {
 		end.Close()
 		return
 	}
-	o.Sessions.Serve(end, hello, &t.block.holder, t.herald)
+	if o.Sessions.Serve(end, hello, &t.block.holder, t.herald); v.Stalled {
+		over.ProbePage()
+	}
 }

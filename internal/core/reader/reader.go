@@ -28,7 +28,7 @@ type Reader struct {
 	Team func(block claim.Address) *leg.Team
 
 	favourite *leg.Member // nil for the team's first
-	misses int
+	misses    int
 }
 
 // way is one hello's flow.
@@ -54,6 +54,11 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, he
 	for _, m := range usable[:min(try.Failed, len(usable))] {
 		m.Probe()
 	}
+	for _, m := range usable {
+		if try.Stalled {
+			m.Leg().ProbePage()
+		}
+	}
 	via := usable[try.Failed%len(usable)]
 	call := r.call(link, record, try, hello)
 	if call.Heralds[0] == (claim.Address{}) {
@@ -64,7 +69,7 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, he
 
 // call asks for the heralds that the beacon names or, failing those, for the fallback heralds.
 func (r *Reader) call(link claim.Link, record *claim.Record, try session.Try, hello []byte) *leg.Call {
-	call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(&record.Claim), Pick: try.Pick, Failed: byte(min(try.Failed, 255))}}
+	call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(&record.Claim), Pick: try.Pick, Stalled: try.Stalled, Failed: byte(min(try.Failed, 255))}}
 	named := record.Beacon.Heralds()
 	heralds := slices.DeleteFunc(slices.Clone(named), func(door claim.Address) bool { return !r.Census.Reaches(door) })
 	round, purpose := try.Failed, leg.GateKey

@@ -70,7 +70,7 @@ func (s *Stream) attach(current *claim.Claim) bool {
 	if d.probe != nil {
 		way = d.probe(current, sealed)
 	} else {
-		way = m.Send(s.link, current, Try{Failed: s.failed(), Pick: d.pick}, sealed)
+		way = m.Send(s.link, current, Try{Failed: s.failed(), Pick: d.pick, Stalled: s.attached()}, sealed)
 	}
 	if way == nil {
 		return false

@@ -81,7 +81,7 @@ func TestAStreamThatFallsSilentInMidAnswerIsRescued(t *testing.T) {
 	w.step(6)
 	dead, had := w.paths[0], v.bytes
 	dead.stalled = true
-	if w.step(3 * second); v.bytes < had+100<<10 || w.paths[len(w.paths)-1].try != (Try{Failed: 1, Pick: dead.try.Pick}) {
+	if w.step(3 * second); v.bytes < had+100<<10 || w.paths[len(w.paths)-1].try != (Try{Failed: 1, Pick: dead.try.Pick, Stalled: true}) {
 		t.Fatalf("3 s later %d more bytes have come", v.bytes-had)
 	}
 	w.step(30 * second)

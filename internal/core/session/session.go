@@ -69,6 +69,8 @@ type Try struct {
 	// Pick chooses among the block's holders. It starts at random, is kept on
 	// resuming, and rises by one when another holder is wanted. It is the hello's tag.
 	Pick byte
+	// Stalled says that the stream has an answered flow, which has fallen silent.
+	Stalled bool
 }
 
 // Way is the path that one hello took.
