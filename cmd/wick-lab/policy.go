@@ -20,6 +20,7 @@ func policyFlags(cmd *cobra.Command, policy *node.Policy) {
 	flags.DurationVar(&policy.Wait, "secret-wait", 0, "policy: bound of the owner's secret wait; negative for none")
 	flags.Float64Var(&policy.EntryPool, "entry-pool", 0, "policy: entries come from this nearest share of doors")
 	flags.BoolVar(&policy.NoEntry, "no-entry", false, "policy: send hellos straight to the heralds")
+	flags.BoolVar(&policy.ByHerald, "by-herald", false, "policy: replies go back by the heralds, not straight to the entry")
 	flags.BoolVar(&policy.Backtrack, "backtrack", false, "policy: an entry may use the link that its guest came by")
 	flags.IntVar(&policy.Race, "race", 0, "policy: heralds that an entry tries at once")
 	flags.IntVar(&policy.Copies, "copies", 0, "policy: replies a second that go by every raced path; negative for none")

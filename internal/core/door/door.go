@@ -75,6 +75,7 @@ const (
 	EntryVisit
 	HeraldVisit
 	GuardVisit
+	Returned // a guard's flow, at the entry that it answers
 	OwnVisit // the router's own hello, on the flow that it leaves by
 )
 
@@ -146,6 +147,7 @@ func New(config Config, origin claim.Origin, serving claim.ServingKey) (*Door, e
 		luck: rand.New(rand.NewChaCha8(claim.Derive(config.Secret, "wick door luck 1"))).Float64(),
 	}
 	d.entry.Door, d.herald.Door, d.guard.Door = d, d, d
+	d.entry.awaiting = map[leg.ID]awaited{}
 	d.host = leg.NewHost(leg.HostConfig{
 		Loop: d.loop, Source: dialer.Source, Work: dialer.Work, Room: d.room, Radius: d.radius, Put: d.put, Call: d.entry.call,
 	})
@@ -230,14 +232,17 @@ func (d *Door) radius(role leg.Role) time.Duration {
 	if doors > r.doors*5/4 || doors < r.doors*4/5 {
 		*r = radius{doors: doors}
 		if near := d.Census.Near(d.Pools[role]); len(near) > 0 {
-			r.is = time.Duration(near[int(float64(len(near))*radiusPart)].Distance) * leg.MetricUnit
+			r.is = time.Duration(near[min(max(int(float64(len(near))*radiusPart), leastWithin), len(near)-1)].Distance) * leg.MetricUnit
 		}
 	}
 	return r.is
 }
 
-// radiusPart is the part of a door's guests that its radius should take in.
-const radiusPart = 0.6
+// A door's radius reaches this part of the way through its own pool, and past leastWithin doors.
+const (
+	radiusPart  = 0.3
+	leastWithin = 9
+)
 
 func (d *Door) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 	switch {
@@ -304,6 +309,10 @@ func (d *Door) inTurn(whose any, end *flow.End, step func()) {
 // Accept takes a flow that has reached the door.
 func (d *Door) Accept(end *flow.End) {
 	leg.Await(d.loop, end, func(record []byte) {
+		if len(record) == 1+len(leg.ID{}) && record[0] == leg.TagReturn {
+			d.entry.returned(end, leg.ID(record[1:]))
+			return
+		}
 		friend, _, _ := end.Link()
 		record = append([]byte(nil), record...)
 		d.inTurn(friend, end, func() {

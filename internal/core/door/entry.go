@@ -14,7 +14,16 @@ import (
 
 // entry sends its guests' hellos on, so that their friends see neither the
 // block nor where a flow starts, and sites see only the entry.
-type entry struct{ part }
+type entry struct {
+	part
+	awaiting map[leg.ID]awaited // by token
+}
+
+// awaited is a call whose guard may answer straight to this door.
+type awaited struct {
+	junction *junction
+	mask     [32]byte
+}
 
 // way is a herald, and how to set out for it.
 type way struct {
@@ -37,7 +46,7 @@ func (e *entry) call(c *leg.Client, end *flow.End, header []byte) {
 		if call.Name == (leg.Name{}) {
 			tag, width = leg.TagPost, 1
 		}
-		e.join(&strand{end: end}, &junction{width: width, next: func() *strand {
+		j := e.join(&strand{end: end}, &junction{width: width, next: func() *strand {
 			for len(ways) > 0 {
 				w := ways[0]
 				ways = ways[1:]
@@ -47,7 +56,24 @@ func (e *entry) call(c *leg.Client, end *flow.End, header []byte) {
 			}
 			return nil
 		}})
+		if call.Return != (leg.ReturnSecret{}) {
+			token, mask := call.Return.Keys()
+			e.awaiting[token], j.ended = awaited{j, mask}, func() { delete(e.awaiting, token) }
+		}
 	})
+}
+
+// returned takes a flow from a guard.
+func (e *entry) returned(end *flow.End, token leg.ID) {
+	a, ok := e.awaiting[token]
+	if !ok {
+		end.Close()
+		return
+	}
+	delete(e.awaiting, token)
+	end.Mask(a.mask)
+	e.Note(end, func() Fact { return Fact{Kind: Returned} })
+	a.junction.lead(&strand{end: end, since: a.junction.began})
 }
 
 // ways orders a call's heralds, nearest first. A retry takes them in any order,

@@ -93,8 +93,6 @@ func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *strand, header []
 	g.inTurn(from.over, from.end, func() {
 		switch j := w.junctions[hash]; {
 		case j != nil:
-			// A busy guest's line is worth more than the time that a second copy saves.
-			from.muted = g.Copies <= 0 || !w.copies.Take(g.loop.Now(), time.Second/time.Duration(g.Copies), copyBurst*g.Copies)
 			ok = j.copy(from)
 		case t.Gate != claim.PublicKey{}:
 			ok = t.Admits(v.Proof, hello) && w.firstSight(hash)
@@ -111,7 +109,11 @@ func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *strand, header []
 func (g *guard) pass(w *ward, from *strand, header []byte, hash helloHash) *junction {
 	var tried []*leg.Leg
 	return g.join(from, &junction{
-		width: 1, holds: true, logged: true, ended: func() { delete(w.junctions, hash) },
+		width: 1, holds: true, straight: g.straight, ended: func() { delete(w.junctions, hash) },
+		// A busy guard's lines are worth more than the time that a second copy saves.
+		spare: func() bool {
+			return g.Copies > 0 && w.copies.Take(g.loop.Now(), time.Second/time.Duration(g.Copies), copyBurst*g.Copies)
+		},
 		next: func() *strand {
 			over := w.guest.Leg(tried)
 			if over == nil {
@@ -121,6 +123,19 @@ func (g *guard) pass(w *ward, from *strand, header []byte, hash helloHash) *junc
 			return &strand{end: over.Branch(header), over: over}
 		},
 	})
+}
+
+// straight opens a flow to the reader's entry, which is about half as far as the way round by a herald.
+func (g *guard) straight(back *leg.Return) *flow.End {
+	end := g.Dialer.Open(back.Entry, flow.Options{Path: min(back.Path, flow.Stray)})
+	if end.Closed() {
+		end.Close()
+		return nil
+	}
+	token, mask := back.Secret.Keys()
+	end.WriteRecord(append([]byte{leg.TagReturn}, token[:]...))
+	end.Mask(mask)
+	return end
 }
 
 // firstSight notes a hello, and reports whether it is new.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
@@ -45,24 +46,28 @@ type junction struct {
 	width int
 	// holds says that a way may yet come, so the hello waits for one.
 	holds bool
-	// logged says that copies may join.
-	logged bool
-	ended  func()
+	// spare says whether a second strand back may carry data. If it is nil, no copy may join.
+	spare func() bool
+	// straight, if not nil, opens the way back that a reply has asked for.
+	straight func(*leg.Return) *flow.End
+	ended    func()
 
-	began   time.Duration
-	back    side // towards the reader
-	ahead   side
-	reply   []byte
-	stalled bool // the empty record has been sent
-	over    bool
-	task    sched.Task
+	began    time.Duration
+	back     side // towards the reader
+	ahead    side
+	reply    []byte
+	asks     *leg.Return
+	carriers int  // strands back that are not muted
+	stalled  bool // the empty record has been sent
+	over     bool
+	task     sched.Task
 }
 
 // hope is what a strand that leads ahead has shown so far.
 type hope byte
 
 const (
-	awaited hope = iota
+	asked   hope = iota
 	doubted      // it is late, or has nowhere to go
 	replied
 )
@@ -105,13 +110,39 @@ func (j *junction) copy(from *strand) bool {
 	j.back.strands, from.hope = append(j.back.strands, from), replied
 	from.end.Watch(&j.task)
 	if j.reply != nil {
-		from.end.WriteRecord(slices.Clone(j.reply))
-		if !from.muted {
-			from.sent = j.back.total
-			from.end.Write(slices.Clone(j.back.log))
-		}
+		j.answer(from)
 	}
 	return true
+}
+
+// answer gives a strand back the reply, and all that has followed it if the strand is to carry data.
+func (j *junction) answer(back *strand) {
+	back.end.WriteRecord(slices.Clone(j.reply))
+	if back.muted = j.carriers > 1 || j.carriers == 1 && !j.spare(); !back.muted {
+		j.carriers, back.sent = j.carriers+1, j.back.total
+		back.end.Write(slices.Clone(j.back.log))
+	}
+}
+
+// lead adds a strand ahead.
+func (j *junction) lead(s *strand) {
+	j.ahead.strands = append(j.ahead.strands, s)
+	s.end.Watch(&j.task)
+}
+
+// answered takes the first reply.
+func (j *junction) answered(s *strand, reply []byte) {
+	j.reply, j.ahead.lead, j.next = slices.Clone(reply), s, nil
+	j.part.rtt.Observe(j.part.loop.Now() - s.since)
+	if j.asks != nil {
+		if end := j.straight(j.asks); end != nil {
+			j.back.strands = slices.Insert(j.back.strands, 0, &strand{end: end, hope: replied})
+			end.Watch(&j.task)
+		}
+	}
+	for _, back := range j.back.strands {
+		j.answer(back)
+	}
 }
 
 func (j *junction) run() {
@@ -124,7 +155,7 @@ func (j *junction) run() {
 	}
 	if j.reply != nil {
 		young := now < j.began+holdFor
-		j.pass(&j.ahead, &j.back, young && j.logged)
+		j.pass(&j.ahead, &j.back, young && j.spare != nil)
 		j.pass(&j.back, &j.ahead, false)
 		if young && j.back.log != nil {
 			next = j.began + holdFor
@@ -142,7 +173,7 @@ func (j *junction) run() {
 }
 
 func (s *strand) doubt() {
-	if s.hope == awaited {
+	if s.hope == asked {
 		if s.hope = doubted; s.judged != nil {
 			s.judged(false)
 		}
@@ -163,12 +194,12 @@ func (j *junction) listen(s *strand) {
 		case len(record) == 0:
 			s.doubt()
 			continue
+		case len(record) == leg.ReturnSize && j.straight != nil:
+			j.asks = new(leg.Return)
+			fixed.Cut(record, j.asks)
+			continue
 		case j.reply == nil:
-			j.reply, j.ahead.lead, j.next = slices.Clone(record), s, nil
-			j.part.rtt.Observe(j.part.loop.Now() - s.since)
-			for _, back := range j.back.strands {
-				back.end.WriteRecord(slices.Clone(j.reply))
-			}
+			j.answered(s, record)
 		case !bytes.Equal(record, j.reply):
 			s.end.Close() // it leads to another holder
 			return
@@ -185,11 +216,11 @@ func (j *junction) ask() (next time.Duration, alive bool) {
 	next = j.began + 2*leg.Patience
 	hopeful := 0
 	for _, s := range j.ahead.strands {
-		if s.hope == awaited && now >= s.since+timeout {
+		if s.hope == asked && now >= s.since+timeout {
 			if s.doubt(); s.over != nil {
 				s.over.Probe()
 			}
-		} else if s.hope == awaited {
+		} else if s.hope == asked {
 			hopeful, next = hopeful+1, min(next, s.since+timeout)
 		}
 	}
@@ -198,8 +229,8 @@ func (j *junction) ask() (next time.Duration, alive bool) {
 		if s == nil {
 			break
 		}
-		s.since, j.ahead.strands, next = now, append(j.ahead.strands, s), min(next, now+timeout)
-		s.end.Watch(&j.task)
+		s.since, next = now, min(next, now+timeout)
+		j.lead(s)
 	}
 	holding := j.holds && hopeful == 0 && now < j.began+holdFor
 	if holding {

@@ -13,13 +13,15 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
 )
 
 // The tag of a hello to a door says what the flow is for.
 const (
-	TagLeg   byte = 1 + iota
-	TagKnock      // a Knock, from an entry to a herald
-	TagPost       // a claim.Record for the directory
+	TagLeg    byte = 1 + iota
+	TagKnock       // a Knock, from an entry to a herald
+	TagReturn      // no hello, but a ReturnSecret's Token
+	TagPost        // a claim.Record for the directory
 )
 
 // ID names a guest or a tether.
@@ -175,6 +177,7 @@ type Wish struct {
 type Call struct {
 	Wish
 	Heralds [claim.MaxHeralds]claim.Address // then zeros
+	Return  ReturnSecret                    // zero if the reply is to come back by the heralds
 }
 
 // Doors returns the heralds that c names.
@@ -196,4 +199,26 @@ type Visit struct {
 	Tether  ID
 	Stalled bool // as in the Wish
 	Proof   claim.Signature
+}
+
+// ReturnSecret ties the flow on which a guard answers an entry to the call that it answers.
+type ReturnSecret [16]byte
+
+// Return asks a guard to send a reply straight to the reader's entry. It is the
+// note in the reader's hello, and the holder writes it before its reply.
+type Return struct {
+	Entry  claim.Address
+	Secret ReturnSecret
+	Path   flow.Path
+	_      [2]byte
+}
+
+// ReturnSize is the length of a Return. Every reply is longer.
+const ReturnSize = 32
+
+// Keys returns the token that starts the flow, and the mask of all its later bytes.
+func (s ReturnSecret) Keys() (token ID, mask [32]byte) {
+	root := sha256.Sum256(s[:])
+	raw := claim.Derive(root, "wick return token 1")
+	return ID(raw[:]), claim.Derive(root, "wick return mask 1")
 }

@@ -226,7 +226,7 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, Teams: n.teams, Census: n.census,
 		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed,
 	})
-	n.reader = reader.Reader{Census: n.census, Team: func(block claim.Address) *leg.Team {
+	n.reader = reader.Reader{Census: n.census, Source: c.fork(), Self: n.dialer.Self, ByHerald: p.ByHerald, Team: func(block claim.Address) *leg.Team {
 		if n.owner.Holds(block) {
 			return &n.teams.Guards // an entry must not see who is first to visit a new block
 		}
@@ -276,12 +276,12 @@ func (n *Node) lookup(block claim.Address) (*claim.Claim, bool) {
 	return nil, false
 }
 
-func (n *Node) send(link claim.Link, _ *claim.Claim, try session.Try, hello []byte) session.Way {
+func (n *Node) send(link claim.Link, try session.Try, seal func(session.Note) []byte) session.Way {
 	record, ok := n.directory.Get(link.Block)
 	if !ok {
 		return nil
 	}
-	way := n.reader.Send(link, record, try, hello)
+	way := n.reader.Send(link, record, try, seal)
 	if way != nil {
 		n.door.Note(way.End(), func() door.Fact { return door.Fact{Kind: door.OwnVisit, Block: link.Block} })
 	}

@@ -25,8 +25,11 @@ type Policy struct {
 	// Backtrack lets an entry use the link that its guest's leg came by. It is
 	// quicker, and off because the reader's friend may then see the heralds.
 	Backtrack bool
-	Race      int // how many heralds an entry tries at once
-	Copies    int // how many of a guest's replies go by every raced path, each second; negative for none
+	// ByHerald sends replies back the way that their hellos came. It is slower by
+	// a fifth, and keeps a reader's entry from the site and its guard.
+	ByHerald bool
+	Race     int // how many heralds an entry tries at once
+	Copies   int // how many of a guest's replies go by every raced path, each second; negative for none
 
 	// NoPad leaves legs unpadded. It is quicker, and off because a router on a
 	// leg can then time how near the guest is.
@@ -46,8 +49,8 @@ type Policy struct {
 
 func (p Policy) withDefaults() Policy {
 	p.MinDoors = cmp.Or(p.MinDoors, 32)
-	p.GuardPool = cmp.Or(p.GuardPool, 0.05)
-	p.EntryPool = cmp.Or(p.EntryPool, 0.02)
+	p.GuardPool = cmp.Or(p.GuardPool, 0.03)
+	p.EntryPool = cmp.Or(p.EntryPool, 0.03)
 	p.Race = cmp.Or(p.Race, 2)
 	p.Copies = cmp.Or(p.Copies, 4)
 	p.Wait = cmp.Or(p.Wait, 64*time.Millisecond)

@@ -212,7 +212,12 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 		end.Close()
 		return
 	}
-	if o.Sessions.Serve(end, hello, &t.block.holder, t.herald); v.Stalled {
+	o.Sessions.Serve(end, hello, &t.block.holder, t.herald, func(note session.Note) {
+		if t.guard != nil {
+			end.WriteRecord(note[:])
+		}
+	})
+	if v.Stalled {
 		over.ProbePage()
 	}
 }

@@ -3,10 +3,12 @@
 package reader
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/session"
@@ -23,7 +25,10 @@ const (
 
 // Reader chooses ways for one router.
 type Reader struct {
-	Census *census.Census
+	Census   *census.Census
+	Source   *rand.ChaCha8
+	Self     claim.Address // the router's own door, which others may not reach
+	ByHerald bool          // see node.Policy
 	// Team returns the doors that hellos to a block go through.
 	Team func(block claim.Address) *leg.Team
 
@@ -39,7 +44,7 @@ type way struct {
 }
 
 // Send passes a hello for the claim of a record to an entry. It returns nil if none works.
-func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, hello []byte) session.Way {
+func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, seal func(session.Note) []byte) session.Way {
 	team := r.Team(link.Block)
 	if try.Failed >= reinforceAfter && team.Role == leg.Entry {
 		team.Reinforce()
@@ -60,7 +65,17 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, he
 		}
 	}
 	via := usable[try.Failed%len(usable)]
+	// Every other retry does without the straight way back, which may be what has failed.
+	var back leg.Return
+	var note session.Note
+	if try.Failed%2 == 0 && !r.ByHerald && via.Door() != r.Self {
+		back = leg.Return{Entry: via.Door(), Path: flow.Path(min(try.Failed/2, int(flow.Stray)))}
+		_, _ = r.Source.Read(back.Secret[:])
+		fixed.Append(note[:0], &back)
+	}
+	hello := seal(note)
 	call := r.call(link, record, try, hello)
+	call.Return = back.Secret
 	if call.Heralds[0] == (claim.Address{}) {
 		return nil
 	}

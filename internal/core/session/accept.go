@@ -53,15 +53,16 @@ func (h *Holder) mark(id streamID) [8]byte {
 
 // Serve answers the hello that arrived first on end, by way of a herald. It
 // returns the stream, or nil if the hello needs none: a ping, or one refused.
-func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald claim.Address) *Stream {
-	s := m.serve(end, record, holder, entrance{holder.Block, herald})
+// An admitted reader's note goes to noted, before anything is written to end.
+func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(Note)) *Stream {
+	s := m.serve(end, record, holder, entrance{holder.Block, herald}, noted)
 	if s == nil {
 		end.Close()
 	}
 	return s
 }
 
-func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entrance) *Stream {
+func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entrance, noted func(Note)) *Stream {
 	if end.Closed() || !m.hellos.Take(m.Loop.Now(), helloGap, helloBurst) {
 		return nil
 	}
@@ -85,6 +86,9 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 	s := m.accepted[h.ID]
 	if s != nil && (s.link != link || h.Attempt <= s.attempt) {
 		return nil // an answer to a copy might overtake the answer to the original
+	}
+	if h.Note != (Note{}) {
+		noted(h.Note)
 	}
 	if outcome := m.judge(&h, s, holder, from); outcome != outcomeAttached {
 		if outcome == outcomeElsewhere && len(early) > 0 {

@@ -62,17 +62,22 @@ func (s *Stream) attach(current *claim.Claim) bool {
 	if d.standsFor != nil {
 		counter = d.standsFor // the two share an ID
 	}
-	c, sealed, err := channel.Begin(m.Source, current, d.pick, s.hello(counter.attempt+1))
-	if err != nil {
-		return false
+	var c *channel.Channel
+	seal := func(note Note) (sealed []byte) {
+		c, sealed, _ = channel.Begin(m.Source, current, d.pick, s.hello(counter.attempt+1, note)) // fails for a claim with no usable key
+		return sealed
 	}
 	var way Way
 	if d.probe != nil {
-		way = d.probe(current, sealed)
+		way = d.probe(current, seal(Note{}))
 	} else {
-		way = m.Send(s.link, current, Try{Failed: s.failed(), Pick: d.pick, Stalled: s.attached()}, sealed)
+		way = m.Send(s.link, Try{Failed: s.failed(), Pick: d.pick, Stalled: s.attached()}, seal)
 	}
 	if way == nil {
+		return false
+	}
+	if c == nil {
+		way.End().Close()
 		return false
 	}
 	counter.attempt++
@@ -86,9 +91,9 @@ func (s *Stream) attach(current *claim.Claim) bool {
 }
 
 // hello returns the plain text of the next hello, early data included.
-func (s *Stream) hello(attempt uint32) []byte {
+func (s *Stream) hello(attempt uint32, note Note) []byte {
 	d, now := s.dialer, s.m.Loop.Now()
-	h := hello{ID: s.id, Attempt: attempt, Resume: s.ticket, Service: s.service, Secret: s.link.Secret, Pass: s.link.Pass, Received: s.received}
+	h := hello{ID: s.id, Attempt: attempt, Resume: s.ticket, Service: s.service, Secret: s.link.Secret, Pass: s.link.Pass, Received: s.received, Note: note}
 	early := 0
 	if !s.established {
 		h.Waited, early = uint8(min((now-d.dialled)/waitedUnit, 255)), d.early

@@ -111,11 +111,11 @@ func TestAQueuedDownloadStaysWhereItIsForAWhile(t *testing.T) {
 func TestABacklogDoesNotDelayAFreshStream(t *testing.T) {
 	r := newRig()
 	send, way := r.reader.Send, false
-	r.reader.Send = func(link claim.Link, c *claim.Claim, try Try, hello []byte) Way {
+	r.reader.Send = func(link claim.Link, try Try, seal func(Note) []byte) Way {
 		if !way {
 			return nil
 		}
-		return send(link, c, try, hello)
+		return send(link, try, seal)
 	}
 	established := r.dialMany(1000)
 	r.step(5 * second)
@@ -133,7 +133,9 @@ func TestABacklogDoesNotDelayAFreshStream(t *testing.T) {
 func TestAProbeIsOnePingThatTheHolderKeepsNothingFor(t *testing.T) {
 	r := newRig()
 	probe := func() *Stream {
-		return r.reader.Probe(claim.Link{}, func(c *claim.Claim, hello []byte) Way { return r.reader.Send(claim.Link{}, c, Try{}, hello) })
+		return r.reader.Probe(claim.Link{}, func(_ *claim.Claim, hello []byte) Way {
+			return r.reader.Send(claim.Link{}, Try{}, func(Note) []byte { return hello })
+		})
 	}
 	answered := probe()
 	if r.step(1); r.server.Len() != 0 {

@@ -17,8 +17,8 @@ type outage struct {
 
 func (r *rig) outage(fail func(*path)) *outage {
 	o, open := &outage{on: true}, r.reader.Send
-	r.reader.Send = func(link claim.Link, c *claim.Claim, try Try, hello []byte) Way {
-		end := open(link, c, try, hello)
+	r.reader.Send = func(link claim.Link, try Try, seal func(Note) []byte) Way {
+		end := open(link, try, seal)
 		if link.Block == deadBlock && o.on {
 			o.hellos++
 			p := r.paths[len(r.paths)-1]
@@ -97,8 +97,8 @@ func TestNoHelloIsMadeWithoutARoute(t *testing.T) {
 func TestAReaderBesideADropperKeepsItsBudget(t *testing.T) {
 	r := newRig()
 	open, swallow := r.reader.Send, 0
-	r.reader.Send = func(link claim.Link, c *claim.Claim, try Try, hello []byte) Way {
-		end := open(link, c, try, hello)
+	r.reader.Send = func(link claim.Link, try Try, seal func(Note) []byte) Way {
+		end := open(link, try, seal)
 		r.paths[len(r.paths)-1].stalled = swallow > 0
 		swallow--
 		return end

@@ -92,8 +92,8 @@ type Config struct {
 	// Lookup returns a block's best claim, once the router has caught up and knows it.
 	Lookup func(claim.Address) (*claim.Claim, bool)
 	// Send delivers a hello as the first record of a flow to the block's holder.
-	// It returns nil if there is no way just now.
-	Send func(link claim.Link, current *claim.Claim, try Try, hello []byte) Way
+	// It calls seal once for the hello, or returns nil if there is no way just now.
+	Send func(link claim.Link, try Try, seal func(Note) (hello []byte)) Way
 	// Published says whether a block that is held here has a service.
 	Published func(claim.Address, Service) bool
 	// Accept receives each stream that a reader starts, except for Ping.

@@ -60,7 +60,8 @@ func (r *rig) manager(floor int64) *Manager {
 		Lookup:    func(claim.Address) (*claim.Claim, bool) { return &current, true },
 		Published: func(claim.Address, Service) bool { return true },
 		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
-		Send: func(_ claim.Link, _ *claim.Claim, try Try, hello []byte) Way {
+		Send: func(_ claim.Link, try Try, seal func(Note) []byte) Way {
+			hello := seal(Note{})
 			end, near := r.flows.Pipe()
 			end.WriteRecord(hello)
 			p := &path{end: end, near: near, try: try}
@@ -72,7 +73,7 @@ func (r *rig) manager(floor int64) *Manager {
 
 func (r *rig) serve(hello []byte) *flow.End {
 	far, end := r.flows.Pipe()
-	r.server.Serve(end, slices.Clone(hello), &r.holder, claim.Address{})
+	r.server.Serve(end, slices.Clone(hello), &r.holder, claim.Address{}, nil)
 	return far
 }
 
@@ -239,7 +240,7 @@ func FuzzHolder(f *testing.F) {
 			near, end := r.flows.Pipe()
 			c, _ := channel.Dial(near, r.reader.Source, &current, 0, message[:min(len(message), channel.MaxPayload)])
 			record, _ := end.ReadRecord()
-			r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{})
+			r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{}, nil)
 			if _, ok := c.Next(); ok {
 				for _, record := range [][]byte{{recordData}, first, second} {
 					c.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))

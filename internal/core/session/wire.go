@@ -26,8 +26,12 @@ type hello struct {
 	Received uint64
 	Ping     uint32 // if not 0: the stream need not move if this ping has arrived
 	Waited   uint8  // since the stream was dialled, in waitedUnit
-	Stamp    int64  // decides whether early data is fresh; 0 without any
+	Note     Note
+	Stamp    int64 // decides whether early data is fresh; 0 without any
 }
+
+// Note is what a reader's router tells the holder's about the way. Nobody between them can read or change it.
+type Note [32]byte
 
 const waitedUnit = quiet / 4
 
