@@ -189,9 +189,9 @@ func (d *Door) share() float64 {
 	case mbit < 20:
 		return 0.005
 	case mbit < 50:
-		return 0.1
+		return 0.02
 	}
-	return 0.3
+	return 0.4
 }
 
 // Review opens or closes the door, and returns when it must next be called.

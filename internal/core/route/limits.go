@@ -25,7 +25,7 @@ const (
 
 // A metric that differs by no more than this from the advertised one is not sent.
 const (
-	improvementSlack = 4
+	improvementSlack = 1
 	worseningSlack   = 12
 )
 
