@@ -39,11 +39,15 @@ func (e *entry) call(c *leg.Client, end *flow.End, header []byte) {
 		end.Close()
 		return
 	}
+	if call.Kind == leg.CallReturn {
+		e.guard.relay(end, body)
+		return
+	}
 	e.Note(end, func() Fact { return Fact{Kind: EntryVisit, Guest: c.Name(), Name: call.Name, Role: c.Role()} })
 	e.inTurn(c, end, func() {
 		ways := e.ways(&call, end)
 		tag, width := leg.TagKnock, e.Race
-		if call.Name == (leg.Name{}) {
+		if call.Kind == leg.CallPost {
 			tag, width = leg.TagPost, 1
 		}
 		j := e.join(&strand{end: end}, &junction{width: width, next: func() *strand {

@@ -91,17 +91,18 @@ func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *strand, header []
 	sum := sha256.Sum256(hello)
 	hash := helloHash(sum[:])
 	g.inTurn(from.over, from.end, func() {
-		switch j := w.junctions[hash]; {
-		case j != nil:
-			ok = j.copy(from)
-		case t.Gate != claim.PublicKey{}:
-			ok = t.Admits(v.Proof, hello) && w.firstSight(hash)
-		}
-		if !ok {
+		j := w.junctions[hash]
+		switch {
+		case j != nil && j.open():
+			j.copy(from)
+		case j != nil || w.hasSeen(hash):
+			from.end.WriteRecord(make([]byte, leg.TakenSize)) // a bare close would send it on to another holder
 			from.end.Close()
-		} else if w.junctions[hash] == nil {
+		case t.Admits(v.Proof, hello):
 			v.Tether = id
 			w.junctions[hash] = g.pass(w, from, append(fixed.Append(nil, &v), hello...), hash)
+		default:
+			from.end.Close()
 		}
 	})
 }
@@ -109,7 +110,12 @@ func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *strand, header []
 func (g *guard) pass(w *ward, from *strand, header []byte, hash helloHash) *junction {
 	var tried []*leg.Leg
 	return g.join(from, &junction{
-		width: 1, holds: true, straight: g.straight, ended: func() { delete(w.junctions, hash) },
+		width: 1, holds: true, straight: g.straight,
+		ended: func() {
+			if delete(w.junctions, hash); len(tried) > 0 {
+				w.see(hash)
+			}
+		},
 		// A busy guard's lines are worth more than the time that a second copy saves.
 		spare: func() bool {
 			return g.Copies > 0 && w.copies.Take(g.loop.Now(), time.Second/time.Duration(g.Copies), copyBurst*g.Copies)
@@ -138,13 +144,29 @@ func (g *guard) straight(back *leg.Return) *flow.End {
 	return end
 }
 
-// firstSight notes a hello, and reports whether it is new.
-func (w *ward) firstSight(hash helloHash) bool {
+// relay passes on a reply whose hello came by another leg.
+func (g *guard) relay(from *flow.End, request []byte) {
+	var back leg.Return
+	var end *flow.End
+	if _, ok := fixed.Cut(request, &back); ok {
+		end = g.straight(&back)
+	}
+	if end == nil {
+		from.Close()
+		return
+	}
+	g.join(&strand{end: end}, &junction{}).lead(&strand{end: from})
+}
+
+func (w *ward) hasSeen(hash helloHash) bool {
 	_, seen := w.seen[hash]
 	_, seenBefore := w.seenBefore[hash]
+	return seen || seenBefore
+}
+
+func (w *ward) see(hash helloHash) {
 	if w.seen == nil || len(w.seen) >= maxSeen {
 		w.seen, w.seenBefore = map[helloHash]struct{}{}, w.seen
 	}
 	w.seen[hash] = struct{}{}
-	return !seen && !seenBefore
 }

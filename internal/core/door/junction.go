@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
@@ -35,9 +36,6 @@ type part struct {
 // those that it went by. Each of those is a strand. All strands on one side
 // carry the same bytes, so whichever is ahead is read, and a page is as quick
 // as the best of its paths. After the first bytes only one strand goes on.
-//
-// Before the reply, a strand may carry an empty record. That says that the
-// hello has nowhere to go for now, so the junction before should try another way.
 type junction struct {
 	part *part
 	// next passes the hello on by a way that has not been tried, or returns nil.
@@ -58,7 +56,8 @@ type junction struct {
 	reply    []byte
 	asks     *leg.Return
 	carriers int  // strands back that are not muted
-	stalled  bool // the empty record has been sent
+	stalled  bool // the strands back have been told that the hello is waiting
+	taken    bool // the reply is taking another way
 	over     bool
 	task     sched.Task
 }
@@ -102,17 +101,18 @@ func (p *part) join(from *strand, j *junction) *junction {
 	return j
 }
 
-// copy takes in another flow with the same hello, and reports whether there was still time.
-func (j *junction) copy(from *strand) bool {
-	if j.over || len(j.back.strands) >= 8 || uint64(len(j.back.log)) != j.back.total {
-		return false
-	}
+// open reports whether a copy could still be given every byte.
+func (j *junction) open() bool {
+	return !j.taken && len(j.back.strands) <= claim.MaxHeralds && uint64(len(j.back.log)) == j.back.total
+}
+
+// copy takes in another flow with the same hello.
+func (j *junction) copy(from *strand) {
 	j.back.strands, from.hope = append(j.back.strands, from), replied
 	from.end.Watch(&j.task)
 	if j.reply != nil {
 		j.answer(from)
 	}
-	return true
 }
 
 // answer gives a strand back the reply, and all that has followed it if the strand is to carry data.
@@ -133,7 +133,9 @@ func (j *junction) lead(s *strand) {
 // answered takes the first reply.
 func (j *junction) answered(s *strand, reply []byte) {
 	j.reply, j.ahead.lead, j.next = slices.Clone(reply), s, nil
-	j.part.rtt.Observe(j.part.loop.Now() - s.since)
+	if j.width > 0 {
+		j.part.rtt.Observe(j.part.loop.Now() - s.since)
+	}
 	if j.asks != nil {
 		if end := j.straight(j.asks); end != nil {
 			j.back.strands = slices.Insert(j.back.strands, 0, &strand{end: end, hope: replied})
@@ -191,9 +193,11 @@ func (j *junction) listen(s *strand) {
 				s.end.Close() // with any part of a record
 			}
 			return
-		case len(record) == 0:
+		case len(record) == leg.WaitingSize:
 			s.doubt()
 			continue
+		case len(record) == leg.TakenSize:
+			j.takenElsewhere(s)
 		case len(record) == leg.ReturnSize && j.straight != nil:
 			j.asks = new(leg.Return)
 			fixed.Cut(record, j.asks)
@@ -206,6 +210,17 @@ func (j *junction) listen(s *strand) {
 		}
 		if s.hope = replied; s.judged != nil {
 			s.judged(true)
+		}
+	}
+}
+
+// takenElsewhere ends the search for a way. An entry goes on waiting, for the guard's flow.
+func (j *junction) takenElsewhere(s *strand) {
+	s.end.Close()
+	if j.taken, j.width = true, 0; j.holds && j.reply == nil {
+		for _, back := range j.back.strands {
+			back.end.WriteRecord(make([]byte, leg.TakenSize))
+			back.end.Close()
 		}
 	}
 }
@@ -242,7 +257,7 @@ func (j *junction) ask() (next time.Duration, alive bool) {
 			back.end.WriteRecord(nil)
 		}
 	}
-	return next, now < j.began+2*leg.Patience && (holding || len(j.ahead.strands) > 0)
+	return next, now < j.began+2*leg.Patience && (holding || j.taken || len(j.ahead.strands) > 0)
 }
 
 // pass moves what has come on one side to the other.

@@ -51,7 +51,7 @@ type Options struct {
 	Complete func() bool
 	// Visit takes each session that the door starts. If nil, they are refused.
 	Visit func(end *flow.End, over *Leg, header []byte)
-	// Changed, if not nil, is woken when Hopeful, Sound, Late or Crowded may have changed.
+	// Changed, if not nil, is woken when Hopeful, Sound or Late may have changed.
 	Changed *sched.Task
 }
 
@@ -68,7 +68,7 @@ type Guest struct {
 	rtt    sched.Estimator
 	lag    time.Duration // of the last leg that was timed
 	score  score
-	seen   [4]bool // Hopeful, Sound, Late and Crowded, as last reported
+	seen   [3]bool // Hopeful, Sound and Late, as last reported
 
 	failures int // legs in a row that never worked
 	retryAt  time.Duration
@@ -171,10 +171,10 @@ func (g *Guest) Hopeful() bool {
 	return l != nil && !l.closed() && g.now() >= g.score.heldUntil && (l.stage == working || g.score.strays == 0)
 }
 
-// Crowded reports whether all the legs that the guest may have are backed up.
+// Crowded reports whether the guest is backed up, although it has opened more legs.
 func (g *Guest) Crowded() bool {
 	legs := g.legs()
-	return len(legs) == maxWidth && lightest(legs).Load() >= widenAt
+	return len(legs) > 1 && lightest(legs).Load() >= widenAt/2
 }
 
 // Fault counts a loss of sessions against the guest.
@@ -238,7 +238,7 @@ func (g *Guest) run() {
 	if g.Changed == nil {
 		return
 	}
-	if seen := [...]bool{g.Hopeful(), g.Sound(), g.Late() != sched.Never, g.Crowded()}; seen != g.seen {
+	if seen := [...]bool{g.Hopeful(), g.Sound(), g.Late() != sched.Never}; seen != g.seen {
 		g.seen = seen
 		g.d.Loop.Wake(g.Changed)
 	}

@@ -166,15 +166,26 @@ func (t *Tether) Admits(proof claim.Signature, hello []byte) bool {
 
 // Wish is what a reader wants of a herald.
 type Wish struct {
-	Name    Name // zero to post a record
+	Name    Name
 	Proof   claim.Signature
 	Pick    byte // chooses among holders
 	Stalled bool // the session had been answered, and then fell silent
 	Failed  byte // how many earlier hellos came to nothing; each takes other ways
 }
 
-// Call starts a guest's branch. A reader's hello, or a record to post, follows it.
+// CallKind says what follows a Call.
+type CallKind byte
+
+// The kinds of call.
+const (
+	CallKnock  CallKind = iota // a reader's hello, for the heralds
+	CallPost                   // a claim.Record, for the first of them
+	CallReturn                 // a Return; the reply that it asks for follows on the branch
+)
+
+// Call starts a guest's branch.
 type Call struct {
+	Kind CallKind
 	Wish
 	Heralds [claim.MaxHeralds]claim.Address // then zeros
 	Return  ReturnSecret                    // zero if the reply is to come back by the heralds
@@ -213,8 +224,12 @@ type Return struct {
 	_      [2]byte
 }
 
-// ReturnSize is the length of a Return. Every reply is longer.
-const ReturnSize = 32
+// Before a reply, a flow may carry shorter records, which are known by their length.
+const (
+	WaitingSize = 0 // the hello has nowhere to go for now, so try another way too
+	TakenSize   = 1 // the reply is taking another way
+	ReturnSize  = 32
+)
 
 // Keys returns the token that starts the flow, and the mask of all its later bytes.
 func (s ReturnSecret) Keys() (token ID, mask [32]byte) {

@@ -99,12 +99,12 @@ func TestPagesThatQueueBringInTheStandby(t *testing.T) {
 	t.Parallel()
 	m := newSlowMesh(t)
 	standby := m.doorOwner(m.routers[0].node.Guards()[1]).node
-	before := standby.Status().Duties.Guarded
+	before := standby.Status().Duties.Junctions
 	for range 1000 { // 40 Mbit/s, on links of 20
 		m.routers[1+m.rand.IntN(23)].fetch(m.blocks[0], 50)
-		if m.run(10 * time.Millisecond); standby.Status().Duties.Guarded > before {
+		if m.run(10 * time.Millisecond); standby.Status().Duties.Junctions > before+8 {
 			return
 		}
 	}
-	t.Error("the standby has no tether")
+	t.Error("the standby carries nothing")
 }

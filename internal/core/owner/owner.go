@@ -212,12 +212,35 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 		end.Close()
 		return
 	}
-	o.Sessions.Serve(end, hello, &t.block.holder, t.herald, func(note session.Note) {
-		if t.guard != nil {
-			end.WriteRecord(note[:])
+	o.Sessions.Serve(end, hello, &t.block.holder, t.herald, func(note session.Note) *flow.End {
+		if t.guard == nil {
+			return end
 		}
+		return o.wayBack(end, over, t.guard, note)
 	})
 	if v.Stalled {
 		over.ProbePage()
 	}
+}
+
+// wayBack returns the flow for a reply that is to go straight to the reader's
+// entry. That is the one which the hello came by, unless another leg behind
+// the same friend is clearly less backed up.
+func (o *Owner) wayBack(end *flow.End, over *leg.Leg, guard *leg.Member, note session.Note) *flow.End {
+	lightest := over
+	for _, m := range o.Teams.Guards.Usable() {
+		if m.Via != guard.Via || !m.Sound() || m != guard && !guard.Crowded() {
+			continue
+		}
+		if l := m.Leg(); l.Load()+leg.Heavy <= lightest.Load() {
+			lightest = l
+		}
+	}
+	if lightest == over {
+		end.WriteRecord(note[:])
+		return end
+	}
+	end.WriteRecord(make([]byte, leg.TakenSize))
+	end.Close()
+	return lightest.Branch(append(fixed.Append(nil, &leg.Call{Kind: leg.CallReturn}), note[:]...))
 }

@@ -16,8 +16,6 @@ const (
 	linger = 30 * time.Second
 	// failOverAfter lets a leg to a guard that is still there be opened again first.
 	failOverAfter = 500 * time.Millisecond
-	// shareFor is how long a second guard shares the load after the first was last crowded.
-	shareFor = 10 * time.Minute
 )
 
 // post is where a tether goes, and how.
@@ -186,16 +184,13 @@ func (c *carriers) review() {
 		c.failOverAt = 0
 	case slices.Contains(c.guards, usable[0]) || usable[0] == members[0]:
 		c.failOverAt = 0
-		c.need(usable[0], linger)
+		c.needed[usable[0]] = now + linger
 	case c.failOverAt == 0:
 		c.failOverAt, next = now+failOverAfter, now+failOverAfter
 	case now < c.failOverAt:
 		next = c.failOverAt
 	default:
-		c.need(usable[0], linger)
-	}
-	if len(usable) > 1 && usable[0].Crowded() {
-		c.need(usable[1], shareFor)
+		c.needed[usable[0]] = now + linger
 	}
 
 	// The first guard keeps its tethers while it is away, so going back takes no message.
@@ -220,8 +215,4 @@ func (c *carriers) review() {
 	}
 	o.Changed()
 	o.loop.At(&c.task, next)
-}
-
-func (c *carriers) need(m *leg.Member, d time.Duration) {
-	c.needed[m] = max(c.needed[m], c.o.loop.Now()+d)
 }

@@ -53,8 +53,8 @@ func (h *Holder) mark(id streamID) [8]byte {
 
 // Serve answers the hello that arrived first on end, by way of a herald. It
 // returns the stream, or nil if the hello needs none: a ping, or one refused.
-// An admitted reader's note goes to noted, before anything is written to end.
-func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(Note)) *Stream {
+// An admitted reader's note goes to noted, which returns the flow to answer on.
+func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(Note) *flow.End) *Stream {
 	s := m.serve(end, record, holder, entrance{holder.Block, herald}, noted)
 	if s == nil {
 		end.Close()
@@ -62,7 +62,7 @@ func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald cla
 	return s
 }
 
-func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entrance, noted func(Note)) *Stream {
+func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entrance, noted func(Note) *flow.End) *Stream {
 	if end.Closed() || !m.hellos.Take(m.Loop.Now(), helloGap, helloBurst) {
 		return nil
 	}
@@ -88,18 +88,20 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 		return nil // an answer to a copy might overtake the answer to the original
 	}
 	if h.Note != (Note{}) {
-		noted(h.Note)
+		c.End = noted(h.Note)
 	}
 	if outcome := m.judge(&h, s, holder, from); outcome != outcomeAttached {
 		if outcome == outcomeElsewhere && len(early) > 0 {
 			m.replays.spend(h.ID, h.Stamp, m.Unix()) // a copy must not be served here as well
 		}
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcome}))
+		c.End.Close()
 		return nil
 	}
 	if s == nil {
 		s = m.visit(&h, early, link, holder, from)
 	} else if h.Received < s.acked || s.acknowledged(h.Received) != nil {
+		c.End.Close()
 		return nil
 	}
 	s.answer(c, &h)
