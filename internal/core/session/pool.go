@@ -27,7 +27,7 @@ const (
 	maxMemory  = 88 << 20
 	// The oldest idle visitors, up to this much memory, outlast any flood.
 	spared = 16 << 20
-	// The line takes three times what it has carried in a round trip, or leastLine. With
+	// The line takes twice what it has carried in a round trip, or leastLine. With
 	// much more, it would carry the start of every page and the end of none.
 	leastLine = 2 << 20
 
@@ -111,7 +111,7 @@ func (p *pool) age() {
 	}
 }
 
-func (p *pool) maxLine() int { return max(leastLine, 3*p.carried) }
+func (p *pool) maxLine() int { return max(leastLine, 2*p.carried) }
 
 func (p *pool) hasRoom(e entrance) bool {
 	own, total := p.used.each[e], p.used.total
