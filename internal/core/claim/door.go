@@ -17,8 +17,15 @@ type Origin struct {
 // NewDoor derives a door from a secret, the same way at every start.
 func NewDoor(n Network, secret [32]byte) (Origin, ServingKey) {
 	serving := ServingKey(Derive(secret, "wick door serving key 1"))
-	c := BlockKey(Derive(secret, "wick door key 1")).sign(n, kindDoor, 1, serving)
+	c := doorKey(secret).sign(n, kindDoor, 1, serving)
 	return serving.Originate(&c, 2), serving // 0.1 signed number 1, which must lose if it is replayed
+}
+
+func doorKey(secret [32]byte) BlockKey { return Derive(secret, "wick door key 1") }
+
+// DoorAddress returns the address of NewDoor's door, at a small part of the cost.
+func DoorAddress(n Network, secret [32]byte) Address {
+	return n.address(kindDoor, public(doorKey(secret)))
 }
 
 // Originate signs the beacon with this sequence number of the door that c

@@ -98,7 +98,8 @@ type Config struct {
 	Directory Directory
 	// WasOpen says that the door was open before the restart, so owners rely on it.
 	WasOpen bool
-	Stored  func() // Open has changed
+	Number  uint32 // see Derive
+	Stored  func() // Open or Number has changed
 }
 
 // Door is a router's door, open or not. The router itself can always use it.
@@ -111,6 +112,7 @@ type Door struct {
 	luck   float64 // decides whether and how soon the door opens
 
 	open    bool
+	unpaid  bool // it may never have been open, and has not yet been held against the price of a new door
 	needed  bool
 	closeAt time.Duration
 
@@ -128,22 +130,11 @@ type radius struct {
 	doors int // when it was worked out
 }
 
-// Derive returns the door of the router with this secret.
-func Derive(n claim.Network, secret [32]byte) (claim.Origin, claim.ServingKey) {
-	return claim.NewDoor(n, claim.Derive(secret, "wick door 1"))
-}
-
-// AddressOf returns the address of the door of the router with this secret.
-func AddressOf(n claim.Network, secret [32]byte) claim.Address {
-	origin, _ := Derive(n, secret)
-	return origin.Claim.Address(n)
-}
-
 // New returns the door that Derive gave. It opens at a Review, if at all.
 func New(config Config, origin claim.Origin, serving claim.ServingKey) (*Door, error) {
 	dialer := config.Dialer
 	d := &Door{
-		Config: config, loop: dialer.Loop, rand: rand.New(dialer.Source), origin: origin, queued: map[any]int{},
+		Config: config, loop: dialer.Loop, rand: rand.New(dialer.Source), origin: origin, unpaid: !config.WasOpen, queued: map[any]int{},
 		luck: rand.New(rand.NewChaCha8(claim.Derive(config.Secret, "wick door luck 1"))).Float64(),
 	}
 	d.entry.Door, d.herald.Door, d.guard.Door = d, d, d
@@ -196,6 +187,11 @@ func (d *Door) share() float64 {
 
 // Review opens or closes the door, and returns when it must next be called.
 func (d *Door) Review() time.Duration {
+	if d.unpaid && d.open && d.Census.OnlineFor(0) {
+		if d.payPrice(); d.unpaid {
+			return d.loop.Now()
+		}
+	}
 	now, regular, scarce := d.loop.Now(), d.luck < d.share(), d.Census.Doors() < d.MinDoors
 	switch {
 	case d.open && (regular || d.Census.Doors() < 8*d.MinDoors):

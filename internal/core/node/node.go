@@ -117,7 +117,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.loop.Advance(now)
 	n.reviewing.Run = n.review
 	n.saving.Run = func() {
-		config.Save((&state{n.door.WasOpen, n.teams.Guards.Stored(), n.teams.Entries.Stored(), n.census.Memory}).encode())
+		config.Save((&state{n.door.WasOpen, n.door.Number, n.teams.Guards.Stored(), n.teams.Entries.Stored(), n.census.Memory}).encode())
 	}
 	n.startLinks(&config)
 	if err := n.startDoor(&config, &stored); err != nil {
@@ -186,7 +186,7 @@ func (n *Node) startDoor(c *Config, stored *state) (err error) {
 	p, network := &c.Hiding, claim.NetworkNamed(c.Network)
 	n.census = census.New(&n.loop, n.table, c.fork(), n.saveSoon)
 	n.census.Memory = stored.memory
-	origin, serving := door.Derive(network, c.Secret)
+	origin, serving := door.Derive(network, c.Secret, stored.doorNumber)
 	n.dialer = leg.NewDialer(leg.DialerConfig{
 		Loop: &n.loop, Source: c.fork(), Table: n.table, Flows: n.flows, Cost: func(f route.Friend) int { return n.friends[f].cost },
 		Self: origin.Claim.Address(network), SelfClaim: origin.Claim, Accept: func(end *flow.End) { n.door.Accept(end) },
@@ -197,7 +197,7 @@ func (n *Node) startDoor(c *Config, stored *state) (err error) {
 			Pools: [...]float64{leg.Guard: p.GuardPool, leg.Entry: p.EntryPool}, Learn: p.Learn,
 		},
 		Network: network, Secret: c.Secret, UplinkKbit: c.UplinkKbit, Dialer: n.dialer, Census: n.census, Directory: n.directory,
-		WasOpen: stored.doorOpen, Stored: n.saveSoon,
+		WasOpen: stored.doorOpen, Number: stored.doorNumber, Stored: n.saveSoon,
 	}, origin, serving)
 	return err
 }
@@ -226,7 +226,7 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, Teams: n.teams, Census: n.census,
 		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed,
 	})
-	n.reader = reader.Reader{Census: n.census, Source: c.fork(), Self: n.dialer.Self, ByHerald: p.ByHerald, Team: func(block claim.Address) *leg.Team {
+	n.reader = reader.Reader{Census: n.census, Source: c.fork(), Self: n.door.Address, ByHerald: p.ByHerald, Team: func(block claim.Address) *leg.Team {
 		if n.owner.Holds(block) {
 			return &n.teams.Guards // an entry must not see who is first to visit a new block
 		}

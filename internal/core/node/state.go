@@ -15,12 +15,13 @@ import (
 // state is what a router has drawn, and must not draw again after a restart.
 type state struct {
 	doorOpen        bool
+	doorNumber      uint32
 	guards, entries []leg.Seat
 	memory          census.Memory
 }
 
-// The stored state is a header, the guards, the entries, the remembered doors
-// and a CRC-32 of them all. See docs/stored-formats.md.
+// The stored state is a header, the guards, the entries, the remembered doors,
+// the number of its own door and a CRC-32 of them all. See docs/stored-formats.md.
 type (
 	stateHeader struct {
 		Magic    [8]byte
@@ -63,6 +64,7 @@ func (s *state) encode() []byte {
 	for _, k := range s.memory.Known {
 		out = append(append(out, k.Door[:]...), k.Missed)
 	}
+	out = fixed.Append(out, s.doorNumber)
 	return fixed.Append(out, crc32.ChecksumIEEE(out))
 }
 
@@ -107,6 +109,7 @@ func decodeState(raw []byte) (s state, err error) {
 		s.entries = seats(counts.Entries)
 		s.memory = census.Memory{Rounds: counts.Rounds, Known: make([]census.Known, counts.Known)}
 		cut(s.memory.Known)
+		cut(&s.doorNumber)
 	}
 	if !whole {
 		return state{}, ErrDamagedState

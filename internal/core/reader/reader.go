@@ -27,8 +27,8 @@ const (
 type Reader struct {
 	Census   *census.Census
 	Source   *rand.ChaCha8
-	Self     claim.Address // the router's own door, which others may not reach
-	ByHerald bool          // see node.Policy
+	Self     func() claim.Address // the router's own door, which others may not reach
+	ByHerald bool                 // see node.Policy
 	// Team returns the doors that hellos to a block go through.
 	Team func(block claim.Address) *leg.Team
 
@@ -68,7 +68,7 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 	// Every other retry does without the straight way back, which may be what has failed.
 	var back leg.Return
 	var note session.Note
-	if try.Failed%2 == 0 && !r.ByHerald && via.Door() != r.Self {
+	if try.Failed%2 == 0 && !r.ByHerald && via.Door() != r.Self() {
 		back = leg.Return{Entry: via.Door(), Path: flow.Path(min(try.Failed/2, int(flow.Stray)))}
 		_, _ = r.Source.Read(back.Secret[:])
 		fixed.Append(note[:0], &back)

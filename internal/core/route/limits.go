@@ -54,6 +54,7 @@ const (
 	leastRoom    = 1536
 	roomPercent  = 175             // of the doors that are remembered
 	strangerGap  = 5 * time.Second // for each friend, after a whole room of them
+	maxPrice     = 24              // bits; see Table.Price
 	evictionCost = 3               // a stranger that pushes out another door counts as this many more
 )
 

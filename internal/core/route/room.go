@@ -1,7 +1,9 @@
 package route
 
 import (
+	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -21,27 +23,47 @@ type place struct {
 	slot slot // whose door gives way; noSlot for a free one
 }
 
-// HasRoomFor reports whether a new door is likely to be taken in everywhere:
-// there is room, or few strangers rank above it. Merely winning a place is not
-// enough, since the best go first where budgets are spent. In a flood, draw
-// secrets for a new door until it is.
-func (t *Table) HasRoomFor(a claim.Address) bool {
-	const few = 16
-	ahead := map[claim.Address]bool{}
-	count := func(other claim.Address) {
-		if len(ahead) < few && other.Compare(a) < 0 && !t.remembered(other) {
-			ahead[other] = true
-		}
-	}
-	for other := range t.index {
-		count(other)
-	}
+// Price returns how many leading zero bits the address of a new door needs to be
+// taken in everywhere. It is 0 except in a flood. A new router takes a flooded
+// mesh for the usual one, so this is the word of its median friend.
+func (t *Table) Price() int {
+	var prices []int
 	for _, l := range t.links {
-		for _, o := range l.declined {
-			count(o.address)
+		if l.heardListed {
+			prices = append(prices, l.price)
 		}
 	}
-	return len(t.index) < t.room || len(ahead) < few
+	if slices.Sort(prices); len(prices) == 0 {
+		return 0
+	}
+	return prices[len(prices)/2]
+}
+
+// Work returns the number of leading zero bits of a door's address, up to maxPrice.
+func Work(a claim.Address) int {
+	return min(bits.LeadingZeros32(binary.BigEndian.Uint32(a[:])), maxPrice)
+}
+
+// ownPrice is what ranks a door above all but a few strangers. Merely winning a
+// place is not enough, since the best go first where budgets are spent.
+func (t *Table) ownPrice() int {
+	const few = 16
+	if len(t.index) < t.room {
+		return 0
+	}
+	var strangers [maxPrice + 1]int // by work
+	live := 0
+	for a, s := range t.index {
+		if !t.remembered(a) {
+			strangers[Work(a)]++
+			live += when(!t.doors.at(s).dead(), 1)
+		}
+	}
+	price := maxPrice
+	for ahead := 0; price > 0 && ahead+strangers[price-1] < few; price-- {
+		ahead += strangers[price-1]
+	}
+	return when(live >= few, price)
 }
 
 func (t *Table) remembered(a claim.Address) bool {

@@ -96,7 +96,7 @@ func TestANewDoorGetsThroughAFlood(t *testing.T) {
 	door := usualDoors
 	for _, r := range m.routers[12-newDoors : 12] {
 		door++
-		for !r.table.HasRoomFor(addressOf(fakeDoor(door))) {
+		for Work(addressOf(fakeDoor(door))) < r.table.Price() {
 			door++
 		}
 		m.awaitHonest(3*time.Minute, r.mustOriginate(fakeDoor(door)), mi.ends[0])

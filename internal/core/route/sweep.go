@@ -30,6 +30,12 @@ func (t *Table) forgive(now time.Duration, d *demerits) bool {
 // sweep does the slow housekeeping. It runs only while there is some.
 func (t *Table) sweep(now time.Duration) {
 	t.sweepAt = Never
+	if price := t.ownPrice(); price != t.price {
+		t.price = price
+		for _, l := range t.links {
+			l.toList = true
+		}
+	}
 	for _, l := range t.links {
 		// A link that was forgiven between its flaps would draw all its routes back for the next.
 		if l.demerits > 0 && now-l.downAt < sweepPeriod {

@@ -68,6 +68,7 @@ type Table struct {
 	index map[claim.Address]slot
 	free  []slot
 	room  int // how many doors may be held; see room.go
+	price int // as of the last sweep
 
 	links    []*link // ordered by friend
 	byFriend [MaxFriends]*link
