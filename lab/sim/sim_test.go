@@ -113,6 +113,20 @@ func TestDeparture(t *testing.T) {
 	}
 }
 
+func TestTenTimesTheBlocksCostAsManyUpdates(t *testing.T) {
+	t.Parallel()
+	updates := func(blocks int) float64 {
+		w := open(t, "islands-600.json.gz")
+		w.Blocks, w.Loads = w.Blocks[:blocks], nil
+		w.Duration, w.Events = 20_000, w.Events[:2]
+		w.Events[0].At, w.Events[1].At = 0, 10_000 // the two cuts
+		return float64(*report.Build(play(t, w, sim.Options{Ideal: true, Warm: true})).Updates)
+	}
+	if few, many := updates(30), updates(300); few < 10_000 || many > 1.2*few {
+		t.Errorf("%v updates with few blocks, and %v with many", few, many)
+	}
+}
+
 func TestSampleHasWhatEventsAndSpecialLoadsTouch(t *testing.T) {
 	w := open(t, "lanternwick-big-owner.json.gz")
 	w.Events = append(w.Events, workload.Event{Do: workload.Forge, Block: 777})
