@@ -4,7 +4,8 @@
 // A record reaches a router in one of two ways. News floods from friend to
 // friend (news.go). What news has missed is found by a walk, which compares
 // digests of address ranges (walk.go). Both give offers, whose records are
-// pulled, verified and installed (intake.go), in a flood by merit (ration.go).
+// pulled, verified and installed (intake.go, verify.go), in a flood by merit
+// (ration.go).
 //
 // Nothing that a directory sends depends on what its router reads or owns.
 package directory
@@ -67,9 +68,10 @@ type Directory struct {
 	reading   map[claim.Address]*reading
 	cache     cache
 
-	friends []*friend // by route.Friend; nil for those that were never mentioned
-	door    friend    // stands for the callers of Offer
-	intake  intake
+	friends []*friend                  // by route.Friend; nil for those that were never mentioned
+	door    friend                     // stands for the callers of Offer
+	offers  map[claim.Address][]*offer // at most one from each friend, and none that is closed
+	checker checker
 	rations rations
 	news    news
 	catchUp catchUp

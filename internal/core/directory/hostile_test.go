@@ -141,6 +141,28 @@ func TestRestlessBlocksDelayNoOthers(t *testing.T) {
 	}
 }
 
+// slowly is a verifier on a host where each check takes 2 ms.
+type slowly struct {
+	trusting
+	m *mesh
+}
+
+func (s slowly) Signed(claim.Network, *claim.Record) bool {
+	s.m.now += 2 * time.Millisecond
+	return true
+}
+
+func TestASlowHostGivesAFloodOnlyPartOfItsTime(t *testing.T) {
+	m := newMesh(t, 1)
+	line := m.line(2, filled(100))
+	line[0].config.Verifier = slowly{m: m}
+	flood(m, line, 10, mint)
+	m.run(10 * time.Second)
+	if busy := time.Duration(line[0].Stats().Verified) * 2 * time.Millisecond; busy < time.Second || busy > 4*time.Second {
+		t.Error("of 10 s, verifying took", busy)
+	}
+}
+
 func TestAddressesGroundIntoOneRangeCostNoMore(t *testing.T) {
 	m := newMesh(t, 1)
 	store := NewMemoryStore()

@@ -42,12 +42,6 @@ type inbox struct {
 	checks sched.Budget
 }
 
-type intake struct {
-	offers   map[claim.Address][]*offer // at most one from each friend, and none that is closed
-	turn     int                        // whose records are verified first
-	verifyAt time.Duration
-}
-
 // Offer brings a record into the mesh. It takes the same steps as one from a
 // friend. Whoever made it learns from Saved whether it got through.
 func (d *Directory) Offer(r *claim.Record) {
@@ -67,7 +61,7 @@ func (d *Directory) wanted(name *Name) bool {
 }
 
 func (d *Directory) offerOf(f *friend, block claim.Address) *offer {
-	for _, o := range d.intake.offers[block] {
+	for _, o := range d.offers[block] {
 		if o.from == f {
 			return o
 		}
@@ -103,7 +97,7 @@ func (d *Directory) hear(f *friend, name Name, r *claim.Record) {
 
 func (d *Directory) open(o *offer) *offer {
 	f, block := o.from, o.name.Block()
-	set(&d.intake.offers, block, append(d.intake.offers[block], o))
+	set(&d.offers, block, append(d.offers[block], o))
 	f.count(o, 1)
 	if len(f.queued) > 4*maxOffers {
 		f.queued = slices.DeleteFunc(f.queued, func(o *offer) bool { return o.state != queued })
@@ -135,15 +129,15 @@ func (d *Directory) close(o *offer) {
 	}
 	o.state, o.record = closed, nil
 	block := o.name.Block()
-	if others := slices.DeleteFunc(d.intake.offers[block], func(other *offer) bool { return other == o }); len(others) > 0 {
-		d.intake.offers[block] = others
+	if others := slices.DeleteFunc(d.offers[block], func(other *offer) bool { return other == o }); len(others) > 0 {
+		d.offers[block] = others
 	} else {
-		unset(&d.intake.offers, block)
+		unset(&d.offers, block)
 	}
 }
 
 func (d *Directory) dropOffers(f *friend) {
-	for block := range d.intake.offers {
+	for block := range d.offers {
 		if o := d.offerOf(f, block); o != nil {
 			d.close(o)
 		}
@@ -187,7 +181,7 @@ func (d *Directory) nextToPull(f *friend) *offer {
 // comingElsewhere reports whether o should wait for another friend's record. It
 // waits only once for one that is not verified, which may be withheld or forged.
 func (d *Directory) comingElsewhere(o *offer) bool {
-	return slices.ContainsFunc(d.intake.offers[o.name.Block()], func(other *offer) bool {
+	return slices.ContainsFunc(d.offers[o.name.Block()], func(other *offer) bool {
 		if other.state == waiting {
 			return other.name.compare(&o.name) >= 0
 		}
@@ -208,67 +202,6 @@ func (d *Directory) hearAnswer(f *friend, m *Message) error {
 	return nil
 }
 
-// verify checks a few records, and leaves the rest for a later run so that the
-// host gets to its heartbeats.
-func (d *Directory) verify() {
-	sources := slices.Collect(d.each)
-	sources = slices.DeleteFunc(append(sources, &d.door), func(f *friend) bool { return len(f.arrived) == 0 })
-	if len(sources) == 0 || !d.due(d.intake.verifyAt) {
-		return
-	}
-	offers := d.nextToVerify(sources)
-	records := make([]*claim.Record, len(offers))
-	for i, o := range offers {
-		records[i] = o.record
-	}
-	for i, signed := range claim.Signed(d.config.Verifier, d.network, records) {
-		d.stats.Verified++
-		switch o := offers[i]; {
-		case o.state == closed: // by a record earlier in the batch
-		case signed && !o.record.Claim.Door():
-			d.admit(o)
-		default:
-			d.reject(o)
-		}
-	}
-	d.intake.verifyAt = d.loop.Now() + checksPause
-	d.due(d.intake.verifyAt)
-}
-
-// nextToVerify has the sources take turns.
-func (d *Directory) nextToVerify(sources []*friend) (offers []*offer) {
-	for len(sources) > 0 && len(offers) < checksAtOnce {
-		d.intake.turn = (d.intake.turn + 1) % len(sources)
-		if o := d.nextArrived(sources[d.intake.turn]); o != nil {
-			offers = append(offers, o)
-		} else {
-			sources = slices.Delete(sources, d.intake.turn, d.intake.turn+1)
-		}
-	}
-	return offers
-}
-
-func (d *Directory) nextArrived(f *friend) *offer {
-	for len(f.arrived) > 0 && f.arrived[0].state != arrived {
-		pop(&f.arrived)
-	}
-	if len(f.arrived) == 0 || !d.take(&f.checks, checkRate) && d.catchUp.done() {
-		return nil
-	}
-	return pop(&f.arrived)
-}
-
-func (d *Directory) reject(o *offer) {
-	d.stats.Rejected++
-	d.close(o)
-	if o.from == &d.door {
-		return // all its guests would pay for one forger
-	}
-	for range forgeryCost {
-		d.take(&o.from.checks, checkRate)
-	}
-}
-
 // install makes a verified record ours, and settles the offers that it is as good as.
 func (d *Directory) install(o *offer) {
 	block, r := o.name.Block(), o.record
@@ -286,7 +219,7 @@ func (d *Directory) install(o *offer) {
 	o.from.standing.credit()
 
 	news := item{block: block, record: r}
-	for _, other := range slices.Clone(d.intake.offers[block]) {
+	for _, other := range slices.Clone(d.offers[block]) {
 		d.acknowledge(&other.name)
 		order := other.name.compare(&e.name)
 		if order == 0 {

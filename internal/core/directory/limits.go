@@ -47,6 +47,14 @@ const (
 	forgeryCost  = 16 // a forged record counts as this many checks
 )
 
+// Verifying that takes longer than briskCheck a record is followed by a rest of
+// restFactor times the excess.
+const (
+	briskCheck = 250 * time.Microsecond
+	restFactor = 3
+	maxRest    = time.Second
+)
+
 // freeBlocks is the size up to which the directory takes new blocks as they
 // come. From there they are rationed, and work decides which go first.
 const freeBlocks = 40_000

@@ -235,7 +235,7 @@ func (m *mesh) flush(r *router) {
 	if r.Directory == nil || r.paused {
 		return
 	}
-	for r.Poll(); r.loop.Deadline() <= m.now; {
+	for r.Poll(); r.loop.Deadline() <= r.loop.Now(); {
 		r.loop.Run()
 		for _, e := range r.ends {
 			m.send(e)

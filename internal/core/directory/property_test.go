@@ -118,7 +118,7 @@ func storm(t *testing.T, seed uint64, plant func(*router)) (broken []string) {
 		}
 	}
 	for _, r := range m.routers {
-		if s := r.Stats(); s.Pending+s.Waiting+len(r.intake.offers)+len(r.news.queue)+len(r.saving.unsaved) > 0 {
+		if s := r.Stats(); s.Pending+s.Waiting+len(r.offers)+len(r.news.queue)+len(r.saving.unsaved) > 0 {
 			fail("work is left over: %+v", s)
 		}
 	}
