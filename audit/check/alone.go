@@ -69,8 +69,6 @@ func (h *history) hasNoTunnel(router int, at record.Time) bool {
 }
 
 func aloneAnswersNobody(h *history, v *Verdict) {
-	// Faults from outside need not leave any router alone.
-	v.mayBeIdle = h.Plan == "outside"
 	for _, q := range h.Requests {
 		if h.hasNoTunnel(q.Reader, q.Begin) {
 			if _, holds := h.holders(q.Host, q.Begin)[q.Reader]; holds {

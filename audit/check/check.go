@@ -45,6 +45,8 @@ var checks = []struct {
 }{
 	{"holder", "Requests reach only holders of the block asked for", onlyHolders},
 	{"current", "Once a reader or an old holder has known a claim, no request passes under an older one", onlyCurrent},
+	{"informed", "A router that returns passes no request under a claim that one of its friends knows to be outdated", returnsAreInformed},
+	{"rekey", "A rekey that signs beats every claim saved before it, but for a rival's that it could not know", rekeysWin},
 	{"on-disk", "A saved claim is on its owner's disk and on a friend's", savedIsOnDisk},
 	{"kept", "In the end every router has every saved claim, or a better one", savedIsKept},
 	{"agreed", "Routers that are joined for 30 s hold the same claim, the best by the documented order", claimsAgree},
@@ -53,9 +55,13 @@ var checks = []struct {
 	{"answered", "A request to a holder that is joined to the reader is answered within 30 s, not counting its router's time alone", answeredInTime},
 	{"alone", "A router that has had no path to any friend for 2 s answers nobody", aloneAnswersNobody},
 	{"survives", "A connection lasts while both its routers run and the claim stands", connectionsSurvive},
+	{"takeover", "When a holder is lost in mid-answer, another finishes the same bytes, or the reader is reset within 10 s of its answer", othersTakeOver},
 	{"intact", "Bytes and datagrams arrive unchanged, in order and once", bytesAreIntact},
 	{"whole", "What was cut off never looks complete", endsAreTrue},
 	{"once", "A request arrives at most once (a GET: at each run of each holder), and an acknowledged upload whole", atMostOnce},
+	{"invited", "A stranger's link reaches no service, and fails no sooner than one to a site that is off", onlyTheInvited},
+	{"revoked", "A revoked link reaches no service of that router, and its connections end", revokedIsShutOut},
+	{"upgraded", "After an upgrade, all that a member had set up works as before", upgradeLosesNothing},
 	{"discreet", "A log names no block and no router but friends, and files are their owner's alone", tracesAreDiscreet},
 	{"runs", "No router crashes, or fails to start or stop", noCrashes},
 }
@@ -72,6 +78,9 @@ func Record(r *record.Record) (*Report, error) {
 		return nil, errors.New("the record ends before the mesh was ready")
 	}
 	first := r.Settings[0]
+	if len(first.Aims) == 0 {
+		return nil, errors.New("the record does not say which checks it is for")
+	}
 	machines := map[int]bool{}
 	for _, s := range r.Settings {
 		if s.Zero != first.Zero || machines[s.Machine] {
@@ -87,7 +96,7 @@ func Record(r *record.Record) (*Report, error) {
 		return nil, errors.New("the record ends before the run did")
 	}
 	for _, c := range checks {
-		v := Verdict{Name: c.name, Promise: c.promise, zero: first.Zero}
+		v := Verdict{Name: c.name, Promise: c.promise, zero: first.Zero, mayBeIdle: !slices.Contains(first.Aims, c.name)}
 		c.run(report.history, &v)
 		report.Verdicts = append(report.Verdicts, v)
 	}

@@ -76,6 +76,36 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 			r.Arrivals[get].Holder, c.Begin, c.End = 0, 30*time.Second, 30*time.Second
 			r.Censuses = slices.DeleteFunc(r.Censuses, func(c record.Census) bool { return c.Router == 1 && c.Occasion != record.Final })
 		}},
+		{"informed", "a reader that knew nothing returns beside a friend who knows", func(r *record.Record) { returnStale(r) }},
+		{"rekey", "it signs the same version with a higher hash", func(r *record.Record) { r.Holdings[1].Claim.Version = 1 }},
+		{"takeover", "the reader hangs after the other holder's answer", func(r *record.Record) { loseHolder(r, true, 13, "reset") }},
+		{"takeover", "no other holder is asked", func(r *record.Record) {
+			loseHolder(r, true, 31, "reset")
+			r.Arrivals = r.Arrivals[:len(r.Arrivals)-1]
+		}},
+		{"takeover", "the same bytes are not finished", func(r *record.Record) { loseHolder(r, false, 5, "reset") }},
+		{"intact", "two holders' bytes are joined", func(r *record.Record) {
+			q := loseHolder(r, true, 5, "")
+			rest := q.PayloadAt(1)
+			record.Consume(io.LimitReader(rest, 50_000))
+			q.Body = record.Consume(io.MultiReader(io.LimitReader(q.PayloadAt(2), 50_000), rest))
+		}},
+		{"survives", "other bytes reset a reader whose holder was never lost", func(r *record.Record) {
+			loseHolder(r, true, 5, "reset")
+			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Pause })
+		}},
+		{"invited", "a stranger reaches the service", func(r *record.Record) { r.Arrivals[get].Link = record.WrongPass }},
+		{"invited", "a stranger is refused at once", func(r *record.Record) { r.Requests[get].Link, r.Requests[get].By = record.Bare, nil }},
+		{"revoked", "the link still opens the site", func(r *record.Record) { revoke(r, 35) }},
+		{"revoked", "a download goes on", func(r *record.Record) { revoke(r, 42); r.Requests[get].End += 30 * time.Second }},
+		{"revoked", "an upload goes on", func(r *record.Record) { revoke(r, 42); r.Receipts[0].End = 45 * time.Second }},
+		{"upgraded", "a friend is gone", func(r *record.Record) {
+			r.Stocks = []record.Stock{{Items: map[string]string{"friend r1": "up"}}, {}}
+		}},
+		{"upgraded", "a page never worked", func(r *record.Record) {
+			r.Stocks = slices.Repeat([]record.Stock{{Items: map[string]string{"page": ""}}}, 2)
+		}},
+		{"discreet", "a log has a secret link", func(r *record.Record) { r.Traces[0].Log += "host=" + strings.Repeat("k", 63) + ".wick" }},
 		{"on-disk", "the friend has only the old claim", func(r *record.Record) { census(r, record.Booted, 1).Claims[site] = older }},
 		{"on-disk", "the owner has lost the block", func(r *record.Record) { census(r, record.Booted, 2).Own = nil }},
 		{"kept", "a router ends without the claim", func(r *record.Record) { census(r, record.Final, 1).Claims = nil }},
@@ -193,12 +223,12 @@ func TestAHolderThatComesWithTheMendExcusesNothing(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOutsidePlanMayLeaveNoRouterAlone(t *testing.T) {
-	for _, plan := range []string{"full", "outside"} {
+func TestACheckThatARunAimsAtMustHaveCases(t *testing.T) {
+	for aim, fails := range map[string]bool{"alone": true, "holder": false} {
 		r := sample(t)
-		r.Settings[0].Plan, r.Requests = plan, r.Requests[:own]
-		if report, err := Record(r); err != nil || (report.Err() == nil) != (plan == "outside") {
-			t.Errorf("plan %s is judged wrongly: %v", plan, err)
+		r.Settings[0].Aims, r.Requests = []string{aim}, r.Requests[:own]
+		if report, err := Record(r); err != nil || (report.Err() != nil) != fails {
+			t.Errorf("a run for %s is judged wrongly: %v", aim, err)
 		}
 	}
 }

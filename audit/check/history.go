@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -36,6 +37,7 @@ type epoch struct {
 	from   record.Time
 	island []int // by router: the lowest router that it is joined to, or away
 	down   []bool
+	cuts   map[[2]int]int
 }
 
 type lesson struct {
@@ -76,7 +78,7 @@ func newHistory(r *record.Record) *history {
 func (h *history) replayFaults() {
 	down, paused, cuts := slices.Repeat([]bool{true}, h.Routers), make([]bool, h.Routers), map[[2]int]int{}
 	begin := func(at record.Time) {
-		e := epoch{at, make([]int, h.Routers), slices.Clone(down)}
+		e := epoch{at, make([]int, h.Routers), slices.Clone(down), maps.Clone(cuts)}
 		for r := range e.island {
 			if e.island[r] = r; down[r] || paused[r] {
 				e.island[r] = away
@@ -111,6 +113,11 @@ func (h *history) replayFaults() {
 }
 
 func (e epoch) joins(a, b int) bool { return e.island[a] != away && e.island[a] == e.island[b] }
+
+// links reports whether two friends' own link works.
+func (e epoch) links(a, b int) bool {
+	return e.joins(a, b) && e.cuts[[2]int{a, b}]+e.cuts[[2]int{b, a}] == 0
+}
 
 func (h *history) epochAt(at record.Time) int {
 	return sort.Search(len(h.epochs), func(i int) bool { return h.epochs[i].from > at }) - 1

@@ -52,9 +52,9 @@ func onlyCurrent(h *history, v *Verdict) {
 }
 
 // settled reports whether the reader knew the block's best claim when it
-// began, and no command touched the block until a time.
+// began, and no command touched the block or its link until a time.
 func (h *history) settled(q *record.Request, until record.Time) bool {
-	return h.knownSince(q.Reader, h.best(q.Host, until)) <= q.Begin &&
+	return h.invited(q.Order, until) && h.knownSince(q.Reader, h.best(q.Host, until)) <= q.Begin &&
 		!slices.ContainsFunc(h.holdings[q.Host], func(held record.Holding) bool {
 			return held.Begin <= until && q.Begin <= held.End+slack
 		})
@@ -113,8 +113,8 @@ func connectionsSurvive(h *history, v *Verdict) {
 	for _, q := range h.Requests {
 		until := q.End + slack
 		stopped := func(router int) bool { return router != record.Anyone && !h.runs(router, q.Begin, until) }
-		if q.By != nil && !stopped(q.Reader) && !slices.ContainsFunc(h.answerers(&q), stopped) && h.settled(&q, until) {
-			v.judge(q.Error == "", q.End, "%s at router %d broke after %.1f s: %s", describe(&q), h.answerers(&q), (q.End - q.Begin).Seconds(), q.Error)
+		if q.By != nil && !stopped(q.Reader) && !slices.ContainsFunc(h.answerers(&q), stopped) && h.settled(&q, until) && !h.metOtherBytes(&q) {
+			v.judge(q.Error == "" || q.Left, q.End, "%s at router %d broke after %.1f s: %s", describe(&q), h.answerers(&q), (q.End - q.Begin).Seconds(), q.Error)
 		}
 	}
 }
@@ -137,8 +137,15 @@ func (h *history) eachBody(visit func(record.Order, record.Body, record.Time)) {
 
 func bytesAreIntact(h *history, v *Verdict) {
 	h.eachBody(func(order record.Order, got record.Body, at record.Time) {
-		sent := record.Consume(io.LimitReader(order.Payload(), int64(got.Bytes)))
-		v.judge(got.Bytes == sent.Bytes && got.Digest == sent.Digest, at, "the %d bytes read of %s %s are not those sent", got.Bytes, order.Kind, order.ID)
+		sentBy := func(holder int) bool {
+			sent := record.Consume(io.LimitReader(order.PayloadAt(holder), int64(got.Bytes)))
+			return got.Bytes == sent.Bytes && got.Digest == sent.Digest
+		}
+		senders := []int{record.Anyone}
+		if order.Personal {
+			senders = h.reached[order.ID]
+		}
+		v.judge(slices.ContainsFunc(senders, sentBy), at, "the %d bytes read of %s %s are not those sent", got.Bytes, order.Kind, order.ID)
 	})
 }
 
@@ -157,7 +164,7 @@ func atMostOnce(h *history, v *Verdict) {
 	arrivals, whole := map[arrival]int{}, map[string]bool{}
 	for _, a := range h.Arrivals {
 		key := arrival{id: a.ID}
-		if a.Kind == record.Get || a.Kind == record.Download { // repeatable, but not at one run of one holder
+		if repeatable(a.Order) { // repeatable, but not at one run of one holder
 			key.holder, key.started = a.Holder, h.lastUp(a.Holder, a.At)
 		}
 		arrivals[key]++

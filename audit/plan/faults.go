@@ -31,6 +31,17 @@ const (
 	Claim    // a new block, now
 	Download // from block Other, now
 	Visit    // block Other, now, with one request of each kind
+
+	Burst     // of GETs and uploads to block Other, for some seconds
+	Renew     // rekeys the router's own block
+	Recover   // as Rekey, by the owner's phrase
+	Paced     // two slow answers from block Other, of which one depends on the holder
+	Steady    // a download from block Other, read at 200 kB/s until the plan ends
+	Trickle   // the same at 20 kB/s
+	BackedUp  // an echo that is written as fast as can be, and read at 200 kB/s
+	Furnish   // a folder, a nickname and a forward
+	KeysOff   // moves the block keys into a file
+	TakeStock // tries all that the member has set up
 )
 
 // Step is an action at a time. Each router takes its steps one after another.
@@ -85,6 +96,10 @@ func (p *Plan) drawFaults(cast []int) {
 		p.add(94, r, Kill)
 		p.add(95, r, Start)
 	}
+	p.sortSteps()
+}
+
+func (p *Plan) sortSteps() {
 	slices.SortStableFunc(p.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
 }
 

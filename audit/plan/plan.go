@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -30,6 +31,10 @@ type Plan struct {
 	Length  time.Duration
 	// Load is the GETs a second at each router, Claims the new blocks a second in all.
 	Load, Claims float64
+	// Strangers also try links that they were not given, and owners revoke one.
+	Strangers bool
+	// Aims names the checks that must find something to judge.
+	Aims []string
 
 	rand *rand.Rand
 }
@@ -41,16 +46,29 @@ type Link struct {
 	Loss  float64
 }
 
-// New draws a plan: "full", "short", or "outside", which has no faults of its
-// own and leaves them to whoever runs the machines. Routers may be 0.
+// everyAim is what any plan under load and faults must give cases for.
+var everyAim = strings.Fields("holder current on-disk kept agreed standing caught-up answered survives intact whole once invited revoked discreet runs")
+
+// New draws a plan: "full", "short", "outside", which has no faults of its own
+// and leaves them to whoever runs the machines, or one of the Scenes. Routers may be 0.
 func New(name string, seed uint64, routers int) (*Plan, error) {
+	if stage, ok := scenes[name]; ok {
+		if routers != 0 {
+			return nil, fmt.Errorf("the plan %s has a fixed number of routers", name)
+		}
+		p := &Plan{Name: name, Seed: seed, Load: 0.3, Claims: 1, Second: map[int]int{}, rand: rand.New(rand.NewPCG(seed, 0))}
+		stage(p)
+		p.Legs = slices.Repeat([]int{2}, p.Routers)
+		p.sortSteps()
+		return p, nil
+	}
 	p, ok := map[string]*Plan{
 		"full":    {Routers: 40, Length: 200 * time.Second, Load: 1.5, Claims: 3},
 		"short":   {Routers: MinRouters, Length: 28 * time.Second, Load: 1.5, Claims: 3},
 		"outside": {Routers: 24, Length: 180 * time.Second, Load: 1.5, Claims: 12},
 	}[name]
 	if !ok {
-		return nil, fmt.Errorf("there is no plan %q: choose full, short or outside", name)
+		return nil, fmt.Errorf("there is no plan %q: choose full, short, outside, %s", name, strings.Join(Scenes(), ", "))
 	}
 	if routers != 0 {
 		p.Routers = routers
@@ -67,10 +85,25 @@ func New(name string, seed uint64, routers int) (*Plan, error) {
 	for range p.Routers / MinRouters {
 		p.Second[cast[0]], cast = cast[1], cast[2:]
 	}
+	p.Strangers, p.Aims = true, everyAim
 	if name != "outside" {
 		p.drawFaults(cast)
+		p.Aims = append([]string{"alone", "informed", "rekey"}, everyAim...)
 	}
 	return p, nil
+}
+
+// Unlisted reports whether a block has secret links, if the program can make them.
+func (p *Plan) Unlisted(block int) bool { return (uint64(block)+p.Seed)%3 != 0 }
+
+// RevokeAt is when a block's owner revokes a link: before any disk is replaced.
+func (p *Plan) RevokeAt(block int) time.Duration {
+	return p.at(15 + 30*float64(block)/float64(p.Routers))
+}
+
+// Inherited reports whether a block passes to another router.
+func (p *Plan) Inherited(block int) bool {
+	return slices.ContainsFunc(p.Heirs, func(heir [2]int) bool { return heir[0] == block })
 }
 
 // drawGraph makes a ring, so that any arc of it stays joined in a split, and

@@ -41,3 +41,11 @@ func TestEverySeedGivesAPlanThatCanBePlayed(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOutsidePlanMayLeaveNoRouterAlone(t *testing.T) {
+	for name, aims := range map[string]bool{"full": true, "short": true, "outside": false} {
+		if p, err := New(name, 1, 0); err != nil || slices.Contains(p.Aims, "alone") != aims {
+			t.Errorf("plan %s has the wrong aims: %v", name, err)
+		}
+	}
+}

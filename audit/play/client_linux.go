@@ -31,7 +31,8 @@ const (
 type client struct {
 	*router
 	record.Request
-	conn *net.TCPConn
+	typed string // the link
+	conn  *net.TCPConn
 }
 
 // Dial is for the SOCKS library, which would otherwise keep the connection to itself.
@@ -64,7 +65,10 @@ func (c *client) run(ctx context.Context) error {
 	if err := c.answeredBy([]byte(response.Header.Get(serviceHeader))); err != nil {
 		return err
 	}
-	c.Body = record.Consume(response.Body)
+	if c.Rate > 0 {
+		return c.readSlowly(response.Body, sent)
+	}
+	c.Body = record.Consume(c.timed(response.Body))
 	// Linux reports a reset once. If a write was told, a read sees an orderly end.
 	if err := <-sent; errors.Is(err, syscall.ECONNRESET) {
 		return err
@@ -78,7 +82,7 @@ func (c *client) connect(in *bufio.Reader) error {
 	if c.Kind == record.Echo {
 		ways = ways[:2]
 	}
-	target := net.JoinHostPort(c.Host, strconv.Itoa(servicePort))
+	target := net.JoinHostPort(c.typed, strconv.Itoa(servicePort))
 	switch c.Via = ways[rand.N(len(ways))]; c.Via {
 	case "socks":
 		socks, err := proxy.SOCKS5("tcp", c.proxy(), nil, c)
@@ -95,7 +99,7 @@ func (c *client) connect(in *bufio.Reader) error {
 }
 
 func (c *client) message() *http.Request {
-	request, _ := http.NewRequest(http.MethodGet, "http://"+c.Host+"/", nil) // a host name parses
+	request, _ := http.NewRequest(http.MethodGet, "http://"+c.typed+"/", nil) // a host name parses
 	request.Header.Set(orderHeader, string(asJSON(c.Order)))
 	switch c.Kind {
 	case record.Upload:
@@ -127,6 +131,10 @@ func (c *client) send(ctx context.Context, request *http.Request) error {
 		return err
 	}
 	payload := c.Payload()
+	if c.Rate > 0 {
+		_, err := io.Copy(c.conn, payload)
+		return err
+	}
 	for left := c.Size; left > 0 && sleep(ctx, echoGap); left -= echoPiece {
 		if _, err := io.CopyN(c.conn, payload, int64(min(left, echoPiece))); err != nil {
 			return err

@@ -4,15 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/base32"
 	"encoding/json"
 	"errors"
 	"maps"
 	"net"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"lanternwick.org/wick/audit/record"
@@ -21,7 +18,6 @@ import (
 // This file speaks docs/protocol/control.md.
 
 const (
-	addressSize = 13
 	askLimit    = 50 * time.Second
 	claimsAtOne = 512
 )
@@ -65,16 +61,6 @@ func (r *router) ask(q request, reply any) error {
 	return exchange(conn, bufio.NewReader(conn), q, reply)
 }
 
-func hostOf(address []byte) string {
-	check := sha256.Sum256(append([]byte("wick host 1\x00"), address...))
-	return strings.ToLower(base32.StdEncoding.EncodeToString(slices.Concat(address, check[:2]))) + ".wick"
-}
-
-func addressOf(host string) []byte {
-	address, _ := base32.StdEncoding.DecodeString(strings.ToUpper(strings.TrimSuffix(host, ".wick")))
-	return address[:addressSize]
-}
-
 // census asks about the given blocks, or about all and the router's own.
 func (r *router) census(occasion record.Occasion, blocks [][]byte) (*record.Census, error) {
 	c := &record.Census{Begin: r.clock.now(), Router: r.id, Occasion: occasion, Claims: map[string]record.Claim{}}
@@ -116,7 +102,7 @@ func (r *router) ownBlocks() (map[string]record.OwnBlock, error) {
 	err := r.ask(request{Op: "status"}, &reply)
 	own := map[string]record.OwnBlock{}
 	for _, b := range reply.Status.Blocks {
-		own[b.Host] = b.OwnBlock
+		own[bare(b.Host)] = b.OwnBlock
 	}
 	return own, err
 }

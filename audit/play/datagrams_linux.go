@@ -28,7 +28,7 @@ func (c *client) runDatagrams(ctx context.Context) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
 	in := bufio.NewReader(conn)
-	if err := exchange(conn, in, request{Op: "dial", Network: "udp", Name: c.Host, Port: servicePort}, &struct{}{}); err != nil {
+	if err := exchange(conn, in, request{Op: "dial", Network: "udp", Name: c.typed, Port: servicePort}, &struct{}{}); err != nil {
 		return err
 	}
 	stream := &datagramStream{conn: conn, in: in}

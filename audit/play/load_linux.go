@@ -14,6 +14,8 @@ const (
 	largestSize = 6 << 20
 	// sharedShare of requests go to the few blocks with more than one holder.
 	sharedShare = 0.3
+	// strangerShare is the rate of requests with a bad link, as a share of the GETs'.
+	strangerShare = 0.1
 )
 
 // mix gives each kind's rate as a share of the GETs', and its range of sizes.
@@ -42,12 +44,19 @@ func (r *router) startLoad(ctx context.Context) {
 	for _, m := range mix {
 		random(r.plan.Load*m.share, func() {
 			block := rand.N(r.plan.Routers)
-			if rand.Float64() < sharedShare {
+			if rand.Float64() < sharedShare && shared != nil {
 				block = shared[rand.N(len(shared))]
 			}
 			unsigned := (m.kind == record.Get || m.kind == record.Download) && rand.N(2) == 0
-			r.request(ctx, record.Order{Kind: m.kind, Size: m.least + rand.N(m.most-m.least+1), Unsigned: unsigned}, block)
+			r.request(ctx, record.Order{
+				Kind: m.kind, Link: r.drawLink(block), Size: m.least + rand.N(m.most-m.least+1),
+				Unsigned: unsigned, Personal: unsigned && rand.N(2) == 0,
+			}, block)
 		})
+	}
+	if r.plan.Strangers {
+		random(r.plan.Load*strangerShare, func() { r.intrude(ctx) })
+		r.planRevocation(ctx)
 	}
 	random(r.plan.Claims/float64(r.plan.Routers), r.claimAnother)
 
@@ -56,7 +65,7 @@ func (r *router) startLoad(ctx context.Context) {
 		addresses = append(addresses, addressOf(r.hosts[block]))
 	}
 	r.clients.Go(func() {
-		for r.running(ctx, time.Second) {
+		for addresses != nil && r.running(ctx, time.Second) {
 			r.noteCensus(record.Routine, addresses)
 		}
 	})
@@ -69,13 +78,24 @@ func (r *router) readShared(ctx context.Context) {
 	}
 }
 
+// burst asks again and again, so that no moment of a router's return goes untried.
+func (r *router) burst(ctx context.Context, block int) {
+	const count, gap = 120, 40 * time.Millisecond
+	r.clients.Go(func() {
+		for i := 0; i < count && ctx.Err() == nil; i++ {
+			r.request(ctx, record.Order{Kind: []record.Kind{record.Get, record.Upload}[i%2], Size: 100}, block)
+			sleep(ctx, gap)
+		}
+	})
+}
+
 func (r *router) request(ctx context.Context, order record.Order, block int) {
 	if r.current() == nil {
 		return
 	}
 	order.ID, order.Host = cryptorand.Text()[:16], r.hosts[block]
 	r.clients.Go(func() {
-		c := client{router: r, Request: record.Request{Order: order, Reader: r.id, Begin: r.clock.now()}}
+		c := client{router: r, typed: r.links[block][order.Link], Request: record.Request{Order: order, Reader: r.id, Begin: r.clock.now()}}
 		ctx, cancel := context.WithTimeout(ctx, r.zero+r.plan.Length+drainLimit-c.Begin)
 		defer cancel()
 		if err := c.run(ctx); err != nil {

@@ -7,16 +7,22 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lanternwick.org/wick/audit/record"
 )
 
 // claimWait is how long a member waits under faults to hear that a claim is saved.
 const claimWait = "15s"
+
+const pingsAtOnce = 8
 
 func blockName(block int) string { return fmt.Sprintf("b%d", block) }
 
@@ -45,10 +51,14 @@ func (r *router) befriend(ctx context.Context, friend int, title string) error {
 	return err
 }
 
-// claimOwn claims the router's block, and posts its host name and a backup.
+// claimOwn claims the router's block, and posts its links and a backup.
 func (r *router) claimOwn(ctx context.Context) error {
 	name := blockName(r.id)
-	host, err := r.sign(ctx, "claim", name, "--public", "--legs", strconv.Itoa(r.plan.Legs[r.id]), "--wait", setUpLimit.String())
+	host, err := r.claim(ctx, name, r.plan.Unlisted(r.id), "--legs", strconv.Itoa(r.plan.Legs[r.id]), "--wait", setUpLimit.String())
+	if err != nil {
+		return err
+	}
+	all, err := r.makeLinks(ctx, name, host)
 	if err != nil {
 		return err
 	}
@@ -56,7 +66,7 @@ func (r *router) claimOwn(ctx context.Context) error {
 	if _, err := r.wick(ctx, "backup", backup+".age", name, "--key-file", backup+".key"); err != nil {
 		return err
 	}
-	return r.notices.post(name, []byte(host))
+	return r.notices.post(name, asJSON(all))
 }
 
 // becomeReady serves the router's blocks, and waits until it can reach all blocks.
@@ -71,28 +81,56 @@ func (r *router) becomeReady(ctx context.Context) error {
 			}
 		}
 	}
-	for _, host := range r.hosts {
-		for r.ask(request{Op: "ping", Name: host}, &struct{}{}) != nil {
-			if !sleep(ctx, pollGap) {
-				return fmt.Errorf("router %d cannot reach %s before any fault", r.id, host)
+	var pings errgroup.Group
+	pings.SetLimit(pingsAtOnce)
+	for block, host := range r.hosts {
+		pings.Go(func() error {
+			for r.ask(request{Op: "ping", Name: r.links[block][record.Main]}, &struct{}{}) != nil {
+				if !sleep(ctx, pollGap) {
+					return fmt.Errorf("router %d cannot reach %s before any fault", r.id, host)
+				}
 			}
-		}
+			return nil
+		})
 	}
-	return nil
+	return pings.Wait()
 }
 
-// sign runs claim or rekey, and records what came of it.
-func (r *router) sign(ctx context.Context, verb, name string, flags ...string) (string, error) {
+// claim runs the command, and records what came of it.
+func (r *router) claim(ctx context.Context, name string, unlisted bool, flags ...string) (string, error) {
+	if r.modern[r.program()] && !unlisted {
+		flags = append(flags, "--public")
+	}
 	begin := r.clock.now()
-	host, err := r.wick(ctx, append([]string{verb, name}, flags...)...)
-	return host, errors.Join(err, r.noteHolding(begin, name, err == nil))
+	link, err := r.wick(ctx, append([]string{"claim", name}, flags...)...)
+	return link, errors.Join(err, r.noteHolding(name, record.Holding{Begin: begin, Saved: err == nil}))
 }
 
 // claimAnother claims a block that serves nothing. It may well fail.
 func (r *router) claimAnother() {
 	r.alongside(func(ctx context.Context) {
-		_, _ = r.sign(ctx, "claim", "new-"+rand.Text()[:10], "--public", "--wait", claimWait)
+		_, _ = r.claim(ctx, "new-"+rand.Text()[:10], mathrand.N(2) == 0, append(r.keyFlags(), "--wait", claimWait)...)
 	})
+}
+
+// rekey repeats the command until it has signed, as a member would who is told that it has not.
+func (r *router) rekey(ctx context.Context, block int) {
+	name := blockName(block)
+	_, before, _ := r.stored(name) // there is none after a recovery
+	for {
+		begin := r.clock.now()
+		_, err := r.wick(ctx, append([]string{"rekey", name, "--wait", claimWait}, r.keyFlags()...)...) // a rival may win first
+		if _, after, missing := r.stored(name); missing == nil && after != before {
+			_ = r.noteHolding(name, record.Holding{Begin: begin, Saved: err == nil, Rekey: true}) // it has just been read
+			return
+		}
+		if !r.running(ctx, time.Second) {
+			if ctx.Err() == nil {
+				r.note(record.Crash, 0, fmt.Sprintf("the rekey of %s never signed: %v", name, err))
+			}
+			return
+		}
+	}
 }
 
 func (r *router) restore(ctx context.Context, block int, flags ...string) error {
@@ -107,11 +145,14 @@ func (r *router) restore(ctx context.Context, block int, flags ...string) error 
 			return err
 		}
 	}
+	if r.modern[r.program()] {
+		flags = append(flags, "--resume")
+	}
 	begin := r.clock.now()
 	if _, err := r.wick(ctx, append([]string{"restore", backup + ".age", "--key-file", backup + ".key"}, flags...)...); err != nil {
 		return err
 	}
-	return errors.Join(r.serve(ctx, block), r.noteHolding(begin, name, false))
+	return errors.Join(r.serve(ctx, block), r.noteHolding(name, record.Holding{Begin: begin}))
 }
 
 func (r *router) serve(ctx context.Context, block int) error {
@@ -121,29 +162,33 @@ func (r *router) serve(ctx context.Context, block int) error {
 	return errors.Join(tcpErr, udpErr)
 }
 
-// noteHolding records the claim that state.json has under a name, if any.
-func (r *router) noteHolding(begin record.Time, name string, saved bool) error {
-	end := r.clock.now()
+// stored reads a block's host name and claim from state.json.
+func (r *router) stored(name string) (string, record.Claim, error) {
 	text, err := os.ReadFile(filepath.Join(r.dir, "state.json"))
 	if err != nil {
-		return err
+		return "", record.Claim{}, err
 	}
 	var state struct {
 		Blocks []struct{ Name, Host, Claim string }
 	}
 	if err := json.Unmarshal(text, &state); err != nil {
-		return err
+		return "", record.Claim{}, err
 	}
 	for _, b := range state.Blocks {
 		if signed, err := hex.DecodeString(b.Claim); strings.EqualFold(b.Name, name) && err == nil && len(signed) == record.ClaimSize {
-			r.record.Add(record.Entry{Holding: &record.Holding{
-				Begin: begin, End: end, Router: r.id, Host: b.Host, Claim: record.ClaimOf([record.ClaimSize]byte(signed)), Saved: saved,
-			}})
-			return nil
+			return bare(b.Host), record.ClaimOf([record.ClaimSize]byte(signed)), nil
 		}
 	}
-	if saved {
+	return "", record.Claim{}, fmt.Errorf("router %d has no block %s", r.id, name)
+}
+
+// noteHolding completes and records a command's result, if state.json has a claim under that name.
+func (r *router) noteHolding(name string, held record.Holding) (err error) {
+	held.End, held.Router = r.clock.now(), r.id
+	if held.Host, held.Claim, err = r.stored(name); err == nil {
+		r.record.Add(record.Entry{Holding: &held})
+	} else if held.Saved {
 		r.note(record.Crash, 0, name+" was reported saved, and is not in state.json")
 	}
-	return fmt.Errorf("router %d has no block %s", r.id, name)
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -33,6 +34,7 @@ const (
 type Options struct {
 	Wick string
 	// OldWick, if set, is what each router runs until the plan first restarts it.
+	// It must be able to talk to Wick, unless the plan restarts all at once.
 	OldWick string
 	// SkewedWick is a build whose wall clock is off by $CLOCK_OFFSET seconds.
 	// Without it, or without Strace for slow disks, those faults are left out.
@@ -58,7 +60,9 @@ type machine struct {
 	notices notices
 	routers []*router
 	wires   map[[2]int]*wire // by router and friend
-	hosts   []string         // by block
+	hosts   []string         // by block, without any secret
+	links   []links          // by block
+	modern  map[string]bool  // by program: it knows secret links
 	zero    record.Time
 	clients sync.WaitGroup
 }
@@ -66,7 +70,7 @@ type machine struct {
 // Run plays a plan. If Out holds a run that a loss of power cut short, it
 // carries on with that one.
 func Run(ctx context.Context, p *plan.Plan, options Options) (err error) {
-	m := &machine{Options: options, plan: p, wires: map[[2]int]*wire{}}
+	m := &machine{Options: options, plan: p, wires: map[[2]int]*wire{}, modern: knowLinks(options.Wick, options.OldWick)}
 	if err := errors.Join(os.MkdirAll(m.Out, 0o700), os.MkdirAll(m.Disks, 0o700)); err != nil {
 		return err
 	}
@@ -194,7 +198,10 @@ func (m *machine) setUp(lasting context.Context) error {
 	m.zero += time.Second
 	setting := &record.Setting{
 		Version: record.Version, Plan: m.plan.Name, Seed: m.plan.Seed, Routers: m.plan.Routers,
-		Machine: m.Index, Machines: len(m.Hosts), Zero: m.zero,
+		Machine: m.Index, Machines: len(m.Hosts), Zero: m.zero, Aims: m.plan.Aims,
+	}
+	if !m.modern[m.routers[0].program()] {
+		setting.Aims = slices.DeleteFunc(slices.Clone(setting.Aims), func(aim string) bool { return aim == "invited" || aim == "revoked" })
 	}
 	for _, l := range m.plan.Links {
 		setting.Links = append(setting.Links, l.Ends)

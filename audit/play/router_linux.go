@@ -29,6 +29,7 @@ type router struct {
 	dir       string
 	plugged   atomic.Bool
 	restarted atomic.Bool
+	keysOff   atomic.Bool
 	launch    []string // how the next run starts, if not as plain wick
 
 	mu  sync.Mutex
@@ -97,19 +98,24 @@ func (r *router) command(ctx context.Context, launch []string, args ...string) *
 
 // wick runs a command, and returns its last line of output even if it fails.
 func (r *router) wick(ctx context.Context, args ...string) (string, error) {
+	text, err := r.output(ctx, "", args...)
+	return text[strings.LastIndexByte(text, '\n')+1:], err
+}
+
+// output runs a command on some input, and returns all that it printed.
+func (r *router) output(ctx context.Context, input string, args ...string) (string, error) {
 	var launch []string
 	if run := r.current(); run != nil && run.diskFull.Load() {
 		launch = []string{"sh", "-c", `ulimit -f 0; exec "$0" "$@"`, r.program()}
 	}
 	var complaint bytes.Buffer
 	command := r.command(ctx, launch, args...)
-	command.Stderr = &complaint
+	command.Stdin, command.Stderr = strings.NewReader(input), &complaint
 	out, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("router %d: wick %s: %w: %s", r.id, args[0], err, bytes.TrimSpace(complaint.Bytes()))
 	}
-	text := strings.TrimSpace(string(out))
-	return text[strings.LastIndexByte(text, '\n')+1:], err
+	return strings.TrimSpace(string(out)), err
 }
 
 // start keeps the router unplugged until a census has shown what its disk held.

@@ -2,6 +2,7 @@ package play
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,16 +38,17 @@ func (r *router) serviceAddress(block int) netip.AddrPort {
 	return r.private(servicePorts + 4*r.id + slices.Index(r.plan.Holds(r.id), block))
 }
 
-// openServices first learns every block's host name.
+// openServices first learns every block's links.
 func (m *machine) openServices(ctx context.Context) error {
 	waiting, cancel := context.WithTimeout(ctx, setUpLimit)
 	defer cancel()
 	for block := range m.plan.Routers {
-		host, err := m.notices.await(waiting, m.machineOf(block), blockName(block))
-		if err != nil {
+		var all links
+		text, err := m.notices.await(waiting, m.machineOf(block), blockName(block))
+		if err := cmp.Or(err, json.Unmarshal(text, &all)); err != nil {
 			return err
 		}
-		m.hosts = append(m.hosts, string(host))
+		m.links, m.hosts = append(m.links, all), append(m.hosts, bare(all[record.Main]))
 	}
 	for _, r := range m.routers {
 		for _, block := range m.plan.Holds(r.id) {
@@ -110,11 +112,15 @@ func (s service) answer(conn *net.TCPConn) {
 		if body.Error == "" && errors.Is(err, syscall.ECONNRESET) {
 			body.Error = err.Error()
 		}
-		s.record.Add(record.Entry{Receipt: &record.Receipt{Order: order, Body: body}})
+		s.record.Add(record.Entry{Receipt: &record.Receipt{Order: order, Body: body, End: s.clock.now()}})
 		return body.Error == ""
 	}
 	if order.Kind == record.Upload && !receive(request.Body) {
 		return
+	}
+	payload := order.PayloadAt(s.Holder)
+	if order.Paced {
+		payload = paced(payload, pacedRate)
 	}
 	if order.Unsigned {
 		s.Holder = record.Anyone
@@ -126,7 +132,7 @@ func (s service) answer(conn *net.TCPConn) {
 			return
 		}
 	case record.Get, record.Download:
-		_, err = io.Copy(conn, order.Payload())
+		_, err = io.Copy(conn, payload)
 	}
 	if err == nil {
 		_ = conn.SetLinger(-1)

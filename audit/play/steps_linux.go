@@ -51,21 +51,53 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		if err := r.restore(ctx, step.Other); err != nil {
 			return err
 		}
-		r.alongside(func(ctx context.Context) {
-			_, _ = r.sign(ctx, "rekey", blockName(step.Other), "--wait", claimWait) // a rival may win first
-		})
+		r.alongside(func(ctx context.Context) { r.rekey(ctx, step.Other) })
+	case plan.Recover:
+		return r.recover(ctx, step.Other)
+	case plan.Renew:
+		r.rekey(ctx, r.id)
 	case plan.Claim:
 		r.claimAnother()
-	case plan.Download:
-		r.request(ctx, record.Order{Kind: record.Download, Size: largestSize, Unsigned: true}, step.Other)
-	case plan.Visit:
-		for _, m := range mix {
-			r.request(ctx, record.Order{Kind: m.kind, Size: m.least}, step.Other)
-		}
+	case plan.Furnish:
+		return r.furnish(ctx)
+	case plan.KeysOff:
+		return r.takeKeysOff(ctx)
+	case plan.TakeStock:
+		return r.takeStock(ctx)
 	default:
+		r.read(ctx, step)
 		return r.harmDisk(ctx, step)
 	}
 	return nil
+}
+
+// read starts the requests that a step asks for, if any.
+func (r *router) read(ctx context.Context, step plan.Step) {
+	const endless, steady, trickle = 1 << 30, 200_000, 20_000
+	var orders []record.Order
+	switch step.Do {
+	case plan.Burst:
+		r.burst(ctx, step.Other)
+	case plan.Download:
+		orders = append(orders, record.Order{Kind: record.Download, Size: largestSize, Unsigned: true})
+	case plan.Visit:
+		for _, m := range mix {
+			orders = append(orders, record.Order{Kind: m.kind, Size: m.least})
+		}
+	case plan.Paced:
+		for _, personal := range []bool{false, true} {
+			orders = append(orders, record.Order{Kind: record.Download, Size: 6 * pacedRate, Unsigned: true, Personal: personal, Paced: true})
+		}
+	case plan.Steady:
+		orders = append(orders, record.Order{Kind: record.Download, Size: endless, Rate: steady})
+	case plan.Trickle:
+		orders = append(orders, record.Order{Kind: record.Download, Size: endless, Rate: trickle})
+	case plan.BackedUp:
+		orders = append(orders, record.Order{Kind: record.Echo, Size: endless, Rate: steady})
+	}
+	for _, order := range orders {
+		r.request(ctx, order, step.Other)
+	}
 }
 
 func (r *router) harmDisk(ctx context.Context, step plan.Step) error {

@@ -50,6 +50,9 @@ type Record struct {
 	Arrivals []Arrival
 	Receipts []Receipt
 	Traces   []Traces
+
+	Revocations []Revocation
+	Stocks      []Stock
 }
 
 // Read merges record files.
@@ -90,6 +93,8 @@ func (r *Record) readFile(path string) error {
 		collect(&r.Arrivals, e.Arrival)
 		collect(&r.Receipts, e.Receipt)
 		collect(&r.Traces, e.Traces)
+		collect(&r.Revocations, e.Revocation)
+		collect(&r.Stocks, e.Stock)
 	}
 }
 

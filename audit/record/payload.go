@@ -12,6 +12,33 @@ func (o Order) Payload() io.Reader {
 	return io.LimitReader(rand.NewChaCha8(sha256.Sum256([]byte(o.ID))), int64(o.Size))
 }
 
+// PayloadAt returns the bytes with which a holder answers. Personal answers
+// differ in so few places that only a comparison of every byte tells them apart.
+func (o Order) PayloadAt(holder int) io.Reader {
+	if !o.Personal {
+		return o.Payload()
+	}
+	return &marked{Reader: o.Payload(), mark: byte(holder + 1)}
+}
+
+type marked struct {
+	io.Reader
+	mark   byte
+	offset int
+}
+
+func (m *marked) Read(p []byte) (int, error) {
+	const first, gap = 30_000, 100_000
+	n, err := m.Reader.Read(p)
+	for i := range n {
+		if (m.offset+i)%gap == first {
+			p[i] ^= m.mark
+		}
+	}
+	m.offset += n
+	return n, err
+}
+
 // Consume reads r to its end and describes what came.
 func Consume(r io.Reader) Body {
 	hash := sha256.New()

@@ -26,6 +26,9 @@ type Entry struct {
 	Arrival *Arrival `json:",omitempty"`
 	Receipt *Receipt `json:",omitempty"`
 	Traces  *Traces  `json:",omitempty"`
+
+	Revocation *Revocation `json:",omitempty"`
+	Stock      *Stock      `json:",omitempty"`
 }
 
 // Setting opens one machine's record, once the mesh is ready.
@@ -37,6 +40,8 @@ type Setting struct {
 	Links             [][2]int
 	Machine, Machines int
 	Zero              Time // when load and faults start
+	// Aims names the checks that must find something to judge.
+	Aims []string
 }
 
 // FaultKind says what happened to a router or link.
@@ -101,6 +106,39 @@ type Holding struct {
 	Host       string
 	Claim      Claim
 	Saved      bool // the command said so
+	Rekey      bool `json:",omitempty"` // a rekey has signed this claim
+}
+
+// Link says which of a block's links a reader typed.
+type Link string
+
+// An unlisted block has them all, and a public one only Main.
+const (
+	Main    Link = ""
+	Kept    Link = "kept"    // a reader's own
+	Revoked Link = "revoked" // a reader's own, which the owner takes back during the run
+	// Strangers can work out Bare. The other two are Main with one bit changed.
+	Bare        Link = "bare"
+	WrongSecret Link = "wrong secret"
+	WrongPass   Link = "wrong pass"
+)
+
+// Strangers reports whether the owner never gave this link out.
+func (l Link) Strangers() bool { return l == Bare || l == WrongSecret || l == WrongPass }
+
+// Revocation is a command that takes back a block's Revoked link. It is
+// recorded as it begins, and again with its End if it succeeds.
+type Revocation struct {
+	Begin, End Time
+	Router     int
+	Host       string
+}
+
+// Stock is what a member finds on trying everything that they have set up.
+type Stock struct {
+	At     Time
+	Router int
+	Items  map[string]string // empty for what failed
 }
 
 // Occasion is why a census was taken.
@@ -143,11 +181,18 @@ const (
 type Order struct {
 	ID   string
 	Kind Kind
-	Host string
+	Host string // bare, whatever link was typed
+	Link Link   `json:",omitempty"`
 	Size int
 	// Unsigned asks for an answer that does not name its holder. All holders then
 	// answer alike, so one may finish what another began.
 	Unsigned bool `json:",omitempty"`
+	// Personal asks for an unsigned answer in which a few bytes depend on the holder.
+	Personal bool `json:",omitempty"`
+	// Paced has the service take its time, so that a fault can come in mid-answer.
+	Paced bool `json:",omitempty"`
+	// Rate is the bytes a second at which the client reads until the plan ends, if not 0.
+	Rate int `json:",omitempty"`
 }
 
 // Anyone is the Holder in an unsigned answer.
@@ -166,6 +211,9 @@ type Body struct {
 	Error  string `json:",omitempty"` // empty if they ended as if complete
 }
 
+// Span is a stretch of time.
+type Span struct{ From, Until Time }
+
 // Request is a client's side of an order. For an Upload, Body is empty.
 type Request struct {
 	Order
@@ -174,6 +222,10 @@ type Request struct {
 	Begin, End Time
 	Answered   Time     `json:",omitempty"`
 	By         *Service `json:",omitempty"`
+	// Silence is the longest wait for more of the answer.
+	Silence Span `json:",omitzero"`
+	// Left says that the client hung up on a connection that still worked.
+	Left bool `json:",omitempty"`
 	Body
 }
 
@@ -188,6 +240,7 @@ type Arrival struct {
 type Receipt struct {
 	Order
 	Body
+	End Time
 }
 
 // Traces are what a router has left on its machine.

@@ -1,0 +1,63 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+const (
+	// resetLimit is how long a reader may wait once another holder has answered.
+	resetLimit = 10 * time.Second
+	// compareLimit is how long a router compares two answers before it gives up.
+	compareLimit = 8 * time.Second
+)
+
+func repeatable(order record.Order) bool {
+	return order.Kind == record.Get || order.Kind == record.Download
+}
+
+// metOtherBytes reports whether a reader had to be reset: it was parted from one
+// holder, and another answered the same request differently.
+func (h *history) metOtherBytes(q *record.Request) bool {
+	reached := h.reached[q.ID]
+	return repeatable(q.Order) && (q.Personal || !q.Unsigned) &&
+		slices.ContainsFunc(reached, func(holder int) bool { return holder != reached[0] }) &&
+		slices.ContainsFunc(reached, func(holder int) bool { return !h.joined(q.Reader, holder, q.Begin, q.End+slack) })
+}
+
+// othersTakeOver judges answers whose longest silence began with the loss of a holder
+// that had the request, while another was joined to the reader all along.
+func othersTakeOver(h *history, v *Verdict) {
+	arrived := map[string]map[int]record.Time{}
+	for _, a := range h.Arrivals {
+		if arrived[a.ID] == nil {
+			arrived[a.ID] = map[int]record.Time{}
+		}
+		arrived[a.ID][a.Holder] = a.At
+	}
+	for _, q := range h.Requests {
+		if q.By == nil || !repeatable(q.Order) || q.Rate > 0 || !h.settled(&q, q.End+slack) {
+			continue
+		}
+		lost := func(holder int) bool { return !h.epochs[h.epochAt(q.Silence.From+slack)].joins(q.Reader, holder) }
+		if !slices.ContainsFunc(h.answerers(&q), lost) {
+			continue
+		}
+		for other, held := range h.holders(q.Host, q.Begin) {
+			if held.Claim != h.best(q.Host, q.End).Claim || !h.joined(q.Reader, other, q.Begin, q.End+slack) {
+				continue
+			}
+			due := q.Silence.From + repairLimit
+			at, asked := arrived[q.ID][other]
+			if asked && at > q.Silence.From {
+				due = min(due, at) + resetLimit
+			}
+			v.judge(q.Silence.Until <= due, q.Silence.From, "%s was silent for %.1f s, though router %d was there", describe(&q), (q.Silence.Until - q.Silence.From).Seconds(), other)
+			if q.Unsigned && !q.Personal && (!asked || q.End < at+compareLimit) {
+				v.judge(q.Error == "", q.End, "%s broke, though router %d has the same bytes: %s", describe(&q), other, q.Error)
+			}
+		}
+	}
+}

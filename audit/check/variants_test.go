@@ -1,0 +1,85 @@
+package check
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+func addFaults(r *record.Record, faults ...record.Fault) {
+	r.Faults = append(r.Faults, faults...)
+	slices.SortStableFunc(r.Faults, func(a, b record.Fault) int { return cmp.Compare(a.At, b.At) })
+}
+
+// returnStale has router 1 sleep until just before its GET. Neither it nor the
+// old holder, which gets the request, has been seen with the new claim.
+func returnStale(r *record.Record) {
+	addFaults(r, record.Fault{At: 34 * time.Second, Kind: record.Pause, Router: 1}, record.Fault{At: 39 * time.Second, Kind: record.Resume, Router: 1})
+	r.Censuses = slices.DeleteFunc(r.Censuses, func(c record.Census) bool { return c.Router == 1 && c.Occasion != record.Final })
+	told := *census(r, record.Booted, 2)
+	told.Begin, told.End, told.Occasion = 35*time.Second, 35*time.Second, record.Routine
+	r.Censuses = slices.Insert(r.Censuses, 1, told)
+	r.Arrivals[get].Holder, r.Requests[get].By.Holder = 0, 0
+}
+
+// loseHolder makes router 1 a second holder, and pauses router 2 in the middle
+// of the GET. Router 1 gets the request 2 s later.
+func loseHolder(r *record.Record, personal bool, seconds int, failure string) *record.Request {
+	const lost = 50 * time.Second
+	second := r.Holdings[1]
+	second.Router, second.Saved, second.Rekey = 1, false, false
+	r.Holdings = append(r.Holdings, second)
+	census(r, record.Final, 1).Own = census(r, record.Final, 2).Own
+	addFaults(r, record.Fault{At: lost, Kind: record.Pause, Router: 2}, record.Fault{At: 100 * time.Second, Kind: record.Resume, Router: 2})
+	q := &r.Requests[get]
+	q.Unsigned, q.Personal, q.Size, q.By.Holder = true, personal, 200_000, record.Anyone
+	q.End = lost + time.Duration(seconds)*time.Second
+	q.Silence, q.Body = record.Span{From: lost, Until: q.End}, record.Consume(q.PayloadAt(1))
+	if failure != "" {
+		q.Body = record.Consume(io.LimitReader(q.PayloadAt(2), 50_000))
+		q.Error = failure
+	}
+	r.Arrivals[get].Order = q.Order
+	r.Arrivals = append(r.Arrivals, record.Arrival{Order: q.Order, Service: record.Service{Holder: 1, Serves: site}, At: lost + 2*time.Second})
+	return q
+}
+
+// revoke takes back the link that the GET and the upload use.
+func revoke(r *record.Record, seconds int) {
+	at := time.Duration(seconds) * time.Second
+	r.Revocations = []record.Revocation{{Begin: at, End: at, Router: 2, Host: site}}
+	r.Requests[get].Link, r.Requests[upload].Link, r.Receipts[0].Link = record.Revoked, record.Revoked, record.Revoked
+}
+
+func TestWhatIsAllowedPasses(t *testing.T) {
+	for name, change := range map[string]func(*record.Record){
+		"a reset 10 s after other bytes":     func(r *record.Record) { loseHolder(r, true, 12, "reset") },
+		"the same bytes are finished":        func(r *record.Record) { loseHolder(r, false, 5, "") },
+		"the other holder's version, whole":  func(r *record.Record) { loseHolder(r, true, 5, "") },
+		"a revoked link's download is reset": func(r *record.Record) { revoke(r, 42); r.Requests[get].Error = "reset" },
+		"a slow reader leaves":               func(r *record.Record) { r.Requests[get].Error, r.Requests[get].Left = "left", true },
+		"the friend who knows is cut off": func(r *record.Record) {
+			returnStale(r)
+			addFaults(r, record.Fault{At: 38 * time.Second, Kind: record.Cut, Router: 2, Friend: 1}, record.Fault{At: 45 * time.Second, Kind: record.Mend, Router: 2, Friend: 1})
+			r.Arrivals[upload].At = 50 * time.Second
+		},
+	} {
+		r := sample(t)
+		change(r)
+		if got := broken(t, r); got != nil {
+			t.Errorf("%s: broken are %v", name, got)
+		}
+	}
+}
+
+func TestKnowingNothingExcusesAReturnFromCurrentButNotFromInformed(t *testing.T) {
+	r := sample(t)
+	returnStale(r)
+	if got := broken(t, r); !slices.Equal(got, []string{"informed"}) {
+		t.Errorf("broken are %v", got)
+	}
+}

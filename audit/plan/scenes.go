@@ -1,0 +1,177 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// A scene stages one kind of case that random faults on a random graph almost
+// never bring about. Its seed decides only which blocks are unlisted.
+var scenes = map[string]func(*Plan){
+	"return":  (*Plan).stageReturns,
+	"seizure": (*Plan).stageSeizures,
+	"steady":  (*Plan).stageSteadyReaders,
+	"holders": (*Plan).stageLostHolders,
+	"upgrade": (*Plan).stageUpgrade,
+}
+
+// Scenes lists the names of the staged plans.
+func Scenes() []string { return slices.Sorted(maps.Keys(scenes)) }
+
+const (
+	near = 2 * time.Millisecond
+	far  = 75 * time.Millisecond
+)
+
+// mainland makes a ring with its diameters, which no one failure splits.
+func (p *Plan) mainland(routers int) {
+	p.Routers = routers
+	for r := range routers {
+		p.Links = append(p.Links, Link{Ends: [2]int{r, (r + 1) % routers}, Delay: near})
+		if r < routers/2 {
+			p.Links = append(p.Links, Link{Ends: [2]int{r, r + routers/2}, Delay: near})
+		}
+	}
+}
+
+// attach adds a router with one friend.
+func (p *Plan) attach(friend int, delay time.Duration, loss float64) int {
+	p.Links = append(p.Links, Link{[2]int{friend, p.Routers}, delay, loss})
+	p.Routers++
+	return p.Routers - 1
+}
+
+// absence is a way for a router to miss what happens.
+type absence int
+
+const (
+	off absence = iota
+	asleep
+	unplugged
+)
+
+func (p *Plan) absent(from, until float64, router int, how absence) {
+	switch how {
+	case off:
+		p.add(from, router, Kill)
+		p.add(until, router, Start)
+	case asleep:
+		p.add(from, router, Pause)
+		p.add(until, router, Resume)
+	case unplugged:
+		for _, friend := range p.Friends(router) {
+			p.cut(from, until, router, friend)
+			p.cut(from, until, friend, router)
+		}
+	}
+}
+
+// stageReturns hangs islands from the mainland, each by one router. While that
+// bridge is absent, a block of its island is rekeyed on the mainland. So it
+// returns between a near friend who is out of date and a far one who is not.
+func (p *Plan) stageReturns() {
+	const leave, rekey, back = 2, 12, 60
+	p.Length, p.Aims = 40*time.Second, []string{"informed", "rekey"}
+	p.mainland(8)
+	for heir, c := range []struct {
+		how   absence
+		delay time.Duration
+		loss  float64
+		holds bool // the bridge is the old holder, and not the reader
+	}{
+		{off, far, 0, false}, {asleep, far, 0, false}, {unplugged, far, 0, false}, {off, 8 * far, 0.05, false},
+		{unplugged, 4 * far, 0, false}, {off, far, 0, true}, {asleep, far, 0, true}, {unplugged, far, 0, true},
+	} {
+		bridge := p.attach(heir, c.delay, c.loss)
+		inner := p.attach(bridge, near, 0)
+		p.attach(inner, near, 0)
+		reader, seized := bridge, inner
+		if c.holds {
+			reader, seized = inner, bridge
+		}
+		p.absent(leave, back, bridge, c.how)
+		p.rekey(rekey, seized, heir)
+		p.addWith(back-1, reader, Burst, seized)
+	}
+}
+
+// stageSeizures has owners rekey twice after their backups were made. Heirs that
+// missed it then restore those backups, and rekey before they can have caught up.
+func (p *Plan) stageSeizures() {
+	const leave, renew, back = 2, 12, 50
+	p.Length, p.Aims = 40*time.Second, []string{"rekey"}
+	p.mainland(8)
+	// Each heir has a far friend on the mainland, and a near one who knows no more than itself.
+	heir := func(seized int) int {
+		r := p.attach(seized+4, 4*far, 0)
+		p.attach(r, near, 0)
+		p.add(renew, seized, Renew, Renew)
+		return r
+	}
+	lonely := heir(0)
+	p.absent(leave, back+20, lonely, unplugged)
+	p.rekey(back, 0, lonely)
+	for seized, how := range []absence{off, asleep} {
+		r := heir(1 + seized)
+		p.absent(leave, back, r, how)
+		p.rekey(back, 1+seized, r)
+	}
+	stranded := heir(3)
+	p.cut(leave, back+20, stranded, 3+4)
+	p.rekey(back, 3, stranded)
+}
+
+// stageSteadyReaders has no faults, but crowds that read slowly and never stop.
+func (p *Plan) stageSteadyReaders() {
+	p.Length, p.Aims = 80*time.Second, []string{"survives"}
+	p.mainland(MinRouters)
+	for block, crowd := range []struct {
+		do   Action
+		size int
+	}{{Steady, 50}, {Trickle, 50}, {BackedUp, 16}} {
+		for i := range crowd.size {
+			p.addWith(30*float64(i)/float64(crowd.size), block+3, crowd.do, block)
+		}
+	}
+}
+
+// stageLostHolders takes one of two holders away in mid-answer, for longer than any reader may wait.
+func (p *Plan) stageLostHolders() {
+	const ask, leave, back = 16, 20, 95
+	p.Length, p.Aims = 60*time.Second, []string{"takeover"}
+	p.mainland(MinRouters + 2)
+	for i, how := range []absence{off, asleep, unplugged} {
+		block := 2 * i
+		p.Second[block] = block + 8
+		p.absent(leave, back, block, how)
+		for _, reader := range []int{6, 7, 9, 11, 13} {
+			p.addWith(ask, reader, Paced, block)
+		}
+	}
+}
+
+// stageUpgrade stops every router, and starts them all with the new program.
+// Blocks then pass on by what the old one wrote: backups, a phrase and a key file.
+func (p *Plan) stageUpgrade() {
+	p.Length, p.Aims = 60*time.Second, []string{"upgraded", "rekey", "on-disk", "kept", "answered"}
+	p.Load = 1
+	p.mainland(MinRouters)
+	p.Second[4] = 9
+	for r := range p.Routers {
+		p.add(1, r, Furnish)
+		if r%2 == 1 {
+			p.add(1, r, KeysOff)
+		}
+		p.add(15, r, TakeStock)
+		p.add(30, r, Stop)
+		p.add(35, r, Start)
+		p.add(40, r, TakeStock)
+	}
+	p.rekey(70, 0, 6)
+	p.add(70, 3, Renew)
+	for block, heir := range map[int]int{1: 8, 2: 10} {
+		p.addWith(70+float64(block), heir, Recover, block)
+	}
+	p.Heirs = append(p.Heirs, [2]int{1, 8}, [2]int{2, 10})
+}

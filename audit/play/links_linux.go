@@ -1,0 +1,126 @@
+package play
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+// Host names are laid out as in docs/protocol/claims.md.
+const (
+	addressSize  = 13
+	secretSize   = 16
+	checksumSize = 2
+)
+
+var hostEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
+
+// links has what a reader types, for each link of one block.
+type links map[record.Link]string
+
+func encodeHost(label string, fields []byte) string {
+	check := sha256.Sum256(append([]byte(label+"\x00"), fields...))
+	return strings.ToLower(hostEncoding.EncodeToString(slices.Concat(fields, check[:checksumSize]))) + ".wick"
+}
+
+func decodeHost(host string) []byte {
+	raw, _ := hostEncoding.DecodeString(strings.ToUpper(strings.TrimSuffix(host, ".wick")))
+	return raw[:max(len(raw)-checksumSize, 0)]
+}
+
+func hostOf(address []byte) string { return encodeHost("wick host 1", address) }
+func addressOf(host string) []byte { return decodeHost(host)[:addressSize] }
+func bare(host string) string      { return hostOf(addressOf(host)) }
+func isSecret(host string) bool    { return len(decodeHost(host)) > addressSize }
+
+// forge changes one bit of a secret link, and mends the checksum.
+func forge(host string, at int) string {
+	fields := decodeHost(host)
+	fields[at] ^= 1
+	return encodeHost("wick link 1", fields)
+}
+
+// knowLinks tells the programs that have secret links from those of 0.1.
+func knowLinks(programs ...string) map[string]bool {
+	modern := map[string]bool{}
+	for _, program := range programs {
+		help, _ := exec.Command(program, "help", "claim").Output() // a missing program shows at its first use
+		modern[program] = bytes.Contains(help, []byte("--public"))
+	}
+	return modern
+}
+
+func (r *router) makeLinks(ctx context.Context, name, main string) (all links, err error) {
+	if !isSecret(main) {
+		return links{record.Main: main}, nil
+	}
+	all = links{
+		record.Main: main, record.Bare: bare(main),
+		record.WrongSecret: forge(main, addressSize), record.WrongPass: forge(main, addressSize+secretSize),
+	}
+	for _, reader := range []record.Link{record.Kept, record.Revoked} {
+		if all[reader], err = r.wick(ctx, "link", "add", name, string(reader)); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// hasReaders leaves out blocks that change hands, where readers' links may be paused.
+func (m *machine) hasReaders(block int) bool {
+	return m.links[block][record.Kept] != "" && !m.plan.Inherited(block)
+}
+
+func (r *router) drawLink(block int) record.Link {
+	if r.hasReaders(block) && rand.N(3) == 0 {
+		return record.Kept
+	}
+	return record.Main
+}
+
+// intrude makes a request with a link that is no good, or soon will not be. As
+// that takes long to fail, none is made near the plan's end.
+func (r *router) intrude(ctx context.Context) {
+	block, m := rand.N(r.plan.Routers), mix[rand.N(len(mix))]
+	link := []record.Link{record.Bare, record.WrongSecret, record.WrongPass, record.Revoked, record.Revoked}[rand.N(5)]
+	if r.links[block][link] != "" && !slices.Contains(r.plan.Holds(r.id), block) && r.clock.now() < r.zero+r.plan.Length*9/10 &&
+		(link.Strangers() || r.hasReaders(block)) {
+		r.request(ctx, record.Order{Kind: m.kind, Link: link, Size: m.least}, block)
+	}
+}
+
+// planRevocation revokes a link of this router's block, and has a long
+// connection open when the router opposite does so.
+func (r *router) planRevocation(ctx context.Context) {
+	const lead = 2 * time.Second
+	at := func(when time.Duration, block int, f func()) {
+		// After a loss of power, a second revocation would hide the loss of the first.
+		if when += r.zero; r.hasReaders(block) && r.clock.now() < when {
+			r.clients.Go(func() {
+				if r.clock.sleepUntil(ctx, when) {
+					f()
+				}
+			})
+		}
+	}
+	opposite := (r.id + r.plan.Routers/2) % r.plan.Routers
+	at(r.plan.RevokeAt(opposite)-lead, opposite, func() {
+		r.request(ctx, record.Order{Kind: record.Echo, Link: record.Revoked, Size: 100 * echoPiece}, opposite)
+	})
+	at(r.plan.RevokeAt(r.id), r.id, func() {
+		revocation := record.Revocation{Begin: r.clock.now(), Router: r.id, Host: r.hosts[r.id]}
+		r.record.Add(record.Entry{Revocation: &revocation})
+		if _, err := r.wick(ctx, "link", "remove", blockName(r.id), string(record.Revoked)); err == nil {
+			revocation.End = r.clock.now()
+			r.record.Add(record.Entry{Revocation: &revocation})
+		}
+	})
+}
