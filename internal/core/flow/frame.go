@@ -40,11 +40,22 @@ type Frame struct {
 // maxHeader bounds a frame without its data.
 const maxHeader = 1 + binary.MaxVarintLen64 + 1 + claim.AddressSize + route.RankSize
 
+// dataLabelSize is the length to which a data frame's label is padded. If it
+// differed from link to link, a full packet would spill into a second one.
+const dataLabelSize = 4
+
 var errFrame = errors.New("malformed flow frame")
 
 // Append encodes f after buf.
 func (f *Frame) Append(buf []byte) []byte {
-	buf = binary.AppendUvarint(append(buf, byte(f.Kind)), uint64(f.Label))
+	buf = append(buf, byte(f.Kind))
+	label := uint64(f.Label)
+	if f.Kind == KindData {
+		for range dataLabelSize - 1 {
+			buf, label = append(buf, byte(label)|0x80), label>>7
+		}
+	}
+	buf = binary.AppendUvarint(buf, label)
 	switch f.Kind {
 	case KindOpen:
 		return f.Rank.Append(append(append(buf, byte(f.Path)), f.Address[:]...))

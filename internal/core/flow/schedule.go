@@ -27,6 +27,11 @@ const (
 	longLane = 12
 	// restTime is the silence after which a flow counts as new again.
 	restTime = 5 * time.Second
+
+	// A flow streams once it is a page's worth ahead of a steady 1 Mbit/s. Nobody
+	// waits for any one of its packets, as they do for a page's or a call's.
+	streamByteTime = 8 * time.Microsecond
+	streamLead     = 80 << 10 * streamByteTime
 )
 
 // sending is the state for bytes that leave by a port over its link.
@@ -34,7 +39,8 @@ type sending struct {
 	credit    int32
 	served    int32
 	lastSent  time.Duration
-	next      *port // in its lane
+	steadyAt  time.Duration // when a steady flow would have sent as much
+	next      *port         // in its lane
 	lastClass uint8
 	inLane    bool
 	signalled bool
@@ -189,9 +195,10 @@ func (s *Switch) Fill(friend route.Friend, buf []byte) int {
 		return 0
 	}
 	out := buf[:0:len(buf)]
+	s.urgent = false
 	for cap(out)-len(out) > maxHeader {
 		if len(l.signals) > 0 {
-			out = s.appendSignal(l, out)
+			out, s.urgent = s.appendSignal(l, out), true
 			continue
 		}
 		i := l.nextClass()
@@ -202,6 +209,9 @@ func (s *Switch) Fill(friend route.Friend, buf []byte) int {
 	}
 	return len(out)
 }
+
+// Urgent reports whether the last Fill wrote anything but the data of flows that stream.
+func (s *Switch) Urgent() bool { return s.urgent }
 
 // appendFrom gives one turn to the next lane of a class.
 func (s *Switch) appendFrom(from *scheduler, class int, out []byte) []byte {
@@ -249,7 +259,7 @@ func (s *Switch) appendSignal(l *link, out []byte) []byte {
 
 func (s *Switch) appendData(p *port, limit int, out []byte) []byte {
 	if start := p.start; start != nil {
-		p.start = nil
+		p.start, s.urgent = nil, true
 		return start.Append(out)
 	}
 	// The header is written with no data, which then goes straight from the queue.
@@ -259,7 +269,10 @@ func (s *Switch) appendData(p *port, limit int, out []byte) []byte {
 	binary.BigEndian.PutUint16(out[len(out)-2:], uint16(n))
 	p.credit -= int32(n)
 	p.served = min(p.served+int32(n), classLimits[bulk-1])
-	p.lastSent = s.Loop.Now()
+	now := s.Loop.Now()
+	s.urgent = s.urgent || p.steadyAt < now+streamLead
+	p.steadyAt = min(max(p.steadyAt, now)+time.Duration(n)*streamByteTime, now+streamLead+streamLead/8)
+	p.lastSent = now
 	s.dequeued(p, n)
 	return out[:len(out)+n]
 }

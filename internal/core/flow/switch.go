@@ -51,6 +51,7 @@ type Switch struct {
 	Config
 	links     []*link // by friend; nil until first up
 	noTransit bool
+	urgent    bool // see Urgent
 	waiting   waiting
 	hops      []route.Hop
 	scratch   []byte

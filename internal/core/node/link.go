@@ -72,7 +72,7 @@ func (h *linkHandler) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 	f, to := &h.friends[p], route.Friend(p)
 	if f.flowsTurn {
 		f.flowsTurn = false
-		if size := h.flows.Fill(to, buf); size > 0 {
+		if size := h.fillFlows(to, buf); size > 0 {
 			return size
 		}
 	}
@@ -80,8 +80,20 @@ func (h *linkHandler) Fill(now time.Duration, p tunnel.PeerID, buf []byte) int {
 	if size <= len(buf)/2 {
 		size += closeSection(buf[size:], directorySection, h.directory.Fill(to, buf[size+sectionHeader:]))
 	}
+	if size == 0 {
+		return h.fillFlows(to, buf)
+	}
 	f.flowsTurn = size > len(buf)/2
 	return size + h.flows.Fill(to, buf[size:])
+}
+
+// fillFlows writes a payload of frames alone.
+func (h *linkHandler) fillFlows(to route.Friend, buf []byte) int {
+	size := h.flows.Fill(to, buf)
+	if tunnels := (*Node)(h).Tunnels(); tunnels != nil && size > 0 && !h.flows.Urgent() {
+		tunnels.Patient()
+	}
+	return size
 }
 
 func (h *linkHandler) Deliver(now time.Duration, p tunnel.PeerID, payload []byte) {

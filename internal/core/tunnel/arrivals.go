@@ -28,6 +28,7 @@ type arrivals struct {
 	reorderedAt time.Duration
 
 	ackAt       time.Duration // when an acknowledgement is due, or Never
+	pressing    bool          // it tells of a gap, or answers a ping
 	unacked     int
 	gaps        int
 	earlierNext [ackRepeats]uint64 // next, at the last few acknowledgements
@@ -57,7 +58,9 @@ func (a *arrivals) add(now time.Duration, n uint64, f flags) {
 		a.gaps++
 	}
 	switch {
-	case !inOrder, f&flagPing != 0, f&flagData != 0 && a.unacked >= ackEvery:
+	case !inOrder, f&flagPing != 0:
+		a.ackAt, a.pressing = now, true
+	case f&flagData != 0 && a.unacked >= ackEvery:
 		a.ackAt = now
 	case f&flagData != 0:
 		a.ackAt = min(a.ackAt, now+maxAckDelay)
@@ -109,7 +112,7 @@ func (a *arrivals) runBelow(end, floor uint64, arrived bool) uint64 {
 func (a *arrivals) ackSent() {
 	copy(a.earlierNext[:], a.earlierNext[1:])
 	a.earlierNext[ackRepeats-1] = a.next
-	a.ackAt, a.unacked, a.gaps = Never, 0, 0
+	a.ackAt, a.pressing, a.unacked, a.gaps = Never, false, 0, 0
 }
 
 // microseconds wraps every 71 minutes; only differences are used.

@@ -115,6 +115,9 @@ func (c *congestion) noteLimited(now time.Duration) { c.limited, c.limitedAt = t
 // full reports whether the rate has lately held data back.
 func (c *congestion) full(now time.Duration) bool { return now-c.limitedAt < restAfter }
 
+// backlogged reports whether the rate is holding data back just now.
+func (c *congestion) backlogged(now time.Duration) bool { return now-c.limitedAt < minTrialTime }
+
 // restartMeasuring ignores all packets before next.
 func (c *congestion) restartMeasuring(next uint64) {
 	c.trialFrom, c.trial, c.standing, c.limited = next, stretch{}, stretch{}, false
@@ -256,7 +259,7 @@ func (c *congestion) learnOwnLoss() {
 // drain pauses a backlogged sender, whose data would wait as long in the queue.
 // The queue must really empty, or its rest would come to count as the path's delay.
 func (c *congestion) drain(now, queue time.Duration) {
-	if queue > 0 && now-c.limitedAt < minTrialTime {
+	if queue > 0 && c.backlogged(now) {
 		c.pacer.busyUntil = max(c.pacer.busyUntil, now) + min(queue+c.burst/2+c.pacer.lead, maxDrain)
 		c.drained = true
 	}

@@ -49,6 +49,9 @@ type Endpoint struct {
 	fillerSecret [32]byte     // makes the entries of a roll that stand for nobody
 	passed       []passedNote // the latest notes that were spread, oldest first
 
+	waited  time.Duration // by the datagram that is being received
+	patient bool          // the payload that is being filled may wait
+
 	// Working memory, here so that handling a packet allocates nothing.
 	nonce   [nonceSize]byte
 	frame   frame
@@ -123,10 +126,19 @@ func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, datagram []by
 	}
 }
 
+// ReceiveAfter is Receive for a datagram that arrived a while ago. That wait is
+// not the path's, so it is left out of the delays that are measured. A longer
+// one than ours by choice counts: answers really are that late.
+func (e *Endpoint) ReceiveAfter(now, waited time.Duration, from netip.AddrPort, datagram []byte) {
+	e.waited = min(waited, Patience+usualLateness)
+	e.Receive(now, from, datagram)
+	e.waited = 0
+}
+
 func (e *Endpoint) receive(now time.Duration, from Way, datagram []byte) bool {
 	size := len(datagram)
 	switch {
-	case size >= packetOverhead && size <= MaxDatagram && datagram[0] == typePacket:
+	case size >= packetOverhead && size <= MaxDatagram && isPacket(datagram):
 		index := binary.BigEndian.Uint32(datagram) & indexMask
 		p := e.byID[(index^e.indexSalt)%MaxPeers]
 		return p != nil && p.receivePacket(now, from, index, datagram)
@@ -159,6 +171,9 @@ func (e *Endpoint) Wake(id PeerID) {
 		p.woken = true
 	}
 }
+
+// Patient, called from Fill, says that the friend need not wake for this payload alone.
+func (e *Endpoint) Patient() { e.patient = true }
 
 // Flush runs the timers that are due and sends what may be sent.
 func (e *Endpoint) Flush(now time.Duration) {

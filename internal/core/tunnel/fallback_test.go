@@ -132,7 +132,7 @@ func TestStaysOnTheMainPortAfterAnOutage(t *testing.T) {
 func TestUDPThatPassesOnlyHellosCostsLittle(t *testing.T) {
 	eachSeed(t, 16, func(t *testing.T, seed uint64) {
 		n, a, b := oneDials(t, seed)
-		n.drop = func(d datagram) bool { return !d.carrier.Stream() && d.data[0] == typePacket }
+		n.drop = func(d datagram) bool { return !d.carrier.Stream() && isPacket(d.data) }
 		n.expect("up by TCP", 10*time.Second, upBy(a, b, true))
 		down := 0
 		for range 6000 {

@@ -89,7 +89,7 @@ func TestAMoveThatLeavesADeadEntryIsMendedByTheSparePort(t *testing.T) {
 func (n *network) asidesTo(r *router, kinds ...byte) *[][]byte {
 	var asides [][]byte
 	n.tap = func(d datagram) {
-		if d.to != r.address || d.data[0] != typePacket {
+		if d.to != r.address || !isPacket(d.data) {
 			return
 		}
 		for _, p := range r.peers {

@@ -9,7 +9,12 @@ import (
 const (
 	typeHello  = 1
 	typePacket = 2
+	// TypePatient is a packet that its receiver may leave unread for Patience,
+	// so as to wake once for several. Any prompt one ends the wait.
+	TypePatient = 3
 )
+
+func isPacket(datagram []byte) bool { return datagram[0] == typePacket || datagram[0] == TypePatient }
 
 const (
 	headerSize     = 8 // type, receiver's session index, packet number

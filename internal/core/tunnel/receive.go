@@ -12,7 +12,7 @@ const (
 	heldInAll   = 2 * sequenceWindow
 )
 
-// receivePacket takes a datagram of typePacket, and reports whether it was genuine and new.
+// receivePacket takes a datagram that isPacket, and reports whether it was genuine and new.
 func (p *peer) receivePacket(now time.Duration, from Way, index uint32, datagram []byte) bool {
 	s := p.sessionByIndex(index)
 	if s == nil {
@@ -40,7 +40,7 @@ func (p *peer) receivePacket(now time.Duration, from Way, index uint32, datagram
 	p.receivedBytes += uint64(len(datagram) + ipOverhead(from.Address))
 
 	newest := number >= p.arrivals.next
-	p.arrivals.add(now, number, f.flags)
+	p.arrivals.add(now-e.waited, number, f.flags)
 	if newest {
 		p.follow(now, from)
 		p.hear(now, f.flags)

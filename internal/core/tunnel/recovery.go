@@ -21,6 +21,7 @@ type sentPacket struct {
 	size     uint16
 	parts    partSet // none if it carries no payload
 	awaited  bool
+	patient  bool // its payload may wait at the friend
 }
 
 func (p *peer) track(now time.Duration, record sentPacket) {
@@ -67,7 +68,7 @@ func (p *peer) receiveAck(now time.Duration, a *ack) {
 	if isNews {
 		p.acked, p.reorders = largest+1, a.reordered
 		p.waitingSince, p.tailProbes = now, 0
-		p.rtt.add(now, now-newest.at, a.delay)
+		p.rtt.add(now, now-p.endpoint.waited-newest.at, a.delay)
 		p.followRise(now, &newest, a)
 		if largest >= p.proveFrom && p.theirFlags&flagDeaf == 0 {
 			p.prove(now)

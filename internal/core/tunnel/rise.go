@@ -61,7 +61,7 @@ func (r *rise) idleAfter() time.Duration {
 // followRise takes the acknowledgement of a packet.
 func (p *peer) followRise(now time.Duration, packet *sentPacket, a *ack) {
 	run, limit := &p.rtt.rise, p.rtt.steady+p.rtt.margin()
-	roundTrip, oneWay := now-packet.at-a.delay, a.arrival-microseconds(packet.at)
+	roundTrip, oneWay := now-p.endpoint.waited-packet.at-a.delay, a.arrival-microseconds(packet.at)
 	if roundTrip-min(packet.queued, maxBurst)-p.endpoint.processorDelay() <= limit {
 		run.present.samples = 0
 		return

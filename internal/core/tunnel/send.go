@@ -25,7 +25,7 @@ func (p *peer) finishPacket(now time.Duration, b []byte, f flags, record sentPac
 	if f&flagData != 0 && p.congestion.drained {
 		f, p.congestion.drained = f|flagPing, false
 	}
-	binary.BigEndian.PutUint32(b, typePacket<<24|s.remoteIndex)
+	binary.BigEndian.PutUint32(b, p.typeOf(f, record)<<24|s.remoteIndex)
 	binary.BigEndian.PutUint32(b[4:], uint32(number))
 	b[headerSize] = byte(f | p.stateFlags(now))
 	b = s.send.Seal(b[:headerSize], e.nonceFor(number), b[headerSize:], b[:headerSize])
@@ -48,6 +48,15 @@ func (p *peer) finishPacket(now time.Duration, b []byte, f flags, record sentPac
 	}
 	record.queued = p.congestion.pacer.backlog(now)
 	p.track(now, record)
+}
+
+// typeOf lets a packet wait at the friend if nothing in it is urgent, as with a
+// heartbeat or a routine acknowledgement.
+func (p *peer) typeOf(f flags, record sentPacket) uint32 {
+	if f&flagPing != 0 || f&flagAck != 0 && p.arrivals.pressing || f&flagData != 0 && !record.patient {
+		return typePacket
+	}
+	return TypePatient
 }
 
 // sendControl sends a packet without a payload, padded to size if that is larger.
@@ -85,24 +94,29 @@ func (p *peer) hasData() bool {
 		(p.resend.len() > 0 || p.woken && p.outgoing.len() < sequenceWindow)
 }
 
+// sendNew adds an acknowledgement only if room is left, or a full payload that
+// is passed on would need two packets. With a backlog, the next packet takes what spills.
 func (p *peer) sendNew(now time.Duration) {
+	e, s := p.endpoint, newSegment(0)
 	b, f := p.startPacket(now)
 	b, f = p.makeRoom(b, f, MinPayload)
-	sequence := p.outgoing.end
-	b = binary.BigEndian.AppendUint32(b, uint32(sequence))
-	room := b[len(b) : p.path.datagram-tagSize : p.path.datagram-tagSize]
-
-	p.woken = false // before Fill, which may wake us again
-	n := p.endpoint.handler.Fill(now, p.id, room)
+	room := p.path.datagram - dataOverhead
+	if p.congestion.backlogged(now) {
+		room -= len(b) - (headerSize + 1)
+	}
+	p.woken, e.patient = false, false // before Fill, which may set them
+	n := e.handler.Fill(now, p.id, s.data[:room:room])
 	if n == 0 {
+		s.release()
 		return
 	}
 	p.woken = true
-	s := newSegment(n)
-	s.packet = p.sent.end
-	copy(s.payload(), room)
+	s.size, s.missing, s.packet = n, partsOf(n), p.sent.end
+	sequence := p.outgoing.end
 	p.outgoing.push(s)
-	p.finishPacket(now, b[:len(b)+n], f|flagData, sentPacket{sequence: sequence, parts: s.missing})
+	b, f = p.makeRoom(b, f, n)
+	b = append(binary.BigEndian.AppendUint32(b, uint32(sequence)), s.payload()...)
+	p.finishPacket(now, b, f|flagData, sentPacket{sequence: sequence, parts: s.missing, patient: e.patient})
 }
 
 // makeRoom leaves the acknowledgement out of a packet if size bytes of payload would not fit behind it.

@@ -11,6 +11,8 @@ const (
 	heartbeatInterval = 250 * time.Millisecond
 	// heartbeatSlack lets a packet sent this long before a tick stand in for the heartbeat.
 	heartbeatSlack = 50 * time.Millisecond
+	// Patience is how long a packet of TypePatient may wait. What gathers in that time fits one burst.
+	Patience = 6 * time.Millisecond
 	// maxAckDelay is the longest that an acknowledgement waits for company.
 	maxAckDelay = 20 * time.Millisecond
 

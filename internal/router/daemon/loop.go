@@ -69,7 +69,7 @@ func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
 		}
 		for _, datagram := range batch {
 			d.wire.received.add(datagram.Data)
-			n.Receive(now, datagram.From, datagram.Data)
+			n.Tunnels().ReceiveAfter(now, datagram.Waited, datagram.From, datagram.Data)
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"unsafe"
 
@@ -16,10 +15,8 @@ const (
 	maxRun      = 65000
 	maxSegments = 64
 
-	inboxSlots  = 16
-	slotSize    = 64 << 10 // untouched pages cost nothing
 	outboxSlots = 64
-	outboxSize  = 2 * slotSize
+	outboxSize  = 128 << 10
 )
 
 // mmsghdr is the kernel's struct of that name.
@@ -32,7 +29,7 @@ type mmsghdr struct {
 type slot struct {
 	iov     unix.Iovec
 	address unix.RawSockaddrInet6 // or, overlaid, an IPv4 one
-	control [8]uint64             // room for a segment size and a local address; aligned as cmsghdr wants
+	control [12]uint64            // room for a segment size, a local address and a time; aligned as cmsghdr wants
 }
 
 func (s *slot) controlBytes() []byte {
@@ -96,61 +93,6 @@ func scope(zone string) uint32 {
 		}
 	}
 	return uint32(index)
-}
-
-type inbox struct {
-	headers [inboxSlots]mmsghdr
-	slots   [inboxSlots]slot
-	sources *sources
-	data    []byte
-	batch   []Datagram
-}
-
-func (b *inbox) init(sources *sources) {
-	b.sources = sources
-	b.data = make([]byte, inboxSlots*slotSize)
-	for i := range b.slots {
-		b.slots[i].link(&b.headers[i])
-		b.slots[i].iov.Base = &b.data[i*slotSize]
-		b.slots[i].iov.SetLen(slotSize)
-		b.reset(i)
-	}
-}
-
-// reset restores the lengths that the kernel overwrites.
-func (b *inbox) reset(i int) {
-	b.headers[i].Namelen = unix.SizeofSockaddrInet6
-	b.headers[i].SetControllen(int(unsafe.Sizeof(b.slots[i].control)))
-}
-
-// receive returns waiting datagrams, and whether there may be more.
-func (b *inbox) receive(fd uintptr) (batch []Datagram, more bool) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&b.headers)), inboxSlots, 0, 0, 0)
-	if errno != 0 {
-		return nil, errno == unix.EINTR
-	}
-	b.batch = b.batch[:0]
-	for i := range int(n) {
-		h, s := &b.headers[i], &b.slots[i]
-		run, from := b.data[i*slotSize:][:h.transferred], s.peer()
-		size := len(run)
-		for rest := s.controlBytes()[:h.Controllen]; len(rest) >= unix.SizeofCmsghdr; {
-			var header unix.Cmsghdr
-			var data []byte
-			header, data, rest, _ = unix.ParseOneSocketControlMessage(rest) // on an error all are empty
-			switch {
-			case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO:
-				size = int(binary.NativeEndian.Uint32(data))
-			case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:
-				b.sources.heard(from, [16]byte(data))
-			}
-		}
-		for datagram := range slices.Chunk(run, max(size, 1)) {
-			b.batch = append(b.batch, Datagram{from, datagram})
-		}
-		b.reset(i)
-	}
-	return b.batch, n == inboxSlots
 }
 
 // outbox lays datagrams end to end, and groups them into runs: one destination

@@ -42,7 +42,7 @@ func (s *portable) Run(turn func([]Datagram, bool)) {
 				return
 			}
 			if err == nil { // Windows reports ICMP errors and oversized datagrams here
-				batch[0] = Datagram{unmap(from), in[:n]}
+				batch[0] = Datagram{From: unmap(from), Data: in[:n]}
 				turning.Lock()
 				turn(batch, false)
 				turning.Unlock()

@@ -4,14 +4,14 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"runtime"
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/internal/core/tunnel"
 )
 
 // floodSize is how many datagrams in a row may keep the process's other
@@ -26,33 +26,45 @@ const floodSize = 1024
 // thread. So all calls here are raw ones, which cannot block, and the alarm is
 // a timerfd in the runtime's poller: one thread sleeps, in one epoll_wait.
 type batched struct {
-	conn  *net.UDPConn
-	alarm *os.File
+	conn *net.UDPConn
+	side *sideSocket // nil if the kernel cannot steer
+	*alarm
+
 	// The descriptors stay valid while Run lasts or the caller may send: Close
 	// waits for turning, and nothing is sent after it.
-	connFD, alarmFD uintptr
-
 	turning sync.Mutex
 	closed  bool
-	in      inbox
+	napper  napper
+	in      inboxes
 	outbox
 }
 
 func newSocket(conn *net.UDPConn) Socket {
-	alarmFD, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	alarm, err := newAlarm()
 	if err != nil {
 		return newPortable(conn)
 	}
-	s := &batched{conn: conn, alarm: os.NewFile(uintptr(alarmFD), "alarm"), alarmFD: uintptr(alarmFD)}
-	_ = rawConn(conn).Control(func(fd uintptr) { s.connFD = fd })
-	_ = unix.SetsockoptInt(int(s.connFD), unix.IPPROTO_UDP, unix.UDP_GRO, 1) // older kernels just do without
-	if s.Addr().Addr().IsUnspecified() {
-		_ = unix.SetsockoptInt(int(s.connFD), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) // covers IPv4 too
+	s := &batched{conn: conn, alarm: alarm, in: inboxes{sources: new(sources)}}
+	var sender uintptr
+	_ = rawConn(conn).Control(func(fd uintptr) { sender = fd })
+	s.prepare(&s.in.prompt, sender)
+	if s.side, err = openSideSocket(int(sender)); err == nil {
+		// The runtime also watches for room to write, so each datagram that left the first socket would wake it.
+		sender = uintptr(s.side.fd)
+		s.prepare(&s.in.patient, sender)
 	}
-	known := new(sources)
-	s.in.init(known)
-	s.init(s.connFD, known)
+	s.init(sender, s.in.sources)
 	return s
+}
+
+// prepare sets options that older kernels just do without.
+func (s *batched) prepare(b *inbox, fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	if s.Addr().Addr().IsUnspecified() {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) // covers IPv4 too
+	}
+	b.init(fd)
 }
 
 func rawConn(c syscall.Conn) syscall.RawConn {
@@ -67,35 +79,36 @@ func forbidFragments(fd uintptr) {
 
 func (s *batched) Addr() netip.AddrPort { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
 
-func (s *batched) WakeIn(d time.Duration) {
-	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))} // zero would disarm it
-	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, s.alarmFD, 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
-}
-
 func (s *batched) Run(turn func([]Datagram, bool)) {
 	// The poller reports edges. Returning false parks until the next one, which
-	// saves the call that would only find the socket empty. Setting the alarm
-	// resets it, so that is never read at all.
-	wait := func(c syscall.Conn, alarm bool) {
-		_ = rawConn(c).Read(func(uintptr) bool { return s.step(turn, alarm) })
+	// saves the call that would only find the socket empty.
+	var all sync.WaitGroup
+	wait := func(c syscall.Conn, first *inbox, rang bool) {
+		all.Go(func() { _ = rawConn(c).Read(func(uintptr) bool { return s.step(turn, first, rang) }) })
 	}
-	var both sync.WaitGroup
-	both.Go(func() { wait(s.alarm, true) })
-	wait(s.conn, false)
-	both.Wait()
+	wait(s.conn, &s.in.prompt, false)
+	wait(s.file, &s.in.patient, true)
+	if s.side != nil {
+		wait(s.side.bell, &s.in.patient, false)
+	}
+	all.Wait()
 }
 
-// step reads and handles datagrams until the socket is empty, and reports
-// whether it is closed. It reads on an alarm too: after a pause, answers that
+// step reads and handles datagrams until the sockets are empty, and reports
+// whether they are closed. It reads on an alarm too: after a pause, answers that
 // are waiting must count before the timeouts do.
-func (s *batched) step(turn func([]Datagram, bool), rang bool) bool {
+func (s *batched) step(turn func([]Datagram, bool), first *inbox, rang bool) bool {
 	s.turning.Lock()
 	defer s.turning.Unlock()
 	for handled := 0; !s.closed; rang = false {
-		batch, more := s.in.receive(s.connFD)
-		if len(batch) > 0 || rang {
-			turn(batch, rang)
+		batch, patient, more := s.in.receive(first)
+		now := s.now()
+		due := rang && s.rang(now)
+		s.nap(now, patient, rang)
+		if len(batch) > 0 || due {
+			turn(batch, due)
 		}
+		s.settle()
 		if !more {
 			break
 		}
@@ -111,9 +124,26 @@ func (s *batched) step(turn func([]Datagram, bool), rang bool) bool {
 	return s.closed
 }
 
+func (s *batched) nap(now time.Duration, patient int, rang bool) {
+	if s.side == nil {
+		return
+	}
+	if begins := s.napper.note(now, patient, rang); begins {
+		s.endNapAt(now + tunnel.Patience)
+	} else if s.side.muted && !s.napper.napping {
+		s.endNapAt(never)
+	}
+	s.side.mute(s.napper.napping)
+}
+
 func (s *batched) Close() error {
 	s.turning.Lock()
+	closed := s.closed
 	s.closed = true
 	s.turning.Unlock()
-	return errors.Join(s.conn.Close(), s.alarm.Close())
+	err := errors.Join(s.conn.Close(), s.file.Close())
+	if s.side != nil && !closed {
+		err = errors.Join(err, s.side.close())
+	}
+	return err
 }

@@ -19,6 +19,8 @@ const (
 type Datagram struct {
 	From netip.AddrPort
 	Data []byte
+	// Waited is how long ago it arrived, or 0 if the system does not tell.
+	Waited time.Duration
 }
 
 // Socket is a UDP socket with an alarm. Buffer, Send, Flush and WakeIn must not

@@ -29,7 +29,7 @@ func open(t testing.TB, kind func(*net.UDPConn) Socket, address string) *end {
 		defer close(stopped)
 		e.Run(func(batch []Datagram, rang bool) {
 			for _, d := range batch {
-				e.datagrams <- Datagram{d.From, bytes.Clone(d.Data)}
+				e.datagrams <- Datagram{d.From, bytes.Clone(d.Data), d.Waited}
 			}
 			if rang {
 				e.rings <- struct{}{}
