@@ -130,7 +130,7 @@ func BenchmarkIdleMemory(b *testing.B) {
 		n.transfer(x, y, 200<<10, time.Second)
 		n.run(2 * shrinkAfter)
 		for _, r := range n.routers {
-			r.byID[0].endpoint, r.byID[0].congestion.busyRate = nil, nil // or they would keep the whole test network
+			r.byID[0].endpoint, r.byID[0].congestion.othersRate = nil, nil // or they would keep the whole test network
 			kept = append(kept, r.byID[0])
 		}
 	}

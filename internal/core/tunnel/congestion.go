@@ -62,13 +62,14 @@ type congestion struct {
 	resting float64 // the part of the hint that the path has not disproved
 	step    float64
 	cutTo   float64
+	carried float64 // the rate at which the last stretch arrived
 	ownLoss float64 // the share of packets that the path loses when not overloaded
 	// burstLimit falls when bursts overflow a buffer too shallow to show as delay.
 	burstLimit time.Duration
 	overflowAt time.Duration
 
-	tolerance tolerance
-	busyRate  func(now time.Duration) float64 // of all the router's full tunnels
+	tolerance  tolerance
+	othersRate func(now time.Duration, asker *congestion) float64
 
 	delay       oneWayDelay
 	news        tally // since the last sample
@@ -84,8 +85,8 @@ type congestion struct {
 	queuedAt  time.Duration
 }
 
-func newCongestion(now time.Duration, uplinkKbit int, busyRate func(time.Duration) float64) congestion {
-	c := congestion{busyRate: busyRate, pacer: pacer{busyUntil: now}, step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
+func newCongestion(now time.Duration, uplinkKbit int, othersRate func(time.Duration, *congestion) float64) congestion {
+	c := congestion{othersRate: othersRate, pacer: pacer{busyUntil: now}, step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
 	c.setUplink(uplinkKbit)
 	c.setRate(cmp.Or(c.hint, defaultRate), 0)
 	return c
@@ -177,6 +178,7 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) floa
 		rate *= arrived / float64(over.bytes)
 	}
 	throughput := arrived / arriving.Seconds()
+	c.carried = throughput
 	rate = min(rate, max(rate*float64(over.sending())/float64(arriving), throughput))
 	if overflowed && last.queue > highQueue && arriving >= minTrialTime {
 		rate = min(rate, throughput) // the link was busy throughout, so this is its rate
@@ -185,7 +187,7 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) floa
 	if overflowed {
 		c.tolerance = tolerance{} // so the queue was real
 	} else if c.full(now) {
-		rate = c.tolerance.review(now, c.rate, rate, c.busyRate(now), over.mostQueue)
+		rate = c.tolerance.review(now, c.rate, rate, c.rate+c.othersRate(now, c), over.mostQueue)
 	}
 
 	if overflowed && last.queue < highQueue {
@@ -212,7 +214,7 @@ func (c *congestion) endTrial(now time.Duration) float64 {
 	if c.afterCut || !limited {
 		c.learnOwnLoss()
 	}
-	c.afterCut = false
+	c.afterCut, c.carried = false, float64(trial.bytes-trial.lostBytes)/trial.arriving().Seconds()
 	c.restartMeasuring(trial.last.next)
 	switch {
 	case limited && lossy: // if the loss stays at a lower rate, it is the path's own

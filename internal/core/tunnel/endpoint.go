@@ -224,11 +224,12 @@ func (e *Endpoint) SetRateLimit(bytesPerSecond int) {
 // here or at a friend that is as busy. Slowing down would not shorten it.
 func (e *Endpoint) processorDelay() time.Duration { return 2 * max(e.lateness-usualLateness, 0) }
 
-// busyRate sums the rates of the tunnels that their rates hold back.
-func (e *Endpoint) busyRate(now time.Duration) (sum float64) {
+// othersRate sums the rates of the other tunnels that their rates hold back. Each
+// counts only as far as its path has carried it: a newcomer's is a guess.
+func (e *Endpoint) othersRate(now time.Duration, asker *congestion) (sum float64) {
 	for _, p := range e.peers {
-		if p.congestion.full(now) {
-			sum += p.congestion.rate
+		if c := &p.congestion; c != asker && c.full(now) {
+			sum += min(c.rate, max(c.carried, minRate))
 		}
 	}
 	return sum

@@ -90,7 +90,7 @@ func newPeer(e *Endpoint, now time.Duration, id PeerID, key PublicKey) *peer {
 		pairKey:     e.config.Key.pairKey(key),
 		leader:      e.leads(key),
 		incarnation: e.config.Rand.Uint64() | 1,
-		congestion:  newCongestion(now, e.config.UplinkKbit, e.busyRate),
+		congestion:  newCongestion(now, e.config.UplinkKbit, e.othersRate),
 		liveness:    liveness{since: now, lastHeard: longAgo, lastSent: longAgo, flapsUntil: longAgo},
 		exchanges:   pacer{busyUntil: now},
 		whereabouts: whereabouts{toldAt: longAgo},
