@@ -28,7 +28,7 @@ type arrivals struct {
 	reorderedAt time.Duration
 
 	ackAt       time.Duration // when an acknowledgement is due, or Never
-	pressing    bool          // it tells of a gap, or answers a ping
+	pressing    bool          // it tells of a gap, or answers a bare ping
 	unacked     int
 	gaps        int
 	earlierNext [ackRepeats]uint64 // next, at the last few acknowledgements
@@ -58,9 +58,9 @@ func (a *arrivals) add(now time.Duration, n uint64, f flags) {
 		a.gaps++
 	}
 	switch {
-	case !inOrder, f&flagPing != 0:
+	case !inOrder, f&(flagPing|flagData) == flagPing:
 		a.ackAt, a.pressing = now, true
-	case f&flagData != 0 && a.unacked >= ackEvery:
+	case f&flagPing != 0, f&flagData != 0 && a.unacked >= ackEvery:
 		a.ackAt = now
 	case f&flagData != 0:
 		a.ackAt = min(a.ackAt, now+maxAckDelay)

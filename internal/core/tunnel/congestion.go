@@ -32,11 +32,11 @@ const (
 
 	// Each trial without a queue raises the rate by a step, and doubles the step.
 	firstStep = 1.0 / 256
-	// Steps stay small until the rate is well clear of where it was last cut to,
-	// and start tiny at an uplink setting that has proved right.
-	stepNearCut     = 1.0 / 32
-	nearCut         = 1.2
-	firstStepAtHint = firstStep / 256
+	// Steps stay small until the rate is well clear of where it was last cut to.
+	stepNearCut = 1.0 / 32
+	nearCut     = 1.2
+	// Going above an uplink setting that has proved right only builds a queue, so it is not tried for this long.
+	hintTrusted = 2 * time.Minute
 
 	// Loss is blamed on our rate when it is this much above twice the path's own.
 	mildLoss     = 0.04
@@ -58,12 +58,13 @@ type congestion struct {
 	burst  time.Duration
 	window int // bytes in flight; only a safeguard
 
-	hint    float64 // the configured uplink, or 0
-	resting float64 // the part of the hint that the path has not disproved
-	step    float64
-	cutTo   float64
-	carried float64 // the rate at which the last stretch arrived
-	ownLoss float64 // the share of packets that the path loses when not overloaded
+	hint       float64       // the configured uplink, or 0
+	resting    float64       // the part of the hint that the path has not disproved
+	hintProved time.Duration // when going above the hint last ended in a cut to it
+	step       float64
+	cutTo      float64
+	carried    float64 // the rate at which the last stretch arrived
+	ownLoss    float64 // the share of packets that the path loses when not overloaded
 	// burstLimit falls when bursts overflow a buffer too shallow to show as delay.
 	burstLimit time.Duration
 	overflowAt time.Duration
@@ -96,15 +97,12 @@ func (c *congestion) setUplink(kbit int) {
 	if c.hint = 0; kbit > 0 {
 		c.hint = min(max(float64(kbit)*1000/8, minRate), maxRate)
 	}
-	c.resting = c.hint
+	c.resting, c.hintProved = c.hint, longAgo
 }
 
 func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 	if rate == c.hint && rate != c.rate {
 		c.step = firstStep
-		if math.Abs(c.cutTo/c.hint-1) < 0.1 {
-			c.step = firstStepAtHint
-		}
 	}
 	c.rate = min(max(rate, minRate), maxRate)
 	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit)
@@ -198,6 +196,9 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) floa
 	} else if math.Abs(rate-c.hint) < 0.03*c.hint {
 		rate = c.hint
 	}
+	if c.rate > c.hint && math.Abs(rate-c.hint) < 0.1*c.hint {
+		rate, c.hintProved = min(rate, c.hint), now
+	}
 	if c.afterCut {
 		c.learnOwnLoss()
 	}
@@ -223,7 +224,7 @@ func (c *congestion) endTrial(now time.Duration) float64 {
 	case limited && trial.leastQueue > lowQueue:
 		c.drain(now, trial.leastQueue)
 		c.step = min(c.step, firstStep)
-	case limited && c.hasRoom(&trial):
+	case limited && c.hasRoom(now, &trial):
 		return c.raise()
 	default: // nothing changes, so packets already on their way count for the next trial
 		c.trialFrom = trial.last.number
@@ -234,7 +235,11 @@ func (c *congestion) endTrial(now time.Duration) float64 {
 
 // hasRoom reports whether a trial is reason to go faster. Short bursts say
 // little, so they never overrule the member's setting.
-func (c *congestion) hasRoom(trial *stretch) bool {
+func (c *congestion) hasRoom(now time.Duration, trial *stretch) bool {
+	late := c.pacer.lead > c.burst/2 // then going faster makes up for time that the line stood idle
+	if c.rate == c.hint && now-c.hintProved < hintTrusted && !late {
+		return false
+	}
 	sustained := float64(trial.bytes) > 0.8*c.rate*trial.arriving().Seconds()
 	return trial.last.queue <= lowQueue && (sustained || c.rate < c.hint || c.hint == 0 && trial.mostQueue <= lowQueue)
 }

@@ -172,7 +172,7 @@ func (e *Endpoint) Wake(id PeerID) {
 	}
 }
 
-// Patient, called from Fill, says that the friend need not wake for this payload alone.
+// Patient says, from inside Fill, that the friend need not wake for this payload alone.
 func (e *Endpoint) Patient() { e.patient = true }
 
 // Flush runs the timers that are due and sends what may be sent.

@@ -71,9 +71,11 @@ type transfer struct {
 	reorders     bool
 	lossAt       time.Duration
 	tailProbeAt  time.Duration
+	tailFrom     uint64 // the last payload's packet, if that asked for an answer at once
 	tailProbes   int
 	waitingSince time.Duration
 	lastData     time.Duration
+	lastBurstEnd time.Duration
 
 	incoming ring[segment] // by payload number; zero until received
 	held     int
@@ -110,7 +112,7 @@ func (p *peer) endSequence(now time.Duration) {
 	p.fail(now)
 	p.countHeld(-p.held)
 	p.transfer = transfer{
-		resumableFrom: now, lossAt: Never, lastData: now,
+		resumableFrom: now, lossAt: Never, lastData: now, lastBurstEnd: longAgo,
 		arrivals: arrivals{ackAt: Never, reorderedAt: longAgo},
 	}
 	p.deaf, p.theirFlags, p.proveFrom, p.pings, p.lastPing = true, 0, 0, 0, longAgo

@@ -24,7 +24,7 @@ type sentPacket struct {
 	patient  bool // its payload may wait at the friend
 }
 
-func (p *peer) track(now time.Duration, record sentPacket) {
+func (p *peer) track(now time.Duration, record sentPacket, pinged bool) {
 	if !record.awaited && p.sent.len() == 0 {
 		p.sent.skip()
 		return
@@ -35,7 +35,11 @@ func (p *peer) track(now time.Duration, record sentPacket) {
 			p.waitingSince = now
 		}
 		p.inFlight += int(record.size)
-		p.tailProbeAt = now + p.tailTimeout()
+		p.tailProbeAt, p.tailFrom = now+p.tailTimeout(), 0
+		if pinged {
+			p.tailProbeAt -= maxAckDelay - min(record.queued, maxAckDelay)
+			p.tailFrom = p.sent.end - 1
+		}
 	}
 }
 
@@ -165,11 +169,12 @@ func (p *peer) abandonFlight() {
 }
 
 // probeTail runs when the last packets of a burst go unacknowledged. It repeats
-// the oldest, which is usually the only one lost; the answer reveals any others.
+// the one that should have been answered by now, which is usually the only one
+// lost; the answer reveals any others.
 func (p *peer) probeTail(now time.Duration) {
 	p.tailProbes++
 	repeated := false
-	for n := p.sent.first; n < p.sent.end && !repeated; n++ {
+	for n := max(p.sent.first, p.tailFrom); n < p.sent.end && !repeated; n++ {
 		record := *p.sent.at(n)
 		if s := p.unacknowledged(record.sequence); record.awaited && s != nil && s.missing&record.parts != 0 {
 			p.sendAgain(now, record.sequence, s.missing&record.parts, flagPing)

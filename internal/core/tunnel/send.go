@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// burstEndRoom is more than a payload leaves unused while more data waits.
+const burstEndRoom = 64
+
 // startPacket returns the wire's buffer, holding room for the header and flags
 // and any acknowledgement that is owed. Nothing changes until finishPacket.
 func (p *peer) startPacket(now time.Duration) ([]byte, flags) {
@@ -47,7 +50,7 @@ func (p *peer) finishPacket(now time.Duration, b []byte, f flags, record sentPac
 		p.congestion.pacer.charge(now, cost, p.congestion.rate)
 	}
 	record.queued = p.congestion.pacer.backlog(now)
-	p.track(now, record)
+	p.track(now, record, f&flagPing != 0)
 }
 
 // typeOf lets a packet wait at the friend if nothing in it is urgent, as with a
@@ -116,6 +119,11 @@ func (p *peer) sendNew(now time.Duration) {
 	p.outgoing.push(s)
 	b, f = p.makeRoom(b, f, n)
 	b = append(binary.BigEndian.AppendUint32(b, uint32(sequence)), s.payload()...)
+	// A payload that leaves room ends a burst. The friend is awake for it, and would
+	// have to wake again for a delayed acknowledgement. A loss also shows sooner.
+	if n < room-burstEndRoom && !e.patient && now-p.lastBurstEnd >= maxAckDelay {
+		f, p.lastBurstEnd = f|flagPing, now
+	}
 	p.finishPacket(now, b, f|flagData, sentPacket{sequence: sequence, parts: s.missing, patient: e.patient})
 }
 

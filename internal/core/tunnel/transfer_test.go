@@ -254,6 +254,39 @@ func TestEachLossCostsAboutOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestALostRequestIsRepeatedAfterOneRoundTrip(t *testing.T) {
+	n, a, b := connect(t, 1, line{mbit: 100, delay: 15 * ms}, 100)
+	n.run(time.Second)
+	lost := false
+	n.drop = func(d datagram) (drop bool) {
+		drop = !lost && d.to == b.address && len(d.data) > 300
+		lost = lost || drop
+		return drop
+	}
+	if n.transfer(a, b, 300, 51*ms); !lost {
+		t.Error("nothing was lost")
+	}
+}
+
+// Each search for more than the line carries fills its queue, and pages wait in it.
+func TestAnUplinkThatProvedRightIsNotTriedAgainSoon(t *testing.T) {
+	eachSeed(t, 6, func(t *testing.T, seed uint64) {
+		n, a, b := connect(t, seed, line{mbit: 10, delay: 15 * ms, jitter: 2 * ms}, 10)
+		saturate(n, a, b, 3*time.Second)
+		used := saturate(n, a, b, 20*time.Second)
+		median, worst := quantile(a.line.waits, 0.5), quantile(a.line.waits, 0.99)
+		t.Logf("used %.1f%%; queue: median %v, 99%% %v", 100*used, median.Round(ms), worst.Round(ms))
+		if used < 0.98 || worst > maxBurst+3*ms {
+			t.Fail()
+		}
+		a.line.mbit = 20
+		saturate(n, a, b, hintTrusted)
+		if used := saturate(n, a, b, 5*time.Second); used < 0.9 {
+			t.Errorf("used %.2f of a line that has grown", used)
+		}
+	})
+}
+
 func TestSmallMTU(t *testing.T) {
 	for _, mtu := range []int{1492, 1400, 1280, 576} {
 		n, a, b := connect(t, 1, homeLine, 10)
