@@ -56,3 +56,25 @@ tell a dead signer from one that a stranger can still reach, so it would have to
 
 An old disk together with a clock that was set back lets a recorded hello through once more. The stamp shows the holder the
 reader's clock to the second.
+
+## 0.2: any holder, a coarse clock, no credentials
+
+Three things changed, each for a fault.
+
+**Any holder may act on early data.** The rule that only the beacon's signer may do so made a second holder a round trip slower, so readers could not share
+a crowd between the two. And it never gave exactly-once, as above. Each holder still acts at most once.
+
+**The clock.** Every hello showed the reader's clock to the second, pings and resumptions too. Now only a hello with early data has a stamp.
+
+| Option | Verdict |
+| --- | --- |
+| Subtract a random amount for each hello | A site that makes the reader fetch often takes the maximum. Not built |
+| A secret offset for each block | Then even readers with right clocks differ, and a site knows each one again by its offset. Not built |
+| Round down to a minute | The floor refuses early data until the first step after a start, 33 s on average. Not built |
+| **Round down to 20 s** | Right clocks all look alike. A start costs a second round trip for 3 to 23 s |
+
+A site that sees many hellos around a step can still estimate a wrong clock's error. A script in its page could read the clock anyway.
+
+**Credentials.** A recorded hello is readable after a seizure. We first thought of excluding `Cookie` and `Authorization`, but sites name their tokens as they like,
+so there is a list of harmless fields instead. The audit's own field then kept its fetches out of early data, and nothing failed: it now uses `Pragma`.
+A query can hold a token too. It stays early, since a great many plain pages have one.
