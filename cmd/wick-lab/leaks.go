@@ -20,7 +20,7 @@ import (
 
 type leaksFlags struct {
 	study.Study
-	out                        string
+	profile, out               string
 	legs                       int
 	percents                   []float64
 	tunnels, rescore, unlisted bool
@@ -40,11 +40,14 @@ func leaksCommand() *cobra.Command {
 	}
 	flags, o := cmd.Flags(), &f.Options
 	flags.StringVar(&f.out, "out", "", "folder for the logs and the results")
+	flags.StringVar(&f.profile, "profile", "", "write a CPU profile to this file")
 	flags.IntVar(&f.legs, "legs", 2, "legs of every block: 0, 1 or 2")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of all keys, draws and losses")
 	flags.Float64SliceVar(&f.percents, "observers", []float64{5}, "percentages of routers that collude; the largest is split into coalitions of the others")
-	flags.IntVar(&f.Owners, "owners", 500, "follow up to two blocks of this many holders")
-	flags.IntVar(&f.Largest, "largest", 30, "and this many of the largest holder's")
+	flags.IntVar(&f.Coalitions, "coalitions", 1, "pool the results of this many coalitions of the largest size")
+	flags.IntVar(&f.Owners, "owners", 500, "follow some blocks of this many holders")
+	flags.IntVar(&f.Each, "each", 2, "the most blocks that are followed of each")
+	flags.IntVar(&f.Largest, "largest", 30, "and of the largest holder")
 	flags.IntVar(&f.Probes, "probe", 8, "times that each coalition fetches each block")
 	flags.DurationVar(&f.Length, "length", 0, "replace the workload's loads and events with this much churn")
 	flags.DurationVar(&f.Uptime, "uptime", 0, "with --length: a router's mean time between failures; 0 for none")
@@ -57,6 +60,7 @@ func leaksCommand() *cobra.Command {
 	flags.DurationVar(&f.Split, "split", 0, "cut each holder off once, for this long")
 	flags.IntVar(&f.Island, "island", 8, "with --split: the most routers that are cut off with a holder")
 	flags.BoolVar(&f.unlisted, "unlisted", false, "the blocks are unlisted, and observers have no link")
+	flags.BoolVar(&o.Warm, "warm", false, "start from disks that hold every block, which is quicker and leaves routing nothing to show")
 	flags.BoolVar(&o.Upgrade, "upgrade", false, "start from disks that hold the beacons of release 0.1")
 	flags.DurationVar(&o.Warmup, "warmup", 30*time.Second, "time from the routers' start to the workload's")
 	flags.BoolVar(&f.Trust, "trust", false, "each router names two friends, neither an observer, to carry its first legs")
@@ -78,7 +82,9 @@ func (f *leaksFlags) check() error {
 	switch {
 	case slices.ContainsFunc(f.percents, func(p float64) bool { return !(p > 0 && p <= 50) }):
 		return errors.New("--observers takes percentages above 0 and up to 50, such as 1,5,10")
-	case min(f.Owners, f.Largest, f.Probes, f.Pages, f.Lured, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
+	case f.Coalitions < 1 || slices.Max(f.percents)*float64(f.Coalitions) > 100:
+		return errors.New("--coalitions must be at least 1, and they must fit in the mesh")
+	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Lured, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
 		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
 	case f.OwnVisit && !f.ClaimLate:
 		return errors.New("--own-visit needs --claim-late")
@@ -99,13 +105,20 @@ func (f *leaksFlags) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	f.Options.Legs, f.Options.Ideal, f.Options.Public = &f.legs, !f.tunnels, !f.unlisted
-	f.Options.Warm = f.AllBlocks || f.Options.Upgrade
+	f.Options.Warm = f.Options.Warm || f.AllBlocks || f.Options.Upgrade
 	for _, percent := range f.percents {
 		f.Shares = append(f.Shares, percent/100)
 	}
 	began := time.Now()
 	f.Progress = func(at, length time.Duration) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "simulated %v of %v in %v\n", at, length, time.Since(began).Round(time.Second))
+	}
+	if f.profile != "" {
+		stop, err := startProfile(f.profile)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	if !f.rescore {
 		if err := f.Run(cmd.Context(), w, f.out); err != nil {

@@ -69,7 +69,11 @@ func (t *truth) reading(e *analysis.Evidence, run Run, into map[string][]trial) 
 			visits, read = append(visits, analysis.Visit{Router: f.Client, At: f.At.Duration(), Bytes: f.Bytes}), append(read, address)
 		}
 	}
-	for i, guesses := range e.Library(expected).Reading(visits) {
+	guards := map[claim.Address]claim.Address{}
+	for block, guard := range run.Guards {
+		guards[run.Addresses[block]] = guard
+	}
+	for i, guesses := range e.Library(expected, guards).Reading(visits) {
 		blind := 0.0
 		if read[i] == favourite {
 			blind = 1

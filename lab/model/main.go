@@ -1,10 +1,10 @@
-// Command model compares hiding and routing choices on a workload's graph in
+// Command model compares hiding choices on a workload's graph in
 // seconds, from cheapest paths alone: no packets, queues or failures. It shows
 // which designs deserve a run of the simulator.
 //
-//	go run ./lab/model WORKLOAD '{}' '{"Heralds": 4}' '{"Nearest": 8, "PadMillis": 300}'
+//	go run ./lab/model WORKLOAD '{}' '{"Heralds": 4}' '{"Entry": {"Pool": 0.01, "WaitMS": 32}}'
 //
-// Each argument after the workload changes some fields of the starting design.
+// Each argument after the workload changes some fields of the default design.
 package main
 
 import (
@@ -39,23 +39,24 @@ func run(args []string) error {
 	group.SetLimit(8)
 	for i, change := range args[1:] {
 		group.Go(func() error {
-			d := design{Legs: 2, Heralds: 2, Nearest: 1, DoorShare: 0.1, Penalty: 40}
+			d := defaults
 			decoder := json.NewDecoder(strings.NewReader(change))
 			decoder.DisallowUnknownFields()
 			if err := decoder.Decode(&d); err != nil {
 				return fmt.Errorf("design %s: %w", change, err)
 			}
 			x := layOut(w, d, 1)
-			s, l := x.speed(), x.leaks()
-			rows[i] = fmt.Sprintf("| %s | %.1f | %.2f / %.2f | %.0f%% / %.0f%% | %.2f | %.2f%% | %.2f%% | %.2f%% |", change,
-				s.Hops, s.P50.Seconds(), s.P99.Seconds(), 100*s.Overloaded, 100*s.SmallHit, s.Gbit, 100*l.Flows, 100*l.Volume, 100*l.Timing)
+			median, slowest := x.speed()
+			owner, reader := x.leaks(x.guards), x.leaks(x.entries)
+			rows[i] = fmt.Sprintf("| %s | %d / %d | %.2f%% | %.2f%% / %.2f%% | %.2f%% / %.2f%% |", change, median.Milliseconds(), slowest.Milliseconds(),
+				100*owner.Door, 100*owner.Volume, 100*owner.Timing, 100*reader.Volume, 100*reader.Timing)
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	fmt.Println("| Design | Hops | Round trip, median / 99% (s) | Bytes / fetches on an overloaded link | Gbit/s | Flows | Volume | Volume and timing |")
-	fmt.Println(strings.Repeat("| --- ", 8) + "|\n" + strings.Join(rows, "\n"))
+	fmt.Println("| Design | Round trip, median / 99% (ms) | Owner named by its guard | By fetching: volume / with timing | Reader named by a site, likewise |")
+	fmt.Println(strings.Repeat("| --- ", 5) + "|\n" + strings.Join(rows, "\n"))
 	return nil
 }

@@ -2,118 +2,123 @@ package main
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/workload"
 )
 
-// design is one set of hiding and routing choices.
+// design is one set of hiding choices.
 type design struct {
-	Legs       int
-	Heralds    int
-	Nearest    int     // the guard is the nearest of this many random doors
-	Among      float64 // if set, those are drawn from this share of doors, the nearest
-	DoorShare  float64 // of all routers
-	DoorKbit   int     // the least uplink that opens a door
-	Penalty    int     // a link costs Penalty/Mbit more, by its slower end
-	PadMillis  int     // owners answer as if the first leg's round trip were at least this
-	PadRadius  float64 // or at least the guard's radius: 8 ms a unit of cost to this share of doors
-	WaitMillis int     // and then wait for a secret time below this
+	Heralds      int
+	Race         int  // how many of the nearest heralds are tried at once
+	ByHerald     bool // replies do not go straight from the guard to the entry
+	Penalty      int  // a link costs this more, divided by its slower end's Mbit/s
+	DoorShare    float64
+	DoorKbit     int // the least uplink that opens a door
+	Guard, Entry role
 }
 
-// mesh is a design laid out on a workload's graph.
+// role says how a router draws a guard or an entry, and pads its leg.
+type role struct {
+	Pool   float64 // the door is among this nearest share of all; 0 for no door
+	Least  int     // or among this many behind the first hop, if that is more
+	Radius float64 // the leg is padded to the door's distance to this share of doors
+	WaitMS int     // and then by a secret time below this
+}
+
+var defaults = design{
+	Heralds: 8, Race: 2, Penalty: 40, DoorShare: 0.1, DoorKbit: 20_000,
+	Guard: role{Pool: 0.03, Least: 4, Radius: 0.009, WaitMS: 64}, Entry: role{Pool: 0.03, Least: 4, Radius: 0.009, WaitMS: 64},
+}
+
+// mesh is a design laid out on a workload's graph. Doors are numbered by their place in doors.
 type mesh struct {
 	design
-	w       *workload.Workload
-	m       *friendmap.Map
-	rng     *rand.Rand
-	doors   []int
-	trees   map[int]*friendmap.Tree // by door, or by holder with 0 legs
-	guard   []int                   // by router
-	heralds [][]int                 // by block
-	pads    map[int]time.Duration   // by door
-	// chance[i][r] is how likely router r is to choose doors[i] as its guard.
-	chance [][]float32
+	w               *workload.Workload
+	m               *friendmap.Map
+	rng             *rand.Rand
+	doors           []int // their routers
+	trees           []*friendmap.Tree
+	guards, entries legs
 }
 
+// legs is all routers' legs in one role.
+type legs struct {
+	role
+	chance [][]float32     // by door and router: how likely the router is to draw the door
+	drawn  []int           // by router
+	radius []time.Duration // by door
+}
+
+// cost is node.LinkCost with another penalty.
 func (d design) cost(minRTT time.Duration, uplinkKbit, friendUplinkKbit int) int {
-	delay := float64(minRTT) / float64(8*time.Millisecond)
-	penalty := float64(d.Penalty) * 1000 / float64(min(uplinkKbit, friendUplinkKbit))
-	return min(max(int(math.Round(delay+penalty)), 1), 40)
+	scale := func(kbit int) int { return kbit * defaults.Penalty / max(d.Penalty, 1) }
+	return node.LinkCost(minRTT, scale(uplinkKbit), scale(friendUplinkKbit))
 }
 
 func layOut(w *workload.Workload, d design, seed uint64) *mesh {
-	x := &mesh{design: d, w: w, m: friendmap.New(w, d.cost), rng: rand.New(rand.NewPCG(seed, 0)), trees: map[int]*friendmap.Tree{}, pads: map[int]time.Duration{}}
+	x := &mesh{design: d, w: w, m: friendmap.New(w, d.cost), rng: rand.New(rand.NewPCG(seed, 0))}
 	for _, r := range x.rng.Perm(x.m.Routers()) {
 		if x.m.UplinkKbit[r] >= d.DoorKbit && float64(len(x.doors)) < d.DoorShare*float64(x.m.Routers()) {
-			x.doors = append(x.doors, r)
+			x.doors, x.trees = append(x.doors, r), append(x.trees, x.m.Tree(r))
 		}
 	}
-	x.chooseGuards()
-	for _, block := range w.Blocks {
-		heralds := block.Holders
-		if d.Legs > 0 {
-			heralds = make([]int, d.Heralds)
-			for i := range heralds {
-				heralds[i] = x.doors[x.rng.IntN(len(x.doors))]
-			}
-		}
-		x.heralds = append(x.heralds, heralds)
+	x.guards, x.entries = x.newLegs(d.Guard), x.newLegs(d.Entry)
+	for r := range x.m.Routers() {
+		x.draw(r)
 	}
 	return x
 }
 
-func (x *mesh) tree(root int) *friendmap.Tree {
-	if x.trees[root] == nil {
-		x.trees[root] = x.m.Tree(root)
+func (x *mesh) newLegs(r role) legs {
+	l := legs{role: r}
+	for _, router := range x.doors {
+		near := x.nearest(router)
+		edge := near[int(r.Radius*float64(len(near)-1))]
+		l.chance = append(l.chance, make([]float32, x.m.Routers()))
+		if l.radius = append(l.radius, 0); r.Radius > 0 {
+			l.radius[len(l.radius)-1] = time.Duration(x.trees[edge].Metric[router]) * leg.MetricUnit
+		}
 	}
-	return x.trees[root]
+	return l
 }
 
-func (x *mesh) chooseGuards() {
-	count := len(x.doors)
-	pool := count
-	if x.Among > 0 {
-		pool = max(1, int(x.Among*float64(count)))
-	}
-	trees, byRank, order := make([]*friendmap.Tree, count), make([]float32, count), make([]int, count)
-	for i, door := range x.doors {
-		trees[i], order[i] = x.tree(door), i
-		allFarther := func(rank int) float64 { return math.Pow(max(0, 1-float64(rank)/float64(pool)), float64(x.Nearest)) }
-		byRank[i] = float32(allFarther(i) - allFarther(i+1))
-		x.chance = append(x.chance, make([]float32, x.m.Routers()))
-	}
-	metrics := make([]int32, count)
-	for r := range x.m.Routers() {
-		for i, t := range trees {
-			metrics[i] = t.Metric[r]
+// nearest returns the other routers' doors, nearest first.
+func (x *mesh) nearest(router int) (doors []int) {
+	for door, at := range x.doors {
+		if at != router {
+			doors = append(doors, door)
 		}
-		slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(metrics[a], metrics[b]), a-b) })
-		for rank, i := range order {
-			x.chance[i][r] = byRank[rank]
-		}
-		best := count
-		for range x.Nearest {
-			best = min(best, x.rng.IntN(pool))
-		}
-		x.guard = append(x.guard, x.doors[order[best]])
 	}
+	slices.SortStableFunc(doors, func(a, b int) int { return cmp.Compare(x.trees[a].Metric[router], x.trees[b].Metric[router]) })
+	return doors
 }
 
-// pad returns the round trip that owners behind a door make their legs seem to have.
-func (x *mesh) pad(door int) time.Duration {
-	if _, known := x.pads[door]; !known {
-		var metrics []int32
-		for _, other := range x.doors {
-			metrics = append(metrics, x.tree(door).Metric[other])
+// draw follows the router's rule: a first guard from all near doors, which
+// fixes the first hop, and an entry from those behind the same friend.
+func (x *mesh) draw(router int) {
+	near := x.nearest(router)
+	pool := func(share float64) int { return max(1, int(share*float64(len(near)))) }
+	guards := near[:pool(x.Guard.Pool)]
+	entries := map[int32][]int{} // by first hop
+	for rank, door := range near {
+		if hop := x.trees[door].Next[router]; rank < pool(x.Entry.Pool) || len(entries[hop]) < max(1, x.Entry.Least) {
+			entries[hop] = append(entries[hop], door)
 		}
-		slices.Sort(metrics)
-		radius := int(metrics[int(x.PadRadius*float64(len(metrics)-1))])
-		x.pads[door] = time.Duration(max(x.PadMillis, 8*radius)) * time.Millisecond
 	}
-	return x.pads[door]
+	for _, guard := range guards {
+		x.guards.chance[guard][router] = 1 / float32(len(guards))
+		behind := entries[x.trees[guard].Next[router]]
+		for _, entry := range behind {
+			x.entries.chance[entry][router] += 1 / float32(len(guards)*len(behind))
+		}
+	}
+	guard := guards[x.rng.IntN(len(guards))]
+	behind := entries[x.trees[guard].Next[router]]
+	x.guards.drawn, x.entries.drawn = append(x.guards.drawn, guard), append(x.entries.drawn, behind[x.rng.IntN(len(behind))])
 }

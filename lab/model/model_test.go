@@ -12,19 +12,23 @@ func TestModelAgreesWithArithmetic(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	plain := design{Legs: 2, Heralds: 2, Nearest: 1, DoorShare: 0.1}
+	bare := role{Pool: 1, Least: 1}
+	plain := design{Heralds: 1, Race: 1, ByHerald: true, Penalty: 40, DoorShare: 0.1, Guard: bare, Entry: bare}
 	padded, direct := plain, plain
-	padded.PadMillis, direct.Legs = 5000, 0
+	padded.Guard.WaitMS, direct.Guard.Pool, direct.Entry.Pool = 20_000, 0, 0
 
-	// With guards drawn evenly, the best guess is right when the first hop observes.
-	l := layOut(w, plain, 1).leaks()
-	if l.Volume < 0.03 || l.Volume > 0.07 || l.Timing < 2*l.Volume || l.Flows > l.Volume/4 {
-		t.Errorf("5%% of routers get %+v", l)
+	// With doors drawn evenly, the best guess is right when the first hop observes.
+	x := layOut(w, plain, 1)
+	for _, l := range []leaks{x.leaks(x.guards), x.leaks(x.entries)} {
+		if l.Volume < 0.03 || l.Volume > 0.07 || l.Timing < 2*l.Volume || l.Door > l.Volume/4 {
+			t.Errorf("5%% of routers get %+v", l)
+		}
 	}
-	if l := layOut(w, padded, 1).leaks(); math.Abs(l.Timing-l.Volume) > 1e-6 {
-		t.Errorf("clocks help although every leg is padded: %+v", l)
+	if x := layOut(w, padded, 1); math.Abs(x.leaks(x.guards).Timing-x.leaks(x.guards).Volume) > 1e-3 {
+		t.Errorf("clocks help although every leg is blurred: %+v", x.leaks(x.guards))
 	}
-	if three, one := layOut(w, plain, 1).speed(), layOut(w, direct, 1).speed(); three.Hops < 2.3*one.Hops || three.Hops > 3.3*one.Hops {
-		t.Errorf("three random paths have %.1f hops, and one has %.1f", three.Hops, one.Hops)
+	four, _ := x.speed()
+	if two, _ := layOut(w, direct, 1).speed(); four < two*17/10 || four > two*22/10 {
+		t.Errorf("four random paths take %v, and two take %v", four, two)
 	}
 }

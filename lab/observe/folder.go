@@ -26,6 +26,8 @@ type Manifest struct {
 	Zero time.Duration
 	// Directory is an observer's directory at the end, for the records that no message brought.
 	Directory []Name `json:",omitempty"`
+	// Guards gives, by block, the door that guards it at the end. Only a simulation knows them.
+	Guards []claim.Address `json:",omitempty"`
 	// Lures holds the fetches that a hostile page caused, for each of its readers.
 	Lures [][]workload.Fetch `json:",omitempty"`
 }

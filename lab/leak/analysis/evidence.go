@@ -28,16 +28,18 @@ type Evidence struct {
 	observer []bool
 	until    time.Duration
 
-	blocks            []*subject            // as asked for; the index is the caller's
-	allBlocks         []*subject            // and those whose holders are not sought
-	byName            map[[16]byte]*subject // what readers ask for
-	guarded, heralded map[*subject][]leg    // the legs that brought its tethers to observers
+	blocks            []*subject                  // as asked for; the index is the caller's
+	allBlocks         []*subject                  // and those whose holders are not sought
+	byName            map[[16]byte]*subject       // what readers ask for
+	guarded, heralded map[*subject][]leg          // the legs that brought its tethers to observers
+	straight          map[claim.Address][]passage // by door: the large flows that observers themselves opened to it
 	passages          []passage
 	doors             []*subject
 	subjects          map[claim.Address]*subject
-	byMetric          *locator
 	radii             map[int]time.Duration // by door router: the round trip that its guests pad to
+	reach             []int32               // by router: the metric within which it draws guards and entries
 	outages           [][]Span              // by router
+	suspected         sync.Map              // crossing to []suspect
 	trees             sync.Map              // router to *friendmap.Tree
 }
 
@@ -104,7 +106,7 @@ func Pool(m *friendmap.Map, logs []*observe.Log, directory []observe.Name, block
 		slices.SortStableFunc(s.sessions, func(a, b session) int { return cmp.Compare(a.Start, b.Start) })
 	}
 	e.locateDoors()
-	e.radii = e.radiiFor(guardPool)
+	e.findRadii()
 	e.findOutages()
 	e.findTethers()
 	e.findPassages()
@@ -176,7 +178,7 @@ func (e *Evidence) tree(root int) *friendmap.Tree {
 func each[T, R any](items []T, f func(T) R) []R {
 	results := make([]R, len(items))
 	var group errgroup.Group
-	group.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, item := range items {
 		group.Go(func() error {
 			results[i] = f(item)

@@ -66,7 +66,20 @@ const (
 	unexplained = 0.003
 )
 
-func (e *Evidence) suspects(c crossing) (suspects []suspect) {
+// suspects returns those of a crossing. Do not change them.
+func (e *Evidence) suspects(c crossing) []suspect {
+	const worthKeeping = 256 // longer lists are of flows from afar, each of which comes up once
+	if kept, known := e.suspected.Load(c); known {
+		return kept.([]suspect)
+	}
+	suspects := e.findSuspects(c)
+	if len(suspects) <= worthKeeping {
+		e.suspected.Store(c, suspects)
+	}
+	return suspects
+}
+
+func (e *Evidence) findSuspects(c crossing) (suspects []suspect) {
 	if e.observer[c.friend] {
 		return nil
 	}

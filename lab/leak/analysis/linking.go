@@ -32,7 +32,8 @@ func (e *Evidence) Partners(traffic *Traffic) map[string]Guesses {
 			}
 			return slices.DeleteFunc(routers, func(r int) bool { return r == Nobody })
 		})),
-		"flows-guard": sharing(each(e.blocks, func(s *subject) []leg { return e.guarded[s] })),
+		"flows-guard":   sharing(each(e.blocks, func(s *subject) []leg { return e.guarded[s] })),
+		"traffic-guard": sharing(traffic.guards),
 		"traffic-leg": sharing(each(traffic.samples, func(samples []sample) (crossings []crossing) {
 			for _, s := range samples {
 				crossings = append(crossings, s.crossing)

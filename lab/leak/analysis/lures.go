@@ -49,7 +49,7 @@ func (e *Evidence) Lured(lures []Lure) map[string]Guesses {
 		}
 		return e.pastGuard(t.opens)
 	})
-	guesses := e.openers("site-", legs, e.radiiFor(entryPool))
+	guesses := e.openers("site-", legs)
 	guesses["site-opens"] = each(found, func(t traces) int { return e.intersect(t.opens, byTurnIfClose).best() })
 	return guesses
 }

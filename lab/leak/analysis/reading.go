@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -29,17 +30,24 @@ type Library struct {
 	heralded   map[int][]*subject // by the router of a door
 	demand     map[int]float64    // likewise, the popularity of all that it heralds
 	total      float64
+	guards     map[*subject]int
+	guarded    map[int][]*subject
 	starts     map[crossing][]time.Duration
 }
 
 // Library prepares to tell what friends read, given how often each block is fetched.
-func (e *Evidence) Library(popularity map[claim.Address]float64) *Library {
+// It may be told the blocks' guards, which anyone with their links can find by fetching.
+func (e *Evidence) Library(popularity map[claim.Address]float64, guards map[claim.Address]claim.Address) *Library {
 	l := &Library{e: e, popularity: map[*subject]float64{}, heralded: map[int][]*subject{}, demand: map[int]float64{}, starts: map[crossing][]time.Duration{}}
+	l.guards, l.guarded = map[*subject]int{}, map[int][]*subject{}
 	for _, s := range e.allBlocks {
 		if l.popularity[s] = popularity[s.address]; l.popularity[s] == 0 {
 			continue
 		}
 		l.favourites, l.total = append(l.favourites, s), l.total+l.popularity[s]
+		if guard := e.doorAt(guards[s.address]); guard != Nobody {
+			l.guards[s], l.guarded[guard] = guard, append(l.guarded[guard], s)
+		}
 		for _, d := range s.editions {
 			for _, herald := range d.heralds {
 				l.heralded[herald] = append(l.heralded[herald], s)
@@ -119,9 +127,16 @@ func (l *Library) likeliest(first passage, inView func(crossing) bool) claim.Add
 			toDoor[p.door], candidates = max(toDoor[p.door], odds), append(candidates, l.heralded[p.door]...)
 		}
 	}
+	toGuard := l.byReply(first, inView)
+	for _, guard := range slices.Sorted(maps.Keys(toGuard)) {
+		candidates = append(candidates, l.guarded[guard]...)
+	}
 	best, highest := candidates[0], 0.0
 	for _, s := range candidates {
 		weight := l.popularity[s] + toBlock[s]
+		if guard, known := l.guards[s]; known && toGuard != nil {
+			weight *= overlooked*overlooked + toGuard[guard]
+		}
 		heralds := e.nearestHeralds(s, source, began)
 		for rank, herald := range heralds {
 			switch {
@@ -136,6 +151,34 @@ func (l *Library) likeliest(first passage, inView func(crossing) bool) claim.Add
 		}
 	}
 	return best.address
+}
+
+// byReply weighs each guard by whether the visit's reply can have come from it. It returns nil if that is not in view.
+func (l *Library) byReply(first passage, inView func(crossing) bool) tally {
+	e := l.e
+	if first.leg == nil {
+		return nil
+	}
+	// An observer that is the guard has been told the entry.
+	for _, sent := range e.straight[first.Address] {
+		if inView(sent.crossing) && first.Start < sent.Start && sent.Start < first.Start+first.Reply && alike(sent.Onward, first.Back) {
+			return tally{sent.observer: float64(len(l.guarded))}
+		}
+	}
+	p, seen := e.straightReply(first.Flow, inView)
+	if !seen {
+		return nil
+	}
+	odds, total := tally{}, 0.0
+	for _, who := range e.suspects(p.crossing) {
+		if len(l.guarded[who.router]) > 0 {
+			odds[who.router], total = who.odds, total+who.odds
+		}
+	}
+	for guard := range odds {
+		odds[guard] *= float64(len(l.guarded)) / max(total, 1)
+	}
+	return odds
 }
 
 // odds says how much likelier a passage is if it belongs to a session that left source at some time, than by chance.

@@ -8,12 +8,15 @@ import (
 	"sort"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/observe"
 )
 
 const (
-	// volumeSlack allows for acknowledgements that a close overtakes.
-	volumeSlack = 48
+	// volumeSlack allows for acknowledgements that a close overtakes, and for what a holder tells its guard.
+	volumeSlack = 80
 	// maxSessions bounds the work on a popular block.
 	maxSessions = 4096
 	// margin is the log odds by which a leg must beat the luckiest of all crossings.
@@ -41,12 +44,11 @@ func (s *subject) expectationAt(door int) expectation {
 
 // The default padding, which observers know as well as anyone.
 const (
-	guardPool    = 0.05
-	entryPool    = 0.02
-	minGuardPool = 16
-	secretWait   = 64 * time.Millisecond
-	metricUnit   = 8 * time.Millisecond
-	maxRadius    = 400 * time.Millisecond
+	radiusShare = 0.009 // of all doors lie within a door's radius,
+	leastWithin = 10    // or this many
+	secretWait  = 64 * time.Millisecond
+	metricUnit  = 8 * time.Millisecond
+	maxRadius   = 400 * time.Millisecond
 )
 
 // branch is a session that an observer passed towards a leg's opener.
@@ -59,6 +61,7 @@ type branch struct {
 type Traffic struct {
 	e       *Evidence
 	samples [][]sample // by block
+	guards  [][]int    // likewise, the routers that seem to guard it
 }
 
 // MatchTraffic finds the legs that carry each block's sessions. It uses every
@@ -80,17 +83,51 @@ func (e *Evidence) MatchTraffic() *Traffic {
 		index.starts[b.leg.crossing], index.volumes = append(index.starts[b.leg.crossing], b.Start), append(index.volumes, b.Back)
 	}
 	slices.Sort(index.volumes)
-	noGuards := len(e.guarded) == 0 && len(e.heralded) > 0
-	return &Traffic{e, each(e.blocks, func(s *subject) []sample {
-		switch m := index.match(s); {
-		case noGuards:
-			return m.toHeralds
-		case len(m.toGuards) > 0:
-			return m.toGuards
-		default:
-			return e.pastGuard(m.toHeralds)
+	noGuards := len(e.heralded) > 0 && !slices.ContainsFunc(e.logs, func(log *observe.Log) bool {
+		return slices.ContainsFunc(log.Duties, func(d observe.Duty) bool { return d.Kind == door.Guarded })
+	})
+	t := &Traffic{e: e}
+	for _, m := range each(e.blocks, func(s *subject) match {
+		sessions := s.telling()
+		m := index.match(s, sessions)
+		if len(m.toGuards) == 0 {
+			m.pastGuard = e.pastGuard(append(e.replies(sessions), m.toHeralds...))
 		}
-	})}
+		return m
+	}) {
+		var guard []int
+		for _, s := range m.toGuards {
+			guard = append(guard, s.door)
+		}
+		samples := m.toGuards
+		if noGuards {
+			samples = m.toHeralds
+		} else if len(samples) == 0 && len(m.pastGuard) > 0 {
+			samples, guard = m.pastGuard, []int{m.pastGuard[0].door}
+		}
+		t.samples, t.guards = append(t.samples, samples), append(t.guards, guard)
+	}
+	return t
+}
+
+// replies finds the flows on which a guard answered sessions straight to their entries.
+func (e *Evidence) replies(sessions []*observe.Flow) (samples []sample) {
+	for _, session := range sessions {
+		if p, seen := e.straightReply(session, func(crossing) bool { return true }); seen {
+			samples = addSample(samples, sample{crossing: p.crossing})
+		}
+	}
+	return samples
+}
+
+// straightReply returns the first view of the flow that brought the reply to a branch of an entry's leg.
+func (e *Evidence) straightReply(session *observe.Flow, inView func(crossing) bool) (passage, bool) {
+	for _, p := range e.passagesBetween(session.Start, session.Start+session.Reply) {
+		if p.leg == nil && p.Address == session.Address && alike(p.Onward, session.Back) && inView(p.crossing) {
+			return p, true
+		}
+	}
+	return passage{}, false
 }
 
 // branchIndex is all the branches that observers passed on. Every list is sorted.
@@ -130,11 +167,12 @@ func (x *branchIndex) chance(c crossing, session *observe.Flow) float64 {
 }
 
 // match is the legs that carry a block's sessions.
-type match struct{ toGuards, toHeralds []sample }
+type match struct{ toGuards, toHeralds, pastGuard []sample }
 
-// pastGuard traces second legs to their guard, for an owner whose own leg no observer sees.
+// pastGuard traces a guard's flows to it, for an owner whose own leg no observer sees.
 func (e *Evidence) pastGuard(toHeralds []sample) []sample {
-	scores := e.intersect(toHeralds, untimed)
+	const enough = 24
+	scores := e.intersect(toHeralds[:min(len(toHeralds), enough)], untimed)
 	maps.DeleteFunc(scores, func(router int, _ float64) bool { _, isDoor := e.radii[router]; return !isDoor })
 	guard := scores.best()
 	if guard == Nobody {
@@ -185,8 +223,8 @@ func (r *run) add(session int, share, chance float64) {
 	r.last, r.peak = session, max(r.peak, r.sum)
 }
 
-func (x *branchIndex) match(s *subject) (m match) {
-	sessions, runs := s.telling(), map[crossing]*run{}
+func (x *branchIndex) match(s *subject, sessions []*observe.Flow) (m match) {
+	runs := map[crossing]*run{}
 	matches := make([][]branch, len(sessions))
 	for i, session := range sessions {
 		for _, b := range x.fitting(session) {
@@ -222,10 +260,10 @@ func (x *branchIndex) match(s *subject) (m match) {
 }
 
 // Guesses names owners from the legs found.
-func (t *Traffic) Guesses() map[string]Guesses { return t.e.openers("traffic-", t.samples, t.e.radii) }
+func (t *Traffic) Guesses() map[string]Guesses { return t.e.openers("traffic-", t.samples) }
 
 // openers names the opener of each set of legs: by place alone, and by three ways of reading the clock.
-func (e *Evidence) openers(prefix string, legs [][]sample, radii map[int]time.Duration) map[string]Guesses {
+func (e *Evidence) openers(prefix string, legs [][]sample) map[string]Guesses {
 	clocks := map[string]clock{
 		"volume": untimed,
 		// The opener answers at once.
@@ -235,32 +273,47 @@ func (e *Evidence) openers(prefix string, legs [][]sample, radii map[int]time.Du
 		// The opener pads to the door's radius, and then waits.
 		"padded": func(s sample, who suspect) float64 {
 			beyond := e.tree(s.door).RTT[s.observer]
-			soonest := max(who.rtt, radii[s.door]-beyond)
+			soonest := max(who.rtt, e.radii[s.door]-beyond)
 			return within(s.reply, max(who.rtt, soonest-2*metricUnit), soonest+secretWait+2*metricUnit)
 		},
 	}
 	guesses := map[string]Guesses{}
 	for name, fits := range clocks {
-		guesses[prefix+name] = each(legs, func(samples []sample) int { return e.intersect(samples, fits).best() })
+		guesses[prefix+name] = each(legs, func(samples []sample) int { return e.intersect(samples, e.ifGuest(fits)).best() })
 	}
 	guesses[prefix+"behind"] = each(legs, func(samples []sample) int { return e.behind(samples).best() })
 	return guesses
 }
 
-// radiiFor returns, by router, the round trip that guests of its door pad to if they come from this share of doors.
-func (e *Evidence) radiiFor(share float64) map[int]time.Duration {
+// ifGuest also doubts a suspect for which the door is too far off to have been drawn.
+func (e *Evidence) ifGuest(fits clock) clock {
+	const beyondPool = 0.2
+	return func(s sample, who suspect) float64 {
+		if e.tree(s.door).Metric[who.router] > e.reach[who.router]+claim.MaxHeight {
+			return beyondPool * fits(s, who)
+		}
+		return fits(s, who)
+	}
+}
+
+// findRadii works out the round trip that each door's guests pad to, and how far off they can be.
+func (e *Evidence) findRadii() {
+	const pool, leastPool = 0.03, 16
 	placed := slices.DeleteFunc(slices.Clone(e.doors), func(s *subject) bool { return s.router == Nobody })
-	pool := min(len(placed), max(minGuardPool, int(share*float64(len(placed)))))
-	radii := map[int]time.Duration{}
-	for i, radius := range each(placed, func(door *subject) time.Duration {
-		var metrics []int32
-		for _, other := range placed {
-			metrics = append(metrics, e.tree(door.router).Metric[other.router])
+	e.radii, e.reach = map[int]time.Duration{}, make([]int32, e.m.Routers())
+	each(placed, func(s *subject) *friendmap.Tree { return e.tree(s.router) })
+	nth := func(router int, share float64, least int) int32 {
+		metrics := make([]int32, len(placed))
+		for i, s := range placed {
+			metrics[i] = e.tree(s.router).Metric[router]
 		}
 		slices.Sort(metrics)
-		return min(time.Duration(metrics[pool*6/10])*metricUnit, maxRadius)
-	}) {
-		radii[placed[i].router] = radius
+		return metrics[min(max(int(share*float64(len(placed))), least), len(placed)-1)]
 	}
-	return radii
+	for _, s := range placed {
+		e.radii[s.router] = min(time.Duration(nth(s.router, radiusShare, leastWithin))*metricUnit, maxRadius)
+	}
+	for router := 0; router < len(e.reach) && len(placed) > 0; router++ {
+		e.reach[router] = nth(router, pool, leastPool)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/lab/observe"
 )
@@ -22,7 +23,7 @@ type passage struct {
 func (e *Evidence) findSessions() {
 	for _, log := range e.logs {
 		for _, d := range log.Duties {
-			if s := e.blockOf(d); s != nil && d.Kind >= door.EntryVisit {
+			if s := e.blockOf(d); s != nil && d.Kind != door.Guarded && d.Kind != door.Heralded {
 				s.sessions = append(s.sessions, session{&log.Flows[d.Flow], d.Kind})
 			}
 		}
@@ -36,6 +37,11 @@ func (e *Evidence) blockOf(d observe.Duty) *subject {
 
 // findPassages lists, in order of time, the flows that may be sessions coming from their readers.
 func (e *Evidence) findPassages() {
+	type opening struct {
+		door   claim.Address
+		second time.Duration
+	}
+	e.straight = map[claim.Address][]passage{}
 	for _, log := range e.logs {
 		blocks := map[int32]*subject{}
 		for _, d := range log.Duties {
@@ -43,11 +49,20 @@ func (e *Evidence) findPassages() {
 				blocks[d.Flow] = e.blockOf(d)
 			}
 		}
+		relayed := map[opening]bool{}
+		for _, f := range log.Flows {
+			if f.Inbound && f.Parent == observe.NoParent && f.Onward >= smallestPage {
+				relayed[opening{f.Address, f.Start / time.Second}] = true
+			}
+		}
 		for i := range log.Flows {
 			f := &log.Flows[i]
 			p := passage{crossing: crossing{int(f.Friend), log.Router, e.doorAt(f.Address)}, Flow: f, block: blocks[f.ID]}
 			if f.Parent != observe.NoParent {
 				p.leg = &log.Flows[f.Parent]
+			}
+			if !f.Inbound && p.leg == nil && f.Onward >= smallestPage && !relayed[opening{f.Address, f.Start / time.Second}] {
+				e.straight[f.Address] = append(e.straight[f.Address], p)
 			}
 			if f.Inbound && (p.leg == nil || p.leg.Inbound) && p.door != Nobody {
 				e.passages = append(e.passages, p)

@@ -75,6 +75,7 @@ func (r *Recording) Save(s *sim.Sim, dir string) error {
 	}
 	m := observe.Manifest{Addresses: make([]claim.Address, len(s.Workload.Blocks)), Zero: s.Warmup, Lures: r.Lures}
 	for block := range m.Addresses {
+		m.Guards = append(m.Guards, guardOf(s, block))
 		if m.Addresses[block] = s.Address(block); r.store == nil {
 			continue
 		}
@@ -83,6 +84,15 @@ func (r *Recording) Save(s *sim.Sim, dir string) error {
 		}
 	}
 	return m.Write(dir)
+}
+
+func guardOf(s *sim.Sim, block int) claim.Address {
+	for _, holder := range s.Workload.Blocks[block].Holders {
+		if n := s.Router(holder).Node(); n != nil && len(n.Guards()) > 0 {
+			return n.Guards()[0]
+		}
+	}
+	return claim.Address{}
 }
 
 // fetchDeadline is how long a probe is given.

@@ -3,6 +3,7 @@
 package study
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -25,10 +26,12 @@ type Study struct {
 	// Shares are the sizes of coalitions to score. The largest share of routers
 	// keeps logs, and is split into as many coalitions of each size as fit, up to four.
 	Shares []float64
-	// Owners is how many holders are followed, with up to two blocks each. The
+	// Coalitions, if set, has enough routers keep logs to make this many of the largest size.
+	Coalitions int
+	// Owners is how many holders are followed, with up to Each blocks, or two. The
 	// largest holder is always among them, with up to Largest.
-	Owners, Largest int
-	Probes          int // fetches of each block by each of the smallest coalitions
+	Owners, Each, Largest int
+	Probes                int // fetches of each block by each of the smallest coalitions
 	// AllBlocks has the workload's other blocks exist and be read too, though their holders are not sought.
 	AllBlocks bool
 	// Lured is how many readers a hostile page makes fetch from many blocks at once.
@@ -87,9 +90,9 @@ func (s *Study) plan(base *workload.Workload) *plan {
 			p.follow[block] = block
 		}
 	}
-	recruits, most := recruit(base, random), slices.Max(s.Shares)
+	recruits, most := recruit(base, random), slices.Max(s.Shares)*float64(max(s.Coalitions, 1))
 	for _, share := range s.Shares {
-		count := min(int(most/share+0.01), maxCoalitions)
+		count := min(int(most/share+0.01), max(s.Coalitions, maxCoalitions))
 		for i := range count {
 			p.coalitions[share] = append(p.coalitions[share], recruits.between(most*float64(i)/float64(count), share))
 		}
@@ -162,7 +165,7 @@ func (s *Study) sample(w *workload.Workload, random *rand.Rand) (follow []int) {
 	largest := slices.MaxFunc(holders, func(a, b int) int { return len(held[a]) - len(held[b]) })
 	random.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
 	for _, holder := range append(holders[:min(len(holders), s.Owners)], largest) {
-		limit := 2
+		limit := cmp.Or(s.Each, 2)
 		if holder == largest {
 			limit = s.Largest
 		}

@@ -3,11 +3,11 @@ package study_test
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
@@ -77,23 +77,58 @@ func finds[R interface{ Leaks() bool }](t *testing.T, results map[string]R, anal
 
 func TestRoutingAnalysesNameOwnersThatOriginate(t *testing.T) {
 	_, r := run(t, 0, func(s *study.Study) { s.ClaimLate, s.Probes = true, 0 })
-	namesAtLeast(t, r, 0.5, "routing-fit", "routing-first-fit")
-	namesAtLeast(t, r, 0.15, "routing-lowest", "routing-first", "routing-first-saved")
-	namesAtLeast(t, r, 0, "routing-centre")
-	finds(t, r.Linking, "routing-origins")
-	finds(t, r.Owning, "routing-fit", "routing-first")
-	finds(t, r.Messages, "form-metric-order")
-	if form := r.Messages["form"]; form.Leaks() {
-		t.Errorf("an originator's message has another form than a forwarder's: %v", form)
+	namesAtLeast(t, r, 0.5, "routing-fit", "routing-centre")
+	namesAtLeast(t, r, 0.15, "routing-lowest")
+	finds(t, r.Linking, "routing-heralds")
+	finds(t, r.Owning, "routing-fit")
+	finds(t, r.Messages, "route-form-metric-order")
+	if form := r.Messages["route-form"]; form.Leaks() {
+		t.Errorf("an originator's route has another form than a forwarder's: %v", form)
 	}
 }
 
-func TestPlantedMarksAreFound(t *testing.T) {
-	x, _ := run(t, 0, func(s *study.Study) { s.Probes = 0 })
-	manifest, logs, err := observe.Load(x.dir)
-	if err != nil {
-		t.Fatal(err)
+// plant changes each router's policy, given its own door.
+func plant(s *study.Study, change func(own claim.Address, policy *node.Policy)) {
+	s.Options.Configure = func(r *sim.Router, config *node.Config) { change(r.Door(), &config.Hiding) }
+}
+
+func TestRecordsThatEnterAtTheirOwnerNameIt(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.ClaimLate, s.Probes, s.Options.Hiding.DoorShare = true, 0, 1
+		plant(s, func(own claim.Address, policy *node.Policy) { policy.PostAt = own })
+	})
+	namesAtLeast(t, r, 0.5, "routing-first-fit")
+	namesAtLeast(t, r, 0.15, "routing-first", "routing-first-saved")
+	finds(t, r.Linking, "routing-entered")
+	finds(t, r.Owning, "routing-first")
+	finds(t, r.Messages, "record-form-order")
+	if form := r.Messages["record-form"]; form.Leaks() {
+		t.Errorf("an originator's record has another form than a forwarder's: %v", form)
 	}
+}
+
+func TestRecordsThatEnterAtAFriendNameTheOwner(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.ClaimLate, s.Probes, s.Options.Hiding.DoorShare = true, 0, 1
+		var doors sync.Map
+		s.Options.Configure = func(r *sim.Router, config *node.Config) {
+			doors.Store(r.Number, r.Door())
+			for _, friend := range r.Friends() {
+				if its, started := doors.Load(friend); started {
+					config.Hiding.PostAt = its.(claim.Address)
+				}
+			}
+		}
+	})
+	namesAtLeast(t, r, 0.03, "routing-first-near")
+}
+
+func TestPlantedMarksAreFound(t *testing.T) {
+	x, _ := run(t, 2, func(s *study.Study) {
+		s.Probes, s.Options.Hiding.DoorShare = 0, 1
+		plant(s, func(own claim.Address, policy *node.Policy) { policy.PostAt = own })
+	})
+	manifest, logs := x.load(t)
 	for block, address := range manifest.Addresses {
 		for _, log := range logs {
 			markLegs(log, address, x.w.Blocks[block].Holders)
@@ -104,11 +139,8 @@ func TestPlantedMarksAreFound(t *testing.T) {
 			}
 		}
 	}
-	for _, log := range logs {
-		x.w.Observers = append(x.w.Observers, log.Router)
-	}
 	r := leak.Evaluate(x.w, manifest, logs)
-	if form := r.Messages["form"]; form.Value < 0.95 {
+	if form := r.Messages["record-form"]; form.Value < 0.95 {
 		t.Errorf("one flag on every originator's message gave only %v", form)
 	}
 	finds(t, r.Owning, "flows-leg-branches", "flows-leg-bytes")
@@ -136,8 +168,9 @@ func TestBlocksThatVanishWithARouterNameIt(t *testing.T) {
 }
 
 func TestPollingNamesOwnersThatGoAway(t *testing.T) {
-	_, r := run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners = 32, 50 })
+	_, r := run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners, s.Options.Warm = 32, 50, true })
 	namesAtLeast(t, r, 0.1, "traffic-uptime", "traffic-uptime-if-public")
+	namesAtLeast(t, r, 0, "flows-uptime")
 	routingTellsNothing(t, r)
 }
 
@@ -145,15 +178,14 @@ func TestOwnersThatHeraldThemselvesAreNeverReplaced(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) {
 		s.Length, s.Uptime, s.Downtime, s.Probes = 4*time.Hour, 10*time.Hour, 3*time.Hour, 0
 		s.Options.Hiding.Keepalive, s.Options.Hiding.DoorShare = time.Hour, 0.5
-		s.Options.Configure = func(_ *sim.Router, config *node.Config) {
-			own := door.AddressOf(claim.NetworkNamed(config.Network), config.Secret)
-			config.Hiding.Draw = func(_ claim.Address, heralds []claim.Address) []claim.Address {
+		plant(s, func(own claim.Address, policy *node.Policy) {
+			policy.Draw = func(_ claim.Address, heralds []claim.Address) []claim.Address {
 				if !slices.Contains(heralds, own) {
 					heralds[0] = own
 				}
 				return heralds
 			}
-		}
+		})
 	})
 	namesAtLeast(t, r, 0.03, "routing-forgiven")
 }
@@ -207,7 +239,7 @@ func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
 			t.Errorf("%s named %v, more than the observers' share", name, n.All)
 		}
 	}
-	finds(t, r.Linking, "traffic-leg")
+	finds(t, r.Linking, "traffic-leg", "traffic-guard", "flows-guard")
 }
 
 func TestTrustedFirstHopsHideOwnersBehindTheirFriends(t *testing.T) {
@@ -221,11 +253,13 @@ func TestTrustedFirstHopsHideOwnersBehindTheirFriends(t *testing.T) {
 func TestHostileDoorsLearnNothingFromRouting(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) {
 		s.Shares, s.Mint, s.Crash, s.Mute, s.Length, s.Probes = []float64{0.05}, 2, true, true, 2*time.Minute, 0
+		s.Steer, s.ClaimLate = 10*time.Second, true
 	})
 	routingTellsNothing(t, r)
 }
 
 // routingTellsNothing allows twice a blind guess, since one of so many 95% intervals may well miss it.
+// It does not hold for blocks that are claimed at one moment, which that alone links.
 func routingTellsNothing(t *testing.T, r *leak.Results) {
 	t.Helper()
 	routingTellsAtMost(t, r, 2)
@@ -247,23 +281,81 @@ func routingTellsAtMost(t *testing.T, r *leak.Results, timesBlind float64) {
 	}
 }
 
-func TestSplitsShowWhereOwnersAre(t *testing.T) {
-	_, r := run(t, 2, func(s *study.Study) {
+func TestSplitsShowNothing(t *testing.T) {
+	var doors sync.Map
+	x, r := run(t, 2, func(s *study.Study) {
 		s.Length, s.Split, s.Island, s.Probes, s.Owners = 2*time.Minute, 8*time.Second, 3, 0, 60
+		s.Options.Hiding.DoorShare, s.Options.Warm = 0.5, true
+		s.Options.Configure = func(r *sim.Router, _ *node.Config) { doors.Store(r.Number, r.Door()) }
 	})
-	namesAtLeast(t, r, 0.05, "routing-split-fit", "routing-split-centre")
+	routingTellsNothing(t, r)
+
+	// Owners that named their own doors when they were cut off would be found.
+	manifest, logs := x.load(t)
+	for block, address := range manifest.Addresses {
+		own, _ := doors.Load(x.w.Blocks[block].Holders[0])
+		logs[0].Updates = append(logs[0].Updates, observe.Update{At: time.Minute, Friend: logs[0].Tunnels[0].Friend, Name: int32(len(logs[0].Names))})
+		logs[0].Names = append(logs[0].Names, observe.Name{Address: address, Heralds: []claim.Address{own.(claim.Address)}})
+	}
+	namesAtLeast(t, leak.Evaluate(x.w, manifest, logs), 0.25, "routing-split-fit", "routing-split-centre")
 }
 
+// load returns the logs, and makes all who kept them the workload's observers.
+func (x *experiment) load(t *testing.T) (observe.Manifest, []*observe.Log) {
+	t.Helper()
+	manifest, logs, err := observe.Load(x.dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, log := range logs {
+		x.w.Observers = append(x.w.Observers, log.Router)
+	}
+	return manifest, logs
+}
+
+func reading(s *study.Study) { s.Pages, s.Lured, s.Probes = 30, 60, 0 }
+
 func TestReadersWithoutAnEntryAreNamed(t *testing.T) {
-	_, r := run(t, 2, func(s *study.Study) { s.Pages, s.Lured, s.Probes = 20, 40, 0 })
-	for _, name := range []string{"friend-flows", "friend-pooled", "site-opens"} {
-		if share := r.Readers[name]; share.Low < 0.7 {
-			t.Errorf("%s was right for only %v", name, share)
+	_, r := run(t, 2, func(s *study.Study) { reading(s); s.Options.Hiding.NoEntry = true })
+	finds(t, r.Readers, "friend-flows", "friend-alone", "friend-pooled")
+	if share := r.Readers["site-opens"]; share.Low < 0.4 {
+		t.Errorf("a site named only %v of its readers", share)
+	}
+}
+
+func TestEntriesLeaveOnlyTheFirstHop(t *testing.T) {
+	_, r := run(t, 2, reading)
+	finds(t, r.Readers, "site-volume", "site-padded", "friend-pooled")
+	if share := r.Readers["friend-flows"]; share.Leaks() {
+		t.Errorf("a friend named %v of the blocks read, and popularity %.2f%%", share, 100*share.Blind)
+	}
+	for name, share := range r.Readers {
+		if strings.HasPrefix(name, "site-") && share.Low > 0.2 {
+			t.Errorf("%s named %v, more than the observers' share", name, share)
 		}
 	}
 }
 
-func TestFirstVisitorsAreOwners(t *testing.T) {
+func TestOwnersThatDoNotPadShowWhatTheyRead(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.Pages, s.Probes, s.OpenDoors = 30, 0, true
+		s.Options.Hiding = node.Policy{DoorShare: 0.01, MinDoors: 1, SelfTest: -1, NoPad: true}
+	})
+	if share := r.Readers["owner-reads"]; share.Low < 0.01 {
+		t.Errorf("observers that run most doors told what only %v of owners read", share)
+	}
+}
+
+func TestFirstVisitsAreTraced(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) { s.ClaimLate, s.OwnVisit, s.Probes = true, true, 0 })
-	namesAtLeast(t, r, 0.15, "flows-first-visit")
+	namesAtLeast(t, r, 0.03, "flows-first-visit")
+}
+
+func TestStrangersCannotTraceAnUnlistedBlock(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) { s.Options.Public = false })
+	for name, n := range r.Naming {
+		if strings.HasPrefix(name, "traffic-") && n.All.Low > 2*n.All.Blind {
+			t.Errorf("%s named %v without the link", name, n.All)
+		}
+	}
 }
