@@ -84,6 +84,8 @@ The first race now keeps its holder, and a holder that has sent a reader elsewhe
 | 0.1.2 | 200 | 90 | 0 | None | 906 |
 | The new core alone | 10 | 0 | 0 | None | 1,191 |
 | With admission at the reader (9d484b0) | 107 | 139 | 116 | All | 0 |
+| **The same, only when timers are 25 ms late** | 169 | 143 | 139 | All | 0 |
 
 Holders cannot help here: by the time that one refuses a hello, most of its cost has been paid by routers on the way. So a router whose timers run late limits its own connections that await an answer.
-At 1,400 a second half of the refusals came within 0.75 s. The table also shows that a page then cost more processor time than in 0.1.2, since it crosses an entry and is raced.
+We first took 4 ms for starvation, and the audit caught a nearly idle router on a busy machine refusing three requests. Now it takes 25 ms, and the newest 32 connections are never refused.
+So at 1,400 a second half of the refusals came within 1.1 s, but at 400 the median failure took 3.7 s. The table also shows that a page then cost more processor time than in 0.1.2, since it crosses an entry and is raced.

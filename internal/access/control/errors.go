@@ -1,6 +1,9 @@
 package control
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // These errors keep their identity, for errors.Is, across the socket.
 var (
@@ -8,6 +11,7 @@ var (
 	ErrBadHost     = errors.New("not a mesh name")
 	ErrUnknown     = errors.New("nobody on this network has claimed that address")
 	ErrUnreachable = errors.New("the service cannot be reached just now")
+	ErrOverloaded  = fmt.Errorf("%w: your router is short of processor time", ErrUnreachable)
 	ErrRefused     = errors.New("nothing is published on that port")
 	ErrReset       = errors.New("the connection broke before its end")
 	ErrSuperseded  = errors.New("a newer claim on this block exists, so this router does not serve it")

@@ -121,6 +121,8 @@ func explain(w http.ResponseWriter, err error) {
 		advice = "Check the address, and that it is on the same network as you. If \"wick status\" shows no friend up, run \"wick doctor\"."
 	case errors.Is(err, control.ErrRefused):
 		err, advice = control.ErrRefused, "The site's router answered, so the address is right. Check the port, or try later: the program behind it may be stopped."
+	case errors.Is(err, control.ErrOverloaded):
+		status, advice = http.StatusGatewayTimeout, "Try again in a moment, with fewer pages at once."
 	case errors.Is(err, control.ErrUnreachable):
 		status, err = http.StatusGatewayTimeout, control.ErrUnreachable
 		advice = "Its router may be switched off. If no site loads at all, run \"wick doctor\"."

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,8 +10,11 @@ import (
 )
 
 const (
-	// A router whose timers are this late on average is starved of processor time.
-	starvedAbove = 4 * time.Millisecond
+	// A router whose timers are this late on average is starved of processor time. A machine
+	// that is merely busy stays well below that. Holding work back cures the lateness
+	// before the demand has gone, so the verdict stands for a while.
+	starvedAbove = 25 * time.Millisecond
+	starvedFor   = 3 * time.Second
 	// An answer is late after lateAnswer. A connection that has had none gives up its
 	// place after four times that, since its site may simply be down.
 	lateAnswer = time.Second
@@ -20,21 +22,20 @@ const (
 	leastOpenings, mostOpenings = 3, 256
 	firstOpenings               = 8
 	// The newest few connections are never refused: they are all that a browser has.
-	keptWaiting = 12
+	keptWaiting = 32
 )
-
-var errOverloaded = fmt.Errorf("%w: this router's processor is overloaded", control.ErrUnreachable)
 
 // admission keeps a starved router from starting more connections than it can
 // finish. Work is cheapest to refuse where it begins, and past the processor's
 // limit each further page would only make all others late, heartbeats included.
 // The daemon's lock guards it.
 type admission struct {
-	lateness sched.Estimator
-	limit    float64 // rises with timely answers and falls with late ones; 0 at first
-	openings int
-	late     bool     // the last answer was
-	waiting  []*place // oldest first
+	lateness     sched.Estimator
+	starvedUntil time.Time
+	limit        float64 // rises with timely answers and falls with late ones; 0 at first
+	openings     int
+	late         bool     // the last answer was
+	waiting      []*place // oldest first
 }
 
 // place is one connection's turn.
@@ -44,7 +45,17 @@ type place struct {
 	verdict chan error
 }
 
-func (a *admission) starved() bool { return a.lateness.Mean() > starvedAbove }
+// rang notes how late an alarm was. One long pause is no overload.
+func (a *admission) rang(late time.Duration, now time.Time) {
+	if a.lateness.Mean() == 0 {
+		a.lateness.Observe(0) // a router's first alarms are late, since it is starting
+	}
+	if a.lateness.Observe(min(late, 3*starvedAbove)); a.lateness.Mean() > starvedAbove {
+		a.starvedUntil = now.Add(starvedFor)
+	}
+}
+
+func (a *admission) starved(now time.Time) bool { return now.Before(a.starvedUntil) }
 
 // ask returns a place, whose verdict comes at once unless the router is starved.
 func (a *admission) ask(now time.Time) *place {
@@ -59,14 +70,14 @@ func (a *admission) decide(now time.Time) {
 	if a.limit == 0 {
 		a.limit = firstOpenings
 	}
-	for n := len(a.waiting); n > 0 && (!a.starved() || a.openings < int(a.limit)); n-- {
+	for n := len(a.waiting); n > 0 && (!a.starved(now) || a.openings < int(a.limit)); n-- {
 		p := a.waiting[n-1]
 		a.waiting, p.granted = a.waiting[:n-1], now
 		a.openings++
 		p.verdict <- nil
 	}
 	for a.late && len(a.waiting) > keptWaiting && now.Sub(a.waiting[0].asked) >= lateAnswer/2 {
-		a.waiting[0].verdict <- errOverloaded
+		a.waiting[0].verdict <- control.ErrOverloaded
 		a.waiting = a.waiting[1:]
 	}
 }
@@ -77,7 +88,7 @@ func (a *admission) leave(p *place, now time.Time) {
 		a.waiting = slices.DeleteFunc(a.waiting, func(other *place) bool { return other == p })
 		return
 	}
-	if a.late = a.starved() && now.Sub(p.granted) >= lateAnswer; a.late {
+	if a.late = a.starved(now) && now.Sub(p.granted) >= lateAnswer; a.late {
 		a.limit = max(leastOpenings, a.limit*3/4)
 	} else if a.openings >= int(a.limit) {
 		a.limit = min(mostOpenings, a.limit+1/a.limit)

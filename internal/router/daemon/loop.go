@@ -62,7 +62,7 @@ func (d *Daemon) With(f func(now time.Duration, n *node.Node)) {
 func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
 	d.With(func(now time.Duration, n *node.Node) {
 		if now >= d.alarmAt {
-			d.admission.lateness.Observe(min(now-d.alarmAt, 8*starvedAbove))
+			d.admission.rang(now-d.alarmAt, d.started.Add(now))
 		}
 		if rang {
 			d.alarmAt = never
