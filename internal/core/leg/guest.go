@@ -25,7 +25,7 @@ const (
 	// A working leg may be broken this often in one memory before that is a fault.
 	breaksAllowed = 6
 	// Another leg is opened when all have this load.
-	widenAt = 6 * Heavy
+	widenAt = 4 * Heavy
 	// A leg is opened again when the route has become better by this many units, and a tenth.
 	renewBy = 3
 	// briskTries is how many paths are tried quickly, and refusalsAllowed how often the best may close a new leg.

@@ -205,15 +205,19 @@ func (t *Team) Doors() (doors []claim.Address) {
 	return doors
 }
 
-// Reinforce adds a member behind the first hop that is in use, up to three.
-// It is for when those pass their probes and yet bring no reply, which a hostile site can bring about.
-func (t *Team) Reinforce() {
+// Reinforce adds a member behind the first hop that is in use, if there are
+// fewer than limit. A stranger can bring about the need, so the limit bounds what that earns it.
+func (t *Team) Reinforce(limit int) {
 	usable := t.Usable()
-	if t.Local || len(usable) == 0 || len(t.members) >= MaxMembers || !usable[0].TimelySince(t.t.d.Loop.Now()-holdDown) {
+	if t.Local || len(usable) == 0 || len(t.members) >= MaxMembers {
+		return
+	}
+	if !usable[0].TimelySince(t.t.d.Loop.Now() - holdDown) {
+		usable[0].Probe() // in a slow mesh more doors would not help
 		return
 	}
 	behind := slices.DeleteFunc(slices.Clone(t.members), func(m *Member) bool { return m.Via != usable[0].Via })
-	if len(behind) < 3 {
+	if len(behind) < limit && len(behind) == len(usable) {
 		t.draw(t.behind(usable[0].Via))
 	}
 }
@@ -320,6 +324,9 @@ func (t *Team) prune() {
 			m.lastUp, sound = now, sound || m.door != t.t.d.Self
 		} else {
 			m.lastDown = now
+		}
+		if m.busyAt > 0 && now < m.busyAt+memory {
+			m.lastDown = now // a busy site would only draw others
 		}
 		if t.place(m) == 2 {
 			extra = append(extra, m)

@@ -223,18 +223,28 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 	}
 }
 
+// maxBusyGuards is how many guards may carry a busy owner's replies.
+const maxBusyGuards = 4
+
 // wayBack returns the flow for a reply that is to go straight to the reader's
 // entry. That is the one which the hello came by, unless another leg behind
 // the same friend is clearly less backed up.
 func (o *Owner) wayBack(end *flow.End, over *leg.Leg, guard *leg.Member, note session.Note) *flow.End {
-	lightest := over
+	lightest, crowded := over, true
 	for _, m := range o.Teams.Guards.Usable() {
-		if m.Via != guard.Via || !m.Sound() || m != guard && !guard.Crowded() {
+		if m.Via != guard.Via || !m.Sound() {
 			continue
 		}
 		if l := m.Leg(); l.Load()+leg.Heavy <= lightest.Load() {
 			lightest = l
 		}
+		// Each further guard is one more path for observers, so it is used only when all before it are full.
+		if crowded = m.Crowded(); !crowded {
+			break
+		}
+	}
+	if crowded && guard.Crowded() {
+		o.Teams.Guards.Reinforce(maxBusyGuards)
 	}
 	if lightest == over {
 		end.WriteRecord(note[:])

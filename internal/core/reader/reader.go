@@ -19,6 +19,7 @@ const (
 	fallbackEvery = 4
 	// After this many hellos have come to nothing, every entry in use has had two.
 	reinforceAfter = 4
+	maxEntries     = 3
 	// Another entry goes first once it has brought this many replies in a row that the first did not.
 	missesAllowed = 2
 )
@@ -47,7 +48,7 @@ type way struct {
 func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, seal func(session.Note) []byte) session.Way {
 	team := r.Team(link.Block)
 	if try.Failed >= reinforceAfter && team.Role == leg.Entry {
-		team.Reinforce()
+		team.Reinforce(maxEntries)
 	}
 	usable := team.Usable()
 	if len(usable) == 0 {

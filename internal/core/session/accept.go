@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/channel"
@@ -84,7 +85,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 		return nil
 	}
 	s := m.accepted[h.ID]
-	if s != nil && (s.link != link || h.Attempt <= s.attempt) {
+	if s != nil && (s.link != link || h.Attempt < s.attempt || h.Attempt == s.attempt && !s.lostItsReply()) {
 		return nil // an answer to a copy might overtake the answer to the original
 	}
 	if h.Note != (Note{}) {
@@ -163,4 +164,10 @@ func (s *Stream) answer(c *channel.Channel, h *hello) {
 	s.spoke = now
 	s.ackOwed = h.Resume != ticket{} // the last ack may have been lost, and the reply has no window
 	c.End.Watch(&s.task)
+}
+
+// lostItsReply reports whether the flows that a stream was answered on have all
+// broken before its reader spoke. Its guard then offers the hello on the next leg.
+func (s *Stream) lostItsReply() bool {
+	return !s.established && !slices.ContainsFunc(s.attachments, func(a *attachment) bool { return !a.channel.End.Closed() })
 }
