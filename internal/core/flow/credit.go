@@ -57,17 +57,7 @@ func (s *Switch) drained(p *port, n int) {
 	if p.ignored {
 		return
 	}
-	now := s.Loop.Now()
-	if elapsed := now - p.periodAt; elapsed >= p.periodLen {
-		if p.window != 0 {
-			p.window = windowFor(int64(p.passed) * int64(p.periodLen) / int64(max(elapsed, 1)))
-		}
-		p.passed, p.periodAt, p.periodLen = 0, now, s.Health(p.link.friend).RTT+ackSlack
-		if end := p.other.end; end != nil && end.lag != nil {
-			p.periodLen += end.lag.by
-		}
-	}
-	p.passed = min(p.passed+int32(n), maxWindow)
+	s.measure(p, n)
 	if p.window == 0 && p.allowed+int32(p.other.queue.Len()) > initialWindow/2 {
 		return
 	}
@@ -80,6 +70,37 @@ func (s *Switch) drained(p *port, n int) {
 	}
 	if p.grant() >= p.window/2 {
 		s.signal(p)
+	}
+}
+
+// measure counts bytes that were passed on, and fits an open window to them once in each round trip.
+func (s *Switch) measure(p *port, n int) {
+	now := s.Loop.Now()
+	if elapsed := now - p.periodAt; elapsed >= p.periodLen {
+		if p.window != 0 {
+			p.window = windowFor(int64(p.passed) * int64(p.periodLen) / int64(max(elapsed, 1)))
+		}
+		p.passed, p.periodAt, p.periodLen = 0, now, ackSlack
+		if p.link != nil {
+			p.periodLen += s.Health(p.link.friend).RTT
+		}
+		if end := p.other.end; end != nil {
+			p.periodLen += end.Lagging()
+		}
+	}
+	p.passed = min(p.passed+int32(n), maxWindow)
+}
+
+// drainedLocally is drained for bytes that a local End wrote. A delay line
+// behind it is like a link: it needs a window that grows with the rate.
+func (s *Switch) drainedLocally(p *port, n int) {
+	if to := p.other.end; to != nil && to.lag != nil {
+		s.measure(p, n)
+		p.window = max(p.window, windowFor(int64(p.passed)))
+	}
+	if e := p.end; e.blocked && e.Unsent() <= e.window()/2 {
+		e.blocked = false
+		s.Loop.Wake(e.task)
 	}
 }
 

@@ -122,12 +122,14 @@ func (e *End) Unsent() int { return e.port.other.queue.Len() }
 
 // Room returns how many bytes should be written before waiting to be woken.
 func (e *End) Room() int {
-	room := max(0, localWindow-e.Unsent())
+	room := max(0, e.window()-e.Unsent())
 	if room <= MaxRecord {
 		e.blocked = true
 	}
 	return room
 }
+
+func (e *End) window() int { return max(localWindow, int(e.port.window)) }
 
 // Write queues p, which it may overwrite. Callers keep to Room.
 func (e *End) Write(p []byte) {

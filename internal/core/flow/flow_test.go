@@ -83,6 +83,22 @@ func (c *chain) mustBeEmpty(t *testing.T) {
 	}
 }
 
+func TestALagDoesNotLimitAPipesRate(t *testing.T) {
+	const perStep, steps = 10_000, 1000
+	c := newChain()
+	near, far := c.switches[0].Pipe()
+	far.Lag(64 * time.Millisecond)
+	read := 0
+	for range steps {
+		near.Write(make([]byte, near.Room()))
+		c.step(1)
+		read += far.Read(make([]byte, perStep))
+	}
+	if read < perStep*steps*3/4 {
+		t.Errorf("read %d of %d bytes", read, perStep*steps)
+	}
+}
+
 func TestAReaderThatStopsHoldsUpOnlyItsOwnFlow(t *testing.T) {
 	c := newChain()
 	stalled, stalledFar := c.open()

@@ -257,9 +257,8 @@ func (s *Switch) dequeued(p *port, n int) {
 	if from.link != nil {
 		from.link.held -= n
 		s.drained(from, n)
-	} else if from.end != nil && from.end.blocked && p.queue.Len() <= localWindow/2 {
-		from.end.blocked = false
-		s.Loop.Wake(from.end.task)
+	} else if from.end != nil {
+		s.drainedLocally(from, n)
 	}
 }
 
