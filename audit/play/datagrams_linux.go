@@ -40,8 +40,11 @@ func (c *client) runDatagrams(ctx context.Context) error {
 		return err
 	}
 	echoes, echoed := io.Pipe()
-	go func() { echoed.CloseWithError(stream.echo(ctx, c.Payload(), echoed)) }()
-	c.Body = record.Consume(echoes)
+	// Over slow links a conversation may outlast the plan. Its last datagram still has the repair time.
+	payload := c.until(c.zero+c.plan.Length+drainLimit-calm, c.Payload())
+	go func() { echoed.CloseWithError(stream.echo(ctx, payload, echoed)) }()
+	c.Body = record.Consume(c.timed(echoes))
+	c.Left = c.Error == errLeft.Error()
 	return nil
 }
 
@@ -88,9 +91,9 @@ func (s *datagramStream) exchange(datagram []byte) ([]byte, error) {
 // spoilt, so that the digest shows it.
 func (s *datagramStream) echo(ctx context.Context, payload io.Reader, echoed io.Writer) error {
 	for sleep(ctx, echoGap) {
-		sent, _ := io.ReadAll(io.LimitReader(payload, int64(datagramSizes[rand.N(len(datagramSizes))])))
+		sent, err := io.ReadAll(io.LimitReader(payload, int64(datagramSizes[rand.N(len(datagramSizes))])))
 		if len(sent) == 0 {
-			break
+			return err
 		}
 		back, err := s.exchange(sent)
 		if err != nil {

@@ -41,16 +41,20 @@ func (c *client) timed(answer io.Reader) io.Reader {
 	})
 }
 
+// until has the client leave at a time.
+func (c *client) until(at record.Time, from io.Reader) io.Reader {
+	return readerFunc(func(p []byte) (int, error) {
+		if c.clock.now() > at {
+			return 0, errLeft
+		}
+		return from.Read(p)
+	})
+}
+
 // readSlowly reads until the plan ends. A reset may by then be waiting behind
 // bytes in the socket, or have been told to the writer.
 func (c *client) readSlowly(answer io.Reader, sent <-chan error) error {
-	slow := paced(c.timed(answer), c.Rate)
-	c.Body = record.Consume(readerFunc(func(p []byte) (int, error) {
-		if c.clock.now() > c.zero+c.plan.Length {
-			return 0, errLeft
-		}
-		return slow.Read(p)
-	}))
+	c.Body = record.Consume(c.until(c.zero+c.plan.Length, paced(c.timed(answer), c.Rate)))
 	defer c.conn.Close() // before the answer's own Close, which would read it all
 	if c.Error != errLeft.Error() {
 		return nil

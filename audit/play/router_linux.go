@@ -58,7 +58,7 @@ func (r *router) logPath() string         { return filepath.Join(r.Out, routerNa
 
 func (r *router) noteTraces() error {
 	log, err := os.ReadFile(r.logPath())
-	traces := &record.Traces{Router: r.id, Log: string(log), Modes: map[string]fs.FileMode{}}
+	traces := &record.Traces{Router: r.id, Log: strings.ReplaceAll(string(log), r.dir, "DIR"), Modes: map[string]fs.FileMode{}}
 	entries, listErr := os.ReadDir(r.dir)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil { // temporary files come and go
