@@ -131,7 +131,7 @@ func (r *Report) Print(w io.Writer) {
 		requests[q.Kind]++
 	}
 	fmt.Fprintf(w, "plan %s, seed %d: %d routers, %d links, %d machines\n", h.Plan, h.Seed, h.Routers, len(h.Links), h.Machines)
-	fmt.Fprintf(w, "faults: %s\nrequests: %s\n%s\n\n", tally(faults), tally(requests), h.waits())
+	fmt.Fprintf(w, "faults: %s\nrequests: %s\n%s\n%s\n\n", tally(faults), tally(requests), h.waits(), h.usage(0, never))
 	h.printOutages(w)
 
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)

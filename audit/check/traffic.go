@@ -89,9 +89,22 @@ func (h *history) owed(q *record.Request) bool {
 func answeredInTime(h *history, v *Verdict) {
 	for _, q := range h.Requests {
 		if h.owed(&q) && !h.gaveUpAlone(&q) {
-			v.judge(q.By != nil && q.Answered <= h.deadline(&q), q.Begin, "%s ended after %.1f s: %s", describe(&q), (q.End - q.Begin).Seconds(), q.Error)
+			if v.Cases++; q.By == nil || q.Answered > h.deadline(&q) {
+				v.breach(q.Begin, "%s ended after %.1f s (%s): %s", describe(&q), (q.End - q.Begin).Seconds(), h.usage(q.Begin, q.End), q.Error)
+			}
 		}
 	}
+}
+
+// usage helps to tell a breach from a lack of processor time, which excuses nothing.
+func (h *history) usage(from, until record.Time) string {
+	var ran, waited time.Duration
+	for _, u := range h.Usages {
+		if from < u.At && u.At-time.Second < until {
+			ran, waited = ran+u.Ran, waited+u.Waited
+		}
+	}
+	return fmt.Sprintf("routers ran for %.1f s, and waited %.1f s for a processor", ran.Seconds(), waited.Seconds())
 }
 
 // waits leaves out readers that were alone, whose wait is the fault's length.

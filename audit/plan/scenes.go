@@ -120,6 +120,11 @@ func (p *Plan) stageSeizures() {
 	stranded := heir(3)
 	p.cut(leave, back+20, stranded, 3+4)
 	p.rekey(back, 3, stranded)
+
+	// One reader's answers are lost on the way, and it asks again after the rekeys.
+	reader := p.attach(4, 4*far, 0)
+	p.addWith(0, reader, Burst, 0)
+	p.cut(renew/2, back, 4, reader)
 }
 
 // stageSteadyReaders has no faults, but crowds that read slowly and never stop.

@@ -64,7 +64,9 @@ func (m *machine) noteForAll(f record.Fault) {
 func (m *machine) watchResources(ctx context.Context) {
 	const nearlyNothing, pressedAbove = 16, 50 // blocks, percent
 	seen := map[record.FaultKind]bool{}
+	var threads map[string]record.Usage
 	for m.running(ctx, time.Second) {
+		threads = m.noteUsage(threads)
 		var disk unix.Statfs_t
 		for kind, now := range map[record.FaultKind]bool{
 			record.WrongClock: m.clock.skew().Abs() > time.Second,
@@ -78,6 +80,31 @@ func (m *machine) watchResources(ctx context.Context) {
 			seen[kind] = now
 		}
 	}
+}
+
+// noteUsage records what the routers' threads have used since their last totals, and returns the new ones.
+func (m *machine) noteUsage(before map[string]record.Usage) map[string]record.Usage {
+	totals, sum := map[string]record.Usage{}, record.Usage{At: m.clock.now()}
+	for _, r := range m.routers {
+		run := r.current()
+		if run == nil {
+			continue
+		}
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", run.process.Pid)) // the pattern is sound
+		for _, path := range paths {
+			var total record.Usage
+			text, _ := os.ReadFile(path) // threads come and go
+			if _, err := fmt.Sscan(string(text), &total.Ran, &total.Waited); err != nil {
+				continue
+			}
+			totals[path] = total
+			if last, ok := before[path]; ok {
+				sum.Ran, sum.Waited = sum.Ran+total.Ran-last.Ran, sum.Waited+total.Waited-last.Waited
+			}
+		}
+	}
+	m.record.Add(record.Entry{Usage: &sum})
+	return totals
 }
 
 // pressure is the percentage of the last 10 s in which work waited for a

@@ -53,6 +53,7 @@ type Record struct {
 
 	Revocations []Revocation
 	Stocks      []Stock
+	Usages      []Usage
 }
 
 // Read merges record files.
@@ -95,6 +96,7 @@ func (r *Record) readFile(path string) error {
 		collect(&r.Traces, e.Traces)
 		collect(&r.Revocations, e.Revocation)
 		collect(&r.Stocks, e.Stock)
+		collect(&r.Usages, e.Usage)
 	}
 }
 

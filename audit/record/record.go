@@ -29,6 +29,7 @@ type Entry struct {
 
 	Revocation *Revocation `json:",omitempty"`
 	Stock      *Stock      `json:",omitempty"`
+	Usage      *Usage      `json:",omitempty"`
 }
 
 // Setting opens one machine's record, once the mesh is ready.
@@ -139,6 +140,12 @@ type Stock struct {
 	At     Time
 	Router int
 	Items  map[string]string // empty for what failed
+}
+
+// Usage is how long one machine's routers ran, and waited for a processor, in the second before At.
+type Usage struct {
+	At          Time
+	Ran, Waited time.Duration
 }
 
 // Occasion is why a census was taken.
