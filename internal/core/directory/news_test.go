@@ -2,7 +2,9 @@ package directory
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -133,4 +135,41 @@ func TestADamagedRecordIsFetchedAgain(t *testing.T) {
 		got, ok := r.Get(blockOf(want))
 		return ok && *got == *want && r.Stats().Damaged == 1
 	})
+}
+
+// naiveDigest follows docs/protocol/directory.md.
+func naiveDigest(names []Name, r Range) claim.Hash {
+	names = slices.DeleteFunc(slices.Clone(names), func(n Name) bool { return !r.contains(n.Block()) })
+	if len(names) == 0 {
+		return claim.Hash{}
+	}
+	in := []byte{0}
+	for _, name := range names {
+		in = append(in, name[:]...)
+	}
+	if len(names) > 32 {
+		in = []byte{1}
+		for i := range 16 {
+			part := naiveDigest(names, r.Part(i))
+			in = append(in, part[:]...)
+		}
+	}
+	return sha256.Sum256(in)
+}
+
+func TestDigestsAreThoseOfTheProtocol(t *testing.T) {
+	var x Index
+	var names []Name
+	for i := range 9000 {
+		names = append(names, NameOf(network, record(i, 1, 1, 0)))
+		if x.put(entry{name: names[i]}); !slices.Contains([]int{1, 32, 33, 512, 513, 9000}, x.Len()) {
+			continue
+		}
+		slices.SortFunc(names, func(a, b Name) int { return a.compare(&b) })
+		for r := (Range{}); r.Digits < 5; r = r.Part(digit(names[0].Block(), r.Digits)) {
+			if x.at(r).hash(r.Digits) != naiveDigest(names, r) {
+				t.Errorf("%d blocks, %d digits", x.Len(), r.Digits)
+			}
+		}
+	}
 }
