@@ -174,7 +174,7 @@ func (d *Directory) Holds(block claim.Address, c *claim.Claim) bool {
 }
 
 // Digest is equal at routers that hold the same records and have stored them.
-func (d *Directory) Digest() claim.Hash { return d.index.root.hash(0) }
+func (d *Directory) Digest() claim.Hash { return d.index.root.hash() }
 
 // Len returns the number of blocks.
 func (d *Directory) Len() int { return d.index.Len() }

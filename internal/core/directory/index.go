@@ -3,7 +3,6 @@ package directory
 import (
 	"crypto/sha256"
 	"slices"
-	"sort"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -16,15 +15,8 @@ type entry struct {
 	place              Place // of the last record that was written, which may be an older one
 }
 
-// A leaf holds up to chunkSize entries, and grows by chunkStep. Small leaves
-// would waste a fifth of the memory, and the protocol does not depend on their size.
-const (
-	chunkSize = 512
-	chunkStep = 4
-)
-
-// Node is a range of an Index: a leaf, or a branch if it has too many entries.
-// Blocks are never removed, so equal ranges have equal shapes.
+// Node is a range of an Index: a leaf with up to leafSize entries, or else a
+// branch. Blocks are never removed, so equal ranges have equal shapes and digests.
 type Node struct {
 	entries []entry // of a leaf, by address
 	parts   *[fanOut]*Node
@@ -64,14 +56,18 @@ func (n *Node) len() int {
 }
 
 func (n *Node) search(block claim.Address) (int, bool) {
-	i := sort.Search(len(n.entries), func(i int) bool { return n.entries[i].name.Block().Compare(block) >= 0 })
-	return i, i < len(n.entries) && n.entries[i].name.Block() == block
+	for i := range n.entries {
+		if order := n.entries[i].name.Block().Compare(block); order >= 0 {
+			return i, order == 0
+		}
+	}
+	return len(n.entries), false
 }
 
 func (x *Index) find(block claim.Address) (entry, bool) {
 	n := x.root
 	for depth := uint8(0); n != nil && n.parts != nil; depth++ {
-		n = n.parts[digit(block, depth)]
+		n = n.parts[digit(&block, depth)]
 	}
 	if n != nil {
 		if i, ok := n.search(block); ok {
@@ -87,7 +83,7 @@ func (n *Node) put(e entry, depth uint8) *Node {
 	n, block := n.own(), e.name.Block()
 	n.hashed = false
 	if n.parts != nil {
-		part := &n.parts[digit(block, depth)]
+		part := &n.parts[digit(&block, depth)]
 		n.count -= int32((*part).len())
 		*part = (*part).put(e, depth+1)
 		n.count += (*part).count
@@ -98,11 +94,8 @@ func (n *Node) put(e entry, depth uint8) *Node {
 		n.entries[i] = e
 		return n
 	}
-	if len(n.entries) == cap(n.entries) {
-		n.entries = append(slices.Grow([]entry(nil), len(n.entries)+chunkStep), n.entries...) // append would double it
-	}
-	entries := slices.Insert(n.entries, i, e)
-	if len(entries) <= chunkSize {
+	entries := slices.Concat(n.entries[:i], []entry{e}, n.entries[i:]) // no spare room, unlike append
+	if len(entries) <= leafSize {
 		n.entries, n.count = entries, int32(len(entries))
 		return n
 	}
@@ -127,43 +120,34 @@ func (n *Node) own() *Node {
 	}
 }
 
-// part returns the node for one part of n, which lies at a depth. It is made up if n is a leaf.
-func (n *Node) part(i int, depth uint8) *Node {
-	if n.parts != nil {
-		return n.parts[i]
-	}
-	from := func(i int) int {
-		return sort.Search(len(n.entries), func(at int) bool { return digit(n.entries[at].name.Block(), depth) >= i })
-	}
-	inside := n.entries[from(i):from(i+1)]
-	return &Node{entries: inside, count: int32(len(inside))}
-}
-
-// at returns the node for r, until the index changes.
+// at returns the node for r, which is made up if r lies within a leaf.
 func (x *Index) at(r Range) *Node {
 	n := x.root
 	for depth := uint8(0); n != nil && depth < r.Digits; depth++ {
-		n = n.part(digit(r.Prefix, depth), depth)
+		if n.parts == nil {
+			inside := slices.DeleteFunc(slices.Clone(n.entries), func(e entry) bool { return !r.contains(e.name.Block()) })
+			return &Node{entries: inside, count: int32(len(inside))}
+		}
+		n = n.parts[digit(&r.Prefix, depth)]
 	}
 	return n
 }
 
 // hash returns a digest of the names in n, which is zero if there are none. It
 // is a hash tree, since sums and XORs of hashes can be ground to collide.
-func (n *Node) hash(depth uint8) claim.Hash {
+func (n *Node) hash() claim.Hash {
 	if n.len() == 0 {
 		return claim.Hash{}
 	}
 	if !n.hashed {
-		in := make([]byte, 1, 1+listSize*NameSize)
-		if n.len() <= listSize {
-			for i := range n.entries {
-				in = append(in, n.entries[i].name[:]...)
-			}
-		} else {
+		in := make([]byte, 1, 1+leafSize*NameSize)
+		for i := range n.entries {
+			in = append(in, n.entries[i].name[:]...)
+		}
+		if n.parts != nil {
 			in[0] = 1
-			for i := range fanOut {
-				digest := n.part(i, depth).hash(depth + 1)
+			for _, part := range n.parts {
+				digest := part.hash()
 				in = append(in, digest[:]...)
 			}
 		}
@@ -191,23 +175,23 @@ func (n *Node) visit(yield func(*Name) bool) bool {
 // have been written, so that equal names mean equal places.
 func (x *Index) share() {
 	if x.pool != nil {
-		x.root = x.root.share(x.pool, 0)
+		x.root = x.root.share(x.pool)
 	}
 }
 
-func (n *Node) share(pool Pool, depth uint8) *Node {
+func (n *Node) share(pool Pool) *Node {
 	if n == nil || n.shared {
 		return n
 	}
 	if n.parts != nil {
 		for i, part := range n.parts {
-			n.parts[i] = part.share(pool, depth+1)
+			n.parts[i] = part.share(pool)
 		}
 	}
 	for i := range n.entries {
 		n.entries[i].claimed, n.entries[i].announced = 0, 0 // each router has its own
 	}
-	digest := n.hash(depth)
+	digest := n.hash()
 	n.shared = true
 	return pool.Share(digest, n)
 }

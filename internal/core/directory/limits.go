@@ -4,8 +4,8 @@ import "time"
 
 // Limits that a friend relies on.
 const (
-	// listSize is the most names in a range that is listed instead of split.
-	listSize = 32
+	// leafSize is the most names in a range that is listed instead of split.
+	leafSize = 32
 	// A router has at most this many Expands and Pulls unanswered on a link.
 	expandWindow = 64
 	pullWindow   = 256

@@ -87,7 +87,7 @@ type Range struct {
 	Prefix claim.Address // zero after the digits
 }
 
-func digit(a claim.Address, i uint8) int { return int(a[i/2]>>(4-4*(i%2))) % fanOut }
+func digit(a *claim.Address, i uint8) int { return int(a[i/2]>>(4-4*(i%2))) % fanOut }
 
 // Part returns the addresses of r whose next digit is i.
 func (r Range) Part(i int) Range {
@@ -98,7 +98,7 @@ func (r Range) Part(i int) Range {
 
 func (r Range) contains(a claim.Address) bool {
 	for i := range r.Digits {
-		if digit(a, i) != digit(r.Prefix, i) {
+		if digit(&a, i) != digit(&r.Prefix, i) {
 			return false
 		}
 	}

@@ -120,7 +120,7 @@ func (d *Directory) hearNews(f *friend, name Name, r *claim.Record) {
 }
 
 func (d *Directory) correct(f *friend, better Name) {
-	if len(f.out) < listSize*NameSize {
+	if len(f.out) < leafSize*NameSize {
 		f.send(Message{Kind: KindNews, Name: better})
 	}
 }

@@ -162,12 +162,12 @@ func TestDigestsAreThoseOfTheProtocol(t *testing.T) {
 	var names []Name
 	for i := range 9000 {
 		names = append(names, NameOf(network, record(i, 1, 1, 0)))
-		if x.put(entry{name: names[i]}); !slices.Contains([]int{1, 32, 33, 512, 513, 9000}, x.Len()) {
+		if x.put(entry{name: names[i]}); !slices.Contains([]int{1, 32, 33, 600, 9000}, x.Len()) {
 			continue
 		}
 		slices.SortFunc(names, func(a, b Name) int { return a.compare(&b) })
-		for r := (Range{}); r.Digits < 5; r = r.Part(digit(names[0].Block(), r.Digits)) {
-			if x.at(r).hash(r.Digits) != naiveDigest(names, r) {
+		for r := (Range{}); r.Digits < 5; r = r.Part(digit(new(names[0].Block()), r.Digits)) {
+			if x.at(r).hash() != naiveDigest(names, r) {
 				t.Errorf("%d blocks, %d digits", x.Len(), r.Digits)
 			}
 		}

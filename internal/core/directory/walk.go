@@ -48,7 +48,7 @@ func (d *Directory) advanceWalk(f *friend) {
 		next := w.todo[len(w.todo)-1]
 		w.todo = w.todo[:len(w.todo)-1]
 		// Compared only now, since another friend may have filled the range.
-		if ours := d.index.at(next.Range); ours.hash(next.Digits) == next.digest {
+		if ours := d.index.at(next.Range); ours.hash() == next.digest {
 			d.acknowledgeRange(next.Range, ours)
 		} else {
 			f.expand(next.Range)
@@ -89,9 +89,9 @@ func (d *Directory) revisit(f *friend) {
 
 // expand answers a friend's Expand.
 func (d *Directory) expand(f *friend, r Range) {
-	if n := d.index.at(r); n.len() > listSize {
-		for i := range fanOut {
-			f.send(Message{Kind: KindDigest, Digest: n.part(i, r.Digits).hash(r.Digits + 1)})
+	if n := d.index.at(r); n.len() > leafSize {
+		for _, part := range n.parts {
+			f.send(Message{Kind: KindDigest, Digest: part.hash()})
 		}
 	} else {
 		for name := range n.names {
@@ -107,7 +107,7 @@ func (d *Directory) hearExpansion(f *friend, m *Message) error {
 	switch {
 	case len(w.expanded) == 0:
 		return ErrMalformed
-	case m.Kind == KindListed && len(w.names) < listSize && w.expanded[0].contains(m.Name.Block()):
+	case m.Kind == KindListed && len(w.names) < leafSize && w.expanded[0].contains(m.Name.Block()):
 		w.names = append(w.names, m.Name)
 	case m.Kind == KindDigest && len(w.digests) < fanOut && w.expanded[0].Digits < maxDigits:
 		w.digests = append(w.digests, m.Digest)
