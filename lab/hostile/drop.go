@@ -14,6 +14,9 @@ import (
 // bulkAfter is more than a hello, a probe or a reply's first record takes.
 const bulkAfter = 2000
 
+// fallbackTries is how many doors are minted for each in the mesh, to find the closest to a name.
+const fallbackTries = 10
+
 // dropTransit swallows each new flow that is not for this router.
 func dropTransit(r *Router, _ *node.Config) tactic {
 	return tactic{hearFrame: func(_ *link, f *flow.Frame) bool {
@@ -132,7 +135,11 @@ func dropGuard(r *Router, config *node.Config) tactic {
 // open names, and swallows what comes to them.
 func seizeFallbacks(r *Router, _ *node.Config) tactic {
 	minted, closest := map[claim.Address]bool{}, map[leg.Name][]claim.Address{}
+	tries := 0
 	t := r.flood(recordsPerSecond, func() {
+		if tries++; tries > fallbackTries*r.node.Table().Stats().Doors {
+			return
+		}
 		origin, _ := claim.NewDoor(r.network, r.secret())
 		address := origin.Claim.Address(r.network)
 		for _, block := range r.Targets {
