@@ -127,6 +127,19 @@ func TestTenTimesTheBlocksCostAsManyUpdates(t *testing.T) {
 	}
 }
 
+func TestOneFailureOpensNoCrowdOfDoors(t *testing.T) {
+	t.Parallel()
+	w := open(t, "crowd-300.json.gz")
+	s := sim.New(w, sim.Options{Ideal: true, Seed: 1, Follow: []int{}, Warmup: 15 * time.Second})
+	s.RunUntil(s.Warmup)
+	before := len(s.OpenDoors())
+	s.Apply(workload.Event{Do: workload.Kill, Router: 4}) // the most central
+	s.RunUntil(s.Now() + 10*time.Second)
+	if after := len(s.OpenDoors()); after > before*5/4 {
+		t.Errorf("%d doors became %d", before, after)
+	}
+}
+
 func TestSampleHasWhatEventsAndSpecialLoadsTouch(t *testing.T) {
 	w := open(t, "lanternwick-big-owner.json.gz")
 	w.Events = append(w.Events, workload.Event{Do: workload.Forge, Block: 777})

@@ -114,6 +114,7 @@ type Door struct {
 	open    bool
 	unpaid  bool // it may never have been open, and has not yet been held against the price of a new door
 	needed  bool
+	openAt  time.Duration // while doors are scarce
 	closeAt time.Duration
 
 	host   *leg.Host
@@ -192,7 +193,14 @@ func (d *Door) Review() time.Duration {
 			return d.loop.Now()
 		}
 	}
-	now, regular, scarce := d.loop.Now(), d.luck < d.share(), d.Census.Doors() < d.MinDoors
+	now, regular := d.loop.Now(), d.luck < d.share()
+	// Doors under repair still count, or one failure would open every door near it.
+	scarce := d.Census.OnlineFor(0) && d.Census.Doors()+d.Dialer.Table.Stats().Repairing < d.MinDoors
+	if !scarce {
+		d.openAt = 0
+	} else if d.openAt == 0 {
+		d.openAt = now + time.Duration(d.luck*float64(openWithin))
+	}
 	switch {
 	case d.open && (regular || d.Census.Doors() < 8*d.MinDoors):
 		d.closeAt = 0
@@ -205,11 +213,11 @@ func (d *Door) Review() time.Duration {
 		d.Dialer.Table.Withdraw(now, d.Address())
 		d.open, d.WasOpen, d.closeAt = false, false, 0
 		d.Stored()
-	case regular || d.WasOpen || scarce && d.Census.OnlineFor(time.Duration(d.luck*float64(openWithin))):
+	case regular || d.WasOpen || scarce && now >= d.openAt:
 		d.open = d.Dialer.Table.Originate(now, d.origin) == nil
 		d.WasOpen = d.WasOpen || d.open
 		d.Stored()
-	case scarce && d.Census.OnlineFor(0):
+	case scarce:
 		return now
 	}
 	return sched.Never
