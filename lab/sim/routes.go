@@ -195,7 +195,8 @@ func (w *routeWatch) isBroken(m *mirror, islands []workload.Island) bool {
 		if island != home {
 			continue
 		}
-		for at := start; m.best[at] != originates; {
+		// What a hostile router draws to itself is lost, whatever has failed.
+		for at := start; m.best[at] != originates && w.sim.routers[at].misconduct == nil; {
 			if walk[at] != 0 && walk[at] <= int32(start) {
 				break
 			}
