@@ -35,6 +35,7 @@ func serveCommand(a *app) *cobra.Command {
 	readPort := portFlags(cmd)
 	cmd.Flags().StringVar((*string)(&service.TellReader), "tell-reader", "", "`HOW` to tell it whose link was used: header or proxy-protocol")
 	cmd.Flags().TextVar(&service.From, "from", netip.Addr{}, "the loopback `ADDRESS` that visitors seem to come from")
+	cmd.Flags().BoolVar(&service.ShowLink, "show-link", false, "let a web server see visitors' secret links")
 	cmd.Flags().BoolVar(&service.Insist, "insist", false, "publish a program even if it gives this machine away")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		ctx := cmd.Context()
@@ -88,7 +89,8 @@ func describeHere(s home.Service) string {
 	if s.From.IsValid() {
 		text += " --from " + s.From.String()
 	}
-	return text + either(s.TellReader != "", " --tell-reader "+string(s.TellReader), "") + either(s.Insist, " --insist", "")
+	text += either(s.TellReader != "", " --tell-reader "+string(s.TellReader), "")
+	return text + either(s.ShowLink, " --show-link", "") + either(s.Insist, " --insist", "")
 }
 
 func (a *app) chooseTarget(ctx context.Context, service *home.Service, typed string) (err error) {
@@ -118,8 +120,8 @@ func (a *app) chooseTarget(ctx context.Context, service *home.Service, typed str
 		return a.examine(ctx, *service, false)
 	case missing != nil:
 		return fmt.Errorf("TARGET is neither a folder nor an address: %w", err)
-	case service.TellReader != "" || service.From.IsValid() || service.Insist:
-		return errors.New("--tell-reader, --from and --insist are for programs, not for folders")
+	case service.TellReader != "" || service.From.IsValid() || service.ShowLink || service.Insist:
+		return errors.New("--tell-reader, --from, --show-link and --insist are for programs, not for folders")
 	}
 	return a.chooseFiles(service, path)
 }

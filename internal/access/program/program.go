@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -55,7 +54,7 @@ func (p *Program) Serve(v Visitor, visit, conn net.Conn) {
 	case p.service.TellReader == home.ByHeader:
 		p.serveRequests(v, visit, conn)
 	default:
-		relay.Join(visit, conn)
+		p.maskFor(v).join(visit, conn)
 	}
 }
 

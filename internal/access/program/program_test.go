@@ -143,6 +143,29 @@ func TestTheReaderHeaderIsOursAndHoldsNoSecret(t *testing.T) {
 	}
 }
 
+func TestAWebServerNeverSeesASecretLink(t *testing.T) {
+	link, other := claim.BlockKey{1}.MainLink(claim.Network{}), claim.BlockKey{2}.MainLink(claim.Network{})
+	secret, bare := link.Host(), link.Block.Host()
+	service := home.Service{Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		w.Header().Set("Location", "http://"+r.Host+"/next")
+		w.Header().Set("Content-Location", "http://other.wick/?from=http://"+bare)
+		fmt.Fprintf(w, "saw %s, %s and %s", r.Host, r.Header.Get("Origin"), body)
+	}).String()}
+	request := fmt.Sprintf("PUT / HTTP/1.1\r\nHost: 7.%s\r\nOrigin: http://%s\r\nContent-Length: %d\r\n", secret, other.Host(), len(secret))
+	requests := request + "\r\n" + secret + request + "Connection: close\r\n\r\n" + secret
+	got := visit(t, New(service), Visitor{Link: link}, requests)
+	for _, want := range []string{"saw 7." + bare + ", http://" + other.Block.Host() + " and " + secret, "Location: http://7." + secret + "/next", "?from=http://" + bare} {
+		if strings.Count(got, want) != 2 {
+			t.Errorf("not twice %q in %q", want, got)
+		}
+	}
+	service.ShowLink = true
+	if got := visit(t, New(service), Visitor{Link: link}, requests); !strings.Contains(got, "saw 7."+secret) {
+		t.Errorf("the member asked for the link, and the program answered %q", got)
+	}
+}
+
 func TestUpgradesPassWithTheReaderHeader(t *testing.T) {
 	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
 		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {

@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"regexp"
 	"strings"
 
+	"lanternwick.org/wick/internal/access/headers"
 	"lanternwick.org/wick/internal/access/relay"
 )
 
@@ -30,10 +30,7 @@ func proxyHeader(port uint16, reader string) []byte {
 	return append(binary.BigEndian.AppendUint16(head, uint16(len(body))), body...)
 }
 
-var secretLink = regexp.MustCompile(`(?i)[a-z2-7]{63}\.wick`)
-
 // serveRequests reads each request and writes it anew, so that nothing a visitor sends can pass for our header.
-// The program sees the block's bare name in place of the secret link, which it might log or show to another reader.
 func (p *Program) serveRequests(v Visitor, visit, first net.Conn) {
 	spare := make(chan net.Conn, 1)
 	spare <- first
@@ -47,16 +44,15 @@ func (p *Program) serveRequests(v Visitor, visit, first net.Conn) {
 		}
 	}}
 	defer web.CloseIdleConnections()
-	bare := v.Link.Block.Host()
+	mask := p.maskFor(v)
 	proxy := &httputil.ReverseProxy{
 		Transport: web, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
 		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", bare, r.In.URL.RawQuery
-			r.Out.Host, r.Out.Trailer = secretLink.ReplaceAllString(r.In.Host, bare), nil
-			for name, values := range r.Out.Header {
-				for i := range values {
-					values[i] = secretLink.ReplaceAllString(values[i], bare)
-				}
+			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", v.Link.Block.Host(), r.In.URL.RawQuery
+			r.Out.Trailer = nil
+			r.Out.Host, _ = mask.hide("Host", r.In.Host)
+			editAll(r.Out.Header, mask.hide)
+			for name := range r.Out.Header {
 				if passesForOurs(name) {
 					delete(r.Out.Header, name)
 				}
@@ -64,14 +60,19 @@ func (p *Program) serveRequests(v Visitor, visit, first net.Conn) {
 			r.Out.Header.Set(ReaderHeader, url.PathEscape(v.Reader))
 		},
 		ModifyResponse: func(reply *http.Response) error {
-			if to, err := url.Parse(reply.Header.Get("Location")); err == nil && strings.HasSuffix(to.Hostname(), bare) {
-				to.Host = strings.Replace(to.Host, bare, v.Link.Host(), 1)
-				reply.Header.Set("Location", to.String())
-			}
+			editAll(reply.Header, mask.restore)
 			return nil
 		},
 	}
 	relay.ServeVisitor(visit, proxy)
+}
+
+func editAll(header http.Header, edit headers.Edit) {
+	for name, values := range header {
+		for i := range values {
+			values[i], _ = edit(name, values[i]) // a mask drops none
+		}
+	}
 }
 
 // passesForOurs knows that many programs read any punctuation in a header's name as an underscore.

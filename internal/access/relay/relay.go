@@ -30,9 +30,7 @@ func Join(a, b net.Conn) {
 	x, y := newSide(a), newSide(b)
 	for _, conn := range []net.Conn{a, b} {
 		// Both copies may be stuck on the other connection, and never find out.
-		if watched, ok := conn.(interface{ WhenEvicted(func()) }); ok {
-			watched.WhenEvicted(func() { Abort(a); Abort(b) })
-		}
+		whenEvicted(conn, func() { Abort(a); Abort(b) })
 	}
 	var back sync.WaitGroup
 	back.Go(func() { x.fillFrom(y) })
@@ -73,9 +71,7 @@ func (s *side) fillFrom(source *side) {
 		if errors.Is(err, io.EOF) {
 			s.complete.Store(CloseWrite(s.Conn) == nil)
 			// Nobody reads source any more, so a silent s would hide its failure for ever.
-			if watched, ok := source.Conn.(interface{ WhenOver(func()) }); ok {
-				watched.WhenOver(func() { _ = s.SetReadDeadline(time.Now()) })
-			}
+			whenOver(source.Conn, func() { _ = s.SetReadDeadline(time.Now()) })
 			return
 		}
 		if err != nil {

@@ -20,6 +20,9 @@ type Service struct {
 	Target     string     `json:"target,omitempty"` // HOST:PORT, or SocketPrefix and an absolute path
 	From       netip.Addr `json:"from,omitzero"`    // where visitors seem to come from, if the member chose
 	TellReader Telling    `json:"tell_reader,omitempty"`
+	// ShowLink leaves a visitor's secret link in the requests that a web server gets. It is for one that writes its
+	// own address into its pages, and is off because servers log and store it: journal/visitors-address.md.
+	ShowLink bool `json:"show_link,omitempty"`
 	// Insist publishes a program even if it shows visitors what it keeps for its own machine. It is for a page that
 	// the member has read and found harmless, and is off because most name the machine: journal/visitors-address.md.
 	Insist bool `json:"insist,omitempty"`

@@ -1,0 +1,262 @@
+// Package headers edits the header fields of the HTTP/1 messages in a stream.
+// It passes every other byte as it is, and so any other protocol.
+package headers
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"net/textproto"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+const (
+	// maxLine bounds one line of a header.
+	maxLine = 64 << 10
+	// maxUnanswered bounds the requests that are remembered until their replies come.
+	maxUnanswered = 1 << 10
+	// Only the ends of a message's first line matter.
+	startSize, endSize = len("HTTP/1.1 200"), len(" HTTP/1.1\r\n")
+	// toTheEnd is the length of a body that lasts as long as the stream.
+	toTheEnd = math.MaxUint64
+)
+
+// ErrUnreadable says that a stream is HTTP, but in a form whose fields cannot be found.
+var ErrUnreadable = errors.New("this is not well-formed HTTP/1")
+
+var (
+	requestEnd = regexp.MustCompile(` HTTP/(\d)\.\d\r?\n$`)
+	replyStart = regexp.MustCompile(`^HTTP/1\.\d (\d{3})`)
+)
+
+// An Edit returns a field's new value, or false to drop the field. The name is in its canonical form.
+type Edit func(name, value string) (edited string, keep bool)
+
+// A Filter reads one direction of a connection.
+type Filter struct {
+	// Strict makes Read fail with ErrUnreadable, where it would otherwise pass the rest of the stream unedited.
+	Strict bool
+
+	in    *bufio.Reader
+	edit  Edit
+	begin step // decides by a first line what follows it
+	asked *asked
+
+	out  bytes.Buffer
+	left uint64 // bytes to pass before the next step
+	next step
+	err  error
+
+	start, end []byte // of the first line so far
+	message    message
+}
+
+// A step moves the next piece of the stream to out, and chooses the step after it.
+type step func() error
+
+// message is what a header says of the body after it.
+type message struct {
+	length            uint64
+	chunked, bodiless bool
+}
+
+// asked holds, for each request that awaits its reply, whether it was a HEAD.
+type asked struct {
+	sync.Mutex
+	heads []bool
+}
+
+// Requests filters what a client sends. Only those bytes decide, so nothing that a server says can switch it off.
+func Requests(in *bufio.Reader, edit Edit) *Filter {
+	f := &Filter{in: in, edit: edit, asked: &asked{}}
+	f.next, f.begin = f.firstLine, f.beginRequest
+	return f
+}
+
+// Replies filters the answers to the requests that pass through f.
+func (f *Filter) Replies(in *bufio.Reader, edit Edit) *Filter {
+	replies := &Filter{in: in, edit: edit, asked: f.asked}
+	replies.next, replies.begin = replies.firstLine, replies.beginReply
+	return replies
+}
+
+// Read takes all that has arrived, since only a whole request can travel with a session's hello.
+func (f *Filter) Read(p []byte) (int, error) {
+	for f.err == nil && f.out.Len() < len(p) {
+		switch arrived := f.arrived(); {
+		case f.left > 0 && f.out.Len() == 0:
+			n, err := f.in.Read(p[:min(uint64(len(p)), f.left)])
+			f.left -= uint64(n)
+			return n, err
+		case f.left > 0 && len(arrived) > 0:
+			n := min(uint64(len(arrived)), f.left)
+			f.pass(int(n))
+			f.left -= n
+		case f.out.Len() == 0 || f.left == 0 && bytes.IndexByte(arrived, '\n') >= 0:
+			f.err = f.next()
+		default:
+			return f.out.Read(p)
+		}
+	}
+	if f.out.Len() > 0 {
+		return f.out.Read(p)
+	}
+	return 0, f.err
+}
+
+func (f *Filter) arrived() []byte {
+	data, _ := f.in.Peek(f.in.Buffered())
+	return data
+}
+
+func (f *Filter) pass(n int) { _, _ = io.CopyN(&f.out, f.in, int64(n)) } // they have arrived
+
+// giveUp ends the editing, at a line that it has taken and cannot use.
+func (f *Filter) giveUp(line []byte, cause error) error {
+	if f.Strict {
+		return cause
+	}
+	f.out.Write(line)
+	if f.left = toTheEnd; errors.Is(cause, ErrUnreadable) {
+		return nil
+	}
+	return cause
+}
+
+// firstLine holds nothing back: in another protocol, the sender may be waiting for an answer.
+func (f *Filter) firstLine() error {
+	_, err := f.in.Peek(1)
+	data := f.arrived()
+	line, _, ended := bytes.Cut(data, []byte("\n"))
+	if ended {
+		line = data[:len(line)+1]
+	}
+	f.start = append(f.start, line[:min(len(line), startSize-len(f.start))]...)
+	f.end = append(f.end, line[max(0, len(line)-endSize):]...)
+	f.end = f.end[max(0, len(f.end)-endSize):]
+	f.pass(len(line))
+	if !ended {
+		return err
+	}
+	if len(bytes.TrimSpace(f.end)) > 0 { // RFC 9112, 2.2
+		err = f.begin()
+	}
+	f.start, f.end = nil, nil
+	return err
+}
+
+func (f *Filter) beginRequest() error {
+	switch version := requestEnd.FindSubmatch(f.end); {
+	case version == nil:
+		f.left = toTheEnd
+	case string(version[1]) != "1":
+		return f.giveUp(nil, ErrUnreadable)
+	default:
+		f.message, f.next = message{}, f.field
+		f.asked.add(bytes.HasPrefix(f.start, []byte("HEAD ")))
+	}
+	return nil
+}
+
+// beginReply follows RFC 9112, 6.3.
+func (f *Filter) beginReply() error {
+	match := replyStart.FindSubmatch(f.start)
+	if match == nil || string(match[1]) == "101" {
+		f.left = toTheEnd
+		return nil
+	}
+	f.message, f.next = message{length: toTheEnd, bodiless: true}, f.field
+	if status := string(match[1]); status[0] != '1' {
+		wasHead := f.asked.take()
+		f.message.bodiless = wasHead || status == "204" || status == "304"
+	}
+	return nil
+}
+
+func (a *asked) add(head bool) {
+	a.Lock()
+	defer a.Unlock()
+	if len(a.heads) < maxUnanswered {
+		a.heads = append(a.heads, head)
+	}
+}
+
+func (a *asked) take() (head bool) {
+	a.Lock()
+	defer a.Unlock()
+	if len(a.heads) > 0 {
+		head, a.heads = a.heads[0], a.heads[1:]
+	}
+	return head
+}
+
+func (f *Filter) line() (line []byte, err error) {
+	for len(line) < maxLine {
+		part, err := f.in.ReadSlice('\n')
+		if line = append(line, part...); !errors.Is(err, bufio.ErrBufferFull) {
+			return line, err
+		}
+	}
+	return line, ErrUnreadable
+}
+
+func (f *Filter) field() error {
+	line, err := f.line()
+	if err != nil {
+		return f.giveUp(line, err)
+	}
+	name, value, _ := strings.Cut(string(line), ":")
+	name, value = textproto.CanonicalMIMEHeaderKey(strings.TrimSpace(name)), strings.TrimSpace(value)
+	switch name {
+	case "":
+		f.out.Write(line)
+		f.endHeader()
+		return nil
+	case "Content-Length":
+		if f.message.length, err = strconv.ParseUint(value, 10, 63); err != nil {
+			return f.giveUp(line, ErrUnreadable)
+		}
+	case "Transfer-Encoding":
+		f.message.chunked = true
+	}
+	if edited, keep := f.edit(name, value); keep && edited == value {
+		f.out.Write(line)
+	} else if keep {
+		f.out.WriteString(name + ": " + edited + "\r\n")
+	}
+	return nil
+}
+
+func (f *Filter) endHeader() {
+	switch f.next = f.firstLine; {
+	case f.message.bodiless:
+	case f.message.chunked:
+		f.next = f.chunkSize
+	default:
+		f.left = f.message.length
+	}
+}
+
+func (f *Filter) chunkSize() error {
+	line, err := f.line()
+	if err != nil {
+		return f.giveUp(line, err)
+	}
+	digits, _, _ := strings.Cut(string(line), ";")
+	size, err := strconv.ParseUint(strings.TrimSpace(digits), 16, 63)
+	if err != nil {
+		return f.giveUp(line, ErrUnreadable)
+	}
+	f.out.Write(line)
+	if size == 0 {
+		f.message, f.next = message{bodiless: true}, f.field // the trailer
+	} else {
+		f.left = size + uint64(len("\r\n"))
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+package relay
+
+import (
+	"io"
+	"net"
+)
+
+// Through returns a connection that reads from a filter of conn's bytes. To Join, it is otherwise conn.
+func Through(conn net.Conn, filter io.Reader) net.Conn { return through{conn, filter} }
+
+type through struct {
+	net.Conn
+	filter io.Reader
+}
+
+func (c through) Read(p []byte) (int, error) { return c.filter.Read(p) }
+func (c through) CloseWrite() error          { return CloseWrite(c.Conn) }
+func (c through) Abort()                     { Abort(c.Conn) }
+func (c through) WhenEvicted(do func())      { whenEvicted(c.Conn, do) }
+func (c through) WhenOver(do func())         { whenOver(c.Conn, do) }
+
+func whenEvicted(conn net.Conn, do func()) {
+	if watched, ok := conn.(interface{ WhenEvicted(func()) }); ok {
+		watched.WhenEvicted(do)
+	}
+}
+
+func whenOver(conn net.Conn, do func()) {
+	if watched, ok := conn.(interface{ WhenOver(func()) }); ok {
+		watched.WhenOver(do)
+	}
+}
