@@ -34,3 +34,15 @@ AES-256-GCM alone is 0.5 to 0.6 s/GB, half the aim. Go's implementation does not
 
 **Wrong guess.** An idle link at 17 kB/s looked like a leak. The mesh was still building tethers, so the benchmark now waits a minute. The 3 kB/s that
 remain with 2 legs appeared when second legs got keepalives, and fit 100,000 of them crossing only 180 links.
+
+## Libraries that work at every start
+
+Go runs a package's initialisers whether or not it is used, and the router is the same program as the commands. These are the
+bytes that an empty program allocates at its start for importing each library (`runtime.MemStats.TotalAlloc`).
+
+| Library | kB | Verdict |
+| --- | --- | --- |
+| goldmark 1.8, with its extensions | 555 | Compiles about twenty regular expressions |
+| gomarkdown | 208 | Not CommonMark |
+| **goldmark 2.1** | 118 | Chosen: only a table of case foldings is left |
+| **imagemeta 1.2** | 209, of which 92 stay | Kept. The way round it is a parser of our own for a dozen picture formats, or a second program |

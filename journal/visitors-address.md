@@ -47,3 +47,21 @@ and got the visitors. `serve` now refuses when the two belong to different progr
 An address for each reader would leak through the look-ups above, and mean nothing on a Unix socket. Adding a header to raw bytes
 can be forged with a second request on the connection. So `--tell-reader header` parses and rewrites each request. Both it and
 the PROXY header are off by default, since they change what a program receives.
+
+## The link in a request
+
+A browser puts the site's link in `Host`, `Origin` and `Referer`. For an unlisted block that is the secret, so it went into the
+web server's log. A program that stores its own address would also show one reader's link, or the main one, to the next reader.
+
+| Option | Verdict |
+| --- | --- |
+| Warn, or ask for `--tell-reader header` | The default stays unsafe |
+| Send every visit through `httputil.ReverseProxy`, as that flag does | Not built. It re-frames bodies, so two holders' bytes may differ, and it cannot pass a half-close or a protocol in which the server speaks first |
+| Put a stand-in of the same length in requests, and turn it back everywhere in replies | Not built, though it was the first plan, since absolute links in pages would keep working. But a reader who posts `<img src="http://mine.wick/?STAND-IN">` would be sent each later reader's link |
+| **Edit header lines only: the bare name goes in, and only the host of a redirect is turned back** | Chosen. It is the filter that already hid nicknames, and every other byte passes unchanged |
+
+The first version replaced every secret link with this block's bare name, as `--tell-reader header` did. That made another
+unlisted site's `Origin` look like the site's own. Each link now becomes its own bare name.
+
+The price is that a page whose links are built from `Host` leads nowhere, so `--show-link` turns the editing off. TLS and HTTP/2
+cannot be edited.

@@ -5,15 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"reflect"
-	"slices"
 	"strings"
 	"sync"
 
-	"github.com/yuin/goldmark"
-	"github.com/yuin/goldmark/extension"
-	"github.com/yuin/goldmark/parser"
-	"github.com/yuin/goldmark/util"
+	"github.com/yuin/goldmark/v2/extension"
+	"github.com/yuin/goldmark/v2/parser"
+	"github.com/yuin/goldmark/v2/renderer/html"
+	"github.com/yuin/goldmark/v2/util"
 )
 
 const (
@@ -29,24 +27,44 @@ func wantsPage(r *http.Request) bool {
 	return strings.Contains(r.Header.Get("Accept"), "text/html") && !r.URL.Query().Has(sourceQuery)
 }
 
-// markdown knows no HTML, so whatever a writer puts between angle brackets is shown: neither run nor dropped.
-var markdown = sync.OnceValue(func() goldmark.Markdown {
-	without := func(parsers []util.PrioritizedValue, unwanted any) []util.PrioritizedValue {
-		return slices.DeleteFunc(parsers, func(p util.PrioritizedValue) bool { return reflect.TypeOf(p.Value) == reflect.TypeOf(unwanted) })
-	}
-	return goldmark.New(goldmark.WithParser(parser.NewParser(
-		parser.WithBlockParsers(without(parser.DefaultBlockParsers(), parser.NewHTMLBlockParser())...),
-		parser.WithInlineParsers(without(parser.DefaultInlineParsers(), parser.NewRawHTMLParser())...),
-		parser.WithParagraphTransformers(parser.DefaultParagraphTransformers()...),
-		parser.WithAutoHeadingID(),
-	)), goldmark.WithExtensions(extension.GFM, extension.Footnote))
+// markdownParser is CommonMark without HTML, so whatever a writer puts between angle brackets is shown:
+// neither run nor dropped. It is made on first use, since most routers never need it.
+var markdownParser = sync.OnceValue(func() parser.Parser {
+	ids := parser.WithAutoHeadingID()
+	return parser.New(
+		parser.WithDefaultParsers(false), ids,
+		parser.WithBlockParsers(
+			util.Prioritized(parser.NewSetextHeadingParser(ids), 100),
+			util.Prioritized(parser.NewThematicBreakParser(), 200),
+			util.Prioritized(parser.NewListParser(), 300),
+			util.Prioritized(parser.NewListItemParser(), 400),
+			util.Prioritized(parser.NewCodeBlockParser(), 500),
+			util.Prioritized(parser.NewATXHeadingParser(ids), 600),
+			util.Prioritized(parser.NewFencedCodeBlockParser(), 700),
+			util.Prioritized(parser.NewBlockquoteParser(), 800),
+			util.Prioritized(parser.NewParagraphParser(), 1000),
+		),
+		parser.WithInlineParsers(
+			util.Prioritized(parser.NewCodeSpanParser(), 100),
+			util.Prioritized(parser.NewLinkParser(), 200),
+			util.Prioritized(parser.NewAutoLinkParser(), 300),
+			util.Prioritized(parser.NewEmphasisParser(), 500),
+		),
+		parser.WithParagraphTransformers(util.Prioritized(parser.LinkReferenceParagraphTransformer, 100)),
+		parser.WithExtensions(extension.NewGFMParser(), extension.NewFootnoteParser()),
+	)
+})
+
+var markdownRenderer = sync.OnceValue(func() html.Renderer {
+	return html.New(html.WithExtensions(extension.NewGFMHTMLRenderer(), extension.NewFootnoteHTMLRenderer()))
 })
 
 func (h Handler) serveMarkdown(w http.ResponseWriter, r *http.Request, name string, content *version) {
 	page := bytes.NewBufferString("<main dir=auto>\n")
 	source, err := io.ReadAll(content.reader())
 	if err == nil {
-		err = markdown().Convert(bytes.TrimPrefix(source, []byte("\uFEFF")), page)
+		source = bytes.TrimPrefix(source, []byte("\uFEFF"))
+		err = markdownRenderer().Render(page, source, markdownParser().Parse(source))
 	}
 	if err != nil {
 		http.Error(w, "This page is being changed. Try again.", http.StatusServiceUnavailable)

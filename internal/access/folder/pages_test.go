@@ -94,11 +94,11 @@ func TestListingIsInNaturalOrderWithSizes(t *testing.T) {
 }
 
 func TestMarkdownIsAPageForBrowsersOnly(t *testing.T) {
-	const text = "\uFEFF# Title\r\n\r\n<script>alert(1)</script>\r\n\r\nDear <name>, [run](javascript:alert(1))"
+	const text = "\uFEFF# Title\r\n\r\n<script>alert(1)</script>\r\n\r\nDear <name>, [run](javascript:alert(1))[^1]\n\n| a |\n| - |\n| ~~b~~ |\n\n[^1]: Note"
 	h := folderOf(t, map[string]string{"a.md": text})
 	reply := get(h, "/a.md", "Accept", "text/html,*/*")
 	page := reply.Body.String()
-	for _, want := range []string{">Title</h1>", "&lt;script&gt;alert(1)&lt;/script&gt;", "Dear &lt;name&gt;"} {
+	for _, want := range []string{">Title</h1>", "&lt;script&gt;alert(1)&lt;/script&gt;", "Dear &lt;name&gt;", "<td><del>b</del>", `class="footnotes"`} {
 		if !strings.Contains(page, want) || strings.Contains(page, "javascript:") {
 			t.Errorf("no %s in\n%s", want, page)
 		}
