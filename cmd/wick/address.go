@@ -26,7 +26,7 @@ func resolveService(state *home.State, args []string) (host string, port uint16,
 	case len(args) > 1:
 		found.port = args[1]
 	case found.port == "":
-		return "", 0, errors.New("the host needs a port, as in ada.wick:22")
+		return "", 0, errors.New("the link needs a port, as in ada.wick:22")
 	}
 	port, err = parsePort(found.port)
 	return found.host, port, err

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +15,7 @@ func blockCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
 		Use:     "block",
 		Short:   "List, rename and give up blocks",
-		Long:    "A block is one of your host names in the mesh, with its ports. \"wick claim\" makes one.",
+		Long:    "A block is where one of your sites lives: an address in the mesh that your key owns.\n\"wick publish\" and \"wick claim\" make one.",
 		Example: "wick block rename essays drafts",
 	}, blockListCommand(a), blockRenameCommand(a), blockResumeCommand(a), blockGiveUpCommand(a), blockForgetCommand(a))
 }
@@ -89,7 +88,7 @@ func condition(b *home.Block, running map[string]control.Block) string {
 func blockRenameCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:               "rename NAME NEW",
-		Short:             "Change a block's local name; its host name stays",
+		Short:             "Change a block's local name; its links stay",
 		Example:           "wick block rename essays drafts",
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
@@ -132,9 +131,9 @@ func (a *app) resume(b *home.Block) error {
 func blockGiveUpCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "give-up NAME",
-		Short: "Stop serving a block, and withdraw its routes",
-		Long: "Stop serving a block, and have the mesh drop its routes. Nobody else can take its host\n" +
-			"name, and \"wick claim NAME\" brings it back. If another router serves it too, rekey first.",
+		Short: "Stop serving a block, but keep it yours",
+		Long: "Stop serving a block. Nobody else can take its link, and \"wick claim NAME\" brings it\n" +
+			"back. If another router serves it too, rekey first.",
 		Example:           "wick block give-up essays",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
@@ -143,7 +142,7 @@ func blockGiveUpCommand(a *app) *cobra.Command {
 				if b.Standing == home.Superseded {
 					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %s\" here", b.Name, home.Quote(b.Name))
 				}
-				b.GiveUp(time.Now())
+				b.Standing = home.GivenUp
 				return nil
 			})
 		},

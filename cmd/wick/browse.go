@@ -35,7 +35,7 @@ func browseCommand(a *app) *cobra.Command {
 		Short: "Start a browser that can reach only the mesh",
 		Long: "Start Chromium or Firefox with a profile of its own, which reaches only the mesh and does\n" +
 			"not tell sites who you are. Arguments after -- go to the browser.",
-		Example:           "wick browse http://HOST.wick/\nwick browse --browser firefox library",
+		Example:           "wick browse LINK\nwick browse --browser firefox library",
 		ValidArgsFunction: a.complete(0, 0, nicknames),
 	}
 	browserFlag(cmd, &b.choice)

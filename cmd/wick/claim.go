@@ -34,8 +34,8 @@ func newClaiming(a *app, cmd *cobra.Command) *claiming {
 	cmd.Flags().BoolVar(&c.public, "public", false, "let every member find and visit the block")
 	cmd.Flags().BoolVar(&c.unlisted, "unlisted", false, "let in only those who have its secret link, as for a new block")
 	cmd.MarkFlagsMutuallyExclusive("public", "unlisted")
-	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` relays hide you: 0 shows everyone that the block is yours")
-	cmd.Flags().BoolVar(&c.stayDark, "stay-dark", false, "do not serve while cut off with a few routers, who would learn of you")
+	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` steps hide you: 1 hides less, and 0 shows everyone that the block is yours")
+	cmd.Flags().BoolVar(&c.stayDark, "stay-dark", false, "do not serve while you are cut off with a few routers")
 	c.patience, c.lender = newPatience(a, cmd), newLender(a, cmd)
 	return c
 }
@@ -43,10 +43,10 @@ func newClaiming(a *app, cmd *cobra.Command) *claiming {
 func claimCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "claim NAME...",
-		Short: "Claim a block, and print its host name",
-		Long: "Claim a block of addresses under a name that only you see, or look at the one already\n" +
-			"there. Wait until a friend has saved the claim, then print the block's host name.\n" +
-			"A new block is unlisted: its host name is a secret that readers need.",
+		Short: "Claim a block for a site, and print its link",
+		Long: "Claim a block, which is the address at which a site lives, or look at the one already\n" +
+			"there. Only you see its NAME. wick waits until a friend has saved the claim, then prints\n" +
+			"the block's link. A new block is unlisted: its link is a secret that readers need.",
 		Example:           "wick claim essays\nwick serve essays 80 127.0.0.1:8080",
 		Args:              arguments(1, unlimited),
 		ValidArgsFunction: a.complete(0, unlimited, blockNames),
@@ -60,7 +60,7 @@ func rekeyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rekey NAME...",
 		Short: "Sign a newer claim, so that only this router serves a block",
-		Long: "Sign a newer claim, so that only this router serves the block. Its host name stays.\n" +
+		Long: "Sign a newer claim, so that only this router serves the block. Its links stay.\n" +
 			"Use it when another router that served the block was lost or seized.\n" +
 			"It signs nothing until a friend has told this router of the claim to beat.",
 		Example:           "wick restore blocks.age\nwick rekey --all",
@@ -91,7 +91,7 @@ func cleanBlockNames(typed []string) (names []string, err error) {
 	return names, nil
 }
 
-// run writes the claims, waits until they are saved, and prints each host name in a format.
+// run writes the claims, waits until they are saved, and prints each link in a format.
 func (c *claiming) run(typed []string, format string) error {
 	ctx := c.cmd.Context()
 	if c.legs < 0 || c.legs > home.MaxLegs {

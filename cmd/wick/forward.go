@@ -14,8 +14,8 @@ import (
 func forwardCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
 		Use:     "forward",
-		Short:   "Forward local ports to services in the mesh",
-		Long:    "A forward makes a service in the mesh appear on a port of this machine, for programs\nthat know no proxy. It lasts until you remove it.",
+		Short:   "Forward local ports to sites",
+		Long:    "A forward makes one port of a site appear on a port of this machine, for programs\nthat know no proxy. It lasts until you remove it.",
 		Example: "wick forward add 2222 ada.wick:22\nrsync -e 'ssh -p 2222' -a essays/ writer@localhost:essays/",
 	}, forwardAddCommand(a), forwardRemoveCommand(a), &cobra.Command{
 		Use:     "list",
@@ -49,7 +49,7 @@ func parseLocalEnd(typed string, udp bool) (f home.Forward, err error) {
 
 func forwardAddCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "add LOCALPORT HOST:PORT",
+		Use:     "add LOCALPORT LINK:PORT",
 		Short:   "Forward a local port",
 		Example: "wick forward add 2222 ada.wick:22\nwick forward add 5353/udp ada.wick:53",
 		Args:    arguments(2, 3),

@@ -155,7 +155,7 @@ func printFriends(w io.Writer, indent string, state *home.State, status control.
 		if i := slices.IndexFunc(status.Friends, func(f control.Friend) bool { return f.Name == friend.Name && f.Up }); i >= 0 {
 			condition = fmt.Sprintf("%s, %.0f ms", doctor.Tunnel(status.Friends[i]), status.Friends[i].RTTMillis)
 		}
-		fmt.Fprintf(rows, "%s%s\t%s\t%s\n", indent, friend.Name, condition, orElse(friend.Addresses, "calls us"))
+		fmt.Fprintf(rows, "%s%s\t%s\t%s\n", indent, friend.Name, condition, orElse(friend.Addresses, "no address: they call you"))
 	}
 	return rows.Flush()
 }

@@ -18,8 +18,8 @@ func initCommand(a *app) *cobra.Command {
 	}
 	flags := []struct{ flag, setting, help string }{
 		{"listen", "listen", "`HOST:PORT` for friends (default :7465)"},
-		{"address", "public_addresses", "the `HOST:PORT` to put on your card (default: ask the home gateway)"},
-		{"proxy", "proxy", "`HOST:PORT` of the proxy for your browser (default 127.0.0.1:7466)"},
+		{"address", "public_addresses", "the `HOST:PORT` to put on your card (default: ask your gateway)"},
+		{"proxy", "proxy", "`HOST:PORT` of the proxy through which you read (default 127.0.0.1:7466)"},
 		{"proxy-password", "proxy_password", "its `PASSWORD`, without which other machines may not use it"},
 		{"network", "network", "`NAME` of the mesh to join (default lanternwick)"},
 		{"uplink", "uplink_mbit", "your upload speed in `MBIT`/s"},
@@ -52,7 +52,7 @@ func initCommand(a *app) *cobra.Command {
 		if err := a.printCard(nil); err != nil {
 			return err
 		}
-		a.sayf("Next: add theirs with \"wick friend add NAME CARD\", then \"wick run\".")
+		a.sayf("Next: add theirs with \"wick friend add NAME CARD\", then start the router with \"wick service install\".")
 		a.sayf("If you will publish, first put your keys on paper and off this machine: \"wick keys remove\".")
 		return nil
 	}

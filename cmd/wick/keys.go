@@ -20,7 +20,7 @@ func keysCommand(a *app) *cobra.Command {
 		Use:   "keys",
 		Short: "Put block keys on paper, or take them off the router",
 		Long: "Whoever has a block's key owns the block. The router needs keys only to claim and rekey,\n" +
-			"so you can keep them elsewhere. They all come from one seed.",
+			"so you can keep them elsewhere. They all come from one recovery phrase.",
 		Example: "wick keys remove\nwick publish ~/essays --phrase",
 	}, phraseCommand(a), recoverCommand(a), keysRemoveCommand(a))
 }
@@ -30,7 +30,7 @@ func keysRemoveCommand(a *app) *cobra.Command {
 		Use:   "remove [FILE]",
 		Short: "Move every block key off this router, onto paper or into a backup",
 		Long: "Show your recovery phrase and have you type it back from paper, or write a backup to FILE\n" +
-			"and read it back. Then erase the seed and block keys here. The router goes on serving.\n" +
+			"and read it back. Then erase the keys here. The router goes on serving.\n" +
 			"Whoever seizes it can pose as your blocks only until you rekey from another.\nTo claim or rekey later, add --phrase or --keys FILE.",
 		Example: "wick keys remove\nwick keys remove /media/stick/blocks.age",
 		Args:    arguments(0, 1),

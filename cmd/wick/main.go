@@ -11,12 +11,12 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-const rootHelp = `wick joins a private network in which members host services whose routes do not lead to them.
+const rootHelp = `wick joins a private mesh of friends, in which members publish sites that do not lead back to them.
 
 Join    init, card, friend, run    make a router, swap cards with a friend, start it
         service                    keep the router running in the background
 Host    publish, unpublish         put a folder on the mesh, or take it off
-        claim, serve, unserve      get a host name, and publish ports on it
+        claim, serve, unserve      make a block for a site, and publish a program there
         block, link                manage your blocks; give each reader a link to revoke
 Read    browse, nickname           a browser for the mesh; a short name for a long link
         forward, connect, tun      reach a site with ssh, git or any other program
@@ -25,14 +25,14 @@ Keys    backup, restore, keys      keep your blocks safe: in a file, on paper, o
 Check   status, page, doctor, ping what works, and what to do if not
 Other   set, reload, demo, version, completion, manual
 
-Every command takes --dir DIR (default $WICK_DIR, else your configuration folder).
-"wick help COMMAND" tells more.
+"wick help COMMAND" tells more. Each takes --dir DIR (default $WICK_DIR, or ~/.config/wick).
 
 Example:
   wick init                        # prints your card: send it to a friend
   wick friend add ada wickcard1... # their card
-  wick service install
-  wick publish ~/essays            # prints http://....wick/
+  wick service install             # starts the router, now and at every login
+  wick keys remove                 # moves your keys onto paper
+  wick publish ~/essays --phrase   # prints your site's link
 `
 
 func main() { os.Exit(run(os.Args[1:])) }

@@ -96,6 +96,13 @@ func befriend(ts *testscript.TestScript, _ bool, dirs []string) {
 	}
 }
 
+func TestTheVersionIsTheChangelogsNewest(t *testing.T) {
+	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	if _, newest, _ := strings.Cut(string(changelog), "\n## "); err != nil || !strings.HasPrefix(newest, version+" - ") {
+		t.Errorf("the program is %s, and the changelog starts with %.20q, %v", version, newest, err)
+	}
+}
+
 func TestEveryCommandIsExplained(t *testing.T) {
 	page, err := os.ReadFile("../../docs/commands.md")
 	if err != nil {

@@ -13,10 +13,10 @@ import (
 func nicknameCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
 		Use:   "nickname",
-		Short: "Give short names to long host names",
-		Long: "A nickname lets NAME.wick stand for a long host name, on this router only.\n" +
+		Short: "Give short names to long links",
+		Long: "A nickname lets NAME.wick stand for a long link, on this router only.\n" +
 			"It may be in any script.",
-		Example: "wick nickname add library HOST.wick\ncurl -x socks5h://127.0.0.1:7466 http://library.wick/",
+		Example: "wick nickname add library LINK\nwick browse library",
 	}, nicknameAddCommand(a), nicknameRemoveCommand(a), &cobra.Command{
 		Use:     "list",
 		Short:   "List nicknames",
@@ -30,9 +30,9 @@ func nicknameCommand(a *app) *cobra.Command {
 
 func nicknameAddCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:     "add NAME HOST",
-		Short:   "Let NAME.wick stand for HOST",
-		Example: "wick nickname add library HOST.wick",
+		Use:     "add NAME LINK",
+		Short:   "Let NAME.wick stand for LINK",
+		Example: "wick nickname add library LINK",
 		Args:    arguments(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := home.CleanNickname(args[0])

@@ -108,7 +108,7 @@ func findShortName(state *home.State, text string) (found destination, _ error) 
 	case errors.Is(err, claim.ErrHostTypo):
 		return found, fmt.Errorf("%s: %w", home.Redact(name), err)
 	default:
-		return found, fmt.Errorf("%q is neither a %s host name nor one of your nicknames", home.Redact(name), claim.Suffix)
+		return found, fmt.Errorf("%q is neither a link, which ends in %s, nor one of your nicknames", home.Redact(name), claim.Suffix)
 	}
 	return found, nil
 }

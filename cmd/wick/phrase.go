@@ -44,11 +44,11 @@ func phraseCommand(a *app) *cobra.Command {
 func (a *app) printPhrases(network string, ring *home.Keyring) error {
 	const perLine = 4
 	if len(ring.Seeds) == 0 {
-		return errors.New("the seed is not here: name the backup of all your blocks with --keys FILE")
+		return errors.New("the phrase is not on this router: use your paper, or name a backup of all your blocks with --keys FILE")
 	}
 	a.sayf("Copy this onto paper, with the network's name, %q. Whoever reads it owns your blocks.", network)
 	if len(ring.Seeds) > 1 {
-		a.sayf("Your blocks come from %d routers' seeds, so you need all %[1]d phrases.", len(ring.Seeds))
+		a.sayf("Your blocks come from %d routers, so you need all %[1]d phrases.", len(ring.Seeds))
 	}
 	rows := newTable(a.out)
 	for n, seed := range ring.Seeds {

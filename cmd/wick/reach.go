@@ -19,9 +19,9 @@ const reachWait = 35 * time.Second
 func pingCommand(a *app) *cobra.Command {
 	var count int
 	cmd := &cobra.Command{
-		Use:               "ping HOST",
-		Short:             "Time a round trip to a block's holder",
-		Long:              "Time round trips to the router that serves a block. No path is shown: none is known.",
+		Use:               "ping LINK",
+		Short:             "Time a round trip to a site",
+		Long:              "Time round trips to the router that serves a site. No path is shown: none is known.",
 		Example:           "wick ping ada.wick",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, nicknames),
@@ -61,9 +61,9 @@ func explainReach(host string, err error) error {
 	host = home.Redact(host) // ssh and cron keep errors in logs
 	switch {
 	case errors.Is(err, control.ErrUnknown):
-		return fmt.Errorf("%s: %w. Check the name, and that \"wick doctor\" finds you joined to the mesh", host, err)
+		return fmt.Errorf("%s: %w. Check the link, and that \"wick doctor\" finds you joined to the mesh", host, err)
 	case errors.Is(err, control.ErrUnreachable):
-		return fmt.Errorf("%s: %w. If \"wick doctor\" finds nothing here, the holder is off or does not accept this link", host, err)
+		return fmt.Errorf("%s: %w. If \"wick doctor\" finds nothing here, the site's router is off or does not accept this link", host, err)
 	case errors.Is(err, control.ErrNotRunning):
 		return err
 	}
@@ -72,9 +72,9 @@ func explainReach(host string, err error) error {
 
 func connectCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:               "connect HOST PORT",
-		Short:             "Join standard input and output to a service",
-		Long:              "Join standard input and output to a TCP service in the mesh, as ssh's ProxyCommand needs.",
+		Use:               "connect LINK PORT",
+		Short:             "Join standard input and output to a site",
+		Long:              "Join standard input and output to a TCP port of a site, as ssh's ProxyCommand needs.",
 		Example:           "ssh -o ProxyCommand='wick connect %h %p' writer@ada.wick",
 		Args:              arguments(1, 2),
 		ValidArgsFunction: a.complete(0, 0, nicknames),

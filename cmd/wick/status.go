@@ -17,7 +17,7 @@ func statusCommand(a *app) *cobra.Command {
 		Use:     "status",
 		Short:   "Show friends, blocks and warnings",
 		Long:    "Show friends, blocks and warnings. It fails if the router is not running.",
-		Example: "wick status --json | jq .routes",
+		Example: "wick status --json | jq .warnings",
 		Args:    arguments(0, 0),
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, for scripts")
@@ -41,9 +41,9 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 	live := control.Status{}
 	if r.Running {
 		live = r.Status
-		a.printf("Running on the network %q as process %d, with routes to %s.", r.Network, r.PID, plural(r.Routes, "block"))
+		a.printf("Running on the network %q as process %d. It knows of %s.", r.Network, r.PID, plural(r.Claims, "block"))
 		if r.Proxy != "" {
-			a.printf("Read with \"wick browse LINK\", or with: curl -x socks5h://%s http://HOST.wick/", r.Proxy)
+			a.printf("Read with \"wick browse LINK\", or with: curl -x socks5h://%s LINK", r.Proxy)
 		}
 		if len(r.PublicAddresses) > 0 {
 			a.printf("Friends can try this router at %s.", orElse(r.PublicAddresses, ""))

@@ -3,20 +3,15 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 )
 
-// version is set by release builds.
-var version string
+// version is that of the changelog's newest entry.
+const version = "0.2.0"
 
 func versionText() string {
-	text := version
-	if info, ok := debug.ReadBuildInfo(); ok && text == "" {
-		text = info.Main.Version
-	}
-	return fmt.Sprintf("wick %s (%s, %s/%s)", text, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("wick %s (%s, %s/%s)", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func versionCommand(a *app) *cobra.Command {

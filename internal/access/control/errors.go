@@ -8,9 +8,9 @@ import (
 // These errors keep their identity, for errors.Is, across the socket.
 var (
 	ErrNotRunning  = errors.New("the router is not running; start it with \"wick run\"")
-	ErrBadHost     = errors.New("not a mesh name")
-	ErrUnknown     = errors.New("nobody on this network has claimed that address")
-	ErrUnreachable = errors.New("the service cannot be reached just now")
+	ErrBadHost     = errors.New("not a link or a nickname")
+	ErrUnknown     = errors.New("nobody on this network has claimed that link's block")
+	ErrUnreachable = errors.New("the site cannot be reached just now")
 	ErrOverloaded  = fmt.Errorf("%w: your router is short of processor time", ErrUnreachable)
 	ErrRefused     = errors.New("nothing is published on that port")
 	ErrReset       = errors.New("the connection broke before its end")

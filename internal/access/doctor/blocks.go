@@ -63,9 +63,9 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 		"If you moved the block, run \"wick block forget NAME\". To take it back, run \"wick rekey NAME\".")
 	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
 	about(unreachable, true, "Readers cannot reach %s just now.",
-		"The router is looking for new relays, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
+		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
 	about(paused, false, "A restore has paused ports or readers' links of %s.", "Check them with \"wick block list\", then run \"wick block resume NAME\".")
-	about(exposed, false, "Routing shows that you own %s, set to 0 legs.", "\"wick claim NAME --legs 2\" hides it from now on, but others may remember.")
+	about(exposed, false, "Any member can see that you own %s, which is set to 0 legs.", "\"wick claim NAME --legs 2\" hides it from now on, but others may remember.")
 	return append(findings, serviceWarnings(status.Blocks)...)
 }
 

@@ -127,8 +127,8 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 		return fmt.Sprintf("The link to %s failed so often that it is resting.", name),
 			"It comes back by itself. If this repeats, one of you has an unsteady connection."
 	case friend.Problem == control.OneWay:
-		return fmt.Sprintf("We hear %s, who does not hear us.", name),
-			fmt.Sprintf("A firewall drops what we send: allow UDP out from port %s here, and in at theirs.", port)
+		return fmt.Sprintf("You hear %s, who does not hear you.", name),
+			fmt.Sprintf("A firewall drops what you send: allow UDP out from port %s here, and in at theirs.", port)
 	case friend.LookupError != "":
 		return fmt.Sprintf("The host name of %s does not resolve: %s.", name, friend.LookupError),
 			fmt.Sprintf("Check your connection, or add their card again with \"wick friend add %s CARD --at HOST:PORT\".", home.Quote(name))
@@ -139,21 +139,21 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 		return fmt.Sprintf("%s has stopped answering.", name),
 			"Their router or one of your connections is down. The tunnel comes back by itself."
 	case friend.Problem == control.NoAddress:
-		return fmt.Sprintf("The card of %s has no address, so they must reach us, and have not.", name),
-			fmt.Sprintf("Ask whether they have added your card and run wick. Let UDP port %s through your firewall and home router.", port)
+		return fmt.Sprintf("The card of %s has no address, so they must reach you, and have not.", name),
+			fmt.Sprintf("Ask whether they have added your card and run wick. Let UDP port %s through your firewall and gateway.", port)
 	}
 	problem, remedy = whyNeverHeard(name, strings.Join(addresses, " or "), port, knock)
 	if status.Gateway != "" {
 		remedy += " Here, " + status.Gateway + "."
 	}
 	if !slices.ContainsFunc(addresses, Public) {
-		remedy += " Their address works only inside their own network: from outside, you two need a friend in common, or a new card once they have turned on UPnP or NAT-PMP in their home router."
+		remedy += " Their address works only inside their own network: from outside, you two need a friend in common, or a new card once they have turned on UPnP or NAT-PMP in their gateway."
 	}
 	return problem, remedy
 }
 
 func whyNeverHeard(name, at, port string, knock knock) (problem, remedy string) {
-	const letIn = "one of you must let UDP or TCP in (here, port %s) through firewall and home router."
+	const letIn = "one of you must let UDP or TCP in (here, port %s) through firewall and gateway."
 	switch knock {
 	case refused:
 		return fmt.Sprintf("The port of %s at %s is closed.", name, at),
@@ -162,7 +162,7 @@ func whyNeverHeard(name, at, port string, knock knock) (problem, remedy string) 
 		return fmt.Sprintf("The network has no way to %s at %s.", name, at),
 			"Check your connection, and ask whether their machine is on and their card is current. A firewall may also say this."
 	case swallowed:
-		return fmt.Sprintf("%s does not answer at %s, and nothing refuses us there.", name, at),
+		return fmt.Sprintf("%s does not answer at %s, and nothing refuses you there.", name, at),
 			fmt.Sprintf("Ask whether they have added your card: a router is silent to strangers. If they have, their machine is off, or "+letIn, port)
 	}
 	return fmt.Sprintf("%s does not answer at %s.", name, at),

@@ -58,7 +58,7 @@ type metric struct {
 func ofRouter(s control.Status) []metric {
 	return []metric{
 		{"uptime_seconds", "Time since the router started.", float64(s.UptimeSeconds)},
-		{"routes", "Blocks with a route.", float64(s.Routes)},
+		{"routes", "Blocks that can be asked for.", float64(s.Routes)},
 		{"doors", "Doors with a route.", float64(s.Doors)},
 		{"claims", "Claims stored.", float64(s.Claims)},
 		{"caught_up", "Whether the router has caught up with a friend.", boolean(s.CaughtUp)},

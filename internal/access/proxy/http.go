@@ -39,7 +39,7 @@ func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	switch {
 	case r.URL.Host == "":
-		refuse(http.StatusBadRequest, "This is wick's proxy, not a site. Give its address to your browser as a SOCKS5 or HTTP proxy, then open a .wick address.")
+		refuse(http.StatusBadRequest, "This is wick's proxy, not a site. To read sites in a browser, run \"wick browse\".")
 	case r.URL.Scheme != "http":
 		refuse(http.StatusNotImplemented, "wick: only http:// addresses can be requested this way. For the rest, use CONNECT or SOCKS5.")
 	case !spendForward(r):
@@ -116,16 +116,16 @@ func explain(w http.ResponseWriter, err error) {
 	case errors.Is(err, errBadTarget):
 		status, advice = http.StatusBadRequest, "Check the address."
 	case errors.Is(err, control.ErrBadHost):
-		status, advice = http.StatusForbidden, "This proxy reaches only .wick addresses and your nicknames for them, never the ordinary Internet."
+		status, advice = http.StatusForbidden, "This proxy reaches only .wick links and your nicknames for them, never the ordinary Internet."
 	case errors.Is(err, control.ErrUnknown):
-		advice = "Check the address, and that it is on the same network as you. If \"wick status\" shows no friend up, run \"wick doctor\"."
+		advice = "Check the link, and that it is for the same network as you. If \"wick status\" shows no friend up, run \"wick doctor\"."
 	case errors.Is(err, control.ErrRefused):
-		err, advice = control.ErrRefused, "The site's router answered, so the address is right. Check the port, or try later: the program behind it may be stopped."
+		err, advice = control.ErrRefused, "The site's router answered, so the link is right. Check the port, or try later: the program behind it may be stopped."
 	case errors.Is(err, control.ErrOverloaded):
 		status, advice = http.StatusGatewayTimeout, "Try again in a moment, with fewer pages at once."
 	case errors.Is(err, control.ErrUnreachable):
 		status, err = http.StatusGatewayTimeout, control.ErrUnreachable
-		advice = "Its router may be switched off. If no site loads at all, run \"wick doctor\"."
+		advice = "Its router may be switched off, or this link may have been revoked. If no site loads at all, run \"wick doctor\"."
 	}
 	http.Error(w, fmt.Sprintf("wick: %v.\n\n%s", err, advice), status)
 }

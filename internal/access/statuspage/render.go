@@ -41,9 +41,9 @@ func summary(s control.Status) markup {
 	if s.Volume.CapBytes > 0 {
 		month += " of " + amount(float64(s.Volume.CapBytes), "B")
 	}
-	return format(`<dl><div><dt>Network<dd>%s</div><div><dt>Running for<dd>%s</div><div><dt>Blocks in reach<dd>%d</div>`+
+	return format(`<dl><div><dt>Network<dd>%s</div><div><dt>Running for<dd>%s</div><div><dt>Blocks in the mesh<dd>%d</div>`+
 		`<div><dt>This month<dd>%s</div><div><dt>Proxy<dd>%s</div></dl>`,
-		s.Network, period(s.UptimeSeconds), s.Routes, month, cmp.Or(s.Proxy, "off"))
+		s.Network, period(s.UptimeSeconds), s.Claims, month, cmp.Or(s.Proxy, "off"))
 }
 
 func (p *Page) plots() markup {

@@ -38,9 +38,9 @@ var Prefix = netip.MustParsePrefix("fd77::/16")
 
 // Errors from ParseLink.
 var (
-	ErrNotMesh  = errors.New("not a mesh name: it does not end in " + Suffix)
-	ErrHostForm = errors.New("a mesh name has 24 or 63 letters and digits before " + Suffix)
-	ErrHostTypo = errors.New("the mesh name has a typo: its checksum does not match")
+	ErrNotMesh  = errors.New("not a link: it does not end in " + Suffix)
+	ErrHostForm = errors.New("a link has 24 or 63 letters and digits before " + Suffix)
+	ErrHostTypo = errors.New("the link has a typo: its checksum does not match")
 )
 
 const checksumSize = 2

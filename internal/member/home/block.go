@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -24,7 +23,7 @@ type Standing string
 const (
 	Held       Standing = "held"
 	Superseded Standing = "superseded" // a better claim was seen; only the member's rekey ends this
-	GivenUp    Standing = "given-up"   // its heralds are to stop advertising it
+	GivenUp    Standing = "given-up"   // the member stopped serving it, and its claim stays on record
 )
 
 // A Block is a claim that this router holds or has held, and what it publishes there.
@@ -35,22 +34,11 @@ type Block struct {
 	Key      claim.ServingKey `json:"-"`
 	Copied   bool             `json:"copied,omitempty"` // the claim was signed on another router
 	Standing Standing         `json:"standing"`
-	LeftAt   int64            `json:"left_at,omitempty"` // when it was given up, in Unix seconds
 	Legs     int              `json:"legs"`
 	StayDark bool             `json:"stay_dark,omitempty"`
 	Services []Service        `json:"services,omitempty"`
 	Paused   []Service        `json:"paused_services,omitempty"` // came from a backup, and are not published until the member says so
 	Links    Links            `json:"links,omitzero"`
-}
-
-// GiveUp stops the router from serving the block.
-func (b *Block) GiveUp(now time.Time) { b.Standing, b.LeftAt = GivenUp, now.Unix() }
-
-// Leaving reports whether a block was given up so recently that its heralds may
-// still advertise it, so that a router which has just started should tell them.
-func (b *Block) Leaving(now time.Time) bool {
-	const heraldsRemember = 7 * 24 * time.Hour
-	return b.Standing == GivenUp && now.Sub(time.Unix(b.LeftAt, 0)) < heraldsRemember
 }
 
 // Supersede records that these claims have lost. A block that was rekeyed meanwhile is left alone.
@@ -96,11 +84,12 @@ type storedBlock struct {
 	Host       string `json:"host"`
 	ClaimText  string `json:"claim"`
 	ServingKey Key    `json:"serving_key"`
+	LeftAt     int64  `json:"left_at,omitempty"` // version 1 had it; it is read and dropped
 }
 
 // MarshalJSON implements json.Marshaler.
 func (b *Block) MarshalJSON() ([]byte, error) {
-	return json.Marshal(storedBlock{(*plainBlock)(b), b.Address.Host(), hex.EncodeToString(b.Claim[:]), Key(b.Key)})
+	return json.Marshal(storedBlock{(*plainBlock)(b), b.Address.Host(), hex.EncodeToString(b.Claim[:]), Key(b.Key), 0})
 }
 
 // UnmarshalJSON implements json.Unmarshaler.

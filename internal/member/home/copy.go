@@ -65,7 +65,7 @@ func (o Owner) AddBlock(other Block) *Block {
 	b.Links.merge(other.Links)
 	switch {
 	case other.Claim.Beats(&b.Claim):
-		b.Claim, b.Key, b.Copied, b.Standing, b.LeftAt = other.Claim, other.Key, true, other.Standing, other.LeftAt
+		b.Claim, b.Key, b.Copied, b.Standing = other.Claim, other.Key, true, other.Standing
 		b.Links.Public = !b.Links.Main.Bare() && other.Public()
 	case other.Claim == b.Claim: // under one claim, a block can only have gone from unlisted to public
 		b.Links.Public = b.Links.Public || other.Links.Public

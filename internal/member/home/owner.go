@@ -11,7 +11,7 @@ import (
 )
 
 // ErrNoKey means that signing needs a block key or seed that is not at hand.
-var ErrNoKey = errors.New(`name the backup that has it with --keys FILE, or type your recovery phrase with --phrase`)
+var ErrNoKey = errors.New(`add --phrase to type your recovery phrase, or --keys FILE to name a backup`)
 
 // An Owner changes which blocks a router holds. Its changes last only inside UpdateOwner.
 type Owner struct {
@@ -93,7 +93,7 @@ func (o Owner) Mint(name string, listing Listing) error {
 		source.EnsureSeed()
 	}
 	if len(source.Seeds) == 0 {
-		return fmt.Errorf("a new block needs your seed, which is not here: %w", ErrNoKey)
+		return fmt.Errorf("a new block needs your keys, which are not on this router: %w", ErrNoKey)
 	}
 	key := source.mint(o.Network)
 	if key.Name, key.Unlisted = name, listing != Public; o.Lent == nil {
@@ -125,7 +125,7 @@ func (o Owner) Reclaim(name string, newest *claim.Claim, listing Listing) error 
 	}
 	version := versionAfter(best.Version(), key.Serial, takeover, time.Now())
 	if version == best.Version() {
-		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block with a new seed, and tell your readers", key.Name)
+		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block on a new router, and tell your readers", key.Name)
 	}
 	o.sign(key, version, listing == Unlisted || listing == AsBefore && unlisted)
 	return nil
@@ -165,7 +165,7 @@ func (o Owner) sign(key BlockKey, version uint64, unlisted bool) {
 	if unlisted {
 		version |= unlistedBit
 	}
-	b.Key, b.Copied, b.Standing, b.LeftAt = claim.ServingKey(randomKey()), false, Held, 0
+	b.Key, b.Copied, b.Standing = claim.ServingKey(randomKey()), false, Held
 	b.Claim = claim.BlockKey(key.Key).Sign(o.Network, version, b.Key)
 	if WasUnlisted(&b.Claim) {
 		b.Links.Main, b.Links.Public = Link{claim.BlockKey(key.Key).MainLink(o.Network)}, !unlisted

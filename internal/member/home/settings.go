@@ -31,11 +31,11 @@ var Settings = []Setting{
 		`":7465"`, func(c *Config) any { return &c.Listen },
 		func(c *Config) (err error) { c.Listen, err = CleanListen(c.Listen, ""); return err },
 	}, {
-		"public_addresses", "Where friends reach you, as written on your card. If empty, the router finds out,\nand asks your home gateway to pass it a port.",
+		"public_addresses", "Where friends reach you, as written on your card. If empty, the router finds out,\nand asks your gateway to pass it a port.",
 		`["home.example.org:7465"]`, func(c *Config) any { return &c.PublicAddresses },
 		func(c *Config) error { return cleanPublic(c.PublicAddresses) },
 	}, {
-		"proxy", "The SOCKS5 and HTTP proxy through which your programs reach .wick hosts.\nAny other address than this machine's own loopback needs proxy_password.\n\"\" turns it off.",
+		"proxy", "The SOCKS5 and HTTP proxy through which your programs reach sites.\nAny other address than this machine's own loopback needs proxy_password.\n\"\" turns it off.",
 		`"127.0.0.1:7466"`, func(c *Config) any { return &c.Proxy },
 		func(c *Config) error { return cleanLocal(&c.Proxy) },
 	}, {
@@ -55,7 +55,7 @@ var Settings = []Setting{
 		"500", func(c *Config) any { return &c.MonthlyGB },
 		func(c *Config) error { return checkAmount(c.MonthlyGB) },
 	}, {
-		"first_hop_friends", "The friends allowed to carry the first hop of your own blocks' traffic, whose\nvolume they can watch. If empty, any friend may.",
+		"first_hop_friends", "The friends through whom your own traffic may leave, who can see how much there\nis and when. If empty, any friend may.",
 		`["ada", "ben"]`, func(c *Config) any { return &c.FirstHopFriends },
 		func(c *Config) (err error) {
 			for i := 0; i < len(c.FirstHopFriends) && err == nil; i++ {
