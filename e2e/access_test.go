@@ -60,6 +60,7 @@ func TestASiteNeverHearsItsNickname(t *testing.T) {
 	w.check(err)
 	host, err := owner.Host(w.ctx, "library", address)
 	w.check(err)
+	w.run(owner, "serve", "library", "80", program, "--show-link") // as a site that wanted the nickname would
 	w.run(reader, "nickname", "add", "the-bore", host)
 	for _, scheme := range []string{"socks5h", "http"} {
 		heard, err := reader.Get(w.ctx, scheme, "http://www.the-bore.wick/")

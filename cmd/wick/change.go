@@ -29,8 +29,10 @@ func (a *app) apply(ctx context.Context) error {
 	if err == nil || errors.Is(err, errNoAnswer) || errors.Is(err, control.ErrStale) {
 		return err
 	}
-	if _, silent := a.status(ctx); silent != nil {
+	if status, silent := a.status(ctx); silent != nil {
 		return err
+	} else if status.OtherRelease {
+		return errors.New("the change is written, but not in effect, because another release of wick runs the router: restart it")
 	}
 	a.sayf("Note: %v", errors.Unwrap(err))
 	return nil

@@ -34,7 +34,7 @@ func newClaiming(a *app, cmd *cobra.Command) *claiming {
 	cmd.Flags().BoolVar(&c.public, "public", false, "let every member find and visit the block")
 	cmd.Flags().BoolVar(&c.unlisted, "unlisted", false, "let in only those who have its secret link, as for a new block")
 	cmd.MarkFlagsMutuallyExclusive("public", "unlisted")
-	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` steps hide you: 1 hides less, and 0 shows everyone that the block is yours")
+	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` steps hide you: 0 shows everyone that the block is yours")
 	cmd.Flags().BoolVar(&c.stayDark, "stay-dark", false, "do not serve while you are cut off with a few routers")
 	c.patience, c.lender = newPatience(a, cmd), newLender(a, cmd)
 	return c

@@ -54,7 +54,7 @@ func arguments(least, most int) cobra.PositionalArgs {
 		case len(args) < least:
 			return usageError(cmd, "an argument is missing")
 		case len(args) > most:
-			return usageError(cmd, fmt.Sprintf("unexpected argument %q", args[most]))
+			return usageError(cmd, fmt.Sprintf("unexpected argument %q: a name or a path with spaces needs straight quotes around it", args[most]))
 		}
 		return nil
 	}

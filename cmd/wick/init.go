@@ -19,7 +19,7 @@ func initCommand(a *app) *cobra.Command {
 	flags := []struct{ flag, setting, help string }{
 		{"listen", "listen", "`HOST:PORT` for friends (default :7465)"},
 		{"address", "public_addresses", "the `HOST:PORT` to put on your card (default: ask your gateway)"},
-		{"proxy", "proxy", "`HOST:PORT` of the proxy through which you read (default 127.0.0.1:7466)"},
+		{"proxy", "proxy", "`HOST:PORT` of the proxy for reading (default 127.0.0.1:7466)"},
 		{"proxy-password", "proxy_password", "its `PASSWORD`, without which other machines may not use it"},
 		{"network", "network", "`NAME` of the mesh to join (default lanternwick)"},
 		{"uplink", "uplink_mbit", "your upload speed in `MBIT`/s"},

@@ -123,6 +123,9 @@ func either(condition bool, yes, no string) string {
 
 // sayListing tells in one line who can visit a block.
 func (a *app) sayListing(b *home.Block) {
+	if b.Standing == home.GivenUp {
+		return
+	}
 	if b.Public() {
 		a.sayf("%s is public: every member of the network can find it and visit it.", b.Name)
 	} else {

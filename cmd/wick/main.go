@@ -40,7 +40,7 @@ func main() { os.Exit(run(os.Args[1:])) }
 func run(args []string) int {
 	a := &app{in: os.Stdin, out: os.Stdout, progress: os.Stderr}
 	root := rootCommand(a)
-	root.SetArgs(args)
+	root.SetArgs(plainFlags(root, args))
 	if err := root.Execute(); err != nil {
 		a.sayf("wick: %v", err)
 		return 1

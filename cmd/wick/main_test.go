@@ -14,6 +14,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/router/gateway"
 
 	"lanternwick.org/wick/internal/disk"
@@ -98,8 +100,8 @@ func befriend(ts *testscript.TestScript, _ bool, dirs []string) {
 
 func TestTheVersionIsTheChangelogsNewest(t *testing.T) {
 	changelog, err := os.ReadFile("../../CHANGELOG.md")
-	if _, newest, _ := strings.Cut(string(changelog), "\n## "); err != nil || !strings.HasPrefix(newest, version+" - ") {
-		t.Errorf("the program is %s, and the changelog starts with %.20q, %v", version, newest, err)
+	if _, newest, _ := strings.Cut(string(changelog), "\n## "); err != nil || !strings.HasPrefix(newest, control.Release+" - ") {
+		t.Errorf("the program is %s, and the changelog starts with %.20q, %v", control.Release, newest, err)
 	}
 }
 

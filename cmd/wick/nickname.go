@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -33,14 +34,15 @@ func nicknameAddCommand(a *app) *cobra.Command {
 		Use:     "add NAME LINK",
 		Short:   "Let NAME.wick stand for LINK",
 		Example: "wick nickname add library LINK",
-		Args:    arguments(2, 2),
+		Args:    arguments(2, unlimited),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := home.CleanNickname(args[0])
 			if err != nil {
 				return err
 			}
 			return a.change(cmd.Context(), func(s *home.State) error {
-				host, err := resolve(s, args[1])
+				host, err := resolve(s, strings.Join(args[1:], " ")) // a link that mail has folded may come in pieces
+
 				if err != nil {
 					return err
 				}

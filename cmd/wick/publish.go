@@ -74,7 +74,7 @@ func unpublishCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "unpublish FOLDER",
 		Short:   "Take a folder or a file off the mesh",
-		Long:    "Take a folder or a file off the mesh, and end its visits. Its block, and so its link, stays yours.",
+		Long:    "Take a folder or a file off the mesh, and end its visits. Its block, and so its link, stays\nyours. A block's name or link in place of FOLDER takes off all the files that it publishes.",
 		Example: "wick unpublish ~/essays",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -84,8 +84,15 @@ func unpublishCommand(a *app) *cobra.Command {
 			}
 			var name, outer string
 			err = a.change(cmd.Context(), func(s *home.State) error {
-				if name, outer = unpublish(s, path); name == "" && outer == "" {
-					return fmt.Errorf("%s is not published: \"wick block list\" shows what is", path)
+				if name, outer = unpublish(s, path); name != "" || outer != "" {
+					return nil
+				}
+				b := blockMeant(s, args[0])
+				if b == nil || !unpublishFiles(b) {
+					return fmt.Errorf("%s is not published as a folder or file: \"wick block list\" shows what is, and \"wick unserve\" takes off a program", home.Redact(args[0]))
+				}
+				if name = b.Name; len(b.Services) > 0 {
+					a.sayf("%s still publishes: %s.", name, orElse(collect(b.Services, describe), ""))
 				}
 				return nil
 			})
@@ -114,6 +121,26 @@ func unpublish(state *home.State, path string) (name, outer string) {
 		}
 	}
 	return name, outer
+}
+
+// blockMeant finds one of the member's blocks by its name or a link to it.
+func blockMeant(state *home.State, typed string) *home.Block {
+	if name, err := home.CleanName("block", typed); err == nil && state.Block(name) != nil {
+		return state.Block(name)
+	}
+	host, _ := resolve(state, typed)
+	link, _ := state.Resolve(host) // no block is at the zero address
+	return state.BlockAt(link.Block)
+}
+
+func unpublishFiles(b *home.Block) (found bool) {
+	for _, s := range slices.Concat(b.Services, b.Paused) {
+		if s.Folder != "" {
+			b.Unpublish(s)
+			found = true
+		}
+	}
+	return found
 }
 
 func sameFolder(a, b string) bool { return a == b || within(a, b) && within(b, a) }

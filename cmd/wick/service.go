@@ -18,9 +18,10 @@ const startWait = 20 * time.Second
 
 func serviceCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
-		Use:     "service",
-		Short:   "Run the router in the background whenever you are logged in",
-		Example: "wick service install",
+		Use:        "service",
+		SuggestFor: []string{"start", "stop", "restart"},
+		Short:      "Run the router in the background whenever you are logged in",
+		Example:    "wick service install",
 	}, &cobra.Command{
 		Use:     "install",
 		Short:   "Start the router now, and at every login",

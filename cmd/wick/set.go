@@ -20,6 +20,9 @@ func setCommand(a *app) *cobra.Command {
 			return collect(home.Settings, func(s home.Setting) string { return s.Name })
 		}),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 {
+				args = withoutEquals(args)
+			}
 			if len(args) < 2 {
 				return a.showSettings(args)
 			}

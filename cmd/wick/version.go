@@ -5,13 +5,12 @@ import (
 	"runtime"
 
 	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/control"
 )
 
-// version is that of the changelog's newest entry.
-const version = "0.2.0"
-
 func versionText() string {
-	return fmt.Sprintf("wick %s (%s, %s/%s)", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("wick %s (%s, %s/%s)", control.Release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func versionCommand(a *app) *cobra.Command {

@@ -24,6 +24,7 @@ func NewClient(dir string) Client { return Client{dir} }
 // Status implements Router.
 func (c Client) Status(ctx context.Context) (Status, error) {
 	r, err := c.call(ctx, request{Op: opStatus})
+	r.Status.OtherRelease = err == nil && r.Release != Release
 	return r.Status, err
 }
 

@@ -17,6 +17,9 @@ import (
 // Version is sent with every request. A router refuses any other.
 const Version = 1
 
+// Release is the program's version, which is that of the changelog's newest entry.
+const Release = "0.2.0"
+
 // Status is all that a router tells about itself. It names no router beyond
 // direct friends.
 type Status struct {
@@ -40,6 +43,8 @@ type Status struct {
 	// Problems are the router's own troubles in plain words: a full disk, a
 	// forward whose port is taken, a configuration that did not load.
 	Problems []string `json:"problems"`
+	// OtherRelease is set by a Client whose router runs another Release, as it does between an upgrade and a restart.
+	OtherRelease bool `json:"other_release,omitempty"`
 }
 
 // Friend is the state of one tunnel.

@@ -40,6 +40,7 @@ type request struct {
 type reply struct {
 	Error    *failure      `json:"error,omitempty"`
 	Status   Status        `json:"status,omitzero"`
+	Release  string        `json:"release,omitempty"` // with Status
 	Claims   [][]byte      `json:"claims,omitempty"`
 	Blocks   [][]byte      `json:"blocks,omitempty"`
 	RTT      time.Duration `json:"rtt_ns,omitempty"`

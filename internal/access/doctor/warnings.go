@@ -93,6 +93,12 @@ func Tunnel(friend control.Friend) string {
 }
 
 func routerWarnings(status control.Status) (findings []Finding) {
+	if status.OtherRelease {
+		findings = append(findings, Finding{
+			Router, true, "Another release of wick runs the router, so your changes may not take effect.",
+			"Stop the router and start it again. \"wick service install\" does that for the service.",
+		})
+	}
 	for _, problem := range status.Problems {
 		findings = append(findings, Finding{Router, true, problem, "The rest of the router carries on meanwhile. If this is still shown once you have put it right, run \"wick reload\"."})
 	}

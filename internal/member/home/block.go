@@ -55,7 +55,7 @@ func (d *Dir) Supersede(lost ...claim.Claim) error {
 
 // Verify checks that the block's claim is genuine, and matches its address and serving key.
 func (b *Block) Verify(network claim.Network) error {
-	if !b.Claim.Verify(network) || b.Claim.Door() || b.Claim.Address(network) != b.Address || !b.Key.Serves(&b.Claim) {
+	if !b.Claim.Verify(network) || b.Claim.Door() || b.Claim.Address(network) != b.Address || b.Standing != GivenUp && !b.Key.Serves(&b.Claim) {
 		return fmt.Errorf("the claim on %q is damaged or belongs to another network", b.Name)
 	}
 	return b.check()
@@ -87,9 +87,14 @@ type storedBlock struct {
 	LeftAt     int64  `json:"left_at,omitempty"` // version 1 had it; it is read and dropped
 }
 
-// MarshalJSON implements json.Marshaler.
+// MarshalJSON implements json.Marshaler. It drops the serving key of a block that was given up: nobody rekeys
+// such a block after a seizure, so a thief could serve it for good. To bring it back takes a new claim anyway.
 func (b *Block) MarshalJSON() ([]byte, error) {
-	return json.Marshal(storedBlock{(*plainBlock)(b), b.Address.Host(), hex.EncodeToString(b.Claim[:]), Key(b.Key), 0})
+	stored := storedBlock{plainBlock: (*plainBlock)(b), Host: b.Address.Host(), ClaimText: hex.EncodeToString(b.Claim[:])}
+	if b.Standing != GivenUp {
+		stored.ServingKey = Key(b.Key)
+	}
+	return json.Marshal(stored)
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
