@@ -34,7 +34,8 @@ Now the oldest leave, from the entrances that have most, and 600 a second cost n
 
 On `medium` in the simulator the longest silences of a fetch after its two lone failures were 3.6 and 3.0 s.
 
-A dead holder's stream used to wait three minutes if the other holder's answer differed. It is now reset after 4 s of silence. The price is that a repeatable request is also reset when
+A dead holder's stream used to wait three minutes if the other holder's answer differed. It is now reset 9 s after that answer begins. We first chose 4 s of silence, and the audit saw three
+downloads reset by the death of a mere relay, since a repair can take 6 s. The price is that a repeatable request is also reset when
 its own holder is merely cut off for that long, and a second one answers differently or is too slow to compare.
 
 ## How much to put on the line

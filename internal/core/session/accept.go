@@ -79,7 +79,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 	}
 	if !holder.admits(link, h.Service) {
 		// The reset of a revoked stream may have been lost. Its reader may not ask for ever whether we are up.
-		if m.Loop.Now() < m.revoked[h.ID] {
+		if m.revoked.has(h.ID, m.Loop.Now()) {
 			c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeGone}))
 		}
 		return nil
@@ -124,7 +124,7 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from entrance) byte
 	case resumes, s != nil && s.established:
 		return outcomeElsewhere
 	case s != nil:
-	case h.Received != 0:
+	case h.Received != 0, m.unconfirmed.has(h.ID, m.Loop.Now()):
 		return outcomeGone
 	case !m.Published(holder.Block, h.Service):
 		return outcomeRefused

@@ -49,10 +49,11 @@ func (s *Stream) detachAll() { s.detach(func(*attachment) bool { return true }) 
 
 func (s *Stream) drop(a *attachment) { s.detach(func(other *attachment) bool { return other == a }) }
 
-// makeWay drops the oldest hello of a full race, but never the reader's working attachment.
+// makeWay makes room in a full race. The oldest attachment stays: it is the one
+// in use, or on a very slow path the first that will be answered.
 func (s *Stream) makeWay() {
 	if len(s.attachments) >= maxAttachments {
-		s.drop(s.attachments[slices.IndexFunc(s.attachments, func(a *attachment) bool { return s.dialer == nil || !a.ready })])
+		s.drop(s.attachments[1])
 	}
 }
 

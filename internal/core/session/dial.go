@@ -136,6 +136,9 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		r.Outcome == outcomeAttached && d.standsFor != nil && r.Ticket.Holder == d.standsFor.ticket.Holder:
 		s.drop(a)
 		d.misled, d.pick = d.misled+1, a.pick+1
+		if timely && s.established {
+			s.m.retries.Refund(retryPrice * 3 / 4) // it must be asking when its own holder is back
+		}
 	case r.Outcome != outcomeAttached:
 		return ErrReset
 	default:

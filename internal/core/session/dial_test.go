@@ -198,3 +198,32 @@ func TestARequestThatWasReadGoesToNoOtherHolder(t *testing.T) {
 		t.Error(stream.Err(), len(r.accepted))
 	}
 }
+
+// As when the holder rekeys while its reply is lost.
+func TestAHolderThatHasLostARequestDoesNotServeItAgain(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
+	r.step(1)
+	r.loop.Run()
+	_, _ = r.accepted[0].Read(make([]byte, 9))
+	r.server.Drop(claim.Address{})
+	r.breakPaths()
+	if r.step(second); len(r.accepted) != 1 || !errors.Is(stream.Err(), ErrReset) {
+		t.Errorf("it was served %d times, and the reader has %v", len(r.accepted), stream.Err())
+	}
+}
+
+func TestAPathFarSlowerThanTheTimeoutStillConnects(t *testing.T) {
+	r := newRig()
+	opened := map[*path]time.Duration{}
+	r.blocked = func(p *path) bool {
+		if opened[p] == 0 {
+			opened[p] = r.loop.Now()
+		}
+		return p.far != nil && r.loop.Now() < opened[p]+12*time.Second
+	}
+	stream := r.reader.Dial(claim.Link{}, Service{}, nil)
+	if r.step(13 * second); !stream.Established() || len(r.accepted) != 1 {
+		t.Errorf("%d hellos gave %d streams", stream.Attempts(), len(r.accepted))
+	}
+}

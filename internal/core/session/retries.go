@@ -127,10 +127,7 @@ func (s *Stream) nextPing() time.Duration {
 
 func (s *Stream) nextHello() time.Duration {
 	d, timeout := s.dialer, s.m.timeout()
-	race := d.last + timeout
-	if d.hellos > youngRetries {
-		race += timeout / 2
-	}
+	race := d.last + min(timeout*time.Duration(15+d.hellos)/16, longestWait)
 	switch {
 	case len(s.attachments) == 0:
 		race = d.last + min(retryGap*time.Duration(d.hellos), timeout)

@@ -9,7 +9,6 @@ package session
 
 import (
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -115,18 +114,19 @@ type Manager struct {
 	parked     []*Stream // waiting for a claim or a way
 
 	// As a holder.
-	accepted   map[streamID]*Stream
-	revoked    map[streamID]time.Duration // until when their readers are told so
-	pool       pool
-	hellos     sched.Budget
-	duplicates sched.Budget
-	replays    replayGuard
+	accepted    map[streamID]*Stream
+	revoked     recent // their readers are told so
+	unconfirmed recent // a program has read them, and their readers may not know
+	pool        pool
+	hellos      sched.Budget
+	duplicates  sched.Budget
+	replays     replayGuard
 }
 
 // New returns a manager with no streams.
 func New(config Config) *Manager {
 	m := &Manager{
-		Config: config, rand: rand.New(config.Source), accepted: map[streamID]*Stream{}, revoked: map[streamID]time.Duration{},
+		Config: config, rand: rand.New(config.Source), accepted: map[streamID]*Stream{},
 		backlog: sched.NewGate(config.Loop, backlogGap, backlogBurst),
 		replays: newReplayGuard(config.Unix(), config.EarlyFloor),
 	}
@@ -166,11 +166,9 @@ func (m *Manager) Review(block claim.Address, admits func(claim.Link) bool) {
 	if admits == nil {
 		return
 	}
-	now := m.Loop.Now()
-	maps.DeleteFunc(m.revoked, func(_ streamID, until time.Duration) bool { return now >= until })
 	for _, s := range slices.Clone(m.streams) {
 		if s.link.Block == block && s.dialer == nil && !admits(s.link) {
-			m.revoked[s.id] = now + patience
+			m.revoked.add(s.id, m.Loop.Now())
 			s.leave(recordReset, ErrClosed)
 		}
 	}
@@ -192,6 +190,9 @@ func (m *Manager) forget(s *Stream) {
 	}
 	delete(m.accepted, s.id)
 	m.pool.reviewSoon()
+	if s.visitor.read && !s.established {
+		m.unconfirmed.add(s.id, m.Loop.Now())
+	}
 	if s.visitor.state != waiting && s.visitor.stamp != 0 {
 		m.replays.spend(s.id, s.visitor.stamp, m.Unix())
 	}

@@ -125,7 +125,8 @@ func (s *Stream) compare(with *standIn) {
 	if other.received == 0 || other.closed {
 		return
 	}
-	with.giveUp = min(with.giveUp, s.m.Loop.Now()+longestWait)
+	// Its own holder may just be changing paths.
+	with.giveUp = min(with.giveUp, s.m.Loop.Now()+longestWait+quiet)
 	for with.compared < s.received && other.in.Len() > 0 {
 		buf := s.m.buffer()
 		n, _ := other.Read(buf[:min(uint64(cap(buf)), s.received-with.compared)])
@@ -138,7 +139,6 @@ func (s *Stream) compare(with *standIn) {
 		s.takeOver(other)
 	case caughtUp || broken || other.inEnded:
 		other.Abort()
-		with.giveUp = min(with.giveUp, s.heard+longestWait/2) // its own holder may just be changing paths
 	}
 }
 

@@ -81,10 +81,20 @@ func TestARepeatableRequestIsResetIfTheOtherAnswerDiffers(t *testing.T) {
 		"another header": changed(23), "another body": changed(100), "another last byte": changed(sent - 1), "a shorter answer": first[:sent-1],
 	} {
 		c := newCutOff("GET /", first, other, sent)
-		c.run(5*second, 2)
+		c.run(10*second, 2)
 		if !bytes.Equal(c.client.in, first[:sent]) || !errors.Is(c.client.err, ErrReset) || len(c.accepted) != 2 {
 			t.Errorf("%s: the reader got %d bytes and %v, and %d holders its request", name, len(c.client.in), c.client.err, len(c.accepted))
 		}
+	}
+}
+
+func TestAHolderThatWasOnlyChangingPathsKeepsItsStream(t *testing.T) {
+	first := webAnswer("10:00:00", 1)
+	c := newCutOff("GET /", first, webAnswer("10:00:00", 2), 5000)
+	c.run(7*second, 2)
+	c.back()
+	if c.run(5*second, 2); !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, first) {
+		t.Errorf("the reader has %d bytes and %v", len(c.client.in), c.client.err)
 	}
 }
 
@@ -93,7 +103,7 @@ func TestARepeatableRequestIsResetIfTheOtherAnswerNeverCatchesUp(t *testing.T) {
 	c := newCutOff("GET /", first, nil, 5000)
 	c.run(second, 0)
 	_, _ = c.accepted[1].Write(first[:100])
-	if c.run(9*second, 0); !errors.Is(c.client.err, ErrReset) {
+	if c.run(19*second/2, 0); !errors.Is(c.client.err, ErrReset) {
 		t.Errorf("the reader has %v", c.client.err)
 	}
 }

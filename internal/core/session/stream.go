@@ -88,6 +88,9 @@ func (s *Stream) Read(p []byte) (int, error) {
 		s.moved(n)
 		s.m.Loop.Wake(&s.task)
 	}
+	if v := s.visitor; v != nil && n > 0 {
+		v.read = true
+	}
 	switch {
 	case n > 0 || s.in.Len() > 0:
 		return n, nil
@@ -156,7 +159,7 @@ func (s *Stream) Abort() {
 // been read or written, the reader tries the block's other holders before it fails.
 func (s *Stream) Refuse() {
 	record := recordRefuse
-	if s.progress().Consumed > 0 {
+	if s.visitor != nil && s.visitor.read {
 		record = recordReset // what was read must not reach a second holder
 	}
 	s.stopReading()

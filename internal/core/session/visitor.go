@@ -45,6 +45,7 @@ type visitor struct {
 	paidTo   time.Duration // how long its progress would have taken at slowestRate
 	earned   int           // buffer, since it last stalled
 
+	read       bool   // the program has had some of it
 	timed      bool   // its first round trip is a fair sample
 	stamp      int64  // the highest of any hello
 	earlyStamp int64  // of the hello whose early data was taken

@@ -1,0 +1,31 @@
+package session
+
+import "time"
+
+// recent is a set of streams that have ended. It keeps each for as long as its
+// reader may go on asking, and at most twice that.
+type recent struct {
+	young, old map[streamID]bool
+	since      time.Duration // when young was begun
+}
+
+func (r *recent) add(id streamID, now time.Duration) {
+	if r.age(now); r.young == nil {
+		r.young = map[streamID]bool{}
+	}
+	r.young[id] = true
+}
+
+func (r *recent) has(id streamID, now time.Duration) bool {
+	r.age(now)
+	return r.young[id] || r.old[id]
+}
+
+func (r *recent) age(now time.Duration) {
+	switch {
+	case now >= r.since+2*patience:
+		*r = recent{since: now}
+	case now >= r.since+patience || len(r.young) >= maxSpent:
+		*r = recent{old: r.young, since: min(now, r.since+patience)}
+	}
+}
