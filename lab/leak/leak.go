@@ -100,6 +100,7 @@ func (s *Scorer) Add(run Run) {
 	traffic, named := e.MatchTraffic(), e.Routing()
 	maps.Copy(named, e.Flows())
 	maps.Copy(named, traffic.Guesses())
+	named["traffic-and-uptime"] = traffic.WithUptime()
 	named["traffic-uptime"] = e.Uptime(nil)
 	// The one analysis that is told more than the logs: a bound for observers who see every outage.
 	named["traffic-uptime-if-public"] = e.Uptime(outages(w))

@@ -76,23 +76,43 @@ func (e *Evidence) Uptime(outages [][]Span) Guesses {
 		outages = e.outages
 	}
 	return each(e.blocks, func(s *subject) int {
-		var answered, ignored []time.Duration
-		for _, f := range s.sessions {
-			if f.kind != door.OwnVisit {
-				continue
-			}
-			if f.Reply != 0 {
-				answered = append(answered, f.Start)
-			} else if f.Lasted == 0 || f.Lasted > time.Second {
-				ignored = append(ignored, f.Start)
-			}
-		}
-		return e.absentee(outages, answered, ignored)
+		answered, ignored := s.polls()
+		return e.absentees(outages, answered, ignored).best()
 	})
 }
 
-// absentee blames the router that was away at the ignored times, and never at the answered ones.
-func (e *Evidence) absentee(outages [][]Span, answered, ignored []time.Duration) int {
+// polls returns when the observers' own hellos to a block brought a document, and when no retry did either.
+func (s *subject) polls() (answered, ignored []time.Duration) {
+	const retrying = 15 * time.Second
+	for _, f := range s.sessions {
+		if f.kind == door.OwnVisit && f.Back >= smallestProbe {
+			answered = append(answered, f.Start)
+		} else if f.kind == door.OwnVisit && (len(ignored) == 0 || f.Start-ignored[len(ignored)-1] > noticing) {
+			ignored = append(ignored, f.Start)
+		}
+	}
+	return answered, slices.DeleteFunc(ignored, func(at time.Duration) bool { return between(answered, at, at+retrying) > 0 })
+}
+
+// WithUptime weighs the suspects of each block's legs by its polls too.
+func (t *Traffic) WithUptime() Guesses {
+	e, guesses := t.e, make(Guesses, len(t.samples))
+	for block, s := range e.blocks {
+		answered, ignored := s.polls()
+		scores := e.intersect(t.samples[block], e.ifGuest(untimed))
+		for router := range scores {
+			scores[router] -= 8 * countWithin(answered, e.outages[router], -noticing)
+		}
+		for router, score := range e.absentees(e.outages, answered, ignored) {
+			scores[router] += min(score, 4)
+		}
+		guesses[block] = scores.best()
+	}
+	return guesses
+}
+
+// absentees scores the routers that were away at the ignored times, and never at the answered ones.
+func (e *Evidence) absentees(outages [][]Span, answered, ignored []time.Duration) tally {
 	scores := tally{}
 	for r, spans := range outages {
 		// A poll that a router's absence explains counts for it, and one that it rules out, against.
@@ -101,7 +121,7 @@ func (e *Evidence) absentee(outages [][]Span, answered, ignored []time.Duration)
 			scores[r] = explained - 8*refuted - 1e-9*length(spans).Seconds()
 		}
 	}
-	return scores.best()
+	return scores
 }
 
 // awayFromDoors is Uptime without a fetch: a guard sees its guest's leg come
@@ -143,7 +163,7 @@ func (e *Evidence) awayFromDoors(s *subject) int {
 			ignored = append(ignored, at)
 		}
 	}
-	return e.absentee(e.outages, answered, ignored)
+	return e.absentees(e.outages, answered, ignored).best()
 }
 
 // smallestProbe tells any document from the answer to an owner's test.

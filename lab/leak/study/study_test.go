@@ -169,7 +169,7 @@ func TestBlocksThatVanishWithARouterNameIt(t *testing.T) {
 
 func TestPollingNamesOwnersThatGoAway(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners, s.Options.Warm = 32, 50, true })
-	namesAtLeast(t, r, 0.1, "traffic-uptime", "traffic-uptime-if-public")
+	namesAtLeast(t, r, 0.1, "traffic-uptime", "traffic-uptime-if-public", "traffic-and-uptime")
 	namesAtLeast(t, r, 0, "flows-uptime")
 	routingTellsNothing(t, r)
 }
