@@ -56,6 +56,7 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&f.OwnVisit, "own-visit", false, "with --claim-late: each holder is its new block's first visitor")
 	flags.BoolVar(&f.AllBlocks, "all", false, "the other blocks exist and are read too, and all disks hold them from the start")
 	flags.IntVar(&f.Pages, "pages", 0, "with --length: pages that members fetch each second, of all the workload's blocks")
+	flags.IntVar(&f.Flood, "flood", 0, "probe each block only while this many downloads of 256 KiB crowd it")
 	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")
 	flags.DurationVar(&f.Split, "split", 0, "cut each holder off once, for this long")
 	flags.IntVar(&f.Island, "island", 8, "with --split: the most routers that are cut off with a holder")
@@ -84,7 +85,7 @@ func (f *leaksFlags) check() error {
 		return errors.New("--observers takes percentages above 0 and up to 50, such as 1,5,10")
 	case f.Coalitions < 1 || slices.Max(f.percents)*float64(f.Coalitions) > 100:
 		return errors.New("--coalitions must be at least 1, and they must fit in the mesh")
-	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Lured, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
+	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Flood, f.Lured, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
 		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
 	case f.OwnVisit && !f.ClaimLate:
 		return errors.New("--own-visit needs --claim-late")

@@ -14,12 +14,12 @@ import (
 
 // design is one set of hiding choices.
 type design struct {
-	Heralds      int
-	Race         int  // how many of the nearest heralds are tried at once
-	ByHerald     bool // replies do not go straight from the guard to the entry
-	Penalty      int  // a link costs this more, divided by its slower end's Mbit/s
-	DoorShare    float64
-	DoorKbit     int // the least uplink that opens a door
+	Heralds  int
+	Race     int  // how many of the nearest heralds are tried at once
+	ByHerald bool // replies do not go straight from the guard to the entry
+	Penalty  int  // a link costs this more, divided by its slower end's Mbit/s
+	// Doors gives the shares of routers that open a door: below 20 Mbit/s, below 50, and the rest.
+	Doors        [3]float64
 	Guard, Entry role
 }
 
@@ -32,8 +32,8 @@ type role struct {
 }
 
 var defaults = design{
-	Heralds: 8, Race: 2, Penalty: 40, DoorShare: 0.1, DoorKbit: 20_000,
-	Guard: role{Pool: 0.03, Least: 4, Radius: 0.009, WaitMS: 64}, Entry: role{Pool: 0.03, Least: 4, Radius: 0.009, WaitMS: 64},
+	Heralds: 8, Race: 2, Penalty: 40, Doors: [3]float64{0.005, 0.02, 0.4},
+	Guard: role{Pool: 0.035, Least: 4, Radius: 0.0105, WaitMS: 64}, Entry: role{Pool: 0.035, Least: 4, Radius: 0.0105, WaitMS: 64},
 }
 
 // mesh is a design laid out on a workload's graph. Doors are numbered by their place in doors.
@@ -63,8 +63,8 @@ func (d design) cost(minRTT time.Duration, uplinkKbit, friendUplinkKbit int) int
 
 func layOut(w *workload.Workload, d design, seed uint64) *mesh {
 	x := &mesh{design: d, w: w, m: friendmap.New(w, d.cost), rng: rand.New(rand.NewPCG(seed, 0))}
-	for _, r := range x.rng.Perm(x.m.Routers()) {
-		if x.m.UplinkKbit[r] >= d.DoorKbit && float64(len(x.doors)) < d.DoorShare*float64(x.m.Routers()) {
+	for r, kbit := range x.m.UplinkKbit {
+		if class, _ := slices.BinarySearch([]int{20_000, 50_000}, kbit+1); x.rng.Float64() < d.Doors[class] {
 			x.doors, x.trees = append(x.doors, r), append(x.trees, x.m.Tree(r))
 		}
 	}

@@ -49,8 +49,8 @@ type Policy struct {
 
 func (p Policy) withDefaults() Policy {
 	p.MinDoors = cmp.Or(p.MinDoors, 32)
-	p.GuardPool = cmp.Or(p.GuardPool, 0.03)
-	p.EntryPool = cmp.Or(p.EntryPool, 0.03)
+	p.GuardPool = cmp.Or(p.GuardPool, 0.035)
+	p.EntryPool = cmp.Or(p.EntryPool, 0.035)
 	p.Race = cmp.Or(p.Race, 2)
 	p.Copies = cmp.Or(p.Copies, 4)
 	p.Wait = cmp.Or(p.Wait, 64*time.Millisecond)

@@ -44,8 +44,8 @@ func (s *subject) expectationAt(door int) expectation {
 
 // The default padding, which observers know as well as anyone.
 const (
-	radiusShare = 0.009 // of all doors lie within a door's radius,
-	leastWithin = 10    // or this many
+	radiusShare = 0.0105 // of all doors lie within a door's radius,
+	leastWithin = 10     // or this many
 	secretWait  = 64 * time.Millisecond
 	metricUnit  = 8 * time.Millisecond
 	maxRadius   = 400 * time.Millisecond
@@ -298,7 +298,7 @@ func (e *Evidence) ifGuest(fits clock) clock {
 
 // findRadii works out the round trip that each door's guests pad to, and how far off they can be.
 func (e *Evidence) findRadii() {
-	const pool, leastPool = 0.03, 16
+	const pool, leastPool = 0.035, 16
 	placed := slices.DeleteFunc(slices.Clone(e.doors), func(s *subject) bool { return s.router == Nobody })
 	e.radii, e.reach = map[int]time.Duration{}, make([]int32, e.m.Routers())
 	each(placed, func(s *subject) *friendmap.Tree { return e.tree(s.router) })

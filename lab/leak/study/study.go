@@ -32,6 +32,8 @@ type Study struct {
 	// largest holder is always among them, with up to Largest.
 	Owners, Each, Largest int
 	Probes                int // fetches of each block by each of the smallest coalitions
+	// Flood, if set, has so many large downloads of each block begin at once, and its probes come meanwhile.
+	Flood int
 	// AllBlocks has the workload's other blocks exist and be read too, though their holders are not sought.
 	AllBlocks bool
 	// Lured is how many readers a hostile page makes fetch from many blocks at once.
@@ -130,14 +132,34 @@ func (s *Study) plan(base *workload.Workload) *plan {
 	})
 	p.lures = leak.Lures(&w, p.sought, s.Lured, firstProbe, lastProbe, s.Options.Seed)
 	p.fetches = slices.Concat(p.fetches, p.visits, slices.Concat(p.lures...))
-	probing := w
-	for i, coalition := range p.coalitions[slices.Min(s.Shares)] {
-		probing.Observers = coalition
-		p.fetches = append(p.fetches, leak.Probes(&probing, p.sought, s.Probes, firstProbe, lastProbe, s.Options.Seed+uint64(i))...)
+	if s.Flood > 0 {
+		s.flood(p, firstProbe, lastProbe, random)
+	} else {
+		s.probe(p, p.sought, firstProbe, lastProbe, s.Options.Seed)
 	}
 	slices.SortStableFunc(p.fetches, func(a, b workload.Fetch) int { return int(a.At - b.At) })
 	p.mint(s.Mint)
 	return p
+}
+
+func (s *Study) probe(p *plan, blocks []int, from, to workload.Millis, seed uint64) {
+	probing := *p.w
+	for i, coalition := range p.coalitions[slices.Min(s.Shares)] {
+		probing.Observers = coalition
+		p.fetches = append(p.fetches, leak.Probes(&probing, blocks, s.Probes, from, to, seed+uint64(i))...)
+	}
+}
+
+// flood has the blocks take turns.
+func (s *Study) flood(p *plan, from, to workload.Millis, random *rand.Rand) {
+	const bytes, rampUp, length = 256 << 10, 2500, 5000
+	for i, block := range p.sought {
+		at := from + (to-from-length)*workload.Millis(i)/workload.Millis(len(p.sought))
+		for range s.Flood {
+			p.fetches = append(p.fetches, workload.Fetch{At: at, Client: random.IntN(len(p.w.Routers)), Block: block, Bytes: bytes})
+		}
+		s.probe(p, []int{block}, at+rampUp, at+length, random.Uint64())
+	}
 }
 
 // backgroundBytes leaves out the long downloads, which cost most to simulate.
