@@ -168,7 +168,7 @@ func TestBlocksThatVanishWithARouterNameIt(t *testing.T) {
 }
 
 func TestPollingNamesOwnersThatGoAway(t *testing.T) {
-	_, r := run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners, s.Options.Warm = 32, 50, true })
+	_, r := run(t, 2, func(s *study.Study) { churn(s); s.Probes, s.Owners = 32, 50 })
 	namesAtLeast(t, r, 0.1, "traffic-uptime", "traffic-uptime-if-public", "traffic-and-uptime")
 	namesAtLeast(t, r, 0, "flows-uptime")
 	routingTellsNothing(t, r)
@@ -253,7 +253,7 @@ func TestTrustedFirstHopsHideOwnersBehindTheirFriends(t *testing.T) {
 func TestHostileDoorsLearnNothingFromRouting(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) {
 		s.Shares, s.Mint, s.Crash, s.Mute, s.Length, s.Probes = []float64{0.05}, 2, true, true, 2*time.Minute, 0
-		s.Steer, s.ClaimLate = 10*time.Second, true
+		s.Steer = 10 * time.Second
 	})
 	routingTellsNothing(t, r)
 }
