@@ -56,6 +56,7 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&f.OwnVisit, "own-visit", false, "with --claim-late: each holder is its new block's first visitor")
 	flags.BoolVar(&f.AllBlocks, "all", false, "the other blocks exist and are read too, and all disks hold them from the start")
 	flags.IntVar(&f.Pages, "pages", 0, "with --length: pages that members fetch each second, of all the workload's blocks")
+	flags.BoolVar(&f.PageSizes, "page-sizes", false, "each block's page has a size of its own, from 10 to 60 KiB, which observers know")
 	flags.IntVar(&f.Flood, "flood", 0, "probe each block only while this many downloads of 256 KiB crowd it")
 	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")
 	flags.DurationVar(&f.Split, "split", 0, "cut each holder off once, for this long")

@@ -77,6 +77,8 @@ type Run struct {
 	Logs []*observe.Log
 	// Visits are the fetches of the workload's loads that were made.
 	Visits []workload.Fetch
+	// Pages, if set, gives by block the size of its one page, which observers have fetched too.
+	Pages []int
 	// Sought, if set, lists in ascending order the only blocks whose holders are guessed.
 	Sought []int
 }

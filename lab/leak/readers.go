@@ -73,7 +73,19 @@ func (t *truth) reading(e *analysis.Evidence, run Run, into map[string][]trial) 
 	for block, guard := range run.Guards {
 		guards[run.Addresses[block]] = guard
 	}
-	for i, guesses := range e.Library(expected, guards).Reading(visits) {
+	library := e.Library(expected, guards)
+	var bySize []claim.Address
+	if run.Pages != nil {
+		pages := map[claim.Address]int{}
+		for block, size := range run.Pages {
+			pages[run.Addresses[block]] = size
+		}
+		bySize = library.BySize(visits, pages)
+	}
+	for i, guesses := range library.Reading(visits) {
+		if guesses != nil && bySize != nil {
+			guesses["friend-size"] = bySize[i]
+		}
 		blind := 0.0
 		if read[i] == favourite {
 			blind = 1

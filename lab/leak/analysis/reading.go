@@ -205,3 +205,40 @@ func (e *Evidence) passesView(router, door int, inView func(crossing) bool) bool
 	}
 	return false
 }
+
+// BySize names the block of each visit from the bytes that its first hop carried back, given the
+// size of each block's page. It needs no other evidence. A visit that no friend saw gets zero.
+func (l *Library) BySize(visits []Visit, pages map[claim.Address]int) []claim.Address {
+	const slack = 8
+	bySize, overheads := map[int]*subject{}, tally{}
+	for _, s := range l.e.allBlocks {
+		if size := pages[s.address]; l.popularity[s] > l.popularity[bySize[size]] {
+			bySize[size] = s
+		}
+	}
+	carried := each(visits, func(v Visit) int {
+		if first, seen := l.e.firstHop(v); seen {
+			return int(first.Back)
+		}
+		return 0
+	})
+	// Observers can learn this from fetches of their own.
+	for i, v := range visits {
+		if carried[i] > 0 {
+			overheads[carried[i]-v.Bytes]++
+		}
+	}
+	overhead := overheads.best()
+	return each(carried, func(bytes int) claim.Address {
+		if bytes == 0 || len(l.favourites) == 0 {
+			return claim.Address{}
+		}
+		var best *subject
+		for size := bytes - overhead - slack; size <= bytes-overhead+slack; size++ {
+			if l.popularity[bySize[size]] > l.popularity[best] {
+				best = bySize[size]
+			}
+		}
+		return cmp.Or(best, l.favourites[0]).address
+	})
+}

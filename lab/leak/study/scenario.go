@@ -185,3 +185,12 @@ func trustFriends(mesh *sim.Sim) {
 		}
 	}
 }
+
+func (p *plan) sizePages(random *rand.Rand) {
+	for range p.w.Blocks {
+		p.pages = append(p.pages, pageBytes/5+random.IntN(pageBytes))
+	}
+	for i, f := range p.visits {
+		p.visits[i].Bytes = p.pages[f.Block]
+	}
+}

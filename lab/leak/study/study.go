@@ -44,6 +44,8 @@ type Study struct {
 	Length, Uptime, Downtime time.Duration
 	// Pages is how many pages the mesh's members fetch each second meanwhile, of any of the workload's blocks.
 	Pages int
+	// PageSizes gives each block's page a size of its own, as real sites have.
+	PageSizes bool
 
 	// Split, if set, cuts each holder off for so long, with up to Island of the routers nearest to it.
 	Split  time.Duration
@@ -79,6 +81,7 @@ type plan struct {
 	coalitions     map[float64][][]int
 	sought, follow []int            // blocks
 	visits         []workload.Fetch // of the loads
+	pages          []int            // sizes, by block
 	lures          [][]workload.Fetch
 	fetches        []workload.Fetch // all, in order
 }
@@ -130,6 +133,9 @@ func (s *Study) plan(base *workload.Workload) *plan {
 		_, followed := slices.BinarySearch(p.follow, f.Block)
 		return !followed || f.Bytes > backgroundBytes
 	})
+	if s.PageSizes {
+		p.sizePages(random)
+	}
 	p.lures = leak.Lures(&w, p.sought, s.Lured, firstProbe, lastProbe, s.Options.Seed)
 	p.fetches = slices.Concat(p.fetches, p.visits, slices.Concat(p.lures...))
 	if s.Flood > 0 {
@@ -282,5 +288,5 @@ func (s *Study) Score(base *workload.Workload, dir string) ([]*leak.Results, err
 func (p *plan) seenBy(coalition []int, manifest observe.Manifest, logs []*observe.Log) leak.Run {
 	w := *p.w
 	w.Observers = coalition
-	return leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Sought: p.sought}
+	return leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Sought: p.sought, Pages: p.pages}
 }

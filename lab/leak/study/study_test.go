@@ -323,9 +323,9 @@ func TestReadersWithoutAnEntryAreNamed(t *testing.T) {
 	}
 }
 
-func TestEntriesLeaveOnlyTheFirstHop(t *testing.T) {
-	_, r := run(t, 2, reading)
-	finds(t, r.Readers, "site-volume", "site-padded", "friend-pooled")
+func TestEntriesLeaveTheFirstHopAndThePageSize(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) { reading(s); s.PageSizes = true })
+	finds(t, r.Readers, "friend-size", "site-volume", "site-padded", "friend-pooled")
 	if share := r.Readers["friend-flows"]; share.Leaks() {
 		t.Errorf("a friend named %v of the blocks read, and popularity %.2f%%", share, 100*share.Blind)
 	}
