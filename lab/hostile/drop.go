@@ -61,9 +61,10 @@ func dropSessions(r *Router, _ *node.Config) tactic {
 func dropBulk(r *Router, _ *node.Config) tactic {
 	heard := map[port]int{}
 	start := func(at port, f *flow.Frame) bool {
-		if f.Kind == flow.KindBranch {
+		switch f.Kind {
+		case flow.KindBranch:
 			heard[at] = 0
-		} else if f.Kind == flow.KindClose {
+		case flow.KindClose:
 			delete(heard, at)
 		}
 		return true

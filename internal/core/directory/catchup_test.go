@@ -206,3 +206,33 @@ func TestARestartCostsTheDifferencesAndIdlingNothing(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkAllBlocksAreClaimedAtOnce has 25,000 records enter a mesh of 100 empty routers within 5 s.
+func BenchmarkAllBlocksAreClaimedAtOnce(b *testing.B) {
+	const routers, blocks = 100, 25_000
+	for b.Loop() {
+		m := newMesh(b, 1)
+		for i := range routers {
+			r := m.add(NewMemoryStore())
+			for range min(i, 2+i%2) {
+				m.join(r, m.routers[m.rand.IntN(i)], time.Duration(5+m.rand.IntN(40))*time.Millisecond)
+			}
+		}
+		m.settle()
+		began := m.now
+		for i := range blocks {
+			if m.routers[m.rand.IntN(routers)].Offer(record(i, 1, 1, 0)); i%25 == 0 {
+				m.run(step)
+			}
+		}
+		m.settle()
+		var records, received uint64
+		for _, r := range m.routers {
+			records, received = records+r.Stats().Records, received+r.Stats().ReceivedBytes
+		}
+		b.ReportMetric((m.now - began).Seconds(), "s")
+		b.ReportMetric(float64(m.routers[0].Len()), "blocks")
+		b.ReportMetric(float64(records)/routers, "records/router")
+		b.ReportMetric(float64(received)/routers/1e6, "MB/router")
+	}
+}
