@@ -147,7 +147,8 @@ func (r *trialRow) print(cmd *cobra.Command, plan *trial.Plan, withTitles bool) 
 	titles, values := fmt.Sprintf("%-16s", "misdeed"), fmt.Sprintf("%-16s", plan.Misdeed)
 	for _, c := range append([]cell{
 		{"hostile", len(plan.Suspects)}, {"     acts", r.acts}, {"fetches", r.Fetches}, {"failed", r.Failed},
-		{"p50 ms", wait(0.5)}, {"p99 ms", wait(0.99)}, {"stolen", r.Stolen()}, {"twice", r.Repeated},
+		{"p50 ms", wait(0.5)}, {"p99 ms", wait(0.99)}, {"max ms", wait(1)},
+		{"stolen", r.Stolen()}, {"twice", r.Repeated},
 	}, r.costs...) {
 		titles, values = titles+"  "+c.title, values+fmt.Sprintf("  %*v", len(c.title), c.value)
 	}
