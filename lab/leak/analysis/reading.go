@@ -209,8 +209,7 @@ func (e *Evidence) passesView(router, door int, inView func(crossing) bool) bool
 // BySize names the block of each visit from the bytes that its first hop carried back, given the
 // size of each block's page. It needs no other evidence. A visit that no friend saw gets zero.
 func (l *Library) BySize(visits []Visit, pages map[claim.Address]int) []claim.Address {
-	const slack = 8
-	bySize, overheads := map[int]*subject{}, tally{}
+	bySize := map[int]*subject{}
 	for _, s := range l.e.allBlocks {
 		if size := pages[s.address]; l.popularity[s] > l.popularity[bySize[size]] {
 			bySize[size] = s
@@ -222,19 +221,20 @@ func (l *Library) BySize(visits []Visit, pages map[claim.Address]int) []claim.Ad
 		}
 		return 0
 	})
-	// Observers can learn this from fetches of their own.
+	// Observers can learn the protocols' overhead from fetches of their own.
+	var overheads []int
 	for i, v := range visits {
 		if carried[i] > 0 {
-			overheads[carried[i]-v.Bytes]++
+			overheads = append(overheads, carried[i]-v.Bytes)
 		}
 	}
-	overhead := overheads.best()
+	slices.Sort(overheads)
 	return each(carried, func(bytes int) claim.Address {
 		if bytes == 0 || len(l.favourites) == 0 {
 			return claim.Address{}
 		}
 		var best *subject
-		for size := bytes - overhead - slack; size <= bytes-overhead+slack; size++ {
+		for size := bytes - overheads[len(overheads)*9/10]; size <= bytes-overheads[0]; size++ {
 			if l.popularity[bySize[size]] > l.popularity[best] {
 				best = bySize[size]
 			}
