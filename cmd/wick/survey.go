@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -23,6 +24,9 @@ func (a *app) chooseFiles(service *home.Service, typed string) error {
 	dir, err := a.open()
 	if err != nil {
 		return err
+	}
+	if typed == "" { // as a script's unset variable gives, and not a wish to publish the working folder
+		return errors.New("the name of the folder is empty")
 	}
 	path, err := filepath.Abs(typed)
 	if err != nil {
