@@ -20,9 +20,9 @@ import (
 // Errors to test for with [errors.Is].
 var (
 	ErrNotRunning  = control.ErrNotRunning  // no router answers in the directory
-	ErrBadHost     = control.ErrBadHost     // not a mesh name, or one with a typo
+	ErrBadHost     = control.ErrBadHost     // not a link or a nickname, or a link with a typo; ordinary DNS is never asked
 	ErrUnknown     = control.ErrUnknown     // nobody has claimed the block
-	ErrUnreachable = control.ErrUnreachable // the holder cannot be reached for now
+	ErrUnreachable = control.ErrUnreachable // the holder cannot be reached for now, or does not accept this link
 	ErrRefused     = control.ErrRefused     // the holder does not publish the port
 	ErrReset       = control.ErrReset       // the connection broke before its end
 )

@@ -55,7 +55,7 @@ var Settings = []Setting{
 		"500", func(c *Config) any { return &c.MonthlyGB },
 		func(c *Config) error { return checkAmount(c.MonthlyGB) },
 	}, {
-		"first_hop_friends", "The friends through whom your own traffic may leave, who can see how much there\nis and when. If empty, any friend may.",
+		"first_hop_friends", "The friends who may carry your sites' traffic, and so see how much there is\nand when. If empty, any friend may.",
 		`["ada", "ben"]`, func(c *Config) any { return &c.FirstHopFriends },
 		func(c *Config) (err error) {
 			for i := 0; i < len(c.FirstHopFriends) && err == nil; i++ {
