@@ -11,7 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const transitTime = 5 * time.Second
+const (
+	transitTime = 5 * time.Second
+	// connections make up each stream. One alone is held back by its window and wick's padding.
+	connections = 8
+)
 
 // Routers 0 and 1 are the transit routers. Stream i runs from router 2+2i, through both, to router 3+2i.
 func senderOf(stream int) int   { return 2 + 2*stream }
@@ -85,8 +89,9 @@ func measureStreams(o options, t *testbed, c contender, routers []*process) erro
 		}
 	}
 	var used []time.Duration
+	var sent []float64
 	for _, r := range routers {
-		used = append(used, r.cpu())
+		used, sent = append(used, r.cpu()), append(sent, r.sentBytes())
 	}
 	results := make([]struct {
 		End struct {
@@ -96,7 +101,7 @@ func measureStreams(o options, t *testbed, c contender, routers []*process) erro
 	var clients errgroup.Group
 	for i, host := range hosts {
 		clients.Go(func() error {
-			text, err := t.run(senderOf(i), "", "iperf3", "--json", "--client", host, "--time", fmt.Sprint(transitTime.Seconds()))
+			text, err := t.run(senderOf(i), "", "iperf3", "--json", "--client", host, "--parallel", fmt.Sprint(connections), "--time", fmt.Sprint(transitTime.Seconds()))
 			return errors.Join(err, json.Unmarshal([]byte(text), &results[i]))
 		})
 	}
@@ -110,7 +115,10 @@ func measureStreams(o options, t *testbed, c contender, routers []*process) erro
 	}
 	report("all streams", rate, "Gbit/s")
 	perGB := func(r int, gigabytes float64) float64 { return (routers[r].cpu() - used[r]).Seconds() / gigabytes }
-	report("processor time, transit", (perGB(0, gigabytes)+perGB(1, gigabytes))/2, "s/GB")
+	// A detour by a reader's entry may cross a transit router twice, so those count what they send.
+	relayed := func(r int) float64 { return (routers[r].sentBytes() - sent[r]) / 1e9 }
+	report("relayed by the busier transit router", max(relayed(0), relayed(1))*8/transitTime.Seconds(), "Gbit/s")
+	report("processor time, transit", (perGB(0, relayed(0))+perGB(1, relayed(1)))/2, "s/GB")
 	report("processor time, sender", perGB(senderOf(0), results[0].End.Received.Bytes/1e9), "s/GB")
 	report("processor time, receiver", perGB(receiverOf(0), results[0].End.Received.Bytes/1e9), "s/GB")
 	return nil
