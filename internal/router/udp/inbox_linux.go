@@ -12,12 +12,17 @@ import (
 const (
 	inboxSlots = 16
 	slotSize   = 64 << 10 // untouched pages cost nothing
+	// readSize is about as much as stays in the processor's cache on its way through the router.
+	readSize = 192 << 10
+	// A datagram of over briefSize carries data, and not just an acknowledgement.
+	briefSize = 128
 )
 
 // inbox holds the runs of datagrams that were read from one socket.
 type inbox struct {
 	fd          uintptr
 	taken, read int // the slots between them are waiting
+	room        int // how many slots are used: few while runs are long
 	data        []byte
 	runs        [inboxSlots]arrivedRun
 	headers     [inboxSlots]mmsghdr
@@ -29,14 +34,24 @@ type arrivedRun struct {
 	size int   // of each datagram but the last
 }
 
-func (b *inbox) init(fd uintptr) {
-	b.fd, b.data = fd, make([]byte, inboxSlots*slotSize)
+// init maps the memory outside Go's heap, which would clear it and count it as used.
+func (b *inbox) init() (err error) {
+	if b.data, err = unix.Mmap(-1, 0, inboxSlots*slotSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
+		return err
+	}
+	_ = unix.Madvise(b.data, unix.MADV_NOHUGEPAGE)
 	for i := range b.slots {
 		b.slots[i].link(&b.headers[i])
 		b.slots[i].iov.Base = &b.data[i*slotSize]
 		b.slots[i].iov.SetLen(slotSize)
 		b.reset(i)
 	}
+	return nil
+}
+
+func (b *inbox) release() {
+	_ = unix.Munmap(b.data) // fails only if there is none
+	b.data = nil
 }
 
 // reset restores the lengths that the kernel overwrites.
@@ -48,17 +63,17 @@ func (b *inbox) reset(i int) {
 func (b *inbox) empty() bool { return b.taken == b.read }
 
 // full reports that the socket may hold more than there was room for.
-func (b *inbox) full() bool { return b.read == inboxSlots }
+func (b *inbox) full() bool { return b.read == b.room }
 
 // fill reads into the free slots, and reports whether anything came.
 func (b *inbox) fill(known *sources) bool {
 	if b.empty() {
-		b.taken, b.read = 0, 0
+		b.taken, b.read, b.room = 0, 0, min(inboxSlots, readSize/(int(b.headers[0].transferred)+1)+1)
 	}
 	if b.full() || b.data == nil {
 		return false
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, b.fd, uintptr(unsafe.Pointer(&b.headers[b.read])), uintptr(inboxSlots-b.read), 0, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, b.fd, uintptr(unsafe.Pointer(&b.headers[b.read])), uintptr(b.room-b.read), 0, 0, 0)
 	if errno != 0 {
 		return false
 	}
@@ -109,7 +124,7 @@ type inboxes struct {
 	prompt, patient inbox
 }
 
-// receive returns waiting datagrams, how many of them were patient, and whether
+// receive returns waiting datagrams, how many of them were patient data, and whether
 // there may be more. It is quicker if first is the inbox that has some.
 func (in *inboxes) receive(first *inbox) (batch []Datagram, patient int, more bool) {
 	// While one socket is read, the other may get an earlier datagram. So the last read must find nothing.
@@ -120,7 +135,7 @@ func (in *inboxes) receive(first *inbox) (batch []Datagram, patient int, more bo
 	batch = in.batch[:0]
 	for now := time.Now().UnixNano(); !more && (!in.prompt.empty() || !in.patient.empty()); {
 		b, before := in.earlier(), len(batch)
-		if batch = b.take(batch, now); b == &in.patient {
+		if batch = b.take(batch, now); b == &in.patient && b.runs[b.taken-1].size > briefSize {
 			patient += len(batch) - before
 		}
 		more = b.empty() && b.full()

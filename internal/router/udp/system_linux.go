@@ -45,6 +45,12 @@ func newSocket(conn *net.UDPConn) Socket {
 		return newPortable(conn)
 	}
 	s := &batched{conn: conn, alarm: alarm, in: inboxes{sources: new(sources)}}
+	if errors.Join(s.in.prompt.init(), s.in.patient.init()) != nil {
+		s.in.prompt.release()
+		s.in.patient.release()
+		_ = alarm.file.Close()
+		return newPortable(conn)
+	}
 	var sender uintptr
 	_ = rawConn(conn).Control(func(fd uintptr) { sender = fd })
 	s.prepare(&s.in.prompt, sender)
@@ -52,6 +58,8 @@ func newSocket(conn *net.UDPConn) Socket {
 		// The runtime also watches for room to write, so each datagram that left the first socket would wake it.
 		sender = uintptr(s.side.fd)
 		s.prepare(&s.in.patient, sender)
+	} else {
+		s.in.patient.release()
 	}
 	s.init(sender, s.in.sources)
 	return s
@@ -64,7 +72,7 @@ func (s *batched) prepare(b *inbox, fd uintptr) {
 	if s.Addr().Addr().IsUnspecified() {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) // covers IPv4 too
 	}
-	b.init(fd)
+	b.fd = fd
 }
 
 func rawConn(c syscall.Conn) syscall.RawConn {
@@ -140,6 +148,8 @@ func (s *batched) Close() error {
 	s.turning.Lock()
 	closed := s.closed
 	s.closed = true
+	s.in.prompt.release()
+	s.in.patient.release()
 	s.turning.Unlock()
 	err := errors.Join(s.conn.Close(), s.file.Close())
 	if s.side != nil && !closed {
