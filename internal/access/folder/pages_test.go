@@ -132,6 +132,20 @@ func TestTheRoutersDirectoryIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestACopyOfARoutersDirectoryIsNeverServed(t *testing.T) {
+	h := folderOf(t, map[string]string{
+		"copy/identity.json": secret, "copy/config.toml": secret, "copy/block-keys.json": secret, "copy/browser/cookies": secret, "app/identity.json": "{}",
+	})
+	for _, path := range []string{"/copy/", "/copy/block-keys.json", "/copy/browser/cookies"} {
+		if got := get(h, path); got.Code != http.StatusNotFound {
+			t.Errorf("%s: %d %q", path, got.Code, got.Body)
+		}
+	}
+	if get(h, "/app/identity.json").Code != http.StatusOK {
+		t.Error("a site's own file is left out")
+	}
+}
+
 func TestSurveyAgreesWithTheServer(t *testing.T) {
 	h := site(t)
 	put(t, h, "poem.txt~", secret)

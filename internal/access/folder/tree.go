@@ -23,7 +23,7 @@ const (
 	ErrBadLink     LeftOutError = "a symbolic link to something that is not published"
 	ErrSpecial     LeftOutError = "neither a file nor a folder"
 	ErrUnreadable  LeftOutError = "cannot be read"
-	ErrRoutersOwn  LeftOutError = "the router's own directory"
+	ErrRoutersOwn  LeftOutError = "a router's directory, or a copy of one"
 	ErrNoFrontPage LeftOutError = "a folder whose front page cannot be shown, and which therefore shows no list either"
 )
 
@@ -131,7 +131,7 @@ func isASCII(text string) bool {
 }
 
 func (t *tree) open(place, name string) (*item, error) {
-	if inner, err := filepath.Rel(t.private, filepath.Join(t.top, place)); t.private != "" && err == nil && filepath.IsLocal(inner) {
+	if t.inRoutersDirectory(place) {
 		return nil, ErrRoutersOwn
 	}
 	// Opening a pipe or a device may already do something.
@@ -149,6 +149,23 @@ func (t *tree) open(place, name string) (*item, error) {
 		return nil, errors.Join(ErrSpecial, file.Close())
 	}
 	return &item{file, info, name, place}, nil
+}
+
+// inRoutersDirectory also knows a copy, as a member makes before an upgrade, by the two files that every one has.
+func (t *tree) inRoutersDirectory(place string) bool {
+	if inner, err := filepath.Rel(t.private, filepath.Join(t.top, place)); t.private != "" && err == nil && filepath.IsLocal(inner) {
+		return true
+	}
+	has := func(name string) bool {
+		_, err := t.Lstat(filepath.Join(place, name))
+		return err == nil
+	}
+	for ; !has("identity.json") || !has("config.toml"); place = filepath.Dir(place) {
+		if place == "." {
+			return false
+		}
+	}
+	return true
 }
 
 func (t *tree) serves(info fs.FileInfo) bool {
