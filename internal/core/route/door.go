@@ -117,8 +117,7 @@ func (t *Table) evict(now time.Duration, s slot) {
 	for _, l := range t.links {
 		c := l.cells.at(s)
 		if c.is(holds) {
-			l.decline(c.id, d.address, c.is(routed))
-			t.scheduleSweep(now)
+			t.decline(now, l, c.id, d.address, c.is(routed))
 		}
 		*c = cell{flags: flags[cellFact]{when(c.is(mentioned|replaced), replaced)}}
 	}

@@ -63,8 +63,7 @@ func (t *Table) receiveUpdate(now time.Duration, l *link, m *Message) {
 	if s := l.slotOf(id); s != noSlot {
 		t.apply(now, l, s, m)
 	} else if o, ok := l.declined[id]; ok {
-		l.decline(id, o.address, m.Routed)
-		t.scheduleSweep(now)
+		t.decline(now, l, id, o.address, m.Routed)
 	}
 }
 
@@ -84,7 +83,7 @@ func (t *Table) rebind(now time.Duration, l *link, m *Message) {
 		t.touch(now, old)
 	}
 	if s == noSlot {
-		l.decline(id, a, m.Routed)
+		t.decline(now, l, id, a, m.Routed)
 		return
 	}
 	c := l.cells.at(s)

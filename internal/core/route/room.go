@@ -96,16 +96,18 @@ func (t *Table) findPlace(a claim.Address, record *claim.Record, remembered bool
 // the table. A router that remembers nothing takes the mesh as it first finds it.
 func (t *Table) survey() (weakest slot, usual int) {
 	weakest = noSlot
+	own := 0
 	for s := range t.doors.len() {
 		switch d := t.doors.at(s); {
-		case !d.is(used) || d.is(local):
-		case t.remembered(d.address):
+		case !d.is(used):
+		case d.is(local) || t.remembered(d.address):
 			usual++
+			own += when(d.is(local), 1)
 		case weakest == noSlot || d.weakerThan(t.doors.at(weakest)):
 			weakest = s
 		}
 	}
-	if usual == 0 && !t.catchUp.ever {
+	if usual == own && !t.catchUp.ever {
 		usual = len(t.index)
 	}
 	return weakest, usual
@@ -152,12 +154,28 @@ type offer struct {
 	routed  bool
 }
 
-func (l *link) decline(id slot, a claim.Address, routed bool) {
+func (t *Table) decline(now time.Duration, l *link, id slot, a claim.Address, routed bool) {
 	if l.declined == nil {
 		l.declined = map[slot]offer{}
 	}
 	l.declined[id] = offer{a, routed}
 	l.bind(id, noSlot)
+	t.scheduleOffers(now)
+}
+
+func (t *Table) scheduleOffers(now time.Duration) {
+	t.offersAt = min(t.offersAt, t.onTick(now+strangerGap))
+	t.scheduleSweep(now) // for the price
+}
+
+// reviewPrice tells friends if our price has changed.
+func (t *Table) reviewPrice() {
+	if price := t.ownPrice(); price != t.price {
+		t.price = price
+		for _, l := range t.links {
+			l.toList = true
+		}
+	}
 }
 
 // reconsider pulls the declined doors that would be taken in now: all that are
@@ -179,6 +197,6 @@ func (t *Table) reconsider(now time.Duration, l *link) {
 				l.pulls.add(id)
 			}
 		}
-		t.scheduleSweep(now)
+		t.scheduleOffers(now)
 	}
 }

@@ -131,3 +131,26 @@ func TestDoorsWithoutRoutesGiveWayToAnyNewOne(t *testing.T) {
 		t.Errorf("%+v", stats)
 	}
 }
+
+// A young router remembers what it has a route to, so its room follows the mesh.
+func TestAYoungMeshMayGrowEightfold(t *testing.T) {
+	t.Parallel()
+	const routers, doors = 12, 8 * usualDoors
+	m := randomMesh(t, 2, routers, routers/2).start()
+	for _, r := range m.routers {
+		known := map[claim.Address]bool{}
+		r.table.config.Remembered = func(a claim.Address) bool { return known[a] }
+		var remember func()
+		remember = func() {
+			for _, d := range r.table.Doors(nil) {
+				known[d.Address] = true
+			}
+			m.after(3*time.Second, remember)
+		}
+		remember()
+	}
+	for door := range doors {
+		m.routers[door%routers].mustOriginate(fakeDoor(door))
+	}
+	t.Log(m.until(2*time.Minute, "all routes", func() bool { return m.total(routes) == routers*doors }))
+}

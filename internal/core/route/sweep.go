@@ -30,12 +30,7 @@ func (t *Table) forgive(now time.Duration, d *demerits) bool {
 // sweep does the slow housekeeping. It runs only while there is some.
 func (t *Table) sweep(now time.Duration) {
 	t.sweepAt = Never
-	if price := t.ownPrice(); price != t.price {
-		t.price = price
-		for _, l := range t.links {
-			l.toList = true
-		}
-	}
+	t.reviewPrice()
 	for _, l := range t.links {
 		// A link that was forgiven between its flaps would draw all its routes back for the next.
 		if l.demerits > 0 && now-l.downAt < sweepPeriod {
@@ -49,7 +44,6 @@ func (t *Table) sweep(now time.Duration) {
 			}
 		}
 		l.retry()
-		t.reconsider(now, l)
 	}
 }
 

@@ -83,6 +83,7 @@ type Table struct {
 	phase    time.Duration // ticks fall at phase + k*tickPeriod
 	tickAt   time.Duration
 	repairAt time.Duration
+	offersAt time.Duration
 	sweepAt  time.Duration
 }
 
@@ -95,7 +96,7 @@ func New(config Config) *Table {
 		config: config, rand: rand.New(config.Rand),
 		index: map[claim.Address]slot{}, room: leastRoom, transit: true, wantTransit: true,
 		catchUp: catchUp{firstListed: Never, checkAt: Never},
-		tickAt:  Never, repairAt: Never, sweepAt: Never,
+		tickAt:  Never, repairAt: Never, offersAt: Never, sweepAt: Never,
 	}
 	t.phase = time.Duration(t.rand.Int64N(int64(tickPeriod)))
 	return t
@@ -107,7 +108,7 @@ func (t *Table) Watch(changed func(claim.Address)) { t.watch = changed }
 
 // Deadline returns when Tick is next needed. It may be in the past.
 func (t *Table) Deadline() time.Duration {
-	return min(t.tickAt, t.repairAt, t.sweepAt, t.catchUp.checkAt)
+	return min(t.tickAt, t.repairAt, t.offersAt, t.sweepAt, t.catchUp.checkAt)
 }
 
 // onTick returns the first tick after at.
@@ -129,6 +130,12 @@ func (t *Table) Tick(now time.Duration) {
 	}
 	if now >= t.sweepAt {
 		t.sweep(now)
+	}
+	if now >= t.offersAt {
+		t.offersAt = Never
+		for _, l := range t.links {
+			t.reconsider(now, l)
+		}
 	}
 	if now >= t.repairAt {
 		t.repairAt = Never
