@@ -39,7 +39,7 @@ type Withdrawal struct {
 func (j *judge) explainEpisodes() {
 	for steps := j.steps; len(steps) > 0 && steps[0].At < j.w.Duration; {
 		count, end := 1, j.w.Duration
-		for count < len(steps) && !startsEpisode(steps[count], steps[count-1]) {
+		for count < len(steps) && !startsEpisode(steps[count:], steps[count-1]) {
 			count++
 		}
 		first, last := steps[0], steps[count-1]
@@ -63,8 +63,15 @@ func (j *judge) explainEpisodes() {
 	}
 }
 
-func startsEpisode(e, previous workload.Event) bool {
-	return e.At-previous.At >= episodeGap || e.At > previous.At && (e.Do == workload.Partition || e.Do == workload.Heal)
+// startsEpisode reports whether the first of the steps does. Those of one moment stay together.
+func startsEpisode(steps []workload.Event, previous workload.Event) bool {
+	at := steps[0].At
+	for i := 0; at > previous.At && i < len(steps) && steps[i].At == at; i++ {
+		if steps[i].Do == workload.Partition || steps[i].Do == workload.Heal {
+			return true
+		}
+	}
+	return at-previous.At >= episodeGap
 }
 
 func (t timeline) between(from, to Millis) timeline { return t[from/1000 : to/1000] }
