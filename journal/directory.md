@@ -34,8 +34,10 @@ An empty disk with five friends catches up in 4.1 s.
 | Without the random order of ranges | 25,000 | 18.0 | 1.8 |
 | Without leaving out news while catching up | 25,000 | 12.8 | 20.3 |
 
-Real routers use 1.6 s of CPU for that, most of it on signatures, and 3.4 s when ten share a core of a busy machine. When 19 of 20 started empty, each sent 18 MB, since they also walk each other's
-half-filled trees, and one tunnel dropped. That machine had more than twice as many runnable processes as cores.
+Real routers use 1.6 s of CPU for that, most of it on signatures. When 19 of 20 started empty on two cores of a busy machine, they took 29 s and 2.4 s of CPU each. Each sent 18 MB, since they also
+walk each other's half-filled trees. An earlier run took 46 s and dropped a tunnel. Resting after slow batches, as a router that has caught up does, made it worse: 36 s and 28 MB.
+
+When 25,000 records enter 100 empty routers within 5 s, all agree after 9.5 s. Each fetches 26,257 records and receives 28 MB, since every link carries each name and its acknowledgement.
 
 ## Knowing when we have caught up
 
@@ -61,7 +63,8 @@ smaller, but one record turned away in a flood would then hold up all later ones
 ## Memory
 
 Whole hashes make an entry 100 bytes, and the index 2.9 MiB. Short hashes would halve that, but each tie would then need a read from the disk, and so would the question whether a claim is outranked.
-A real router has 4.4 MiB of private memory when empty, 8.5 after a start with 25,000 blocks, and 10.4 just after fetching them all. Those meshes had few doors.
+In a mesh of five, a real router has 5.5 MiB of private memory when empty, and 10.1 to 10.3 after a start with 25,000 blocks. That just misses the aim of 10, before any doors are counted.
+The rest of the difference is the collector's headroom and a fragmented heap. Leaves of 512 entries saved 0.4 MiB (commit 1d01982), which did not pay for their code. Forcing a collection after loading saved nothing.
 
 Leaves are copied on write and can be interned by their digest. In `lab/warm`, 200 routers that each learn 200 rekeys in their own order take 43 kB each.
 

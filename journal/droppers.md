@@ -177,3 +177,15 @@ The lab's two-machine test lost a fetch now and then. The same workload in the s
 - One door in seven got past a forger. Another stream found it, but the waiting one would have borrowed it only at its next race, 3 s later.
 
 The same seeds now lose none, and the slowest first byte is over 9 s in 7 where it was in 13. Beside 5% black holes it made no difference (799 failed against 785).
+
+## Hostile entries
+
+With 15 of 300 routers playing `drop-entry`, 72 of 2,742 pages failed, nearly all at about ten readers (commit 184021b). The 15 ran a third of the doors, and those readers had no honest one among their entries.
+
+| A reader that keeps failing | Failed |
+| --- | --- |
+| Uses up to three entries behind its first friend | 72 |
+| Up to five | 51 |
+| Three, and after six failed hellos also the reserve behind its second friend | 17 |
+
+The last lets any site move a reader's hellos to a second friend, by not answering. What that leaks was not measured.

@@ -26,7 +26,7 @@ The rate falls as the table grows, so growth goes with the square root of time.
 | --- | --- | --- |
 | Blocks | 25,000 | 68,961 |
 | Index | 2.9 MiB | 7.4 MiB |
-| A real router's private memory, started with that many | MEM25 MiB | MEM69 MiB |
+| A real router's private memory, started with that many | 9.4 MiB | 15.5 MiB |
 | The slowest of a new block, a rekey and a new beacon, until saved three hops away | | 0.66 s |
 | Directory traffic to a bystander, mean of the hour | None | 5.6 kB/s |
 
