@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -46,7 +45,7 @@ func TestChromiumReadsAFolderThroughTheProxy(t *testing.T) {
 
 // servePage returns the link to a router's status page.
 func (w *world) servePage(r *localmesh.Router, flags ...string) string {
-	page := exec.CommandContext(w.ctx, *wick, append([]string{"--dir", r.Dir, "page"}, flags...)...)
+	page := r.Command(w.ctx, append([]string{"page"}, flags...)...)
 	out, err := page.StdoutPipe()
 	w.check(err)
 	w.check(page.Start())
@@ -100,8 +99,8 @@ func TestStatusPageAndDoctorTellTheSamePresentTruth(t *testing.T) {
 		w.check(err)
 		defer page.Body.Close()
 		html, _ := io.ReadAll(page.Body)
-		status, _ := exec.Command(*wick, "--dir", owner.Dir, "status").Output()
-		doctor, err := exec.Command(*wick, "--dir", owner.Dir, "doctor").Output()
+		status, _ := owner.Command(w.ctx, "status").Output()
+		doctor, err := owner.Command(w.ctx, "doctor").Output()
 		for _, text := range []string{string(html), string(status), string(doctor)} {
 			if strings.Contains(text, "wick unserve essays 80") != missing || missing && strings.Contains(text, ", reachable") || (err != nil) != missing {
 				t.Errorf("with the folder missing: %v, doctor ended with %v, and one said\n%s", missing, err, text)

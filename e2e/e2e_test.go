@@ -5,25 +5,21 @@ package e2e
 import (
 	"bytes"
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"io"
-	"io/fs"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
@@ -34,38 +30,24 @@ const (
 	patience = 3 * time.Minute
 )
 
-var wick = flag.String("wick", "", "the wick `program` to test, instead of building one")
+var given = flag.String("wick", "", "the wick `program` to test, instead of building one")
 
 func TestMain(m *testing.M) {
-	flag.Parse()
-	if err := withProgram(func() { m.Run() }); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
+	m.Run()
+	launch.RemoveWick()
 }
 
-func withProgram(run func()) error {
-	if *wick == "" {
-		dir, err := os.MkdirTemp("", "wick-e2e")
-		if err != nil {
-			return err
-		}
-		defer func() { _ = os.RemoveAll(dir) }()
-		*wick = filepath.Join(dir, "wick.exe") // the suffix is for Windows, and harmless elsewhere
-		if out, err := exec.Command("go", "build", "-o", *wick, "../cmd/wick").CombinedOutput(); err != nil {
-			return fmt.Errorf("cannot build wick: %w\n%s", err, out)
-		}
+// wick returns the path of the program under test.
+func wick(t testing.TB) string {
+	if *given != "" {
+		return *given
 	}
-	run()
-	return nil
+	path, err := launch.Wick()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
 }
-
-// noteSources shows the test cache that results depend on the program's
-// source, which it cannot see through "go build".
-var noteSources = sync.OnceValue(func() error {
-	_, err := os.ReadDir("../cmd/wick")
-	return errors.Join(err, filepath.WalkDir("../internal", func(_ string, _ fs.DirEntry, err error) error { return err }))
-})
 
 // world is one test's mesh.
 type world struct {
@@ -78,11 +60,11 @@ func newWorld(t testing.TB, routers int, links [][2]int) *world {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
+	path := wick(t) // a cold build must not use up the patience
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	w := &world{TB: t, ctx: ctx}
-	w.check(noteSources())
-	mesh, err := localmesh.New(ctx, *wick, t.TempDir(), routers, links)
+	mesh, err := localmesh.New(ctx, path, t.TempDir(), routers, links)
 	w.check(err)
 	w.mesh = mesh
 	t.Cleanup(func() {

@@ -179,7 +179,7 @@ func TestBrokenDownloadNeverLooksComplete(t *testing.T) {
 
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	out, err := exec.CommandContext(t.Context(), *wick, "demo").CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), wick(t), "demo").CombinedOutput()
 	if err != nil || strings.Count(string(out), "fetched all") != 2 {
 		t.Fatalf("%v\n%s", err, out)
 	}

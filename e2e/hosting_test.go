@@ -10,13 +10,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/mesh"
 )
@@ -58,9 +58,9 @@ func (w *world) startApache(address string) {
 	}
 	settings += "<Location /server-status>\nSetHandler server-status\nRequire local\n</Location>\n"
 	w.check(os.WriteFile(filepath.Join(dir, "httpd.conf"), []byte(settings), 0o600))
-	apache := exec.Command("/usr/sbin/apache2", "-X", "-d", dir, "-f", "httpd.conf")
-	w.check(apache.Start())
-	w.Cleanup(func() { _, _ = apache.Process.Kill(), apache.Wait() })
+	apache, err := launch.Start(launch.Command(w.ctx, "/usr/sbin/apache2", "-X", "-d", dir, "-f", "httpd.conf"), filepath.Join(dir, "output"))
+	w.check(err)
+	w.Cleanup(apache.Kill)
 }
 
 func TestApachesStatusPageNeedsInsisting(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
@@ -35,14 +36,9 @@ func need(t *testing.T, programs ...string) {
 
 func (w *world) tool(program string, args ...string) []byte {
 	w.Helper()
-	var complaint bytes.Buffer
-	command := exec.CommandContext(w.ctx, program, args...)
-	command.Stderr = &complaint
-	out, err := command.Output()
-	if err != nil {
-		w.Fatalf("%s %s: %v\n%s", program, args, err, &complaint)
-	}
-	return out
+	out, err := launch.Output(launch.Command(w.ctx, program, args...))
+	w.check(err)
+	return []byte(out)
 }
 
 // inetd publishes a program that talks on its standard input and output, and

@@ -149,8 +149,8 @@ func TestSmallestPathMTUs(t *testing.T) {
 				t.Error("no packet was too large for the line")
 			}
 			// A new tunnel must come up on the narrow line too.
-			must(t, s.reader.process.Kill())
-			_, _ = s.reader.process.Wait()
+			must(t, s.reader.process.Signal(os.Kill))
+			_ = s.reader.process.Wait()
 			s.reader.background("run")
 			s.fetchPage("page after a restart")
 		})

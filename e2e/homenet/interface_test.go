@@ -69,7 +69,7 @@ func TestTheInterfaceGivesUpRoot(t *testing.T) {
 	must(t, os.Chown(r.dir, member, member))
 	process := r.background("tun")
 	eventually(t, "every thread is the member's", func(context.Context) error {
-		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", process.Pid))
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", process.PID()))
 		must(t, err)
 		for _, path := range threads {
 			status, _ := os.ReadFile(path)

@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
-	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/harness/launch"
 )
 
 // machine is a network and mount namespace. It has no name, and lives as long as the thread that is in it,
@@ -65,14 +67,34 @@ func (m *machine) sh(format string, args ...any) string {
 	return m.output(exec.Command("sh", "-ec", fmt.Sprintf(format, args...)))
 }
 
-func (m *machine) output(command *exec.Cmd) string {
+func (m *machine) output(command *exec.Cmd) (out string) {
 	m.t.Helper()
-	var out, log strings.Builder
-	command.Stdout, command.Stderr = &out, &log
-	if err := m.do(command.Run); err != nil {
-		m.t.Fatalf("%s: %v\n%s%s", command, err, &out, &log)
+	if err := m.do(func() (err error) {
+		out, err = launch.Output(command)
+		return err
+	}); err != nil {
+		m.t.Fatalf("%v\n%s", err, out)
 	}
-	return out.String()
+	return out
+}
+
+// start runs a program on the machine until the test ends, and shows its log if the test fails.
+func (m *machine) start(command *exec.Cmd) (p *launch.Process) {
+	log := filepath.Join(m.t.TempDir(), "log")
+	must(m.t, m.do(func() (err error) {
+		p, err = launch.Start(command, log)
+		return err
+	}))
+	m.t.Cleanup(func() {
+		if m.t.Failed() && p.Signal(syscall.SIGQUIT) == nil {
+			time.Sleep(time.Second) // for a router to log its goroutines
+		}
+		p.Kill()
+		if m.t.Failed() {
+			m.t.Logf("%s %s (%v):\n%s", command.Env, command, p.Wait(), p.Log())
+		}
+	})
+	return p
 }
 
 // replaceFile shows the machine other text at path, and returns the file that holds it.

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/launch"
 )
 
 func (h *home) withoutIPv6() *home {
@@ -37,7 +38,7 @@ func (r *router) tunnelRunsOn(want control.Carrier) func(context.Context) error 
 
 func (r *router) restart() {
 	must(r.t, r.process.Signal(syscall.SIGTERM))
-	_, _ = r.process.Wait()
+	_ = r.process.Wait()
 	r.process = r.background("run")
 	r.awaitStart()
 }
@@ -108,7 +109,7 @@ func TestAFriendInCommonBringsTwoGatewaysTogether(t *testing.T) {
 	owner.wick("friend", "add", "zed", newcomer.wick("card"))
 	eventually(t, "a new friend", newcomer.tunnelIs(true))
 
-	must(t, common.process.Kill())
+	must(t, common.process.Signal(os.Kill))
 	owner.restart()
 	reader.restart()
 	meet("meeting after a restart, alone")
@@ -136,15 +137,12 @@ upnp_forward_chain=passed
 upnp_nat_chain=arriving
 upnp_nat_postrouting_chain=leaving
 `), 0o600))
-	service := exec.Command("miniupnpd", "-d", "-f", filepath.Join(folder, "conf"), "-P", filepath.Join(folder, "pid"))
-	service.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(h.t, h.gateway.do(service.Start))
-	h.t.Cleanup(func() { _ = service.Process.Kill() })
+	service := h.gateway.start(launch.Command(context.Background(), "miniupnpd", "-d", "-f", filepath.Join(folder, "conf"), "-P", filepath.Join(folder, "pid")))
 	eventually(h.t, "the gateway's service", func(context.Context) error {
 		return h.gateway.do(exec.Command("sh", "-c", "ss -Hlun | grep -E ':(5351|1900) '").Run)
 	})
 	return func() {
-		must(h.t, service.Process.Kill())
+		must(h.t, service.Signal(os.Kill))
 		_ = service.Wait()
 		h.gateway.sh("nft delete table inet ports; conntrack -F")
 	}

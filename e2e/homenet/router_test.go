@@ -13,35 +13,22 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/mesh"
 )
 
 // promised is how long healing may take.
 const promised = 30 * time.Second
 
-var programFolder string
-
 func TestMain(m *testing.M) {
 	m.Run()
-	_ = os.RemoveAll(programFolder)
+	launch.RemoveWick()
 }
-
-var buildWick = sync.OnceValues(func() (path string, err error) {
-	if programFolder, err = os.MkdirTemp("", "wick-homenet"); err != nil {
-		return "", err
-	}
-	path = filepath.Join(programFolder, "wick")
-	build := exec.Command("go", "build", "-o", path, "lanternwick.org/wick/cmd/wick")
-	build.Stderr = os.Stderr
-	return path, build.Run()
-})
 
 // archive is larger than all buffers on the way, so half of it is still at the owner when half has been read.
 var archive = sync.OnceValue(func() []byte {
@@ -55,7 +42,7 @@ const page = "a page from home\n"
 type router struct {
 	*home
 	dir     string
-	process *os.Process
+	process *launch.Process
 }
 
 // startRouter runs a router with default settings, whose card has the given address, or else the computer's own.
@@ -71,9 +58,9 @@ func (h *home) startRouter(address string) *router {
 }
 
 func (r *router) command(args ...string) *exec.Cmd {
-	program, err := buildWick()
+	program, err := launch.Wick()
 	must(r.t, err)
-	command := exec.Command(program, args...)
+	command := launch.Command(context.Background(), program, args...)
 	// Without a PATH, "wick tun" cannot reconfigure the real machine's resolver.
 	command.Env = []string{"WICK_DIR=" + r.dir}
 	return command
@@ -82,27 +69,10 @@ func (r *router) command(args ...string) *exec.Cmd {
 // wick runs a command, and returns its last line of results.
 func (r *router) wick(args ...string) string {
 	r.t.Helper()
-	lines := strings.Split(strings.TrimSpace(r.output(r.command(args...))), "\n")
-	return lines[len(lines)-1]
+	return launch.LastLine(r.output(r.command(args...)))
 }
 
-func (r *router) background(args ...string) *os.Process {
-	var log bytes.Buffer
-	command := r.command(args...)
-	command.Stderr, command.SysProcAttr = &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(r.t, r.do(command.Start))
-	r.t.Cleanup(func() {
-		if r.t.Failed() && command.Process.Signal(syscall.SIGQUIT) == nil {
-			time.Sleep(time.Second) // for it to log its goroutines
-		}
-		_ = command.Process.Kill()
-		_ = command.Wait()
-		if r.t.Failed() {
-			r.t.Logf("wick %s at %s (%v):\n%s", args[0], r.public4, command.ProcessState, &log)
-		}
-	})
-	return command.Process
-}
+func (r *router) background(args ...string) *launch.Process { return r.start(r.command(args...)) }
 
 // eventually fails the test unless try succeeds within the promised time.
 func eventually(t *testing.T, what string, try func(context.Context) error) {

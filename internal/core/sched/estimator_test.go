@@ -12,8 +12,8 @@ func TestATimeoutFollowsTheRoundTrips(t *testing.T) {
 		t.Errorf("with no round trips it is %v", got)
 	}
 	for _, rtt := range []time.Duration{700 * ms, 3000 * ms, 200 * ms} {
-		for i := range time.Duration(100) {
-			e.Observe(rtt + i%2*50*ms)
+		for i := range 100 {
+			e.Observe(rtt + time.Duration(i%2)*50*ms)
 		}
 		if got := e.Timeout(0, time.Second); got < rtt+50*ms || got > rtt+200*ms {
 			t.Errorf("after round trips of %v it is %v", rtt, got)

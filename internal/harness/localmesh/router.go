@@ -1,7 +1,6 @@
 package localmesh
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -11,10 +10,10 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/launch"
 )
 
 // pollGap is the pause between two looks at a router's status.
@@ -28,8 +27,7 @@ type Router struct {
 	Proxy     string // as of the last Start
 
 	wick    string
-	process *os.Process
-	exited  chan struct{}
+	process *launch.Process // nil unless Start has run it
 }
 
 func (r *Router) add(ctx context.Context, friend *Router) error {
@@ -42,21 +40,13 @@ func (r *Router) add(ctx context.Context, friend *Router) error {
 
 // Wick runs one command on the router and returns the last line of its output.
 func (r *Router) Wick(ctx context.Context, args ...string) (string, error) {
-	var complaint bytes.Buffer
-	command := r.command(ctx, args...)
-	command.Stderr = &complaint
-	out, err := command.Output()
-	if err != nil {
-		return "", fmt.Errorf("%s: wick %s: %w: %s", r.Name, args[0], err, bytes.TrimSpace(complaint.Bytes()))
-	}
-	text := strings.TrimSpace(string(out))
-	return text[strings.LastIndexByte(text, '\n')+1:], nil
+	out, err := launch.Output(r.Command(ctx, args...))
+	return launch.LastLine(out), err
 }
 
-func (r *Router) command(ctx context.Context, args ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, r.wick, append([]string{"--dir", r.Dir}, args...)...)
-	command.SysProcAttr = dieWithParent()
-	return command
+// Command makes a wick command for the router.
+func (r *Router) Command(ctx context.Context, args ...string) *exec.Cmd {
+	return launch.Command(ctx, r.wick, append([]string{"--dir", r.Dir}, args...)...)
 }
 
 // Log returns all that the router's processes have printed.
@@ -66,23 +56,10 @@ func (r *Router) Log() string {
 }
 
 // Start runs the router and waits until it answers.
-func (r *Router) Start(ctx context.Context) error {
-	log, err := os.OpenFile(r.Dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
+func (r *Router) Start(ctx context.Context) (err error) {
+	if r.process, err = launch.Start(r.Command(context.WithoutCancel(ctx), "run"), r.Dir+".log"); err != nil {
 		return err
 	}
-	defer log.Close()
-	command := r.command(context.WithoutCancel(ctx), "run")
-	command.Stdout, command.Stderr = log, log
-	if err := command.Start(); err != nil {
-		return err
-	}
-	exited := make(chan struct{})
-	r.process, r.exited = command.Process, exited
-	go func() {
-		_ = command.Wait() // being killed is no error here
-		close(exited)
-	}()
 	return r.Attach(ctx)
 }
 
@@ -96,13 +73,17 @@ func (r *Router) Attach(ctx context.Context) error {
 
 // Await waits until the router's status is as wanted.
 func (r *Router) Await(ctx context.Context, wanted func(control.Status) bool) error {
+	var exited <-chan struct{}
+	if r.process != nil {
+		exited = r.process.Exited()
+	}
 	for {
 		status, err := r.Status(ctx)
 		if err == nil && wanted(status) {
 			return nil
 		}
 		select {
-		case <-r.exited:
+		case <-exited:
 			return fmt.Errorf("%s has stopped:\n%s", r.Name, r.Log())
 		case <-ctx.Done():
 			return fmt.Errorf("waiting for %s: %w", r.Name, ctx.Err())
@@ -117,9 +98,8 @@ func (r *Router) Signal(signal os.Signal) error { return r.process.Signal(signal
 // Kill ends the router's process without warning, if it has one.
 func (r *Router) Kill() {
 	if r.process != nil {
-		_ = r.process.Kill() // it may have ended already
-		<-r.exited
-		r.process, r.exited = nil, nil
+		r.process.Kill()
+		r.process = nil
 	}
 }
 
