@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/virtual"
 )
 
 // rig is a router that is a guest of its own door.
@@ -58,13 +59,7 @@ func newRig(t testing.TB) *rig {
 	return r
 }
 
-func (r *rig) pass(d time.Duration) {
-	end := r.Loop.Now() + d
-	for r.Loop.Run(); r.Loop.Deadline() <= end; r.Loop.Run() {
-		r.Loop.Advance(r.Loop.Deadline())
-	}
-	r.Loop.Advance(end)
-}
+func (r *rig) pass(d time.Duration) { virtual.Pass(r.Loop, d) }
 
 func (r *rig) guest(name int, tethers ...int) *Guest {
 	g := r.Guest(r.Self, ID{byte(name), byte(name >> 8)}, Options{Role: Guard, Keepalive: time.Minute})

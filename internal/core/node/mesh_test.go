@@ -17,6 +17,7 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/virtual"
 )
 
 const (
@@ -161,7 +162,7 @@ func (r *router) Send(to netip.AddrPort, datagram []byte) {
 	datagram = slices.Clone(datagram)
 	r.busy[peer.number] = max(r.busy[peer.number], m.loop.Now()) + time.Duration(len(datagram))*byteTime
 	receive := func() { peer.node.Receive(m.loop.Now(), address(r.number), datagram) }
-	m.loop.At(&sched.Task{Run: func() {
+	virtual.At(&m.loop, r.busy[peer.number]+m.delay, func() {
 		switch {
 		case peer.node != nil && !peer.paused:
 			receive()
@@ -169,20 +170,13 @@ func (r *router) Send(to netip.AddrPort, datagram []byte) {
 		case peer.paused && len(peer.unread) < socketRoom:
 			peer.unread = append(peer.unread, receive)
 		}
-	}}, r.busy[peer.number]+m.delay)
+	})
 }
 
-func (m *mesh) run(d time.Duration) { m.until(d, func() bool { return false }) }
+func (m *mesh) run(d time.Duration) { virtual.Pass(&m.loop, d) }
 
 func (m *mesh) until(limit time.Duration, done func() bool) bool {
-	for end := m.loop.Now() + limit; !done(); m.loop.Run() {
-		if m.loop.Deadline() > end {
-			m.loop.Advance(end)
-			return false
-		}
-		m.loop.Advance(m.loop.Deadline())
-	}
-	return true
+	return virtual.Until(&m.loop, limit, done)
 }
 
 func (m *mesh) must(what string, limit time.Duration, done func() bool) {

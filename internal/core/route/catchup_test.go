@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 	"unsafe"
+
+	"lanternwick.org/wick/internal/core/sched"
 )
 
 // star returns a mesh in which router 0 has friends that also form a chain.
@@ -127,7 +129,7 @@ func (r *router) tableBytes() uint64 {
 		runtime.ReadMemStats(&stats)
 		return stats.HeapAlloc
 	}
-	r.mesh.agenda.events = nil
+	r.mesh.agenda = sched.Loop{}
 	before := heap()
 	r.table = nil
 	defer runtime.KeepAlive(r)

@@ -1,13 +1,14 @@
 package route
 
 import (
-	"container/heap"
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/virtual"
 )
 
 const ms = time.Millisecond
@@ -18,7 +19,7 @@ type mesh struct {
 	testing.TB
 	now     time.Duration
 	rand    *rand.Rand
-	agenda  agenda
+	agenda  sched.Loop
 	routers []*router
 	wires   []*wire
 
@@ -66,31 +67,6 @@ type payload struct {
 	sequence int
 	due      time.Duration
 	bytes    []byte
-}
-
-type event struct {
-	at     time.Duration
-	serial int
-	do     func()
-}
-
-type agenda struct {
-	events []event
-	serial int
-}
-
-func (a *agenda) Len() int      { return len(a.events) }
-func (a *agenda) Swap(i, j int) { a.events[i], a.events[j] = a.events[j], a.events[i] }
-func (a *agenda) Push(e any)    { a.events = append(a.events, e.(event)) }
-func (a *agenda) Less(i, j int) bool {
-	x, y := &a.events[i], &a.events[j]
-	return x.at < y.at || x.at == y.at && x.serial < y.serial
-}
-
-func (a *agenda) Pop() any {
-	last := a.events[len(a.events)-1]
-	a.events = a.events[:len(a.events)-1]
-	return last
 }
 
 func chacha(seed uint64) *rand.ChaCha8 {
@@ -160,21 +136,18 @@ func (m *mesh) start() *mesh {
 }
 
 func (m *mesh) after(wait time.Duration, do func()) {
-	m.agenda.serial++
-	heap.Push(&m.agenda, event{m.now + max(wait, 0), m.agenda.serial, do})
-}
-
-func (m *mesh) run(d time.Duration) {
-	until := m.now + d
-	for m.agenda.Len() > 0 && m.agenda.events[0].at <= until {
-		e := heap.Pop(&m.agenda).(event)
-		m.now = e.at
-		e.do()
+	virtual.At(&m.agenda, m.now+max(wait, 0), func() {
+		m.now = m.agenda.Now()
+		do()
 		if m.afterStep != nil {
 			m.afterStep()
 		}
-	}
-	m.now = until
+	})
+}
+
+func (m *mesh) run(d time.Duration) {
+	virtual.Pass(&m.agenda, d)
+	m.now = m.agenda.Now()
 }
 
 // until returns how long it takes for done to hold, and fails after limit.

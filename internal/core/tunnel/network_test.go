@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"bytes"
-	"container/heap"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +10,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/harness/virtual"
 )
 
 const ms = time.Millisecond
@@ -34,24 +36,9 @@ type line struct {
 
 type datagram struct {
 	at       time.Duration
-	order    int
 	from, to netip.AddrPort
 	data     []byte
 	carrier  Carrier // as the receiver sees it
-}
-
-type inTransit []datagram
-
-func (q inTransit) Len() int      { return len(q) }
-func (q inTransit) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q inTransit) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
-}
-func (q *inTransit) Push(d any) { *q = append(*q, d.(datagram)) }
-func (q *inTransit) Pop() any {
-	d := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return d
 }
 
 // network runs routers in virtual time. Each has its own uplink.
@@ -60,8 +47,7 @@ type network struct {
 	rand    *rand.Rand
 	now     time.Duration
 	routers []*router
-	transit inTransit
-	sent    int
+	transit sched.Loop // the datagrams on their way
 	tap     func(datagram)
 	drop    func(datagram) bool
 }
@@ -250,9 +236,8 @@ func orDefault[T comparable](value, otherwise T) T {
 }
 
 func (n *network) inject(d datagram) {
-	n.sent++
-	d.order, d.at, d.data = n.sent, max(d.at, n.now), slices.Clone(d.data)
-	heap.Push(&n.transit, d)
+	d.at, d.data = max(d.at, n.now), slices.Clone(d.data)
+	virtual.At(&n.transit, d.at, func() { n.arrive(d) })
 }
 
 func (n *network) seed() (seed [32]byte) {
@@ -336,10 +321,10 @@ func (n *network) runUntil(limit time.Duration, done func() bool) time.Duration 
 			}
 		}
 		switch {
-		case len(n.transit) > 0 && n.transit[0].at <= at:
-			d := heap.Pop(&n.transit).(datagram)
-			n.now = d.at
-			n.arrive(d)
+		case n.transit.Deadline() <= at:
+			n.now = n.transit.Deadline()
+			n.transit.Advance(n.now)
+			n.transit.Run()
 		case next != nil:
 			n.now = at
 			next.wake()
