@@ -76,6 +76,21 @@ and broke promise 3, in an overload that a plain queue would have spread thinly.
 Racing a late hello at the other holder looked right for a holder's death, but in a crowd hellos are late because of the queue, and we estimated from the traces that a fifth of the pages went out twice.
 The first race now keeps its holder, and a holder that has sent a reader elsewhere takes no copy of that hello.
 
+## A flood of stalled downloads got worse
+
+These are single runs of `BenchmarkCrowd/stalled-folder`. The new ones had a load of over 100 on 32 cores, and 0.1 was not run again beside them.
+
+| Rule | MiB | Pages failed, of 55 | Median, s |
+| --- | --- | --- | --- |
+| 0.1, at b479e17 | 171, 174 | 2, 1 | 0.6, 0.3 |
+| The pool | 261 | 3 | 4.2 |
+| A stream that its window holds up counts for its program's buffers | 208 | 13 | 16.5 |
+| Only: a hello that a busy holder takes at the second try refunds no retries | 265 | 0 | 6.9 |
+| **Both** | 218 | 0 | 8.5 |
+
+The window left stalled streams with empty queues, so they looked cheap, and a holder took in twice as many. And we suppose that serving in order, which suits an honest crowd, puts pages behind a flood
+where 0.1's turns from the newest end did not. Treating a long queue as a lasting overload at once is the next thing to try.
+
 ## A starved processor
 
 `go test ./e2e -run '^$' -bench Overload -benchtime 1x` puts 30 real routers on one core, and offers 50 KiB pages between them for 15 s at each rate, with a deadline of 5 s. The machine had much other work, so the rates are rough.

@@ -149,7 +149,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 
 func (s *Stream) attachTo(a *attachment, r *reply, timely bool) error {
 	d := s.dialer
-	if timely {
+	if timely && (d.misled == 0 || s.established) { // a place in a busy holder's queue is no reason to send it more
 		s.m.retries.Refund(time.Duration(d.paid)*retryPrice + retryPrice/4)
 	}
 	s.detach(func(other *attachment) bool { return other != a })

@@ -92,6 +92,9 @@ func (s *Stream) memory() int {
 		if s.visitor.cramped || s.in.Len() > 0 {
 			cost += programCost
 		}
+		if s.visitor.cramped {
+			cost += max(0, 2*programCost-s.out.Len()) // held up by a window, it has its bytes in the program
+		}
 		if s.service.Kind == UDP {
 			cost += datagramCost
 		}
