@@ -33,3 +33,15 @@ were all saved in 6.4 s, and `wick rekey --all` of 410 blocks took 1.3 s.
   but before its socket was open, was never taken up (9 of 32 runs); the socket now opens first. And a block given up while its
   router was stopped came back when a guard repeated an old hand-over (5 of 12); a herald now remembers the withdrawal. With both
   fixed, 48 of 48 runs passed.
+
+## Found by following the guides
+
+Each of these came from doing what the manual said on real routers, and each is now a test.
+
+| What happened | Mended by |
+| --- | --- |
+| Between replacing the program and restarting, commands wrote version 2 of `state.json`, the old router refused it and went on serving, and the command exited 0 with a note that said "upgrade wick" | The router's status names its release. Raising the control version would also have stopped `status` and `doctor`, which are what a member needs then |
+| `rekey --all` skips blocks that were given up, so a thief of `state.json` could have served those for good | Dropping their serving key. Rekeying them instead needs a router to spread a claim that it does not hold |
+| A copy of the directory, which the upgrade asks for, was served with its keys if it lay in a published folder | The folder server knows one by `identity.json` beside `config.toml` |
+| `wick claim essays —unlisted`, with a dash from a mail, made a second block and left the first public | Respelling a dash before a known flag |
+| `wick publish "$UNSET"` published the working folder | Refusing an empty name |

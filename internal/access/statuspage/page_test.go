@@ -33,7 +33,7 @@ var ownHost = claim.Address{1, 2, 3}.Host()
 func serve(t *testing.T) *Page {
 	random := rand.New(rand.NewPCG(1, 2))
 	status := control.Status{
-		Network: "lanternwick", Proxy: "127.0.0.1:7466", UptimeSeconds: 300000, Routes: 24871,
+		Network: "lanternwick", Proxy: "127.0.0.1:7466", UptimeSeconds: 300000, Claims: 24871,
 		Volume:  control.Volume{UsedBytes: 123e9, CapBytes: 500e9},
 		Friends: []control.Friend{{Name: "ada", Up: true, RTTMillis: 23, SinceSeconds: 9000}, {Name: hostile, SinceSeconds: 400}},
 		Blocks:  []control.Block{{Name: "poems", Host: ownHost, Saved: true, Reachable: true}, {Name: hostile, Host: claim.Address{9}.Host()}},
