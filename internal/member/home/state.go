@@ -147,5 +147,8 @@ func (s *State) Resolve(host string) (claim.Link, error) {
 	if nickname := find(s.Nicknames, func(n *Nickname) bool { return n.Name == name }); nickname != nil {
 		return claim.ParseLink(nickname.Host)
 	}
+	if errors.Is(err, claim.ErrHostForm) {
+		err = fmt.Errorf("you have no such nickname, and %w", err)
+	}
 	return link, err
 }
