@@ -119,16 +119,11 @@ type Door struct {
 
 	host   *leg.Host
 	queued map[any]int // by friend or guest
-	radii  [leg.Entry + 1]radius
+	radii  radii
 	entry  entry
 	herald herald
 	guard  guard
 	buffer [2][]byte // for junctions
-}
-
-type radius struct {
-	is    time.Duration
-	doors int // when it was worked out
 }
 
 // New returns the door that Derive gave. It opens at a Review, if at all.
@@ -186,8 +181,14 @@ func (d *Door) share() float64 {
 	return 0.4
 }
 
-// Review opens or closes the door, and returns when it must next be called.
+// Review follows a change of the census, and returns when it must next be called.
 func (d *Door) Review() time.Duration {
+	d.measure()
+	return d.decide()
+}
+
+// decide opens or closes the door.
+func (d *Door) decide() time.Duration {
 	if d.unpaid && d.open && d.Census.OnlineFor(0) {
 		if d.payPrice(); d.unpaid {
 			return d.loop.Now()
@@ -226,27 +227,6 @@ func (d *Door) Review() time.Duration {
 func (d *Door) room() int {
 	return min(minRoom+roomPerBlock*d.Directory.Len()/max(d.Census.Doors(), 1), maxRoom)
 }
-
-// radius depends on the door alone, so padding to it tells nothing of a guest.
-func (d *Door) radius(role leg.Role) time.Duration {
-	if role == leg.Herald || role > leg.Entry {
-		return 0
-	}
-	r, doors := &d.radii[role], d.Census.Doors()
-	if doors > r.doors*5/4 || doors < r.doors*4/5 {
-		*r = radius{doors: doors}
-		if near := d.Census.Near(d.Pools[role]); len(near) > 0 {
-			r.is = time.Duration(near[min(max(int(float64(len(near))*radiusPart), leastWithin), len(near)-1)].Distance) * leg.MetricUnit
-		}
-	}
-	return r.is
-}
-
-// A door's radius reaches this part of the way through its own pool, and past leastWithin doors.
-const (
-	radiusPart  = 0.3
-	leastWithin = 9
-)
 
 func (d *Door) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 	switch {

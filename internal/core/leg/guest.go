@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -94,7 +95,7 @@ type line struct {
 	opened   time.Duration
 	metric   int // of the route at that time
 	options  flow.Options
-	radius   time.Duration
+	radiusMS uint16
 	shortest time.Duration // round trip, without the padding
 }
 
@@ -253,15 +254,21 @@ func (g *Guest) tend(slot int, l *line) time.Duration {
 	}
 	next := l.opened + g.helloTimeout(l)
 	if l.stage != greeting {
-		for op, _, ok := l.receive(); ok; op, _, ok = l.receive() {
+		for op, body, ok := l.receive(); ok; op, body, ok = l.receive() {
 			if op == opSpoiled {
 				l.verdict = spoiled
+			} else if op == opRadius && len(body) >= 2 {
+				g.pad(l, binary.BigEndian.Uint16(body))
 			}
 		}
-		var rtt time.Duration
+		var rtt, probeLag time.Duration
+		if l.probe != nil {
+			probeLag = l.probe.end.Lagging()
+		}
 		if rtt, next = l.judge(); rtt > 0 {
 			l.stage, g.failures = working, 0
-			g.pad(l, rtt)
+			l.time(rtt, probeLag)
+			g.pad(l, l.radiusMS)
 			g.d.Loop.Wake(g.Changed)
 		}
 	}
@@ -312,8 +319,8 @@ func (g *Guest) welcomed(slot int, l *line, record []byte) {
 	}
 	rtt := g.now() - l.opened
 	g.rtt.Observe(rtt)
-	l.radius = min(time.Duration(w.RadiusMS)*time.Millisecond, maxRadius)
-	g.pad(l, rtt)
+	l.time(rtt, l.channel.End.Lagging())
+	g.pad(l, w.RadiusMS)
 	if g.failures > refusalsAllowed && g.score.strays == 0 {
 		g.score.strays, g.score.heldUntil = 1, max(g.score.heldUntil, g.now()) // or it would be renewed at once
 	}
@@ -332,15 +339,18 @@ func (g *Guest) welcomed(slot int, l *line, record []byte) {
 // pad holds back all that arrives by a leg and its branches, so that from the
 // leg every guest of the door seems as far away as the door's radius, and a
 // secret time more. Otherwise a router on the leg could time how near we are.
-func (g *Guest) pad(l *line, rtt time.Duration) {
-	if g.Role == Herald || g.Unpadded {
-		return
+func (g *Guest) pad(l *line, radiusMS uint16) {
+	if l.radiusMS = radiusMS; g.Role != Herald && !g.Unpadded {
+		g.lag = max(0, min(time.Duration(radiusMS)*time.Millisecond, maxRadius)-l.shortest) + g.Wait
+		l.channel.End.Lag(g.lag)
 	}
-	if bare := rtt - l.channel.End.Lagging(); l.shortest == 0 || bare < l.shortest {
-		l.shortest = max(bare, 1)
+}
+
+// time takes in a round trip that was padded by the given lag.
+func (l *line) time(rtt, lag time.Duration) {
+	if bare := max(rtt-lag, 1); l.shortest == 0 || bare < l.shortest {
+		l.shortest = bare
 	}
-	g.lag = max(0, l.radius-l.shortest) + g.Wait
-	l.channel.End.Lag(g.lag)
 }
 
 func (g *Guest) keepAlive() time.Duration {

@@ -2,6 +2,7 @@ package leg
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -86,6 +87,17 @@ func NewHost(config HostConfig) *Host {
 
 // Guests returns the number of guests, present or not.
 func (h *Host) Guests() int { return len(h.clients) }
+
+// Announce tells the guests of one role the door's new radius.
+func (h *Host) Announce(role Role, radius time.Duration) {
+	for _, name := range slices.SortedFunc(maps.Keys(h.clients), compareIDs) {
+		for _, b := range h.clients[name].legs {
+			if b != nil && h.clients[name].role == role {
+				b.send(opRadius, binary.BigEndian.AppendUint16(nil, uint16(radius/time.Millisecond)))
+			}
+		}
+	}
+}
 
 // Welcome answers the hello of a leg, and reports whether it was well formed.
 func (h *Host) Welcome(over *channel.Channel, message []byte) bool {

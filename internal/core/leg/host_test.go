@@ -150,8 +150,13 @@ func TestPaddingPutsAGuestAtTheRadius(t *testing.T) {
 		r.radius, r.delay = 200*time.Millisecond, delay
 		g := r.guest(1)
 		g.Wait = 7 * time.Millisecond
-		if r.pass(time.Second); (g.lag + delay - 207*time.Millisecond).Abs() > 2*time.Millisecond {
+		if r.pass(time.Second); (g.lines[0].channel.End.Lagging() + delay - 207*time.Millisecond).Abs() > 2*time.Millisecond {
 			t.Errorf("a guest %v away is padded by %v", delay, g.lag)
+		}
+		r.host.Announce(Guard, 300*time.Millisecond)
+		r.pass(time.Second)
+		if session := g.Leg().Branch(nil); (session.Lagging() + delay - 307*time.Millisecond).Abs() > 2*time.Millisecond {
+			t.Errorf("after the radius grew, its sessions are padded by %v", session.Lagging())
 		}
 	}
 }

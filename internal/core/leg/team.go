@@ -22,6 +22,8 @@ const (
 	outgrown = 4
 	// A draw behind one friend is from at least this many doors.
 	leastChoice = 4
+	// maxSwaps is how many members may be swapped at once. After that it is one an hour.
+	maxSwaps = 6
 )
 
 // Anyone stands for a first hop that is not chosen yet.
@@ -65,6 +67,7 @@ type Team struct {
 	t       *Teams
 	members []*Member
 	usable  bool
+	swaps   sched.Budget
 	draws   int           // since a member was last sound
 	drawAt  time.Duration // 0 while there is hope
 	triedAt int           // the number of doors when a vacancy last could not be filled
@@ -219,6 +222,21 @@ func (t *Team) Reinforce(limit int) {
 	behind := slices.DeleteFunc(slices.Clone(t.members), func(m *Member) bool { return m.Via != usable[0].Via })
 	if len(behind) < limit && len(behind) == len(usable) {
 		t.draw(t.behind(usable[0].Via))
+	}
+}
+
+// Swap draws again for the last member behind the first hop that is in use. It
+// is for when every one of those has long brought no reply from any site.
+func (t *Team) Swap() {
+	usable := t.Usable()
+	if t.Local || len(usable) < 3 || len(t.behind(usable[0].Via)) == 0 {
+		return
+	}
+	// A site that stalls its only reader can bring this about too.
+	if allowed := t.swaps.Take(t.t.d.Loop.Now(), absence/24, maxSwaps); allowed {
+		doors := t.behind(usable[0].Via)
+		t.remove(func(m *Member) bool { return m == usable[len(usable)-1] })
+		t.draw(doors)
 	}
 }
 

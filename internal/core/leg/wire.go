@@ -71,6 +71,7 @@ const (
 	opDrop         // forget the tether with this ID
 	opMark         // forget every tether that is not put between this and the next opSweep
 	opSweep
+	opRadius // from the door: its radius is now this many milliseconds (2 bytes)
 )
 
 // The first byte of a branch's header.

@@ -33,8 +33,9 @@ type Reader struct {
 	// Team returns the doors that hellos to a block go through.
 	Team func(block claim.Address) *leg.Team
 
-	favourite *leg.Member // nil for the team's first
-	misses    int
+	favourite  *leg.Member // nil for the team's first
+	unanswered int         // late retries since any site answered
+	misses     int
 }
 
 // way is one hello's flow.
@@ -49,6 +50,9 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 	team := r.Team(link.Block)
 	if try.Failed >= reinforceAfter && team.Role == leg.Entry {
 		team.Reinforce(maxEntries)
+		if r.unanswered++; r.unanswered%(2*maxEntries) == 0 {
+			team.Swap()
+		}
 	}
 	usable := team.Usable()
 	if len(usable) == 0 {
@@ -119,6 +123,7 @@ func (w *way) Answered() {
 	if w.via.Role != leg.Entry {
 		return // an owner has its own test of guards
 	}
+	r.unanswered = 0
 	if r.misses++; w.via == w.lead {
 		r.misses = 0
 	}
