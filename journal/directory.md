@@ -38,6 +38,8 @@ Real routers use 1.6 s of CPU for that, most of it on signatures. When 19 of 20 
 walk each other's half-filled trees. An earlier run took 46 s and dropped a tunnel. Resting after slow batches, as a router that has caught up does, made it worse: 36 s and 28 MB.
 
 When 25,000 records enter 100 empty routers within 5 s, all agree after 9.5 s. Each fetches 26,257 records and receives 28 MB, since every link carries each name and its acknowledgement.
+With 9,000 real routers at ten a core, that took 78 s on a usual machine and 157 s on the slowest (commit 5c30cd4). We did not find out how much of it is signatures, names or rests.
+No real mesh claims all its blocks at once, so the lab now fills the disks of a large mesh itself.
 
 ## Knowing when we have caught up
 

@@ -23,6 +23,8 @@ type Options struct {
 	Seed      uint64
 	Legs      *int // nil: the router's default
 	Public    bool // blocks are public, and not unlisted
+	// Cold starts a large mesh with empty directories, as a small one always does.
+	Cold bool
 	// Restart kills all routers after the end, starts them at once, and times a ping to every block.
 	Restart bool
 

@@ -41,7 +41,7 @@ type meeting struct {
 }
 
 func newPeers(m *machine) (*peers, error) {
-	sum := sha256.Sum256(fmt.Append(nil, m.w.Digest(), m.Seed, m.Public, m.Restart, m.Hosts, m.placed))
+	sum := sha256.Sum256(fmt.Append(nil, m.w.Digest(), m.Seed, m.Public, m.Cold, m.Restart, m.Hosts, m.placed))
 	p := &peers{m: m, fingerprint: fmt.Sprintf("wick-lab-%x", sum[:12]), meetings: map[string]*meeting{}}
 	if len(m.Hosts) <= 1 {
 		return p, nil

@@ -131,6 +131,9 @@ func (m *machine) play(ctx context.Context) (err error) {
 	if err := m.eachRouter(func(r *router) error { return r.provision(ctx, true) }); err != nil {
 		return err
 	}
+	if err := m.fillDirectories(); err != nil {
+		return err
+	}
 	if err := m.warmUp(ctx); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package door
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
@@ -27,6 +28,15 @@ func Derive(n claim.Network, secret [32]byte, number uint32) (claim.Origin, clai
 // AddressOf returns the address of door 0 of the router with this secret.
 func AddressOf(n claim.Network, secret [32]byte) claim.Address {
 	return claim.DoorAddress(n, secretOf(secret, 0))
+}
+
+func luckOf(secret [32]byte) float64 {
+	return rand.New(rand.NewChaCha8(claim.Derive(secret, "wick door luck 1"))).Float64()
+}
+
+// OpensAnyway reports whether a router opens its door in a mesh that has enough.
+func OpensAnyway(secret [32]byte, uplinkKbit int) bool {
+	return luckOf(secret) < (&Door{Config: Config{UplinkKbit: uplinkKbit}}).share()
 }
 
 // payPrice looks for an address that other routers have room for, and moves a

@@ -131,7 +131,7 @@ func New(config Config, origin claim.Origin, serving claim.ServingKey) (*Door, e
 	dialer := config.Dialer
 	d := &Door{
 		Config: config, loop: dialer.Loop, rand: rand.New(dialer.Source), origin: origin, unpaid: !config.WasOpen, queued: map[any]int{},
-		luck: rand.New(rand.NewChaCha8(claim.Derive(config.Secret, "wick door luck 1"))).Float64(),
+		luck: luckOf(config.Secret),
 	}
 	d.entry.Door, d.herald.Door, d.guard.Door = d, d, d
 	d.entry.awaiting = map[leg.ID]awaited{}

@@ -1,0 +1,88 @@
+package run
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/store"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/workload"
+)
+
+const (
+	storeName = "claims.db"
+	// From this many doors on, every block has all its heralds, and no router opens a door out of need.
+	warmFrom = 8 * claim.MaxHeralds
+)
+
+// fillDirectories gives every router of a large mesh the records that the owners
+// would have spread, which spares it minutes of checking signatures.
+func (m *machine) fillDirectories() error {
+	var doors []int
+	for id := range m.w.Routers {
+		if door.OpensAnyway(m.keys.routerSecret(id), workload.UplinkKbit(m.ends[id])) {
+			doors = append(doors, id)
+		}
+	}
+	if m.Cold || len(doors) < warmFrom {
+		return nil
+	}
+	m.journal.Add(record.Note{At: record.Never, Text: "routers started from disks that held every block, with heralds that the lab drew"})
+	path := filepath.Join(m.Disks, storeName)
+	if err := m.writeStore(path, doors); err != nil {
+		return err
+	}
+	content, err := os.ReadFile(path)
+	if err = errors.Join(err, os.Remove(path)); err != nil {
+		return err
+	}
+	return m.eachRouter(func(r *router) error { return home.WriteFile(filepath.Join(r.dir, storeName), content) })
+}
+
+func (m *machine) writeStore(path string, doors []int) error {
+	file, err := store.Open(path, nil)
+	if err != nil {
+		return err
+	}
+	addresses := make([]claim.Address, len(m.w.Routers))
+	for id := range addresses {
+		addresses[id] = door.AddressOf(m.keys.network, m.keys.routerSecret(id))
+	}
+	var signing sync.WaitGroup
+	for worker := range runtime.NumCPU() {
+		signing.Go(func() {
+			for block := worker; block < len(m.w.Blocks); block += runtime.NumCPU() {
+				if len(m.w.Blocks[block].Holders) > 0 {
+					file.Write(m.keys.addresses[block], m.firstRecord(block, doors, addresses), 0)
+				}
+			}
+		})
+	}
+	signing.Wait()
+	return file.Close()
+}
+
+// firstRecord draws a block's heralds as its first holder would, alike on all machines.
+func (m *machine) firstRecord(block int, doors []int, addresses []claim.Address) *claim.Record {
+	holder, seed := m.w.Blocks[block].Holders[0], m.keys.derive("lab beacon", block)
+	var heralds []claim.Address
+	if m.Legs != nil && *m.Legs == 0 {
+		heralds = append(heralds, addresses[holder])
+	} else {
+		for random := rand.New(rand.NewChaCha8(seed)); len(heralds) < claim.MaxHeralds; {
+			if id := doors[random.IntN(len(doors))]; id != holder && !slices.Contains(heralds, addresses[id]) {
+				heralds = append(heralds, addresses[id])
+			}
+		}
+	}
+	held := m.keys.firstClaim(block, 0)
+	return &claim.Record{Claim: held.Claim, Beacon: held.Key.Announce(&held.Claim, nil, claim.Salt(seed[:]), heralds)}
+}

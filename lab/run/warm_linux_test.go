@@ -1,0 +1,39 @@
+package run
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
+	"lanternwick.org/wick/internal/router/store"
+)
+
+func TestAllMachinesFillDirectoriesAlike(t *testing.T) {
+	var digests []claim.Hash
+	for range 2 {
+		m := newMachine(Options{Workload: ring(1000), Seed: 1})
+		m.w.Routers = make([]int, 20)
+		m.keys = newKeys(m.Seed, len(m.w.Blocks), false)
+		path, doors := filepath.Join(t.TempDir(), storeName), []int{0, 1, 2, 10, 11, 12, 13, 14, 15}
+		if err := m.writeStore(path, doors); err != nil {
+			t.Fatal(err)
+		}
+		file, err := store.Open(path, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		d := directory.New(directory.Config{Network: m.keys.network, Store: file, Rand: rand.NewChaCha8([32]byte{})})
+		digests = append(digests, d.Digest())
+		r := m.firstRecord(1, doors, []claim.Address{0: {1}, 1: {2}, 2: {3}, 10: {4}, {5}, {6}, {7}, {8}, {9}})
+		heralds := r.Beacon.Heralds()
+		if d.Len() != 4 || !d.Holds(m.keys.addresses[1], &r.Claim) || !(claim.Signatures{}).Signed(m.keys.network, r) || len(heralds) != 8 || heralds[1] != (claim.Address{3}) {
+			t.Errorf("%d blocks; block 1 has the heralds %v", d.Len(), heralds)
+		}
+	}
+	if digests[0] != digests[1] {
+		t.Error("they differ")
+	}
+}
