@@ -35,7 +35,7 @@ func (r *Recorder) readRouting(at time.Duration, l *link, batch []byte) {
 		if name, bound := l.doors[m.ID]; bound {
 			r.part.Updates = append(r.part.Updates, Update{
 				At: at, Friend: l.friend, Name: name, Metric: m.Metric, Size: uint16(before - len(decoder.Rest)), Place: place,
-				Form: formOf(m.Routed, m.Named, m.Record != nil, m.HasToken, false, m.Ask, m.Answer),
+				Form: formOf(m.Routed, m.Named, m.Record != nil, m.HasToken, false, false, m.Ask, m.Answer),
 			})
 		}
 	}
@@ -59,7 +59,7 @@ func (r *Recorder) readDirectory(at time.Duration, l *link, batch []byte) {
 		index := r.index(nameKey{address: block, edition: editionOf(&name)}, m.Record)
 		r.part.Updates = append(r.part.Updates, Update{
 			At: at, Friend: l.friend, Name: index, Size: uint16(size), Place: place,
-			Form: formOf(false, true, m.Record != nil, false, m.Stored || name.Stored(), false, asked),
+			Form: formOf(false, true, m.Record != nil, false, m.Stored || name.Stored(), false, false, asked),
 		})
 	}
 }

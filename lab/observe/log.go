@@ -81,6 +81,7 @@ const (
 	HasRecord
 	HasToken
 	Saved
+	_ // stored logs of version 1 have this bit and the one after Answer
 	Ask
 	Answer
 )

@@ -65,7 +65,7 @@ type Fact struct {
 	Role leg.Role
 }
 
-// FactKind says what a flow is.
+// FactKind says what a flow is. The lab's logs store it, so new kinds go last.
 type FactKind byte
 
 // The flow of a tether is its leg, and that of a visit is the one that it came by.
@@ -75,8 +75,8 @@ const (
 	EntryVisit
 	HeraldVisit
 	GuardVisit
-	Returned // a guard's flow, at the entry that it answers
 	OwnVisit // the router's own hello, on the flow that it leaves by
+	Returned // a guard's flow, at the entry that it answers
 )
 
 // Directory is what a door needs of the router's directory.
