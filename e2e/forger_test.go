@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/lab/hostile"
 )
 
@@ -36,8 +37,8 @@ func (t *wiretap) hears(text []byte) bool {
 }
 
 func TestForgerGetsNothingReadable(t *testing.T) {
-	// The stranger is the shortest way from the reader to everything.
-	w := newWorld(t, 6, [][2]int{{0, 1}, {1, 2}, {0, 3}, {3, 4}, {4, 5}, {5, 2}})
+	// The stranger is the reader's only friend for the first fetch, and then its shortest way to the owner.
+	w := newWorld(t, 6, [][2]int{{0, 1}, {1, 2}, {0, 3}, {3, 4}, {4, 5}})
 	owner, stranger, reader := w.mesh[0], w.mesh[1], w.mesh[2]
 	var forger *hostile.Router
 	var fooled atomic.Int64
@@ -62,6 +63,8 @@ func TestForgerGetsNothingReadable(t *testing.T) {
 		t.Fatal("the stranger did not carry the first fetch")
 	}
 	genuine := w.knownClaim(reader, s.host)
+	w.check(localmesh.Befriend(w.ctx, reader, w.mesh[5]))
+	w.check(w.mesh.AwaitFriends(w.ctx))
 
 	inside.With(func(time.Duration, *node.Node) { forger.Forge(block) })
 	go func() {
@@ -78,8 +81,17 @@ func TestForgerGetsNothingReadable(t *testing.T) {
 	if w.knownClaim(reader, s.host) != genuine || fooled.Load() != 0 {
 		t.Errorf("the forgery was believed, and %d sessions reached the forger", fooled.Load())
 	}
-	if !tap.hears(genuine[1:33]) {
-		t.Error("the wiretap missed the block's key, which is public")
+	// The block's claim may have entered at the stranger's own door, but another's door can only come from a friend.
+	var public claim.Claim
+	inside.With(func(_ time.Duration, n *node.Node) {
+		for _, door := range n.Table().Doors(nil) {
+			if door.Address != n.Door().Address() {
+				public, _ = n.Table().Claim(door.Address)
+			}
+		}
+	})
+	if public == (claim.Claim{}) || !tap.hears(public[1:33]) {
+		t.Error("the wiretap missed a door's key, which is public")
 	}
 	for _, secret := range [][]byte{[]byte("GET /"), []byte(s.host[:16]), s.document[:16], s.document[1000:1016]} {
 		if tap.hears(secret) {
