@@ -78,3 +78,22 @@ func TestAFriendCannotProvokeAnUnpaddedReaction(t *testing.T) {
 		})
 	}
 }
+
+// A leg outlives the routes that its door had when it began. Padding to those
+// would be a needless wait, or too short to hide anything.
+func TestPaddingFollowsTheDoorsRadius(t *testing.T) {
+	page := func(first, later time.Duration) time.Duration {
+		m := newMesh(t, 24, 1)
+		m.delay = first
+		m.start()
+		owner, reader := m.routers[0], m.routers[12]
+		block := owner.claim(2)
+		m.run(10 * time.Second)
+		m.delay = later
+		m.run(2 * time.Minute)
+		return reader.fetch(block, 1).from(owner, 5*time.Second)
+	}
+	if stale, fresh := page(10*linkDelay, linkDelay), page(linkDelay, linkDelay); stale > fresh*3/2 {
+		t.Errorf("a page takes %v after links grew quicker, and %v if they always were", stale, fresh)
+	}
+}
