@@ -53,6 +53,9 @@ with half a second of quiet, which is a guess. Levels are a synchroniser, and ne
 | 60 routers start at once, and one disk has a rekey | All have it when they answer, after 1.3 s | With 2 levels: some answer without it |
 | Real routers, the case of the 29 requests | 0 of 100 | |
 
+A fixed 3 s was not enough. In the audit a friend 1.2 s away, on a link that lost 5%, came up after 3.3 s, and 110 requests went to a seized holder. The wait now begins anew with each
+datagram of a friend's handshake, up to 12 s. A friend that is silent for the whole 3 s still counts as off.
+
 It has two prices. A router with a friend that is off takes 3 s to start. And a hostile friend can hold up each start for 20 s, or 2 minutes if it keeps bringing valid records.
 A router that has caught up stays so when another friend comes up, or that friend could stop it for good by flapping.
 

@@ -144,7 +144,8 @@ func (d *Directory) awaits(f *friend) bool {
 	}
 	until := min(cmp.Or(s.awaitedUntil, sched.Never), d.catchUp.began+longestCatchUp)
 	if !f.up {
-		until = min(until, max(s.lastUp, d.catchUp.began)+expectedWait)
+		since := max(s.lastUp, d.catchUp.began)
+		until = min(until, max(since, d.config.Heard(f.id))+expectedWait, since+handshakeWait)
 	}
 	return f.expected && !d.due(until)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
 )
 
 // staleAndInformed returns two routers that have caught up in their own islands.
@@ -41,6 +42,26 @@ func TestAFarFriendThatComesUpLateIsHeardFirst(t *testing.T) {
 	m.connect(far)
 	if took := m.knowsBeforeItAnswers(r, rekey); took > time.Second {
 		t.Error("it took", took)
+	}
+}
+
+func TestAFriendWhoseHandshakeIsUnderWayIsWaitedFor(t *testing.T) {
+	for _, finishes := range []bool{true, false} {
+		m := newMesh(t, 1)
+		stale, informed, rekey := staleAndInformed(m)
+		r := m.add(filled(500))
+		r.config.Heard = func(route.Friend) time.Duration { return m.now.Truncate(2 * time.Second) }
+		far := m.befriend(r, informed, 600*time.Millisecond)
+		m.join(r, stale, step)
+		if m.until(8*time.Second, r.CaughtUp); r.CaughtUp() {
+			t.Fatal("it did not wait")
+		}
+		if finishes {
+			m.connect(far)
+			m.knowsBeforeItAnswers(r, rekey)
+		} else {
+			m.within(handshakeWait-7*time.Second, "it gives up", r.CaughtUp)
+		}
 	}
 }
 

@@ -30,6 +30,8 @@ type Config struct {
 
 	// Wake says that Fill has something for a friend.
 	Wake func(route.Friend)
+	// Heard returns when a friend whose tunnel is down last showed that it is there, or 0.
+	Heard func(route.Friend) time.Duration
 	// Changed says that Get or Saved may answer differently.
 	Changed func(block claim.Address)
 	// Replaced says that a known block has a better claim. Changed follows.
@@ -87,6 +89,9 @@ func New(config Config) *Directory {
 	}
 	if config.Verifier == nil {
 		config.Verifier = claim.Signatures{}
+	}
+	if config.Heard == nil {
+		config.Heard = func(route.Friend) time.Duration { return 0 }
 	}
 	d := &Directory{
 		config: config, network: config.Network, store: config.Store, loop: config.Loop,

@@ -19,7 +19,9 @@ const tickPeriod = 20 * time.Millisecond
 // Waits while catching up.
 const (
 	// expectedWait covers a friend that dials us only every two seconds.
-	expectedWait = 3 * time.Second
+	// It begins anew with each sign of the friend, up to handshakeWait in all.
+	expectedWait  = 3 * time.Second
+	handshakeWait = 12 * time.Second
 	// We wait for a friend that is up for friendPatience, and recordPatience
 	// longer for each record that it brings, but not past longestCatchUp.
 	friendPatience = 20 * time.Second

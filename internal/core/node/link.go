@@ -132,3 +132,12 @@ func (n *Node) health(f route.Friend) flow.Health {
 	info := n.links.Info(n.loop.Now(), tunnel.PeerID(f))
 	return flow.Health{RTT: info.RTT, Rate: info.Rate, Suspect: info.Suspect}
 }
+
+// heard returns when a friend last showed that its tunnel may yet come up, or 0.
+func (n *Node) heard(f route.Friend) time.Duration {
+	info := n.links.Info(n.loop.Now(), tunnel.PeerID(f))
+	if !info.Heard || info.Problem == tunnel.OtherVersion || info.Problem == tunnel.OtherNetwork {
+		return 0
+	}
+	return info.LastHeard
+}

@@ -172,7 +172,7 @@ func (n *Node) startLinks(c *Config) {
 		Remembered: func(a claim.Address) bool { return n.census.Remembers(a) },
 	})
 	n.directory = directory.New(directory.Config{
-		Network: network, Store: c.Store, Verifier: c.Verifier, Rand: c.fork(), Loop: &n.loop, Wake: wake,
+		Network: network, Store: c.Store, Verifier: c.Verifier, Rand: c.fork(), Loop: &n.loop, Wake: wake, Heard: n.heard,
 		Changed: n.recordChanged, Replaced: func(block claim.Address) { n.sessions.Void(block) },
 	})
 	n.flows = flow.New(flow.Config{
