@@ -54,7 +54,7 @@ with half a second of quiet, which is a guess. Levels are a synchroniser, and ne
 | Real routers, the case of the 29 requests | 0 of 100 | |
 
 A fixed 3 s was not enough. In the audit a friend 1.2 s away, on a link that lost 5%, came up after 3.3 s, and 110 requests went to a seized holder. The wait now begins anew with each
-datagram of a friend's handshake, up to 12 s. A friend that is silent for the whole 3 s still counts as off.
+datagram of a friend's handshake, up to 12 s. With real routers and the informed friend 2 s away, that took the stale requests from 98 of 100 to none. A friend that is silent for the whole 3 s still counts as off.
 
 It has two prices. A router with a friend that is off takes 3 s to start. And a hostile friend can hold up each start for 20 s, or 2 minutes if it keeps bringing valid records.
 A router that has caught up stays so when another friend comes up, or that friend could stop it for good by flapping.
