@@ -66,7 +66,7 @@ func (w *world) startApache(address string) {
 func TestApachesStatusPageNeedsInsisting(t *testing.T) {
 	need(t, "/usr/sbin/apache2")
 	w, owner, reader := newPair(t)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	free, err := net.Listen("tcp", localmesh.OwnLoopback()+":0")
 	w.check(err)
 	address, host := free.Addr().String(), w.publish(owner).host
 	free.Close()

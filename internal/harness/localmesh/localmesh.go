@@ -31,7 +31,7 @@ func New(ctx context.Context, wick, dir string, routers int, links [][2]int) (Me
 		m[i] = &Router{Client: control.NewClient(path), Name: name, Dir: path, wick: wick}
 	}
 	err := m.Each(func(r *Router) error {
-		if _, err := r.Wick(ctx, "init", "--network", Network, "--listen", ownLoopback()+":0", "--proxy", "127.0.0.1:0"); err != nil {
+		if _, err := r.Wick(ctx, "init", "--network", Network, "--listen", OwnLoopback()+":0", "--proxy", "127.0.0.1:0"); err != nil {
 			return err
 		}
 		return r.Start(ctx)
@@ -50,9 +50,9 @@ func New(ctx context.Context, wick, dir string, routers int, links [][2]int) (Me
 	return m, nil
 }
 
-// ownLoopback returns an address for one router, so that no other takes its
+// OwnLoopback returns an address for one program, so that no other takes its
 // port while it is not running. Only Linux answers on all of 127.0.0.0/8.
-func ownLoopback() string {
+func OwnLoopback() string {
 	if runtime.GOOS != "linux" {
 		return "127.0.0.1"
 	}
