@@ -240,7 +240,7 @@ func FuzzHolder(f *testing.F) {
 			near, end := r.flows.Pipe()
 			c, _ := channel.Dial(near, r.reader.Source, &current, 0, message[:min(len(message), channel.MaxPayload)])
 			record, _ := end.ReadRecord()
-			r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{}, nil)
+			r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{}, func(Note) *flow.End { return end })
 			if _, ok := c.Next(); ok {
 				for _, record := range [][]byte{{recordData}, first, second} {
 					c.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))
