@@ -88,6 +88,9 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 	if s != nil && (s.link != link || h.Attempt < s.attempt || h.Attempt == s.attempt && !s.lostItsReply()) {
 		return nil // an answer to a copy might overtake the answer to the original
 	}
+	if s != nil {
+		s.hearFarewell(&h)
+	}
 	if h.Note != (Note{}) {
 		c.End = noted(h.Note)
 	}

@@ -166,9 +166,10 @@ func (s *Stream) Refuse() {
 	s.leave(record, ErrClosed)
 }
 
-// leave finishes the stream and says so. If that is lost, the other end finds
-// out when it tries to resume.
+// leave finishes the stream and says so. If that is lost, a reader finds out
+// when it tries to resume, and a holder from the farewell.
 func (s *Stream) leave(record byte, err error) {
+	s.sayFarewell()
 	for _, a := range s.attachments {
 		if a.ready {
 			a.channel.Send(append(s.m.buffer(), record))
