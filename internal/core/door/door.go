@@ -200,7 +200,8 @@ func (d *Door) decide() time.Duration {
 	if !scarce {
 		d.openAt = 0
 	} else if d.openAt == 0 {
-		d.openAt = now + time.Duration(d.luck*float64(openWithin))
+		// Those with wide lines come first.
+		d.openAt = now + time.Duration(d.luck/(d.luck+8*d.share()*(1-d.luck))*float64(openWithin))
 	}
 	switch {
 	case d.open && (regular || d.Census.Doors() < 8*d.MinDoors):

@@ -22,8 +22,8 @@ const (
 	outgrown = 4
 	// A draw behind one friend is from at least this many doors.
 	leastChoice = 4
-	// maxSwaps is how many members may be swapped at once. After that it is one an hour.
-	maxSwaps = 6
+	// maxRenewals is how often Renew may draw at once. After that it is once an hour.
+	maxRenewals = 8
 )
 
 // Anyone stands for a first hop that is not chosen yet.
@@ -40,6 +40,7 @@ type Seat struct {
 type Member struct {
 	*Guest
 	Via      route.Friend
+	forced   bool // Via was chosen to get round a dropper, however much longer its route is
 	pool     int
 	lastUp   time.Duration
 	lastDown time.Duration
@@ -64,13 +65,13 @@ type Team struct {
 	// OnChange is called when the members or their states may have changed.
 	OnChange func()
 
-	t       *Teams
-	members []*Member
-	usable  bool
-	swaps   sched.Budget
-	draws   int           // since a member was last sound
-	drawAt  time.Duration // 0 while there is hope
-	triedAt int           // the number of doors when a vacancy last could not be filled
+	t        *Teams
+	members  []*Member
+	usable   bool
+	renewals sched.Budget
+	draws    int           // since a member was last sound
+	drawAt   time.Duration // 0 while there is hope
+	triedAt  int           // the number of doors when a vacancy last could not be filled
 }
 
 // Teams keeps a router's guards and entries. Every friend that ever carries a
@@ -225,18 +226,25 @@ func (t *Team) Reinforce(limit int) {
 	}
 }
 
-// Swap draws again for the last member behind the first hop that is in use. It
-// is for when every one of those has long brought no reply from any site.
-func (t *Team) Swap() {
-	usable := t.Usable()
-	if t.Local || len(usable) < 3 || len(t.behind(usable[0].Via)) == 0 {
+// Renew draws another member behind the router's first or second hop, in place
+// of the last if the team is full. It is for when none has long brought a reply.
+func (t *Team) Renew() {
+	first, second := t.t.hops()
+	doors := t.choice(func(d route.Door) bool { return d.Via == first || d.Via == second })
+	if t.Local || len(doors) == 0 {
 		return
 	}
 	// A site that stalls its only reader can bring this about too.
-	if allowed := t.swaps.Take(t.t.d.Loop.Now(), absence/24, maxSwaps); allowed {
-		doors := t.behind(usable[0].Via)
-		t.remove(func(m *Member) bool { return m == usable[len(usable)-1] })
+	if allowed := t.renewals.Take(t.t.d.Loop.Now(), absence/24, maxRenewals); allowed {
+		t.makeRoom()
 		t.draw(doors)
+	}
+}
+
+func (t *Team) makeRoom() {
+	if len(t.members) == MaxMembers {
+		oldest := t.members[MaxMembers/2] // of those that were added
+		t.remove(func(m *Member) bool { return m == oldest })
 	}
 }
 
@@ -266,7 +274,7 @@ func (t *Team) firstHop(m *Member, r route.Route) (flow.Options, bool) {
 	_, second := t.t.hops()
 	for _, friend := range []route.Friend{m.Via, second} {
 		i := slices.IndexFunc(r.Hops, func(h route.Hop) bool { return h.Friend == friend })
-		if i < 0 || restricted && !t.t.allows(friend) || !restricted && r.Hops[i].Metric > r.Hops[0].Metric+flow.VarySlack {
+		if i < 0 || restricted && !t.t.allows(friend) || !restricted && !m.forced && r.Hops[i].Metric > r.Hops[0].Metric+flow.VarySlack {
 			continue
 		}
 		options := flow.Options{Via: []route.Friend{friend}, NoReturn: true}
@@ -414,12 +422,15 @@ func (t *Team) rescue() time.Duration {
 	rank := func(f route.Friend) int {
 		return 4*failing[f] + slices.Index([]route.Friend{first, second, f}, f)
 	}
-	if len(t.members) == MaxMembers {
-		last := t.members[MaxMembers-1]
-		t.remove(func(m *Member) bool { return m == last })
-	}
+	t.makeRoom()
 	if pool := t.unused(); len(pool) > 0 {
-		t.draw(t.behind(slices.MinFunc(pool, func(a, b route.Door) int { return rank(a.Via) - rank(b.Via) }).Via))
+		best := slices.MinFunc(pool, func(a, b route.Door) int { return rank(a.Via) - rank(b.Via) }).Via
+		if aside := t.aside(pool, rank); failing[best] > 0 && len(aside) > 0 && failing[aside[0].Via] < failing[best] {
+			t.draw(aside)
+			t.members[len(t.members)-1].forced = true
+		} else {
+			t.draw(t.behind(best))
+		}
 	} else if self := t.t.d.Self; !slices.ContainsFunc(t.members, func(m *Member) bool { return m.door == self }) && (t.Role == Entry || len(t.t.only) == 0) {
 		t.add(Seat{Door: self, Via: Anyone}) // there is nobody else to hide behind
 	}
@@ -428,6 +439,25 @@ func (t *Team) rescue() time.Duration {
 	}
 	t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*Patience)
 	return t.drawAt
+}
+
+// aside returns the nearest doors that the best-ranked friend leads on to,
+// although it is not the best way to them. A friend that lures flows is that to all.
+func (t *Team) aside(pool []route.Door, rank func(route.Friend) int) (doors []route.Door) {
+	for _, d := range pool {
+		for f := range route.Friend(route.MaxFriends) {
+			if !d.Behind(f) || t.Role == Guard && !t.t.allows(f) {
+				continue
+			}
+			if len(doors) > 0 && rank(f) < rank(doors[0].Via) {
+				doors = nil
+			}
+			if len(doors) == 0 || f == doors[0].Via && len(doors) < leastChoice {
+				doors = append(doors, route.Door{Address: d.Address, Via: f})
+			}
+		}
+	}
+	return doors
 }
 
 // unused returns the other routers' doors that neither team has, nearest first.

@@ -226,7 +226,7 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, Teams: n.teams, Census: n.census,
 		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed,
 	})
-	n.reader = reader.Reader{Census: n.census, Source: c.fork(), Self: n.door.Address, ByHerald: p.ByHerald, Team: func(block claim.Address) *leg.Team {
+	n.reader = reader.Reader{Loop: &n.loop, Census: n.census, Source: c.fork(), Self: n.door.Address, ByHerald: p.ByHerald, Team: func(block claim.Address) *leg.Team {
 		if n.owner.Holds(block) {
 			return &n.teams.Guards // an entry must not see who is first to visit a new block
 		}

@@ -5,12 +5,14 @@ package reader
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
 )
 
@@ -22,10 +24,13 @@ const (
 	maxEntries     = 3
 	// Another entry goes first once it has brought this many replies in a row that the first did not.
 	missesAllowed = 2
+	// An entry behind the second friend goes first for this long at most.
+	favourFor = 30 * time.Minute
 )
 
 // Reader chooses ways for one router.
 type Reader struct {
+	Loop     *sched.Loop
 	Census   *census.Census
 	Source   *rand.ChaCha8
 	Self     func() claim.Address // the router's own door, which others may not reach
@@ -33,9 +38,10 @@ type Reader struct {
 	// Team returns the doors that hellos to a block go through.
 	Team func(block claim.Address) *leg.Team
 
-	favourite  *leg.Member // nil for the team's first
-	unanswered int         // late retries since any site answered
-	misses     int
+	favourite     *leg.Member   // nil for the team's first
+	favouredUntil time.Duration // if it is behind another friend
+	unanswered    int           // late retries since any site answered
+	misses        int
 }
 
 // way is one hello's flow.
@@ -47,19 +53,9 @@ type way struct {
 
 // Send passes a hello for the claim of a record to an entry. It returns nil if none works.
 func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, seal func(session.Note) []byte) session.Way {
-	team := r.Team(link.Block)
-	if try.Failed >= reinforceAfter && team.Role == leg.Entry {
-		team.Reinforce(maxEntries)
-		if r.unanswered++; r.unanswered%(2*maxEntries) == 0 {
-			team.Swap()
-		}
-	}
-	usable := team.Usable()
+	usable := r.entries(r.Team(link.Block), try)
 	if len(usable) == 0 {
 		return nil
-	}
-	if i := slices.Index(usable, r.favourite); i > 0 {
-		usable = slices.Concat(usable[i:], usable[:i])
 	}
 	for _, m := range usable[:min(try.Failed, len(usable))] {
 		m.Probe()
@@ -85,6 +81,30 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 		return nil
 	}
 	return &way{r, via.Call(call, hello), via, usable[0]}
+}
+
+// entries returns the doors that a hello may go through, best first.
+func (r *Reader) entries(team *leg.Team, try session.Try) []*leg.Member {
+	if team.Role != leg.Entry {
+		return team.Usable()
+	}
+	if try.Failed >= reinforceAfter {
+		team.Reinforce(maxEntries)
+		if r.unanswered++; r.unanswered > maxEntries && r.unanswered%2 == 0 {
+			team.Renew()
+		}
+	}
+	usable := team.Usable()
+	// When no site has answered for long, that is an outage, and the second friend is tried too.
+	for _, m := range team.Members() {
+		if (r.unanswered > maxEntries || m == r.favourite && r.Loop.Now() < r.favouredUntil) && m.Up() && !slices.Contains(usable, m) {
+			usable = append(usable, m)
+		}
+	}
+	if i := slices.Index(usable, r.favourite); i > 0 {
+		usable = slices.Concat(usable[i:], usable[:i])
+	}
+	return usable
 }
 
 // call asks for the heralds that the beacon names or, failing those, for the fallback heralds.
@@ -117,17 +137,17 @@ func (r *Reader) call(link claim.Link, record *claim.Record, try session.Try, he
 func (w *way) End() *flow.End { return w.end }
 
 // Answered judges the first entry. A site can make any entry look bad, so this
-// only chooses among those behind one friend, and never holds one down.
+// only puts another first, and never holds one down.
 func (w *way) Answered() {
 	r := w.r
 	if w.via.Role != leg.Entry {
 		return // an owner has its own test of guards
 	}
-	r.unanswered = 0
 	if r.misses++; w.via == w.lead {
 		r.misses = 0
 	}
-	if r.misses >= missesAllowed {
-		r.favourite, r.misses = w.via, 0
+	if r.misses >= missesAllowed || r.unanswered > maxEntries {
+		r.favourite, r.favouredUntil, r.misses = w.via, r.Loop.Now()+favourFor, 0
 	}
+	r.unanswered = 0
 }
