@@ -34,7 +34,7 @@ const (
 	maxRoom      = 1 << 17
 	// openWithin is how long doors take to open one by one in a mesh that has too few.
 	openWithin = 2 * time.Second
-	// Such a door closes again within closeWithin, once the mesh has eight times enough.
+	// Such a door closes again within closeWithin, once the mesh has twice enough.
 	closeWithin = 24 * time.Hour
 )
 
@@ -181,6 +181,15 @@ func (d *Door) share() float64 {
 	return 0.4
 }
 
+// enough returns the number of doors below which this one opens whatever its luck.
+// More doors make legs and their padding shorter, but a narrow line makes a poor one.
+func (d *Door) enough() int {
+	if d.UplinkKbit != 0 && d.UplinkKbit < 20_000 {
+		return d.MinDoors / 4
+	}
+	return d.MinDoors
+}
+
 // Review follows a change of the census, and returns when it must next be called.
 func (d *Door) Review() time.Duration {
 	d.measure()
@@ -196,7 +205,7 @@ func (d *Door) decide() time.Duration {
 	}
 	now, regular := d.loop.Now(), d.luck < d.share()
 	// Doors under repair still count, or one failure would open every door near it.
-	scarce := d.Census.OnlineFor(0) && d.Census.Doors()+d.Dialer.Table.Stats().Repairing < d.MinDoors
+	scarce := d.Census.OnlineFor(0) && d.Census.Doors()+d.Dialer.Table.Stats().Repairing < d.enough()
 	if !scarce {
 		d.openAt = 0
 	} else if d.openAt == 0 {
@@ -204,7 +213,7 @@ func (d *Door) decide() time.Duration {
 		d.openAt = now + time.Duration(d.luck/(d.luck+8*d.share()*(1-d.luck))*float64(openWithin))
 	}
 	switch {
-	case d.open && (regular || d.Census.Doors() < 8*d.MinDoors):
+	case d.open && (regular || d.Census.Doors() < 2*d.MinDoors):
 		d.closeAt = 0
 	case d.open && d.closeAt == 0:
 		d.closeAt = now + sched.Between(d.rand, closeWithin/24, closeWithin)

@@ -48,7 +48,7 @@ type Policy struct {
 }
 
 func (p Policy) withDefaults() Policy {
-	p.MinDoors = cmp.Or(p.MinDoors, 32)
+	p.MinDoors = cmp.Or(p.MinDoors, 128)
 	p.GuardPool = cmp.Or(p.GuardPool, 0.035)
 	p.EntryPool = cmp.Or(p.EntryPool, 0.035)
 	p.Race = cmp.Or(p.Race, 2)

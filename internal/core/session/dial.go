@@ -20,6 +20,7 @@ type dialer struct {
 	early    int // bytes at the start of out that a hello may carry
 	pick     byte
 	pinged   time.Duration
+	stalls   int // attachments in a row that were answered, and soon fell silent
 	parked   bool
 	refusers [][8]byte // the holders whose service did not take the stream
 
@@ -151,6 +152,11 @@ func (s *Stream) attachTo(a *attachment, r *reply, timely bool) error {
 	d := s.dialer
 	if timely && (d.misled == 0 || s.established) { // a place in a busy holder's queue is no reason to send it more
 		s.m.retries.Refund(time.Duration(d.paid)*retryPrice + retryPrice/4)
+	}
+	if old := s.attachments[0]; old.ready && s.heard < old.began+longestWait {
+		d.stalls++
+	} else {
+		d.stalls = 0
 	}
 	s.detach(func(other *attachment) bool { return other != a })
 	a.ready, a.sent, s.ticket = true, r.Received, r.Ticket

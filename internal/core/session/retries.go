@@ -142,10 +142,10 @@ func (s *Stream) nextHello() time.Duration {
 	return max(race, d.notBefore)
 }
 
-// failed counts the flows that broke or stayed silent since the stream last heard.
+// failed counts the flows that broke or stayed silent since the stream last heard, and those that stalled.
 func (s *Stream) failed() int {
 	if s.established {
-		return s.dialer.hellos - s.dialer.misled + 1
+		return s.dialer.hellos - s.dialer.misled + 1 + s.dialer.stalls
 	}
 	return s.dialer.hellos - s.dialer.misled
 }

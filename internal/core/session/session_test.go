@@ -73,7 +73,7 @@ func (r *rig) manager(floor int64) *Manager {
 
 func (r *rig) serve(hello []byte) *flow.End {
 	far, end := r.flows.Pipe()
-	r.server.Serve(end, slices.Clone(hello), &r.holder, claim.Address{}, nil)
+	r.server.Serve(end, slices.Clone(hello), &r.holder, claim.Address{}, func(Note) *flow.End { return end })
 	return far
 }
 
