@@ -34,6 +34,7 @@ the silence ends just after the holder returns. `steady` found only 4 resets whi
 - A holder that rekeyed while its reply was being lost served the same GET again. A stray case in 0.1.2 showed it, and `seizure` now stages it.
 - A reader whose stand-in was dismissed, and who later needed another, had the second holder serve the GET twice.
 - A returning reader waited 3 s for a friend at 1.2 s with 5% loss, whose tunnel took 3.3 s. It sent 110 requests to the seized holder. The run before had passed.
+  So did the one after the fix, but its tunnel took only 2.4 s, so it does not show that the fix works.
 
 Three uploads in the run with the resets took 32 to 37 s. The whole mesh was slow just then, on a machine with four times as much work as cores,
 but the record could not prove the cause. It now holds the routers' waiting time for a processor. In the 12 s after a split heals, 99% of uploads
