@@ -1,6 +1,7 @@
 package internal_test
 
 import (
+	"os"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -35,13 +36,21 @@ var rules = []struct {
 var allowed = map[[2]string]bool{{"internal/core/bytequeue", "sync"}: true, {"internal/core/tunnel", "sync"}: true}
 
 func TestImportRules(t *testing.T) {
-	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}}|{{join .Imports " "}}|{{join .Deps " "}}`, "../...").Output()
+	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}}|{{join .Imports " "}}|{{join .Deps " "}}|{{.Dir}}`, "../...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
+	// Go has internal packages of its own, which must not pass for ours once the module's name is gone.
+	listing := strings.NewReplacer("|internal/", "|go/internal/", " internal/", " go/internal/", "lanternwick.org/wick/", "").Replace(string(out))
+	for line := range strings.Lines(string(out)) {
+		// The test cache cannot see what "go list" has read.
+		if _, err := os.ReadDir(strings.TrimSpace(strings.SplitN(line, "|", 4)[3])); err != nil {
+			t.Fatal(err)
+		}
+	}
 	for _, rule := range rules {
 		from, to, applied := regexp.MustCompile(rule.from), regexp.MustCompile(rule.to), false
-		for line := range strings.Lines(strings.ReplaceAll(string(out), "lanternwick.org/wick/", "")) {
+		for line := range strings.Lines(listing) {
 			fields := strings.Split(line, "|")
 			if !from.MatchString(fields[0]) {
 				continue
