@@ -116,7 +116,7 @@ type Manager struct {
 	// As a holder.
 	accepted    map[streamID]*Stream
 	revoked     recent // their readers are told so
-	unconfirmed recent // a program has read them, and their readers may not know
+	unconfirmed recent // a program has read them, and their readers lack the end
 	pool        pool
 	hellos      sched.Budget
 	duplicates  sched.Budget
@@ -190,7 +190,7 @@ func (m *Manager) forget(s *Stream) {
 	}
 	delete(m.accepted, s.id)
 	m.pool.reviewSoon()
-	if s.visitor.read && !s.established {
+	if s.visitor.read && !s.endAcked {
 		m.unconfirmed.add(s.id, m.Loop.Now())
 	}
 	if s.visitor.state != waiting && s.visitor.stamp != 0 {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"errors"
 	"hash/maphash"
 	"regexp"
 	"time"
@@ -122,7 +123,8 @@ func (s *Stream) compare(with *standIn) {
 		other.CloseWrite()
 	}
 	// An answer must have begun, or a holder that is merely slower could take over.
-	if other.received == 0 || other.closed {
+	// A holder that served an earlier stand-in answers that the stream is gone.
+	if other.received == 0 && !errors.Is(other.err, ErrReset) || other.closed {
 		return
 	}
 	// Its own holder may just be changing paths.

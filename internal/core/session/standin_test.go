@@ -98,6 +98,23 @@ func TestAHolderThatWasOnlyChangingPathsKeepsItsStream(t *testing.T) {
 	}
 }
 
+func TestASecondOutageDoesNotMakeTheOtherHolderServeARequestAgain(t *testing.T) {
+	c := newCutOff("GET /", webAnswer("10:00:00", 1), webAnswer("10:00:00", 2), 5000)
+	c.servers[0].out = nil
+	c.run(5*second, 0)
+	_, _ = c.accepted[1].Read(make([]byte, 5))
+	_, _ = c.accepted[1].Write([]byte("HTTP"))
+	c.run(second, 0)
+	other, itsKey := c.server, c.holder
+	c.back()
+	c.run(4*second, 0)
+	c.server, c.holder = other, itsKey
+	c.breakPaths()
+	if c.run(20*second, 0); len(c.accepted) != 2 || !errors.Is(c.client.err, ErrReset) {
+		t.Errorf("%d holders took the request, and the reader has %v", len(c.accepted), c.client.err)
+	}
+}
+
 func TestARepeatableRequestIsResetIfTheOtherAnswerNeverCatchesUp(t *testing.T) {
 	first := webAnswer("10:00:00", 1)
 	c := newCutOff("GET /", first, nil, 5000)
