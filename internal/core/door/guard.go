@@ -15,8 +15,6 @@ import (
 const (
 	// Second legs are many, and their heralds probe them when a session is late.
 	secondKeepalive = 30 * time.Minute
-	// urgentBelow is how many second legs a block must have before others can wait.
-	urgentBelow = 2
 	// maxSeen bounds each of the two generations of hellos that are remembered for a guest.
 	maxSeen = 8192
 	// A guest's replies go on several copies at Policy.Copies a second, and this many times as many at once.
@@ -51,7 +49,7 @@ func (g *guard) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 	name, alias := t.Name(), claim.Derive(g.Secret, "wick second leg 1", id[:])
 	second := g.Dialer.Guest(t.Herald, leg.ID(alias[:]), leg.Options{
 		Keepalive: secondKeepalive,
-		Urgent:    func() bool { return w.hopeful(name) < urgentBelow },
+		Urgent:    func(needed int) bool { return w.hopeful(name) < needed },
 		Visit: func(end *flow.End, over *leg.Leg, header []byte) {
 			g.visit(w, id, t, &strand{end: end, over: over}, header)
 		},

@@ -16,7 +16,7 @@ type Dialer struct {
 	rand *rand.Rand
 	// Anyone can fill the queue of work for others, so this router's own has another.
 	Work, OwnWork *sched.Gate
-	spare         *sched.Gate
+	urgent, spare *sched.Gate
 	guests        map[claim.Address][]*Guest
 }
 
@@ -46,11 +46,13 @@ const (
 
 // NewDialer returns a dialer with no guests.
 func NewDialer(config DialerConfig) *Dialer {
-	return &Dialer{
+	d := &Dialer{
 		DialerConfig: config, rand: rand.New(config.Source), guests: map[claim.Address][]*Guest{},
 		Work: sched.NewGate(config.Loop, workGap, workBurst), OwnWork: sched.NewGate(config.Loop, workGap, workBurst),
-		spare: sched.NewGate(config.Loop, spareGap, spareBurst),
+		spare: sched.NewGate(config.Loop, spareGap, spareBurst), urgent: sched.NewGate(config.Loop, workGap, workBurst),
 	}
+	d.spare.Within = Patience
+	return d
 }
 
 func (d *Dialer) gate(g *Guest, spare bool) *sched.Gate {
@@ -60,7 +62,7 @@ func (d *Dialer) gate(g *Guest, spare bool) *sched.Gate {
 	case spare:
 		return d.spare
 	}
-	return d.Work
+	return d.urgent // apart from hellos, which must not wait behind one guest's thousands of legs
 }
 
 // Guest starts to keep a leg to a door, under a name that only that door learns.

@@ -45,8 +45,8 @@ type Options struct {
 	Keepalive time.Duration
 	// FirstHop says how a leg may start, if at all. If nil, it takes the best route.
 	FirstHop func(route.Route) (flow.Options, bool)
-	// Urgent says whether a broken leg must be reopened at once. If nil, it must.
-	Urgent func() bool
+	// Urgent says whether the guest's block has fewer legs than it needs. If nil, no leg can wait.
+	Urgent func(needed int) bool
 	// Complete says whether the guest has been given all its tethers. Until
 	// then the door keeps those that it has. If nil, it has.
 	Complete func() bool
@@ -386,7 +386,11 @@ func (g *Guest) way(slot int, r route.Route) (options flow.Options, ok bool) {
 func (g *Guest) wanted(r route.Route) (slot int, spare bool) {
 	first := g.lines[0]
 	if first == nil {
-		return 0, g.hello.Count > 0 && g.Urgent != nil && (g.failures > 3 || !g.Urgent())
+		// While many legs wait, each block gets one before any gets a second.
+		if g.Urgent != nil && g.d.urgent.Crowded() {
+			return 0, g.failures > refusalsAllowed || !g.Urgent(1)
+		}
+		return 0, g.hello.Count > 0 && g.Urgent != nil && (g.failures > refusalsAllowed || !g.Urgent(2))
 	}
 	if options, _ := g.way(0, r); first.stage == working && g.score.strays == 0 {
 		// A leg that was opened in an outage would keep its long way for good.

@@ -249,8 +249,11 @@ func (c *Client) tend() {
 func (c *Client) read(b *berth, orders bool) bool {
 	for {
 		if orders && c.put != nil {
-			if turn := c.h.Work.Pass(&c.task); !turn {
-				return false
+			// Only a herald checks a signature. A guard takes a turn now and then, to let others run.
+			if c.role == Herald || len(c.tethers)%32 == 0 {
+				if turn := c.h.Work.Pass(&c.task); !turn {
+					return false
+				}
 			}
 			c.keep(c.put)
 			c.put = nil

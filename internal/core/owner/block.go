@@ -19,7 +19,7 @@ const (
 	// One herald is replaced this often on average, so the draw follows the mesh as it grows.
 	renewEvery = 72 * time.Hour
 	// A record that has not come back from the directory in postAgain is posted at another door.
-	postAgain = 2 * time.Second
+	postAgain = 1200 * time.Millisecond
 	// grindSteps is how many hashes fit in one turn at the gate.
 	grindSteps = 2000
 )
@@ -239,7 +239,7 @@ func (b *block) spreadBeacon() time.Duration {
 	call.Heralds[0] = o.postDoor(via.Door())
 	b.closePost()
 	b.post = via.Call(call, (&claim.Record{Claim: b.Claim, Beacon: *b.beacon}).Append(nil))
-	b.postAt = now + sched.Doubled(postAgain, b.posts/2, leg.Patience/2)
+	b.postAt = now + sched.Doubled(postAgain, b.posts/3, leg.Patience/2)
 	b.posts++
 	return b.postAt
 }

@@ -5,6 +5,9 @@ import "time"
 // Gate spreads expensive steps over time, so that a burst of them never holds
 // up heartbeats. Tasks that must wait take turns.
 type Gate struct {
+	// Within, if not 0, hastens a long queue to the pace that would empty it in this time.
+	Within time.Duration
+
 	loop    *Loop
 	gap     time.Duration
 	burst   int
@@ -42,17 +45,26 @@ func (g *Gate) Pass(t *Task) bool {
 }
 
 func (g *Gate) admit() {
-	for len(g.queue) > 0 && g.budget.Take(g.loop.now, g.gap, g.burst) {
+	gap := g.gap
+	if g.Within > 0 {
+		gap = min(gap, g.Within/time.Duration(max(len(g.queue), 1)))
+	}
+	for len(g.queue) > 0 && g.budget.Take(g.loop.now, gap, g.burst) {
 		t := g.queue[0]
 		g.queue[0], g.queue = nil, g.queue[1:]
 		delete(g.queued, t)
 		g.granted = t
-		t.Run()
+		if t.Run(); g.granted == t {
+			g.budget.Refund(gap) // it no longer wanted its turn
+		}
 		g.granted = nil
 	}
 	if len(g.queue) == 0 {
 		g.queue, g.queued = nil, nil
 		return
 	}
-	g.loop.By(&g.task, g.loop.now+g.gap*time.Duration(g.burst)/2)
+	g.loop.By(&g.task, g.loop.now+gap*time.Duration(g.burst)/2)
 }
+
+// Crowded reports whether tasks wait for longer than a few bursts.
+func (g *Gate) Crowded() bool { return len(g.queue) > 8*g.burst }
