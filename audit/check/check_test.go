@@ -91,9 +91,11 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 			q.Body = record.Consume(io.MultiReader(io.LimitReader(q.PayloadAt(2), 50_000), rest))
 		}},
 		{"survives", "other bytes reset a reader whose holder was never lost", func(r *record.Record) {
-			loseHolder(r, true, 5, "reset")
+			loseHolder(r, true, 12, "reset")
 			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Pause })
 		}},
+		{"survives", "other bytes reset a reader that has hardly waited", func(r *record.Record) { loseHolder(r, true, 3, "reset") }},
+		{"survives", "only the holder that was not answering is lost", func(r *record.Record) { loseHolder(r, true, 12, "reset").By.Holder = 1 }},
 		{"invited", "a stranger reaches the service", func(r *record.Record) { r.Arrivals[get].Link = record.WrongPass }},
 		{"invited", "a stranger is refused at once", func(r *record.Record) { r.Requests[get].Link, r.Requests[get].By = record.Bare, nil }},
 		{"revoked", "the link still opens the site", func(r *record.Record) { revoke(r, 35) }},

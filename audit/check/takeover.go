@@ -18,13 +18,14 @@ func repeatable(order record.Order) bool {
 	return order.Kind == record.Get || order.Kind == record.Download
 }
 
-// metOtherBytes reports whether a reader had to be reset: it was parted from one
-// holder, and another answered the same request differently.
+// metOtherBytes reports whether a reader had to be reset: it was parted from its own
+// holder and waited for it, and another answered the same request differently.
 func (h *history) metOtherBytes(q *record.Request) bool {
 	reached := h.reached[q.ID]
-	return repeatable(q.Order) && (q.Personal || !q.Unsigned) &&
+	waited := q.Rate > 0 || q.Silence.Until-q.Silence.From >= compareLimit // a slow reader sees no silence
+	return repeatable(q.Order) && (q.Personal || !q.Unsigned) && waited &&
 		slices.ContainsFunc(reached, func(holder int) bool { return holder != reached[0] }) &&
-		slices.ContainsFunc(reached, func(holder int) bool { return !h.joined(q.Reader, holder, q.Begin, q.End+slack) })
+		slices.ContainsFunc(h.answerers(q), func(holder int) bool { return !h.joined(q.Reader, holder, q.Begin, q.End+slack) })
 }
 
 // othersTakeOver judges answers whose longest silence began with the loss of a holder
