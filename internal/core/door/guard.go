@@ -31,11 +31,17 @@ type guard struct {
 // ward is what a guard keeps for one guest.
 type ward struct {
 	guest     *leg.Client
-	blocks    map[leg.Name][]*leg.Guest // second legs
+	blocks    map[leg.Name]*guarded
 	junctions map[helloHash]*junction
 	// A copy of a hello that came later would be a stranger's way to cause traffic on the guest's leg.
 	seen, seenBefore map[helloHash]struct{}
 	copies           sched.Budget
+}
+
+// guarded is one block's second legs. When one fails, another may become urgent.
+type guarded struct {
+	legs    []*leg.Guest
+	changed sched.Task
 }
 
 type helloHash [12]byte
@@ -43,31 +49,48 @@ type helloHash [12]byte
 func (g *guard) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 	w, _ := c.Data.(*ward)
 	if w == nil {
-		w = &ward{guest: c, blocks: map[leg.Name][]*leg.Guest{}, junctions: map[helloHash]*junction{}}
+		w = &ward{guest: c, blocks: map[leg.Name]*guarded{}, junctions: map[helloHash]*junction{}}
 		c.Data = w
 	}
 	name, alias := t.Name(), claim.Derive(g.Secret, "wick second leg 1", id[:])
+	b := w.blocks[name]
+	if b == nil {
+		b = &guarded{}
+		b.changed.Run, w.blocks[name] = b.wake, b
+	}
 	second := g.Dialer.Guest(t.Herald, leg.ID(alias[:]), leg.Options{
 		Keepalive: secondKeepalive,
-		Urgent:    func(needed int) bool { return w.hopeful(name) < needed },
+		Urgent:    func(needed int) bool { return b.hopeful() < needed },
+		Changed:   &b.changed,
 		Visit: func(end *flow.End, over *leg.Leg, header []byte) {
 			g.visit(w, id, t, &strand{end: end, over: over}, header)
 		},
 	})
 	second.Put(id, t)
-	w.blocks[name] = append(w.blocks[name], second)
+	b.legs = append(b.legs, second)
 	g.tethers++
 	return func() {
 		second.Close()
 		g.tethers--
-		if w.blocks[name] = slices.DeleteFunc(w.blocks[name], func(other *leg.Guest) bool { return other == second }); len(w.blocks[name]) == 0 {
+		if b.legs = slices.DeleteFunc(b.legs, func(other *leg.Guest) bool { return other == second }); len(b.legs) == 0 {
 			delete(w.blocks, name)
 		}
 	}
 }
 
-func (w *ward) hopeful(name leg.Name) (n int) {
-	for _, second := range w.blocks[name][:min(len(w.blocks[name]), 2*claim.MaxHeralds)] {
+// first bounds the work that a guest can cause by giving one name to all its tethers.
+func (b *guarded) first() []*leg.Guest { return b.legs[:min(len(b.legs), 2*claim.MaxHeralds)] }
+
+func (b *guarded) wake() {
+	for _, second := range b.first() {
+		if !second.Hopeful() {
+			second.Wake()
+		}
+	}
+}
+
+func (b *guarded) hopeful() (n int) {
+	for _, second := range b.first() {
 		if second.Hopeful() {
 			n++
 		}

@@ -255,10 +255,13 @@ func (g *Guest) tend(slot int, l *line) time.Duration {
 	next := l.opened + g.helloTimeout(l)
 	if l.stage != greeting {
 		for op, body, ok := l.receive(); ok; op, body, ok = l.receive() {
-			if op == opSpoiled {
+			switch {
+			case op == opSpoiled:
 				l.verdict = spoiled
-			} else if op == opRadius && len(body) >= 2 {
+			case op == opRadius && len(body) >= 2:
 				g.pad(l, binary.BigEndian.Uint16(body))
+			case op == opRepeat:
+				g.ledger.again = true
 			}
 		}
 		var rtt, probeLag time.Duration

@@ -62,7 +62,9 @@ type Client struct {
 	rtt      sched.Estimator
 	tethers  map[ID]*kept
 	sum      ID
-	put      *Tether // read, and waiting for its turn
+	put      *Tether       // read, and waiting for its turn
+	askAt    time.Duration // when to ask again for the tethers that had no room
+	asked    int
 	forgetAt time.Duration
 	task     sched.Task
 }
@@ -232,6 +234,12 @@ func (c *Client) tend() {
 		}
 		next = min(next, due, cmp.Or(b.confirmBy, sched.Never))
 	}
+	if c.askAt != 0 && now >= c.askAt {
+		if c.askAt = 0; c.legs[0] != nil {
+			c.legs[0].send(opRepeat, nil)
+		}
+	}
+	next = min(next, cmp.Or(c.askAt, sched.Never))
 	if !c.present() {
 		if c.forgetAt == 0 && c.role == Guard {
 			c.forgetAt = now + sched.Between(h.rand, absence, 3*absence)
@@ -296,7 +304,14 @@ func (c *Client) keep(t *Tether) {
 		k.marked = false
 		return
 	}
-	if h.makeRoom(); len(c.tethers) >= h.Room()/2 || h.clients[c.name] != c {
+	if h.makeRoom(); h.clients[c.name] != c {
+		return
+	}
+	if len(c.tethers) >= h.Room()/2 {
+		// The room grows with the directory, which a big owner's tethers can outrun.
+		if c.askAt == 0 {
+			c.askAt, c.asked = h.Loop.Now()+sched.Doubled(holdDown/3, c.asked, absence), c.asked+1
+		}
 		return
 	}
 	if drop := h.Put(c, id, t); drop != nil {

@@ -177,6 +177,18 @@ func TestAFloodOfGuestsKeepsNeitherTheFirstNorTheLastOut(t *testing.T) {
 	}
 }
 
+func TestTethersThatHadNoRoomComeOnceThereIsSome(t *testing.T) {
+	r := newRig(t)
+	r.room = 8
+	r.guest(1, 1, 2, 3, 4, 5, 6)
+	r.pass(time.Second)
+	before := len(r.held)
+	r.room = 100
+	if r.pass(10 * time.Second); before != 4 || len(r.held) != 6 {
+		t.Errorf("%d tethers at first, and then %d", before, len(r.held))
+	}
+}
+
 func TestADoorCannotTellThatTwoGuestsShareARouter(t *testing.T) {
 	r := newRig(t)
 	a, b := r.guest(1), r.guest(2)

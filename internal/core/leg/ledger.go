@@ -18,6 +18,7 @@ type ledger struct {
 	theirs ID // what the door said on the newest leg
 	// compared is false from a welcome until theirs has been acted on.
 	compared bool
+	again    bool // the door has asked for them all once more
 	orders   []order
 }
 
@@ -79,7 +80,11 @@ func (l *ledger) send(over *Leg) {
 			l.restate()
 		}
 	}
-	for len(l.orders) > 0 && over.channel.End.Room() > 0 {
+	for (l.again || len(l.orders) > 0) && over.channel.End.Room() > 0 {
+		if len(l.orders) == 0 {
+			l.again = false
+			l.restate()
+		}
 		switch o := l.orders[0]; {
 		case o.op == opDrop:
 			over.send(opDrop, o.id[:])

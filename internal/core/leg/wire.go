@@ -72,6 +72,7 @@ const (
 	opMark         // forget every tether that is not put between this and the next opSweep
 	opSweep
 	opRadius // from the door: its radius is now this many milliseconds (2 bytes)
+	opRepeat // from the door: some tethers had no room, so put them all again
 )
 
 // The first byte of a branch's header.

@@ -127,7 +127,7 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from entrance) byte
 	case resumes, s != nil && s.established:
 		return outcomeElsewhere
 	case s != nil:
-	case h.Received != 0, m.unconfirmed.has(h.ID, m.Loop.Now()):
+	case h.Received != 0, m.served.has(h.ID, m.Loop.Now()):
 		return outcomeGone
 	case !m.Published(holder.Block, h.Service):
 		return outcomeRefused

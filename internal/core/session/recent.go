@@ -3,22 +3,22 @@ package session
 import "time"
 
 // recent is a set of streams that have ended. It keeps each for as long as its
-// reader may go on asking, and at most twice that.
+// reader may go on asking.
 type recent struct {
-	young, old map[streamID]bool
-	since      time.Duration // when young was begun
+	young, old map[streamID]time.Duration // until when
+	since      time.Duration              // when young was begun
 }
 
 func (r *recent) add(id streamID, now time.Duration) {
 	if r.age(now); r.young == nil {
-		r.young = map[streamID]bool{}
+		r.young = map[streamID]time.Duration{}
 	}
-	r.young[id] = true
+	r.young[id] = now + patience
 }
 
 func (r *recent) has(id streamID, now time.Duration) bool {
 	r.age(now)
-	return r.young[id] || r.old[id]
+	return now < max(r.young[id], r.old[id])
 }
 
 func (r *recent) age(now time.Duration) {

@@ -114,13 +114,13 @@ type Manager struct {
 	parked     []*Stream // waiting for a claim or a way
 
 	// As a holder.
-	accepted    map[streamID]*Stream
-	revoked     recent // their readers are told so
-	unconfirmed recent // a program has read them, and their readers lack the end
-	pool        pool
-	hellos      sched.Budget
-	duplicates  sched.Budget
-	replays     replayGuard
+	accepted   map[streamID]*Stream
+	revoked    recent // their readers are told so
+	served     recent // a program has read them, so none may be served again
+	pool       pool
+	hellos     sched.Budget
+	duplicates sched.Budget
+	replays    replayGuard
 }
 
 // New returns a manager with no streams.
@@ -190,8 +190,8 @@ func (m *Manager) forget(s *Stream) {
 	}
 	delete(m.accepted, s.id)
 	m.pool.reviewSoon()
-	if s.visitor.read && !s.endAcked {
-		m.unconfirmed.add(s.id, m.Loop.Now())
+	if s.visitor.read {
+		m.served.add(s.id, m.Loop.Now())
 	}
 	if s.visitor.state != waiting && s.visitor.stamp != 0 {
 		m.replays.spend(s.id, s.visitor.stamp, m.Unix())

@@ -201,3 +201,28 @@ func TestAHolderNeverStandsInForItself(t *testing.T) {
 		}
 	}
 }
+
+// The other holder's whole answer arrives and differs; then the reader's own holder is back, and falls silent again.
+func TestAStandInThatFinishedIsNotServedAgain(t *testing.T) {
+	for _, size := range []int{100, 4000, 6000, 300 << 10} {
+		c := newCutOff("GET /", webAnswer("10:00:00", 1), bytes.Repeat([]byte("x"), size), 5000)
+		c.servers[0].out = nil
+		c.servers = append(c.servers, side{})
+		for range 5 * second {
+			c.run(1, 0)
+			if len(c.accepted) > 1 {
+				c.servers[1].work(c.accepted[1])
+			}
+		}
+		before := len(c.accepted)
+		c.accepted[1].Close()
+		other, itsKey := c.server, c.holder
+		c.back()
+		c.run(4*second, 0)
+		c.server, c.holder = other, itsKey
+		c.breakPaths()
+		if c.run(20*second, 0); len(c.accepted) != 2 {
+			t.Errorf("answer of %d bytes: served %d times after one outage, %d after two (reader: %v)", size, before, len(c.accepted), c.client.err)
+		}
+	}
+}
