@@ -24,9 +24,11 @@ import (
 )
 
 const (
-	// maxQueued bounds the work that waits its turn for one friend or guest, to
-	// what is done in a fraction of a second. The rest is refused at once.
-	maxQueued = 256
+	// maxQueued bounds the work that waits its turn for one guest or leg, to what
+	// is done in a fraction of a second. The rest is refused at once. Those cost
+	// nothing to invent, so all that comes by one friend has a bound too.
+	maxQueued       = 256
+	maxQueuedByLink = 4 * maxQueued
 	// There is room for minRoom guests and tethers, and for roomPerBlock more for
 	// each block that the mesh has to a door. That is 16 times the average need.
 	minRoom      = 1 << 14
@@ -118,7 +120,7 @@ type Door struct {
 	closeAt time.Duration
 
 	host   *leg.Host
-	queued map[any]int // by friend or guest
+	queued map[any]int // by link, and by whose it is
 	radii  radii
 	entry  entry
 	herald herald
@@ -274,13 +276,22 @@ func (d *Door) Note(end *flow.End, fact func() Fact) {
 	}
 }
 
+// link is the key in Door.queued of all that comes by one friend, or from this router.
+type link struct {
+	friend route.Friend
+	remote bool
+}
+
 // inTurn runs a costly step for a flow when the router has time, unless the flow has closed by then.
 func (d *Door) inTurn(whose any, end *flow.End, step func()) {
-	if d.queued[whose] >= maxQueued {
+	friend, _, remote := end.Link()
+	by := link{friend, remote}
+	if d.queued[whose] >= maxQueued || d.queued[by] >= maxQueuedByLink {
 		end.Close()
 		return
 	}
 	d.queued[whose]++
+	d.queued[by]++
 	task := &sched.Task{}
 	task.Run = func() {
 		if !end.Closed() {
@@ -288,7 +299,9 @@ func (d *Door) inTurn(whose any, end *flow.End, step func()) {
 				return
 			}
 		}
-		if d.queued[whose]--; d.queued[whose] == 0 {
+		d.queued[by]--
+		d.queued[whose]--
+		if d.queued[whose] == 0 {
 			delete(d.queued, whose)
 		}
 		if end.Closed() {

@@ -15,8 +15,12 @@ import (
 const (
 	// Second legs are many, and their heralds probe them when a session is late.
 	secondKeepalive = 30 * time.Minute
-	// maxSeen bounds each of the two generations of hellos that are remembered for a guest.
-	maxSeen = 8192
+	// maxSeconds bounds one guest's second legs for one name. An owner needs a tenth of it.
+	maxSeconds = 256
+	// maxSeen bounds each of the two generations of hellos that are remembered for a
+	// guest, unless its equal share of maxSeenInAll is less.
+	maxSeen      = 8192
+	maxSeenInAll = 1 << 19
 	// A guest's replies go on several copies at Policy.Copies a second, and this many times as many at once.
 	copyBurst = 4
 )
@@ -26,6 +30,7 @@ const (
 type guard struct {
 	part
 	tethers int
+	wards   int // guests that have tethers
 }
 
 // ward is what a guard keeps for one guest.
@@ -52,12 +57,20 @@ func (g *guard) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 		w = &ward{guest: c, blocks: map[leg.Name]*guarded{}, junctions: map[helloHash]*junction{}}
 		c.Data = w
 	}
-	name, alias := t.Name(), claim.Derive(g.Secret, "wick second leg 1", id[:])
+	if len(w.blocks) == 0 {
+		g.wards++
+	}
+	name, guest := t.Name(), c.Name()
 	b := w.blocks[name]
 	if b == nil {
 		b = &guarded{}
 		b.changed.Run, w.blocks[name] = b.wake, b
 	}
+	if len(b.legs) >= maxSeconds {
+		return nil
+	}
+	// The herald knows the tether. If that gave the alias, it could put it at each door and see which is the guard.
+	alias := claim.Derive(g.Secret, "wick second leg 2", guest[:], id[:])
 	second := g.Dialer.Guest(t.Herald, leg.ID(alias[:]), leg.Options{
 		Keepalive: secondKeepalive,
 		Urgent:    func(needed int) bool { return b.hopeful() < needed },
@@ -72,8 +85,13 @@ func (g *guard) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 	return func() {
 		second.Close()
 		g.tethers--
-		if b.legs = slices.DeleteFunc(b.legs, func(other *leg.Guest) bool { return other == second }); len(b.legs) == 0 {
+		b.legs = slices.DeleteFunc(b.legs, func(other *leg.Guest) bool { return other == second })
+		if len(b.legs) == 0 {
 			delete(w.blocks, name)
+		}
+		if len(w.blocks) == 0 {
+			g.wards--
+			c.Data = nil // or it could keep its memory of hellos, and not count
 		}
 	}
 }
@@ -133,8 +151,9 @@ func (g *guard) pass(w *ward, from *strand, header []byte, hash helloHash) *junc
 	return g.join(from, &junction{
 		width: 1, holds: true, straight: g.straight,
 		ended: func() {
-			if delete(w.junctions, hash); len(tried) > 0 {
-				w.see(hash)
+			delete(w.junctions, hash)
+			if len(tried) > 0 {
+				w.see(hash, g.seenLimit())
 			}
 		},
 		// A busy guard's lines are worth more than the time that a second copy saves.
@@ -185,8 +204,10 @@ func (w *ward) hasSeen(hash helloHash) bool {
 	return seen || seenBefore
 }
 
-func (w *ward) see(hash helloHash) {
-	if w.seen == nil || len(w.seen) >= maxSeen {
+func (g *guard) seenLimit() int { return min(maxSeen, maxSeenInAll/max(g.wards, 1)) }
+
+func (w *ward) see(hash helloHash, limit int) {
+	if w.seen == nil || len(w.seen) >= limit {
 		w.seen, w.seenBefore = map[helloHash]struct{}{}, w.seen
 	}
 	w.seen[hash] = struct{}{}

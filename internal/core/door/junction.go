@@ -163,7 +163,9 @@ func (j *junction) run() {
 			next = j.began + holdFor
 		}
 	}
-	alive := j.back.prune(j.reply != nil) && (j.ahead.prune(true) || j.reply == nil)
+	j.back.prune(j.reply != nil)
+	j.ahead.prune(true)
+	alive := j.back.goesOn() && (j.ahead.goesOn() || j.reply == nil)
 	if alive && j.reply == nil {
 		next, alive = j.ask()
 	}
@@ -276,7 +278,12 @@ func (j *junction) pass(from, to *side, logged bool) {
 				continue
 			}
 			lead := to.leader()
-			if lead == nil || lead.end.Room() == 0 {
+			if lead == nil {
+				// Nobody will take these. If they stayed, two junctions could each wait for the other to read.
+				to.total += uint64(s.end.Buffered())
+				continue
+			}
+			if lead.end.Room() == 0 {
 				break
 			}
 			data := buffer[0][:s.end.Read(buffer[0][:min(lead.end.Room(), flow.MaxRecord)])]
@@ -333,9 +340,9 @@ func (s *strand) load() int {
 	return 0
 }
 
-// prune drops the strands that have ended, and reports whether the side can go
-// on. With drain, a strand stays until all that came on it has been read.
-func (s *side) prune(drain bool) bool {
+// prune drops the strands that have ended. With drain, a strand stays until all
+// that came on it has been read.
+func (s *side) prune(drain bool) {
 	s.strands = slices.DeleteFunc(s.strands, func(t *strand) bool {
 		ended := t.end.Closed() && (!drain || t.hope != replied || t.end.Buffered() == 0)
 		if ended {
@@ -343,6 +350,10 @@ func (s *side) prune(drain bool) bool {
 		}
 		return ended
 	})
+}
+
+// goesOn reports whether a strand can take the next byte, or has last ones to give.
+func (s *side) goesOn() bool {
 	return slices.ContainsFunc(s.strands, func(t *strand) bool { return t.sent == s.total || t.end.Closed() })
 }
 

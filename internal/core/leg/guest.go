@@ -97,6 +97,9 @@ type line struct {
 	options  flow.Options
 	radiusMS uint16
 	shortest time.Duration // round trip, without the padding
+	// A welcome that has made the padding longer is held for the difference, until dueAt.
+	welcome *welcome
+	dueAt   time.Duration
 }
 
 // score is what has lately gone wrong with a guest.
@@ -135,6 +138,9 @@ func (g *Guest) Leg() *Leg {
 func (g *Guest) Call(call *Call, body []byte) *flow.End {
 	return g.Leg().Branch(append(fixed.Append(nil, call), body...))
 }
+
+// Keeps reports whether l is or was one of the guest's legs.
+func (g *Guest) Keeps(l *Leg) bool { return l.task == &g.task }
 
 // Up reports whether a leg works.
 func (g *Guest) Up() bool { return len(g.legs()) > 0 }
@@ -247,10 +253,14 @@ func (g *Guest) run() {
 
 // tend reads what has come on a leg, drops it if it has failed, and returns when to look again.
 func (g *Guest) tend(slot int, l *line) time.Duration {
-	if l.stage == greeting {
-		if record, ok := l.channel.Next(); ok {
-			g.welcomed(slot, l, record)
+	if l.welcome == nil {
+		g.hearWelcome(l)
+	}
+	if l.stage == greeting && l.welcome != nil {
+		if g.now() < l.dueAt {
+			return l.dueAt
 		}
+		g.welcomed(slot, l)
 	}
 	next := l.opened + g.helloTimeout(l)
 	if l.stage != greeting {
@@ -314,16 +324,23 @@ func (g *Guest) helloTimeout(l *line) time.Duration {
 	return sched.Doubled(expected+flow.RepairWait, g.failures-briskTries, 2*Patience)
 }
 
-func (g *Guest) welcomed(slot int, l *line, record []byte) {
-	var w welcome
-	if _, ok := fixed.Cut(record, &w); !ok {
+func (g *Guest) hearWelcome(l *line) {
+	record, ok := l.channel.Next()
+	if !ok {
+		return
+	}
+	w, lag := new(welcome), l.channel.End.Lagging()
+	if _, ok := fixed.Cut(record, w); !ok {
 		l.close()
 		return
 	}
-	rtt := g.now() - l.opened
-	g.rtt.Observe(rtt)
-	l.time(rtt, l.channel.End.Lagging())
+	l.time(g.now()-l.opened, lag)
 	g.pad(l, w.RadiusMS)
+	l.welcome, l.dueAt = w, (g.now() + g.lag - lag).Truncate(time.Millisecond)
+}
+
+func (g *Guest) welcomed(slot int, l *line) {
+	g.rtt.Observe(g.now() - l.opened)
 	if g.failures > refusalsAllowed && g.score.strays == 0 {
 		g.score.strays, g.score.heldUntil = 1, max(g.score.heldUntil, g.now()) // or it would be renewed at once
 	}
@@ -331,7 +348,7 @@ func (g *Guest) welcomed(slot int, l *line, record []byte) {
 		l.stage, g.failures = working, 0
 	}
 	if slot == 0 {
-		g.ledger.resume(w.Tethers)
+		g.ledger.resume(l.welcome.Tethers)
 	}
 	l.send(opPong, nil) // any record shows the door that the hello was no replay
 	if l.stage == proving || g.Role != Herald {

@@ -67,6 +67,9 @@ type Client struct {
 	asked    int
 	forgetAt time.Duration
 	task     sched.Task
+
+	// Marks and sweeps take no turn, so all that they cost must have been paid for by puts.
+	marks, swept uint64
 }
 
 // berth is a door's end of a leg.
@@ -79,7 +82,7 @@ type berth struct {
 type kept struct {
 	tether *Tether
 	drop   func()
-	marked bool
+	putAt  uint64 // the guest's marks when it was last put
 }
 
 // NewHost returns a host with no guests.
@@ -135,6 +138,7 @@ func (h *Host) Welcome(over *channel.Channel, message []byte) bool {
 			h.seat(b, &m)
 		} else if over.End.Closed() || h.Loop.Now() >= expires {
 			over.End.Close()
+			h.Loop.At(waiting, sched.Never)
 		}
 	}
 	over.End.Watch(waiting)
@@ -280,8 +284,9 @@ func (c *Client) read(b *berth, orders bool) bool {
 }
 
 func (c *Client) obey(op byte, body []byte) {
-	switch t := new(Tether); op {
+	switch op {
 	case opPut:
+		t := new(Tether)
 		if _, ok := fixed.Cut(body, t); ok {
 			c.put = t
 		}
@@ -290,18 +295,19 @@ func (c *Client) obey(op byte, body []byte) {
 			c.drop(ID(body))
 		}
 	case opMark:
-		for _, k := range c.tethers {
-			k.marked = true
-		}
+		c.marks++
 	case opSweep:
-		c.dropAll(func(k *kept) bool { return k.marked })
+		if c.swept < c.marks {
+			c.swept = c.marks
+			c.dropAll(func(k *kept) bool { return k.putAt < c.marks })
+		}
 	}
 }
 
 func (c *Client) keep(t *Tether) {
 	h, id := c.h, t.ID()
 	if k := c.tethers[id]; k != nil {
-		k.marked = false
+		k.putAt = c.marks
 		return
 	}
 	if h.makeRoom(); h.clients[c.name] != c {
@@ -318,7 +324,7 @@ func (c *Client) keep(t *Tether) {
 		if c.tethers == nil {
 			c.tethers = map[ID]*kept{}
 		}
-		c.tethers[id] = &kept{tether: t, drop: drop}
+		c.tethers[id] = &kept{tether: t, drop: drop, putAt: c.marks}
 		c.sum.toggle(id)
 		h.tethers++
 		if h.Seated != nil {

@@ -25,6 +25,8 @@ const (
 	loadWindow = 1500 * time.Millisecond
 	// Heavy is what a session counts for, in place of 1, once it has lasted as long.
 	Heavy = 4
+	// maxCounted bounds the sessions that count, since each new one looks at them all.
+	maxCounted = 1024
 	// Headers are padded to a multiple of this, so their length says little.
 	headerUnit = 256
 	nonceSize  = 16
@@ -87,7 +89,9 @@ func (l *Leg) Branch(header []byte) *flow.End {
 
 func (l *Leg) carry(end *flow.End) {
 	l.Load() // which forgets those that have ended
-	l.sessions = append(l.sessions, session{end, l.loop.Now()})
+	if len(l.sessions) < maxCounted {
+		l.sessions = append(l.sessions, session{end, l.loop.Now()})
+	}
 }
 
 // listen passes the sessions that the other end starts to accept, and answers its probes.
@@ -118,7 +122,7 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 // Await gives a flow's first record to then, or closes the flow if none comes.
 // The record lasts only as long as one from flow.End.ReadRecord.
 func Await(loop *sched.Loop, end *flow.End, then func(record []byte)) {
-	task, expires := &sched.Task{}, loop.Now()+Patience
+	task, expires := &sched.Task{}, loop.Now()+end.Lagging()+Patience
 	task.Run = func() {
 		record, ok := end.ReadRecord()
 		if !ok && !end.Closed() && loop.Now() < expires {
@@ -163,7 +167,7 @@ func (l *Leg) receive() (op byte, body []byte, ok bool) {
 		case record[0] == opPing && l.channel.End.Room() > 0:
 			l.send(opPong, nil)
 		case record[0] == opPong:
-			if l.judge(); l.verdict == late {
+			if l.verdict == late && l.probe.end.Buffered() == 0 {
 				l.verdict = spoiled
 			}
 		default:

@@ -203,12 +203,13 @@ func (o *Owner) GuardsChanged() { o.loop.Wake(&o.carriers.task) }
 func (o *Owner) Complete() bool { return o.unready == 0 }
 
 // Visit takes a hello that has come down a tether. A router that has not caught
-// up may be holding a replaced claim, so it answers nobody.
+// up may be holding a replaced claim, so it answers nobody. A door that names
+// another's tether is asking which blocks are here, and gets no answer either.
 func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 	var v leg.Visit
 	hello, ok := fixed.Cut(header, &v)
 	t := o.tethers[v.Tether]
-	if !ok || t == nil || !o.Directory.CaughtUp() || o.Directory.Outranks(t.block.holder.Block, &t.block.Claim) {
+	if !ok || t == nil || !t.guest.Keeps(over) || !o.Directory.CaughtUp() || o.Directory.Outranks(t.block.holder.Block, &t.block.Claim) {
 		end.Close()
 		return
 	}

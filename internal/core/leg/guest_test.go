@@ -1,0 +1,76 @@
+package leg
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/harness/virtual"
+)
+
+func TestASilentBranchIsClosedAsLateAsAnyOther(t *testing.T) {
+	r := newRig(t)
+	r.radius = 200 * time.Millisecond
+	g := r.guest(1)
+	r.pass(time.Second)
+	branch, began := r.host.clients[g.hello.Guest].legs[0].channel.End.Branch(), r.Loop.Now()
+	if virtual.Until(r.Loop, time.Minute, branch.Closed); r.Loop.Now()-began != Patience+g.lag {
+		t.Errorf("it is closed after %v, on a leg that is padded by %v", r.Loop.Now()-began, g.lag)
+	}
+}
+
+// The radius comes with the welcome, so the delay line has not held that back.
+func TestTheAnswerToAFirstWelcomeIsPadded(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond} {
+		r := newRig(t)
+		r.radius, r.delay = 200*time.Millisecond, delay
+		g := r.guest(1)
+		virtual.Until(r.Loop, time.Second, func() bool { return r.host.Guests() == 1 })
+		welcomed, b := r.Loop.Now(), r.host.clients[g.hello.Guest].legs[0]
+		if virtual.Until(r.Loop, time.Second, func() bool { return b.heard }); (r.Loop.Now() - welcomed - r.radius).Abs() > 2*time.Millisecond {
+			t.Errorf("a guest %v away answers in %v", delay, r.Loop.Now()-welcomed)
+		}
+	}
+}
+
+func TestALateProbeCountsThoughItComesWithThePong(t *testing.T) {
+	r := newRig(t)
+	r.radius = 200 * time.Millisecond
+	g := r.guest(1)
+	g.score.strays, g.lag = 1, time.Millisecond
+	virtual.Until(r.Loop, time.Second, func() bool { return r.host.Guests() == 1 })
+	// The path stalls, and then lets all go at once.
+	far := r.host.clients[g.hello.Guest].legs[0].channel.End
+	accept, stalled := far.OnBranch, []*flow.End{}
+	far.OnBranch = func(end *flow.End) { stalled = append(stalled, end) }
+	if !virtual.Until(r.Loop, 10*time.Second, func() bool { return g.lines[0].verdict == late }) {
+		t.Fatal("the probe is never late")
+	}
+	accept(stalled[0])
+	if r.pass(time.Second); !g.Up() {
+		t.Error("the leg is never used")
+	}
+}
+
+func TestALegCountsBoundedSessions(t *testing.T) {
+	r := newRig(t)
+	g := r.guest(1)
+	r.pass(time.Second)
+	for range 2 * maxCounted {
+		g.Leg().Branch(nil)
+	}
+	if load := g.Leg().Load(); load != maxCounted {
+		t.Errorf("each new session looks at %d others", load)
+	}
+}
+
+// A sweep is a record of a few bytes, and takes no turn at the gate.
+func TestNeedlessSweepsCostNothing(t *testing.T) {
+	r := newRig(t)
+	g := r.guest(1, 1, 2, 3)
+	r.pass(time.Second)
+	c := r.host.clients[g.hello.Guest]
+	if sorts := testing.AllocsPerRun(10, func() { c.obey(opSweep, nil) }); sorts > 0 || len(r.held) != 3 {
+		t.Errorf("a sweep allocates %v times, and leaves %d tethers", sorts, len(r.held))
+	}
+}
