@@ -4,11 +4,23 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 )
 
-// gcPercent trades a little CPU for memory. The table holds no pointers, so
-// a collection is cheap however full it is.
-const gcPercent = 20
+const (
+	// restingPercent trades a little CPU for memory. The table holds no pointers,
+	// so a collection is cheap however full it is.
+	restingPercent = 20
+	// A small heap at that setting is collected every few pages. So a router that
+	// collects twice within busyGap gets busyRoom for garbage, until it has gone
+	// calmAfter without collecting. See journal/patient-packets.md.
+	busyGap   = 500 * time.Millisecond
+	busyRoom  = 6 << 20
+	calmAfter = 10 * time.Second
+	// leastHeap is the size below which Go's percentage counts from this instead.
+	leastHeap = 4 << 20
+)
 
 // TuneProcess fits Go's runtime to a process that is only a router, unless
 // GOMAXPROCS or GOGC say otherwise. The node runs under one lock, so further
@@ -18,6 +30,34 @@ func TuneProcess() {
 		runtime.GOMAXPROCS(1)
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		debug.SetGCPercent(restingPercent)
+		go paceCollector()
 	}
+}
+
+func paceCollector() {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for last := (time.Time{}); ; last = time.Now() {
+		if <-nextCollection(); time.Since(last) > busyGap {
+			continue
+		}
+		for busy := true; busy; {
+			metrics.Read(live)
+			debug.SetGCPercent(max(restingPercent, int(100*busyRoom/max(live[0].Value.Uint64(), leastHeap))))
+			select {
+			case <-nextCollection():
+			case <-time.After(calmAfter):
+				busy = false
+			}
+		}
+		debug.SetGCPercent(restingPercent)
+		debug.FreeOSMemory()
+	}
+}
+
+// nextCollection returns a channel that is closed once the garbage collector has run.
+func nextCollection() <-chan struct{} {
+	done := make(chan struct{})
+	runtime.AddCleanup(new(*byte), func(done chan struct{}) { close(done) }, done)
+	return done
 }
