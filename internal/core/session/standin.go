@@ -53,10 +53,11 @@ type repeat struct {
 	request []byte
 	answer  summary
 	standIn *standIn
+	spent   bool // another holder has had the request, and must not get it again
 }
 
 type standIn struct {
-	stream   *Stream
+	stream   *Stream // nil if the request is spent
 	answer   summary
 	compared uint64
 	giveUp   time.Duration // when the stream is reset, unless it has moved or resumed
@@ -80,8 +81,12 @@ func (s *Stream) noteAnswer(data []byte) {
 
 func (s *Stream) dismissStandIn() {
 	if s.dialer != nil && s.dialer.repeat != nil && s.dialer.repeat.standIn != nil {
-		s.dialer.repeat.standIn.stream.Abort()
-		s.dialer.repeat.standIn = nil
+		r := s.dialer.repeat
+		if other := r.standIn.stream; other != nil {
+			r.spent = r.spent || other.established
+			other.Abort()
+		}
+		r.standIn = nil
 	}
 }
 
@@ -96,6 +101,9 @@ func (s *Stream) tendStandIn() {
 		d.repeat = nil
 	case !s.established || d.misled < 2: // once may be a mere wrong turn
 		s.dismissStandIn()
+	case r.standIn == nil && r.spent:
+		r.standIn = &standIn{giveUp: s.m.Loop.Now() + longestWait + quiet}
+		s.m.Loop.By(&s.task, r.giveUp())
 	case r.standIn == nil:
 		// It keeps the ID, so that a holder which is only slow does not take the request again.
 		r.standIn = &standIn{stream: s.m.dial(s.id, s.link, s.service, r.request[:s.written()], d.early), giveUp: sched.Never}
@@ -119,6 +127,9 @@ func (r *repeat) giveUp() time.Duration {
 
 func (s *Stream) compare(with *standIn) {
 	other := with.stream
+	if other == nil {
+		return
+	}
 	if s.outEnded && !other.outEnded {
 		other.CloseWrite()
 	}

@@ -204,7 +204,7 @@ func TestAHolderNeverStandsInForItself(t *testing.T) {
 
 // The other holder's whole answer arrives and differs; then the reader's own holder is back, and falls silent again.
 func TestAStandInThatFinishedIsNotServedAgain(t *testing.T) {
-	for _, size := range []int{100, 4000, 6000, 300 << 10} {
+	for i, size := range []int{100, 4000, 6000, 300 << 10, 100, 300 << 10} {
 		c := newCutOff("GET /", webAnswer("10:00:00", 1), bytes.Repeat([]byte("x"), size), 5000)
 		c.servers[0].out = nil
 		c.servers = append(c.servers, side{})
@@ -219,6 +219,10 @@ func TestAStandInThatFinishedIsNotServedAgain(t *testing.T) {
 		other, itsKey := c.server, c.holder
 		c.back()
 		c.run(4*second, 0)
+		for range i / 4 * 50 { // the last two outlast the holder's memory
+			_, _ = c.accepted[0].Write([]byte("slow"))
+			c.run(4*second, 0)
+		}
 		c.server, c.holder = other, itsKey
 		c.breakPaths()
 		if c.run(20*second, 0); len(c.accepted) != 2 {
