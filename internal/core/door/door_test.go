@@ -26,24 +26,6 @@ func TestAJunctionEndsWhenBothSidesCloseWithBytesUnread(t *testing.T) {
 	}
 }
 
-// A herald has the whole tether, so it can put that at every door of the mesh.
-func TestAHeraldCannotTryDoorsToFindTheGuard(t *testing.T) {
-	newcomers := func(atTheGuard bool) int {
-		r := newRig(t)
-		r.owner()
-		tried, before := r.door(), r.herald.Stats().Guests
-		if atTheGuard {
-			tried = r.guard
-		}
-		r.guest(tried, leg.Guard, r.tether(0))
-		r.Pass(time.Second)
-		return r.herald.Stats().Guests - before
-	}
-	if right, wrong := newcomers(true), newcomers(false); right != wrong {
-		t.Errorf("the guard comes as %d new guests, and another door as %d", right, wrong)
-	}
-}
-
 func TestManyGuestsOfOneFriendCannotQueueSecondsOfWork(t *testing.T) {
 	r := newRig(t)
 	owner := r.owner()
@@ -76,29 +58,14 @@ func TestOneGuestsFloodLeavesRoomForAnotherBehindTheSameFriend(t *testing.T) {
 	}
 }
 
-func TestAGuardKeepsBoundedTethersForOneBlock(t *testing.T) {
+func TestStrangersAtTheDoorDoNotHoldUpOurOwnLegs(t *testing.T) {
 	r := newRig(t)
-	g := r.guest(r.guard, leg.Guard)
-	for n := range 2 * maxSeconds {
-		tether := &leg.Tether{Claim: r.claim, Seat: [8]byte{byte(n), byte(n >> 8)}}
-		g.Put(tether.ID(), tether)
+	for range maxQueued {
+		r.Flows.Open(r.guard.Address(), flow.Options{}).WriteRecord([]byte{leg.TagLeg})
 	}
-	if r.Pass(time.Second); r.guard.Stats().Guarded != maxSeconds {
-		t.Errorf("%d are kept", r.guard.Stats().Guarded)
-	}
-	g.Close()
-	if r.Pass(time.Second); r.guard.Stats() != (Stats{}) || r.guard.guard.wards != 0 {
-		t.Errorf("%+v and %d wards are left", r.guard.Stats(), r.guard.guard.wards)
-	}
-}
-
-func TestTheMemoryOfHellosIsSharedAmongAGuardsGuests(t *testing.T) {
-	const wards = 1024
-	g, w := &guard{wards: wards}, &ward{}
-	for n := range 3 * maxSeen {
-		w.see(helloHash{byte(n), byte(n >> 8)}, g.seenLimit())
-	}
-	if all := wards * (len(w.seen) + len(w.seenBefore)); all > 2*maxSeenInAll {
-		t.Errorf("they could have %d remembered", all)
+	r.Pass(time.Millisecond)
+	own := r.guard.Dialer.Guest(r.herald.Address(), leg.ID{15: 1}, leg.Options{Role: leg.Guard, Unpadded: true, Keepalive: time.Hour})
+	if r.Pass(time.Millisecond); !own.Up() || len(r.guard.queued) < 2 {
+		t.Error("the leg waits behind them, or nobody waits")
 	}
 }

@@ -25,7 +25,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{Mesh: solo.New(t, 0), serving: claim.ServingKey{2}}
+	r := &rig{Mesh: solo.New(t), serving: claim.ServingKey{2}}
 	r.claim = claim.BlockKey{1}.Sign(solo.Network, 1, r.serving)
 	r.herald, r.guard = r.door(), r.door()
 	r.reader = r.guest(r.herald, leg.Entry).Guest
@@ -61,7 +61,7 @@ func (r *rig) guest(at *Door, role leg.Role, tethers ...*leg.Tether) *guest {
 	r.guests++
 	g := &guest{}
 	g.Guest = r.Dialer().Guest(at.Address(), leg.ID{byte(r.guests), byte(r.guests >> 8)}, leg.Options{
-		Role: role, Keepalive: time.Hour, Visit: func(end *flow.End, _ *leg.Leg, _ []byte) { g.visits = append(g.visits, end) },
+		Role: role, Unpadded: true, Keepalive: time.Hour, Visit: func(end *flow.End, _ *leg.Leg, _ []byte) { g.visits = append(g.visits, end) },
 	})
 	for _, t := range tethers {
 		g.Put(t.ID(), t)
@@ -115,4 +115,9 @@ func (r *rig) junctions() int { return r.herald.Stats().Junctions + r.guard.Stat
 
 func message(header any, body string) []byte {
 	return slices.Concat(fixed.Append(nil, header), []byte(body))
+}
+
+// second returns the herald's end of the leg from the block's first guard.
+func (r *rig) second() *leg.Leg {
+	return r.herald.herald.names[leg.OpenName(&r.claim)][0].guest.Leg(nil)
 }

@@ -177,6 +177,35 @@ func TestAFloodOfGuestsKeepsNeitherTheFirstNorTheLastOut(t *testing.T) {
 	}
 }
 
+func TestAFloodOfTethersKeepsNoOwnerOut(t *testing.T) {
+	for _, stays := range []bool{true, false} {
+		r, next := newRig(t), 0
+		r.room = 400
+		visit := func(tethers int) (*Guest, func() bool) {
+			g, first := r.guest(next), next
+			for ; next < first+tethers; next++ {
+				g.Put(numbered(next).ID(), numbered(next))
+			}
+			r.pass(10 * time.Millisecond)
+			return g, func() bool { return r.held[numbered(first).ID()] && r.held[numbered(first+tethers-1).ID()] }
+		}
+		away, awayIsKept := visit(20)
+		vanish(away)
+		visit(75) // the room of those who came first is now full
+		_, recentIsKept := visit(20)
+		for range 10 {
+			if g, _ := visit(50); !stays {
+				vanish(g)
+			}
+		}
+		recent := recentIsKept() || stays // among those that are present, it takes its turn
+		_, newIsKept := visit(20)
+		if !awayIsKept() || !recent || !newIsKept() || r.host.Guests()+len(r.held) > r.room {
+			t.Errorf("stays %v: away %v, recent %v, new %v, of %d", stays, awayIsKept(), recent, newIsKept(), len(r.held))
+		}
+	}
+}
+
 func TestTethersThatHadNoRoomComeOnceThereIsSome(t *testing.T) {
 	r := newRig(t)
 	r.room = 8

@@ -1,7 +1,8 @@
 package owner
 
 import (
-	"math/rand/v2"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,18 +26,15 @@ type rig struct {
 	signedAt map[claim.Address]time.Duration
 }
 
-func newRig(t testing.TB, seed byte) *rig {
-	r := &rig{Mesh: solo.New(t, seed), records: map[claim.Address]*claim.Record{}, signedAt: map[claim.Address]time.Duration{}}
+func newRig(t testing.TB) *rig {
+	r := &rig{Mesh: solo.New(t), records: map[claim.Address]*claim.Record{}, signedAt: map[claim.Address]time.Duration{}}
 	for range 40 {
 		door := r.Stub()
 		door.Called, r.doors = r.post, append(r.doors, door)
 	}
 	r.Settle()
-	dialer, options := r.Dialer(), leg.Options{Role: leg.Guard, Keepalive: time.Minute}
-	options.Visit = func(end *flow.End, over *leg.Leg, header []byte) { r.owner.Visit(end, over, header) }
-	seats := []leg.Seat{{Door: r.doors[0].Address, Via: leg.Anyone, Pool: 40}, {Door: r.doors[1].Address, Via: leg.Anyone, Pool: 40}}
-	teams := leg.NewTeams(dialer, r.Census, [32]byte{}, leg.TeamConfig{Options: options, Seats: seats},
-		leg.TeamConfig{Options: leg.Options{Role: leg.Entry, Keepalive: time.Minute}}, func() {})
+	dialer := r.Dialer()
+	teams := r.Teams(dialer, func(end *flow.End, over *leg.Leg, header []byte) { r.owner.Visit(end, over, header) }, r.doors[:2], r.doors[2:4])
 	r.owner = New(Config{
 		Policy: Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, Teams: teams, Census: r.Census, Directory: r, Changed: func() {},
 		Sessions: session.New(session.Config{
@@ -44,7 +42,7 @@ func newRig(t testing.TB, seed byte) *rig {
 			Published: func(claim.Address, session.Service) bool { return false },
 		}),
 	})
-	teams.Guards.OnChange, teams.OnUsable = r.owner.GuardsChanged, func() {}
+	teams.Guards.OnChange = r.owner.GuardsChanged
 	r.Pass(time.Second)
 	return r
 }
@@ -95,9 +93,7 @@ func tetherAt(door *solo.Stub, h Holding) (first solo.Kept) {
 
 // answers reports whether the owner replies to a hello that names a tether and comes down a guest's leg.
 func (r *rig) answers(guest *leg.Client, tether *leg.Tether) bool {
-	hello := make([]byte, 512)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(hello[:16])
-	sealed, err := channel.Seal(r.Source, &tether.Claim, 0, hello)
+	sealed, err := channel.Seal(r.Source, &tether.Claim, 0, make([]byte, 512))
 	if err != nil {
 		r.Fatal(err)
 	}
@@ -108,9 +104,9 @@ func (r *rig) answers(guest *leg.Client, tether *leg.Tether) bool {
 
 // A herald knows a tether. With its help, any door could ask a guest whether it holds that block.
 func TestADoorGetsNoAnswerForAnotherDoorsTether(t *testing.T) {
-	r := newRig(t, 0)
+	r := newRig(t)
 	_, hidden := holding(1, 1, 2)
-	direct, open := holding(2, 1, 1)
+	_, open := holding(2, 1, 1)
 	r.hold(hidden)
 	r.hold(open)
 	guarded := tetherAt(r.doors[0], hidden)
@@ -119,7 +115,132 @@ func TestADoorGetsNoAnswerForAnotherDoorsTether(t *testing.T) {
 	}
 	for _, door := range r.doors {
 		if k := tetherAt(door, open); k.Tether != nil && r.answers(k.Guest, guarded.Tether) {
-			t.Errorf("a herald of %v learns which other block its guest holds", direct)
+			t.Fatal("a herald learns which other block its guest holds")
 		}
 	}
+}
+
+func TestAHolderThatIsBehindOrReplacedAnswersNobody(t *testing.T) {
+	r := newRig(t)
+	block, h := holding(1, 1, 2)
+	r.hold(h)
+	k := tetherAt(r.doors[0], h)
+	r.behind = true
+	if r.answers(k.Guest, k.Tether) {
+		t.Error("it answers before it has caught up")
+	}
+	r.behind = false
+	if !r.answers(k.Guest, k.Tether) {
+		t.Error("it does not answer afterwards")
+	}
+	_, newer := holding(1, 2, 2)
+	r.records[block] = &claim.Record{Claim: newer.Claim}
+	if r.answers(k.Guest, k.Tether) {
+		t.Error("it answers for a replaced claim")
+	}
+	r.owner.RecordChanged(block)
+	if r.Pass(time.Second); len(r.doors[0].Tethers) != 0 || !r.owner.Block(block).Superseded {
+		t.Errorf("%d tethers are left, and the block is %+v", len(r.doors[0].Tethers), r.owner.Block(block))
+	}
+}
+
+// live lets time go by, with the reviews that a node would make.
+func (r *rig) live(d time.Duration) {
+	for end := r.Loop.Now() + d; r.Loop.Now() < end; r.Pass(time.Minute) {
+		r.Settle()
+		r.owner.Review()
+	}
+}
+
+// tethered returns the heralds at which the first guard keeps a claim.
+func (r *rig) tethered(h Holding) (heralds []claim.Address) {
+	for _, k := range r.doors[0].Tethers {
+		if k.Claim == h.Claim {
+			heralds = append(heralds, k.Herald)
+		}
+	}
+	return sorted(heralds)
+}
+
+func sorted(doors []claim.Address) []claim.Address {
+	return slices.SortedFunc(slices.Values(doors), claim.Address.Compare)
+}
+
+// mustBeSignedApart checks that every block was signed anew after a pause, and at a time of its own.
+func (r *rig) mustBeSignedApart(blocks int, event time.Duration) {
+	r.Helper()
+	times := slices.Sorted(maps.Values(r.signedAt))
+	if len(times) != blocks {
+		r.Fatalf("%d of %d blocks were signed anew", len(times), blocks)
+	}
+	first, last := times[0]-event, times[blocks-1]-event
+	if first < 5*time.Minute || last-first < 20*time.Minute || len(slices.Compact(times)) < blocks {
+		r.Errorf("they were signed from %v to %v after the event", first, last)
+	}
+}
+
+func TestAnOldBeaconIsServedByFallbacksAndThenSignedAnewAtARandomTime(t *testing.T) {
+	r := newRig(t)
+	upgraded, held := r.Loop.Now(), map[claim.Address]Holding{}
+	for n := range byte(8) {
+		block, h := holding(n, 1, 2)
+		old := h.Key.Originate(&h.Claim, 7).Beacon // laid out like a block's in release 0.1
+		r.records[block], held[block] = &claim.Record{Claim: h.Claim, Beacon: old}, h
+		r.hold(h)
+		fallbacks := sorted(r.Census.Closest(leg.OpenName(&h.Claim).Target(), leg.Fallbacks))
+		if !slices.Equal(r.tethered(h), fallbacks) || !r.owner.Block(block).Reachable {
+			t.Errorf("block %d is tethered at %v, not at %v", n, r.tethered(h), fallbacks)
+		}
+	}
+	r.live(65 * time.Minute)
+	r.mustBeSignedApart(len(held), upgraded)
+	for block, h := range held {
+		if named := r.records[block].Beacon.Heralds(); len(named) < leg.Fallbacks || !slices.Equal(r.tethered(h), named) {
+			t.Errorf("a block names %v, and is tethered at %v", named, r.tethered(h))
+		}
+	}
+}
+
+func TestLostHeraldsAreReplacedLazily(t *testing.T) {
+	r := newRig(t)
+	lost, before := r.doors[9].Address, map[claim.Address][]claim.Address{}
+	for n := range byte(60) {
+		block, h := holding(n, 1, 2)
+		if r.hold(h); slices.Contains(r.owner.Block(block).Heralds, lost) {
+			before[block] = r.owner.Block(block).Heralds
+		} else {
+			r.owner.Release(block)
+		}
+	}
+	clear(r.signedAt)
+	failed := r.Loop.Now()
+	r.Table.Withdraw(failed, lost)
+	r.live(65 * time.Minute)
+	r.mustBeSignedApart(len(before), failed)
+	for block, old := range before {
+		now := r.owner.Block(block).Heralds
+		dropped := slices.DeleteFunc(slices.Clone(old), func(a claim.Address) bool { return slices.Contains(now, a) })
+		if len(now) != len(old) || slices.ContainsFunc(dropped, func(a claim.Address) bool { return a != lost }) {
+			t.Errorf("%v have become %v", old, now)
+		}
+	}
+}
+
+// A guard or herald may send anything down its leg.
+func FuzzVisit(f *testing.F) {
+	f.Add(true, make([]byte, 200))
+	f.Add(false, []byte{})
+	f.Fuzz(func(t *testing.T, named bool, header []byte) {
+		r := newRig(t)
+		_, h := holding(1, 1, 2)
+		r.hold(h)
+		k := tetherAt(r.doors[0], h)
+		if id := k.ID(); named {
+			header = append(id[:], header...)
+		}
+		end := k.Guest.Leg(nil).Branch(header[:min(len(header), flow.MaxRecord)])
+		if r.Pass(time.Second); !end.Closed() || end.Buffered() > 0 || !r.answers(k.Guest, k.Tether) {
+			t.Error("it was not refused, or the block is no longer served")
+		}
+	})
 }

@@ -33,8 +33,8 @@ type Mesh struct {
 }
 
 // New returns a mesh with no doors.
-func New(t testing.TB, seed byte) *Mesh {
-	m := &Mesh{TB: t, Loop: new(sched.Loop), Source: rand.NewChaCha8([32]byte{seed}), doors: map[claim.Address]func(*flow.End){}}
+func New(t testing.TB) *Mesh {
+	m := &Mesh{TB: t, Loop: new(sched.Loop), Source: rand.NewChaCha8([32]byte{}), doors: map[claim.Address]func(*flow.End){}}
 	m.Table = route.New(route.Config{Network: Network, Rand: m.Source, Changed: func(claim.Address) {}})
 	m.Flows = flow.New(flow.Config{Loop: m.Loop, Routes: m.Table, Accept: func(door claim.Address, end *flow.End) { m.doors[door](end) }})
 	m.Census = census.New(m.Loop, m.Table, m.Source, func() {})
@@ -71,6 +71,20 @@ func (m *Mesh) Open(origin claim.Origin, accept func(*flow.End)) *leg.Dialer {
 	d.Self, d.SelfClaim, d.Accept = origin.Claim.Address(Network), origin.Claim, accept
 	m.doors[d.Self] = accept
 	return d
+}
+
+// Teams returns those of a router whose guards and entries are the given doors.
+func (m *Mesh) Teams(d *leg.Dialer, visit func(*flow.End, *leg.Leg, []byte), guards, entries []*Stub) *leg.Teams {
+	config := func(role leg.Role, doors []*Stub) (c leg.TeamConfig) {
+		c.Options = leg.Options{Role: role, Keepalive: time.Minute, Visit: visit}
+		for _, door := range doors {
+			c.Seats = append(c.Seats, leg.Seat{Door: door.Address, Via: leg.Anyone, Pool: len(m.doors)})
+		}
+		return c
+	}
+	teams := leg.NewTeams(d, m.Census, [32]byte{}, config(leg.Guard, guards), config(leg.Entry, entries), func() {})
+	teams.OnUsable = func() {}
+	return teams
 }
 
 // Stub is a door that takes guests, and only notes what they ask of it.

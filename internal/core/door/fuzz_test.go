@@ -1,0 +1,128 @@
+package door
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+)
+
+// survive sends hostile bytes to doors that serve a block. Once its flows have
+// been closed, nothing may be left of them, and the block must still be served.
+func survive(t *testing.T, send func(r *rig, owner *guest) []*flow.End) {
+	r := newRig(t)
+	owner := r.owner()
+	ends := send(r, owner)
+	r.Pass(time.Second)
+	for _, end := range append(ends, owner.visits...) {
+		end.Close()
+	}
+	if r.Pass(3 * leg.Patience); r.junctions() != 0 || len(r.herald.entry.awaiting) != 0 {
+		t.Errorf("%d junctions and %d tokens are left", r.junctions(), len(r.herald.entry.awaiting))
+	}
+	reader := r.knock("an honest hello")
+	r.answer(owner)
+	if reply, _ := reader.ReadRecord(); string(reply) != "a reply" {
+		t.Errorf("the next reader gets %q", reply)
+	}
+}
+
+// clip returns a copy that a record has room for.
+func clip(raw []byte) []byte { return slices.Clone(raw[:min(len(raw), flow.MaxRecord)]) }
+
+func (r *rig) open(record []byte) []*flow.End {
+	end := r.Flows.Open(r.herald.Address(), flow.Options{})
+	end.WriteRecord(record)
+	return []*flow.End{end}
+}
+
+func FuzzFirstRecord(f *testing.F) {
+	f.Add([]byte{})
+	f.Add([]byte{leg.TagReturn})
+	f.Add(append([]byte{leg.TagReturn}, make([]byte, len(leg.ID{}))...))
+	f.Add(append([]byte{leg.TagLeg}, make([]byte, 200)...))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		survive(t, func(r *rig, _ *guest) []*flow.End { return r.open(clip(record)) })
+	})
+}
+
+// Anyone can seal a hello to a door: a leg's, a Knock or a record to post.
+func FuzzSealedHello(f *testing.F) {
+	f.Add(leg.TagKnock, message(&leg.Knock{Wish: newRig(f).call("").Wish}, "hello"))
+	f.Add(leg.TagKnock, []byte{1})
+	f.Add(leg.TagLeg, slices.Repeat([]byte{3}, 100))
+	f.Add(leg.TagPost, make([]byte, claim.RecordSize))
+	f.Add(leg.TagPost, []byte{1})
+	f.Fuzz(func(t *testing.T, tag byte, hello []byte) {
+		survive(t, func(r *rig, _ *guest) []*flow.End {
+			sealed, err := channel.Seal(r.Source, &r.herald.origin.Claim, tag, clip(hello))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return r.open(sealed)
+		})
+	})
+}
+
+func FuzzCall(f *testing.F) {
+	r := newRig(f)
+	call := r.call("")
+	call.Return, call.Failed = leg.ReturnSecret{1}, 200
+	f.Add(message(call, "hello"))
+	f.Add(message(&leg.Call{Kind: leg.CallPost, Heralds: call.Heralds}, "record"))
+	f.Add(fixed.Append(message(&leg.Call{Kind: leg.CallReturn}, ""), &leg.Return{Entry: r.guard.Address(), Path: 9}))
+	f.Add(message(&leg.Call{Kind: leg.CallReturn}, ""))
+	f.Fuzz(func(t *testing.T, header []byte) {
+		survive(t, func(r *rig, _ *guest) []*flow.End { return []*flow.End{r.reader.Leg().Branch(clip(header))} })
+	})
+}
+
+func FuzzVisit(f *testing.F) {
+	f.Add(message(&leg.Visit{Stalled: true}, "hello"))
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, header []byte) {
+		survive(t, func(r *rig, _ *guest) []*flow.End { return []*flow.End{r.second().Branch(clip(header))} })
+	})
+}
+
+// A holder's records, which may be a Return, pass a guard, a herald and an entry.
+// The bits of steps say what else happens between them.
+func FuzzJunction(f *testing.F) {
+	r := newRig(f)
+	back := fixed.Append(nil, &leg.Return{Entry: r.herald.Address(), Secret: leg.ReturnSecret{1}})
+	f.Add(back, []byte("a reply"), []byte("a page"), uint16(0))
+	f.Add([]byte{}, []byte{0}, []byte("a reply"), uint16(0x111))
+	f.Add([]byte("a reply"), back, []byte{}, uint16(0xcc0))
+	f.Add(make([]byte, leg.ReturnSize), back, []byte("a reply"), uint16(0xfff))
+	f.Fuzz(func(t *testing.T, first, second, third []byte, steps uint16) {
+		survive(t, func(r *rig, owner *guest) []*flow.End {
+			call := r.call("")
+			call.Return = leg.ReturnSecret{1}
+			readers := []*flow.End{r.reader.Call(call, []byte("hello"))}
+			r.Pass(time.Millisecond)
+			for _, record := range [][]byte{first, second, third} {
+				owner.visits[0].WriteRecord(clip(record))
+				if steps&1 != 0 {
+					readers = append(readers, r.knock("hello"))
+				}
+				if steps&2 != 0 {
+					r.Pass(holdFor)
+				}
+				if steps&4 != 0 {
+					readers[0].Write(make([]byte, 4*copied))
+				}
+				if steps&8 != 0 {
+					owner.visits[0].Write(make([]byte, 4*copied))
+				}
+				steps >>= 4
+				r.Pass(time.Millisecond)
+			}
+			return readers
+		})
+	})
+}

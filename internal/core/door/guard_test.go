@@ -1,0 +1,104 @@
+package door
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+)
+
+// An entry and a herald have seen a reader's hello and its proof, but have no link.
+func TestAReplayedHelloDoesNotReachAnUnlistedOwner(t *testing.T) {
+	r := newRig(t)
+	r.secret = claim.Secret{3}
+	owner := r.owner()
+	reader := r.knock("hello")
+	site := r.answer(owner)
+	r.knock("hello")
+	site.Write([]byte("a page"))
+	r.Pass(2 * holdFor)
+	r.knock("hello")
+	reader.Close()
+	site.Close()
+	r.Pass(time.Hour)
+	r.knock("hello")
+	if len(owner.visits) != 1 {
+		t.Errorf("the owner had %d visits", len(owner.visits))
+	}
+	if r.knock("another"); len(owner.visits) != 2 {
+		t.Error("a new hello does not reach it either")
+	}
+}
+
+func TestAGuardChecksTheGateThatAHeraldHasNot(t *testing.T) {
+	r := newRig(t)
+	r.secret = claim.Secret{3}
+	owner := r.owner()
+	r.second().Branch(message(&leg.Visit{Proof: r.call("hello").Proof}, "altered"))
+	if r.Pass(time.Second); len(owner.visits) != 0 {
+		t.Error("a herald can cause traffic on the owner's leg")
+	}
+}
+
+func TestEveryCopyOfAHelloGetsTheReply(t *testing.T) {
+	r := newRig(t)
+	owner := r.owner()
+	copies := []*flow.End{r.knock("hello")}
+	r.answer(owner).Write([]byte("a page"))
+	r.Pass(time.Second)
+	for i, end := range append(copies, r.knock("hello")) {
+		reply, _ := end.ReadRecord()
+		page := make([]byte, end.Buffered())
+		if end.Read(page); string(reply) != "a reply" || !bytes.Equal(page, []byte("a page")) {
+			t.Errorf("copy %d has %q and %q", i, reply, page)
+		}
+	}
+}
+
+// A herald has the whole tether, so it can put that at every door of the mesh.
+func TestAHeraldCannotTryDoorsToFindTheGuard(t *testing.T) {
+	newcomers := func(atTheGuard bool) int {
+		r := newRig(t)
+		r.owner()
+		tried, before := r.door(), r.herald.Stats().Guests
+		if atTheGuard {
+			tried = r.guard
+		}
+		r.guest(tried, leg.Guard, r.tether(0))
+		r.Pass(time.Second)
+		return r.herald.Stats().Guests - before
+	}
+	if right, wrong := newcomers(true), newcomers(false); right != wrong {
+		t.Errorf("the guard comes as %d new guests, and another door as %d", right, wrong)
+	}
+}
+
+func TestAGuardKeepsBoundedTethersForOneBlock(t *testing.T) {
+	r := newRig(t)
+	g := r.guest(r.guard, leg.Guard)
+	for n := range 2 * maxSeconds {
+		tether := &leg.Tether{Claim: r.claim, Seat: [8]byte{byte(n), byte(n >> 8)}}
+		g.Put(tether.ID(), tether)
+	}
+	if r.Pass(time.Second); r.guard.Stats().Guarded != maxSeconds {
+		t.Errorf("%d are kept", r.guard.Stats().Guarded)
+	}
+	g.Close()
+	if r.Pass(time.Second); r.guard.Stats() != (Stats{}) || r.guard.guard.wards != 0 {
+		t.Errorf("%+v and %d wards are left", r.guard.Stats(), r.guard.guard.wards)
+	}
+}
+
+func TestTheMemoryOfHellosIsSharedAmongAGuardsGuests(t *testing.T) {
+	const wards = 1024
+	g, w := &guard{wards: wards}, &ward{}
+	for n := range 3 * maxSeen {
+		w.see(helloHash{byte(n), byte(n >> 8)}, g.seenLimit())
+	}
+	if all := wards * (len(w.seen) + len(w.seenBefore)); all > 2*maxSeenInAll {
+		t.Errorf("they could have %d remembered", all)
+	}
+}
