@@ -107,13 +107,19 @@ func (f *findings) snapshot() map[string]string {
 	return maps.Clone(f.all)
 }
 
-func (f *findings) await(t *testing.T, names ...string) {
+// await calls prompt, if there is one, every 20 s until one of the findings is there.
+func (f *findings) await(t *testing.T, prompt func(), names ...string) {
 	t.Helper()
+	var prompted time.Time
 	for giveUp := time.Now().Add(2 * time.Minute); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
 		for _, name := range names {
 			if f.snapshot()[name] != "" {
 				return
 			}
+		}
+		if prompt != nil && time.Since(prompted) > 20*time.Second {
+			prompt()
+			prompted = time.Now()
 		}
 	}
 	t.Fatalf("no %v in %v", names, f.snapshot())
@@ -208,13 +214,15 @@ func browse(t *testing.T, b Browser, command func(Session) *exec.Cmd) map[string
 		s.Args = []string{"--no-sandbox"} // it refuses to start as root otherwise
 	}
 	must(t, command(s).Start())
-	f.await(t, "done")
+	f.await(t, nil, "done")
 	f.Lock()
 	delete(f.all, "search engine") // so far only the browser's own errands
 	f.Unlock()
-	run(t, "xdotool", "mousemove", "400", "400", "click", "1", "sleep", "1", "key", "ctrl+l", "sleep", "1", "type", typed)
-	run(t, "xdotool", "sleep", "1", "key", "Return")
-	f.await(t, "typed", "search engine")
+	// A busy browser may miss keys, and nothing says when it is ready for them.
+	f.await(t, func() {
+		run(t, "xdotool", "mousemove", "400", "400", "click", "1", "sleep", "1", "key", "ctrl+l", "sleep", "1", "type", typed)
+		run(t, "xdotool", "sleep", "1", "key", "Return")
+	}, "typed", "search engine")
 	time.Sleep(time.Second)
 	t.Log(f.snapshot())
 	return f.snapshot()
