@@ -9,7 +9,7 @@ guard that says little of where the owner is, and a reply time that says nothing
 
 ## The model
 
-`go run ./lab/model workloads/lanternwick-steady.json.gz DESIGN...` lays cheapest paths on the 9,000-router graph and computes the best
+This is the model of release 0.1; [entries.md](entries.md) has today's. `go run ./lab/model workloads/lanternwick-steady.json.gz DESIGN...` lays cheapest paths on the 9,000-router graph and computes the best
 possible guess. It has no queues or failures. Unless a row says otherwise: two legs, two heralds, any guard, doors at a tenth of all
 routers, and a link costs 40 divided by its Mbit/s more.
 

@@ -46,3 +46,27 @@ Each of these made the design look better than it is, and showed only against a 
 - Probes went one at a time, so a herald never used its second tether, and a standby in use seemed to cost nothing. They now go in pairs.
 
 One made it look worse. Coalitions in one mesh often make the same guess, so pooling them as independent gave intervals that were too narrow.
+
+## Splits, and the design of 0.2
+
+An owner that was cut off drew new heralds among the doors of its island, or opened its own. `leaks --split` cuts each holder off once, and the `routing-split-…` analyses ask only its last beacon.
+These have 5% of 1,000 routers observing, and a blind guess names 0.11%.
+
+| Islands | 0.1.2 (commit 8b45ae2): named | Linked | 0.2 (54771d1): named or linked |
+| --- | --- | --- | --- |
+| 2 to 8 routers, for 8 s | 5.7% | 7.2% | None of 1,966 |
+| 2 or 3 routers, for 30 s | 24% | 36% | None of 1,301 |
+
+In those runs the owners also drew more guards, so flows named 1.4% and 1.1%.
+
+Keeping to one first hop took fetching over a day from 13% to 7.1%. These remain:
+
+| Leak | Figure | Why it stays |
+| --- | --- | --- |
+| Fetching and polling together, for a day | 11.4% | 0.1 never combined them. A site that is down shows it to anyone with the link |
+| A guard sees its guest's uptime | 1.7 to 1.9% in a day, unlisted or not | It must hold the leg, and know the heralds, which name the block |
+| Self-tests tell the standby and one herald which block is on the leg | 1.07% in a day | Without them, nothing finds a guard that drops sessions |
+| The first visit to a new block | 0.21%, against 0.012% | It shares the leg with the tethers, so it tells what any watched visit does. Serving it locally would let a page time whether its reader holds a block; we did not build that |
+| Blocks claimed at one moment, while a mesh's doors are still opening | 122 pairs entered at one door, where 79 were expected | They are drawn from the same partial set. Claimed apart, it was 71 against 64 |
+
+The last showed as a failing test. We changed the test twice to avoid it, and the second form could no longer find a planted leak, so the first is back.
