@@ -91,22 +91,28 @@ func FuzzVisit(f *testing.F) {
 }
 
 // A holder's records, which may be a Return, pass a guard, a herald and an entry.
-// The bits of steps say what else happens between them.
+// The bits of steps say what else happens between them, and whether a guard sends them itself.
 func FuzzJunction(f *testing.F) {
 	r := newRig(f)
 	back := fixed.Append(nil, &leg.Return{Entry: r.herald.Address(), Secret: leg.ReturnSecret{1}})
 	f.Add(back, []byte("a reply"), []byte("a page"), uint16(0))
+	f.Add(back, []byte("a reply"), []byte("a page"), uint16(0x1000))
 	f.Add([]byte{}, []byte{0}, []byte("a reply"), uint16(0x111))
 	f.Add([]byte("a reply"), back, []byte{}, uint16(0xcc0))
 	f.Add(make([]byte, leg.ReturnSize), back, []byte("a reply"), uint16(0xfff))
 	f.Fuzz(func(t *testing.T, first, second, third []byte, steps uint16) {
 		survive(t, func(r *rig, owner *guest) []*flow.End {
-			call := r.call("")
+			site, call := owner, r.call("")
+			if steps&0x1000 != 0 {
+				site = r.guest(r.herald, leg.Herald, r.tether(1))
+				r.Pass(time.Second)
+				defer site.Close()
+			}
 			call.Return = leg.ReturnSecret{1}
 			readers := []*flow.End{r.reader.Call(call, []byte("hello"))}
 			r.Pass(time.Millisecond)
 			for _, record := range [][]byte{first, second, third} {
-				owner.visits[0].WriteRecord(clip(record))
+				site.visits[0].WriteRecord(clip(record))
 				if steps&1 != 0 {
 					readers = append(readers, r.knock("hello"))
 				}
@@ -117,12 +123,12 @@ func FuzzJunction(f *testing.F) {
 					readers[0].Write(make([]byte, 4*copied))
 				}
 				if steps&8 != 0 {
-					owner.visits[0].Write(make([]byte, 4*copied))
+					site.visits[0].Write(make([]byte, 4*copied))
 				}
 				steps >>= 4
 				r.Pass(time.Millisecond)
 			}
-			return readers
+			return append(readers, site.visits...)
 		})
 	})
 }

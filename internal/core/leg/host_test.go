@@ -192,16 +192,16 @@ func TestAFloodOfTethersKeepsNoOwnerOut(t *testing.T) {
 		away, awayIsKept := visit(20)
 		vanish(away)
 		visit(75) // the room of those who came first is now full
-		_, recentIsKept := visit(20)
+		recent, _ := visit(20)
 		for range 10 {
 			if g, _ := visit(50); !stays {
 				vanish(g)
 			}
 		}
-		recent := recentIsKept() || stays // among those that are present, it takes its turn
+		undisturbed := recent.hello.Count == 1 || stays // among those that are present, it takes its turn
 		_, newIsKept := visit(20)
-		if !awayIsKept() || !recent || !newIsKept() || r.host.Guests()+len(r.held) > r.room {
-			t.Errorf("stays %v: away %v, recent %v, new %v, of %d", stays, awayIsKept(), recent, newIsKept(), len(r.held))
+		if !awayIsKept() || !undisturbed || !newIsKept() || r.host.Guests()+len(r.held) > r.room {
+			t.Errorf("stays %v: away %v, recent %v, new %v, of %d", stays, awayIsKept(), undisturbed, newIsKept(), len(r.held))
 		}
 	}
 }

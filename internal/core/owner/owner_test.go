@@ -217,18 +217,24 @@ func TestLostHeraldsAreReplacedLazily(t *testing.T) {
 	r.Table.Withdraw(failed, lost)
 	r.live(65 * time.Minute)
 	r.mustBeSignedApart(len(before), failed)
+	mended := 0
 	for block, old := range before {
 		now := r.owner.Block(block).Heralds
 		dropped := slices.DeleteFunc(slices.Clone(old), func(a claim.Address) bool { return slices.Contains(now, a) })
-		if len(now) != len(old) || slices.ContainsFunc(dropped, func(a claim.Address) bool { return a != lost }) {
-			t.Errorf("%v have become %v", old, now)
+		if len(now) == len(old) && slices.Equal(dropped, []claim.Address{lost}) {
+			mended++
 		}
+	}
+	// The lost door is still remembered, so now and then it is drawn again.
+	if 4*mended < 3*len(before) {
+		t.Errorf("%d of %d blocks have replaced just that herald", mended, len(before))
 	}
 }
 
 // A guard or herald may send anything down its leg.
 func FuzzVisit(f *testing.F) {
 	f.Add(true, make([]byte, 200))
+	f.Add(false, make([]byte, 200))
 	f.Add(false, []byte{})
 	f.Fuzz(func(t *testing.T, named bool, header []byte) {
 		r := newRig(t)

@@ -129,9 +129,9 @@ func TestAnEntryGoesFirstAfterItsRepliesComeInARow(t *testing.T) {
 	first := r.send(0).entry
 	for _, failed := range []int{1, 0, 1} {
 		r.send(failed).way.Answered()
-	}
-	if r.send(0).entry != first {
-		t.Error("single misses change the entry")
+		if r.send(0).entry != first {
+			t.Error("a single miss changes the entry")
+		}
 	}
 	if r.send(1).way.Answered(); r.send(0).entry == first {
 		t.Error("two in a row do not")
