@@ -73,6 +73,8 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 		back = leg.Return{Entry: via.Door(), Path: flow.Path(min(try.Failed/2, int(flow.Stray)))}
 		_, _ = r.Source.Read(back.Secret[:])
 		fixed.Append(note[:0], &back)
+	} else if first := usable[0].Door(); !r.ByHerald && first != r.Self() {
+		note = session.NoteOf(first) // a crowded holder shares by entry, and any first try names this one
 	}
 	hello := seal(note)
 	call := r.call(link, record, try, hello)

@@ -56,14 +56,14 @@ func (h *Holder) mark(id streamID) [8]byte {
 // returns the stream, or nil if the hello needs none: a ping, or one refused.
 // An admitted reader's note goes to noted, which returns the flow to answer on.
 func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(Note) *flow.End) *Stream {
-	s := m.serve(end, record, holder, entrance{holder.Block, herald}, noted)
+	s := m.serve(end, record, holder, herald, noted)
 	if s == nil {
 		end.Close()
 	}
 	return s
 }
 
-func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entrance, noted func(Note) *flow.End) *Stream {
+func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(Note) *flow.End) *Stream {
 	if end.Closed() || !m.hellos.Take(m.Loop.Now(), helloGap, helloBurst) {
 		return nil
 	}
@@ -91,9 +91,10 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 	if s != nil {
 		s.hearFarewell(&h)
 	}
-	if h.Note != (Note{}) {
+	if h.Note != NoteOf(h.Note.entry()) {
 		c.End = noted(h.Note)
 	}
+	from := originOf(&h, holder.Block, herald)
 	if outcome := m.judge(&h, s, holder, from); outcome != outcomeAttached {
 		if outcome == outcomeElsewhere && len(early) > 0 {
 			m.replays.spend(h.ID, h.Stamp, m.Unix()) // a copy must not be served here as well
@@ -113,7 +114,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, from entra
 }
 
 // judge returns the outcome of a hello, whose stream s may be unknown.
-func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from entrance) byte {
+func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 	resumes := h.Resume != ticket{}
 	switch {
 	case h.Service.Kind == Ping:
@@ -139,7 +140,7 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from entrance) byte
 }
 
 // visit starts the holder's half of a stream.
-func (m *Manager) visit(h *hello, early []byte, link claim.Link, holder *Holder, from entrance) *Stream {
+func (m *Manager) visit(h *hello, early []byte, link claim.Link, holder *Holder, from origin) *Stream {
 	s := m.newStream(h.ID, link, h.Service)
 	m.pool.enter(s, from, time.Duration(h.Waited)*waitedUnit)
 	m.accepted[h.ID], s.ticket.Holder = s, holder.mark(h.ID)

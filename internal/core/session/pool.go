@@ -22,7 +22,7 @@ type load [resources]int
 const (
 	maxPlaces = 2048
 	// Above evictAbove, visitors that have stalled are evicted. At maxMemory none is
-	// admitted, and above it any is evicted. One entrance's share must exceed evictAbove.
+	// admitted, and above it any is evicted. One group's share must exceed evictAbove.
 	evictAbove = 64 << 20
 	maxMemory  = 88 << 20
 	// The oldest idle visitors, up to this much memory, outlast any flood.
@@ -30,8 +30,11 @@ const (
 	// The line takes twice what it has carried in a round trip, or leastLine. With
 	// much more, it would carry the start of every page and the end of none.
 	leastLine = 2 << 20
+	// Readers that acknowledge slowly look just like a narrow line. So however full
+	// the line seems, one visitor is admitted in each slowestTurn.
+	slowestTurn = reviewGap
 
-	// An entrance gets at most this many times what is left.
+	// A group gets at most this many times what is left.
 	shareGain = 4
 	// The backlog has one turn in this many while others wait.
 	backlogTurn = 5
@@ -39,8 +42,8 @@ const (
 	reviewGap = 50 * time.Millisecond
 )
 
-// pool shares a holder's resources among the entrances that visitors come by.
-// A visitor waits, at next to no cost, until its entrance has room. When a
+// pool shares a holder's resources among groups of visitors.
+// A visitor waits, at next to no cost, until both its groups have room. When a
 // resource runs out all the same, the entrances with most of it lose their worst visitors.
 type pool struct {
 	loop     *sched.Loop
@@ -50,6 +53,7 @@ type pool struct {
 	stalled  int           // those of them that stalled visitors held at the last review
 	delay    time.Duration // that fresh visitors wait for room
 	turn     int           // counts admissions from the queue
+	due      time.Duration // when admissions fall behind one in each slowestTurn
 
 	roundTrips sched.Estimator
 	carried    int // bytes delivered in a round trip, smoothed
@@ -60,22 +64,32 @@ type pool struct {
 	task     sched.Task
 }
 
-// tally is a sum of loads by entrance.
+// tally is a sum of loads by group.
 type tally struct {
 	total load
-	each  map[entrance]load
+	each  map[group]load
 }
 
-func (t *tally) add(e entrance, l load) {
+func (t *tally) add(from origin, l load) {
 	if t.each == nil {
-		t.each = map[entrance]load{}
+		t.each = map[group]load{}
 	}
-	sum := t.each[e]
+	entrance, source := t.each[from.entrance], t.each[from.source]
 	for r, n := range l {
 		t.total[r] += n
-		sum[r] += n
+		entrance[r] += n
+		source[r] += n
 	}
-	t.each[e] = sum
+	t.each[from.entrance], t.each[from.source] = entrance, source
+}
+
+// own returns how much of a resource the larger of a visitor's groups has.
+func (t *tally) own(from origin, resource int) int {
+	return max(t.each[from.entrance][resource], t.each[from.source][resource])
+}
+
+func (t *tally) allows(from origin, resource, limit int) bool {
+	return t.own(from, resource) < shareGain*(limit-t.total[resource])
 }
 
 func (p *pool) init(loop *sched.Loop) {
@@ -86,9 +100,9 @@ func (p *pool) init(loop *sched.Loop) {
 func (p *pool) reviewSoon() { p.loop.By(&p.task, p.reviewed+reviewGap) }
 
 // enter adds a stream whose reader has already waited so long.
-func (p *pool) enter(s *Stream, e entrance, waited time.Duration) {
+func (p *pool) enter(s *Stream, from origin, waited time.Duration) {
 	// A round trip behind our own queue would admit more, and so lengthen the next.
-	s.visitor = &visitor{entrance: e, dialled: p.loop.Now() - waited, timed: p.used.total[line] < leastLine/2}
+	s.visitor = &visitor{from: from, dialled: p.loop.Now() - waited, timed: p.used.total[line] < leastLine/2}
 	s.visitor.become(waiting, p.loop.Now())
 	p.visitors = append(p.visitors, s)
 	p.reviewSoon()
@@ -113,27 +127,32 @@ func (p *pool) age() {
 
 func (p *pool) maxLine() int { return max(leastLine, 2*p.carried) }
 
-func (p *pool) hasRoom(e entrance) bool {
-	own, total := p.used.each[e], p.used.total
-	return own[memory] < shareGain*(maxMemory-total[memory]) && own[line] < shareGain*(p.maxLine()-total[line])
+func (p *pool) hasRoom(from origin) bool {
+	return p.used.allows(from, memory, maxMemory) && p.used.allows(from, line, p.maxLine())
 }
 
 // busy reports whether a newcomer would wait for longer than it takes to ask another holder.
-func (p *pool) busy(e entrance) bool { return p.delay > p.roundTrips.Mean() && !p.hasRoom(e) }
+func (p *pool) busy(from origin) bool { return p.delay > p.roundTrips.Mean() && !p.hasRoom(from) }
 
 // QueueDelay returns how long fresh visitors now wait for room.
 func (m *Manager) QueueDelay() time.Duration { return m.pool.delay }
 
 // admit gives a queued visitor to the holder's program, if there is room.
 func (p *pool) admit(s *Stream) bool {
-	if !s.queued() || !p.hasRoom(s.visitor.entrance) {
+	if !s.queued() || !p.hasRoom(s.visitor.from) {
 		return false
 	}
-	s.visitor.become(served, p.loop.Now())
-	p.used.add(s.visitor.entrance, load{memory: programCost + pageSize, line: likelyPage})
+	p.serve(s)
+	return true
+}
+
+func (p *pool) serve(s *Stream) {
+	now := p.loop.Now()
+	p.due = min(max(p.due, now)+slowestTurn, now+quiet)
+	s.visitor.become(served, now)
+	p.used.add(s.visitor.from, load{memory: programCost + pageSize, line: likelyPage})
 	p.reviewSoon()
 	s.m.Accept(s)
-	return true
 }
 
 func (p *pool) review() {
@@ -155,10 +174,10 @@ func (p *pool) count() {
 	p.used, p.stalled = tally{}, 0
 	share := p.maxLine()*shareGain/(shareGain+1) + 1
 	for _, s := range p.visitors {
-		l, e := s.load(), s.visitor.entrance
-		// An entrance that has overshot its share must not use up the others'.
-		l[line] = min(l[line], share-p.used.each[e][line])
-		p.used.add(e, l)
+		l, from := s.load(), s.visitor.from
+		// A group that has overshot its share must not use up the others'.
+		l[line] = min(l[line], share-p.used.own(from, line))
+		p.used.add(from, l)
 		if s.stalled() {
 			p.stalled += s.in.Len() + s.out.Len()
 		}
@@ -190,6 +209,7 @@ func (p *pool) queues() (fresh, backlog []*Stream) {
 func (p *pool) serveQueue() bool {
 	fresh, backlog := p.queues()
 	waited := len(fresh)+len(backlog) > 0
+	var passed []*Stream
 	for p.delay = 0; len(fresh)+len(backlog) > 0; {
 		var s *Stream
 		last := len(backlog) - 1
@@ -205,11 +225,34 @@ func (p *pool) serveQueue() bool {
 		if p.admit(s) {
 			p.turn++
 			p.loop.Wake(&s.task)
-		} else if isFresh {
+			continue
+		}
+		passed = append(passed, s)
+		if isFresh {
 			p.delay = max(p.delay, p.loop.Now()-s.visitor.since)
 		}
 	}
+	if p.loop.Now() >= p.due {
+		p.serveOverdue(passed)
+	}
 	return waited
+}
+
+// serveOverdue admits one visitor for whom the line has no room: the first from the groups that have least of it.
+func (p *pool) serveOverdue(queue []*Stream) {
+	queue = slices.DeleteFunc(queue, func(s *Stream) bool {
+		return !s.queued() || !p.used.allows(s.visitor.from, memory, maxMemory)
+	})
+	if len(queue) == 0 {
+		return
+	}
+	taken := func(s *Stream) int {
+		return p.used.each[s.visitor.from.entrance][line] + p.used.each[s.visitor.from.source][line]
+	}
+	s := slices.MinFunc(queue, func(a, b *Stream) int { return cmp.Compare(taken(a), taken(b)) })
+	p.serve(s)
+	p.turn++
+	p.loop.Wake(&s.task)
 }
 
 // shedPlaces sends those that have waited longest elsewhere.
@@ -245,20 +288,20 @@ func (p *pool) shedMemory() {
 func (p *pool) shed(resource int, candidates []*Stream, limit func(*Stream) int) {
 	var shares tally
 	for _, s := range candidates {
-		shares.add(s.visitor.entrance, s.load())
+		shares.add(s.visitor.from.byEntrance(), s.load())
 	}
 	for _, s := range candidates {
-		e, total := s.visitor.entrance, shares.total[resource]
+		from, total := s.visitor.from.byEntrance(), shares.total[resource]
 		if total <= limit(s) {
 			return
 		}
-		if shares.each[e][resource] >= total/len(shares.each) {
+		if shares.own(from, resource) >= total/len(shares.each) {
 			var change load
 			change[resource] = -s.load()[resource]
 			if s.evict(); !s.gone() {
 				change[resource] += s.load()[resource]
 			}
-			shares.add(e, change)
+			shares.add(from, change)
 		}
 	}
 }

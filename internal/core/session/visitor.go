@@ -32,18 +32,40 @@ const (
 	evicted                   // all that is left is its flows, with a reset on the way
 )
 
-// entrance is all that a holder knows of where a reader comes from.
-type entrance struct{ block, herald claim.Address }
+// group is visitors that have one share of the pool between them.
+type group struct {
+	block, herald, entry claim.Address
+	pass                 claim.Pass
+}
+
+// origin is all that a holder knows of where a reader comes from. One reader's hellos
+// come by every herald, so its source tells it from others best. But a source is
+// the reader's own word, so it can only narrow what the entrance allows.
+type origin struct {
+	entrance group // the block and the herald
+	source   group // the block, the link's pass and the entry
+}
+
+func originOf(h *hello, block, herald claim.Address) origin {
+	from := origin{group{block: block, herald: herald}, group{block: block, entry: h.Note.entry(), pass: h.Pass}}
+	if from.source.entry == (claim.Address{}) {
+		return from.byEntrance()
+	}
+	return from
+}
+
+// byEntrance leaves out what the reader has said.
+func (o origin) byEntrance() origin { return origin{o.entrance, o.entrance} }
 
 // visitor is the holder's half of a stream.
 type visitor struct {
-	state    visitState
-	entrance entrance
-	dialled  time.Duration // by its reader's word
-	since    time.Duration // when it entered its state
-	ackedAt  time.Duration // when its reader last acknowledged new bytes
-	paidTo   time.Duration // how long its progress would have taken at slowestRate
-	earned   int           // buffer, since it last stalled
+	state   visitState
+	from    origin
+	dialled time.Duration // by its reader's word
+	since   time.Duration // when it entered its state
+	ackedAt time.Duration // when its reader last acknowledged new bytes
+	paidTo  time.Duration // how long its progress would have taken at slowestRate
+	earned  int           // buffer, since it last stalled
 
 	read       bool   // the program has had some of it
 	timed      bool   // its first round trip is a fair sample

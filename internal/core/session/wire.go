@@ -33,6 +33,15 @@ type hello struct {
 // Note is what a reader's router tells the holder's about the way. Nobody between them can read or change it.
 type Note [32]byte
 
+// NoteOf returns the note that names an entry, and asks for no way back.
+func NoteOf(entry claim.Address) (n Note) {
+	copy(n[:], entry[:])
+	return n
+}
+
+// entry returns the door that the reader says it came through, or zeros. A note begins with it.
+func (n *Note) entry() claim.Address { return claim.Address(n[:]) }
+
 const waitedUnit = quiet / 4
 
 // reply answers a hello.

@@ -1,0 +1,104 @@
+package session
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+)
+
+const heralds = 8
+
+// start opens a session by a herald, and sends its request.
+func (w *site) start(herald byte, note Note, request []byte) *channel.Channel {
+	h := hello{Attempt: 2, Note: note}
+	_, _ = w.reader.Source.Read(h.ID[:])
+	near, end := w.flows.Pipe()
+	c, _ := channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &h))
+	record, _ := end.ReadRecord()
+	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald}, func(Note) *flow.End { return end })
+	if _, ok := c.Next(); ok {
+		c.Send(append([]byte{recordData}, request...))
+	}
+	w.ends = append(w.ends, end)
+	return c
+}
+
+func TestAFloodFromOneEntryAtEveryHeraldCostsTheOthersNothing(t *testing.T) {
+	t.Parallel()
+	w := newSite()
+	var pages []*visit
+	for step := range 15 * second {
+		for i := range floodStep {
+			w.start(byte(step+i)%heralds, Note{1}, download)
+		}
+		if w.step(1); step%7 == 0 {
+			pages = append(pages, w.ask(w.dial(), page))
+		}
+		if w.memory() > 120<<20 {
+			t.Fatalf("after %d steps the holder has %d MiB", step, w.memory()>>20)
+		}
+	}
+	w.step(10 * second)
+	for _, v := range pages {
+		v.expect(t, "a page", 50, time.Second)
+	}
+}
+
+// Each slow reader names another entry, so that nothing tells them from a crowd on a narrow line.
+func TestSlowlyAcknowledgedPagesHoldUpNobody(t *testing.T) {
+	t.Parallel()
+	for _, perAck := range []uint64{1, slowestRate / 2} {
+		w := newSite()
+		var pages []*visit
+		slow := map[*channel.Channel]uint64{}
+		for step := range 40 * second {
+			if step%2 == 0 {
+				slow[w.start(byte(step/2%heralds), Note{1, byte(step), byte(step >> 8)}, []byte{0, 80})] = 0
+			}
+			if step%second == 0 {
+				w.acknowledgeSlowly(slow, perAck)
+			}
+			if w.step(1); step%7 == 0 {
+				pages = append(pages, w.ask(w.dial(), page))
+			}
+		}
+		w.step(30 * second)
+		for _, v := range pages {
+			v.expect(t, "a page", 50, 2*time.Second)
+		}
+	}
+}
+
+// acknowledgeSlowly has each reader that has been sent data acknowledge n more bytes of it.
+func (w *site) acknowledgeSlowly(readers map[*channel.Channel]uint64, n uint64) {
+	for c, acked := range readers {
+		if c.End.Buffered() > smallRecord {
+			readers[c] = min(acked+n, 16<<10)
+			c.Send(fixed.Append([]byte{recordAck}, &ack{Received: readers[c], Window: maxUnread}))
+		}
+	}
+}
+
+func TestANoteThatOnlyNamesAnEntryAsksForNoWayBack(t *testing.T) {
+	named := NoteOf(claim.Address{1})
+	whole := named
+	whole[len(whole)-1] = 1
+	for note, want := range map[Note]bool{{}: false, named: false, whole: true} {
+		w, asked := newSite(), false
+		near, end := w.flows.Pipe()
+		_, _ = channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &hello{Attempt: 1, Note: note}))
+		record, _ := end.ReadRecord()
+		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(Note) *flow.End {
+			asked = true
+			return end
+		})
+		if asked != want {
+			t.Errorf("note %x: a way back was asked for: %v", note, asked)
+		}
+	}
+}
