@@ -21,8 +21,6 @@ type load [resources]int
 
 const (
 	maxPlaces = 2048
-	// A source's queue is long if it would fill the line again.
-	longQueue = leastLine / likelyPage
 	// Above evictAbove, visitors that have stalled are evicted. At maxMemory none is
 	// admitted, and above it any is evicted. One group's share must exceed evictAbove.
 	evictAbove = 64 << 20
@@ -54,7 +52,6 @@ type pool struct {
 	bytes    int           // in visitors' queues
 	stalled  int           // those of them that stalled visitors held at the last review
 	delay    time.Duration // that fresh visitors wait for room
-	usual    time.Duration // the same, without sources that flood: they wait for their own share
 	turn     int           // counts admissions from the queue
 	due      time.Duration // when admissions fall behind one in each slowestTurn
 
@@ -135,12 +132,7 @@ func (p *pool) hasRoom(from origin) bool {
 }
 
 // busy reports whether a newcomer would wait for longer than it takes to ask another holder.
-// The delay shows only once it has passed, and by then a flood has queued many times as much. So a long queue counts too.
-func (p *pool) busy(from origin) bool {
-	return (p.usual > p.roundTrips.Mean() || p.floods(from)) && !p.hasRoom(from)
-}
-
-func (p *pool) floods(from origin) bool { return p.used.each[from.source][places] > longQueue }
+func (p *pool) busy(from origin) bool { return p.delay > p.roundTrips.Mean() && !p.hasRoom(from) }
 
 // QueueDelay returns how long fresh visitors now wait for room.
 func (m *Manager) QueueDelay() time.Duration { return m.pool.delay }
@@ -218,7 +210,7 @@ func (p *pool) serveQueue() bool {
 	fresh, backlog := p.queues()
 	waited := len(fresh)+len(backlog) > 0
 	var passed []*Stream
-	for p.delay, p.usual = 0, 0; len(fresh)+len(backlog) > 0; {
+	for p.delay = 0; len(fresh)+len(backlog) > 0; {
 		var s *Stream
 		last := len(backlog) - 1
 		isFresh := len(fresh) > 0 && (last < 0 || p.turn%backlogTurn != 0)
@@ -236,11 +228,8 @@ func (p *pool) serveQueue() bool {
 			continue
 		}
 		passed = append(passed, s)
-		if wait := p.loop.Now() - s.visitor.since; isFresh {
-			p.delay = max(p.delay, wait)
-			if !p.floods(s.visitor.from) {
-				p.usual = max(p.usual, wait)
-			}
+		if isFresh {
+			p.delay = max(p.delay, p.loop.Now()-s.visitor.since)
 		}
 	}
 	if p.loop.Now() >= p.due {
