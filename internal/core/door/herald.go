@@ -145,7 +145,7 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 		for _, s := range seats {
 			if over := s.guest.Leg(tried); over != nil && !slices.ContainsFunc(tried, s.guest.Has) {
 				tried = append(tried, over)
-				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Stalled: wish.Stalled, Proof: wish.Proof}), hello...)
+				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Stalled: wish.Stalled, Failed: wish.Failed, Proof: wish.Proof}), hello...)
 				h.checkStall(&wish, over)
 				return &strand{end: over.Branch(header), over: over, judged: func(good bool) { s.judge(good, h.loop.Now()) }}
 			}

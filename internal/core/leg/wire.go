@@ -211,6 +211,7 @@ type Knock struct {
 type Visit struct {
 	Tether  ID
 	Stalled bool // as in the Wish
+	Failed  byte // likewise
 	Proof   claim.Signature
 }
 

@@ -48,7 +48,8 @@ type block struct {
 	posts  int
 	postAt time.Duration
 
-	tethers []*tether
+	tethers       []*tether
+	fallBackUntil time.Duration // see heraldsFail
 }
 
 // read takes the block's record from the directory, if that is in memory.

@@ -219,6 +219,9 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 		}
 		return o.wayBack(end, over, t.guard, note)
 	})
+	if v.Failed >= hardToReach && !v.Stalled {
+		t.block.heraldsFail()
+	}
 	if v.Stalled {
 		over.ProbePage()
 	}

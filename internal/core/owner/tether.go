@@ -14,6 +14,9 @@ import (
 const (
 	// linger is how long a tether outlasts its need, for readers that have not heard the news.
 	linger = 30 * time.Second
+	// A hello that follows hardToReach failed ones brings in the fallback heralds for fallBackFor.
+	hardToReach = 4
+	fallBackFor = 10 * linger
 	// failOverAfter lets a leg to a guard that is still there be opened again first.
 	failOverAfter = 500 * time.Millisecond
 )
@@ -46,6 +49,7 @@ func (b *block) wantedPosts() (posts []post) {
 		}
 	}
 	short := reached < max(1, min(leg.Fallbacks, len(b.heralds)))
+	short = short || o.loop.Now() < b.fallBackUntil
 	if dark := b.StayDark && (len(b.heralds) > 0 || o.Census.CutOff()); short && !dark {
 		name, veiled := leg.OpenName(&b.Claim), b.Secret != claim.Secret{}
 		if veiled {
@@ -70,9 +74,21 @@ func (b *block) wantedPosts() (posts []post) {
 	return guarded
 }
 
+// heraldsFail says that a reader has needed many hellos. A router may be luring
+// the flows to the named heralds, so the fallback heralds serve too for a while.
+func (b *block) heraldsFail() {
+	if now := b.o.loop.Now(); now >= b.fallBackUntil-fallBackFor/2 {
+		b.fallBackUntil = now + fallBackFor
+		b.o.loop.Wake(&b.task)
+	}
+}
+
 // tether brings the block's tethers up to date, and returns when to look again.
 func (b *block) tether() time.Duration {
 	o, now, next := b.o, b.o.loop.Now(), sched.Never
+	if now < b.fallBackUntil {
+		next = b.fallBackUntil
+	}
 	posts := b.wantedPosts()
 	b.retether(func(t *tether) bool {
 		i := slices.Index(posts, t.post)
