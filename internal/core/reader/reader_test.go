@@ -119,7 +119,7 @@ func TestARetryTakesAnotherEntryAndAnotherWayBack(t *testing.T) {
 	if first.back.Entry != first.entry || first.back.Secret != first.Return || first.Return == (leg.ReturnSecret{}) {
 		t.Errorf("the first hello asks for %+v", first.back)
 	}
-	if retry.entry == first.entry || retry.back != (leg.Return{}) || retry.Return != (leg.ReturnSecret{}) {
+	if retry.entry == first.entry || retry.back != (leg.Return{Entry: first.entry}) || retry.Return != (leg.ReturnSecret{}) {
 		t.Errorf("the retry goes by %v, and asks for %+v", retry.entry, retry.back)
 	}
 }
