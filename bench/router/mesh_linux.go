@@ -149,7 +149,7 @@ func (m *mesh) measureRepair(ctx context.Context, doomed link) error {
 	failures := []failure{{"no failure", func() error { return nil }}, {"cut", func() error { return m.cut(doomed) }}}
 	for r := range victims {
 		failures = append(failures, failure{"death", func() error {
-			defer m.processes[r].kill()
+			defer m.processes[r].Kill()
 			return m.isolate(r)
 		}})
 	}

@@ -11,48 +11,41 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/internal/harness/launch"
 )
 
 // process is a program running in a router's namespace. Its readings are 0 once it has ended.
-type process struct{ *exec.Cmd }
+type process struct{ *launch.Process }
 
 // start runs a program on the given processors, or on any if that is empty.
 func (t *testbed) start(r int, cpus string, argv ...string) (*process, error) {
-	log, err := os.OpenFile(t.path(r, ".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer log.Close()
 	if cpus != "" {
 		argv = append([]string{"taskset", "-c", cpus}, argv...)
 	}
-	p := &process{exec.Command("ip", append([]string{"netns", "exec", t.namespace(r)}, argv...)...)}
-	p.Stdout, p.Stderr = log, log
-	if err := p.Start(); err != nil {
+	// Not launch.Command: see inside, whose threads end, and would take their programs with them.
+	started, err := launch.Start(exec.Command("ip", append([]string{"netns", "exec", t.namespace(r)}, argv...)...), t.path(r, ".log"))
+	if err != nil {
 		return nil, err
 	}
+	p := &process{started}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.processes = append(t.processes, p)
 	return p, nil
 }
 
-func (p *process) kill() {
-	_ = p.Process.Kill() // it may have ended already
-	_ = p.Wait()
-}
-
 // cpu is the user and system time of all its threads.
 func (p *process) cpu() time.Duration {
 	const schedulerClock = 2
 	var used unix.Timespec
-	_ = unix.ClockGettime(int32(^p.Process.Pid<<3|schedulerClock), &used)
+	_ = unix.ClockGettime(int32(^p.PID()<<3|schedulerClock), &used)
 	return time.Duration(used.Nano())
 }
 
 // rows returns the fields of each line of one of its files in /proc.
 func (p *process) rows(name string) (rows [][]string) {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.Process.Pid, name))
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.PID(), name))
 	for row := range strings.Lines(string(text)) {
 		rows = append(rows, strings.Fields(strings.Replace(row, ":", " ", 1)))
 	}

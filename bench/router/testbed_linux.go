@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -14,6 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/internal/harness/launch"
 )
 
 type link [2]int
@@ -68,7 +69,7 @@ func (t *testbed) bringUp(r int) error {
 // close ends the processes that the testbed started, and removes it.
 func (t *testbed) close() {
 	for _, p := range t.processes {
-		p.kill()
+		p.Kill()
 	}
 	for r := range t.routers {
 		_, _ = output("", "ip", "netns", "delete", t.namespace(r)) // it may never have been made
@@ -106,14 +107,10 @@ func (t *testbed) each(f func(r int) error) error {
 }
 
 func output(input string, argv ...string) (string, error) {
-	var complaint bytes.Buffer
 	command := exec.Command(argv[0], argv[1:]...)
-	command.Stdin, command.Stderr = strings.NewReader(input), &complaint
-	out, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("%.100s: %w: %.300s", strings.Join(argv, " "), err, complaint.Bytes())
-	}
-	return strings.TrimSpace(string(out)), err
+	command.Stdin = strings.NewReader(input)
+	out, err := launch.Output(command)
+	return strings.TrimSpace(out), err
 }
 
 func (t *testbed) run(r int, input string, argv ...string) (string, error) {

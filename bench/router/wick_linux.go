@@ -143,7 +143,7 @@ func (c *wick) measureMember(ctx context.Context, newcomer, host int) error {
 	var p *process
 	for _, event := range []string{"new router", "restart"} {
 		if p != nil {
-			p.kill()
+			p.Kill()
 		}
 		began := time.Now()
 		if p, err = c.start(newcomer); err != nil {

@@ -250,7 +250,7 @@ func (r *router) closeLog() error {
 	}
 	p.dismissed.Store(true)
 	defer time.AfterFunc(dismissalLimit, p.kill).Stop()
-	err := p.os.Signal(syscall.SIGTERM)
-	<-p.exited
+	err := p.Signal(syscall.SIGTERM)
+	<-p.Exited()
 	return err
 }

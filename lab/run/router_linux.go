@@ -1,12 +1,10 @@
 package run
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +13,7 @@ import (
 	"syscall"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/lab/shape"
 	"lanternwick.org/wick/lab/workload"
@@ -43,10 +42,9 @@ type router struct {
 
 // process is a router from one start to its end.
 type process struct {
+	*launch.Process
 	ctx       context.Context // ends with it
 	kill      context.CancelFunc
-	os        *os.Process
-	exited    chan struct{}
 	paused    atomic.Bool
 	dismissed atomic.Bool            // asked to end
 	health    atomic.Pointer[health] // nil until it first answers
@@ -74,72 +72,45 @@ func (r *router) running() *process {
 	return nil
 }
 
-// command makes a process that dies with ctx or with the lab, and that a terminal's signals miss.
-func command(ctx context.Context, words ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, words[0], words[1:]...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	return cmd
-}
-
 // wick runs a command as the router's member would.
 func (r *router) wick(ctx context.Context, args ...string) error {
-	output, err := command(ctx, slices.Concat([]string{r.m.Wick}, args, []string{"--dir", r.dir})...).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("wick %.80s: %w: %s", strings.Join(args, " "), err, lastLine(output))
-	}
-	return nil
+	_, err := launch.Output(launch.Command(ctx, r.m.Wick, slices.Concat(args, []string{"--dir", r.dir})...))
+	return err
 }
-
-func lastLine(text []byte) []byte {
-	text = bytes.TrimSpace(text)
-	return text[bytes.LastIndexByte(text, '\n')+1:]
-}
-
-func (r *router) logPath() string { return r.dir + ".log" }
 
 func (r *router) start(ctx context.Context) error {
 	words, err := r.commandLine()
 	if err != nil {
 		return err
 	}
-	log, err := os.OpenFile(r.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	p := &process{exited: make(chan struct{})}
+	p := new(process)
 	p.ctx, p.kill = context.WithCancel(ctx)
-	cmd := command(p.ctx, words...)
-	cmd.Stdout, cmd.Stderr = log, log
-	if err := cmd.Start(); err != nil {
+	if p.Process, err = launch.Start(launch.Command(p.ctx, words[0], words[1:]...), r.dir+".log"); err != nil {
 		p.kill()
 		return err
 	}
-	p.os = cmd.Process
 	r.process.Store(p)
 	r.m.tasks.Go(func() { r.watch(p) })
 	r.m.tasks.Go(func() {
-		defer close(p.exited)
 		defer p.kill()
-		if err := cmd.Wait(); p.ctx.Err() == nil && !p.dismissed.Load() {
-			r.reportCrash(err)
+		if err := p.Wait(); p.ctx.Err() == nil && !p.dismissed.Load() {
+			r.reportCrash(err, p.Log())
 		}
 	})
 	return nil
 }
 
-func (r *router) reportCrash(cause error) {
-	log, _ := os.ReadFile(r.logPath()) // the note matters more than the log
-	line := lastLine(log)
+func (r *router) reportCrash(cause error, log string) {
+	line := launch.LastLine(log)
 	for _, start := range []string{"\npanic: ", "\nfatal error: "} {
-		if i := bytes.LastIndex(log, []byte(start)); i >= 0 {
+		if i := strings.LastIndex(log, start); i >= 0 {
 			log = log[max(0, i-keptLogBytes/4):]
-			line, _, _ = bytes.Cut(log[bytes.LastIndex(log, []byte(start))+1:], []byte("\n"))
+			line, _, _ = strings.Cut(log[strings.LastIndex(log, start)+1:], "\n")
 			log = log[:min(len(log), keptLogBytes)]
 		}
 	}
 	if r.m.crashes.Add(1) <= keptLogs {
-		_ = os.WriteFile(filepath.Join(r.m.Out, fmt.Sprintf("crash-%d.log", r.id)), log[max(0, len(log)-keptLogBytes):], 0o644)
+		_ = os.WriteFile(filepath.Join(r.m.Out, fmt.Sprintf("crash-%d.log", r.id)), []byte(log[max(0, len(log)-keptLogBytes):]), 0o644)
 	}
 	r.m.trouble("router %d ended by itself (%v): %.200s", r.id, cause, line)
 }
@@ -150,11 +121,11 @@ func (r *router) apply(ctx context.Context, e workload.Event) error {
 	switch e.Do {
 	case workload.Kill:
 		p.kill()
-		<-p.exited
+		<-p.Exited()
 	case workload.Pause, workload.Resume:
 		p.paused.Store(e.Do == workload.Pause)
 		signal := map[workload.Action]syscall.Signal{workload.Pause: syscall.SIGSTOP, workload.Resume: syscall.SIGCONT}[e.Do]
-		_ = p.os.Signal(signal) // fails only if it has ended, which is reported elsewhere
+		_ = p.Signal(signal) // fails only if it has ended, which is reported elsewhere
 	case workload.Restart:
 		if err := r.changeDisk(ctx, e.Disk); err != nil {
 			return err

@@ -8,11 +8,11 @@ import (
 	"io"
 	"net"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +21,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/router/daemon"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/record"
@@ -45,7 +46,7 @@ func TestMain(m *testing.M) {
 	case gullibleName:
 		err = gullibleWick()
 	default:
-		err = buildAndTest(m)
+		err = linkAndTest(m)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -53,14 +54,12 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func buildAndTest(m *testing.M) (err error) {
+func linkAndTest(m *testing.M) (err error) {
 	if programs, err = os.MkdirTemp("", "programs"); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(programs)) }()
-	if output, err := exec.Command("go", "build", "-o", programs, "../../cmd/wick").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, output)
-	}
+	defer launch.RemoveWick()
 	self, err := os.Executable()
 	err = errors.Join(err, os.Symlink(self, filepath.Join(programs, labRouterName)), os.Symlink(self, filepath.Join(programs, gullibleName)))
 	if err == nil && m.Run() != 0 {
@@ -101,7 +100,15 @@ func ring(duration workload.Millis, events ...workload.Event) *workload.Workload
 	return w
 }
 
+var linkWick = sync.OnceValue(func() error {
+	path, err := launch.Wick()
+	return errors.Join(err, os.Symlink(path, filepath.Join(programs, "wick")))
+})
+
 func optionsFor(t *testing.T, w *workload.Workload, wick string) Options {
+	if err := linkWick(); err != nil {
+		t.Fatal(err)
+	}
 	return Options{
 		Workload: w, Out: t.TempDir(), Disks: t.TempDir(), Wick: filepath.Join(programs, wick), Observed: []int{1, 2},
 		LabRouter: []string{filepath.Join(programs, labRouterName)}, Seed: 1, Warmup: time.Minute, Progress: t.Output(),

@@ -66,7 +66,7 @@ func (s *sampler) take(at workload.Millis) record.Sample {
 			continue
 		}
 		now := p.billed
-		now.cpuSeconds = max(now.cpuSeconds, s.cpuSeconds(p.os.Pid))
+		now.cpuSeconds = max(now.cpuSeconds, s.cpuSeconds(p.PID()))
 		if h := p.health.Load(); h != nil {
 			now.updates, now.routingBytes, now.directoryBytes = h.updates, h.routingBytes, h.directoryBytes
 			unreachable += h.unreachable
@@ -125,7 +125,7 @@ func (s *sampler) cpuSeconds(pid int) float64 {
 func (m *machine) memory() (largest, all int64) {
 	for _, r := range m.routers {
 		if p := r.running(); p != nil && !r.hostile() {
-			if proc, err := procfs.NewProc(p.os.Pid); err == nil {
+			if proc, err := procfs.NewProc(p.PID()); err == nil {
 				statm, _ := proc.Statm() // zero if it has just ended
 				private := int64(statm.ResidentBytes()-statm.SHRBytes()) >> 10
 				largest, all = max(largest, private), all+private
