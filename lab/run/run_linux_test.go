@@ -22,6 +22,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/launch"
+	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/router/daemon"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/record"
@@ -116,7 +117,7 @@ func optionsFor(t *testing.T, w *workload.Workload, wick string) Options {
 }
 
 func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp4", "127.0.0.1:0")
+	listener, err := net.Listen("tcp4", localmesh.OwnLoopback()+":0")
 	if err != nil {
 		t.Fatal(err)
 	}
