@@ -70,3 +70,6 @@ Keeping to one first hop took fetching over a day from 13% to 7.1%. These remain
 | Blocks claimed at one moment, while a mesh's doors are still opening | 122 pairs entered at one door, where 79 were expected | They are drawn from the same partial set. Claimed apart, it was 71 against 64 |
 
 The last showed as a failing test. We changed the test twice to avoid it, and the second form could no longer find a planted leak, so the first is back.
+
+A test with `--legs 0` later told an originator's route from a forwarder's by its form (0.65, where 0.5 is chance): it was first in its batch every time, against 73%.
+A door opens at one of its router's reviews, and those fell on whole quarters of a second, for all simulated routers at once. Now it opens at a secret time of its own, and five seeds give 0.32 to 0.51. A secret phase for all reviews cured it too; a wait for owners' own doors alone did not.

@@ -36,6 +36,8 @@ const (
 	maxRoom      = 1 << 17
 	// openWithin is how long doors take to open one by one in a mesh that has too few.
 	openWithin = 2 * time.Second
+	// neededWithin bounds the wait of a door that its own router names as a herald.
+	neededWithin = 250 * time.Millisecond
 	// Such a door closes again within closeWithin, once the mesh has twice enough.
 	closeWithin = 24 * time.Hour
 )
@@ -113,11 +115,12 @@ type Door struct {
 	key    channel.Key
 	luck   float64 // decides whether and how soon the door opens
 
-	open    bool
-	unpaid  bool // it may never have been open, and has not yet been held against the price of a new door
-	needed  bool
-	openAt  time.Duration // while doors are scarce
-	closeAt time.Duration
+	open     bool
+	unpaid   bool // it may never have been open, and has not yet been held against the price of a new door
+	needed   bool
+	neededAt time.Duration
+	openAt   time.Duration // while doors are scarce
+	closeAt  time.Duration
 
 	host   *leg.Host
 	queued map[any]int // by link, and by whose it is
@@ -155,7 +158,12 @@ func (d *Door) Address() claim.Address { return d.Dialer.Self }
 func (d *Door) Open() bool { return d.open }
 
 // Need says whether the router names its own door as a herald, which then must be open.
-func (d *Door) Need(needed bool) { d.needed = needed }
+func (d *Door) Need(needed bool) {
+	if needed && !d.needed {
+		d.neededAt = d.loop.Now() + sched.Between(d.rand, 0, neededWithin)
+	}
+	d.needed = needed
+}
 
 // Stats counts what a door does for others.
 type Stats struct{ Guests, Guarded, Heralded, Junctions int }
@@ -169,7 +177,7 @@ func (d *Door) Stats() Stats {
 // about a tenth in all.
 func (d *Door) share() float64 {
 	switch mbit := d.UplinkKbit / 1000; {
-	case d.Force || d.needed:
+	case d.Force || d.needed && (d.open || d.loop.Now() >= d.neededAt):
 		return 1
 	case d.Share != 0:
 		return d.Share
@@ -198,7 +206,8 @@ func (d *Door) Review() time.Duration {
 	return d.decide()
 }
 
-// decide opens or closes the door.
+// decide opens or closes the door. It opens at a secret time: at one that
+// friends can foresee, its first route would stand apart from those passed on.
 func (d *Door) decide() time.Duration {
 	if d.unpaid && d.open && d.Census.OnlineFor(0) {
 		if d.payPrice(); d.unpaid {
@@ -230,8 +239,10 @@ func (d *Door) decide() time.Duration {
 		d.open = d.Dialer.Table.Originate(now, d.origin) == nil
 		d.WasOpen = d.WasOpen || d.open
 		d.Stored()
+	case d.needed:
+		return d.neededAt
 	case scarce:
-		return now
+		return d.openAt
 	}
 	return sched.Never
 }

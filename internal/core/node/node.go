@@ -255,16 +255,20 @@ func (n *Node) saveSoon() { n.loop.By(&n.saving, n.loop.Now()+reviewEvery) }
 func (n *Node) review() {
 	next := n.census.Review(n.caughtUp)
 	n.door.Need(n.owner.NamesOwnDoor())
-	next = min(next, n.door.Review())
+	doorAt := n.door.Review()
 	n.teams.Review()
 	stats := n.table.Stats()
 	if seen := (doorsSeen{n.caughtUp, n.census.Settled(), stats.Doors, len(n.census.Known), stats.Repairing}); seen != n.blocksSaw {
 		n.blocksSaw = seen
 		n.owner.Review()
 	}
-	if n.loop.At(&n.reviewing, next); next <= n.loop.Now() {
-		n.loop.At(&n.reviewing, sched.Never)
-		n.reviewSoon()
+	n.loop.At(&n.reviewing, sched.Never)
+	for _, at := range []time.Duration{next, doorAt} {
+		if at <= n.loop.Now() {
+			n.reviewSoon()
+		} else {
+			n.loop.By(&n.reviewing, at)
+		}
 	}
 }
 
