@@ -214,6 +214,7 @@ func TestHeraldsFindOwnersThatHaveAGuardToThemselves(t *testing.T) {
 func TestClocksNameOwnersThatDoNotPad(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) {
 		s.Owners, s.Options.Hiding.NoPad, s.Options.Hiding.Wait = routers, true, -1
+		s.Options.Hiding.DoorShare, s.Options.Hiding.MinDoors = 0.1, 1 // with more doors, guards are too near for a clock to add much
 	})
 	namesAtLeast(t, r, r.Naming["traffic-volume"].All.High, "traffic-reply", "traffic-handshake")
 }
@@ -346,8 +347,10 @@ func TestOwnersThatDoNotPadShowWhatTheyRead(t *testing.T) {
 	}
 }
 
-func TestFirstVisitsAreTraced(t *testing.T) {
-	_, r := run(t, 2, func(s *study.Study) { s.ClaimLate, s.OwnVisit, s.Probes = true, true, 0 })
+func TestFirstVisitsNameOwnersThatDoNotPad(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.ClaimLate, s.OwnVisit, s.Probes, s.Options.Hiding.NoPad = true, true, 0, true
+	})
 	namesAtLeast(t, r, 0.03, "flows-first-visit")
 }
 
