@@ -93,3 +93,36 @@ the best 16, which costs a sixteenth of the minter's work or more. We also first
 Doors that were turned away were first looked at again every 30 s. A young mesh whose doors grew eightfold then took over two minutes to route them all, and with 5 s it takes 20.
 
 A minter can still make its own 700 doors flap, which costs about 2.6 updates a link direction for each door and cycle. Nothing suppresses a route.
+
+## How it differs from Babel
+
+Wick takes Babel's feasibility condition (RFC 8966), which keeps next hops free of loops at every instant. The rest differs.
+
+| | Babel | Wick | Why |
+| --- | --- | --- | --- |
+| What has a route | Each prefix | Each door. A block resolves through its doors, as BGP resolves many prefixes through one next hop | A failure costs work for 900 doors, not for 25,000 blocks, and needs no directory message |
+| Who is named | Each update names its origin's router | Only the door | A block's route must not lead to its owner |
+| With no feasible friend | Asks the origin for a new sequence number, which floods | Retracts, and takes a longer route after a hold-down | Repair stays near the failure, and no origin has to speak |
+| Metrics | Believed | Proved by a token | A friend cannot claim less than it heard |
+| Lost updates | Repeated periodically | Resent by the tunnel | An idle mesh is silent |
+
+## Limits against hostile friends in 0.2.0
+
+| Threat | Limit |
+| --- | --- |
+| Forged records and costly tokens | Each friend has 250,000 hashes a second, after a burst of 33 million. A record counts as 1,500. Tokens within 128 steps of a known one are free on a steady route. What is beyond the budget waits for up to 30 s |
+| A flapping link or route | After two outages of a link, three losses of a friend's route or one bad token, it is *unsteady*: used last, and never suppressed. A route is forgiven within 60 s, and a link 30 to 120 s after its last outage |
+| Never reading | A bit for each door |
+| Answering late or never | Its own routes are passed over. The pace is the median friend's |
+
+## Ten times the size
+
+This is arithmetic from the full-size simulations and the routing benchmarks, for 90,000 routers that each fail as often as today's.
+
+| | Today | Ten times | Verdict |
+| --- | --- | --- | --- |
+| The most fetched block, by the workloads' popularity | 60 Mbit/s | 360 Mbit/s | It needs more holders |
+| Door records sent to a restarted router, by each friend | 0.3 MB | 3 MB | 12 s from five friends on 10 Mbit/s |
+| Updates on one link direction, while 5% of routers flap | 30 a second | 300 a second | Fits |
+| One router's table of routes | 0.2 MiB | 2 MiB | Fits: the limit is 16,000 doors |
+| Store on disk | 8.5 MB | 85 MB | Fits |

@@ -41,3 +41,22 @@ a third of a second of the minter's whole power. Against 32 cores that is 11 s o
 - Rekeys are ordered by the age of the claim that they replace. A minter can rekey 44,000 blocks in turn, each every 15 minutes, and so delay the rekey of a claim that is younger than that.
   Ages also start afresh when a router does.
 - A door cannot tell its guests apart, so a flood of over 500 records a second at one door crowds out honest ones there. The owner then tries another door.
+
+## The rations in 0.2.0
+
+Three kinds of change are rationed apart, so a flood of one delays no other. In each ration up to 256 verified records wait, and the one of most *merit* goes first.
+What finds no room is looked for by a walk 5 s later. So merit decides when a record gets in and never whether, and routers agree in the end.
+
+| Change | At once | Then, each second | Merit |
+| --- | --- | --- | --- |
+| A new block, once there are 40,000 | 2,048 | 400,000 divided by the number of blocks | The salt's work |
+| A new claim | 32,768 | 50 | Time since the block's claim last changed |
+| A new beacon | 32,768 | 50 | Time since its record last changed |
+
+A router that is catching up rations no claim or beacon from a friend. At its start it also takes every new block, until it has those of one friend that has caught up.
+
+The *price* of a new block is the work that gets it in promptly. It is nil below 37,952 blocks, and 16 bits from there. While blocks come at half their ration or faster,
+it is one bit more than the lower quartile of the last 32.
+
+A router that has caught up verifies 65,536 records from one friend at once, and then 500 a second. A forged one counts as 16. If verifying takes over 250 µs a record,
+the router rests for three times the excess.

@@ -105,3 +105,18 @@ where 0.1's turns from the newest end did not. Treating a long queue as a lastin
 Holders cannot help here: by the time that one refuses a hello, most of its cost has been paid by routers on the way. So a router whose timers run late limits its own connections that await an answer.
 We first took 4 ms for starvation, and the audit caught a nearly idle router on a busy machine refusing three requests. Now it takes 25 ms, and the newest 32 connections are never refused.
 So at 1,400 a second half of the refusals came within 1.1 s, but at 400 the median failure took 3.7 s. The table also shows that a page then cost more processor time than in 0.1.2, since it crosses an entry and is raced.
+
+## The pool in 0.2.0
+
+A holder replies at once, but a new stream then waits in the *accept queue* until there is room for it. A holder knows a reader's *entrance*, which is the block
+and the herald, and its *source*, which is the block, the link's pass and the entry that the note names. They share one pool of three resources.
+
+| Resource | Limit | When it runs short |
+| --- | --- | --- |
+| The line: first pages that are on their way | Two round trips' worth of what readers have been taking | Streams wait, but 20 a second are admitted anyway. If the wait is long, first attempts are told Elsewhere |
+| Memory, by an estimate that includes the daemon's | 88 MiB: about 1,800 idle connections, or 450 downloads that wait for the line | Streams wait. From 64 MiB, those that move under 4 KiB/s are reset, except the oldest 450 or so that are idle |
+| Places in the accept queue | 2,048 | The oldest are sent Elsewhere |
+
+An entrance or a source may hold at most four times what is left of the line or the memory, and only entrances with an even share or more lose streams. So a flood from one entry, or at one herald, leaves room for the
+others. Streams are served in the order of dialling. Those that took 3 s to arrive are the *backlog*, which gets one turn in five.
+While any stream has been queued for 16 s, all that have waited for 3 s count as backlog.

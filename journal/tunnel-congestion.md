@@ -60,3 +60,20 @@ cheapest paths on the graph of `lanternwick-steady` at full load, and charged a 
 | All links | 0 / 0 | 1.030 s |
 
 Perfect repair would gain 50 ms at the slowest 1%, and real parity takes bandwidth from links that are already full.
+
+## The sender's rules in 0.2.0
+
+Friends need not agree on any of this.
+
+| Matter | Rule |
+| --- | --- |
+| Loss | A packet is lost as soon as a later one is acknowledged; on a path that reorders, a quarter of a round trip later (15 ms at least). Its payload goes out again in a new packet |
+| Lost tail | After a round trip, four times its variation and 20 ms, the oldest unacknowledged payload is repeated with *ping*. A short payload that ends a burst carries *ping*, and is itself repeated 20 ms sooner |
+| Rate | Starts at the configured uplink, or 20 Mbit/s. Packets are paced in bursts of up to 8 ms, sent further ahead while timers run late. Idleness never lowers the rate |
+| Slowing down | When one-way delay stays 15 ms above its least value for 40 ms, or loss is 8% above twice the path's own, the rate falls in proportion to what arrived, and the sender pauses until the queue is empty. Every 5 s, all full tunnels whose round trip has grown pause together |
+| Delay that is not ours | If, after three cuts that no raises make up for, further ones halve the total rate of all full tunnels, or take 15% from the only one, and the delay stays, they are undone. That delay, up to 200 ms, is then discounted for a minute, or until the path overflows |
+| Speeding up | After 40 ms in which pacing held data back and no queue formed, by a step that starts at 0.4% and doubles. Only a sustained transfer takes the rate above the configured uplink, and not for 2 minutes after that has failed. After a quiet second the rate returns to the uplink, unless the path has overflowed below it |
+| Packet size | Starts at 548 bytes. Padded pings try IP packets of 1,500, 1,492, 1,420, 1,280 and 1,000 bytes, and again each minute. If one payload is lost three times and nothing of full size passes, the search starts again, and payloads that no longer fit go in parts. ICMP is ignored |
+| Least round trip | Taken from eight pings before the first up. It then moves only in steps of more than 6 ms and an eighth, so that traffic does not show in link costs. A rise must last 15 s, in which the router lets its own queue empty once |
+| Flapping | One failure is forgotten every 15 s. With more than four remembered, the link must work for 1, 2, 4 or 8 s before it is up |
+| Member's rate limit | Covers all tunnels together, with headers. Friends take turns. Heartbeats and hellos are exempt |
