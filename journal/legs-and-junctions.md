@@ -38,3 +38,16 @@ only the tests. The price is that the standby learns one block.
   With 15 of 300 there were still 5 to 53 failures, because each rescue was answered and so reset the count of failures. Counting stalls, and more doors, gave 1 and 9 on two seeds.
 - **A black hole as first hop** is the best route to every door, so every new guard lay behind it: 17 to 22 failed pages. A team with no hope now draws behind any feasible friend: 0.
 - **Rotating heralds by the count of failures** resonated with rotating entries, and one entry always got the same herald. Retries now shuffle.
+
+## What a second reading found
+
+Each of these has a test that fails before d9dda16. Six hundred random histories of faults had shown none of them.
+
+- **A herald could find the guard.** A second leg's name came from the tether alone. The herald could put the tether at each door in turn, and only the guard came back under the old name.
+- **A holder answered for any of its tethers on any leg,** so a door that a herald had shown one could ask its guest whether it held that block.
+- **Two reactions skipped the padding** that 0.1 gave them: the answer to a first welcome, and the close of a silent branch.
+- **Junctions outlived their flows** when both ends closed with bytes unread. Ending a junction with two closed sides was not enough, since two in a row each waited for the other to read.
+- **A late probe that came together with its pong** was used up unnoticed, and its leg was never used.
+- **Bounds for each guest bounded nothing,** as guests are free. Queued calls now have a bound for each link, and remembered hellos one for the door. A sweep sorted all of a guest's tethers for 19 bytes.
+
+On `crowd-300` with ideal links, the median page took 1,016 ms before and 1,019 after, and none failed in either run.
