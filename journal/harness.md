@@ -43,3 +43,18 @@ One model would need every switch of all six. It would also draw its random numb
   reset that is lost with its flow left the holder's stream open for 3 minutes, against 0.1 s. The reader now repeats it as a ping (`session/farewell.go`).
   An echo of the reset would save that hello, but the reader would have to take in all that was on its way. A stream that was never answered sends
   no such ping, because its site may be overloaded; that case still lasts 3 minutes.
+
+## Beside Tor
+
+[The comparison](../docs/performance/tor.md) was also a check on 0.2, with 100 routers. Medians are in seconds, for near and far links, one run each.
+
+| Build | 50 KiB | 1 MiB | A page with 50 images |
+| --- | --- | --- | --- |
+| 0.1.2 | 0.45, 0.86 | 1.4, 2.0 | 4.6, 8.3 |
+| 5c30cd4, where a leg kept the radius of its welcome | 0.71, 1.38 | 1.7, 3.6 | 6.7, 11.9 |
+| 41cad1d, where doors keep it true | 0.54, 1.21 | 1.5, 2.5 | 5.0, 11.6 |
+| 19ce460 | 0.48, 0.99 | 1.4, 2.0 | 4.6, 9.2 |
+
+So in a small mesh 0.2 is still slower than 0.1.2, which had no entries. In the simulator, padding was 320 ms of 5c30cd4's 730.
+The images cost nine round trips because a browser opens six connections: with 24, 3d60dd1 took 2.6 and 5.2 s.
+A first run of Tor with failing relays was thrown away, because links from the trial before it were still cut.
