@@ -192,13 +192,13 @@ func TestAFloodOfTethersKeepsNoOwnerOut(t *testing.T) {
 		away, awayIsKept := visit(20)
 		vanish(away)
 		visit(75) // the room of those who came first is now full
-		recent, _ := visit(20)
+		recent, recentIsKept := visit(20)
 		for range 10 {
 			if g, _ := visit(50); !stays {
 				vanish(g)
 			}
 		}
-		undisturbed := recent.hello.Count == 1 || stays // among those that are present, it takes its turn
+		undisturbed := recentIsKept() && recent.hello.Count == 1 || stays // among those that are present, it takes its turn
 		_, newIsKept := visit(20)
 		if !awayIsKept() || !undisturbed || !newIsKept() || r.host.Guests()+len(r.held) > r.room {
 			t.Errorf("stays %v: away %v, recent %v, new %v, of %d", stays, awayIsKept(), undisturbed, newIsKept(), len(r.held))

@@ -221,9 +221,10 @@ func TestLostHeraldsAreReplacedLazily(t *testing.T) {
 	for block, old := range before {
 		now := r.owner.Block(block).Heralds
 		dropped := slices.DeleteFunc(slices.Clone(old), func(a claim.Address) bool { return slices.Contains(now, a) })
-		if len(now) == len(old) && slices.Equal(dropped, []claim.Address{lost}) {
-			mended++
+		if len(now) != len(old) || slices.ContainsFunc(dropped, func(a claim.Address) bool { return a != lost }) {
+			t.Errorf("%v have become %v", old, now)
 		}
+		mended += len(dropped)
 	}
 	// The lost door is still remembered, so now and then it is drawn again.
 	if 4*mended < 3*len(before) {
