@@ -34,12 +34,6 @@ const (
 	minRoom      = 1 << 14
 	roomPerBlock = 384
 	maxRoom      = 1 << 17
-	// openWithin is how long doors take to open one by one in a mesh that has too few.
-	openWithin = 2 * time.Second
-	// neededWithin bounds the wait of a door that its own router names as a herald.
-	neededWithin = 250 * time.Millisecond
-	// Such a door closes again within closeWithin, once the mesh has twice enough.
-	closeWithin = 24 * time.Hour
 )
 
 // Policy holds the choices that the lab compares; see node.Policy.
@@ -55,33 +49,6 @@ type Policy struct {
 	Pools [leg.Entry + 1]float64
 	Learn func(now time.Duration, fact Fact)
 }
-
-// Fact is what a router learns about a flow on one of its links.
-type Fact struct {
-	Kind   FactKind
-	Friend route.Friend
-	Label  flow.Label
-	Guest  leg.ID        // if the flow is a guest's
-	Herald claim.Address // of a tether, or of a visit to a guard
-	Block  claim.Address // zero if the router cannot tell
-	// Name is what a guest has asked its entry for, and Role what the guest has this door for.
-	Name leg.Name
-	Role leg.Role
-}
-
-// FactKind says what a flow is. The lab's logs store it, so new kinds go last.
-type FactKind byte
-
-// The flow of a tether is its leg, and that of a visit is the one that it came by.
-const (
-	Guarded FactKind = iota
-	Heralded
-	EntryVisit
-	HeraldVisit
-	GuardVisit
-	OwnVisit // the router's own hello, on the flow that it leaves by
-	Returned // a guard's flow, at the entry that it answers
-)
 
 // Directory is what a door needs of the router's directory.
 type Directory interface {
@@ -157,14 +124,6 @@ func (d *Door) Address() claim.Address { return d.Dialer.Self }
 // Open reports whether the router originates its door.
 func (d *Door) Open() bool { return d.open }
 
-// Need says whether the router names its own door as a herald, which then must be open.
-func (d *Door) Need(needed bool) {
-	if needed && !d.needed {
-		d.neededAt = d.loop.Now() + sched.Between(d.rand, 0, neededWithin)
-	}
-	d.needed = needed
-}
-
 // Stats counts what a door does for others.
 type Stats struct{ Guests, Guarded, Heralded, Junctions int }
 
@@ -173,78 +132,10 @@ func (d *Door) Stats() Stats {
 	return Stats{d.host.Guests(), d.guard.tethers, d.herald.tethers, d.entry.live + d.herald.live + d.guard.live}
 }
 
-// share returns the part of routers like this one that open a door. It comes to
-// about a tenth in all.
-func (d *Door) share() float64 {
-	switch mbit := d.UplinkKbit / 1000; {
-	case d.Force || d.needed && (d.open || d.loop.Now() >= d.neededAt):
-		return 1
-	case d.Share != 0:
-		return d.Share
-	case d.UplinkKbit == 0:
-		return 0.1
-	case mbit < 20:
-		return 0.005
-	case mbit < 50:
-		return 0.02
-	}
-	return 0.4
-}
-
-// enough returns the number of doors below which this one opens whatever its luck.
-// More doors make legs and their padding shorter, but a narrow line makes a poor one.
-func (d *Door) enough() int {
-	if d.UplinkKbit != 0 && d.UplinkKbit < 20_000 {
-		return d.MinDoors / 4
-	}
-	return d.MinDoors
-}
-
 // Review follows a change of the census, and returns when it must next be called.
 func (d *Door) Review() time.Duration {
 	d.measure()
 	return d.decide()
-}
-
-// decide opens or closes the door. It opens at a secret time: at one that
-// friends can foresee, its first route would stand apart from those passed on.
-func (d *Door) decide() time.Duration {
-	if d.unpaid && d.open && d.Census.OnlineFor(0) {
-		if d.payPrice(); d.unpaid {
-			return d.loop.Now()
-		}
-	}
-	now, regular := d.loop.Now(), d.luck < d.share()
-	// Doors under repair still count, or one failure would open every door near it.
-	scarce := d.Census.OnlineFor(0) && d.Census.Doors()+d.Dialer.Table.Stats().Repairing < d.enough()
-	if !scarce {
-		d.openAt = 0
-	} else if d.openAt == 0 {
-		// Those with wide lines come first.
-		d.openAt = now + time.Duration(d.luck/(d.luck+8*d.share()*(1-d.luck))*float64(openWithin))
-	}
-	switch {
-	case d.open && (regular || d.Census.Doors() < 2*d.MinDoors):
-		d.closeAt = 0
-	case d.open && d.closeAt == 0:
-		d.closeAt = now + sched.Between(d.rand, closeWithin/24, closeWithin)
-		return d.closeAt
-	case d.open && now < d.closeAt:
-		return d.closeAt
-	case d.open:
-		d.Dialer.Table.Withdraw(now, d.Address())
-		d.open, d.WasOpen, d.closeAt = false, false, 0
-		d.Stored()
-	case regular || d.WasOpen || scarce && now >= d.openAt:
-		d.open = d.Dialer.Table.Originate(now, d.origin) == nil
-		d.WasOpen = d.WasOpen || d.open
-		d.Stored()
-	case d.needed:
-		return d.neededAt
-	case scarce:
-		return d.openAt
-	}
-	return sched.Never
 }
 
 func (d *Door) room() int {
@@ -261,30 +152,11 @@ func (d *Door) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 	return nil
 }
 
-func (d *Door) noteTether(c *leg.Client, t *leg.Tether) {
-	kind := Guarded
-	if c.Role() == leg.Herald {
-		kind = Heralded
-	}
-	if friend, label, ok := c.Link(); ok {
-		d.Learn(d.loop.Now(), Fact{Kind: kind, Friend: friend, Label: label, Guest: c.Name(), Herald: t.Herald, Block: d.blockOf(t)})
-	}
-}
-
 func (d *Door) blockOf(t *leg.Tether) claim.Address {
 	if t.Veiled() {
 		return claim.Address{}
 	}
 	return t.Claim.Address(d.Network)
-}
-
-// Note tells the lab what the router has learnt about the flow at end.
-func (d *Door) Note(end *flow.End, fact func() Fact) {
-	if friend, label, ok := end.Link(); ok && d.Learn != nil {
-		f := fact()
-		f.Friend, f.Label = friend, label
-		d.Learn(d.loop.Now(), f)
-	}
 }
 
 // link is the key in Door.queued of all that comes by one friend, or from this router.
@@ -334,7 +206,8 @@ func (d *Door) Accept(end *flow.End) {
 		friend, _, _ := end.Link()
 		record = append([]byte(nil), record...)
 		d.inTurn(friend, end, func() {
-			if !d.greet(end, record) {
+			goesOn := d.greet(end, record)
+			if !goesOn {
 				end.Close()
 			}
 		})

@@ -61,7 +61,8 @@ func (h *herald) remove(name leg.Name, doomed func(*seat) bool) {
 	before := len(h.names[name])
 	seats := slices.DeleteFunc(h.names[name], doomed)
 	h.tethers -= before - len(seats)
-	if h.names[name] = seats; len(seats) == 0 {
+	h.names[name] = seats
+	if len(seats) == 0 {
 		delete(h.names, name)
 	}
 }

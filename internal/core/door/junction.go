@@ -2,7 +2,6 @@ package door
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"time"
 
@@ -62,37 +61,6 @@ type junction struct {
 	task     sched.Task
 }
 
-// hope is what a strand that leads ahead has shown so far.
-type hope byte
-
-const (
-	asked   hope = iota
-	doubted      // it is late, or has nowhere to go
-	replied
-)
-
-type strand struct {
-	end *flow.End
-	// over is the leg that the strand is a branch of, if any.
-	over *leg.Leg
-	// judged, if not nil, is told when the strand is doubted or has replied.
-	judged func(good bool)
-	// muted strands get the reply, and nothing more unless they lead.
-	muted bool
-
-	hope      hope
-	since     time.Duration
-	got, sent uint64
-}
-
-// side is the strands towards one end, and the bytes that are sent on them.
-type side struct {
-	strands []*strand
-	lead    *strand // it gets every byte
-	total   uint64
-	log     []byte // all bytes so far, while a strand may still join
-}
-
 func (p *part) join(from *strand, j *junction) *junction {
 	j.part, j.began, j.back.strands, j.task.Run = p, p.loop.Now(), []*strand{from}, j.run
 	p.live++
@@ -118,7 +86,12 @@ func (j *junction) copy(from *strand) {
 // answer gives a strand back the reply, and all that has followed it if the strand is to carry data.
 func (j *junction) answer(back *strand) {
 	back.end.WriteRecord(slices.Clone(j.reply))
-	if back.muted = j.carriers > 1 || j.carriers == 1 && !j.spare(); !back.muted {
+	back.muted = j.carriers > 0
+	if j.carriers == 1 {
+		spared := j.spare()
+		back.muted = !spared
+	}
+	if !back.muted {
 		j.carriers, back.sent = j.carriers+1, j.back.total
 		back.end.Write(slices.Clone(j.back.log))
 	}
@@ -176,14 +149,6 @@ func (j *junction) run() {
 	}
 }
 
-func (s *strand) doubt() {
-	if s.hope == asked {
-		if s.hope = doubted; s.judged != nil {
-			s.judged(false)
-		}
-	}
-}
-
 // listen reads a strand's answer to the hello.
 func (j *junction) listen(s *strand) {
 	for s.hope != replied {
@@ -210,7 +175,8 @@ func (j *junction) listen(s *strand) {
 			s.end.Close() // it leads to another holder
 			return
 		}
-		if s.hope = replied; s.judged != nil {
+		s.hope = replied
+		if s.judged != nil {
 			s.judged(true)
 		}
 	}
@@ -219,7 +185,8 @@ func (j *junction) listen(s *strand) {
 // takenElsewhere ends the search for a way. An entry goes on waiting, for the guard's flow.
 func (j *junction) takenElsewhere(s *strand) {
 	s.end.Close()
-	if j.taken, j.width = true, 0; j.holds && j.reply == nil {
+	j.taken, j.width = true, 0
+	if j.holds && j.reply == nil {
 		for _, back := range j.back.strands {
 			back.end.WriteRecord(make([]byte, leg.TakenSize))
 			back.end.Close()
@@ -234,7 +201,8 @@ func (j *junction) ask() (next time.Duration, alive bool) {
 	hopeful := 0
 	for _, s := range j.ahead.strands {
 		if s.hope == asked && now >= s.since+timeout {
-			if s.doubt(); s.over != nil {
+			s.doubt()
+			if s.over != nil {
 				s.over.Probe()
 			}
 		} else if s.hope == asked {
@@ -294,67 +262,6 @@ func (j *junction) pass(from, to *side, logged bool) {
 			to.write(data, buffer[1])
 		}
 	}
-}
-
-// write may overwrite data.
-func (s *side) write(data, scratch []byte) {
-	after := s.total + uint64(len(data))
-	for _, other := range s.strands {
-		if other != s.lead && !other.muted && other.sent == s.total && after <= copied {
-			other.sent = after
-			other.end.Write(append(scratch[:0], data...))
-		}
-	}
-	s.total, s.lead.sent = after, after
-	s.lead.end.Write(data)
-	if s.total < copied && s.total+flow.MaxRecord > copied {
-		s.lead = nil // this is the last chance to take a less loaded one
-	}
-}
-
-// leader returns the strand that gets every byte: the least loaded of those that have missed none.
-func (s *side) leader() *strand {
-	if s.lead != nil && !s.lead.end.Closed() {
-		return s.lead
-	}
-	s.lead = nil
-	least := math.MaxInt
-	for _, candidate := range s.strands {
-		if candidate.sent != s.total || candidate.end.Closed() {
-			continue
-		}
-		if load := candidate.load(); load < least {
-			s.lead, least = candidate, load
-		}
-	}
-	return s.lead
-}
-
-func (s *strand) load() int {
-	switch {
-	case s.hope != replied:
-		return math.MaxInt - 1
-	case s.over != nil:
-		return s.over.Load() / leg.Heavy // a session or two is no reason to leave the quickest
-	}
-	return 0
-}
-
-// prune drops the strands that have ended. With drain, a strand stays until all
-// that came on it has been read.
-func (s *side) prune(drain bool) {
-	s.strands = slices.DeleteFunc(s.strands, func(t *strand) bool {
-		ended := t.end.Closed() && (!drain || t.hope != replied || t.end.Buffered() == 0)
-		if ended {
-			t.end.Close()
-		}
-		return ended
-	})
-}
-
-// goesOn reports whether a strand can take the next byte, or has last ones to give.
-func (s *side) goesOn() bool {
-	return slices.ContainsFunc(s.strands, func(t *strand) bool { return t.sent == s.total || t.end.Closed() })
 }
 
 func (j *junction) finish() {

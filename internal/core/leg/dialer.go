@@ -84,7 +84,8 @@ func (d *Dialer) forget(g *Guest) {
 	last := len(guests) - 1
 	guests[g.index], guests[last].index = guests[last], g.index
 	guests[last] = nil
-	if d.guests[g.door] = guests[:last]; last == 0 {
+	d.guests[g.door] = guests[:last]
+	if last == 0 {
 		delete(d.guests, g.door)
 	}
 }

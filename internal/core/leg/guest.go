@@ -1,11 +1,8 @@
 package leg
 
 import (
-	"encoding/binary"
-	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
@@ -16,19 +13,12 @@ import (
 const (
 	// MetricUnit is the round trip that one unit of metric stands for.
 	MetricUnit = 8 * time.Millisecond
-	maxRadius  = 400 * time.Millisecond
 	// A leg that fails at once is tried again after retryGap, which doubles.
 	retryGap = 100 * time.Millisecond
 	// A guest that loses sessions is held down for holdDown, which doubles, up to memory.
 	holdDown = 15 * time.Second
 	// memory is how long a fault counts against a guest, and how long a spare leg outlasts its load.
 	memory = 10 * time.Minute
-	// A working leg may be broken this often in one memory before that is a fault.
-	breaksAllowed = 6
-	// Another leg is opened when all have this load.
-	widenAt = 4 * Heavy
-	// A leg is opened again when the route has become better by this many units, and a tenth.
-	renewBy = 3
 	// briskTries is how many paths are tried quickly, and refusalsAllowed how often the best may close a new leg.
 	briskTries      = 10
 	refusalsAllowed = 2
@@ -77,29 +67,6 @@ type Guest struct {
 	busyAt   time.Duration // when the legs last had a load that one alone should not
 	closed   bool
 	task     sched.Task
-}
-
-// stage is how far a leg has come.
-type stage byte
-
-const (
-	greeting stage = iota // the hello is unanswered
-	proving               // after a fault, a leg must pass a probe before it is used
-	working
-)
-
-// line is a guest's end of a leg.
-type line struct {
-	Leg
-	stage    stage
-	opened   time.Duration
-	metric   int // of the route at that time
-	options  flow.Options
-	radiusMS uint16
-	shortest time.Duration // round trip, without the padding
-	// A welcome that has made the padding longer is held for the difference, until dueAt.
-	welcome *welcome
-	dueAt   time.Duration
 }
 
 // score is what has lately gone wrong with a guest.
@@ -251,234 +218,10 @@ func (g *Guest) run() {
 	}
 }
 
-// tend reads what has come on a leg, drops it if it has failed, and returns when to look again.
-func (g *Guest) tend(slot int, l *line) time.Duration {
-	if l.welcome == nil {
-		g.hearWelcome(l)
-	}
-	if l.stage == greeting && l.welcome != nil {
-		if g.now() < l.dueAt {
-			return l.dueAt
-		}
-		g.welcomed(slot, l)
-	}
-	next := l.opened + g.helloTimeout(l)
-	if l.stage != greeting {
-		for op, body, ok := l.receive(); ok; op, body, ok = l.receive() {
-			switch {
-			case op == opSpoiled:
-				l.verdict = spoiled
-			case op == opRadius && len(body) >= 2:
-				g.pad(l, binary.BigEndian.Uint16(body))
-			case op == opRepeat:
-				g.ledger.again = true
-			}
-		}
-		var rtt, probeLag time.Duration
-		if l.probe != nil {
-			probeLag = l.probe.end.Lagging()
-		}
-		if rtt, next = l.judge(); rtt > 0 {
-			l.stage, g.failures = working, 0
-			l.time(rtt, probeLag)
-			g.pad(l, l.radiusMS)
-			g.d.Loop.Wake(g.Changed)
-		}
-	}
-
-	switch silent := l.stage == greeting && g.now() >= next; {
-	case l.verdict == spoiled || silent:
-		g.failures++
-		if slot == 0 {
-			if g.score.strays++; !silent {
-				g.score.strays++ // it is no accident
-			}
-			g.Fault()
-		}
-	case !l.closed():
-		return next
-	case l.stage != working:
-		g.failures++
-		g.retryAt = g.now() + sched.Between(g.d.rand, retryGap/2, sched.Doubled(retryGap, g.failures, holdDown/2))
-	case slot == 0:
-		g.broke()
-	}
-	g.drop(slot)
-	return sched.Never
-}
-
-func (g *Guest) broke() {
-	if allowed := g.score.breaks.Take(g.now(), memory/breaksAllowed, breaksAllowed); !allowed {
-		g.Fault()
-	}
-}
-
-// helloTimeout is generous at first, since an open may wait for a repair. Then
-// several paths are tried briskly, in case a router swallows flows. After that
-// it doubles, in case the mesh is slow.
-func (g *Guest) helloTimeout(l *line) time.Duration {
-	expected := max(g.rtt.Timeout(0, 0), 2*time.Duration(l.metric)*MetricUnit+g.lag)
-	if 0 < g.failures && g.failures <= briskTries && g.score.strays > 0 {
-		return expected + leastTimeout
-	}
-	return sched.Doubled(expected+flow.RepairWait, g.failures-briskTries, 2*Patience)
-}
-
-func (g *Guest) hearWelcome(l *line) {
-	record, ok := l.channel.Next()
-	if !ok {
-		return
-	}
-	w, lag := new(welcome), l.channel.End.Lagging()
-	if _, ok := fixed.Cut(record, w); !ok {
-		l.close()
-		return
-	}
-	l.time(g.now()-l.opened, lag)
-	g.pad(l, w.RadiusMS)
-	l.welcome, l.dueAt = w, (g.now() + g.lag - lag).Truncate(time.Millisecond)
-}
-
-func (g *Guest) welcomed(slot int, l *line) {
-	g.rtt.Observe(g.now() - l.opened)
-	if g.failures > refusalsAllowed && g.score.strays == 0 {
-		g.score.strays, g.score.heldUntil = 1, max(g.score.heldUntil, g.now()) // or it would be renewed at once
-	}
-	if l.stage = proving; g.score.strays == 0 {
-		l.stage, g.failures = working, 0
-	}
-	if slot == 0 {
-		g.ledger.resume(l.welcome.Tethers)
-	}
-	l.send(opPong, nil) // any record shows the door that the hello was no replay
-	if l.stage == proving || g.Role != Herald {
-		l.Probe()
-	}
-}
-
-// pad holds back all that arrives by a leg and its branches, so that from the
-// leg every guest of the door seems as far away as the door's radius, and a
-// secret time more. Otherwise a router on the leg could time how near we are.
-func (g *Guest) pad(l *line, radiusMS uint16) {
-	if l.radiusMS = radiusMS; g.Role != Herald && !g.Unpadded {
-		g.lag = max(0, min(time.Duration(radiusMS)*time.Millisecond, maxRadius)-l.shortest) + g.Wait
-		l.channel.End.Lag(g.lag)
-	}
-}
-
-// time takes in a round trip that was padded by the given lag.
-func (l *line) time(rtt, lag time.Duration) {
-	if bare := max(rtt-lag, 1); l.shortest == 0 || bare < l.shortest {
-		l.shortest = bare
-	}
-}
-
 func (g *Guest) keepAlive() time.Duration {
 	if g.now() >= g.probeAt {
 		g.probeAt = g.now() + sched.Around(g.d.rand, g.Keepalive)
 		g.Probe()
 	}
 	return g.probeAt
-}
-
-// way returns how the leg in a slot should start now.
-func (g *Guest) way(slot int, r route.Route) (options flow.Options, ok bool) {
-	if ok = r.Local || g.door == g.d.Self; ok {
-		return options, true
-	}
-	if ok = len(r.Hops) > 0; ok && g.FirstHop != nil {
-		options, ok = g.FirstHop(r)
-	}
-	// A router that refuses flows is got round in the same way as one that swallows them.
-	switch strays := max(g.score.strays, g.failures-refusalsAllowed); {
-	case strays > 2 && g.FirstHop == nil:
-		options = flow.Options{Path: flow.Stray, Via: g.d.Roam(g.door, Anyone)}
-	case strays > 1:
-		options.Path = flow.Stray
-	case strays > 0 || slot > 0:
-		options.Path = flow.Vary
-	}
-	return options, ok
-}
-
-// wanted returns the slot whose leg should be opened, or opened again, and
-// whether that can wait. It returns -1 if there is none.
-func (g *Guest) wanted(r route.Route) (slot int, spare bool) {
-	first := g.lines[0]
-	if first == nil {
-		// While many legs wait, each block gets one before any gets a second.
-		if g.Urgent != nil && g.d.urgent.Crowded() {
-			return 0, g.failures > refusalsAllowed || !g.Urgent(1)
-		}
-		return 0, g.hello.Count > 0 && g.Urgent != nil && (g.failures > refusalsAllowed || !g.Urgent(2))
-	}
-	if options, _ := g.way(0, r); first.stage == working && g.score.strays == 0 {
-		// A leg that was opened in an outage would keep its long way for good.
-		shorter := r.Metric+renewBy+r.Metric/10 < first.metric
-		if shorter || options.Path < first.options.Path || !slices.Equal(options.Via, first.options.Via) {
-			return 0, true
-		}
-	}
-	legs, load := g.legs(), 0
-	for _, l := range legs {
-		load += l.Load()
-	}
-	if load >= widenAt/2 {
-		g.busyAt = g.now()
-	}
-	free := slices.Index(g.lines[:], nil)
-	if free == len(legs) && free > 0 && lightest(legs).Load() >= widenAt {
-		return free, true
-	}
-	if g.now() >= g.busyAt+memory {
-		for slot := 1; slot < maxWidth; slot++ {
-			g.drop(slot)
-		}
-	}
-	return -1, false
-}
-
-// open starts a leg if one is wanted and its turn has come, and returns when to look again.
-func (g *Guest) open() time.Duration {
-	d := g.d
-	var hops [8]route.Hop
-	r := d.Table.Route(g.door, hops[:0])
-	slot, spare := g.wanted(r)
-	options, routed := g.way(max(slot, 0), r)
-	doorClaim, known := d.Claim(g.door)
-	switch {
-	case slot < 0 || !routed || !known:
-		return sched.Never // Dialer.Changed tells of a route
-	case g.now() < g.retryAt:
-		return g.retryAt
-	}
-	if turn := d.gate(g, spare).Pass(&g.task); !turn {
-		return sched.Never
-	}
-
-	g.drop(slot)
-	h := &g.hello
-	h.Count, h.Slot = h.Count+1, uint8(slot)
-	_, _ = d.Source.Read(h.Secret[:])
-	end := d.Open(g.door, options)
-	end.Lag(g.lag)
-	c, err := channel.Dial(end, d.Source, &doorClaim, TagLeg, fixed.Append(nil, h))
-	if err != nil {
-		end.Close()
-		return sched.Never
-	}
-	l := &line{
-		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, secret: h.Secret, task: &g.task, rtt: &g.rtt},
-		opened: g.now(), metric: r.Metric, options: options,
-	}
-	g.lines[slot] = l
-	l.listen(func(end *flow.End, header []byte) {
-		if g.Wake(); g.Visit == nil || g.closed {
-			end.Close()
-			return
-		}
-		g.Visit(end, &l.Leg, header)
-	})
-	end.Watch(&g.task)
-	return sched.Never
 }

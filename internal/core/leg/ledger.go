@@ -63,17 +63,21 @@ func (l *ledger) resume(theirs ID) { l.theirs, l.compared = theirs, false }
 
 func (l *ledger) restate() {
 	l.orders = []order{{op: opMark}}
-	for _, id := range slices.SortedFunc(maps.Keys(l.wanted), compareIDs) {
+	for _, id := range sortedIDs(l.wanted) {
 		l.orders = append(l.orders, order{opPut, id})
 	}
 	l.orders = append(l.orders, order{op: opSweep})
 }
 
-func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
+// sortedIDs lists a map's keys in an order that repeats.
+func sortedIDs[V any](m map[ID]V) []ID {
+	return slices.SortedFunc(maps.Keys(m), func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
+}
 
 func (l *ledger) send(over *Leg) {
 	if !l.compared {
-		switch l.compared = true; {
+		l.compared = true
+		switch {
 		case l.theirs == l.sum:
 			l.orders = nil
 		case l.theirs != l.sent || slices.ContainsFunc(l.orders, func(o order) bool { return o.op == opSweep }):
@@ -96,7 +100,8 @@ func (l *ledger) send(over *Leg) {
 		l.orders = l.orders[1:]
 	}
 	// Orders that are left have been sent in part, and then only a full restatement is safe.
-	if l.sent = (ID{1}); len(l.orders) == 0 {
+	l.sent = ID{1}
+	if len(l.orders) == 0 {
 		l.orders, l.sent = nil, l.sum
 	}
 }

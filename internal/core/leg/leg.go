@@ -148,7 +148,8 @@ func (l *Leg) Load() (load int) {
 		return s.end.Closed() || now-max(s.began, s.end.Moved()) > loadWindow
 	})
 	for _, s := range l.sessions {
-		if load++; now-s.began > loadWindow {
+		load++
+		if now-s.began > loadWindow {
 			load += Heavy - 1
 		}
 	}

@@ -70,7 +70,8 @@ func (l *Leg) echo(end *flow.End) {
 	task, expires := &sched.Task{}, l.loop.Now()+4*Patience
 	task.Run = func() {
 		end.Pass(end)
-		if l.loop.At(task, expires); end.Closed() || l.loop.Now() >= expires {
+		l.loop.At(task, expires)
+		if end.Closed() || l.loop.Now() >= expires {
 			end.Close()
 			l.loop.At(task, sched.Never)
 		}
@@ -87,13 +88,15 @@ func (l *Leg) judge() (rtt, next time.Duration) {
 	}
 	if p.end.Buffered() > 0 {
 		back := make([]byte, p.end.Buffered())
-		if p.end.Read(back); slices.Max(back) != 0 {
+		p.end.Read(back)
+		if slices.Max(back) != 0 {
 			l.verdict = spoiled
 			return 0, sched.Never
 		}
 		if p.got < shortProbe && p.got+len(back) >= shortProbe {
 			rtt = now - p.sent
-			if l.rtt.Observe(rtt); rtt <= 2*leastTimeout {
+			l.rtt.Observe(rtt)
+			if rtt <= 2*leastTimeout {
 				l.timely = now
 			}
 		}

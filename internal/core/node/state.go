@@ -80,7 +80,8 @@ func decodeState(raw []byte) (s state, err error) {
 		rest, ok = fixed.Cut(rest, part)
 		whole = whole && ok
 	}
-	if cut(&header); whole && header.Magic == stateMagic && header.Version > stateVersion {
+	cut(&header)
+	if whole && header.Magic == stateMagic && header.Version > stateVersion {
 		return s, fmt.Errorf("the stored guards and entries have format %d, and this wick reads %d: upgrade it", header.Version, stateVersion)
 	}
 	cut(&counts)
@@ -105,7 +106,8 @@ func decodeState(raw []byte) (s state, err error) {
 		whole = whole && count <= leg.MaxMembers
 		return seats
 	}
-	if s.guards = seats(header.Guards); header.Version == stateVersion {
+	s.guards = seats(header.Guards)
+	if header.Version == stateVersion {
 		s.entries = seats(counts.Entries)
 		s.memory = census.Memory{Rounds: counts.Rounds, Known: make([]census.Known, counts.Known)}
 		cut(s.memory.Known)

@@ -56,10 +56,12 @@ type block struct {
 func (b *block) read() {
 	o, address := b.o, b.holder.Block
 	r, ok := o.Directory.Get(address)
-	if b.current = ok || !o.Directory.Has(address); !ok {
+	b.current = ok || !o.Directory.Has(address)
+	if !ok {
 		return
 	}
-	if b.listed = r.Claim == b.Claim; b.listed {
+	b.listed = r.Claim == b.Claim
+	if b.listed {
 		if b.beacon == nil || r.Beacon.Beats(b.beacon) {
 			b.adopt(r.Beacon)
 		}
@@ -87,7 +89,8 @@ func (b *block) stop() {
 func (b *block) becomeReady() {
 	if o := b.o; !b.ready {
 		b.ready = true
-		if o.unready--; o.unready == 0 {
+		o.unready--
+		if o.unready == 0 {
 			o.carriers.wake()
 		}
 	}

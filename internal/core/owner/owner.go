@@ -109,7 +109,8 @@ func (o *Owner) Hold(h Holding) {
 	b := o.blocks[address]
 	if b == nil || b.Claim != h.Claim {
 		key, err := channel.NewKey(&h.Claim, h.Key)
-		if o.Release(address); err != nil {
+		o.Release(address)
+		if err != nil {
 			return
 		}
 		b = &block{o: o, Holding: Holding{Legs: 2}, holder: session.Holder{
@@ -243,7 +244,8 @@ func (o *Owner) wayBack(end *flow.End, over *leg.Leg, guard *leg.Member, note se
 			lightest = l
 		}
 		// Each further guard is one more path for observers, so it is used only when all before it are full.
-		if crowded = m.Crowded(); !crowded {
+		crowded = m.Crowded()
+		if !crowded {
 			break
 		}
 	}

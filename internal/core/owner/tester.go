@@ -119,7 +119,8 @@ func (t *tester) start() {
 			return nil
 		}
 		call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(current)}}
-		if copy(call.Heralds[:], heralds); !link.Bare() {
+		copy(call.Heralds[:], heralds)
+		if !link.Bare() {
 			call.Proof = leg.SignHello(link.Secret.Signer(leg.GateKey, current), hello)
 		}
 		return testWay{via.Call(call, hello)}

@@ -124,7 +124,8 @@ func (b *block) retether(keep func(*tether) bool) {
 			return false
 		}
 		delete(b.o.tethers, t.id)
-		if t.guest.Drop(t.id); t.guard == nil {
+		t.guest.Drop(t.id)
+		if t.guard == nil {
 			t.guest.Close()
 		}
 		return true

@@ -92,7 +92,8 @@ func (r *Reader) entries(team *leg.Team, try session.Try) []*leg.Member {
 	}
 	if try.Failed >= reinforceAfter {
 		team.Reinforce(maxEntries)
-		if r.unanswered++; r.unanswered > maxEntries && r.unanswered%2 == 0 {
+		r.unanswered++
+		if r.unanswered > maxEntries && r.unanswered%2 == 0 {
 			team.Renew()
 		}
 	}
@@ -125,7 +126,8 @@ func (r *Reader) call(link claim.Link, record *claim.Record, try session.Try, he
 	}
 	if !link.Bare() {
 		key := link.Secret.Signer(purpose, &record.Claim)
-		if call.Proof = leg.SignHello(key, hello); purpose == leg.VeilKey {
+		call.Proof = leg.SignHello(key, hello)
+		if purpose == leg.VeilKey {
 			call.Name = leg.VeiledName(key.Public())
 		}
 	}
@@ -145,7 +147,8 @@ func (w *way) Answered() {
 	if w.via.Role != leg.Entry {
 		return // an owner has its own test of guards
 	}
-	if r.misses++; w.via == w.lead {
+	r.misses++
+	if w.via == w.lead {
 		r.misses = 0
 	}
 	if r.misses >= missesAllowed || r.unanswered > maxEntries {

@@ -1,0 +1,211 @@
+package leg
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// drawGap is how long a team with no hope waits before it draws another
+	// door. It doubles while the doors have routes and fail all the same.
+	drawGap = time.Second
+	// A draw behind one friend is from at least this many doors.
+	leastChoice = 4
+	// maxRenewals is how often Renew may draw at once. After that it is once an hour.
+	maxRenewals = 8
+)
+
+// fill draws for one vacant place, and reports whether it did.
+func (t *Team) fill() bool {
+	doors := t.t.census.Doors()
+	if t.Local || len(t.members) >= MaxMembers || t.triedAt == doors {
+		return false
+	}
+	var filled [3]int
+	for _, m := range t.members {
+		if m.Via == Anyone && m.door != t.t.d.Self {
+			return false // the first hop is not known yet
+		}
+		filled[t.place(m)]++
+	}
+	first, second := t.t.hops()
+	other := func(d route.Door) bool { return d.Via != first && (second == Anyone || d.Via == second) }
+	var choice []route.Door
+	if filled[0] < 2 {
+		choice = t.behind(first)
+	}
+	if len(choice) == 0 && filled[1] < 1 {
+		choice = t.choice(other)
+	}
+	if len(choice) == 0 && len(t.Stored()) < 2 {
+		choice = t.behind(Anyone)
+	}
+	drew := t.draw(choice)
+	if !drew && filled[0]+filled[1] < 3 {
+		t.triedAt = doors
+	}
+	return drew
+}
+
+// rescue draws another member when none has any hope, and returns when to look again.
+func (t *Team) rescue() time.Duration {
+	now := t.t.d.Loop.Now()
+	if slices.ContainsFunc(t.members, (*Member).Sound) {
+		t.draws = 0
+	}
+	if t.Local || slices.ContainsFunc(t.members, (*Member).Hopeful) || len(t.members) == 0 && !t.t.census.Settled() {
+		t.drawAt = 0
+		return sched.Never
+	}
+	if t.drawAt == 0 {
+		t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*Patience)
+	}
+	if now < t.drawAt {
+		return t.drawAt
+	}
+
+	// A friend whose legs fail although they have routes may be swallowing them.
+	failing := map[route.Friend]int{}
+	for _, m := range t.members {
+		if m.score.faults > 0 {
+			failing[m.Via]++
+		}
+	}
+	first, second := t.t.hops()
+	rank := func(f route.Friend) int {
+		return 4*failing[f] + slices.Index([]route.Friend{first, second, f}, f)
+	}
+	t.makeRoom()
+	if pool := t.unused(); len(pool) > 0 {
+		best := slices.MinFunc(pool, func(a, b route.Door) int { return rank(a.Via) - rank(b.Via) }).Via
+		if aside := t.aside(pool, rank); failing[best] > 0 && len(aside) > 0 && failing[aside[0].Via] < failing[best] {
+			t.draw(aside)
+			t.members[len(t.members)-1].forced = true
+		} else {
+			t.draw(t.behind(best))
+		}
+	} else if self := t.t.d.Self; !slices.ContainsFunc(t.members, func(m *Member) bool { return m.door == self }) && (t.Role == Entry || len(t.t.only) == 0) {
+		t.add(Seat{Door: self, Via: Anyone}) // there is nobody else to hide behind
+	}
+	if len(failing) > 0 {
+		t.draws++
+	}
+	t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*Patience)
+	return t.drawAt
+}
+
+// Reinforce adds a member behind the first hop that is in use, if there are
+// fewer than limit. A stranger can bring about the need, so the limit bounds what that earns it.
+func (t *Team) Reinforce(limit int) {
+	usable := t.Usable()
+	if t.Local || len(usable) == 0 || len(t.members) >= MaxMembers {
+		return
+	}
+	if !usable[0].TimelySince(t.t.d.Loop.Now() - holdDown) {
+		usable[0].Probe() // in a slow mesh more doors would not help
+		return
+	}
+	behind := slices.DeleteFunc(slices.Clone(t.members), func(m *Member) bool { return m.Via != usable[0].Via })
+	if len(behind) < limit && len(behind) == len(usable) {
+		t.draw(t.behind(usable[0].Via))
+	}
+}
+
+// Renew draws another member behind the router's first or second hop, in place
+// of the last if the team is full. It is for when none has long brought a reply.
+func (t *Team) Renew() {
+	first, second := t.t.hops()
+	doors := t.choice(func(d route.Door) bool { return d.Via == first || d.Via == second })
+	if t.Local || len(doors) == 0 {
+		return
+	}
+	// A site that stalls its only reader can bring this about too.
+	if allowed := t.renewals.Take(t.t.d.Loop.Now(), absence/24, maxRenewals); allowed {
+		t.makeRoom()
+		t.draw(doors)
+	}
+}
+
+func (t *Team) makeRoom() {
+	if len(t.members) == MaxMembers {
+		oldest := t.members[MaxMembers/2] // of those that were added
+		t.remove(func(m *Member) bool { return m == oldest })
+	}
+}
+
+// aside returns the nearest doors that the best-ranked friend leads on to,
+// although it is not the best way to them. A friend that lures flows is that to all.
+func (t *Team) aside(pool []route.Door, rank func(route.Friend) int) (doors []route.Door) {
+	for _, d := range pool {
+		for f := range route.Friend(route.MaxFriends) {
+			if !d.Behind(f) || t.Role == Guard && !t.t.allows(f) {
+				continue
+			}
+			if len(doors) > 0 && rank(f) < rank(doors[0].Via) {
+				doors = nil
+			}
+			if len(doors) == 0 || f == doors[0].Via && len(doors) < leastChoice {
+				doors = append(doors, route.Door{Address: d.Address, Via: f})
+			}
+		}
+	}
+	return doors
+}
+
+// unused returns the other routers' doors that neither team has, nearest first.
+// Each one's Via is the first hop that a leg to it would take.
+func (t *Team) unused() (doors []route.Door) {
+	members := slices.Concat(t.t.Guards.members, t.t.Entries.members)
+	for _, d := range t.t.census.Pool() {
+		if d.Address == t.t.d.Self || slices.ContainsFunc(members, func(m *Member) bool { return m.door == d.Address }) {
+			continue
+		}
+		if t.Role == Guard && !t.t.allows(d.Via) {
+			i := slices.IndexFunc(t.t.only, d.Behind)
+			if i < 0 {
+				continue
+			}
+			d.Via = t.t.only[i]
+		}
+		doors = append(doors, d)
+	}
+	return doors
+}
+
+func (t *Team) behind(friend route.Friend) []route.Door {
+	return t.choice(func(d route.Door) bool { return friend == Anyone || d.Via == friend })
+}
+
+// choice returns the near doors that suit, or the nearest few if those are too few.
+func (t *Team) choice(suits func(route.Door) bool) []route.Door {
+	near := t.t.census.Near(t.Share)
+	doors := slices.DeleteFunc(t.unused(), func(d route.Door) bool { return !suits(d) })
+	// A friend's own door would see both who we are and what we do.
+	if strangers := slices.DeleteFunc(slices.Clone(doors), t.t.d.mayBeAFriends); len(strangers) > 0 {
+		doors = strangers
+	}
+	within := 0
+	for within < len(doors) && (within < leastChoice || doors[within].Distance <= near[len(near)-1].Distance) {
+		within++
+	}
+	// A group that shares a route counts as two at most: it may be one friend's mint.
+	return census.Thin(doors[:within], 2)
+}
+
+func (t *Team) draw(doors []route.Door) bool {
+	if len(doors) == 0 {
+		return false
+	}
+	d := doors[t.t.d.rand.IntN(len(doors))]
+	if len(t.members) == 0 && t.First != (claim.Address{}) && t.First != t.t.d.Self {
+		d = route.Door{Address: t.First, Via: Anyone}
+	}
+	t.add(Seat{d.Address, d.Via, t.t.census.Doors()})
+	t.t.stored()
+	return true
+}

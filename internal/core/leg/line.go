@@ -1,0 +1,165 @@
+package leg
+
+import (
+	"encoding/binary"
+	"time"
+
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	maxRadius = 400 * time.Millisecond
+	// A working leg may be broken this often in one memory before that is a fault.
+	breaksAllowed = 6
+)
+
+// stage is how far a leg has come.
+type stage byte
+
+const (
+	greeting stage = iota // the hello is unanswered
+	proving               // after a fault, a leg must pass a probe before it is used
+	working
+)
+
+// line is a guest's end of a leg.
+type line struct {
+	Leg
+	stage    stage
+	opened   time.Duration
+	metric   int // of the route at that time
+	options  flow.Options
+	radiusMS uint16
+	shortest time.Duration // round trip, without the padding
+	// A welcome that has made the padding longer is held for the difference, until dueAt.
+	welcome *welcome
+	dueAt   time.Duration
+}
+
+// tend reads what has come on a leg, drops it if it has failed, and returns when to look again.
+func (g *Guest) tend(slot int, l *line) time.Duration {
+	if l.welcome == nil {
+		g.hearWelcome(l)
+	}
+	if l.stage == greeting && l.welcome != nil {
+		if g.now() < l.dueAt {
+			return l.dueAt
+		}
+		g.welcomed(slot, l)
+	}
+	next := l.opened + g.helloTimeout(l)
+	if l.stage != greeting {
+		for op, body, ok := l.receive(); ok; op, body, ok = l.receive() {
+			switch {
+			case op == opSpoiled:
+				l.verdict = spoiled
+			case op == opRadius && len(body) >= 2:
+				g.pad(l, binary.BigEndian.Uint16(body))
+			case op == opRepeat:
+				g.ledger.again = true
+			}
+		}
+		var rtt, probeLag time.Duration
+		if l.probe != nil {
+			probeLag = l.probe.end.Lagging()
+		}
+		rtt, next = l.judge()
+		if rtt > 0 {
+			l.stage, g.failures = working, 0
+			l.time(rtt, probeLag)
+			g.pad(l, l.radiusMS)
+			g.d.Loop.Wake(g.Changed)
+		}
+	}
+
+	switch silent := l.stage == greeting && g.now() >= next; {
+	case l.verdict == spoiled || silent:
+		g.failures++
+		if slot == 0 {
+			g.score.strays++
+			if !silent {
+				g.score.strays++ // it is no accident
+			}
+			g.Fault()
+		}
+	case !l.closed():
+		return next
+	case l.stage != working:
+		g.failures++
+		g.retryAt = g.now() + sched.Between(g.d.rand, retryGap/2, sched.Doubled(retryGap, g.failures, holdDown/2))
+	case slot == 0:
+		g.broke()
+	}
+	g.drop(slot)
+	return sched.Never
+}
+
+func (g *Guest) broke() {
+	if allowed := g.score.breaks.Take(g.now(), memory/breaksAllowed, breaksAllowed); !allowed {
+		g.Fault()
+	}
+}
+
+// helloTimeout is generous at first, since an open may wait for a repair. Then
+// several paths are tried briskly, in case a router swallows flows. After that
+// it doubles, in case the mesh is slow.
+func (g *Guest) helloTimeout(l *line) time.Duration {
+	expected := max(g.rtt.Timeout(0, 0), 2*time.Duration(l.metric)*MetricUnit+g.lag)
+	if 0 < g.failures && g.failures <= briskTries && g.score.strays > 0 {
+		return expected + leastTimeout
+	}
+	return sched.Doubled(expected+flow.RepairWait, g.failures-briskTries, 2*Patience)
+}
+
+func (g *Guest) hearWelcome(l *line) {
+	record, ok := l.channel.Next()
+	if !ok {
+		return
+	}
+	w, lag := new(welcome), l.channel.End.Lagging()
+	if _, ok := fixed.Cut(record, w); !ok {
+		l.close()
+		return
+	}
+	l.time(g.now()-l.opened, lag)
+	g.pad(l, w.RadiusMS)
+	l.welcome, l.dueAt = w, (g.now() + g.lag - lag).Truncate(time.Millisecond)
+}
+
+func (g *Guest) welcomed(slot int, l *line) {
+	g.rtt.Observe(g.now() - l.opened)
+	if g.failures > refusalsAllowed && g.score.strays == 0 {
+		g.score.strays, g.score.heldUntil = 1, max(g.score.heldUntil, g.now()) // or it would be renewed at once
+	}
+	l.stage = proving
+	if g.score.strays == 0 {
+		l.stage, g.failures = working, 0
+	}
+	if slot == 0 {
+		g.ledger.resume(l.welcome.Tethers)
+	}
+	l.send(opPong, nil) // any record shows the door that the hello was no replay
+	if l.stage == proving || g.Role != Herald {
+		l.Probe()
+	}
+}
+
+// pad holds back all that arrives by a leg and its branches, so that from the
+// leg every guest of the door seems as far away as the door's radius, and a
+// secret time more. Otherwise a router on the leg could time how near we are.
+func (g *Guest) pad(l *line, radiusMS uint16) {
+	l.radiusMS = radiusMS
+	if g.Role != Herald && !g.Unpadded {
+		g.lag = max(0, min(time.Duration(radiusMS)*time.Millisecond, maxRadius)-l.shortest) + g.Wait
+		l.channel.End.Lag(g.lag)
+	}
+}
+
+// time takes in a round trip that was padded by the given lag.
+func (l *line) time(rtt, lag time.Duration) {
+	if bare := max(rtt-lag, 1); l.shortest == 0 || bare < l.shortest {
+		l.shortest = bare
+	}
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// reviewEvery is how often choices are looked at again while routes change, and
+// how long changes of the stored state are gathered.
+const reviewEvery = 250 * time.Millisecond
+
+type doorsSeen struct {
+	online, settled          bool
+	routed, known, repairing int
+}
+
+func (n *Node) routeChanged(a claim.Address) {
+	n.flows.Changed(a)
+	n.dialer.Changed(a)
+	n.reviewSoon()
+}
+
+func (n *Node) recordChanged(block claim.Address) {
+	n.owner.RecordChanged(block)
+	n.sessions.Retry(block)
+}
+
+func (n *Node) reviewSoon() { n.loop.By(&n.reviewing, n.loop.Now().Truncate(reviewEvery)+reviewEvery) }
+
+func (n *Node) saveSoon() { n.loop.By(&n.saving, n.loop.Now()+reviewEvery) }
+
+// review has each part look at the doors again.
+func (n *Node) review() {
+	next := n.census.Review(n.caughtUp)
+	n.door.Need(n.owner.NamesOwnDoor())
+	doorAt := n.door.Review()
+	n.teams.Review()
+	stats := n.table.Stats()
+	if seen := (doorsSeen{n.caughtUp, n.census.Settled(), stats.Doors, len(n.census.Known), stats.Repairing}); seen != n.blocksSaw {
+		n.blocksSaw = seen
+		n.owner.Review()
+	}
+	n.loop.At(&n.reviewing, sched.Never)
+	for _, at := range []time.Duration{next, doorAt} {
+		if at <= n.loop.Now() {
+			n.reviewSoon()
+		} else {
+			n.loop.By(&n.reviewing, at)
+		}
+	}
+}

@@ -1,0 +1,207 @@
+package node
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/directory"
+	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/owner"
+	"lanternwick.org/wick/internal/core/reader"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/tunnel"
+)
+
+// Config is what a router needs from its host. Callbacks run inside the node's
+// methods; only Accept may use the node, through its stream.
+type Config struct {
+	Network    string
+	Secret     [32]byte // the tunnel key, the door and all guest names derive from it
+	Rand       *rand.ChaCha8
+	UplinkKbit int // 0 if unknown
+	Store      directory.Store
+	Verifier   claim.Verifier
+	Wire       tunnel.Wire
+
+	// Save is given the guards, the entries and the remembered doors when they
+	// change, to be stored atomically and passed as State at the next start.
+	Save  func(state []byte)
+	State []byte
+
+	// Unix is the wall clock, which only decides whether early data is fresh.
+	// Without it no early data is. See session.Stream.EarlyStamp for EarlyFloor.
+	Unix       func() int64
+	EarlyFloor int64
+
+	// Published says whether a held block has a service. If nil, all are offered to Accept.
+	Published func(claim.Address, session.Service) bool
+	Accept    func(*session.Stream)
+	// Changed says that the state of a friend or a held block may have changed.
+	Changed func()
+
+	// The rest is for the lab, and no setting of a member's router reaches it.
+	Hiding    Policy
+	Intercept func(tunnel.Handler) tunnel.Handler // sees every payload in the clear
+	Links     func(tunnel.Handler) Links          // replaces the tunnels
+}
+
+// TunnelKey returns the key that a router's friends know it by.
+func TunnelKey(secret [32]byte) tunnel.PrivateKey {
+	return tunnel.NewPrivateKey(claim.Derive(secret, "wick tunnel key 1"))
+}
+
+// New returns a router with no friends and no blocks. It fails only if State
+// is unreadable; see ErrDamagedState.
+func New(now time.Duration, config Config) (*Node, error) {
+	config.fillDefaults()
+	stored, err := decodeState(config.State)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{changed: config.Changed}
+	n.loop.Advance(now)
+	n.reviewing.Run = n.review
+	n.saving.Run = func() {
+		config.Save((&state{n.door.WasOpen, n.door.Number, n.teams.Guards.Stored(), n.teams.Entries.Stored(), n.census.Memory}).encode())
+	}
+	n.startLinks(&config)
+	if err := n.startDoor(&config, &stored); err != nil {
+		return nil, err
+	}
+	n.startOwnUse(&config, &stored)
+	n.loop.Wake(&n.reviewing)
+	return n, nil
+}
+
+func (c *Config) fillDefaults() {
+	c.Hiding = c.Hiding.withDefaults()
+	if c.Save == nil {
+		c.Save = func([]byte) {}
+	}
+	if c.Unix == nil {
+		c.Unix = func() int64 { return 0 }
+	}
+	if c.Published == nil {
+		c.Published = func(claim.Address, session.Service) bool { return true }
+	}
+	if c.Accept == nil {
+		c.Accept = (*session.Stream).Refuse
+	}
+	if c.Changed == nil {
+		c.Changed = func() {}
+	}
+}
+
+// fork gives each part its own source, so that what one does cannot show in another's choices.
+func (c *Config) fork() *rand.ChaCha8 {
+	var seed [32]byte
+	_, _ = c.Rand.Read(seed[:])
+	return rand.NewChaCha8(seed)
+}
+
+// startLinks makes the parts that speak to friends.
+func (n *Node) startLinks(c *Config) {
+	network := claim.NetworkNamed(c.Network)
+	wake := func(f route.Friend) { n.links.Wake(tunnel.PeerID(f)) }
+	var handler tunnel.Handler = (*linkHandler)(n)
+	if c.Intercept != nil {
+		handler = c.Intercept(handler)
+	}
+	if source := c.fork(); c.Links != nil {
+		n.links = c.Links(handler)
+	} else {
+		n.links = tunnel.New(tunnel.Config{Network: c.Network, Key: TunnelKey(c.Secret), Rand: source, UplinkKbit: c.UplinkKbit}, c.Wire, handler)
+	}
+	n.table = route.New(route.Config{
+		Network: network, Verifier: c.Verifier, Rand: c.fork(), Wake: wake, Changed: n.routeChanged,
+		Remembered: func(a claim.Address) bool { return n.census.Remembers(a) },
+	})
+	n.directory = directory.New(directory.Config{
+		Network: network, Store: c.Store, Verifier: c.Verifier, Rand: c.fork(), Loop: &n.loop, Wake: wake, Heard: n.heard,
+		Changed: n.recordChanged, Replaced: func(block claim.Address) { n.sessions.Void(block) },
+	})
+	n.flows = flow.New(flow.Config{
+		Loop: &n.loop, Rand: rand.New(c.fork()), Routes: n.table, Health: n.health, Wake: wake,
+		Accept: func(_ claim.Address, end *flow.End) { n.door.Accept(end) },
+	})
+}
+
+// startDoor makes the parts that work for strangers.
+func (n *Node) startDoor(c *Config, stored *state) (err error) {
+	p, network := &c.Hiding, claim.NetworkNamed(c.Network)
+	n.census = census.New(&n.loop, n.table, c.fork(), n.saveSoon)
+	n.census.Memory = stored.memory
+	origin, serving := door.Derive(network, c.Secret, stored.doorNumber)
+	n.dialer = leg.NewDialer(leg.DialerConfig{
+		Loop: &n.loop, Source: c.fork(), Table: n.table, Flows: n.flows, Cost: func(f route.Friend) int { return n.friends[f].cost },
+		Self: origin.Claim.Address(network), SelfClaim: origin.Claim, Accept: func(end *flow.End) { n.door.Accept(end) },
+	})
+	n.door, err = door.New(door.Config{
+		Policy: door.Policy{
+			Share: p.DoorShare, Force: p.ForceDoor, MinDoors: p.MinDoors, Race: p.Race, Copies: p.Copies, Backtrack: p.Backtrack,
+			Pools: [...]float64{leg.Guard: p.GuardPool, leg.Entry: p.EntryPool}, Learn: p.Learn,
+		},
+		Network: network, Secret: c.Secret, UplinkKbit: c.UplinkKbit, Dialer: n.dialer, Census: n.census, Directory: n.directory,
+		WasOpen: stored.doorOpen, Number: stored.doorNumber, Stored: n.saveSoon,
+	}, origin, serving)
+	return err
+}
+
+// startOwnUse makes the parts that read and serve for the router's member.
+func (n *Node) startOwnUse(c *Config, stored *state) {
+	p := &c.Hiding
+	n.sessions = session.New(session.Config{
+		Loop: &n.loop, Source: c.fork(), Unix: c.Unix, EarlyFloor: c.EarlyFloor,
+		Lookup: n.lookup, Send: n.send, Published: c.Published, Accept: c.Accept,
+	})
+	// The waits differ, or an entry and a guard could tell that they have the same guest.
+	options := func(role leg.Role) leg.Options {
+		secret := rand.New(rand.NewChaCha8(claim.Derive(c.Secret, "wick wait 2", []byte{byte(role)})))
+		return leg.Options{Role: role, Wait: time.Duration(secret.Float64() * float64(max(p.Wait, 0))), Unpadded: p.NoPad, Keepalive: p.Keepalive}
+	}
+	guards := leg.TeamConfig{Options: options(leg.Guard), Share: p.GuardPool, First: p.FirstGuard, Seats: stored.guards}
+	guards.Complete = func() bool { return n.owner.Complete() }
+	guards.Visit = func(end *flow.End, over *leg.Leg, header []byte) { n.owner.Visit(end, over, header) }
+	entries := leg.TeamConfig{Options: options(leg.Entry), Share: p.EntryPool, Local: p.NoEntry, Seats: stored.entries}
+	entries.Unpadded = p.NoPad || p.NoEntry
+	n.teams = leg.NewTeams(n.dialer, n.census, c.Secret, guards, entries, n.saveSoon)
+
+	n.owner = owner.New(owner.Config{
+		Policy:  owner.Policy{Heralds: p.Heralds, Keepalive: p.Keepalive, SelfTest: p.SelfTest, Draw: p.Draw, PostAt: p.PostAt},
+		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, Teams: n.teams, Census: n.census,
+		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed,
+	})
+	n.reader = reader.Reader{Loop: &n.loop, Census: n.census, Source: c.fork(), Self: n.door.Address, ByHerald: p.ByHerald, Team: func(block claim.Address) *leg.Team {
+		if n.owner.Holds(block) {
+			return &n.teams.Guards // an entry must not see who is first to visit a new block
+		}
+		return &n.teams.Entries
+	}}
+	n.teams.Guards.OnChange = n.owner.GuardsChanged
+	n.teams.OnUsable = n.sessions.RetryAll
+}
+
+// lookup gives no claim until the router has caught up, since it may have been replaced.
+func (n *Node) lookup(block claim.Address) (*claim.Claim, bool) {
+	if record, ok := n.directory.Get(block); ok && n.directory.CaughtUp() {
+		return &record.Claim, true
+	}
+	return nil, false
+}
+
+func (n *Node) send(link claim.Link, try session.Try, seal func(session.Note) []byte) session.Way {
+	record, ok := n.directory.Get(link.Block)
+	if !ok {
+		return nil
+	}
+	way := n.reader.Send(link, record, try, seal)
+	if way != nil {
+		n.door.Note(way.End(), func() door.Fact { return door.Fact{Kind: door.OwnVisit, Block: link.Block} })
+	}
+	return way
+}
