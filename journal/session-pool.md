@@ -65,8 +65,16 @@ It was not better everywhere. With seed 4 the pool failed 448 and 0.1.2 failed 1
 No value wins on every seed. Two leaves room to grow on a wide line, and lost no page where three did. The last row looked like a clear gain, but once a guard answered straight to the entry
 it was gone (slowest 1% of 3.6, 9.6 and 8.2 s against 2.9, 8.3 and 9.1; 982 failed against 973), so the links were left alone. Where pages still fail, the line is narrower than the crowd.
 
-**A weakness that remains.** A reader that acknowledges a few bytes now and then looks like a slow line, and its page counts for up to 30 s. A few such pages a second at every herald keep other visitors
-waiting; 0.1 needed about 24. A holder has nothing else by which to tell the two apart.
+**Slow acknowledgements.** A reader that acknowledges a few bytes now and then looks like a slow line, and its page counts for up to 30 s. In `TestSlowlyAcknowledgedPagesHoldUpNobody`, ten such pages a second kept
+another page waiting for 28 s.
+
+| Option | Verdict |
+| --- | --- |
+| Fade a page that is behind 4 KiB/s | A reader at that rate still fills the line with two or three pages a second. Not built |
+| Fade by age, as 0.1 did | That adds to what the line carries, which is the fault above. Not built again |
+| **Admit 20 a second however full the line seems** (bb4e182) | The test's pages take under 2 s. `crowd-300` was unchanged on seeds 1 and 2, since its line carries more than that |
+
+The price, by reasoning, is that a line under about 8 Mbit/s gets more pages than it carries, as in 0.1. Over 20 slow pages a second that name many entries still make a queue.
 
 ## The order of the queue
 
@@ -89,7 +97,27 @@ These are single runs of `BenchmarkCrowd/stalled-folder`. The new ones had a loa
 | **Both** | 218 | 0 | 8.5 |
 
 The window left stalled streams with empty queues, so they looked cheap, and a holder took in twice as many. And we suppose that serving in order, which suits an honest crowd, puts pages behind a flood
-where 0.1's turns from the newest end did not. Treating a long queue as a lasting overload at once is the next thing to try.
+where 0.1's turns from the newest end did not.
+
+That guess was mostly wrong. There were two causes, and the larger was not in the pool.
+
+**Every herald was the flood's.** Since hellos are raced, one reader has every entrance's share. On the test rig a page beside such a flood took 3.5 s. In bb4e182 a visitor must also fit the share of its
+*source*, the entry and pass that it names, and the page takes under 1 s. A reader can lie, so the entrance's limit stays. Most of a real flood's waiting streams had come by retries with an empty note, so those now name the entry
+that first tries name. The second entry is not named, since that would tell the holder something new.
+
+**The folder read the file once for each request.** Real pages were no faster with sources alone. A trace showed that they waited for nothing in the pool, and that their hellos never reached it. The holder's tunnels had gone
+down, and its stacks showed 110 runnable goroutines on one processor, most of them working out a checksum of the same 64 MiB file, with the socket's reader behind them. We should have timed the wait inside the pool first.
+
+| `stalled-folder`, on a machine with other work | Median of each run, s | MiB |
+| --- | --- | --- |
+| 0.1.2 | 0.6 | 177 |
+| Before | 3.4, 4.9, 10.1 | 199 to 224 |
+| **With sources** | 4.0, 4.7, 5.2 | 180 to 211 |
+| And a source with over 51 waiting is sent elsewhere (c51de6d, removed) | 5.8, 9.6, 18.2 | 172 to 195 |
+| With sources, and a socket's reader that never yields | 1.8, 2.2, 4.6 | 166 to 223 |
+| With sources, and one request at a time reading a file for its checksum | 0.4, 0.4, 2.4 | 204 to 212 |
+
+The same flood at a program, where nothing is summed, gave 0.3 s twice. We did not find out why the holder's peak is still some 30 MiB above 0.1.2's.
 
 ## A starved processor
 
