@@ -50,6 +50,7 @@ type block struct {
 
 	tethers       []*tether
 	fallBackUntil time.Duration // see heraldsFail
+	probing       bool          // likewise
 }
 
 // read takes the block's record from the directory, if that is in memory.

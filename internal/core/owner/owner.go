@@ -221,7 +221,7 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 		return o.wayBack(end, over, t.guard, note)
 	})
 	if v.Failed >= hardToReach && !v.Stalled {
-		t.block.heraldsFail()
+		t.block.heraldsFail(t.guest)
 	}
 	if v.Stalled {
 		over.ProbePage()

@@ -232,6 +232,24 @@ func TestLostHeraldsAreReplacedLazily(t *testing.T) {
 	}
 }
 
+func TestAReaderThatNeededManyHellosBringsInTheFallbacksForAWhile(t *testing.T) {
+	r := newRig(t)
+	_, h := holding(1, 1, 2)
+	r.hold(h)
+	k, named := tetherAt(r.doors[0], h), r.tethered(h)
+	r.Pass(time.Minute)
+	k.Guest.Leg(nil).Branch(fixed.Append(nil, &leg.Visit{Tether: k.ID(), Failed: hardToReach}))
+	r.Pass(3 * time.Second)
+	for _, door := range r.Census.Closest(k.Name().Target(), leg.Fallbacks) {
+		if !slices.Contains(r.tethered(h), door) {
+			t.Errorf("no tether goes to %v", door)
+		}
+	}
+	if r.Pass(fallBackFor + linger); !slices.Equal(r.tethered(h), named) {
+		t.Errorf("afterwards they go to %v", r.tethered(h))
+	}
+}
+
 // A guard or herald may send anything down its leg.
 func FuzzVisit(f *testing.F) {
 	f.Add(true, make([]byte, 200))

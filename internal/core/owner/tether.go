@@ -76,11 +76,21 @@ func (b *block) wantedPosts() (posts []post) {
 
 // heraldsFail says that a reader has needed many hellos. A router may be luring
 // the flows to the named heralds, so the fallback heralds serve too for a while.
-func (b *block) heraldsFail() {
-	if now := b.o.loop.Now(); now >= b.fallBackUntil-fallBackFor/2 {
-		b.fallBackUntil = now + fallBackFor
-		b.o.loop.Wake(&b.task)
+// In a slow mesh more legs would add to the load, so the one that it came by must first answer quickly.
+func (b *block) heraldsFail(via *leg.Guest) {
+	loop, now := b.o.loop, b.o.loop.Now()
+	if b.probing || now < b.fallBackUntil-fallBackFor/2 {
+		return
 	}
+	b.probing = true
+	via.Probe()
+	loop.At(&sched.Task{Run: func() {
+		b.probing = false
+		if via.TimelySince(now - leastTest/2) {
+			b.fallBackUntil = now + fallBackFor
+			loop.Wake(&b.task)
+		}
+	}}, now+leastTest)
 }
 
 // tether brings the block's tethers up to date, and returns when to look again.
