@@ -82,6 +82,9 @@ func readVersion(file *item) (*version, error) {
 		v.digest = &digest{sum: sha256.Sum256(fmt.Append(nil, s.file, s.size, s.modified, s.changed, file.place))}
 		return v, nil
 	}
+	if s.size > alwaysRead {
+		defer takeTurn(s)()
+	}
 	remembered.Lock()
 	v.digest = remembered.digests[s]
 	remembered.Unlock()
@@ -93,6 +96,25 @@ func readVersion(file *item) (*version, error) {
 		remember(v.stamp, v.digest)
 	}
 	return v, err
+}
+
+// turns has a channel for each stamp that is being read, which closes when that is done.
+var turns sync.Map
+
+// takeTurn waits until nobody else is reading a stamp's file. A crowd whose
+// every request read it would keep the router from its tunnels for seconds.
+func takeTurn(s stamp) (done func()) {
+	mine := make(chan struct{})
+	for {
+		other, taken := turns.LoadOrStore(s, mine)
+		if !taken {
+			return func() {
+				turns.Delete(s)
+				close(mine)
+			}
+		}
+		<-other.(chan struct{})
+	}
 }
 
 // remember forgets a stamp if d is nil.
