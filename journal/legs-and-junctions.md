@@ -51,3 +51,7 @@ Each of these has a test that fails before d9dda16. Six hundred random histories
 - **Bounds for each guest bounded nothing,** as guests are free. Queued calls now have a bound for each link, and remembered hellos one for the door. A sweep sorted all of a guest's tethers for 19 bytes.
 
 On `crowd-300` with ideal links, the median page took 1,016 ms before and 1,019 after, and none failed in either run.
+- **A router that lured the routes to all eight heralds of a block** kept a few of its readers out for 30 s (`crowd-300`, seed 2), while the owner saw every herald reachable. A hello that follows four failed
+  ones now brings in the fallback heralds (7cafba6), and the longest outage was 5.7 s. That also fired in a mesh that was only slow, so the owner now probes its leg first. The lure was not tried again after that.
+- **A big owner lost 2,273 of 18,000 tethers for good.** They reached the guard before their records had made its room grow. The guard now asks again. With 10,000 blocks on real routers, the slowest ping after the
+  first hop's death was still 1.6, 9.2 and 22.9 s on a very busy machine. In virtual time, with 6,000 blocks, it is 2.1 s.

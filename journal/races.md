@@ -45,3 +45,18 @@ model's best guess at a reader over its limit, so it was not taken.
 The first run of 9,000 real routers gave 1,013 and 1,381 ms, 200 more than the simulator. We blamed the tunnels, since the simulator with real tunnels showed the same gap.
 A trace of each stage showed equal hops and unequal padding: 40 ms on ideal links and 124 with tunnels. A door worked out its radius when its first guest came, while routes were
 still settling, and the guest kept it for good. So ideal runs leaked and real ones were slow. Doors now announce changes (24115dc), and both give 890 and 1,150 ms on 560 routers.
+
+## Beside 0.1.2, on a small mesh
+
+`wick-lab bench --seed 31` (300 real routers, 1,398 pages) on a quiet machine of 32 cores, alternately, three runs each:
+
+| | 0.1.2 (70a1e4c) | 7cafba6 |
+| --- | --- | --- |
+| Median, ms | 634, 696, 653 | 664, 671, 684 |
+| Slowest 1% | 1,343, 1,150, 2,097 | 1,462, 1,024, 1,497 |
+| Slowest 0.1% | 3,249, 2,891, 4,389 | 1,860, 2,058, 2,502 |
+| Downloads that failed, of 259 | 4, 23, 4 | 2, 1, 0 |
+| Routers' cores | 3.16, 3.08, 3.17 | 3.24, 3.23, 3.05 |
+
+So the straight reply about pays for the entry, and no more. The slowest 1% is within the old range. With `--seed 32`, 8c8e494 gave 1,653, 1,541 and 1,227 ms.
+The first baseline (5b4c9a6) has no `bench` command, so that comparison gave no figure.
