@@ -17,7 +17,7 @@ baseline is no straw man: it has hop-by-hop recovery, fair queues, four heralds 
 ## Against later builds
 
 Twelve pairs of runs on a quiet machine, with 200 to 1,000 real routers and fresh seeds. Every run and its command is in
-[main-job.md](../docs/performance/main-job.md). The figures are the later build's as a share of the baseline's, for each seed.
+[full-size-0.1.md](full-size-0.1.md). The figures are the later build's as a share of the baseline's, for each seed.
 
 | Mesh | Later build | 50 KiB, median | 50 KiB, 99% | 1 MiB, median | Delivered |
 | --- | --- | --- | --- | --- | --- |

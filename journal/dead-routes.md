@@ -76,4 +76,4 @@ One of the first eight meshes that we tried has a chain of 34 s, and no rule of 
 ## Result
 
 On the same machines, c597d33 had 370 to 377 doors on the small side 20 s after the split, and was delivering again.
-[The split](../docs/performance/failures.md#a-split) has the figures.
+[The split](full-size-0.1.md#a-split) has the figures.

@@ -4,7 +4,7 @@
 
 The first run of `lanternwick-split` with 9,000 real processes (fe2df98, 98 machines of 8 cores) broke promise 2. The split saturated the machines, as expected.
 But they stayed saturated for 290 s, until the load ended, although the split healed after 100. Three in five scored pages failed. 60 s after the heal, 4,016 of 2.5 million
-pairs of a router and a block still had the wrong claim. [Its summary](../docs/performance/reports/run-split-0.1.0.txt) is kept.
+pairs of a router and a block still had the wrong claim. [Its summary](reports/run-split-0.1.0.txt) is kept.
 
 The simulator had passed this workload, because it gives computing no time. The audit had seen the same thing on one starved machine, and we had blamed the machine.
 
@@ -62,7 +62,7 @@ Skipping the route decision for updates from friends that are further away saved
 
 ## Result
 
-With the remedy for dead routes as well, the split [recovered within 20 s](../docs/performance/failures.md#a-split), and 43 pages failed in place of 95,470. That run had 118
+With the remedy for dead routes as well, the split [recovered within 20 s](full-size-0.1.md#a-split), and 43 pages failed in place of 95,470. That run had 118
 machines, and the first 98. The run between them, also on 118, shows that the extra machines alone were not enough.
 
 `lanternwick-steady` hardly changed: its slowest 1% went from 1.64 to 1.62 s, and its slowest 0.1% from 3.5 to 4.0 s, one run each.
