@@ -70,6 +70,6 @@ The run on 1,000 machines was cut at 315 of 360 s, and its 434 open fetches coun
 Three pages asked for at 31 to 33 s, between the two cuts, failed as well. The ring delivered 0.72 of 0.92 Gbit/s, so overload is the first suspect.
 
 **The big owner's run is worse than 0.1.2's, and mostly not because of the big owner.** About 226 of the 240 failed pages were at router 3786, with 111 blocks and 17 Mbit/s of demand. They were asked for from
-4 s, before any failure, until about 110 s. The 25 earliest all got a first byte within 2.1 s and then never finished. That router called its blocks unreachable from 26 to 45 s, and its machine delivered only 0.8% of packets late.
+4 s, before any failure, until about 110 s. The 25 earliest failures, 23 of them there, all got a first byte within 2.1 s and then never finished. That router called its blocks unreachable from 26 to 45 s, and its machine delivered only 0.8% of packets late.
 The mesh also sent 415,000 updates in the 20 s before the death, so the 580,000 after it are not all the death's. Both may be left from the short warm-up, or from that router's draw of guards; neither was tested.
 The silence that broke the promise was another holder's page, which stalled from 12.7 to 58.9 s. The death was at 20 s.
