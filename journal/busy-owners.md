@@ -20,3 +20,7 @@ first hop (bf4e854). That change was not measured by itself. Each further guard 
 
 **Left.** A first hop on a narrow line caps a site, whatever lies beyond. Choosing the widest friend would name 10% of owners in the model, so a busy site needs a second holder.
 A download does not move to a wider path once it has begun.
+
+**Seen at full size.** In `lanternwick-big-owner`, 226 pages failed at one owner that 0.1.2 served without loss. It is asked for about 16 Mbit/s, and two of its four friends have lines of 10. Its pages got their
+first byte in seconds and then only a trickle, for the first 90 s; after 180 s they took a second. That fits a narrow link behind its first hop, but the run did not record its paths. A reader that is told
+"queued" never tries another way, and an owner never leaves a narrow first hop. Those are the two things to try next.
