@@ -36,7 +36,7 @@ func luckOf(secret [32]byte) float64 {
 
 // OpensAnyway reports whether a router opens its door in a mesh that has enough.
 func OpensAnyway(secret [32]byte, uplinkKbit int) bool {
-	return luckOf(secret) < (&Door{Config: Config{UplinkKbit: uplinkKbit}}).share()
+	return luckOf(secret) < shareByUplink(uplinkKbit)
 }
 
 // payPrice looks for an address that other routers have room for, and moves a

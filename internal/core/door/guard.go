@@ -135,8 +135,7 @@ func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *strand, header []
 		case j != nil && j.open():
 			j.copy(from)
 		case j != nil || w.hasSeen(hash):
-			from.end.WriteRecord(make([]byte, leg.TakenSize)) // a bare close would send it on to another holder
-			from.end.Close()
+			leg.CloseTaken(from.end)
 		case t.Admits(v.Proof, hello):
 			v.Tether = id
 			w.junctions[hash] = g.pass(w, from, append(fixed.Append(nil, &v), hello...), hash)

@@ -188,8 +188,7 @@ func (j *junction) takenElsewhere(s *strand) {
 	j.taken, j.width = true, 0
 	if j.holds && j.reply == nil {
 		for _, back := range j.back.strands {
-			back.end.WriteRecord(make([]byte, leg.TakenSize))
-			back.end.Close()
+			leg.CloseTaken(back.end)
 		}
 	}
 }

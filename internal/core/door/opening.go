@@ -23,15 +23,21 @@ func (d *Door) Need(needed bool) {
 	d.needed = needed
 }
 
-// share returns the part of routers like this one that open a door. It comes to
-// about a tenth in all.
+// share returns the part of routers like this one that open a door.
 func (d *Door) share() float64 {
-	switch mbit := d.UplinkKbit / 1000; {
+	switch {
 	case d.Force || d.needed && (d.open || d.loop.Now() >= d.neededAt):
 		return 1
 	case d.Share != 0:
 		return d.Share
-	case d.UplinkKbit == 0:
+	}
+	return shareByUplink(d.UplinkKbit)
+}
+
+// shareByUplink is the usual share for a line. It comes to about a tenth of all routers.
+func shareByUplink(kbit int) float64 {
+	switch mbit := kbit / 1000; {
+	case kbit == 0:
 		return 0.1
 	case mbit < 20:
 		return 0.005

@@ -234,6 +234,13 @@ const (
 	ReturnSize  = 32
 )
 
+// CloseTaken ends a hello's flow, and says that the reply is taking another way.
+// A bare close would send the hello on to another holder.
+func CloseTaken(end *flow.End) {
+	end.WriteRecord(make([]byte, TakenSize))
+	end.Close()
+}
+
 // Keys returns the token that starts the flow, and the mask of all its later bytes.
 func (s ReturnSecret) Keys() (token ID, mask [32]byte) {
 	root := sha256.Sum256(s[:])

@@ -256,7 +256,6 @@ func (o *Owner) wayBack(end *flow.End, over *leg.Leg, guard *leg.Member, note se
 		end.WriteRecord(note[:])
 		return end
 	}
-	end.WriteRecord(make([]byte, leg.TakenSize))
-	end.Close()
+	leg.CloseTaken(end)
 	return lightest.Branch(append(fixed.Append(nil, &leg.Call{Kind: leg.CallReturn}), note[:]...))
 }
