@@ -89,7 +89,7 @@ func (n *Node) Flush(now time.Duration) {
 	// Sending makes room, which wakes writers, who have more to send.
 	for again := true; again; again = n.loop.Busy() {
 		n.loop.Run()
-		if caughtUp := n.table.CaughtUp() && n.directory.CaughtUp(); caughtUp != n.caughtUp {
+		if caughtUp := n.CaughtUp(); caughtUp != n.caughtUp {
 			n.caughtUp = caughtUp
 			n.loop.Wake(&n.reviewing)
 			n.sessions.RetryAll()
