@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"net/netip"
 	"os"
 	"strings"
@@ -183,7 +184,7 @@ func TestFriendsHandshakeFloodIsRationed(t *testing.T) {
 // a handshake, pings and one payload. Our own random draws must stay the same
 // for it to fit, so it is regenerated only when Version changes.
 func TestStoredSample(t *testing.T) {
-	const path = "testdata/version2.txt"
+	path := fmt.Sprintf("testdata/version%d.txt", Version)
 	n := newNetwork(t, 1)
 	a, b := n.addRouter(homeLine, 10), n.addRouter(homeLine, 10)
 	a.config.Key, b.config.Key = NewPrivateKey([32]byte{1: 1}), NewPrivateKey([32]byte{1: 2})
@@ -211,16 +212,18 @@ func TestStoredSample(t *testing.T) {
 	}
 }
 
-// The sample is what a router of release 0.1.2 sent to its friend.
-func TestAFriendOnVersion1IsRecognised(t *testing.T) {
-	n := newNetwork(t, 1)
-	b := n.addRouter(homeLine, 10)
-	b.config.Key = NewPrivateKey([32]byte{1: 2})
-	b.restart()
-	b.SetPeer(b.now(), 0, NewPrivateKey([32]byte{1: 1}).Public(), nil)
-	n.replay("testdata/version1.txt", netip.MustParseAddrPort("192.0.2.9:7000"), b)
-	if info := b.info(); info.Up || info.Problem != OtherVersion || info.PeerVersion != 1 {
-		t.Errorf("%+v", info)
+// The samples are what routers of releases 0.1.2 and 0.2.0 sent to their friends.
+func TestAFriendOnAnOlderVersionIsRecognised(t *testing.T) {
+	for version := 1; version < Version; version++ {
+		n := newNetwork(t, 1)
+		b := n.addRouter(homeLine, 10)
+		b.config.Key = NewPrivateKey([32]byte{1: 2})
+		b.restart()
+		b.SetPeer(b.now(), 0, NewPrivateKey([32]byte{1: 1}).Public(), nil)
+		n.replay(fmt.Sprintf("testdata/version%d.txt", version), netip.MustParseAddrPort("192.0.2.9:7000"), b)
+		if info := b.info(); info.Up || info.Problem != OtherVersion || info.PeerVersion != version {
+			t.Errorf("version %d: %+v", version, info)
+		}
 	}
 }
 
