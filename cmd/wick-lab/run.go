@@ -85,6 +85,7 @@ func (f *runFlags) planObservers(blocks, probes int) {
 
 func runCommand() *cobra.Command {
 	var f runFlags
+	var changes variation
 	var hosts, start string
 	var observed, probes int
 	cmd := &cobra.Command{
@@ -94,7 +95,7 @@ func runCommand() *cobra.Command {
 			"  wick-lab run big.json.gz --out out/big --hosts alder,birch,cedar --index 1",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if f.Workload, err = workload.Open(args[0]); err != nil {
+			if f.Workload, err = changes.open(args[0]); err != nil {
 				return err
 			}
 			if f.Hosts, err = parseHosts(hosts); err != nil {
@@ -123,6 +124,7 @@ func runCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	changes.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&hosts, "hosts", "", "all machines of the run, as HOST[:PORT],... (default port "+defaultPort+")")
 	flags.IntVar(&f.Index, "index", 0, "this machine's place in --hosts, from 0")

@@ -31,7 +31,7 @@ type simFlags struct {
 	observe           bool
 	probes            int
 	every             uint
-	until             time.Duration
+	variation         variation
 	updatesBelow      int64
 	repairBelow       time.Duration
 	failedBelow       float64
@@ -53,7 +53,7 @@ func simCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.out, "out", "", "folder for the journal and the report")
 	flags.IntSliceVar(&f.script.Sizes, "sizes", nil, "fetch only documents of these sizes, in bytes")
-	flags.DurationVar(&f.until, "until", 0, "leave out the workload's events and fetches from this time on")
+	f.variation.register(cmd)
 	flags.UintVar(&f.every, "progress", 10, "simulated seconds between lines of progress; 0 for none")
 	flags.StringVar(&f.profile, "profile", "", "write a CPU profile to this file")
 	flags.BoolVar(&f.observe, "observe", true, "keep the observers' logs, and report whom they name")
@@ -102,12 +102,12 @@ func (f *simFlags) open(cmd *cobra.Command, path string) (*workload.Workload, er
 	if err := f.check(); err != nil {
 		return nil, err
 	}
-	w, err := workload.Open(path)
+	w, err := f.variation.open(path)
 	if err != nil {
 		return nil, err
 	}
-	if f.until > 0 {
-		w.EndAt(workload.ToMillis(f.until))
+	if w.Spikes != nil && f.options.Ideal {
+		return nil, errors.New("ideal links have no spikes: leave out --ideal")
 	}
 	given := cmd.Flags().Changed
 	if given("legs") {

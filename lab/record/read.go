@@ -29,6 +29,7 @@ type Journal struct {
 	Fetches    []Fetch
 	Deliveries []Delivery
 	Samples    []Sample
+	Carried    []Carried
 	Outages    []Outage
 	Loops      []Loops
 	Saved      []Saved
@@ -127,6 +128,8 @@ func (j *Journal) add(line []byte) error {
 		return appendEntry(&j.Deliveries, data)
 	case Sample{}.kind():
 		return appendEntry(&j.Samples, data)
+	case Carried{}.kind():
+		return appendEntry(&j.Carried, data)
 	case Outage{}.kind():
 		return appendEntry(&j.Outages, data)
 	case Loops{}.kind():

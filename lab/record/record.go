@@ -153,6 +153,12 @@ func (p *Packets) Add(q Packets) {
 	p.RemoteHeard += q.RemoteHeard
 }
 
+// Carried is the UDP bytes that lines carried from time 0 on. See workload.Line.
+type Carried struct {
+	Lines []int   `json:"lines"`
+	Bytes []int64 `json:"bytes"`
+}
+
 // LateAfter is the lateness from which a packet counts as Late.
 const LateAfter Millis = 5
 
@@ -259,6 +265,7 @@ func (Header) kind() string   { return "header" }
 func (Fetch) kind() string    { return "fetch" }
 func (Delivery) kind() string { return "delivery" }
 func (Sample) kind() string   { return "sample" }
+func (Carried) kind() string  { return "carried" }
 func (Outage) kind() string   { return "outage" }
 func (Loops) kind() string    { return "loops" }
 func (Saved) kind() string    { return "saved" }

@@ -58,6 +58,8 @@ type Report struct {
 	DirectoryBytes *int64 `json:"directory_bytes"`
 	DeliveredBytes int64  `json:"delivered_bytes"`
 
+	Links *LinkUse `json:"links"`
+
 	Named   map[string]float64 `json:"named"`
 	Attacks []record.Named     `json:"attacks"`
 	// ReadersNamed is the same for readers: the block that a friend reads, or the router that reads a site.
@@ -110,6 +112,7 @@ func Build(run *record.Run) *Report {
 	j.checkRepairs()
 	j.checkLeaks()
 	j.sumSamples()
+	j.sumLinks()
 	j.sumRestarts()
 	j.explainEpisodes()
 	j.explainBigOwner()

@@ -94,6 +94,12 @@ func (r *Report) figures() (figures []figure) {
 		l := r.Loads[load.Name]
 		list("delivered: "+load.Name, "%s of %s Gbit/s scored, %s of %s in all", l.DeliveredGbit, l.OfferedGbit, l.TotalDeliveredGbit, l.TotalOfferedGbit)
 	}
+	if l := r.Links; l != nil {
+		list("bytes on links", "%s for each page", l.BytesPerPage)
+		if b := l.Busiest; b != nil {
+			list("busiest link", "%s from router %s to %s, %s Mbit/s: carried %s MB, useful share %s", b.Link, b.From, b.To, b.RateKbit/1000, b.Bytes/1e6, b.Useful)
+		}
+	}
 	list("routing", "%s updates, %s bytes; directory %s bytes", r.Updates, r.RoutingBytes, r.DirectoryBytes)
 	for _, e := range r.Episodes {
 		list(fmt.Sprintf("  from %d s", e.At/1000), "%s: %s updates within 30 s, %s later; directory %s bytes", e.Events, e.Updates, e.Later, e.DirectoryBytes)

@@ -33,6 +33,7 @@ const (
 type Line struct {
 	direction   workload.Direction
 	random      rand.PCG
+	holds       *workload.Holds
 	idleAt      time.Duration // when the queue will be empty
 	lastArrival time.Duration
 }
@@ -41,6 +42,17 @@ type Line struct {
 // only on the arguments.
 func NewLine(d workload.Direction, seed uint64, link, from int) Line {
 	return Line{direction: d, random: *rand.NewPCG(seed, uint64(link)<<32|uint64(from))}
+}
+
+// LineOf is NewLine for one of a workload's links, with its spikes.
+func LineOf(w *workload.Workload, seed uint64, link, from int) Line {
+	d := w.Links[link].AToB
+	if from == w.Links[link].B {
+		d = w.Links[link].BToA
+	}
+	line := NewLine(d, seed, link, from)
+	line.holds = w.Holds(seed, link)
+	return line
 }
 
 // Send offers a UDP payload of that size. Packets arrive in the order they were sent.
@@ -60,6 +72,6 @@ func (l *Line) Send(now time.Duration, size int) (arrival time.Duration, fate Fa
 	}
 	jitter := float64(uint32(chance)) / (1 << 32) * float64(l.direction.JitterUS) * float64(time.Microsecond)
 	arrival = l.idleAt + time.Duration(l.direction.DelayUS)*time.Microsecond + time.Duration(jitter)
-	l.lastArrival = max(l.lastArrival, arrival)
+	l.lastArrival = l.holds.Release(max(l.lastArrival, arrival))
 	return l.lastArrival, Arrives
 }

@@ -25,12 +25,13 @@ type link struct {
 // port is a router's end of a link.
 type port struct {
 	workload.End
-	id     tunnel.PeerID
-	router *Router
-	link   *link
-	far    *port
-	passes bool // what this end sends
-	line   shape.Line
+	id      tunnel.PeerID
+	router  *Router
+	link    *link
+	far     *port
+	passes  bool // what this end sends
+	line    shape.Line
+	carried int64 // bytes
 	idealPort
 }
 
@@ -41,7 +42,7 @@ func (s *Sim) connect() {
 		r.ports, r.uplinkKbit = make([]port, len(ends)), workload.UplinkKbit(ends)
 		for i, end := range ends {
 			p, l := &r.ports[i], &s.links[end.Link]
-			*p = port{End: end, id: tunnel.PeerID(i), router: r, link: l, passes: true, line: shape.NewLine(end.Out, s.Seed, end.Link, number)}
+			*p = port{End: end, id: tunnel.PeerID(i), router: r, link: l, passes: true, line: shape.LineOf(s.Workload, s.Seed, end.Link, number)}
 			p.chance = *rand.NewPCG(s.Seed, uint64(end.Link)<<32|uint64(number))
 			if first := l.ends[0]; first == nil {
 				l.number, l.ends[0] = end.Link, p
@@ -107,6 +108,7 @@ func (w *wire) Send(to netip.AddrPort, bytes []byte) {
 	case shape.Arrives:
 		r.packets.Carried++
 		r.packets.Bytes += int64(len(bytes))
+		p.carried += int64(len(bytes))
 		w.next.to, w.next.size = p.far, len(bytes)
 		r.sim.engine.Post(r.Number, p.Friend, max(arrival, r.now+1), w.next)
 		w.next = nil

@@ -131,6 +131,7 @@ func (p *player) run(ctx context.Context) error {
 		end = max(end, f.At+p.Workload.Loads[f.Load].Deadline)
 	}
 	p.last = p.count()
+	p.takeCarried()
 	for at := workload.Millis(0); at < end && ctx.Err() == nil; {
 		at = min(at+1000, end)
 		p.startFetches(at)
@@ -141,6 +142,7 @@ func (p *player) run(ctx context.Context) error {
 	}
 	p.noteOutages(nil, nil)
 	p.recordCensus()
+	p.journal.Add(p.takeCarried())
 	p.summarize()
 	formed, longest := p.Loops()
 	p.journal.Add(record.Loops{Formed: int64(formed), Longest: workload.ToMillis(longest + time.Millisecond - 1)})
@@ -185,6 +187,15 @@ func (s *Sim) count() (t totals) {
 		r.packets = record.Packets{}
 	}
 	return t
+}
+
+func (s *Sim) takeCarried() (c record.Carried) {
+	for i := range s.links {
+		for way, p := range s.links[i].ends {
+			c.Lines, c.Bytes, p.carried = append(c.Lines, 2*i+way), append(c.Bytes, p.carried), 0
+		}
+	}
+	return c
 }
 
 func (p *player) sample(at workload.Millis) {

@@ -31,6 +31,7 @@ type Workload struct {
 	Blocks    []Block `json:"blocks"`
 	Loads     []Load  `json:"loads"`
 	Events    []Event `json:"events"`
+	Spikes    *Spikes `json:"spikes,omitempty"`
 }
 
 // Link joins routers A < B.
@@ -82,6 +83,15 @@ func (w *Workload) Ends() [][]End {
 		ends[l.B] = append(ends[l.B], End{Link: i, Friend: l.A, Out: l.BToA, In: l.AToB})
 	}
 	return ends
+}
+
+// Line returns one direction of a link. Its number is twice the link's, plus 1 from B to A.
+func (w *Workload) Line(line int) (from, to int, d Direction) {
+	l := &w.Links[line/2]
+	if line%2 == 1 {
+		return l.B, l.A, l.BToA
+	}
+	return l.A, l.B, l.AToB
 }
 
 // UplinkKbit is the uplink that a router's member would configure: its fastest outgoing rate.
