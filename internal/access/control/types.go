@@ -59,6 +59,9 @@ type Friend struct {
 	Rate          int     `json:"rate"` // estimated capacity, bytes a second
 	SentBytes     uint64  `json:"sent_bytes"`
 	ReceivedBytes uint64  `json:"received_bytes"`
+	SentPackets   uint64  `json:"sent_packets"`
+	LostPackets   uint64  `json:"lost_packets"`
+	Queue         Queue   `json:"queue"`
 	LookupError   string  `json:"lookup_error,omitempty"` // its host name does not resolve
 	Problem       Problem `json:"problem,omitempty"`
 	PeerVersion   int     `json:"peer_version,omitempty"` // its wire version, once heard from
@@ -66,6 +69,20 @@ type Friend struct {
 	SinceSeconds  int64   `json:"since_s"`                // since Up last changed
 	Duplicate     bool    `json:"duplicate,omitempty"`    // two running routers seem to share its key
 	Copied        bool    `json:"copied,omitempty"`       // it says the same of ours
+}
+
+// Queue says how long traffic has waited to go to a friend, whoever it is for. Each transfer counts
+// by its size so far: up to 4 KiB, up to 80 KiB, or more.
+type Queue struct {
+	Requests  Wait `json:"requests"`
+	Pages     Wait `json:"pages"`
+	Downloads Wait `json:"downloads"`
+}
+
+// Wait is the time that transfers spent waiting, summed over them, and the frames that they sent.
+type Wait struct {
+	Time   time.Duration `json:"ns"`
+	Frames uint64        `json:"frames"`
 }
 
 // Problem is the likeliest reason why a tunnel is down.
@@ -134,6 +151,7 @@ type Counters struct {
 	SentDatagrams     uint64 `json:"sent_datagrams"`
 	ReceivedDatagrams uint64 `json:"received_datagrams"`
 	DroppedDatagrams  uint64 `json:"dropped_datagrams"` // malformed, forged, replayed or stale
+	UnreadMicros      uint64 `json:"unread_us"`         // how long received datagrams waited for the router, in all; 0 if the system does not tell
 	Dialled           uint64 `json:"dialled"`           // connections this member opened
 	Accepted          uint64 `json:"accepted"`          // connections to its published ports
 }

@@ -69,6 +69,8 @@ func ofRouter(s control.Status) []metric {
 		{"sent_bytes_total", "UDP payload sent.", float64(s.Counters.SentBytes)},
 		{"received_bytes_total", "UDP payload received.", float64(s.Counters.ReceivedBytes)},
 		{"dropped_datagrams_total", "Datagrams that were malformed, forged, replayed or stale.", float64(s.Counters.DroppedDatagrams)},
+		{"received_datagrams_total", "Datagrams received.", float64(s.Counters.ReceivedDatagrams)},
+		{"unread_seconds_total", "Time that datagrams waited for the router to read them.", float64(s.Counters.UnreadMicros) / 1e6},
 		{"month_used_bytes", "Traffic counted against the monthly cap.", float64(s.Volume.UsedBytes)},
 		{"month_cap_bytes", "The monthly cap, or 0 for none.", float64(s.Volume.CapBytes)},
 	}
@@ -80,6 +82,10 @@ func ofFriend(f control.Friend) []metric {
 		{"friend_rtt_seconds", "The tunnel's round trip.", f.RTTMillis / 1e3},
 		{"friend_sent_bytes_total", "Bytes sent to the friend.", float64(f.SentBytes)},
 		{"friend_received_bytes_total", "Bytes received from the friend.", float64(f.ReceivedBytes)},
+		{"friend_sent_packets_total", "Packets sent to the friend.", float64(f.SentPackets)},
+		{"friend_lost_packets_total", "Those of them that were lost.", float64(f.LostPackets)},
+		{"friend_page_wait_seconds_total", "Time that transfers of 4 to 80 KiB waited to go to the friend.", f.Queue.Pages.Time.Seconds()},
+		{"friend_page_frames_total", "Frames that they sent, of about 1,400 bytes.", float64(f.Queue.Pages.Frames)},
 	}
 }
 

@@ -165,7 +165,7 @@ var carriers = map[tunnel.Carrier]control.Carrier{
 }
 
 func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
-	info := d.node.Tunnels().Info(now, f.ID)
+	info, waits := d.node.Tunnels().Info(now, f.ID), d.node.Waits(f.ID)
 	status := control.Friend{
 		Name:          f.Name,
 		Up:            info.Up,
@@ -175,6 +175,9 @@ func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 		Rate:          info.Rate,
 		SentBytes:     info.SentBytes,
 		ReceivedBytes: info.ReceivedBytes,
+		SentPackets:   info.SentPackets,
+		LostPackets:   info.LostPackets,
+		Queue:         control.Queue{Requests: control.Wait(waits.Requests), Pages: control.Wait(waits.Pages), Downloads: control.Wait(waits.Downloads)},
 		LookupError:   f.lookupError,
 		Problem:       tunnelProblems[info.Problem],
 		PeerVersion:   info.PeerVersion,

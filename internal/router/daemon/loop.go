@@ -69,6 +69,7 @@ func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
 		}
 		for _, datagram := range batch {
 			d.wire.received.add(datagram.Data)
+			d.counters.UnreadMicros += uint64(datagram.Waited.Microseconds())
 			n.Tunnels().ReceiveAfter(now, datagram.Waited, datagram.From, datagram.Data)
 		}
 	})
