@@ -7,12 +7,14 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -22,6 +24,7 @@ type app struct {
 	out, progress io.Writer
 	path          string
 	pathErr       error
+	typed         <-chan string // the terminal's lines, once one has been asked for
 }
 
 func (a *app) open() (*home.Dir, error) {
@@ -72,6 +75,21 @@ func (a *app) state() (*home.State, error) {
 }
 
 func (a *app) router() control.Client { return control.NewClient(a.path) }
+
+// claimed asks the router which blocks have a claim. Nothing is asked of other routers.
+func (a *app) claimed(ctx context.Context) (func(claim.Address) bool, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	defer cancel()
+	blocks, err := a.router().Blocks(ctx)
+	if err != nil {
+		return nil, withCause(ctx, err)
+	}
+	slices.SortFunc(blocks, claim.Address.Compare)
+	return func(address claim.Address) bool {
+		_, found := slices.BinarySearchFunc(blocks, address, claim.Address.Compare)
+		return found
+	}, nil
+}
 
 // printf writes a line of the result.
 func (a *app) printf(format string, args ...any) { fmt.Fprintf(a.out, format+"\n", args...) }

@@ -42,10 +42,10 @@ func backupCommand(a *app) *cobra.Command {
 		}
 		a.sayf("Wrote %s and %s to %s.", plural(len(contents.Blocks), "claim"), plural(len(contents.Keys), "block key"), args[0])
 		if len(contents.Seeds) > 0 {
-			a.sayf("It also holds your recovery phrase, which owns the blocks that you claim later.")
+			a.sayf("It also holds this router's recovery phrase, which owns the blocks that you claim here later.")
 		}
-		if len(contents.Keys) < len(contents.Blocks) {
-			a.sayf("Some block keys are not on this router. Keep the backup or phrase that has them.")
+		if unowned := contents.Keyring().Unowned(owner.Network, contents.Blocks); len(unowned) > 0 {
+			a.sayf("It lacks the keys of %s, which are not on this router. Keep the backup or phrase that has them.", orElse(unowned, ""))
 		}
 		return nil
 	}

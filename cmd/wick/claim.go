@@ -19,7 +19,7 @@ type claiming struct {
 	*app
 	cmd              *cobra.Command
 	rekey            bool
-	all              bool
+	all, newLinks    bool
 	legs             int
 	stayDark         bool
 	public, unlisted bool
@@ -60,8 +60,8 @@ func rekeyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rekey NAME...",
 		Short: "Sign a newer claim, so that only this router serves a block",
-		Long: "Sign a newer claim, so that only this router serves the block. Its links stay.\n" +
-			"Use it when another router that served the block was lost or seized.\n" +
+		Long: "Sign a newer claim, so that only this router serves the block. Its links stay, which\n" +
+			"suits a router that was lost. One that was seized shows them all, so then add --new-links.\n" +
 			"It signs nothing until a friend has told this router of the claim to beat.",
 		Example:           "wick restore blocks.age\nwick rekey --all",
 		ValidArgsFunction: a.complete(0, unlimited, blockNames),
@@ -69,6 +69,7 @@ func rekeyCommand(a *app) *cobra.Command {
 	c := newClaiming(a, cmd)
 	c.rekey = true
 	cmd.Flags().BoolVar(&c.all, "all", false, "every block here that you have not given up")
+	cmd.Flags().BoolVar(&c.newLinks, "new-links", false, "also replace the main link and every reader's")
 	cmd.Args = func(cmd *cobra.Command, names []string) error {
 		if c.all {
 			return arguments(0, 0)(cmd, names)
@@ -117,10 +118,15 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
+	if len(newest) > 0 {
+		if owner.Claimed, err = c.claimed(ctx); err != nil {
+			return err
+		}
+	}
 	var blocks []home.Block
 	firstEver := false
 	err = dir.UpdateOwner(config.Network, func(locked home.Owner) (err error) {
-		locked.Lent = owner.Lent
+		locked.Lent, locked.Claimed = owner.Lent, owner.Claimed
 		seeds := len(locked.Ring.Seeds)
 		blocks, err = c.write(locked, names, newest)
 		firstEver = len(locked.Ring.Seeds) > seeds
@@ -134,6 +140,12 @@ func (c *claiming) run(typed []string, format string) error {
 	}
 	if firstEver {
 		c.sayf("Only this disk proves that the block is yours. If it is lost or seized, so is the block.\nMove the keys onto paper with \"wick keys remove\".")
+		c.sayBeyond(owner.Names())
+	} else if c.lender.paper && !c.rekey {
+		c.sayBeyond(owner.BeyondPhrases(owner.Lent.Seeds...))
+	}
+	if c.rekey {
+		c.sayRekeyed(owner.State, blocks)
 	}
 	for i := range blocks {
 		c.sayPaused(&blocks[i])
@@ -203,6 +215,13 @@ func (c *claiming) newestClaims(ctx context.Context, owner home.Owner, names []s
 }
 
 func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Address]claim.Claim) ([]home.Block, error) {
+	for i := range owner.State.Blocks {
+		if b := &owner.State.Blocks[i]; c.all && c.newLinks && b.Standing == home.GivenUp {
+			if err := owner.RenewGivenUp(b); err != nil {
+				return nil, fmt.Errorf("%w. If you will never serve it again, run \"wick block forget %s\"", err, home.Quote(b.Name))
+			}
+		}
+	}
 	var blocks []home.Block
 	for _, name := range names {
 		var err error
@@ -212,6 +231,8 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 			err = owner.Mint(name, c.listing())
 		case c.takesOver(owner, name) && !asked:
 			err = fmt.Errorf("another command has just changed %s: run this one again", name)
+		case c.newLinks:
+			err = owner.Renew(name, &known, c.listing())
 		case c.takesOver(owner, name) || c.unlists(owner, name):
 			err = owner.Reclaim(name, &known, c.listing())
 		}

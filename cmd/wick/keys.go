@@ -3,8 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -36,57 +39,106 @@ func keysRemoveCommand(a *app) *cobra.Command {
 		Args:    arguments(0, 1),
 	}
 	key := writingSecret(a, cmd)
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
+	fresh := cmd.Flags().Bool("new", false, "make a phrase for your own blocks, on a router that holds others'")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir, config, owner, err := a.owner()
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case owner.Ring.Removed && len(owner.Ring.Keys) == 0:
-			return errors.New("the keys are already off this router; \"wick restore FILE\" would bring them back")
-		case len(args) == 0:
-			return a.moveKeysToPaper(dir, config.Network, owner.Ring)
 		}
-		return a.moveKeysToFile(dir, config.Network, args[0], key)
+		ring, unowned := owner.Ring, owner.Ring.Unowned(owner.Network, owner.State.Blocks)
+		switch {
+		case ring.Removed && len(ring.Keys) == 0:
+			return errors.New("the keys are already off this router; \"wick restore FILE\" would bring them back")
+		case len(unowned) > 0 && len(unowned) == len(owner.Names()) && !*fresh:
+			return fmt.Errorf("the keys of %s are not on this router, so keep the paper or backup that has them. "+
+				"For a further phrase, which owns only blocks that you claim here later, add --new", orElse(unowned, ""))
+		case len(args) == 0:
+			return a.moveKeysToPaper(cmd, dir, config.Network, owner)
+		}
+		if err := a.moveKeysToFile(dir, config.Network, args[0], key); err != nil {
+			return err
+		}
+		if len(unowned) > 0 {
+			a.sayf("It lacks the keys of %s, which were not on this router: keep the paper or backup that has them.", orElse(unowned, ""))
+		}
+		return nil
 	}
 	return cmd
 }
 
+var errOtherPhrase = errors.New("that is not the phrase of these keys")
+
 // moveKeysToPaper erases the keys once the member has shown that they have the phrase.
-// A router with no seed yet gets one that is never written here.
-func (a *app) moveKeysToPaper(dir *home.Dir, network string, ring *home.Keyring) error {
-	if len(ring.Seeds) == 0 && !a.interactive() {
+// A router with no seed yet gets one, which is written here only if the member stops halfway.
+func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string, owner home.Owner) error {
+	ring := owner.Ring
+	unwritten := len(ring.Seeds) == 0
+	if unwritten && !a.interactive() {
 		return errors.New("there is no phrase yet: run this in a terminal, or name a FILE for the keys")
 	}
-	ring.EnsureSeed()
-	if len(ring.Seeds) == 0 || !onePhraseCovers(network, ring, ring.Seeds[0]) {
+	if len(ring.Keys) == 0 {
+		ring.EnsureSeed()
+	}
+	if len(ring.Seeds) == 0 || !onePhraseCovers(owner.Network, ring, ring.Seeds[0]) {
 		return errors.New("one phrase cannot bring back all of these keys: name a FILE for them")
 	}
+	seed, beyond := ring.Seeds[0], owner.BeyondPhrases(ring.Seeds[0])
+	stopped, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	typed := make(chan error, 1)
+	go func() { typed <- a.confirmPaper(network, seed, beyond) }()
+	var err error
+	select {
+	case err = <-typed:
+	case <-stopped.Done():
+		err = errors.New("you stopped it")
+	}
+	if err == nil {
+		err = dir.RemoveKeys(network, func(_ *home.State, present *home.Keyring) error {
+			if !onePhraseCovers(owner.Network, present, seed) {
+				return errors.New("another command has just added keys: run this one again")
+			}
+			return nil
+		})
+	}
+	if err == nil {
+		a.sayf("The keys are now only on your paper. To publish a new site or to rekey, add --phrase.")
+		return nil
+	}
+	if unwritten {
+		if lost := dir.UpdateKeys(func(_ *home.State, ring *home.Keyring) error {
+			ring.AddSeed(seed)
+			return nil
+		}); lost != nil {
+			return fmt.Errorf("%w, and %w. The words that were shown are void: destroy your copy", err, lost)
+		}
+	}
+	return fmt.Errorf("nothing was erased: %w. The phrase stays on this router, and \"wick keys remove\" shows the same words again", err)
+}
+
+// confirmPaper has the member type a phrase, which a terminal first shows.
+func (a *app) confirmPaper(network string, seed phrase.Seed, beyond []string) error {
 	if a.interactive() {
-		if err := a.printPhrases(network, ring); err != nil {
+		if err := a.showWords(network, []phrase.Seed{seed}, beyond); err != nil {
 			return err
 		}
 		a.sayf("To be sure of your copy, read from the paper and not from the screen.")
+	} else {
+		a.sayBeyond(beyond)
 	}
-	typed, err := a.readPhrase()
-	if err != nil {
-		return fmt.Errorf("nothing was erased: %w", err)
-	}
-	err = dir.RemoveKeys(func(_ *home.State, present *home.Keyring) error {
-		if typed != ring.Seeds[0] || !onePhraseCovers(network, present, typed) {
-			return errors.New("that is not the phrase of these keys, so nothing was erased")
+	_, err := a.readPhrase(func(typed phrase.Seed) error {
+		if typed != seed {
+			return errOtherPhrase
 		}
 		return nil
 	})
-	if err == nil {
-		a.sayf("The keys are now only on your paper. To publish a new site or to rekey, add --phrase.")
-	}
 	return err
 }
 
-func onePhraseCovers(network string, ring *home.Keyring, seed phrase.Seed) bool {
+func onePhraseCovers(network claim.Network, ring *home.Keyring, seed phrase.Seed) bool {
 	paper := home.Keyring{Seeds: []phrase.Seed{seed}}
 	return !slices.ContainsFunc(ring.Seeds, func(other phrase.Seed) bool { return other != seed }) &&
-		!slices.ContainsFunc(ring.Keys, func(key home.BlockKey) bool { return !paper.Covers(claim.NetworkNamed(network), key) })
+		!slices.ContainsFunc(ring.Keys, func(key home.BlockKey) bool { return !paper.Covers(network, key) })
 }
 
 // moveKeysToFile erases the keys once a lasting disk has given them back.
@@ -99,8 +151,10 @@ func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret) e
 	if err := key.forWriting(nil); err != nil {
 		return err
 	}
-	err := dir.RemoveKeys(func(state *home.State, ring *home.Keyring) error {
-		ring.EnsureSeed()
+	err := dir.RemoveKeys(network, func(state *home.State, ring *home.Keyring) error {
+		if len(ring.Keys) == 0 { // beside keys that came without their phrase, a new one would mislead
+			ring.EnsureSeed()
+		}
 		contents, err := backup.Of(network, state, ring, nil)
 		if err != nil {
 			return err

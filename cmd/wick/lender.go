@@ -28,7 +28,7 @@ func newLender(a *app, cmd *cobra.Command) *lender {
 func (l *lender) lend() (*home.Keyring, error) {
 	switch {
 	case l.paper:
-		seed, err := l.readPhrase()
+		seed, err := l.readPhrase(nil)
 		return &home.Keyring{Seeds: []phrase.Seed{seed}}, err
 	case l.file != "":
 		opened, err := l.secret.openBackup(l.file)

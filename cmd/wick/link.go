@@ -1,10 +1,15 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -13,44 +18,73 @@ func linkCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
 		Use:   "link",
 		Short: "Give each reader a link that you can revoke",
-		Long: "An unlisted block opens only to those who have one of its links. Its main link lasts for\n" +
-			"good, so keep that one, and give each reader a link of their own.",
+		Long: "An unlisted block opens only to those who have one of its links. Its main link cannot be\n" +
+			"revoked alone, so keep that one, and give each reader a link of their own.",
 		Example: "wick link add essays ada\nwick link remove essays ada",
 	}, linkAddCommand(a), linkRemoveCommand(a), linkListCommand(a))
 }
 
 func linkAddCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:               "add NAME READER",
-		Short:             "Print a reader's own link to a block",
-		Long:              "Print a reader's own link to your block NAME, and make it if they have none.\nREADER is a name that only you and the programs that you publish can see.",
+	var old string
+	cmd := &cobra.Command{
+		Use:   "add NAME READER",
+		Short: "Print a reader's own link to a block",
+		Long: "Print a reader's own link to your block NAME, and make it if they have none. READER is\n" +
+			"a name that only the block's routers and the programs that they publish can see.\n" +
+			"After a recovery from paper, the same READER brings the same link back.",
 		Example:           "wick link add essays ada",
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			reader, err := home.CleanName("reader", args[1])
-			if err != nil {
-				return err
-			}
-			var link claim.Link
-			if err := a.changeBlock(cmd.Context(), args[0], func(b *home.Block) (err error) {
-				link, err = b.AddReader(reader)
-				return err
-			}); err != nil {
-				return err
-			}
-			a.printf("%s", link.Host())
-			return nil
-		},
 	}
+	cmd.Flags().StringVar(&old, "link", "", "let in this old `LINK`, which the reader has sent you")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		reader, err := home.CleanName("reader", args[1])
+		if err != nil {
+			return err
+		}
+		_, _, owner, keysErr := a.owner()
+		if owner.State == nil {
+			return keysErr
+		}
+		owner.Claimed, _ = a.claimed(cmd.Context()) // a router that starts later heeds the mesh then
+		var link claim.Link
+		if old != "" {
+			if old, err = resolve(owner.State, old); err != nil {
+				return err
+			}
+			link, _ = claim.ParseLink(old) // it has been resolved
+		}
+		lasting := true
+		if err := a.changeBlock(cmd.Context(), args[0], func(b *home.Block) (err error) {
+			if old != "" {
+				return b.AdoptReader(reader, link, owner.Mesh())
+			}
+			if keysErr == nil {
+				if key, err := owner.Key(b.Name); err == nil {
+					b.LearnReaderKey(owner.Network, key)
+				}
+			}
+			lasting = b.Links.ReaderKey != home.Key{}
+			link, err = b.AddReader(reader, owner.Mesh())
+			return err
+		}); err != nil {
+			return err
+		}
+		if !lasting {
+			a.sayf("Your phrase alone cannot bring this link back, so keep a backup. It can for those that you make after \"wick rekey %s --phrase\".", home.Quote(args[0]))
+		}
+		a.printf("%s", link.Host())
+		return nil
+	}
+	return cmd
 }
 
 func linkRemoveCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "remove NAME READER",
 		Short: "Revoke a reader's link, and end their connections",
-		Long: "Revoke a reader's link for good, and end their open connections. If a second router\n" +
-			"serves the block, run this there too, or shut it out with \"wick rekey NAME\".",
+		Long: "Revoke a reader's link for good, and end their open connections. The mesh tells\n" +
+			"every other router that serves the block, also one that is off now.",
 		Example:           "wick link remove essays ada",
 		Args:              arguments(2, 2),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
@@ -71,11 +105,32 @@ func linkRemoveCommand(a *app) *cobra.Command {
 			}
 			if block.Public() {
 				a.sayf("Revoked, but %s is public, so anyone can still visit it. To change that, run \"wick claim %s --unlisted\".", block.Name, home.Quote(block.Name))
+			} else if err := a.awaitTold(cmd.Context(), block.Name); err != nil {
+				a.sayf("Revoked here, but the mesh has not been told yet: %v.\nUntil this router has a friend up, any other that serves %s accepts the link.", err, block.Name)
 			} else {
-				a.sayf("Revoked. If a second router serves %s, run this there too.", block.Name)
+				a.sayf("Revoked, here and at any other router that serves %s.", block.Name)
 			}
 			return nil
 		},
+	}
+}
+
+// awaitTold waits until the mesh has saved a block's revocations, while there is hope of that.
+func (a *app) awaitTold(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mesh does not answer"))
+	defer cancel()
+	for ; ; time.Sleep(startInterval) {
+		status, err := a.status(ctx)
+		switch {
+		case err != nil:
+			return withCause(ctx, err)
+		case !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name }):
+			return errors.New("the block is given up")
+		case !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Untold > 0 }):
+			return nil
+		case !friendUp(status):
+			return errNoFriendUp
+		}
 	}
 }
 

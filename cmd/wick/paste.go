@@ -18,30 +18,36 @@ func (a *app) interactive() bool { return term.IsTerminal(int(a.in.Fd())) }
 
 // readPasted reads standard input, up to just past limit.
 func (a *app) readPasted(prompt string, limit int, complete func(string) bool) (string, error) {
-	in := io.LimitReader(a.in, int64(limit)+1)
 	if a.interactive() {
-		a.sayf("%s", prompt)
-		return readTyped(in, complete), nil
+		if a.sayf("%s", prompt); a.typed == nil {
+			a.typed = linesOf(a.in)
+		}
+		return readTyped(a.typed, limit, complete), nil
 	}
-	data, err := io.ReadAll(in)
+	data, err := io.ReadAll(io.LimitReader(a.in, int64(limit)+1))
 	if err == nil {
 		data, err = home.PlainText(data)
 	}
 	return string(data), err
 }
 
-// readTyped stops at a pause after a complete text or an empty line. Stopping
-// sooner would leave the rest of a pasted mail for the shell to run.
-func readTyped(in io.Reader, complete func(string) bool) (text string) {
+// linesOf reads until the process ends, as a terminal's Read cannot be interrupted. So all prompts share it.
+func linesOf(terminal io.Reader) <-chan string {
 	lines := make(chan string)
-	go func() { // ends with the process, as a terminal's Read cannot be interrupted
+	go func() {
 		defer close(lines)
-		for scanner := bufio.NewScanner(in); scanner.Scan(); {
+		for scanner := bufio.NewScanner(terminal); scanner.Scan(); {
 			lines <- scanner.Text()
 		}
 	}()
+	return lines
+}
+
+// readTyped stops at a pause after a complete text or an empty line. Stopping
+// sooner would leave the rest of a pasted mail for the shell to run.
+func readTyped(lines <-chan string, limit int, complete func(string) bool) (text string) {
 	var pause <-chan time.Time
-	for {
+	for len(text) <= limit {
 		select {
 		case <-pause:
 			return text
@@ -54,4 +60,5 @@ func readTyped(in io.Reader, complete func(string) bool) (text string) {
 			}
 		}
 	}
+	return text
 }

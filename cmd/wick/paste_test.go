@@ -23,7 +23,7 @@ func TestReadTypedWaitsForSlowTypistsAndWholePastes(t *testing.T) {
 					_, _ = io.WriteString(keyboard, burst)
 				}
 			}()
-			got := readTyped(terminal, func(text string) bool { return strings.Contains(text, "ends here") })
+			got := readTyped(linesOf(terminal), 1000, func(text string) bool { return strings.Contains(text, "ends here") })
 			if want := strings.Join(bursts, ""); got != want {
 				t.Errorf("read %q of %q", got, want)
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -30,28 +31,42 @@ func phraseCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printPhrases(opened.Network, opened.Keyring())
+			return a.printPhrases(opened.Network, home.Owner{
+				Network: claim.NetworkNamed(opened.Network), State: &home.State{Blocks: opened.Blocks}, Ring: opened.Keyring(),
+			})
 		}
 		_, config, owner, err := a.seededOwner()
 		if err != nil {
 			return err
 		}
-		return a.printPhrases(config.Network, owner.Ring)
+		return a.printPhrases(config.Network, owner)
 	}
 	return cmd
 }
 
-func (a *app) printPhrases(network string, ring *home.Keyring) error {
-	const perLine = 4
-	if len(ring.Seeds) == 0 {
+// printPhrases shows a phrase only if it owns one of the blocks at hand, or there are none yet.
+func (a *app) printPhrases(network string, owner home.Owner) error {
+	seeds := owner.Ring.Seeds
+	beyond := owner.BeyondPhrases(seeds...)
+	switch {
+	case len(beyond) > 0 && len(beyond) == len(owner.Names()):
+		return fmt.Errorf("the phrase that owns %s is not here: use your paper, run this where you first claimed it, or name a backup of all your blocks with --keys FILE", orElse(beyond, ""))
+	case len(seeds) == 0:
 		return errors.New("the phrase is not on this router: use your paper, or name a backup of all your blocks with --keys FILE")
 	}
-	a.sayf("Copy this onto paper, with the network's name, %q. Whoever reads it owns your blocks.", network)
-	if len(ring.Seeds) > 1 {
-		a.sayf("Your blocks come from %d routers, so you need all %[1]d phrases.", len(ring.Seeds))
+	return a.showWords(network, seeds, beyond)
+}
+
+// showWords prints phrases, and says which blocks they do not own.
+func (a *app) showWords(network string, seeds []phrase.Seed, beyond []string) error {
+	const perLine = 4
+	a.sayf("Copy this onto paper, with the network's name, %q. Whoever reads it owns %s.", network,
+		either(len(beyond) == 0, "your blocks", "the blocks that you claim with it"))
+	if len(seeds) > 1 {
+		a.sayf("Your blocks come from %d routers, so you need all %[1]d phrases.", len(seeds))
 	}
 	rows := newTable(a.out)
-	for n, seed := range ring.Seeds {
+	for n, seed := range seeds {
 		if n > 0 {
 			fmt.Fprintln(rows)
 		}
@@ -60,12 +75,15 @@ func (a *app) printPhrases(network string, ring *home.Keyring) error {
 		}
 	}
 	err := rows.Flush()
-	for _, key := range ring.Keys {
-		if !ring.Covers(claim.NetworkNamed(network), key) {
-			a.sayf("This does not bring back %s, which needs the phrase of the router that first claimed it.", key.Name)
-		}
-	}
+	a.sayBeyond(beyond)
 	return err
+}
+
+// sayBeyond tells which of the router's blocks a phrase does not own.
+func (a *app) sayBeyond(names []string) {
+	if len(names) > 0 {
+		a.sayf("This phrase does not bring back %s. That takes the phrase of the router that made the first claim, so keep that one too.", orElse(names, ""))
+	}
 }
 
 func recoverCommand(a *app) *cobra.Command {
@@ -81,14 +99,14 @@ func recoverCommand(a *app) *cobra.Command {
 	wait := newPatience(a, cmd)
 	cmd.Flags().BoolVar(&check, "check", false, "only list the blocks, to test your paper copy; store nothing")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		_, config, err := a.settings()
+		_, config, owner, err := a.owner()
 		if err != nil {
 			return err
 		}
 		if err := wait.forNews(cmd.Context()); err != nil {
 			return fmt.Errorf("your blocks are found through the mesh, but %w", err)
 		}
-		seed, err := a.readPhrase()
+		seed, err := a.readPhrase(nil)
 		if err != nil {
 			return err
 		}
@@ -101,7 +119,7 @@ func recoverCommand(a *app) *cobra.Command {
 				"check the network's name, and that your friends are joined to the rest", config.Network)
 		}
 		a.sayf("The phrase owns %s.", plural(len(keys), "block"))
-		if !check {
+		if a.sayBeyond(owner.BeyondPhrases(seed)); !check {
 			return a.keepRecovered(cmd.Context(), seed, keys)
 		}
 		for _, key := range keys {
@@ -122,10 +140,15 @@ func (a *app) findKeys(ctx context.Context, network claim.Network, seed phrase.S
 	if err != nil {
 		return nil, err
 	}
+	claimed, err := a.claimed(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var keys []home.BlockKey
 	ring := home.Keyring{Seeds: []phrase.Seed{seed}}
 	for i := range claims {
 		if key, ours := ring.Derives(network, &claims[i]); ours {
+			key.Heed(home.Mesh{Network: network, Has: claimed})
 			key.Name = "block-" + key.Host[:5]
 			keys = append(keys, key)
 		}
@@ -151,18 +174,33 @@ func (a *app) keepRecovered(ctx context.Context, seed phrase.Seed, keys []home.B
 	if err := rows.Flush(); err != nil || idle == 0 {
 		return err
 	}
-	a.sayf("Next: \"wick rekey --all\" moves them to this router. Paper holds no names, services or\n" +
-		"readers' links, so tell the blocks by their links, and use \"wick block rename\" and\n" +
-		"\"wick publish FOLDER --as NAME\". Then \"wick keys remove\" takes the keys off again.")
+	a.sayf("Next: \"wick rekey --all\" moves them to this router; after a seizure, add --new-links.\n" +
+		"Paper holds no names or services, so tell the blocks by their links, and use\n" +
+		"\"wick block rename\" and \"wick publish FOLDER --as NAME\".\n" +
+		"It lists no readers either, so wick cannot know who they were, or who was revoked.\n" +
+		"\"wick link add NAME READER\" gives the same link as before for the same READER. It makes\n" +
+		"a new one only if the mesh was told that the old one was revoked.\n" +
+		"Then \"wick keys remove\" takes the keys off again.")
 	return nil
 }
 
 // readPhrase never takes the phrase as an argument, which would leave it in the shell's history.
-func (a *app) readPhrase() (phrase.Seed, error) {
-	text, err := a.readPasted(fmt.Sprintf("Type the %d words of your recovery phrase:", phrase.Words), phrase.MaxText,
-		func(text string) bool { return len(phrase.Split(text)) >= phrase.Words })
-	if err != nil {
-		return phrase.Seed{}, err
+// In a terminal it asks again after a mistake, which includes a phrase that a non-nil check refuses.
+func (a *app) readPhrase(check func(phrase.Seed) error) (phrase.Seed, error) {
+	prompt := fmt.Sprintf("Type the %d words of your recovery phrase:", phrase.Words)
+	for {
+		text, err := a.readPasted(prompt, phrase.MaxText, func(text string) bool { return len(phrase.Split(text)) >= phrase.Words })
+		if err != nil {
+			return phrase.Seed{}, err
+		}
+		seed, err := phrase.Parse(text)
+		if err == nil && check != nil {
+			err = check(seed)
+		}
+		if err == nil || !a.interactive() || strings.TrimSpace(text) == "" {
+			return seed, err
+		}
+		a.sayf("Not yet: %v.", err)
+		prompt = fmt.Sprintf("Type all %d words again, or only press Enter to give up:", phrase.Words)
 	}
-	return phrase.Parse(text)
 }

@@ -18,7 +18,7 @@ func restoreCommand(a *app) *cobra.Command {
 		Short: "Bring the blocks in a backup to this router",
 		Long: "Bring the blocks in a backup to this router, new or old; nothing here is lost. If the\n" +
 			"first router still runs, both now serve them, and either covers for the other.\nTo shut the first out, follow with \"wick rekey --all\".\n" +
-			"On another machine, ports and readers' links stay paused until \"wick block resume\".",
+			"Ports and readers' links stay paused until \"wick block resume\", unless the first router\nis on this machine and still publishes them.",
 		Example: "wick restore /media/stick/blocks.age",
 		Args:    arguments(1, 1),
 	}

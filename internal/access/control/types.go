@@ -115,6 +115,8 @@ type Block struct {
 	Saved      bool   `json:"saved"`
 	Reachable  bool   `json:"reachable"`
 	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it
+	// Untold counts the revocations that the mesh has yet to save, and so to tell other holders of.
+	Untold int `json:"untold_revocations,omitempty"`
 	// Services are checked afresh for each Status. A block is not Reachable while all of them are in trouble.
 	Services []Service `json:"services,omitempty"`
 }
@@ -190,7 +192,7 @@ type Router interface {
 	Status(ctx context.Context) (Status, error)
 	// Reload reads the directory again and returns once it is in effect.
 	Reload(ctx context.Context) error
-	// WaitSaved returns once the block's claim is saved, or fails with
+	// WaitSaved returns once the block's claim and revocations are saved, or fails with
 	// ErrSuperseded. It waits even while no friend is up.
 	WaitSaved(ctx context.Context, block string) error
 	// WaitCaughtUp returns once the router holds all that some friend knows.

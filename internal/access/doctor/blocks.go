@@ -34,8 +34,11 @@ func Condition(b control.Block, running bool) string {
 }
 
 func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
-	var superseded, unsaved, unreachable, exposed, paused []string
+	var superseded, untold, unsaved, unreachable, exposed, paused []string
 	for _, b := range status.Blocks {
+		if b.Untold > 0 {
+			untold = append(untold, b.Name)
+		}
 		switch {
 		case b.Superseded:
 			superseded = append(superseded, b.Name)
@@ -62,6 +65,7 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 	about(superseded, true, "A newer claim has replaced this router's on %s, which it no longer serves.",
 		"If you moved the block, run \"wick block forget NAME\". To take it back, run \"wick rekey NAME\".")
 	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
+	about(untold, false, "The mesh has yet to hear of a revoked link to %s, so another router that serves it would accept the link.", "Keep the router running, with a friend up.")
 	about(unreachable, true, "Readers cannot reach %s just now.",
 		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
 	about(paused, false, "A restore has paused ports or readers' links of %s.", "Check them with \"wick block list\", then run \"wick block resume NAME\".")

@@ -184,6 +184,12 @@ func checkKeys(network claim.Network, state *home.State, ring *home.Keyring) (fi
 			findings = append(findings, Finding{Keys, true, err.Error(), fmt.Sprintf(remedy, home.Quote(b.Name))})
 		}
 	}
+	if unowned := ring.Unowned(network, state.Blocks); len(ring.Seeds) > 0 && len(ring.Keys) == 0 && len(unowned) > 0 && len(unowned) == len(state.Blocks) {
+		findings = append(findings, Finding{
+			Keys, false, "The recovery phrase on this router does not own " + list(unowned) + ".",
+			"Keep the phrase of the router that made the first claim, and test your paper with \"wick keys recover --check\".",
+		})
+	}
 	var idle []string
 	for _, key := range ring.Keys {
 		if err := key.Verify(network); err != nil {

@@ -3,6 +3,7 @@ package claim
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"strings"
 )
 
@@ -25,8 +26,15 @@ type Link struct {
 const secretLinkSize = AddressSize + len(Secret{}) + len(Pass{}) + checksumSize
 
 // MainLink returns the secret link that the block key alone can bring back.
-func (k BlockKey) MainLink(n Network) Link {
-	raw := Derive(k, "wick main link 1", n[:])
+func (k BlockKey) MainLink(n Network) Link { return k.RenewedLink(n, 0) }
+
+// RenewedLink returns the main link of a block whose links have been replaced so many times.
+func (k BlockKey) RenewedLink(n Network, renewals int) Link {
+	context := n[:]
+	if renewals > 0 {
+		context = binary.BigEndian.AppendUint32(context, uint32(renewals))
+	}
+	raw := Derive(k, "wick main link 1", context)
 	return Link{k.Address(n), Secret(raw[:]), Pass(raw[len(Secret{}):])}
 }
 

@@ -29,6 +29,12 @@ func (d *Directory) Saved(block claim.Address, c *claim.Claim) bool {
 	return saved
 }
 
+// HasSaved is Saved for whichever claim we hold on block, and nothing follows.
+func (d *Directory) HasSaved(block claim.Address) bool {
+	_, unsaved := d.saving.unsaved[block]
+	return d.saving.vetted && !unsaved && d.Has(block)
+}
+
 // acknowledge takes in a name that a friend holds.
 func (d *Directory) acknowledge(name *Name) {
 	block := name.Block()

@@ -21,7 +21,7 @@ import (
 
 const (
 	kind    = "wick backup"
-	version = 2        // 1 lacks links and the origin
+	version = 3        // 1 lacks links and the origin, and 2 the keys of links
 	maxSize = 64 << 20 // about 80,000 blocks
 )
 

@@ -141,20 +141,35 @@ func TestRestoreTakesNothingAway(t *testing.T) {
 	}
 }
 
-func TestAnotherMachinePublishesNothingUntilResumed(t *testing.T) {
-	first := router(t, "essays")
-	ada := must(first.State.Blocks[0].AddReader("ada"))
-	for machine, paused := range map[home.Key]bool{thisMachine(): false, {1}: true, {}: true} {
+func TestOnlyTheOriginVouchesForABackup(t *testing.T) {
+	for name, c := range map[string]struct {
+		since  func(*home.Dir, *Backup) error
+		paused bool
+	}{
+		"still there":     {func(*home.Dir, *Backup) error { return nil }, false},
+		"another machine": {func(_ *home.Dir, b *Backup) error { b.Origin.Machine[0]++; return nil }, true},
+		"version 1":       {func(_ *home.Dir, b *Backup) error { b.Origin = Origin{}; return nil }, true},
+		"directory lost":  {func(d *home.Dir, _ *Backup) error { return os.RemoveAll(d.Path("")) }, true},
+		"state lost":      {func(d *home.Dir, _ *Backup) error { return os.Remove(d.Path("state.json")) }, true},
+		"state damaged":   {func(d *home.Dir, _ *Backup) error { return os.WriteFile(d.Path("state.json"), []byte("{"), 0o600) }, true},
+		"another router":  {func(d *home.Dir, _ *Backup) error { return d.RenewIdentity() }, true},
+		"superseded":      {func(d *home.Dir, b *Backup) error { return d.Supersede(b.Blocks[0].Claim) }, true},
+	} {
+		first, dir := router(t, "essays"), must(home.Create(t.TempDir(), home.DefaultConfig()))
+		ada := must(first.State.Blocks[0].AddReader("ada", home.Mesh{}))
 		b, second := of(first), router(t)
-		b.Origin = Origin{Machine: machine, Dir: t.TempDir()}
+		b.Origin = OriginOf(dir)
+		if err := errors.Join(dir.Update(func(s *home.State) error { s.Blocks = first.State.Blocks; return nil }), c.since(dir, b)); err != nil {
+			t.Fatal(err)
+		}
 		b.Vet()
 		b.Restore(second)
 		block := second.State.Block("essays")
-		if block.Admits(ada) == paused || (len(block.Services) == 0) != paused || block.Link() != first.State.Blocks[0].Link() {
-			t.Errorf("paused is %v, and the block is %+v", paused, block)
+		if block.Admits(ada) == c.paused || (len(block.Services) == 0) != c.paused || block.Link() != first.State.Blocks[0].Link() {
+			t.Errorf("%s: the block is %+v", name, block)
 		}
 		if block.Resume(); !block.Admits(ada) || !reflect.DeepEqual(block.Services, first.State.Blocks[0].Services) {
-			t.Errorf("resuming gave %+v", block)
+			t.Errorf("%s: resuming gave %+v", name, block)
 		}
 	}
 }

@@ -28,29 +28,26 @@ func thisMachine() home.Key {
 	return sha256.Sum256(fmt.Appendf(nil, "wick machine 1\x00%s\x00%s", name, id))
 }
 
-// Vet pauses whatever the backup might publish against the member's present wishes. On
-// another machine that is everything. On the same one, it is what its router has since taken back.
+// Vet pauses whatever the backup might publish against the member's present wishes.
+// Only the router that made it knows those, so without that router it pauses everything.
 func (b *Backup) Vet() {
-	if b.Origin.Machine != thisMachine() {
-		for i := range b.Blocks {
-			b.Blocks[i].Pause()
-		}
-		return
-	}
-	dir, err := home.Open(b.Origin.Dir)
-	if err != nil || OriginOf(dir) != b.Origin {
-		return // the backup is that router's last word
-	}
-	present, err := dir.State()
-	if err != nil {
-		return // likewise
-	}
+	present := b.Origin.state()
 	for i := range b.Blocks {
 		block := &b.Blocks[i]
-		if original := present.BlockAt(block.Address); original != nil && original.Standing != home.GivenUp {
+		if original := present.BlockAt(block.Address); original != nil && original.Standing == home.Held {
 			block.Follow(original)
 		} else {
 			block.Pause()
 		}
 	}
+}
+
+// state returns the origin's present state, which is empty if that router is not on this machine any more.
+func (o Origin) state() *home.State {
+	if dir, err := home.Open(o.Dir); err == nil && OriginOf(dir) == o {
+		if state, err := dir.State(); err == nil {
+			return state
+		}
+	}
+	return &home.State{}
 }

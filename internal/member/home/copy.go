@@ -27,8 +27,9 @@ func (b *Block) HasPaused() bool {
 	return len(b.Paused) > 0 || slices.ContainsFunc(b.Links.Readers, func(r Reader) bool { return r.Paused })
 }
 
-// Follow takes back from a copy what the original has unpublished or revoked since.
+// Follow takes back from a copy what the original has unpublished, revoked or hidden since.
 func (b *Block) Follow(original *Block) {
+	b.Legs, b.StayDark = original.Legs, original.StayDark
 	for _, service := range slices.Clone(b.Services) {
 		if !slices.Contains(original.Services, service) {
 			b.Unpublish(service)
@@ -36,7 +37,9 @@ func (b *Block) Follow(original *Block) {
 		}
 	}
 	for _, link := range original.Links.Revoked {
-		b.Links.revoke(link)
+		if link.Secret == b.Links.Main.Secret {
+			b.Links.revoke(link)
+		}
 	}
 	for i := range b.Links.Readers {
 		r := &b.Links.Readers[i]
@@ -49,6 +52,7 @@ func (b *Block) Clone() Block {
 	c := *b
 	c.Services, c.Paused = slices.Clone(b.Services), slices.Clone(b.Paused)
 	c.Links.Readers, c.Links.Revoked = slices.Clone(b.Links.Readers), slices.Clone(b.Links.Revoked)
+	c.Links.Ended = slices.Clone(b.Links.Ended)
 	return c
 }
 

@@ -64,7 +64,7 @@ func TestNewerAndDamagedFilesAreRefusedAndKept(t *testing.T) {
 	for _, name := range []string{identityFile, stateFile, keysFile} {
 		whole := string(must(os.ReadFile("testdata/v1/" + name)))
 		for text, want := range map[string]string{
-			`{"version": 3, "secret": 1, "blocks": 1, "keys": 1}`: "upgrade wick",
+			`{"version": 9, "secret": 1, "blocks": 1, "keys": 1}`: "upgrade wick",
 			whole[:len(whole)/2]: "damaged",
 			"":                   "damaged",
 			"{}":                 "damaged",

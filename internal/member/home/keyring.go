@@ -29,6 +29,8 @@ type BlockKey struct {
 	Key    Key    `json:"key"`
 	// Unlisted is how to claim the block if no claim on it is known.
 	Unlisted bool `json:"unlisted,omitempty"`
+	// Renewals is how often the block is known to have been given new links.
+	Renewals int `json:"renewals,omitempty"`
 }
 
 func deriveKey(seed phrase.Seed, network claim.Network, serial uint64) BlockKey {
@@ -45,14 +47,14 @@ func (k *BlockKey) Address() claim.Address {
 // Link returns what readers of the block type, as far as the key knows.
 func (k *BlockKey) Link(network claim.Network) claim.Link {
 	if k.Unlisted {
-		return claim.BlockKey(k.Key).MainLink(network)
+		return claim.BlockKey(k.Key).RenewedLink(network, k.Renewals)
 	}
 	return claim.Link{Block: k.Address()}
 }
 
 // Verify checks that the key owns the host it is filed under.
 func (k *BlockKey) Verify(network claim.Network) error {
-	if claim.BlockKey(k.Key).Address(network).Host() != k.Host || k.Serial>>serialBits != 0 {
+	if claim.BlockKey(k.Key).Address(network).Host() != k.Host || k.Serial>>serialBits != 0 || k.Renewals < 0 || k.Renewals > maxRenewals {
 		return fmt.Errorf("the block key of %q is damaged or belongs to another network", k.Name)
 	}
 	return nil
@@ -60,10 +62,11 @@ func (k *BlockKey) Verify(network claim.Network) error {
 
 // Keyring reads the block keys that are on this router.
 func (d *Dir) Keyring() (*Keyring, error) {
-	ring := &Keyring{Version: formatVersion}
-	if err := d.load(keysFile, ring, formatVersion); err != nil {
+	ring := &Keyring{}
+	if err := d.load(keysFile, ring, keysVersion); err != nil {
 		return nil, err
 	}
+	ring.Version = keysVersion // version 1 only lacks a field
 	for _, key := range ring.Keys {
 		if _, err := claim.ParseHost(key.Host); err != nil {
 			return nil, fmt.Errorf("%s is damaged: block %q: %w", d.Path(keysFile), key.Name, err)
@@ -89,16 +92,21 @@ func (d *Dir) UpdateKeys(change func(*State, *Keyring) error) error {
 }
 
 // RemoveKeys takes every seed and block key off the router, once keep has stored them elsewhere.
-func (d *Dir) RemoveKeys(keep func(*State, *Keyring) error) error {
+func (d *Dir) RemoveKeys(network string, keep func(*State, *Keyring) error) error {
 	return d.Update(func(state *State) error {
 		ring, err := d.Keyring()
 		if err != nil {
 			return err
 		}
+		for i := range state.Blocks {
+			if key, ok := ring.KeyOf(claim.NetworkNamed(network), &state.Blocks[i]); ok {
+				state.Blocks[i].LearnReaderKey(claim.NetworkNamed(network), key)
+			}
+		}
 		if err := keep(state, ring); err != nil {
 			return err
 		}
-		return wipeAfter(d.Path(keysFile), true, func() error { return d.store(keysFile, Keyring{Version: formatVersion, Removed: true}) })
+		return wipeAfter(d.Path(keysFile), true, func() error { return d.store(keysFile, Keyring{Version: keysVersion, Removed: true}) })
 	})
 }
 
@@ -162,13 +170,38 @@ func (r *Keyring) mint(network claim.Network) BlockKey {
 	return deriveKey(r.Seeds[0], network, binary.BigEndian.Uint64(random[:])>>(64-serialBits))
 }
 
-// EnsureSeed stores the first seed, unless there is one or the member keeps it elsewhere.
+// Unowned names the blocks whose keys the ring neither has nor derives.
+func (r *Keyring) Unowned(network claim.Network, blocks []Block) (names []string) {
+	for i := range blocks {
+		if _, ok := r.KeyOf(network, &blocks[i]); !ok {
+			names = append(names, blocks[i].Name)
+		}
+	}
+	return names
+}
+
+// BeyondPhrases names the blocks and keys that none of some seeds brings back.
+func (o Owner) BeyondPhrases(seeds ...phrase.Seed) []string {
+	paper := &Keyring{Seeds: seeds}
+	names := paper.Unowned(o.Network, o.State.Blocks)
+	for _, key := range o.Ring.Keys {
+		if o.State.BlockAt(key.Address()) == nil && !paper.Covers(o.Network, key) {
+			names = append(names, key.Name)
+		}
+	}
+	return names
+}
+
+// EnsureSeed stores the first seed of a router that has no block yet, so that a copy of it covers those to come.
+// Beside blocks from elsewhere it makes none, which the member would take for theirs.
 func (d *Dir) EnsureSeed() error {
 	if ring, err := d.Keyring(); err != nil || len(ring.Seeds) > 0 || ring.Removed {
 		return err
 	}
-	return d.UpdateKeys(func(_ *State, ring *Keyring) error {
-		ring.EnsureSeed()
+	return d.UpdateKeys(func(state *State, ring *Keyring) error {
+		if len(state.Blocks)+len(ring.Keys) == 0 {
+			ring.EnsureSeed()
+		}
 		return nil
 	})
 }

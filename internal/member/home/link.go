@@ -1,8 +1,10 @@
 package home
 
 import (
-	"crypto/rand"
+	"cmp"
 	"crypto/subtle"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -15,13 +17,24 @@ import (
 //
 // Copies of a block live on in backups, second holders and old disks, so every
 // way of shutting readers out leaves a mark that merging cannot undo: a revoked
-// link stays listed, and unlisting takes a newer claim.
+// link stays listed and gets a Notice, and unlisting takes a newer claim.
 type Links struct {
 	// Main derives from the block key. It is stored so that the key can be kept elsewhere.
 	Main    Link     `json:"main"`
 	Public  bool     `json:"public,omitempty"` // the bare host name works too
 	Readers []Reader `json:"readers,omitempty"`
 	Revoked []Link   `json:"revoked,omitempty"`
+
+	// The rest derives from the block key too, and is absent under a claim that release 0.2 signed.
+
+	// ReaderKey makes readers' links, so that a name always gives the same one.
+	ReaderKey Key `json:"reader_key,omitzero"`
+	// NoticeKey makes the notices that revoke them. Every holder of the claim has it.
+	NoticeKey Key `json:"notice_key,omitzero"`
+	// Ended has one notice for each time that all the links were replaced.
+	Ended []Notice `json:"ended,omitempty"`
+	// Ending is where the notice will be when these are. It takes the block key to make that one.
+	Ending Link `json:"ending,omitzero"`
 }
 
 // A Reader has a link of their own, which can be revoked.
@@ -87,19 +100,109 @@ func (l *Links) reader(name string) *Reader {
 	return find(l.Readers, func(r *Reader) bool { return r.Name == name })
 }
 
-// AddReader returns a reader's link, which it makes or resumes if need be.
-func (b *Block) AddReader(name string) (claim.Link, error) {
+func (b *Block) errPublic() error {
+	return fmt.Errorf("%s is public, so it needs no link and revoking one would shut nobody out: first run \"wick claim %s --unlisted\"", b.Name, Quote(b.Name))
+}
+
+// AddReader returns a reader's link, which it makes or resumes if need be. A name gives the same
+// link on any router that has the block, until that link is revoked here or in the mesh.
+func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
 	if b.Public() {
-		return claim.Link{}, fmt.Errorf("%s is public, so it needs no link and revoking one would shut nobody out: first run \"wick claim %s --unlisted\"", b.Name, Quote(b.Name))
+		return claim.Link{}, b.errPublic()
 	}
-	if r := b.Links.reader(name); r != nil {
-		r.Paused = false
-		return r.Link.Link, nil
+	if r := b.Links.reader(name); r != nil && b.revokedIn(mesh, r.Link) {
+		b.Links.revoke(r.Link)
 	}
-	link := b.Links.Main
-	_, _ = rand.Read(link.Pass[:]) // documented never to fail
-	b.Links.Readers = append(b.Links.Readers, Reader{Name: name, Link: link})
-	return link.Link, nil
+	if b.Links.reader(name) == nil {
+		b.issue(name, mesh)
+	}
+	r := b.Links.reader(name)
+	r.Paused = false
+	return r.Link.Link, nil
+}
+
+// issue lists a reader with the first of their name's links that is neither revoked nor in use.
+func (b *Block) issue(name string, mesh Mesh) {
+	l, key := &b.Links, b.Links.ReaderKey
+	if key == (Key{}) {
+		key = randomKey()
+	}
+	for n := uint32(0); ; n++ {
+		link, raw := l.Main, claim.Derive(key, "wick reader pass 1", binary.BigEndian.AppendUint32(nil, n), []byte(name))
+		link.Pass = claim.Pass(raw[:])
+		switch {
+		case slices.Contains(l.Revoked, link), l.readerWith(link) != nil:
+		case b.revokedIn(mesh, link):
+			l.revoke(link)
+		default:
+			l.Readers = append(l.Readers, Reader{Name: name, Link: link})
+			return
+		}
+	}
+}
+
+func (l *Links) readerWith(link Link) *Reader {
+	return find(l.Readers, func(r *Reader) bool { return r.Link == link })
+}
+
+// AdoptReader lets in a link that no name brings back, as its reader has sent it.
+func (b *Block) AdoptReader(name string, link claim.Link, mesh Mesh) error {
+	l, given := &b.Links, Link{link}
+	switch owner, named := l.readerWith(given), l.reader(name); {
+	case b.Public():
+		return b.errPublic()
+	case link.Block != b.Address || link.Secret != l.Main.Secret:
+		return fmt.Errorf("that is no link to %s, or its links have been replaced since: leave out --link to make one", b.Name)
+	case given == l.Main:
+		return fmt.Errorf("that is the main link of %s, which always works: leave out --link to make one that you can revoke", b.Name)
+	case slices.Contains(l.Revoked, given) || b.revokedIn(mesh, given):
+		return errors.New("that link was revoked, and never works again: leave out --link to make another")
+	case owner != named:
+		return fmt.Errorf("%q already has another link, or that link another name: see \"wick link list %s\"", name, Quote(b.Name))
+	case named != nil:
+		named.Paused = false
+	default:
+		l.Readers = append(l.Readers, Reader{Name: name, Link: given})
+	}
+	return nil
+}
+
+// LearnReaderKey has the links that are made from now on come back with the block key.
+func (b *Block) LearnReaderKey(network claim.Network, key BlockKey) {
+	if !b.Links.Main.Bare() {
+		b.Links.ReaderKey = key.links(network, len(b.Links.Ended)).ReaderKey
+	}
+}
+
+// links returns the links of a block that has been given new ones so many times, with no reader yet.
+func (k *BlockKey) links(network claim.Network, renewals int) Links {
+	l := Links{
+		Main:      Link{claim.BlockKey(k.Key).RenewedLink(network, renewals)},
+		ReaderKey: k.derive("wick reader key 1", network, renewals),
+		NoticeKey: k.derive("wick notice key 1", network, renewals),
+		Ending:    Link{claim.Link{Block: k.ending(network, renewals).Address(network)}},
+	}
+	for n := range renewals {
+		l.Ended = append(l.Ended, k.ending(network, n))
+	}
+	return l
+}
+
+func (k *BlockKey) derive(label string, network claim.Network, renewals int) Key {
+	return claim.Derive(k.Key, label, network[:], binary.BigEndian.AppendUint32(nil, uint32(renewals)))
+}
+
+// relink takes up the links that go with a new claim. If they are others, each reader gets a new one.
+func (b *Block) relink(links Links, mesh Mesh) {
+	old := b.Links
+	if b.Links = links; old.Main == links.Main {
+		b.Links.Readers, b.Links.Revoked = old.Readers, old.Revoked
+		return
+	}
+	for _, r := range old.Readers {
+		b.issue(r.Name, mesh)
+		b.Links.reader(r.Name).Paused = r.Paused
+	}
 }
 
 // RemoveReader revokes a reader's link for good, and reports whether there was one.
@@ -126,14 +229,21 @@ func (l *Links) pause() {
 
 // merge takes the readers and revocations of another copy of the block.
 func (l *Links) merge(other Links) {
-	if l.Main.Bare() {
-		l.Main, l.Public = other.Main, !other.Main.Bare()
+	switch {
+	case len(other.Ended) < len(l.Ended):
+		return
+	case l.Main.Bare() || len(other.Ended) > len(l.Ended):
+		public := !other.Main.Bare() && (l.Public || l.Main.Bare())
+		*l = other
+		l.Public = public
+		return
 	}
+	l.ReaderKey, l.NoticeKey, l.Ending = cmp.Or(l.ReaderKey, other.ReaderKey), cmp.Or(l.NoticeKey, other.NoticeKey), cmp.Or(l.Ending, other.Ending)
 	for _, link := range other.Revoked {
 		l.revoke(link)
 	}
 	for _, r := range other.Readers {
-		if !slices.Contains(l.Revoked, r.Link) && !slices.ContainsFunc(l.Readers, func(here Reader) bool { return here.Link == r.Link }) {
+		if !slices.Contains(l.Revoked, r.Link) && l.readerWith(r.Link) == nil {
 			r.Name = unusedName(r.Name, func(name string) bool { return l.reader(name) != nil })
 			l.Readers = append(l.Readers, r)
 		}

@@ -22,12 +22,12 @@ func holder(t *testing.T, listing Listing) (Owner, *Block) {
 
 func TestOnlyCurrentLinksAreAdmitted(t *testing.T) {
 	o, b := holder(t, AsBefore)
-	main, ada, ben := b.Link(), must(b.AddReader("ada")), must(b.AddReader("ben"))
+	main, ada, ben := b.Link(), must(b.AddReader("ada", Mesh{})), must(b.AddReader("ben", Mesh{}))
 	if main != claim.BlockKey(o.Ring.Keys[0].Key).MainLink(network) || b.Secret() != ada.Secret || b.ReaderOf(ada) != "ada" || b.ReaderOf(main) != "" {
 		t.Errorf("the links are %+v", b.Links)
 	}
 	b.RemoveReader("ben")
-	again, bare := must(b.AddReader("ben")), claim.Link{Block: b.Address}
+	again, bare := must(b.AddReader("ben", Mesh{})), claim.Link{Block: b.Address}
 	for link, want := range map[claim.Link]bool{
 		main: true, ada: true, again: true, ben: false, bare: false,
 		{Block: b.Address, Secret: main.Secret}: false,
@@ -47,7 +47,7 @@ func TestOldCopiesOpenNothing(t *testing.T) {
 	o, b := holder(t, Public)
 	public := b.Clone()
 	check(t, o.Reclaim("essays", &claim.Claim{}, Unlisted))
-	ada, ben := must(b.AddReader("ada")), must(b.AddReader("ben"))
+	ada, ben := must(b.AddReader("ada", Mesh{})), must(b.AddReader("ben", Mesh{}))
 	b.Publish(Service{Port: 80, Folder: "/drafts"})
 	shared := b.Clone()
 	b.RemoveReader("ada")
@@ -99,7 +99,7 @@ func TestDamageNeverReadsAsLessHiding(t *testing.T) {
 		{`"legs": 2`, `"legs": null`},
 		{`"legs": 2`, `"leg": 2`},
 		{`"legs": 2`, `"legs": 2, "stay_dark": null`},
-		{`"version": 2`, `"version": 2, "friends": null`},
+		{`"version": 3`, `"version": 3, "friends": null`},
 		{`"blocks"`, `"block"`},
 		{`"main": "` + main + `"`, ``},
 		{main, main[:30] + strings.Repeat("a", 10) + main[40:]},

@@ -19,7 +19,12 @@ type Owner struct {
 	State   *State
 	Ring    *Keyring
 	Lent    *Keyring // keys to sign with and not to store; may be nil
+	// Claimed reports whether the mesh has a claim on an address. It is nil if the mesh was not asked.
+	Claimed func(claim.Address) bool `json:"-"`
 }
+
+// Mesh returns what the owner knows of the mesh.
+func (o Owner) Mesh() Mesh { return Mesh{o.Network, o.Claimed} }
 
 // Owner reads the member's blocks, for looking only.
 func (d *Dir) Owner(network string) (owner Owner, err error) {
@@ -99,7 +104,7 @@ func (o Owner) Mint(name string, listing Listing) error {
 	if key.Name, key.Unlisted = name, listing != Public; o.Lent == nil {
 		o.Ring.Keys = append(o.Ring.Keys, key)
 	}
-	o.sign(key, key.Serial<<generationBits+1, key.Unlisted)
+	o.sign(key, firstVersion(key.Serial), key.Unlisted)
 	return nil
 }
 
@@ -107,6 +112,45 @@ func (o Owner) Mint(name string, listing Listing) error {
 // Whoever signed a claim that is news to us may have shut readers out, so their links are then paused,
 // and a block that may be unlisted is taken to be.
 func (o Owner) Reclaim(name string, newest *claim.Claim, listing Listing) error {
+	return o.reclaim(name, newest, listing, false)
+}
+
+// Renew is Reclaim that also replaces the main link and every reader's.
+func (o Owner) Renew(name string, newest *claim.Claim, listing Listing) error {
+	return o.reclaim(name, newest, listing, true)
+}
+
+// RenewGivenUp replaces the links of a block that is not served, and signs no claim.
+func (o Owner) RenewGivenUp(b *Block) error {
+	if b.Links.Main.Bare() {
+		return nil
+	}
+	key, err := o.Key(b.Name)
+	if err != nil {
+		return err
+	}
+	o.countRenewals(&key, true)
+	public := b.Links.Public
+	b.relink(key.links(o.Network, key.Renewals), o.Mesh())
+	b.Links.Public = public
+	return nil
+}
+
+// countRenewals brings a key up to date with its block here and with the mesh, and then adds one if asked.
+func (o Owner) countRenewals(key *BlockKey, add bool) {
+	if b := o.State.Block(key.Name); b != nil {
+		b.Heed(o.Mesh()) // while it still has the key that the notices may come from
+		key.Renewals = max(key.Renewals, len(b.Links.Ended))
+	}
+	if key.Heed(o.Mesh()); add {
+		key.Renewals++
+	}
+	if filed := o.Ring.At(key.Host); filed != nil {
+		filed.Renewals = key.Renewals
+	}
+}
+
+func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew bool) error {
 	key, err := o.Key(name)
 	if err != nil {
 		return err
@@ -127,6 +171,7 @@ func (o Owner) Reclaim(name string, newest *claim.Claim, listing Listing) error 
 	if version == best.Version() {
 		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block on a new router, and tell your readers", key.Name)
 	}
+	o.countRenewals(&key, renew && WasUnlisted(&best))
 	o.sign(key, version, listing == Unlisted || listing == AsBefore && unlisted)
 	return nil
 }
@@ -168,7 +213,8 @@ func (o Owner) sign(key BlockKey, version uint64, unlisted bool) {
 	b.Key, b.Copied, b.Standing = claim.ServingKey(randomKey()), false, Held
 	b.Claim = claim.BlockKey(key.Key).Sign(o.Network, version, b.Key)
 	if WasUnlisted(&b.Claim) {
-		b.Links.Main, b.Links.Public = Link{claim.BlockKey(key.Key).MainLink(o.Network)}, !unlisted
+		b.relink(key.links(o.Network, key.Renewals), o.Mesh())
+		b.Links.Public = !unlisted
 	}
 }
 
@@ -190,7 +236,10 @@ func (o Owner) UnusedName(wanted string) string {
 
 // AddKey files a block key, and returns the block's name here.
 func (o Owner) AddKey(key BlockKey) string {
-	if key.Name = o.NameFor(key.Address(), key.Name); o.Ring.At(key.Host) == nil {
+	key.Name = o.NameFor(key.Address(), key.Name)
+	if filed := o.Ring.At(key.Host); filed != nil {
+		filed.Renewals = max(filed.Renewals, key.Renewals)
+	} else {
 		o.Ring.Keys = append(o.Ring.Keys, key)
 	}
 	return key.Name

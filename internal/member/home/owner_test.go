@@ -71,11 +71,11 @@ func TestRemovedKeysLeaveNoTraceAndStillSign(t *testing.T) {
 	d := newDir(t)
 	check(t, mint(d, "essays"))
 	full := errors.New("the stick is full")
-	if err := d.RemoveKeys(func(*State, *Keyring) error { return full }); !errors.Is(err, full) || len(read(d).Ring.Keys) != 1 {
+	if err := d.RemoveKeys("lanternwick", func(*State, *Keyring) error { return full }); !errors.Is(err, full) || len(read(d).Ring.Keys) != 1 {
 		t.Fatalf("keys must stay unless they were kept elsewhere: %v", err)
 	}
 	var kept *Keyring
-	check(t, d.RemoveKeys(func(_ *State, ring *Keyring) error { kept = ring; return nil }))
+	check(t, d.RemoveKeys("lanternwick", func(_ *State, ring *Keyring) error { kept = ring; return nil }))
 
 	for _, err := range []error{mint(d, "poems"), reclaim(d, "essays", claim.Claim{}, nil), reclaim(d, "essays", claim.Claim{}, &Keyring{Seeds: []phrase.Seed{{1}}})} {
 		if !errors.Is(err, ErrNoKey) {

@@ -47,7 +47,7 @@ func (d *Dir) State() (*State, error) {
 	if err := d.load(stateFile, state, stateVersion); err != nil {
 		return nil, err
 	}
-	state.Version = stateVersion // version 1 only lacks fields
+	state.Version = stateVersion // earlier versions only lack fields
 	if err := state.check(); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", d.Path(stateFile), err)
 	}

@@ -11,11 +11,12 @@ import (
 	"path/filepath"
 )
 
-// The newest versions of the files. An older wick must refuse a state that
-// has links, since it would serve an unlisted block to everyone.
+// The newest versions of the files. An older wick must refuse a newer
+// state, since it would let in visitors whom the member has shut out.
 const (
 	formatVersion = 1
-	stateVersion  = 2
+	keysVersion   = 2
+	stateVersion  = 3
 )
 
 func checkVersion(name string, version, newest int) error {

@@ -32,6 +32,8 @@ var firstDay = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 // WasUnlisted reports whether a claim's block is unlisted or has ever been.
 func WasUnlisted(c *claim.Claim) bool { return c.Version()&unlistedBit != 0 }
 
+func firstVersion(serial uint64) uint64 { return serial<<generationBits + 1 }
+
 func serialOf(c *claim.Claim) uint64 { return c.Version() &^ unlistedBit >> generationBits }
 
 // versionAfter returns the version of the claim that is to replace the one with version newest.

@@ -80,6 +80,7 @@ type Daemon struct {
 	stopped   bool
 	config    home.Config
 	state     *home.State // replaced, never changed
+	notices   *notices    // likewise
 	friends   map[string]*friend
 	blocks    map[claim.Address]*home.Block // those that the node holds
 	services  map[port]*service
@@ -161,6 +162,7 @@ func (d *Daemon) start(socket net.Listener, config home.Config, options Options)
 	d.workers.Go(d.keepReachable)
 	d.workers.Go(func() { control.Serve(d.running, socket, rationedRouter{d}) })
 	d.workers.Go(d.watch)
+	d.workers.Go(d.keepNotices)
 	d.workers.Go(d.keepVolume)
 	d.workers.Go(d.keepEarlyMark)
 	d.workers.Go(func() { d.hiding.run(d.running) })

@@ -42,8 +42,9 @@ func (d *Daemon) reload(starting bool) error {
 	}
 	firstHops, firstHopsErr := chooseFirstHops(config, state)
 	configErr = d.problems.note("settings", errors.Join(configErr, firstHopsErr))
+	notices := noticesOf(claim.NetworkNamed(config.Network), state)
 	d.With(func(now time.Duration, n *node.Node) {
-		d.config, d.state = config, state
+		d.config, d.state, d.notices = config, state, notices
 		d.applyFriends(now, state)
 		n.SetFirstHops(firstHops)
 		n.SetUplink(config.UplinkKbit())
@@ -111,7 +112,7 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 		case b.Standing == home.Held:
 			held[b.Address] = b
 			if !reflect.DeepEqual(old, b) {
-				d.node.Hold(now, holding(b))
+				d.node.Hold(now, d.holding(b))
 			}
 		case old != nil:
 			d.node.Release(now, b.Address)
@@ -123,8 +124,10 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 	d.blocks = held
 }
 
-func holding(b *home.Block) owner.Holding {
-	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, Secret: b.Secret(), Admits: b.Admits}
+func (d *Daemon) holding(b *home.Block) owner.Holding {
+	mesh := d.mesh()
+	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) }
+	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, Secret: b.Secret(), Admits: admits}
 }
 
 // watch acts on the node's news, away from the lock.

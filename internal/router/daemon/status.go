@@ -61,6 +61,7 @@ func (d *Daemon) Status(ctx context.Context) (control.Status, error) {
 
 func (d *Daemon) blockStatus(b *home.Block) control.Block {
 	status := control.Block{Name: b.Name, Host: b.Host(), BareHost: b.Address.Host(), Superseded: b.Standing == home.Superseded}
+	status.Untold = d.untold(b.Address)
 	if b.Standing == home.Held {
 		held := d.node.Block(b.Address)
 		status.Saved, status.Reachable, status.Superseded = held.Saved, held.Reachable, held.Superseded
@@ -76,7 +77,7 @@ func (d *Daemon) WaitSaved(ctx context.Context, name string) error {
 		if b, outcome = d.heldBlock(name); outcome != nil {
 			return true
 		}
-		return d.node.Block(b.Address).Saved
+		return d.node.Block(b.Address).Saved && d.untold(b.Address) == 0
 	}); err != nil {
 		return err
 	}
