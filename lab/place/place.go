@@ -1,11 +1,10 @@
 // Package place divides a workload's routers among machines, so that each gets the same expected work
-// and little traffic passes between them. The result depends only on the arguments.
+// and none must send much to the others. The result depends only on the arguments.
 package place
 
 import (
 	"cmp"
-	"container/heap"
-	"math"
+	"fmt"
 	"slices"
 
 	"lanternwick.org/wick/lab/workload"
@@ -13,24 +12,26 @@ import (
 
 const (
 	// How far a machine may exceed an even share. The fullest machine decides how long all wait for the
-	// first tables to be verified, so routers are held closer than traffic.
-	routersLimit = 1.03
-	trafficLimit = 1.35
+	// routers to start, so routers are held closer than traffic.
+	routersLimit = 1.08
+	trafficLimit = 1.2
 	// groupFullness limits the groups that are packed whole, and packedFullness leaves room to refine.
 	groupFullness  = 0.35
 	packedFullness = 0.9
-	sampledTrees   = 256
-	refinements    = 12
-	// A fetch travels about three paths, and the one at its holder is the same each time.
-	pathsPerFetch = 3
+	// A router mostly pays for waking. From about batchingMbit on it handles more packets each time
+	// it wakes, and further traffic costs it only batchedShare as much.
+	batchingMbit = 50
+	batchedShare = 0.25
 )
 
 // Placement is a division of the routers.
 type Placement struct {
 	Machine []int // by router
 	// Crossing is the expected share of link traffic that goes between machines, and Busiest the most
-	// traffic on one machine over the mean.
+	// work for traffic on one machine over the mean.
 	Crossing, Busiest float64
+	// SentMbit is the most that each machine is expected to send to the others.
+	SentMbit []float64
 }
 
 // work is measured in even shares of one machine.
@@ -44,69 +45,87 @@ func (w work) fullness() float64 { return max(w.routers/routersLimit, w.traffic/
 
 type graph struct {
 	ends    [][]workload.End
-	traffic []float64 // by link
+	traffic []float64 // by link, in Mbit/s each way, in its busiest phase
 	work    []work    // by router
 }
 
 // Routers places them on a number of machines.
 func Routers(w *workload.Workload, machines int) Placement {
 	if machines <= 1 {
-		return Placement{Machine: make([]int, len(w.Routers)), Busiest: 1}
+		return Placement{Machine: make([]int, len(w.Routers)), Busiest: 1, SentMbit: []float64{0}}
 	}
-	g := &graph{ends: w.Ends(), traffic: make([]float64, len(w.Links))}
-	g.estimate(w, float64(machines))
-	machine, load := g.pack(g.cluster(w), machines)
-	for range refinements {
-		g.refine(machine, load)
+	phases := estimate(w)
+	g := newGraph(w, phases, machines)
+	l := g.newLayout(g.pack(g.cluster(w), machines))
+	l.refine()
+	p := Placement{Machine: l.machine, SentMbit: make([]float64, machines)}
+	for _, load := range l.load {
+		p.Busiest = max(p.Busiest, load.traffic)
 	}
-	p := Placement{Machine: machine}
-	for _, l := range load {
-		p.Busiest = max(p.Busiest, l.traffic)
-	}
-	for i, l := range w.Links {
-		if machine[l.A] != machine[l.B] {
-			p.Crossing += g.traffic[i]
+	for _, traffic := range phases {
+		sent := sentBy(g.ends, traffic, l.machine, machines)
+		for m := range sent {
+			p.SentMbit[m] = max(p.SentMbit[m], sent[m])
 		}
+		p.Crossing += sum(sent) / max(2*sum(traffic), leastMbit) / float64(len(phases))
 	}
 	return p
 }
 
-// estimate sends traffic along shortest paths: most between random routers, the rest from holders.
-func (g *graph) estimate(w *workload.Workload, machines float64) {
-	n := len(w.Routers)
-	served, total := make([]float64, n), 1.0
-	for _, f := range w.Fetches() {
-		for _, holder := range w.Blocks[f.Block].Holders {
-			bytes := float64(f.Bytes) / float64(len(w.Blocks[f.Block].Holders))
-			served[holder] += bytes
-			total += bytes
-		}
-	}
-	trees := min(sampledTrees, n)
-	for i := range trees {
-		g.spread(i*n/trees, (pathsPerFetch-1)/float64(trees))
-	}
-	for _, holder := range sortedBy(n, func(r int) float64 { return -served[r] })[:trees] {
-		g.spread(holder, served[holder]/total)
-	}
-	normalize(g.traffic)
-	g.work = make([]work, n)
-	for r, ends := range g.ends {
-		g.work[r].routers = machines / float64(n)
-		for _, e := range ends {
-			g.work[r].traffic += machines * g.traffic[e.Link] / 2
-		}
-	}
+func (p Placement) String() string {
+	return fmt.Sprintf("%.0f%% of traffic is expected to pass between the %d machines, and up to %.0f Mbit/s to leave one",
+		100*p.Crossing, len(p.SentMbit), slices.Max(p.SentMbit))
 }
 
-func normalize(values []float64) {
-	sum := 0.0
+// Fits fails if some machine is expected to send more than it can. A limit of 0 is none.
+func (p Placement) Fits(limitMbit float64) error {
+	over := slices.DeleteFunc(slices.Clone(p.SentMbit), func(sent float64) bool { return limitMbit <= 0 || sent <= limitMbit })
+	if len(over) > 0 {
+		return fmt.Errorf("the workload does not fit: %d of the machines would have to send more than %.0f Mbit/s", len(over), limitMbit)
+	}
+	return nil
+}
+
+func newGraph(w *workload.Workload, phases [][]float64, machines int) *graph {
+	g := &graph{ends: w.Ends(), traffic: make([]float64, len(w.Links)), work: make([]work, len(w.Routers))}
+	for _, traffic := range phases {
+		for link := range traffic {
+			g.traffic[link] = max(g.traffic[link], traffic[link])
+		}
+	}
+	costs := make([]float64, len(g.ends))
+	for r, ends := range g.ends {
+		mbit := leastMbit
+		for _, e := range ends {
+			mbit += g.traffic[e.Link]
+		}
+		costs[r] = mbit * (batchedShare + (1-batchedShare)/(1+mbit/batchingMbit))
+	}
+	share := sum(costs) / float64(machines)
+	for r, cost := range costs {
+		g.work[r] = work{routers: float64(machines) / float64(len(g.ends)), traffic: cost / share}
+	}
+	return g
+}
+
+// sentBy is what each machine sends to the others.
+func sentBy(ends [][]workload.End, traffic []float64, machine []int, machines int) []float64 {
+	sent := make([]float64, machines)
+	for r := range ends {
+		for _, e := range ends[r] {
+			if machine[e.Friend] != machine[r] {
+				sent[machine[r]] += traffic[e.Link]
+			}
+		}
+	}
+	return sent
+}
+
+func sum(values []float64) (total float64) {
 	for _, v := range values {
-		sum += v
+		total += v
 	}
-	for i := range values {
-		values[i] /= sum
-	}
+	return total
 }
 
 // sortedBy lists the numbers below n in ascending order of key.
@@ -117,47 +136,6 @@ func sortedBy(n int, key func(int) float64) []int {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(key(a), key(b)) })
 	return order
-}
-
-type visit struct{ cost, router, parent, link int }
-
-type visits []visit
-
-func (v visits) Len() int           { return len(v) }
-func (v visits) Less(i, j int) bool { return v[i].cost < v[j].cost }
-func (v visits) Swap(i, j int)      { v[i], v[j] = v[j], v[i] }
-func (v *visits) Push(x any)        { *v = append(*v, x.(visit)) }
-func (v *visits) Pop() any {
-	last := (*v)[len(*v)-1]
-	*v = (*v)[:len(*v)-1]
-	return last
-}
-
-// spread sends an amount from the source, divided evenly among all routers.
-func (g *graph) spread(source int, amount float64) {
-	best := slices.Repeat([]int{math.MaxInt}, len(g.ends))
-	best[source] = 0
-	var order []visit
-	for queue := (&visits{{router: source}}); queue.Len() > 0; {
-		v := heap.Pop(queue).(visit)
-		if v.cost > best[v.router] {
-			continue
-		}
-		order = append(order, v)
-		for _, e := range g.ends[v.router] {
-			// Routers, too, count a slow link as a longer one.
-			if cost := v.cost + e.Out.DelayUS + 160_000_000/min(e.Out.RateKbit, e.In.RateKbit) + 1; cost < best[e.Friend] {
-				best[e.Friend] = cost
-				heap.Push(queue, visit{cost, e.Friend, v.router, e.Link})
-			}
-		}
-	}
-	beyond := make([]float64, len(g.ends))
-	for _, v := range slices.Backward(order[1:]) {
-		beyond[v.router] += amount / float64(len(g.ends))
-		beyond[v.parent] += beyond[v.router]
-		g.traffic[v.link] += beyond[v.router]
-	}
 }
 
 // cluster joins routers across their busiest links, into groups of limited work, heaviest first.
@@ -221,24 +199,4 @@ func (g *graph) ties(machine []int, machines int, routers ...int) (weight work, 
 		}
 	}
 	return weight, pull
-}
-
-// refine moves single routers to friends' machines, where that keeps more traffic local or relieves an
-// overfull machine.
-func (g *graph) refine(machine []int, load []work) {
-	for r, ends := range g.ends {
-		weight, pull := g.ties(machine, len(load), r)
-		from, to := machine[r], machine[r]
-		if load[from].fullness() > 1 {
-			pull[from] = -1
-		}
-		for _, e := range ends {
-			if m := machine[e.Friend]; pull[m] > pull[to] && load[m].plus(weight).fullness() <= 1 {
-				to = m
-			}
-		}
-		machine[r] = to
-		load[from] = load[from].minus(weight)
-		load[to] = load[to].plus(weight)
-	}
 }
