@@ -30,6 +30,6 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(reportCommand())
 	root.AddCommand(simCommand(), hostileCommand(), departureCommand(), leaksCommand())
-	root.AddCommand(runCommand(), benchCommand(), generateCommand(), foldCommand(), labRouter())
+	root.AddCommand(runCommand(), placeCommand(), benchCommand(), generateCommand(), foldCommand(), labRouter())
 	return root
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -87,6 +88,7 @@ func runCommand() *cobra.Command {
 	var f runFlags
 	var changes variation
 	var hosts, start string
+	var deadline time.Duration
 	var observed, probes int
 	cmd := &cobra.Command{
 		Use:   "run WORKLOAD --out DIR",
@@ -114,10 +116,19 @@ func runCommand() *cobra.Command {
 				observed = 0
 			}
 			f.planObservers(observed, probes)
-			if err = run.Play(cmd.Context(), f.Options); len(f.Hosts) > 1 {
+			ctx := cmd.Context()
+			if deadline > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeoutCause(ctx, deadline, fmt.Errorf("the deadline of %v passed", deadline))
+				defer cancel()
+			}
+			if err = run.Play(ctx, f.Options); errors.Is(err, run.ErrLeftOut) {
+				fmt.Fprintln(cmd.ErrOrStderr(), err)
+				return nil
+			} else if len(f.Hosts) > 1 {
 				fmt.Fprintln(cmd.ErrOrStderr(), "gather every machine's folder, then run: wick-lab report DIR...")
 				return err
-			} else if err != nil && cmd.Context().Err() == nil {
+			} else if err != nil && ctx.Err() == nil {
 				return err
 			}
 			return conclude(cmd, f.Out)
@@ -128,6 +139,10 @@ func runCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&hosts, "hosts", "", "all machines of the run, as HOST[:PORT],... (default port "+defaultPort+")")
 	flags.IntVar(&f.Index, "index", 0, "this machine's place in --hosts, from 0")
+	flags.IntVar(&f.Spares, "spares", 0, "test all hosts before the start, and leave out this many of the worst")
+	flags.DurationVar(&f.SpareTest, "spare-test", 8*time.Second, "how long that test lasts")
+	registerMachineMbit(cmd, &f.MachineMbit)
+	flags.DurationVar(&deadline, "deadline", 0, "stop this long after the command began, and keep the records so far")
 	flags.StringVar(&start, "start", "", "when routers start, in Unix seconds or RFC 3339 (default: once all machines are prepared)")
 	flags.IntVar(&observed, "observe", 1500, "observers keep logs about this many blocks (with --hosts, none unless given)")
 	flags.IntVar(&probes, "probe", 0, "observers also fetch each of those blocks this many times")

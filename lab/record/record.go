@@ -108,14 +108,15 @@ func (t *Tables) Join(u Tables) *Tables {
 
 // Load says how busy a machine was.
 type Load struct {
-	CPU          float64 `json:"cpu"`           // share of all cores, from 0 to 1
-	RouterCPU    Millis  `json:"router_cpu"`    // processor time of all routers
-	BusiestCPU   Millis  `json:"busiest_cpu"`   // of the one that used the most
-	LabCPU       Millis  `json:"lab_cpu"`       // of the shaper, readers and services
-	MemoryShare  float64 `json:"memory_share"`  // of the machine's memory in use
-	SocketDrops  int64   `json:"socket_drops"`  // by the kernel, because a UDP buffer was full
-	PausedDrops  int64   `json:"paused_drops"`  // the part of those at paused routers, as the workload intends
-	RouterMemKiB int64   `json:"router_memory"` // private memory of all routers
+	CPU          float64 `json:"cpu"`              // share of all cores, from 0 to 1
+	Stolen       float64 `json:"stolen,omitempty"` // the part of CPU in which a virtual machine waited for its host
+	RouterCPU    Millis  `json:"router_cpu"`       // processor time of all routers
+	BusiestCPU   Millis  `json:"busiest_cpu"`      // of the one that used the most
+	LabCPU       Millis  `json:"lab_cpu"`          // of the shaper, readers and services
+	MemoryShare  float64 `json:"memory_share"`     // of the machine's memory in use
+	SocketDrops  int64   `json:"socket_drops"`     // by the kernel, because a UDP buffer was full
+	PausedDrops  int64   `json:"paused_drops"`     // the part of those at paused routers, as the workload intends
+	RouterMemKiB int64   `json:"router_memory"`    // private memory of all routers
 }
 
 // Packets counts what the links did.

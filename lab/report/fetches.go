@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -67,12 +68,25 @@ func percentile(sorted []Millis, thousandths int) *Millis {
 	return nil
 }
 
+// findCoverage finds how far a run came that no machine played to the end. Only fetches whose deadline
+// had passed by then are scored, since of the later ones just the quick have an outcome.
+func (j *judge) findCoverage() {
+	j.covered = infinite
+	samples := gather(j.run, func(r *record.Journal) []record.Sample { return r.Samples })
+	if len(samples) == 0 || slices.ContainsFunc(j.run.Journals, func(r *record.Journal) bool { return len(r.Ends) > 0 }) {
+		return
+	}
+	j.covered = slices.MaxFunc(samples, func(a, b record.Sample) int { return cmp.Compare(a.At, b.At) }).At
+	j.Notes = append(j.Notes, fmt.Sprintf("the run was cut short after %d of %d s, so only fetches whose deadline had passed by then are scored", j.covered/1000, j.w.Duration/1000))
+}
+
 func (j *judge) matchFetches() {
 	fetches := j.w.Fetches()
 	j.outcomes = make([]outcome, len(fetches))
 	for i, f := range fetches {
 		expected := j.followed(f.Block) && (j.header.Sizes == nil || slices.Contains(j.header.Sizes, f.Bytes))
-		j.outcomes[i] = outcome{Fetch: f, expected: expected, scored: expected && j.history.Scored(f), wait: infinite}
+		j.outcomes[i] = outcome{Fetch: f, expected: expected, wait: infinite}
+		j.outcomes[i].scored = expected && j.history.Scored(f) && f.At+j.w.Loads[f.Load].Deadline <= j.covered
 	}
 	for _, got := range gather(j.run, func(r *record.Journal) []record.Fetch { return r.Fetches }) {
 		j.DeliveredBytes += int64(got.Received)
@@ -96,12 +110,13 @@ func (j *judge) scoreFetches() {
 	for index, load := range j.w.Loads {
 		summary, bySize := new(LoadSummary), map[int][]Millis{}
 		var all []Millis
+		end := min(load.End, j.covered-load.Deadline)
 		for i := range j.outcomes {
 			o := &j.outcomes[i]
-			if o.Load != index || !o.expected {
+			if o.Load != index || !o.expected || o.At > end {
 				continue
 			}
-			summary.count(o, float64(o.Bytes)*8/1e9/max(load.End-load.Start, 1).Duration().Seconds())
+			summary.count(o, float64(o.Bytes)*8/1e9/max(end-load.Start, 1).Duration().Seconds())
 			if o.scored {
 				all, bySize[o.Bytes] = append(all, o.wait), append(bySize[o.Bytes], o.wait)
 			}

@@ -88,6 +88,7 @@ type judge struct {
 	header   record.Header
 	history  *workload.History
 	steps    []workload.Event
+	covered  Millis    // fetches with a later deadline are not scored
 	outcomes []outcome // by fetch ID
 }
 
@@ -105,6 +106,7 @@ func Build(run *record.Run) *Report {
 	}
 	j := &judge{Report: r, run: run, header: header, history: workload.NewHistory(w), steps: w.Steps()}
 	j.checkJournals()
+	j.findCoverage()
 	j.matchFetches()
 	j.scoreFetches()
 	j.checkDeliveries()

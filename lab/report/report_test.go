@@ -72,6 +72,24 @@ func answered(run *record.Run, matches func(workload.Fetch) bool) *record.Fetch 
 
 func anyFetch(workload.Fetch) bool { return true }
 
+func TestARunCutShortIsJudgedForWhatItCovered(t *testing.T) {
+	const cut = 200_000
+	run, j := flawless(t)
+	whole, fetches := Build(run).Loads["main"], run.Workload.Fetches()
+	answered(run, func(f workload.Fetch) bool { return run.Workload.Loads[f.Load].Name == "main" }).Wait = record.Never
+	j.Fetches = slices.DeleteFunc(j.Fetches, func(f record.Fetch) bool { return fetches[f.ID].At+f.Wait > cut })
+	j.Ends, j.Views, j.Censuses, j.Samples = nil, nil, nil, []record.Sample{{At: cut}}
+	r := Build(run)
+	if got := r.Loads["main"]; got.Failed != 1 || got.Scored < 10 || got.Scored >= whole.Scored || r.Err() == nil || r.LostClaims != nil {
+		t.Errorf("verdict %v; fetches %+v", r.Err(), got)
+	}
+	// If another machine played on, this one died, and its fetches are owed.
+	run.Journals = append(run.Journals, &record.Journal{Ends: []record.End{{}}})
+	if got := Build(run).Loads["main"]; got.Scored != whole.Scored || got.Failed < 10 {
+		t.Errorf("with one machine dead: %+v", got)
+	}
+}
+
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	for name, c := range map[string]struct {
 		plant func(*record.Run, *record.Journal)

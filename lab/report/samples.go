@@ -18,18 +18,21 @@ const (
 
 // Cost is what the routers and the lab asked of the machines from time 0 on.
 type Cost struct {
-	MeanHostCPU       float64 `json:"mean_host_cpu"`
-	PeakHostCPU       float64 `json:"peak_host_cpu"` // over ten seconds
-	RouterCores       float64 `json:"router_cores"`  // all routers together
-	LabCores          float64 `json:"lab_cores"`
-	RouterUSPerPacket float64 `json:"router_us_per_packet"`
-	LabUSPerPacket    float64 `json:"lab_us_per_packet"`
-	PacketsPerS       float64 `json:"packets_per_s"`
-	MeanLatenessUS    float64 `json:"mean_lateness_us"`
-	MeanMemoryMiB     float64 `json:"mean_memory_mib"` // per router, at each machine's fullest
-	SocketDrops       int64   `json:"socket_drops"`    // not counting paused routers
-	BusiestRemoteMbit float64 `json:"busiest_remote_mbit_s"`
-	SaturatedMachines int     `json:"saturated_machines"`
+	MeanHostCPU       float64         `json:"mean_host_cpu"`
+	PeakHostCPU       float64         `json:"peak_host_cpu"` // over ten seconds
+	MeanStolen        float64         `json:"mean_stolen"`   // the share of time in which machines waited for their hosts
+	Stolen            map[int]float64 `json:"stolen"`        // by machine
+	WorstStolen       float64         `json:"worst_stolen"`
+	RouterCores       float64         `json:"router_cores"` // all routers together
+	LabCores          float64         `json:"lab_cores"`
+	RouterUSPerPacket float64         `json:"router_us_per_packet"`
+	LabUSPerPacket    float64         `json:"lab_us_per_packet"`
+	PacketsPerS       float64         `json:"packets_per_s"`
+	MeanLatenessUS    float64         `json:"mean_lateness_us"`
+	MeanMemoryMiB     float64         `json:"mean_memory_mib"` // per router, at each machine's fullest
+	SocketDrops       int64           `json:"socket_drops"`    // not counting paused routers
+	BusiestRemoteMbit float64         `json:"busiest_remote_mbit_s"`
+	SaturatedMachines int             `json:"saturated_machines"`
 }
 
 // second is one point of the plots.
@@ -52,7 +55,7 @@ func (t timeline) at(when Millis) *second { return &t[min(max(int(when-500)/1000
 // machineUse sums the samples of one machine.
 type machineUse struct {
 	machine           int
-	cpu               []float64
+	cpu, stolen       []float64
 	routerCPU, labCPU Millis
 	memoryShare       float64
 	routerMemoryKiB   int64
@@ -113,7 +116,7 @@ func (u *machineUse) add(s record.Sample) {
 		u.packets.Add(*s.Packets)
 	}
 	if l := s.Load; l != nil {
-		u.cpu = append(u.cpu, l.CPU)
+		u.cpu, u.stolen = append(u.cpu, l.CPU), append(u.stolen, l.Stolen)
 		u.routerCPU += l.RouterCPU
 		u.labCPU += l.LabCPU
 		u.memoryShare = max(u.memoryShare, l.MemoryShare)
@@ -158,12 +161,14 @@ func (j *judge) checkSaturation(machines []machineUse) {
 }
 
 func (j *judge) sumCost(machines []machineUse) {
-	c := new(Cost)
+	c := &Cost{Stolen: map[int]float64{}}
 	j.Cost = c
 	for _, u := range machines {
 		seconds := max(u.seconds, 1)
 		raise(&j.HostCPU, mean(u.cpu))
 		c.MeanHostCPU += mean(u.cpu) / float64(len(machines))
+		c.Stolen[u.machine] = mean(u.stolen)
+		c.MeanStolen, c.WorstStolen = c.MeanStolen+mean(u.stolen)/float64(len(machines)), max(c.WorstStolen, mean(u.stolen))
 		c.PeakHostCPU = max(c.PeakHostCPU, u.peakCPU())
 		c.RouterCores += u.routerCPU.Duration().Seconds() / seconds
 		c.LabCores += u.labCPU.Duration().Seconds() / seconds

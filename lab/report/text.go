@@ -131,6 +131,7 @@ func (r *Report) figures() (figures []figure) {
 	list("largest router", "%s MiB", r.MemoryMiB)
 	if c := r.Cost; c != nil {
 		list("machines' CPU share", "mean %s, busiest %s, peak %s; saturated: %s", c.MeanHostCPU, r.HostCPU, c.PeakHostCPU, r.Saturated)
+		list("  stolen by their hosts", "mean %s, worst machine %s", c.MeanStolen, c.WorstStolen)
 		list("cores", "routers %s (%s µs a packet), lab %s (%s µs), at %s packets/s", c.RouterCores, c.RouterUSPerPacket, c.LabCores, c.LabUSPerPacket, int(c.PacketsPerS))
 	}
 	if p := r.Packets; p != nil {

@@ -19,9 +19,8 @@ const (
 	censusMargin workload.Millis = 2000
 )
 
-// askAboutClaims records which claims the routers hold: on the watched blocks at each checkpoint, and
-// on all others at the end.
-func (m *machine) askAboutClaims(ctx context.Context) {
+// watchClaims records which claims the routers hold on the watched blocks, at each checkpoint.
+func (m *machine) watchClaims(ctx context.Context) {
 	watched := m.w.WatchedBlocks()
 	for _, at := range record.Checkpoints(m.w) {
 		if sleepUntil(ctx, m.timeOf(at)) != nil {
@@ -29,6 +28,11 @@ func (m *machine) askAboutClaims(ctx context.Context) {
 		}
 		m.takeViews(ctx, at, watched)
 	}
+}
+
+// closeBooks records the routers' claims on all other blocks. That is heavy work, so it waits for the last fetch.
+func (m *machine) closeBooks(ctx context.Context) {
+	watched := m.w.WatchedBlocks()
 	var others []int
 	for block := range m.w.Blocks {
 		if _, found := slices.BinarySearch(watched, block); !found {

@@ -5,12 +5,16 @@
 package run
 
 import (
+	"errors"
 	"io"
 	"time"
 
 	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
 )
+
+// ErrLeftOut is how Play ends on a spare machine.
+var ErrLeftOut = errors.New("this machine is spare, and was left out")
 
 // Options describe one machine's part in a run. All machines need the same, apart from Index.
 type Options struct {
@@ -28,9 +32,14 @@ type Options struct {
 	// Restart kills all routers after the end, starts them at once, and times a ping to every block.
 	Restart bool
 
-	Hosts []string  // HOST:PORT of each machine; none for a run on one
-	Index int       // this machine's place in Hosts
-	Start time.Time // when routers start; zero: as soon as all machines are prepared
+	Hosts []string // HOST:PORT of each machine; none for a run on one
+	Index int      // this machine's place in Hosts
+	// Spares is how many of the Hosts are left out before the start: those that do worst in a test of SpareTest.
+	Spares    int
+	SpareTest time.Duration
+	// MachineMbit is the most that a machine can send to the others, or 0 if that is not known.
+	MachineMbit float64
+	Start       time.Time // when routers start; zero: as soon as all machines are prepared
 
 	Warmup time.Duration // the longest wait for the mesh to be ready
 	Settle time.Duration // from ready to time 0

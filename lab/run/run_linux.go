@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type machine struct {
 	owed         *owedRoutes
 	loneFailures []workload.Event
 	placed       []int
+	notes        []string // about the whole run, from before the journal was opened
 	routers      map[int]*router
 	port         uint16 // of every router's tunnels and proxy, each on its own address
 	peers        *peers
@@ -60,6 +62,16 @@ func (m *machine) run(ctx context.Context) (err error) {
 	if m.Index < 0 || m.Index >= max(len(m.Hosts), 1) {
 		return fmt.Errorf("index %d is not a place in the list of %d hosts, which counts from 0", m.Index, len(m.Hosts))
 	}
+	if m.Spares < 0 || m.Spares >= max(len(m.Hosts), 1) {
+		return fmt.Errorf("%d of %d hosts cannot be spare: at least one must play", m.Spares, len(m.Hosts))
+	}
+	if m.Spares > 0 {
+		note, err := m.leaveOutSpares(ctx)
+		if err != nil {
+			return err
+		}
+		m.notes = append(m.notes, note)
+	}
 	if m.Disks == "" {
 		if m.Disks, err = os.MkdirTemp("", "wick-lab"); err != nil {
 			return err
@@ -80,7 +92,13 @@ func (m *machine) run(ctx context.Context) (err error) {
 	if m.journal, err = record.Create(m.Out, m.w, header); err != nil {
 		return err
 	}
+	if m.Index == 0 {
+		for _, text := range m.notes {
+			m.journal.Add(record.Note{At: record.Never, Text: text})
+		}
+	}
 	if err = m.play(ctx); err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
 		m.trouble("%v", err)
 	} else {
 		m.journal.Add(record.End{At: m.now()})
@@ -99,7 +117,12 @@ func (m *machine) plan() {
 	}
 	m.say("%s: %d of %d routers are on this machine", m.w.Name, len(m.routers), len(m.w.Routers))
 	if len(m.Hosts) > 1 {
-		m.say("%.0f%% of traffic is expected to pass between machines", 100*placement.Crossing)
+		note := placement.String()
+		if err := placement.Fits(m.MachineMbit); err != nil {
+			note += "; " + err.Error()
+		}
+		m.say("%s", note)
+		m.notes = append(m.notes, note)
 	}
 }
 

@@ -235,6 +235,42 @@ func TestInterruptedRunLeavesARecordAndNoProcess(t *testing.T) {
 	expectNoProcessUses(t, options.Disks)
 }
 
+func TestSparesAreLeftOutBeforeTheStartAndListed(t *testing.T) {
+	t.Parallel()
+	w, hosts := ring(8000), []string{freeAddress(t), freeAddress(t), freeAddress(t)}
+	var machines sync.WaitGroup
+	outs, results := make([]string, len(hosts)), make([]error, len(hosts))
+	for index := range hosts {
+		options := optionsFor(t, w, "wick")
+		options.Hosts, options.Index, options.Spares, outs[index] = hosts, index, 1, options.Out
+		machines.Go(func() { results[index] = Play(t.Context(), options) })
+	}
+	machines.Wait()
+	spare := slices.Index(results, ErrLeftOut)
+	if spare < 0 || errors.Join(slices.Delete(slices.Clone(results), spare, spare+1)...) != nil {
+		t.Fatalf("the machines ended with %v", results)
+	}
+	r, err := report.Write(outs...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Err() != nil || r.Machines != 2 || r.Loads["main"].Failed > 0 || len(r.Cost.Stolen) != 2 || !strings.Contains(fmt.Sprint(r.Notes), "start: "+hosts[spare]) {
+		t.Errorf("verdict %v on %d machines; fetches %+v; notes %q", r.Err(), r.Machines, r.Loads["main"], r.Notes)
+	}
+}
+
+func TestTheAbsentAndThenTheLatestAreLeftOut(t *testing.T) {
+	hosts := []string{"alder", "birch", "cedar", "elm"}
+	tested := map[int]fitness{0: {Machine: 0, Lateness: 9 * time.Millisecond, Stolen: 0.4}, 1: {Machine: 1, Lateness: 2}, 3: {Machine: 3, Lateness: 1}}
+	got, err := selectFittest(hosts, tested, 2)
+	if err != nil || !slices.Equal(got.Kept, []int{1, 3}) || !strings.Contains(got.Note, "cedar (did not call); alder (9.0 ms late, 40% stolen)") {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if got, err := selectFittest(hosts, tested, 0); err == nil || got.Kept != nil {
+		t.Errorf("with too few machines: %+v", got)
+	}
+}
+
 func TestReaderNoticesAnyWrongByte(t *testing.T) {
 	f := workload.Fetch{ID: 9, Block: 2, Service: 1, Bytes: 100_000}
 	content := func(block, service, id int) []byte {

@@ -26,11 +26,12 @@ type usage struct {
 // sampler turns running totals into one Sample a second.
 type sampler struct {
 	*machine
-	fs          procfs.FS
-	taken       time.Time // the last sample
-	idleSeconds float64
-	labSeconds  float64
-	drops       map[uint64]uint64 // by socket
+	fs            procfs.FS
+	taken         time.Time // the last sample
+	idleSeconds   float64
+	stolenSeconds float64
+	labSeconds    float64
+	drops         map[uint64]uint64 // by socket
 }
 
 func (m *machine) sampleUntilEnd(ctx context.Context) {
@@ -46,12 +47,12 @@ func (m *machine) sampleUntilEnd(ctx context.Context) {
 			continue // it covers the warm-up
 		}
 		m.journal.Add(sample)
+		_ = m.journal.Flush() // Close reports the error
 		if at%workload.ToMillis(progressEvery) == 0 {
-			_ = m.journal.Flush() // Close reports the error
 			p := sample.Packets
-			m.say("%3d s of %d: %d fetches ended, %d scored ones failed; %.0f Mbit/s, %d packets/s (%d late), %d updates/s, %d unreachable, CPU %.0f%%",
+			m.say("%3d s of %d: %d fetches ended, %d scored ones failed; %.0f Mbit/s, %d packets/s (%d late), %d updates/s, %d unreachable, CPU %.0f%% (%.0f%% stolen)",
 				at/1000, m.w.Duration/1000, m.done.Load(), m.failed.Load(), float64(*sample.Delivered)*8/1e6,
-				p.Carried, p.Late, *sample.Updates, *sample.Unreachable, 100*sample.Load.CPU)
+				p.Carried, p.Late, *sample.Updates, *sample.Unreachable, 100*sample.Load.CPU, 100*sample.Load.Stolen)
 		}
 	}
 }
@@ -143,7 +144,8 @@ func (s *sampler) measureMachine(load *record.Load) {
 		now, idle := time.Now(), stat.CPUTotal.Idle+stat.CPUTotal.Iowait
 		available := now.Sub(s.taken).Seconds() * float64(len(stat.CPU))
 		load.CPU = max(0, math.Round(1000-1000*(idle-s.idleSeconds)/available)/1000)
-		s.taken, s.idleSeconds = now, idle
+		load.Stolen = math.Round(1000*(stat.CPUTotal.Steal-s.stolenSeconds)/available) / 1000
+		s.taken, s.idleSeconds, s.stolenSeconds = now, idle, stat.CPUTotal.Steal
 	}
 	if memory, err := s.fs.Meminfo(); err == nil && memory.MemAvailable != nil {
 		load.MemoryShare = math.Round(1000-1000*float64(*memory.MemAvailable)/float64(*memory.MemTotal)) / 1000

@@ -25,7 +25,7 @@ func (m *machine) playTimeline(ctx context.Context) error {
 	p := &player{machine: m, state: workload.NewState(m.w), busy: map[int]chan struct{}{}}
 	defer p.pending.Wait()
 	p.pending.Go(func() { m.sampleUntilEnd(ctx) })
-	p.pending.Go(func() { m.askAboutClaims(ctx) })
+	p.pending.Go(func() { m.watchClaims(ctx) })
 	steps := slices.DeleteFunc(m.w.Steps(), func(e workload.Event) bool { return e.At > m.w.Duration })
 	for fetches := m.ownFetches(); len(steps)+len(fetches) > 0 && ctx.Err() == nil; {
 		if len(fetches) == 0 || len(steps) > 0 && steps[0].At <= fetches[0].At {
@@ -36,7 +36,13 @@ func (m *machine) playTimeline(ctx context.Context) error {
 			fetches = fetches[1:]
 		}
 	}
-	p.pending.Wait()
+	if p.pending.Wait(); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	_ = m.journal.Flush() // Close reports the error
+	m.say("the last fetch has ended after %d s; asking all routers for their claims", m.now()/1000)
+	m.closeBooks(ctx)
+	m.say("they have answered after %d s", m.now()/1000)
 	return ctx.Err()
 }
 
