@@ -8,13 +8,14 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/idna"
 
 	"lanternwick.org/wick/internal/access/browser"
 	"lanternwick.org/wick/internal/core/claim"
@@ -25,6 +26,7 @@ import (
 type browsing struct {
 	choice, proxy string
 	link          string // as pasted
+	secure        bool
 	args          []string
 }
 
@@ -40,26 +42,17 @@ func browseCommand(a *app) *cobra.Command {
 	}
 	browserFlag(cmd, &b.choice)
 	cmd.Flags().StringVar(&b.proxy, "proxy", "", "read through the router whose proxy is at `HOST:PORT`")
+	cmd.Flags().BoolVar(&b.secure, "secure", false, "count your own public site as secure, which other sites can detect")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if dash := cmd.ArgsLenAtDash(); dash >= 0 {
 			args, b.args = args[:dash], args[dash:]
 		}
 		b.link = strings.Join(args, " ") // a link that mail has folded may come in pieces
-		program, err := a.browser(cmd.Context(), b)
-		if err != nil {
-			return err
-		}
-		program.Stdin, program.Stdout, program.Stderr = a.in, a.out, a.progress
 		ctx, stop := untilStopped(cmd)
 		defer stop()
-		if err := program.Start(); err != nil {
-			return err
-		}
-		defer context.AfterFunc(ctx, func() { _ = program.Process.Signal(os.Interrupt) })()
-		if err := program.Wait(); err != nil && ctx.Err() == nil {
-			return fmt.Errorf("%s failed: %w", program.Path, err)
-		}
-		return nil
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP) // a closed terminal must not leave the profile behind
+		defer stop()
+		return a.browse(ctx, b)
 	}
 	return cmd
 }
@@ -68,8 +61,10 @@ func browserFlag(cmd *cobra.Command, choice *string) {
 	cmd.Flags().StringVar(choice, "browser", os.Getenv("WICK_BROWSER"), "chromium, firefox, or the `PATH` of either (default $WICK_BROWSER)")
 }
 
-func (a *app) browser(ctx context.Context, b browsing) (*exec.Cmd, error) {
-	session := browser.Session{Profiles: filepath.Join(a.path, "browser"), Args: b.args}
+func (a *app) browse(ctx context.Context, b browsing) error {
+	session := browser.Session{
+		Profiles: filepath.Join(a.path, "browser"), Expand: a.expand, Args: b.args, Stdin: a.in, Stdout: a.out, Stderr: a.progress,
+	}
 	state, err := a.state()
 	if err != nil && b.proxy != "" { // a laptop that reads through another machine needs no router
 		var config string
@@ -77,30 +72,41 @@ func (a *app) browser(ctx context.Context, b browsing) (*exec.Cmd, error) {
 		state, session.Profiles = &home.State{}, filepath.Join(config, "wick-browser")
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if b.link != "" {
 		found, err := findDestination(state, b.link)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		session.Link, session.Secure = pageAddress(found, b.link), []string{found.host}
-	}
-	for _, n := range state.Nicknames {
-		label, _ := idna.Punycode.ToASCII(n.Name) // it was checked when it was added
-		session.Secure = append(session.Secure, label+claim.Suffix, n.Host)
-	}
-	for i := range state.Blocks {
-		session.Secure = append(session.Secure, state.Blocks[i].Host())
+		session.Link, session.Secure = pageAddress(found, b.link), b.secure || !ownPublicName(state, found.host)
+		if !session.Secure {
+			a.sayf("This is your own public site, so it does not count as secure. If it then fails, start again with --secure.")
+		}
 	}
 	if session.Proxy, err = a.proxyAddress(ctx, b.proxy); err != nil {
-		return nil, err
+		return err
 	}
 	program, err := browser.Find(b.choice)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return program.Command(session)
+	return program.Run(ctx, session)
+}
+
+// ownPublicName reports whether host is a name of the member's that any page could guess.
+func ownPublicName(state *home.State, host string) bool {
+	link, _ := claim.ParseLink(host) // findDestination has checked it
+	return link.Bare() && slices.ContainsFunc(state.Blocks, func(b home.Block) bool { return b.Address == link.Block })
+}
+
+// expand reads nicknames anew each time, so that a change needs no restart.
+func (a *app) expand(host string) string {
+	state, err := a.state()
+	if err != nil {
+		return host
+	}
+	return state.Expand(host)
 }
 
 // afterHost matches a link's path, query and fragment.

@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,9 +30,7 @@ func pageCommand(a *app) *cobra.Command {
 			}
 			page, err := statuspage.Listen(port,
 				func(ctx context.Context) doctor.Report { return doctor.Examine(ctx, dir, a.router(), doctor.Look) },
-				func(ctx context.Context, host string) error {
-					return a.startBrowser(ctx, browsing{choice: choice, link: host})
-				})
+				func(_ context.Context, host string) error { return a.startBrowser(choice, host) })
 			if err != nil {
 				return fmt.Errorf("%w; choose another --port, or leave it out", err)
 			}
@@ -46,17 +47,22 @@ func pageCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-// startBrowser leaves the browser running, unless it fails at once.
-func (a *app) startBrowser(ctx context.Context, b browsing) error {
-	program, err := a.browser(ctx, b)
+// startBrowser leaves "wick browse" running, unless it fails at once.
+func (a *app) startBrowser(choice, link string) error {
+	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
+	browse := exec.Command(self, "browse", "--dir", a.path, "--browser", choice, link)
+	browse.Stderr = a.progress
 	ended := make(chan error, 1)
-	go func() { ended <- program.Run() }()
+	go func() { ended <- browse.Run() }()
 	select {
-	case err = <-ended:
+	case err := <-ended:
+		if err != nil {
+			return errors.New("\"wick browse\" failed, and says why in your terminal")
+		}
 	case <-time.After(time.Second):
 	}
-	return err
+	return nil
 }

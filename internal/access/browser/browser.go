@@ -3,24 +3,31 @@
 package browser
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"lanternwick.org/wick/internal/access/discreet"
 )
 
 // A Session is what a browser is started with.
 type Session struct {
-	Profiles string // the folder in which each kind of browser keeps its profile
-	Proxy    netip.AddrPort
-	// Secure lists the hosts whose pages may do what browsers keep for https. The mesh encrypts and
-	// authenticates all of them, but neither browser can be told so for a whole top-level domain.
-	Secure []string
-	Link   string   // the page to open, if any
-	Args   []string // the user's own
+	Profiles string         // the folder in which each kind of browser keeps its bookmarks and cookies
+	Proxy    netip.AddrPort // the router's
+	Expand   discreet.Expand
+	Link     string // the page to open, if any
+	// Secure makes Link's site a secure context, which may do what browsers keep for https. The mesh encrypts
+	// every site, but browsers take only a list of hosts, and any page can test whether a host is on it.
+	Secure         bool
+	Args           []string // the user's own
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
 }
 
 // A kind is a family of browsers that share their settings.
@@ -28,17 +35,18 @@ type kind struct {
 	name     string
 	programs []string // on PATH, or where macOS and Windows install them
 	// prepare writes the settings into the profile, and returns the arguments.
-	prepare func(profile string, s Session) ([]string, error)
+	prepare func(profile string, s Session, g *gate) ([]string, error)
+	kept    []keptFiles
 }
 
 var kinds = []kind{
 	{"chromium", []string{
 		"chromium", "chromium-browser", "google-chrome", "/Applications/Chromium.app/Contents/MacOS/Chromium",
 		"/Applications/Google Chrome.app/Contents/MacOS/Google Chrome", `C:\Program Files\Google\Chrome\Application\chrome.exe`,
-	}, prepareChromium},
+	}, prepareChromium, chromiumKept},
 	{"firefox", []string{
 		"firefox", "firefox-esr", "/Applications/Firefox.app/Contents/MacOS/firefox", `C:\Program Files\Mozilla Firefox\firefox.exe`,
-	}, prepareFirefox},
+	}, prepareFirefox, firefoxKept},
 }
 
 // A Browser is an installed program of a known kind.
@@ -71,24 +79,35 @@ func Find(choice string) (Browser, error) {
 	return Browser{}, fmt.Errorf("%q is no installed Chromium or Firefox, and no other browser can be kept to the mesh", choice)
 }
 
-// Command renews the profile's settings, and returns the command that starts the browser.
-// If that profile is open already, the command hands it the link and ends.
-func (b Browser) Command(s Session) (*exec.Cmd, error) {
-	profile, err := filepath.Abs(filepath.Join(s.Profiles, b.kind.name))
-	if err == nil {
-		err = os.MkdirAll(profile, 0o700)
-	}
+// Run starts the browser, and returns once it has ended and its traces are gone. The end of ctx closes it.
+// If the browser is open already, Run hands it the link and returns.
+func (b Browser) Run(ctx context.Context, s Session) (err error) {
+	g, err := openGate(s.Proxy, s.Expand)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	args, err := b.kind.prepare(profile, s)
+	defer g.close()
+	p, err := openProfile(s.Profiles, b.kind)
 	if err != nil {
-		return nil, fmt.Errorf("cannot set up the browser's profile: %w", err)
+		return fmt.Errorf("cannot set up the browser's profile: %w", err)
+	}
+	defer func() { err = errors.Join(err, p.close()) }()
+	args, err := b.kind.prepare(p.live, s, g)
+	if err != nil {
+		return fmt.Errorf("cannot set up the browser's profile: %w", err)
 	}
 	if args = append(args, s.Args...); s.Link != "" {
 		args = append(args, s.Link)
 	}
 	cmd := exec.Command(b.program, args...)
-	cmd.Env = append(os.Environ(), "TZ=UTC", "LANGUAGE=en_US", "LC_ALL=C.UTF-8", "MOZ_CRASHREPORTER_DISABLE=1")
-	return cmd, nil
+	cmd.Env = append(os.Environ(), "TZ=UTC", "LANGUAGE=en_US", "LC_ALL=C.UTF-8", "MOZ_CRASHREPORTER_DISABLE=1", "TMPDIR="+p.live)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = s.Stdin, s.Stdout, s.Stderr
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(os.Interrupt) })()
+	if err := p.keepSaving(cmd.Wait); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%s failed: %w", b.program, err)
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -29,12 +31,6 @@ import (
 
 //go:embed testdata/page.html
 var page string
-
-var (
-	diary = claim.Link{Block: claim.Address{1}, Secret: claim.Secret{1}}.Host()
-	other = claim.Address{2}.Host()
-	typed = claim.Link{Block: claim.Address{3}, Secret: claim.Secret{3}}.Host()
-)
 
 const inNamespace = "WICK_TEST_NAMESPACE"
 
@@ -73,13 +69,6 @@ func isolated(t *testing.T) bool {
 	return true
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func run(t *testing.T, program string, args ...string) {
 	t.Helper()
 	if out, err := exec.Command(program, args...).CombinedOutput(); err != nil {
@@ -91,6 +80,9 @@ func run(t *testing.T, program string, args ...string) {
 type findings struct {
 	sync.Mutex
 	all map[string]string
+
+	pictures atomic.Int32
+	release  chan struct{} // the pictures of an album wait for this
 }
 
 func (f *findings) note(name, value string) {
@@ -142,7 +134,9 @@ func (f *findings) watchUplink(t *testing.T) {
 	}()
 }
 
-// serveMesh returns a proxy for two sites, the first of which tries to learn all it can.
+const albumSize = 50
+
+// serveMesh returns a proxy for two sites, which try to learn all they can.
 func (f *findings) serveMesh(t *testing.T) netip.AddrPort {
 	own, err := net.Listen("tcp", ":0")
 	must(t, err)
@@ -152,26 +146,48 @@ func (f *findings) serveMesh(t *testing.T) netip.AddrPort {
 		switch {
 		case r.URL.Path == "/tell":
 			f.note(r.FormValue("name"), r.FormValue("value"))
+		case r.URL.Path == "/nickname":
+			f.note("nickname", "confirmed")
+		case r.URL.Path == "/picture":
+			f.note("picture from "+r.Host, "asked")
+		case r.URL.Path == "/frame" && r.Host == diary:
+			f.note("own frame", "asked")
+		case r.URL.Path == "/frame":
+			fmt.Fprint(w, `<script>fetch("/tell?name=link to a frame&value=" + location.ancestorOrigins[0])</script>`)
+		case r.URL.Path == "/script":
+			w.Header().Set("Content-Type", "text/javascript")
+			fmt.Fprint(w, `fetch("/tell?name=link to a script&value=" + location.host)`)
+		case r.URL.Path == "/socket":
+			f.note("socket origin", r.Header.Get("Origin"))
+		case r.URL.Path == "/album":
+			if f.note("album", "begun"); f.pictures.Add(1) == albumSize {
+				f.note("whole album", "asked")
+			}
+			<-f.release
+		case r.URL.Path == "/again":
+			f.note("cookie", "["+r.Header.Get("Cookie")+"]")
 		case r.URL.Path == "/form":
 			f.note("form origin", r.Header.Get("Origin"))
 			w.Header().Set("Referrer-Policy", "unsafe-url")
 			fmt.Fprintf(w, `<script>location = "http://%s/linked"</script>`, other)
 		case r.URL.Path == "/linked":
 			f.note("referrer", r.Referer())
-			fmt.Fprint(w, `<script>fetch("/tell?name=referrer&value=" + document.referrer).then(() => fetch("/tell?name=done&value=yes"))</script>`)
+			w.Header().Set("Set-Cookie", "login=1; Max-Age=3600")
+			fmt.Fprintf(w, `<body><script>fetch("/tell?name=referrer&value=" + document.referrer).then(() => {
+				for (let i = 0; i < %d; i++) document.body.insertAdjacentHTML("beforeend", "<p><img height=900 src=/album?" + i + ">") })</script>`, albumSize)
 		case r.Host == typed && r.URL.Path != "/favicon.ico":
 			f.note("typed", r.URL.Path)
 		case r.URL.Path == "/":
 			f.note("language", r.Header.Get("Accept-Language")[:2])
-			fmt.Fprint(w, strings.ReplaceAll(page, "PORT", fmt.Sprint(own.Addr().(*net.TCPAddr).Port)))
+			fmt.Fprint(w, strings.NewReplacer("PORT", fmt.Sprint(own.Addr().(*net.TCPAddr).Port), "OTHER", other).Replace(page))
 		}
 	}))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go proxy.Proxy{
-		Expand: strings.NewReplacer("diary.wick", diary).Replace,
+		Expand: expand,
 		Open: func(_ context.Context, host string, port uint16) (control.Stream, error) {
-			if !strings.HasSuffix(host, claim.Suffix) || port != 80 {
+			if !strings.HasSuffix(host, claim.Suffix) || port != 80 && port != 81 {
 				if strings.HasPrefix(host, "www.google.") || strings.Contains(host, "duckduckgo") {
 					f.note("search engine", "asked")
 				}
@@ -199,22 +215,38 @@ func startScreen(t *testing.T) {
 	t.Setenv("DISPLAY", ":"+strings.TrimSpace(number))
 }
 
-// browse has a German reader in Tokyo open a nickname, and then type a link.
-func browse(t *testing.T, b Browser, command func(Session) *exec.Cmd) map[string]string {
-	f := &findings{all: map[string]string{}}
+// browse has a German reader in Tokyo open a secret link, type another, close the browser and come back.
+// Run returns once the browser has ended, which the end of its context asks for.
+func browse(t *testing.T, b Browser, guarded bool, runBrowser func(context.Context, Session) error) map[string]string {
+	f := &findings{all: map[string]string{}, release: make(chan struct{})}
 	f.watchUplink(t)
 	startScreen(t)
-	// Not t.TempDir: the browser is still writing when the test ends.
-	must(t, unix.Mount("tmpfs", "/mnt", "tmpfs", 0, ""))
 	for name, value := range map[string]string{"HOME": "/mnt", "TMPDIR": "/mnt", "TZ": "Asia/Tokyo", "LANGUAGE": "de", "LANG": "de_DE.UTF-8"} {
 		t.Setenv(name, value)
 	}
-	s := Session{Profiles: "/mnt", Proxy: f.serveMesh(t), Secure: []string{diary, "diary.wick"}, Link: "http://diary.wick/"}
+	s := Session{Profiles: "/mnt", Proxy: f.serveMesh(t), Expand: expand, Secure: true}
 	if b.kind.name == "chromium" {
 		s.Args = []string{"--no-sandbox"} // it refuses to start as root otherwise
 	}
-	must(t, command(s).Start())
-	f.await(t, nil, "done")
+	start := func(link string) (stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		ended, s := make(chan error), s
+		s.Link = link
+		go func() { ended <- runBrowser(ctx, s) }()
+		return func() {
+			cancel()
+			if err := <-ended; guarded {
+				must(t, err)
+			}
+		}
+	}
+	stop := start("http://" + diary + "/")
+	if f.await(t, nil, "album"); guarded {
+		f.await(t, nil, "whole album")
+	}
+	if close(f.release); !guarded {
+		f.pictures.Store(albumSize) // the rest come too late to count
+	}
 	f.Lock()
 	delete(f.all, "search engine") // so far only the browser's own errands
 	f.Unlock()
@@ -224,8 +256,30 @@ func browse(t *testing.T, b Browser, command func(Session) *exec.Cmd) map[string
 		run(t, "xdotool", "sleep", "1", "key", "Return")
 	}, "typed", "search engine")
 	time.Sleep(time.Second)
+	stop()
+	for _, text := range []string{"unmistakable-essay-text", diary[:63], typed[:63]} {
+		f.noteFilesWith(t, text)
+	}
+	if guarded {
+		stop = start("http://" + other + "/again")
+		f.await(t, nil, "cookie")
+		stop()
+	}
 	t.Log(f.snapshot())
 	return f.snapshot()
+}
+
+func (f *findings) noteFilesWith(t *testing.T, text string) {
+	for _, top := range []string{"/mnt", sharedMemory} {
+		must(t, filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				if content, _ := os.ReadFile(path); strings.Contains(path+string(content), text) {
+					f.note("left on the disk", entry.Name())
+				}
+			}
+			return nil // the control's last processes may still be removing files
+		}))
+	}
 }
 
 // plainCommand is the control: a profile of its own and the proxy, and nothing else.
@@ -234,7 +288,7 @@ func plainCommand(t *testing.T, b Browser, s Session) *exec.Cmd {
 		return exec.Command(b.program, append(s.Args, "--no-first-run", "--user-data-dir=/mnt/plain", "--proxy-server="+s.Proxy.String(), s.Link)...)
 	}
 	_, quiet, _ := strings.Cut(firefoxPreferences, "only show errors.")
-	must(t, os.WriteFile("/mnt/user.js", []byte(quiet+`user_pref("network.proxy.type", 1);`+firefoxProxy(s)), 0o600))
+	must(t, os.WriteFile("/mnt/user.js", []byte(quiet+`user_pref("network.proxy.type", 1);`+firefoxProxy(s.Proxy)), 0o600))
 	return exec.Command(b.program, "--profile", "/mnt", s.Link)
 }
 
@@ -250,6 +304,8 @@ func TestRealBrowsersKeepToTheMesh(t *testing.T) {
 	want := map[string]string{
 		"direct": "", "own ports": "", "referrer": "", "search engine": "",
 		"typed": "/", "language": "en en-US,en en-US 1,234.5", "zone": "0", "secure": "32",
+		"nickname": "", "link to a frame": "", "link to a script": "", "socket origin": "http://" + claim.Address{1}.Host(),
+		"whole album": "asked", "left on the disk": "",
 	}
 	for _, k := range kinds {
 		for _, mode := range []string{"guarded", "control"} {
@@ -264,20 +320,31 @@ func TestRealBrowsersKeepToTheMesh(t *testing.T) {
 				if !isolated(t) {
 					return
 				}
-				got := browse(t, b, func(s Session) *exec.Cmd {
-					if mode == "control" {
-						chooseGerman(t, "/mnt/plain", "/mnt")
-						return plainCommand(t, b, s)
+				// Not t.TempDir: the control is still writing when the test ends.
+				must(t, unix.Mount("tmpfs", "/mnt", "tmpfs", 0, ""))
+				must(t, unix.Mount("tmpfs", sharedMemory, "tmpfs", 0, ""))
+				runBrowser := b.Run
+				if chooseGerman(t, "/mnt/chromium", "/mnt/firefox"); mode == "control" {
+					chooseGerman(t, "/mnt/plain", "/mnt")
+					runBrowser = func(ctx context.Context, s Session) error {
+						plain := plainCommand(t, b, s)
+						context.AfterFunc(ctx, func() { _ = plain.Process.Signal(os.Interrupt) })
+						return plain.Run()
 					}
-					chooseGerman(t, "/mnt/chromium", "/mnt/firefox")
-					cmd, err := b.Command(s)
-					must(t, err)
-					return cmd
-				})
+				}
+				got := browse(t, b, mode == "guarded", runBrowser)
 				for name, safe := range want {
 					if (got[name] == safe) != (mode == "guarded") {
 						t.Errorf("%s: got %q, where %q is safe", name, got[name], safe)
 					}
+				}
+				for _, name := range []string{"picture from " + diary, "picture from " + other, "own frame"} {
+					if got[name] == "" {
+						t.Errorf("no %s was asked for", name)
+					}
+				}
+				if mode == "guarded" && got["cookie"] != "[login=1]" {
+					t.Errorf("after a restart, the cookies were %s", got["cookie"])
 				}
 				if got["address"] != diary || got["form origin"] != "http://"+diary {
 					t.Errorf("the site was called %q by scripts and %q by forms", got["address"], got["form origin"])

@@ -1,33 +1,42 @@
 package browser
 
 import (
+	"bytes"
+	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
 )
 
-// maxSecure keeps the list of hosts within what Linux allows one argument.
-const maxSecure = 500
+var chromiumKept = []keptFiles{
+	{"Default/Bookmarks", nil}, {"Default/Login Data*", nil},
+	{"Default/Cookies*", nil}, {"Default/Network/Cookies*", nil},
+	{"Default/Preferences", jsonWithoutSites},
+	{"Local State", jsonWithoutSites}, // has the key to the cookies
+}
 
 var chromiumFlags = []string{
-	// Loopback and link-local addresses would otherwise go around the proxy, which refuses them.
-	"--proxy-bypass-list=<-loopback>",
 	"--webrtc-ip-handling-policy=disable_non_proxied_udp", "--force-webrtc-ip-handling-policy=disable_non_proxied_udp",
 	"--disable-quic",
 	// These two search the local network, the second for names that a page chooses.
 	"--disable-features=MediaRouter,WebRtcHideLocalIpsWithMdns",
+	// On a network that it finds slow, Chromium asks for eight pictures at a time, and tells pages the round trip.
+	"--force-effective-connection-type=4G",
+	"--disk-cache-size=67108864", // it is in memory
 	"--lang=en-US", "--accept-lang=en-US,en",
 	"--no-first-run", "--no-default-browser-check", "--no-pings",
 	"--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-breakpad",
 }
 
 var chromiumPreferences = map[string]any{
-	"webrtc.ip_handling_policy": "disable_non_proxied_udp",
-	"enable_referrers":          false,
-	"intl.accept_languages":     "en-US,en",
-	"intl.selected_languages":   "en-US,en",
+	"webrtc.ip_handling_policy":    "disable_non_proxied_udp",
+	"enable_referrers":             false,
+	"profile.cookie_controls_mode": 1, // a page cannot test whether its reader is logged in elsewhere
+	"intl.accept_languages":        "en-US,en",
+	"intl.selected_languages":      "en-US,en",
 	// Chromium searches for a typed name whose top-level domain it does not know. This search opens the name.
 	"default_search_provider_data.template_url_data": map[string]any{"short_name": "wick", "keyword": "wick", "url": "http://{searchTerms}"},
 	"search.suggest_enabled":                         false,
@@ -40,36 +49,60 @@ var chromiumPreferences = map[string]any{
 	"translate.enabled":                              false,
 }
 
-func prepareChromium(profile string, s Session) ([]string, error) {
+// chromiumProxies sends everything to the gate. Chromium asks a site for six pictures at a time unless that very host
+// and port have spoken HTTP/2. So the gate speaks it, and is named after each site in turn. See journal/browser.md.
+const chromiumProxies = `function FindProxyForURL(url, host) {
+	var site = /^http:\/\/([^\/@]*@)?[^\/:]+\.wick(:\d+)?\//.exec(url);
+	if (!site) return "PROXY gate.invalid:80";
+	return "HTTPS " + (%t ? "gate.wick:80" : host + (site[2] || ":80"));
+}`
+
+func prepareChromium(profile string, s Session, g *gate) ([]string, error) {
+	// Chromium asks for a password once for each name of a proxy.
+	proxies := fmt.Appendf(nil, chromiumProxies, g.needsPassword())
 	args := append([]string{
 		"--user-data-dir=" + profile,
-		"--proxy-server=http://" + s.Proxy.String(),
-		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE " + s.Proxy.Addr().String(),
+		"--proxy-pac-url=data:application/x-ns-proxy-autoconfig;base64," + base64.StdEncoding.EncodeToString(proxies),
+		// The last rule also stops connections to loopback and link-local addresses, which no proxy script is asked about.
+		fmt.Sprintf("--host-resolver-rules=MAP *.wick %s, MAP gate.invalid %s, MAP * ~NOTFOUND", g.multiplexed, g.plain),
+		"--ignore-certificate-errors-spki-list=" + g.keyHash,
 	}, chromiumFlags...)
-	var origins []string
-	if link, err := url.Parse(s.Link); err == nil && link.Port() != "" {
-		origins = append(origins, "http://"+link.Host)
-	}
-	for _, host := range s.Secure[:min(len(s.Secure), maxSecure)] {
-		origins = append(origins, "http://"+host, "*."+host)
-	}
-	if len(origins) > 0 {
-		args = append(args, "--unsafely-treat-insecure-origin-as-secure="+strings.Join(origins, ","))
+	if link, err := url.Parse(s.Link); err == nil && s.Secure {
+		args = append(args, fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname()))
 	}
 	return args, mergePreferences(filepath.Join(profile, "Default", "Preferences"))
 }
 
-// mergePreferences keeps the user's other choices. Like Chromium, it starts afresh if the file is unreadable.
-func mergePreferences(path string) error {
-	all := map[string]any{}
-	if old, err := os.Open(path); err == nil {
-		decoder := json.NewDecoder(old)
-		decoder.UseNumber()
-		if decoder.Decode(&all) != nil || all == nil {
-			all = map[string]any{}
-		}
-		old.Close()
+// readJSON starts afresh if a text is unreadable, as Chromium does.
+func readJSON(text []byte) (all map[string]any) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if decoder.UseNumber(); decoder.Decode(&all) != nil || all == nil {
+		return map[string]any{}
 	}
+	return all
+}
+
+// jsonWithoutSites keeps the member's settings, and drops what Chromium notes among them about each site.
+func jsonWithoutSites(text []byte) []byte {
+	all := readJSON(text)
+	dropSites(all)
+	text, _ = json.Marshal(all) // it was JSON
+	return text
+}
+
+func dropSites(object map[string]any) {
+	for name, value := range object {
+		inner, nested := value.(map[string]any)
+		if dropSites(inner); namesSite.MatchString(name) || !nested && namesSite.MatchString(fmt.Sprint(value)) {
+			delete(object, name)
+		}
+	}
+}
+
+// mergePreferences keeps the user's other choices.
+func mergePreferences(path string) error {
+	old, _ := os.ReadFile(path) // there is none at first
+	all := readJSON(old)
 	for name, value := range chromiumPreferences {
 		setNested(all, name, value)
 	}

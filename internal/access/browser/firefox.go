@@ -1,24 +1,47 @@
 package browser
 
 import (
+	"bytes"
 	_ "embed"
 	"fmt"
+	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
+	"runtime"
+	"slices"
 )
 
 //go:embed firefox.js
 var firefoxPreferences string
 
-func prepareFirefox(profile string, s Session) ([]string, error) {
-	text := firefoxPreferences + firefoxProxy(s) + fmt.Sprintf("user_pref(\"dom.securecontext.allowlist\", %q);\n", strings.Join(s.Secure, ","))
-	return []string{"--profile", profile}, os.WriteFile(filepath.Join(profile, "user.js"), []byte(text), 0o600)
+var firefoxKept = []keptFiles{
+	{"places.sqlite", nil}, {"places.sqlite-wal", nil}, // the bookmarks
+	{"cookies.sqlite", nil}, {"cookies.sqlite-wal", nil},
+	{"logins.*", nil}, {"key4.db", nil}, {"cert9.db", nil}, {"cert_override.txt", nil},
+	{"prefs.js", linesWithoutSites},
 }
 
-func firefoxProxy(s Session) (text string) {
+func linesWithoutSites(text []byte) []byte {
+	return slices.Concat(slices.DeleteFunc(slices.Collect(bytes.Lines(text)), namesSite.Match)...)
+}
+
+func prepareFirefox(profile string, s Session, g *gate) ([]string, error) {
+	var secure string
+	if link, err := url.Parse(s.Link); err == nil && s.Secure {
+		secure = link.Hostname()
+	}
+	text := firefoxPreferences + firefoxProxy(g.plain) + fmt.Sprintf("user_pref(\"dom.securecontext.allowlist\", %q);\n", secure)
+	args := []string{"--profile", profile}
+	if runtime.GOOS == "windows" {
+		args = append(args, "--wait-for-browser") // or it ends as soon as the window is open
+	}
+	return args, os.WriteFile(filepath.Join(profile, "user.js"), []byte(text), 0o600)
+}
+
+func firefoxProxy(proxy netip.AddrPort) (text string) {
 	for _, scheme := range []string{"http", "ssl"} {
-		text += fmt.Sprintf("user_pref(\"network.proxy.%[1]s\", %[2]q);\nuser_pref(\"network.proxy.%[1]s_port\", %[3]d);\n", scheme, s.Proxy.Addr(), s.Proxy.Port())
+		text += fmt.Sprintf("user_pref(\"network.proxy.%[1]s\", %[2]q);\nuser_pref(\"network.proxy.%[1]s_port\", %[3]d);\n", scheme, proxy.Addr(), proxy.Port())
 	}
 	return text
 }

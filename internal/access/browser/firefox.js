@@ -31,6 +31,17 @@ user_pref("dom.security.https_first_schemeless", false);
 // These warnings are false: the mesh encrypts every connection.
 user_pref("security.warn_submit_secure_to_insecure", false);
 user_pref("security.insecure_field_warning.contextual.enabled", false);
+user_pref("dom.block_download_insecure", false);
+
+// On a page that counts as secure, Firefox would ask for pictures, sound and video by https, and refuse other sites' files.
+user_pref("security.mixed_content.upgrade_display_content", false);
+user_pref("security.mixed_content.block_display_content", false);
+user_pref("security.mixed_content.block_active_content", false);
+user_pref("network.websocket.allowInsecureFromHTTPS", true);
+
+// A round trip takes about a second, so a page's pictures are all asked for at once.
+user_pref("network.http.max-persistent-connections-per-proxy", 100);
+user_pref("network.http.pacing.requests.enabled", false);
 
 // Sites learn neither where a reader came from, nor their language or time zone.
 user_pref("network.http.referer.XOriginPolicy", 2);
@@ -41,6 +52,7 @@ user_pref("geo.enabled", false);
 
 // The history would be a log of secret links.
 user_pref("places.history.enabled", false);
+user_pref("browser.cache.disk.enable", false);
 
 // Nothing outside the mesh can be reached, so these would only show errors.
 user_pref("browser.startup.page", 0);
@@ -54,4 +66,3 @@ user_pref("browser.safebrowsing.phishing.enabled", false);
 user_pref("browser.safebrowsing.downloads.enabled", false);
 user_pref("datareporting.policy.dataSubmissionEnabled", false);
 user_pref("datareporting.healthreport.uploadEnabled", false);
-

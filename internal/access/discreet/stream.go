@@ -28,7 +28,12 @@ func (v Visit) Filter(program net.Conn) net.Conn {
 	if !v.ByNickname() {
 		return program
 	}
-	f := &filter{visit: v, in: bufio.NewReaderSize(program, maxTLSRecord)}
+	return v.FilterAlways(program)
+}
+
+// FilterAlways is Filter for a browser, whose requests may name another site's secret link under any host.
+func (v Visit) FilterAlways(program net.Conn) net.Conn {
+	f := &filter{visit: v, in: bufio.NewReaderSize(program, maxTLSRecord), opened: !v.ByNickname()}
 	f.requests = headers.Requests(f.in, v.edit)
 	f.requests.Strict = true
 	return relay.Through(program, f)

@@ -1,0 +1,180 @@
+package browser
+
+import (
+	"cmp"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/discreet"
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// proxyWait is how long the router's proxy may take to say whether it wants a password.
+const proxyWait = 5 * time.Second
+
+var noLog = log.New(io.Discard, "", 0) // it would name the sites visited
+
+// A gate is the proxy that the browser is given. It passes requests on to the router's proxy, and holds the
+// rules that only a browser needs: there, it is pages that make requests, and they may be hostile.
+type gate struct {
+	plain, multiplexed netip.AddrPort // HTTP/1, and HTTP/2 in TLS
+	keyHash            string         // of the TLS key, which is new at each start
+
+	router   netip.AddrPort
+	toRouter *http.Transport
+	expand   discreet.Expand
+	server   *http.Server
+}
+
+func openGate(router netip.AddrPort, expand discreet.Expand) (*gate, error) {
+	certificate, err := newCertificate()
+	if err != nil {
+		return nil, err
+	}
+	hash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
+	g := &gate{router: router, expand: expand, keyHash: base64.StdEncoding.EncodeToString(hash[:])}
+	g.toRouter = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: router.String()}), DisableKeepAlives: true, DisableCompression: true}
+	g.server = &http.Server{Handler: g, ErrorLog: noLog, TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"}}}
+	if g.plain, err = g.listen(g.server.Serve); err == nil {
+		g.multiplexed, err = g.listen(func(l net.Listener) error { return g.server.ServeTLS(l, "", "") })
+	}
+	if err != nil {
+		g.close()
+	}
+	return g, err
+}
+
+func newCertificate() (c tls.Certificate, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return c, err
+	}
+	template := &x509.Certificate{DNSNames: []string{"gate.invalid"}, NotAfter: time.Now().AddDate(1, 0, 0)}
+	raw, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return c, err
+	}
+	leaf, err := x509.ParseCertificate(raw)
+	return tls.Certificate{Certificate: [][]byte{raw}, PrivateKey: key, Leaf: leaf}, err
+}
+
+func (g *gate) listen(serve func(net.Listener) error) (netip.AddrPort, error) {
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	go func() { _ = serve(listener) }() // until close
+	return listener.Addr().(*net.TCPAddr).AddrPort(), nil
+}
+
+func (g *gate) close() { _ = g.server.Close() }
+
+// needsPassword asks the router's proxy for a name that leads nowhere.
+func (g *gate) needsPassword() bool {
+	answer, err := (&http.Client{Transport: g.toRouter, Timeout: proxyWait}).Head("http://gate.invalid/")
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	return answer.StatusCode == http.StatusProxyAuthRequired
+}
+
+func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	host := (&url.URL{Host: r.Host}).Hostname()
+	link, err := claim.ParseLink(host)
+	switch {
+	case err != nil && !errors.Is(err, claim.ErrNotMesh):
+		offerNickname(w, r, discreet.NewVisit(host, g.expand), err)
+	case r.Method == http.MethodConnect:
+		g.connect(w, r, discreet.NewVisit(host, g.expand))
+	default:
+		g.forward(w, r, link)
+	}
+}
+
+// connect leaves the answer to the router. The tunnel may hold a WebSocket, whose request names the page that opened it.
+func (g *gate) connect(w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
+	router, err := net.Dial("tcp", g.router.String())
+	if err != nil {
+		g.fail(w, r, err)
+		return
+	}
+	browser, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		_ = router.Close()
+		g.fail(w, r, err)
+		return
+	}
+	_ = r.WriteProxy(router) // a dead router shows in the relay too
+	relay.Join(visit.FilterAlways(relay.Through(browser, buffered)), router)
+}
+
+func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) {
+	answer := &proxyAnswer{Transport: g.toRouter, header: w.Header()}
+	proxy := httputil.ReverseProxy{
+		Transport: answer, FlushInterval: -1, ErrorLog: noLog, ErrorHandler: g.fail,
+		Rewrite: func(r *httputil.ProxyRequest) {
+			// The target goes on exactly as it was sent.
+			to := r.Out.URL
+			to.Scheme, to.Host, to.RawQuery = "http", r.In.Host, r.In.URL.RawQuery
+			to.Opaque = "//" + r.In.Host + cmp.Or(r.In.URL.RawPath, r.In.URL.EscapedPath())
+			r.Out.Header["Proxy-Authorization"] = r.In.Header["Proxy-Authorization"]
+			if r.In.ProtoMajor > 1 {
+				r.Out.Header.Del("Priority") // it is meant for the gate
+			}
+		},
+		ModifyResponse: func(answer *http.Response) error {
+			confine(answer, link)
+			return nil
+		},
+	}
+	_ = http.NewResponseController(w).EnableFullDuplex() // a site may answer during an upload
+	proxy.ServeHTTP(w, r)
+}
+
+// proxyAnswer passes on what ReverseProxy would change in the router's answer.
+type proxyAnswer struct {
+	*http.Transport
+	header http.Header
+}
+
+func (a *proxyAnswer) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer, err := a.Transport.RoundTrip(r)
+	if err == nil {
+		a.header["Proxy-Authenticate"] = answer.Header["Proxy-Authenticate"]
+		a.header["Content-Type"] = nil // or net/http would guess one where the site gave none
+	}
+	return answer, err
+}
+
+func (g *gate) fail(w http.ResponseWriter, _ *http.Request, err error) {
+	http.Error(w, fmt.Sprintf("wick: the router's proxy does not answer: %v.\n\nRun \"wick doctor\".", err), http.StatusBadGateway)
+}
+
+// confine keeps other sites' scripts and frames out of a page whose address is a secret, since they could read it.
+func confine(answer *http.Response, link claim.Link) {
+	const field = "Content-Security-Policy"
+	// The fields of a 304 replace those in the browser's cache, which may hold a policy of the site's as well.
+	if link.Bare() || answer.StatusCode == http.StatusNotModified && answer.Header[field] == nil {
+		return
+	}
+	const policy = "script-src OWN 'unsafe-inline' 'unsafe-eval'; frame-src OWN; object-src OWN"
+	answer.Header.Add(field, strings.ReplaceAll(policy, "OWN", fmt.Sprintf("'self' %[1]s:* *.%[1]s:* data: blob:", link.Host())))
+}

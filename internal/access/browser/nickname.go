@@ -1,0 +1,36 @@
+package browser
+
+import (
+	"html/template"
+	"net/http"
+
+	"lanternwick.org/wick/internal/access/discreet"
+)
+
+var nicknamePage = template.Must(template.New("").Parse(`<!doctype html>
+<meta charset="utf-8"><meta name="color-scheme" content="light dark"><title>wick</title>
+{{if .Address}}<h1><a href="{{.Address}}">Open {{.Typed}}</a></h1>
+<p>This is one of your nicknames. If you did not type it yourself, go back: a page may be guessing at them.
+{{else}}<h1>{{.Typed}} leads nowhere</h1>
+<p>You have no such nickname, and {{.Cause}}.{{end}}`))
+
+// offerNickname answers a request for a name that is no link. Nothing tells a typed request from one that a page has
+// caused, and a page could try nicknames until one led back to its own site. So a nickname leads nowhere until the
+// member clicks, and to a page its answer looks like that to a wrong guess.
+func offerNickname(w http.ResponseWriter, r *http.Request, visit discreet.Visit, cause error) {
+	for name, value := range map[string]string{
+		"Content-Type": "text/html; charset=utf-8", "X-Content-Type-Options": "nosniff", "Cache-Control": "no-store",
+		"Content-Security-Policy": "default-src 'none'; frame-ancestors 'none'", "Referrer-Policy": "no-referrer", "Connection": "close",
+	} {
+		w.Header().Set(name, value)
+	}
+	w.WriteHeader(http.StatusForbidden)
+	if r.Header.Get("Upgrade-Insecure-Requests") == "" {
+		return // the answer is not about to be shown
+	}
+	var address string
+	if visit.ByNickname() {
+		address = "http://" + visit.Field("Host", r.Host) + r.URL.RequestURI()
+	}
+	_ = nicknamePage.Execute(w, map[string]any{"Typed": visit.Typed, "Address": address, "Cause": cause}) // the browser may have left
+}

@@ -1,0 +1,226 @@
+package browser
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+const (
+	// saveEvery bounds the bookmarks that a power cut can take.
+	saveEvery = 10 * time.Second
+	// lingering is how long a browser's last processes may go on writing after the first has ended.
+	lingering = 5 * time.Second
+
+	sharedMemory = "/dev/shm"
+	livePrefix   = "wick-browser-"
+)
+
+// keptFiles are files of a profile that outlast the browser.
+type keptFiles struct {
+	pattern string
+	clean   func([]byte) []byte // if not nil
+}
+
+// namesSite matches a setting that is about one site.
+var namesSite = regexp.MustCompile(`://|\.wick|\[fd`)
+
+var errChanging = errors.New("the browser is still writing")
+
+// A profile is a browser's folder. Browsers note what was read in dozens of files, and in more with each release.
+// So they run in a folder in memory, and only the kept files are copied to the disk.
+type profile struct {
+	kept   []keptFiles
+	stored string // on the disk
+	live   string
+	saved  string // the stamp of the live files that were last stored
+
+	// Several "wick browse" may share the live folder. Each holds users, shared, and the last to leave removes the folder.
+	turn, users *flock.Flock
+}
+
+func openProfile(profiles string, k kind) (*profile, error) {
+	stored, err := filepath.Abs(filepath.Join(profiles, k.name))
+	if err == nil {
+		err = disk.MakeDir(profiles)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := &profile{kept: k.kept, stored: stored, turn: flock.New(stored + ".turn"), users: flock.New(stored + ".users")}
+	return p, p.inTurn(func() error {
+		live, _ := os.ReadFile(p.pointer()) // there is none unless a browser is open, or was killed
+		p.live = string(live)
+		alone, err := p.alone()
+		if alone {
+			err = p.load()
+		}
+		if err != nil {
+			return err
+		}
+		return p.users.RLock()
+	})
+}
+
+// pointer is the file that names the live folder.
+func (p *profile) pointer() string { return p.stored + ".open" }
+
+func (p *profile) inTurn(do func() error) error {
+	if err := p.turn.Lock(); err != nil {
+		return err
+	}
+	return errors.Join(do(), p.turn.Unlock())
+}
+
+func (p *profile) alone() (bool, error) {
+	alone, err := p.users.TryLock()
+	return alone, errors.Join(err, p.users.Unlock())
+}
+
+// load makes a new live folder.
+func (p *profile) load() (err error) {
+	_ = p.discard() // after a restart, a folder of that name may be another user's
+	if _, err := os.Stat(p.stored); errors.Is(err, fs.ErrNotExist) {
+		_ = os.Rename(p.stored+".old", p.stored) // a save was cut off, or this is the first start
+	}
+	parent := "" // where the system has no folder in memory, that for temporary files
+	if disk.Volatile(sharedMemory) {
+		parent = sharedMemory
+	}
+	if p.live, err = os.MkdirTemp(parent, livePrefix); err != nil {
+		return err
+	}
+	if err := home.WriteFile(p.pointer(), []byte(p.live)); err != nil {
+		return err
+	}
+	if err := p.copyKept(p.stored, p.live); err != nil {
+		return err
+	}
+	return errors.Join(p.save(), removeCache(p.stored)) // which clears out all else that is stored
+}
+
+// removeCache removes the cache that Chromium keeps apart from a profile that it has run in, if that is in the user's configuration.
+func removeCache(profile string) error {
+	config, noConfig := os.UserConfigDir()
+	cache, noCache := os.UserCacheDir()
+	if rest, inside := strings.CutPrefix(profile, config+string(filepath.Separator)); inside && noConfig == nil && noCache == nil && cache != config {
+		return os.RemoveAll(filepath.Join(cache, rest))
+	}
+	return nil
+}
+
+func (p *profile) copyKept(from, to string) error {
+	for _, kept := range p.kept {
+		names, _ := fs.Glob(os.DirFS(from), kept.pattern) // the patterns are ours
+		for _, name := range names {
+			data, err := os.ReadFile(filepath.Join(from, name))
+			if err != nil {
+				return err
+			}
+			if kept.clean != nil {
+				data = kept.clean(data)
+			}
+			path := filepath.Join(to, name)
+			if err := errors.Join(disk.MakeDir(filepath.Dir(path)), home.WriteFile(path, data)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// stamp changes whenever one of the live kept files does.
+func (p *profile) stamp() string {
+	stamp := p.live
+	for _, kept := range p.kept {
+		names, _ := fs.Glob(os.DirFS(p.live), kept.pattern)
+		for _, name := range names {
+			if info, err := os.Stat(filepath.Join(p.live, name)); err == nil {
+				stamp += fmt.Sprintln(name, info.Size(), info.ModTime())
+			}
+		}
+	}
+	return stamp
+}
+
+// save replaces the stored files all at once, with those of one moment, since a database and its log belong together.
+func (p *profile) save() error {
+	stamp, fresh, old := p.stamp(), p.stored+".new", p.stored+".old"
+	if _, err := os.Stat(p.live); err != nil || stamp == p.saved {
+		return err // a live folder that was removed must not empty the stored one
+	}
+	if err := errors.Join(os.RemoveAll(fresh), os.RemoveAll(old), disk.MakeDir(fresh), disk.MakeDir(p.stored)); err != nil {
+		return err
+	}
+	if err := p.copyKept(p.live, fresh); p.stamp() != stamp {
+		return errChanging
+	} else if err != nil {
+		return err
+	}
+	for _, step := range [][2]string{{p.stored, old}, {fresh, p.stored}} {
+		if err := os.Rename(step[0], step[1]); err != nil {
+			return err
+		}
+	}
+	if err := disk.SyncDir(filepath.Dir(p.stored)); err != nil {
+		return err
+	}
+	p.saved = stamp
+	return os.RemoveAll(old)
+}
+
+// keepSaving saves now and then until wait returns.
+func (p *profile) keepSaving(wait func() error) error {
+	ended := make(chan error)
+	go func() { ended <- wait() }()
+	for ticks := time.Tick(saveEvery); ; {
+		select {
+		case err := <-ended:
+			return err
+		case <-ticks:
+			_ = p.inTurn(p.save) // close reports a failure that lasts
+		}
+	}
+}
+
+// discard removes the live folder.
+func (p *profile) discard() error {
+	if !strings.HasPrefix(filepath.Base(p.live), livePrefix) {
+		return nil
+	}
+	return os.RemoveAll(p.live)
+}
+
+func (p *profile) close() error {
+	return p.inTurn(func() error {
+		if err := p.users.Unlock(); err != nil {
+			return err
+		}
+		if alone, err := p.alone(); !alone {
+			return err
+		}
+		err := despiteLingering(p.save)
+		if err != nil {
+			err = fmt.Errorf("cannot save the browser's newest bookmarks and cookies: %w", err)
+		}
+		return errors.Join(err, despiteLingering(p.discard), os.Remove(p.pointer()))
+	})
+}
+
+func despiteLingering(do func() error) error {
+	err := do()
+	for giveUp := time.Now().Add(lingering); err != nil && time.Now().Before(giveUp); err = do() {
+		time.Sleep(lingering / 50)
+	}
+	return err
+}
