@@ -30,6 +30,8 @@ type Journal struct {
 	Deliveries []Delivery
 	Samples    []Sample
 	Carried    []Carried
+	Strains    []Strains
+	Doors      []Doors
 	Outages    []Outage
 	Loops      []Loops
 	Saved      []Saved
@@ -130,6 +132,10 @@ func (j *Journal) add(line []byte) error {
 		return appendEntry(&j.Samples, data)
 	case Carried{}.kind():
 		return appendEntry(&j.Carried, data)
+	case Strains{}.kind():
+		return appendEntry(&j.Strains, data)
+	case Doors{}.kind():
+		return appendEntry(&j.Doors, data)
 	case Outage{}.kind():
 		return appendEntry(&j.Outages, data)
 	case Loops{}.kind():

@@ -64,7 +64,7 @@ type Fetch struct {
 }
 
 // Delivery says that a fetch's request reached a service. Block is the one that the service was
-// published for. It is needed only where the client's Fetch may not tell: failed attempts, forgers.
+// published for. It shows failed attempts and forgers, and how long the request took.
 type Delivery struct {
 	At     Millis `json:"at"`
 	Fetch  int    `json:"id"`

@@ -1,11 +1,12 @@
 package report
 
 import (
-	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/lab/friendmap"
+	"lanternwick.org/wick/lab/explain"
 	"lanternwick.org/wick/lab/record"
-	"lanternwick.org/wick/lab/workload"
 )
+
+// sampleCrossings is how many fetches' paths are worked out to find the useful share.
+const sampleCrossings = 20_000
 
 // LinkUse says how much the links carried for what was delivered.
 type LinkUse struct {
@@ -21,7 +22,7 @@ type BusyLine struct {
 	To       int   `json:"to"`
 	RateKbit int   `json:"rate_kbit"`
 	Bytes    int64 `json:"bytes"`
-	// Useful is the bytes of the finished fetches that had to cross it, as a share of Bytes.
+	// Useful is the bytes of the finished fetches whose path crossed it, as a share of Bytes.
 	Useful float64 `json:"useful_share"`
 }
 
@@ -37,8 +38,8 @@ func (j *judge) sumLinks() {
 		return
 	}
 	j.Links = &LinkUse{BytesPerPage: int64(ratio(j.Packets.Bytes, finished) * float64(pages[0].Bytes)), Busiest: j.busiestLine()}
-	if b := j.Links.Busiest; b != nil {
-		b.Useful = ratio(j.finishedAcross(b.From, b.To), b.Bytes)
+	if b := j.Links.Busiest; b != nil && j.explainer != nil {
+		b.Useful = ratio(j.finishedAcross(j.w.LineFrom(b.Link, b.From)), b.Bytes)
 	}
 }
 
@@ -55,26 +56,17 @@ func (j *judge) busiestLine() (busiest *BusyLine) {
 	return busiest
 }
 
-func (j *judge) finishedAcross(from, to int) (bytes int64) {
-	byHolder := map[int][]workload.Fetch{}
-	for _, o := range j.outcomes {
-		if o.wait != infinite {
-			byHolder[o.got.Router] = append(byHolder[o.got.Router], o.Fetch)
+// finishedAcross counts a fetch once, however often its path crosses the line.
+func (j *judge) finishedAcross(line int) (bytes int64) {
+	var finished []*outcome
+	for i := range j.outcomes {
+		if o := &j.outcomes[i]; o.wait != infinite {
+			finished = append(finished, o)
 		}
 	}
-	mesh := friendmap.New(j.w, node.LinkCost)
-	for holder := range j.w.Routers {
-		if byHolder[holder] == nil {
-			continue
-		}
-		next := mesh.Tree(holder).Next
-		for _, f := range byHolder[holder] {
-			for at := f.Client; at != holder; at = int(next[at]) {
-				if at == to && int(next[at]) == from {
-					bytes += int64(f.Bytes)
-				}
-			}
-		}
+	sample := spaced(finished, sampleCrossings)
+	for _, across := range inParallel(sample, func(f explain.Fetch) int { return j.explainer.Across(f, line) }) {
+		bytes += int64(across)
 	}
-	return bytes
+	return bytes * int64(len(finished)) / int64(len(sample))
 }

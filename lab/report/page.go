@@ -13,7 +13,7 @@ import (
 //go:embed page.html
 var pageText string
 
-var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{"show": show}).Parse(pageText))
+var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{"show": show, "describe": describeShare}).Parse(pageText))
 
 // The drawing area of a plot, in the units of its viewBox.
 const (

@@ -4,6 +4,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"lanternwick.org/wick/lab/explain"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -74,8 +76,9 @@ type Report struct {
 	Startup   *record.Startup `json:"startup"`
 	Restart   *Restart        `json:"restart"`
 
-	Slow   *Breakdown `json:"slow"`
-	Errors []Tally    `json:"errors"`
+	Explanation *Explanation `json:"explanation"`
+	Slow        *Breakdown   `json:"slow"`
+	Errors      []Tally      `json:"errors"`
 
 	timeline timeline
 	w        *workload.Workload
@@ -84,12 +87,13 @@ type Report struct {
 // judge holds what the checks share.
 type judge struct {
 	*Report
-	run      *record.Run
-	header   record.Header
-	history  *workload.History
-	steps    []workload.Event
-	covered  Millis    // fetches with a later deadline are not scored
-	outcomes []outcome // by fetch ID
+	run       *record.Run
+	header    record.Header
+	history   *workload.History
+	steps     []workload.Event
+	covered   Millis             // fetches with a later deadline are not scored
+	outcomes  []outcome          // by fetch ID
+	explainer *explain.Explainer // nil if the journals hold no strains
 }
 
 // Build checks a run.
@@ -114,6 +118,7 @@ func Build(run *record.Run) *Report {
 	j.checkRepairs()
 	j.checkLeaks()
 	j.sumSamples()
+	j.explainCauses()
 	j.sumLinks()
 	j.sumRestarts()
 	j.explainEpisodes()
@@ -132,17 +137,28 @@ func Write(dirs ...string) (*Report, error) {
 	return r, r.Save(dirs...)
 }
 
-// Save writes report.json and report.html into each folder.
+// Save writes report.json and report.html into each folder, and slow.jsonl into the first.
 func (r *Report) Save(dirs ...string) error {
 	data, err := json.MarshalIndent(r, "", " ")
 	var page bytes.Buffer
-	err = errors.Join(err, r.writePage(&page))
+	err = errors.Join(err, r.writePage(&page), r.saveSlow(dirs[0]))
 	for _, dir := range dirs {
 		err = errors.Join(err,
 			os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644),
 			os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644))
 	}
 	return err
+}
+
+// saveSlow writes a line for each slow or failed fetch.
+func (r *Report) saveSlow(dir string) error {
+	var lines bytes.Buffer
+	for _, account := range cmp.Or(r.Explanation, new(Explanation)).slow {
+		if err := json.NewEncoder(&lines).Encode(account); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(filepath.Join(dir, "slow.jsonl"), lines.Bytes(), 0o644)
 }
 
 // Err is nil only if every promise held and the workload was played as written.

@@ -11,8 +11,6 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
-const worstListed = 25
-
 // Breakdown looks for causes among the scored fetches of the smallest size. Slow ones are those at
 // or beyond the 99th percentile, failures included.
 type Breakdown struct {
@@ -21,7 +19,6 @@ type Breakdown struct {
 	FirstByte *Waits             `json:"first_byte"`
 	By        map[string][]Group `json:"by"`
 	Blocks    []Tally            `json:"blocks"` // with the most slow fetches
-	Worst     []SlowFetch        `json:"worst"`
 }
 
 // Group is the fetches that share a trait.
@@ -35,19 +32,6 @@ type Group struct {
 type Tally struct {
 	Name  string `json:"name"`
 	Count int    `json:"count"`
-}
-
-// SlowFetch is one of the worst.
-type SlowFetch struct {
-	ID        int     `json:"id"`
-	At        Millis  `json:"at_ms"`
-	Client    int     `json:"client"`
-	Block     int     `json:"block"`
-	Holders   []int   `json:"holders"`
-	Wait      *Millis `json:"wait_ms"`
-	FirstByte Millis  `json:"first_byte_ms"`
-	Attempts  int     `json:"attempts"`
-	Error     string  `json:"error,omitempty"`
 }
 
 // trait sorts fetches into classes by the limits that a measure of them does not exceed.
@@ -178,31 +162,13 @@ func (j *judge) explainSlowFetches() {
 	for name, t := range j.traits() {
 		b.By[name] = t.groups(small, slowFrom)
 	}
-	slices.SortStableFunc(small, func(a, b *outcome) int { return cmp.Compare(b.wait, a.wait) })
 	blockCounts := map[string]int{}
-	for rank, o := range small {
+	for _, o := range small {
 		if o.wait >= slowFrom {
 			blockCounts[fmt.Sprint("block ", o.Block)]++
 		}
-		if rank < worstListed {
-			b.Worst = append(b.Worst, j.describe(o))
-		}
 	}
 	b.Blocks, j.Slow = commonest(blockCounts), b
-}
-
-func (j *judge) describe(o *outcome) SlowFetch {
-	slow := SlowFetch{ID: o.ID, At: o.At, Client: o.Client, Block: o.Block, FirstByte: -1, Error: "no record"}
-	for _, c := range j.history.Claims(o.Block) {
-		slow.Holders = append(slow.Holders, c.Holders...)
-	}
-	if o.wait != infinite {
-		slow.Wait = &o.wait
-	}
-	if o.got != nil {
-		slow.FirstByte, slow.Attempts, slow.Error = o.got.FirstByte, o.got.Attempts, o.got.Error
-	}
-	return slow
 }
 
 func commonest(counts map[string]int) (tallies []Tally) {

@@ -23,6 +23,9 @@ func (r *Report) Print(out io.Writer) error {
 		}
 	}
 	fmt.Fprintln(table)
+	if r.Explanation != nil {
+		r.Explanation.print(table)
+	}
 	for _, f := range r.figures() {
 		fmt.Fprintf(table, "%s\t%s\n", f.Name, f.Value)
 	}
@@ -93,6 +96,9 @@ func (r *Report) figures() (figures []figure) {
 	for _, load := range r.w.Loads {
 		l := r.Loads[load.Name]
 		list("delivered: "+load.Name, "%s of %s Gbit/s scored, %s of %s in all", l.DeliveredGbit, l.OfferedGbit, l.TotalDeliveredGbit, l.TotalOfferedGbit)
+	}
+	if e := r.Explanation; e != nil {
+		list("routers' efforts", "%s retries, %s probes, %s legs condemned, %s guards or entries replaced", e.Efforts.Retries, e.Efforts.Probes, e.Efforts.Condemned, e.Efforts.Replaced)
 	}
 	if l := r.Links; l != nil {
 		list("bytes on links", "%s for each page", l.BytesPerPage)

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"lanternwick.org/wick/lab/gauge"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/place"
 	"lanternwick.org/wick/lab/record"
@@ -41,6 +42,7 @@ type machine struct {
 	port         uint16 // of every router's tunnels and proxy, each on its own address
 	peers        *peers
 	shaper       *shape.Shaper
+	gauge        *gauge.Gauge
 	journal      *record.Writer
 	inquiry      *inquiry                  // nil unless routers are on trial
 	zero         atomic.Pointer[time.Time] // nil during the warm-up
@@ -146,6 +148,7 @@ func (m *machine) play(ctx context.Context) (err error) {
 		return err
 	}
 	defer m.shaper.Close()
+	m.gauge = m.newGauge()
 	go m.peers.serve(ctx)
 	defer func() {
 		cancel() // ends every process

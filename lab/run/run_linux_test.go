@@ -175,7 +175,7 @@ func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
 	}
 	r := report.Build(records)
 	if main := r.Loads["main"]; r.Err() != nil || main.Scored < 100 || main.Failed > 0 || main.Skipped == 0 {
-		t.Errorf("verdict %v; fetches %+v; the slowest %+v", r.Err(), main, r.Slow.Worst[:3])
+		t.Errorf("verdict %v; fetches %+v; the slowest %+v", r.Err(), main, r.Explanation.Culprits)
 	}
 	if p := r.Packets; r.ClaimsSaved.Scored != 3 || r.LostClaims == nil || *r.Updates == 0 || p.Cut == 0 || p.Lost == 0 || p.RemoteHeard == 0 {
 		t.Errorf("%d claims saved, want the new, the rival and the repeated one; packets %+v", r.ClaimsSaved.Scored, p)

@@ -23,6 +23,7 @@ type player struct {
 
 func (m *machine) playTimeline(ctx context.Context) error {
 	p := &player{machine: m, state: workload.NewState(m.w), busy: map[int]chan struct{}{}}
+	defer m.takeStrains(ctx)()
 	defer p.pending.Wait()
 	p.pending.Go(func() { m.sampleUntilEnd(ctx) })
 	p.pending.Go(func() { m.watchClaims(ctx) })

@@ -31,8 +31,9 @@ type watcher struct {
 	*router
 	// since holds when each present outage began. A block is listed, as Never, once it has worked:
 	// the wait for a first route after a restart is no outage.
-	since map[int]workload.Millis
-	last  control.Status
+	since  map[int]workload.Millis
+	last   control.Status
+	stored time.Time // when its guards and entries were last written
 }
 
 func (r *router) watch(p *process) {
@@ -48,6 +49,7 @@ func (r *router) watch(p *process) {
 		ctx, cancel := context.WithTimeout(p.ctx, 5*statusEvery)
 		if status, err := r.control.Status(ctx); err == nil {
 			p.health.Store(w.digest(status))
+			w.readGauge(status)
 		}
 		cancel()
 	}

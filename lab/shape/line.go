@@ -36,23 +36,14 @@ type Line struct {
 	holds       *workload.Holds
 	idleAt      time.Duration // when the queue will be empty
 	lastArrival time.Duration
+	tally       tally
 }
 
-// NewLine makes the direction of a link that starts at the router from. Its losses and jitter depend
-// only on the arguments.
-func NewLine(d workload.Direction, seed uint64, link, from int) Line {
-	return Line{direction: d, random: *rand.NewPCG(seed, uint64(link)<<32|uint64(from))}
-}
-
-// LineOf is NewLine for one of a workload's links, with its spikes.
+// LineOf makes the direction of a link that starts at the router from. Its losses, jitter and spikes
+// depend only on the arguments.
 func LineOf(w *workload.Workload, seed uint64, link, from int) Line {
-	d := w.Links[link].AToB
-	if from == w.Links[link].B {
-		d = w.Links[link].BToA
-	}
-	line := NewLine(d, seed, link, from)
-	line.holds = w.Holds(seed, link)
-	return line
+	_, _, d := w.Line(w.LineFrom(link, from))
+	return Line{direction: d, random: *rand.NewPCG(seed, uint64(link)<<32|uint64(from)), holds: w.Holds(seed, link)}
 }
 
 // Send offers a UDP payload of that size. Packets arrive in the order they were sent.
@@ -60,18 +51,25 @@ func (l *Line) Send(now time.Duration, size int) (arrival time.Duration, fate Fa
 	if size > MaxDatagram {
 		return 0, TooLarge
 	}
+	l.tally.packets.Add(1)
 	sending := time.Duration(size+headerBytes) * 8 * time.Millisecond / time.Duration(l.direction.RateKbit)
 	// An idle line takes any packet, even one that needs longer than the queue holds.
 	if l.idleAt > now && l.idleAt+sending-now > QueueLimit {
+		l.tally.dropped.Add(1)
 		return 0, Overflows
 	}
+	raise(&l.tally.buffered, l.idleAt-now)
 	l.idleAt = max(l.idleAt, now) + sending
 	chance := l.random.Uint64()
 	if (chance>>32)*1_000_000>>32 < uint64(l.direction.LossPPM) {
+		l.tally.dropped.Add(1)
 		return 0, Lost
 	}
 	jitter := float64(uint32(chance)) / (1 << 32) * float64(l.direction.JitterUS) * float64(time.Microsecond)
 	arrival = l.idleAt + time.Duration(l.direction.DelayUS)*time.Microsecond + time.Duration(jitter)
-	l.lastArrival = l.holds.Release(max(l.lastArrival, arrival))
+	arrival = max(l.lastArrival, arrival)
+	l.lastArrival = l.holds.Release(arrival)
+	raise(&l.tally.held, l.lastArrival-arrival)
+	l.tally.bytes.Add(int64(size))
 	return l.lastArrival, Arrives
 }

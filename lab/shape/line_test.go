@@ -7,8 +7,12 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
+func lineWith(d workload.Direction) Line {
+	return LineOf(&workload.Workload{Links: []workload.Link{{B: 1, AToB: d}}}, 1, 0, 0)
+}
+
 func TestLineSendsAtItsRateThroughAQueueOf100ms(t *testing.T) {
-	line := NewLine(workload.Direction{DelayUS: 20_000, RateKbit: 12_000}, 1, 0, 0)
+	line := lineWith(workload.Direction{DelayUS: 20_000, RateKbit: 12_000})
 	for i := 1; i <= 100; i++ {
 		// 1,500 bytes take 1 ms at 12 Mbit/s.
 		if arrival, fate := line.Send(0, MaxDatagram); fate != Arrives || arrival != time.Duration(20+i)*time.Millisecond {
@@ -27,7 +31,7 @@ func TestLineSendsAtItsRateThroughAQueueOf100ms(t *testing.T) {
 }
 
 func TestLineLosesAndJittersInOrder(t *testing.T) {
-	line := NewLine(workload.Direction{DelayUS: 5000, JitterUS: 4000, LossPPM: 20_000, RateKbit: 1_000_000}, 1, 0, 0)
+	line := lineWith(workload.Direction{DelayUS: 5000, JitterUS: 4000, LossPPM: 20_000, RateKbit: 1_000_000})
 	const count = 100_000
 	lost, total := 0, time.Duration(0)
 	for i := range count {

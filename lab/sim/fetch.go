@@ -244,8 +244,7 @@ func (v *service) readRequest() (complete bool) {
 	v.header = make([]byte, headerSize)
 	binary.BigEndian.PutUint64(v.header, uint64(r.Number))
 	id := int(binary.BigEndian.Uint64(v.request))
-	// The reader names who answered it, but a failed attempt would go unseen. A trial counts every request.
-	if id != probeID && (r.requests != nil || !slices.Contains(r.sim.Workload.Blocks[v.block.number].Holders, r.Number)) {
+	if id != probeID {
 		r.note(record.Delivery{At: r.sim.millis(r.now), Fetch: id, Block: v.block.number, Router: r.Number})
 	}
 	return true

@@ -166,7 +166,6 @@ func (k *idealLinks) send(now time.Duration, p *port) {
 		bursts.Put(b)
 		return
 	}
-	p.carried += int64(len(b.bytes))
 	p.sent += uint64(len(b.bytes))
 	r.packets.Carried += int64(len(b.ends))
 	r.packets.Bytes += int64(len(b.bytes))

@@ -25,13 +25,12 @@ type link struct {
 // port is a router's end of a link.
 type port struct {
 	workload.End
-	id      tunnel.PeerID
-	router  *Router
-	link    *link
-	far     *port
-	passes  bool // what this end sends
-	line    shape.Line
-	carried int64 // bytes
+	id     tunnel.PeerID
+	router *Router
+	link   *link
+	far    *port
+	passes bool // what this end sends
+	line   shape.Line
 	idealPort
 }
 
@@ -108,7 +107,6 @@ func (w *wire) Send(to netip.AddrPort, bytes []byte) {
 	case shape.Arrives:
 		r.packets.Carried++
 		r.packets.Bytes += int64(len(bytes))
-		p.carried += int64(len(bytes))
 		w.next.to, w.next.size = p.far, len(bytes)
 		r.sim.engine.Post(r.Number, p.Friend, max(arrival, r.now+1), w.next)
 		w.next = nil

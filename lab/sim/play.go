@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/lab/gauge"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -45,6 +46,7 @@ type player struct {
 	*Sim
 	Script
 	journal  *record.Writer
+	gauge    *gauge.Gauge
 	fetches  []workload.Fetch // yet to be started
 	finished [][]record.Fetch // by client
 	last     totals
@@ -73,7 +75,7 @@ func (s *Sim) Play(ctx context.Context, dir string, script Script) error {
 		return err
 	}
 	p := &player{
-		Sim: s, Script: script, journal: journal, finished: make([][]record.Fetch, len(w.Routers)),
+		Sim: s, Script: script, journal: journal, gauge: s.newGauge(), finished: make([][]record.Fetch, len(w.Routers)),
 		startup: record.Startup{
 			Launched: workload.ToMillis(bootSpread), Zero: workload.ToMillis(s.Warmup - s.launched),
 			Connected: record.Never, Routed: record.Never, Ready: record.Never,
@@ -131,18 +133,19 @@ func (p *player) run(ctx context.Context) error {
 		end = max(end, f.At+p.Workload.Loads[f.Load].Deadline)
 	}
 	p.last = p.count()
-	p.takeCarried()
+	p.takeStrains(0)
 	for at := workload.Millis(0); at < end && ctx.Err() == nil; {
 		at = min(at+1000, end)
 		p.startFetches(at)
 		p.RunUntil(p.Time(at))
 		p.collect()
 		p.sample(at)
+		p.takeStrains(at)
 		p.report()
 	}
 	p.noteOutages(nil, nil)
 	p.recordCensus()
-	p.journal.Add(p.takeCarried())
+	p.gauge.Close(p.journal)
 	p.summarize()
 	formed, longest := p.Loops()
 	p.journal.Add(record.Loops{Formed: int64(formed), Longest: workload.ToMillis(longest + time.Millisecond - 1)})
@@ -187,15 +190,6 @@ func (s *Sim) count() (t totals) {
 		r.packets = record.Packets{}
 	}
 	return t
-}
-
-func (s *Sim) takeCarried() (c record.Carried) {
-	for i := range s.links {
-		for way, p := range s.links[i].ends {
-			c.Lines, c.Bytes, p.carried = append(c.Lines, 2*i+way), append(c.Bytes, p.carried), 0
-		}
-	}
-	return c
 }
 
 func (p *player) sample(at workload.Millis) {

@@ -39,6 +39,7 @@ type Router struct {
 	random     *rand.Rand
 	disk       *disk
 	oldDisk    *disk // as at time 0, if the workload will want it
+	stored     bool  // the state on its disk may have changed
 	starts     int
 	misconduct *misconduct // nil if honest
 
@@ -170,11 +171,11 @@ func (r *Router) boot(now time.Duration) {
 	if r.node != nil || r.starts > 0 && !s.state.Running(r.Number) {
 		return // overtaken by another event of the same moment
 	}
-	r.starts++
+	r.starts, r.stored = r.starts+1, true
 	config := node.Config{
 		Network: NetworkName, Secret: r.secret, Rand: rand.NewChaCha8(s.secret("node", r.Number, r.starts)),
 		UplinkKbit: r.uplinkKbit, Store: r.disk.store, Verifier: &s.verifier, Wire: &wire{router: r},
-		State: r.disk.state, Save: func(state []byte) { r.disk.state = slices.Clone(state) },
+		State: r.disk.state, Save: func(state []byte) { r.disk.state, r.stored = slices.Clone(state), true },
 		Unix: func() int64 { return wallClock + int64(r.now/time.Second) }, EarlyFloor: r.disk.earlyFloor,
 		Accept: r.accept, Changed: func() { r.changed = true }, Hiding: s.Hiding,
 	}

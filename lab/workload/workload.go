@@ -94,6 +94,14 @@ func (w *Workload) Line(line int) (from, to int, d Direction) {
 	return l.A, l.B, l.AToB
 }
 
+// LineFrom returns the number of the line on which a router sends over one of its links.
+func (w *Workload) LineFrom(link, from int) int {
+	if from == w.Links[link].B {
+		return 2*link + 1
+	}
+	return 2 * link
+}
+
 // UplinkKbit is the uplink that a router's member would configure: its fastest outgoing rate.
 func UplinkKbit(ends []End) int {
 	fastest := 0

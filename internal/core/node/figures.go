@@ -7,6 +7,9 @@ import (
 	"lanternwick.org/wick/internal/core/tunnel"
 )
 
+// Link returns the state of a friend's tunnel.
+func (n *Node) Link(p tunnel.PeerID) tunnel.Info { return n.links.Info(n.loop.Now(), p) }
+
 // Waits returns how long flows have waited for a friend's link.
 func (n *Node) Waits(p tunnel.PeerID) flow.Waits { return n.flows.Waits(route.Friend(p)) }
 

@@ -1,0 +1,253 @@
+// Package explain says where the time of a fetch went.
+//
+// No router tells which flow is whose, so this is an inference. A fetch's path is taken to be the
+// cheapest one through its reader's entry and its holder's guard. Whatever time that path's length
+// does not account for is shared among the troubles that were recorded on it just then, and none is
+// blamed for more than it can have cost. docs/explanations.md describes the causes and the limits.
+package explain
+
+import (
+	"cmp"
+	"slices"
+
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// Millis is the workload's time.
+type Millis = workload.Millis
+
+// Cause is a kind of thing that takes time.
+type Cause string
+
+// The causes.
+const (
+	Distance    Cause = "distance"
+	Hiding      Cause = "padding and heralds"
+	Queue       Cause = "router's queue"
+	Buffer      Cause = "line's buffer"
+	Spike       Cause = "spike"
+	Loss        Cause = "lost packets"
+	Tunnel      Cause = "silent tunnel"
+	Failure     Cause = "failure"
+	Retry       Cause = "retry"
+	Lateness    Cause = "late machines"
+	Stall       Cause = "stalled machine"
+	Unexplained Cause = "unexplained"
+)
+
+// Causes lists them in the order of a report.
+var Causes = []Cause{Distance, Hiding, Queue, Buffer, Spike, Loss, Tunnel, Failure, Retry, Lateness, Stall, Unexplained}
+
+// Share is a part of a fetch's time.
+type Share struct {
+	Cause Cause  `json:"cause"`
+	Time  Millis `json:"ms"`
+	Where string `json:"where,omitempty"`
+}
+
+// Fetch is what a workload asked for, and what its reader recorded.
+type Fetch struct {
+	workload.Fetch
+	Got *record.Fetch
+}
+
+// Account is the story of one fetch. Its times count from At.
+type Account struct {
+	ID        int    `json:"id"`
+	At        Millis `json:"at_ms"`
+	Bytes     int    `json:"bytes"`
+	Block     int    `json:"block"`
+	Reader    int    `json:"reader"`
+	Entry     int    `json:"entry"`
+	Guard     int    `json:"guard"`
+	Holder    int    `json:"holder"`
+	Hops      int    `json:"hops"`
+	Asked     Millis `json:"asked_ms"`      // when the request reached the holder, or Never
+	FirstByte Millis `json:"first_byte_ms"` // or Never
+	End       Millis `json:"end_ms"`        // the last byte, or the deadline
+	Silence   Millis `json:"silence_ms"`    // the longest time without a new byte
+	Failed    bool   `json:"failed,omitempty"`
+	Attempts  int    `json:"attempts"`
+	Error     string `json:"error,omitempty"`
+	// Efforts are those of the reader's router meanwhile, for this fetch or any other.
+	record.Efforts
+	// Shares add up to End, and the largest comes first.
+	Shares []Share `json:"shares"`
+}
+
+// Culprit returns the largest share that a calm fetch would not have had.
+func (a *Account) Culprit() Share {
+	if i := slices.IndexFunc(a.Shares, func(s Share) bool { return s.Cause != Distance && s.Cause != Hiding }); i >= 0 {
+		return a.Shares[i]
+	}
+	return Share{Cause: Distance}
+}
+
+// Explainer explains the fetches of one run. It is safe for concurrent use.
+type Explainer struct {
+	*evidence
+	w       *workload.Workload
+	history *workload.History
+	routes  *routes
+	guarded bool      // owners have guards
+	hiding  [2]Millis // by phase: what a calm page takes beyond its distance
+}
+
+// New reads a run. From a fair sample of its pages, it learns what padding and heralds cost.
+func New(run *record.Run, history *workload.History, pages []Fetch) *Explainer {
+	legs := run.Journals[0].Header.Legs
+	x := &Explainer{evidence: newEvidence(run), w: run.Workload, history: history, routes: newRoutes(run.Workload), guarded: legs == nil || *legs == 2}
+	var beyond [2][]Millis
+	for _, f := range pages {
+		for i, p := range x.phases(x.outline(f)) {
+			rest := p.to - p.from - x.distance(p) - sum(x.lateMachines(p)) - sum(x.queues(p))
+			beyond[i] = append(beyond[i], max(rest, 0))
+		}
+	}
+	for i, times := range beyond {
+		if slices.Sort(times); times != nil {
+			x.hiding[i] = times[len(times)/2]
+		}
+	}
+	return x
+}
+
+// Explain accounts for all of a fetch's time.
+func (x *Explainer) Explain(f Fetch) *Account {
+	a := x.outline(f)
+	a.Efforts = x.efforts(a.Reader, a.At, a.At+a.End)
+	for i, p := range x.phases(a) {
+		a.Hops = len(p.lines)
+		left := p.to - p.from
+		if i == 0 {
+			left -= a.blame(left, Share{Lateness, f.Got.Late, "the reader's start"})
+		}
+		left -= a.blame(left, Share{Cause: Distance, Time: x.distance(p)})
+		left -= a.blame(left, x.lateMachines(p)...)
+		left -= a.blame(left, Share{Cause: Hiding, Time: x.hiding[i]})
+		for _, r := range ranks {
+			if left >= r.least {
+				left -= a.blame(left, r.find(x, p)...)
+			}
+		}
+		a.blame(left, Share{Unexplained, left, [...]string{"the request", "the answer"}[i]})
+	}
+	slices.SortStableFunc(a.Shares, func(a, b Share) int { return cmp.Compare(b.Time, a.Time) })
+	return a
+}
+
+// blame shares up to so much time among suspects, in proportion, and returns how much they took.
+func (a *Account) blame(time Millis, suspects ...Share) (taken Millis) {
+	most := sum(suspects)
+	time = min(time, most)
+	for _, s := range suspects {
+		if s.Time <= 0 {
+			continue
+		}
+		s.Time, most = s.Time*(time-taken)/most, most-s.Time
+		taken += s.Time
+		if i := slices.IndexFunc(a.Shares, func(t Share) bool { return t.Cause == s.Cause && t.Where == s.Where }); i >= 0 {
+			a.Shares[i].Time += s.Time
+		} else if s.Time > 0 {
+			a.Shares = append(a.Shares, s)
+		}
+	}
+	return taken
+}
+
+func sum(shares []Share) (time Millis) {
+	for _, s := range shares {
+		time += s.Time
+	}
+	return time
+}
+
+// outline fills in who took part, and when things happened.
+func (x *Explainer) outline(f Fetch) *Account {
+	got := f.Got
+	a := &Account{
+		ID: f.ID, At: f.At, Bytes: f.Bytes, Block: f.Block, Reader: f.Client, Holder: got.Router, Asked: record.Never,
+		FirstByte: got.FirstByte, End: got.Wait, Silence: got.Stall, Failed: got.Wait == record.Never, Attempts: got.Attempts, Error: got.Error,
+	}
+	if a.Failed {
+		a.End = x.w.Loads[f.Load].Deadline
+	}
+	if d := x.arrival(f.Fetch, got.Router); d != nil {
+		a.Holder, a.Asked = d.Router, min(max(d.At-f.At, 0), a.End)
+	}
+	if a.Holder < 0 || a.Holder >= len(x.w.Routers) {
+		a.Holder = x.likelyHolder(f.Fetch)
+	}
+	entry, guard := x.legs(a, f.At)
+	a.Entry, a.Guard = entry.Door(), guard.Door()
+	return a
+}
+
+func (x *Explainer) likelyHolder(f workload.Fetch) int {
+	for _, claim := range x.history.Claims(f.Block) {
+		for _, holder := range claim.Holders {
+			if x.history.Joined(f.Client, holder, f.At, f.At+1) {
+				return holder
+			}
+		}
+	}
+	return f.Client
+}
+
+// legs returns the reader's and the holder's: of those that each had stored, the first whose door was up.
+func (x *Explainer) legs(a *Account, at Millis) (entry, guard record.Leg) {
+	first := func(router int, legs []record.Leg) record.Leg {
+		for _, l := range legs {
+			if x.history.Joined(router, l.Door(), at, at+1) {
+				return l
+			}
+		}
+		return record.Leg{router, -1}
+	}
+	entry, guard = first(a.Reader, x.doorsAt(a.Reader, at).Entries), first(a.Holder, nil)
+	if x.guarded {
+		guard = first(a.Holder, x.doorsAt(a.Holder, at).Guards)
+	}
+	return entry, guard
+}
+
+// answerLines estimates the path from the holder to the reader. Each leg follows the routes to its door.
+func (x *Explainer) answerLines(a *Account, at Millis) []int {
+	entry, guard := x.legs(a, at)
+	return slices.Concat(
+		x.routes.path(a.Holder, guard.FirstHop(), guard.Door(), at),
+		x.routes.path(guard.Door(), -1, entry.Door(), at),
+		reversed(x.routes.path(a.Reader, entry.FirstHop(), entry.Door(), at)))
+}
+
+// Across estimates how many bytes of a finished fetch went over a line, as if they came at an even rate.
+func (x *Explainer) Across(f Fetch, line int) (bytes int) {
+	const moments = 4
+	a := x.outline(f)
+	for i := range Millis(moments) {
+		if slices.Contains(x.answerLines(a, a.At+a.FirstByte+(a.End-a.FirstByte)*i/moments), line) {
+			bytes += f.Bytes / moments
+		}
+	}
+	return bytes
+}
+
+// phases returns the request, and the answer if the request arrived. The request really goes by a
+// herald, which the lab does not know.
+func (x *Explainer) phases(a *Account) []*phase {
+	request := &phase{from: a.At, to: a.At + a.End, silence: a.End, linesAt: func(at Millis) []int { return reversed(x.answerLines(a, at)) }}
+	phases := []*phase{request}
+	if a.Asked != record.Never {
+		request.to, request.silence = a.At+a.Asked, a.Asked
+		phases = append(phases, &phase{
+			from: request.to, to: a.At + a.End, bytes: a.Bytes, silence: min(a.Silence, a.End-a.Asked),
+			linesAt: func(at Millis) []int { return x.answerLines(a, at) },
+		})
+	}
+	for _, p := range phases {
+		p.reader, p.lines = a.Reader, p.linesAt(p.from)
+		p.crossed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.lines, p.linesAt(p.to)))))
+	}
+	return phases
+}

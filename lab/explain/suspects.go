@@ -1,0 +1,194 @@
+package explain
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/workload"
+)
+
+const (
+	// Transfers up to this size wait among pages; see flow.Waits.
+	pageBytes = 80 << 10
+	// A queue in which a page waits this long holds some up from one second into the next.
+	jammed Millis = 300
+	// A failure or a retry costs at least a timer's time, so it is not blamed for less.
+	leastTimeout Millis = 400
+	// A failure is the first suspect for this long, and a suspect for workload.RepairLimit.
+	freshFailure Millis = 5000
+	// A tunnel that falls silent is given up, and its flows are begun again, within this time.
+	silenceCost Millis = 5000
+	// A machine's longest delay in a second counts as a stall from this length.
+	leastStall = 30 * time.Millisecond
+)
+
+// phase is the request's way to the holder, or the answer's way back.
+type phase struct {
+	from, to Millis
+	bytes    int    // 0 for the request
+	silence  Millis // the longest that the reader heard nothing
+	reader   int
+	// linesAt estimates the path that it would have taken at any time.
+	linesAt func(at Millis) []int
+	lines   []int // at its start
+	crossed []int // and at its end
+}
+
+// A suspect is a Share whose Time is the most that it can have cost. Each rank of suspects shares
+// what the ranks before it leave.
+type rank struct {
+	find  func(*Explainer, *phase) []Share
+	least Millis
+}
+
+var ranks = []rank{
+	{(*Explainer).queues, 1},
+	{func(x *Explainer, p *phase) []Share { return x.failures(p, freshFailure) }, leastTimeout},
+	{(*Explainer).slowLines, 1},
+	{(*Explainer).silentTunnels, leastTimeout},
+	{(*Explainer).stalls, 1},
+	{func(x *Explainer, p *phase) []Share { return x.failures(p, workload.RepairLimit) }, leastTimeout},
+	{(*Explainer).retries, leastTimeout},
+}
+
+func (x *Explainer) lineName(line int) string {
+	from, to, d := x.w.Line(line)
+	return fmt.Sprintf("link %d, router %d to %d, %g Mbit/s", line/2, from, to, float64(d.RateKbit)/1000)
+}
+
+// distance is how long the phase would take if nothing else were under way.
+func (x *Explainer) distance(p *phase) Millis {
+	microseconds, narrowest := 0, math.MaxInt
+	for _, line := range p.lines {
+		_, _, d := x.w.Line(line)
+		microseconds, narrowest = microseconds+d.DelayUS+d.JitterUS/2, min(narrowest, d.RateKbit)
+	}
+	return Millis(microseconds/1000 + p.bytes*8/narrowest)
+}
+
+// queues finds where routers had more to send than their tunnels took.
+func (x *Explainer) queues(p *phase) (suspects []Share) {
+	for _, line := range p.crossed {
+		var longest, lasting Millis
+		for _, s := range during(x.lines[line], p.from, p.to) {
+			wait := max(s.figure.Page, s.figure.Request)
+			if p.bytes == 0 {
+				wait = s.figure.Request
+			} else if p.bytes > pageBytes {
+				wait = max(wait, s.figure.Download*Millis(p.bytes>>10)>>10)
+			}
+			if longest = max(longest, wait); wait >= jammed {
+				lasting += second
+			}
+		}
+		if lasting <= 2*second {
+			lasting = 0
+		}
+		if longest > 0 {
+			suspects = append(suspects, Share{Queue, min(max(longest, lasting), p.to-p.from), x.lineName(line)})
+		}
+	}
+	return suspects
+}
+
+// slowLines finds where packets were delayed or lost once they had been sent.
+func (x *Explainer) slowLines(p *phase) (suspects []Share) {
+	for _, line := range p.crossed {
+		var buffer, spike, resend Millis
+		for _, s := range during(x.lines[line], p.from, p.to) {
+			buffer, spike = max(buffer, s.figure.Buffer), max(spike, s.figure.Spike)
+			if s.figure.Dropped > 0 && p.bytes > 0 {
+				l := x.w.Links[line/2]
+				resend = Millis(l.AToB.DelayUS+l.BToA.DelayUS) * 3 / 2 / 1000 * Millis(1+s.figure.Dropped/5)
+			}
+		}
+		for _, s := range []Share{{Cause: Buffer, Time: buffer}, {Cause: Spike, Time: spike}, {Cause: Loss, Time: resend}} {
+			if s.Time > 0 {
+				suspects = append(suspects, Share{s.Cause, s.Time, x.lineName(line)})
+			}
+		}
+	}
+	return suspects
+}
+
+func (x *Explainer) silentTunnels(p *phase) (suspects []Share) {
+	for _, line := range p.crossed {
+		silent := func(s timed[record.LineStrain]) bool {
+			return s.figure.Silent && x.routes.outage(line/2, s.from-silenceCost, s.to) == nil
+		}
+		if slices.ContainsFunc(during(x.lines[line], p.from, p.to), silent) || slices.ContainsFunc(during(x.lines[line^1], p.from, p.to), silent) {
+			suspects = append(suspects, Share{Tunnel, min(silenceCost, p.silence), x.lineName(line)})
+		}
+	}
+	return suspects
+}
+
+// failures finds the workload's events that broke the path, during the phase or not long before it.
+func (x *Explainer) failures(p *phase, before Millis) (suspects []Share) {
+	var blamed []*outage
+	for _, line := range slices.Concat(p.linesAt(p.from-before), p.crossed) {
+		o := x.routes.outage(line/2, p.from-before, p.to)
+		if o != nil && !slices.ContainsFunc(blamed, func(b *outage) bool { return b.from == o.from }) {
+			blamed = append(blamed, o)
+			suspects = append(suspects, Share{Failure, p.silence, fmt.Sprintf("%v at %g s", o.cause, o.from.Duration().Seconds())})
+		}
+	}
+	return suspects
+}
+
+// lateMachines is the mean lateness of the machine at the end of each hop, which no packet escapes.
+func (x *Explainer) lateMachines(p *phase) (shares []Share) {
+	total := map[int]time.Duration{}
+	for _, line := range p.lines {
+		_, to, _ := x.w.Line(line)
+		machine := x.machine[to]
+		total[machine] += mean(during(x.shapers[machine], p.from, p.to), func(l lateness) time.Duration { return l.mean })
+		total[machine] += mean(during(x.unread[machine], p.from, p.to), func(d time.Duration) time.Duration { return d })
+	}
+	for _, machine := range slices.Sorted(maps.Keys(total)) {
+		shares = append(shares, Share{Lateness, workload.ToMillis(total[machine].Round(time.Millisecond)), fmt.Sprint("machine ", machine)})
+	}
+	return shares
+}
+
+func mean[T any](list []timed[T], figure func(T) time.Duration) (m time.Duration) {
+	for _, t := range list {
+		m += figure(t.figure) / time.Duration(len(list))
+	}
+	return m
+}
+
+// stalls finds the machines on the path that stood still for a while, or whose routers did.
+func (x *Explainer) stalls(p *phase) (suspects []Share) {
+	longest := map[int]time.Duration{}
+	for _, line := range p.crossed {
+		_, to, _ := x.w.Line(line)
+		machine := x.machine[to]
+		for _, s := range during(x.shapers[machine], p.from, p.to) {
+			longest[machine] = max(longest[machine], s.figure.worst)
+		}
+		for _, s := range during(x.routers[to], p.from, p.to) {
+			// One stall of length t in a second makes the mean wait t²/2.
+			stall := Millis(math.Sqrt(float64(2 * s.figure.Unread * second)))
+			longest[machine] = max(longest[machine], max(stall, s.figure.Unread).Duration())
+		}
+	}
+	for _, machine := range slices.Sorted(maps.Keys(longest)) {
+		if longest[machine] >= leastStall {
+			suspects = append(suspects, Share{Stall, workload.ToMillis(longest[machine]), fmt.Sprint("machine ", machine)})
+		}
+	}
+	return suspects
+}
+
+// retries blames a try that came to nothing, for a reason that the lab did not see.
+func (x *Explainer) retries(p *phase) []Share {
+	if x.efforts(p.reader, p.from, p.to).Retries == 0 {
+		return nil
+	}
+	return []Share{{Retry, p.silence, fmt.Sprint("router ", p.reader)}}
+}

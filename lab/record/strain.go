@@ -1,0 +1,67 @@
+package record
+
+// Strains is what held traffic up on a machine's lines and routers in the second before At. It lists
+// only the worst, to keep the journal small.
+type Strains struct {
+	At Millis `json:"at"`
+	// Spread is how much earlier than At some routers were asked. Their figures are that much older.
+	Spread   Millis         `json:"spread,omitempty"`
+	Lines    []LineStrain   `json:"lines,omitempty"`
+	Routers  []RouterStrain `json:"routers,omitempty"`
+	UnreadUS int64          `json:"unread_us,omitempty"` // the mean wait of a datagram for its router
+	Efforts                 // of all its routers
+}
+
+// LineStrain is about one direction of a link; see workload.Line.
+type LineStrain struct {
+	Line int `json:"l"`
+	// The first three are the mean times that the sending router needed to get rid of a request, a
+	// page and one MiB of a download. A page's leaves out what the line's rate accounts for.
+	Request  Millis `json:"r,omitempty"`
+	Page     Millis `json:"p,omitempty"`
+	Download Millis `json:"d,omitempty"`
+	Buffer   Millis `json:"b,omitempty"` // the longest wait in the line's own queue
+	Spike    Millis `json:"s,omitempty"` // the longest that it held a packet besides
+	Dropped  int    `json:"x,omitempty"` // the percentage of packets lost
+	Silent   bool   `json:"t,omitempty"` // the tunnel went down, or its answers were overdue
+}
+
+// RouterStrain is about one router.
+type RouterStrain struct {
+	Router int    `json:"r"`
+	Unread Millis `json:"u,omitempty"` // the mean wait of a datagram for it
+	Efforts
+}
+
+// Efforts counts what routers did about paths that seemed bad.
+type Efforts struct {
+	Retries   int64 `json:"retries,omitempty"`
+	Probes    int64 `json:"probes,omitempty"`
+	Condemned int64 `json:"condemned,omitempty"` // legs
+	Replaced  int64 `json:"replaced,omitempty"`  // guards and entries
+}
+
+// Add counts f as well.
+func (e *Efforts) Add(f Efforts) {
+	*e = Efforts{e.Retries + f.Retries, e.Probes + f.Probes, e.Condemned + f.Condemned, e.Replaced + f.Replaced}
+}
+
+// Doors is what a router's disk said of its guards and entries from a time on, best first.
+type Doors struct {
+	At      Millis `json:"at"`
+	Router  int    `json:"router"`
+	Guards  []Leg  `json:"guards"`
+	Entries []Leg  `json:"entries"`
+}
+
+// Leg is the router that has a door, and the friend by which it is reached, or -1.
+type Leg [2]int
+
+// Door returns the router at the leg's far end.
+func (l Leg) Door() int { return l[0] }
+
+// FirstHop returns the friend, or -1.
+func (l Leg) FirstHop() int { return l[1] }
+
+func (Strains) kind() string { return "strains" }
+func (Doors) kind() string   { return "doors" }

@@ -1,0 +1,65 @@
+package run
+
+import (
+	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/lab/gauge"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// hidingFile is where a router stores its guards and entries; see docs/stored-formats.md.
+const hidingFile = "hiding.state"
+
+// routersPerStrain keeps the journals of 9,000 routers under 30 MiB, so that they can be gathered.
+const routersPerStrain = 4
+
+func (m *machine) newGauge() *gauge.Gauge {
+	doors := map[claim.Address]int{}
+	for id := range m.w.Routers {
+		doors[door.AddressOf(m.keys.network, m.keys.routerSecret(id))] = id
+	}
+	g := gauge.New(m.w, slices.Sorted(maps.Keys(m.routers)), doors, m.shaper.Line)
+	if len(m.Hosts) > 1 {
+		g.Room = 2 + len(m.routers)/routersPerStrain
+	}
+	return g
+}
+
+// takeStrains records each second until stop is called, since fetches may outlast the workload.
+func (m *machine) takeStrains(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	m.tasks.Go(func() {
+		for at := workload.Millis(0); sleepUntil(ctx, m.timeOf(at)) == nil; at += sampleEvery {
+			m.gauge.Take(m.journal, at, workload.ToMillis(statusEvery))
+		}
+		m.gauge.Close(m.journal)
+	})
+	return stop
+}
+
+// readGauge passes on a router's status, and its stored doors if they have changed.
+func (w *watcher) readGauge(status control.Status) {
+	c := status.Counters
+	reading := gauge.Reading{Datagrams: c.ReceivedDatagrams, Unread: time.Duration(c.UnreadMicros) * time.Microsecond}
+	for _, f := range status.Friends {
+		waits := flow.Waits{Requests: flow.Wait(f.Queue.Requests), Pages: flow.Wait(f.Queue.Pages), Downloads: flow.Wait(f.Queue.Downloads)}
+		reading.Friends = append(reading.Friends, gauge.Friend{Up: f.Up, Suspect: f.Suspect, Waits: waits})
+	}
+	w.m.gauge.Read(w.id, reading)
+	path := filepath.Join(w.dir, hidingFile)
+	if file, err := os.Stat(path); err == nil && !file.ModTime().Equal(w.stored) {
+		if state, err := os.ReadFile(path); err == nil {
+			w.stored = file.ModTime()
+			w.m.gauge.ReadDisk(w.id, state)
+		}
+	}
+}

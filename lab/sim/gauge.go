@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/lab/gauge"
+	"lanternwick.org/wick/lab/shape"
+	"lanternwick.org/wick/lab/workload"
+)
+
+func (s *Sim) newGauge() *gauge.Gauge {
+	numbers, doors := make([]int, len(s.routers)), map[claim.Address]int{}
+	for i, r := range s.routers {
+		numbers[i], doors[r.door] = i, i
+	}
+	return gauge.New(s.Workload, numbers, doors, func(line int) *shape.Line { return &s.links[line/2].ends[line%2].line })
+}
+
+// takeStrains asks each router what the lab would ask a real one.
+func (p *player) takeStrains(at workload.Millis) {
+	for _, r := range p.running() {
+		var reading gauge.Reading
+		for i := range r.ports {
+			id := r.ports[i].id
+			info := r.node.Link(id)
+			reading.Friends = append(reading.Friends, gauge.Friend{Up: info.Up, Suspect: info.Suspect, Waits: r.node.Waits(id)})
+		}
+		p.gauge.Read(r.Number, reading)
+		if r.stored {
+			r.stored = false
+			p.gauge.ReadDisk(r.Number, r.disk.state)
+		}
+	}
+	p.gauge.Take(p.journal, at, 0)
+}
