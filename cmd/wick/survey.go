@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"strconv"
 
 	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -43,24 +41,20 @@ func (a *app) chooseFiles(service *home.Service, typed string) error {
 	}
 	service.Folder, service.OneFile = path, !info.IsDir()
 
+	service.Listed = true
+	files := &folder.Handler{Path: path, OneFile: service.OneFile, Allowed: folder.AllowAll}
+	survey, err := files.Survey(nil)
 	var telling []string
-	survey, err := folder.Handler{Path: path, OneFile: service.OneFile}.Survey(func(name string, content *io.SectionReader) {
-		if traces := metadata.Find(name, content); traces != (metadata.Traces{}) {
-			telling = append(telling, fmt.Sprintf("  %s: %s", printable(name), traces))
-		}
-	})
+	for _, file := range survey.Telling {
+		telling = append(telling, fmt.Sprintf("  %s: %s", printable(file.Name), file.Traces))
+	}
 	if err != nil {
 		return fmt.Errorf("cannot publish %s: %w", path, err)
 	}
 	a.sayf("Publishing %s (%s), and whatever %s.", plural(survey.Files, "file"), folder.Size(survey.Bytes),
 		either(service.OneFile, "it is changed to later", "is added later"))
 	for _, reason := range slices.Sorted(maps.Keys(survey.LeftOut)) {
-		names := survey.LeftOut[reason]
-		shown := collect(names[:min(len(names), mostLeftOut)], printable)
-		if len(names) > len(shown) {
-			shown = append(shown, fmt.Sprintf("and %d more", len(names)-len(shown)))
-		}
-		a.sayf("Left out (%s): %s", reason, orElse(shown, ""))
+		a.sayf("Left out (%s): %s", reason, someNames(survey.LeftOut[reason]))
 	}
 	if len(telling) > 0 {
 		a.sayf("Readers can find an author or a place in the metadata of these files. Clean them, for instance with mat2:")
@@ -69,6 +63,14 @@ func (a *app) chooseFiles(service *home.Service, typed string) error {
 		a.sayf("%s", line)
 	}
 	return nil
+}
+
+func someNames(names []string) string {
+	shown := collect(names[:min(len(names), mostLeftOut)], printable)
+	if len(names) > len(shown) {
+		shown = append(shown, fmt.Sprintf("and %d more", len(names)-len(shown)))
+	}
+	return orElse(shown, "")
 }
 
 // printable quotes a file's name if it could move a terminal's cursor.

@@ -3,6 +3,9 @@
 package folder
 
 import (
+	"cmp"
+	"errors"
+	"io/fs"
 	"mime"
 	"net"
 	"net/http"
@@ -10,26 +13,60 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"time"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/disk"
 )
 
-// Handler serves what is published under Path, read-only.
+// Handler serves what is published under Path, read-only. It remembers what it has read, and must not be copied.
 type Handler struct {
 	Path string
 	// OneFile says that Path is a file. It is never guessed, so that a folder put in its place stays private.
 	OneFile bool
-	// Private is a directory that is never served, wherever links and renames put it.
+	// Private is the router's directory. It is never served, wherever links and renames put it.
 	Private string
-	// TagKey keeps file times out of entity tags. It must be secret, and must outlive restarts for
-	// interrupted downloads to resume.
+	// TagKey makes entity tags of the content's hashes. Every holder of a site has the same.
 	TagKey []byte
+	// Listed lets visitors have the list of all files even where a front page stands in place of one.
+	Listed bool
+	// Allowed reports whether the member has agreed to publish a file that names an author or a place. The file has
+	// a place in the folder and a size, and is says whether it has a sum. If Allowed is nil, all such files are held back.
+	Allowed func(place string, size int64, is func(filelist.Sum) bool) bool
+	// Copy is set if the folder is a copy of another holder's. Then just what came from there is served, and all of that.
+	Copy Copy
+	// Stop ends the work in the background when it is closed.
+	Stop <-chan struct{}
+
+	memory        memory
+	digests       digests
+	hashing       hashing
+	bodies        turns[string, madeBody]
+	inheritBefore atomic.Int64  // files that were last changed before this Unix nanosecond are not held back
+	hashWait      time.Duration // for tests
 }
 
-// Serve answers one visitor's requests, and returns once it has closed conn.
-func (h Handler) Serve(conn net.Conn) { relay.ServeVisitor(conn, h) }
+// A Copy knows which files came from a site. Its places have slashes, and a folder's ends in one.
+type Copy interface {
+	// Has is like Handler.Allowed.
+	Has(place string, size int64, is func(filelist.Sum) bool) bool
+	// SumAt returns a file's sum if it has not changed since it came, or else zero.
+	SumAt(place string, stamp disk.Stamp) filelist.Sum
+}
 
-func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait) }
+
+// Serve answers one visitor's requests, and returns once it has closed conn.
+func (h *Handler) Serve(conn net.Conn) { relay.ServeVisitor(conn, h) }
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.serve(w, r, h.Listed) }
+
+// ServeHolder answers another holder of the site, which gets the list even if visitors do not.
+func (h *Handler) ServeHolder(w http.ResponseWriter, r *http.Request) { h.serve(w, r, true) }
+
+func (h *Handler) serve(w http.ResponseWriter, r *http.Request, listed bool) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		w.Header().Set("Allow", "GET, HEAD")
@@ -38,23 +75,28 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	t, err := h.openTree()
 	if err != nil {
-		http.Error(w, "This site is not available just now.", http.StatusServiceUnavailable)
+		unavailable(w)
 		return
 	}
 	defer t.Close()
-	name := path.Clean("/" + r.URL.Path)
-	if h.OneFile {
-		h.serveOneFile(w, r, t, name)
+	if r.URL.Path == filelist.ListPath {
+		h.serveList(w, r, t, listed)
 		return
 	}
-	found, err := t.find(name)
+	name, part := strings.CutPrefix(r.URL.Path, filelist.PartPrefix)
+	name = path.Clean("/" + name)
+	found, err := h.find(t, name)
 	if err != nil {
 		notFound(w)
 		return
 	}
 	defer found.Close()
 	switch {
-	case !found.info.IsDir():
+	case part && found.isDir():
+		notFound(w)
+	case part:
+		h.servePart(w, r, found)
+	case !found.isDir():
 		h.serveFile(w, r, found, wantsPage(r))
 	case name != "/" && !strings.HasSuffix(r.URL.Path, "/"):
 		w.Header().Set("Location", (&url.URL{Path: name + "/", RawQuery: r.URL.RawQuery}).String())
@@ -64,11 +106,26 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func (h *Handler) find(t *tree, name string) (*item, error) {
+	if !h.OneFile {
+		return t.find(name)
+	}
+	own := filepath.Base(h.Path)
+	if name != "/" && !sameName(name[1:], own) {
+		return nil, fs.ErrNotExist
+	}
+	return t.open(t.start, own)
+}
+
+func unavailable(w http.ResponseWriter) {
+	http.Error(w, "This site is not available just now.", http.StatusServiceUnavailable)
+}
+
 // notFound is the one answer for every cause: errors name paths, and another status would show that a hidden file exists.
 func notFound(w http.ResponseWriter) { http.Error(w, "Not found.", http.StatusNotFound) }
 
 // Check returns the reason why nothing can be served, if there is one.
-func (h Handler) Check() error {
+func (h *Handler) Check() error {
 	t, err := h.openTree()
 	if err != nil {
 		return err
@@ -81,38 +138,27 @@ func (h Handler) Check() error {
 	return top.Close()
 }
 
-func (h Handler) serveOneFile(w http.ResponseWriter, r *http.Request, t *tree, name string) {
-	own := filepath.Base(h.Path)
-	file, err := t.open(t.start, own)
-	if err != nil {
-		notFound(w)
-		return
-	}
-	defer file.Close()
-	if name != "/" && !sameName(name[1:], own) {
-		notFound(w)
-		return
-	}
-	w.Header().Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": own}))
-	h.serveFile(w, r, file, wantsPage(r))
-}
-
-func (h Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree, name string, directory *item) {
+func (h *Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree, name string, directory *item) {
 	front, err := t.child(directory.place, frontPages[0])
-	if err != nil || front.info.IsDir() {
+	if err != nil || front.isDir() {
 		if err == nil {
 			front.Close()
 		}
-		entries, err := directory.ReadDir(-1)
-		if err != nil {
-			notFound(w)
+		var names []string
+		page, done, err := h.share("listing "+name, func() (_ []byte, err error) {
+			if names, err = directory.Readdirnames(-1); err != nil {
+				return nil, err
+			} else if hasFrontPage(directory, names) {
+				return nil, errNotListed
+			}
+			return h.listing(t, name, directory, names)
+		})
+		defer done()
+		if err == nil {
+			h.servePage(w, r, page)
 			return
 		}
-		if !hasFrontPage(entries) {
-			h.serveListing(w, r, name, t.list(directory.place, entries))
-			return
-		}
-		if front, err = t.frontPage(directory.place, entries); err != nil {
+		if front, err = t.frontPage(directory.place, names); err != nil {
 			notFound(w)
 			return
 		}
@@ -121,16 +167,25 @@ func (h Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree,
 	h.serveFile(w, r, front, !r.URL.Query().Has(sourceQuery))
 }
 
-func (h Handler) serveFile(w http.ResponseWriter, r *http.Request, file *item, asPage bool) {
-	content, err := readVersion(file)
-	if err != nil {
+func (h *Handler) serveFile(w http.ResponseWriter, r *http.Request, file *item, asPage bool) {
+	patience := h.patience()
+	if isConditional(r) {
+		patience = hashWaitToCompare
+	}
+	content, err := h.version(r.Context(), file, patience)
+	if errors.Is(err, errChanged) {
+		unavailable(w)
+		return
+	} else if err != nil {
 		notFound(w)
 		return
 	}
+	if h.OneFile {
+		w.Header().Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": file.name}))
+	}
 	if isMarkdown(file.name) {
 		w.Header().Set("Vary", "Accept")
-		if asPage && content.utf8 && content.size <= maxMarkdown {
-			h.serveMarkdown(w, r, file.name, content)
+		if asPage && content.utf8 && content.size <= maxMarkdown && h.serveMarkdown(w, r, file, content) {
 			return
 		}
 	}

@@ -28,7 +28,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func site(t testing.TB) Handler {
+func site(t testing.TB) *Handler {
 	outside := t.TempDir()
 	dir := filepath.Join(outside, "site")
 	for name, text := range map[string]string{
@@ -46,10 +46,10 @@ func site(t testing.TB) Handler {
 		must(t, os.Symlink(target, filepath.Join(dir, name)))
 	}
 	must(t, syscall.Mkfifo(filepath.Join(dir, "bad-pipe"), 0o600))
-	return Handler{Path: dir, TagKey: []byte("key")}
+	return &Handler{Path: dir, TagKey: []byte("key"), Listed: true}
 }
 
-func get(h Handler, path string, headers ...string) *httptest.ResponseRecorder {
+func get(h *Handler, path string, headers ...string) *httptest.ResponseRecorder {
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
 	request.URL.Path = path
 	for i := 0; i < len(headers); i += 2 {
@@ -126,7 +126,7 @@ func TestFileTimesCannotBeProbed(t *testing.T) {
 			t.Errorf("%s: %d", header, reply.Code)
 		}
 	}
-	other := Handler{Path: h.Path, TagKey: []byte("another key")}
+	other := &Handler{Path: h.Path, TagKey: []byte("another key")}
 	if get(h, "/poem.txt").Header().Get("ETag") == get(other, "/poem.txt").Header().Get("ETag") {
 		t.Error("anyone can compute the tag from a guessed time")
 	}
@@ -179,7 +179,7 @@ type visitor struct {
 func (v visitor) Read(p []byte) (int, error)  { return v.sent.Read(p) }
 func (v visitor) Write(p []byte) (int, error) { return v.received.Write(p) }
 
-func visit(h Handler, sent string) string {
+func visit(h *Handler, sent string) string {
 	conn, _ := net.Pipe()
 	v := visitor{conn, strings.NewReader(sent), new(strings.Builder)}
 	h.Serve(v)

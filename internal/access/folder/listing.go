@@ -1,56 +1,49 @@
 package folder
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"io/fs"
-	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 
 	"github.com/maruel/natural"
 	"golang.org/x/text/unicode/norm"
+
+	"lanternwick.org/wick/internal/access/filelist"
 )
 
 // A row is one published entry of a directory.
 type row struct {
-	name, key string
-	fs.FileInfo
+	name, key string // a folder's name ends in a slash
+	size      int64
 }
 
-// list sorts folders first, then as people count: the order on disk would tell the file system and the order of writing.
-func (t *tree) list(directory string, entries []fs.DirEntry) (rows []row) {
-	for _, entry := range entries {
-		if found, err := t.child(directory, entry.Name()); err == nil {
-			found.Close()
-			key := "2"
-			if found.info.IsDir() {
-				key = "1"
-			}
-			rows = append(rows, row{entry.Name(), key + " " + strings.ToLower(norm.NFKD.String(entry.Name())), found.info})
+// listing makes a directory's page. It sorts folders first, then as people count: the order on disk would tell
+// the file system and the order of writing.
+func (h *Handler) listing(t *tree, title string, directory *item, names []string) ([]byte, error) {
+	rows := make([]row, 0, len(names))
+	err := h.entries(t, directory, names, func(e entry) {
+		if key := strings.ToLower(norm.NFKD.String(e.name)); e.err == nil && e.isDir() {
+			rows = append(rows, row{e.name + "/", "1 " + key, 0})
+		} else if e.err == nil {
+			rows = append(rows, row{e.name, "2 " + key, e.Stamp.Size})
 		}
-	}
+	})
 	slices.SortFunc(rows, func(a, b row) int { return cmp.Or(natural.Compare(a.key, b.key), strings.Compare(a.name, b.name)) })
-	return rows
-}
-
-func (h Handler) serveListing(w http.ResponseWriter, r *http.Request, name string, rows []row) {
-	var page bytes.Buffer
-	fmt.Fprintf(&page, "<h1>%s</h1>\n<table class=list>\n", asText(name))
-	if name != "/" {
-		fmt.Fprintln(&page, `<tr><td><a href="../">../</a><td>`)
+	page := newPage(title)
+	fmt.Fprintf(page, "<h1>%s</h1>\n<table class=list>\n", asText(title))
+	if title != "/" {
+		fmt.Fprintln(page, `<tr><td><a href="../">../</a><td>`)
 	}
-	for _, entry := range rows {
-		suffix, size := "", Size(entry.Size())
-		if entry.IsDir() {
-			suffix, size = "/", ""
+	for _, r := range rows {
+		size := Size(r.size)
+		if strings.HasSuffix(r.name, "/") {
+			size = ""
 		}
-		fmt.Fprintf(&page, "<tr><td><a href=\"./%s\">%s</a><td>%s\n", asText(url.PathEscape(entry.name)+suffix), asText(entry.name+suffix), size)
+		fmt.Fprintf(page, "<tr><td><a href=\"./%s\">%s</a><td>%s\n", asText(filelist.Escape(r.name)), asText(r.name), size)
 	}
-	fmt.Fprintln(&page, "</table>")
-	h.servePage(w, r, name, page.Bytes())
+	fmt.Fprintln(page, "</table>")
+	return page.Bytes(), err
 }
 
 // Size words a number of bytes.

@@ -59,17 +59,27 @@ var markdownRenderer = sync.OnceValue(func() html.Renderer {
 	return html.New(html.WithExtensions(extension.NewGFMHTMLRenderer(), extension.NewFootnoteHTMLRenderer()))
 })
 
-func (h Handler) serveMarkdown(w http.ResponseWriter, r *http.Request, name string, content *version) {
-	page := bytes.NewBufferString("<main dir=auto>\n")
-	source, err := io.ReadAll(content.reader())
+// serveMarkdown reports whether it could make a page of the text.
+func (h *Handler) serveMarkdown(w http.ResponseWriter, r *http.Request, file *item, content *version) bool {
+	page, done, err := h.share("markdown "+content.sum.String()+file.name, func() ([]byte, error) {
+		source, err := io.ReadAll(content.reader())
+		if err != nil {
+			return nil, err
+		}
+		return renderMarkdown(file.name, source)
+	})
+	defer done()
 	if err == nil {
-		source = bytes.TrimPrefix(source, []byte("\uFEFF"))
-		err = markdownRenderer().Render(page, source, markdownParser().Parse(source))
+		h.servePage(w, r, page)
 	}
-	if err != nil {
-		http.Error(w, "This page is being changed. Try again.", http.StatusServiceUnavailable)
-		return
-	}
+	return err == nil
+}
+
+func renderMarkdown(title string, source []byte) ([]byte, error) {
+	source = bytes.TrimPrefix(source, []byte("\uFEFF"))
+	page := newPage(title)
+	page.WriteString("<main dir=auto>\n")
+	err := markdownRenderer().Render(page, source, markdownParser().Parse(source))
 	fmt.Fprintf(page, "</main>\n<footer><a href=\"?%s\">Plain text</a></footer>\n", sourceQuery)
-	h.servePage(w, r, name, page.Bytes())
+	return page.Bytes(), err
 }

@@ -5,6 +5,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"lanternwick.org/wick/internal/disk"
 )
 
 // leftovers match, in lower case, what programs leave beside a writer's work. Such files hold earlier drafts,
@@ -44,16 +46,24 @@ var otherFrontPages = []string{
 	"index", "index.htm*", "index.*.htm*", "index.md?*", "index.php*", "index.asp*", "index.jsp", "index.cgi", "index.pl", "index.gmi", "default.asp*",
 }
 
-func hasFrontPage(entries []fs.DirEntry) bool {
-	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		name := strings.TrimSpace(entry.Name())
-		return !entry.IsDir() && (matchesAny(frontPages, name) || matchesAny(otherFrontPages, name))
+func hasFrontPage(directory *item, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		if trimmed := strings.TrimSpace(name); !matchesAny(frontPages, trimmed) && !matchesAny(otherFrontPages, trimmed) {
+			return false
+		}
+		stamp, _ := disk.StampIn(directory.File, name) // in doubt it is a file
+		return stamp.Type != fs.ModeDir
 	})
 }
 
 func matchesAny(patterns []string, name string) bool {
 	name = strings.ToLower(name)
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		// Nearly every name already differs at one end, and a large folder has many.
+		if first, last := pattern[0], pattern[len(pattern)-1]; name == "" ||
+			first != '*' && first != name[0] || last != '*' && last != ']' && last != name[len(name)-1] {
+			return false
+		}
 		matched, _ := path.Match(pattern, name) // the patterns are well formed
 		return matched
 	})

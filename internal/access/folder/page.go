@@ -2,7 +2,6 @@ package folder
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"html"
 	"net/http"
@@ -29,13 +28,16 @@ footer { margin-top: 3rem; font-size: .875rem }
 </style>
 `
 
+func newPage(title string) *bytes.Buffer {
+	return bytes.NewBuffer(fmt.Appendf(nil, pageHead, asText(title)))
+}
+
 // servePage sends a page of our own making. It runs no script, and loads nothing from another site.
-func (h Handler) servePage(w http.ResponseWriter, r *http.Request, title string, body []byte) {
-	page := append(fmt.Appendf(nil, pageHead, asText(title)), body...)
+func (h *Handler) servePage(w http.ResponseWriter, r *http.Request, page *body) {
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src 'self' data:")
 	w.Header().Set("Referrer-Policy", "same-origin") // the site's link may be a secret
-	h.send(w, r, sha256.Sum256(page), bytes.NewReader(page))
+	h.send(w, r, page.sum, bytes.NewReader(page.bytes))
 }
 
 func asText(text string) string { return html.EscapeString(strings.ToValidUTF8(text, "\uFFFD")) }

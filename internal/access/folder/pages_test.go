@@ -3,7 +3,6 @@
 package folder
 
 import (
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -110,7 +109,7 @@ func TestMarkdownIsAPageForBrowsersOnly(t *testing.T) {
 
 func TestOneFileShowsNothingBesideIt(t *testing.T) {
 	beside := folderOf(t, map[string]string{"essay.txt": "essay", "diary.txt": secret, "index.html": secret})
-	h := Handler{Path: filepath.Join(beside.Path, "essay.txt"), OneFile: true}
+	h := &Handler{Path: filepath.Join(beside.Path, "essay.txt"), OneFile: true}
 	for path, want := range map[string]string{"/": "essay", "/essay.txt": "essay", "/diary.txt": "Not found.\n", "/essay.txt/../index.html": "Not found.\n"} {
 		if got := get(h, path).Body.String(); got != want {
 			t.Errorf("%s: %q", path, got)
@@ -126,7 +125,7 @@ func TestOneFileShowsNothingBesideIt(t *testing.T) {
 func TestTheRoutersDirectoryIsNeverServed(t *testing.T) {
 	h := folderOf(t, map[string]string{"router/keys": secret, "router2/poem": "poem"})
 	h.Private = filepath.Join(h.Path, "router")
-	inside := Handler{Path: h.Private, Private: h.Private}
+	inside := &Handler{Path: h.Private, Private: h.Private}
 	if get(h, "/router/keys").Code != http.StatusNotFound || get(inside, "/keys").Code != http.StatusNotFound || get(h, "/router2/poem").Code != http.StatusOK {
 		t.Error("the wrong files are served")
 	}
@@ -149,13 +148,14 @@ func TestACopyOfARoutersDirectoryIsNeverServed(t *testing.T) {
 func TestSurveyAgreesWithTheServer(t *testing.T) {
 	h := site(t)
 	put(t, h, "poem.txt~", secret)
-	got, err := h.Survey(func(name string, _ *io.SectionReader) {
-		if code := get(h, "/"+name).Code; code != http.StatusOK {
-			t.Errorf("%s is counted, and gets %d", name, code)
-		}
-	})
+	got, err := h.Survey(nil)
 	must(t, err)
-	want := Survey{Files: 4, Bytes: 32, LeftOut: map[LeftOutError][]string{
+	for _, e := range listOf(t, h) {
+		if code := get(h, "/"+e.Name).Code; code != http.StatusOK && !e.IsFolder() {
+			t.Errorf("%s is listed, and gets %d", e.Name, code)
+		}
+	}
+	want := Survey{Files: 4, Bytes: 32, Fronted: true, LeftOut: map[LeftOutError][]string{
 		ErrHidden: {".env", ".git/", "essays/.draft"}, ErrLeftover: {"poem.txt~"}, ErrSpecial: {"bad-pipe"}, ErrNoFrontPage: {"plain/"},
 		ErrBadLink: {"bad-absolute", "bad-env", "bad-git", "bad-loop", "bad-out", "bad-up", "plain/index.html"},
 	}}

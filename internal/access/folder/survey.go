@@ -2,12 +2,10 @@ package folder
 
 import (
 	"errors"
-	"io"
-	"io/fs"
-	"path"
-	"path/filepath"
-	"slices"
-	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/metadata"
 )
 
 // A Survey is what visitors would get, judged by the rules that answer them.
@@ -15,72 +13,114 @@ type Survey struct {
 	Files   int
 	Bytes   int64
 	LeftOut map[LeftOutError][]string // paths from the top, of which folders' end in a slash
+	Telling []Telling
+	Fronted bool // some folder shows a front page in place of its list
 }
 
-// Survey goes through all that is published, and shows each file to look.
-func (h Handler) Survey(look func(name string, content *io.SectionReader)) (Survey, error) {
+// A Telling file names an author or a place.
+type Telling struct {
+	filelist.Entry // it has a sum if that was asked for, or needed to release it
+	Place          string
+	Traces         metadata.Traces
+	HeldBack       bool
+}
+
+// Survey goes through all that is published. It hashes those telling files that wanted picks by their place, if any.
+func (h *Handler) Survey(wanted func(place string) bool) (Survey, error) {
+	return h.survey(func(e entry) bool { return wanted != nil && wanted(slashed(e.place)) })
+}
+
+// Inherit serves all files that are there now, since a release that held nothing back has served them. The function
+// that it returns shows the telling ones to record, which must see to it that they are Allowed from then on.
+func (h *Handler) Inherit() func(record func([]filelist.Entry) error) error {
+	h.inheritBefore.Store(time.Now().UnixNano())
+	return func(record func([]filelist.Entry) error) error {
+		s, err := h.survey(func(e entry) bool { return h.inherits(e.Stamp) })
+		var served []filelist.Entry
+		for _, file := range s.Telling {
+			if !file.HeldBack && !file.Pending() {
+				served = append(served, file.Entry)
+			}
+		}
+		if err == nil {
+			err = record(served)
+		}
+		if err == nil {
+			h.inheritBefore.Store(0)
+		}
+		return err
+	}
+}
+
+func (h *Handler) survey(wanted func(entry) bool) (Survey, error) {
 	t, err := h.openTree()
 	if err != nil {
 		return Survey{}, err
 	}
 	defer t.Close()
-	top, err := t.open(t.start, "")
+	s := Survey{LeftOut: map[LeftOutError][]string{}}
+	err = walk{
+		Handler: h, tree: t,
+		enter: func(path string, directory *item, names []string) {
+			if !hasFrontPage(directory, names) {
+				return
+			}
+			s.Fronted = true
+			if page, err := t.frontPage(directory.place, names); err != nil {
+				s.leaveOut(orTop(path), err)
+			} else {
+				page.Close()
+			}
+		},
+		visit: func(e entry) {
+			if e.Traces != (metadata.Traces{}) && !e.linked && !e.hashed() && wanted(e) {
+				h.addSum(t, &e)
+			}
+			s.count(e)
+		},
+	}.run()
+	return s, err
+}
+
+// addSum also hashes a file that is held back.
+func (h *Handler) addSum(t *tree, e *entry) {
+	file, err := t.open(e.place, "")
 	if err != nil {
-		return Survey{}, err
-	}
-	s := surveyor{Survey{LeftOut: map[LeftOutError][]string{}}, t, look}
-	if h.OneFile {
-		s.visit(filepath.Base(h.Path), top)
-	} else {
-		s.visit(".", top)
-	}
-	return s.Survey, nil
-}
-
-type surveyor struct {
-	Survey
-	tree *tree
-	look func(string, *io.SectionReader)
-}
-
-func (s *surveyor) visit(name string, found *item) {
-	defer found.Close()
-	if !found.info.IsDir() {
-		s.Files, s.Bytes = s.Files+1, s.Bytes+found.info.Size()
-		s.look(name, io.NewSectionReader(found, 0, found.info.Size()))
 		return
 	}
-	entries, err := found.ReadDir(-1)
-	if err != nil {
-		s.leaveOut(name+"/", err)
+	defer file.Close()
+	if file.stamp == e.Stamp {
+		e.facts, _ = h.hash(file, e.facts) // the caller sees that there is no sum
 	}
-	if hasFrontPage(entries) {
-		if page, err := s.tree.frontPage(found.place, entries); err != nil {
-			s.leaveOut(name+"/", err)
-		} else {
-			page.Close()
-		}
-	}
-	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
-	for _, entry := range entries {
-		inner := path.Join(name, entry.Name())
-		switch child, err := s.tree.child(found.place, entry.Name()); {
-		case err != nil && entry.IsDir():
-			s.leaveOut(inner+"/", err)
-		case err != nil:
-			s.leaveOut(inner, err)
-		case child.place != filepath.Join(found.place, entry.Name()): // a link to what is counted where it lies
-			child.Close()
-		default:
-			s.visit(inner, child)
+}
+
+func (s *Survey) count(e entry) {
+	heldBack := errors.Is(e.err, ErrHeldBack)
+	switch {
+	case e.err != nil && !heldBack:
+		s.leaveOut(e.name, e.err)
+	case e.isDir() || e.linked: // a link's target is counted where it lies
+	case heldBack || e.Traces != (metadata.Traces{}):
+		s.Telling = append(s.Telling, Telling{filelist.Entry{Name: e.name, Size: e.Stamp.Size, Sum: e.Sum}, slashed(e.place), e.Traces, heldBack})
+		fallthrough
+	default:
+		if !heldBack {
+			s.Files, s.Bytes = s.Files+1, s.Bytes+e.Stamp.Size
 		}
 	}
 }
 
-func (s *surveyor) leaveOut(name string, err error) {
+func (s *Survey) leaveOut(name string, err error) {
 	reason, ok := errors.AsType[LeftOutError](err)
 	if !ok {
 		reason = ErrUnreadable
 	}
 	s.LeftOut[reason] = append(s.LeftOut[reason], name)
+}
+
+func orTop(path string) string {
+	if path == "" {
+		return "./"
+	}
+	return path
 }

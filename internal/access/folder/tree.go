@@ -11,6 +11,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+
+	"lanternwick.org/wick/internal/disk"
 )
 
 // A LeftOutError says why something in a published folder is not served.
@@ -24,6 +26,8 @@ const (
 	ErrSpecial     LeftOutError = "neither a file nor a folder"
 	ErrUnreadable  LeftOutError = "cannot be read"
 	ErrRoutersOwn  LeftOutError = "a router's directory, or a copy of one"
+	ErrHeldBack    LeftOutError = "held back, since it names an author or a place"
+	ErrNotCopied   LeftOutError = "not as it came from the site's other router"
 	ErrNoFrontPage LeftOutError = "a folder whose front page cannot be shown, and which therefore shows no list either"
 )
 
@@ -35,22 +39,25 @@ type tree struct {
 	top      string // the root's path, without links
 	start    string // the place of what was published: "." or, for one file, its name
 	private  string
+	host     *Handler
 }
 
 // An item is an open file or directory.
 type item struct {
 	*os.File
-	info  fs.FileInfo // of the open file, whatever has its name by now
-	name  string      // as the visitor knows it
-	place string      // its path from the top, without links
+	stamp disk.Stamp // of the open file, whatever has its name by now
+	name  string     // as the visitor knows it
+	place string     // its path from the top, without links
 }
 
-func (h Handler) openTree() (*tree, error) {
+func (i *item) isDir() bool { return i.stamp.Type == fs.ModeDir }
+
+func (h *Handler) openTree() (*tree, error) {
 	top, err := filepath.EvalSymlinks(h.Path)
 	if err != nil {
 		return nil, err
 	}
-	t := &tree{top: top, start: "."}
+	t := &tree{top: top, start: ".", host: h}
 	if h.OneFile {
 		t.top, t.start = filepath.Dir(top), filepath.Base(top)
 	}
@@ -59,8 +66,14 @@ func (h Handler) openTree() (*tree, error) {
 			return nil, err
 		}
 	}
+	h.recall()
 	t.Root, err = os.OpenRoot(t.top)
 	return t, err
+}
+
+func (t *tree) Close() error {
+	t.host.tidy(t)
+	return t.Root.Close()
 }
 
 // find opens what a clean URL path leads to. Every step must be published, or a link to ".." would let visitors
@@ -137,23 +150,23 @@ func (t *tree) open(place, name string) (*item, error) {
 	// Opening a pipe or a device may already do something.
 	if info, err := t.Stat(place); err != nil {
 		return nil, err
-	} else if !t.serves(info) {
+	} else if !t.serves(info.Mode().Type()) {
 		return nil, ErrSpecial
 	}
-	file, err := t.OpenFile(place, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	file, err := disk.OpenIn(t.Root, place, os.O_RDONLY|syscall.O_NONBLOCK)
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
-	if err != nil || !t.serves(info) {
+	stamp, err := disk.StampOf(file)
+	if err != nil || !t.serves(stamp.Type) {
 		return nil, errors.Join(ErrSpecial, file.Close())
 	}
-	return &item{file, info, name, place}, nil
+	return &item{file, stamp, name, place}, nil
 }
 
 // inRoutersDirectory also knows a copy, as a member makes before an upgrade, by the two files that every one has.
 func (t *tree) inRoutersDirectory(place string) bool {
-	if inner, err := filepath.Rel(t.private, filepath.Join(t.top, place)); t.private != "" && err == nil && filepath.IsLocal(inner) {
+	if t.private != "" && inside(filepath.Join(t.top, place), t.private) {
 		return true
 	}
 	has := func(name string) bool {
@@ -168,19 +181,19 @@ func (t *tree) inRoutersDirectory(place string) bool {
 	return true
 }
 
-func (t *tree) serves(info fs.FileInfo) bool {
-	return info.Mode().IsRegular() || info.IsDir() && t.start == "."
+func (t *tree) serves(kind fs.FileMode) bool {
+	return kind.IsRegular() || kind.IsDir() && t.start == "."
 }
 
 // frontPage opens the best of a directory's front pages.
-func (t *tree) frontPage(directory string, entries []fs.DirEntry) (*item, error) {
-	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(b.Name(), a.Name()) }) // lower case first
+func (t *tree) frontPage(directory string, names []string) (*item, error) {
+	slices.Sort(names)
 	for _, wanted := range frontPages {
-		for _, entry := range entries {
-			if !strings.EqualFold(entry.Name(), wanted) {
+		for _, name := range slices.Backward(names) { // lower case first
+			if !strings.EqualFold(name, wanted) {
 				continue
 			}
-			if page, err := t.child(directory, entry.Name()); err == nil && !page.info.IsDir() {
+			if page, err := t.child(directory, name); err == nil && !page.isDir() {
 				return page, nil
 			} else if err == nil {
 				page.Close()

@@ -29,17 +29,32 @@ func dateAfter(tag []byte, copied time.Time) time.Time {
 	return time.Unix(date, 0).UTC()
 }
 
-// send answers with content, a part of it, or the news that the reader's copy is current.
-func (h Handler) send(w http.ResponseWriter, r *http.Request, sum [sha256.Size]byte, content io.ReadSeeker) {
+// A tag stands for one content, at every holder of a site.
+type tag []byte
+
+func (h *Handler) tag(sum [sha256.Size]byte) tag {
 	mac := hmac.New(sha256.New, h.TagKey)
 	mac.Write(sum[:])
-	tag := mac.Sum(nil)
-	w.Header().Set("ETag", `"`+hex.EncodeToString(tag[:12])+`"`)
+	return mac.Sum(nil)
+}
+
+func (t tag) header() string { return `"` + hex.EncodeToString(t[:12]) + `"` }
+
+func isConditional(r *http.Request) bool {
+	return r.Header.Get("If-Range")+r.Header.Get("If-Match")+r.Header.Get("If-None-Match")+r.Header.Get("If-Modified-Since") != ""
+}
+
+// send answers with content, a part of it, or the news that the reader's copy is current. Without a sum it has no tag.
+func (h *Handler) send(w http.ResponseWriter, r *http.Request, sum [sha256.Size]byte, content io.ReadSeeker) {
+	tag, tagged := h.tag(sum), sum != [sha256.Size]byte{}
+	if tagged {
+		w.Header().Set("ETag", tag.header())
+	}
 	w.Header().Set("Cache-Control", "no-cache") // or a browser would keep a file with so old a date for years
 
 	// Two kinds of reply have no date. Whoever asks with HEAD compares dates by itself, and would take a new version
 	// for an older one. And wget follows no link of a page that it is told is current, so its mirror would go stale.
-	if r.Method == http.MethodGet && !strings.Contains(w.Header().Get("Content-Type"), "html") {
+	if tagged && r.Method == http.MethodGet && !strings.Contains(w.Header().Get("Content-Type"), "html") {
 		copied, _ := http.ParseTime(r.Header.Get("If-Modified-Since")) // without one, any date is later
 		date := dateAfter(tag[12:], copied)
 		if date.Equal(copied) && r.Header.Get("If-None-Match") == "" {

@@ -1,175 +1,76 @@
 package folder
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"errors"
-	"fmt"
+	"context"
 	"hash/maphash"
 	"io"
-	"sync"
 	"time"
-	"unicode/utf8"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/disk"
 )
-
-const (
-	pieceSize = 32 << 10
-	// Files up to alwaysRead are read afresh for each request, which trusts nothing that the file system says.
-	alwaysRead = 256 << 10
-	// Files over neverRead would keep their first reader waiting, so their stamp stands for their content.
-	neverRead = 64 << 20
-	// A file may change twice within a tick of its file system's clock, and keep its stamp.
-	fineTick, coarseTick = 20 * time.Millisecond, 2 * time.Second
-	// maxRemembered bounds the digests' memory: 16 KiB each at most.
-	maxRemembered = 512
-)
-
-var errChanged = errors.New("the file changed while it was being sent")
-
-// A stamp is what the file system says of a file. No program can set the time of the last change, as it can the other.
-type stamp struct {
-	device, file      uint64
-	size              int64
-	modified, changed int64 // Unix nanoseconds
-	links             uint64
-}
-
-// unsettled returns how long a further change might still leave the stamp as it is.
-func (s stamp) unsettled() time.Duration {
-	tick := fineTick
-	if s.changed%int64(10*time.Millisecond) == 0 {
-		tick = coarseTick
-	}
-	if age := time.Since(time.Unix(0, s.changed)); age.Abs() < tick {
-		return min(tick, tick-age)
-	}
-	return 0
-}
-
-// A digest is what reading a file has shown.
-type digest struct {
-	sum    [sha256.Size]byte
-	pieces []uint64 // a checksum of each; nil if the file is too large to have been read
-	utf8   bool
-}
 
 // A version is one content of an open file. Its reader gives those bytes or an error, never a mixture of two versions.
+//
+// Each piece is checked against the digest. A large file has no pieces at first, and its stamp vouches for it.
+// If the stamp changes, the file is read again to see whether the promised bytes did.
 type version struct {
-	*digest
-	stamp
+	digest // of a large file, only the size and perhaps the sum
+	host   *Handler
 	source *item
-	piece  []byte // the one that was read last
-	at     int64  // its offset
+	stamp  disk.Stamp
+	given  map[int64]uint64 // while there is no sum, the checksum of each piece that was read
+	piece  []byte           // the one that was read last
+	at     int64            // its offset
+	err    error
 }
 
-var (
-	pieceSeed  = maphash.MakeSeed()
-	remembered = struct {
-		sync.Mutex
-		digests map[stamp]*digest
-	}{digests: map[stamp]*digest{}}
-)
-
-func readVersion(file *item) (*version, error) {
-	s, err := stampOf(file.File)
+// version returns a file's present content, unless that is held back. It waits only so long for a large file's sum.
+func (h *Handler) version(ctx context.Context, file *item, patience time.Duration) (*version, error) {
+	v := &version{host: h, source: file, stamp: file.stamp, at: -1}
+	if file.stamp.Size <= large {
+		return v, v.read(file.stamp.Size)
+	}
+	time.Sleep(file.stamp.Unsettled())
+	known, err := h.published(file)
 	if err != nil {
 		return nil, err
 	}
-	v := &version{stamp: s, source: file, at: -1}
-	if s.size > neverRead {
-		time.Sleep(s.unsettled())
-		// The device's number is left out, since it may change at a restart.
-		v.digest = &digest{sum: sha256.Sum256(fmt.Append(nil, s.file, s.size, s.modified, s.changed, file.place))}
-		return v, nil
+	if v.size, v.sum = file.stamp.Size, known.Sum; !known.hashed() {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if known = h.hashLater(file.place).await(ctx); known.Stamp == file.stamp {
+			v.sum = known.Sum
+		}
 	}
-	if s.size > alwaysRead {
-		defer takeTurn(s)()
+	if v.sum == (filelist.Sum{}) {
+		v.given = map[int64]uint64{}
 	}
-	remembered.Lock()
-	v.digest = remembered.digests[s]
-	remembered.Unlock()
-	if v.digest != nil {
-		return v, nil
-	}
-	settled := s.unsettled() == 0
-	if v.digest, v.size, err = digestOf(io.NewSectionReader(file, 0, s.size)); err == nil && settled && v.size > alwaysRead {
-		remember(v.stamp, v.digest)
-	}
-	return v, err
+	return v, nil
 }
 
-// turns has a channel for each stamp that is being read, which closes when that is done.
-var turns sync.Map
-
-// takeTurn waits until nobody else is reading a stamp's file. A crowd whose
-// every request read it would keep the router from its tunnels for seconds.
-func takeTurn(s stamp) (done func()) {
-	mine := make(chan struct{})
-	for {
-		other, taken := turns.LoadOrStore(s, mine)
-		if !taken {
-			return func() {
-				turns.Delete(s)
-				close(mine)
-			}
-		}
-		<-other.(chan struct{})
+// read takes the version's digest, and judges the very bytes that it stands for.
+func (v *version) read(size int64) error {
+	h, place := v.host, v.source.place
+	settled := v.stamp.Unsettled() == 0
+	d, err := h.digest(v.source, v.stamp, size)
+	if err != nil {
+		return err
 	}
-}
-
-// remember forgets a stamp if d is nil.
-func remember(s stamp, d *digest) {
-	remembered.Lock()
-	defer remembered.Unlock()
-	if d == nil {
-		delete(remembered.digests, s)
-		return
+	v.digest = *d
+	known := h.memory.get(place)
+	if known.Sum != d.sum {
+		known.Traces, known.Sum = metadata.Find(place, v.reader()), d.sum
 	}
-	for other := range remembered.digests {
-		if len(remembered.digests) < maxRemembered {
-			break
-		}
-		delete(remembered.digests, other)
+	if known.Stamp = v.stamp; v.err != nil {
+		return v.err
 	}
-	remembered.digests[s] = d
-}
-
-func digestOf(file *io.SectionReader) (d *digest, size int64, err error) {
-	d = &digest{pieces: []uint64{}, utf8: true}
-	whole, buffer := sha256.New(), make([]byte, min(file.Size()+1, pieceSize))
-	var text []byte // after each piece, the start of a character that the next piece finishes
-	for {
-		n, err := io.ReadFull(file, buffer)
-		last := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-		if err != nil && !last {
-			return nil, 0, err
-		}
-		piece := buffer[:n]
-		whole.Write(piece)
-		d.pieces, size = append(d.pieces, maphash.Bytes(pieceSeed, piece)), size+int64(n)
-		if d.utf8 {
-			text = append(text, piece...)
-			end := len(text)
-			if !last {
-				end = lastRuneStart(text)
-			}
-			// UTF-16 and ISO 2022 can be valid UTF-8 too.
-			d.utf8 = utf8.Valid(text[:end]) && bytes.IndexByte(piece, 0) < 0 && !bytes.Contains(piece, []byte("\x1b$"))
-			text = append(text[:0], text[end:]...)
-		}
-		if last {
-			whole.Sum(d.sum[:0])
-			return d, size, nil
-		}
+	if settled && d.size == v.stamp.Size {
+		h.memory.put(place, known)
 	}
-}
-
-func lastRuneStart(text []byte) int {
-	at := len(text) - 1
-	for at > len(text)-utf8.UTFMax && !utf8.RuneStart(text[at]) {
-		at--
-	}
-	return at
+	known.Stamp.Size = d.size
+	return h.release(v.source, &known)
 }
 
 func (v *version) reader() *io.SectionReader { return io.NewSectionReader(v, 0, v.size) }
@@ -195,28 +96,52 @@ func (v *version) ReadAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (v *version) load(at int64) error {
-	if at == v.at {
-		return nil
+	if at == v.at || v.err != nil {
+		return v.err
 	}
 	if v.piece == nil {
 		v.piece = make([]byte, min(v.size, pieceSize))
 	}
 	v.piece, v.at = v.piece[:min(v.size-at, pieceSize)], -1
-	if _, err := v.source.ReadAt(v.piece, at); err != nil || !v.intact(at) {
-		remember(v.stamp, nil)
-		return errChanged
+	if _, err := v.source.ReadAt(v.piece, at); err != nil || !v.intact(at/pieceSize) {
+		v.host.digests.forget(reading{v.source.place, v.stamp, v.size})
+		v.err = errChanged
+		return v.err
 	}
 	v.at = at
 	return nil
 }
 
-func (v *version) intact(at int64) bool {
+func (v *version) intact(index int64) bool {
+	if v.pieces == nil {
+		now, err := disk.StampOf(v.source.File)
+		if now.Links != v.stamp.Links { // a new release took its name, which counts as a change but is none to its bytes
+			v.stamp.Links, v.stamp.Changed = now.Links, now.Changed
+		}
+		if err != nil || now != v.stamp && !v.survives(now) {
+			return false
+		}
+	}
 	if v.pieces != nil {
-		return maphash.Bytes(pieceSeed, v.piece) == v.pieces[at/pieceSize]
+		return maphash.Bytes(pieceSeed, v.piece) == v.pieces[index]
 	}
-	now, err := stampOf(v.source.File)
-	if now.links != v.links { // a new release took its name, which counts as a change but is none to its bytes
-		now.links, now.changed = v.links, v.changed
+	if v.given != nil {
+		v.given[index] = maphash.Bytes(pieceSeed, v.piece)
 	}
-	return err == nil && now == v.stamp
+	return true
+}
+
+// survives reports whether the file still has all that was promised or given. If so, its pieces vouch from now on.
+func (v *version) survives(now disk.Stamp) bool {
+	again := &version{host: v.host, source: v.source, stamp: now, at: -1}
+	if again.read(v.size) != nil || again.size != v.size || v.given == nil && again.sum != v.sum {
+		return false
+	}
+	for index, checksum := range v.given {
+		if again.pieces[index] != checksum {
+			return false
+		}
+	}
+	v.pieces, v.stamp, v.given = again.pieces, now, nil
+	return true
 }

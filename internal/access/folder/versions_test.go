@@ -14,18 +14,20 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/disk"
 )
 
 // folderOf publishes files that all have one time, as reproducible builds make them.
-func folderOf(t *testing.T, files map[string]string) Handler {
-	h := Handler{Path: t.TempDir(), TagKey: []byte("key")}
+func folderOf(t *testing.T, files map[string]string) *Handler {
+	h := &Handler{Path: t.TempDir(), TagKey: []byte("key"), Listed: true, hashWait: time.Hour}
 	for name, text := range files {
 		put(t, h, name, text)
 	}
 	return h
 }
 
-func put(t *testing.T, h Handler, name, text string) {
+func put(t *testing.T, h *Handler, name, text string) {
 	name = filepath.Join(h.Path, name)
 	must(t, os.MkdirAll(filepath.Dir(name), 0o700))
 	must(t, os.WriteFile(name, []byte(text), 0o600))
@@ -40,14 +42,14 @@ func patch(t *testing.T, name string, size, at int64, value byte) {
 	must(t, errors.Join(err, file.Truncate(size), file.Close(), os.Chtimes(name, time.Unix(1, 0), time.Unix(1, 0))))
 }
 
-var sizes = []int64{3 * pieceSize, alwaysRead + 1, neverRead + 1}
+var sizes = []int64{3 * pieceSize, alwaysRead + 1, large + 1}
 
 func TestAChangeThatKeepsSizeAndTimeIsSeen(t *testing.T) {
 	for _, size := range sizes {
 		h := folderOf(t, nil)
 		name := filepath.Join(h.Path, "book")
 		patch(t, name, size, size-1, 'a')
-		time.Sleep(2 * fineTick) // so that its digest is remembered
+		time.Sleep(2 * disk.FineTick) // so that its digest is remembered
 		old := get(h, "/book", "Range", "bytes=0-0").Header()
 		if got := get(h, "/book", "If-None-Match", old.Get("ETag")).Code; got != http.StatusNotModified {
 			t.Errorf("%d bytes, unchanged: %d", size, got)
@@ -149,8 +151,42 @@ func TestDigestKnowsUTF8AcrossPieces(t *testing.T) {
 	for shift := range 5 {
 		text := []byte(strings.Repeat("x", shift) + strings.Repeat("𝄞", pieceSize/2))
 		for want, content := range map[bool][]byte{true: text, false: text[:len(text)-1]} {
-			if d, _, err := digestOf(io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))); err != nil || d.utf8 != want {
+			if d, err := digestOf(io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), nil); err != nil || d.utf8 != want {
 				t.Errorf("shifted by %d: %v, %v", shift, d.utf8, err)
+			}
+		}
+	}
+}
+
+// withoutSum keeps a file's hash from ever being ready.
+func withoutSum(h *Handler, place string) {
+	h.hashWait, h.hashing.jobs = 1, map[string]*hashJob{place: {}}
+}
+
+func TestADownloadSurvivesWhatLeavesItsBytesAlone(t *testing.T) {
+	const size = large + 1
+	for what, c := range map[string]struct {
+		change func(name string)
+		whole  bool
+	}{
+		"appended":  {func(name string) { patch(t, name, size+9, size+8, 'b') }, true},
+		"touched":   {func(name string) { must(t, os.Chtimes(name, time.Now(), time.Now())) }, true},
+		"renamed":   {func(name string) { must(t, os.Rename(name, name+".new")) }, true},
+		"truncated": {func(name string) { must(t, os.Truncate(name, size-1)) }, false},
+		"rewritten": {func(name string) { patch(t, name, size, 0, 'b'); patch(t, name, size, size-1, 'b') }, false},
+	} {
+		for _, tagged := range []bool{true, false} {
+			h := folderOf(t, nil)
+			if !tagged {
+				withoutSum(h, "book")
+			}
+			name := filepath.Join(h.Path, "book")
+			patch(t, name, size, size-1, 'a')
+			reply := meddler{httptest.NewRecorder(), sync.OnceFunc(func() { c.change(name) })}
+			reply.Body.Grow(size)
+			h.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/book", nil))
+			if whole := reply.Body.Len() == size; whole != c.whole || tagged != (reply.Header().Get("ETag") != "") {
+				t.Errorf("%s, tagged %v: %d bytes came, with the tag %s", what, tagged, reply.Body.Len(), reply.Header().Get("ETag"))
 			}
 		}
 	}

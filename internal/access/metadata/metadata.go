@@ -20,6 +20,9 @@ import (
 // reach bounds what is read of a file's start, of its end, and of each packed part. Metadata lies at one end.
 const reach = 1 << 20
 
+// Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
+const Edition = 1
+
 // Traces is what a file gives away.
 type Traces struct{ Author, Place bool }
 

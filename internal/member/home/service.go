@@ -16,6 +16,9 @@ type Service struct {
 
 	Folder  string `json:"folder,omitempty"`   // an absolute path
 	OneFile bool   `json:"one_file,omitempty"` // Folder is a file
+	// Listed lets readers list and mirror all files, also those beside a front page. Folders that were published
+	// before there was such a list lack it, since their members may count on a file that nothing links to.
+	Listed bool `json:"listed,omitempty"`
 
 	Target     string     `json:"target,omitempty"` // HOST:PORT, or SocketPrefix and an absolute path
 	From       netip.Addr `json:"from,omitzero"`    // where visitors seem to come from, if the member chose

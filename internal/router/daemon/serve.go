@@ -22,7 +22,7 @@ type port struct {
 // A service is a published folder or program, from when the router takes it up until the member changes it.
 type service struct {
 	home.Service
-	files     folder.Handler
+	files     *folder.Handler
 	program   *program.Program
 	published context.Context
 	withdraw  func()
@@ -48,8 +48,11 @@ func (d *Daemon) applyServices() {
 			p := portOf(b, wanted)
 			if services[p] = d.services[p]; services[p] == nil || services[p].Service != wanted || string(services[p].files.TagKey) != string(tagKey[:]) {
 				s := &service{Service: wanted, program: program.New(wanted)}
-				s.files = folder.Handler{Path: s.Folder, OneFile: s.OneFile, Private: d.dir.Path(""), TagKey: tagKey[:]}
 				s.published, s.withdraw = context.WithCancel(d.running)
+				s.files = &folder.Handler{
+					Path: s.Folder, OneFile: s.OneFile, Private: d.dir.Path(""), TagKey: tagKey[:],
+					Listed: s.Listed, Allowed: folder.AllowAll, Stop: s.published.Done(),
+				}
 				services[p] = s
 			}
 		}

@@ -1,0 +1,154 @@
+// Package filelist is the format in which a published folder lists its names, sizes and content hashes,
+// and the requests by which a mirror copies it. docs/protocol/folders.md describes both.
+package filelist
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// The paths that a published folder answers. No file can have them, since names that start with a dot are not served.
+const (
+	ListPath   = "/.wick/list"
+	PartPrefix = "/.wick/part/"
+)
+
+// The limits of a list. They bound what a site can make a mirror hold.
+const (
+	MaxEntries = 1_000_000
+	MaxBytes   = 256 << 20
+	MaxName    = 4096
+	MaxSize    = 1 << 44
+)
+
+const (
+	heading = "wick-list 1"
+	ending  = "end"
+	noSum   = "-"
+)
+
+// ErrNotAList is the error for an answer that does not even begin like a list.
+var ErrNotAList = errors.New("it is no list of files")
+
+// A Sum is the SHA-256 hash of a file's content.
+type Sum [sha256.Size]byte
+
+func (s Sum) String() string { return hex.EncodeToString(s[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Sum) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Sum) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(s)) {
+		return fmt.Errorf("a hash has %d digits", len(text))
+	}
+	_, err := hex.Decode(s[:], text)
+	return err
+}
+
+// An Entry is one file or folder.
+type Entry struct {
+	Name string // its path from the top, with slashes; a folder's ends in one
+	Size int64
+	Sum  Sum // zero for a folder, and for a file that the site has yet to hash
+}
+
+// IsFolder reports whether the entry is a folder.
+func (e Entry) IsFolder() bool { return strings.HasSuffix(e.Name, "/") }
+
+// Pending reports whether the entry is a file whose hash is not ready.
+func (e Entry) Pending() bool { return !e.IsFolder() && e.Sum == Sum{} }
+
+// String returns the entry's line.
+func (e Entry) String() string {
+	sum := noSum
+	if e.Sum != (Sum{}) {
+		sum = e.Sum.String()
+	}
+	return sum + " " + strconv.FormatInt(e.Size, 10) + " " + Escape(e.Name)
+}
+
+// Escape spells a name as the path of a URL does.
+func Escape(name string) string { return strings.ReplaceAll(url.PathEscape(name), "%2F", "/") }
+
+// ParseEntry reads a line. It refuses any name that could lead out of a copy or into its hidden files.
+func ParseEntry(line string) (e Entry, err error) {
+	sum, rest, _ := strings.Cut(line, " ")
+	size, name, _ := strings.Cut(rest, " ")
+	if sum != noSum {
+		if err := e.Sum.UnmarshalText([]byte(sum)); err != nil {
+			return e, err
+		}
+	}
+	if e.Size, err = strconv.ParseInt(size, 10, 64); err != nil || e.Size < 0 || e.Size > MaxSize {
+		return e, fmt.Errorf("%.30q is no size of up to 16 TiB", size)
+	}
+	e.Name, err = url.PathUnescape(strings.Clone(name))
+	for step := range strings.SplitSeq(strings.TrimSuffix(e.Name, "/"), "/") {
+		if err != nil || len(e.Name) > MaxName || step == "" || step[0] == '.' || strings.Contains(step, "\x00") {
+			return e, fmt.Errorf("%.100q is no name that a folder publishes", name)
+		}
+	}
+	return e, nil
+}
+
+// Append writes a list of entries, which must be in the order of their names' bytes.
+func Append(list []byte, entries []Entry) []byte {
+	list = append(list, heading+"\n"...)
+	for _, e := range entries {
+		list = append(append(list, e.String()...), '\n')
+	}
+	return append(list, ending+"\n"...)
+}
+
+// Read reads a whole list. Each entry comes after the folder that holds it, and no name comes twice.
+func Read(r io.Reader) (entries []Entry, _ error) {
+	lines := bufio.NewScanner(r)
+	if !lines.Scan() && lines.Err() != nil && !errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return nil, lines.Err()
+	} else if first := lines.Text(); first != heading && strings.HasPrefix(first, "wick-list ") {
+		return nil, fmt.Errorf("it has the format %.20q: upgrade wick", first)
+	} else if first != heading {
+		return nil, ErrNotAList
+	}
+	isFolder, previous, size := map[string]bool{"": true}, "", 0
+	for lines.Scan() && lines.Err() == nil {
+		if lines.Text() == ending {
+			return entries, nil
+		}
+		if size += len(lines.Bytes()) + 1; size > MaxBytes || len(entries) == MaxEntries {
+			return nil, fmt.Errorf("it has more than %d entries or %d MiB", MaxEntries, MaxBytes>>20)
+		}
+		e, err := ParseEntry(lines.Text())
+		name := strings.TrimSuffix(e.Name, "/")
+		if _, taken := isFolder[name]; err == nil && (taken || e.Name <= previous || !isFolder[name[:max(0, strings.LastIndexByte(name, '/'))]]) {
+			err = fmt.Errorf("%.100q is out of its place", e.Name)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", len(entries)+2, err)
+		}
+		entries, isFolder[name], previous = append(entries, e), e.IsFolder(), e.Name
+	}
+	return nil, errors.Join(io.ErrUnexpectedEOF, lines.Err())
+}
+
+// PartURL returns the path and query that ask for some bytes of a file.
+func PartURL(name string, from, size int64) string {
+	return fmt.Sprintf("%s%s?%d+%d", PartPrefix, Escape(name), from, size)
+}
+
+// ParsePart reads the query of a PartURL.
+func ParsePart(query string) (from, size int64, ok bool) {
+	start, length, _ := strings.Cut(query, "+")
+	from, badStart := strconv.ParseInt(start, 10, 64)
+	size, badLength := strconv.ParseInt(length, 10, 64)
+	return from, size, badStart == nil && badLength == nil && min(from, size) >= 0 && max(from, size) <= MaxSize
+}

@@ -1,0 +1,174 @@
+package folder
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
+)
+
+var errNotListed = errors.New("a front page stands in place of a list")
+
+// serveList answers with the names, sizes and hashes of all that is published.
+func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, listed bool) {
+	list, done, err := h.shareList(t, listed)
+	defer done()
+	switch {
+	case errors.Is(err, errNotListed):
+		http.Error(w, "This site does not list its files.", http.StatusForbidden)
+		return
+	case err != nil: // a mirror would take a partial list to mean that the rest was dropped
+		unavailable(w)
+		return
+	}
+	tag := h.tag(list.sum).header()
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("Cache-Control", "no-cache")
+	w.Header().Set("Vary", "Accept-Encoding")
+	w.Header().Set("ETag", "W/"+tag)
+	if strings.Contains(r.Header.Get("If-None-Match"), tag) {
+		w.WriteHeader(http.StatusNotModified)
+		return
+	}
+	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+		packed, done, _ := h.share("packed "+tag, func() ([]byte, error) { return pack(list.bytes), nil })
+		defer done()
+		w.Header().Set("Content-Encoding", "gzip")
+		list = packed
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(list.bytes)))
+	_, _ = w.Write(list.bytes) // the visitor may have left
+}
+
+func (h *Handler) shareList(t *tree, listed bool) (_ *body, done func(), _ error) {
+	return h.share("list "+strconv.FormatBool(listed), func() ([]byte, error) {
+		entries, err := h.list(t, listed)
+		return filelist.Append(make([]byte, 0, 100*len(entries)), entries), err
+	})
+}
+
+// Tag returns the entity tag of the list that another holder would get now. It looks at each name in the folder.
+func (h *Handler) Tag() (string, error) {
+	t, err := h.openTree()
+	if err != nil {
+		return "", err
+	}
+	defer t.Close()
+	list, done, err := h.shareList(t, true)
+	defer done()
+	if err != nil {
+		return "", err
+	}
+	return "W/" + h.tag(list.sum).header(), nil
+}
+
+func pack(data []byte) []byte {
+	var packed bytes.Buffer
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // neither the level nor a buffer can fail
+	_, _ = packer.Write(data)
+	packer.Close()
+	return packed.Bytes()
+}
+
+// list waits only so long for hashes. The rest are worked out in the background, for a later list.
+func (h *Handler) list(t *tree, listed bool) (entries []filelist.Entry, err error) {
+	var refusal error
+	places := map[int]string{} // of the entries that lack a sum
+	err = walk{
+		Handler: h, tree: t, throughLinks: true,
+		enter: func(_ string, directory *item, names []string) {
+			if !listed && hasFrontPage(directory, names) {
+				refusal = errNotListed
+			}
+		},
+		visit: func(e entry) {
+			if _, leftOut := errors.AsType[LeftOutError](e.err); e.err != nil {
+				if !leftOut && !errors.Is(e.err, fs.ErrPermission) && !errors.Is(e.err, fs.ErrNotExist) {
+					refusal = e.err
+				}
+			} else if e.isDir() {
+				entries = append(entries, filelist.Entry{Name: e.name})
+			} else {
+				if !e.hashed() {
+					places[len(entries)] = e.place
+				}
+				entries = append(entries, filelist.Entry{Name: e.name, Size: e.Stamp.Size, Sum: e.Sum})
+			}
+		},
+	}.run()
+	if err := errors.Join(err, refusal); err != nil {
+		return nil, err
+	}
+	h.addSums(t, entries, places)
+	slices.SortFunc(entries, func(a, b filelist.Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries, nil
+}
+
+func (h *Handler) addSums(t *tree, entries []filelist.Entry, places map[int]string) {
+	ctx, cancel := context.WithDeadline(context.Background(), time.Now().Add(h.patience()))
+	defer cancel()
+	add := func(i int, known facts) {
+		if known.hashed() {
+			entries[i].Size, entries[i].Sum = known.Stamp.Size, known.Sum
+		}
+	}
+	jobs := map[int]*hashJob{}
+	for i, place := range places {
+		if entries[i].Size > large || ctx.Err() != nil {
+			jobs[i] = h.hashLater(place)
+		} else {
+			known, _ := h.hashAt(t, place) // it has changed, and the next list says how
+			add(i, known)
+		}
+	}
+	for i, job := range jobs {
+		add(i, job.await(ctx))
+	}
+}
+
+// servePart sends some bytes of a file as it is now. A mirror checks them against the list's hash, so this waits
+// for none, and leaves out the headers that would outweigh a small file.
+func (h *Handler) servePart(w http.ResponseWriter, r *http.Request, file *item) {
+	from, size, ok := filelist.ParsePart(r.URL.RawQuery)
+	if _, err := h.published(file); err != nil {
+		notFound(w)
+		return
+	} else if !ok || from+size > file.stamp.Size {
+		http.Error(w, "The file has no such part.", http.StatusRequestedRangeNotSatisfiable)
+		return
+	}
+	clear(w.Header())
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	// If the file fails midway, the reply is shorter than it says, and its connection is closed.
+	_, _ = io.Copy(w, io.NewSectionReader(judgedFile{h, file}, from, size))
+}
+
+// A judgedFile gives no bytes of a file that has been changed into one that is held back.
+type judgedFile struct {
+	host *Handler
+	file *item
+}
+
+func (f judgedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.file.ReadAt(p, offset)
+	now, failed := disk.StampOf(f.file.File)
+	if failed == nil && (now != f.file.stamp || now.Unsettled() > 0) {
+		f.file.stamp = now
+		_, failed = f.host.published(f.file)
+	}
+	if failed != nil {
+		return 0, failed
+	}
+	return n, err
+}

@@ -1,0 +1,133 @@
+package folder
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/gob"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/disk"
+)
+
+const (
+	// memoryFolder is in the router's directory. It may be deleted at any time.
+	memoryFolder = "folder-cache"
+	// worthSaving is how much reading it takes before the facts are written down again.
+	worthSaving = 5 * time.Second
+)
+
+// facts are what is known of a file's content at one stamp.
+type facts struct {
+	Stamp  disk.Stamp
+	Traces metadata.Traces
+	Sum    filelist.Sum // zero until it is hashed
+}
+
+func (f facts) hashed() bool { return f.Sum != filelist.Sum{} }
+
+// memory has the facts of each place, so that no file is read twice, even after a restart.
+type memory struct {
+	sync.Mutex
+	known   map[string]facts
+	pruned  int           // how many were known after the last pruning
+	unsaved time.Duration // of reading
+	written time.Time     // the saved file's time, when it was last read
+}
+
+type savedMemory struct {
+	Edition int
+	Known   map[string]facts
+}
+
+func (m *memory) get(place string) facts {
+	m.Lock()
+	defer m.Unlock()
+	return m.known[place]
+}
+
+func (m *memory) put(place string, f facts) {
+	m.Lock()
+	defer m.Unlock()
+	if m.known == nil {
+		m.known = map[string]facts{}
+	}
+	if old := m.known[place]; f.hashed() || old.Stamp != f.Stamp {
+		m.known[place] = f
+	}
+}
+
+func (m *memory) spent(since time.Time) {
+	m.Lock()
+	defer m.Unlock()
+	m.unsaved += time.Since(since)
+}
+
+// saves is false for a copy, whose files are not judged.
+func (h *Handler) saves() bool { return h.Private != "" && h.Copy == nil }
+
+func (h *Handler) memoryPath() string {
+	return filepath.Join(h.Private, memoryFolder, filelist.Sum(sha256.Sum256([]byte(h.Path))).String()[:16])
+}
+
+// recall takes up what an earlier run or a command has saved. Facts hold only for their stamp, so old ones do no harm.
+func (h *Handler) recall() {
+	if !h.saves() {
+		return
+	}
+	info, err := os.Stat(h.memoryPath())
+	m := &h.memory
+	m.Lock()
+	defer m.Unlock()
+	if err != nil || info.ModTime().Equal(m.written) {
+		return
+	}
+	m.written = info.ModTime()
+	data, _ := os.ReadFile(h.memoryPath()) // what cannot be read is worked out again
+	split := max(0, len(data)-sha256.Size)
+	var saved savedMemory
+	if sum := sha256.Sum256(data[:split]); !bytes.Equal(sum[:], data[split:]) ||
+		gob.NewDecoder(bytes.NewReader(data)).Decode(&saved) != nil || saved.Edition != metadata.Edition || saved.Known == nil {
+		return
+	}
+	for place, own := range m.known {
+		if other, both := saved.Known[place]; !both || own.Stamp.Changed > other.Stamp.Changed || own.Stamp == other.Stamp && own.hashed() {
+			saved.Known[place] = own
+		}
+	}
+	m.known = saved.Known
+}
+
+// tidy forgets files that have gone, once there may be many, and saves the rest if they were costly to learn.
+func (h *Handler) tidy(t *tree) {
+	m := &h.memory
+	m.Lock()
+	defer m.Unlock()
+	save := h.saves() && m.unsaved > worthSaving
+	if !save && len(m.known) < 2*m.pruned+1000 {
+		return
+	}
+	maps.DeleteFunc(m.known, func(place string, _ facts) bool {
+		_, err := os.Lstat(filepath.Join(t.top, place))
+		return err != nil
+	})
+	if m.pruned = len(m.known); !save {
+		return
+	}
+	m.unsaved = 0
+	var data bytes.Buffer
+	_ = gob.NewEncoder(&data).Encode(savedMemory{metadata.Edition, m.known}) // a buffer cannot fail
+	sum := sha256.Sum256(data.Bytes())
+	data.Write(sum[:])
+	// A failure costs only time, and the sum shows a write that was cut short.
+	_ = os.Mkdir(filepath.Dir(h.memoryPath()), 0o700)
+	_ = os.WriteFile(h.memoryPath(), data.Bytes(), 0o600)
+	if info, err := os.Stat(h.memoryPath()); err == nil {
+		m.written = info.ModTime()
+	}
+}

@@ -1,0 +1,73 @@
+package folder
+
+import (
+	"crypto/sha256"
+	"sync"
+	"time"
+)
+
+// turns gives all who want the same thing one lock and one value, for as long as any of them stays.
+type turns[K comparable, V any] struct {
+	mu   sync.Mutex
+	open map[K]*turn[V]
+}
+
+type turn[V any] struct {
+	sync.Mutex
+	value V
+	users int
+	leave func()
+}
+
+func (t *turns[K, V]) join(key K) *turn[V] {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.open == nil {
+		t.open = map[K]*turn[V]{}
+	}
+	shared := t.open[key]
+	if shared == nil {
+		shared = &turn[V]{leave: func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			if t.open[key].users--; t.open[key].users == 0 {
+				delete(t.open, key)
+			}
+		}}
+		t.open[key] = shared
+	}
+	shared.users++
+	return shared
+}
+
+// A body is a reply that was made, not read from a file.
+type body struct {
+	bytes []byte
+	sum   [sha256.Size]byte
+}
+
+type madeBody struct {
+	*body
+	began time.Time
+}
+
+// share makes a reply once for a crowd, and holds it once while they read. Yet nobody gets one that was begun
+// before they asked, so it is never stale.
+func (h *Handler) share(key string, build func() ([]byte, error)) (_ *body, done func(), _ error) {
+	asked := time.Now()
+	turn := h.bodies.join(key)
+	turn.Lock()
+	defer turn.Unlock()
+	if made := &turn.value; !made.began.After(asked) {
+		began := time.Now()
+		bytes, err := build()
+		if err != nil {
+			return nil, turn.leave, err
+		}
+		if sum := sha256.Sum256(bytes); made.body == nil || made.sum != sum {
+			made.body = &body{bytes, sum}
+		}
+		made.began = began
+	}
+	return turn.value.body, turn.leave, nil
+}

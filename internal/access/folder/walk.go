@@ -1,0 +1,127 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
+)
+
+// An entry is one name in a directory, as visitors would find it.
+type entry struct {
+	name, place string
+	facts             // of a directory, only the stamp
+	linked      bool  // the name is a symbolic link
+	err         error // why it is not published
+}
+
+func (e entry) isDir() bool { return e.Stamp.Type == fs.ModeDir }
+
+// entries goes through names in a directory. It opens only the files that have changed since they were last judged.
+func (h *Handler) entries(t *tree, directory *item, names []string, yield func(entry)) error {
+	for i, name := range names {
+		if i%64 == 0 {
+			if err := giveWay(h.Stop); err != nil {
+				return err
+			}
+		}
+		e := entry{name: name, place: filepath.Join(directory.place, name)}
+		stamp, err := disk.StampIn(directory.File, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		e.Stamp, e.linked = stamp, stamp.Type == fs.ModeSymlink
+		if e.err = judgeName(name); e.err == nil {
+			known := h.memory.get(e.place)
+			if err == nil && known.Stamp == stamp && h.allows(e.place, known, func(sum filelist.Sum) bool { return sum == known.Sum }) {
+				e.facts = known
+			} else if e.linked {
+				h.examine(&e, func() (*item, error) { return t.child(directory.place, name) })
+			} else {
+				h.examine(&e, func() (*item, error) { return t.open(e.place, name) })
+			}
+		}
+		if e.err == nil && e.isDir() && h.Copy != nil && !h.Copy.Has(slashed(e.place)+"/", 0, func(filelist.Sum) bool { return true }) {
+			e.err = ErrNotCopied
+		}
+		yield(e)
+	}
+	return nil
+}
+
+func (h *Handler) examine(e *entry, open func() (*item, error)) {
+	found, err := open()
+	if e.err = err; err != nil {
+		return
+	}
+	defer found.Close()
+	if e.place, e.Stamp = found.place, found.stamp; !e.isDir() {
+		e.facts, e.err = h.published(found)
+	}
+}
+
+// A walk goes through all that is in a published folder. Entries are named from the top, and folders' end in a slash.
+type walk struct {
+	*Handler
+	tree *tree
+	// enter is shown each directory with the names in it, and each entry is shown to visit.
+	enter func(path string, directory *item, names []string)
+	visit func(entry)
+	// throughLinks also goes into a directory that a link leads to, but not into further ones from there.
+	throughLinks bool
+}
+
+func (w walk) run() error {
+	if w.OneFile {
+		e := entry{name: filepath.Base(w.Path)}
+		w.examine(&e, func() (*item, error) { return w.tree.open(w.tree.start, e.name) })
+		if e.err != nil && !errors.Is(e.err, ErrHeldBack) {
+			return e.err
+		}
+		w.visit(e)
+		return nil
+	}
+	return w.into("", w.tree.start, w.throughLinks)
+}
+
+func (w walk) into(path, place string, throughLinks bool) error {
+	directory, err := w.tree.open(place, "")
+	if err != nil {
+		return err
+	}
+	names, err := directory.Readdirnames(-1)
+	var inner []entry
+	if err == nil {
+		slices.Sort(names)
+		w.enter(path, directory, names)
+		err = w.entries(w.tree, directory, names, func(e entry) {
+			if e.name = path + e.name; e.isDir() {
+				e.name += "/"
+			}
+			if !e.isDir() || e.err != nil {
+				w.visit(e)
+			} else if !e.linked || throughLinks && !inside(place, e.place) {
+				inner = append(inner, e)
+			}
+		})
+	}
+	directory.Close()
+	for _, e := range inner {
+		if err == nil {
+			w.visit(e)
+			err = w.into(e.name, e.place, throughLinks && !e.linked)
+		}
+	}
+	return err
+}
+
+// inside reports whether a place is another or lies in it.
+func inside(place, other string) bool {
+	inner, err := filepath.Rel(other, place)
+	return err == nil && filepath.IsLocal(inner)
+}
+
+func slashed(place string) string { return filepath.ToSlash(place) }
