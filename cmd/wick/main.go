@@ -19,6 +19,7 @@ Host    publish, unpublish         put a folder on the mesh, or take it off
         claim, serve, unserve      make a block for a site, and publish a program there
         block, link                manage your blocks; give each reader a link to revoke
 Read    browse, nickname           a browser for the mesh; a short name for a long link
+        mirror                     make a verified copy of a published folder
         forward, connect, tun      reach a site with ssh, git or any other program
 Keys    backup, restore, keys      keep your blocks safe: in a file, on paper, off the router
         rekey, renew               take a block back; give a copied router its own identity
@@ -62,7 +63,7 @@ func rootCommand(a *app) *cobra.Command {
 	root.AddCommand(
 		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
 		publishCommand(a), unpublishCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), blockCommand(a), linkCommand(a),
-		browseCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
+		browseCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),
 		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a), manualCommand(a),

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func mirrorCommand(a *app) *cobra.Command {
+	m := &mirror.Mirror{}
+	cmd := &cobra.Command{
+		Use:   "mirror LINK FOLDER",
+		Short: "Make a verified copy of a published folder, or bring it up to date",
+		Long: "Make FOLDER a copy of a published folder, or bring it up to date. Only what differs is\n" +
+			"fetched, and each file is checked against its hash. Stop it at any time, and run it again\n" +
+			"to go on. A file that you changed in the copy is moved to " + mirror.ChangedFolder + ".",
+		Example: "wick mirror ada.wick ~/archive/ada\nwick mirror http://ada.wick/essays/ essays --delete",
+		Args:    arguments(2, 2),
+	}
+	cmd.Flags().BoolVar(&m.Delete, "delete", false, "remove files that the site has dropped")
+	cmd.Flags().BoolVar(&m.Verify, "verify", false, "read the whole copy again, to find damage")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := a.aim(m, args[0], args[1]); err != nil {
+			return err
+		}
+		ctx, stop := untilStopped(cmd)
+		defer stop()
+		hide := a.showProgress(m.Progress)
+		result, err := m.Sync(ctx)
+		hide()
+		a.tellOfCopy(m, result)
+		if ctx.Err() != nil {
+			return errors.New("stopped: run the same command again to go on")
+		} else if err != nil {
+			return a.mirrorFailure(err, result)
+		}
+		a.printf("%s is up to date: %s (%s). Fetched %s (%s).", printable(args[1]), plural(result.Files, "file"), folder.Size(result.Bytes),
+			plural(result.Fetched, "file"), folder.Size(result.Received))
+		return nil
+	}
+	return cmd
+}
+
+// aim points a mirror at a site and a folder, as the member typed them.
+func (a *app) aim(m *mirror.Mirror, link, typed string) error {
+	dir, err := a.open()
+	if err != nil {
+		return err
+	}
+	state, err := dir.State()
+	if err != nil {
+		return err
+	}
+	found, err := findDestination(state, link)
+	if err != nil {
+		return err
+	}
+	port := uint16(httpPort)
+	if found.port != "" {
+		if port, err = parsePort(found.port); err != nil {
+			return err
+		}
+	}
+	if typed == "" { // as a script's unset variable gives
+		return errors.New("the name of the folder is empty")
+	}
+	if m.Folder, err = filepath.Abs(typed); err != nil {
+		return err
+	}
+	if within(dir.Path(""), m.Folder) || within(m.Folder, dir.Path("")) {
+		return fmt.Errorf("%s holds the router's directory or lies in it: give the copy a folder of its own", m.Folder)
+	}
+	site, _ := state.Resolve(found.host) // it was just resolved
+	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), pathIn(link)
+	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }
+	return nil
+}
+
+// pathIn returns the path that follows the host in a pasted link.
+func pathIn(typed string) string {
+	text := home.Visible(strings.TrimSpace(typed))
+	if at := strings.LastIndex(text, "://"); at >= 0 {
+		text = text[at+len("://"):]
+	}
+	_, path, _ := strings.Cut(text, "/")
+	if end := strings.IndexAny(path, "?#<>\"\r\n"); end >= 0 {
+		path = path[:end]
+	}
+	// What follows a slash and a space is no longer the link, nor is the end of the sentence around it.
+	path, _, _ = strings.Cut("/"+path, "/ ")
+	if trimmed := strings.TrimRight(path, ".,;:!)]'’”» "); strings.HasSuffix(trimmed, "/") || !strings.Contains(path, "(") {
+		path = trimmed
+	}
+	if plain, err := url.PathUnescape(path); err == nil {
+		return plain
+	}
+	return path
+}
+
+func (a *app) tellOfCopy(m *mirror.Mirror, result mirror.Result) {
+	if result.Removed > 0 {
+		a.sayf("Removed %s that the site has dropped.", plural(result.Removed, "file"))
+	}
+	if len(result.Dropped) > 0 {
+		a.sayf("Kept %s that the site has dropped, which --delete would remove: %s", plural(len(result.Dropped), "file"), someNames(result.Dropped))
+	}
+	if len(result.SetAside) > 0 {
+		a.sayf("These were not as the site had sent them, so they were moved aside:")
+	}
+	for _, name := range result.SetAside {
+		a.sayf("  %s", printable(filepath.Join(m.Folder, name)))
+	}
+}
+
+func (a *app) mirrorFailure(err error, result mirror.Result) error {
+	files, partly := errors.AsType[mirror.FilesError](err)
+	switch {
+	case partly:
+		for _, name := range slices.Sorted(maps.Keys(files)) {
+			a.sayf("  %s: %v", printable(name), files[name])
+		}
+		return fmt.Errorf("the copy is complete but for the %s above, of which any older version was kept: run the same command again later", plural(len(files), "name"))
+	case errors.Is(err, mirror.ErrNoList):
+		return fmt.Errorf("%w: copy it with \"wget -m\" through the proxy", err)
+	case errors.Is(err, mirror.ErrNotListed):
+		return fmt.Errorf("%w: its owner can allow that by running \"wick publish\" on the folder again", err)
+	case result.Received > 0:
+		return fmt.Errorf("%w; run the same command again to go on", err)
+	}
+	return err
+}

@@ -1,0 +1,213 @@
+package mirror
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/gofrs/flock"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
+)
+
+// ErrBusy is the error for a copy that another mirror is writing.
+var ErrBusy = errors.New("another mirror is writing to that folder just now")
+
+// open takes the copy for this pass. From here on every path goes through the root, which no name or link can leave.
+func (p *pass) open() (release func() error, err error) {
+	// A copy that has been made and is gone may be on a disk that is not mounted, so its parents are not made again.
+	if p.record.all() == nil {
+		err = os.MkdirAll(p.Folder, 0o777)
+	} else if err = os.Mkdir(p.Folder, 0o777); errors.Is(err, fs.ErrExist) {
+		err = nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if p.root, err = os.OpenRoot(p.Folder); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(p.Folder, lockFile))
+	if err = p.root.MkdirAll(partsFolder, 0o777); err == nil {
+		var locked bool
+		if locked, err = lock.TryLock(); err == nil && !locked {
+			err = ErrBusy
+		}
+	}
+	if err == nil {
+		err = p.openRecord(p.root)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close(), p.root.Close())
+	}
+	return func() (err error) {
+		for directory := range p.touched {
+			if failed := disk.SyncDir(filepath.Join(p.Folder, directory)); !errors.Is(failed, fs.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
+		}
+		return errors.Join(err, p.closeRecord(p.root), lock.Close(), p.root.Close())
+	}, nil
+}
+
+// stampAt returns the stamp of whatever has a name, without following a link.
+func (p *pass) stampAt(name string) (disk.Stamp, error) {
+	directory, err := disk.OpenIn(p.root, path.Dir(name), os.O_RDONLY|syscall.O_NONBLOCK)
+	if err != nil {
+		return disk.Stamp{}, err
+	}
+	defer directory.Close()
+	return disk.StampIn(directory, path.Base(name))
+}
+
+// pour copies a file's content to w, and reports whether it is an entry's.
+func (p *pass) pour(ctx context.Context, w io.Writer, name string, e filelist.Entry) (bool, error) {
+	file, err := disk.OpenIn(p.root, name, os.O_RDONLY|syscall.O_NONBLOCK)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	if stamp, err := disk.StampOf(file); err != nil || !stamp.Type.IsRegular() || stamp.Size != e.Size {
+		return false, err
+	}
+	sum := sha256.New()
+	for err == nil {
+		if _, err = io.CopyN(io.MultiWriter(sum, w), file, min(e.Size+1, partSize)); err == nil {
+			err = context.Cause(ctx)
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	return filelist.Sum(sum.Sum(nil)) == e.Sum, nil
+}
+
+func (p *pass) holds(ctx context.Context, name string, e filelist.Entry) (bool, error) {
+	return p.pour(ctx, io.Discard, name, e)
+}
+
+// duplicate writes a new file with another's content, and reports whether that is an entry's.
+func (p *pass) duplicate(ctx context.Context, from, to string, e filelist.Entry) (bool, error) {
+	file, err := disk.OpenIn(p.root, to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return false, err
+	}
+	same, err := p.pour(ctx, file, from, e)
+	return same, errors.Join(err, file.Sync(), file.Close())
+}
+
+// expendable returns the stamp of what has a name, if that is just what once came from the site. It reads the
+// file whatever the record says, since a mistake here would lose a member's work.
+func (p *pass) expendable(ctx context.Context, name string) (disk.Stamp, error) {
+	was := p.record.get(name)
+	stamp, err := p.stampAt(name)
+	if err != nil || was.Name == "" || !stamp.Type.IsRegular() {
+		return disk.Stamp{}, nil //nolint:nilerr // it is not expendable, and makeWay tells why
+	}
+	if same, _ := p.holds(ctx, name, was.Entry); !same {
+		return disk.Stamp{}, context.Cause(ctx)
+	}
+	return stamp, nil
+}
+
+// makeWay moves whatever has a name to ChangedFolder, unless it still has the expendable stamp.
+func (p *pass) makeWay(name string, expendable disk.Stamp) error {
+	if stamp, err := p.stampAt(name); errors.Is(err, fs.ErrNotExist) || err == nil && stamp == expendable {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Each clash has a numbered folder, so that a name is kept as it is and nothing is overwritten there either.
+	if err := p.root.MkdirAll(ChangedFolder, 0o777); err != nil {
+		return err
+	}
+	for number := 1; p.aside == ""; number++ {
+		folder := fmt.Sprintf("%s/%d", ChangedFolder, number)
+		if err := p.root.Mkdir(folder, 0o777); err == nil {
+			p.aside = folder
+		} else if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	to := p.aside + "/" + name
+	err := p.root.MkdirAll(path.Dir(to), 0o777)
+	if err == nil {
+		err = p.root.Rename(name, to)
+	}
+	if err == nil {
+		p.result.SetAside, p.touched[path.Dir(to)] = append(p.result.SetAside, to), true
+	}
+	return err
+}
+
+// install gives a verified file its name.
+func (p *pass) install(ctx context.Context, from string, e filelist.Entry) error {
+	old, err := p.expendable(ctx, e.Name)
+	if err != nil {
+		return err
+	}
+	return p.record.put(e, func() (disk.Stamp, error) {
+		if err := p.makeWay(e.Name, old); err != nil {
+			return disk.Stamp{}, err
+		}
+		if err := p.root.Rename(from, e.Name); err != nil {
+			return disk.Stamp{}, err
+		}
+		p.touched[path.Dir(e.Name)] = true
+		p.result.Fetched++
+		p.meter.files.Add(1)
+		return p.stampAt(e.Name)
+	})
+}
+
+func (p *pass) makeFolder(e filelist.Entry) error {
+	name := strings.TrimSuffix(e.Name, "/")
+	stamp, err := p.stampAt(name)
+	exists := err == nil && stamp.Type.IsDir()
+	if exists && p.record.get(e.Name).Name != "" {
+		return nil
+	}
+	return p.record.put(e, func() (disk.Stamp, error) {
+		if exists {
+			return stamp, nil
+		} else if err := p.makeWay(name, disk.Stamp{}); err != nil {
+			return stamp, err
+		}
+		p.touched[path.Dir(name)] = true
+		return stamp, p.root.Mkdir(name, 0o777)
+	})
+}
+
+// remove takes away a file or folder that the site has dropped. A folder with the member's files in it stays.
+func (p *pass) remove(ctx context.Context, e filelist.Entry) error {
+	name := strings.TrimSuffix(e.Name, "/")
+	p.touched[path.Dir(name)] = true
+	if e.IsFolder() {
+		if stamp, err := p.stampAt(name); err == nil && stamp.Type.IsDir() {
+			_ = p.root.Remove(name) // only an empty one goes
+		}
+		return nil
+	}
+	old, err := p.expendable(ctx, name)
+	if err == nil {
+		err = p.makeWay(name, old)
+	}
+	if err == nil {
+		if err = p.root.Remove(name); err == nil {
+			p.result.Removed++
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

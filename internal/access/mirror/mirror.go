@@ -1,0 +1,196 @@
+// Package mirror keeps a verified copy of a published folder. It trusts the site with nothing but the copy's content.
+//
+// A pass fetches the site's list, compares the copy with it, and fetches what differs. A file takes its name only
+// once its hash is the listed one, so the copy never holds a mixture of two versions.
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+const (
+	defaultPatience = 2 * time.Minute
+	// A follower asks for the list every one to two of these, so that its visits have no beat to recognise.
+	defaultPoll = 3 * time.Second
+	// maxStrikes is how often a file may fail to arrive as listed. A follower tries it anew after strikesLast.
+	maxStrikes  = 4
+	strikesLast = 10 * time.Minute
+)
+
+// ErrPending is a follower's report while the site is still hashing files.
+var ErrPending = errors.New("the site is still working out the hashes of some files")
+
+// A Mirror is one copy of one site. It must not be copied.
+type Mirror struct {
+	Folder string
+	// Site names the site without any secret. Files that came from another are not overwritten.
+	Site string
+	// Within is the path of the one folder or file to copy. If it is empty, all is copied.
+	Within string
+	// Dial connects to a holder's HTTP port. It is called several times at once.
+	Dial func(context.Context) (net.Conn, error)
+	// Delete removes the files that the site has dropped. It is off because an archive should outlast a site's
+	// mistakes, and is for a copy that is served as the site: journal/folder-lists.md.
+	Delete bool
+	// Verify reads the whole copy again, which finds damage that the file system has not noticed.
+	Verify bool
+	// Patience is how long the site may be silent or out of reach. The default is two minutes.
+	Patience time.Duration
+
+	poll   time.Duration // for tests
+	record record
+	meter  meter
+}
+
+// A Result says what the copy holds, and what was done to it.
+type Result struct {
+	Files int   // that the site lists
+	Bytes int64 // their sizes together
+	Tag   string
+
+	Fetched  int   // files that were written
+	Received int64 // bytes of them that came from the site
+	Removed  int
+	Dropped  []string // files that the site no longer has, and that were kept
+	SetAside []string // where files that had been changed in the copy now lie, from the copy's top
+}
+
+// Progress is how far the present pass has come.
+type Progress struct {
+	Files, AllFiles int   // of those that differ
+	Bytes, AllBytes int64 // counting what an earlier run had fetched
+	Received        int64 // since the mirror was made
+	Pending         int   // files that the site has yet to hash
+}
+
+type meter struct{ files, allFiles, bytes, allBytes, received, pending atomic.Int64 }
+
+// Progress may be called at any time.
+func (m *Mirror) Progress() Progress {
+	c := &m.meter
+	return Progress{int(c.files.Load()), int(c.allFiles.Load()), c.bytes.Load(), c.allBytes.Load(), c.received.Load(), int(c.pending.Load())}
+}
+
+func (m *Mirror) patience() time.Duration { return cmp.Or(m.Patience, defaultPatience) }
+
+func (m *Mirror) pause(ctx context.Context, share float64) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(time.Duration(float64(cmp.Or(m.poll, defaultPoll)) * share * (1 + rand.Float64()))):
+		return nil
+	}
+}
+
+// A strike counts a file's failures to arrive.
+type strike struct {
+	sum   filelist.Sum
+	count int
+	last  time.Time
+	err   error
+}
+
+// A FilesError has the files that could not be copied, each with its reason. All others were.
+type FilesError map[string]error
+
+func (e FilesError) Error() string {
+	first := slices.Min(slices.Collect(maps.Keys(e)))
+	if len(e) == 1 {
+		return fmt.Sprintf("%q was not copied: %v", first, e[first])
+	}
+	return fmt.Sprintf("%d files were not copied, such as %q: %v", len(e), first, e[first])
+}
+
+// Sync returns nil once the copy holds all that one list of the site names. It can be stopped at any moment,
+// and the next Sync goes on from there.
+func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
+	site := &lister{Mirror: m}
+	defer site.hangUp()
+	list, err := site.fetch(ctx)
+	if err != nil {
+		return result, err // before anything is made, since the link may be mistyped
+	}
+	strikes, hopeful := map[string]strike{}, time.Now()
+	for verify := m.Verify; ; verify = false {
+		received := m.meter.received.Load()
+		if err == nil {
+			p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, verify: verify}
+			if err = p.run(ctx, site.lend()); !p.mayYetFinish(err) {
+				return result, err
+			}
+		}
+		_, broken := errors.AsType[*brokenError](err)
+		if !broken || m.meter.received.Load() > received {
+			hopeful = time.Now()
+		} else if time.Since(hopeful) > m.patience() {
+			return result, err
+		}
+		if err := m.pause(ctx, 0.25); err != nil {
+			return result, err
+		}
+		list, err = site.fetch(ctx)
+		if _, broken := errors.AsType[*brokenError](err); err != nil && !broken {
+			return result, err
+		}
+	}
+}
+
+// Follow keeps the copy in step until ctx ends. It reports each pass, with a nil error if the copy is then in step.
+func (m *Mirror) Follow(ctx context.Context, report func(Result, error)) {
+	site, strikes := &lister{Mirror: m}, map[string]strike{}
+	defer site.hangUp()
+	list, err := site.fetch(ctx)
+	for ctx.Err() == nil {
+		var result Result
+		if err == nil {
+			forgive(strikes, list)
+			var newer *listing
+			if newer, err = follow(ctx, &pass{Mirror: m, list: list, result: &result, strikes: strikes}, site); newer != nil {
+				list, err = newer, nil
+				continue
+			}
+		}
+		if ctx.Err() == nil {
+			report(result, err)
+		}
+		if m.pause(ctx, 1) == nil {
+			list, err = site.fetch(ctx)
+		}
+	}
+}
+
+// follow runs a pass, but drops it for a newer list. Otherwise a small change would wait for a large one.
+func follow(ctx context.Context, p *pass, site *lister) (newer *listing, err error) {
+	ctx, stop := context.WithCancel(ctx)
+	watched := make(chan struct{})
+	go func() {
+		defer close(watched)
+		for p.pause(ctx, 1) == nil {
+			if list, err := site.fetch(ctx); err == nil && list.tag != p.list.tag && p.fetching.Load() {
+				newer = list
+				stop()
+			}
+		}
+	}()
+	err = p.run(ctx, nil)
+	stop()
+	<-watched
+	return newer, err
+}
+
+func forgive(strikes map[string]strike, list *listing) {
+	maps.DeleteFunc(strikes, func(name string, s strike) bool {
+		return list.find(name).Sum != s.sum || time.Since(s.last) > strikesLast
+	})
+}

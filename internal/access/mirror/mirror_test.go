@@ -1,0 +1,379 @@
+//go:build unix
+
+package mirror
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/disk"
+)
+
+type files = map[string]string
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func write(t testing.TB, top string, content files) {
+	for name, text := range content {
+		name = filepath.Join(top, name)
+		must(t, os.MkdirAll(filepath.Dir(name), 0o700))
+		must(t, os.WriteFile(name, []byte(text), 0o600))
+	}
+}
+
+// read returns all files but the mirror's own.
+func read(t testing.TB, top string) files {
+	found := files{}
+	must(t, filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
+		if name, _ := filepath.Rel(top, path); name == ownFolder {
+			return fs.SkipDir
+		} else if err == nil && entry.Type().IsRegular() {
+			data, _ := os.ReadFile(path)
+			found[name] = string(data)
+		}
+		return err
+	}))
+	return found
+}
+
+func noise(seed byte, size int) string {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	return string(data)
+}
+
+// A scene is a published folder and a copy of it.
+type scene struct {
+	*testing.T
+	site    *folder.Handler
+	copy    string
+	address string
+	// meddle may answer a request in the site's place.
+	meddle atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
+	// budget is how many bytes each connection carries before it breaks.
+	budget func() int64
+}
+
+func newScene(t *testing.T, content files) *scene {
+	s := &scene{T: t, site: &folder.Handler{Path: t.TempDir(), Listed: true}, copy: filepath.Join(t.TempDir(), "copy")}
+	write(t, s.site.Path, content)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if meddle := s.meddle.Load(); meddle == nil || !(*meddle)(w, r) {
+			s.site.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	s.address = server.Listener.Addr().String()
+	return s
+}
+
+func (s *scene) intercept(meddle func(http.ResponseWriter, *http.Request) bool) {
+	s.meddle.Store(&meddle)
+}
+
+type breaking struct {
+	net.Conn
+	left io.Reader
+}
+
+func (b breaking) Read(p []byte) (int, error) { return b.left.Read(p) }
+
+// mirror is a new one each time, as each command is.
+func (s *scene) mirror() *Mirror {
+	return &Mirror{Folder: s.copy, Site: "site", poll: 5 * time.Millisecond, Dial: func(context.Context) (net.Conn, error) {
+		conn, err := net.Dial("tcp", s.address)
+		if err != nil || s.budget == nil {
+			return conn, err
+		}
+		return breaking{conn, io.LimitReader(conn, s.budget())}, nil
+	}}
+}
+
+func (s *scene) sync(m *Mirror) Result {
+	s.Helper()
+	result, err := m.Sync(s.Context())
+	must(s, err)
+	return result
+}
+
+func (s *scene) expect(want files) {
+	s.Helper()
+	if got := read(s, s.copy); !maps.Equal(got, want) {
+		s.Fatalf("the copy has %.20q, not %.20q", got, want)
+	}
+}
+
+func TestOnlyWhatChangedIsFetched(t *testing.T) {
+	film := noise(1, 2*laneAhead+5)
+	s := newScene(t, files{"index.html": "front", "a.md": "# a", "d/film": film, "d/e/empty": "", "twin": "# a", "odd %41?#+\n": "odd"})
+	must(t, os.Mkdir(filepath.Join(s.site.Path, "hollow"), 0o700))
+	if got := s.sync(s.mirror()); got.Fetched != 6 || got.Received != int64(len(film))+11 {
+		t.Errorf("at first: %+v", got)
+	}
+	s.expect(read(t, s.site.Path))
+	_, err := os.ReadDir(filepath.Join(s.copy, "hollow"))
+	must(t, err)
+	if got := s.sync(s.mirror()); got.Fetched != 0 || got.Files != 6 {
+		t.Errorf("with no change: %+v", got)
+	}
+
+	write(t, s.site.Path, files{"a.md": "# b"})
+	must(t, os.Rename(filepath.Join(s.site.Path, "d"), filepath.Join(s.site.Path, "moved")))
+	if got := s.sync(s.mirror()); got.Received != 3 || !slices.Equal(got.Dropped, []string{"d/e/empty", "d/film"}) || got.SetAside != nil {
+		t.Errorf("after a change and a move: %+v", got)
+	}
+	kept := read(t, s.site.Path)
+	kept["d/film"], kept["d/e/empty"] = film, ""
+	s.expect(kept)
+
+	m := s.mirror()
+	if m.Delete = true; s.sync(m).Removed != 2 {
+		t.Error("two files should have gone")
+	}
+	s.expect(read(t, s.site.Path))
+	if left, _ := os.ReadDir(filepath.Join(s.copy, partsFolder)); len(left) > 0 {
+		t.Errorf("left over: %v", left)
+	}
+}
+
+func TestTheMembersWorkIsNeverLost(t *testing.T) {
+	s := newScene(t, files{"edited": "1", "dropped": "2", "becomes a folder": "3"})
+	write(t, s.copy, files{"mine": "own", "edited": "there before"})
+	m := s.mirror()
+	m.Delete = true
+	s.sync(m)
+	write(t, s.copy, files{"edited": "x", "dropped": "y", "new/in the way": "z"})
+	must(t, errors.Join(os.Remove(filepath.Join(s.site.Path, "dropped")), os.Remove(filepath.Join(s.site.Path, "becomes a folder"))))
+	write(t, s.site.Path, files{"becomes a folder/a": "4", "new": "5"})
+	if got := s.sync(m).SetAside; len(got) != 3 || len(m.Changed()) != 4 {
+		t.Errorf("set aside: %q of %q", got, m.Changed())
+	}
+	s.expect(files{"mine": "own", "edited": "1", "becomes a folder/a": "4", "new": "5"})
+	want := files{"1/edited": "there before", "2/edited": "x", "2/dropped": "y", "2/new/in the way": "z"}
+	if got := read(t, filepath.Join(s.copy, ChangedFolder)); !maps.Equal(got, want) {
+		t.Errorf("aside are %q", got)
+	}
+
+	// Another site's link was pasted by mistake.
+	other := newScene(t, files{"edited": "other"})
+	other.copy = s.copy
+	m = other.mirror()
+	if m.Site, m.Delete = "other", true; len(other.sync(m).SetAside) != 1 {
+		t.Error("the first site's file was overwritten")
+	}
+	s.expect(files{"mine": "own", "edited": "other", "becomes a folder/a": "4", "new": "5"})
+}
+
+func TestNothingIsFetchedTwiceThroughBreaksAndRestarts(t *testing.T) {
+	content := files{"film": noise(1, 3*partSize+77)}
+	for i := range 50 {
+		content[fmt.Sprint(i)] = noise(byte(i+2), i*3000)
+	}
+	s := newScene(t, content)
+	var dials atomic.Int64
+	s.budget = func() int64 { return 70_000 + dials.Add(1)*7919%200_000 }
+	var received int64
+	for runs := 1; ; runs++ {
+		ctx, stop := context.WithCancel(t.Context())
+		m, last := s.mirror(), dials.Load()+3
+		dial := m.Dial
+		m.Dial = func(ctx context.Context) (net.Conn, error) {
+			if dials.Load() >= last {
+				stop()
+			}
+			return dial(ctx)
+		}
+		result, err := m.Sync(ctx)
+		stop()
+		for name, text := range read(t, s.copy) {
+			if text != content[name] {
+				t.Fatalf("%s has its name before its content", name)
+			}
+		}
+		if received += result.Received; err == nil {
+			// Files of one chunk are not worth resuming.
+			if extra := received - result.Bytes; runs < 5 || extra < 0 || extra > int64(runs)*finishers*chunkSize/4 || extra > partSize {
+				t.Errorf("%d runs fetched %d bytes for %d", runs, received, result.Bytes)
+			}
+			break
+		}
+	}
+	s.expect(content)
+}
+
+func TestAFileThatChangesMidwayIsNeverJoined(t *testing.T) {
+	s := newScene(t, files{"film": noise(1, 3*partSize)})
+	s.sync(s.mirror())
+	write(t, s.site.Path, files{"film": noise(2, 3*partSize)})
+	change := sync.OnceFunc(func() { write(t, s.site.Path, files{"film": noise(3, 3*partSize)}) })
+	s.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.RawQuery, fmt.Sprint(partSize)) {
+			change()
+		} else if r.URL.Path == filelist.ListPath && read(t, s.copy)["film"] != noise(1, 3*partSize) {
+			t.Error("the old version has gone before a new one was whole")
+		}
+		return false
+	})
+	s.sync(s.mirror())
+	s.expect(files{"film": noise(3, 3*partSize)})
+}
+
+func TestOneBadFileSpoilsNoOther(t *testing.T) {
+	s := newScene(t, files{"good": "1", "wrong": "2", "missing": "3"})
+	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "wrong") {
+			fmt.Fprint(w, "x")
+		} else if strings.HasSuffix(r.URL.Path, "missing") {
+			http.NotFound(w, r)
+		}
+		return strings.HasSuffix(r.URL.Path, "wrong") || strings.HasSuffix(r.URL.Path, "missing")
+	})
+	_, err := s.mirror().Sync(t.Context())
+	if failed, _ := errors.AsType[FilesError](err); !maps.Equal(failed, FilesError{"wrong": errMismatch, "missing": errNotServed}) {
+		t.Errorf("got %v", err)
+	}
+	s.expect(files{"good": "1"})
+}
+
+func TestASiteThatNeverDeliversIsGivenUp(t *testing.T) {
+	for what, answer := range map[string]func(http.ResponseWriter){
+		"too much":    func(w http.ResponseWriter) { fmt.Fprint(w, noise(1, 1<<20)) },
+		"too little":  func(w http.ResponseWriter) { fmt.Fprint(w, "x") },
+		"unavailable": func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) },
+	} {
+		s := newScene(t, files{"a": "right"})
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path != filelist.ListPath {
+				answer(w)
+			}
+			return r.URL.Path != filelist.ListPath
+		})
+		m := s.mirror()
+		m.Patience = 200 * time.Millisecond
+		if _, err := m.Sync(t.Context()); err == nil || len(read(t, s.copy)) > 0 {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}
+
+func TestNothingIsWrittenOutsideTheCopy(t *testing.T) {
+	s := newScene(t, files{"d/a": "1", "b": "2"})
+	outside := filepath.Dir(s.copy)
+	write(t, outside, files{"b": "mine", "copy/own": ""})
+	must(t, errors.Join(os.Symlink(outside, filepath.Join(s.copy, "d")), os.Symlink("../b", filepath.Join(s.copy, "b"))))
+	s.sync(s.mirror())
+	s.expect(files{"d/a": "1", "b": "2", "own": ""})
+	s.intercept(func(w http.ResponseWriter, _ *http.Request) bool {
+		fmt.Fprintf(w, "wick-list 1\n%x 1 ../a\nend\n", sha256.Sum256([]byte("w")))
+		return true
+	})
+	if _, err := s.mirror().Sync(t.Context()); err == nil || !strings.Contains(err.Error(), "refused") {
+		t.Errorf("got %v", err)
+	}
+	if left, _ := os.ReadDir(outside); len(left) != 2 || read(t, outside)["b"] != "mine" {
+		t.Errorf("outside are %v", left)
+	}
+}
+
+func TestOneFolderOrFileOfASite(t *testing.T) {
+	for within, want := range map[string]files{"/é/": {"a": "1", "d/b": "2"}, "e\u0301/d": {"b": "2"}, "/é/a": {"a": "1"}} {
+		s := newScene(t, files{"é/a": "1", "é/d/b": "2", "é.txt": "3", "z": "4"})
+		m := s.mirror()
+		m.Within = within
+		s.sync(m)
+		s.expect(want)
+	}
+}
+
+func TestVerifyFindsSilentDamage(t *testing.T) {
+	s := newScene(t, files{"a": "right"})
+	m := s.mirror()
+	s.sync(m)
+	write(t, s.copy, files{"a": "rotte"})
+	p := &pass{Mirror: m}
+	release, err := p.open()
+	must(t, err)
+	must(t, errors.Join(m.record.put(m.record.get("a").Entry, func() (disk.Stamp, error) { return p.stampAt("a") }), release()))
+	if m.Verify = true; len(s.sync(m).SetAside) != 1 {
+		t.Error("the damaged file was not kept")
+	}
+	s.expect(files{"a": "right"})
+}
+
+// follow returns a wait for the copy to have some files.
+func (s *scene) follow(m *Mirror) (await func(files)) {
+	var following sync.WaitGroup
+	following.Go(func() { m.Follow(s.Context(), func(Result, error) {}) })
+	s.Cleanup(following.Wait)
+	return func(want files) {
+		s.Helper()
+		for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+			if _, err := os.Stat(s.copy); err == nil && maps.Equal(read(s, s.copy), want) {
+				break
+			}
+		}
+		s.expect(want)
+	}
+}
+
+func TestAFollowerLetsNoLargeFileHoldUpAChange(t *testing.T) {
+	s := newScene(t, files{"a": "1", "b": "2", "film": noise(1, 2*partSize)})
+	s.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "film") {
+			<-s.Context().Done()
+		}
+		return false
+	})
+	m := s.mirror()
+	m.Delete = true
+	await := s.follow(m)
+	await(files{"a": "1", "b": "2"})
+	write(t, s.site.Path, files{"a": "3"})
+	must(t, os.Remove(filepath.Join(s.site.Path, "b")))
+	await(files{"a": "3"})
+}
+
+func TestACopyServesJustWhatCameFromTheSite(t *testing.T) {
+	const signed = `{\rtf1{\info{\author Ada}}}`
+	s := newScene(t, files{"agreed.rtf": signed, "held.rtf": signed + " ", "edited": "1", "touched": "2"})
+	s.site.Allowed = func(place string, _ int64, _ func(filelist.Sum) bool) bool { return place == "agreed.rtf" }
+	s.sync(s.mirror())
+	s.expect(files{"agreed.rtf": signed, "edited": "1", "touched": "2"})
+	second := &folder.Handler{Path: s.copy, Copy: s.mirror()}
+	write(t, s.copy, files{"held.rtf": signed + " ", "stray/a": "", "touched": "2"})
+	first, _ := s.site.Tag()
+	if tag, err := second.Tag(); err != nil || tag != first {
+		t.Errorf("the lists have the tags %s and %s: %v", first, tag, err)
+	}
+	write(t, s.copy, files{"edited": "x"})
+	for name, want := range map[string]int{"agreed.rtf": 200, "touched": 200, "held.rtf": 404, "stray/a": 404, "edited": 404} {
+		reply := httptest.NewRecorder()
+		if second.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/"+name, nil)); reply.Code != want {
+			t.Errorf("%s: %d", name, reply.Code)
+		}
+	}
+}

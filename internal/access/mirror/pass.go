@@ -1,0 +1,215 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
+)
+
+var (
+	errBadName   = errors.New("this system cannot have such a name")
+	errSameName  = errors.New("this disk takes its name for another that the site lists")
+	errNotServed = errors.New("the site lists it, but does not send it")
+	errMismatch  = errors.New("what the site sends does not match its list; the file may be changing")
+)
+
+// A pass brings the copy in line with one list.
+type pass struct {
+	*Mirror
+	list   *listing
+	result *Result
+	verify bool
+
+	root     *os.Root
+	touched  map[string]bool // directories whose names have changed
+	aside    string          // where this pass sets files aside
+	fetching atomic.Bool
+
+	mu       sync.Mutex
+	strikes  map[string]strike
+	failed   FilesError
+	tryAgain bool // a file failed that has tries left
+}
+
+func (p *pass) run(ctx context.Context, conn *connection) (err error) {
+	if conn != nil {
+		defer conn.Close()
+	}
+	p.touched, p.failed = map[string]bool{}, FilesError{}
+	release, err := p.open()
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if failed := release(); err == nil {
+			err = failed
+		}
+	}()
+	wanted, err := p.compare(ctx)
+	if err == nil {
+		err = p.fetch(ctx, wanted, conn)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case err != nil:
+		return err
+	case len(p.failed) > 0:
+		return p.failed
+	case p.meter.pending.Load() > 0:
+		return ErrPending
+	}
+	return nil
+}
+
+// mayYetFinish reports whether another pass could do more than this one.
+func (p *pass) mayYetFinish(err error) bool {
+	_, broken := errors.AsType[*brokenError](err)
+	_, partly := errors.AsType[FilesError](err)
+	return broken || errors.Is(err, ErrPending) || partly && (p.tryAgain || p.meter.pending.Load() > 0)
+}
+
+// fail notes that an entry was not copied. Only what the site did wrong may go right the next time.
+func (p *pass) fail(e filelist.Entry, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := strike{e.Sum, p.strikes[e.Name].count + 1, time.Now(), err}
+	if !errors.Is(err, errNotServed) && !errors.Is(err, errMismatch) {
+		s.count = maxStrikes
+	}
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		s.err = pathErr.Err // its path is the site's text, and not fit for a terminal
+	} else if linkErr, ok := errors.AsType[*os.LinkError](err); ok {
+		s.err = linkErr.Err
+	}
+	p.strikes[e.Name], p.failed[e.Name], p.tryAgain = s, s.err, p.tryAgain || s.count < maxStrikes
+}
+
+// compare does all that needs no fetching, and returns the contents that are still wanted.
+func (p *pass) compare(ctx context.Context) ([]*content, error) {
+	folders, wanted, err := p.differences(ctx)
+	if err != nil {
+		return nil, err
+	}
+	held := p.record.all()
+	if err := p.gather(ctx, wanted, held); err != nil {
+		return nil, err
+	}
+	if err := p.drop(ctx, held); err != nil {
+		return nil, err
+	}
+	for _, e := range folders {
+		if err := p.makeFolder(e); err != nil {
+			p.fail(e, err)
+		}
+	}
+	return wanted, nil
+}
+
+func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wanted []*content, _ error) {
+	p.result.Files, p.result.Bytes, p.result.Tag = 0, 0, p.list.tag
+	bySum, unfit, pending := map[filelist.Entry]*content{}, p.nameCheck(), 0
+	for _, e := range p.list.entries {
+		if ctx.Err() != nil {
+			return nil, nil, ctx.Err()
+		}
+		if !e.IsFolder() {
+			p.result.Files, p.result.Bytes = p.result.Files+1, p.result.Bytes+e.Size
+		}
+		switch err := unfit(e.Name); {
+		case err != nil:
+			p.fail(e, err)
+		case e.IsFolder():
+			folders = append(folders, e)
+		case e.Pending():
+			pending++
+		case p.inStep(ctx, e):
+		case p.strikes[e.Name].count >= maxStrikes:
+			p.failed[e.Name] = p.strikes[e.Name].err
+		default:
+			key := filelist.Entry{Size: e.Size, Sum: e.Sum}
+			if bySum[key] == nil {
+				bySum[key] = &content{Entry: e}
+				wanted = append(wanted, bySum[key])
+			}
+			bySum[key].names = append(bySum[key].names, e)
+		}
+	}
+	p.meter.pending.Store(int64(pending))
+	// Small files come first, in the list's order, so that a large one holds up no page.
+	slices.SortStableFunc(wanted, func(a, b *content) int { return cmp.Compare(a.parts(), b.parts()) })
+	return folders, wanted, nil
+}
+
+// nameCheck returns a judge of whether each name in turn can be given to a file here.
+func (p *pass) nameCheck() func(string) error {
+	_, exact := p.root.Lstat(strings.ToUpper(recordFile))
+	seen := map[string]bool{}
+	return func(name string) error {
+		name = strings.TrimSuffix(name, "/")
+		if !filepath.IsLocal(name) || runtime.GOOS == "windows" && strings.ContainsAny(name, `\:`) {
+			return errBadName
+		}
+		if exact == nil {
+			folded := strings.ToLower(norm.NFC.String(name))
+			if seen[folded] {
+				return errSameName
+			}
+			seen[folded] = true
+		}
+		return nil
+	}
+}
+
+// inStep reports whether the copy has a file as it is listed, whoever put it there.
+func (p *pass) inStep(ctx context.Context, e filelist.Entry) bool {
+	stamp, err := p.stampAt(e.Name)
+	if err != nil || !stamp.Type.IsRegular() {
+		return false
+	}
+	was := p.record.get(e.Name)
+	if was.Name != "" && was.stamp == checksum(stamp) && !p.verify {
+		return was.Entry == e
+	}
+	same, _ := p.holds(ctx, e.Name, e) // what cannot be read is set aside
+	return same && p.record.put(e, func() (disk.Stamp, error) { return stamp, nil }) == nil
+}
+
+// drop deals with what came from the site and is no longer listed.
+func (p *pass) drop(ctx context.Context, held []copied) error {
+	p.result.Dropped = nil
+	held = slices.DeleteFunc(held, func(c copied) bool { return p.list.find(c.Name).Name != "" })
+	slices.SortFunc(held, func(a, b copied) int { return strings.Compare(b.Name, a.Name) }) // each folder after its content
+	for _, c := range held {
+		stamp, err := p.stampAt(path.Clean(c.Name))
+		switch {
+		case err != nil || stamp.Type.IsDir() != c.IsFolder():
+			p.record.forget(c.Name)
+		case p.Delete:
+			if err := p.remove(ctx, c.Entry); err != nil {
+				return fmt.Errorf("cannot remove %q: %w", c.Name, cmp.Or(errors.Unwrap(err), err))
+			}
+			p.record.forget(c.Name)
+		case !c.IsFolder():
+			p.result.Dropped = append(p.result.Dropped, c.Name)
+		}
+	}
+	slices.Reverse(p.result.Dropped)
+	return nil
+}

@@ -1,0 +1,197 @@
+package mirror
+
+import (
+	"bufio"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+// Errors for a site that answers, but cannot be copied.
+var (
+	ErrNoList    = errors.New("the site has no list of its files, so it is a program and not a published folder")
+	ErrNotListed = errors.New("the site does not let readers list its files")
+)
+
+var errUnavailable = errors.New("the site is not available just now")
+
+// maxHeader bounds what a site can make us hold before a body.
+const maxHeader = 64 << 10
+
+// A brokenError is a fault of the connection, which another may not have.
+type brokenError struct{ error }
+
+func (e *brokenError) Unwrap() error { return e.error }
+
+// A connection carries requests, and their replies in the same order.
+type connection struct {
+	net.Conn
+	patience time.Duration
+	limit    io.LimitedReader
+	replies  *bufio.Reader
+	requests *bufio.Writer
+	failure  error // of reading
+}
+
+func (m *Mirror) connect(ctx context.Context) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, m.patience())
+	defer cancel()
+	conn, err := m.Dial(ctx)
+	if err != nil {
+		return nil, &brokenError{err}
+	}
+	c := &connection{Conn: conn, patience: m.patience(), requests: bufio.NewWriterSize(conn, 16<<10)}
+	c.limit.R, c.replies = c, bufio.NewReaderSize(&c.limit, 32<<10)
+	return c, nil
+}
+
+func (c *connection) Read(p []byte) (n int, err error) {
+	_ = c.SetReadDeadline(time.Now().Add(c.patience)) // the read tells if the connection has gone
+	n, c.failure = c.Conn.Read(p)
+	return n, c.failure
+}
+
+// ask queues a request. It says nothing of this program or machine.
+func (c *connection) ask(path, headers string) {
+	fmt.Fprintf(c.requests, "GET %s HTTP/1.1\r\nHost: wick\r\n%s\r\n", path, headers)
+}
+
+// reply returns the next reply, whose body must be read to its end before another.
+func (c *connection) reply() (status int, header http.Header, body io.Reader, err error) {
+	c.limit.N = maxHeader
+	reply, err := http.ReadResponse(c.replies, nil) //nolint:bodyclose // closing would read an endless body to its end
+	if err != nil {
+		return 0, nil, nil, &brokenError{fmt.Errorf("no answer from the site: %w", err)}
+	}
+	c.limit.N = math.MaxInt64
+	return reply.StatusCode, reply.Header, reply.Body, nil
+}
+
+// A listing is a site's list, named as in the copy.
+type listing struct {
+	entries []filelist.Entry
+	prefix  string // what the site has before each name
+	tag     string
+}
+
+func (l *listing) find(name string) filelist.Entry {
+	if i, found := slices.BinarySearchFunc(l.entries, name, func(e filelist.Entry, name string) int { return strings.Compare(e.Name, name) }); found {
+		return l.entries[i]
+	}
+	return filelist.Entry{}
+}
+
+// A lister fetches a site's list, again and again on one connection.
+type lister struct {
+	*Mirror
+	conn *connection
+	last *listing
+}
+
+func (l *lister) hangUp() {
+	if conn := l.lend(); conn != nil {
+		conn.Close()
+	}
+}
+
+// lend gives the connection away, which saves a round trip before the first file.
+func (l *lister) lend() (conn *connection) {
+	conn, l.conn = l.conn, nil
+	return conn
+}
+
+func (l *lister) fetch(ctx context.Context) (_ *listing, err error) {
+	if l.conn == nil {
+		if l.conn, err = l.connect(ctx); err != nil {
+			return nil, err
+		}
+	}
+	conn := l.conn
+	unwatch := context.AfterFunc(ctx, func() { conn.Close() })
+	if err = l.read(); !unwatch() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		l.hangUp()
+		return nil, err
+	}
+	return l.last, nil
+}
+
+func (l *lister) read() error {
+	headers := "Accept-Encoding: gzip\r\n"
+	if l.last != nil && l.last.tag != "" {
+		headers += "If-None-Match: " + l.last.tag + "\r\n"
+	}
+	l.conn.ask(filelist.ListPath, headers)
+	if err := l.conn.requests.Flush(); err != nil {
+		return &brokenError{err}
+	}
+	status, header, body, err := l.conn.reply()
+	switch {
+	case err != nil:
+		return err
+	case status == http.StatusNotModified && l.last != nil:
+		return nil
+	case status == http.StatusForbidden:
+		return ErrNotListed
+	case status >= http.StatusInternalServerError:
+		return &brokenError{errUnavailable}
+	case status != http.StatusOK:
+		return ErrNoList
+	}
+	if header.Get("Content-Encoding") == "gzip" {
+		body, err = gzip.NewReader(body)
+	}
+	var entries []filelist.Entry
+	if err == nil {
+		entries, err = filelist.Read(body)
+	}
+	switch {
+	case errors.Is(err, filelist.ErrNotAList):
+		return ErrNoList
+	case err != nil && l.conn.failure != nil:
+		return &brokenError{fmt.Errorf("the site's list broke off: %w", l.conn.failure)}
+	case err != nil:
+		return fmt.Errorf("the site's list is refused: %w", err)
+	}
+	_, _ = io.CopyN(io.Discard, body, maxHeader) // if there is more, the next reply fails
+	list := &listing{entries: entries, tag: header.Get("ETag")}
+	if err = list.narrow(l.Within); err == nil {
+		l.last = list
+	}
+	return err
+}
+
+// narrow leaves one folder's content, or one file.
+func (l *listing) narrow(path string) error {
+	if path = norm.NFC.String(strings.Trim(path, "/")); path == "" {
+		return nil
+	}
+	at := slices.IndexFunc(l.entries, func(e filelist.Entry) bool { return norm.NFC.String(strings.TrimSuffix(e.Name, "/")) == path })
+	if at < 0 {
+		return fmt.Errorf("the site has nothing at %q", "/"+path)
+	}
+	top := l.entries[at]
+	if l.prefix = top.Name[:strings.LastIndexByte(top.Name, '/')+1]; top.IsFolder() {
+		l.entries = slices.DeleteFunc(l.entries[at+1:], func(e filelist.Entry) bool { return !strings.HasPrefix(e.Name, l.prefix) })
+	} else {
+		l.entries = []filelist.Entry{top}
+	}
+	for i := range l.entries {
+		l.entries[i].Name = l.entries[i].Name[len(l.prefix):]
+	}
+	return nil
+}
