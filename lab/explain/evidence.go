@@ -37,6 +37,7 @@ type evidence struct {
 	shapers  map[int][]timed[lateness]      // by machine
 	unread   map[int][]timed[time.Duration] // by machine: the mean wait of a datagram for its router
 	doors    map[int][]record.Doors
+	heralds  map[int][]int             // by block
 	machine  map[int]int               // by router
 	requests map[int][]record.Delivery // by fetch
 }
@@ -45,7 +46,7 @@ func newEvidence(run *record.Run) *evidence {
 	e := &evidence{
 		lines: map[int][]timed[record.LineStrain]{}, routers: map[int][]timed[record.RouterStrain]{},
 		shapers: map[int][]timed[lateness]{}, unread: map[int][]timed[time.Duration]{},
-		doors: map[int][]record.Doors{}, machine: map[int]int{}, requests: map[int][]record.Delivery{},
+		doors: map[int][]record.Doors{}, heralds: map[int][]int{}, machine: map[int]int{}, requests: map[int][]record.Delivery{},
 	}
 	for _, j := range run.Journals {
 		machine := j.Header.Machine
@@ -60,6 +61,9 @@ func newEvidence(run *record.Run) *evidence {
 		}
 		for _, d := range j.Doors {
 			e.doors[d.Router], e.machine[d.Router] = append(e.doors[d.Router], d), machine
+		}
+		for _, h := range j.Heralds {
+			e.heralds[h.Block] = h.Routers
 		}
 		for _, d := range j.Deliveries {
 			e.requests[d.Fetch] = append(e.requests[d.Fetch], d)

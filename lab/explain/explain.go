@@ -1,7 +1,7 @@
 // Package explain says where the time of a fetch went.
 //
 // No router tells which flow is whose, so this is an inference. A fetch's path is taken to be the
-// cheapest one through its reader's entry and its holder's guard. Whatever time that path's length
+// cheapest one through its entry, herald and guard. Whatever time that path's length
 // does not account for is shared among the troubles that were recorded on it just then, and none is
 // blamed for more than it can have cost. docs/explanations.md describes the causes and the limits.
 package explain
@@ -14,6 +14,9 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
+// raced is how many heralds an entry knocks at first.
+const raced = 2
+
 // Millis is the workload's time.
 type Millis = workload.Millis
 
@@ -23,13 +26,15 @@ type Cause string
 // The causes.
 const (
 	Distance    Cause = "distance"
-	Hiding      Cause = "padding and heralds"
-	Queue       Cause = "router's queue"
+	Padding     Cause = "padding"
+	FullLink    Cause = "full link"
+	SlowTunnel  Cause = "slow tunnel"
 	Buffer      Cause = "line's buffer"
 	Spike       Cause = "spike"
 	Loss        Cause = "lost packets"
 	Tunnel      Cause = "silent tunnel"
 	Failure     Cause = "failure"
+	Heralds     Cause = "heralds cut off"
 	Retry       Cause = "retry"
 	Lateness    Cause = "late machines"
 	Stall       Cause = "stalled machine"
@@ -37,7 +42,7 @@ const (
 )
 
 // Causes lists them in the order of a report.
-var Causes = []Cause{Distance, Hiding, Queue, Buffer, Spike, Loss, Tunnel, Failure, Retry, Lateness, Stall, Unexplained}
+var Causes = []Cause{Distance, Padding, FullLink, SlowTunnel, Buffer, Spike, Loss, Tunnel, Failure, Heralds, Retry, Lateness, Stall, Unexplained}
 
 // Share is a part of a fetch's time.
 type Share struct {
@@ -76,12 +81,16 @@ type Account struct {
 	Shares []Share `json:"shares"`
 }
 
-// Culprit returns the largest share that a calm fetch would not have had.
+// Culprit returns the cause that took longest, of those that a calm fetch would not have met, and its worst place.
 func (a *Account) Culprit() Share {
-	if i := slices.IndexFunc(a.Shares, func(s Share) bool { return s.Cause != Distance && s.Cause != Hiding }); i >= 0 {
-		return a.Shares[i]
+	culprit := Share{Cause: Distance}
+	for _, s := range a.Shares {
+		s.Time = sum(slices.DeleteFunc(slices.Clone(a.Shares), func(other Share) bool { return other.Cause != s.Cause }))
+		if s.Time > culprit.Time && s.Cause != Distance && s.Cause != Padding {
+			culprit = s
+		}
 	}
-	return Share{Cause: Distance}
+	return culprit
 }
 
 // Explainer explains the fetches of one run. It is safe for concurrent use.
@@ -91,23 +100,23 @@ type Explainer struct {
 	history *workload.History
 	routes  *routes
 	guarded bool      // owners have guards
-	hiding  [2]Millis // by phase: what a calm page takes beyond its distance
+	padding [2]Millis // by phase: what a calm page takes beyond its distance
 }
 
-// New reads a run. From a fair sample of its pages, it learns what padding and heralds cost.
+// New reads a run. From a fair sample of its pages, it learns what padding costs.
 func New(run *record.Run, history *workload.History, pages []Fetch) *Explainer {
 	legs := run.Journals[0].Header.Legs
 	x := &Explainer{evidence: newEvidence(run), w: run.Workload, history: history, routes: newRoutes(run.Workload), guarded: legs == nil || *legs == 2}
 	var beyond [2][]Millis
 	for _, f := range pages {
 		for i, p := range x.phases(x.outline(f)) {
-			rest := p.to - p.from - x.distance(p) - sum(x.lateMachines(p)) - sum(x.queues(p))
+			rest := p.to - p.from - x.distance(p.lines, p.bytes) - sum(x.lateMachines(p)) - sum(x.queues(p))
 			beyond[i] = append(beyond[i], max(rest, 0))
 		}
 	}
 	for i, times := range beyond {
 		if slices.Sort(times); times != nil {
-			x.hiding[i] = times[len(times)/2]
+			x.padding[i] = times[len(times)/2]
 		}
 	}
 	return x
@@ -123,9 +132,9 @@ func (x *Explainer) Explain(f Fetch) *Account {
 		if i == 0 {
 			left -= a.blame(left, Share{Lateness, f.Got.Late, "the reader's start"})
 		}
-		left -= a.blame(left, Share{Cause: Distance, Time: x.distance(p)})
+		left -= a.blame(left, Share{Cause: Distance, Time: x.distance(p.lines, p.bytes)})
 		left -= a.blame(left, x.lateMachines(p)...)
-		left -= a.blame(left, Share{Cause: Hiding, Time: x.hiding[i]})
+		left -= a.blame(left, Share{Cause: Padding, Time: x.padding[i]})
 		for _, r := range ranks {
 			if left >= r.least {
 				left -= a.blame(left, r.find(x, p)...)
@@ -221,6 +230,30 @@ func (x *Explainer) answerLines(a *Account, at Millis) []int {
 		reversed(x.routes.path(a.Reader, entry.FirstHop(), entry.Door(), at)))
 }
 
+// requestLines estimates the path from the reader to the holder: by the quicker of the two heralds
+// nearest to the entry, or straight to the guard if the heralds are unknown.
+func (x *Explainer) requestLines(a *Account, at Millis) []int {
+	entry, guard := x.legs(a, at)
+	heralds := slices.DeleteFunc(x.nearestHeralds(a.Block, entry.Door()), func(herald int) bool { return !x.history.Joined(a.Reader, herald, at, at+1) })
+	if len(heralds) == 0 {
+		heralds = []int{guard.Door()}
+	}
+	var ways [][]int
+	for _, herald := range heralds[:min(len(heralds), raced)] {
+		ways = append(ways, slices.Concat(x.routes.path(entry.Door(), -1, herald, at), reversed(x.routes.path(guard.Door(), -1, herald, at))))
+	}
+	return slices.Concat(
+		x.routes.path(a.Reader, entry.FirstHop(), entry.Door(), at),
+		slices.MinFunc(ways, func(a, b []int) int { return cmp.Compare(x.distance(a, 0), x.distance(b, 0)) }),
+		reversed(x.routes.path(a.Holder, guard.FirstHop(), guard.Door(), at)))
+}
+
+// nearestHeralds orders a block's heralds by their distance from an entry while all links work.
+func (x *Explainer) nearestHeralds(block, entry int) []int {
+	metric := x.routes.metrics[entry]()
+	return slices.SortedStableFunc(slices.Values(x.heralds[block]), func(a, b int) int { return cmp.Compare(metric[a], metric[b]) })
+}
+
 // Across estimates how many bytes of a finished fetch went over a line, as if they came at an even rate.
 func (x *Explainer) Across(f Fetch, line int) (bytes int) {
 	const moments = 4
@@ -233,10 +266,9 @@ func (x *Explainer) Across(f Fetch, line int) (bytes int) {
 	return bytes
 }
 
-// phases returns the request, and the answer if the request arrived. The request really goes by a
-// herald, which the lab does not know.
+// phases returns the request, and the answer if the request arrived.
 func (x *Explainer) phases(a *Account) []*phase {
-	request := &phase{from: a.At, to: a.At + a.End, silence: a.End, linesAt: func(at Millis) []int { return reversed(x.answerLines(a, at)) }}
+	request := &phase{from: a.At, to: a.At + a.End, silence: a.End, linesAt: func(at Millis) []int { return x.requestLines(a, at) }}
 	phases := []*phase{request}
 	if a.Asked != record.Never {
 		request.to, request.silence = a.At+a.Asked, a.Asked
@@ -246,7 +278,7 @@ func (x *Explainer) phases(a *Account) []*phase {
 		})
 	}
 	for _, p := range phases {
-		p.reader, p.lines = a.Reader, p.linesAt(p.from)
+		p.of, p.lines = a, p.linesAt(p.from)
 		p.crossed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.lines, p.linesAt(p.to)))))
 	}
 	return phases

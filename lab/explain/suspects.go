@@ -16,6 +16,8 @@ const (
 	pageBytes = 80 << 10
 	// A queue in which a page waits this long holds some up from one second into the next.
 	jammed Millis = 300
+	// A line counts as full if this much of a second's rate was used, since a queue need not last the whole second.
+	fullPercent = 50
 	// A failure or a retry costs at least a timer's time, so it is not blamed for less.
 	leastTimeout Millis = 400
 	// A failure is the first suspect for this long, and a suspect for workload.RepairLimit.
@@ -31,7 +33,7 @@ type phase struct {
 	from, to Millis
 	bytes    int    // 0 for the request
 	silence  Millis // the longest that the reader heard nothing
-	reader   int
+	of       *Account
 	// linesAt estimates the path that it would have taken at any time.
 	linesAt func(at Millis) []int
 	lines   []int // at its start
@@ -50,6 +52,7 @@ var ranks = []rank{
 	{func(x *Explainer, p *phase) []Share { return x.failures(p, freshFailure) }, leastTimeout},
 	{(*Explainer).slowLines, 1},
 	{(*Explainer).silentTunnels, leastTimeout},
+	{(*Explainer).lostHeralds, leastTimeout},
 	{(*Explainer).stalls, 1},
 	{func(x *Explainer, p *phase) []Share { return x.failures(p, workload.RepairLimit) }, leastTimeout},
 	{(*Explainer).retries, leastTimeout},
@@ -60,39 +63,54 @@ func (x *Explainer) lineName(line int) string {
 	return fmt.Sprintf("link %d, router %d to %d, %g Mbit/s", line/2, from, to, float64(d.RateKbit)/1000)
 }
 
-// distance is how long the phase would take if nothing else were under way.
-func (x *Explainer) distance(p *phase) Millis {
+// distance is how long some bytes take along a path, if nothing else is under way.
+func (x *Explainer) distance(lines []int, bytes int) Millis {
 	microseconds, narrowest := 0, math.MaxInt
-	for _, line := range p.lines {
+	for _, line := range lines {
 		_, _, d := x.w.Line(line)
 		microseconds, narrowest = microseconds+d.DelayUS+d.JitterUS/2, min(narrowest, d.RateKbit)
 	}
-	return Millis(microseconds/1000 + p.bytes*8/narrowest)
+	return Millis(microseconds/1000 + bytes*8/narrowest)
 }
 
-// queues finds where routers had more to send than their tunnels took.
+// queues finds where routers had more to send than their tunnels took, and whether the line had room for it.
 func (x *Explainer) queues(p *phase) (suspects []Share) {
 	for _, line := range p.crossed {
 		var longest, lasting Millis
+		var busy, weights int
 		for _, s := range during(x.lines[line], p.from, p.to) {
-			wait := max(s.figure.Page, s.figure.Request)
-			if p.bytes == 0 {
-				wait = s.figure.Request
-			} else if p.bytes > pageBytes {
-				wait = max(wait, s.figure.Download*Millis(p.bytes>>10)>>10)
-			}
+			wait := p.waitIn(s.figure)
 			if longest = max(longest, wait); wait >= jammed {
 				lasting += second
 			}
+			weight := int(min(wait, second))
+			busy, weights = busy+weight*s.figure.Busy, weights+weight
 		}
-		if lasting <= 2*second {
-			lasting = 0
+		if longest == 0 {
+			continue
 		}
-		if longest > 0 {
-			suspects = append(suspects, Share{Queue, min(max(longest, lasting), p.to-p.from), x.lineName(line)})
+		suspect := Share{FullLink, longest, x.lineName(line)}
+		if busy/weights < fullPercent {
+			suspect.Cause = SlowTunnel
 		}
+		if lasting > 2*second {
+			suspect.Time = max(longest, lasting)
+		}
+		suspect.Time = min(suspect.Time, p.to-p.from)
+		suspects = append(suspects, suspect)
 	}
 	return suspects
+}
+
+// waitIn is how long the phase's bytes would have needed to leave by a line.
+func (p *phase) waitIn(s record.LineStrain) Millis {
+	switch {
+	case p.bytes == 0:
+		return s.Request
+	case p.bytes <= pageBytes:
+		return max(s.Request, s.Page)
+	}
+	return max(s.Request, s.Page, s.Download*Millis(p.bytes>>10)>>10)
 }
 
 // slowLines finds where packets were delayed or lost once they had been sent.
@@ -128,16 +146,38 @@ func (x *Explainer) silentTunnels(p *phase) (suspects []Share) {
 }
 
 // failures finds the workload's events that broke the path, during the phase or not long before it.
+// It also blames the return of a door, a holder or a reader, whose legs may not be back yet.
 func (x *Explainer) failures(p *phase, before Millis) (suspects []Share) {
-	var blamed []*outage
+	ends := []int{p.of.Reader, p.of.Entry, p.of.Guard, p.of.Holder}
 	for _, line := range slices.Concat(p.linesAt(p.from-before), p.crossed) {
 		o := x.routes.outage(line/2, p.from-before, p.to)
-		if o != nil && !slices.ContainsFunc(blamed, func(b *outage) bool { return b.from == o.from }) {
-			blamed = append(blamed, o)
-			suspects = append(suspects, Share{Failure, p.silence, fmt.Sprintf("%v at %g s", o.cause, o.from.Duration().Seconds())})
+		if o == nil {
+			continue
+		}
+		suspect := Share{Failure, p.silence, fmt.Sprintf("%v at %g s", o.cause, o.from.Duration().Seconds())}
+		if o.to <= p.from && o.from < p.from-before {
+			returned := func(router int) bool { return !x.history.OnMainland(router, o.to-1, o.to) }
+			if !slices.ContainsFunc(ends, returned) {
+				continue
+			}
+			suspect.Where = fmt.Sprintf("the end at %g s of %s", o.to.Duration().Seconds(), suspect.Where)
+		}
+		if !slices.Contains(suspects, suspect) {
+			suspects = append(suspects, suspect)
 		}
 	}
 	return suspects
+}
+
+// lostHeralds blames a request's wait on the heralds, if one of the nearest was out of reach then or just before.
+func (x *Explainer) lostHeralds(p *phase) []Share {
+	heralds := x.nearestHeralds(p.of.Block, p.of.Entry)
+	lost := func(herald int) bool { return !x.history.Joined(p.of.Reader, herald, p.from-freshFailure, p.to) }
+	if p.bytes > 0 || !slices.ContainsFunc(heralds[:min(len(heralds), raced)], lost) {
+		return nil
+	}
+	left := len(slices.DeleteFunc(slices.Clone(heralds), lost))
+	return []Share{{Heralds, p.silence, fmt.Sprintf("%d of %d left", left, len(heralds))}}
 }
 
 // lateMachines is the mean lateness of the machine at the end of each hop, which no packet escapes.
@@ -187,8 +227,8 @@ func (x *Explainer) stalls(p *phase) (suspects []Share) {
 
 // retries blames a try that came to nothing, for a reason that the lab did not see.
 func (x *Explainer) retries(p *phase) []Share {
-	if x.efforts(p.reader, p.from, p.to).Retries == 0 {
+	if x.efforts(p.of.Reader, p.from, p.to).Retries == 0 {
 		return nil
 	}
-	return []Share{{Retry, p.silence, fmt.Sprint("router ", p.reader)}}
+	return []Share{{Retry, p.silence, fmt.Sprint("router ", p.of.Reader)}}
 }

@@ -152,6 +152,17 @@ func (g *Gauge) legs(number int, seats []leg.Seat) (legs []record.Leg) {
 	return legs
 }
 
+// Heralds reads a block's beacon.
+func (g *Gauge) Heralds(block int, beacon *claim.Beacon) record.Heralds {
+	heralds := record.Heralds{Block: block}
+	for _, door := range beacon.Heralds() {
+		if router, known := g.doors[door]; known {
+			heralds.Routers = append(heralds.Routers, router)
+		}
+	}
+	return heralds
+}
+
 // Take writes what was found since the last call. At time 0 that is only the doors.
 func (g *Gauge) Take(journal *record.Writer, at, spread record.Millis) {
 	g.mu.Lock()
@@ -174,6 +185,7 @@ func (g *Gauge) Take(journal *record.Writer, at, spread record.Millis) {
 				r.carried[i] += use.Bytes
 			}
 			if s = withUse(s, use); lineWeight(s) > 0 {
+				s.Busy = int(use.Bytes * 8 / 10 / int64(g.ends[r.strain.Router][i].Out.RateKbit))
 				second.Lines = append(second.Lines, s)
 			}
 			r.lines[i] = record.LineStrain{Line: s.Line}

@@ -32,6 +32,7 @@ type Journal struct {
 	Carried    []Carried
 	Strains    []Strains
 	Doors      []Doors
+	Heralds    []Heralds
 	Outages    []Outage
 	Loops      []Loops
 	Saved      []Saved
@@ -136,6 +137,8 @@ func (j *Journal) add(line []byte) error {
 		return appendEntry(&j.Strains, data)
 	case Doors{}.kind():
 		return appendEntry(&j.Doors, data)
+	case Heralds{}.kind():
+		return appendEntry(&j.Heralds, data)
 	case Outage{}.kind():
 		return appendEntry(&j.Outages, data)
 	case Loops{}.kind():

@@ -23,6 +23,7 @@ type LineStrain struct {
 	Buffer   Millis `json:"b,omitempty"` // the longest wait in the line's own queue
 	Spike    Millis `json:"s,omitempty"` // the longest that it held a packet besides
 	Dropped  int    `json:"x,omitempty"` // the percentage of packets lost
+	Busy     int    `json:"u,omitempty"` // the percentage of its rate that was used
 	Silent   bool   `json:"t,omitempty"` // the tunnel went down, or its answers were overdue
 }
 
@@ -54,6 +55,12 @@ type Doors struct {
 	Entries []Leg  `json:"entries"`
 }
 
+// Heralds lists the routers whose doors a block's beacon named at time 0.
+type Heralds struct {
+	Block   int   `json:"block"`
+	Routers []int `json:"routers"`
+}
+
 // Leg is the router that has a door, and the friend by which it is reached, or -1.
 type Leg [2]int
 
@@ -65,3 +72,4 @@ func (l Leg) FirstHop() int { return l[1] }
 
 func (Strains) kind() string { return "strains" }
 func (Doors) kind() string   { return "doors" }
+func (Heralds) kind() string { return "heralds" }

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/router/store"
 	"lanternwick.org/wick/lab/gauge"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -38,12 +39,36 @@ func (m *machine) newGauge() *gauge.Gauge {
 func (m *machine) takeStrains(ctx context.Context) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	m.tasks.Go(func() {
+		m.noteHeralds()
 		for at := workload.Millis(0); sleepUntil(ctx, m.timeOf(at)) == nil; at += sampleEvery {
 			m.gauge.Take(m.journal, at, workload.ToMillis(statusEvery))
 		}
 		m.gauge.Close(m.journal)
 	})
 	return stop
+}
+
+// noteHeralds reads the beacons of this machine's blocks from one router's disk.
+func (m *machine) noteHeralds() {
+	var content []byte
+	blocks := map[claim.Address]int{}
+	for _, r := range m.routers {
+		for _, block := range r.firstBlocks {
+			blocks[m.keys.addresses[block]] = block
+		}
+		if content == nil {
+			content, _ = os.ReadFile(filepath.Join(r.dir, storeName)) // without it, explanations are only vaguer
+		}
+	}
+	best := map[int]*claim.Record{}
+	for stored := range store.Records(content) {
+		if block, ours := blocks[stored.Claim.Address(m.keys.network)]; ours && (best[block] == nil || stored.Beats(best[block])) {
+			best[block] = stored
+		}
+	}
+	for _, block := range slices.Sorted(maps.Keys(best)) {
+		m.journal.Add(m.gauge.Heralds(block, &best[block].Beacon))
+	}
 }
 
 // readGauge passes on a router's status, and its stored doors if they have changed.

@@ -32,3 +32,14 @@ func (p *player) takeStrains(at workload.Millis) {
 	}
 	p.gauge.Take(p.journal, at, 0)
 }
+
+func (p *player) noteHeralds() {
+	for _, b := range p.blocks {
+		if b == nil || len(b.holders) == 0 {
+			continue
+		}
+		if stored := p.routers[b.holders[0]].disk.store.Peek(b.address); stored != nil {
+			p.journal.Add(p.gauge.Heralds(b.number, &stored.Beacon))
+		}
+	}
+}

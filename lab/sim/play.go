@@ -133,6 +133,7 @@ func (p *player) run(ctx context.Context) error {
 		end = max(end, f.At+p.Workload.Loads[f.Load].Deadline)
 	}
 	p.last = p.count()
+	p.noteHeralds()
 	p.takeStrains(0)
 	for at := workload.Millis(0); at < end && ctx.Err() == nil; {
 		at = min(at+1000, end)

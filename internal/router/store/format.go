@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -77,4 +78,15 @@ func decodeCell(cell []byte, into *claim.Record) bool {
 	}
 	into.Decode(cell)
 	return true
+}
+
+// Records yields every whole record in the content of a store, which need not be closed. A block may have several.
+func Records(content []byte) iter.Seq[*claim.Record] {
+	return func(yield func(*claim.Record) bool) {
+		for p := position(1); p <= cellsIn(int64(len(content))); p++ {
+			if record := new(claim.Record); decodeCell(content[p.offset():], record) && !yield(record) {
+				return
+			}
+		}
+	}
 }

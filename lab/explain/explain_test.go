@@ -1,0 +1,163 @@
+package explain_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/lab/explain"
+	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/report"
+	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/workload"
+)
+
+const holder = 7
+
+// calm is a mesh of wide, clean links, in which a few pages a second are fetched from one holder.
+func calm(t *testing.T) *workload.Workload {
+	t.Helper()
+	w, err := workload.Open("../../workloads/small.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range w.Links {
+		for _, d := range []*workload.Direction{&w.Links[i].AToB, &w.Links[i].BToA} {
+			d.LossPPM, d.RateKbit = 0, 50_000
+		}
+	}
+	w.Events, w.Duration, w.Blocks = nil, 10_000, []workload.Block{{Services: 1, Holders: []int{holder}}}
+	w.Loads = []workload.Load{{
+		Name: "main", End: w.Duration, PerS: 4, Blocks: workload.BlockRange{Count: 1}, Sizes: []workload.Size{{Bytes: 51200, Weight: 1}}, Deadline: 30_000,
+	}}
+	return w
+}
+
+func play(t *testing.T, w *workload.Workload) *record.Run {
+	t.Helper()
+	dir := t.TempDir()
+	if err := sim.New(w, sim.Options{Seed: 1, WatchRoutes: true, Warmup: 20 * time.Second, Workers: 1}).Play(t.Context(), dir, sim.Script{}); err != nil {
+		t.Fatal(err)
+	}
+	run, err := record.Read(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return run
+}
+
+func changeUplinks(w *workload.Workload, change func(*workload.Direction)) {
+	for i := range w.Links {
+		if l := &w.Links[i]; l.A == holder {
+			change(&l.AToB)
+		} else if l.B == holder {
+			change(&l.BToA)
+		}
+	}
+}
+
+func guardOf(run *record.Run) record.Leg {
+	doors := run.Journals[0].Doors
+	return doors[slices.IndexFunc(doors, func(d record.Doors) bool { return d.Router == holder })].Guards[0]
+}
+
+func TestAFaultPlantedInTheMeshIsBlamedForTheSlowestPage(t *testing.T) {
+	uplink := fmt.Sprintf("router %d to ", holder)
+	guard := guardOf(play(t, calm(t))).Door()
+	for _, c := range []struct {
+		causes []explain.Cause
+		where  string
+		plant  func(*workload.Workload)
+	}{
+		{[]explain.Cause{explain.FullLink}, uplink, func(w *workload.Workload) {
+			changeUplinks(w, func(d *workload.Direction) { d.RateKbit = 1200 })
+		}},
+		// Whether loss holds a page up by itself, or by slowing the tunnel, is up to the tunnel.
+		{[]explain.Cause{explain.Loss, explain.SlowTunnel}, uplink, func(w *workload.Workload) {
+			changeUplinks(w, func(d *workload.Direction) { d.LossPPM, d.DelayUS = 100_000, 80_000 })
+		}},
+		{[]explain.Cause{explain.Spike}, "link", func(w *workload.Workload) {
+			w.Spikes = &workload.Spikes{Percent: 30, Every: 4000, Shortest: 300, Longest: 300}
+		}},
+		{[]explain.Cause{explain.Failure}, fmt.Sprintf("kill router %d at 4 s", guard), func(w *workload.Workload) {
+			w.Events = []workload.Event{{At: 4000, Do: workload.Kill, Router: guard}}
+		}},
+	} {
+		t.Run(string(c.causes[0]), func(t *testing.T) {
+			t.Parallel()
+			w := calm(t)
+			c.plant(w)
+			slowest := report.Build(play(t, w)).Explanation.Worst[0]
+			if got := slowest.Culprit(); !slices.Contains(c.causes, got.Cause) || !strings.Contains(got.Where, c.where) {
+				t.Errorf("want %v at %q to come first in %+v", c.causes, c.where, slowest)
+			}
+		})
+	}
+}
+
+// Each case makes one calm page 900 ms slower in the journal, and adds a record that may or may not account for it.
+func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
+	const delay = 900
+	w := calm(t)
+	played := play(t, w)
+	fetches, hop := w.Fetches(), guardOf(played).FirstHop()
+	var pages []explain.Fetch
+	for _, got := range played.Journals[0].Fetches {
+		pages = append(pages, explain.Fetch{Fetch: fetches[got.ID], Got: &got})
+	}
+	ends, history := w.Ends()[holder], workload.NewHistory(w)
+	used := w.LineFrom(ends[slices.IndexFunc(ends, func(e workload.End) bool { return e.Friend == hop })].Link, holder)
+	f := pages[slices.IndexFunc(pages, func(f explain.Fetch) bool { return f.Client != holder })]
+	paths, unused := explain.New(played, history, nil), 0
+	for paths.Across(f, unused) > 0 {
+		unused++
+	}
+	at := f.At + 1000
+	line := func(s record.LineStrain) record.Strains { return record.Strains{At: at, Lines: []record.LineStrain{s}} }
+	router := func(s record.RouterStrain) record.Strains {
+		return record.Strains{At: at, Routers: []record.RouterStrain{s}}
+	}
+	retried := record.Efforts{Retries: 1}
+	for name, c := range map[string]struct {
+		strains record.Strains
+		late    *record.Packets
+		want    explain.Cause
+	}{
+		"nothing":           {want: explain.Unexplained},
+		"full link":         {strains: line(record.LineStrain{Line: used, Page: 1000, Busy: 95}), want: explain.FullLink},
+		"slow tunnel":       {strains: line(record.LineStrain{Line: used, Page: 1000, Busy: 10}), want: explain.SlowTunnel},
+		"buffer":            {strains: line(record.LineStrain{Line: used, Buffer: 1000}), want: explain.Buffer},
+		"spike":             {strains: line(record.LineStrain{Line: used, Spike: 1000}), want: explain.Spike},
+		"silent tunnel":     {strains: line(record.LineStrain{Line: used, Silent: true}), want: explain.Tunnel},
+		"retry":             {strains: router(record.RouterStrain{Router: f.Client, Efforts: retried}), want: explain.Retry},
+		"stalled router":    {strains: router(record.RouterStrain{Router: hop, Unread: 400}), want: explain.Stall},
+		"late routers":      {strains: record.Strains{At: at, UnreadUS: 400_000}, want: explain.Lateness},
+		"stalled shaper":    {late: &record.Packets{Carried: 1000, LatenessUS: 1000, WorstLateUS: 1_000_000}, want: explain.Stall},
+		"late shaper":       {late: &record.Packets{Carried: 1000, LatenessUS: 400_000_000}, want: explain.Lateness},
+		"too short a queue": {strains: line(record.LineStrain{Line: used, Page: 100, Busy: 95}), want: explain.Unexplained},
+		"downloads' queue":  {strains: line(record.LineStrain{Line: used, Download: 9000, Busy: 95}), want: explain.Unexplained},
+		"a queue elsewhere": {strains: line(record.LineStrain{Line: unused, Page: 1000, Busy: 95}), want: explain.Unexplained},
+		"another's retry":   {strains: router(record.RouterStrain{Router: holder, Efforts: retried}), want: explain.Unexplained},
+		"a later queue": {
+			strains: record.Strains{At: at + 5000, Lines: []record.LineStrain{{Line: used, Page: 1000, Busy: 95}}}, want: explain.Unexplained,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			journal := *played.Journals[0]
+			journal.Strains, journal.Samples = []record.Strains{c.strains}, []record.Sample{{At: at, Packets: c.late}}
+			got := *f.Got
+			got.Wait, got.Stall = got.Wait+delay, delay
+			run := &record.Run{Workload: w, Journals: []*record.Journal{&journal}}
+			a := explain.New(run, history, pages).Explain(explain.Fetch{Fetch: f.Fetch, Got: &got})
+			var total record.Millis
+			for _, s := range a.Shares {
+				total += s.Time
+			}
+			if culprit := a.Culprit(); culprit.Cause != c.want || culprit.Time < delay/2 || total != got.Wait {
+				t.Errorf("want %q to take most of %d ms, of %d in all: %+v", c.want, delay, got.Wait, a.Shares)
+			}
+		})
+	}
+}
