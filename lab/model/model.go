@@ -32,7 +32,7 @@ type role struct {
 }
 
 var defaults = design{
-	Heralds: 8, Race: 2, Penalty: 40, Doors: [3]float64{0.005, 0.02, 0.4},
+	Heralds: 8, Race: 2, Penalty: 20, Doors: [3]float64{0.005, 0.02, 0.4},
 	Guard: role{Pool: 0.035, Least: 4, Radius: 0.0105, WaitMS: 64}, Entry: role{Pool: 0.035, Least: 4, Radius: 0.0105, WaitMS: 64},
 }
 
