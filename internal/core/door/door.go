@@ -45,9 +45,7 @@ type Policy struct {
 	Copies   int
 	// Backtrack lets an entry send a hello back by the link that it came in on.
 	Backtrack bool
-	// Pools gives the nearest share of doors that guests of each role draw from.
-	Pools [leg.Entry + 1]float64
-	Learn func(now time.Duration, fact Fact)
+	Learn     func(now time.Duration, fact Fact)
 }
 
 // Directory is what a door needs of the router's directory.
@@ -89,13 +87,13 @@ type Door struct {
 	openAt   time.Duration // while doors are scarce
 	closeAt  time.Duration
 
-	host   *leg.Host
-	queued map[any]int // by link, and by whose it is
-	radii  radii
-	entry  entry
-	herald herald
-	guard  guard
-	buffer [2][]byte // for junctions
+	host    *leg.Host
+	queued  map[any]int // by link, and by whose it is
+	padding padding
+	entry   entry
+	herald  herald
+	guard   guard
+	buffer  [2][]byte // for junctions
 }
 
 // New returns the door that Derive gave. It opens at a Review, if at all.

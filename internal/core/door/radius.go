@@ -6,53 +6,54 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 )
 
-// A door's radius reaches this part of the way through its own pool, and past leastWithin doors.
-const (
-	radiusPart  = 0.3
-	leastWithin = 9
-)
+// FullRadius is the round trip that guests pad their legs to. At 160 ms, timing
+// names too many of them; see journal/calm-pages.md.
+const FullRadius = 180 * time.Millisecond
 
-// radii are the round trips that the door's guests pad their legs to. They
-// depend on the door alone, so padding tells nothing of a guest.
-type radii struct {
-	of    [leg.Entry + 1]time.Duration
-	doors int           // when they were measured; 0 if they never were
-	since time.Duration // when they first were
-	next  time.Duration
+// RadiusAt returns the radius of a door whose median metric to other doors is
+// given. It is less than FullRadius only in a small or quick mesh.
+func RadiusAt(median int) time.Duration {
+	return min(time.Duration(median)*leg.MetricUnit*3/5, FullRadius)
+}
+
+// padding is the round trip that the door's guests pad their legs to. It
+// depends on the door alone, so it tells nothing of a guest.
+type padding struct {
+	radius time.Duration
+	doors  int           // when it was measured; 0 if it never was
+	since  time.Duration // when it first was
+	next   time.Duration
 }
 
 func (d *Door) radius(role leg.Role) time.Duration {
 	if role == leg.Herald || role > leg.Entry {
 		return 0
 	}
-	if d.radii.doors == 0 {
-		d.radii.since = d.loop.Now()
+	if d.padding.doors == 0 {
+		d.padding.since = d.loop.Now()
 		d.remeasure()
 	}
-	return d.radii.of[role]
+	return d.padding.radius
 }
 
-// measure keeps the radii true. Guests arrive while routes are still finding
+// measure keeps the radius true. Guests arrive while routes are still finding
 // their best ways, so it looks often at first, and then ever more rarely.
 func (d *Door) measure() {
-	r, doors := &d.radii, d.Census.Doors()
-	if r.doors > 0 && d.Census.Settled() && (d.loop.Now() >= r.next || doors > r.doors*5/4) {
+	p, doors := &d.padding, d.Census.Doors()
+	if p.doors > 0 && d.Census.Settled() && (d.loop.Now() >= p.next || doors > p.doors*5/4) {
 		d.remeasure()
 	}
 }
 
 func (d *Door) remeasure() {
-	r, now := &d.radii, d.loop.Now()
-	r.doors, r.next = max(d.Census.Doors(), 1), now+min((now-r.since)/4, maxHoldDown)
-	for _, role := range []leg.Role{leg.Guard, leg.Entry} {
-		near := d.Census.Near(d.Pools[role])
-		if len(near) == 0 {
-			continue
-		}
-		edge := near[min(max(int(float64(len(near))*radiusPart), leastWithin), len(near)-1)]
-		if radius := time.Duration(edge.Distance) * leg.MetricUnit; radius != r.of[role] {
-			r.of[role] = radius
-			d.host.Announce(role, radius)
-		}
+	p, now, pool := &d.padding, d.loop.Now(), d.Census.Pool()
+	p.doors, p.next = max(d.Census.Doors(), 1), now+min((now-p.since)/4, maxHoldDown)
+	if len(pool) == 0 {
+		return
+	}
+	if radius := RadiusAt(pool[len(pool)/2].Distance); radius != p.radius {
+		p.radius = radius
+		d.host.Announce(leg.Guard, radius)
+		d.host.Announce(leg.Entry, radius)
 	}
 }

@@ -144,7 +144,7 @@ func (n *Node) startDoor(c *Config, stored *state) (err error) {
 	n.door, err = door.New(door.Config{
 		Policy: door.Policy{
 			Share: p.DoorShare, Force: p.ForceDoor, MinDoors: p.MinDoors, Race: p.Race, Copies: p.Copies, Backtrack: p.Backtrack,
-			Pools: [...]float64{leg.Guard: p.GuardPool, leg.Entry: p.EntryPool}, Learn: p.Learn,
+			Learn: p.Learn,
 		},
 		Network: network, Secret: c.Secret, UplinkKbit: c.UplinkKbit, Dialer: n.dialer, Census: n.census, Directory: n.directory,
 		WasOpen: stored.doorOpen, Number: stored.doorNumber, Stored: n.saveSoon,

@@ -44,11 +44,8 @@ func (s *subject) expectationAt(door int) expectation {
 
 // The default padding, which observers know as well as anyone.
 const (
-	radiusShare = 0.0105 // of all doors lie within a door's radius,
-	leastWithin = 10     // or this many
-	secretWait  = 64 * time.Millisecond
-	metricUnit  = 8 * time.Millisecond
-	maxRadius   = 400 * time.Millisecond
+	secretWait = 64 * time.Millisecond
+	metricUnit = 8 * time.Millisecond
 )
 
 // branch is a session that an observer passed towards a leg's opener.
@@ -311,7 +308,7 @@ func (e *Evidence) findRadii() {
 		return metrics[min(max(int(share*float64(len(placed))), least), len(placed)-1)]
 	}
 	for _, s := range placed {
-		e.radii[s.router] = min(time.Duration(nth(s.router, radiusShare, leastWithin))*metricUnit, maxRadius)
+		e.radii[s.router] = door.RadiusAt(int(nth(s.router, 0.5, 0)) + claim.MaxHeight/2)
 	}
 	for router := 0; router < len(e.reach) && len(placed) > 0; router++ {
 		e.reach[router] = nth(router, pool, leastPool)
