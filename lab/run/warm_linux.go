@@ -28,7 +28,7 @@ const (
 func (m *machine) fillDirectories() error {
 	var doors []int
 	for id := range m.w.Routers {
-		if door.OpensAnyway(m.keys.routerSecret(id), workload.UplinkKbit(m.ends[id])) {
+		if door.OpensAnyway(m.keys.routerSecret(id), workload.UplinkKbit(m.ends[id]), len(m.ends[id])) {
 			doors = append(doors, id)
 		}
 	}

@@ -35,8 +35,8 @@ func luckOf(secret [32]byte) float64 {
 }
 
 // OpensAnyway reports whether a router opens its door in a mesh that has enough.
-func OpensAnyway(secret [32]byte, uplinkKbit int) bool {
-	return luckOf(secret) < shareByUplink(uplinkKbit)
+func OpensAnyway(secret [32]byte, uplinkKbit, friends int) bool {
+	return suits(luckOf(secret), uplinkKbit, friends)
 }
 
 // payPrice looks for an address that other routers have room for, and moves a

@@ -61,6 +61,7 @@ type Config struct {
 	Network    claim.Network
 	Secret     [32]byte
 	UplinkKbit int
+	Friends    func() int // how many are connected
 	// Dialer's own door is this one.
 	Dialer    *leg.Dialer
 	Census    *census.Census

@@ -13,6 +13,11 @@ const (
 	closeWithin = 24 * time.Hour
 	// neededWithin bounds the wait of a door that its own router names as a herald.
 	neededWithin = 250 * time.Millisecond
+
+	narrowKbit, wideKbit = 20_000, 50_000
+	leastFriends         = 5
+	// unknownShare is the part of routers with no configured uplink that count as wide.
+	unknownShare = 0.25
 )
 
 // Need says whether the router names its own door as a herald, which then must be open.
@@ -23,34 +28,50 @@ func (d *Door) Need(needed bool) {
 	d.needed = needed
 }
 
-// share returns the part of routers like this one that open a door.
-func (d *Door) share() float64 {
-	switch {
-	case d.Force || d.needed && (d.open || d.loop.Now() >= d.neededAt):
-		return 1
-	case d.Share != 0:
-		return d.Share
-	}
-	return shareByUplink(d.UplinkKbit)
+// called reports whether the door opens whatever its line and friends.
+func (d *Door) called() bool {
+	return d.Force || d.needed && (d.open || d.loop.Now() >= d.neededAt)
 }
 
-// shareByUplink is the usual share for a line. It comes to about a tenth of all routers.
-func shareByUplink(kbit int) float64 {
-	switch mbit := kbit / 1000; {
-	case kbit == 0:
-		return 0.1
-	case mbit < 20:
-		return 0.005
-	case mbit < 50:
-		return 0.02
+// regular reports whether the door is open in a mesh that has enough. Losing
+// friends closes none, since owners rely on it.
+func (d *Door) regular() bool {
+	switch {
+	case d.called():
+		return true
+	case d.Share != 0:
+		return d.luck < d.Share
+	case d.open:
+		return suits(d.luck, d.UplinkKbit, leastFriends)
 	}
-	return 0.4
+	return suits(d.luck, d.UplinkKbit, d.Friends())
+}
+
+// suits picks about a tenth of all routers. Those with wide lines and many
+// friends have the shortest paths, and room for others' pages.
+func suits(luck float64, uplinkKbit, friends int) bool {
+	return friends >= leastFriends && (uplinkKbit >= wideKbit || uplinkKbit == 0 && luck < unknownShare)
+}
+
+// eagerness orders the doors that open because there are too few: wide lines come first.
+func (d *Door) eagerness() float64 {
+	switch kbit := d.UplinkKbit; {
+	case d.Share != 0:
+		return 8 * d.Share
+	case kbit == 0:
+		return 0.8
+	case kbit < narrowKbit:
+		return 0.04
+	case kbit < wideKbit:
+		return 0.16
+	}
+	return 3.2
 }
 
 // enough returns the number of doors below which this one opens whatever its luck.
 // More doors make legs and their padding shorter, but a narrow line makes a poor one.
 func (d *Door) enough() int {
-	if d.UplinkKbit != 0 && d.UplinkKbit < 20_000 {
+	if d.UplinkKbit != 0 && d.UplinkKbit < narrowKbit {
 		return d.MinDoors / 4
 	}
 	return d.MinDoors
@@ -65,14 +86,13 @@ func (d *Door) decide() time.Duration {
 			return d.loop.Now()
 		}
 	}
-	now, regular := d.loop.Now(), d.luck < d.share()
+	now, regular := d.loop.Now(), d.regular()
 	// Doors under repair still count, or one failure would open every door near it.
 	scarce := d.Census.OnlineFor(0) && d.Census.Doors()+d.Dialer.Table.Stats().Repairing < d.enough()
 	if !scarce {
 		d.openAt = 0
 	} else if d.openAt == 0 {
-		// Those with wide lines come first.
-		d.openAt = now + time.Duration(d.luck/(d.luck+8*d.share()*(1-d.luck))*float64(openWithin))
+		d.openAt = now + time.Duration(d.luck/(d.luck+d.eagerness()*(1-d.luck))*float64(openWithin))
 	}
 	switch {
 	case d.open && (regular || d.Census.Doors() < 2*d.MinDoors):
