@@ -57,7 +57,7 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&f.AllBlocks, "all", false, "the other blocks exist and are read too, and all disks hold them from the start")
 	flags.IntVar(&f.Pages, "pages", 0, "with --length: pages that members fetch each second, of all the workload's blocks")
 	flags.BoolVar(&f.PageSizes, "page-sizes", false, "each block's page has a size of its own, from 10 to 60 KiB, which observers know")
-	flags.IntVar(&f.Flood, "flood", 0, "probe each block only while this many downloads of 256 KiB crowd it")
+	flags.IntVar(&f.Flood, "flood", 0, "observers crowd each block for 20 s, with this many downloads of about 120 KiB every 4 s")
 	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")
 	flags.DurationVar(&f.Split, "split", 0, "cut each holder off once, for this long")
 	flags.IntVar(&f.Island, "island", 8, "with --split: the most routers that are cut off with a holder")

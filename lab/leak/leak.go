@@ -38,6 +38,7 @@ type Naming struct {
 	OneHolder     *Share `json:"one_holder"`
 	TwoHolders    *Share `json:"two_holders"` // or more
 	LargestHolder *Share `json:"largest_holder"`
+	Busy          *Share `json:"busy"` // its demand fills a link of its leg
 }
 
 // Scorer pools the trials of several coalitions in one mesh, for narrower intervals.
@@ -59,6 +60,7 @@ const (
 	groupOneHolder
 	groupTwoHolders
 	groupLargestHolder
+	groupBusy
 	groupCount
 )
 
@@ -77,6 +79,8 @@ type Run struct {
 	Logs []*observe.Log
 	// Visits are the fetches of the workload's loads that were made.
 	Visits []workload.Fetch
+	// Demand is all the fetches that were made, by observers too.
+	Demand []workload.Fetch
 	// Pages, if set, gives by block the size of its one page, which observers have fetched too.
 	Pages []int
 	// Sought, if set, lists in ascending order the only blocks whose holders are guessed.
@@ -86,7 +90,8 @@ type Run struct {
 // Evaluate scores the observers of a run that played its whole workload.
 func Evaluate(w *workload.Workload, manifest observe.Manifest, logs []*observe.Log) *Results {
 	s := NewScorer()
-	s.Add(Run{Workload: w, Manifest: manifest, Logs: logs, Visits: w.Fetches()})
+	fetches := w.Fetches()
+	s.Add(Run{Workload: w, Manifest: manifest, Logs: logs, Visits: fetches, Demand: fetches})
 	return s.Results()
 }
 
@@ -98,10 +103,12 @@ func (s *Scorer) Add(run Run) {
 	s.coalitions++
 	logs := slices.DeleteFunc(slices.Clone(run.Logs), func(l *observe.Log) bool { return !slices.Contains(w.Observers, l.Router) })
 	e := analysis.Pool(m, logs, run.Directory, t.addresses, t.others)
+	t.findBusy(run, m, e)
 
 	traffic, named := e.MatchTraffic(), e.Routing()
 	maps.Copy(named, e.Flows())
 	maps.Copy(named, traffic.Guesses())
+	named["traffic-guards"] = traffic.Guards()
 	named["traffic-and-uptime"] = traffic.WithUptime()
 	named["traffic-uptime"] = e.Uptime(nil)
 	// The one analysis that is told more than the logs: a bound for observers who see every outage.
@@ -136,7 +143,7 @@ func (s *Scorer) Results() *Results {
 		Naming: mapValues(s.naming, func(g *[groupCount][]trial) Naming {
 			return Naming{
 				shareOf(g[groupAll]), shareOf(g[groupFriends]), shareOf(g[groupStrangers]),
-				shareOf(g[groupOneHolder]), shareOf(g[groupTwoHolders]), shareOf(g[groupLargestHolder]),
+				shareOf(g[groupOneHolder]), shareOf(g[groupTwoHolders]), shareOf(g[groupLargestHolder]), shareOf(g[groupBusy]),
 			}
 		}),
 		Linking: mapValues(s.linking, shareOf), Owning: mapValues(s.owning, separationOf), Messages: mapValues(s.messages, separationOf),

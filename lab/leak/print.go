@@ -32,6 +32,18 @@ func (r *Results) Named() (named []record.Named) {
 	return named
 }
 
+// NamedBusy returns the same shares among the holders whose demand fills a link of their leg, or nil if there are none.
+func (r *Results) NamedBusy() map[string]float64 {
+	named := map[string]float64{}
+	for name, n := range r.Naming {
+		if n.Busy == nil {
+			return nil
+		}
+		named[name], named["blind"] = n.Busy.Value, n.Busy.Blind
+	}
+	return named
+}
+
 // ReadersNamed returns the share of trials in which each analysis of readers was right, or nil where it had
 // none. Those that begin with "blind-" are guesses without evidence: the most popular block, and any router.
 func (r *Results) ReadersNamed() map[string]*float64 {
@@ -48,12 +60,12 @@ func (r *Results) ReadersNamed() map[string]*float64 {
 // Print writes all results as tables, with their 95% intervals.
 func (r *Results) Print(to io.Writer) error {
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "holder named\tall\tobservers' friends\tone holder\ttwo holders\tlargest holder")
+	fmt.Fprintln(w, "holder named\tall\tobservers' friends\tone holder\ttwo holders\tlargest holder\tbusy")
 	for i, name := range slices.Sorted(maps.Keys(r.Naming)) {
 		n := r.Naming[name]
 		row := func(label string, cell func(Share) string) {
 			fmt.Fprint(w, label)
-			for _, share := range []*Share{n.All, n.Friends, n.OneHolder, n.TwoHolders, n.LargestHolder} {
+			for _, share := range []*Share{n.All, n.Friends, n.OneHolder, n.TwoHolders, n.LargestHolder, n.Busy} {
 				fmt.Fprint(w, "\t", orDash(share, cell))
 			}
 			fmt.Fprintln(w)

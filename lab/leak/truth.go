@@ -18,6 +18,7 @@ type truth struct {
 	colludes  []bool      // by router
 	held      map[int]int // how many of them each router holds
 	isFriend  []bool      // of an observer
+	busy      []bool      // by router
 	// How many routers a blind guess picks from.
 	friends, strangers int
 }
@@ -89,6 +90,9 @@ func (t *truth) naming(guesses analysis.Guesses, into *[groupCount][]trial) {
 		}
 		if slices.Contains(holders, largest) {
 			add(groupLargestHolder, everyone)
+		}
+		if slices.ContainsFunc(holders, func(h int) bool { return t.busy[h] }) {
+			add(groupBusy, everyone)
 		}
 	}
 }

@@ -40,6 +40,7 @@ type Evidence struct {
 	reach             []int32               // by router: the metric within which it draws guards and entries
 	outages           [][]Span              // by router
 	suspected         sync.Map              // crossing to []suspect
+	behindHops        sync.Map              // router to what doorsByHop returns
 	trees             sync.Map              // router to *friendmap.Tree
 }
 

@@ -135,3 +135,11 @@ func (e *Evidence) onlyHerald(s *subject) *subject {
 	}
 	return e.subjects[s.editions[0].doors[0]]
 }
+
+// NextHops returns every router's next hop towards a door, or nil if the door was not placed.
+func (e *Evidence) NextHops(door claim.Address) []int32 {
+	if router := e.doorAt(door); router != Nobody {
+		return e.tree(router).Next
+	}
+	return nil
+}

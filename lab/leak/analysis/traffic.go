@@ -267,12 +267,7 @@ func (e *Evidence) openers(prefix string, legs [][]sample) map[string]Guesses {
 		"reply": func(s sample, who suspect) float64 { return within(s.reply, who.rtt, who.rtt) },
 		// The opener answers the door at once when it opens a leg.
 		"handshake": func(s sample, who suspect) float64 { return within(s.turn, who.rtt, who.rtt) },
-		// The opener pads to the door's radius, and then waits.
-		"padded": func(s sample, who suspect) float64 {
-			beyond := e.tree(s.door).RTT[s.observer]
-			soonest := max(who.rtt, e.radii[s.door]-beyond)
-			return within(s.reply, max(who.rtt, soonest-2*metricUnit), soonest+secretWait+2*metricUnit)
-		},
+		"padded":    e.byPadding,
 	}
 	guesses := map[string]Guesses{}
 	for name, fits := range clocks {
@@ -280,6 +275,13 @@ func (e *Evidence) openers(prefix string, legs [][]sample) map[string]Guesses {
 	}
 	guesses[prefix+"behind"] = each(legs, func(samples []sample) int { return e.behind(samples).best() })
 	return guesses
+}
+
+// byPadding expects the opener to pad to the door's radius, and then to wait.
+func (e *Evidence) byPadding(s sample, who suspect) float64 {
+	beyond := e.tree(s.door).RTT[s.observer]
+	soonest := max(who.rtt, e.radii[s.door]-beyond)
+	return within(s.reply, max(who.rtt, soonest-2*metricUnit), soonest+secretWait+2*metricUnit)
 }
 
 // ifGuest also doubts a suspect for which the door is too far off to have been drawn.

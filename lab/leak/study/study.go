@@ -32,7 +32,7 @@ type Study struct {
 	// largest holder is always among them, with up to Largest.
 	Owners, Each, Largest int
 	Probes                int // fetches of each block by each of the smallest coalitions
-	// Flood, if set, has so many large downloads of each block begin at once, and its probes come meanwhile.
+	// Flood, if set, has observers begin so many downloads of each block at once, five times over. Its probes come meanwhile.
 	Flood int
 	// AllBlocks has the workload's other blocks exist and be read too, though their holders are not sought.
 	AllBlocks bool
@@ -156,15 +156,18 @@ func (s *Study) probe(p *plan, blocks []int, from, to workload.Millis, seed uint
 	}
 }
 
-// flood has the blocks take turns.
+// flood has the blocks take turns. Each download has a size of its own, by which observers know it.
 func (s *Study) flood(p *plan, from, to workload.Millis, random *rand.Rand) {
-	const bytes, rampUp, length = 256 << 10, 2500, 5000
+	const leastBytes, bursts, gap = 80 << 10, 5, 4000
 	for i, block := range p.sought {
-		at := from + (to-from-length)*workload.Millis(i)/workload.Millis(len(p.sought))
-		for range s.Flood {
-			p.fetches = append(p.fetches, workload.Fetch{At: at, Client: random.IntN(len(p.w.Routers)), Block: block, Bytes: bytes})
+		at := from + (to-from-bursts*gap)*workload.Millis(i)/workload.Millis(len(p.sought))
+		for n := range bursts * s.Flood {
+			p.fetches = append(p.fetches, workload.Fetch{
+				At: at + workload.Millis(n/s.Flood*gap+random.IntN(gap/4)), Block: block,
+				Client: p.w.Observers[random.IntN(len(p.w.Observers))], Bytes: leastBytes + random.IntN(leastBytes),
+			})
 		}
-		s.probe(p, []int{block}, at+rampUp, at+length, random.Uint64())
+		s.probe(p, []int{block}, at, at+bursts*gap, random.Uint64())
 	}
 }
 
@@ -288,5 +291,5 @@ func (s *Study) Score(base *workload.Workload, dir string) ([]*leak.Results, err
 func (p *plan) seenBy(coalition []int, manifest observe.Manifest, logs []*observe.Log) leak.Run {
 	w := *p.w
 	w.Observers = coalition
-	return leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Sought: p.sought, Pages: p.pages}
+	return leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Demand: p.fetches, Sought: p.sought, Pages: p.pages}
 }
