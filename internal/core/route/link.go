@@ -84,7 +84,7 @@ type sequence struct {
 	syncAt, lag                 time.Duration // when we last sent Sync, and how long the last Synced took
 	syncOpen, syncAsked         bool
 	toSync, toSynced, toList    bool
-	price                       int // as its last Listed said
+	price, meshSize             int // as its last Listed said
 	heardListed, friendCaughtUp bool
 
 	pulls      slotSet // the friend's IDs that we are to send a Pull for

@@ -17,7 +17,7 @@ const (
 	Pull               // send the record of your door ID
 	Sync               // send what you owe me, then Synced with this Number, then Listed
 	Synced             // you now have every change from before your Sync
-	Listed             // you have now heard of every door I have a route to; Number is twice my price, plus 1 if I am caught up
+	Listed             // you have now heard of every door I have a route to; Number is a listing
 
 	// This kind and all above it are for later versions. Number bytes follow, and are skipped.
 	firstUnknown

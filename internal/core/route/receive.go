@@ -48,7 +48,7 @@ func (t *Table) receive(now time.Duration, l *link, m *Message) {
 		}
 	case Listed:
 		if l.usable {
-			l.heardListed, l.friendCaughtUp, l.price = true, m.Number&1 != 0, int(min(m.Number>>1, maxPrice))
+			l.hearListing(m.Number)
 			t.scheduleTick(now)
 		}
 	}

@@ -27,15 +27,7 @@ type place struct {
 // taken in everywhere. It is 0 except in a flood. A new router takes a flooded
 // mesh for the usual one, so this is the word of its median friend.
 func (t *Table) Price() int {
-	var prices []int
-	for _, l := range t.links {
-		if l.heardListed {
-			prices = append(prices, l.price)
-		}
-	}
-	if slices.Sort(prices); len(prices) == 0 {
-		return 0
-	}
+	prices := t.words(func(l *link) int { return l.price })
 	return prices[len(prices)/2]
 }
 
@@ -172,9 +164,7 @@ func (t *Table) scheduleOffers(now time.Duration) {
 func (t *Table) reviewPrice() {
 	if price := t.ownPrice(); price != t.price {
 		t.price = price
-		for _, l := range t.links {
-			l.toList = true
-		}
+		t.relist()
 	}
 }
 

@@ -41,7 +41,7 @@ func (t *Table) Fill(now time.Duration, f Friend, buf []byte) int {
 	}
 	t.drain(now, l, &out, naming)
 	if !l.syncAsked && !l.toSynced && l.queues[naming].len == 0 {
-		out.control(&l.toList, Listed, uint32(t.price<<1|when(t.catchUp.done, 1)))
+		out.control(&l.toList, Listed, t.listing())
 	}
 	t.drain(now, l, &out, improving)
 	t.stats.BytesSent += uint64(len(out.bytes))

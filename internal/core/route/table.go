@@ -64,11 +64,12 @@ type Table struct {
 	watch  func(claim.Address)
 	stats  Stats
 
-	doors paged[door]
-	index map[claim.Address]slot
-	free  []slot
-	room  int // how many doors may be held; see room.go
-	price int // as of the last sweep
+	doors    paged[door]
+	index    map[claim.Address]slot
+	free     []slot
+	room     int // how many doors may be held; see room.go
+	price    int // as of the last sweep
+	meshSize int // as friends were last told
 
 	links    []*link // ordered by friend
 	byFriend [MaxFriends]*link
