@@ -43,6 +43,7 @@ type Census struct {
 	roundAt     time.Duration
 
 	reachable, pool []route.Door // until the next Review
+	absent          *absences    // likewise
 }
 
 // New returns a census that calls changed whenever Memory should be stored.
@@ -54,7 +55,7 @@ func New(loop *sched.Loop, table *route.Table, source *rand.ChaCha8, changed fun
 // A router is online while it has caught up with its friends.
 func (c *Census) Review(online bool) time.Duration {
 	now := c.loop.Now()
-	c.reachable, c.pool = nil, nil
+	c.reachable, c.pool, c.absent = nil, nil, nil
 	if online != c.online {
 		c.online, c.onlineSince, c.busySince = online, now, now
 	}
@@ -72,25 +73,48 @@ func (c *Census) Review(online bool) time.Duration {
 		return now
 	case now >= c.roundAt:
 		c.roundAt = now + round
-		c.age(c.Reachable())
-		c.count()
+		c.endRound()
 	case !c.Mature() && drifted(c.doors, c.counted):
-		c.count()
+		c.count(0)
 	}
+	c.table.TellMeshSize(now, max(len(c.Known), c.Expected, c.hearsay()*7/8)) // hearsay fades, or it would go round for ever
 	return c.roundAt
 }
 
 func drifted(now, before int) bool { return max(now-before, before-now) > before/20 }
 
-func (c *Census) count() {
+// endRound ages the memory. An island's rounds seldom count, or it would soon pass for the whole mesh.
+func (c *Census) endRound() {
+	known := len(c.Known)
+	if !c.Partial() {
+		c.Rounds = min(c.Rounds+1, matureAfter)
+	}
+	if !c.InIsland() || c.rand.IntN(islandSlowing) == 0 {
+		c.age(c.Reachable())
+	}
+	c.count(known - len(c.Known))
+}
+
+func (c *Census) count(forgotten int) {
 	c.counted = c.doors
-	c.admit(thinned(c.Reachable()), c.loop.Now(), c.rand)
-	c.reachable, c.pool = nil, nil
+	c.admit(thinned(c.Reachable()), forgotten, c.loop.Now(), c.rand)
+	if !short(len(c.Known), c.Expected) {
+		c.Expected = 0
+	}
+	c.reachable, c.pool, c.absent = nil, nil, nil
 	c.changed()
 }
 
-// Doors returns how many doors had a route at the last Review.
-func (c *Census) Doors() int { return c.doors }
+// Routed returns how many doors had a route at the last Review. Anyone can raise that.
+func (c *Census) Routed() int { return c.doors }
+
+// Doors is Routed, but a mature router counts no more than it remembers.
+func (c *Census) Doors() int {
+	if c.Mature() && len(c.Known) >= MinPool {
+		return min(c.doors, len(c.Known))
+	}
+	return c.doors
+}
 
 // OnlineFor reports whether the router has been online for d.
 func (c *Census) OnlineFor(d time.Duration) bool {
@@ -104,16 +128,50 @@ func (c *Census) Settled() bool {
 
 func (c *Census) quiet() bool { return c.loop.Now()-c.quietSince >= settleTime }
 
-// CutOff reports whether so many remembered doors are missing that the router
-// is probably in an island.
+// short reports whether a part lacks over a third of the whole.
+func short(part, whole int) bool { return whole-part > whole/3 }
+
+// hearsay is the number of doors in the mesh by the word of friends, which only a new router needs.
+func (c *Census) hearsay() int {
+	if c.Mature() {
+		return 0
+	}
+	return c.table.MeshSize()
+}
+
+// Partial reports whether the router has yet to see most of the mesh's doors: it has joined,
+// or has been upgraded, in an island. A draw from those that it knows would show where it is.
+func (c *Census) Partial() bool { return short(len(c.Known), max(c.Expected, c.hearsay())) }
+
+// CutOff reports whether over a third of the mesh is out of reach.
 func (c *Census) CutOff() bool {
-	missing := 0
-	for _, d := range c.Known {
-		if !c.Reaches(d.Door) {
-			missing++
+	return c.Partial() || short(len(c.Known)-c.absences().lost, len(c.Known))
+}
+
+// InIsland reports whether most of the mesh has no route, even if a repair may still bring one.
+func (c *Census) InIsland() bool {
+	a := c.absences()
+	return c.Partial() || a.lost+a.repairing > len(c.Known)/2
+}
+
+// absences counts the remembered doors that have no route.
+type absences struct{ lost, repairing int }
+
+func (c *Census) absences() absences {
+	if c.absent == nil {
+		c.absent = new(absences)
+		var hops [8]route.Hop
+		for _, d := range c.Known {
+			switch r := c.table.Route(d.Door, hops[:0]); {
+			case r.Local || len(r.Hops) > 0:
+			case r.Repairing:
+				c.absent.repairing++
+			default:
+				c.absent.lost++
+			}
 		}
 	}
-	return missing > len(c.Known)/3
+	return *c.absent
 }
 
 // Reaches reports whether a flow to a door has somewhere to go, now or after a repair.

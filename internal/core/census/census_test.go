@@ -30,16 +30,17 @@ func TestMintedDoorsAreThinned(t *testing.T) {
 
 func TestAMatureMemoryGrowsSlowlyAndForgetsInADay(t *testing.T) {
 	var m Memory
-	chance, honest := rand.New(rand.NewPCG(1, 1)), doors(0, 900, 0)
-	m.admit(slices.Clone(honest), 0, chance)
-	for range matureAfter {
-		m.age(honest)
-	}
-	if m.admit(doors(1000, 5000, time.Hour), time.Hour+round, chance); len(m.Known) != 900 {
+	chance, honest, minted := rand.New(rand.NewPCG(1, 1)), doors(0, 900, 0), doors(1000, 5000, time.Hour)
+	m.admit(slices.Clone(honest), 0, 0, chance)
+	m.Rounds = matureAfter
+	if m.admit(slices.Clone(minted), 50, time.Hour+round, chance); len(m.Known) != 900 {
 		t.Errorf("%d young doors were taken in", len(m.Known)-900)
 	}
-	if m.admit(doors(1000, 5000, time.Hour), 2*time.Hour, chance); len(m.Known) <= 900 || len(m.Known) > 950 {
-		t.Errorf("%d doors were taken in at once", len(m.Known)-900)
+	for range roundsADay {
+		m.admit(slices.Clone(minted), 0, 2*time.Hour, chance)
+	}
+	if len(m.Known) <= 910 || len(m.Known) > 950 {
+		t.Errorf("%d doors were taken in over a day", len(m.Known)-900)
 	}
 	for range forgetAfter - 1 {
 		m.age(honest[:100])
@@ -47,6 +48,17 @@ func TestAMatureMemoryGrowsSlowlyAndForgetsInADay(t *testing.T) {
 	remembered := m.Remembers(honest[500].Address)
 	if m.age(honest[:100]); !remembered || len(m.Known) != 100 {
 		t.Errorf("remembered for a day: %v; then %d are left", remembered, len(m.Known))
+	}
+}
+
+func TestAnOlderMintDoesNotKeepHonestDoorsWaiting(t *testing.T) {
+	chance, minted := rand.New(rand.NewPCG(1, 1)), doors(1000, 5000, 0)
+	for i := range minted {
+		minted[i].Via = 2
+	}
+	first := inTurns(slices.Concat(minted, doors(0, 70, time.Hour)), chance)[:70]
+	if honest := slices.DeleteFunc(first, func(d route.Door) bool { return d.Since == 0 }); len(honest) < 60 {
+		t.Errorf("%d of the first 70 are honest", len(honest))
 	}
 }
 

@@ -12,13 +12,15 @@ import (
 
 const (
 	// round is the unit of the memory's ages. Only time online counts.
-	round = 10 * time.Minute
-	// A door that has been out of reach for a day is forgotten.
-	forgetAfter = 24 * time.Hour / round
-	// After matureAfter rounds, the memory takes in only doors that have lasted
-	// half as long, and grows by at most one part in growth in each round.
-	matureAfter = 6
-	growth      = 50
+	round      = 10 * time.Minute
+	roundsADay = int(24 * time.Hour / round)
+	// A door that has been out of reach for a day is forgotten. In an island that takes a month.
+	forgetAfter   = roundsADay
+	islandSlowing = 30
+	// After matureAfter rounds, the memory takes in only doors that have lasted half as long.
+	// Besides replacing what it forgets, it grows in a day by leastGrowth and one part in growth.
+	matureAfter         = 6
+	leastGrowth, growth = 8, 50
 	// MaxKnown is room for a mesh of over ten times Lanternwick's size.
 	MaxKnown = 1 << 14
 )
@@ -28,6 +30,8 @@ const (
 type Memory struct {
 	Rounds uint8   // up to matureAfter
 	Known  []Known // by address
+	// Expected is how many doors the mesh had under a release that remembered none, until most of that many are known.
+	Expected int
 }
 
 // Known is a remembered door.
@@ -45,9 +49,9 @@ func (m *Memory) Remembers(door claim.Address) bool {
 	return found
 }
 
-// age starts a new round. The reachable doors are sorted by address.
+// age counts a round against the doors that are missing. The reachable doors are sorted by address.
 func (m *Memory) age(reachable []route.Door) {
-	m.Rounds = min(m.Rounds+1, matureAfter)
+	m.Expected -= (m.Expected + forgetAfter - 1) / forgetAfter
 	for i := range m.Known {
 		k := &m.Known[i]
 		k.Missed++
@@ -58,22 +62,39 @@ func (m *Memory) age(reachable []route.Door) {
 	m.Known = slices.DeleteFunc(m.Known, func(k Known) bool { return k.Missed >= uint8(forgetAfter) })
 }
 
-func (m *Memory) admit(doors []route.Door, now time.Duration, chance *rand.Rand) {
+// admit takes in new doors. They cost nothing to mint, so a mature memory takes few.
+func (m *Memory) admit(doors []route.Door, forgotten int, now time.Duration, chance *rand.Rand) {
+	wary := m.Mature() && len(m.Known) >= MinPool
 	doors = slices.DeleteFunc(doors, func(d route.Door) bool {
-		return m.Remembers(d.Address) || m.Mature() && len(m.Known) >= MinPool && now-d.Since < matureAfter*round/2
+		return m.Remembers(d.Address) || wary && now-d.Since < matureAfter*round/2
 	})
 	room := MaxKnown - len(m.Known)
-	if m.Mature() {
-		room = min(room, MinPool+len(m.Known)/growth)
+	if wary {
+		room = min(room, forgotten+(leastGrowth+len(m.Known)/growth+chance.IntN(roundsADay))/roundsADay)
 	}
-	// The oldest go first. Among equals chance decides: nearness would show where
-	// the router is, and a minter can choose its addresses.
-	chance.Shuffle(len(doors), func(i, j int) { doors[i], doors[j] = doors[j], doors[i] })
-	slices.SortStableFunc(doors, func(a, b route.Door) int { return cmp.Compare(a.Since/round, b.Since/round) })
-	doors = doors[:min(len(doors), room)]
+	if len(doors) > room {
+		doors = inTurns(doors, chance)[:room]
+	}
 	m.Known = slices.Grow(m.Known, len(doors))
 	for _, d := range doors {
 		m.Known = append(m.Known, Known{Door: d.Address})
 	}
 	slices.SortFunc(m.Known, func(a, b Known) int { return a.Door.Compare(b.Door) })
+}
+
+// inTurns orders doors so that friends take turns, each with the oldest that lies behind it.
+// One member's mint lies behind one friend, and so cannot keep all honest doors waiting.
+// Among equals chance decides: nearness would show where the router is, and a minter can choose its addresses.
+func inTurns(doors []route.Door, chance *rand.Rand) []route.Door {
+	chance.Shuffle(len(doors), func(i, j int) { doors[i], doors[j] = doors[j], doors[i] })
+	slices.SortStableFunc(doors, func(a, b route.Door) int { return cmp.Compare(a.Since/round, b.Since/round) })
+	const vias = route.MaxFriends + 1 // our own door has none
+	var turns [vias]int
+	order, place := chance.Perm(vias), map[claim.Address]int{}
+	for _, d := range doors {
+		place[d.Address] = turns[d.Via+1]*vias + order[d.Via+1]
+		turns[d.Via+1]++
+	}
+	slices.SortFunc(doors, func(a, b route.Door) int { return place[a.Address] - place[b.Address] })
+	return doors
 }

@@ -88,7 +88,7 @@ func (d *Door) decide() time.Duration {
 	}
 	now, regular := d.loop.Now(), d.regular()
 	// Doors under repair still count, or one failure would open every door near it.
-	scarce := d.Census.OnlineFor(0) && d.Census.Doors()+d.Dialer.Table.Stats().Repairing < d.enough()
+	scarce := d.Census.OnlineFor(0) && d.Census.Routed()+d.Dialer.Table.Stats().Repairing < d.enough()
 	if !scarce {
 		d.openAt = 0
 	} else if d.openAt == 0 {

@@ -13,7 +13,7 @@ const FullRadius = 180 * time.Millisecond
 // RadiusAt returns the radius of a door whose median metric to other doors is
 // given. It is less than FullRadius only in a small or quick mesh.
 func RadiusAt(median int) time.Duration {
-	return min(time.Duration(median)*leg.MetricUnit*3/5, FullRadius)
+	return min(time.Duration(median)*leg.MetricUnit*11/20, FullRadius)
 }
 
 // padding is the round trip that the door's guests pad their legs to. It

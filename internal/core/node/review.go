@@ -12,7 +12,7 @@ import (
 const reviewEvery = 250 * time.Millisecond
 
 type doorsSeen struct {
-	online, settled          bool
+	online, settled, partial bool
 	routed, known, repairing int
 }
 
@@ -38,7 +38,7 @@ func (n *Node) review() {
 	doorAt := n.door.Review()
 	n.teams.Review()
 	stats := n.table.Stats()
-	if seen := (doorsSeen{n.caughtUp, n.census.Settled(), stats.Doors, len(n.census.Known), stats.Repairing}); seen != n.blocksSaw {
+	if seen := (doorsSeen{n.caughtUp, n.census.Settled(), n.census.Partial(), stats.Doors, len(n.census.Known), stats.Repairing}); seen != n.blocksSaw {
 		n.blocksSaw = seen
 		n.owner.Review()
 	}

@@ -21,7 +21,7 @@ type state struct {
 }
 
 // The stored state is a header, the guards, the entries, the remembered doors,
-// the number of its own door and a CRC-32 of them all. See docs/stored-formats.md.
+// the number of its own door, how many doors it expects, and a CRC-32 of them all. See docs/stored-formats.md.
 type (
 	stateHeader struct {
 		Magic    [8]byte
@@ -46,7 +46,7 @@ type (
 	}
 )
 
-const stateVersion = 2
+const stateVersion = 3
 
 var stateMagic = [8]byte([]byte("wickhide"))
 
@@ -65,6 +65,7 @@ func (s *state) encode() []byte {
 		out = append(append(out, k.Door[:]...), k.Missed)
 	}
 	out = fixed.Append(out, s.doorNumber)
+	out = fixed.Append(out, uint16(s.memory.Expected))
 	return fixed.Append(out, crc32.ChecksumIEEE(out))
 }
 
@@ -107,11 +108,20 @@ func decodeState(raw []byte) (s state, err error) {
 		return seats
 	}
 	s.guards = seats(header.Guards)
-	if header.Version == stateVersion {
+	if header.Version == 1 {
+		for _, guard := range s.guards {
+			s.memory.Expected = min(max(s.memory.Expected, guard.Pool), census.MaxKnown)
+		}
+	} else {
 		s.entries = seats(counts.Entries)
 		s.memory = census.Memory{Rounds: counts.Rounds, Known: make([]census.Known, counts.Known)}
 		cut(s.memory.Known)
 		cut(&s.doorNumber)
+	}
+	if header.Version >= 3 {
+		var expected uint16
+		cut(&expected)
+		s.memory.Expected = int(expected)
 	}
 	if !whole {
 		return state{}, ErrDamagedState

@@ -49,8 +49,7 @@ type block struct {
 	postAt time.Duration
 
 	tethers       []*tether
-	fallBackUntil time.Duration // see heraldsFail
-	probing       bool          // likewise
+	fallBackUntil time.Duration // see tester.failed
 }
 
 // read takes the block's record from the directory, if that is in memory.
@@ -111,6 +110,13 @@ func (b *block) run() {
 	if !b.current {
 		return
 	}
+	if b.hides() {
+		o.Sessions.Sever(b.holder.Block)
+		b.closePost()
+		b.becomeReady()
+		o.Changed()
+		return
+	}
 	next := b.announce()
 	if b.beacon != nil {
 		next = min(next, b.tether(), b.spreadBeacon())
@@ -119,6 +125,9 @@ func (b *block) run() {
 	}
 	o.loop.At(&b.task, next)
 }
+
+// hides reports whether the block must do nothing that would show an island that its owner is there.
+func (b *block) hides() bool { return b.StayDark && b.o.Census.InIsland() }
 
 // HeraldsAmong returns how many heralds a block should have among so many doors.
 // More shorten paths, which a small mesh has no need of.
@@ -183,8 +192,12 @@ func (b *block) announce() time.Duration {
 // draw adds to kept evenly from all remembered doors, whether or not they can be
 // reached now, so that the heralds say nothing of where the owner is. Our own
 // door is left out, unless doors are so few that this would show instead.
+// A router that has seen only an island names none, and the fallback heralds serve.
 func (b *block) draw(kept []claim.Address) []claim.Address {
 	o, known := b.o, b.o.Census.Known
+	if o.Census.Partial() {
+		return nil
+	}
 	for tries := 0; len(kept) < b.wanted() && tries < 64*claim.MaxHeralds; tries++ {
 		door := known[o.rand.IntN(len(known))].Door
 		if !slices.Contains(kept, door) && (door != o.Dialer.Self || len(known) <= census.MinPool) {

@@ -26,8 +26,8 @@ type Holding struct {
 	// Legs is 2 to hide behind a guard, 1 to reach the heralds directly, and 0
 	// to name the router's own door as the only herald.
 	Legs int
-	// StayDark leaves the block unreachable in an island without its heralds,
-	// rather than show a door of the island that the owner is there.
+	// StayDark leaves the block unreachable while most of the mesh is out of
+	// reach, rather than show the island that the owner is there.
 	StayDark bool
 	// Secret is zero for a public block.
 	Secret claim.Secret
@@ -210,7 +210,7 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 	var v leg.Visit
 	hello, ok := fixed.Cut(header, &v)
 	t := o.tethers[v.Tether]
-	if !ok || t == nil || !t.guest.Keeps(over) || !o.Directory.CaughtUp() || o.Directory.Outranks(t.block.holder.Block, &t.block.Claim) {
+	if !ok || t == nil || !t.guest.Keeps(over) || t.block.hides() || !o.Directory.CaughtUp() || o.Directory.Outranks(t.block.holder.Block, &t.block.Claim) {
 		end.Close()
 		return
 	}
@@ -220,9 +220,6 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 		}
 		return o.wayBack(end, over, t.guard, note)
 	})
-	if v.Failed >= hardToReach && !v.Stalled {
-		t.block.heraldsFail(t.guest)
-	}
 	if v.Stalled {
 		over.ProbePage()
 	}

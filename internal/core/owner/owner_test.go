@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"testing"
@@ -40,6 +41,7 @@ func newRig(t testing.TB) *rig {
 		Sessions: session.New(session.Config{
 			Loop: r.Loop, Source: r.Source, Unix: func() int64 { return 0 }, Accept: func(*session.Stream) {},
 			Published: func(claim.Address, session.Service) bool { return false },
+			Lookup:    func(block claim.Address) (*claim.Claim, bool) { return &r.records[block].Claim, true },
 		}),
 	})
 	teams.Guards.OnChange = r.owner.GuardsChanged
@@ -232,21 +234,73 @@ func TestLostHeraldsAreReplacedLazily(t *testing.T) {
 	}
 }
 
-func TestAReaderThatNeededManyHellosBringsInTheFallbacksForAWhile(t *testing.T) {
+func TestNoVisitBringsInTheFallbacks(t *testing.T) {
 	r := newRig(t)
 	_, h := holding(1, 1, 2)
 	r.hold(h)
 	k, named := tetherAt(r.doors[0], h), r.tethered(h)
-	r.Pass(time.Minute)
-	k.Guest.Leg(nil).Branch(fixed.Append(nil, &leg.Visit{Tether: k.ID(), Failed: hardToReach}))
-	r.Pass(3 * time.Second)
-	for _, door := range r.Census.Closest(k.Name().Target(), leg.Fallbacks) {
-		if !slices.Contains(r.tethered(h), door) {
-			t.Errorf("no tether goes to %v", door)
+	id := k.ID()
+	for filler := range 256 { // whatever the other fields say
+		k.Guest.Leg(nil).Branch(append(id[:], bytes.Repeat([]byte{byte(filler), 0}, 100)[filler%2:]...))
+		k.Guest.Leg(nil).Branch(append(id[:], bytes.Repeat([]byte{0, byte(filler)}, 100)...))
+		if r.Pass(time.Second); !slices.Equal(r.tethered(h), named) {
+			t.Fatalf("the tethers go to %v, not to %v", r.tethered(h), named)
 		}
 	}
-	if r.Pass(fallBackFor + linger); !slices.Equal(r.tethered(h), named) {
-		t.Errorf("afterwards they go to %v", r.tethered(h))
+}
+
+func TestFailedSelfTestsBringInTheFallbacksForAWhile(t *testing.T) {
+	r := newRig(t)
+	_, h := holding(1, 1, 2)
+	r.owner.SelfTest = 10 * time.Second // no stub passes a ping on
+	r.hold(h)
+	named := r.tethered(h)
+	fallenBack := func() bool {
+		return slices.ContainsFunc(r.doors, func(door *solo.Stub) bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(door.Tethers)), func(k solo.Kept) bool { return !slices.Contains(named, k.Herald) })
+		})
+	}
+	if !r.Until(2*time.Minute, fallenBack) {
+		t.Fatal("no tether goes to a fallback herald")
+	}
+	r.owner.SelfTest = -1
+	if r.Pass(fallBackFor + 2*linger); fallenBack() {
+		t.Error("they never go again")
+	}
+}
+
+func TestADarkBlockAnswersNobodyInAnIslandThatHasItsGuardAndHeralds(t *testing.T) {
+	r := newRig(t)
+	block, h := holding(1, 1, 2)
+	h.StayDark = true
+	r.hold(h)
+	k, named := tetherAt(r.doors[0], h), r.tethered(h)
+	for _, door := range r.doors[4:] {
+		if door.Address != k.Herald {
+			r.Table.Withdraw(r.Loop.Now(), door.Address)
+		}
+	}
+	for _, wait := range []time.Duration{time.Minute, 48 * time.Hour} {
+		r.live(wait)
+		if r.answers(k.Guest, k.Tether) || r.owner.Block(block).Reachable || !slices.Equal(r.tethered(h), named) {
+			t.Errorf("after %v it answers, or its tethers have moved to %v", wait, r.tethered(h))
+		}
+	}
+}
+
+func TestAnOwnerThatHasSeenOnlyAnIslandNamesNoHeralds(t *testing.T) {
+	r := newRig(t)
+	r.Census.Expected = 100
+	block, h := holding(1, 1, 2)
+	r.hold(h)
+	if r.live(3 * time.Hour); len(r.records[block].Beacon.Heralds()) > 0 || !r.owner.Block(block).Reachable {
+		t.Fatalf("in the island the block is %+v", r.owner.Block(block))
+	}
+	for range 60 {
+		r.Stub().Called = r.post
+	}
+	if r.live(70 * time.Minute); len(r.records[block].Beacon.Heralds()) != claim.MaxHeralds {
+		t.Errorf("in the whole mesh the block is %+v", r.owner.Block(block))
 	}
 }
 

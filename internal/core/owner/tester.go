@@ -28,7 +28,9 @@ type tester struct {
 	o           *Owner
 	ping        *session.Stream
 	tested, via *leg.Member
+	block       *block
 	second      bool
+	failures    int // in a row
 	sent        time.Duration
 	dueAt       time.Duration
 	rtt         sched.Estimator
@@ -67,6 +69,7 @@ func (t *tester) run() {
 	case t.dueAt == 0:
 	case t.ping != nil && t.ping.Established():
 		t.rtt.Observe(now - t.sent)
+		t.failures = 0
 		t.postpone()
 	case now < t.dueAt:
 		t.o.loop.At(&t.task, t.dueAt)
@@ -79,8 +82,18 @@ func (t *tester) run() {
 	case !t.via.TimelySince(t.sent - leastTest):
 		t.postpone() // the mesh has turned slow, and a lost ping proves nothing
 	default:
-		t.tested.Fault()
+		t.failed()
 		t.postpone()
+	}
+}
+
+// failed blames the guard. If the last test failed too, the named heralds may be at fault,
+// so the fallback heralds serve for a while. Nothing that a visitor says brings them in.
+func (t *tester) failed() {
+	t.tested.Fault()
+	if t.failures++; t.failures > 1 {
+		t.block.fallBackUntil = t.o.loop.Now() + fallBackFor
+		t.o.loop.Wake(&t.block.task)
 	}
 }
 
@@ -110,7 +123,7 @@ func (t *tester) start() {
 	}
 
 	link := claim.Link{Block: b.holder.Block, Secret: b.Secret, Pass: b.holder.Probe}
-	t.tested, t.via, t.sent = usable[0], via, o.loop.Now()
+	t.block, t.tested, t.via, t.sent = b, usable[0], via, o.loop.Now()
 	if t.second {
 		via.Probe()
 	}

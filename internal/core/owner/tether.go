@@ -14,8 +14,7 @@ import (
 const (
 	// linger is how long a tether outlasts its need, for readers that have not heard the news.
 	linger = 30 * time.Second
-	// A hello that follows hardToReach failed ones brings in the fallback heralds for fallBackFor.
-	hardToReach = 4
+	// fallBackFor is how long the fallback heralds serve after the named ones have failed a test.
 	fallBackFor = 10 * linger
 	// failOverAfter lets a leg to a guard that is still there be opened again first.
 	failOverAfter = 500 * time.Millisecond
@@ -50,7 +49,7 @@ func (b *block) wantedPosts() (posts []post) {
 	}
 	short := reached < max(1, min(leg.Fallbacks, len(b.heralds)))
 	short = short || o.loop.Now() < b.fallBackUntil
-	if dark := b.StayDark && (len(b.heralds) > 0 || o.Census.CutOff()); short && !dark {
+	if short {
 		name, veiled := leg.OpenName(&b.Claim), b.Secret != claim.Secret{}
 		if veiled {
 			name = leg.VeiledName(b.Secret.Signer(leg.VeilKey, &b.Claim).Public())
@@ -72,25 +71,6 @@ func (b *block) wantedPosts() (posts []post) {
 		}
 	}
 	return guarded
-}
-
-// heraldsFail says that a reader has needed many hellos. A router may be luring
-// the flows to the named heralds, so the fallback heralds serve too for a while.
-// In a slow mesh more legs would add to the load, so the one that it came by must first answer quickly.
-func (b *block) heraldsFail(via *leg.Guest) {
-	loop, now := b.o.loop, b.o.loop.Now()
-	if b.probing || now < b.fallBackUntil-fallBackFor/2 {
-		return
-	}
-	b.probing = true
-	via.Probe()
-	loop.At(&sched.Task{Run: func() {
-		b.probing = false
-		if via.TimelySince(now - leastTest/2) {
-			b.fallBackUntil = now + fallBackFor
-			loop.Wake(&b.task)
-		}
-	}}, now+leastTest)
 }
 
 // tether brings the block's tethers up to date, and returns when to look again.
@@ -180,7 +160,7 @@ func (o *Owner) firstHop(route.Route) (flow.Options, bool) {
 }
 
 func (b *block) reachable() bool {
-	return slices.ContainsFunc(b.tethers, func(t *tether) bool { return t.guest.Settled() && !b.lost(t.herald) })
+	return !b.hides() && slices.ContainsFunc(b.tethers, func(t *tether) bool { return t.guest.Settled() && !b.lost(t.herald) })
 }
 
 // carriers is the guards that have the router's tethers. Each one learns the

@@ -160,6 +160,16 @@ func (m *Manager) Drop(block claim.Address) {
 	m.Review(block, func(claim.Link) bool { return false })
 }
 
+// Sever closes the flows of a block's visitors without a word, as a cut would. Their streams may resume.
+func (m *Manager) Sever(block claim.Address) {
+	for _, s := range m.streams {
+		if s.link.Block == block && s.dialer == nil {
+			s.detachAll()
+			m.Loop.Wake(&s.task)
+		}
+	}
+}
+
 // Review resets the streams of a block's visitors whose links are no longer
 // admitted. A nil admits keeps them all.
 func (m *Manager) Review(block claim.Address, admits func(claim.Link) bool) {
