@@ -59,6 +59,7 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&f.PageSizes, "page-sizes", false, "each block's page has a size of its own, from 10 to 60 KiB, which observers know")
 	flags.IntVar(&f.Flood, "flood", 0, "observers crowd each block for 20 s, with this many downloads of about 120 KiB every 4 s")
 	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")
+	flags.IntVar(&f.Paired, "pairs", 0, "this many readers each visit two sites of the observers, which try to recognise them")
 	flags.DurationVar(&f.Split, "split", 0, "cut each holder off once, for this long")
 	flags.IntVar(&f.Island, "island", 8, "with --split: the most routers that are cut off with a holder")
 	flags.BoolVar(&f.unlisted, "unlisted", false, "the blocks are unlisted, and observers have no link")
@@ -86,7 +87,7 @@ func (f *leaksFlags) check() error {
 		return errors.New("--observers takes percentages above 0 and up to 50, such as 1,5,10")
 	case f.Coalitions < 1 || slices.Max(f.percents)*float64(f.Coalitions) > 100:
 		return errors.New("--coalitions must be at least 1, and they must fit in the mesh")
-	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Flood, f.Lured, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
+	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Flood, f.Lured, f.Paired, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
 		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
 	case f.OwnVisit && !f.ClaimLate:
 		return errors.New("--own-visit needs --claim-late")

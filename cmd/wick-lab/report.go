@@ -42,13 +42,14 @@ func concludeWith(cmd *cobra.Command, check func(*report.Report) error, dirs ...
 		return err
 	}
 	var leaks any
+	var busy map[string]float64
 	var readers map[string]*float64
 	if len(logs) > 0 && logs[0].Version == observe.Version { // the analyses are of today's protocol
 		results := leak.Evaluate(run.Workload, manifest, logs)
-		leaks, readers, run.Journals[0].Named = results, results.ReadersNamed(), results.Named()
+		leaks, busy, readers, run.Journals[0].Named = results, results.NamedBusy(), results.ReadersNamed(), results.Named()
 	}
 	r := report.Build(run)
-	r.Leaks, r.ReadersNamed = leaks, readers
+	r.Leaks, r.NamedBusy, r.ReadersNamed = leaks, busy, readers
 	return errors.Join(r.Save(dirs...), r.Print(cmd.OutOrStdout()), r.Err(), check(r))
 }
 

@@ -81,6 +81,8 @@ type Run struct {
 	Visits []workload.Fetch
 	// Demand is all the fetches that were made, by observers too.
 	Demand []workload.Fetch
+	// Pairs holds, for each of two sites that observers run, one visit by each of the same readers.
+	Pairs [2][]workload.Fetch
 	// Pages, if set, gives by block the size of its one page, which observers have fetched too.
 	Pages []int
 	// Sought, if set, lists in ascending order the only blocks whose holders are guessed.
@@ -134,6 +136,7 @@ func (s *Scorer) Add(run Run) {
 	t.reading(e, run, s.readers)
 	t.lured(e, run, s.readers)
 	t.habits(e, run, s.readers)
+	t.recognised(e, run, s.readers)
 }
 
 // Results sums up the trials so far.

@@ -134,3 +134,25 @@ func (t *truth) habits(e *analysis.Evidence, run Run, into map[string][]trial) {
 		}
 	}
 }
+
+// recognised scores two sites at picking the same reader out of a hundred other visitors.
+func (t *truth) recognised(e *analysis.Evidence, run Run, into map[string][]trial) {
+	const others = 100
+	var visits [2][]analysis.Visit
+	for site, fetches := range run.Pairs {
+		for _, f := range fetches {
+			visits[site] = append(visits[site], analysis.Visit{At: f.At.Duration(), Bytes: f.Bytes})
+		}
+	}
+	candidates := func(visit int) []int {
+		random := rand.New(rand.NewPCG(uint64(visit), 2))
+		crowd := slices.DeleteFunc(random.Perm(len(visits[1])), func(other int) bool { return other == visit })
+		crowd = crowd[:min(len(crowd), others)]
+		return slices.Insert(crowd, random.IntN(len(crowd)+1), visit)
+	}
+	for name, guesses := range e.Recognise(visits[0], visits[1], candidates) {
+		for i, guess := range guesses {
+			into[name] = append(into[name], trial{run.Pairs[0][i].Client, guess == i, 1 / float64(min(len(guesses), others+1))})
+		}
+	}
+}

@@ -64,6 +64,8 @@ type Report struct {
 
 	Named   map[string]float64 `json:"named"`
 	Attacks []record.Named     `json:"attacks"`
+	// NamedBusy is Named among the holders whose demand fills a link of their leg.
+	NamedBusy map[string]float64 `json:"named_busy"`
 	// ReadersNamed is the same for readers: the block that a friend reads, or the router that reads a site.
 	ReadersNamed map[string]*float64 `json:"readers_named"`
 	Leaks        any                 `json:"leaks,omitempty"` // the attacks' own account, set by the caller

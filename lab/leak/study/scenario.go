@@ -194,3 +194,24 @@ func (p *plan) sizePages(random *rand.Rand) {
 		p.visits[i].Bytes = p.pages[f.Block]
 	}
 }
+
+// pair gives a coalition two more sites, and has so many readers visit each once, at unrelated times.
+// The widest of its routers hold and guard them.
+func (p *plan) pair(coalition []int, readers int, from, to workload.Millis, random *rand.Rand) {
+	const leastBytes, step, sizes = 8 << 10, 1100, 24
+	w, ends := p.w, p.w.Ends()
+	widest := slices.SortedStableFunc(slices.Values(coalition), func(a, b int) int { return workload.UplinkKbit(ends[b]) - workload.UplinkKbit(ends[a]) })
+	p.siteHolder, p.siteGuard = widest[0], widest[1]
+	visitors := slices.DeleteFunc(random.Perm(len(w.Routers)), func(r int) bool { return slices.Contains(coalition, r) })
+	visitors = visitors[:min(len(visitors), readers)]
+	for site := range p.pairs {
+		block := len(w.Blocks)
+		w.Blocks, p.follow = append(slices.Clone(w.Blocks), workload.Block{Services: 1, Holders: []int{p.siteHolder}}), append(slices.Clone(p.follow), block)
+		for i, turn := range random.Perm(len(visitors)) {
+			turn += site * len(visitors)
+			at := from + (to-from)*workload.Millis(turn)/workload.Millis(2*len(visitors))
+			p.pairs[site] = append(p.pairs[site], workload.Fetch{At: at, Client: visitors[i], Block: block, Bytes: leastBytes + turn%sizes*step})
+		}
+		p.fetches = append(p.fetches, p.pairs[site]...)
+	}
+}

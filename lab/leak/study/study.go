@@ -38,6 +38,8 @@ type Study struct {
 	AllBlocks bool
 	// Lured is how many readers a hostile page makes fetch from many blocks at once.
 	Lured int
+	// Paired is how many readers visit two sites of the first coalition, which also runs their guard.
+	Paired int
 
 	// Length, if set, replaces the workload's loads and events with churn: each
 	// router but the observers fails after Uptime and is back after Downtime, on average.
@@ -77,13 +79,15 @@ const maxCoalitions = 4
 
 // plan is what follows from a study and a workload.
 type plan struct {
-	w              *workload.Workload // its observers are all who keep logs
-	coalitions     map[float64][][]int
-	sought, follow []int            // blocks
-	visits         []workload.Fetch // of the loads
-	pages          []int            // sizes, by block
-	lures          [][]workload.Fetch
-	fetches        []workload.Fetch // all, in order
+	w                     *workload.Workload // its observers are all who keep logs
+	coalitions            map[float64][][]int
+	sought, follow        []int            // blocks
+	visits                []workload.Fetch // of the loads
+	pages                 []int            // sizes, by block
+	lures                 [][]workload.Fetch
+	pairs                 [2][]workload.Fetch
+	siteHolder, siteGuard int              // of the paired sites
+	fetches               []workload.Fetch // all, in order
 }
 
 func (s *Study) plan(base *workload.Workload) *plan {
@@ -138,6 +142,9 @@ func (s *Study) plan(base *workload.Workload) *plan {
 	}
 	p.lures = leak.Lures(&w, p.sought, s.Lured, firstProbe, lastProbe, s.Options.Seed)
 	p.fetches = slices.Concat(p.fetches, p.visits, slices.Concat(p.lures...))
+	if s.Paired > 0 {
+		p.pair(p.coalitions[slices.Min(s.Shares)][0], s.Paired, firstProbe, lastProbe, random)
+	}
 	if s.Flood > 0 {
 		s.flood(p, firstProbe, lastProbe, random)
 	} else {
@@ -212,10 +219,13 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 	if options.Follow = p.follow; !options.Public {
 		options.Strangers = p.w.Observers
 	}
-	hostileDoors := map[claim.Address]bool{}
+	hostileDoors, siteGuard := map[claim.Address]bool{}, claim.Address{}
 	options.Configure = func(r *sim.Router, config *node.Config) {
 		_, observes := slices.BinarySearch(p.w.Observers, r.Number)
-		config.Hiding.ForceDoor = observes && (s.OpenDoors || s.Mint > 0)
+		config.Hiding.ForceDoor = observes && (s.OpenDoors || s.Mint > 0 || s.Paired > 0 && r.Number == p.siteGuard)
+		if s.Paired > 0 && r.Number == p.siteHolder {
+			config.Hiding.FirstGuard = siteGuard
+		}
 		if observes {
 			config.Hiding.NoEntry = false // an observer's log tells its own sessions by their branches
 			config.Intercept = func(h tunnel.Handler) tunnel.Handler {
@@ -238,6 +248,7 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 	for _, observer := range p.w.Observers {
 		hostileDoors[mesh.Router(observer).Door()] = true
 	}
+	siteGuard = mesh.Router(p.siteGuard).Door()
 	if s.AllBlocks {
 		recording.Watch = map[claim.Address]bool{}
 		for _, block := range p.sought {
@@ -274,7 +285,7 @@ func (s *Study) Score(base *workload.Workload, dir string) ([]*leak.Results, err
 		return nil, err
 	}
 	p := s.plan(base)
-	if len(logs) == 0 || len(manifest.Addresses) != len(base.Blocks) {
+	if len(logs) == 0 || len(manifest.Addresses) != len(p.w.Blocks) {
 		return nil, fmt.Errorf("%s holds no observers' logs of this workload", dir)
 	}
 	var results []*leak.Results
@@ -291,5 +302,9 @@ func (s *Study) Score(base *workload.Workload, dir string) ([]*leak.Results, err
 func (p *plan) seenBy(coalition []int, manifest observe.Manifest, logs []*observe.Log) leak.Run {
 	w := *p.w
 	w.Observers = coalition
-	return leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Demand: p.fetches, Sought: p.sought, Pages: p.pages}
+	run := leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Demand: p.fetches, Sought: p.sought, Pages: p.pages}
+	if slices.Contains(coalition, p.siteGuard) {
+		run.Pairs = p.pairs
+	}
+	return run
 }

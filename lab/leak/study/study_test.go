@@ -362,3 +362,19 @@ func TestStrangersCannotTraceAnUnlistedBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoSitesRecogniseAReader(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) { s.Owners, s.Probes, s.Paired = 2, 0, 110 })
+	if entry, timed := r.Readers["pair-entry"], r.Readers["pair-timed"]; entry.Value < 0.25 || timed.Value <= entry.Value {
+		t.Errorf("the entry picks %v, and with the round trip %v", entry, timed)
+	}
+}
+
+func TestCrowdedOwnersAreScoredAsBusyAndTheirGuardsAreFound(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) { s.Owners, s.Each, s.Largest, s.Flood = 24, 1, 1, 32 })
+	busy, all := r.Naming["traffic-guards"].Busy, r.Naming["traffic-guards"].All
+	if busy == nil || busy.Of == all.Of || r.NamedBusy()["traffic-guards"] != busy.Value {
+		t.Errorf("of %d owners with all kinds of line, the busy ones are %+v", all.Of, busy)
+	}
+	namesAtLeast(t, r, 0.1, "traffic-guards")
+}
