@@ -36,13 +36,15 @@ const (
 	Failure     Cause = "failure"
 	Heralds     Cause = "heralds cut off"
 	Retry       Cause = "retry"
+	Disk        Cause = "holder's disk"
+	Starved     Cause = "starved reader"
 	Lateness    Cause = "late machines"
 	Stall       Cause = "stalled machine"
 	Unexplained Cause = "unexplained"
 )
 
 // Causes lists them in the order of a report.
-var Causes = []Cause{Distance, Padding, FullLink, SlowTunnel, Buffer, Spike, Loss, Tunnel, Failure, Heralds, Retry, Lateness, Stall, Unexplained}
+var Causes = []Cause{Distance, Padding, FullLink, SlowTunnel, Buffer, Spike, Loss, Tunnel, Failure, Heralds, Retry, Disk, Starved, Lateness, Stall, Unexplained}
 
 // Share is a part of a fetch's time.
 type Share struct {
@@ -110,7 +112,7 @@ func New(run *record.Run, history *workload.History, pages []Fetch) *Explainer {
 	var beyond [2][]Millis
 	for _, f := range pages {
 		for i, p := range x.phases(x.outline(f)) {
-			rest := p.to - p.from - x.distance(p.lines, p.bytes) - sum(x.lateMachines(p)) - sum(x.queues(p))
+			rest := p.to - p.from - x.distance(p.lines, p.bytes) - sum(x.lateMachines(p)) - sum(x.slowEnds(p)) - sum(x.queues(p))
 			beyond[i] = append(beyond[i], max(rest, 0))
 		}
 	}

@@ -123,6 +123,7 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 	for name, c := range map[string]struct {
 		strains record.Strains
 		late    *record.Packets
+		request bool // is what was delayed, and not the answer
 		want    explain.Cause
 	}{
 		"nothing":           {want: explain.Unexplained},
@@ -133,6 +134,8 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 		"silent tunnel":     {strains: line(record.LineStrain{Line: used, Silent: true}), want: explain.Tunnel},
 		"retry":             {strains: router(record.RouterStrain{Router: f.Client, Efforts: retried}), want: explain.Retry},
 		"stalled router":    {strains: router(record.RouterStrain{Router: hop, Unread: 400}), want: explain.Stall},
+		"slow disk":         {strains: router(record.RouterStrain{Router: holder, Disk: 1000}), request: true, want: explain.Disk},
+		"starved reader":    {strains: router(record.RouterStrain{Router: f.Client, Starved: 1000}), request: true, want: explain.Starved},
 		"late routers":      {strains: record.Strains{At: at, UnreadUS: 400_000}, want: explain.Lateness},
 		"stalled shaper":    {late: &record.Packets{Carried: 1000, LatenessUS: 1000, WorstLateUS: 1_000_000}, want: explain.Stall},
 		"late shaper":       {late: &record.Packets{Carried: 1000, LatenessUS: 400_000_000}, want: explain.Lateness},
@@ -149,6 +152,11 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 			journal.Strains, journal.Samples = []record.Strains{c.strains}, []record.Sample{{At: at, Packets: c.late}}
 			got := *f.Got
 			got.Wait, got.Stall = got.Wait+delay, delay
+			if c.request {
+				journal.Strains[0].At, journal.Strains[0].Spread = at+1000, 1000
+				journal.Deliveries = slices.Clone(journal.Deliveries)
+				journal.Deliveries[slices.IndexFunc(journal.Deliveries, func(d record.Delivery) bool { return d.Fetch == f.ID })].At += delay
+			}
 			run := &record.Run{Workload: w, Journals: []*record.Journal{&journal}}
 			a := explain.New(run, history, pages).Explain(explain.Fetch{Fetch: f.Fetch, Got: &got})
 			var total record.Millis

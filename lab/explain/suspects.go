@@ -48,6 +48,7 @@ type rank struct {
 }
 
 var ranks = []rank{
+	{(*Explainer).slowEnds, 1},
 	{(*Explainer).queues, 1},
 	{func(x *Explainer, p *phase) []Share { return x.failures(p, freshFailure) }, leastTimeout},
 	{(*Explainer).slowLines, 1},
@@ -200,6 +201,21 @@ func mean[T any](list []timed[T], figure func(T) time.Duration) (m time.Duration
 		m += figure(t.figure) / time.Duration(len(list))
 	}
 	return m
+}
+
+// slowEnds is how long the reader's router and the holder's say that they kept a request waiting.
+func (x *Explainer) slowEnds(p *phase) []Share {
+	if p.bytes > 0 {
+		return nil
+	}
+	disk, starved := Share{Cause: Disk, Where: fmt.Sprint("machine ", x.machine[p.of.Holder])}, Share{Cause: Starved, Where: fmt.Sprint("router ", p.of.Reader)}
+	for _, s := range during(x.routers[p.of.Holder], p.to, p.to) {
+		disk.Time += s.figure.Disk
+	}
+	for _, s := range during(x.routers[p.of.Reader], p.from, p.to) {
+		starved.Time += s.figure.Starved
+	}
+	return []Share{disk, starved}
 }
 
 // stalls finds the machines on the path that stood still for a while, or whose routers did.

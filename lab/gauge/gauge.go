@@ -31,9 +31,9 @@ const (
 
 // Reading is a router's totals since it started.
 type Reading struct {
-	Friends   []Friend // in the order of its links
-	Datagrams uint64   // received
-	Unread    time.Duration
+	Friends               []Friend      // in the order of its links
+	Datagrams             uint64        // received
+	Unread, Disk, Starved time.Duration // see control.Counters
 	record.Efforts
 }
 
@@ -95,6 +95,8 @@ func (g *Gauge) Read(number int, now Reading) {
 	datagrams, unread := growth(before.Datagrams, now.Datagrams), growth(before.Unread, now.Unread)
 	g.datagrams, g.unread = g.datagrams+datagrams, g.unread+unread
 	r.strain.Unread = max(r.strain.Unread, workload.ToMillis(unread/time.Duration(max(datagrams, 1))))
+	r.strain.Disk += atLeast(leastDelay, workload.ToMillis(growth(before.Disk, now.Disk)))
+	r.strain.Starved += atLeast(leastDelay, workload.ToMillis(growth(before.Starved, now.Starved)))
 	r.strain.Add(record.Efforts{
 		Retries: growth(before.Retries, now.Retries), Probes: growth(before.Probes, now.Probes),
 		Condemned: growth(before.Condemned, now.Condemned), Replaced: growth(before.Replaced, now.Replaced),
@@ -225,7 +227,7 @@ func lineWeight(s record.LineStrain) record.Millis {
 }
 
 func routerWeight(s record.RouterStrain) record.Millis {
-	return s.Unread + 100*record.Millis(s.Retries+s.Condemned+s.Replaced)
+	return 5*s.Unread + s.Disk + s.Starved + 100*record.Millis(s.Retries+s.Condemned+s.Replaced)
 }
 
 func heaviest[S any](strains []S, room int, weight func(S) record.Millis) []S {

@@ -29,8 +29,10 @@ type LineStrain struct {
 
 // RouterStrain is about one router.
 type RouterStrain struct {
-	Router int    `json:"r"`
-	Unread Millis `json:"u,omitempty"` // the mean wait of a datagram for it
+	Router  int    `json:"r"`
+	Unread  Millis `json:"u,omitempty"` // the mean wait of a datagram for it
+	Disk    Millis `json:"d,omitempty"` // how long its visitors waited for its disk, in all
+	Starved Millis `json:"s,omitempty"` // and how long it held its own fetches back
 	Efforts
 }
 

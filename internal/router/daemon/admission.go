@@ -34,8 +34,9 @@ type admission struct {
 	starvedUntil time.Time
 	limit        float64 // rises with timely answers and falls with late ones; 0 at first
 	openings     int
-	late         bool     // the last answer was
-	waiting      []*place // oldest first
+	heldBack     time.Duration // in all, of those that got a place
+	late         bool          // the last answer was
+	waiting      []*place      // oldest first
 }
 
 // place is one connection's turn.
@@ -73,7 +74,7 @@ func (a *admission) decide(now time.Time) {
 	for n := len(a.waiting); n > 0 && (!a.starved(now) || a.openings < int(a.limit)); n-- {
 		p := a.waiting[n-1]
 		a.waiting, p.granted = a.waiting[:n-1], now
-		a.openings++
+		a.openings, a.heldBack = a.openings+1, a.heldBack+now.Sub(p.asked)
 		p.verdict <- nil
 	}
 	for a.late && len(a.waiting) > keptWaiting && now.Sub(a.waiting[0].asked) >= lateAnswer/2 {

@@ -112,7 +112,10 @@ func (d *Daemon) keepEarlyMark() {
 // covers it, or the visitor has shown that it is no recording. A slow or full
 // disk thus costs one round trip at most.
 func (d *Daemon) awaitEarlyMark(stream *session.Stream) (safe bool) {
+	since := d.now()
 	err := d.await(d.running, func() bool {
+		waited := d.now() - since
+		since, d.counters.DiskMicros = since+waited, d.counters.DiskMicros+uint64(waited.Microseconds())
 		safe = stream.EarlyStamp() <= d.early.stored.Load() || stream.Established()
 		return safe || stream.Err() != nil
 	})

@@ -47,6 +47,7 @@ func (d *Daemon) Status(ctx context.Context) (control.Status, error) {
 	c.DirectoryBytes = routing.Directory.SentBytes
 	c.SentBytes, c.SentDatagrams = d.wire.sent.bytes, d.wire.sent.datagrams
 	c.ReceivedBytes, c.ReceivedDatagrams = d.wire.received.bytes, d.wire.received.datagrams
+	c.StarvedMicros = uint64(d.admission.heldBack.Microseconds())
 	c.DroppedDatagrams = d.node.Tunnels().Stats().Dropped
 	for i, f := range d.state.Friends {
 		status.Friends[i] = d.friendStatus(now, d.friends[f.Name])
