@@ -142,7 +142,7 @@ func (m *machine) play(ctx context.Context) (err error) {
 	defer m.peers.close()
 	m.shaper, err = shape.Start(shape.Config{
 		Workload: m.w, Seed: m.Seed, Machine: m.Index, Placement: m.placed, RouterPort: m.port, Dial: m.peers.dialTrunk,
-		Shards: min((len(m.routers)+routersPerShard-1)/routersPerShard, runtime.NumCPU()/2),
+		Shards: m.shards(),
 	})
 	if err != nil {
 		return err
@@ -176,6 +176,12 @@ func (m *machine) play(ctx context.Context) (err error) {
 		return err
 	}
 	return m.restartAll(ctx)
+}
+
+// shards goes by the mean machine, since one with fewer routers has busier ones.
+func (m *machine) shards() int {
+	routers := len(m.w.Routers) / max(len(m.Hosts), 1)
+	return min((routers+routersPerShard/2)/routersPerShard, runtime.NumCPU()/2)
 }
 
 // reservePort holds a port on 127.0.0.1, so that nothing else is given it, on any address.
