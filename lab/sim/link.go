@@ -76,9 +76,10 @@ func (p *port) address() netip.AddrPort {
 
 // datagram is a UDP packet on its way.
 type datagram struct {
-	to    *port
-	size  int
-	bytes [tunnel.MaxDatagram]byte
+	to      *port
+	arrived time.Duration
+	size    int
+	bytes   [tunnel.MaxDatagram]byte
 }
 
 var datagrams = sync.Pool{New: func() any { return new(datagram) }}
@@ -125,9 +126,22 @@ func (d *datagram) Happen(now time.Duration) {
 		r.backlog = append(r.backlog, d)
 		return
 	}
-	if r.enter(now) {
-		r.node.Receive(now, d.to.address(), d.bytes[:d.size])
+	if !r.enter(now) {
+		datagrams.Put(d)
+		return
+	}
+	if d.arrived, r.unread = now, append(r.unread, d); !tunnel.IsPatient(d.bytes[:d.size]) {
+		r.readSocket()
 		r.flush()
 	}
-	datagrams.Put(d)
+}
+
+// readSocket takes the datagrams that have come since the router last woke.
+func (r *Router) readSocket() {
+	for _, d := range r.unread {
+		r.node.Tunnels().ReceiveAfter(r.now, r.now-d.arrived, d.to.address(), d.bytes[:d.size])
+		datagrams.Put(d)
+	}
+	clear(r.unread)
+	r.unread = r.unread[:0]
 }

@@ -60,6 +60,7 @@ type Router struct {
 type process struct {
 	node     *node.Node
 	alarm    time.Duration
+	unread   []*datagram // patient ones, which woke nobody
 	ideal    *idealLinks
 	hostile  *hostile.Router
 	changed  bool // the node has news of its blocks
@@ -160,6 +161,7 @@ func (a *alarm) Happen(now time.Duration) {
 	switch {
 	case !r.enter(now):
 	case r.node.Deadline() <= now:
+		r.readSocket()
 		r.flush()
 	default:
 		r.setAlarm()

@@ -13,6 +13,8 @@ const (
 	ackEvery       = 64
 	ackOverdue     = 256
 	ackOverdueGaps = 12
+	// ackAfter is when a router that is awake anyway acknowledges.
+	ackAfter = maxAckDelay * 3 / 4
 	// ackRepeats is how many acknowledgements mention each packet, in case some are lost.
 	ackRepeats = 4
 	// reorderMemory is how long one late packet makes the sender patient.
@@ -28,7 +30,8 @@ type arrivals struct {
 	reorderedAt time.Duration
 
 	ackAt       time.Duration // when an acknowledgement is due, or Never
-	pressing    bool          // it tells of a gap, or answers a bare ping
+	owedSince   time.Duration
+	pressing    bool // it tells of a gap, or answers a bare ping
 	unacked     int
 	gaps        int
 	earlierNext [ackRepeats]uint64 // next, at the last few acknowledgements
@@ -41,7 +44,7 @@ func (a *arrivals) isNew(n uint64) bool {
 }
 
 // add records a new packet, and decides when to acknowledge it.
-func (a *arrivals) add(now time.Duration, n uint64, f flags) {
+func (a *arrivals) add(now time.Duration, n uint64, f flags, patient bool) {
 	inOrder := n == a.next
 	if n < a.next {
 		a.reorderedAt = now
@@ -62,9 +65,17 @@ func (a *arrivals) add(now time.Duration, n uint64, f flags) {
 		a.ackAt, a.pressing = now, true
 	case f&flagPing != 0, f&flagData != 0 && a.unacked >= ackEvery:
 		a.ackAt = now
-	case f&flagData != 0:
-		a.ackAt = min(a.ackAt, now+maxAckDelay)
+	case f&flagData == 0 || a.owesAck():
+	case patient:
+		a.owedSince, a.ackAt = now, now+2*maxAckDelay
+	default:
+		a.owedSince, a.ackAt = now, now+maxAckDelay
 	}
+}
+
+// ackRipe also holds for an acknowledgement that would soon need a wake-up of its own.
+func (a *arrivals) ackRipe(now time.Duration) bool {
+	return a.owesAck() && now >= min(a.ackAt, a.owedSince+ackAfter)
 }
 
 func (a *arrivals) owesAck() bool { return a.ackAt != Never }

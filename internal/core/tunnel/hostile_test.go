@@ -95,7 +95,7 @@ func FuzzArrivalsAgainstModel(f *testing.F) {
 				continue
 			}
 			seen[n] = true
-			a.add(0, n, flagData)
+			a.add(0, n, flagData, false)
 			var sent, got ack
 			a.describe(0, 0, &sent)
 			if rest, ok := got.parse(sent.append(nil)); !ok || len(rest) != 0 {

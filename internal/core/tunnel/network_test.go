@@ -41,6 +41,9 @@ type datagram struct {
 	carrier  Carrier // as the receiver sees it
 }
 
+// wakes is as on Linux, where a patient packet on the main port waits for the router's next turn.
+func (d datagram) wakes() bool { return d.carrier != 0 || !IsPatient(d.data) }
+
 // network runs routers in virtual time. Each has its own uplink.
 type network struct {
 	tb      testing.TB
@@ -82,6 +85,7 @@ type friend struct {
 	order
 	backlog, received int
 	payloadSize       func(room int) int
+	patience          time.Duration // of each payload that has another behind it
 	lastDelivery      time.Duration
 	ups, downs, fresh int
 	changed           time.Duration
@@ -159,6 +163,9 @@ func (r *router) Fill(_ time.Duration, p PeerID, buf []byte) int {
 	}
 	f.backlog = max(f.backlog-size, 0)
 	f.fill(buf[:size])
+	if f.backlog > 0 {
+		r.Patient(f.patience)
+	}
 	return size
 }
 
@@ -284,7 +291,7 @@ func (r *router) info() Info { return r.Info(r.now(), 0) }
 func (r *router) pause(d time.Duration) { r.pausedUntil = r.net.now + d }
 
 func (r *router) wakeAt() time.Duration {
-	if len(r.buffered) > 0 {
+	if slices.ContainsFunc(r.buffered, datagram.wakes) {
 		return max(r.pausedUntil, r.net.now)
 	}
 	deadline := r.Deadline()
@@ -301,7 +308,11 @@ func (r *router) wake() {
 		r.Flush(r.now()) // the timer may win the race with the socket
 	}
 	for _, d := range r.buffered {
-		r.ReceiveBy(r.now(), Way{d.from, d.carrier}, d.data)
+		if d.wakes() {
+			r.ReceiveBy(r.now(), Way{d.from, d.carrier}, d.data)
+		} else {
+			r.ReceiveAfter(r.now(), r.net.now-d.at, d.from, d.data)
+		}
 	}
 	r.buffered = r.buffered[:0]
 	r.Flush(r.now())

@@ -12,7 +12,11 @@ type pacer struct {
 }
 
 func (p *pacer) charge(now time.Duration, bytes int, bytesPerSecond float64) {
-	p.busyUntil = max(p.busyUntil, now) + time.Duration(float64(bytes)*float64(time.Second)/bytesPerSecond)
+	p.busyUntil = max(p.busyUntil, now) + sendingTime(bytes, bytesPerSecond)
+}
+
+func sendingTime(bytes int, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(bytes) * float64(time.Second) / bytesPerSecond)
 }
 
 func (p *pacer) backlog(now time.Duration) time.Duration { return max(p.busyUntil-now, 0) }

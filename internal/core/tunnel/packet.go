@@ -9,12 +9,19 @@ import (
 const (
 	typeHello  = 1
 	typePacket = 2
-	// TypePatient is a packet that its receiver may leave unread for Patience,
-	// so as to wake once for several. Any prompt one ends the wait.
-	TypePatient = 3
+	// PatientBit marks a packet that need not wake its receiver. The other bits are its
+	// size in SizeUnits, rounded up, by which a kernel tells it from several that it has joined.
+	PatientBit = 0x80
+	SizeUnit   = 16
 )
 
-func isPacket(datagram []byte) bool { return datagram[0] == typePacket || datagram[0] == TypePatient }
+// IsPatient reports whether a datagram may be left unread until the router wakes for another reason.
+func IsPatient(datagram []byte) bool { return len(datagram) > 0 && datagram[0]&PatientBit != 0 }
+
+// PatientType returns the first byte of a patient packet of the given size.
+func PatientType(size int) byte { return PatientBit | byte((size+SizeUnit-1)/SizeUnit) }
+
+func isPacket(datagram []byte) bool { return datagram[0] == typePacket || IsPatient(datagram) }
 
 const (
 	headerSize     = 8 // type, receiver's session index, packet number

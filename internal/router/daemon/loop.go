@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/router/udp"
 )
 
@@ -67,9 +68,17 @@ func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
 		if rang {
 			d.alarmAt = never
 		}
+		// A patient datagram is late only by as much as what woke us.
+		unread := time.Duration(0)
+		if i := slices.IndexFunc(batch, func(d udp.Datagram) bool { return !tunnel.IsPatient(d.Data) }); i >= 0 {
+			unread = batch[i].Waited
+		}
 		for _, datagram := range batch {
 			d.wire.received.add(datagram.Data)
-			d.counters.UnreadMicros += uint64(datagram.Waited.Microseconds())
+			if !tunnel.IsPatient(datagram.Data) {
+				unread = datagram.Waited
+			}
+			d.counters.UnreadMicros += uint64(unread.Microseconds())
 			n.Tunnels().ReceiveAfter(now, datagram.Waited, datagram.From, datagram.Data)
 		}
 	})

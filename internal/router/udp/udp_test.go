@@ -83,6 +83,10 @@ func TestDatagramsKeepTheirBounds(t *testing.T) {
 						sender.queue(receivers[to].Addr(), data)
 						sent[to] = append(sent[to], data)
 					}
+					for i, receiver := range receivers { // the others may all be patient
+						sender.queue(receiver.Addr(), []byte("wake"))
+						sent[i] = append(sent[i], []byte("wake"))
+					}
 					sender.Flush()
 					for i, receiver := range receivers {
 						for _, want := range sent[i] {
