@@ -3,25 +3,27 @@
 package metadata
 
 import (
-	"archive/zip"
 	"bytes"
-	"compress/zlib"
-	"fmt"
 	"io"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/bep/imagemeta"
 )
 
-// reach bounds what is read of a file's start, of its end, and of each packed part. Metadata lies at one end.
-const reach = 1 << 20
-
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 1
+const Edition = 2
+
+const (
+	// reach bounds what is read of a file's start, of its end, and of each packed part. Metadata lies at one end.
+	reach = 1 << 20
+	// budget bounds what is unpacked of one file, and maxDepth how many packings are opened one inside another.
+	budget   = 64 << 20
+	maxDepth = 3
+	// headSize is enough to tell a file's kind.
+	headSize = 1 << 10
+)
 
 // Traces is what a file gives away.
 type Traces struct{ Author, Place bool }
@@ -30,130 +32,85 @@ func (t Traces) String() string {
 	return map[Traces]string{{Author: true}: "an author", {Place: true}: "a place", {true, true}: "an author and a place"}[t]
 }
 
-var pictures = map[string]imagemeta.ImageFormat{
-	".jpg": imagemeta.JPEG, ".jpeg": imagemeta.JPEG, ".tif": imagemeta.TIFF, ".tiff": imagemeta.TIFF, ".png": imagemeta.PNG,
-	".webp": imagemeta.WebP, ".heic": imagemeta.HEIF, ".heif": imagemeta.HEIF, ".avif": imagemeta.AVIF, ".jxl": imagemeta.JXL,
-	".dng": imagemeta.DNG, ".cr2": imagemeta.CR2, ".nef": imagemeta.NEF, ".arw": imagemeta.ARW, ".pef": imagemeta.PEF,
+// Find examines a file by its content. A name can only add to what is looked for. It passes over whatever
+// it cannot make sense of.
+func Find(name string, content *io.SectionReader) Traces {
+	s := search{left: budget}
+	s.file(name, content)
+	return s.Traces
 }
 
-var (
-	archives = strings.Fields(".docx .docm .dotx .xlsx .xlsm .pptx .ppsx .odt .ott .ods .odp .odg .epub")
-	scanned  = strings.Fields(".pdf .svg .rtf .html .htm .fodt .mp4 .m4v .m4a .mov .3gp .mp3 .flac .ogg .opus .png .gpx")
-)
-
-// Find examines a file. It passes over whatever it cannot make sense of.
-func Find(name string, content *io.SectionReader) (t Traces) {
-	extension := strings.ToLower(path.Ext(name))
-	if format, ok := pictures[extension]; ok {
-		t.readPicture(content, format)
-	}
-	if slices.Contains(archives, extension) {
-		t.readArchive(content)
-	}
-	if slices.Contains(scanned, extension) {
-		t.scan(readSome(io.NewSectionReader(content, 0, reach)))
-		if content.Size() > reach {
-			t.scan(readSome(io.NewSectionReader(content, content.Size()-reach, reach)))
-		}
-	}
-	return t
+type search struct {
+	Traces
+	left, depth int
 }
 
-func readSome(r io.Reader) []byte {
-	data, _ := io.ReadAll(io.LimitReader(r, reach)) // a damaged part still tells what comes before the damage
+func (s *search) file(name string, content *io.SectionReader) {
+	extension, head := strings.ToLower(path.Ext(name)), readAt(content, 0, headSize)
+	switch format, isPicture := pictureFormat(head); {
+	case isPicture:
+		s.picture(content, format)
+	case has(head, 0, "PK\x03\x04"):
+		s.zip(content)
+	case has(head, 0, "\x1f\x8b\x08"):
+		s.gzip(name, content)
+	case has(head, tarMagicAt, "ustar"):
+		s.tar(content)
+	case has(head, 4, "ftyp", "moov", "mdat", "wide", "free"):
+		s.film(content)
+	case has(head, 0, scannedStarts...) || bytes.Contains(head, []byte("%PDF-")) || slices.Contains(scannedEndings, extension):
+		s.ends(content)
+	}
+	if isText(head) {
+		s.text(extension, head, content)
+	}
+}
+
+// inner examines a file that is packed in another, as far as the budget goes.
+func (s *search) inner(name string, packed io.Reader, limit int) {
+	if s.depth == maxDepth {
+		return
+	}
+	data := s.unpack(packed, limit)
+	s.depth++
+	s.file(name, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
+	s.depth--
+}
+
+func (s *search) unpack(packed io.Reader, limit int) []byte {
+	data, _ := io.ReadAll(io.LimitReader(packed, int64(min(limit, s.left)))) // a damaged part still tells what comes before the damage
+	s.left -= len(data) + headSize
 	return data
 }
 
-func (t *Traces) readPicture(content io.ReadSeeker, format imagemeta.ImageFormat) {
-	_, _ = imagemeta.Decode(imagemeta.Options{
-		R: content, ImageFormat: format, Sources: imagemeta.EXIF | imagemeta.IPTC | imagemeta.XMP,
-		ShouldHandleTag: func(imagemeta.TagInfo) bool { return true },
-		HandleTag: func(tag imagemeta.TagInfo) error {
-			if strings.Trim(fmt.Sprint(tag.Value), " \x00[]") == "" {
-				return nil
-			}
-			switch strings.ToLower(tag.Tag) {
-			case "artist", "xpauthor", "ownername", "cameraownername", "by-line", "creator", "copyright":
-				t.Author = true
-			case "gpslatitude", "city", "sub-location", "location":
-				t.Place = true
-			}
-			return nil
-		},
-	})
+func readAt(content *io.SectionReader, offset, size int64) []byte {
+	data := make([]byte, max(0, min(size, content.Size()-offset)))
+	n, _ := content.ReadAt(data, offset) // the caller knows of its reader's errors
+	return data[:n]
 }
 
-// describing matches the parts of a document that hold its properties, comments and tracked changes.
-var describing = regexp.MustCompile(`^(docProps/core|meta|content|word/(document|comments))\.xml$|\.opf$`)
+// has reports whether data has one of some marks at an offset.
+func has(data []byte, offset int, marks ...string) bool {
+	return len(data) > offset && slices.ContainsFunc(marks, func(mark string) bool { return bytes.HasPrefix(data[offset:], []byte(mark)) })
+}
 
-func (t *Traces) readArchive(content *io.SectionReader) {
-	archive, err := zip.NewReader(content, content.Size())
-	if err != nil {
-		return
+// lazily waits for the first use, since most routers publish no folder.
+func lazily(pattern string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
+}
+
+// patterns tell an author or a place if one of them matches.
+type patterns struct{ authors, places []func() *regexp.Regexp }
+
+func anyOf(sources ...string) (compiled []func() *regexp.Regexp) {
+	for _, source := range sources {
+		compiled = append(compiled, lazily(source))
 	}
-	for _, file := range archive.File {
-		_, isPicture := pictures[strings.ToLower(path.Ext(file.Name))]
-		if !isPicture && !describing.MatchString(file.Name) {
-			continue
-		}
-		part, err := file.Open()
-		if err != nil {
-			continue
-		}
-		data := readSome(part)
-		part.Close()
-		if isPicture {
-			inner := Find(file.Name, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
-			t.Author, t.Place = t.Author || inner.Author, t.Place || inner.Place
-		} else {
-			t.scan(data)
-		}
-	}
+	return compiled
 }
 
-// Each pattern starts with fixed text, which lets the search skip through a large file.
-var (
-	authors = compile(
-		`/Author\s*(\([^)]|<[0-9A-Fa-f]{2}|\d+ 0 R)`,                              // PDF
-		`<dc:creator(\s[^>]*[^/>])?>(\s*<(rdf|cc|dc):[^>]*>)*\s*[^<\s]`,           // XMP, SVG, e-books and office documents
-		`<cp:lastModifiedBy>[^<]`, `<meta:initial-creator>[^<]`, `w:author="[^"]`, // office documents
-		`\{\\author [^}]`,                // RTF
-		`name=["']?[Aa]uthor["' ]`,       // HTML
-		"EXtAuthor\x00", "TXtAuthor\x00", // PNG
-		"TPE1\x00\x00", "ART\x00\x00\x00.data", "\x00\x00\x00(ARTIST|artist)=", // sound and film
-	)
-	places = compile(
-		`exif:GPSLatitude[=>]`, `<trkpt `,
-		`com\.apple\.quicktime\.location\.ISO6709`, `xyz(?s:.{2,4})[+-]\d\d\.\d`, "loci\x00\x00\x00\x00", // films from telephones
-	)
-	// packedObjects starts a stream in which a PDF may keep its properties.
-	packedObjects = regexp.MustCompile(`/ObjStm(?s:.*?)stream\r?\n`)
-	// emptyAuthors are a PDF's ways to write an empty text in UTF-16.
-	emptyAuthors = strings.NewReplacer("(\xfe\xff)", "()", `(\376\377)`, "()", "<FEFF>", "<>", "<feff>", "<>")
-)
-
-// compile waits for the first use, since routers run the same program and need none of this.
-func compile(patterns ...string) func() []*regexp.Regexp {
-	return sync.OnceValue(func() (compiled []*regexp.Regexp) {
-		for _, pattern := range patterns {
-			compiled = append(compiled, regexp.MustCompile(pattern))
-		}
-		return compiled
-	})
-}
-
-func (t *Traces) scan(data []byte) {
-	t.match(data)
-	for _, header := range packedObjects.FindAllIndex(data, -1) {
-		if objects, err := zlib.NewReader(bytes.NewReader(data[header[1]:])); err == nil {
-			t.match(readSome(objects))
-		}
-	}
-}
-
-func (t *Traces) match(data []byte) {
-	text := emptyAuthors.Replace(string(data))
-	found := func(pattern *regexp.Regexp) bool { return pattern.MatchString(text) }
-	t.Author = t.Author || slices.ContainsFunc(authors(), found)
-	t.Place = t.Place || slices.ContainsFunc(places(), found)
+func (s *search) match(p patterns, data []byte) {
+	found := func(pattern func() *regexp.Regexp) bool { return pattern().Match(data) }
+	s.Author = s.Author || slices.ContainsFunc(p.authors, found)
+	s.Place = s.Place || slices.ContainsFunc(p.places, found)
 }

@@ -1,0 +1,161 @@
+package metadata
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/html"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// textReach bounds what is read of a page, in which a comment may stand anywhere.
+const textReach = 16 << 20
+
+const (
+	authorKeys = `authors?|creators?|contributors?|by|byline|writer|owner|artist|photographer|translator|affiliation|copyright|e-?mail|` +
+		`autor(?:in|a|e|es)?|auteure?s?|verfasser(?:in)?|автор|作者|著者`
+	placeKeys = `locations?|places?|placename|city|town|address|venue|geo|geotag|geolocation|geo\.position|icbm|gps|coord(?:inate)?s|lat|latitude|latlng|lng|lon|longitude|` +
+		`ort|standort|lieu|lugar|luogo|место|地点|場所`
+	// blank is what stands for no value in YAML, TOML and JSON.
+	blank = `(?im)([:=])[ \t]*(?:""|''|\[[ \t]*\]|\{[ \t]*\}|~|(?:null|none|false|true|["']?(?:anonymous|unknown)["']?))[ \t]*([,}\r]|#.*|$)`
+)
+
+// field matches a key, as in author, dc.creator or written_by, with a value beside it or below it.
+func field(keys string) []string {
+	key := `["']?(?:[\pL\d]+[._: -]){0,2}(?:` + keys + `)(?:[_ -]?names?)?(?:\(s\))?["']?`
+	return []string{
+		`(?im)(?:^|[{,;|])[ \t#*+:-]*` + key + `[ \t]*[:=：][ \t]*(?:[^\s#,}]|(?:#.*)?(?:\r?\n[ \t]*)*\r?\n(?:[ \t]+[^\s#]|- *[^\s-]))`,
+		`(?im)^\[+` + key + `\]`,
+	}
+}
+
+var (
+	fields = patterns{anyOf(field(authorKeys)...), anyOf(field(placeKeys)...)}
+	// remarks are how people put it in a comment.
+	remarks = patterns{
+		authors: anyOf(
+			`(?:(?i:written|drafted|created|edited|reviewed|translated|made|taken|posted|draft|text|essay|notes?|photo\w*) |(?m:^)\W*)(?i:by):?\s+\p{Lu}`,
+			`(?i:@?\bauthor)(?: is)?\s+\p{Lu}`, `(?:©|(?i:copyright))(?:\s|\(c\)|©|[\d,–-])+\p{Lu}`, `[\pL\d._-]@[\pL\d-]+\.\pL{2}`,
+		),
+		places: anyOf(`(?i:written|drafted|taken|photographed|recorded|shot|lives?|living)(?: by(?: \pL+){1,3},?)? (?:in|at|near) \p{Lu}`, `\d\.\d{3,}°? ?[NS]?,? +[+-]?\d{1,3}\.\d{3}`),
+	}
+	blanks = lazily(blank)
+
+	// Each of these has the text that is hidden as its first group.
+	comments = anyOf(
+		`<!--((?s).*?)(?:-->|\z)`, `application/ld\+json[^>]*>([^<]*)`,
+		`\]:[ \t]*(?:#|<>)[ \t]+["'(](.*)`, `%%((?s).*?)%%`, `\{>>((?s).*?)<<\}`, `\{/\*((?s).*?)\*/\}`, `\{%-? *comment *-?%\}((?s).*?)\{%`, // Markdown's dialects
+	)
+	// headers are the other ways to start a text with its properties: those of Pandoc, Org, AsciiDoc and Pelican.
+	titleBlock = lazily(`\A%.*\n%[ \t]*\S`)
+	keyword    = lazily(`(?m)^(?:#\+|:)[\w-]+:.*`)
+	headerLine = lazily(`\A(?:---\s*\n)?[\w -]+:.*(?:\n.*\S.*)*`)
+
+	fencedCode = lazily("(?ms)^ {0,3}(?:```[^`\n]*\n.*?^ {0,3}```|~~~.*?^ {0,3}~~~)|`[^`\n]+`")
+	dataURL    = lazily(`;base64,`)
+
+	markdownEndings = strings.Fields(".md .markdown .mdown .mkd .mdx .rmd .qmd")
+	pageEndings     = strings.Fields(".html .htm .xhtml .shtml .svg .fodt .gpx")
+)
+
+func isText(head []byte) bool {
+	return has(head, 0, "\xff\xfe", "\xfe\xff") || len(head) > 0 && !bytes.ContainsFunc(head, func(r rune) bool { return r < '\t' })
+}
+
+func decode(data []byte) []byte {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data) // it replaces what it cannot read
+	return text
+}
+
+func (s *search) text(extension string, head []byte, content *io.SectionReader) {
+	markdown := slices.Contains(markdownEndings, extension)
+	page := slices.Contains(pageEndings, extension) || has(bytes.TrimSpace(decode(head)), 0, "<")
+	limit := int64(reach)
+	if markdown || page {
+		limit = textReach
+	}
+	text := decode(readAt(content, 0, limit))
+	if !bytes.Contains(text, []byte("\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+	}
+	matter, rest := FrontMatter(text)
+	s.fields(matter)
+	start := bytes.TrimSpace(text[:min(len(text), 4*headSize)])
+	s.fields(bytes.Join(keyword().FindAll(start, -1), []byte("\n")))
+	if markdown || matter != nil {
+		s.fields(headerLine().Find(start))
+		s.Author = s.Author || titleBlock().Match(start)
+		if before, _, closed := bytes.Cut(text, []byte("\n}")); has(start, 0, "{") && closed {
+			s.fields(before)
+		}
+	}
+	// Only Markdown has comments of other kinds, and what it shows as code is not hidden.
+	kinds := comments[:2]
+	if !page || markdown {
+		if kinds = comments[:3]; markdown || matter != nil {
+			kinds = comments
+		}
+		if bytes.Contains(rest, []byte("<!--")) || bytes.Contains(rest, []byte("<meta")) {
+			rest = fencedCode().ReplaceAll(rest, nil)
+		}
+	}
+	for _, kind := range kinds {
+		for _, comment := range kind().FindAllSubmatch(rest, -1) {
+			s.fields(comment[1])
+			s.match(remarks, comment[1])
+		}
+	}
+	if markdown || page {
+		s.metaTags(rest)
+		s.properties(rest)
+		for _, at := range dataURL().FindAllIndex(rest, -1) {
+			s.inner("", base64.NewDecoder(base64.StdEncoding, bytes.NewReader(rest[at[1]:])), pictureReach)
+		}
+	}
+}
+
+func (s *search) fields(text []byte) {
+	if len(text) > 0 {
+		s.match(fields, blanks().ReplaceAll(text, []byte("$1$2")))
+	}
+}
+
+func (s *search) metaTags(page []byte) {
+	for tokens := html.NewTokenizer(bytes.NewReader(page)); tokens.Next() != html.ErrorToken; {
+		tag, more := tokens.TagName()
+		var name, value string
+		for more = more && string(tag) == "meta"; more; {
+			var key, text []byte
+			switch key, text, more = tokens.TagAttr(); string(key) {
+			case "name", "property", "itemprop", "http-equiv":
+				name = string(text)
+			case "content":
+				value = string(text)
+			}
+		}
+		if value != "" {
+			s.fields(fmt.Appendf(nil, "%s: %.20q", name, strings.ReplaceAll(strings.TrimSpace(value), ":", " ")))
+		}
+	}
+}
+
+// FrontMatter splits off the block of properties with which a text may start, and which editors hide.
+// A block between two rules of three dashes counts only if it begins with a key.
+func FrontMatter(text []byte) (matter, rest []byte) {
+	at := frontMatter().FindSubmatchIndex(text[:min(len(text), reach)])
+	for group := 2; group < len(at); group += 2 {
+		if at[group] >= 0 {
+			return text[at[group]:at[group+1]], text[at[1]:]
+		}
+	}
+	return nil, text
+}
+
+var frontMatter = lazily(`\A\s*(?:` +
+	`---+[ \t]*\w*\r?\n((?:[ \t]*(?:#.*)?\r?\n)*[ \t]*(?:\{|["']?[\pL_][^:=\n]{0,60}[:=：])(?s:.*?))\n(?:---+|\.\.\.)|` +
+	`\+\+\+[ \t]*\r?\n((?s:.*?))\n\+\+\+|;;;[ \t]*\r?\n((?s:.*?))\n;;;)[ \t]*(?:\r?\n|\z)`)
