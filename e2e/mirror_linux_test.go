@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/harness/launch"
+	"lanternwick.org/wick/lab/shape"
+	"lanternwick.org/wick/lab/workload"
+)
+
+var (
+	pathMbit  = flag.Int("mbit", 50, "the rate of the reader's link in BenchmarkMirror")
+	pathLinks = flag.Int("links", 1, "the number of links between the reader and the site in BenchmarkMirror")
+	pathDelay = flag.Duration("delay", 500*time.Millisecond, "the delay of those links together, each way")
+)
+
+// newChain makes a row of routers. The last link is the narrow one, and the others are four times as wide.
+func newChain(b *testing.B) *world {
+	w := newWorld(b, *pathLinks+1, nil)
+	w.ctx = b.Context()
+	const port = 7411
+	chain := &workload.Workload{Routers: make([]int, len(w.mesh))}
+	for i := range *pathLinks {
+		d := workload.Direction{DelayUS: int(pathDelay.Microseconds()) / *pathLinks, RateKbit: *pathMbit * 4000}
+		if i == *pathLinks-1 {
+			d.RateKbit /= 4
+		}
+		chain.Links = append(chain.Links, workload.Link{A: i, B: i + 1, AToB: d, BToA: d})
+	}
+	shaper, err := shape.Start(shape.Config{Workload: chain, Placement: make([]int, len(w.mesh)), RouterPort: port, Shards: 1})
+	w.check(err)
+	b.Cleanup(shaper.Close)
+	for i, r := range w.mesh {
+		w.run(r, "set", "listen", netip.AddrPortFrom(shape.RouterIP(i), port).String())
+	}
+	for i, link := range chain.Links {
+		for from, to := range map[int]int{link.A: link.B, link.B: link.A} {
+			w.run(w.mesh[from], "friend", "add", w.mesh[to].Name, w.run(w.mesh[to], "card"), "--at", shaper.FriendAddress(i, from).String())
+		}
+	}
+	w.check(w.mesh.AwaitFriends(w.ctx))
+	return w
+}
+
+// BenchmarkMirror times the whole command, and gives the files' bytes as a share of what the narrow link
+// could have carried meanwhile, headers and all. Run it with -benchtime 1x.
+func BenchmarkMirror(b *testing.B) {
+	for _, c := range []struct{ files, size int64 }{{1, 1e9}, {10_000, 50e3}, {10_000, 20e3}, {10_000, 4e3}} {
+		b.Run(fmt.Sprintf("%dx%dkB", c.files, c.size/1000), func(b *testing.B) {
+			w := newChain(b)
+			owner, reader, site := w.mesh[0], w.mesh[*pathLinks], b.TempDir()
+			random := rand.NewChaCha8([32]byte{})
+			for i := range c.files {
+				name := filepath.Join(site, fmt.Sprintf("box %d/letter %d.bin", i/100, i))
+				w.check(os.MkdirAll(filepath.Dir(name), 0o700))
+				file, err := os.Create(name)
+				w.check(err)
+				_, err = io.CopyN(file, random, c.size)
+				w.check(err)
+				w.check(file.Close())
+			}
+			link := w.run(owner, "publish", site)
+			time.Sleep(20 * time.Second) // for the block's legs
+			trip, err := reader.Ping(w.ctx, link[len("http://"):len(link)-1])
+			w.check(err)
+			for b.Loop() {
+				copied := b.TempDir()
+				command := reader.Command(w.ctx, "mirror", link, copied)
+				out, err := command.CombinedOutput()
+				b.Logf("%s", out)
+				w.check(err)
+				b.StopTimer()
+				_, err = launch.Output(launch.Command(w.ctx, "diff", "-rq", "-x", ".wick-mirror", site, copied))
+				w.check(err)
+				b.StartTimer()
+			}
+			b.ReportMetric(trip.Seconds(), "s/ping")
+			b.ReportMetric(float64(int64(b.N)*c.files*c.size)*8/b.Elapsed().Seconds()/float64(*pathMbit)/1e4, "%path")
+		})
+	}
+}
