@@ -136,7 +136,7 @@ func (a *app) mirrorFailure(err error, result mirror.Result) error {
 	case errors.Is(err, mirror.ErrNoList):
 		return fmt.Errorf("%w: copy it with \"wget -m\" through the proxy", err)
 	case errors.Is(err, mirror.ErrNotListed):
-		return fmt.Errorf("%w: its owner can allow that by running \"wick publish\" on the folder again", err)
+		return fmt.Errorf("%w: its owner can allow that with \"wick publish FOLDER --list\"", err)
 	case result.Received > 0:
 		return fmt.Errorf("%w; run the same command again to go on", err)
 	}

@@ -23,15 +23,22 @@ func publishCommand(a *app) *cobra.Command {
 		Use:   "publish FOLDER",
 		Short: "Put a folder or a file on the mesh, and print its link",
 		Long: "Put a folder or one file on the mesh as a web site, and print its link. The site gets a\n" +
-			"block of its own. Hidden files and editors' leftovers stay private.",
+			"block of its own. Hidden files and editors' leftovers stay private, and files that name an\n" +
+			"author or a place are held back until you agree with \"wick allow\".",
 		Example: "wick publish ~/essays\nwick publish letter.pdf",
 		Args:    arguments(1, 1),
 	}
 	cmd.Flags().StringVar(&name, "as", "", "the block's `NAME`, new or already yours")
+	list := cmd.Flags().Bool("list", false, "let readers list and mirror all files, as a newly published folder does")
+	noList := cmd.Flags().Bool("no-list", false, "give no list of files if a front page stands in its place")
+	cmd.MarkFlagsMutuallyExclusive("list", "no-list")
 	c := newClaiming(a, cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		service := home.Service{Port: httpPort}
-		err := a.chooseFiles(&service, args[0])
+		if !*list && !*noList {
+			list = nil
+		}
+		err := a.chooseFiles(&service, args[0], list)
 		if err == nil && name == "" {
 			name, err = a.nameAfter(service)
 		}
@@ -153,7 +160,10 @@ func (a *app) nameAfter(service home.Service) (string, error) {
 		return "", err
 	}
 	for _, b := range owner.State.Blocks {
-		if slices.Contains(b.Services, service) || slices.Contains(b.Paused, service) {
+		if slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool {
+			s.Listed = service.Listed
+			return s == service
+		}) {
 			return b.Name, nil
 		}
 	}

@@ -123,7 +123,7 @@ func (a *app) chooseTarget(ctx context.Context, service *home.Service, typed str
 	case service.TellReader != "" || service.From.IsValid() || service.ShowLink || service.Insist:
 		return errors.New("--tell-reader, --from, --show-link and --insist are for programs, not for folders")
 	}
-	return a.chooseFiles(service, path)
+	return a.chooseFiles(service, path, nil)
 }
 
 // examine refuses a program that would give the machine away, and tells what else it finds.

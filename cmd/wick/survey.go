@@ -17,8 +17,8 @@ import (
 const mostLeftOut = 10
 
 // chooseFiles makes a service of a folder or file, unless that would give away the router's keys,
-// and tells the member what visitors will get.
-func (a *app) chooseFiles(service *home.Service, typed string) error {
+// and tells the member what visitors will get. list is nil unless the member has said whether to list the files.
+func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error {
 	dir, err := a.open()
 	if err != nil {
 		return err
@@ -41,28 +41,60 @@ func (a *app) chooseFiles(service *home.Service, typed string) error {
 	}
 	service.Folder, service.OneFile = path, !info.IsDir()
 
-	service.Listed = true
-	files := &folder.Handler{Path: path, OneFile: service.OneFile, Allowed: folder.AllowAll}
-	survey, err := files.Survey(nil)
-	var telling []string
-	for _, file := range survey.Telling {
-		telling = append(telling, fmt.Sprintf("  %s: %s", printable(file.Name), file.Traces))
+	if err := takeUp(dir, service); err != nil {
+		return err
 	}
+	found, agreement, err := survey(dir, *service, nil)
 	if err != nil {
 		return fmt.Errorf("cannot publish %s: %w", path, err)
 	}
-	a.sayf("Publishing %s (%s), and whatever %s.", plural(survey.Files, "file"), folder.Size(survey.Bytes),
+	if list != nil {
+		service.Listed = *list
+	}
+	a.sayf("Publishing %s (%s), and whatever %s.", plural(found.Files, "file"), folder.Size(found.Bytes),
 		either(service.OneFile, "it is changed to later", "is added later"))
-	for _, reason := range slices.Sorted(maps.Keys(survey.LeftOut)) {
-		a.sayf("Left out (%s): %s", reason, someNames(survey.LeftOut[reason]))
+	if found.Fronted && service.Listed {
+		a.sayf("Readers can list and copy all of them, also those that no page links to. To prevent that, use \"wick publish --no-list\".")
 	}
-	if len(telling) > 0 {
-		a.sayf("Readers can find an author or a place in the metadata of these files. Clean them, for instance with mat2:")
+	for _, reason := range slices.Sorted(maps.Keys(found.LeftOut)) {
+		a.sayf("Left out (%s): %s", reason, someNames(found.LeftOut[reason]))
 	}
-	for _, line := range telling {
-		a.sayf("%s", line)
+	heldBack, inherited := found.Unagreed(agreement)
+	a.nameTelling("Held back, since readers would find an author or a place in them:", heldBack)
+	a.nameTelling("Still served as before the upgrade, although readers can find an author or a place in them:", inherited)
+	if len(heldBack)+len(inherited) > 0 {
+		a.sayf("Clean them, for instance with mat2, or publish them as they are with \"wick allow %s\".", home.Quote(path))
 	}
 	return nil
+}
+
+// takeUp lists a folder's files, unless it is published already and does not. What was always allowed
+// in a folder that is not published is so no longer, since another may have taken its name.
+func takeUp(dir *home.Dir, service *home.Service) error {
+	state, err := dir.State()
+	if err != nil {
+		return err
+	}
+	published := state.Folders()
+	if at := slices.IndexFunc(published, func(s home.Service) bool { return s.Folder == service.Folder }); at >= 0 {
+		service.Listed = published[at].Listed
+		return nil
+	}
+	service.Listed = true
+	allowed, err := dir.Allowed()
+	if len(allowed.In(service.Folder).Always) == 0 {
+		return err
+	}
+	return dir.Agree(service.Folder, func(a *home.Agreement) { a.Always = nil })
+}
+
+func (a *app) nameTelling(heading string, files []folder.Telling) {
+	if len(files) > 0 {
+		a.sayf("%s", heading)
+	}
+	for _, file := range files {
+		a.sayf("  %s: %s", printable(file.Name), file.Traces)
+	}
 }
 
 func someNames(names []string) string {

@@ -129,6 +129,19 @@ type Service struct {
 	Source  string  `json:"source"`  // a path, or a program's address
 	Trouble Trouble `json:"trouble,omitempty"`
 	Detail  string  `json:"detail,omitempty"` // the page, for PrivatePage
+	Telling
+}
+
+// Telling has a folder's files that name an author or a place, and that the member has not agreed to publish.
+type Telling struct {
+	HeldBack  TellingFiles `json:"held_back,omitzero"`
+	Inherited TellingFiles `json:"served_as_before,omitzero"` // an older release served them, so this one does
+}
+
+// TellingFiles are counted, and the first thousand are named.
+type TellingFiles struct {
+	Count int      `json:"count"`
+	Names []string `json:"names"`
 }
 
 // Trouble is the reason why a service turns visitors away.

@@ -70,7 +70,7 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
 	about(paused, false, "A restore has paused ports or readers' links of %s.", "Check them with \"wick block list\", then run \"wick block resume NAME\".")
 	about(exposed, false, "Any member can see that you own %s, which is set to 0 legs.", "\"wick claim NAME --legs 2\" hides it from now on, but others may remember.")
-	return append(findings, serviceWarnings(status.Blocks)...)
+	return slices.Concat(findings, serviceWarnings(status.Blocks), tellingWarnings(status.Blocks))
 }
 
 // serviceWarnings tells of each ailing folder or program once, however many ports lead to it.

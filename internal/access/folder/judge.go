@@ -72,7 +72,11 @@ func (h *Handler) allows(place string, known facts, is func(filelist.Sum) bool) 
 	return known.Traces == metadata.Traces{} || h.inherits(known.Stamp) || h.Allowed != nil && h.Allowed(slashed(place), known.Stamp.Size, is)
 }
 
-func (h *Handler) inherits(stamp disk.Stamp) bool { return stamp.Changed < h.inheritBefore.Load() }
+// inherits also takes a change in the future for an old one, as on a board that starts with its clock behind.
+func (h *Handler) inherits(stamp disk.Stamp) bool {
+	before := h.inheritBefore.Load()
+	return before != 0 && (stamp.Changed < before || stamp.Changed > time.Now().Add(time.Minute).UnixNano())
+}
 
 // hash adds the sum to a file's facts.
 func (h *Handler) hash(file *item, known facts) (facts, error) {
@@ -89,6 +93,3 @@ func (h *Handler) hash(file *item, known facts) (facts, error) {
 	}
 	return known, nil
 }
-
-// AllowAll holds nothing back.
-func AllowAll(string, int64, func(filelist.Sum) bool) bool { return true }

@@ -32,15 +32,18 @@ func (h *Handler) Survey(wanted func(place string) bool) (Survey, error) {
 
 // Inherit serves all files that are there now, since a release that held nothing back has served them. The function
 // that it returns shows the telling ones to record, which must see to it that they are Allowed from then on.
-func (h *Handler) Inherit() func(record func([]filelist.Entry) error) error {
+func (h *Handler) Inherit() func(record func([]Telling) error) error {
 	h.inheritBefore.Store(time.Now().UnixNano())
-	return func(record func([]filelist.Entry) error) error {
+	return func(record func([]Telling) error) error {
 		s, err := h.survey(func(e entry) bool { return h.inherits(e.Stamp) })
-		var served []filelist.Entry
+		var served []Telling
 		for _, file := range s.Telling {
 			if !file.HeldBack && !file.Pending() {
-				served = append(served, file.Entry)
+				served = append(served, file)
 			}
+		}
+		if err == nil {
+			err = giveWay(h.Stop) // a file may then have gone unhashed
 		}
 		if err == nil {
 			err = record(served)

@@ -17,6 +17,8 @@ type State struct {
 	Blocks    []Block    `json:"blocks,omitempty"`
 	Forwards  []Forward  `json:"forwards,omitempty"`
 	Nicknames []Nickname `json:"nicknames,omitempty"`
+	// Unscreened are published folders of which the router has yet to record what an older release served.
+	Unscreened []Path `json:"unscreened,omitempty"`
 }
 
 // A Friend is a router that we keep a tunnel to.
@@ -47,6 +49,7 @@ func (d *Dir) State() (*State, error) {
 	if err := d.load(stateFile, state, stateVersion); err != nil {
 		return nil, err
 	}
+	state.noteUnscreened()
 	state.Version = stateVersion // earlier versions only lack fields
 	if err := state.check(); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", d.Path(stateFile), err)

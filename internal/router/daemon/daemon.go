@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -79,8 +80,9 @@ type Daemon struct {
 	admission admission
 	stopped   bool
 	config    home.Config
-	state     *home.State // replaced, never changed
-	notices   *notices    // likewise
+	state     *home.State                  // replaced, never changed
+	allowed   atomic.Pointer[home.Allowed] // the same, and needs no lock
+	notices   *notices                     // likewise
 	friends   map[string]*friend
 	blocks    map[claim.Address]*home.Block // those that the node holds
 	services  map[port]*service

@@ -27,7 +27,9 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 	services := d.services // replaced, never changed
 	d.mu.Unlock()
 	checks := map[port]<-chan singleflight.Result{}
+	surveys := map[port]func(context.Context) control.Telling{}
 	for p, s := range services {
+		surveys[p] = d.survey(s)
 		checks[p] = s.checks.DoChan("", func() (any, error) { return nil, s.check() })
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkWait)
@@ -39,6 +41,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 		if page, ok := errors.AsType[*program.PrivatePageError](err); ok {
 			state.Detail = page.Path
 		}
+		state.Telling = surveys[p](ctx)
 		found[p] = state
 	}
 	return found

@@ -40,6 +40,7 @@ func (d *Daemon) reload(starting bool) error {
 	} else if configErr = d.applyFixed(&config); starting && configErr != nil {
 		return configErr
 	}
+	d.loadAllowed()
 	firstHops, firstHopsErr := chooseFirstHops(config, state)
 	configErr = d.problems.note("settings", errors.Join(configErr, firstHopsErr))
 	notices := noticesOf(claim.NetworkNamed(config.Network), state)

@@ -27,6 +27,7 @@ type service struct {
 	published context.Context
 	withdraw  func()
 	checks    singleflight.Group
+	surveyor  surveyor
 }
 
 // A visit is an accepted connection.
@@ -51,8 +52,9 @@ func (d *Daemon) applyServices() {
 				s.published, s.withdraw = context.WithCancel(d.running)
 				s.files = &folder.Handler{
 					Path: s.Folder, OneFile: s.OneFile, Private: d.dir.Path(""), TagKey: tagKey[:],
-					Listed: s.Listed, Allowed: folder.AllowAll, Stop: s.published.Done(),
+					Listed: s.Listed, Stop: s.published.Done(),
 				}
+				d.screen(s)
 				services[p] = s
 			}
 		}

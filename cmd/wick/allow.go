@@ -1,0 +1,203 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A scope is a file or folder in something that is published.
+type scope struct {
+	home.Service
+	place home.Path
+}
+
+func allowCommand(a *app) *cobra.Command {
+	var always, undo, list bool
+	cmd := &cobra.Command{
+		Use:   "allow PATH...",
+		Short: "Publish files although they name an author or a place",
+		Long: "wick holds back a published file in which it finds an author or a place, as in a photograph\n" +
+			"or a text's front matter. This agrees to publish one such file, or all that are in a folder,\n" +
+			"as they are now. A file that you change or add later is judged anew.",
+		Example: "wick allow --list\nwick allow ~/essays/harbour.jpg\nwick allow ~/essays/signed --always",
+	}
+	cmd.Flags().BoolVar(&list, "list", false, "only show the files that name an author or a place")
+	cmd.Flags().BoolVar(&always, "always", false, "also agree to whatever is changed or added there later")
+	cmd.Flags().BoolVar(&undo, "undo", false, "hold the files back again")
+	cmd.MarkFlagsMutuallyExclusive("list", "always", "undo")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 && !list {
+			return usageError(cmd, "name a file or a folder")
+		}
+		dir, err := a.open()
+		if err != nil {
+			return err
+		}
+		scopes, err := findScopes(dir, args)
+		for _, s := range scopes {
+			switch {
+			case list:
+				err = errors.Join(err, a.listTelling(dir, s))
+			case undo:
+				err = errors.Join(err, a.disallow(dir, s))
+			default:
+				err = errors.Join(err, a.allow(dir, s, always))
+			}
+		}
+		if list || len(scopes) == 0 {
+			return err
+		}
+		return errors.Join(err, a.apply(cmd.Context()))
+	}
+	return cmd
+}
+
+// findScopes places each path in all published folders that hold it. No path means all of them.
+func findScopes(dir *home.Dir, paths []string) (scopes []scope, _ error) {
+	state, err := dir.State()
+	if err != nil {
+		return nil, err
+	}
+	if len(paths) == 0 {
+		for _, s := range state.Folders() {
+			scopes = append(scopes, scope{s, "."})
+		}
+	}
+	for _, typed := range paths {
+		path, err := filepath.Abs(typed)
+		if err == nil {
+			path, err = filepath.EvalSymlinks(path)
+		}
+		if typed == "" { // as a script's unset variable gives, and not a wish to allow the working folder
+			return nil, errors.New("the name of the file is empty")
+		} else if err != nil {
+			return nil, fmt.Errorf("cannot find that: %w; give the file's whole path", err)
+		}
+		before := len(scopes)
+		for _, s := range state.Folders() {
+			top, _ := filepath.EvalSymlinks(s.Folder) // one that is missing holds nothing
+			if place, err := filepath.Rel(top, path); err == nil && filepath.IsLocal(place) {
+				scopes = append(scopes, scope{s, home.Path(filepath.ToSlash(place))})
+			}
+		}
+		if len(scopes) == before {
+			return nil, fmt.Errorf("%s is not in a published folder: \"wick block list\" shows those", printable(typed))
+		}
+	}
+	return scopes, nil
+}
+
+// survey goes through a published folder as its router does, and hashes the telling files that wanted picks.
+func survey(dir *home.Dir, s home.Service, wanted func(string) bool) (folder.Survey, *home.Agreement, error) {
+	allowed, err := dir.Allowed()
+	if err != nil {
+		return folder.Survey{}, nil, err
+	}
+	state, err := dir.State()
+	if err != nil {
+		return folder.Survey{}, nil, err
+	}
+	agreement := allowed.In(s.Folder)
+	files := &folder.Handler{Path: s.Folder, OneFile: s.OneFile, Private: dir.Path(""), Allowed: folder.Agreed(func() *home.Agreement { return agreement })}
+	if slices.Contains(state.Unscreened, home.Path(s.Folder)) {
+		files.Inherit() // as the router will
+	}
+	found, err := files.Survey(wanted)
+	return found, agreement, err
+}
+
+func (s scope) path(file folder.Telling) string {
+	if s.OneFile {
+		return printable(s.Folder)
+	}
+	return printable(filepath.Join(s.Folder, file.Name))
+}
+
+func (s scope) only(files []folder.Telling) []folder.Telling {
+	return slices.DeleteFunc(files, func(file folder.Telling) bool { return !s.place.Covers(file.Place) })
+}
+
+func (a *app) listTelling(dir *home.Dir, s scope) error {
+	found, agreement, err := survey(dir, s.Service, nil)
+	heldBack, inherited := found.Unagreed(agreement)
+	standing := map[string]string{}
+	for _, file := range heldBack {
+		standing[file.Place] = "held back"
+	}
+	for _, file := range inherited {
+		standing[file.Place] = "served as before the upgrade"
+	}
+	for _, file := range s.only(found.Telling) {
+		a.printf("%s: %s; %s", s.path(file), file.Traces, cmp.Or(standing[file.Place], "allowed"))
+	}
+	return err
+}
+
+func (a *app) allow(dir *home.Dir, s scope, always bool) error {
+	found, agreement, err := survey(dir, s.Service, func(place string) bool { return !always && s.place.Covers(place) })
+	if err != nil {
+		return err
+	}
+	unagreed := s.only(slices.Concat(found.Unagreed(agreement)))
+	var versions []home.AllowedFile
+	for _, file := range unagreed {
+		if !always && file.Pending() {
+			return fmt.Errorf("%s changed or failed while it was being read: try again", s.path(file))
+		}
+		versions = append(versions, file.Version())
+	}
+	err = dir.Agree(s.Folder, func(a *home.Agreement) {
+		if !always {
+			a.Add(versions...)
+		} else if !slices.Contains(a.Always, s.place) {
+			a.Always = append(a.Always, s.place)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, file := range unagreed {
+		a.printf("Allowed %s, which names %s.", s.path(file), file.Traces)
+	}
+	if where := printable(filepath.Join(s.Folder, string(s.place))); always {
+		a.sayf("From now on nothing is held back in %s. To end that, use --undo.", where)
+	} else if len(unagreed) == 0 {
+		a.sayf("Nothing is held back in %s.", where)
+	}
+	return nil
+}
+
+func (a *app) disallow(dir *home.Dir, s scope) error {
+	if state, err := dir.State(); err != nil {
+		return err
+	} else if slices.Contains(state.Unscreened, home.Path(s.Folder)) {
+		return fmt.Errorf("the router has yet to go through %s after the upgrade: start or restart it, and try again in a while", s.Folder)
+	}
+	found, agreement, err := survey(dir, s.Service, s.place.Covers)
+	if err != nil {
+		return err
+	}
+	if at := slices.IndexFunc(agreement.Always, func(p home.Path) bool { return p != s.place && p.Covers(string(s.place)) }); at >= 0 {
+		return fmt.Errorf("all of %s is always allowed: undo that first", printable(filepath.Join(s.Folder, string(agreement.Always[at]))))
+	}
+	files, sums := s.only(found.Telling), map[home.Key]bool{}
+	for _, file := range files {
+		sums[file.Version().Sum] = true
+	}
+	err = dir.Agree(s.Folder, func(a *home.Agreement) {
+		a.Always = slices.DeleteFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) })
+		a.Files = slices.DeleteFunc(a.Files, func(f home.AllowedFile) bool { return sums[f.Sum] || s.place.Covers(string(f.Place)) })
+	})
+	if err == nil {
+		a.sayf("Holding back %s. Readers keep what they have already fetched.", plural(len(files), "file"))
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+package home
+
+import (
+	"bytes"
+	"cmp"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+const allowedFile = "allowed.json"
+
+// A Path is the name of a file, stored with percent signs since it need not be UTF-8.
+type Path string
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Path) MarshalText() ([]byte, error) {
+	return []byte(strings.ReplaceAll(url.PathEscape(string(p)), "%2F", "/")), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Path) UnmarshalText(text []byte) error {
+	plain, err := url.PathUnescape(string(text))
+	*p = Path(plain)
+	return err
+}
+
+// Covers reports whether a place in a published folder is p or lies in it. The top is ".".
+func (p Path) Covers(place string) bool {
+	return p == "." || place == string(p) || strings.HasPrefix(place, string(p)+"/")
+}
+
+// Allowed has the files that name an author or a place, and that are served all the same.
+type Allowed struct {
+	Version int          `json:"version"`
+	Folders []*Agreement `json:"folders,omitempty"`
+}
+
+// An Agreement is for one published folder, since a name that may stand on one site may not on another.
+type Agreement struct {
+	Folder Path          `json:"folder"`
+	Always []Path        `json:"always,omitempty"` // places in it where nothing is held back, whatever comes later
+	Files  []AllowedFile `json:"files,omitempty"`  // in the order of their sizes
+}
+
+// An AllowedFile is one version of a file. It stays allowed under another name.
+type AllowedFile struct {
+	Place Path  `json:"place"` // where it was
+	Size  int64 `json:"size"`
+	Sum   Key   `json:"sha256"`
+	// Inherited says that the member has not agreed, but that a release which held nothing back has served it.
+	Inherited bool `json:"inherited,omitempty"`
+}
+
+// Allowed reads what the member has agreed to. If that is lost, files are only held back again.
+func (d *Dir) Allowed() (*Allowed, error) {
+	allowed := &Allowed{}
+	if err := d.load(allowedFile, allowed, formatVersion); err != nil {
+		return nil, err
+	}
+	allowed.Version = formatVersion
+	return allowed, nil
+}
+
+// Agree changes the agreement for a published folder durably.
+func (d *Dir) Agree(folder string, change func(*Agreement)) error {
+	unlock, err := d.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	d.RemoveLeftovers(allowedFile)
+	allowed, err := d.Allowed()
+	if err != nil {
+		return err
+	}
+	agreement := allowed.In(folder)
+	change(agreement)
+	allowed.Folders = slices.DeleteFunc(allowed.Folders, func(a *Agreement) bool { return a == agreement })
+	if len(agreement.Always)+len(agreement.Files) > 0 {
+		allowed.Folders = append(allowed.Folders, agreement)
+	}
+	return writeJSON(d.Path(allowedFile), allowed)
+}
+
+// In returns the agreement for a published folder, which may be empty. It takes a nil Allowed for an empty one.
+func (a *Allowed) In(folder string) *Agreement {
+	if a != nil {
+		if at := slices.IndexFunc(a.Folders, func(in *Agreement) bool { return in.Folder == Path(folder) }); at >= 0 {
+			return a.Folders[at]
+		}
+	}
+	return &Agreement{Folder: Path(folder)}
+}
+
+// Add allows files. The member's word replaces an inheritance.
+func (a *Agreement) Add(files ...AllowedFile) {
+	a.Files = append(a.Files, files...)
+	slices.SortStableFunc(a.Files, func(x, y AllowedFile) int {
+		if order := cmp.Or(cmp.Compare(x.Size, y.Size), bytes.Compare(x.Sum[:], y.Sum[:])); order != 0 || x.Inherited == y.Inherited {
+			return order
+		} else if x.Inherited {
+			return 1
+		}
+		return -1
+	})
+	a.Files = slices.CompactFunc(a.Files, func(x, y AllowedFile) bool { return x.Sum == y.Sum })
+}
+
+// Find looks for a file by its place and size, and by asking whether it has a sum, which may take reading it.
+func (a *Agreement) Find(place string, size int64, is func(Key) bool) (allowed, inherited bool) {
+	if slices.ContainsFunc(a.Always, func(p Path) bool { return p.Covers(place) }) {
+		return true, false
+	}
+	at, _ := slices.BinarySearchFunc(a.Files, size, func(f AllowedFile, size int64) int { return cmp.Compare(f.Size, size) })
+	for ; at < len(a.Files) && a.Files[at].Size == size; at++ {
+		if is(a.Files[at].Sum) {
+			return true, a.Files[at].Inherited
+		}
+	}
+	return false, false
+}
+
+// Folders returns the folders and files that blocks which are held publish.
+func (s *State) Folders() (services []Service) {
+	for _, b := range s.Blocks {
+		for _, service := range b.Services {
+			if b.Standing == Held && service.Folder != "" && !slices.ContainsFunc(services, func(s Service) bool { return s.Folder == service.Folder }) {
+				services = append(services, service)
+			}
+		}
+	}
+	return services
+}
+
+// noteUnscreened keeps Unscreened true. Before version 3 no file was held back, so that is then every published folder.
+func (s *State) noteUnscreened() {
+	was := s.Unscreened
+	s.Unscreened = nil
+	for _, service := range s.Folders() {
+		if s.Version < 3 || slices.Contains(was, Path(service.Folder)) {
+			s.Unscreened = append(s.Unscreened, Path(service.Folder))
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+const (
+	// surveyWait is how long a status waits for a folder's survey, before it tells what the last one found.
+	surveyWait = time.Second
+	// A survey that takes longer than quickSurvey is followed by a rest of surveyRest times as long.
+	quickSurvey = 250 * time.Millisecond
+	surveyRest  = 10
+	mostTelling = 1000
+)
+
+// loadAllowed keeps to the last agreements if the file cannot be read.
+func (d *Daemon) loadAllowed() {
+	if allowed, err := d.dir.Allowed(); d.problems.note("allowed", err) == nil && !reflect.DeepEqual(allowed, d.allowed.Load()) {
+		d.allowed.Store(allowed)
+	}
+}
+
+// screen has a new service hold back the files that name an author or a place. It runs under the lock.
+func (d *Daemon) screen(s *service) {
+	s.files.Allowed = folder.Agreed(func() *home.Agreement { return d.allowed.Load().In(s.Folder) })
+	if !slices.Contains(d.state.Unscreened, home.Path(s.Folder)) {
+		return
+	}
+	inherit := s.files.Inherit()
+	d.workers.Go(func() {
+		for inherit(func(served []folder.Telling) error { return d.recordInherited(s.Folder, served) }) != nil {
+			select { // the status tells of a folder that cannot be read
+			case <-s.published.Done():
+				return
+			case <-time.After(diskRetry):
+			}
+		}
+	})
+}
+
+func (d *Daemon) recordInherited(path string, served []folder.Telling) error {
+	files := make([]home.AllowedFile, len(served))
+	for i, file := range served {
+		files[i] = file.Version()
+		files[i].Inherited = true
+	}
+	err := d.dir.Agree(path, func(a *home.Agreement) { a.Add(files...) })
+	if err == nil {
+		err = d.dir.Update(func(s *home.State) error {
+			s.Unscreened = slices.DeleteFunc(s.Unscreened, func(p home.Path) bool { return p == home.Path(path) })
+			return nil
+		})
+	}
+	if err != nil {
+		return d.problems.note("inherit", fmt.Errorf("cannot record which files of %s were served before the upgrade: %w", path, err))
+	}
+	_ = d.reload(false) // its failures are noted as problems
+	return d.problems.note("inherit", nil)
+}
+
+// A surveyor finds a folder's telling files for the status.
+type surveyor struct {
+	sync.Mutex
+	found    control.Telling
+	allowed  *home.Allowed // that the last survey began under
+	waitEnds time.Time
+	rested   time.Time
+	done     chan struct{} // nil unless one is under way
+}
+
+// survey starts a survey if one is due, and returns a wait for its result.
+func (d *Daemon) survey(s *service) func(context.Context) control.Telling {
+	v, allowed := &s.surveyor, d.allowed.Load()
+	v.Lock()
+	defer v.Unlock()
+	if began := time.Now(); s.Folder != "" && v.done == nil && (began.After(v.rested) || allowed != v.allowed) {
+		v.done, v.allowed, v.waitEnds = make(chan struct{}), allowed, began.Add(surveyWait)
+		go func() {
+			survey, _ := s.files.Survey(nil) // the service's check tells what is wrong
+			heldBack, inherited := survey.Unagreed(allowed.In(s.Folder))
+			v.Lock()
+			defer v.Unlock()
+			v.found = control.Telling{HeldBack: tellingFiles(heldBack), Inherited: tellingFiles(inherited)}
+			if took := time.Since(began); took > quickSurvey {
+				v.rested = time.Now().Add(min(surveyRest*took, time.Minute))
+			}
+			close(v.done)
+			v.done = nil
+		}()
+	}
+	done, waitEnds := v.done, v.waitEnds
+	return func(ctx context.Context) control.Telling {
+		if done != nil {
+			ctx, cancel := context.WithDeadline(ctx, waitEnds)
+			defer cancel()
+			select {
+			case <-done:
+			case <-ctx.Done():
+			}
+		}
+		v.Lock()
+		defer v.Unlock()
+		return v.found
+	}
+}
+
+func tellingFiles(files []folder.Telling) (told control.TellingFiles) {
+	for _, file := range files[:min(len(files), mostTelling)] {
+		told.Names = append(told.Names, file.Name)
+	}
+	told.Count = len(files)
+	return told
+}
