@@ -23,7 +23,6 @@ func policyFlags(cmd *cobra.Command, policy *node.Policy) {
 	flags.BoolVar(&policy.ByHerald, "by-herald", false, "policy: replies go back by the heralds, not straight to the entry")
 	flags.BoolVar(&policy.Backtrack, "backtrack", false, "policy: an entry may use the link that its guest came by")
 	flags.IntVar(&policy.Race, "race", 0, "policy: heralds that an entry tries at once")
-	flags.IntVar(&policy.Copies, "copies", 0, "policy: replies a second that go by every raced path; negative for none")
 	flags.DurationVar(&policy.Keepalive, "keepalive", 0, "policy: mean gap between keepalives on first legs")
 	flags.DurationVar(&policy.SelfTest, "self-test", 0, "policy: mean gap between an owner's tests; negative for none")
 }

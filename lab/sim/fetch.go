@@ -242,6 +242,7 @@ func (v *service) readRequest() (complete bool) {
 	r := v.router
 	v.size = int(binary.BigEndian.Uint64(v.request[8:]))
 	v.header = make([]byte, headerSize)
+	v.stream.Expect(uint64(headerSize + v.size)) // as the daemon does for an HTTP answer with a length
 	binary.BigEndian.PutUint64(v.header, uint64(r.Number))
 	id := int(binary.BigEndian.Uint64(v.request))
 	if id != probeID {

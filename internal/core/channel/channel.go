@@ -18,6 +18,12 @@ import (
 // MaxPayload is the longest record, hello or reply.
 const MaxPayload = flow.MaxRecord - 64
 
+// HelloOverhead is what Begin adds to a hello: the tag, a key and an authenticator.
+const HelloOverhead = 1 + 32 + 16
+
+// NoticeSize is the length of the one record that may come before a reply.
+const NoticeSize = 2
+
 var suite = noise.NewCipherSuite(curve.X25519, noise.CipherChaChaPoly, noise.HashSHA256)
 
 var errEmpty = errors.New("empty hello")
@@ -25,6 +31,8 @@ var errEmpty = errors.New("empty hello")
 // Channel is one side of the encryption over a flow.
 type Channel struct {
 	End *flow.End
+	// Notified says that a router on the way has sent a record before the reply. Anyone can.
+	Notified bool
 
 	handshake  *noise.HandshakeState // nil once complete
 	send, open *noise.CipherState
@@ -122,6 +130,10 @@ func (c *Channel) Send(payload []byte) {
 // flow.End.ReadRecord. A record that is not authentic closes the flow.
 func (c *Channel) Next() (payload []byte, ok bool) {
 	record, ok := c.End.ReadRecord()
+	if ok && c.handshake != nil && !c.Notified && len(record) == NoticeSize {
+		c.Notified = true
+		record, ok = c.End.ReadRecord()
+	}
 	if !ok {
 		return nil, false
 	}

@@ -42,7 +42,6 @@ type Policy struct {
 	Force    bool
 	MinDoors int
 	Race     int
-	Copies   int
 	// Backtrack lets an entry send a hello back by the link that it came in on.
 	Backtrack bool
 	Learn     func(now time.Duration, fact Fact)
@@ -94,7 +93,9 @@ type Door struct {
 	entry   entry
 	herald  herald
 	guard   guard
-	buffer  [2][]byte // for junctions
+	buffer  []byte // for junctions
+	// Copies counts the answers that this door, as a guard, has sent again by a herald.
+	Copies uint64
 }
 
 // New returns the door that Derive gave. It opens at a Review, if at all.
@@ -107,7 +108,7 @@ func New(config Config, origin claim.Origin, serving claim.ServingKey) (*Door, e
 	d.entry.Door, d.herald.Door, d.guard.Door = d, d, d
 	d.entry.awaiting = map[leg.ID]awaited{}
 	d.host = leg.NewHost(leg.HostConfig{
-		Loop: d.loop, Source: dialer.Source, Work: dialer.Work, Room: d.room, Radius: d.radius, Put: d.put, Call: d.entry.call,
+		Loop: d.loop, Source: dialer.Source, Work: dialer.Work, Counts: &dialer.Counts, Room: d.room, Radius: d.radius, Put: d.put, Call: d.entry.call,
 	})
 	if d.Learn != nil {
 		d.host.Seated = d.noteTether

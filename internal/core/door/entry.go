@@ -39,18 +39,14 @@ func (e *entry) call(c *leg.Client, end *flow.End, header []byte) {
 		end.Close()
 		return
 	}
-	if call.Kind == leg.CallReturn {
-		e.guard.relay(end, body)
-		return
-	}
 	e.Note(end, func() Fact { return Fact{Kind: EntryVisit, Guest: c.Name(), Name: call.Name, Role: c.Role()} })
 	e.inTurn(c, end, func() {
 		ways := e.ways(&call, end)
-		tag, width := leg.TagKnock, e.Race
+		tag, width := leg.TagKnock, e.Race+int(call.More)
 		if call.Kind == leg.CallPost {
 			tag, width = leg.TagPost, 1
 		}
-		j := e.join(&strand{end: end}, &junction{width: width, next: func() *strand {
+		j := e.join(end, &junction{width: width, next: func() *strand {
 			for len(ways) > 0 {
 				w := ways[0]
 				ways = ways[1:]
@@ -77,11 +73,10 @@ func (e *entry) returned(end *flow.End, token leg.ID) {
 	delete(e.awaiting, token)
 	end.Mask(a.mask)
 	e.Note(end, func() Fact { return Fact{Kind: Returned} })
-	a.junction.lead(&strand{end: end, since: a.junction.began})
+	a.junction.lead(&strand{end: end, straight: true})
 }
 
-// ways orders a call's heralds, nearest first. A retry takes them in any order,
-// and by looser paths, since the nearest have probably failed.
+// ways orders a call's heralds, as its plan says. Those that are hard to reach come last in any case.
 func (e *entry) ways(call *leg.Call, from *flow.End) (ways []way) {
 	// A flow that went back the way its leg came would show the reader's friend which block it reads.
 	const backtracking = claim.MaxMetric
@@ -89,7 +84,7 @@ func (e *entry) ways(call *leg.Call, from *flow.End) (ways []way) {
 	if !remote || e.Backtrack {
 		came = leg.Anyone
 	}
-	path := flow.Path(min(call.Failed, byte(flow.Stray)))
+	path := min(call.Path, flow.Stray)
 	for _, door := range call.Doors() {
 		var hops [8]route.Hop
 		r := e.Dialer.Table.Route(door, hops[:0])
@@ -114,8 +109,7 @@ func (e *entry) ways(call *leg.Call, from *flow.End) (ways []way) {
 		}
 		ways = append(ways, w)
 	}
-	if call.Failed > 0 {
-		e.rand.Shuffle(len(ways), func(i, j int) { ways[i], ways[j] = ways[j], ways[i] })
+	if call.Listed {
 		for i := range ways {
 			ways[i].metric /= backtracking
 		}

@@ -72,18 +72,17 @@ func FuzzSealedHello(f *testing.F) {
 func FuzzCall(f *testing.F) {
 	r := newRig(f)
 	call := r.call("")
-	call.Return, call.Failed = leg.ReturnSecret{1}, 200
+	call.Return, call.Plan = leg.ReturnSecret{1}, leg.Plan{More: 200, Listed: true, Path: 200}
 	f.Add(message(call, "hello"))
 	f.Add(message(&leg.Call{Kind: leg.CallPost, Heralds: call.Heralds}, "record"))
-	f.Add(fixed.Append(message(&leg.Call{Kind: leg.CallReturn}, ""), &leg.Return{Entry: r.guard.Address(), Path: 9}))
-	f.Add(message(&leg.Call{Kind: leg.CallReturn}, ""))
+	f.Add(message(&leg.Call{Kind: 9}, ""))
 	f.Fuzz(func(t *testing.T, header []byte) {
 		survive(t, func(r *rig, _ *guest) []*flow.End { return []*flow.End{r.reader.Leg().Branch(clip(header))} })
 	})
 }
 
 func FuzzVisit(f *testing.F) {
-	f.Add(message(&leg.Visit{Stalled: true}, "hello"))
+	f.Add(message(&leg.Visit{}, "hello"))
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, header []byte) {
 		survive(t, func(r *rig, _ *guest) []*flow.End { return []*flow.End{r.second().Branch(clip(header))} })
@@ -120,10 +119,10 @@ func FuzzJunction(f *testing.F) {
 					r.Pass(holdFor)
 				}
 				if steps&4 != 0 {
-					readers[0].Write(make([]byte, 4*copied))
+					readers[0].Write(make([]byte, 4*maxLogged))
 				}
 				if steps&8 != 0 {
-					site.visits[0].Write(make([]byte, 4*copied))
+					site.visits[0].Write(make([]byte, 4*maxLogged))
 				}
 				steps >>= 4
 				r.Pass(time.Millisecond)

@@ -15,14 +15,14 @@ import (
 const (
 	// Second legs are many, and their heralds probe them when a session is late.
 	secondKeepalive = 30 * time.Minute
+	// A guest whose leg broke is back within awayAfter, unless it or its line is down.
+	awayAfter = 2 * time.Second
 	// maxSeconds bounds one guest's second legs for one name. An owner needs a tenth of it.
 	maxSeconds = 256
 	// maxSeen bounds each of the two generations of hellos that are remembered for a
 	// guest, unless its equal share of maxSeenInAll is less.
 	maxSeen      = 8192
 	maxSeenInAll = 1 << 19
-	// A guest's replies go on several copies at Policy.Copies a second, and this many times as many at once.
-	copyBurst = 4
 )
 
 // guard stands between an owner and its heralds, so that none of them sees
@@ -40,7 +40,6 @@ type ward struct {
 	junctions map[helloHash]*junction
 	// A copy of a hello that came later would be a stranger's way to cause traffic on the guest's leg.
 	seen, seenBefore map[helloHash]struct{}
-	copies           sched.Budget
 }
 
 // guarded is one block's second legs. When one fails, another may become urgent.
@@ -76,7 +75,7 @@ func (g *guard) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 		Urgent:    func(needed int) bool { return b.hopeful() < needed },
 		Changed:   &b.changed,
 		Visit: func(end *flow.End, over *leg.Leg, header []byte) {
-			g.visit(w, id, t, &strand{end: end, over: over}, header)
+			g.visit(w, id, t, end, over, header)
 		},
 	})
 	second.Put(id, t)
@@ -117,55 +116,54 @@ func (b *guarded) hopeful() (n int) {
 }
 
 // visit takes a hello from a herald.
-func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *strand, header []byte) {
+func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *flow.End, over *leg.Leg, header []byte) {
 	var v leg.Visit
 	hello, ok := fixed.Cut(header, &v)
 	if !ok {
-		from.end.Close()
+		from.Close()
 		return
 	}
-	g.Note(from.end, func() Fact {
+	g.Note(from, func() Fact {
 		return Fact{Kind: GuardVisit, Guest: w.guest.Name(), Herald: t.Herald, Block: g.blockOf(t)}
 	})
 	sum := sha256.Sum256(hello)
 	hash := helloHash(sum[:])
-	g.inTurn(from.over, from.end, func() {
+	g.inTurn(over, from, func() {
 		j := w.junctions[hash]
 		switch {
 		case j != nil && j.open():
 			j.copy(from)
 		case j != nil || w.hasSeen(hash):
-			leg.CloseTaken(from.end)
+			leg.CloseTaken(from)
 		case t.Admits(v.Proof, hello):
 			v.Tether = id
 			w.junctions[hash] = g.pass(w, from, append(fixed.Append(nil, &v), hello...), hash)
 		default:
-			from.end.Close()
+			from.Close()
 		}
 	})
 }
 
-func (g *guard) pass(w *ward, from *strand, header []byte, hash helloHash) *junction {
-	var tried []*leg.Leg
+func (g *guard) pass(w *ward, from *flow.End, header []byte, hash helloHash) *junction {
+	if w.guest.AwayFor(awayAfter) {
+		from.WriteRecord(make([]byte, leg.AwaySize))
+	}
+	var tried *leg.Leg
 	return g.join(from, &junction{
 		width: 1, holds: true, straight: g.straight,
 		ended: func() {
 			delete(w.junctions, hash)
-			if len(tried) > 0 {
+			if tried != nil {
 				w.see(hash, g.seenLimit())
 			}
 		},
-		// A busy guard's lines are worth more than the time that a second copy saves.
-		spare: func() bool {
-			return g.Copies > 0 && w.copies.Take(g.loop.Now(), time.Second/time.Duration(g.Copies), copyBurst*g.Copies)
-		},
 		next: func() *strand {
-			over := w.guest.Leg(tried)
-			if over == nil {
+			over := w.guest.Leg()
+			if over == nil || over == tried {
 				return nil
 			}
-			tried = append(tried, over)
-			return &strand{end: over.Branch(header), over: over}
+			tried = over
+			return &strand{end: w.guest.Visit(header)}
 		},
 	})
 }
@@ -181,20 +179,6 @@ func (g *guard) straight(back *leg.Return) *flow.End {
 	end.WriteRecord(append([]byte{leg.TagReturn}, token[:]...))
 	end.Mask(mask)
 	return end
-}
-
-// relay passes on a reply whose hello came by another leg.
-func (g *guard) relay(from *flow.End, request []byte) {
-	var back leg.Return
-	var end *flow.End
-	if _, ok := fixed.Cut(request, &back); ok {
-		end = g.straight(&back)
-	}
-	if end == nil {
-		from.Close()
-		return
-	}
-	g.join(&strand{end: end}, &junction{}).lead(&strand{end: from})
 }
 
 func (w *ward) hasSeen(hash helloHash) bool {

@@ -43,17 +43,30 @@ func TestAGuardChecksTheGateThatAHeraldHasNot(t *testing.T) {
 	}
 }
 
-func TestEveryCopyOfAHelloGetsTheReply(t *testing.T) {
-	r := newRig(t)
-	owner := r.owner()
-	copies := []*flow.End{r.knock("hello")}
-	r.answer(owner).Write([]byte("a page"))
-	r.Pass(time.Second)
-	for i, end := range append(copies, r.knock("hello")) {
-		reply, _ := end.ReadRecord()
-		page := make([]byte, end.Buffered())
-		if end.Read(page); string(reply) != "a reply" || !bytes.Equal(page, []byte("a page")) {
-			t.Errorf("copy %d has %q and %q", i, reply, page)
+func TestEveryCopyOfAHelloGetsTheReplyAndThePageFollowsTheReader(t *testing.T) {
+	for speaker := range 3 {
+		r := newRig(t)
+		owner := r.owner()
+		copies := []*flow.End{r.knock("hello"), r.knock("hello")}
+		site := r.answer(owner)
+		site.Write([]byte("a page"))
+		r.Pass(time.Second)
+		copies = append(copies, r.knock("hello"))
+		for i, end := range copies {
+			if reply, _ := end.ReadRecord(); string(reply) != "a reply" || i > 0 && end.Buffered() > 0 {
+				t.Errorf("copy %d has %q and %d bytes more", i, reply, end.Buffered())
+			}
+		}
+		copies[speaker].Write([]byte("ack"))
+		r.Pass(time.Second)
+		site.Write([]byte(" and more"))
+		r.Pass(time.Second)
+		page := make([]byte, copies[speaker].Buffered())
+		if copies[speaker].Read(page); !bytes.Equal(page, []byte("a page and more")) || site.Buffered() != len("ack") {
+			t.Errorf("copy %d has %q after it spoke, and the site has %d bytes", speaker, page, site.Buffered())
+		}
+		if !copies[(speaker+1)%3].Closed() {
+			t.Error("another copy stays open")
 		}
 	}
 }

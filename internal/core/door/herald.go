@@ -3,21 +3,22 @@ package door
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
-	"lanternwick.org/wick/internal/core/sched"
 )
 
 const (
 	// maxSeats bounds the tethers for one name: all guards of a few holders.
 	maxSeats = 4 * leg.MaxMembers
-	// A tether that has failed comes last for holdFor, which doubles up to maxHoldDown.
-	maxHoldDown = 10 * time.Minute
+	// A seat that has left a hello unanswered for this long, or for twice its usual time, has failed.
+	leastLate = time.Second
 )
 
 // herald is where readers find a block. It knows the block, and not its guard.
@@ -25,7 +26,6 @@ type herald struct {
 	part
 	names   map[leg.Name][]*seat // oldest first
 	tethers int
-	probes  sched.Budget
 }
 
 // seat is a tether at its herald.
@@ -36,6 +36,8 @@ type seat struct {
 	guest    *leg.Client
 	failures int // since it last brought a reply
 	failedAt time.Duration
+	askedAt  time.Duration // when it was given the oldest hello that it has not answered, or 0
+	trip     time.Duration // that its last reply took
 }
 
 func (h *herald) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
@@ -49,7 +51,7 @@ func (h *herald) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 	// A guard has one seat, however often it repeats its tether or has been given another.
 	h.remove(name, func(old *seat) bool { return old.Seat == t.Seat })
 	if seats := h.names[name]; len(seats) >= maxSeats {
-		worst := slices.MaxFunc(seats, h.compare)
+		worst := slices.MaxFunc(seats, byDoubt)
 		h.remove(name, func(old *seat) bool { return old == worst })
 	}
 	h.names[name] = append(h.names[name], s)
@@ -67,20 +69,15 @@ func (h *herald) remove(name leg.Name, doomed func(*seat) bool) {
 	}
 }
 
-// load is how busy a seat's best leg is. A seat that is held down, or has no leg, comes after all others.
-func (h *herald) load(s *seat) int {
-	const heldDown, absent = 1 << 24, 1 << 28
-	l := s.guest.Leg(nil)
-	switch {
-	case l == nil:
-		return absent
-	case s.failures > 0 && h.loop.Now() < s.failedAt+sched.Doubled(4*holdFor, s.failures-1, maxHoldDown):
-		return heldDown + s.failures
+// doubt puts seats that have failed after the others, and those that have no leg last.
+func (s *seat) doubt() int {
+	if s.guest.Leg() == nil {
+		return math.MaxInt
 	}
-	return l.Load() / leg.Heavy
+	return s.failures
 }
 
-func (h *herald) compare(a, b *seat) int { return cmp.Compare(h.load(a), h.load(b)) }
+func byDoubt(a, b *seat) int { return cmp.Compare(a.doubt(), b.doubt()) }
 
 // admitted returns the seats that a hello may go to. Those of a replaced claim get nothing.
 func (h *herald) admitted(wish *leg.Wish, hello []byte, gates map[claim.PublicKey]bool) (seats []*seat) {
@@ -105,50 +102,57 @@ func (h *herald) order(wish *leg.Wish, seats []*seat) {
 	}
 	var holders [][4]byte
 	for _, s := range seats {
+		if s.askedAt != 0 && h.loop.Now() >= s.askedAt+max(leastLate, 2*s.trip) {
+			s.judge(false, h.loop.Now())
+		}
 		lately := s.failures > 0 && h.loop.Now() < s.failedAt+holdFor
-		if !lately && s.guest.Leg(nil) != nil && !slices.Contains(holders, s.Holder) {
+		if !lately && s.guest.Leg() != nil && !slices.Contains(holders, s.Holder) {
 			holders = append(holders, s.Holder)
 		}
 	}
 	slices.SortFunc(holders, func(a, b [4]byte) int { return bytes.Compare(a[:], b[:]) })
-	slices.SortStableFunc(seats, h.compare)
+	slices.SortStableFunc(seats, byDoubt)
 	if len(holders) == 0 {
 		return
 	}
 	holder := holders[int(wish.Pick)%len(holders)]
 	var picked, others []*seat
 	for _, s := range seats {
-		if s.Holder == holder && s.guest.Leg(nil) != nil {
+		if s.Holder == holder && s.guest.Leg() != nil {
 			picked = append(picked, s)
 		} else {
 			others = append(others, s)
 		}
 	}
-	// A guard that answers with nonsense looks good from here, so retries take the others in turn.
-	first := int(wish.Failed) % len(picked)
+	// A guard that answers with nonsense looks good from here, so retries take its equals in turn.
+	equals := 1
+	for equals < len(picked) && picked[equals].failures == picked[0].failures {
+		equals++
+	}
+	first := int(wish.Turn) % equals
 	copy(seats, slices.Concat(picked[first:], picked[:first], others))
 }
 
 // knock takes a reader's hello. A stranger to an unlisted block meets just what
-// a visitor to an unknown block does: a close.
+// a visitor to an unknown block does.
 func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	wish, gates := knock.Wish, map[claim.PublicKey]bool{}
 	seats := h.admitted(&wish, hello, gates)
+	end.Mask(knock.Mask)
 	if len(seats) == 0 {
+		h.answerControl(end, hello)
 		return false
 	}
 	h.Note(end, func() Fact { return Fact{Kind: HeraldVisit, Block: seats[0].block} })
-	end.Mask(knock.Mask)
 	var tried []*leg.Leg
-	h.join(&strand{end: end}, &junction{width: 1, holds: true, next: func() *strand {
+	h.join(end, &junction{width: 1, holds: true, next: func() *strand {
 		seats := h.admitted(&wish, hello, gates)
 		h.order(&wish, seats)
 		for _, s := range seats {
-			if over := s.guest.Leg(tried); over != nil && !slices.ContainsFunc(tried, s.guest.Has) {
-				tried = append(tried, over)
-				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Stalled: wish.Stalled, Failed: wish.Failed, Proof: wish.Proof}), hello...)
-				h.checkStall(&wish, over)
-				return &strand{end: over.Branch(header), over: over, judged: func(good bool) { s.judge(good, h.loop.Now()) }}
+			if over := s.guest.Leg(); over != nil && !slices.Contains(tried, over) {
+				tried, s.askedAt = append(tried, over), cmp.Or(s.askedAt, h.loop.Now())
+				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof}), hello...)
+				return &strand{end: s.guest.Visit(header), judged: func(good bool) { s.judge(good, h.loop.Now()) }}
 			}
 		}
 		return nil
@@ -156,21 +160,21 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	return true
 }
 
-// checkStall tests a leg for a session that has stalled. In an
-// overload many do, and probes would add to it.
-func (h *herald) checkStall(wish *leg.Wish, over *leg.Leg) {
-	if wish.Stalled {
-		if allowed := h.probes.Take(h.loop.Now(), holdFor, 4); allowed {
-			over.ProbePage()
-		}
+// answerControl replies to a hello that is sealed to this door itself. That is how a reader tests its entry.
+func (h *herald) answerControl(end *flow.End, hello []byte) {
+	if c, _, err := channel.Answer(end, h.Dialer.Source, h.key, hello); err == nil {
+		c.Send(make([]byte, leg.ControlReplySize))
 	}
 }
 
 func (s *seat) judge(good bool, now time.Duration) {
 	switch {
+	case good && s.askedAt != 0:
+		s.failures, s.trip = 0, now-s.askedAt
 	case good:
 		s.failures = 0
 	case s.failures == 0 || now >= s.failedAt+holdFor: // sessions that fail together count once
 		s.failures, s.failedAt = s.failures+1, now
 	}
+	s.askedAt = 0
 }

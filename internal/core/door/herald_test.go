@@ -33,8 +33,8 @@ func TestAGuardCannotCrowdOutAnotherByRepeatingItsTether(t *testing.T) {
 		r.guest(r.herald, leg.Herald, r.tether(1)) // it lets hellos wait
 	}
 	r.Pass(time.Second)
-	r.knock("hello")
-	if r.Pass(2 * time.Second); len(owner.visits) != 1 || r.herald.Stats().Heralded != 2 {
+	r.fetch(owner, "hello")
+	if r.Pass(time.Second); len(owner.visits) != 1 || r.herald.Stats().Heralded != 2 {
 		t.Errorf("the honest guard had %d hellos, and there are %d seats", len(owner.visits), r.herald.Stats().Heralded)
 	}
 }
@@ -45,7 +45,7 @@ func TestFormerGuardsThatFailGiveUpTheirSeatsFirst(t *testing.T) {
 	for n := range 2 * maxSeats {
 		r.guest(r.herald, leg.Herald, r.tether(1+n))
 		r.Pass(time.Second)
-		r.knock(string(rune('a' + n)))
+		r.fetch(owner, string(rune('a'+n)))
 		if !r.Until(leg.Patience, func() bool { return len(owner.visits) > n }) {
 			t.Fatalf("the honest guard has lost its seat to %d others", 1+n)
 		}

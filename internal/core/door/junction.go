@@ -13,28 +13,25 @@ import (
 )
 
 const (
-	// copied is how much of each direction goes on every strand. It holds a page.
-	copied = 64 << 10
 	// holdFor is how long a hello waits for a leg that is being opened again, and
-	// how long a junction takes in further copies.
+	// how long a guard can send an answer again by another strand.
 	holdFor = 3 * time.Second
 	// A hello with nowhere to go looks for a way this often.
-	lookEvery = 100 * time.Millisecond
-	// No answer is late sooner than this.
-	leastLate = 600 * time.Millisecond
+	lookEvery = 50 * time.Millisecond
 )
 
 // part is what a junction needs to know of the part that its door is playing.
 type part struct {
 	*Door
-	rtt  sched.Estimator // from passing a hello on to its reply
-	live int             // junctions
+	live int // junctions
 }
 
 // A junction passes one hello on, and then joins the flows that it came by to
-// those that it went by. Each of those is a strand. All strands on one side
-// carry the same bytes, so whichever is ahead is read, and a page is as quick
-// as the best of its paths. After the first bytes only one strand goes on.
+// those that it went by. Each of those is a strand. It tries another way only
+// when one has closed or has said that it cannot go on. Silence is the reader's business.
+//
+// The reply goes back on every strand, and all other bytes on one. The reader's
+// first bytes take a strand that has brought the reply, and the answer then follows them.
 type junction struct {
 	part *part
 	// next passes the hello on by a way that has not been tried, or returns nil.
@@ -43,57 +40,40 @@ type junction struct {
 	width int
 	// holds says that a way may yet come, so the hello waits for one.
 	holds bool
-	// spare says whether a second strand back may carry data. If it is nil, no copy may join.
-	spare func() bool
 	// straight, if not nil, opens the way back that a reply has asked for.
 	straight func(*leg.Return) *flow.End
 	ended    func()
 
-	began    time.Duration
-	back     side // towards the reader
-	ahead    side
-	reply    []byte
-	asks     *leg.Return
-	carriers int  // strands back that are not muted
-	stalled  bool // the strands back have been told that the hello is waiting
-	taken    bool // the reply is taking another way
-	over     bool
-	task     sched.Task
+	began   time.Duration
+	back    side // towards the reader
+	ahead   side
+	reply   []byte
+	asks    *leg.Return
+	stalled bool // the strands back have been told that the hello is waiting
+	away    bool // they have been told that a holder is away
+	taken   bool // the reply is taking another way
+	over    bool
+	task    sched.Task
 }
 
-func (p *part) join(from *strand, j *junction) *junction {
-	j.part, j.began, j.back.strands, j.task.Run = p, p.loop.Now(), []*strand{from}, j.run
+func (p *part) join(from *flow.End, j *junction) *junction {
+	j.part, j.began, j.task.Run = p, p.loop.Now(), j.run
 	p.live++
-	from.hope = replied
-	from.end.Watch(&j.task)
+	j.copy(from)
 	return j
 }
 
-// open reports whether a copy could still be given every byte.
+// open reports whether a copy of the hello could still be given every byte.
 func (j *junction) open() bool {
-	return !j.taken && len(j.back.strands) <= claim.MaxHeralds && uint64(len(j.back.log)) == j.back.total
+	return !j.taken && len(j.back.strands) <= claim.MaxHeralds && (j.reply == nil || j.back.logging)
 }
 
 // copy takes in another flow with the same hello.
-func (j *junction) copy(from *strand) {
-	j.back.strands, from.hope = append(j.back.strands, from), replied
-	from.end.Watch(&j.task)
+func (j *junction) copy(from *flow.End) {
+	j.back.strands = append(j.back.strands, &strand{end: from, hope: replied})
+	from.Watch(&j.task)
 	if j.reply != nil {
-		j.answer(from)
-	}
-}
-
-// answer gives a strand back the reply, and all that has followed it if the strand is to carry data.
-func (j *junction) answer(back *strand) {
-	back.end.WriteRecord(slices.Clone(j.reply))
-	back.muted = j.carriers > 0
-	if j.carriers == 1 {
-		spared := j.spare()
-		back.muted = !spared
-	}
-	if !back.muted {
-		j.carriers, back.sent = j.carriers+1, j.back.total
-		back.end.Write(slices.Clone(j.back.log))
+		from.WriteRecord(slices.Clone(j.reply))
 	}
 }
 
@@ -104,19 +84,18 @@ func (j *junction) lead(s *strand) {
 }
 
 // answered takes the first reply.
-func (j *junction) answered(s *strand, reply []byte) {
-	j.reply, j.ahead.lead, j.next = slices.Clone(reply), s, nil
-	if j.width > 0 {
-		j.part.rtt.Observe(j.part.loop.Now() - s.since)
-	}
-	if j.asks != nil {
-		if end := j.straight(j.asks); end != nil {
-			j.back.strands = slices.Insert(j.back.strands, 0, &strand{end: end, hope: replied})
-			end.Watch(&j.task)
-		}
-	}
+func (j *junction) answered(reply []byte) {
+	j.reply, j.next, j.back.lead, j.back.logging = slices.Clone(reply), nil, j.back.strands[0], j.straight != nil
+	j.began = j.part.loop.Now()
 	for _, back := range j.back.strands {
-		j.answer(back)
+		back.end.WriteRecord(slices.Clone(j.reply))
+	}
+	if j.asks == nil {
+		return
+	}
+	if end := j.straight(j.asks); end != nil {
+		j.copy(end)
+		j.back.lead = j.back.strands[len(j.back.strands)-1]
 	}
 }
 
@@ -124,15 +103,18 @@ func (j *junction) run() {
 	if j.over {
 		return
 	}
-	now, next := j.part.loop.Now(), sched.Never
+	next := sched.Never
 	for _, s := range j.ahead.strands {
 		j.listen(s)
 	}
 	if j.reply != nil {
-		young := now < j.began+holdFor
-		j.pass(&j.ahead, &j.back, young && j.spare != nil)
-		j.pass(&j.back, &j.ahead, false)
-		if young && j.back.log != nil {
+		if j.part.loop.Now() >= j.began+holdFor {
+			j.back.stopLogging()
+		}
+		j.choose()
+		j.pass(&j.ahead, &j.back)
+		j.pass(&j.back, &j.ahead)
+		if j.back.logging {
 			next = j.began + holdFor
 		}
 	}
@@ -156,12 +138,18 @@ func (j *junction) listen(s *strand) {
 		switch {
 		case !ok:
 			if s.end.Closed() {
-				s.doubt()
+				s.judge(doubted)
 				s.end.Close() // with any part of a record
 			}
 			return
 		case len(record) == leg.WaitingSize:
-			s.doubt()
+			s.judge(doubted)
+			continue
+		case len(record) == leg.AwaySize:
+			if j.reply == nil && j.straight == nil && !j.away {
+				j.away = true
+				j.back.strands[0].end.WriteRecord(record)
+			}
 			continue
 		case len(record) == leg.TakenSize:
 			j.takenElsewhere(s)
@@ -170,15 +158,12 @@ func (j *junction) listen(s *strand) {
 			fixed.Cut(record, j.asks)
 			continue
 		case j.reply == nil:
-			j.answered(s, record)
+			j.answered(record)
 		case !bytes.Equal(record, j.reply):
 			s.end.Close() // it leads to another holder
 			return
 		}
-		s.hope = replied
-		if s.judged != nil {
-			s.judged(true)
-		}
+		s.judge(replied)
 	}
 }
 
@@ -195,17 +180,10 @@ func (j *junction) takenElsewhere(s *strand) {
 
 // ask keeps the hello on its way, and returns when to look again, and whether there is any point.
 func (j *junction) ask() (next time.Duration, alive bool) {
-	now, timeout := j.part.loop.Now(), j.part.rtt.Timeout(leastLate, 2*leastLate)
-	next = j.began + 2*leg.Patience
-	hopeful := 0
+	now, hopeful := j.part.loop.Now(), 0
 	for _, s := range j.ahead.strands {
-		if s.hope == asked && now >= s.since+timeout {
-			s.doubt()
-			if s.over != nil {
-				s.over.Probe()
-			}
-		} else if s.hope == asked {
-			hopeful, next = hopeful+1, min(next, s.since+timeout)
+		if s.hope == asked {
+			hopeful++
 		}
 	}
 	for ; hopeful < j.width; hopeful++ {
@@ -213,52 +191,70 @@ func (j *junction) ask() (next time.Duration, alive bool) {
 		if s == nil {
 			break
 		}
-		s.since, next = now, min(next, now+timeout)
 		j.lead(s)
 	}
-	holding := j.holds && hopeful == 0 && now < j.began+holdFor
-	if holding {
-		next = now + lookEvery
+	if !j.holds || hopeful > 0 || now >= j.began+holdFor {
+		next = j.began + 4*leg.Patience
+		return next, now < next && (j.taken || len(j.ahead.strands) > 0)
 	}
-	if holding && !j.stalled {
+	if !j.stalled {
 		j.stalled = true
 		for _, back := range j.back.strands {
 			back.end.WriteRecord(nil)
 		}
 	}
-	return next, now < j.began+2*leg.Patience && (holding || j.taken || len(j.ahead.strands) > 0)
+	return now + lookEvery, true
 }
 
-// pass moves what has come on one side to the other.
-func (j *junction) pass(from, to *side, logged bool) {
-	if !logged || to.total > copied {
-		to.log = nil
+// choose settles on one strand each way, once the reader's first bytes have come.
+func (j *junction) choose() {
+	if j.ahead.lead != nil {
+		return
 	}
-	buffer := &j.part.buffer
-	if buffer[0] == nil {
-		buffer[0], buffer[1] = make([]byte, flow.MaxRecord), make([]byte, flow.MaxRecord)
+	i := slices.IndexFunc(j.back.strands, (*strand).readable)
+	if i < 0 {
+		return
 	}
+	for _, s := range j.ahead.strands {
+		if lead := j.ahead.lead; s.hope == replied && (lead == nil || lead.end.Closed() || s.straight || !lead.straight && s.got > lead.got) {
+			j.ahead.lead = s
+		}
+	}
+	spoke := j.back.strands[i]
+	if j.back.logging && spoke != j.back.lead {
+		j.part.Copies++
+		spoke.end.Announce(j.back.lead.end.Announced())
+		spoke.end.Write(j.back.log)
+		j.back.lead = spoke
+	}
+	j.back.stopLogging()
+	for _, s := range j.back.strands {
+		if s != spoke && s != j.back.lead {
+			s.end.Close()
+		}
+	}
+}
+
+// pass moves what has come on one side to the other. Each byte is taken from the strand that has it first.
+func (j *junction) pass(from, to *side) {
+	if j.part.buffer == nil {
+		j.part.buffer = make([]byte, flow.MaxRecord)
+	}
+	buffer := j.part.buffer
 	for _, s := range from.strands {
-		for s.hope == replied && s.end.Buffered() > 0 {
+		for to.lead != nil && s.readable() {
 			if known := to.total - s.got; known > 0 {
-				s.got += uint64(s.end.Read(buffer[0][:min(known, flow.MaxRecord)]))
+				s.got += uint64(s.end.Read(buffer[:min(known, flow.MaxRecord)]))
 				continue
 			}
-			lead := to.leader()
-			if lead == nil {
-				// Nobody will take these. If they stayed, two junctions could each wait for the other to read.
-				to.total += uint64(s.end.Buffered())
-				continue
-			}
-			if lead.end.Room() == 0 {
+			data := buffer[:s.end.Read(buffer[:min(to.room(), flow.MaxRecord)])]
+			if len(data) == 0 {
 				break
 			}
-			data := buffer[0][:s.end.Read(buffer[0][:min(lead.end.Room(), flow.MaxRecord)])]
-			s.got += uint64(len(data))
-			if logged && uint64(len(to.log)) == to.total {
-				to.log = append(to.log, data...)
+			if s.got += uint64(len(data)); to == &j.back {
+				to.lead.end.Announce(s.end.Size()) // only this way, or a reader could mark a flow on the owner's leg
 			}
-			to.write(data, buffer[1])
+			to.write(data)
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (d *Door) measure() {
 
 func (d *Door) remeasure() {
 	p, now, pool := &d.padding, d.loop.Now(), d.Census.Pool()
-	p.doors, p.next = max(d.Census.Doors(), 1), now+min((now-p.since)/4, maxHoldDown)
+	p.doors, p.next = max(d.Census.Doors(), 1), now+min((now-p.since)/4, 10*time.Minute)
 	if len(pool) == 0 {
 		return
 	}

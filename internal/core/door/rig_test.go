@@ -43,7 +43,7 @@ func (r *rig) door() (d *Door) {
 	origin, serving := Derive(solo.Network, secret, 0)
 	dialer := r.Open(origin, func(end *flow.End) { d.Accept(end) })
 	d, err := New(Config{
-		Policy: Policy{Race: 2, Copies: 4}, Network: solo.Network, Secret: secret, Dialer: dialer, Census: r.Census, Directory: r,
+		Policy: Policy{Race: 2}, Network: solo.Network, Secret: secret, Dialer: dialer, Census: r.Census, Directory: r,
 	}, origin, serving)
 	if err != nil {
 		r.Fatal(err)
@@ -94,8 +94,22 @@ func (r *rig) call(hello string) *leg.Call {
 }
 
 // knock sends a hello to the block, and lets it go as far as it will.
-func (r *rig) knock(hello string) *flow.End {
-	end := r.reader.Call(r.call(hello), []byte(hello))
+func (r *rig) knock(hello string) *flow.End { return r.knockInTurn(hello, 0) }
+
+// fetch knocks as a reader does: once, and again if the owner has had no visit in a second.
+func (r *rig) fetch(owner *guest, hello string) {
+	visits := len(owner.visits)
+	first := r.knock(hello)
+	if r.Pass(time.Second); len(owner.visits) == visits {
+		r.knockInTurn(hello+" again", 1)
+		first.Close()
+	}
+}
+
+func (r *rig) knockInTurn(hello string, turn byte) *flow.End {
+	call := r.call(hello)
+	call.Turn = turn
+	end := r.reader.Call(call, []byte(hello))
 	r.Pass(50 * time.Millisecond)
 	return end
 }
@@ -119,5 +133,5 @@ func message(header any, body string) []byte {
 
 // second returns the herald's end of the leg from the block's first guard.
 func (r *rig) second() *leg.Leg {
-	return r.herald.herald.names[leg.OpenName(&r.claim)][0].guest.Leg(nil)
+	return r.herald.herald.names[leg.OpenName(&r.claim)][0].guest.Leg()
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
-	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
@@ -31,9 +30,9 @@ type End struct {
 	task    *sched.Task
 	masks   []mask
 	lag     *lag
-	moved   time.Duration
 	record  int32 // length of the record being waited for, plus one
-	blocked bool  // Room has been found short
+	heard   bool
+	blocked bool // Room has been found short
 }
 
 type mask struct{ read, write cipher.Stream }
@@ -110,12 +109,11 @@ func (e *End) Read(p []byte) int {
 		m.read.XORKeyStream(p[:n], p[:n])
 	}
 	e.s.dequeued(e.port, n)
-	e.moved = e.s.Loop.Now()
 	return n
 }
 
-// Moved returns when bytes were last read or written.
-func (e *End) Moved() time.Duration { return e.moved }
+// Heard reports whether any byte has arrived.
+func (e *End) Heard() bool { return e.heard }
 
 // Unsent returns how many bytes that were written are still in this router.
 func (e *End) Unsent() int { return e.port.other.queue.Len() }
@@ -140,7 +138,6 @@ func (e *End) Write(p []byte) {
 		m.write.XORKeyStream(p, p)
 	}
 	e.s.enqueue(e.port.other, p)
-	e.moved = e.s.Loop.Now()
 	if l := e.port.other.link; l != nil {
 		e.s.shedBytes(l, &l.backlog, maxBacklog, func(p *port) *port { return p })
 	}

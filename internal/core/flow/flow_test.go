@@ -293,7 +293,11 @@ func TestFlowsThatCloseUnsentCannotPileUp(t *testing.T) {
 		for _, l := range s.links {
 			kept = max(kept, len(l.signals))
 			for _, lane := range l.classes[0].lanes {
-				kept = max(kept, lane.length)
+				length := 0
+				for p := lane.first; p != nil; p = p.next {
+					length++
+				}
+				kept = max(kept, length)
 			}
 		}
 		if kept > 2*maxPorts {

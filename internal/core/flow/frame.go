@@ -18,6 +18,7 @@ const (
 	KindData
 	KindCredit // the sender may send this many more bytes
 	KindClose
+	KindSize // how long the transfer is, so that links can order it
 )
 
 // Label names a flow on one link, from the point of view of whoever writes or
@@ -35,6 +36,7 @@ type Frame struct {
 	Parent  Label         // branch
 	Data    []byte        // data
 	Credit  int           // credit
+	Size    Size          // size
 }
 
 // maxHeader bounds a frame without its data.
@@ -65,6 +67,8 @@ func (f *Frame) Append(buf []byte) []byte {
 		return append(binary.BigEndian.AppendUint16(buf, uint16(len(f.Data))), f.Data...)
 	case KindCredit:
 		return binary.AppendUvarint(buf, uint64(f.Credit))
+	case KindSize:
+		return append(buf, byte(f.Size))
 	default:
 		return buf
 	}
@@ -104,6 +108,11 @@ func (f *Frame) Parse(buf []byte) (rest []byte, err error) {
 		if credit, n := binary.Uvarint(buf); n > 0 && credit <= maxWindow {
 			f.Credit = int(credit)
 			return buf[n:], nil
+		}
+	case KindSize:
+		if len(buf) >= 1 && page <= Size(buf[0]) && Size(buf[0]) <= bulk {
+			f.Size = Size(buf[0])
+			return buf[1:], nil
 		}
 	case KindClose:
 		return buf, nil

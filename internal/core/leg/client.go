@@ -2,7 +2,6 @@ package leg
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/fixed"
@@ -28,13 +27,14 @@ type Client struct {
 	run     [8]byte
 	count   uint32
 
-	legs     [maxWidth]*berth
+	leg      *berth
 	rtt      sched.Estimator
 	tethers  map[ID]*kept
 	sum      ID
 	put      *Tether       // read, and waiting for its turn
 	askAt    time.Duration // when to ask again for the tethers that had no room
 	asked    int
+	leftAt   time.Duration // when its last leg ended
 	forgetAt time.Duration
 	task     sched.Task
 
@@ -47,6 +47,9 @@ type berth struct {
 	Leg
 	// confirmBy is when the leg is closed if its guest has not spoken; 0 once it has.
 	confirmBy time.Duration
+	// watched is a session that must have brought something by lateAt, or the leg is probed.
+	watched *flow.End
+	lateAt  time.Duration
 }
 
 type kept struct {
@@ -61,38 +64,54 @@ func (c *Client) Name() ID { return c.name }
 // Role returns what the guest wants of the door.
 func (c *Client) Role() Role { return c.role }
 
-// Link returns the friend and label by which the guest's first leg arrives.
+// Link returns the friend and label by which the guest's leg arrives.
 func (c *Client) Link() (route.Friend, flow.Label, bool) {
-	if c.legs[0] == nil {
+	if c.leg == nil {
 		return 0, 0, false
 	}
-	return c.legs[0].channel.End.Link()
+	return c.leg.channel.End.Link()
 }
 
-// Leg returns the leg for a new session, leaving out those already tried, or nil.
-func (c *Client) Leg(tried []*Leg) *Leg {
-	var legs []*Leg
-	for _, b := range c.legs {
-		if b != nil && !b.closed() && !slices.Contains(tried, &b.Leg) {
-			legs = append(legs, &b.Leg)
-		}
+// Leg returns the guest's leg, or nil.
+func (c *Client) Leg() *Leg {
+	if c.leg == nil || c.leg.closed() {
+		return nil
 	}
-	return lightest(legs)
+	return &c.leg.Leg
 }
 
-// Has reports whether l is one of the guest's open legs.
-func (c *Client) Has(l *Leg) bool {
-	return slices.ContainsFunc(c.legs[:], func(b *berth) bool { return b != nil && &b.Leg == l && !b.closed() })
+// AwayFor reports whether the guest has had no leg for so long.
+func (c *Client) AwayFor(d time.Duration) bool { return c.leg == nil && c.h.Loop.Now() >= c.leftAt+d }
+
+// Visit starts a session on the guest's Leg. The guest gets the header first.
+func (c *Client) Visit(header []byte) *flow.End {
+	b := c.leg
+	end := b.Branch(header)
+	if b.watched == nil {
+		b.watched, b.lateAt = end, c.h.Loop.Now()+b.rtt.Timeout(0, 0)+leastTimeout
+		c.h.Loop.By(&c.task, b.lateAt)
+	}
+	return end
 }
 
-func (c *Client) present() bool { return c.legs != [maxWidth]*berth{} }
+// watch probes the leg if a session is late, and returns when to look again.
+func (b *berth) watch() time.Duration {
+	if b.watched != nil && b.loop.Now() < b.lateAt {
+		return b.lateAt
+	}
+	if b.watched != nil && !b.watched.Heard() {
+		b.Probe()
+	}
+	b.watched = nil
+	return sched.Never
+}
+
+func (c *Client) present() bool { return c.leg != nil }
 
 func (c *Client) hangUp() {
-	for slot, b := range c.legs {
-		if b != nil {
-			b.close()
-			c.legs[slot] = nil
-		}
+	if c.leg != nil {
+		c.leg.close()
+		c.leg, c.leftAt = nil, c.h.Loop.Now()
 	}
 }
 
@@ -101,26 +120,21 @@ func (c *Client) tend() {
 	if h.clients[c.name] != c {
 		return
 	}
-	for slot, b := range c.legs {
-		if b == nil {
-			continue
-		}
-		drained := c.read(b, slot == 0)
+	if b := c.leg; b != nil {
+		drained, lateAt := c.read(b), b.watch()
 		_, due := b.judge()
-		if b.verdict == spoiled {
+		if b.spoiled {
 			b.send(opSpoiled, nil)
 		}
-		if b.verdict == spoiled || drained && b.closed() || b.confirmBy != 0 && now >= b.confirmBy {
-			b.close()
-			c.legs[slot] = nil
-			continue
+		if b.spoiled || drained && b.closed() || b.confirmBy != 0 && now >= b.confirmBy {
+			c.hangUp()
 		}
-		next = min(next, due, cmp.Or(b.confirmBy, sched.Never))
+		next = min(lateAt, due, cmp.Or(b.confirmBy, sched.Never))
 	}
 	if c.askAt != 0 && now >= c.askAt {
 		c.askAt = 0
-		if c.legs[0] != nil {
-			c.legs[0].send(opRepeat, nil)
+		if c.leg != nil {
+			c.leg.send(opRepeat, nil)
 		}
 	}
 	next = min(next, cmp.Or(c.askAt, sched.Never))
@@ -139,9 +153,9 @@ func (c *Client) tend() {
 }
 
 // read obeys a leg's orders, and reports whether it got to the end of them.
-func (c *Client) read(b *berth, orders bool) bool {
+func (c *Client) read(b *berth) bool {
 	for {
-		if orders && c.put != nil {
+		if c.put != nil {
 			// Only a herald checks a signature. A guard takes a turn now and then, to let others run.
 			if c.role == Herald || len(c.tethers)%32 == 0 {
 				if turn := c.h.Work.Pass(&c.task); !turn {
@@ -155,12 +169,10 @@ func (c *Client) read(b *berth, orders bool) bool {
 		if b.heard {
 			b.confirmBy = 0
 		}
-		switch {
-		case !ok:
+		if !ok {
 			return true
-		case orders:
-			c.obey(op, body)
 		}
+		c.obey(op, body)
 	}
 }
 

@@ -13,7 +13,8 @@ import (
 // Dialer is what all of a router's guests share.
 type Dialer struct {
 	DialerConfig
-	rand *rand.Rand
+	Counts Counts
+	rand   *rand.Rand
 	// Anyone can fill the queue of work for others, so this router's own has another.
 	Work, OwnWork *sched.Gate
 	urgent, spare *sched.Gate

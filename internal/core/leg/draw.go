@@ -16,8 +16,6 @@ const (
 	drawGap = time.Second
 	// A draw behind one friend is from at least this many doors.
 	leastChoice = 4
-	// maxRenewals is how often Renew may draw at once. After that it is once an hour.
-	maxRenewals = 8
 )
 
 // fill draws for one vacant place, and reports whether it did.
@@ -97,38 +95,6 @@ func (t *Team) rescue() time.Duration {
 	}
 	t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*Patience)
 	return t.drawAt
-}
-
-// Reinforce adds a member behind the first hop that is in use, if there are
-// fewer than limit. A stranger can bring about the need, so the limit bounds what that earns it.
-func (t *Team) Reinforce(limit int) {
-	usable := t.Usable()
-	if t.Local || len(usable) == 0 || len(t.members) >= MaxMembers {
-		return
-	}
-	if !usable[0].TimelySince(t.t.d.Loop.Now() - holdDown) {
-		usable[0].Probe() // in a slow mesh more doors would not help
-		return
-	}
-	behind := slices.DeleteFunc(slices.Clone(t.members), func(m *Member) bool { return m.Via != usable[0].Via })
-	if len(behind) < limit && len(behind) == len(usable) {
-		t.draw(t.behind(usable[0].Via))
-	}
-}
-
-// Renew draws another member behind the router's first or second hop, in place
-// of the last if the team is full. It is for when none has long brought a reply.
-func (t *Team) Renew() {
-	first, second := t.t.hops()
-	doors := t.choice(func(d route.Door) bool { return d.Via == first || d.Via == second })
-	if t.Local || len(doors) == 0 {
-		return
-	}
-	// A site that stalls its only reader can bring this about too.
-	if allowed := t.renewals.Take(t.t.d.Loop.Now(), absence/24, maxRenewals); allowed {
-		t.makeRoom()
-		t.draw(doors)
-	}
 }
 
 func (t *Team) makeRoom() {

@@ -17,11 +17,15 @@ const (
 	retryGap = 100 * time.Millisecond
 	// A guest that loses sessions is held down for holdDown, which doubles, up to memory.
 	holdDown = 15 * time.Second
-	// memory is how long a fault counts against a guest, and how long a spare leg outlasts its load.
+	// memory is how long a fault counts against a guest.
 	memory = 10 * time.Minute
 	// briskTries is how many paths are tried quickly, and refusalsAllowed how often the best may close a new leg.
 	briskTries      = 10
 	refusalsAllowed = 2
+	// Silence proves nothing until it has lasted for leastSilence, and for controlTrips
+	// round trips of a leg that works. No path across the mesh is so many times as long as a leg.
+	leastSilence = 2500 * time.Millisecond
+	controlTrips = 16
 )
 
 // Options say what kind of guest one is.
@@ -42,11 +46,11 @@ type Options struct {
 	Complete func() bool
 	// Visit takes each session that the door starts. If nil, they are refused.
 	Visit func(end *flow.End, over *Leg, header []byte)
-	// Changed, if not nil, is woken when Hopeful, Sound or Late may have changed.
+	// Changed, if not nil, is woken when the guest's state may have changed.
 	Changed *sched.Task
 }
 
-// Guest keeps legs to one door, and tethers at it.
+// Guest keeps a leg to one door, and tethers at it.
 type Guest struct {
 	Options
 	d     *Dialer
@@ -54,17 +58,16 @@ type Guest struct {
 	index int // in the dialer's list for that door
 	hello hello
 
-	lines  [maxWidth]*line
+	line   *line
 	ledger ledger
 	rtt    sched.Estimator
 	lag    time.Duration // of the last leg that was timed
 	score  score
-	seen   [3]bool // Hopeful, Sound and Late, as last reported
+	seen   [3]bool // Hopeful, Sound and late, as last reported
 
 	failures int // legs in a row that never worked
 	retryAt  time.Duration
 	probeAt  time.Duration
-	busyAt   time.Duration // when the legs last had a load that one alone should not
 	closed   bool
 	task     sched.Task
 }
@@ -85,70 +88,66 @@ func (g *Guest) now() time.Duration { return g.d.Loop.Now() }
 // Wake has the guest look at its Options again.
 func (g *Guest) Wake() { g.d.Loop.Wake(&g.task) }
 
-// legs returns the legs that work, the best route first.
-func (g *Guest) legs() (legs []*Leg) {
-	for _, l := range g.lines {
-		if l != nil && l.stage == working && !l.closed() {
-			legs = append(legs, &l.Leg)
-		}
-	}
-	return legs
-}
-
-// Leg returns the leg for a new session, or nil.
+// Leg returns the leg if it works, or nil.
 func (g *Guest) Leg() *Leg {
-	g.Wake() // it may need another
-	return lightest(g.legs())
+	if l := g.line; l != nil && l.stage == working && !l.closed() {
+		return &l.Leg
+	}
+	return nil
 }
 
 // Call has the door pass a hello or a record on. The guest must be Up.
 func (g *Guest) Call(call *Call, body []byte) *flow.End {
-	return g.Leg().Branch(append(fixed.Append(nil, call), body...))
+	return g.line.Branch(append(fixed.Append(nil, call), body...))
 }
 
 // Keeps reports whether l is or was one of the guest's legs.
 func (g *Guest) Keeps(l *Leg) bool { return l.task == &g.task }
 
-// Up reports whether a leg works.
-func (g *Guest) Up() bool { return len(g.legs()) > 0 }
+// Up reports whether the leg works.
+func (g *Guest) Up() bool { return g.Leg() != nil }
 
 // Sound reports whether the guest is up and not held down.
 func (g *Guest) Sound() bool { return g.now() >= g.score.heldUntil && g.Up() }
 
-// Late returns since when a probe has been awaited that is overdue, or Never.
-func (g *Guest) Late() time.Duration {
-	if l := g.lines[0]; l != nil && l.verdict == late {
-		return l.probe.moved
-	}
-	return sched.Never
-}
-
-// TimelySince reports whether a probe has been answered quickly since then.
-func (g *Guest) TimelySince(then time.Duration) bool {
-	return g.lines[0] != nil && g.lines[0].timely > then
-}
+func (g *Guest) late() bool { return g.line != nil && g.line.late() }
 
 // RoundTrip returns the mean time that the door has lately taken to answer.
 func (g *Guest) RoundTrip() time.Duration { return g.rtt.Mean() }
 
-// Probe tests all the guest's legs.
+// LastTrip returns how long the leg's last probe took, without the padding. The guest must be Up.
+func (g *Guest) LastTrip() time.Duration { return g.line.answer.trip }
+
+// Probe tests the leg, if there is one.
 func (g *Guest) Probe() {
-	for _, l := range g.legs() {
+	if l := g.Leg(); l != nil {
 		l.Probe()
 	}
+}
+
+// Vouches uses the leg as a control for something that has been silent since then. It
+// reports whether the leg has answered so quickly, early and again late in that silence,
+// that a slow mesh is no excuse. If not, ask again at next, or when Changed is woken.
+func (g *Guest) Vouches(then time.Duration) (damning bool, next time.Duration) {
+	l := g.Leg()
+	if l == nil {
+		return false, sched.Never
+	}
+	switch due := then + max(leastSilence, controlTrips*l.answer.trip); {
+	case l.answer.at >= due:
+		return true, sched.Never
+	case l.answer.at > then && g.now() < due:
+		return false, due
+	}
+	l.start(shortProbe)
+	return false, sched.Never
 }
 
 // Hopeful reports whether nothing yet speaks against the guest: it has a leg,
 // or is opening one, and is not held down.
 func (g *Guest) Hopeful() bool {
-	l := g.lines[0]
+	l := g.line
 	return l != nil && !l.closed() && g.now() >= g.score.heldUntil && (l.stage == working || g.score.strays == 0)
-}
-
-// Crowded reports whether the guest is backed up, although it has opened more legs.
-func (g *Guest) Crowded() bool {
-	legs := g.legs()
-	return len(legs) > 1 && lightest(legs).Load() >= widenAt/2
 }
 
 // Fault counts a loss of sessions against the guest.
@@ -161,9 +160,15 @@ func (g *Guest) Fault() {
 	g.Wake()
 }
 
-// Close tells the door to forget the guest's tethers, if it can be told, and ends the legs.
+// Convict is Fault for a door that has been shown to drop sessions.
+func (g *Guest) Convict() {
+	g.Fault()
+	g.score.heldUntil = g.now() + memory
+}
+
+// Close tells the door to forget the guest's tethers, if it can be told, and ends the leg.
 func (g *Guest) Close() {
-	if l := g.lines[0]; l != nil && l.stage != greeting {
+	if l := g.line; l != nil && l.stage != greeting {
 		l.send(opMark, nil)
 		l.send(opSweep, nil)
 	}
@@ -173,18 +178,16 @@ func (g *Guest) Close() {
 	g.d.Loop.At(&g.task, sched.Never)
 }
 
-// HangUp ends the legs. New ones follow.
+// HangUp ends the leg. A new one follows.
 func (g *Guest) HangUp() {
-	for slot := range g.lines {
-		g.drop(slot)
-	}
+	g.drop()
 	g.Wake()
 }
 
-func (g *Guest) drop(slot int) {
-	if l := g.lines[slot]; l != nil {
-		l.close()
-		g.lines[slot] = nil
+func (g *Guest) drop() {
+	if g.line != nil {
+		g.line.close()
+		g.line = nil
 	}
 }
 
@@ -196,13 +199,11 @@ func (g *Guest) run() {
 	if s := &g.score; now >= s.heldUntil+memory {
 		s.faults, s.strays = 0, 0
 	}
-	for slot, l := range g.lines {
-		if l != nil {
-			next = min(next, g.tend(slot, l))
-		}
+	if g.line != nil {
+		next = g.tend(g.line)
 	}
 	next = min(next, g.open(), g.keepAlive())
-	if l := g.lines[0]; l != nil && l.stage != greeting && (g.Complete == nil || g.Complete()) {
+	if l := g.line; l != nil && l.stage != greeting && (g.Complete == nil || g.Complete()) {
 		g.ledger.send(&l.Leg)
 	}
 	if now < g.score.heldUntil {
@@ -212,7 +213,7 @@ func (g *Guest) run() {
 	if g.Changed == nil {
 		return
 	}
-	if seen := [...]bool{g.Hopeful(), g.Sound(), g.Late() != sched.Never}; seen != g.seen {
+	if seen := [...]bool{g.Hopeful(), g.Sound(), g.late()}; seen != g.seen {
 		g.seen = seen
 		g.d.Loop.Wake(g.Changed)
 	}

@@ -13,7 +13,7 @@ func TestASilentBranchIsClosedAsLateAsAnyOther(t *testing.T) {
 	r.radius = 200 * time.Millisecond
 	g := r.guest(1)
 	r.pass(time.Second)
-	branch, began := r.host.clients[g.hello.Guest].legs[0].channel.End.Branch(), r.Loop.Now()
+	branch, began := r.host.clients[g.hello.Guest].leg.channel.End.Branch(), r.Loop.Now()
 	if virtual.Until(r.Loop, time.Minute, branch.Closed); r.Loop.Now()-began != Patience+g.lag {
 		t.Errorf("it is closed after %v, on a leg that is padded by %v", r.Loop.Now()-began, g.lag)
 	}
@@ -26,7 +26,7 @@ func TestTheAnswerToAFirstWelcomeIsPadded(t *testing.T) {
 		r.radius, r.delay = 200*time.Millisecond, delay
 		g := r.guest(1)
 		virtual.Until(r.Loop, time.Second, func() bool { return r.host.Guests() == 1 })
-		welcomed, b := r.Loop.Now(), r.host.clients[g.hello.Guest].legs[0]
+		welcomed, b := r.Loop.Now(), r.host.clients[g.hello.Guest].leg
 		if virtual.Until(r.Loop, time.Second, func() bool { return b.heard }); (r.Loop.Now() - welcomed - r.radius).Abs() > 2*time.Millisecond {
 			t.Errorf("a guest %v away answers in %v", delay, r.Loop.Now()-welcomed)
 		}
@@ -40,27 +40,15 @@ func TestALateProbeCountsThoughItComesWithThePong(t *testing.T) {
 	g.score.strays, g.lag = 1, time.Millisecond
 	virtual.Until(r.Loop, time.Second, func() bool { return r.host.Guests() == 1 })
 	// The path stalls, and then lets all go at once.
-	far := r.host.clients[g.hello.Guest].legs[0].channel.End
+	far := r.host.clients[g.hello.Guest].leg.channel.End
 	accept, stalled := far.OnBranch, []*flow.End{}
 	far.OnBranch = func(end *flow.End) { stalled = append(stalled, end) }
-	if !virtual.Until(r.Loop, 10*time.Second, func() bool { return g.lines[0].verdict == late }) {
+	if !virtual.Until(r.Loop, 10*time.Second, func() bool { return g.late() }) {
 		t.Fatal("the probe is never late")
 	}
 	accept(stalled[0])
 	if r.pass(time.Second); !g.Up() {
 		t.Error("the leg is never used")
-	}
-}
-
-func TestALegCountsBoundedSessions(t *testing.T) {
-	r := newRig(t)
-	g := r.guest(1)
-	r.pass(time.Second)
-	for range 2 * maxCounted {
-		g.Leg().Branch(nil)
-	}
-	if load := g.Leg().Load(); load != maxCounted {
-		t.Errorf("each new session looks at %d others", load)
 	}
 }
 

@@ -20,6 +20,7 @@ type HostConfig struct {
 	Loop   *sched.Loop
 	Source *rand.ChaCha8
 	Work   *sched.Gate
+	Counts *Counts
 	// Room is how many guests and tethers there may be in all.
 	Room func() int
 	// Radius is the round trip within which most guests of a role should be.
@@ -52,10 +53,8 @@ func (h *Host) Guests() int { return len(h.clients) }
 // Announce tells the guests of one role the door's new radius.
 func (h *Host) Announce(role Role, radius time.Duration) {
 	for _, name := range sortedIDs(h.clients) {
-		for _, b := range h.clients[name].legs {
-			if b != nil && h.clients[name].role == role {
-				b.send(opRadius, binary.BigEndian.AppendUint16(nil, uint16(radius/time.Millisecond)))
-			}
+		if c := h.clients[name]; c.leg != nil && c.role == role {
+			c.leg.send(opRadius, binary.BigEndian.AppendUint16(nil, uint16(radius/time.Millisecond)))
 		}
 	}
 }
@@ -63,7 +62,7 @@ func (h *Host) Announce(role Role, radius time.Duration) {
 // Welcome answers the hello of a leg, and reports whether it was well formed.
 func (h *Host) Welcome(over *channel.Channel, message []byte) bool {
 	var m hello
-	if _, ok := fixed.Cut(message, &m); !ok || m.Slot >= maxWidth {
+	if _, ok := fixed.Cut(message, &m); !ok {
 		return false
 	}
 	w, c := welcome{RadiusMS: uint16(h.Radius(m.Role) / time.Millisecond)}, h.clients[m.Guest]
@@ -72,7 +71,7 @@ func (h *Host) Welcome(over *channel.Channel, message []byte) bool {
 	}
 	over.Send(fixed.Append(nil, &w))
 
-	b := &berth{Leg: Leg{loop: h.Loop, source: h.Source, channel: over, secret: m.Secret}}
+	b := &berth{Leg: Leg{loop: h.Loop, source: h.Source, channel: over, secret: m.Secret, counts: h.Counts}}
 	if c == nil || c.run == m.Run && m.Count > c.count {
 		b.confirmBy = h.Loop.Now() + 2*Patience
 		h.seat(b, &m)
@@ -117,21 +116,14 @@ func (h *Host) seat(b *berth, m *hello) {
 		c.task.Run = c.tend
 		h.clients[m.Guest] = c
 	}
-	if c.run != m.Run {
-		c.hangUp()
-	}
-	if old := c.legs[m.Slot]; old != nil {
-		old.close()
-	}
-	if m.Slot == 0 {
-		c.put = nil // the welcome did not count it
-	}
-	c.run, c.count, c.legs[m.Slot], c.forgetAt = m.Run, m.Count, b, 0
+	c.hangUp()
+	c.put = nil // the welcome did not count it
+	c.run, c.count, c.leg, c.forgetAt = m.Run, m.Count, b, 0
 	c.via, _, _ = b.channel.End.Link()
 	b.task, b.rtt = &c.task, &c.rtt
 	b.listen(func(end *flow.End, header []byte) { h.Call(c, end, header) })
 	b.channel.End.Watch(&c.task)
-	if h.Seated != nil && m.Slot == 0 {
+	if h.Seated != nil {
 		for _, id := range sortedIDs(c.tethers) {
 			h.Seated(c, c.tethers[id].tether)
 		}

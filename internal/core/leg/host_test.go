@@ -135,11 +135,11 @@ func TestAReplayedHelloDoesNotTakeALegOver(t *testing.T) {
 	r.pass(time.Second)
 	g.HangUp()
 	r.pass(time.Second)
-	before := g.lines[0]
+	before := g.line
 	for _, hello := range r.hellos[:2] {
 		r.Open(r.Self, flow.Options{}).WriteRecord(slices.Clone(hello))
 	}
-	if r.pass(5 * time.Minute); g.lines[0] != before || !g.Up() {
+	if r.pass(5 * time.Minute); g.line != before || !g.Up() {
 		t.Error("the leg was replaced")
 	}
 }
@@ -150,7 +150,7 @@ func TestPaddingPutsAGuestAtTheRadius(t *testing.T) {
 		r.radius, r.delay = 200*time.Millisecond, delay
 		g := r.guest(1)
 		g.Wait = 7 * time.Millisecond
-		if r.pass(time.Second); (g.lines[0].channel.End.Lagging() + delay - 207*time.Millisecond).Abs() > 2*time.Millisecond {
+		if r.pass(time.Second); (g.line.channel.End.Lagging() + delay - 207*time.Millisecond).Abs() > 2*time.Millisecond {
 			t.Errorf("a guest %v away is padded by %v", delay, g.lag)
 		}
 		r.host.Announce(Guard, 300*time.Millisecond)
@@ -259,7 +259,7 @@ func FuzzOrders(f *testing.F) {
 		r.pass(time.Second)
 		for _, record := range [][]byte{first, second, third} {
 			record = record[:min(len(record), channel.MaxPayload-2*headerUnit)]
-			l := g.lines[0]
+			l := g.line
 			l.channel.Send(slices.Clone(record))
 			l.Branch(record)
 			l.channel.End.Branch().WriteRecord(slices.Clone(record))

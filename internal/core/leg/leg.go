@@ -21,12 +21,6 @@ const (
 	Patience = 30 * time.Second
 	// leastTimeout keeps one lost packet from making an answer late.
 	leastTimeout = 700 * time.Millisecond
-	// A session counts towards a leg's load until it has rested for this long.
-	loadWindow = 1500 * time.Millisecond
-	// Heavy is what a session counts for, in place of 1, once it has lasted as long.
-	Heavy = 4
-	// maxCounted bounds the sessions that count, since each new one looks at them all.
-	maxCounted = 1024
 	// Headers are padded to a multiple of this, so their length says little.
 	headerUnit = 256
 	nonceSize  = 16
@@ -41,17 +35,14 @@ type Leg struct {
 	task    *sched.Task // its keeper's
 	rtt     *sched.Estimator
 
-	sessions []session
-	probe    *probe // at most one is under way
-	verdict  verdict
-	timely   time.Duration // when a probe was last answered as quickly as a mesh that is not slow would
-	pages    sched.Budget  // for ProbePage
-	heard    bool          // an authentic record has come
-}
+	counts *Counts
 
-type session struct {
-	end   *flow.End
-	began time.Duration
+	probe   *probe // at most one is under way
+	pings   byte   // numbers them
+	answer  answer
+	spoiled bool         // it loses branches
+	pages   sched.Budget // for ProbePage
+	heard   bool         // an authentic record has come
 }
 
 // Each branch has its own key, which seals one header.
@@ -81,18 +72,7 @@ func (l *Leg) branch(kind byte, header []byte) *flow.End {
 }
 
 // Branch starts a session. The other end gets the header first.
-func (l *Leg) Branch(header []byte) *flow.End {
-	end := l.branch(branchSession, header)
-	l.carry(end)
-	return end
-}
-
-func (l *Leg) carry(end *flow.End) {
-	l.Load() // which forgets those that have ended
-	if len(l.sessions) < maxCounted {
-		l.sessions = append(l.sessions, session{end, l.loop.Now()})
-	}
-}
+func (l *Leg) Branch(header []byte) *flow.End { return l.branch(branchSession, header) }
 
 // listen passes the sessions that the other end starts to accept, and answers its probes.
 func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
@@ -110,7 +90,6 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 			case err != nil || len(plain) < 3 || len(plain) < 3+int(binary.BigEndian.Uint16(plain[1:])):
 				end.Close()
 			case plain[0] == branchSession:
-				l.carry(end)
 				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
 			default:
 				l.echo(end)
@@ -140,22 +119,6 @@ func Await(loop *sched.Loop, end *flow.End, then func(record []byte)) {
 	end.Watch(task)
 }
 
-// Load says how backed up the leg is. Sessions on a slow path last longer, so
-// counting those under way judges the path from end to end.
-func (l *Leg) Load() (load int) {
-	now := l.loop.Now()
-	l.sessions = slices.DeleteFunc(l.sessions, func(s session) bool {
-		return s.end.Closed() || now-max(s.began, s.end.Moved()) > loadWindow
-	})
-	for _, s := range l.sessions {
-		load++
-		if now-s.began > loadWindow {
-			load += Heavy - 1
-		}
-	}
-	return load
-}
-
 // receive returns the next record that is not the leg's own business.
 func (l *Leg) receive() (op byte, body []byte, ok bool) {
 	for {
@@ -166,11 +129,9 @@ func (l *Leg) receive() (op byte, body []byte, ok bool) {
 			return 0, nil, false
 		case len(record) == 0:
 		case record[0] == opPing && l.channel.End.Room() > 0:
-			l.send(opPong, nil)
+			l.send(opPong, slices.Clone(record[1:min(len(record), 2)]))
 		case record[0] == opPong:
-			if l.verdict == late && l.probe.end.Buffered() == 0 {
-				l.verdict = spoiled
-			}
+			l.ponged(record[1:])
 		default:
 			return record[0], record[1:], true
 		}
@@ -187,20 +148,4 @@ func (l *Leg) close() {
 	if l.probe != nil {
 		l.probe.end.Close()
 	}
-}
-
-// lightest returns the leg that a new session should take, or nil. The first
-// leg has the best route, so it wins until it is clearly busier.
-func lightest(legs []*Leg) (best *Leg) {
-	least := 0
-	for i, l := range legs {
-		score := l.Load() + min(i, 1)*Heavy
-		if l.verdict != sound {
-			score += 1 << 20
-		}
-		if best == nil || score < least {
-			best, least = l, score
-		}
-	}
-	return best
 }

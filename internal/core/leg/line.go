@@ -38,8 +38,8 @@ type line struct {
 	dueAt   time.Duration
 }
 
-// tend reads what has come on a leg, drops it if it has failed, and returns when to look again.
-func (g *Guest) tend(slot int, l *line) time.Duration {
+// tend reads what has come on the leg, drops it if it has failed, and returns when to look again.
+func (g *Guest) tend(l *line) time.Duration {
 	if l.welcome == nil {
 		g.hearWelcome(l)
 	}
@@ -47,59 +47,54 @@ func (g *Guest) tend(slot int, l *line) time.Duration {
 		if g.now() < l.dueAt {
 			return l.dueAt
 		}
-		g.welcomed(slot, l)
+		g.welcomed(l)
 	}
 	next := l.opened + g.helloTimeout(l)
 	if l.stage != greeting {
-		for op, body, ok := l.receive(); ok; op, body, ok = l.receive() {
-			switch {
-			case op == opSpoiled:
-				l.verdict = spoiled
-			case op == opRadius && len(body) >= 2:
-				g.pad(l, binary.BigEndian.Uint16(body))
-			case op == opRepeat:
-				g.ledger.again = true
-			}
-		}
-		var rtt, probeLag time.Duration
-		if l.probe != nil {
-			probeLag = l.probe.end.Lagging()
-		}
-		rtt, next = l.judge()
-		if rtt > 0 {
-			l.stage, g.failures = working, 0
-			l.time(rtt, probeLag)
-			g.pad(l, l.radiusMS)
-			g.d.Loop.Wake(g.Changed)
-		}
+		next = g.listen(l)
 	}
 
 	switch silent := l.stage == greeting && g.now() >= next; {
-	case l.verdict == spoiled || silent:
+	case l.spoiled || silent:
 		g.failures++
-		if slot == 0 {
-			g.score.strays++
-			if !silent {
-				g.score.strays++ // it is no accident
-			}
-			g.Fault()
+		g.score.strays++
+		if !silent {
+			g.score.strays++ // it is no accident
 		}
+		g.Fault()
 	case !l.closed():
 		return next
 	case l.stage != working:
 		g.failures++
 		g.retryAt = g.now() + sched.Between(g.d.rand, retryGap/2, sched.Doubled(retryGap, g.failures, holdDown/2))
-	case slot == 0:
-		g.broke()
+	default:
+		if allowed := g.score.breaks.Take(g.now(), memory/breaksAllowed, breaksAllowed); !allowed {
+			g.Fault()
+		}
 	}
-	g.drop(slot)
+	g.drop()
 	return sched.Never
 }
 
-func (g *Guest) broke() {
-	if allowed := g.score.breaks.Take(g.now(), memory/breaksAllowed, breaksAllowed); !allowed {
-		g.Fault()
+// listen takes in the door's records and the probe, and returns when to look again.
+func (g *Guest) listen(l *line) time.Duration {
+	for op, body, ok := l.receive(); ok; op, body, ok = l.receive() {
+		switch {
+		case op == opSpoiled:
+			l.spoiled = true
+		case op == opRadius && len(body) >= 2:
+			g.pad(l, binary.BigEndian.Uint16(body))
+		case op == opRepeat:
+			g.ledger.again = true
+		}
 	}
+	answered, next := l.judge()
+	if answered {
+		l.stage, g.failures, l.shortest = working, 0, min(l.shortest, l.answer.trip)
+		g.pad(l, l.radiusMS)
+		g.d.Loop.Wake(g.Changed)
+	}
+	return next
 }
 
 // helloTimeout is generous at first, since an open may wait for a repair. Then
@@ -123,12 +118,12 @@ func (g *Guest) hearWelcome(l *line) {
 		l.close()
 		return
 	}
-	l.time(g.now()-l.opened, lag)
+	l.shortest = max(g.now()-l.opened-lag, 1)
 	g.pad(l, w.RadiusMS)
 	l.welcome, l.dueAt = w, (g.now() + g.lag - lag).Truncate(time.Millisecond)
 }
 
-func (g *Guest) welcomed(slot int, l *line) {
+func (g *Guest) welcomed(l *line) {
 	g.rtt.Observe(g.now() - l.opened)
 	if g.failures > refusalsAllowed && g.score.strays == 0 {
 		g.score.strays, g.score.heldUntil = 1, max(g.score.heldUntil, g.now()) // or it would be renewed at once
@@ -137,9 +132,7 @@ func (g *Guest) welcomed(slot int, l *line) {
 	if g.score.strays == 0 {
 		l.stage, g.failures = working, 0
 	}
-	if slot == 0 {
-		g.ledger.resume(l.welcome.Tethers)
-	}
+	g.ledger.resume(l.welcome.Tethers)
 	l.send(opPong, nil) // any record shows the door that the hello was no replay
 	if l.stage == proving || g.Role != Herald {
 		l.Probe()
@@ -154,12 +147,5 @@ func (g *Guest) pad(l *line, radiusMS uint16) {
 	if g.Role != Herald && !g.Unpadded {
 		g.lag = max(0, min(time.Duration(radiusMS)*time.Millisecond, maxRadius)-l.shortest) + g.Wait
 		l.channel.End.Lag(g.lag)
-	}
-}
-
-// time takes in a round trip that was padded by the given lag.
-func (l *line) time(rtt, lag time.Duration) {
-	if bare := max(rtt-lag, 1); l.shortest == 0 || bare < l.shortest {
-		l.shortest = bare
 	}
 }

@@ -11,15 +11,11 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
-const (
-	// Another leg is opened when all have this load.
-	widenAt = 4 * Heavy
-	// A leg is opened again when the route has become better by this many units, and a tenth.
-	renewBy = 3
-)
+// A leg is opened again when the route has become better by this many units, and a tenth.
+const renewBy = 3
 
-// way returns how the leg in a slot should start now.
-func (g *Guest) way(slot int, r route.Route) (options flow.Options, ok bool) {
+// way returns how a leg should start now.
+func (g *Guest) way(r route.Route) (options flow.Options, ok bool) {
 	if r.Local || g.door == g.d.Self {
 		return options, true
 	}
@@ -33,47 +29,25 @@ func (g *Guest) way(slot int, r route.Route) (options flow.Options, ok bool) {
 		options = flow.Options{Path: flow.Stray, Via: g.d.Roam(g.door, Anyone)}
 	case strays > 1:
 		options.Path = flow.Stray
-	case strays > 0 || slot > 0:
+	case strays > 0:
 		options.Path = flow.Vary
 	}
 	return options, ok
 }
 
-// wanted returns the slot whose leg should be opened, or opened again, and
-// whether that can wait. It returns -1 if there is none.
-func (g *Guest) wanted(r route.Route) (slot int, spare bool) {
-	first := g.lines[0]
-	if first == nil {
+// wanted reports whether a leg should be opened, or opened again, and whether that can wait.
+func (g *Guest) wanted(r route.Route, options flow.Options) (wanted, spare bool) {
+	l := g.line
+	switch {
+	case l == nil && g.Urgent != nil && g.d.urgent.Crowded():
 		// While many legs wait, each block gets one before any gets a second.
-		if g.Urgent != nil && g.d.urgent.Crowded() {
-			return 0, g.failures > refusalsAllowed || !g.Urgent(1)
-		}
-		return 0, g.hello.Count > 0 && g.Urgent != nil && (g.failures > refusalsAllowed || !g.Urgent(2))
+		return true, g.failures > refusalsAllowed || !g.Urgent(1)
+	case l == nil:
+		return true, g.hello.Count > 0 && g.Urgent != nil && (g.failures > refusalsAllowed || !g.Urgent(2))
 	}
-	if options, _ := g.way(0, r); first.stage == working && g.score.strays == 0 {
-		// A leg that was opened in an outage would keep its long way for good.
-		shorter := r.Metric+renewBy+r.Metric/10 < first.metric
-		if shorter || options.Path < first.options.Path || !slices.Equal(options.Via, first.options.Via) {
-			return 0, true
-		}
-	}
-	legs, load := g.legs(), 0
-	for _, l := range legs {
-		load += l.Load()
-	}
-	if load >= widenAt/2 {
-		g.busyAt = g.now()
-	}
-	free := slices.Index(g.lines[:], nil)
-	if free == len(legs) && free > 0 && lightest(legs).Load() >= widenAt {
-		return free, true
-	}
-	if g.now() >= g.busyAt+memory {
-		for slot := 1; slot < maxWidth; slot++ {
-			g.drop(slot)
-		}
-	}
-	return -1, false
+	// A leg that was opened in an outage would keep its long way for good.
+	better := r.Metric+renewBy+r.Metric/10 < l.metric || options.Path < l.options.Path || !slices.Equal(options.Via, l.options.Via)
+	return better && l.stage == working && g.score.strays == 0, true
 }
 
 // open starts a leg if one is wanted and its turn has come, and returns when to look again.
@@ -81,11 +55,11 @@ func (g *Guest) open() time.Duration {
 	d := g.d
 	var hops [8]route.Hop
 	r := d.Table.Route(g.door, hops[:0])
-	slot, spare := g.wanted(r)
-	options, routed := g.way(max(slot, 0), r)
+	options, routed := g.way(r)
+	wanted, spare := g.wanted(r, options)
 	doorClaim, known := d.Claim(g.door)
 	switch {
-	case slot < 0 || !routed || !known:
+	case !wanted || !routed || !known:
 		return sched.Never // Dialer.Changed tells of a route
 	case g.now() < g.retryAt:
 		return g.retryAt
@@ -94,9 +68,9 @@ func (g *Guest) open() time.Duration {
 		return sched.Never
 	}
 
-	g.drop(slot)
+	g.drop()
 	h := &g.hello
-	h.Count, h.Slot = h.Count+1, uint8(slot)
+	h.Count++
 	_, _ = d.Source.Read(h.Secret[:])
 	end := d.Open(g.door, options)
 	end.Lag(g.lag)
@@ -106,12 +80,11 @@ func (g *Guest) open() time.Duration {
 		return sched.Never
 	}
 	l := &line{
-		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, secret: h.Secret, task: &g.task, rtt: &g.rtt},
+		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, secret: h.Secret, task: &g.task, rtt: &g.rtt, counts: &d.Counts},
 		opened: g.now(), metric: r.Metric, options: options,
 	}
-	g.lines[slot] = l
+	g.line = l
 	l.listen(func(end *flow.End, header []byte) {
-		g.Wake()
 		if g.Visit == nil || g.closed {
 			end.Close()
 			return

@@ -14,15 +14,8 @@ const (
 	pageProbe  = 56 << 10
 	// A page may stand in a queue for this long between two pieces.
 	pageQueue = 3 * time.Second
-)
-
-// verdict is what a probe has shown of a leg.
-type verdict byte
-
-const (
-	sound   verdict = iota
-	late            // the probe is overdue, and a ping has been sent after it
-	spoiled         // the ping overtook the probe, or nothing came at all
+	// A late probe is lost once this many pings, one after another, have overtaken it.
+	overtakers = 2
 )
 
 // probe is a branch of zeros, which the other end sends back. It is the one
@@ -33,25 +26,30 @@ type probe struct {
 	size, got int
 	sent      time.Duration
 	moved     time.Duration // when it was sent, or more of it came back
+	pings     int           // sent after it since then; 0 unless it is late
 }
 
-// Probe tests the leg, unless a test is under way or has just been passed. Call it when a hello is late.
+// answer is the last time that a probe came back.
+type answer struct {
+	at, trip time.Duration // trip leaves out the padding
+}
+
+// Counts are the tests that a router has made of legs, at either end.
+type Counts struct{ Probes, Condemned uint64 }
+
+// Probe tests the leg, unless a test is under way or has just been passed.
 func (l *Leg) Probe() {
-	if l.timely == 0 || l.loop.Now() >= l.timely+leastTimeout {
+	if l.answer.at == 0 || l.loop.Now() >= l.answer.at+max(leastTimeout, 4*l.answer.trip) {
 		l.start(shortProbe)
 	}
 }
 
-// ProbePage tests whether the leg carries a whole page, unless it is busy
-// carrying some. Call it when a session was answered and then stalled.
+// ProbePage tests whether the leg carries a whole page. Call it when a session was answered and then fell silent.
 func (l *Leg) ProbePage() {
-	if l.Load() >= widenAt {
-		return
-	}
 	if allowed := l.pages.Take(l.loop.Now(), Patience/2, 1); allowed {
-		if l.probe != nil && l.probe.size == shortProbe && l.verdict == sound {
-			l.probe.size += pageProbe
-			l.probe.end.Write(make([]byte, pageProbe))
+		if p := l.probe; p != nil && p.size == shortProbe {
+			p.size += pageProbe
+			p.end.Write(make([]byte, pageProbe))
 		}
 		l.start(pageProbe)
 	}
@@ -59,6 +57,7 @@ func (l *Leg) ProbePage() {
 
 func (l *Leg) start(size int) {
 	if l.probe == nil && !l.closed() {
+		l.counts.Probes++
 		l.probe = &probe{end: l.branch(branchProbe, nil), size: size, sent: l.loop.Now(), moved: l.loop.Now()}
 		l.probe.end.Write(make([]byte, size))
 		l.probe.end.Watch(l.task)
@@ -79,47 +78,71 @@ func (l *Leg) echo(end *flow.End) {
 	end.Watch(task)
 }
 
-// judge follows the probe. It returns the round trip if its first bytes have
-// just come back, and when to look again.
-func (l *Leg) judge() (rtt, next time.Duration) {
+func (l *Leg) timeout() time.Duration { return l.rtt.Timeout(leastTimeout, 2*leastTimeout) }
+
+func (l *Leg) late() bool { return l.probe != nil && l.probe.pings > 0 }
+
+func (l *Leg) condemn() {
+	if !l.spoiled {
+		l.spoiled = true
+		l.counts.Condemned++
+		l.loop.Wake(l.task)
+	}
+}
+
+func (l *Leg) ping() {
+	l.probe.pings++
+	l.pings++
+	l.send(opPing, []byte{l.pings})
+}
+
+// ponged takes the answer to a ping. Time alone condemns nothing: a slow mesh
+// keeps things in order, and a dropper does not.
+func (l *Leg) ponged(number []byte) {
+	switch {
+	case !l.late() || !slices.Equal(number, []byte{l.pings}) || l.probe.end.Buffered() > 0:
+	case l.probe.pings < overtakers:
+		l.ping()
+	default:
+		l.condemn()
+	}
+}
+
+// judge follows the probe. It reports whether its first bytes have just come back, and when to look again.
+func (l *Leg) judge() (answered bool, next time.Duration) {
 	p, now := l.probe, l.loop.Now()
-	if p == nil || l.verdict == spoiled {
-		return 0, sched.Never
+	if p == nil || l.spoiled {
+		return false, sched.Never
 	}
 	if p.end.Buffered() > 0 {
 		back := make([]byte, p.end.Buffered())
 		p.end.Read(back)
 		if slices.Max(back) != 0 {
-			l.verdict = spoiled
-			return 0, sched.Never
+			l.condemn()
+			return false, sched.Never
 		}
-		if p.got < shortProbe && p.got+len(back) >= shortProbe {
-			rtt = now - p.sent
-			l.rtt.Observe(rtt)
-			if rtt <= 2*leastTimeout {
-				l.timely = now
-			}
+		if answered = p.got < shortProbe && p.got+len(back) >= shortProbe; answered {
+			l.answer = answer{at: now, trip: max(now-p.sent-p.end.Lagging(), 1)}
+			l.rtt.Observe(now - p.sent)
 		}
-		p.got, p.moved, l.verdict = p.got+len(back), now, sound
+		p.got, p.moved, p.pings = p.got+len(back), now, 0
 		if p.got >= p.size || p.got >= shortProbe && now >= p.sent+Patience {
 			p.end.Close()
 			l.probe = nil
-			return rtt, sched.Never
+			return answered, sched.Never
 		}
 	}
-	overdue := p.moved + l.rtt.Timeout(leastTimeout, 2*leastTimeout)
+	overdue := p.moved + l.timeout()
 	if p.got >= shortProbe {
 		overdue += pageQueue
 	}
 	switch {
 	case now < overdue:
-		return rtt, overdue
+		return answered, overdue
 	case now >= overdue+Patience:
-		l.verdict = spoiled
-	case l.verdict == sound:
-		// Time alone condemns nothing: a slow mesh keeps things in order, and a dropper does not.
-		l.verdict = late
-		l.send(opPing, nil)
+		l.condemn()
+	case !l.late():
+		l.ping()
 	}
-	return rtt, overdue + Patience
+	return answered, overdue + Patience
 }

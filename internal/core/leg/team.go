@@ -58,13 +58,12 @@ type Team struct {
 	// OnChange is called when the members or their states may have changed.
 	OnChange func()
 
-	t        *Teams
-	members  []*Member
-	usable   bool
-	renewals sched.Budget
-	draws    int           // since a member was last sound
-	drawAt   time.Duration // 0 while there is hope
-	triedAt  int           // the number of doors when a vacancy last could not be filled
+	t       *Teams
+	members []*Member
+	usable  bool
+	draws   int           // since a member was last sound
+	drawAt  time.Duration // 0 while there is hope
+	triedAt int           // the number of doors when a vacancy last could not be filled
 }
 
 // Members returns the team in order of preference. Do not change it.
@@ -83,10 +82,7 @@ func (t *Team) Stored() (seats []Seat) {
 // Usable returns the members that sessions may go by, best first. They share
 // one first hop, and it is the router's first while that works.
 func (t *Team) Usable() []*Member {
-	// A member that is late is passed over only if another shows that the mesh is not slow.
-	lead := slices.IndexFunc(t.members, func(m *Member) bool {
-		return m.Sound() && !slices.ContainsFunc(t.members, func(other *Member) bool { return other.TimelySince(m.Late()) && other != m })
-	})
+	lead := slices.IndexFunc(t.members, (*Member).Sound)
 	if lead < 0 {
 		lead = slices.IndexFunc(t.members, (*Member).Up)
 	}
@@ -190,15 +186,21 @@ func (t *Team) sort() {
 	slices.SortStableFunc(t.members, func(a, b *Member) int { return cmp.Compare(places[a], places[b]) })
 }
 
-// compare probes the other members when one is late, to learn whether they are too.
-func (t *Team) compare() {
-	for _, late := range t.members {
-		for _, m := range t.members {
-			if since := late.Late(); since != sched.Never && !m.TimelySince(since) {
-				m.Probe()
+// compare condemns a leg whose probe is late while a sibling's are quick, and returns when to look again.
+func (t *Team) compare() time.Duration {
+	next := sched.Never
+	for _, m := range t.members {
+		for _, control := range t.members {
+			if !m.late() || control == m {
+				continue
+			}
+			damning, again := control.Vouches(m.line.probe.moved)
+			if next = min(next, again); damning {
+				m.line.condemn()
 			}
 		}
 	}
+	return next
 }
 
 // prune lets go of members that are long gone, outgrown, or no longer needed.
@@ -214,9 +216,6 @@ func (t *Team) prune() {
 			m.lastUp, sound = now, sound || m.door != t.t.d.Self
 		} else {
 			m.lastDown = now
-		}
-		if m.busyAt > 0 && now < m.busyAt+memory {
-			m.lastDown = now // a busy site would only draw others
 		}
 		if t.place(m) == 2 {
 			extra = append(extra, m)

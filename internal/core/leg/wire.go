@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
@@ -43,15 +44,11 @@ const (
 	Entry
 )
 
-// maxWidth is how many legs a guest may have to one door.
-const maxWidth = 4
-
 // hello opens a leg.
 type hello struct {
 	Guest  ID      // a secret, different for each door
 	Run    [8]byte // random for each start of Count
 	Count  uint32  // rises with each hello, so that a replay can be told
-	Slot   uint8   // which of the guest's legs this one replaces; orders go by slot 0
 	Role   Role
 	Secret [32]byte // keys the leg's branches
 }
@@ -64,12 +61,12 @@ type welcome struct {
 
 // The first byte of each later record on a leg. Others are ignored.
 const (
-	opPing    byte = iota
-	opPong         // answers a ping
-	opSpoiled      // from the door: this leg loses branches, so take another path
-	opPut          // keep this Tether
-	opDrop         // forget the tether with this ID
-	opMark         // forget every tether that is not put between this and the next opSweep
+	opPing    byte = iota // with a number (1 byte)
+	opPong                // answers a ping, with its number
+	opSpoiled             // from the door: this leg loses branches, so take another path
+	opPut                 // keep this Tether
+	opDrop                // forget the tether with this ID
+	opMark                // forget every tether that is not put between this and the next opSweep
 	opSweep
 	opRadius // from the door: its radius is now this many milliseconds (2 bytes)
 	opRepeat // from the door: some tethers had no room, so put them all again
@@ -168,11 +165,17 @@ func (t *Tether) Admits(proof claim.Signature, hello []byte) bool {
 
 // Wish is what a reader wants of a herald.
 type Wish struct {
-	Name    Name
-	Proof   claim.Signature
-	Pick    byte // chooses among holders
-	Stalled bool // the session had been answered, and then fell silent
-	Failed  byte // how many earlier hellos came to nothing; each takes other ways
+	Name  Name
+	Proof claim.Signature
+	Pick  byte // chooses among holders
+	Turn  byte // and among the guards of one
+}
+
+// Plan tells an entry how to reach the heralds. Zero is a first try: the nearest few, by the best paths.
+type Plan struct {
+	More   byte // further heralds to try at once
+	Listed bool // take them in the call's order
+	Path   flow.Path
 }
 
 // CallKind says what follows a Call.
@@ -180,15 +183,15 @@ type CallKind byte
 
 // The kinds of call.
 const (
-	CallKnock  CallKind = iota // a reader's hello, for the heralds
-	CallPost                   // a claim.Record, for the first of them
-	CallReturn                 // a Return; the reply that it asks for follows on the branch
+	CallKnock CallKind = iota // a reader's hello, for the heralds
+	CallPost                  // a claim.Record, for the first of them
 )
 
 // Call starts a guest's branch.
 type Call struct {
 	Kind CallKind
 	Wish
+	Plan
 	Heralds [claim.MaxHeralds]claim.Address // then zeros
 	Return  ReturnSecret                    // zero if the reply is to come back by the heralds
 }
@@ -209,10 +212,8 @@ type Knock struct {
 
 // Visit starts a door's branch. The hello follows it.
 type Visit struct {
-	Tether  ID
-	Stalled bool // as in the Wish
-	Failed  byte // likewise
-	Proof   claim.Signature
+	Tether ID
+	Proof  claim.Signature
 }
 
 // ReturnSecret ties the flow on which a guard answers an entry to the call that it answers.
@@ -229,10 +230,14 @@ type Return struct {
 
 // Before a reply, a flow may carry shorter records, which are known by their length.
 const (
-	WaitingSize = 0 // the hello has nowhere to go for now, so try another way too
-	TakenSize   = 1 // the reply is taking another way
+	WaitingSize = 0                  // the hello has nowhere to go for now, so try another way too
+	TakenSize   = 1                  // the reply is taking another way
+	AwaySize    = channel.NoticeSize // a guard has been without a holder of the block for longer than a repair takes
 	ReturnSize  = 32
 )
+
+// ControlReplySize makes a door's reply to a reader's control as long as a holder's reply.
+const ControlReplySize = 25
 
 // CloseTaken ends a hello's flow, and says that the reply is taking another way.
 // A bare close would send the hello on to another holder.

@@ -13,6 +13,23 @@ func (n *Node) Link(p tunnel.PeerID) tunnel.Info { return n.links.Info(n.loop.No
 // Waits returns how long flows have waited for a friend's link.
 func (n *Node) Waits(p tunnel.PeerID) flow.Waits { return n.flows.Waits(route.Friend(p)) }
 
+// Counts are what a router has done since it started to get round failures and slowness.
+type Counts struct {
+	Hellos    uint64 // sent as a reader
+	Retries   uint64 // those that were not the first of their stream
+	Stalls    uint64 // those retries whose stream was answered, and then fell silent or only trickled
+	Controls  uint64 // tests of its entries
+	Probes    uint64 // tests of legs, keepalives included
+	Condemned uint64 // legs that failed such a test
+	Copies    uint64 // answers that it has sent again by a herald, as a guard
+}
+
+// Counts is cheap.
+func (n *Node) Counts() Counts {
+	s, l := n.sessions.Counts, n.dialer.Counts
+	return Counts{s.Hellos, s.Retries, s.Stalls, n.reader.Controls, l.Probes, l.Condemned, n.door.Copies}
+}
+
 // StoredDoors reads the guards and entries from what Config.Save was given, each in order of preference.
 func StoredDoors(raw []byte) (guards, entries []leg.Seat, err error) {
 	s, err := decodeState(raw)

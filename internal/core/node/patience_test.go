@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/tunnel"
@@ -65,10 +67,16 @@ func (m *slowMesh) guards() (all []claim.Address) {
 }
 
 func TestASlowMeshKeepsItsLegsAndGuards(t *testing.T) {
+	for _, delay := range []time.Duration{50, 150, 250, 500, 1000, 2000} { // at 1,000 ms a leg's round trip is up to 10 s
+		t.Run(fmt.Sprint(int(delay)), func(t *testing.T) { keepsItsLegsAndGuards(t, delay*time.Millisecond) })
+	}
+}
+
+func keepsItsLegsAndGuards(t *testing.T, delay time.Duration) {
 	t.Parallel()
 	m := newSlowMesh(t)
 	guards, legs := m.guards(), len(m.legs)
-	m.delay = time.Second // a leg's round trip is then up to 10 s
+	m.delay = delay
 	for i := range 120 {
 		m.routers[m.rand.IntN(len(m.routers))].fetch(m.blocks[i%len(m.blocks)], 1)
 		m.run(time.Second)
@@ -95,16 +103,46 @@ func TestLegsThatBreakInASlowMeshAreReopened(t *testing.T) {
 	m.must("the owner is tethered again", 2*time.Minute, func() bool { return owner.node.Block(m.blocks[0]).Reachable })
 }
 
-func TestPagesThatQueueBringInTheStandby(t *testing.T) {
+// Few routers could have drawn the same two guards, so using both would name a busy owner.
+func TestPagesThatQueueKeepToOneGuard(t *testing.T) {
 	t.Parallel()
 	m := newSlowMesh(t)
-	standby := m.doorOwner(m.routers[0].node.Guards()[1]).node
-	before := standby.Status().Duties.Junctions
-	for range 1000 { // 40 Mbit/s, on links of 20
-		m.routers[1+m.rand.IntN(23)].fetch(m.blocks[0], 50)
-		if m.run(10 * time.Millisecond); standby.Status().Duties.Junctions > before+8 {
-			return
+	guards, legs := m.guards(), len(m.legs)
+	var pages []*fetch
+	for range 500 { // 40 Mbit/s, on links of 20
+		pages = append(pages, m.routers[1+m.rand.IntN(23)].fetch(m.blocks[0], 50))
+		m.run(10 * time.Millisecond)
+	}
+	for _, page := range pages {
+		page.from(m.routers[0], promised)
+	}
+	if same := slices.Equal(guards, m.guards()); !same || len(m.legs) != legs {
+		t.Errorf("%d legs were opened beside the %d that work; the guards are the same: %v", len(m.legs)-legs, legs, same)
+	}
+}
+
+func TestASiteThatIsOfflineLeavesAReaderItsEntry(t *testing.T) {
+	t.Parallel()
+	m, told := newMesh(t, 48, 1), map[int]bool{}
+	var name leg.Name
+	for _, r := range m.routers {
+		r.adjust = func(c *node.Config) {
+			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {
+				if d.Kind == door.EntryVisit && d.Role == leg.Entry && d.Name == name {
+					told[r.number] = true
+				}
+			}
 		}
 	}
-	t.Error("the standby carries nothing")
+	owner, reader := m.start().routers[0], m.routers[24]
+	block := owner.claim(2)
+	record, _ := owner.node.Directory().Get(block)
+	name = leg.OpenName(&record.Claim)
+	owner.kill()
+	m.run(promised)
+	entries := reader.node.Entries()
+	reader.fetch(block, 1)
+	if m.run(2 * time.Minute); len(told) != 1 || !slices.Equal(entries, reader.node.Entries()) || reader.node.Counts().Retries < 10 {
+		t.Errorf("%d entries heard the block in %d retries; the entries were %v and are %v", len(told), reader.node.Counts().Retries, entries, reader.node.Entries())
+	}
 }

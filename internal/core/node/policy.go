@@ -29,7 +29,6 @@ type Policy struct {
 	// a fifth, and keeps a reader's entry from the site and its guard.
 	ByHerald bool
 	Race     int // how many heralds an entry tries at once
-	Copies   int // how many of a guest's replies go by every raced path, each second; negative for none
 
 	// NoPad leaves legs unpadded. It is quicker, and off because a router on a
 	// leg can then time how near the guest is.
@@ -52,7 +51,6 @@ func (p Policy) withDefaults() Policy {
 	p.GuardPool = cmp.Or(p.GuardPool, 0.035)
 	p.EntryPool = cmp.Or(p.EntryPool, 0.035)
 	p.Race = cmp.Or(p.Race, 2)
-	p.Copies = cmp.Or(p.Copies, 4)
 	p.Wait = cmp.Or(p.Wait, 64*time.Millisecond)
 	p.Keepalive = cmp.Or(p.Keepalive, 30*time.Second)
 	p.SelfTest = cmp.Or(p.SelfTest, 12*time.Second)

@@ -41,6 +41,7 @@ type Config struct {
 	// Published says whether a held block has a service. If nil, all are offered to Accept.
 	Published func(claim.Address, session.Service) bool
 	Accept    func(*session.Stream)
+	Compare   func(a, b []byte) session.Likeness // see session.Config
 	// Changed says that the state of a friend or a held block may have changed.
 	Changed func()
 
@@ -143,7 +144,7 @@ func (n *Node) startDoor(c *Config, stored *state) (err error) {
 	})
 	n.door, err = door.New(door.Config{
 		Policy: door.Policy{
-			Share: p.DoorShare, Force: p.ForceDoor, MinDoors: p.MinDoors, Race: p.Race, Copies: p.Copies, Backtrack: p.Backtrack,
+			Share: p.DoorShare, Force: p.ForceDoor, MinDoors: p.MinDoors, Race: p.Race, Backtrack: p.Backtrack,
 			Learn: p.Learn,
 		},
 		Network: network, Secret: c.Secret, UplinkKbit: c.UplinkKbit, Friends: n.connected, Dialer: n.dialer, Census: n.census, Directory: n.directory,
@@ -157,7 +158,7 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 	p := &c.Hiding
 	n.sessions = session.New(session.Config{
 		Loop: &n.loop, Source: c.fork(), Unix: c.Unix, EarlyFloor: c.EarlyFloor,
-		Lookup: n.lookup, Send: n.send, Published: c.Published, Accept: c.Accept,
+		Lookup: n.lookup, Send: n.send, Published: c.Published, Accept: c.Accept, Compare: c.Compare,
 	})
 	// The waits differ, or an entry and a guard could tell that they have the same guest.
 	options := func(role leg.Role) leg.Options {
@@ -176,12 +177,10 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, Teams: n.teams, Census: n.census,
 		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed,
 	})
-	n.reader = reader.Reader{Loop: &n.loop, Census: n.census, Source: c.fork(), Self: n.door.Address, ByHerald: p.ByHerald, Team: func(block claim.Address) *leg.Team {
-		if n.owner.Holds(block) {
-			return &n.teams.Guards // an entry must not see who is first to visit a new block
-		}
-		return &n.teams.Entries
-	}}
+	n.reader = reader.New(reader.Config{
+		Dialer: n.dialer, Census: n.census, Teams: n.teams, ByHerald: p.ByHerald, Holds: n.owner.Holds, Moved: n.sessions.RetryAll,
+	})
+	n.teams.Entries.OnChange = n.reader.EntriesChanged
 	n.teams.Guards.OnChange = n.owner.GuardsChanged
 	n.teams.OnUsable = n.sessions.RetryAll
 }

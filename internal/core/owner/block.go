@@ -253,7 +253,7 @@ func (b *block) spreadBeacon() time.Duration {
 	if turn := o.Dialer.OwnWork.Pass(&b.task); !turn {
 		return sched.Never
 	}
-	via, call := usable[b.posts/2%len(usable)], &leg.Call{Kind: leg.CallPost, Wish: leg.Wish{Failed: byte(min(b.posts, 255))}}
+	via, call := usable[b.posts/2%len(usable)], &leg.Call{Kind: leg.CallPost, Plan: leg.Plan{Path: flow.Path(min(b.posts, int(flow.Stray)))}}
 	call.Heralds[0] = o.postDoor(via.Door())
 	b.closePost()
 	b.post = via.Call(call, (&claim.Record{Claim: b.Claim, Beacon: *b.beacon}).Append(nil))

@@ -198,7 +198,10 @@ func (o *Owner) Restrict(friends []route.Friend) {
 }
 
 // GuardsChanged says that the state of the team of guards may have changed.
-func (o *Owner) GuardsChanged() { o.loop.Wake(&o.carriers.task) }
+func (o *Owner) GuardsChanged() {
+	o.loop.Wake(&o.carriers.task)
+	o.loop.Wake(&o.tester.task)
+}
 
 // Complete reports whether every block's tethers have been given to the guards.
 func (o *Owner) Complete() bool { return o.unready == 0 }
@@ -214,45 +217,12 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 		end.Close()
 		return
 	}
-	o.Sessions.Serve(end, hello, &t.block.holder, t.herald, func(note session.Note) *flow.End {
-		if t.guard == nil {
-			return end
+	o.Sessions.Serve(end, hello, &t.block.holder, t.herald, func(back *session.Note, stalled bool) {
+		if back != nil && t.guard != nil {
+			end.WriteRecord(back[:])
 		}
-		return o.wayBack(end, over, t.guard, note)
+		if stalled {
+			over.ProbePage()
+		}
 	})
-	if v.Stalled {
-		over.ProbePage()
-	}
-}
-
-// maxBusyGuards is how many guards may carry a busy owner's replies.
-const maxBusyGuards = 4
-
-// wayBack returns the flow for a reply that is to go straight to the reader's
-// entry. That is the one which the hello came by, unless another leg behind
-// the same friend is clearly less backed up.
-func (o *Owner) wayBack(end *flow.End, over *leg.Leg, guard *leg.Member, note session.Note) *flow.End {
-	lightest, crowded := over, true
-	for _, m := range o.Teams.Guards.Usable() {
-		if m.Via != guard.Via || !m.Sound() {
-			continue
-		}
-		if l := m.Leg(); l.Load()+leg.Heavy <= lightest.Load() {
-			lightest = l
-		}
-		// Each further guard is one more path for observers, so it is used only when all before it are full.
-		crowded = m.Crowded()
-		if !crowded {
-			break
-		}
-	}
-	if crowded && guard.Crowded() {
-		o.Teams.Guards.Reinforce(maxBusyGuards)
-	}
-	if lightest == over {
-		end.WriteRecord(note[:])
-		return end
-	}
-	leg.CloseTaken(end)
-	return lightest.Branch(append(fixed.Append(nil, &leg.Call{Kind: leg.CallReturn}), note[:]...))
 }

@@ -99,7 +99,7 @@ func (r *rig) answers(guest *leg.Client, tether *leg.Tether) bool {
 	if err != nil {
 		r.Fatal(err)
 	}
-	end := guest.Leg(nil).Branch(append(fixed.Append(nil, &leg.Visit{Tether: tether.ID()}), sealed...))
+	end := guest.Leg().Branch(append(fixed.Append(nil, &leg.Visit{Tether: tether.ID()}), sealed...))
 	r.Pass(time.Second)
 	return end.Buffered() > 0
 }
@@ -241,8 +241,8 @@ func TestNoVisitBringsInTheFallbacks(t *testing.T) {
 	k, named := tetherAt(r.doors[0], h), r.tethered(h)
 	id := k.ID()
 	for filler := range 256 { // whatever the other fields say
-		k.Guest.Leg(nil).Branch(append(id[:], bytes.Repeat([]byte{byte(filler), 0}, 100)[filler%2:]...))
-		k.Guest.Leg(nil).Branch(append(id[:], bytes.Repeat([]byte{0, byte(filler)}, 100)...))
+		k.Guest.Leg().Branch(append(id[:], bytes.Repeat([]byte{byte(filler), 0}, 100)[filler%2:]...))
+		k.Guest.Leg().Branch(append(id[:], bytes.Repeat([]byte{0, byte(filler)}, 100)...))
 		if r.Pass(time.Second); !slices.Equal(r.tethered(h), named) {
 			t.Fatalf("the tethers go to %v, not to %v", r.tethered(h), named)
 		}
@@ -317,7 +317,7 @@ func FuzzVisit(f *testing.F) {
 		if id := k.ID(); named {
 			header = append(id[:], header...)
 		}
-		end := k.Guest.Leg(nil).Branch(header[:min(len(header), flow.MaxRecord)])
+		end := k.Guest.Leg().Branch(header[:min(len(header), flow.MaxRecord)])
 		if r.Pass(time.Second); !end.Closed() || end.Buffered() > 0 || !r.answers(k.Guest, k.Tether) {
 			t.Error("it was not refused, or the block is no longer served")
 		}

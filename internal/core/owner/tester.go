@@ -38,10 +38,14 @@ type tester struct {
 }
 
 // testWay is a ping's flow.
-type testWay struct{ end *flow.End }
+type testWay struct {
+	end *flow.End
+	via *leg.Member
+}
 
-func (w testWay) End() *flow.End { return w.end }
-func (testWay) Answered()        {}
+func (w testWay) End() *flow.End         { return w.end }
+func (w testWay) LegTrip() time.Duration { return w.via.RoundTrip() }
+func (testWay) Answered()                {}
 
 // plan makes sure that a test is due.
 func (t *tester) plan() {
@@ -79,12 +83,22 @@ func (t *tester) run() {
 		t.ping.Abort()
 		t.second = true
 		t.start()
-	case !t.via.TimelySince(t.sent - leastTest):
-		t.postpone() // the mesh has turned slow, and a lost ping proves nothing
 	default:
-		t.failed()
-		t.postpone()
+		t.judge()
 	}
+}
+
+// judge ends a test whose second ping is overdue, once it is clear that the mesh is not just slow.
+func (t *tester) judge() {
+	damning, next := t.via.Vouches(t.sent)
+	switch until := t.sent + leg.Patience; {
+	case damning:
+		t.failed()
+	case t.via.Up() && t.o.loop.Now() < until:
+		t.o.loop.At(&t.task, min(next, until))
+		return
+	}
+	t.postpone()
 }
 
 // failed blames the guard. If the last test failed too, the named heralds may be at fault,
@@ -132,11 +146,12 @@ func (t *tester) start() {
 			return nil
 		}
 		call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(current)}}
+		call.More = byte(len(heralds) - 1)
 		copy(call.Heralds[:], heralds)
 		if !link.Bare() {
 			call.Proof = leg.SignHello(link.Secret.Signer(leg.GateKey, current), hello)
 		}
-		return testWay{via.Call(call, hello)}
+		return testWay{via.Call(call, hello), via}
 	})
 	t.ping.Notify = func() { o.loop.Wake(&t.task) }
 	t.dueAt = t.sent + t.rtt.Timeout(max(leastTest, legsInATest*via.RoundTrip()), 2*leastTest)

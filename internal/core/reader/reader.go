@@ -1,5 +1,8 @@
 // Package reader sends a router's hellos on their way: it chooses the entry
-// that each goes through, and the heralds that the entry is to try.
+// that each goes through, and the plan that the entry is to follow.
+//
+// A site can fail its readers at will. So what becomes of a hello never changes
+// the entry. Only a control does, in which no site has a part.
 package reader
 
 import (
@@ -16,110 +19,119 @@ import (
 	"lanternwick.org/wick/internal/core/session"
 )
 
-const (
-	// While named heralds can be reached, one hello in fallbackEvery goes to the fallback heralds.
-	fallbackEvery = 4
-	// After this many hellos have come to nothing, every entry in use has had two.
-	reinforceAfter = 4
-	maxEntries     = 3
-	// Another entry goes first once it has brought this many replies in a row that the first did not.
-	missesAllowed = 2
-	// An entry behind the second friend goes first for this long at most.
-	favourFor = 30 * time.Minute
-)
+// step is how one hello is sent.
+type step struct {
+	leg.Plan
+	fallback bool // to the fallback heralds
+	byHerald bool // the straight way back may be what has failed
+}
+
+// steps are a stream's hellos in order. After the last, those from repeatFrom come round again.
+var steps = [...]step{
+	{},
+	{Plan: leg.Plan{More: 1, Listed: true, Path: flow.Vary}},
+	{Plan: leg.Plan{More: 6, Listed: true, Path: flow.Stray}, byHerald: true},
+	{Plan: leg.Plan{More: 6, Listed: true, Path: flow.Stray}},
+	{Plan: fallbackPlan, fallback: true, byHerald: true},
+}
+
+const repeatFrom = 2
+
+var fallbackPlan = leg.Plan{More: 1, Listed: true, Path: flow.Stray}
+
+// Config connects a Reader to the rest of a router.
+type Config struct {
+	Dialer   *leg.Dialer
+	Census   *census.Census
+	Teams    *leg.Teams
+	ByHerald bool // see node.Policy
+	// Holds says whether the router holds a block. An entry must not see who is first to visit a new one.
+	Holds func(claim.Address) bool
+	// Moved is called when hellos have a new entry.
+	Moved func()
+}
 
 // Reader chooses ways for one router.
 type Reader struct {
-	Loop     *sched.Loop
-	Census   *census.Census
-	Source   *rand.ChaCha8
-	Self     func() claim.Address // the router's own door, which others may not reach
-	ByHerald bool                 // see node.Policy
-	// Team returns the doors that hellos to a block go through.
-	Team func(block claim.Address) *leg.Team
+	Config
+	// Controls counts the tests of entries.
+	Controls uint64
 
-	favourite     *leg.Member   // nil for the team's first
-	favouredUntil time.Duration // if it is behind another friend
-	unanswered    int           // late retries since any site answered
-	misses        int
+	loop    *sched.Loop
+	rand    *rand.Rand
+	inquiry inquiry
+	misses  misses
+}
+
+// New returns a reader.
+func New(config Config) *Reader {
+	r := &Reader{Config: config, loop: config.Dialer.Loop, rand: rand.New(config.Dialer.Source)}
+	r.inquiry.Reader, r.inquiry.task.Run = r, r.inquiry.run
+	return r
 }
 
 // way is one hello's flow.
 type way struct {
-	r         *Reader
-	end       *flow.End
-	via, lead *leg.Member
+	r   *Reader
+	end *flow.End
+	via *leg.Member
 }
 
 // Send passes a hello for the claim of a record to an entry. It returns nil if none works.
 func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, seal func(session.Note) []byte) session.Way {
-	usable := r.entries(r.Team(link.Block), try)
+	own, team := r.Holds(link.Block), &r.Teams.Entries
+	if own {
+		team = &r.Teams.Guards
+	}
+	usable := team.Usable()
 	if len(usable) == 0 {
 		return nil
 	}
-	for _, m := range usable[:min(try.Failed, len(usable))] {
-		m.Probe()
+	via, step := usable[0], steps[min(try.Retry, repeatFrom+max(try.Retry-repeatFrom, 0)%(len(steps)-repeatFrom))]
+	if own {
+		via = usable[try.Retry%len(usable)]
 	}
-	for _, m := range usable {
-		if try.Stalled {
-			m.Leg().ProbePage()
-		}
+	if try.Stalled {
+		via.Leg().ProbePage()
 	}
-	via := usable[try.Failed%len(usable)]
-	// Every other retry does without the straight way back, which may be what has failed.
+	if !r.inquiry.quick() {
+		step.More = min(step.More, 1) // a slow mesh must not get more hellos for being slow
+	}
+
 	var back leg.Return
 	var note session.Note
-	if try.Failed%2 == 0 && !r.ByHerald && via.Door() != r.Self() {
-		back = leg.Return{Entry: via.Door(), Path: flow.Path(min(try.Failed/2, int(flow.Stray)))}
-		_, _ = r.Source.Read(back.Secret[:])
+	switch {
+	// Port 0 is where a block's holders talk, and one must not learn another's way.
+	case r.ByHerald || own || try.Service.Kind == session.TCP && try.Service.Port == 0 || via.Door() == r.Dialer.Self:
+	case step.byHerald:
+		note = session.NoteOf(via.Door()) // a crowded holder shares by entry
+	default:
+		back = leg.Return{Entry: via.Door(), Path: step.Path}
+		_, _ = r.Dialer.Source.Read(back.Secret[:])
 		fixed.Append(note[:0], &back)
-	} else if first := usable[0].Door(); !r.ByHerald && first != r.Self() {
-		note = session.NoteOf(first) // a crowded holder shares by entry, and any first try names this one
 	}
 	hello := seal(note)
-	call := r.call(link, record, try, hello)
-	call.Return = back.Secret
-	if call.Heralds[0] == (claim.Address{}) {
+	call := r.call(link, record, try, step, hello)
+	if call.Return = back.Secret; call.Heralds[0] == (claim.Address{}) {
 		return nil
 	}
-	return &way{r, via.Call(call, hello), via, usable[0]}
-}
-
-// entries returns the doors that a hello may go through, best first.
-func (r *Reader) entries(team *leg.Team, try session.Try) []*leg.Member {
-	if team.Role != leg.Entry {
-		return team.Usable()
+	w := &way{r, via.Call(call, hello), via}
+	if try.Retry > 0 && !own {
+		r.inquiry.open(via, len(hello))
+		r.missed(link.Block, try, usable)
 	}
-	if try.Failed >= reinforceAfter {
-		team.Reinforce(maxEntries)
-		r.unanswered++
-		if r.unanswered > maxEntries && r.unanswered%2 == 0 {
-			team.Renew()
-		}
-	}
-	usable := team.Usable()
-	// When no site has answered for long, that is an outage, and the second friend is tried too.
-	for _, m := range team.Members() {
-		if (r.unanswered > maxEntries || m == r.favourite && r.Loop.Now() < r.favouredUntil) && m.Up() && !slices.Contains(usable, m) {
-			usable = append(usable, m)
-		}
-	}
-	if i := slices.Index(usable, r.favourite); i > 0 {
-		usable = slices.Concat(usable[i:], usable[:i])
-	}
-	return usable
+	return w
 }
 
 // call asks for the heralds that the beacon names or, failing those, for the fallback heralds.
-func (r *Reader) call(link claim.Link, record *claim.Record, try session.Try, hello []byte) *leg.Call {
-	call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(&record.Claim), Pick: try.Pick, Stalled: try.Stalled, Failed: byte(min(try.Failed, 255))}}
-	named := record.Beacon.Heralds()
-	heralds := slices.DeleteFunc(slices.Clone(named), func(door claim.Address) bool { return !r.Census.Reaches(door) })
-	round, purpose := try.Failed, leg.GateKey
+func (r *Reader) call(link claim.Link, record *claim.Record, try session.Try, step step, hello []byte) *leg.Call {
+	call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(&record.Claim), Pick: try.Pick, Turn: byte(try.Retry)}, Plan: step.Plan}
+	heralds := slices.DeleteFunc(slices.Clone(record.Beacon.Heralds()), func(door claim.Address) bool { return !r.Census.Reaches(door) })
+	round, purpose := try.Retry, leg.GateKey
 	if len(heralds) > 0 {
-		round = try.Failed / fallbackEvery
+		round = (try.Retry - repeatFrom) / (len(steps) - repeatFrom)
 	}
-	fallback := len(heralds) == 0 || try.Failed%fallbackEvery == fallbackEvery-1
+	fallback := len(heralds) == 0 || step.fallback
 	// A secret link may be to a block that has since been made public.
 	if fallback && round%2 == 0 {
 		purpose = leg.VeilKey
@@ -132,27 +144,29 @@ func (r *Reader) call(link claim.Link, record *claim.Record, try session.Try, he
 		}
 	}
 	if fallback {
-		heralds = r.Census.Closest(call.Name.Target(), leg.Fallbacks+1) // our tables may differ by a door
+		heralds = r.fallbacks(call.Name)
 	}
 	copy(call.Heralds[:], heralds)
+	if call.Listed {
+		r.shuffle(call.Doors())
+	}
 	return call
+}
+
+// fallbacks returns one door more than a name has, since tables may differ by a door.
+func (r *Reader) fallbacks(name leg.Name) []claim.Address {
+	return r.Census.Closest(name.Target(), leg.Fallbacks+1)
+}
+
+func (r *Reader) shuffle(doors []claim.Address) {
+	r.rand.Shuffle(len(doors), func(i, j int) { doors[i], doors[j] = doors[j], doors[i] })
 }
 
 func (w *way) End() *flow.End { return w.end }
 
-// Answered judges the first entry. A site can make any entry look bad, so this
-// only puts another first, and never holds one down.
+func (w *way) LegTrip() time.Duration { return max(w.via.RoundTrip(), w.via.LastTrip()) }
+
 func (w *way) Answered() {
-	r := w.r
-	if w.via.Role != leg.Entry {
-		return // an owner has its own test of guards
-	}
-	r.misses++
-	if w.via == w.lead {
-		r.misses = 0
-	}
-	if r.misses >= missesAllowed || r.unanswered > maxEntries {
-		r.favourite, r.favouredUntil, r.misses = w.via, r.Loop.Now()+favourFor, 0
-	}
-	r.unanswered = 0
+	w.r.inquiry.acquit(w.via)
+	w.r.misses.answered()
 }

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -38,17 +39,17 @@ func newRig(t *testing.T) *rig {
 	for range 20 {
 		door := r.Stub()
 		door.Called = func(_ *leg.Client, _ *flow.End, header []byte) {
-			fixed.Cut(header, &r.last.Call)
-			r.last.entry = door.Address
+			var call leg.Call
+			if body, _ := fixed.Cut(header, &call); bytes.Equal(body, hello) {
+				r.last.Call, r.last.entry = call, door.Address
+			}
 		}
 		doors = append(doors, door)
 	}
 	r.Settle()
-	teams := r.Teams(r.Dialer(), nil, doors[:2], doors[2:4])
-	r.reader = &Reader{
-		Loop: r.Loop, Census: r.Census, Source: r.Source,
-		Self: func() claim.Address { return claim.Address{} }, Team: func(claim.Address) *leg.Team { return &teams.Entries },
-	}
+	dialer := r.Dialer()
+	teams := r.Teams(dialer, nil, doors[:2], doors[2:4])
+	r.reader = New(Config{Dialer: dialer, Census: r.Census, Teams: teams, Holds: func(claim.Address) bool { return false }, Moved: func() {}})
 	serving := claim.ServingKey{2}
 	r.record.Claim = claim.BlockKey{1}.Sign(solo.Network, 1, serving)
 	r.record.Beacon = serving.Announce(&r.record.Claim, nil, claim.Salt{}, []claim.Address{doors[4].Address, doors[5].Address, doors[6].Address})
@@ -58,7 +59,7 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) send(failed int) sent {
-	r.last.way = r.reader.Send(r.link, &r.record, session.Try{Failed: failed}, func(note session.Note) []byte {
+	r.last.way = r.reader.Send(r.link, &r.record, session.Try{Retry: failed, Service: session.Service{Port: 80}}, func(note session.Note) []byte {
 		fixed.Cut(note[:], &r.last.back)
 		return hello
 	})
@@ -74,7 +75,10 @@ func (r *rig) lose(heralds ...claim.Address) {
 }
 
 func (r *rig) wentToFallbacks(s sent) bool {
-	return slices.Equal(s.Doors(), r.Census.Closest(s.Name.Target(), leg.Fallbacks+1))
+	sorted := func(doors []claim.Address) []claim.Address {
+		return slices.SortedFunc(slices.Values(doors), claim.Address.Compare)
+	}
+	return slices.Equal(sorted(s.Doors()), sorted(r.Census.Closest(s.Name.Target(), leg.Fallbacks+1)))
 }
 
 // A stranger can mint doors to become a fallback herald.
@@ -85,7 +89,7 @@ func TestFallbackHeraldsAreNeverTheFirstChoice(t *testing.T) {
 	if s := r.send(0); !slices.Equal(s.Doors(), named[1:]) || s.Name != leg.OpenName(&r.record.Claim) {
 		t.Errorf("the first hello goes to %v", s.Doors())
 	}
-	if !r.wentToFallbacks(r.send(fallbackEvery - 1)) {
+	if !r.wentToFallbacks(r.send(len(steps) - 1)) {
 		t.Error("they are not tried when the named ones fail")
 	}
 	if r.lose(named[1:]...); !r.wentToFallbacks(r.send(0)) {
@@ -106,34 +110,59 @@ func TestASecretLinkPassesTheGateAndIsVeiledFromFallbackHeralds(t *testing.T) {
 	r.link.Secret = claim.Secret{3}
 	gated := &leg.Tether{Claim: r.record.Claim, Gate: r.link.Secret.Signer(leg.GateKey, &r.record.Claim).Public()}
 	veiled := &leg.Tether{Gate: r.link.Secret.Signer(leg.VeilKey, &r.record.Claim).Public()}
-	for failed, tether := range map[int]*leg.Tether{0: gated, fallbackEvery - 1: veiled} {
+	for failed, tether := range map[int]*leg.Tether{0: gated, len(steps) - 1: veiled} {
 		if s := r.send(failed); s.Name != tether.Name() || !tether.Admits(s.Proof, hello) {
 			t.Errorf("after %d failures the hello does not fit its tether", failed)
 		}
 	}
 }
 
-func TestARetryTakesAnotherEntryAndAnotherWayBack(t *testing.T) {
+func TestRetriesKeepTheEntryAndTakeOtherWays(t *testing.T) {
 	r := newRig(t)
-	first, retry := r.send(0), r.send(1)
-	if first.back.Entry != first.entry || first.back.Secret != first.Return || first.Return == (leg.ReturnSecret{}) {
-		t.Errorf("the first hello asks for %+v", first.back)
+	first := r.send(0)
+	if first.back.Entry != first.entry || first.back.Secret != first.Return || first.Return == (leg.ReturnSecret{}) || first.Plan != (leg.Plan{}) {
+		t.Errorf("the first hello asks for %+v, by %+v", first.back, first.Plan)
 	}
-	if retry.entry == first.entry || retry.back != (leg.Return{Entry: first.entry}) || retry.Return != (leg.ReturnSecret{}) {
-		t.Errorf("the retry goes by %v, and asks for %+v", retry.entry, retry.back)
+	byHerald := 0
+	for n := 1; n <= 20; n++ {
+		retry := r.send(n)
+		if retry.entry != first.entry || retry.back.Entry != first.entry || retry.Path == flow.Best || !retry.Listed {
+			t.Errorf("retry %d goes by %v and %+v, and asks for %+v", n, retry.entry, retry.Plan, retry.back)
+		}
+		if retry.More > 1 {
+			t.Errorf("retry %d goes to %d more heralds, though no control has shown that the mesh is quick", n, retry.More)
+		}
+		if retry.Return == (leg.ReturnSecret{}) && retry.back == (leg.Return{Entry: first.entry}) {
+			byHerald++
+		}
+	}
+	if byHerald < 10 || byHerald > 15 {
+		t.Errorf("%d of 20 retries do without the straight way back", byHerald)
 	}
 }
 
-func TestAnEntryGoesFirstAfterItsRepliesComeInARow(t *testing.T) {
+func TestAHelloFromOneHolderToAnotherNamesNoEntry(t *testing.T) {
 	r := newRig(t)
-	first := r.send(0).entry
-	for _, failed := range []int{1, 0, 1} {
-		r.send(failed).way.Answered()
-		if r.send(0).entry != first {
-			t.Error("a single miss changes the entry")
+	for retry := range len(steps) {
+		r.reader.Send(r.link, &r.record, session.Try{Retry: retry}, func(note session.Note) []byte {
+			if note != (session.Note{}) {
+				t.Errorf("retry %d has the note %x", retry, note)
+			}
+			return hello
+		})
+	}
+}
+
+func TestManyBlocksThatAreMissedBringInTheStandbyAndNoOther(t *testing.T) {
+	r := newRig(t)
+	used := map[claim.Address]bool{}
+	for n := range 10 * missesAllowed {
+		r.link.Block[0] = byte(n)
+		if used[r.send(missedAfter).entry] = true; n < missesAllowed && len(used) > 1 {
+			t.Fatalf("%d blocks are enough", n)
 		}
 	}
-	if r.send(1).way.Answered(); r.send(0).entry == first {
-		t.Error("two in a row do not")
+	if len(used) != 2 {
+		t.Errorf("%d entries were used", len(used))
 	}
 }

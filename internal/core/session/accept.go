@@ -18,10 +18,6 @@ const (
 	// Hellos cost three key exchanges each; this keeps them to about half a core.
 	helloGap   = 500 * time.Microsecond
 	helloBurst = 1000
-	// Answering a race twice saves a round trip if one way is dead. If readers
-	// race because the line is full, it fills it further. So it is rationed.
-	duplicateGap   = 250 * time.Millisecond
-	duplicateBurst = 32
 )
 
 // Holder is a block that this router may answer for.
@@ -54,8 +50,8 @@ func (h *Holder) mark(id streamID) [8]byte {
 
 // Serve answers the hello that arrived first on end, by way of a herald. It
 // returns the stream, or nil if the hello needs none: a ping, or one refused.
-// An admitted reader's note goes to noted, which returns the flow to answer on.
-func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(Note) *flow.End) *Stream {
+// Before it answers an admitted reader, it tells noted what that has said of the way.
+func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(back *Note, stalled bool)) *Stream {
 	s := m.serve(end, record, holder, herald, noted)
 	if s == nil {
 		end.Close()
@@ -63,7 +59,7 @@ func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald cla
 	return s
 }
 
-func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(Note) *flow.End) *Stream {
+func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(back *Note, stalled bool)) *Stream {
 	if end.Closed() || !m.hellos.Take(m.Loop.Now(), helloGap, helloBurst) {
 		return nil
 	}
@@ -91,9 +87,11 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald cla
 	if s != nil {
 		s.hearFarewell(&h)
 	}
-	if h.Note != NoteOf(h.Note.entry()) {
-		c.End = noted(h.Note)
+	back := &h.Note
+	if h.Note == NoteOf(h.Note.entry()) {
+		back = nil
 	}
+	noted(back, h.Stalled && s != nil && s.sent > h.Received)
 	from := originOf(&h, holder.Block, herald)
 	if outcome := m.judge(&h, s, holder, from); outcome != outcomeAttached {
 		if outcome == outcomeElsewhere && len(early) > 0 {
@@ -120,9 +118,6 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 	case h.Service.Kind == Ping:
 		return outcomePong
 	case resumes && s != nil && s.ticket == h.Resume:
-		if h.Ping != 0 && h.Ping == s.visitor.ping && len(s.attachments) > 0 && s.sent > h.Received {
-			return outcomeQueued
-		}
 	case resumes && h.Resume.Holder == holder.mark(h.ID):
 		return outcomeGone
 	case resumes, s != nil && s.established:
@@ -158,11 +153,11 @@ func (m *Manager) visit(h *hello, early []byte, link claim.Link, holder *Holder,
 // answer attaches the channel that a hello came by.
 func (s *Stream) answer(c *channel.Channel, h *hello) {
 	m, now := s.m, s.m.Loop.Now()
+	s.detach(func(a *attachment) bool { return a.channel.End.Closed() && a.channel.End.Buffered() == 0 })
 	s.makeWay()
 	s.attempt, s.visitor.stamp, s.heard = h.Attempt, max(s.visitor.stamp, h.Stamp), now
-	muted := len(s.attachments) > 0 && !m.duplicates.Take(now, duplicateGap, duplicateBurst)
 	s.attachments = append(s.attachments, &attachment{
-		channel: c, attempt: h.Attempt, began: now, ready: true, muted: muted, sent: h.Received, arrived: s.received,
+		channel: c, attempt: h.Attempt, began: now, ready: true, sent: h.Received, arrived: s.received,
 	})
 	c.Send(fixed.Append(m.buffer(), &reply{Received: s.received, Ticket: s.ticket}))
 	s.spoke = now

@@ -15,24 +15,31 @@ const (
 	smallRecord = 2 << 10
 	largeRecord = 14 << 10
 	bulkAfter   = 32 << 20
+	// recordOverhead is a record's length, kind and authenticator.
+	recordOverhead = 2 + 1 + 16
 )
 
 // maxAttachments bounds a race.
 const maxAttachments = 5
 
-// attachment is a stream's use of one flow. A reader may race several. The
-// holder may send on all of them until it hears which one the reader chose.
+// attachment is a stream's use of one flow. A reader may race several. Only
+// the oldest carries data, so a race never sends a page twice. When the holder
+// hears the reader on a later one, it drops those before it.
 type attachment struct {
-	channel *channel.Channel
-	attempt uint32
-	began   time.Duration
-	way     Way // only at the reader, like pick
-	pick    byte
-	ready   bool   // the handshake is done on this side
-	muted   bool   // it gets no data until the reader has chosen it
-	sent    uint64 // offset of the next byte to send
-	partial int    // bytes that have come of the next record
-	arrived uint64 // offset of the next byte to arrive
+	channel   *channel.Channel
+	attempt   uint32
+	began     time.Duration
+	way       Way // only at the reader, like pick
+	pick      byte
+	ready     bool   // the handshake is done on this side
+	sent      uint64 // offset of the next byte to send
+	arrived   uint64 // offset of the next byte to arrive
+	announced uint64 // offset up to which the flow has been told to expect bytes
+
+	// At the reader.
+	resumedAt uint64        // the offset that its hello gave
+	partial   int           // bytes that have come of the next record
+	partialAt time.Duration // when the first of them came
 }
 
 func (s *Stream) detach(unwanted func(*attachment) bool) {
@@ -63,33 +70,40 @@ func (s *Stream) receive() {
 		for s.err == nil && s.canTake() {
 			record, ok := a.channel.Next()
 			if !ok {
-				// Behind a long queue a record trickles in. A rescue would only lengthen the queue.
-				if partial := a.channel.End.Buffered(); partial != a.partial {
-					if a.partial = partial; partial > 0 && a.ready && s.dialer != nil {
-						s.hear(a)
-						s.active = s.heard
-					}
-				}
+				s.hearPart(a)
 				if a.channel.End.Closed() {
 					s.drop(a)
 				}
 				break
 			}
-			if s.handle(a, record) != nil {
+			if a.partial = 0; s.handle(a, record) != nil {
 				s.leave(recordReset, ErrReset)
 			}
 		}
 	}
 }
 
+// hearPart notes that more of a record has come. Behind a long queue one trickles in.
+func (s *Stream) hearPart(a *attachment) {
+	partial := a.channel.End.Buffered()
+	if !a.ready || s.dialer == nil || partial <= a.partial {
+		return
+	}
+	if a.partial == 0 {
+		a.partialAt = s.m.Loop.Now()
+	}
+	a.partial, s.heard, s.active = partial, s.m.Loop.Now(), s.m.Loop.Now()
+}
+
 // hear notes a sign of life on a ready attachment.
 func (s *Stream) hear(a *attachment) {
 	if s.dialer != nil {
-		s.dialer.tries, s.dialer.pick = tries{}, a.pick
+		s.dialer.tries, s.dialer.pick = tries{last: s.dialer.last}, a.pick
+		s.land()
 	} else if !s.established && s.visitor.timed {
 		s.m.pool.roundTrips.Observe(min(s.m.Loop.Now()-a.began, freshFor))
 	}
-	s.heard, s.established, a.muted = s.m.Loop.Now(), true, false
+	s.heard, s.established = s.m.Loop.Now(), true
 	if len(s.attachments) > 1 {
 		// A reader only speaks on the attachment it chose, and gives up on a
 		// rescue once the old one speaks again.
@@ -135,9 +149,6 @@ func (s *Stream) takeAck(body []byte) error {
 	consumed := max(s.peerConsumed, min(progress.Consumed, s.sent, s.written()))
 	s.moved(int(consumed - s.peerConsumed))
 	s.peerConsumed, s.peerWindow = consumed, min(int(progress.Window), maxUnread)
-	if s.dialer == nil {
-		s.visitor.ping = progress.Pings
-	}
 	return s.acknowledged(progress.Received)
 }
 
@@ -187,7 +198,7 @@ func (s *Stream) progress() ack {
 	if s.inEnded {
 		consumed-- // the end is no byte
 	}
-	return ack{Received: s.received, Consumed: consumed, Window: uint32(s.window()), Pings: s.pings}
+	return ack{Received: s.received, Consumed: consumed, Window: uint32(s.window())}
 }
 
 // ackDue reports whether the other end has much news to hear, or has long waited for some.
@@ -197,31 +208,34 @@ func (s *Stream) ackDue() bool {
 	return s.ackOwed || news >= ackEvery || news > 0 && s.m.Loop.Now() >= s.spoke+quiet
 }
 
-// send gives every ready attachment as much as its flow has room for.
+// send gives the attachment in use as much as its flow has room for.
 func (s *Stream) send() {
 	if s.ackDue() {
 		s.sendAck(recordAck)
 	}
-	for _, a := range s.attachments {
-		if !a.ready || a.muted {
-			continue
-		}
-		for a.sent < s.written() && a.channel.End.Room() > largeRecord {
-			record, size := append(s.m.buffer(), recordData), smallRecord
-			if a.sent >= bulkAfter {
-				size = largeRecord
-			}
-			n := s.out.Peek(record[1:1+size], int(a.sent-s.acked))
-			a.channel.Send(record[:1+n])
-			s.active = s.m.Loop.Now()
-			a.sent += uint64(n)
-		}
-		if s.outEnded && a.sent == s.written() {
-			a.channel.Send(append(s.m.buffer(), recordEnd))
-			a.sent++
-		}
-		s.sent = max(s.sent, a.sent)
+	if !s.attached() {
+		return
 	}
+	a := s.attachments[0]
+	if foreseen := s.foreseen(); foreseen != a.announced {
+		a.channel.End.Expect((foreseen - min(a.sent, foreseen)) * (smallRecord + recordOverhead) / smallRecord)
+		a.announced = foreseen
+	}
+	for a.sent < s.written() && a.channel.End.Room() > largeRecord {
+		record, size := append(s.m.buffer(), recordData), smallRecord
+		if a.sent >= bulkAfter {
+			size = largeRecord
+		}
+		n := s.out.Peek(record[1:1+size], int(a.sent-s.acked))
+		a.channel.Send(record[:1+n])
+		s.active = s.m.Loop.Now()
+		a.sent += uint64(n)
+	}
+	if s.outEnded && a.sent == s.written() {
+		a.channel.Send(append(s.m.buffer(), recordEnd))
+		a.sent++
+	}
+	s.sent = max(s.sent, a.sent)
 	if v := s.visitor; v != nil && s.sent == s.written() && s.sent > v.asked && s.wantsAck() {
 		v.asked = s.sent
 		s.sendAck(recordPing)
@@ -229,9 +243,6 @@ func (s *Stream) send() {
 }
 
 func (s *Stream) sendAck(kind byte) {
-	if kind == recordPing {
-		s.pings++
-	}
 	for _, a := range s.attachments {
 		// Data leaves some room, so none at all means a peer that does not read.
 		if a.ready && a.channel.End.Room() > 0 {

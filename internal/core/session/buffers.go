@@ -9,8 +9,8 @@ const (
 	// maxUnread is the largest window: how far a writer may run ahead of the program that reads.
 	maxUnread   = 8 << 20
 	leastWindow = 4 * ackEvery
-	// maxUnsent is how far a writer may run ahead of the flow.
-	maxUnsent = 128 << 10
+	// maxUnsent is how far a writer may run ahead of the flow. The size of a shorter answer is known at once.
+	maxUnsent = 256 << 10
 	// leastBuffer is what a visitor has once its first page is delivered.
 	leastBuffer = 16 << 10
 )

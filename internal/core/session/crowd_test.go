@@ -8,7 +8,6 @@ import (
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/fixed"
-	"lanternwick.org/wick/internal/core/flow"
 )
 
 const heralds = 8
@@ -20,7 +19,7 @@ func (w *site) start(herald byte, note Note, request []byte) *channel.Channel {
 	near, end := w.flows.Pipe()
 	c, _ := channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &h))
 	record, _ := end.ReadRecord()
-	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald}, func(Note) *flow.End { return end })
+	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald}, func(*Note, bool) {})
 	if _, ok := c.Next(); ok {
 		c.Send(append([]byte{recordData}, request...))
 	}
@@ -93,10 +92,7 @@ func TestANoteThatOnlyNamesAnEntryAsksForNoWayBack(t *testing.T) {
 		near, end := w.flows.Pipe()
 		_, _ = channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &hello{Attempt: 1, Note: note}))
 		record, _ := end.ReadRecord()
-		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(Note) *flow.End {
-			asked = true
-			return end
-		})
+		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(back *Note, _ bool) { asked = back != nil })
 		if asked != want {
 			t.Errorf("note %x: a way back was asked for: %v", note, asked)
 		}

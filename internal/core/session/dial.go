@@ -16,13 +16,18 @@ const maxRefusals = 3
 // dialer is the reader's half of a stream: it makes the attachments.
 type dialer struct {
 	tries
-	dialled  time.Duration
-	early    int // bytes at the start of out that a hello may carry
-	pick     byte
-	pinged   time.Duration
-	stalls   int // attachments in a row that were answered, and soon fell silent
-	parked   bool
-	refusers [][8]byte // the holders whose service did not take the stream
+	dialled   time.Duration
+	early     int // bytes at the start of out that a hello may carry
+	pick      byte
+	pinged    time.Duration
+	stalls    int           // attachments in a row that were answered, and then left for being too slow
+	roundTrip time.Duration // of the last hello that was answered
+	refusers  [][8]byte     // the holders whose service did not take the stream
+
+	window *window
+	flying bool          // it has a place there
+	queued bool          // it waits for one
+	landAt time.Duration // when it loses the place if it has had no answer; 0 until it has sent a hello
 
 	probe     func(*claim.Claim, []byte) Way // for Probe: sends its one hello
 	repeat    *repeat                        // nil once anything unsafe to repeat is written
@@ -43,6 +48,7 @@ func (m *Manager) Dial(link claim.Link, service Service, early []byte) *Stream {
 func (m *Manager) dial(id streamID, link claim.Link, service Service, opening []byte, early int) *Stream {
 	s := m.newStream(id, link, service)
 	s.dialer = &dialer{dialled: m.Loop.Now(), early: early}
+	s.joinWindow()
 	s.out.Write(opening)
 	s.hold(len(opening))
 	m.Loop.Wake(&s.task)
@@ -72,7 +78,7 @@ func (s *Stream) attach(current *claim.Claim) bool {
 	if d.probe != nil {
 		way = d.probe(current, seal(Note{}))
 	} else {
-		way = m.Send(s.link, Try{Failed: s.failed(), Pick: d.pick, Stalled: s.attached()}, seal)
+		way = m.Send(s.link, Try{Retry: s.retry(), Pick: d.pick, Stalled: s.silent(), Service: s.service}, seal)
 	}
 	if way == nil {
 		return false
@@ -83,9 +89,9 @@ func (s *Stream) attach(current *claim.Claim) bool {
 	}
 	counter.attempt++
 	s.makeWay()
-	c.End = way.End()
+	c.End, m.legTrip = way.End(), way.LegTrip()
 	s.attachments = append(s.attachments, &attachment{
-		channel: c, attempt: counter.attempt, began: m.Loop.Now(), way: way, pick: d.pick, arrived: s.received,
+		channel: c, attempt: counter.attempt, began: m.Loop.Now(), way: way, pick: d.pick, arrived: s.received, resumedAt: s.received,
 	})
 	c.End.Watch(&s.task)
 	return true
@@ -103,9 +109,7 @@ func (s *Stream) hello(attempt uint32, note Note) []byte {
 	if early > 0 {
 		h.Stamp = s.m.Unix() / stampStep * stampStep
 	}
-	if s.attached() && now < s.heard+longestWait {
-		h.Ping = s.pings
-	}
+	h.Stalled = s.silent()
 	message := fixed.Append(s.m.buffer(), &h)
 	return message[:len(message)+s.out.Peek(message[len(message):][:early], 0)]
 }
@@ -120,40 +124,35 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		return errRecord
 	}
 	d, now := s.dialer, s.m.Loop.Now()
-	if r.Outcome != outcomeQueued { // which says that the old way is no worse
-		a.way.Answered()
+	a.way.Answered()
+	d.roundTrip = now - a.began
+	s.m.roundTrips.Observe(min(d.roundTrip, 2*s.m.timeout()))
+	// A busy holder's prompt refusal is no reason to send it more.
+	if r.Outcome != outcomeElsewhere {
+		d.window.answered(a.began, now)
 	}
-	timely := s.m.observe(now - a.began)
+	s.land()
 	switch {
 	case r.Outcome == outcomePong && s.service.Kind == Ping:
 		s.established, s.inEnded = true, true
 		s.finish(ErrClosed)
 	case r.Outcome == outcomeRefused:
 		s.finish(ErrRefused)
-	case r.Outcome == outcomeQueued:
-		s.drop(a)
-		d.queued = true
 	case r.Outcome == outcomeElsewhere,
 		r.Outcome == outcomeAttached && d.standsFor != nil && r.Ticket.Holder == d.standsFor.ticket.Holder:
 		s.drop(a)
-		d.misled, d.pick = d.misled+1, a.pick+1
-		if timely && s.established {
-			s.m.retries.Refund(retryPrice * 3 / 4) // it must be asking when its own holder is back
-		}
+		d.misled, d.pick, d.away = d.misled+1, a.pick+1, d.away || a.channel.Notified
 	case r.Outcome != outcomeAttached:
 		return ErrReset
 	default:
-		return s.attachTo(a, &r, timely)
+		return s.attachTo(a, &r)
 	}
 	return nil
 }
 
-func (s *Stream) attachTo(a *attachment, r *reply, timely bool) error {
+func (s *Stream) attachTo(a *attachment, r *reply) error {
 	d := s.dialer
-	if timely && (d.misled == 0 || s.established) { // a place in a busy holder's queue is no reason to send it more
-		s.m.retries.Refund(time.Duration(d.paid)*retryPrice + retryPrice/4)
-	}
-	if old := s.attachments[0]; old.ready && s.heard < old.began+longestWait {
+	if old := s.attachments[0]; old.ready && s.received < old.resumedAt+pageSize {
 		d.stalls++
 	} else {
 		d.stalls = 0
@@ -186,7 +185,7 @@ func (s *Stream) turnedAway(refused bool) {
 		s.detachAll()
 		s.ticket, s.established, s.sent, s.peerConsumed, d.pick = ticket{}, false, 0, 0, d.pick+1
 		if !refused {
-			d.tries = tries{hellos: 1, misled: 1, last: s.m.Loop.Now()} // so that the next is paid for
+			d.tries = tries{hellos: 1, misled: 1, last: s.m.Loop.Now()}
 		}
 	case refused:
 		s.finish(ErrRefused)

@@ -47,7 +47,7 @@ func TestASilentHelloIsRaced(t *testing.T) {
 	}
 	r.step(second * 3 / 4)
 	if last := r.paths[len(r.paths)-1]; !stream.Established() || first.answered || !last.answered ||
-		first.try.Failed != 0 || last.try != (Try{Failed: 1, Pick: first.try.Pick}) {
+		first.try.Retry != 0 || last.try != (Try{Retry: 1, Pick: first.try.Pick}) {
 		t.Errorf("after 1.75 s the tries are %+v and %+v", first, last)
 	}
 }
@@ -81,30 +81,35 @@ func TestAStreamThatFallsSilentInMidAnswerIsRescued(t *testing.T) {
 	w.step(6)
 	dead, had := w.paths[0], v.bytes
 	dead.stalled = true
-	if w.step(3 * second); v.bytes < had+100<<10 || w.paths[len(w.paths)-1].try != (Try{Failed: 1, Pick: dead.try.Pick, Stalled: true}) {
+	if w.step(3 * second); v.bytes < had+100<<10 || w.paths[len(w.paths)-1].try != (Try{Retry: 1, Pick: dead.try.Pick, Stalled: true}) {
 		t.Fatalf("3 s later %d more bytes have come", v.bytes-had)
 	}
 	w.step(30 * second)
 	v.expect(t, "the download", 4096, time.Minute)
 }
 
-// A queue holds up the answer and not the pings, and so does a router that drops one direction.
-func TestAQueuedDownloadStaysWhereItIsForAWhile(t *testing.T) {
+// A full link passes a few bytes a second, and so may a hostile router.
+func TestADownloadThatTricklesStaysWhereItIsForAWhile(t *testing.T) {
 	w := newSite()
 	stream := w.dial()
 	v := w.ask(stream, download)
 	w.step(6)
-	queued := w.paths[0]
+	queued, trickle := w.paths[0], make([]byte, 32)
 	queued.stalled = true
 	had := v.bytes
-	for range 7 * second {
-		queued.near.Pass(queued.far)
+	for step := range 7 * second {
+		if queued.near.Pass(queued.far); step%second == 0 {
+			queued.near.Write(trickle[:queued.far.Read(trickle)])
+		}
 		w.step(1)
 	}
-	if v.bytes > had+maxUnsent || stream.Attempts() != 2 {
+	if v.bytes > had+128<<10 || stream.Attempts() != 1 {
 		t.Fatalf("in 7 s it made %d attempts and was sent %d bytes again", stream.Attempts(), v.bytes-had)
 	}
-	w.step(30 * second)
+	for range 30 {
+		queued.near.Write(trickle[:queued.far.Read(trickle)])
+		w.step(second)
+	}
 	v.expect(t, "the download", 4096, time.Minute)
 }
 
@@ -122,7 +127,7 @@ func TestABacklogDoesNotDelayAFreshStream(t *testing.T) {
 	way = true
 	r.reader.RetryAll()
 	fresh := r.reader.Dial(claim.Link{}, Service{}, nil)
-	if r.step(3); !fresh.Established() || len(r.hellos) > 2*backlogBurst {
+	if r.step(3); !fresh.Established() || len(r.hellos) > 256 {
 		t.Errorf("%d hellos went at once", len(r.hellos))
 	}
 	if r.step(8 * second); established() != 1000 {

@@ -64,7 +64,7 @@ func (w *site) flood(sessions int, herald byte, request []byte) {
 		near, end := w.flows.Pipe()
 		c, _ := channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &h))
 		record, _ := end.ReadRecord()
-		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald}, func(Note) *flow.End { return end })
+		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{herald}, func(*Note, bool) {})
 		if _, ok := c.Next(); ok {
 			c.Send(append([]byte{recordData}, request...))
 		}
@@ -236,7 +236,7 @@ func TestRacesAreNotAllAnsweredTwice(t *testing.T) {
 		near, end := w.flows.Pipe()
 		_, _ = channel.Dial(near, w.reader.Source, &current, 0, append(fixed.Append(nil, &h), page...))
 		record, _ := end.ReadRecord()
-		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(Note) *flow.End { return end })
+		w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(*Note, bool) {})
 		ends = append(ends, near)
 	}
 	w.step(10 * second)
@@ -330,7 +330,7 @@ func (w *site) knock(h hello, early []byte) *channel.Channel {
 	near, end := w.flows.Pipe()
 	c, _ := channel.Dial(near, w.reader.Source, &current, 0, append(fixed.Append(nil, &h), early...))
 	record, _ := end.ReadRecord()
-	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(Note) *flow.End { return end })
+	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(*Note, bool) {})
 	return c
 }
 

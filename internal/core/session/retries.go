@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,76 +9,66 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
-// Hellos go unanswered when a way is dead, and also when the mesh or this router
-// is overloaded. More hellos cure the first and feed the second. So a router's
-// streams share one budget for retries, which timely answers refund.
+// Only the reader retries. The gap between a stream's hellos is a share of the
+// silence so far, so it grows exponentially, up to Manager.longestGap.
 const (
-	retryPrice = 3 * time.Second
-	retryBurst = 64
-	// The last quarter is kept for each stream's first youngRetries, so that streams
-	// which wait for a dead block do not hold up the others.
-	youngRetries = 4
-	// After a flow breaks the next one starts at once, then at gaps that grow by retryGap.
+	// After a flow has closed, the gap is at least retryGap for each hello so far. After silence it is at least the timeout.
 	retryGap = 100 * time.Millisecond
-
-	// Hellos of streams that are no longer fresh are paced, so that fresh ones find room.
-	backlogGap   = 5 * time.Millisecond
-	backlogBurst = 128
+	// The longest gap grows by this for each block that the router is reading.
+	gapPerBlock = 125 * time.Millisecond
 
 	// usualRoundTrip is assumed until the mesh has shown better.
 	usualRoundTrip = 750 * time.Millisecond
 	leastTimeout   = usualRoundTrip * 5 / 3
+	// A hello takes at least as long as this many round trips of its first leg.
+	legsInATrip = 3
 )
 
 // tries is what a stream has done since it last heard from its holder.
 type tries struct {
 	hellos    int
-	paid      int           // those of them that the budget paid for
 	misled    int           // those that busy or other holders answered
-	queued    bool          // the holder has said that its bytes are merely late
-	gated     bool          // the next waits for its turn among the backlog
 	last      time.Duration // when the newest was sent
-	notBefore time.Duration // set while there is no claim, way or budget
+	notBefore time.Duration // set while there is no claim or way
+	away      bool          // a guard has said that it has lost a holder
+	hurried   bool          // the router has a new way, so the next is due now
+}
+
+// Counts are the hellos that a router has sent as a reader.
+type Counts struct {
+	Hellos  uint64
+	Retries uint64 // those that were not the first of their stream
+	Stalls  uint64 // retries of a stream that was answered and then fell silent, or nearly
 }
 
 // timeout is how long an answer may take before something else is tried. A router
-// measures few round trips, and blocks choose them, so their spread counts only so far.
+// measures few round trips, and blocks choose them, so those count only so far.
+// No block has a say in the round trip of the router's own leg.
 func (m *Manager) timeout() time.Duration {
-	return max(leastTimeout, min(m.roundTrips.Timeout(0, 0), 2*m.roundTrips.Mean(), longestWait/2))
+	return max(leastTimeout, legsInATrip*m.legTrip, min(m.roundTrips.Timeout(0, 0), 2*m.roundTrips.Mean(), longestWait/2))
 }
 
-// observe takes a hello's round trip, and reports whether it was within the timeout.
-func (m *Manager) observe(roundTrip time.Duration) (timely bool) {
-	timeout := m.timeout()
-	m.roundTrips.Observe(min(roundTrip, 2*timeout))
-	return roundTrip <= timeout
+// longestGap is short while few blocks are wanted, so that an outage's end is soon noticed.
+func (m *Manager) longestGap() time.Duration {
+	return max(m.timeout()*3/2, min(gapPerBlock*time.Duration(len(m.windows)), longestWait))
 }
 
-// Retry wakes the streams that wait for a block's claim, or for a way to it.
+// Retry wakes the streams that wait for a block's claim.
 func (m *Manager) Retry(block claim.Address) {
-	m.unpark(func(s *Stream) bool { return s.link.Block == block })
+	if m.windows[block] != nil {
+		m.wake(func(s *Stream) bool { return s.link.Block == block && s.dialer.notBefore != 0 })
+	}
 }
 
-// RetryAll is Retry for every block.
-func (m *Manager) RetryAll() { m.unpark(func(*Stream) bool { return true }) }
+// RetryAll says that the router has a new way. Every stream that awaits an answer tries it.
+func (m *Manager) RetryAll() { m.wake(func(s *Stream) bool { return !s.attached() }) }
 
-func (m *Manager) unpark(wanted func(*Stream) bool) {
-	for _, s := range slices.Backward(m.parked) {
-		if s.err == nil && wanted(s) {
-			s.dialer.parked, s.dialer.notBefore = false, 0
+func (m *Manager) wake(wanted func(*Stream) bool) {
+	for _, s := range slices.Backward(m.streams) {
+		if s.dialer != nil && wanted(s) {
+			s.dialer.notBefore, s.dialer.hurried = 0, true
 			m.Loop.Wake(&s.task)
 		}
-	}
-	m.parked = slices.DeleteFunc(m.parked, func(s *Stream) bool { return s.err != nil || !s.dialer.parked })
-}
-
-func (s *Stream) park() {
-	m := s.m
-	if len(m.parked) > 2*len(m.streams) {
-		m.unpark(func(*Stream) bool { return false })
-	}
-	if !s.dialer.parked {
-		s.dialer.parked, m.parked = true, append(m.parked, s)
 	}
 }
 
@@ -94,11 +85,21 @@ func (s *Stream) redial() time.Duration {
 		d.pinged = now
 		s.sendAck(recordPing)
 	}
-	if now >= s.nextHello() {
+	if d.flying && d.landAt != 0 && now >= d.landAt {
+		d.window.late(d.landAt-s.m.timeout(), now)
+		s.land()
+	}
+	if now >= s.nextHello() && s.fly() {
 		s.try()
 	}
-	if d.gated {
-		return s.nextPing() // the gate runs the task again
+	if d.flying && d.landAt == 0 {
+		s.land() // it was given a place, and has no use for it
+	}
+	switch {
+	case d.queued:
+		return s.nextPing()
+	case d.flying:
+		return min(s.nextPing(), s.nextHello(), d.landAt)
 	}
 	return min(s.nextPing(), s.nextHello())
 }
@@ -125,71 +126,60 @@ func (s *Stream) nextPing() time.Duration {
 	return min(s.heard+min(max(s.heard-s.active, quiet), longestWait), max(s.spoke, s.dialer.pinged)+longestWait)
 }
 
+// silent reports whether an attached stream has heard nothing since its last ping.
+func (s *Stream) silent() bool { return s.attached() && s.dialer.pinged > s.heard }
+
 func (s *Stream) nextHello() time.Duration {
-	d, timeout := s.dialer, s.m.timeout()
-	race := d.last + min(timeout*time.Duration(15+d.hellos)/16, longestWait)
+	d := s.dialer
+	timeout, waited := max(s.m.timeout(), d.roundTrip*3/2), d.last-s.heard
+	due := d.last + max(timeout, min(waited/2, s.m.longestGap()))
 	switch {
+	case d.hurried, len(s.attachments) == 0 && d.hellos == 0:
+		due = 0
 	case len(s.attachments) == 0:
-		race = d.last + min(retryGap*time.Duration(d.hellos), timeout)
+		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), s.m.longestGap())
 	case !s.attached():
-	case d.pinged <= s.heard || !s.canTake():
+	case !s.canTake():
 		return sched.Never
-	case d.queued:
-		race = max(race, s.heard+longestWait)
-	case d.hellos == 0:
-		race = d.pinged + timeout
+	case s.silent() && d.hellos == 0:
+		due = d.pinged + timeout
+	case s.silent():
+	case s.attachments[0].partial == 0:
+		return sched.Never
+	default:
+		// A trickle shows a queue, and is no progress. Another path may have a shorter one.
+		due = max(s.attachments[0].partialAt, d.last) + sched.Doubled(max(timeout, longestWait), d.stalls, patience)
 	}
-	return max(race, d.notBefore)
+	return max(due, d.notBefore)
 }
 
-// failed counts the flows that broke or stayed silent since the stream last heard, and those that stalled.
-func (s *Stream) failed() int {
-	if s.established {
-		return s.dialer.hellos - s.dialer.misled + 1 + s.dialer.stalls
+// retry counts the stream's hellos since it last heard, and its attachments that stalled.
+// A flow that was closed in use has only met a failure, so its successor is like a first try.
+func (s *Stream) retry() int {
+	if s.attached() {
+		return s.dialer.hellos - s.dialer.misled + s.dialer.stalls + 1
 	}
-	return s.dialer.hellos - s.dialer.misled
+	return s.dialer.hellos - s.dialer.misled + s.dialer.stalls
 }
 
-// stale reports whether the stream is part of a backlog.
-func (s *Stream) stale() bool { return s.m.Loop.Now() >= s.heard+freshFor }
-
-// try sends the hello that is due, if there is a claim, a budget and a way.
+// try sends the hello that is due, if there is a claim and a way.
 func (s *Stream) try() {
 	m, d, now := s.m, s.dialer, s.m.Loop.Now()
-	current, known := m.Lookup(s.link.Block)
-	d.notBefore, d.gated = now+m.timeout(), false
-	if !known {
-		s.park()
-		return
-	}
-	if d.gated = s.stale() && !m.backlog.Pass(&s.task); d.gated {
-		d.notBefore = 0
-		return
-	}
-	// The start of a stream is free, and so is the first try after a break.
-	// However little is left, a stream tries once in longestWait.
-	free, burst := d.hellos == 0 && len(s.attachments) == 0, retryBurst
-	if d.hellos > youngRetries {
-		burst -= retryBurst / 4
-	}
-	paid := !free && m.retries.Take(now, retryPrice, burst)
-	if anyway := max(d.last, s.heard) + longestWait; !free && !paid && now < anyway {
-		d.notBefore = min(d.notBefore, anyway)
-		return
-	}
 	// Silence may be a dead holder's. But if it is a queue, a second holder would send the page too.
 	if n := len(s.attachments); n > 0 && !s.attachments[n-1].ready && s.attachments[n-1].pick == d.pick && d.hellos%2 == 0 {
 		d.pick++
 	}
-	if !s.attach(current) {
-		if paid {
-			m.retries.Refund(retryPrice)
-		}
-		s.park()
+	d.hurried = false
+	if current, known := m.Lookup(s.link.Block); !known || !s.attach(current) {
+		d.notBefore = now + m.timeout()
+		s.land()
 		return
 	}
-	d.hellos, d.last, d.notBefore = d.hellos+1, now, 0
-	if paid {
-		d.paid++
+	d.hellos, d.last, d.notBefore, d.landAt = d.hellos+1, now, 0, cmp.Or(d.landAt, now+m.timeout())
+	if m.Counts.Hellos++; s.attempt != 1 {
+		m.Counts.Retries++
+	}
+	if s.attached() {
+		m.Counts.Stalls++
 	}
 }

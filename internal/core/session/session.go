@@ -63,13 +63,14 @@ const (
 
 // Try describes the hello that is to be sent.
 type Try struct {
-	// Failed counts the stream's flows that broke or went unanswered since it last heard.
-	Failed int
+	// Retry counts the stream's hellos that came to nothing since it last heard, and its attachments that stalled.
+	Retry int
 	// Pick chooses among the block's holders. It starts at random, is kept on
 	// resuming, and rises by one when another holder is wanted. It is the hello's tag.
 	Pick byte
 	// Stalled says that the stream has an answered flow, which has fallen silent.
 	Stalled bool
+	Service Service
 }
 
 // Way is the path that one hello took.
@@ -78,6 +79,8 @@ type Way interface {
 	End() *flow.End
 	// Answered is called when an authentic reply has come.
 	Answered()
+	// LegTrip returns the usual round trip of the way's first leg.
+	LegTrip() time.Duration
 }
 
 // Config connects a Manager to the rest of a router.
@@ -97,6 +100,8 @@ type Config struct {
 	Published func(claim.Address, Service) bool
 	// Accept receives each stream that a reader starts, except for Ping.
 	Accept func(*Stream)
+	// Compare judges the first bytes of two holders' answers to one request. If nil, they must be equal.
+	Compare func(a, b []byte) Likeness
 }
 
 // Manager holds a router's streams.
@@ -109,25 +114,24 @@ type Manager struct {
 
 	// As a reader.
 	roundTrips sched.Estimator
-	retries    sched.Budget
-	backlog    *sched.Gate
-	parked     []*Stream // waiting for a claim or a way
+	legTrip    time.Duration
+	windows    map[claim.Address]*window
+	Counts     Counts
 
 	// As a holder.
-	accepted   map[streamID]*Stream
-	revoked    recent // their readers are told so
-	served     recent // a program has read them, so none may be served again
-	pool       pool
-	hellos     sched.Budget
-	duplicates sched.Budget
-	replays    replayGuard
+	accepted map[streamID]*Stream
+	revoked  recent // their readers are told so
+	served   recent // a program has read them, so none may be served again
+	pool     pool
+	hellos   sched.Budget
+	replays  replayGuard
 }
 
 // New returns a manager with no streams.
 func New(config Config) *Manager {
 	m := &Manager{
 		Config: config, rand: rand.New(config.Source), accepted: map[streamID]*Stream{},
-		backlog: sched.NewGate(config.Loop, backlogGap, backlogBurst),
+		windows: map[claim.Address]*window{},
 		replays: newReplayGuard(config.Unix(), config.EarlyFloor),
 	}
 	m.roundTrips.Observe(usualRoundTrip)
@@ -196,6 +200,7 @@ func (m *Manager) forget(s *Stream) {
 	m.streams[s.index], m.streams[last].index = m.streams[last], s.index
 	m.streams[last], m.streams = nil, m.streams[:last]
 	if s.dialer != nil {
+		s.leaveWindow()
 		return
 	}
 	delete(m.accepted, s.id)

@@ -40,8 +40,9 @@ type path struct {
 	stalled, answered bool
 }
 
-func (p *path) End() *flow.End { return p.end }
-func (p *path) Answered()      { p.answered = true }
+func (p *path) End() *flow.End         { return p.end }
+func (p *path) LegTrip() time.Duration { return 0 }
+func (p *path) Answered()              { p.answered = true }
 
 func newRig() *rig {
 	r := &rig{clock: 1000}
@@ -60,6 +61,7 @@ func (r *rig) manager(floor int64) *Manager {
 		Lookup:    func(claim.Address) (*claim.Claim, bool) { return &current, true },
 		Published: func(claim.Address, Service) bool { return true },
 		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
+		Compare:   compareAnswers,
 		Send: func(_ claim.Link, try Try, seal func(Note) []byte) Way {
 			hello := seal(Note{})
 			end, near := r.flows.Pipe()
@@ -73,7 +75,7 @@ func (r *rig) manager(floor int64) *Manager {
 
 func (r *rig) serve(hello []byte) *flow.End {
 	far, end := r.flows.Pipe()
-	r.server.Serve(end, slices.Clone(hello), &r.holder, claim.Address{}, func(Note) *flow.End { return end })
+	r.server.Serve(end, slices.Clone(hello), &r.holder, claim.Address{}, func(*Note, bool) {})
 	return far
 }
 
@@ -240,7 +242,7 @@ func FuzzHolder(f *testing.F) {
 			near, end := r.flows.Pipe()
 			c, _ := channel.Dial(near, r.reader.Source, &current, 0, message[:min(len(message), channel.MaxPayload)])
 			record, _ := end.ReadRecord()
-			r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{}, func(Note) *flow.End { return end })
+			r.server.Serve(end, slices.Clone(record), &r.holder, claim.Address{}, func(*Note, bool) {})
 			if _, ok := c.Next(); ok {
 				for _, record := range [][]byte{{recordData}, first, second} {
 					c.Send(slices.Clone(record[:min(len(record), channel.MaxPayload)]))

@@ -2,9 +2,9 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"hash/maphash"
-	"regexp"
 	"time"
 
 	"lanternwick.org/wick/internal/core/sched"
@@ -14,15 +14,26 @@ import (
 // give up early. But if all that it has sent is safe to repeat, it can ask the
 // block's other holder too. If that stand-in's answer starts with the bytes that
 // the program already has, it can supply the rest. If not, the stream is
-// reset, so that the program can ask again.
+// reset in the end, so that the program can ask again.
 const (
 	// maxRepeat is the most that is kept of a stream's requests.
 	maxRepeat = 64 << 10
 	headSize  = 1 << 10
+	// Its own holder may just be changing paths, so a stream that cannot move has this long to resume.
+	resumeWait = longestWait + quiet
+	// While the other answer is alike, it waits until its holder has been silent for longSilence.
+	longSilence = 25 * time.Second
 )
 
-// dateLine is where two web servers differ even on the same file.
-var dateLine = regexp.MustCompile(`^HTTP/1\.[01] (?:[^\r\n]+\r\n)+?Date: ([^\r\n]*)`)
+// Likeness says how two holders' answers compare.
+type Likeness byte
+
+// The degrees of likeness.
+const (
+	Different Likeness = iota
+	Alike              // the same so far, but perhaps of two versions, so they are never joined
+	Same
+)
 
 // summary stands for the start of an answer. Its hash need not resist attack:
 // only the block's holders choose the bytes.
@@ -37,21 +48,22 @@ func (a *summary) add(data []byte) {
 	_, _ = a.rest.Write(data[n:]) // cannot fail
 }
 
-func (a *summary) matches(b *summary) bool {
-	undated := func(head []byte) []byte {
-		head = bytes.Clone(head)
-		if at := dateLine.FindSubmatchIndex(head); at != nil {
-			clear(head[at[2]:at[3]])
-		}
-		return head
+func (m *Manager) likeness(a, b *summary) Likeness {
+	switch {
+	case a.rest.Sum64() != b.rest.Sum64():
+	case bytes.Equal(a.head, b.head):
+		return Same
+	case m.Compare != nil:
+		return m.Compare(a.head, b.head)
 	}
-	return bytes.Equal(undated(a.head), undated(b.head)) && a.rest.Sum64() == b.rest.Sum64()
+	return Different
 }
 
 // repeat is what a reader keeps while its stream could move to another holder.
 type repeat struct {
 	request []byte
 	answer  summary
+	began   time.Duration // when the answer's first bytes came
 	standIn *standIn
 	spent   bool // another holder has had the request, and must not get it again
 }
@@ -60,6 +72,7 @@ type standIn struct {
 	stream   *Stream // nil if the request is spent
 	answer   summary
 	compared uint64
+	differs  bool
 	giveUp   time.Duration // when the stream is reset, unless it has moved or resumed
 }
 
@@ -75,6 +88,7 @@ func (s *Stream) Repeatable(next []byte) {
 // noteAnswer takes the bytes that have just arrived.
 func (s *Stream) noteAnswer(data []byte) {
 	if s.dialer != nil && s.dialer.repeat != nil {
+		s.dialer.repeat.began = cmp.Or(s.dialer.repeat.began, s.heard)
 		s.dialer.repeat.answer.add(data)
 	}
 }
@@ -99,10 +113,10 @@ func (s *Stream) tendStandIn() {
 	case s.written() > uint64(len(r.request)) || s.inEnded || s.closed:
 		s.dismissStandIn()
 		d.repeat = nil
-	case !s.established || d.misled < 2: // once may be a mere wrong turn
+	case !s.established || d.misled == 0 || d.misled == 1 && s.received > 0: // once may be a mere wrong turn
 		s.dismissStandIn()
 	case r.standIn == nil && r.spent:
-		r.standIn = &standIn{giveUp: s.m.Loop.Now() + longestWait + quiet}
+		r.standIn = &standIn{giveUp: s.m.Loop.Now() + resumeWait}
 		s.m.Loop.By(&s.task, r.giveUp())
 	case r.standIn == nil:
 		// It keeps the ID, so that a holder which is only slow does not take the request again.
@@ -110,7 +124,8 @@ func (s *Stream) tendStandIn() {
 		r.standIn.stream.dialer.standsFor, r.standIn.stream.dialer.pick = s, d.pick-1
 		r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
 		r.standIn.stream.Notify = func() { s.m.Loop.Wake(&s.task) }
-	case s.m.Loop.Now() >= r.standIn.giveUp:
+	// A page is cheap to ask for again, so it does not wait for a holder that is known to be away.
+	case s.m.Loop.Now() >= r.standIn.giveUp, r.standIn.differs && d.away && s.active < r.began+quiet:
 		s.leave(recordReset, ErrReset)
 	default:
 		s.compare(r.standIn)
@@ -138,8 +153,9 @@ func (s *Stream) compare(with *standIn) {
 	if other.received == 0 && !errors.Is(other.err, ErrReset) || other.closed {
 		return
 	}
-	// Its own holder may just be changing paths.
-	with.giveUp = min(with.giveUp, s.m.Loop.Now()+longestWait+quiet)
+	if with.giveUp == sched.Never || other.in.Len() > 0 {
+		with.giveUp = min(s.m.Loop.Now()+resumeWait, max(s.heard+longSilence, s.m.Loop.Now()+quiet))
+	}
 	for with.compared < s.received && other.in.Len() > 0 {
 		buf := s.m.buffer()
 		n, _ := other.Read(buf[:min(uint64(cap(buf)), s.received-with.compared)])
@@ -147,12 +163,21 @@ func (s *Stream) compare(with *standIn) {
 		with.compared += uint64(n)
 	}
 	broken := other.err != nil && !other.inEnded
-	switch caughtUp := with.compared == s.received; {
-	case caughtUp && !broken && with.answer.matches(&s.dialer.repeat.answer):
-		s.takeOver(other)
-	case caughtUp || broken || other.inEnded:
-		other.Abort()
+	if with.compared < s.received && !broken && !other.inEnded {
+		return
 	}
+	r := s.dialer.repeat
+	switch likeness := s.m.likeness(&with.answer, &r.answer); {
+	case likeness == Same && with.compared == s.received && !broken:
+		s.takeOver(other)
+		return
+	case likeness == Alike:
+		with.giveUp = max(with.giveUp, s.heard+longSilence)
+	case likeness == Different:
+		with.differs = true
+		s.m.Loop.Wake(&s.task)
+	}
+	other.Abort()
 }
 
 // takeOver moves s to the holder that other is attached to, and ends other.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,18 @@ func webAnswer(date string, seed byte) []byte {
 	body := make([]byte, 300<<10)
 	_, _ = rand.NewChaCha8([32]byte{seed}).Read(body)
 	return append([]byte("HTTP/1.1 200 OK\r\nETag: 7\r\nDate: "+date+"\r\n\r\n"), body...)
+}
+
+var date, version = regexp.MustCompile(`Date: [\d:]*`), regexp.MustCompile(`Last-Modified: \d`)
+
+func compareAnswers(a, b []byte) Likeness {
+	switch a, b = date.ReplaceAll(a, nil), date.ReplaceAll(b, nil); {
+	case bytes.Equal(a, b):
+		return Same
+	case bytes.Equal(version.ReplaceAll(a, nil), version.ReplaceAll(b, nil)):
+		return Alike
+	}
+	return Different
 }
 
 // cutOff is a fetch whose holder is lost after sending a part of its answer.

@@ -33,11 +33,11 @@ type Stream struct {
 
 	heard, spoke time.Duration // when anything last came, and when the last ack went
 	active       time.Duration // when data last came or went
-	pings        uint32
 
 	out          bytequeue.Queue // written and not yet acknowledged
 	acked        uint64          // offset of out's first byte
 	sent         uint64          // the most that any attachment has sent
+	expected     uint64          // offset that the program will write up to, by its own word or by a guess
 	peerConsumed uint64
 	peerWindow   int
 	outEnded     bool
@@ -120,7 +120,25 @@ func (s *Stream) Write(p []byte) (int, error) {
 		s.hold(n)
 		s.m.Loop.Wake(&s.task)
 	}
+	if offered := s.written() + uint64(len(p)-n); n < len(p) && offered > max(s.expected, maxUnsent) {
+		s.expected = offered * guessGain
+	}
 	return n, nil
+}
+
+// guessGain turns what a program has been seen to have into a guess at its whole answer.
+const guessGain = 4
+
+// Expect says that n more bytes will be written. Links send short transfers first, and
+// can then tell a download from a page by its first bytes. A wrong n costs only time.
+func (s *Stream) Expect(n uint64) { s.expected = s.written() + min(n, 1<<40) }
+
+// foreseen returns the offset that the transfer under way will reach, as far as is known.
+func (s *Stream) foreseen() uint64 {
+	if s.outEnded {
+		return s.written()
+	}
+	return max(s.written(), s.expected)
 }
 
 // written returns the offset after the last byte of data.

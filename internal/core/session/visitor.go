@@ -71,7 +71,6 @@ type visitor struct {
 	timed      bool   // its first round trip is a fair sample
 	stamp      int64  // the highest of any hello
 	earlyStamp int64  // of the hello whose early data was taken
-	ping       uint32 // the reader's last one that arrived
 	cramped    bool   // the program has more to write than was taken
 	asked      uint64 // offset at which an ack was last asked for
 }
@@ -135,6 +134,8 @@ func (s *Stream) opening() int {
 	switch age := now - s.visitor.since; {
 	case s.err != nil || age >= confirmWait:
 		return 0
+	case s.foreseen() > pageSize && age >= quiet:
+		return 0 // links know it for a download, so it is in no page's way. Its first second paces a flood
 	case s.written() == 0 && s.received > 0 && age < 2*reviewGap:
 		return likelyPage
 	}

@@ -24,8 +24,8 @@ type hello struct {
 	Secret   claim.Secret // of the reader's link, like Pass
 	Pass     claim.Pass
 	Received uint64
-	Ping     uint32 // if not 0: the stream need not move if this ping has arrived
-	Waited   uint8  // since the stream was dialled, in waitedUnit
+	Stalled  bool  // the attachment in use has fallen silent
+	Waited   uint8 // since the stream was dialled, in waitedUnit
 	Note     Note
 	Stamp    int64 // decides whether early data is fresh; 0 without any
 }
@@ -57,7 +57,6 @@ const (
 	outcomeGone           // this holder had the stream, and has lost it
 	outcomeRefused        // the service is not published
 	outcomeElsewhere      // the stream is another holder's, or this one is busy
-	outcomeQueued         // the old attachment works, and its bytes are on their way
 	outcomePong           // the whole answer to a Ping
 )
 
@@ -77,7 +76,6 @@ type ack struct {
 	Received uint64 // the sender need not keep bytes before this
 	Consumed uint64 // the program has read up to here
 	Window   uint32 // how far the sender should run ahead of Consumed
-	Pings    uint32 // how many the ack's sender has sent
 }
 
 var errRecord = errors.New("malformed session record")

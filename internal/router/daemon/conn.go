@@ -114,6 +114,11 @@ func (c *conn) Write(p []byte) (written int, err error) {
 		if c.dialled && written == 0 {
 			c.stream.Repeatable(repeatable(p)[early:])
 		}
+		if !c.dialled && written == 0 {
+			if n, isAnswer := answerLength(p); isAnswer {
+				c.stream.Expect(n)
+			}
+		}
 		n, err := c.stream.Write(p[early:])
 		n += early
 		p, written = p[n:], written+n

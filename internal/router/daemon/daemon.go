@@ -205,7 +205,7 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		Published: func(block claim.Address, service session.Service) bool {
 			return d.handlerFor(port{block, service}) != nil
 		},
-		Accept:  d.accept,
+		Compare: compareAnswers, Accept: d.accept,
 		Changed: d.changed.raise,
 	}
 	if configure != nil {

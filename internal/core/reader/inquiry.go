@@ -1,0 +1,185 @@
+package reader
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+const (
+	// An entry is convicted after this many controls at least, which go out controlGap apart.
+	controls   = 3
+	controlGap = time.Second
+	// A control that came back within quickTrip shows for quickFor that the mesh is not slow.
+	quickTrip = 1500 * time.Millisecond
+	quickFor  = 5 * time.Second
+)
+
+// inquiry finds out whether an entry is why a hello failed. It sends controls:
+// hellos to random doors, which answer them. To the entry they look like retries
+// at fallback heralds. An entry that answers its probes quickly, and brings no
+// control back, is convicted.
+type inquiry struct {
+	*Reader
+	suspects  []*suspect
+	helloSize int
+	quickAt   time.Duration
+	task      sched.Task
+}
+
+type suspect struct {
+	entry *leg.Member
+	since time.Duration
+	sent  []control
+}
+
+type control struct {
+	channel *channel.Channel
+	at      time.Duration
+}
+
+func (q *inquiry) quick() bool { return q.quickAt != 0 && q.loop.Now() < q.quickAt+quickFor }
+
+// open starts an inquiry into an entry, unless one is under way or has just ended well.
+func (q *inquiry) open(entry *leg.Member, helloSize int) {
+	if q.helloSize = helloSize; len(q.suspects) == 0 && (q.quickAt == 0 || q.loop.Now() >= q.quickAt+quickFor/2) {
+		q.suspect(entry)
+	}
+}
+
+func (q *inquiry) suspect(entry *leg.Member) {
+	if entry.Door() != q.Dialer.Self && !slices.ContainsFunc(q.suspects, func(s *suspect) bool { return s.entry == entry }) {
+		q.suspects = append(q.suspects, &suspect{entry: entry, since: q.loop.Now()})
+		q.loop.Wake(&q.task)
+	}
+}
+
+// acquit ends the inquiry into an entry.
+func (q *inquiry) acquit(entry *leg.Member) {
+	q.suspects = slices.DeleteFunc(q.suspects, func(s *suspect) bool {
+		if s.entry == entry {
+			for _, c := range s.sent {
+				c.channel.End.Close()
+			}
+		}
+		return s.entry == entry
+	})
+}
+
+// EntriesChanged says that the state of the team of entries may have changed.
+func (r *Reader) EntriesChanged() { r.loop.Wake(&r.inquiry.task) }
+
+func (q *inquiry) run() {
+	next := sched.Never
+	for _, s := range slices.Clone(q.suspects) {
+		if again, over := q.examine(s); over {
+			q.acquit(s.entry)
+		} else {
+			next = min(next, again)
+		}
+	}
+	q.loop.At(&q.task, next)
+}
+
+// examine returns when to look at a suspect again, or that its case is over.
+func (q *inquiry) examine(s *suspect) (next time.Duration, over bool) {
+	now := q.loop.Now()
+	for _, c := range s.sent {
+		if _, answered := c.channel.Next(); answered {
+			if now < c.at+quickTrip {
+				q.quickAt = now
+			}
+			return 0, true
+		}
+	}
+	if !s.entry.Sound() || now >= s.since+leg.Patience {
+		return 0, true // the leg's own tests deal with that
+	}
+	damning, next := s.entry.Vouches(s.since)
+	due := s.since + time.Duration(len(s.sent))*max(controlGap, 4*s.entry.RoundTrip())
+	switch {
+	case len(s.sent) == controls && damning && now >= due:
+		s.entry.Convict()
+		q.Moved()
+		return 0, true
+	case now < due:
+		return min(next, due), false
+	case len(s.sent) == controls:
+		return min(next, s.since+leg.Patience), false
+	case len(s.sent) == controls-1:
+		// Its successor is then known to be better. No site can bring this about.
+		for _, m := range q.Teams.Entries.Members() {
+			if s.entry == q.Teams.Entries.Usable()[0] && m.Sound() {
+				q.suspect(m)
+			}
+		}
+	}
+	q.loop.Wake(&q.task)
+	return next, !q.sendControl(s)
+}
+
+// sendControl reports whether there was a door to send one to.
+func (q *inquiry) sendControl(s *suspect) bool {
+	source, call := q.Dialer.Source, &leg.Call{Plan: fallbackPlan}
+	_, _ = source.Read(call.Name[:])
+	_, _ = source.Read(call.Proof[:])
+	call.Pick, call.Turn = byte(q.rand.Uint32()), byte(len(steps)-1)
+	copy(call.Heralds[:], q.fallbacks(call.Name))
+	q.shuffle(call.Doors())
+	// The entry's own door would know the hello for a control.
+	i := slices.IndexFunc(call.Doors(), func(door claim.Address) bool { return door != s.entry.Door() })
+	if i < 0 {
+		return false
+	}
+	door, known := q.Dialer.Claim(call.Heralds[i])
+	c, hello, err := channel.Begin(source, &door, call.Pick, make([]byte, max(q.helloSize-channel.HelloOverhead, 0)))
+	if !known || err != nil {
+		return false
+	}
+	q.Controls++
+	c.End = s.entry.Call(call, hello)
+	c.End.Watch(&q.task)
+	s.sent = append(s.sent, control{c, q.loop.Now()})
+	return true
+}
+
+const (
+	// A block is missed once it has had this many retries.
+	missedAfter = 3
+	// An entry gives way to its standby when this many blocks are missed within missesKept.
+	missesAllowed = 8
+	missesKept    = 10 * time.Minute
+)
+
+// misses is the last resort against an entry that can tell controls from hellos. A site
+// that has its reader try many dead blocks can thus bring in the standby, but no other door.
+type misses struct {
+	stalled map[claim.Address]bool // for each block
+	since   time.Duration
+}
+
+// answered forgets the blocks that were only silent. A reply is no sign that whole pages pass.
+func (m *misses) answered() {
+	maps.DeleteFunc(m.stalled, func(_ claim.Address, stalled bool) bool { return !stalled })
+}
+
+func (r *Reader) missed(block claim.Address, try session.Try, usable []*leg.Member) {
+	m, now := &r.misses, r.loop.Now()
+	if try.Retry < missedAfter {
+		return
+	}
+	if m.stalled == nil || now >= m.since+missesKept {
+		*m = misses{map[claim.Address]bool{}, now}
+	}
+	m.stalled[block] = try.Stalled
+	if len(m.stalled) >= missesAllowed && len(usable) > 1 && usable[1].Sound() {
+		m.stalled = nil
+		usable[0].Convict()
+	}
+}

@@ -1,0 +1,96 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Hellos go unanswered when a way is dead, and also when a site, the mesh or this
+// router is overloaded. More hellos cure the first and feed the second. So all
+// of a router's hellos to one block, first tries and retries, share one window.
+const (
+	firstWindow   = 64 // a browser's page of pictures
+	fewestInTurn  = 2
+	largestWindow = 1024
+)
+
+// window bounds the hellos that are on their way to one block. It grows with each
+// timely answer, and halves when one is late. It lasts while the block has streams.
+type window struct {
+	streams  int
+	size     int
+	flying   int
+	waiting  []*Stream     // by when they last heard, the latest last
+	quickest time.Duration // answer
+	cutAt    time.Duration
+}
+
+func (s *Stream) joinWindow() {
+	w := s.m.windows[s.link.Block]
+	if w == nil {
+		w = &window{size: firstWindow}
+		s.m.windows[s.link.Block] = w
+	}
+	w.streams, s.dialer.window = w.streams+1, w
+}
+
+func (s *Stream) leaveWindow() {
+	s.land()
+	w := s.dialer.window
+	if w.streams--; w.streams == 0 {
+		delete(s.m.windows, s.link.Block)
+	}
+}
+
+// fly takes a place in the window. If there is none, the stream is woken when it has been given one.
+func (s *Stream) fly() bool {
+	d, w := s.dialer, s.dialer.window
+	switch {
+	case d.flying || d.queued:
+	case w.flying < w.size:
+		d.flying, w.flying = true, w.flying+1
+	default:
+		if len(w.waiting) > 2*w.streams {
+			w.waiting = slices.DeleteFunc(w.waiting, func(other *Stream) bool { return other.err != nil })
+		}
+		i, _ := slices.BinarySearchFunc(w.waiting, s.heard+1, func(other *Stream, at time.Duration) int { return cmp.Compare(other.heard, at) })
+		d.queued, w.waiting = true, slices.Insert(w.waiting, i, s)
+	}
+	return d.flying
+}
+
+// land gives up the stream's place. Fresh streams get places first, so that in an overload some are quick.
+func (s *Stream) land() {
+	w := s.dialer.window
+	if s.dialer.flying {
+		s.dialer.flying, s.dialer.landAt, w.flying = false, 0, w.flying-1
+	}
+	for last := len(w.waiting) - 1; last >= 0 && w.flying < w.size; last-- {
+		next := w.waiting[last]
+		w.waiting[last], w.waiting, next.dialer.queued = nil, w.waiting[:last], false
+		if next.err == nil && next.fly() {
+			s.m.Loop.Wake(&next.task)
+		}
+	}
+}
+
+// answered takes the round trip of a hello that a holder has taken on.
+func (w *window) answered(sent, now time.Duration) {
+	trip := now - sent
+	if w.quickest == 0 || trip < w.quickest {
+		w.quickest = trip
+	}
+	if trip > max(leastTimeout, w.quickest*3/2) {
+		w.late(sent, now)
+	} else if w.flying >= w.size/2 {
+		w.size = min(w.size+1, largestWindow)
+	}
+}
+
+// late halves the window, once for all the hellos that were sent together.
+func (w *window) late(sent, now time.Duration) {
+	if sent >= w.cutAt {
+		w.size, w.cutAt = max(w.size/2, fewestInTurn), now
+	}
+}

@@ -1,0 +1,46 @@
+package daemon
+
+import (
+	"bufio"
+	"bytes"
+	"net/http"
+	"regexp"
+
+	"lanternwick.org/wick/internal/core/session"
+)
+
+// answerLength returns how long the HTTP answer is that p begins. One that does not say is as long as p.
+func answerLength(p []byte) (n uint64, isAnswer bool) {
+	if !bytes.HasPrefix(p, []byte("HTTP/1.")) {
+		return 0, false
+	}
+	head := through(p, "\r\n\r\n")
+	answer, err := http.ReadResponse(bufio.NewReaderSize(bytes.NewReader(head), len(head)), nil) //nolint:bodyclose // it reads from memory
+	if err != nil {
+		return 0, false
+	}
+	return uint64(len(head)) + uint64(max(answer.ContentLength, 0)), true
+}
+
+var (
+	// Two web servers differ in the date even on the same file.
+	dateField = regexp.MustCompile(`(?im)^Date: [^\r\n]*`)
+	// They may differ in these too, but so would two versions of a file.
+	versionFields = regexp.MustCompile(`(?im)^(Date|Last-Modified|Expires|ETag): [^\r\n]*`)
+)
+
+// compareAnswers judges the first bytes of two holders' answers to one request.
+func compareAnswers(a, b []byte) session.Likeness {
+	without := func(fields *regexp.Regexp, answer []byte) []byte {
+		head := through(through(answer, "\n\r\n"), "\n\n")
+		return append(fields.ReplaceAll(head, []byte("-")), answer[len(head):]...)
+	}
+	switch {
+	case !bytes.HasPrefix(a, []byte("HTTP/1.")):
+	case len(through(a, "\n\r\n")) == len(through(b, "\n\r\n")) && bytes.Equal(without(dateField, a), without(dateField, b)):
+		return session.Same
+	case bytes.Equal(without(versionFields, a), without(versionFields, b)):
+		return session.Alike
+	}
+	return session.Different
+}
