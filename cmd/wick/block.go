@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -138,7 +139,10 @@ func blockGiveUpCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error {
+			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error {
+				if b.Standing == home.Held && s.Following(b.Address) == nil && slices.ContainsFunc(b.Holders, home.Holder.Joined) {
+					return fmt.Errorf("other holders would go on serving %s: first shut them off with \"wick rekey %s\"", b.Name, home.Quote(b.Name))
+				}
 				if b.Standing == home.Superseded {
 					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %s\" here", b.Name, home.Quote(b.Name))
 				}

@@ -59,14 +59,28 @@ func (a *app) changeBlocks(ctx context.Context, change func(home.Owner) error) e
 }
 
 func (a *app) changeBlock(ctx context.Context, typed string, change func(*home.Block) error) error {
+	return a.changeNamed(ctx, typed, func(_ *home.State, b *home.Block) error { return change(b) })
+}
+
+func (a *app) changeNamed(ctx context.Context, typed string, change func(*home.State, *home.Block) error) error {
 	name, err := home.CleanName("block", typed)
 	if err != nil {
 		return err
 	}
 	return a.change(ctx, func(s *home.State) error {
 		if b := s.Block(name); b != nil {
-			return change(b)
+			return change(s, b)
 		}
 		return home.NoSuchBlock(name)
+	})
+}
+
+// changeOwnBlock is changeBlock for what only a block's first holder decides.
+func (a *app) changeOwnBlock(ctx context.Context, typed string, change func(*home.State, *home.Block) error) error {
+	return a.changeNamed(ctx, typed, func(s *home.State, b *home.Block) error {
+		if err := s.CheckFirst(b); err != nil {
+			return err
+		}
+		return change(s, b)
 	})
 }

@@ -20,6 +20,7 @@ type claiming struct {
 	cmd              *cobra.Command
 	rekey            bool
 	all, newLinks    bool
+	retiring         string // the one holder that a rekey is to shut off, if it keeps the others
 	legs             int
 	stayDark         bool
 	public, unlisted bool
@@ -144,9 +145,7 @@ func (c *claiming) run(typed []string, format string) error {
 	} else if c.lender.paper && !c.rekey {
 		c.sayBeyond(owner.BeyondPhrases(owner.Lent.Seeds...))
 	}
-	if c.rekey {
-		c.sayRekeyed(owner.State, blocks)
-	}
+	c.sayShutOff(owner.State, blocks)
 	for i := range blocks {
 		c.sayPaused(&blocks[i])
 		c.sayListing(&blocks[i])
@@ -231,6 +230,8 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 			err = owner.Mint(name, c.listing())
 		case c.takesOver(owner, name) && !asked:
 			err = fmt.Errorf("another command has just changed %s: run this one again", name)
+		case c.retiring != "":
+			err = c.retire(owner, name, &known)
 		case c.newLinks:
 			err = owner.Renew(name, &known, c.listing())
 		case c.takesOver(owner, name) || c.unlists(owner, name):
@@ -240,7 +241,10 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 			return nil, err
 		}
 		b := owner.State.Block(name)
-		if c.public {
+		if c.public && !b.Public() {
+			if err := owner.State.CheckFirst(b); err != nil {
+				return nil, err
+			}
 			b.MakePublic()
 		}
 		if c.cmd.Flags().Changed("legs") {

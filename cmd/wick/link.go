@@ -55,7 +55,7 @@ func linkAddCommand(a *app) *cobra.Command {
 			link, _ = claim.ParseLink(old) // it has been resolved
 		}
 		lasting := true
-		if err := a.changeBlock(cmd.Context(), args[0], func(b *home.Block) (err error) {
+		if err := a.changeOwnBlock(cmd.Context(), args[0], func(_ *home.State, b *home.Block) (err error) {
 			if old != "" {
 				return b.AdoptReader(reader, link, owner.Mesh())
 			}

@@ -17,7 +17,7 @@ Join    init, card, friend, run    make a router, swap cards with a friend, star
         service                    keep the router running in the background
 Host    publish, unpublish, allow  put a folder on the mesh or take it off; release a held-back file
         claim, serve, unserve      make a block for a site, and publish a program there
-        block, link                manage your blocks; give each reader a link to revoke
+        block, link, holder        manage blocks; give readers links; add a second router
 Read    browse, nickname           a browser for the mesh; a short name for a long link
         mirror                     make a verified copy of a published folder
         forward, connect, tun      reach a site with ssh, git or any other program
@@ -62,7 +62,8 @@ func rootCommand(a *app) *cobra.Command {
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for an unknown flag
 	root.AddCommand(
 		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
-		publishCommand(a), unpublishCommand(a), allowCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a), blockCommand(a), linkCommand(a),
+		publishCommand(a), unpublishCommand(a), allowCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a),
+		blockCommand(a), linkCommand(a), holderCommand(a),
 		browseCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),

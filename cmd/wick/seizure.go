@@ -5,14 +5,30 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// sayRekeyed tells what a rekey has ended, and after a seizure what only other people can end.
-func (c *claiming) sayRekeyed(state *home.State, blocks []home.Block) {
-	c.sayf("Any second router that served %s is now shut off. To bring it back, run \"wick holder invite %s\".",
-		orElse(collect(blocks, func(b home.Block) string { return b.Name }), ""), either(len(blocks) == 1, home.Quote(blocks[0].Name), "NAME"))
-	if !c.newLinks {
-		c.sayf("The links stay. If the other router was seized, whoever has it can still read: run this again with --new-links.")
+// sayShutOff tells which routers the new claims have shut off.
+func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
+	if c.retiring != "" {
+		c.sayf("The holder %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.retiring, home.Quote(blocks[0].Name))
 		return
 	}
+	for i := range blocks {
+		if was := before.BlockAt(blocks[i].Address); was != nil && len(was.Holders) > len(blocks[i].Holders) {
+			c.sayf("These holders of %s are now shut off: %s.", was.Name, orElse(collect(was.Holders, func(h home.Holder) string { return h.Name }), ""))
+		}
+	}
+	if !c.rekey {
+		return
+	}
+	c.sayf("Any second router is now shut off. To bring it back, run \"wick holder invite %s\".", either(len(blocks) == 1, home.Quote(blocks[0].Name), "NAME"))
+	if c.newLinks {
+		c.saySeized(before, blocks)
+	} else {
+		c.sayf("The links stay. If the other router was seized, whoever has it can still read: run this again with --new-links.")
+	}
+}
+
+// saySeized tells what new links have ended, and what only other people can end.
+func (c *claiming) saySeized(state *home.State, blocks []home.Block) {
 	for i := range blocks {
 		b := &blocks[i]
 		if b.Public() {
@@ -22,6 +38,7 @@ func (c *claiming) sayRekeyed(state *home.State, blocks []home.Block) {
 		c.sayf("Every old link to %s is dead. Send these readers their new ones, from \"wick link list %s\": %s.",
 			b.Name, home.Quote(b.Name), orElse(collect(b.Links.Readers, func(r home.Reader) string { return r.Name }), "none is listed here"))
 	}
+	c.sayf("This helps only if your keys were not on the old router. If they were, the thief can work out the new\nlinks too: publish nothing more here, and start again on a new router, with a new phrase.")
 	if names := othersLinks(state); len(names) > 0 {
 		c.sayf("The old router also had secret links to other people's sites: %s.", orElse(names, ""))
 	}

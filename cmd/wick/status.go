@@ -3,6 +3,8 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -65,6 +67,12 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 		if more := len(state.Blocks) - most; more > 0 {
 			a.printf("  and %d more: see \"wick block list\"", more)
 		}
+	}
+	if rows := doctor.HolderRows(state, live); len(rows) > 0 {
+		a.printf("\nHolders")
+		table := newTable(a.out)
+		fmt.Fprintln(table, "  "+strings.Join(rows, "\n  "))
+		blocksErr = errors.Join(blocksErr, table.Flush())
 	}
 	if len(r.Warnings) > 0 {
 		a.printf("\nWarnings")

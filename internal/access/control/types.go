@@ -26,20 +26,21 @@ type Status struct {
 	Network string `json:"network"`
 	Listen  string `json:"listen"` // the tunnels' UDP address, as bound
 	// PublicAddresses are where friends may reach this router, as they and the gateway say.
-	PublicAddresses []string `json:"public_addresses,omitempty"`
-	Gateway         string   `json:"gateway,omitempty"`   // what came of asking it for a port, in plain words
-	TCPError        string   `json:"tcp_error,omitempty"` // why friends whose UDP is blocked cannot dial us
-	Proxy           string   `json:"proxy"`               // as bound; empty if there is none
-	PID             int      `json:"pid"`
-	UptimeSeconds   int64    `json:"uptime_s"`
-	Friends         []Friend `json:"friends"`
-	Routes          int      `json:"routes"` // blocks that can be asked for: all that are known, or 0 while the router cannot read
-	Doors           int      `json:"doors"`
-	Claims          int      `json:"claims"`
-	CaughtUp        bool     `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
-	Blocks          []Block  `json:"blocks"`
-	Counters        Counters `json:"counters"`
-	Volume          Volume   `json:"volume"`
+	PublicAddresses []string    `json:"public_addresses,omitempty"`
+	Gateway         string      `json:"gateway,omitempty"`   // what came of asking it for a port, in plain words
+	TCPError        string      `json:"tcp_error,omitempty"` // why friends whose UDP is blocked cannot dial us
+	Proxy           string      `json:"proxy"`               // as bound; empty if there is none
+	PID             int         `json:"pid"`
+	UptimeSeconds   int64       `json:"uptime_s"`
+	Friends         []Friend    `json:"friends"`
+	Routes          int         `json:"routes"` // blocks that can be asked for: all that are known, or 0 while the router cannot read
+	Doors           int         `json:"doors"`
+	Claims          int         `json:"claims"`
+	CaughtUp        bool        `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
+	Blocks          []Block     `json:"blocks"`
+	Follows         []Following `json:"follows,omitempty"`
+	Counters        Counters    `json:"counters"`
+	Volume          Volume      `json:"volume"`
 	// Problems are the router's own troubles in plain words: a full disk, a
 	// forward whose port is taken, a configuration that did not load.
 	Problems []string `json:"problems"`
@@ -115,11 +116,46 @@ type Block struct {
 	Saved      bool   `json:"saved"`
 	Reachable  bool   `json:"reachable"`
 	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it
+	// Holders are the routers that this one has invited to serve the block too.
+	Holders []Holder `json:"holders,omitempty"`
 	// Untold counts the revocations that the mesh has yet to save, and so to tell other holders of.
 	Untold int `json:"untold_revocations,omitempty"`
 	// Services are checked afresh for each Status. A block is not Reachable while all of them are in trouble.
 	Services []Service `json:"services,omitempty"`
 }
+
+// Holder is the state of a router that follows this one.
+type Holder struct {
+	Name   string `json:"name"`
+	Step   Step   `json:"state"`
+	InStep bool   `json:"in_step"`
+}
+
+// Following is the state of a block that this router serves by invitation.
+type Following struct {
+	Name      string   `json:"name"`
+	Folder    string   `json:"folder"`
+	Step      Step     `json:"state"`
+	InStep    bool     `json:"in_step"`
+	Serving   bool     `json:"serving"` // readers get the copy, and are not left to a holder that is ahead
+	BytesLeft int64    `json:"bytes_left,omitempty"`
+	Pending   int      `json:"pending,omitempty"` // files that the first holder has yet to hash
+	Problem   string   `json:"problem,omitempty"`
+	SetAside  []string `json:"set_aside,omitempty"` // where files lie that had been changed in the copy
+}
+
+// Step is how far a follower is from its first holder.
+type Step string
+
+// The steps.
+const (
+	InStep     Step = "in-step"
+	Behind     Step = "behind"
+	Away       Step = "away"    // neither hears the other
+	Invited    Step = "invited" // only a first holder says this, and only a follower the rest
+	Looking    Step = "looking"
+	TurnedDown Step = "turned-down"
+)
 
 // Service is the present state of one published port.
 type Service struct {

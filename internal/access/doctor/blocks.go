@@ -34,12 +34,14 @@ func Condition(b control.Block, running bool) string {
 }
 
 func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
-	var superseded, untold, unsaved, unreachable, exposed, paused []string
+	var superseded, retired, untold, unsaved, unreachable, exposed, paused []string
 	for _, b := range status.Blocks {
 		if b.Untold > 0 {
 			untold = append(untold, b.Name)
 		}
 		switch {
+		case b.Superseded && slices.ContainsFunc(state.Follows, func(f home.Following) bool { return f.Name == b.Name }):
+			retired = append(retired, b.Name)
 		case b.Superseded:
 			superseded = append(superseded, b.Name)
 		case connected && !b.Saved:
@@ -64,13 +66,15 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 	}
 	about(superseded, true, "A newer claim has replaced this router's on %s, which it no longer serves.",
 		"If you moved the block, run \"wick block forget NAME\". To take it back, run \"wick rekey NAME\".")
+	about(retired, true, "The owner of %s has signed a newer claim, which this router has not been given.",
+		"Unless the first holder is only off, ask for a new invitation, or run \"wick block forget NAME\".")
 	about(unsaved, false, "No friend has yet saved the claim on %s.", "Keep the router running; \"wick claim NAME\" waits for it.")
 	about(untold, false, "The mesh has yet to hear of a revoked link to %s, so another router that serves it would accept the link.", "Keep the router running, with a friend up.")
 	about(unreachable, true, "Readers cannot reach %s just now.",
 		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
 	about(paused, false, "A restore has paused ports or readers' links of %s.", "Check them with \"wick block list\", then run \"wick block resume NAME\".")
 	about(exposed, false, "Any member can see that you own %s, which is set to 0 legs.", "\"wick claim NAME --legs 2\" hides it from now on, but others may remember.")
-	return slices.Concat(findings, serviceWarnings(status.Blocks), tellingWarnings(status.Blocks))
+	return slices.Concat(findings, serviceWarnings(status.Blocks), tellingWarnings(status.Blocks), holderWarnings(status))
 }
 
 // serviceWarnings tells of each ailing folder or program once, however many ports lead to it.

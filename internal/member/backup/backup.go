@@ -59,7 +59,9 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 			return nil, err
 		}
 		if block := state.Block(name); block != nil {
-			b.Blocks = append(b.Blocks, block.Clone())
+			kept := block.Clone()
+			kept.Holders = nil // they follow this router, and no other that the backup makes
+			b.Blocks = append(b.Blocks, kept)
 		}
 	}
 	return b, b.verify()

@@ -1,5 +1,6 @@
 // Package card reads and writes the line that two members swap to become
-// friends: a network's name, a tunnel key and where to reach the router.
+// friends: a network's name, a tunnel key and where to reach the router. A holder's
+// invitation is another such line.
 //
 // Cards travel through mail and chat, so Parse ignores case, line breaks,
 // quoting marks and the text around a card, and a checksum catches typos.
@@ -7,16 +8,12 @@ package card
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/base32"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"html"
 	"net"
 	"net/netip"
 	"strconv"
-	"strings"
 
 	"lanternwick.org/wick/internal/core/tunnel"
 )
@@ -29,12 +26,8 @@ const (
 )
 
 const (
-	prefix       = "wickcard"
-	version      = '1'
-	alphabet     = "0123456789abcdefghjkmnpqrstvwxyz" // Crockford's: no i, l, o or u
-	groupSize    = 5                                  // bytes that fill 8 letters exactly
-	checksumSize = 5
-	maxHost      = 253 // of a DNS name
+	prefix  = "wickcard"
+	maxHost = 253 // of a DNS name
 )
 
 // An address starts with one of these bytes; a host name's length follows it.
@@ -45,8 +38,6 @@ const (
 	kindIPv6 = 6
 )
 
-var encoding = base32.NewEncoding(alphabet).WithPadding(base32.NoPadding)
-
 // Reasons for which Parse refuses a text.
 var (
 	ErrMissing = errors.New(`this is not a card: a card starts with "` + prefix + `", and your friend prints theirs with: wick card`)
@@ -56,6 +47,8 @@ var (
 	ErrSeveral = errors.New("the text holds two different cards: paste only your friend's")
 	ErrTooLong = errors.New("the text is too long to be a card: paste only the card")
 )
+
+var cards = envelope{prefix, ErrMissing, ErrCut, ErrTypo, ErrVersion, ErrSeveral, ErrTooLong}
 
 // A Card introduces one router to another.
 type Card struct {
@@ -72,8 +65,7 @@ func (c Card) Encode() (string, error) {
 	if len(c.Addresses) > MaxAddresses {
 		return "", fmt.Errorf("a card holds at most %d addresses", MaxAddresses)
 	}
-	raw := append([]byte{0}, c.Key[:]...)
-	raw = append(append(raw, byte(len(c.Network))), c.Network...)
+	raw := append(append(c.Key[:], byte(len(c.Network))), c.Network...)
 	for _, address := range c.Addresses {
 		host, port, err := SplitAddress(address)
 		if err != nil {
@@ -89,16 +81,7 @@ func (c Card) Encode() (string, error) {
 		}
 		raw = binary.BigEndian.AppendUint16(raw, port)
 	}
-	for len(raw)%groupSize != 0 {
-		raw = append(raw, kindEnd)
-	}
-	raw[0] = byte(len(raw)/groupSize + 1)
-	return prefix + string(version) + encoding.EncodeToString(append(raw, checksum(raw)...)), nil
-}
-
-func checksum(raw []byte) []byte {
-	sum := sha256.Sum256(append([]byte(prefix+string(version)), raw...))
-	return sum[:checksumSize]
+	return cards.seal(raw), nil
 }
 
 // Parse finds the card in a text.
@@ -106,74 +89,11 @@ func Parse(text string) (Card, error) { return ParseReply(text, nil) }
 
 // ParseReply is Parse for a text that may also quote our own card, which it returns only if there is no other.
 func ParseReply(text string, own *tunnel.PublicKey) (Card, error) {
-	if len(text) > MaxText {
-		return Card{}, ErrTooLong
-	}
-	var found, ours []byte
-	failure := ErrMissing
-	// Mail copied from a web page may quote with "&gt;".
-	for _, candidate := range strings.Split(lettersAndDigits(html.UnescapeString(text)), prefix)[1:] {
-		raw, err := decode(candidate)
-		switch {
-		case err != nil && (errors.Is(failure, ErrMissing) || errors.Is(failure, ErrVersion)):
-			failure = err // "my wick card: ..." also holds the prefix, so prefer the most specific reason
-		case err != nil:
-		case own != nil && bytes.HasPrefix(raw, own[:]):
-			ours = raw
-		case found != nil && !bytes.Equal(found, raw):
-			return Card{}, ErrSeveral
-		default:
-			found = raw
-		}
-	}
-	if found == nil && ours != nil && !errors.Is(failure, ErrTypo) && !errors.Is(failure, ErrCut) {
-		found = ours
-	}
-	if found == nil {
-		return Card{}, failure
-	}
-	return unpack(found)
-}
-
-func lettersAndDigits(text string) string {
-	return strings.Map(func(r rune) rune {
-		if 'a' <= r && r <= 'z' || '0' <= r && r <= '9' {
-			return r
-		}
-		return -1
-	}, strings.ToLower(text))
-}
-
-var lookAlikes = strings.NewReplacer("o", "0", "i", "1", "l", "1")
-
-// decode returns the checked bytes that letters starts with, less their length and checksum.
-func decode(letters string) ([]byte, error) {
-	const groupLetters = 8
-	letters = lookAlikes.Replace(letters)
-	if letters != "" && letters[0] != version {
-		return nil, ErrVersion
-	}
-	if len(letters) <= groupLetters {
-		return nil, ErrCut
-	}
-	letters = letters[1:]
-	head, err := encoding.DecodeString(letters[:groupLetters])
-	if err != nil || head[0] < 2 {
-		return nil, ErrTypo
-	}
-	length := int(head[0]) * groupLetters
-	if len(letters) < length {
-		return nil, ErrCut
-	}
-	raw, err := encoding.DecodeString(letters[:length])
+	raw, err := cards.find(text, func(raw []byte) bool { return own != nil && bytes.HasPrefix(raw, own[:]) })
 	if err != nil {
-		return nil, ErrTypo
+		return Card{}, err
 	}
-	raw, sum := raw[:len(raw)-checksumSize], raw[len(raw)-checksumSize:]
-	if !bytes.Equal(sum, checksum(raw)) {
-		return nil, ErrTypo
-	}
-	return raw[1:], nil
+	return unpack(raw)
 }
 
 func unpack(raw []byte) (Card, error) {

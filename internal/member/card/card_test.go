@@ -129,7 +129,7 @@ func FuzzParse(f *testing.F) {
 
 // FuzzUnpack reaches what lies behind the checksum.
 func FuzzUnpack(f *testing.F) {
-	raw, _ := decode(sampleText[len(prefix):])
+	raw, _ := cards.decode(sampleText[len(prefix):])
 	f.Add(raw)
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if c, err := unpack(raw); err == nil {

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -39,6 +40,7 @@ type Block struct {
 	Services []Service        `json:"services,omitempty"`
 	Paused   []Service        `json:"paused_services,omitempty"` // came from a backup, and are not published until the member says so
 	Links    Links            `json:"links,omitzero"`
+	Holders  []Holder         `json:"holders,omitempty"`
 }
 
 // Supersede records that these claims have lost. A block that was rekeyed meanwhile is left alone.
@@ -73,7 +75,7 @@ func (b *Block) check() error {
 			return fmt.Errorf("block %q has a malformed service on port %d", b.Name, s.Port)
 		}
 	}
-	return b.checkLinks()
+	return cmp.Or(b.checkLinks(), b.checkHolders())
 }
 
 type plainBlock Block

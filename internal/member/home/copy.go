@@ -52,14 +52,14 @@ func (b *Block) Clone() Block {
 	c := *b
 	c.Services, c.Paused = slices.Clone(b.Services), slices.Clone(b.Paused)
 	c.Links.Readers, c.Links.Revoked = slices.Clone(b.Links.Readers), slices.Clone(b.Links.Revoked)
-	c.Links.Ended = slices.Clone(b.Links.Ended)
+	c.Links.Ended, c.Holders = slices.Clone(b.Links.Ended), slices.Clone(b.Holders)
 	return c
 }
 
 // AddBlock makes the router a holder of another's claim, and returns the block as it stands here.
 // Of a block that is already here it keeps the better claim, and publishes no further port.
 func (o Owner) AddBlock(other Block) *Block {
-	other.Copied = true
+	other.Copied, other.Holders = true, nil // they follow the router that invited them
 	b := o.State.BlockAt(other.Address)
 	if b == nil {
 		other.Name = o.NameFor(other.Address, other.Name)
@@ -70,6 +70,9 @@ func (o Owner) AddBlock(other Block) *Block {
 	switch {
 	case other.Claim.Beats(&b.Claim):
 		b.Claim, b.Key, b.Copied, b.Standing = other.Claim, other.Key, true, other.Standing
+		if o.State.Following(b.Address) == nil {
+			b.Holders = nil // that claim may have retired some
+		}
 		b.Links.Public = !b.Links.Main.Bare() && other.Public()
 	case other.Claim == b.Claim: // under one claim, a block can only have gone from unlisted to public
 		b.Links.Public = b.Links.Public || other.Links.Public

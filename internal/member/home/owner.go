@@ -92,6 +92,9 @@ const (
 
 // Mint makes a new block under an unused name, and signs its first claim.
 func (o Owner) Mint(name string, listing Listing) error {
+	if o.joining(name) != nil {
+		return fmt.Errorf("this router is still joining a block named %q: choose another name", name)
+	}
 	source := o.Lent
 	if source == nil {
 		source = o.Ring
@@ -210,6 +213,8 @@ func (o Owner) sign(key BlockKey, version uint64, unlisted bool) {
 	if unlisted {
 		version |= unlistedBit
 	}
+	b.Holders = nil
+	o.State.Unfollow(b.Address)
 	b.Key, b.Copied, b.Standing = claim.ServingKey(randomKey()), false, Held
 	b.Claim = claim.BlockKey(key.Key).Sign(o.Network, version, b.Key)
 	if WasUnlisted(&b.Claim) {
@@ -231,7 +236,14 @@ func (o Owner) NameFor(address claim.Address, wanted string) string {
 
 // UnusedName returns wanted, with a number added if a block or a key has that name.
 func (o Owner) UnusedName(wanted string) string {
-	return unusedName(wanted, func(name string) bool { return o.State.Block(name) != nil || o.Ring.Named(name) != nil })
+	return unusedName(wanted, func(name string) bool {
+		return o.State.Block(name) != nil || o.Ring.Named(name) != nil || o.joining(name) != nil
+	})
+}
+
+// joining returns a block that the router has been invited to, and does not hold yet.
+func (o Owner) joining(name string) *Following {
+	return find(o.State.Follows, func(f *Following) bool { return f.Name == name && o.State.BlockAt(f.Link.Block) == nil })
 }
 
 // AddKey files a block key, and returns the block's name here.
@@ -251,7 +263,7 @@ func (o Owner) Rename(name, to string) error {
 	if !ok {
 		return NoSuchBlock(name)
 	}
-	if _, taken := o.Find(to); taken {
+	if _, taken := o.Find(to); taken || o.joining(to) != nil {
 		return fmt.Errorf("you already have a block named %q: choose another name", to)
 	}
 	if b := o.State.BlockAt(address); b != nil {
@@ -260,15 +272,21 @@ func (o Owner) Rename(name, to string) error {
 	if key := o.Ring.At(address.Host()); key != nil {
 		key.Name = to
 	}
+	if f := o.State.Following(address); f != nil {
+		f.Name = to
+	}
 	return nil
 }
 
 // Forget removes every trace of a block, and tells the mesh nothing.
 func (o Owner) Forget(name string) error {
 	address, ok := o.Find(name)
-	if !ok {
+	if f := o.joining(name); f != nil {
+		address = f.Link.Block
+	} else if !ok {
 		return NoSuchBlock(name)
 	}
+	o.State.Unfollow(address)
 	o.State.Blocks = slices.DeleteFunc(o.State.Blocks, func(b Block) bool { return b.Address == address })
 	o.Ring.Keys = slices.DeleteFunc(o.Ring.Keys, func(k BlockKey) bool { return k.Address() == address })
 	return nil

@@ -12,11 +12,12 @@ import (
 
 // State is what the member has told the router to do. Commands change it; it holds no block key.
 type State struct {
-	Version   int        `json:"version"`
-	Friends   []Friend   `json:"friends,omitempty"`
-	Blocks    []Block    `json:"blocks,omitempty"`
-	Forwards  []Forward  `json:"forwards,omitempty"`
-	Nicknames []Nickname `json:"nicknames,omitempty"`
+	Version   int         `json:"version"`
+	Friends   []Friend    `json:"friends,omitempty"`
+	Blocks    []Block     `json:"blocks,omitempty"`
+	Follows   []Following `json:"follows,omitempty"`
+	Forwards  []Forward   `json:"forwards,omitempty"`
+	Nicknames []Nickname  `json:"nicknames,omitempty"`
 	// Unscreened are published folders of which the router has yet to record what an older release served.
 	Unscreened []Path `json:"unscreened,omitempty"`
 }
@@ -67,6 +68,11 @@ func (s *State) check() error {
 	}
 	for i := range s.Blocks {
 		if err := s.Blocks[i].check(); err != nil {
+			return err
+		}
+	}
+	for i := range s.Follows {
+		if err := s.Follows[i].check(); err != nil {
 			return err
 		}
 	}

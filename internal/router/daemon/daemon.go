@@ -30,12 +30,13 @@ import (
 
 // The files that a router keeps in its directory, beside its member's.
 const (
-	archiveFile = "claims.db"
-	hidingFile  = "hiding.state"
-	earlyFile   = "early.json"
-	volumeFile  = "volume.json"
-	networkFile = "network.json"
-	toldFile    = "addresses.json"
+	archiveFile  = "claims.db"
+	hidingFile   = "hiding.state"
+	earlyFile    = "early.json"
+	volumeFile   = "volume.json"
+	networkFile  = "network.json"
+	editionsFile = "editions.json"
+	toldFile     = "addresses.json"
 )
 
 // Options are the settings that only Go code can give.
@@ -65,6 +66,7 @@ type Daemon struct {
 	descriptors descriptors
 	hiding      *keeper
 	early       earlyMark
+	editions    editions
 	changed     signal // the node may have news about a friend or a block
 
 	reloading sync.Mutex
@@ -85,6 +87,7 @@ type Daemon struct {
 	notices   *notices                     // likewise
 	friends   map[string]*friend
 	blocks    map[claim.Address]*home.Block // those that the node holds
+	sites     map[claim.Address]*site
 	services  map[port]*service
 	listeners map[port]*listener
 	proxy     string
@@ -105,7 +108,7 @@ func Run(ctx context.Context, path string, options Options) error {
 		return err
 	}
 	defer unlock()
-	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile)
+	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, editionsFile)
 	// Before the state is read: a command that changes it later must find us.
 	socket, err := control.ListenSocket(dir.Path(""))
 	if err != nil {
@@ -184,6 +187,9 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		return err
 	}
 	if err := d.early.load(d.dir.Path(earlyFile)); err != nil {
+		return err
+	}
+	if err := d.editions.load(d.dir.Path(editionsFile)); err != nil {
 		return err
 	}
 	if err := d.volume.load(d.dir.Path(volumeFile)); err != nil {

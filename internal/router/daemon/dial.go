@@ -55,14 +55,18 @@ func (d *Daemon) find(ctx context.Context, host string) (claim.Link, error) {
 	if err != nil {
 		return link, err
 	}
-	known := func() bool { return d.node.Directory().Has(link.Block) }
+	return link, d.awaitClaim(ctx, link.Block)
+}
+
+func (d *Daemon) awaitClaim(ctx context.Context, block claim.Address) error {
+	known := func() bool { return d.node.Directory().Has(block) }
 	if err := d.awaitFor(ctx, answerWait, d.node.CaughtUp); err != nil {
-		return link, fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
+		return fmt.Errorf("%w: no friend has brought this router up to date", control.ErrUnreachable)
 	}
 	if err := d.awaitFor(ctx, newsWait, known); err != nil {
-		return link, control.ErrUnknown
+		return control.ErrUnknown
 	}
-	return link, nil
+	return nil
 }
 
 // prepare returns a conn that starts with its first Write.
@@ -71,6 +75,11 @@ func (d *Daemon) prepare(ctx context.Context, host string, service session.Servi
 	if err != nil {
 		return nil, err
 	}
+	service.Host = claim.HostOf(host)
+	return d.prepareLink(ctx, link, service)
+}
+
+func (d *Daemon) prepareLink(ctx context.Context, link claim.Link, service session.Service) (*conn, error) {
 	leave, err := d.awaitPlace(ctx)
 	if err != nil {
 		return nil, err
@@ -78,7 +87,6 @@ func (d *Daemon) prepare(ctx context.Context, host string, service session.Servi
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.counters.Dialled++
-	service.Host = claim.HostOf(host)
 	c := d.newConn(link.Block, service)
 	c.link, c.dialled, c.leavePlace = link, true, leave
 	c.timer = time.AfterFunc(openingWait, c.startSilent)

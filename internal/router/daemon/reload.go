@@ -50,11 +50,13 @@ func (d *Daemon) reload(starting bool) error {
 		n.SetFirstHops(firstHops)
 		n.SetUplink(config.UplinkKbit())
 		d.applyBlocks(now, state)
+		d.applySites(state)
 		d.applyServices()
 		n.Tunnels().SetRateLimit(config.LimitBytesPerSecond())
 		d.volume.limit = config.MonthlyBytes()
 		d.judgeVolume(now)
 	})
+	_ = d.problems.note("editions", d.editions.prune(state))
 	d.volume.wake.raise()
 	d.changed.raise()
 
@@ -127,7 +129,7 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 
 func (d *Daemon) holding(b *home.Block) owner.Holding {
 	mesh := d.mesh()
-	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) }
+	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.HolderWith(link) != nil }
 	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, Secret: b.Secret(), Admits: admits}
 }
 

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/singleflight"
 
@@ -46,13 +47,13 @@ func (d *Daemon) applyServices() {
 	for _, b := range d.blocks {
 		tagKey := claim.Derive(b.Key, "wick folder tags 1")
 		for _, wanted := range b.Services {
-			p := portOf(b, wanted)
-			if services[p] = d.services[p]; services[p] == nil || services[p].Service != wanted || string(services[p].files.TagKey) != string(tagKey[:]) {
+			p, copied := portOf(b, wanted), d.copyFor(b.Address, wanted)
+			if services[p] = d.services[p]; services[p] == nil || services[p].Service != wanted || services[p].files.Copy != copied || string(services[p].files.TagKey) != string(tagKey[:]) {
 				s := &service{Service: wanted, program: program.New(wanted)}
 				s.published, s.withdraw = context.WithCancel(d.running)
 				s.files = &folder.Handler{
 					Path: s.Folder, OneFile: s.OneFile, Private: d.dir.Path(""), TagKey: tagKey[:],
-					Listed: s.Listed, Stop: s.published.Done(),
+					Listed: s.Listed, Stop: s.published.Done(), Copy: copied,
 				}
 				d.screen(s)
 				services[p] = s
@@ -79,7 +80,8 @@ func portOf(b *home.Block, s home.Service) port {
 func (d *Daemon) accept(stream *session.Stream) {
 	p := port{stream.Block(), stream.Service()}
 	handle := d.handlerFor(p)
-	if handle == nil || d.running.Err() != nil {
+	// A holder's pass opens only the holders' port.
+	if handle == nil || d.running.Err() != nil || p.service != holdersService && !d.blocks[p.block].Admits(stream.Link()) {
 		stream.Refuse()
 		return
 	}
@@ -103,12 +105,13 @@ func (d *Daemon) handlerFor(p port) func(visit) {
 	if b == nil {
 		return nil
 	}
-	for _, s := range b.Services {
-		if s.Host == p.service.Host {
-			return d.handlerAt(p)
-		}
+	if !slices.ContainsFunc(b.Services, func(s home.Service) bool { return s.Host == p.service.Host }) &&
+		!slices.ContainsFunc(d.offered(p.block), func(at home.Port) bool { return at.Host == p.service.Host }) {
+		p.service.Host = 0
 	}
-	p.service.Host = 0
+	if instead := d.holdersHandler(p); instead != nil {
+		return instead
+	}
 	return d.handlerAt(p)
 }
 

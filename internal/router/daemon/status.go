@@ -13,7 +13,12 @@ import (
 
 // Status implements control.Router.
 func (d *Daemon) Status(ctx context.Context) (control.Status, error) {
-	health := d.checkServices(ctx)
+	status := d.statusWith(d.checkServices(ctx))
+	d.describeSites(ctx, &status)
+	return status, nil
+}
+
+func (d *Daemon) statusWith(health health) control.Status {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now, routing := d.now(), d.node.Status()
@@ -57,7 +62,7 @@ func (d *Daemon) Status(ctx context.Context) (control.Status, error) {
 			status.Blocks = append(status.Blocks, health.addTo(d.blockStatus(b), b))
 		}
 	}
-	return status, nil
+	return status
 }
 
 func (d *Daemon) blockStatus(b *home.Block) control.Block {

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/card"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func holderCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:   "holder",
+		Short: "Have a second router serve a site too, and keep it in step",
+		Long: "A holder is a router that serves a block. One that you invite follows this router's files\n" +
+			"and links, and answers while this one is off. Neither learns where the other is.",
+		Example: "wick holder invite essays\nwick holder join INVITATION ~/essays-copy   # on the second router",
+	}, holderInviteCommand(a), holderJoinCommand(a), holderListCommand(a), holderRemoveCommand(a))
+}
+
+func holderInviteCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "invite NAME [HOLDER]",
+		Short: "Print an invitation for one more router",
+		Long: "Print an invitation with which one more router can serve your block NAME. HOLDER is your\n" +
+			"name for that router. It gets the files, and every link with its reader's name, and it\n" +
+			"could show readers other pages. It never gets the key that owns the block.",
+		Example:           "wick holder invite essays attic",
+		Args:              arguments(1, 2),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			var holder home.Holder
+			if len(args) > 1 {
+				if holder.Name, err = home.CleanName("holder", args[1]); err != nil {
+					return err
+				}
+			}
+			_, config, err := a.settings()
+			if err != nil {
+				return err
+			}
+			invitation := card.Invitation{Network: config.Network}
+			var block home.Block
+			var offer home.Offer
+			if err := a.changeOwnBlock(cmd.Context(), args[0], func(s *home.State, b *home.Block) (err error) {
+				holder, invitation.Link, err = b.Invite(holder.Name)
+				block, offer = *b, s.OfferOf(b)
+				return err
+			}); err != nil {
+				return err
+			}
+			a.sayf("Send this privately. The first router to run \"wick holder join INVITATION FOLDER\" with it becomes\n"+
+				"the holder %q of %s. It gets the files, and every link with its reader's name.", holder.Name, block.Name)
+			for _, service := range block.Services {
+				if service.At() != offer.Files {
+					a.sayf("Port %s is not copied. The holder passes those visitors on to this router, unless its member publishes the same there with \"wick serve\".", describe(service))
+				}
+			}
+			a.printf("%s", invitation.Encode())
+			return nil
+		},
+	}
+}
+
+func holderListCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "Show whether each holder is in step",
+		Example: "wick holder list",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			status, _ := a.status(cmd.Context()) // with no router, nobody is heard from
+			return a.list(func(s *home.State) []string { return doctor.HolderRows(s, status) })(cmd, nil)
+		},
+	}
+}
+
+func holderRemoveCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove NAME HOLDER",
+		Short: "Retire a holder, or withdraw its invitation",
+		Long: "Retire a holder of your block NAME. That takes a newer claim, and so the block's key. Other\n" +
+			"invited holders carry on, but one that was set up from a backup is shut off too.\n" +
+			"An invitation that has not been used is only withdrawn.",
+		Example:           "wick holder remove essays attic",
+		Aliases:           []string{"retire"},
+		Args:              arguments(2, 2),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+	}
+	c := &claiming{app: a, cmd: cmd, rekey: true, patience: newPatience(a, cmd), lender: newLender(a, cmd)}
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		if c.retiring, err = home.CleanName("holder", args[1]); err != nil {
+			return err
+		}
+		errJoined := errors.New("the holder has the serving key")
+		err = a.changeOwnBlock(cmd.Context(), args[0], func(_ *home.State, b *home.Block) error {
+			i := slices.IndexFunc(b.Holders, func(h home.Holder) bool { return h.Name == c.retiring })
+			switch {
+			case i < 0:
+				return fmt.Errorf("%s has no holder %q; it has: %s", b.Name, c.retiring, orElse(collect(b.Holders, func(h home.Holder) string { return h.Name }), "none"))
+			case b.Holders[i].Joined():
+				return errJoined
+			}
+			b.Holders = slices.Delete(b.Holders, i, i+1)
+			return nil
+		})
+		if errors.Is(err, errJoined) {
+			return c.run(args[:1], "%s")
+		} else if err == nil {
+			a.sayf("The invitation is withdrawn.")
+		}
+		return err
+	}
+	return cmd
+}
+
+// retire signs a claim that all of a block's holders get but one.
+func (c *claiming) retire(owner home.Owner, name string, newest *claim.Claim) error {
+	b := owner.State.Block(name)
+	if b == nil || b.Standing != home.Held || newest.Beats(&b.Claim) {
+		return fmt.Errorf("this router no longer has the newest claim on %s: \"wick rekey %s\" takes it back, and retires every holder", name, home.Quote(name))
+	}
+	kept := slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return h.Name == c.retiring })
+	err := owner.Reclaim(name, newest, home.AsBefore)
+	b.Holders = kept
+	return err
+}

@@ -1,0 +1,226 @@
+package e2e
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/localmesh"
+)
+
+// essays is a published folder.
+type essays struct {
+	*world
+	folder string
+	main   string // its link's host name
+}
+
+func (w *world) write(path, text string) {
+	w.Helper()
+	w.check(os.MkdirAll(filepath.Dir(path), 0o700))
+	w.check(os.WriteFile(path, []byte(text), 0o600))
+}
+
+func hostIn(link string) string { return strings.Split(strings.TrimPrefix(link, "http://"), "/")[0] }
+
+func (w *world) publishEssays(owner *localmesh.Router, flags ...string) *essays {
+	w.Helper()
+	e := &essays{world: w, folder: filepath.Join(w.TempDir(), "essays")}
+	e.put("lamps.txt", "On lamps")
+	e.main = hostIn(w.run(owner, append([]string{"publish", e.folder}, flags...)...))
+	return e
+}
+
+func (e *essays) put(name, text string) { e.write(filepath.Join(e.folder, name), text) }
+
+// invite makes a router a holder, and returns the folder of its copy.
+func (e *essays) invite(first, second *localmesh.Router) string {
+	e.Helper()
+	folder := filepath.Join(e.TempDir(), "essays")
+	e.run(second, "holder", "join", e.run(first, "holder", "invite", "essays", second.Name), folder)
+	return folder
+}
+
+// reads expects a file at the first try. An empty text stands for a file that must not be found.
+func (w *world) reads(reader *localmesh.Router, host, name, want string) {
+	w.Helper()
+	got, err := reader.Get(w.ctx, "socks5h", "http://"+host+"/"+name)
+	if missing := err != nil && strings.HasPrefix(err.Error(), "404"); string(got) != want || err != nil && (want != "" || !missing) {
+		w.Fatalf("%s is %q, %v; want %q", name, got, err, want)
+	}
+}
+
+// opensNothing expects that no link reaches any holder. Holders ignore them, so it can only wait a while.
+func (w *world) opensNothing(reader *localmesh.Router, hosts ...string) {
+	w.Helper()
+	ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, host := range slices.Repeat(hosts, 4) { // each visit picks a holder at random
+		all.Go(func() {
+			if _, err := reader.Ping(ctx, host); err == nil {
+				w.Errorf("%s still opens the site", host)
+			}
+		})
+	}
+	all.Wait()
+}
+
+// inStep waits until a first holder says so of the followers.
+func (w *world) inStep(first *localmesh.Router, followers ...*localmesh.Router) {
+	w.Helper()
+	w.check(first.Await(w.ctx, func(s control.Status) bool {
+		return !slices.ContainsFunc(followers, func(r *localmesh.Router) bool {
+			return !slices.ContainsFunc(s.Blocks[0].Holders, func(h control.Holder) bool { return h.Name == r.Name && h.InStep })
+		})
+	}))
+}
+
+func (w *world) fails(r *localmesh.Router, want string, args ...string) {
+	w.Helper()
+	if _, err := r.Wick(w.ctx, args...); err == nil || !strings.Contains(err.Error(), want) {
+		w.Fatalf("wick %v: %v; want %q", args, err, want)
+	}
+}
+
+func TestAFollowerServesWhatTheFirstHolderDid(t *testing.T) {
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	e.put("draft.txt", "Not yet")
+	e.put("kept.txt", "As written")
+	ada := w.run(first, "link", "add", "essays", "ada")
+	copied := e.invite(first, second)
+
+	w.write(filepath.Join(copied, "kept.txt"), "A friend's edit")
+	w.write(filepath.Join(copied, "diary.txt"), "A friend's own")
+	e.put("lamps.txt", "On lamps, again")
+	e.put("new/wicks.txt", "On wicks")
+	w.check(os.Remove(filepath.Join(e.folder, "draft.txt")))
+	ben := w.run(first, "link", "add", "essays", "ben")
+	w.run(first, "link", "remove", "essays", "ada")
+	w.inStep(first, second)
+	w.fails(second, "follows another", "link", "add", "essays", "eve")
+	first.Kill()
+
+	for name, want := range map[string]string{"lamps.txt": "On lamps, again", "new/wicks.txt": "On wicks", "kept.txt": "As written", "draft.txt": "", "diary.txt": ""} {
+		w.reads(reader, ben, name, want)
+	}
+	w.opensNothing(reader, ada)
+	status, err := second.Status(w.ctx)
+	w.check(err)
+	if aside := status.Follows[0].SetAside; len(aside) != 1 {
+		t.Fatalf("set aside: %v", aside)
+	} else if edit, err := os.ReadFile(filepath.Join(copied, aside[0])); string(edit) != "A friend's edit" {
+		t.Errorf("the edit is now %q, %v", edit, err)
+	}
+}
+
+func TestAReturningFollowerCatchesUpBeforeItAnswers(t *testing.T) {
+	w, first, reader := newRing(t, 7)
+	second, third := w.mesh[2], w.mesh[5]
+	e := w.publishEssays(first)
+	ada, ben := w.run(first, "link", "add", "essays", "ada"), w.run(first, "link", "add", "essays", "ben")
+	e.invite(first, second)
+	e.invite(first, third)
+	w.inStep(first, second, third)
+
+	second.Kill()
+	e.put("lamps.txt", "Second edition")
+	cy := w.run(first, "link", "add", "essays", "cy")
+	w.inStep(first, third)
+	first.Kill()
+	w.check(second.Start(w.ctx))
+	for alone := false; !alone; {
+		w.reads(reader, ben, "lamps.txt", "Second edition")
+		status, err := second.Status(w.ctx)
+		w.check(err)
+		alone = status.Follows[0].Step == control.Away
+	}
+	third.Kill()
+	w.reads(reader, cy, "lamps.txt", "Second edition")
+
+	// With no holder up, only the mesh can tell it of a revocation.
+	second.Kill()
+	w.check(first.Start(w.ctx))
+	w.check(first.AwaitReachable(w.ctx, e.main))
+	w.run(first, "link", "remove", "essays", "ada")
+	first.Kill()
+	w.check(second.Start(w.ctx))
+	w.reads(reader, ben, "lamps.txt", "Second edition")
+	w.opensNothing(reader, ada)
+}
+
+func TestRevokingReachesAHolderFromABackup(t *testing.T) {
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) }))
+	ada, ben := w.run(first, "link", "add", "essays", "ada"), w.run(first, "link", "add", "essays", "ben")
+	w.copyBlocks(first, second)
+	w.keysToPaper(first)
+	w.run(first, "unserve", "essays", "7")
+	w.check(second.AwaitReachable(w.ctx, e.main))
+	first.Kill()
+	open := w.dial(w.forward(reader, ada, "7"))
+	if !w.echoes(open) {
+		t.Fatal("the second holder does not answer")
+	}
+	w.check(first.Start(w.ctx))
+	w.check(first.AwaitReachable(w.ctx, e.main))
+	w.run(first, "link", "remove", "essays", "ada")
+	first.Kill()
+	for w.echoes(open) { // until the news has spread
+		w.check(w.ctx.Err())
+	}
+	w.reads(reader, ben, "lamps.txt", "On lamps")
+	w.opensNothing(reader, ada)
+}
+
+func TestRetiringAHolderKeepsTheOthers(t *testing.T) {
+	w, first, reader := newRing(t, 7)
+	second, third := w.mesh[2], w.mesh[5]
+	e := w.publishEssays(first, "--public")
+	invitation := w.run(first, "holder", "invite", "essays", second.Name)
+	w.run(second, "holder", "join", invitation, filepath.Join(w.TempDir(), "essays"))
+	w.fails(third, "already used", "holder", "join", invitation, w.TempDir())
+	e.invite(first, third)
+
+	w.run(first, "holder", "remove", "essays", second.Name)
+	e.put("lamps.txt", "After the parting")
+	w.inStep(first, third)
+	w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Superseded }))
+	first.Kill()
+	for range 8 {
+		w.reads(reader, e.main, "lamps.txt", "After the parting")
+	}
+}
+
+func TestAFollowerPassesOnTheVisitorsOfAProgram(t *testing.T) {
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	s := w.newSite(0)
+	w.run(first, "serve", "essays", "80", s.Listener.Addr().String(), "--at", "2")
+	s.host = "2." + e.main
+	e.invite(first, second)
+	for range 8 {
+		w.fetch(reader, s)
+	}
+	w.run(second, "serve", "essays", "80", s.Listener.Addr().String(), "--at", "2")
+	w.run(first, "unpublish", e.folder)
+	w.inStep(first, second)
+	first.Kill()
+	w.fetch(reader, s)
+	if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
+		t.Errorf("the unpublished folder gives %q", got)
+	}
+}

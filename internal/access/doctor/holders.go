@@ -1,0 +1,87 @@
+package doctor
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+var followerSteps = map[control.Step]string{
+	control.InStep: "in step", control.Behind: "catching up", control.Away: "not heard from", control.Invited: "invited, and has not joined",
+}
+
+// DescribeFollowing sums up in a few words how far a follower is.
+func DescribeFollowing(f control.Following) string {
+	switch {
+	case f.InStep:
+		return "in step"
+	case f.Problem != "":
+		return "behind: " + f.Problem
+	case f.Step == control.Behind && f.BytesLeft > 0:
+		return fmt.Sprintf("catching up, with %.1f MB to go", float64(f.BytesLeft)/1e6)
+	case f.Step == control.Behind:
+		return "catching up"
+	case f.Step == control.Away && f.Serving:
+		return "out of touch with the first holder, and serves what it has"
+	}
+	return "looking for the first holder"
+}
+
+// HolderRows has a row of tab-separated cells for each router that follows this one, and each block that it follows.
+func HolderRows(state *home.State, status control.Status) (rows []string) {
+	for _, b := range state.Blocks {
+		if state.Following(b.Address) != nil {
+			continue
+		}
+		steps := map[string]control.Step{}
+		if i := slices.IndexFunc(status.Blocks, func(live control.Block) bool { return live.Name == b.Name }); i >= 0 {
+			for _, h := range status.Blocks[i].Holders {
+				steps[h.Name] = h.Step
+			}
+		}
+		for _, h := range b.Holders {
+			step, known := steps[h.Name]
+			if !h.Joined() {
+				step = control.Invited
+			} else if !known {
+				step = control.Away
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s", b.Name, h.Name, followerSteps[step]))
+		}
+	}
+	for _, f := range state.Follows {
+		text := "stopped"
+		if b := state.BlockAt(f.Link.Block); b != nil && b.Standing == home.Superseded {
+			text = "shut off by a newer claim"
+		} else if i := slices.IndexFunc(status.Follows, func(live control.Following) bool { return live.Name == f.Name }); i >= 0 {
+			text = DescribeFollowing(status.Follows[i])
+		}
+		rows = append(rows, fmt.Sprintf("%s\t(this router)\t%s", f.Name, text))
+	}
+	return rows
+}
+
+func holderWarnings(status control.Status) (findings []Finding) {
+	for _, f := range status.Follows {
+		if f.Problem != "" && f.Pending == 0 {
+			findings = append(findings, Finding{
+				Blocks, false, fmt.Sprintf("The copy of %s is not in step: %s.", f.Name, f.Problem),
+				fmt.Sprintf("The router keeps trying. Check that it can write to %s, and that the disk has room.", f.Folder),
+			})
+		}
+		if len(f.SetAside) > 0 {
+			var paths []string
+			for _, path := range f.SetAside {
+				paths = append(paths, fmt.Sprintf("%q", filepath.Join(f.Folder, path)))
+			}
+			findings = append(findings, Finding{
+				Blocks, false, fmt.Sprintf("Files were changed in the copy of %s. The site's own are served, and the changed ones are kept as %s.", f.Name, list(paths)),
+				"Make changes on the first holder. Move or delete these once you have what you want of them.",
+			})
+		}
+	}
+	return findings
+}

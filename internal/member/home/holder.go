@@ -1,0 +1,257 @@
+package home
+
+import (
+	"cmp"
+	"crypto/subtle"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// The router that invites others to serve a block is its first holder, and they are its followers.
+
+// MaxHolders is how many followers a block may have. A herald has seats for few more.
+const MaxHolders = 7
+
+// A Holder is a router that has been invited to serve a block too. Nothing here says where it is.
+type Holder struct {
+	Name string `json:"name"`
+	Pass Pass   `json:"pass"`         // from its invitation
+	Key  Key    `json:"key,omitzero"` // the public key of the router that used the invitation
+}
+
+// Joined reports whether the invitation has been used.
+func (h Holder) Joined() bool { return h.Key != Key{} }
+
+// Pass is a claim.Pass that is stored in hexadecimal.
+type Pass claim.Pass
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Pass) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, p[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Pass) UnmarshalText(text []byte) error { return decodeHex(p[:], text) }
+
+// A Following says that this router keeps a block in step with its first holder.
+// The block itself appears once that has answered.
+type Following struct {
+	Name   string `json:"name"` // that the block is to have
+	Link   Link   `json:"link"` // with no pass
+	Pass   Pass   `json:"pass"`
+	Key    Key    `json:"key"`    // the secret half of Holder.Key
+	Folder Path   `json:"folder"` // where the copy is
+	Offer  Offer  `json:"offer,omitzero"`
+}
+
+// An Offer is what the first holder publishes, without anything about its machine.
+type Offer struct {
+	Ports []Port `json:"ports,omitempty"`
+	// Files is the port whose folder followers copy. It is zero if only programs are published.
+	Files  Port   `json:"files,omitzero"`
+	File   string `json:"file,omitempty"` // its name, if that folder is one file
+	Listed bool   `json:"listed,omitempty"`
+}
+
+// A Port is where on a block a service is.
+type Port struct {
+	Port uint16 `json:"port"`
+	UDP  bool   `json:"udp,omitempty"`
+	Host byte   `json:"host_number,omitempty"`
+}
+
+// At returns the service's port.
+func (s Service) At() Port { return Port{s.Port, s.UDP, s.Host} }
+
+// Shared is all that holders tell each other of a block, but for its files.
+type Shared struct {
+	Claim   []byte   `json:"claim"`
+	Key     Key      `json:"serving_key"`
+	Links   Links    `json:"links,omitzero"`
+	Holders []Holder `json:"holders,omitempty"`
+	Offer   Offer    `json:"offer,omitzero"`
+}
+
+// Following returns how the router follows a block, or nil if it does not.
+func (s *State) Following(block claim.Address) *Following {
+	return find(s.Follows, func(f *Following) bool { return f.Link.Block == block })
+}
+
+// Unfollow leaves a block as it is now.
+func (s *State) Unfollow(block claim.Address) {
+	s.Follows = slices.DeleteFunc(s.Follows, func(f Following) bool { return f.Link.Block == block })
+}
+
+// CheckFirst refuses a change that the block's first holder would undo.
+func (s *State) CheckFirst(b *Block) error {
+	if s.Following(b.Address) != nil {
+		return fmt.Errorf("this router follows another for %s: run this on the router that invited it", b.Name)
+	}
+	return nil
+}
+
+// HolderWith returns the holder who was given a link's pass, or nil. Its time does not depend on how near a guess is.
+func (b *Block) HolderWith(link claim.Link) *Holder {
+	return find(b.Holders, func(h *Holder) bool { return subtle.ConstantTimeCompare(h.Pass[:], link.Pass[:]) == 1 })
+}
+
+// Invite returns the link with which one more router can join. An empty name is filled in.
+func (b *Block) Invite(name string) (Holder, claim.Link, error) {
+	named := func(name string) *Holder { return find(b.Holders, func(h *Holder) bool { return h.Name == name }) }
+	name = cmp.Or(name, unusedName("second", func(name string) bool { return named(name) != nil }))
+	switch h := named(name); {
+	case b.Standing != Held:
+		return Holder{}, claim.Link{}, fmt.Errorf("this router does not serve %s: first run \"wick rekey %s\"", b.Name, Quote(b.Name))
+	case h != nil && h.Joined():
+		return Holder{}, claim.Link{}, fmt.Errorf("%q already holds %s: choose another name, or first run \"wick holder remove %s %s\"", name, b.Name, Quote(b.Name), Quote(name))
+	case h != nil:
+	case len(b.Holders) >= MaxHolders:
+		return Holder{}, claim.Link{}, fmt.Errorf("a block has at most %d further holders, counting unused invitations: see \"wick holder list\" and \"wick holder remove\"", MaxHolders)
+	default:
+		random := randomKey()
+		b.Holders = append(b.Holders, Holder{Name: name, Pass: Pass(random[:])})
+	}
+	h := *named(name)
+	return h, claim.Link{Block: b.Address, Secret: b.Links.Main.Secret, Pass: claim.Pass(h.Pass)}, nil
+}
+
+// Join makes the router a follower, and returns the block's name here. Joining again changes only the folder.
+func (o Owner) Join(invitation claim.Link, name, folder string) (string, error) {
+	s, block := o.State, invitation.Block
+	f := Following{Link: Link{claim.Link{Block: block, Secret: invitation.Secret}}, Pass: Pass(invitation.Pass), Key: randomKey(), Folder: Path(folder)}
+	b, before := s.BlockAt(block), s.Following(block)
+	if b != nil && before == nil && b.Standing == Held && (!b.Copied || len(b.Holders) > 0) {
+		return "", fmt.Errorf("this router is the first holder of %s: use the invitation on another", b.Name)
+	}
+	if before != nil {
+		if name = before.Name; before.Pass == f.Pass {
+			f.Key = before.Key
+		}
+	}
+	if b != nil {
+		// It would otherwise go on serving files that nothing keeps in step.
+		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Folder != "" })
+		if b.Paused = nil; b.Standing == GivenUp {
+			b.Standing = Superseded
+		}
+	}
+	s.Unfollow(block)
+	f.Name = o.NameFor(block, name)
+	s.Follows = append(s.Follows, f)
+	return f.Name, nil
+}
+
+// Invitation returns the link with which a follower visits the other holders.
+func (f *Following) Invitation() claim.Link {
+	return claim.Link{Block: f.Link.Block, Secret: f.Link.Secret, Pass: claim.Pass(f.Pass)}
+}
+
+// Copy returns the service that publishes the copy, if the first holder offers files.
+func (f *Following) Copy() (Service, bool) {
+	o := f.Offer
+	return Service{Port: o.Files.Port, Host: o.Files.Host, Folder: filepath.Join(string(f.Folder), o.File), OneFile: o.File != "", Listed: o.Listed}, o.Files != Port{}
+}
+
+// OfferOf returns what a block's first holder publishes. Of several folders, followers copy the one on the lowest port.
+func (s *State) OfferOf(b *Block) (o Offer) {
+	if f := s.Following(b.Address); f != nil {
+		return f.Offer
+	}
+	for _, service := range slices.SortedFunc(slices.Values(b.Services), func(x, y Service) int {
+		return cmp.Or(cmp.Compare(x.Host, y.Host), cmp.Compare(x.Port, y.Port))
+	}) {
+		if o.Ports = append(o.Ports, service.At()); service.Folder != "" && o.Files == (Port{}) {
+			if o.Files, o.Listed = service.At(), service.Listed; service.OneFile {
+				o.File = filepath.Base(service.Folder)
+			}
+		}
+	}
+	return o
+}
+
+// Share returns what the other holders may know of a block. That leaves out the key which makes
+// readers' links, and unused invitations.
+func (s *State) Share(b *Block) Shared {
+	c := b.Clone()
+	c.Links.ReaderKey = Key{}
+	return Shared{c.Claim[:], Key(c.Key), c.Links, slices.DeleteFunc(c.Holders, func(h Holder) bool { return !h.Joined() }), s.OfferOf(b)}
+}
+
+var errShared = errors.New("another holder has sent something that is not valid")
+
+// Take brings a followed block into step. Whatever the other holder says, it publishes nothing but
+// the copy, takes no older claim, and lets in no link that this router knows to be revoked.
+func (o Owner) Take(block claim.Address, shared Shared) error {
+	f, here := o.State.Following(block), o.State.BlockAt(block)
+	if f == nil || here != nil && here.Standing == GivenUp {
+		return errors.New("this router no longer follows the block")
+	}
+	b := Block{Name: f.Name, Address: block, Legs: DefaultLegs}
+	if here != nil {
+		b = here.Clone()
+	}
+	revoked, readerKey := b.Links.Revoked, b.Links.ReaderKey
+	copy(b.Claim[:], shared.Claim)
+	b.Key, b.Copied, b.Standing, b.Links, b.Holders = claim.ServingKey(shared.Key), true, Held, shared.Links, shared.Holders
+	if here != nil && here.Links.Main == b.Links.Main {
+		b.Links.ReaderKey = readerKey
+		for _, link := range revoked {
+			b.Links.revoke(link)
+		}
+	}
+	old, had := f.Copy()
+	taken := *f
+	taken.Offer = shared.Offer
+	// What this router's member has unpublished, or put in the copy's place, stays so.
+	if service, has := taken.Copy(); service != old {
+		if had && slices.Contains(b.Services, old) {
+			b.Unpublish(old)
+		}
+		if has && !slices.ContainsFunc(b.Services, service.SamePort) {
+			b.Publish(service)
+		}
+	}
+	if here != nil && here.Claim.Beats(&b.Claim) {
+		return errShared
+	} else if err := cmp.Or(shared.Offer.check(), b.Verify(o.Network)); err != nil {
+		return fmt.Errorf("%w: %w", errShared, err)
+	}
+	if *f = taken; here != nil {
+		*here = b
+	} else {
+		o.State.Blocks = append(o.State.Blocks, b)
+	}
+	return nil
+}
+
+func (o Offer) check() error {
+	if o.File != "" && (!filepath.IsLocal(o.File) || filepath.Base(o.File) != o.File || o.File[0] == '.') || o.Files.UDP {
+		return fmt.Errorf("%q cannot be published", o.File)
+	}
+	return nil
+}
+
+func (b *Block) checkHolders() error {
+	if len(b.Holders) > MaxHolders {
+		return fmt.Errorf("block %q has more than %d holders", b.Name, MaxHolders)
+	}
+	for _, h := range b.Holders {
+		if err := CheckName("holder", h.Name); err != nil {
+			return err
+		}
+		if h.Pass == (Pass{}) {
+			return fmt.Errorf("holder %q has no pass", h.Name)
+		}
+	}
+	return nil
+}
+
+func (f *Following) check() error {
+	if !filepath.IsAbs(string(f.Folder)) || f.Key == (Key{}) {
+		return fmt.Errorf("the followed block %q lacks its folder or key", f.Name)
+	}
+	return f.Offer.check()
+}

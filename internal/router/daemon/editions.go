@@ -1,0 +1,58 @@
+package daemon
+
+import (
+	"maps"
+	"sync"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/holders"
+)
+
+// editions is how far the router has come with each site, by its bare host name.
+type editions struct {
+	path    string
+	writing sync.Mutex
+	mu      sync.Mutex
+	all     map[string]holders.Stored
+}
+
+func (e *editions) load(path string) (err error) {
+	e.path = path
+	e.all, err = loadJSON[map[string]holders.Stored](path)
+	return err
+}
+
+func (e *editions) of(block claim.Address) holders.Stored {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.all[block.Host()]
+}
+
+func (e *editions) keep(block claim.Address, edition holders.Stored, state *home.State) error {
+	return e.change(func(all map[string]holders.Stored) { all[block.Host()] = edition }, state)
+}
+
+// change also drops the blocks that the member has forgotten, of which no trace may stay.
+func (e *editions) change(change func(map[string]holders.Stored), state *home.State) error {
+	e.writing.Lock()
+	defer e.writing.Unlock()
+	all := map[string]holders.Stored{}
+	maps.Copy(all, e.all)
+	change(all)
+	maps.DeleteFunc(all, func(host string, _ holders.Stored) bool {
+		address, _ := claim.ParseHost(host)
+		return state.BlockAt(address) == nil
+	})
+	if maps.Equal(all, e.all) {
+		return nil
+	}
+	e.mu.Lock()
+	e.all = all
+	e.mu.Unlock()
+	return storeJSON(e.path, all)
+}
+
+func (e *editions) prune(state *home.State) error {
+	return e.change(func(map[string]holders.Stored) {}, state)
+}

@@ -1,0 +1,248 @@
+package holders
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+const (
+	// A follower asks every one to two of these, so that its visits have no beat to recognise.
+	askEvery = 2 * time.Second
+	// One that is not let in asks ever more rarely, since it may have been retired.
+	longestPause = 5 * time.Minute
+	// A follower whose files have been behind for this long leaves readers to the holder that is ahead.
+	longestLag = 15 * time.Second
+)
+
+// progress is how a follower is doing.
+type progress struct {
+	ready bool // its copy is as good as any that readers could get
+	stage stage
+	err   error // what keeps it from being in step
+
+	source home.Key // whom it follows, as in answer
+	pick   byte
+	taken  bool // a digest has been taken since the start
+
+	tag      string // that the last pass left the copy with; empty if it failed
+	passedAt time.Time
+}
+
+type stage int
+
+const (
+	looking stage = iota
+	alone
+	behind
+	inStep
+)
+
+func (s *Site) note(change func(*progress)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change(&s.progress)
+}
+
+// Ready reports whether a follower may serve its copy: it has caught up, or no holder that is up is ahead of it.
+func (s *Site) Ready() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress.ready
+}
+
+// HearsFirst reports whether a follower is in touch with the first holder.
+func (s *Site) HearsFirst() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress.stage >= behind && s.progress.source == home.Key{}
+}
+
+// Lapse says that the router may have missed news. It serves its copy again once Follow has looked for the others.
+func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken} }) }
+
+// Follow keeps a follower in step until ctx ends.
+func (s *Site) Follow(ctx context.Context) {
+	var next byte
+	for first, count, gap := next, s.picks(), askEvery; ctx.Err() == nil; {
+		p, err := s.look(ctx, first, count)
+		if p != nil {
+			err = s.follow(ctx, p)
+			first, count, gap = 0, s.picks(), askEvery
+			s.noteUnlessOver(ctx, func(p *progress) { p.stage, p.err = looking, err })
+			if err != nil {
+				pause(ctx, askEvery, nil)
+			}
+			pause(ctx, askEvery/8, nil)
+			continue
+		}
+		// A copy that has never been whole would say that files do not exist.
+		whole := s.stored().Copied > 0
+		s.noteUnlessOver(ctx, func(p *progress) { p.ready, p.stage, p.err, p.tag, p.passedAt = whole, alone, err, "", time.Time{} })
+		if b := s.router.State().BlockAt(s.block); b != nil && b.Standing != home.Held || errors.Is(err, errUsedUp) {
+			gap = min(gap*5/4, longestPause)
+		}
+		// From now on one visit at a time will do, each to the next holder.
+		next++
+		first, count = next, 1
+		pause(ctx, gap, nil)
+	}
+}
+
+// noteUnlessOver keeps a verdict that was cut short from undoing a Lapse.
+func (s *Site) noteUnlessOver(ctx context.Context, change func(*progress)) {
+	s.note(func(p *progress) {
+		if ctx.Err() == nil {
+			change(p)
+		}
+	})
+}
+
+func pause(ctx context.Context, least time.Duration, news <-chan struct{}) {
+	select {
+	case <-ctx.Done():
+	case <-news:
+	case <-time.After(least + rand.N(least)):
+	}
+}
+
+// look asks several picks at once. It returns the first holder, or else the follower that is furthest ahead of us.
+// Its only error is a refusal.
+func (s *Site) look(ctx context.Context, first, count byte) (best *peer, refusal error) {
+	ctx, found := context.WithCancel(ctx)
+	defer found()
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for next := range count {
+		all.Go(func() {
+			p, err := s.reach(ctx, first+next, false)
+			useful := err == nil && s.ahead(ctx, &p.answer)
+			mu.Lock()
+			defer mu.Unlock()
+			if errors.Is(err, errUsedUp) {
+				refusal = err
+			}
+			if useful && ctx.Err() == nil && (best == nil || p.fromFirst() || p.Heard+p.Copied > best.Heard+best.Copied) {
+				if best, p = p, best; best.fromFirst() {
+					found()
+				}
+			}
+			if p != nil {
+				p.Close()
+			}
+		})
+	}
+	all.Wait()
+	return best, refusal
+}
+
+// ahead reports whether there is anything to get from a holder.
+func (s *Site) ahead(ctx context.Context, a *answer) bool {
+	return a.fromFirst() || a.Shared != nil || s.lacksFiles(ctx, a)
+}
+
+// lacksFiles reports whether another follower has files that are newer than ours, or that ours have lost.
+func (s *Site) lacksFiles(ctx context.Context, a *answer) bool {
+	ours := s.stored()
+	return a.Tag != "" && (a.Copied > ours.Copied || a.Copied >= ours.Heard && a.Tag != s.tag(ctx, s.offer()))
+}
+
+func (s *Site) offer() home.Offer {
+	if f := s.router.State().Following(s.block); f != nil {
+		return f.Offer
+	}
+	return home.Offer{}
+}
+
+// follow stays with the first holder until that falls silent, and with another until it has nothing more.
+// It returns only errors that are this router's to mend.
+func (s *Site) follow(ctx context.Context, p *peer) error {
+	defer p.Close()
+	s.note(func(now *progress) { now.source, now.pick = p.Key, p.pick })
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for started := false; ; {
+		if err := s.take(&p.answer); err != nil {
+			return err
+		}
+		files := s.offer().Files != home.Port{}
+		if !p.fromFirst() && (!files || !s.lacksFiles(ctx, &p.answer)) {
+			return nil
+		}
+		if files && !started {
+			started = true
+			copying.Go(func() { s.copy.Follow(ctx, s.passed) })
+		}
+		if s.judge(ctx, &p.answer, files); started && !files {
+			return nil // which ends the mirror
+		}
+		if pause(ctx, askEvery, s.news); s.ask(ctx, p, false) != nil {
+			return nil
+		}
+	}
+}
+
+// take stores the links of an answer.
+func (s *Site) take(a *answer) error {
+	if a.Shared != nil {
+		if err := s.router.Update(func(state *home.State) error {
+			return home.Owner{Network: s.network, State: state}.Take(s.block, *a.Shared)
+		}); err != nil {
+			return err
+		}
+		s.note(func(p *progress) { p.taken = true })
+		s.announce()
+	}
+	s.keep(func(e *edition) {
+		if a.Shared != nil || a.Digest == e.Digest && a.Heard > e.Heard {
+			e.Heard, e.Digest = a.Heard, a.Digest
+		}
+	})
+	return nil
+}
+
+// announce has the next question go at once, so that the other holder hears how far we are.
+func (s *Site) announce() {
+	select {
+	case s.news <- struct{}{}:
+	default:
+	}
+}
+
+// passed takes the mirror's report.
+func (s *Site) passed(result mirror.Result, err error) {
+	s.note(func(p *progress) {
+		if err != nil {
+			result.Tag = ""
+		} else {
+			p.passedAt = time.Now()
+		}
+		if result.Tag != p.tag {
+			s.announce()
+		}
+		p.tag, p.err = result.Tag, err
+	})
+}
+
+// judge compares the copy with the files of a holder that has just answered.
+func (s *Site) judge(ctx context.Context, a *answer, files bool) {
+	same, whole := false, s.stored().Copied > 0
+	s.noteUnlessOver(ctx, func(p *progress) {
+		if same = !files || a.Tag != "" && a.Tag == p.tag; same {
+			p.stage, p.err = inStep, nil
+		} else {
+			p.stage = behind
+		}
+		p.ready = same || time.Since(p.passedAt) < longestLag || a.Lost && whole
+	})
+	if same && files {
+		s.keep(func(e *edition) { e.Copied, e.Tag = a.Copied, a.Tag })
+	}
+}

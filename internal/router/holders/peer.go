@@ -1,0 +1,104 @@
+package holders
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// answerWait is how long another holder may take over a question, or be silent within a long answer.
+const answerWait = 10 * time.Second
+
+// A peer is a connection to another holder, with its last answer.
+type peer struct {
+	net.Conn
+	pick byte
+	answer
+}
+
+// Read gives a slow line time, for as long as bytes keep coming.
+func (p *peer) Read(b []byte) (int, error) {
+	if err := p.SetReadDeadline(time.Now().Add(answerWait)); err != nil {
+		return 0, err
+	}
+	return p.Conn.Read(b)
+}
+
+func (s *Site) key() home.Key { return home.Key(claim.NewSigner(s.following.Key).Public()) }
+
+// reach asks whichever holder a pick leads to. That may be this router itself.
+func (s *Site) reach(ctx context.Context, pick byte, files bool) (*peer, error) {
+	conn, err := s.router.Visit(ctx, s.following.Invitation(), pick)
+	if err != nil {
+		return nil, err
+	}
+	p := &peer{Conn: conn, pick: pick}
+	if err := s.ask(ctx, p, files); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (s *Site) ask(ctx context.Context, p *peer, files bool) error {
+	defer context.AfterFunc(ctx, func() { p.Close() })()
+	current, err := s.router.Claim(ctx, s.block)
+	if err != nil {
+		return err
+	}
+	q := question{Files: files, edition: s.have()}
+	q.Key, q.Proof = prove(s.following.Key, &current)
+	if err := send(p, q); err != nil {
+		return err
+	}
+	p.answer = answer{}
+	if err := receive(p, maxAnswer, &p.answer); err != nil {
+		return err
+	} else if p.Refusal != "" {
+		return errUsedUp
+	}
+	return p.SetReadDeadline(time.Time{})
+}
+
+// have returns the edition that a follower asks from. Without the current claim, that is none.
+func (s *Site) have() edition {
+	if b := s.router.State().BlockAt(s.block); b == nil || b.Standing != home.Held {
+		return edition{}
+	}
+	e := s.stored()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e.Tag = s.progress.tag; !s.progress.taken {
+		e.Digest = home.Key{} // the state may have been changed while the router was off
+	}
+	return e
+}
+
+// picks is how many it takes to reach every holder: the followers, the first, and one that was set up from a backup.
+func (s *Site) picks() byte {
+	if b := s.router.State().BlockAt(s.block); b != nil {
+		return byte(len(b.Holders) + 2)
+	}
+	return 2
+}
+
+// dialFiles connects the mirror to the holder that is being followed. Its pick changes as others come and go.
+func (s *Site) dialFiles(ctx context.Context) (net.Conn, error) {
+	s.mu.Lock()
+	pick, key := s.progress.pick, s.progress.source
+	s.mu.Unlock()
+	for next := range s.picks() {
+		p, err := s.reach(ctx, pick+next, true)
+		if err != nil {
+			return nil, err
+		} else if p.Key == key {
+			return p.Conn, nil
+		}
+		p.Close()
+	}
+	return nil, errors.New("the holder that has the files cannot be reached")
+}

@@ -1,0 +1,84 @@
+package holders
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// Port is the TCP port on which a block's holders talk. No member can publish or dial it.
+const Port = 0
+
+const (
+	maxQuestion = 1 << 10
+	maxAnswer   = 16 << 20 // about 100,000 readers
+	proofLabel  = "wick holder proof 1"
+)
+
+// A question is all that a follower ever says.
+type question struct {
+	Key   home.Key `json:"key"`
+	Proof []byte   `json:"proof"` // Key's signature of the current claim, so that a retired holder cannot repeat it
+	// Files says that the connection is to go on as HTTP, for the folder.
+	Files bool `json:"files,omitempty"`
+	edition
+}
+
+// An answer follows each question.
+type answer struct {
+	Refusal string   `json:"refusal,omitempty"`
+	Key     home.Key `json:"key,omitzero"` // the answering follower's; zero for the first holder
+	edition
+	// Lost says that it cannot serve its folder, so that an older copy is better than none.
+	Lost bool `json:"lost,omitempty"`
+	// Shared is left out if the asker has it, or has a later one.
+	Shared *home.Shared `json:"shared,omitempty"`
+}
+
+func (a *answer) fromFirst() bool { return a.Key == home.Key{} }
+
+// An edition is how far a holder has come. The first holder counts its changes, since a clock would identify its machine.
+type edition struct {
+	Heard  uint64   `json:"heard,omitempty"`  // the number of its links
+	Digest home.Key `json:"digest,omitzero"`  // of its home.Shared
+	Copied uint64   `json:"copied,omitempty"` // the number of its files
+	Tag    string   `json:"tag,omitempty"`    // of their list; empty unless it has them all
+}
+
+func prove(secret home.Key, current *claim.Claim) (home.Key, []byte) {
+	signer := claim.NewSigner(secret)
+	proof := signer.Sign(proofLabel, current[:])
+	return home.Key(signer.Public()), proof[:]
+}
+
+func (q *question) proves(current *claim.Claim) bool {
+	return len(q.Proof) == len(claim.Signature{}) && claim.PublicKey(q.Key).Signed(claim.Signature(q.Proof), proofLabel, current[:])
+}
+
+// send writes JSON after its length.
+func send(w io.Writer, message any) error {
+	text, err := json.Marshal(message)
+	if err == nil {
+		_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), text...))
+	}
+	return err
+}
+
+// receive reads one message and nothing after it.
+func receive(r io.Reader, limit uint32, message any) error {
+	var size uint32
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		return err
+	} else if size > limit {
+		return errors.New("another holder has sent too long a message")
+	}
+	text, err := io.ReadAll(io.LimitReader(r, int64(size)))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, message)
+}
