@@ -88,18 +88,24 @@ func ownAddresses(dir *home.Dir, config home.Config) []string {
 	return append(public[:min(len(public), card.MaxAddresses-len(own))], own...)
 }
 
-// publicAddresses asks the gateway for the port that the router will keep, or else the router where its friends see it.
+// publicAddresses asks the router where it can be reached, or else the gateway for the port that the router will get.
 func publicAddresses(dir *home.Dir, config home.Config) []string {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
+	status, stopped := control.NewClient(dir.Path("")).Status(ctx)
+	if status.Gateway != "" { // it has asked already
+		return status.PublicAddresses
+	}
 	if listen, err := net.ResolveUDPAddr("udp", config.Listen); err == nil {
 		if found, err := findGateway(netip.AddrPortFrom(listen.AddrPort().Addr().Unmap(), uint16(listen.Port))); err == nil {
-			if mapping, err := found.Map(ctx, false); err == nil {
+			if mapping, err := found.Map(ctx, false, gateway.Mapping{}); err == nil {
+				if stopped != nil {
+					mapping.Release(ctx) // or some gateways would tell the router that the port is taken
+				}
 				return []string{mapping.Address.String()}
 			}
 		}
 	}
-	status, _ := control.NewClient(dir.Path("")).Status(ctx) // a stopped router knows none
 	return status.PublicAddresses
 }
 

@@ -68,7 +68,7 @@ func forwardAddCommand(a *app) *cobra.Command {
 			}
 			if !removeForward(s, f) {
 				if err := doctor.CanListen(f.Listen, f.UDP); err != nil {
-					return fmt.Errorf("%w: choose another local port", err)
+					return fmt.Errorf("%w: choose another local port, since %s", err, home.WhyCannotListen(f.Listen, err, "wick forward add %s LINK:PORT"))
 				}
 			}
 			s.Forwards = append(s.Forwards, f)

@@ -65,11 +65,12 @@ type Friend struct {
 	Queue         Queue   `json:"queue"`
 	LookupError   string  `json:"lookup_error,omitempty"` // its host name does not resolve
 	Problem       Problem `json:"problem,omitempty"`
-	PeerVersion   int     `json:"peer_version,omitempty"` // its wire version, once heard from
-	Heard         bool    `json:"heard"`                  // ever, since this router started
-	SinceSeconds  int64   `json:"since_s"`                // since Up last changed
-	Duplicate     bool    `json:"duplicate,omitempty"`    // two running routers seem to share its key
-	Copied        bool    `json:"copied,omitempty"`       // it says the same of ours
+	PeerVersion   int     `json:"peer_version,omitempty"`     // its wire version, once heard from
+	Heard         bool    `json:"heard"`                      // ever, since this router started
+	SinceSeconds  int64   `json:"since_s"`                    // since Up last changed
+	InCommon      bool    `json:"friend_in_common,omitempty"` // a friend who is up has proved to be its friend too
+	Duplicate     bool    `json:"duplicate,omitempty"`        // two running routers seem to share its key
+	Copied        bool    `json:"copied,omitempty"`           // it says the same of ours
 }
 
 // Queue says how long traffic has waited to go to a friend, whoever it is for. Each transfer counts

@@ -33,6 +33,8 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 		{func(s *control.Status) { s.Friends = nil }, Friends, true, "wick friend add"},
 		{down(control.Friend{Problem: control.NoAnswer}), Friends, true, "added your card"},
 		{down(control.Friend{Problem: control.NoAnswer}), Friends, true, "only inside their own network"},
+		{down(control.Friend{Problem: control.NoAnswer, InCommon: true}), Friends, true, "you have a friend in common"},
+		{down(control.Friend{Problem: control.NoAddress, InCommon: true}), Friends, true, "you have a friend in common"},
 		{down(control.Friend{Problem: control.NoAnswer, Heard: true}), Friends, true, "stopped answering"},
 		{down(control.Friend{Problem: control.NoAddress}), Friends, true, "UDP port 7465"},
 		{down(control.Friend{Problem: control.NoAddress, LookupError: "no such host"}), Friends, true, "does not resolve"},
@@ -79,6 +81,13 @@ func TestASilentFriendBringsUpTheGatewayAndTheTCPPort(t *testing.T) {
 	}
 	if got := fmt.Sprint(warnings(status, &home.State{}, nil)); !strings.Contains(got, status.Gateway) || !strings.Contains(got, status.TCPError) {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestAnAddressLostWhileRunningIsNamed(t *testing.T) {
+	got := checkAddresses(control.Status{Listen: "192.0.2.77:7465", Proxy: "127.0.0.1:7466"})
+	if len(got) != 1 || !strings.Contains(got[0].Remedy, `192.0.2.77 is not an address of this machine now`) {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -70,6 +70,7 @@ func Examine(ctx context.Context, dir *home.Dir, router control.Router, depth De
 	if depth == Probe {
 		knocks = knockAtSilent(ctx, status, r.State)
 	}
+	r.Warnings = append(r.Warnings, checkAddresses(status)...)
 	r.Warnings = append(r.Warnings, warnings(status, r.State, knocks)...)
 	if unread == nil {
 		r.Warnings = slices.Concat(r.Warnings, checkSettings(config, state), checkKeys(claim.NetworkNamed(config.Network), state, ring))
@@ -136,7 +137,7 @@ func whySilent(err error, config home.Config, depth Depth) []Finding {
 	if err := CanListen(config.Listen, true); err != nil {
 		findings = append(findings, Finding{
 			Router, true, fmt.Sprintf("Its port for friends cannot be opened: %v.", err),
-			"Stop the program that has it, or run \"wick set listen :PORT\" and give friends your new card.",
+			"The cause is that " + home.WhyCannotListen(config.Listen, err, "wick set listen %s") + ". After a change, give friends your new card.",
 		})
 	}
 	if config.Proxy == "" {
@@ -145,8 +146,21 @@ func whySilent(err error, config home.Config, depth Depth) []Finding {
 	if err := CanListen(config.Proxy, false); err != nil {
 		findings = append(findings, Finding{
 			Router, true, fmt.Sprintf("Its proxy port cannot be opened: %v.", err),
-			"Stop the program that has it, or run \"wick set proxy 127.0.0.1:PORT\".",
+			"The cause is that " + home.WhyCannotListen(config.Proxy, err, "wick set proxy %s") + ".",
 		})
+	}
+	return findings
+}
+
+// checkAddresses notices that the machine has lost an address since the router began to listen there.
+func checkAddresses(status control.Status) (findings []Finding) {
+	for _, port := range []struct{ setting, address string }{{"listen", status.Listen}, {"proxy", status.Proxy}} {
+		if port.address != "" && !home.OwnAddress(port.address) {
+			findings = append(findings, Finding{
+				Router, true, fmt.Sprintf("Nothing can reach the router at %s.", port.address),
+				"The cause is that " + home.WhyCannotListen(port.address, nil, "wick set "+port.setting+" %s") + ".",
+			})
+		}
 	}
 	return findings
 }

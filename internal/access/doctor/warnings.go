@@ -144,18 +144,27 @@ func whyDown(friend control.Friend, status control.Status, addresses []string, k
 	case friend.Heard:
 		return fmt.Sprintf("%s has stopped answering.", name),
 			"Their router or one of your connections is down. The tunnel comes back by itself."
+	case friend.InCommon:
+		return fmt.Sprintf("%s has added you, and you have a friend in common, but your routers have not reached each other.", name),
+			fmt.Sprintf("If wick is running there, your gateways or firewalls are in the way. One of you must turn on UPnP or NAT-PMP, or let UDP or TCP in (here, port %s).", port) + aboutGateway(status)
 	case friend.Problem == control.NoAddress:
 		return fmt.Sprintf("The card of %s has no address, so they must reach you, and have not.", name),
 			fmt.Sprintf("Ask whether they have added your card and run wick. Let UDP port %s through your firewall and gateway.", port)
 	}
 	problem, remedy = whyNeverHeard(name, strings.Join(addresses, " or "), port, knock)
-	if status.Gateway != "" {
-		remedy += " Here, " + status.Gateway + "."
-	}
+	remedy += aboutGateway(status)
 	if !slices.ContainsFunc(addresses, Public) {
-		remedy += " Their address works only inside their own network: from outside, you two need a friend in common, or a new card once they have turned on UPnP or NAT-PMP in their gateway."
+		remedy += " The address on their card works only inside their own network. Any friend in common passes on a better one, once you have both added each other and run wick." +
+			" Otherwise get a new card, after they have turned on UPnP or NAT-PMP in their gateway."
 	}
 	return problem, remedy
+}
+
+func aboutGateway(status control.Status) string {
+	if status.Gateway == "" {
+		return ""
+	}
+	return " Here, " + status.Gateway + "."
 }
 
 func whyNeverHeard(name, at, port string, knock knock) (problem, remedy string) {

@@ -86,6 +86,7 @@ type Info struct {
 	// Duplicate says that two running routers seem to share the friend's key;
 	// Copied, that the friend says the same about ours.
 	Duplicate, Copied bool
+	InCommon          bool // a friend who is up has proved to be this one's friend too
 
 	MinRTT, RTT    time.Duration
 	Rate           int // estimate of what the path carries, in bytes a second

@@ -183,6 +183,7 @@ func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 		PeerVersion:   info.PeerVersion,
 		Heard:         info.Heard,
 		SinceSeconds:  int64((now - info.Since) / time.Second),
+		InCommon:      info.InCommon,
 		Duplicate:     info.Duplicate,
 		Copied:        info.Copied,
 		Carrier:       carriers[info.Carrier],

@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/udp"
 )
 
@@ -107,7 +108,7 @@ func (d *Daemon) flush(now time.Duration) {
 func (d *Daemon) bind(address string) error {
 	socket, err := udp.Listen(address)
 	if err != nil {
-		return fmt.Errorf("cannot listen for friends: %w: stop the program that has the port, or change listen with \"wick set\"", err)
+		return fmt.Errorf("cannot listen for friends: %w: %s", err, home.WhyCannotListen(address, err, "wick set listen %s"))
 	}
 	d.mu.Lock()
 	old := d.wire.Socket

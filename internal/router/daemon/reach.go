@@ -206,17 +206,16 @@ func (d *Daemon) renew(lease *portLease) time.Duration {
 	found, err := d.reach.findGateway(request.listen)
 	var mapping gateway.Mapping
 	if err == nil {
-		mapping, err = found.Map(d.running, request.tcp)
+		mapping, err = found.Map(d.running, request.tcp, lease.Mapping)
 	}
 	if d.running.Err() != nil {
 		return never
 	}
-	lease.Mapping = mapping
 	lease.asked = time.Now()
 	wait := gateway.Lease / 2
 	switch {
 	case err == nil:
-		wait = lease.Lease / 2
+		lease.Mapping, wait = mapping, mapping.Lease/2
 		d.showMapping(lease.Address, fmt.Sprintf("the gateway passes %s to this router", lease.Address))
 	case errors.Is(err, gateway.ErrNone):
 		d.showMapping(netip.AddrPort{}, "")

@@ -21,6 +21,9 @@ type task struct {
 	password string
 }
 
+// changes has the command that gives each kind of task another port.
+var changes = map[string]string{"proxy": "wick set proxy %s", "metrics port": "wick set metrics %s", "forward": "wick forward add %s LINK:PORT"}
+
 // An opener binds a task's address.
 type opener func(address string) (*localPort, error)
 
@@ -99,7 +102,7 @@ func (d *Daemon) startTask(t task, open opener) *runningTask {
 	bound, err := open(t.listen)
 	if err != nil {
 		what := fmt.Sprint(t)
-		err = d.problems.note(what, fmt.Errorf("cannot open the %s: %w: stop the program that has the port, or choose another", t.kind, err))
+		err = d.problems.note(what, fmt.Errorf("cannot open the %s: %w: %s", t.kind, err, home.WhyCannotListen(t.listen, err, changes[t.kind])))
 		return &runningTask{err: err, stop: func() { _ = d.problems.note(what, nil) }}
 	}
 	ctx, cancel := context.WithCancel(d.running)

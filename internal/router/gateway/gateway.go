@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ var (
 type Gateway struct {
 	address, local netip.Addr
 	port           uint16 // on this machine
+	held           uint16 // the outside port that it last gave us, or 0
 }
 
 // Find returns the gateway in front of a listening address. It sends nothing.
@@ -58,7 +60,7 @@ func choose(listen netip.AddrPort, address netip.Addr, sourceFor func(netip.Addr
 	if !local.IsPrivate() || local != sourceFor(anywhere) || bound.IsValid() && !bound.IsUnspecified() && bound != local {
 		return Gateway{}, ErrNone
 	}
-	return Gateway{address, local, listen.Port()}, nil
+	return Gateway{address: address, local: local, port: listen.Port()}, nil
 }
 
 // sourceFor returns the address that the system would send from. Connecting a UDP socket sends nothing.
@@ -84,10 +86,13 @@ type Mapping struct {
 	Address netip.AddrPort
 	Lease   time.Duration
 	by      mapper
+	gateway Gateway
 }
 
-// Map asks for the port, or renews it. With tcp, it asks for that too. It takes about two seconds if nothing answers.
-func (g Gateway) Map(ctx context.Context, tcp bool) (Mapping, error) {
+// Map asks for the port, or renews the last Mapping if that is this gateway's. With tcp, it asks for that too.
+// It takes about two seconds if nothing answers.
+func (g Gateway) Map(ctx context.Context, tcp bool, last Mapping) (Mapping, error) {
+	g = g.holding(last)
 	mapping, pmpErr := g.mapBy(ctx, newPMP(g), tcp)
 	if pmpErr == nil || errors.Is(pmpErr, ErrShared) {
 		return mapping, pmpErr
@@ -99,6 +104,13 @@ func (g Gateway) Map(ctx context.Context, tcp bool) (Mapping, error) {
 	return g.mapBy(ctx, by, tcp)
 }
 
+func (g Gateway) holding(last Mapping) Gateway {
+	if last.gateway.held = 0; last.gateway == g {
+		g.held = last.Address.Port()
+	}
+	return g
+}
+
 func (g Gateway) mapBy(ctx context.Context, by mapper, tcp bool) (Mapping, error) {
 	ip, err := by.externalIP(ctx)
 	if err != nil {
@@ -107,14 +119,14 @@ func (g Gateway) mapBy(ctx context.Context, by mapper, tcp bool) (Mapping, error
 	if !tunnel.Public(ip) {
 		return Mapping{}, ErrShared
 	}
-	port, lease, err := by.add(ctx, "udp", g.port)
+	port, lease, err := by.add(ctx, "udp", cmp.Or(g.held, g.port))
 	if err != nil {
 		return Mapping{}, fmt.Errorf("the gateway refuses to pass port %d: %w", g.port, err)
 	}
 	if tcp {
 		_, _, _ = by.add(ctx, "tcp", port) // UDP is worth having alone
 	}
-	return Mapping{netip.AddrPortFrom(ip, port), min(lease, Lease), by}, nil
+	return Mapping{netip.AddrPortFrom(ip, port), min(lease, Lease), by, g}, nil
 }
 
 // Release gives the port back. If the gateway does not hear that, the lease runs out.

@@ -57,9 +57,9 @@ func oldGateway(t *testing.T, controlURL, externalIP string) *url.URL {
 		case strings.Contains(request, "GetExternalIPAddress"):
 			reply(http.StatusOK, "<r><NewExternalIPAddress>"+externalIP+"</NewExternalIPAddress></r>")
 		case !strings.Contains(request, "<NewLeaseDuration>0<"):
-			reply(http.StatusInternalServerError, fmt.Sprintf(fault, errorOnlyPermanent))
+			reply(http.StatusInternalServerError, fmt.Sprintf(fault, 725))
 		case strings.Contains(request, "<NewExternalPort>7465<"):
-			reply(http.StatusInternalServerError, fmt.Sprintf(fault, errorPortTaken))
+			reply(http.StatusInternalServerError, fmt.Sprintf(fault, 718))
 		default:
 			reply(http.StatusOK, "<r/>")
 		}
@@ -69,7 +69,7 @@ func oldGateway(t *testing.T, controlURL, externalIP string) *url.URL {
 }
 
 func TestAnOldGatewayWhosePortIsTaken(t *testing.T) {
-	g := Gateway{loopback, loopback, 7465}
+	g := Gateway{address: loopback, local: loopback, port: 7465}
 	mapping, err := g.mapBy(t.Context(), g.serviceAt(t.Context(), oldGateway(t, "/control", "198.51.100.7")), true)
 	if err != nil || mapping.Address.String() != "198.51.100.7:7466" {
 		t.Errorf("%v, %v", mapping.Address, err)
@@ -77,7 +77,7 @@ func TestAnOldGatewayWhosePortIsTaken(t *testing.T) {
 }
 
 func TestAGatewayBehindAnotherGivesNoAddress(t *testing.T) {
-	g := Gateway{loopback, loopback, 7465}
+	g := Gateway{address: loopback, local: loopback, port: 7465}
 	if _, err := g.mapBy(t.Context(), g.serviceAt(t.Context(), oldGateway(t, "/control", "100.64.0.7")), true); !errors.Is(err, ErrShared) {
 		t.Error(err)
 	}
@@ -93,7 +93,7 @@ func TestNoOtherMachineIsAsked(t *testing.T) {
 	})}}
 	other.Start()
 	defer other.Close()
-	g := Gateway{loopback, loopback, 7465}
+	g := Gateway{address: loopback, local: loopback, port: 7465}
 	for _, location := range []*url.URL{{Scheme: "http", Host: listener.Addr().String()}, oldGateway(t, other.URL+"/control", "")} {
 		if g.serviceAt(t.Context(), location) != nil {
 			t.Errorf("found a service at %v", location)

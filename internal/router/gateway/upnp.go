@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -20,14 +19,10 @@ import (
 )
 
 const (
-	searchWait     = 1300 * time.Millisecond
-	requestWait    = 3 * time.Second
-	maxDescription = 1 << 20
+	searchWait  = 1300 * time.Millisecond
+	requestWait = 3 * time.Second
 	// Another computer in the home may have the port, so the next few are tried too.
 	portsTried = 4
-
-	errorPortTaken     = 718
-	errorOnlyPermanent = 725
 )
 
 // upnp is a gateway's connection service. Its three kinds have the same actions.
@@ -64,7 +59,7 @@ func findUPnP(ctx context.Context, g Gateway) (mapper, error) {
 
 // web reaches the gateway alone, whatever its answers and redirections name.
 func (g Gateway) web() http.Client {
-	return http.Client{Timeout: requestWait, Transport: &http.Transport{
+	return http.Client{Timeout: requestWait, Transport: tidyTransport{&http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			if to, _ := netip.ParseAddrPort(address); to.Addr() != g.address {
@@ -72,7 +67,7 @@ func (g Gateway) web() http.Client {
 			}
 			return new(net.Dialer).DialContext(ctx, network, address)
 		},
-	}}
+	}}}
 }
 
 // serviceAt returns the first connected service in a device's description, or nil.
@@ -85,7 +80,7 @@ func (g Gateway) serviceAt(ctx context.Context, location *url.URL) mapper {
 	}
 	defer reply.Body.Close()
 	var root goupnp.RootDevice
-	if xml.NewDecoder(io.LimitReader(reply.Body, maxDescription)).Decode(&root) != nil {
+	if xml.NewDecoder(reply.Body).Decode(&root) != nil {
 		return nil
 	}
 	if base, err := url.Parse(root.URLBaseStr); err == nil && base.Host != "" {
@@ -112,16 +107,45 @@ func (u upnp) externalIP(ctx context.Context) (netip.Addr, error) {
 	return netip.ParseAddr(reply.NewExternalIPAddress)
 }
 
+// add pays no heed to a refusal's code, since gateways use the codes as they please.
 func (u upnp) add(ctx context.Context, transport string, wanted uint16) (outside uint16, lease time.Duration, err error) {
 	for outside = wanted; outside-wanted < portsTried; outside++ {
-		if err = u.addExactly(ctx, transport, outside, Lease); errorCode(err) == errorOnlyPermanent {
-			err = u.addExactly(ctx, transport, outside, 0)
+		// Some gateways will not renew a port, and say that it is taken.
+		if err = u.addAnyLease(ctx, transport, outside); refused(err) && u.isOurs(ctx, transport, outside) {
+			u.remove(ctx, transport, outside)
+			err = u.addAnyLease(ctx, transport, outside)
 		}
-		if errorCode(err) != errorPortTaken || transport == "tcp" { // that must have the same number as UDP
+		if !refused(err) || transport == "tcp" { // that must have the same number as UDP
 			break
 		}
 	}
 	return outside, Lease, err
+}
+
+// refused tells an answer that says no from none at all.
+func refused(err error) bool {
+	_, fault := errors.AsType[*soap.SOAPFaultError](err)
+	return fault
+}
+
+// addAnyLease knows that some gateways give only leases that never end.
+func (u upnp) addAnyLease(ctx context.Context, transport string, outside uint16) error {
+	err := u.addExactly(ctx, transport, outside, Lease)
+	if refused(err) {
+		err = u.addExactly(ctx, transport, outside, 0)
+	}
+	return err
+}
+
+// isOurs goes by the last mapping if the gateway does not say where a port leads.
+func (u upnp) isOurs(ctx context.Context, transport string, outside uint16) bool {
+	var entry struct{ NewInternalClient, NewInternalPort string }
+	_ = u.client.PerformActionCtx(ctx, u.service, "GetSpecificPortMappingEntry", portName(transport, outside), &entry)
+	client, err := netip.ParseAddr(strings.TrimSpace(entry.NewInternalClient))
+	if err != nil {
+		return outside == u.held
+	}
+	return client == u.local && strings.TrimSpace(entry.NewInternalPort) == number(u.port)
 }
 
 func (u upnp) addExactly(ctx context.Context, transport string, outside uint16, lease time.Duration) error {
@@ -135,16 +159,11 @@ func (u upnp) addExactly(ctx context.Context, transport string, outside uint16, 
 }
 
 func (u upnp) remove(ctx context.Context, transport string, outside uint16) {
-	_ = u.client.PerformActionCtx(ctx, u.service, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{
-		"", number(outside), strings.ToUpper(transport),
-	}, nil)
+	_ = u.client.PerformActionCtx(ctx, u.service, "DeletePortMapping", portName(transport, outside), nil)
+}
+
+func portName(transport string, outside uint16) any {
+	return &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", number(outside), strings.ToUpper(transport)}
 }
 
 func number(n uint16) string { return strconv.Itoa(int(n)) }
-
-func errorCode(err error) int {
-	if fault, ok := errors.AsType[*soap.SOAPFaultError](err); ok {
-		return fault.Detail.UPnPError.Errorcode
-	}
-	return 0
-}
