@@ -17,7 +17,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -27,41 +26,28 @@ import (
 	"lanternwick.org/wick/internal/access/proxy"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/isolate"
 )
 
 //go:embed testdata/page.html
 var page string
 
-const inNamespace = "WICK_TEST_NAMESPACE"
-
 // isolated runs the test again in namespaces of its own, and reports whether this is that run.
 // There the whole Internet is one interface that leads nowhere.
 func isolated(t *testing.T) bool {
-	for _, program := range []string{"ip", "Xvfb", "xdotool"} {
+	for _, program := range []string{"Xvfb", "xdotool"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skip("needs", program)
 		}
 	}
-	if os.Getenv(inNamespace) == "" {
-		again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
-		again.Env = append(os.Environ(), inNamespace+"=1")
-		// The browser's many processes end with the namespace's first.
-		again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
-		out, err := again.CombinedOutput()
-		if again.Process == nil {
-			t.Skip("needs root, for namespaces:", err)
-		}
-		if t.Logf("%s", out); err != nil {
-			t.Fail()
-		}
+	if !isolate.Test(t) {
 		return false
 	}
-	must(t, unix.Mount("proc", "/proc", "proc", 0, ""))
 	resolvConf := filepath.Join(t.TempDir(), "resolv.conf")
 	must(t, os.WriteFile(resolvConf, []byte("nameserver 192.0.2.1\noptions timeout:1 attempts:1\n"), 0o600))
 	must(t, unix.Mount(resolvConf, "/etc/resolv.conf", "", unix.MS_BIND, ""))
 	for _, line := range []string{
-		"link set lo up", "link add uplink up arp off type veth peer name provider", "link set provider up",
+		"link add uplink up arp off type veth peer name provider", "link set provider up",
 		"address add 192.0.2.2/24 dev uplink", "route add default via 192.0.2.1",
 	} {
 		run(t, "ip", strings.Fields(line)...)
@@ -168,6 +154,7 @@ func (f *findings) serveMesh(t *testing.T) netip.AddrPort {
 			f.note("cookie", "["+r.Header.Get("Cookie")+"]")
 		case r.URL.Path == "/form":
 			f.note("form origin", r.Header.Get("Origin"))
+			f.note("form referrer", r.Referer())
 			w.Header().Set("Referrer-Policy", "unsafe-url")
 			fmt.Fprintf(w, `<script>location = "http://%s/linked"</script>`, other)
 		case r.URL.Path == "/linked":
@@ -314,15 +301,10 @@ func TestRealBrowsersKeepToTheMesh(t *testing.T) {
 				if err != nil || testing.Short() {
 					t.Skip("needs time, and", k.name)
 				}
-				if os.Getenv(inNamespace) == "" {
-					t.Parallel()
-				}
 				if !isolated(t) {
 					return
 				}
-				// Not t.TempDir: the control is still writing when the test ends.
-				must(t, unix.Mount("tmpfs", "/mnt", "tmpfs", 0, ""))
-				must(t, unix.Mount("tmpfs", sharedMemory, "tmpfs", 0, ""))
+				isolate.Empty(t, "/mnt", sharedMemory) // not t.TempDir: the control is still writing when the test ends
 				runBrowser := b.Run
 				if chooseGerman(t, "/mnt/chromium", "/mnt/firefox"); mode == "control" {
 					chooseGerman(t, "/mnt/plain", "/mnt")
@@ -346,8 +328,8 @@ func TestRealBrowsersKeepToTheMesh(t *testing.T) {
 				if mode == "guarded" && got["cookie"] != "[login=1]" {
 					t.Errorf("after a restart, the cookies were %s", got["cookie"])
 				}
-				if got["address"] != diary || got["form origin"] != "http://"+diary {
-					t.Errorf("the site was called %q by scripts and %q by forms", got["address"], got["form origin"])
+				if got["address"] != diary || got["form origin"] != "http://"+diary || got["form referrer"] != "http://"+diary+"/" {
+					t.Errorf("the site was called %q by scripts and %q and %q by forms", got["address"], got["form origin"], got["form referrer"])
 				}
 			})
 		}

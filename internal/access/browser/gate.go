@@ -123,7 +123,7 @@ func (g *gate) connect(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 		return
 	}
 	_ = r.WriteProxy(router) // a dead router shows in the relay too
-	relay.Join(visit.FilterAlways(relay.Through(browser, buffered)), router)
+	relay.Join(visit.FilterRequests(relay.Through(browser, buffered)), router)
 }
 
 func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) {

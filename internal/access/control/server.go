@@ -61,17 +61,17 @@ func (s *server) handle(ctx context.Context, socket net.Conn) {
 	}
 	_ = writeLine(socket, r) // a dead client shows in the relay too
 	if stream != nil {
-		relay.Join(s.withoutNickname(req, &afterPeek{conn, waiting.Done(), ctx}), stream)
+		relay.Join(s.withoutNickname(req, &afterPeek{conn, waiting.Done(), ctx}, stream))
 	}
 }
 
 // withoutNickname keeps the nickname that a program has dialled out of its requests.
-func (s *server) withoutNickname(req request, program net.Conn) net.Conn {
+func (s *server) withoutNickname(req request, program, site net.Conn) (_, _ net.Conn) {
 	names, ok := s.router.(interface{ Expand(host string) string })
 	if !ok || req.Op != opDial || req.Network != "tcp" {
-		return program
+		return program, site
 	}
-	return discreet.NewVisit(req.Name, names.Expand).Filter(program)
+	return discreet.NewVisit(req.Name, names.Expand).Filter(program, site)
 }
 
 // afterPeek holds reads back until the hang-up watcher has let go of the reader.

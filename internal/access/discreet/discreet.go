@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strings"
 
+	"lanternwick.org/wick/internal/access/headers"
 	"lanternwick.org/wick/internal/core/claim"
 )
 
@@ -55,12 +56,12 @@ func (v Visit) Field(name, value string) string {
 	return value
 }
 
-// Back turns an address in the site's answer into the one that the program knows.
-func (v Visit) Back(value string) string {
-	if address, err := url.Parse(value); err == nil && strings.EqualFold(address.Hostname(), v.Host) {
-		return strings.Replace(value, address.Hostname(), v.Typed, 1)
+// Back is a headers.Edit that puts the name which the program knows into the site's answer.
+func (v Visit) Back(name, value string) (string, bool) {
+	if !v.ByNickname() {
+		return value, true
 	}
-	return value
+	return headers.Rename(siteOf(v.Host), siteOf(v.Typed))(name, value)
 }
 
 // siteOf leaves subdomains out of a mesh name.

@@ -28,7 +28,7 @@ type script struct {
 func (s script) Read(p []byte) (int, error) { return s.Reader.Read(p) }
 
 func heard(r io.Reader) (string, error) {
-	all, err := io.ReadAll(visit.Filter(script{Reader: r}))
+	all, err := io.ReadAll(visit.FilterRequests(script{Reader: r}))
 	return string(all), err
 }
 
@@ -62,7 +62,7 @@ func TestWhatHasArrivedIsPassedOnInOnePiece(t *testing.T) {
 		program, ours := net.Pipe()
 		go func() { _, _ = io.WriteString(program, sent) }()
 		buffer := make([]byte, 4096)
-		if n, err := visit.Filter(ours).Read(buffer); string(buffer[:n]) != expand(sent) {
+		if n, err := visit.FilterRequests(ours).Read(buffer); string(buffer[:n]) != expand(sent) {
 			t.Errorf("%q became %q, %v", sent, buffer[:n], err)
 		}
 	}
@@ -81,7 +81,7 @@ func TestProtocolsThatCannotBeRewrittenFail(t *testing.T) {
 	for name, want := range map[string]error{"Diary.wick": errCannotHide, diary.Host(): nil} {
 		program, ours := net.Pipe()
 		go func() { _ = tls.Client(program, &tls.Config{ServerName: name}).Handshake() }()
-		if n, err := visit.Filter(ours).Read(make([]byte, 4096)); !errors.Is(err, want) || (n == 0) != (want != nil) {
+		if n, err := visit.FilterRequests(ours).Read(make([]byte, 4096)); !errors.Is(err, want) || (n == 0) != (want != nil) {
 			t.Errorf("TLS to %s: %d bytes, %v", name, n, err)
 		}
 		ours.Close()

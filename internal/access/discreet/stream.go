@@ -21,22 +21,27 @@ const (
 
 var errCannotHide = errors.New("this protocol would tell the site your nickname for it")
 
-// Filter returns the program's connection as the site may hear it. Under a nickname, HTTP/1
-// requests name the link in its place. TLS and HTTP/2 would tell the nickname and cannot be
+// Filter returns the program's connection as the site may hear it, and the site's as the program should. Under a
+// nickname, HTTP/1 requests name the link in its place. TLS and HTTP/2 would tell the nickname and cannot be
 // rewritten, so they fail before they have. Other protocols pass as they are.
-func (v Visit) Filter(program net.Conn) net.Conn {
+func (v Visit) Filter(program, site net.Conn) (_, _ net.Conn) {
 	if !v.ByNickname() {
-		return program
+		return program, site
 	}
-	return v.FilterAlways(program)
+	f := v.newFilter(program)
+	return relay.Through(program, f), relay.Through(site, f.requests.Replies(bufio.NewReader(site), v.Back))
 }
 
-// FilterAlways is Filter for a browser, whose requests may name another site's secret link under any host.
-func (v Visit) FilterAlways(program net.Conn) net.Conn {
+// FilterRequests is for a browser, whose requests may name another site's secret link under any host.
+func (v Visit) FilterRequests(browser net.Conn) net.Conn {
+	return relay.Through(browser, v.newFilter(browser))
+}
+
+func (v Visit) newFilter(program net.Conn) *filter {
 	f := &filter{visit: v, in: bufio.NewReaderSize(program, maxTLSRecord), opened: !v.ByNickname()}
 	f.requests = headers.Requests(f.in, v.edit)
 	f.requests.Strict = true
-	return relay.Through(program, f)
+	return f
 }
 
 type filter struct {

@@ -37,6 +37,15 @@ var (
 // An Edit returns a field's new value, or false to drop the field. The name is in its canonical form.
 type Edit func(name, value string) (edited string, keep bool)
 
+// EditAll applies an Edit that drops no field to a header that has been parsed.
+func EditAll(header map[string][]string, edit Edit) {
+	for name, values := range header {
+		for i := range values {
+			values[i], _ = edit(name, values[i])
+		}
+	}
+}
+
 // A Filter reads one direction of a connection.
 type Filter struct {
 	// Strict makes Read fail with ErrUnreadable, where it would otherwise pass the rest of the stream unedited.

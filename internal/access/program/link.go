@@ -3,10 +3,7 @@ package program
 import (
 	"bufio"
 	"net"
-	"net/url"
 	"regexp"
-	"slices"
-	"strings"
 
 	"lanternwick.org/wick/internal/access/headers"
 	"lanternwick.org/wick/internal/access/relay"
@@ -17,9 +14,6 @@ import (
 const headerBuffer = 1 << 10
 
 var secretLink = regexp.MustCompile(`(?i)[a-z2-7]{63}\.wick`)
-
-// addressFields are those of a reply in which a web server names its own site.
-var addressFields = []string{"Location", "Content-Location", "Access-Control-Allow-Origin"}
 
 // A mask shows a web server the block's bare name in place of the visitor's secret link, which it
 // would log, and might store or show to another reader. The zero mask changes nothing.
@@ -48,15 +42,12 @@ func (m mask) hide(_, value string) (string, bool) {
 	}), true
 }
 
-// restore makes a redirect to the site lead there.
+// restore makes the site's redirects and cookies work under the link.
 func (m mask) restore(name, value string) (string, bool) {
-	if m == (mask{}) || !slices.Contains(addressFields, name) {
+	if m == (mask{}) {
 		return value, true
 	}
-	if to, err := url.Parse(value); err == nil && strings.HasSuffix("."+to.Hostname(), "."+m.bare) && to.User == nil {
-		value = strings.Replace(value, to.Hostname(), strings.TrimSuffix(to.Hostname(), m.bare)+m.link, 1)
-	}
-	return value, true
+	return headers.Rename(m.bare, m.link)(name, value)
 }
 
 // join is relay.Join with the mask on any HTTP/1 that passes.

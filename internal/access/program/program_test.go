@@ -149,13 +149,14 @@ func TestAWebServerNeverSeesASecretLink(t *testing.T) {
 	service := home.Service{Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		w.Header().Set("Location", "http://"+r.Host+"/next")
+		w.Header().Set("Set-Cookie", "a=1; Domain="+r.Host)
 		w.Header().Set("Content-Location", "http://other.wick/?from=http://"+bare)
 		fmt.Fprintf(w, "saw %s, %s and %s", r.Host, r.Header.Get("Origin"), body)
 	}).String()}
 	request := fmt.Sprintf("PUT / HTTP/1.1\r\nHost: 7.%s\r\nOrigin: http://%s\r\nContent-Length: %d\r\n", secret, other.Host(), len(secret))
 	requests := request + "\r\n" + secret + request + "Connection: close\r\n\r\n" + secret
 	got := visit(t, New(service), Visitor{Link: link}, requests)
-	for _, want := range []string{"saw 7." + bare + ", http://" + other.Block.Host() + " and " + secret, "Location: http://7." + secret + "/next", "?from=http://" + bare} {
+	for _, want := range []string{"saw 7." + bare + ", http://" + other.Block.Host() + " and " + secret, "Location: http://7." + secret + "/next", "Domain=7." + secret, "?from=http://" + bare} {
 		if strings.Count(got, want) != 2 {
 			t.Errorf("not twice %q in %q", want, got)
 		}

@@ -51,7 +51,7 @@ func (p *Program) serveRequests(v Visitor, visit, first net.Conn) {
 			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", v.Link.Block.Host(), r.In.URL.RawQuery
 			r.Out.Trailer = nil
 			r.Out.Host, _ = mask.hide("Host", r.In.Host)
-			editAll(r.Out.Header, mask.hide)
+			headers.EditAll(r.Out.Header, mask.hide)
 			for name := range r.Out.Header {
 				if passesForOurs(name) {
 					delete(r.Out.Header, name)
@@ -60,19 +60,11 @@ func (p *Program) serveRequests(v Visitor, visit, first net.Conn) {
 			r.Out.Header.Set(ReaderHeader, url.PathEscape(v.Reader))
 		},
 		ModifyResponse: func(reply *http.Response) error {
-			editAll(reply.Header, mask.restore)
+			headers.EditAll(reply.Header, mask.restore)
 			return nil
 		},
 	}
 	relay.ServeVisitor(visit, proxy)
-}
-
-func editAll(header http.Header, edit headers.Edit) {
-	for name, values := range header {
-		for i := range values {
-			values[i], _ = edit(name, values[i]) // a mask drops none
-		}
-	}
 }
 
 // passesForOurs knows that many programs read any punctuation in a header's name as an underscore.

@@ -22,6 +22,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
+	"lanternwick.org/wick/internal/access/headers"
 	"lanternwick.org/wick/internal/access/relay"
 )
 
@@ -118,9 +119,10 @@ func (e *exchange) rewrite(r *httputil.ProxyRequest) {
 	keepTarget(r.Out.URL, r.In)
 	r.Out.Host = e.visit.Field("Host", r.In.URL.Host)
 	header := r.Out.Header
-	// Told to send no referrers, Chromium also blanks the Origin of a site's own forms, which sites refuse.
-	if header.Get("Origin") == "null" && header.Get("Sec-Fetch-Site") == "same-origin" {
+	// Told to send no referrers, Chromium does not name the site to its own forms, which sites then refuse.
+	if origin := header.Get("Origin"); origin != "" && header.Get("Sec-Fetch-Site") == "same-origin" {
 		header.Set("Origin", "http://"+r.In.URL.Host)
+		header.Set("Referer", cmp.Or(header.Get("Referer"), "http://"+r.In.URL.Host+"/"))
 	}
 	for _, name := range discreet.Fields {
 		told := e.visit.Field(name, header.Get(name))
@@ -169,13 +171,10 @@ func (e *exchange) inspect(answer *http.Response) error {
 
 // restoreNames undoes rewrite where the site repeats a name that it was told.
 func (e *exchange) restoreNames(answer *http.Response) {
-	for _, name := range []string{"Location", "Content-Location"} {
-		for i, value := range answer.Header[name] {
-			answer.Header[name][i] = e.visit.Back(value)
-		}
-	}
 	const allowed = "Access-Control-Allow-Origin"
-	if told := answer.Request.Header.Get("Origin"); told != "" && answer.Header.Get(allowed) == told {
+	told := answer.Request.Header.Get("Origin")
+	repeated := told != "" && answer.Header.Get(allowed) == told
+	if headers.EditAll(answer.Header, e.visit.Back); repeated {
 		answer.Header.Set(allowed, e.request.Header.Get("Origin"))
 	}
 }

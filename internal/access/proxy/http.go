@@ -95,7 +95,7 @@ func (p Proxy) connect(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 		return
 	}
 	_, _ = io.WriteString(conn, "HTTP/1.1 200 Connection established\r\n\r\n")
-	relay.Join(visit.Filter(&readAhead{conn, buffered.Reader}), stream)
+	relay.Join(visit.Filter(&readAhead{conn, buffered.Reader}, stream))
 }
 
 var errBadTarget = errors.New("the target must be HOST:PORT, with a port from 1 to 65535")

@@ -28,7 +28,7 @@ func proxyFor(open Open) Proxy {
 
 // tattler repeats the request, and the names in it.
 func tattler(conn net.Conn, _ *bufio.Reader, r *http.Request) {
-	fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nLocation: http://%s/next\r\nAccess-Control-Allow-Origin: %s\r\n\r\n", r.Host, r.Header.Get("Origin"))
+	fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nLocation: http://%s/next\r\nSet-Cookie: a=1; Domain=%[1]s\r\nAccess-Control-Allow-Origin: %s\r\n\r\n", r.Host, r.Header.Get("Origin"))
 	_ = r.Write(conn)
 }
 
@@ -41,7 +41,10 @@ func TestASiteHearsItsLinkAndNoNickname(t *testing.T) {
 		connectTo("diary.wick") + "GET /" + fields,
 	} {
 		all, err := io.ReadAll(send(t, proxy, request))
-		_, heard, _ := strings.Cut(string(all), "GET / HTTP/1.1")
+		answer, heard, _ := strings.Cut(string(all), "GET / HTTP/1.1")
+		if !strings.Contains(answer, "Domain=diary.wick") || strings.Contains(answer, diary.Host()) {
+			t.Errorf("%q: the program got %q", request, answer)
+		}
 		if strings.Contains(heard, "diary") || strings.Count(heard, diary.Host()) != 3 {
 			t.Errorf("%q: the site heard %q, %v", request, heard, err)
 		}

@@ -74,7 +74,7 @@ func (p Proxy) serveSOCKS(ctx context.Context, c *readAhead) {
 		return
 	}
 	_, _ = c.Write(replySucceeded.message()) // a dead client shows in the relay too
-	relay.Join(visit.Filter(c), stream)
+	relay.Join(visit.Filter(c, stream))
 }
 
 func (p Proxy) negotiate(c *readAhead) error {

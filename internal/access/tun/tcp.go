@@ -100,7 +100,7 @@ func (i *Interface) carryTCP(ctx context.Context, program *side) {
 		return
 	}
 	defer context.AfterFunc(ctx, func() { relay.Abort(conn); stream.Abort() })()
-	relay.Join(i.names.visit(program.ends.service.Addr()).Filter(relay.Guard(conn)), stream)
+	relay.Join(i.names.visit(program.ends.service.Addr()).Filter(relay.Guard(conn), stream))
 }
 
 // bindLocal gives a socket its port before it connects, so that no other can be taken for it.
