@@ -49,13 +49,14 @@ type rank struct {
 
 var ranks = []rank{
 	{(*Explainer).slowEnds, 1},
+	{func(x *Explainer, p *phase) []Share { return x.failures(p, 0, min(p.silence, freshFailure)) }, leastTimeout},
 	{(*Explainer).queues, 1},
-	{func(x *Explainer, p *phase) []Share { return x.failures(p, freshFailure) }, leastTimeout},
+	{func(x *Explainer, p *phase) []Share { return x.failures(p, freshFailure, p.silence) }, leastTimeout},
 	{(*Explainer).slowLines, 1},
 	{(*Explainer).silentTunnels, leastTimeout},
 	{(*Explainer).lostHeralds, leastTimeout},
 	{(*Explainer).stalls, 1},
-	{func(x *Explainer, p *phase) []Share { return x.failures(p, workload.RepairLimit) }, leastTimeout},
+	{func(x *Explainer, p *phase) []Share { return x.failures(p, workload.RepairLimit, p.silence) }, leastTimeout},
 	{(*Explainer).retries, leastTimeout},
 }
 
@@ -80,6 +81,9 @@ func (x *Explainer) queues(p *phase) (suspects []Share) {
 		var longest, lasting Millis
 		var busy, weights int
 		for _, s := range during(x.lines[line], p.from, p.to) {
+			if x.routes.outage(line/2, s.from, s.to) != nil {
+				continue // flows wait for a dead link until its tunnel is given up
+			}
 			wait := p.waitIn(s.figure)
 			if longest = max(longest, wait); wait >= jammed {
 				lasting += second
@@ -148,14 +152,14 @@ func (x *Explainer) silentTunnels(p *phase) (suspects []Share) {
 
 // failures finds the workload's events that broke the path, during the phase or not long before it.
 // It also blames the return of a door, a holder or a reader, whose legs may not be back yet.
-func (x *Explainer) failures(p *phase, before Millis) (suspects []Share) {
+func (x *Explainer) failures(p *phase, before, most Millis) (suspects []Share) {
 	ends := []int{p.of.Reader, p.of.Entry, p.of.Guard, p.of.Holder}
 	for _, line := range slices.Concat(p.linesAt(p.from-before), p.crossed) {
 		o := x.routes.outage(line/2, p.from-before, p.to)
 		if o == nil {
 			continue
 		}
-		suspect := Share{Failure, p.silence, fmt.Sprintf("%v at %g s", o.cause, o.from.Duration().Seconds())}
+		suspect := Share{Failure, most, fmt.Sprintf("%v at %g s", o.cause, o.from.Duration().Seconds())}
 		if o.to <= p.from && o.from < p.from-before {
 			returned := func(router int) bool { return !x.history.OnMainland(router, o.to-1, o.to) }
 			if !slices.ContainsFunc(ends, returned) {
