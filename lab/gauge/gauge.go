@@ -97,10 +97,7 @@ func (g *Gauge) Read(number int, now Reading) {
 	r.strain.Unread = max(r.strain.Unread, workload.ToMillis(unread/time.Duration(max(datagrams, 1))))
 	r.strain.Disk += atLeast(leastDelay, workload.ToMillis(growth(before.Disk, now.Disk)))
 	r.strain.Starved += atLeast(leastDelay, workload.ToMillis(growth(before.Starved, now.Starved)))
-	r.strain.Add(record.Efforts{
-		Retries: growth(before.Retries, now.Retries), Probes: growth(before.Probes, now.Probes),
-		Condemned: growth(before.Condemned, now.Condemned), Replaced: growth(before.Replaced, now.Replaced),
-	})
+	r.strain.Add(before.Combine(now.Efforts, growth))
 	for i := range min(len(r.lines), len(before.Friends), len(now.Friends)) {
 		s, was, is := &r.lines[i], before.Friends[i], now.Friends[i]
 		sending := pageFrames * time.Duration(shape.MaxDatagram) * 8 * time.Millisecond / time.Duration(g.ends[number][i].Out.RateKbit)
@@ -114,7 +111,7 @@ func (g *Gauge) Read(number int, now Reading) {
 }
 
 // growth is how much a total rose. One that fell has begun again.
-func growth[T int64 | uint64 | time.Duration](before, now T) T {
+func growth[T uint64 | time.Duration](before, now T) T {
 	if now < before {
 		return now
 	}
@@ -177,6 +174,7 @@ func (g *Gauge) Take(journal *record.Writer, at, spread record.Millis) {
 	g.changed, g.datagrams, g.unread = nil, 0, 0
 	for _, r := range g.routers {
 		second.Add(r.strain.Efforts)
+		r.strain.Hellos, r.strain.Probes = 0, 0 // routine
 		if r.strain.Unread = atLeast(leastUnread, r.strain.Unread); routerWeight(r.strain) > 0 {
 			second.Routers = append(second.Routers, r.strain)
 		}
@@ -227,7 +225,7 @@ func lineWeight(s record.LineStrain) record.Millis {
 }
 
 func routerWeight(s record.RouterStrain) record.Millis {
-	return 5*s.Unread + s.Disk + s.Starved + 100*record.Millis(s.Retries+s.Condemned+s.Replaced)
+	return 5*s.Unread + s.Disk + s.Starved + 100*record.Millis(min(s.Retries+s.Condemned+s.Copies, 3))
 }
 
 func heaviest[S any](strains []S, room int, weight func(S) record.Millis) []S {

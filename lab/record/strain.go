@@ -36,17 +36,26 @@ type RouterStrain struct {
 	Efforts
 }
 
-// Efforts counts what routers did about paths that seemed bad.
+// Efforts is what node.Counts rose by: what routers did to get round failures and slowness.
 type Efforts struct {
-	Retries   int64 `json:"retries,omitempty"`
-	Probes    int64 `json:"probes,omitempty"`
-	Condemned int64 `json:"condemned,omitempty"` // legs
-	Replaced  int64 `json:"replaced,omitempty"`  // guards and entries
+	Hellos    uint64 `json:"hellos,omitempty"`
+	Retries   uint64 `json:"retries,omitempty"`
+	Stalls    uint64 `json:"stalls,omitempty"`
+	Controls  uint64 `json:"controls,omitempty"`
+	Probes    uint64 `json:"probes,omitempty"`
+	Condemned uint64 `json:"condemned,omitempty"`
+	Copies    uint64 `json:"copies,omitempty"`
 }
 
 // Add counts f as well.
-func (e *Efforts) Add(f Efforts) {
-	*e = Efforts{e.Retries + f.Retries, e.Probes + f.Probes, e.Condemned + f.Condemned, e.Replaced + f.Replaced}
+func (e *Efforts) Add(f Efforts) { *e = e.Combine(f, func(a, b uint64) uint64 { return a + b }) }
+
+// Combine applies a function to each count of e and f.
+func (e Efforts) Combine(f Efforts, with func(a, b uint64) uint64) Efforts {
+	return Efforts{
+		with(e.Hellos, f.Hellos), with(e.Retries, f.Retries), with(e.Stalls, f.Stalls), with(e.Controls, f.Controls),
+		with(e.Probes, f.Probes), with(e.Condemned, f.Condemned), with(e.Copies, f.Copies),
+	}
 }
 
 // Doors is what a router's disk said of its guards and entries from a time on, best first.

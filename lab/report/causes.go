@@ -25,9 +25,10 @@ const (
 // Explanation says where the time of fetches went. docs/explanations.md explains it.
 type Explanation struct {
 	Bands    []Band             `json:"bands"`
-	Culprits []Culprit          `json:"culprits"` // of slow and failed pages
-	Worst    []*explain.Account `json:"worst"`    // pages
-	Efforts  record.Efforts     `json:"efforts"`  // of all routers
+	Culprits []Culprit          `json:"culprits"`  // of slow and failed pages
+	Worst    []*explain.Account `json:"worst"`     // pages
+	Efforts  record.Efforts     `json:"efforts"`   // of all routers
+	NewDoors int                `json:"new_doors"` // guards and entries drawn after time 0
 
 	slow []*explain.Account // every slow or failed fetch, of any size
 }
@@ -102,6 +103,7 @@ func (j *judge) explainCauses() {
 	for _, s := range strains {
 		e.Efforts.Add(s.Efforts)
 	}
+	e.NewDoors = countNewDoors(gather(j.run, func(r *record.Journal) []record.Doors { return r.Doors }))
 	accounts := func(outcomes []*outcome, most int) []*explain.Account {
 		return inParallel(spaced(outcomes, most), j.explainer.Explain)
 	}
@@ -119,6 +121,20 @@ func (j *judge) explainCauses() {
 		}
 		e.Bands, e.slow = append(e.Bands, newBand(name, slow)), append(e.slow, slow...)
 	}
+}
+
+func countNewDoors(stored []record.Doors) (count int) {
+	had := map[[2]int]bool{}
+	for _, d := range stored {
+		for _, leg := range slices.Concat(d.Guards, d.Entries) {
+			pair := [2]int{d.Router, leg.Door()}
+			if !had[pair] && d.At > 0 {
+				count++
+			}
+			had[pair] = true
+		}
+	}
+	return count
 }
 
 func newBand(name string, accounts []*explain.Account) Band {

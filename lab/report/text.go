@@ -98,7 +98,9 @@ func (r *Report) figures() (figures []figure) {
 		list("delivered: "+load.Name, "%s of %s Gbit/s scored, %s of %s in all", l.DeliveredGbit, l.OfferedGbit, l.TotalDeliveredGbit, l.TotalOfferedGbit)
 	}
 	if e := r.Explanation; e != nil {
-		list("routers' efforts", "%s retries, %s probes, %s legs condemned, %s guards or entries replaced", e.Efforts.Retries, e.Efforts.Probes, e.Efforts.Condemned, e.Efforts.Replaced)
+		c := e.Efforts
+		list("readers' efforts", "%s hellos, %s of them retries and %s after a stall; %s tests of entries", c.Hellos, c.Retries, c.Stalls, c.Controls)
+		list("legs", "%s probes, %s condemned; %s new guards or entries; %s answers copied", c.Probes, c.Condemned, e.NewDoors, c.Copies)
 	}
 	if l := r.Links; l != nil {
 		list("bytes on links", "%s for each page", l.BytesPerPage)

@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/router/store"
 	"lanternwick.org/wick/lab/gauge"
+	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -74,7 +75,10 @@ func (m *machine) noteHeralds() {
 // readGauge passes on a router's status, and its stored doors if they have changed.
 func (w *watcher) readGauge(status control.Status) {
 	c, micros := status.Counters, func(n uint64) time.Duration { return time.Duration(n) * time.Microsecond }
-	reading := gauge.Reading{Datagrams: c.ReceivedDatagrams, Unread: micros(c.UnreadMicros), Disk: micros(c.DiskMicros), Starved: micros(c.StarvedMicros)}
+	reading := gauge.Reading{
+		Efforts: record.Efforts(status.Efforts), Datagrams: c.ReceivedDatagrams,
+		Unread: micros(c.UnreadMicros), Disk: micros(c.DiskMicros), Starved: micros(c.StarvedMicros),
+	}
 	for _, f := range status.Friends {
 		waits := flow.Waits{Requests: flow.Wait(f.Queue.Requests), Pages: flow.Wait(f.Queue.Pages), Downloads: flow.Wait(f.Queue.Downloads)}
 		reading.Friends = append(reading.Friends, gauge.Friend{Up: f.Up, Suspect: f.Suspect, Waits: waits})

@@ -3,6 +3,7 @@ package sim
 import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/gauge"
+	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/shape"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -18,7 +19,7 @@ func (s *Sim) newGauge() *gauge.Gauge {
 // takeStrains asks each router what the lab would ask a real one.
 func (p *player) takeStrains(at workload.Millis) {
 	for _, r := range p.running() {
-		var reading gauge.Reading
+		reading := gauge.Reading{Efforts: record.Efforts(r.node.Counts())}
 		for i := range r.ports {
 			id := r.ports[i].id
 			info := r.node.Link(id)

@@ -40,6 +40,7 @@ type Status struct {
 	Blocks          []Block     `json:"blocks"`
 	Follows         []Following `json:"follows,omitempty"`
 	Counters        Counters    `json:"counters"`
+	Efforts         Efforts     `json:"efforts"`
 	Volume          Volume      `json:"volume"`
 	// Problems are the router's own troubles in plain words: a full disk, a
 	// forward whose port is taken, a configuration that did not load.
@@ -208,6 +209,17 @@ type Counters struct {
 	Accepted          uint64 `json:"accepted"`          // connections to its published ports
 	StarvedMicros     uint64 `json:"starved_us"`        // how long its own connections were held back, in all, for lack of processor time
 	DiskMicros        uint64 `json:"disk_us"`           // how long visitors waited for its disk, in all
+}
+
+// Efforts are what the router has done since it started to get round failures and slowness.
+type Efforts struct {
+	Hellos    uint64 `json:"hellos"`    // sent as a reader
+	Retries   uint64 `json:"retries"`   // those that were not the first of their connection
+	Stalls    uint64 `json:"stalls"`    // those retries whose connection was answered, and then fell silent or only trickled
+	Controls  uint64 `json:"controls"`  // tests of its entries
+	Probes    uint64 `json:"probes"`    // tests of legs, keepalives included
+	Condemned uint64 `json:"condemned"` // legs that failed such a test
+	Copies    uint64 `json:"copies"`    // answers that it sent again by a herald, as a guard
 }
 
 // Volume is the traffic of the calendar month (UTC) against the member's cap.

@@ -71,6 +71,9 @@ func ofRouter(s control.Status) []metric {
 		{"dropped_datagrams_total", "Datagrams that were malformed, forged, replayed or stale.", float64(s.Counters.DroppedDatagrams)},
 		{"received_datagrams_total", "Datagrams received.", float64(s.Counters.ReceivedDatagrams)},
 		{"unread_seconds_total", "Time that datagrams waited for the router to read them.", float64(s.Counters.UnreadMicros) / 1e6},
+		// Its other efforts would show when the member reads, or is read.
+		{"condemned_legs_total", "Paths to guards, entries and heralds that failed a test.", float64(s.Efforts.Condemned)},
+		{"copied_answers_total", "Other members' answers that were sent again by a second path.", float64(s.Efforts.Copies)},
 		{"month_used_bytes", "Traffic counted against the monthly cap.", float64(s.Volume.UsedBytes)},
 		{"month_cap_bytes", "The monthly cap, or 0 for none.", float64(s.Volume.CapBytes)},
 	}

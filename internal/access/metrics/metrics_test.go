@@ -64,6 +64,8 @@ func TestAnOwnerLooksLikeAnyRouter(t *testing.T) {
 	owner := busy
 	owner.Blocks = []control.Block{{Name: "poems", Saved: true, Reachable: true}}
 	owner.Counters.Accepted, owner.Counters.Dialled = 7, 9
+	owner.Counters.DiskMicros, owner.Counters.StarvedMicros = 3, 4
+	owner.Efforts = control.Efforts{Hellos: 9, Retries: 2, Stalls: 1, Controls: 1, Probes: 5}
 	_, plain := scrape(t, busy, "")
 	if _, owners := scrape(t, owner, ""); owners != plain || strings.Contains(plain, "192.0.2.1") {
 		t.Errorf("metrics tell too much:\n%s", owners)

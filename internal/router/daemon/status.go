@@ -34,6 +34,7 @@ func (d *Daemon) statusWith(health health) control.Status {
 		CaughtUp:      routing.CaughtUp,
 		Blocks:        make([]control.Block, 0, len(d.state.Blocks)),
 		Counters:      d.counters,
+		Efforts:       control.Efforts(d.node.Counts()),
 		Volume:        d.volumeStatus(),
 		Problems:      d.problems.list(),
 	}
