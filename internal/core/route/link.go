@@ -157,6 +157,18 @@ func (t *Table) Down(now time.Duration, f Friend) {
 	t.lostFriend()
 }
 
+// Stalled reports an outage that the tunnel to f has stayed up through. It
+// counts like any other, so a link that keeps stalling comes last among the feasible ones.
+func (t *Table) Stalled(now time.Duration, f Friend) {
+	if l := t.link(f); l != nil {
+		was := l.demerits.unsteady()
+		l.downAt = now
+		if t.blame(now, &l.demerits, outageDemerit); l.demerits.unsteady() != was {
+			t.touchVia(now, l)
+		}
+	}
+}
+
 // Remove forgets f.
 func (t *Table) Remove(now time.Duration, f Friend) {
 	if l := t.link(f); l != nil {

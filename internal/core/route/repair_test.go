@@ -177,3 +177,19 @@ func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
 		})
 	}
 }
+
+func TestALinkThatKeepsStallingIsUsedLast(t *testing.T) {
+	m := ring(t, 4)
+	a := m.routers[0].mustOriginate(signedOrigin(1, 1))
+	m.run(time.Second)
+	r := m.routers[2]
+	stalling := r.route(a).Hops[0].Friend
+	for stall := range 10 {
+		r.table.Stalled(m.now, stalling)
+		r.flush()
+		m.run(8 * time.Second)
+		if used := r.route(a).Hops[0].Friend == stalling; used != (stall == 0) {
+			t.Fatalf("after stall %d, the link is preferred: %v", stall, used)
+		}
+	}
+}

@@ -83,6 +83,9 @@ func (p *peer) moveTo(now time.Duration, to Way) {
 	from := p.way
 	p.way, p.reportsLeft = to, reportRepeats
 	p.changeCarrier(now, from.Carrier, to.Carrier)
+	if to.Address.Addr() != from.Address.Addr() {
+		p.stalls.forget(now)
+	}
 	if to.Address.Addr() != from.Address.Addr() || to.Carrier.Stream() != from.Carrier.Stream() {
 		p.forgetPath(now)
 	}

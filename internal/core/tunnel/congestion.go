@@ -70,6 +70,7 @@ type congestion struct {
 	overflowAt time.Duration
 
 	tolerance  tolerance
+	holdups    holdups
 	othersRate func(now time.Duration, asker *congestion) float64
 
 	delay       oneWayDelay
@@ -109,6 +110,10 @@ func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 	c.window = int(min(c.rate*(2*roundTrip+4*maxAckDelay).Seconds(), sequenceWindow*MaxDatagram)) + 8*MaxDatagram
 }
 
+func (c *congestion) timeFor(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / c.rate * float64(time.Second))
+}
+
 func (c *congestion) noteLimited(now time.Duration) { c.limited, c.limitedAt = true, now }
 
 // full reports whether the rate has lately held data back.
@@ -134,31 +139,46 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 	base := c.delay.base.least()
 	s.queue = c.delay.queueing(now, s)
 	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.least()-base) - s.excused
-	if s.sent-c.lastSampled > outageGap && s.queue < highQueue {
-		c.news.lostPackets, c.news.lostBytes = 0, 0
+	s.heldUp = c.holdups.explains(now, s)
+	if s.sent-c.lastSampled > outageGap && s.queue < highQueue || c.lastSampled < c.holdups.until {
+		c.news = tally{packets: c.news.packets - c.news.lostPackets, bytes: c.news.bytes - c.news.lostBytes}
+	}
+	if s.queue > highQueue {
+		c.queuedAt = now
 	}
 	rate := c.rate
 	if s.number >= c.trialFrom {
 		c.trial.add(s, c.news)
 		if s.queue > highQueue {
 			c.standing.add(s, c.news)
-			c.queuedAt = now
 		} else {
 			c.standing = stretch{}
 		}
-		rate = c.judge(now)
+		rate = c.judge(now, roundTrip)
 	}
 	c.news, c.lastSampled = tally{}, s.sent
 	c.setRate(rate, roundTrip)
+	// What gathered during a holdup leaves before more is sent, so that urgent payloads need not queue behind it.
+	if s.sent < c.holdups.until && s.queue > highQueue {
+		c.window = int(c.rate*(roundTrip+maxAckDelay+maxBurst).Seconds()) + 2*MaxDatagram
+	}
 }
 
 // judge returns the rate that the evidence so far calls for.
-func (c *congestion) judge(now time.Duration) float64 {
+func (c *congestion) judge(now, roundTrip time.Duration) float64 {
 	trial, standing := &c.trial, &c.standing
 	switch {
 	case trial.lostMoreThan(overflowLoss+2*c.ownLoss, minTrialPackets):
 		return c.cut(now, trial, true)
 	case standing.samples >= minTrialSamples && standing.packets >= minTrialPackets && standing.arriving() >= minTrialTime:
+		if standing.heldUp && standing.arriving()-standing.sending() < lowQueue {
+			c.drain(now, min(standing.last.queue, c.timeFor(standing.last.inFlight)-roundTrip)-c.burst/2)
+			c.restartMeasuring(standing.last.next)
+			break
+		}
+		if standing.heldUp && standing.samples < 2*minTrialSamples {
+			break // a second holdup may have passed for a slow line
+		}
 		return c.cut(now, standing, standing.last.queue > fullQueue && standing.lostPackets > 0)
 	case standing.samples == 0 && trial.packets >= minTrialPackets && trial.sending() >= minTrialTime:
 		return c.endTrial(now)
@@ -175,10 +195,11 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) floa
 		arrived -= float64(over.lostBytes)
 		rate *= arrived / float64(over.bytes)
 	}
+	windowFull := !over.heldUp && last.sent > c.holdups.until && last.inFlight > c.window*3/4 // then we sent no faster than packets arrived
 	throughput := arrived / arriving.Seconds()
 	c.carried = throughput
 	rate = min(rate, max(rate*float64(over.sending())/float64(arriving), throughput))
-	if overflowed && last.queue > highQueue && arriving >= minTrialTime {
+	if (overflowed || windowFull) && last.queue > highQueue && arriving >= minTrialTime {
 		rate = min(rate, throughput) // the link was busy throughout, so this is its rate
 	}
 	rate = max(rate, c.rate/32)
@@ -191,7 +212,7 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) floa
 	if overflowed && last.queue < highQueue {
 		c.burstLimit, c.overflowAt = max(c.burstLimit/2, minBurst), now
 	}
-	if overflowed || last.queue > fullQueue {
+	if overflowed || last.queue > fullQueue && !over.heldUp {
 		c.resting = min(c.resting, rate)
 	} else if math.Abs(rate-c.hint) < 0.03*c.hint {
 		rate = c.hint
@@ -240,7 +261,7 @@ func (c *congestion) hasRoom(now time.Duration, trial *stretch) bool {
 	if c.rate == c.hint && now-c.hintProved < hintTrusted && !late {
 		return false
 	}
-	sustained := float64(trial.bytes) > 0.8*c.rate*trial.arriving().Seconds()
+	sustained := !trial.heldUp && float64(trial.bytes) > 0.8*c.rate*trial.arriving().Seconds()
 	return trial.last.queue <= lowQueue && (sustained || c.rate < c.hint || c.hint == 0 && trial.mostQueue <= lowQueue)
 }
 

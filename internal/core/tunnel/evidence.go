@@ -10,6 +10,16 @@ type delaySample struct {
 	excused      time.Duration // may be a wait for a processor
 	arrival      uint32        // on the friend's clock
 	queue        time.Duration // the delay that neither the path nor our burst explains
+	heldUp       bool          // a holdup came between the sample before and this one
+	inFlight     int           // bytes, after the acknowledgement
+}
+
+func (s delaySample) sentAfter(earlier delaySample) time.Duration {
+	return s.sent + s.queued - earlier.sent - earlier.queued
+}
+
+func (s delaySample) arrivedAfter(earlier delaySample) time.Duration {
+	return time.Duration(int32(s.arrival-earlier.arrival)) * time.Microsecond
 }
 
 // oneWayDelay measures queues in the direction of sending alone. The offset
@@ -42,34 +52,40 @@ func (t *tally) count(bytes int, lost bool) {
 }
 
 // stretch sums up consecutive samples, and the packets between the first and the last.
+// Time and packets that a holdup took say nothing about the line's rate, and are left out.
 type stretch struct {
-	first, last           delaySample
+	last                  delaySample
 	samples               int
 	leastQueue, mostQueue time.Duration
+	sendTime, arrivalTime time.Duration
+	heldUp                bool
 	tally
 }
 
 func (s *stretch) add(sample delaySample, since tally) {
 	if s.samples == 0 {
-		*s = stretch{first: sample, last: sample, samples: 1, leastQueue: sample.queue, mostQueue: sample.queue}
+		*s = stretch{last: sample, samples: 1, leastQueue: sample.queue, mostQueue: sample.queue, heldUp: sample.heldUp}
 		return
 	}
+	previous := s.last
 	s.last = sample
-	s.samples++
 	s.leastQueue, s.mostQueue = min(s.leastQueue, sample.queue), max(s.mostQueue, sample.queue)
+	if sample.heldUp {
+		s.heldUp = true
+		return
+	}
+	s.samples++
+	s.sendTime += sample.sentAfter(previous)
+	s.arrivalTime += sample.arrivedAfter(previous)
 	s.packets += since.packets
 	s.bytes += since.bytes
 	s.lostPackets += since.lostPackets
 	s.lostBytes += since.lostBytes
 }
 
-func (s *stretch) sending() time.Duration {
-	return max(s.last.sent+s.last.queued-s.first.sent-s.first.queued, 1)
-}
+func (s *stretch) sending() time.Duration { return max(s.sendTime, 1) }
 
-func (s *stretch) arriving() time.Duration {
-	return max(time.Duration(int32(s.last.arrival-s.first.arrival))*time.Microsecond, 1)
-}
+func (s *stretch) arriving() time.Duration { return max(s.arrivalTime, 1) }
 
 // lostMoreThan reports whether the losses exceed a share of the packets by a margin.
 func (s *stretch) lostMoreThan(share float64, margin int) bool {

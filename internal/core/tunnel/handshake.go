@@ -247,7 +247,7 @@ func (p *peer) adopt(now time.Duration, s *session, from Way) bool {
 	if s.sequence != p.sequence {
 		p.endSequence(now)
 		p.sequence = s.sequence
-		p.lastHeard, p.deaf = now, false
+		p.lastHeard, p.deaf, p.stalls.resumedAt = now, false, now
 		p.moveTo(now, from)
 		p.forgetPath(now)
 	}

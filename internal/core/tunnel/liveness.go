@@ -14,13 +14,14 @@ const (
 	// idlePingInterval keeps delays measured on a tunnel without traffic.
 	idlePingInterval = 5 * time.Second
 
-	// Each failure is remembered for flapMemory after the one before is
-	// forgotten. Beyond freeFlaps of them, a link must work for a while before it
+	// A failure is a flap if the link had worked for less than usefulSpell. Each is
+	// remembered for flapMemory after the one before is forgotten. Beyond freeFlaps of them, a link must work for a while before it
 	// counts as up: firstHold, doubling up to maxHold.
-	flapMemory = 15 * time.Second
-	freeFlaps  = 4
-	firstHold  = time.Second
-	maxHold    = 8 * time.Second
+	usefulSpell = 3 * time.Second
+	flapMemory  = 15 * time.Second
+	freeFlaps   = 4
+	firstHold   = time.Second
+	maxHold     = 8 * time.Second
 )
 
 // liveness decides whether a tunnel is up.
@@ -30,11 +31,13 @@ type liveness struct {
 
 	lastHeard, lastSent time.Duration
 	theirFlags          flags // of the friend's newest packet
-	deaf                bool  // we have heard nothing for downAfter
+	deaf                bool  // we have heard nothing for longer than a stall lasts
+	stalls              stalls
 
 	// A link is proven once a packet numbered proveFrom or above is
 	// acknowledged. Packets that sat in a buffer cannot do that.
 	proven    bool
+	provenAt  time.Duration
 	proveFrom uint64
 	pings     int
 	lastPing  time.Duration
@@ -62,6 +65,7 @@ func (p *peer) stateFlags(now time.Duration) (f flags) {
 
 // hear takes note of the friend's newest packet.
 func (p *peer) hear(now time.Duration, f flags) {
+	p.stalls.note(now, now-p.lastHeard, p.up)
 	p.lastHeard, p.theirFlags, p.deaf = now, f, false
 	if f&flagCopied != 0 {
 		p.copiedAt = now
@@ -81,7 +85,7 @@ func (p *peer) prove(now time.Duration) {
 	if p.proven || p.rtt.samples < samplesBeforeUp {
 		return
 	}
-	p.proven, p.holdUntil = true, now
+	p.proven, p.provenAt, p.holdUntil = true, now, now
 	if flaps := int((p.flapsUntil - now + flapMemory - 1) / flapMemory); flaps > freeFlaps {
 		p.holding, p.holdUntil = true, now+min(firstHold<<(flaps-freeFlaps-1), maxHold)
 		p.sendControl(now, flagPing, 0)
@@ -101,7 +105,7 @@ func (p *peer) tryUp(now time.Duration) {
 
 // fail handles a link that has stopped working in one direction or both.
 func (p *peer) fail(now time.Duration) {
-	if p.proven {
+	if p.proven && p.lastHeard-p.provenAt < usefulSpell {
 		const mostFlaps = freeFlaps + 4
 		p.flapsUntil = min(max(p.flapsUntil, now)+flapMemory, now+mostFlaps*flapMemory)
 	}
@@ -124,7 +128,8 @@ func (p *peer) deafAt() time.Duration {
 	if p.deaf {
 		return Never
 	}
-	return min(max(p.lastHeard+downAfter, p.endpoint.graceUntil), p.lastHeard+2*downAfter)
+	at := p.lastHeard + p.stalls.patience(p.lastHeard)
+	return min(max(at, p.endpoint.graceUntil), at+downAfter)
 }
 
 // pingAt is when the next ping is due, apart from heartbeats.
@@ -133,12 +138,17 @@ func (p *peer) pingAt() time.Duration {
 	case p.deaf || p.theirFlags&flagDeaf != 0:
 		return Never
 	case p.proven:
-		return max(p.lastHeard+suspectAfter, p.lastPing+pingInterval)
+		return max(p.lastHeard+suspectAfter, p.lastPing+p.pingGap())
 	case p.pings < openingPings:
 		return p.lastPing + openingPingInterval
 	default:
-		return p.lastPing + pingInterval
+		return p.lastPing + p.pingGap()
 	}
+}
+
+// pingGap grows with the silence, since the pings of a stall all wait in the line's queue.
+func (p *peer) pingGap() time.Duration {
+	return max(pingInterval, (p.lastPing-p.lastHeard-suspectAfter)/4)
 }
 
 func (p *peer) ping(now time.Duration) {

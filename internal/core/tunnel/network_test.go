@@ -27,6 +27,7 @@ type line struct {
 	duplicate     float64
 	mtu           int // 1500 if zero
 	cut           bool
+	spikes        *spikes
 
 	busyUntil, lastArrival time.Duration
 	waits                  []time.Duration // in the queue, by packet
@@ -62,16 +63,17 @@ func newNetwork(tb testing.TB, seed uint64) *network {
 // router is an Endpoint with its host: the Wire, and a Handler that checks the contract.
 type router struct {
 	*Endpoint
-	net     *network
-	config  Config
-	address netip.AddrPort
-	aliases []netip.AddrPort
-	line    line
-	nat     map[netip.AddrPort]bool // if set, only those we have written to get in
-	clock   time.Duration           // added to the network's time
-	drift   float64
-	dead    bool
-	machine *machine // nil if there is only the main port
+	net      *network
+	config   Config
+	address  netip.AddrPort
+	aliases  []netip.AddrPort
+	line     line
+	downlink *line                   // what all that it receives shares, if anything
+	nat      map[netip.AddrPort]bool // if set, only those we have written to get in
+	clock    time.Duration           // added to the network's time
+	drift    float64
+	dead     bool
+	machine  *machine // nil if there is only the main port
 
 	pausedUntil time.Duration
 	buffered    []datagram
@@ -210,7 +212,8 @@ func (r *router) transmit(d datagram) {
 	size := len(d.data) + ipOverhead(d.to)
 	l.bytes += size + ethernetHeader
 	l.packets++
-	wait := max(l.busyUntil-n.now, 0)
+	start := l.spikes.sendable(n.now)
+	wait := max(l.busyUntil-start, 0)
 	if l.cut || n.drop != nil && n.drop(d) || size > orDefault(l.mtu, 1500) {
 		return
 	}
@@ -219,12 +222,12 @@ func (r *router) transmit(d datagram) {
 		return
 	}
 	l.waits = append(l.waits, wait)
-	l.busyUntil = n.now + wait + time.Duration(float64(size)*8e3/l.mbit)
+	l.busyUntil = l.spikes.sendable(start+wait) + time.Duration(float64(size)*8e3/l.mbit)
 	if n.rand.Float64() < l.loss {
 		return
 	}
 	l.lastArrival = max(l.lastArrival, l.busyUntil+l.delay+time.Duration(n.rand.Int64N(int64(l.jitter)+1)))
-	d.at = l.lastArrival
+	d.at = l.spikes.deliverable(l.lastArrival)
 	if n.rand.Float64() < l.reorder {
 		d.at += 10 * ms
 	}
@@ -348,6 +351,20 @@ func (n *network) runUntil(limit time.Duration, done func() bool) time.Duration 
 }
 
 func (n *network) arrive(d datagram) {
+	for _, r := range n.routers {
+		if l := r.downlink; l != nil && d.to.Addr() == r.address.Addr() {
+			size := len(d.data) + ipOverhead(d.to)
+			if l.bytes += size; l.busyUntil-n.now <= l.queue {
+				l.busyUntil = max(l.busyUntil, n.now) + time.Duration(float64(size)*8e3/l.mbit)
+				virtual.At(&n.transit, l.busyUntil, func() { n.deliver(d) })
+			}
+			return
+		}
+	}
+	n.deliver(d)
+}
+
+func (n *network) deliver(d datagram) {
 	for _, r := range n.routers {
 		if r.machine != nil && r.machine.takes(&d) {
 			r.buffered = append(r.buffered, d)

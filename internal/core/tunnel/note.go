@@ -63,6 +63,7 @@ func (n *notes) planSpread(at time.Duration) { n.spreadAt, n.spreadLeft = at, sp
 
 func (e *Endpoint) announceMove(now time.Duration) {
 	for _, p := range e.peers {
+		p.stalls.forget(now)
 		if now-p.lastHeard < movedWithin {
 			p.planSpread(now + spreadAfter)
 		}

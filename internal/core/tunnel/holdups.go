@@ -1,0 +1,39 @@
+package tunnel
+
+import "time"
+
+const (
+	// A line that is merely slow makes every sample later than the last. From
+	// the jumpsOfASlowLine-th in a row, that is the explanation.
+	jumpsOfASlowLine = 3
+	// A line that holds packets for more than holdupShare of the time works that way, and
+	// its rate is the average. It may run ahead of that share by holdupAllowance.
+	holdupShare     = 0.5
+	holdupAllowance = time.Second
+)
+
+// holdups recognises the moments at which a line held all packets, as a radio or a
+// starved machine does. Our own queue grows packet by packet; a holdup adds its delay at one step.
+type holdups struct {
+	previous delaySample
+	jumps    int           // in a row
+	until    time.Duration // when we heard of the last; earlier packets may have overflowed its queue
+	spent    pacer
+}
+
+// explains reports whether a holdup lies between a sample and the one before.
+func (h *holdups) explains(now time.Duration, s delaySample) bool {
+	previous := h.previous
+	h.previous = s
+	jump := s.arrivedAfter(previous) - s.sentAfter(previous)
+	if jump <= lowQueue || s.queue <= highQueue {
+		h.jumps = 0
+		return false
+	}
+	if h.jumps++; h.jumps >= jumpsOfASlowLine || h.spent.backlog(now) > holdupAllowance {
+		return false
+	}
+	h.spent.busyUntil = max(h.spent.busyUntil, now) + time.Duration(float64(min(jump, holdupAllowance))/holdupShare)
+	h.until = now
+	return true
+}
