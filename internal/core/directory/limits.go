@@ -1,6 +1,10 @@
 package directory
 
-import "time"
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel"
+)
 
 // Limits that a friend relies on.
 const (
@@ -18,10 +22,10 @@ const tickPeriod = 20 * time.Millisecond
 
 // Waits while catching up.
 const (
-	// expectedWait covers a friend that dials us only every two seconds.
+	// expectedWait covers a friend that must dial us, by whichever carrier.
 	// It begins anew with each sign of the friend, up to handshakeWait in all.
-	expectedWait  = 3 * time.Second
-	handshakeWait = 12 * time.Second
+	expectedWait  = tunnel.DialledWithin
+	handshakeWait = 20 * time.Second
 	// We wait for a friend that is up for friendPatience, and recordPatience
 	// longer for each record that it brings, but not past longestCatchUp.
 	friendPatience = 20 * time.Second

@@ -22,8 +22,9 @@ const (
 	lowQueue  = 8 * time.Millisecond
 	highQueue = 15 * time.Millisecond
 	// fullQueue is more than a busy processor usually adds.
-	fullQueue = 80 * time.Millisecond
-	maxDrain  = 100 * time.Millisecond
+	fullQueue   = 80 * time.Millisecond
+	maxDrain    = 100 * time.Millisecond
+	leastWindow = 8 * MaxDatagram
 
 	// A verdict needs this much evidence.
 	minTrialTime    = 40 * time.Millisecond
@@ -107,7 +108,7 @@ func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 	}
 	c.rate = min(max(rate, minRate), maxRate)
 	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit)
-	c.window = int(min(c.rate*(2*roundTrip+4*maxAckDelay).Seconds(), sequenceWindow*MaxDatagram)) + 8*MaxDatagram
+	c.window = int(min(c.rate*(2*roundTrip+4*maxAckDelay).Seconds(), sequenceWindow*MaxDatagram)) + leastWindow
 }
 
 func (c *congestion) timeFor(bytes int) time.Duration {
@@ -139,8 +140,9 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 	base := c.delay.base.least()
 	s.queue = c.delay.queueing(now, s)
 	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.least()-base) - s.excused
+	c.guessRate(s, roundTrip)
 	s.heldUp = c.holdups.explains(now, s)
-	if s.sent-c.lastSampled > outageGap && s.queue < highQueue || c.lastSampled < c.holdups.until {
+	if s.sent-c.lastSampled > outageGap && s.queue < highQueue || c.lastSampled < c.holdups.heardAt {
 		c.news = tally{packets: c.news.packets - c.news.lostPackets, bytes: c.news.bytes - c.news.lostBytes}
 	}
 	if s.queue > highQueue {
@@ -159,8 +161,18 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 	c.news, c.lastSampled = tally{}, s.sent
 	c.setRate(rate, roundTrip)
 	// What gathered during a holdup leaves before more is sent, so that urgent payloads need not queue behind it.
-	if s.sent < c.holdups.until && s.queue > highQueue {
-		c.window = int(c.rate*(roundTrip+maxAckDelay+maxBurst).Seconds()) + 2*MaxDatagram
+	if s.sent < c.holdups.longAt && s.queue > highQueue {
+		c.window = int(c.rate*(roundTrip+c.tolerance.delay+maxAckDelay+maxBurst).Seconds()) + 2*MaxDatagram
+	}
+}
+
+// guessRate takes a first rate from the time that a large packet needed, right
+// behind another. A slow line would otherwise be given seconds of data at once.
+func (c *congestion) guessRate(s delaySample, roundTrip time.Duration) {
+	before := c.holdups.previous
+	if took := s.arrivedAfter(before); c.carried == 0 && s.probe > 0 && s.number == before.number+1 && s.sent == before.sent && took > highQueue {
+		c.setRate(min(c.rate, float64(s.probe)/took.Seconds()), roundTrip)
+		c.resting = min(c.resting, c.rate)
 	}
 }
 
@@ -169,37 +181,51 @@ func (c *congestion) judge(now, roundTrip time.Duration) float64 {
 	trial, standing := &c.trial, &c.standing
 	switch {
 	case trial.lostMoreThan(overflowLoss+2*c.ownLoss, minTrialPackets):
-		return c.cut(now, trial, true)
+		return c.cut(now, trial, true, roundTrip)
 	case standing.samples >= minTrialSamples && standing.packets >= minTrialPackets && standing.arriving() >= minTrialTime:
 		if standing.heldUp && standing.arriving()-standing.sending() < lowQueue {
-			c.drain(now, min(standing.last.queue, c.timeFor(standing.last.inFlight)-roundTrip)-c.burst/2)
-			c.restartMeasuring(standing.last.next)
+			c.rideOut(now, standing, roundTrip)
 			break
 		}
 		if standing.heldUp && standing.samples < 2*minTrialSamples {
 			break // a second holdup may have passed for a slow line
 		}
-		return c.cut(now, standing, standing.last.queue > fullQueue && standing.lostPackets > 0)
+		return c.cut(now, standing, standing.last.queue > fullQueue && standing.lostPackets > 0, roundTrip)
 	case standing.samples == 0 && trial.packets >= minTrialPackets && trial.sending() >= minTrialTime:
 		return c.endTrial(now)
 	}
 	return c.rate
 }
 
+// rideOut lets the queue that a holdup has left run out, and keeps the rate.
+func (c *congestion) rideOut(now time.Duration, over *stretch, roundTrip time.Duration) {
+	if c.full(now) && c.othersRate(now, c) == 0 {
+		c.tolerance.drained(now, over.mostQueue)
+	}
+	c.drain(now, c.stillQueued(over.last, roundTrip)-c.burst/2)
+	c.restartMeasuring(over.last.next)
+}
+
+// stillQueued is what may be left of the queue that a sample met: no more than is in flight beyond a round trip.
+func (c *congestion) stillQueued(s delaySample, roundTrip time.Duration) time.Duration {
+	return min(s.queue, c.timeFor(s.inFlight)-roundTrip)
+}
+
 // cut slows down by as much as the stretch arrived slower than it was sent, and
 // pauses until the queue has gone.
-func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) float64 {
+func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool, roundTrip time.Duration) float64 {
 	last, arriving := over.last, over.arriving()
 	rate, arrived := c.rate, float64(over.bytes)
 	if overflowed {
 		arrived -= float64(over.lostBytes)
 		rate *= arrived / float64(over.bytes)
 	}
-	windowFull := !over.heldUp && last.sent > c.holdups.until && last.inFlight > c.window*3/4 // then we sent no faster than packets arrived
+	windowFull := !over.heldUp && last.sent > c.holdups.longAt && last.inFlight > c.window*3/4 // then we sent no faster than packets arrived
 	throughput := arrived / arriving.Seconds()
 	c.carried = throughput
 	rate = min(rate, max(rate*float64(over.sending())/float64(arriving), throughput))
-	if (overflowed || windowFull) && last.queue > highQueue && arriving >= minTrialTime {
+	swamped := last.queue > fullQueue && arriving > 2*over.sending()
+	if (overflowed || windowFull || swamped) && last.queue > highQueue && arriving >= minTrialTime {
 		rate = min(rate, throughput) // the link was busy throughout, so this is its rate
 	}
 	rate = max(rate, c.rate/32)
@@ -224,7 +250,11 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool) floa
 		c.learnOwnLoss()
 	}
 	c.step, c.cutTo, c.afterCut = firstStep, rate, true
-	c.drain(now, last.queue+last.queue/4)
+	if last.sent < c.holdups.longAt { // the window has been draining it since
+		c.drain(now, c.stillQueued(last, roundTrip))
+	} else {
+		c.drain(now, last.queue+last.queue/4)
+	}
 	c.restartMeasuring(last.next)
 	return rate
 }
@@ -288,7 +318,7 @@ func (c *congestion) learnOwnLoss() {
 // The queue must really empty, or its rest would come to count as the path's delay.
 func (c *congestion) drain(now, queue time.Duration) {
 	if queue > 0 && c.backlogged(now) {
-		c.pacer.busyUntil = max(c.pacer.busyUntil, now) + min(queue+c.burst/2+c.pacer.lead, maxDrain)
+		c.pacer.busyUntil = max(c.pacer.busyUntil, now) + min(queue+c.burst/2+c.pacer.lead, max(maxDrain, c.timeFor(leastWindow)))
 		c.drained = true
 	}
 }

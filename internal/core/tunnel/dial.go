@@ -10,7 +10,9 @@ import (
 const (
 	// A friend is dialled on every tick at first, and then every slowDialInterval,
 	// which is still often enough to hold a hole in a NAT open.
-	slowDialInterval = 2 * time.Second
+	slowDialInterval = DialledWithin / 3
+	// On a line slower than slowLine, in bytes a second, dialling on every tick would crowd out the answers.
+	slowLine = 500e3 / 8
 	// redialAfter of silence, the friend may have restarted or moved.
 	redialAfter = 600 * time.Millisecond
 	// learnedAddressLifetime ends dialling to an address that the friend only used, and never called its own.
@@ -22,8 +24,7 @@ const (
 func (p *peer) dialOnTick(now time.Duration) {
 	s := p.current
 	if s == nil || now-s.began >= settleTime && (now-p.lastHeard >= redialAfter || p.theirFlags&flagDeaf != 0) {
-		hopeless := now-max(p.since, p.lastHeard, p.toldAt) > sequenceLifetime || now-p.copiedAt < duplicateMemory
-		if !hopeless || now-p.lastDial >= slowDialInterval {
+		if now-p.lastDial >= p.dialGap(now) {
 			p.dial(now)
 		}
 		return
@@ -37,6 +38,31 @@ func (p *peer) dialOnTick(now time.Duration) {
 	case s.uplinkKbit != p.endpoint.uplinkKbit():
 		p.sendHello(now, p.way, kindKnock, 0, nil)
 	}
+}
+
+// dialGap is the time between two diallings. A friend that has been heard meanwhile
+// has our hellos, or cannot get them, so more of them would only fill the line.
+func (p *peer) dialGap(now time.Duration) time.Duration {
+	hopeless := now-max(p.since, p.lastHeard, p.toldAt) > sequenceLifetime || now-p.copiedAt < duplicateMemory
+	switch {
+	case hopeless || p.endpoint.onSlowLine():
+		return slowDialInterval
+	case max(p.lastHeard, p.lastHello) > p.dialSince:
+		return min((now-p.dialSince)/4, slowDialInterval)
+	}
+	return 0
+}
+
+// onSlowLine reports whether there are tunnels with a session, and all have found their paths slow.
+func (e *Endpoint) onSlowLine() bool {
+	slow := false
+	for _, p := range e.peers {
+		if p.current != nil && p.congestion.rate > slowLine {
+			return false
+		}
+		slow = slow || p.current != nil
+	}
+	return slow
 }
 
 // dial tries every address of the friend, the best carrier first.

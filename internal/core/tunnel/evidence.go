@@ -11,6 +11,7 @@ type delaySample struct {
 	arrival      uint32        // on the friend's clock
 	queue        time.Duration // the delay that neither the path nor our burst explains
 	heldUp       bool          // a holdup came between the sample before and this one
+	probe        int           // its size on the wire, if it was padded to try the path
 	inFlight     int           // bytes, after the acknowledgement
 }
 

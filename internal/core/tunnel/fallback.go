@@ -6,10 +6,11 @@ import "time"
 // tunnel that runs on one of those probes the main port, and goes back.
 const (
 	fallbackAfter = 2 * time.Second
-	// They are tried every quickFallback at first, and every slowFallback after eagerFor.
+	// They are tried every quickFallback at first, and every slowDialInterval after eagerFor.
 	quickFallback = time.Second
-	slowFallback  = 5 * time.Second
 	eagerFor      = 10 * time.Second
+	// streamMemory is how long TCP is known to work.
+	streamMemory = 10 * time.Second
 	// spareLifetime ends a spare port that has not worked: its gateway entry may be dead too.
 	spareLifetime = 20 * time.Second
 
@@ -44,7 +45,7 @@ func newFallback() fallback {
 func (p *peer) tryFallbacks(now time.Duration) {
 	failing, gap := now-p.dialSince, quickFallback
 	if failing > eagerFor {
-		gap = slowFallback
+		gap = slowDialInterval
 	}
 	needed := failing >= fallbackAfter || p.way.Carrier != MainPort || now-p.returnedAt < trialTime
 	if p.endpoint.host == nil || !needed || now-p.lastFallback < gap {
@@ -64,7 +65,7 @@ func (p *peer) tryFallbacks(now time.Duration) {
 // hellos would win every race with TCP, and the tunnel would never work.
 func (p *peer) shuns(now time.Duration, from Way) bool {
 	failedOnUDP := p.current != nil && p.dialSince != Never && !p.way.Carrier.Stream()
-	return failedOnUDP && !from.Carrier.Stream() && now-p.streamHeard < 2*slowFallback
+	return failedOnUDP && !from.Carrier.Stream() && now-p.streamHeard < streamMemory
 }
 
 // leaveFallback runs on each tick at which the tunnel works.

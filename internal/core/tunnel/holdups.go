@@ -3,6 +3,8 @@ package tunnel
 import "time"
 
 const (
+	// No overload adds longHoldup between two acknowledgements, unless the line is very slow.
+	longHoldup = maxAckDelay + lowQueue
 	// A line that is merely slow makes every sample later than the last. From
 	// the jumpsOfASlowLine-th in a row, that is the explanation.
 	jumpsOfASlowLine = 3
@@ -17,7 +19,8 @@ const (
 type holdups struct {
 	previous delaySample
 	jumps    int           // in a row
-	until    time.Duration // when we heard of the last; earlier packets may have overflowed its queue
+	heardAt  time.Duration // when we heard of the last; earlier packets may have overflowed its queue
+	longAt   time.Duration // likewise, of the last long one
 	spent    pacer
 }
 
@@ -34,6 +37,8 @@ func (h *holdups) explains(now time.Duration, s delaySample) bool {
 		return false
 	}
 	h.spent.busyUntil = max(h.spent.busyUntil, now) + time.Duration(float64(min(jump, holdupAllowance))/holdupShare)
-	h.until = now
+	if h.heardAt = now; jump > longHoldup {
+		h.longAt = now
+	}
 	return true
 }

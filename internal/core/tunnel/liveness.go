@@ -146,9 +146,13 @@ func (p *peer) pingAt() time.Duration {
 	}
 }
 
-// pingGap grows with the silence, since the pings of a stall all wait in the line's queue.
+// pingGap grows while answers are overdue, since on a slow or stalled line more pings only lengthen the queue.
 func (p *peer) pingGap() time.Duration {
-	return max(pingInterval, (p.lastPing-p.lastHeard-suspectAfter)/4)
+	overdue := p.rtt.smoothed
+	if p.sent.len() > 0 {
+		overdue = max(overdue, p.lastPing-max(p.sent.front().at, p.lastHeard-overdue))
+	}
+	return max(pingInterval, (overdue-p.rtt.steady)/4)
 }
 
 func (p *peer) ping(now time.Duration) {

@@ -35,12 +35,13 @@ type pathSize struct {
 	searchFrom uint64 // older packets say nothing about the present path
 	round      int
 	searchAt   time.Duration
+	tried      uint64 // the fate of the last round is known once this packet is acknowledged
 }
 
 func (s *pathSize) least() int { return commonMTUs[len(commonMTUs)-1] - (20 + 8) }
 
 func (s *pathSize) restart(now time.Duration, next uint64) {
-	s.datagram, s.searchFrom, s.round, s.searchAt = s.least(), next, 0, now
+	s.datagram, s.searchFrom, s.round, s.searchAt, s.tried = s.least(), next, 0, now, 0
 }
 
 func (s *pathSize) passed(number uint64, size int) {
@@ -72,6 +73,7 @@ func (s *pathSize) nextSearch() time.Duration {
 // round tries only the largest, which nearly always passes.
 func (p *peer) searchPath(now time.Duration) {
 	s := &p.path
+	p.sendControl(now, flagPing, 0) // the gap behind it shows a slow line
 	for _, mtu := range commonMTUs {
 		if size := mtu - s.overhead; size > s.datagram {
 			p.sendControl(now, flagPing, size)
@@ -80,6 +82,8 @@ func (p *peer) searchPath(now time.Duration) {
 			break
 		}
 	}
+	s.tried = p.sent.end
+	p.sendControl(now, flagPing, 0)
 	s.round++
 	s.searchAt = now + p.tailTimeout()
 	if s.round >= searchRounds {

@@ -20,6 +20,7 @@ type tolerance struct {
 	delay   time.Duration
 	learned time.Duration
 
+	drains                int     // since a packet last met no queue
 	cuts                  int     // for delay alone, less the raises since
 	alone                 bool    // no other tunnel was full at any of them
 	settled, settledTotal float64 // this tunnel's rate, and the router's, after settlingCuts
@@ -31,7 +32,22 @@ func (t *tolerance) discount(now, queue, baseRise time.Duration) time.Duration {
 	if t.delay = max(t.delay-max(baseRise, 0), 0); now-t.learned > tolerateFor {
 		t.delay = 0
 	}
+	if queue-t.delay <= highQueue {
+		t.drains = 0
+	}
 	return queue - t.delay
+}
+
+// drained counts a pause by the only full tunnel, for a queue that was not growing.
+// If settlingCuts of them have not emptied it, it is not ours.
+func (t *tolerance) drained(now, queue time.Duration) {
+	if t.drains++; t.drains > settlingCuts {
+		t.learn(now, queue)
+	}
+}
+
+func (t *tolerance) learn(now, queue time.Duration) {
+	t.cuts, t.drains, t.delay, t.learned = 0, 0, min(t.delay+queue, maxTolerated), now
 }
 
 // review counts a cut from old to rate, and returns the rate to use instead. Tunnels
@@ -45,7 +61,7 @@ func (t *tolerance) review(now time.Duration, old, rate, total float64, queue ti
 	case t.cuts <= settlingCuts:
 		t.settled, t.settledTotal = rate, total
 	case total < (1-futile)*t.settledTotal:
-		t.cuts, t.delay, t.learned = 0, min(t.delay+queue, maxTolerated), now
+		t.learn(now, queue)
 		return t.settled
 	}
 	return rate

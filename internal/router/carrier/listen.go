@@ -31,7 +31,7 @@ func (s *Set) Listen(port uint16) error {
 	if s.listener != nil || s.running.Err() != nil {
 		return nil
 	}
-	config := net.ListenConfig{KeepAlive: -1}
+	config := net.ListenConfig{KeepAlive: -1, Control: smallSegments}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(s.running, "tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(s.local, port)).String())
 	if err != nil {

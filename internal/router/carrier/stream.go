@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// We wait so long for a connection and as long for its first answer. The
-	// system's own retries would drift far apart.
-	dialWait = 8 * time.Second
+	// The system repeats a call after 1 and 3 s. Later repeats would be too far apart for
+	// tunnel.DialledWithin, so a call ends after connectWait, and the tunnel's next hello makes another.
+	connectWait = 3800 * time.Millisecond
+	// answerWait is for the first answer on a connection.
+	answerWait = 8 * time.Second
 	// redialGap is the least time between two calls to one address.
 	redialGap = 900 * time.Millisecond
 	// quietAfter ends a connection. A tunnel that uses one speaks four times a second.
@@ -73,7 +75,7 @@ func (s *Set) sendInStream(f *friend, to tunnel.Way, datagram []byte) {
 func (s *Set) dial(f *friend, c *stream, local netip.Addr) {
 	defer s.dropStream(f, c)
 	began := time.Now()
-	dialer := net.Dialer{Timeout: dialWait, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: connectWait, KeepAlive: -1, Control: smallSegments}
 	if conn, err := dialer.DialTCP(c.ended, "tcp", netip.AddrPortFrom(local, 0), c.way.Address); err == nil {
 		s.call(f, c, conn)
 	}
@@ -88,7 +90,7 @@ func (s *Set) call(f *friend, c *stream, conn net.Conn) {
 	context.AfterFunc(c.ended, func() { _ = conn.Close() })
 	ours, theirs := newSalt(), make([]byte, saltSize)
 	s.workers.Go(func() { s.write(c, conn, ours, newDirection(f.secret, ours)) })
-	_ = conn.SetReadDeadline(time.Now().Add(dialWait))
+	_ = conn.SetReadDeadline(time.Now().Add(answerWait))
 	in := bufio.NewReader(conn)
 	if _, err := io.ReadFull(in, theirs); err == nil {
 		s.read(c, conn, in, newDirection(f.secret, ours, theirs))
