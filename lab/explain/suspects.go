@@ -26,6 +26,8 @@ const (
 	silenceCost Millis = 5000
 	// A machine's longest delay in a second counts as a stall from this length.
 	leastStall = 30 * time.Millisecond
+	// A long stall is blamed before the queues that it causes.
+	longStall = 200 * time.Millisecond
 )
 
 // phase is the request's way to the holder, or the answer's way back.
@@ -50,12 +52,13 @@ type rank struct {
 var ranks = []rank{
 	{(*Explainer).slowEnds, 1},
 	{func(x *Explainer, p *phase) []Share { return x.failures(p, 0, min(p.silence, freshFailure)) }, leastTimeout},
+	{func(x *Explainer, p *phase) []Share { return x.stalls(p, longStall, math.MaxInt64) }, 1},
 	{(*Explainer).queues, 1},
 	{func(x *Explainer, p *phase) []Share { return x.failures(p, freshFailure, p.silence) }, leastTimeout},
 	{(*Explainer).slowLines, 1},
 	{(*Explainer).silentTunnels, leastTimeout},
 	{(*Explainer).lostHeralds, leastTimeout},
-	{(*Explainer).stalls, 1},
+	{func(x *Explainer, p *phase) []Share { return x.stalls(p, leastStall, longStall) }, 1},
 	{func(x *Explainer, p *phase) []Share { return x.failures(p, workload.RepairLimit, p.silence) }, leastTimeout},
 	{(*Explainer).retries, leastTimeout},
 }
@@ -223,7 +226,7 @@ func (x *Explainer) slowEnds(p *phase) []Share {
 }
 
 // stalls finds the machines on the path that stood still for a while, or whose routers did.
-func (x *Explainer) stalls(p *phase) (suspects []Share) {
+func (x *Explainer) stalls(p *phase, least, below time.Duration) (suspects []Share) {
 	longest := map[int]time.Duration{}
 	for _, line := range p.crossed {
 		_, to, _ := x.w.Line(line)
@@ -232,17 +235,26 @@ func (x *Explainer) stalls(p *phase) (suspects []Share) {
 			longest[machine] = max(longest[machine], s.figure.worst)
 		}
 		for _, s := range during(x.routers[to], p.from, p.to) {
-			// One stall of length t in a second makes the mean wait t²/2.
-			stall := Millis(math.Sqrt(float64(2 * s.figure.Unread * second)))
-			longest[machine] = max(longest[machine], max(stall, s.figure.Unread).Duration())
+			longest[machine] = max(longest[machine], stallBehind(s.figure.Unread.Duration()))
+		}
+		// There is no room to record each router when all of a machine's stand still.
+		for _, s := range during(x.unread[machine], p.from, p.to) {
+			if s.figure >= leastStall/3 {
+				longest[machine] = max(longest[machine], stallBehind(s.figure))
+			}
 		}
 	}
 	for _, machine := range slices.Sorted(maps.Keys(longest)) {
-		if longest[machine] >= leastStall {
+		if longest[machine] >= least && longest[machine] < below {
 			suspects = append(suspects, Share{Stall, workload.ToMillis(longest[machine]), fmt.Sprint("machine ", machine)})
 		}
 	}
 	return suspects
+}
+
+// stallBehind is the one stall that would give a second's datagrams a mean wait: one of length t gives t²/2.
+func stallBehind(mean time.Duration) time.Duration {
+	return max(mean, time.Duration(math.Sqrt(2*mean.Seconds())*float64(time.Second)))
 }
 
 // retries blames a try that came to nothing, for a reason that the lab did not see.

@@ -219,7 +219,7 @@ func withUse(s record.LineStrain, use shape.Use) record.LineStrain {
 func lineWeight(s record.LineStrain) record.Millis {
 	weight := max(s.Request, s.Page, s.Download/100, s.Buffer, s.Spike, record.Millis(10*s.Dropped))
 	if s.Silent {
-		return max(weight, 200)
+		return max(weight, 100)
 	}
 	return weight
 }
