@@ -107,13 +107,13 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
-	if c.all {
-		if names = slices.DeleteFunc(owner.Names(), func(name string) bool { return givenUp(owner, name) }); len(names) == 0 {
-			return errors.New("there is no block here: bring yours back with \"wick restore FILE\" or \"wick keys recover\"")
-		}
-	}
 	if owner.Lent, err = c.lender.lend(); err != nil {
 		return err
+	}
+	if c.all {
+		if names = slices.DeleteFunc(owner.OwnNames(), func(name string) bool { return givenUp(owner, name) }); len(names) == 0 {
+			return errors.New("no block of yours is here: bring them back with \"wick restore FILE\" or \"wick keys recover\", or add --phrase to take over one that this router follows")
+		}
 	}
 	newest, err := c.newestClaims(ctx, owner, names)
 	if err != nil {

@@ -75,6 +75,7 @@ func holderJoinCommand(a *app) *cobra.Command {
 			return errors.Join(err, a.change(cmd.Context(), func(s *home.State) error {
 				s.Unfollow(invitation.Link.Block)
 				if f := before.Following(invitation.Link.Block); f != nil {
+					f.Pending = true
 					s.Follows = append(s.Follows, *f)
 				}
 				return nil
@@ -118,7 +119,7 @@ func (a *app) prepareCopy(state *home.State, name, folder string) error {
 		}
 	}
 	for _, b := range state.Blocks {
-		if slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return overlaps(s.Folder) }) {
+		if b.Name != name && slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return overlaps(s.Folder) }) {
 			return fmt.Errorf("%s overlaps what %s publishes: choose another folder", folder, b.Name)
 		}
 	}

@@ -31,6 +31,7 @@ func TestScripts(t *testing.T) {
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("FREE", freeAddress())
+			env.Setenv("FREE2", freeAddress())
 			return nil
 		},
 		Condition: func(name string) (bool, error) {
@@ -85,9 +86,9 @@ func makeRouters(ts *testscript.TestScript, _ bool, dirs []string) {
 	}
 }
 
-// samples copies what wick 0.1.2 wrote to the folder "old".
-func copySamples(ts *testscript.TestScript, _ bool, _ []string) {
-	ts.Check(os.CopyFS(ts.MkAbs("old"), os.DirFS("testdata/0.1.2")))
+// samples RELEASE copies what that release wrote to the folder "old".
+func copySamples(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Check(os.CopyFS(ts.MkAbs("old"), os.DirFS("testdata/"+args[0])))
 }
 
 // befriend DIR OTHER... swaps cards between the first router and each other.

@@ -14,7 +14,7 @@ import (
 // pastePause is longer than any gap between the lines of one paste.
 const pastePause = 300 * time.Millisecond
 
-func (a *app) interactive() bool { return term.IsTerminal(int(a.in.Fd())) }
+func (a *app) interactive() bool { return a.typed != nil || term.IsTerminal(int(a.in.Fd())) }
 
 // readPasted reads standard input, up to just past limit.
 func (a *app) readPasted(prompt string, limit int, complete func(string) bool) (string, error) {

@@ -57,6 +57,7 @@ func restoreCommand(a *app) *cobra.Command {
 		if len(contents.Keys) > 0 {
 			a.sayf("Their keys are now on this router: \"wick keys remove\" takes them off.")
 		}
+		a.sayOtherHolders(contents)
 		return a.printRestored(restored)
 	}
 	return cmd
@@ -102,4 +103,18 @@ func (a *app) printRestored(restored []backup.Restored) error {
 		}
 	}
 	return rows.Flush()
+}
+
+// sayOtherHolders tells of the routers that the backup's router was in step with, and that this one is not.
+func (a *app) sayOtherHolders(contents *backup.Backup) {
+	for _, b := range contents.Blocks {
+		if len(b.Holders) > 0 {
+			a.sayf("These holders of %s follow the router that made the backup: %s. If that is gone, they fall behind until you rekey and invite them again.",
+				b.Name, orElse(collect(b.Holders, func(h home.Holder) string { return h.Name }), ""))
+		}
+	}
+	if len(contents.Followed) > 0 {
+		a.sayf("That router also served these sites by invitation: %s. Ask their owners for new invitations. If it was seized, tell them, since it had all their links.",
+			orElse(contents.Followed, ""))
+	}
 }

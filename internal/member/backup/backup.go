@@ -42,6 +42,8 @@ type Backup struct {
 	Keys      []home.BlockKey `json:"keys,omitempty"`
 	Blocks    []home.Block    `json:"blocks,omitempty"`
 	Nicknames []home.Nickname `json:"nicknames,omitempty"`
+	// Followed names the blocks that the router served by invitation. Only a new invitation brings those back.
+	Followed []string `json:"followed,omitempty"`
 }
 
 // Of collects a backup. With names it holds just those blocks, and no seed, which would own all the others.
@@ -49,7 +51,10 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 	b := &Backup{Kind: kind, Version: version, Network: network}
 	owner := home.Owner{Network: claim.NetworkNamed(network), State: state, Ring: ring}
 	if len(names) == 0 {
-		names, b.Seeds, b.Nicknames = owner.Names(), ring.Seeds, state.Nicknames
+		names, b.Seeds, b.Nicknames = owner.OwnNames(), ring.Seeds, state.Nicknames
+		for _, f := range state.Follows {
+			b.Followed = append(b.Followed, f.Name)
+		}
 	}
 	for _, name := range names {
 		switch key, err := owner.Key(name); {
@@ -59,9 +64,7 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 			return nil, err
 		}
 		if block := state.Block(name); block != nil {
-			kept := block.Clone()
-			kept.Holders = nil // they follow this router, and no other that the backup makes
-			b.Blocks = append(b.Blocks, kept)
+			b.Blocks = append(b.Blocks, block.Clone())
 		}
 	}
 	return b, b.verify()
@@ -192,6 +195,9 @@ func (b *Backup) verify() error {
 	}
 	for _, block := range b.Blocks {
 		problems = append(problems, home.CheckName("block", block.Name), block.Verify(network))
+	}
+	for _, name := range b.Followed {
+		problems = append(problems, home.CheckName("block", name))
 	}
 	for _, nickname := range b.Nicknames {
 		_, hostErr := claim.ParseLink(nickname.Host)

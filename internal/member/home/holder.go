@@ -45,6 +45,8 @@ type Following struct {
 	Key    Key    `json:"key"`    // the secret half of Holder.Key
 	Folder Path   `json:"folder"` // where the copy is
 	Offer  Offer  `json:"offer,omitzero"`
+	// Pending says that no holder has answered since the member joined. Until one does, the block stays as it was.
+	Pending bool `json:"pending,omitempty"`
 }
 
 // An Offer is what the first holder publishes, without anything about its machine.
@@ -121,7 +123,7 @@ func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 // Join makes the router a follower, and returns the block's name here. Joining again changes only the folder.
 func (o Owner) Join(invitation claim.Link, name, folder string) (string, error) {
 	s, block := o.State, invitation.Block
-	f := Following{Link: Link{claim.Link{Block: block, Secret: invitation.Secret}}, Pass: Pass(invitation.Pass), Key: randomKey(), Folder: Path(folder)}
+	f := Following{Link: Link{claim.Link{Block: block, Secret: invitation.Secret}}, Pass: Pass(invitation.Pass), Key: randomKey(), Folder: Path(folder), Pending: true}
 	b, before := s.BlockAt(block), s.Following(block)
 	if b != nil && before == nil && b.Standing == Held && (!b.Copied || len(b.Holders) > 0) {
 		return "", fmt.Errorf("this router is the first holder of %s: use the invitation on another", b.Name)
@@ -131,15 +133,16 @@ func (o Owner) Join(invitation claim.Link, name, folder string) (string, error) 
 			f.Key = before.Key
 		}
 	}
-	if b != nil {
-		// It would otherwise go on serving files that nothing keeps in step.
-		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Folder != "" })
-		if b.Paused = nil; b.Standing == GivenUp {
-			b.Standing = Superseded
-		}
+	if before != nil && before.Folder == f.Folder {
+		f.Offer = before.Offer
+	} else if before != nil && b != nil {
+		old, _ := before.Copy()
+		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Folder == old.Folder })
 	}
 	s.Unfollow(block)
-	f.Name = o.NameFor(block, name)
+	if f.Name = o.NameFor(block, name); b != nil && b.Standing == GivenUp { // it has no serving key, and gets all else anew
+		s.Blocks = slices.DeleteFunc(s.Blocks, func(b Block) bool { return b.Address == block })
+	}
 	s.Follows = append(s.Follows, f)
 	return f.Name, nil
 }
@@ -203,8 +206,12 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 		}
 	}
 	old, had := f.Copy()
+	if f.Pending { // it would otherwise go on serving files that nothing keeps in step
+		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Folder != "" })
+		b.Paused, old = nil, Service{}
+	}
 	taken := *f
-	taken.Offer = shared.Offer
+	taken.Offer, taken.Pending = shared.Offer, false
 	// What this router's member has unpublished, or put in the copy's place, stays so.
 	if service, has := taken.Copy(); service != old {
 		if had && slices.Contains(b.Services, old) {

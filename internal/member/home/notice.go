@@ -32,7 +32,7 @@ func (n Notice) Address(network claim.Network) claim.Address {
 func (n Notice) Block(network claim.Network) Block {
 	raw, key := claim.Derive(n, "wick notice serial 1"), claim.BlockKey(n)
 	version := unlistedBit | firstVersion(binary.BigEndian.Uint64(raw[:])>>(64-serialBits))
-	b := Block{Address: n.Address(network), Key: claim.Derive(n, "wick notice serving key 1"), Standing: Held, Legs: DefaultLegs, StayDark: true}
+	b := Block{Address: n.Address(network), Key: claim.Derive(n, "wick notice serving key 1"), Standing: Held, Legs: DefaultLegs}
 	b.Claim, b.Links.Main = key.Sign(network, version, b.Key), Link{key.MainLink(network)}
 	return b
 }

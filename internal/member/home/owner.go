@@ -75,6 +75,15 @@ func (o Owner) Names() []string {
 	return names
 }
 
+// OwnNames is Names without the blocks that the router follows and has no key for.
+func (o Owner) OwnNames() []string {
+	return slices.DeleteFunc(o.Names(), func(name string) bool {
+		address, _ := o.Find(name)
+		_, err := o.Key(name)
+		return o.State.Following(address) != nil && err != nil
+	})
+}
+
 // NoSuchBlock is the error for a name that is not in use.
 func NoSuchBlock(name string) error {
 	return fmt.Errorf("you have no block named %q: \"wick block list\" shows yours, and \"wick claim %s\" makes it", name, Quote(name))

@@ -90,7 +90,7 @@ func (d *Daemon) follow(ctx context.Context, s *site) {
 // copyFor returns the mirror that feeds a service, or nil if that is the member's own. It runs under the lock.
 func (d *Daemon) copyFor(block claim.Address, wanted home.Service) folder.Copy {
 	if f, s := d.state.Following(block), d.sites[block]; f != nil && s != nil {
-		if copied, _ := f.Copy(); wanted.Folder == copied.Folder {
+		if copied, offered := f.Copy(); offered && wanted.Folder == copied.Folder {
 			return s.Copy()
 		}
 	}

@@ -21,6 +21,7 @@ type notices struct {
 type owedNotice struct {
 	home.Notice
 	block, at claim.Address
+	stayDark  bool
 }
 
 // noticesOf takes a key operation for each link, so it must not run under the lock.
@@ -29,7 +30,7 @@ func noticesOf(network claim.Network, state *home.State) *notices {
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
 		for _, n := range b.Notices() {
-			ns.owed = append(ns.owed, owedNotice{n, b.Address, n.Address(network)})
+			ns.owed = append(ns.owed, owedNotice{n, b.Address, n.Address(network), b.StayDark})
 		}
 		if awaited := b.Awaited(network); len(awaited) > 0 {
 			ns.awaited[b.Address] = awaited
@@ -88,6 +89,7 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address) []claim.
 	for _, owed := range slices.Backward(d.notices.owed) {
 		if len(giving) < noticesAtOnce && !mesh.Has(owed.at) && !slices.Contains(giving, owed.at) {
 			b := owed.Block(mesh.Network)
+			b.StayDark = owed.stayDark
 			d.node.Hold(now, d.holding(&b))
 			giving = append(giving, owed.at)
 		}

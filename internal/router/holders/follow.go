@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -68,6 +71,7 @@ func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken
 
 // Follow keeps a follower in step until ctx ends.
 func (s *Site) Follow(ctx context.Context) {
+	s.wasWhole() // before the mirror makes its folder again
 	var next byte
 	for first, count, gap := next, s.picks(), askEvery; ctx.Err() == nil; {
 		p, err := s.look(ctx, first, count)
@@ -81,8 +85,7 @@ func (s *Site) Follow(ctx context.Context) {
 			pause(ctx, askEvery/8, nil)
 			continue
 		}
-		// A copy that has never been whole would say that files do not exist.
-		whole := s.stored().Copied > 0
+		whole := s.wasWhole()
 		s.noteUnlessOver(ctx, func(p *progress) { p.ready, p.stage, p.err, p.tag, p.passedAt = whole, alone, err, "", time.Time{} })
 		if b := s.router.State().BlockAt(s.block); b != nil && b.Standing != home.Held || errors.Is(err, errUsedUp) {
 			gap = min(gap*5/4, longestPause)
@@ -92,6 +95,15 @@ func (s *Site) Follow(ctx context.Context) {
 		first, count = next, 1
 		pause(ctx, gap, nil)
 	}
+}
+
+// wasWhole reports whether the copy has had all the files of some edition, and has not been emptied since.
+// Any other would tell readers that files do not exist.
+func (s *Site) wasWhole() bool {
+	if _, err := os.Stat(filepath.Join(s.copy.Folder, path.Dir(mirror.ChangedFolder))); err != nil {
+		s.keep(func(e *edition) { e.Copied, e.Tag = 0, "" })
+	}
+	return s.stored().Copied > 0
 }
 
 // noteUnlessOver keeps a verdict that was cut short from undoing a Lapse.
@@ -233,7 +245,7 @@ func (s *Site) passed(result mirror.Result, err error) {
 
 // judge compares the copy with the files of a holder that has just answered.
 func (s *Site) judge(ctx context.Context, a *answer, files bool) {
-	same, whole := false, s.stored().Copied > 0
+	same, whole := false, s.wasWhole()
 	s.noteUnlessOver(ctx, func(p *progress) {
 		if same = !files || a.Tag != "" && a.Tag == p.tag; same {
 			p.stage, p.err = inStep, nil

@@ -66,7 +66,8 @@ func (s *Site) ask(ctx context.Context, p *peer, files bool) error {
 
 // have returns the edition that a follower asks from. Without the current claim, that is none.
 func (s *Site) have() edition {
-	if b := s.router.State().BlockAt(s.block); b == nil || b.Standing != home.Held {
+	state := s.router.State()
+	if b, f := state.BlockAt(s.block), state.Following(s.block); b == nil || b.Standing != home.Held || f == nil || f.Pending {
 		return edition{}
 	}
 	e := s.stored()

@@ -1,0 +1,239 @@
+package holders
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+var network = claim.NetworkNamed("test")
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// mesh joins the holders of one block with pipes.
+type mesh struct {
+	*testing.T
+	block claim.Address
+	mu    sync.Mutex
+	claim claim.Claim
+	up    []*holder
+}
+
+type holder struct {
+	*Site
+	m      *mesh
+	folder string
+	files  *folder.Handler
+	stop   func()
+	alive  context.Context
+	// The mesh's lock guards these.
+	state  *home.State
+	stored Stored
+}
+
+func (h *holder) State() *home.State {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	return h.state
+}
+
+func (h *holder) Update(change func(*home.State) error) error {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	state := &home.State{Follows: append([]home.Following{}, h.state.Follows...)}
+	for i := range h.state.Blocks {
+		state.Blocks = append(state.Blocks, h.state.Blocks[i].Clone())
+	}
+	err := change(state)
+	if err == nil {
+		h.state = state
+	}
+	return err
+}
+
+func (h *holder) Claim(context.Context, claim.Address) (claim.Claim, error) { return h.m.claim, nil }
+
+func (h *holder) Files(claim.Address, home.Port) Files { return h.files }
+
+func (h *holder) Keep(_ claim.Address, stored Stored) {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	h.stored = stored
+}
+
+func (h *holder) Visit(_ context.Context, link claim.Link, pick byte) (net.Conn, error) {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	other := h.m.up[int(pick)%len(h.m.up)]
+	ours, theirs := net.Pipe()
+	context.AfterFunc(other.alive, func() { theirs.Close() })
+	go other.Answer(other.alive, theirs, link)
+	return ours, nil
+}
+
+func (h *holder) start() *holder {
+	ctx, cancel := context.WithCancel(h.m.Context())
+	following := h.state.Following(h.m.block)
+	h.Site, h.alive = New(h, network, h.m.block, following, h.stored), ctx
+	h.files = &folder.Handler{Path: h.folder, Stop: ctx.Done()}
+	h.m.mu.Lock()
+	h.m.up = append(h.m.up, h)
+	h.m.mu.Unlock()
+	if following != nil {
+		h.files.Copy = h.Copy()
+		go h.Follow(ctx)
+	}
+	h.stop = func() {
+		cancel()
+		synctest.Wait()
+		h.m.mu.Lock()
+		defer h.m.mu.Unlock()
+		for i, other := range h.m.up {
+			if other == h {
+				h.m.up = append(h.m.up[:i:i], h.m.up[i+1:]...)
+			}
+		}
+	}
+	return h
+}
+
+func newFirst(t *testing.T) *holder {
+	o := home.Owner{Network: network, State: &home.State{}, Ring: &home.Keyring{}}
+	h := &holder{state: o.State, folder: t.TempDir()}
+	must(0, o.Mint("essays", home.AsBefore))
+	b := o.State.Block("essays")
+	b.Publish(home.Service{Port: 80, Folder: h.folder})
+	h.m = &mesh{T: t, block: b.Address, claim: b.Claim}
+	h.put("one")
+	return h.start()
+}
+
+func (h *holder) invite() *holder {
+	var invitation claim.Link
+	must(0, h.Update(func(s *home.State) (err error) {
+		_, invitation, err = s.Blocks[0].Invite("")
+		return err
+	}))
+	second := &holder{m: h.m, state: &home.State{}, folder: h.m.TempDir()}
+	must(home.Owner{Network: network, State: second.state, Ring: &home.Keyring{}}.Join(invitation, "copy", second.folder))
+	return second.start()
+}
+
+func (h *holder) put(text string) {
+	must(0, os.WriteFile(filepath.Join(h.folder, "a.txt"), []byte(text), 0o600))
+}
+
+// serves expects a follower to be ready with a text once the promised time has passed.
+func (h *holder) serves(want string) {
+	h.m.Helper()
+	time.Sleep(15 * time.Second)
+	synctest.Wait()
+	if got, err := os.ReadFile(filepath.Join(h.folder, "a.txt")); string(got) != want || !h.Ready() {
+		h.m.Fatalf("it has %q, %v, and is %+v; want %q", got, err, h.Following(), want)
+	}
+}
+
+func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		third.stop()
+		oldDisk := first.stored
+		for _, text := range []string{"second", "the third"} {
+			first.put(text)
+			second.serves(text)
+		}
+		first.stop()
+		third.start().serves("the third")
+		second.serves("the third")
+
+		// The first holder has lost count, and one follower misses its return.
+		third.stop()
+		first.stored = oldDisk
+		first.put("after the restore")
+		first.start()
+		second.serves("after the restore")
+		first.stop()
+		third.start().serves("after the restore")
+		second.serves("after the restore")
+	})
+}
+
+func TestAnEmptiedCopyIsNotServedUntilItIsWholeAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		first.stop()
+		second.stop()
+		third.stop()
+		must(0, errors.Join(os.RemoveAll(second.folder), os.Mkdir(second.folder, 0o700)))
+		second.start()
+		if time.Sleep(time.Minute); second.Ready() {
+			t.Error("it serves an empty folder")
+		}
+		third.start().serves("one")
+		second.serves("one")
+	})
+}
+
+func TestOnlyTheRouterThatJoinedGetsTheServingKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		invitation := second.following.Invitation()
+		ask := func(link claim.Link, secret home.Key, signed claim.Claim) *home.Shared {
+			ours, theirs := net.Pipe()
+			defer ours.Close()
+			go first.Answer(t.Context(), theirs, link)
+			var q question
+			var a answer
+			q.Key, q.Proof = prove(secret, &signed)
+			_ = errors.Join(send(ours, q), receive(ours, maxAnswer, &a)) // a failure leaves nothing shared
+			return a.Shared
+		}
+		if ask(invitation, second.following.Key, first.m.claim) == nil {
+			t.Fatal("the follower itself gets nothing")
+		}
+		if ask(invitation, home.Key{1}, first.m.claim) != nil || ask(invitation, second.following.Key, claim.Claim{1}) != nil ||
+			ask(first.State().Blocks[0].Link(), second.following.Key, first.m.claim) != nil {
+			t.Error("a used invitation, a proof for another claim or the main link gets the key")
+		}
+	})
+}
+
+func FuzzReceive(f *testing.F) {
+	for _, message := range []any{question{Proof: []byte{1}}, answer{Shared: &home.Shared{}}} {
+		var text bytes.Buffer
+		must(0, send(&text, message))
+		f.Add(text.Bytes())
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var q question
+		if receive(bytes.NewReader(text), maxQuestion, &q) == nil && q.proves(&claim.Claim{}) {
+			t.Error("a question proves what nobody signed")
+		}
+		var a answer
+		if receive(bytes.NewReader(text), maxAnswer, &a) == nil {
+			must(0, send(new(bytes.Buffer), a))
+		}
+	})
+}
