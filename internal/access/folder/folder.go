@@ -13,6 +13,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,7 @@ type Handler struct {
 	digests       digests
 	hashing       hashing
 	bodies        turns[string, madeBody]
+	tooCostly     sync.Map      // the sums of texts that could not be made a page
 	inheritBefore atomic.Int64  // files that were last changed before this Unix nanosecond are not held back
 	hashWait      time.Duration // for tests
 }
@@ -185,7 +187,7 @@ func (h *Handler) serveFile(w http.ResponseWriter, r *http.Request, file *item, 
 	}
 	if isMarkdown(file.name) {
 		w.Header().Set("Vary", "Accept")
-		if asPage && content.utf8 && content.size <= maxMarkdown && h.serveMarkdown(w, r, file, content) {
+		if asPage && h.serveMarkdown(w, r, file, content) {
 			return
 		}
 	}
