@@ -18,7 +18,7 @@ import (
 
 var (
 	pathMbit  = flag.Int("mbit", 50, "the rate of the reader's link in BenchmarkMirror")
-	pathLinks = flag.Int("links", 1, "the number of links between the reader and the site in BenchmarkMirror")
+	pathLinks = flag.Int("links", 5, "the number of links between the reader and the site in BenchmarkMirror")
 	pathDelay = flag.Duration("delay", 500*time.Millisecond, "the delay of those links together, each way")
 )
 
@@ -75,13 +75,18 @@ func BenchmarkMirror(b *testing.B) {
 				copied := b.TempDir()
 				command := reader.Command(w.ctx, "mirror", link, copied)
 				out, err := command.CombinedOutput()
-				b.Logf("%s", out)
-				w.check(err)
+				if b.Logf("%s", out); err != nil {
+					b.Fatal(err)
+				}
 				b.StopTimer()
 				_, err = launch.Output(launch.Command(w.ctx, "diff", "-rq", "-x", ".wick-mirror", site, copied))
 				w.check(err)
 				b.StartTimer()
 			}
+			status, err := reader.Status(w.ctx)
+			w.check(err)
+			// Near 2, the hidden path has crossed the narrow link twice, and so has half its rate.
+			b.ReportMetric(float64(status.Counters.ReceivedBytes)/float64(int64(b.N)*c.files*c.size), "in/byte")
 			b.ReportMetric(trip.Seconds(), "s/ping")
 			b.ReportMetric(float64(int64(b.N)*c.files*c.size)*8/b.Elapsed().Seconds()/float64(*pathMbit)/1e4, "%path")
 		})
