@@ -13,6 +13,7 @@ const (
 	asideMatches = 2 // the friends that the two have in common
 	asideRelay   = 3 // a slot of the sender's roll, and a note for that friend
 	asideNote    = 4 // the hops that a note has left, and the note
+	asideWish    = 5 // the sender wants the tunnel on TCP
 
 	// What one friend may have us read: twice a note for each other friend in each noteInterval, and the reports.
 	asidesPerSecond = 24
@@ -33,6 +34,8 @@ func (p *peer) receiveAside(now time.Duration, aside []byte, newest bool) {
 		p.receiveReport(now, body)
 	case kind == asideMatches && len(body) <= MaxPeers*matchSize:
 		p.receiveMatches(body)
+	case kind == asideWish:
+		p.receiveWish(now)
 	case len(body) != 1+noteSize:
 	case kind == asideRelay:
 		p.relayNote(now, body[0], (*note)(body[1:]))

@@ -102,6 +102,11 @@ func (c *congestion) setUplink(kbit int) {
 	c.resting, c.hintProved = c.hint, longAgo
 }
 
+// searchAfresh forgets what held the rate down, which may have been the carrier's doing.
+func (c *congestion) searchAfresh() {
+	c.step, c.cutTo, c.ownLoss, c.burstLimit, c.resting, c.tolerance = 1, 0, 0, maxBurst, c.hint, tolerance{}
+}
+
 func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 	if rate == c.hint && rate != c.rate {
 		c.step = firstStep
@@ -111,9 +116,7 @@ func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 	c.window = int(min(c.rate*(2*roundTrip+4*maxAckDelay).Seconds(), sequenceWindow*MaxDatagram)) + leastWindow
 }
 
-func (c *congestion) timeFor(bytes int) time.Duration {
-	return time.Duration(float64(bytes) / c.rate * float64(time.Second))
-}
+func (c *congestion) timeFor(bytes int) time.Duration { return sendingTime(bytes, c.rate) }
 
 func (c *congestion) noteLimited(now time.Duration) { c.limited, c.limitedAt = true, now }
 
@@ -142,7 +145,9 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.least()-base) - s.excused
 	c.guessRate(s, roundTrip)
 	s.heldUp = c.holdups.explains(now, s)
-	if s.sent-c.lastSampled > outageGap && s.queue < highQueue || c.lastSampled < c.holdups.heardAt {
+	gap := s.sent - c.lastSampled
+	outage := c.news.lostPackets > 0 && gap > outageGap && s.queue < highQueue && c.holdups.excuses(now, gap)
+	if outage || c.lastSampled < c.holdups.heardAt {
 		c.news = tally{packets: c.news.packets - c.news.lostPackets, bytes: c.news.bytes - c.news.lostBytes}
 	}
 	if s.queue > highQueue {

@@ -23,19 +23,20 @@ const (
 // dialOnTick sends hellos if a new session is needed.
 func (p *peer) dialOnTick(now time.Duration) {
 	s := p.current
-	if s == nil || now-s.began >= settleTime && (now-p.lastHeard >= redialAfter || p.theirFlags&flagDeaf != 0) {
+	if s == nil || now-s.began >= settleTime && (now-p.silentSince() >= redialAfter || p.theirFlags&flagDeaf != 0) {
 		if now-p.lastDial >= p.dialGap(now) {
 			p.dial(now)
 		}
 		return
 	}
 	if p.proven {
-		p.leaveFallback(now)
+		p.judgeCarrier(now)
+		p.reviewCarrier(now)
 	}
 	switch {
-	case p.leader && (now-s.began >= rekeyAfter || s.packets >= rekeyAfterPackets || s.uplinkKbit != p.endpoint.uplinkKbit()):
+	case p.leader && (now-s.began >= rekeyAfter || s.packets >= rekeyAfterPackets || s.ours != p.endpoint.settings()):
 		p.initiate(now, p.way, 0)
-	case s.uplinkKbit != p.endpoint.uplinkKbit():
+	case s.ours != p.endpoint.settings():
 		p.sendHello(now, p.way, kindKnock, 0, nil)
 	}
 }
@@ -45,6 +46,8 @@ func (p *peer) dialOnTick(now time.Duration) {
 func (p *peer) dialGap(now time.Duration) time.Duration {
 	hopeless := now-max(p.since, p.lastHeard, p.toldAt) > sequenceLifetime || now-p.copiedAt < duplicateMemory
 	switch {
+	case p.endpoint.thrifty && now-p.dialSince > eagerFor:
+		return 2 * slowDialInterval
 	case hopeless || p.endpoint.onSlowLine():
 		return slowDialInterval
 	case max(p.lastHeard, p.lastHello) > p.dialSince:

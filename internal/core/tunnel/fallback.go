@@ -32,6 +32,7 @@ type fallback struct {
 	spareSince time.Duration
 
 	leftAt, returnedAt time.Duration // the main port
+	lastWish           time.Duration
 	probeAt, wary      time.Duration
 }
 
@@ -68,22 +69,31 @@ func (p *peer) shuns(now time.Duration, from Way) bool {
 	return failedOnUDP && !from.Carrier.Stream() && now-p.streamHeard < streamMemory
 }
 
-// leaveFallback runs on each tick at which the tunnel works.
-func (p *peer) leaveFallback(now time.Duration) {
+// bestCarrier is the one to probe, unless the tunnel is on it.
+func (p *peer) bestCarrier(now time.Duration) (best Carrier, onIt bool) {
+	if p.avoidsUDP(now) {
+		return Dialled, p.way.Carrier.Stream()
+	}
+	return MainPort, p.way.Carrier == MainPort
+}
+
+// reviewCarrier runs on each tick at which the tunnel works.
+func (p *peer) reviewCarrier(now time.Duration) {
 	p.dialSince = Never
 	if p.way.Carrier != SparePort && now-p.chosenAt >= settleTime {
 		p.closeSpare()
 	}
-	if p.way.Carrier == MainPort || now < p.probeAt {
+	best, onIt := p.bestCarrier(now)
+	if onIt || now < p.probeAt {
 		return
 	}
-	p.probeAt = now + probeInterval
-	if p.way.Carrier == SparePort { // a dead entry ends only with silence, and we cannot know how long
+	p.probeAt = now + probeInterval + restsForAPing*p.rest()
+	if p.way.Carrier == SparePort && best == MainPort { // a dead entry ends only with silence, and we cannot know how long
 		p.probeAt += now - p.leftAt
 	}
 	p.dials++
 	for to := range p.targets(now) {
-		p.sendHello(now, Way{to, MainPort}, kindProbe, 0, nil)
+		p.sendHello(now, Way{to, best}, kindProbe, 0, nil)
 	}
 }
 
@@ -96,12 +106,13 @@ func (p *peer) closeSpare() {
 
 // receiveProbe takes a probe or its echo.
 func (p *peer) receiveProbe(now time.Duration, from Way, h hello) bool {
+	best, onIt := p.bestCarrier(now)
 	switch {
-	case from.Carrier != MainPort || !p.proven || h.incarnation != p.theirIncarnation():
+	case from.Carrier == SparePort || !p.proven || h.incarnation != p.theirIncarnation():
 		return false
 	case h.kind == kindProbe:
 		p.sendHello(now, from, kindEcho, h.incarnation, nil)
-	case p.way.Carrier != MainPort:
+	case from.Carrier == best && !onIt:
 		p.choose(now, from)
 		p.ping(now)
 	}
@@ -111,6 +122,13 @@ func (p *peer) receiveProbe(now time.Duration, from Way, h hello) bool {
 func (p *peer) changeCarrier(now time.Duration, from, to Carrier) {
 	if from.Stream() {
 		p.streamHeard = p.lastHeard
+	}
+	if from.Stream() != to.Stream() {
+		p.throttle.poor = 0
+		p.congestion.searchAfresh()
+		if to.Stream() && p.throttle.wantsStream() { // so that a verdict against it needs a cut
+			p.congestion.setRate(2*streamGain*p.congestion.rate, p.rtt.recent.least())
+		}
 	}
 	switch {
 	case from != MainPort && to == MainPort:

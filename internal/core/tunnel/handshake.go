@@ -23,7 +23,7 @@ func (e *Endpoint) leads(friend PublicKey) bool {
 var cipherSuite = noise.NewCipherSuite(curve.X25519, noise.CipherAESGCM, noise.HashSHA256)
 
 const (
-	termsSize        = 24
+	termsSize        = 25
 	noiseMessageSize = 32 + termsSize + tagSize
 	attemptSize      = 8
 
@@ -38,10 +38,16 @@ const (
 	duplicateMemory = 30 * time.Second
 )
 
+// settings is what a friend must know of a member's choices. A change starts a new handshake.
+type settings struct {
+	uplinkKbit uint32
+	thrifty    bool
+}
+
 // terms is the payload of both Noise messages.
 type terms struct {
-	index       uint32 // the sender's name for the session
-	uplinkKbit  uint32
+	index uint32 // the sender's name for the session
+	settings
 	incarnation uint64
 	sequence    uint64 // the one that the sender could resume, or 0
 }
@@ -50,13 +56,17 @@ func (t terms) encode() []byte {
 	b := binary.BigEndian.AppendUint32(make([]byte, 0, termsSize), t.index)
 	b = binary.BigEndian.AppendUint32(b, t.uplinkKbit)
 	b = binary.BigEndian.AppendUint64(b, t.incarnation)
-	return binary.BigEndian.AppendUint64(b, t.sequence)
+	b = binary.BigEndian.AppendUint64(b, t.sequence)
+	if t.thrifty {
+		return append(b, 1)
+	}
+	return append(b, 0)
 }
 
 func decodeTerms(b [termsSize]byte) terms {
 	return terms{
 		index:       binary.BigEndian.Uint32(b[:]) & indexMask,
-		uplinkKbit:  min(binary.BigEndian.Uint32(b[4:]), math.MaxInt32),
+		settings:    settings{min(binary.BigEndian.Uint32(b[4:]), math.MaxInt32), b[24]&1 != 0},
 		incarnation: binary.BigEndian.Uint64(b[8:]),
 		sequence:    binary.BigEndian.Uint64(b[16:]),
 	}
@@ -76,7 +86,7 @@ type session struct {
 	localIndex, remoteIndex uint32
 	sequence                uint64
 	theirs                  terms
-	uplinkKbit              uint32 // ours, as the friend was told
+	ours                    settings // as the friend was told
 	began                   time.Duration
 	packets                 int
 	confirmed               bool   // a packet has arrived under it
@@ -102,11 +112,11 @@ func (p *peer) ourTerms() terms {
 	for p.sessionByIndex(index) != nil {
 		index = e.newIndex(p.id)
 	}
-	return terms{index, e.uplinkKbit(), p.incarnation, p.sequence}
+	return terms{index, e.settings(), p.incarnation, p.sequence}
 }
 
-func (e *Endpoint) uplinkKbit() uint32 {
-	return uint32(min(max(e.config.UplinkKbit, 0), math.MaxInt32))
+func (e *Endpoint) settings() settings {
+	return settings{uint32(min(max(e.config.UplinkKbit, 0), math.MaxInt32)), e.thrifty}
 }
 
 // mayExchange bounds the public-key work that one friend can cause.
@@ -216,7 +226,7 @@ func newSession(now time.Duration, state *noise.HandshakeState, send, receive *n
 	s := &session{
 		send: newAEAD(send.UnsafeKey()), receive: newAEAD(receive.UnsafeKey()),
 		localIndex: ours.index, remoteIndex: theirs.index, sequence: ours.sequence, theirs: theirs,
-		uplinkKbit: ours.uplinkKbit, began: now,
+		ours: ours.settings, began: now,
 	}
 	if ours.sequence == 0 || ours.sequence != theirs.sequence {
 		s.sequence = binary.BigEndian.Uint64(state.ChannelBinding()) | 1
@@ -251,7 +261,10 @@ func (p *peer) adopt(now time.Duration, s *session, from Way) bool {
 		p.moveTo(now, from)
 		p.forgetPath(now)
 	}
-	p.previous, p.current = p.current, s
+	rest := p.rest()
+	if p.previous, p.current = p.current, s; p.rest() < rest {
+		p.lastHeard = now // the silence so far was agreed
+	}
 	p.theirUplinkKbit = int(s.theirs.uplinkKbit)
 	p.choose(now, from)
 	return true

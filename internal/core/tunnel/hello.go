@@ -28,7 +28,7 @@ const (
 	kindKnock                     // the follower asks the leader to initiate
 	kindInitiate                  // the first Noise message
 	kindRespond                   // the second
-	kindProbe                     // does the main port work again?
+	kindProbe                     // does a better carrier work?
 	kindEcho                      // it does
 	kindNote                      // the sender's addresses; only ever passed on by other friends
 )

@@ -33,12 +33,20 @@ func (h *holdups) explains(now time.Duration, s delaySample) bool {
 		h.jumps = 0
 		return false
 	}
-	if h.jumps++; h.jumps >= jumpsOfASlowLine || h.spent.backlog(now) > holdupAllowance {
+	if h.jumps++; h.jumps >= jumpsOfASlowLine || !h.excuses(now, jump) {
 		return false
 	}
-	h.spent.busyUntil = max(h.spent.busyUntil, now) + time.Duration(float64(min(jump, holdupAllowance))/holdupShare)
 	if h.heardAt = now; jump > longHoldup {
 		h.longAt = now
 	}
+	return true
+}
+
+// excuses counts time in which the line passed nothing, unless there has been too much of that.
+func (h *holdups) excuses(now, idle time.Duration) bool {
+	if h.spent.backlog(now) > holdupAllowance {
+		return false
+	}
+	h.spent.busyUntil = max(h.spent.busyUntil, now) + time.Duration(float64(min(idle, holdupAllowance))/holdupShare)
 	return true
 }

@@ -30,8 +30,9 @@ type liveness struct {
 	since time.Duration // of the last change of up
 
 	lastHeard, lastSent time.Duration
-	theirFlags          flags // of the friend's newest packet
-	deaf                bool  // we have heard nothing for longer than a stall lasts
+	askedAt             time.Duration // when the first packet since lastHeard left that needs an answer
+	theirFlags          flags         // of the friend's newest packet
+	deaf                bool          // we have heard nothing for longer than a stall lasts
 	stalls              stalls
 
 	// A link is proven once a packet numbered proveFrom or above is
@@ -48,7 +49,7 @@ type liveness struct {
 }
 
 func (p *peer) stateFlags(now time.Duration) (f flags) {
-	if now-p.lastHeard >= suspectAfter {
+	if now-p.silentSince() >= suspectAfter {
 		f |= flagSuspect
 	}
 	if p.deaf {
@@ -63,10 +64,14 @@ func (p *peer) stateFlags(now time.Duration) (f flags) {
 	return f
 }
 
-// hear takes note of the friend's newest packet.
-func (p *peer) hear(now time.Duration, f flags) {
-	p.stalls.note(now, now-p.lastHeard, p.up)
-	p.lastHeard, p.theirFlags, p.deaf = now, f, false
+// hear takes note of the friend's newest packet, which came at some time before now.
+func (p *peer) hear(now, at time.Duration, f flags) {
+	if p.deaf {
+		p.stalls.note(at, at-p.lastHeard, false) // it may have begun during a rest
+	} else {
+		p.stalls.note(at, at-p.silentSince(), p.up)
+	}
+	p.lastHeard, p.theirFlags, p.deaf = max(p.lastHeard, at), f, false
 	if f&flagCopied != 0 {
 		p.copiedAt = now
 	}
@@ -128,7 +133,7 @@ func (p *peer) deafAt() time.Duration {
 	if p.deaf {
 		return Never
 	}
-	at := p.lastHeard + p.stalls.patience(p.lastHeard)
+	at := p.silentSince() + p.stalls.patience(p.lastHeard)
 	return min(max(at, p.endpoint.graceUntil), at+downAfter)
 }
 
@@ -138,7 +143,7 @@ func (p *peer) pingAt() time.Duration {
 	case p.deaf || p.theirFlags&flagDeaf != 0:
 		return Never
 	case p.proven:
-		return max(p.lastHeard+suspectAfter, p.lastPing+p.pingGap())
+		return max(p.silentSince()+suspectAfter, p.lastPing+p.pingGap())
 	case p.pings < openingPings:
 		return p.lastPing + openingPingInterval
 	default:
@@ -177,10 +182,17 @@ func (p *peer) watch(now time.Duration) {
 }
 
 func (p *peer) heartbeat(now time.Duration) {
+	rest := p.rest()
+	if !p.proven {
+		rest = min(rest, shortRest)
+	}
 	switch {
-	case p.proven && now-max(p.lastPing, p.lastData) >= p.rtt.rise.idleAfter():
+	case p.proven && now-max(p.lastPing, p.lastData) >= max(p.rtt.rise.idleAfter(), restsForAPing*rest):
 		p.ping(now)
-	case now-p.lastSent < heartbeatSlack:
+	case p.throttle.wantsStream() && p.proven && now-p.lastWish >= rest:
+		p.lastWish = now
+		p.sendAside(now, asideWish, nil)
+	case now-p.lastSent < rest+heartbeatSlack:
 	case !p.proven:
 		p.ping(now)
 	default:
@@ -190,5 +202,5 @@ func (p *peer) heartbeat(now time.Duration) {
 
 func (p *peer) suspect(now time.Duration) bool {
 	unanswered := p.inFlight > 0 && now-p.waitingSince > p.rtt.smoothed+heartbeatInterval
-	return p.up && (unanswered || now-p.lastHeard >= suspectAfter || p.theirFlags&flagSuspect != 0)
+	return p.up && (unanswered || now-p.silentSince() >= suspectAfter || p.theirFlags&flagSuspect != 0)
 }

@@ -11,7 +11,7 @@ import (
 const (
 	maxTold    = 5
 	reportSize = (1+maxTold)*addressSize + rollSize
-	// A report goes out on reportRepeats ticks after a change, and once in reportTicks.
+	// A report goes out on reportRepeats ticks after a change, and once in reportTicks, to each friend at another.
 	reportRepeats = 3
 	reportTicks   = 240
 )
@@ -54,7 +54,7 @@ func (e *Endpoint) Recall(id PeerID, told []netip.AddrPort) {
 
 func (p *peer) reportOnTick(now time.Duration) {
 	e := p.endpoint
-	if e.host == nil || !p.up || p.reportsLeft == 0 && e.ticks%reportTicks != 0 {
+	if e.host == nil || !p.up || p.reportsLeft == 0 && (e.ticks+uint(p.incarnation>>48))%reportTicks != 0 {
 		return
 	}
 	p.reportsLeft = max(p.reportsLeft-1, 0)

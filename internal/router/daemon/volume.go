@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// Below smallCap, a few friends' heartbeats would take a good part of the month's bytes.
+	smallCap = 20e9
 	// headerBytes is what IPv6 and UDP add to each datagram on a provider's meter.
 	headerBytes = 48
 	// The stored count runs ahead of the true one by a step, so that a crash
@@ -73,6 +75,7 @@ func (d *Daemon) judgeVolume(now time.Duration) {
 		v.capped = capped
 		d.node.SetTransit(now, !capped)
 	}
+	d.node.Tunnels().SetThrifty(v.capped || v.limit > 0 && v.limit < smallCap)
 	v.notable = total + maxStep
 	if v.limit > used {
 		v.notable = total + min(v.step()/2, v.limit-used)

@@ -1,0 +1,73 @@
+package tunnel
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// policer drops UDP beyond a rate, and leaves TCP alone.
+func (n *network) policer(kbit float64) func(datagram) bool {
+	var bucket pacer
+	return func(d datagram) bool {
+		if d.carrier.Stream() {
+			return false
+		}
+		if bucket.backlog(n.now) > sendingTime(8000, kbit*125) {
+			return true
+		}
+		bucket.charge(n.now, len(d.data), kbit*125)
+		return false
+	}
+}
+
+func TestUDPThatIsThrottledGivesWayToTCP(t *testing.T) {
+	for _, filter := range []string{"64 kbit/s", "256 kbit/s", "1500 kbit/s", "400 bytes"} {
+		t.Run(filter, func(t *testing.T) {
+			eachSeed(t, 8, func(t *testing.T, seed uint64) {
+				n, a, b := oneDials(t, seed)
+				var amount float64
+				var unit string
+				_, _ = fmt.Sscan(filter, &amount, &unit)
+				if n.drop = n.policer(amount); unit == "bytes" {
+					n.drop = func(d datagram) bool { return !d.carrier.Stream() && len(d.data) > int(amount) }
+				}
+				if seed&1 != 0 {
+					a, b = b, a // the sender cannot connect
+				} else if seed&2 != 0 {
+					b.dial(0, a)
+				}
+				n.expect("up", 5*time.Second, bothUp(a, b))
+				t.Log(n.transfer(a, b, 5<<20, 16*time.Second))
+				if n.run(time.Minute); !upBy(a, b, true)() || a.friends[0].downs != 0 {
+					t.Errorf("did not stay on TCP: %+v", a.info())
+				}
+				n.drop = nil
+				n.expect("back on UDP", firstVerdict, upBy(a, b, false))
+				n.transfer(a, b, 1<<20, 2*time.Second)
+			})
+		})
+	}
+}
+
+func TestALineThatIsSlowForTCPTooStaysOnUDP(t *testing.T) {
+	eachSeed(t, 6, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed)
+		slow := line{mbit: []float64{0.3, 2}[seed%2], delay: 15 * ms, jitter: 2 * ms, queue: time.Second}
+		a, b := n.addRouter(slow, 0).onMachine(), n.addRouter(slow, 0).onMachine()
+		a.machine.noTCP = seed%3 == 0
+		a.dial(0, b)
+		b.await(0, a)
+		n.expect("up", 5*time.Second, bothUp(a, b))
+		const seconds = 400
+		used, onTCP := 0.0, 0
+		for range seconds {
+			if used += saturate(n, a, b, time.Second) / seconds; a.info().Carrier.Stream() {
+				onTCP++
+			}
+		}
+		if used < 0.95 || onTCP > seconds/15 || a.friends[0].downs != 0 {
+			t.Errorf("used %.2f of the line, by TCP for %d s, and went down %d times", used, onTCP, a.friends[0].downs)
+		}
+	})
+}
