@@ -63,7 +63,7 @@ func browserFlag(cmd *cobra.Command, choice *string) {
 
 func (a *app) browse(ctx context.Context, b browsing) error {
 	session := browser.Session{
-		Profiles: filepath.Join(a.path, "browser"), Expand: a.expand, Args: b.args, Stdin: a.in, Stdout: a.out, Stderr: a.progress,
+		Profiles: filepath.Join(a.path, "browser"), Args: b.args, Stdin: a.in, Stdout: a.out, Stderr: a.progress,
 	}
 	state, err := a.state()
 	if err != nil && b.proxy != "" { // a laptop that reads through another machine needs no router
@@ -98,15 +98,6 @@ func (a *app) browse(ctx context.Context, b browsing) error {
 func ownPublicName(state *home.State, host string) bool {
 	link, _ := claim.ParseLink(host) // findDestination has checked it
 	return link.Bare() && slices.ContainsFunc(state.Blocks, func(b home.Block) bool { return b.Address == link.Block })
-}
-
-// expand reads nicknames anew each time, so that a change needs no restart.
-func (a *app) expand(host string) string {
-	state, err := a.state()
-	if err != nil {
-		return host
-	}
-	return state.Expand(host)
 }
 
 // afterHost matches a link's path, query and fragment.

@@ -34,6 +34,9 @@ The browser that "wick browse" starts.
 .TP
 .I ~/.config/wick
 The router's directory, with its keys. Its settings are in config.toml.
+.TP
+.I /usr/share/doc/wick/docs
+The manual, if wick came as a package. Begin with quick\-start.md.
 .SH EXIT STATUS
 0 on success. Otherwise 1, with the cause on standard error.
 `

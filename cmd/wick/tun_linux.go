@@ -42,6 +42,15 @@ func (a *app) runInterface(cmd *cobra.Command, name string) error {
 	return iface.Serve(ctx)
 }
 
+// expand reads nicknames anew each time, so that a change needs no restart.
+func (a *app) expand(host string) string {
+	state, err := a.state()
+	if err != nil {
+		return host
+	}
+	return state.Expand(host)
+}
+
 // tellResolved has systemd-resolved send .wick names, and only those, to the interface. It forgets when that goes.
 func tellResolved(ctx context.Context, name string) bool {
 	for _, args := range [][]string{{"domain", name, "~wick"}, {"default-route", name, "no"}, {"dns", name, tun.Resolver.String()}} {

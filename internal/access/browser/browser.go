@@ -12,16 +12,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-
-	"lanternwick.org/wick/internal/access/discreet"
 )
 
 // A Session is what a browser is started with.
 type Session struct {
 	Profiles string         // the folder in which each kind of browser keeps its bookmarks and cookies
 	Proxy    netip.AddrPort // the router's
-	Expand   discreet.Expand
-	Link     string // the page to open, if any
+	Link     string         // the page to open, if any
 	// Secure makes Link's site a secure context, which may do what browsers keep for https. The mesh encrypts
 	// every site, but browsers take only a list of hosts, and any page can test whether a host is on it.
 	Secure         bool
@@ -82,7 +79,7 @@ func Find(choice string) (Browser, error) {
 // Run starts the browser, and returns once it has ended and its traces are gone. The end of ctx closes it.
 // If the browser is open already, Run hands it the link and returns.
 func (b Browser) Run(ctx context.Context, s Session) (err error) {
-	g, err := openGate(s.Proxy, s.Expand)
+	g, err := openGate(s.Proxy)
 	if err != nil {
 		return err
 	}

@@ -211,7 +211,7 @@ func browse(t *testing.T, b Browser, guarded bool, runBrowser func(context.Conte
 	for name, value := range map[string]string{"HOME": "/mnt", "TMPDIR": "/mnt", "TZ": "Asia/Tokyo", "LANGUAGE": "de", "LANG": "de_DE.UTF-8"} {
 		t.Setenv(name, value)
 	}
-	s := Session{Profiles: "/mnt", Proxy: f.serveMesh(t), Expand: expand, Secure: true}
+	s := Session{Profiles: "/mnt", Proxy: f.serveMesh(t), Secure: true}
 	if b.kind.name == "chromium" {
 		s.Args = []string{"--no-sandbox"} // it refuses to start as root otherwise
 	}

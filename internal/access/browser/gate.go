@@ -2,6 +2,7 @@ package browser
 
 import (
 	"cmp"
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -26,7 +27,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// proxyWait is how long the router's proxy may take to say whether it wants a password.
+// proxyWait is how long the router's proxy may take to give an answer of its own.
 const proxyWait = 5 * time.Second
 
 var noLog = log.New(io.Discard, "", 0) // it would name the sites visited
@@ -39,17 +40,16 @@ type gate struct {
 
 	router   netip.AddrPort
 	toRouter *http.Transport
-	expand   discreet.Expand
 	server   *http.Server
 }
 
-func openGate(router netip.AddrPort, expand discreet.Expand) (*gate, error) {
+func openGate(router netip.AddrPort) (*gate, error) {
 	certificate, err := newCertificate()
 	if err != nil {
 		return nil, err
 	}
 	hash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
-	g := &gate{router: router, expand: expand, keyHash: base64.StdEncoding.EncodeToString(hash[:])}
+	g := &gate{router: router, keyHash: base64.StdEncoding.EncodeToString(hash[:])}
 	g.toRouter = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: router.String()}), DisableKeepAlives: true, DisableCompression: true}
 	g.server = &http.Server{Handler: g, ErrorLog: noLog, TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"}}}
 	if g.plain, err = g.listen(g.server.Serve); err == nil {
@@ -86,14 +86,26 @@ func (g *gate) listen(serve func(net.Listener) error) (netip.AddrPort, error) {
 
 func (g *gate) close() { _ = g.server.Close() }
 
-// needsPassword asks the router's proxy for a name that leads nowhere.
-func (g *gate) needsPassword() bool {
-	answer, err := (&http.Client{Transport: g.toRouter, Timeout: proxyWait}).Head("http://gate.invalid/")
+// askRouter returns what the router's proxy says to a browser that opens an address which is no link. No site is visited.
+func (g *gate) askRouter(address string, credentials []string) (status int, header http.Header) {
+	ctx, cancel := context.WithTimeout(context.Background(), proxyWait)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, address, nil)
 	if err != nil {
-		return false
+		return 0, nil
+	}
+	request.Header = http.Header{"Upgrade-Insecure-Requests": {"1"}, "Proxy-Authorization": credentials}
+	answer, err := g.toRouter.RoundTrip(request)
+	if err != nil {
+		return 0, nil
 	}
 	defer answer.Body.Close()
-	return answer.StatusCode == http.StatusProxyAuthRequired
+	return answer.StatusCode, answer.Header
+}
+
+func (g *gate) needsPassword() bool {
+	status, _ := g.askRouter("http://gate.invalid/", nil)
+	return status == http.StatusProxyAuthRequired
 }
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -101,9 +113,9 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	link, err := claim.ParseLink(host)
 	switch {
 	case err != nil && !errors.Is(err, claim.ErrNotMesh):
-		offerNickname(w, r, discreet.NewVisit(host, g.expand), err)
+		g.offerNickname(w, r, err)
 	case r.Method == http.MethodConnect:
-		g.connect(w, r, discreet.NewVisit(host, g.expand))
+		g.connect(w, r, discreet.NewVisit(host, strings.Clone)) // no page is at a nickname
 	default:
 		g.forward(w, r, link)
 	}

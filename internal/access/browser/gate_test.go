@@ -40,14 +40,17 @@ func gateTo(t *testing.T, password string, site http.HandlerFunc) *gate {
 	t.Cleanup(server.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	go proxy.Proxy{Expand: expand, Password: password, Open: func(context.Context, string, uint16) (control.Stream, error) {
+	go proxy.Proxy{Expand: expand, Password: password, Open: func(_ context.Context, host string, _ uint16) (control.Stream, error) {
+		if _, err := claim.ParseLink(host); err != nil {
+			return nil, control.ErrBadHost
+		}
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())
 		if err != nil {
 			return nil, err
 		}
 		return relay.Guard(conn).(control.Stream), nil
 	}}.Serve(t.Context(), listener)
-	g, err := openGate(listener.Addr().(*net.TCPAddr).AddrPort(), expand)
+	g, err := openGate(listener.Addr().(*net.TCPAddr).AddrPort())
 	must(t, err)
 	t.Cleanup(g.close)
 	return g
@@ -100,7 +103,7 @@ func TestTheGateTellsASiteNothingMore(t *testing.T) {
 func TestOnlyAClickFollowsANickname(t *testing.T) {
 	g := gateTo(t, "", func(http.ResponseWriter, *http.Request) { t.Error("the site was visited") })
 	const opens = "\r\nUpgrade-Insecure-Requests: 1\r\nSec-Fetch-Site: none" // as after a typed link's redirect
-	for _, form := range []string{"GET http://%s.wick/a HTTP/1.1", "POST http://www.%s.wick:81/ HTTP/1.1", "CONNECT %s.wick:80 HTTP/1.1"} {
+	for _, form := range []string{"GET http://%s.wick/a HTTP/1.1", "POST http://www.%s.wick:81/ HTTP/1.1", "OPTIONS http://%s.wick/ HTTP/1.1"} {
 		for _, fields := range []string{"", opens} {
 			status, header, body := ask(t, g.plain, fmt.Sprintf(form, "diary")+"\r\nHost: x"+fields)
 			wrongStatus, wrongHeader, _ := ask(t, g.plain, fmt.Sprintf(form, "dairy")+"\r\nHost: x"+fields)
@@ -110,6 +113,9 @@ func TestOnlyAClickFollowsANickname(t *testing.T) {
 				t.Errorf("%s%s: %d %v %s, but for a wrong guess %d %v", form, fields, status, header, body, wrongStatus, wrongHeader)
 			}
 		}
+	}
+	if status, _, _ := ask(t, g.plain, "CONNECT diary.wick:80 HTTP/1.1\r\nHost: x"); status != http.StatusForbidden {
+		t.Errorf("a WebSocket got %d", status)
 	}
 	_, _, body := ask(t, g.plain, "GET http://www.diary.wick:81/a?<b> HTTP/1.1\r\nHost: x"+opens)
 	if !strings.Contains(body, `href="http://www.`+diary+`:81/a?%3cb%3e"`) {
@@ -140,7 +146,7 @@ func TestTheGateIsNoWayAroundThePassword(t *testing.T) {
 	if status, _, heard := ask(t, g.plain, get+"\r\nProxy-Authorization: Basic OnRlbiBsZXR0ZXJz"); status != http.StatusOK || strings.Contains(heard, "Authorization") {
 		t.Errorf("with the password: %d %s", status, heard)
 	}
-	for _, request := range []string{get, "CONNECT " + other + ":80 HTTP/1.1\r\nHost: x"} {
+	for _, request := range []string{get, "GET http://diary.wick/ HTTP/1.1\r\nHost: x\r\nUpgrade-Insecure-Requests: 1", "CONNECT " + other + ":80 HTTP/1.1\r\nHost: x"} {
 		if status, header, _ := ask(t, g.plain, request); status != http.StatusProxyAuthRequired || len(header["Proxy-Authenticate"]) != 1 {
 			t.Errorf("%s: %d %v", request, status, header)
 		}

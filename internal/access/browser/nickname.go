@@ -3,8 +3,6 @@ package browser
 import (
 	"html/template"
 	"net/http"
-
-	"lanternwick.org/wick/internal/access/discreet"
 )
 
 var nicknamePage = template.Must(template.New("").Parse(`<!doctype html>
@@ -17,20 +15,23 @@ var nicknamePage = template.Must(template.New("").Parse(`<!doctype html>
 // offerNickname answers a request for a name that is no link. Nothing tells a typed request from one that a page has
 // caused, and a page could try nicknames until one led back to its own site. So a nickname leads nowhere until the
 // member clicks, and to a page its answer looks like that to a wrong guess.
-func offerNickname(w http.ResponseWriter, r *http.Request, visit discreet.Visit, cause error) {
+func (g *gate) offerNickname(w http.ResponseWriter, r *http.Request, cause error) {
 	for name, value := range map[string]string{
 		"Content-Type": "text/html; charset=utf-8", "X-Content-Type-Options": "nosniff", "Cache-Control": "no-store",
 		"Content-Security-Policy": "default-src 'none'; frame-ancestors 'none'", "Referrer-Policy": "no-referrer", "Connection": "close",
 	} {
 		w.Header().Set(name, value)
 	}
+	if r.Header.Get("Upgrade-Insecure-Requests") == "" { // the answer is not about to be shown
+		w.WriteHeader(http.StatusForbidden)
+		return
+	}
+	status, header := g.askRouter("http://"+r.Host+r.URL.RequestURI(), r.Header["Proxy-Authorization"])
+	if status == http.StatusProxyAuthRequired {
+		w.Header()["Proxy-Authenticate"] = header["Proxy-Authenticate"]
+		w.WriteHeader(status)
+		return
+	}
 	w.WriteHeader(http.StatusForbidden)
-	if r.Header.Get("Upgrade-Insecure-Requests") == "" {
-		return // the answer is not about to be shown
-	}
-	var address string
-	if visit.ByNickname() {
-		address = "http://" + visit.Field("Host", r.Host) + r.URL.RequestURI()
-	}
-	_ = nicknamePage.Execute(w, map[string]any{"Typed": visit.Typed, "Address": address, "Cause": cause}) // the browser may have left
+	_ = nicknamePage.Execute(w, map[string]any{"Typed": r.Host, "Address": header.Get("Location"), "Cause": cause}) // the browser may have left
 }
