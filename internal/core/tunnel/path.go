@@ -10,7 +10,7 @@ var commonMTUs = [...]int{1500, 1492, 1420, 1280, 1000, 576}
 
 const (
 	ethernetHeader = 14
-	searchRounds   = 4
+	searchRounds   = 3
 	searchInterval = time.Minute
 	// blackHoleLosses of one payload, with nothing as large passing, mean that the MTU has shrunk.
 	blackHoleLosses = 3
@@ -34,14 +34,15 @@ type pathSize struct {
 	lastFull   uint64 // the newest acknowledged packet of nearly full size
 	searchFrom uint64 // older packets say nothing about the present path
 	round      int
+	next       int // in commonMTUs
 	searchAt   time.Duration
-	tried      uint64 // the fate of the last round is known once this packet is acknowledged
+	tried      uint64 // the fate of the last try is known once this packet is acknowledged
 }
 
 func (s *pathSize) least() int { return commonMTUs[len(commonMTUs)-1] - (20 + 8) }
 
 func (s *pathSize) restart(now time.Duration, next uint64) {
-	s.datagram, s.searchFrom, s.round, s.searchAt, s.tried = s.least(), next, 0, now, 0
+	s.datagram, s.searchFrom, s.round, s.next, s.searchAt, s.tried = s.least(), next, 0, 0, now, 0
 }
 
 func (s *pathSize) passed(number uint64, size int) {
@@ -69,26 +70,23 @@ func (s *pathSize) nextSearch() time.Duration {
 	return s.searchAt
 }
 
-// searchPath sends a padded ping of each size that would be a gain. The first
-// round tries only the largest, which nearly always passes.
+// searchPath sends one padded ping, since a slow line takes no more. It goes
+// through the sizes that would be a gain from the largest, which nearly always passes.
 func (p *peer) searchPath(now time.Duration) {
 	s := &p.path
-	p.sendControl(now, flagPing, 0) // the gap behind it shows a slow line
-	for _, mtu := range commonMTUs {
-		if size := mtu - s.overhead; size > s.datagram {
-			p.sendControl(now, flagPing, size)
-		}
-		if s.round == 0 {
-			break
-		}
-	}
-	s.tried = p.sent.end
-	p.sendControl(now, flagPing, 0)
-	s.round++
 	s.searchAt = now + p.tailTimeout()
-	if s.round >= searchRounds {
-		s.searchAt = now + searchInterval
+	size := commonMTUs[s.next] - s.overhead
+	if size <= s.datagram || s.next == len(commonMTUs)-1 {
+		if s.next, s.round = 0, s.round+1; s.round >= searchRounds {
+			// Tunnels that came up together must not all search together.
+			s.searchAt = now + searchInterval - time.Duration(p.incarnation%uint64(searchInterval/2))
+		}
+		return
 	}
+	p.sendControl(now, flagPing, 0) // the gap behind it shows a slow line
+	p.sendControl(now, flagPing, size)
+	s.next, s.tried = s.next+1, p.sent.end
+	p.sendControl(now, flagPing, 0)
 }
 
 func (p *peer) forgetPath(now time.Duration) {
