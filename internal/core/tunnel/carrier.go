@@ -65,8 +65,15 @@ func (p *peer) follow(now time.Duration, from Way) {
 		return
 	}
 	// Packets are still under way on the carrier that we have just left. If each
-	// side followed the other's, the two would swap for ever.
-	if now-p.chosenAt >= settleTime || from.Carrier == MainPort && p.way.Carrier == MainPort {
+	// side followed the other's, the two would swap for ever. So the leader also
+	// keeps to a carrier that it has followed to, until the follower must have seen that.
+	switch {
+	case from.Carrier == MainPort && p.way.Carrier == MainPort:
+		p.moveTo(now, from)
+	case now-p.chosenAt < settleTime+2*p.rtt.smoothed:
+	case p.leader:
+		p.choose(now, from)
+	default:
 		p.moveTo(now, from)
 	}
 }

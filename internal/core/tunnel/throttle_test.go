@@ -71,3 +71,19 @@ func TestALineThatIsSlowForTCPTooStaysOnUDP(t *testing.T) {
 		}
 	})
 }
+
+// Each side hears the other on the carrier that it has left, for as long as the queue holds packets.
+func TestTheEndsAgreeOnACarrierBehindALongQueue(t *testing.T) {
+	for _, kbit := range []float64{64, 128, 256} {
+		n, home, allUp := star(t, line{mbit: kbit / 1000, delay: 40 * ms, queue: 3 * time.Second}, 3)
+		for id, r := range n.routers[1:] {
+			r.send(int(kbit * 800))
+			home.friends[id].backlog = 3000
+		}
+		n.run(90 * time.Second)
+		before := home.line.bytes
+		if n.run(20 * time.Second); !allUp() || home.line.bytes-before > 20*2000 {
+			t.Errorf("at %g kbit/s, the idle router sends %d B/s", kbit, (home.line.bytes-before)/20)
+		}
+	}
+}
