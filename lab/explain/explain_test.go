@@ -169,3 +169,20 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 		})
 	}
 }
+
+func TestBytesOfFetchesThatFailAreNotUseful(t *testing.T) {
+	w := calm(t)
+	changeUplinks(w, func(d *workload.Direction) { d.RateKbit = 5000 })
+	run := play(t, w)
+	all := report.Build(run).Links
+	if b := all.Busiest; b.From != holder || b.Useful < 0.6 || b.Useful > 1 || all.BytesPerPage < 3*51200 {
+		t.Fatalf("with every page delivered: %d bytes for each, and %+v", all.BytesPerPage, b)
+	}
+	for i := 0; i < len(run.Journals[0].Fetches); i += 2 {
+		run.Journals[0].Fetches[i].Wait = record.Never
+	}
+	half := report.Build(run).Links
+	if share := half.Busiest.Useful / all.Busiest.Useful; share < 0.4 || share > 0.6 || half.BytesPerPage/2-all.BytesPerPage > 1 || half.BytesPerPage/2 < all.BytesPerPage {
+		t.Errorf("with half of them failed: %d bytes for each, and %+v", half.BytesPerPage, half.Busiest)
+	}
+}

@@ -26,7 +26,7 @@ func (s *Spikes) UnmarshalJSON(data []byte) error {
 }
 
 func (w *Workload) validateSpikes() error {
-	if s := w.Spikes; s != nil && !(within(s.Percent, 0, 100) && within(s.Every, 1, maxMillis) && within(s.Shortest, 1, s.Longest) && s.Longest <= maxMillis) {
+	if s := w.Spikes; s != nil && (!within(s.Percent, 0, 100) || !within(s.Every, 1, maxMillis) || !within(s.Shortest, 1, s.Longest) || s.Longest > maxMillis) {
 		return errors.New("spikes need a percentage of links from 0 to 100, and times from 1 ms to a week, with the shortest no longer than the longest")
 	}
 	return nil

@@ -26,6 +26,6 @@ func (w *Workload) Mix(bytes, percent int) {
 			taken := min(owed, sizes[k].Weight)
 			sizes[k].Weight, owed = sizes[k].Weight-taken, owed-taken
 		}
-		w.Loads[i].Sizes = append(sizes, Size{Bytes: bytes, Weight: total * percent})
+		w.Loads[i].Sizes = slices.Concat(sizes, []Size{{Bytes: bytes, Weight: total * percent}})
 	}
 }
