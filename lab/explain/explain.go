@@ -35,6 +35,7 @@ const (
 	Tunnel      Cause = "silent tunnel"
 	Failure     Cause = "failure"
 	Heralds     Cause = "heralds cut off"
+	Forger      Cause = "forger"
 	Retry       Cause = "retry"
 	Disk        Cause = "holder's disk"
 	Starved     Cause = "starved reader"
@@ -44,7 +45,7 @@ const (
 )
 
 // Causes lists them in the order of a report.
-var Causes = []Cause{Distance, Padding, FullLink, SlowTunnel, Buffer, Spike, Loss, Tunnel, Failure, Heralds, Retry, Disk, Starved, Lateness, Stall, Unexplained}
+var Causes = []Cause{Distance, Padding, FullLink, SlowTunnel, Buffer, Spike, Loss, Tunnel, Failure, Heralds, Forger, Retry, Disk, Starved, Lateness, Stall, Unexplained}
 
 // Share is a part of a fetch's time.
 type Share struct {
@@ -61,22 +62,23 @@ type Fetch struct {
 
 // Account is the story of one fetch. Its times count from At.
 type Account struct {
-	ID        int    `json:"id"`
-	At        Millis `json:"at_ms"`
-	Bytes     int    `json:"bytes"`
-	Block     int    `json:"block"`
-	Reader    int    `json:"reader"`
-	Entry     int    `json:"entry"`
-	Guard     int    `json:"guard"`
-	Holder    int    `json:"holder"`
-	Hops      int    `json:"hops"`
-	Asked     Millis `json:"asked_ms"`      // when the request reached the holder, or Never
-	FirstByte Millis `json:"first_byte_ms"` // or Never
-	End       Millis `json:"end_ms"`        // the last byte, or the deadline
-	Silence   Millis `json:"silence_ms"`    // the longest time without a new byte
-	Failed    bool   `json:"failed,omitempty"`
-	Attempts  int    `json:"attempts"`
-	Error     string `json:"error,omitempty"`
+	ID         int    `json:"id"`
+	At         Millis `json:"at_ms"`
+	Bytes      int    `json:"bytes"`
+	Block      int    `json:"block"`
+	Reader     int    `json:"reader"`
+	Entry      int    `json:"entry"`
+	Guard      int    `json:"guard"`
+	Holder     int    `json:"holder"`
+	Hops       int    `json:"hops"`
+	Asked      Millis `json:"asked_ms"`      // when the request reached the holder, or Never
+	FirstByte  Millis `json:"first_byte_ms"` // or Never
+	End        Millis `json:"end_ms"`        // the last byte, or the deadline
+	Silence    Millis `json:"silence_ms"`    // the longest time without a new byte
+	SilentFrom Millis `json:"silent_from_ms"`
+	Failed     bool   `json:"failed,omitempty"`
+	Attempts   int    `json:"attempts"`
+	Error      string `json:"error,omitempty"`
 	// Efforts are those of the reader's router meanwhile, for this fetch or any other.
 	record.Efforts
 	// Shares add up to End, and the largest comes first.
@@ -179,7 +181,8 @@ func (x *Explainer) outline(f Fetch) *Account {
 	got := f.Got
 	a := &Account{
 		ID: f.ID, At: f.At, Bytes: f.Bytes, Block: f.Block, Reader: f.Client, Holder: got.Router, Asked: record.Never,
-		FirstByte: got.FirstByte, End: got.Wait, Silence: got.Stall, Failed: got.Wait == record.Never, Attempts: got.Attempts, Error: got.Error,
+		FirstByte: got.FirstByte, End: got.Wait, Silence: got.Stall, SilentFrom: got.StallEnd - got.Stall,
+		Failed: got.Wait == record.Never, Attempts: got.Attempts, Error: got.Error,
 	}
 	if a.Failed {
 		a.End = x.w.Loads[f.Load].Deadline
@@ -240,12 +243,20 @@ func (x *Explainer) requestLines(a *Account, at Millis) []int {
 	if len(heralds) == 0 {
 		heralds = []int{guard.Door()}
 	}
+	toEntry := x.routes.path(a.Reader, entry.FirstHop(), entry.Door(), at)
 	var ways [][]int
-	for _, herald := range heralds[:min(len(heralds), raced)] {
-		ways = append(ways, slices.Concat(x.routes.path(entry.Door(), -1, herald, at), reversed(x.routes.path(guard.Door(), -1, herald, at))))
+	for _, herald := range heralds {
+		knock := x.routes.path(entry.Door(), -1, herald, at)
+		// An entry knocks last at the heralds that lie the way the call came.
+		if back := len(knock) > 0 && slices.Contains(toEntry, knock[0]^1); !back || herald == heralds[len(heralds)-1] && ways == nil {
+			ways = append(ways, slices.Concat(knock, reversed(x.routes.path(guard.Door(), -1, herald, at))))
+		}
+		if len(ways) == raced {
+			break
+		}
 	}
 	return slices.Concat(
-		x.routes.path(a.Reader, entry.FirstHop(), entry.Door(), at),
+		toEntry,
 		slices.MinFunc(ways, func(a, b []int) int { return cmp.Compare(x.distance(a, 0), x.distance(b, 0)) }),
 		reversed(x.routes.path(a.Holder, guard.FirstHop(), guard.Door(), at)))
 }
@@ -270,12 +281,12 @@ func (x *Explainer) Across(f Fetch, line int) (bytes int) {
 
 // phases returns the request, and the answer if the request arrived.
 func (x *Explainer) phases(a *Account) []*phase {
-	request := &phase{from: a.At, to: a.At + a.End, silence: a.End, linesAt: func(at Millis) []int { return x.requestLines(a, at) }}
+	request := &phase{from: a.At, to: a.At + a.End, silence: a.End, silentFrom: a.At, linesAt: func(at Millis) []int { return x.requestLines(a, at) }}
 	phases := []*phase{request}
 	if a.Asked != record.Never {
 		request.to, request.silence = a.At+a.Asked, a.Asked
 		phases = append(phases, &phase{
-			from: request.to, to: a.At + a.End, bytes: a.Bytes, silence: min(a.Silence, a.End-a.Asked),
+			from: request.to, to: a.At + a.End, bytes: a.Bytes, silence: min(a.Silence, a.End-a.Asked), silentFrom: a.At + max(a.SilentFrom, a.Asked),
 			linesAt: func(at Millis) []int { return x.answerLines(a, at) },
 		})
 	}

@@ -20,8 +20,10 @@ const (
 	fullPercent = 50
 	// A failure or a retry costs at least a timer's time, so it is not blamed for less.
 	leastTimeout Millis = 400
-	// A failure is the first suspect for this long, and a suspect for workload.RepairLimit.
-	freshFailure Millis = 5000
+	// A failure is the first suspect while it is fresh. Once it is old, it is mostly a coincidence.
+	freshFailure, oldFailure Millis = 5000, 15_000
+	// A failure may still hit a request or a page this long after it set out.
+	inFlight Millis = 2000
 	// A tunnel that falls silent is given up, and its flows are begun again, within this time.
 	silenceCost Millis = 5000
 	// A machine's longest delay in a second counts as a stall from this length.
@@ -32,10 +34,11 @@ const (
 
 // phase is the request's way to the holder, or the answer's way back.
 type phase struct {
-	from, to Millis
-	bytes    int    // 0 for the request
-	silence  Millis // the longest that the reader heard nothing
-	of       *Account
+	from, to   Millis
+	bytes      int    // 0 for the request
+	silence    Millis // the longest that the reader heard nothing
+	silentFrom Millis
+	of         *Account
 	// linesAt estimates the path that it would have taken at any time.
 	linesAt func(at Millis) []int
 	lines   []int // at its start
@@ -58,8 +61,9 @@ var ranks = []rank{
 	{(*Explainer).slowLines, 1},
 	{(*Explainer).silentTunnels, leastTimeout},
 	{(*Explainer).lostHeralds, leastTimeout},
+	{(*Explainer).forgers, leastTimeout},
 	{func(x *Explainer, p *phase) []Share { return x.stalls(p, leastStall, longStall) }, 1},
-	{func(x *Explainer, p *phase) []Share { return x.failures(p, workload.RepairLimit, p.silence) }, leastTimeout},
+	{func(x *Explainer, p *phase) []Share { return x.failures(p, oldFailure, p.silence) }, leastTimeout},
 	{(*Explainer).retries, leastTimeout},
 }
 
@@ -127,7 +131,7 @@ func (x *Explainer) slowLines(p *phase) (suspects []Share) {
 		var buffer, spike, resend Millis
 		for _, s := range during(x.lines[line], p.from, p.to) {
 			buffer, spike = max(buffer, s.figure.Buffer), max(spike, s.figure.Spike)
-			if s.figure.Dropped > 0 && p.bytes > 0 {
+			if s.figure.Dropped > 0 {
 				l := x.w.Links[line/2]
 				resend = Millis(l.AToB.DelayUS+l.BToA.DelayUS) * 3 / 2 / 1000 * Millis(1+s.figure.Dropped/5)
 			}
@@ -153,17 +157,18 @@ func (x *Explainer) silentTunnels(p *phase) (suspects []Share) {
 	return suspects
 }
 
-// failures finds the workload's events that broke the path, during the phase or not long before it.
+// failures finds the workload's events that broke the path, as the longest silence began or not long before.
 // It also blames the return of a door, a holder or a reader, whose legs may not be back yet.
 func (x *Explainer) failures(p *phase, before, most Millis) (suspects []Share) {
+	from, to := p.silentFrom-before, min(p.silentFrom+inFlight, p.to)
 	ends := []int{p.of.Reader, p.of.Entry, p.of.Guard, p.of.Holder}
-	for _, line := range slices.Concat(p.linesAt(p.from-before), p.crossed) {
-		o := x.routes.outage(line/2, p.from-before, p.to)
+	for _, line := range slices.Concat(p.linesAt(from), p.crossed) {
+		o := x.routes.outage(line/2, from, to)
 		if o == nil {
 			continue
 		}
 		suspect := Share{Failure, most, fmt.Sprintf("%v at %g s", o.cause, o.from.Duration().Seconds())}
-		if o.to <= p.from && o.from < p.from-before {
+		if o.to <= p.silentFrom && o.from < from {
 			returned := func(router int) bool { return !x.history.OnMainland(router, o.to-1, o.to) }
 			if !slices.ContainsFunc(ends, returned) {
 				continue
@@ -180,7 +185,9 @@ func (x *Explainer) failures(p *phase, before, most Millis) (suspects []Share) {
 // lostHeralds blames a request's wait on the heralds, if one of the nearest was out of reach then or just before.
 func (x *Explainer) lostHeralds(p *phase) []Share {
 	heralds := x.nearestHeralds(p.of.Block, p.of.Entry)
-	lost := func(herald int) bool { return !x.history.Joined(p.of.Reader, herald, p.from-freshFailure, p.to) }
+	lost := func(herald int) bool {
+		return !x.history.Joined(p.of.Reader, herald, p.from-freshFailure, min(p.from+inFlight, p.to))
+	}
 	if p.bytes > 0 || !slices.ContainsFunc(heralds[:min(len(heralds), raced)], lost) {
 		return nil
 	}
@@ -257,10 +264,31 @@ func stallBehind(mean time.Duration) time.Duration {
 	return max(mean, time.Duration(math.Sqrt(2*mean.Seconds())*float64(time.Second)))
 }
 
+// forgers blames a retry on a forger that is on the path or next to it, since forgers swallow flows.
+func (x *Explainer) forgers(p *phase) (suspects []Share) {
+	for _, e := range x.w.Events {
+		if e.Do != workload.Forge || e.At > p.to {
+			continue
+		}
+		near := func(line int) bool {
+			from, to, _ := x.w.Line(line)
+			return x.routes.mesh.Slot(e.Router, from) >= 0 || x.routes.mesh.Slot(e.Router, to) >= 0
+		}
+		aimed := e.Block == p.of.Block || slices.Contains(x.heralds[e.Block], p.of.Entry)
+		if aimed && slices.ContainsFunc(p.crossed, near) && x.retries(p) != nil {
+			suspects = append(suspects, Share{Forger, p.silence, fmt.Sprint("router ", e.Router)})
+		}
+	}
+	return suspects
+}
+
 // retries blames a try that came to nothing, for a reason that the lab did not see.
 func (x *Explainer) retries(p *phase) []Share {
-	if x.efforts(p.of.Reader, p.from, p.to).Retries == 0 {
-		return nil
+	switch {
+	case x.efforts(p.of.Reader, p.from, p.to).Retries > 0:
+		return []Share{{Retry, p.silence, fmt.Sprint("reader ", p.of.Reader)}}
+	case p.bytes > 0 && x.efforts(p.of.Guard, p.from, p.to).Copies > 0:
+		return []Share{{Retry, p.silence, fmt.Sprintf("guard %d, by a herald", p.of.Guard)}}
 	}
-	return []Share{{Retry, p.silence, fmt.Sprint("router ", p.of.Reader)}}
+	return nil
 }
