@@ -23,8 +23,11 @@ const (
 
 	// maxHeld bounds the bytes that one friend can have waiting here.
 	maxHeld = 24 << 20
-	// maxBacklog bounds the bytes that local Ends can leave waiting for one friend.
-	maxBacklog = 128 << 20
+	// maxBacklog bounds the bytes that wait here from all friends together, and also
+	// those that wait for all friends, which local Ends add to.
+	maxBacklog = 40 << 20
+	// A link with less than fewBytes does not make the router add up all the others.
+	fewBytes = 256 << 10
 	// maxPorts bounds the flows on one link.
 	maxPorts = 1 << 17
 )
@@ -49,7 +52,7 @@ func (s *Switch) received(p *port, data []byte) {
 	}
 	p.allowed -= int32(len(data))
 	s.enqueue(p.other, data)
-	s.shedBytes(p.link, &p.link.held, maxHeld, func(p *port) *port { return p.other })
+	s.limitBytes(p.link, fromFriend, maxHeld)
 }
 
 // drained notes that n bytes that came in by p have gone on their way.
@@ -111,19 +114,58 @@ func windowFor(perRoundTrip int64) int32 {
 // grant returns the credit that would fill p's window.
 func (p *port) grant() int32 { return p.window - p.allowed - int32(p.other.queue.Len()) }
 
-// shedBytes keeps one of a link's totals within its limit, by breaking the flows
-// whose side adds the most to it. Their sessions resume.
-func (s *Switch) shedBytes(l *link, total *int, limit int, side func(*port) *port) {
-	if *total <= limit {
+// A direction picks the bytes that wait here from a link's friend, or those that wait for it.
+type direction bool
+
+const fromFriend, toFriend direction = true, false
+
+func (d direction) total(l *link) int {
+	if d == fromFriend {
+		return l.held
+	}
+	return l.backlog
+}
+
+// side returns the port that queues those bytes of p's flow.
+func (d direction) side(p *port) *port {
+	if d == fromFriend {
+		return p.other
+	}
+	return p
+}
+
+// limitBytes keeps a link that has grown within its limit, and the router within maxBacklog.
+// The link with most pays for that, so that no friend's flood breaks the flows of a calm one.
+func (s *Switch) limitBytes(grown *link, d direction, limit int) {
+	if d.total(grown) < fewBytes {
 		return
 	}
-	ports := l.sorted(func(p *port) bool { return side(p).queue.Len() > 0 })
-	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(side(b).queue.Len(), side(a).queue.Len()) })
+	if d.total(grown) > limit {
+		s.shedBytes(grown, d, limit*7/8)
+	}
+	sum, fullest := 0, grown
+	for _, l := range s.links {
+		if l == nil {
+			continue
+		}
+		if sum += d.total(l); d.total(l) > d.total(fullest) {
+			fullest = l
+		}
+	}
+	if sum > maxBacklog {
+		s.shedBytes(fullest, d, d.total(fullest)*7/8)
+	}
+}
+
+// shedBytes brings a link's total down, by breaking the flows that add the most to it. Their sessions resume.
+func (s *Switch) shedBytes(l *link, d direction, to int) {
+	ports := l.sorted(func(p *port) bool { return d.side(p).queue.Len() > 0 })
+	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(d.side(b).queue.Len(), d.side(a).queue.Len()) })
 	for _, p := range ports {
-		if *total <= limit*7/8 {
+		if d.total(l) <= to {
 			return
 		}
-		s.discard(side(p))
+		s.discard(d.side(p))
 		s.abort(p)
 	}
 }

@@ -139,7 +139,7 @@ func (e *End) Write(p []byte) {
 	}
 	e.s.enqueue(e.port.other, p)
 	if l := e.port.other.link; l != nil {
-		e.s.shedBytes(l, &l.backlog, maxBacklog, func(p *port) *port { return p })
+		e.s.limitBytes(l, toFriend, maxBacklog)
 	}
 }
 

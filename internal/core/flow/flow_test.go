@@ -324,6 +324,31 @@ func TestLocalWritersCannotFillALinkWithoutBound(t *testing.T) {
 	}
 }
 
+func TestManyFriendsCannotFillARouterWithoutBound(t *testing.T) {
+	const friends, calm = 8, route.Friend(2)
+	c := newChain()
+	middle, data := c.switches[1], make([]byte, 60<<10)
+	open := func(from route.Friend, label Label) {
+		frames := (&Frame{Kind: KindOpen, Label: label, Address: claim.Address{2}}).Append(nil)
+		if err := middle.Receive(from, (&Frame{Kind: KindData, Label: label, Data: data}).Append(frames)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for f := calm; f < calm+friends; f++ {
+		middle.Up(f, true)
+	}
+	open(calm, 0)
+	for i := range 2 * maxBacklog / len(data) {
+		open(calm+1+route.Friend(i%(friends-1)), Label(2*i))
+		if _, queued := middle.Stats(); queued > maxBacklog {
+			t.Fatalf("%d MiB are queued", queued>>20)
+		}
+	}
+	if held := middle.links[calm].held; held != len(data) {
+		t.Errorf("the calm friend has %d bytes left here", held)
+	}
+}
+
 func TestALaggingEndRefusesABranchLate(t *testing.T) {
 	const lag = 50 * time.Millisecond
 	var loop sched.Loop
