@@ -2,9 +2,11 @@ package relay
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -48,6 +50,22 @@ func TestHalfCloseLeavesTheOtherDirectionOpen(t *testing.T) {
 	_ = CloseWrite(client)
 	if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, answer) {
 		t.Fatalf("got %d of %d bytes, %v", len(got), len(answer), err)
+	}
+}
+
+func TestAGuardedSocketKeepsItsDeadlines(t *testing.T) {
+	_, far := tcpPair(t)
+	conn := Guard(far)
+	_ = conn.SetDeadline(time.Now().Add(50 * time.Millisecond))
+	if n, err := conn.Write(make([]byte, 64<<20)); n == 64<<20 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("a write that nobody reads took %d bytes, with %v", n, err)
+	}
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("a read ended with %v", err)
+	}
+	conn.Close()
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("a read after Close ended with %v", err)
 	}
 }
 
