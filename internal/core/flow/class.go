@@ -11,9 +11,10 @@ var sizeLimits = [...]int32{5 << 10, 80 << 10, 160 << 10, 320 << 10, 640 << 10, 
 
 const (
 	// Every flow starts as a request, so hellos, replies and acks pass all queues.
-	request Size = 0
-	page    Size = 1
-	bulk         = Size(len(sizeLimits))
+	request  Size = 0
+	page     Size = 1
+	download Size = 5 // over 640 KiB
+	bulk          = Size(len(sizeLimits))
 	// A flow that outgrows its size is taken for one 16 times as large. With smaller
 	// steps, a full link would carry the start of every download and the end of none.
 	outgrowBy = 4
