@@ -25,6 +25,7 @@ import (
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/router/daemon"
 	"lanternwick.org/wick/lab/observe"
+	"lanternwick.org/wick/lab/place"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"
 	"lanternwick.org/wick/lab/workload"
@@ -233,6 +234,38 @@ func TestInterruptedRunLeavesARecordAndNoProcess(t *testing.T) {
 		t.Errorf("error %v, or no trouble reported", err)
 	}
 	expectNoProcessUses(t, options.Disks)
+}
+
+func TestAMachineWithNoFetchLeftStaysForTheOthers(t *testing.T) {
+	t.Parallel()
+	w := ring(1000)
+	w.Loads[0].End, w.Loads[0].PerS, w.Loads[0].Deadline, w.Loads[0].Sizes[0].Bytes = 1000, 1, 60_000, 1<<20
+	w.Loads[0].Blocks = workload.BlockRange{First: 1, Count: 1}
+	for i := range w.Links {
+		w.Links[i].AToB.RateKbit, w.Links[i].BToA.RateKbit = 2000, 2000
+	}
+	for placed := place.Routers(w, 2).Machine; placed[w.Fetches()[0].Client] == placed[1]; placed = place.Routers(w, 2).Machine {
+		w.Loads[0].Seed++
+	}
+	if r := playOnTwo(t, w); r.Err() != nil || r.Loads["main"].Scored != 1 || r.Loads["main"].Failed > 0 {
+		t.Errorf("verdict %v; fetches %+v", r.Err(), r.Loads["main"])
+	}
+}
+
+func playOnTwo(t *testing.T, w *workload.Workload) *report.Report {
+	var machines errgroup.Group
+	hosts, outs := []string{freeAddress(t), freeAddress(t)}, []string(nil)
+	for index := range hosts {
+		options := optionsFor(t, w, "wick")
+		options.Hosts, options.Index, outs = hosts, index, append(outs, options.Out)
+		machines.Go(func() error { return Play(t.Context(), options) })
+	}
+	err := machines.Wait()
+	r, reportErr := report.Write(outs...)
+	if err = errors.Join(err, reportErr); err != nil {
+		t.Fatal(err)
+	}
+	return r
 }
 
 func TestSparesAreLeftOutBeforeTheStartAndListed(t *testing.T) {

@@ -5,13 +5,18 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/workload"
 )
 
-// probeDeadline applies to fetches that belong to no load.
-const probeDeadline workload.Millis = 10_000
+const (
+	// probeDeadline applies to fetches that belong to no load.
+	probeDeadline workload.Millis = 10_000
+	// fetchedGrace is how long after the last deadline machines wait for one that is slow or dead.
+	fetchedGrace = 20 * time.Second
+)
 
 // player goes through the events and this machine's fetches in order.
 type player struct {
@@ -41,10 +46,21 @@ func (m *machine) playTimeline(ctx context.Context) error {
 		return ctx.Err()
 	}
 	_ = m.journal.Flush() // Close reports the error
+	// Other machines' fetches may outlast the workload, and still need this one's routers.
+	m.peers.agree(ctx, meetFetched, m.timeOf(m.lastDeadline()).Add(fetchedGrace), 0)
 	m.say("the last fetch has ended after %d s; asking all routers for their claims", m.now()/1000)
 	m.closeBooks(ctx)
 	m.say("they have answered after %d s", m.now()/1000)
 	return ctx.Err()
+}
+
+// lastDeadline is when the workload and every fetch are over.
+func (m *machine) lastDeadline() workload.Millis {
+	last := m.w.Duration + probeDeadline
+	for _, l := range m.w.Loads {
+		last = max(last, l.End+l.Deadline)
+	}
+	return last
 }
 
 func (m *machine) ownFetches() []workload.Fetch {
