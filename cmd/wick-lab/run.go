@@ -19,6 +19,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/run"
+	"lanternwick.org/wick/lab/shape"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -44,6 +45,7 @@ func (f *runFlags) register(cmd *cobra.Command) {
 	flags.BoolVar(&f.Restart, "restart", false, "after the end, restart all routers at once and time a ping to every block")
 	flags.Uint64Var(&f.Seed, "seed", 1, "of the keys, and of the links' loss and jitter")
 	flags.StringVar(&f.Disks, "disks", "", "make the routers' folders and logs here, and leave them (default: a temporary folder)")
+	flags.DurationVar(&f.Tick, "tick", shape.DefaultTick, "how often links release packets; finer is more exact, and takes more processor time")
 	flags.DurationVar(&f.Warmup, "warmup", 3*time.Minute, "longest wait for all blocks to be reachable before time 0")
 	flags.DurationVar(&f.Settle, "settle", defaultSettle, "further wait once they are")
 }

@@ -32,6 +32,7 @@ type Placement struct {
 	Crossing, Busiest float64
 	// SentMbit is the most that each machine is expected to send to the others.
 	SentMbit []float64
+	LinkMbit []float64 // the most that each link is expected to carry each way; nil on one machine
 }
 
 // work is measured in even shares of one machine.
@@ -58,7 +59,7 @@ func Routers(w *workload.Workload, machines int) Placement {
 	g := newGraph(w, phases, machines)
 	l := g.newLayout(g.pack(g.cluster(w), machines))
 	l.refine()
-	p := Placement{Machine: l.machine, SentMbit: make([]float64, machines)}
+	p := Placement{Machine: l.machine, LinkMbit: g.traffic, SentMbit: make([]float64, machines)}
 	for _, load := range l.load {
 		p.Busiest = max(p.Busiest, load.traffic)
 	}

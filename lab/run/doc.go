@@ -41,6 +41,7 @@ type Options struct {
 	MachineMbit float64
 	Start       time.Time // when routers start; zero: as soon as all machines are prepared
 
+	Tick   time.Duration // of the shaper; 0 for its default
 	Warmup time.Duration // the longest wait for the mesh to be ready
 	Settle time.Duration // from ready to time 0
 	// Observed lists the blocks about which observers keep logs. With none, they are ordinary routers.

@@ -37,6 +37,7 @@ type machine struct {
 	owed         *owedRoutes
 	loneFailures []workload.Event
 	placed       []int
+	linkMbit     []float64
 	notes        []string // about the whole run, from before the journal was opened
 	routers      map[int]*router
 	port         uint16 // of every router's tunnels and proxy, each on its own address
@@ -66,6 +67,9 @@ func (m *machine) run(ctx context.Context) (err error) {
 	}
 	if m.Spares < 0 || m.Spares >= max(len(m.Hosts), 1) {
 		return fmt.Errorf("%d of %d hosts cannot be spare: at least one must play", m.Spares, len(m.Hosts))
+	}
+	if m.Tick != 0 && (m.Tick < 50*time.Microsecond || m.Tick > 10*time.Millisecond) {
+		return fmt.Errorf("a tick of %v is not between 50µs and 10ms", m.Tick)
 	}
 	if m.Spares > 0 {
 		note, err := m.leaveOutSpares(ctx)
@@ -111,6 +115,7 @@ func (m *machine) run(ctx context.Context) (err error) {
 func (m *machine) plan() {
 	placement := place.Routers(m.w, len(m.Hosts))
 	m.placed, m.history, m.ends, m.keys = placement.Machine, workload.NewHistory(m.w), m.w.Ends(), newKeys(m.Seed, len(m.w.Blocks), m.Public)
+	m.linkMbit = placement.LinkMbit
 	m.owed, m.loneFailures = &owedRoutes{w: m.w, history: m.history}, m.w.LoneFailures()
 	for id, machine := range m.placed {
 		if machine == m.Index {
@@ -142,7 +147,7 @@ func (m *machine) play(ctx context.Context) (err error) {
 	defer m.peers.close()
 	m.shaper, err = shape.Start(shape.Config{
 		Workload: m.w, Seed: m.Seed, Machine: m.Index, Placement: m.placed, RouterPort: m.port, Dial: m.peers.dialTrunk,
-		Shards: m.shards(),
+		Shards: m.shards(), Tick: m.Tick, LinkMbit: m.linkMbit,
 	})
 	if err != nil {
 		return err

@@ -15,6 +15,10 @@ const (
 	// QueueLimit is how much sending time a link's drop-tail queue holds.
 	QueueLimit = 100 * time.Millisecond
 
+	// DefaultTick is how often a Shaper releases packets, so each is late by half of it on average.
+	// Halving it gains a page 8 ms and costs the lab a fifth more processor time; see journal/lab-machines.md.
+	DefaultTick = 500 * time.Microsecond
+
 	headerBytes = 28 // IPv4 and UDP; they count against the rate
 )
 

@@ -7,12 +7,7 @@ import (
 	"time"
 )
 
-const (
-	// tick is how often packets can be released. Each is late by half of it on average.
-	tick       = 250 * time.Microsecond
-	hold       = 0
-	wheelSlots = 1024
-)
+const wheelSlots = 1024
 
 type packet struct {
 	line *liveLine
@@ -32,6 +27,7 @@ func newPacket(line *liveLine, due time.Duration, data []byte) *packet {
 
 // wheel holds packets until their time. Each line with packets under way is in one slot.
 type wheel struct {
+	tick     time.Duration
 	slots    [wheelSlots][]*liveLine
 	nextTick int64 // the first whose slot has not been emptied
 	turning  []*liveLine
@@ -50,15 +46,15 @@ func (w *wheel) add(p *packet) {
 }
 
 func (w *wheel) place(line *liveLine, at time.Duration) {
-	slot := &w.slots[max(int64((at+tick-1)/tick), w.nextTick)%wheelSlots]
+	slot := &w.slots[max(int64((at+w.tick-1)/w.tick), w.nextTick)%wheelSlots]
 	*slot = append(*slot, line)
 }
 
 // nextTurn is when some packet may next be due, or the limit if that is earlier.
 func (w *wheel) nextTurn(limit time.Duration) time.Duration {
-	for t := w.nextTick; time.Duration(t)*tick < limit; t++ {
+	for t := w.nextTick; time.Duration(t)*w.tick < limit; t++ {
 		if len(w.slots[t%wheelSlots]) > 0 {
-			return time.Duration(t) * tick
+			return time.Duration(t) * w.tick
 		}
 	}
 	return limit
@@ -67,31 +63,18 @@ func (w *wheel) nextTurn(limit time.Duration) time.Duration {
 // turn releases the packets that are due. Those for one router come together, so that it wakes once.
 func (w *wheel) turn(now time.Duration, release func(*packet)) {
 	w.turning = w.turning[:0]
-	for ; time.Duration(w.nextTick)*tick <= now; w.nextTick++ {
+	for ; time.Duration(w.nextTick)*w.tick <= now; w.nextTick++ {
 		slot := &w.slots[w.nextTick%wheelSlots]
 		w.turning, *slot = append(w.turning, *slot...), (*slot)[:0]
 	}
 	slices.SortFunc(w.turning, func(a, b *liveLine) int { return cmp.Compare(a.to, b.to) })
 	for _, line := range w.turning {
-		if end := line.first.burstEnd(); end > now {
-			w.place(line, end)
-			continue
-		}
 		for p := line.first; p != nil && p.due <= now; p = line.first {
 			line.first = p.next
 			release(p)
 		}
 		if line.first != nil {
-			w.place(line, line.first.burstEnd())
+			w.place(line, line.first.due)
 		}
 	}
-}
-
-// burstEnd is the time of the last packet that follows p closely enough to arrive with it.
-func (p *packet) burstEnd() time.Duration {
-	limit := p.due + hold
-	for p.next != nil && p.next.due <= limit {
-		p = p.next
-	}
-	return p.due
 }
