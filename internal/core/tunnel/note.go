@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"time"
@@ -11,13 +12,17 @@ import (
 // a stranger who could tell when a router nearby is off might match that with a site.
 //
 // Only when an address is news, and that has not helped, are a few notes spread to all routers nearby.
+// The hops left in a spread note show where it began, so it first walks to another router, and begins there.
 const (
 	noteAfter    = time.Second
 	noteInterval = 5 * time.Second
 
 	spreadAfter = 6 * time.Second
 	spreadNotes = 3
-	spreadHops  = 5
+	spreadHops  = 6
+	// walking stands for the hops of a note that is not spreading yet. One router in walkEnds ends a walk.
+	walking  = spreadHops + 1
+	walkEnds = 4
 	// A move is announced to the friends that we have heard within movedWithin. The others are just off.
 	movedWithin = 2 * time.Minute
 
@@ -85,7 +90,7 @@ func (p *peer) noteOnTick(now time.Duration) {
 	if p.spreadLeft > 0 && now >= p.spreadAt {
 		p.spreadAt, p.spreadLeft = now+noteInterval, p.spreadLeft-1
 		if needed && now-p.relayedAt > noteInterval+time.Second {
-			e.spreadNote(now, p.writeNote(now), spreadHops, p)
+			e.walkNote(now, p.writeNote(now), nil)
 		}
 	}
 }
@@ -116,17 +121,58 @@ func (p *peer) receiveNote(now time.Duration, hops byte, n *note) {
 	for _, writer := range e.peers {
 		writer.readNote(now, n, hops == 0)
 	}
-	if hops > 1 && hops <= spreadHops && !e.hasSpread(n, hops-1) && p.spread.admits(now, spreadPerSecond, spreadBurst) {
+	if hops <= 1 || hops > walking || e.hasSpread(n, hops-1) || !p.spread.admits(now, spreadPerSecond, spreadBurst) {
+		return
+	}
+	if hops == walking {
+		e.walkNote(now, n, p)
+	} else {
 		e.spreadNote(now, n, hops-1, p)
 	}
+}
+
+// walkNote passes a note to one friend, or begins to spread it. The choice depends
+// only on where it came from (nil for our own), or each note would tell more about its writer.
+func (e *Endpoint) walkNote(now time.Duration, n *note, from *peer) {
+	var next *peer
+	for _, p := range e.peers {
+		if p.up && p != from && (next == nil || e.lot(from, p) > e.lot(from, next)) {
+			next = p
+		}
+	}
+	switch circled := e.hasSpread(n, 0); {
+	case next != nil && (from == nil || !circled && e.lot(from, nil)%walkEnds != 0):
+		e.remember(n, 0)
+		next.sendNote(now, asideNote, walking, n)
+	case from != nil:
+		e.spreadNote(now, n, spreadHops, nil)
+	}
+}
+
+// lot is a secret number for a pair of friends, either of whom may be nil. It outlasts a restart.
+func (e *Endpoint) lot(from, to *peer) uint64 {
+	label := "wick tunnel walk"
+	for _, p := range [...]*peer{from, to} {
+		var key PublicKey
+		if p != nil {
+			key = p.key
+		}
+		label += string(key[:])
+	}
+	secret := derive(e.config.Key.secret[:], label)
+	return binary.BigEndian.Uint64(secret[:])
 }
 
 func (e *Endpoint) hasSpread(n *note, hops byte) bool {
 	return slices.ContainsFunc(e.passed, func(old passedNote) bool { return old.nonce == [nonceSize]byte(n[:]) && old.hops >= hops })
 }
 
-func (e *Endpoint) spreadNote(now time.Duration, n *note, hops byte, except *peer) {
+func (e *Endpoint) remember(n *note, hops byte) {
 	e.passed = append(e.passed[max(len(e.passed)+1-maxPassed, 0):], passedNote{[nonceSize]byte(n[:]), hops})
+}
+
+func (e *Endpoint) spreadNote(now time.Duration, n *note, hops byte, except *peer) {
+	e.remember(n, hops)
 	for _, p := range e.peers {
 		if p.up && p != except {
 			p.sendNote(now, asideNote, hops, n)

@@ -258,3 +258,45 @@ func TestReportsLeaveNoGarbage(t *testing.T) {
 		t.Errorf("%v allocations", garbage)
 	}
 }
+
+// A spread note shows observers where it began. That must not be its writer, nor another place for each note.
+func TestANoteBeginsToSpreadAwayFromItsWriter(t *testing.T) {
+	t.Parallel()
+	const routers = 24
+	n := newNetwork(t, 1)
+	for range routers {
+		n.addRouter(homeLine, 10).onMachine()
+	}
+	for i, r := range n.routers {
+		for id, step := range []int{1, routers - 1, 5, routers - 5} {
+			r.dial(PeerID(id), n.routers[(i+step)%routers])
+		}
+	}
+	n.run(2 * time.Second)
+	atWriter, atAFriend := 0, 0
+	for _, writer := range n.routers {
+		writer.SetPeer(writer.now(), 9, NewPrivateKey(n.seed()).Public(), nil)
+		for _, r := range n.routers {
+			r.passed = nil
+		}
+		n.run(spreadAfter + spreadNotes*noteInterval)
+		var origins []*router
+		for _, r := range n.routers {
+			if slices.ContainsFunc(r.passed, func(p passedNote) bool { return p.hops == spreadHops }) {
+				origins = append(origins, r)
+			}
+		}
+		if len(origins) != 1 {
+			t.Fatalf("one writer's notes began to spread at %d routers", len(origins))
+		}
+		if origins[0] == writer {
+			atWriter++
+		} else if slices.ContainsFunc(writer.peers, func(p *peer) bool { return p.way.Address == origins[0].address }) {
+			atAFriend++
+		}
+		writer.RemovePeer(writer.now(), 9)
+	}
+	if atWriter > routers/6 || atAFriend > routers*2/3 {
+		t.Errorf("of %d writers' notes, %d began at the writer and %d at a friend", routers, atWriter, atAFriend)
+	}
+}
