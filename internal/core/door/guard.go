@@ -170,7 +170,7 @@ func (g *guard) pass(w *ward, from *flow.End, header []byte, hash helloHash) *ju
 
 // straight opens a flow to the reader's entry, which is about half as far as the way round by a herald.
 func (g *guard) straight(back *leg.Return) *flow.End {
-	end := g.Dialer.Open(back.Entry, flow.Options{Path: min(back.Path, flow.Stray)})
+	end := g.Dialer.Open(back.Entry, flow.Options{Path: min(back.Path, flow.Clear)})
 	if end.Closed() {
 		end.Close()
 		return nil

@@ -18,7 +18,8 @@ const (
 	KindData
 	KindCredit // the sender may send this many more bytes
 	KindClose
-	KindSize // how long the transfer is, so that links can order it
+	KindWidth // the narrowest uplink since the door
+	KindSize  // how long the transfer is, so that links can order it
 )
 
 // Label names a flow on one link, from the point of view of whoever writes or
@@ -36,6 +37,7 @@ type Frame struct {
 	Parent  Label         // branch
 	Data    []byte        // data
 	Credit  int           // credit
+	Width   uint8         // width, in Mbit/s
 	Size    Size          // size
 }
 
@@ -67,6 +69,8 @@ func (f *Frame) Append(buf []byte) []byte {
 		return append(binary.BigEndian.AppendUint16(buf, uint16(len(f.Data))), f.Data...)
 	case KindCredit:
 		return binary.AppendUvarint(buf, uint64(f.Credit))
+	case KindWidth:
+		return append(buf, f.Width)
 	case KindSize:
 		return append(buf, byte(f.Size))
 	default:
@@ -88,7 +92,7 @@ func (f *Frame) Parse(buf []byte) (rest []byte, err error) {
 	switch f.Kind {
 	case KindOpen:
 		const size = 1 + claim.AddressSize + route.RankSize
-		if len(buf) >= size && Path(buf[0]) <= Stray {
+		if len(buf) >= size && Path(buf[0]) <= Clear {
 			f.Path, f.Address, f.Rank = Path(buf[0]), claim.Address(buf[1:]), route.ParseRank(buf[1+claim.AddressSize:])
 			return buf[size:], nil
 		}
@@ -108,6 +112,11 @@ func (f *Frame) Parse(buf []byte) (rest []byte, err error) {
 		if credit, n := binary.Uvarint(buf); n > 0 && credit <= maxWindow {
 			f.Credit = int(credit)
 			return buf[n:], nil
+		}
+	case KindWidth:
+		if len(buf) >= 1 && buf[0] <= WideEnough {
+			f.Width = buf[0]
+			return buf[1:], nil
 		}
 	case KindSize:
 		if len(buf) >= 1 && page <= Size(buf[0]) && Size(buf[0]) <= bulk {

@@ -14,9 +14,11 @@ const (
 	RepairWait = 3 * time.Second
 	maxWaiting = 4096
 
-	// Except on the Best path, a friend's metric rises by one for each queueUnit of data waiting to go there.
+	// Except on the Best path, a friend's metric rises by one for each queueUnit of pages waiting
+	// to go there. Downloads delay no page, so they add little.
 	queueUnit       = 8 * time.Millisecond
 	maxQueuePenalty = 30
+	maxBulkPenalty  = 4
 	// suspectPenalty sends opens round a tunnel that may be about to go down.
 	suspectPenalty = 50
 )
@@ -24,18 +26,19 @@ const (
 // Path says how each hop chooses among its feasible friends.
 type Path byte
 
-// The paths, from the shortest to the least predictable.
+// The paths. The first three go from the shortest to the least predictable.
 const (
 	Best  Path = iota
 	Vary       // among those that are nearly as good
 	Stray      // among nearly all, to get past a router that swallows flows
+	Clear      // the best, unless its link has a queue
 )
 
 // VarySlack is how much worse than the best a friend may be, for Vary to choose it.
 const VarySlack = 8
 
 // slack is the most that each Path adds to a friend's metric, at random.
-var slack = [...]int{Best: 0, Vary: VarySlack, Stray: 64}
+var slack = [...]int{Best: 0, Vary: VarySlack, Stray: 64, Clear: 0}
 
 // Options steer a flow that this router opens.
 type Options struct {
@@ -135,8 +138,10 @@ func (s *Switch) choose(o *open, r *route.Route) (best *link, rank route.Rank) {
 		}
 		score, health := hop.Metric, s.Health(hop.Friend)
 		if path := o.options.Path; path != Best {
-			wait := time.Duration(l.backlog) * time.Second / time.Duration(max(health.Rate, 1))
-			score += s.Rand.IntN(slack[path]+1) + min(int(wait/queueUnit), maxQueuePenalty)
+			units := func(bytes int) int {
+				return int(time.Duration(bytes) * time.Second / time.Duration(max(health.Rate, 1)) / queueUnit)
+			}
+			score += s.Rand.IntN(slack[path]+1) + min(units(l.pageBacklog()), maxQueuePenalty) + min(units(l.backlog)/8, maxBulkPenalty)
 		}
 		if health.Suspect {
 			score += suspectPenalty

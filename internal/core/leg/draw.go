@@ -171,6 +171,9 @@ func (t *Team) draw(doors []route.Door) bool {
 	if len(t.members) == 0 && t.First != (claim.Address{}) && t.First != t.t.d.Self {
 		d = route.Door{Address: t.First, Via: Anyone}
 	}
+	if len(t.members) == 0 && t.Role == Guard && t.First == (claim.Address{}) {
+		t.chooseBy = t.t.d.Loop.Now() + 2*drawGap
+	}
 	t.add(Seat{d.Address, d.Via, t.t.census.Doors()})
 	t.t.stored()
 	return true

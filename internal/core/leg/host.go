@@ -69,6 +69,7 @@ func (h *Host) Welcome(over *channel.Channel, message []byte) bool {
 	if c != nil {
 		w.Tethers = c.sum
 	}
+	over.End.Gauge()
 	over.Send(fixed.Append(nil, &w))
 
 	b := &berth{Leg: Leg{loop: h.Loop, source: h.Source, channel: over, secret: m.Secret, counts: h.Counts}}

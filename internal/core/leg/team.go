@@ -58,16 +58,22 @@ type Team struct {
 	// OnChange is called when the members or their states may have changed.
 	OnChange func()
 
-	t       *Teams
-	members []*Member
-	usable  bool
-	draws   int           // since a member was last sound
-	drawAt  time.Duration // 0 while there is hope
-	triedAt int           // the number of doors when a vacancy last could not be filled
+	t        *Teams
+	members  []*Member
+	usable   bool
+	draws    int           // since a member was last sound
+	drawAt   time.Duration // 0 while there is hope
+	chooseBy time.Duration // until then, the first two members are on trial; see choose
+	triedAt  int           // the number of doors when a vacancy last could not be filled
 }
 
 // Members returns the team in order of preference. Do not change it.
-func (t *Team) Members() []*Member { return t.members }
+func (t *Team) Members() []*Member {
+	if t.chooseBy != 0 {
+		return nil
+	}
+	return t.members
+}
 
 // Stored returns the seats to give to the next NewTeams.
 func (t *Team) Stored() (seats []Seat) {
@@ -82,9 +88,9 @@ func (t *Team) Stored() (seats []Seat) {
 // Usable returns the members that sessions may go by, best first. They share
 // one first hop, and it is the router's first while that works.
 func (t *Team) Usable() []*Member {
-	lead := slices.IndexFunc(t.members, (*Member).Sound)
+	lead := slices.IndexFunc(t.Members(), (*Member).Sound)
 	if lead < 0 {
-		lead = slices.IndexFunc(t.members, (*Member).Up)
+		lead = slices.IndexFunc(t.Members(), (*Member).Up)
 	}
 	if lead < 0 {
 		return nil
@@ -184,6 +190,26 @@ func (t *Team) sort() {
 		places[m] = t.place(m)
 	}
 	slices.SortStableFunc(t.members, func(a, b *Member) int { return cmp.Compare(places[a], places[b]) })
+}
+
+// choose puts the wider of a router's first two guards first, and returns when to look again.
+// Every router does so once, before either has a tether. A choice that load brought about would name a busy owner.
+func (t *Team) choose() time.Duration {
+	if t.chooseBy == 0 {
+		return sched.Never
+	}
+	if m := t.members; len(m) > 1 && m[0].Via == m[1].Via {
+		both := m[0].Up() && m[1].Up()
+		if !both && t.t.d.Loop.Now() < t.chooseBy {
+			return t.chooseBy
+		}
+		if both && m[1].line.channel.End.Width() > m[0].line.channel.End.Width() {
+			m[0], m[1] = m[1], m[0]
+			t.t.stored()
+		}
+	}
+	t.chooseBy = 0
+	return sched.Never
 }
 
 // compare condemns a leg whose probe is late while a sibling's are quick, and returns when to look again.

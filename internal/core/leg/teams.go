@@ -84,7 +84,7 @@ func (t *Teams) run() {
 			team.prune()
 			next = min(next, team.rescue())
 			team.sort()
-			next = min(next, team.compare())
+			next = min(next, team.choose(), team.compare())
 		}
 	}
 	t.d.Loop.At(&t.task, next)

@@ -130,6 +130,7 @@ func (n *Node) startLinks(c *Config) {
 		Loop: &n.loop, Rand: rand.New(c.fork()), Routes: n.table, Health: n.health, Wake: wake,
 		Accept: func(_ claim.Address, end *flow.End) { n.door.Accept(end) },
 	})
+	n.flows.UplinkMbit = orAssumed(c.UplinkKbit) / 1000
 }
 
 // startDoor makes the parts that work for strangers.

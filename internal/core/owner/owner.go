@@ -42,6 +42,7 @@ type Status struct {
 	Reachable bool // the directory has the claim, and a leg leads here from a herald that has a route
 	// Superseded says that a better claim exists, and serving has stopped.
 	Superseded bool
+	Crowded    bool            // it has lately had more visitors than its path could carry
 	Heralds    []claim.Address // those that the beacon names
 }
 
@@ -160,7 +161,7 @@ func (o *Owner) Block(address claim.Address) Status {
 		return Status{}
 	}
 	return Status{
-		Held: true, Heralds: b.heralds, Superseded: o.Directory.Outranks(address, &b.Claim),
+		Held: true, Crowded: o.Sessions.Crowded(address), Heralds: b.heralds, Superseded: o.Directory.Outranks(address, &b.Claim),
 		Saved: o.Directory.Saved(address, &b.Claim), Reachable: b.listed && b.reachable(),
 	}
 }

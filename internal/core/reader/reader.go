@@ -6,6 +6,7 @@
 package reader
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -106,7 +107,7 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 	case step.byHerald:
 		note = session.NoteOf(via.Door()) // a crowded holder shares by entry
 	default:
-		back = leg.Return{Entry: via.Door(), Path: step.Path}
+		back = leg.Return{Entry: via.Door(), Path: cmp.Or(step.Path, flow.Clear)}
 		_, _ = r.Dialer.Source.Read(back.Secret[:])
 		fixed.Append(note[:0], &back)
 	}

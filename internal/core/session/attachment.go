@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,6 +41,7 @@ type attachment struct {
 	resumedAt uint64        // the offset that its hello gave
 	partial   int           // bytes that have come of the next record
 	partialAt time.Duration // when the first of them came
+	slowSince time.Duration // when the last record began that followed a quick one
 }
 
 func (s *Stream) detach(unwanted func(*attachment) bool) {
@@ -76,6 +78,9 @@ func (s *Stream) receive() {
 				}
 				break
 			}
+			if a.partial == 0 || s.m.Loop.Now() < a.partialAt+quiet {
+				a.slowSince = 0
+			}
 			if a.partial = 0; s.handle(a, record) != nil {
 				s.leave(recordReset, ErrReset)
 			}
@@ -90,7 +95,7 @@ func (s *Stream) hearPart(a *attachment) {
 		return
 	}
 	if a.partial == 0 {
-		a.partialAt = s.m.Loop.Now()
+		a.partialAt, a.slowSince = s.m.Loop.Now(), cmp.Or(a.slowSince, s.m.Loop.Now())
 	}
 	a.partial, s.heard, s.active = partial, s.m.Loop.Now(), s.m.Loop.Now()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
@@ -39,6 +40,10 @@ const (
 	// The backlog has one turn in this many while others wait.
 	backlogTurn = 5
 
+	// A block is crowded while this many of its visitors are kept waiting, and for crowdedFor after.
+	crowd      = 16
+	crowdedFor = time.Hour
+
 	reviewGap = 50 * time.Millisecond
 )
 
@@ -59,6 +64,8 @@ type pool struct {
 	carried    int // bytes delivered in a round trip, smoothed
 	carrying   int // those of the present one
 	carriedAt  time.Duration
+
+	crowdedAt map[claim.Address]time.Duration
 
 	reviewed time.Duration
 	task     sched.Task
@@ -93,7 +100,7 @@ func (t *tally) allows(from origin, resource, limit int) bool {
 }
 
 func (p *pool) init(loop *sched.Loop) {
-	p.loop, p.task.Run = loop, p.review
+	p.loop, p.task.Run, p.crowdedAt = loop, p.review, map[claim.Address]time.Duration{}
 	p.roundTrips.Observe(usualRoundTrip)
 }
 
@@ -134,8 +141,11 @@ func (p *pool) hasRoom(from origin) bool {
 // busy reports whether a newcomer would wait for longer than it takes to ask another holder.
 func (p *pool) busy(from origin) bool { return p.delay > p.roundTrips.Mean() && !p.hasRoom(from) }
 
-// QueueDelay returns how long fresh visitors now wait for room.
-func (m *Manager) QueueDelay() time.Duration { return m.pool.delay }
+// Crowded reports whether a block has lately had more visitors than its path could carry.
+func (m *Manager) Crowded(block claim.Address) bool {
+	at, ever := m.pool.crowdedAt[block]
+	return ever && m.Loop.Now() < at+crowdedFor
+}
 
 // admit gives a queued visitor to the holder's program, if there is room.
 func (p *pool) admit(s *Stream) bool {
@@ -173,7 +183,13 @@ func (p *pool) count() {
 	p.visitors = slices.DeleteFunc(p.visitors, (*Stream).gone)
 	p.used, p.stalled = tally{}, 0
 	share := p.maxLine()*shareGain/(shareGain+1) + 1
+	behind := map[claim.Address]int{}
 	for _, s := range p.visitors {
+		if s.stalled() && (s.queued() || s.sent > s.acked) {
+			if behind[s.link.Block]++; behind[s.link.Block] == crowd {
+				p.crowdedAt[s.link.Block] = p.loop.Now()
+			}
+		}
 		l, from := s.load(), s.visitor.from
 		// A group that has overshot its share must not use up the others'.
 		l[line] = min(l[line], share-p.used.own(from, line))

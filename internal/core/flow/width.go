@@ -1,0 +1,15 @@
+package flow
+
+// WideEnough is the most Mbit/s that a gauge tells apart. A finer one would narrow down who could have chosen a door.
+const WideEnough = 50
+
+// Gauge has the other end told, before the next bytes, the narrowest uplink between them.
+// Only a door does this: each router then learns of the way ahead of it, and nothing of the opener.
+func (e *End) Gauge() { e.s.narrow(e.port.other, WideEnough) }
+
+// Width returns what the other end's Gauge has found in Mbit/s, or 0.
+func (e *End) Width() int { return int(e.port.width) }
+
+func (s *Switch) narrow(p *port, mbit uint8) {
+	p.width, p.widthOwed = uint8(min(int(mbit), s.UplinkMbit)), true
+}
