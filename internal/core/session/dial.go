@@ -20,7 +20,8 @@ type dialer struct {
 	early     int // bytes at the start of out that a hello may carry
 	pick      byte
 	pinged    time.Duration
-	stalls    int           // attachments in a row that were answered, and then left for being too slow
+	stalls    int           // attachments in a row that were answered, and soon fell silent
+	trickles  int           // those that were left for being too slow
 	roundTrip time.Duration // of the last hello that was answered
 	refusers  [][8]byte     // the holders whose service did not take the stream
 
@@ -152,9 +153,14 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 
 func (s *Stream) attachTo(a *attachment, r *reply) error {
 	d := s.dialer
-	if old := s.attachments[0]; old.ready && s.received < old.resumedAt+pageSize {
+	switch old := s.attachments[0]; {
+	case !old.ready:
+		d.stalls, d.trickles = 0, 0
+	case !s.silent():
+		d.trickles++
+	case s.received < old.resumedAt+pageSize:
 		d.stalls++
-	} else {
+	default:
 		d.stalls = 0
 	}
 	s.detach(func(other *attachment) bool { return other != a })

@@ -148,18 +148,23 @@ func (s *Stream) nextHello() time.Duration {
 		return sched.Never
 	default:
 		// A trickle shows a queue, and is no progress. Another path may have a shorter one.
-		due = max(s.attachments[0].slowSince, d.last) + sched.Doubled(max(timeout, longestWait), d.stalls, patience)
+		due = max(s.attachments[0].slowSince, d.last) + sched.Doubled(max(timeout, longestWait), d.trickles, patience)
 	}
 	return max(due, d.notBefore)
 }
 
 // retry counts the stream's hellos since it last heard, and its attachments that stalled.
-// A flow that was closed in use has only met a failure, so its successor is like a first try.
+// A flow that was closed in use, or is merely queued, has met no dropper, so the first to follow is like a first try.
 func (s *Stream) retry() int {
-	if s.attached() {
-		return s.dialer.hellos - s.dialer.misled + s.dialer.stalls + 1
+	d := s.dialer
+	switch retry := d.hellos - d.misled + d.stalls; {
+	case s.silent():
+		return retry + 1
+	case s.attached():
+		return retry + d.trickles
+	default:
+		return retry
 	}
-	return s.dialer.hellos - s.dialer.misled + s.dialer.stalls
 }
 
 // try sends the hello that is due, if there is a claim and a way.
