@@ -45,6 +45,7 @@ var chromiumPreferences = map[string]any{
 	"https_upgrades.policy.upgrades_enabled":         false,
 	"https_only_mode_enabled":                        false,
 	"https_first_balanced_mode_enabled":              false,
+	"download.prompt_for_download":                   true, // or a page could leave a file on the disk
 	"safebrowsing.enabled":                           false,
 	"translate.enabled":                              false,
 }

@@ -54,6 +54,10 @@ user_pref("geo.enabled", false);
 user_pref("places.history.enabled", false);
 user_pref("browser.cache.disk.enable", false);
 
+// No page can leave a file on the disk without asking.
+user_pref("browser.download.useDownloadDir", false);
+user_pref("browser.download.open_pdf_attachments_inline", true);
+
 // Nothing outside the mesh can be reached, so these would only show errors.
 user_pref("browser.startup.page", 0);
 user_pref("browser.startup.homepage_override.mstone", "ignore");
