@@ -120,9 +120,10 @@ func (e *exchange) rewrite(r *httputil.ProxyRequest) {
 	r.Out.Host = e.visit.Field("Host", r.In.URL.Host)
 	header := r.Out.Header
 	// Told to send no referrers, Chromium does not name the site to its own forms, which sites then refuse.
-	if origin := header.Get("Origin"); origin != "" && header.Get("Sec-Fetch-Site") == "same-origin" {
-		header.Set("Origin", "http://"+r.In.URL.Host)
-		header.Set("Referer", cmp.Or(header.Get("Referer"), "http://"+r.In.URL.Host+"/"))
+	own := "http://" + r.In.URL.Host
+	if origin := header.Get("Origin"); origin == own || origin == "null" && header.Get("Sec-Fetch-Site") == "same-origin" {
+		header.Set("Origin", own)
+		header.Set("Referer", cmp.Or(header.Get("Referer"), own+"/"))
 	}
 	for _, name := range discreet.Fields {
 		told := e.visit.Field(name, header.Get(name))

@@ -63,6 +63,19 @@ func TestAnswersUseTheNamesThatTheProgramKnows(t *testing.T) {
 	}
 }
 
+func TestOnlyASitesOwnFormsAreGivenItsName(t *testing.T) {
+	proxy := startWith(t, tattler)
+	for fields, want := range map[string]bool{
+		"Origin: http://a.wick": true, "Origin: null\r\nSec-Fetch-Site: same-origin": true,
+		"Origin: null": false, "Origin: null\r\nSec-Fetch-Site: cross-site": false, "Origin: http://b.wick": false, "Sec-Fetch-Site: same-origin": false,
+	} {
+		_, _, heard := readResponse(t, bufio.NewReader(send(t, proxy, "POST http://a.wick/ HTTP/1.1\r\nHost: x\r\n"+fields+"\r\n\r\n")))
+		if strings.Contains(heard, "Origin: http://a.wick\r") != want || strings.Contains(heard, "Referer: http://a.wick/\r") != want {
+			t.Errorf("%q: the site heard\n%s", fields, heard)
+		}
+	}
+}
+
 func TestABrowserIsSentFromANicknameToTheLink(t *testing.T) {
 	proxy := startWith(t, tattler)
 	for fields, want := range map[string]string{
