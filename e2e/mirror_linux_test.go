@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"lanternwick.org/wick/internal/harness/launch"
-	"lanternwick.org/wick/lab/shape"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -26,25 +24,12 @@ var (
 func newChain(b *testing.B) *world {
 	w := newWorld(b, *pathLinks+1, nil)
 	w.ctx = b.Context()
-	const port = 7411
-	chain := &workload.Workload{Routers: make([]int, len(w.mesh))}
 	for i := range *pathLinks {
 		d := workload.Direction{DelayUS: int(pathDelay.Microseconds()) / *pathLinks, RateKbit: *pathMbit * 4000}
 		if i == *pathLinks-1 {
 			d.RateKbit /= 4
 		}
-		chain.Links = append(chain.Links, workload.Link{A: i, B: i + 1, AToB: d, BToA: d})
-	}
-	shaper, err := shape.Start(shape.Config{Workload: chain, Placement: make([]int, len(w.mesh)), RouterPort: port, Shards: 1})
-	w.check(err)
-	b.Cleanup(shaper.Close)
-	for i, r := range w.mesh {
-		w.run(r, "set", "listen", netip.AddrPortFrom(shape.RouterIP(i), port).String())
-	}
-	for i, link := range chain.Links {
-		for from, to := range map[int]int{link.A: link.B, link.B: link.A} {
-			w.run(w.mesh[from], "friend", "add", w.mesh[to].Name, w.run(w.mesh[to], "card"), "--at", shaper.FriendAddress(i, from).String())
-		}
+		w.befriendOver(d, i, w.mesh[i], w.mesh[i+1])
 	}
 	w.check(w.mesh.AwaitFriends(w.ctx))
 	return w

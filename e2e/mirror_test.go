@@ -13,7 +13,9 @@ func TestTheRecipesForAFolderAndItsMirror(t *testing.T) {
 	w, owner, reader := newPair(t)
 	ada, bo := w.terminal(owner), w.terminal(reader)
 	essays, archive := filepath.Join(ada.Home, "essays"), filepath.Join(bo.Home, "archive", "essays")
-	write := func(folder, name, text string) { w.check(os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600)) }
+	write := func(folder, name, text string) {
+		w.check(os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600))
+	}
 	expect := func(want map[string]string) {
 		t.Helper()
 		for name, text := range want {

@@ -86,6 +86,9 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 	site, _ := state.Resolve(found.host) // it was just resolved
 	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), pathIn(link)
 	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }
+	m.Ask = func(ctx context.Context, opening []byte) (net.Conn, error) {
+		return a.router().Ask(ctx, found.host, port, opening)
+	}
 	return nil
 }
 

@@ -271,3 +271,8 @@ type Router interface {
 	Dial(ctx context.Context, network, host string, port uint16) (Stream, error)
 	Listen(ctx context.Context, network, block string, port uint16) (Listener, error)
 }
+
+// An Asker dials TCP with the first bytes that it has to send, and so saves a round trip.
+type Asker interface {
+	Ask(ctx context.Context, host string, port uint16, opening []byte) (Stream, error)
+}

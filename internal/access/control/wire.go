@@ -19,6 +19,7 @@ const (
 	opClaims       = "claims"
 	opPing         = "ping"
 	opDial         = "dial"
+	opAsk          = "ask"
 	opListen       = "listen"
 	opAccept       = "accept"
 
@@ -33,6 +34,7 @@ type request struct {
 	Network  string   `json:"network,omitempty"`
 	Name     string   `json:"name,omitempty"` // a host or a block
 	Port     uint16   `json:"port,omitempty"`
+	Opening  []byte   `json:"opening,omitempty"`
 	Listener uint64   `json:"listener,omitempty"`
 	Blocks   [][]byte `json:"blocks,omitempty"`
 }

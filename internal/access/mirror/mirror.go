@@ -40,6 +40,8 @@ type Mirror struct {
 	Within string
 	// Dial connects to a holder's HTTP port. It is called several times at once.
 	Dial func(context.Context) (net.Conn, error)
+	// Ask, if it is set, is Dial with the first bytes to send, which saves a round trip.
+	Ask func(ctx context.Context, opening []byte) (net.Conn, error)
 	// Delete removes the files that the site has dropped. It is off because an archive should outlast a site's
 	// mistakes, and is for a copy that is served as the site: journal/folder-lists.md.
 	Delete bool

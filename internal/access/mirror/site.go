@@ -45,15 +45,21 @@ type connection struct {
 	failure  error // of reading
 }
 
-func (m *Mirror) connect(ctx context.Context) (*connection, error) {
+// connect dials, and sends a first request if there is one.
+func (m *Mirror) connect(ctx context.Context, first string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, m.patience())
 	defer cancel()
-	conn, err := m.Dial(ctx)
+	dial, unsent := m.Dial, first
+	if m.Ask != nil && first != "" {
+		dial, unsent = func(ctx context.Context) (net.Conn, error) { return m.Ask(ctx, []byte(first)) }, ""
+	}
+	conn, err := dial(ctx)
 	if err != nil {
 		return nil, &brokenError{err}
 	}
 	c := &connection{Conn: conn, patience: m.patience(), requests: bufio.NewWriterSize(conn, 16<<10)}
 	c.limit.R, c.replies = c, bufio.NewReaderSize(&c.limit, 32<<10)
+	c.ask(unsent)
 	return c, nil
 }
 
@@ -63,10 +69,13 @@ func (c *connection) Read(p []byte) (n int, err error) {
 	return n, c.failure
 }
 
-// ask queues a request. It says nothing of this program or machine.
-func (c *connection) ask(path, headers string) {
-	fmt.Fprintf(c.requests, "GET %s HTTP/1.1\r\nHost: wick\r\n%s\r\n", path, headers)
+// request says nothing of this program or machine.
+func request(path, headers string) string {
+	return "GET " + path + " HTTP/1.1\r\nHost: wick\r\n" + headers + "\r\n"
 }
+
+// ask queues a request. Flush tells of any failure.
+func (c *connection) ask(request string) { _, _ = c.requests.WriteString(request) }
 
 // reply returns the next reply, whose body must be read to its end before another.
 func (c *connection) reply() (status int, header http.Header, body io.Reader, err error) {
@@ -113,10 +122,14 @@ func (l *lister) lend() (conn *connection) {
 }
 
 func (l *lister) fetch(ctx context.Context) (_ *listing, err error) {
-	if l.conn == nil {
-		if l.conn, err = l.connect(ctx); err != nil {
-			return nil, err
-		}
+	headers := "Accept-Encoding: gzip\r\n"
+	if l.last != nil && l.last.tag != "" {
+		headers += "If-None-Match: " + l.last.tag + "\r\n"
+	}
+	if l.conn != nil {
+		l.conn.ask(request(filelist.ListPath, headers))
+	} else if l.conn, err = l.connect(ctx, request(filelist.ListPath, headers)); err != nil {
+		return nil, err
 	}
 	conn := l.conn
 	unwatch := context.AfterFunc(ctx, func() { conn.Close() })
@@ -131,11 +144,6 @@ func (l *lister) fetch(ctx context.Context) (_ *listing, err error) {
 }
 
 func (l *lister) read() error {
-	headers := "Accept-Encoding: gzip\r\n"
-	if l.last != nil && l.last.tag != "" {
-		headers += "If-None-Match: " + l.last.tag + "\r\n"
-	}
-	l.conn.ask(filelist.ListPath, headers)
 	if err := l.conn.requests.Flush(); err != nil {
 		return &brokenError{err}
 	}

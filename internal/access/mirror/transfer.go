@@ -94,7 +94,7 @@ func (t *transfer) lane(ctx context.Context, conn *connection) {
 	for gained := true; gained && ctx.Err() == nil; conn = nil {
 		var err error
 		if gained = false; conn == nil {
-			conn, err = t.connect(ctx)
+			conn, err = t.connect(ctx, "")
 		}
 		if err == nil {
 			gained, err = t.pipeline(ctx, conn)
@@ -159,7 +159,7 @@ func (t *transfer) ask(ctx context.Context, conn *connection, room *semaphore.We
 		}
 		room.Release(partSize - s.weight())
 		asked <- s
-		conn.ask(filelist.PartURL(t.list.prefix+s.Name, s.from, s.to-s.from), "")
+		conn.ask(request(filelist.PartURL(t.list.prefix+s.Name, s.from, s.to-s.from), ""))
 	}
 }
 

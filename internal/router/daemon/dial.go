@@ -132,10 +132,13 @@ func (d *Daemon) open(ctx context.Context, host string, port uint16) (control.St
 }
 
 // connect returns once the holder has answered.
-func (d *Daemon) connect(ctx context.Context, host string, service session.Service) (*conn, error) {
+func (d *Daemon) connect(ctx context.Context, host string, service session.Service, opening ...byte) (*conn, error) {
 	c, err := d.prepare(ctx, host, service)
 	if err != nil {
 		return nil, err
+	}
+	if len(opening) > 0 {
+		_, _ = c.Write(opening) // the wait tells of a failure
 	}
 	c.startSilent()
 	if err := c.waitUntil(ctx, func() bool { return c.stream.Established() }); err != nil {
@@ -160,6 +163,19 @@ func (d *Daemon) Dial(ctx context.Context, network, host string, port uint16) (c
 		return nil, err
 	}
 	c, err := d.connect(ctx, host, service)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Ask implements control.Asker.
+func (d *Daemon) Ask(ctx context.Context, host string, port uint16, opening []byte) (control.Stream, error) {
+	service, err := serviceOf("tcp", port)
+	if err != nil {
+		return nil, err
+	}
+	c, err := d.connect(ctx, host, service, opening...)
 	if err != nil {
 		return nil, err
 	}
