@@ -36,6 +36,11 @@ const (
 	// Steps stay small until the rate is well clear of where it was last cut to.
 	stepNearCut = 1.0 / 32
 	nearCut     = 1.2
+	// A cut to below dipShare of what the line carried is a dip, as of a radio or a starved machine.
+	// For dipMemory, the way back is taken in steps of dipStep.
+	dipShare  = 0.7
+	dipStep   = 0.5
+	dipMemory = 3 * time.Second
 	// Going above an uplink setting that has proved right only builds a queue, so it is not tried for this long.
 	hintTrusted = 2 * time.Minute
 
@@ -64,6 +69,8 @@ type congestion struct {
 	hintProved time.Duration // when going above the hint last ended in a cut to it
 	step       float64
 	cutTo      float64
+	beforeDip  float64
+	dipAt      time.Duration
 	carried    float64 // the rate at which the last stretch arrived
 	ownLoss    float64 // the share of packets that the path loses when not overloaded
 	// burstLimit falls when bursts overflow a buffer too shallow to show as delay.
@@ -227,6 +234,7 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool, roun
 	}
 	windowFull := !over.heldUp && last.sent > c.holdups.longAt && last.inFlight > c.window*3/4 // then we sent no faster than packets arrived
 	throughput := arrived / arriving.Seconds()
+	carried := c.carried
 	c.carried = throughput
 	rate = min(rate, max(rate*float64(over.sending())/float64(arriving), throughput))
 	swamped := last.queue > fullQueue && arriving > 2*over.sending()
@@ -243,7 +251,7 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool, roun
 	if overflowed && last.queue < highQueue {
 		c.burstLimit, c.overflowAt = max(c.burstLimit/2, minBurst), now
 	}
-	if overflowed || last.queue > fullQueue && !over.heldUp {
+	if overflowed || swamped || last.queue > fullQueue && !over.heldUp {
 		c.resting = min(c.resting, rate)
 	} else if math.Abs(rate-c.hint) < 0.03*c.hint {
 		rate = c.hint
@@ -253,6 +261,9 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool, roun
 	}
 	if c.afterCut {
 		c.learnOwnLoss()
+	}
+	if rate < dipShare*carried {
+		c.beforeDip, c.dipAt = max(c.usualRate(now), min(carried, c.rate)), now
 	}
 	c.step, c.cutTo, c.afterCut = firstStep, rate, true
 	if last.sent < c.holdups.longAt { // the window has been draining it since
@@ -281,7 +292,7 @@ func (c *congestion) endTrial(now time.Duration) float64 {
 		c.drain(now, trial.leastQueue)
 		c.step = min(c.step, firstStep)
 	case limited && c.hasRoom(now, &trial):
-		return c.raise()
+		return c.raise(now)
 	default: // nothing changes, so packets already on their way count for the next trial
 		c.trialFrom = trial.last.number
 		c.trial.add(trial.last, tally{})
@@ -300,10 +311,10 @@ func (c *congestion) hasRoom(now time.Duration, trial *stretch) bool {
 	return trial.last.queue <= lowQueue && (sustained || c.rate < c.hint || c.hint == 0 && trial.mostQueue <= lowQueue)
 }
 
-func (c *congestion) raise() float64 {
+func (c *congestion) raise(now time.Duration) float64 {
 	c.tolerance.cuts = max(c.tolerance.cuts-1, 0)
 	c.resting = max(c.resting, min(c.rate, c.hint))
-	rate := c.rate * (1 + c.step)
+	rate := max(c.rate*(1+c.step), min(c.rate*(1+dipStep), c.usualRate(now)))
 	if c.rate < c.hint {
 		rate = min(rate, c.hint)
 	}
@@ -311,6 +322,14 @@ func (c *congestion) raise() float64 {
 		c.step = min(c.step, stepNearCut)
 	}
 	return rate
+}
+
+// usualRate is what the line carried before its last dip, or 0 if that was long ago.
+func (c *congestion) usualRate(now time.Duration) float64 {
+	if now-c.dipAt > dipMemory {
+		return 0
+	}
+	return c.beforeDip
 }
 
 func (c *congestion) learnOwnLoss() {

@@ -87,6 +87,7 @@ func TestSpikesAreNotTakenForOurQueue(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, line %d", name, i), func(t *testing.T) {
 				t.Parallel()
 				n, a, b := connect(t, uint64(i), l, float64(i%2)*l.mbit)
+				a.friends[0].patience = time.Duration(i) * 6 * ms
 				saturate(n, a, b, 3*time.Second)
 				s, from := n.spike(shape, true, &a.line, &b.line), n.now
 				used := saturate(n, a, b, 15*time.Second) / s.calmShare(from, n.now)
@@ -173,6 +174,32 @@ func TestALinkThatWorksForLongSpellsIsNeverHeldDown(t *testing.T) {
 			n.run(7 * time.Second)
 			a.line.cut, b.line.cut = false, false
 			n.expect("up", 400*ms, bothUp(a, b))
+		}
+	})
+}
+
+func TestTheRateComesBackQuicklyAfterADip(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, seed uint64) {
+		n, a, b := connect(t, seed, line{mbit: 25, delay: 15 * ms, jitter: 2 * ms}, float64(seed%2)*25)
+		saturate(n, a, b, 3*time.Second)
+		a.line.mbit = 10
+		saturate(n, a, b, 400*ms)
+		a.line.mbit = 25
+		if used := saturate(n, a, b, time.Second); used < 0.85 {
+			t.Errorf("used %.2f in the second after", used)
+		}
+	})
+}
+
+// The setting describes our own line, and a friend's may be far slower.
+func TestAnUplinkThatThePathHasDisprovedDoesNotReturn(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, seed uint64) {
+		n, a, b := connect(t, seed, line{mbit: 25, delay: 15 * ms, jitter: 2 * ms}, 500)
+		a.friends[0].patience = 12 * ms
+		saturate(n, a, b, 3*time.Second)
+		n.run(3 * time.Second)
+		if used := saturate(n, a, b, time.Second); used < 0.9 || a.line.overflows > 0 {
+			t.Errorf("used %.2f, with %d overflows", used, a.line.overflows)
 		}
 	})
 }
