@@ -113,6 +113,25 @@ func TestStatusPageAndDoctorTellTheSamePresentTruth(t *testing.T) {
 	check(false)
 }
 
+func TestDoctorSuggestsASecondHolderForACrowdedSite(t *testing.T) {
+	w, owner, reader := newPair(t)
+	s := w.publish(owner)
+	advised := func() bool {
+		said, _ := owner.Command(w.ctx, "doctor").Output()
+		return strings.Contains(strings.Join(strings.Fields(string(said)), " "), "wick holder invite library")
+	}
+	if w.fetch(reader, s); advised() {
+		t.Fatal("one visitor was taken for a crowd")
+	}
+	w.run(owner, "set", "limit_mbit", "1")
+	for range 60 {
+		go func() { _, _ = reader.Get(w.ctx, "http", "http://"+s.host+"/") }() // most never finish
+	}
+	for ; !advised(); time.Sleep(200 * time.Millisecond) {
+		w.check(w.ctx.Err())
+	}
+}
+
 func TestFolderKeepsItsClockPrivateAndIsMissedWhenGone(t *testing.T) {
 	w, owner, reader := newPair(t)
 	folder, host := w.publishFolder(owner, map[string]string{"poem.txt": "0123456789"})

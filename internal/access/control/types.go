@@ -118,6 +118,8 @@ type Block struct {
 	Saved      bool   `json:"saved"`
 	Reachable  bool   `json:"reachable"`
 	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it
+	// Crowded says that within the last hour it has had more visitors than its path could carry.
+	Crowded bool `json:"crowded,omitempty"`
 	// Holders are the routers that this one has invited to serve the block too.
 	Holders []Holder `json:"holders,omitempty"`
 	// Untold counts the revocations that the mesh has yet to save, and so to tell other holders of.

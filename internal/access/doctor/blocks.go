@@ -34,8 +34,11 @@ func Condition(b control.Block, running bool) string {
 }
 
 func blockWarnings(status control.Status, state *home.State, connected bool) (findings []Finding) {
-	var superseded, retired, untold, unsaved, unreachable, exposed, paused []string
+	var superseded, retired, untold, unsaved, unreachable, crowded, exposed, paused []string
 	for _, b := range status.Blocks {
+		if b.Crowded {
+			crowded = append(crowded, b.Name)
+		}
 		if b.Untold > 0 {
 			untold = append(untold, b.Name)
 		}
@@ -72,6 +75,8 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 	about(untold, false, "The mesh has yet to hear of a revoked link to %s, so another router that serves it would accept the link.", "Keep the router running, with a friend up.")
 	about(unreachable, true, "Readers cannot reach %s just now.",
 		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
+	about(crowded, false, "Within the last hour, visitors have asked more of %s than its one hidden path can carry, so some waited or were turned away.",
+		"A second router would share them: its first holder runs \"wick holder invite NAME\". Smaller pages and pictures help too, and so does a faster line or a higher limit_mbit.")
 	about(paused, false, "A restore has paused ports or readers' links of %s.", "Check them with \"wick block list\", then run \"wick block resume NAME\".")
 	about(exposed, false, "Any member can see that you own %s, which is set to 0 legs.", "\"wick claim NAME --legs 2\" hides it from now on, but others may remember.")
 	return slices.Concat(findings, serviceWarnings(status.Blocks), tellingWarnings(status.Blocks), holderWarnings(status))

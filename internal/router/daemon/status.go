@@ -72,6 +72,7 @@ func (d *Daemon) blockStatus(b *home.Block) control.Block {
 	if b.Standing == home.Held {
 		held := d.node.Block(b.Address)
 		status.Saved, status.Reachable, status.Superseded = held.Saved, held.Reachable, held.Superseded
+		status.Crowded = held.Crowded
 	}
 	return status
 }
