@@ -20,8 +20,9 @@ var properties = patterns{
 		`/Author\s*(\([^)]|<[0-9A-Fa-f]{2}|\d+ 0 R)`,                              // PDF
 		`<dc:creator(\s[^>]*[^/>])?>(\s*<(rdf|cc|dc):[^>]*>)*\s*[^<\s]`,           // XMP, SVG, e-books and office documents
 		`<cp:lastModifiedBy>[^<]`, `<meta:initial-creator>[^<]`, `w:author="[^"]`, // office documents
-		`\{\\author [^}]`,                                                                                      // RTF
-		"TPE1\x00\x00", "ART\x00\x00\x00.data", "\x00\x00\x00(ARTIST|artist)=", "IART.\x00\x00\x00", `ARTISTD`, // sound and film
+		`\{\\author [^}]`, // RTF
+		"TPE1\x00\x00", "ART\x00\x00\x00.data", "\x00\x00\x00(ARTIST|artist)=", "IART.\x00\x00\x00", `ARTISTD`,
+		"ART\x00[^\x00][\x00\x15U].[ -~]{2}", `com\.apple\.quicktime\.(author|artist)`, // sound and film
 	),
 	places: anyOf(
 		`exif:GPSLatitude[=>]`, `photoshop:City(=["']|>)[^"'<]`, `<trkpt `, `<wpt `,

@@ -13,7 +13,7 @@ import (
 )
 
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 2
+const Edition = 3
 
 const (
 	// reach bounds what is read of a file's start, of its end, and of each packed part. Metadata lies at one end.
@@ -61,7 +61,7 @@ func (s *search) file(name string, content *io.SectionReader) {
 	case has(head, 0, scannedStarts...) || bytes.Contains(head, []byte("%PDF-")) || slices.Contains(scannedEndings, extension):
 		s.ends(content)
 	}
-	if isText(head) {
+	if isText(extension, head) {
 		s.text(extension, head, content)
 	}
 }

@@ -87,6 +87,8 @@ func samples(t testing.TB) []sample {
 		// The content decides, whatever the name.
 		{"saved.jfif", located, place},
 		{"renamed.png", located, place},
+		{"noted.jpg", "\xff\xd8\xff\xfe\x00\x0ePhoto by Ada", author},
+		{"a.mov", "\xa9ART\x00\x03U\xc4Ada", author},
 		{"notes.txt", located, place},
 		{"scan", "%PDF-1.4 <</Author (Ada)>>", author},
 		{"draft.bin", zipped("docProps/core.xml", "<dc:creator>Ada</dc:creator>"), author},
@@ -137,7 +139,8 @@ func TestTextsHoweverTheyAreSaved(t *testing.T) {
 		for _, text := range list {
 			windows := strings.ReplaceAll(text, "\n", "\r\n")
 			wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)
-			for how, saved := range map[string]string{"plainly": text, "on Windows": "\uFEFF" + windows, "as UTF-16": wide, "on an old Mac": strings.ReplaceAll(text, "\n", "\r")} {
+			for how, saved := range map[string]string{"plainly": text, "on Windows": "\uFEFF" + windows, "as UTF-16": wide,
+				"with odd spaces": strings.ReplaceAll(text, " ", "\u00a0") + "\x00", "on an old Mac": strings.ReplaceAll(text, "\n", "\r")} {
 				if got := find("a.md", saved); got != want {
 					t.Errorf("%.80q saved %s has %q, not %q", text, how, got, want)
 				}

@@ -39,9 +39,24 @@ var tiffStarts = []string{"II*\x00", "MM\x00*"}
 
 func (s *search) picture(content *io.SectionReader, format imagemeta.ImageFormat) {
 	s.tags(io.NewSectionReader(content, 0, content.Size()), format)
-	s.scan(readAt(content, 0, pictureReach))
-	if format == imagemeta.PNG {
+	start := readAt(content, 0, pictureReach)
+	s.scan(start)
+	switch format {
+	case imagemeta.PNG:
 		s.pngTexts(content)
+	case imagemeta.JPEG:
+		s.jpegComments(start)
+	}
+}
+
+func (s *search) jpegComments(data []byte) {
+	const comment, pixels = 0xfe, 0xda
+	for data = data[min(2, len(data)):]; len(data) >= 4 && data[0] == 0xff && data[1] != pixels; {
+		end := min(max(2+int(binary.BigEndian.Uint16(data[2:])), 4), len(data))
+		if text := data[4:end]; data[1] == comment && !has(text, 0, "CREATOR: gd-jpeg") { // which is a program
+			s.comment(text)
+		}
+		data = data[end:]
 	}
 }
 

@@ -47,9 +47,9 @@ var (
 	blanks = lazily(blank)
 
 	// Each of these has the text that is hidden as its first group.
-	comments = anyOf(
-		`<!--((?s).*?)(?:-->|\z)`, `application/ld\+json[^>]*>([^<]*)`,
-		`\]:[ \t]*(?:#|<>)[ \t]+["'(](.*)`, `%%((?s).*?)%%`, `\{>>((?s).*?)<<\}`, `\{/\*((?s).*?)\*/\}`, `\{%-? *comment *-?%\}((?s).*?)\{%`, // Markdown's dialects
+	comments         = anyOf(`<!--((?s).*?)-->`, `application/ld\+json[^>]*>([^<]*)`, `\]:[ \t]*(?:#|<>)[ \t]+["'(](.*)`)
+	markdownComments = anyOf(
+		`%%((?s).*?)%%`, `\{>>((?s).*?)<<\}`, `\{/\*((?s).*?)\*/\}`, `\{%-? *comment *-?%\}((?s).*?)\{%`,
 	)
 	// headers are the other ways to start a text with its properties: those of Pandoc, Org, AsciiDoc and Pelican.
 	titleBlock = lazily(`\A%.*\n%[ \t]*\S`)
@@ -63,12 +63,25 @@ var (
 	pageEndings     = strings.Fields(".html .htm .xhtml .shtml .svg .fodt .gpx")
 )
 
-func isText(head []byte) bool {
-	return has(head, 0, "\xff\xfe", "\xfe\xff") || len(head) > 0 && !bytes.ContainsFunc(head, func(r rune) bool { return r < '\t' })
+// isText bears with a stray control character, as exports leave them.
+func isText(extension string, head []byte) bool {
+	controls := 0
+	for _, b := range head {
+		if b < '\t' {
+			controls++
+		}
+	}
+	return controls <= 2 || has(head, 0, "\xff\xfe", "\xfe\xff") || slices.Contains(markdownEndings, extension) || slices.Contains(pageEndings, extension)
 }
 
+// decode also drops what nobody sees, and makes all spaces plain.
 func decode(data []byte) []byte {
 	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data) // it replaces what it cannot read
+	for odd, plain := range map[string]string{"\x00": "", "\u200b": "", "\ufeff": "", "\u00a0": " ", "\u202f": " ", "\u3000": " "} {
+		if bytes.Contains(text, []byte(odd)) {
+			text = bytes.ReplaceAll(text, []byte(odd), []byte(plain))
+		}
+	}
 	return text
 }
 
@@ -95,19 +108,21 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 		}
 	}
 	// Only Markdown has comments of other kinds, and what it shows as code is not hidden.
-	kinds := comments[:2]
-	if !page || markdown {
-		if kinds = comments[:3]; markdown || matter != nil {
-			kinds = comments
-		}
-		if bytes.Contains(rest, []byte("<!--")) || bytes.Contains(rest, []byte("<meta")) {
+	kinds := comments
+	if markdown || matter != nil {
+		kinds = slices.Concat(comments, markdownComments)
+	}
+	if bytes.Contains(rest, []byte("<!--")) || bytes.Contains(rest, []byte("<meta")) {
+		if markdown || !page {
 			rest = fencedCode().ReplaceAll(rest, nil)
+		}
+		if markdown || page { // a comment that is never closed runs to the end
+			rest = append(rest, "-->"...)
 		}
 	}
 	for _, kind := range kinds {
 		for _, comment := range kind().FindAllSubmatch(rest, -1) {
-			s.fields(comment[1])
-			s.match(remarks, comment[1])
+			s.comment(comment[1])
 		}
 	}
 	if markdown || page {
@@ -117,6 +132,11 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 			s.inner("", base64.NewDecoder(base64.StdEncoding, bytes.NewReader(rest[at[1]:])), pictureReach)
 		}
 	}
+}
+
+func (s *search) comment(text []byte) {
+	s.fields(text)
+	s.match(remarks, text)
 }
 
 func (s *search) fields(text []byte) {
