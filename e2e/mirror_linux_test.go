@@ -17,6 +17,8 @@ import (
 var (
 	pathMbit  = flag.Int("mbit", 50, "the rate of the reader's link in BenchmarkMirror")
 	pathLinks = flag.Int("links", 5, "the number of links between the reader and the site in BenchmarkMirror")
+	// With legs, a path through so few routers often doubles back, and so has another length and rate in each run.
+	pathLegs  = flag.String("legs", "0", "the site's legs in BenchmarkMirror")
 	pathDelay = flag.Duration("delay", 500*time.Millisecond, "the delay of those links together, each way")
 )
 
@@ -52,8 +54,8 @@ func BenchmarkMirror(b *testing.B) {
 				w.check(err)
 				w.check(file.Close())
 			}
-			link := w.run(owner, "publish", site)
-			time.Sleep(20 * time.Second) // for the block's legs
+			link := w.run(owner, "publish", site, "--legs", *pathLegs)
+			time.Sleep(10 * time.Second) // for the routes to settle
 			trip, err := reader.Ping(w.ctx, link[len("http://"):len(link)-1])
 			w.check(err)
 			for b.Loop() {
