@@ -7,8 +7,8 @@ import "time"
 // last one that does. The friend takes a train in one piece, and so passes it on
 // as one. See journal/trains.md.
 
-// maxTrain packets fit the processor's cache, and are fewer than heldPerPeer.
-const maxTrain = 128
+// maxTrain packets make a wake-up's cost negligible, and cross the kernel in one piece.
+const maxTrain = 44
 
 // place is a packet's part in a train.
 type place uint8
@@ -51,6 +51,16 @@ func (p *peer) placeInTrain(now time.Duration, size int) place {
 		return endOfTrain
 	}
 	return inTrain
+}
+
+// Foresee takes a look at a datagram that will be received before the next Flush.
+// If it ends a train, the payloads before it need not be copied to wait for it.
+func (e *Endpoint) Foresee(datagram []byte) {
+	if len(datagram) >= packetOverhead && datagram[0] == typePacket {
+		if p, _ := e.addressee(datagram); p != nil {
+			p.endsAhead++
+		}
+	}
 }
 
 // endStrandedTrain wakes the friend if the payload that was to follow is gone or held up.

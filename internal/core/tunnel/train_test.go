@@ -79,3 +79,27 @@ func TestAnIdleTunnelWakesNobody(t *testing.T) {
 		t.Errorf("%d packets woke the friend in a minute; up: %v", waking, b.friends[0].up)
 	}
 }
+
+func TestATrainIsDeliveredInOnePiece(t *testing.T) {
+	t.Parallel()
+	for _, foreseen := range []bool{false, true} {
+		n, a, b := connectForTrains(t, line{mbit: 100, delay: 15 * ms})
+		var train [][]byte
+		n.drop = func(d datagram) bool { train = append(train, d.data); return true }
+		a.send(5 * maxPayload)
+		a.Flush(a.now())
+		if foreseen {
+			b.Foresee(train[len(train)-1])
+		}
+		for i, d := range train {
+			b.Receive(b.now(), a.address, d)
+			want := 0
+			if foreseen || i == len(train)-1 {
+				want = i + 1
+			}
+			if got := int(b.friends[0].delivered); got != want {
+				t.Errorf("foreseen %v: %d payloads were delivered after packet %d of %d", foreseen, got, i+1, len(train))
+			}
+		}
+	}
+}

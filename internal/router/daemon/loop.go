@@ -75,6 +75,9 @@ func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
 			unread = batch[i].Waited
 		}
 		for _, datagram := range batch {
+			n.Tunnels().Foresee(datagram.Data)
+		}
+		for _, datagram := range batch {
 			d.wire.received.add(datagram.Data)
 			if !tunnel.IsPatient(datagram.Data) {
 				unread = datagram.Waited
