@@ -63,7 +63,7 @@ Perfect repair would gain 50 ms at the slowest 1%, and real parity takes bandwid
 
 ## The sender's rules in 0.2.0
 
-Friends need not agree on any of this.
+Friends need not agree on any of this. [Holdups](holdups.md) and [stalls](stalls.md) have since changed the rules on slowing down, packet size and flapping.
 
 | Matter | Rule |
 | --- | --- |
