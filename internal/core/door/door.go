@@ -226,6 +226,9 @@ func (d *Door) greet(end *flow.End, record []byte) bool {
 	case leg.TagKnock:
 		var knock leg.Knock
 		hello, ok := fixed.Cut(message, &knock)
+		if ok && knock.Detour {
+			return d.entry.detour(end, &knock, hello)
+		}
 		return ok && d.herald.knock(end, &knock, hello)
 	case leg.TagPost:
 		if len(message) >= claim.RecordSize {

@@ -25,11 +25,15 @@ type awaited struct {
 	mask     [32]byte
 }
 
-// way is a herald, and how to set out for it.
+// maxDetours bounds the work that one call causes.
+const maxDetours = 4
+
+// way is a herald or a detour, and how to set out for it.
 type way struct {
 	door    claim.Address
 	options flow.Options
 	metric  int
+	detour  bool
 }
 
 func (e *entry) call(c *leg.Client, end *flow.End, header []byte) {
@@ -41,26 +45,51 @@ func (e *entry) call(c *leg.Client, end *flow.End, header []byte) {
 	}
 	e.Note(end, func() Fact { return Fact{Kind: EntryVisit, Guest: c.Name(), Name: call.Name, Role: c.Role()} })
 	e.inTurn(c, end, func() {
-		ways := e.ways(&call, end)
-		tag, width := leg.TagKnock, e.Race+int(call.More)
-		if call.Kind == leg.CallPost {
-			tag, width = leg.TagPost, 1
-		}
-		j := e.join(end, &junction{width: width, next: func() *strand {
-			for len(ways) > 0 {
-				w := ways[0]
-				ways = ways[1:]
-				if ahead := e.knock(w, tag, &call, body); ahead != nil {
-					return &strand{end: ahead}
-				}
-			}
-			return nil
-		}})
+		j := e.race(end, &call, body)
 		if call.Return != (leg.ReturnSecret{}) {
 			token, mask := call.Return.Keys()
 			e.awaiting[token], j.ended = awaited{j, mask}, func() { delete(e.awaiting, token) }
 		}
 	})
+}
+
+// detour does for another entry what that would do for a first try.
+func (e *entry) detour(end *flow.End, knock *leg.Knock, message []byte) bool {
+	call := leg.Call{Wish: knock.Wish}
+	hello, ok := fixed.Cut(message, &call.Heralds)
+	if ok {
+		end.Mask(knock.Mask)
+		e.race(end, &call, hello)
+	}
+	return ok
+}
+
+// race sends a hello or a record on, as its call says.
+func (e *entry) race(end *flow.End, call *leg.Call, body []byte) *junction {
+	ways := e.ways(call.Doors(), &call.Plan, end)
+	tag, width := leg.TagKnock, e.Race+int(call.More)
+	if call.Kind == leg.CallPost {
+		tag, width = leg.TagPost, 1
+	} else if call.Detours > 0 {
+		var doors []claim.Address
+		for pool := e.Census.Pool(); len(doors) < min(int(call.Detours), maxDetours, len(pool)); {
+			doors = append(doors, pool[e.rand.IntN(len(pool))].Address)
+		}
+		for _, w := range e.ways(doors, &call.Plan, end) {
+			w.detour = true
+			ways, width = slices.Insert(ways, 0, w), width+1
+		}
+	}
+	return e.join(end, &junction{width: width, next: func() *strand {
+		for len(ways) > 0 {
+			w := ways[0]
+			ways = ways[1:]
+			if ahead := e.knock(w, tag, call, body); ahead != nil {
+				return &strand{end: ahead}
+			}
+		}
+		return nil
+	}})
 }
 
 // returned takes a flow from a guard.
@@ -76,16 +105,16 @@ func (e *entry) returned(end *flow.End, token leg.ID) {
 	a.junction.lead(&strand{end: end, straight: true})
 }
 
-// ways orders a call's heralds, as its plan says. Those that are hard to reach come last in any case.
-func (e *entry) ways(call *leg.Call, from *flow.End) (ways []way) {
+// ways orders doors as a plan says. Those that are hard to reach come last in any case.
+func (e *entry) ways(doors []claim.Address, plan *leg.Plan, from *flow.End) (ways []way) {
 	// A flow that went back the way its leg came would show the reader's friend which block it reads.
 	const backtracking = claim.MaxMetric
 	came, _, remote := from.Link()
 	if !remote || e.Backtrack {
 		came = leg.Anyone
 	}
-	path := min(call.Path, flow.Stray)
-	for _, door := range call.Doors() {
+	path := min(plan.Path, flow.Stray)
+	for _, door := range doors {
 		var hops [8]route.Hop
 		r := e.Dialer.Table.Route(door, hops[:0])
 		w := way{door: door, options: flow.Options{Path: path}, metric: r.Metric}
@@ -109,7 +138,7 @@ func (e *entry) ways(call *leg.Call, from *flow.End) (ways []way) {
 		}
 		ways = append(ways, w)
 	}
-	if call.Listed {
+	if plan.Listed {
 		for i := range ways {
 			ways[i].metric /= backtracking
 		}
@@ -123,10 +152,13 @@ func (e *entry) knock(w way, tag byte, call *leg.Call, body []byte) *flow.End {
 	if !known {
 		return nil
 	}
-	knock, message := leg.Knock{Wish: call.Wish}, body
+	knock, message := leg.Knock{Wish: call.Wish, Detour: w.detour}, body
 	if tag == leg.TagKnock {
 		_, _ = e.Dialer.Source.Read(knock.Mask[:])
-		message = append(fixed.Append(nil, &knock), body...)
+		if message = fixed.Append(nil, &knock); w.detour {
+			message = fixed.Append(message, &call.Heralds)
+		}
+		message = append(message, body...)
 	}
 	sealed, err := channel.Seal(e.Dialer.Source, &herald, tag, message)
 	if err != nil {

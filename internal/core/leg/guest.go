@@ -74,8 +74,9 @@ type Guest struct {
 
 // score is what has lately gone wrong with a guest.
 type score struct {
-	faults    int // of any kind
-	strays    int // those that were a path's doing
+	faults    int  // of any kind
+	strays    int  // those that were a path's doing
+	pages     bool // pages were lost, so a new leg must pass one
 	heldUntil time.Duration
 	breaks    sched.Budget
 }
@@ -196,8 +197,8 @@ func (g *Guest) run() {
 		return
 	}
 	now, next := g.now(), sched.Never
-	if s := &g.score; now >= s.heldUntil+memory {
-		s.faults, s.strays = 0, 0
+	if s := &g.score; s.faults+s.strays > 0 && now >= s.heldUntil+memory {
+		s.faults, s.strays, s.pages = 0, 0, false
 	}
 	if g.line != nil {
 		next = g.tend(g.line)

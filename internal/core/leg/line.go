@@ -58,6 +58,7 @@ func (g *Guest) tend(l *line) time.Duration {
 	case l.spoiled || silent:
 		g.failures++
 		g.score.strays++
+		g.score.pages = g.score.pages || l.stalled()
 		if !silent {
 			g.score.strays++ // it is no accident
 		}
@@ -90,9 +91,12 @@ func (g *Guest) listen(l *line) time.Duration {
 	}
 	answered, next := l.judge()
 	if answered {
-		l.stage, g.failures, l.shortest = working, 0, min(l.shortest, l.answer.trip)
+		l.shortest = min(l.shortest, l.answer.trip)
 		g.pad(l, l.radiusMS)
 		g.d.Loop.Wake(g.Changed)
+	}
+	if l.stage == proving && l.probe == nil && !l.closed() {
+		l.stage, g.failures = working, 0
 	}
 	return next
 }
@@ -129,12 +133,14 @@ func (g *Guest) welcomed(l *line) {
 		g.score.strays, g.score.heldUntil = 1, max(g.score.heldUntil, g.now()) // or it would be renewed at once
 	}
 	l.stage = proving
-	if g.score.strays == 0 {
+	if g.score.strays == 0 && !g.score.pages {
 		l.stage, g.failures = working, 0
 	}
 	g.ledger.resume(l.welcome.Tethers)
 	l.send(opPong, nil) // any record shows the door that the hello was no replay
-	if l.stage == proving || g.Role != Herald {
+	if g.score.pages {
+		l.ProbePage()
+	} else if l.stage == proving || g.Role != Herald {
 		l.Probe()
 	}
 }

@@ -12,8 +12,8 @@ const (
 	// A probe is as long as a request, or as a page.
 	shortProbe = headerUnit
 	pageProbe  = 56 << 10
-	// A page may stand in a queue for this long between two pieces.
-	pageQueue = 3 * time.Second
+	// A page may stand in a queue for this long between two pieces of its trickle.
+	pageQueue = 1500 * time.Millisecond
 	// A late probe is lost once this many pings, one after another, have overtaken it.
 	overtakers = 2
 )
@@ -81,6 +81,9 @@ func (l *Leg) echo(end *flow.End) {
 func (l *Leg) timeout() time.Duration { return l.rtt.Timeout(leastTimeout, 2*leastTimeout) }
 
 func (l *Leg) late() bool { return l.probe != nil && l.probe.pings > 0 }
+
+// stalled reports whether a page probe has come back in part, and the rest is late.
+func (l *Leg) stalled() bool { return l.late() && l.probe.got >= shortProbe }
 
 func (l *Leg) condemn() {
 	if !l.spoiled {

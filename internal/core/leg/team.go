@@ -122,6 +122,7 @@ func (t *Team) add(seat Seat) {
 	options.FirstHop = func(r route.Route) (flow.Options, bool) { return t.firstHop(m, r) }
 	name := claim.Derive(t.t.secret, "wick guest name 2", []byte{byte(t.Role)}, seat.Door[:])
 	m.Guest = d.Guest(seat.Door, ID(name[:]), options)
+	m.score.pages = slices.ContainsFunc(t.members, func(other *Member) bool { return other.score.pages })
 	t.members = append(t.members, m)
 }
 
@@ -219,6 +220,9 @@ func (t *Team) compare() time.Duration {
 		for _, control := range t.members {
 			if !m.late() || control == m {
 				continue
+			}
+			if l := control.Leg(); l != nil && m.line.stalled() {
+				l.ProbePage() // it may share the path
 			}
 			damning, again := control.Vouches(m.line.probe.moved)
 			if next = min(next, again); damning {

@@ -173,9 +173,11 @@ type Wish struct {
 
 // Plan tells an entry how to reach the heralds. Zero is a first try: the nearest few, by the best paths.
 type Plan struct {
-	More   byte // further heralds to try at once
-	Listed bool // take them in the call's order
-	Path   flow.Path
+	More byte // further heralds to try at once
+	// Detours is how many random doors are to try the heralds too, since a router near the entry may be luring the flows to them.
+	Detours byte
+	Listed  bool // take them in the call's order
+	Path    flow.Path
 }
 
 // CallKind says what follows a Call.
@@ -208,6 +210,8 @@ func (c *Call) Doors() []claim.Address {
 type Knock struct {
 	Wish
 	Mask [32]byte
+	// Detour says that the door is to knock in its turn, at the heralds that come before the hello.
+	Detour bool
 }
 
 // Visit starts a door's branch. The hello follows it.

@@ -73,7 +73,15 @@ func (q *inquiry) acquit(entry *leg.Member) {
 }
 
 // EntriesChanged says that the state of the team of entries may have changed.
-func (r *Reader) EntriesChanged() { r.loop.Wake(&r.inquiry.task) }
+func (r *Reader) EntriesChanged() {
+	r.loop.Wake(&r.inquiry.task)
+	if usable := r.Teams.Entries.Usable(); len(usable) > 0 && usable[0].Sound() {
+		if r.lead != nil && !r.lead.Sound() {
+			r.Moved()
+		}
+		r.lead = usable[0]
+	}
+}
 
 func (q *inquiry) run() {
 	next := sched.Never
@@ -106,7 +114,6 @@ func (q *inquiry) examine(s *suspect) (next time.Duration, over bool) {
 	switch {
 	case len(s.sent) == controls && damning && now >= due:
 		s.entry.Convict()
-		q.Moved()
 		return 0, true
 	case now < due:
 		return min(next, due), false

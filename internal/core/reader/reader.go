@@ -30,15 +30,15 @@ type step struct {
 // steps are a stream's hellos in order. After the last, those from repeatFrom come round again.
 var steps = [...]step{
 	{},
-	{Plan: leg.Plan{More: 1, Listed: true, Path: flow.Vary}},
-	{Plan: leg.Plan{More: 6, Listed: true, Path: flow.Stray}, byHerald: true},
-	{Plan: leg.Plan{More: 6, Listed: true, Path: flow.Stray}},
+	{Plan: leg.Plan{Detours: 1, Listed: true, Path: flow.Vary}},
+	{Plan: leg.Plan{More: 2, Detours: 4, Listed: true, Path: flow.Stray}, byHerald: true},
+	{Plan: leg.Plan{More: 2, Detours: 4, Listed: true, Path: flow.Stray}},
 	{Plan: fallbackPlan, fallback: true, byHerald: true},
 }
 
 const repeatFrom = 2
 
-var fallbackPlan = leg.Plan{More: 1, Listed: true, Path: flow.Stray}
+var fallbackPlan = leg.Plan{Listed: true, Path: flow.Stray}
 
 // Config connects a Reader to the rest of a router.
 type Config struct {
@@ -48,7 +48,7 @@ type Config struct {
 	ByHerald bool // see node.Policy
 	// Holds says whether the router holds a block. An entry must not see who is first to visit a new one.
 	Holds func(claim.Address) bool
-	// Moved is called when hellos have a new entry.
+	// Moved is called when hellos have a new entry, because the last has failed.
 	Moved func()
 }
 
@@ -60,6 +60,7 @@ type Reader struct {
 
 	loop    *sched.Loop
 	rand    *rand.Rand
+	lead    *leg.Member // the entry in use
 	inquiry inquiry
 	misses  misses
 }
@@ -96,7 +97,7 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 		via.Leg().ProbePage()
 	}
 	if !r.inquiry.quick() {
-		step.More = min(step.More, 1) // a slow mesh must not get more hellos for being slow
+		step.More, step.Detours = 0, min(step.Detours, 1) // a slow mesh must not get more hellos for being slow
 	}
 
 	var back leg.Return

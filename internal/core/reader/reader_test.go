@@ -129,8 +129,8 @@ func TestRetriesKeepTheEntryAndTakeOtherWays(t *testing.T) {
 		if retry.entry != first.entry || retry.back.Entry != first.entry || retry.Path == flow.Best || !retry.Listed {
 			t.Errorf("retry %d goes by %v and %+v, and asks for %+v", n, retry.entry, retry.Plan, retry.back)
 		}
-		if retry.More > 1 {
-			t.Errorf("retry %d goes to %d more heralds, though no control has shown that the mesh is quick", n, retry.More)
+		if retry.More+retry.Detours > 1 {
+			t.Errorf("retry %d goes to %d more doors, though no control has shown that the mesh is quick", n, retry.More+retry.Detours)
 		}
 		if retry.Return == (leg.ReturnSecret{}) && retry.back == (leg.Return{Entry: first.entry}) {
 			byHerald++
