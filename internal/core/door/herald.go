@@ -124,12 +124,12 @@ func (h *herald) order(wish *leg.Wish, seats []*seat) {
 			others = append(others, s)
 		}
 	}
-	// A guard that answers with nonsense looks good from here, so retries take its equals in turn.
+	// A guard that answers with nonsense looks good from here, so a retry takes one of its equals, and later ones any.
 	equals := 1
-	for equals < len(picked) && picked[equals].failures == picked[0].failures {
+	for equals < len(picked) && (picked[equals].failures == picked[0].failures || wish.Turn%4 == 3) {
 		equals++
 	}
-	first := int(wish.Turn) % equals
+	first := int(wish.Turn+wish.Turn/4) % equals
 	copy(seats, slices.Concat(picked[first:], picked[:first], others))
 }
 

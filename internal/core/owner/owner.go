@@ -214,7 +214,7 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 	var v leg.Visit
 	hello, ok := fixed.Cut(header, &v)
 	t := o.tethers[v.Tether]
-	if !ok || t == nil || !t.guest.Keeps(over) || t.block.hides() || !o.Directory.CaughtUp() || o.Directory.Outranks(t.block.holder.Block, &t.block.Claim) {
+	if !ok || t == nil || !t.guest.Keeps(over) || o.carriers.passedOver(t.guard) || t.block.hides() || !o.Directory.CaughtUp() || o.Directory.Outranks(t.block.holder.Block, &t.block.Claim) {
 		end.Close()
 		return
 	}

@@ -174,6 +174,12 @@ type carriers struct {
 	task       sched.Task
 }
 
+// passedOver reports whether a guard has failed and another has taken over. Its
+// tethers stay, and heralds would go on choosing them if they brought replies.
+func (c *carriers) passedOver(guard *leg.Member) bool {
+	return guard != nil && !guard.Sound() && slices.ContainsFunc(c.guards, (*leg.Member).Sound)
+}
+
 func (c *carriers) wake() {
 	for _, m := range c.o.Teams.Guards.Members() {
 		m.Wake()
