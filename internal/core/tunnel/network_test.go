@@ -87,7 +87,7 @@ type friend struct {
 	order
 	backlog, received int
 	payloadSize       func(room int) int
-	patience          time.Duration // of each payload that has another behind it
+	leeway            time.Duration // of each payload that has another behind it
 	lastDelivery      time.Duration
 	ups, downs, fresh int
 	changed           time.Duration
@@ -166,7 +166,7 @@ func (r *router) Fill(_ time.Duration, p PeerID, buf []byte) int {
 	f.backlog = max(f.backlog-size, 0)
 	f.fill(buf[:size])
 	if f.backlog > 0 {
-		r.Patient(f.patience)
+		r.Patient(f.leeway)
 	}
 	return size
 }

@@ -87,7 +87,7 @@ func TestSpikesAreNotTakenForOurQueue(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, line %d", name, i), func(t *testing.T) {
 				t.Parallel()
 				n, a, b := connect(t, uint64(i), l, float64(i%2)*l.mbit)
-				a.friends[0].patience = time.Duration(i) * 6 * ms
+				a.friends[0].leeway = time.Duration(i) * 6 * ms
 				saturate(n, a, b, 3*time.Second)
 				s, from := n.spike(shape, true, &a.line, &b.line), n.now
 				used := saturate(n, a, b, 15*time.Second) / s.calmShare(from, n.now)
@@ -195,7 +195,7 @@ func TestTheRateComesBackQuicklyAfterADip(t *testing.T) {
 func TestAnUplinkThatThePathHasDisprovedDoesNotReturn(t *testing.T) {
 	eachSeed(t, 4, func(t *testing.T, seed uint64) {
 		n, a, b := connect(t, seed, line{mbit: 25, delay: 15 * ms, jitter: 2 * ms}, 500)
-		a.friends[0].patience = 12 * ms
+		a.friends[0].leeway = 12 * ms
 		saturate(n, a, b, 3*time.Second)
 		n.run(3 * time.Second)
 		if used := saturate(n, a, b, time.Second); used < 0.9 || a.line.overflows > 0 {

@@ -44,10 +44,10 @@ func (p *peer) placeInTrain(now time.Duration, size int) place {
 	c, t := &p.congestion, &p.train
 	sending := sendingTime(p.wireSize(size), c.rate)
 	sent := max(c.pacer.busyUntil, now) + sending
-	if due := sent + p.endpoint.patience; t.packets == 0 || due < t.dueAt {
+	if due := sent + p.endpoint.leeway; t.packets == 0 || due < t.dueAt {
 		t.dueAt = due
 	}
-	if p.endpoint.patience == 0 || sent+sending > t.dueAt || t.packets+1 >= maxTrain || p.inFlight+size >= c.window {
+	if p.endpoint.leeway == 0 || sent+sending > t.dueAt || t.packets+1 >= maxTrain || p.inFlight+size >= c.window {
 		return endOfTrain
 	}
 	return inTrain

@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-const streamPatience = 12 * ms
+const streamLeeway = 12 * ms
 
 func connectForTrains(t *testing.T, l line) (n *network, a, b *router) {
 	n, a, b = connect(t, 1, l, l.mbit)
 	n.run(time.Second) // until the path's size is known
-	a.friends[0].patience = streamPatience
+	a.friends[0].leeway = streamLeeway
 	return n, a, b
 }
 
@@ -26,14 +26,14 @@ func TestAStreamWakesItsReceiverOnceForATrain(t *testing.T) {
 	}
 }
 
-func TestNoPayloadOutwaitsItsPatience(t *testing.T) {
+func TestNoPayloadOutwaitsItsLeeway(t *testing.T) {
 	t.Parallel()
 	for _, mbit := range []float64{0.5, 10, 100} {
 		l := line{mbit: mbit, delay: 15 * ms}
 		n, a, b := connectForTrains(t, l)
 		a.send(200 << 10)
 		first := lineTime(l, maxPayload)
-		n.expect("the first payload", first+streamPatience+ms, func() bool { return b.friends[0].received > 0 })
+		n.expect("the first payload", first+streamLeeway+ms, func() bool { return b.friends[0].received > 0 })
 		n.drain(a, b, lineTime(l, 200<<10)*21/20)
 	}
 }
@@ -45,7 +45,7 @@ func TestATrainWhoseDataIsWithdrawnStillEnds(t *testing.T) {
 	a.send(1 << 20)
 	n.expect("a burst", ms, func() bool { return a.friends[0].sent > 0 })
 	a.friends[0].backlog = 0
-	n.drain(a, b, l.delay+streamPatience+ms)
+	n.drain(a, b, l.delay+streamLeeway+ms)
 }
 
 func TestATrainSurvivesTheLossOfItsEnd(t *testing.T) {
