@@ -69,7 +69,8 @@ func holderWarnings(status control.Status) (findings []Finding) {
 		if f.Problem != "" && f.Pending == 0 {
 			findings = append(findings, Finding{
 				Blocks, false, fmt.Sprintf("The copy of %s is not in step: %s.", f.Name, f.Problem),
-				fmt.Sprintf("The router keeps trying. Check that it can write to %s, and that the disk has room.", f.Folder),
+				fmt.Sprintf("The router keeps trying. Check that it can write to %s, and that the disk has room. "+
+					"The packaged service needs a BindPaths line for that folder.", f.Folder),
 			})
 		}
 		if len(f.SetAside) > 0 {

@@ -58,7 +58,7 @@ func (d *Daemon) untold(block claim.Address) (n int) {
 func (d *Daemon) keepNotices() {
 	var giving []claim.Address
 	for d.running.Err() == nil {
-		var seen *notices
+		seen := &notices{}
 		var blocks int
 		var heard []claim.Address
 		d.With(func(now time.Duration, n *node.Node) {
@@ -69,9 +69,10 @@ func (d *Daemon) keepNotices() {
 			newSignal().pause(d.running, retryAfter(false))
 			continue
 		}
+		listening := len(seen.owed)+len(seen.awaited)+len(giving) > 0
 		// A notice is a new block, so the directory grows with each.
 		_ = d.await(d.running, func() bool {
-			return d.node.CaughtUp() && (d.notices != seen || d.node.Directory().Len() != blocks)
+			return (d.notices != seen || listening && d.node.Directory().Len() != blocks) && d.node.CaughtUp()
 		})
 	}
 }
