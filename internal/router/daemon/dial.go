@@ -100,6 +100,9 @@ func (c *conn) start(first []byte) int {
 		return 0
 	}
 	early := earlyPart(first)
+	if c.service == holdersService {
+		early = first // a follower's question is safe to repeat
+	}
 	c.attach(c.d.node.Dial(c.d.now(), c.link, c.service, early))
 	c.timer.Stop()
 	c.timer = time.AfterFunc(answerWait, func() {

@@ -169,7 +169,7 @@ func (r siteRouter) Claim(ctx context.Context, block claim.Address) (claim.Claim
 	return claims[0], nil
 }
 
-func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte) (net.Conn, error) {
+func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error) {
 	if err := r.d.awaitClaim(ctx, link.Block); err != nil {
 		return nil, err
 	}
@@ -179,10 +179,14 @@ func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte) (net.
 	}
 	r.d.With(func(time.Duration, *node.Node) {
 		if c.failure == nil {
-			c.start(nil)
+			question = question[c.start(question):]
 			c.stream.Prefer(pick)
 		}
 	})
+	if _, err := c.Write(question); err != nil { // what the hello has not taken along
+		c.Abort()
+		return nil, err
+	}
 	return c, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 const (
 	// A follower asks every one to two of these, so that its visits have no beat to recognise.
 	askEvery = 2 * time.Second
+	// Likewise, this is how often it looks for a first holder that is away.
+	lookEvery = 3 * time.Second
 	// One that is not let in asks ever more rarely, since it may have been retired.
 	longestPause = 5 * time.Minute
 	// A follower whose files have been behind for this long leaves readers to the holder that is ahead.
@@ -33,8 +36,8 @@ type progress struct {
 	pick   byte
 	taken  bool // a digest has been taken since the start
 
-	tag      string // that the last pass left the copy with; empty if it failed
-	passedAt time.Time
+	offered   edition   // the last that the source has answered with
+	matchedAt time.Time // when the copy last had all that the source did
 }
 
 type stage int
@@ -72,27 +75,23 @@ func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken
 // Follow keeps a follower in step until ctx ends.
 func (s *Site) Follow(ctx context.Context) {
 	s.wasWhole() // before the mirror makes its folder again
-	var next byte
-	for first, count, gap := next, s.picks(), askEvery; ctx.Err() == nil; {
-		p, err := s.look(ctx, first, count)
+	for first, gap := byte(0), lookEvery; ctx.Err() == nil; {
+		p, err := s.look(ctx, first)
 		if p != nil {
-			err = s.follow(ctx, p)
-			first, count, gap = 0, s.picks(), askEvery
+			err, gap = s.follow(ctx, p), lookEvery
 			s.noteUnlessOver(ctx, func(p *progress) { p.stage, p.err = looking, err })
 			if err != nil {
-				pause(ctx, askEvery, nil)
+				pause(ctx, lookEvery, nil)
 			}
-			pause(ctx, askEvery/8, nil)
+			pause(ctx, lookEvery/8, nil)
 			continue
 		}
 		whole := s.wasWhole()
-		s.noteUnlessOver(ctx, func(p *progress) { p.ready, p.stage, p.err, p.tag, p.passedAt = whole, alone, err, "", time.Time{} })
+		s.noteUnlessOver(ctx, func(p *progress) { p.ready, p.stage, p.err, p.matchedAt = whole, alone, err, time.Time{} })
 		if b := s.router.State().BlockAt(s.block); b != nil && b.Standing != home.Held || errors.Is(err, errUsedUp) {
 			gap = min(gap*5/4, longestPause)
 		}
-		// From now on one visit at a time will do, each to the next holder.
-		next++
-		first, count = next, 1
+		first += s.picks() // holders that were set up by hand take picks too
 		pause(ctx, gap, nil)
 	}
 }
@@ -123,34 +122,31 @@ func pause(ctx context.Context, least time.Duration, news <-chan struct{}) {
 	}
 }
 
-// look asks several picks at once. It returns the first holder, or else the follower that is furthest ahead of us.
-// Its only error is a refusal.
-func (s *Site) look(ctx context.Context, first, count byte) (best *peer, refusal error) {
+// look asks all holders at once, and returns the first to answer that is ahead of us. Its only error is a refusal.
+func (s *Site) look(ctx context.Context, first byte) (ahead *peer, refusal error) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	for next := range count {
+	for next := range s.picks() {
 		all.Go(func() {
 			p, err := s.reach(ctx, first+next, false)
 			useful := err == nil && s.ahead(ctx, &p.answer)
 			mu.Lock()
 			defer mu.Unlock()
-			if errors.Is(err, errUsedUp) {
+			switch {
+			case errors.Is(err, errUsedUp):
 				refusal = err
-			}
-			if useful && ctx.Err() == nil && (best == nil || p.fromFirst() || p.Heard+p.Copied > best.Heard+best.Copied) {
-				if best, p = p, best; best.fromFirst() {
-					found()
-				}
-			}
-			if p != nil {
+			case useful && ctx.Err() == nil:
+				ahead = p
+				found()
+			case err == nil:
 				p.Close()
 			}
 		})
 	}
 	all.Wait()
-	return best, refusal
+	return ahead, refusal
 }
 
 // ahead reports whether there is anything to get from a holder.
@@ -161,7 +157,7 @@ func (s *Site) ahead(ctx context.Context, a *answer) bool {
 // lacksFiles reports whether another follower has files that are newer than ours, or that ours have lost.
 func (s *Site) lacksFiles(ctx context.Context, a *answer) bool {
 	ours := s.stored()
-	return a.Tag != "" && (a.Copied > ours.Copied || a.Copied >= ours.Heard && a.Tag != s.tag(ctx, s.offer()))
+	return a.Tag != "" && (a.Copied > ours.Copied || a.Copied >= max(ours.Heard, ours.Copied) && !slices.Contains([]string{a.Tag, ours.Tag}, s.tag(ctx, s.offer())))
 }
 
 func (s *Site) offer() home.Offer {
@@ -175,7 +171,7 @@ func (s *Site) offer() home.Offer {
 // It returns only errors that are this router's to mend.
 func (s *Site) follow(ctx context.Context, p *peer) error {
 	defer p.Close()
-	s.note(func(now *progress) { now.source, now.pick = p.Key, p.pick })
+	s.note(func(now *progress) { now.source, now.pick, now.offered = p.Key, p.pick, p.edition })
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -195,7 +191,7 @@ func (s *Site) follow(ctx context.Context, p *peer) error {
 		if s.judge(ctx, &p.answer, files); started && !files {
 			return nil // which ends the mirror
 		}
-		if pause(ctx, askEvery, s.news); s.ask(ctx, p, false) != nil {
+		if pause(ctx, askEvery, s.news); s.ask(ctx, p, false) != nil || p.listen(ctx) != nil {
 			return nil
 		}
 	}
@@ -228,31 +224,38 @@ func (s *Site) announce() {
 	}
 }
 
-// passed takes the mirror's report.
+// passed takes the mirror's report. The mirror asks for lists by itself, so it may have files that no answer has
+// numbered yet. Other followers must be able to get those, even if the source never answers again.
 func (s *Site) passed(result mirror.Result, err error) {
+	var offered edition
 	s.note(func(p *progress) {
-		if err != nil {
-			result.Tag = ""
-		} else {
-			p.passedAt = time.Now()
+		if offered, p.err = p.offered, err; err == nil {
+			p.matchedAt = time.Now()
 		}
-		if result.Tag != p.tag {
-			s.announce()
-		}
-		p.tag, p.err = result.Tag, err
 	})
+	if err != nil || result.Tag == s.stored().Tag && result.Fetched+result.Removed == 0 {
+		return
+	}
+	s.tags.last.Store(nil)
+	s.keep(func(e *edition) {
+		if result.Tag == offered.Tag {
+			e.Copied = offered.Copied
+		} else if result.Tag != e.Tag {
+			e.Copied |= 1
+		}
+		e.Tag = result.Tag
+	})
+	s.announce()
 }
 
 // judge compares the copy with the files of a holder that has just answered.
 func (s *Site) judge(ctx context.Context, a *answer, files bool) {
-	same, whole := false, s.wasWhole()
+	same, whole := !files || a.Tag != "" && a.Tag == s.tag(ctx, s.offer()), s.wasWhole()
 	s.noteUnlessOver(ctx, func(p *progress) {
-		if same = !files || a.Tag != "" && a.Tag == p.tag; same {
-			p.stage, p.err = inStep, nil
-		} else {
-			p.stage = behind
+		if p.offered, p.stage = a.edition, behind; same {
+			p.stage, p.matchedAt = inStep, time.Now()
 		}
-		p.ready = same || time.Since(p.passedAt) < longestLag || a.Lost && whole
+		p.ready = time.Since(p.matchedAt) < longestLag || a.Lost && whole
 	})
 	if same && files {
 		s.keep(func(e *edition) { e.Copied, e.Tag = a.Copied, a.Tag })

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -77,14 +78,26 @@ func (h *holder) Keep(_ claim.Address, stored Stored) {
 	h.stored = stored
 }
 
-func (h *holder) Visit(_ context.Context, link claim.Link, pick byte) (net.Conn, error) {
+func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error) {
 	h.m.mu.Lock()
 	defer h.m.mu.Unlock()
 	other := h.m.up[int(pick)%len(h.m.up)]
 	ours, theirs := net.Pipe()
 	context.AfterFunc(other.alive, func() { theirs.Close() })
-	go other.Answer(other.alive, theirs, link)
+	go other.Answer(other.alive, opened{theirs, io.MultiReader(bytes.NewReader(question), theirs)}, link)
 	return ours, nil
+}
+
+// opened is a connection whose first bytes came with its hello.
+type opened struct {
+	net.Conn
+	io.Reader
+}
+
+func (c opened) Read(p []byte) (int, error) {
+	n, err := c.Reader.Read(p)
+	time.Sleep(250 * time.Millisecond) // the way through the mesh
+	return n, err
 }
 
 func (h *holder) start() *holder {
@@ -174,6 +187,25 @@ func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
 		third.start().serves("after the restore")
 		second.serves("after the restore")
 	})
+}
+
+// The first holder fails at every moment of a change in turn. Whatever one follower has by then, the other gets.
+func TestFollowersAgreeWheneverTheFirstHolderFails(t *testing.T) {
+	for after := time.Duration(0); after < 7*time.Second; after += 250 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			first := newFirst(t)
+			second, third := first.invite(), first.invite()
+			third.serves("one")
+			third.stop()
+			first.put("later")
+			time.Sleep(after)
+			synctest.Wait()
+			first.stop()
+			has := string(must(os.ReadFile(filepath.Join(second.folder, "a.txt"))))
+			third.start().serves(has)
+			second.serves(has)
+		})
+	}
 }
 
 func TestAnEmptiedCopyIsNotServedUntilItIsWholeAgain(t *testing.T) {

@@ -1,8 +1,10 @@
 package holders
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -32,29 +34,37 @@ func (s *Site) key() home.Key { return home.Key(claim.NewSigner(s.following.Key)
 
 // reach asks whichever holder a pick leads to. That may be this router itself.
 func (s *Site) reach(ctx context.Context, pick byte, files bool) (*peer, error) {
-	conn, err := s.router.Visit(ctx, s.following.Invitation(), pick)
+	var question bytes.Buffer
+	if err := s.ask(ctx, &question, files); err != nil {
+		return nil, err
+	}
+	conn, err := s.router.Visit(ctx, s.following.Invitation(), pick, question.Bytes())
 	if err != nil {
 		return nil, err
 	}
 	p := &peer{Conn: conn, pick: pick}
-	if err := s.ask(ctx, p, files); err != nil {
+	if err := p.listen(ctx); err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return p, nil
 }
 
-func (s *Site) ask(ctx context.Context, p *peer, files bool) error {
-	defer context.AfterFunc(ctx, func() { p.Close() })()
+func (s *Site) ask(ctx context.Context, w io.Writer, files bool) error {
 	current, err := s.router.Claim(ctx, s.block)
 	if err != nil {
 		return err
 	}
-	q := question{Files: files, edition: s.have()}
-	q.Key, q.Proof = prove(s.following.Key, &current)
-	if err := send(p, q); err != nil {
-		return err
+	q := question{Files: files}
+	if q.Key, q.Proof = prove(s.following.Key, &current); !files {
+		q.edition = s.have(ctx)
 	}
+	return send(w, q)
+}
+
+// listen waits for the next answer.
+func (p *peer) listen(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { p.Close() })()
 	p.answer = answer{}
 	if err := receive(p, maxAnswer, &p.answer); err != nil {
 		return err
@@ -65,24 +75,26 @@ func (s *Site) ask(ctx context.Context, p *peer, files bool) error {
 }
 
 // have returns the edition that a follower asks from. Without the current claim, that is none.
-func (s *Site) have() edition {
+func (s *Site) have(ctx context.Context) edition {
 	state := s.router.State()
-	if b, f := state.BlockAt(s.block), state.Following(s.block); b == nil || b.Standing != home.Held || f == nil || f.Pending {
+	b, f := state.BlockAt(s.block), state.Following(s.block)
+	if b == nil || b.Standing != home.Held || f == nil || f.Pending {
 		return edition{}
 	}
 	e := s.stored()
+	e.Tag = s.tag(ctx, f.Offer)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e.Tag = s.progress.tag; !s.progress.taken {
+	if !s.progress.taken {
 		e.Digest = home.Key{} // the state may have been changed while the router was off
 	}
 	return e
 }
 
-// picks is how many it takes to reach every holder: the followers, the first, and one that was set up from a backup.
+// picks is how many it takes to reach the first holder and every follower.
 func (s *Site) picks() byte {
 	if b := s.router.State().BlockAt(s.block); b != nil {
-		return byte(len(b.Holders) + 2)
+		return byte(len(b.Holders) + 1)
 	}
 	return 2
 }
@@ -92,7 +104,7 @@ func (s *Site) dialFiles(ctx context.Context) (net.Conn, error) {
 	s.mu.Lock()
 	pick, key := s.progress.pick, s.progress.source
 	s.mu.Unlock()
-	for next := range s.picks() {
+	for next := range s.picks() + 1 {
 		p, err := s.reach(ctx, pick+next, true)
 		if err != nil {
 			return nil, err

@@ -25,8 +25,8 @@ type Router interface {
 	Update(func(*home.State) error) error
 	// Claim returns the best claim that the mesh has on a block.
 	Claim(context.Context, claim.Address) (claim.Claim, error)
-	// Visit connects to Port. Heralds give each pick to another holder, until all have had one.
-	Visit(ctx context.Context, link claim.Link, pick byte) (net.Conn, error)
+	// Visit connects to Port, and sends a question. Heralds give each pick to another holder, until all have had one.
+	Visit(ctx context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error)
 	// Files returns the folder that is published on a port, or nil.
 	Files(claim.Address, home.Port) Files
 	// Keep stores what a Site is to start from next time, and reports a failure itself.
@@ -111,7 +111,7 @@ func (s *Site) present(ctx context.Context, shared *home.Shared, heard uint64) e
 	e := s.keep(func(e *edition) {
 		const last = 1 << 62 // so that no follower can make the count wrap
 		if heard = min(heard, last); digest != e.Digest || tag != "" && tag != e.Tag || heard > e.Heard {
-			number := max(e.Heard, heard) + 1
+			number := max(e.Heard, heard) | 1 + 1
 			*e = edition{number, digest, number, tag}
 		}
 	})

@@ -54,7 +54,7 @@ func (s *Site) Following() *control.Following {
 	if p.stage == behind {
 		f.BytesLeft, f.Pending = copied.AllBytes-copied.Bytes, copied.Pending
 	}
-	if p.err != nil {
+	if p.err != nil && p.stage != inStep {
 		f.Problem = p.err.Error()
 	}
 	if errors.Is(p.err, errUsedUp) {

@@ -42,6 +42,7 @@ type answer struct {
 func (a *answer) fromFirst() bool { return a.Key == home.Key{} }
 
 // An edition is how far a holder has come. The first holder counts its changes, since a clock would identify its machine.
+// Its numbers are even. A follower's odd Copied says that its files are later than those of the number before.
 type edition struct {
 	Heard  uint64   `json:"heard,omitempty"`  // the number of its links
 	Digest home.Key `json:"digest,omitzero"`  // of its home.Shared
