@@ -20,6 +20,9 @@ const (
 	askEvery = 2 * time.Second
 	// Likewise, this is how often it looks for a first holder that is away.
 	lookEvery = 3 * time.Second
+	// A follower that returns looks this often and this long before it takes the others to be away.
+	leastLooks  = 3
+	leastSearch = 5 * time.Second
 	// One that is not let in asks ever more rarely, since it may have been retired.
 	longestPause = 5 * time.Minute
 	// A follower whose files have been behind for this long leaves readers to the holder that is ahead.
@@ -75,8 +78,8 @@ func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken
 // Follow keeps a follower in step until ctx ends.
 func (s *Site) Follow(ctx context.Context) {
 	s.wasWhole() // before the mirror makes its folder again
-	for first, gap := byte(0), lookEvery; ctx.Err() == nil; {
-		p, err := s.look(ctx, first)
+	for gap := lookEvery; ctx.Err() == nil; {
+		p, err := s.search(ctx)
 		if p != nil {
 			err, gap = s.follow(ctx, p), lookEvery
 			s.noteUnlessOver(ctx, func(p *progress) { p.stage, p.err = looking, err })
@@ -91,7 +94,6 @@ func (s *Site) Follow(ctx context.Context) {
 		if b := s.router.State().BlockAt(s.block); b != nil && b.Standing != home.Held || errors.Is(err, errUsedUp) {
 			gap = min(gap*5/4, longestPause)
 		}
-		first += s.picks() // holders that were set up by hand take picks too
 		pause(ctx, gap, nil)
 	}
 }
@@ -120,6 +122,26 @@ func pause(ctx context.Context, least time.Duration, news <-chan struct{}) {
 	case <-news:
 	case <-time.After(least + rand.N(least)):
 	}
+}
+
+// search looks once while the copy is being served. Before that it must be sure that nobody is ahead, and
+// one look can miss a holder: a herald passes the pick of one that has just failed to any other.
+func (s *Site) search(ctx context.Context) (*peer, error) {
+	began := time.Now()
+	for looks := 1; ; looks++ {
+		p, err := s.look(ctx, byte(rand.Uint32()))
+		sure := looks >= leastLooks && time.Since(began) >= leastSearch || time.Since(began) >= longestLag
+		if p != nil || err != nil || sure || s.settled() || ctx.Err() != nil {
+			return p, err
+		}
+		pause(ctx, lookEvery/8, nil)
+	}
+}
+
+func (s *Site) settled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress.ready || s.progress.stage == alone
 }
 
 // look asks all holders at once, and returns the first to answer that is ahead of us. Its only error is a refusal.

@@ -46,6 +46,7 @@ type holder struct {
 	// The mesh's lock guards these.
 	state  *home.State
 	stored Stored
+	misled int // so many of its visits lead back to itself
 }
 
 func (h *holder) State() *home.State {
@@ -82,9 +83,13 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question [
 	h.m.mu.Lock()
 	defer h.m.mu.Unlock()
 	other := h.m.up[int(pick)%len(h.m.up)]
+	if h.misled > 0 {
+		other = h
+		h.misled--
+	}
 	ours, theirs := net.Pipe()
 	context.AfterFunc(other.alive, func() { theirs.Close() })
-	go other.Answer(other.alive, opened{theirs, io.MultiReader(bytes.NewReader(question), theirs)}, link)
+	go other.Answer(other.alive, opened{theirs, io.MultiReader(bytes.NewReader(question), theirs), other.alive.Done()}, link)
 	return ours, nil
 }
 
@@ -92,11 +97,15 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question [
 type opened struct {
 	net.Conn
 	io.Reader
+	over <-chan struct{}
 }
 
 func (c opened) Read(p []byte) (int, error) {
 	n, err := c.Reader.Read(p)
-	time.Sleep(250 * time.Millisecond) // the way through the mesh
+	select {
+	case <-time.After(250 * time.Millisecond): // the way through the mesh
+	case <-c.over:
+	}
 	return n, err
 }
 
@@ -206,6 +215,25 @@ func TestFollowersAgreeWheneverTheFirstHolderFails(t *testing.T) {
 			second.serves(has)
 		})
 	}
+}
+
+func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		third.stop()
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		third.misled = 2 * int(third.picks())
+		for third.start(); !third.Ready(); {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if got := must(os.ReadFile(filepath.Join(third.folder, "a.txt"))); string(got) != "later" {
+			t.Errorf("it serves %q", got)
+		}
+	})
 }
 
 func TestAnEmptiedCopyIsNotServedUntilItIsWholeAgain(t *testing.T) {
