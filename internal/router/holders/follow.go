@@ -129,7 +129,7 @@ func pause(ctx context.Context, least time.Duration, news <-chan struct{}) {
 func (s *Site) search(ctx context.Context) (*peer, error) {
 	began := time.Now()
 	for looks := 1; ; looks++ {
-		p, err := s.look(ctx, byte(rand.Uint32()))
+		p, err := s.look(ctx, rand.N[byte](255-home.MaxHolders))
 		sure := looks >= leastLooks && time.Since(began) >= leastSearch || time.Since(began) >= longestLag
 		if p != nil || err != nil || sure || s.settled() || ctx.Err() != nil {
 			return p, err

@@ -8,7 +8,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,6 +45,8 @@ type holder struct {
 	files  *folder.Handler
 	stop   func()
 	alive  context.Context
+	// onlyFiles has it serve its folder, and answer no other question.
+	onlyFiles atomic.Bool
 	// The mesh's lock guards these.
 	state  *home.State
 	stored Stored
@@ -82,14 +86,25 @@ func (h *holder) Keep(_ claim.Address, stored Stored) {
 func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error) {
 	h.m.mu.Lock()
 	defer h.m.mu.Unlock()
-	other := h.m.up[int(pick)%len(h.m.up)]
+	// As at a herald, a hello goes on to the next holder if one does not know its pass.
+	at := int(pick) % len(h.m.up)
+	ring := slices.Concat(h.m.up[at:], h.m.up[:at])
+	at = slices.IndexFunc(ring, func(other *holder) bool {
+		return len(other.state.Blocks) > 0 && other.state.Blocks[0].HolderWith(link) != nil
+	})
+	if at < 0 {
+		return nil, errors.New("no holder answers")
+	}
+	other := ring[at]
 	if h.misled > 0 {
 		other = h
 		h.misled--
 	}
 	ours, theirs := net.Pipe()
 	context.AfterFunc(other.alive, func() { theirs.Close() })
-	go other.Answer(other.alive, opened{theirs, io.MultiReader(bytes.NewReader(question), theirs), other.alive.Done()}, link)
+	go other.Answer(other.alive, opened{theirs, io.MultiReader(bytes.NewReader(question), theirs), other.alive.Done(), func() bool {
+		return other.onlyFiles.Load() && !bytes.Contains(question, []byte(`"files"`))
+	}}, link)
 	return ours, nil
 }
 
@@ -97,11 +112,15 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question [
 type opened struct {
 	net.Conn
 	io.Reader
-	over <-chan struct{}
+	over  <-chan struct{}
+	stuck func() bool
 }
 
 func (c opened) Read(p []byte) (int, error) {
 	n, err := c.Reader.Read(p)
+	if c.stuck() {
+		<-c.over
+	}
 	select {
 	case <-time.After(250 * time.Millisecond): // the way through the mesh
 	case <-c.over:
@@ -215,6 +234,21 @@ func TestFollowersAgreeWheneverTheFirstHolderFails(t *testing.T) {
 			second.serves(has)
 		})
 	}
+}
+
+func TestFilesArePassedOnEvenIfTheirNumberNeverCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, third := first.invite(), first.invite()
+		third.serves("one")
+		third.stop()
+		first.onlyFiles.Store(true)
+		time.Sleep(time.Second)
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		third.start().serves("later")
+	})
 }
 
 func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
