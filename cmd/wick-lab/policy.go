@@ -24,7 +24,7 @@ func policyFlags(cmd *cobra.Command, policy *node.Policy) {
 	flags.BoolVar(&policy.Backtrack, "backtrack", false, "policy: an entry may use the link that its guest came by")
 	flags.IntVar(&policy.Race, "race", 0, "policy: heralds that an entry tries at once")
 	flags.DurationVar(&policy.Keepalive, "keepalive", 0, "policy: mean gap between keepalives on first legs")
-	flags.DurationVar(&policy.SelfTest, "self-test", 0, "policy: mean gap between an owner's tests; negative for none")
+	flags.DurationVar(&policy.SelfTest, "self-test", 0, "policy: mean gap between an owner's polls, which may set off a test; negative for none")
 }
 
 func checkHiding(legs int, policy node.Policy) error {

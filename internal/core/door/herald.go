@@ -38,6 +38,8 @@ type seat struct {
 	failedAt time.Duration
 	askedAt  time.Duration // when it was given the oldest hello that it has not answered, or 0
 	trip     time.Duration // that its last reply took
+
+	troubledUntil time.Duration // see noteTrouble
 }
 
 func (h *herald) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
@@ -144,6 +146,7 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 		return false
 	}
 	h.Note(end, func() Fact { return Fact{Kind: HeraldVisit, Block: seats[0].block} })
+	h.noteTrouble(&wish, seats)
 	var tried []*leg.Leg
 	h.join(end, &junction{width: 1, holds: true, next: func() *strand {
 		seats := h.admitted(&wish, hello, gates)
@@ -160,10 +163,13 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	return true
 }
 
-// answerControl replies to a hello that is sealed to this door itself. That is how a reader tests its entry.
+// answerControl replies to a hello that is sealed to this door itself. That is how a
+// reader tests its entry, and how an owner polls.
 func (h *herald) answerControl(end *flow.End, hello []byte) {
-	if c, _, err := channel.Answer(end, h.Dialer.Source, h.key, hello); err == nil {
-		c.Send(make([]byte, leg.ControlReplySize))
+	if c, content, err := channel.Answer(end, h.Dialer.Source, h.key, hello); err == nil {
+		var poll leg.Poll
+		fixed.Cut(content, &poll)
+		c.Send(h.bulletin(&poll))
 	}
 }
 

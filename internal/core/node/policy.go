@@ -36,7 +36,7 @@ type Policy struct {
 	Wait  time.Duration // bound of a router's secret addition to the padding; negative for none
 
 	Keepalive time.Duration // mean gap between probes on a router's own legs
-	SelfTest  time.Duration // mean gap between an owner's tests; negative for none
+	SelfTest  time.Duration // mean gap between an owner's polls of a block's herald, which may set off a test; negative for none
 
 	// FirstGuard stands in for the first draw of a guard, and PostAt for the door at which records enter.
 	FirstGuard, PostAt claim.Address

@@ -89,6 +89,7 @@ type Owner struct {
 	unready  int // blocks whose tethers have not been worked out yet
 	open     int // blocks with no legs
 	carriers carriers
+	poller   poller
 	tester   tester
 }
 
@@ -99,6 +100,7 @@ func New(config Config) *Owner {
 		blocks: map[claim.Address]*block{}, tethers: map[leg.ID]*tether{},
 	}
 	o.carriers.o, o.carriers.task.Run = o, o.carriers.review
+	o.poller.o, o.poller.task.Run = o, o.poller.run
 	o.tester.o, o.tester.task.Run = o, o.tester.run
 	return o
 }
@@ -129,7 +131,7 @@ func (o *Owner) Hold(h Holding) {
 	o.countOpen(b, 1)
 	o.Sessions.Review(address, h.Admits)
 	o.loop.Wake(&b.task)
-	o.tester.plan()
+	o.poller.plan()
 }
 
 func (o *Owner) countOpen(b *block, by int) {

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -18,8 +17,8 @@ const (
 	legsInATest = 12
 )
 
-// tester finds out a guard that passes no sessions, which nothing else would
-// show an owner. It pings one of the owner's blocks through another guard, so
+// tester finds out whether a guard passes no sessions, when the poller has
+// found a reason to ask. It pings one of the owner's blocks through another guard, so
 // the one under test cannot tell the ping from a reader's.
 //
 // Every ping is a chance for a herald and a friend to compare notes. So the
@@ -47,38 +46,32 @@ func (w testWay) End() *flow.End         { return w.end }
 func (w testWay) LegTrip() time.Duration { return w.via.RoundTrip() }
 func (testWay) Answered()                {}
 
-// plan makes sure that a test is due.
-func (t *tester) plan() {
-	if t.dueAt == 0 {
-		t.postpone()
+// test begins to test a block's guard, unless a test is under way.
+func (t *tester) test(b *block) {
+	if t.ping == nil {
+		t.block = b
+		t.start()
 	}
 }
 
-// postpone gives up the test under way. New tethers need time to reach their heralds.
-func (t *tester) postpone() {
-	o := t.o
+// stop gives up the test under way.
+func (t *tester) stop() {
 	if t.ping != nil {
 		t.ping.Abort()
 	}
-	t.ping, t.second, t.dueAt = nil, false, 0
-	if o.SelfTest > 0 && len(o.order) > 0 {
-		t.dueAt = o.loop.Now() + sched.Between(o.rand, o.SelfTest*2/3, o.SelfTest*4/3)
-		o.loop.At(&t.task, t.dueAt)
-	}
+	t.ping, t.second = nil, false
 }
 
 func (t *tester) run() {
 	now := t.o.loop.Now()
 	switch {
-	case t.dueAt == 0:
-	case t.ping != nil && t.ping.Established():
+	case t.ping == nil:
+	case t.ping.Established():
 		t.rtt.Observe(now - t.sent)
 		t.failures = 0
-		t.postpone()
+		t.stop()
 	case now < t.dueAt:
 		t.o.loop.At(&t.task, t.dueAt)
-	case t.ping == nil:
-		t.start()
 	case !t.second:
 		t.ping.Abort()
 		t.second = true
@@ -98,7 +91,7 @@ func (t *tester) judge() {
 		t.o.loop.At(&t.task, min(next, until))
 		return
 	}
-	t.postpone()
+	t.stop()
 }
 
 // failed blames the guard. If the last test failed too, the named heralds may be at fault,
@@ -112,32 +105,21 @@ func (t *tester) failed() {
 }
 
 func (t *tester) start() {
-	o := t.o
+	o, b := t.o, t.block
 	usable := o.Teams.Guards.Usable()
-	i := slices.IndexFunc(o.order, func(b *block) bool { return b.Legs == 2 && b.spread && b.reachable() })
-	if i < 0 || len(usable) == 0 || t.second && usable[0] != t.tested {
-		t.postpone()
+	if b.stopped || !b.testable() || len(usable) == 0 || t.second && usable[0] != t.tested {
+		t.stop()
 		return
 	}
-	b := o.order[i]
-	heralds := slices.DeleteFunc(slices.Clone(b.heralds), b.lost)
-	if len(heralds) == 0 {
-		t.postpone()
-		return
-	}
-	via := usable[min(1, len(usable)-1)]
+	via, heralds := usable[min(1, len(usable)-1)], slices.DeleteFunc(slices.Clone(b.heralds), b.lost)
 	if !t.second {
-		// By a secret order, or a stranger could mint the door that comes first.
-		heralds = []claim.Address{slices.MinFunc(heralds, func(a, b claim.Address) int {
-			x, y := claim.Derive(o.Secret, "wick test herald 1", a[:]), claim.Derive(o.Secret, "wick test herald 1", b[:])
-			return bytes.Compare(x[:], y[:])
-		})}
+		heralds = []claim.Address{b.testHerald()}
 	} else if i := slices.IndexFunc(o.Teams.Guards.Members(), func(m *leg.Member) bool { return m != usable[0] && m != via && m.Sound() }); i >= 0 {
 		via = o.Teams.Guards.Members()[i] // or a standby could promote itself
 	}
 
 	link := claim.Link{Block: b.holder.Block, Secret: b.Secret, Pass: b.holder.Probe}
-	t.block, t.tested, t.via, t.sent = b, usable[0], via, o.loop.Now()
+	t.tested, t.via, t.sent = usable[0], via, o.loop.Now()
 	if t.second {
 		via.Probe()
 	}

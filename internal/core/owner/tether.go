@@ -223,7 +223,7 @@ func (c *carriers) review() {
 	}
 	if !slices.Equal(guards, c.guards) {
 		c.guards = guards
-		o.tester.postpone()
+		o.tester.stop()
 		o.Review()
 	}
 	o.Changed()

@@ -1,0 +1,123 @@
+package owner
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// Up to this many blocks are each polled once in Policy.SelfTest. More take longer.
+	pollsARound = 4
+	// A poll that does not find its tether is repeated after pollAgain. Repairs
+	// take a moment, so only missesAllowed in a row are a reason for a test.
+	pollAgain     = 2 * time.Second
+	missesAllowed = 3
+)
+
+// poller decides when a block needs a test. A test shows the block to a standby
+// guard, and when its owner is up to a herald. So the owner only polls a herald
+// for its bulletin, which names no block, until that shows that readers are failing.
+type poller struct {
+	o     *Owner
+	turn  int
+	dueAt time.Duration
+	task  sched.Task
+
+	// The last poll.
+	channel *channel.Channel // nil once it is over
+	poll    leg.Poll
+	tether  *tether
+	misses  int
+}
+
+// plan makes sure that a poll is due.
+func (p *poller) plan() {
+	if o := p.o; p.dueAt == 0 && o.SelfTest > 0 && len(o.order) > 0 {
+		gap := o.SelfTest / time.Duration(min(len(o.order), pollsARound))
+		p.dueAt = o.loop.Now() + sched.Between(o.rand, gap*2/3, gap*4/3)
+		o.loop.At(&p.task, p.dueAt)
+	}
+}
+
+func (p *poller) run() {
+	now := p.o.loop.Now()
+	if p.channel != nil {
+		if bulletin, answered := p.channel.Next(); answered || now >= p.dueAt {
+			p.conclude(bulletin)
+		}
+	}
+	if p.dueAt != 0 && now >= p.dueAt {
+		p.dueAt = 0
+		p.start()
+	}
+	if p.plan(); p.dueAt != 0 {
+		p.o.loop.At(&p.task, p.dueAt)
+	}
+}
+
+// conclude reads a bulletin. Unless the poll is to be repeated, the next has yet to be planned.
+func (p *poller) conclude(bulletin []byte) {
+	t := p.tether
+	p.channel.End.Close()
+	p.channel = nil
+	switch {
+	case p.o.tethers[t.id] != t, p.poll.Mark(t.id, false).In(bulletin):
+	case p.poll.Mark(t.id, true).In(bulletin), p.misses >= missesAllowed:
+		p.o.tester.test(t.block)
+	default:
+		p.misses++
+		return
+	}
+	p.misses, p.dueAt = 0, 0
+}
+
+// start polls a herald of the next block, by way of a standby guard.
+func (p *poller) start() {
+	o := p.o
+	usable := o.Teams.Guards.Usable()
+	blocks := slices.DeleteFunc(slices.Clone(o.order), func(b *block) bool { return !b.testable() })
+	if len(blocks) == 0 || len(usable) == 0 {
+		return
+	}
+	if p.misses == 0 {
+		p.turn++
+	}
+	b := blocks[p.turn%len(blocks)]
+	herald := b.testHerald()
+	i := slices.IndexFunc(b.tethers, func(t *tether) bool { return t.herald == herald && t.guard == usable[0] })
+	door, known := o.Dialer.Claim(herald)
+	if i < 0 || !known {
+		return
+	}
+	p.poll.Wanted = true
+	call := &leg.Call{Heralds: [claim.MaxHeralds]claim.Address{herald}}
+	for _, noise := range [][]byte{p.poll.Salt[:], call.Name[:], call.Proof[:]} {
+		_, _ = o.Dialer.Source.Read(noise)
+	}
+	if c, hello, err := channel.Begin(o.Dialer.Source, &door, 0, fixed.Append(nil, &p.poll)); err == nil {
+		via := usable[min(1, len(usable)-1)]
+		c.End, p.dueAt = via.Call(call, hello), o.loop.Now()+max(pollAgain, legsInATest*via.RoundTrip())
+		c.End.Watch(&p.task)
+		p.channel, p.tether = c, b.tethers[i]
+	}
+}
+
+func (b *block) testable() bool {
+	return b.Legs == 2 && b.spread && b.reachable() && slices.ContainsFunc(b.heralds, b.o.Census.Reaches)
+}
+
+// testHerald returns the first of a testable block's heralds that can be reached. The
+// order is secret, or a stranger could mint the door that comes first.
+func (b *block) testHerald() claim.Address {
+	return slices.MinFunc(slices.DeleteFunc(slices.Clone(b.heralds), b.lost), func(one, other claim.Address) int {
+		x, y := claim.Derive(b.o.Secret, "wick test herald 1", one[:]), claim.Derive(b.o.Secret, "wick test herald 1", other[:])
+		return bytes.Compare(x[:], y[:])
+	})
+}
