@@ -164,7 +164,20 @@ func TestAnOwnersVisitsToItsBlockDoNotPassItsEntry(t *testing.T) {
 		}
 	}).start()
 	owner := m.routers[0]
-	owner.fetch(owner.claim(2), 1).from(owner, promised)
+	block := owner.claim(2)
+	m.run(time.Second)
+	seenBy = nil
+	atHome := owner.fetch(block, 50).from(owner, promised)
+	if len(seenBy) > 0 {
+		t.Errorf("the first visit went to %v", seenBy)
+	}
+	for _, other := range m.routers[1:] {
+		if took := other.fetch(block, 50).from(owner, promised); took > 3*atHome || atHome > 3*took {
+			t.Errorf("the owner's page took %v, and a stranger's %v", atHome, took)
+		}
+	}
+	seenBy = nil
+	owner.fetch(block, 1).from(owner, promised)
 	if len(seenBy) == 0 || slices.ContainsFunc(seenBy, func(a claim.Address) bool { return !slices.Contains(owner.node.Guards(), a) }) {
 		t.Errorf("the owner's calls went to %v, and its guards are %v", seenBy, owner.node.Guards())
 	}

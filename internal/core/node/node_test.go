@@ -270,19 +270,32 @@ func FuzzSplitPayload(f *testing.F) {
 	})
 }
 
-func TestSelfTestsLeaveNothingBehind(t *testing.T) {
+func TestSelfTestsWaitForAFailingReaderAndLeaveNothingBehind(t *testing.T) {
 	m := newMesh(t, 24, 1).start()
-	owner := m.routers[0]
-	m.routers[12].fetch(owner.claim(2), 50).from(owner, promised)
+	owner, reader := m.routers[0], m.routers[12]
+	holding, admitted := m.holding(m.secret(), 1, 2), true
+	holding.Admits = func(claim.Link) bool { return admitted }
+	block := owner.hold(holding)
+	reader.fetch(block, 50).from(owner, promised)
 	idle := func() bool {
 		return !slices.ContainsFunc(m.routers, func(r *router) bool {
 			status := r.node.Status()
 			return status.Streams != 0 || status.QueuedBytes != 0 || status.Malformed != 0
 		})
 	}
+	underTest := func() bool { return owner.node.Status().Streams > 0 }
 	m.must("an idle mesh", 5*time.Second, idle)
+	if m.until(10*time.Minute, underTest) {
+		t.Error("the owner tested a block that nobody fails to reach")
+	}
+	admitted = false
+	failing := reader.node.Dial(m.loop.Now(), claim.Link{Block: block}, web, nil)
+	reader.flush()
+	m.run(20 * time.Second)
+	failing.Abort()
+	reader.flush()
 	for range 3 {
-		m.must("a self-test", 10*time.Minute, func() bool { return owner.node.Status().Streams > 0 })
+		m.must("a self-test", 10*time.Minute, underTest)
 		m.must("an idle mesh", 5*time.Second, idle)
 	}
 }

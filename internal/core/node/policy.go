@@ -30,6 +30,10 @@ type Policy struct {
 	ByHerald bool
 	Race     int // how many heralds an entry tries at once
 
+	// NoHome sends an owner's visits to its new block through the mesh. It is off because observers
+	// can then blame the first visitor, and is for the lab's control; see journal/first-visits.md.
+	NoHome bool
+
 	// NoPad leaves legs unpadded. It is quicker, and off because a router on a
 	// leg can then time how near the guest is.
 	NoPad bool

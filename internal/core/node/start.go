@@ -174,7 +174,7 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 	n.teams = leg.NewTeams(n.dialer, n.census, c.Secret, guards, entries, n.saveSoon)
 
 	n.owner = owner.New(owner.Config{
-		Policy:  owner.Policy{Heralds: p.Heralds, Keepalive: p.Keepalive, SelfTest: p.SelfTest, Draw: p.Draw, PostAt: p.PostAt},
+		Policy:  owner.Policy{Heralds: p.Heralds, Keepalive: p.Keepalive, SelfTest: p.SelfTest, Draw: p.Draw, PostAt: p.PostAt, NoHome: p.NoHome},
 		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, Teams: n.teams, Census: n.census,
 		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed,
 	})
@@ -198,6 +198,9 @@ func (n *Node) send(link claim.Link, try session.Try, seal func(session.Note) []
 	record, ok := n.directory.Get(link.Block)
 	if !ok {
 		return nil
+	}
+	if way := n.owner.VisitAtHome(link.Block, try, seal); way != nil {
+		return way
 	}
 	way := n.reader.Send(link, record, try, seal)
 	if way != nil {

@@ -40,6 +40,7 @@ type block struct {
 	heralds []claim.Address
 	spread  bool // the directory has that beacon
 	signed  bool // this router has signed one since Legs was set
+	newFor  int  // how many more visits it takes until the block is no longer new; see VisitAtHome
 	salt    claim.Salt
 	mendAt  time.Duration // when heralds that are lost or too few are replaced
 	renewAt time.Duration
@@ -128,6 +129,11 @@ func (b *block) run() {
 
 // hides reports whether the block must do nothing that would show an island that its owner is there.
 func (b *block) hides() bool { return b.StayDark && b.o.Census.InIsland() }
+
+// answers reports whether hellos may be served. A router that has not caught up may be holding a replaced claim.
+func (b *block) answers() bool {
+	return !b.hides() && b.o.Directory.CaughtUp() && !b.o.Directory.Outranks(b.holder.Block, &b.Claim)
+}
 
 // HeraldsAmong returns how many heralds a block should have among so many doors.
 // More shorten paths, which a small mesh has no need of.
@@ -221,7 +227,7 @@ func (b *block) sign(heralds func() []claim.Address) {
 	}
 	price := 0
 	if !o.Directory.Has(b.holder.Block) {
-		price = o.Directory.Price()
+		price, b.newFor = o.Directory.Price(), newVisits
 	}
 	if paid := b.salt.Grind(b.holder.Block, price, grindSteps); paid {
 		b.signed = true

@@ -53,6 +53,7 @@ type Policy struct {
 	SelfTest  time.Duration
 	Draw      func(block claim.Address, heralds []claim.Address) []claim.Address
 	PostAt    claim.Address
+	NoHome    bool
 }
 
 // Directory is what an owner may do with its router's directory: only read.
@@ -209,18 +210,17 @@ func (o *Owner) GuardsChanged() {
 // Complete reports whether every block's tethers have been given to the guards.
 func (o *Owner) Complete() bool { return o.unready == 0 }
 
-// Visit takes a hello that has come down a tether. A router that has not caught
-// up may be holding a replaced claim, so it answers nobody. A door that names
-// another's tether is asking which blocks are here, and gets no answer either.
+// Visit takes a hello that has come down a tether. A door that names
+// another's tether is asking which blocks are here, and gets no answer.
 func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 	var v leg.Visit
 	hello, ok := fixed.Cut(header, &v)
 	t := o.tethers[v.Tether]
-	if !ok || t == nil || !t.guest.Keeps(over) || o.carriers.passedOver(t.guard) || t.block.hides() || !o.Directory.CaughtUp() || o.Directory.Outranks(t.block.holder.Block, &t.block.Claim) {
+	if !ok || t == nil || !t.guest.Keeps(over) || o.carriers.passedOver(t.guard) || !t.block.answers() {
 		end.Close()
 		return
 	}
-	o.Sessions.Serve(end, hello, &t.block.holder, t.herald, func(back *session.Note, stalled bool) {
+	s := o.Sessions.Serve(end, hello, &t.block.holder, t.herald, func(back *session.Note, stalled bool) {
 		if back != nil && t.guard != nil {
 			end.WriteRecord(back[:])
 		}
@@ -228,4 +228,7 @@ func (o *Owner) Visit(end *flow.End, over *leg.Leg, header []byte) {
 			over.ProbePage()
 		}
 	})
+	if s != nil && t.block.newFor > 0 {
+		t.block.newFor--
+	}
 }

@@ -350,8 +350,18 @@ func TestOwnersThatDoNotPadShowWhatTheyRead(t *testing.T) {
 func TestFirstVisitsNameOwnersThatDoNotPad(t *testing.T) {
 	_, r := run(t, 2, func(s *study.Study) {
 		s.ClaimLate, s.OwnVisit, s.Probes, s.Options.Hiding.NoPad = true, true, 0, true
+		s.Options.Hiding.NoHome = true
 	})
 	namesAtLeast(t, r, 0.03, "flows-first-visit")
+}
+
+func TestFirstVisitsThatStayAtHomeNameNobody(t *testing.T) {
+	_, r := run(t, 2, func(s *study.Study) {
+		s.ClaimLate, s.OwnVisit, s.Probes, s.Options.Hiding.NoPad = true, true, 0, true
+	})
+	if share := r.Naming["flows-first-visit"].All; share.Value > 0 {
+		t.Errorf("first visits named %v", share)
+	}
 }
 
 func TestStrangersCannotTraceAnUnlistedBlock(t *testing.T) {

@@ -1,0 +1,53 @@
+package owner
+
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/sched"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+const (
+	// A new block's first visitor is its owner, so its owner's visits stay in the
+	// router until others have made newVisits.
+	newVisits = 16
+	// A hello that has failed homeTries times there may be for another holder.
+	homeTries = 2
+	// tripsInAVisit is about how many round trips to a guard a visit to any site takes.
+	tripsInAVisit = 3
+)
+
+// homeWay is the flow of a visit that stays in the router.
+type homeWay struct {
+	end  *flow.End
+	trip time.Duration
+}
+
+func (w homeWay) End() *flow.End         { return w.end }
+func (w homeWay) LegTrip() time.Duration { return w.trip }
+func (homeWay) Answered()                {}
+
+// VisitAtHome serves the router's own hello to a new block of its own, and returns nil for any other.
+// The answer is as late as one from the mesh, or a page could time which sites its reader owns.
+func (o *Owner) VisitAtHome(address claim.Address, try session.Try, seal func(session.Note) []byte) session.Way {
+	b, guards := o.blocks[address], o.Teams.Guards.Usable()
+	forHolders := try.Service == session.Service{Kind: session.TCP}
+	if b == nil || b.newFor == 0 || o.NoHome || try.Retry >= homeTries || forHolders || len(guards) == 0 || !b.answers() {
+		return nil
+	}
+	trip := max(guards[0].RoundTrip(), guards[0].LastTrip())
+	near, far := o.Dialer.Flows.Pipe()
+	near.Lag(tripsInAVisit*trip/2 + time.Duration(o.rand.Int64N(int64(trip)/8+1)))
+	far.Lag(near.Lagging())
+	hello := seal(session.Note{})
+	o.loop.At(&sched.Task{Run: func() {
+		if o.blocks[address] != b || !b.answers() {
+			far.Close()
+			return
+		}
+		o.Sessions.Serve(far, hello, &b.holder, o.Dialer.Self, func(*session.Note, bool) {})
+	}}, o.loop.Now()+near.Lagging())
+	return homeWay{near, trip}
+}
