@@ -20,6 +20,7 @@ type design struct {
 	Penalty  int  // a link costs this more, divided by its slower end's Mbit/s
 	// Doors gives the shares of routers that open a door: below 20 Mbit/s, below 50, and the rest.
 	Doors        [3]float64
+	Friends      int // a door's router has at least this many
 	Guard, Entry role
 }
 
@@ -27,13 +28,14 @@ type design struct {
 type role struct {
 	Pool   float64 // the door is among this nearest share of all; 0 for no door
 	Least  int     // or among this many behind the first hop, if that is more
-	Radius float64 // the leg is padded to the door's distance to this share of doors
+	Radius float64 // the leg is padded to the door's distance to this share of doors,
+	MostMS int     // or to this round trip if that is less
 	WaitMS int     // and then by a secret time below this
 }
 
 var defaults = design{
-	Heralds: 8, Race: 2, Penalty: 20, Doors: [3]float64{0.005, 0.02, 0.4},
-	Guard: role{Pool: 0.035, Least: 4, Radius: 0.0105, WaitMS: 64}, Entry: role{Pool: 0.035, Least: 4, Radius: 0.0105, WaitMS: 64},
+	Heralds: 8, Race: 2, Penalty: 20, Doors: [3]float64{0, 0, 1}, Friends: 5,
+	Guard: role{Pool: 0.035, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64}, Entry: role{Pool: 0.035, Least: 4, Radius: 0.1, MostMS: 180, WaitMS: 64},
 }
 
 // mesh is a design laid out on a workload's graph. Doors are numbered by their place in doors.
@@ -64,7 +66,7 @@ func (d design) cost(minRTT time.Duration, uplinkKbit, friendUplinkKbit int) int
 func layOut(w *workload.Workload, d design, seed uint64) *mesh {
 	x := &mesh{design: d, w: w, m: friendmap.New(w, d.cost), rng: rand.New(rand.NewPCG(seed, 0))}
 	for r, kbit := range x.m.UplinkKbit {
-		if class, _ := slices.BinarySearch([]int{20_000, 50_000}, kbit+1); x.rng.Float64() < d.Doors[class] {
+		if class, _ := slices.BinarySearch([]int{20_000, 50_000}, kbit+1); x.rng.Float64() < d.Doors[class] && len(x.m.Links[r]) >= d.Friends {
 			x.doors, x.trees = append(x.doors, r), append(x.trees, x.m.Tree(r))
 		}
 	}
@@ -82,7 +84,7 @@ func (x *mesh) newLegs(r role) legs {
 		edge := near[int(r.Radius*float64(len(near)-1))]
 		l.chance = append(l.chance, make([]float32, x.m.Routers()))
 		if l.radius = append(l.radius, 0); r.Radius > 0 {
-			l.radius[len(l.radius)-1] = time.Duration(x.trees[edge].Metric[router]) * leg.MetricUnit
+			l.radius[len(l.radius)-1] = min(time.Duration(x.trees[edge].Metric[router])*leg.MetricUnit, time.Duration(r.MostMS)*time.Millisecond)
 		}
 	}
 	return l

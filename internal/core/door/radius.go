@@ -6,14 +6,17 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 )
 
-// FullRadius is the round trip that guests pad their legs to. At 160 ms, timing
-// names too many of them; see journal/calm-pages.md.
-const FullRadius = 180 * time.Millisecond
+const (
+	// FullRadius is the round trip that guests pad their legs to. At 160 ms, timing
+	// names too many of them; see journal/calm-pages.md.
+	FullRadius = 180 * time.Millisecond
+	// In a small or quick mesh it need reach only one door in withinPart, and past leastWithin.
+	withinPart, leastWithin = 10, 9
+)
 
-// RadiusAt returns the radius of a door whose median metric to other doors is
-// given. It is less than FullRadius only in a small or quick mesh.
-func RadiusAt(median int) time.Duration {
-	return min(time.Duration(median)*leg.MetricUnit*11/20, FullRadius)
+// Radius returns the radius of a door among so many, given the metric to the nth nearest. Its own is the 0th.
+func Radius(doors int, metric func(nth int) int) time.Duration {
+	return min(time.Duration(metric(min(max(doors/withinPart, leastWithin), doors-1)))*leg.MetricUnit, FullRadius)
 }
 
 // padding is the round trip that the door's guests pad their legs to. It
@@ -51,7 +54,7 @@ func (d *Door) remeasure() {
 	if len(pool) == 0 {
 		return
 	}
-	if radius := RadiusAt(pool[len(pool)/2].Distance); radius != p.radius {
+	if radius := Radius(len(pool), func(nth int) int { return pool[nth].Distance }); radius != p.radius {
 		p.radius = radius
 		d.host.Announce(leg.Guard, radius)
 		d.host.Announce(leg.Entry, radius)

@@ -301,18 +301,18 @@ func (e *Evidence) findRadii() {
 	placed := slices.DeleteFunc(slices.Clone(e.doors), func(s *subject) bool { return s.router == Nobody })
 	e.radii, e.reach = map[int]time.Duration{}, make([]int32, e.m.Routers())
 	each(placed, func(s *subject) *friendmap.Tree { return e.tree(s.router) })
-	nth := func(router int, share float64, least int) int32 {
+	metrics := func(router int) []int32 {
 		metrics := make([]int32, len(placed))
 		for i, s := range placed {
 			metrics[i] = e.tree(s.router).Metric[router]
 		}
 		slices.Sort(metrics)
-		return metrics[min(max(int(share*float64(len(placed))), least), len(placed)-1)]
+		return metrics
 	}
 	for _, s := range placed {
-		e.radii[s.router] = door.RadiusAt(int(nth(s.router, 0.5, 0)) + claim.MaxHeight/2)
+		e.radii[s.router] = door.Radius(len(placed), func(nth int) int { return int(metrics(s.router)[nth]) + claim.MaxHeight/2 })
 	}
 	for router := 0; router < len(e.reach) && len(placed) > 0; router++ {
-		e.reach[router] = nth(router, pool, leastPool)
+		e.reach[router] = metrics(router)[min(max(int(pool*float64(len(placed))), leastPool), len(placed)-1)]
 	}
 }
