@@ -16,9 +16,9 @@ const (
 	// Up to this many blocks are each polled once in Policy.SelfTest. More take longer.
 	pollsARound = 4
 	// A poll that does not find its tether is repeated after pollAgain. Repairs
-	// take a moment, so only missesAllowed in a row are a reason for a test.
+	// take a moment, so missesAllowed are no reason for a test.
 	pollAgain     = 2 * time.Second
-	missesAllowed = 3
+	missesAllowed = 1
 )
 
 // poller decides when a block needs a test. A test shows the block to a standby
