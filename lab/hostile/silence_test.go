@@ -1,0 +1,101 @@
+package hostile_test
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/owner"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/lab/sim"
+	"lanternwick.org/wick/lab/workload"
+)
+
+// shutOut is a quiet mesh in which each of the first routers has a revoked link to a site of its own.
+type shutOut struct {
+	*sim.Sim
+	links []claim.Link
+
+	entries map[leg.Name]map[int]bool     // the doors that were asked for each site as entries
+	friends map[int]map[route.Friend]bool // that carried each reader's hellos
+	veiled  int                           // tethers at fallback heralds
+}
+
+const sites, firstHolder = 20, 100
+
+func newShutOut(t *testing.T) *shutOut {
+	t.Parallel()
+	w, err := workload.Generate(workload.NewRecipe(200, 2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Events, w.Loads = nil, nil
+	s := &shutOut{entries: map[leg.Name]map[int]bool{}, friends: map[int]map[route.Friend]bool{}}
+	s.Sim = sim.New(w, sim.Options{Seed: 1, Ideal: true, Follow: []int{}, Warmup: 40 * time.Second, Workers: 1, Configure: func(r *sim.Router, c *node.Config) {
+		c.Hiding.Learn = func(_ time.Duration, f door.Fact) { s.learn(r.Number, f) }
+	}})
+	s.RunUntil(s.Warmup)
+	for i := range sites {
+		key, serving := claim.BlockKey{9, byte(i)}, claim.ServingKey{8, byte(i)}
+		main, c := key.MainLink(s.Network), key.Sign(s.Network, 1, serving)
+		s.Router(firstHolder + i).Do(func(now time.Duration, n *node.Node) {
+			n.Hold(now, owner.Holding{Claim: c, Key: serving, Legs: 2, Secret: main.Secret, Admits: func(l claim.Link) bool { return l == main }})
+		})
+		revoked := main
+		revoked.Pass[0]++
+		s.links, s.entries[leg.OpenName(&c)], s.friends[i] = append(s.links, revoked), map[int]bool{}, map[route.Friend]bool{}
+	}
+	s.RunUntil(s.Now() + 15*time.Second)
+	return s
+}
+
+func (s *shutOut) learn(router int, f door.Fact) {
+	switch {
+	case f.Kind == door.EntryVisit && f.Role == leg.Entry && s.entries[f.Name] != nil:
+		s.entries[f.Name][router] = true
+	case f.Kind == door.OwnVisit && s.friends[router] != nil:
+		s.friends[router][f.Friend] = true
+	case f.Kind == door.Heralded && f.Block == claim.Address{}:
+		s.veiled++
+	}
+}
+
+// try has every reader wait for as long as the proxy does.
+func (s *shutOut) try() {
+	for reader, link := range s.links {
+		s.Router(reader).Do(func(now time.Duration, n *node.Node) {
+			n.Dial(now, link, session.Service{Kind: session.TCP, Port: 80}, nil)
+		})
+	}
+	s.RunUntil(s.Now() + 45*time.Second)
+}
+
+func TestASilentSiteHearsOneEntryAndOneFriend(t *testing.T) {
+	s := newShutOut(t)
+	for i := range sites / 2 { // the rest are up, and answer nothing
+		s.Apply(workload.Event{Do: workload.Kill, Router: firstHolder + i})
+	}
+	s.RunUntil(s.Now() + 30*time.Second)
+	s.try()
+	for _, doors := range s.entries {
+		if len(doors) != 1 {
+			t.Errorf("%d entries were told of one site", len(doors))
+		}
+	}
+	for reader, used := range s.friends {
+		if len(used) != 1 {
+			t.Errorf("reader %d used %d friends", reader, len(used))
+		}
+	}
+}
+
+func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
+	s := newShutOut(t)
+	if s.try(); s.veiled > 0 {
+		t.Errorf("revoked links brought about %d tethers at fallback heralds", s.veiled)
+	}
+}
