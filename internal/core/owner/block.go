@@ -16,8 +16,6 @@ const (
 	// No failure calls for a beacon. Heralds that are lost or too few are replaced
 	// at a random time within lazily, so the beacon is tied to no event and to no other block.
 	lazily = time.Hour
-	// In a mesh that is just starting, a new beacon soon has far too few. Those are replaced within promptly.
-	promptly = 8 * time.Second
 	// One herald is replaced this often on average, so the draw follows the mesh as it grows.
 	renewEvery = 72 * time.Hour
 	// A record that has not come back from the directory in postAgain is posted at another door.
@@ -36,17 +34,16 @@ type block struct {
 	ready   bool // its tethers have been worked out once
 	stopped bool
 
-	current    bool          // beacon takes in all that the directory knows
-	listed     bool          // the directory has this claim
-	beacon     *claim.Beacon // the best seen or signed
-	heralds    []claim.Address
-	spread     bool // the directory has that beacon
-	signed     bool // this router has signed one since Legs was set
-	newFor     int  // how many more visits it takes until the block is no longer new; see VisitAtHome
-	salt       claim.Salt
-	mendAt     time.Duration // when heralds that are lost or too few are replaced
-	renewAt    time.Duration
-	freshUntil time.Duration // the beacon is this router's, and has only just appeared
+	current bool          // beacon takes in all that the directory knows
+	listed  bool          // the directory has this claim
+	beacon  *claim.Beacon // the best seen or signed
+	heralds []claim.Address
+	spread  bool // the directory has that beacon
+	signed  bool // this router has signed one since Legs was set
+	newFor  int  // how many more visits it takes until the block is no longer new; see VisitAtHome
+	salt    claim.Salt
+	mendAt  time.Duration // when heralds that are lost or too few are replaced
+	renewAt time.Duration
 
 	post   *flow.End
 	posts  int
@@ -173,10 +170,6 @@ func (b *block) announce() time.Duration {
 	} else if b.mendAt == 0 || b.mendAt == sched.Never {
 		b.mendAt = now + sched.Between(o.rand, lazily/12, lazily)
 	}
-	// A beacon that has only just appeared shows no more by appearing again.
-	if outgrown := 2*b.wanted() > 3*len(b.heralds); outgrown && now < b.freshUntil && !o.Census.CutOff() {
-		b.mendAt, b.freshUntil = now+sched.Between(o.rand, promptly/4, promptly), 0
-	}
 	switch due := min(b.mendAt, b.renewAt); {
 	case len(o.Census.Known) == 0 || !o.Census.Settled() && !o.Census.Mature():
 	case b.beacon == nil, !b.signed && b.wanted() > 1 && slices.Equal(b.heralds, own):
@@ -237,7 +230,7 @@ func (b *block) sign(heralds func() []claim.Address) {
 		price, b.newFor = o.Directory.Price(), newVisits
 	}
 	if paid := b.salt.Grind(b.holder.Block, price, grindSteps); paid {
-		b.signed, b.freshUntil = true, o.loop.Now()+lazily/12
+		b.signed = true
 		b.adopt(b.Key.Announce(&b.Claim, b.beacon, b.salt, heralds()))
 	}
 	o.loop.Wake(&b.task)

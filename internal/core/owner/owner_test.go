@@ -234,20 +234,6 @@ func TestLostHeraldsAreReplacedLazily(t *testing.T) {
 	}
 }
 
-func TestANewBeaconFollowsAMeshThatIsJustStarting(t *testing.T) {
-	r := newRig(t)
-	block, h := holding(1, 1, 2)
-	r.hold(h)
-	for range 40 {
-		r.Stub().Called = r.post
-	}
-	r.Settle()
-	r.owner.Review()
-	if r.Pass(promptly + time.Second); len(r.records[block].Beacon.Heralds()) != claim.MaxHeralds {
-		t.Errorf("among 80 doors the block is %+v", r.owner.Block(block))
-	}
-}
-
 func TestNoVisitBringsInTheFallbacks(t *testing.T) {
 	r := newRig(t)
 	_, h := holding(1, 1, 2)
