@@ -62,4 +62,5 @@ There a slow page spends 3 to 10 ms in slow tunnels, 8 ms in lines' buffers and 
 nothing while it holds. We also took losses after a gap for an outage without any limit, so a sender behind a policer kept its full rate and lost 99% of its packets. They now share the holdups' allowance.
 
 **Not shown.** On the real ring, on a host with a load of 140 for 32 cores, f72689b still left 1.4 s of "slow tunnel" in the slowest 1% of pages, against about 2 s before. On a calm host it left none.
-The rule for dips came after those runs.
+The rule for dips came after those runs. With it, and the emulator stopped for 20 to 300 ms about three times a second, "slow tunnel" was 21 ms of the slowest 1%, in one run.
+We have no run of the old code under those stops.

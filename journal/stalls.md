@@ -25,7 +25,7 @@ since a friend who restarts and cannot dial would wait 2 s instead of 0.4. Slowi
 
 The gap behind the first large probe gives a slow line its first rate. Without it, the median queue of a full 250 kbit/s line was 12 to 28 ms, against 4 to 7 ms. Before all these changes it was up to 258 ms.
 
-**Left.** Eight friends who each send 200 kB at once into 64 or 128 kbit/s still take one another's tunnels down, and deliver 4 to 33% of what the line could. A least rate of 16 kbit/s instead of 64 did not help.
+**Left.** Eight friends who each send 200 kB at once into 64 or 128 kbit/s still take one another's tunnels down, and deliver 7 to 42% of what the line could. A least rate of 16 kbit/s instead of 64 did not help.
 
 ## The wait of a router that returns
 
@@ -36,8 +36,11 @@ but an old or empty disk has no such memory. The price is 3 s more at a start wh
 
 ## Throttled UDP
 
-A throttle looks like any slow line, so the tunnel tries TCP after 2 s below 3 Mbit/s, and stays if that is twice as fast (84aa3a1). With UDP at 256 kbit/s, 5 MiB took 9 s instead of not coming in 45.
+A throttle looks like any slow line, so a tunnel that is held below 3 Mbit/s tries TCP, and stays if that is twice as fast (84aa3a1). With UDP at 256 kbit/s, 5 MiB took 9 s instead of not coming in 45.
 The friend must agree, or it would probe its way back, and it may be the only side that can connect. Hence the wish in each heartbeat.
+
+At first any 2 s of that began a trial. Six real friends on 64 kbit/s then spent their first minute moving between carriers and going down. Now only loss without a queue, which marks a policer,
+or payloads that never pass, begin one so soon. Behind a queue it takes 16 s of backlog, and those six stayed up on UDP.
 
 The trials showed an older fault. Behind a queue of over a second, each end followed the other's old packets to the other carrier for ever, and the probes after each move kept the line full (6ec392b).
 

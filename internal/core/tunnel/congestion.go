@@ -130,6 +130,9 @@ func (c *congestion) noteLimited(now time.Duration) { c.limited, c.limitedAt = t
 // full reports whether the rate has lately held data back.
 func (c *congestion) full(now time.Duration) bool { return now-c.limitedAt < restAfter }
 
+// dropsWithoutQueue reports whether the path has lately overflowed with no delay to show for it, as a policer does.
+func (c *congestion) dropsWithoutQueue() bool { return c.burstLimit < maxBurst }
+
 // backlogged reports whether the rate is holding data back just now.
 func (c *congestion) backlogged(now time.Duration) bool { return now-c.limitedAt < minTrialTime }
 

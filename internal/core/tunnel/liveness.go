@@ -133,7 +133,7 @@ func (p *peer) deafAt() time.Duration {
 	if p.deaf {
 		return Never
 	}
-	at := p.silentSince() + p.stalls.patience(p.lastHeard)
+	at := p.silentSince() + p.patience(p.lastHeard)
 	return min(max(at, p.endpoint.graceUntil), at+downAfter)
 }
 

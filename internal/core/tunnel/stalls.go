@@ -44,9 +44,10 @@ func (s *stalls) remembered(now time.Duration) time.Duration {
 	return s.longest
 }
 
-// patience is how long a silence that began at some time may last.
-func (s *stalls) patience(began time.Duration) time.Duration {
-	return min(max(s.remembered(began)*3/2, downAfter), longestStall)
+// patience is how long a silence that began at some time may last. On a slow
+// line, the packets of another tunnel or two can keep ours waiting for longer than downAfter.
+func (p *peer) patience(began time.Duration) time.Duration {
+	return min(max(p.stalls.remembered(began)*3/2, 2*p.congestion.timeFor(leastWindow), downAfter), longestStall)
 }
 
 // forget is for a change of address at either end, which explains the silence and brings another line.

@@ -6,8 +6,10 @@ import "time"
 // That looks like any slow line, so a tunnel that is held back tries TCP, and stays if it is much faster.
 const (
 	poorRate = 3e6 / 8
-	// poorTicks of being held back are a verdict on a carrier.
-	poorTicks = 8
+	// poorTicks of being held back by a queue are a verdict on UDP. They are many, since the line is
+	// usually just slow, and a trial costs it dearly. Other ticks count plainTick times as much.
+	poorTicks = 64
+	plainTick = 8
 	// TCP must be so many times as fast.
 	streamGain = 2
 	// streamWait is how long TCP has to connect.
@@ -48,10 +50,14 @@ func (p *peer) judgeCarrier(now time.Duration) {
 		limit = min(limit, c.hint/streamGain)
 	}
 	stuck := p.outgoing.len() > 0 && p.outgoing.front().losses >= blackHoleLosses
-	if p.endpoint.host != nil && p.up && (stuck || c.full(now) && c.rate < limit) {
+	slow := c.full(now) && c.rate < limit && (p.woken || p.resend.len() > 0)
+	switch {
+	case p.endpoint.host == nil || !p.up || !stuck && !slow:
+		t.poor = max(t.poor-plainTick, 0)
+	case stuck || stream || c.dropsWithoutQueue():
+		t.poor = min(t.poor+plainTick, poorTicks)
+	default:
 		t.poor = min(t.poor+1, poorTicks)
-	} else {
-		t.poor = max(t.poor-1, 0)
 	}
 	switch {
 	case t.wantsStream():

@@ -87,3 +87,37 @@ func TestTheEndsAgreeOnACarrierBehindALongQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestUDPThatIsShapedGivesWayToTCP(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, seed uint64) {
+		n, a, b := oneDials(t, seed)
+		var shaper pacer
+		n.drop = func(d datagram) bool {
+			if d.carrier.Stream() || d.to != b.address {
+				return false
+			}
+			shaper.charge(n.now, len(d.data), 256e3/8)
+			d.at = shaper.busyUntil + homeLine.delay
+			n.inject(d)
+			return true
+		}
+		n.expect("up", 5*time.Second, bothUp(a, b))
+		n.transfer(a, b, 5<<20, 25*time.Second)
+	})
+}
+
+func TestShortTransfersOnASlowLineStartNoTrial(t *testing.T) {
+	n, home, allUp := star(t, line{mbit: 0.064, delay: 40 * ms, queue: 3 * time.Second}, 6)
+	n.expect("up", 15*time.Second, allUp)
+	n.tap = func(d datagram) {
+		if d.carrier.Stream() && isPacket(d.data) {
+			t.Fatalf("moved to TCP at %v", n.now)
+		}
+	}
+	for id, r := range n.routers[1:] {
+		home.friends[id].backlog = 20_000
+		home.Wake(PeerID(id))
+		r.send(20_000)
+		n.run(5 * time.Second)
+	}
+}
