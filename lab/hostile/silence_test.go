@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
 )
@@ -97,5 +98,37 @@ func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
 	s := newShutOut(t)
 	if s.try(); s.veiled > 0 {
 		t.Errorf("revoked links brought about %d tethers at fallback heralds", s.veiled)
+	}
+}
+
+// Anyone can crowd a public site, and make its readers retry. That may set off tests, and nothing more.
+func TestACrowdMovesNoGuardAndBringsInNoFallbackHerald(t *testing.T) {
+	t.Parallel()
+	const routers, holder = 60, 7
+	w, err := workload.Generate(workload.NewRecipe(routers, 2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Events, w.Loads, w.Blocks = nil, nil, []workload.Block{{Services: 1, Holders: []int{holder}}}
+	doors := map[door.FactKind]map[int]bool{door.Guarded: {}, door.Heralded: {}}
+	s := sim.New(w, sim.Options{Seed: 1, Public: true, Warmup: 20 * time.Second, Workers: 1, Configure: func(r *sim.Router, c *node.Config) {
+		c.Hiding.Learn = func(_ time.Duration, f door.Fact) {
+			if doors[f.Kind] != nil {
+				doors[f.Kind][r.Number] = true
+			}
+		}
+	}})
+	s.RunUntil(s.Warmup)
+	guards, heralds, failed := len(doors[door.Guarded]), len(doors[door.Heralded]), 0
+	for i := range 3000 {
+		s.Fetch(workload.Fetch{ID: i, At: workload.Millis(i) * 15, Client: holder + 1 + i%(routers-holder-1), Bytes: 200 << 10}, 15*time.Second, func(r record.Fetch) {
+			if r.Wait == record.Never {
+				failed++
+			}
+		})
+	}
+	s.RunUntil(s.Now() + time.Minute)
+	if failed < 1000 || len(doors[door.Guarded]) != guards || len(doors[door.Heralded]) != heralds {
+		t.Errorf("%d fetches failed; %d guards and %d heralds became %v", failed, guards, heralds, doors)
 	}
 }
