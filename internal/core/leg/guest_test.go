@@ -62,3 +62,40 @@ func TestNeedlessSweepsCostNothing(t *testing.T) {
 		t.Errorf("a sweep allocates %v times, and leaves %d tethers", sorts, len(r.held))
 	}
 }
+
+// A guest's first record is a pong, which was once taken for the answer to a ping.
+func TestAnHonestLegThatIsReopenedInASlowSpellIsNotCondemned(t *testing.T) {
+	for _, delay := range []time.Duration{500 * time.Millisecond, 800 * time.Millisecond, 1500 * time.Millisecond} {
+		r := newRig(t)
+		r.delay = 20 * time.Millisecond
+		g := r.guest(1, 1)
+		r.pass(time.Second)
+		c := r.host.clients[g.hello.Guest]
+		c.Leg().Probe()
+		r.pass(time.Second)
+		old := c.leg
+		r.delay = delay
+		g.HangUp()
+		virtual.Until(r.Loop, time.Minute, func() bool { return c.leg != nil && c.leg != old })
+		c.Leg().ProbePage()
+		if r.pass(10 * time.Second); r.Counts.Condemned > 0 || !g.Sound() {
+			t.Errorf("with a round trip of %v, %d legs were condemned", delay, r.Counts.Condemned)
+		}
+	}
+}
+
+func TestADoorProbesALegOnlyWhenAVisitIsLate(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		r := newRig(t)
+		g := r.Guest(r.Self, ID{1}, Options{Keepalive: time.Hour, Visit: func(end *flow.End, _ *Leg, _ []byte) {
+			if answers {
+				end.WriteRecord([]byte("a reply"))
+			}
+		}})
+		r.pass(time.Second)
+		r.host.clients[g.hello.Guest].Visit(nil)
+		if r.pass(10 * time.Second); (r.Counts.Probes == 0) != answers || r.Counts.Probes > 1 {
+			t.Errorf("%d probes; the visit was answered: %v", r.Counts.Probes, answers)
+		}
+	}
+}

@@ -49,7 +49,7 @@ func newRig(t testing.TB) *rig {
 		},
 	})
 	r.host = NewHost(HostConfig{
-		Loop: loop, Source: source, Work: r.Work, Room: func() int { return r.room }, Radius: func(Role) time.Duration { return r.radius },
+		Loop: loop, Source: source, Work: r.Work, Counts: &r.Counts, Room: func() int { return r.room }, Radius: func(Role) time.Duration { return r.radius },
 		Call: func(_ *Client, end *flow.End, _ []byte) { end.Close() },
 		Put: func(_ *Client, id ID, _ *Tether) func() {
 			r.held[id], r.puts = true, r.puts+1

@@ -49,8 +49,10 @@ func (g *Guest) tend(l *line) time.Duration {
 		}
 		g.welcomed(l)
 	}
-	next := l.opened + g.helloTimeout(l)
-	if l.stage != greeting {
+	var next time.Duration
+	if l.stage == greeting {
+		next = l.opened + g.helloTimeout(l)
+	} else {
 		next = g.listen(l)
 	}
 
@@ -105,7 +107,7 @@ func (g *Guest) listen(l *line) time.Duration {
 // several paths are tried briskly, in case a router swallows flows. After that
 // it doubles, in case the mesh is slow.
 func (g *Guest) helloTimeout(l *line) time.Duration {
-	expected := max(g.rtt.Timeout(0, 0), 2*time.Duration(l.metric)*MetricUnit+g.lag)
+	expected := max(g.rtt.Timeout(0, 0), 2*time.Duration(l.metric)*MetricUnit+g.lag, controlTrips*g.d.Flows.QuickestLink())
 	if 0 < g.failures && g.failures <= briskTries && g.score.strays > 0 {
 		return expected + leastTimeout
 	}

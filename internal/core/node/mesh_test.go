@@ -43,6 +43,7 @@ type mesh struct {
 	routers []*router
 	cut     map[[2]int]bool
 	delay   time.Duration // of every link
+	sent    int           // bytes, on all links
 }
 
 type router struct {
@@ -159,7 +160,7 @@ func (r *router) Send(to netip.AddrPort, datagram []byte) {
 	if m.cut[[2]int{r.number, peer.number}] {
 		return
 	}
-	datagram = slices.Clone(datagram)
+	datagram, m.sent = slices.Clone(datagram), m.sent+len(datagram)
 	r.busy[peer.number] = max(r.busy[peer.number], m.loop.Now()) + time.Duration(len(datagram))*byteTime
 	receive := func() { peer.node.Receive(m.loop.Now(), address(r.number), datagram) }
 	virtual.At(&m.loop, r.busy[peer.number]+m.delay, func() {

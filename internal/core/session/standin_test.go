@@ -243,3 +243,17 @@ func TestAStandInThatFinishedIsNotServedAgain(t *testing.T) {
 		}
 	}
 }
+
+// The same file may have another date at each holder, and so may another version of it.
+func TestAnAnswerThatIsOnlyAlikeIsNeverJoinedAndOutlastsAPause(t *testing.T) {
+	first, other := webAnswer("10:00:00\r\nLast-Modified: 1", 1), webAnswer("10:00:07\r\nLast-Modified: 2", 1)
+	for pause, want := range map[int]error{20: io.EOF, 28: ErrReset} {
+		c := newCutOff("GET /", first, other, 5000)
+		c.run(pause*second, 2)
+		c.back()
+		c.run(5*second, 2)
+		if !errors.Is(c.client.err, want) || !bytes.HasPrefix(first, c.client.in) || (len(c.client.in) == len(first)) != (want == io.EOF) { //nolint:errorlint // want is not wrapped
+			t.Errorf("after a pause of %d s the reader has %d bytes and %v", pause, len(c.client.in), c.client.err)
+		}
+	}
+}

@@ -16,7 +16,7 @@ const (
 )
 
 // window bounds the hellos that are on their way to one block. It grows with each
-// timely answer, and halves when one is late. It lasts while the block has streams.
+// answer that met no queue, and halves when one is late. It lasts while the block has streams.
 type window struct {
 	streams  int
 	size     int
@@ -78,12 +78,13 @@ func (s *Stream) land() {
 // answered takes the round trip of a hello that a holder has taken on.
 func (w *window) answered(sent, now time.Duration) {
 	trip := now - sent
-	if w.quickest == 0 || trip < w.quickest {
+	// With so few on their way, the delay is not of our making.
+	if w.quickest == 0 || trip < w.quickest || w.size == fewestInTurn {
 		w.quickest = trip
 	}
-	if trip > max(leastTimeout, w.quickest*3/2) {
+	if trip > max(leastTimeout, 2*w.quickest) {
 		w.late(sent, now)
-	} else if w.flying >= w.size/2 {
+	} else if trip <= max(leastTimeout/4, w.quickest*3/2) && w.flying >= w.size/2 {
 		w.size = min(w.size+1, largestWindow)
 	}
 }

@@ -118,7 +118,7 @@ func (m *Mesh) Stub() *Stub {
 	})
 	s := &Stub{Address: d.Self, Tethers: map[leg.ID]Kept{}}
 	host = leg.NewHost(leg.HostConfig{
-		Loop: m.Loop, Source: m.Source, Work: d.Work, Room: func() int { return 1 << 14 }, Radius: func(leg.Role) time.Duration { return 0 },
+		Loop: m.Loop, Source: m.Source, Work: d.Work, Counts: &d.Counts, Room: func() int { return 1 << 14 }, Radius: func(leg.Role) time.Duration { return 0 },
 		Put: func(c *leg.Client, id leg.ID, t *leg.Tether) func() {
 			s.Tethers[id] = Kept{t, c}
 			return func() { delete(s.Tethers, id) }

@@ -14,7 +14,7 @@ func answerLength(p []byte) (n uint64, isAnswer bool) {
 	if !bytes.HasPrefix(p, []byte("HTTP/1.")) {
 		return 0, false
 	}
-	head := through(p, "\r\n\r\n")
+	head := headOf(p)
 	answer, err := http.ReadResponse(bufio.NewReaderSize(bytes.NewReader(head), len(head)), nil) //nolint:bodyclose // it reads from memory
 	if err != nil {
 		return 0, false
@@ -32,12 +32,12 @@ var (
 // compareAnswers judges the first bytes of two holders' answers to one request.
 func compareAnswers(a, b []byte) session.Likeness {
 	without := func(fields *regexp.Regexp, answer []byte) []byte {
-		head := through(through(answer, "\n\r\n"), "\n\n")
+		head := headOf(answer)
 		return append(fields.ReplaceAll(head, []byte("-")), answer[len(head):]...)
 	}
 	switch {
 	case !bytes.HasPrefix(a, []byte("HTTP/1.")):
-	case len(through(a, "\n\r\n")) == len(through(b, "\n\r\n")) && bytes.Equal(without(dateField, a), without(dateField, b)):
+	case len(a) == len(b) && bytes.Equal(without(dateField, a), without(dateField, b)):
 		return session.Same
 	case bytes.Equal(without(versionFields, a), without(versionFields, b)):
 		return session.Alike

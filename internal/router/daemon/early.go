@@ -20,9 +20,8 @@ func repeatable(first []byte) []byte {
 	const tlsHeader, tlsHandshake, tlsClientHello = 5, 22, 1
 	switch {
 	case safeRequest.Match(through(first, "\n")):
-		// Not what follows the header: that may be a pipelined POST. Servers
-		// take a bare line feed for a line's end too.
-		return through(through(first, "\n\r\n"), "\n\n")
+		// Not what follows the header: that may be a pipelined POST.
+		return headOf(first)
 	case bytes.HasPrefix(first, []byte("SSH-")):
 		return through(first, "\n")
 	case len(first) > tlsHeader && first[0] == tlsHandshake && first[1] == 3 && first[tlsHeader] == tlsClientHello:
@@ -50,6 +49,9 @@ func earlyPart(first []byte) []byte {
 	}
 	return part
 }
+
+// headOf cuts an HTTP message after its header. Programs take a bare line feed for a line's end too.
+func headOf(message []byte) []byte { return through(through(message, "\n\r\n"), "\n\n") }
 
 // through cuts p after the first end in it, if there is one.
 func through(p []byte, end string) []byte {

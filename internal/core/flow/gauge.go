@@ -1,5 +1,7 @@
 package flow
 
+import "time"
+
 // WideEnough is the most Mbit/s that a gauge tells apart. A finer one would narrow down who could have chosen a door.
 const WideEnough = 50
 
@@ -12,4 +14,16 @@ func (e *End) Width() int { return int(e.port.width) }
 
 func (s *Switch) narrow(p *port, mbit uint8) {
 	p.width, p.widthOwed = uint8(min(int(mbit), s.UplinkMbit)), true
+}
+
+// QuickestLink returns the least round trip to any friend that is up, or 0. No one friend can raise it.
+func (s *Switch) QuickestLink() (least time.Duration) {
+	for _, l := range s.links {
+		if l != nil && l.up {
+			if rtt := s.Health(l.friend).RTT; least == 0 || rtt < least {
+				least = rtt
+			}
+		}
+	}
+	return least
 }

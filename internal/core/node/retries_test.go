@@ -1,0 +1,202 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/core/tunnel"
+)
+
+func TestDelayDoesNotMakeTheMeshSendMuchMoreForAPage(t *testing.T) {
+	t.Parallel()
+	bytesFor := func(delay time.Duration) int {
+		m := newSlowMesh(t)
+		m.run(10 * time.Second)
+		m.delay, m.sent = delay, 0
+		var pages []*fetch
+		for i := range 100 {
+			pages = append(pages, m.routers[(5*i+1)%len(m.routers)].fetch(m.blocks[i%len(m.blocks)], 50))
+			m.run(500 * time.Millisecond)
+		}
+		m.run(time.Minute)
+		for i, page := range pages {
+			page.from(m.routers[4*(i%len(m.blocks))], time.Second)
+		}
+		return m.sent
+	}
+	calm := bytesFor(0)
+	for _, delay := range []time.Duration{50, 250, 1000} {
+		ratio := float64(bytesFor(delay*time.Millisecond)) / float64(calm)
+		if t.Log(int(delay), ratio); ratio > 1.2 {
+			t.Errorf("%d ms more on each hop cost %.2f times the bytes", delay, ratio)
+		}
+	}
+}
+
+func TestLegsOpenOnceOverLinksThatAreAllSlow(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 24, 1)
+	m.delay = time.Second
+	m.start().run(2 * time.Minute)
+	for _, r := range m.routers {
+		if guards, entries := r.node.Guards(), r.node.Entries(); len(guards) > 3 || len(entries) > 3 || !r.node.Status().Reading {
+			t.Errorf("router %d has %d guards and %d entries", r.number, len(guards), len(entries))
+		}
+	}
+}
+
+// apart returns a reader whose entry is neither the block's guard nor one of its heralds.
+func apart(m *mesh, owner *router, block claim.Address) (reader, entry *router) {
+	doors := append(slices.Clone(owner.node.Block(block).Heralds), owner.node.Guards()[0])
+	reader = m.routers[slices.IndexFunc(m.routers, func(r *router) bool {
+		return r != owner && !slices.Contains(doors, r.node.Entries()[0])
+	})]
+	return reader, m.doorOwner(reader.node.Entries()[0])
+}
+
+func TestAnEntryThatCannotReachAnyHeraldTakesADetour(t *testing.T) {
+	t.Parallel()
+	var entry *router
+	var heralds []claim.Address
+	m := watched(t, func(from *router, f *flow.Frame) bool {
+		return from == entry && f.Kind == flow.KindOpen && slices.Contains(heralds, f.Address)
+	})
+	owner := m.routers[0]
+	block := owner.claim(2)
+	reader, lured := apart(m, owner, block)
+	entry, heralds = lured, owner.node.Block(block).Heralds
+	if reader.fetch(block, 50).from(owner, 6*time.Second); reader.node.Entries()[0] != entry.node.Door().Address() {
+		t.Error("the reader has changed its entry")
+	}
+}
+
+func TestAPageComesByAHeraldIfItsStraightWayIsSwallowed(t *testing.T) {
+	for _, kib := range []int{50, 1024} {
+		t.Run(fmt.Sprint(kib), func(t *testing.T) {
+			t.Parallel()
+			var guard *router
+			m := watched(t, func(from *router, f *flow.Frame) bool { return from == guard && f.Kind == flow.KindOpen })
+			owner := m.routers[0]
+			block := owner.claim(2)
+			reader, _ := apart(m, owner, block)
+			reader.fetch(block, kib).from(owner, promised)
+			if guard = m.doorOwner(owner.node.Guards()[0]); guard.node.Counts().Copies != 0 {
+				t.Error("a page was sent twice for no reason")
+			}
+			if reader.fetch(block, kib).from(owner, 3*time.Second); guard.node.Counts().Copies != 1 || reader.node.Counts().Retries != 0 {
+				t.Errorf("the guard has %+v, and the reader %+v", guard.node.Counts(), reader.node.Counts())
+			}
+		})
+	}
+}
+
+func TestAPageInFlightEndsSoonWhenItsHolderDiesAndTheOtherAnswerDiffers(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 24, 8)
+	first, second, reader := m.routers[0], m.routers[8], m.routers[16]
+	var serving *router
+	for _, r := range []*router{first, second} {
+		r.adjust = func(config *node.Config) {
+			config.Accept = func(s *session.Stream) { serving = r; r.serve(s) }
+		}
+	}
+	m.start()
+	holding := m.holding(m.secret(), 1, 2)
+	block := first.hold(holding)
+	second.hold(holding)
+	page := reader.fetch(block, 300)
+	m.must("the holder is asked", promised, func() bool { return serving != nil })
+	m.run(40 * time.Millisecond)
+	dead := serving
+	dead.kill()
+	m.must("the page ends", 5*time.Second, page.done)
+	if page.body.Len() == 0 || page.body.Len() == 300<<10 {
+		t.Fatalf("the page was not in flight: %d bytes", page.body.Len())
+	}
+	reader.fetch(block, 300).from(map[*router]*router{first: second, second: first}[dead], time.Second)
+}
+
+// bulkDropper returns a mesh, and a router that swallows all but the first bytes of each branch once it is set.
+func bulkDropper(t *testing.T) (m *mesh, dropper **router) {
+	m, dropper = newMesh(t, 48, 6), new(*router)
+	for _, r := range m.routers {
+		heard := map[[2]int]int{}
+		r.adjust = func(c *node.Config) {
+			c.Hiding.ForceDoor = true
+			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
+				return sieve{h, func(p tunnel.PeerID, f *flow.Frame) bool {
+					at := [2]int{int(p), int(f.Label)}
+					if f.Kind != flow.KindData || *dropper != r {
+						return false
+					}
+					heard[at] += len(f.Data)
+					return heard[at] > 4000
+				}}
+			}
+		}
+	}
+	return m.start(), dropper
+}
+
+func TestADoorThatPassesOnlyRepliesIsLeftForGood(t *testing.T) {
+	for _, role := range []leg.Role{leg.Guard, leg.Entry} {
+		t.Run(fmt.Sprint(role), func(t *testing.T) {
+			t.Parallel()
+			m, dropper := bulkDropper(t)
+			owner, reader := m.routers[0], m.routers[24]
+			block := owner.claim(2)
+			*dropper = m.doorOwner(map[leg.Role]claim.Address{leg.Guard: owner.node.Guards()[0], leg.Entry: reader.node.Entries()[0]}[role])
+			reader.fetch(block, 50).from(owner, 15*time.Second)
+			for range 12 { // longer than a hold-down
+				m.run(5 * time.Second)
+				reader.fetch(block, 50).from(owner, 2*time.Second)
+			}
+		})
+	}
+}
+
+func TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick(t *testing.T) {
+	t.Parallel()
+	var entry *router
+	m := watched(t, func(from *router, _ *flow.Frame) bool { return from == entry })
+	owner := m.routers[0]
+	block := owner.claim(2)
+	reader, deaf := apart(m, owner, block)
+	entry = deaf
+	reader.fetch(block, 50).from(owner, 10*time.Second)
+}
+
+func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {
+	t.Parallel()
+	m, narrow := newMesh(t, 48, 2), map[claim.Address]bool{}
+	for _, r := range m.routers {
+		r.adjust = func(c *node.Config) {
+			c.Hiding.ForceDoor, c.UplinkKbit = true, 50_000
+			if r.number%6 == 0 {
+				c.UplinkKbit = 45_000 // which costs a link the same
+			}
+		}
+	}
+	m.start()
+	for _, r := range m.routers {
+		narrow[r.node.Door().Address()] = r.number%6 == 0
+	}
+	var chosen [2]int
+	for _, r := range m.routers {
+		for i, guard := range r.node.Guards()[:2] {
+			if narrow[guard] && !narrow[r.node.Door().Address()] {
+				chosen[i]++
+			}
+		}
+	}
+	if t.Log(chosen); chosen[1] < 2*chosen[0]+2 {
+		t.Errorf("%d first guards are narrow, and %d second ones", chosen[0], chosen[1])
+	}
+}

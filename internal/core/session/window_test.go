@@ -1,0 +1,93 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// The holder answers 100 hellos a second, in order, and 300 come.
+func TestAnOverloadedHolderIsSentWhatItCanAnswerAndRecoversAtOnce(t *testing.T) {
+	r, room := newRig(), 0
+	r.blocked = func(p *path) bool {
+		if p.far == nil {
+			room--
+		}
+		return p.far == nil && room < 0
+	}
+	offer := func(steps, each int) (streams []*Stream) {
+		for range steps {
+			for range each {
+				streams = append(streams, r.reader.Dial(claim.Link{}, Service{Kind: Ping}, nil))
+			}
+			room = 5
+			r.step(1)
+		}
+		return streams
+	}
+	answered := func(streams []*Stream) (n int) {
+		for _, s := range streams {
+			if s.Established() {
+				n++
+			}
+		}
+		return n
+	}
+	if n := answered(offer(20*second, 15)); n < 20*100*8/10 || r.reader.Counts.Hellos > 20*100*5/4 {
+		t.Errorf("%d hellos got %d answers, of the 2,000 that could be had", r.reader.Counts.Hellos, n)
+	}
+	fresh := offer(second, 3)
+	if offer(2*second, 3); answered(fresh) != len(fresh) {
+		t.Errorf("with a backlog waiting, %d of %d fresh streams are answered", answered(fresh), len(fresh))
+	}
+}
+
+func TestABrowsersPicturesAllSetOutAtOnce(t *testing.T) {
+	r := newRig()
+	r.dialMany(50)
+	if r.loop.Run(); len(r.paths) != 50 {
+		t.Errorf("%d hellos are on their way", len(r.paths))
+	}
+}
+
+func TestRetriesThinOutWhenManyBlocksAreSilent(t *testing.T) {
+	r := newRig()
+	r.blocked = func(*path) bool { return true }
+	for i := range byte(100) {
+		r.reader.Dial(claim.Link{Block: claim.Address{i}}, Service{}, nil)
+	}
+	if r.step(40 * second); r.reader.Counts.Hellos > 100*10 {
+		t.Errorf("100 streams sent %d hellos in 40 s", r.reader.Counts.Hellos)
+	}
+}
+
+func TestANewWayIsTriedAtOnce(t *testing.T) {
+	r := newRig()
+	r.blocked = func(*path) bool { return true }
+	r.reader.Dial(claim.Link{}, Service{}, nil)
+	r.step(2)
+	r.reader.RetryAll()
+	if r.loop.Run(); len(r.paths) != 2 {
+		t.Errorf("%d hellos", len(r.paths))
+	}
+}
+
+func TestAHolderKnowsThatItIsCrowded(t *testing.T) {
+	w := newSite()
+	w.flood(crowd-1, 0, download)
+	w.step(5 * second)
+	w.ask(w.dial(), page)
+	if w.step(second); w.server.Crowded(claim.Address{}) {
+		t.Error("a few slow readers are a crowd")
+	}
+	w.flood(1, 0, download)
+	w.step(5 * second)
+	w.ask(w.dial(), page)
+	if w.step(second); !w.server.Crowded(claim.Address{}) || w.server.Crowded(deadBlock) {
+		t.Error("a crowd is not noticed, or at the wrong block")
+	}
+	if w.loop.Advance(w.loop.Now() + crowdedFor + time.Minute); w.server.Crowded(claim.Address{}) {
+		t.Error("it is never forgotten")
+	}
+}

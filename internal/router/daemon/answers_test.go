@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/session"
+)
+
+const anAnswer = "HTTP/1.1 200 OK\r\nDate: Mon\r\nLast-Modified: Sun\r\nETag: \"7\"\r\nContent-Length: 5000\r\n\r\nDate: 1\r\n"
+
+func TestAnswerLength(t *testing.T) {
+	for answer, want := range map[string]int{
+		anAnswer: len(anAnswer) - len("Date: 1\r\n") + 5000,
+		"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\n": 47,
+		"HTTP/1.1 200 OK\r\nContent-Len":                             0,
+		"HTTP/1.1 200 OK\r\nContent-Length: -4\r\n\r\n":              0,
+		"SSH-2.0-x\r\n\r\n":                                          0,
+	} {
+		if n, isAnswer := answerLength([]byte(answer)); n != uint64(want) || isAnswer != (want > 0) {
+			t.Errorf("%q gives %d and %v", answer, n, isAnswer)
+		}
+	}
+}
+
+func TestCompareAnswers(t *testing.T) {
+	for change, want := range map[[2]string]session.Likeness{
+		{"Mon", "Tue"}: session.Same, {"Mon", "Monday"}: session.Alike, {"Sun", "Sat"}: session.Alike, {`"7"`, `"8"`}: session.Alike,
+		{"5000", "5001"}: session.Different, {"200", "206"}: session.Different, {"Date: 1", "Date: 2"}: session.Different,
+	} {
+		if got := compareAnswers([]byte(anAnswer), []byte(strings.Replace(anAnswer, change[0], change[1], 1))); got != want {
+			t.Errorf("%q gives likeness %d, not %d", change, got, want)
+		}
+	}
+	if compareAnswers([]byte("Date: 1\r\n\r\n"), []byte("Date: 2\r\n\r\n")) != session.Different {
+		t.Error("another protocol's bytes are read as HTTP")
+	}
+}
+
+// Answers that are joined must have the same body, at the same offset.
+func FuzzCompareAnswers(f *testing.F) {
+	f.Add([]byte(anAnswer), []byte(strings.Replace(anAnswer, "Mon", "Tue", 1)))
+	f.Add([]byte("HTTP/1.0 200\nDate: 1\n\nab"), []byte("HTTP/1.0 200\nDate: 22\n\nab"))
+	f.Fuzz(func(t *testing.T, a, b []byte) {
+		answerLength(a)
+		if body := len(headOf(a)); compareAnswers(a, b) == session.Same && (len(a) != len(b) || !bytes.Equal(a[body:], b[body:])) {
+			t.Errorf("%q and %q are joined", a, b)
+		}
+	})
+}
