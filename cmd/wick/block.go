@@ -80,6 +80,9 @@ func condition(b *home.Block, running map[string]control.Block) string {
 	if b.Legs != home.DefaultLegs {
 		text += ", " + plural(b.Legs, "leg")
 	}
+	if b.AllGuards {
+		text += ", uses all guards"
+	}
 	if b.StayDark {
 		text += ", stays dark"
 	}

@@ -23,6 +23,7 @@ type claiming struct {
 	retiring         string // the one holder that a rekey is to shut off, if it keeps the others
 	legs             int
 	stayDark         bool
+	allGuards        bool
 	public, unlisted bool
 	patience         *patience
 	lender           *lender
@@ -37,6 +38,7 @@ func newClaiming(a *app, cmd *cobra.Command) *claiming {
 	cmd.MarkFlagsMutuallyExclusive("public", "unlisted")
 	cmd.Flags().IntVar(&c.legs, "legs", home.DefaultLegs, "`N` steps hide you: 0 shows everyone that the block is yours")
 	cmd.Flags().BoolVar(&c.stayDark, "stay-dark", false, "do not serve while you are cut off with a few routers")
+	cmd.Flags().BoolVar(&c.allGuards, "all-guards", false, "carry more visitors, and be much easier to find")
 	c.patience, c.lender = newPatience(a, cmd), newLender(a, cmd)
 	return c
 }
@@ -252,6 +254,9 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 		}
 		if c.cmd.Flags().Changed("stay-dark") {
 			b.StayDark = c.stayDark
+		}
+		if c.cmd.Flags().Changed("all-guards") {
+			b.AllGuards = c.allGuards
 		}
 		if c.adjust != nil {
 			c.adjust(b)

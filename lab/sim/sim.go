@@ -41,6 +41,8 @@ type Options struct {
 	Legs *int // nil: the router's default
 	// Public makes blocks that need no secret link.
 	Public bool
+	// AllGuards sets owner.Holding.AllGuards on every block.
+	AllGuards bool
 	// Strangers lists, in ascending order, the routers that know no secret link.
 	Strangers []int
 	// Follow, if not nil, lists the only blocks that exist, in ascending order.

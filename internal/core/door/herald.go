@@ -107,7 +107,7 @@ func (h *herald) order(wish *leg.Wish, seats []*seat) {
 		if s.askedAt != 0 && h.loop.Now() >= s.askedAt+max(leastLate, 2*s.trip) {
 			s.judge(false, h.loop.Now())
 		}
-		lately := s.failures > 0 && h.loop.Now() < s.failedAt+holdFor
+		lately := !wish.Resumes && s.failures > 0 && h.loop.Now() < s.failedAt+holdFor
 		if !lately && s.guest.Leg() != nil && !slices.Contains(holders, s.Holder) {
 			holders = append(holders, s.Holder)
 		}

@@ -62,6 +62,7 @@ type Guest struct {
 	ledger ledger
 	rtt    sched.Estimator
 	lag    time.Duration // of the last leg that was timed
+	width  int           // of the last leg, in Mbit/s
 	score  score
 	seen   [3]bool // Hopeful, Sound and late, as last reported
 

@@ -138,6 +138,7 @@ func (g *Guest) welcomed(l *line) {
 	if g.score.strays == 0 && !g.score.pages {
 		l.stage, g.failures = working, 0
 	}
+	g.width = l.channel.End.Width()
 	g.ledger.resume(l.welcome.Tethers)
 	l.send(opPong, nil) // any record shows the door that the hello was no replay
 	if g.score.pages {

@@ -104,6 +104,19 @@ func (t *Team) Usable() []*Member {
 	return usable
 }
 
+// Widest returns the sound members that carry most if each gets an equal share.
+func (t *Team) Widest() (best []*Member) {
+	sound := slices.DeleteFunc(slices.Clone(t.Members()), func(m *Member) bool { return !m.Sound() || t.place(m) == 2 })
+	slices.SortStableFunc(sound, func(a, b *Member) int { return cmp.Compare(b.width, a.width) })
+	most := 0
+	for i, m := range sound {
+		if all := (i + 1) * m.width; all >= most {
+			best, most = sound[:i+1], all
+		}
+	}
+	return best
+}
+
 // Doors returns the members' doors, the usable ones first.
 func (t *Team) Doors() (doors []claim.Address) {
 	for _, m := range slices.Concat(t.Usable(), t.members) {
@@ -204,7 +217,7 @@ func (t *Team) choose() time.Duration {
 		if !both && t.t.d.Loop.Now() < t.chooseBy {
 			return t.chooseBy
 		}
-		if both && m[1].line.channel.End.Width() > m[0].line.channel.End.Width() {
+		if both && m[1].width > m[0].width {
 			m[0], m[1] = m[1], m[0]
 			t.t.stored()
 		}

@@ -169,6 +169,8 @@ type Wish struct {
 	Proof claim.Signature
 	Pick  byte // chooses among holders
 	Turn  byte // and among the guards of one
+	// Resumes says that only one holder will do, so none is passed over for having failed.
+	Resumes bool
 }
 
 // Plan tells an entry how to reach the heralds. Zero is a first try: the nearest few, by the best paths.

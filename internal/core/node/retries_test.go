@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
@@ -171,6 +172,33 @@ func TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick(t *testing.T) 
 	reader, deaf := apart(m, owner, block)
 	entry = deaf
 	reader.fetch(block, 50).from(owner, 10*time.Second)
+}
+
+func TestABlockWithAllGuardsSharesItsVisitorsAmongThem(t *testing.T) {
+	t.Parallel()
+	m, visits := newMesh(t, 48, 3), map[int]int{}
+	for _, r := range m.routers {
+		r.adjust = func(c *node.Config) {
+			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {
+				if d.Kind == door.GuardVisit {
+					visits[r.number]++
+				}
+			}
+		}
+	}
+	owner := m.start().routers[0]
+	h := m.holding(m.secret(), 1, 2)
+	for _, want := range []int{1, 3, 1} {
+		h.AllGuards = want > 1
+		block, served := owner.hold(h), owner.requests
+		clear(visits)
+		for i := range 30 {
+			m.routers[1+i].fetch(block, 1).from(owner, time.Second)
+		}
+		if len(visits) != want || owner.requests != served+30 {
+			t.Errorf("%d requests came by the guards %v; wanted %d guards", owner.requests-served, visits, want)
+		}
+	}
 }
 
 func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {

@@ -29,6 +29,11 @@ type Holding struct {
 	// StayDark leaves the block unreachable while most of the mesh is out of
 	// reach, rather than show the island that the owner is there.
 	StayDark bool
+	// AllGuards shares the block's visitors among up to three guards and two friends, which
+	// carry two or three times as much. It is off because few routers could have drawn the same
+	// guards, so observers name the owner more often. Turn it on for a crowded site whose owner
+	// can afford that; see journal/crowded-sites.md.
+	AllGuards bool
 	// Secret is zero for a public block.
 	Secret claim.Secret
 	// Admits says whether a visitor's link is good. If nil, all are.

@@ -26,6 +26,7 @@ type post struct {
 	guard  *leg.Member // nil for a leg straight to the herald
 	secret claim.Secret
 	veiled bool
+	shared bool // see Holding.AllGuards
 }
 
 // tether is one of a block's posts.
@@ -64,13 +65,20 @@ func (b *block) wantedPosts() (posts []post) {
 		return posts
 	}
 	var guarded []post
-	for _, guard := range o.carriers.guards {
+	for _, guard := range b.guards() {
 		for _, p := range posts {
-			p.guard = guard
+			p.guard, p.shared = guard, b.AllGuards
 			guarded = append(guarded, p)
 		}
 	}
 	return guarded
+}
+
+func (b *block) guards() []*leg.Member {
+	if c := &b.o.carriers; b.AllGuards && len(c.widest) > 0 {
+		return c.widest
+	}
+	return b.o.carriers.guards
 }
 
 // tether brings the block's tethers up to date, and returns when to look again.
@@ -86,7 +94,7 @@ func (b *block) tether() time.Duration {
 		case i >= 0:
 			t.expires, posts = 0, slices.Delete(posts, i, i+1)
 			return true
-		case t.secret != b.Secret, (t.guard != nil) != (b.Legs == 2), t.guard != nil && !slices.Contains(o.carriers.guards, t.guard):
+		case t.secret != b.Secret, t.guard != nil && t.shared != b.AllGuards, (t.guard != nil) != (b.Legs == 2), t.guard != nil && !slices.Contains(b.guards(), t.guard):
 			return false
 		case t.expires == 0:
 			t.expires = now + linger
@@ -140,6 +148,9 @@ func (b *block) add(posts []post) {
 		}
 		name := wire.Name()
 		holder, seat := claim.Derive(o.Secret, "wick holder mark 1", name[:]), claim.Derive(o.Secret, "wick seat 1", name[:], guard[:], p.herald[:])
+		if p.shared {
+			holder = claim.Derive(holder, "wick guard mark 1", guard[:]) // heralds share readers among marks
+		}
 		wire.Holder, wire.Seat = [4]byte(holder[:]), [8]byte(seat[:])
 		wire.Sign(key)
 
@@ -168,6 +179,7 @@ func (b *block) reachable() bool {
 type carriers struct {
 	o      *Owner
 	guards []*leg.Member
+	widest []*leg.Member                 // for blocks with AllGuards
 	needed map[*leg.Member]time.Duration // until when
 	// failOverAt is when another guard takes over; 0 while one of these is sound.
 	failOverAt time.Duration
@@ -225,6 +237,14 @@ func (c *carriers) review() {
 		c.guards = guards
 		o.tester.stop()
 		o.Review()
+	}
+	if widest := o.Teams.Guards.Widest(); !slices.Equal(widest, c.widest) {
+		c.widest = widest
+		for _, b := range o.order {
+			if b.AllGuards {
+				o.loop.Wake(&b.task)
+			}
+		}
 	}
 	o.Changed()
 	o.loop.At(&c.task, next)

@@ -70,6 +70,8 @@ type Try struct {
 	Pick byte
 	// Stalled says that the stream has an answered flow, which has fallen silent.
 	Stalled bool
+	// Resumes says that the stream has been answered, and another holder has since said that it is not its.
+	Resumes bool
 	Service Service
 }
 

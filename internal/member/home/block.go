@@ -29,18 +29,19 @@ const (
 
 // A Block is a claim that this router holds or has held, and what it publishes there.
 type Block struct {
-	Name     string           `json:"name"`
-	Address  claim.Address    `json:"-"`
-	Claim    claim.Claim      `json:"-"`
-	Key      claim.ServingKey `json:"-"`
-	Copied   bool             `json:"copied,omitempty"` // the claim was signed on another router
-	Standing Standing         `json:"standing"`
-	Legs     int              `json:"legs"`
-	StayDark bool             `json:"stay_dark,omitempty"`
-	Services []Service        `json:"services,omitempty"`
-	Paused   []Service        `json:"paused_services,omitempty"` // came from a backup, and are not published until the member says so
-	Links    Links            `json:"links,omitzero"`
-	Holders  []Holder         `json:"holders,omitempty"`
+	Name      string           `json:"name"`
+	Address   claim.Address    `json:"-"`
+	Claim     claim.Claim      `json:"-"`
+	Key       claim.ServingKey `json:"-"`
+	Copied    bool             `json:"copied,omitempty"` // the claim was signed on another router
+	Standing  Standing         `json:"standing"`
+	Legs      int              `json:"legs"`
+	StayDark  bool             `json:"stay_dark,omitempty"`
+	AllGuards bool             `json:"all_guards,omitempty"`
+	Services  []Service        `json:"services,omitempty"`
+	Paused    []Service        `json:"paused_services,omitempty"` // came from a backup, and are not published until the member says so
+	Links     Links            `json:"links,omitzero"`
+	Holders   []Holder         `json:"holders,omitempty"`
 }
 
 // Supersede records that these claims have lost. A block that was rekeyed meanwhile is left alone.

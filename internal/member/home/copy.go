@@ -29,7 +29,7 @@ func (b *Block) HasPaused() bool {
 
 // Follow takes back from a copy what the original has unpublished, revoked or hidden since.
 func (b *Block) Follow(original *Block) {
-	b.Legs, b.StayDark = original.Legs, original.StayDark
+	b.Legs, b.StayDark, b.AllGuards = original.Legs, original.StayDark, b.AllGuards && original.AllGuards
 	for _, service := range slices.Clone(b.Services) {
 		if !slices.Contains(original.Services, service) {
 			b.Unpublish(service)

@@ -130,7 +130,7 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 func (d *Daemon) holding(b *home.Block) owner.Holding {
 	mesh := d.mesh()
 	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.HolderWith(link) != nil }
-	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, Secret: b.Secret(), Admits: admits}
+	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, AllGuards: b.AllGuards, Secret: b.Secret(), Admits: admits}
 }
 
 // watch acts on the node's news, away from the lock.
