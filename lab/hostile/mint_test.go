@@ -41,6 +41,9 @@ func firstGuards(s *sim.Sim) (first []claim.Address) {
 	return first
 }
 
+// newEvery says which routers lose their memory after the minting, as if they had just joined.
+const newEvery = 8
+
 // In a mature mesh one router mints doors, and then every other claims a block.
 func TestAPatientMinterGetsFewHeralds(t *testing.T) {
 	t.Parallel()
@@ -56,6 +59,18 @@ func TestAPatientMinterGetsFewHeralds(t *testing.T) {
 	guards := firstGuards(s)
 	minted := mint(s, routers-1)
 
+	redrawn := 0
+	for i, guard := range firstGuards(s) {
+		if guard != guards[i] {
+			redrawn++
+		}
+	}
+	for router := 0; router < routers-1; router += newEvery {
+		s.Apply(workload.Event{Do: workload.Kill, Router: router})
+		s.Apply(workload.Event{Do: workload.Restart, Router: router, Disk: workload.DiskEmpty})
+	}
+	s.RunUntil(s.Now() + 2*time.Minute)
+
 	at, failed := workload.ToMillis(s.Now()-s.Warmup), 0
 	for block := range w.Blocks {
 		s.Schedule([]workload.Event{{At: at + 1000, Do: workload.Claim, Block: block, Router: block}})
@@ -70,19 +85,18 @@ func TestAPatientMinterGetsFewHeralds(t *testing.T) {
 	}
 	s.RunUntil(s.Now() + 6*time.Minute)
 
-	var heralds []claim.Address
+	var heralds, theirs [2]int // of old routers, and of new ones
 	for block := range w.Blocks {
-		heralds = append(heralds, s.Router(block).Node().Block(s.Address(block)).Heralds...)
-	}
-	all, redrawn := len(heralds), 0
-	theirs := len(slices.DeleteFunc(heralds, func(a claim.Address) bool { return !minted[a] }))
-	for i, guard := range firstGuards(s) {
-		if guard != guards[i] {
-			redrawn++
+		isNew := 1 - min(block%newEvery, 1)
+		for _, herald := range s.Router(block).Node().Block(s.Address(block)).Heralds {
+			if heralds[isNew]++; minted[herald] {
+				theirs[isNew]++
+			}
 		}
 	}
-	t.Logf("%d doors minted: %d of %d heralds are theirs, %d of %d fetches failed, and %d guards were redrawn", len(minted), theirs, all, failed, 5*len(w.Blocks), redrawn)
-	if failed > 0 || redrawn > 0 || all == 0 {
+	t.Logf("%d doors minted; of old and new routers' %v heralds, %v are theirs; %d of %d fetches failed, and %d guards were redrawn",
+		len(minted), heralds, theirs, failed, 5*len(w.Blocks), redrawn)
+	if failed > 0 || redrawn > 0 || heralds[0] == 0 {
 		t.Fail()
 	}
 }

@@ -97,7 +97,11 @@ func (c *Census) endRound() {
 
 func (c *Census) count(forgotten int) {
 	c.counted = c.doors
-	c.admit(thinned(c.Reachable()), forgotten, c.loop.Now(), c.rand)
+	if c.Wary() {
+		c.admit(thinned(c.Reachable()), forgotten, c.loop.Now(), c.rand)
+	} else {
+		c.admit(slices.Clone(c.Pool()), forgotten, c.loop.Now(), c.rand)
+	}
 	if !short(len(c.Known), c.Expected) {
 		c.Expected = 0
 	}
@@ -108,9 +112,9 @@ func (c *Census) count(forgotten int) {
 // Routed returns how many doors had a route at the last Review. Anyone can raise that.
 func (c *Census) Routed() int { return c.doors }
 
-// Doors is Routed, but a mature router counts no more than it remembers.
+// Doors is Routed, but no more than the router remembers once it has counted them.
 func (c *Census) Doors() int {
-	if c.Mature() && len(c.Known) >= MinPool {
+	if len(c.Known) >= MinPool && (c.Mature() || !drifted(c.doors, c.counted)) {
 		return min(c.doors, len(c.Known))
 	}
 	return c.doors
@@ -189,14 +193,13 @@ func (c *Census) Reachable() []route.Door {
 	return c.reachable
 }
 
-// Pool returns the reachable doors that may be drawn, nearest first. Doors cost
-// nothing to mint, so a mature router keeps to those that it remembers. Do not change it.
+// Pool returns the reachable doors that may be drawn, nearest first. Doors cost nothing to
+// mint, so it leaves out those that are doubted, unless too few remain. Do not change it.
 func (c *Census) Pool() []route.Door {
 	if c.pool == nil {
 		doors := c.Reachable()
-		known := slices.DeleteFunc(slices.Clone(doors), func(d route.Door) bool { return !c.Remembers(d.Address) })
-		if c.Mature() && len(known) >= MinPool {
-			doors = known
+		if trusted := slices.DeleteFunc(slices.Clone(doors), func(d route.Door) bool { return d.Doubted }); len(trusted) >= MinPool {
+			doors = trusted
 		}
 		c.pool = thinned(doors)
 	}

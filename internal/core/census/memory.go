@@ -40,8 +40,11 @@ type Known struct {
 	Missed uint8 // rounds since it last had a route
 }
 
-// Mature reports whether the router has seen enough to be wary of new doors.
+// Mature reports whether the router has been in the whole mesh for long enough to know it.
 func (m *Memory) Mature() bool { return m.Rounds >= matureAfter }
+
+// Wary reports whether it doubts the doors that it does not remember.
+func (m *Memory) Wary() bool { return m.Mature() && len(m.Known) >= MinPool }
 
 // Remembers reports whether a door is in the memory.
 func (m *Memory) Remembers(door claim.Address) bool {
@@ -64,7 +67,7 @@ func (m *Memory) age(reachable []route.Door) {
 
 // admit takes in new doors. They cost nothing to mint, so a mature memory takes few.
 func (m *Memory) admit(doors []route.Door, forgotten int, now time.Duration, chance *rand.Rand) {
-	wary := m.Mature() && len(m.Known) >= MinPool
+	wary := m.Wary()
 	doors = slices.DeleteFunc(doors, func(d route.Door) bool {
 		return m.Remembers(d.Address) || wary && now-d.Since < matureAfter*round/2
 	})

@@ -120,7 +120,7 @@ func (n *Node) startLinks(c *Config) {
 	}
 	n.table = route.New(route.Config{
 		Network: network, Verifier: c.Verifier, Rand: c.fork(), Wake: wake, Changed: n.routeChanged,
-		Remembered: func(a claim.Address) bool { return n.census.Remembers(a) },
+		Remembered: func(a claim.Address) bool { return n.census.Remembers(a) }, Wary: func() bool { return n.census.Wary() },
 	})
 	n.directory = directory.New(directory.Config{
 		Network: network, Store: c.Store, Verifier: c.Verifier, Rand: c.fork(), Loop: &n.loop, Wake: wake, Heard: n.heard,

@@ -17,6 +17,7 @@ const (
 	routed                           // it advertises cell.metric
 	asked                            // it has sent a retraction since the last tick
 	wantsRecord                      // it has sent a Pull, or a worse record
+	doubts                           // it named the door as one that it has yet to take in
 
 	// What we have said.
 	mentioned // it has had an update on this door

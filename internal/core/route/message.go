@@ -43,10 +43,11 @@ type Message struct {
 
 	// ID is a number for a door that the sender of its Updates chose. An Update
 	// with a Name or a Record binds it, until the next such Update.
-	ID     uint32
-	Named  bool
-	Name   Name
-	Record *claim.Record // if not nil, it is sent in place of Name
+	ID      uint32
+	Named   bool
+	Name    Name
+	Record  *claim.Record // if not nil, it is sent in place of Name
+	Doubted bool          // only with a name or record; see Table.doubted
 
 	Routed   bool
 	Metric   uint16
@@ -75,11 +76,12 @@ const (
 	formRecord  = 2
 	formControl = 3 // the other six bits are the Kind
 
-	bitRouted = 1 << 2
-	bitToken  = 1 << 3 // only with bitRouted
-	bitAsk    = 1 << 4
-	bitAnswer = 1 << 5
-	// The other two bits are for later versions, and are ignored.
+	bitRouted  = 1 << 2
+	bitToken   = 1 << 3 // only with bitRouted
+	bitAsk     = 1 << 4
+	bitAnswer  = 1 << 5
+	bitDoubted = 1 << 6
+	// The last bit is for later versions, and is ignored.
 
 	roundMask = 0xf
 )
@@ -135,7 +137,7 @@ func (e *Encoder) appendID(to []byte, id uint32) []byte {
 
 func (m *Message) head() byte {
 	head := when[byte](m.Routed, bitRouted) | when[byte](m.Routed && m.HasToken, bitToken) |
-		when[byte](m.Ask, bitAsk) | when[byte](m.Answer, bitAnswer)
+		when[byte](m.Ask, bitAsk) | when[byte](m.Answer, bitAnswer) | when[byte](m.Doubted, bitDoubted)
 	switch {
 	case m.Record != nil:
 		head |= formRecord
@@ -192,7 +194,7 @@ func (d *Decoder) update(m *Message, head byte) {
 		m.Record = new(claim.Record)
 		m.Record.Decode(d.take(claim.RecordSize))
 	}
-	m.Ask, m.Answer = head&bitAsk != 0, head&bitAnswer != 0
+	m.Ask, m.Answer, m.Doubted = head&bitAsk != 0, head&bitAnswer != 0, head&bitDoubted != 0
 	if m.Ask || m.Answer {
 		rounds := d.take(1)[0]
 		m.AskRound, m.AnswerRound = rounds>>4, rounds&roundMask

@@ -30,6 +30,7 @@ type Door struct {
 	Via      Friend        // the best next hop; -1 for our own door
 	Feasible uint32        // a bit for each friend that is a next hop
 	Since    time.Duration // when we learned of it
+	Doubted  bool          // it is too new to be drawn
 }
 
 // Behind reports whether f is a feasible next hop to the door.
@@ -127,7 +128,7 @@ func (t *Table) Doors(into []Door) []Door {
 	for s := range t.doors.len() {
 		if d := t.doors.at(s); d.is(reportedRouted) {
 			r := t.route(s, hops[:])
-			entry := Door{Address: d.address, Distance: r.Metric, Via: Friend(d.via), Since: time.Duration(d.since) * time.Second}
+			entry := Door{Address: d.address, Distance: r.Metric, Via: Friend(d.via), Since: time.Duration(d.since) * time.Second, Doubted: t.doubted(s)}
 			for _, hop := range r.Hops {
 				entry.Feasible |= 1 << hop.Friend
 			}

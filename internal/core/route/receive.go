@@ -94,6 +94,9 @@ func (t *Table) rebind(now time.Duration, l *link, m *Message) {
 	l.bind(id, s)
 	c.id = id
 	c.set(holds)
+	if c.unset(doubts); m.Doubted {
+		c.set(doubts)
+	}
 }
 
 // receiveNews deals with the name or record of a door that we do not hold in

@@ -62,6 +62,21 @@ func (t *Table) remembered(a claim.Address) bool {
 	return t.config.Remembered != nil && t.config.Remembered(a)
 }
 
+// doubted reports whether a door may be freshly minted. A new router cannot
+// tell, so it takes the word of most friends that have named the door.
+func (t *Table) doubted(s slot) bool {
+	if t.config.Wary != nil && t.config.Wary() {
+		return !t.remembered(t.doors.at(s).address)
+	}
+	votes := 0
+	for _, l := range t.links {
+		if c := l.cells.at(s); c.is(holds) {
+			votes += when(c.is(doubts), 2) - 1
+		}
+	}
+	return votes > 0
+}
+
 // findPlace decides whether door a may enter. If we hold another record of it,
 // the better one wins.
 func (t *Table) findPlace(a claim.Address, record *claim.Record, remembered bool) place {

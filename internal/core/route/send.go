@@ -103,6 +103,7 @@ func (t *Table) update(l *link, s slot) Message {
 		} else {
 			m.Named, m.Name = true, nameOf(d.address, &record)
 		}
+		m.Doubted = t.doubted(s)
 	}
 	// A friend that needs the record may never have heard the ask.
 	if m.Ask = c.is(toAsk) || c.is(wantsRecord) && c.is(awaited); m.Ask {

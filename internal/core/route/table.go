@@ -41,6 +41,7 @@ type Config struct {
 	Wake       func(Friend)             // Fill has something for this friend
 	Changed    func(claim.Address)      // a door's reachability, best next hop or repair state changed
 	Remembered func(claim.Address) bool // this door keeps its room in a flood; see room.go
+	Wary       func() bool              // the router has been online for long enough to doubt doors that it does not remember
 }
 
 // Stats counts what a table holds and what it has done since New.
@@ -67,9 +68,10 @@ type Table struct {
 	doors    paged[door]
 	index    map[claim.Address]slot
 	free     []slot
-	room     int // how many doors may be held; see room.go
-	price    int // as of the last sweep
-	meshSize int // as friends were last told
+	room     int         // how many doors may be held; see room.go
+	Wary     func() bool // the router has been online for long enough to doubt doors that it does not remember
+	price    int         // as of the last sweep
+	meshSize int         // as friends were last told
 
 	links    []*link // ordered by friend
 	byFriend [MaxFriends]*link
