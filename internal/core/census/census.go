@@ -209,7 +209,13 @@ func (c *Census) Pool() []route.Door {
 // Near returns the nearest share of the Pool.
 func (c *Census) Near(share float64) []route.Door {
 	pool := c.Pool()
-	return pool[:min(len(pool), max(MinPool, int(share*float64(len(pool)))))]
+	return pool[:NearAmong(len(pool), share)]
+}
+
+// NearAmong returns how many of so many doors are near. In a mesh of a thousand routers
+// the share alone would leave so few that a router's guard nearly names it.
+func NearAmong(doors int, share float64) int {
+	return min(doors, max(MinPool, min(doors/4, 2*MinPool), int(share*float64(doors))))
 }
 
 // Closest returns the n reachable doors whose addresses are closest to target,

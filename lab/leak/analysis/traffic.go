@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/lab/friendmap"
@@ -297,7 +298,7 @@ func (e *Evidence) ifGuest(fits clock) clock {
 
 // findRadii works out the round trip that each door's guests pad to, and how far off they can be.
 func (e *Evidence) findRadii() {
-	const pool, leastPool = 0.035, 16
+	const pool = 0.035
 	placed := slices.DeleteFunc(slices.Clone(e.doors), func(s *subject) bool { return s.router == Nobody })
 	e.radii, e.reach = map[int]time.Duration{}, make([]int32, e.m.Routers())
 	each(placed, func(s *subject) *friendmap.Tree { return e.tree(s.router) })
@@ -313,6 +314,6 @@ func (e *Evidence) findRadii() {
 		e.radii[s.router] = door.Radius(len(placed), func(nth int) int { return int(metrics(s.router)[nth]) + claim.MaxHeight/2 })
 	}
 	for router := 0; router < len(e.reach) && len(placed) > 0; router++ {
-		e.reach[router] = metrics(router)[min(max(int(pool*float64(len(placed))), leastPool), len(placed)-1)]
+		e.reach[router] = metrics(router)[min(census.NearAmong(len(placed), pool), len(placed)-1)]
 	}
 }
