@@ -53,6 +53,36 @@ So a queue is strong evidence, a quarter of what stalls are blamed for is chance
   waits 6 s before it announces any, and so hid that.
 - A third of the slowest pages' time on `medium` was lost to its two forgers.
 
+## The gap at full size
+
+`lanternwick-steady` was played once on 9,000 real routers and 100 machines (b26f024, 220 s), and once in the simulator (a build 13 minutes older, the first 35 s). No page failed in either.
+
+| Mean ms | Median, simulated | Real | Near 99%, simulated | Real |
+| --- | --- | --- | --- | --- |
+| Wait | 927 | 985 | 1,207 | 1,413 |
+| Distance | 689 | 692 | 921 | 836 |
+| Padding | 195 | 191 | 204 | 198 |
+| Queues, buffers and loss | 13 | 17 | 34 | 79 |
+| Late and stalled machines | 0 | 75 | 0 | 283 |
+| Unexplained | 26 | 5 | 45 | 9 |
+
+The simulator's tail is long paths, and the real one is late machines. Five machines lost 40 to 49% of their time to their hosts, although they had been calm when the spares were chosen.
+Since stalls are partly blamed by chance, the pages were also sorted by their estimated paths alone:
+
+| Pages whose path avoids the latest | Pages | Median | Slowest 1% | 99% of their distances |
+| --- | --- | --- | --- | --- |
+| 0 machines | 163,346 | 986 | 1,405 | 975 |
+| 2 | 136,328 | 970 | 1,298 | 971 |
+| 5 | 101,408 | 959 | 1,266 | 962 |
+| 10 | 54,772 | 950 | 1,262 | 967 |
+| The simulator | 26,008 | 928 | 1,206 | 980 |
+
+So five machines make 140 of the 200 ms. The ordinary machine is 0.5 ms late at each hop, and that fits the rest. An earlier comparison had looked only at the machines of a page's two ends,
+and so had cleared the lab. But 38% of pages cross one of those five.
+The holder's disk and the reader's admission, which the simulator lacks, were suspects too. They cost under 1 ms on average, even among slow pages.
+
+Of 699 failed downloads, 697 were held up by full links, and 492 by one. The busiest block offers 60 Mbit/s, and its leg crosses a router of 25, between a holder and a guard of 100.
+
 ## A faster simulator
 
 A profile of `islands-600` was flat: AES-GCM 14%, X25519 and hashing 7%, garbage collection 4%, and the rest cache misses in tunnels and flows. Leaving out the tunnels' encryption
