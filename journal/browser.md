@@ -22,7 +22,7 @@ Firefox's list takes host names.
 
 | Option | For | Against |
 | --- | --- | --- |
-| List the hosts known at the start (chosen) | Addresses stay as members share them | A site first reached by a link is not secure until the next start |
+| List the hosts known at the start (chosen in 0.2; now [only the first](browser-leaks.md#the-list-of-secure-hosts)) | Addresses stay as members share them | A site first reached by a link is not secure until the next start |
 | A local certificate authority, and https inside the browser | Covers every site | Copied addresses say https, which no other program can open. It collides with sites' real TLS, and Firefox must be made to trust it |
 | Rename sites to `LINK.localhost` | Covers every site, with no certificates | Every copied address and every absolute link is wrong |
 
@@ -40,7 +40,7 @@ The last two were not built.
 
 A nickname is the reader's private word for a site, and can mark the reader. Rewriting `Host` in the HTTP proxy was not enough.
 
-- Scripts read the address bar, so a browser is redirected to the link.
+- Scripts read the address bar, so a browser is redirected to the link. Under `wick browse` that [now takes a click](browser-leaks.md#nicknames).
 - The manual's own example uses SOCKS, where the proxy sees only bytes. A filter follows HTTP/1 framing in the
   program's direction. Looking at whichever side speaks first would have been simpler, but would let a site switch the filter off by speaking.
 - A TLS hello is covered by the handshake's hash, so it cannot be rewritten. It is refused.

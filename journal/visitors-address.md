@@ -63,5 +63,8 @@ web server's log. A program that stores its own address would also show one read
 The first version replaced every secret link with this block's bare name, as `--tell-reader header` did. That made another
 unlisted site's `Origin` look like the site's own. Each link now becomes its own bare name.
 
+At first only three fields of a reply were turned back, and a login whose cookie named its host failed. Turning the name back in every field would
+give a link to any site whose address has the name in its query. So each field that holds more than one address has its own pattern for hosts.
+
 The price is that a page whose links are built from `Host` leads nowhere, so `--show-link` turns the editing off. TLS and HTTP/2
 cannot be edited.
