@@ -48,6 +48,10 @@ In a simulation of 800 routers without failures, such spikes on a tenth of the l
 
 There a slow page spends 3 to 10 ms in slow tunnels, 8 ms in lines' buffers and 4 to 11 ms on lost packets. So we again left out forward error correction and shorter bursts.
 
+In the first 110 s of `medium` the same spikes took it from 1,413 to 1,443 ms. In `full-bridge-60` they took it from 635, 696 and 630 ms to 823, 765 and 824, which misses the aim of 1.25 times in two seeds of three.
+The holds themselves are about 100 ms of that, and the rest is a longer wait at the full bridge. The tunnel's window is not the cause: without the tight window the figures were the same, and with 240 ms more of window
+they moved by under 25 ms, in both directions. We suspect that a hold sends several pages to the bridge together, but did not show it.
+
 ## What failed
 
 | Try | Result |

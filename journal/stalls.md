@@ -49,5 +49,5 @@ way to tell that failure from any other, at an end that may only see the connect
 
 ## Idle bytes
 
-Heartbeats cost an idle router with three friends 4 GB a month, whatever its cap. With a heartbeat every 10 s it is 0.2 GB. Both ends must know of the longer rest before either takes it, so it is part of the handshake.
+Heartbeats cost an idle router with three friends 4 GB a month, whatever its cap. With a heartbeat every 10 s it is 0.2 to 0.3 GB. Both ends must know of the longer rest before either takes it, so it is part of the handshake.
 The rest is fixed, because one that grew with the number of friends would tell each of them that number.
