@@ -56,9 +56,8 @@ func (d *Daemon) applySites(state *home.State) {
 		if sites[address] = d.sites[address]; sites[address] == nil || !sameFollowing(sites[address].following, f) {
 			ctx, stop := context.WithCancel(d.running)
 			s := &site{holders.New(siteRouter{d}, d.mesh().Network, address, f, d.editions.of(address)), f, stop}
-			if sites[address] = s; f != nil {
-				d.workers.Go(func() { d.follow(ctx, s) })
-			}
+			sites[address] = s
+			d.workers.Go(func() { d.runSite(ctx, s) })
 		}
 	}
 	for address, old := range d.sites {
@@ -69,12 +68,12 @@ func (d *Daemon) applySites(state *home.State) {
 	d.sites = sites
 }
 
-// follow starts afresh each time that the router has been away from the mesh.
-func (d *Daemon) follow(ctx context.Context, s *site) {
+// runSite starts afresh each time that the router has been away from the mesh.
+func (d *Daemon) runSite(ctx context.Context, s *site) {
 	for ctx.Err() == nil && d.await(ctx, d.node.CaughtUp) == nil {
 		inTouch, lapse := context.WithCancel(ctx)
 		var following sync.WaitGroup
-		following.Go(func() { s.Follow(inTouch) })
+		following.Go(func() { s.Run(inTouch) })
 		_ = d.await(ctx, func() bool {
 			if !d.node.CaughtUp() {
 				lapse()

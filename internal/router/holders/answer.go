@@ -25,6 +25,10 @@ func (s *Site) Answer(ctx context.Context, conn net.Conn, link claim.Link) {
 		if conn.SetDeadline(time.Now().Add(time.Minute)) != nil || receive(conn, maxQuestion, &q) != nil {
 			return
 		}
+		if q.Back {
+			raise(s.called)
+			return
+		}
 		err := s.recognise(link, &q)
 		if errors.Is(err, errUsedUp) {
 			_ = send(conn, answer{Refusal: usedUp}) // nothing follows either way

@@ -20,11 +20,12 @@ const (
 	askEvery = 2 * time.Second
 	// Likewise, this is how often it looks for a first holder that is away.
 	lookEvery = 3 * time.Second
+	// Once that has been away for patience times as long, the pause grows with its absence. It calls when it is back.
+	patience     = 60
+	longestPause = time.Minute
 	// A follower that returns looks this often and this long before it takes the others to be away.
 	leastLooks  = 3
 	leastSearch = 5 * time.Second
-	// One that is not let in asks ever more rarely, since it may have been retired.
-	longestPause = 5 * time.Minute
 	// A follower whose files have been behind for this long leaves readers to the holder that is ahead.
 	longestLag = 15 * time.Second
 )
@@ -72,16 +73,22 @@ func (s *Site) HearsFirst() bool {
 	return s.progress.stage >= behind && s.progress.source == home.Key{}
 }
 
-// Lapse says that the router may have missed news. It serves its copy again once Follow has looked for the others.
+// Lapse says that the router may have missed news. It serves its copy again once Run has looked for the others.
 func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken} }) }
 
-// Follow keeps a follower in step until ctx ends.
-func (s *Site) Follow(ctx context.Context) {
+// Run keeps a follower in step until ctx ends, and calls a first holder's followers.
+// It is to run afresh each time that the router has caught up with the mesh.
+func (s *Site) Run(ctx context.Context) {
+	if s.following == nil {
+		s.call(ctx)
+		return
+	}
 	s.wasWhole() // before the mirror makes its folder again
-	for gap := lookEvery; ctx.Err() == nil; {
+	for heardAt := time.Now(); ctx.Err() == nil; {
 		p, err := s.search(ctx)
 		if p != nil {
-			err, gap = s.follow(ctx, p), lookEvery
+			err = s.follow(ctx, p)
+			heardAt = time.Now()
 			s.noteUnlessOver(ctx, func(p *progress) { p.stage, p.err = looking, err })
 			if err != nil {
 				pause(ctx, lookEvery, nil)
@@ -91,10 +98,9 @@ func (s *Site) Follow(ctx context.Context) {
 		}
 		whole := s.wasWhole()
 		s.noteUnlessOver(ctx, func(p *progress) { p.ready, p.stage, p.err, p.matchedAt = whole, alone, err, time.Time{} })
-		if b := s.router.State().BlockAt(s.block); b != nil && b.Standing != home.Held || errors.Is(err, errUsedUp) {
-			gap = min(gap*5/4, longestPause)
+		if pause(ctx, min(max(time.Since(heardAt)/patience, lookEvery), longestPause), s.called) {
+			heardAt = time.Now()
 		}
-		pause(ctx, gap, nil)
 	}
 }
 
@@ -116,12 +122,15 @@ func (s *Site) noteUnlessOver(ctx context.Context, change func(*progress)) {
 	})
 }
 
-func pause(ctx context.Context, least time.Duration, news <-chan struct{}) {
+// pause waits for one to two times least, and reports whether a signal cut that short.
+func pause(ctx context.Context, least time.Duration, signal <-chan struct{}) bool {
 	select {
+	case <-signal:
+		return true
 	case <-ctx.Done():
-	case <-news:
 	case <-time.After(least + rand.N(least)):
 	}
+	return false
 }
 
 // search looks once while the copy is being served. Before that it must be sure that nobody is ahead, and
@@ -203,15 +212,17 @@ func (s *Site) follow(ctx context.Context, p *peer) error {
 			return err
 		}
 		files := s.offer().Files != home.Port{}
-		if !p.fromFirst() && (!files || !s.lacksFiles(ctx, &p.answer)) {
+		done := !p.fromFirst() && (!files || !s.lacksFiles(ctx, &p.answer))
+		// The mirror ends with this function, and one that has just caught up must count.
+		if !done || started {
+			s.judge(ctx, &p.answer, files)
+		}
+		if done || started && !files {
 			return nil
 		}
 		if files && !started {
 			started = true
 			copying.Go(func() { s.copy.Follow(ctx, s.passed) })
-		}
-		if s.judge(ctx, &p.answer, files); started && !files {
-			return nil // which ends the mirror
 		}
 		if pause(ctx, askEvery, s.news); s.ask(ctx, p, false) != nil || p.listen(ctx) != nil {
 			return nil
@@ -228,7 +239,7 @@ func (s *Site) take(a *answer) error {
 			return err
 		}
 		s.note(func(p *progress) { p.taken = true })
-		s.announce()
+		raise(s.news)
 	}
 	s.keep(func(e *edition) {
 		if a.Shared != nil || a.Digest == e.Digest && a.Heard > e.Heard {
@@ -238,10 +249,9 @@ func (s *Site) take(a *answer) error {
 	return nil
 }
 
-// announce has the next question go at once, so that the other holder hears how far we are.
-func (s *Site) announce() {
+func raise(signal chan struct{}) {
 	select {
-	case s.news <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }
@@ -267,7 +277,7 @@ func (s *Site) passed(result mirror.Result, err error) {
 		}
 		e.Tag = result.Tag
 	})
-	s.announce()
+	raise(s.news)
 }
 
 // judge compares the copy with the files of a holder that has just answered.

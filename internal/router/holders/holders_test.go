@@ -47,6 +47,7 @@ type holder struct {
 	alive  context.Context
 	// onlyFiles has it serve its folder, and answer no other question.
 	onlyFiles atomic.Bool
+	visits    atomic.Int64
 	// The mesh's lock guards these.
 	state  *home.State
 	stored Stored
@@ -96,6 +97,7 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question [
 		return nil, errors.New("no holder answers")
 	}
 	other := ring[at]
+	h.visits.Add(1)
 	if h.misled > 0 {
 		other = h
 		h.misled--
@@ -138,8 +140,8 @@ func (h *holder) start() *holder {
 	h.m.mu.Unlock()
 	if following != nil {
 		h.files.Copy = h.Copy()
-		go h.Follow(ctx)
 	}
+	go h.Run(ctx)
 	h.stop = func() {
 		cancel()
 		synctest.Wait()
@@ -267,6 +269,24 @@ func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
 		if got := must(os.ReadFile(filepath.Join(third.folder, "a.txt"))); string(got) != "later" {
 			t.Errorf("it serves %q", got)
 		}
+	})
+}
+
+func TestALongAbsenceIsCheapAndEndsPromptly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.stop()
+		time.Sleep(3 * time.Hour)
+		second.visits.Store(0)
+		time.Sleep(time.Hour)
+		if visits := second.visits.Load(); visits > 2*60 {
+			t.Errorf("it made %d visits in an hour", visits)
+		}
+		first.put("back again")
+		first.start()
+		second.serves("back again")
 	})
 }
 

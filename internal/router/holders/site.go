@@ -1,8 +1,8 @@
 // Package holders keeps the routers that serve one block in step.
 //
 // Followers visit the other holders as a reader would, so none learns where another is. They ask
-// for the block's links, and mirror its folder. The first holder only answers, so nothing that a
-// follower says can change its files or links. docs/protocol/holders.md has the messages.
+// for the block's links, and mirror its folder. The first holder takes nothing from them, so no
+// follower can change its files. docs/protocol/holders.md has the messages.
 package holders
 
 import (
@@ -51,7 +51,8 @@ type Site struct {
 	// Only a follower has these.
 	following *home.Following
 	copy      *mirror.Mirror
-	news      chan struct{} // a pass has changed something
+	news      chan struct{} // the other holder should hear at once how far we are
+	called    chan struct{} // the first holder is back
 
 	tags tags
 
@@ -73,7 +74,7 @@ type report struct {
 func New(router Router, network claim.Network, block claim.Address, following *home.Following, stored Stored) *Site {
 	s := &Site{router: router, network: network, block: block, following: following, kept: edition(stored), reports: map[home.Pass]report{}}
 	if following != nil {
-		s.news = make(chan struct{}, 1)
+		s.news, s.called = make(chan struct{}, 1), make(chan struct{}, 1)
 		s.copy = &mirror.Mirror{Folder: string(following.Folder), Site: block.Host(), Dial: s.dialFiles, Delete: true}
 	}
 	return s

@@ -19,12 +19,14 @@ const (
 	proofLabel  = "wick holder proof 1"
 )
 
-// A question is all that a follower ever says.
+// A question starts each exchange.
 type question struct {
 	Key   home.Key `json:"key"`
 	Proof []byte   `json:"proof"` // Key's signature of the current claim, so that a retired holder cannot repeat it
 	// Files says that the connection is to go on as HTTP, for the folder.
 	Files bool `json:"files,omitempty"`
+	// Back is all that a first holder says, when it has returned and wants to be asked again.
+	Back bool `json:"back,omitempty"`
 	edition
 }
 
