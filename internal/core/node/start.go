@@ -40,6 +40,8 @@ type Config struct {
 
 	// Published says whether a held block has a service. If nil, all are offered to Accept.
 	Published func(claim.Address, session.Service) bool
+	// Elsewhere says that new visitors to a service should ask another holder. It may be nil.
+	Elsewhere func(claim.Address, session.Service) bool
 	Accept    func(*session.Stream)
 	Compare   func(a, b []byte) session.Likeness // see session.Config
 	// Changed says that the state of a friend or a held block may have changed.
@@ -159,7 +161,7 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 	p := &c.Hiding
 	n.sessions = session.New(session.Config{
 		Loop: &n.loop, Source: c.fork(), Unix: c.Unix, EarlyFloor: c.EarlyFloor,
-		Lookup: n.lookup, Send: n.send, Published: c.Published, Accept: c.Accept, Compare: c.Compare,
+		Lookup: n.lookup, Send: n.send, Published: c.Published, Elsewhere: c.Elsewhere, Accept: c.Accept, Compare: c.Compare,
 	})
 	// The waits differ, or an entry and a guard could tell that they have the same guest.
 	options := func(role leg.Role) leg.Options {

@@ -125,6 +125,8 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 	case s != nil:
 	case h.Received != 0, m.served.has(h.ID, m.Loop.Now()):
 		return outcomeGone
+	case m.Elsewhere != nil && m.Elsewhere(holder.Block, h.Service):
+		return outcomeElsewhere
 	case !m.Published(holder.Block, h.Service):
 		return outcomeRefused
 	case h.Attempt == 1 && m.pool.busy(from):

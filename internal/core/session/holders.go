@@ -3,10 +3,3 @@ package session
 // Prefer sets the pick that a dialled stream starts with, so that its caller can try each
 // of a block's holders in turn. It must come before the first hello is sent.
 func (s *Stream) Prefer(pick byte) { s.dialer.pick = pick }
-
-// SendElsewhere ends an accepted stream, of which nothing has been read, because another
-// holder would serve it better. Unlike after Refuse, the reader keeps trying.
-func (s *Stream) SendElsewhere() {
-	s.stopReading()
-	s.leave(recordElsewhere, ErrClosed)
-}

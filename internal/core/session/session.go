@@ -100,6 +100,8 @@ type Config struct {
 	Send func(link claim.Link, try Try, seal func(Note) (hello []byte)) Way
 	// Published says whether a block that is held here has a service.
 	Published func(claim.Address, Service) bool
+	// Elsewhere says that another holder would serve a new stream better. It may be nil.
+	Elsewhere func(claim.Address, Service) bool
 	// Accept receives each stream that a reader starts, except for Ping.
 	Accept func(*Stream)
 	// Compare judges the first bytes of two holders' answers to one request. If nil, they must be equal.

@@ -208,6 +208,7 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		Save:       d.hiding.save,
 		Unix:       func() int64 { return time.Now().Unix() },
 		EarlyFloor: d.early.stored.Load(),
+		Elsewhere:  d.leavesToOthers,
 		Published: func(block claim.Address, service session.Service) bool {
 			return d.handlerFor(port{block, service}) != nil
 		},

@@ -104,30 +104,42 @@ func (d *Daemon) offered(block claim.Address) []home.Port {
 	return nil
 }
 
-// holdersHandler returns what a visitor meets in place of the port's own service, if anything. It runs under the lock.
-func (d *Daemon) holdersHandler(p port) func(visit) {
-	s, own := d.sites[p.block], d.services[p]
+// onlyOffered reports whether a port is published by the first holder, and not here. It runs under the lock.
+func (d *Daemon) onlyOffered(p port) bool {
 	at := home.Port{Port: p.service.Port, UDP: p.service.Kind == session.UDP, Host: p.service.Host}
-	switch {
-	case p.service == holdersService: // on every block, or a visitor could tell which have followers
-		invited := d.blocks[p.block].HolderWith
-		return func(v visit) {
-			if s == nil || invited(v.who.Link) == nil {
-				v.end(errElsewhere, (*session.Stream).Refuse)
-				return
-			}
+	return d.handlerAt(p) == nil && slices.Contains(d.offered(p.block), at)
+}
+
+// leavesToOthers reports whether a follower sends new visitors on, who then keep trying. It runs under the lock.
+func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bool {
+	s := d.sites[block]
+	if s == nil || s.following == nil || d.blocks[block] == nil {
+		return false
+	}
+	p := d.servedAt(port{block, service})
+	if own := d.services[p]; own != nil && own.files.Copy != nil {
+		return !s.Ready()
+	}
+	return d.onlyOffered(p) && s.HearsFirst()
+}
+
+// holdersHandler returns what a visitor meets at a port that has no service here, if anything. It runs under the lock.
+func (d *Daemon) holdersHandler(p port) func(visit) {
+	refuse := func(v visit) { v.end(errElsewhere, (*session.Stream).Refuse) } // which also leads to the next holder
+	if d.onlyOffered(p) {
+		return refuse
+	} else if p.service != holdersService {
+		return nil
+	}
+	// Every block has this port, or a visitor could tell which have followers.
+	s, invited := d.sites[p.block], d.blocks[p.block].HolderWith
+	return func(v visit) {
+		if s == nil || invited(v.who.Link) == nil {
+			refuse(v)
+		} else {
 			s.Answer(d.running, v, v.who.Link)
 		}
-	case s == nil || s.following == nil:
-		return nil
-	case own != nil && own.files.Copy != nil && !s.Ready():
-		return func(v visit) { v.end(errElsewhere, (*session.Stream).SendElsewhere) }
-	case d.handlerAt(p) != nil || !slices.Contains(d.offered(p.block), at):
-		return nil
-	case s.HearsFirst():
-		return func(v visit) { v.end(errElsewhere, (*session.Stream).SendElsewhere) }
 	}
-	return func(v visit) { v.end(errElsewhere, (*session.Stream).Refuse) }
 }
 
 // describeSites runs away from the lock, since it looks at folders.

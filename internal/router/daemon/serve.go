@@ -99,16 +99,21 @@ func (d *Daemon) accept(stream *session.Stream) {
 	})
 }
 
-// handlerFor returns nil unless the port is published. An address with no services of its own leads to the usual one's.
-func (d *Daemon) handlerFor(p port) func(visit) {
-	b := d.blocks[p.block]
-	if b == nil {
-		return nil
-	}
-	if !slices.ContainsFunc(b.Services, func(s home.Service) bool { return s.Host == p.service.Host }) &&
+// servedAt returns the port that answers for p. An address with no services of its own leads to the usual one's.
+func (d *Daemon) servedAt(p port) port {
+	if !slices.ContainsFunc(d.blocks[p.block].Services, func(s home.Service) bool { return s.Host == p.service.Host }) &&
 		!slices.ContainsFunc(d.offered(p.block), func(at home.Port) bool { return at.Host == p.service.Host }) {
 		p.service.Host = 0
 	}
+	return p
+}
+
+// handlerFor returns nil unless the port is published.
+func (d *Daemon) handlerFor(p port) func(visit) {
+	if d.blocks[p.block] == nil {
+		return nil
+	}
+	p = d.servedAt(p)
 	if instead := d.holdersHandler(p); instead != nil {
 		return instead
 	}
