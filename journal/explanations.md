@@ -51,7 +51,7 @@ So a queue is strong evidence, a quarter of what stalls are blamed for is chance
   4.7 s for it. In the simulator it carried 85 to 95%. The tunnel took the machine's lateness for its own queue.
 - On the real `medium`, a quarter of the blocks had three heralds and not eight, because they were announced while the mesh's doors were still opening. The simulator
   waits 6 s before it announces any, and so hid that.
-- A third of the slowest pages' time on `medium` was lost to its two forgers.
+- With the reader alone retrying, a third of the slowest pages' time on `medium` was lost to its two forgers, and one page failed, in the simulator too. Once retries took detours, that was a tenth or less, and none failed.
 
 ## The gap at full size
 
@@ -82,6 +82,16 @@ and so had cleared the lab. But 38% of pages cross one of those five.
 The holder's disk and the reader's admission, which the simulator lacks, were suspects too. They cost under 1 ms on average, even among slow pages.
 
 Of 699 failed downloads, 697 were held up by full links, and 492 by one. The busiest block offers 60 Mbit/s, and its leg crosses a router of 25, between a holder and a guard of 100.
+
+## The ring at full size
+
+The same build played the first 110 s of `islands-9000` once. No page failed, and none was silent for a minute, as some had been in all three runs of 0.2. Those runs have no such
+records, so their cause is inferred: the smaller ring had shown tunnels that left a bridge nearly idle, and that was mended in between.
+
+Pages near 99% took 5.0 s. Of that, 2.7 s was distance, 1.4 s late or stalled machines, 0.6 s the cut, and 40 ms all queues. Sorting pages by the machines that they avoid proves nothing here,
+because the late machines carry the bridges, and so avoiding them means a short path.
+
+The slowest pages, of 10 to 14.5 s, were crossing the gate when its last bridge was cut. Every route was back after 6 s, and a page then needs 4.2 s to go round the ring. The rest is probably the wait for the reader's next hello.
 
 ## A faster simulator
 

@@ -103,7 +103,7 @@ func (j *judge) explainCauses() {
 	for _, s := range strains {
 		e.Efforts.Add(s.Efforts)
 	}
-	e.NewDoors = countNewDoors(gather(j.run, func(r *record.Journal) []record.Doors { return r.Doors }))
+	e.NewDoors = countNewDoors(gather(j.run, func(r *record.Journal) []record.Doors { return r.Doors }), j.w.Duration)
 	accounts := func(outcomes []*outcome, most int) []*explain.Account {
 		return inParallel(spaced(outcomes, most), j.explainer.Explain)
 	}
@@ -123,12 +123,13 @@ func (j *judge) explainCauses() {
 	}
 }
 
-func countNewDoors(stored []record.Doors) (count int) {
+// countNewDoors stops at the end, since the machines of a real run then leave one by one.
+func countNewDoors(stored []record.Doors, end Millis) (count int) {
 	had := map[[2]int]bool{}
 	for _, d := range stored {
 		for _, leg := range slices.Concat(d.Guards, d.Entries) {
 			pair := [2]int{d.Router, leg.Door()}
-			if !had[pair] && d.At > 0 {
+			if !had[pair] && d.At > 0 && d.At <= end {
 				count++
 			}
 			had[pair] = true
