@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -95,15 +96,16 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 // pathIn returns the path that follows the host in a pasted link.
 func pathIn(typed string) string {
 	text := home.Visible(strings.TrimSpace(typed))
-	if at := strings.LastIndex(text, "://"); at >= 0 {
-		text = text[at+len("://"):]
+	match := regexp.MustCompile(`(?is)^.*\.wick\.?(?::\d+)?/(.*)|^(?:\w+://)?[^\s/]+/([^/].*)`).FindStringSubmatch(text)
+	if match == nil {
+		return ""
 	}
-	_, path, _ := strings.Cut(text, "/")
+	path := match[1] + match[2]
 	if end := strings.IndexAny(path, "?#<>\"\r\n"); end >= 0 {
 		path = path[:end]
 	}
 	// What follows a slash and a space is no longer the link, nor is the end of the sentence around it.
-	path, _, _ = strings.Cut("/"+path, "/ ")
+	path = regexp.MustCompile(`/[.,;:!)]* .*`).ReplaceAllString("/"+path, "/")
 	if trimmed := strings.TrimRight(path, ".,;:!)]'’”» "); strings.HasSuffix(trimmed, "/") || !strings.Contains(path, "(") {
 		path = trimmed
 	}

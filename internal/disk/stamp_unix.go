@@ -33,6 +33,5 @@ func stampFrom(s *unix.Stat_t) Stamp {
 	case unix.S_IFLNK:
 		kind = fs.ModeSymlink
 	}
-	//nolint:unconvert // the fields' types differ between systems
 	return Stamp{kind, uint32(s.Nlink), s.Ino, s.Size, s.Mtim.Nano(), s.Ctim.Nano()}
 }

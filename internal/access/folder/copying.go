@@ -148,7 +148,9 @@ func (h *Handler) servePart(w http.ResponseWriter, r *http.Request, file *item) 
 		return
 	}
 	clear(w.Header())
-	w.Header().Set("Content-Type", "application/octet-stream")
+	if w.Header()["Content-Type"] = nil; r.Header.Get("Accept") != "" { // a browser, which would guess one
+		w.Header().Set("Content-Type", "application/octet-stream")
+	}
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	// If the file fails midway, the reply is shorter than it says, and its connection is closed.
 	_, _ = io.Copy(w, io.NewSectionReader(judgedFile{h, file}, from, size))

@@ -27,6 +27,9 @@ func (h *Handler) published(file *item) (facts, error) {
 		if h.memory.spent(began); settled {
 			h.memory.put(file.place, known)
 		}
+		if settled && file.stamp.Size <= 2*pieceSize { // now it costs next to nothing, and the first list need not wait
+			known, _ = h.hash(file, known)
+		}
 	}
 	err := h.release(file, &known)
 	return known, err

@@ -19,7 +19,8 @@ const (
 	// memoryFolder is in the router's directory. It may be deleted at any time.
 	memoryFolder = "folder-cache"
 	// worthSaving is how much reading it takes before the facts are written down again.
-	worthSaving = 5 * time.Second
+	worthSaving     = 5 * time.Second
+	worthSavingEach = 200 * time.Microsecond // more for each file, since all are written
 )
 
 // facts are what is known of a file's content at one stamp.
@@ -108,7 +109,7 @@ func (h *Handler) tidy(t *tree) {
 	m := &h.memory
 	m.Lock()
 	defer m.Unlock()
-	save := h.saves() && m.unsaved > worthSaving
+	save := h.saves() && m.unsaved > worthSaving+time.Duration(len(m.known))*worthSavingEach
 	if !save && len(m.known) < 2*m.pruned+1000 {
 		return
 	}

@@ -35,12 +35,12 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 		}
 		e.Stamp, e.linked = stamp, stamp.Type == fs.ModeSymlink
 		if e.err = judgeName(name); e.err == nil {
-			known := h.memory.get(e.place)
-			if err == nil && known.Stamp == stamp && h.allows(e.place, known, func(sum filelist.Sum) bool { return sum == known.Sum }) {
+			switch known := h.memory.get(e.place); {
+			case err == nil && known.Stamp == stamp && h.allows(e.place, known, func(sum filelist.Sum) bool { return sum == known.Sum }):
 				e.facts = known
-			} else if e.linked {
+			case e.linked:
 				h.examine(&e, func() (*item, error) { return t.child(directory.place, name) })
-			} else {
+			default:
 				h.examine(&e, func() (*item, error) { return t.open(e.place, name) })
 			}
 		}

@@ -18,7 +18,7 @@ const textReach = 16 << 20
 
 const (
 	authorKeys = `authors?|creators?|contributors?|by|byline|writer|owner|artist|photographer|translator|affiliation|copyright|e-?mail|` +
-		`autor(?:in|a|e|es)?|auteure?s?|verfasser(?:in)?|автор|作者|著者`
+		`auto(?:r|rin|ra|re|res)|auteure?s?|verfasser(?:in)?|автор|作者|著者`
 	placeKeys = `locations?|places?|placename|city|town|address|venue|geo|geotag|geolocation|geo\.position|icbm|gps|coord(?:inate)?s|lat|latitude|latlng|lng|lon|longitude|` +
 		`ort|standort|lieu|lugar|luogo|место|地点|場所`
 	// blank is what stands for no value in YAML, TOML and JSON.

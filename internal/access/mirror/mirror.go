@@ -120,6 +120,9 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 	site := &lister{Mirror: m}
 	defer site.hangUp()
 	list, err := site.fetch(ctx)
+	for tries := 1; tries < maxStrikes && isBroken(err) && site.reached; tries++ {
+		list, err = site.fetch(ctx)
+	}
 	if err != nil {
 		return result, err // before anything is made, since the link may be mistyped
 	}
@@ -132,8 +135,7 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 				return result, err
 			}
 		}
-		_, broken := errors.AsType[*brokenError](err)
-		if !broken || m.meter.received.Load() > received {
+		if !isBroken(err) || m.meter.received.Load() > received {
 			hopeful = time.Now()
 		} else if time.Since(hopeful) > m.patience() {
 			return result, err
@@ -142,7 +144,7 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 			return result, err
 		}
 		list, err = site.fetch(ctx)
-		if _, broken := errors.AsType[*brokenError](err); err != nil && !broken {
+		if err != nil && !isBroken(err) {
 			return result, err
 		}
 	}

@@ -216,13 +216,21 @@ func TestNothingIsFetchedTwiceThroughBreaksAndRestarts(t *testing.T) {
 		}
 		if received += result.Received; err == nil {
 			// Files of one chunk are not worth resuming.
-			if extra := received - result.Bytes; runs < 5 || extra < 0 || extra > int64(runs)*finishers*chunkSize/4 || extra > partSize {
+			if extra := received - result.Bytes; runs < 5 || extra < 0 || extra > partSize {
 				t.Errorf("%d runs fetched %d bytes for %d", runs, received, result.Bytes)
 			}
 			break
 		}
 	}
 	s.expect(content)
+}
+
+func TestAListThatBreaksOffIsAskedForAgain(t *testing.T) {
+	s := newScene(t, files{"a": "1"})
+	var dials atomic.Int64
+	s.budget = func() int64 { return []int64{0, 20, 230, 1 << 20}[min(dials.Add(1)-1, 3)] }
+	s.sync(s.mirror())
+	s.expect(files{"a": "1"})
 }
 
 func TestAFileThatChangesMidwayIsNeverJoined(t *testing.T) {

@@ -80,9 +80,8 @@ func (p *pass) run(ctx context.Context, conn *connection) (err error) {
 
 // mayYetFinish reports whether another pass could do more than this one.
 func (p *pass) mayYetFinish(err error) bool {
-	_, broken := errors.AsType[*brokenError](err)
 	_, partly := errors.AsType[FilesError](err)
-	return broken || errors.Is(err, ErrPending) || partly && (p.tryAgain || p.meter.pending.Load() > 0)
+	return isBroken(err) || errors.Is(err, ErrPending) || partly && (p.tryAgain || p.meter.pending.Load() > 0)
 }
 
 // fail notes that an entry was not copied. Only what the site did wrong may go right the next time.

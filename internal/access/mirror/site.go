@@ -35,6 +35,11 @@ type brokenError struct{ error }
 
 func (e *brokenError) Unwrap() error { return e.error }
 
+func isBroken(err error) bool {
+	_, broken := errors.AsType[*brokenError](err)
+	return broken
+}
+
 // A connection carries requests, and their replies in the same order.
 type connection struct {
 	net.Conn
@@ -105,8 +110,9 @@ func (l *listing) find(name string) filelist.Entry {
 // A lister fetches a site's list, again and again on one connection.
 type lister struct {
 	*Mirror
-	conn *connection
-	last *listing
+	conn    *connection
+	last    *listing
+	reached bool // a dial has succeeded
 }
 
 func (l *lister) hangUp() {
@@ -132,6 +138,7 @@ func (l *lister) fetch(ctx context.Context) (_ *listing, err error) {
 		return nil, err
 	}
 	conn := l.conn
+	l.reached = true
 	unwatch := context.AfterFunc(ctx, func() { conn.Close() })
 	if err = l.read(); !unwatch() {
 		err = context.Cause(ctx)
@@ -149,6 +156,8 @@ func (l *lister) read() error {
 	}
 	status, header, body, err := l.conn.reply()
 	switch {
+	case err != nil && l.conn.failure == nil && l.last == nil: // it speaks something else
+		return ErrNoList
 	case err != nil:
 		return err
 	case status == http.StatusNotModified && l.last != nil:

@@ -101,7 +101,7 @@ func (t *transfer) lane(ctx context.Context, conn *connection) {
 		}
 		if err == nil {
 			return
-		} else if _, broken := errors.AsType[*brokenError](err); !broken {
+		} else if !isBroken(err) {
 			t.over(err) // the disk's
 		}
 		t.mu.Lock()

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestThePathOfAPastedLink(t *testing.T) {
+	for want, pasted := range map[string][]string{
+		"": {
+			"ada", "ada.wick", "http://ada.wick", " HTTP://ADA.WICK:80/\n", "<http://ada.wick/>", "See http://ada.wick/.", "[http://ada.wick/](http://ada.wick/)",
+			"Read and/or copy ada.wick", "http://ada.wick/ is mine", "http://ada.wick/?from=mail#top", "https://checker.example/?url=http%3a%2f%2fada.wick%2f", "“http://ada.wick/”",
+		},
+		"essays":        {"ada/essays", "http://ada/essays/", "(http://7.ada.wick:81/essays/)", "http://ada.wick/essays/, and more"},
+		"é/a b (1).pdf": {"http://ada.wick/%C3%A9/a%20b%20%281%29.pdf", "ada.wick/é/a b (1).pdf"},
+	} {
+		for _, text := range pasted {
+			if got := strings.Trim(pathIn(text), "/"); got != want {
+				t.Errorf("%q has the path %q, not %q", text, got, want)
+			}
+		}
+	}
+}
