@@ -9,6 +9,8 @@ and the bytes from the open file: during renames, 706 of 20,000 replies had the 
 
 ## The tag
 
+Files above 64 MiB have since got tags from their content too, and survive harmless changes: see [folder-lists.md](folder-lists.md).
+
 | Option | For | Against |
 | --- | --- | --- |
 | Add the inode and the time of the last change, which no program can set | No reading | Two writes in one clock tick look alike. A rename or `touch` restarts downloads. Two holders never agree |
