@@ -34,7 +34,7 @@ So only reading a `state.json` older than version 3 marks folders. The router se
 
 A wrong alarm now costs a page, so the patterns became stricter as well as wider: `<input name="author">`, empty fields, a camera's zero position and code blocks no longer count.
 Of 15,166 files, nearly all from Go's own tree, 6 were held back, in 4.7 s. Of 7,927 in Debian's documentation about 40 were, many for a copyright line in a comment.
-An unclosed `<!--` in a changelog was one wrong alarm, and now counts only in pages.
+Changelogs that speak of `<!--` were wrong alarms, so outside pages only a short comment now counts.
 
 Files that ffmpeg and exiftool made in 17 formats were tried without their endings. None of the clean ones was held back. The artist of a QuickTime film and a JPEG's comment were missed at first.
 So were a text with one stray zero byte and a comment with no-break spaces, which is why those are now ignored.

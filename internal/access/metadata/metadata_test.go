@@ -147,6 +147,9 @@ func TestTextsHoweverTheyAreSaved(t *testing.T) {
 			}
 		}
 	}
+	if find("changelog", "Fix <!-- parsing"+strings.Repeat("\nby Ada", headSize)+"\nFix -->").Author {
+		t.Error("a log that speaks of comments is taken for one")
+	}
 	for _, text := range []string{"---\nauthor: Ada\n---\n", "Text <!-- author: Ada -->"} {
 		if !find("notes", text).Author {
 			t.Errorf("%q is overlooked under another name", text)

@@ -122,7 +122,9 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 	}
 	for _, kind := range kinds {
 		for _, comment := range kind().FindAllSubmatch(rest, -1) {
-			s.comment(comment[1])
+			if markdown || page || len(comment[1]) < headSize { // in other text, marks that are far apart are no pair
+				s.comment(comment[1])
+			}
 		}
 	}
 	if markdown || page {
