@@ -109,7 +109,7 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 	}
 	ends, history := w.Ends()[holder], workload.NewHistory(w)
 	used := w.LineFrom(ends[slices.IndexFunc(ends, func(e workload.End) bool { return e.Friend == hop })].Link, holder)
-	f := pages[slices.IndexFunc(pages, func(f explain.Fetch) bool { return f.Client != holder })]
+	f := pages[slices.IndexFunc(pages, func(f explain.Fetch) bool { return f.Client != holder && f.At > 6000 })]
 	paths, unused := explain.New(played, history, nil), 0
 	for paths.Across(f, unused) > 0 {
 		unused++
@@ -119,10 +119,17 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 	router := func(s record.RouterStrain) record.Strains {
 		return record.Strains{At: at, Routers: []record.RouterStrain{s}}
 	}
+	outline, bystander := paths.Explain(f), 0
+	for slices.Contains([]int{outline.Reader, outline.Entry, outline.Guard, holder, hop}, bystander) {
+		bystander++
+	}
+	death, forgery := []workload.Event{{Do: workload.Kill, Router: bystander}}, []workload.Event{{Do: workload.Forge, Router: hop}}
 	retried := record.Efforts{Retries: 1}
 	for name, c := range map[string]struct {
 		strains record.Strains
 		late    *record.Packets
+		events  []workload.Event
+		heralds []int
 		request bool // is what was delayed, and not the answer
 		want    explain.Cause
 	}{
@@ -136,6 +143,11 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 		"stalled router":    {strains: router(record.RouterStrain{Router: hop, Unread: 400}), want: explain.Stall},
 		"slow disk":         {strains: router(record.RouterStrain{Router: holder, Disk: 1000}), request: true, want: explain.Disk},
 		"starved reader":    {strains: router(record.RouterStrain{Router: f.Client, Starved: 1000}), request: true, want: explain.Starved},
+		"forger":            {strains: router(record.RouterStrain{Router: f.Client, Efforts: retried}), events: forgery, want: explain.Forger},
+		"an idle forger":    {events: forgery, want: explain.Unexplained},
+		"dead herald":       {events: death, heralds: []int{bystander}, request: true, want: explain.Heralds},
+		"an old death":      {events: death, heralds: []int{hop}, request: true, want: explain.Unexplained},
+		"lost packets":      {strains: line(record.LineStrain{Line: used, Dropped: 100}), want: explain.Loss},
 		"late routers":      {strains: record.Strains{At: at, UnreadUS: 400_000}, want: explain.Lateness},
 		"stalled shaper":    {late: &record.Packets{Carried: 1000, LatenessUS: 1000, WorstLateUS: 1_000_000}, want: explain.Stall},
 		"late shaper":       {late: &record.Packets{Carried: 1000, LatenessUS: 400_000_000}, want: explain.Lateness},
@@ -157,8 +169,13 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 				journal.Deliveries = slices.Clone(journal.Deliveries)
 				journal.Deliveries[slices.IndexFunc(journal.Deliveries, func(d record.Delivery) bool { return d.Fetch == f.ID })].At += delay
 			}
-			run := &record.Run{Workload: w, Journals: []*record.Journal{&journal}}
-			a := explain.New(run, history, pages).Explain(explain.Fetch{Fetch: f.Fetch, Got: &got})
+			if c.heralds != nil {
+				journal.Heralds = []record.Heralds{{Routers: c.heralds}}
+			}
+			changed := *w
+			changed.Events = c.events
+			run := &record.Run{Workload: &changed, Journals: []*record.Journal{&journal}}
+			a := explain.New(run, workload.NewHistory(&changed), pages).Explain(explain.Fetch{Fetch: f.Fetch, Got: &got})
 			var total record.Millis
 			for _, s := range a.Shares {
 				total += s.Time

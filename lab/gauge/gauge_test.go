@@ -3,7 +3,6 @@ package gauge
 import (
 	"reflect"
 	"testing"
-	"time"
 
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/lab/record"
@@ -27,10 +26,10 @@ func TestASecondKeepsItsWorstStrainsAcrossARestart(t *testing.T) {
 	g := New(w, []int{0}, nil, func(int) *shape.Line { return new(shape.Line) })
 	g.Room = 2
 	// Since it started, the router has sent each friend one page, which waited so many milliseconds.
-	read := func(retries uint64, waits ...time.Duration) {
+	read := func(retries uint64, waits ...record.Millis) {
 		reading := Reading{Efforts: record.Efforts{Retries: retries}}
 		for _, wait := range waits {
-			reading.Friends = append(reading.Friends, Friend{Up: true, Waits: flow.Waits{Pages: flow.Wait{Time: wait * time.Millisecond, Frames: pageFrames}}})
+			reading.Friends = append(reading.Friends, Friend{Up: true, Waits: flow.Waits{Pages: flow.Wait{Time: wait.Duration(), Frames: pageFrames}}})
 		}
 		g.Read(0, reading)
 	}
