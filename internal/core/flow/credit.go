@@ -25,7 +25,7 @@ const (
 	maxHeld = 24 << 20
 	// maxBacklog bounds the bytes that wait here from all friends together, and also
 	// those that wait for all friends, which local Ends add to.
-	maxBacklog = 40 << 20
+	maxBacklog = 32 << 20
 	// A link with less than fewBytes does not make the router add up all the others.
 	fewBytes = 256 << 10
 	// maxPorts bounds the flows on one link.

@@ -18,6 +18,9 @@ const (
 	busyGap   = 500 * time.Millisecond
 	busyRoom  = 6 << 20
 	calmAfter = 10 * time.Second
+	// A large heap gets busyRoom too, or leastPercent if that is more. Most of it is
+	// then flows and their queues, which make little garbage.
+	leastPercent = 8
 	// leastHeap is the size below which Go's percentage counts from this instead.
 	leastHeap = 4 << 20
 )
@@ -37,22 +40,34 @@ func TuneProcess() {
 
 func paceCollector() {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for last := (time.Time{}); ; last = time.Now() {
-		if <-nextCollection(); time.Since(last) > busyGap {
-			continue
+	set := restingPercent
+	for last, busy := (time.Time{}), false; ; last = time.Now() {
+		var calm <-chan time.Time
+		if busy {
+			calm = time.After(calmAfter)
 		}
-		for busy := true; busy; {
-			metrics.Read(live)
-			debug.SetGCPercent(max(restingPercent, int(100*busyRoom/max(live[0].Value.Uint64(), leastHeap))))
-			select {
-			case <-nextCollection():
-			case <-time.After(calmAfter):
-				busy = false
-			}
+		select {
+		case <-nextCollection():
+			busy = busy || time.Since(last) <= busyGap
+		case <-calm:
+			busy = false
+			debug.FreeOSMemory()
 		}
-		debug.SetGCPercent(restingPercent)
-		debug.FreeOSMemory()
+		metrics.Read(live)
+		if percent := collectorPercent(live[0].Value.Uint64(), busy); percent != set {
+			set = percent
+			debug.SetGCPercent(percent)
+		}
 	}
+}
+
+// collectorPercent is the room for garbage, as a share of the live heap.
+func collectorPercent(live uint64, busy bool) int {
+	percent := max(leastPercent, int(100*busyRoom/max(live, leastHeap)))
+	if busy {
+		return percent
+	}
+	return min(percent, restingPercent)
 }
 
 // nextCollection returns a channel that is closed once the garbage collector has run.

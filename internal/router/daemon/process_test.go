@@ -1,0 +1,15 @@
+package daemon
+
+import "testing"
+
+func TestRoomForGarbageIsSmallAtEverySize(t *testing.T) {
+	for _, c := range []struct {
+		liveMiB       uint64
+		resting, busy int
+	}{{1, 20, 150}, {10, 20, 60}, {30, 20, 20}, {60, 10, 10}, {500, 8, 8}} {
+		resting, busy := collectorPercent(c.liveMiB<<20, false), collectorPercent(c.liveMiB<<20, true)
+		if resting != c.resting || busy != c.busy {
+			t.Errorf("%d MiB get %d%% at rest and %d%% when busy", c.liveMiB, resting, busy)
+		}
+	}
+}
