@@ -83,7 +83,8 @@ func TestDatagramsKeepTheirBounds(t *testing.T) {
 						sender.queue(receivers[to].Addr(), data)
 						sent[to] = append(sent[to], data)
 					}
-					for i, receiver := range receivers { // the others may all be patient
+					sender.Flush()
+					for i, receiver := range receivers { // random bytes may all look patient, and give any size
 						sender.queue(receiver.Addr(), []byte("wake"))
 						sent[i] = append(sent[i], []byte("wake"))
 					}
