@@ -292,11 +292,11 @@ func TestSparesAreLeftOutBeforeTheStartAndListed(t *testing.T) {
 	}
 }
 
-func TestTheAbsentAndThenTheLatestAreLeftOut(t *testing.T) {
-	hosts := []string{"alder", "birch", "cedar", "elm"}
-	tested := map[int]fitness{0: {Machine: 0, Lateness: 9 * time.Millisecond, Stolen: 0.4}, 1: {Machine: 1, Lateness: 2}, 3: {Machine: 3, Lateness: 1}}
-	got, err := selectFittest(hosts, tested, 2)
-	if err != nil || !slices.Equal(got.Kept, []int{1, 3}) || !strings.Contains(got.Note, "cedar (did not call); alder (9.0 ms late, 40% stolen)") {
+func TestTheAbsentAndThenTheWorstAreLeftOut(t *testing.T) {
+	hosts := []string{"alder", "birch", "cedar", "elm", "fir"}
+	tested := map[int]fitness{0: {Machine: 0, Round: time.Millisecond, Stolen: 0.4}, 1: {Machine: 1, Round: time.Second}, 3: {Machine: 3}, 4: {Machine: 4, Round: time.Minute}}
+	got, err := selectFittest(hosts, tested, 3)
+	if err != nil || !slices.Equal(got.Kept, []int{1, 3}) || !strings.Contains(got.Note, "cedar (did not call); alder (40% stolen, 1000 µs a round); fir") {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	if got, err := selectFittest(hosts, tested, 0); err == nil || got.Kept != nil {

@@ -7,30 +7,35 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/lab/shape"
 )
 
-// Each core's test is like a share of a run: a little work, at a steady beat.
+// The test is like a run: many threads wake often, for little work. Hosts steal time when a core
+// wakes, so a test that kept cores busy would find nothing; see journal/lab-machines.md.
 const (
-	fitnessBeat = time.Millisecond
-	fitnessWork = 384 << 10 // random bytes to make
+	fitnessThreads = 3 // for each core
+	fitnessNap     = 300 * time.Microsecond
+	fitnessWork    = 64 << 10 // random bytes to make
 )
 
 // fitness is how a machine did in the test before the start.
 type fitness struct {
 	Run     string // the fingerprint
 	Machine int
-	// Lateness is the mean time from a beat to the end of its work, so stalls count by the square of their length.
-	Lateness time.Duration
-	Stolen   float64
+	// Round is the mean time for a nap and its work.
+	Round  time.Duration
+	Stolen float64
 }
 
 // selection is the first machine's answer to all.
@@ -67,32 +72,26 @@ func (m *machine) leaveOutSpares(ctx context.Context) (note string, err error) {
 }
 
 func (f fitness) String() string {
-	return fmt.Sprintf("%.1f ms late, %.0f%% stolen", f.Lateness.Seconds()*1000, 100*f.Stolen)
+	return fmt.Sprintf("%.0f%% stolen, %d µs a round", 100*f.Stolen, f.Round.Microseconds())
 }
 
 func measureFitness(length time.Duration) (f fitness) {
 	start, stolenBefore := time.Now(), stolenSeconds()
-	cores, beats := runtime.NumCPU(), max(length/fitnessBeat, 1)
-	lateness := make([]time.Duration, cores)
+	cores := runtime.NumCPU()
+	defer shape.AddProcessors(fitnessThreads * cores)()
+	var rounds atomic.Int64
 	var working sync.WaitGroup
-	for core := range cores {
+	for range fitnessThreads * cores {
 		working.Go(func() {
-			random, work := document(0, 0, core), make([]byte, fitnessWork)
-			for beat := range beats {
-				due := start.Add(beat * fitnessBeat)
-				pause := unix.NsecToTimespec(int64(time.Until(due)))
-				_ = unix.Nanosleep(&pause, nil) // fails at once if it is time
-				if time.Since(start) < length { // a machine that falls behind must not hold up the others
-					_, _ = random.Read(work) // never fails
-				}
-				lateness[core] += max(time.Since(due), 0)
+			random, work := document(0, 0, 0), make([]byte, fitnessWork)
+			for ; time.Since(start) < length; rounds.Add(1) {
+				_, _ = random.Read(work) // never fails
+				shape.Sleep(fitnessNap)
 			}
 		})
 	}
 	working.Wait()
-	for _, sum := range lateness {
-		f.Lateness += sum / beats / time.Duration(cores)
-	}
+	f.Round = time.Since(start) * time.Duration(fitnessThreads*cores) / time.Duration(max(rounds.Load(), 1))
 	f.Stolen = (stolenSeconds() - stolenBefore) / time.Since(start).Seconds() / float64(cores)
 	return f
 }
@@ -150,7 +149,7 @@ func (m *machine) choose(ctx context.Context, own fitness) (selection, error) {
 	return chosen, err
 }
 
-// selectFittest leaves out the machines that did not call, and then the latest.
+// selectFittest leaves out the machines that did not call, then those that lost most time, and among equals the slowest.
 func selectFittest(hosts []string, tested map[int]fitness, spares int) (selection, error) {
 	var ranked []fitness
 	var leftOut []string
@@ -166,7 +165,9 @@ func selectFittest(hosts []string, tested map[int]fitness, spares int) (selectio
 		note := fmt.Sprintf("%d machines are needed, which is too many without %s", needed, strings.Join(leftOut, "; "))
 		return selection{Note: note}, errors.New(note)
 	}
-	slices.SortStableFunc(ranked, func(a, b fitness) int { return cmp.Compare(a.Lateness, b.Lateness) })
+	slices.SortStableFunc(ranked, func(a, b fitness) int {
+		return cmp.Or(cmp.Compare(math.Round(100*a.Stolen), math.Round(100*b.Stolen)), cmp.Compare(a.Round, b.Round))
+	})
 	var s selection
 	for _, f := range ranked[:needed] {
 		s.Kept = append(s.Kept, f.Machine)
