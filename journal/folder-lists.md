@@ -70,4 +70,4 @@ All three copies then equalled the site. Before the fix that this run prompted, 
 
 A table of 2,000 columns and 2,000 short rows is 12 kB, and goldmark fills in 4 million cells. A limit on columns would have left the rest of the kind: a reference to a long address,
 used many times, allocated 11 GB, and a megabyte of `![` seems to have been most of a test run of 205 s. So parsers that never match meter the steps, a writer bounds the page, and a deadline catches the rest.
-Of 2,126 random repetitive texts, two took over a second or 64 MiB: both ended within 5 s, and one of them made 7 GB of garbage on the way. The router remembers a text that failed.
+Of 2,126 random repetitive texts, two took over a second or 64 MiB: both ended within 5 s, and one of them made 7 GB of garbage on the way. The router remembers a text that failed for five minutes.

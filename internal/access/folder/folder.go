@@ -45,7 +45,7 @@ type Handler struct {
 	digests       digests
 	hashing       hashing
 	bodies        turns[string, madeBody]
-	tooCostly     sync.Map      // the sums of texts that could not be made a page
+	tooCostly     sync.Map      // by a text's sum, when it could not be made a page
 	inheritBefore atomic.Int64  // files that were last changed before this Unix nanosecond are not held back
 	hashWait      time.Duration // for tests
 }

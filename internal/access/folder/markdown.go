@@ -6,11 +6,16 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"lanternwick.org/wick/internal/access/markdown"
 )
 
-const sourceQuery = "source"
+const (
+	sourceQuery = "source"
+	// costlyFor is how long a text that failed is not tried again. The router may only have been short of time.
+	costlyFor = 5 * time.Minute
+)
 
 func isMarkdown(name string) bool { return matchesAny([]string{"*.md", "*.markdown"}, name) }
 
@@ -21,7 +26,7 @@ func wantsPage(r *http.Request) bool {
 
 // serveMarkdown reports whether it could make a page of the text. One that is too long or costly goes out as it is.
 func (h *Handler) serveMarkdown(w http.ResponseWriter, r *http.Request, file *item, content *version) bool {
-	if _, costly := h.tooCostly.Load(content.sum); costly || !content.utf8 || content.size > markdown.MaxSize {
+	if failed, costly := h.tooCostly.Load(content.sum); costly && time.Since(failed.(time.Time)) < costlyFor || !content.utf8 || content.size > markdown.MaxSize {
 		return false
 	}
 	page, done, err := h.share("markdown "+content.sum.String()+file.name, func() ([]byte, error) {
@@ -35,7 +40,7 @@ func (h *Handler) serveMarkdown(w http.ResponseWriter, r *http.Request, file *it
 	if err == nil {
 		h.servePage(w, r, page)
 	} else if errors.Is(err, markdown.ErrTooCostly) {
-		h.tooCostly.Store(content.sum, true)
+		h.tooCostly.Store(content.sum, time.Now())
 	}
 	return err == nil
 }

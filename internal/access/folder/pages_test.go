@@ -163,3 +163,13 @@ func TestSurveyAgreesWithTheServer(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestATextThatIsTooCostlyGoesOutPlain(t *testing.T) {
+	table := strings.Repeat("|a", 2000) + "\n" + strings.Repeat("|-", 2000) + "\n" + strings.Repeat("x\n", 2000)
+	h := folderOf(t, map[string]string{"index.md": table})
+	for range 2 {
+		if reply := get(h, "/", "Accept", "text/html"); reply.Body.String() != table || !strings.HasPrefix(reply.Header().Get("Content-Type"), "text/plain") {
+			t.Errorf("got %d bytes of %s", reply.Body.Len(), reply.Header().Get("Content-Type"))
+		}
+	}
+}
