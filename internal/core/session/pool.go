@@ -138,8 +138,8 @@ func (p *pool) hasRoom(from origin) bool {
 	return p.used.allows(from, memory, maxMemory) && p.used.allows(from, line, p.maxLine())
 }
 
-// busy reports whether a newcomer would wait for longer than it takes to ask another holder.
-func (p *pool) busy(from origin) bool { return p.delay > p.roundTrips.Mean() && !p.hasRoom(from) }
+// busy reports whether a newcomer should ask another holder. Once a queue has formed here, the line has one too.
+func (p *pool) busy(from origin) bool { return p.delay > p.roundTrips.Mean()/4 && !p.hasRoom(from) }
 
 // Crowded reports whether a block has lately had more visitors than its path could carry.
 func (m *Manager) Crowded(block claim.Address) bool {

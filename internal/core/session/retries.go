@@ -61,7 +61,9 @@ func (m *Manager) Retry(block claim.Address) {
 }
 
 // RetryAll says that the router has a new way. Every stream that awaits an answer tries it.
-func (m *Manager) RetryAll() { m.wake(func(s *Stream) bool { return !s.attached() }) }
+func (m *Manager) RetryAll() {
+	m.wake(func(s *Stream) bool { return !s.attached() && (len(s.attachments) == 0 || m.Loop.Now() >= s.dialer.last+retryGap) })
+}
 
 func (m *Manager) wake(wanted func(*Stream) bool) {
 	for _, s := range slices.Backward(m.streams) {

@@ -66,7 +66,7 @@ func TestANewWayIsTriedAtOnce(t *testing.T) {
 	r := newRig()
 	r.blocked = func(*path) bool { return true }
 	r.reader.Dial(claim.Link{}, Service{}, nil)
-	r.step(2)
+	r.step(5)
 	r.reader.RetryAll()
 	if r.loop.Run(); len(r.paths) != 2 {
 		t.Errorf("%d hellos", len(r.paths))
