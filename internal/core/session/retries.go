@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -62,7 +61,9 @@ func (m *Manager) Retry(block claim.Address) {
 
 // RetryAll says that the router has a new way. Every stream that awaits an answer tries it.
 func (m *Manager) RetryAll() {
-	m.wake(func(s *Stream) bool { return !s.attached() && (len(s.attachments) == 0 || m.Loop.Now() >= s.dialer.last+retryGap) })
+	m.wake(func(s *Stream) bool {
+		return !s.attached() && (len(s.attachments) == 0 || m.Loop.Now() >= s.dialer.last+retryGap)
+	})
 }
 
 func (m *Manager) wake(wanted func(*Stream) bool) {
@@ -88,7 +89,7 @@ func (s *Stream) redial() time.Duration {
 		s.sendAck(recordPing)
 	}
 	if d.flying && d.landAt != 0 && now >= d.landAt {
-		d.window.late(d.landAt-s.m.timeout(), now)
+		d.window.late(d.tookOff, now)
 		s.land()
 	}
 	if now >= s.nextHello() && s.fly() {
@@ -141,6 +142,7 @@ func (s *Stream) nextHello() time.Duration {
 	case len(s.attachments) == 0:
 		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), s.m.longestGap())
 	case !s.attached():
+		due = max(due, d.landAt) // one hello to a place
 	case !s.canTake():
 		return sched.Never
 	case s.silent() && d.hellos == 0:
@@ -182,7 +184,10 @@ func (s *Stream) try() {
 		s.land()
 		return
 	}
-	d.hellos, d.last, d.notBefore, d.landAt = d.hellos+1, now, 0, cmp.Or(d.landAt, now+m.timeout())
+	if d.landAt == 0 {
+		d.tookOff, d.landAt = now, now+d.window.stay(m.timeout())
+	}
+	d.hellos, d.last, d.notBefore = d.hellos+1, now, 0
 	if m.Counts.Hellos++; s.attempt != 1 {
 		m.Counts.Retries++
 	}

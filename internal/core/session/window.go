@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"lanternwick.org/wick/internal/core/sched"
 )
 
 // Hellos go unanswered when a way is dead, and also when a site, the mesh or this
@@ -23,7 +25,9 @@ type window struct {
 	flying   int
 	waiting  []*Stream     // by when they last heard, the latest last
 	quickest time.Duration // answer
+	timelyAt time.Duration
 	cutAt    time.Duration
+	cuts     int // since the last timely answer
 }
 
 func (s *Stream) joinWindow() {
@@ -79,19 +83,34 @@ func (s *Stream) land() {
 func (w *window) answered(sent, now time.Duration) {
 	trip := now - sent
 	// With so few on their way, the delay is not of our making.
-	if w.quickest == 0 || trip < w.quickest || w.size == fewestInTurn {
+	if w.quickest == 0 || trip < w.quickest || len(w.waiting) == 0 && w.flying <= fewestInTurn {
 		w.quickest = trip
 	}
 	if trip > max(leastTimeout, 2*w.quickest) {
 		w.late(sent, now)
-	} else if trip <= max(leastTimeout/4, w.quickest*3/2) && w.flying >= w.size/2 {
+		return
+	}
+	w.timelyAt, w.cuts = now, 0
+	switch {
+	case len(w.waiting) == 0 && w.flying <= 1:
+		w.size = max(w.size, firstWindow)
+	case trip <= max(leastTimeout/4, w.quickest*3/2) && w.flying >= w.size/2:
 		w.size = min(w.size+1, largestWindow)
 	}
 }
 
-// late halves the window, once for all the hellos that were sent together.
+// late halves the window, once for all the hellos that were sent together. One
+// that others have overtaken was lost, and says nothing of the load.
 func (w *window) late(sent, now time.Duration) {
-	if sent >= w.cutAt {
-		w.size, w.cutAt = max(w.size/2, fewestInTurn), now
+	if sent >= w.cutAt && w.timelyAt < sent+w.quickest {
+		w.size, w.cutAt, w.cuts = max(min(w.size, w.flying)/2, fewestInTurn), now, w.cuts+1
 	}
+}
+
+// stay returns how long a hello keeps its place. While others wait that backs off too.
+func (w *window) stay(timeout time.Duration) time.Duration {
+	if len(w.waiting) == 0 {
+		return timeout
+	}
+	return max(timeout, sched.Doubled(timeout, w.cuts-1, longestWait/2))
 }
