@@ -11,7 +11,7 @@ var (
 	ErrBadHost     = errors.New("not a link or a nickname")
 	ErrUnknown     = errors.New("nobody on this network has claimed that link's block")
 	ErrUnreachable = errors.New("the site cannot be reached just now")
-	ErrOverloaded  = fmt.Errorf("%w: your router is short of processor time", ErrUnreachable)
+	ErrOverloaded  = fmt.Errorf("%w: the site, the mesh or your router is overloaded", ErrUnreachable)
 	ErrRefused     = errors.New("nothing is published on that port")
 	ErrReset       = errors.New("the connection broke before its end")
 	ErrSuperseded  = errors.New("a newer claim on this block exists, so this router does not serve it")

@@ -209,7 +209,7 @@ type Counters struct {
 	UnreadMicros      uint64 `json:"unread_us"`         // how long received datagrams waited for the router, in all; 0 if the system does not tell
 	Dialled           uint64 `json:"dialled"`           // connections this member opened
 	Accepted          uint64 `json:"accepted"`          // connections to its published ports
-	StarvedMicros     uint64 `json:"starved_us"`        // how long its own connections were held back, in all, for lack of processor time
+	StarvedMicros     uint64 `json:"starved_us"`        // how long its own connections were held back, in all, because earlier ones were answered late
 	DiskMicros        uint64 `json:"disk_us"`           // how long visitors waited for its disk, in all
 }
 

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
@@ -29,6 +31,9 @@ func (n *Node) Counts() Counts {
 	s, l := n.sessions.Counts, n.dialer.Counts
 	return Counts{s.Hellos, s.Retries, s.Stalls, n.reader.Controls, l.Probes, l.Condemned, n.door.Copies}
 }
+
+// HeldBack returns how long the router's hellos have waited for their turn, in all.
+func (n *Node) HeldBack() time.Duration { return n.sessions.Counts.HeldBack }
 
 // StoredDoors reads the guards and entries from what Config.Save was given, each in order of preference.
 func StoredDoors(raw []byte) (guards, entries []leg.Seat, err error) {

@@ -159,7 +159,7 @@ func (s *Stream) answer(c *channel.Channel, h *hello) {
 	s.makeWay()
 	s.attempt, s.visitor.stamp, s.heard = h.Attempt, max(s.visitor.stamp, h.Stamp), now
 	s.attachments = append(s.attachments, &attachment{
-		channel: c, attempt: h.Attempt, began: now, ready: true, sent: h.Received, arrived: s.received,
+		channel: c, attempt: h.Attempt, began: now, ready: true, sent: h.Received, resumedAt: h.Received, arrived: s.received,
 	})
 	c.Send(fixed.Append(m.buffer(), &reply{Received: s.received, Ticket: s.ticket}))
 	s.spoke = now

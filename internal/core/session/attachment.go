@@ -15,7 +15,10 @@ import (
 const (
 	smallRecord = 2 << 10
 	largeRecord = 14 << 10
-	bulkAfter   = 32 << 20
+	// A download may have to wait for its turn, and live on a trickle. Its first records are tiny, so that its program sees bytes.
+	tinyRecord = 384
+	tinyFor    = 20 << 10
+	bulkAfter  = 32 << 20
 	// recordOverhead is a record's length, kind and authenticator.
 	recordOverhead = 2 + 1 + 16
 )
@@ -37,8 +40,9 @@ type attachment struct {
 	arrived   uint64 // offset of the next byte to arrive
 	announced uint64 // offset up to which the flow has been told to expect bytes
 
+	resumedAt uint64 // the offset that its hello gave
+
 	// At the reader.
-	resumedAt uint64        // the offset that its hello gave
 	partial   int           // bytes that have come of the next record
 	partialAt time.Duration // when the first of them came
 	slowSince time.Duration // when the last record began that followed a quick one
@@ -230,6 +234,9 @@ func (s *Stream) send() {
 		record, size := append(s.m.buffer(), recordData), smallRecord
 		if a.sent >= bulkAfter {
 			size = largeRecord
+		}
+		if a.sent < a.resumedAt+tinyFor && a.announced > a.sent+pageSize {
+			size = tinyRecord
 		}
 		n := s.out.Peek(record[1:1+size], int(a.sent-s.acked))
 		a.channel.Send(record[:1+n])

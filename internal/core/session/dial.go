@@ -25,11 +25,12 @@ type dialer struct {
 	roundTrip time.Duration // of the last hello that was answered
 	refusers  [][8]byte     // the holders whose service did not take the stream
 
-	window  *window
-	flying  bool          // it has a place there
-	queued  bool          // it waits for one
-	tookOff time.Duration // when it sent its first hello from there
-	landAt  time.Duration // when it loses the place if it has had no answer; 0 until it has sent a hello
+	window   *window
+	flying   bool          // it has a place there
+	queued   bool          // it waits for one
+	tookOff  time.Duration // when it sent its first hello from there
+	queuedAt time.Duration // since when
+	landAt   time.Duration // when it loses the place if it has had no answer; 0 until it has sent a hello
 
 	probe     func(*claim.Claim, []byte) Way // for Probe: sends its one hello
 	repeat    *repeat                        // nil once anything unsafe to repeat is written
@@ -134,6 +135,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		d.window.answered(a.began, now)
 	}
 	s.land()
+	s.m.shed(d.window)
 	switch {
 	case r.Outcome == outcomePong && s.service.Kind == Ping:
 		s.established, s.inEnded = true, true

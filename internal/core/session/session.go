@@ -42,6 +42,7 @@ var (
 	ErrUnreachable = errors.New("the block does not answer")
 	ErrReset       = errors.New("the connection was reset")
 	ErrReplaced    = errors.New("a newer claim has replaced the block's holder")
+	ErrOverloaded  = errors.New("too many connections wait for their turn")
 	ErrClosed      = errors.New("the connection is closed")
 )
 
@@ -120,6 +121,7 @@ type Manager struct {
 	roundTrips sched.Estimator
 	legTrip    time.Duration
 	windows    map[claim.Address]*window
+	queued     int // streams that wait in them
 	Counts     Counts
 
 	// As a holder.

@@ -15,6 +15,10 @@ const (
 	firstWindow   = 64 // a browser's page of pictures
 	fewestInTurn  = 2
 	largestWindow = 1024
+	// Connections that wait cost processor time too. So while answers meet queues, and
+	// more wait than a browser ever has, those that have waited for shedAfter are refused.
+	keptWaiting = 64
+	shedAfter   = 2 * time.Second
 )
 
 // window bounds the hellos that are on their way to one block. It grows with each
@@ -25,6 +29,7 @@ type window struct {
 	flying   int
 	waiting  []*Stream     // by when they last heard, the latest last
 	quickest time.Duration // answer
+	strained bool          // the last answer met a queue
 	timelyAt time.Duration
 	cutAt    time.Duration
 	cuts     int // since the last timely answer
@@ -40,6 +45,7 @@ func (s *Stream) joinWindow() {
 }
 
 func (s *Stream) leaveWindow() {
+	s.dequeue()
 	s.land()
 	w := s.dialer.window
 	if w.streams--; w.streams == 0 {
@@ -56,10 +62,11 @@ func (s *Stream) fly() bool {
 		d.flying, w.flying = true, w.flying+1
 	default:
 		if len(w.waiting) > 2*w.streams {
-			w.waiting = slices.DeleteFunc(w.waiting, func(other *Stream) bool { return other.err != nil })
+			w.dropFinished()
 		}
 		i, _ := slices.BinarySearchFunc(w.waiting, s.heard+1, func(other *Stream, at time.Duration) int { return cmp.Compare(other.heard, at) })
-		d.queued, w.waiting = true, slices.Insert(w.waiting, i, s)
+		d.queued, d.queuedAt, w.waiting = true, s.m.Loop.Now(), slices.Insert(w.waiting, i, s)
+		s.m.queued++
 	}
 	return d.flying
 }
@@ -72,11 +79,36 @@ func (s *Stream) land() {
 	}
 	for last := len(w.waiting) - 1; last >= 0 && w.flying < w.size; last-- {
 		next := w.waiting[last]
-		w.waiting[last], w.waiting, next.dialer.queued = nil, w.waiting[:last], false
-		if next.err == nil && next.fly() {
+		w.waiting[last], w.waiting = nil, w.waiting[:last]
+		if next.dequeue(); next.err == nil && next.fly() {
 			s.m.Loop.Wake(&next.task)
 		}
 	}
+}
+
+func (s *Stream) dequeue() {
+	if d := s.dialer; d.queued {
+		d.queued = false
+		s.m.queued--
+		s.m.Counts.HeldBack += s.m.Loop.Now() - d.queuedAt
+	}
+}
+
+// shed refuses the streams that have waited longest for their first hello, if the last answer met a queue.
+func (m *Manager) shed(w *window) {
+	if !w.strained || m.queued <= keptWaiting {
+		return
+	}
+	for _, s := range slices.Clone(w.waiting) {
+		if m.queued > keptWaiting && s.attempt == 0 && s.dialer.queued && m.Loop.Now() >= s.dialer.dialled+shedAfter {
+			s.finish(ErrOverloaded)
+		}
+	}
+	w.dropFinished()
+}
+
+func (w *window) dropFinished() {
+	w.waiting = slices.DeleteFunc(w.waiting, func(s *Stream) bool { return s.err != nil })
 }
 
 // answered takes the round trip of a hello that a holder has taken on.
@@ -86,7 +118,7 @@ func (w *window) answered(sent, now time.Duration) {
 	if w.quickest == 0 || trip < w.quickest || len(w.waiting) == 0 && w.flying <= fewestInTurn {
 		w.quickest = trip
 	}
-	if trip > max(leastTimeout, 2*w.quickest) {
+	if w.strained = trip > max(leastTimeout/4, w.quickest*3/2); trip > max(leastTimeout, 2*w.quickest) {
 		w.late(sent, now)
 		return
 	}
@@ -94,7 +126,7 @@ func (w *window) answered(sent, now time.Duration) {
 	switch {
 	case len(w.waiting) == 0 && w.flying <= 1:
 		w.size = max(w.size, firstWindow)
-	case trip <= max(leastTimeout/4, w.quickest*3/2) && w.flying >= w.size/2:
+	case !w.strained && w.flying >= w.size/2:
 		w.size = min(w.size+1, largestWindow)
 	}
 }

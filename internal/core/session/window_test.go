@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -89,5 +90,41 @@ func TestAHolderKnowsThatItIsCrowded(t *testing.T) {
 	}
 	if w.loop.Advance(w.loop.Now() + crowdedFor + time.Minute); w.server.Crowded(claim.Address{}) {
 		t.Error("it is never forgotten")
+	}
+}
+
+func TestOnlyAnOverloadRefusesConnectionsAndNeverABrowsers(t *testing.T) {
+	for _, c := range []struct {
+		streams        int
+		slow, refusals bool
+	}{{keptWaiting, true, false}, {1000, true, true}, {1000, false, false}} {
+		r, room := newRig(), 0
+		r.reader.Dial(claim.Link{}, Service{}, nil)
+		r.step(5)
+		r.blocked = func(p *path) bool {
+			if p.far == nil && c.slow {
+				room--
+			}
+			return p.far == nil && room < 0
+		}
+		var all []*Stream
+		for range c.streams {
+			all = append(all, r.reader.Dial(claim.Link{}, Service{Kind: Ping}, nil))
+		}
+		for range 20 * second {
+			room = 1
+			r.step(1)
+		}
+		refused := 0
+		for _, s := range all {
+			if errors.Is(s.Err(), ErrOverloaded) {
+				refused++
+			} else if !s.Established() {
+				t.Fatalf("%+v: a stream is neither answered nor refused", c)
+			}
+		}
+		if (refused > 0) != c.refusals || r.reader.queued != 0 {
+			t.Errorf("%+v: %d were refused, and %d still wait", c, refused, r.reader.queued)
+		}
 	}
 }

@@ -76,21 +76,17 @@ func (d *Daemon) prepare(ctx context.Context, host string, service session.Servi
 		return nil, err
 	}
 	service.Host = claim.HostOf(host)
-	return d.prepareLink(ctx, link, service)
+	return d.prepareLink(link, service), nil
 }
 
-func (d *Daemon) prepareLink(ctx context.Context, link claim.Link, service session.Service) (*conn, error) {
-	leave, err := d.awaitPlace(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (d *Daemon) prepareLink(link claim.Link, service session.Service) *conn {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.counters.Dialled++
 	c := d.newConn(link.Block, service)
-	c.link, c.dialled, c.leavePlace = link, true, leave
+	c.link, c.dialled = link, true
 	c.timer = time.AfterFunc(openingWait, c.startSilent)
-	return c, nil
+	return c
 }
 
 // start dials, if that is still to do, and returns how much of first it took
