@@ -72,6 +72,7 @@ type standIn struct {
 	stream   *Stream // nil if the request is spent
 	answer   summary
 	compared uint64
+	began    time.Duration // when its answer did; 0 until then
 	differs  bool
 	giveUp   time.Duration // when the stream is reset, unless it has moved or resumed
 }
@@ -153,7 +154,8 @@ func (s *Stream) compare(with *standIn) {
 	if other.received == 0 && !errors.Is(other.err, ErrReset) || other.closed {
 		return
 	}
-	if with.giveUp == sched.Never || other.in.Len() > 0 {
+	if with.began == 0 || other.in.Len() > 0 { // it may take long to catch up
+		with.began = cmp.Or(with.began, s.m.Loop.Now())
 		with.giveUp = min(s.m.Loop.Now()+resumeWait, max(s.heard+longSilence, s.m.Loop.Now()+quiet))
 	}
 	for with.compared < s.received && other.in.Len() > 0 {
@@ -174,7 +176,7 @@ func (s *Stream) compare(with *standIn) {
 	case likeness == Alike:
 		with.giveUp = max(with.giveUp, s.heard+longSilence)
 	case likeness == Different:
-		with.differs = true
+		with.differs, with.giveUp = true, min(with.giveUp, with.began+resumeWait)
 		s.m.Loop.Wake(&s.task)
 	}
 	other.Abort()

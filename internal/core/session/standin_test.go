@@ -257,3 +257,16 @@ func TestAnAnswerThatIsOnlyAlikeIsNeverJoinedAndOutlastsAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestADifferenceThatShowsLateDoesNotPutOffTheReset(t *testing.T) {
+	other := webAnswer("10:00:00", 2)
+	c := newCutOff("GET /", webAnswer("10:00:00", 1), other, 5000)
+	c.run(second, 0)
+	for i := range 6 {
+		_, _ = c.accepted[1].Write(other[i*1000:][:1000])
+		c.run(second, 0)
+	}
+	if c.run(7*second/2, 0); !errors.Is(c.client.err, ErrReset) {
+		t.Errorf("the reader has %v", c.client.err)
+	}
+}
