@@ -16,7 +16,7 @@ const (
 	QueueLimit = 100 * time.Millisecond
 
 	// DefaultTick is how often a Shaper releases packets, so each is late by half of it on average.
-	// Halving it gains a page 8 ms and costs the lab a fifth more processor time; see journal/lab-machines.md.
+	// Halving it gains a page 8 ms and costs the lab more processor time; see journal/lab-machines.md.
 	DefaultTick = 500 * time.Microsecond
 
 	headerBytes = 28 // IPv4 and UDP; they count against the rate
