@@ -3,7 +3,7 @@
 In 0.2's full-size run of `lanternwick-steady`, 41 of 112 machines were saturated. Packets were 1.2 ms late on average at each of a page's 50 hops, and the lab itself took 119 cores.
 Real routers' slowest 1% of pages was 300 ms above the simulator's, and on the ring of islands some fetches were silent for 60 s. Nobody could say how much of that was the lab.
 
-**Most of the 300 ms was a few machines whose hosts stole their time. The lab now takes 80 cores, which misses the aim of 60.** Every figure is one run unless it says otherwise.
+**The gap is now about 200 ms, and 140 of those come from five machines whose hosts stole their time. The lab now takes 80 cores, which misses the aim of 60.** Every figure is one run unless it says otherwise.
 The machines were shared virtual ones with AMD EPYC cores, whose speeds may differ twofold. [The first shaper](lab-shaper.md) has an entry of its own.
 
 ## The first runs of 0.3
@@ -27,7 +27,7 @@ On the ring they were pages asked for just before the second cut, and queued dow
 - In the steady run, five machines lost 40 to 49% of their time, and delivered packets 3 to 10 ms late on average. Pages whose paths avoid them had a slowest 1% of 1.27 s, against 1.41 s for all.
   The simulator gave 1.21 s for the first 35 s, with a slightly earlier build.
 - One workload of 600 routers was played both ways with one build. The simulator gave 753 ms at the median and 1,017 for the slowest 1%.
-  Four real runs on eight machines gave 755 to 787, and 987 to 1,049. So where no machine is badly hit, real routers are within about 30 ms of simulated ones.
+  Four real runs on eight machines gave 755 to 787, and 987 to 1,049. So where no machine is badly hit, real routers are within about 35 ms of simulated ones. One millisecond more on every hop moved the simulator's median to 792.
 - On the ring, one machine lost 56 to 70% for nine seconds and held packets for up to 1.1 s. That was the largest cause for 124 of the 434 slowest pages. It had passed its test, and no test beforehand can find that.
 
 ## Testing spare machines

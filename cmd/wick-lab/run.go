@@ -119,7 +119,7 @@ func runCommand() *cobra.Command {
 			}
 			f.planObservers(observed, probes)
 			ctx := cmd.Context()
-			if deadline > 0 {
+			if deadline != 0 {
 				var cancel context.CancelFunc
 				ctx, cancel = context.WithTimeoutCause(ctx, deadline, fmt.Errorf("the deadline of %v passed", deadline))
 				defer cancel()

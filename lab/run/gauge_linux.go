@@ -43,6 +43,7 @@ func (m *machine) takeStrains(ctx context.Context) (stop func()) {
 		m.noteHeralds()
 		for at := workload.Millis(0); sleepUntil(ctx, m.timeOf(at)) == nil; at += sampleEvery {
 			m.gauge.Take(m.journal, at, workload.ToMillis(statusEvery))
+			_ = m.journal.Flush() // so that a machine that is killed keeps its records; Close reports the error
 		}
 		m.gauge.Close(m.journal)
 	})

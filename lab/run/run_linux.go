@@ -66,7 +66,7 @@ func (m *machine) run(ctx context.Context) (err error) {
 		return fmt.Errorf("index %d is not a place in the list of %d hosts, which counts from 0", m.Index, len(m.Hosts))
 	}
 	if m.Spares < 0 || m.Spares >= max(len(m.Hosts), 1) {
-		return fmt.Errorf("%d of %d hosts cannot be spare: at least one must play", m.Spares, len(m.Hosts))
+		return fmt.Errorf("%d spares do not suit a list of %d hosts: list the spares too, and at least one more", m.Spares, len(m.Hosts))
 	}
 	if m.Tick != 0 && (m.Tick < 50*time.Microsecond || m.Tick > 10*time.Millisecond) {
 		return fmt.Errorf("a tick of %v is not between 50µs and 10ms", m.Tick)

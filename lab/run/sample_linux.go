@@ -47,7 +47,6 @@ func (m *machine) sampleUntilEnd(ctx context.Context) {
 			continue // it covers the warm-up
 		}
 		m.journal.Add(sample)
-		_ = m.journal.Flush() // Close reports the error
 		if at%workload.ToMillis(progressEvery) == 0 {
 			p := sample.Packets
 			m.say("%3d s of %d: %d fetches ended, %d scored ones failed; %.0f Mbit/s, %d packets/s (%d late), %d updates/s, %d unreachable, CPU %.0f%% (%.0f%% stolen)",
