@@ -115,3 +115,19 @@ func TestTheMemoryOfHellosIsSharedAmongAGuardsGuests(t *testing.T) {
 		t.Errorf("they could have %d remembered", all)
 	}
 }
+
+// Its herald would otherwise wait for this guard, although it has another.
+func TestEveryCopyOfAHelloIsToldThatItHasNowhereToGo(t *testing.T) {
+	r := newRig(t)
+	owner := r.owner()
+	r.Table.Withdraw(r.Loop.Now(), r.guard.Address())
+	owner.HangUp()
+	for i := range 2 {
+		r.Pass(100 * time.Millisecond)
+		end := r.second().Branch(message(&leg.Visit{}, "hello"))
+		r.Pass(100 * time.Millisecond)
+		if record, ok := end.ReadRecord(); !ok || len(record) != leg.WaitingSize {
+			t.Errorf("copy %d has %q, %v", i, record, ok)
+		}
+	}
+}

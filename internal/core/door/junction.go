@@ -74,6 +74,8 @@ func (j *junction) copy(from *flow.End) {
 	from.Watch(&j.task)
 	if j.reply != nil {
 		from.WriteRecord(slices.Clone(j.reply))
+	} else if j.stalled {
+		from.WriteRecord(nil)
 	}
 }
 
