@@ -61,3 +61,8 @@ Only `keys remove` overwrote the keyring, so each earlier claim left a copy in f
 every replaced keyring is overwritten. Two traps came with that: a reader that has just opened the old file sees zeros,
 and so reads again; and a file with a second hard link is somebody's snapshot, and is spared. With the stricter parsing,
 one claim on a router with 400 blocks takes 48 ms instead of 25 (`BenchmarkClaimAmong400`, medians of three on a busy machine).
+
+## Since 0.3
+
+Two of these decisions have changed. A revocation now [reaches every copy through the mesh](revoking.md). And a backup is no longer believed when its router's
+directory is gone: that is just when backups are used, and it brought back a folder that had been taken down. Only a router that still serves the block can vouch for it.

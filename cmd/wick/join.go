@@ -22,6 +22,8 @@ import (
 const (
 	// joinPatience outlasts the 30 s within which the mesh repairs a failure.
 	joinPatience = 45 * time.Second
+	// A site that never stops changing may never be seen in step. It is enough that it has been served this long.
+	joinSettling = 10 * time.Second
 	joinInterval = 200 * time.Millisecond
 )
 
@@ -135,7 +137,7 @@ var errTurnedDown = errors.New("another router has already used this invitation:
 func (a *app) awaitServing(ctx context.Context, name string, limit time.Duration) (control.Block, error) {
 	var last control.Following
 	began := time.Now()
-	for moved, said := began, began; ; time.Sleep(joinInterval) {
+	for moved, said, unserved := began, began, began; ; time.Sleep(joinInterval) {
 		status, err := a.status(ctx)
 		if errors.Is(err, control.ErrNotRunning) && time.Since(began) < startGrace {
 			continue
@@ -150,10 +152,13 @@ func (a *app) awaitServing(ctx context.Context, name string, limit time.Duration
 		if f.BytesLeft != last.BytesLeft && f.BytesLeft > 0 || f.Pending > 0 {
 			moved = time.Now()
 		}
+		if !f.Serving || f.Step == control.Away || j < 0 || !status.Blocks[j].Reachable {
+			unserved = time.Now()
+		}
 		switch last = f; {
 		case f.Step == control.TurnedDown:
 			return control.Block{}, errTurnedDown
-		case f.Serving && f.Step != control.Away && j >= 0 && status.Blocks[j].Reachable:
+		case f.InStep && j >= 0 && status.Blocks[j].Reachable, time.Since(unserved) > joinSettling:
 			for _, path := range f.SetAside {
 				a.sayf("A file that differed from the site's now lies at %q.", filepath.Join(f.Folder, path))
 			}
