@@ -192,12 +192,18 @@ func (h *holder) serves(want string) {
 	}
 }
 
+// threeWithOneAway returns a first holder and two followers, of which the last has a whole copy and is stopped.
+func threeWithOneAway(t *testing.T) (first, second, third *holder) {
+	first = newFirst(t)
+	second, third = first.invite(), first.invite()
+	third.serves("one")
+	third.stop()
+	return first, second, third
+}
+
 func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first := newFirst(t)
-		second, third := first.invite(), first.invite()
-		third.serves("one")
-		third.stop()
+		first, second, third := threeWithOneAway(t)
 		oldDisk := first.stored
 		for _, text := range []string{"second", "the third"} {
 			first.put(text)
@@ -223,10 +229,7 @@ func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
 func TestFollowersAgreeWheneverTheFirstHolderFails(t *testing.T) {
 	for after := time.Duration(0); after < 7*time.Second; after += 250 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
-			first := newFirst(t)
-			second, third := first.invite(), first.invite()
-			third.serves("one")
-			third.stop()
+			first, second, third := threeWithOneAway(t)
 			first.put("later")
 			time.Sleep(after)
 			synctest.Wait()
@@ -240,10 +243,7 @@ func TestFollowersAgreeWheneverTheFirstHolderFails(t *testing.T) {
 
 func TestFilesArePassedOnEvenIfTheirNumberNeverCame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first := newFirst(t)
-		second, third := first.invite(), first.invite()
-		third.serves("one")
-		third.stop()
+		first, second, third := threeWithOneAway(t)
 		first.onlyFiles.Store(true)
 		time.Sleep(time.Second)
 		first.put("later")
@@ -255,10 +255,7 @@ func TestFilesArePassedOnEvenIfTheirNumberNeverCame(t *testing.T) {
 
 func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first := newFirst(t)
-		second, third := first.invite(), first.invite()
-		third.serves("one")
-		third.stop()
+		first, second, third := threeWithOneAway(t)
 		first.put("later")
 		second.serves("later")
 		first.stop()
