@@ -55,9 +55,7 @@ func (m *Manager) longestGap() time.Duration {
 
 // Retry wakes the streams that wait for a block's claim.
 func (m *Manager) Retry(block claim.Address) {
-	if m.windows[block] != nil {
-		m.wake(func(s *Stream) bool { return s.link.Block == block && s.dialer.notBefore != 0 })
-	}
+	m.wake(func(s *Stream) bool { return s.dialer.notBefore != 0 && s.link.Block == block })
 }
 
 // RetryAll says that the router has a new way. Every stream that awaits an answer tries it.

@@ -120,7 +120,7 @@ type Manager struct {
 	// As a reader.
 	roundTrips sched.Estimator
 	legTrip    time.Duration
-	windows    map[claim.Address]*window
+	windows    map[claim.Link]*window
 	queued     int // streams that wait in them
 	Counts     Counts
 
@@ -137,7 +137,7 @@ type Manager struct {
 func New(config Config) *Manager {
 	m := &Manager{
 		Config: config, rand: rand.New(config.Source), accepted: map[streamID]*Stream{},
-		windows: map[claim.Address]*window{},
+		windows: map[claim.Link]*window{},
 		replays: newReplayGuard(config.Unix(), config.EarlyFloor),
 	}
 	m.roundTrips.Observe(usualRoundTrip)

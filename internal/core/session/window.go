@@ -10,22 +10,26 @@ import (
 
 // Hellos go unanswered when a way is dead, and also when a site, the mesh or this
 // router is overloaded. More hellos cure the first and feed the second. So all
-// of a router's hellos to one block, first tries and retries, share one window.
+// of a router's hellos by one link, first tries and retries, share one window. Not
+// by one block: a revoked link is never answered, and would hold up the good ones.
 const (
 	firstWindow   = 64 // a browser's page of pictures
 	fewestInTurn  = 2
 	largestWindow = 1024
+	// One place in this many goes to the stream that has been queued longest.
+	oldestEvery = 4
 	// Connections that wait cost processor time too. So while answers meet queues, and
 	// more wait than a browser ever has, those that have waited for shedAfter are refused.
 	keptWaiting = 64
 	shedAfter   = 2 * time.Second
 )
 
-// window bounds the hellos that are on their way to one block. It grows with each
-// answer that met no queue, and halves when one is late. It lasts while the block has streams.
+// window bounds the hellos that are on their way by one link. It grows with each
+// answer that met no queue, and halves when one is late. It lasts while the link has streams.
 type window struct {
 	streams  int
 	size     int
+	turn     int
 	flying   int
 	waiting  []*Stream     // by when they last heard, the latest last
 	quickest time.Duration // answer
@@ -36,10 +40,10 @@ type window struct {
 }
 
 func (s *Stream) joinWindow() {
-	w := s.m.windows[s.link.Block]
+	w := s.m.windows[s.link]
 	if w == nil {
 		w = &window{size: firstWindow}
-		s.m.windows[s.link.Block] = w
+		s.m.windows[s.link] = w
 	}
 	w.streams, s.dialer.window = w.streams+1, w
 }
@@ -49,7 +53,7 @@ func (s *Stream) leaveWindow() {
 	s.land()
 	w := s.dialer.window
 	if w.streams--; w.streams == 0 {
-		delete(s.m.windows, s.link.Block)
+		delete(s.m.windows, s.link)
 	}
 }
 
@@ -71,15 +75,20 @@ func (s *Stream) fly() bool {
 	return d.flying
 }
 
-// land gives up the stream's place. Fresh streams get places first, so that in an overload some are quick.
+// land gives up the stream's place. Fresh streams get places first, so that in an
+// overload some are quick, but none waits for ever.
 func (s *Stream) land() {
 	w := s.dialer.window
 	if s.dialer.flying {
 		s.dialer.flying, s.dialer.landAt, w.flying = false, 0, w.flying-1
 	}
-	for last := len(w.waiting) - 1; last >= 0 && w.flying < w.size; last-- {
-		next := w.waiting[last]
-		w.waiting[last], w.waiting = nil, w.waiting[:last]
+	for len(w.waiting) > 0 && w.flying < w.size {
+		i := len(w.waiting) - 1
+		if w.turn++; w.turn%oldestEvery == 0 {
+			i = slices.Index(w.waiting, slices.MinFunc(w.waiting, func(a, b *Stream) int { return cmp.Compare(a.dialer.queuedAt, b.dialer.queuedAt) }))
+		}
+		next := w.waiting[i]
+		w.waiting = slices.Delete(w.waiting, i, i+1)
 		if next.dequeue(); next.err == nil && next.fly() {
 			s.m.Loop.Wake(&next.task)
 		}

@@ -128,3 +128,44 @@ func TestOnlyAnOverloadRefusesConnectionsAndNeverABrowsers(t *testing.T) {
 		}
 	}
 }
+
+// swallow has the reader's hellos vanish while lost says so.
+func (r *rig) swallow(lost func(claim.Link) bool) {
+	send := r.reader.Send
+	r.reader.Send = func(link claim.Link, try Try, seal func(Note) []byte) Way {
+		way := send(link, try, seal)
+		if lost(link) {
+			r.paths = r.paths[:len(r.paths)-1]
+		}
+		return way
+	}
+}
+
+func TestARevokedLinkHoldsUpNoOtherToTheSameBlock(t *testing.T) {
+	r, revoked := newRig(), claim.Link{Pass: claim.Pass{1}}
+	r.swallow(func(link claim.Link) bool { return link == revoked })
+	for range 40 {
+		good := r.reader.Dial(claim.Link{}, Service{}, nil)
+		r.reader.Dial(revoked, Service{}, nil)
+		if r.step(second / 2); !good.Established() {
+			t.Fatalf("at %v a good link waits", r.loop.Now())
+		}
+	}
+}
+
+// One hello in five gets through, and newcomers are too many for the window.
+func TestNewcomersCannotKeepAnOlderStreamWaitingForEver(t *testing.T) {
+	r, hellos := newRig(), 0
+	r.swallow(func(claim.Link) bool { hellos++; return r.loop.Now() < 10*time.Second || hellos%5 > 0 })
+	old := r.reader.Dial(claim.Link{}, Service{}, nil)
+	var newcomers []*Stream
+	for step := 0; step < 60 && !(old.Established() || r.loop.Now() > 10*time.Second && old.Attempts() > 6); step++ {
+		newcomers = append(newcomers, r.reader.Dial(claim.Link{}, Service{}, nil))
+		if r.step(second); len(newcomers) > 4 {
+			newcomers[len(newcomers)-5].Abort()
+		}
+	}
+	if !old.Established() && old.Attempts() <= 6 {
+		t.Errorf("in a minute it has had %d tries", old.Attempts())
+	}
+}
