@@ -199,6 +199,6 @@ func (s *Stream) takeOver(other *Stream) {
 		s.in.Write(data)
 		s.noteAnswer(data)
 	}
-	s.dialer.tries, s.dialer.pick, s.peerWindow = tries{}, other.dialer.pick, other.peerWindow
+	s.dialer.tries, s.dialer.pick, s.peerWindow = other.dialer.tries, other.dialer.pick, other.peerWindow
 	s.dismissStandIn()
 }

@@ -270,3 +270,58 @@ func TestADifferenceThatShowsLateDoesNotPutOffTheReset(t *testing.T) {
 		t.Errorf("the reader has %v", c.client.err)
 	}
 }
+
+// The stand-in's flow breaks just behind the bytes that let it take over, so it hands over a hello that has no answer yet.
+func TestAHelloThatIsTakenOverCountsAsATry(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	c := newCutOff("GET /", answer, nil, 1000)
+	c.run(second, 0)
+	send := c.reader.Send
+	c.reader.Send = func(link claim.Link, try Try, seal func(Note) []byte) Way {
+		if try.Retry < 0 {
+			t.Fatalf("a hello is retry %d, for which a reader has no plan", try.Retry)
+		}
+		return send(link, try, seal)
+	}
+	_, _ = c.accepted[1].Write(answer[:2000])
+	c.loop.Run()
+	for _, p := range c.paths {
+		if p.far != nil {
+			p.far.Pass(p.near)
+		}
+	}
+	c.breakPaths()
+	other, itsKey := c.server, c.holder
+	c.back()
+	c.run(2*second, 0)
+	c.server, c.holder, c.servers[1].out = other, itsKey, answer[2000:]
+	c.servers[0].out = nil
+	for range 5 * second {
+		c.servers[1].work(c.accepted[1])
+		c.run(1, 0)
+	}
+	if !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, answer) {
+		t.Errorf("the reader has %d bytes and %v", len(c.client.in), c.client.err)
+	}
+}
+
+func TestAnOverloadRefusesNoStandIn(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	c := newCutOff("GET /", answer, answer, 5000)
+	repeat := c.stream.dialer.repeat
+	for repeat.standIn == nil {
+		c.run(1, 0)
+	}
+	// Its hello is answered late, when it has lost its place to a crowd.
+	c.blocked = func(*path) bool { return true }
+	for range 4 * second {
+		for range 10 {
+			c.reader.Dial(claim.Link{}, Service{Kind: Ping}, nil)
+		}
+		c.run(1, 0)
+	}
+	c.blocked = nil
+	if c.run(8*second, 2); !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, answer) {
+		t.Errorf("the reader has %d bytes and %v", len(c.client.in), c.client.err)
+	}
+}

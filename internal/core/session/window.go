@@ -109,7 +109,8 @@ func (m *Manager) shed(w *window) {
 		return
 	}
 	for _, s := range slices.Clone(w.waiting) {
-		if m.queued > keptWaiting && s.attempt == 0 && s.dialer.queued && m.Loop.Now() >= s.dialer.dialled+shedAfter {
+		// A stand-in's hellos are counted by the stream that it stands for.
+		if d := s.dialer; m.queued > keptWaiting && s.attempt == 0 && d.standsFor == nil && d.queued && m.Loop.Now() >= d.dialled+shedAfter {
 			s.finish(ErrOverloaded)
 		}
 	}
