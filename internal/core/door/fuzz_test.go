@@ -72,7 +72,7 @@ func FuzzSealedHello(f *testing.F) {
 func FuzzCall(f *testing.F) {
 	r := newRig(f)
 	call := r.call("")
-	call.Return, call.Plan = leg.ReturnSecret{1}, leg.Plan{More: 200, Listed: true, Path: 200}
+	call.Return, call.Plan = leg.ReturnSecret{1}, leg.Plan{More: 200, Detours: 200, Listed: true, Path: 200}
 	f.Add(message(call, "hello"))
 	f.Add(message(&leg.Call{Kind: leg.CallPost, Heralds: call.Heralds}, "record"))
 	f.Add(message(&leg.Call{Kind: 9}, ""))

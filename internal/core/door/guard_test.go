@@ -53,7 +53,7 @@ func TestEveryCopyOfAHelloGetsTheReplyAndThePageFollowsTheReader(t *testing.T) {
 		r.Pass(time.Second)
 		copies = append(copies, r.knock("hello"))
 		for i, end := range copies {
-			if reply, _ := end.ReadRecord(); string(reply) != "a reply" || i > 0 && end.Buffered() > 0 {
+			if reply, _ := end.ReadRecord(); string(reply) != "a reply" || end.Buffered() != []int{len("a page"), 0, 0}[i] {
 				t.Errorf("copy %d has %q and %d bytes more", i, reply, end.Buffered())
 			}
 		}

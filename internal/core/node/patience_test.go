@@ -109,7 +109,7 @@ func TestPagesThatQueueKeepToOneGuard(t *testing.T) {
 	m := newSlowMesh(t)
 	guards, legs := m.guards(), len(m.legs)
 	var pages []*fetch
-	for range 500 { // 40 Mbit/s, on links of 20
+	for range 1000 { // 40 Mbit/s, on links of 20
 		pages = append(pages, m.routers[1+m.rand.IntN(23)].fetch(m.blocks[0], 50))
 		m.run(10 * time.Millisecond)
 	}

@@ -263,6 +263,12 @@ func TestFailedSelfTestsBringInTheFallbacksForAWhile(t *testing.T) {
 	if !r.Until(2*time.Minute, fallenBack) {
 		t.Fatal("no tether goes to a fallback herald")
 	}
+	r.Pass(time.Second)
+	for _, door := range r.Census.Closest(leg.OpenName(&h.Claim).Target(), leg.Fallbacks) {
+		if !slices.Contains(r.tethered(h), door) {
+			t.Errorf("no tether goes to %v", door)
+		}
+	}
 	r.owner.SelfTest = -1
 	if r.Pass(fallBackFor + 2*linger); fallenBack() {
 		t.Error("they never go again")
