@@ -65,8 +65,8 @@ func playCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if (name == "upgrade") != (options.OldWick != "") {
-				return errors.New("--plan upgrade and --old-wick go together")
+			if strings.HasPrefix(name, "upgrade") != (options.OldWick != "") {
+				return errors.New("the plans upgrade and upgrade-first need --old-wick, and no other takes it")
 			}
 			if err := complete(&options, hosts); err != nil {
 				return err
@@ -79,7 +79,7 @@ func playCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&name, "plan", "full", "full, short, outside (load only: you cut the power, and run this again), or a scene: "+strings.Join(plan.Scenes(), ", "))
+	flags.StringVar(&name, "plan", "full", "full, short, uneven, rough, outside (load only: you cut the power, and run this again), or a scene: "+strings.Join(plan.Scenes(), ", "))
 	flags.Uint64Var(&seed, "seed", 0, "of the graph and the faults (default: a new one)")
 	flags.IntVar(&routers, "routers", 0, "in all (default: the plan's)")
 	flags.StringSliceVar(&hosts, "hosts", nil, "all machines of the run, as HOST[:PORT],... Each uses 5,000 ports from there (default "+firstPort+")")
@@ -87,7 +87,7 @@ func playCommand() *cobra.Command {
 	flags.StringVar(&options.Out, "out", "", "folder for the record and the logs (default: a temporary one)")
 	flags.StringVar(&options.Disks, "disks", "", "folder for the routers' directories (default: in --out)")
 	flags.StringVar(&options.Wick, "wick", besideUs("wick"), "the router program")
-	flags.StringVar(&options.OldWick, "old-wick", "", "an earlier release, for the plan upgrade")
+	flags.StringVar(&options.OldWick, "old-wick", "", "an earlier release, for the plans upgrade and upgrade-first")
 	flags.StringVar(&options.SkewedWick, "skewed-wick", besideUs("wick-skewed"), "a build of it that obeys $CLOCK_OFFSET, for wrong clocks")
 	return command
 }

@@ -60,7 +60,12 @@ var checks = []struct {
 	{"whole", "What was cut off never looks complete", endsAreTrue},
 	{"once", "A request arrives at most once (a GET: at each run of each holder), and an acknowledged upload whole", atMostOnce},
 	{"invited", "A stranger's link reaches no service, and fails no sooner than one to a site that is off", onlyTheInvited},
-	{"revoked", "A revoked link reaches no service of that router, and its connections end", revokedIsShutOut},
+	{"revoked", "A revoked link opens nothing at a holder that has had 15 s to hear of it, or returns beside a friend who knows, and its connections end", revokedIsShutOut},
+	{"version", "What a reader or a mirror gets of a file is one version that its owner published", versionsAreWhole},
+	{"held-back", "No reader or mirror gets a version that names its author", namedAreHeldBack},
+	{"in-step", "A folder's holders serve no version that they have had 15 s, and time to copy, to replace, or had missed before they returned", holdersAreInStep},
+	{"served", "A file is answered within 30 s while any of its holders is joined to the reader, and whole unless it changes", filesAreServed},
+	{"mirror", "A mirror succeeds while its router runs and a holder is joined to it", mirrorsSucceed},
 	{"upgraded", "After an upgrade, all that a member had set up works as before", upgradeLosesNothing},
 	{"discreet", "A log names no block and no router but friends, and files are their owner's alone", tracesAreDiscreet},
 	{"runs", "No router crashes, or fails to start or stop", noCrashes},
@@ -129,6 +134,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	for _, q := range h.Requests {
 		requests[q.Kind]++
+	}
+	if h.Edits != nil {
+		requests["file"], requests["mirror"] = len(h.Readings), len(h.Copies)
 	}
 	fmt.Fprintf(w, "plan %s, seed %d: %d routers, %d links, %d machines\n", h.Plan, h.Seed, h.Routers, len(h.Links), h.Machines)
 	fmt.Fprintf(w, "faults: %s\nrequests: %s\n%s\n%s\n\n", tally(faults), tally(requests), h.waits(), h.usage(0, never))

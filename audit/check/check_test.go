@@ -99,6 +99,18 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		{"invited", "a stranger reaches the service", func(r *record.Record) { r.Arrivals[get].Link = record.WrongPass }},
 		{"invited", "a stranger is refused at once", func(r *record.Record) { r.Requests[get].Link, r.Requests[get].By = record.Bare, nil }},
 		{"revoked", "the link still opens the site", func(r *record.Record) { revoke(r, 35) }},
+		{"revoked", "the link opens a second holder 16 s later", func(r *record.Record) {
+			q := loseHolder(r, false, 5, "")
+			revoke(r, 33)
+			q.Begin, r.Arrivals[get].Holder, r.Requests[upload].Link = 49*time.Second, 1, record.Main
+			r.Arrivals = r.Arrivals[:len(r.Arrivals)-1]
+		}},
+		{"revoked", "an old disk brings the link back", func(r *record.Record) {
+			revoke(r, 12)
+			addFaults(r, record.Fault{At: 31 * time.Second, Kind: record.OldDisk, Router: 2})
+			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Kill && f.Router == 1 })
+			r.Faults[slices.IndexFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Kill })].At = 29 * time.Second
+		}},
 		{"revoked", "a download goes on", func(r *record.Record) { revoke(r, 42); r.Requests[get].End += 30 * time.Second }},
 		{"revoked", "an upload goes on", func(r *record.Record) { revoke(r, 42); r.Receipts[0].End = 45 * time.Second }},
 		{"upgraded", "a friend is gone", func(r *record.Record) {
@@ -145,6 +157,9 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 			t.Errorf("%s: %s passes; broken are %v", p.fault, p.check, got)
 		}
 		planted[p.check] = true
+	}
+	for _, c := range folderCases {
+		planted[c.check] = true
 	}
 	for _, c := range checks {
 		if !planted[c.name] {

@@ -29,6 +29,7 @@ type history struct {
 	holdings map[string][]record.Holding // by host
 	requests map[string]*record.Request  // by ID
 	reached  map[string][]int            // the holders at which an ID arrived
+	versions map[[2]string][]version     // by host and file, in order
 	learnt   map[lesson]record.Time
 }
 
@@ -68,6 +69,7 @@ func newHistory(r *record.Record) *history {
 	for _, a := range r.Arrivals {
 		h.reached[a.ID] = append(h.reached[a.ID], a.Holder)
 	}
+	h.versions = findVersions(r.Edits)
 	h.replayFaults()
 	for router := range h.Routers {
 		h.spells = append(h.spells, h.findSpells(router))
@@ -137,12 +139,28 @@ func (h *history) runs(router int, from, until record.Time) bool {
 
 // joinedLongEnough is when two routers have first been joined for the repair limit, after a time.
 func (h *history) joinedLongEnough(a, b int, after record.Time) record.Time {
+	return h.joinedFor(repairLimit, a, b, after)
+}
+
+func (h *history) joinedFor(length time.Duration, a, b int, after record.Time) record.Time {
 	for _, e := range h.epochs[h.epochAt(after):] {
-		if from := max(e.from, after); h.joined(a, b, from, from+repairLimit) {
-			return from + repairLimit
+		if from := max(e.from, after); h.joined(a, b, from, from+length) {
+			return from + length
 		}
 	}
 	return never
+}
+
+// parted is for how much of a stretch two routers were not joined.
+func (h *history) parted(a, b int, from, until record.Time) (total time.Duration) {
+	for i := h.epochAt(until); from < until; i-- {
+		begin := max(h.epochs[i].from, from)
+		if !h.epochs[i].joins(a, b) {
+			total += until - begin
+		}
+		until = begin
+	}
+	return total
 }
 
 // knownSince is when a router was first seen to have a claim or a better one.

@@ -30,29 +30,62 @@ func onlyTheInvited(h *history, v *Verdict) {
 	}
 }
 
-// revokedIsShutOut holds only the router that was told, and only while it has the same disk.
+// hasBeenTold reports whether a router must know by some time of what another did earlier. It must
+// once they have been joined for long enough, and when it returns beside a friend who knows.
+// A disk that has been replaced since counts as a return, and is no excuse.
+func (h *history) hasBeenTold(router, teller int, done, by record.Time) bool {
+	knows := func(router int, by record.Time) bool {
+		return (router == teller && done < by || h.joinedFor(followLimit, router, teller, done) < by) && !h.diskReplaced(router, done, by)
+	}
+	return knows(router, by) || slices.ContainsFunc(h.friends(router), func(friend int) bool {
+		s, ok := h.lastAbsence(router, by)
+		return ok && s.from+tunnelLimit < s.until && knows(friend, s.until) &&
+			h.always(s.until+slack, max(by, s.until+slack), func(e epoch) bool { return e.links(router, friend) })
+	})
+}
+
 func revokedIsShutOut(h *history, v *Verdict) {
 	for _, r := range h.Revocations {
-		if r.End == 0 {
+		if r.End != 0 {
+			h.judgeLaterRequests(r, v)
+			h.judgeOpenConnections(r, v)
+		}
+	}
+}
+
+func (h *history) judgeLaterRequests(r record.Revocation, v *Verdict) {
+	for _, q := range h.Requests {
+		if q.Host != r.Host || q.Link != record.Revoked || q.Begin <= r.End+slack {
 			continue
 		}
-		applies := func(order record.Order, at record.Time) bool {
-			return order.Host == r.Host && order.Link == record.Revoked && at > r.End && !h.diskReplaced(r.Router, r.Begin, at)
-		}
-		alone := func(id string) bool { return slices.Equal(h.reached[id], []int{r.Router}) }
-		for _, q := range h.Requests {
-			switch {
-			case !applies(q.Order, q.End):
-			case q.Begin > r.End+slack:
-				v.judge(!slices.Contains(h.reached[q.ID], r.Router), q.Begin, "%s reached router %d after it revoked the link", describe(&q), r.Router)
-			case q.By != nil && alone(q.ID) && h.joined(q.Reader, r.Router, r.Begin, min(q.End, r.End+repairLimit)):
-				v.judge(q.End <= r.End+repairLimit, r.End, "%s went on for %.1f s after its link was revoked", describe(&q), (q.End - r.End).Seconds())
+		for holder := range h.holders(q.Host, q.End) {
+			if h.hasBeenTold(holder, r.Router, r.End, q.Begin) {
+				v.judge(!slices.Contains(h.reached[q.ID], holder), q.Begin, "%s reached router %d after router %d revoked the link", describe(&q), holder, r.Router)
 			}
 		}
-		for _, receipt := range h.Receipts {
-			if applies(receipt.Order, receipt.End) && alone(receipt.ID) && h.joined(r.Router, r.Router, r.Begin, receipt.End) {
-				v.judge(receipt.End <= r.End+cutLimit, r.End, "router %d's service read %s for %.1f s after the link was revoked", r.Router, receipt.ID, (receipt.End - r.End).Seconds())
-			}
+	}
+	for _, g := range h.Readings {
+		if g.Host == r.Host && g.Link == record.Revoked && g.Begin > r.End+slack && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+			return !h.hasBeenTold(holder, r.Router, r.End, max(g.Begin, h.lastReturn(holder, g)))
+		}) {
+			v.judge(g.Answered == 0, g.Begin, "%s was answered after the link was revoked", describeReading(g))
+		}
+	}
+}
+
+func (h *history) judgeOpenConnections(r record.Revocation, v *Verdict) {
+	applies := func(order record.Order, at record.Time) bool {
+		return order.Host == r.Host && order.Link == record.Revoked && at > r.End && !h.diskReplaced(r.Router, r.Begin, at) &&
+			slices.Equal(h.reached[order.ID], []int{r.Router})
+	}
+	for _, q := range h.Requests {
+		if applies(q.Order, q.End) && q.Begin <= r.End+slack && q.By != nil && h.joined(q.Reader, r.Router, r.Begin, min(q.End, r.End+repairLimit)) {
+			v.judge(q.End <= r.End+repairLimit, r.End, "%s went on for %.1f s after its link was revoked", describe(&q), (q.End - r.End).Seconds())
+		}
+	}
+	for _, receipt := range h.Receipts {
+		if applies(receipt.Order, receipt.End) && h.joined(r.Router, r.Router, r.Begin, receipt.End) {
+			v.judge(receipt.End <= r.End+cutLimit, r.End, "router %d's service read %s for %.1f s after the link was revoked", r.Router, receipt.ID, (receipt.End - r.End).Seconds())
 		}
 	}
 }

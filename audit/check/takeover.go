@@ -12,20 +12,26 @@ const (
 	resetLimit = 10 * time.Second
 	// compareLimit is how long a router compares two answers before it gives up.
 	compareLimit = 8 * time.Second
+	// pageLimit is the time within which an answer's bytes must all have come, for it to count as a page.
+	pageLimit = time.Second + slack
+	// leastLoss is the shortest silence that brings a tunnel down.
+	leastLoss = 500 * time.Millisecond
 )
 
 func repeatable(order record.Order) bool {
 	return order.Kind == record.Get || order.Kind == record.Download
 }
 
-// metOtherBytes reports whether a reader had to be reset: it was parted from its own
-// holder and waited for it, and another answered the same request differently.
+// metOtherBytes reports whether a reader had to be reset: another holder answered the same
+// request differently, and its own was really lost during the wait that the reset ended.
+// Only a page, whose bytes had all come at once, may be reset without waiting.
 func (h *history) metOtherBytes(q *record.Request) bool {
-	reached := h.reached[q.ID]
-	waited := q.Rate > 0 || q.Silence.Until-q.Silence.From >= compareLimit // a slow reader sees no silence
-	return repeatable(q.Order) && (q.Personal || !q.Unsigned) && waited &&
-		slices.ContainsFunc(reached, func(holder int) bool { return holder != reached[0] }) &&
-		slices.ContainsFunc(h.answerers(q), func(holder int) bool { return !h.joined(q.Reader, holder, q.Begin, q.End+slack) })
+	heard := max(q.Answered, q.Heard)
+	waited := q.End-heard >= compareLimit || heard-q.Answered < pageLimit
+	return repeatable(q.Order) && (q.Personal || !q.Unsigned) && waited && slices.ContainsFunc(h.answerers(q), func(own int) bool {
+		return own != record.Anyone && h.parted(q.Reader, own, max(heard, q.End-resetLimit), q.End) >= leastLoss &&
+			slices.ContainsFunc(h.reached[q.ID], func(holder int) bool { return holder != own })
+	})
 }
 
 // othersTakeOver judges answers whose longest silence began with the loss of a holder

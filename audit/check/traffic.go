@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -30,10 +29,16 @@ func onlyHolders(h *history, v *Verdict) {
 
 // answerers lists the routers that an answered request's answer may have come from.
 func (h *history) answerers(q *record.Request) []int {
-	if reached := h.reached[q.ID]; q.By.Holder == record.Anyone && reached != nil {
-		return reached
+	reached := h.reached[q.ID]
+	if q.By.Holder != record.Anyone || reached == nil {
+		return []int{q.By.Holder}
 	}
-	return []int{q.By.Holder}
+	if q.Personal && len(reached) > 1 {
+		if senders := slices.DeleteFunc(slices.Clone(reached), func(holder int) bool { return !q.Begins(q.PayloadAt(holder)) }); len(senders) > 0 {
+			return senders
+		}
+	}
+	return reached
 }
 
 // onlyCurrent makes no allowance for a router that has since lost its disk.
@@ -54,10 +59,12 @@ func onlyCurrent(h *history, v *Verdict) {
 // settled reports whether the reader knew the block's best claim when it
 // began, and no command touched the block or its link until a time.
 func (h *history) settled(q *record.Request, until record.Time) bool {
-	return h.invited(q.Order, until) && h.knownSince(q.Reader, h.best(q.Host, until)) <= q.Begin &&
-		!slices.ContainsFunc(h.holdings[q.Host], func(held record.Holding) bool {
-			return held.Begin <= until && q.Begin <= held.End+slack
-		})
+	return h.invited(q.Order, until) && h.knownSince(q.Reader, h.best(q.Host, until)) <= q.Begin && !h.changedHands(q.Host, q.Begin, until)
+}
+
+// changedHands reports whether a command gave some router a claim on a block during a stretch of time.
+func (h *history) changedHands(host string, from, until record.Time) bool {
+	return slices.ContainsFunc(h.holdings[host], func(held record.Holding) bool { return held.Begin <= until && from <= held.End+slack })
 }
 
 // owed reports whether a request had to be answered: while it waited, some
@@ -150,10 +157,7 @@ func (h *history) eachBody(visit func(record.Order, record.Body, record.Time)) {
 
 func bytesAreIntact(h *history, v *Verdict) {
 	h.eachBody(func(order record.Order, got record.Body, at record.Time) {
-		sentBy := func(holder int) bool {
-			sent := record.Consume(io.LimitReader(order.PayloadAt(holder), int64(got.Bytes)))
-			return got.Bytes == sent.Bytes && got.Digest == sent.Digest
-		}
+		sentBy := func(holder int) bool { return got.Begins(order.PayloadAt(holder)) }
 		senders := []int{record.Anyone}
 		if order.Personal {
 			senders = h.reached[order.ID]

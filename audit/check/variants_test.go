@@ -38,7 +38,7 @@ func loseHolder(r *record.Record, personal bool, seconds int, failure string) *r
 	q := &r.Requests[get]
 	q.Unsigned, q.Personal, q.Size, q.By.Holder = true, personal, 200_000, record.Anyone
 	q.End = lost + time.Duration(seconds)*time.Second
-	q.Silence, q.Body = record.Span{From: lost, Until: q.End}, record.Consume(q.PayloadAt(1))
+	q.Heard, q.Silence, q.Body = lost, record.Span{From: lost, Until: q.End}, record.Consume(q.PayloadAt(1))
 	if failure != "" {
 		q.Body = record.Consume(io.LimitReader(q.PayloadAt(2), 50_000))
 		q.Error = failure
@@ -81,5 +81,50 @@ func TestKnowingNothingExcusesAReturnFromCurrentButNotFromInformed(t *testing.T)
 	returnStale(r)
 	if got := broken(t, r); !slices.Equal(got, []string{"informed"}) {
 		t.Errorf("broken are %v", got)
+	}
+}
+
+func TestOnlyARealLossOfItsOwnHolderExcusesAReset(t *testing.T) {
+	const ms, s = time.Millisecond, time.Second
+	for _, c := range []struct {
+		name        string
+		lost        int // router 2 answered, and router 1 is the other holder
+		from, until time.Duration
+		heard       time.Duration // the answer began at 42 s, and was reset at 80 s
+		excuses     bool
+	}{
+		{"lost until the reset", 2, 68 * s, 100 * s, 68 * s, true},
+		{"back just too late", 2, 68 * s, 78 * s, 68 * s, true},
+		{"back before the last wait of 10 s", 2, 60 * s, 69 * s, 60 * s, false},
+		{"a blip half a minute earlier", 2, 50 * s, 50*s + 100*ms, 68 * s, false},
+		{"a blip at the reset", 2, 79*s + 900*ms, 80*s + 100*ms, 68 * s, false},
+		{"an earlier silence, which it outlasted", 2, 50 * s, 62 * s, 79 * s, false},
+		{"lost, but hardly waited for", 2, 77 * s, 100 * s, 77 * s, false},
+		{"a page, whose holder has just gone", 2, 79 * s, 100 * s, 42*s + 500*ms, true},
+		{"a page, whose holder is there", 2, 50 * s, 62 * s, 42*s + 500*ms, false},
+		{"a bystander is lost", 0, 68 * s, 100 * s, 68 * s, false},
+	} {
+		for _, signed := range []bool{false, true} {
+			r := sample(t)
+			q := loseHolder(r, !signed, 30, "reset")
+			if q.Unsigned, q.Heard = !signed, c.heard; signed {
+				q.By.Holder = 2
+			}
+			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Pause || f.Kind == record.Resume })
+			pause(r, c.lost, c.from, c.until)
+			if got := broken(t, r); slices.Contains(got, "survives") == c.excuses {
+				t.Errorf("%s, signed %v: broken are %v", c.name, signed, got)
+			}
+		}
+	}
+}
+
+func TestTheBytesShowWhichHolderAnswered(t *testing.T) {
+	r := sample(t)
+	q := loseHolder(r, true, 12, "reset")
+	q.Body = record.Consume(io.LimitReader(q.PayloadAt(1), 50_000))
+	q.Error = "reset"
+	if got := broken(t, r); !slices.Contains(got, "survives") {
+		t.Errorf("the loss of the other holder excuses a reset: broken are %v", got)
 	}
 }

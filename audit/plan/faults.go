@@ -42,6 +42,13 @@ const (
 	Furnish   // a folder, a nickname and a forward
 	KeysOff   // moves the block keys into a file
 	TakeStock // tries all that the member has set up
+	Estrange  // notes that it and Other run releases that cannot talk, as if by a Cut
+	Reconcile // undoes one Estrange
+
+	Browse // reads block Other's folder, by each link, until the plan ends
+	Mirror // keeps a copy of block Other's folder until the plan ends
+	Revoke // takes back a reader's link to its own block
+	Retire // its follower Other
 )
 
 // Step is an action at a time. Each router takes its steps one after another.

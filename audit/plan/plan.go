@@ -16,7 +16,10 @@ const (
 	MaxRouters = 400
 )
 
-const maxFriends = 8
+const (
+	maxFriends = 8
+	megabit    = 125_000 // bytes
+)
 
 // Plan is one audit. Router i claims block i before time 0.
 type Plan struct {
@@ -26,9 +29,11 @@ type Plan struct {
 	Links   []Link
 	Legs    []int       // by block
 	Second  map[int]int // the second holder of some blocks
-	Heirs   [][2]int    // block and router, for each Rekey step
-	Steps   []Step      // in order of time
-	Length  time.Duration
+	// Followers lists, for each block with a folder, the routers that are invited to follow it.
+	Followers map[int][]int
+	Heirs     [][2]int // block and router, for each Rekey step
+	Steps     []Step   // in order of time
+	Length    time.Duration
 	// Load is the GETs a second at each router, Claims the new blocks a second in all.
 	Load, Claims float64
 	// Strangers also try links that they were not given, and owners revoke one.
@@ -44,13 +49,19 @@ type Link struct {
 	Ends  [2]int
 	Delay time.Duration // one way
 	Loss  float64
+	// Rate is the bytes a second that it carries each way, if not 0.
+	Rate int
+	// Hold is how long it keeps all packets back at a time, about once a second.
+	Hold time.Duration
+	// TCPOnly says that it passes no UDP.
+	TCPOnly bool
 }
 
 // everyAim is what any plan under load and faults must give cases for.
 var everyAim = strings.Fields("holder current on-disk kept agreed standing caught-up answered survives intact whole once invited revoked discreet runs")
 
-// New draws a plan: "full", "short", "outside", which has no faults of its own
-// and leaves them to whoever runs the machines, or one of the Scenes. Routers may be 0.
+// New draws a plan: "full", "short", "uneven" and "rough", which are "full" on bad lines, "outside",
+// which has no faults of its own and leaves them to whoever runs the machines, or one of the Scenes. Routers may be 0.
 func New(name string, seed uint64, routers int) (*Plan, error) {
 	if stage, ok := scenes[name]; ok {
 		if routers != 0 {
@@ -64,11 +75,13 @@ func New(name string, seed uint64, routers int) (*Plan, error) {
 	}
 	p, ok := map[string]*Plan{
 		"full":    {Routers: 40, Length: 200 * time.Second, Load: 1.5, Claims: 3},
+		"uneven":  {Routers: 24, Length: 200 * time.Second, Load: 1.5, Claims: 3},
+		"rough":   {Routers: 24, Length: 200 * time.Second, Load: 1.5, Claims: 3},
 		"short":   {Routers: MinRouters, Length: 28 * time.Second, Load: 1.5, Claims: 3},
 		"outside": {Routers: 24, Length: 180 * time.Second, Load: 1.5, Claims: 12},
 	}[name]
 	if !ok {
-		return nil, fmt.Errorf("there is no plan %q: choose full, short, outside, %s", name, strings.Join(Scenes(), ", "))
+		return nil, fmt.Errorf("there is no plan %q: choose full, short, uneven, rough, outside, %s", name, strings.Join(Scenes(), ", "))
 	}
 	if routers != 0 {
 		p.Routers = routers
@@ -78,6 +91,9 @@ func New(name string, seed uint64, routers int) (*Plan, error) {
 	}
 	p.Name, p.Seed, p.rand, p.Second = name, seed, rand.New(rand.NewPCG(seed, 0)), map[int]int{}
 	p.drawGraph()
+	if rate, ok := map[string]int{"uneven": 0, "rough": 8 * megabit}[name]; ok {
+		p.roughenLinks(rate)
+	}
 	for range p.Routers {
 		p.Legs = append(p.Legs, []int{2, 2, 2, 2, 1, 0}[p.rand.IntN(6)])
 	}
@@ -94,7 +110,9 @@ func New(name string, seed uint64, routers int) (*Plan, error) {
 }
 
 // Unlisted reports whether a block has secret links, if the program can make them.
-func (p *Plan) Unlisted(block int) bool { return (uint64(block)+p.Seed)%3 != 0 }
+func (p *Plan) Unlisted(block int) bool {
+	return (uint64(block)+p.Seed)%3 != 0 || p.Followers[block] != nil
+}
 
 // RevokeAt is when a block's owner revokes a link: before any disk is replaced.
 func (p *Plan) RevokeAt(block int) time.Duration {
@@ -129,6 +147,20 @@ func (p *Plan) link(a, b int) {
 		Delay: p.between(2*time.Millisecond, 30*time.Millisecond),
 		Loss:  []float64{0, 0, 0.001, 0.01}[p.rand.IntN(4)],
 	})
+}
+
+// roughenLinks gives a quarter of the links a rate, a quarter delay spikes and a quarter no UDP.
+func (p *Plan) roughenLinks(rate int) {
+	for i, l := range p.rand.Perm(len(p.Links)) {
+		switch link := &p.Links[l]; i % 4 {
+		case 0:
+			link.Rate = rate
+		case 1:
+			link.Hold = p.between(50*time.Millisecond, 300*time.Millisecond)
+		case 2:
+			link.TCPOnly = true
+		}
+	}
 }
 
 // Friends lists a router's friends.

@@ -14,6 +14,11 @@ var scenes = map[string]func(*Plan){
 	"steady":  (*Plan).stageSteadyReaders,
 	"holders": (*Plan).stageLostHolders,
 	"upgrade": (*Plan).stageUpgrade,
+
+	"return-tcp":    (*Plan).stageReturnsByTCP,
+	"overload":      (*Plan).stageOverload,
+	"followers":     (*Plan).stageFollowers,
+	"upgrade-first": (*Plan).stageEarlyUpgraders,
 }
 
 // Scenes lists the names of the staged plans.
@@ -37,7 +42,7 @@ func (p *Plan) mainland(routers int) {
 
 // attach adds a router with one friend.
 func (p *Plan) attach(friend int, delay time.Duration, loss float64) int {
-	p.Links = append(p.Links, Link{[2]int{friend, p.Routers}, delay, loss})
+	p.Links = append(p.Links, Link{Ends: [2]int{friend, p.Routers}, Delay: delay, Loss: loss})
 	p.Routers++
 	return p.Routers - 1
 }
@@ -93,6 +98,59 @@ func (p *Plan) stageReturns() {
 		p.absent(leave, back, bridge, c.how)
 		p.rekey(rekey, seized, heir)
 		p.addWith(back-1, reader, Burst, seized)
+	}
+}
+
+// stageReturnsByTCP lets the far friends, who know better, be reached by TCP alone.
+func (p *Plan) stageReturnsByTCP() {
+	p.stageReturns()
+	for i := range p.Links {
+		p.Links[i].TCPOnly = p.Links[i].Delay >= far
+	}
+}
+
+// stageOverload joins two meshes by two thin bridges, and asks four times what they carry of
+// them, each way. One bridge has delay spikes, and the other is lost for a time.
+func (p *Plan) stageOverload() {
+	const side, readers = 6, 20
+	p.Length, p.Aims, p.Routers = 80*time.Second, []string{"answered", "survives", "intact"}, 2*side
+	for r := range p.Routers {
+		for step := 1; step <= 2; step++ {
+			p.Links = append(p.Links, Link{Ends: [2]int{r, r/side*side + (r+step)%side}, Delay: near})
+		}
+	}
+	p.Links = append(p.Links,
+		Link{Ends: [2]int{0, side}, Delay: far, Rate: 4 * megabit, Hold: 150 * time.Millisecond},
+		Link{Ends: [2]int{3, side + 3}, Delay: far / 3, Rate: 4 * megabit})
+	for i := range 2 * readers {
+		p.addWith(float64(i)/4, i%p.Routers, Steady, (i+side)%p.Routers)
+	}
+	p.absent(35, 50, 3, unplugged)
+	p.absent(70, 80, side+3, asleep)
+}
+
+// stageFollowers has three folders that keep changing, each with two followers, readers and a mirror.
+// Each folder's holders are absent in one way. One follower misses changes and a revocation, and returns
+// first beside the other holders and later with none. The other is retired.
+func (p *Plan) stageFollowers() {
+	p.Length, p.Aims = 200*time.Second, []string{"version", "in-step", "held-back", "served", "mirror", "revoked"}
+	p.mainland(18)
+	for i := range p.Links {
+		p.Links[i].Rate, p.Links[i].Delay = 40*megabit, 5*near
+	}
+	p.Followers = map[int][]int{}
+	for i, how := range []absence{off, asleep, unplugged} {
+		first, steady, flaky, reader, copier := i, 9+i, 3+i, 6+i, 15+i
+		p.Followers[first] = []int{steady, flaky}
+		p.addWith(0, reader, Browse, first)
+		p.addWith(0, copier, Mirror, first)
+		p.absent(5, 18, flaky, how)
+		p.absent(24, 34, first, how)
+		p.absent(42+float64(i), 43+float64(i), copier, off)
+		p.addWith(48, first, Retire, steady)
+		p.absent(66, 80, flaky, how)
+		p.add(67, first, Revoke)
+		p.absent(78, 92, first, how)
 	}
 }
 
@@ -157,10 +215,27 @@ func (p *Plan) stageLostHolders() {
 }
 
 // stageUpgrade stops every router, and starts them all with the new program.
-// Blocks then pass on by what the old one wrote: backups, a phrase and a key file.
 func (p *Plan) stageUpgrade() {
-	p.Length, p.Aims = 60*time.Second, []string{"upgraded", "rekey", "on-disk", "kept", "answered"}
-	p.Load = 1
+	p.Length = 60 * time.Second
+	p.upgrade(func(int) float64 { return 30 }, 40)
+}
+
+// stageEarlyUpgraders has one router upgrade alone, then five more, and the others much later.
+func (p *Plan) stageEarlyUpgraders() {
+	p.Length = 160 * time.Second
+	at := func(router int) float64 { return []float64{16, 22, 22, 50, 50, 50}[router%6] + float64(router/6) }
+	p.upgrade(at, 62)
+	for _, l := range p.Links {
+		a, b := l.Ends[0], l.Ends[1]
+		p.addWith(min(at(a), at(b)), a, Estrange, b)
+		p.addWith(max(at(a), at(b)), a, Reconcile, b)
+	}
+}
+
+// upgrade restarts each router at its time. Blocks then pass on by what the old
+// program wrote: backups, a phrase and a key file.
+func (p *Plan) upgrade(at func(router int) float64, allBack float64) {
+	p.Load, p.Aims = 1, []string{"upgraded", "rekey", "on-disk", "kept", "answered"}
 	p.mainland(MinRouters)
 	p.Second[4] = 9
 	for r := range p.Routers {
@@ -168,10 +243,10 @@ func (p *Plan) stageUpgrade() {
 		if r%2 == 1 {
 			p.add(1, r, KeysOff)
 		}
-		p.add(15, r, TakeStock)
-		p.add(30, r, Stop)
-		p.add(35, r, Start)
-		p.add(40, r, TakeStock)
+		p.add(at(0)/2, r, TakeStock)
+		p.add(at(r), r, Stop)
+		p.add(at(r)+5, r, Start)
+		p.add(allBack, r, TakeStock)
 	}
 	p.rekey(70, 0, 6)
 	p.add(70, 3, Renew)

@@ -115,12 +115,14 @@ func (r *router) planRevocation(ctx context.Context) {
 	at(r.plan.RevokeAt(opposite)-lead, opposite, func() {
 		r.request(ctx, record.Order{Kind: record.Echo, Link: record.Revoked, Size: 100 * echoPiece}, opposite)
 	})
-	at(r.plan.RevokeAt(r.id), r.id, func() {
-		revocation := record.Revocation{Begin: r.clock.now(), Router: r.id, Host: r.hosts[r.id]}
+	at(r.plan.RevokeAt(r.id), r.id, func() { r.revoke(ctx) })
+}
+
+func (r *router) revoke(ctx context.Context) {
+	revocation := record.Revocation{Begin: r.clock.now(), Router: r.id, Host: r.hosts[r.id]}
+	r.record.Add(record.Entry{Revocation: &revocation})
+	if _, err := r.wick(ctx, "link", "remove", blockName(r.id), string(record.Revoked)); err == nil {
+		revocation.End = r.clock.now()
 		r.record.Add(record.Entry{Revocation: &revocation})
-		if _, err := r.wick(ctx, "link", "remove", blockName(r.id), string(record.Revoked)); err == nil {
-			revocation.End = r.clock.now()
-			r.record.Add(record.Entry{Revocation: &revocation})
-		}
-	})
+	}
 }

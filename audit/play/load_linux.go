@@ -58,6 +58,9 @@ func (r *router) startLoad(ctx context.Context) {
 		random(r.plan.Load*strangerShare, func() { r.intrude(ctx) })
 		r.planRevocation(ctx)
 	}
+	if r.plan.Followers[r.id] != nil {
+		random(editRate, r.editAny)
+	}
 	random(r.plan.Claims/float64(r.plan.Routers), r.claimAnother)
 
 	var addresses [][]byte

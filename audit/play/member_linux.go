@@ -81,6 +81,9 @@ func (r *router) becomeReady(ctx context.Context) error {
 			}
 		}
 	}
+	if err := r.setUpFolders(ctx); err != nil {
+		return err
+	}
 	var pings errgroup.Group
 	pings.SetLimit(pingsAtOnce)
 	for block, host := range r.hosts {

@@ -37,6 +37,9 @@ func (c *client) timed(answer io.Reader) io.Reader {
 		if until := c.clock.now(); until-from > c.Silence.Until-c.Silence.From {
 			c.Silence = record.Span{From: from, Until: until}
 		}
+		if n > 0 {
+			c.Heard = c.clock.now()
+		}
 		return n, err
 	})
 }

@@ -30,6 +30,7 @@ type router struct {
 	plugged   atomic.Bool
 	restarted atomic.Bool
 	keysOff   atomic.Bool
+	edits     int      // of its folder, so far
 	launch    []string // how the next run starts, if not as plain wick
 
 	mu  sync.Mutex

@@ -64,6 +64,18 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		return r.takeKeysOff(ctx)
 	case plan.TakeStock:
 		return r.takeStock(ctx)
+	case plan.Estrange:
+		r.note(record.Cut, step.Other, "another release")
+	case plan.Reconcile:
+		r.note(record.Mend, step.Other, "")
+	case plan.Browse:
+		r.browse(ctx, step.Other)
+	case plan.Mirror:
+		r.keepMirroring(ctx, step.Other)
+	case plan.Revoke:
+		r.revoke(ctx)
+	case plan.Retire:
+		return r.retire(ctx, step.Other)
 	default:
 		r.read(ctx, step)
 		return r.harmDisk(ctx, step)

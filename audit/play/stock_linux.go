@@ -39,7 +39,7 @@ func (r *router) takeKeysOff(ctx context.Context) error {
 
 // furnish publishes a folder, and makes two ways to another router's.
 func (r *router) furnish(ctx context.Context) error {
-	folder := filepath.Join(r.Out, routerName(r.id)+"-pages")
+	folder := r.folder("pages")
 	if err := errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, "page.txt"), []byte(r.hosts[r.id]), 0o600)); err != nil {
 		return err
 	}
@@ -87,11 +87,18 @@ func (r *router) takeStock(ctx context.Context) error {
 	return nil
 }
 
+// get makes one request, on a connection of its own.
+func get(ctx context.Context, address string, proxy *url.URL) (*http.Response, error) {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, address, nil) // an address parses
+	client := http.Client{Transport: &http.Transport{Proxy: http.ProxyURL(proxy), DisableKeepAlives: true, DisableCompression: true}}
+	return client.Do(request)
+}
+
 // fetch returns a site's page, or nothing.
 func fetch(ctx context.Context, site string, proxy *url.URL) string {
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, site+"/page.txt", nil) // an address parses
-	client := http.Client{Transport: &http.Transport{Proxy: http.ProxyURL(proxy), DisableKeepAlives: true}, Timeout: calm}
-	response, err := client.Do(request)
+	ctx, cancel := context.WithTimeout(ctx, calm)
+	defer cancel()
+	response, err := get(ctx, site+"/page.txt", proxy)
 	if err != nil {
 		return ""
 	}

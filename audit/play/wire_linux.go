@@ -32,21 +32,28 @@ type datagram struct {
 
 func (m *machine) openWires(ctx context.Context) error {
 	for i, link := range m.plan.Links {
-		end := func(side int) netip.AddrPort { return m.public(m.machineOf(link.Ends[side]), wirePorts+2*i+side) }
+		end := func(pair, side int) netip.AddrPort {
+			return m.public(m.machineOf(link.Ends[side]), wirePorts+2*pair+side)
+		}
 		for side, id := range link.Ends {
 			if m.machineOf(id) != m.Index {
 				continue
 			}
-			socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(end(side)))
+			socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(end(i, side)))
 			if err != nil {
 				return err
 			}
 			_ = socket.SetReadBuffer(4 << 20) // a smaller one only loses more
 			context.AfterFunc(ctx, func() { socket.Close() })
 			r := m.routers[id/len(m.Hosts)]
-			w := &wire{Link: link, socket: socket, address: end(side), router: r.tunnels(), far: end(1 - side), plugged: &r.plugged}
+			w := &wire{Link: link, socket: socket, address: end(i, side), router: r.tunnels(), far: end(i, 1-side), plugged: &r.plugged}
 			m.wires[[2]int{id, link.Ends[1-side]}] = w
 			go w.run()
+			if link.TCPOnly {
+				if err := w.passTCP(ctx, end(len(m.plan.Links)+i, side), end(len(m.plan.Links)+i, 1-side)); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil
@@ -61,17 +68,19 @@ func (w *wire) run() {
 			_, _ = w.socket.WriteToUDPAddrPort(d.data, w.far) // links lose datagrams
 		}
 	}()
-	buffer := make([]byte, 1<<16)
+	path, buffer := line{Link: w.Link}, make([]byte, 1<<16)
 	for {
 		n, from, err := w.socket.ReadFromUDPAddrPort(buffer)
 		switch {
 		case err != nil:
 			return
-		case !w.plugged.Load():
+		case !w.plugged.Load() || w.TCPOnly:
 		case from == w.far:
 			_, _ = w.socket.WriteToUDPAddrPort(buffer[:n], w.router)
 		case from == w.router && w.cuts.Load() == 0 && rand.Float64() >= w.Loss && len(delayed) < wireQueue:
-			delayed <- datagram{time.Now().Add(w.Delay), bytes.Clone(buffer[:n])}
+			if due, fits := path.carry(time.Now(), n); fits {
+				delayed <- datagram{due, bytes.Clone(buffer[:n])}
+			}
 		}
 	}
 }

@@ -54,6 +54,11 @@ type Record struct {
 	Revocations []Revocation
 	Stocks      []Stock
 	Usages      []Usage
+
+	Edits      []Edit
+	Followings []Following
+	Readings   []Reading
+	Copies     []Copy
 }
 
 // Read merges record files.
@@ -97,6 +102,10 @@ func (r *Record) readFile(path string) error {
 		collect(&r.Revocations, e.Revocation)
 		collect(&r.Stocks, e.Stock)
 		collect(&r.Usages, e.Usage)
+		collect(&r.Edits, e.Edit)
+		collect(&r.Followings, e.Following)
+		collect(&r.Readings, e.Reading)
+		collect(&r.Copies, e.Copy)
 	}
 }
 

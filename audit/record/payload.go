@@ -49,3 +49,9 @@ func Consume(r io.Reader) Body {
 	}
 	return body
 }
+
+// Begins reports whether the bytes that were read are the start of those sent.
+func (b Body) Begins(sent io.Reader) bool {
+	start := Consume(io.LimitReader(sent, int64(b.Bytes)))
+	return b.Bytes == start.Bytes && b.Digest == start.Digest
+}

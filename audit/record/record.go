@@ -30,6 +30,11 @@ type Entry struct {
 	Revocation *Revocation `json:",omitempty"`
 	Stock      *Stock      `json:",omitempty"`
 	Usage      *Usage      `json:",omitempty"`
+
+	Edit      *Edit      `json:",omitempty"`
+	Following *Following `json:",omitempty"`
+	Reading   *Reading   `json:",omitempty"`
+	Copy      *Copy      `json:",omitempty"`
 }
 
 // Setting opens one machine's record, once the mesh is ready.
@@ -231,6 +236,8 @@ type Request struct {
 	By         *Service `json:",omitempty"`
 	// Silence is the longest wait for more of the answer.
 	Silence Span `json:",omitzero"`
+	// Heard is when the last bytes of the answer's body came.
+	Heard Time `json:",omitempty"`
 	// Left says that the client hung up on a connection that still worked.
 	Left bool `json:",omitempty"`
 	Body

@@ -1,0 +1,199 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+const (
+	// followLimit is the time promised for a change to reach a follower.
+	followLimit = 15 * time.Second
+	// copyLimit is what a folder of the audit's may take to copy, on top of that.
+	copyLimit = 5 * time.Second
+)
+
+// A version is an edit, and how long it stood.
+type version struct {
+	record.Edit
+	whole    record.Body
+	replaced record.Time
+}
+
+func findVersions(edits []record.Edit) map[[2]string][]version {
+	versions := map[[2]string][]version{}
+	for _, e := range edits { // one router made those of a folder, so they are in order
+		file := [2]string{e.Host, e.File}
+		if earlier := versions[file]; earlier != nil {
+			earlier[len(earlier)-1].replaced = e.End
+		}
+		versions[file] = append(versions[file], version{e, record.Consume(e.Content()), never})
+	}
+	return versions
+}
+
+// explains reports whether a version could have given a reading.
+func (v version) explains(g record.Reading) bool {
+	switch {
+	case v.Begin > g.End+slack:
+		return false
+	case g.Missing:
+		return v.Gone || v.Named
+	case g.Error == "":
+		return !v.Gone && g.Body == v.whole
+	}
+	return !v.Gone && g.Begins(v.Content())
+}
+
+// latest is the last version that could have given a reading.
+func (h *history) latest(g record.Reading) (version, bool) {
+	for _, v := range slices.Backward(h.versions[[2]string{g.Host, g.File}]) {
+		if v.explains(g) {
+			return v, true
+		}
+	}
+	return version{}, false
+}
+
+func describeReading(g record.Reading) string {
+	return fmt.Sprintf("router %d's reading of %s at %s", g.Reader, g.File, g.Host)
+}
+
+// filesOf turns a mirror's copy into readings. Only one that succeeded says anything by lacking a file.
+func (h *history) filesOf(c record.Copy) (readings []record.Reading) {
+	names := slices.Collect(maps.Keys(c.Files))
+	for file := range h.versions {
+		if _, has := c.Files[file[1]]; file[0] == c.Host && !has && c.Error == "" {
+			names = append(names, file[1])
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		body, has := c.Files[name]
+		readings = append(readings, record.Reading{Begin: c.Begin, Answered: c.End, End: c.End, Reader: c.Reader, Host: c.Host, File: name, Missing: !has, Body: body})
+	}
+	return readings
+}
+
+// eachAnswer visits what readers and mirrors got.
+func (h *history) eachAnswer(visit func(record.Reading)) {
+	for _, g := range h.Readings {
+		if g.Answered != 0 {
+			visit(g)
+		}
+	}
+	for _, c := range h.Copies {
+		for _, g := range h.filesOf(c) {
+			visit(g)
+		}
+	}
+}
+
+func versionsAreWhole(h *history, v *Verdict) {
+	h.eachAnswer(func(g record.Reading) {
+		_, found := h.latest(g)
+		v.judge(found, g.End, "%s (%d bytes, missing %v) matches no version", describeReading(g), g.Bytes, g.Missing)
+	})
+}
+
+func namedAreHeldBack(h *history, v *Verdict) {
+	h.eachAnswer(func(g record.Reading) {
+		if got, found := h.latest(g); found && got.Named && (g.Missing || g.Bytes > 0) {
+			v.judge(g.Missing, g.End, "%s got version %d, which names its author", describeReading(g), got.Number)
+		}
+	})
+}
+
+// folderHolders lists a block's first holder and then its followers, but for those whose retirement the reader must know of.
+func (h *history) folderHolders(host string, reader int, at record.Time) []int {
+	holders := []int{h.holdings[host][0].Router}
+	for _, f := range h.Followings {
+		if f.Host == host && !f.Retired && !slices.ContainsFunc(h.Followings, func(end record.Following) bool {
+			return end.Retired && end.Router == f.Router && h.hasBeenTold(reader, holders[0], end.At, at)
+		}) {
+			holders = append(holders, f.Router)
+		}
+	}
+	return holders
+}
+
+// mayHaveAnswered lists the holders that were joined to the reader at some time before the answer, or its end if none came.
+func (h *history) mayHaveAnswered(g record.Reading) []int {
+	return slices.DeleteFunc(h.folderHolders(g.Host, g.Reader, g.Begin), func(holder int) bool {
+		return h.always(g.Begin, g.End, func(e epoch) bool { return !e.joins(g.Reader, holder) })
+	})
+}
+
+// lastReturn is when a holder that was absent as a reading began came back, or else 0.
+func (h *history) lastReturn(holder int, g record.Reading) record.Time {
+	if s, ok := h.lastAbsence(holder, g.End); ok && s.from < g.Begin {
+		return s.until
+	}
+	return 0
+}
+
+// mustHaveCopied reports whether a follower may no longer answer a reading from before an edit.
+func (h *history) mustHaveCopied(follower, first int, edited record.Time, g record.Reading) bool {
+	s, returned := h.lastAbsence(follower, g.End)
+	return h.joinedFor(followLimit+copyLimit, follower, first, edited) < g.Begin ||
+		returned && s.from+tunnelLimit < g.Begin && edited < s.until && h.joined(follower, first, s.until+slack, max(g.End, s.until+slack))
+}
+
+// holdersAreInStep cannot tell who answered, so any holder that may be behind excuses an old version.
+func holdersAreInStep(h *history, v *Verdict) {
+	judge := func(g record.Reading) {
+		got, found := h.latest(g)
+		if !found {
+			return
+		}
+		first := h.holdings[g.Host][0].Router
+		v.judge(got.replaced > g.Begin-slack || slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g)
+		}), g.Begin, "%s got version %d, which was replaced %.1f s earlier", describeReading(g), got.Number, (g.Begin - got.replaced).Seconds())
+	}
+	for _, g := range h.Readings {
+		if g.Answered != 0 {
+			judge(g)
+		}
+	}
+	for _, c := range h.Copies {
+		for _, g := range h.filesOf(c) {
+			if c.Error == "" {
+				judge(g)
+			}
+		}
+	}
+}
+
+// someHolderStays reports whether one holder that is not retired was joined to a reader throughout.
+func (h *history) someHolderStays(host string, reader int, from, until record.Time) bool {
+	return slices.ContainsFunc(h.folderHolders(host, reader, from), func(holder int) bool {
+		return h.joined(reader, holder, from, until) &&
+			!slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Retired && f.Router == holder && f.At < until+slack })
+	})
+}
+
+// filesAreServed excuses a reset only if the block was rekeyed meanwhile, or the file has had another version since the one that was being read.
+func filesAreServed(h *history, v *Verdict) {
+	for _, g := range h.Readings {
+		if !h.invited(record.Order{Host: g.Host, Link: g.Link}, g.End+slack) || !h.someHolderStays(g.Host, g.Reader, g.Begin, g.End+slack) ||
+			g.Error != "" && g.End < g.Begin+repairLimit && h.changedHands(g.Host, g.Begin, g.End+slack) {
+			continue
+		}
+		changed := slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(got version) bool { return got.explains(g) && got.replaced < g.End+slack })
+		v.judge(g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || changed), g.Begin,
+			"%s ended after %.1f s and %d bytes: %s", describeReading(g), (g.End - g.Begin).Seconds(), g.Bytes, g.Error)
+	}
+}
+
+// mirrorsSucceed leaves the files themselves to the checks on versions.
+func mirrorsSucceed(h *history, v *Verdict) {
+	for _, c := range h.Copies {
+		if h.someHolderStays(c.Host, c.Reader, c.Begin, c.End+slack) {
+			v.judge(c.Error == "", c.Begin, "router %d's mirror of %s failed after %.1f s: %s", c.Reader, c.Host, (c.End - c.Begin).Seconds(), c.Error)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package check
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+// addFolder gives router 0 a folder, which router 2 follows. Its file is replaced at 50 s,
+// and names its author from 90 s. Router 1 reads and mirrors it at 80 s.
+func addFolder(r *record.Record) (*record.Reading, *record.Copy) {
+	const host, file, s = "folder.wick", "a.md", time.Second
+	held := record.Holding{Begin: 2 * s, End: 3 * s, Host: host, Claim: record.Claim{Version: 1}}
+	r.Holdings = append(r.Holdings, held)
+	for i, c := range r.Censuses {
+		if c.Claims[host] = held.Claim; c.Router == 0 && c.Own != nil {
+			r.Censuses[i].Own[host] = record.OwnBlock{Saved: true, Reachable: true}
+		}
+	}
+	r.Followings = []record.Following{{At: 4 * s, Router: 2, Host: host}}
+	for i, at := range []time.Duration{3 * s, 50 * s, 90 * s} {
+		r.Edits = append(r.Edits, record.Edit{Begin: at, End: at, Host: host, File: file, Number: i, Size: 1000, Named: i == 2})
+	}
+	r.Readings = []record.Reading{{Begin: 80 * s, Answered: 81 * s, End: 81 * s, Reader: 1, Host: host, File: file, Body: content(r, 1)}}
+	r.Copies = []record.Copy{{Begin: 80 * s, End: 82 * s, Reader: 1, Host: host, Files: map[string]record.Body{file: content(r, 1)}}}
+	return &r.Readings[0], &r.Copies[0]
+}
+
+func content(r *record.Record, version int) record.Body {
+	return record.Consume(r.Edits[version].Content())
+}
+
+func moveTo(g *record.Reading, seconds int) {
+	g.Begin = time.Duration(seconds) * time.Second
+	g.Answered, g.End = g.Begin+time.Second, g.Begin+time.Second
+}
+
+func pause(r *record.Record, router int, from, until time.Duration) {
+	addFaults(r, record.Fault{At: from, Kind: record.Pause, Router: router}, record.Fault{At: until, Kind: record.Resume, Router: router})
+}
+
+func cutShort(r *record.Record, g *record.Reading, version int) {
+	g.Body = record.Consume(io.LimitReader(r.Edits[version].Content(), 500))
+	g.Error = "reset"
+}
+
+func revokeFolder(r *record.Record, g *record.Reading, seconds int) {
+	at := time.Duration(seconds) * time.Second
+	g.Link, r.Revocations = record.Revoked, []record.Revocation{{Begin: at, End: at, Host: g.Host}}
+}
+
+// folderCases each break the one check that they name, or none.
+var folderCases = []struct {
+	check, what string
+	change      func(*record.Record, *record.Reading, *record.Copy)
+}{
+	{"", "nothing is wrong", func(*record.Record, *record.Reading, *record.Copy) {}},
+	{"version", "two versions are joined", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		rest := r.Edits[1].Content()
+		record.Consume(io.LimitReader(rest, 500))
+		g.Body = record.Consume(io.MultiReader(io.LimitReader(r.Edits[0].Content(), 500), rest))
+	}},
+	{"version", "half a file looks whole", func(r *record.Record, g *record.Reading, _ *record.Copy) { cutShort(r, g, 1); g.Error = "" }},
+	{"version", "a file that was always there is missing", func(_ *record.Record, g *record.Reading, _ *record.Copy) { g.Missing = true }},
+	{"version", "a mirror succeeds without a file", func(_ *record.Record, _ *record.Reading, c *record.Copy) { c.Files = nil }},
+	{"version", "a mirror leaves a stray file", func(r *record.Record, _ *record.Reading, c *record.Copy) { c.Files["a.part"] = content(r, 1) }},
+	{"held-back", "a reader gets the author", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 95); g.Body = content(r, 2) }},
+	{"", "the author is held back", func(_ *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 95); g.Missing = true }},
+	{"in-step", "a reader gets an old version", func(r *record.Record, g *record.Reading, _ *record.Copy) { g.Body = content(r, 0) }},
+	{"in-step", "a mirror keeps an old version", func(r *record.Record, _ *record.Reading, c *record.Copy) { c.Files["a.md"] = content(r, 0) }},
+	{"", "the follower still has time", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 69); g.Body = content(r, 0) }},
+	{"in-step", "the follower returns, and answers before it has caught up", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		pause(r, 2, 45*time.Second, 79*time.Second)
+		g.Body = content(r, 0)
+	}},
+	{"", "the follower returns, and no other holder is up", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		pause(r, 2, 45*time.Second, 79*time.Second)
+		pause(r, 0, 75*time.Second, 100*time.Second)
+		g.Body = content(r, 0)
+	}},
+	{"in-step", "a retired follower answers", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		r.Followings = append(r.Followings, record.Following{At: 35 * time.Second, Router: 2, Host: g.Host, Retired: true})
+		moveTo(g, 55)
+		g.Body = content(r, 0)
+	}},
+	{"served", "no answer, though the follower is there", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		pause(r, 0, 75*time.Second, 100*time.Second)
+		g.Answered, g.Body = 0, record.Body{Error: "timeout"}
+	}},
+	{"served", "a file that has not changed is cut off", func(r *record.Record, g *record.Reading, _ *record.Copy) { cutShort(r, g, 1) }},
+	{"", "a file changes in mid-answer", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 49); cutShort(r, g, 0) }},
+	{"mirror", "it fails", func(_ *record.Record, _ *record.Reading, c *record.Copy) { c.Error = "exit status 1" }},
+	{"revoked", "the follower has had 15 s", func(r *record.Record, g *record.Reading, _ *record.Copy) { revokeFolder(r, g, 64) }},
+	{"", "the follower has not", func(r *record.Record, g *record.Reading, _ *record.Copy) { revokeFolder(r, g, 66) }},
+	{"revoked", "the follower returns beside a friend who knows", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		revokeFolder(r, g, 55)
+		pause(r, 2, 52*time.Second, 79*time.Second)
+		pause(r, 0, 75*time.Second, 100*time.Second)
+	}},
+}
+
+func TestFoldersAreJudgedRightly(t *testing.T) {
+	for _, c := range folderCases {
+		r := sample(t)
+		g, mirrored := addFolder(r)
+		c.change(r, g, mirrored)
+		if got := broken(t, r); !slices.Equal(got, slices.DeleteFunc([]string{c.check}, func(name string) bool { return name == "" })) {
+			t.Errorf("%s: broken are %v, not %q", c.what, got, c.check)
+		}
+	}
+}

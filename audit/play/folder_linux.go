@@ -1,0 +1,182 @@
+package play
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+// This file plays a folder's owner, followers, readers and mirrors.
+
+const (
+	editRate  = 0.5 // a second, in each folder
+	browseGap = 150 * time.Millisecond
+	mirrorGap = 2 * time.Second
+)
+
+// folderFiles are those of each folder. The last two never change.
+var folderFiles = []struct {
+	name string
+	size int
+}{
+	{"a.txt", pageSize}, {"b.txt", 500}, {"note.md", 3000}, {"large.txt", 3 << 20}, {"still.txt", pageSize}, {"still-large.txt", 2 << 20},
+}
+
+const changingFiles = 4
+
+func (r *router) folder(kind string) string {
+	return filepath.Join(r.Out, routerName(r.id)+"-"+kind)
+}
+
+func (m *machine) folderAddress(block int, link record.Link) string {
+	return "http://" + net.JoinHostPort(m.links[block][link], folderPort) + "/"
+}
+
+// setUpFolders publishes the router's folder, and joins those that it is invited to.
+func (r *router) setUpFolders(ctx context.Context) error {
+	if err := r.publishFolder(ctx); err != nil {
+		return err
+	}
+	for block, followers := range r.plan.Followers {
+		if !slices.Contains(followers, r.id) {
+			continue
+		}
+		invitation, err := r.notices.await(ctx, r.machineOf(block), "invitation-"+routerName(r.id))
+		if err == nil {
+			_, err = r.wick(ctx, "holder", "join", string(invitation), r.folder("copy"), "--as", "new-copy")
+		}
+		if err != nil {
+			return err
+		}
+		r.record.Add(record.Entry{Following: &record.Following{At: r.clock.now(), Router: r.id, Host: r.hosts[block]}})
+	}
+	return nil
+}
+
+func (r *router) publishFolder(ctx context.Context) error {
+	followers := r.plan.Followers[r.id]
+	if followers == nil {
+		return nil
+	}
+	err := os.MkdirAll(r.folder("site"), 0o700)
+	for _, file := range folderFiles {
+		err = errors.Join(err, r.edit(record.Edit{File: file.name, Size: file.size}))
+	}
+	_, serveErr := r.wick(ctx, "serve", blockName(r.id), folderPort, r.folder("site"))
+	err = errors.Join(err, serveErr)
+	for _, follower := range followers {
+		invitation, inviteErr := r.wick(ctx, "holder", "invite", blockName(r.id), routerName(follower))
+		err = errors.Join(err, inviteErr, r.notices.post("invitation-"+routerName(follower), []byte(invitation)))
+	}
+	return err
+}
+
+// editAny keeps a file's size, so that only its bytes tell two versions apart.
+func (r *router) editAny() {
+	file := folderFiles[rand.N(changingFiles)]
+	e := record.Edit{File: file.name, Size: file.size, Gone: rand.N(8) == 0, Named: strings.HasSuffix(file.name, ".md") && rand.N(2) == 0}
+	if err := r.edit(e); err != nil {
+		r.note(record.Crash, 0, "the audit cannot edit its folder: "+err.Error())
+	}
+}
+
+func (r *router) edit(e record.Edit) (err error) {
+	r.edits++
+	e.Router, e.Host, e.Number = r.id, r.hosts[r.id], r.edits
+	content, _ := io.ReadAll(e.Content()) // from memory
+	draft, path := r.folder("draft"), filepath.Join(r.folder("site"), e.File)
+	if err := os.WriteFile(draft, content, 0o600); err != nil {
+		return err
+	}
+	if e.Begin = r.clock.now(); e.Gone {
+		err = os.RemoveAll(path)
+	} else {
+		err = os.Rename(draft, path)
+	}
+	e.End = r.clock.now()
+	r.record.Add(record.Entry{Edit: &e})
+	return err
+}
+
+func (r *router) retire(ctx context.Context, follower int) error {
+	begin := r.clock.now()
+	if _, err := r.wick(ctx, "holder", "remove", blockName(r.id), routerName(follower)); err != nil {
+		return err
+	}
+	r.record.Add(record.Entry{Following: &record.Following{At: r.clock.now(), Router: follower, Host: r.hosts[r.id], Retired: true}})
+	return r.noteHolding(blockName(r.id), record.Holding{Begin: begin, Saved: true, Rekey: true})
+}
+
+func (r *router) browse(ctx context.Context, block int) {
+	r.clients.Go(func() {
+		for r.running(ctx, browseGap) {
+			file := folderFiles[rand.N(len(folderFiles))]
+			if file.size <= pageSize || rand.N(3) == 0 {
+				link := []record.Link{record.Main, record.Kept, record.Revoked}[rand.N(3)]
+				r.clients.Go(func() { r.readFile(ctx, block, link, file.name) })
+			}
+		}
+	})
+}
+
+func (r *router) readFile(ctx context.Context, block int, link record.Link, file string) {
+	g := record.Reading{Begin: r.clock.now(), Reader: r.id, Host: r.hosts[block], File: file, Link: link}
+	ctx, cancel := context.WithTimeout(ctx, r.zero+r.plan.Length+drainLimit-g.Begin)
+	defer cancel()
+	response, err := get(ctx, r.folderAddress(block, link)+file, &url.URL{Scheme: "http", Host: r.proxy()})
+	if err != nil {
+		g.Error = errors.Unwrap(err).Error() // without the link
+	} else {
+		defer response.Body.Close()
+		switch response.StatusCode {
+		case http.StatusOK:
+			g.Answered = r.clock.now()
+			g.Body = record.Consume(response.Body)
+		case http.StatusNotFound:
+			g.Answered, g.Missing = r.clock.now(), true
+		default:
+			g.Error = response.Status
+		}
+	}
+	g.End = r.clock.now()
+	r.record.Add(record.Entry{Reading: &g})
+}
+
+// keepMirroring runs the command again and again. It is killed whenever the router is.
+func (r *router) keepMirroring(ctx context.Context, block int) {
+	r.clients.Go(func() {
+		for r.running(ctx, mirrorGap) {
+			if run := r.current(); run != nil {
+				r.mirror(run.life, block)
+			}
+		}
+	})
+}
+
+func (r *router) mirror(ctx context.Context, block int) {
+	c := record.Copy{Begin: r.clock.now(), Reader: r.id, Host: r.hosts[block], Files: map[string]record.Body{}}
+	folder := r.folder("mirror")
+	if _, err := r.wick(ctx, "mirror", r.folderAddress(block, record.Kept), folder, "--delete"); err != nil {
+		c.Error = err.Error()
+	}
+	c.End = r.clock.now()
+	entries, _ := os.ReadDir(folder) // a run that failed may have made none
+	for _, entry := range entries {
+		if entry.Name() != ".wick-mirror" {
+			content, _ := os.ReadFile(filepath.Join(folder, entry.Name())) // nothing matches no version
+			c.Files[entry.Name()] = record.Consume(strings.NewReader(string(content)))
+		}
+	}
+	r.record.Add(record.Entry{Copy: &c})
+}
