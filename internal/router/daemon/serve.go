@@ -113,10 +113,11 @@ func (d *Daemon) handlerFor(p port) func(visit) {
 	if d.blocks[p.block] == nil {
 		return nil
 	}
-	if p.service == holdersService {
-		return d.holdersHandler(p.block)
+	p = d.servedAt(p)
+	if instead := d.holdersHandler(p); instead != nil {
+		return instead
 	}
-	return d.handlerAt(d.servedAt(p))
+	return d.handlerAt(p)
 }
 
 func (d *Daemon) handlerAt(p port) func(visit) {
