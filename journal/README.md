@@ -1,0 +1,119 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed on the way. An entry describes the code of
+its day, and is not brought up to date. For how wick works now, read [the architecture](../docs/architecture.md).
+
+The last column says whether that code is still there. **Gone** means that it has been removed or replaced, and the entry stays for its reasons and figures.
+
+## Tunnels
+
+| Entry | Its code |
+| --- | --- |
+| [One initiator, and a sealed envelope around Noise](tunnel-handshake.md) | In use |
+| [A rate that only evidence can move](tunnel-congestion.md) | In use |
+| [Delay that a line adds at one step](holdups.md) | In use |
+| [Lines that stall, crawl or cost money](stalls.md) | In use |
+| [Telling a longer path from a queue](rising-delay.md) | In use |
+| [Reaching a friend from any network](reaching-friends.md) | Partly gone: a note no longer spreads [from its writer](walking-notes.md) |
+| [A note walks before it spreads](walking-notes.md) | In use |
+| [Gateways that depart from UPnP](gateway-quirks.md) | In use |
+
+## Routes and the directory
+
+| Entry | Its code |
+| --- | --- |
+| [Routes to doors, and a repair that follows the mesh](door-routes.md) | In use |
+| [How long a repair waits](repair-waits.md) | Partly gone: its routes to blocks are now [routes to doors](door-routes.md) |
+| [Dead routes that never died](dead-routes.md) | Partly gone: its routes to blocks |
+| [Flapping is ranked last, and never suppressed](flapping.md) | Partly gone: its routes to blocks |
+| [A directory apart from the routes](directory.md) | In use |
+| [Catching up without being flooded](catch-up.md) | **Gone.** [The directory](directory.md) replaced it |
+| [A file of cells for claims](claim-store.md) | In use |
+| [A price for blocks, in place of a wall](minting.md) | In use |
+| [Owners that keep a flood going](beacon-storm.md) | **Gone.** Failures [no longer need a beacon](legs-and-junctions.md) |
+| [An overload that fed itself](overload.md) | Partly gone: the rules for beacons |
+
+## Flows and sessions
+
+| Entry | Its code |
+| --- | --- |
+| [Flows are reliable byte pipes](flows-as-byte-pipes.md) | In use |
+| [Connections without TCP](direct-streams.md) | In use |
+| [Early data without replay, and without trusting clocks](early-data.md) | In use |
+| [Racing heralds, and answering straight to the entry](races.md) | In use |
+| [Three rules for calm pages](calm-pages.md) | In use |
+| [Crowds, floods and retries](crowds.md) | **Gone.** [One pool](session-pool.md) replaced it |
+| [One pool at the holder, and rescues that tell a queue from a failure](session-pool.md) | Partly gone: its rescues, and its fixed rate of admission |
+| [Busy blocks on narrow legs](busy-blocks.md) | **Gone.** So are its extra legs, and its rule of the newest first |
+| [A busy owner's replies choose their own leg](busy-owners.md) | **Gone.** An owner has one guard |
+
+## Legs, and routers that drop
+
+| Entry | Its code |
+| --- | --- |
+| [One probe, one junction and one team in place of `hide`](legs-and-junctions.md) | Partly gone: doors no longer retry by themselves |
+| [Telling a slow leg from a spoiled one](slow-legs.md) | **Gone,** with [the package that had it](legs-and-junctions.md) |
+| [Finding a way past a friend that swallows flows](detours.md) | **Gone.** Today's detours are the reader's |
+| [Getting round routers that swallow flows](droppers.md) | Partly gone: all that is from 0.1 |
+| [Who leaves a full door](full-doors.md) | In use |
+
+## Hiding owners and readers
+
+| Entry | Its code |
+| --- | --- |
+| [Near guards, four heralds, and padded replies](guards-and-padding.md) | Partly gone: its model and its numbers. See [entries](entries.md) |
+| [An entry for every reader, from the same pool as its guard](entries.md) | In use |
+| [Leaks that the analyses found](leaks-found.md) | Partly gone: the mends from 0.1 |
+| [A guard that is also a herald](guard-as-herald.md) | **Gone,** with 0.1's beacons |
+| [What an island can learn](islands-and-beacons.md) | In use |
+| [An owner's first visit](first-visits.md) | In use |
+
+## The running router
+
+| Entry | Its code |
+| --- | --- |
+| [The event loop](event-loop.md) | In use |
+| [Where one router's time goes](router-costs.md) | In use |
+| [Fewer wake-ups, without making pages wait](patient-packets.md) | Partly gone: [trains](trains.md) replaced its timer |
+| [Trains: one wake-up for many packets](trains.md) | In use |
+| [Running out of file descriptors](descriptors.md) | In use |
+| [How commands change a router](router-directory.md) | In use |
+| [Who ends a program's TCP connection on the network interface](interface-tcp.md) | In use |
+| [The status page is a command, not a port of the router](status-page.md) | In use |
+
+## Keys and holders
+
+| Entry | Its code |
+| --- | --- |
+| [One phrase for every block](recovery-phrase.md) | In use |
+| [What an old copy of a block may do](stale-copies.md) | In use |
+
+## Publishing and reading
+
+| Entry | Its code |
+| --- | --- |
+| [What a published folder must not say](folder-privacy.md) | Partly gone: its tag |
+| [Telling one version of a file from another](folder-versions.md) | Partly gone: [the tags of large files](folder-lists.md) |
+| [A folder's list, and copying by it](folder-lists.md) | In use |
+| [Holding back authors and places](held-back.md) | In use |
+| [Where a visitor seems to come from](visitors-address.md) | In use |
+| [A browser that keeps to the mesh](browser.md) | Partly gone: its list of secure hosts, and its redirect from nicknames |
+| [What pages learnt in 0.2's browser](browser-leaks.md) | In use |
+| [Fifty pictures at once](pictures.md) | In use |
+
+## The lab, tests and whole runs
+
+| Entry | Its code |
+| --- | --- |
+| [One result on any number of cores, with every state checked for loops](simulator.md) | In use |
+| [Shaping five million packets a second](lab-shaper.md) | In use |
+| [Explaining a slow fetch without tracing it](explanations.md) | In use |
+| [Hostile routers as real processes](hostile-processes.md) | In use |
+| [One launcher, and one clock for the core's tests](harness.md) | In use |
+| [What an outside check found](audit.md) | In use |
+| [Why the audit missed what members found](audit-scenes.md) | In use |
+| [The baseline](baseline.md) | **Gone.** It is the commit that others are measured against |
+| [Full size and the baseline, in 0.1](full-size-0.1.md) | A record of 0.1 |
+| [0.2 at full size](full-size-0.2.md) | A record of 0.2 |
+
+The folder [reports](reports) has the summaries of runs that these entries cite.
