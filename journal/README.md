@@ -30,6 +30,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Catching up without being flooded](catch-up.md) | **Gone.** [The directory](directory.md) replaced it |
 | [A file of cells for claims](claim-store.md) | In use |
 | [A price for blocks, in place of a wall](minting.md) | In use |
+| [A minter who waits](patient-minting.md) | In use |
 | [Owners that keep a flood going](beacon-storm.md) | **Gone.** Failures [no longer need a beacon](legs-and-junctions.md) |
 | [An overload that fed itself](overload.md) | Partly gone: the rules for beacons |
 
@@ -38,24 +39,27 @@ The last column says whether that code is still there. **Gone** means that it ha
 | Entry | Its code |
 | --- | --- |
 | [Flows are reliable byte pipes](flows-as-byte-pipes.md) | In use |
+| [Sending the shortest transfer first, by announced size](shortest-first.md) | In use |
 | [Connections without TCP](direct-streams.md) | In use |
 | [Early data without replay, and without trusting clocks](early-data.md) | In use |
 | [Racing heralds, and answering straight to the entry](races.md) | In use |
 | [Three rules for calm pages](calm-pages.md) | In use |
 | [Crowds, floods and retries](crowds.md) | **Gone.** [One pool](session-pool.md) replaced it |
 | [One pool at the holder, and rescues that tell a queue from a failure](session-pool.md) | Partly gone: its rescues, and its fixed rate of admission |
-| [Busy blocks on narrow legs](busy-blocks.md) | **Gone.** So are its extra legs, and its rule of the newest first |
+| [Busy blocks on narrow legs](busy-blocks.md) | **Gone.** So are its extra legs, and [its order of queues](shortest-first.md) |
 | [A busy owner's replies choose their own leg](busy-owners.md) | **Gone.** An owner has one guard |
 
 ## Legs, and routers that drop
 
 | Entry | Its code |
 | --- | --- |
-| [One probe, one junction and one team in place of `hide`](legs-and-junctions.md) | Partly gone: doors no longer retry by themselves |
+| [One probe, one junction and one team in place of `hide`](legs-and-junctions.md) | Partly gone: [only the reader retries](only-the-reader-retries.md) now, and [polls](polls.md) replaced self-tests |
+| [Only the reader retries](only-the-reader-retries.md) | In use |
 | [Telling a slow leg from a spoiled one](slow-legs.md) | **Gone,** with [the package that had it](legs-and-junctions.md) |
 | [Finding a way past a friend that swallows flows](detours.md) | **Gone.** Today's detours are the reader's |
 | [Getting round routers that swallow flows](droppers.md) | Partly gone: all that is from 0.1 |
 | [Who leaves a full door](full-doors.md) | In use |
+| [Polls in place of self-tests](polls.md) | In use |
 
 ## Hiding owners and readers
 
@@ -87,6 +91,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | --- | --- |
 | [One phrase for every block](recovery-phrase.md) | In use |
 | [What an old copy of a block may do](stale-copies.md) | In use |
+| [Revoking a link at every holder](revoking.md) | In use |
+| [Keeping a site's routers in step](holders-in-step.md) | In use |
 
 ## Publishing and reading
 
@@ -107,6 +113,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | --- | --- |
 | [One result on any number of cores, with every state checked for loops](simulator.md) | In use |
 | [Shaping five million packets a second](lab-shaper.md) | In use |
+| [Measuring routers, and not the lab's machines](lab-machines.md) | In use |
 | [Explaining a slow fetch without tracing it](explanations.md) | In use |
 | [Hostile routers as real processes](hostile-processes.md) | In use |
 | [One launcher, and one clock for the core's tests](harness.md) | In use |
