@@ -212,15 +212,16 @@ func (t *Team) choose() time.Duration {
 	if t.chooseBy == 0 {
 		return sched.Never
 	}
-	if m := t.members; len(m) > 1 && m[0].Via == m[1].Via {
-		both := m[0].Up() && m[1].Up()
-		if !both && t.t.d.Loop.Now() < t.chooseBy {
-			return t.chooseBy
-		}
-		if both && m[1].width > m[0].width {
+	m := t.members
+	pair := len(m) > 1 && m[0].Via == m[1].Via
+	switch {
+	case pair && m[0].Up() && m[1].Up():
+		if m[1].width > m[0].width {
 			m[0], m[1] = m[1], m[0]
 			t.t.stored()
 		}
+	case (pair || len(m) == 1 && t.triedAt == 0) && t.t.d.Loop.Now() < t.chooseBy:
+		return t.chooseBy
 	}
 	t.chooseBy = 0
 	return sched.Never
