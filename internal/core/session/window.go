@@ -27,16 +27,18 @@ const (
 // window bounds the hellos that are on their way by one link. It grows with each
 // answer that met no queue, and halves when one is late. It lasts while the link has streams.
 type window struct {
-	streams  int
-	size     int
-	turn     int
-	flying   int
-	waiting  []*Stream     // by when they last heard, the latest last
-	quickest time.Duration // answer
-	strained bool          // the last answer met a queue
-	timelyAt time.Duration
-	cutAt    time.Duration
-	cuts     int // since the last timely answer
+	streams    int
+	size       int
+	turn       int
+	flying     int
+	waiting    []*Stream     // by when they last heard, the latest last
+	quickest   time.Duration // answer
+	strained   bool          // the last answer met a queue
+	strainedAt time.Duration // since when they all have
+	answeredAt time.Duration
+	timelyAt   time.Duration
+	cutAt      time.Duration
+	cuts       int // since the last timely answer
 }
 
 func (s *Stream) joinWindow() {
@@ -103,9 +105,9 @@ func (s *Stream) dequeue() {
 	}
 }
 
-// shed refuses the streams that have waited longest for their first hello, if the last answer met a queue.
+// shed refuses the streams that have waited longest for their first hello, if answers have long met a queue.
 func (m *Manager) shed(w *window) {
-	if !w.strained || m.queued <= keptWaiting {
+	if !w.strained || m.Loop.Now() < w.strainedAt+shedAfter || m.queued <= keptWaiting {
 		return
 	}
 	for _, s := range slices.Clone(w.waiting) {
@@ -128,7 +130,12 @@ func (w *window) answered(sent, now time.Duration) {
 	if w.quickest == 0 || trip < w.quickest || len(w.waiting) == 0 && w.flying <= fewestInTurn {
 		w.quickest = trip
 	}
-	if w.strained = trip > max(leastTimeout/4, w.quickest*3/2); trip > max(leastTimeout, 2*w.quickest) {
+	// The first answers after an outage are late too, and then the backlog soon clears.
+	if !w.strained || now >= w.answeredAt+longestWait {
+		w.strainedAt = now
+	}
+	w.strained, w.answeredAt = trip > max(leastTimeout/4, w.quickest*3/2), now
+	if trip > max(leastTimeout, 2*w.quickest) {
 		w.late(sent, now)
 		return
 	}

@@ -169,3 +169,23 @@ func TestNewcomersCannotKeepAnOlderStreamWaitingForEver(t *testing.T) {
 		t.Errorf("in a minute it has had %d tries", old.Attempts())
 	}
 }
+
+func TestTheBacklogOfAnOutageIsServedAndNotRefused(t *testing.T) {
+	r, out := newRig(), false
+	r.blocked = func(*path) bool { return out }
+	r.reader.Dial(claim.Link{}, Service{}, nil)
+	r.step(5)
+	out = true
+	var all []*Stream
+	for range 17 * second {
+		all = append(all, r.reader.Dial(claim.Link{}, Service{Kind: Ping}, nil))
+		r.step(1)
+	}
+	out = false
+	r.step(10 * second)
+	for i, s := range all {
+		if !s.Established() {
+			t.Fatalf("stream %d has %v", i, s.Err())
+		}
+	}
+}
