@@ -30,6 +30,7 @@ type conn struct {
 	oneWriter        sync.Mutex  // keeps each Write in one piece
 	timer            *time.Timer // starts a dialled conn, and later gives up on it
 	failure          error       // why it was closed from this side
+	leavePlace       func()      // set until a dialled conn has its first answer
 	whenOver         func()
 	whenEvicted      func()
 	unwatch          func() bool
@@ -51,6 +52,10 @@ func (c *conn) attach(stream *session.Stream) {
 
 func (c *conn) notify() {
 	c.changed.Broadcast()
+	if c.leavePlace != nil && (c.failure != nil || c.stream != nil && (c.stream.Established() || c.stream.Err() != nil)) {
+		c.leavePlace()
+		c.leavePlace = nil
+	}
 	if c.whenOver != nil && (c.failure != nil || c.stream.Err() != nil) {
 		go c.whenOver()
 		c.whenOver = nil

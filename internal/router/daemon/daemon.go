@@ -72,14 +72,14 @@ type Daemon struct {
 	reloading sync.Mutex
 	tasks     map[task]*runningTask
 
-	mu      sync.Mutex // guards all below
-	node    *node.Node
-	wire    wire
-	reach   reach
-	alarmAt time.Duration
-	slept   time.Duration // how far the wall clock has run ahead of now
-	waiters []*waiter
-
+	mu        sync.Mutex // guards all below
+	node      *node.Node
+	wire      wire
+	reach     reach
+	alarmAt   time.Duration
+	slept     time.Duration // how far the wall clock has run ahead of now
+	waiters   []*waiter
+	admission admission
 	stopped   bool
 	config    home.Config
 	state     *home.State                  // replaced, never changed

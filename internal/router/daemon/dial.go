@@ -76,17 +76,21 @@ func (d *Daemon) prepare(ctx context.Context, host string, service session.Servi
 		return nil, err
 	}
 	service.Host = claim.HostOf(host)
-	return d.prepareLink(link, service), nil
+	return d.prepareLink(ctx, link, service)
 }
 
-func (d *Daemon) prepareLink(link claim.Link, service session.Service) *conn {
+func (d *Daemon) prepareLink(ctx context.Context, link claim.Link, service session.Service) (*conn, error) {
+	leave, err := d.awaitPlace(ctx)
+	if err != nil {
+		return nil, err
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.counters.Dialled++
 	c := d.newConn(link.Block, service)
-	c.link, c.dialled = link, true
+	c.link, c.dialled, c.leavePlace = link, true, leave
 	c.timer = time.AfterFunc(openingWait, c.startSilent)
-	return c
+	return c, nil
 }
 
 // start dials, if that is still to do, and returns how much of first it took

@@ -184,7 +184,10 @@ func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte, quest
 	if err := r.d.awaitClaim(ctx, link.Block); err != nil {
 		return nil, err
 	}
-	c := r.d.prepareLink(link, holdersService)
+	c, err := r.d.prepareLink(ctx, link, holdersService)
+	if err != nil {
+		return nil, err
+	}
 	r.d.With(func(time.Duration, *node.Node) {
 		if c.failure == nil {
 			question = question[c.start(question):]

@@ -63,6 +63,9 @@ func (d *Daemon) With(f func(now time.Duration, n *node.Node)) {
 // turn is one round of the event loop.
 func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
 	d.With(func(now time.Duration, n *node.Node) {
+		if now >= d.alarmAt {
+			d.admission.rang(now-d.alarmAt, d.started.Add(now))
+		}
 		if rang {
 			d.alarmAt = never
 		}

@@ -53,7 +53,7 @@ func (d *Daemon) statusWith(health health) control.Status {
 	c.DirectoryBytes = routing.Directory.SentBytes
 	c.SentBytes, c.SentDatagrams = d.wire.sent.bytes, d.wire.sent.datagrams
 	c.ReceivedBytes, c.ReceivedDatagrams = d.wire.received.bytes, d.wire.received.datagrams
-	c.StarvedMicros = uint64(d.node.HeldBack().Microseconds())
+	c.StarvedMicros = uint64((d.node.HeldBack() + d.admission.heldBack).Microseconds())
 	c.DroppedDatagrams = d.node.Tunnels().Stats().Dropped
 	for i, f := range d.state.Friends {
 		status.Friends[i] = d.friendStatus(now, d.friends[f.Name])

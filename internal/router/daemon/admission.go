@@ -1,0 +1,127 @@
+package daemon
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+const (
+	// A router whose timers are this late on average is starved of processor time. A machine
+	// that is merely busy stays well below that. Holding work back cures the lateness
+	// before the demand has gone, so the verdict stands for a while.
+	starvedAbove = 25 * time.Millisecond
+	starvedFor   = 3 * time.Second
+	// An answer is late after lateAnswer. A connection that has had none gives up its
+	// place after four times that, since its site may simply be down.
+	lateAnswer = time.Second
+	// A starved router lets so many connections await their first answer.
+	leastOpenings, mostOpenings = 3, 256
+	firstOpenings               = 8
+	// The newest few connections are never refused: they are all that a browser has.
+	keptWaiting = 32
+)
+
+// admission keeps a starved router from starting more connections than it can
+// finish. Work is cheapest to refuse where it begins, and past the processor's
+// limit each further page would only make all others late, heartbeats included.
+// A block's window cannot do this, since each of many blocks gets a least window.
+// The daemon's lock guards it.
+type admission struct {
+	lateness     sched.Estimator
+	starvedUntil time.Time
+	limit        float64 // rises with timely answers and falls with late ones; 0 at first
+	openings     int
+	heldBack     time.Duration // in all, of those that got a place
+	late         bool          // the last answer was
+	waiting      []*place      // oldest first
+}
+
+// place is one connection's turn.
+type place struct {
+	asked   time.Time
+	granted time.Time // zero unless it counts among the openings
+	verdict chan error
+}
+
+// rang notes how late an alarm was. One long pause is no overload.
+func (a *admission) rang(late time.Duration, now time.Time) {
+	if a.lateness.Mean() == 0 {
+		a.lateness.Observe(0) // a router's first alarms are late, since it is starting
+	}
+	if a.lateness.Observe(min(late, 3*starvedAbove)); a.lateness.Mean() > starvedAbove {
+		a.starvedUntil = now.Add(starvedFor)
+	}
+}
+
+func (a *admission) starved(now time.Time) bool { return now.Before(a.starvedUntil) }
+
+// ask returns a place, whose verdict comes at once unless the router is starved.
+func (a *admission) ask(now time.Time) *place {
+	p := &place{asked: now, verdict: make(chan error, 1)}
+	a.waiting = append(a.waiting, p)
+	a.decide(now)
+	return p
+}
+
+// decide serves the newest first, so that what is finished is finished quickly.
+func (a *admission) decide(now time.Time) {
+	if a.limit == 0 {
+		a.limit = firstOpenings
+	}
+	for n := len(a.waiting); n > 0 && (!a.starved(now) || a.openings < int(a.limit)); n-- {
+		p := a.waiting[n-1]
+		a.waiting, p.granted = a.waiting[:n-1], now
+		a.openings, a.heldBack = a.openings+1, a.heldBack+now.Sub(p.asked)
+		p.verdict <- nil
+	}
+	for a.late && len(a.waiting) > keptWaiting && now.Sub(a.waiting[0].asked) >= lateAnswer/2 {
+		a.waiting[0].verdict <- control.ErrOverloaded
+		a.waiting = a.waiting[1:]
+	}
+}
+
+// leave gives up a place, in whatever state. Only the first call counts.
+func (a *admission) leave(p *place, now time.Time) {
+	if p.granted.IsZero() {
+		a.waiting = slices.DeleteFunc(a.waiting, func(other *place) bool { return other == p })
+		return
+	}
+	if a.late = a.starved(now) && now.Sub(p.granted) >= lateAnswer; a.late {
+		a.limit = max(leastOpenings, a.limit*3/4)
+	} else if a.openings >= int(a.limit) {
+		a.limit = min(mostOpenings, a.limit+1/a.limit)
+	}
+	a.openings--
+	p.granted = time.Time{}
+	a.decide(now)
+}
+
+// awaitPlace returns a function that gives the place up, under the lock.
+func (d *Daemon) awaitPlace(ctx context.Context) (leave func(), err error) {
+	d.mu.Lock()
+	p := d.admission.ask(time.Now())
+	d.mu.Unlock()
+	select {
+	case err = <-p.verdict:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	locked := func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.admission.leave(p, time.Now())
+	}
+	if err != nil {
+		locked()
+		return nil, err
+	}
+	expiry := time.AfterFunc(4*lateAnswer, locked)
+	return func() {
+		expiry.Stop()
+		d.admission.leave(p, time.Now())
+	}, nil
+}

@@ -1,0 +1,57 @@
+package daemon
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+)
+
+// crowd asks for places every 10 ms, has each answered after a delay, and counts the verdicts.
+func crowd(a *admission, asks int, lateness time.Duration, answer func(openings int) time.Duration) (granted, refused, most int) {
+	now, due := time.Unix(1, 0), map[*place]time.Time{}
+	var places []*place
+	for step := range asks + 1000 {
+		if now = now.Add(10 * time.Millisecond); step < asks {
+			places = append(places, a.ask(now))
+		}
+		a.rang(lateness, now)
+		for _, p := range places {
+			if len(p.verdict) > 0 {
+				if errors.Is(<-p.verdict, control.ErrOverloaded) {
+					refused++
+				} else {
+					granted, due[p] = granted+1, now.Add(answer(a.openings))
+				}
+			}
+			if at, ok := due[p]; ok && !now.Before(at) {
+				delete(due, p)
+				a.leave(p, now)
+			}
+		}
+		most = max(most, a.openings)
+	}
+	return granted, refused, most
+}
+
+func TestOnlyAStarvedRouterWithLateAnswersRefusesConnections(t *testing.T) {
+	const asks = 1000
+	queueing := func(openings int) time.Duration { return time.Duration(openings) * 200 * time.Millisecond }
+	for name, test := range map[string]struct {
+		lateness time.Duration
+		answer   func(int) time.Duration
+		refuses  bool
+	}{
+		"a slow mesh":                    {time.Millisecond, func(int) time.Duration { return 3 * time.Second }, false},
+		"a busy machine on a slow mesh":  {15 * time.Millisecond, func(int) time.Duration { return 3 * time.Second }, false},
+		"a starved router that keeps up": {50 * time.Millisecond, func(int) time.Duration { return 200 * time.Millisecond }, false},
+		"an overload":                    {50 * time.Millisecond, queueing, true},
+	} {
+		var a admission
+		granted, refused, most := crowd(&a, asks, test.lateness, test.answer)
+		if granted+refused != asks || a.openings != 0 || (refused > 0) != test.refuses || test.refuses && (most > 2*firstOpenings || granted < 40) {
+			t.Errorf("%s: %d granted, %d at once, %d refused, and %d places are still taken", name, granted, most, refused, a.openings)
+		}
+	}
+}
