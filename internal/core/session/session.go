@@ -121,7 +121,6 @@ type Manager struct {
 	roundTrips sched.Estimator
 	legTrip    time.Duration
 	windows    map[claim.Link]*window
-	queued     int // streams that wait in them
 	Counts     Counts
 
 	// As a holder.

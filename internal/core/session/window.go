@@ -31,6 +31,7 @@ type window struct {
 	size       int
 	turn       int
 	flying     int
+	queued     int           // of those that are waiting, the ones that have not ended
 	waiting    []*Stream     // by when they last heard, the latest last
 	quickest   time.Duration // answer
 	strained   bool          // the last answer met a queue
@@ -72,7 +73,7 @@ func (s *Stream) fly() bool {
 		}
 		i, _ := slices.BinarySearchFunc(w.waiting, s.heard+1, func(other *Stream, at time.Duration) int { return cmp.Compare(other.heard, at) })
 		d.queued, d.queuedAt, w.waiting = true, s.m.Loop.Now(), slices.Insert(w.waiting, i, s)
-		s.m.queued++
+		w.queued++
 	}
 	return d.flying
 }
@@ -100,19 +101,19 @@ func (s *Stream) land() {
 func (s *Stream) dequeue() {
 	if d := s.dialer; d.queued {
 		d.queued = false
-		s.m.queued--
+		d.window.queued--
 		s.m.Counts.HeldBack += s.m.Loop.Now() - d.queuedAt
 	}
 }
 
 // shed refuses the streams that have waited longest for their first hello, if answers have long met a queue.
 func (m *Manager) shed(w *window) {
-	if !w.strained || m.Loop.Now() < w.strainedAt+shedAfter || m.queued <= keptWaiting {
+	if !w.strained || m.Loop.Now() < w.strainedAt+shedAfter || w.queued <= keptWaiting {
 		return
 	}
 	for _, s := range slices.Clone(w.waiting) {
 		// A stand-in's hellos are counted by the stream that it stands for.
-		if d := s.dialer; m.queued > keptWaiting && s.attempt == 0 && d.standsFor == nil && d.queued && m.Loop.Now() >= d.dialled+shedAfter {
+		if d := s.dialer; w.queued > keptWaiting && s.attempt == 0 && d.standsFor == nil && d.queued && m.Loop.Now() >= d.dialled+shedAfter {
 			s.finish(ErrOverloaded)
 		}
 	}

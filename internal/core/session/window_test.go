@@ -123,8 +123,8 @@ func TestOnlyAnOverloadRefusesConnectionsAndNeverABrowsers(t *testing.T) {
 				t.Fatalf("%+v: a stream is neither answered nor refused", c)
 			}
 		}
-		if (refused > 0) != c.refusals || r.reader.queued != 0 {
-			t.Errorf("%+v: %d were refused, and %d still wait", c, refused, r.reader.queued)
+		if (refused > 0) != c.refusals || r.reader.windows[claim.Link{}].queued != 0 {
+			t.Errorf("%+v: %d were refused, and %d still wait", c, refused, r.reader.windows[claim.Link{}].queued)
 		}
 	}
 }
