@@ -17,6 +17,8 @@ const (
 	MaxMembers = 6
 	// A door that was drawn when the mesh was this many times smaller is drawn again.
 	outgrown = 4
+	// A full link delays a probe by fewer than this many of its round trips.
+	fullLinkTrips = 64
 )
 
 // Anyone stands for a first hop that is not chosen yet.
@@ -235,6 +237,10 @@ func (t *Team) compare() time.Duration {
 			if !m.late() || control == m {
 				continue
 			}
+			if due := t.comparableAt(m, control); t.t.d.Loop.Now() < due {
+				next = min(next, due)
+				continue
+			}
 			if l := control.Leg(); l != nil && m.line.stalled() {
 				l.ProbePage() // it may share the path
 			}
@@ -245,6 +251,16 @@ func (t *Team) compare() time.Duration {
 		}
 	}
 	return next
+}
+
+// comparableAt returns when a control may speak against a late member. One behind
+// another friend does not share the member's link, which a site's pages may have filled.
+func (t *Team) comparableAt(m, control *Member) time.Duration {
+	friend, _, remote := m.line.channel.End.Link()
+	if !remote || control.Via == friend {
+		return 0
+	}
+	return m.line.probe.moved + fullLinkTrips*t.t.d.Flows.Health(friend).RTT
 }
 
 // prune lets go of members that are long gone, outgrown, or no longer needed.

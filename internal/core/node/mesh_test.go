@@ -59,6 +59,7 @@ type router struct {
 	paused  bool
 	unread  []func() // datagrams that wait in a paused router's socket
 
+	byteTime time.Duration // on its links
 	busy     map[int]time.Duration
 	buffer   [tunnel.MaxDatagram]byte
 	alarm    sched.Task
@@ -69,7 +70,7 @@ type router struct {
 func newMesh(t testing.TB, size int, seed uint64) *mesh {
 	m := &mesh{t: t, delay: linkDelay, rand: rand.New(rand.NewPCG(seed, 1)), cut: map[[2]int]bool{}}
 	for i := range size {
-		r := &router{m: m, number: i, archive: directory.NewMemoryStore(), busy: map[int]time.Duration{}}
+		r := &router{m: m, number: i, archive: directory.NewMemoryStore(), byteTime: byteTime, busy: map[int]time.Duration{}}
 		r.alarm.Run = r.flush
 		m.routers = append(m.routers, r)
 	}
@@ -161,7 +162,7 @@ func (r *router) Send(to netip.AddrPort, datagram []byte) {
 		return
 	}
 	datagram, m.sent = slices.Clone(datagram), m.sent+len(datagram)
-	r.busy[peer.number] = max(r.busy[peer.number], m.loop.Now()) + time.Duration(len(datagram))*byteTime
+	r.busy[peer.number] = max(r.busy[peer.number], m.loop.Now()) + time.Duration(len(datagram))*max(r.byteTime, peer.byteTime)
 	receive := func() { peer.node.Receive(m.loop.Now(), address(r.number), datagram) }
 	virtual.At(&m.loop, r.busy[peer.number]+m.delay, func() {
 		switch {

@@ -1,8 +1,9 @@
 // Package reader sends a router's hellos on their way: it chooses the entry
 // that each goes through, and the plan that the entry is to follow.
 //
-// A site can fail its readers at will. So what becomes of a hello never changes
-// the entry. Only a control does, in which no site has a part.
+// A site can fail its readers at will. So what becomes of one block's hellos never
+// changes the entry. A control does, in which no site has a part. As a last resort,
+// many blocks that are missed bring in the standby, and no other door; see misses.
 package reader
 
 import (
