@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -223,4 +224,36 @@ func TestAFollowerPassesOnTheVisitorsOfAProgram(t *testing.T) {
 	if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
 		t.Errorf("the unpublished folder gives %q", got)
 	}
+}
+
+func TestOnlyTheFirstHolderSaysThatAPortIsClosed(t *testing.T) {
+	w, first, reader := newRing(t, 7)
+	e := w.publishEssays(first)
+	e.invite(first, w.mesh[2])
+	e.invite(first, w.mesh[5])
+	echo := w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) })
+	visit := func(port uint16) (visits *sync.WaitGroup) {
+		visits = new(sync.WaitGroup)
+		for range 8 { // each picks a holder at random
+			visits.Go(func() {
+				if conn, err := reader.Dial(w.ctx, "tcp", e.main, port); err != nil || !w.echoes(conn) {
+					t.Errorf("port %d does not answer: %v", port, err)
+				} else {
+					conn.Close()
+				}
+			})
+		}
+		return visits
+	}
+	w.run(first, "serve", "essays", "7", echo)
+	visit(7).Wait() // before the followers have heard of it
+	if _, err := reader.Dial(w.ctx, "tcp", e.main, 8); !errors.Is(err, control.ErrRefused) {
+		t.Errorf("a closed port gives %v", err)
+	}
+
+	first.Kill()
+	waiting := visit(7)
+	w.reads(reader, e.main, "lamps.txt", "On lamps")
+	w.check(first.Start(w.ctx))
+	waiting.Wait()
 }

@@ -50,6 +50,9 @@ The first version passed all its tests with real routers, and then failed three 
 3. **One to nine pages in a run were reset,** and those that we timed fell where a follower was sending readers on. It accepted a stream and then sent it away, and a reader that misses that record resumes, and is told Gone.
    We did not catch one in a trace. The follower now answers the hello itself with Elsewhere, which leaves nothing to resume, and the two runs since had none.
 
+The audit then found a fourth. A follower refused a port that only the first holder publishes while it did not hear that one, and 2 of 1,245 requests failed just after the first's return.
+It also refused ports that it had yet to hear of. Now only the first holder says that a port is closed, which also removed a special case.
+
 At first a follower looked for an absent first holder every few seconds for ever: 21 visits in 30 s. It now slows to one look in 1 to 2 minutes, and the first holder calls when it is back.
 
 ## Not measured

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 
 var (
 	holdersService = session.Service{Kind: session.TCP, Port: holders.Port}
-	errElsewhere   = errors.New("another holder serves this")
+	errUninvited   = errors.New("the visitor is no holder")
 )
 
 // A site is a block that has, or is to have, several holders.
@@ -104,38 +103,27 @@ func (d *Daemon) offered(block claim.Address) []home.Port {
 	return nil
 }
 
-// onlyOffered reports whether a port is published by the first holder, and not here. It runs under the lock.
-func (d *Daemon) onlyOffered(p port) bool {
-	at := home.Port{Port: p.service.Port, UDP: p.service.Kind == session.UDP, Host: p.service.Host}
-	return d.handlerAt(p) == nil && slices.Contains(d.offered(p.block), at)
-}
-
-// leavesToOthers reports whether a follower sends new visitors on, who then keep trying. It runs under the lock.
+// leavesToOthers reports whether a follower sends new visitors on, who then keep trying. It never says that
+// a port is closed, since the first holder may have opened it, or be about to return. It runs under the lock.
 func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bool {
 	s := d.sites[block]
-	if s == nil || s.following == nil || d.blocks[block] == nil {
+	if s == nil || s.following == nil || d.blocks[block] == nil || service == holdersService {
 		return false
 	}
 	p := d.servedAt(port{block, service})
 	if own := d.services[p]; own != nil && own.files.Copy != nil {
 		return !s.Ready()
 	}
-	return d.onlyOffered(p) && s.HearsFirst()
+	return d.handlerAt(p) == nil
 }
 
-// holdersHandler returns what a visitor meets at a port that has no service here, if anything. It runs under the lock.
-func (d *Daemon) holdersHandler(p port) func(visit) {
-	refuse := func(v visit) { v.end(errElsewhere, (*session.Stream).Refuse) } // which also leads to the next holder
-	if d.onlyOffered(p) {
-		return refuse
-	} else if p.service != holdersService {
-		return nil
-	}
-	// Every block has this port, or a visitor could tell which have followers.
-	s, invited := d.sites[p.block], d.blocks[p.block].HolderWith
+// holdersHandler answers at the holders' port. Every block has one, or a visitor
+// could tell which have followers. It runs under the lock.
+func (d *Daemon) holdersHandler(block claim.Address) func(visit) {
+	s, invited := d.sites[block], d.blocks[block].HolderWith
 	return func(v visit) {
 		if s == nil || invited(v.who.Link) == nil {
-			refuse(v)
+			v.end(errUninvited, (*session.Stream).Refuse) // which leads to the next holder
 		} else {
 			s.Answer(d.running, v, v.who.Link)
 		}

@@ -113,11 +113,10 @@ func (d *Daemon) handlerFor(p port) func(visit) {
 	if d.blocks[p.block] == nil {
 		return nil
 	}
-	p = d.servedAt(p)
-	if instead := d.holdersHandler(p); instead != nil {
-		return instead
+	if p.service == holdersService {
+		return d.holdersHandler(p.block)
 	}
-	return d.handlerAt(p)
+	return d.handlerAt(d.servedAt(p))
 }
 
 func (d *Daemon) handlerAt(p port) func(visit) {

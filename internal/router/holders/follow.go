@@ -66,13 +66,6 @@ func (s *Site) Ready() bool {
 	return s.progress.ready
 }
 
-// HearsFirst reports whether a follower is in touch with the first holder.
-func (s *Site) HearsFirst() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.progress.stage >= behind && s.progress.source == home.Key{}
-}
-
 // Lapse says that the router may have missed news. It serves its copy again once Run has looked for the others.
 func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken} }) }
 
