@@ -87,6 +87,12 @@ func TestChromiumShowsARealRoutersPageAndFollowsItsLinks(t *testing.T) {
 			t.Errorf("%s showed\n%s", href[1], site)
 		}
 		w.check(os.Remove(shown))
+		// "wick browse" outlives its browser, to store the bookmarks. Its last step removes this file.
+		open := filepath.Join(owner.Dir, "browser", "chromium.open")
+		for _, err := os.Stat(open); err == nil; _, err = os.Stat(open) {
+			w.check(w.ctx.Err())
+			time.Sleep(50 * time.Millisecond)
+		}
 	}
 }
 
