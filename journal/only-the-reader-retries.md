@@ -13,14 +13,14 @@ offline showed itself to six to nine of its reader's entries, and to its second 
 | The first 64 KiB went by two paths | The reply goes by all, and the answer by one. If the reader's first word comes by another, the answer follows it. No timer is involved |
 | A holder sent on several attachments, on a ration, and answered "queued" | It sends on the oldest alone. A trickle says "queued" |
 | Four legs to a guard, four guards, and replies by another leg | One leg to one guard; see [crowded sites](crowded-sites.md) |
-| A retry budget, a backlog gate, and the daemon's admission | One window for each link |
+| A retry budget and a backlog gate | One window for each link |
 | A site's silence moved the entry | Only a control does, in which no site has a part |
 | "Timely" probes, in three variants | `Guest.Vouches`: silence counts once a working leg has answered twice, 16 of its round trips apart. Legs, entries and the owner's test all use it |
 
 With a sudden 50, 250 and 1,000 ms more on each hop, 100 pages now cost 1.00, 1.06 and 1.08 times the bytes, and no leg or guard is replaced from 50 ms to 2 s (`node.TestDelayDoesNotMakeTheMeshSendMuchMoreForAPage`).
 
 **The packages did not shrink.** We expected 900 lines out and 350 in. `leg`, `door`, `reader` and `session` had 6,107 lines, and had 6,669 when this was done. About as much went as we thought, but controls, detours,
-windows, the guard's notice and the heralds' bulletins all came in, and 140 lines of admission moved in from the daemon. The pool of visitors was left as it was, apart from when it says "busy".
+windows, the guard's notice and the heralds' bulletins all came in. The pool of visitors was left as it was, apart from when it says "busy".
 
 ## Wrong guesses
 
@@ -49,11 +49,16 @@ Sixteen real routers share one core. They are offered three times what it carrie
 | --- | --- | --- |
 | Windows, and the daemon's admission | 28 to 66% | 1.8 to 2.8 s; 45 and 56 of about 1,800 |
 | Windows alone, halved from their size | About 0 | 60 s; 988 of 1,961 |
-| Cut to half of what is in flight, and one hello to a place | 10 to 45% | Not run to the end |
+| Cut to half of what is in flight, and one hello to a place | 10 to 50% | Not run to the end |
 | **And streams that have waited 2 s are refused** | 25 to 50% for 20 s, then 70% | **0.1 s; none** |
 
 A profile explained the third row: a quarter of the core went on scanning the stacks of connections that only waited. So waiting is not free, and the window must refuse.
 It does so only while answers meet queues and more streams wait than a browser has.
+
+**We then removed the daemon's admission (ac73040), and were wrong.** That test has six sites. With 30 routers on one core that all read one another, each of 900 windows stayed at its least size, and together they were too many:
+13 to 23 pages a second finished and 60 to 102 tunnels were lost, against 136 to 144 and 0 to 10 before. Only a router's own late timers show that, so admission is back beside the windows.
+
+Shedding had two faults of its own, both found by the audit. It counted the waiters of all windows, and it took the late answers that end an outage for an overload. Together they refused 50 of 2,661 requests just as their site came back.
 
 The first windows were for a block, and the newest stream always got the next place. The independent audit found that requests by a revoked link then starved good links to the same block: 70 of 2,646 failed.
 A window is now for a link, and every fourth place goes to the longest waiter.
