@@ -59,6 +59,7 @@ It does so only while answers meet queues and more streams wait than a browser h
 13 to 23 pages a second finished and 60 to 102 tunnels were lost, against 136 to 144 and 0 to 10 before. Only a router's own late timers show that, so admission is back beside the windows.
 
 Shedding had two faults of its own, both found by the audit. It counted the waiters of all windows, and it took the late answers that end an outage for an overload. Together they refused 50 of 2,661 requests just as their site came back.
+Counting each window alone left too large a backlog, and 52 of 1,480 pages failed 30 s after the overload. It now counts all windows whose answers have met queues for 2 s. With admission beside it, none failed, and 70% of capacity was served meanwhile.
 
 The first windows were for a block, and the newest stream always got the next place. The independent audit found that requests by a revoked link then starved good links to the same block: 70 of 2,646 failed.
 A window is now for a link, and every fourth place goes to the longest waiter.

@@ -108,16 +108,27 @@ func (s *Stream) dequeue() {
 
 // shed refuses the streams that have waited longest for their first hello, if answers have long met a queue.
 func (m *Manager) shed(w *window) {
-	if !w.strained || m.Loop.Now() < w.strainedAt+shedAfter || w.queued <= keptWaiting {
+	now, excess := m.Loop.Now(), -keptWaiting
+	if w.queued == 0 || !w.overloaded(now) {
 		return
+	}
+	for _, other := range m.windows {
+		if other.overloaded(now) { // those that wait for a dead site are no load
+			excess += other.queued
+		}
 	}
 	for _, s := range slices.Clone(w.waiting) {
 		// A stand-in's hellos are counted by the stream that it stands for.
-		if d := s.dialer; w.queued > keptWaiting && s.attempt == 0 && d.standsFor == nil && d.queued && m.Loop.Now() >= d.dialled+shedAfter {
+		if d := s.dialer; excess > 0 && s.attempt == 0 && d.standsFor == nil && d.queued && now >= d.dialled+shedAfter {
 			s.finish(ErrOverloaded)
+			excess--
 		}
 	}
 	w.dropFinished()
+}
+
+func (w *window) overloaded(now time.Duration) bool {
+	return w.strained && now >= w.strainedAt+shedAfter && now < w.answeredAt+longestWait
 }
 
 func (w *window) dropFinished() {
