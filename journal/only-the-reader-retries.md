@@ -67,6 +67,7 @@ A window is now for a link, and every fourth place goes to the longest waiter.
 ## A page in flight when a holder dies
 
 A stream whose other answer differs waited 9 s for its own holder, which might only be changing paths. A test holds us to 7 s of that, so the wait could not simply be cut. The guard knows better: once its guest has been away
-for 2 s it says so, and the doors pass that on. The notice cannot be authenticated, but a door that could forge it could drop the stream anyway. It only shortens the wait of a stream whose bytes all came within a second.
+for 2 s it says so, and the doors pass that on. The notice cannot be authenticated, but a door that could forge it could drop the stream anyway. It only shortens the wait of a stream that has under 80 KiB, or whose bytes all came within a second. At first only the second counted,
+and in a crowd the pages that had trickled in the dead holder's queue still took 17 s.
 
 Answers that differ only in `Last-Modified` or `ETag` may be two versions with the same start, so they are never joined. Their stream waits 25 s, which lets a download outlast its holder's pause.

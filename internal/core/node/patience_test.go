@@ -67,8 +67,8 @@ func (m *slowMesh) guards() (all []claim.Address) {
 }
 
 func TestASlowMeshKeepsItsLegsAndGuards(t *testing.T) {
-	for _, delay := range []time.Duration{50, 150, 250, 500, 1000, 2000} { // at 1,000 ms a leg's round trip is up to 10 s
-		t.Run(fmt.Sprint(int(delay)), func(t *testing.T) { keepsItsLegsAndGuards(t, delay*time.Millisecond) })
+	for _, ms := range []int{50, 150, 250, 500, 1000, 2000} { // at 1,000 ms a leg's round trip is up to 10 s
+		t.Run(fmt.Sprint(ms), func(t *testing.T) { keepsItsLegsAndGuards(t, time.Duration(ms)*time.Millisecond) })
 	}
 }
 

@@ -33,10 +33,10 @@ func TestDelayDoesNotMakeTheMeshSendMuchMoreForAPage(t *testing.T) {
 		return m.sent
 	}
 	calm := bytesFor(0)
-	for _, delay := range []time.Duration{50, 250, 1000} {
-		ratio := float64(bytesFor(delay*time.Millisecond)) / float64(calm)
-		if t.Log(int(delay), ratio); ratio > 1.2 {
-			t.Errorf("%d ms more on each hop cost %.2f times the bytes", delay, ratio)
+	for _, ms := range []int{50, 250, 1000} {
+		ratio := float64(bytesFor(time.Duration(ms)*time.Millisecond)) / float64(calm)
+		if t.Log(ms, ratio); ratio > 1.2 {
+			t.Errorf("%d ms more on each hop cost %.2f times the bytes", ms, ratio)
 		}
 	}
 }

@@ -143,7 +143,7 @@ func TestRetriesKeepTheEntryAndTakeOtherWays(t *testing.T) {
 
 func TestAHelloFromOneHolderToAnotherNamesNoEntry(t *testing.T) {
 	r := newRig(t)
-	for retry := range len(steps) {
+	for retry := range steps {
 		r.reader.Send(r.link, &r.record, session.Try{Retry: retry}, func(note session.Note) []byte {
 			if note != (session.Note{}) {
 				t.Errorf("retry %d has the note %x", retry, note)

@@ -126,7 +126,7 @@ func (s *Stream) tendStandIn() {
 		r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
 		r.standIn.stream.Notify = func() { s.m.Loop.Wake(&s.task) }
 	// A page is cheap to ask for again, so it does not wait for a holder that is known to be away.
-	case s.m.Loop.Now() >= r.standIn.giveUp, r.standIn.differs && d.away && s.active < r.began+quiet:
+	case s.m.Loop.Now() >= r.standIn.giveUp, r.standIn.differs && d.away && (s.received < pageSize || s.active < r.began+quiet):
 		s.leave(recordReset, ErrReset)
 	default:
 		s.compare(r.standIn)

@@ -159,7 +159,7 @@ func TestNewcomersCannotKeepAnOlderStreamWaitingForEver(t *testing.T) {
 	r.swallow(func(claim.Link) bool { hellos++; return r.loop.Now() < 10*time.Second || hellos%5 > 0 })
 	old := r.reader.Dial(claim.Link{}, Service{}, nil)
 	var newcomers []*Stream
-	for step := 0; step < 60 && !(old.Established() || r.loop.Now() > 10*time.Second && old.Attempts() > 6); step++ {
+	for step := 0; step < 60 && !old.Established() && (r.loop.Now() <= 10*time.Second || old.Attempts() <= 6); step++ {
 		newcomers = append(newcomers, r.reader.Dial(claim.Link{}, Service{}, nil))
 		if r.step(second); len(newcomers) > 4 {
 			newcomers[len(newcomers)-5].Abort()
