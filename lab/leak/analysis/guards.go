@@ -214,9 +214,9 @@ const (
 )
 
 // drawing returns the log of a router's chance to draw some guards: all lie
-// behind one friend, and among the nearest doors or the nearest few behind that friend.
+// among the nearest doors or the nearest few behind one friend, and most lie behind that friend.
 func (e *Evidence) drawing(router int, guards []guardSeen) float64 {
-	const leastChoice, astray = 4, 0.001
+	const leastChoice, astray, otherFriend = 4, 0.001, 0.15
 	total := 0.0
 	for hop, doors := range e.doorsByHop(router) {
 		inPool := sort.Search(len(doors), func(i int) bool { return e.tree(doors[i]).Metric[router] > e.reach[router] })
@@ -228,6 +228,9 @@ func (e *Evidence) drawing(router int, guards []guardSeen) float64 {
 			detour := metric[hop] + int32(e.m.Link(router, hop).Cost) - metric[router]
 			beyond := max(0, metric[router]-edge-claim.MaxHeight/2)
 			fit := math.Exp(-float64(2*detour+beyond)/detourScale) / float64(choice)
+			if len(guards) > 1 {
+				fit = max(fit, otherFriend*math.Exp(-float64(max(0, metric[router]-e.reach[router]-claim.MaxHeight))/detourScale)/leastChoice)
+			}
 			if g.door == hop || g.door == router {
 				fit = 0 // a friend's door is not drawn
 			}
