@@ -220,7 +220,7 @@ func (p *Plan) stageUpgrade() {
 	p.upgrade(func(int) float64 { return 30 }, 40)
 }
 
-// stageEarlyUpgraders has one router upgrade alone, then five more, and the others much later.
+// stageEarlyUpgraders has two routers upgrade, then four of their friends, and the others much later.
 func (p *Plan) stageEarlyUpgraders() {
 	p.Length = 160 * time.Second
 	at := func(router int) float64 { return []float64{16, 22, 22, 50, 50, 50}[router%6] + float64(router/6) }
