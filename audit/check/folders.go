@@ -176,15 +176,23 @@ func (h *history) someHolderStays(host string, reader int, from, until record.Ti
 	})
 }
 
-// filesAreServed excuses a reset only if the block was rekeyed meanwhile, or the file has had another version since the one that was being read.
+// mayBeCutOff reports whether the version that was being read has been replaced, or
+// lost a holder while it was too new for the others to be sure to have it.
+func (h *history) mayBeCutOff(g record.Reading) bool {
+	lost := slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool { return h.parted(g.Reader, holder, g.Begin, g.End) >= leastLoss })
+	return slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(got version) bool {
+		return got.explains(g) && (got.replaced < g.End+slack || lost && g.Begin < got.End+followLimit+copyLimit)
+	})
+}
+
+// filesAreServed lets a rekey end the readings that are under way.
 func filesAreServed(h *history, v *Verdict) {
 	for _, g := range h.Readings {
 		if !h.invited(record.Order{Host: g.Host, Link: g.Link}, g.End+slack) || !h.someHolderStays(g.Host, g.Reader, g.Begin, g.End+slack) ||
 			g.Error != "" && g.End < g.Begin+repairLimit && h.changedHands(g.Host, g.Begin, g.End+slack) {
 			continue
 		}
-		changed := slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(got version) bool { return got.explains(g) && got.replaced < g.End+slack })
-		v.judge(g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || changed), g.Begin,
+		v.judge(g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.mayBeCutOff(g)), g.Begin,
 			"%s ended after %.1f s and %d bytes: %s", describeReading(g), (g.End - g.Begin).Seconds(), g.Bytes, g.Error)
 	}
 }

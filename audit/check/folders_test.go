@@ -92,6 +92,16 @@ var folderCases = []struct {
 	}},
 	{"served", "a file that has not changed is cut off", func(r *record.Record, g *record.Reading, _ *record.Copy) { cutShort(r, g, 1) }},
 	{"", "a file changes in mid-answer", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 49); cutShort(r, g, 0) }},
+	{"served", "a new version is cut off", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 55); cutShort(r, g, 1) }},
+	{"", "a new version loses its holder", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 55)
+		cutShort(r, g, 1)
+		pause(r, 0, 55200*time.Millisecond, 60*time.Second)
+	}},
+	{"served", "an old version loses a holder", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		cutShort(r, g, 1)
+		pause(r, 0, 80200*time.Millisecond, 85*time.Second)
+	}},
 	{"mirror", "it fails", func(_ *record.Record, _ *record.Reading, c *record.Copy) { c.Error = "exit status 1" }},
 	{"revoked", "the follower has had 15 s", func(r *record.Record, g *record.Reading, _ *record.Copy) { revokeFolder(r, g, 64) }},
 	{"", "the follower has not", func(r *record.Record, g *record.Reading, _ *record.Copy) { revokeFolder(r, g, 66) }},

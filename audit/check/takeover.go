@@ -12,8 +12,9 @@ const (
 	resetLimit = 10 * time.Second
 	// compareLimit is how long a router compares two answers before it gives up.
 	compareLimit = 8 * time.Second
-	// pageLimit is the time within which an answer's bytes must all have come, for it to count as a page.
+	// An answer counts as a page if its bytes have all come within pageLimit, or are fewer than pageBytes.
 	pageLimit = time.Second + slack
+	pageBytes = 80 << 10
 	// leastLoss is the shortest silence that brings a tunnel down.
 	leastLoss = 500 * time.Millisecond
 )
@@ -24,10 +25,10 @@ func repeatable(order record.Order) bool {
 
 // metOtherBytes reports whether a reader had to be reset: another holder answered the same
 // request differently, and its own was really lost during the wait that the reset ended.
-// Only a page, whose bytes had all come at once, may be reset without waiting.
+// Only a page may be reset without waiting.
 func (h *history) metOtherBytes(q *record.Request) bool {
 	heard := max(q.Answered, q.Heard)
-	waited := q.End-heard >= compareLimit || heard-q.Answered < pageLimit
+	waited := q.End-heard >= compareLimit || heard-q.Answered < pageLimit || q.Bytes < pageBytes
 	return repeatable(q.Order) && (q.Personal || !q.Unsigned) && waited && slices.ContainsFunc(h.answerers(q), func(own int) bool {
 		return own != record.Anyone && h.parted(q.Reader, own, max(heard, q.End-resetLimit), q.End) >= leastLoss &&
 			slices.ContainsFunc(h.reached[q.ID], func(holder int) bool { return holder != own })

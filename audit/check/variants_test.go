@@ -40,7 +40,7 @@ func loseHolder(r *record.Record, personal bool, seconds int, failure string) *r
 	q.End = lost + time.Duration(seconds)*time.Second
 	q.Heard, q.Silence, q.Body = lost, record.Span{From: lost, Until: q.End}, record.Consume(q.PayloadAt(1))
 	if failure != "" {
-		q.Body = record.Consume(io.LimitReader(q.PayloadAt(2), 50_000))
+		q.Body = record.Consume(io.LimitReader(q.PayloadAt(2), 100_000))
 		q.Error = failure
 	}
 	r.Arrivals[get].Order = q.Order
@@ -61,7 +61,12 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"the same bytes are finished":        func(r *record.Record) { loseHolder(r, false, 5, "") },
 		"the other holder's version, whole":  func(r *record.Record) { loseHolder(r, true, 5, "") },
 		"a revoked link's download is reset": func(r *record.Record) { revoke(r, 42); r.Requests[get].Error = "reset" },
-		"a slow reader leaves":               func(r *record.Record) { r.Requests[get].Error, r.Requests[get].Left = "left", true },
+		"a small answer is reset at once": func(r *record.Record) {
+			q := loseHolder(r, true, 3, "reset")
+			q.Body = record.Consume(io.LimitReader(q.PayloadAt(2), 50_000))
+			q.Error = "reset"
+		},
+		"a slow reader leaves": func(r *record.Record) { r.Requests[get].Error, r.Requests[get].Left = "left", true },
 		"the friend who knows is cut off": func(r *record.Record) {
 			returnStale(r)
 			addFaults(r, record.Fault{At: 38 * time.Second, Kind: record.Cut, Router: 2, Friend: 1}, record.Fault{At: 45 * time.Second, Kind: record.Mend, Router: 2, Friend: 1})
@@ -122,7 +127,7 @@ func TestOnlyARealLossOfItsOwnHolderExcusesAReset(t *testing.T) {
 func TestTheBytesShowWhichHolderAnswered(t *testing.T) {
 	r := sample(t)
 	q := loseHolder(r, true, 12, "reset")
-	q.Body = record.Consume(io.LimitReader(q.PayloadAt(1), 50_000))
+	q.Body = record.Consume(io.LimitReader(q.PayloadAt(1), 100_000))
 	q.Error = "reset"
 	if got := broken(t, r); !slices.Contains(got, "survives") {
 		t.Errorf("the loss of the other holder excuses a reset: broken are %v", got)
