@@ -1,0 +1,71 @@
+# Auditing 0.3: bad lines, followers and fewer excuses
+
+0.3 promises things that no plan of the audit touched: followers, mirrors, revocation through the mesh and held-back files. Its links also
+had no limit of speed, no delay spikes and no TCP. And a probe showed that **survives** excused a reset for a pause of 100 ms half a minute earlier.
+
+## Telling who answered
+
+A program of the audit's says which holder it is. A folder is served by wick itself, and two holders' answers are meant to be the same.
+
+| Option | Why not, or why |
+| --- | --- |
+| Give each follower a file of its own | A follower serves only what came from the site |
+| Ask each follower's `status` | That is the router's word, and its timing is not the request's |
+| Make every version unique, and record each edit | Chosen. The bytes name the version, and an old one is excused only if some holder within reach may be behind |
+
+The price is that one follower which may be behind excuses all. So the scene has times when none may be.
+
+## What excuses a reset
+
+The old rule asked whether any holder that the request had reached was parted from the reader at any time, and whether any silence had lasted 8 s.
+The new one names the holder by the bytes, and asks that it was parted for 0.5 s within the last 10 s of the silence that the reset ended.
+Of the probe's 144 cases it excuses the 6 in which the answering holder was lost until the reset. The router may now reset a page without waiting,
+so the rule lets that pass, but only after the same real loss.
+
+## Each new check fails on a real fault
+
+| Plan | Build | Breaches |
+| --- | --- | --- |
+| `full`, 30 routers | 0.2 | **revoked** 14, at a second holder and at a router with an old disk |
+| `return-tcp` | 0.2 | **informed** 109 of 650 |
+| `followers` | 0.3, spoilt so that it holds nothing back, checks no hash in a copy, ignores the mesh's revocations, and lets a follower serve at once | **held-back** 235, **version** 20, **revoked** 227, **in-step** 16 |
+
+**served** and **mirror** failed on the unspoilt code, as below. The tests of `audit/check` also plant a fault in a record for each.
+
+## What it found
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| 10 of 22 readers were reset 11 s after the other holder's answer began, not 9 | The wait counted from the end of the comparison | Mended |
+| 70 of 2,646 GETs with a good link timed out, and 5 downloads hung for 90 s | Hellos by a revoked link shrank the block's window to 2, and the newest kept both places | Mended: a window for each link, and a turn for the oldest |
+| 50 of 2,661 GETs were refused as overloaded just as their site came back | Those that waited on the revoked link counted towards the limit | Mended |
+| Requests to a program were reset for 3 s after the first holder's return | Followers said that its port was closed | Mended |
+| A site with two live followers was down for 15 s | Both were behind, and took 10 s to miss the first holder and 5 s to look for a better one | Stays, as less risks old pages |
+| A follower served a 3 MB file that was 60 to 130 s old, and a mirror of it failed | The file changed about every 8 s, and busy links took longer to copy it | Stays |
+| `mirror --delete` went back to older files, and removed one | Only a follower that had been away was up, and a list has no age | Stays |
+
+No run gave a wrong byte, reached a wrong holder, let in a revoked link or lost a claim.
+
+## Links that are asked for too much
+
+The audit's clients do not slow down, so on a thin link their requests pile up. These are single runs with the same seed, on three or four virtual
+machines that were also short of processors. The figures of 0.3 are from before the last fixes.
+
+| Plan | Figure | 0.2 | 0.3 |
+| --- | --- | --- | --- |
+| `overload` | Requests over 30 s | 12 | 6 |
+| | Slowest tenth of pages, in the worst 10 s | 49 s | 15 s |
+| `rough` | Requests over 30 s | 177 | 53 |
+| | Resets | 13 | 14 |
+| `full`, 40 routers | Requests over 30 s | 38 | 0 |
+
+I had meant `rough` to fill its thin links only now and then. By a count of its hops it fills them all the time. It stays as it is, and fails.
+`uneven` was added beside it, to tell the effect of spikes and TCP from that of overload.
+
+## Wrong guesses, and faults of the audit's own
+
+- In the first runs of `full`, the slowest tenth of pages took 4 to 6 s from 120 s on, where 0.2 took 1 s, and up to 5 requests were late. I suspected the
+  restarts. But the slow time was exactly that of the wrong clocks. The build with a wrong clock shifted `time.Now` and not the kernel's stamps, so each datagram seemed to have waited
+  for up to ten years, and 0.3 makes more use of that wait. A real wrong clock shifts both. `audit/build` now does too, and the same seed passed, though on code with other fixes as well.
+- **served** first counted two resets that are by design: those of a rekey, and that of a version which is seconds old when its holder is lost.
+- A paused router dies of SIGHUP if the shell that started the audit exits meanwhile. Start long runs with `setsid`.
