@@ -138,7 +138,7 @@ func (g *Guest) Vouches(then time.Duration) (damning bool, next time.Duration) {
 	switch due := then + max(leastSilence, controlTrips*l.answer.trip); {
 	case l.answer.at >= due:
 		return true, sched.Never
-	case l.answer.at > then && g.now() < due:
+	case l.answer.at >= then && g.now() < due:
 		return false, due
 	}
 	l.start(shortProbe)

@@ -228,3 +228,27 @@ func TestLinksKnowADownloadFromItsFirstBytesWhetherOrNotItsProgramSaysSo(t *test
 		t.Errorf("a page, a download that is announced and one that is not have the sizes %v", sizes)
 	}
 }
+
+func TestARequestWithNoAnswerYetMovesAtTheFirstWrongHolder(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	c := newCutOff("GET /", answer, answer, 0)
+	before := len(c.hellos)
+	for len(c.accepted) < 2 {
+		c.run(1, 0)
+	}
+	if c.step(1); len(c.hellos)-before > 3 || c.reader.Counts.Hellos > 4 {
+		t.Errorf("it took %d hellos", len(c.hellos)-before)
+	}
+}
+
+// A guard offers a hello again when its owner's leg has broken.
+func TestAHelloWhoseReplyWasLostIsAnsweredAgainAndServedOnce(t *testing.T) {
+	r := newRig()
+	r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
+	r.step(1)
+	r.paths[0].far.Close()
+	again := r.serve(r.hellos[0])
+	if r.loop.Run(); again.Buffered() == 0 || len(r.accepted) != 1 {
+		t.Errorf("the reply has %d bytes, and %d requests were taken", again.Buffered(), len(r.accepted))
+	}
+}

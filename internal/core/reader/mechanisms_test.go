@@ -1,0 +1,82 @@
+package reader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/leg"
+)
+
+// follow lets the reader hear of its entries, which bring back no control. It counts their changes.
+func (r *rig) follow() (moves *int) {
+	moves = new(int)
+	r.reader.Moved, r.reader.Teams.Entries.OnChange = func() { *moves++ }, r.reader.EntriesChanged
+	r.reader.EntriesChanged()
+	return moves
+}
+
+func TestRetriesBeginWithEachHeraldInTurn(t *testing.T) {
+	r, first := newRig(t), map[claim.Address]bool{}
+	for range 30 {
+		first[r.send(1).Heralds[0]] = true
+	}
+	if len(first) != len(r.record.Beacon.Heralds()) {
+		t.Errorf("only %d heralds ever come first", len(first))
+	}
+}
+
+func TestRetriesRaceWidelyOnlyWhileTheMeshIsKnownToBeQuick(t *testing.T) {
+	r := newRig(t)
+	r.reader.inquiry.quickAt = r.Loop.Now()
+	quick := r.send(repeatFrom)
+	r.Pass(quickFor)
+	if later := r.send(repeatFrom); quick.More <= later.More || quick.Detours <= later.Detours {
+		t.Errorf("the plans are %+v and then %+v", quick.Plan, later.Plan)
+	}
+}
+
+func TestAnEntryThatBringsAnAnswerIsKeptThoughNoControlCameBack(t *testing.T) {
+	r := newRig(t)
+	r.follow()
+	retry := r.send(1)
+	retry.way.Answered()
+	if r.Pass(time.Minute); r.send(0).entry != retry.entry || r.reader.Controls > 1 {
+		t.Errorf("it was passed over, or tested with %d controls", r.reader.Controls)
+	}
+}
+
+func TestWaitingHellosFollowAConvictionAndASecondDropperCostsLittleMore(t *testing.T) {
+	r := newRig(t)
+	moves, entries := r.follow(), slices.Clone(r.reader.Teams.Entries.Members()[:2])
+	r.send(1)
+	if !r.Until(5*time.Second, func() bool { return *moves == 1 }) || entries[0].Sound() {
+		t.Fatal("no hello is told to take the standby")
+	}
+	if r.Pass(3 * time.Second); slices.ContainsFunc(entries, (*leg.Member).Sound) {
+		t.Error("the standby is still trusted")
+	}
+}
+
+func TestMissedBlocksAmongAnsweredOnesLeaveTheEntry(t *testing.T) {
+	r := newRig(t)
+	entry := r.send(0).entry
+	for n := range 2 * missesAllowed {
+		r.link.Block[0] = byte(n)
+		r.send(missedAfter)
+		r.send(0).way.Answered()
+	}
+	if r.send(0).entry != entry {
+		t.Error("it has changed")
+	}
+}
+
+func TestAnOwnersRetryToItsOwnBlockTakesItsOtherGuard(t *testing.T) {
+	r := newRig(t)
+	r.reader.Holds = func(claim.Address) bool { return true }
+	guards := r.reader.Teams.Guards.Doors()
+	if used := []claim.Address{r.send(0).entry, r.send(1).entry}; !slices.Equal(used, guards[:2]) {
+		t.Errorf("its hellos go by %v, and its guards are %v", used, guards)
+	}
+}
