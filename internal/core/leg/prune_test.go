@@ -1,0 +1,58 @@
+package leg_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/harness/solo"
+)
+
+// Each door that a router keeps is one more chance for observers.
+func TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn(t *testing.T) {
+	for name, c := range map[string]struct {
+		doomed      int
+		change      func(*solo.Mesh, *leg.Member)
+		kept, until time.Duration
+	}{
+		"needless": {2, func(*solo.Mesh, *leg.Member) {}, 20 * time.Minute, time.Hour},
+		"our own":  {3, func(*solo.Mesh, *leg.Member) {}, 0, time.Minute},
+		"gone": {1, func(m *solo.Mesh, guard *leg.Member) {
+			m.Table.Withdraw(m.Loop.Now(), guard.Door())
+			guard.HangUp()
+		}, 23 * time.Hour, 25 * time.Hour},
+		"outgrown": {0, func(m *solo.Mesh, _ *leg.Member) {
+			for range 200 {
+				m.Stub()
+			}
+		}, 0, time.Minute},
+	} {
+		m := solo.New(t)
+		var seats []leg.Seat
+		for range 3 {
+			seats = append(seats, leg.Seat{Door: m.Stub().Address, Pool: 3})
+		}
+		own, _ := claim.NewDoor(solo.Network, [32]byte{1})
+		dialer := m.Open(own, (*flow.End).Close)
+		m.Settle()
+		guards := leg.TeamConfig{Options: leg.Options{Role: leg.Guard, Keepalive: time.Hour}, Seats: append(seats, leg.Seat{Door: dialer.Self, Via: leg.Anyone, Pool: 3})}
+		teams := leg.NewTeams(dialer, m.Census, [32]byte{}, guards, leg.TeamConfig{Local: true, Options: leg.Options{Keepalive: time.Hour}}, func() {})
+		teams.OnUsable = func() {}
+		doomed := teams.Guards.Members()[c.doomed]
+		c.change(m, doomed)
+		for began := m.Loop.Now(); ; m.Pass(max(c.until/100, time.Second)) {
+			m.Settle()
+			teams.Review()
+			age, kept := m.Loop.Now()-began, slices.Contains(teams.Guards.Members(), doomed)
+			if kept && age > c.until || !kept && age < c.kept {
+				t.Fatalf("%s: kept after %v: %v", name, age, kept)
+			}
+			if !kept {
+				break
+			}
+		}
+	}
+}
