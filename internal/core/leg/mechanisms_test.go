@@ -40,7 +40,7 @@ func TestAProbeThatOnePingOvertakesCondemnsNothing(t *testing.T) {
 	far := r.farEnd(g)
 	accept := far.OnBranch
 	far.OnBranch = func(end *flow.End) {
-		virtual.At(r.Loop, r.Loop.Now()+g.Leg().timeout()+r.delay/2, func() { accept(end) })
+		virtual.At(r.Loop, r.Loop.Now()+g.Leg().timeout()+r.delay*3/2, func() { accept(end) })
 	}
 	g.Probe()
 	if r.pass(5 * time.Second); r.Counts.Condemned > 0 {
@@ -175,5 +175,15 @@ func TestLegsThatCanWaitAreOpenedAgainSlowly(t *testing.T) {
 	early := r.host.Guests()
 	if r.pass(Patience); early > len(guests)/4 || r.host.Guests() != len(guests) {
 		t.Errorf("%d legs are back in a second, and %d in the end", early, r.host.Guests())
+	}
+}
+
+func TestAnIdleLegThatLosesBranchesIsFoundOut(t *testing.T) {
+	r := newRig(t)
+	g := r.guest(1)
+	r.pass(time.Second)
+	r.farEnd(g).OnBranch = swallow
+	if r.pass(3 * g.Keepalive); g.hello.Count == 1 {
+		t.Error("it is still in use")
 	}
 }

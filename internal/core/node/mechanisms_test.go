@@ -63,3 +63,27 @@ func TestAnEntrySeldomSendsAHelloBackTheWayItCame(t *testing.T) {
 		t.Errorf("%d hellos went back, and %d where that is allowed", usually, control)
 	}
 }
+
+func TestALegThatWentTheLongWayRoundACutComesBackAfterIt(t *testing.T) {
+	t.Parallel()
+	const size, herald = 24, 4
+	m, from := newMesh(t, size, 1), 0
+	for i, r := range m.routers {
+		r.friends, r.adjust = []int{(i + 1) % size, (i + size - 1) % size}, func(c *node.Config) {
+			c.Hiding.ForceDoor = true
+			c.Hiding.Draw = func(claim.Address, []claim.Address) []claim.Address {
+				return []claim.Address{m.routers[herald].node.Door().Address()}
+			}
+			c.Hiding.Learn = func(_ time.Duration, d door.Fact) {
+				if d.Kind == door.Heralded && i == herald {
+					from = r.friends[d.Friend]
+				}
+			}
+		}
+	}
+	m.start().routers[0].claim(1)
+	m.cut[[2]int{1, 2}], m.cut[[2]int{2, 1}] = true, true
+	m.must("the leg goes the long way", promised, func() bool { return from == herald+1 })
+	clear(m.cut)
+	m.must("the leg is back", time.Minute, func() bool { return from == herald-1 })
+}

@@ -252,3 +252,12 @@ func TestAHelloWhoseReplyWasLostIsAnsweredAgainAndServedOnce(t *testing.T) {
 		t.Errorf("the reply has %d bytes, and %d requests were taken", again.Buffered(), len(r.accepted))
 	}
 }
+
+func TestAHolderKeepsADownloadThatTricklesByItsOnlyWay(t *testing.T) {
+	w := newSite()
+	w.swallow(func(claim.Link) bool { return w.reader.Counts.Hellos > 0 })
+	v := w.ask(w.dial(), download)
+	w.trickle(5*60, 2)
+	w.step(30 * second)
+	v.expect(t, "the download", 4096, time.Hour)
+}
