@@ -138,7 +138,7 @@ func (g *Gauge) ReadDisk(number int, state []byte) {
 	}
 }
 
-func (g *Gauge) legs(number int, seats []leg.Seat) (legs []record.Leg) {
+func (g *Gauge) legs(number int, seats []leg.Choice) (legs []record.Leg) {
 	for _, seat := range seats {
 		hop := -1
 		if ends := g.ends[number]; seat.Via >= 0 && int(seat.Via) < len(ends) {

@@ -23,7 +23,7 @@ type shutOut struct {
 
 	entries map[leg.Name]map[int]bool     // the doors that were asked for each site as entries
 	friends map[int]map[route.Friend]bool // that carried each reader's hellos
-	veiled  int                           // tethers at fallback heralds
+	blinded int                           // tethers at fallback heralds
 }
 
 const sites, firstHolder = 20, 100
@@ -61,7 +61,7 @@ func (s *shutOut) learn(router int, f door.Fact) {
 	case f.Kind == door.OwnVisit && s.friends[router] != nil:
 		s.friends[router][f.Friend] = true
 	case f.Kind == door.Heralded && f.Block == claim.Address{}:
-		s.veiled++
+		s.blinded++
 	}
 }
 
@@ -96,8 +96,8 @@ func TestASilentSiteHearsOneEntryAndOneFriend(t *testing.T) {
 
 func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
 	s := newShutOut(t)
-	if s.try(); s.veiled > 0 {
-		t.Errorf("revoked links brought about %d tethers at fallback heralds", s.veiled)
+	if s.try(); s.blinded > 0 {
+		t.Errorf("revoked links brought about %d tethers at fallback heralds", s.blinded)
 	}
 }
 

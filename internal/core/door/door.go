@@ -5,7 +5,7 @@
 //   - As a herald, it passes a hello down one of the block's tethers.
 //   - As a guard, it keeps a guest's tethers at their heralds, and passes on what comes by them.
 //
-// All three are one mechanism, the junction. Nothing here depends on which
+// All three are one mechanism, the splice. Nothing here depends on which
 // blocks the router owns.
 package door
 
@@ -93,7 +93,7 @@ type Door struct {
 	entry   entry
 	herald  herald
 	guard   guard
-	buffer  []byte // for junctions
+	buffer  []byte // for splices
 	// Copies counts the answers that this door, as a guard, has sent again by a herald.
 	Copies uint64
 }
@@ -111,7 +111,7 @@ func New(config Config, origin claim.Origin, serving claim.ServingKey) (*Door, e
 		Loop: d.loop, Source: dialer.Source, Work: dialer.Work, Counts: &dialer.Counts, Room: d.room, Radius: d.radius, Put: d.put, Call: d.entry.call,
 	})
 	if d.Learn != nil {
-		d.host.Seated = d.noteTether
+		d.host.Noted = d.noteTether
 	}
 	var err error
 	d.key, err = channel.NewKey(&origin.Claim, serving)
@@ -125,7 +125,7 @@ func (d *Door) Address() claim.Address { return d.Dialer.Self }
 func (d *Door) Open() bool { return d.open }
 
 // Stats counts what a door does for others.
-type Stats struct{ Guests, Guarded, Heralded, Junctions int }
+type Stats struct{ Guests, Guarded, Heralded, Splices int }
 
 // Stats returns the current counts.
 func (d *Door) Stats() Stats {
@@ -153,7 +153,7 @@ func (d *Door) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 }
 
 func (d *Door) blockOf(t *leg.Tether) claim.Address {
-	if t.Veiled() {
+	if t.Blinded() {
 		return claim.Address{}
 	}
 	return t.Claim.Address(d.Network)

@@ -8,7 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/leg"
 )
 
-func TestAJunctionEndsWhenBothSidesCloseWithBytesUnread(t *testing.T) {
+func TestASpliceEndsWhenBothSidesCloseWithBytesUnread(t *testing.T) {
 	r := newRig(t)
 	owner := r.owner()
 	reader := r.knock("hello")
@@ -21,8 +21,8 @@ func TestAJunctionEndsWhenBothSidesCloseWithBytesUnread(t *testing.T) {
 	}
 	reader.Close()
 	site.Close()
-	if r.Pass(time.Hour); r.junctions() != 0 {
-		t.Errorf("%d junctions are left", r.junctions())
+	if r.Pass(time.Hour); r.splices() != 0 {
+		t.Errorf("%d splices are left", r.splices())
 	}
 }
 

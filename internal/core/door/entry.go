@@ -21,8 +21,8 @@ type entry struct {
 
 // awaited is a call whose guard may answer straight to this door.
 type awaited struct {
-	junction *junction
-	mask     [32]byte
+	splice *splice
+	mask   [32]byte
 }
 
 // maxDetours bounds the work that one call causes.
@@ -65,7 +65,7 @@ func (e *entry) detour(end *flow.End, knock *leg.Knock, message []byte) bool {
 }
 
 // race sends a hello or a record on, as its call says.
-func (e *entry) race(end *flow.End, call *leg.Call, body []byte) *junction {
+func (e *entry) race(end *flow.End, call *leg.Call, body []byte) *splice {
 	ways := e.ways(call.Doors(), &call.Plan, end)
 	tag, width := leg.TagKnock, e.Race+int(call.More)
 	if call.Kind == leg.CallPost {
@@ -80,12 +80,12 @@ func (e *entry) race(end *flow.End, call *leg.Call, body []byte) *junction {
 			ways, width = slices.Insert(ways, 0, w), width+1
 		}
 	}
-	return e.join(end, &junction{width: width, next: func() *strand {
+	return e.join(end, &splice{width: width, next: func() *subflow {
 		for len(ways) > 0 {
 			w := ways[0]
 			ways = ways[1:]
 			if ahead := e.knock(w, tag, call, body); ahead != nil {
-				return &strand{end: ahead}
+				return &subflow{end: ahead}
 			}
 		}
 		return nil
@@ -102,7 +102,7 @@ func (e *entry) returned(end *flow.End, token leg.ID) {
 	delete(e.awaiting, token)
 	end.Mask(a.mask)
 	e.Note(end, func() Fact { return Fact{Kind: Returned} })
-	a.junction.lead(&strand{end: end, straight: true})
+	a.splice.lead(&subflow{end: end, straight: true})
 }
 
 // ways orders doors as a plan says. Those that are hard to reach come last in any case.

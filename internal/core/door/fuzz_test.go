@@ -22,8 +22,8 @@ func survive(t *testing.T, send func(r *rig, owner *guest) []*flow.End) {
 	for _, end := range append(ends, owner.visits...) {
 		end.Close()
 	}
-	if r.Pass(3 * leg.Patience); r.junctions() != 0 || len(r.herald.entry.awaiting) != 0 {
-		t.Errorf("%d junctions and %d tokens are left", r.junctions(), len(r.herald.entry.awaiting))
+	if r.Pass(3 * leg.MaxSilence); r.splices() != 0 || len(r.herald.entry.awaiting) != 0 {
+		t.Errorf("%d splices and %d tokens are left", r.splices(), len(r.herald.entry.awaiting))
 	}
 	reader := r.knock("an honest hello")
 	r.answer(owner)
@@ -91,7 +91,7 @@ func FuzzVisit(f *testing.F) {
 
 // A holder's records, which may be a Return, pass a guard, a herald and an entry.
 // The bits of steps say what else happens between them, and whether a guard sends them itself.
-func FuzzJunction(f *testing.F) {
+func FuzzSplice(f *testing.F) {
 	r := newRig(f)
 	back := fixed.Append(nil, &leg.Return{Entry: r.herald.Address(), Secret: leg.ReturnSecret{1}})
 	f.Add(back, []byte("a reply"), []byte("a page"), uint16(0))

@@ -30,14 +30,14 @@ const (
 type guard struct {
 	part
 	tethers int
-	wards   int // guests that have tethers
+	guests  int // guests that have tethers
 }
 
-// ward is what a guard keeps for one guest.
-type ward struct {
-	guest     *leg.Client
-	blocks    map[leg.Name]*guarded
-	junctions map[helloHash]*junction
+// guestState is what a guard keeps for one guest.
+type guestState struct {
+	guest   *leg.Client
+	blocks  map[leg.Name]*guarded
+	splices map[helloHash]*splice
 	// A copy of a hello that came later would be a stranger's way to cause traffic on the guest's leg.
 	seen, seenBefore map[helloHash]struct{}
 }
@@ -51,13 +51,13 @@ type guarded struct {
 type helloHash [12]byte
 
 func (g *guard) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
-	w, _ := c.Data.(*ward)
+	w, _ := c.Data.(*guestState)
 	if w == nil {
-		w = &ward{guest: c, blocks: map[leg.Name]*guarded{}, junctions: map[helloHash]*junction{}}
+		w = &guestState{guest: c, blocks: map[leg.Name]*guarded{}, splices: map[helloHash]*splice{}}
 		c.Data = w
 	}
 	if len(w.blocks) == 0 {
-		g.wards++
+		g.guests++
 	}
 	name, guest := t.Name(), c.Name()
 	b := w.blocks[name]
@@ -89,7 +89,7 @@ func (g *guard) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 			delete(w.blocks, name)
 		}
 		if len(w.blocks) == 0 {
-			g.wards--
+			g.guests--
 			c.Data = nil // or it could keep its memory of hellos, and not count
 		}
 	}
@@ -116,7 +116,7 @@ func (b *guarded) hopeful() (n int) {
 }
 
 // visit takes a hello from a herald.
-func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *flow.End, over *leg.Leg, header []byte) {
+func (g *guard) visit(w *guestState, id leg.ID, t *leg.Tether, from *flow.End, over *leg.Leg, header []byte) {
 	var v leg.Visit
 	hello, ok := fixed.Cut(header, &v)
 	if !ok {
@@ -129,7 +129,7 @@ func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *flow.End, over *l
 	sum := sha256.Sum256(hello)
 	hash := helloHash(sum[:])
 	g.inTurn(over, from, func() {
-		j := w.junctions[hash]
+		j := w.splices[hash]
 		switch {
 		case j != nil && j.open():
 			j.copy(from)
@@ -137,33 +137,33 @@ func (g *guard) visit(w *ward, id leg.ID, t *leg.Tether, from *flow.End, over *l
 			leg.CloseTaken(from)
 		case t.Admits(v.Proof, hello):
 			v.Tether = id
-			w.junctions[hash] = g.pass(w, from, append(fixed.Append(nil, &v), hello...), hash)
+			w.splices[hash] = g.pass(w, from, append(fixed.Append(nil, &v), hello...), hash)
 		default:
 			from.Close()
 		}
 	})
 }
 
-func (g *guard) pass(w *ward, from *flow.End, header []byte, hash helloHash) *junction {
+func (g *guard) pass(w *guestState, from *flow.End, header []byte, hash helloHash) *splice {
 	if w.guest.AwayFor(awayAfter) {
 		from.WriteRecord(make([]byte, leg.AwaySize))
 	}
 	var tried *leg.Leg
-	return g.join(from, &junction{
+	return g.join(from, &splice{
 		width: 1, holds: true, straight: g.straight,
 		ended: func() {
-			delete(w.junctions, hash)
+			delete(w.splices, hash)
 			if tried != nil {
 				w.see(hash, g.seenLimit())
 			}
 		},
-		next: func() *strand {
+		next: func() *subflow {
 			over := w.guest.Leg()
 			if over == nil || over == tried {
 				return nil
 			}
 			tried = over
-			return &strand{end: w.guest.Visit(header)}
+			return &subflow{end: w.guest.Visit(header)}
 		},
 	})
 }
@@ -181,15 +181,15 @@ func (g *guard) straight(back *leg.Return) *flow.End {
 	return end
 }
 
-func (w *ward) hasSeen(hash helloHash) bool {
+func (w *guestState) hasSeen(hash helloHash) bool {
 	_, seen := w.seen[hash]
 	_, seenBefore := w.seenBefore[hash]
 	return seen || seenBefore
 }
 
-func (g *guard) seenLimit() int { return min(maxSeen, maxSeenInAll/max(g.wards, 1)) }
+func (g *guard) seenLimit() int { return min(maxSeen, maxSeenInAll/max(g.guests, 1)) }
 
-func (w *ward) see(hash helloHash, limit int) {
+func (w *guestState) see(hash helloHash, limit int) {
 	if w.seen == nil || len(w.seen) >= limit {
 		w.seen, w.seenBefore = map[helloHash]struct{}{}, w.seen
 	}

@@ -100,18 +100,18 @@ func TestAGuardKeepsBoundedTethersForOneBlock(t *testing.T) {
 		t.Errorf("%d are kept", r.guard.Stats().Guarded)
 	}
 	g.Close()
-	if r.Pass(time.Second); r.guard.Stats() != (Stats{}) || r.guard.guard.wards != 0 {
-		t.Errorf("%+v and %d wards are left", r.guard.Stats(), r.guard.guard.wards)
+	if r.Pass(time.Second); r.guard.Stats() != (Stats{}) || r.guard.guard.guests != 0 {
+		t.Errorf("%+v and %d guests are left", r.guard.Stats(), r.guard.guard.guests)
 	}
 }
 
 func TestTheMemoryOfHellosIsSharedAmongAGuardsGuests(t *testing.T) {
-	const wards = 1024
-	g, w := &guard{wards: wards}, &ward{}
+	const guests = 1024
+	g, w := &guard{guests: guests}, &guestState{}
 	for n := range 3 * maxSeen {
 		w.see(helloHash{byte(n), byte(n >> 8)}, g.seenLimit())
 	}
-	if all := wards * (len(w.seen) + len(w.seenBefore)); all > 2*maxSeenInAll {
+	if all := guests * (len(w.seen) + len(w.seenBefore)); all > 2*maxSeenInAll {
 		t.Errorf("they could have %d remembered", all)
 	}
 }

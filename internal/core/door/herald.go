@@ -89,7 +89,7 @@ func (h *herald) admitted(wish *leg.Wish, hello []byte, gates map[claim.PublicKe
 			open = s.Admits(wish.Proof, hello)
 			gates[s.Gate] = open
 		}
-		if open && (s.Veiled() || !h.Directory.Outranks(s.block, &s.Claim)) {
+		if open && (s.Blinded() || !h.Directory.Outranks(s.block, &s.Claim)) {
 			seats = append(seats, s)
 		}
 	}
@@ -148,14 +148,14 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	h.Note(end, func() Fact { return Fact{Kind: HeraldVisit, Block: seats[0].block} })
 	h.noteTrouble(&wish, seats)
 	var tried []*leg.Leg
-	h.join(end, &junction{width: 1, holds: true, next: func() *strand {
+	h.join(end, &splice{width: 1, holds: true, next: func() *subflow {
 		seats := h.admitted(&wish, hello, gates)
 		h.order(&wish, seats)
 		for _, s := range seats {
 			if over := s.guest.Leg(); over != nil && !slices.Contains(tried, over) {
 				tried, s.askedAt = append(tried, over), cmp.Or(s.askedAt, h.loop.Now())
 				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof}), hello...)
-				return &strand{end: s.guest.Visit(header), judged: func(good bool) { s.judge(good, h.loop.Now()) }}
+				return &subflow{end: s.guest.Visit(header), judged: func(good bool) { s.judge(good, h.loop.Now()) }}
 			}
 		}
 		return nil

@@ -46,7 +46,7 @@ func TestFormerGuardsThatFailGiveUpTheirSeatsFirst(t *testing.T) {
 		r.guest(r.herald, leg.Herald, r.tether(1+n))
 		r.Pass(time.Second)
 		r.fetch(owner, string(rune('a'+n)))
-		if !r.Until(leg.Patience, func() bool { return len(owner.visits) > n }) {
+		if !r.Until(leg.MaxSilence, func() bool { return len(owner.visits) > n }) {
 			t.Fatalf("the honest guard has lost its seat to %d others", 1+n)
 		}
 		r.answer(owner).Close()

@@ -46,10 +46,10 @@ func TestAnEntryWaitsForAReplyThatTakesAnotherWayButNotForEver(t *testing.T) {
 	guard := r.playGuard(1, 0)
 	reader := r.knock("hello")
 	leg.CloseTaken(guard.visits[0])
-	if r.Pass(leg.Patience); reader.Closed() {
+	if r.Pass(leg.MaxSilence); reader.Closed() {
 		t.Error("it does not wait")
 	}
-	if r.Pass(4 * leg.Patience); !reader.Closed() || r.junctions() != 0 {
+	if r.Pass(4 * leg.MaxSilence); !reader.Closed() || r.splices() != 0 {
 		t.Error("it waits for ever")
 	}
 }

@@ -125,7 +125,7 @@ func (r *rig) answer(g *guest) *flow.End {
 	return end
 }
 
-func (r *rig) junctions() int { return r.herald.Stats().Junctions + r.guard.Stats().Junctions }
+func (r *rig) splices() int { return r.herald.Stats().Splices + r.guard.Stats().Splices }
 
 func message(header any, body string) []byte {
 	return slices.Concat(fixed.Append(nil, header), []byte(body))

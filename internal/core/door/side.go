@@ -9,7 +9,7 @@ import (
 // maxLogged is more than a flow takes before it needs credit, so the log has all that a dead one has swallowed.
 const maxLogged = 256 << 10
 
-// hope is what a strand that leads ahead has shown so far.
+// hope is what a subflow that leads ahead has shown so far.
 type hope byte
 
 const (
@@ -18,17 +18,17 @@ const (
 	replied
 )
 
-// strand is one of a junction's flows.
-type strand struct {
+// subflow is one of a splice's flows.
+type subflow struct {
 	end *flow.End
-	// judged, if not nil, is told when the strand is doubted or has replied.
+	// judged, if not nil, is told when the subflow is doubted or has replied.
 	judged   func(good bool)
 	straight bool // it is a guard's flow to an entry
 	hope     hope
 	got      uint64
 }
 
-func (s *strand) judge(verdict hope) {
+func (s *subflow) judge(verdict hope) {
 	if s.hope < verdict {
 		if s.hope = verdict; s.judged != nil {
 			s.judged(verdict == replied)
@@ -36,14 +36,14 @@ func (s *strand) judge(verdict hope) {
 	}
 }
 
-func (s *strand) readable() bool { return s.hope == replied && s.end.Buffered() > 0 }
+func (s *subflow) readable() bool { return s.hope == replied && s.end.Buffered() > 0 }
 
-// side is the strands towards one end, and the bytes that are sent that way.
+// side is the subflows towards one end, and the bytes that are sent that way.
 type side struct {
-	strands []*strand
-	lead    *strand // only it gets bytes
-	total   uint64
-	// While logging, the log has all bytes so far, and another strand can become the lead.
+	subflows []*subflow
+	lead     *subflow // only it gets bytes
+	total    uint64
+	// While logging, the log has all bytes so far, and another subflow can become the lead.
 	logging bool
 	log     []byte
 }
@@ -56,7 +56,7 @@ func (s *side) room() int {
 	case s.logging:
 		return maxLogged - len(s.log)
 	}
-	return flow.MaxRecord // nobody will take them. If they stayed, two junctions could each wait for the other to read
+	return flow.MaxRecord // nobody will take them. If they stayed, two splices could each wait for the other to read
 }
 
 // write may overwrite data.
@@ -72,10 +72,10 @@ func (s *side) write(data []byte) {
 
 func (s *side) stopLogging() { s.logging, s.log = false, nil }
 
-// prune drops the strands that have ended. With drain, a strand stays until all
+// prune drops the subflows that have ended. With drain, a subflow stays until all
 // that came on it has been read.
 func (s *side) prune(drain bool) {
-	s.strands = slices.DeleteFunc(s.strands, func(t *strand) bool {
+	s.subflows = slices.DeleteFunc(s.subflows, func(t *subflow) bool {
 		ended := t.end.Closed() && (!drain || !t.readable())
 		if ended {
 			t.end.Close()
@@ -84,10 +84,10 @@ func (s *side) prune(drain bool) {
 	})
 }
 
-// goesOn reports whether a strand can take the next byte, or has last ones to give.
+// goesOn reports whether a subflow can take the next byte, or has last ones to give.
 func (s *side) goesOn() bool {
 	if s.lead == nil || s.logging {
-		return len(s.strands) > 0
+		return len(s.subflows) > 0
 	}
-	return !s.lead.end.Closed() || slices.ContainsFunc(s.strands, (*strand).readable)
+	return !s.lead.end.Closed() || slices.ContainsFunc(s.subflows, (*subflow).readable)
 }

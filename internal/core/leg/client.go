@@ -27,7 +27,7 @@ type Client struct {
 	run     [8]byte
 	count   uint32
 
-	leg      *berth
+	leg      *serverEnd
 	rtt      sched.Estimator
 	tethers  map[ID]*kept
 	sum      ID
@@ -42,8 +42,8 @@ type Client struct {
 	marks, swept uint64
 }
 
-// berth is a door's end of a leg.
-type berth struct {
+// serverEnd is a door's end of a leg.
+type serverEnd struct {
 	Leg
 	// confirmBy is when the leg is closed if its guest has not spoken; 0 once it has.
 	confirmBy time.Duration
@@ -95,7 +95,7 @@ func (c *Client) Visit(header []byte) *flow.End {
 }
 
 // watch probes the leg if a session is late, and returns when to look again.
-func (b *berth) watch() time.Duration {
+func (b *serverEnd) watch() time.Duration {
 	if b.watched != nil && b.loop.Now() < b.lateAt {
 		return b.lateAt
 	}
@@ -123,10 +123,10 @@ func (c *Client) tend() {
 	if b := c.leg; b != nil {
 		drained, lateAt := c.read(b), b.watch()
 		_, due := b.judge()
-		if b.spoiled {
-			b.send(opSpoiled, nil)
+		if b.failed {
+			b.send(opFailed, nil)
 		}
-		if b.spoiled || drained && b.closed() || b.confirmBy != 0 && now >= b.confirmBy {
+		if b.failed || drained && b.closed() || b.confirmBy != 0 && now >= b.confirmBy {
 			c.hangUp()
 		}
 		next = min(lateAt, due, cmp.Or(b.confirmBy, sched.Never))
@@ -153,7 +153,7 @@ func (c *Client) tend() {
 }
 
 // read obeys a leg's orders, and reports whether it got to the end of them.
-func (c *Client) read(b *berth) bool {
+func (c *Client) read(b *serverEnd) bool {
 	for {
 		if c.put != nil {
 			// Only a herald checks a signature. A guard takes a turn now and then, to let others run.
@@ -221,8 +221,8 @@ func (c *Client) keep(t *Tether) {
 		c.tethers[id] = &kept{tether: t, drop: drop, putAt: c.marks}
 		c.sum.toggle(id)
 		h.tethers++
-		if h.Seated != nil {
-			h.Seated(c, t)
+		if h.Noted != nil {
+			h.Noted(c, t)
 		}
 	}
 }

@@ -52,7 +52,7 @@ func NewDialer(config DialerConfig) *Dialer {
 		Work: sched.NewGate(config.Loop, workGap, workBurst), OwnWork: sched.NewGate(config.Loop, workGap, workBurst),
 		spare: sched.NewGate(config.Loop, spareGap, spareBurst), urgent: sched.NewGate(config.Loop, workGap, workBurst),
 	}
-	d.spare.Within = Patience
+	d.spare.Within = MaxSilence
 	return d
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// drawGap is how long a team with no hope waits before it draws another
+	// drawGap is how long a set with no hope waits before it draws another
 	// door. It doubles while the doors have routes and fail all the same.
 	drawGap = time.Second
 	// A draw behind one friend is from at least this many doors.
@@ -19,7 +19,7 @@ const (
 )
 
 // fill draws for one vacant place, and reports whether it did.
-func (t *Team) fill() bool {
+func (t *DoorSet) fill() bool {
 	doors := t.t.census.Doors()
 	if t.Local || len(t.members) >= MaxMembers || t.triedAt == doors {
 		return false
@@ -51,7 +51,7 @@ func (t *Team) fill() bool {
 }
 
 // rescue draws another member when none has any hope, and returns when to look again.
-func (t *Team) rescue() time.Duration {
+func (t *DoorSet) rescue() time.Duration {
 	now := t.t.d.Loop.Now()
 	if slices.ContainsFunc(t.members, (*Member).Sound) {
 		t.draws = 0
@@ -61,7 +61,7 @@ func (t *Team) rescue() time.Duration {
 		return sched.Never
 	}
 	if t.drawAt == 0 {
-		t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*Patience)
+		t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*MaxSilence)
 	}
 	if now < t.drawAt {
 		return t.drawAt
@@ -88,16 +88,16 @@ func (t *Team) rescue() time.Duration {
 			t.draw(t.behind(best))
 		}
 	} else if self := t.t.d.Self; !slices.ContainsFunc(t.members, func(m *Member) bool { return m.door == self }) && (t.Role == Entry || len(t.t.only) == 0) {
-		t.add(Seat{Door: self, Via: Anyone}) // there is nobody else to hide behind
+		t.add(Choice{Door: self, Via: Anyone}) // there is nobody else to hide behind
 	}
 	if len(failing) > 0 {
 		t.draws++
 	}
-	t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*Patience)
+	t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*MaxSilence)
 	return t.drawAt
 }
 
-func (t *Team) makeRoom() {
+func (t *DoorSet) makeRoom() {
 	if len(t.members) == MaxMembers {
 		oldest := t.members[MaxMembers/2] // of those that were added
 		t.remove(func(m *Member) bool { return m == oldest })
@@ -106,7 +106,7 @@ func (t *Team) makeRoom() {
 
 // aside returns the nearest doors that the best-ranked friend leads on to,
 // although it is not the best way to them. A friend that lures flows is that to all.
-func (t *Team) aside(pool []route.Door, rank func(route.Friend) int) (doors []route.Door) {
+func (t *DoorSet) aside(pool []route.Door, rank func(route.Friend) int) (doors []route.Door) {
 	for _, d := range pool {
 		for f := range route.Friend(route.MaxFriends) {
 			if !d.Behind(f) || t.Role == Guard && !t.t.allows(f) {
@@ -123,9 +123,9 @@ func (t *Team) aside(pool []route.Door, rank func(route.Friend) int) (doors []ro
 	return doors
 }
 
-// unused returns the other routers' doors that neither team has, nearest first.
+// unused returns the other routers' doors that neither set has, nearest first.
 // Each one's Via is the first hop that a leg to it would take.
-func (t *Team) unused() (doors []route.Door) {
+func (t *DoorSet) unused() (doors []route.Door) {
 	members := slices.Concat(t.t.Guards.members, t.t.Entries.members)
 	for _, d := range t.t.census.Pool() {
 		if d.Address == t.t.d.Self || slices.ContainsFunc(members, func(m *Member) bool { return m.door == d.Address }) {
@@ -143,12 +143,12 @@ func (t *Team) unused() (doors []route.Door) {
 	return doors
 }
 
-func (t *Team) behind(friend route.Friend) []route.Door {
+func (t *DoorSet) behind(friend route.Friend) []route.Door {
 	return t.choice(func(d route.Door) bool { return friend == Anyone || d.Via == friend })
 }
 
 // choice returns the near doors that suit, or the nearest few if those are too few.
-func (t *Team) choice(suits func(route.Door) bool) []route.Door {
+func (t *DoorSet) choice(suits func(route.Door) bool) []route.Door {
 	near := t.t.census.Near(t.Share)
 	doors := slices.DeleteFunc(t.unused(), func(d route.Door) bool { return !suits(d) })
 	// A friend's own door would see both who we are and what we do.
@@ -163,7 +163,7 @@ func (t *Team) choice(suits func(route.Door) bool) []route.Door {
 	return census.Thin(doors[:within], 2)
 }
 
-func (t *Team) draw(doors []route.Door) bool {
+func (t *DoorSet) draw(doors []route.Door) bool {
 	if len(doors) == 0 {
 		return false
 	}
@@ -174,7 +174,7 @@ func (t *Team) draw(doors []route.Door) bool {
 	if len(t.members) == 0 && t.Role == Guard && t.First == (claim.Address{}) {
 		t.chooseBy = t.t.d.Loop.Now() + 2*drawGap
 	}
-	t.add(Seat{d.Address, d.Via, t.t.census.Doors()})
+	t.add(Choice{d.Address, d.Via, t.t.census.Doors()})
 	t.t.stored()
 	return true
 }

@@ -58,7 +58,7 @@ type Guest struct {
 	index int // in the dialer's list for that door
 	hello hello
 
-	line   *line
+	end    *clientEnd
 	ledger ledger
 	rtt    sched.Estimator
 	lag    time.Duration // of the last leg that was timed
@@ -92,7 +92,7 @@ func (g *Guest) Wake() { g.d.Loop.Wake(&g.task) }
 
 // Leg returns the leg if it works, or nil.
 func (g *Guest) Leg() *Leg {
-	if l := g.line; l != nil && l.stage == working && !l.closed() {
+	if l := g.end; l != nil && l.stage == working && !l.closed() {
 		return &l.Leg
 	}
 	return nil
@@ -100,7 +100,7 @@ func (g *Guest) Leg() *Leg {
 
 // Call has the door pass a hello or a record on. The guest must be Up.
 func (g *Guest) Call(call *Call, body []byte) *flow.End {
-	return g.line.Branch(append(fixed.Append(nil, call), body...))
+	return g.end.Branch(append(fixed.Append(nil, call), body...))
 }
 
 // Keeps reports whether l is or was one of the guest's legs.
@@ -112,13 +112,13 @@ func (g *Guest) Up() bool { return g.Leg() != nil }
 // Sound reports whether the guest is up and not held down.
 func (g *Guest) Sound() bool { return g.now() >= g.score.heldUntil && g.Up() }
 
-func (g *Guest) late() bool { return g.line != nil && g.line.late() }
+func (g *Guest) late() bool { return g.end != nil && g.end.late() }
 
 // RoundTrip returns the mean time that the door has lately taken to answer.
 func (g *Guest) RoundTrip() time.Duration { return g.rtt.Mean() }
 
 // LastTrip returns how long the leg's last probe took, without the padding. The guest must be Up.
-func (g *Guest) LastTrip() time.Duration { return g.line.answer.trip }
+func (g *Guest) LastTrip() time.Duration { return g.end.answer.trip }
 
 // Probe tests the leg, if there is one.
 func (g *Guest) Probe() {
@@ -148,7 +148,7 @@ func (g *Guest) Vouches(then time.Duration) (damning bool, next time.Duration) {
 // Hopeful reports whether nothing yet speaks against the guest: it has a leg,
 // or is opening one, and is not held down.
 func (g *Guest) Hopeful() bool {
-	l := g.line
+	l := g.end
 	return l != nil && !l.closed() && g.now() >= g.score.heldUntil && (l.stage == working || g.score.strays == 0)
 }
 
@@ -170,7 +170,7 @@ func (g *Guest) Convict() {
 
 // Close tells the door to forget the guest's tethers, if it can be told, and ends the leg.
 func (g *Guest) Close() {
-	if l := g.line; l != nil && l.stage != greeting {
+	if l := g.end; l != nil && l.stage != greeting {
 		l.send(opMark, nil)
 		l.send(opSweep, nil)
 	}
@@ -187,9 +187,9 @@ func (g *Guest) HangUp() {
 }
 
 func (g *Guest) drop() {
-	if g.line != nil {
-		g.line.close()
-		g.line = nil
+	if g.end != nil {
+		g.end.close()
+		g.end = nil
 	}
 }
 
@@ -201,11 +201,11 @@ func (g *Guest) run() {
 	if s := &g.score; s.faults+s.strays > 0 && now >= s.heldUntil+memory {
 		s.faults, s.strays, s.pages = 0, 0, false
 	}
-	if g.line != nil {
-		next = g.tend(g.line)
+	if g.end != nil {
+		next = g.tend(g.end)
 	}
 	next = min(next, g.open(), g.keepAlive())
-	if l := g.line; l != nil && l.stage != greeting && (g.Complete == nil || g.Complete()) {
+	if l := g.end; l != nil && l.stage != greeting && (g.Complete == nil || g.Complete()) {
 		g.ledger.send(&l.Leg)
 	}
 	if now < g.score.heldUntil {

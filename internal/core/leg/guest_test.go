@@ -14,7 +14,7 @@ func TestASilentBranchIsClosedAsLateAsAnyOther(t *testing.T) {
 	g := r.guest(1)
 	r.pass(time.Second)
 	branch, began := r.host.clients[g.hello.Guest].leg.channel.End.Branch(), r.Loop.Now()
-	if virtual.Until(r.Loop, time.Minute, branch.Closed); r.Loop.Now()-began != Patience+g.lag {
+	if virtual.Until(r.Loop, time.Minute, branch.Closed); r.Loop.Now()-began != MaxSilence+g.lag {
 		t.Errorf("it is closed after %v, on a leg that is padded by %v", r.Loop.Now()-began, g.lag)
 	}
 }

@@ -27,8 +27,8 @@ type HostConfig struct {
 	Radius func(Role) time.Duration
 	// Put takes a new tether, and returns how to drop it. It returns nil for one that is invalid.
 	Put func(c *Client, id ID, t *Tether) (drop func())
-	// Seated, if not nil, is told of each tether when it comes, and when its guest has a new leg.
-	Seated func(c *Client, t *Tether)
+	// Noted, if not nil, is told of each tether when it comes, and when its guest has a new leg.
+	Noted func(c *Client, t *Tether)
 	// Call takes each session that a guest starts.
 	Call func(c *Client, end *flow.End, header []byte)
 }
@@ -72,20 +72,20 @@ func (h *Host) Welcome(over *channel.Channel, message []byte) bool {
 	over.End.Gauge()
 	over.Send(fixed.Append(nil, &w))
 
-	b := &berth{Leg: Leg{loop: h.Loop, source: h.Source, channel: over, secret: m.Secret, counts: h.Counts}}
+	b := &serverEnd{Leg: Leg{loop: h.Loop, source: h.Source, channel: over, secret: m.Secret, counts: h.Counts}}
 	if c == nil || c.run == m.Run && m.Count > c.count {
-		b.confirmBy = h.Loop.Now() + 2*Patience
-		h.seat(b, &m)
+		b.confirmBy = h.Loop.Now() + 2*MaxSilence
+		h.admit(b, &m)
 		return true
 	}
-	h.seatOnceHeard(b, &m)
+	h.admitOnceHeard(b, &m)
 	return true
 }
 
-// seatOnceHeard is for a hello that may be a replay, which must not take a leg's
+// admitOnceHeard is for a hello that may be a replay, which must not take a leg's
 // place. Only the guest can send a record after it.
-func (h *Host) seatOnceHeard(b *berth, m *hello) {
-	over, waiting, expires := b.channel, &sched.Task{}, h.Loop.Now()+2*Patience
+func (h *Host) admitOnceHeard(b *serverEnd, m *hello) {
+	over, waiting, expires := b.channel, &sched.Task{}, h.Loop.Now()+2*MaxSilence
 	over.End.OnBranch = func(end *flow.End) {
 		waiting.Run()
 		if b.task == nil {
@@ -98,7 +98,7 @@ func (h *Host) seatOnceHeard(b *berth, m *hello) {
 		if _, spoke := over.Next(); spoke {
 			waiting.Run = func() {}
 			h.Loop.At(waiting, sched.Never)
-			h.seat(b, m)
+			h.admit(b, m)
 		} else if over.End.Closed() || h.Loop.Now() >= expires {
 			over.End.Close()
 			h.Loop.At(waiting, sched.Never)
@@ -108,7 +108,7 @@ func (h *Host) seatOnceHeard(b *berth, m *hello) {
 	h.Loop.At(waiting, expires)
 }
 
-func (h *Host) seat(b *berth, m *hello) {
+func (h *Host) admit(b *serverEnd, m *hello) {
 	c := h.clients[m.Guest]
 	if c == nil {
 		h.makeRoom()
@@ -124,9 +124,9 @@ func (h *Host) seat(b *berth, m *hello) {
 	b.task, b.rtt = &c.task, &c.rtt
 	b.listen(func(end *flow.End, header []byte) { h.Call(c, end, header) })
 	b.channel.End.Watch(&c.task)
-	if h.Seated != nil {
+	if h.Noted != nil {
 		for _, id := range sortedIDs(c.tethers) {
-			h.Seated(c, c.tethers[id].tether)
+			h.Noted(c, c.tethers[id].tether)
 		}
 	}
 }

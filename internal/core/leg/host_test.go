@@ -135,11 +135,11 @@ func TestAReplayedHelloDoesNotTakeALegOver(t *testing.T) {
 	r.pass(time.Second)
 	g.HangUp()
 	r.pass(time.Second)
-	before := g.line
+	before := g.end
 	for _, hello := range r.hellos[:2] {
 		r.Open(r.Self, flow.Options{}).WriteRecord(slices.Clone(hello))
 	}
-	if r.pass(5 * time.Minute); g.line != before || !g.Up() {
+	if r.pass(5 * time.Minute); g.end != before || !g.Up() {
 		t.Error("the leg was replaced")
 	}
 }
@@ -150,7 +150,7 @@ func TestPaddingPutsAGuestAtTheRadius(t *testing.T) {
 		r.radius, r.delay = 200*time.Millisecond, delay
 		g := r.guest(1)
 		g.Wait = 7 * time.Millisecond
-		if r.pass(time.Second); (g.line.channel.End.Lagging() + delay - 207*time.Millisecond).Abs() > 2*time.Millisecond {
+		if r.pass(time.Second); (g.end.channel.End.Lagging() + delay - 207*time.Millisecond).Abs() > 2*time.Millisecond {
 			t.Errorf("a guest %v away is padded by %v", delay, g.lag)
 		}
 		r.host.Announce(Guard, 300*time.Millisecond)
@@ -230,13 +230,13 @@ func TestADoorCannotTellThatTwoGuestsShareARouter(t *testing.T) {
 func TestOnlyTheKeyBehindANameCanTetherIt(t *testing.T) {
 	serving := claim.ServingKey{2}
 	c := claim.BlockKey{1}.Sign(claim.NetworkNamed("test"), 1, serving)
-	veil := claim.Secret{3}.Signer(VeilKey, &c)
+	blind := claim.Secret{3}.Signer(BlindKey, &c)
 	for _, test := range []struct {
 		tether      Tether
 		right, fake claim.Signer
 	}{
-		{Tether{Claim: c, Gate: veil.Public()}, claim.NewSigner(serving), veil},
-		{Tether{Gate: veil.Public()}, veil, claim.NewSigner(serving)},
+		{Tether{Claim: c, Gate: blind.Public()}, claim.NewSigner(serving), blind},
+		{Tether{Gate: blind.Public()}, blind, claim.NewSigner(serving)},
 	} {
 		good, forged := test.tether, test.tether
 		good.Sign(test.right)
@@ -244,7 +244,7 @@ func TestOnlyTheKeyBehindANameCanTetherIt(t *testing.T) {
 		moved := good
 		moved.Herald[0]++
 		if !good.Verify() || forged.Verify() || moved.Verify() {
-			t.Errorf("veiled %v: %v %v %v", good.Veiled(), good.Verify(), forged.Verify(), moved.Verify())
+			t.Errorf("blinded %v: %v %v %v", good.Blinded(), good.Verify(), forged.Verify(), moved.Verify())
 		}
 	}
 }
@@ -259,7 +259,7 @@ func FuzzOrders(f *testing.F) {
 		r.pass(time.Second)
 		for _, record := range [][]byte{first, second, third} {
 			record = record[:min(len(record), channel.MaxPayload-2*headerUnit)]
-			l := g.line
+			l := g.end
 			l.channel.Send(slices.Clone(record))
 			l.Branch(record)
 			l.channel.End.Branch().WriteRecord(slices.Clone(record))

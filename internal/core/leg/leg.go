@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// Patience is how long anything that was asked for may take. A flow that
+	// MaxSilence is how long anything that was asked for may take. A flow that
 	// breaks is closed, so only a slow mesh or a router that swallows flows is silent.
-	Patience = 30 * time.Second
+	MaxSilence = 30 * time.Second
 	// leastTimeout keeps one lost packet from making an answer late.
 	leastTimeout = 700 * time.Millisecond
 	// Headers are padded to a multiple of this, so their length says little.
@@ -37,12 +37,12 @@ type Leg struct {
 
 	counts *Counts
 
-	probe   *probe // at most one is under way
-	pings   byte   // numbers them
-	answer  answer
-	spoiled bool         // it loses branches
-	pages   sched.Budget // for ProbePage
-	heard   bool         // an authentic record has come
+	probe  *probe // at most one is under way
+	pings  byte   // numbers them
+	answer answer
+	failed bool         // it loses branches
+	pages  sched.Budget // for ProbePage
+	heard  bool         // an authentic record has come
 }
 
 // Each branch has its own key, which seals one header.
@@ -101,7 +101,7 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 // Await gives a flow's first record to then, or closes the flow if none comes.
 // The record lasts only as long as one from flow.End.ReadRecord.
 func Await(loop *sched.Loop, end *flow.End, then func(record []byte)) {
-	task, expires := &sched.Task{}, loop.Now()+end.Lagging()+Patience
+	task, expires := &sched.Task{}, loop.Now()+end.Lagging()+MaxSilence
 	task.Run = func() {
 		record, ok := end.ReadRecord()
 		if !ok && !end.Closed() && loop.Now() < expires {

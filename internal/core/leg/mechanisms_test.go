@@ -29,7 +29,7 @@ func TestAReplayedHelloOfAForgottenGuestKeepsNoPlace(t *testing.T) {
 	r.pass(time.Second)
 	replay := r.Open(r.Self, flow.Options{})
 	replay.WriteRecord(slices.Clone(r.hellos[0]))
-	if r.pass(3 * Patience); r.host.Guests() != 0 || !replay.Closed() {
+	if r.pass(3 * MaxSilence); r.host.Guests() != 0 || !replay.Closed() {
 		t.Error("the door keeps it")
 	}
 }
@@ -55,7 +55,7 @@ func TestALegThatSwallowsEverythingIsLeftAfterHalfAMinute(t *testing.T) {
 	far.OnBranch = swallow
 	far.Watch(&sched.Task{Run: func() {}})
 	g.Probe()
-	if r.pass(Patience - time.Second); g.hello.Count != 1 {
+	if r.pass(MaxSilence - time.Second); g.hello.Count != 1 {
 		t.Error("time alone has condemned it early")
 	}
 	if r.pass(5 * time.Second); g.hello.Count != 2 || !g.Up() {
@@ -82,7 +82,7 @@ func TestAPageProbeThatTricklesThroughAQueueCondemnsNothing(t *testing.T) {
 	near, echo := r.Flows.Pipe()
 	far.OnBranch = func(end *flow.End) { queued = end; accept(echo) }
 	g.Leg().ProbePage()
-	for buf := make([]byte, shortProbe); r.Loop.Now() < Patience; r.pass(time.Second) {
+	for buf := make([]byte, shortProbe); r.Loop.Now() < MaxSilence; r.pass(time.Second) {
 		queued.Pass(near)
 		r.pass(250 * time.Millisecond)
 		queued.Write(buf[:near.Read(buf)])
@@ -173,7 +173,7 @@ func TestLegsThatCanWaitAreOpenedAgainSlowly(t *testing.T) {
 	}
 	r.pass(time.Second)
 	early := r.host.Guests()
-	if r.pass(Patience); early > len(guests)/4 || r.host.Guests() != len(guests) {
+	if r.pass(MaxSilence); early > len(guests)/4 || r.host.Guests() != len(guests) {
 		t.Errorf("%d legs are back in a second, and %d in the end", early, r.host.Guests())
 	}
 }

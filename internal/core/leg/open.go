@@ -37,7 +37,7 @@ func (g *Guest) way(r route.Route) (options flow.Options, ok bool) {
 
 // wanted reports whether a leg should be opened, or opened again, and whether that can wait.
 func (g *Guest) wanted(r route.Route, options flow.Options) (wanted, spare bool) {
-	l := g.line
+	l := g.end
 	switch {
 	case l == nil && g.Urgent != nil && g.d.urgent.Crowded():
 		// While many legs wait, each block gets one before any gets a second.
@@ -79,11 +79,11 @@ func (g *Guest) open() time.Duration {
 		end.Close()
 		return sched.Never
 	}
-	l := &line{
+	l := &clientEnd{
 		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, secret: h.Secret, task: &g.task, rtt: &g.rtt, counts: &d.Counts},
 		opened: g.now(), metric: r.Metric, options: options,
 	}
-	g.line = l
+	g.end = l
 	l.listen(func(end *flow.End, header []byte) {
 		if g.Visit == nil || g.closed {
 			end.Close()

@@ -46,7 +46,7 @@ func (l *Leg) Probe() {
 
 // ProbePage tests whether the leg carries a whole page. Call it when a session was answered and then fell silent.
 func (l *Leg) ProbePage() {
-	if allowed := l.pages.Take(l.loop.Now(), Patience/2, 1); allowed {
+	if allowed := l.pages.Take(l.loop.Now(), MaxSilence/2, 1); allowed {
 		if p := l.probe; p != nil && p.size == shortProbe {
 			p.size += pageProbe
 			p.end.Write(make([]byte, pageProbe))
@@ -66,7 +66,7 @@ func (l *Leg) start(size int) {
 
 // echo answers the other end's probe.
 func (l *Leg) echo(end *flow.End) {
-	task, expires := &sched.Task{}, l.loop.Now()+4*Patience
+	task, expires := &sched.Task{}, l.loop.Now()+4*MaxSilence
 	task.Run = func() {
 		end.Pass(end)
 		l.loop.At(task, expires)
@@ -86,8 +86,8 @@ func (l *Leg) late() bool { return l.probe != nil && l.probe.pings > 0 }
 func (l *Leg) stalled() bool { return l.late() && l.probe.got >= shortProbe }
 
 func (l *Leg) condemn() {
-	if !l.spoiled {
-		l.spoiled = true
+	if !l.failed {
+		l.failed = true
 		l.counts.Condemned++
 		l.loop.Wake(l.task)
 	}
@@ -114,7 +114,7 @@ func (l *Leg) ponged(number []byte) {
 // judge follows the probe. It reports whether its first bytes have just come back, and when to look again.
 func (l *Leg) judge() (answered bool, next time.Duration) {
 	p, now := l.probe, l.loop.Now()
-	if p == nil || l.spoiled {
+	if p == nil || l.failed {
 		return false, sched.Never
 	}
 	if p.end.Buffered() > 0 {
@@ -129,7 +129,7 @@ func (l *Leg) judge() (answered bool, next time.Duration) {
 			l.rtt.Observe(now - p.sent)
 		}
 		p.got, p.moved, p.pings = p.got+len(back), now, 0
-		if p.got >= p.size || p.got >= shortProbe && now >= p.sent+Patience {
+		if p.got >= p.size || p.got >= shortProbe && now >= p.sent+MaxSilence {
 			p.end.Close()
 			l.probe = nil
 			return answered, sched.Never
@@ -142,10 +142,10 @@ func (l *Leg) judge() (answered bool, next time.Duration) {
 	switch {
 	case now < overdue:
 		return answered, overdue
-	case now >= overdue+Patience:
+	case now >= overdue+MaxSilence:
 		l.condemn()
 	case !l.late():
 		l.ping()
 	}
-	return answered, overdue + Patience
+	return answered, overdue + MaxSilence
 }

@@ -31,22 +31,22 @@ func TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn(t *testing.T) {
 		}, 0, time.Minute},
 	} {
 		m := solo.New(t)
-		var seats []leg.Seat
+		var seats []leg.Choice
 		for range 3 {
-			seats = append(seats, leg.Seat{Door: m.Stub().Address, Pool: 3})
+			seats = append(seats, leg.Choice{Door: m.Stub().Address, Pool: 3})
 		}
 		own, _ := claim.NewDoor(solo.Network, [32]byte{1})
 		dialer := m.Open(own, (*flow.End).Close)
 		m.Settle()
-		guards := leg.TeamConfig{Options: leg.Options{Role: leg.Guard, Keepalive: time.Hour}, Seats: append(seats, leg.Seat{Door: dialer.Self, Via: leg.Anyone, Pool: 3})}
-		teams := leg.NewTeams(dialer, m.Census, [32]byte{}, guards, leg.TeamConfig{Local: true, Options: leg.Options{Keepalive: time.Hour}}, func() {})
-		teams.OnUsable = func() {}
-		doomed := teams.Guards.Members()[c.doomed]
+		guards := leg.DoorSetConfig{Options: leg.Options{Role: leg.Guard, Keepalive: time.Hour}, Choices: append(seats, leg.Choice{Door: dialer.Self, Via: leg.Anyone, Pool: 3})}
+		sets := leg.NewDoorSets(dialer, m.Census, [32]byte{}, guards, leg.DoorSetConfig{Local: true, Options: leg.Options{Keepalive: time.Hour}}, func() {})
+		sets.OnUsable = func() {}
+		doomed := sets.Guards.Members()[c.doomed]
 		c.change(m, doomed)
 		for began := m.Loop.Now(); ; m.Pass(max(c.until/100, time.Second)) {
 			m.Settle()
-			teams.Review()
-			age, kept := m.Loop.Now()-began, slices.Contains(teams.Guards.Members(), doomed)
+			sets.Review()
+			age, kept := m.Loop.Now()-began, slices.Contains(sets.Guards.Members(), doomed)
 			if kept && age > c.until || !kept && age < c.kept {
 				t.Fatalf("%s: kept after %v: %v", name, age, kept)
 			}

@@ -4,7 +4,7 @@
 //
 // All of them speak one protocol. A guest keeps a set of tethers at the door,
 // and either side starts a session as a branch of the leg. Guest is one end
-// and Host the other. Team chooses the doors that a router's own legs go to.
+// and Host the other. DoorSet chooses the doors that a router's own legs go to.
 package leg
 
 import (
@@ -61,12 +61,12 @@ type welcome struct {
 
 // The first byte of each later record on a leg. Others are ignored.
 const (
-	opPing    byte = iota // with a number (1 byte)
-	opPong                // answers a ping, with its number
-	opSpoiled             // from the door: this leg loses branches, so take another path
-	opPut                 // keep this Tether
-	opDrop                // forget the tether with this ID
-	opMark                // forget every tether that is not put between this and the next opSweep
+	opPing   byte = iota // with a number (1 byte)
+	opPong               // answers a ping, with its number
+	opFailed             // from the door: this leg loses branches, so take another path
+	opPut                // keep this Tether
+	opDrop               // forget the tether with this ID
+	opMark               // forget every tether that is not put between this and the next opSweep
 	opSweep
 	opRadius // from the door: its radius is now this many milliseconds (2 bytes)
 	opRepeat // from the door: some tethers had no room, so put them all again
@@ -84,8 +84,8 @@ type Name [16]byte
 // OpenName is the name of a claim. Whoever has the directory can work it out.
 func OpenName(c *claim.Claim) Name { return nameOf("wick open name 1\x00", c[:]) }
 
-// VeiledName is the name that goes with a key which only a link can give.
-func VeiledName(key claim.PublicKey) Name { return nameOf("wick veiled name 1\x00", key[:]) }
+// BlindedName is the name that goes with a key which only a link can give.
+func BlindedName(key claim.PublicKey) Name { return nameOf("wick blinded name 1\x00", key[:]) }
 
 func nameOf(label string, of []byte) Name {
 	sum := sha256.Sum256(append([]byte(label), of...))
@@ -101,14 +101,14 @@ func (n Name) Target() claim.Address { return claim.Address(n[:]) }
 // Purposes of the keys that an unlisted block's secret gives. They differ, so
 // that a named herald cannot recognise the block at a fallback herald.
 const (
-	GateKey = "wick gate key 1"
-	VeilKey = "wick veil key 1"
+	GateKey  = "wick gate key 1"
+	BlindKey = "wick blind key 1"
 )
 
 // Tether is a holder's request that one door herald its block.
 type Tether struct {
 	Herald claim.Address
-	// Claim is zero if the tether is veiled: the herald must not learn the block.
+	// Claim is zero if the tether is blinded: the herald must not learn the block.
 	Claim claim.Claim
 	// Gate checks hellos; see Visit. It is zero for a public block.
 	Gate   claim.PublicKey
@@ -124,16 +124,16 @@ func (t *Tether) signed() []byte {
 	return raw[:len(raw)-len(t.Proof)]
 }
 
-// Veiled reports whether t has no claim.
-func (t *Tether) Veiled() bool { return t.Claim == claim.Claim{} }
+// Blinded reports whether t has no claim.
+func (t *Tether) Blinded() bool { return t.Claim == claim.Claim{} }
 
-// Sign sets t's proof. The key is the claim's serving key, or for a veiled tether its gate's.
+// Sign sets t's proof. The key is the claim's serving key, or for a blinded tether its gate's.
 func (t *Tether) Sign(key claim.Signer) { t.Proof = key.Sign(tetherLabel, t.signed()) }
 
 // Verify reports whether t was made by the holder of the key that its name stands for.
 func (t *Tether) Verify() bool {
 	key := t.Claim.Serving()
-	if t.Veiled() {
+	if t.Blinded() {
 		key = t.Gate
 	}
 	return key.Signed(t.Proof, tetherLabel, t.signed())
@@ -141,8 +141,8 @@ func (t *Tether) Verify() bool {
 
 // Name returns what readers ask for.
 func (t *Tether) Name() Name {
-	if t.Veiled() {
-		return VeiledName(t.Gate)
+	if t.Blinded() {
+		return BlindedName(t.Gate)
 	}
 	return OpenName(&t.Claim)
 }

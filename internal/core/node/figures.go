@@ -36,7 +36,7 @@ func (n *Node) Counts() Counts {
 func (n *Node) HeldBack() time.Duration { return n.sessions.Counts.HeldBack }
 
 // StoredDoors reads the guards and entries from what Config.Save was given, each in order of preference.
-func StoredDoors(raw []byte) (guards, entries []leg.Seat, err error) {
+func StoredDoors(raw []byte) (guards, entries []leg.Choice, err error) {
 	s, err := decodeState(raw)
 	return s.guards, s.entries, err
 }

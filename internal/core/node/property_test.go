@@ -317,7 +317,7 @@ func (s *storm) mustGoIdle() {
 			if r.node == nil {
 				continue
 			}
-			if status, flows := r.node.Status(), s.spies[r].count(); status.Streams+status.QueuedBytes+status.Duties.Junctions+flows > 0 || status.Malformed > 0 {
+			if status, flows := r.node.Status(), s.spies[r].count(); status.Streams+status.QueuedBytes+status.Duties.Splices+flows > 0 || status.Malformed > 0 {
 				left = fmt.Sprintf("router %d is left with %d sessions' flows and %+v", r.number, flows, status)
 			}
 		}
@@ -344,7 +344,7 @@ func (s *storm) mustHaveBeenRight() {
 	}
 }
 
-// spy follows the flows that carry sessions on one router's links: every session has a branch, and a junction for each open.
+// spy follows the flows that carry sessions on one router's links: every session has a branch, and a splice for each open.
 type spy struct {
 	tunnel.Handler
 	storm    *storm

@@ -36,7 +36,7 @@ func (n *Node) review() {
 	next := n.census.Review(n.caughtUp)
 	n.door.Need(n.owner.NamesOwnDoor())
 	doorAt := n.door.Review()
-	n.teams.Review()
+	n.sets.Review()
 	stats := n.table.Stats()
 	if seen := (doorsSeen{n.caughtUp, n.census.Settled(), n.census.Partial(), stats.Doors, len(n.census.Known), stats.Repairing}); seen != n.blocksSaw {
 		n.blocksSaw = seen

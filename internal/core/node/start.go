@@ -70,7 +70,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	n.loop.Advance(now)
 	n.reviewing.Run = n.review
 	n.saving.Run = func() {
-		config.Save((&state{n.door.WasOpen, n.door.Number, n.teams.Guards.Stored(), n.teams.Entries.Stored(), n.census.Memory}).encode())
+		config.Save((&state{n.door.WasOpen, n.door.Number, n.sets.Guards.Stored(), n.sets.Entries.Stored(), n.census.Memory}).encode())
 	}
 	n.startLinks(&config)
 	if err := n.startDoor(&config, &stored); err != nil {
@@ -168,24 +168,24 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 		secret := rand.New(rand.NewChaCha8(claim.Derive(c.Secret, "wick wait 2", []byte{byte(role)})))
 		return leg.Options{Role: role, Wait: time.Duration(secret.Float64() * float64(max(p.Wait, 0))), Unpadded: p.NoPad, Keepalive: p.Keepalive}
 	}
-	guards := leg.TeamConfig{Options: options(leg.Guard), Share: p.GuardPool, First: p.FirstGuard, Seats: stored.guards}
+	guards := leg.DoorSetConfig{Options: options(leg.Guard), Share: p.GuardPool, First: p.FirstGuard, Choices: stored.guards}
 	guards.Complete = func() bool { return n.owner.Complete() }
 	guards.Visit = func(end *flow.End, over *leg.Leg, header []byte) { n.owner.Visit(end, over, header) }
-	entries := leg.TeamConfig{Options: options(leg.Entry), Share: p.EntryPool, Local: p.NoEntry, Seats: stored.entries}
+	entries := leg.DoorSetConfig{Options: options(leg.Entry), Share: p.EntryPool, Local: p.NoEntry, Choices: stored.entries}
 	entries.Unpadded = p.NoPad || p.NoEntry
-	n.teams = leg.NewTeams(n.dialer, n.census, c.Secret, guards, entries, n.saveSoon)
+	n.sets = leg.NewDoorSets(n.dialer, n.census, c.Secret, guards, entries, n.saveSoon)
 
 	n.owner = owner.New(owner.Config{
 		Policy:  owner.Policy{Heralds: p.Heralds, Keepalive: p.Keepalive, SelfTest: p.SelfTest, Draw: p.Draw, PostAt: p.PostAt, NoHome: p.NoHome},
-		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, Teams: n.teams, Census: n.census,
+		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, DoorSets: n.sets, Census: n.census,
 		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed,
 	})
 	n.reader = reader.New(reader.Config{
-		Dialer: n.dialer, Census: n.census, Teams: n.teams, ByHerald: p.ByHerald, Holds: n.owner.Holds, Moved: n.sessions.RetryAll,
+		Dialer: n.dialer, Census: n.census, DoorSets: n.sets, ByHerald: p.ByHerald, Holds: n.owner.Holds, Moved: n.sessions.RetryAll,
 	})
-	n.teams.Entries.OnChange = n.reader.EntriesChanged
-	n.teams.Guards.OnChange = n.owner.GuardsChanged
-	n.teams.OnUsable = n.sessions.RetryAll
+	n.sets.Entries.OnChange = n.reader.EntriesChanged
+	n.sets.Guards.OnChange = n.owner.GuardsChanged
+	n.sets.OnUsable = n.sessions.RetryAll
 }
 
 // lookup gives no claim until the router has caught up, since it may have been replaced.

@@ -16,7 +16,7 @@ import (
 type state struct {
 	doorOpen        bool
 	doorNumber      uint32
-	guards, entries []leg.Seat
+	guards, entries []leg.Choice
 	memory          census.Memory
 }
 
@@ -33,7 +33,7 @@ type (
 		Entries, Rounds uint8
 		Known           uint16
 	}
-	storedSeat struct {
+	storedChoice struct {
 		Door claim.Address
 		Pool uint32
 		Via  int8
@@ -56,9 +56,9 @@ var ErrDamagedState = errors.New("the stored guards and entries are damaged")
 func (s *state) encode() []byte {
 	out := fixed.Append(nil, &stateHeader{stateMagic, stateVersion, s.doorOpen, uint8(len(s.guards))})
 	out = fixed.Append(out, &stateCounts{uint8(len(s.entries)), s.memory.Rounds, uint16(len(s.memory.Known))})
-	for _, seats := range [][]leg.Seat{s.guards, s.entries} {
-		for _, seat := range seats {
-			out = fixed.Append(out, &storedSeat{seat.Door, uint32(seat.Pool), int8(seat.Via)})
+	for _, choices := range [][]leg.Choice{s.guards, s.entries} {
+		for _, choice := range choices {
+			out = fixed.Append(out, &storedChoice{choice.Door, uint32(choice.Pool), int8(choice.Via)})
 		}
 	}
 	for _, k := range s.memory.Known {
@@ -93,27 +93,27 @@ func decodeState(raw []byte) (s state, err error) {
 	}
 
 	s.doorOpen = header.DoorOpen
-	seats := func(count uint8) (seats []leg.Seat) {
+	choices := func(count uint8) (choices []leg.Choice) {
 		for range count {
-			seat := storedSeat{Via: int8(leg.Anyone)}
+			choice := storedChoice{Via: int8(leg.Anyone)}
 			if old := (storedGuard1{}); header.Version == 1 {
 				cut(&old)
-				seat.Door, seat.Pool = old.Door, old.Pool
+				choice.Door, choice.Pool = old.Door, old.Pool
 			} else {
-				cut(&seat)
+				cut(&choice)
 			}
-			seats = append(seats, leg.Seat{Door: seat.Door, Via: route.Friend(seat.Via), Pool: int(seat.Pool)})
+			choices = append(choices, leg.Choice{Door: choice.Door, Via: route.Friend(choice.Via), Pool: int(choice.Pool)})
 		}
 		whole = whole && count <= leg.MaxMembers
-		return seats
+		return choices
 	}
-	s.guards = seats(header.Guards)
+	s.guards = choices(header.Guards)
 	if header.Version == 1 {
 		for _, guard := range s.guards {
 			s.memory.Expected = min(max(s.memory.Expected, guard.Pool), census.MaxKnown)
 		}
 	} else {
-		s.entries = seats(counts.Entries)
+		s.entries = choices(counts.Entries)
 		s.memory = census.Memory{Rounds: counts.Rounds, Known: make([]census.Known, counts.Known)}
 		cut(s.memory.Known)
 		cut(&s.doorNumber)

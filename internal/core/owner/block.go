@@ -252,7 +252,7 @@ func (b *block) spreadBeacon() time.Duration {
 		b.sign(func() []claim.Address { return heralds }) // the price has risen
 		return sched.Never
 	}
-	usable := o.Teams.Guards.Usable()
+	usable := o.DoorSets.Guards.Usable()
 	if len(usable) == 0 {
 		return now + postAgain/8
 	}
@@ -263,7 +263,7 @@ func (b *block) spreadBeacon() time.Duration {
 	call.Heralds[0] = o.postDoor(via.Door())
 	b.closePost()
 	b.post = via.Call(call, (&claim.Record{Claim: b.Claim, Beacon: *b.beacon}).Append(nil))
-	b.postAt = now + sched.Doubled(postAgain, b.posts/3, leg.Patience/2)
+	b.postAt = now + sched.Doubled(postAgain, b.posts/3, leg.MaxSilence/2)
 	b.posts++
 	return b.postAt
 }

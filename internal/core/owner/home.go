@@ -32,7 +32,7 @@ func (homeWay) Answered()                {}
 // VisitAtHome serves the router's own hello to a new block of its own, and returns nil for any other.
 // The answer is as late as one from the mesh, or a page could time which sites its reader owns.
 func (o *Owner) VisitAtHome(address claim.Address, try session.Try, seal func(session.Note) []byte) session.Way {
-	b, guards := o.blocks[address], o.Teams.Guards.Usable()
+	b, guards := o.blocks[address], o.DoorSets.Guards.Usable()
 	forHolders := try.Service == session.Service{Kind: session.TCP}
 	if b == nil || b.newFor == 0 || o.NoHome || try.Retry >= homeTries || forHolders || len(guards) == 0 || !b.answers() {
 		return nil

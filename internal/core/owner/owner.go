@@ -77,7 +77,7 @@ type Config struct {
 	Network   claim.Network
 	Secret    [32]byte
 	Dialer    *leg.Dialer
-	Teams     *leg.Teams
+	DoorSets  *leg.DoorSets
 	Census    *census.Census
 	Directory Directory
 	Sessions  *session.Manager
@@ -192,11 +192,11 @@ func (o *Owner) Review() {
 
 // Restrict limits the friends that may carry the owner's legs. None means any.
 func (o *Owner) Restrict(friends []route.Friend) {
-	if slices.Equal(friends, o.Teams.Restriction()) {
+	if slices.Equal(friends, o.DoorSets.Restriction()) {
 		return
 	}
-	o.Teams.Restrict(friends)
-	for _, m := range o.Teams.Guards.Members() {
+	o.DoorSets.Restrict(friends)
+	for _, m := range o.DoorSets.Guards.Members() {
 		m.HangUp()
 	}
 	for _, b := range o.order {
@@ -206,7 +206,7 @@ func (o *Owner) Restrict(friends []route.Friend) {
 	}
 }
 
-// GuardsChanged says that the state of the team of guards may have changed.
+// GuardsChanged says that the state of the set of guards may have changed.
 func (o *Owner) GuardsChanged() {
 	o.loop.Wake(&o.carriers.task)
 	o.loop.Wake(&o.tester.task)

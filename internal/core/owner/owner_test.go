@@ -35,16 +35,16 @@ func newRig(t testing.TB) *rig {
 	}
 	r.Settle()
 	dialer := r.Dialer()
-	teams := r.Teams(dialer, func(end *flow.End, over *leg.Leg, header []byte) { r.owner.Visit(end, over, header) }, r.doors[:2], r.doors[2:4])
+	sets := r.DoorSets(dialer, func(end *flow.End, over *leg.Leg, header []byte) { r.owner.Visit(end, over, header) }, r.doors[:2], r.doors[2:4])
 	r.owner = New(Config{
-		Policy: Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, Teams: teams, Census: r.Census, Directory: r, Changed: func() {},
+		Policy: Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, DoorSets: sets, Census: r.Census, Directory: r, Changed: func() {},
 		Sessions: session.New(session.Config{
 			Loop: r.Loop, Source: r.Source, Unix: func() int64 { return 0 }, Accept: func(*session.Stream) {},
 			Published: func(claim.Address, session.Service) bool { return false },
 			Lookup:    func(block claim.Address) (*claim.Claim, bool) { return &r.records[block].Claim, true },
 		}),
 	})
-	teams.Guards.OnChange = r.owner.GuardsChanged
+	sets.Guards.OnChange = r.owner.GuardsChanged
 	r.Pass(time.Second)
 	return r
 }

@@ -81,7 +81,7 @@ func (p *poller) conclude(bulletin []byte) {
 // start polls a herald of the next block, by way of a standby guard.
 func (p *poller) start() {
 	o := p.o
-	usable := o.Teams.Guards.Usable()
+	usable := o.DoorSets.Guards.Usable()
 	blocks := slices.DeleteFunc(slices.Clone(o.order), func(b *block) bool { return !b.testable() })
 	if len(blocks) == 0 || len(usable) == 0 {
 		return

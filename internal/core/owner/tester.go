@@ -84,7 +84,7 @@ func (t *tester) run() {
 // judge ends a test whose second ping is overdue, once it is clear that the mesh is not just slow.
 func (t *tester) judge() {
 	damning, next := t.via.Vouches(t.sent)
-	switch until := t.sent + leg.Patience; {
+	switch until := t.sent + leg.MaxSilence; {
 	case damning:
 		t.failed()
 	case t.via.Up() && t.o.loop.Now() < until:
@@ -106,7 +106,7 @@ func (t *tester) failed() {
 
 func (t *tester) start() {
 	o, b := t.o, t.block
-	usable := o.Teams.Guards.Usable()
+	usable := o.DoorSets.Guards.Usable()
 	if b.stopped || !b.testable() || len(usable) == 0 || t.second && usable[0] != t.tested {
 		t.stop()
 		return
@@ -114,8 +114,8 @@ func (t *tester) start() {
 	via, heralds := usable[min(1, len(usable)-1)], slices.DeleteFunc(slices.Clone(b.heralds), b.lost)
 	if !t.second {
 		heralds = []claim.Address{b.testHerald()}
-	} else if i := slices.IndexFunc(o.Teams.Guards.Members(), func(m *leg.Member) bool { return m != usable[0] && m != via && m.Sound() }); i >= 0 {
-		via = o.Teams.Guards.Members()[i] // or a standby could promote itself
+	} else if i := slices.IndexFunc(o.DoorSets.Guards.Members(), func(m *leg.Member) bool { return m != usable[0] && m != via && m.Sound() }); i >= 0 {
+		via = o.DoorSets.Guards.Members()[i] // or a standby could promote itself
 	}
 
 	link := claim.Link{Block: b.holder.Block, Secret: b.Secret, Pass: b.holder.Probe}

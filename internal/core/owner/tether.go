@@ -22,11 +22,11 @@ const (
 
 // post is where a tether goes, and how.
 type post struct {
-	herald claim.Address
-	guard  *leg.Member // nil for a leg straight to the herald
-	secret claim.Secret
-	veiled bool
-	shared bool // see Holding.AllGuards
+	herald  claim.Address
+	guard   *leg.Member // nil for a leg straight to the herald
+	secret  claim.Secret
+	blinded bool
+	shared  bool // see Holding.AllGuards
 }
 
 // tether is one of a block's posts.
@@ -51,13 +51,13 @@ func (b *block) wantedPosts() (posts []post) {
 	short := reached < max(1, min(leg.Fallbacks, len(b.heralds)))
 	short = short || o.loop.Now() < b.fallBackUntil
 	if short {
-		name, veiled := leg.OpenName(&b.Claim), b.Secret != claim.Secret{}
-		if veiled {
-			name = leg.VeiledName(b.Secret.Signer(leg.VeilKey, &b.Claim).Public())
+		name, blinded := leg.OpenName(&b.Claim), b.Secret != claim.Secret{}
+		if blinded {
+			name = leg.BlindedName(b.Secret.Signer(leg.BlindKey, &b.Claim).Public())
 		}
 		for _, herald := range o.Census.Closest(name.Target(), leg.Fallbacks) {
-			if veiled || !slices.Contains(b.heralds, herald) {
-				posts = append(posts, post{herald: herald, secret: b.Secret, veiled: veiled})
+			if blinded || !slices.Contains(b.heralds, herald) {
+				posts = append(posts, post{herald: herald, secret: b.Secret, blinded: blinded})
 			}
 		}
 	}
@@ -142,8 +142,8 @@ func (b *block) add(posts []post) {
 			guard = p.guard.Door()
 		}
 		wire, key := &leg.Tether{Herald: p.herald, Claim: b.Claim, Gate: gate}, serving
-		if p.veiled {
-			key = b.Secret.Signer(leg.VeilKey, &b.Claim)
+		if p.blinded {
+			key = b.Secret.Signer(leg.BlindKey, &b.Claim)
 			wire.Claim, wire.Gate = claim.Claim{}, key.Public()
 		}
 		name := wire.Name()
@@ -167,7 +167,7 @@ func (b *block) add(posts []post) {
 
 // firstHop keeps a leg that goes straight to a herald to the friends that the member allows.
 func (o *Owner) firstHop(route.Route) (flow.Options, bool) {
-	return flow.Options{Via: o.Teams.Restriction()}, true
+	return flow.Options{Via: o.DoorSets.Restriction()}, true
 }
 
 func (b *block) reachable() bool {
@@ -193,14 +193,14 @@ func (c *carriers) passedOver(guard *leg.Member) bool {
 }
 
 func (c *carriers) wake() {
-	for _, m := range c.o.Teams.Guards.Members() {
+	for _, m := range c.o.DoorSets.Guards.Members() {
 		m.Wake()
 	}
 }
 
 func (c *carriers) review() {
 	o, now, next := c.o, c.o.loop.Now(), sched.Never
-	members, usable := o.Teams.Guards.Members(), o.Teams.Guards.Usable()
+	members, usable := o.DoorSets.Guards.Members(), o.DoorSets.Guards.Usable()
 	if c.needed == nil {
 		c.needed = map[*leg.Member]time.Duration{}
 	}
@@ -238,7 +238,7 @@ func (c *carriers) review() {
 		o.tester.stop()
 		o.Review()
 	}
-	if widest := o.Teams.Guards.Widest(); !slices.Equal(widest, c.widest) {
+	if widest := o.DoorSets.Guards.Widest(); !slices.Equal(widest, c.widest) {
 		c.widest = widest
 		for _, b := range o.order {
 			if b.AllGuards {

@@ -72,10 +72,10 @@ func (q *inquiry) acquit(entry *leg.Member) {
 	})
 }
 
-// EntriesChanged says that the state of the team of entries may have changed.
+// EntriesChanged says that the state of the set of entries may have changed.
 func (r *Reader) EntriesChanged() {
 	r.loop.Wake(&r.inquiry.task)
-	if usable := r.Teams.Entries.Usable(); len(usable) > 0 && usable[0].Sound() {
+	if usable := r.DoorSets.Entries.Usable(); len(usable) > 0 && usable[0].Sound() {
 		if r.lead != nil && !r.lead.Sound() {
 			r.Moved()
 		}
@@ -106,7 +106,7 @@ func (q *inquiry) examine(s *suspect) (next time.Duration, over bool) {
 			return 0, true
 		}
 	}
-	if !s.entry.Sound() || now >= s.since+leg.Patience {
+	if !s.entry.Sound() || now >= s.since+leg.MaxSilence {
 		return 0, true // the leg's own tests deal with that
 	}
 	damning, next := s.entry.Vouches(s.since)
@@ -118,11 +118,11 @@ func (q *inquiry) examine(s *suspect) (next time.Duration, over bool) {
 	case now < due:
 		return min(next, due), false
 	case len(s.sent) == controls:
-		return min(next, s.since+leg.Patience), false
+		return min(next, s.since+leg.MaxSilence), false
 	case len(s.sent) == controls-1:
 		// Its successor is then known to be better. No site can bring this about.
-		for _, m := range q.Teams.Entries.Members() {
-			if s.entry == q.Teams.Entries.Usable()[0] && m.Sound() {
+		for _, m := range q.DoorSets.Entries.Members() {
+			if s.entry == q.DoorSets.Entries.Usable()[0] && m.Sound() {
 				q.suspect(m)
 			}
 		}

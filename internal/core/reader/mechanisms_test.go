@@ -12,7 +12,7 @@ import (
 // follow lets the reader hear of its entries, which bring back no control. It counts their changes.
 func (r *rig) follow() (moves *int) {
 	moves = new(int)
-	r.reader.Moved, r.reader.Teams.Entries.OnChange = func() { *moves++ }, r.reader.EntriesChanged
+	r.reader.Moved, r.reader.DoorSets.Entries.OnChange = func() { *moves++ }, r.reader.EntriesChanged
 	r.reader.EntriesChanged()
 	return moves
 }
@@ -49,7 +49,7 @@ func TestAnEntryThatBringsAnAnswerIsKeptThoughNoControlCameBack(t *testing.T) {
 
 func TestWaitingHellosFollowAConvictionAndASecondDropperCostsLittleMore(t *testing.T) {
 	r := newRig(t)
-	moves, entries := r.follow(), slices.Clone(r.reader.Teams.Entries.Members()[:2])
+	moves, entries := r.follow(), slices.Clone(r.reader.DoorSets.Entries.Members()[:2])
 	r.send(1)
 	if !r.Until(5*time.Second, func() bool { return *moves == 1 }) || entries[0].Sound() {
 		t.Fatal("no hello is told to take the standby")
@@ -75,7 +75,7 @@ func TestMissedBlocksAmongAnsweredOnesLeaveTheEntry(t *testing.T) {
 func TestAnOwnersRetryToItsOwnBlockTakesItsOtherGuard(t *testing.T) {
 	r := newRig(t)
 	r.reader.Holds = func(claim.Address) bool { return true }
-	guards := r.reader.Teams.Guards.Doors()
+	guards := r.reader.DoorSets.Guards.Doors()
 	if used := []claim.Address{r.send(0).entry, r.send(1).entry}; !slices.Equal(used, guards[:2]) {
 		t.Errorf("its hellos go by %v, and its guards are %v", used, guards)
 	}

@@ -45,7 +45,7 @@ var fallbackPlan = leg.Plan{Listed: true, Path: flow.Stray}
 type Config struct {
 	Dialer   *leg.Dialer
 	Census   *census.Census
-	Teams    *leg.Teams
+	DoorSets *leg.DoorSets
 	ByHerald bool // see node.Policy
 	// Holds says whether the router holds a block. An entry must not see who is first to visit a new one.
 	Holds func(claim.Address) bool
@@ -82,11 +82,11 @@ type way struct {
 
 // Send passes a hello for the claim of a record to an entry. It returns nil if none works.
 func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, seal func(session.Note) []byte) session.Way {
-	own, team := r.Holds(link.Block), &r.Teams.Entries
+	own, set := r.Holds(link.Block), &r.DoorSets.Entries
 	if own {
-		team = &r.Teams.Guards
+		set = &r.DoorSets.Guards
 	}
-	usable := team.Usable()
+	usable := set.Usable()
 	if len(usable) == 0 {
 		return nil
 	}
@@ -137,13 +137,13 @@ func (r *Reader) call(link claim.Link, record *claim.Record, try session.Try, st
 	fallback := len(heralds) == 0 || step.fallback
 	// A secret link may be to a block that has since been made public.
 	if fallback && round%2 == 0 {
-		purpose = leg.VeilKey
+		purpose = leg.BlindKey
 	}
 	if !link.Bare() {
 		key := link.Secret.Signer(purpose, &record.Claim)
 		call.Proof = leg.SignHello(key, hello)
-		if purpose == leg.VeilKey {
-			call.Name = leg.VeiledName(key.Public())
+		if purpose == leg.BlindKey {
+			call.Name = leg.BlindedName(key.Public())
 		}
 	}
 	if fallback {

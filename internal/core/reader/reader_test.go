@@ -48,8 +48,8 @@ func newRig(t *testing.T) *rig {
 	}
 	r.Settle()
 	dialer := r.Dialer()
-	teams := r.Teams(dialer, nil, doors[:2], doors[2:4])
-	r.reader = New(Config{Dialer: dialer, Census: r.Census, Teams: teams, Holds: func(claim.Address) bool { return false }, Moved: func() {}})
+	sets := r.DoorSets(dialer, nil, doors[:2], doors[2:4])
+	r.reader = New(Config{Dialer: dialer, Census: r.Census, DoorSets: sets, Holds: func(claim.Address) bool { return false }, Moved: func() {}})
 	serving := claim.ServingKey{2}
 	r.record.Claim = claim.BlockKey{1}.Sign(solo.Network, 1, serving)
 	r.record.Beacon = serving.Announce(&r.record.Claim, nil, claim.Salt{}, []claim.Address{doors[4].Address, doors[5].Address, doors[6].Address})
@@ -105,12 +105,12 @@ func TestAnOldBeaconIsReadByFallbackHeralds(t *testing.T) {
 	}
 }
 
-func TestASecretLinkPassesTheGateAndIsVeiledFromFallbackHeralds(t *testing.T) {
+func TestASecretLinkPassesTheGateAndIsBlindedFromFallbackHeralds(t *testing.T) {
 	r := newRig(t)
 	r.link.Secret = claim.Secret{3}
 	gated := &leg.Tether{Claim: r.record.Claim, Gate: r.link.Secret.Signer(leg.GateKey, &r.record.Claim).Public()}
-	veiled := &leg.Tether{Gate: r.link.Secret.Signer(leg.VeilKey, &r.record.Claim).Public()}
-	for failed, tether := range map[int]*leg.Tether{0: gated, len(steps) - 1: veiled} {
+	blinded := &leg.Tether{Gate: r.link.Secret.Signer(leg.BlindKey, &r.record.Claim).Public()}
+	for failed, tether := range map[int]*leg.Tether{0: gated, len(steps) - 1: blinded} {
 		if s := r.send(failed); s.Name != tether.Name() || !tether.Admits(s.Proof, hello) {
 			t.Errorf("after %d failures the hello does not fit its tether", failed)
 		}

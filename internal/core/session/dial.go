@@ -37,8 +37,8 @@ type dialer struct {
 	standsFor *Stream                        // set on a stand-in, which wants any holder but that stream's
 }
 
-// Dial starts a stream and keeps trying until it is closed or its patience
-// ends. Early is the start of the stream. No holder acts on it twice, but each
+// Dial starts a stream and keeps trying until it is closed, or for
+// maxSilence. Early is the start of the stream. No holder acts on it twice, but each
 // of a block's holders may act on it once.
 func (m *Manager) Dial(link claim.Link, service Service, early []byte) *Stream {
 	var id streamID

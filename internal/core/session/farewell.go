@@ -2,7 +2,7 @@ package session
 
 // A reset is lost if its flow breaks just then. A reader finds that out when it
 // resumes, but a holder never resumes: it would keep the stream, and its program's
-// connection, for all its patience. So a reader that leaves early also pings the
+// connection, for maxSilence. So a reader that leaves early also pings the
 // holder with the stream's ticket, until that is answered or confirmWait has passed.
 
 // sayFarewell starts that ping, if the holder may still be at work on the stream.

@@ -49,7 +49,7 @@ func TestRevokingALinkEndsItsStreamsAlone(t *testing.T) {
 	if r.step(5); kept.Err() != nil || !errors.Is(revoked.Err(), ErrReset) {
 		t.Error(kept.Err(), revoked.Err())
 	}
-	r.loop.Advance(r.loop.Now() + patience)
+	r.loop.Advance(r.loop.Now() + maxSilence)
 	if r.serve(r.hellos[1]).Buffered() > 0 {
 		t.Error("a revoked reader can still tell that the holder is up")
 	}

@@ -13,7 +13,7 @@ func (r *recent) add(id streamID, now time.Duration) {
 	if r.age(now); r.young == nil {
 		r.young = map[streamID]time.Duration{}
 	}
-	r.young[id] = now + patience
+	r.young[id] = now + maxSilence
 }
 
 func (r *recent) has(id streamID, now time.Duration) bool {
@@ -23,9 +23,9 @@ func (r *recent) has(id streamID, now time.Duration) bool {
 
 func (r *recent) age(now time.Duration) {
 	switch {
-	case now >= r.since+2*patience:
+	case now >= r.since+2*maxSilence:
 		*r = recent{since: now}
-	case now >= r.since+patience || len(r.young) >= maxSpent:
-		*r = recent{old: r.young, since: min(now, r.since+patience)}
+	case now >= r.since+maxSilence || len(r.young) >= maxSpent:
+		*r = recent{old: r.young, since: min(now, r.since+maxSilence)}
 	}
 }

@@ -151,7 +151,7 @@ func (s *Stream) nextHello() time.Duration {
 		return sched.Never
 	default:
 		// A trickle shows a queue, and is no progress. Another path may have a shorter one.
-		due = max(s.attachments[0].slowSince, d.last) + sched.Doubled(max(timeout, longestWait), d.trickles, patience)
+		due = max(s.attachments[0].slowSince, d.last) + sched.Doubled(max(timeout, longestWait), d.trickles, maxSilence)
 	}
 	return max(due, d.notBefore)
 }

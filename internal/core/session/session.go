@@ -58,8 +58,8 @@ const (
 	longestWait = 8 * time.Second
 	// freshFor is how long a reader's wait counts as fresh. Fresh readers go before the backlog.
 	freshFor = 3 * time.Second
-	// patience is how long a stream outlives the last word from its other end.
-	patience = 3 * time.Minute
+	// maxSilence is how long a stream outlives the last word from its other end.
+	maxSilence = 3 * time.Minute
 )
 
 // Try describes the hello that is to be sent.

@@ -154,7 +154,7 @@ func TestEveryByteArrivesOnceThroughBreaksAndRaces(t *testing.T) {
 			t.Fatalf("seed %d: %v after %d of %d bytes; %v after %d of %d", seed,
 				client.err, len(client.in), len(response), server.err, len(server.in), len(request))
 		}
-		r.step(int(2 * patience / (50 * time.Millisecond)))
+		r.step(int(2 * maxSilence / (50 * time.Millisecond)))
 		if r.reader.Len()+r.server.Len()+r.reader.buffered+r.server.buffered != 0 {
 			t.Fatalf("seed %d: streams or bytes are left over", seed)
 		}
@@ -253,7 +253,7 @@ func FuzzHolder(f *testing.F) {
 				}
 			}
 		}
-		r.loop.Advance(2 * patience)
+		r.loop.Advance(2 * maxSilence)
 		if r.loop.Run(); r.server.Len() != 0 || r.server.buffered != 0 {
 			t.Error("streams or bytes are left over")
 		}
@@ -278,7 +278,7 @@ func FuzzReader(f *testing.F) {
 			client.work(stream)
 		}
 		stream.Abort()
-		r.loop.Advance(2 * patience)
+		r.loop.Advance(2 * maxSilence)
 		if r.loop.Run(); r.reader.Len() != 0 || r.reader.buffered != 0 || len(client.in) > len(first)+len(second) {
 			t.Error("streams or bytes are left over, or were made up")
 		}

@@ -238,7 +238,7 @@ func (s *Stream) run() {
 
 // watch finishes a stream that is complete or abandoned, and sets the alarm.
 func (s *Stream) watch() {
-	giveUp := s.heard + patience
+	giveUp := s.heard + maxSilence
 	if !s.established && (s.waiting() || s.dialer != nil && s.closed) {
 		giveUp = s.heard + confirmWait
 	}

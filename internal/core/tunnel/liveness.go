@@ -191,7 +191,7 @@ func (p *peer) heartbeat(now time.Duration) {
 		p.ping(now)
 	case p.throttle.wantsStream() && p.proven && now-p.lastWish >= rest:
 		p.lastWish = now
-		p.sendAside(now, asideWish, nil)
+		p.sendControlFrame(now, controlWish, nil)
 	case now-p.lastSent < rest+heartbeatSlack:
 	case !p.proven:
 		p.ping(now)

@@ -83,7 +83,7 @@ func (p *peer) noteOnTick(now time.Duration) {
 		n := p.writeNote(now)
 		for _, relay := range e.peers {
 			if relay.up && p.knownTo[relay.id] {
-				relay.sendNote(now, asideRelay, byte(p.id), n)
+				relay.sendNote(now, controlRelay, byte(p.id), n)
 			}
 		}
 	}
@@ -105,13 +105,13 @@ func (p *peer) writeNote(now time.Duration) *note {
 }
 
 func (p *peer) sendNote(now time.Duration, kind, detail byte, n *note) {
-	p.sendAside(now, kind, append([]byte{detail}, n[:]...))
+	p.sendControlFrame(now, kind, append([]byte{detail}, n[:]...))
 }
 
 // relayNote passes a note to the friend in a slot of the writer's roll.
 func (p *peer) relayNote(now time.Duration, slot byte, n *note) {
 	if reader, _ := p.match(int(slot % MaxPeers)); reader != nil && reader.up {
-		reader.sendNote(now, asideNote, 0, n)
+		reader.sendNote(now, controlNote, 0, n)
 	}
 }
 
@@ -143,7 +143,7 @@ func (e *Endpoint) walkNote(now time.Duration, n *note, from *peer) {
 	switch circled := e.hasSpread(n, 0); {
 	case next != nil && (from == nil || !circled && e.lot(from, nil)%walkEnds != 0):
 		e.remember(n, 0)
-		next.sendNote(now, asideNote, walking, n)
+		next.sendNote(now, controlNote, walking, n)
 	case from != nil:
 		e.spreadNote(now, n, spreadHops, nil)
 	}
@@ -175,7 +175,7 @@ func (e *Endpoint) spreadNote(now time.Duration, n *note, hops byte, except *pee
 	e.remember(n, hops)
 	for _, p := range e.peers {
 		if p.up && p != except {
-			p.sendNote(now, asideNote, hops, n)
+			p.sendNote(now, controlNote, hops, n)
 		}
 	}
 }

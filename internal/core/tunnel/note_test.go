@@ -85,9 +85,9 @@ func TestAMoveThatLeavesADeadEntryIsMendedByTheSparePort(t *testing.T) {
 	})
 }
 
-// asidesTo returns, from now on, the asides of some kinds that a router gets, in the clear.
-func (n *network) asidesTo(r *router, kinds ...byte) *[][]byte {
-	var asides [][]byte
+// controlsTo returns, from now on, the control frames of some kinds that a router gets, in the clear.
+func (n *network) controlsTo(r *router, kinds ...byte) *[][]byte {
+	var controls [][]byte
 	n.tap = func(d datagram) {
 		if d.to != r.address || !isPacket(d.data) {
 			return
@@ -100,18 +100,18 @@ func (n *network) asidesTo(r *router, kinds ...byte) *[][]byte {
 			nonce := append(make([]byte, 8), d.data[4:headerSize]...)
 			plain, err := p.current.receive.Open(nil, nonce, d.data[headerSize:], d.data[:headerSize])
 			if err == nil && f.parse(plain) && f.flags&flagData == 0 && len(f.data) > 0 && slices.Contains(kinds, f.data[0]) {
-				asides = append(asides, f.data[1:])
+				controls = append(controls, f.data[1:])
 			}
 		}
 	}
-	return &asides
+	return &controls
 }
 
 func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
 	n, a, b, others := chain(t, 1, 3)
 	n.expect("up", 15*time.Second, bothUp(a, b))
 	n.run(time.Minute)
-	notes := n.asidesTo(others[1], asideNote, asideRelay)
+	notes := n.controlsTo(others[1], controlNote, controlRelay)
 
 	b.dead = true
 	n.run(5 * time.Minute)
@@ -148,13 +148,13 @@ func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
 
 func TestAnOldNoteChangesNothing(t *testing.T) {
 	n, a, b, others := chain(t, 1, 1)
-	notes := n.asidesTo(b, asideNote)
+	notes := n.controlsTo(b, controlNote)
 	n.expect("up", 10*time.Second, bothUp(a, b))
 	a.renumber(1)
 	n.run(20 * time.Second)
 	a.dead = true
 	n.run(2 * time.Second)
-	others[0].byID[1].sendAside(others[0].now(), asideNote, (*notes)[0])
+	others[0].byID[1].sendControlFrame(others[0].now(), controlNote, (*notes)[0])
 	n.run(time.Second)
 	if told := b.Told(0); !slices.Equal(told, []netip.AddrPort{a.address}) {
 		t.Errorf("b has been told %v", told)
@@ -164,11 +164,11 @@ func TestAnOldNoteChangesNothing(t *testing.T) {
 func TestAFloodOfNotesIsRationed(t *testing.T) {
 	n, a, _, others := chain(t, 1, 2)
 	n.run(time.Minute)
-	passed := n.asidesTo(others[1], asideNote)
+	passed := n.controlsTo(others[1], controlNote)
 	for range 10000 {
 		var junk note
 		_, _ = a.config.Rand.Read(junk[:])
-		a.byID[1].sendNote(a.now(), asideRelay+byte(n.rand.IntN(2)), byte(n.rand.IntN(spreadHops+2)), &junk)
+		a.byID[1].sendNote(a.now(), controlRelay+byte(n.rand.IntN(2)), byte(n.rand.IntN(spreadHops+2)), &junk)
 		n.run(6 * ms)
 	}
 	if len(*passed) == 0 || len(*passed) > 60+MaxPeers {
@@ -196,7 +196,7 @@ func TestOneFriendCannotGiveUsAnAddress(t *testing.T) {
 		}
 	}
 	liar, lie := befriend(0), netip.MustParseAddrPort("203.0.113.1:7000")
-	liar.byID[0].sendAside(liar.now(), asideReport, append(appendAddresses(nil, 1+maxTold, lie, netip.MustParseAddrPort("127.0.0.1:22")), make([]byte, rollSize)...))
+	liar.byID[0].sendControlFrame(liar.now(), controlReport, append(appendAddresses(nil, 1+maxTold, lie, netip.MustParseAddrPort("127.0.0.1:22")), make([]byte, rollSize)...))
 	n.run(time.Second)
 	expect("the only witness", lie)
 	if told := a.Told(0); len(told) != 0 {
@@ -219,9 +219,9 @@ func TestAFriendLearnsNothingOfOurOtherFriends(t *testing.T) {
 		n.run(time.Minute)
 		spy := others[0]
 		for slot, entry := range spy.byID[0].roll {
-			spy.byID[0].sendAside(spy.now(), asideMatches, append([]byte{byte(slot)}, entry.proof[:]...))
+			spy.byID[0].sendControlFrame(spy.now(), controlMatches, append([]byte{byte(slot)}, entry.proof[:]...))
 		}
-		seen := n.asidesTo(spy, asideReport, asideMatches, asideRelay, asideNote)
+		seen := n.controlsTo(spy, controlReport, controlMatches, controlRelay, controlNote)
 		b.dead = restarts
 		n.run(time.Minute)
 		if restarts {
@@ -233,18 +233,18 @@ func TestAFriendLearnsNothingOfOurOtherFriends(t *testing.T) {
 		return *seen
 	}
 	if calm, eventful := watch(false), watch(true); len(calm) == 0 || !slices.EqualFunc(calm, eventful, bytes.Equal) {
-		t.Errorf("%d asides while the other friend runs, and %d or other ones while it restarts", len(calm), len(eventful))
+		t.Errorf("%d control frames while the other friend runs, and %d or other ones while it restarts", len(calm), len(eventful))
 	}
 }
 
-func FuzzFriendsAsides(f *testing.F) {
-	for kind, size := range map[byte]int{asideReport: reportSize, asideMatches: 2 * matchSize, asideRelay: 1 + noteSize, asideNote: 1 + noteSize} {
+func FuzzFriendsControlFrames(f *testing.F) {
+	for kind, size := range map[byte]int{controlReport: reportSize, controlMatches: 2 * matchSize, controlRelay: 1 + noteSize, controlNote: 1 + noteSize} {
 		f.Add(kind, bytes.Repeat([]byte{3}, size))
 	}
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
 		n, a, b, others := chain(t, 1, 1)
 		for _, p := range others[0].peers {
-			p.sendAside(others[0].now(), kind, body[:min(len(body), reportSize+1)])
+			p.sendControlFrame(others[0].now(), kind, body[:min(len(body), reportSize+1)])
 		}
 		n.expect("up", 45*time.Second, bothUp(a, b))
 	})

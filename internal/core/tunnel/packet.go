@@ -110,7 +110,7 @@ type frame struct {
 	sequence uint32
 	size     int // of the whole payload
 	part     int
-	data     []byte // without flagData, an aside or padding
+	data     []byte // without flagData, a control frame or padding
 }
 
 func (f *frame) parse(b []byte) (ok bool) {

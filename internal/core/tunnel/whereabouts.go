@@ -59,9 +59,9 @@ func (p *peer) reportOnTick(now time.Duration) {
 	}
 	p.reportsLeft = max(p.reportsLeft-1, 0)
 	var room [reportSize]byte
-	p.sendAside(now, asideReport, p.appendRoll(appendAddresses(appendAddresses(room[:0], 1, p.way.Address), maxTold, e.own.list...)))
+	p.sendControlFrame(now, controlReport, p.appendRoll(appendAddresses(appendAddresses(room[:0], 1, p.way.Address), maxTold, e.own.list...)))
 	if matches := p.appendMatches(room[:0]); len(matches) > 0 {
-		p.sendAside(now, asideMatches, matches)
+		p.sendControlFrame(now, controlMatches, matches)
 	}
 }
 

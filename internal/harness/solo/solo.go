@@ -73,18 +73,18 @@ func (m *Mesh) Open(origin claim.Origin, accept func(*flow.End)) *leg.Dialer {
 	return d
 }
 
-// Teams returns those of a router whose guards and entries are the given doors.
-func (m *Mesh) Teams(d *leg.Dialer, visit func(*flow.End, *leg.Leg, []byte), guards, entries []*Stub) *leg.Teams {
-	config := func(role leg.Role, doors []*Stub) (c leg.TeamConfig) {
+// DoorSets returns those of a router whose guards and entries are the given doors.
+func (m *Mesh) DoorSets(d *leg.Dialer, visit func(*flow.End, *leg.Leg, []byte), guards, entries []*Stub) *leg.DoorSets {
+	config := func(role leg.Role, doors []*Stub) (c leg.DoorSetConfig) {
 		c.Options = leg.Options{Role: role, Keepalive: time.Minute, Visit: visit}
 		for _, door := range doors {
-			c.Seats = append(c.Seats, leg.Seat{Door: door.Address, Via: leg.Anyone, Pool: len(m.doors)})
+			c.Choices = append(c.Choices, leg.Choice{Door: door.Address, Via: leg.Anyone, Pool: len(m.doors)})
 		}
 		return c
 	}
-	teams := leg.NewTeams(d, m.Census, [32]byte{}, config(leg.Guard, guards), config(leg.Entry, entries), func() {})
-	teams.OnUsable = func() {}
-	return teams
+	sets := leg.NewDoorSets(d, m.Census, [32]byte{}, config(leg.Guard, guards), config(leg.Entry, entries), func() {})
+	sets.OnUsable = func() {}
+	return sets
 }
 
 // Stub is a door that takes guests, and only notes what they ask of it.

@@ -14,28 +14,28 @@ import (
 
 const (
 	// holdFor is how long a hello waits for a leg that is being opened again, and
-	// how long a guard can send an answer again by another strand.
+	// how long a guard can send an answer again by another subflow.
 	holdFor = 3 * time.Second
 	// A hello with nowhere to go looks for a way this often.
 	lookEvery = 50 * time.Millisecond
 )
 
-// part is what a junction needs to know of the part that its door is playing.
+// part is what a splice needs to know of the part that its door is playing.
 type part struct {
 	*Door
-	live int // junctions
+	live int // splices
 }
 
-// A junction passes one hello on, and then joins the flows that it came by to
-// those that it went by. Each of those is a strand. It tries another way only
+// A splice passes one hello on, and then joins the flows that it came by to
+// those that it went by. Each of those is a subflow. It tries another way only
 // when one has closed or has said that it cannot go on. Silence is the reader's business.
 //
-// The reply goes back on every strand, and all other bytes on one. The reader's
-// first bytes take a strand that has brought the reply, and the answer then follows them.
-type junction struct {
+// The reply goes back on every subflow, and all other bytes on one. The reader's
+// first bytes take a subflow that has brought the reply, and the answer then follows them.
+type splice struct {
 	part *part
 	// next passes the hello on by a way that has not been tried, or returns nil.
-	next func() *strand
+	next func() *subflow
 	// width is how many ways are tried at once.
 	width int
 	// holds says that a way may yet come, so the hello waits for one.
@@ -49,14 +49,14 @@ type junction struct {
 	ahead   side
 	reply   []byte
 	asks    *leg.Return
-	stalled bool // the strands back have been told that the hello is waiting
+	stalled bool // the subflows back have been told that the hello is waiting
 	away    bool // they have been told that a holder is away
 	taken   bool // the reply is taking another way
 	over    bool
 	task    sched.Task
 }
 
-func (p *part) join(from *flow.End, j *junction) *junction {
+func (p *part) join(from *flow.End, j *splice) *splice {
 	j.part, j.began, j.task.Run = p, p.loop.Now(), j.run
 	p.live++
 	j.copy(from)
@@ -64,13 +64,13 @@ func (p *part) join(from *flow.End, j *junction) *junction {
 }
 
 // open reports whether a copy of the hello could still be given every byte.
-func (j *junction) open() bool {
-	return !j.taken && len(j.back.strands) <= claim.MaxHeralds && (j.reply == nil || j.back.logging)
+func (j *splice) open() bool {
+	return !j.taken && len(j.back.subflows) <= claim.MaxHeralds && (j.reply == nil || j.back.logging)
 }
 
 // copy takes in another flow with the same hello.
-func (j *junction) copy(from *flow.End) {
-	j.back.strands = append(j.back.strands, &strand{end: from, hope: replied})
+func (j *splice) copy(from *flow.End) {
+	j.back.subflows = append(j.back.subflows, &subflow{end: from, hope: replied})
 	from.Watch(&j.task)
 	if j.reply != nil {
 		from.WriteRecord(slices.Clone(j.reply))
@@ -79,17 +79,17 @@ func (j *junction) copy(from *flow.End) {
 	}
 }
 
-// lead adds a strand ahead.
-func (j *junction) lead(s *strand) {
-	j.ahead.strands = append(j.ahead.strands, s)
+// lead adds a subflow ahead.
+func (j *splice) lead(s *subflow) {
+	j.ahead.subflows = append(j.ahead.subflows, s)
 	s.end.Watch(&j.task)
 }
 
 // answered takes the first reply.
-func (j *junction) answered(reply []byte) {
-	j.reply, j.next, j.back.lead, j.back.logging = slices.Clone(reply), nil, j.back.strands[0], j.straight != nil
+func (j *splice) answered(reply []byte) {
+	j.reply, j.next, j.back.lead, j.back.logging = slices.Clone(reply), nil, j.back.subflows[0], j.straight != nil
 	j.began = j.part.loop.Now()
-	for _, back := range j.back.strands {
+	for _, back := range j.back.subflows {
 		back.end.WriteRecord(slices.Clone(j.reply))
 	}
 	if j.asks == nil {
@@ -97,16 +97,16 @@ func (j *junction) answered(reply []byte) {
 	}
 	if end := j.straight(j.asks); end != nil {
 		j.copy(end)
-		j.back.lead = j.back.strands[len(j.back.strands)-1]
+		j.back.lead = j.back.subflows[len(j.back.subflows)-1]
 	}
 }
 
-func (j *junction) run() {
+func (j *splice) run() {
 	if j.over {
 		return
 	}
 	next := sched.Never
-	for _, s := range j.ahead.strands {
+	for _, s := range j.ahead.subflows {
 		j.listen(s)
 	}
 	if j.reply != nil {
@@ -133,8 +133,8 @@ func (j *junction) run() {
 	}
 }
 
-// listen reads a strand's answer to the hello.
-func (j *junction) listen(s *strand) {
+// listen reads a subflow's answer to the hello.
+func (j *splice) listen(s *subflow) {
 	for s.hope != replied {
 		record, ok := s.end.ReadRecord()
 		switch {
@@ -150,7 +150,7 @@ func (j *junction) listen(s *strand) {
 		case len(record) == leg.AwaySize:
 			if j.reply == nil && j.straight == nil && !j.away {
 				j.away = true
-				j.back.strands[0].end.WriteRecord(record)
+				j.back.subflows[0].end.WriteRecord(record)
 			}
 			continue
 		case len(record) == leg.TakenSize:
@@ -170,20 +170,20 @@ func (j *junction) listen(s *strand) {
 }
 
 // takenElsewhere ends the search for a way. An entry goes on waiting, for the guard's flow.
-func (j *junction) takenElsewhere(s *strand) {
+func (j *splice) takenElsewhere(s *subflow) {
 	s.end.Close()
 	j.taken, j.width = true, 0
 	if j.holds && j.reply == nil {
-		for _, back := range j.back.strands {
+		for _, back := range j.back.subflows {
 			leg.CloseTaken(back.end)
 		}
 	}
 }
 
 // ask keeps the hello on its way, and returns when to look again, and whether there is any point.
-func (j *junction) ask() (next time.Duration, alive bool) {
+func (j *splice) ask() (next time.Duration, alive bool) {
 	now, hopeful := j.part.loop.Now(), 0
-	for _, s := range j.ahead.strands {
+	for _, s := range j.ahead.subflows {
 		if s.hope == asked {
 			hopeful++
 		}
@@ -196,33 +196,33 @@ func (j *junction) ask() (next time.Duration, alive bool) {
 		j.lead(s)
 	}
 	if !j.holds || hopeful > 0 || now >= j.began+holdFor {
-		next = j.began + 4*leg.Patience
-		return next, now < next && (j.taken || len(j.ahead.strands) > 0)
+		next = j.began + 4*leg.MaxSilence
+		return next, now < next && (j.taken || len(j.ahead.subflows) > 0)
 	}
 	if !j.stalled {
 		j.stalled = true
-		for _, back := range j.back.strands {
+		for _, back := range j.back.subflows {
 			back.end.WriteRecord(nil)
 		}
 	}
 	return now + lookEvery, true
 }
 
-// choose settles on one strand each way, once the reader's first bytes have come.
-func (j *junction) choose() {
+// choose settles on one subflow each way, once the reader's first bytes have come.
+func (j *splice) choose() {
 	if j.ahead.lead != nil {
 		return
 	}
-	i := slices.IndexFunc(j.back.strands, (*strand).readable)
+	i := slices.IndexFunc(j.back.subflows, (*subflow).readable)
 	if i < 0 {
 		return
 	}
-	for _, s := range j.ahead.strands {
+	for _, s := range j.ahead.subflows {
 		if lead := j.ahead.lead; s.hope == replied && (lead == nil || lead.end.Closed() || s.straight || !lead.straight && s.got > lead.got) {
 			j.ahead.lead = s
 		}
 	}
-	spoke := j.back.strands[i]
+	spoke := j.back.subflows[i]
 	if j.back.logging && spoke != j.back.lead {
 		j.part.Copies++
 		spoke.end.Announce(j.back.lead.end.Announced())
@@ -230,20 +230,20 @@ func (j *junction) choose() {
 		j.back.lead = spoke
 	}
 	j.back.stopLogging()
-	for _, s := range j.back.strands {
+	for _, s := range j.back.subflows {
 		if s != spoke && s != j.back.lead {
 			s.end.Close()
 		}
 	}
 }
 
-// pass moves what has come on one side to the other. Each byte is taken from the strand that has it first.
-func (j *junction) pass(from, to *side) {
+// pass moves what has come on one side to the other. Each byte is taken from the subflow that has it first.
+func (j *splice) pass(from, to *side) {
 	if j.part.buffer == nil {
 		j.part.buffer = make([]byte, flow.MaxRecord)
 	}
 	buffer := j.part.buffer
-	for _, s := range from.strands {
+	for _, s := range from.subflows {
 		for to.lead != nil && s.readable() {
 			if known := to.total - s.got; known > 0 {
 				s.got += uint64(s.end.Read(buffer[:min(known, flow.MaxRecord)]))
@@ -261,9 +261,9 @@ func (j *junction) pass(from, to *side) {
 	}
 }
 
-func (j *junction) finish() {
+func (j *splice) finish() {
 	j.over = true
-	for _, s := range slices.Concat(j.back.strands, j.ahead.strands) {
+	for _, s := range slices.Concat(j.back.subflows, j.ahead.subflows) {
 		s.end.Close()
 	}
 	j.part.live--

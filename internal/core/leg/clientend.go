@@ -24,8 +24,8 @@ const (
 	working
 )
 
-// line is a guest's end of a leg.
-type line struct {
+// clientEnd is a guest's end of a leg.
+type clientEnd struct {
 	Leg
 	stage    stage
 	opened   time.Duration
@@ -39,7 +39,7 @@ type line struct {
 }
 
 // tend reads what has come on the leg, drops it if it has failed, and returns when to look again.
-func (g *Guest) tend(l *line) time.Duration {
+func (g *Guest) tend(l *clientEnd) time.Duration {
 	if l.welcome == nil {
 		g.hearWelcome(l)
 	}
@@ -57,7 +57,7 @@ func (g *Guest) tend(l *line) time.Duration {
 	}
 
 	switch silent := l.stage == greeting && g.now() >= next; {
-	case l.spoiled || silent:
+	case l.failed || silent:
 		g.failures++
 		g.score.strays++
 		g.score.pages = g.score.pages || l.stalled()
@@ -80,11 +80,11 @@ func (g *Guest) tend(l *line) time.Duration {
 }
 
 // listen takes in the door's records and the probe, and returns when to look again.
-func (g *Guest) listen(l *line) time.Duration {
+func (g *Guest) listen(l *clientEnd) time.Duration {
 	for op, body, ok := l.receive(); ok; op, body, ok = l.receive() {
 		switch {
-		case op == opSpoiled:
-			l.spoiled = true
+		case op == opFailed:
+			l.failed = true
 		case op == opRadius && len(body) >= 2:
 			g.pad(l, binary.BigEndian.Uint16(body))
 		case op == opRepeat:
@@ -106,15 +106,15 @@ func (g *Guest) listen(l *line) time.Duration {
 // helloTimeout is generous at first, since an open may wait for a repair. Then
 // several paths are tried briskly, in case a router swallows flows. After that
 // it doubles, in case the mesh is slow.
-func (g *Guest) helloTimeout(l *line) time.Duration {
+func (g *Guest) helloTimeout(l *clientEnd) time.Duration {
 	expected := max(g.rtt.Timeout(0, 0), 2*time.Duration(l.metric)*MetricUnit+g.lag, controlTrips*g.d.Flows.QuickestLink())
 	if 0 < g.failures && g.failures <= briskTries && g.score.strays > 0 {
 		return expected + leastTimeout
 	}
-	return sched.Doubled(expected+flow.RepairWait, g.failures-briskTries, 2*Patience)
+	return sched.Doubled(expected+flow.RepairWait, g.failures-briskTries, 2*MaxSilence)
 }
 
-func (g *Guest) hearWelcome(l *line) {
+func (g *Guest) hearWelcome(l *clientEnd) {
 	record, ok := l.channel.Next()
 	if !ok {
 		return
@@ -129,7 +129,7 @@ func (g *Guest) hearWelcome(l *line) {
 	l.welcome, l.dueAt = w, (g.now() + g.lag - lag).Truncate(time.Millisecond)
 }
 
-func (g *Guest) welcomed(l *line) {
+func (g *Guest) welcomed(l *clientEnd) {
 	g.rtt.Observe(g.now() - l.opened)
 	if g.failures > refusalsAllowed && g.score.strays == 0 {
 		g.score.strays, g.score.heldUntil = 1, max(g.score.heldUntil, g.now()) // or it would be renewed at once
@@ -151,7 +151,7 @@ func (g *Guest) welcomed(l *line) {
 // pad holds back all that arrives by a leg and its branches, so that from the
 // leg every guest of the door seems as far away as the door's radius, and a
 // secret time more. Otherwise a router on the leg could time how near we are.
-func (g *Guest) pad(l *line, radiusMS uint16) {
+func (g *Guest) pad(l *clientEnd, radiusMS uint16) {
 	l.radiusMS = radiusMS
 	if g.Role != Herald && !g.Unpadded {
 		g.lag = max(0, min(time.Duration(radiusMS)*time.Millisecond, maxRadius)-l.shortest) + g.Wait

@@ -6,40 +6,40 @@ import (
 	"time"
 )
 
-// An aside is a short message between the two Endpoints, in place of a packet's
+// A control frame is a short message between the two Endpoints, in place of a packet's
 // padding. It may be lost, so it is repeated. Unknown kinds are skipped.
 const (
-	asideReport  = 1 // where the sender sees the receiver, where it is itself, and its roll
-	asideMatches = 2 // the friends that the two have in common
-	asideRelay   = 3 // a slot of the sender's roll, and a note for that friend
-	asideNote    = 4 // the hops that a note has left, and the note
-	asideWish    = 5 // the sender wants the tunnel on TCP
+	controlReport  = 1 // where the sender sees the receiver, where it is itself, and its roll
+	controlMatches = 2 // the friends that the two have in common
+	controlRelay   = 3 // a slot of the sender's roll, and a note for that friend
+	controlNote    = 4 // the hops that a note has left, and the note
+	controlWish    = 5 // the sender wants the tunnel on TCP
 
 	// What one friend may have us read: twice a note for each other friend in each noteInterval, and the reports.
-	asidesPerSecond = 24
-	asidesBurst     = 10 * time.Second
+	controlsPerSecond = 24
+	controlsBurst     = 10 * time.Second
 
 	addressSize = 16 + 2
 )
 
-func (p *peer) sendAside(now time.Duration, kind byte, body []byte) {
+func (p *peer) sendControlFrame(now time.Duration, kind byte, body []byte) {
 	b, ackFlag := p.startPacket(now)
 	p.finishPacket(now, append(append(b, kind), body...), ackFlag, sentPacket{})
 }
 
-func (p *peer) receiveAside(now time.Duration, aside []byte, newest bool) {
-	switch kind, body := aside[0], aside[1:]; {
-	case kind == 0 || p.endpoint.host == nil || !p.taken.admits(now, asidesPerSecond, asidesBurst):
-	case kind == asideReport && newest && len(body) == reportSize:
+func (p *peer) receiveControlFrame(now time.Duration, control []byte, newest bool) {
+	switch kind, body := control[0], control[1:]; {
+	case kind == 0 || p.endpoint.host == nil || !p.taken.admits(now, controlsPerSecond, controlsBurst):
+	case kind == controlReport && newest && len(body) == reportSize:
 		p.receiveReport(now, body)
-	case kind == asideMatches && len(body) <= MaxPeers*matchSize:
+	case kind == controlMatches && len(body) <= MaxPeers*matchSize:
 		p.receiveMatches(body)
-	case kind == asideWish:
+	case kind == controlWish:
 		p.receiveWish(now)
 	case len(body) != 1+noteSize:
-	case kind == asideRelay:
+	case kind == controlRelay:
 		p.relayNote(now, body[0], (*note)(body[1:]))
-	case kind == asideNote:
+	case kind == controlNote:
 		p.receiveNote(now, body[0], (*note)(body[1:]))
 	}
 }

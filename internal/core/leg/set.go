@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// MaxMembers bounds a team. Each door that a router uses is one more chance for observers.
+	// MaxMembers bounds a set. Each door that a router uses is one more chance for observers.
 	MaxMembers = 6
 	// A door that was drawn when the mesh was this many times smaller is drawn again.
 	outgrown = 4
@@ -24,14 +24,14 @@ const (
 // Anyone stands for a first hop that is not chosen yet.
 const Anyone route.Friend = -1
 
-// Seat is what is stored of a team's member.
-type Seat struct {
+// Choice is what is stored of a set's member.
+type Choice struct {
 	Door claim.Address
 	Via  route.Friend // its legs start with this friend
 	Pool int          // how many doors there were when it was drawn
 }
 
-// Member is one of a team's doors.
+// Member is one of a set's doors.
 type Member struct {
 	*Guest
 	Via      route.Friend
@@ -41,26 +41,26 @@ type Member struct {
 	lastDown time.Duration
 }
 
-// TeamConfig describes one team.
-type TeamConfig struct {
-	Options         // of every member; the team sets FirstHop and Changed
+// DoorSetConfig describes one set.
+type DoorSetConfig struct {
+	Options         // of every member; the set sets FirstHop and Changed
 	Share   float64 // its doors come from this nearest share of all
 	// Local makes the router's own door the only member. It is for the lab's controls.
 	Local bool
 	// First stands in for the first draw, for the lab.
-	First claim.Address
-	Seats []Seat
+	First   claim.Address
+	Choices []Choice
 }
 
-// Team is the doors that a router uses in one role, in order of preference: two
+// DoorSet is the doors that a router uses in one role, in order of preference: two
 // behind the router's first hop, a reserve behind its second, and any that an
 // outage has added.
-type Team struct {
-	TeamConfig
+type DoorSet struct {
+	DoorSetConfig
 	// OnChange is called when the members or their states may have changed.
 	OnChange func()
 
-	t        *Teams
+	t        *DoorSets
 	members  []*Member
 	usable   bool
 	draws    int           // since a member was last sound
@@ -69,27 +69,27 @@ type Team struct {
 	triedAt  int           // the number of doors when a vacancy last could not be filled
 }
 
-// Members returns the team in order of preference. Do not change it.
-func (t *Team) Members() []*Member {
+// Members returns the set in order of preference. Do not change it.
+func (t *DoorSet) Members() []*Member {
 	if t.chooseBy != 0 {
 		return nil
 	}
 	return t.members
 }
 
-// Stored returns the seats to give to the next NewTeams.
-func (t *Team) Stored() (seats []Seat) {
+// Stored returns the choices to give to the next NewDoorSets.
+func (t *DoorSet) Stored() (choices []Choice) {
 	for _, m := range t.members {
 		if m.door != t.t.d.Self {
-			seats = append(seats, Seat{m.door, m.Via, m.pool})
+			choices = append(choices, Choice{m.door, m.Via, m.pool})
 		}
 	}
-	return seats
+	return choices
 }
 
 // Usable returns the members that sessions may go by, best first. They share
 // one first hop, and it is the router's first while that works.
-func (t *Team) Usable() []*Member {
+func (t *DoorSet) Usable() []*Member {
 	lead := slices.IndexFunc(t.Members(), (*Member).Sound)
 	if lead < 0 {
 		lead = slices.IndexFunc(t.Members(), (*Member).Up)
@@ -107,7 +107,7 @@ func (t *Team) Usable() []*Member {
 }
 
 // Widest returns the sound members that carry most if each gets an equal share.
-func (t *Team) Widest() (best []*Member) {
+func (t *DoorSet) Widest() (best []*Member) {
 	sound := slices.DeleteFunc(slices.Clone(t.Members()), func(m *Member) bool { return !m.Sound() || t.place(m) == 2 })
 	slices.SortStableFunc(sound, func(a, b *Member) int { return cmp.Compare(b.width, a.width) })
 	most := 0
@@ -120,7 +120,7 @@ func (t *Team) Widest() (best []*Member) {
 }
 
 // Doors returns the members' doors, the usable ones first.
-func (t *Team) Doors() (doors []claim.Address) {
+func (t *DoorSet) Doors() (doors []claim.Address) {
 	for _, m := range slices.Concat(t.Usable(), t.members) {
 		if !slices.Contains(doors, m.door) {
 			doors = append(doors, m.door)
@@ -129,21 +129,21 @@ func (t *Team) Doors() (doors []claim.Address) {
 	return doors
 }
 
-func (t *Team) add(seat Seat) {
+func (t *DoorSet) add(choice Choice) {
 	d := t.t.d
-	m := &Member{Via: seat.Via, pool: seat.Pool, lastUp: d.Loop.Now(), lastDown: d.Loop.Now()}
+	m := &Member{Via: choice.Via, pool: choice.Pool, lastUp: d.Loop.Now(), lastDown: d.Loop.Now()}
 	options := t.Options
 	options.Changed = &t.t.task
 	options.FirstHop = func(r route.Route) (flow.Options, bool) { return t.firstHop(m, r) }
-	name := claim.Derive(t.t.secret, "wick guest name 2", []byte{byte(t.Role)}, seat.Door[:])
-	m.Guest = d.Guest(seat.Door, ID(name[:]), options)
+	name := claim.Derive(t.t.secret, "wick guest name 2", []byte{byte(t.Role)}, choice.Door[:])
+	m.Guest = d.Guest(choice.Door, ID(name[:]), options)
 	m.score.pages = slices.ContainsFunc(t.members, func(other *Member) bool { return other.score.pages })
 	t.members = append(t.members, m)
 }
 
 // firstHop keeps a member's legs to its own first hop, or else the router's
 // second. A leg starts only as a forwarder might have sent it on.
-func (t *Team) firstHop(m *Member, r route.Route) (flow.Options, bool) {
+func (t *DoorSet) firstHop(m *Member, r route.Route) (flow.Options, bool) {
 	restricted := t.Role == Guard && len(t.t.only) > 0
 	if m.Via == Anyone {
 		i := slices.IndexFunc(r.Hops, func(h route.Hop) bool { return t.t.allows(h.Friend) })
@@ -168,7 +168,7 @@ func (t *Team) firstHop(m *Member, r route.Route) (flow.Options, bool) {
 	return flow.Options{}, false
 }
 
-func (t *Team) remove(doomed func(*Member) bool) {
+func (t *DoorSet) remove(doomed func(*Member) bool) {
 	t.members = slices.DeleteFunc(t.members, func(m *Member) bool {
 		if !doomed(m) {
 			return false
@@ -182,7 +182,7 @@ func (t *Team) remove(doomed func(*Member) bool) {
 
 // place returns 0 for the first two members behind the first hop, 1 for the
 // first behind the second, and 2 for the rest.
-func (t *Team) place(m *Member) int {
+func (t *DoorSet) place(m *Member) int {
 	first, second := t.t.hops()
 	earlier := 0
 	for _, other := range t.members[:slices.Index(t.members, m)] {
@@ -200,7 +200,7 @@ func (t *Team) place(m *Member) int {
 	return 2
 }
 
-func (t *Team) sort() {
+func (t *DoorSet) sort() {
 	places := map[*Member]int{}
 	for _, m := range t.members {
 		places[m] = t.place(m)
@@ -210,7 +210,7 @@ func (t *Team) sort() {
 
 // choose puts the wider of a router's first two guards first, and returns when to look again.
 // Every router does so once, before either has a tether. A choice that load brought about would name a busy owner.
-func (t *Team) choose() time.Duration {
+func (t *DoorSet) choose() time.Duration {
 	if t.chooseBy == 0 {
 		return sched.Never
 	}
@@ -230,7 +230,7 @@ func (t *Team) choose() time.Duration {
 }
 
 // compare condemns a leg whose probe is late while a sibling's are quick, and returns when to look again.
-func (t *Team) compare() time.Duration {
+func (t *DoorSet) compare() time.Duration {
 	next := sched.Never
 	for _, m := range t.members {
 		for _, control := range t.members {
@@ -241,12 +241,12 @@ func (t *Team) compare() time.Duration {
 				next = min(next, due)
 				continue
 			}
-			if l := control.Leg(); l != nil && m.line.stalled() {
+			if l := control.Leg(); l != nil && m.end.stalled() {
 				l.ProbePage() // it may share the path
 			}
-			damning, again := control.Vouches(m.line.probe.moved)
+			damning, again := control.Vouches(m.end.probe.moved)
 			if next = min(next, again); damning {
-				m.line.condemn()
+				m.end.condemn()
 			}
 		}
 	}
@@ -255,16 +255,16 @@ func (t *Team) compare() time.Duration {
 
 // comparableAt returns when a control may speak against a late member. One behind
 // another friend does not share the member's link, which a site's pages may have filled.
-func (t *Team) comparableAt(m, control *Member) time.Duration {
-	friend, _, remote := m.line.channel.End.Link()
+func (t *DoorSet) comparableAt(m, control *Member) time.Duration {
+	friend, _, remote := m.end.channel.End.Link()
 	if !remote || control.Via == friend {
 		return 0
 	}
-	return m.line.probe.moved + fullLinkTrips*t.t.d.Flows.Health(friend).RTT
+	return m.end.probe.moved + fullLinkTrips*t.t.d.Flows.Health(friend).RTT
 }
 
 // prune lets go of members that are long gone, outgrown, or no longer needed.
-func (t *Team) prune() {
+func (t *DoorSet) prune() {
 	c, now := t.t.census, t.t.d.Loop.Now()
 	steady, sound := len(t.members) > 0, false
 	var extra []*Member

@@ -1,0 +1,99 @@
+package leg
+
+import (
+	"slices"
+
+	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// DoorSets keeps a router's guards and entries. Every friend that ever carries a
+// router's own sessions can name it, so both sets lie behind the same friend,
+// and in an outage behind the same other one. Every router has both, owner or not.
+type DoorSets struct {
+	Guards, Entries DoorSet
+	// OnUsable is called when a set that had no usable member has one.
+	OnUsable func()
+
+	d      *Dialer
+	census *census.Census
+	secret [32]byte
+	stored func() // the choices have changed
+	only   []route.Friend
+	task   sched.Task
+}
+
+// NewDoorSets starts legs to the stored choices, and draws the others in time.
+func NewDoorSets(d *Dialer, c *census.Census, secret [32]byte, guards, entries DoorSetConfig, stored func()) *DoorSets {
+	t := &DoorSets{Guards: DoorSet{DoorSetConfig: guards}, Entries: DoorSet{DoorSetConfig: entries}, d: d, census: c, secret: secret, stored: stored}
+	t.task.Run = t.run
+	for _, set := range t.both() {
+		set.t, set.OnChange = t, func() {}
+		if set.Local {
+			set.Choices = []Choice{{Door: d.Self, Via: Anyone}}
+		}
+		for _, choice := range set.Choices {
+			set.add(choice)
+		}
+	}
+	return t
+}
+
+func (t *DoorSets) both() [2]*DoorSet { return [2]*DoorSet{&t.Guards, &t.Entries} }
+
+// Review says that the census has changed.
+func (t *DoorSets) Review() { t.d.Loop.Wake(&t.task) }
+
+// Restrict limits the friends that may be a guard's first hop. None means any.
+func (t *DoorSets) Restrict(friends []route.Friend) {
+	t.only = slices.Clone(friends)
+	t.Guards.triedAt, t.Entries.triedAt = 0, 0
+	t.Guards.remove(func(m *Member) bool { return m.Via != Anyone && !t.allows(m.Via) })
+	t.Review()
+}
+
+// Restriction returns what Restrict was given.
+func (t *DoorSets) Restriction() []route.Friend { return t.only }
+
+// allows reports whether Restrict lets a friend carry an owner's legs.
+func (t *DoorSets) allows(f route.Friend) bool { return len(t.only) == 0 || slices.Contains(t.only, f) }
+
+// hops returns the router's first and second hop.
+func (t *DoorSets) hops() (first, second route.Friend) {
+	first, second = Anyone, Anyone
+	for _, m := range slices.Concat(t.Guards.members, t.Entries.members) {
+		if first == Anyone {
+			first = m.Via
+		} else if second == Anyone && m.Via != first {
+			second = m.Via
+		}
+	}
+	return first, second
+}
+
+func (t *DoorSets) run() {
+	next := sched.Never
+	if t.census.OnlineFor(0) {
+		// In turns, so that a small mesh's few doors are shared out.
+		for drew := t.census.Settled(); drew; {
+			guard, entry := t.Guards.fill(), t.Entries.fill()
+			drew = guard || entry
+		}
+		for _, set := range t.both() {
+			set.prune()
+			next = min(next, set.rescue())
+			set.sort()
+			next = min(next, set.choose(), set.compare())
+		}
+	}
+	t.d.Loop.At(&t.task, next)
+	for _, set := range t.both() {
+		set.OnChange()
+		usable := len(set.Usable()) > 0
+		if usable && !set.usable {
+			t.OnUsable()
+		}
+		set.usable = usable
+	}
+}
