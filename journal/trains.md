@@ -68,3 +68,44 @@ The lab asks each router for its status once a second. Asking every 10 s saved 5
 
 A router that sent 436 packets a second woke 115 times: 34 for downloads, 28 for pages, 23 for hellos, session acknowledgements and closes, 12 for padding and other tasks,
 11 for pacing, 5 to see that a last packet had arrived, and 4 for its tick. Pages and hellos cannot wait, and longer bursts would stand in their way.
+
+**The aim of 425 s is missed.** With 9,000 routers, b26f024 took 580 s: 555 before the churn and 615 during it. Machines differed from 19 to 43 µs a packet, whatever their stolen time.
+Its profile was as flat as the small ones: 18% sleeping and waking, 25% socket calls, and 7% ciphers. Longer trains would gain about 5% more, and were left out because their bursts delay pages.
+
+## Does the daemon make pages slow?
+
+Real routers' slowest 1% had been 300 ms above the simulator's. In that full-size run, the lab blamed 283 ms of a page near the 99th percentile on late and stalled machines, and left 9 ms unexplained.
+
+| Suspect | Finding |
+| --- | --- |
+| The sync of the early mark | 2.8 ms at the median and 8.6 at worst, of 200. Only the first visitor after 20 to 40 s of quiet waits for it. Writing in place takes 0.8 ms, which did not justify a second way to write files |
+| Looking at all doors while routes change | Under 4% of a simulation with 600 doors and nine times the churn |
+| Garbage collection | 1.5% of the routers' time at full size |
+
+## Transit
+
+A saturated transit router spent 27% on AES-GCM, 25% in the kernel, and about 30% on copies and pools that miss the cache. Its queues hold megabytes, since a flow's window is four round trips' worth.
+1.2 times Yggdrasil's rate needs about 1.9 s/GB, and the cipher and the kernel alone take 1.6 of today's 3.0.
+
+| Tried | Result |
+| --- | --- |
+| No copy of a train whose end has already been read (a663720) | `receiveData` and `deliverHeld` had 4.5% of the profile, and left its first 14 lines. The rate did not change beyond the noise. Kept |
+| Queues in chunks of 16 KiB | 2.9 and 3.2 s/GB, against 3.3 twice, with repeats that differ by a tenth. Each short queue would take eight times the memory. Not kept |
+| AES-128 in place of AES-256 | 0.85 against 0.98 µs to seal and open a packet, or 3% of the whole. It is not Noise's cipher. Not built |
+
+## Thirty routers on one core
+
+A finished page cost about 4 ms, where 400 a second allow 2.5. It crosses links as about 430 packets. Tunnels and flows took 35%, local connections and their goroutines about 25%,
+the setting up of sessions with its key operations about 17%, and Go's monitor thread 5%. No single function had over 7%.
+
+- **A stricter admission gains nothing.** With answers counted as late from 1,000, 500 and 250 ms, the routers finished 156 and 128, 129 and 103, and 127 and 138 pages a second, on a very busy machine.
+- **A block's window cannot replace the admission.** Without it (ac73040) they finished 23 and 13 pages a second, and lost 60 and 102 tunnels. Beside them, a build with it finished 136 and 144, and lost 0 and 10.
+  Each reader has a least window for each of 30 blocks, and none of those sees the processor. It came back in e32dd84.
+
+## Memory
+
+The limits on queued bytes were for each friend: 24 MiB from it, and 128 MiB for it. With 40 MiB for all friends together (b564672), the ring's largest gate took 135 MiB.
+It had 42 to 50 before the second cut, and grew for 30 s after it. That fits 100,000 flows, full queues and 20% of garbage, though no heap profile was taken.
+So the queues now get 32 MiB, and a large heap 8% of garbage (345e928). Packing a flow's 416 bytes would save about 8% of them, and was not done.
+
+Halving the tunnels' common budget for early payloads let one friend use all of it. A test caught that, and it was put back.
