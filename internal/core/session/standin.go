@@ -116,6 +116,8 @@ func (s *Stream) tendStandIn() {
 		d.repeat = nil
 	case !s.established || d.misled == 0 || d.misled == 1 && s.received > 0: // once may be a mere wrong turn
 		s.dismissStandIn()
+	case s.attached() && s.m.Loop.Now() < s.heard+freshFor: // its own holder is only slow
+		s.dismissStandIn()
 	case r.standIn == nil && r.spent:
 		r.standIn = &standIn{giveUp: s.m.Loop.Now() + resumeWait}
 		s.m.Loop.By(&s.task, r.giveUp())

@@ -325,3 +325,22 @@ func TestAnOverloadRefusesNoStandIn(t *testing.T) {
 		t.Errorf("the reader has %d bytes and %v", len(c.client.in), c.client.err)
 	}
 }
+
+func TestAStreamThatStillTricklesIsNotResetForAnotherHoldersAnswer(t *testing.T) {
+	r, first := newRig(), webAnswer("10:00:00", 1)
+	c := &cutOff{rig: r, stream: r.reader.Dial(claim.Link{}, Service{}, []byte("GET /")), servers: []side{{out: first}, {out: webAnswer("10:00:00", 2)}}}
+	c.step(4)
+	queued, trickle := c.paths[0], make([]byte, 32)
+	c.run(1, 1)
+	queued.stalled = true
+	c.otherHolder()
+	for range 50 {
+		queued.near.Pass(queued.far)
+		queued.near.Write(trickle[:queued.far.Read(trickle)])
+		c.run(second, 2)
+	}
+	queued.stalled = false
+	if c.run(5*second, 2); !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, first) || len(c.accepted) != 1 {
+		t.Errorf("the reader has %d bytes and %v, and %d holders its request", len(c.client.in), c.client.err, len(c.accepted))
+	}
+}
