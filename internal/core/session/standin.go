@@ -187,6 +187,8 @@ func (s *Stream) compare(with *standIn) {
 // takeOver moves s to the holder that other is attached to, and ends other.
 func (s *Stream) takeOver(other *Stream) {
 	s.detachAll()
+	s.hold(-s.out.Len()) // other may have finished, and then frees nothing
+	s.out.Reset()
 	s.out, other.out = other.out, s.out
 	s.ticket, s.heard = other.ticket, other.heard
 	s.acked, s.sent, s.peerConsumed, s.endAcked = other.acked, other.sent, other.peerConsumed, other.endAcked
