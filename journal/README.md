@@ -55,6 +55,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | --- | --- |
 | [One probe, one junction and one team in place of `hide`](legs-and-junctions.md) | Partly gone: [only the reader retries](only-the-reader-retries.md) now, and [polls](polls.md) replaced self-tests |
 | [Only the reader retries](only-the-reader-retries.md) | In use |
+| [One guard for a busy site, and what that costs](crowded-sites.md) | In use |
 | [Telling a slow leg from a spoiled one](slow-legs.md) | **Gone,** with [the package that had it](legs-and-junctions.md) |
 | [Finding a way past a friend that swallows flows](detours.md) | **Gone.** Today's detours are the reader's |
 | [Getting round routers that swallow flows](droppers.md) | Partly gone: all that is from 0.1 |

@@ -30,7 +30,7 @@ type Holding struct {
 	// reach, rather than show the island that the owner is there.
 	StayDark bool
 	// AllGuards shares the block's visitors among up to three guards and two friends, which
-	// carry two or three times as much. It is off because few routers could have drawn the same
+	// carry up to three times as much. It is off because few routers could have drawn the same
 	// guards, so observers name the owner more often. Turn it on for a crowded site whose owner
 	// can afford that; see journal/crowded-sites.md.
 	AllGuards bool

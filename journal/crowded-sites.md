@@ -1,0 +1,42 @@
+# One guard for a busy site, and what that costs
+
+**Problem.** 0.2 gave a busy owner up to four guards, and four legs to each. Few routers could have drawn the same four. At 9,000 routers, observers named 15.6% of busy owners, against 4.4% of the others, and any reader could make an owner busy.
+But one leg is only as wide as its narrowest router, and 43% of routers have 10 Mbit/s or less. The pages of Lanternwick's most read site alone are 9 Mbit/s.
+
+## Options
+
+A static model gave the chance that a busy owner's leg is wider than 10 Mbit/s, over the doors that it might draw:
+
+| Owner | One guard | The wider of two behind the first hop | Every feasible path to one guard |
+| --- | --- | --- | --- |
+| Lanternwick's busiest | 86% | 94% | 93% |
+| Its second | 62% | 78% | 76% |
+| Its third | 75% | 90% | 79% |
+| The holder that is left in `crowd-300` | 40% | 56% | 60% |
+
+- **More legs to one guard.** We expected the feasible paths to fan out. They have only about one router more than the best path, so this gains no more than choosing, and load would decide who sees the owner's traffic. Removed.
+- **Draw among wide routes only.** The model that planned this round names 7.6% of owners then, which is over the limit of 6%. Choosing between the two first hops is the same thing. Not built.
+- **The wider of two, once, at every router (chosen).** Busy owners are then named 5.3% of the time. Timing a page through each leg would have been noisy, since new tunnels start slowly. A width in the Open would tell a friend whether its sender began the flow.
+  So the door sends a width back, and each router lowers it to its own uplink. That says only what lies ahead.
+- **Let answers go round queues.** A guard's flow to an entry takes the `clear` path, which avoids a friend for whom pages wait.
+- **`--all-guards`, for one block, off by default.** The block has tethers at the guards that carry most with equal shares, of the three that every router has, and heralds spread readers over them as over holders.
+
+## What each gains
+
+`hot-owners-300`, the slowest 1% of the busy sites' pages in seconds, seeds 1 to 4, at 9a11004:
+
+| Build | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| As released | 0.94 | 3.7 | 0.86 | 0.98 |
+| Without the choice of the wider | 0.94 | 3.5 | 0.86 | 0.96 |
+| Without `clear` | 0.96 | 4.0 | 0.90 | 0.98 |
+
+Neither shows here. The choice swapped the guards of only one router in twenty, since the owner's own line or its first hop is usually the narrowest, and it changed nothing for the busiest site in these seeds.
+Its gain is the static model's, and was not confirmed by a run. Tracing this found that a router whose first guard was drawn alone made no choice at all, which was mended (da8f27f).
+
+`crowd-300` asks one site for 27 Mbit/s of pages, and one of its two holders dies. [The manual](../docs/performance/crowds.md) has five seeds. Where the leg that is left has 10 Mbit/s, a third of the pages fit, the link is 83 to 92% useful,
+and the others wait until their deadline. 0.2 took 2.8 to 7.9 s on this graph, and up to 52 s on like ones. **So this is a loss, and it is the price of the limit on naming.** With `--all-guards` no page failed, but two seeds still had a tail of over 20 s.
+We suppose that their two guards behind the first hop share the narrow router, since the choice takes their widths to be independent.
+
+A holder with a narrow leg also kept too many visitors while the other had room, because it said "busy" only once its own queue was a round trip long, and by then its line held as much again.
+Saying it at a quarter of that took the slowest 1% of the crowd's first 30 s from 5.5 s to 4.3. Halving the line's allowance too gave 4.1 s, and was not kept, since it would turn away a page's 50 pictures.
