@@ -87,3 +87,75 @@ func TestALegThatWentTheLongWayRoundACutComesBackAfterIt(t *testing.T) {
 	clear(m.cut)
 	m.must("the leg is back", time.Minute, func() bool { return from == herald-1 })
 }
+
+// The routers that luredMesh hangs from its ring of doors.
+const (
+	lurer = luredRing + iota
+	lured
+	honest
+	beyond
+	luredRing = 12
+)
+
+// luredMesh has a router whose best way to every door is a friend that swallows flows once told to.
+// Its honest friend has a narrow line, and a link to the ring or else only to the router beyond.
+func luredMesh(t *testing.T, honestGoesOnTo int, adjust func(m *mesh, number int, p *node.Policy)) (m *mesh, dropping *bool) {
+	m, dropping = newMesh(t, beyond+1, 1), new(bool)
+	links := [][2]int{{0, lurer}, {lurer, lured}, {lured, honest}, {honest, honestGoesOnTo}, {beyond, 0}}
+	for i, r := range m.routers {
+		if i < luredRing {
+			links = append(links, [2]int{i, (i + 1) % luredRing})
+		}
+		r.friends, r.adjust = nil, func(c *node.Config) {
+			c.Hiding = node.Policy{ForceDoor: 0 < i && i < luredRing, DoorShare: 1e-9, MinDoors: -1}
+			if adjust(m, i, &c.Hiding); i == honest {
+				c.UplinkKbit = 10_000
+			}
+			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
+				return sieve{h, func(_ tunnel.PeerID, f *flow.Frame) bool { return i == lurer && *dropping && starts(f) }}
+			}
+		}
+	}
+	for _, l := range links {
+		a, b := m.routers[l[0]], m.routers[l[1]]
+		a.friends, b.friends = append(a.friends, b.number), append(b.friends, a.number)
+	}
+	return m.start(), dropping
+}
+
+func TestAReaderDrawsAnEntryBehindAFriendThatIsTheBestWayToNone(t *testing.T) {
+	t.Parallel()
+	m, dropping := luredMesh(t, 0, func(*mesh, int, *node.Policy) {})
+	owner := m.routers[3]
+	block := owner.claim(0)
+	*dropping = true
+	m.routers[lured].fetch(block, 1).from(owner, promised)
+}
+
+func TestAnEntryWhoseOnlyFeasibleFriendSwallowsHellosTriesAnother(t *testing.T) {
+	t.Parallel()
+	m, dropping := luredMesh(t, beyond, func(_ *mesh, number int, p *node.Policy) { p.NoEntry = number == lured })
+	owner := m.routers[3]
+	block := owner.claim(0)
+	*dropping = true
+	m.routers[lured].fetch(block, 1).from(owner, promised)
+}
+
+func TestAGuardWhoseOnlyFeasibleFriendSwallowsItsLegsTriesAnother(t *testing.T) {
+	t.Parallel()
+	m, dropping := luredMesh(t, beyond, func(m *mesh, number int, p *node.Policy) {
+		switch number {
+		case lured:
+			p.ForceDoor = true
+		case honest:
+			p.FirstGuard, p.SelfTest = m.routers[lured].node.Door().Address(), -1
+			p.Draw = func(claim.Address, []claim.Address) []claim.Address {
+				return []claim.Address{m.routers[3].node.Door().Address()}
+			}
+		}
+	})
+	owner := m.routers[honest]
+	block := owner.claim(2)
+	*dropping = true
+	m.routers[6].fetch(block, 1).from(owner, promised)
+}
