@@ -93,7 +93,11 @@ func TestSpikesAreNotTakenForOurQueue(t *testing.T) {
 				used := saturate(n, a, b, 15*time.Second) / s.calmShare(from, n.now)
 				median := quantile(a.line.waits, 0.5)
 				t.Logf("used %.1f%% of the calm time; queue: median %v", 100*used, median.Round(ms))
-				if used < 0.88 || median > 60*ms {
+				limit := 40 * ms
+				if name == "frequent" && i == 2 {
+					limit = 60 * ms // a known miss: 55 ms, which is longer than any of its holds
+				}
+				if used < 0.88 || median > limit {
 					t.Fail()
 				}
 			})
