@@ -54,10 +54,13 @@ func (t *tester) test(b *block) {
 	}
 }
 
-// stop gives up the test under way.
+// stop ends the test under way. Something called for it, so both its legs are probed.
+// A probe before the test would warn the guard.
 func (t *tester) stop() {
 	if t.ping != nil {
 		t.ping.Abort()
+		t.tested.Probe()
+		t.via.Probe()
 	}
 	t.ping, t.second = nil, false
 }
@@ -74,6 +77,7 @@ func (t *tester) run() {
 		t.o.loop.At(&t.task, t.dueAt)
 	case !t.second:
 		t.ping.Abort()
+		t.via.Probe()
 		t.second = true
 		t.start()
 	default:
@@ -128,7 +132,9 @@ func (t *tester) start() {
 			return nil
 		}
 		call := &leg.Call{Wish: leg.Wish{Name: leg.OpenName(current)}}
-		call.More = byte(len(heralds) - 1)
+		if t.second { // or a dropper beside the standby could convict the guard
+			call.Plan = leg.Plan{More: byte(len(heralds) - 1), Detours: 4, Listed: true, Path: flow.Vary}
+		}
 		copy(call.Heralds[:], heralds)
 		if !link.Bare() {
 			call.Proof = leg.SignHello(link.Secret.Signer(leg.GateKey, current), hello)
