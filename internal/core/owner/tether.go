@@ -186,10 +186,11 @@ type carriers struct {
 	task       sched.Task
 }
 
-// passedOver reports whether a guard has failed and another has taken over. Its
-// tethers stay, and heralds would go on choosing them if they brought replies.
+// passedOver reports whether a guard's leg has failed its probes and another has taken over. Its
+// tethers stay, and heralds would go on choosing them if they brought replies. A guard that is
+// only held down still serves, since the verdict may be wrong and its successor worse.
 func (c *carriers) passedOver(guard *leg.Member) bool {
-	return guard != nil && !guard.Sound() && slices.ContainsFunc(c.guards, (*leg.Member).Sound)
+	return guard != nil && !guard.Up() && slices.ContainsFunc(c.guards, (*leg.Member).Sound)
 }
 
 func (c *carriers) wake() {
