@@ -70,6 +70,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [An entry for every reader, from the same pool as its guard](entries.md) | In use |
 | [Leaks that the analyses found](leaks-found.md) | Partly gone: the mends from 0.1 |
 | [A guard that is also a herald](guard-as-herald.md) | **Gone,** with 0.1's beacons |
+| [Naming a busy owner](busy-owners-named.md) | In use |
 | [What an island can learn](islands-and-beacons.md) | In use |
 | [An owner's first visit](first-visits.md) | In use |
 

@@ -11,7 +11,8 @@ and doors on narrow lines closed when it had doubled. So one member who minted s
 | The memory grows by 8 doors and 2% a day, and its size stands for the mesh's (249d321) | 2.9% | 0 | 0 |
 | The same, with one router in eight newly joined | 3.9%, and 95% of the new routers' | 70 | 0 |
 | **New routers take their friends' word** (9a0c3f4) | 4.0%, and 2.0% of the new routers' | 0 | 0 |
-| The same after a week, with 3,000 doors | WEEK |
+
+A simulated week had not ended after 75 minutes, so we have only the arithmetic: the share would be 37% in this mesh, and 18% among 880 doors. Whether fetches fail by then is not measured.
 
 We had expected the routing table's room to hold a new router's share to a half. It does not in a small mesh, where the least room is ten times the doors.
 So an update that names a door now has a bit which says that its sender doubts it. That also ends a leak: only new routers used to name young doors as heralds.
