@@ -47,7 +47,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Crowds, floods and retries](crowds.md) | **Gone.** [One pool](session-pool.md) replaced it |
 | [One pool at the holder, and rescues that tell a queue from a failure](session-pool.md) | Partly gone: its rescues, and its fixed rate of admission |
 | [Busy blocks on narrow legs](busy-blocks.md) | **Gone.** So are its extra legs, and [its order of queues](shortest-first.md) |
-| [A busy owner's replies choose their own leg](busy-owners.md) | **Gone.** An owner has one guard |
+| [A busy owner's replies choose their own leg](busy-owners.md) | **Gone.** By default a site has [one guard](crowded-sites.md) |
 
 ## Legs, and routers that drop
 

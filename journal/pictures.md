@@ -20,7 +20,9 @@ We expected HTTP/2 to be enough. But Chromium has a second limit, in its schedul
 proxy's name. So a proxy script names each site as its own proxy, and a rule for names leads them all to the gate. Sites still hear HTTP/1.1, with the same fields.
 
 This rests on how Chromium keeps that note. If that changes, pictures are slow again and nothing leaks, and `TestRealBrowsersKeepToTheMesh` fails.
-It has two costs. A proxy script is not asked about loopback, so now only the rule for names keeps pages from the reader's own ports; the same test tries them. And Chromium asks for a
+It has three costs. The first we found late: Chromium ends every HTTP/2 connection when the machine's address changes, even one on loopback. An answer that was
+under way failed, where in 0.2 it went on. Sending only pictures by HTTP/2 would mend that, but took 3.3 s against the mock, since the first ones are asked for before the note is made.
+A proxy script is not asked about loopback, so now only the rule for names keeps pages from the reader's own ports; the same test tries them. And Chromium asks for a
 proxy's password once for each name, so with a password the gate has one name and pictures stay slow. Remembering the password in the gate would have let the machine's other users in.
 
 | Not built | Why |
