@@ -33,6 +33,7 @@ what backs off further is the window, and the gap of a router that reads many bl
 
 **That a herald should put a failed seat last until it replies again.** It is then never asked. An owner's first guard dropped all but the replies, so its seat looked best, and 82 to 102 pages of 2,729 failed under `drop-bulk`.
 The owner now refuses visits by a guard that it has passed over, and every fourth retry takes any seat. That left 2.
+The first form of this refused visits by any guard that was held down, even one that was merely being passed over while it worked, and that made outages of its own. The owner now refuses only by a leg that has failed its probes (48179ff).
 
 **That a short probe could readmit a leg.** Legs that had lost a page came back after 15 s, in turn, for ever. A leg now has to pass the probe that the last one failed.
 
@@ -40,6 +41,12 @@ The owner now refuses visits by a guard that it has passed over, and every fourt
 The wait is now at least 16 round trips of the router's quickest link, and they draw none.
 
 **That page probes should go behind real pages.** They keep the pages' class. A dropper could otherwise tell them by their size frame, and since a queue now trickles, an overload no longer sets them off.
+
+## The price beside hostile routers
+
+Over four seeds of every misdeed, 13 pages fail where 93 did, and beside black holes the slowest 1% fell from 19 to 24 s to about 10 on the two seeds that we compared. But copies and probes were also what found droppers quickly.
+The slowest 1% is now worse under `drop-guard` (9.3 to 11.9 s, from 3.8 to 11.1), `drop-sessions` (3.5 to 10.5, from 2.6 to 5.8), `lie`, `drop-entry` and three seeds of `deaf`, and 7 pages fail under `black-hole` where none did.
+[Polls](polls.md) cause part of that. The aim was no worse in any row, and it is missed.
 
 ## Overload of the processor
 
