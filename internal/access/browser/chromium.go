@@ -51,10 +51,13 @@ var chromiumPreferences = map[string]any{
 }
 
 // chromiumProxies sends everything to the gate. Chromium asks a site for six pictures at a time unless that very host
-// and port have spoken HTTP/2. So the gate speaks it, and is named after each site in turn. See journal/browser.md.
+// and port have spoken HTTP/2. So the gate speaks it, and is named after each site in turn. See journal/pictures.md.
+// Downloads go by HTTP/1, since Chromium ends its HTTP/2 connections whenever the machine's address changes.
 const chromiumProxies = `function FindProxyForURL(url, host) {
 	var site = /^http:\/\/([^\/@]*@)?[^\/:]+\.wick(:\d+)?\//.exec(url);
-	if (!site) return "PROXY gate.invalid:80";
+	var ending = /^http:\/\/[^?#]*\/[^\/?#]*\.(\w+)([?#]|$)/.exec(url);
+	var download = ending && !/^(html?|md|php|css|m?js|json|png|jpe?g|gif|webp|avif|svg|ico|woff2?)$/i.test(ending[1]);
+	if (!site || download) return "PROXY gate.invalid:80";
 	return "HTTPS " + (%t ? "gate.wick:80" : host + (site[2] || ":80"));
 }`
 
