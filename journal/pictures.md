@@ -22,6 +22,7 @@ proxy's name. So a proxy script names each site as its own proxy, and a rule for
 This rests on how Chromium keeps that note. If that changes, pictures are slow again and nothing leaks, and `TestRealBrowsersKeepToTheMesh` fails.
 It has three costs. The first we found late: Chromium ends every HTTP/2 connection when the machine's address changes, even one on loopback. An answer that was
 under way failed, where in 0.2 it went on. Sending only pictures by HTTP/2 would mend that, but took 3.3 s against the mock, since the first ones are asked for before the note is made.
+So files whose ending is not that of a page or its parts go by HTTP/1, and `TestADownloadOutlastsAChangeOfAddress` holds them to that. Pages, pictures and downloads with no ending still break.
 A proxy script is not asked about loopback, so now only the rule for names keeps pages from the reader's own ports; the same test tries them. And Chromium asks for a
 proxy's password once for each name, so with a password the gate has one name and pictures stay slow. Remembering the password in the gate would have let the machine's other users in.
 

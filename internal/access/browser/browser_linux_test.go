@@ -46,6 +46,8 @@ func isolated(t *testing.T) bool {
 	resolvConf := filepath.Join(t.TempDir(), "resolv.conf")
 	must(t, os.WriteFile(resolvConf, []byte("nameserver 192.0.2.1\noptions timeout:1 attempts:1\n"), 0o600))
 	must(t, unix.Mount(resolvConf, "/etc/resolv.conf", "", unix.MS_BIND, ""))
+	// The uplink would gain an IPv6 address a second or two later, and only the tests of such a change should meet one.
+	_ = os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0o600) // some kernels have no IPv6
 	for _, line := range []string{
 		"link add uplink up arp off type veth peer name provider", "link set provider up",
 		"address add 192.0.2.2/24 dev uplink", "route add default via 192.0.2.1",
@@ -150,6 +152,14 @@ func (f *findings) serveMesh(t *testing.T) netip.AddrPort {
 				f.note("whole album", "asked")
 			}
 			<-f.release
+		case r.URL.Path == "/downloads":
+			fmt.Fprint(w, `<script>fetch("/slow.zip").then(r => r.text()).catch(String).then(text => fetch("/tell?name=download&value=" + text))</script>`)
+		case r.URL.Path == "/slow.zip":
+			fmt.Fprint(w, "first")
+			_ = http.NewResponseController(w).Flush()
+			f.note("first half", "sent")
+			<-f.release
+			fmt.Fprint(w, "-second")
 		case r.URL.Path == "/again":
 			f.note("cookie", "["+r.Header.Get("Cookie")+"]")
 		case r.URL.Path == "/form":
@@ -202,6 +212,14 @@ func startScreen(t *testing.T) {
 	t.Setenv("DISPLAY", ":"+strings.TrimSpace(number))
 }
 
+func (f *findings) session(t *testing.T, b Browser) Session {
+	s := Session{Profiles: "/mnt", Proxy: f.serveMesh(t), Secure: true}
+	if b.kind.name == "chromium" {
+		s.Args = []string{"--no-sandbox"} // it refuses to start as root otherwise
+	}
+	return s
+}
+
 // browse has a German reader in Tokyo open a secret link, type another, close the browser and come back.
 // Run returns once the browser has ended, which the end of its context asks for.
 func browse(t *testing.T, b Browser, guarded bool, runBrowser func(context.Context, Session) error) map[string]string {
@@ -211,10 +229,7 @@ func browse(t *testing.T, b Browser, guarded bool, runBrowser func(context.Conte
 	for name, value := range map[string]string{"HOME": "/mnt", "TMPDIR": "/mnt", "TZ": "Asia/Tokyo", "LANGUAGE": "de", "LANG": "de_DE.UTF-8"} {
 		t.Setenv(name, value)
 	}
-	s := Session{Profiles: "/mnt", Proxy: f.serveMesh(t), Secure: true}
-	if b.kind.name == "chromium" {
-		s.Args = []string{"--no-sandbox"} // it refuses to start as root otherwise
-	}
+	s := f.session(t, b)
 	start := func(link string) (stop func()) {
 		ctx, cancel := context.WithCancel(t.Context())
 		ended, s := make(chan error), s
@@ -333,6 +348,41 @@ func TestRealBrowsersKeepToTheMesh(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestADownloadOutlastsAChangeOfAddress(t *testing.T) {
+	for _, k := range kinds {
+		t.Run(k.name, func(t *testing.T) {
+			b, err := Find(k.name)
+			if err != nil || testing.Short() {
+				t.Skip("needs time, and", k.name)
+			}
+			if !isolated(t) {
+				return
+			}
+			isolate.Empty(t, "/mnt", sharedMemory)
+			f := &findings{all: map[string]string{}, release: make(chan struct{})}
+			startScreen(t)
+			t.Setenv("HOME", "/mnt")
+			t.Setenv("TMPDIR", "/mnt")
+			s := f.session(t, b)
+			s.Link = "http://" + other + "/downloads"
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			ended := make(chan error)
+			go func() { ended <- b.Run(ctx, s) }()
+			f.await(t, nil, "first half")
+			run(t, "ip", "address", "add", "192.0.2.3/24", "dev", "uplink")
+			time.Sleep(3 * time.Second) // nothing says when a browser has noticed
+			close(f.release)
+			f.await(t, nil, "download")
+			if got := f.snapshot()["download"]; got != "first-second" {
+				t.Errorf("the download gave %q", got)
+			}
+			stop()
+			must(t, <-ended)
+		})
 	}
 }
 
