@@ -49,6 +49,12 @@ The third rule leaves a friend that swallows everything to the half-minute limit
 It moved two of the failures to page probes, whose trickle came less often than every 4 s. Other routers' legs that cross the narrow link are still condemned at times.
 `node.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` runs one seed, so a change that draws other random numbers may make it fail for this real reason.
 
+## A limit that the test of trickles steps round
+
+`session.TestADownloadThatTricklesByEveryWayMovesEverMoreRarelyAndLivesOn` passes two bytes a second. At one byte a second the download still arrives whole,
+but the reader sends 160 hellos in eight minutes, where the test allows eight. Reading a record's length field takes two bytes out of the buffer whose growth is the sign of life,
+so such a path seems silent for a moment.
+
 ## Mechanisms of `leg`
 
 | Mechanism | The first test that fails without it | |
@@ -196,3 +202,16 @@ It moved two of the failures to page probes, whose trickle came less often than 
 | Evict for places | `session.TestUnconfirmedHellosCannotLockReadersOut` | |
 | Backlog behind fresh visitors | `session.TestFreshPagesGoBeforeABacklog` | |
 | The oldest gets a turn | `session.TestNewcomersCannotKeepAnOlderStreamWaitingForEver` | |
+
+## Mechanisms of `owner`
+
+These six were disabled in the same way. The rest of `owner` was not searched.
+
+| Mechanism | A test that fails without it |
+| --- | --- |
+| The guard is probed after a test | `owner.TestBothLegsAreProbedWhenATestEnds` |
+| The ping's own leg is probed after a test | `owner.TestBothLegsAreProbedWhenATestEnds` |
+| The leg that lost a first ping is probed | `owner.TestTheLegThatLostAFirstPingIsProbedThoughAnotherTakesTheSecond` |
+| The second ping takes detours and other paths | `node.TestDroppersBesideTheStandbysConvictNoSoundGuard` |
+| A guard that is only held down still serves | `owner.TestAGuardThatIsHeldDownGetsAnswersUntilItsLegIsDown` |
+| A guard whose leg is down is passed over | `owner.TestAGuardThatIsHeldDownGetsAnswersUntilItsLegIsDown` |

@@ -222,6 +222,22 @@ func (r *router) claim(legs int) claim.Address {
 	return r.hold(r.m.holding(r.m.secret(), 1, legs))
 }
 
+// startWithHolders starts the mesh, and has the holders serve one block. Each gives its streams to accept.
+func (m *mesh) startWithHolders(accept func(holder *router, s *session.Stream), holders ...*router) (block claim.Address) {
+	m.t.Helper()
+	for _, r := range holders {
+		r.adjust = func(config *node.Config) {
+			config.Accept = func(s *session.Stream) { accept(r, s) }
+		}
+	}
+	m.start()
+	holding := m.holding(m.secret(), 1, 2)
+	for _, r := range holders {
+		block = r.hold(holding)
+	}
+	return block
+}
+
 func (m *mesh) doorOwner(door claim.Address) *router {
 	return m.routers[slices.IndexFunc(m.routers, func(r *router) bool {
 		return r.node != nil && r.node.Door().Address() == door

@@ -103,15 +103,7 @@ func TestAPageInFlightEndsSoonWhenItsHolderDiesAndTheOtherAnswerDiffers(t *testi
 	m := newMesh(t, 24, 8)
 	first, second, reader := m.routers[0], m.routers[8], m.routers[16]
 	var serving *router
-	for _, r := range []*router{first, second} {
-		r.adjust = func(config *node.Config) {
-			config.Accept = func(s *session.Stream) { serving = r; r.serve(s) }
-		}
-	}
-	m.start()
-	holding := m.holding(m.secret(), 1, 2)
-	block := first.hold(holding)
-	second.hold(holding)
+	block := m.startWithHolders(func(r *router, s *session.Stream) { serving = r; r.serve(s) }, first, second)
 	page := reader.fetch(block, 300)
 	m.must("the holder is asked", promised, func() bool { return serving != nil })
 	m.run(40 * time.Millisecond)

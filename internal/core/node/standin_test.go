@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 )
 
@@ -12,15 +11,7 @@ func TestSecondHolderFinishesADownloadOfTheSameFile(t *testing.T) {
 	m := newMesh(t, 16, 8)
 	first, second, reader := m.routers[0], m.routers[5], m.routers[10]
 	var serving *router
-	for _, r := range []*router{first, second} {
-		r.adjust = func(config *node.Config) {
-			config.Accept = func(s *session.Stream) { serving = r; first.serve(s) }
-		}
-	}
-	m.start()
-	holding := m.holding(m.secret(), 1, 2)
-	block := first.hold(holding)
-	second.hold(holding)
+	block := m.startWithHolders(func(r *router, s *session.Stream) { serving = r; first.serve(s) }, first, second)
 	download := reader.fetch(block, 2048)
 	m.must("a part arrives", promised, func() bool { return download.body.Len() > 100<<10 })
 	serving.kill()

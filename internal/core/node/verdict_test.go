@@ -2,9 +2,11 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
@@ -107,4 +109,25 @@ func TestAQuickGuardThatDropsSessionsGetsNoGrace(t *testing.T) {
 	*s = spoiler{router: m.doorOwner(guard), swallows: isBranch}
 	m.must("a test begins", 2*time.Minute, func() bool { return owner.Status().Streams > 0 || owner.Guards()[0] != guard })
 	m.must("the guard is left", 11*time.Second, func() bool { return owner.Guards()[0] != guard })
+}
+
+func TestDroppersBesideTheStandbysConvictNoSoundGuard(t *testing.T) {
+	t.Parallel()
+	var standbys []*router
+	var heralds []claim.Address
+	m := watched(t, func(from *router, f *flow.Frame) bool {
+		return f.Kind == flow.KindOpen && slices.Contains(standbys, from) && slices.Contains(heralds, f.Address)
+	})
+	owner := m.routers[0].node
+	heralds = owner.Block(m.routers[0].claim(2)).Heralds
+	guards := owner.Guards()
+	for _, standby := range guards[1:] {
+		if standbys = append(standbys, m.doorOwner(standby)); slices.Contains(heralds, standby) {
+			t.Fatal("a standby is a herald, and needs no flow to reach one")
+		}
+	}
+	m.must("a test begins", 2*time.Minute, func() bool { return owner.Status().Streams > 0 })
+	if m.until(time.Minute, func() bool { return owner.Guards()[0] != guards[0] }) {
+		t.Error("the guard is left")
+	}
 }

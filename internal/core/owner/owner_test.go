@@ -16,7 +16,7 @@ import (
 	"lanternwick.org/wick/internal/harness/solo"
 )
 
-// rig is an owner among stub doors, of which the first two are its guards. It is its own directory.
+// rig is an owner among stub doors, of which the first few are its guards. It is its own directory.
 type rig struct {
 	*solo.Mesh
 	owner   *Owner
@@ -27,7 +27,9 @@ type rig struct {
 	signedAt map[claim.Address]time.Duration
 }
 
-func newRig(t testing.TB) *rig {
+func newRig(t testing.TB) *rig { return newRigWithGuards(t, 2) }
+
+func newRigWithGuards(t testing.TB, guards int) *rig {
 	r := &rig{Mesh: solo.New(t), records: map[claim.Address]*claim.Record{}, signedAt: map[claim.Address]time.Duration{}}
 	for range 40 {
 		door := r.Stub()
@@ -35,7 +37,7 @@ func newRig(t testing.TB) *rig {
 	}
 	r.Settle()
 	dialer := r.Dialer()
-	sets := r.DoorSets(dialer, func(end *flow.End, over *leg.Leg, header []byte) { r.owner.Visit(end, over, header) }, r.doors[:2], r.doors[2:4])
+	sets := r.DoorSets(dialer, func(end *flow.End, over *leg.Leg, header []byte) { r.owner.Visit(end, over, header) }, r.doors[:guards], r.doors[guards:guards+2])
 	r.owner = New(Config{
 		Policy: Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, DoorSets: sets, Census: r.Census, Directory: r, Changed: func() {},
 		Sessions: session.New(session.Config{
@@ -93,13 +95,18 @@ func tetherAt(door *solo.Stub, h Holding) (first solo.Kept) {
 	return first
 }
 
-// answers reports whether the owner replies to a hello that names a tether and comes down a guest's leg.
-func (r *rig) answers(guest *leg.Client, tether *leg.Tether) bool {
+// visit returns the header of a branch that brings a hello down a tether.
+func (r *rig) visit(tether *leg.Tether) []byte {
 	sealed, err := channel.Seal(r.Source, &tether.Claim, 0, make([]byte, 512))
 	if err != nil {
 		r.Fatal(err)
 	}
-	end := guest.Leg().Branch(append(fixed.Append(nil, &leg.Visit{Tether: tether.ID()}), sealed...))
+	return append(fixed.Append(nil, &leg.Visit{Tether: tether.ID()}), sealed...)
+}
+
+// answers reports whether the owner replies to a hello that names a tether and comes down a guest's leg.
+func (r *rig) answers(guest *leg.Client, tether *leg.Tether) bool {
+	end := guest.Leg().Branch(r.visit(tether))
 	r.Pass(time.Second)
 	return end.Buffered() > 0
 }
