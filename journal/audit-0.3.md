@@ -42,6 +42,8 @@ so the rule lets that pass, but only after the same real loss.
 | Requests to a program were reset for 3 s after the first holder's return | Followers said that its port was closed | Mended |
 | A site with two live followers was down for 15 s | Both were behind, and took 10 s to miss the first holder and 5 s to look for a better one | Stays, as less risks old pages |
 | A follower served a 3 MB file that was 60 to 130 s old, and a mirror of it failed | The file changed about every 8 s, and busy links took longer to copy it | Stays |
+| A download was reset although the other holder had the same bytes | Its own holder restarted in 2 s, and Gone ends a stream even while its stand-in catches up | Stays |
+| 40 of a burst of 120 requests were refused as overloaded, on an idle mesh | From the code: an outage cut the window to 2, and later trips were too slow for it to grow | Stays |
 | `mirror --delete` went back to older files, and removed one | Only a follower that had been away was up, and a list has no age | Stays |
 
 No run gave a wrong byte, reached a wrong holder, let in a revoked link or lost a claim.
@@ -61,6 +63,22 @@ machines that were also short of processors. The figures of 0.3 are from before 
 
 I had meant `rough` to fill its thin links only now and then. By a count of its hops it fills them all the time. It stays as it is, and fails.
 `uneven` was added beside it, to tell the effect of spikes and TCP from that of overload.
+
+## Several machines
+
+These ran on three or four virtual machines, before or between the fixes above. None broke any check but those named.
+
+| Plan | Requests | Breaches |
+| --- | --- | --- |
+| `full`, 40 routers, twice | 17,679 and 18,021 | **answered** 5 with the faulty clock below, and then none |
+| `upgrade-first`, from 0.2 and from 0.1.2, and `return-tcp` | 6,691 | None |
+| `uneven` | 10,741 | **answered** 5 and **survives** 1, at a wait of 3.0. One machine passed the same seed |
+| `followers` | 4,641 | **served** 70 and **answered** 2, both mended |
+| `outside`, with two partitions, a pause and two power cuts | 9,561 | **answered** 64, while one machine was held to 20 Mbit/s with 200 ms of jitter |
+
+Every parser that is new in 0.3 has a fuzz target; six were added. Each ran for 15 to 60 s, as did the older ones of changed packages. None failed.
+
+0.2 ran for an hour of churn with 300 routers, whose mean memory stayed at 8.0 to 8.1 MiB after ten minutes. 0.3 had time for only 25 minutes.
 
 ## Wrong guesses, and faults of the audit's own
 
