@@ -218,6 +218,7 @@ func (c *conn) end(cause error, finish func(*session.Stream)) {
 		}
 	}
 	if c.stream != nil {
+		c.d.interrupted = c.d.interrupted || c.d.running.Err() != nil && c.stream.Err() == nil
 		finish(c.stream)
 		c.d.flush(c.d.now())
 	}

@@ -93,6 +93,8 @@ type Daemon struct {
 	proxy     string
 	volume    volume
 	counters  control.Counters
+
+	interrupted bool // stopping has ended a connection
 }
 
 var _ control.Router = (*Daemon)(nil)
@@ -208,7 +210,9 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		Save:       d.hiding.save,
 		Unix:       func() int64 { return time.Now().Unix() },
 		EarlyFloor: d.early.stored.Load(),
-		Elsewhere:  d.leavesToOthers,
+		Elsewhere: func(block claim.Address, service session.Service) bool {
+			return d.running.Err() != nil || d.leavesToOthers(block, service)
+		},
 		Published: func(block claim.Address, service session.Service) bool {
 			return d.handlerFor(port{block, service}) != nil
 		},
@@ -234,14 +238,24 @@ func (d *Daemon) archived() {
 	d.With(func(time.Duration, *node.Node) {}) // the flush tells friends
 }
 
+// lingerFor is how long a stopping router goes on relaying, if it has reset any connection.
+// A reset may wait its turn on a tunnel, or pass through this router once more, behind a leg's padding.
+const lingerFor = time.Second
+
 // shutDown waits for the workers, whose connections the end of d.running has
-// reset, and only then silences the node.
+// reset, and for those resets to leave. Only then does it silence the node.
 func (d *Daemon) shutDown() {
 	// Workers are started under these locks, by those who saw the router running.
 	d.reloading.Lock()
 	d.With(func(time.Duration, *node.Node) {})
 	d.reloading.Unlock()
 	d.workers.Wait()
+	d.mu.Lock()
+	interrupted := d.interrupted
+	d.mu.Unlock()
+	if interrupted {
+		time.Sleep(lingerFor)
+	}
 	d.reach.close()
 	d.mu.Lock()
 	d.stopped = true
