@@ -71,6 +71,10 @@ Counting each window alone left too large a backlog, and 52 of 1,480 pages faile
 The first windows were for a block, and the newest stream always got the next place. The independent audit found that requests by a revoked link then starved good links to the same block: 70 of 2,646 failed.
 A window is now for a link, and every fourth place goes to the longest waiter.
 
+A fourth fault came from the window's memory of its quickest answer. After an outage the way was longer, so every answer seemed to have met a queue, and none was late enough to cut. The window stayed at 2 or 3, and refused
+about 40 of 120 small requests on an idle mesh. We first let the least window forget its quickest answer, but a test stuck at 3, and in a real overload that memory could creep up without end.
+Now only the first answer after a silence may raise it, and only to 750 ms.
+
 ## A page in flight when a holder dies
 
 A stream whose other answer differs waited 9 s for its own holder, which might only be changing paths. A test holds us to 7 s of that, so the wait could not simply be cut. The guard knows better: once its guest has been away
@@ -78,3 +82,8 @@ for 2 s it says so, and the doors pass that on. The notice cannot be authenticat
 and in a crowd the pages that had trickled in the dead holder's queue still took 17 s.
 
 Answers that differ only in `Last-Modified` or `ETag` may be two versions with the same start, so they are never joined. Their stream waits 25 s, which lets a download outlast its holder's pause.
+
+A holder that was killed and back within 2 s answered "gone", which reset a download whose stand-in at the other holder was still catching up (1 of 23 in the audit). "Gone" now waits for a stand-in that has been answered.
+
+A router that was stopped sent its resets and fell silent at once. In 7 of 16 runs with two routers the reader never heard, and waited for 3 minutes. With a pause of 600 ms it heard in 16 of 16: in so small a mesh
+the reset may have to pass through the stopping router again. That now relays for one more second, and sends newcomers elsewhere meanwhile (24 of 24).

@@ -142,7 +142,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		s.finish(ErrClosed)
 	case r.Outcome == outcomeRefused:
 		s.finish(ErrRefused)
-	case r.Outcome == outcomeElsewhere,
+	case r.Outcome == outcomeElsewhere, r.Outcome == outcomeGone && s.mayMove(),
 		r.Outcome == outcomeAttached && d.standsFor != nil && r.Ticket.Holder == d.standsFor.ticket.Holder:
 		s.drop(a)
 		d.misled, d.pick, d.away = d.misled+1, a.pick+1, d.away || a.channel.Notified

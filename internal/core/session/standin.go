@@ -136,6 +136,12 @@ func (s *Stream) tendStandIn() {
 	}
 }
 
+// mayMove reports whether another holder's answer is being compared, so that the stream could outlive its own holder.
+func (s *Stream) mayMove() bool {
+	r := s.dialer.repeat
+	return r != nil && r.standIn != nil && r.standIn.stream != nil && r.standIn.stream.established && !r.standIn.stream.closed
+}
+
 func (r *repeat) giveUp() time.Duration {
 	if r.standIn == nil {
 		return sched.Never

@@ -344,3 +344,23 @@ func TestAStreamThatStillTricklesIsNotResetForAnotherHoldersAnswer(t *testing.T)
 		t.Errorf("the reader has %d bytes and %v, and %d holders its request", len(c.client.in), c.client.err, len(c.accepted))
 	}
 }
+
+func TestAHolderThatRestartsDoesNotEndAStreamThatIsMoving(t *testing.T) {
+	const sent = 5000
+	answer := webAnswer("10:00:00", 1)
+	c := newCutOff("GET /", answer, answer, sent)
+	c.run(4*second, 0)
+	if len(c.accepted) != 2 {
+		t.Fatalf("%d holders have the request", len(c.accepted))
+	}
+	c.back()
+	c.server = c.manager(0)
+	c.reader.RetryAll()
+	before := len(c.hellos)
+	if c.run(3*second, 0); len(c.hellos) == before {
+		t.Fatal("the holder that has restarted was not asked")
+	}
+	if c.run(4*second, 2); !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, answer) {
+		t.Errorf("the reader has %d bytes, and %v", len(c.client.in), c.client.err)
+	}
+}

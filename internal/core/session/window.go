@@ -142,6 +142,10 @@ func (w *window) answered(sent, now time.Duration) {
 	if w.quickest == 0 || trip < w.quickest || len(w.waiting) == 0 && w.flying <= fewestInTurn {
 		w.quickest = trip
 	}
+	// The way that works after an outage may be longer than the one before.
+	if w.cuts > 0 && now >= w.answeredAt+leastTimeout {
+		w.quickest = max(w.quickest, min(trip, usualRoundTrip))
+	}
 	// The first answers after an outage are late too, and then the backlog soon clears.
 	if !w.strained || now >= w.answeredAt+longestWait {
 		w.strainedAt = now

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -183,6 +184,29 @@ func TestTheBacklogOfAnOutageIsServedAndNotRefused(t *testing.T) {
 	}
 	out = false
 	r.step(10 * second)
+	for i, s := range all {
+		if !s.Established() {
+			t.Fatalf("stream %d has %v", i, s.Err())
+		}
+	}
+}
+
+func TestALongerWayAfterAnOutageIsNoOverload(t *testing.T) {
+	r, out, longer, seen := newRig(), false, time.Duration(0), map[*path]time.Duration{}
+	r.blocked = func(p *path) bool {
+		seen[p] = cmp.Or(seen[p], r.loop.Now())
+		p.stalled = out && p.far == nil
+		return out || r.loop.Now() < seen[p]+longer
+	}
+	r.reader.Dial(claim.Link{}, Service{}, nil)
+	r.step(5)
+	var all []*Stream
+	for step := range 10 * second {
+		out, longer = step < 6*second, 300*time.Millisecond
+		all = append(all, r.reader.Dial(claim.Link{}, Service{Kind: Ping}, nil))
+		r.step(1)
+	}
+	r.step(8 * second)
 	for i, s := range all {
 		if !s.Established() {
 			t.Fatalf("stream %d has %v", i, s.Err())
