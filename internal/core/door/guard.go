@@ -145,12 +145,14 @@ func (g *guard) visit(w *guestState, id leg.ID, t *leg.Tether, from *flow.End, o
 }
 
 func (g *guard) pass(w *guestState, from *flow.End, header []byte, hash helloHash) *splice {
+	var look time.Duration
 	if w.guest.AwayFor(awayAfter) {
 		from.WriteRecord(make([]byte, leg.AwaySize))
+		look = lookSlowly
 	}
 	var tried *leg.Leg
 	return g.join(from, &splice{
-		width: 1, holds: true, straight: g.straight,
+		width: 1, holds: true, look: look, straight: g.straight,
 		ended: func() {
 			delete(w.splices, hash)
 			if tried != nil {

@@ -2,6 +2,7 @@ package door
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	holdFor = 3 * time.Second
 	// A hello with nowhere to go looks for a way this often.
 	lookEvery = 50 * time.Millisecond
+	// Thousands may wait for a guest that is away, so they look less often.
+	lookSlowly = 10 * lookEvery
 )
 
 // part is what a splice needs to know of the part that its door is playing.
@@ -40,6 +43,8 @@ type splice struct {
 	width int
 	// holds says that a way may yet come, so the hello waits for one.
 	holds bool
+	// look, if not 0, takes the place of lookEvery.
+	look time.Duration
 	// straight, if not nil, opens the way back that a reply has asked for.
 	straight func(*leg.Return) *flow.End
 	ended    func()
@@ -205,7 +210,7 @@ func (j *splice) ask() (next time.Duration, alive bool) {
 			back.end.WriteRecord(nil)
 		}
 	}
-	return now + lookEvery, true
+	return now + cmp.Or(j.look, lookEvery), true
 }
 
 // choose settles on one subflow each way, once the reader's first bytes have come.

@@ -220,3 +220,22 @@ func TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst(t *testing.T) {
 		t.Errorf("%d first guards are narrow, and %d second ones", chosen[0], chosen[1])
 	}
 }
+
+func TestReadersOfADeadOwnerBackOffAndAreServedSoonAfterItsReturn(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, 24, 8).start()
+	owner, reader := m.routers[0], m.routers[16]
+	holding := m.holding(m.secret(), 1, 2)
+	block := owner.hold(holding)
+	m.routers[8].fetch(block, 50).from(owner, promised)
+	owner.kill()
+	m.run(5 * time.Second)
+	page := reader.fetch(block, 50)
+	m.run(55 * time.Second)
+	if hellos := reader.node.Counts().Hellos; hellos > 15 {
+		t.Errorf("%d hellos in 55 s", hellos)
+	}
+	owner.start()
+	owner.hold(holding)
+	t.Log(reader.node.Counts().Hellos, page.from(owner, 15*time.Second))
+}

@@ -77,6 +77,9 @@ func (s *Stream) receive() {
 			record, ok := a.channel.Next()
 			if !ok {
 				s.hearPart(a)
+				if d := s.dialer; d != nil && !a.ready && a.channel.Notified {
+					d.absent = true
+				}
 				if a.channel.End.Closed() {
 					s.drop(a)
 				}

@@ -145,6 +145,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 	case r.Outcome == outcomeElsewhere, r.Outcome == outcomeGone && s.mayMove(),
 		r.Outcome == outcomeAttached && d.standsFor != nil && r.Ticket.Holder == d.standsFor.ticket.Holder:
 		s.drop(a)
+		d.absent = false
 		d.misled, d.pick, d.away = d.misled+1, a.pick+1, d.away || a.channel.Notified
 	case r.Outcome != outcomeAttached:
 		return ErrReset

@@ -9,7 +9,7 @@ import (
 )
 
 // Only the reader retries. The gap between a stream's hellos is a share of the
-// silence so far, so it grows exponentially, up to Manager.longestGap.
+// silence so far, so it grows exponentially, up to Stream.longestGap.
 const (
 	// After a flow has closed, the gap is at least retryGap for each hello so far. After silence it is at least the timeout.
 	retryGap = 100 * time.Millisecond
@@ -30,6 +30,7 @@ type tries struct {
 	last      time.Duration // when the newest was sent
 	notBefore time.Duration // set while there is no claim or way
 	away      bool          // a guard has said that it has lost a holder
+	absent    bool          // one has said so, and no other holder has answered since
 	hurried   bool          // the router has a new way, so the next is due now
 }
 
@@ -49,7 +50,12 @@ func (m *Manager) timeout() time.Duration {
 }
 
 // longestGap is short while few blocks are wanted, so that an outage's end is soon noticed.
-func (m *Manager) longestGap() time.Duration {
+// But if a guard has lost its holder, all who wait for that holder's blocks meet there, and must not drown it.
+func (s *Stream) longestGap() time.Duration {
+	m := s.m
+	if s.dialer.absent && !s.established {
+		return max(m.timeout()*3/2, longestWait)
+	}
 	return max(m.timeout()*3/2, min(gapPerBlock*time.Duration(len(m.windows)), longestWait))
 }
 
@@ -134,12 +140,12 @@ func (s *Stream) silent() bool { return s.attached() && s.dialer.pinged > s.hear
 func (s *Stream) nextHello() time.Duration {
 	d := s.dialer
 	timeout, waited := max(s.m.timeout(), d.roundTrip*3/2), d.last-s.heard
-	due := d.last + max(timeout, min(waited/2, s.m.longestGap()))
+	due := d.last + max(timeout, min(waited/2, s.longestGap()))
 	switch {
 	case d.hurried, len(s.attachments) == 0 && d.hellos == 0:
 		due = 0
 	case len(s.attachments) == 0:
-		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), s.m.longestGap())
+		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), s.longestGap())
 	case !s.attached():
 		due = max(due, d.landAt) // one hello to a place
 	case !s.canTake():
