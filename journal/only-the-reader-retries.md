@@ -31,6 +31,10 @@ With 15 forgers among 300 routers, the slowest 1% went from 4.7 s to 3.6, and th
 **That back-off should grow to 8 s.** Three old tests said otherwise, and they were right: a lone stream must notice within about 2 s that an outage has ended. The gap now stops at 1.5 timeouts, and
 what backs off further is the window, and the gap of a router that reads many blocks at once.
 
+**That a short gap was then harmless.** At full size, 1,800 lone streams waited for the blocks of one dead owner, and all their retries met at its guard: 1,490 a second, each by several heralds ([the run](full-size-0.3.md)).
+A new stream now backs off to 8 s once a guard has said that the holder is away. The guard keeps each hello for 3 s, so a short outage is still noticed at once. That alone takes one stream from 26 hellos in 55 s to 11.
+Forgetting the notice at each hello gave 13. The guard also looks for an absent guest twice a second for each hello, and not 20 times; we have not measured that alone.
+
 **That a herald should put a failed seat last until it replies again.** It is then never asked. An owner's first guard dropped all but the replies, so its seat looked best, and 82 to 102 pages of 2,729 failed under `drop-bulk`.
 The owner now refuses visits by a guard that it has passed over, and every fourth retry takes any seat. That left 2.
 The first form of this refused visits by any guard that was held down, even one that was merely being passed over while it worked, and that made outages of its own. The owner now refuses only by a leg that has failed its probes (48179ff).
