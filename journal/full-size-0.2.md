@@ -3,7 +3,7 @@
 Routing per block broke 0.1.2 in a split and on a ring of islands, so 0.2 [routes to doors](door-routes.md) and keeps [a directory](directory.md). These runs, with 9,000 real routers,
 were to show what that and the work on speed had gained. **Routing updates fell 20 to 130 times in the three workloads that had most. Calm pages are no quicker, and two runs broke promise 3.**
 
-Every figure is one run, and none was repeated. The new ones are of 7a0d8ad; [the manual](../docs/performance/main-job.md) has the commands and the targets. The old ones are from [0.1's pages](full-size-0.1.md).
+Every figure is one run, and none was repeated. The new ones are of 7a0d8ad; their reports have the commands: [steady](reports/run-steady-0.2.txt), [on 1,000 machines](reports/run-steady-1000-machines-0.2.txt), [the split](reports/run-split-0.2.txt), [the ring](reports/run-islands-0.2.txt) and [the big owner](reports/run-big-owner-0.2.txt). So do the simulator's, of [the split](reports/sim-split-0.2.txt), [the ring](reports/sim-islands-0.2.txt) and [the big owner](reports/sim-big-owner-0.2.txt). The old ones are from [0.1's pages](full-size-0.1.md).
 The columns are not like for like:
 
 - 0.1.2 had 130 machines of 8 cores (118 for the big owner), and 0.2 had 112.
