@@ -42,8 +42,8 @@ so the rule lets that pass, but only after the same real loss.
 | Requests to a program were reset for 3 s after the first holder's return | Followers said that its port was closed | Mended |
 | A site with two live followers was down for 15 s | Both were behind, and took 10 s to miss the first holder and 5 s to look for a better one | Stays, as less risks old pages |
 | A follower served a 3 MB file that was 60 to 130 s old, and a mirror of it failed | The file changed about every 8 s, and busy links took longer to copy it | Stays |
-| A download was reset although the other holder had the same bytes | Its own holder restarted in 2 s, and Gone ends a stream even while its stand-in catches up | Stays |
-| 40 of a burst of 120 requests were refused as overloaded, on an idle mesh | From the code: an outage cut the window to 2, and later trips were too slow for it to grow | Stays |
+| A download was reset although the other holder had the same bytes | Its own holder restarted in 2 s, and Gone ends a stream even while its stand-in catches up | Mended |
+| 40 of a burst of 120 requests were refused as overloaded, on an idle mesh | From the code: an outage cut the window to 2, and later trips were too slow for it to grow | A fix for that passed its own test, and the plan once on a starved machine. On a quiet one the plan failed as before, so this is not the whole cause |
 | `mirror --delete` went back to older files, and removed one | Only a follower that had been away was up, and a list has no age | Stays |
 
 No run gave a wrong byte, reached a wrong holder, let in a revoked link or lost a claim.
@@ -79,6 +79,18 @@ These ran on three or four virtual machines, before or between the fixes above. 
 Every parser that is new in 0.3 has a fuzz target; six were added. Each ran for 15 to 60 s, as did the older ones of changed packages. None failed.
 
 0.2 ran for an hour of churn with 300 routers, whose mean memory stayed at 8.0 to 8.1 MiB after ten minutes. 0.3 had time for only 25 minutes.
+
+## The last runs
+
+Every plan ran on f6268f4, at waits of 0.6 to 5.6. Its breaches were **takeover** 1 in one of two runs of `full`, **answered** 3 in `uneven`, 5 in `overload` and 13 in `return`,
+**in-step** 1 in `followers`, and **answered** 132 and **survives** 4 in `rough`. The repeat on 768b3ec met a load of 700 from other work, and a disk that stalled for about 40 s.
+Five plans then ran on cbd0a50 with the machine quiet. [The audit's page](../docs/audit.md#results) has the latest of each. Two more runs fell into the stall:
+
+- `return` had **alone** 1. The request came while the holder had tunnels, and reached its program 3 s after they were down, probably behind the disk.
+- `full`, a commit earlier and with another seed, had **answered** 250, **alone** 15, **invited** 6 and **survives** 2. In the cases of **alone** that I read, a friend took 7 s to stop.
+  The record dates a stop by its signal, so it called a router alone that still had a tunnel.
+
+The downloads that `steady` lost on a busy machine had been silent for 2 to 4 s at a time. The holder probably evicted them as stalled, but that was not traced.
 
 ## Wrong guesses, and faults of the audit's own
 
