@@ -77,7 +77,8 @@ A window is now for a link, and every fourth place goes to the longest waiter.
 
 A fourth fault came from the window's memory of its quickest answer. After an outage the way was longer, so every answer seemed to have met a queue, and none was late enough to cut. The window stayed at 2 or 3, and refused
 about 40 of 120 small requests on an idle mesh. We first let the least window forget its quickest answer, but a test stuck at 3, and in a real overload that memory could creep up without end.
-Now only the first answer after a silence may raise it, and only to 750 ms.
+Now only the first answer after a silence may raise it, and only to 750 ms. That mends the case in our rig, but the audit's run still has 13 of 799 requests refused, and we have not traced why.
+One guess is that a single quick answer lowers the memory again, while most ways stay longer.
 
 ## A page in flight when a holder dies
 
