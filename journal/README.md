@@ -127,5 +127,6 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Full size and the baseline, in 0.1](full-size-0.1.md) | A record of 0.1 |
 | [0.2 at full size](full-size-0.2.md) | A record of 0.2 |
 | [0.3 at full size](full-size-0.3.md) | A record of 0.3 |
+| [Timing 0.3 beside earlier releases](beside-earlier-releases.md) | A record of 0.3 |
 
 The folder [reports](reports) has the summaries of runs that these entries cite.
