@@ -19,11 +19,23 @@ Every figure is one run of 48179ff, and none was repeated. [The manual](../docs/
 | Packets over 5 ms late | 1.8% | 2.1% | 0.5% |
 | Machines that lost over a fifth of their time | Not recorded | 6 | 1 |
 
-**The last 100 ms came from the machines, and not from the routers.** In b26f024's run, pages that avoided the five latest machines had a slowest 1% of 1.27 s. Here they had 1.29 s.
+**The last 100 ms probably came from the machines, and not from the routers.** In b26f024's run, pages that avoided the five latest machines had a slowest 1% of 1.27 s. Here they had 1.29 s.
 The simulator gave 1.23 s, so the gap to it is now 75 ms, and the report puts 92 ms of the pages near 99% down to late and stalled machines.
 
-Failed downloads seem to follow the draw of guards. In both real runs the most fetched block's path crossed a line of 25 Mbit/s, though not the same one. The simulator's draw failed 9 of 12,710 fetches of 1 MiB in the first part, where this run failed 283.
+Failed downloads seem to follow the draw of guards. In both runs on large machines the most fetched block's path crossed a line of 25 Mbit/s, though not the same one. The simulator's draw failed 9 of 12,710 fetches of 1 MiB in the first part, where this run failed 283.
 So we cannot tell 1.86 from 1.89 Gbit/s with one run of each.
+
+## On machines of one core
+
+| Figure | 0.2, on 1,000 | 0.3, on the best 750 of 770 |
+| --- | --- | --- |
+| Pages: failed, median, 99%, 99.9% | 44; 1.53, 13.5, 35.2 s | 0; 1.08, 1.89, 3.27 s |
+| Mean CPU; machines saturated | 73%; all | 49%; 361 |
+| Packets over 5 ms late | 22% | 2.3% |
+| Routers' cores; the lab's | 158; 198 | 113; 83 |
+
+Machine time allowed no more than 770, because starting them took 8.5 minutes, which is longer than the run. Time 0 came 82 s after the command, where we had allowed for less, so the deadline cut the closing census short.
+The report's outage of 10.3 s after the death at 40 s is one of a second, from 49.3 s. The lab dates any outage that starts within 10 s of a failure back to it.
 
 ## The harder workloads
 
@@ -51,7 +63,7 @@ The report blamed slow tunnels on three links, and all three led into one router
 | Largest router on the guard's machine, 4 s before, MiB | 31 | 41 | 90 | 210 | 309 | 221 | 174 | 105 |
 
 About 1,800 streams were waiting at the peak, so each sent a hello every 1.2 s. We had [stopped the back-off at 1.5 timeouts](only-the-reader-retries.md#wrong-guesses), so that a lone stream would notice the end of an outage quickly.
-The window limits one reader's hellos, but here nearly every stream had a reader of its own. 5dc0a5d backs off while the guard says that its holder is away. No machine time was left to play it at full size, so **we do not know that it is enough**.
+The window limits one reader's hellos, but here nearly every stream had a reader of its own. 5dc0a5d backs off while the guard says that its holder is away. There was no time left to play it at full size, so **we do not know that it is enough**.
 It does nothing for the ring, where no holder is away.
 
 ## Wrong guesses
