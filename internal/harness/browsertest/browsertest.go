@@ -15,6 +15,7 @@ func Headless() []string {
 	flags := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--virtual-time-budget=3000", "--dump-dom",
+		"--force-effective-connection-type=4G", // or on a busy machine it complains of a slow network in its console
 	}
 	if os.Geteuid() == 0 {
 		flags = append(flags, "--no-sandbox") // it refuses to start as root otherwise
