@@ -52,11 +52,11 @@ func (m *Manager) timeout() time.Duration {
 // longestGap is short while few blocks are wanted, so that an outage's end is soon noticed.
 // But if a guard has lost its holder, all who wait for that holder's blocks meet there, and must not drown it.
 func (s *Stream) longestGap() time.Duration {
-	m := s.m
+	gap := min(gapPerBlock*time.Duration(len(s.m.windows)), longestWait)
 	if s.dialer.absent && !s.established {
-		return max(m.timeout()*3/2, longestWait)
+		gap = longestWait
 	}
-	return max(m.timeout()*3/2, min(gapPerBlock*time.Duration(len(m.windows)), longestWait))
+	return max(s.m.timeout()*3/2, gap)
 }
 
 // Retry wakes the streams that wait for a block's claim.
