@@ -11,7 +11,6 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -42,7 +41,7 @@ func browseCommand(a *app) *cobra.Command {
 	}
 	browserFlag(cmd, &b.choice)
 	cmd.Flags().StringVar(&b.proxy, "proxy", "", "read through the router whose proxy is at `HOST:PORT`")
-	cmd.Flags().BoolVar(&b.secure, "secure", false, "count your own public site as secure, which other sites can detect")
+	cmd.Flags().BoolVar(&b.secure, "secure", false, "count a public site as secure, which other sites can detect")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if dash := cmd.ArgsLenAtDash(); dash >= 0 {
 			args, b.args = args[:dash], args[dash:]
@@ -79,9 +78,10 @@ func (a *app) browse(ctx context.Context, b browsing) error {
 		if err != nil {
 			return err
 		}
-		session.Link, session.Secure = pageAddress(found, b.link), b.secure || !ownPublicName(state, found.host)
+		link, _ := claim.ParseLink(found.host) // findDestination has checked it
+		session.Link, session.Secure = pageAddress(found, b.link), b.secure || !link.Bare()
 		if !session.Secure {
-			a.sayf("This is your own public site, so it does not count as secure. If it then fails, start again with --secure.")
+			a.sayf("A public site does not count as secure, since other sites could detect that. If it then fails, start again with --secure.")
 		}
 	}
 	if session.Proxy, err = a.proxyAddress(ctx, b.proxy); err != nil {
@@ -92,12 +92,6 @@ func (a *app) browse(ctx context.Context, b browsing) error {
 		return err
 	}
 	return program.Run(ctx, session)
-}
-
-// ownPublicName reports whether host is a name of the member's that any page could guess.
-func ownPublicName(state *home.State, host string) bool {
-	link, _ := claim.ParseLink(host) // findDestination has checked it
-	return link.Bare() && slices.ContainsFunc(state.Blocks, func(b home.Block) bool { return b.Address == link.Block })
 }
 
 // afterHost matches a link's path, query and fragment.

@@ -2,7 +2,11 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"log"
+	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 	"regexp"
 	"runtime"
@@ -23,7 +27,23 @@ import (
 
 func TestMain(m *testing.M) {
 	findGateway = func(netip.AddrPort) (gateway.Gateway, error) { return gateway.Gateway{}, gateway.ErrNone }
-	testscript.Main(m, map[string]func(){"wick": main})
+	testscript.Main(m, map[string]func(){"wick": main, "visit": visit})
+}
+
+// visit stands for a browser: it prints the page at an address, as the proxy at a port of this machine gives it.
+func visit() {
+	client := http.Client{Transport: &http.Transport{Proxy: http.ProxyURL(&url.URL{Host: "127.0.0.1:" + os.Args[1]})}}
+	request, err := http.NewRequest(http.MethodGet, os.Args[2], nil)
+	if err != nil {
+		log.Fatal(err)
+	}
+	request.Header.Set("Upgrade-Insecure-Requests", "1")
+	answer, err := client.Do(request)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer answer.Body.Close()
+	_, _ = io.Copy(os.Stdout, answer.Body)
 }
 
 func TestScripts(t *testing.T) {

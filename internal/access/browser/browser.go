@@ -31,19 +31,21 @@ type Session struct {
 type kind struct {
 	name     string
 	programs []string // on PATH, or where macOS and Windows install them
-	// prepare writes the settings into the profile, and returns the arguments.
-	prepare func(profile string, s Session, g *gate) ([]string, error)
+	// prepare writes the settings into the profile, and returns the arguments. What it starts ends with ctx.
+	prepare func(ctx context.Context, profile string, s Session, g *gate) ([]string, error)
 	kept    []keptFiles
+	// unnamedForms says that it needs the gate's forms.
+	unnamedForms bool
 }
 
 var kinds = []kind{
 	{"chromium", []string{
 		"chromium", "chromium-browser", "google-chrome", "/Applications/Chromium.app/Contents/MacOS/Chromium",
 		"/Applications/Google Chrome.app/Contents/MacOS/Google Chrome", `C:\Program Files\Google\Chrome\Application\chrome.exe`,
-	}, prepareChromium, chromiumKept},
+	}, prepareChromium, chromiumKept, true},
 	{"firefox", []string{
 		"firefox", "firefox-esr", "/Applications/Firefox.app/Contents/MacOS/firefox", `C:\Program Files\Mozilla Firefox\firefox.exe`,
-	}, prepareFirefox, firefoxKept},
+	}, prepareFirefox, firefoxKept, false},
 }
 
 // A Browser is an installed program of a known kind.
@@ -79,7 +81,9 @@ func Find(choice string) (Browser, error) {
 // Run starts the browser, and returns once it has ended and its traces are gone. The end of ctx closes it.
 // If the browser is open already, Run hands it the link and returns.
 func (b Browser) Run(ctx context.Context, s Session) (err error) {
-	g, err := openGate(s.Proxy)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	g, err := openGate(s.Proxy, b.kind.unnamedForms)
 	if err != nil {
 		return err
 	}
@@ -89,7 +93,7 @@ func (b Browser) Run(ctx context.Context, s Session) (err error) {
 		return fmt.Errorf("cannot set up the browser's profile: %w", err)
 	}
 	defer func() { err = errors.Join(err, p.close()) }()
-	args, err := b.kind.prepare(p.live, s, g)
+	args, err := b.kind.prepare(ctx, p.live, s, g)
 	if err != nil {
 		return fmt.Errorf("cannot set up the browser's profile: %w", err)
 	}

@@ -129,7 +129,7 @@ func (f *findings) serveMesh(t *testing.T) netip.AddrPort {
 	own, err := net.Listen("tcp", ":0")
 	must(t, err)
 	go relay.Accept(t.Context(), own, func(context.Context, net.Conn) { f.note("own ports", "reached") })
-	sites := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return f.proxyTo(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/html")
 		switch {
 		case r.URL.Path == "/tell":
@@ -152,14 +152,6 @@ func (f *findings) serveMesh(t *testing.T) netip.AddrPort {
 				f.note("whole album", "asked")
 			}
 			<-f.release
-		case r.URL.Path == "/downloads":
-			fmt.Fprint(w, `<script>fetch("/slow.zip").then(r => r.text()).catch(String).then(text => fetch("/tell?name=download&value=" + text))</script>`)
-		case r.URL.Path == "/slow.zip":
-			fmt.Fprint(w, "first")
-			_ = http.NewResponseController(w).Flush()
-			f.note("first half", "sent")
-			<-f.release
-			fmt.Fprint(w, "-second")
 		case r.URL.Path == "/again":
 			f.note("cookie", "["+r.Header.Get("Cookie")+"]")
 		case r.URL.Path == "/form":
@@ -178,7 +170,12 @@ func (f *findings) serveMesh(t *testing.T) netip.AddrPort {
 			f.note("language", r.Header.Get("Accept-Language")[:2])
 			fmt.Fprint(w, strings.NewReplacer("PORT", fmt.Sprint(own.Addr().(*net.TCPAddr).Port), "OTHER", other).Replace(page))
 		}
-	}))
+	})
+}
+
+// proxyTo returns a router's proxy, through which every link leads to one server.
+func (f *findings) proxyTo(t *testing.T, server http.HandlerFunc) netip.AddrPort {
+	sites := httptest.NewServer(server)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go proxy.Proxy{
@@ -212,8 +209,8 @@ func startScreen(t *testing.T) {
 	t.Setenv("DISPLAY", ":"+strings.TrimSpace(number))
 }
 
-func (f *findings) session(t *testing.T, b Browser) Session {
-	s := Session{Profiles: "/mnt", Proxy: f.serveMesh(t), Secure: true}
+func newSession(b Browser, proxy netip.AddrPort) Session {
+	s := Session{Profiles: "/mnt", Proxy: proxy, Secure: true}
 	if b.kind.name == "chromium" {
 		s.Args = []string{"--no-sandbox"} // it refuses to start as root otherwise
 	}
@@ -229,7 +226,7 @@ func browse(t *testing.T, b Browser, guarded bool, runBrowser func(context.Conte
 	for name, value := range map[string]string{"HOME": "/mnt", "TMPDIR": "/mnt", "TZ": "Asia/Tokyo", "LANGUAGE": "de", "LANG": "de_DE.UTF-8"} {
 		t.Setenv(name, value)
 	}
-	s := f.session(t, b)
+	s := newSession(b, f.serveMesh(t))
 	start := func(link string) (stop func()) {
 		ctx, cancel := context.WithCancel(t.Context())
 		ended, s := make(chan error), s
@@ -348,41 +345,6 @@ func TestRealBrowsersKeepToTheMesh(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-func TestADownloadOutlastsAChangeOfAddress(t *testing.T) {
-	for _, k := range kinds {
-		t.Run(k.name, func(t *testing.T) {
-			b, err := Find(k.name)
-			if err != nil || testing.Short() {
-				t.Skip("needs time, and", k.name)
-			}
-			if !isolated(t) {
-				return
-			}
-			isolate.Empty(t, "/mnt", sharedMemory)
-			f := &findings{all: map[string]string{}, release: make(chan struct{})}
-			startScreen(t)
-			t.Setenv("HOME", "/mnt")
-			t.Setenv("TMPDIR", "/mnt")
-			s := f.session(t, b)
-			s.Link = "http://" + other + "/downloads"
-			ctx, stop := context.WithCancel(t.Context())
-			defer stop()
-			ended := make(chan error)
-			go func() { ended <- b.Run(ctx, s) }()
-			f.await(t, nil, "first half")
-			run(t, "ip", "address", "add", "192.0.2.3/24", "dev", "uplink")
-			time.Sleep(3 * time.Second) // nothing says when a browser has noticed
-			close(f.release)
-			f.await(t, nil, "download")
-			if got := f.snapshot()["download"]; got != "first-second" {
-				t.Errorf("the download gave %q", got)
-			}
-			stop()
-			must(t, <-ended)
-		})
 	}
 }
 

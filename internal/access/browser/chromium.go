@@ -2,6 +2,7 @@ package browser
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -23,6 +24,8 @@ var chromiumFlags = []string{
 	"--disable-quic",
 	// These two search the local network, the second for names that a page chooses.
 	"--disable-features=MediaRouter,WebRtcHideLocalIpsWithMdns",
+	// With these, no form that another site sends or redirects has a cookie. See forms.
+	"--enable-features=SameSiteDefaultChecksMethodRigorously,CookieSameSiteConsidersRedirectChain",
 	// On a network that it finds slow, Chromium asks for eight pictures at a time, and tells pages the round trip.
 	"--force-effective-connection-type=4G",
 	"--disk-cache-size=67108864", // it is in memory
@@ -50,26 +53,39 @@ var chromiumPreferences = map[string]any{
 	"translate.enabled":                              false,
 }
 
-// chromiumProxies sends everything to the gate. Chromium asks a site for six pictures at a time unless that very host
-// and port have spoken HTTP/2. So the gate speaks it, and is named after each site in turn. See journal/pictures.md.
-// Downloads go by HTTP/1, since Chromium ends its HTTP/2 connections whenever the machine's address changes.
-const chromiumProxies = `function FindProxyForURL(url, host) {
-	var site = /^http:\/\/([^\/@]*@)?[^\/:]+\.wick(:\d+)?\//.exec(url);
-	var ending = /^http:\/\/[^?#]*\/[^\/?#]*\.(\w+)([?#]|$)/.exec(url);
-	var download = ending && !/^(html?|md|php|css|m?js|json|png|jpe?g|gif|webp|avif|svg|ico|woff2?)$/i.test(ending[1]);
-	if (!site || download) return "PROXY gate.invalid:80";
-	return "HTTPS " + (%t ? "gate.wick:80" : host + (site[2] || ":80"));
+// chromiumProxies sends everything to the gate, past two limits of six requests at a time. See journal/pictures.md.
+//
+// One limit is lifted for a host and port that have spoken HTTP/2. So a request goes first to the greeter, as a proxy with
+// the site's own name. Chromium notes that apart for each site that embeds it, so this is repeated every few seconds.
+// The other limit is for each proxy, so the gate has many names.
+const chromiumProxies = `var greeted, until = 0, turn = 0;
+function FindProxyForURL(url, host) {
+	if (Date.now() > until) greeted = {}, until = Date.now() + 5000;
+	var match = /^http:\/\/([^\/@]*@)?[^\/:]+\.wick(:\d+)?\//.exec(url);
+	var site = match && host + (match[2] || ":80");
+	if (!site || greeted[site]) return "PROXY " + turn++ % 64 + ".gate.invalid:80";
+	greeted[site] = true;
+	return "HTTPS " + site;
 }`
 
-func prepareChromium(profile string, s Session, g *gate) ([]string, error) {
-	// Chromium asks for a password once for each name of a proxy.
-	proxies := fmt.Appendf(nil, chromiumProxies, g.needsPassword())
+// chromiumOneProxy is for a proxy with a password, which Chromium would ask for under each name.
+const chromiumOneProxy = `function FindProxyForURL() { return "PROXY 0.gate.invalid:80" }`
+
+func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([]string, error) {
+	greeter, err := startGreeter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	proxies := chromiumProxies
+	if g.needsPassword() {
+		proxies = chromiumOneProxy
+	}
 	args := append([]string{
 		"--user-data-dir=" + profile,
-		"--proxy-pac-url=data:application/x-ns-proxy-autoconfig;base64," + base64.StdEncoding.EncodeToString(proxies),
+		"--proxy-pac-url=data:application/x-ns-proxy-autoconfig;base64," + base64.StdEncoding.EncodeToString([]byte(proxies)),
 		// The last rule also stops connections to loopback and link-local addresses, which no proxy script is asked about.
-		fmt.Sprintf("--host-resolver-rules=MAP *.wick %s, MAP gate.invalid %s, MAP * ~NOTFOUND", g.multiplexed, g.plain),
-		"--ignore-certificate-errors-spki-list=" + g.keyHash,
+		fmt.Sprintf("--host-resolver-rules=MAP *.wick %s, MAP *.gate.invalid %s, MAP * ~NOTFOUND", greeter.address, g.address),
+		"--ignore-certificate-errors-spki-list=" + greeter.keyHash,
 	}, chromiumFlags...)
 	if link, err := url.Parse(s.Link); err == nil && s.Secure {
 		args = append(args, fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname()))

@@ -2,6 +2,7 @@ package browser
 
 import (
 	"bytes"
+	"context"
 	_ "embed"
 	"fmt"
 	"net/netip"
@@ -26,12 +27,12 @@ func linesWithoutSites(text []byte) []byte {
 	return slices.Concat(slices.DeleteFunc(slices.Collect(bytes.Lines(text)), namesSite.Match)...)
 }
 
-func prepareFirefox(profile string, s Session, g *gate) ([]string, error) {
+func prepareFirefox(_ context.Context, profile string, s Session, g *gate) ([]string, error) {
 	var secure string
 	if link, err := url.Parse(s.Link); err == nil && s.Secure {
 		secure = link.Hostname()
 	}
-	text := firefoxPreferences + firefoxProxy(g.plain) + fmt.Sprintf("user_pref(\"dom.securecontext.allowlist\", %q);\n", secure)
+	text := firefoxPreferences + firefoxProxy(g.address) + fmt.Sprintf("user_pref(\"dom.securecontext.allowlist\", %q);\n", secure)
 	args := []string{"--profile", profile}
 	if runtime.GOOS == "windows" {
 		args = append(args, "--wait-for-browser") // or it ends as soon as the window is open

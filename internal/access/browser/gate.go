@@ -3,13 +3,6 @@ package browser
 import (
 	"cmp"
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/sha256"
-	"crypto/tls"
-	"crypto/x509"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -35,53 +28,35 @@ var noLog = log.New(io.Discard, "", 0) // it would name the sites visited
 // A gate is the proxy that the browser is given. It passes requests on to the router's proxy, and holds the
 // rules that only a browser needs: there, it is pages that make requests, and they may be hostile.
 type gate struct {
-	plain, multiplexed netip.AddrPort // HTTP/1, and HTTP/2 in TLS
-	keyHash            string         // of the TLS key, which is new at each start
+	address netip.AddrPort
+	forms   *forms // if the browser needs that
 
 	router   netip.AddrPort
 	toRouter *http.Transport
 	server   *http.Server
 }
 
-func openGate(router netip.AddrPort) (*gate, error) {
-	certificate, err := newCertificate()
+func openGate(router netip.AddrPort, unnamedForms bool) (*gate, error) {
+	listener, address, err := listen()
 	if err != nil {
 		return nil, err
 	}
-	hash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
-	g := &gate{router: router, keyHash: base64.StdEncoding.EncodeToString(hash[:])}
+	g := &gate{address: address, router: router}
+	if unnamedForms {
+		g.forms = &forms{origins: map[claim.Address]string{}}
+	}
 	g.toRouter = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: router.String()}), DisableKeepAlives: true, DisableCompression: true}
-	g.server = &http.Server{Handler: g, ErrorLog: noLog, TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"}}}
-	if g.plain, err = g.listen(g.server.Serve); err == nil {
-		g.multiplexed, err = g.listen(func(l net.Listener) error { return g.server.ServeTLS(l, "", "") })
-	}
-	if err != nil {
-		g.close()
-	}
-	return g, err
+	g.server = &http.Server{Handler: g, ErrorLog: noLog}
+	go func() { _ = g.server.Serve(listener) }() // until close
+	return g, nil
 }
 
-func newCertificate() (c tls.Certificate, err error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return c, err
-	}
-	template := &x509.Certificate{DNSNames: []string{"gate.invalid"}, NotAfter: time.Now().AddDate(1, 0, 0)}
-	raw, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return c, err
-	}
-	leaf, err := x509.ParseCertificate(raw)
-	return tls.Certificate{Certificate: [][]byte{raw}, PrivateKey: key, Leaf: leaf}, err
-}
-
-func (g *gate) listen(serve func(net.Listener) error) (netip.AddrPort, error) {
+func listen() (net.Listener, netip.AddrPort, error) {
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
-		return netip.AddrPort{}, err
+		return nil, netip.AddrPort{}, err
 	}
-	go func() { _ = serve(listener) }() // until close
-	return listener.Addr().(*net.TCPAddr).AddrPort(), nil
+	return listener, listener.Addr().(*net.TCPAddr).AddrPort(), nil
 }
 
 func (g *gate) close() { _ = g.server.Close() }
@@ -111,6 +86,9 @@ func (g *gate) needsPassword() bool {
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	host := (&url.URL{Host: r.Host}).Hostname()
 	link, err := claim.ParseLink(host)
+	if err == nil && g.forms != nil {
+		g.forms.name(r, link.Block)
+	}
 	switch {
 	case err != nil && !errors.Is(err, claim.ErrNotMesh):
 		g.offerNickname(w, r, err)
@@ -148,9 +126,6 @@ func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) 
 			to.Scheme, to.Host, to.RawQuery = "http", r.In.Host, r.In.URL.RawQuery
 			to.Opaque = "//" + r.In.Host + cmp.Or(r.In.URL.RawPath, r.In.URL.EscapedPath())
 			r.Out.Header["Proxy-Authorization"] = r.In.Header["Proxy-Authorization"]
-			if r.In.ProtoMajor > 1 {
-				r.Out.Header.Del("Priority") // it is meant for the gate
-			}
 		},
 		ModifyResponse: func(answer *http.Response) error {
 			confine(answer, link)

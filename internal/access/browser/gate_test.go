@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +13,8 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+
+	"golang.org/x/net/http2"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/proxy"
@@ -50,7 +53,7 @@ func gateTo(t *testing.T, password string, site http.HandlerFunc) *gate {
 		}
 		return relay.Guard(conn).(control.Stream), nil
 	}}.Serve(t.Context(), listener)
-	g, err := openGate(listener.Addr().(*net.TCPAddr).AddrPort())
+	g, err := openGate(listener.Addr().(*net.TCPAddr).AddrPort(), true)
 	must(t, err)
 	t.Cleanup(g.close)
 	return g
@@ -79,23 +82,53 @@ func tattle(w http.ResponseWriter, r *http.Request) {
 
 func TestTheGateTellsASiteNothingMore(t *testing.T) {
 	g := gateTo(t, "", tattle)
-	h2 := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, DialTLSContext: func(context.Context, string, string) (net.Conn, error) {
-		return tls.Dial("tcp", g.multiplexed.String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}})
-	}}
-	h2.Protocols.SetHTTP2(true)
 	for _, target := range []string{"/", "//a", "/a%2Fb;c?d=%zz;e", "/%7e|?", "/../a"} {
 		request := "GET http://" + other + ":81" + target + " HTTP/1.1\r\nHost: x\r\nUser-Agent: a\r\nCookie: b=1; c=2"
 		_, _, want := ask(t, g.router, request)
-		if _, header, got := ask(t, g.plain, request); got != want || header["Content-Type"] != nil {
+		if _, header, got := ask(t, g.address, request); got != want || header["Content-Type"] != nil {
 			t.Errorf("the site heard %s, not %s, and answered %v", got, want, header)
 		}
-		address, err := url.Parse("https://" + other + ":81" + target)
+	}
+}
+
+func TestTheGreeterHasEveryRequestSentAgain(t *testing.T) {
+	g, err := startGreeter(t.Context())
+	must(t, err)
+	conn, err := tls.Dial("tcp", g.address.String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}})
+	must(t, err)
+	defer conn.Close()
+	fmt.Fprint(conn, http2.ClientPreface)
+	frames := http2.NewFramer(conn, conn)
+	must(t, errors.Join(frames.WriteSettings(), frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndHeaders: true}), frames.WriteData(1, true, make([]byte, 1<<14))))
+	_, err = frames.ReadFrame() // its settings
+	must(t, err)
+	frame, err := frames.ReadFrame()
+	if away, ok := frame.(*http2.GoAwayFrame); !ok || away.LastStreamID != 0 || away.ErrCode != http2.ErrCodeNo {
+		t.Errorf("it answered %v, %v", frame, err)
+	}
+}
+
+func TestOnlyAFormThatIsSurelyASitesOwnIsNamedSo(t *testing.T) {
+	const cookie = "\r\nCookie: a=1"
+	for _, c := range []struct{ before, method, fields, want string }{
+		{"GET http://" + other + "/", "POST", cookie, "http://" + other},
+		{"GET http://" + diary + "/", "POST", cookie, "http://" + other},
+		{"CONNECT " + other + ":80", "POST", cookie, "http://" + other},
+		{"GET http://" + other + "/", "POST", "", "null"},
+		{"GET http://" + other + "/", "GET", cookie, "null"},
+		{"GET http://" + other + "/", "POST", cookie + "\r\nSec-Fetch-Site: cross-site", "null"},
+		{"GET http://" + other + ":81/", "POST", cookie, "null"},
+		{"GET http://guest." + other + "/", "POST", cookie, "null"},
+		{"CONNECT " + other + ":443", "POST", cookie, "null"},
+	} {
+		g := gateTo(t, "", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Header.Get("Origin")) })
+		conn, err := net.Dial("tcp", g.address.String())
 		must(t, err)
-		answer, err := h2.RoundTrip(&http.Request{URL: address, Header: http.Header{"User-Agent": {"a"}, "Cookie": {"b=1; c=2"}, "Priority": {"u=0"}}})
-		must(t, err)
-		got, _ := io.ReadAll(answer.Body)
-		if answer.Body.Close(); string(got) != strings.Replace(want, "%7e|", "~%7C", 1) && string(got) != want || answer.ProtoMajor != 2 {
-			t.Errorf("by %s the site heard %s, not %s", answer.Proto, got, want)
+		fmt.Fprint(conn, c.before+" HTTP/1.1\r\nHost: x\r\n\r\n")
+		_, err = conn.Read(make([]byte, 1))
+		must(t, errors.Join(err, conn.Close()))
+		if _, _, got := ask(t, g.address, c.method+" http://"+other+"/ HTTP/1.1\r\nHost: x\r\nOrigin: null"+c.fields); got != c.want {
+			t.Errorf("%+v: the site heard %q", c, got)
 		}
 	}
 }
@@ -105,8 +138,8 @@ func TestOnlyAClickFollowsANickname(t *testing.T) {
 	const opens = "\r\nUpgrade-Insecure-Requests: 1\r\nSec-Fetch-Site: none" // as after a typed link's redirect
 	for _, form := range []string{"GET http://%s.wick/a HTTP/1.1", "POST http://www.%s.wick:81/ HTTP/1.1", "OPTIONS http://%s.wick/ HTTP/1.1"} {
 		for _, fields := range []string{"", opens} {
-			status, header, body := ask(t, g.plain, fmt.Sprintf(form, "diary")+"\r\nHost: x"+fields)
-			wrongStatus, wrongHeader, _ := ask(t, g.plain, fmt.Sprintf(form, "dairy")+"\r\nHost: x"+fields)
+			status, header, body := ask(t, g.address, fmt.Sprintf(form, "diary")+"\r\nHost: x"+fields)
+			wrongStatus, wrongHeader, _ := ask(t, g.address, fmt.Sprintf(form, "dairy")+"\r\nHost: x"+fields)
 			header.Del("Content-Length")
 			wrongHeader.Del("Content-Length")
 			if status != wrongStatus || fmt.Sprint(header) != fmt.Sprint(wrongHeader) || strings.Contains(body, diary) != (fields == opens) {
@@ -114,10 +147,10 @@ func TestOnlyAClickFollowsANickname(t *testing.T) {
 			}
 		}
 	}
-	if status, _, _ := ask(t, g.plain, "CONNECT diary.wick:80 HTTP/1.1\r\nHost: x"); status != http.StatusForbidden {
+	if status, _, _ := ask(t, g.address, "CONNECT diary.wick:80 HTTP/1.1\r\nHost: x"); status != http.StatusForbidden {
 		t.Errorf("a WebSocket got %d", status)
 	}
-	_, _, body := ask(t, g.plain, "GET http://www.diary.wick:81/a?<b> HTTP/1.1\r\nHost: x"+opens)
+	_, _, body := ask(t, g.address, "GET http://www.diary.wick:81/a?<b> HTTP/1.1\r\nHost: x"+opens)
 	if !strings.Contains(body, `href="http://www.`+diary+`:81/a?%3cb%3e"`) {
 		t.Error(body)
 	}
@@ -131,7 +164,7 @@ func TestOnlySecretPagesAreConfinedAndKeepTheirOwnPolicy(t *testing.T) {
 		w.Header().Set("Content-Security-Policy", "default-src 'none'")
 	})
 	for address, want := range map[string]int{diary + "/": 2, "7." + diary + "/": 2, diary + "/unchanged": 0, other + "/": 1} {
-		if _, header, _ := ask(t, g.plain, "GET http://"+address+" HTTP/1.1\r\nHost: x"); len(header["Content-Security-Policy"]) != want {
+		if _, header, _ := ask(t, g.address, "GET http://"+address+" HTTP/1.1\r\nHost: x"); len(header["Content-Security-Policy"]) != want {
 			t.Errorf("%s: %v", address, header)
 		}
 	}
@@ -143,11 +176,11 @@ func TestTheGateIsNoWayAroundThePassword(t *testing.T) {
 		t.Error("the gate cannot tell which proxy has a password")
 	}
 	get := "GET http://" + other + "/ HTTP/1.1\r\nHost: x"
-	if status, _, heard := ask(t, g.plain, get+"\r\nProxy-Authorization: Basic OnRlbiBsZXR0ZXJz"); status != http.StatusOK || strings.Contains(heard, "Authorization") {
+	if status, _, heard := ask(t, g.address, get+"\r\nProxy-Authorization: Basic OnRlbiBsZXR0ZXJz"); status != http.StatusOK || strings.Contains(heard, "Authorization") {
 		t.Errorf("with the password: %d %s", status, heard)
 	}
 	for _, request := range []string{get, "GET http://diary.wick/ HTTP/1.1\r\nHost: x\r\nUpgrade-Insecure-Requests: 1", "CONNECT " + other + ":80 HTTP/1.1\r\nHost: x"} {
-		if status, header, _ := ask(t, g.plain, request); status != http.StatusProxyAuthRequired || len(header["Proxy-Authenticate"]) != 1 {
+		if status, header, _ := ask(t, g.address, request); status != http.StatusProxyAuthRequired || len(header["Proxy-Authenticate"]) != 1 {
 			t.Errorf("%s: %d %v", request, status, header)
 		}
 	}
@@ -159,7 +192,7 @@ func TestABrokenAnswerNeverLooksWhole(t *testing.T) {
 		w.(http.Flusher).Flush()
 		panic(http.ErrAbortHandler)
 	})
-	client := http.Client{Transport: &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: g.plain.String()})}}
+	client := http.Client{Transport: &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: g.address.String()})}}
 	if answer, err := client.Get("http://" + other + "/"); err == nil {
 		defer answer.Body.Close()
 		if body, err := io.ReadAll(answer.Body); err == nil && answer.StatusCode == http.StatusOK {

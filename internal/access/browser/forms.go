@@ -1,0 +1,42 @@
+package browser
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// forms names a site to its own forms. Chromium, which is told to send no referrers, says "Origin: null" for every form,
+// and many sites refuse that. But it sends no cookie with a form that another site has sent, so a cookie shows whose it is.
+// Cookies do not tell a site's ports, subdomains and links apart, so that holds only while the browser has met one of them.
+// See journal/browser-leaks.md.
+type forms struct {
+	mu      sync.Mutex
+	origins map[claim.Address]string // the one by which each block was asked, or "" after a second
+}
+
+// meet notes that the browser asks a block for something by an origin, and reports whether it has used no other.
+func (f *forms) meet(block claim.Address, origin string) (only bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if first, met := f.origins[block]; met && first != origin {
+		origin = ""
+	}
+	f.origins[block] = origin
+	return origin != ""
+}
+
+func (f *forms) name(r *http.Request, block claim.Address) {
+	origin := "http://" + r.Host
+	if r.Method == http.MethodConnect {
+		// A WebSocket on the site's own port is no page, but anything else may be https.
+		origin = "http://" + strings.TrimSuffix(r.Host, ":80")
+	}
+	// Where a site counts as secure, it may have cookies that other sites' forms carry. There the browser says whose a form is.
+	unsaid := r.Header.Get("Origin") == "null" && r.Header.Get("Sec-Fetch-Site") == ""
+	if f.meet(block, origin) && unsaid && r.Method == http.MethodPost && r.Header.Get("Cookie") != "" {
+		r.Header.Set("Origin", origin)
+	}
+}

@@ -1,0 +1,138 @@
+package browser
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/harness/isolate"
+)
+
+// inEachBrowser opens a link whose pages come from serve, and lets watch follow what happens.
+func inEachBrowser(t *testing.T, link string, serve func(*findings, http.ResponseWriter, *http.Request), watch func(*testing.T, *findings)) {
+	for _, k := range kinds {
+		t.Run(k.name, func(t *testing.T) {
+			b, err := Find(k.name)
+			if err != nil || testing.Short() {
+				t.Skip("needs time, and", k.name)
+			}
+			if !isolated(t) {
+				return
+			}
+			isolate.Empty(t, "/mnt", sharedMemory)
+			startScreen(t)
+			t.Setenv("HOME", "/mnt")
+			t.Setenv("TMPDIR", "/mnt")
+			f := &findings{all: map[string]string{}, release: make(chan struct{})}
+			s := newSession(b, f.proxyTo(t, func(w http.ResponseWriter, r *http.Request) {
+				if w.Header().Set("Content-Type", "text/html"); r.URL.Path == "/tell" {
+					f.note(r.FormValue("name"), r.FormValue("value"))
+				} else {
+					serve(f, w, r)
+				}
+			}))
+			s.Link, s.Secure = link, false
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			ended := make(chan error)
+			go func() { ended <- b.Run(ctx, s) }()
+			watch(t, f)
+			stop()
+			must(t, <-ended)
+		})
+	}
+}
+
+// The page, a download and half of the pictures have begun to arrive. The other pictures have only been asked for.
+func TestEverythingUnderWayOutlastsAChangeOfAddress(t *testing.T) {
+	const picture = `<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"/>`
+	inEachBrowser(t, "http://"+other+"/", func(f *findings, w http.ResponseWriter, r *http.Request) {
+		var first, second string
+		switch r.URL.Path {
+		case "/":
+			first = `<!doctype html><script>download = fetch("/download").then(r => r.text()).catch(String)</script><body>`
+			for i := range albumSize {
+				first += fmt.Sprintf(`<img src="/%s?%d">`, []string{"begun.svg", "asked"}[i%2], i)
+			}
+			second = `<script>onload = async () => fetch("/tell?name=loaded&value=" + [await download, [...document.images].filter(i => i.naturalWidth).length])</script>`
+		case "/download":
+			first, second = "first", "-second"
+		case "/begun.svg", "/asked":
+			w.Header().Set("Content-Type", "image/svg+xml")
+			if first, second = picture[:9], picture[9:]; r.URL.Path == "/asked" {
+				first, second = "", picture
+			}
+		default:
+			return
+		}
+		if first != "" {
+			fmt.Fprint(w, first)
+			_ = http.NewResponseController(w).Flush()
+		}
+		if f.pictures.Add(1) == albumSize+2 {
+			f.note("everything", "asked")
+		}
+		<-f.release
+		fmt.Fprint(w, second)
+	}, func(t *testing.T, f *findings) {
+		f.await(t, nil, "everything")
+		run(t, "ip", "address", "add", "192.0.2.3/24", "dev", "uplink")
+		run(t, "ip", "address", "delete", "192.0.2.2/24", "dev", "uplink")
+		time.Sleep(3 * time.Second) // nothing says when a browser has noticed
+		close(f.release)
+		f.await(t, nil, "loaded")
+		if got, want := f.snapshot()["loaded"], fmt.Sprint("first-second,", albumSize); got != want {
+			t.Errorf("the download and the number of pictures were %q, not %q", got, want)
+		}
+	})
+}
+
+// A wiki logs its reader in. Then its own page, another site's, one that another site redirects, and a sandbox each send it a form.
+// The browser was started at the wiki, and the other site tries to find that out.
+func TestAPublicSiteKnowsItsOwnFormsAndNobodyKnowsTheStart(t *testing.T) {
+	form := func(to string) string {
+		return fmt.Sprintf(`<form method=post action='http://%s'></form><script>document.forms[0].submit()</script>`, to)
+	}
+	inEachBrowser(t, "http://"+other+"/", func(f *findings, w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && r.Host == other {
+			f.note(r.URL.Path, fmt.Sprint(r.Header.Get("Origin") == "http://"+other))
+			f.note("referrer of "+r.URL.Path, fmt.Sprint(r.Referer() == "http://"+other+"/"))
+		}
+		switch r.Host + r.URL.Path {
+		case other + "/":
+			w.Header().Set("Set-Cookie", "login=1")
+			fmt.Fprint(w, form(other+"/own"))
+		case other + "/own":
+			fmt.Fprint(w, form(diary+"/bounce"))
+		case diary + "/bounce":
+			http.Redirect(w, r, "http://"+other+"/redirected", http.StatusTemporaryRedirect)
+		case other + "/redirected":
+			w.Header().Set("Content-Security-Policy", "sandbox allow-forms allow-scripts")
+			fmt.Fprint(w, form(other+"/sandboxed"))
+		case other + "/sandboxed":
+			fmt.Fprintf(w, `<script>location = "http://%s/forge"</script>`, diary)
+		case diary + "/forge":
+			fmt.Fprint(w, form(other+"/forged"))
+		case other + "/forged":
+			fmt.Fprintf(w, `<script>location = "http://%s/probe"</script>`, diary)
+		case diary + "/probe":
+			w.Header().Set("Content-Security-Policy", "upgrade-insecure-requests; img-src 'none'")
+			fmt.Fprintf(w, `<script>schemes = [];
+				document.onsecuritypolicyviolation = e => e.effectiveDirective == "img-src" && schemes.push(e.blockedURI.split(":")[0]) == 2 &&
+					(location = "http://%[1]s/tell?name=told apart&value=" + (schemes[0] != schemes[1]));
+				for (host of [%[1]q, %[2]q]) new Image().src = "http://" + host + "/"</script>`, other, typed)
+		}
+	}, func(t *testing.T, f *findings) {
+		f.await(t, nil, "told apart")
+		for name, want := range map[string]string{
+			"/own": "true", "referrer of /own": "true", "/forged": "false", "referrer of /forged": "false",
+			"/redirected": "false", "/sandboxed": "false", "told apart": "false",
+		} {
+			if got := f.snapshot()[name]; got != want {
+				t.Errorf("%s: got %q, not %q", name, got, want)
+			}
+		}
+	})
+}
