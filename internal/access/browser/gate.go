@@ -62,24 +62,24 @@ func listen() (net.Listener, netip.AddrPort, error) {
 func (g *gate) close() { _ = g.server.Close() }
 
 // askRouter returns what the router's proxy says to a browser that opens an address which is no link. No site is visited.
-func (g *gate) askRouter(address string, credentials []string) (status int, header http.Header) {
+func (g *gate) askRouter(address string, credentials []string) (status int, header http.Header, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), proxyWait)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, address, nil)
 	if err != nil {
-		return 0, nil
+		return 0, nil, err
 	}
 	request.Header = http.Header{"Upgrade-Insecure-Requests": {"1"}, "Proxy-Authorization": credentials}
 	answer, err := g.toRouter.RoundTrip(request)
 	if err != nil {
-		return 0, nil
+		return 0, nil, err
 	}
 	defer answer.Body.Close()
-	return answer.StatusCode, answer.Header
+	return answer.StatusCode, answer.Header, nil
 }
 
 func (g *gate) needsPassword() bool {
-	status, _ := g.askRouter("http://gate.invalid/", nil)
+	status, _, _ := g.askRouter("http://gate.invalid/", nil)
 	return status == http.StatusProxyAuthRequired
 }
 

@@ -26,7 +26,11 @@ func (g *gate) offerNickname(w http.ResponseWriter, r *http.Request, cause error
 		w.WriteHeader(http.StatusForbidden)
 		return
 	}
-	status, header := g.askRouter("http://"+r.Host+r.URL.RequestURI(), r.Header["Proxy-Authorization"])
+	status, header, err := g.askRouter("http://"+r.Host+r.URL.RequestURI(), r.Header["Proxy-Authorization"])
+	if err != nil {
+		g.fail(w, r, err)
+		return
+	}
 	if status == http.StatusProxyAuthRequired {
 		w.Header()["Proxy-Authenticate"] = header["Proxy-Authenticate"]
 		w.WriteHeader(status)
