@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -16,25 +17,25 @@ func (e *Evidence) Partners(traffic *Traffic) map[string]Guesses {
 	for block, times := range changes {
 		scores := tally{}
 		timeline.match(times, noticing, scores)
-		together[block] = scores.partnerOf(block)
+		together[block] = e.partnerOf(block, scores)
 	}
 	return map[string]Guesses{
-		"routing-heralds": sharing(each(e.blocks, func(s *subject) (routers []int) {
+		"routing-heralds": sharing(e, each(e.blocks, func(s *subject) (routers []int) {
 			for _, d := range s.editions {
 				routers = append(routers, d.heralds...)
 			}
 			return routers
 		})),
 		"routing-together": together,
-		"routing-entered": sharing(each(e.blocks, func(s *subject) (routers []int) {
+		"routing-entered": sharing(e, each(e.blocks, func(s *subject) (routers []int) {
 			for _, d := range s.editions {
 				routers = append(routers, d.entered)
 			}
 			return slices.DeleteFunc(routers, func(r int) bool { return r == Nobody })
 		})),
-		"flows-guard":   sharing(each(e.blocks, func(s *subject) []leg { return e.guarded[s] })),
-		"traffic-guard": sharing(traffic.guards),
-		"traffic-leg": sharing(each(traffic.samples, func(samples []sample) (crossings []crossing) {
+		"flows-guard":   sharing(e, each(e.blocks, func(s *subject) []leg { return e.guarded[s] })),
+		"traffic-guard": sharing(e, traffic.guards),
+		"traffic-leg": sharing(e, each(traffic.samples, func(samples []sample) (crossings []crossing) {
 			for _, s := range samples {
 				crossings = append(crossings, s.crossing)
 			}
@@ -43,18 +44,19 @@ func (e *Evidence) Partners(traffic *Traffic) map[string]Guesses {
 	}
 }
 
-// partnerOf returns the best block but one. Ties are broken anew for each block,
-// or one lucky favourite would make many guesses right.
-func (t tally) partnerOf(block int) int {
+// partnerOf returns the best block but one. Ties are broken anew for each block of each run,
+// or lucky favourites would make many guesses right, and the same ones under every seed.
+func (e *Evidence) partnerOf(block int, t tally) int {
 	delete(t, block)
+	salt := binary.BigEndian.Uint64(e.blocks[block].address[:])
 	for other := range t {
-		t[other] += 1e-9 * rand.New(rand.NewPCG(uint64(block), uint64(other))).Float64()
+		t[other] += 1e-9 * rand.New(rand.NewPCG(salt, uint64(other))).Float64()
 	}
 	return t.best()
 }
 
 // sharing pairs each block with the one that shares most of its marks, rare ones counting more.
-func sharing[Mark comparable](marks [][]Mark) Guesses {
+func sharing[Mark comparable](e *Evidence, marks [][]Mark) Guesses {
 	bearers := map[Mark][]int{}
 	for block, list := range marks {
 		for _, mark := range list {
@@ -69,7 +71,7 @@ func sharing[Mark comparable](marks [][]Mark) Guesses {
 				scores[other] += 1 + 1/float64(len(bearers[mark]))
 			}
 		}
-		partners[block] = scores.partnerOf(block)
+		partners[block] = e.partnerOf(block, scores)
 	}
 	return partners
 }
