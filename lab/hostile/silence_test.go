@@ -23,6 +23,7 @@ type shutOut struct {
 
 	entries map[leg.Name]map[int]bool     // the doors that were asked for each site as entries
 	friends map[int]map[route.Friend]bool // that carried each reader's hellos
+	tests   int                           // visits that holders made to their own sites
 	blinded int                           // tethers at fallback heralds
 }
 
@@ -58,6 +59,8 @@ func (s *shutOut) learn(router int, f door.Fact) {
 	switch {
 	case f.Kind == door.EntryVisit && f.Role == leg.Entry && s.entries[f.Name] != nil:
 		s.entries[f.Name][router] = true
+	case f.Kind == door.EntryVisit && s.entries[f.Name] != nil:
+		s.tests++
 	case f.Kind == door.OwnVisit && s.friends[router] != nil:
 		s.friends[router][f.Friend] = true
 	case f.Kind == door.Heralded && f.Block == claim.Address{}:
@@ -98,6 +101,14 @@ func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
 	s := newShutOut(t)
 	if s.try(); s.blinded > 0 {
 		t.Errorf("revoked links brought about %d tethers at fallback heralds", s.blinded)
+	}
+}
+
+func TestARevokedReaderSetsOffNoTest(t *testing.T) {
+	s := newShutOut(t)
+	s.tests = 0
+	if s.try(); s.tests > 0 {
+		t.Errorf("revoked links brought about %d tests", s.tests)
 	}
 }
 

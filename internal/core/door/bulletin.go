@@ -1,6 +1,7 @@
 package door
 
 import (
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/leg"
@@ -12,26 +13,53 @@ const (
 	troubleLasts = time.Minute
 )
 
+// complaint is the last hello that troubled an unlisted block. A revoked link
+// passes the gate, so the owner wants to see that hello before it acts.
+type complaint struct {
+	name  leg.Name
+	hello []byte
+	until time.Duration
+}
+
 // noteTrouble trusts the reader's count and not the replies, since a guard could answer with nonsense.
-func (h *herald) noteTrouble(wish *leg.Wish, seats []*seat) {
-	if wish.Turn >= troubleAfter {
-		for _, s := range seats {
-			s.troubledUntil = h.loop.Now() + troubleLasts
-		}
+func (h *herald) noteTrouble(wish *leg.Wish, hello []byte, seats []*seat) {
+	if wish.Turn < troubleAfter {
+		return
+	}
+	until := h.loop.Now() + troubleLasts
+	for _, s := range seats {
+		s.troubledUntil = until
+	}
+	if room := leg.MaxShown - leg.ShownSize(hello); room >= 0 && slices.ContainsFunc(seats, (*seat).gated) {
+		h.complaints = slices.DeleteFunc(h.complaints, func(c complaint) bool {
+			if c.name != wish.Name {
+				room -= leg.ShownSize(c.hello)
+			}
+			return c.name == wish.Name || room < 0
+		})
+		h.complaints = slices.Insert(h.complaints, 0, complaint{wish.Name, slices.Clone(hello), until})
 	}
 }
 
 // bulletin answers an owner's poll. For a reader's control it lists nothing.
-func (h *herald) bulletin(poll *leg.Poll) []byte {
-	var marks []leg.Mark
-	if poll.Wanted && h.tethers <= leg.MaxMarks {
-		for _, seats := range h.names {
-			for _, s := range seats {
-				if s.guest.Leg() != nil {
-					marks = append(marks, poll.Mark(s.id, h.loop.Now() < s.troubledUntil))
-				}
+func (h *herald) bulletin(poll *leg.Poll) (b leg.Bulletin) {
+	if !poll.Wanted {
+		return b
+	}
+	// Anyone can fill a herald with tethers. That may delay a test, and must not bring one about.
+	b.Shows, b.Partial = true, h.tethers > leg.MaxMarks
+	for _, seats := range h.names {
+		for _, s := range seats {
+			troubled := h.loop.Now() < s.troubledUntil
+			if s.guest.Leg() != nil && (troubled || !b.Partial) {
+				b.Marks = append(b.Marks, poll.Mark(s.id, troubled))
 			}
 		}
 	}
-	return leg.Bulletin(marks)
+	for _, c := range h.complaints {
+		if h.loop.Now() < c.until {
+			b.Hellos = append(b.Hellos, c.hello)
+		}
+	}
+	return b
 }

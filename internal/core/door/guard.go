@@ -155,9 +155,7 @@ func (g *guard) pass(w *guestState, from *flow.End, header []byte, hash helloHas
 		width: 1, holds: true, look: look, straight: g.straight,
 		ended: func() {
 			delete(w.splices, hash)
-			if tried != nil {
-				w.see(hash, g.seenLimit())
-			}
+			w.see(hash, g.seenLimit()) // also if it was not passed on, or a copy's fate would show whether the guest was here
 		},
 		next: func() *subflow {
 			over := w.guest.Leg()

@@ -26,6 +26,8 @@ type herald struct {
 	part
 	names   map[leg.Name][]*seat // oldest first
 	tethers int
+
+	complaints []complaint // newest first
 }
 
 // seat is a tether at its herald.
@@ -78,6 +80,8 @@ func (s *seat) doubt() int {
 	}
 	return s.failures
 }
+
+func (s *seat) gated() bool { return s.Gate != claim.PublicKey{} }
 
 func byDoubt(a, b *seat) int { return cmp.Compare(a.doubt(), b.doubt()) }
 
@@ -146,9 +150,9 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 		return false
 	}
 	h.Note(end, func() Fact { return Fact{Kind: HeraldVisit, Block: seats[0].block} })
-	h.noteTrouble(&wish, seats)
+	h.noteTrouble(&wish, hello, seats)
 	var tried []*leg.Leg
-	h.join(end, &splice{width: 1, holds: true, next: func() *subflow {
+	h.join(end, &splice{width: 1, holds: true, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
 		seats := h.admitted(&wish, hello, gates)
 		h.order(&wish, seats)
 		for _, s := range seats {
@@ -169,7 +173,7 @@ func (h *herald) answerControl(end *flow.End, hello []byte) {
 	if c, content, err := channel.Answer(end, h.Dialer.Source, h.key, hello); err == nil {
 		var poll leg.Poll
 		fixed.Cut(content, &poll)
-		c.Send(h.bulletin(&poll))
+		c.Send(h.bulletin(&poll).Encode())
 	}
 }
 

@@ -1,6 +1,9 @@
 package door
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +56,57 @@ func TestFormerGuardsThatFailGiveUpTheirSeatsFirst(t *testing.T) {
 	}
 	if seats := r.herald.Stats().Heralded; seats != maxSeats {
 		t.Errorf("%d seats", seats)
+	}
+}
+
+// A revoked link passes the gate, and its holder then closes the flow.
+func TestARefusedReaderCannotTellWhetherTheHolderIsUp(t *testing.T) {
+	heard := func(secret claim.Secret, up bool) (log []string) {
+		r := newRig(t)
+		r.secret = secret
+		owner := r.owner()
+		if !up {
+			r.Table.Withdraw(r.Loop.Now(), r.guard.Address())
+			owner.HangUp()
+		}
+		for range 2 { // the second is a replay
+			r.Pass(time.Minute)
+			// The reader is its own entry, and so hears all that the herald says.
+			began, reader := r.Loop.Now(), r.herald.entry.knock(way{door: r.herald.Address()}, leg.TagKnock, r.call("hello"), []byte("hello"))
+			for !reader.Closed() && r.Loop.Now() < began+time.Minute {
+				if r.Pass(time.Millisecond); len(owner.visits) > 0 && r.Loop.Now() == began+333*time.Millisecond {
+					owner.visits[len(owner.visits)-1].Close()
+				}
+				if record, ok := reader.ReadRecord(); ok {
+					log = append(log, fmt.Sprint(len(record), " bytes at ", r.Loop.Now()-began))
+				}
+			}
+			log = append(log, fmt.Sprint("over at ", r.Loop.Now()-began))
+		}
+		return log
+	}
+	if up, down := heard(claim.Secret{3}, true), heard(claim.Secret{3}, false); !slices.Equal(up, down) {
+		t.Errorf("from a holder that is up it hears %q, and otherwise %q", up, down)
+	}
+	if up := heard(claim.Secret{}, true); slices.Equal(up, heard(claim.Secret{}, false)) {
+		t.Errorf("a public block's reader is not told either: %q", up)
+	}
+}
+
+func TestAFullHeraldListsOnlyTroubleAndSaysSo(t *testing.T) {
+	r := newRig(t)
+	r.secret = claim.Secret{3}
+	r.owner()
+	h, poll := &r.herald.herald, &leg.Poll{Wanted: true}
+	h.tethers += leg.MaxMarks
+	if b := h.bulletin(poll); !b.Partial || len(b.Marks) > 0 {
+		t.Errorf("calm: %v", b)
+	}
+	r.knockInTurn("one", troubleAfter)
+	r.knockInTurn("two", troubleAfter)
+	r.knockInTurn(strings.Repeat("long", leg.MaxShown/4), troubleAfter)
+	if b := h.bulletin(poll); !b.Lists(poll.Mark(r.tether(0).ID(), true)) || len(b.Hellos) != 1 || string(b.Hellos[0]) != "two" {
+		t.Errorf("troubled: %v", b)
 	}
 }
 

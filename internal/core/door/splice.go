@@ -43,6 +43,8 @@ type splice struct {
 	width int
 	// holds says that a way may yet come, so the hello waits for one.
 	holds bool
+	// discreet keeps from a reader who gets no reply whether the holder refused it or is away; see withhold.
+	discreet bool
 	// look, if not 0, takes the place of lookEvery.
 	look time.Duration
 	// straight, if not nil, opens the way back that a reply has asked for.
@@ -94,6 +96,9 @@ func (j *splice) lead(s *subflow) {
 func (j *splice) answered(reply []byte) {
 	j.reply, j.next, j.back.lead, j.back.logging = slices.Clone(reply), nil, j.back.subflows[0], j.straight != nil
 	j.began = j.part.loop.Now()
+	if j.discreet && j.away {
+		j.tellAway()
+	}
 	for _, back := range j.back.subflows {
 		back.end.WriteRecord(slices.Clone(j.reply))
 	}
@@ -154,8 +159,9 @@ func (j *splice) listen(s *subflow) {
 			continue
 		case len(record) == leg.AwaySize:
 			if j.reply == nil && j.straight == nil && !j.away {
-				j.away = true
-				j.back.subflows[0].end.WriteRecord(record)
+				if j.away = true; !j.discreet {
+					j.tellAway()
+				}
 			}
 			continue
 		case len(record) == leg.TakenSize:
@@ -200,6 +206,9 @@ func (j *splice) ask() (next time.Duration, alive bool) {
 		}
 		j.lead(s)
 	}
+	if j.discreet && hopeful == 0 && !j.taken {
+		return j.withhold()
+	}
 	if !j.holds || hopeful > 0 || now >= j.began+holdFor {
 		next = j.began + 4*leg.MaxSilence
 		return next, now < next && (j.taken || len(j.ahead.subflows) > 0)
@@ -211,6 +220,18 @@ func (j *splice) ask() (next time.Duration, alive bool) {
 		}
 	}
 	return now + cmp.Or(j.look, lookEvery), true
+}
+
+func (j *splice) tellAway() { j.back.subflows[0].end.WriteRecord(make([]byte, leg.AwaySize)) }
+
+// withhold is ask for a discreet splice whose hello has nowhere to go. A revoked link passes
+// the gate, so whatever the cause, the reader hears the same at the same time: that the holder is away.
+func (j *splice) withhold() (next time.Duration, alive bool) {
+	now, until := j.part.loop.Now(), j.began+holdFor
+	if now >= until {
+		j.tellAway()
+	}
+	return min(now+lookEvery, until), now < until
 }
 
 // choose settles on one subflow each way, once the reader's first bytes have come.

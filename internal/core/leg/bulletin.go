@@ -2,17 +2,19 @@ package leg
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
+	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 )
 
-// A bulletin is a herald's word on all its tethers, so that an owner can learn
-// about one without saying which. It is a sorted list of marks, one for each tether.
 const (
 	markSize = 3
-	// MaxMarks is how many fit in a record. A tether that is left out only gets tested.
-	MaxMarks = (flow.MaxRecord - 256) / markSize
+	// MaxShown bounds the bytes that a bulletin's hellos take up. The longest real one fits.
+	MaxShown = 5 << 10
+	// MaxMarks is how many marks fit in a record beside those.
+	MaxMarks = (flow.MaxRecord - 256 - MaxShown) / markSize
 )
 
 // Poll asks a herald for its bulletin. It is the content of a hello to the herald's own door.
@@ -34,22 +36,58 @@ func (p *Poll) Mark(tether ID, troubled bool) Mark {
 	return Mark(sum[:])
 }
 
-// Bulletin encodes marks. It is never as short as a door's signals.
-func Bulletin(marks []Mark) []byte {
-	slices.SortFunc(marks, func(a, b Mark) int { return slices.Compare(a[:], b[:]) })
-	bulletin := make([]byte, ControlReplySize, ControlReplySize+len(marks)*markSize)
-	for _, mark := range marks {
-		bulletin = append(bulletin, mark[:]...)
-	}
-	return bulletin
+// Bulletin is a herald's word on all its tethers, so that an owner can learn about one without saying which.
+type Bulletin struct {
+	Marks []Mark
+	// Partial says that there are more tethers than fit.
+	Partial bool
+	// Shows is false if the herald runs release 0.3.0, which lists no hellos.
+	Shows bool
+	// Hellos have troubled unlisted blocks. Only a block's holder can open one, and see if its link is good.
+	Hellos [][]byte
 }
 
-// In reports whether a bulletin has the mark.
-func (m Mark) In(bulletin []byte) bool {
-	for other := range slices.Chunk(bulletin[min(len(bulletin), ControlReplySize):], markSize) {
-		if slices.Equal(other, m[:]) {
-			return true
-		}
-	}
-	return false
+// bulletinHead makes a bulletin longer than a door's signals, and an empty one as long as a holder's reply.
+type bulletinHead struct {
+	Shows, Partial bool
+	Marks          uint16
+	_              [ControlReplySize - 4]byte
 }
+
+// ShownSize returns how much of MaxShown a hello takes up.
+func ShownSize(hello []byte) int { return 2 + len(hello) }
+
+// Encode sorts the marks, and returns the bulletin with as many as fit. Each poll's salt makes those others.
+func (b Bulletin) Encode() []byte {
+	slices.SortFunc(b.Marks, func(a, b Mark) int { return slices.Compare(a[:], b[:]) })
+	b.Marks = b.Marks[:min(len(b.Marks), MaxMarks)]
+	record := fixed.Append(nil, &bulletinHead{Shows: b.Shows, Partial: b.Partial, Marks: uint16(len(b.Marks))})
+	for _, mark := range b.Marks {
+		record = append(record, mark[:]...)
+	}
+	for _, hello := range b.Hellos {
+		record = append(binary.BigEndian.AppendUint16(record, uint16(len(hello))), hello...)
+	}
+	return record
+}
+
+// ReadBulletin returns as much of a bulletin as is whole.
+func ReadBulletin(record []byte) Bulletin {
+	var head bulletinHead
+	rest, ok := fixed.Cut(record, &head)
+	b := Bulletin{Shows: head.Shows, Partial: head.Partial}
+	for ; ok && len(rest) >= markSize && (!head.Shows || len(b.Marks) < int(head.Marks)); rest = rest[markSize:] {
+		b.Marks = append(b.Marks, Mark(rest))
+	}
+	for head.Shows && len(rest) > 2 {
+		end := 2 + int(binary.BigEndian.Uint16(rest))
+		if end == 2 || end > len(rest) {
+			break
+		}
+		b.Hellos, rest = append(b.Hellos, rest[2:end]), rest[end:]
+	}
+	return b
+}
+
+// Lists reports whether the bulletin has a mark.
+func (b Bulletin) Lists(m Mark) bool { return slices.Contains(b.Marks, m) }

@@ -50,7 +50,7 @@ func (p *poller) run() {
 	now := p.o.loop.Now()
 	if p.channel != nil {
 		if bulletin, answered := p.channel.Next(); answered || now >= p.dueAt {
-			p.conclude(bulletin)
+			p.conclude(leg.ReadBulletin(bulletin))
 		}
 	}
 	if p.dueAt != 0 && now >= p.dueAt {
@@ -63,13 +63,18 @@ func (p *poller) run() {
 }
 
 // conclude reads a bulletin. Unless the poll is to be repeated, the next has yet to be planned.
-func (p *poller) conclude(bulletin []byte) {
+func (p *poller) conclude(bulletin leg.Bulletin) {
 	t := p.tether
 	p.channel.End.Close()
 	p.channel = nil
 	switch {
-	case p.o.tethers[t.id] != t, p.poll.Mark(t.id, false).In(bulletin):
-	case p.poll.Mark(t.id, true).In(bulletin), p.misses >= missesAllowed:
+	case p.o.tethers[t.id] != t, bulletin.Lists(p.poll.Mark(t.id, false)):
+	case bulletin.Lists(p.poll.Mark(t.id, true)):
+		if t.block.believes(bulletin) {
+			p.o.tester.test(t.block)
+		}
+	case bulletin.Partial:
+	case p.misses >= missesAllowed:
 		p.o.tester.test(t.block)
 	default:
 		p.misses++
@@ -107,6 +112,13 @@ func (p *poller) start() {
 		c.End.Watch(&p.task)
 		p.channel, p.tether = c, b.tethers[i]
 	}
+}
+
+// believes reports whether the trouble that a bulletin tells of is that of a reader with a good link.
+func (b *block) believes(bulletin leg.Bulletin) bool {
+	const mostOpened = 64 // more than an honest herald has room for
+	hellos := bulletin.Hellos[:min(len(bulletin.Hellos), mostOpened)]
+	return b.Secret == claim.Secret{} || !bulletin.Shows || slices.ContainsFunc(hellos, b.holder.WouldAdmit)
 }
 
 func (b *block) testable() bool {

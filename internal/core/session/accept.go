@@ -43,6 +43,14 @@ func (h *Holder) admits(link claim.Link, service Service) bool {
 	return h.Admits == nil || h.Admits(link) || service.Kind == Ping && h.Probe != claim.Pass{} && link.Pass == h.Probe
 }
 
+// WouldAdmit reports whether a sealed hello is for this holder's claim, and has a good link.
+func (h *Holder) WouldAdmit(record []byte) bool {
+	var opened hello
+	_, message, err := channel.Answer(nil, nil, h.Key, record)
+	_, ok := fixed.Cut(message, &opened)
+	return err == nil && ok && h.admits(claim.Link{Block: h.Block, Secret: opened.Secret, Pass: opened.Pass}, opened.Service)
+}
+
 func (h *Holder) mark(id streamID) [8]byte {
 	mark := claim.Derive(h.Secret, "wick ticket 1", id[:])
 	return [8]byte(mark[:])
