@@ -76,13 +76,27 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 	if unwritten && !a.interactive() {
 		return errors.New("there is no phrase yet: run this in a terminal, or name a FILE for the keys")
 	}
-	if len(ring.Keys) == 0 {
+	if unwritten && len(ring.Keys) == 0 {
+		switch seed, typed, err := a.askForShown(dir); {
+		case err != nil:
+			return err
+		case typed:
+			return a.eraseKeys(dir, network, seed)
+		}
 		ring.EnsureSeed()
 	}
 	if len(ring.Seeds) == 0 || !onePhraseCovers(owner.Network, ring, ring.Seeds[0]) {
 		return errors.New("one phrase cannot bring back all of these keys: name a FILE for them")
 	}
 	seed, beyond := ring.Seeds[0], owner.BeyondPhrases(ring.Seeds[0])
+	if err := a.disownShown(dir, seed); err != nil {
+		return err
+	}
+	if unwritten {
+		if err := noteShown(dir, seed); err != nil {
+			return err
+		}
+	}
 	stopped, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 	typed := make(chan error, 1)
@@ -94,16 +108,9 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 		err = errors.New("you stopped it")
 	}
 	if err == nil {
-		err = dir.RemoveKeys(network, func(_ *home.State, present *home.Keyring) error {
-			if !onePhraseCovers(owner.Network, present, seed) {
-				return errors.New("another command has just added keys: run this one again")
-			}
+		if err = a.eraseKeys(dir, network, seed); err == nil {
 			return nil
-		})
-	}
-	if err == nil {
-		a.sayf("The keys are now only on your paper. To publish a new site or to rekey, add --phrase.")
-		return nil
+		}
 	}
 	if unwritten {
 		if lost := dir.UpdateKeys(func(_ *home.State, ring *home.Keyring) error {
@@ -114,6 +121,21 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 		}
 	}
 	return fmt.Errorf("nothing was erased: %w. The phrase stays on this router, and \"wick keys remove\" shows the same words again", err)
+}
+
+// eraseKeys is for a member who has just typed the seed.
+func (a *app) eraseKeys(dir *home.Dir, network string, seed phrase.Seed) error {
+	err := dir.RemoveKeys(network, func(_ *home.State, present *home.Keyring) error {
+		if !onePhraseCovers(claim.NetworkNamed(network), present, seed) {
+			return errors.New("another command has just added keys: run this one again")
+		}
+		return nil
+	})
+	if err == nil {
+		forgetShown(dir)
+		a.sayf("The keys are now only on your paper. To publish a new site or to rekey, add --phrase.")
+	}
+	return err
 }
 
 // confirmPaper has the member type a phrase, which a terminal first shows.

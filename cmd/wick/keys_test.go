@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -29,12 +31,16 @@ func (t *typist) Write(p []byte) (int, error) {
 }
 
 func removeKeys(path string, ways ...func([]string) string) (shown string, _ error) {
+	member, err := runKeysRemove(path, ways...)
+	return strings.Join(member.words(), " "), err
+}
+
+func runKeysRemove(path string, ways ...func([]string) string) (*typist, error) {
 	member := &typist{ways: ways, lines: make(chan string, 1)}
 	cmd := keysRemoveCommand(&app{out: member, progress: member, path: path, typed: member.lines})
 	cmd.SetArgs([]string{})
 	cmd.SilenceErrors, cmd.SilenceUsage = true, true
-	err := cmd.Execute()
-	return strings.Join(member.words(), " "), err
+	return member, cmd.Execute()
 }
 
 func TestWordsOnPaperOutlastEveryMistake(t *testing.T) {
@@ -57,5 +63,61 @@ func TestWordsOnPaperOutlastEveryMistake(t *testing.T) {
 	}
 	if ring, err := dir.Keyring(); err != nil || !ring.Removed || len(ring.Seeds) > 0 {
 		t.Errorf("the router still has %+v, %v", ring, err)
+	}
+}
+
+// cutOff returns a router's directory as a kill leaves it while "keys remove" shows its first phrase, and that phrase.
+func cutOff(t *testing.T) (left *home.Dir, paper string) {
+	dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := t.TempDir()
+	paper, _ = removeKeys(dir.Path(""), func([]string) string {
+		err = os.CopyFS(path, os.DirFS(dir.Path("")))
+		return ""
+	})
+	if err == nil {
+		left, err = home.Open(path)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return left, paper
+}
+
+func TestWordsOnPaperOutlastAKill(t *testing.T) {
+	dir, paper := cutOff(t)
+	another := func([]string) string { return strings.Join(phrase.Seed{1}.Words(), " ") }
+	if ring, err := dir.Keyring(); err != nil || len(ring.Seeds) > 0 {
+		t.Fatalf("the phrase touched the disk: %+v, %v", ring, err)
+	}
+	if shown, err := removeKeys(dir.Path(""), another, func([]string) string { return paper }); err != nil || shown != "" {
+		t.Fatalf("it showed %q, %v", shown, err)
+	}
+	marks, _ := filepath.Glob(dir.Path(shownFile))
+	if ring, err := dir.Keyring(); err != nil || !ring.Removed || len(ring.Seeds)+len(marks) > 0 {
+		t.Errorf("the router still has %+v and %v, %v", ring, marks, err)
+	}
+}
+
+func TestOtherWordsComeOnlyWithAWarning(t *testing.T) {
+	right := func(words []string) string { return strings.Join(words, " ") }
+	for name, meanwhile := range map[string]func(*home.Dir) []func([]string) string{
+		"the paper is lost": func(*home.Dir) []func([]string) string {
+			return []func([]string) string{func([]string) string { return "" }, right}
+		},
+		"another command has made a phrase": func(dir *home.Dir) []func([]string) string {
+			if err := dir.EnsureSeed(); err != nil {
+				t.Fatal(err)
+			}
+			return []func([]string) string{right}
+		},
+	} {
+		dir, paper := cutOff(t)
+		member, err := runKeysRemove(dir.Path(""), meanwhile(dir)...)
+		if said := member.screen.String(); err != nil || right(member.words()) == paper || !strings.Contains(said, "void") {
+			t.Errorf("%s: %v\n%s", name, err, said)
+		}
 	}
 }

@@ -35,7 +35,10 @@ func phraseCommand(a *app) *cobra.Command {
 				Network: claim.NetworkNamed(opened.Network), State: &home.State{Blocks: opened.Blocks}, Ring: opened.Keyring(),
 			})
 		}
-		_, config, owner, err := a.seededOwner()
+		dir, config, owner, err := a.seededOwner()
+		if err == nil {
+			err = a.disownShown(dir, owner.Ring.Seeds...)
+		}
 		if err != nil {
 			return err
 		}
