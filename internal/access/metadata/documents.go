@@ -14,6 +14,11 @@ var (
 	scannedEndings = strings.Fields(".pdf .mp4 .m4v .m4a .mov .3gp .mp3")
 )
 
+// oldOffice starts the compound files of Word, Excel, PowerPoint and Outlook, which also wrap their encrypted documents,
+// and the files of Word 1 and 2, Write and WordPerfect. They keep names in many places, among them text that was deleted,
+// so none counts as clean.
+var oldOffice = []string{"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1", "\x9b\xa5\x21\x00", "\xdb\xa5\x2d\x00", "\x31\xbe\x00\x00", "\x32\xbe\x00\x00", "\xffWPC"}
+
 // Each pattern starts with fixed text, which lets the search skip through a large file.
 var properties = patterns{
 	authors: anyOf(

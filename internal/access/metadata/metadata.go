@@ -13,7 +13,7 @@ import (
 )
 
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 3
+const Edition = 4
 
 const (
 	// reach bounds what is read of a file's start, of its end, and of each packed part. Metadata lies at one end.
@@ -26,10 +26,23 @@ const (
 )
 
 // Traces is what a file gives away.
-type Traces struct{ Author, Place bool }
+type Traces struct {
+	Author, Place bool
+	// Perhaps says that no author was found, but there may well be one.
+	Perhaps bool
+}
 
 func (t Traces) String() string {
-	return map[Traces]string{{Author: true}: "an author", {Place: true}: "a place", {true, true}: "an author and a place"}[t]
+	var told []string
+	if t.Place {
+		told = append(told, "a place")
+	}
+	if t.Author {
+		told = slices.Insert(told, 0, "an author")
+	} else if t.Perhaps {
+		told = append(told, "perhaps an author")
+	}
+	return strings.Join(told, " and ")
 }
 
 // Find examines a file by its content. A name can only add to what is looked for. It passes over whatever
@@ -37,6 +50,7 @@ func (t Traces) String() string {
 func Find(name string, content *io.SectionReader) Traces {
 	s := search{left: budget}
 	s.file(name, content)
+	s.Perhaps = s.Perhaps && !s.Author
 	return s.Traces
 }
 
@@ -52,6 +66,9 @@ func (s *search) file(name string, content *io.SectionReader) {
 		s.picture(content, format)
 	case has(head, 0, "PK\x03\x04"):
 		s.zip(content)
+	case has(head, 0, oldOffice...):
+		s.Perhaps = true
+		s.ends(content)
 	case has(head, 0, "\x1f\x8b\x08"):
 		s.gzip(name, content)
 	case has(head, tarMagicAt, "ustar"):

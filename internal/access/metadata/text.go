@@ -120,10 +120,12 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 			rest = append(rest, "-->"...)
 		}
 	}
+	names := namer{text: rest}
 	for _, kind := range kinds {
 		for _, comment := range kind().FindAllSubmatch(rest, -1) {
 			if markdown || page || len(comment[1]) < headSize { // in other text, marks that are far apart are no pair
 				s.comment(comment[1])
+				s.Perhaps = s.Perhaps || names.in(comment[1], markdown)
 			}
 		}
 	}
