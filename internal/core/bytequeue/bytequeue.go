@@ -2,43 +2,105 @@
 // memory while empty. A router has thousands of queues, nearly all idle.
 package bytequeue
 
-import "sync"
+import (
+	"math/bits"
+	"sync"
+)
 
-const chunkSize = 2048
+// Chunks grow with their queue. Small ones keep a waiting hello cheap, and the
+// processor reads ahead in large ones, which halves the cost of a copy that misses the cache.
+const (
+	leastBits = 6
+	mostBits  = 14
+	// chunkHeader is the memory of a chunk apart from its bytes.
+	chunkHeader = 48
+)
 
-type chunk [chunkSize]byte
+type chunk struct {
+	next *chunk
+	data []byte // full, in all but a queue's last chunk
+	// start and memory count the bytes and the memory of all earlier chunks. They wrap.
+	start, memory int32
+}
 
-var chunks = sync.Pool{New: func() any { return new(chunk) }}
+var pools [mostBits + 1]sync.Pool
+
+func newChunk(wanted int) *chunk {
+	class := min(max(bits.Len(uint(wanted-1)), leastBits), mostBits)
+	if c, ok := pools[class].Get().(*chunk); ok {
+		return c
+	}
+	return &chunk{data: make([]byte, 0, 1<<class)}
+}
+
+func (c *chunk) release() {
+	*c = chunk{data: c.data[:0]}
+	pools[bits.TrailingZeros(uint(cap(c.data)))].Put(c)
+}
+
+func (c *chunk) memoryAfter() int32 { return c.memory + chunkHeader + int32(cap(c.data)) }
 
 // Queue is ready to use at its zero value.
 type Queue struct {
-	chunks     []*chunk
-	head, size int32
+	first, last *chunk
+	peeked      *chunk // where the last Peek ended, or nil
+	head, size  int32  // head is an offset in first
 }
 
 // Len returns the number of bytes held.
 func (q *Queue) Len() int { return int(q.size) }
 
+// Memory returns how many bytes of the heap the queue keeps in use.
+func (q *Queue) Memory() int {
+	if q.first == nil {
+		return 0
+	}
+	return int(q.last.memoryAfter() - q.first.memory)
+}
+
 // Write appends p.
 func (q *Queue) Write(p []byte) {
 	for len(p) > 0 {
-		end := int(q.head + q.size)
-		if end == len(q.chunks)*chunkSize {
-			q.chunks = append(q.chunks, chunks.Get().(*chunk))
+		c := q.last
+		if c == nil || len(c.data) == cap(c.data) {
+			c = q.grow(max(len(p), q.Len()))
 		}
-		n := copy(q.chunks[end/chunkSize][end%chunkSize:], p)
+		n := min(len(p), cap(c.data)-len(c.data))
+		c.data, p = append(c.data, p[:n]...), p[n:]
 		q.size += int32(n)
-		p = p[n:]
 	}
 }
 
-// Peek copies bytes from offset onwards into p, and returns how many.
-func (q *Queue) Peek(p []byte, offset int) int {
-	p = p[:min(len(p), q.Len()-offset)]
-	for done := 0; done < len(p); {
-		at := int(q.head) + offset + done
-		done += copy(p[done:], q.chunks[at/chunkSize][at%chunkSize:])
+func (q *Queue) grow(wanted int) *chunk {
+	c := newChunk(wanted)
+	if last := q.last; last == nil {
+		q.first = c
+	} else {
+		last.next, c.start, c.memory = c, last.start+int32(len(last.data)), last.memoryAfter()
 	}
+	q.last = c
+	return c
+}
+
+// Peek copies bytes from offset onwards into p, and returns how many. It is
+// quick near the front, and where the last Peek ended.
+func (q *Queue) Peek(p []byte, offset int) int {
+	if p = p[:min(len(p), q.Len()-offset)]; len(p) == 0 {
+		return 0
+	}
+	c, at := q.first, int(q.head)+offset
+	if q.peeked != nil {
+		if before := int(q.peeked.start - c.start); before <= at {
+			c, at = q.peeked, at-before
+		}
+	}
+	for at >= len(c.data) {
+		c, at = c.next, at-len(c.data)
+	}
+	for done := copy(p, c.data[at:]); done < len(p); done += copy(p[done:], c.data) {
+		c = c.next
+	}
+	q.peeked = c
 	return len(p)
 }
 
@@ -52,26 +114,16 @@ func (q *Queue) Read(p []byte) int {
 // Drop forgets the oldest n bytes.
 func (q *Queue) Drop(n int) {
 	q.head, q.size = q.head+int32(n), q.size-int32(n)
-	spent := int(q.head) / chunkSize
-	q.head %= chunkSize
-	if q.size == 0 {
-		spent, q.head = len(q.chunks), 0
+	for c := q.first; c != nil && int(q.head) >= len(c.data); c = q.first {
+		q.first, q.head = c.next, q.head-int32(len(c.data))
+		if q.peeked == c {
+			q.peeked = nil
+		}
+		c.release()
 	}
-	if spent == 0 {
-		return
+	if q.first == nil {
+		q.last = nil
 	}
-	for _, c := range q.chunks[:spent] {
-		chunks.Put(c)
-	}
-	// Moving a few pointers down saves an allocation; moving many would cost more.
-	if len(q.chunks)-spent > 8 {
-		clear(q.chunks[:spent])
-		q.chunks = q.chunks[spent:]
-		return
-	}
-	kept := copy(q.chunks, q.chunks[spent:])
-	clear(q.chunks[kept:])
-	q.chunks = q.chunks[:kept]
 }
 
 // Reset forgets everything.

@@ -34,5 +34,8 @@ func TestAgainstASlice(t *testing.T) {
 		if q.Len() != len(model) {
 			t.Fatal(q.Len(), len(model))
 		}
+		if memory := q.Memory(); memory < len(model) || memory > len(model)+len(model)/100+34<<10 || len(model) == 0 && memory > 0 {
+			t.Fatalf("%d bytes are said to take %d", len(model), memory)
+		}
 	}
 }

@@ -1,12 +1,6 @@
 package flow
 
-import (
-	"cmp"
-	"slices"
-	"time"
-
-	"lanternwick.org/wick/internal/core/claim"
-)
+import "time"
 
 const (
 	// initialWindow is what a new flow may send over a link without credit. Up
@@ -20,16 +14,6 @@ const (
 	windowGain = 4
 	// ackSlack is added to the round trip, for batching and delayed frames.
 	ackSlack = 10 * time.Millisecond
-
-	// maxHeld bounds the bytes that one friend can have waiting here.
-	maxHeld = 24 << 20
-	// maxBacklog bounds the bytes that wait here from all friends together, and also
-	// those that wait for all friends, which local Ends add to.
-	maxBacklog = 32 << 20
-	// A link with less than fewBytes does not make the router add up all the others.
-	fewBytes = 256 << 10
-	// maxPorts bounds the flows on one link.
-	maxPorts = 1 << 17
 )
 
 // receiving is the state for bytes that come in by a port from its link.
@@ -52,7 +36,6 @@ func (s *Switch) received(p *port, data []byte) {
 	}
 	p.allowed -= int32(len(data))
 	s.enqueue(p.other, data)
-	s.limitBytes(p.link, fromFriend, maxHeld)
 }
 
 // drained notes that n bytes that came in by p have gone on their way.
@@ -113,83 +96,3 @@ func windowFor(perRoundTrip int64) int32 {
 
 // grant returns the credit that would fill p's window.
 func (p *port) grant() int32 { return p.window - p.allowed - int32(p.other.queue.Len()) }
-
-// A direction picks the bytes that wait here from a link's friend, or those that wait for it.
-type direction bool
-
-const fromFriend, toFriend direction = true, false
-
-func (d direction) total(l *link) int {
-	if d == fromFriend {
-		return l.held
-	}
-	return l.backlog
-}
-
-// side returns the port that queues those bytes of p's flow.
-func (d direction) side(p *port) *port {
-	if d == fromFriend {
-		return p.other
-	}
-	return p
-}
-
-// limitBytes keeps a link that has grown within its limit, and the router within maxBacklog.
-// The link with most pays for that, so that no friend's flood breaks the flows of a calm one.
-func (s *Switch) limitBytes(grown *link, d direction, limit int) {
-	if d.total(grown) < fewBytes {
-		return
-	}
-	if d.total(grown) > limit {
-		s.shedBytes(grown, d, limit*7/8)
-	}
-	sum, fullest := 0, grown
-	for _, l := range s.links {
-		if l == nil {
-			continue
-		}
-		if sum += d.total(l); d.total(l) > d.total(fullest) {
-			fullest = l
-		}
-	}
-	if sum > maxBacklog {
-		s.shedBytes(fullest, d, d.total(fullest)*7/8)
-	}
-}
-
-// shedBytes brings a link's total down, by breaking the flows that add the most to it. Their sessions resume.
-func (s *Switch) shedBytes(l *link, d direction, to int) {
-	ports := l.sorted(func(p *port) bool { return d.side(p).queue.Len() > 0 })
-	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(d.side(b).queue.Len(), d.side(a).queue.Len()) })
-	for _, p := range ports {
-		if d.total(l) <= to {
-			return
-		}
-		s.discard(d.side(p))
-		s.abort(p)
-	}
-}
-
-// shedFlows makes room on a full link at the cost of the doors with the most
-// flows, so that a flood pushes out only itself. Among one door's, those that
-// have rested longest go: they are spare legs, and not sessions.
-func (s *Switch) shedFlows(l *link) {
-	if s.Loop.Now() < l.nextShed {
-		return
-	}
-	l.nextShed = s.Loop.Now() + 100*time.Millisecond
-	ports := l.sorted(unclosed)
-	slices.SortStableFunc(ports, func(a, b *port) int {
-		return cmp.Compare(max(b.lastSent, b.other.lastSent), max(a.lastSent, a.other.lastSent))
-	})
-	seen := map[claim.Address]int{}
-	place := make(map[*port]int, len(ports))
-	for _, p := range ports {
-		seen[p.flow.address]++
-		place[p] = seen[p.flow.address]
-	}
-	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(place[a], place[b]) })
-	for _, p := range ports[min(len(ports), maxPorts*7/8):] {
-		s.abort(p)
-	}
-}

@@ -35,7 +35,31 @@ type End struct {
 	blocked bool // Room has been found short
 }
 
-type mask struct{ read, write cipher.Stream }
+// mask makes its two streams when they are first needed. Each takes 600 bytes,
+// and most flows that lose a race, or wait for an answer, never use them.
+type mask struct {
+	key     [32]byte
+	streams [2]cipher.Stream // by the index of the port that the bytes leave by
+}
+
+// applyMasks masks or unmasks bytes that leave this router's switch by p.
+func (e *End) applyMasks(p *port, data []byte) {
+	way := 0
+	if p == &p.flow.ports[1] {
+		way = 1
+	}
+	for i := 0; i < len(e.masks) && len(data) > 0; i++ {
+		m := &e.masks[i]
+		if m.streams[way] == nil {
+			block, err := aes.NewCipher(m.key[:])
+			if err != nil {
+				panic(err) // only for a key of the wrong length
+			}
+			m.streams[way] = cipher.NewCTR(block, (&[aes.BlockSize]byte{byte(1 - way)})[:])
+		}
+		m.streams[way].XORKeyStream(data, data)
+	}
+}
 
 func (s *Switch) newEnd(p *port) *End {
 	p.end = &End{s: s, port: p}
@@ -68,18 +92,7 @@ func (e *End) Link() (friend route.Friend, label Label, ok bool) {
 // Mask encrypts all later bytes with AES-CTR, so that they cannot be matched
 // with the same bytes elsewhere on their path. It authenticates nothing. Both
 // ends call it at the same place in the stream, with a key used only once.
-func (e *End) Mask(key [32]byte) {
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(err) // only for a key of the wrong length
-	}
-	onward, back := [aes.BlockSize]byte{}, [aes.BlockSize]byte{1}
-	m := mask{read: cipher.NewCTR(block, onward[:]), write: cipher.NewCTR(block, back[:])}
-	if opener := e.port == &e.port.flow.ports[0]; opener {
-		m.read, m.write = m.write, m.read
-	}
-	e.masks = append(e.masks, m)
-}
+func (e *End) Mask(key [32]byte) { e.masks = append(e.masks, mask{key: key}) }
 
 // Buffered returns how many bytes Read has.
 func (e *End) Buffered() int {
@@ -105,9 +118,7 @@ func (e *End) Close() {
 // Read takes bytes that have arrived.
 func (e *End) Read(p []byte) int {
 	n := e.port.queue.Read(p[:min(len(p), e.Buffered())])
-	for _, m := range e.masks {
-		m.read.XORKeyStream(p[:n], p[:n])
-	}
+	e.applyMasks(e.port, p[:n])
 	e.s.dequeued(e.port, n)
 	return n
 }
@@ -134,13 +145,8 @@ func (e *End) Write(p []byte) {
 	if e.port.other.closed {
 		return
 	}
-	for _, m := range e.masks {
-		m.write.XORKeyStream(p, p)
-	}
+	e.applyMasks(e.port.other, p)
 	e.s.enqueue(e.port.other, p)
-	if l := e.port.other.link; l != nil {
-		e.s.limitBytes(l, toFriend, maxBacklog)
-	}
 }
 
 // WriteRecord writes p after its length, and may overwrite it.

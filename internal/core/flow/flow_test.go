@@ -80,6 +80,9 @@ func (c *chain) mustBeEmpty(t *testing.T) {
 				t.Errorf("switch %d keeps %d ports, %d and %d bytes", i, len(l.ports), l.backlog, l.held)
 			}
 		}
+		if s.flows != 0 {
+			t.Errorf("switch %d counts %d flows", i, s.flows)
+		}
 	}
 }
 
@@ -338,13 +341,14 @@ func TestManyFriendsCannotFillARouterWithoutBound(t *testing.T) {
 		middle.Up(f, true)
 	}
 	open(calm, 0)
+	before := middle.links[calm].held
 	for i := range 2 * maxBacklog / len(data) {
 		open(calm+1+route.Friend(i%(friends-1)), Label(2*i))
 		if _, queued := middle.Stats(); queued > maxBacklog {
 			t.Fatalf("%d MiB are queued", queued>>20)
 		}
 	}
-	if held := middle.links[calm].held; held != len(data) {
+	if held := middle.links[calm].held; held != before || held < len(data) {
 		t.Errorf("the calm friend has %d bytes left here", held)
 	}
 }

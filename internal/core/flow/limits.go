@@ -1,0 +1,134 @@
+package flow
+
+import (
+	"cmp"
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// The limits count memory, and not bytes: a queue of one byte can hold a whole chunk.
+const (
+	// maxHeld bounds what one friend can have waiting here.
+	maxHeld = 24 << 20
+	// maxBacklog bounds what waits here from all friends together, and also what waits
+	// for all friends, which local Ends and the last words of closed flows add to.
+	maxBacklog = 32 << 20
+	// A link with less than fewBytes does not make the router add up all the others.
+	fewBytes = 256 << 10
+	// maxPorts bounds the flows on all links together. One that passes through takes about 500 bytes.
+	maxPorts = 1 << 17
+)
+
+// recount tells p's links of a change in its queue's memory, and returns that change.
+func (p *port) recount() int {
+	change := p.queue.Memory() - int(p.memory)
+	if change == 0 {
+		return 0
+	}
+	p.memory += int32(change)
+	if to := p.link; to != nil {
+		to.backlog += change
+	}
+	if from := p.other.link; from != nil {
+		from.held += change
+	}
+	return change
+}
+
+// A direction picks the bytes that wait here from a link's friend, or those that wait for it.
+type direction bool
+
+const fromFriend, toFriend direction = true, false
+
+func (d direction) total(l *link) int {
+	if d == fromFriend {
+		return l.held
+	}
+	return l.backlog
+}
+
+// side returns the port that queues those bytes of p's flow.
+func (d direction) side(p *port) *port {
+	if d == fromFriend {
+		return p.other
+	}
+	return p
+}
+
+// limitMemory follows the growth of p's queue.
+func (s *Switch) limitMemory(p *port) {
+	s.limitBytes(p.other.link, fromFriend, maxHeld)
+	s.limitBytes(p.link, toFriend, maxBacklog)
+}
+
+// limitBytes keeps a link that has grown within its limit, and the router within maxBacklog.
+// The link with most pays for that, so that no friend's flood breaks the flows of a calm one.
+func (s *Switch) limitBytes(grown *link, d direction, limit int) {
+	if grown == nil || d.total(grown) < fewBytes {
+		return
+	}
+	if d.total(grown) > limit {
+		s.shedBytes(grown, d, limit*7/8)
+	}
+	if fullest, sum := s.fullest(d.total); sum > maxBacklog {
+		s.shedBytes(fullest, d, d.total(fullest)*7/8)
+	}
+}
+
+func (s *Switch) fullest(load func(*link) int) (fullest *link, sum int) {
+	for _, l := range s.links {
+		if l == nil {
+			continue
+		}
+		if sum += load(l); fullest == nil || load(l) > load(fullest) {
+			fullest = l
+		}
+	}
+	return fullest, sum
+}
+
+// shedBytes brings a link's total down. It drops the last words of closed flows, and then
+// breaks the flows that add the most. Their sessions resume.
+func (s *Switch) shedBytes(l *link, d direction, to int) {
+	blame := func(p *port) int32 {
+		if d.side(p).closed {
+			return maxBacklog
+		}
+		return d.side(p).memory
+	}
+	ports := slices.DeleteFunc(l.sorted(), func(p *port) bool { return d.side(p).memory == 0 })
+	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(blame(b), blame(a)) })
+	for _, p := range ports {
+		if d.total(l) <= to {
+			return
+		}
+		s.discard(d.side(p))
+		s.abort(p)
+	}
+}
+
+// limitFlows makes room in a full router at the cost of the link with the most flows, and
+// there of the doors with the most, so that a flood pushes out only itself. Among one door's,
+// those that have rested longest go: they are spare legs, and not sessions.
+func (s *Switch) limitFlows() {
+	if s.flows <= maxPorts {
+		return
+	}
+	l, _ := s.fullest(func(l *link) int { return len(l.ports) })
+	ports := l.sorted()
+	slices.SortStableFunc(ports, func(a, b *port) int {
+		return cmp.Compare(max(b.lastSent, b.other.lastSent), max(a.lastSent, a.other.lastSent))
+	})
+	seen := map[claim.Address]int{}
+	place := make(map[*port]int, len(ports))
+	for _, p := range ports {
+		seen[p.flow.address]++
+		place[p] = seen[p.flow.address]
+	}
+	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(place[a], place[b]) })
+	for _, p := range ports[len(ports)*7/8:] {
+		s.discard(p.other)
+		s.abort(p)
+	}
+}
