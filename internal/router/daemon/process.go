@@ -18,8 +18,10 @@ const (
 	busyGap   = 500 * time.Millisecond
 	busyRoom  = 6 << 20
 	calmAfter = 10 * time.Second
-	// A large heap gets busyRoom too, or leastPercent if that is more. Most of it is
-	// then flows and their queues, which make little garbage.
+	// A collection takes as long as the heap has pointers: a tenth of a second for 100,000
+	// flows, in which little else runs. So there is always room for scannedShare of
+	// the part that has them. See journal/starved-routers.md.
+	scannedShare = 0.5
 	leastPercent = 8
 	// leastHeap is the size below which Go's percentage counts from this instead.
 	leastHeap = 4 << 20
@@ -39,7 +41,7 @@ func TuneProcess() {
 }
 
 func paceCollector() {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	set := restingPercent
 	for last, busy := (time.Time{}), false; ; last = time.Now() {
 		var calm <-chan time.Time
@@ -53,8 +55,8 @@ func paceCollector() {
 			busy = false
 			debug.FreeOSMemory()
 		}
-		metrics.Read(live)
-		if percent := collectorPercent(live[0].Value.Uint64(), busy); percent != set {
+		metrics.Read(heap)
+		if percent := collectorPercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), busy); percent != set {
 			set = percent
 			debug.SetGCPercent(percent)
 		}
@@ -62,12 +64,16 @@ func paceCollector() {
 }
 
 // collectorPercent is the room for garbage, as a share of the live heap.
-func collectorPercent(live uint64, busy bool) int {
-	percent := max(leastPercent, int(100*busyRoom/max(live, leastHeap)))
-	if busy {
-		return percent
+func collectorPercent(live, scanned uint64, busy bool) int {
+	live = max(live, leastHeap)
+	percent := max(leastPercent, int(100*busyRoom/live))
+	if !busy {
+		percent = min(percent, restingPercent)
 	}
-	return min(percent, restingPercent)
+	if scanned < busyRoom {
+		return percent // a collection is over in a few milliseconds
+	}
+	return max(percent, int(100*scannedShare*float64(min(scanned, live))/float64(live)))
 }
 
 // nextCollection returns a channel that is closed once the garbage collector has run.
