@@ -97,8 +97,13 @@ func (s *Switch) shedBytes(l *link, d direction, to int) {
 		}
 		return d.side(p).memory
 	}
-	ports := slices.DeleteFunc(l.sorted(), func(p *port) bool { return d.side(p).memory == 0 })
-	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(blame(b), blame(a)) })
+	var ports []*port // few of a busy link's
+	for _, p := range l.ports {
+		if d.side(p).memory > 0 {
+			ports = append(ports, p)
+		}
+	}
+	slices.SortFunc(ports, func(a, b *port) int { return cmp.Or(cmp.Compare(blame(b), blame(a)), cmp.Compare(a.label, b.label)) })
 	for _, p := range ports {
 		if d.total(l) <= to {
 			return
