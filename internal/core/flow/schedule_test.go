@@ -154,3 +154,24 @@ func TestAClearPathGoesRoundPagesButNotRoundDownloads(t *testing.T) {
 		}
 	}
 }
+
+func TestAFriendThatIsBehindGetsPagesAndOnlyTricklesOfDownloads(t *testing.T) {
+	c := newChain()
+	long, short := c.transfer(1<<20, 1<<20), c.transfer(50_000, 50_000)
+	c.carry(20, long)
+	long.near.Write(make([]byte, long.near.Room()))
+	short.near.Write(make([]byte, short.size))
+	sent := func() (bytes int) {
+		for n, buf := 1, make([]byte, 1400); n > 0; bytes += n {
+			n = c.switches[0].FillUrgent(ahead, buf)
+		}
+		return bytes
+	}
+	if n := sent(); n < short.size || n > short.size*21/20 {
+		t.Errorf("%d bytes left for a page of %d", n, short.size)
+	}
+	c.loop.Advance(c.loop.Now() + time.Second)
+	if n := sent(); n < trickleSize || n > 5*trickleSize {
+		t.Errorf("%d bytes left a second later", n)
+	}
+}

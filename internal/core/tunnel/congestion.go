@@ -79,10 +79,11 @@ type congestion struct {
 
 	tolerance  tolerance
 	holdups    holdups
+	unread     unread
 	othersRate func(now time.Duration, asker *congestion) float64
 
 	delay       oneWayDelay
-	news        tally // since the last sample
+	acked, news tally // since the last sample: all packets, and those of the trial
 	lastSampled time.Duration
 	trialFrom   uint64  // packets from this number on were sent at the present rate
 	trial       stretch // since the last verdict
@@ -96,7 +97,7 @@ type congestion struct {
 }
 
 func newCongestion(now time.Duration, uplinkKbit int, othersRate func(time.Duration, *congestion) float64) congestion {
-	c := congestion{othersRate: othersRate, pacer: pacer{busyUntil: now}, step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
+	c := congestion{othersRate: othersRate, unread: unread{lateAt: longAgo}, pacer: pacer{busyUntil: now}, step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
 	c.setUplink(uplinkKbit)
 	c.setRate(cmp.Or(c.hint, defaultRate), 0)
 	return c
@@ -143,6 +144,7 @@ func (c *congestion) restartMeasuring(next uint64) {
 
 // count notes the fate of a packet with a payload.
 func (c *congestion) count(number uint64, bytes int, lost bool) {
+	c.acked.count(bytes, lost)
 	if number >= c.trialFrom {
 		c.news.count(bytes, lost)
 	}
@@ -155,9 +157,11 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.least()-base) - s.excused
 	c.guessRate(s, roundTrip)
 	s.heldUp = c.holdups.explains(now, s)
+	c.unread.observe(now, s, c.acked, roundTrip, c.ownLoss)
+	c.acked = tally{}
 	gap := s.sent - c.lastSampled
 	outage := c.news.lostPackets > 0 && gap > outageGap && s.queue < highQueue && c.holdups.excuses(now, gap)
-	if outage || c.lastSampled < c.holdups.heardAt {
+	if outage || c.lastSampled < c.holdups.heardAt || c.unread.late(c.lastSampled) {
 		c.news = tally{packets: c.news.packets - c.news.lostPackets, bytes: c.news.bytes - c.news.lostBytes}
 	}
 	if s.queue > highQueue {
@@ -178,6 +182,9 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 	// What gathered during a holdup leaves before more is sent, so that urgent payloads need not queue behind it.
 	if s.sent < c.holdups.longAt && s.queue > highQueue {
 		c.window = int(c.rate*(roundTrip+c.tolerance.delay+maxAckDelay+maxBurst).Seconds()) + 2*MaxDatagram
+	}
+	if c.unread.limit > 0 {
+		c.window = min(c.window, 2*c.unread.limit+urgentRoom)
 	}
 }
 

@@ -9,6 +9,8 @@ type delaySample struct {
 	queued       time.Duration // behind our own burst, if the rate is right
 	excused      time.Duration // may be a wait for a processor
 	arrival      uint32        // on the friend's clock
+	unread       time.Duration // from then until the friend answered
+	nextWaited   time.Duration // the age of the oldest packet that is still in flight
 	queue        time.Duration // the delay that neither the path nor our burst explains
 	heldUp       bool          // a holdup came between the sample before and this one
 	probe        int           // its size on the wire, if it was padded to try the path
@@ -52,6 +54,15 @@ func (t *tally) count(bytes int, lost bool) {
 	}
 }
 
+func (t *tally) join(other tally) {
+	*t = tally{t.packets + other.packets, t.bytes + other.bytes, t.lostPackets + other.lostPackets, t.lostBytes + other.lostBytes}
+}
+
+// lostMoreThan reports whether the losses exceed a share of the packets by a margin.
+func (t *tally) lostMoreThan(share float64, margin int) bool {
+	return float64(t.lostPackets-margin) > share*float64(t.packets)
+}
+
 // stretch sums up consecutive samples, and the packets between the first and the last.
 // Time and packets that a holdup took say nothing about the line's rate, and are left out.
 type stretch struct {
@@ -78,17 +89,9 @@ func (s *stretch) add(sample delaySample, since tally) {
 	s.samples++
 	s.sendTime += sample.sentAfter(previous)
 	s.arrivalTime += sample.arrivedAfter(previous)
-	s.packets += since.packets
-	s.bytes += since.bytes
-	s.lostPackets += since.lostPackets
-	s.lostBytes += since.lostBytes
+	s.join(since)
 }
 
 func (s *stretch) sending() time.Duration { return max(s.sendTime, 1) }
 
 func (s *stretch) arriving() time.Duration { return max(s.arrivalTime, 1) }
-
-// lostMoreThan reports whether the losses exceed a share of the packets by a margin.
-func (s *stretch) lostMoreThan(share float64, margin int) bool {
-	return float64(s.lostPackets-margin) > share*float64(s.packets)
-}

@@ -74,6 +74,7 @@ type router struct {
 	drift    float64
 	dead     bool
 	machine  *machine // nil if there is only the main port
+	reading  *reading // nil if it reads all at once
 
 	pausedUntil time.Duration
 	buffered    []datagram
@@ -86,6 +87,7 @@ type router struct {
 type friend struct {
 	order
 	backlog, received int
+	urgent            int // the part of backlog that goes while the friend is Behind
 	payloadSize       func(room int) int
 	leeway            time.Duration // of each payload that has another behind it
 	lastDelivery      time.Duration
@@ -156,14 +158,14 @@ func (r *router) Fill(_ time.Duration, p PeerID, buf []byte) int {
 	if !f.up || len(buf) < MinPayload {
 		r.net.check(fmt.Errorf("asked to fill %d bytes, up: %v", len(buf), f.up))
 	}
-	if f.backlog <= 0 {
+	if f.backlog <= 0 || r.Behind(p) && f.urgent == 0 {
 		return 0
 	}
 	size := max(min(len(buf), f.backlog), 6)
 	if f.payloadSize != nil {
 		size = f.payloadSize(size)
 	}
-	f.backlog = max(f.backlog-size, 0)
+	f.backlog, f.urgent = max(f.backlog-size, 0), max(f.urgent-size, 0)
 	f.fill(buf[:size])
 	if f.backlog > 0 {
 		r.Patient(f.leeway)
@@ -310,14 +312,19 @@ func (r *router) wake() {
 	if len(r.buffered) > 0 && r.pausedUntil == r.net.now && r.net.rand.IntN(2) == 0 {
 		r.Flush(r.now()) // the timer may win the race with the socket
 	}
-	for _, d := range r.buffered {
-		if d.wakes() {
+	batch := r.buffered
+	if r.reading != nil {
+		batch = batch[:min(len(batch), readAtOnce)]
+		r.pause(time.Duration(len(batch)) * r.reading.each)
+	}
+	for _, d := range batch {
+		if d.wakes() && r.reading == nil {
 			r.ReceiveBy(r.now(), Way{d.from, d.carrier}, d.data)
 		} else {
 			r.ReceiveAfter(r.now(), r.net.now-d.at, d.from, d.data)
 		}
 	}
-	r.buffered = r.buffered[:0]
+	r.buffered = slices.Delete(r.buffered, 0, len(batch))
 	r.Flush(r.now())
 	if r.Deadline() <= r.now() {
 		r.net.check(errors.New("still due after Flush"))
@@ -366,6 +373,9 @@ func (n *network) arrive(d datagram) {
 
 func (n *network) deliver(d datagram) {
 	for _, r := range n.routers {
+		if r.reading != nil && len(r.buffered) >= r.reading.socket {
+			continue
+		}
 		if r.machine != nil && r.machine.takes(&d) {
 			r.buffered = append(r.buffered, d)
 		} else if (r.address == d.to || slices.Contains(r.aliases, d.to)) && !r.dead && (r.nat == nil || r.nat[d.from]) {

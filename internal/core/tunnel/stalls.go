@@ -8,6 +8,9 @@ const (
 	// A link that has stalled may be silent half as long again, up to longestStall, for stallMemory.
 	longestStall = 5 * time.Second
 	stallMemory  = 2 * time.Minute
+	// A router that has just read a packet late is starved, and may stand still for latePatience times as long.
+	latePatience = 4
+	lateMemory   = 20 * time.Second
 )
 
 // stalls tells a line that falls silent now and then, as a radio does, from a dead one.
@@ -17,6 +20,21 @@ type stalls struct {
 	resumedAt time.Duration // the end of the last stall
 	longest   time.Duration
 	longestAt time.Duration
+	// latest is the longest that either end has lately left a packet unread.
+	latest, latestAt time.Duration
+}
+
+func (s *stalls) noteUnread(now, waited time.Duration) {
+	if waited*latePatience > downAfter && waited >= s.lateness(now) {
+		s.latest, s.latestAt = waited, now
+	}
+}
+
+func (s *stalls) lateness(now time.Duration) time.Duration {
+	if now-s.latestAt > lateMemory {
+		return 0
+	}
+	return s.latest
 }
 
 // note takes a silence that has just ended. Only a link that works most of the time earns patience.
@@ -47,7 +65,7 @@ func (s *stalls) remembered(now time.Duration) time.Duration {
 // patience is how long a silence that began at some time may last. On a slow
 // line, the packets of another tunnel or two can keep ours waiting for longer than downAfter.
 func (p *peer) patience(began time.Duration) time.Duration {
-	return min(max(p.stalls.remembered(began)*3/2, 2*p.congestion.timeFor(leastWindow), downAfter), longestStall)
+	return min(max(p.stalls.remembered(began)*3/2, p.stalls.lateness(began)*latePatience, 2*p.congestion.timeFor(leastWindow), downAfter), longestStall)
 }
 
 // forget is for a change of address at either end, which explains the silence and brings another line.

@@ -40,7 +40,7 @@ type Wire interface {
 	Send(to netip.AddrPort, datagram []byte)
 }
 
-// Handler is the layer above. Inside its methods, only Wake, Patient and Info may be
+// Handler is the layer above. Inside its methods, only Wake, Patient, Behind and Info may be
 // called on the Endpoint.
 type Handler interface {
 	// Fill writes the next payload and returns its length, or 0 if there is
