@@ -20,7 +20,7 @@ type stalls struct {
 	resumedAt time.Duration // the end of the last stall
 	longest   time.Duration
 	longestAt time.Duration
-	// latest is the longest that either end has lately left a packet unread.
+	// latest is the longest that a packet has lately been held up, at either end or between.
 	latest, latestAt time.Duration
 }
 
