@@ -126,12 +126,20 @@ func TestDoctorSuggestsASecondHolderForACrowdedSite(t *testing.T) {
 		said, _ := owner.Command(w.ctx, "doctor").Output()
 		return strings.Contains(strings.Join(strings.Fields(string(said)), " "), "wick holder invite library")
 	}
-	if w.fetch(reader, s); advised() {
-		t.Fatal("one visitor was taken for a crowd")
+	ask := func(host string, fetches int) {
+		for range fetches {
+			go func() { _, _ = reader.Get(w.ctx, "http", "http://"+host+"/") }() // most never finish
+		}
 	}
+	w.fetch(reader, s)
 	w.run(owner, "set", "limit_mbit", "1")
-	for range 60 {
-		go func() { _, _ = reader.Get(w.ctx, "http", "http://"+s.host+"/") }() // most never finish
+	ask(s.host, 50)
+	time.Sleep(12 * time.Second) // by then most have fallen behind
+	if advised() {
+		t.Fatal("one reader was taken for a crowd")
+	}
+	for _, name := range []string{"ada", "ben"} {
+		ask(w.run(owner, "link", "add", "library", name), 6)
 	}
 	for ; !advised(); time.Sleep(200 * time.Millisecond) {
 		w.check(w.ctx.Err())

@@ -41,8 +41,10 @@ const (
 	backlogTurn = 5
 
 	// A block is crowded while this many of its visitors are kept waiting, and for crowdedFor after.
-	crowd      = 16
-	crowdedFor = time.Hour
+	// One reader's page of pictures may wait for that reader's own line, so each source counts for only a few.
+	crowd        = 16
+	readersShare = 6
+	crowdedFor   = time.Hour
 
 	reviewGap = 50 * time.Millisecond
 )
@@ -183,9 +185,11 @@ func (p *pool) count() {
 	p.visitors = slices.DeleteFunc(p.visitors, (*Stream).gone)
 	p.used, p.stalled = tally{}, 0
 	share := p.maxLine()*shareGain/(shareGain+1) + 1
-	behind := map[claim.Address]int{}
+	behind, bySource := map[claim.Address]int{}, map[group]int{}
 	for _, s := range p.visitors {
-		if s.stalled() && (s.queued() || s.sent > s.acked) {
+		source := group{block: s.link.Block, entry: s.visitor.from.source.entry, pass: s.link.Pass} // one reader comes by every herald
+		if s.stalled() && (s.queued() || s.sent > s.acked) && bySource[source] < readersShare {
+			bySource[source]++
 			if behind[s.link.Block]++; behind[s.link.Block] == crowd {
 				p.crowdedAt[s.link.Block] = p.loop.Now()
 			}

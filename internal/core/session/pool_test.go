@@ -58,8 +58,12 @@ func newSite() *site {
 
 // flood opens sessions by a herald, confirms them, and reads no more.
 func (w *site) flood(sessions int, herald byte, request []byte) {
+	w.floodFrom(claim.Address{}, sessions, herald, request)
+}
+
+func (w *site) floodFrom(entry claim.Address, sessions int, herald byte, request []byte) {
 	for range sessions {
-		h := hello{Attempt: 1}
+		h := hello{Attempt: 1, Note: NoteOf(entry)}
 		_, _ = w.reader.Source.Read(h.ID[:])
 		near, end := w.flows.Pipe()
 		c, _ := channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &h))

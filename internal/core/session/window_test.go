@@ -77,7 +77,9 @@ func TestANewWayIsTriedAtOnce(t *testing.T) {
 
 func TestAHolderKnowsThatItIsCrowded(t *testing.T) {
 	w := newSite()
-	w.flood(crowd-1, 0, download)
+	for entry := range byte(crowd - 1) {
+		w.floodFrom(claim.Address{entry + 1}, 1, 0, download)
+	}
 	w.step(5 * second)
 	w.ask(w.dial(), page)
 	if w.step(second); w.server.Crowded(claim.Address{}) {
@@ -91,6 +93,20 @@ func TestAHolderKnowsThatItIsCrowded(t *testing.T) {
 	}
 	if w.loop.Advance(w.loop.Now() + crowdedFor + time.Minute); w.server.Crowded(claim.Address{}) {
 		t.Error("it is never forgotten")
+	}
+}
+
+func TestPagesOfPicturesAreACrowdOnlyFromThreeReaders(t *testing.T) {
+	w := newSite()
+	for reader, entry := range []claim.Address{{}, {1}, {2}} {
+		for herald := range byte(5) {
+			w.floodFrom(entry, 10, herald, download)
+		}
+		w.step(5 * second)
+		w.ask(w.dial(), page)
+		if w.step(second); w.server.Crowded(claim.Address{}) != (reader == 2) {
+			t.Errorf("with %d readers, crowded is %t", reader+1, reader != 2)
+		}
 	}
 }
 
