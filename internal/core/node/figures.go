@@ -35,6 +35,12 @@ func (n *Node) Counts() Counts {
 // HeldBack returns how long the router's hellos have waited for their turn, in all.
 func (n *Node) HeldBack() time.Duration { return n.sessions.Counts.HeldBack }
 
+// Leave says that the router is about to stop. See session.Manager.Leave.
+func (n *Node) Leave() { n.sessions.Leave() }
+
+// Left reports, after Leave, whether the other ends of all its streams have heard that they are over.
+func (n *Node) Left() bool { return n.sessions.Left() }
+
 // StoredDoors reads the guards and entries from what Config.Save was given, each in order of preference.
 func StoredDoors(raw []byte) (guards, entries []leg.Choice, err error) {
 	s, err := decodeState(raw)

@@ -61,7 +61,7 @@ func (h *Holder) mark(id streamID) [8]byte {
 // Before it answers an admitted reader, it tells noted what that has said of the way.
 func (m *Manager) Serve(end *flow.End, record []byte, holder *Holder, herald claim.Address, noted func(back *Note, stalled bool)) *Stream {
 	s := m.serve(end, record, holder, herald, noted)
-	if s == nil {
+	if s == nil && !m.leaving.keeps(end) {
 		end.Close()
 	}
 	return s
@@ -106,7 +106,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald cla
 			m.replays.spend(h.ID, h.Stamp, m.Unix()) // a copy must not be served here as well
 		}
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcome}))
-		c.End.Close()
+		m.leaving.keepReply(&h, end)
 		return nil
 	}
 	if s == nil {

@@ -116,6 +116,7 @@ type Manager struct {
 	streams  []*Stream
 	buffered int // bytes in all streams' queues
 	record   []byte
+	leaving  *leaving // nil until Leave
 
 	// As a reader.
 	roundTrips sched.Estimator

@@ -187,12 +187,15 @@ func (s *Stream) Refuse() {
 // leave finishes the stream and says so. If that is lost, a reader finds out
 // when it tries to resume, and a holder from the farewell.
 func (s *Stream) leave(record byte, err error) {
-	s.sayFarewell()
+	if s.sayFarewell(); s.m.leaving.cutsShort(s) {
+		s.detachAll()
+	}
 	for _, a := range s.attachments {
 		if a.ready {
 			a.channel.Send(append(s.m.buffer(), record))
 		}
 	}
+	s.m.leaving.keepFlows(s)
 	s.finish(err)
 }
 

@@ -95,6 +95,9 @@ func (r *Router) Await(ctx context.Context, wanted func(control.Status) bool) er
 // Signal sends the router's process a signal.
 func (r *Router) Signal(signal os.Signal) error { return r.process.Signal(signal) }
 
+// Exited is closed once the router's process has ended.
+func (r *Router) Exited() <-chan struct{} { return r.process.Exited() }
+
 // Kill ends the router's process without warning, if it has one.
 func (r *Router) Kill() {
 	if r.process != nil {

@@ -218,7 +218,9 @@ func (c *conn) end(cause error, finish func(*session.Stream)) {
 		}
 	}
 	if c.stream != nil {
-		c.d.interrupted = c.d.interrupted || c.d.running.Err() != nil && c.stream.Err() == nil
+		if c.d.running.Err() != nil {
+			c.d.node.Leave() // this may come before shutDown
+		}
 		finish(c.stream)
 		c.d.flush(c.d.now())
 	}

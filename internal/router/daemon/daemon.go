@@ -93,8 +93,6 @@ type Daemon struct {
 	proxy     string
 	volume    volume
 	counters  control.Counters
-
-	interrupted bool // stopping has ended a connection
 }
 
 var _ control.Router = (*Daemon)(nil)
@@ -238,24 +236,34 @@ func (d *Daemon) archived() {
 	d.With(func(time.Duration, *node.Node) {}) // the flush tells friends
 }
 
-// lingerFor is how long a stopping router goes on relaying, if it has reset any connection.
-// A reset may wait its turn on a tunnel, or pass through this router once more, behind a leg's padding.
-const lingerFor = time.Second
+// leaveWait bounds how long a stopping router waits for the other ends of its connections, which may be gone or not reading.
+const leaveWait = 5 * time.Second
+
+// leave goes on relaying until those ends have heard that their connections are over.
+func (d *Daemon) leave() {
+	w := &waiter{done: make(chan struct{})}
+	d.With(func(_ time.Duration, n *node.Node) {
+		n.Leave()
+		w.ready, d.waiters = n.Left, append(d.waiters, w)
+	})
+	if w.ready == nil {
+		return // it never ran
+	}
+	select {
+	case <-w.done:
+	case <-time.After(leaveWait):
+	}
+}
 
 // shutDown waits for the workers, whose connections the end of d.running has
-// reset, and for those resets to leave. Only then does it silence the node.
+// reset, and for those resets to arrive. Only then does it silence the node.
 func (d *Daemon) shutDown() {
 	// Workers are started under these locks, by those who saw the router running.
 	d.reloading.Lock()
 	d.With(func(time.Duration, *node.Node) {})
 	d.reloading.Unlock()
 	d.workers.Wait()
-	d.mu.Lock()
-	interrupted := d.interrupted
-	d.mu.Unlock()
-	if interrupted {
-		time.Sleep(lingerFor)
-	}
+	d.leave()
 	d.reach.close()
 	d.mu.Lock()
 	d.stopped = true
