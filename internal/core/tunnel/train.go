@@ -53,14 +53,28 @@ func (p *peer) placeInTrain(now time.Duration, size int) place {
 	return inTrain
 }
 
+// foresight counts the packets that Foresee has been shown since the last Flush.
+type foresight struct {
+	packets int
+	ends    int // of trains, and not yet received
+}
+
 // Foresee takes a look at a datagram that will be received before the next Flush.
-// If it ends a train, the payloads before it need not be copied to wait for it.
+// That tells whether the payloads before it must be copied, to wait for their train's end.
 func (e *Endpoint) Foresee(datagram []byte) {
-	if len(datagram) >= packetOverhead && datagram[0] == typePacket {
-		if p, _ := e.addressee(datagram); p != nil {
-			p.endsAhead++
+	if len(datagram) < packetOverhead || !isPacket(datagram) {
+		return
+	}
+	if p, _ := e.addressee(datagram); p != nil {
+		if p.ahead.packets++; !IsPatient(datagram) {
+			p.ahead.ends++
 		}
 	}
+}
+
+// awaitsTrainsEnd is false once so much has come that it makes a good train by itself.
+func (p *peer) awaitsTrainsEnd() bool {
+	return p.ahead.ends <= 0 && p.ahead.packets < maxTrain && p.held < maxTrain
 }
 
 // endStrandedTrain wakes the friend if the payload that was to follow is gone or held up.
