@@ -122,7 +122,8 @@ func (o *outbox) init(fd uintptr, sources *sources) {
 }
 
 func (o *outbox) Buffer() []byte {
-	if len(o.runs) == outboxSlots || cap(o.data)-len(o.data) < MaxDatagram {
+	// A full run leaves while it is still in the cache, and before the end of the room can cut the next.
+	if n := len(o.runs); n == outboxSlots || cap(o.data)-len(o.data) < MaxDatagram || n > 0 && o.runs[n-1].bytes+o.runs[n-1].size > maxRun {
 		o.Flush()
 	}
 	return o.data[len(o.data):][:MaxDatagram]
