@@ -1,7 +1,6 @@
 package run
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +11,7 @@ import (
 )
 
 const (
-	statusEvery = time.Second
+	statusEvery = control.PulseEvery
 	// anyBlock stands in an Outage for a router that cannot read: it lacks a record, or an entry.
 	anyBlock = -1
 )
@@ -39,19 +38,19 @@ type watcher struct {
 func (r *router) watch(p *process) {
 	w := &watcher{router: r, since: map[int]workload.Millis{}}
 	defer w.endOutages()
-	// Routers take turns, so that asking adds no burst of its own.
+	// Routers take turns, so that their reports add no burst of their own.
 	next := time.Now().Add(statusEvery * time.Duration(r.id%16+1) / 16)
 	for ; sleepUntil(p.ctx, next) == nil; next = time.Now().Add(statusEvery) {
+		if !p.paused.Load() {
+			_ = r.control.Watch(p.ctx, func(status control.Status) error { // it is asked again
+				p.health.Store(w.digest(status))
+				w.readGauge(status)
+				return nil
+			})
+		}
 		if p.paused.Load() {
 			w.endOutages()
-			continue
 		}
-		ctx, cancel := context.WithTimeout(p.ctx, 5*statusEvery)
-		if status, err := r.control.Status(ctx); err == nil {
-			p.health.Store(w.digest(status))
-			w.readGauge(status)
-		}
-		cancel()
 	}
 }
 

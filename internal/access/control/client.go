@@ -162,14 +162,20 @@ func (c Client) open(ctx context.Context, req request) (*Conn, reply, error) {
 	return conn, r, nil
 }
 
-func exchange(conn *Conn, req request) (r reply, err error) {
+var errNoAnswer = fmt.Errorf("no answer: %w", ErrNotRunning)
+
+func exchange(conn *Conn, req request) (reply, error) {
 	req.Version = Version
-	var line []byte
-	if err = writeLine(conn.Conn, req); err == nil {
-		line, err = conn.in.ReadBytes('\n')
+	if writeLine(conn.Conn, req) != nil {
+		return reply{}, errNoAnswer
 	}
+	return readReply(conn)
+}
+
+func readReply(conn *Conn) (r reply, err error) {
+	line, err := conn.in.ReadBytes('\n')
 	if err != nil {
-		return r, fmt.Errorf("no answer: %w", ErrNotRunning)
+		return r, errNoAnswer
 	}
 	if err := json.Unmarshal(line, &r); err != nil {
 		return r, fmt.Errorf("unreadable answer from the router: %w", err)

@@ -94,6 +94,8 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 	case opStatus:
 		r.Release = Release
 		r.Status, err = s.router.Status(ctx)
+	case opWatch:
+		err = s.watch(ctx, socket)
 	case opReload:
 		err = s.router.Reload(ctx)
 	case opWaitSaved:

@@ -12,6 +12,7 @@ import (
 
 const (
 	opStatus       = "status"
+	opWatch        = "watch"
 	opReload       = "reload"
 	opWaitSaved    = "wait-saved"
 	opWaitCaughtUp = "wait-caught-up"

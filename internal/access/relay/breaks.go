@@ -82,7 +82,7 @@ func Guard(conn net.Conn) net.Conn {
 		return conn
 	}
 	_ = tcp.SetLinger(0)
-	return guarded{remember(quiet(tcp)), tcp}
+	return guarded{remember(Quiet(tcp)), tcp}
 }
 
 type guarded struct {

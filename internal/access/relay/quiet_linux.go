@@ -22,8 +22,13 @@ type quietConn struct {
 	raw syscall.RawConn
 }
 
-func quiet(conn *net.TCPConn) net.Conn {
-	raw, _ := conn.SyscallConn() // fails only for a nil connection
+// Quiet makes the reads and writes of a stream socket cheaper, and leaves any other connection as it is.
+func Quiet(conn net.Conn) net.Conn {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return conn
+	}
+	raw, _ := socket.SyscallConn() // fails only for a nil connection
 	return quietConn{conn, raw}
 }
 

@@ -4,4 +4,5 @@ package relay
 
 import "net"
 
-func quiet(conn *net.TCPConn) net.Conn { return conn }
+// Quiet has nothing to gain on this system.
+func Quiet(conn net.Conn) net.Conn { return conn }

@@ -338,3 +338,23 @@ func TestCommandDuringTheStartIsNotLost(t *testing.T) {
 	}})
 	check(t, <-reloaded)
 }
+
+func TestAWatchedRouterKeepsReporting(t *testing.T) {
+	_, a := pair(t, Options{})
+	enough, pulses := errors.New("enough"), 0
+	for err := error(nil); !errors.Is(err, enough); { // a slow machine may miss a pulse
+		pulses = 0
+		err = control.NewClient(a.dir.Path("")).Watch(t.Context(), func(pulse control.Status) error {
+			if len(pulse.Friends) != 1 || pulse.Counters.SentDatagrams == 0 {
+				t.Errorf("the pulse is %+v", pulse)
+			}
+			if pulses++; pulses == 3 {
+				return enough
+			}
+			return nil
+		})
+		if pulses == 0 {
+			t.Fatal(err)
+		}
+	}
+}

@@ -21,12 +21,39 @@ func (d *Daemon) Status(ctx context.Context) (control.Status, error) {
 func (d *Daemon) statusWith(health health) control.Status {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	status := d.pulse(func(status control.Block, b *home.Block) control.Block {
+		status.Host, status.BareHost = b.Host(), b.Address.Host()
+		return health.addTo(status, b)
+	})
+	status.Network, status.Listen, status.Proxy, status.PID = d.config.Network, d.wire.Addr().String(), d.proxy, os.Getpid()
+	status.Volume, status.Problems = d.volumeStatus(), d.problems.list()
+	if err := d.archive.Err(); err != nil {
+		status.Problems = append(status.Problems, "cannot store claims: "+err.Error())
+	}
+	if err := d.descriptors.problem(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
+	d.describeReach(&status)
+	return status
+}
+
+// Watch implements control.Watcher. It sets no timer, since the tunnels' tick wakes the router anyway.
+func (d *Daemon) Watch(ctx context.Context, report func(control.Status) error) (err error) {
+	for due := d.now(); err == nil; due = max(due+control.PulseEvery, d.now()) {
+		if err = d.await(ctx, func() bool { return d.now() >= due }); err == nil {
+			d.mu.Lock()
+			pulse := d.pulse(func(status control.Block, _ *home.Block) control.Block { return status })
+			d.mu.Unlock()
+			err = report(pulse)
+		}
+	}
+	return err
+}
+
+// pulse is the part of the status that needs no system call. It runs under the lock.
+func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) control.Status {
 	now, routing := d.now(), d.node.Status()
 	status := control.Status{
-		Network:       d.config.Network,
-		Listen:        d.wire.Addr().String(),
-		Proxy:         d.proxy,
-		PID:           os.Getpid(),
 		UptimeSeconds: int64(now / time.Second),
 		Friends:       make([]control.Friend, len(d.state.Friends)),
 		Doors:         routing.Doors,
@@ -35,19 +62,10 @@ func (d *Daemon) statusWith(health health) control.Status {
 		Blocks:        make([]control.Block, 0, len(d.state.Blocks)),
 		Counters:      d.counters,
 		Efforts:       control.Efforts(d.node.Counts()),
-		Volume:        d.volumeStatus(),
-		Problems:      d.problems.list(),
 	}
 	if routing.Reading {
 		status.Routes = status.Claims // every block that is known can be asked for
 	}
-	if err := d.archive.Err(); err != nil {
-		status.Problems = append(status.Problems, "cannot store claims: "+err.Error())
-	}
-	if err := d.descriptors.problem(); err != nil {
-		status.Problems = append(status.Problems, err.Error())
-	}
-	d.describeReach(&status)
 	c := &status.Counters
 	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected+routing.Directory.Rejected
 	c.DirectoryBytes = routing.Directory.SentBytes
@@ -60,14 +78,14 @@ func (d *Daemon) statusWith(health health) control.Status {
 	}
 	for i := range d.state.Blocks {
 		if b := &d.state.Blocks[i]; b.Standing != home.GivenUp {
-			status.Blocks = append(status.Blocks, health.addTo(d.blockStatus(b), b))
+			status.Blocks = append(status.Blocks, complete(d.blockStatus(b), b))
 		}
 	}
 	return status
 }
 
 func (d *Daemon) blockStatus(b *home.Block) control.Block {
-	status := control.Block{Name: b.Name, Host: b.Host(), BareHost: b.Address.Host(), Superseded: b.Standing == home.Superseded}
+	status := control.Block{Name: b.Name, Superseded: b.Standing == home.Superseded}
 	status.Untold = d.untold(b.Address)
 	if b.Standing == home.Held {
 		held := d.node.Block(b.Address)
