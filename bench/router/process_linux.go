@@ -67,6 +67,19 @@ func (p *process) privateMiB() float64 {
 	return 0
 }
 
+// sleeps counts how often its threads have gone to sleep.
+func (p *process) sleeps() (sum float64) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.PID()))
+	for _, thread := range threads {
+		for _, row := range p.rows("task/" + thread.Name() + "/status") {
+			if row[0] == "voluntary_ctxt_switches" {
+				sum += number(row[1], 10)
+			}
+		}
+	}
+	return sum
+}
+
 // sentBytes counts all that its namespace has put on links, with Ethernet headers.
 func (p *process) sentBytes() (sum float64) {
 	for _, row := range p.rows("net/dev") {

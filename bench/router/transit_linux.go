@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	transitTime = 5 * time.Second
 	// connections make up each stream. One alone is held back by its window and wick's padding.
 	connections = 8
+	// A lone message has trickleSize bytes, and about trickleOnWire with all headers and acknowledgements.
+	trickleSize, trickleOnWire = 1200, 1400
 )
 
 // Routers 0 and 1 are the transit routers. Stream i runs from router 2+2i, through both, to router 3+2i.
@@ -52,11 +55,11 @@ func measureTransit(ctx context.Context, o options, newContender newContender) e
 	return measureStreams(o, t, c, routers)
 }
 
-// measureTrickle finds the cost of a message when each one wakes the router.
+// measureTrickle finds the cost of a message when a program sends them one by one.
 func measureTrickle(ctx context.Context, o options, c contender, transit *process) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	p := &probes{contender: c, interval: time.Second / 500, size: 1200, pairs: []pair{{from: senderOf(0), to: receiverOf(0)}}}
+	p := &probes{contender: c, interval: time.Second / 500, size: trickleSize, pairs: []pair{{from: senderOf(0), to: receiverOf(0)}}}
 	if err := c.receive(ctx, receiverOf(0), p.arrived); err != nil {
 		return err
 	}
@@ -65,12 +68,15 @@ func measureTrickle(ctx context.Context, o options, c contender, transit *proces
 		return err
 	}
 	p.take()
-	before := transit.cpu()
+	before, sent, slept := transit.cpu(), transit.sentBytes(), transit.sleeps()
 	if err := sleep(ctx, transitTime); err != nil {
 		return err
 	}
 	_, messages := p.take()
-	report("transit, 500 messages a second", (transit.cpu()-before).Seconds()*1e6/float64(messages), "µs each")
+	// A detour by the reader's entry may cross the router again, which differs from run to run.
+	relayed := float64(messages) * max(1, math.Round((transit.sentBytes()-sent)/float64(messages)/trickleOnWire))
+	report("wake-ups for each relayed message", (transit.sleeps()-slept)/relayed, "")
+	report("transit, 500 messages a second", (transit.cpu()-before).Seconds()*1e6/relayed, "µs each")
 	return nil
 }
 
