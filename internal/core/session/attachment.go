@@ -213,13 +213,6 @@ func (s *Stream) progress() ack {
 	return ack{Received: s.received, Consumed: consumed, Window: uint32(s.window())}
 }
 
-// ackDue reports whether the other end has much news to hear, or has long waited for some.
-func (s *Stream) ackDue() bool {
-	now := s.progress()
-	news := max(now.Received-s.told.Received, now.Consumed-s.told.Consumed)
-	return s.ackOwed || news >= ackEvery || news > 0 && s.m.Loop.Now() >= s.spoke+quiet
-}
-
 // send gives the attachment in use as much as its flow has room for.
 func (s *Stream) send() {
 	if s.ackDue() {
@@ -233,7 +226,7 @@ func (s *Stream) send() {
 		a.channel.End.Expect((foreseen - min(a.sent, foreseen)) * (smallRecord + recordOverhead) / smallRecord)
 		a.announced = foreseen
 	}
-	for a.sent < s.written() && a.channel.End.Room() > largeRecord {
+	for gathers := s.gathers(a); !gathers && a.sent < s.written() && a.channel.End.Room() > largeRecord; {
 		record, size := append(s.m.buffer(), recordData), smallRecord
 		if a.sent >= bulkAfter {
 			size = largeRecord

@@ -9,9 +9,6 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
-// ackEvery is how many bytes are acknowledged at once while they keep coming.
-const ackEvery = 64 << 10
-
 // Stream is one connection. Its methods never block.
 type Stream struct {
 	// Notify is called, from the loop, when a Read or Write may now get further.
@@ -42,6 +39,8 @@ type Stream struct {
 	peerWindow   int
 	outEnded     bool
 	endAcked     bool
+	pieces       sched.Budget // see gathers
+	answered     uint64       // what had been received when pieces was last filled
 
 	in       bytequeue.Queue
 	received uint64
