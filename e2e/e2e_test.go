@@ -54,6 +54,8 @@ type world struct {
 	testing.TB
 	ctx  context.Context
 	mesh localmesh.Mesh
+	// addedDelay is added to that of each shaped link.
+	addedDelay atomic.Int64
 }
 
 func newWorld(t testing.TB, routers int, links [][2]int) *world {

@@ -257,3 +257,76 @@ func TestOnlyTheFirstHolderSaysThatAPortIsClosed(t *testing.T) {
 	w.check(first.Start(w.ctx))
 	waiting.Wait()
 }
+
+// copyDisk stops a router to copy its directory, and returns what puts that copy back.
+func (w *world) copyDisk(r *localmesh.Router) (putBack func()) {
+	old := w.TempDir()
+	r.Kill()
+	w.tool("cp", "-a", r.Dir+"/.", old)
+	w.check(r.Start(w.ctx))
+	w.check(r.Await(w.ctx, func(s control.Status) bool { return s.CaughtUp }))
+	return func() {
+		r.Kill()
+		w.check(os.RemoveAll(r.Dir))
+		w.tool("cp", "-a", old, r.Dir)
+		w.check(r.Start(w.ctx))
+	}
+}
+
+func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
+	w, first, reader := newRing(t, 7)
+	second, stranger := w.mesh[2], w.mesh[5]
+	e := w.publishEssays(first)
+	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) }))
+	withdrawn, used := w.run(first, "holder", "invite", "essays", "cellar"), w.run(first, "holder", "invite", "essays", "attic")
+	putBack := w.copyDisk(first)
+	w.check(first.AwaitReachable(w.ctx, e.main))
+	w.run(first, "holder", "remove", "essays", "cellar")
+	w.run(second, "holder", "join", used, filepath.Join(w.TempDir(), "essays"))
+	w.run(first, "unserve", "essays", "7")
+	w.run(first, "friend", "remove", w.mesh[1].Name)
+	second.Kill()
+
+	putBack()
+	if conn, err := reader.Dial(w.ctx, "tcp", e.main, 7); !errors.Is(err, control.ErrRefused) {
+		t.Errorf("the closed port gives %v, %v", conn, err)
+	}
+	for _, invitation := range []string{withdrawn, used} {
+		w.fails(stranger, "invitation was withdrawn", "holder", "join", invitation, w.TempDir(), "--wait", "3s")
+	}
+	if friends := w.run(first, "friend", "list"); slices.ContainsFunc(w.status(first).Friends, func(f control.Friend) bool { return f.Name == w.mesh[1].Name }) {
+		t.Errorf("the removed friend is back: %s", friends)
+	}
+
+	// The router that did use its invitation goes on following.
+	e.put("lamps.txt", "After the return")
+	w.check(second.Start(w.ctx))
+	w.check(first.Await(w.ctx, func(s control.Status) bool { return len(s.Blocks[0].Holders) == 1 && s.Blocks[0].Holders[0].InStep }))
+	first.Kill()
+	w.reads(reader, e.main, "lamps.txt", "After the return")
+}
+
+func TestAFollowerHasEachFolderUntilItIsTakenDown(t *testing.T) {
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	for _, port := range []string{"81", "82"} {
+		folder := w.TempDir()
+		w.write(filepath.Join(folder, "lamps.txt"), "On port "+port)
+		w.run(first, "serve", "essays", port, folder)
+	}
+	e.invite(first, second)
+	w.inStep(first, second)
+	second.Kill()
+	w.run(first, "unserve", "essays", "81")
+	first.Kill()
+
+	w.check(second.Start(w.ctx))
+	w.reads(reader, e.main, "lamps.txt", "On lamps")
+	w.reads(reader, e.main+":82", "lamps.txt", "On port 82")
+	ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+	defer cancel()
+	if got, err := reader.Get(ctx, "socks5h", "http://"+e.main+":81/lamps.txt"); err == nil {
+		t.Errorf("the folder that was taken down gives %q", got)
+	}
+}

@@ -197,6 +197,9 @@ func (a *app) disallow(dir *home.Dir, s scope) error {
 		a.Files = slices.DeleteFunc(a.Files, func(f home.AllowedFile) bool { return sums[f.Sum] || s.place.Covers(string(f.Place)) })
 	})
 	if err == nil {
+		err = dir.Update(func(state *home.State) error { state.Reconsider(s.Folder); return nil })
+	}
+	if err == nil {
 		a.sayf("Holding back %s. Readers keep what they have already fetched.", plural(len(files), "file"))
 	}
 	return err

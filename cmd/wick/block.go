@@ -160,8 +160,8 @@ func blockForgetCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "forget NAME",
 		Short: "Remove a block from this router only",
-		Long: "Remove a block and its key from this router, and tell the mesh nothing. Other routers\n" +
-			"that serve it carry on. Your backup or recovery phrase can bring it back.",
+		Long: "Remove a block and its key from this router. Other routers that serve it carry on.\n" +
+			"Your backup or recovery phrase can bring it back.",
 		Example:           "wick block forget essays",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),

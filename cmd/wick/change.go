@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
@@ -25,6 +26,7 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 // A router applies all that it can, so if it still answers, its complaint is about
 // something else, such as a forward whose port is taken, and fails no command.
 func (a *app) apply(ctx context.Context) error {
+	defer a.awaitWithdrawals(ctx)
 	err := a.applyAll(ctx)
 	if err == nil || errors.Is(err, errNoAnswer) || errors.Is(err, control.ErrStale) {
 		return err
@@ -36,6 +38,20 @@ func (a *app) apply(ctx context.Context) error {
 	}
 	a.sayf("Note: %v", errors.Unwrap(err))
 	return nil
+}
+
+// tellWait is how long a command waits for the mesh to save what it has withdrawn. The router keeps trying after that.
+const tellWait = 5 * time.Second
+
+func (a *app) awaitWithdrawals(ctx context.Context) {
+	if state, err := a.state(); err != nil || len(state.Withdrawn) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, tellWait)
+	defer cancel()
+	for status, err := a.status(ctx); err == nil && status.Untold > 0 && friendUp(status); status, err = a.status(ctx) {
+		time.Sleep(startInterval)
+	}
 }
 
 // applyAll is apply for a change that the router may refuse.

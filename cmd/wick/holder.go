@@ -46,10 +46,9 @@ func holderInviteCommand(a *app) *cobra.Command {
 			}
 			invitation := card.Invitation{Network: config.Network}
 			var block home.Block
-			var offer home.Offer
-			if err := a.changeOwnBlock(cmd.Context(), args[0], func(s *home.State, b *home.Block) (err error) {
+			if err := a.changeOwnBlock(cmd.Context(), args[0], func(_ *home.State, b *home.Block) (err error) {
 				holder, invitation.Link, err = b.Invite(holder.Name)
-				block, offer = *b, s.OfferOf(b)
+				block = *b
 				return err
 			}); err != nil {
 				return err
@@ -57,7 +56,7 @@ func holderInviteCommand(a *app) *cobra.Command {
 			a.sayf("Send this privately. The first router to run \"wick holder join INVITATION FOLDER\" with it becomes\n"+
 				"the holder %q of %s. It gets the files, and every link with its reader's name.", holder.Name, block.Name)
 			for _, service := range block.Services {
-				if service.At() != offer.Files {
+				if service.Folder == "" {
 					a.sayf("Port %s is not copied. The holder passes those visitors on to this router, unless its member publishes the same there with \"wick serve\".", describe(service))
 				}
 			}
@@ -111,10 +110,14 @@ func holderRemoveCommand(a *app) *cobra.Command {
 		})
 		if errors.Is(err, errJoined) {
 			return c.run(args[:1], "%s")
-		} else if err == nil {
-			a.sayf("The invitation is withdrawn.")
+		} else if err != nil {
+			return err
 		}
-		return err
+		a.sayf("The invitation is withdrawn.")
+		if status, err := a.status(cmd.Context()); err != nil || status.Untold > 0 {
+			a.sayf("Until this router has run with a friend up, the mesh does not know, and an old copy of its disk would accept the invitation.")
+		}
+		return nil
 	}
 	return cmd
 }

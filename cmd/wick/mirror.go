@@ -33,6 +33,7 @@ func mirrorCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&m.Delete, "delete", false, "remove files that the site has dropped")
 	cmd.Flags().BoolVar(&m.Verify, "verify", false, "read the whole copy again, to find damage")
+	cmd.Flags().BoolVar(&m.Older, "older", false, "take the site's files even if they are older than the copy's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := a.aim(m, args[0], args[1]); err != nil {
 			return err
@@ -48,7 +49,10 @@ func mirrorCommand(a *app) *cobra.Command {
 		} else if err != nil {
 			return a.mirrorFailure(err, result)
 		}
-		a.printf("%s is up to date: %s (%s). Fetched %s (%s).", printable(args[1]), plural(result.Files, "file"), folder.Size(result.Bytes),
+		if result.Ahead {
+			a.sayf("The holder that answers has older files than this copy. If the site has lost its later ones for good, --older takes what it has.")
+		}
+		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), either(result.Ahead, "newer than the site", "up to date"), plural(result.Files, "file"), folder.Size(result.Bytes),
 			plural(result.Fetched, "file"), folder.Size(result.Received))
 		return nil
 	}
@@ -142,6 +146,8 @@ func (a *app) mirrorFailure(err error, result mirror.Result) error {
 		return fmt.Errorf("%w: copy it with \"wget -m\" through the proxy", err)
 	case errors.Is(err, mirror.ErrNotListed):
 		return fmt.Errorf("%w: its owner can allow that with \"wick publish FOLDER --list\"", err)
+	case errors.Is(err, mirror.ErrOlder):
+		return fmt.Errorf("%w, which lacks some: run the same command again later, or add --older to take what the site has now", err)
 	case result.Received > 0:
 		return fmt.Errorf("%w; run the same command again to go on", err)
 	}

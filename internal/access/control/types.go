@@ -39,9 +39,11 @@ type Status struct {
 	CaughtUp        bool        `json:"caught_up"` // we hold all that some friend knew when its tunnel came up
 	Blocks          []Block     `json:"blocks"`
 	Follows         []Following `json:"follows,omitempty"`
-	Counters        Counters    `json:"counters"`
-	Efforts         Efforts     `json:"efforts"`
-	Volume          Volume      `json:"volume"`
+	// Untold counts what the member has withdrawn, other than links, and the mesh has yet to save.
+	Untold   int      `json:"untold_withdrawals,omitempty"`
+	Counters Counters `json:"counters"`
+	Efforts  Efforts  `json:"efforts"`
+	Volume   Volume   `json:"volume"`
 	// Problems are the router's own troubles in plain words: a full disk, a
 	// forward whose port is taken, a configuration that did not load.
 	Problems []string `json:"problems"`

@@ -16,9 +16,20 @@ import (
 
 // The paths that a published folder answers. No file can have them, since names that start with a dot are not served.
 const (
-	ListPath   = "/.wick/list"
-	PartPrefix = "/.wick/part/"
+	ListPath    = "/.wick/list"
+	PartPrefix  = "/.wick/part/"
+	WholePrefix = "/.wick/whole/"
 )
+
+// EditionHeader has a list's edition in a reply, and the mirror's in a request for a part.
+// A request for the list has that as its query, so that it can travel with a hello.
+const EditionHeader = "Wick-Edition"
+
+// IsEdition reports whether a text may be stored and sent as an edition.
+func IsEdition(text string) bool {
+	_, err := hex.DecodeString(text)
+	return err == nil && text != "" && len(text) <= 256
+}
 
 // The limits of a list. They bound what a site can make a mirror hold.
 const (

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"io/fs"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,6 +35,11 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, lis
 		return
 	}
 	tag := h.tag(list.sum).header()
+	if edition, ok := h.edition(w, r.URL.RawQuery, "W/"+tag); !ok {
+		return
+	} else if edition != "" {
+		w.Header().Set(filelist.EditionHeader, edition)
+	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	w.Header().Set("Cache-Control", "no-cache")
 	w.Header().Set("Vary", "Accept-Encoding")
@@ -52,8 +60,14 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, lis
 
 func (h *Handler) shareList(t *tree, listed bool) (_ *body, done func(), _ error) {
 	return h.share("list "+strconv.FormatBool(listed), func() ([]byte, error) {
+		h.ordering.Lock()
+		defer h.ordering.Unlock()
 		entries, err := h.list(t, listed)
-		return filelist.Append(make([]byte, 0, 100*len(entries)), entries), err
+		list := filelist.Append(make([]byte, 0, 100*len(entries)), entries)
+		if err == nil && h.Editions != nil {
+			h.Editions.Listed("W/"+h.tag(sha256.Sum256(list)).header(), !slices.ContainsFunc(entries, filelist.Entry.Pending))
+		}
+		return list, err
 	})
 }
 
@@ -154,6 +168,53 @@ func (h *Handler) servePart(w http.ResponseWriter, r *http.Request, file *item) 
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	// If the file fails midway, the reply is shorter than it says, and its connection is closed.
 	_, _ = io.Copy(w, io.NewSectionReader(judgedFile{h, file}, from, size))
+}
+
+// serveWhole sends one version of a file that changes too often to be fetched in parts. The reply is cut off
+// if those bytes are overwritten meanwhile, unless it is sent from a snapshot. Only holders may cost the disk that.
+func (h *Handler) serveWhole(w http.ResponseWriter, r *http.Request, file *item, snapshot bool) {
+	v, err := h.version(r.Context(), file, 0)
+	if err != nil {
+		notFound(w)
+		return
+	}
+	var content io.Reader = v.reader()
+	if v.size <= alwaysRead {
+		data, err := io.ReadAll(content)
+		if content = bytes.NewReader(data); err != nil {
+			unavailable(w)
+			return
+		}
+	} else if snapshot && h.Private != "" {
+		if kept, err := h.snapshot(v); err == nil { // a full disk leaves the other way
+			defer os.Remove(kept.Name())
+			defer kept.Close()
+			content = io.NewSectionReader(kept, 0, v.size)
+		}
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.FormatInt(v.size, 10))
+	_, _ = io.Copy(w, content) // as for a part
+}
+
+// snapshot copies a version to a file in the router's directory. Where the system allows it, that has no name.
+func (h *Handler) snapshot(v *version) (*os.File, error) {
+	folder := filepath.Join(h.Private, memoryFolder)
+	_ = os.Mkdir(folder, 0o700) // the next step tells
+	kept, err := os.CreateTemp(folder, "snapshot-")
+	if err != nil {
+		return nil, err
+	}
+	_ = os.Remove(kept.Name()) // or else it goes when it is closed
+	for from := int64(0); from < v.size && err == nil; from += pieceSize {
+		if _, err = io.Copy(kept, io.NewSectionReader(v, from, min(pieceSize, v.size-from))); err == nil {
+			err = giveWay(h.Stop)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, kept.Close(), os.Remove(kept.Name()))
+	}
+	return kept, nil
 }
 
 // A judgedFile gives no bytes of a file that has been changed into one that is held back.

@@ -38,12 +38,15 @@ type Handler struct {
 	Allowed func(place string, size int64, is func(filelist.Sum) bool) bool
 	// Copy is set if the folder is a copy of another holder's. Then just what came from there is served, and all of that.
 	Copy Copy
+	// Editions numbers the lists. If it is nil they have no order.
+	Editions Editions
 	// Stop ends the work in the background when it is closed.
 	Stop <-chan struct{}
 
 	memory        memory
 	digests       digests
 	hashing       hashing
+	ordering      sync.Mutex // of lists, for Editions
 	bodies        turns[string, madeBody]
 	tooCostly     sync.Map      // by a text's sum, when it could not be made a page
 	inheritBefore atomic.Int64  // files that were last changed before this Unix nanosecond are not held back
@@ -63,12 +66,12 @@ func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait)
 // Serve answers one visitor's requests, and returns once it has closed conn.
 func (h *Handler) Serve(conn net.Conn) { relay.ServeVisitor(conn, h) }
 
-func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.serve(w, r, h.Listed) }
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.serve(w, r, false) }
 
 // ServeHolder answers another holder of the site, which gets the list even if visitors do not.
 func (h *Handler) ServeHolder(w http.ResponseWriter, r *http.Request) { h.serve(w, r, true) }
 
-func (h *Handler) serve(w http.ResponseWriter, r *http.Request, listed bool) {
+func (h *Handler) serve(w http.ResponseWriter, r *http.Request, holder bool) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		w.Header().Set("Allow", "GET, HEAD")
@@ -82,10 +85,16 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, listed bool) {
 	}
 	defer t.Close()
 	if r.URL.Path == filelist.ListPath {
-		h.serveList(w, r, t, listed)
+		h.serveList(w, r, t, holder || h.Listed)
 		return
 	}
 	name, part := strings.CutPrefix(r.URL.Path, filelist.PartPrefix)
+	name, whole := strings.CutPrefix(name, filelist.WholePrefix)
+	if after := r.Header.Get(filelist.EditionHeader); after != "" {
+		if _, ok := h.edition(w, after, ""); !ok {
+			return
+		}
+	}
 	name = path.Clean("/" + name)
 	found, err := h.find(t, name)
 	if err != nil {
@@ -94,10 +103,12 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, listed bool) {
 	}
 	defer found.Close()
 	switch {
-	case part && found.isDir():
+	case (part || whole) && found.isDir():
 		notFound(w)
 	case part:
 		h.servePart(w, r, found)
+	case whole:
+		h.serveWhole(w, r, found, holder)
 	case !found.isDir():
 		h.serveFile(w, r, found, wantsPage(r))
 	case name != "/" && !strings.HasSuffix(r.URL.Path, "/"):

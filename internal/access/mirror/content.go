@@ -122,6 +122,7 @@ func (p *pass) store(s *part, body io.Reader, buffer []byte) (err error) {
 			return err
 		}
 		s.from += int64(n)
+		p.gained.Store(true)
 		p.meter.bytes.Add(int64(n))
 		if p.meter.received.Add(int64(n)); broke != nil {
 			return &brokenError{fmt.Errorf("a file broke off: %w", broke)}
@@ -144,7 +145,9 @@ func (p *pass) finish(ctx context.Context, c *content) {
 		if failed == nil {
 			failed = p.install(ctx, from, e)
 		}
-		if failed != nil && ctx.Err() == nil {
+		if failed == nil {
+			p.backlog.paid(e.Name)
+		} else if ctx.Err() == nil {
 			p.fail(e, failed)
 		}
 	}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -37,7 +38,7 @@ func (p *pass) open() (release func() error, err error) {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(p.Folder, lockFile))
-	if err = p.root.MkdirAll(partsFolder, 0o777); err == nil {
+	if err = cmp.Or(p.root.MkdirAll(partsFolder, 0o777), p.root.MkdirAll(wholeFolder, 0o777)); err == nil {
 		var locked bool
 		if locked, err = lock.TryLock(); err == nil && !locked {
 			err = ErrBusy
@@ -152,7 +153,7 @@ func (p *pass) makeWay(name string, expendable disk.Stamp) error {
 // install gives a verified file its name.
 func (p *pass) install(ctx context.Context, from string, e filelist.Entry) error {
 	old, err := p.expendable(ctx, e.Name)
-	if err != nil {
+	if err = cmp.Or(err, p.adopted()); err != nil {
 		return err
 	}
 	return p.record.put(e, func() (disk.Stamp, error) {
@@ -198,7 +199,7 @@ func (p *pass) remove(ctx context.Context, e filelist.Entry) error {
 		return nil
 	}
 	old, err := p.expendable(ctx, name)
-	if err == nil {
+	if err = cmp.Or(err, p.adopted()); err == nil {
 		err = p.makeWay(name, old)
 	}
 	if err == nil {

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,9 @@ const (
 // ErrPending is a follower's report while the site is still hashing files.
 var ErrPending = errors.New("the site is still working out the hashes of some files")
 
+// ErrChanging is the error for a pass that was left for a newer list, or that lacks a file which keeps changing.
+var ErrChanging = errors.New("files change faster than they can be copied")
+
 // A Mirror is one copy of one site. It must not be copied.
 type Mirror struct {
 	Folder string
@@ -47,12 +51,18 @@ type Mirror struct {
 	Delete bool
 	// Verify reads the whole copy again, which finds damage that the file system has not noticed.
 	Verify bool
+	// Older takes a site's files even if they are older than the copy's. It is off because a holder that is behind would
+	// then set the copy back, and is for a site that has lost its latest files for good: journal/editions.md.
+	Older bool
 	// Patience is how long the site may be silent or out of reach. The default is two minutes.
 	Patience time.Duration
 
-	poll   time.Duration // for tests
-	record record
-	meter  meter
+	poll    time.Duration // for tests
+	record  record
+	meter   meter
+	edition atomic.Pointer[string] // nil until it has been read
+	nudging sync.Once
+	nudged  chan struct{}
 }
 
 // A Result says what the copy holds, and what was done to it.
@@ -60,6 +70,13 @@ type Result struct {
 	Files int   // that the site lists
 	Bytes int64 // their sizes together
 	Tag   string
+
+	// No file of the copy is older than the list that was asked for at AsOf and had Edition. AsOf is zero if there is no such list yet.
+	AsOf    time.Time
+	Edition string
+	Exact   bool // it has just that list's files
+	Intact  bool // none that came from the site has been changed or removed here
+	Ahead   bool // the holders that answered have older files, so the copy kept to its last list
 
 	Fetched  int   // files that were written
 	Received int64 // bytes of them that came from the site
@@ -87,12 +104,16 @@ func (m *Mirror) Progress() Progress {
 func (m *Mirror) patience() time.Duration { return cmp.Or(m.Patience, defaultPatience) }
 
 func (m *Mirror) pause(ctx context.Context, share float64) error {
+	return m.pauseUnless(ctx, share, nil)
+}
+
+func (m *Mirror) pauseUnless(ctx context.Context, share float64, signal <-chan struct{}) error {
 	select {
 	case <-ctx.Done():
-		return context.Cause(ctx)
+	case <-signal:
 	case <-time.After(time.Duration(float64(cmp.Or(m.poll, defaultPoll)) * share * (1 + rand.Float64()))):
-		return nil
 	}
+	return context.Cause(ctx)
 }
 
 // A strike counts a file's failures to arrive.
@@ -114,28 +135,33 @@ func (e FilesError) Error() string {
 	return fmt.Sprintf("%d files were not copied, such as %q: %v", len(e), first, e[first])
 }
 
-// Sync returns nil once the copy holds all that one list of the site names. It can be stopped at any moment,
-// and the next Sync goes on from there.
+// Sync returns nil once the copy holds all that one list of the site names. Of a file that changes faster than it can
+// be copied, it takes any version that the site has had meanwhile. It can be stopped at any moment, and the next Sync goes on from there.
 func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
-	site := &lister{Mirror: m}
+	site, owed := &lister{Mirror: m}, newBacklog()
 	defer site.hangUp()
 	list, err := site.fetch(ctx)
 	for tries := 1; tries < maxStrikes && isBroken(err) && site.reached; tries++ {
 		list, err = site.fetch(ctx)
 	}
-	if err != nil {
+	if err != nil && !isBehind(err) {
 		return result, err // before anything is made, since the link may be mistyped
 	}
 	strikes, hopeful := map[string]strike{}, time.Now()
-	for verify := m.Verify; ; verify = false {
+	for verify := m.Verify; ; {
 		received := m.meter.received.Load()
+		if result.Ahead = errors.Is(err, ErrOlder); result.Ahead {
+			if list = m.kept(); list != nil {
+				err = nil
+			}
+		}
 		if err == nil {
-			p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, verify: verify}
-			if err = p.run(ctx, site.lend()); !p.mayYetFinish(err) {
+			p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, backlog: owed, verify: verify}
+			if err, verify = p.run(ctx, site.lend()), false; !p.mayYetFinish(err) {
 				return result, err
 			}
 		}
-		if !isBroken(err) || m.meter.received.Load() > received {
+		if !isBroken(err) && !errors.Is(err, ErrChanging) || m.meter.received.Load() > received {
 			hopeful = time.Now()
 		} else if time.Since(hopeful) > m.patience() {
 			return result, err
@@ -143,58 +169,28 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 		if err := m.pause(ctx, 0.25); err != nil {
 			return result, err
 		}
-		list, err = site.fetch(ctx)
+		if list, err = site.fetch(ctx); err == nil {
+			list, err = site.chase(ctx, owed)
+		}
 		if err != nil && !isBroken(err) {
 			return result, err
 		}
 	}
 }
 
-// Follow keeps the copy in step until ctx ends. It reports each pass, with a nil error if the copy is then in step.
-func (m *Mirror) Follow(ctx context.Context, report func(Result, error)) {
-	site, strikes := &lister{Mirror: m}, map[string]strike{}
-	defer site.hangUp()
-	list, err := site.fetch(ctx)
-	for ctx.Err() == nil {
-		var result Result
-		if err == nil {
-			forgive(strikes, list)
-			var newer *listing
-			if newer, err = follow(ctx, &pass{Mirror: m, list: list, result: &result, strikes: strikes}, site); newer != nil {
-				list, err = newer, nil
-				continue
-			}
-		}
-		if ctx.Err() == nil {
-			report(result, err)
-		}
-		if m.pause(ctx, 1) == nil {
-			list, err = site.fetch(ctx)
-		}
+// chase fetches the restless files between two lists of one holder, and returns the later.
+func (l *lister) chase(ctx context.Context, owed *backlog) (list *listing, err error) {
+	wanted := owed.claim(false)
+	if len(wanted) == 0 {
+		return l.last, nil
 	}
-}
-
-// follow runs a pass, but drops it for a newer list. Otherwise a small change would wait for a large one.
-func follow(ctx context.Context, p *pass, site *lister) (newer *listing, err error) {
-	ctx, stop := context.WithCancel(ctx)
-	watched := make(chan struct{})
-	go func() {
-		defer close(watched)
-		for p.pause(ctx, 1) == nil {
-			if list, err := site.fetch(ctx); err == nil && list.tag != p.list.tag && p.fetching.Load() {
-				newer = list
-				stop()
-			}
-		}
-	}()
-	err = p.run(ctx, nil)
-	stop()
-	<-watched
-	return newer, err
-}
-
-func forgive(strikes map[string]strike, list *listing) {
-	maps.DeleteFunc(strikes, func(name string, s strike) bool {
-		return list.find(name).Sum != s.sum || time.Since(s.last) > strikesLast
-	})
+	defer owed.release(wanted)
+	if err = l.fetchWhole(ctx, l.conn, owed, wanted, l.last.prefix, l.last.mark); err == nil {
+		list, err = l.fetch(ctx)
+	}
+	if err != nil {
+		l.hangUp()
+		owed.discard()
+	}
+	return list, err
 }

@@ -385,3 +385,78 @@ func TestACopyServesJustWhatCameFromTheSite(t *testing.T) {
 		}
 	}
 }
+
+// restless replaces a file before each request is answered. Its versions say what they are.
+func (s *scene) restless(size int) (version func(text string) int) {
+	var count atomic.Int64
+	var changing sync.Mutex
+	text := func(n int) string { return fmt.Sprintf("%08d", n) + noise(byte(n), size) }
+	change := func() {
+		changing.Lock()
+		defer changing.Unlock()
+		write(s, s.site.Path, files{".draft": text(int(count.Add(1)))})
+		must(s, os.Rename(filepath.Join(s.site.Path, ".draft"), filepath.Join(s.site.Path, "log")))
+	}
+	change()
+	s.intercept(func(http.ResponseWriter, *http.Request) bool {
+		change()
+		return false
+	})
+	return func(got string) (n int) {
+		if _, err := fmt.Sscanf(got, "%8d", &n); err == nil && got != text(n) {
+			s.Errorf("the copy has a mixture that starts as version %d", n)
+		}
+		return n
+	}
+}
+
+func TestAFileThatChangesFasterThanItIsCopiedArrives(t *testing.T) {
+	s := newScene(t, files{"still": "1"})
+	version := s.restless(partSize + 5)
+	s.sync(s.mirror())
+	had := version(read(t, s.copy)["log"])
+	if had == 0 {
+		t.Fatal("the command succeeds without it")
+	}
+
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	arrivals, began := 0, time.Now()
+	s.mirror().Follow(ctx, func(result Result, _ error) {
+		data, _ := os.ReadFile(filepath.Join(s.copy, "log"))
+		if now := version(string(data)); now < had {
+			t.Errorf("version %d follows %d", now, had)
+		} else if now > had && result.AsOf.After(began) {
+			if had, arrivals = now, arrivals+1; arrivals == 3 {
+				stop()
+			}
+		}
+	})
+	if arrivals < 3 {
+		t.Errorf("a follower got %d versions", arrivals)
+	}
+}
+
+// overwriting changes a file in place as soon as a reply has begun.
+type overwriting struct {
+	*httptest.ResponseRecorder
+	change func()
+}
+
+func (o overwriting) Write(p []byte) (int, error) {
+	o.change()
+	return o.ResponseRecorder.Write(p)
+}
+
+func TestAHolderGetsOneVersionOfAFileThatIsOverwrittenMeanwhile(t *testing.T) {
+	s := newScene(t, files{"base": noise(1, partSize)})
+	s.site.Private = t.TempDir()
+	reply := overwriting{httptest.NewRecorder(), func() { write(t, s.site.Path, files{"base": noise(2, partSize)}) }}
+	s.site.ServeHolder(reply, httptest.NewRequest(http.MethodGet, filelist.WholePrefix+"base", nil))
+	if reply.Body.String() != noise(1, partSize) {
+		t.Errorf("it got %d bytes that are not the file", reply.Body.Len())
+	}
+	if left := read(t, s.site.Private); len(left) > 0 {
+		t.Errorf("%d files are left", len(left))
+	}
+}

@@ -32,14 +32,20 @@ var (
 // A pass brings the copy in line with one list.
 type pass struct {
 	*Mirror
-	list   *listing
-	result *Result
-	verify bool
+	list     *listing
+	result   *Result
+	verify   bool
+	backlog  *backlog
+	compared func(*listing) // may be nil
 
 	root     *os.Root
 	touched  map[string]bool // directories whose names have changed
 	aside    string          // where this pass sets files aside
 	fetching atomic.Bool
+	gained   atomic.Bool
+	adopted  func() error // calls adopt once
+	damaged  []string     // files that came from the site, and have been changed or removed here
+	restless bool         // no version of such a file has come yet
 
 	mu       sync.Mutex
 	strikes  map[string]strike
@@ -51,7 +57,7 @@ func (p *pass) run(ctx context.Context, conn *connection) (err error) {
 	if conn != nil {
 		defer conn.Close()
 	}
-	p.touched, p.failed = map[string]bool{}, FilesError{}
+	p.touched, p.failed, p.adopted = map[string]bool{}, FilesError{}, sync.OnceValue(p.adopt)
 	release, err := p.open()
 	if err != nil {
 		return err
@@ -63,7 +69,11 @@ func (p *pass) run(ctx context.Context, conn *connection) (err error) {
 	}()
 	wanted, err := p.compare(ctx)
 	if err == nil {
+		if p.compared != nil {
+			p.compared(p.list)
+		}
 		err = p.fetch(ctx, wanted, conn)
+		p.sumUp()
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -74,14 +84,27 @@ func (p *pass) run(ctx context.Context, conn *connection) (err error) {
 		return p.failed
 	case p.meter.pending.Load() > 0:
 		return ErrPending
+	case p.restless:
+		return ErrChanging
 	}
-	return nil
+	return p.adopted()
+}
+
+// sumUp says how new the copy is.
+func (p *pass) sumUp() {
+	r := p.result
+	asOf, exactly := p.backlog.asOf()
+	r.AsOf, r.Edition, r.Exact = asOf.asked, asOf.edition, exactly
+	r.Intact = !slices.ContainsFunc(p.damaged, func(name string) bool {
+		stamp, err := p.stampAt(name)
+		return err != nil || checksum(stamp) != p.record.get(name).stamp
+	})
 }
 
 // mayYetFinish reports whether another pass could do more than this one.
 func (p *pass) mayYetFinish(err error) bool {
 	_, partly := errors.AsType[FilesError](err)
-	return isBroken(err) || errors.Is(err, ErrPending) || partly && (p.tryAgain || p.meter.pending.Load() > 0)
+	return isBroken(err) || errors.Is(err, ErrPending) || errors.Is(err, ErrChanging) || partly && (p.tryAgain || p.restless || p.meter.pending.Load() > 0)
 }
 
 // fail notes that an entry was not copied. Only what the site did wrong may go right the next time.
@@ -102,6 +125,9 @@ func (p *pass) fail(e filelist.Entry, err error) {
 
 // compare does all that needs no fetching, and returns the contents that are still wanted.
 func (p *pass) compare(ctx context.Context) ([]*content, error) {
+	if err := p.land(ctx); err != nil {
+		return nil, err
+	}
 	folders, wanted, err := p.differences(ctx)
 	if err != nil {
 		return nil, err
@@ -124,6 +150,7 @@ func (p *pass) compare(ctx context.Context) ([]*content, error) {
 func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wanted []*content, _ error) {
 	p.result.Files, p.result.Bytes, p.result.Tag = 0, 0, p.list.tag
 	bySum, unfit, pending := map[filelist.Entry]*content{}, p.nameCheck(), 0
+	lacking := map[string]bool{}
 	for _, e := range p.list.entries {
 		if ctx.Err() != nil {
 			return nil, nil, ctx.Err()
@@ -131,14 +158,21 @@ func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wante
 		if !e.IsFolder() {
 			p.result.Files, p.result.Bytes = p.result.Files+1, p.result.Bytes+e.Size
 		}
-		switch err := unfit(e.Name); {
+		err := unfit(e.Name)
+		if err == nil && e.IsFolder() {
+			folders = append(folders, e)
+			continue
+		} else if err == nil && !e.Pending() && p.inStep(ctx, e) {
+			continue
+		}
+		lacking[e.Name] = true
+		switch restless, landed := p.backlog.owe(e); {
 		case err != nil:
 			p.fail(e, err)
-		case e.IsFolder():
-			folders = append(folders, e)
+		case restless:
+			p.restless = p.restless || !landed
 		case e.Pending():
 			pending++
-		case p.inStep(ctx, e):
 		case p.strikes[e.Name].count >= maxStrikes:
 			p.failed[e.Name] = p.strikes[e.Name].err
 		default:
@@ -150,6 +184,7 @@ func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wante
 			bySum[key].names = append(bySum[key].names, e)
 		}
 	}
+	p.backlog.compared(p.list, lacking)
 	p.meter.pending.Store(int64(pending))
 	// Small files come first, in the list's order, so that a large one holds up no page.
 	slices.SortStableFunc(wanted, func(a, b *content) int { return cmp.Compare(a.parts(), b.parts()) })
@@ -179,12 +214,15 @@ func (p *pass) nameCheck() func(string) error {
 // inStep reports whether the copy has a file as it is listed, whoever put it there.
 func (p *pass) inStep(ctx context.Context, e filelist.Entry) bool {
 	stamp, err := p.stampAt(e.Name)
-	if err != nil || !stamp.Type.IsRegular() {
-		return false
-	}
-	was := p.record.get(e.Name)
-	if was.Name != "" && was.stamp == checksum(stamp) && !p.verify {
+	was, regular := p.record.get(e.Name), err == nil && stamp.Type.IsRegular()
+	if regular && was.Name != "" && was.stamp == checksum(stamp) && !p.verify {
 		return was.Entry == e
+	}
+	if was.Name != "" {
+		p.damaged = append(p.damaged, e.Name)
+	}
+	if !regular {
+		return false
 	}
 	same, _ := p.holds(ctx, e.Name, e) // what cannot be read is set aside
 	return same && p.record.put(e, func() (disk.Stamp, error) { return stamp, nil }) == nil

@@ -25,6 +25,8 @@ const (
 	// ChangedFolder is where files that were changed in the copy are moved to.
 	ChangedFolder = ownFolder + "/changed"
 	partsFolder   = ownFolder + "/parts"
+	wholeFolder   = ownFolder + "/whole"
+	listFile      = ownFolder + "/list"
 	recordFile    = ownFolder + "/record"
 	lockFile      = ownFolder + "/lock"
 
@@ -153,19 +155,25 @@ func (m *Mirror) rewrite(root *os.Root) error {
 	for _, name := range slices.Sorted(maps.Keys(r.files)) {
 		text.WriteString(r.files[name].line())
 	}
-	file, err := disk.OpenIn(root, recordFile+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-	if err != nil {
-		return err
-	}
-	_, err = text.WriteTo(file)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = root.Rename(recordFile+".new", recordFile)
-	}
+	err := replace(root, recordFile, text)
 	if err == nil {
 		r.dirty = false
 		r.read, err = root.Stat(recordFile)
 	}
 	return err
+}
+
+// replace gives a file a new content in one step.
+func replace(root *os.Root, name string, text *bytes.Buffer) error {
+	file, err := disk.OpenIn(root, name+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	_, err = text.WriteTo(file)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return root.Rename(name+".new", name)
 }
 
 func (r *record) get(name string) copied {

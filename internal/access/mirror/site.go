@@ -93,8 +93,23 @@ func (c *connection) reply() (status int, header http.Header, body io.Reader, er
 	return reply.StatusCode, reply.Header, reply.Body, nil
 }
 
+// passingFault returns the error for a status that another connection may not get.
+func passingFault(status int) error {
+	switch {
+	case status == http.StatusConflict:
+		return &brokenError{ErrOlder}
+	case status == http.StatusTooEarly:
+		return &brokenError{errCatchingUp}
+	case status >= http.StatusInternalServerError:
+		return &brokenError{errUnavailable}
+	}
+	return nil
+}
+
 // A listing is a site's list, named as in the copy.
 type listing struct {
+	mark
+	all     []filelist.Entry // as the site names them
 	entries []filelist.Entry
 	prefix  string // what the site has before each name
 	tag     string
@@ -132,15 +147,19 @@ func (l *lister) fetch(ctx context.Context) (_ *listing, err error) {
 	if l.last != nil && l.last.tag != "" {
 		headers += "If-None-Match: " + l.last.tag + "\r\n"
 	}
+	path, asked := filelist.ListPath, time.Now()
+	if after := l.Edition(); after != "" && !l.Older {
+		path += "?" + after
+	}
 	if l.conn != nil {
-		l.conn.ask(request(filelist.ListPath, headers))
-	} else if l.conn, err = l.connect(ctx, request(filelist.ListPath, headers)); err != nil {
+		l.conn.ask(request(path, headers))
+	} else if l.conn, err = l.connect(ctx, request(path, headers)); err != nil {
 		return nil, err
 	}
 	conn := l.conn
 	l.reached = true
 	unwatch := context.AfterFunc(ctx, func() { conn.Close() })
-	if err = l.read(); !unwatch() {
+	if err = l.read(asked); !unwatch() {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
@@ -150,22 +169,28 @@ func (l *lister) fetch(ctx context.Context) (_ *listing, err error) {
 	return l.last, nil
 }
 
-func (l *lister) read() error {
+func (l *lister) read(asked time.Time) error {
 	if err := l.conn.requests.Flush(); err != nil {
 		return &brokenError{err}
 	}
 	status, header, body, err := l.conn.reply()
+	now := mark{asked, header.Get(filelist.EditionHeader)}
+	if !filelist.IsEdition(now.edition) {
+		now.edition = ""
+	}
 	switch {
 	case err != nil && l.conn.failure == nil && l.last == nil: // it speaks something else
 		return ErrNoList
 	case err != nil:
 		return err
 	case status == http.StatusNotModified && l.last != nil:
+		same := *l.last
+		same.mark, l.last = now, &same
 		return nil
 	case status == http.StatusForbidden:
 		return ErrNotListed
-	case status >= http.StatusInternalServerError:
-		return &brokenError{errUnavailable}
+	case passingFault(status) != nil:
+		return passingFault(status)
 	case status != http.StatusOK:
 		return ErrNoList
 	}
@@ -185,7 +210,7 @@ func (l *lister) read() error {
 		return fmt.Errorf("the site's list is refused: %w", err)
 	}
 	_, _ = io.CopyN(io.Discard, body, maxHeader) // if there is more, the next reply fails
-	list := &listing{entries: entries, tag: header.Get("ETag")}
+	list := &listing{mark: now, all: entries, tag: header.Get("ETag")}
 	if err = list.narrow(l.Within); err == nil {
 		l.last = list
 	}
@@ -194,9 +219,10 @@ func (l *lister) read() error {
 
 // narrow leaves one folder's content, or one file.
 func (l *listing) narrow(path string) error {
-	if path = norm.NFC.String(strings.Trim(path, "/")); path == "" {
+	if path, l.entries = norm.NFC.String(strings.Trim(path, "/")), l.all; path == "" {
 		return nil
 	}
+	l.entries = slices.Clone(l.all)
 	at := slices.IndexFunc(l.entries, func(e filelist.Entry) bool { return norm.NFC.String(strings.TrimSuffix(e.Name, "/")) == path })
 	if at < 0 {
 		return fmt.Errorf("the site has nothing at %q", "/"+path)

@@ -89,11 +89,13 @@ func (p *pass) fetch(ctx context.Context, wanted []*content, conn *connection) e
 	return t.broke
 }
 
-// lane fetches parts until none is left. It dials again after a break for as long as that brings anything.
+// lane fetches parts until none is left. It dials again after a break for as long as that brings anything,
+// and a few times if it reaches a holder that is behind.
 func (t *transfer) lane(ctx context.Context, conn *connection) {
-	for gained := true; gained && ctx.Err() == nil; conn = nil {
+	for tries := 0; tries < maxStrikes && ctx.Err() == nil; conn = nil {
+		var gained bool
 		var err error
-		if gained = false; conn == nil {
+		if conn == nil {
 			conn, err = t.connect(ctx, "")
 		}
 		if err == nil {
@@ -107,6 +109,11 @@ func (t *transfer) lane(ctx context.Context, conn *connection) {
 		t.mu.Lock()
 		t.broke = err
 		t.mu.Unlock()
+		if tries++; gained {
+			tries = 0
+		} else if !isBehind(err) {
+			return
+		}
 	}
 }
 
@@ -144,6 +151,10 @@ func (s part) weight() int64 { return max(s.to-s.from, requestWeight) }
 func (t *transfer) ask(ctx context.Context, conn *connection, room *semaphore.Weighted, asked chan<- part) {
 	defer close(asked)
 	defer conn.requests.Flush() //nolint:errcheck // as above
+	var headers string          // the first request makes sure that this holder has the list's files
+	if t.list.edition != "" {
+		headers = filelist.EditionHeader + ": " + t.list.edition + "\r\n"
+	}
 	for ctx.Err() == nil {
 		// Room for the largest part is taken first, so that none waits here while another lane is idle.
 		if !room.TryAcquire(partSize) {
@@ -159,7 +170,8 @@ func (t *transfer) ask(ctx context.Context, conn *connection, room *semaphore.We
 		}
 		room.Release(partSize - s.weight())
 		asked <- s
-		conn.ask(request(filelist.PartURL(t.list.prefix+s.Name, s.from, s.to-s.from), ""))
+		conn.ask(request(filelist.PartURL(t.list.prefix+s.Name, s.from, s.to-s.from), headers))
+		headers = ""
 	}
 }
 
@@ -187,8 +199,8 @@ func (t *transfer) receive(conn *connection, s *part, buffer []byte) error {
 	if err != nil {
 		return err
 	}
-	if status >= http.StatusInternalServerError {
-		return &brokenError{errUnavailable}
+	if err := passingFault(status); err != nil {
+		return err
 	} else if status == http.StatusOK {
 		if err := t.store(s, body, buffer); err != nil {
 			return err
@@ -199,6 +211,11 @@ func (t *transfer) receive(conn *connection, s *part, buffer []byte) error {
 		}
 		t.settle(s.content, false)
 	}
+	return discard(body)
+}
+
+// discard reads the short rest of a reply.
+func discard(body io.Reader) error {
 	if _, err := io.CopyN(io.Discard, body, maxHeader); !errors.Is(err, io.EOF) {
 		return &brokenError{errors.New("the site sends more than it was asked for")}
 	}

@@ -17,6 +17,9 @@ import (
 // MaxHolders is how many followers a block may have. A herald has seats for few more.
 const MaxHolders = 7
 
+// MaxFolders is how many of a block's folders its followers copy. It bounds the work that a first holder can give them.
+const MaxFolders = 32
+
 // A Holder is a router that has been invited to serve a block too. Nothing here says where it is.
 type Holder struct {
 	Name string `json:"name"`
@@ -52,10 +55,23 @@ type Following struct {
 // An Offer is what the first holder publishes, without anything about its machine.
 type Offer struct {
 	Ports []Port `json:"ports,omitempty"`
-	// Files is the port whose folder followers copy. It is zero if only programs are published.
+	// Folder is the one on the lowest port. It is zero if only programs are published.
+	Folder
+	More []Folder `json:"more,omitempty"`
+}
+
+// A Folder is one that followers copy.
+type Folder struct {
 	Files  Port   `json:"files,omitzero"`
-	File   string `json:"file,omitempty"` // its name, if that folder is one file
+	File   string `json:"file,omitempty"` // its name, if the folder is one file
 	Listed bool   `json:"listed,omitempty"`
+	// Ending is where the notice will be when the first holder no longer publishes it.
+	Ending Link `json:"ending,omitzero"`
+}
+
+// Folders returns all that are offered, the lowest first.
+func (o Offer) Folders() []Folder {
+	return slices.DeleteFunc(append([]Folder{o.Folder}, o.More...), func(f Folder) bool { return f.Files == Port{} })
 }
 
 // A Port is where on a block a service is.
@@ -100,6 +116,23 @@ func (b *Block) HolderWith(link claim.Link) *Holder {
 	return find(b.Holders, func(h *Holder) bool { return subtle.ConstantTimeCompare(h.Pass[:], link.Pass[:]) == 1 })
 }
 
+// HoldersPass is for a router that has the serving key, and so is a holder whether or not this one knows of it.
+func (b *Block) HoldersPass() claim.Pass {
+	raw := claim.Derive(b.Key, "wick holders pass 1")
+	return claim.Pass(raw[:])
+}
+
+// IsHoldersPass reports whether a link has that pass.
+func (b *Block) IsHoldersPass(link claim.Link) bool {
+	pass := b.HoldersPass()
+	return subtle.ConstantTimeCompare(pass[:], link.Pass[:]) == 1
+}
+
+// AdmitsHolder reports whether a link opens the port on which holders talk.
+func (b *Block) AdmitsHolder(link claim.Link) bool {
+	return b.HolderWith(link) != nil || b.IsHoldersPass(link)
+}
+
 // Invite returns the link with which one more router can join. An empty name is filled in.
 func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 	named := func(name string) *Holder { return find(b.Holders, func(h *Holder) bool { return h.Name == name }) }
@@ -136,8 +169,7 @@ func (o Owner) Join(invitation claim.Link, name, folder string) (string, error) 
 	if before != nil && before.Folder == f.Folder {
 		f.Offer = before.Offer
 	} else if before != nil && b != nil {
-		old, _ := before.Copy()
-		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Folder == old.Folder })
+		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return slices.Contains(before.Copies(), s) })
 	}
 	s.Unfollow(block)
 	if f.Name = o.NameFor(block, name); b != nil && b.Standing == GivenUp { // it has no serving key, and gets all else anew
@@ -152,41 +184,82 @@ func (f *Following) Invitation() claim.Link {
 	return claim.Link{Block: f.Link.Block, Secret: f.Link.Secret, Pass: claim.Pass(f.Pass)}
 }
 
-// Copy returns the service that publishes the copy, if the first holder offers files.
-func (f *Following) Copy() (Service, bool) {
-	o := f.Offer
-	return Service{Port: o.Files.Port, Host: o.Files.Host, Folder: filepath.Join(string(f.Folder), o.File), OneFile: o.File != "", Listed: o.Listed}, o.Files != Port{}
+// morePlace is where further folders' copies lie in the first one's. No site can have a name that starts with a dot.
+const morePlace = ".wick-ports"
+
+// Place returns the directory that has the copy of an offered folder.
+func (f *Following) Place(of Folder) string {
+	if of.Files == f.Offer.Files {
+		return string(f.Folder)
+	}
+	return filepath.Join(string(f.Folder), morePlace, fmt.Sprintf("%d-%d", of.Files.Port, of.Files.Host))
 }
 
-// OfferOf returns what a block's first holder publishes. Of several folders, followers copy the one on the lowest port.
-func (s *State) OfferOf(b *Block) (o Offer) {
-	if f := s.Following(b.Address); f != nil {
+// Copy returns the service that publishes the copy of an offered folder.
+func (f *Following) Copy(of Folder) Service {
+	return Service{Port: of.Files.Port, Host: of.Files.Host, Folder: filepath.Join(f.Place(of), of.File), OneFile: of.File != "", Listed: of.Listed}
+}
+
+// Copies returns those of all the folders.
+func (f *Following) Copies() (services []Service) {
+	for _, folder := range f.Offer.Folders() {
+		services = append(services, f.Copy(folder))
+	}
+	return services
+}
+
+// heed stops serving the folders that the mesh says the first holder has taken down. The block may be nil.
+func (f *Following) heed(b *Block, mesh Mesh) {
+	ended := func(folder Folder) bool { return folder.Ending != Link{} && mesh.Has(folder.Ending.Block) }
+	for _, folder := range f.Offer.Folders() {
+		if b != nil && ended(folder) && slices.Contains(b.Services, f.Copy(folder)) {
+			b.Unpublish(f.Copy(folder))
+		}
+	}
+	if f.Offer.More = slices.DeleteFunc(f.Offer.More, ended); ended(f.Offer.Folder) {
+		f.Offer.Folder = Folder{}
+	}
+}
+
+// OfferOf returns what a block's first holder publishes.
+func (o Owner) OfferOf(b *Block) (offer Offer) {
+	if f := o.State.Following(b.Address); f != nil {
 		return f.Offer
 	}
 	for _, service := range slices.SortedFunc(slices.Values(b.Services), func(x, y Service) int {
 		return cmp.Or(cmp.Compare(x.Host, y.Host), cmp.Compare(x.Port, y.Port))
 	}) {
-		if o.Ports = append(o.Ports, service.At()); service.Folder != "" && o.Files == (Port{}) {
-			if o.Files, o.Listed = service.At(), service.Listed; service.OneFile {
-				o.File = filepath.Base(service.Folder)
-			}
+		if offer.Ports = append(offer.Ports, service.At()); service.Folder == "" || len(offer.More) == MaxFolders-1 {
+			continue
+		}
+		folder := Folder{Files: service.At(), Listed: service.Listed}
+		if service.OneFile {
+			folder.File = filepath.Base(service.Folder)
+		}
+		if notice, ok := o.State.Granted[serviceID(b.Address, service)]; ok {
+			folder.Ending.Block = notice.Address(o.Network)
+		}
+		if offer.Files == (Port{}) {
+			offer.Folder = folder
+		} else {
+			offer.More = append(offer.More, folder)
 		}
 	}
-	return o
+	return offer
 }
 
 // Share returns what the other holders may know of a block. That leaves out the key which makes
 // readers' links, and unused invitations.
-func (s *State) Share(b *Block) Shared {
+func (o Owner) Share(b *Block) Shared {
 	c := b.Clone()
 	c.Links.ReaderKey = Key{}
-	return Shared{c.Claim[:], Key(c.Key), c.Links, slices.DeleteFunc(c.Holders, func(h Holder) bool { return !h.Joined() }), s.OfferOf(b)}
+	return Shared{c.Claim[:], Key(c.Key), c.Links, slices.DeleteFunc(c.Holders, func(h Holder) bool { return !h.Joined() }), o.OfferOf(b)}
 }
 
 var errShared = errors.New("another holder has sent something that is not valid")
 
 // Take brings a followed block into step. Whatever the other holder says, it publishes nothing but
-// the copy, takes no older claim, and lets in no link that this router knows to be revoked.
+// the copies, takes no older claim, and lets in no link that this router knows to be revoked.
 func (o Owner) Take(block claim.Address, shared Shared) error {
 	f, here := o.State.Following(block), o.State.BlockAt(block)
 	if f == nil || here != nil && here.Standing == GivenUp {
@@ -205,19 +278,18 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 			b.Links.revoke(link)
 		}
 	}
-	old, had := f.Copy()
+	old := f.Copies()
 	if f.Pending { // it would otherwise go on serving files that nothing keeps in step
 		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Folder != "" })
-		b.Paused, old = nil, Service{}
+		b.Paused, old = nil, nil
 	}
 	taken := *f
 	taken.Offer, taken.Pending = shared.Offer, false
 	// What this router's member has unpublished, or put in the copy's place, stays so.
-	if service, has := taken.Copy(); service != old {
-		if had && slices.Contains(b.Services, old) {
-			b.Unpublish(old)
-		}
-		if has && !slices.ContainsFunc(b.Services, service.SamePort) {
+	copies := taken.Copies()
+	b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return slices.Contains(old, s) && !slices.Contains(copies, s) })
+	for _, service := range copies {
+		if !slices.Contains(old, service) && !slices.ContainsFunc(b.Services, service.SamePort) {
 			b.Publish(service)
 		}
 	}
@@ -235,8 +307,15 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 }
 
 func (o Offer) check() error {
-	if o.File != "" && (!filepath.IsLocal(o.File) || filepath.Base(o.File) != o.File || o.File[0] == '.') || o.Files.UDP {
-		return fmt.Errorf("%q cannot be published", o.File)
+	folders := o.Folders()
+	if len(folders) > MaxFolders {
+		return fmt.Errorf("a follower copies at most %d folders", MaxFolders)
+	}
+	for i, f := range folders {
+		if f.File != "" && (!filepath.IsLocal(f.File) || filepath.Base(f.File) != f.File || f.File[0] == '.') || f.Files.UDP ||
+			slices.ContainsFunc(folders[:i], func(other Folder) bool { return other.Files == f.Files }) {
+			return fmt.Errorf("%q cannot be published on port %d", f.File, f.Files.Port)
+		}
 	}
 	return nil
 }

@@ -28,13 +28,13 @@ func pair() (first Owner, b *Block, second Owner) {
 
 func TestAFollowerLearnsNothingOfTheFirstHoldersMachine(t *testing.T) {
 	first, b, second := pair()
-	text := string(must(json.Marshal(first.State.Share(b))))
+	text := string(must(json.Marshal(first.Share(b))))
 	for _, secret := range []string{"/home", "essays", "127.0.0.1", "2222", "reader_key", string(must(b.Holders[0].Pass.MarshalText()))} {
 		if strings.Contains(text, secret) {
 			t.Errorf("%q is in %s", secret, text)
 		}
 	}
-	check(t, second.Take(b.Address, first.State.Share(b)))
+	check(t, second.Take(b.Address, first.Share(b)))
 	got := second.State.Block("copy")
 	if !reflect.DeepEqual(got.Services, []Service{{Port: 80, Folder: copyFolder}}) || !got.Admits(b.Links.Readers[0].Link.Link) || len(second.OwnNames()) > 0 {
 		t.Errorf("the follower has %+v", got)
@@ -43,14 +43,14 @@ func TestAFollowerLearnsNothingOfTheFirstHoldersMachine(t *testing.T) {
 
 func TestAFollowerTakesNothingThatWouldHarmIt(t *testing.T) {
 	first, b, second := pair()
-	old, ada := first.State.Share(b), b.Links.Readers[0].Link.Link
+	old, ada := first.Share(b), b.Links.Readers[0].Link.Link
 	check(t, first.Reclaim("essays", &claim.Claim{}, AsBefore))
-	check(t, second.Take(b.Address, first.State.Share(b)))
+	check(t, second.Take(b.Address, first.Share(b)))
 	other, otherBlock, _ := pair()
 	before := string(must(json.Marshal(second.State)))
 	for name, spoil := range map[string]func(*Shared){
 		"an older claim":  func(s *Shared) { *s = old },
-		"another block":   func(s *Shared) { *s = other.State.Share(otherBlock) },
+		"another block":   func(s *Shared) { *s = other.Share(otherBlock) },
 		"a forged claim":  func(s *Shared) { s.Claim[35]++ },
 		"a file outside":  func(s *Shared) { s.Offer.File = "../block-keys.json" },
 		"an absolute one": func(s *Shared) { s.Offer.File = "/etc/passwd" },
@@ -58,7 +58,7 @@ func TestAFollowerTakesNothingThatWouldHarmIt(t *testing.T) {
 		"an escape code":  func(s *Shared) { s.Links.Readers[0].Name = "\x1b[2J" },
 		"an open pass":    func(s *Shared) { s.Holders = []Holder{{Name: "all"}} },
 	} {
-		shared := first.State.Share(b)
+		shared := first.Share(b)
 		spoil(&shared)
 		if second.Take(b.Address, shared) == nil || string(must(json.Marshal(second.State))) != before {
 			t.Errorf("it took %s", name)
@@ -68,14 +68,14 @@ func TestAFollowerTakesNothingThatWouldHarmIt(t *testing.T) {
 	here := second.State.Block("copy")
 	here.RemoveReader("ada")
 	here.Unpublish(Service{Port: 80})
-	if check(t, second.Take(b.Address, first.State.Share(b))); here.Admits(ada) || len(here.Services) > 0 {
+	if check(t, second.Take(b.Address, first.Share(b))); here.Admits(ada) || len(here.Services) > 0 {
 		t.Errorf("its member's changes were undone: %+v", here)
 	}
 }
 
 func FuzzTake(f *testing.F) {
 	first, b, joined := pair()
-	f.Add(must(json.Marshal(first.State.Share(b))))
+	f.Add(must(json.Marshal(first.Share(b))))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var shared Shared
 		second := Owner{Network: network, State: &State{Follows: []Following{joined.State.Follows[0]}}}
@@ -86,7 +86,7 @@ func FuzzTake(f *testing.F) {
 		check(t, Unmarshal(must(json.Marshal(second.State)), &stored))
 		check(t, stored.check())
 		for _, s := range stored.Blocks[0].Services {
-			if s.Folder != copyFolder && filepath.Dir(s.Folder) != copyFolder {
+			if s.Folder != copyFolder && filepath.Dir(s.Folder) != copyFolder && !strings.HasPrefix(s.Folder, filepath.Join(copyFolder, morePlace)) {
 				t.Errorf("it publishes %+v", s)
 			}
 		}

@@ -287,7 +287,7 @@ func (o Owner) Rename(name, to string) error {
 	return nil
 }
 
-// Forget removes every trace of a block, and tells the mesh nothing.
+// Forget removes every trace of a block. Its other holders carry on.
 func (o Owner) Forget(name string) error {
 	address, ok := o.Find(name)
 	if f := o.joining(name); f != nil {

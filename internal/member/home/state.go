@@ -20,6 +20,9 @@ type State struct {
 	Nicknames []Nickname  `json:"nicknames,omitempty"`
 	// Unscreened are published folders of which the router has yet to record what an older release served.
 	Unscreened []Path `json:"unscreened,omitempty"`
+	// Granted has the notice of each Grant, and Withdrawn those that the mesh should have. Update keeps both.
+	Granted   map[string]Notice `json:"granted,omitempty"`
+	Withdrawn []Withdrawal      `json:"withdrawn,omitempty"`
 }
 
 // A Friend is a router that we keep a tunnel to.
@@ -51,6 +54,8 @@ func (d *Dir) State() (*State, error) {
 		return nil, err
 	}
 	state.noteUnscreened()
+	// An older release's grants have no notices, and every copy of its directory must come to the same ones.
+	state.account(nil, func(id string) Key { return claim.Derive(d.secret, "wick first grant 1", []byte(id)) })
 	state.Version = stateVersion // earlier versions only lack fields
 	if err := state.check(); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", d.Path(stateFile), err)
@@ -90,9 +95,11 @@ func (d *Dir) Update(change func(*State) error) error {
 	if err != nil {
 		return err
 	}
+	before := state.Grants()
 	if err := change(state); err != nil {
 		return err
 	}
+	state.account(before, func(string) Key { return randomKey() })
 	if err := state.check(); err != nil {
 		return err
 	}

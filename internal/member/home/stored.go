@@ -16,7 +16,7 @@ import (
 const (
 	formatVersion = 1
 	keysVersion   = 2
-	stateVersion  = 3
+	stateVersion  = 4
 )
 
 func checkVersion(name string, version, newest int) error {

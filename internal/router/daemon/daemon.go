@@ -87,7 +87,7 @@ type Daemon struct {
 	notices   *notices                     // likewise
 	friends   map[string]*friend
 	blocks    map[claim.Address]*home.Block // those that the node holds
-	sites     map[claim.Address]*site
+	sites     map[claim.Address][]*site
 	services  map[port]*service
 	listeners map[port]*listener
 	proxy     string
@@ -209,7 +209,7 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		Unix:       func() int64 { return time.Now().Unix() },
 		EarlyFloor: d.early.stored.Load(),
 		Elsewhere: func(block claim.Address, service session.Service) bool {
-			return d.running.Err() != nil || d.leavesToOthers(block, service)
+			return d.running.Err() != nil || d.outOfDate(block) || d.leavesToOthers(block, service)
 		},
 		Published: func(block claim.Address, service session.Service) bool {
 			return d.handlerFor(port{block, service}) != nil

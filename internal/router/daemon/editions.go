@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"fmt"
 	"maps"
+	"strings"
 	"sync"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -9,12 +11,20 @@ import (
 	"lanternwick.org/wick/internal/router/holders"
 )
 
-// editions is how far the router has come with each site, by its bare host name.
+// editions is how far the router has come with each site, by its editionName.
 type editions struct {
 	path    string
 	writing sync.Mutex
 	mu      sync.Mutex
 	all     map[string]holders.Stored
+}
+
+// editionName is a site's bare host name, and for a further folder its port and address.
+func editionName(c holders.Config) string {
+	if c.More {
+		return fmt.Sprintf("%s:%d:%d", c.Block.Host(), c.Folder.Files.Port, c.Folder.Files.Host)
+	}
+	return c.Block.Host()
 }
 
 func (e *editions) load(path string) (err error) {
@@ -23,14 +33,14 @@ func (e *editions) load(path string) (err error) {
 	return err
 }
 
-func (e *editions) of(block claim.Address) holders.Stored {
+func (e *editions) of(name string) holders.Stored {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.all[block.Host()]
+	return e.all[name]
 }
 
-func (e *editions) keep(block claim.Address, edition holders.Stored, state *home.State) error {
-	return e.change(func(all map[string]holders.Stored) { all[block.Host()] = edition }, state)
+func (e *editions) keep(name string, edition holders.Stored, state *home.State) error {
+	return e.change(func(all map[string]holders.Stored) { all[name] = edition }, state)
 }
 
 // change also drops the blocks that the member has forgotten, of which no trace may stay.
@@ -40,7 +50,8 @@ func (e *editions) change(change func(map[string]holders.Stored), state *home.St
 	all := map[string]holders.Stored{}
 	maps.Copy(all, e.all)
 	change(all)
-	maps.DeleteFunc(all, func(host string, _ holders.Stored) bool {
+	maps.DeleteFunc(all, func(name string, _ holders.Stored) bool {
+		host, _, _ := strings.Cut(name, ":")
 		address, _ := claim.ParseHost(host)
 		return state.BlockAt(address) == nil
 	})

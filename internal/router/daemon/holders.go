@@ -3,12 +3,14 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
@@ -21,62 +23,98 @@ var (
 	errUninvited   = errors.New("the visitor is no holder")
 )
 
-// A site is a block that has, or is to have, several holders.
+// A site is a block's links and lowest folder, or one of its further folders.
 type site struct {
 	*holders.Site
-	following *home.Following // as it was when the site began; nil on a first holder
-	stop      func()
+	running context.Context
+	stop    func()
+	started bool
 }
 
-// sameFollowing leaves out what changes while a site runs.
-func sameFollowing(a, b *home.Following) bool {
-	if a == nil || b == nil {
-		return a == b
+// is reports whether the site is one that a configuration would make. That leaves out what changes while it runs.
+func (s *site) is(c holders.Config) bool {
+	a, b := s.Following, c.Following
+	return s.More == c.More && s.Folder.Files == c.Folder.Files && s.Folder.Ending == c.Folder.Ending && (a == nil) == (b == nil) &&
+		(a == nil || a.Link == b.Link && a.Pass == b.Pass && a.Key == b.Key && a.Folder == b.Folder)
+}
+
+// offersOf returns what each block that is held or followed offers. It takes key operations, so it must not run under the lock.
+func offersOf(owner home.Owner) map[claim.Address]home.Offer {
+	offers := map[claim.Address]home.Offer{}
+	for i := range owner.State.Blocks {
+		if b := &owner.State.Blocks[i]; b.Standing == home.Held {
+			offers[b.Address] = owner.OfferOf(b)
+		}
 	}
-	return a.Link == b.Link && a.Pass == b.Pass && a.Key == b.Key && a.Folder == b.Folder
+	for _, f := range owner.State.Follows {
+		if b := owner.State.BlockAt(f.Link.Block); b == nil || b.Standing != home.GivenUp {
+			offers[f.Link.Block] = f.Offer
+		}
+	}
+	return offers
 }
 
 // applySites runs under the lock.
-func (d *Daemon) applySites(state *home.State) {
-	wanted := map[claim.Address]*home.Following{}
-	for address, b := range d.blocks {
-		if len(b.Holders) > 0 {
-			wanted[address] = nil
+func (d *Daemon) applySites(offers map[claim.Address]home.Offer) {
+	sites := map[claim.Address][]*site{}
+	for block, offer := range offers {
+		following := d.state.Following(block)
+		for i, folder := range append([]home.Folder{offer.Folder}, offer.More...) {
+			s := d.siteFor(holders.Config{Block: block, Folder: folder, More: i > 0, Following: following})
+			if sites[block] = append(sites[block], s); !s.started && (following != nil || len(d.blocks[block].Holders) > 0) {
+				s.started = true
+				d.workers.Go(func() { d.runSite(s) })
+			}
 		}
 	}
-	for i := range state.Follows {
-		f := &state.Follows[i]
-		if b := state.BlockAt(f.Link.Block); b == nil || b.Standing != home.GivenUp {
-			wanted[f.Link.Block] = f
-		}
-	}
-	sites := map[claim.Address]*site{}
-	for address, f := range wanted {
-		if sites[address] = d.sites[address]; sites[address] == nil || !sameFollowing(sites[address].following, f) {
-			ctx, stop := context.WithCancel(d.running)
-			s := &site{holders.New(siteRouter{d}, d.mesh().Network, address, f, d.editions.of(address)), f, stop}
-			sites[address] = s
-			d.workers.Go(func() { d.runSite(ctx, s) })
-		}
-	}
-	for address, old := range d.sites {
-		if sites[address] != old {
-			old.stop()
+	for block, olds := range d.sites {
+		for _, old := range olds {
+			if !slices.Contains(sites[block], old) {
+				old.stop()
+			}
 		}
 	}
 	d.sites = sites
 }
 
+// siteFor returns the site that there is, or else makes one.
+func (d *Daemon) siteFor(c holders.Config) *site {
+	for _, s := range d.sites[c.Block] {
+		if s.is(c) {
+			return s
+		}
+	}
+	s, name := &site{}, editionName(c)
+	s.running, s.stop = context.WithCancel(d.running)
+	if c.Router, c.Network = (siteRouter{d}), d.mesh().Network; c.Following == nil {
+		c.Seal = claim.Derive(d.dir.Secret(), "wick edition seal 1", []byte(name))
+	}
+	c.Keep = func(edition holders.Stored) {
+		if s.running.Err() == nil || d.running.Err() != nil { // or else another site has its place
+			_ = d.problems.note("editions", d.editions.keep(name, edition, c.State()))
+		}
+	}
+	s.Site = holders.New(c, d.editions.of(name))
+	return s
+}
+
 // runSite starts afresh each time that the router has been away from the mesh.
-func (d *Daemon) runSite(ctx context.Context, s *site) {
-	for ctx.Err() == nil && d.await(ctx, d.node.CaughtUp) == nil {
-		inTouch, lapse := context.WithCancel(ctx)
+func (d *Daemon) runSite(s *site) {
+	for s.running.Err() == nil && d.await(s.running, d.node.CaughtUp) == nil {
+		inTouch, lapse := context.WithCancel(s.running)
 		var following sync.WaitGroup
 		following.Go(func() { s.Run(inTouch) })
-		_ = d.await(ctx, func() bool {
+		fewest := math.MaxInt / 2
+		_ = d.await(s.running, func() bool {
 			if !d.node.CaughtUp() {
 				lapse()
 				s.Lapse() // under the lock, so that no visitor comes between
+			}
+			// Of the two sides of a split, at least the smaller sees the doors within its reach double when it heals.
+			doors := d.node.Table().Stats().Doors
+			if fewest = min(fewest, doors); doors > fewest+fewest/4 {
+				fewest = doors
+				s.Rejoined()
 			}
 			return inTouch.Err() != nil
 		})
@@ -85,11 +123,13 @@ func (d *Daemon) runSite(ctx context.Context, s *site) {
 	}
 }
 
-// copyFor returns the mirror that feeds a service, or nil if that is the member's own. It runs under the lock.
-func (d *Daemon) copyFor(block claim.Address, wanted home.Service) folder.Copy {
-	if f, s := d.state.Following(block), d.sites[block]; f != nil && s != nil {
-		if copied, offered := f.Copy(); offered && wanted.Folder == copied.Folder {
-			return s.Copy()
+// siteOf returns the site that numbers or copies a service's folder, or nil. It runs under the lock.
+func (d *Daemon) siteOf(block claim.Address, service home.Service) *holders.Site {
+	f := d.state.Following(block)
+	for _, s := range d.sites[block] {
+		// A folder that a follower's member has put in the copy's place is no business of the other holders.
+		if service.Folder != "" && s.Folder.Files == service.At() && (f == nil || slices.Contains(f.Copies(), service)) {
+			return s.Site
 		}
 	}
 	return nil
@@ -103,48 +143,59 @@ func (d *Daemon) offered(block claim.Address) []home.Port {
 	return nil
 }
 
-// leavesToOthers reports whether a follower sends new visitors on, who then keep trying. It never says that
+// leavesToOthers reports whether a holder sends new visitors on, who then keep trying. A follower never says that
 // a port is closed, since the first holder may have opened it, or be about to return. It runs under the lock.
 func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bool {
-	s := d.sites[block]
-	if s == nil || s.following == nil || d.blocks[block] == nil || service == holdersService {
+	if d.blocks[block] == nil || service == holdersService {
 		return false
 	}
 	p := d.servedAt(port{block, service})
-	if own := d.services[p]; own != nil && own.files.Copy != nil {
-		return !s.Ready()
+	switch own := d.services[p]; {
+	case own == nil || own.site == nil:
+		return d.state.Following(block) != nil && d.handlerAt(p) == nil
+	case own.site.Following != nil:
+		return !own.site.Ready()
+	default:
+		return !own.site.Leads(d.blocks[block])
 	}
-	return d.handlerAt(p) == nil
 }
 
 // holdersHandler answers at the holders' port. Every block has one, or a visitor
 // could tell which have followers. It runs under the lock.
 func (d *Daemon) holdersHandler(block claim.Address) func(visit) {
-	s, invited := d.sites[block], d.blocks[block].HolderWith
+	invited := d.blocks[block].AdmitsHolder
 	return func(v visit) {
-		if s == nil || invited(v.who.Link) == nil {
+		if !invited(v.who.Link) {
 			v.end(errUninvited, (*session.Stream).Refuse) // which leads to the next holder
 		} else {
-			s.Answer(d.running, v, v.who.Link)
+			holders.Answer(d.running, siteRouter{d}, v, v.who.Link)
 		}
 	}
 }
 
 // describeSites runs away from the lock, since it looks at folders.
 func (d *Daemon) describeSites(ctx context.Context, status *control.Status) {
-	d.mu.Lock()
-	state, sites := d.state, d.sites // replaced, never changed
-	d.mu.Unlock()
-	for i := range status.Blocks {
-		if b := state.Block(status.Blocks[i].Name); b != nil && sites[b.Address] != nil {
-			status.Blocks[i].Holders = sites[b.Address].Followers(ctx)
+	router := siteRouter{d}
+	state := router.State()
+	addresses := map[string]claim.Address{}
+	for i := range state.Blocks {
+		addresses[state.Blocks[i].Name] = state.Blocks[i].Address
+	}
+	for i, b := range status.Blocks {
+		sites := router.Sites(addresses[b.Name])
+		status.Blocks[i].Holders = holders.Followers(ctx, sites)
+		for _, s := range sites {
+			if s.SetBack(ctx) {
+				status.Problems = append(status.Problems, fmt.Sprintf("the files of %s on port %d are older than those that it has served before, as on a disk that was put back, "+
+					"so followers and mirrors keep theirs: bring the later ones back from such a copy, or change any file to go on with these", b.Name, s.Folder.Files.Port))
+			}
 		}
 	}
 	for _, f := range state.Follows {
-		if s := sites[f.Link.Block]; s != nil {
-			following := s.Following()
+		if sites := router.Sites(f.Link.Block); len(sites) > 0 && sites[0].Following != nil {
+			following := holders.Progress(sites)
 			following.Name = f.Name
-			status.Follows = append(status.Follows, *following)
+			status.Follows = append(status.Follows, following)
 		}
 	}
 }
@@ -158,7 +209,9 @@ func (r siteRouter) State() *home.State {
 	return r.d.state
 }
 
-func (r siteRouter) Update(change func(*home.State) error) error { return r.d.update(change) }
+func (r siteRouter) Update(change func(*home.State) error) error {
+	return r.d.takeUp(r.d.dir.Update(change))
+}
 
 func (r siteRouter) Claim(ctx context.Context, block claim.Address) (claim.Claim, error) {
 	claims, err := r.d.Claims(ctx, []claim.Address{block})
@@ -192,17 +245,21 @@ func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte, quest
 func (r siteRouter) Files(block claim.Address, at home.Port) holders.Files {
 	r.d.mu.Lock()
 	defer r.d.mu.Unlock()
-	var files *folder.Handler
-	if s := r.d.services[port{block, session.Service{Kind: session.TCP, Host: at.Host, Port: at.Port}}]; s != nil && s.Folder != "" {
-		files = s.files
+	if s := r.d.services[port{block, session.Service{Kind: session.TCP, Host: at.Host, Port: at.Port}}]; s != nil && s.site != nil {
+		return s.files
 	}
-	// A folder that a follower's member has put in the copy's place is no business of the other holders.
-	if files == nil || files.Copy == nil && r.d.state.Following(block) != nil {
-		return nil
-	}
-	return files
+	return nil
 }
 
-func (r siteRouter) Keep(block claim.Address, edition holders.Stored) {
-	_ = r.d.problems.note("editions", r.d.editions.keep(block, edition, r.State()))
+func (r siteRouter) Sites(block claim.Address) (sites []*holders.Site) {
+	r.d.mu.Lock()
+	defer r.d.mu.Unlock()
+	for _, s := range r.d.sites[block] {
+		sites = append(sites, s.Site)
+	}
+	return sites
+}
+
+func (r siteRouter) AwaitTold(ctx context.Context) {
+	_ = r.d.awaitFor(ctx, newsWait, func() bool { return r.d.untold(claim.Address{}) == 0 }) // the router goes on telling it
 }

@@ -12,25 +12,49 @@ import (
 // noticesAtOnce bounds the throwaway blocks that the router holds while it gives notices.
 const noticesAtOnce = 32
 
-// notices is what one state has to tell the mesh about dead links, and listens for. See home.Notice.
+// notices is what one state has to tell the mesh about dead links and grants, and listens for. See home.Notice.
 type notices struct {
 	owed    []owedNotice
 	awaited map[claim.Address][]claim.Address // by block
+	// grants are the notices that would show the state to be out of date, by block. Friends' are under the zero address.
+	grants    map[claim.Address][]claim.Address
+	addresses map[home.Notice]claim.Address
 }
 
 type owedNotice struct {
 	home.Notice
 	block, at claim.Address
 	stayDark  bool
+	openly    bool // it is offered to friends, and not sent through guards
 }
 
-// noticesOf takes a key operation for each link, so it must not run under the lock.
-func noticesOf(network claim.Network, state *home.State) *notices {
-	ns := &notices{awaited: map[claim.Address][]claim.Address{}}
+// next takes a key operation for each link and new grant, so it must not run under the lock.
+func (last *notices) next(network claim.Network, state *home.State) *notices {
+	ns := &notices{awaited: map[claim.Address][]claim.Address{}, grants: map[claim.Address][]claim.Address{}, addresses: map[home.Notice]claim.Address{}}
+	addressOf := func(n home.Notice) claim.Address {
+		at, known := last.addresses[n]
+		if !known {
+			at = n.Address(network)
+		}
+		ns.addresses[n] = at
+		return at
+	}
+	stayDark := slices.ContainsFunc(state.Blocks, func(b home.Block) bool { return b.StayDark })
+	for _, w := range state.Withdrawn {
+		ns.owed = append(ns.owed, owedNotice{Notice: w.Notice, at: addressOf(w.Notice), stayDark: stayDark, openly: w.Friend})
+	}
+	for _, g := range state.Grants() {
+		ns.grants[g.Block] = append(ns.grants[g.Block], addressOf(g.Notice))
+	}
+	for _, f := range state.Follows {
+		for _, folder := range f.Offer.Folders() {
+			ns.grants[f.Link.Block] = append(ns.grants[f.Link.Block], folder.Ending.Block)
+		}
+	}
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
 		for _, n := range b.Notices() {
-			ns.owed = append(ns.owed, owedNotice{n, b.Address, n.Address(network), b.StayDark})
+			ns.owed = append(ns.owed, owedNotice{Notice: n, block: b.Address, at: addressOf(n), stayDark: b.StayDark})
 		}
 		if awaited := b.Awaited(network); len(awaited) > 0 {
 			ns.awaited[b.Address] = awaited
@@ -39,12 +63,17 @@ func noticesOf(network claim.Network, state *home.State) *notices {
 	return ns
 }
 
+// outOfDate reports whether the mesh knows of a withdrawal from a block that the state has yet to take in. It runs under the lock.
+func (d *Daemon) outOfDate(block claim.Address) bool {
+	return slices.ContainsFunc(d.notices.grants[block], d.node.Directory().Has)
+}
+
 // mesh may only be used under the lock.
 func (d *Daemon) mesh() home.Mesh {
 	return home.Mesh{Network: claim.NetworkNamed(d.config.Network), Has: d.node.Directory().Has}
 }
 
-// untold counts a block's notices that no friend is known to have stored. It runs under the lock.
+// untold counts a block's notices that no friend is known to have stored. Those of grants have the zero address. It runs under the lock.
 func (d *Daemon) untold(block claim.Address) (n int) {
 	for _, owed := range d.notices.owed {
 		if owed.block == block && !d.node.Directory().HasSaved(owed.at) {
@@ -69,7 +98,7 @@ func (d *Daemon) keepNotices() {
 			newSignal().pause(d.running, retryAfter(false))
 			continue
 		}
-		listening := len(seen.owed)+len(seen.awaited)+len(giving) > 0
+		listening := len(seen.owed)+len(seen.awaited)+len(seen.grants)+len(giving) > 0
 		// A notice is a new block, so the directory grows with each.
 		_ = d.await(d.running, func() bool {
 			return (d.notices != seen || listening && d.node.Directory().Len() != blocks) && d.node.CaughtUp()
@@ -88,7 +117,12 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address) []claim.
 		return given
 	})
 	for _, owed := range slices.Backward(d.notices.owed) {
-		if len(giving) < noticesAtOnce && !mesh.Has(owed.at) && !slices.Contains(giving, owed.at) {
+		switch {
+		case mesh.Has(owed.at):
+		case owed.openly:
+			b := owed.Block(mesh.Network)
+			d.node.Directory().Offer(&claim.Record{Claim: b.Claim, Beacon: b.Key.Announce(&b.Claim, nil, claim.Salt{}, nil)})
+		case len(giving) < noticesAtOnce && !slices.Contains(giving, owed.at):
 			b := owed.Block(mesh.Network)
 			b.StayDark = owed.stayDark
 			d.node.Hold(now, d.holding(&b))
@@ -100,6 +134,13 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address) []claim.
 
 // hearNotices ends the visits of dead links without waiting for the disk, and returns the notices that say so.
 func (d *Daemon) hearNotices(now time.Duration) (heard []claim.Address) {
+	for _, grants := range d.notices.grants {
+		for _, at := range grants {
+			if d.node.Directory().Has(at) {
+				heard = append(heard, at)
+			}
+		}
+	}
 	for block, awaited := range d.notices.awaited {
 		before := len(heard)
 		for _, at := range awaited {
@@ -119,19 +160,13 @@ func (d *Daemon) heed(heard []claim.Address) error {
 	mesh := d.mesh()
 	d.mu.Unlock()
 	mesh.Has = func(at claim.Address) bool { return slices.Contains(heard, at) }
-	return d.update(func(s *home.State) error {
-		for i := range s.Blocks {
-			s.Blocks[i].Heed(mesh)
-		}
-		return nil
-	})
+	return d.takeUp(d.dir.Heed(mesh))
 }
 
-// update changes the stored state, and takes it up.
-func (d *Daemon) update(change func(*home.State) error) error {
-	if err := d.dir.Update(change); err != nil {
-		return err
+// takeUp reads the directory again after a change, unless that has failed.
+func (d *Daemon) takeUp(err error) error {
+	if err == nil {
+		_ = d.reload(false) // its failures are noted as problems
 	}
-	_ = d.reload(false) // its failures are noted as problems
-	return nil
+	return err
 }

@@ -43,14 +43,15 @@ func (d *Daemon) reload(starting bool) error {
 	d.loadAllowed()
 	firstHops, firstHopsErr := chooseFirstHops(config, state)
 	configErr = d.problems.note("settings", errors.Join(configErr, firstHopsErr))
-	notices := noticesOf(claim.NetworkNamed(config.Network), state)
+	network := claim.NetworkNamed(config.Network)
+	notices, offers := cmp.Or(d.notices, &notices{}).next(network, state), offersOf(home.Owner{Network: network, State: state})
 	d.With(func(now time.Duration, n *node.Node) {
 		d.config, d.state, d.notices = config, state, notices
 		d.applyFriends(now, state)
 		n.SetFirstHops(firstHops)
 		n.SetUplink(config.UplinkKbit())
 		d.applyBlocks(now, state)
-		d.applySites(state)
+		d.applySites(offers)
 		d.applyServices()
 		n.Tunnels().SetRateLimit(config.LimitBytesPerSecond())
 		d.volume.limit = config.MonthlyBytes()
@@ -129,7 +130,7 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 
 func (d *Daemon) holding(b *home.Block) owner.Holding {
 	mesh := d.mesh()
-	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.HolderWith(link) != nil }
+	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.AdmitsHolder(link) }
 	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, AllGuards: b.AllGuards, Secret: b.Secret(), Admits: admits}
 }
 

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/holders"
 )
 
 // port names one service of one block.
@@ -24,6 +25,7 @@ type port struct {
 type service struct {
 	home.Service
 	files     *folder.Handler
+	site      *holders.Site // of a folder, unless it is a follower's own
 	program   *program.Program
 	published context.Context
 	withdraw  func()
@@ -47,13 +49,18 @@ func (d *Daemon) applyServices() {
 	for _, b := range d.blocks {
 		tagKey := claim.Derive(b.Key, "wick folder tags 1")
 		for _, wanted := range b.Services {
-			p, copied := portOf(b, wanted), d.copyFor(b.Address, wanted)
-			if services[p] = d.services[p]; services[p] == nil || services[p].Service != wanted || services[p].files.Copy != copied || string(services[p].files.TagKey) != string(tagKey[:]) {
-				s := &service{Service: wanted, program: program.New(wanted)}
+			p, site := portOf(b, wanted), d.siteOf(b.Address, wanted)
+			if services[p] = d.services[p]; services[p] == nil || services[p].Service != wanted || services[p].site != site || string(services[p].files.TagKey) != string(tagKey[:]) {
+				s := &service{Service: wanted, site: site, program: program.New(wanted)}
 				s.published, s.withdraw = context.WithCancel(d.running)
 				s.files = &folder.Handler{
 					Path: s.Folder, OneFile: s.OneFile, Private: d.dir.Path(""), TagKey: tagKey[:],
-					Listed: s.Listed, Stop: s.published.Done(), Copy: copied,
+					Listed: s.Listed, Stop: s.published.Done(),
+				}
+				if site != nil {
+					if s.files.Editions = site; site.Following != nil {
+						s.files.Copy = site.Copy()
+					}
 				}
 				d.screen(s)
 				services[p] = s

@@ -34,6 +34,7 @@ func (d *Daemon) statusWith(health health) control.Status {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	d.describeReach(&status)
+	status.Untold = d.untold(claim.Address{})
 	return status
 }
 

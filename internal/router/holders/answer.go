@@ -2,9 +2,12 @@ package holders
 
 import (
 	"context"
+	"crypto/subtle"
 	"errors"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/access/relay"
@@ -18,28 +21,39 @@ const usedUp = "used"
 var errUsedUp = errors.New("another router has already used this invitation: ask for a new one")
 
 // Answer serves a visitor to Port who came with a holder's pass, and closes conn.
-func (s *Site) Answer(ctx context.Context, conn net.Conn, link claim.Link) {
+func Answer(ctx context.Context, router Router, conn net.Conn, link claim.Link) {
 	defer conn.Close()
 	for {
 		var q question
 		if conn.SetDeadline(time.Now().Add(time.Minute)) != nil || receive(conn, maxQuestion, &q) != nil {
 			return
 		}
+		sites := router.Sites(link.Block)
 		if q.Back {
-			raise(s.called)
+			for _, s := range sites {
+				s.Rejoined()
+			}
 			return
 		}
-		err := s.recognise(link, &q)
+		at := slices.IndexFunc(sites, func(s *Site) bool { return q.More == home.Port{} || s.More && s.Folder.Files == q.More })
+		if at < 0 {
+			return
+		}
+		s := sites[at]
+		err := s.recognise(ctx, link, &q)
 		if errors.Is(err, errUsedUp) {
 			_ = send(conn, answer{Refusal: usedUp}) // nothing follows either way
 		}
-		state := s.router.State()
-		b := state.BlockAt(s.block)
+		owner := s.owner()
+		b := owner.State.BlockAt(s.Block)
 		if err != nil || b == nil {
 			return
 		}
-		shared := state.Share(b)
-		if send(conn, s.answer(ctx, link, &q, &shared)) != nil {
+		var shared home.Shared
+		if !s.More {
+			shared = owner.Share(b)
+		}
+		if send(conn, s.answer(ctx, &q, &shared, b.HolderWith(link) == nil)) != nil {
 			return
 		}
 		if q.Files {
@@ -50,9 +64,16 @@ func (s *Site) Answer(ctx context.Context, conn net.Conn, link claim.Link) {
 }
 
 // recognise checks that a question comes from the router which first used its invitation.
-func (s *Site) recognise(link claim.Link, q *question) error {
+// One that this router does not know of must have the serving key, and the same first holder.
+func (s *Site) recognise(ctx context.Context, link claim.Link, q *question) error {
+	if b := s.State().BlockAt(s.Block); b != nil && b.Standing == home.Held && b.IsHoldersPass(link) {
+		if seal := s.stored().Seal; seal == (home.Key{}) || subtle.ConstantTimeCompare(q.Seal[:], seal[:]) != 1 || !q.proves(&b.Claim) {
+			return errors.New("it follows another router")
+		}
+		return nil
+	}
 	holderIn := func(state *home.State) (*home.Holder, error) {
-		b := state.BlockAt(s.block)
+		b := state.BlockAt(s.Block)
 		if b == nil || b.Standing != home.Held || b.HolderWith(link) == nil || !q.proves(&b.Claim) {
 			return nil, errors.New("no holder of the current claim")
 		}
@@ -62,10 +83,11 @@ func (s *Site) recognise(link claim.Link, q *question) error {
 		}
 		return h, nil
 	}
-	if h, err := holderIn(s.router.State()); err != nil || h.Joined() {
+	if h, err := holderIn(s.State()); err != nil || h.Joined() {
 		return err
 	}
-	return s.router.Update(func(state *home.State) error {
+	defer s.AwaitTold(ctx) // so that no copy of this disk takes the invitation for unused
+	return s.Update(func(state *home.State) error {
 		h, err := holderIn(state)
 		if err == nil {
 			h.Key = q.Key
@@ -74,21 +96,23 @@ func (s *Site) recognise(link claim.Link, q *question) error {
 	})
 }
 
-func (s *Site) answer(ctx context.Context, link claim.Link, q *question, shared *home.Shared) (a answer) {
-	if s.following != nil {
+func (s *Site) answer(ctx context.Context, q *question, shared *home.Shared, unlisted bool) (a answer) {
+	if a.Port = s.Folder.Files; s.Following != nil {
 		a.Key = s.key()
 	}
 	if q.Files || q.Key == a.Key {
 		return a // the asker only needs to know whom it has reached
 	}
+	e := s.present(ctx, shared, q.edition)
 	s.mu.Lock()
-	s.reports[home.Pass(link.Pass)] = report{q.edition, time.Now()}
+	maps.DeleteFunc(s.reports, func(_ home.Key, r report) bool { return time.Since(r.at) > silentAfter })
+	s.reports[q.Key] = report{q.edition, time.Now(), unlisted}
 	s.mu.Unlock()
-	if a.edition = s.present(ctx, shared, q.Heard); q.Digest != a.Digest && (a.fromFirst() || a.Heard > q.Heard) {
+	if a.edition = e.edition; !s.More && q.Digest != a.Digest && (a.fromFirst() || a.Heard > q.Heard) {
 		a.Shared = shared
 	}
 	if files := s.files(); files != nil && a.Tag == "" {
-		a.Lost = files.Check() != nil
+		a.Lost = e.SetBack != "" || files.Check() != nil
 	}
 	return a
 }
@@ -103,12 +127,4 @@ func (s *Site) serveFiles(conn net.Conn) {
 			http.Error(w, "No folder is published.", http.StatusServiceUnavailable)
 		}
 	}))
-}
-
-func (s *Site) files() Files {
-	state := s.router.State()
-	if b := state.BlockAt(s.block); b != nil {
-		return s.router.Files(s.block, state.OfferOf(b).Files)
-	}
-	return nil
 }

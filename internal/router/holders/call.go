@@ -12,30 +12,67 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
+// calls is how often a first holder calls followers that stay away. That outlasts the time that the mesh takes to mend.
+const calls = 8
+
+// lead calls a first holder's followers when it has returned, and each time that a part of the mesh has.
+func (s *Site) lead(ctx context.Context) {
+	s.mu.Lock()
+	if s.began.IsZero() {
+		s.began = time.Now()
+	}
+	s.mu.Unlock()
+	for ctx.Err() == nil {
+		s.call(ctx)
+		select {
+		case <-ctx.Done():
+		case <-s.called:
+		}
+	}
+}
+
+// missing returns the followers that have not asked since a time.
+func (s *Site) missing(b *home.Block, since time.Time) []home.Holder {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return !h.Joined() || s.reports[h.Key].at.After(since) })
+}
+
+// Leads reports whether a first holder may serve its folder. After a start it gives its followers
+// time to say that they have later files, and it leaves readers to one that does.
+func (s *Site) Leads(b *home.Block) bool {
+	asked := len(s.missing(b, time.Time{})) == 0
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e, unchanged := s.shown, s.unchanged
+	for _, r := range s.reports {
+		if e.SetBack != "" && r.Copied > e.Copied && time.Since(r.at) < 2*lookEvery {
+			return false
+		}
+	}
+	return asked || !unchanged || !s.began.IsZero() && time.Since(s.began) > 2*lookEvery
+}
+
 // call has followers that look for us only rarely by now do so at once.
 func (s *Site) call(ctx context.Context) {
 	var back bytes.Buffer
 	_ = send(&back, question{Back: true}) // a buffer cannot fail
 	began := time.Now()
-	for range leastLooks {
-		pause(ctx, lookEvery/2, nil) // heralds must have us first, and followers may come by themselves
-		b := s.router.State().BlockAt(s.block)
-		if b == nil || ctx.Err() != nil {
+	for i := range calls {
+		pause(ctx, time.Duration(i+1)*lookEvery/4, nil) // heralds must have us first, and followers may come by themselves
+		b := s.State().BlockAt(s.Block)
+		if b == nil || s.More || ctx.Err() != nil {
 			return
 		}
-		missing := slices.IndexFunc(b.Holders, func(h home.Holder) bool {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			return h.Joined() && s.reports[h.Pass].at.Before(began)
-		})
-		if missing < 0 {
+		missing := s.missing(b, began)
+		if len(missing) == 0 {
 			return
 		}
-		link := claim.Link{Block: s.block, Secret: b.Links.Main.Secret, Pass: claim.Pass(b.Holders[missing].Pass)}
+		link := claim.Link{Block: s.Block, Secret: b.Links.Main.Secret, Pass: claim.Pass(missing[0].Pass)}
 		var all sync.WaitGroup
 		for pick := range s.picks() {
 			all.Go(func() {
-				if conn, err := s.router.Visit(ctx, link, pick, back.Bytes()); err == nil {
+				if conn, err := s.Visit(ctx, link, pick, back.Bytes()); err == nil {
 					defer conn.Close()
 					defer context.AfterFunc(ctx, func() { conn.Close() })()
 					_, _ = io.CopyN(io.Discard, &peer{Conn: conn}, 1) // until it hangs up

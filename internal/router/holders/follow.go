@@ -3,6 +3,7 @@ package holders
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -26,23 +28,28 @@ const (
 	// A follower that returns looks this often and this long before it takes the others to be away.
 	leastLooks  = 3
 	leastSearch = 5 * time.Second
-	// A follower whose files have been behind for this long leaves readers to the holder that is ahead.
+	// A follower looks whether the first holder is still there once an answer is this much later than the last.
+	overdue = 1500 * time.Millisecond
+	// A follower that cannot show its files to be newer than this leaves readers to the holder that is ahead.
 	longestLag = 15 * time.Second
 )
 
 // progress is how a follower is doing.
 type progress struct {
-	ready bool // its copy is as good as any that readers could get
-	stage stage
-	err   error // what keeps it from being in step
+	asOf     time.Time // the copy has all that its source had then
+	standsIn bool      // no holder that is up has better files
+	stage    stage
+	err      error // what keeps it from being in step
 
-	source home.Key // whom it follows, as in answer
-	pick   byte
-	taken  bool // a digest has been taken since the start
-
-	offered   edition   // the last that the source has answered with
-	matchedAt time.Time // when the copy last had all that the source did
+	source  home.Key // whom it follows, as in answer
+	pick    byte
+	pass    claim.Pass
+	taken   bool // a digest has been taken since the start
+	touched bool // it has heard the first holder since it was last away
+	looks   int
 }
+
+func (p *progress) ready() bool { return p.standsIn || time.Since(p.asOf) < longestLag }
 
 type stage int
 
@@ -63,7 +70,7 @@ func (s *Site) note(change func(*progress)) {
 func (s *Site) Ready() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.progress.ready
+	return s.progress.ready()
 }
 
 // Lapse says that the router may have missed news. It serves its copy again once Run has looked for the others.
@@ -72,8 +79,8 @@ func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken
 // Run keeps a follower in step until ctx ends, and calls a first holder's followers.
 // It is to run afresh each time that the router has caught up with the mesh.
 func (s *Site) Run(ctx context.Context) {
-	if s.following == nil {
-		s.call(ctx)
+	if s.Following == nil {
+		s.lead(ctx)
 		return
 	}
 	s.wasWhole() // before the mirror makes its folder again
@@ -90,7 +97,7 @@ func (s *Site) Run(ctx context.Context) {
 			continue
 		}
 		whole := s.wasWhole()
-		s.noteUnlessOver(ctx, func(p *progress) { p.ready, p.stage, p.err, p.matchedAt = whole, alone, err, time.Time{} })
+		s.noteUnlessOver(ctx, func(p *progress) { p.standsIn, p.stage, p.err, p.asOf = whole, alone, err, time.Time{} })
 		if pause(ctx, min(max(time.Since(heardAt)/patience, lookEvery), longestPause), s.called) {
 			heardAt = time.Now()
 		}
@@ -101,7 +108,7 @@ func (s *Site) Run(ctx context.Context) {
 // Any other would tell readers that files do not exist.
 func (s *Site) wasWhole() bool {
 	if _, err := os.Stat(filepath.Join(s.copy.Folder, path.Dir(mirror.ChangedFolder))); err != nil {
-		s.keep(func(e *edition) { e.Copied, e.Tag = 0, "" })
+		s.keep(func(e *Stored) { e.Copied, e.Tag = 0, "" })
 	}
 	return s.stored().Copied > 0
 }
@@ -131,30 +138,31 @@ func pause(ctx context.Context, least time.Duration, signal <-chan struct{}) boo
 func (s *Site) search(ctx context.Context) (*peer, error) {
 	began := time.Now()
 	for looks := 1; ; looks++ {
-		p, err := s.look(ctx, rand.N[byte](255-home.MaxHolders))
+		p, answered, err := s.look(ctx)
+		s.mu.Lock()
+		settled := s.progress.standsIn || s.progress.stage == alone || s.progress.touched && answered
+		s.mu.Unlock()
 		sure := looks >= leastLooks && time.Since(began) >= leastSearch || time.Since(began) >= longestLag
-		if p != nil || err != nil || sure || s.settled() || ctx.Err() != nil {
+		if p != nil || err != nil || sure || settled || ctx.Err() != nil {
 			return p, err
 		}
 		pause(ctx, lookEvery/8, nil)
 	}
 }
 
-func (s *Site) settled() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.progress.ready || s.progress.stage == alone
-}
-
-// look asks all holders at once, and returns the first to answer that is ahead of us. Its only error is a refusal.
-func (s *Site) look(ctx context.Context, first byte) (ahead *peer, refusal error) {
+// look asks all holders at once, and returns the first to answer that is ahead of us. If there is none, it
+// reports whether every pick was answered, which shows that the mesh is not just slow. Its only error is a refusal.
+func (s *Site) look(ctx context.Context) (ahead *peer, answered bool, refusal error) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
+	var turn int
+	s.note(func(p *progress) { turn, p.looks = p.looks, p.looks+1 })
+	first, pass, picks, answers := rand.N[byte](254-home.MaxHolders), s.pass(turn), s.picks(), byte(0)
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	for next := range s.picks() {
+	for next := range picks {
 		all.Go(func() {
-			p, err := s.reach(ctx, first+next, false)
+			p, err := s.reach(ctx, first+next, pass, false)
 			useful := err == nil && s.ahead(ctx, &p.answer)
 			mu.Lock()
 			defer mu.Unlock()
@@ -165,78 +173,131 @@ func (s *Site) look(ctx context.Context, first byte) (ahead *peer, refusal error
 				ahead = p
 				found()
 			case err == nil:
+				answers++
 				p.Close()
 			}
 		})
 	}
 	all.Wait()
-	return ahead, refusal
+	return ahead, answers == picks, refusal
 }
 
 // ahead reports whether there is anything to get from a holder.
 func (s *Site) ahead(ctx context.Context, a *answer) bool {
-	return a.fromFirst() || a.Shared != nil || s.lacksFiles(ctx, a)
+	return a.fromFirst() && (!s.More || s.sameFolder(a)) || a.Shared != nil || s.lacksFiles(ctx, a)
 }
 
-// lacksFiles reports whether another follower has files that are newer than ours, or that ours have lost.
+// lacksFiles reports whether another follower has files that are newer than ours, or that ours have lost, and none that is older.
 func (s *Site) lacksFiles(ctx context.Context, a *answer) bool {
 	ours := s.stored()
-	return a.Tag != "" && (a.Copied > ours.Copied || a.Copied >= max(ours.Heard, ours.Copied) && !slices.Contains([]string{a.Tag, ours.Tag}, s.tag(ctx, s.offer())))
-}
-
-func (s *Site) offer() home.Offer {
-	if f := s.router.State().Following(s.block); f != nil {
-		return f.Offer
-	}
-	return home.Offer{}
+	return s.hasFiles() && s.sameFolder(a) && a.Tag != "" && a.Copied >= s.latest(ours) &&
+		(a.Copied > ours.Copied || !slices.Contains([]string{a.Tag, ours.Tag}, s.tag(ctx)))
 }
 
 // follow stays with the first holder until that falls silent, and with another until it has nothing more.
 // It returns only errors that are this router's to mend.
 func (s *Site) follow(ctx context.Context, p *peer) error {
 	defer p.Close()
-	s.note(func(now *progress) { now.source, now.pick, now.offered = p.Key, p.pick, p.edition })
+	s.note(func(now *progress) { now.source, now.pick, now.pass, now.looks = p.Key, p.pick, p.pass, 0 })
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for started := false; ; {
+	for started, tag := false, p.Tag; ; tag = p.Tag {
 		if err := s.take(&p.answer); err != nil {
 			return err
 		}
-		files := s.offer().Files != home.Port{}
-		done := !p.fromFirst() && (!files || !s.lacksFiles(ctx, &p.answer))
+		done := !p.fromFirst() && !s.lacksFiles(ctx, &p.answer)
 		// The mirror ends with this function, and one that has just caught up must count.
 		if !done || started {
-			s.judge(ctx, &p.answer, files)
+			s.judge(ctx, p)
 		}
-		if done || started && !files {
+		if done || ctx.Err() != nil {
 			return nil
 		}
-		if files && !started {
+		if s.hasFiles() && !started {
 			started = true
-			copying.Go(func() { s.copy.Follow(ctx, s.passed) })
+			copying.Go(func() { s.copyFiles(ctx) })
 		}
-		if pause(ctx, askEvery, s.news); s.ask(ctx, p, false) != nil || p.listen(ctx) != nil {
+		wait := askEvery
+		if !s.Ready() { // readers would have nobody if the other holder failed now
+			wait /= 2
+		}
+		if pause(ctx, wait, s.news); !s.askAgain(ctx, p) {
 			return nil
+		} else if p.Tag != tag {
+			s.copy.Nudge()
 		}
 	}
 }
 
+func (s *Site) copyFiles(ctx context.Context) {
+	if s.More && s.makeRoom() != nil {
+		return
+	}
+	s.copy.Follow(ctx, func(result mirror.Result, err error) { s.passed(ctx, result, err) })
+}
+
+// makeRoom makes the place of a further folder's copy, but not the folder that the member has named: its disk may not be mounted.
+func (s *Site) makeRoom() error {
+	err := os.Mkdir(filepath.Dir(s.copy.Folder), 0o700)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	s.note(func(p *progress) { p.err = err })
+	return err
+}
+
+// askAgain reports whether the holder has answered. If that is overdue, and all picks lead to others
+// meanwhile, the follower stands in at once. It still waits for the answer, which would end that.
+func (s *Site) askAgain(ctx context.Context, p *peer) bool {
+	first, limit := p.fromFirst(), overdue+p.took
+	if p.asked = time.Now(); s.ask(ctx, p, false) != nil {
+		return false
+	}
+	waiting, stop := context.WithCancel(ctx)
+	var doubting sync.WaitGroup
+	defer doubting.Wait()
+	defer stop()
+	doubting.Go(func() {
+		for wait := limit; first; wait = overdue {
+			received := s.copy.Progress().Received
+			select {
+			case <-waiting.Done():
+				return
+			case <-time.After(wait):
+			}
+			other, answered, _ := s.look(waiting)
+			if other != nil {
+				if other.Close(); !other.fromFirst() {
+					stop() // there is more to be had from that one
+				}
+			} else if whole := s.wasWhole(); answered && s.copy.Progress().Received == received {
+				s.noteUnlessOver(waiting, func(p *progress) { p.standsIn = whole })
+				return
+			}
+		}
+	})
+	return p.listen(waiting) == nil
+}
+
 // take stores the links of an answer.
 func (s *Site) take(a *answer) error {
-	if a.Shared != nil {
-		if err := s.router.Update(func(state *home.State) error {
-			return home.Owner{Network: s.network, State: state}.Take(s.block, *a.Shared)
+	if a.Shared != nil && !s.More {
+		if err := s.Update(func(state *home.State) error {
+			return home.Owner{Network: s.Network, State: state}.Take(s.Block, *a.Shared)
 		}); err != nil {
 			return err
 		}
 		s.note(func(p *progress) { p.taken = true })
 		raise(s.news)
 	}
-	s.keep(func(e *edition) {
-		if a.Shared != nil || a.Digest == e.Digest && a.Heard > e.Heard {
+	s.keep(func(e *Stored) {
+		if a.Shared != nil || s.More || a.Digest == e.Digest && a.Heard > e.Heard {
 			e.Heard, e.Digest = a.Heard, a.Digest
+		}
+		if s.sameFolder(a) && (a.fromFirst() || e.Seal == home.Key{}) {
+			e.Seal = a.Seal
 		}
 	})
 	return nil
@@ -249,40 +310,44 @@ func raise(signal chan struct{}) {
 	}
 }
 
-// passed takes the mirror's report. The mirror asks for lists by itself, so it may have files that no answer has
-// numbered yet. Other followers must be able to get those, even if the source never answers again.
-func (s *Site) passed(result mirror.Result, err error) {
-	var offered edition
-	s.note(func(p *progress) {
-		if offered, p.err = p.offered, err; err == nil {
-			p.matchedAt = time.Now()
+// passed takes the mirror's report, also of a pass that was cut short. Other
+// followers must be able to get what it has copied, even if the source never answers again.
+func (s *Site) passed(ctx context.Context, result mirror.Result, err error) {
+	s.noteUnlessOver(ctx, func(p *progress) {
+		if result.AsOf.After(p.asOf) {
+			p.asOf = result.AsOf
+		}
+		if p.err = err; errors.Is(err, mirror.ErrChanging) || errors.Is(err, mirror.ErrOlder) {
+			p.err = nil
 		}
 	})
-	if err != nil || result.Tag == s.stored().Tag && result.Fetched+result.Removed == 0 {
+	before := s.stored()
+	if result.Tag == "" || result.Exact && result.Tag == before.Tag && result.Fetched+result.Removed == 0 {
 		return
 	}
 	s.tags.last.Store(nil)
-	s.keep(func(e *edition) {
-		if result.Tag == offered.Tag {
-			e.Copied = offered.Copied
-		} else if result.Tag != e.Tag {
-			e.Copied |= 1
-		}
-		e.Tag = result.Tag
-	})
-	raise(s.news)
+	tag := result.Tag
+	if files := s.files(); !result.Intact || files == nil {
+		tag = ""
+	} else if !result.Exact {
+		tag, _ = files.Tag() // which is empty if it fails
+	}
+	had, _ := unseal(before.Seal, result.Edition)
+	if s.keep(func(e *Stored) { e.Copied, e.Tag = max(e.Copied, had.oldest), tag }) != before {
+		raise(s.news)
+	}
 }
 
 // judge compares the copy with the files of a holder that has just answered.
-func (s *Site) judge(ctx context.Context, a *answer, files bool) {
-	same, whole := !files || a.Tag != "" && a.Tag == s.tag(ctx, s.offer()), s.wasWhole()
+func (s *Site) judge(ctx context.Context, a *peer) {
+	same, whole := !s.hasFiles() || a.Tag != "" && a.Tag == s.tag(ctx), s.wasWhole()
 	s.noteUnlessOver(ctx, func(p *progress) {
-		if p.offered, p.stage = a.edition, behind; same {
-			p.stage, p.matchedAt = inStep, time.Now()
+		if p.stage = behind; same {
+			p.stage, p.asOf = inStep, a.asked
 		}
-		p.ready = time.Since(p.matchedAt) < longestLag || a.Lost && whole
+		p.standsIn, p.touched = a.Lost && whole, p.touched || a.fromFirst()
 	})
-	if same && files {
-		s.keep(func(e *edition) { e.Copied, e.Tag = a.Copied, a.Tag })
+	if same && s.hasFiles() {
+		s.keep(func(e *Stored) { e.Copied, e.Tag = max(e.Copied, a.Copied), a.Tag })
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -47,6 +48,8 @@ type holder struct {
 	alive  context.Context
 	// onlyFiles has it serve its folder, and answer no other question.
 	onlyFiles atomic.Bool
+	noFiles   atomic.Bool
+	silent    atomic.Bool // its connections hang, and heralds pass its visitors on
 	visits    atomic.Int64
 	// The mesh's lock guards these.
 	state  *home.State
@@ -78,7 +81,11 @@ func (h *holder) Claim(context.Context, claim.Address) (claim.Claim, error) { re
 
 func (h *holder) Files(claim.Address, home.Port) Files { return h.files }
 
-func (h *holder) Keep(_ claim.Address, stored Stored) {
+func (h *holder) Sites(claim.Address) []*Site { return []*Site{h.Site} }
+
+func (h *holder) AwaitTold(context.Context) {}
+
+func (h *holder) store(stored Stored) {
 	h.m.mu.Lock()
 	defer h.m.mu.Unlock()
 	h.stored = stored
@@ -91,7 +98,7 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question [
 	at := int(pick) % len(h.m.up)
 	ring := slices.Concat(h.m.up[at:], h.m.up[:at])
 	at = slices.IndexFunc(ring, func(other *holder) bool {
-		return len(other.state.Blocks) > 0 && other.state.Blocks[0].HolderWith(link) != nil
+		return (other == h || !other.silent.Load() && !h.silent.Load()) && len(other.state.Blocks) > 0 && other.state.Blocks[0].AdmitsHolder(link)
 	})
 	if at < 0 {
 		return nil, errors.New("no holder answers")
@@ -104,11 +111,16 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question [
 	}
 	ours, theirs := net.Pipe()
 	context.AfterFunc(other.alive, func() { theirs.Close() })
-	go other.Answer(other.alive, opened{theirs, io.MultiReader(bytes.NewReader(question), theirs), other.alive.Done(), func() bool {
-		return other.onlyFiles.Load() && !bytes.Contains(question, []byte(`"files"`))
+	go Answer(other.alive, other, opened{theirs, io.MultiReader(bytes.NewReader(question), theirs), other.alive.Done(), func() bool {
+		if bytes.Contains(question, []byte(`"files"`)) {
+			return other.silent.Load() || other.noFiles.Load()
+		}
+		return other.silent.Load() || other.onlyFiles.Load()
 	}}, link)
 	return ours, nil
 }
+
+func (h *holder) fallSilent() { h.silent.Store(true) }
 
 // opened is a connection whose first bytes came with its hello.
 type opened struct {
@@ -133,8 +145,14 @@ func (c opened) Read(p []byte) (int, error) {
 func (h *holder) start() *holder {
 	ctx, cancel := context.WithCancel(h.m.Context())
 	following := h.state.Following(h.m.block)
-	h.Site, h.alive = New(h, network, h.m.block, following, h.stored), ctx
-	h.files = &folder.Handler{Path: h.folder, Stop: ctx.Done()}
+	config := Config{Router: h, Network: network, Block: h.m.block, Folder: home.Folder{Files: home.Port{Port: 80}}, Following: following, Keep: h.store}
+	if following == nil {
+		config.Seal = home.Key{1}
+	} else if following.Pending { // a router makes its site anew when it hears of the folder
+		config.Following = &home.Following{Link: following.Link, Pass: following.Pass, Key: following.Key, Folder: following.Folder, Offer: home.Offer{Folder: config.Folder}}
+	}
+	h.Site, h.alive = New(config, h.stored), ctx
+	h.files = &folder.Handler{Path: h.folder, Stop: ctx.Done(), Editions: h.Site, Listed: true}
 	h.m.mu.Lock()
 	h.m.up = append(h.m.up, h)
 	h.m.mu.Unlock()
@@ -188,7 +206,7 @@ func (h *holder) serves(want string) {
 	time.Sleep(15 * time.Second)
 	synctest.Wait()
 	if got, err := os.ReadFile(filepath.Join(h.folder, "a.txt")); string(got) != want || !h.Ready() {
-		h.m.Fatalf("it has %q, %v, and is %+v; want %q", got, err, h.Following(), want)
+		h.m.Fatalf("it has %q, %v, and is %+v; want %q", got, err, h.describe(), want)
 	}
 }
 
@@ -310,22 +328,22 @@ func TestOnlyTheRouterThatJoinedGetsTheServingKey(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
-		invitation := second.following.Invitation()
+		invitation := second.Following.Invitation()
 		ask := func(link claim.Link, secret home.Key, signed claim.Claim) *home.Shared {
 			ours, theirs := net.Pipe()
 			defer ours.Close()
-			go first.Answer(t.Context(), theirs, link)
+			go Answer(t.Context(), first, theirs, link)
 			var q question
 			var a answer
 			q.Key, q.Proof = prove(secret, &signed)
 			_ = errors.Join(send(ours, q), receive(ours, maxAnswer, &a)) // a failure leaves nothing shared
 			return a.Shared
 		}
-		if ask(invitation, second.following.Key, first.m.claim) == nil {
+		if ask(invitation, second.Following.Key, first.m.claim) == nil {
 			t.Fatal("the follower itself gets nothing")
 		}
-		if ask(invitation, home.Key{1}, first.m.claim) != nil || ask(invitation, second.following.Key, claim.Claim{1}) != nil ||
-			ask(first.State().Blocks[0].Link(), second.following.Key, first.m.claim) != nil {
+		if ask(invitation, home.Key{1}, first.m.claim) != nil || ask(invitation, second.Following.Key, claim.Claim{1}) != nil ||
+			ask(first.State().Blocks[0].Link(), second.Following.Key, first.m.claim) != nil {
 			t.Error("a used invitation, a proof for another claim or the main link gets the key")
 		}
 	})
@@ -345,6 +363,129 @@ func FuzzReceive(f *testing.F) {
 		var a answer
 		if receive(bytes.NewReader(text), maxAnswer, &a) == nil {
 			must(0, send(new(bytes.Buffer), a))
+		}
+	})
+}
+
+// mirror copies the site from one holder, as a reader's command does.
+func (h *holder) mirror(folder string) (mirror.Result, error) {
+	m := &mirror.Mirror{Folder: folder, Site: "essays", Delete: true, Dial: func(context.Context) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go h.files.Serve(theirs)
+		return ours, nil
+	}}
+	return m.Sync(h.m.Context())
+}
+
+func (h *holder) mirrorGets(folder, want string, ahead bool) {
+	h.m.Helper()
+	result, err := h.mirror(folder)
+	if got, _ := os.ReadFile(filepath.Join(folder, "a.txt")); err != nil || string(got) != want || result.Ahead != ahead {
+		h.m.Fatalf("the mirror has %q, %+v, %v; want %q", got, result, err, want)
+	}
+}
+
+func TestAFollowerThatIsBehindSetsNoMirrorBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		copied, added := t.TempDir(), "b.txt"
+		first.put("later")
+		must(0, os.WriteFile(filepath.Join(first.folder, added), nil, 0o600))
+		second.serves("later")
+		second.mirrorGets(copied, "later", false)
+		first.stop()
+		second.stop()
+		third.start().serves("one")
+		third.mirrorGets(copied, "later", true)
+		must(os.Stat(filepath.Join(copied, added)))
+
+		// What the copy lacks is not made up of older files either.
+		must(0, os.Remove(filepath.Join(copied, "a.txt")))
+		if _, err := third.mirror(copied); !errors.Is(err, mirror.ErrOlder) {
+			t.Errorf("got %v", err)
+		}
+		first.put("one") // the member's own way back is a later edition
+		must(0, os.Remove(filepath.Join(first.folder, added)))
+		first.start().mirrorGets(copied, "one", false)
+	})
+}
+
+func TestAFirstHolderOnAnOldDiskSetsNobodyBack(t *testing.T) {
+	for _, before := range []string{"the invitation", "the change"} {
+		synctest.Test(t, func(t *testing.T) {
+			first, copied := newFirst(t), t.TempDir()
+			first.mirrorGets(copied, "one", false)
+			state, stored := first.state, first.stored
+			second := first.invite()
+			if second.serves("one"); before == "the change" {
+				state, stored = first.state, first.stored
+			}
+			first.put("later")
+			second.serves("later")
+			first.mirrorGets(copied, "later", false)
+			first.stop()
+			first.state, first.stored = state, stored
+			first.put("one")
+			first.start()
+			leads := func() bool { return first.Leads(&first.State().Blocks[0]) }
+			for range 100 {
+				if time.Sleep(200 * time.Millisecond); before == "the change" && leads() {
+					t.Fatal("it serves its old files")
+				}
+			}
+			second.serves("later")
+			if first.mirrorGets(copied, "later", true); leads() || !first.SetBack(t.Context()) {
+				t.Error("it has not noticed")
+			}
+			first.put("written anew")
+			second.serves("written anew")
+			if first.mirrorGets(copied, "written anew", false); !leads() {
+				t.Error("it does not serve")
+			}
+		})
+	}
+}
+
+func TestAFollowerThatIsBehindSoonStepsIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.noFiles.Store(true)
+		first.put("later")
+		if time.Sleep(longestLag); second.Ready() {
+			t.Fatal("it serves files that are too old")
+		}
+		first.fallSilent()
+		if time.Sleep(6 * time.Second); !second.Ready() {
+			t.Error("it leaves readers to a holder that is gone")
+		}
+	})
+}
+
+func TestFollowingResumesWhenASplitHeals(t *testing.T) {
+	for _, smallerSide := range []string{"first", "second"} {
+		synctest.Test(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			first.fallSilent()
+			time.Sleep(3 * time.Hour)
+			first.put("later")
+			first.silent.Store(false)
+			map[string]*holder{"first": first, "second": second}[smallerSide].Rejoined()
+			second.serves("later")
+		})
+	}
+}
+
+func FuzzUnseal(f *testing.F) {
+	genuine := span{2, 4, "tag"}
+	f.Add(genuine.seal(home.Key{1}))
+	f.Add(genuine.seal(home.Key{2}))
+	f.Fuzz(func(t *testing.T, text string) {
+		if got, ok := unseal(home.Key{1}, text); ok && got != genuine {
+			t.Errorf("%q gives %v", text, got)
 		}
 	})
 }

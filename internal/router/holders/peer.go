@@ -18,7 +18,10 @@ const answerWait = 10 * time.Second
 // A peer is a connection to another holder, with its last answer.
 type peer struct {
 	net.Conn
-	pick byte
+	pick  byte
+	pass  claim.Pass
+	asked time.Time     // of the last question
+	took  time.Duration // over the last answer
 	answer
 }
 
@@ -30,19 +33,21 @@ func (p *peer) Read(b []byte) (int, error) {
 	return p.Conn.Read(b)
 }
 
-func (s *Site) key() home.Key { return home.Key(claim.NewSigner(s.following.Key).Public()) }
+func (s *Site) key() home.Key { return home.Key(claim.NewSigner(s.Following.Key).Public()) }
 
 // reach asks whichever holder a pick leads to. That may be this router itself.
-func (s *Site) reach(ctx context.Context, pick byte, files bool) (*peer, error) {
+func (s *Site) reach(ctx context.Context, pick byte, pass claim.Pass, files bool) (*peer, error) {
 	var question bytes.Buffer
+	link, asked := s.Following.Invitation(), time.Now()
+	link.Pass = pass
 	if err := s.ask(ctx, &question, files); err != nil {
 		return nil, err
 	}
-	conn, err := s.router.Visit(ctx, s.following.Invitation(), pick, question.Bytes())
+	conn, err := s.Visit(ctx, link, pick, question.Bytes())
 	if err != nil {
 		return nil, err
 	}
-	p := &peer{Conn: conn, pick: pick}
+	p := &peer{Conn: conn, pick: pick, pass: pass, asked: asked}
 	if err := p.listen(ctx); err != nil {
 		conn.Close()
 		return nil, err
@@ -51,13 +56,16 @@ func (s *Site) reach(ctx context.Context, pick byte, files bool) (*peer, error) 
 }
 
 func (s *Site) ask(ctx context.Context, w io.Writer, files bool) error {
-	current, err := s.router.Claim(ctx, s.block)
+	current, err := s.Claim(ctx, s.Block)
 	if err != nil {
 		return err
 	}
 	q := question{Files: files}
-	if q.Key, q.Proof = prove(s.following.Key, &current); !files {
+	if q.Key, q.Proof = prove(s.Following.Key, &current); !files {
 		q.edition = s.have(ctx)
+	}
+	if q.Seal = s.stored().Seal; s.More {
+		q.More = s.Folder.Files
 	}
 	return send(w, q)
 }
@@ -71,21 +79,22 @@ func (p *peer) listen(ctx context.Context) error {
 	} else if p.Refusal != "" {
 		return errUsedUp
 	}
+	p.took = time.Since(p.asked)
 	return p.SetReadDeadline(time.Time{})
 }
 
 // have returns the edition that a follower asks from. Without the current claim, that is none.
 func (s *Site) have(ctx context.Context) edition {
-	state := s.router.State()
-	b, f := state.BlockAt(s.block), state.Following(s.block)
+	state := s.State()
+	b, f := state.BlockAt(s.Block), state.Following(s.Block)
 	if b == nil || b.Standing != home.Held || f == nil || f.Pending {
 		return edition{}
 	}
-	e := s.stored()
-	e.Tag = s.tag(ctx, f.Offer)
+	e := s.stored().edition
+	e.Tag = s.tag(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.progress.taken {
+	if !s.progress.taken && !s.More {
 		e.Digest = home.Key{} // the state may have been changed while the router was off
 	}
 	return e
@@ -93,22 +102,41 @@ func (s *Site) have(ctx context.Context) edition {
 
 // picks is how many it takes to reach the first holder and every follower.
 func (s *Site) picks() byte {
-	if b := s.router.State().BlockAt(s.block); b != nil {
-		return byte(len(b.Holders) + 1)
+	b := s.State().BlockAt(s.Block)
+	if b == nil {
+		return 2
+	} else if s.Following != nil && b.HolderWith(s.Following.Invitation()) == nil {
+		return byte(len(b.Holders) + 2)
 	}
-	return 2
+	return byte(len(b.Holders) + 1)
+}
+
+// pass returns the one to look with. A first holder whose disk was put back may know nothing of the invitation,
+// and holders of release 0.3.0 know no other pass. So a follower that cannot tell takes turns.
+func (s *Site) pass(turn int) claim.Pass {
+	invitation := s.Following.Invitation()
+	b := s.State().BlockAt(s.Block)
+	if b != nil && b.Standing == home.Held && s.stored().Seal != (home.Key{}) && (turn%2 == 1 || b.HolderWith(invitation) == nil) {
+		return b.HoldersPass()
+	}
+	return invitation.Pass
+}
+
+// sameFolder reports whether an answer is about this site's files. Release 0.3.0 names no port, and means the lowest.
+func (s *Site) sameFolder(a *answer) bool {
+	return a.Port == s.Folder.Files || a.Port == home.Port{} && !s.More
 }
 
 // dialFiles connects the mirror to the holder that is being followed. Its pick changes as others come and go.
 func (s *Site) dialFiles(ctx context.Context) (net.Conn, error) {
 	s.mu.Lock()
-	pick, key := s.progress.pick, s.progress.source
+	pick, pass, key := s.progress.pick, s.progress.pass, s.progress.source
 	s.mu.Unlock()
 	for next := range s.picks() + 1 {
-		p, err := s.reach(ctx, pick+next, true)
+		p, err := s.reach(ctx, pick+next, pass, true)
 		if err != nil {
 			return nil, err
-		} else if p.Key == key {
+		} else if p.Key == key && s.sameFolder(&p.answer) {
 			return p.Conn, nil
 		}
 		p.Close()

@@ -2,10 +2,12 @@
 //
 // Followers visit the other holders as a reader would, so none learns where another is. They ask
 // for the block's links, and mirror its folder. The first holder takes nothing from them, so no
-// follower can change its files. docs/protocol/holders.md has the messages.
+// follower can change its files. It numbers its files, so that no follower or mirror goes back to older ones.
+// docs/protocol/holders.md has the messages.
 package holders
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -29,8 +31,10 @@ type Router interface {
 	Visit(ctx context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error)
 	// Files returns the folder that is published on a port, or nil.
 	Files(claim.Address, home.Port) Files
-	// Keep stores what a Site is to start from next time, and reports a failure itself.
-	Keep(claim.Address, Stored)
+	// Sites returns those of a block, the one for its links first.
+	Sites(claim.Address) []*Site
+	// AwaitTold waits a while for the mesh to save the notices of the router's grants.
+	AwaitTold(context.Context)
 }
 
 // Files is a published folder.
@@ -40,42 +44,63 @@ type Files interface {
 	ServeHolder(http.ResponseWriter, *http.Request)
 }
 
-// Stored is the last edition that a holder counted or took.
-type Stored edition
+// Config says what a Site is.
+type Config struct {
+	Router
+	Network claim.Network
+	Block   claim.Address
+	// Folder is the one that it numbers or copies, if any.
+	Folder home.Folder
+	// More is set for each folder but the lowest, whose Site also keeps the links in step.
+	More bool
+	// Following is nil on a first holder, and only that has a Seal.
+	Following *home.Following
+	Seal      home.Key
+	// Keep stores what the Site is to start from next time, and reports a failure itself.
+	Keep func(Stored)
+}
 
-// A Site is one block that has several holders, as one of them sees it.
+// A Site is one folder of a block, as one of its holders sees it.
 type Site struct {
-	router  Router
-	network claim.Network
-	block   claim.Address
-	// Only a follower has these.
-	following *home.Following
-	copy      *mirror.Mirror
-	news      chan struct{} // the other holder should hear at once how far we are
-	called    chan struct{} // the first holder is back
+	Config
+	copy   *mirror.Mirror // only a follower has one
+	news   chan struct{}  // the other holder should hear at once how far we are
+	called chan struct{}  // holders that were out of reach may be back
 
 	tags tags
 
-	keeping sync.Mutex // guards kept, and its way to the disk
-	kept    edition
+	keeping     sync.Mutex // guards these two, and the way to the disk
+	kept        Stored
+	startedWith string // the tag of a first holder's files, until they change
 
 	mu       sync.Mutex // guards the rest
-	reports  map[home.Pass]report
+	reports  map[home.Key]report
 	progress progress
+	// These are for Leads, which must not wait for the disk.
+	began     time.Time // when a first holder first ran
+	shown     Stored
+	unchanged bool
 }
 
 // report is what a follower last said of itself.
 type report struct {
 	edition
-	at time.Time
+	at       time.Time
+	unlisted bool // it came without its invitation
 }
 
-// New returns the site of a follower, or with a nil following of a first holder.
-func New(router Router, network claim.Network, block claim.Address, following *home.Following, stored Stored) *Site {
-	s := &Site{router: router, network: network, block: block, following: following, kept: edition(stored), reports: map[home.Pass]report{}}
-	if following != nil {
-		s.news, s.called = make(chan struct{}, 1), make(chan struct{}, 1)
-		s.copy = &mirror.Mirror{Folder: string(following.Folder), Site: block.Host(), Dial: s.dialFiles, Delete: true}
+// New returns a site that starts from what an earlier one has kept.
+func New(config Config, stored Stored) *Site {
+	if stored.Ending != config.Folder.Ending && stored.Ending != (home.Link{}) { // those were another folder's files
+		stored.Copied, stored.Tag, stored.SetBack = 0, "", ""
+	}
+	stored.Ending = config.Folder.Ending
+	s := &Site{Config: config, kept: stored, reports: map[home.Key]report{}, news: make(chan struct{}, 1), called: make(chan struct{}, 1)}
+	if f := config.Following; f != nil {
+		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Delete: true}
+	} else {
+		s.kept.Seal, s.startedWith = config.Seal, cmp.Or(stored.SetBack, stored.Tag)
+		s.shown, s.unchanged = s.kept, s.startedWith != ""
 	}
 	return s
 }
@@ -83,39 +108,41 @@ func New(router Router, network claim.Network, block claim.Address, following *h
 // Copy returns a follower's mirror.
 func (s *Site) Copy() *mirror.Mirror { return s.copy }
 
-// keep changes the stored edition, and returns it.
-func (s *Site) keep(change func(*edition)) edition {
-	s.keeping.Lock()
-	defer s.keeping.Unlock()
-	before := s.kept
-	if change(&s.kept); s.kept != before {
-		s.router.Keep(s.block, Stored(s.kept))
-	}
-	return s.kept
-}
+// Rejoined says that a part of the mesh has come within reach again. Other holders may be there.
+func (s *Site) Rejoined() { raise(s.called) }
 
-func (s *Site) stored() edition { return s.keep(func(*edition) {}) }
+func (s *Site) hasFiles() bool { return s.Folder.Files != home.Port{} }
+
+func (s *Site) files() Files { return s.Files(s.Block, s.Folder.Files) }
+
+func (s *Site) owner() home.Owner { return home.Owner{Network: s.Network, State: s.State()} }
 
 // present returns the edition that this holder can pass on. A first holder numbers it
-// above the last, and above heard, which outlasts a disk that was put back.
-func (s *Site) present(ctx context.Context, shared *home.Shared, heard uint64) edition {
-	tag := s.tag(ctx, shared.Offer)
-	if s.following != nil {
+// above the last, and above what the asker has, which outlasts a disk that was put back.
+func (s *Site) present(ctx context.Context, shared *home.Shared, theirs edition) Stored {
+	tag := s.tag(ctx)
+	if s.Following != nil {
 		e := s.stored()
 		if tag != e.Tag {
-			e.Tag = "" // the copy is incomplete, or has been changed
+			e.Tag = ""
 		}
 		return e
 	}
 	text, _ := json.Marshal(shared) // it has no value that could fail
 	digest := home.Key(sha256.Sum256(text))
-	e := s.keep(func(e *edition) {
-		const last = 1 << 62 // so that no follower can make the count wrap
-		if heard = min(heard, last); digest != e.Digest || tag != "" && tag != e.Tag || heard > e.Heard {
-			number := max(e.Heard, heard) | 1 + 1
-			*e = edition{number, digest, number, tag}
+	e := s.keep(func(e *Stored) {
+		if theirs.Seal == s.Seal {
+			s.hear(e, theirs.Copied, theirs.Tag)
+		} else if min(theirs.Copied, lastNumber) > e.Copied && e.SetBack == "" { // it may be another router's count
+			e.Copied = e.count(theirs.Copied)
+		}
+		if digest != e.Digest || min(theirs.Heard, lastNumber) > e.Heard {
+			e.count(theirs.Heard)
+			e.Digest = digest
 		}
 	})
-	e.Tag = tag
+	if tag == "" || e.SetBack != "" {
+		e.Tag = ""
+	}
 	return e
 }

@@ -1,8 +1,13 @@
 package holders
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"path"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -12,25 +17,55 @@ import (
 // silentAfter is how long a follower may go without asking before it counts as away.
 const silentAfter = 2*askEvery + answerWait
 
-// Followers returns how each of a first holder's followers is doing.
-func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
-	state := s.router.State()
-	b := state.BlockAt(s.block)
-	if b == nil || s.following != nil {
+// unknownHolder stands for the name of a follower that joined after the first holder's disk was copied.
+const unknownHolder = "(unknown)"
+
+// Followers returns how each of a first holder's followers is doing. It is in step if it is so in all the block's sites.
+func Followers(ctx context.Context, sites []*Site) (followers []control.Holder) {
+	for _, s := range sites {
+		for i, h := range s.followers(ctx) {
+			if !s.More {
+				followers = append(followers, h)
+			} else if i < len(followers) && followers[i].InStep && !h.InStep {
+				followers[i].Step, followers[i].InStep = control.Behind, false
+			}
+		}
+	}
+	return followers
+}
+
+func (s *Site) followers(ctx context.Context) (followers []control.Holder) {
+	owner := s.owner()
+	b := owner.State.BlockAt(s.Block)
+	if b == nil || s.Following != nil {
 		return nil
 	}
-	shared := state.Share(b)
-	ours := s.present(ctx, &shared, 0)
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, h := range b.Holders {
+	reports := maps.Clone(s.reports)
+	s.mu.Unlock()
+	maps.DeleteFunc(reports, func(_ home.Key, r report) bool { return time.Since(r.at) > silentAfter })
+	holders := slices.Clone(b.Holders)
+	for key := range reports {
+		if !slices.ContainsFunc(holders, func(h home.Holder) bool { return h.Key == key }) && reports[key].unlisted {
+			holders = append(holders, home.Holder{Name: unknownHolder, Key: key})
+		}
+	}
+	if len(holders) == 0 {
+		return nil
+	}
+	var shared home.Shared
+	if !s.More {
+		shared = owner.Share(b)
+	}
+	ours := s.present(ctx, &shared, edition{})
+	for _, h := range holders {
 		step := control.Behind
-		switch r, heard := s.reports[h.Pass]; {
+		switch r, heard := reports[h.Key]; {
 		case !h.Joined():
 			step = control.Invited
-		case !heard || time.Since(r.at) > silentAfter:
+		case !heard:
 			step = control.Away
-		case r.Digest == ours.Digest && (shared.Offer.Files == home.Port{} || r.Tag != "" && r.Tag == ours.Tag):
+		case r.Digest == ours.Digest && (!s.hasFiles() || r.Tag != "" && r.Tag == ours.Tag):
 			step = control.InStep
 		}
 		followers = append(followers, control.Holder{Name: h.Name, Step: step, InStep: step == control.InStep})
@@ -38,17 +73,39 @@ func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
 	return followers
 }
 
-// Following returns how a follower is doing, or nil on a first holder.
-func (s *Site) Following() *control.Following {
-	if s.following == nil {
-		return nil
+// SetBack reports whether a first holder's files are older than those that a follower or a mirror has had.
+func (s *Site) SetBack(ctx context.Context) bool {
+	if s.stored().SetBack != "" {
+		s.tag(ctx) // a change ends it
 	}
+	return s.stored().SetBack != ""
+}
+
+// Progress returns how a follower is doing with a block: as in the site that has come least far.
+func Progress(sites []*Site) control.Following {
+	f := sites[0].describe()
+	for _, s := range sites[1:] {
+		more := s.describe()
+		if f.InStep && !more.InStep {
+			f.Step, f.InStep = control.Behind, false
+		}
+		f.Serving, f.Problem = f.Serving && more.Serving, cmp.Or(f.Problem, more.Problem)
+		f.BytesLeft, f.Pending = f.BytesLeft+more.BytesLeft, f.Pending+more.Pending
+		within, _ := filepath.Rel(f.Folder, more.Folder) // both are absolute
+		for _, name := range more.SetAside {
+			f.SetAside = append(f.SetAside, path.Join(filepath.ToSlash(within), name))
+		}
+	}
+	return f
+}
+
+func (s *Site) describe() control.Following {
 	s.mu.Lock()
 	p := s.progress
 	s.mu.Unlock()
 	copied := s.copy.Progress()
-	f := &control.Following{
-		Folder: s.copy.Folder, Serving: p.ready, InStep: p.stage == inStep, SetAside: s.copy.Changed(),
+	f := control.Following{
+		Folder: s.copy.Folder, Serving: p.ready(), InStep: p.stage == inStep, SetAside: s.copy.Changed(),
 		Step: [...]control.Step{looking: control.Looking, alone: control.Away, behind: control.Behind, inStep: control.InStep}[p.stage],
 	}
 	if p.stage == behind {

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
-
-	"lanternwick.org/wick/internal/member/home"
 )
 
 const (
@@ -29,8 +27,8 @@ type walked struct {
 }
 
 // tag returns that of the files which are published here, or "" if there is no list of them just now.
-func (s *Site) tag(ctx context.Context, offer home.Offer) string {
-	files := s.router.Files(s.block, offer.Files)
+func (s *Site) tag(ctx context.Context) string {
+	files := s.files()
 	if files == nil {
 		return ""
 	}

@@ -27,30 +27,24 @@ type question struct {
 	Files bool `json:"files,omitempty"`
 	// Back is all that a first holder says, when it has returned and wants to be asked again.
 	Back bool `json:"back,omitempty"`
+	// More is the port of the folder that is meant, unless that is the lowest. Links go with the lowest.
+	More home.Port `json:"more,omitzero"`
 	edition
 }
 
 // An answer follows each question.
 type answer struct {
-	Refusal string   `json:"refusal,omitempty"`
-	Key     home.Key `json:"key,omitzero"` // the answering follower's; zero for the first holder
+	Refusal string    `json:"refusal,omitempty"`
+	Key     home.Key  `json:"key,omitzero"`  // the answering follower's; zero for the first holder
+	Port    home.Port `json:"port,omitzero"` // of the folder that the edition is of
 	edition
-	// Lost says that it cannot serve its folder, so that an older copy is better than none.
+	// Lost says that it cannot serve its folder, or that its files were set back, so that the copy is better.
 	Lost bool `json:"lost,omitempty"`
 	// Shared is left out if the asker has it, or has a later one.
 	Shared *home.Shared `json:"shared,omitempty"`
 }
 
 func (a *answer) fromFirst() bool { return a.Key == home.Key{} }
-
-// An edition is how far a holder has come. The first holder counts its changes, since a clock would identify its machine.
-// Its numbers are even. A follower's odd Copied says that its files are later than those of the number before.
-type edition struct {
-	Heard  uint64   `json:"heard,omitempty"`  // the number of its links
-	Digest home.Key `json:"digest,omitzero"`  // of its home.Shared
-	Copied uint64   `json:"copied,omitempty"` // the number of its files
-	Tag    string   `json:"tag,omitempty"`    // of their list; empty unless it has them all
-}
 
 func prove(secret home.Key, current *claim.Claim) (home.Key, []byte) {
 	signer := claim.NewSigner(secret)

@@ -1,0 +1,78 @@
+package mirror
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
+)
+
+// A copy keeps the list that it last followed, and that list's edition. Holders whose files are older refuse it.
+
+// ErrOlder is the error for a holder whose files are older than the copy's.
+var ErrOlder = errors.New("the holder that answers has older files than this copy")
+
+var errCatchingUp = errors.New("the holder that answers is catching up")
+
+// isBehind reports whether another holder may do, or this one later.
+func isBehind(err error) bool { return errors.Is(err, ErrOlder) || errors.Is(err, errCatchingUp) }
+
+// Edition returns the latest from which the copy has any file, or "".
+func (m *Mirror) Edition() string {
+	if edition := m.edition.Load(); edition != nil {
+		return *edition
+	}
+	edition := m.readKept(nil)
+	m.edition.CompareAndSwap(nil, &edition)
+	return edition
+}
+
+// readKept returns the stored edition, and fills in its list unless that is nil. A damaged file has none.
+func (m *Mirror) readKept(list *listing) (edition string) {
+	file, err := os.Open(filepath.Join(m.Folder, listFile))
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	lines := bufio.NewReader(file)
+	heading, _ := lines.ReadString('\n')
+	edition, _ = lines.ReadString('\n')
+	if edition = strings.TrimSpace(edition); heading != m.heading() || !filelist.IsEdition(edition) {
+		return ""
+	}
+	if list != nil {
+		if list.all, err = filelist.Read(lines); err != nil {
+			return ""
+		}
+	}
+	return edition
+}
+
+// kept returns the list that the copy last followed, or nil.
+func (m *Mirror) kept() *listing {
+	list := &listing{}
+	if list.edition = m.readKept(list); list.edition == "" || list.narrow(m.Within) != nil {
+		return nil
+	}
+	return list
+}
+
+// adopt makes the pass's list the kept one. That must be on the disk before any file is changed by it.
+func (p *pass) adopt() error {
+	if p.list.edition == "" || p.list.edition == p.Edition() {
+		return nil
+	}
+	err := replace(p.root, listFile, bytes.NewBuffer(filelist.Append([]byte(p.heading()+p.list.edition+"\n"), p.list.all)))
+	if err == nil {
+		err = disk.SyncDir(filepath.Join(p.Folder, ownFolder))
+	}
+	if err == nil {
+		p.edition.Store(&p.list.edition)
+	}
+	return err
+}

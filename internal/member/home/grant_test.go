@@ -1,0 +1,92 @@
+package home
+
+import (
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// meshOf has the notices that a directory owes.
+func meshOf(d *Dir) Mesh {
+	owed := must(d.State()).Withdrawn
+	return Mesh{network, func(at claim.Address) bool {
+		return slices.ContainsFunc(owed, func(w Withdrawal) bool { return w.Notice.Address(network) == at })
+	}}
+}
+
+func granting(t *testing.T) *Dir {
+	d := must(Create(t.TempDir(), DefaultConfig()))
+	check(t, own(d, func(o Owner) error {
+		check(t, o.Mint("essays", Public))
+		b := o.State.Block("essays")
+		b.Publish(Service{Port: 80, Folder: "/essays", Listed: true})
+		b.Publish(Service{Port: 22, Target: "127.0.0.1:22"})
+		_, _, err := b.Invite("attic")
+		check(t, err)
+		check(t, o.State.AddFriend("ada", Key{1}, nil))
+		return o.State.AddFriend("ben", Key{2}, nil)
+	}))
+	check(t, d.Agree("/essays", func(a *Agreement) { a.Always = []Path{"."} }))
+	return d
+}
+
+func TestAnOldCopyLearnsOfEveryWithdrawalFromTheMesh(t *testing.T) {
+	for what, withdraw := range map[string]func(*State, *Block){
+		"nothing":       func(*State, *Block) {},
+		"a friend":      func(s *State, _ *Block) { s.Friends = s.Friends[1:] },
+		"a port":        func(_ *State, b *Block) { b.Unpublish(Service{Port: 22}) },
+		"a folder":      func(_ *State, b *Block) { b.Unpublish(Service{Port: 80}) },
+		"a list":        func(_ *State, b *Block) { b.Services[0].Listed = false },
+		"an invitation": func(_ *State, b *Block) { b.Holders = nil },
+		"the block":     func(_ *State, b *Block) { b.Standing = GivenUp },
+		"an agreement":  func(s *State, _ *Block) { s.Reconsider("/essays") },
+	} {
+		for _, released := range []bool{false, true} {
+			d := granting(t)
+			if released { // as release 0.3.0 has left it
+				state := must(d.State())
+				state.Version, state.Granted = 3, nil
+				check(t, d.store(stateFile, state))
+			}
+			old := copyOf(t, d.Path(""))
+			check(t, d.Update(func(s *State) error { withdraw(s, s.Block("essays")); return nil }))
+			check(t, old.Heed(meshOf(d)))
+			now, then := must(d.State()), must(old.State())
+			if !reflect.DeepEqual(now.Blocks, then.Blocks) || !reflect.DeepEqual(now.Friends, then.Friends) {
+				t.Errorf("%s: the old copy has\n%+v, not\n%+v", what, then, now)
+			}
+			if agreed := len(must(old.Allowed()).Folders) > 0; agreed == (what == "an agreement") {
+				t.Errorf("%s: agreed is %v", what, agreed)
+			}
+			if (len(now.Withdrawn) == 1) == (what == "nothing") {
+				t.Errorf("%s: %d notices", what, len(now.Withdrawn))
+			}
+		}
+	}
+}
+
+func TestWhatIsGrantedAgainOutlastsItsOldNotice(t *testing.T) {
+	d := granting(t)
+	port := Service{Port: 22, Target: "127.0.0.1:22"}
+	check(t, d.Update(func(s *State) error { s.Blocks[0].Unpublish(port); return nil }))
+	check(t, d.Update(func(s *State) error { s.Blocks[0].Publish(port); return nil }))
+	check(t, d.Heed(meshOf(d)))
+	if !slices.Contains(must(d.State()).Blocks[0].Services, port) {
+		t.Error("the port is closed")
+	}
+}
+
+func TestAForgottenBlockLeavesNoNameAndStopsNoFollower(t *testing.T) {
+	d := granting(t)
+	owner := read(d)
+	b := owner.State.Block("essays")
+	ending := owner.OfferOf(b).Ending.Block
+	check(t, own(d, func(o Owner) error { return o.Forget("essays") }))
+	if text := string(must(os.ReadFile(d.Path(stateFile)))); meshOf(d).Has(ending) || strings.Contains(text, b.Address.Host()) {
+		t.Errorf("it has %s", text)
+	}
+}

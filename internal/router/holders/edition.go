@@ -1,0 +1,157 @@
+package holders
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// An edition is how far a holder has come. The first holder counts its changes, since a clock would identify its machine.
+type edition struct {
+	Heard  uint64   `json:"heard,omitempty"`  // the number of its links
+	Digest home.Key `json:"digest,omitzero"`  // of its home.Shared
+	Copied uint64   `json:"copied,omitempty"` // none of its files is older than this number
+	Tag    string   `json:"tag,omitempty"`    // of their list; empty while a copy is being written, or is damaged
+	// Seal is the key under which mirrors are told the numbers. It is the first holder's, and no other router's.
+	Seal home.Key `json:"seal,omitzero"`
+}
+
+// Stored is what a Site starts from.
+type Stored struct {
+	edition
+	Ending home.Link `json:"ending,omitzero"` // of the folder whose files were numbered
+	// SetBack is the tag of a first holder's files if others have had later ones, as when its disk was put back.
+	SetBack string `json:"set_back,omitempty"`
+}
+
+// lastNumber keeps anybody from making the count wrap.
+const lastNumber = 1 << 62
+
+var errNotNow = errors.New("the files have no number just now")
+
+// keep changes what is stored, and returns it.
+func (s *Site) keep(change func(*Stored)) Stored {
+	s.keeping.Lock()
+	defer s.keeping.Unlock()
+	before := s.kept
+	if change(&s.kept); s.kept != before {
+		s.Keep(s.kept)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shown, s.unchanged = s.kept, s.startedWith != ""
+	return s.kept
+}
+
+func (s *Site) stored() Stored { return s.keep(func(*Stored) {}) }
+
+// count takes the next number, which is above one that another has heard. Numbers are even, as in release 0.3.0.
+func (e *edition) count(heard uint64) uint64 {
+	e.Heard = max(e.Heard, min(heard, lastNumber)) | 1 + 1
+	return e.Heard
+}
+
+// Listed implements folder.Editions.
+func (s *Site) Listed(tag string, complete bool) {
+	if s.Following != nil {
+		return
+	}
+	s.keep(func(e *Stored) {
+		if complete && tag != s.startedWith {
+			s.startedWith, e.SetBack = "", ""
+		}
+		if tag != e.Tag && e.SetBack == "" {
+			e.Copied, e.Tag = e.count(0), tag
+		}
+	})
+}
+
+// hear tells a first holder of files that it has once had. If it has lost count of those, its disk has been put back.
+// Its own files are then the later ones only if they have changed since.
+func (s *Site) hear(e *Stored, copied uint64, tag string) {
+	switch {
+	case min(copied, lastNumber) <= e.Copied:
+	case s.startedWith == "" || tag == s.startedWith:
+		e.Copied, e.SetBack = e.count(copied), ""
+	default:
+		if e.SetBack, e.Tag = s.startedWith, s.startedWith; copied > e.Heard {
+			e.count(copied)
+		}
+	}
+}
+
+// Edition implements folder.Editions.
+func (s *Site) Edition(after, tag string) (string, error) {
+	if s.Following != nil {
+		return s.editionOfCopy(after, tag)
+	}
+	had, known := unseal(s.Seal, after) // another router's is no later than ours, for all that we know
+	e := s.keep(func(e *Stored) { s.hear(e, had.latest, had.tag) })
+	switch {
+	case known && min(had.latest, lastNumber) > e.Copied:
+		return "", folder.ErrOlder
+	case tag != "" && tag != e.Tag && e.SetBack == "":
+		return "", errNotNow
+	}
+	return span{e.Copied, e.Copied, e.Tag}.seal(s.Seal), nil
+}
+
+func (s *Site) editionOfCopy(after, tag string) (string, error) {
+	e := s.stored()
+	had, known := unseal(e.Seal, after)
+	switch {
+	case e.Seal == home.Key{}:
+		return "", nil // the first holder is of release 0.3.0
+	case after != "" && !known, tag != "" && tag != e.Tag:
+		return "", errNotNow
+	case had.latest > e.Copied && had.tag != e.Tag:
+		return "", folder.ErrOlder
+	}
+	return span{e.Copied, max(s.latest(e), had.latest), e.Tag}.seal(e.Seal), nil
+}
+
+// latest returns the highest number from which a follower has any file.
+func (s *Site) latest(e Stored) uint64 {
+	taken, _ := unseal(e.Seal, s.copy.Edition())
+	return max(e.Copied, taken.latest)
+}
+
+// A span is the numbers between which a list's files lie. They differ for a copy that lacks some of the latest.
+type span struct {
+	oldest, latest uint64
+	tag            string
+}
+
+const nonceSize = 12
+
+func sealer(key home.Key) cipher.AEAD {
+	derived := claim.Derive(key, "wick edition key 1")
+	block, _ := aes.NewCipher(derived[:]) // neither fails with these sizes
+	sealer, _ := cipher.NewGCM(block)
+	return sealer
+}
+
+// seal hides how often a site has changed, and keeps readers from making numbers up. One span always gives one text.
+func (s span) seal(key home.Key) string {
+	plain := append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.oldest), s.latest), s.tag...)
+	nonce := claim.Derive(key, "wick edition nonce 1", plain)
+	return hex.EncodeToString(nonce[:nonceSize]) + hex.EncodeToString(sealer(key).Seal(nil, nonce[:nonceSize], plain, nil))
+}
+
+func unseal(key home.Key, text string) (_ span, ok bool) {
+	sealed, err := hex.DecodeString(text)
+	if err != nil || len(sealed) < nonceSize {
+		return span{}, false
+	}
+	plain, err := sealer(key).Open(nil, sealed[:nonceSize], sealed[nonceSize:], nil)
+	if err != nil || len(plain) < 16 {
+		return span{}, false
+	}
+	return span{binary.BigEndian.Uint64(plain), binary.BigEndian.Uint64(plain[8:]), string(plain[16:])}, true
+}
