@@ -4,11 +4,13 @@ package filelist
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/url"
 	"strconv"
 	"strings"
@@ -24,6 +26,30 @@ const (
 // EditionHeader has a list's edition in a reply, and the mirror's in a request for a part.
 // A request for the list has that as its query, so that it can travel with a hello.
 const EditionHeader = "Wick-Edition"
+
+// A mirror that has no file yet asks for the list with FirstQuery. The reply then goes on with the
+// contents of the First files, which saves a round trip, and its LengthHeader says where they begin.
+const (
+	FirstQuery   = "first"
+	LengthHeader = "Wick-List-Length"
+
+	firstBytes   = 8 << 20
+	largestFirst = 1 << 20
+	mostFirst    = 4096
+)
+
+// First returns the small files at the start of a list.
+func First(entries iter.Seq[Entry]) (first []Entry, size int64) {
+	for e := range entries {
+		if e.Size == 0 || e.Size > largestFirst || e.Pending() {
+			continue
+		} else if size+e.Size > firstBytes || len(first) == mostFirst {
+			break
+		}
+		first, size = append(first, e), size+e.Size
+	}
+	return first, size
+}
 
 // IsEdition reports whether a text may be stored and sent as an edition.
 func IsEdition(text string) bool {
@@ -118,6 +144,17 @@ func Append(list []byte, entries []Entry) []byte {
 		list = append(append(list, e.String()...), '\n')
 	}
 	return append(list, ending+"\n"...)
+}
+
+// Entries goes through a list that Append has written.
+func Entries(list []byte) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for line := range bytes.Lines(list) {
+			if e, err := ParseEntry(string(line[:len(line)-1])); err == nil && !yield(e) {
+				return
+			}
+		}
+	}
 }
 
 // Read reads a whole list. Each entry comes after the folder that holds it, and no name comes twice.

@@ -35,7 +35,8 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, lis
 		return
 	}
 	tag := h.tag(list.sum).header()
-	if edition, ok := h.edition(w, r.URL.RawQuery, "W/"+tag); !ok {
+	after, withFirst := strings.CutPrefix(r.URL.RawQuery, filelist.FirstQuery)
+	if edition, ok := h.edition(w, after, "W/"+tag); !ok {
 		return
 	} else if edition != "" {
 		w.Header().Set(filelist.EditionHeader, edition)
@@ -48,14 +49,39 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, lis
 		w.WriteHeader(http.StatusNotModified)
 		return
 	}
+	var first []filelist.Entry
+	var more int64
+	if withFirst {
+		first, more = filelist.First(filelist.Entries(list.bytes))
+	}
 	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
 		packed, done, _ := h.share("packed "+tag, func() ([]byte, error) { return pack(list.bytes), nil })
 		defer done()
 		w.Header().Set("Content-Encoding", "gzip")
 		list = packed
 	}
-	w.Header().Set("Content-Length", strconv.Itoa(len(list.bytes)))
-	_, _ = w.Write(list.bytes) // the visitor may have left
+	if withFirst {
+		w.Header().Set(filelist.LengthHeader, strconv.Itoa(len(list.bytes)))
+	}
+	w.Header().Set("Content-Length", strconv.FormatInt(int64(len(list.bytes))+more, 10))
+	_, err = w.Write(list.bytes)
+	for _, e := range first {
+		if err == nil && r.Method != http.MethodHead { // if one has changed, the reply is cut off and the mirror asks for the rest
+			err = h.sendFirst(w, t, e)
+		}
+	}
+}
+
+func (h *Handler) sendFirst(w io.Writer, t *tree, e filelist.Entry) error {
+	file, err := h.find(t, "/"+e.Name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err = h.published(file); err == nil {
+		_, err = io.CopyN(w, io.NewSectionReader(judgedFile{h, file}, 0, e.Size), e.Size)
+	}
+	return err
 }
 
 func (h *Handler) shareList(t *tree, listed bool) (_ *body, done func(), _ error) {

@@ -12,7 +12,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,7 +140,8 @@ func (e FilesError) Error() string {
 // Sync returns nil once the copy holds all that one list of the site names. Of a file that changes faster than it can
 // be copied, it takes any version that the site has had meanwhile. It can be stopped at any moment, and the next Sync goes on from there.
 func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
-	site, owed := &lister{Mirror: m}, newBacklog()
+	there, _ := os.ReadDir(m.Folder) // the pass tells what is wrong
+	site, owed := &lister{Mirror: m, empty: len(there) == 0 && strings.Trim(m.Within, "/") == ""}, newBacklog()
 	defer site.hangUp()
 	list, err := site.fetch(ctx)
 	for tries := 1; tries < maxStrikes && isBroken(err) && site.reached; tries++ {

@@ -91,8 +91,12 @@ func newScene(t *testing.T, content files) *scene {
 	return s
 }
 
+// intercept also has the site send no file with its list, as in release 0.3.0, so that each is asked for.
 func (s *scene) intercept(meddle func(http.ResponseWriter, *http.Request) bool) {
-	s.meddle.Store(&meddle)
+	s.meddle.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		r.URL.RawQuery = strings.TrimPrefix(r.URL.RawQuery, filelist.FirstQuery)
+		return meddle(w, r)
+	}))
 }
 
 type breaking struct {
@@ -458,5 +462,26 @@ func TestAHolderGetsOneVersionOfAFileThatIsOverwrittenMeanwhile(t *testing.T) {
 	}
 	if left := read(t, s.site.Private); len(left) > 0 {
 		t.Errorf("%d files are left", len(left))
+	}
+}
+
+func TestTheFirstFilesComeWithTheListAndAreCheckedLikeAnyOther(t *testing.T) {
+	for what, changed := range map[string]files{"nothing": nil, "its bytes": {"b": "xx"}, "its size": {"b": "x"}} {
+		s := newScene(t, files{"a": noise(1, 9000), "b": "22", "c": "3", "empty": "", "twin": "3"})
+		var requests atomic.Int64
+		s.meddle.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+			if requests.Add(1) > 1 {
+				return false
+			}
+			reply := overwriting{httptest.NewRecorder(), sync.OnceFunc(func() { write(t, s.site.Path, changed) })}
+			s.site.ServeHTTP(reply, r)
+			maps.Copy(w.Header(), reply.Header())
+			_, _ = reply.Body.WriteTo(w)
+			return true
+		}))
+		s.sync(s.mirror())
+		if s.expect(read(t, s.site.Path)); (requests.Load() == 1) != (changed == nil) {
+			t.Errorf("%d requests after a change of %s", requests.Load(), what)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -48,6 +49,9 @@ type connection struct {
 	replies  *bufio.Reader
 	requests *bufio.Writer
 	failure  error // of reading
+	// first are the files whose contents are still to be read from unasked, before any further reply.
+	first   []filelist.Entry
+	unasked io.Reader
 }
 
 // connect dials, and sends a first request if there is one.
@@ -128,6 +132,7 @@ type lister struct {
 	conn    *connection
 	last    *listing
 	reached bool // a dial has succeeded
+	empty   bool // the copy has no file, so the first may come with the list
 }
 
 func (l *lister) hangUp() {
@@ -150,6 +155,8 @@ func (l *lister) fetch(ctx context.Context) (_ *listing, err error) {
 	path, asked := filelist.ListPath, time.Now()
 	if after := l.Edition(); after != "" && !l.Older {
 		path += "?" + after
+	} else if l.empty && l.last == nil {
+		path += "?" + filelist.FirstQuery
 	}
 	if l.conn != nil {
 		l.conn.ask(request(path, headers))
@@ -194,6 +201,11 @@ func (l *lister) read(asked time.Time) error {
 	case status != http.StatusOK:
 		return ErrNoList
 	}
+	rest := body
+	length, plain := strconv.ParseInt(header.Get(filelist.LengthHeader), 10, 64)
+	if plain == nil {
+		body = io.LimitReader(body, length)
+	}
 	if header.Get("Content-Encoding") == "gzip" {
 		body, err = gzip.NewReader(body)
 	}
@@ -210,6 +222,10 @@ func (l *lister) read(asked time.Time) error {
 		return fmt.Errorf("the site's list is refused: %w", err)
 	}
 	_, _ = io.CopyN(io.Discard, body, maxHeader) // if there is more, the next reply fails
+	if plain == nil && l.empty && l.last == nil {
+		l.conn.first, _ = filelist.First(slices.Values(entries))
+		l.conn.unasked = rest
+	}
 	list := &listing{mark: now, all: entries, tag: header.Get("ETag")}
 	if err = list.narrow(l.Within); err == nil {
 		l.last = list

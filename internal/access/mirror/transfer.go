@@ -29,6 +29,7 @@ type transfer struct {
 	*pass
 	complete chan *content
 	over     context.CancelCauseFunc
+	coming   map[filelist.Entry]*content
 
 	mu       sync.Mutex
 	waiting  []*content
@@ -56,13 +57,26 @@ func (p *pass) fetch(ctx context.Context, wanted []*content, conn *connection) e
 	defer finishing.Wait()
 	defer close(t.complete)
 	var weight int64
-	for _, c := range wanted {
-		if missing := c.missing.Load(); missing == 0 {
-			t.complete <- c
-		} else {
-			t.waiting, t.open, weight = append(t.waiting, c), t.open+1, weight+max(missing, requestWeight)
+	coming := map[filelist.Entry]*content{} // behind the list
+	if conn != nil {
+		for _, e := range conn.first {
+			coming[e] = nil
 		}
 	}
+	for _, c := range wanted {
+		missing := c.missing.Load()
+		if missing == 0 {
+			t.complete <- c
+			continue
+		}
+		t.open, weight = t.open+1, weight+max(missing, requestWeight)
+		if _, comes := coming[c.Entry]; comes && missing == c.Size {
+			coming[c.Entry] = c
+		} else {
+			t.waiting = append(t.waiting, c)
+		}
+	}
+	t.coming = coming
 	if t.open == 0 {
 		return nil
 	}
@@ -125,10 +139,10 @@ func (t *transfer) pipeline(ctx context.Context, conn *connection) (gained bool,
 	go t.ask(ctx, conn, room, asked)
 	buffer := make([]byte, chunkSize)
 	var unfinished []part
-	for s := range asked {
+	take := func(s part, receive func(*part) error) {
 		before := s
 		if err == nil {
-			if err = t.receive(conn, &s, buffer); err != nil {
+			if err = receive(&s); err != nil {
 				stop()
 			}
 		}
@@ -137,7 +151,23 @@ func (t *transfer) pipeline(ctx context.Context, conn *connection) (gained bool,
 		} else if err != nil && s.from < s.to {
 			unfinished = append(unfinished, s)
 		}
-		room.Release(before.weight())
+	}
+	for _, e := range conn.first {
+		if c := t.coming[e]; c != nil {
+			take(c.part(0), func(s *part) error { return t.store(s, conn.unasked, buffer) })
+		} else if err == nil {
+			_, _ = io.CopyN(io.Discard, conn.unasked, e.Size) // the next read tells of a failure
+		}
+	}
+	if conn.unasked != nil && err == nil {
+		if err = discard(conn.unasked); err != nil {
+			stop()
+		}
+	}
+	gained = gained || conn.unasked != nil // the connection has served the list
+	for s := range asked {
+		take(s, func(s *part) error { return t.receive(conn, s, buffer) })
+		room.Release(s.weight())
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
