@@ -94,7 +94,9 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [One phrase for every block](recovery-phrase.md) | In use |
 | [What an old copy of a block may do](stale-copies.md) | In use |
 | [Revoking a link at every holder](revoking.md) | In use |
-| [Keeping a site's routers in step](holders-in-step.md) | In use |
+| [Keeping a site's routers in step](holders-in-step.md) | Partly gone: its odd numbers |
+| [What an old disk learns from the mesh](old-disks.md) | In use |
+| [Editions, restless files and stepping in](editions.md) | In use |
 
 ## Publishing and reading
 

@@ -1,0 +1,3 @@
+# Editions, restless files and stepping in
+
+## Measured
