@@ -213,8 +213,7 @@ func (h *Handler) serveWhole(w http.ResponseWriter, r *http.Request, file *item,
 		}
 	} else if snapshot && h.Private != "" {
 		if kept, err := h.snapshot(v); err == nil { // a full disk leaves the other way
-			defer os.Remove(kept.Name())
-			defer kept.Close()
+			defer discard(kept)
 			content = io.NewSectionReader(kept, 0, v.size)
 		}
 	}
@@ -238,9 +237,15 @@ func (h *Handler) snapshot(v *version) (*os.File, error) {
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(err, kept.Close(), os.Remove(kept.Name()))
+		discard(kept)
+		return nil, err
 	}
 	return kept, nil
+}
+
+func discard(snapshot *os.File) {
+	snapshot.Close()
+	_ = os.Remove(snapshot.Name()) // it has usually gone already
 }
 
 // A judgedFile gives no bytes of a file that has been changed into one that is held back.

@@ -220,9 +220,11 @@ func (s *Site) follow(ctx context.Context, p *peer) error {
 			copying.Go(func() { s.copyFiles(ctx) })
 		}
 		wait := askEvery
-		if !s.Ready() { // readers would have nobody if the other holder failed now
-			wait /= 2
-		}
+		s.note(func(p *progress) {
+			if p.stage != inStep { // it may soon leave readers to the other holder, and must then notice if that fails
+				wait /= 2
+			}
+		})
 		if pause(ctx, wait, s.news); !s.askAgain(ctx, p) {
 			return nil
 		} else if p.Tag != tag {
