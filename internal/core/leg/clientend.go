@@ -40,9 +40,7 @@ type clientEnd struct {
 
 // tend reads what has come on the leg, drops it if it has failed, and returns when to look again.
 func (g *Guest) tend(l *clientEnd) time.Duration {
-	if l.welcome == nil {
-		g.hearWelcome(l)
-	}
+	g.hearWelcome(l)
 	if l.stage == greeting && l.welcome != nil {
 		if g.now() < l.dueAt {
 			return l.dueAt
@@ -115,6 +113,9 @@ func (g *Guest) helloTimeout(l *clientEnd) time.Duration {
 }
 
 func (g *Guest) hearWelcome(l *clientEnd) {
+	if l.welcome != nil {
+		return
+	}
 	record, ok := l.channel.Next()
 	if !ok {
 		return

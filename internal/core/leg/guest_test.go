@@ -99,3 +99,23 @@ func TestADoorProbesALegOnlyWhenAVisitIsLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAVisitRightBehindTheFirstWelcomeIsPadded(t *testing.T) {
+	r := newRig(t)
+	r.radius = 200 * time.Millisecond
+	var sent, came time.Duration
+	welcome := r.Accept
+	r.Accept = func(end *flow.End) {
+		welcome(end)
+		r.host.Noted = func(c *Client, _ *Tether) { c.Visit(nil); sent = r.Loop.Now() }
+	}
+	g := r.guest(1, 1)
+	r.pass(time.Second)
+	vanish(g)
+	g = r.guest(1, 1)
+	g.Visit = func(*flow.End, *Leg, []byte) { came = r.Loop.Now() }
+	g.hello.Run, g.hello.Count = r.host.clients[g.hello.Guest].run, 9 // the door need not wait for a first word
+	if r.pass(time.Second); came-sent < r.radius-2*time.Millisecond {
+		t.Errorf("a visit that was sent at %v is taken at %v", sent, came)
+	}
+}

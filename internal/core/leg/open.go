@@ -91,6 +91,11 @@ func (g *Guest) open() time.Duration {
 		}
 		g.Visit(end, &l.Leg, header)
 	})
+	accept := end.OnBranch
+	end.OnBranch = func(branch *flow.End) {
+		g.hearWelcome(l) // a visit that has waited comes right behind the welcome, and needs its padding
+		accept(branch)
+	}
 	end.Watch(&g.task)
 	return sched.Never
 }
