@@ -89,6 +89,7 @@ type Door struct {
 
 	host    *leg.Host
 	queued  map[any]int // by link, and by whose it is
+	held    held
 	padding padding
 	entry   entry
 	herald  herald
@@ -103,16 +104,13 @@ func New(config Config, origin claim.Origin, serving claim.ServingKey) (*Door, e
 	dialer := config.Dialer
 	d := &Door{
 		Config: config, loop: dialer.Loop, rand: rand.New(dialer.Source), origin: origin, unpaid: !config.WasOpen, queued: map[any]int{},
-		luck: luckOf(config.Secret),
+		luck: luckOf(config.Secret), held: held{},
 	}
 	d.entry.Door, d.herald.Door, d.guard.Door = d, d, d
 	d.entry.awaiting = map[leg.ID]awaited{}
 	d.host = leg.NewHost(leg.HostConfig{
-		Loop: d.loop, Source: dialer.Source, Work: dialer.Work, Counts: &dialer.Counts, Room: d.room, Radius: d.radius, Put: d.put, Call: d.entry.call,
+		Loop: d.loop, Source: dialer.Source, Work: dialer.Work, Counts: &dialer.Counts, Room: d.room, Radius: d.radius, Put: d.put, Call: d.entry.call, Noted: d.tethered,
 	})
-	if d.Learn != nil {
-		d.host.Noted = d.noteTether
-	}
 	var err error
 	d.key, err = channel.NewKey(&origin.Claim, serving)
 	return d, err
@@ -150,6 +148,16 @@ func (d *Door) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 		return d.herald.put(c, id, t)
 	}
 	return nil
+}
+
+// tethered is called when a tether has come, or has a new leg.
+func (d *Door) tethered(c *leg.Client, t *leg.Tether) {
+	if len(d.held) > 0 {
+		d.held.wake(t.Name())
+	}
+	if d.Learn != nil {
+		d.noteTether(c, t)
+	}
 }
 
 func (d *Door) blockOf(t *leg.Tether) claim.Address {

@@ -137,22 +137,17 @@ func (g *guard) visit(w *guestState, id leg.ID, t *leg.Tether, from *flow.End, o
 			leg.CloseTaken(from)
 		case t.Admits(v.Proof, hello):
 			v.Tether = id
-			w.splices[hash] = g.pass(w, from, append(fixed.Append(nil, &v), hello...), hash)
+			w.splices[hash] = g.pass(w, t.Name(), from, append(fixed.Append(nil, &v), hello...), hash)
 		default:
 			from.Close()
 		}
 	})
 }
 
-func (g *guard) pass(w *guestState, from *flow.End, header []byte, hash helloHash) *splice {
-	var look time.Duration
-	if w.guest.AwayFor(awayAfter) {
-		from.WriteRecord(make([]byte, leg.AwaySize))
-		look = lookSlowly
-	}
+func (g *guard) pass(w *guestState, name leg.Name, from *flow.End, header []byte, hash helloHash) *splice {
 	var tried *leg.Leg
 	return g.join(from, &splice{
-		width: 1, holds: true, look: look, straight: g.straight,
+		width: 1, holds: &name, away: w.guest.AwayFor(awayAfter), straight: g.straight,
 		ended: func() {
 			delete(w.splices, hash)
 			w.see(hash, g.seenLimit()) // also if it was not passed on, or a copy's fate would show whether the guest was here

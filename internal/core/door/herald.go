@@ -152,7 +152,7 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	h.Note(end, func() Fact { return Fact{Kind: HeraldVisit, Block: seats[0].block} })
 	h.noteTrouble(&wish, hello, seats)
 	var tried []*leg.Leg
-	h.join(end, &splice{width: 1, holds: true, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
+	h.join(end, &splice{width: 1, holds: &wish.Name, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
 		seats := h.admitted(&wish, hello, gates)
 		h.order(&wish, seats)
 		for _, s := range seats {

@@ -2,7 +2,6 @@ package door
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,15 +12,9 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
-const (
-	// holdFor is how long a hello waits for a leg that is being opened again, and
-	// how long a guard can send an answer again by another subflow.
-	holdFor = 3 * time.Second
-	// A hello with nowhere to go looks for a way this often.
-	lookEvery = 50 * time.Millisecond
-	// Thousands may wait for a guest that is away, so they look less often.
-	lookSlowly = 10 * lookEvery
-)
+// holdFor is how long a hello waits for a leg that is being opened again, and
+// how long a guard can send an answer again by another subflow.
+const holdFor = 3 * time.Second
 
 // part is what a splice needs to know of the part that its door is playing.
 type part struct {
@@ -41,12 +34,10 @@ type splice struct {
 	next func() *subflow
 	// width is how many ways are tried at once.
 	width int
-	// holds says that a way may yet come, so the hello waits for one.
-	holds bool
-	// discreet keeps from a reader who gets no reply whether the holder refused it or is away; see withhold.
+	// holds, if not nil, says that a tether of this name may yet give a way, so the hello waits for one.
+	holds *leg.Name
+	// discreet keeps from a reader who gets no reply whether the holder refused it or is away; see withholds.
 	discreet bool
-	// look, if not 0, takes the place of lookEvery.
-	look time.Duration
 	// straight, if not nil, opens the way back that a reply has asked for.
 	straight func(*leg.Return) *flow.End
 	ended    func()
@@ -56,8 +47,10 @@ type splice struct {
 	ahead   side
 	reply   []byte
 	asks    *leg.Return
+	asked   bool // the hello has been passed on
 	stalled bool // the subflows back have been told that the hello is waiting
-	away    bool // they have been told that a holder is away
+	away    bool // they have been told that a holder is out of reach
+	held    bool // see Door.held
 	taken   bool // the reply is taking another way
 	over    bool
 	task    sched.Task
@@ -81,14 +74,19 @@ func (j *splice) copy(from *flow.End) {
 	from.Watch(&j.task)
 	if j.reply != nil {
 		from.WriteRecord(slices.Clone(j.reply))
-	} else if j.stalled {
+		return
+	}
+	if j.away {
+		from.WriteRecord(make([]byte, leg.AwaySize))
+	}
+	if j.stalled {
 		from.WriteRecord(nil)
 	}
 }
 
 // lead adds a subflow ahead.
 func (j *splice) lead(s *subflow) {
-	j.ahead.subflows = append(j.ahead.subflows, s)
+	j.ahead.subflows, j.asked = append(j.ahead.subflows, s), true
 	s.end.Watch(&j.task)
 }
 
@@ -158,10 +156,8 @@ func (j *splice) listen(s *subflow) {
 			s.judge(doubted)
 			continue
 		case len(record) == leg.AwaySize:
-			if j.reply == nil && j.straight == nil && !j.away {
-				if j.away = true; !j.discreet {
-					j.tellAway()
-				}
+			if j.straight == nil {
+				j.outOfReach()
 			}
 			continue
 		case len(record) == leg.TakenSize:
@@ -180,11 +176,25 @@ func (j *splice) listen(s *subflow) {
 	}
 }
 
+// outOfReach tells the reader that the way works and a holder is not at its end. An entry then knocks
+// at no more heralds: each has tried every holder, and all their copies would meet at one guard.
+func (j *splice) outOfReach() {
+	if j.reply != nil || j.away {
+		return
+	}
+	if j.away = true; !j.discreet {
+		j.tellAway()
+	}
+	if j.holds == nil {
+		j.width = 0
+	}
+}
+
 // takenElsewhere ends the search for a way. An entry goes on waiting, for the guard's flow.
 func (j *splice) takenElsewhere(s *subflow) {
 	s.end.Close()
 	j.taken, j.width = true, 0
-	if j.holds && j.reply == nil {
+	if j.holds != nil && j.reply == nil {
 		for _, back := range j.back.subflows {
 			leg.CloseTaken(back.end)
 		}
@@ -206,33 +216,41 @@ func (j *splice) ask() (next time.Duration, alive bool) {
 		}
 		j.lead(s)
 	}
-	if j.discreet && hopeful == 0 && !j.taken {
-		return j.withhold()
+	switch {
+	case hopeful > 0 || j.taken:
+	case j.holds != nil && now < j.began+holdFor:
+		j.stall()
+		return j.began + holdFor, true
+	case j.withholds():
+		j.tellAway()
+		return 0, false
+	case j.holds != nil || len(j.ahead.subflows) == 0:
+	case now < j.began+awayAfter:
+		return j.began + awayAfter, true
+	default:
+		j.outOfReach() // every herald that has the name is waiting
 	}
-	if !j.holds || hopeful > 0 || now >= j.began+holdFor {
-		next = j.began + 4*leg.MaxSilence
-		return next, now < next && (j.taken || len(j.ahead.subflows) > 0)
-	}
-	if !j.stalled {
+	next = j.began + 4*leg.MaxSilence
+	return next, now < next && (j.taken || len(j.ahead.subflows) > 0)
+}
+
+// stall has the hello wait for a way, and says so.
+func (j *splice) stall() {
+	j.part.held.add(j)
+	if !j.stalled && !j.withholds() {
 		j.stalled = true
 		for _, back := range j.back.subflows {
 			back.end.WriteRecord(nil)
 		}
 	}
-	return now + cmp.Or(j.look, lookEvery), true
 }
+
+// withholds reports whether the reader must not hear what became of its hello. A revoked link passes the gate, so once a
+// guard has had the hello, any reader who gets no reply hears the same at the same time: that the holder is out of reach.
+// A herald that has no leg to the guard says so at once, since the holder has no part in those legs.
+func (j *splice) withholds() bool { return j.discreet && j.asked }
 
 func (j *splice) tellAway() { j.back.subflows[0].end.WriteRecord(make([]byte, leg.AwaySize)) }
-
-// withhold is ask for a discreet splice whose hello has nowhere to go. A revoked link passes
-// the gate, so whatever the cause, the reader hears the same at the same time: that the holder is away.
-func (j *splice) withhold() (next time.Duration, alive bool) {
-	now, until := j.part.loop.Now(), j.began+holdFor
-	if now >= until {
-		j.tellAway()
-	}
-	return min(now+lookEvery, until), now < until
-}
 
 // choose settles on one subflow each way, once the reader's first bytes have come.
 func (j *splice) choose() {
@@ -293,6 +311,9 @@ func (j *splice) finish() {
 		s.end.Close()
 	}
 	j.part.live--
+	if j.holds != nil {
+		j.part.held.trim(*j.holds)
+	}
 	j.part.loop.At(&j.task, sched.Never)
 	if j.ended != nil {
 		j.ended()

@@ -238,7 +238,7 @@ type Return struct {
 const (
 	WaitingSize = 0                  // the hello has nowhere to go for now, so try another way too
 	TakenSize   = 1                  // the reply is taking another way
-	AwaySize    = channel.NoticeSize // a guard has been without a holder of the block for longer than a repair takes
+	AwaySize    = channel.NoticeSize // a holder of the block has been out of reach for longer than a repair takes
 	ReturnSize  = 32
 )
 

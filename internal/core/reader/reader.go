@@ -97,8 +97,8 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 	if try.Stalled {
 		via.Leg().ProbePage()
 	}
-	if !r.inquiry.quick() {
-		step.More, step.Detours = 0, min(step.Detours, 1) // a slow mesh must not get more hellos for being slow
+	if try.Away || !r.inquiry.quick() {
+		step.More, step.Detours = 0, min(step.Detours, 1) // a slow mesh or a dead site must not get more hellos for that
 	}
 
 	var back leg.Return

@@ -78,7 +78,7 @@ func (s *Stream) receive() {
 			if !ok {
 				s.hearPart(a)
 				if d := s.dialer; d != nil && !a.ready && a.channel.Notified {
-					d.absent = true
+					d.away = true
 				}
 				if a.channel.End.Closed() {
 					s.drop(a)

@@ -81,7 +81,7 @@ func (s *Stream) attach(current *claim.Claim) bool {
 	if d.probe != nil {
 		way = d.probe(current, seal(Note{}))
 	} else {
-		way = m.Send(s.link, Try{Retry: s.retry(), Pick: d.pick, Stalled: s.silent(), Resumes: s.established && d.misled > 0, Service: s.service}, seal)
+		way = m.Send(s.link, Try{Retry: s.retry(), Pick: d.pick, Stalled: s.silent(), Resumes: s.established && d.misled > 0, Away: d.away, Service: s.service}, seal)
 	}
 	if way == nil {
 		return false
@@ -145,8 +145,8 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 	case r.Outcome == outcomeElsewhere, r.Outcome == outcomeGone && s.mayMove(),
 		r.Outcome == outcomeAttached && d.standsFor != nil && r.Ticket.Holder == d.standsFor.ticket.Holder:
 		s.drop(a)
-		d.absent = false
-		d.misled, d.pick, d.away = d.misled+1, a.pick+1, d.away || a.channel.Notified
+		// A new stream has found a holder, so the one that is away no longer matters to it.
+		d.misled, d.pick, d.away = d.misled+1, a.pick+1, s.established && (d.away || a.channel.Notified)
 	case r.Outcome != outcomeAttached:
 		return ErrReset
 	default:

@@ -29,8 +29,7 @@ type tries struct {
 	misled    int           // those that busy or other holders answered
 	last      time.Duration // when the newest was sent
 	notBefore time.Duration // set while there is no claim or way
-	away      bool          // a guard has said that it has lost a holder
-	absent    bool          // one has said so, and no other holder has answered since
+	away      bool          // a door has said that a holder is out of reach
 	hurried   bool          // the router has a new way, so the next is due now
 }
 
@@ -53,7 +52,7 @@ func (m *Manager) timeout() time.Duration {
 // But if a guard has lost its holder, all who wait for that holder's blocks meet there, and must not drown it.
 func (s *Stream) longestGap() time.Duration {
 	gap := min(gapPerBlock*time.Duration(len(s.m.windows)), longestWait)
-	if s.dialer.absent && !s.established {
+	if s.dialer.away && !s.established {
 		gap = longestWait
 	}
 	return max(s.m.timeout()*3/2, gap)
@@ -145,7 +144,7 @@ func (s *Stream) nextHello() time.Duration {
 	case d.hurried, len(s.attachments) == 0 && d.hellos == 0:
 		due = 0
 	case len(s.attachments) == 0:
-		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), s.longestGap())
+		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), longestWait)
 	case !s.attached():
 		due = max(due, d.landAt) // one hello to a place
 	case !s.canTake():

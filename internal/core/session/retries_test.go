@@ -117,3 +117,17 @@ func TestAReaderBesideADropperKeepsItsBudget(t *testing.T) {
 		stream.Abort()
 	}
 }
+
+// In a split, heralds close the hellos for the other side's blocks, and most routers want one of those.
+func TestALoneStreamThatIsRefusedEverywhereBacksOff(t *testing.T) {
+	r := newRig()
+	o := r.outage(failures["closes"])
+	established := r.dialMany(1)
+	if r.step(60 * second); o.hellos > 22 {
+		t.Errorf("%d hellos in a minute", o.hellos)
+	}
+	o.on = false
+	if r.step(9 * second); established() != 1 {
+		t.Error("it has no answer 9 s after the outage")
+	}
+}

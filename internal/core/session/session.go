@@ -73,6 +73,8 @@ type Try struct {
 	Stalled bool
 	// Resumes says that the stream has been answered, and another holder has since said that it is not its.
 	Resumes bool
+	// Away says that an earlier hello got through to the heralds, and found a holder out of reach.
+	Away    bool
 	Service Service
 }
 
@@ -122,6 +124,8 @@ type Manager struct {
 	roundTrips sched.Estimator
 	legTrip    time.Duration
 	windows    map[claim.Link]*window
+	answeredAt time.Duration
+	behindAt   time.Duration // since when answers have come, and many streams have waited all the same
 	Counts     Counts
 
 	// As a holder.
