@@ -18,8 +18,10 @@ const (
 	largestWindow = 1024
 	// One place in this many goes to the stream that has been queued longest.
 	oldestEvery = 4
-	// Connections that wait cost processor time too. So while answers meet queues, and
-	// more wait than a browser ever has, those that have waited for shedAfter are refused.
+	// Connections that wait cost processor time too. A backlog that answers have not cleared in clearWithin
+	// is an overload, and while more wait than a browser ever has, those that have waited for shedAfter are refused.
+	// Slow answers alone show nothing, since a longer or lossy way gives those too.
+	clearWithin = 12 * time.Second
 	keptWaiting = 64
 	shedAfter   = 2 * time.Second
 )
@@ -34,8 +36,6 @@ type window struct {
 	queued     int           // of those that are waiting, the ones that have not ended
 	waiting    []*Stream     // by when they last heard, the latest last
 	quickest   time.Duration // answer
-	strained   bool          // the last answer met a queue
-	strainedAt time.Duration // since when they all have
 	answeredAt time.Duration
 	timelyAt   time.Duration
 	cutAt      time.Duration
@@ -106,29 +106,28 @@ func (s *Stream) dequeue() {
 	}
 }
 
-// shed refuses the streams that have waited longest for their first hello, if answers have long met a queue.
+// shed follows an answer. In an overload it refuses the streams that have waited longest for their first hello.
 func (m *Manager) shed(w *window) {
-	now, excess := m.Loop.Now(), -keptWaiting
-	if w.queued == 0 || !w.overloaded(now) {
-		return
-	}
+	now, backlog := m.Loop.Now(), 0
 	for _, other := range m.windows {
-		if other.overloaded(now) { // those that wait for a dead site are no load
-			excess += other.queued
+		if other.answeredAt != 0 && now < other.answeredAt+freshFor { // those that wait for a dead site are no load
+			backlog += other.queued
 		}
+	}
+	if backlog <= keptWaiting/2 || now >= m.answeredAt+freshFor {
+		m.behindAt = now
+	}
+	if m.answeredAt = now; now < m.behindAt+clearWithin {
+		return
 	}
 	for _, s := range slices.Clone(w.waiting) {
 		// A stand-in's hellos are counted by the stream that it stands for.
-		if d := s.dialer; excess > 0 && s.attempt == 0 && d.standsFor == nil && d.queued && now >= d.dialled+shedAfter {
+		if d := s.dialer; backlog > keptWaiting && s.attempt == 0 && d.standsFor == nil && d.queued && now >= d.dialled+shedAfter {
 			s.finish(ErrOverloaded)
-			excess--
+			backlog--
 		}
 	}
 	w.dropFinished()
-}
-
-func (w *window) overloaded(now time.Duration) bool {
-	return w.strained && now >= w.strainedAt+shedAfter && now < w.answeredAt+longestWait
 }
 
 func (w *window) dropFinished() {
@@ -146,11 +145,7 @@ func (w *window) answered(sent, now time.Duration) {
 	if w.cuts > 0 && now >= w.answeredAt+leastTimeout {
 		w.quickest = max(w.quickest, min(trip, usualRoundTrip))
 	}
-	// The first answers after an outage are late too, and then the backlog soon clears.
-	if !w.strained || now >= w.answeredAt+longestWait {
-		w.strainedAt = now
-	}
-	w.strained, w.answeredAt = trip > max(leastTimeout/4, w.quickest*3/2), now
+	w.answeredAt = now
 	if trip > max(leastTimeout, 2*w.quickest) {
 		w.late(sent, now)
 		return
@@ -159,7 +154,7 @@ func (w *window) answered(sent, now time.Duration) {
 	switch {
 	case len(w.waiting) == 0 && w.flying <= 1:
 		w.size = max(w.size, firstWindow)
-	case !w.strained && w.flying >= w.size/2:
+	case trip <= max(leastTimeout/4, w.quickest*3/2) && w.flying >= w.size/2:
 		w.size = min(w.size+1, largestWindow)
 	}
 }

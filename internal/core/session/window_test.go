@@ -229,3 +229,30 @@ func TestALongerWayAfterAnOutageIsNoOverload(t *testing.T) {
 		}
 	}
 }
+
+// The first answers take 400 ms and later ones twice or three times that, as they may across a link that loses packets.
+func TestAnUnevenWayAfterAnOutageIsNoOverload(t *testing.T) {
+	r, out, due := newRig(), true, map[*path]time.Duration{}
+	r.blocked = func(p *path) bool {
+		if due[p] == 0 {
+			due[p] = r.loop.Now() + 400*time.Millisecond
+			if answers := r.reader.windows[claim.Link{}].answeredAt; answers != 0 {
+				due[p] += time.Duration(1+len(due)%2) * 400 * time.Millisecond
+			}
+		}
+		p.stalled = out && p.far == nil
+		return out || r.loop.Now() < due[p]
+	}
+	var all []*Stream
+	for step := range 6 * second {
+		out = step < 3*second
+		all = append(all, r.reader.Dial(claim.Link{}, Service{Kind: Ping}, nil))
+		r.step(1)
+	}
+	r.step(30 * second)
+	for i, s := range all {
+		if !s.Established() {
+			t.Fatalf("stream %d has %v", i, s.Err())
+		}
+	}
+}
