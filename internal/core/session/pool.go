@@ -206,8 +206,8 @@ func (p *pool) count() {
 
 // queues returns the queued visitors in the order of dialling. The backlog is those that
 // came late, as after an outage. A passing overload is served in order, which makes the
-// longest wait least. Once it has lasted, all that have waited join the backlog,
-// or every page would be late.
+// longest wait least. Once it has lasted, the newest go first and all that have
+// waited join the backlog, or every page would be late.
 func (p *pool) queues() (fresh, backlog []*Stream) {
 	now := p.loop.Now()
 	queue := slices.DeleteFunc(slices.Clone(p.visitors), func(s *Stream) bool { return !s.queued() })
@@ -219,6 +219,9 @@ func (p *pool) queues() (fresh, backlog []*Stream) {
 		} else {
 			fresh = append(fresh, s)
 		}
+	}
+	if lasting {
+		slices.Reverse(fresh)
 	}
 	return fresh, backlog
 }

@@ -414,3 +414,29 @@ func TestSlowSteadyDownloadsAreNeverEvicted(t *testing.T) {
 		t.Errorf("the holder keeps %d KiB and the reader %d", w.server.buffered>>10, w.reader.buffered>>10)
 	}
 }
+
+func TestInALastingOverloadTheNewestVisitorGoesFirst(t *testing.T) {
+	for _, c := range []struct {
+		overload time.Duration
+		first    int
+	}{{time.Second, 0}, {2 * longestWait, 1}} {
+		w := newSite()
+		p := &w.server.pool
+		visitor := func() *Stream {
+			s := &Stream{established: true, attachments: []*attachment{{}}}
+			p.enter(s, origin{}, 0)
+			return s
+		}
+		visitor().visitor.dialled -= time.Minute
+		w.loop.Advance(w.loop.Now() + c.overload)
+		earlier := visitor()
+		w.loop.Advance(w.loop.Now() + time.Second)
+		if fresh, _ := p.queues(); fresh[0] != earlier {
+			t.Fatal("the backlog counts as fresh")
+		}
+		visitors := []*Stream{earlier, visitor()}
+		if fresh, _ := p.queues(); fresh[0] != visitors[c.first] {
+			t.Errorf("after %v of overload the wrong one goes first", c.overload)
+		}
+	}
+}
