@@ -9,7 +9,7 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
-// noticeLimit is how late routers may report an outage for it to be dated back to the failure.
+// noticeLimit is how late routers may report an outage for it to be dated back to the failure. Probes date their own.
 const noticeLimit Millis = 10_000
 
 // Repair is the aftermath of one lone failure. Worst is the greater of Routed and Stall.
@@ -70,7 +70,7 @@ func (j *judge) repairOf(failure workload.Event, outages []record.Outage) Repair
 	}
 	var lengths []Millis
 	for _, o := range outages {
-		if o.From <= failure.At+noticeLimit {
+		if probed := o.Router >= 0; !probed && o.From <= failure.At+noticeLimit {
 			o.From = failure.At
 		}
 		if length := owed(o); length > 0 {

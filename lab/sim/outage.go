@@ -112,27 +112,35 @@ func (p *player) probe(history *workload.History, failure workload.Event) {
 		if !history.Reachable(block, client, max(from, 0), to) {
 			continue
 		}
-		var usual, worst workload.Millis
-		outage := record.Outage{Block: block, Router: client}
 		// The first is spread out, so that a big owner is not asked for all blocks at once.
 		times := []workload.Millis{from + workload.Millis(random.IntN(1000))}
 		for at := failure.At; at < to; at += probeGap {
 			times = append(times, at)
 		}
+		waits := make([]workload.Millis, len(times))
 		for i, at := range times {
 			const deadline = workload.RepairLimit + 1
 			p.Fetch(workload.Fetch{ID: probeID, At: at, Client: client, Block: block, Bytes: 1}, deadline.Duration(), func(result record.Fetch) {
-				if wait := result.Stall; i == 0 {
-					usual = wait
-				} else if wait > max(worst, usual+probeMargin) {
-					worst, outage.From, outage.To = wait, at, at+wait
-				}
+				waits[i] = result.Stall
 			})
 		}
 		p.At(min(p.Time(to+workload.RepairLimit)+time.Millisecond, p.Time(p.Workload.Duration)), func() {
-			if worst > 0 {
-				p.journal.Add(outage)
+			if from, to := longestOutage(times, waits); to > from {
+				p.journal.Add(record.Outage{Block: block, Router: client, From: from, To: to})
 			}
 		})
 	}
+}
+
+// longestOutage reads a block's probes, of which the first shows the usual wait and the second sets out at the
+// failure. A late probe's outage may have begun just after the probe before it set out.
+func longestOutage(times, waits []workload.Millis) (from, to workload.Millis) {
+	since := times[1]
+	for i, at := range times[1:] {
+		if wait := waits[i+1]; wait > waits[0]+probeMargin && at+wait-since > to-from {
+			from, to = since, at+wait
+		}
+		since = at
+	}
+	return from, to
 }
