@@ -76,8 +76,8 @@ func (c *chain) mustBeEmpty(t *testing.T) {
 	c.step(10)
 	for i, s := range c.switches {
 		for _, l := range s.links {
-			if len(l.ports) != 0 || l.backlog != 0 || l.held != 0 {
-				t.Errorf("switch %d keeps %d ports, %d and %d bytes", i, len(l.ports), l.backlog, l.held)
+			if l.count() != 0 || l.backlog != 0 || l.held != 0 {
+				t.Errorf("switch %d keeps %d ports, %d and %d bytes", i, l.count(), l.backlog, l.held)
 			}
 		}
 		if s.flows != 0 {

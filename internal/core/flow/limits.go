@@ -3,6 +3,7 @@ package flow
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -120,20 +121,34 @@ func (s *Switch) limitFlows() {
 	if s.flows <= maxPorts {
 		return
 	}
-	l, _ := s.fullest(func(l *link) int { return len(l.ports) })
-	ports := l.sorted()
-	slices.SortStableFunc(ports, func(a, b *port) int {
-		return cmp.Compare(max(b.lastSent, b.other.lastSent), max(a.lastSent, a.other.lastSent))
-	})
-	seen := map[claim.Address]int{}
-	place := make(map[*port]int, len(ports))
-	for _, p := range ports {
-		seen[p.flow.address]++
-		place[p] = seen[p.flow.address]
+	l, _ := s.fullest((*link).count)
+	type candidate struct {
+		label    Label
+		address  claim.Address
+		lastSent time.Duration
+		place    int64 // among its door's, and then among all
 	}
-	slices.SortStableFunc(ports, func(a, b *port) int { return cmp.Compare(place[a], place[b]) })
-	for _, p := range ports[len(ports)*7/8:] {
-		s.discard(p.other)
-		s.abort(p)
+	all := make([]candidate, 0, l.count())
+	for label, p := range l.ports {
+		all = append(all, candidate{label, p.flow.address, max(p.lastSent, p.other.lastSent), 0})
+	}
+	for label, index := range l.asleep {
+		f := &s.dormitory.beds[index]
+		all = append(all, candidate{label, f.address, max(f.sides[0].lastSent, f.sides[1].lastSent), 0})
+	}
+	slices.SortFunc(all, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.lastSent, a.lastSent), cmp.Compare(a.label, b.label))
+	})
+	seen := map[claim.Address]int64{}
+	for i := range all {
+		seen[all[i].address]++
+		all[i].place = seen[all[i].address]<<32 + int64(i)
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.place, b.place) })
+	for _, c := range all[len(all)*7/8:] {
+		if p := s.find(l, c.label); p != nil {
+			s.discard(p.other)
+			s.abort(p)
+		}
 	}
 }

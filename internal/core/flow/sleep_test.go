@@ -1,0 +1,89 @@
+package flow
+
+import (
+	"bytes"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// crowd opens enough flows for the middle switch to put them to sleep.
+func (c *chain) crowd() (near, far []*End) {
+	for range 2 * crowdedFrom {
+		a, b := c.open()
+		near, far = append(near, a), append(far, b)
+	}
+	return near, far
+}
+
+func (c *chain) mustSleep(t *testing.T) {
+	t.Helper()
+	for range 3 {
+		c.loop.Advance(c.loop.Now() + restTime)
+		c.step(1)
+	}
+	if l := c.switches[1].links[back]; len(l.ports) >= crowdedFrom {
+		t.Fatalf("%d of %d flows are awake", len(l.ports), l.count())
+	}
+}
+
+func TestAFlowThatHasSleptGoesOnAsBefore(t *testing.T) {
+	c := newChain()
+	near, far := c.crowd()
+	sent := []*transfer{{near: near[0], far: far[0], size: 100_000}, {near: far[1], far: near[1], size: 300_000}}
+	for range 3 { // credit that was lost or made up in a sleep would stop or break them
+		c.carry(500, sent...)
+		for _, s := range sent {
+			if s.got != s.size {
+				t.Fatalf("%d of %d bytes came", s.got, s.size)
+			}
+			s.sent, s.got = 0, 0
+		}
+		c.loop.Advance(c.loop.Now() + restTime)
+		c.crowd()
+		if c.mustSleep(t); c.switches[1].links[back].ports[1] != nil {
+			t.Fatal("the first flow is awake")
+		}
+	}
+	var branch *End
+	near[2].OnBranch = func(e *End) { branch = e }
+	stem := far[2].Branch()
+	stem.Write([]byte("hello"))
+	near[3].Close()
+	c.step(5)
+	if buf := make([]byte, 9); branch == nil || !bytes.Equal(buf[:branch.Read(buf)], []byte("hello")) || !far[3].Closed() || far[4].Closed() {
+		t.Error("a branch or a close went astray")
+	}
+	stem.Close()
+	for _, e := range c.accepted {
+		e.Close()
+	}
+	c.step(50)
+	c.mustBeEmpty(t)
+}
+
+func TestSleepingFlowsBreakWithTheirLink(t *testing.T) {
+	c := newChain()
+	near, far := c.crowd()
+	c.mustSleep(t)
+	c.switches[1].Down(ahead)
+	c.switches[1].Up(ahead, false)
+	c.step(20)
+	for i := range near {
+		if !near[i].Closed() || !far[i].Closed() {
+			t.Fatalf("flow %d is still open", i)
+		}
+	}
+	c.mustBeEmpty(t)
+}
+
+func TestSleepingFlowsCountTowardsTheLimitAndTakeLittleRoom(t *testing.T) {
+	before, s := liveHeap(), gate(t)
+	if each := (liveHeap() - before) / maxPorts; each > 220 {
+		t.Errorf("each takes %d bytes", each)
+	}
+	s.Open(claim.Address{}, Options{})
+	if ports, _ := s.Stats(); ports > 2*maxPorts*15/16 {
+		t.Errorf("%d ports are left", ports)
+	}
+}
