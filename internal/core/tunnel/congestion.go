@@ -156,7 +156,9 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 	s.queue = c.delay.queueing(now, s)
 	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.least()-base) - s.excused
 	c.guessRate(s, roundTrip)
-	s.heldUp = c.holdups.explains(now, s)
+	if s.heldUp = c.holdups.explains(now, s); s.heldUp && c.holdups.habitual(now) {
+		c.tolerance.allow(now, cushion-c.timeFor(leastWindow)) // a slow line has one in its last few packets
+	}
 	c.unread.observe(now, s, c.acked, roundTrip, c.ownLoss)
 	c.acked = tally{}
 	gap := s.sent - c.lastSampled
@@ -288,6 +290,9 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool, roun
 // endTrial judges a trial that left no standing queue.
 func (c *congestion) endTrial(now time.Duration) float64 {
 	trial, limited, rate := c.trial, c.limited, c.rate
+	if trial.mostQueue <= highQueue {
+		c.tolerance.drains, c.holdups.calm = 0, true
+	}
 	lossy := trial.lostMoreThan(mildLoss+2*c.ownLoss, 2)
 	if c.afterCut || !limited {
 		c.learnOwnLoss()

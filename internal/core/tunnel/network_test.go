@@ -224,7 +224,10 @@ func (r *router) transmit(d datagram) {
 		return
 	}
 	l.waits = append(l.waits, wait)
-	l.busyUntil = l.spikes.sendable(start+wait) + time.Duration(float64(size)*8e3/l.mbit)
+	if start += wait; l.spikes == nil || !l.spikes.finishes {
+		start = l.spikes.sendable(start)
+	}
+	l.busyUntil = start + time.Duration(float64(size)*8e3/l.mbit)
 	if n.rand.Float64() < l.loss {
 		return
 	}

@@ -12,8 +12,9 @@ import (
 // spikes are times in which a line holds all packets. A radio also sends nothing
 // then, so its queue grows. A starved machine only delivers late, and all at once.
 type spikes struct {
-	radio bool
-	holds [][2]time.Duration
+	radio    bool
+	finishes bool // a radio goes on with the packets that it had before the hold
+	holds    [][2]time.Duration
 }
 
 // spikeShape draws the length of a hold, and the calm after it.
@@ -93,16 +94,29 @@ func TestSpikesAreNotTakenForOurQueue(t *testing.T) {
 				used := saturate(n, a, b, 15*time.Second) / s.calmShare(from, n.now)
 				median := quantile(a.line.waits, 0.5)
 				t.Logf("used %.1f%% of the calm time; queue: median %v", 100*used, median.Round(ms))
-				limit := 40 * ms
-				if name == "frequent" && i == 2 {
-					limit = 60 * ms // a known miss: 55 ms, which is longer than any of its holds
-				}
-				if used < 0.88 || median > limit {
+				if used < 0.88 || median > 40*ms {
 					t.Fail()
 				}
 			})
 		}
 	}
+}
+
+func TestALineBehindARadioIsKeptBusyThroughShortHolds(t *testing.T) {
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
+		n, a, b := connect(t, seed, line{mbit: 50, delay: 15 * ms, jitter: ms}, 0)
+		a.friends[0].leeway = 12 * ms
+		saturate(n, a, b, 3*time.Second)
+		short := func(r *rand.Rand) (hold, calm time.Duration) { return 30 * ms, scaled(400*ms, r.ExpFloat64()) }
+		s, from := n.spike(short, true, &a.line, &b.line), n.now
+		s.finishes = true
+		used, median := saturate(n, a, b, 15*time.Second), quantile(a.line.waits, 0.5)
+		regained := 1 - (1-used)/(1-s.calmShare(from, n.now))
+		t.Logf("regained %.2f of the holds; queue: median %v", regained, median.Round(ms))
+		if regained < 0.75 || median > 40*ms {
+			t.Fail()
+		}
+	})
 }
 
 // Spikes must not become an excuse: a line that slows down, or serves its queue in rare turns, is followed.

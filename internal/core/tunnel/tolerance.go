@@ -10,8 +10,10 @@ const (
 	// with no other needs less evidence.
 	futileShare      = 0.5
 	futileShareAlone = 0.15
-	maxTolerated     = 200 * time.Millisecond
-	tolerateFor      = time.Minute
+	// On a line that often holds packets, a few queues in a row may each have come of a new holdup.
+	futileDrains = 8
+	maxTolerated = 200 * time.Millisecond
+	tolerateFor  = time.Minute
 )
 
 // tolerance learns delay that slowing down does not remove: jitter, or somebody
@@ -20,7 +22,7 @@ type tolerance struct {
 	delay   time.Duration
 	learned time.Duration
 
-	drains                int     // since a packet last met no queue
+	drains                int     // since a trial last met no queue
 	cuts                  int     // for delay alone, less the raises since
 	alone                 bool    // no other tunnel was full at any of them
 	settled, settledTotal float64 // this tunnel's rate, and the router's, after settlingCuts
@@ -32,17 +34,21 @@ func (t *tolerance) discount(now, queue, baseRise time.Duration) time.Duration {
 	if t.delay = max(t.delay-max(baseRise, 0), 0); now-t.learned > tolerateFor {
 		t.delay = 0
 	}
-	if queue-t.delay <= highQueue {
-		t.drains = 0
-	}
 	return queue - t.delay
 }
 
 // drained counts a pause by the only full tunnel, for a queue that was not growing.
-// If settlingCuts of them have not emptied it, it is not ours.
+// If futileDrains of them have not emptied it, it is not ours.
 func (t *tolerance) drained(now, queue time.Duration) {
-	if t.drains++; t.drains > settlingCuts {
+	if t.drains++; t.drains > futileDrains {
 		t.learn(now, queue)
+	}
+}
+
+// allow tolerates at least some delay from now on.
+func (t *tolerance) allow(now, delay time.Duration) {
+	if delay >= t.delay {
+		t.delay, t.learned = delay, now
 	}
 }
 
