@@ -19,6 +19,7 @@ type dialer struct {
 	dialled   time.Duration
 	early     int // bytes at the start of out that a hello may carry
 	pick      byte
+	other     byte // the last pick that led to another holder
 	pinged    time.Duration
 	stalls    int           // attachments in a row that were answered, and soon fell silent
 	trickles  int           // those that were left for being too slow
@@ -146,7 +147,11 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		r.Outcome == outcomeAttached && d.standsFor != nil && r.Ticket.Holder == d.standsFor.ticket.Holder:
 		s.drop(a)
 		// A new stream has found a holder, so the one that is away no longer matters to it.
-		d.misled, d.pick, d.away = d.misled+1, a.pick+1, s.established && (d.away || a.channel.Notified)
+		d.misled, d.other, d.away = d.misled+1, a.pick, s.established && (d.away || a.channel.Notified)
+		// Heralds may have passed over the stream's own holder, which they do not once it says that it resumes.
+		if !s.established || d.misled > 1 {
+			d.pick = a.pick + 1
+		}
 	case r.Outcome != outcomeAttached:
 		return ErrReset
 	default:

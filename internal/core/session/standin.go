@@ -114,7 +114,7 @@ func (s *Stream) tendStandIn() {
 	case s.written() > uint64(len(r.request)) || s.inEnded || s.closed:
 		s.dismissStandIn()
 		d.repeat = nil
-	case !s.established || d.misled == 0 || d.misled == 1 && s.received > 0: // once may be a mere wrong turn
+	case !s.established || d.misled == 0 || d.misled == 1 && s.received >= pageSize: // once may be a mere wrong turn
 		s.dismissStandIn()
 	case s.attached() && s.m.Loop.Now() < s.heard+freshFor: // its own holder is only slow
 		s.dismissStandIn()
@@ -124,7 +124,7 @@ func (s *Stream) tendStandIn() {
 	case r.standIn == nil:
 		// It keeps the ID, so that a holder which is only slow does not take the request again.
 		r.standIn = &standIn{stream: s.m.dial(s.id, s.link, s.service, r.request[:s.written()], d.early), giveUp: sched.Never}
-		r.standIn.stream.dialer.standsFor, r.standIn.stream.dialer.pick = s, d.pick-1
+		r.standIn.stream.dialer.standsFor, r.standIn.stream.dialer.pick = s, d.other
 		r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
 		r.standIn.stream.Notify = func() { s.m.Loop.Wake(&s.task) }
 	// A page is cheap to ask for again, so it does not wait for a holder that is known to be away.
