@@ -95,13 +95,14 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald cla
 	if s != nil {
 		s.hearFarewell(&h)
 	}
-	back := &h.Note
-	if h.Note == NoteOf(h.Note.entry()) {
+	back, from := &h.Note, originOf(&h, holder.Block, herald)
+	outcome := m.judge(&h, s, holder, from)
+	// The herald may know that the stream's own holder is away, and a straight reply would overtake that news.
+	if h.Note == NoteOf(h.Note.entry()) || outcome == outcomeElsewhere && h.Resume != (ticket{}) {
 		back = nil
 	}
 	noted(back, h.Stalled && s != nil && s.sent > h.Received)
-	from := originOf(&h, holder.Block, herald)
-	if outcome := m.judge(&h, s, holder, from); outcome != outcomeAttached {
+	if outcome != outcomeAttached {
 		if outcome == outcomeElsewhere && len(early) > 0 {
 			m.replays.spend(h.ID, h.Stamp, m.Unix()) // a copy must not be served here as well
 		}

@@ -98,3 +98,20 @@ func TestANoteThatOnlyNamesAnEntryAsksForNoWayBack(t *testing.T) {
 		}
 	}
 }
+
+// A herald tells that a holder is away just before it passes a reply on.
+func TestAnotherHoldersStreamIsSentElsewhereByItsHerald(t *testing.T) {
+	w, note := newSite(), NoteOf(claim.Address{1})
+	note[len(note)-1] = 1
+	near, end := w.flows.Pipe()
+	_, _ = channel.Dial(near, w.reader.Source, &current, 0, fixed.Append(nil, &hello{Attempt: 2, Resume: ticket{Copy: [8]byte{1}}, Note: note}))
+	record, _ := end.ReadRecord()
+	w.server.Serve(end, slices.Clone(record), &w.holder, claim.Address{}, func(back *Note, _ bool) {
+		if back != nil {
+			t.Error("the reply goes straight to the entry")
+		}
+	})
+	if near.Buffered() == 0 {
+		t.Error("there is no reply")
+	}
+}
