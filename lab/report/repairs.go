@@ -9,7 +9,8 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
-// noticeLimit is how late routers may report an outage for it to be dated back to the failure. Probes date their own.
+// noticeLimit is how late routers may report an outage for it to be dated back to the failure.
+// A probe dates its own, unless that outlasts the time that a repair may take.
 const noticeLimit Millis = 10_000
 
 // Repair is the aftermath of one lone failure. Worst is the greater of Routed and Stall.
@@ -70,7 +71,8 @@ func (j *judge) repairOf(failure workload.Event, outages []record.Outage) Repair
 	}
 	var lengths []Millis
 	for _, o := range outages {
-		if probed := o.Router >= 0; !probed && o.From <= failure.At+noticeLimit {
+		probed := o.Block >= 0 && o.Router >= 0
+		if o.From <= failure.At+noticeLimit && (!probed || o.To > failure.At+workload.RepairLimit) {
 			o.From = failure.At
 		}
 		if length := owed(o); length > 0 {

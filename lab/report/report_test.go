@@ -130,6 +130,12 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		"a slow repair": {func(_ *record.Run, j *record.Journal) {
 			j.Outages = []record.Outage{{Block: 2, Router: -1, From: loneKillAt + 2000, To: loneKillAt + 30_001}}
 		}, "promise 3: a reachable block was out for 30001 ms after kill router 7"},
+		"a router lacks routes": {func(_ *record.Run, j *record.Journal) {
+			j.Outages = []record.Outage{{Block: -1, Router: 3, From: loneKillAt + 4000, To: loneKillAt + 33_000}}
+		}, "promise 3: a reachable block was out for 33000 ms"},
+		"a probe is answered too late": {func(_ *record.Run, j *record.Journal) {
+			j.Outages = []record.Outage{{Block: 2, Router: 3, From: loneKillAt + 6000, To: loneKillAt + 35_000}}
+		}, "promise 3: a reachable block was out for 35000 ms"},
 		"the dead router's own block is out": {func(_ *record.Run, j *record.Journal) {
 			j.Outages = []record.Outage{{Block: itsBlock, Router: -1, From: loneKillAt, To: loneKillAt + 35_000}}
 		}, ""},
