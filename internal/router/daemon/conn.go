@@ -95,7 +95,7 @@ func (c *conn) Read(p []byte) (int, error) {
 			continue
 		}
 		if n, err := c.stream.Read(p); n > 0 || err != nil {
-			c.d.flush(c.d.now())
+			c.d.flushSoon()
 			return n, streamError(err)
 		}
 	}
@@ -123,7 +123,7 @@ func (c *conn) Write(p []byte) (written int, err error) {
 		n += early
 		p, written = p[n:], written+n
 		if n > 0 {
-			c.d.flush(c.d.now())
+			c.d.flushSoon()
 		}
 		if err != nil || len(p) == 0 {
 			return written, streamError(err)
@@ -191,7 +191,7 @@ func (c *conn) CloseWrite() error {
 	if c.failure == nil {
 		c.start(nil)
 		c.stream.CloseWrite()
-		c.d.flush(c.d.now())
+		c.d.flushSoon()
 	}
 	return c.failure
 }
@@ -222,7 +222,7 @@ func (c *conn) end(cause error, finish func(*session.Stream)) {
 			c.d.node.Leave() // this may come before shutDown
 		}
 		finish(c.stream)
-		c.d.flush(c.d.now())
+		c.d.flushSoon()
 	}
 	c.notify()
 }

@@ -67,6 +67,7 @@ type Daemon struct {
 	hiding      *keeper
 	early       earlyMark
 	editions    editions
+	unflushed   signal // see flushSoon
 	changed     signal // the node may have news about a friend or a block
 
 	reloading sync.Mutex
@@ -76,6 +77,7 @@ type Daemon struct {
 	node      *node.Node
 	wire      wire
 	reach     reach
+	owesFlush bool
 	alarmAt   time.Duration
 	slept     time.Duration // how far the wall clock has run ahead of now
 	waiters   []*waiter
@@ -145,6 +147,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	d := &Daemon{
 		dir: dir, log: log, lookUpHost: options.LookUpHost, started: time.Now(), running: ctx,
 		changed:   newSignal(),
+		unflushed: newSignal(),
 		tasks:     map[task]*runningTask{},
 		state:     &home.State{},
 		friends:   map[string]*friend{},
@@ -164,6 +167,7 @@ func (d *Daemon) start(socket net.Listener, config home.Config, options Options)
 	if err := d.reload(true); err != nil {
 		return err
 	}
+	d.workers.Go(d.keepFlushed)
 	d.workers.Go(d.keepReachable)
 	d.workers.Go(func() { control.Serve(d.running, socket, rationedRouter{d}) })
 	d.workers.Go(d.watch)

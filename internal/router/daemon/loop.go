@@ -88,8 +88,27 @@ func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
 	})
 }
 
+// flushSoon sends what connections have done once their goroutines have nothing more to do.
+// A page that a program writes in pieces then crosses the mesh as one, with its end. It runs under the lock.
+func (d *Daemon) flushSoon() {
+	if !d.owesFlush {
+		d.owesFlush = true
+		d.unflushed.raise()
+	}
+}
+
+func (d *Daemon) keepFlushed() {
+	for d.unflushed.pause(d.running, never) {
+		d.mu.Lock()
+		if d.owesFlush {
+			d.flush(d.now())
+		}
+		d.mu.Unlock()
+	}
+}
+
 func (d *Daemon) flush(now time.Duration) {
-	if d.stopped {
+	if d.owesFlush = false; d.stopped {
 		return
 	}
 	d.meter(now)
