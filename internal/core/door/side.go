@@ -3,6 +3,7 @@ package door
 import (
 	"slices"
 
+	"lanternwick.org/wick/internal/core/bytequeue"
 	"lanternwick.org/wick/internal/core/flow"
 )
 
@@ -45,7 +46,7 @@ type side struct {
 	total    uint64
 	// While logging, the log has all bytes so far, and another subflow can become the lead.
 	logging bool
-	log     []byte
+	log     bytequeue.Queue
 }
 
 // room returns how many bytes write should be given.
@@ -54,15 +55,15 @@ func (s *side) room() int {
 	case !s.lead.end.Closed():
 		return s.lead.end.Room()
 	case s.logging:
-		return maxLogged - len(s.log)
+		return maxLogged - s.log.Len()
 	}
 	return flow.MaxRecord // nobody will take them. If they stayed, two splices could each wait for the other to read
 }
 
 // write may overwrite data.
 func (s *side) write(data []byte) {
-	if s.logging && len(s.log)+len(data) <= maxLogged {
-		s.log = append(s.log, data...)
+	if s.logging && s.log.Len()+len(data) <= maxLogged {
+		s.log.Write(data)
 	} else {
 		s.stopLogging()
 	}
@@ -70,7 +71,10 @@ func (s *side) write(data []byte) {
 	s.lead.end.Write(data)
 }
 
-func (s *side) stopLogging() { s.logging, s.log = false, nil }
+func (s *side) stopLogging() {
+	s.logging = false
+	s.log.Reset()
+}
 
 // prune drops the subflows that have ended. With drain, a subflow stays until all
 // that came on it has been read.

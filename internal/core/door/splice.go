@@ -270,7 +270,8 @@ func (j *splice) choose() {
 	if j.back.logging && spoke != j.back.lead {
 		j.part.Copies++
 		spoke.end.Announce(j.back.lead.end.Announced())
-		spoke.end.Write(j.back.log)
+		log := make([]byte, j.back.log.Len())
+		spoke.end.Write(log[:j.back.log.Read(log)])
 		j.back.lead = spoke
 	}
 	j.back.stopLogging()
@@ -307,6 +308,7 @@ func (j *splice) pass(from, to *side) {
 
 func (j *splice) finish() {
 	j.over = true
+	j.back.stopLogging()
 	for _, s := range slices.Concat(j.back.subflows, j.ahead.subflows) {
 		s.end.Close()
 	}
