@@ -47,14 +47,28 @@ func BenchmarkOverload(b *testing.B) {
 	for text := range strings.SplitSeq(*overloadRates, ",") {
 		rate, err := strconv.Atoi(text)
 		w.check(err)
-		lost := w.tunnelsLost()
+		lost, before := w.tunnelsLost(), w.work()
 		served, failed := w.offer(rate, length, func(ctx context.Context) bool {
 			got, _ := w.mesh[rand.N(routers)].Get(ctx, "socks5h", "http://"+hosts[rand.N(routers)]+"/")
 			return bytes.Equal(got, page)
 		})
 		fmt.Printf("offered %d/s: finished %.0f/s (%s), failed %d (%s), %d tunnels lost\n",
 			rate, float64(len(served))/length.Seconds(), spread(served), len(failed), spread(failed), w.tunnelsLost()-lost)
+		after, pages := w.work(), float64(len(served))
+		fmt.Printf("  for each finished page: %.2f hellos, %.2f visits, %.0f packets\n",
+			float64(after.hellos-before.hellos)/pages, float64(after.visits-before.visits)/pages, float64(after.packets-before.packets)/pages)
 	}
+}
+
+// work is what all routers have done so far.
+type work struct{ hellos, visits, packets uint64 }
+
+func (w *world) work() (all work) {
+	for _, r := range w.mesh {
+		status := w.status(r)
+		all = work{all.hellos + status.Efforts.Hellos, all.visits + status.Counters.Accepted, all.packets + status.Counters.SentDatagrams}
+	}
+	return all
 }
 
 // offer starts fetches on time, whatever became of earlier ones, and returns how long each took.
