@@ -28,7 +28,9 @@ func runCommand(a *app) *cobra.Command {
 			ctx, stop := untilStopped(cmd)
 			defer stop()
 			daemon.TuneProcess()
-			return daemon.Run(ctx, dir.Path(""), daemon.Options{Log: slog.New(slog.NewTextHandler(a.progress, options)), FindGateway: findGateway})
+			return daemon.Run(ctx, dir.Path(""), daemon.Options{
+				Log: slog.New(slog.NewTextHandler(a.progress, options)), FindGateway: findGateway, Contended: daemon.AwaitTurns,
+			})
 		},
 	}
 	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log more")

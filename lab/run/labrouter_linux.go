@@ -151,6 +151,7 @@ func ServeLabRouter(ctx context.Context, rolePath string) (err error) {
 	err = daemon.Run(ctx, l.Dir, daemon.Options{
 		Log:       slog.Default(),
 		Configure: l.configure,
+		Contended: daemon.AwaitTurns,
 		Ready:     func(d *daemon.Daemon) { go func() { stop(l.follow(ctx, d, rolePath)) }() },
 	})
 	return errors.Join(err, context.Cause(ctx))

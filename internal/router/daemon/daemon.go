@@ -50,6 +50,8 @@ type Options struct {
 	LookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	// FindGateway is gateway.Find in a member's router; nil = no gateway is ever asked for a port.
 	FindGateway func(listen netip.AddrPort) (gateway.Gateway, error)
+	// Contended is AwaitTurns in a process that is only a router. It is told when the processor becomes scarce, and when that ends.
+	Contended func(bool)
 }
 
 // Daemon is a running router.
@@ -73,28 +75,29 @@ type Daemon struct {
 	reloading sync.Mutex
 	tasks     map[task]*runningTask
 
-	mu        sync.Mutex // guards all below
-	node      *node.Node
-	wire      wire
-	reach     reach
-	owesFlush bool
-	alarmAt   time.Duration
-	slept     time.Duration // how far the wall clock has run ahead of now
-	waiters   []*waiter
-	admission admission
-	stopped   bool
-	config    home.Config
-	state     *home.State                  // replaced, never changed
-	allowed   atomic.Pointer[home.Allowed] // the same, and needs no lock
-	notices   *notices                     // likewise
-	friends   map[string]*friend
-	blocks    map[claim.Address]*home.Block // those that the node holds
-	sites     map[claim.Address][]*site
-	services  map[port]*service
-	listeners map[port]*listener
-	proxy     string
-	volume    volume
-	counters  control.Counters
+	mu         sync.Mutex // guards all below
+	node       *node.Node
+	wire       wire
+	reach      reach
+	owesFlush  bool
+	alarmAt    time.Duration
+	slept      time.Duration // how far the wall clock has run ahead of now
+	waiters    []*waiter
+	admission  admission
+	contention contention
+	stopped    bool
+	config     home.Config
+	state      *home.State                  // replaced, never changed
+	allowed    atomic.Pointer[home.Allowed] // the same, and needs no lock
+	notices    *notices                     // likewise
+	friends    map[string]*friend
+	blocks     map[claim.Address]*home.Block // those that the node holds
+	sites      map[claim.Address][]*site
+	services   map[port]*service
+	listeners  map[port]*listener
+	proxy      string
+	volume     volume
+	counters   control.Counters
 }
 
 var _ control.Router = (*Daemon)(nil)
@@ -156,6 +159,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	d.volume.wake = newSignal()
 	d.problems.log, d.problems.current = log, map[string]string{}
 	d.descriptors.log = log
+	d.contention.tell = options.Contended
 	return d
 }
 

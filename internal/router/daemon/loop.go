@@ -65,6 +65,7 @@ func (d *Daemon) turn(batch []udp.Datagram, rang bool) {
 	d.With(func(now time.Duration, n *node.Node) {
 		if now >= d.alarmAt {
 			d.admission.rang(now-d.alarmAt, d.started.Add(now))
+			d.contention.note(now, d.admission.lateness.Mean())
 		}
 		if rang {
 			d.alarmAt = never
