@@ -27,6 +27,12 @@ const (
 	echoGap   = 150 * time.Millisecond
 )
 
+// giveUpAt returns when a client that began at some time stops. On a slow machine a step can
+// start one after the plan's end, and it must still be given the time that wick is allowed.
+func (m *machine) giveUpAt(begin record.Time) record.Time {
+	return max(begin, m.zero+m.plan.Length) + drainLimit
+}
+
 // client makes one request, with no retry.
 type client struct {
 	*router

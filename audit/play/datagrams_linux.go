@@ -41,7 +41,7 @@ func (c *client) runDatagrams(ctx context.Context) error {
 	}
 	echoes, echoed := io.Pipe()
 	// Over slow links a conversation may outlast the plan. Its last datagram still has the repair time.
-	payload := c.until(c.zero+c.plan.Length+drainLimit-calm, c.Payload())
+	payload := c.until(c.giveUpAt(c.Begin)-calm, c.Payload())
 	go func() { echoed.CloseWithError(stream.echo(ctx, payload, echoed)) }()
 	c.Body = record.Consume(c.timed(echoes))
 	c.Left = c.Error == errLeft.Error()

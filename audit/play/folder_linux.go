@@ -132,7 +132,7 @@ func (r *router) browse(ctx context.Context, block int) {
 
 func (r *router) readFile(ctx context.Context, block int, link record.Link, file string) {
 	g := record.Reading{Begin: r.clock.now(), Reader: r.id, Host: r.hosts[block], File: file, Link: link}
-	ctx, cancel := context.WithTimeout(ctx, r.zero+r.plan.Length+drainLimit-g.Begin)
+	ctx, cancel := context.WithTimeout(ctx, r.giveUpAt(g.Begin)-g.Begin)
 	defer cancel()
 	response, err := get(ctx, r.folderAddress(block, link)+file, &url.URL{Scheme: "http", Host: r.proxy()})
 	if err != nil {
