@@ -34,6 +34,7 @@ type kind struct {
 	// prepare writes the settings into the profile, and returns the arguments. What it starts ends with ctx.
 	prepare func(ctx context.Context, profile string, s Session, g *gate) ([]string, error)
 	kept    []keptFiles
+	code    []keptFiles // see profile.saveCode
 	// unnamedForms says that it needs the gate's forms.
 	unnamedForms bool
 }
@@ -42,10 +43,10 @@ var kinds = []kind{
 	{"chromium", []string{
 		"chromium", "chromium-browser", "google-chrome", "/Applications/Chromium.app/Contents/MacOS/Chromium",
 		"/Applications/Google Chrome.app/Contents/MacOS/Google Chrome", `C:\Program Files\Google\Chrome\Application\chrome.exe`,
-	}, prepareChromium, chromiumKept, true},
+	}, prepareChromium, chromiumKept, nil, true},
 	{"firefox", []string{
 		"firefox", "firefox-esr", "/Applications/Firefox.app/Contents/MacOS/firefox", `C:\Program Files\Mozilla Firefox\firefox.exe`,
-	}, prepareFirefox, firefoxKept, false},
+	}, prepareFirefox, firefoxKept, firefoxCode, false},
 }
 
 // A Browser is an installed program of a known kind.

@@ -23,6 +23,10 @@ var firefoxKept = []keptFiles{
 	{"prefs.js", linesWithoutSites},
 }
 
+// firefoxCode is Firefox's own program, compiled, with which it starts half a second sooner.
+// It uses that only if the last file says that the same release made it.
+var firefoxCode = []keptFiles{{"startupCache/scriptCache*.bin", nil}, {"startupCache/startupCache.*", nil}, {"compatibility.ini", nil}}
+
 func linesWithoutSites(text []byte) []byte {
 	return slices.Concat(slices.DeleteFunc(slices.Collect(bytes.Lines(text)), namesSite.Match)...)
 }
@@ -33,7 +37,7 @@ func prepareFirefox(_ context.Context, profile string, s Session, g *gate) ([]st
 		secure = link.Hostname()
 	}
 	text := firefoxPreferences + firefoxProxy(g.address) + fmt.Sprintf("user_pref(\"dom.securecontext.allowlist\", %q);\n", secure)
-	args := []string{"--profile", profile}
+	args := []string{"--profile", profile, "--allow-downgrade"}
 	if runtime.GOOS == "windows" {
 		args = append(args, "--wait-for-browser") // or it ends as soon as the window is open
 	}

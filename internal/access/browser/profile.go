@@ -24,6 +24,7 @@ const (
 
 	sharedMemory = "/dev/shm"
 	livePrefix   = "wick-browser-"
+	codeEnding   = ".code"
 )
 
 // keptFiles are files of a profile that outlast the browser.
@@ -40,7 +41,7 @@ var errChanging = errors.New("the browser is still writing")
 // A profile is a browser's folder. Browsers note what was read in dozens of files, and in more with each release.
 // So they run in a folder in memory, and only the kept files are copied to the disk.
 type profile struct {
-	kept   []keptFiles
+	kind
 	stored string // on the disk
 	live   string
 	saved  string // the stamp of the live files that were last stored
@@ -57,7 +58,7 @@ func openProfile(profiles string, k kind) (*profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &profile{kept: k.kept, stored: stored, turn: flock.New(stored + ".turn"), users: flock.New(stored + ".users")}
+	p := &profile{kind: k, stored: stored, turn: flock.New(stored + ".turn"), users: flock.New(stored + ".users")}
 	return p, p.inTurn(func() error {
 		live, _ := os.ReadFile(p.pointer()) // there is none unless a browser is open, or was killed
 		p.live = string(live)
@@ -103,9 +104,10 @@ func (p *profile) load() (err error) {
 	if err := home.WriteFile(p.pointer(), []byte(p.live)); err != nil {
 		return err
 	}
-	if err := p.copyKept(p.stored, p.live); err != nil {
+	if err := copyKept(p.kept, p.stored, p.live); err != nil {
 		return err
 	}
+	_ = copyKept(p.code, p.stored+codeEnding, p.live)   // without it the browser is only slower
 	return errors.Join(p.save(), removeCache(p.stored)) // which clears out all else that is stored
 }
 
@@ -119,8 +121,8 @@ func removeCache(profile string) error {
 	return nil
 }
 
-func (p *profile) copyKept(from, to string) error {
-	for _, kept := range p.kept {
+func copyKept(files []keptFiles, from, to string) error {
+	for _, kept := range files {
 		names, _ := fs.Glob(os.DirFS(from), kept.pattern) // the patterns are ours
 		for _, name := range names {
 			data, err := os.ReadFile(filepath.Join(from, name))
@@ -162,7 +164,7 @@ func (p *profile) save() error {
 	if err := errors.Join(os.RemoveAll(fresh), os.RemoveAll(old), disk.MakeDir(fresh), disk.MakeDir(p.stored)); err != nil {
 		return err
 	}
-	if err := p.copyKept(p.live, fresh); p.stamp() != stamp {
+	if err := copyKept(p.kept, p.live, fresh); p.stamp() != stamp {
 		return errChanging
 	} else if err != nil {
 		return err
@@ -177,6 +179,14 @@ func (p *profile) save() error {
 	}
 	p.saved = stamp
 	return os.RemoveAll(old)
+}
+
+// saveCode stores what the browser has compiled of itself. That is large and may be lost, so it is stored
+// apart, and only at the end. A copy that is cut off lacks its last file.
+func (p *profile) saveCode() {
+	if os.RemoveAll(p.stored+codeEnding) == nil {
+		_ = copyKept(p.code, p.live, p.stored+codeEnding)
+	}
 }
 
 // keepSaving saves now and then until wait returns.
@@ -213,6 +223,7 @@ func (p *profile) close() error {
 		if err != nil {
 			err = fmt.Errorf("cannot save the browser's newest bookmarks and cookies: %w", err)
 		}
+		p.saveCode()
 		return errors.Join(err, despiteLingering(p.discard), os.Remove(p.pointer()))
 	})
 }

@@ -90,3 +90,21 @@ func TestSavedBookmarksSurviveAnyEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFirefoxsOwnCodeIsKeptBesideTheProfile(t *testing.T) {
+	profiles := t.TempDir()
+	start := func() *profile {
+		p, err := openProfile(profiles, kinds[1])
+		must(t, err)
+		return p
+	}
+	p := start()
+	write(t, p.live, map[string]string{"compatibility.ini": "153", "startupCache/scriptCache.bin": "code", "startupCache/urlCache.bin": diary})
+	must(t, p.close())
+	p = start()
+	const want = "compatibility.ini=153 startupCache/scriptCache.bin=code"
+	if contents(p.live) != want || contents(p.stored+codeEnding) != want || contents(p.stored) != "" {
+		t.Errorf("the next start has %q, from %q", contents(p.live), contents(profiles))
+	}
+	must(t, p.close())
+}
