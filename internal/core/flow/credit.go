@@ -12,6 +12,8 @@ const (
 	// A window is this many times what the flow passed on in one round trip of
 	// its link, so it opens within a few of them and shrinks behind a bottleneck.
 	windowGain = 4
+	// Credit cannot be taken back, so one flow is granted only this share of what the router may still carry.
+	headroomShares = 16
 	// ackSlack is added to the round trip, for batching and delayed frames.
 	ackSlack = 10 * time.Millisecond
 )
@@ -51,6 +53,9 @@ func (s *Switch) drained(p *port, n int) {
 		p.window = initialWindow
 	}
 	p.window = max(p.window, windowFor(int64(p.passed)))
+	if s.Headroom > 0 {
+		p.window = int32(min(int64(p.window), max(s.Headroom/headroomShares, initialWindow)))
+	}
 	if p.link.held > maxHeld/2 {
 		p.window = minWindow
 	}

@@ -366,3 +366,22 @@ func TestALaggingEndRefusesABranchLate(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterNearItsCapGrantsLittleCredit(t *testing.T) {
+	for headroom, small := range map[int64]bool{0: false, 1 << 30: false, 1 << 20: true} {
+		c := newChain()
+		middle := c.switches[1]
+		middle.Headroom, middle.Health = headroom, func(route.Friend) Health { return Health{RTT: time.Second} }
+		near, far := c.open()
+		most := int32(0)
+		for range 1000 {
+			near.Write(make([]byte, near.Room()))
+			c.step(1)
+			far.Read(make([]byte, MaxRecord))
+			most = max(most, near.port.other.credit)
+		}
+		if (most <= initialWindow) != small {
+			t.Errorf("with a headroom of %d, it granted %d bytes", headroom, most)
+		}
+	}
+}
