@@ -254,9 +254,7 @@ func (s *Site) makeRoom() error {
 // meanwhile, the follower stands in at once. It still waits for the answer, which would end that.
 func (s *Site) askAgain(ctx context.Context, p *peer) bool {
 	first, limit := p.fromFirst(), overdue+p.took
-	if p.asked = time.Now(); s.ask(ctx, p, false) != nil {
-		return false
-	}
+	p.asked = time.Now()
 	waiting, stop := context.WithCancel(ctx)
 	var doubting sync.WaitGroup
 	defer doubting.Wait()
@@ -280,7 +278,7 @@ func (s *Site) askAgain(ctx context.Context, p *peer) bool {
 			}
 		}
 	})
-	return p.listen(waiting) == nil
+	return p.SetWriteDeadline(p.asked.Add(answerWait)) == nil && s.ask(waiting, p, false) == nil && p.listen(waiting) == nil
 }
 
 // take stores the links of an answer.
