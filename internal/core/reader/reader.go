@@ -29,17 +29,23 @@ type step struct {
 }
 
 // steps are a stream's hellos in order. After the last, those from repeatFrom come round again.
+// The fallback heralds come late, since an owner needs two failed tests to bring them in.
 var steps = [...]step{
 	{},
 	{Plan: leg.Plan{Detours: 1, Listed: true, Path: flow.Vary}},
-	{Plan: leg.Plan{More: 2, Detours: 4, Listed: true, Path: flow.Stray}, byHerald: true},
-	{Plan: leg.Plan{More: 2, Detours: 4, Listed: true, Path: flow.Stray}},
+	{Plan: widePlan, byHerald: true},
+	{Plan: widePlan},
+	{Plan: widePlan, byHerald: true},
+	{Plan: widePlan},
 	{Plan: fallbackPlan, fallback: true, byHerald: true},
 }
 
-const repeatFrom = 2
+const repeatFrom = 4
 
-var fallbackPlan = leg.Plan{Listed: true, Path: flow.Stray}
+var (
+	widePlan     = leg.Plan{More: 2, Detours: 4, Listed: true, Path: flow.Stray}
+	fallbackPlan = leg.Plan{Listed: true, Path: flow.Stray}
+)
 
 // Config connects a Reader to the rest of a router.
 type Config struct {

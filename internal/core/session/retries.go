@@ -65,9 +65,7 @@ func (m *Manager) Retry(block claim.Address) {
 
 // RetryAll says that the router has a new way. Every stream that awaits an answer tries it.
 func (m *Manager) RetryAll() {
-	m.wake(func(s *Stream) bool {
-		return !s.attached() && (len(s.attachments) == 0 || m.Loop.Now() >= s.dialer.last+retryGap)
-	})
+	m.wake(func(s *Stream) bool { return !s.attached() })
 }
 
 func (m *Manager) wake(wanted func(*Stream) bool) {
@@ -141,6 +139,8 @@ func (s *Stream) nextHello() time.Duration {
 	timeout, waited := max(s.m.timeout(), d.roundTrip*3/2), d.last-s.heard
 	due := d.last + max(timeout, min(waited/2, s.longestGap()))
 	switch {
+	case d.hurried && len(s.attachments) > 0:
+		due = d.last + retryGap
 	case d.hurried, len(s.attachments) == 0 && d.hellos == 0:
 		due = 0
 	case len(s.attachments) == 0:
