@@ -2,6 +2,7 @@ package leg
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -133,6 +134,11 @@ func (d *Dialer) Roam(door claim.Address, except route.Friend) []route.Friend {
 	}
 	if len(friends) == 0 {
 		return nil
+	}
+	// The best has had the tries that failed.
+	var hops [8]route.Hop
+	if best := d.Table.Route(door, hops[:0]).Hops; len(best) > 0 && len(friends) > 1 {
+		friends = slices.DeleteFunc(friends, func(f route.Friend) bool { return f == best[0].Friend })
 	}
 	return friends[d.rand.IntN(len(friends)):][:1]
 }
