@@ -119,13 +119,17 @@ func TestDroppersBesideTheStandbysConvictNoSoundGuard(t *testing.T) {
 		return f.Kind == flow.KindOpen && slices.Contains(standbys, from) && slices.Contains(heralds, f.Address)
 	})
 	owner := m.routers[0].node
-	heralds = owner.Block(m.routers[0].claim(2)).Heralds
+	holding := m.holding(m.secret(), 1, 2)
+	holding.Admits = func(claim.Link) bool { return false }
+	block := m.routers[0].hold(holding)
+	heralds = owner.Block(block).Heralds
 	guards := owner.Guards()
 	for _, standby := range guards[1:] {
 		if standbys = append(standbys, m.doorOwner(standby)); slices.Contains(heralds, standby) {
 			t.Fatal("a standby is a herald, and needs no flow to reach one")
 		}
 	}
+	m.routers[12].fetch(block, 1) // it is refused, and its retries keep the tethers troubled
 	m.must("a test begins", 2*time.Minute, func() bool { return owner.Status().Streams > 0 })
 	if m.until(time.Minute, func() bool { return owner.Guards()[0] != guards[0] }) {
 		t.Error("the guard is left")

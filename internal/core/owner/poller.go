@@ -15,8 +15,8 @@ import (
 const (
 	// Up to this many blocks are each polled once in Policy.SelfTest. More take longer.
 	pollsARound = 4
-	// A poll that does not find its tether is repeated after pollAgain. Repairs
-	// take a moment, so missesAllowed are no reason for a test.
+	// A poll that does not find its tether is repeated after pollAgain, by another door and at
+	// another herald. So neither a repair nor one hostile helper brings about a test.
 	pollAgain     = 2 * time.Second
 	missesAllowed = 1
 )
@@ -50,6 +50,9 @@ func (p *poller) run() {
 	now := p.o.loop.Now()
 	if p.channel != nil {
 		if bulletin, answered := p.channel.Next(); answered || now >= p.dueAt {
+			if !answered {
+				p.probe()
+			}
 			p.conclude(leg.ReadBulletin(bulletin))
 		}
 	}
@@ -59,6 +62,13 @@ func (p *poller) run() {
 	}
 	if p.plan(); p.dueAt != 0 {
 		p.o.loop.At(&p.task, p.dueAt)
+	}
+}
+
+// probe looks for a dropper on the owner's legs, which a poll's silence may be due to.
+func (p *poller) probe() {
+	for _, m := range p.o.DoorSets.Guards.Members() {
+		m.Probe()
 	}
 }
 
@@ -83,7 +93,7 @@ func (p *poller) conclude(bulletin leg.Bulletin) {
 	p.misses, p.dueAt = 0, 0
 }
 
-// start polls a herald of the next block, by way of a standby guard.
+// start polls a herald of the next block. A first poll goes by a standby, since it would warn the guard of a test.
 func (p *poller) start() {
 	o := p.o
 	usable := o.DoorSets.Guards.Usable()
@@ -95,7 +105,8 @@ func (p *poller) start() {
 		p.turn++
 	}
 	b := blocks[p.turn%len(blocks)]
-	herald := b.testHerald()
+	heralds := b.testHeralds()
+	herald := heralds[p.misses%len(heralds)]
 	i := slices.IndexFunc(b.tethers, func(t *tether) bool { return t.herald == herald && t.guard == usable[0] })
 	door, known := o.Dialer.Claim(herald)
 	if i < 0 || !known {
@@ -107,7 +118,7 @@ func (p *poller) start() {
 		_, _ = o.Dialer.Source.Read(noise)
 	}
 	if c, hello, err := channel.Begin(o.Dialer.Source, &door, 0, fixed.Append(nil, &p.poll)); err == nil {
-		via := usable[min(1, len(usable)-1)]
+		via := usable[min(missesAllowed-p.misses, len(usable)-1)]
 		c.End, p.dueAt = via.Call(call, hello), o.loop.Now()+max(pollAgain, legsInATest*via.RoundTrip())
 		c.End.Watch(&p.task)
 		p.channel, p.tether = c, b.tethers[i]
@@ -125,10 +136,10 @@ func (b *block) testable() bool {
 	return b.Legs == 2 && b.spread && b.reachable() && slices.ContainsFunc(b.heralds, b.o.Census.Reaches)
 }
 
-// testHerald returns the first of a testable block's heralds that can be reached. The
+// testHeralds returns the block's heralds that can be reached. The
 // order is secret, or a stranger could mint the door that comes first.
-func (b *block) testHerald() claim.Address {
-	return slices.MinFunc(slices.DeleteFunc(slices.Clone(b.heralds), b.lost), func(one, other claim.Address) int {
+func (b *block) testHeralds() []claim.Address {
+	return slices.SortedFunc(slices.Values(slices.DeleteFunc(slices.Clone(b.heralds), b.lost)), func(one, other claim.Address) int {
 		x, y := claim.Derive(b.o.Secret, "wick test herald 1", one[:]), claim.Derive(b.o.Secret, "wick test herald 1", other[:])
 		return bytes.Compare(x[:], y[:])
 	})

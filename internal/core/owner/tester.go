@@ -117,7 +117,7 @@ func (t *tester) start() {
 	}
 	via, heralds := usable[min(1, len(usable)-1)], slices.DeleteFunc(slices.Clone(b.heralds), b.lost)
 	if !t.second {
-		heralds = []claim.Address{b.testHerald()}
+		heralds = b.testHeralds()[:1]
 	} else if i := slices.IndexFunc(o.DoorSets.Guards.Members(), func(m *leg.Member) bool { return m != usable[0] && m != via && m.Sound() }); i >= 0 {
 		via = o.DoorSets.Guards.Members()[i] // or a standby could promote itself
 	}
