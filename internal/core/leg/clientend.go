@@ -31,6 +31,7 @@ type clientEnd struct {
 	opened   time.Duration
 	metric   int // of the route at that time
 	options  flow.Options
+	unusual  bool // see Options.Unusual
 	radiusMS uint16
 	shortest time.Duration // round trip, without the padding
 	// A welcome that has made the padding longer is held for the difference, until dueAt.
@@ -149,13 +150,20 @@ func (g *Guest) welcomed(l *clientEnd) {
 	}
 }
 
+// OutageRadius is what a leg is padded to in an outage. Such legs often pass the door's radius, and could then be timed.
+func OutageRadius(radius time.Duration) time.Duration { return radius * 5 / 3 }
+
 // pad holds back all that arrives by a leg and its branches, so that from the
 // leg every guest of the door seems as far away as the door's radius, and a
 // secret time more. Otherwise a router on the leg could time how near we are.
 func (g *Guest) pad(l *clientEnd, radiusMS uint16) {
 	l.radiusMS = radiusMS
 	if g.Role != Herald && !g.Unpadded {
-		g.lag = max(0, min(time.Duration(radiusMS)*time.Millisecond, maxRadius)-l.shortest) + g.Wait
+		radius := time.Duration(radiusMS) * time.Millisecond
+		if l.unusual {
+			radius = OutageRadius(radius)
+		}
+		g.lag = max(0, min(radius, maxRadius)-l.shortest) + g.Wait
 		l.channel.End.Lag(g.lag)
 	}
 }

@@ -53,12 +53,19 @@ func (t *DoorSet) fill() bool {
 // rescue draws another member when none has any hope, and returns when to look again.
 func (t *DoorSet) rescue() time.Duration {
 	now := t.t.d.Loop.Now()
-	if slices.ContainsFunc(t.members, (*Member).Sound) {
-		t.draws = 0
+	t.judgeScouts()
+	var hopeEnds time.Duration
+	for _, m := range t.members {
+		if hopeEnds = max(hopeEnds, t.hopeEnds(m)); m.Sound() && !m.late() {
+			t.draws = 0
+		}
 	}
-	if t.Local || slices.ContainsFunc(t.members, (*Member).Hopeful) || len(t.members) == 0 && !t.t.census.Settled() {
+	if t.Local || len(t.members) == 0 && !t.t.census.Settled() {
+		hopeEnds = sched.Never
+	}
+	if now < hopeEnds {
 		t.drawAt = 0
-		return sched.Never
+		return hopeEnds
 	}
 	if t.drawAt == 0 {
 		t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*MaxSilence)
@@ -70,7 +77,7 @@ func (t *DoorSet) rescue() time.Duration {
 	// A friend whose legs fail although they have routes may be swallowing them.
 	failing := map[route.Friend]int{}
 	for _, m := range t.members {
-		if m.score.faults > 0 {
+		if m.score.faults > 0 || m.late() {
 			failing[m.Via]++
 		}
 	}
@@ -79,6 +86,7 @@ func (t *DoorSet) rescue() time.Duration {
 		return 4*failing[f] + slices.Index([]route.Friend{first, second, f}, f)
 	}
 	t.makeRoom()
+	before := len(t.members)
 	if pool := t.unused(); len(pool) > 0 {
 		best := slices.MinFunc(pool, func(a, b route.Door) int { return rank(a.Via) - rank(b.Via) }).Via
 		if aside := t.aside(pool, rank); failing[best] > 0 && len(aside) > 0 && failing[aside[0].Via] < failing[best] {
@@ -87,14 +95,45 @@ func (t *DoorSet) rescue() time.Duration {
 		} else {
 			t.draw(t.behind(best))
 		}
-	} else if self := t.t.d.Self; !slices.ContainsFunc(t.members, func(m *Member) bool { return m.door == self }) && (t.Role == Entry || len(t.t.only) == 0) {
+		for _, m := range t.members[before:] {
+			m.scout = true
+		}
+	} else if self := t.t.d.Self; hopeEnds == 0 && !slices.ContainsFunc(t.members, func(m *Member) bool { return m.door == self }) && (t.Role == Entry || len(t.t.only) == 0) {
 		t.add(Choice{Door: self, Via: Anyone}) // there is nobody else to hide behind
 	}
+	t.judgeScouts()
 	if len(failing) > 0 {
 		t.draws++
 	}
 	t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*MaxSilence)
 	return t.drawAt
+}
+
+// judgeScouts lets them go if a member has answered after all, and takes them in if none is left to wait for.
+func (t *DoorSet) judgeScouts() {
+	switch {
+	case slices.ContainsFunc(t.members, func(m *Member) bool { return !m.scout && m.Sound() && !m.late() }):
+		t.remove(func(m *Member) bool { return m.scout })
+	case !slices.ContainsFunc(t.members, func(m *Member) bool { return !m.scout && m.Hopeful() }):
+		for _, m := range t.members {
+			if m.scout {
+				m.scout = false
+				t.t.stored()
+			}
+		}
+	}
+}
+
+// hopeEnds returns when a member stops being a reason not to draw. Only a control can condemn
+// a silent leg, so a set whose legs have all fallen silent needs a new one.
+func (t *DoorSet) hopeEnds(m *Member) time.Duration {
+	switch {
+	case !m.Hopeful():
+		return 0
+	case !m.late():
+		return sched.Never
+	}
+	return max(m.end.probe.moved+2*leastSilence, t.comparableAt(m, &Member{Via: Anyone}))
 }
 
 func (t *DoorSet) makeRoom() {

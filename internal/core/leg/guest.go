@@ -39,6 +39,8 @@ type Options struct {
 	Keepalive time.Duration
 	// FirstHop says how a leg may start, if at all. If nil, it takes the best route.
 	FirstHop func(route.Route) (flow.Options, bool)
+	// Unusual says whether a leg that starts so is one for an outage, which gets more padding. If nil, none is.
+	Unusual func(route.Route, flow.Options) bool
 	// Urgent says whether the guest's block has fewer legs than it needs. If nil, no leg can wait.
 	Urgent func(needed int) bool
 	// Complete says whether the guest has been given all its tethers. Until

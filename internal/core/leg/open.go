@@ -14,6 +14,8 @@ import (
 // A leg is opened again when the route has become better by this many units, and a tenth.
 const renewBy = 3
 
+func muchShorter(metric, than int) bool { return metric+renewBy+metric/10 < than }
+
 // way returns how a leg should start now.
 func (g *Guest) way(r route.Route) (options flow.Options, ok bool) {
 	if r.Local || g.door == g.d.Self {
@@ -46,7 +48,7 @@ func (g *Guest) wanted(r route.Route, options flow.Options) (wanted, spare bool)
 		return true, g.hello.Count > 0 && g.Urgent != nil && (g.failures > refusalsAllowed || !g.Urgent(2))
 	}
 	// A leg that was opened in an outage would keep its long way for good.
-	better := r.Metric+renewBy+r.Metric/10 < l.metric || options.Path < l.options.Path || !slices.Equal(options.Via, l.options.Via)
+	better := muchShorter(r.Metric, l.metric) || options.Path < l.options.Path || !slices.Equal(options.Via, l.options.Via)
 	return better && l.stage == working && g.score.strays == 0, true
 }
 
@@ -81,7 +83,7 @@ func (g *Guest) open() time.Duration {
 	}
 	l := &clientEnd{
 		Leg:    Leg{loop: d.Loop, source: d.Source, channel: c, secret: h.Secret, task: &g.task, rtt: &g.rtt, counts: &d.Counts},
-		opened: g.now(), metric: r.Metric, options: options,
+		opened: g.now(), metric: r.Metric, options: options, unusual: g.Unusual != nil && g.Unusual(r, options),
 	}
 	g.end = l
 	l.listen(func(end *flow.End, header []byte) {

@@ -36,9 +36,12 @@ type Member struct {
 	*Guest
 	Via      route.Friend
 	forced   bool // Via was chosen to get round a dropper, however much longer its route is
+	scout    bool // it was drawn as a control for silent members, and is one of them only if they fail
 	pool     int
 	lastUp   time.Duration
 	lastDown time.Duration
+	usual    int // the least metric of its legs
+	usualAt  time.Duration
 }
 
 // DoorSetConfig describes one set.
@@ -66,7 +69,10 @@ type DoorSet struct {
 	draws    int           // since a member was last sound
 	drawAt   time.Duration // 0 while there is hope
 	chooseBy time.Duration // until then, the first two members are on trial; see choose
-	triedAt  int           // the number of doors when a vacancy last could not be filled
+	// strandedAt is since when no member has been up by way of the first hop, or 0; see stay.
+	strandedAt, drewAt time.Duration
+	stayed             bool
+	triedAt            int // the number of doors when a vacancy last could not be filled
 }
 
 // Members returns the set in order of preference. Do not change it.
@@ -80,7 +86,7 @@ func (t *DoorSet) Members() []*Member {
 // Stored returns the choices to give to the next NewDoorSets.
 func (t *DoorSet) Stored() (choices []Choice) {
 	for _, m := range t.members {
-		if m.door != t.t.d.Self {
+		if m.door != t.t.d.Self && !m.scout {
 			choices = append(choices, Choice{m.door, m.Via, m.pool})
 		}
 	}
@@ -90,16 +96,19 @@ func (t *DoorSet) Stored() (choices []Choice) {
 // Usable returns the members that sessions may go by, best first. They share
 // one first hop, and it is the router's first while that works.
 func (t *DoorSet) Usable() []*Member {
-	lead := slices.IndexFunc(t.Members(), (*Member).Sound)
+	first, _ := t.t.hops()
+	staying := t.staying()
+	may := func(m *Member) bool { return !m.scout && (!staying || m.Via == first) }
+	lead := slices.IndexFunc(t.Members(), func(m *Member) bool { return m.Sound() && may(m) })
 	if lead < 0 {
-		lead = slices.IndexFunc(t.Members(), (*Member).Up)
+		lead = slices.IndexFunc(t.Members(), func(m *Member) bool { return m.Up() && may(m) })
 	}
 	if lead < 0 {
 		return nil
 	}
 	usable := []*Member{t.members[lead]}
 	for i, m := range t.members {
-		if i != lead && m.Via == usable[0].Via && m.Up() {
+		if i != lead && m.Via == usable[0].Via && m.Up() && may(m) {
 			usable = append(usable, m)
 		}
 	}
@@ -122,7 +131,7 @@ func (t *DoorSet) Widest() (best []*Member) {
 // Doors returns the members' doors, the usable ones first.
 func (t *DoorSet) Doors() (doors []claim.Address) {
 	for _, m := range slices.Concat(t.Usable(), t.members) {
-		if !slices.Contains(doors, m.door) {
+		if !slices.Contains(doors, m.door) && !m.scout {
 			doors = append(doors, m.door)
 		}
 	}
@@ -135,6 +144,9 @@ func (t *DoorSet) add(choice Choice) {
 	options := t.Options
 	options.Changed = &t.t.task
 	options.FirstHop = func(r route.Route) (flow.Options, bool) { return t.firstHop(m, r) }
+	if t.Role == Guard {
+		options.Unusual = func(r route.Route, o flow.Options) bool { return t.unusual(m, r, o) }
+	}
 	name := claim.Derive(t.t.secret, "wick guest name 2", []byte{byte(t.Role)}, choice.Door[:])
 	m.Guest = d.Guest(choice.Door, ID(name[:]), options)
 	m.score.pages = slices.ContainsFunc(t.members, func(other *Member) bool { return other.score.pages })
@@ -153,7 +165,10 @@ func (t *DoorSet) firstHop(m *Member, r route.Route) (flow.Options, bool) {
 		m.Via = r.Hops[i].Friend
 		t.t.stored()
 	}
-	_, second := t.t.hops()
+	first, second := t.t.hops()
+	if m.Via == first && t.staying() {
+		second = first
+	}
 	for _, friend := range []route.Friend{m.Via, second} {
 		i := slices.IndexFunc(r.Hops, func(h route.Hop) bool { return h.Friend == friend })
 		if i < 0 || restricted && !t.t.allows(friend) || !restricted && !m.forced && r.Hops[i].Metric > r.Hops[0].Metric+flow.VarySlack {
@@ -191,7 +206,7 @@ func (t *DoorSet) place(m *Member) int {
 		}
 	}
 	switch {
-	case m.door == t.t.d.Self:
+	case m.door == t.t.d.Self, m.scout:
 	case m.Via == first && earlier < 2, m.Via == Anyone:
 		return 0
 	case m.Via == second && earlier < 1:

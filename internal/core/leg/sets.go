@@ -82,7 +82,7 @@ func (t *DoorSets) run() {
 		}
 		for _, set := range t.both() {
 			set.prune()
-			next = min(next, set.rescue())
+			next = min(next, set.stay(), set.rescue())
 			set.sort()
 			next = min(next, set.choose(), set.compare())
 		}
