@@ -59,6 +59,7 @@ func leaksCommand() *cobra.Command {
 	flags.BoolVar(&f.PageSizes, "page-sizes", false, "each block's page has a size of its own, from 10 to 60 KiB, which observers know")
 	flags.IntVar(&f.Flood, "flood", 0, "observers crowd each block for 20 s, with this many downloads of about 120 KiB every 4 s")
 	flags.IntVar(&f.Lured, "lure", 0, "a hostile page makes this many readers fetch from 50 blocks each")
+	flags.IntVar(&f.Followed, "follower", 0, "each block has a second holder, which visits it this many times")
 	flags.IntVar(&f.Paired, "pairs", 0, "this many readers each visit two sites of the observers, which try to recognise them")
 	flags.DurationVar(&f.Split, "split", 0, "cut each holder off once, for this long")
 	flags.IntVar(&f.Island, "island", 8, "with --split: the most routers that are cut off with a holder")
@@ -88,10 +89,12 @@ func (f *leaksFlags) check() error {
 		return errors.New("--observers takes percentages above 0 and up to 50, such as 1,5,10")
 	case f.Coalitions < 1 || slices.Max(f.percents)*float64(f.Coalitions) > 100:
 		return errors.New("--coalitions must be at least 1, and they must fit in the mesh")
-	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Flood, f.Lured, f.Paired, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
+	case min(f.Owners, f.Each, f.Largest, f.Probes, f.Pages, f.Flood, f.Lured, f.Paired, f.Followed, f.Island) < 0 || min(f.Split, f.Steer, f.Length, f.Uptime, f.Downtime) < 0 || f.Options.Workers < 1 || f.Options.Warmup < 0:
 		return errors.New("counts and times cannot be negative, and --cores must be at least 1")
 	case f.OwnVisit && !f.ClaimLate:
 		return errors.New("--own-visit needs --claim-late")
+	case f.Followed > 0 && (f.ClaimLate || slices.Max(f.percents)*float64(f.Coalitions) > 90):
+		return errors.New("--follower needs blocks that are held from the start, and routers that do not observe")
 	case f.Length == 0 && (f.Uptime != 0 || f.Pages != 0 || f.Split != 0) || f.Length != 0 && f.Length < time.Minute:
 		return errors.New("--uptime, --pages and --split need a --length of at least 1m")
 	case f.Mint < 0 || f.Mint > maxMint:
@@ -109,7 +112,7 @@ func (f *leaksFlags) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	f.Options.Legs, f.Options.Ideal, f.Options.Public = &f.legs, !f.tunnels, !f.unlisted
-	f.Options.Warm = f.Options.Warm || f.AllBlocks || f.Options.Upgrade
+	f.Options.Warm = f.Options.Warm || f.Followed > 0 || f.AllBlocks || f.Options.Upgrade
 	for _, percent := range f.percents {
 		f.Shares = append(f.Shares, percent/100)
 	}

@@ -22,6 +22,8 @@ type Results struct {
 	// Linking is how often the guess at another block of the same holder is
 	// right, for blocks that have one.
 	Linking map[string]*Share `json:"linking"`
+	// Pairing is how often they name both holders of a block, or the second if they are told one.
+	Pairing map[string]*Share `json:"pairing"`
 	// Owning is how well the observers tell their friends that hold a block from those that hold none.
 	Owning map[string]*Separation `json:"owning"`
 	// Messages is how well they tell a holder's routing message from anyone else's.
@@ -47,6 +49,7 @@ type Scorer struct {
 	coalitions int
 	naming     map[string]*[groupCount][]trial
 	linking    map[string][]trial
+	pairing    map[string][]trial
 	owning     map[string][]scored
 	messages   map[string][]scored
 	readers    map[string][]trial
@@ -67,7 +70,7 @@ const (
 // NewScorer returns a scorer with no trials.
 func NewScorer() *Scorer {
 	return &Scorer{
-		naming: map[string]*[groupCount][]trial{}, linking: map[string][]trial{},
+		naming: map[string]*[groupCount][]trial{}, linking: map[string][]trial{}, pairing: map[string][]trial{},
 		owning: map[string][]scored{}, messages: map[string][]scored{}, readers: map[string][]trial{},
 	}
 }
@@ -133,6 +136,7 @@ func (s *Scorer) Add(run Run) {
 	for name, cases := range t.classify(e) {
 		s.messages[name] = append(s.messages[name], cases...)
 	}
+	t.pairing(traffic.Talks(), s.pairing)
 	t.reading(e, run, s.readers)
 	t.lured(e, run, s.readers)
 	t.habits(e, run, s.readers)
@@ -150,7 +154,7 @@ func (s *Scorer) Results() *Results {
 			}
 		}),
 		Linking: mapValues(s.linking, shareOf), Owning: mapValues(s.owning, separationOf), Messages: mapValues(s.messages, separationOf),
-		Readers: mapValues(s.readers, shareOf),
+		Pairing: mapValues(s.pairing, shareOf), Readers: mapValues(s.readers, shareOf),
 	}
 }
 

@@ -48,6 +48,7 @@ type sample struct {
 	crossing
 	reply time.Duration // from passing a branch towards the opener until its answer
 	turn  time.Duration // from passing the door's first answer until the opener's next bytes
+	brief bool          // it carried few of the block's sessions, as a leg for an outage does
 }
 
 // suspect is a router whose leg to the door would first meet an observer at a crossing.

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/door"
+	legs "lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/lab/friendmap"
 	"lanternwick.org/wick/lab/observe"
 )
@@ -57,9 +58,10 @@ type branch struct {
 
 // Traffic is the result of matching sessions with branches, by time and volume.
 type Traffic struct {
-	e       *Evidence
-	samples [][]sample // by block
-	guards  [][]int    // likewise, the routers that seem to guard it
+	e        *Evidence
+	branches *branchIndex
+	samples  [][]sample // by block
+	guards   [][]int    // likewise, the routers that seem to guard it
 }
 
 // MatchTraffic finds the legs that carry each block's sessions. It uses every
@@ -84,7 +86,7 @@ func (e *Evidence) MatchTraffic() *Traffic {
 	noGuards := len(e.heralded) > 0 && !slices.ContainsFunc(e.logs, func(log *observe.Log) bool {
 		return slices.ContainsFunc(log.Duties, func(d observe.Duty) bool { return d.Kind == door.Guarded })
 	})
-	t := &Traffic{e: e}
+	t := &Traffic{e: e, branches: index}
 	for _, m := range each(e.blocks, func(s *subject) match {
 		sessions := s.telling()
 		m := index.match(s, sessions)
@@ -240,6 +242,7 @@ func (x *branchIndex) match(s *subject, sessions []*observe.Flow) (m match) {
 	}
 
 	// The last observer to pass a session on is nearest to the owner.
+	carried := map[crossing]int{}
 	for _, branches := range matches {
 		for _, b := range slices.Backward(branches) {
 			expected := s.expectationAt(b.leg.door)
@@ -250,9 +253,13 @@ func (x *branchIndex) match(s *subject, sessions []*observe.Flow) (m match) {
 				m.toHeralds = addSample(m.toHeralds, found)
 			} else {
 				m.toGuards = addSample(m.toGuards, found)
+				carried[found.crossing]++
 			}
 			break
 		}
+	}
+	for i, found := range m.toGuards {
+		m.toGuards[i].brief = 3*carried[found.crossing] < len(sessions)
 	}
 	return m
 }
@@ -280,9 +287,14 @@ func (e *Evidence) openers(prefix string, legs [][]sample) map[string]Guesses {
 
 // byPadding expects the opener to pad to the door's radius, and then to wait.
 func (e *Evidence) byPadding(s sample, who suspect) float64 {
-	beyond := e.tree(s.door).RTT[s.observer]
-	soonest := max(who.rtt, e.radii[s.door]-beyond)
-	return within(s.reply, max(who.rtt, soonest-2*metricUnit), soonest+secretWait+2*metricUnit)
+	fit := func(radius time.Duration) float64 {
+		soonest := max(who.rtt, radius-e.tree(s.door).RTT[s.observer])
+		return within(s.reply, max(who.rtt, soonest-2*metricUnit), soonest+secretWait+2*metricUnit)
+	}
+	if s.brief {
+		return max(fit(e.radii[s.door]), fit(legs.OutageRadius(e.radii[s.door])))
+	}
+	return fit(e.radii[s.door])
 }
 
 // ifGuest also doubts a suspect for which the door is too far off to have been drawn.

@@ -94,6 +94,29 @@ func (p *plan) claimBefore(end workload.Millis, visit bool, random *rand.Rand) {
 	inOrder(w.Events)
 }
 
+// addFollowers stands for a follower's endless questions by visits of telling sizes, since
+// logs keep a flow's volume and not its rhythm. Like a follower's looks, some reach the visitor itself.
+func (p *plan) addFollowers(visits int, from, to workload.Millis, random *rand.Rand) {
+	const leastBytes, sizes = 4 << 10, 12 << 10
+	w := p.w
+	w.Blocks = slices.Clone(w.Blocks)
+	for _, block := range p.sought {
+		b := &w.Blocks[block]
+		if len(b.Holders) == 0 {
+			continue
+		}
+		follower := b.Holders[0]
+		for slices.Contains(w.Observers, follower) || follower == b.Holders[0] {
+			follower = random.IntN(len(w.Routers)) // it would have the link
+		}
+		b.Holders = []int{b.Holders[0], follower}
+		for range visits {
+			at := from + workload.Millis(random.IntN(int(to-from)+1))
+			p.fetches = append(p.fetches, workload.Fetch{At: at, Client: follower, Block: block, Bytes: leastBytes + random.IntN(sizes)})
+		}
+	}
+}
+
 // splitRest is the time that the mesh gets to settle after each split.
 const splitRest = 15_000
 

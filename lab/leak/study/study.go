@@ -38,6 +38,8 @@ type Study struct {
 	AllBlocks bool
 	// Lured is how many readers a hostile page makes fetch from many blocks at once.
 	Lured int
+	// Followed, if set, gives each sought block a second holder, which copies so many files from the first.
+	Followed int
 	// Paired is how many readers visit two sites of the first coalition, which also runs their guard.
 	Paired int
 
@@ -126,6 +128,9 @@ func (s *Study) plan(base *workload.Workload) *plan {
 			Name: "pages", Start: firstProbe, End: lastProbe, PerS: s.Pages, Seed: s.Options.Seed,
 			Blocks: workload.BlockRange{Count: len(w.Blocks)}, Zipf: pageZipf, Sizes: []workload.Size{{Bytes: pageBytes, Weight: 1}},
 		}}
+	}
+	if s.Followed > 0 {
+		p.addFollowers(s.Followed, firstProbe, lastProbe, random)
 	}
 	if s.Split > 0 {
 		p.split(workload.ToMillis(s.Split), s.Island, random)

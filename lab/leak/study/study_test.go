@@ -106,6 +106,18 @@ func TestFirstVisitsThatStayAtHomeNameNobody(t *testing.T) {
 	}
 }
 
+func TestHoldersArePairedOnlyWhereBothCanBeNamed(t *testing.T) {
+	_, r := studytest.Run(t, 2, func(s *study.Study) {
+		s.Followed, s.Probes, s.Each, s.Largest, s.Length, s.Options.Warm = 24, 0, 1, 1, 2*time.Minute, true
+	})
+	studytest.Finds(t, r.Pairing, "holders-told-one")
+	for name, share := range r.Pairing {
+		if named := r.Naming["traffic-padded"].TwoHolders; share.Value > named.Value {
+			t.Errorf("%s is right for %v, and either holder is named for %v", name, share, named)
+		}
+	}
+}
+
 func TestStrangersCannotTraceAnUnlistedBlock(t *testing.T) {
 	_, r := studytest.Run(t, 2, func(s *study.Study) { s.Options.Public = false })
 	for name, n := range r.Naming {
