@@ -127,7 +127,9 @@ func TestAReaderWhoseEntriesAllGoDeafDrawsAnother(t *testing.T) {
 	for _, r := range m.routers {
 		r.adjust = func(c *node.Config) {
 			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
-				return sieve{h, func(tunnel.PeerID, *flow.Frame) bool { return deaf != nil && slices.Contains(deaf, r.node.Door().Address()) }}
+				return sieve{h, func(tunnel.PeerID, *flow.Frame) bool {
+					return deaf != nil && slices.Contains(deaf, r.node.Door().Address())
+				}}
 			}
 		}
 	}
