@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -75,4 +76,22 @@ func (p *pass) adopt() error {
 		p.edition.Store(&p.list.edition)
 	}
 	return err
+}
+
+// Intact reports whether each file that has come from the site is as it came, or has been dropped by the site.
+func (m *Mirror) Intact() bool {
+	root, err := os.OpenRoot(m.Folder)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	m.versions("") // which reads the record
+	p, list := &pass{Mirror: m, root: root}, m.kept()
+	return !slices.ContainsFunc(m.record.all(), func(c copied) bool {
+		if c.IsFolder() || list != nil && list.find(c.Name).Name == "" {
+			return false
+		}
+		stamp, err := p.stampAt(c.Name)
+		return err != nil || checksum(stamp) != c.stamp
+	})
 }

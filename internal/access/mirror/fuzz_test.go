@@ -3,10 +3,18 @@
 package mirror
 
 import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 )
@@ -24,6 +32,118 @@ func FuzzRecord(f *testing.F) {
 			if strings.HasPrefix(c.Name, "/") || strings.Contains("/"+c.Name, "/.") {
 				t.Fatalf("%q names %q", lines, c.Name)
 			}
+		}
+	})
+}
+
+// A script is a site that sends fixed bytes, whatever it is asked.
+type script struct {
+	net.Conn
+	io.Reader
+}
+
+func (s script) Read(p []byte) (int, error)    { return s.Reader.Read(p) }
+func (script) Write(p []byte) (int, error)     { return len(p), nil }
+func (script) SetReadDeadline(time.Time) error { return nil }
+func (script) Close() error                    { return nil }
+
+// scripted returns a mirror whose first connection gets the replies. No other can be made.
+func scripted(t *testing.T, replies string) *Mirror {
+	var dials atomic.Int64
+	return &Mirror{Folder: filepath.Join(t.TempDir(), "copy"), Site: "site", poll: time.Microsecond, Patience: time.Millisecond, Dial: func(context.Context) (net.Conn, error) {
+		if dials.Add(1) > 1 {
+			return nil, io.ErrClosedPipe
+		}
+		return script{Reader: strings.NewReader(replies)}, nil
+	}}
+}
+
+func reply(fields, body string) string {
+	return fmt.Sprintf("HTTP/1.1 200 OK\r\n%sContent-Length: %d\r\n\r\n%s", fields, len(body), body)
+}
+
+// firstReplies returns a sound reply with two first files, and then those that lie about the list's length or are cut off.
+func firstReplies() (sound string, faulty []string) {
+	list := string(filelist.Append(nil, []filelist.Entry{{Name: "a", Size: 3, Sum: sha256.Sum256([]byte("one"))}, {Name: "b", Size: 3, Sum: sha256.Sum256([]byte("two"))}}))
+	saying := func(length int) string {
+		return reply(fmt.Sprintf("%s: %d\r\n%s: 00ff\r\n", filelist.LengthHeader, length, filelist.EditionHeader), list+"onetwo")
+	}
+	sound = saying(len(list))
+	for _, length := range []int{-1, 0, len(list) - 2, len(list) + 1, len(list) + 3, 1 << 30} {
+		faulty = append(faulty, saying(length))
+	}
+	for cut := 1; cut < 9; cut++ {
+		faulty = append(faulty, sound[:len(sound)-cut])
+	}
+	return sound, faulty
+}
+
+// listedFiles fails if the copy has a file that is not as its record says it was listed, and returns all that it has.
+func listedFiles(t *testing.T, m *Mirror) files {
+	if _, err := os.Stat(m.Folder); err != nil {
+		return nil
+	}
+	got := read(t, m.Folder)
+	for name, text := range got {
+		if m.record.get(name).Sum != sha256.Sum256([]byte(text)) {
+			t.Errorf("%q has %q", name, text)
+		}
+	}
+	if beside, _ := os.ReadDir(filepath.Dir(m.Folder)); len(beside) != 1 {
+		t.Errorf("beside the copy are %v", beside)
+	}
+	return got
+}
+
+func TestFirstFilesThatAreCutOffOrMisplacedNeverCountAsCopied(t *testing.T) {
+	sound, faulty := firstReplies()
+	for _, replies := range append(faulty, sound) {
+		m := scripted(t, replies)
+		_, err := m.Sync(t.Context())
+		if got := listedFiles(t, m); (err == nil) != (replies == sound) || (len(got) == 2) != (replies == sound) {
+			t.Errorf("%q gives %q, %v", replies, got, err)
+		}
+	}
+}
+
+func FuzzReplies(f *testing.F) {
+	sound, faulty := firstReplies()
+	for _, replies := range append(faulty, sound, reply("", "whole")) {
+		f.Add(replies)
+	}
+	f.Fuzz(func(t *testing.T, replies string) {
+		ctx, stop := context.WithTimeout(t.Context(), time.Second) // a site may keep hashes pending for ever
+		defer stop()
+		m := scripted(t, replies)
+		_, _ = m.Sync(ctx)
+		listedFiles(t, m)
+
+		m = scripted(t, replies)
+		conn, _ := m.connect(ctx, "")
+		root, err := os.OpenRoot(t.TempDir())
+		must(t, err)
+		defer root.Close()
+		whole := arrival{path: "whole"}
+		if m.receiveWhole(conn, root, &whole) == nil {
+			if data, _ := root.ReadFile(whole.path); int64(len(data)) != whole.Size || sha256.Sum256(data) != whole.Sum {
+				t.Errorf("%q is taken for %v", data, whole.Entry)
+			}
+		}
+	})
+}
+
+// The kept edition goes into requests, and the kept list says what is written.
+func FuzzKeptList(f *testing.F) {
+	f.Add("00ff\n" + string(filelist.Append(nil, []filelist.Entry{{Name: "a", Size: 3, Sum: filelist.Sum{1}}})))
+	f.Add("00 HTTP/1.1\r\nwick-list 1\n- 0 ../\nend\n")
+	f.Fuzz(func(t *testing.T, lines string) {
+		m := &Mirror{Folder: t.TempDir(), Site: "site"}
+		write(t, m.Folder, files{listFile: m.heading() + lines})
+		if strings.Trim(strings.ToLower(m.Edition()), "0123456789abcdef") != "" {
+			t.Errorf("%q has the edition %q", lines, m.Edition())
+		}
+		if list := m.kept(); list != nil && slices.ContainsFunc(list.entries, func(e filelist.Entry) bool { return strings.Contains("/"+e.Name, "/.") }) {
+			t.Errorf("%q lists %v", lines, list.entries)
 		}
 	})
 }

@@ -77,7 +77,6 @@ type Result struct {
 	AsOf    time.Time
 	Edition string
 	Exact   bool // it has just that list's files
-	Intact  bool // none that came from the site has been changed or removed here
 	Ahead   bool // the holders that answered have older files, so the copy kept to its last list
 
 	Fetched  int   // files that were written

@@ -44,7 +44,6 @@ type pass struct {
 	fetching atomic.Bool
 	gained   atomic.Bool
 	adopted  func() error // calls adopt once
-	damaged  []string     // files that came from the site, and have been changed or removed here
 	restless bool         // no version of such a file has come yet
 
 	mu       sync.Mutex
@@ -95,10 +94,6 @@ func (p *pass) sumUp() {
 	r := p.result
 	asOf, exactly := p.backlog.asOf()
 	r.AsOf, r.Edition, r.Exact = asOf.asked, asOf.edition, exactly
-	r.Intact = !slices.ContainsFunc(p.damaged, func(name string) bool {
-		stamp, err := p.stampAt(name)
-		return err != nil || checksum(stamp) != p.record.get(name).stamp
-	})
 }
 
 // mayYetFinish reports whether another pass could do more than this one.
@@ -214,15 +209,12 @@ func (p *pass) nameCheck() func(string) error {
 // inStep reports whether the copy has a file as it is listed, whoever put it there.
 func (p *pass) inStep(ctx context.Context, e filelist.Entry) bool {
 	stamp, err := p.stampAt(e.Name)
-	was, regular := p.record.get(e.Name), err == nil && stamp.Type.IsRegular()
-	if regular && was.Name != "" && was.stamp == checksum(stamp) && !p.verify {
-		return was.Entry == e
-	}
-	if was.Name != "" {
-		p.damaged = append(p.damaged, e.Name)
-	}
-	if !regular {
+	if err != nil || !stamp.Type.IsRegular() {
 		return false
+	}
+	was := p.record.get(e.Name)
+	if was.Name != "" && was.stamp == checksum(stamp) && !p.verify {
+		return was.Entry == e
 	}
 	same, _ := p.holds(ctx, e.Name, e) // what cannot be read is set aside
 	return same && p.record.put(e, func() (disk.Stamp, error) { return stamp, nil }) == nil

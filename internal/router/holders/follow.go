@@ -83,7 +83,16 @@ func (s *Site) Run(ctx context.Context) {
 		s.lead(ctx)
 		return
 	}
-	s.wasWhole() // before the mirror makes its folder again
+	if s.wasWhole() { // before the mirror makes its folder again
+		if tag := s.intactTag(); tag != "" { // the router may have been killed in the middle of a pass
+			s.keep(func(e *Stored) {
+				if taken, known := unseal(e.Seal, s.copy.Edition()); known && tag != e.Tag { // or its folder put back
+					e.Copied = min(e.Copied, taken.oldest)
+				}
+				e.Tag = tag
+			})
+		}
+	}
 	for heardAt := time.Now(); ctx.Err() == nil; {
 		p, err := s.search(ctx)
 		if p != nil {
@@ -327,15 +336,21 @@ func (s *Site) passed(ctx context.Context, result mirror.Result, err error) {
 	}
 	s.tags.last.Store(nil)
 	tag := result.Tag
-	if files := s.files(); !result.Intact || files == nil {
-		tag = ""
-	} else if !result.Exact {
-		tag, _ = files.Tag() // which is empty if it fails
+	if !result.Exact {
+		tag = s.intactTag()
 	}
 	had, _ := unseal(before.Seal, result.Edition)
 	if s.keep(func(e *Stored) { e.Copied, e.Tag = max(e.Copied, had.oldest), tag }) != before {
 		raise(s.news)
 	}
+}
+
+// intactTag returns that of a copy which is at rest, or "" if it has lost a file. Nobody must take that for dropped.
+func (s *Site) intactTag() (tag string) {
+	if files := s.files(); files != nil && s.copy.Intact() {
+		tag, _ = files.Tag() // which is empty if it fails
+	}
+	return tag
 }
 
 // judge compares the copy with the files of a holder that has just answered.

@@ -410,6 +410,30 @@ func TestAFollowerThatIsBehindSetsNoMirrorBack(t *testing.T) {
 	})
 }
 
+func TestAFollowerThatWasKilledWhileItCopiedPassesOnWhatItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second, copied := first.invite(), t.TempDir()
+		second.serves("one")
+		stored := second.stored
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		second.stop()
+		second.stored = stored
+		second.start().serves("later")
+		second.mirrorGets(copied, "later", false)
+
+		// A file that its member has removed was not dropped by the site.
+		second.stop()
+		must(0, os.Remove(filepath.Join(second.folder, "a.txt")))
+		second.start().serves("")
+		if _, err := second.mirror(copied); err == nil || string(must(os.ReadFile(filepath.Join(copied, "a.txt")))) != "later" {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 func TestAFirstHolderOnAnOldDiskSetsNobodyBack(t *testing.T) {
 	for _, before := range []string{"the invitation", "the change"} {
 		synctest.Test(t, func(t *testing.T) {
