@@ -83,6 +83,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Fewer wake-ups, without making pages wait](patient-packets.md) | Partly gone: [trains](trains.md) replaced its timer |
 | [Trains: one wake-up for many packets](trains.md) | In use |
 | [Running out of file descriptors](descriptors.md) | In use |
+| [Stopping without leaving anyone waiting](stopping.md) | In use |
 | [How commands change a router](router-directory.md) | In use |
 | [Who ends a program's TCP connection on the network interface](interface-tcp.md) | In use |
 | [The status page is a command, not a port of the router](status-page.md) | In use |
@@ -108,8 +109,10 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Holding back authors and places](held-back.md) | In use |
 | [Where a visitor seems to come from](visitors-address.md) | In use |
 | [A browser that keeps to the mesh](browser.md) | Partly gone: its list of secure hosts, and its redirect from nicknames |
-| [What pages learnt in 0.2's browser](browser-leaks.md) | In use |
-| [Fifty pictures at once](pictures.md) | In use |
+| [What pages learnt in 0.2's browser](browser-leaks.md) | Partly gone: [a public site is no longer secure](public-sites-and-forms.md) unasked |
+| [Hiding which public site a browser started at](public-sites-and-forms.md) | In use |
+| [Fifty pictures at once](pictures.md) | Partly gone: [nothing travels by HTTP/2](greeter.md) now |
+| [Pictures at once, without HTTP/2](greeter.md) | In use |
 
 ## The lab, tests and whole runs
 

@@ -40,3 +40,10 @@ We suppose that their two guards behind the first hop share the narrow router, s
 
 A holder with a narrow leg also kept too many visitors while the other had room, because it said "busy" only once its own queue was a round trip long, and by then its line held as much again.
 Saying it at a quarter of that took the slowest 1% of the crowd's first 30 s from 5.5 s to 4.3. Halving the line's allowance too gave 4.1 s, and was not kept, since it would turn away a page's 50 pictures.
+
+## Telling the member
+
+`doctor` called a site crowded once 16 streams had fallen behind. One reader's 50 pictures on a line of 4 Mbit/s did that, and a second holder is no help to that reader.
+A holder cannot see which link is the narrow one. It does see each stream's entry and link, so streams that share both now count for six at most, and it takes three readers.
+We did not use time instead, since one reader's mirror on a slow line stays behind for hours. The price is that a site gets no advice if one or two readers alone fill its path,
+or if it is public and the mesh is so small that all readers have the same entry.

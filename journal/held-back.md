@@ -38,3 +38,22 @@ Changelogs that speak of `<!--` were wrong alarms, so outside pages only a short
 
 Files that ffmpeg and exiftool made in 17 formats were tried without their endings. None of the clean ones was held back. The artist of a QuickTime film and a JPEG's comment were missed at first.
 So were a text with one stray zero byte and a comment with no-break spaces, which is why those are now ignored.
+
+## Old office documents and bare names
+
+Both went out unseen in 0.3.0.
+
+An old Word file can name people in its summary, its list of who saved it, its tracked changes, its comments, its template's path and in text that was deleted but
+not removed. Excel and PowerPoint have further places. A reader for the summary alone would have called most such files clean, so none is read: all are held back, as naming "perhaps an author".
+The same wrapping holds encrypted documents of the newer formats, which are therefore held back too.
+
+| Option for bare names | Verdict |
+| --- | --- |
+| Hold back every comment with words in it | Most HTML labels its parts in comments |
+| A list of given names | Misses the rare names, which tell most |
+| The member's own name, from the system's account | Misses their sources, and a verdict would depend on the machine |
+| **A word with a capital where a name would stand** | Chosen: alone on its line, as a signature, after "ask" or before a colon, and in Markdown any two in a row |
+
+Such a word is excused if it is on a short list of labels, or occurs in small letters elsewhere in the file, as `Header` does beside `class="header"`. The list is model-written.
+Of 2,656 Markdown, HTML and SVG files from Go's modules, Node's packages and Debian, 417 had comments. The rule first held back 8, of which one named a person.
+Two more labels excused 4 of the others. Those files were also what the list was tuned on, so expect more wrong alarms on web templates.

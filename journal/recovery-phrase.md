@@ -35,3 +35,9 @@ has reached it either. A mesh in which every disk is lost needs a backup file.
 
 Lanes looked sufficient, with a check against the mesh before minting. But `claim` must work with no router running, and a
 rolled-back disk keeps its lane, so only fresh randomness in each key is safe.
+
+## A phrase that was shown, and then a kill
+
+On a router with no keys yet, `keys remove` shows a phrase that it never stores. After SIGKILL or a power cut the next run showed other words, and nothing said that the paper was void.
+Storing the phrase first would have mended that, but a flash disk may keep what is overwritten, and "the keys never touch the disk" is why members do this before they publish.
+So only a hash of the phrase is stored. The next run asks for the paper and checks it against the hash. A member who had not finished copying gets new words, and is told that the old ones are void.
