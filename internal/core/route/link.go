@@ -152,22 +152,28 @@ func (t *Table) Down(now time.Duration, f Friend) {
 	if l == nil || !l.up {
 		return
 	}
-	l.up, l.usable, l.downAt = false, false, now
-	t.blame(now, &l.demerits, outageDemerit)
-	t.touchVia(now, l)
+	l.up = false
+	t.stopUsing(now, l)
 	t.lostFriend()
 }
 
-// Stalled reports an outage that the tunnel to f has stayed up through. It
-// counts like any other, so a link that keeps stalling comes last among the feasible ones.
-func (t *Table) Stalled(now time.Duration, f Friend) {
-	if l := t.link(f); l != nil {
-		was := l.demerits.unsteady()
-		l.downAt = now
-		if t.blame(now, &l.demerits, outageDemerit); l.demerits.unsteady() != was {
-			t.touchVia(now, l)
-		}
+// Stalling reports the start or end of an outage that the tunnel to f stays up through. Its routes
+// are not used meanwhile. It counts like any other, so a link that keeps stalling comes last among the feasible ones.
+func (t *Table) Stalling(now time.Duration, f Friend, stalling bool) {
+	switch l := t.link(f); {
+	case l == nil || !l.up:
+	case stalling:
+		t.stopUsing(now, l)
+	default:
+		l.sync(now)
+		t.scheduleTick(now)
 	}
+}
+
+func (t *Table) stopUsing(now time.Duration, l *link) {
+	l.usable, l.syncOpen, l.downAt = false, false, now
+	t.blame(now, &l.demerits, outageDemerit)
+	t.touchVia(now, l)
 }
 
 // Remove forgets f.

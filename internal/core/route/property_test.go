@@ -149,6 +149,10 @@ func (c *chaos) strike() {
 	case 6:
 		e.cost = 1 + c.rand.IntN(MaxCost)
 		r.table.SetCost(c.now, e.friend, e.cost)
+		if table := r.table; e.cost%2 == 0 {
+			table.Stalling(c.now, e.friend, true)
+			c.after(time.Duration(e.cost)*100*ms, func() { table.Stalling(c.now, e.friend, false); r.flush() })
+		}
 	case 7:
 		r.table.SetTransit(c.now, false)
 		table := r.table

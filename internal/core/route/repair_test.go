@@ -185,7 +185,12 @@ func TestALinkThatKeepsStallingIsUsedLast(t *testing.T) {
 	r := m.routers[2]
 	stalling := r.route(a).Hops[0].Friend
 	for stall := range 10 {
-		r.table.Stalled(m.now, stalling)
+		r.table.Stalling(m.now, stalling, true)
+		r.flush()
+		if m.run(300 * ms); r.route(a).Hops[0].Friend == stalling {
+			t.Fatalf("the link is used during stall %d", stall)
+		}
+		r.table.Stalling(m.now, stalling, false)
 		r.flush()
 		m.run(8 * time.Second)
 		if used := r.route(a).Hops[0].Friend == stalling; used != (stall == 0) {

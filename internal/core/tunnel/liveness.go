@@ -67,9 +67,9 @@ func (p *peer) stateFlags(now time.Duration) (f flags) {
 // hear takes note of the friend's newest packet, which came at some time before now.
 func (p *peer) hear(now, at time.Duration, f flags) {
 	if p.deaf {
-		p.stalls.note(at, at-p.lastHeard, false) // it may have begun during a rest
+		p.stalls.note(at, at-p.lastHeard) // it may have begun during a rest
 	} else {
-		p.stalls.note(at, at-p.silentSince(), p.up)
+		p.stalls.note(at, at-p.silentSince())
 	}
 	p.lastHeard, p.theirFlags, p.deaf = max(p.lastHeard, at), f, false
 	if f&flagCopied != 0 {

@@ -141,6 +141,7 @@ func TestALineThatStallsStaysUp(t *testing.T) {
 			t.Run(fmt.Sprint(c, kind), func(t *testing.T) {
 				t.Parallel()
 				n, a, b := oneDials(t, uint64(c.stall))
+				stalls := 0
 				for range 40 {
 					n.run(c.every - c.stall + scaled(heartbeatInterval, n.rand.Float64()))
 					n.expect("up", 0, bothUp(a, b))
@@ -154,12 +155,14 @@ func TestALineThatStallsStaysUp(t *testing.T) {
 					case "paused":
 						a.pause(c.stall)
 					}
-					n.run(c.stall)
+					if n.run(c.stall); b.peers[0].stalling(b.now()) {
+						stalls++
+					}
 					a.line.cut, b.line.cut = false, false
 					n.drain(a, b, time.Second)
 				}
-				if downs := max(a.friends[0].downs, b.friends[0].downs); downs > 1 || b.info().Stalls < 30 {
-					t.Errorf("went down %d times, and told of %d stalls", downs, b.info().Stalls)
+				if downs := max(a.friends[0].downs, b.friends[0].downs); downs > 1 || stalls < 30 {
+					t.Errorf("went down %d times, and told of %d stalls", downs, stalls)
 				}
 			})
 		}

@@ -1,6 +1,9 @@
 package tunnel
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A silence of stallFrom is more than a lost heartbeat explains.
@@ -16,7 +19,6 @@ const (
 // stalls tells a line that falls silent now and then, as a radio does, from a dead one.
 // Going down breaks every flow on a link, so only a link with no such history goes down at downAfter.
 type stalls struct {
-	count     uint64        // silences of downAfter or more that the tunnel stayed up through
 	resumedAt time.Duration // the end of the last stall
 	longest   time.Duration
 	longestAt time.Duration
@@ -38,12 +40,9 @@ func (s *stalls) lateness(now time.Duration) time.Duration {
 }
 
 // note takes a silence that has just ended. Only a link that works most of the time earns patience.
-func (s *stalls) note(now, silence time.Duration, up bool) {
+func (s *stalls) note(now, silence time.Duration) {
 	if silence < stallFrom {
 		return
-	}
-	if up && silence >= downAfter {
-		s.count++
 	}
 	worked := now - silence - s.resumedAt
 	if s.resumedAt = now; worked < silence || silence > longestStall {
@@ -62,11 +61,39 @@ func (s *stalls) remembered(now time.Duration) time.Duration {
 	return s.longest
 }
 
-// patience is how long a silence that began at some time may last. On a slow
-// line, the packets of another tunnel or two can keep ours waiting for longer than downAfter.
+// patience is how long a silence that began at some time may last.
 func (p *peer) patience(began time.Duration) time.Duration {
-	return min(max(p.stalls.remembered(began)*3/2, p.stalls.lateness(began)*latePatience, 2*p.congestion.timeFor(leastWindow), downAfter), longestStall)
+	return min(max(p.stalls.remembered(began)*3/2, p.slowness(began)), longestStall)
+}
+
+// slowness is the silence that a link can have while it works. On a slow line, the
+// packets of another tunnel or two can keep ours waiting for longer than downAfter.
+func (p *peer) slowness(began time.Duration) time.Duration {
+	return max(p.stalls.lateness(began)*latePatience, 2*p.congestion.timeFor(leastWindow), downAfter)
+}
+
+// stalling reports whether the tunnel is up only because its link has stalled before.
+func (p *peer) stalling(now time.Duration) bool {
+	if !p.up || now-p.lastHeard < downAfter || now < p.endpoint.graceUntil {
+		return false
+	}
+	return now-p.silentSince() >= p.slowness(p.lastHeard) && now < p.deafAt()
+}
+
+// Stalling has a bit for each friend whose tunnel is kept up through a silence, while others are heard.
+// Routes must leave it as soon as they would a steady link: it may be dead, and if the ways to some
+// place fail seconds apart, the whole mesh tries each in turn. See journal/the-split.md.
+func (e *Endpoint) Stalling(now time.Duration) (friends uint32) {
+	for _, p := range e.peers {
+		if p.stalling(now) {
+			friends |= 1 << p.id
+		}
+	}
+	if friends == 0 || !slices.ContainsFunc(e.peers, func(p *peer) bool { return p.up && now-p.silentSince() < suspectAfter }) {
+		return 0 // our own line is silent, and there is no other way
+	}
+	return friends
 }
 
 // forget is for a change of address at either end, which explains the silence and brings another line.
-func (s *stalls) forget(now time.Duration) { *s = stalls{count: s.count, resumedAt: now} }
+func (s *stalls) forget(now time.Duration) { *s = stalls{resumedAt: now} }

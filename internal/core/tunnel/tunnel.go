@@ -102,7 +102,6 @@ type Info struct {
 
 	SentBytes, ReceivedBytes uint64 // with IP and UDP headers
 	SentPackets, LostPackets uint64
-	Stalls                   uint64 // silences that would have taken a steady link down
 }
 
 // Stats counts what an Endpoint could not attribute to a friend.
