@@ -385,3 +385,20 @@ func TestARouterNearItsCapGrantsLittleCredit(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallBreaksOnlyWhatWasRoutedIntoIt(t *testing.T) {
+	for silent, broken := range map[route.Friend]bool{back: false, ahead: true} {
+		c := newChain()
+		near, far := c.open()
+		near.OnBranch, far.OnBranch = func(*End) {}, func(*End) {}
+		ends := []*End{near, near.Branch(), far.Branch()}
+		c.step(5)
+		c.switches[1].Stalling(silent)
+		c.step(5)
+		for i, e := range ends {
+			if e.Closed() != broken {
+				t.Errorf("with friend %d silent, flow %d is closed: %v", silent, i, e.Closed())
+			}
+		}
+	}
+}

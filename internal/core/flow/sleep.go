@@ -29,8 +29,9 @@ type dormitory struct {
 }
 
 type sleeper struct {
-	address claim.Address
-	sides   [2]sleepingPort
+	address  claim.Address
+	homeward bool
+	sides    [2]sleepingPort
 }
 
 // sleepingPort is what a port does not forget during a rest.
@@ -89,7 +90,7 @@ func (s *Switch) sleep(f *flow) {
 		d.beds, d.free = append(d.beds, sleeper{}), append(d.free, int32(len(d.beds)))
 	}
 	index := d.free[len(d.free)-1]
-	d.free, d.beds[index].address = d.free[:len(d.free)-1], f.address
+	d.free, d.beds[index] = d.free[:len(d.free)-1], sleeper{address: f.address, homeward: f.homeward}
 	for i := range f.ports {
 		p := &f.ports[i]
 		d.beds[index].sides[i] = sleepingPort{
@@ -114,6 +115,7 @@ func (s *Switch) find(l *link, label Label) *port {
 func (s *Switch) rouse(index int32) {
 	d := &s.dormitory
 	back, _ := newFlow(d.beds[index].address)
+	back.flow.homeward = d.beds[index].homeward
 	for i, was := range d.beds[index].sides {
 		p, l := &back.flow.ports[i], s.links[was.friend]
 		p.link, p.label, p.lastSent, p.credit, p.allowed, p.window = l, was.label, was.lastSent, was.credit, was.allowed, was.window
