@@ -30,7 +30,7 @@ func gate(tb testing.TB) *Switch {
 func BenchmarkAGateStandsStill(b *testing.B) {
 	for name, work := range map[string]func(*Switch){
 		"shedding bytes": func(s *Switch) { s.shedBytes(s.links[ahead], toFriend, 0) },
-		"shedding flows": func(s *Switch) { s.flows++; s.limitFlows() },
+		"shedding flows": func(s *Switch) { s.flows += maxPorts; s.limitFlows() },
 		"collecting":     func(s *Switch) { runtime.GC(); runtime.KeepAlive(s) },
 		"losing a link":  func(s *Switch) { s.Down(ahead) },
 	} {

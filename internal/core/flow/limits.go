@@ -18,6 +18,7 @@ const (
 	// A link with less than fewBytes does not make the router add up all the others.
 	fewBytes = 256 << 10
 	// maxPorts bounds the flows on all links together. One that passes through takes about 500 bytes.
+	// One that sleeps counts two thirds, since its bed stays when it is woken.
 	maxPorts = 1 << 17
 )
 
@@ -118,7 +119,7 @@ func (s *Switch) shedBytes(l *link, d direction, to int) {
 // there of the doors with the most, so that a flood pushes out only itself. Among one door's,
 // those that have rested longest go: they are spare legs, and not sessions.
 func (s *Switch) limitFlows() {
-	if s.flows <= maxPorts {
+	if asleep := len(s.dormitory.beds) - len(s.dormitory.free); s.flows-asleep/3 <= maxPorts {
 		return
 	}
 	l, _ := s.fullest((*link).count)

@@ -83,7 +83,18 @@ func TestSleepingFlowsCountTowardsTheLimitAndTakeLittleRoom(t *testing.T) {
 		t.Errorf("each takes %d bytes", each)
 	}
 	s.Open(claim.Address{}, Options{})
-	if ports, _ := s.Stats(); ports > 2*maxPorts*15/16 {
-		t.Errorf("%d ports are left", ports)
+	if s.flows != maxPorts+1 {
+		t.Errorf("%d flows are left, although they sleep", s.flows)
+	}
+	for i := range maxPorts / 4 {
+		open := Frame{Kind: KindOpen, Label: Label(2 * (maxPorts + i))}
+		_ = s.Receive(back, open.Append(nil))
+	}
+	for i := range maxPorts {
+		credit := Frame{Kind: KindCredit, Label: Label(2 * i)}
+		_ = s.Receive(back, credit.Append(nil))
+	}
+	if s.flows > maxPorts+1 {
+		t.Errorf("%d flows are awake", s.flows)
 	}
 }
