@@ -86,6 +86,10 @@ func (t *DoorSets) run() {
 			set.sort()
 			next = min(next, set.choose(), set.compare())
 		}
+	} else {
+		for _, set := range t.both() {
+			set.drawAt, set.strandedAt = 0, 0 // time offline says nothing against any door or friend
+		}
 	}
 	t.d.Loop.At(&t.task, next)
 	for _, set := range t.both() {
