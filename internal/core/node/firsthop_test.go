@@ -121,6 +121,25 @@ func TestAStandbyThatDropsPollsBringsAboutNoTest(t *testing.T) {
 	}
 }
 
+func TestAnOwnerReadsItsBlockThoughItsFirstGuardsPassNoCallOn(t *testing.T) {
+	t.Parallel()
+	var droppers []*router
+	m := watched(t, func(from *router, f *flow.Frame) bool {
+		return f.Kind == flow.KindOpen && slices.Contains(droppers, from)
+	})
+	owner := m.routers[0]
+	block := owner.claim(2)
+	owner.kill() // after a restart its block is not new
+	owner.start()
+	m.run(20 * time.Second)
+	for _, guard := range owner.node.Guards()[:2] {
+		if droppers = append(droppers, m.doorOwner(guard)); slices.Contains(owner.node.Block(block).Heralds, guard) {
+			t.Fatal("a guard is a herald, and needs no flow to reach one")
+		}
+	}
+	owner.fetch(block, 1).from(owner, promised)
+}
+
 func TestAReaderWhoseEntriesAllGoDeafDrawsAnother(t *testing.T) {
 	t.Parallel()
 	m, deaf := newMesh(t, 40, 1), []claim.Address(nil)

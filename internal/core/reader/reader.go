@@ -98,6 +98,9 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 	}
 	via, step := usable[0], steps[min(try.Retry, repeatFrom+max(try.Retry-repeatFrom, 0)%(len(steps)-repeatFrom))]
 	if own {
+		if try.Retry >= repeatFrom { // as for a test's second ping, since both of the first may drop calls
+			usable = slices.DeleteFunc(slices.Clone(set.Members()), func(m *leg.Member) bool { return !m.Up() })
+		}
 		via = usable[try.Retry%len(usable)]
 	}
 	if try.Stalled {
