@@ -63,6 +63,9 @@ func (g *Guest) tend(l *clientEnd) time.Duration {
 		if !silent {
 			g.score.strays++ // it is no accident
 		}
+		if l.stage == working && g.HeldDown() {
+			g.score.faults++ // it had proved itself since the last
+		}
 		g.Fault()
 	case !l.closed():
 		return next

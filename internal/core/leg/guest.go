@@ -112,7 +112,10 @@ func (g *Guest) Keeps(l *Leg) bool { return l.task == &g.task }
 func (g *Guest) Up() bool { return g.Leg() != nil }
 
 // Sound reports whether the guest is up and not held down.
-func (g *Guest) Sound() bool { return g.now() >= g.score.heldUntil && g.Up() }
+func (g *Guest) Sound() bool { return !g.HeldDown() && g.Up() }
+
+// HeldDown reports whether the guest has lately lost sessions, so that others are preferred.
+func (g *Guest) HeldDown() bool { return g.now() < g.score.heldUntil }
 
 func (g *Guest) late() bool { return g.end != nil && g.end.late() }
 

@@ -160,6 +160,18 @@ func TestHoldDownsDoubleAndAreForgottenAndAConvictionLasts(t *testing.T) {
 	}
 }
 
+func TestALegThatFailsAgainAfterPassingAProbeIsHeldDownLonger(t *testing.T) {
+	r := newRig(t)
+	g := r.settled()
+	for range 2 {
+		g.Leg().condemn()
+		r.pass(2 * time.Second)
+	}
+	if r.pass(holdDown); !g.Up() || g.Sound() {
+		t.Errorf("up: %v, sound: %v", g.Up(), g.Sound())
+	}
+}
+
 // One cut can break a quarter of all legs.
 func TestLegsThatCanWaitAreOpenedAgainSlowly(t *testing.T) {
 	r := newRig(t)

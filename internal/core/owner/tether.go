@@ -193,6 +193,11 @@ func (c *carriers) passedOver(guard *leg.Member) bool {
 	return guard != nil && !guard.Up() && slices.ContainsFunc(c.guards, (*leg.Member).Sound)
 }
 
+// allHeldDown reports whether it is no use waiting for one of the guards to be sound again.
+func (c *carriers) allHeldDown() bool {
+	return len(c.guards) > 0 && !slices.ContainsFunc(c.guards, func(m *leg.Member) bool { return !m.HeldDown() })
+}
+
 func (c *carriers) wake() {
 	for _, m := range c.o.DoorSets.Guards.Members() {
 		m.Wake()
@@ -208,7 +213,7 @@ func (c *carriers) review() {
 	switch {
 	case len(usable) == 0 || !o.Census.OnlineFor(0):
 		c.failOverAt = 0
-	case slices.Contains(c.guards, usable[0]) || usable[0] == members[0]:
+	case slices.Contains(c.guards, usable[0]) || usable[0] == members[0] || c.allHeldDown():
 		c.failOverAt = 0
 		c.needed[usable[0]] = now + linger
 	case c.failOverAt == 0:
