@@ -44,6 +44,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Early data without replay, and without trusting clocks](early-data.md) | In use |
 | [Racing heralds, and answering straight to the entry](races.md) | In use |
 | [Three rules for calm pages](calm-pages.md) | In use |
+| [Telling an overload from a burst](backlogs.md) | In use |
 | [Crowds, floods and retries](crowds.md) | **Gone.** [One pool](session-pool.md) replaced it |
 | [One pool at the holder, and rescues that tell a queue from a failure](session-pool.md) | Partly gone: its rescues, and its fixed rate of admission |
 | [Busy blocks on narrow legs](busy-blocks.md) | **Gone.** So are its extra legs, and [its order of queues](shortest-first.md) |
@@ -55,6 +56,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | --- | --- |
 | [One probe, one junction and one team in place of `hide`](legs-and-junctions.md) | Partly gone: [only the reader retries](only-the-reader-retries.md) now, and [polls](polls.md) replaced self-tests |
 | [Only the reader retries](only-the-reader-retries.md) | In use |
+| [Readers who wait for a dead owner](dead-owners.md) | In use |
 | [One guard for a busy site, and what that costs](crowded-sites.md) | In use |
 | [Telling a slow leg from a spoiled one](slow-legs.md) | **Gone,** with [the package that had it](legs-and-junctions.md) |
 | [Finding a way past a friend that swallows flows](detours.md) | **Gone.** Today's detours are the reader's |

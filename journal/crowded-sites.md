@@ -47,3 +47,41 @@ Saying it at a quarter of that took the slowest 1% of the crowd's first 30 s fro
 A holder cannot see which link is the narrow one. It does see each stream's entry and link, so streams that share both now count for six at most, and it takes three readers.
 We did not use time instead, since one reader's mirror on a slow line stays behind for hours. The price is that a site gets no advice if one or two readers alone fill its path,
 or if it is public and the mesh is so small that all readers have the same entry.
+
+## Another search for a wider leg
+
+`crowd-300` and the big owner both fail on a leg that is too narrow, so we looked again for a default that is wider and names no more owners. The static model gives, for `lanternwick-steady` and the mean of three draws, or of six in the last three rows,
+how many routers with 50 Mbit/s or more get a leg of 25 or more. It names owners by the best possible guess, which gives 5.7% for today's design where the simulator's observers reach 4.2%.
+
+| Design | Legs of 25 Mbit/s | Owners named | Pages: median, 99% | Delivered |
+| --- | --- | --- | --- | --- |
+| Today's: the wider of two | 60% | 5.7% | 921, 1,186 ms | 97.1% |
+| The widest of three | 64% | **6.04%** | 920, 1,185 | 97.2% |
+| The widest of four | 66% | **6.3%** | 920, 1,186 | 98.0% |
+| A first hop of 25 Mbit/s or more | 70% | **8.0%** | 919, 1,186 | 97.1% |
+| Legs take the widest feasible friend at each hop | 62% | 5.8%, and **6.3%** of readers | 921, 1,184 | 97.3% |
+| Legs have a metric of their own | 68% | **6.02%** | 922, 1,188 | 97.6% |
+| Links under 20 Mbit/s cost 24 ms more | 77% | 5.8% | **942, 1,236** | 95.9% |
+| They cost 64 ms more | 87% | **6.2%** | **988, 1,313** | 93.3% |
+| Today's again | 60% | 5.7% | 919, 1,187 | 96.5% |
+| They cost 8 ms more | 67% | 5.7% | 924, 1,199 | 96.6% |
+| Links under 5 Mbit/s cost 80 ms more | 60% | 5.7% | 920, 1,187 | 96.5% |
+
+Every way to choose a wide leg leaves fewer routers that could have chosen it. Every way to steer routes round narrow routers makes paths longer, and so fills more links. And `crowd-300` needs a leg of 50 Mbit/s, which no design gave to more than 9% of wide routers.
+None was built. A site that needs more than one leg needs another holder.
+
+## Slower downloads than 0.2's
+
+With 600 real routers, 0.3's downloads [were slower than 0.2's](../docs/performance/releases.md), and we had only supposed that the single guard was why. The simulator played two of those workloads, with 0.2 and with 4bccf13:
+
+| Seed | Build | 1 MiB: failed, median | 5 MiB: failed, median | 5 MiB from all but the 30 busiest blocks: median |
+| --- | --- | --- | --- | --- |
+| 8301 | 0.2 | 0 of 441, 2.2 s | 7 of 61, 8.7 s | 8.3 s |
+| | One guard | 1, 2.4 s | 4, 9.3 s | 8.9 s |
+| | `--all-guards` | 0, 2.2 s | 0, 8.4 s | |
+| 8302 | 0.2 | 26 of 422, 2.7 s | 16 of 74, 9.1 s | 8.2 s |
+| | One guard | 61, 2.7 s | 21, 12.7 s | 8.5 s |
+| | `--all-guards` | 0, 2.1 s | 9, 12.3 s | |
+
+With more guards, fewer downloads fail than in 0.2, and with one, quiet blocks are nearly level with it. So the failures are the guard's price. The median of 5 MiB in seed 8302 is not, or not only: it stays at 12.3 s.
+Links now send 1 MiB before 5 MiB, which may be why, and we did not test that.

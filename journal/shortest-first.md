@@ -48,3 +48,16 @@ A waiting flow got 1,100 bytes every 1.5 s, but only in its class's turn, and wi
 | 32 bytes a second | The reader's router knew that the path lived, but its program saw a 2 KiB record once a minute. The lab counted 19 s of silence as an outage |
 | 128 bytes a second | 17 s of silence on 9,000 real routers |
 | The same, a download's first 20 KiB in records of 384 bytes, and 512 a second for flows that are past those (chosen) | 4.3 and 4.6 s on `cut-bridge-60`. The useful share of `full-bridge-60` fell from 90% to 87 and 89% |
+
+## Where the rest of a full link goes
+
+`full-bridge-60`'s useful share stayed at 83 to 89%, against a target of 90. In each seed, 10 to 21 MB of the link's 173 went to downloads that their readers gave up at the 60 s deadline.
+The largest were 5 MiB downloads that got the link when the load ended, with a few seconds left to live. A router cannot know a program's deadline, and the only other choice is to leave the link idle.
+
+| Change, alone | Useful share |
+| --- | --- |
+| None, seeds 1 to 5 | 87, 88, 83, 89, 86% |
+| Lower classes get one frame in 256, not 32 | 88, 90, 84, 92, 87% |
+| Readers wait 400 s, so that none gives up (seed 1) | 96% |
+
+The second was not kept. It gains under two points, and a long download behind a full link would get an eighth of what it gets now.
