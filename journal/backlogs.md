@@ -25,5 +25,14 @@ Two connections are accepted, parsed and refused for each one that is served, on
 
 ## The order at a crowded holder
 
-A holder served its fresh visitors oldest first, also in an overload that lasted. Each then waited its full 3 s. It now takes the newest first once its queue has stood for 16 s, as links do.
-No more pages fit: `crowd-300` fails 1,439 and 223 in seeds 1 and 2, against 1,441 and 240. We have no run that shows this change's gain alone. In those two the whole crowd's median is level, since two thirds of it come before the overload.
+A holder served its fresh visitors oldest first, also in an overload that lasted, and called no overload lasting for its first 16 s.
+An owner on a line of 10 Mbit/s came back after a minute to 1,600 waiting readers, and 30 more came each second. Its line carried 21 pages a second. These are the 1,950 pages that were asked for after its return, in one simulated run each:
+
+| Order | Failed | Median | The pages of the last 40 s, median |
+| --- | --- | --- | --- |
+| Oldest first (0.3.0) | 288 | 5.4 s | 5.3 s |
+| Newest first, once the queue has stood for 16 s | 343 | 5.4 s | 3.5 s |
+| **And at once if the queue would fill the line eight times** | 143 | 3.6 s | 3.5 s |
+
+We landed the second before measuring it, and it gained nothing overall. The pages of the first 16 s fell behind one by one, and were then buried in the middle of the backlog.
+The third serves no more pages than the others. It spends the line on readers who will still be there, and the ones that fail are more often those from before the return.

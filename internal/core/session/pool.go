@@ -39,6 +39,8 @@ const (
 	shareGain = 4
 	// The backlog has one turn in this many while others wait.
 	backlogTurn = 5
+	// A queue that would fill the line this many times over will last.
+	longQueue = 8
 
 	// A block is crowded while this many of its visitors are kept waiting, and for crowdedFor after.
 	// One reader's page of pictures may wait for that reader's own line, so each source counts for only a few.
@@ -206,12 +208,12 @@ func (p *pool) count() {
 
 // queues returns the queued visitors in the order of dialling. The backlog is those that
 // came late, as after an outage. A passing overload is served in order, which makes the
-// longest wait least. Once it has lasted, the newest go first and all that have
-// waited join the backlog, or every page would be late.
+// longest wait least. Once it has lasted, or is sure to, the newest go first and
+// all that have waited join the backlog, or every page would be late.
 func (p *pool) queues() (fresh, backlog []*Stream) {
 	now := p.loop.Now()
 	queue := slices.DeleteFunc(slices.Clone(p.visitors), func(s *Stream) bool { return !s.queued() })
-	lasting := len(queue) > 0 && now >= queue[0].visitor.since+2*longestWait
+	lasting := len(queue) > 0 && now >= queue[0].visitor.since+2*longestWait || len(queue)*likelyPage > longQueue*p.maxLine()
 	slices.SortStableFunc(queue, func(a, b *Stream) int { return cmp.Compare(a.visitor.dialled, b.visitor.dialled) })
 	for _, s := range queue {
 		if until := s.visitor.dialled + freshFor; s.visitor.since >= until || lasting && now >= until {

@@ -417,9 +417,9 @@ func TestSlowSteadyDownloadsAreNeverEvicted(t *testing.T) {
 
 func TestInALastingOverloadTheNewestVisitorGoesFirst(t *testing.T) {
 	for _, c := range []struct {
-		overload time.Duration
-		first    int
-	}{{time.Second, 0}, {2 * longestWait, 1}} {
+		overload       time.Duration
+		backlog, first int
+	}{{time.Second, 1, 0}, {2 * longestWait, 1, 1}, {time.Second, 1000, 1}} {
 		w := newSite()
 		p := &w.server.pool
 		visitor := func() *Stream {
@@ -427,16 +427,18 @@ func TestInALastingOverloadTheNewestVisitorGoesFirst(t *testing.T) {
 			p.enter(s, origin{}, 0)
 			return s
 		}
-		visitor().visitor.dialled -= time.Minute
+		for range c.backlog {
+			visitor().visitor.dialled -= time.Minute
+		}
 		w.loop.Advance(w.loop.Now() + c.overload)
 		earlier := visitor()
 		w.loop.Advance(w.loop.Now() + time.Second)
-		if fresh, _ := p.queues(); fresh[0] != earlier {
+		if fresh, _ := p.queues(); len(fresh) != 1 {
 			t.Fatal("the backlog counts as fresh")
 		}
 		visitors := []*Stream{earlier, visitor()}
 		if fresh, _ := p.queues(); fresh[0] != visitors[c.first] {
-			t.Errorf("after %v of overload the wrong one goes first", c.overload)
+			t.Errorf("%+v: the wrong one goes first", c)
 		}
 	}
 }
