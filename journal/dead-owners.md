@@ -66,3 +66,10 @@ Thirty-two pages of a crowd were in flight behind a line of 10 Mbit/s when their
 
 The target of 6 s is out of reach at this round trip. The guard learns of the death after 2 s, and may say so 2 s later. The notice takes 0.6 s to the reader, and the second fetch 1.2 s, which makes 5.8 s if a hello arrives at just the right moment.
 A shorter wait at the guard would reset pages whose holder is only changing paths.
+
+## At full size
+
+The simulator played the first 180 s of `lanternwick-big-owner` at 9b9967c, with all 9,000 routers, the owner's 300 blocks and 1,500 others. No router had over 8,627 flows, where 0.3.0 had 116,000 with all blocks.
+None of the owner's 2,237 pages failed, and their median was 2.4 s, since a backlog of 1,400 shared a leg of 25 Mbit/s for 40 s. Other pages' slowest 1% was 1.23 s. **Real routers have not played it again.**
+
+That run still had 20,257 tests of entries for 29,313 retries. A reader that has been told why its hello failed now tests its entry every 30 s, and not every 2.5. Alone, that took the small run above from 2.20 to 2.10 million packets.

@@ -46,9 +46,14 @@ type control struct {
 
 func (q *inquiry) quick() bool { return q.quickAt != 0 && q.loop.Now() < q.quickAt+quickFor }
 
-// open starts an inquiry into an entry, unless one is under way or has just ended well.
-func (q *inquiry) open(entry *leg.Member, helloSize int) {
-	if q.helloSize = helloSize; len(q.suspects) == 0 && (q.quickAt == 0 || q.loop.Now() >= q.quickAt+quickFor/2) {
+// open starts an inquiry into an entry, unless one is under way or has just ended well. A notice
+// that the holder is away explains the retry, so that counts for longer. The entry may have forged it.
+func (q *inquiry) open(entry *leg.Member, helloSize int, away bool) {
+	trusted := quickFor / 2
+	if away {
+		trusted = leg.MaxSilence
+	}
+	if q.helloSize = helloSize; len(q.suspects) == 0 && (q.quickAt == 0 || q.loop.Now() >= q.quickAt+trusted) {
 		q.suspect(entry)
 	}
 }

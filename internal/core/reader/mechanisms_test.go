@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/session"
 )
 
 // follow lets the reader hear of its entries, which bring back no control. It counts their changes.
@@ -78,5 +79,25 @@ func TestAnOwnersRetryToItsOwnBlockTakesItsOtherGuard(t *testing.T) {
 	guards := r.reader.DoorSets.Guards.Doors()
 	if used := []claim.Address{r.send(0).entry, r.send(1).entry}; !slices.Equal(used, guards[:2]) {
 		t.Errorf("its hellos go by %v, and its guards are %v", used, guards)
+	}
+}
+
+func TestRetriesForAHolderThatIsAwayAreNarrowAndSeldomTestTheEntry(t *testing.T) {
+	r := newRig(t)
+	send := func() {
+		r.reader.Send(r.link, &r.record, session.Try{Retry: repeatFrom, Away: true, Service: session.Service{Port: 80}}, func(session.Note) []byte { return hello })
+		r.Pass(time.Millisecond)
+	}
+	r.reader.inquiry.quickAt = r.Loop.Now()
+	if send(); r.last.More > 0 || r.last.Detours > 1 {
+		t.Errorf("the plan is %+v", r.last.Plan)
+	}
+	r.Pass(leg.MaxSilence / 2)
+	if send(); r.reader.Controls > 0 {
+		t.Error("the entry is tested again")
+	}
+	r.Pass(leg.MaxSilence / 2)
+	if send(); r.reader.Controls == 0 {
+		t.Error("an entry can end its tests by forging the notice")
 	}
 }

@@ -129,7 +129,7 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 	}
 	w := &way{r, via.Call(call, hello), via}
 	if try.Retry > 0 && !own {
-		r.inquiry.open(via, len(hello))
+		r.inquiry.open(via, len(hello), try.Away)
 		r.missed(link.Block, try, usable)
 	}
 	return w
