@@ -65,8 +65,8 @@ func playCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if strings.HasPrefix(name, "upgrade") != (options.OldWick != "") {
-				return errors.New("the plans upgrade and upgrade-first need --old-wick, and no other takes it")
+			if strings.HasPrefix(name, "upgrade") && options.OldWick == "" {
+				return fmt.Errorf("the plan %s needs --old-wick", name)
 			}
 			if err := complete(&options, hosts); err != nil {
 				return err
@@ -87,7 +87,7 @@ func playCommand() *cobra.Command {
 	flags.StringVar(&options.Out, "out", "", "folder for the record and the logs (default: a temporary one)")
 	flags.StringVar(&options.Disks, "disks", "", "folder for the routers' directories (default: in --out)")
 	flags.StringVar(&options.Wick, "wick", besideUs("wick"), "the router program")
-	flags.StringVar(&options.OldWick, "old-wick", "", "an earlier release, for the plans upgrade and upgrade-first")
+	flags.StringVar(&options.OldWick, "old-wick", "", "an earlier release, which each router runs until the plan first restarts it")
 	flags.StringVar(&options.SkewedWick, "skewed-wick", besideUs("wick-skewed"), "a build of it that obeys $CLOCK_OFFSET, for wrong clocks")
 	return command
 }
