@@ -205,3 +205,27 @@ func mirrorsSucceed(h *history, v *Verdict) {
 		}
 	}
 }
+
+// mirrorsGoForward takes a missing file for the earliest removal that it may be. Earlier releases promised no such thing.
+func mirrorsGoForward(h *history, v *Verdict) {
+	if h.Mixed {
+		return
+	}
+	type file struct {
+		mirror     int
+		host, name string
+	}
+	had := map[file]int{}
+	for _, c := range h.Copies { // one mirror's runs are in order
+		for _, g := range h.filesOf(c) {
+			if _, found := h.latest(g); !found {
+				continue
+			}
+			key, versions := file{c.Reader, c.Host, g.File}, h.versions[[2]string{g.Host, g.File}]
+			i := slices.IndexFunc(versions, func(got version) bool { return got.Number >= had[key] && got.explains(g) })
+			if v.judge(i >= 0, c.End, "router %d's mirror of %s went back from version %d of %s", c.Reader, c.Host, had[key], g.File); i >= 0 {
+				had[key] = versions[i].Number
+			}
+		}
+	}
+}

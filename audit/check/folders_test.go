@@ -52,6 +52,14 @@ func revokeFolder(r *record.Record, g *record.Reading, seconds int) {
 	g.Link, r.Revocations = record.Revoked, []record.Revocation{{Begin: at, End: at, Host: g.Host}}
 }
 
+func setBack(r *record.Record) {
+	c := r.Copies[0]
+	later, older := c, c
+	later.Begin, later.End, older.Begin, older.End = 52*time.Second, 53*time.Second, 54*time.Second, 55*time.Second
+	older.Files = map[string]record.Body{"a.md": content(r, 0)}
+	r.Copies = []record.Copy{later, older, c}
+}
+
 // folderCases each break the one check that they name, or none.
 var folderCases = []struct {
 	check, what string
@@ -103,6 +111,12 @@ var folderCases = []struct {
 		pause(r, 0, 80200*time.Millisecond, 85*time.Second)
 	}},
 	{"mirror", "it fails", func(_ *record.Record, _ *record.Reading, c *record.Copy) { c.Error = "exit status 1" }},
+	{"forward", "a follower that is behind sets a mirror back", func(r *record.Record, _ *record.Reading, _ *record.Copy) { setBack(r) }},
+	{"", "one of an earlier release does", func(r *record.Record, _ *record.Reading, _ *record.Copy) { setBack(r); r.Settings[0].Mixed = true }},
+	{"revoked", "a port has been closed", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		revokeFolder(r, g, 64)
+		g.Link, r.Revocations[0].Port = record.Main, true
+	}},
 	{"revoked", "the follower has had 15 s", func(r *record.Record, g *record.Reading, _ *record.Copy) { revokeFolder(r, g, 64) }},
 	{"", "the follower has not", func(r *record.Record, g *record.Reading, _ *record.Copy) { revokeFolder(r, g, 66) }},
 	{"revoked", "the follower returns beside a friend who knows", func(r *record.Record, g *record.Reading, _ *record.Copy) {

@@ -12,8 +12,8 @@ const cutLimit = 2 * time.Second
 
 // invited reports whether an order's link was given out, and not taken back until a time.
 func (h *history) invited(order record.Order, until record.Time) bool {
-	return !order.Link.Strangers() && (order.Link != record.Revoked ||
-		!slices.ContainsFunc(h.Revocations, func(r record.Revocation) bool { return r.Host == order.Host && r.Begin <= until }))
+	return !order.Link.Strangers() &&
+		!slices.ContainsFunc(h.Revocations, func(r record.Revocation) bool { return r.Covers(order.Host, order.Link) && r.Begin <= until })
 }
 
 func onlyTheInvited(h *history, v *Verdict) {
@@ -55,17 +55,17 @@ func revokedIsShutOut(h *history, v *Verdict) {
 
 func (h *history) judgeLaterRequests(r record.Revocation, v *Verdict) {
 	for _, q := range h.Requests {
-		if q.Host != r.Host || q.Link != record.Revoked || q.Begin <= r.End+slack {
+		if !r.Covers(q.Host, q.Link) || q.Begin <= r.End+slack {
 			continue
 		}
 		for holder := range h.holders(q.Host, q.End) {
 			if h.hasBeenTold(holder, r.Router, r.End, q.Begin) {
-				v.judge(!slices.Contains(h.reached[q.ID], holder), q.Begin, "%s reached router %d after router %d revoked the link", describe(&q), holder, r.Router)
+				v.judge(!slices.Contains(h.reached[q.ID], holder), q.Begin, "%s reached router %d after router %d took back its link or port", describe(&q), holder, r.Router)
 			}
 		}
 	}
 	for _, g := range h.Readings {
-		if g.Host == r.Host && g.Link == record.Revoked && g.Begin > r.End+slack && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+		if r.Covers(g.Host, g.Link) && g.Begin > r.End+slack && !slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
 			return !h.hasBeenTold(holder, r.Router, r.End, max(g.Begin, h.lastReturn(holder, g)))
 		}) {
 			v.judge(g.Answered == 0, g.Begin, "%s was answered after the link was revoked", describeReading(g))
@@ -75,7 +75,7 @@ func (h *history) judgeLaterRequests(r record.Revocation, v *Verdict) {
 
 func (h *history) judgeOpenConnections(r record.Revocation, v *Verdict) {
 	applies := func(order record.Order, at record.Time) bool {
-		return order.Host == r.Host && order.Link == record.Revoked && at > r.End && !h.diskReplaced(r.Router, r.Begin, at) &&
+		return r.Covers(order.Host, order.Link) && at > r.End && !h.diskReplaced(r.Router, r.Begin, at) &&
 			slices.Equal(h.reached[order.ID], []int{r.Router})
 	}
 	for _, q := range h.Requests {

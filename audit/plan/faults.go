@@ -49,6 +49,8 @@ const (
 	Mirror // keeps a copy of block Other's folder until the plan ends
 	Revoke // takes back a reader's link to its own block
 	Retire // its follower Other
+
+	ClosePort // of its own block
 )
 
 // Step is an action at a time. Each router takes its steps one after another.

@@ -15,6 +15,7 @@ var scenes = map[string]func(*Plan){
 	"holders": (*Plan).stageLostHolders,
 	"upgrade": (*Plan).stageUpgrade,
 
+	"old-disks":     (*Plan).stageOldDisks,
 	"return-tcp":    (*Plan).stageReturnsByTCP,
 	"overload":      (*Plan).stageOverload,
 	"followers":     (*Plan).stageFollowers,
@@ -112,6 +113,28 @@ func (p *Plan) stageReturnsByTCP() {
 	}
 }
 
+// stageOldDisks has owners close a port, and return with a disk from before that. So does each one's
+// near friend, who then keeps asking for the port, as does the far friend who knows better.
+func (p *Plan) stageOldDisks() {
+	const closed, leave, back = 25, 60, 70 // the far friend must have had 15 s to hear
+	p.Length, p.Aims = 60*time.Second, []string{"revoked"}
+	p.mainland(8)
+	for friend, delay := range []time.Duration{near, far, far, 4 * far} {
+		owner := p.attach(friend, delay, 0)
+		p.Links[len(p.Links)-1].TCPOnly = friend == 2
+		inner := p.attach(owner, near, 0)
+		for _, r := range []int{owner, inner} {
+			p.add(1, r, Kill, CopyDisk, Start)
+			p.add(leave, r, Kill, OldDisk)
+			p.add(back, r, Start)
+		}
+		p.add(closed, owner, ClosePort)
+		for _, reader := range []int{owner, inner, friend} {
+			p.addWith(back, reader, Burst, owner)
+		}
+	}
+}
+
 // stageOverload joins two meshes by two thin bridges, and asks four times what they carry of
 // them, each way. One bridge has delay spikes, and the other is lost for a time.
 func (p *Plan) stageOverload() {
@@ -136,7 +159,7 @@ func (p *Plan) stageOverload() {
 // Each folder's holders are absent in one way. One follower misses changes and a revocation, and returns
 // first beside the other holders and later with none. The other is retired.
 func (p *Plan) stageFollowers() {
-	p.Length, p.Aims = 200*time.Second, []string{"version", "in-step", "held-back", "served", "mirror", "revoked"}
+	p.Length, p.Aims = 200*time.Second, []string{"version", "in-step", "held-back", "served", "mirror", "forward", "revoked"}
 	p.mainland(18)
 	for i := range p.Links {
 		p.Links[i].Rate, p.Links[i].Delay = 40*megabit, 5*near
@@ -247,6 +270,7 @@ func (p *Plan) stageEstrangedUpgraders() {
 // The first folder's do so as they are killed.
 func (p *Plan) stageUpgradingFollowers() {
 	p.stageFollowers()
+	p.Aims = slices.DeleteFunc(p.Aims, func(aim string) bool { return aim == "forward" })
 	const secondsFirst, secondsReader, thirdsSteady, thirdsFlaky, thirdsCopier = 1, 7, 11, 5, 17
 	for i, r := range []int{secondsFirst, secondsReader, thirdsSteady, thirdsFlaky, thirdsCopier} {
 		p.add(2+float64(i)/2, r, Stop, Start)

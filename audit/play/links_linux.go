@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -119,10 +120,22 @@ func (r *router) planRevocation(ctx context.Context) {
 }
 
 func (r *router) revoke(ctx context.Context) {
-	revocation := record.Revocation{Begin: r.clock.now(), Router: r.id, Host: r.hosts[r.id]}
+	r.takeBack(ctx, record.Revocation{}, []string{"link", "remove", blockName(r.id), string(record.Revoked)})
+}
+
+func (r *router) closePort(ctx context.Context) {
+	unserve := []string{"unserve", blockName(r.id), strconv.Itoa(servicePort)}
+	r.takeBack(ctx, record.Revocation{Port: true}, unserve, append(unserve, "--udp"))
+}
+
+func (r *router) takeBack(ctx context.Context, revocation record.Revocation, commands ...[]string) {
+	revocation.Begin, revocation.Router, revocation.Host = r.clock.now(), r.id, r.hosts[r.id]
 	r.record.Add(record.Entry{Revocation: &revocation})
-	if _, err := r.wick(ctx, "link", "remove", blockName(r.id), string(record.Revoked)); err == nil {
-		revocation.End = r.clock.now()
-		r.record.Add(record.Entry{Revocation: &revocation})
+	for _, command := range commands {
+		if _, err := r.wick(ctx, command...); err != nil {
+			return
+		}
 	}
+	revocation.End = r.clock.now()
+	r.record.Add(record.Entry{Revocation: &revocation})
 }

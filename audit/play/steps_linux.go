@@ -74,6 +74,8 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		r.keepMirroring(ctx, step.Other)
 	case plan.Revoke:
 		r.revoke(ctx)
+	case plan.ClosePort:
+		r.closePort(ctx)
 	case plan.Retire:
 		return r.retire(ctx, step.Other)
 	default:

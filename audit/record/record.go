@@ -48,6 +48,8 @@ type Setting struct {
 	Zero              Time // when load and faults start
 	// Aims names the checks that must find something to judge.
 	Aims []string
+	// Mixed says that routers start as an earlier release.
+	Mixed bool `json:",omitempty"`
 }
 
 // FaultKind says what happened to a router or link.
@@ -132,12 +134,18 @@ const (
 // Strangers reports whether the owner never gave this link out.
 func (l Link) Strangers() bool { return l == Bare || l == WrongSecret || l == WrongPass }
 
-// Revocation is a command that takes back a block's Revoked link. It is
+// Revocation is a command that takes back a block's Revoked link, or its port. It is
 // recorded as it begins, and again with its End if it succeeds.
 type Revocation struct {
 	Begin, End Time
 	Router     int
 	Host       string
+	Port       bool `json:",omitempty"`
+}
+
+// Covers reports whether it takes back what a link to a host has opened.
+func (r Revocation) Covers(host string, link Link) bool {
+	return host == r.Host && (r.Port || link == Revoked)
 }
 
 // Stock is what a member finds on trying everything that they have set up.
