@@ -18,6 +18,12 @@ Sixteen routers share a core, and get three times what it carries for a minute, 
 The second failed because a window whose queue emptied for a moment started its 12 s again, and was left out of the count meanwhile. The third asks only whether the backlog clears, which is what matters.
 Round trips still decide how fast a window grows, where a wrong verdict costs only time.
 
+## The end of an outage
+
+The audit then found requests that waited 39 s after an outage of 17, while fresh ones took a second. The outage had cut their window to 2, uneven answers kept it there, and each stream slept out its own back-off.
+The first answer after 3 s of failed hellos now opens the window to 16 and wakes the link's streams. In the test's rig, 10 of 60 streams had an answer 5 s later, and now all have.
+Only streams whose last hello is older than the answered one are woken, or a slow mesh would get a further hello for each picture of a page. With this change the overload above ran at 76% of capacity, and none of 1,626 pages failed after it.
+
 ## What an overload still costs
 
 Pages were finished at 27 to 79% of capacity in each 10 s of the overload, and at 60 and 71% over the whole minute. The target is 80%. A profile of the core shows where the rest goes: 11% is the proxy's HTTP server and 8 to 10% the collector.

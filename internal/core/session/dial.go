@@ -132,8 +132,10 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 	d.roundTrip = now - a.began
 	s.m.roundTrips.Observe(min(d.roundTrip, 2*s.m.timeout()))
 	// A busy holder's prompt refusal is no reason to send it more.
-	if r.Outcome != outcomeElsewhere {
-		d.window.answered(a.began, now)
+	if r.Outcome != outcomeElsewhere && d.window.answered(a.began, now) {
+		s.m.wake(func(other *Stream) bool {
+			return other.dialer.window == d.window && !other.attached() && other.dialer.last < a.began // not those that are merely slow
+		})
 	}
 	s.land()
 	s.m.shed(d.window)

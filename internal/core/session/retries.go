@@ -194,6 +194,7 @@ func (s *Stream) try() {
 	d.hellos, d.last, d.notBefore = d.hellos+1, now, 0
 	if m.Counts.Hellos++; s.attempt != 1 {
 		m.Counts.Retries++
+		d.window.missed = true
 	}
 	if s.attached() {
 		m.Counts.Stalls++

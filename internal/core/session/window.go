@@ -15,6 +15,7 @@ import (
 const (
 	firstWindow   = 64 // a browser's page of pictures
 	fewestInTurn  = 2
+	afterOutage   = 16
 	largestWindow = 1024
 	// One place in this many goes to the stream that has been queued longest.
 	oldestEvery = 4
@@ -36,7 +37,9 @@ type window struct {
 	queued     int           // of those that are waiting, the ones that have not ended
 	waiting    []*Stream     // by when they last heard, the latest last
 	quickest   time.Duration // answer
+	began      time.Duration
 	answeredAt time.Duration
+	missed     bool // a stream has had to retry since then
 	timelyAt   time.Duration
 	cutAt      time.Duration
 	cuts       int // since the last timely answer
@@ -45,7 +48,7 @@ type window struct {
 func (s *Stream) joinWindow() {
 	w := s.m.windows[s.link]
 	if w == nil {
-		w = &window{size: firstWindow}
+		w = &window{size: firstWindow, began: s.m.Loop.Now()}
 		s.m.windows[s.link] = w
 	}
 	w.streams, s.dialer.window = w.streams+1, w
@@ -134,21 +137,21 @@ func (w *window) dropFinished() {
 	w.waiting = slices.DeleteFunc(w.waiting, func(s *Stream) bool { return s.err != nil })
 }
 
-// answered takes the round trip of a hello that a holder has taken on.
-func (w *window) answered(sent, now time.Duration) {
-	trip := now - sent
+// answered takes the round trip of a hello that a holder has taken on, and reports whether that has ended an outage.
+func (w *window) answered(sent, now time.Duration) (recovered bool) {
+	trip, silence := now-sent, now-max(w.answeredAt, w.began)
 	// With so few on their way, the delay is not of our making.
 	if w.quickest == 0 || trip < w.quickest || len(w.waiting) == 0 && w.flying <= fewestInTurn {
 		w.quickest = trip
 	}
-	// The way that works after an outage may be longer than the one before.
-	if w.cuts > 0 && now >= w.answeredAt+leastTimeout {
-		w.quickest = max(w.quickest, min(trip, usualRoundTrip))
-	}
 	w.answeredAt = now
-	if trip > max(leastTimeout, 2*w.quickest) {
+	// What an outage has done to the window says nothing of the load, and the way that works now may be longer.
+	if recovered = w.missed && silence >= freshFor+trip; recovered {
+		w.size, w.cutAt, w.quickest = max(w.size, afterOutage), now, max(w.quickest, min(trip, usualRoundTrip))
+	}
+	if w.missed = false; trip > max(leastTimeout, 2*w.quickest) {
 		w.late(sent, now)
-		return
+		return recovered
 	}
 	w.timelyAt, w.cuts = now, 0
 	switch {
@@ -157,6 +160,7 @@ func (w *window) answered(sent, now time.Duration) {
 	case trip <= max(leastTimeout/4, w.quickest*3/2) && w.flying >= w.size/2:
 		w.size = min(w.size+1, largestWindow)
 	}
+	return recovered
 }
 
 // late halves the window, once for all the hellos that were sent together. One

@@ -256,3 +256,28 @@ func TestAnUnevenWayAfterAnOutageIsNoOverload(t *testing.T) {
 		}
 	}
 }
+
+// The streams have backed off, and answers take from 400 to 1,200 ms.
+func TestTheFirstAnswerAfterALongOutageBringsTheWholeBacklogAlong(t *testing.T) {
+	for failure, streams := range map[string]int{"closes": 2, "silence": 60} {
+		r, due := newRig(), map[*path]time.Duration{}
+		o := r.outage(failures[failure])
+		established := r.dialMany(streams)
+		r.blocked = func(p *path) bool {
+			due[p] = cmp.Or(due[p], r.loop.Now()+time.Duration(1+min(len(due)%7, 2))*400*time.Millisecond)
+			return r.loop.Now() < due[p]
+		}
+		r.step(40 * second)
+		o.on = false
+		fresh := r.reader.Dial(claim.Link{Block: deadBlock}, Service{}, nil)
+		for range 8 * second {
+			if !fresh.Established() {
+				r.step(1)
+			}
+		}
+		within := 2 + streams/16
+		if r.step(within * second); established() != streams {
+			t.Errorf("%d s after the first answer, %d of %d streams have one", within, established(), streams)
+		}
+	}
+}
