@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/session"
 )
@@ -99,5 +100,15 @@ func TestRetriesForAHolderThatIsAwayAreNarrowAndSeldomTestTheEntry(t *testing.T)
 	r.Pass(leg.MaxSilence / 2)
 	if send(); r.reader.Controls == 0 {
 		t.Error("an entry can end its tests by forging the notice")
+	}
+}
+
+func TestAFirstHelloGoesAnotherWayAfterOthersWentUnansweredButCostsNoMore(t *testing.T) {
+	r := newRig(t)
+	for unanswered, want := range []leg.Plan{{}, {Listed: true, Path: flow.Vary}, {Listed: true, Path: flow.Stray}, {Listed: true, Path: flow.Stray}} {
+		r.reader.Send(r.link, &r.record, session.Try{Unanswered: unanswered, Service: session.Service{Port: 80}}, func(session.Note) []byte { return hello })
+		if r.Pass(time.Millisecond); r.last.Plan != want || r.last.Turn != 0 {
+			t.Errorf("after %d rounds, the call is %+v", unanswered, r.last.Call)
+		}
 	}
 }

@@ -97,6 +97,10 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 		return nil
 	}
 	via, step := usable[0], steps[min(try.Retry, repeatFrom+max(try.Retry-repeatFrom, 0)%(len(steps)-repeatFrom))]
+	if try.Retry < try.Unanswered {
+		// New streams get the few places that are left, and must not all take the ways that have just failed.
+		step.Listed, step.Path = true, steps[min(try.Unanswered, repeatFrom)].Path
+	}
 	if own {
 		if try.Retry >= repeatFrom { // as for a test's second ping, since both of the first may drop calls
 			usable = slices.DeleteFunc(slices.Clone(set.Members()), func(m *leg.Member) bool { return !m.Up() })

@@ -69,6 +69,8 @@ type Try struct {
 	// Pick chooses among the block's holders. It starts at random, is kept on
 	// resuming, and rises by one when another holder is wanted. It is the hello's tag.
 	Pick byte
+	// Unanswered counts the rounds of hellos by the same link, of any stream, since the last timely answer.
+	Unanswered int
 	// Stalled says that the stream has an answered flow, which has fallen silent.
 	Stalled bool
 	// Resumes says that the stream has been answered, and another holder has since said that it is not its.
@@ -162,6 +164,8 @@ func (m *Manager) Void(block claim.Address) {
 		case !s.established:
 			s.detachAll()
 			s.dialer.tries = tries{}
+			s.dialer.window.reopen()
+			s.land()
 			m.Loop.Wake(&s.task)
 		default:
 			s.finish(ErrReplaced)

@@ -171,6 +171,9 @@ func (w *window) late(sent, now time.Duration) {
 	}
 }
 
+// reopen forgets the hellos that went unanswered, since they were for a claim that has been replaced.
+func (w *window) reopen() { w.size, w.cuts = max(w.size, firstWindow), 0 }
+
 // stay returns how long a hello keeps its place. While others wait that backs off too.
 func (w *window) stay(timeout time.Duration) time.Duration {
 	if len(w.waiting) == 0 {

@@ -75,6 +75,26 @@ func TestANewWayIsTriedAtOnce(t *testing.T) {
 	}
 }
 
+func TestNewStreamsKnowOfUnansweredHellosUntilTheClaimIsReplaced(t *testing.T) {
+	const streams = 10
+	r := newRig()
+	r.blocked = func(*path) bool { return true }
+	r.reader.Dial(claim.Link{}, Service{}, nil)
+	r.step(6 * second)
+	r.paths = nil
+	for range streams {
+		r.reader.Dial(claim.Link{}, Service{}, nil)
+	}
+	if r.loop.Run(); len(r.paths) == 0 || len(r.paths) > fewestInTurn || r.paths[0].try.Unanswered < 2 {
+		t.Fatalf("%d hellos went, or they know of no others", len(r.paths))
+	}
+	r.paths = nil
+	r.reader.Void(claim.Address{})
+	if r.loop.Run(); len(r.paths) != streams+1 || r.paths[0].try.Unanswered != 0 {
+		t.Errorf("%d hellos went to the new holder", len(r.paths))
+	}
+}
+
 func TestAHolderKnowsThatItIsCrowded(t *testing.T) {
 	w := newSite()
 	for entry := range byte(crowd - 1) {
