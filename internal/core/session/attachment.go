@@ -141,7 +141,7 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 		if !s.inEnded {
 			s.received++
 		}
-		s.inEnded, s.ackOwed = true, true
+		s.inEnded, s.ackOwed, s.endedAt = true, true, s.m.Loop.Now()
 	case recordAck, recordPing:
 		s.ackOwed = s.ackOwed || kind == recordPing
 		return s.takeAck(body)

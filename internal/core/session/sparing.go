@@ -22,6 +22,11 @@ const (
 
 // ackDue reports whether the other end has much news to hear, or has long waited for some.
 func (s *Stream) ackDue() bool {
+	// A reader's program that has read an end mostly closes at once, and its own end can take the ack along.
+	if company := s.endedAt + gatherFor; s.dialer != nil && s.inEnded && !s.outEnded && s.m.Loop.Now() < company {
+		s.m.Loop.By(&s.task, company)
+		return false
+	}
 	now := s.progress()
 	news := max(now.Received-s.told.Received, now.Consumed-s.told.Consumed)
 	much := max(ackEvery, min(now.Received/4, uint64(now.Window/4), mostUnacked))

@@ -66,3 +66,25 @@ func TestALongDownloadIsAcknowledgedSeldomButToItsEnd(t *testing.T) {
 		t.Errorf("%d bytes drew %d acks, and %d are still kept", reader.received, acks, holder.out.Len())
 	}
 }
+
+func TestTheAckOfAnEndWaitsBrieflyForTheOtherEnd(t *testing.T) {
+	for _, closes := range []bool{true, false} {
+		reader, holder, tick := newRig().talk()
+		holder.CloseWrite()
+		messages := 0
+		for i := range 2 * gatherFor / time.Millisecond {
+			if up, _ := tick(); up > 0 {
+				messages++
+			}
+			if closes && i == 2 {
+				reader.CloseWrite()
+			}
+			if holder.endAcked {
+				break
+			}
+		}
+		if !holder.endAcked || messages != 1 || holder.inEnded != closes {
+			t.Errorf("with a close %v, %d messages came, and the end's ack is %v", closes, messages, holder.endAcked)
+		}
+	}
+}

@@ -45,6 +45,7 @@ type Stream struct {
 	in       bytequeue.Queue
 	received uint64
 	inEnded  bool
+	endedAt  time.Duration
 	told     ack // the last ack sent
 	ackOwed  bool
 
