@@ -56,6 +56,7 @@ func openSocket(routerPort uint16) (*socket, error) {
 	err = errors.Join(err,
 		unix.BindToDevice(fd, "lo"),
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
+		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO), // spares each packet an identifier
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.Bind(fd, &unix.SockaddrInet4{}))
 	bound, nameErr := unix.Getsockname(fd)
