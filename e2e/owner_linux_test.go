@@ -41,5 +41,12 @@ func BenchmarkBigOwner(b *testing.B) {
 	b.ReportMetric(float64(len(failed)), "failed")
 	b.ReportMetric(slices.Max(served).Seconds(), "s-slowest")
 	b.ReportMetric(w.privateMiB(owner), "owner-MiB")
+	largest := 0.0
+	for _, r := range w.mesh {
+		if r != owner && r != victim {
+			largest = max(largest, w.privateMiB(r))
+		}
+	}
+	b.ReportMetric(largest, "largest-other-MiB")
 	b.Log(spread(served))
 }
