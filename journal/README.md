@@ -12,7 +12,9 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [One initiator, and a sealed envelope around Noise](tunnel-handshake.md) | In use |
 | [A rate that only evidence can move](tunnel-congestion.md) | In use |
 | [Delay that a line adds at one step](holdups.md) | In use |
-| [Lines that stall, crawl or cost money](stalls.md) | In use |
+| [Lines that stall, crawl or cost money](stalls.md) | Partly gone: [routes now leave a stalling link](the-split.md) |
+| [A cushion on lines that hold packets](cushion.md) | In use |
+| [Routers that are short of processor time](starved-routers.md) | In use |
 | [Telling a longer path from a queue](rising-delay.md) | In use |
 | [Reaching a friend from any network](reaching-friends.md) | Partly gone: a note no longer spreads [from its writer](walking-notes.md) |
 | [A note walks before it spreads](walking-notes.md) | In use |
@@ -26,6 +28,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [How long a repair waits](repair-waits.md) | Partly gone: its routes to blocks are now [routes to doors](door-routes.md) |
 | [Dead routes that never died](dead-routes.md) | Partly gone: its routes to blocks |
 | [Flapping is ranked last, and never suppressed](flapping.md) | Partly gone: its routes to blocks |
+| [Why a split cost twice the updates](the-split.md) | In use |
 | [A directory apart from the routes](directory.md) | In use |
 | [Catching up without being flooded](catch-up.md) | **Gone.** [The directory](directory.md) replaced it |
 | [A file of cells for claims](claim-store.md) | In use |
