@@ -82,7 +82,7 @@ func TestAStarvedRouterMayStandStillForLonger(t *testing.T) {
 		n, a, b := connect(t, seed, homeLine, 10)
 		b.reading = &reading{socket: 3000}
 		a.send(1 << 30)
-		for _, pause := range []time.Duration{450 * ms, 1100 * ms} {
+		for _, pause := range []time.Duration{450 * ms, 1300 * ms} {
 			n.run(time.Second)
 			b.pause(pause)
 			n.run(pause)
