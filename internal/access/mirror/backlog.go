@@ -30,16 +30,20 @@ type mark struct {
 // A debt is a file that the copy lacks as it is listed.
 type debt struct {
 	listed filelist.Entry
-	since  mark // the copy's version is no older than this
-	missed int  // versions that were replaced before they came
+	since  mark      // the copy's version is no older than this
+	seenAt time.Time // when the listed version first was
+	steady bool      // it has been for a while, so parts may do after all
+	missed int       // versions that were replaced before they came
 
 	fetching bool
 	arrival  *arrival
 	landed   bool // a whole version has its name
 }
 
-// restless is slower to give up on a large file, since a whole one cannot be resumed.
-func (d *debt) restless() bool { return d.missed > 1 || d.missed == 1 && d.listed.Size <= laneAhead }
+// restless is slower to give up on a file of several parts: a whole one cannot be resumed, and waits longer on a full link.
+func (d *debt) restless() bool {
+	return !d.steady && (d.missed > 1 || d.missed == 1 && d.listed.Size <= partSize)
+}
 
 // An arrival is a whole version that waits for its name.
 type arrival struct {
@@ -60,17 +64,17 @@ type backlog struct {
 func newBacklog() *backlog { return &backlog{debts: map[string]*debt{}} }
 
 // owe notes that the copy lacks an entry, and returns whether that is restless, and then whether a version of it has come.
-func (b *backlog) owe(e filelist.Entry) (restless, landed bool) {
+func (b *backlog) owe(e filelist.Entry, asked time.Time, poll time.Duration) (restless, landed bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	d := b.debts[e.Name]
 	if d == nil {
-		d = &debt{since: b.last}
+		d = &debt{since: b.last, seenAt: asked}
 		b.debts[e.Name] = d
 	} else if d.listed.Size != e.Size || d.listed.Sum != e.Sum && !d.listed.Pending() {
-		d.missed++
+		d.missed, d.seenAt = d.missed+1, asked
 	}
-	d.listed = e
+	d.listed, d.steady = e, asked.Sub(d.seenAt) >= poll && !e.Pending()
 	return d.restless(), d.landed
 }
 

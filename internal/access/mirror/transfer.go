@@ -29,6 +29,7 @@ type transfer struct {
 	*pass
 	complete chan *content
 	over     context.CancelCauseFunc
+	ahead    int64 // what one lane may have asked for
 	coming   map[filelist.Entry]*content
 
 	mu       sync.Mutex
@@ -86,7 +87,15 @@ func (p *pass) fetch(ctx context.Context, wanted []*content, conn *connection) e
 	t.over = over
 	received := p.meter.received.Load()
 	p.fetching.Store(true)
-	for range min(lanes, 1+weight/laneAhead) {
+	count := min(lanes, 1+weight/laneAhead)
+	if t.ahead = laneAhead; conn == nil {
+		// All must be dialled anyway. Links send short transfers first, so a follower's few parts then pass readers' downloads.
+		parts := (weight + partSize - 1) / partSize
+		count = min(lanes, parts)
+		share := (parts + count - 1) / count
+		t.ahead = min((share+1)*partSize-1, laneAhead) // ask wants room for one more part than it takes
+	}
+	for range count {
 		first := conn
 		running.Go(func() { t.lane(fetching, first) })
 		conn = nil
@@ -135,7 +144,7 @@ func (t *transfer) pipeline(ctx context.Context, conn *connection) (gained bool,
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	room, asked := semaphore.NewWeighted(laneAhead), make(chan part, laneAhead/requestWeight)
+	room, asked := semaphore.NewWeighted(t.ahead), make(chan part, laneAhead/requestWeight)
 	go t.ask(ctx, conn, room, asked)
 	buffer := make([]byte, chunkSize)
 	var unfinished []part
