@@ -29,11 +29,11 @@ type mark struct {
 
 // A debt is a file that the copy lacks as it is listed.
 type debt struct {
-	listed filelist.Entry
-	since  mark      // the copy's version is no older than this
-	seenAt time.Time // when the listed version first was
-	steady bool      // it has been for a while, so parts may do after all
-	missed int       // versions that were replaced before they came
+	listed  filelist.Entry
+	since   mark      // the copy's version is no older than this
+	seenAt  time.Time // when the listed version first was
+	byParts bool      // that has stood for a while, or there is no other way
+	missed  int       // versions that were replaced before they came
 
 	fetching bool
 	arrival  *arrival
@@ -42,7 +42,7 @@ type debt struct {
 
 // restless is slower to give up on a file of several parts: a whole one cannot be resumed, and waits longer on a full link.
 func (d *debt) restless() bool {
-	return !d.steady && (d.missed > 1 || d.missed == 1 && d.listed.Size <= partSize)
+	return !d.byParts && (d.missed > 1 || d.missed == 1 && d.listed.Size <= partSize)
 }
 
 // An arrival is a whole version that waits for its name.
@@ -64,17 +64,18 @@ type backlog struct {
 func newBacklog() *backlog { return &backlog{debts: map[string]*debt{}} }
 
 // owe notes that the copy lacks an entry, and returns whether that is restless, and then whether a version of it has come.
-func (b *backlog) owe(e filelist.Entry, asked time.Time, poll time.Duration) (restless, landed bool) {
+func (b *backlog) owe(e filelist.Entry, list mark, poll time.Duration) (restless, landed bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	d := b.debts[e.Name]
 	if d == nil {
-		d = &debt{since: b.last, seenAt: asked}
+		d = &debt{since: b.last, seenAt: list.asked}
 		b.debts[e.Name] = d
 	} else if d.listed.Size != e.Size || d.listed.Sum != e.Sum && !d.listed.Pending() {
-		d.missed, d.seenAt = d.missed+1, asked
+		d.missed, d.seenAt = d.missed+1, list.asked
 	}
-	d.listed, d.steady = e, asked.Sub(d.seenAt) >= poll && !e.Pending()
+	// A site whose list has no edition is of release 0.3.0, and sends no whole files.
+	d.listed, d.byParts = e, list.asked.Sub(d.seenAt) >= poll && !e.Pending() || list.edition == ""
 	return d.restless(), d.landed
 }
 
@@ -152,7 +153,7 @@ func (m *Mirror) fetchWhole(ctx context.Context, conn *connection, b *backlog, w
 			}
 			b.mu.Lock()
 			if errors.Is(err, errNotServed) {
-				d.missed, err = 0, nil // it has gone, or the site only sends parts
+				d.missed, err = 0, nil // it has gone
 			} else if err == nil {
 				d.arrival = &arrivals[i]
 			}

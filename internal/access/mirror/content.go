@@ -112,6 +112,7 @@ func (p *pass) store(s *part, body io.Reader, buffer []byte) (err error) {
 			return err
 		}
 		defer note.Close()
+		p.gained.Store(true) // whatever comes is kept, so even a trickle need not hold up a newer list
 	}
 	for index := s.from / partSize; s.from < s.to; {
 		n, broke := io.ReadFull(body, buffer[:min(chunkSize, s.to-s.from)])

@@ -414,8 +414,23 @@ func (s *scene) restless(size int) (version func(text string) int) {
 	}
 }
 
+type oneEdition struct{}
+
+func (oneEdition) Listed(string, bool)                    {}
+func (oneEdition) Edition(string, string) (string, error) { return "00", nil }
+
+func TestASiteWithoutEditionsIsAlwaysAskedForParts(t *testing.T) {
+	owed := newBacklog()
+	for size := range int64(5) {
+		if restless, _ := owed.owe(filelist.Entry{Name: "log", Size: size, Sum: filelist.Sum{1}}, mark{}, time.Hour); restless {
+			t.Fatal("it waits for a whole file, which release 0.3.0 does not send")
+		}
+	}
+}
+
 func TestAFileThatChangesFasterThanItIsCopiedArrives(t *testing.T) {
 	s := newScene(t, files{"still": "1"})
+	s.site.Editions = oneEdition{}
 	version := s.restless(partSize + 5)
 	s.sync(s.mirror())
 	had := version(read(t, s.copy)["log"])

@@ -161,7 +161,7 @@ func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wante
 			continue
 		}
 		lacking[e.Name] = true
-		switch restless, landed := p.backlog.owe(e, p.list.asked, cmp.Or(p.poll, defaultPoll)); {
+		switch restless, landed := p.backlog.owe(e, p.list.mark, cmp.Or(p.poll, defaultPoll)); {
 		case err != nil:
 			p.fail(e, err)
 		case restless:

@@ -151,7 +151,7 @@ func (s *Site) search(ctx context.Context) (*peer, error) {
 		s.mu.Lock()
 		settled := s.progress.standsIn || s.progress.stage == alone || s.progress.touched && answered
 		s.mu.Unlock()
-		sure := looks >= leastLooks && time.Since(began) >= leastSearch || time.Since(began) >= longestLag
+		sure := (looks >= leastLooks || looks > 1 && answered) && time.Since(began) >= leastSearch || time.Since(began) >= longestLag
 		if p != nil || err != nil || sure || settled || ctx.Err() != nil {
 			return p, err
 		}
