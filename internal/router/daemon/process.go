@@ -22,6 +22,8 @@ const (
 	// flows, in which little else runs. So there is always room for scannedShare of
 	// the part that has them. See journal/starved-routers.md.
 	scannedShare = 0.5
+	// mostRoom bounds that, so that the guard of 10,000 blocks stays within 128 MiB.
+	mostRoom     = 25 << 20
 	leastPercent = 8
 	// leastHeap is the size below which Go's percentage counts from this instead.
 	leastHeap = 4 << 20
@@ -73,7 +75,7 @@ func collectorPercent(live, scanned uint64, busy bool) int {
 	if scanned < busyRoom {
 		return percent // a collection is over in a few milliseconds
 	}
-	return max(percent, int(100*scannedShare*float64(min(scanned, live))/float64(live)))
+	return max(percent, int(100*min(scannedShare*float64(min(scanned, live)), mostRoom)/float64(live)))
 }
 
 // nextCollection returns a channel that is closed once the garbage collector has run.

@@ -21,3 +21,10 @@ func TestAHeapOfFlowsIsCollectedSeldom(t *testing.T) {
 		}
 	}
 }
+
+func TestGarbageDoesNotTakeALargeRouterPastItsAim(t *testing.T) {
+	const live = 80 << 20
+	if percent := collectorPercent(live, live, true); live+live/100*percent > 105<<20 {
+		t.Errorf("80 MiB of flows get %d%%", percent)
+	}
+}
