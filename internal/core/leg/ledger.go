@@ -12,7 +12,7 @@ import (
 // them while its guest is away, so an owner that returns says no more on its
 // leg than a router that owns nothing.
 type ledger struct {
-	wanted map[ID]*Tether
+	wanted tetherSet
 	sum    ID // of the wanted tethers
 	sent   ID // what the door's sum is once it has all that was sent
 	theirs ID // what the door said on the newest leg
@@ -22,6 +22,49 @@ type ledger struct {
 	orders   []order
 }
 
+// tetherSet needs no map for a single tether. A guard has tens of thousands of such, and a map takes 300 bytes.
+type tetherSet struct {
+	id     ID
+	one    *Tether // nil if id means nothing
+	others map[ID]*Tether
+}
+
+func (s *tetherSet) get(id ID) *Tether {
+	if s.one != nil && s.id == id {
+		return s.one
+	}
+	return s.others[id]
+}
+
+func (s *tetherSet) add(id ID, t *Tether) {
+	switch {
+	case s.one == nil:
+		s.id, s.one = id, t
+	case s.others == nil:
+		s.others = map[ID]*Tether{id: t}
+	default:
+		s.others[id] = t
+	}
+}
+
+func (s *tetherSet) remove(id ID) {
+	if delete(s.others, id); s.id == id {
+		s.one = nil
+	}
+}
+
+// sorted lists the ids in an order that says nothing of when they came.
+func (s *tetherSet) sorted() []ID {
+	ids := sortedIDs(s.others)
+	if s.one != nil {
+		at, _ := slices.BinarySearchFunc(ids, s.id, compareIDs)
+		ids = slices.Insert(ids, at, s.id)
+	}
+	return ids
+}
+
+func compareIDs(a, b ID) int { return bytes.Compare(a[:], b[:]) }
+
 type order struct {
 	op byte
 	id ID
@@ -30,13 +73,11 @@ type order struct {
 // Put has the door keep a tether.
 func (g *Guest) Put(id ID, t *Tether) {
 	l := &g.ledger
-	if l.wanted[id] != nil {
+	if l.wanted.get(id) != nil {
 		return
 	}
-	if l.wanted == nil {
-		l.wanted = map[ID]*Tether{}
-	}
-	l.wanted[id], l.orders = t, append(l.orders, order{opPut, id})
+	l.wanted.add(id, t)
+	l.orders = append(l.orders, order{opPut, id})
 	l.sum.toggle(id)
 	g.Wake()
 }
@@ -44,13 +85,13 @@ func (g *Guest) Put(id ID, t *Tether) {
 // Drop has the door forget a tether.
 func (g *Guest) Drop(id ID) {
 	l := &g.ledger
-	if l.wanted[id] == nil {
+	if l.wanted.get(id) == nil {
 		return
 	}
-	delete(l.wanted, id)
+	l.wanted.remove(id)
 	l.orders = append(l.orders, order{opDrop, id})
 	l.sum.toggle(id)
-	if len(l.orders) > 4*len(l.wanted)+64 {
+	if len(l.orders) > 4*len(l.wanted.others)+64 {
 		l.restate() // the door has been away for long
 	}
 	g.Wake()
@@ -63,7 +104,7 @@ func (l *ledger) resume(theirs ID) { l.theirs, l.compared = theirs, false }
 
 func (l *ledger) restate() {
 	l.orders = []order{{op: opMark}}
-	for _, id := range sortedIDs(l.wanted) {
+	for _, id := range l.wanted.sorted() {
 		l.orders = append(l.orders, order{opPut, id})
 	}
 	l.orders = append(l.orders, order{op: opSweep})
@@ -71,7 +112,7 @@ func (l *ledger) restate() {
 
 // sortedIDs lists a map's keys in an order that repeats.
 func sortedIDs[V any](m map[ID]V) []ID {
-	return slices.SortedFunc(maps.Keys(m), func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.SortedFunc(maps.Keys(m), compareIDs)
 }
 
 func (l *ledger) send(over *Leg) {
@@ -94,8 +135,8 @@ func (l *ledger) send(over *Leg) {
 			over.send(opDrop, o.id[:])
 		case o.op != opPut:
 			over.send(o.op, nil)
-		case l.wanted[o.id] != nil:
-			over.send(opPut, fixed.Append(nil, l.wanted[o.id]))
+		case l.wanted.get(o.id) != nil:
+			over.send(opPut, fixed.Append(nil, l.wanted.get(o.id)))
 		}
 		l.orders = l.orders[1:]
 	}
