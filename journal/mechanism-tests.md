@@ -16,15 +16,16 @@ The list is by reading, and leaves out parsing, bounds on tethers and most of th
 Two more were caught only by a test of something else, which had drawn other random numbers, and now have their own. The same may be true of others
 that only a test in `node` catches.
 
-## The two without a test
+## The two that had no test
 
-Without either, the tests of `leg`, `door`, `reader`, `owner` and `node` pass, the slow ones included, and so does `lab/hostile`. Each is one line, and may be needless.
+Without either, the tests of `leg`, `door`, `reader`, `owner` and `node` passed, the slow ones included, and so did `lab/hostile`. Each is one line.
 
 - **Siblings get a page probe** when a leg's page probe has stalled.
 - **New members inherit the page proof**, so a door that is drawn beside a dropper of pages must pass a page before it is used.
 
 They should matter when a router's first friend passes replies and drops pages. A reader then had its page after 10.3 s, and within 12 s without either one (one mesh).
-They were kept, since the hostile trials at full size were not repeated without them.
+They were kept, and the hostile trials later showed why. Without both, the slowest 1% beside `drop-bulk` took 17.5, 15.2 and 18.4 s on seeds 1, 2 and 4, against 11.3, 11.4 and 11.6 s.
+We did not measure each alone. Each now has a test.
 
 ## What the search found
 
@@ -88,8 +89,8 @@ so such a path seems silent for a moment.
 | Faults are forgotten | `leg.TestHoldDownsDoubleAndAreForgottenAndAConvictionLasts` | new |
 | Keepalive | `leg.TestAnIdleLegThatLosesBranchesIsFoundOut` | new |
 | Siblings condemn a late leg | `node.TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick` | |
-| Siblings get a page probe | **None** | |
-| New members inherit the page proof | **None** | |
+| Siblings get a page probe | `leg.TestASiblingOfALegThatLosesPagesIsTestedWithOne` | |
+| New members inherit the page proof | `leg.TestADoorThatIsDrawnAfterPagesWereLostMustPassOne` | |
 | Wider guard first | `node.TestEveryRouterPutsTheWiderOfItsTwoGuardsFirst` | |
 | Prune long-gone members | `leg.TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn` | new |
 | Prune idle extras | `leg.TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn` | new |
