@@ -64,6 +64,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Telling a slow leg from a spoiled one](slow-legs.md) | **Gone,** with [the package that had it](legs-and-junctions.md) |
 | [Finding a way past a friend that swallows flows](detours.md) | **Gone.** Today's detours are the reader's |
 | [Getting round routers that swallow flows](droppers.md) | Partly gone: all that is from 0.1 |
+| [Waiting less beside droppers](waits-beside-droppers.md) | In use |
 | [Who leaves a full door](full-doors.md) | In use |
 | [Polls in place of self-tests](polls.md) | In use |
 
@@ -76,6 +77,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Leaks that the analyses found](leaks-found.md) | Partly gone: the mends from 0.1 |
 | [A guard that is also a herald](guard-as-herald.md) | **Gone,** with 0.1's beacons |
 | [Naming a busy owner](busy-owners-named.md) | In use |
+| [A public site over a day](second-friends.md) | In use |
 | [What an island can learn](islands-and-beacons.md) | In use |
 | [An owner's first visit](first-visits.md) | In use |
 

@@ -20,7 +20,7 @@ The first form of the analysis assumed one friend, and named under 10.4% with `-
 
 ## A public site over a day
 
-This misses its limit of 8%. Each figure is the best analysis in run C, with 1,000 routers.
+Release 0.3.0 missed its limit of 8%; [the sequel](second-friends.md) has what we then changed. Each figure is the best analysis in run C, with 1,000 routers.
 
 | Design | Seeds | By fetching | With polling |
 | --- | --- | --- | --- |

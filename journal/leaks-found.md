@@ -73,3 +73,16 @@ The last showed as a failing test. We changed the test twice to avoid it, and th
 
 A test with `--legs 0` later told an originator's route from a forwarder's by its form (0.65, where 0.5 is chance): it was first in its batch every time, against 73%.
 A door opens at one of its router's reviews, and those fell on whole quarters of a second, for all simulated routers at once. Now it opens at a secret time of its own, and five seeds give 0.32 to 0.51. A secret phase for all reviews cured it too; a wait for owners' own doors alone did not.
+
+## A leak that was the scorer's
+
+Linking two blocks by routing had 52 hits over 16 seeds, where a blind guess expects 34. We suspected the doors that were still opening, as above. But the excess was all in `routing-together`, which only asks
+which blocks appeared within 4 s of each other. About 450 do, so its guess is a tie, and ties went by the two blocks' numbers. Those are the same under every seed, so the seeds shared their luck.
+
+| Experiment, with no routers at all | Hits |
+| --- | --- |
+| The same ties, and the times at which those 16 seeds planned their claims | 50 |
+| The same ties and random times, 1,000 times over | 42, with a deviation of 6 |
+| Nine other ways of breaking ties | 20 to 43 |
+
+So the network added two hits, and the expectation was wrong. Ties now go by the block's address (e011219). Two fresh seeds with up to 16 blocks for each owner, scored the old way, gave 10, 8 and 9 hits for the three analyses, where 11 are expected.

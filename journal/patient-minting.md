@@ -12,7 +12,9 @@ and doors on narrow lines closed when it had doubled. So one member who minted s
 | The same, with one router in eight newly joined | 3.9%, and 95% of the new routers' | 70 | 0 |
 | **New routers take their friends' word** (9a0c3f4) | 4.0%, and 2.0% of the new routers' | 0 | 0 |
 
-A simulated week had not ended after 75 minutes, so we have only the arithmetic: the share would be 37% in this mesh, and 18% among 880 doors. Whether fetches fail by then is not measured.
+A simulated week had not ended after 75 minutes, nor one of 40 routers after 22. So `census.TestAWeekOfMintingTakesNoMoreThanTheMemoryMayGrow` plays one router's real memory alone, round by round, beside 1,000 minted doors.
+The minter ends with 35% among 130 honest doors and 18% among 880, or 17% if 1% of those are replaced each day. With 3,000 minted doors, and so other draws, it was 40%, 16% and 18%.
+The arithmetic had said 37% and 18%. Whether fetches fail by then is not measured.
 
 We had expected the routing table's room to hold a new router's share to a half. It does not in a small mesh, where the least room is ten times the doors.
 So an update that names a door now has a bit which says that its sender doubts it. That also ends a leak: only new routers used to name young doors as heralds.

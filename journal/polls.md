@@ -42,7 +42,7 @@ A dropper is now found only after a reader has met it. These are failed pages an
 We expected `drop-guard` to suffer most, and it hardly did. Droppers on the way did, probably because the tests had kept the second legs in use, so that a bad one was found before a reader came.
 More patience was worse: with 30 s or with three misses, `black-hole` lost about 60 pages on seed 1. With none, the waits were no better, and one seed of three named 0.14% by traffic.
 
-**What is left.** A reader with a link, also a revoked one, can set off tests by retrying. Its helpers then learn what they did in 0.2. A standby sees which heralds are polled, and after several have failed
+**What is left.** A reader with a good link can set off tests by retrying. So could [a revoked one](revoking.md#what-a-revoked-reader-could-still-do), and a standby or herald that [dropped polls](waits-beside-droppers.md). A test's helpers learn what they did in 0.2. A standby sees which heralds are polled, and after several have failed
 that could identify a block; no analysis tries this.
 
 ## Fallback heralds

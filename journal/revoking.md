@@ -49,10 +49,27 @@ With real routers on loopback, 150 of 200 links were revoked while the second ho
 It let in none of the 150, and all of the other 50. The 150 notices were saved in 1.2 s.
 In the runs of [holders in step](holders-in-step.md), no visit with a revoked link got in. `link remove` took at most 1.7 s.
 
-## What it does not do
+## What a revoked reader could still do
 
-A revoked link still has the block's secret, so it passes the gate, and its reader can tell whether a holder is up. A list of revoked links at the gate would not help,
-since the reader can invent a pass. A list of the good ones would let heralds or guards count the readers and tell them apart, and its size would vary. `rekey --new-links` ends it.
+A revoked link still has the block's secret, so it passes the gate. In 0.3.0 its retries marked the tethers as troubled, which set off self-tests. And it could tell a refusal from an absence
+in four ways: the guard's notice, the time of the signal that a hello is waiting, the time of the close, and whether a replay counted as seen.
+
+| Option | Why or why not |
+| --- | --- |
+| A list of revoked links at the gate | The reader can invent a pass |
+| A list of the good ones, or a new gate key for each revocation, sealed to each remaining reader | Doors could count the readers. And a reader of 0.3.0 shows a door only what a revoked one can, so it would be shut out too |
+| No test while the holder has lately refused a hello | A guard could replay one refused hello for ever, and the reader could close its flow before the hello arrived |
+| **The bulletin shows the troubling hello, and the owner opens it** | Chosen (a4f3de5). Only the holder can read it, so it names no block. It adds up to 5 KiB to a bulletin, only while readers are failing |
+| No notice of absence for unlisted blocks | Readers need it to spare the guard of an owner that is away, and to move to another holder |
+| **The herald says the same at 3 s, whatever the cause** | Chosen. A good reader hears of an absence 3 s later than at a public block |
+
+Only the two chosen were built. On the way we found that anyone could make a herald's owners test, by giving it more tethers than a bulletin holds. A full bulletin now says that it is partial.
+Both mends fail closed: whoever floods a herald with trouble, or a revoked reader who keeps retrying, can delay the test that finds a dropping guard.
+
+The hello still crosses the owner's leg, so observers with a revoked link can watch for it as they would at a public block. A herald sees the guard's signals, and so does a reader who runs one.
+If the guard has just died, the herald says at once that it has no way, until a holder has moved to another. And after one to three days a guard forgets an absent guest, which shows. `rekey --new-links` ends all that.
+
+## What notices show
 
 The guard of the revoking router sees a block that lives for a second, and can guess that one of that guest's sites has revoked a link. The notice's heralds can guess
 that somebody somewhere has. Neither was measured.
