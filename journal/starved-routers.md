@@ -34,6 +34,9 @@ The host was shared, and its speed varied by enough to tip a run. So each row gi
 | With 4% of a core: 0.3.0 | 1,761 | Never | 30 | 111 | Yes |
 | With 4% of a core: b6085ab | 0 | 7.0 | 7.8 | 200 | No |
 
+The first 90 s of `islands-600`, with real routers on 8 saturated cores, had a longest silence of 8.2 s with 19eb52d and 26.3 s with 0.3.0. Pages' slowest 1% was 4.7 s against 4.8.
+That is one run of each, and the later commit has other changes too.
+
 ## Three causes
 
 ### Downloads piled up in the gate's socket

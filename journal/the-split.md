@@ -36,9 +36,12 @@ Its friends keep the flows that came from it, which include its legs. They close
 
 None of this depends on load, or on whether a router began a flow or passed it on.
 
+With 600 real routers on 8 saturated cores (`--load 0.4`, the first 90 s), 19eb52d took 2.3 million updates after the split, where 0.3.0 took 3.3. Its slowest claim took 3.1 s against 10.1, and pages' slowest 1% 6.1 s against 7.9.
+That is one run of each, and the later commit has other changes too.
+
 **The price.** A door on a stalling line loses its routes and its guests' legs in each stall, as it did in 0.2. So do routers that reach the mesh only through one.
 With flaps of 4 s alone, patience had hidden nearly half of the flapping's updates, and those are back.
 
-**Not shown.** The scaled copy has no limit on processor time. In the large run, retries for sites on the other side rose to 12,500 a second, and routers went from 200 cores to 345. That load is [the readers'](only-the-reader-retries.md), and is not touched here.
+**Not shown.** None of this was run at full size. In the large run, retries for sites on the other side rose to 12,500 a second, and routers went from 200 cores to 345. That load is [the readers'](only-the-reader-retries.md), and is not touched here.
 
 **A wrong guess.** We first blamed late machines, which [had made dead routes circle before](dead-routes.md). But 0.2 had more of them saturated.
