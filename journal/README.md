@@ -89,6 +89,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Where one router's time goes](router-costs.md) | In use |
 | [Fewer wake-ups, without making pages wait](patient-packets.md) | Partly gone: [trains](trains.md) replaced its timer |
 | [Trains: one wake-up for many packets](trains.md) | In use |
+| [What a router must cost, and what it could shed](cold-routers.md) | In use |
 | [Running out of file descriptors](descriptors.md) | In use |
 | [Stopping without leaving anyone waiting](stopping.md) | In use |
 | [How commands change a router](router-directory.md) | In use |

@@ -9,7 +9,7 @@ import (
 
 // AwaitTurns says whether the process, once woken, waits for its turn on a busy processor.
 // Routers that share one otherwise interrupt each other at every packet, and each then
-// finds few packets and cold caches. A policy that the member has chosen stays.
+// finds few packets and cold caches. Any other policy than these two stays.
 func AwaitTurns(wait bool) {
 	from, to := uint32(unix.SCHED_BATCH), uint32(unix.SCHED_NORMAL)
 	if wait {
