@@ -17,7 +17,7 @@ Routers draw their guards anew in each run. So two runs of one build differ by a
 | Routers in the mesh, µs a packet, at three packets for each wake-up | 26 to 27 | 27 to 30 | 34 to 37 | 39 to 44 |
 | The same at ten | 12 | | | |
 | The lab in the mesh, µs a packet | 18 to 20 | 19 to 22 | 21 to 24 | 23 to 26 |
-| Transit, s for each GB | 1.0 (on loopback) | 1.7 to 2.1 | 2.4 to 2.5 | 2.5 to 2.8 |
+| Transit, s for each GB | 1.0 (on loopback) | 1.6 to 2.0 | 2.4 to 2.5 | 2.5 to 2.8 |
 | 30 routers on a core, ms for a page's 390 packets | 0.8 to 1.0 | 2.5 | 3.6 to 3.9 | 4.1 to 4.3 |
 
 The design had put the floor at 200 s for each GB, by assuming ten packets for each wake-up. Routers get 3.2 to 3.6 in simulation. **So the aim of 425 s needs fewer wake-ups, and no faster code can reach it.**
@@ -51,8 +51,8 @@ A lone message costs each hop two wake-ups, since the sender must look whether i
 | Pages' trains of 5 ms, not 2.5 | −7.4% | 0 | +15 ms | No: pages are the main job |
 | A train's ack after 30 ms, not 15 | 0 | −1.1% | +3 ms | No: a tunnel to a starved friend regained 83% of its line, and its test wants 90 |
 
-Each row is one seed. Those that were kept, with a reader's last ack waiting for its end (cb028bd), gave 5 and 6% fewer wake-ups and 1.0 and 1.2% fewer packets with two seeds, and the same median.
-Even all six together would save under a third of the wake-ups, or about a sixth of the time.
+Each row is one seed, and a quick trial of its idea. Those that were kept, with a reader's last ack waiting for its end (cb028bd), gave 5 and 6% fewer wake-ups and 1.0 and 1.2% fewer packets with two seeds, and the same median.
+Added up, all six would save under a third of the wake-ups, or about a sixth of the time.
 
 **Packets are therefore at about 1.28 times the least, and miss 1.25.** Closes of flows that lost a race could wait for company, and save about 1.4% more by our count.
 That needs a mark on the wire whose leak nobody has studied, so it was not built.
