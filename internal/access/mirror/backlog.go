@@ -55,13 +55,23 @@ type arrival struct {
 
 // A backlog is what one Sync or Follow remembers from pass to pass.
 type backlog struct {
-	mu    sync.Mutex
-	debts map[string]*debt
-	last  mark // of the latest list that the whole copy was compared with
-	taken int  // names that files in wholeFolder have had
+	mu      sync.Mutex
+	debts   map[string]*debt
+	last    mark          // of the latest list that the whole copy was compared with
+	taken   int           // names that files in wholeFolder have had
+	arrived chan struct{} // a whole version has come
 }
 
-func newBacklog() *backlog { return &backlog{debts: map[string]*debt{}} }
+func newBacklog() *backlog {
+	return &backlog{debts: map[string]*debt{}, arrived: make(chan struct{}, 1)}
+}
+
+// waiting reports whether a whole version has come that only a new pass can name.
+func (b *backlog) waiting() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(b.debts)), func(d *debt) bool { return d.arrival != nil })
+}
 
 // owe notes that the copy lacks an entry, and returns whether that is restless, and then whether a version of it has come.
 func (b *backlog) owe(e filelist.Entry, list mark, poll time.Duration) (restless, landed bool) {

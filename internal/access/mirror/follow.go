@@ -29,6 +29,7 @@ func (m *Mirror) Follow(ctx context.Context, report func(Result, error)) {
 				}
 				owed.release(wanted)
 				if <-room; err == nil {
+					raise(owed.arrived)
 					m.Nudge()
 				}
 			})
@@ -61,9 +62,11 @@ func (m *Mirror) Follow(ctx context.Context, report func(Result, error)) {
 }
 
 // Nudge has Follow ask for the list soon.
-func (m *Mirror) Nudge() {
+func (m *Mirror) Nudge() { raise(m.nudges()) }
+
+func raise(signal chan struct{}) {
 	select {
-	case m.nudges() <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }
@@ -73,15 +76,16 @@ func (m *Mirror) nudges() chan struct{} {
 	return m.nudged
 }
 
-// follow runs a pass, but drops it for a newer list once it has gained something. Otherwise a small change would wait for a large one.
+// follow runs a pass, but drops it for a newer list or a whole file once it has gained something.
+// Otherwise a small change would wait for a large one.
 func follow(ctx context.Context, p *pass, site *lister) (newer *listing, err error) {
 	running, stop := context.WithCancel(ctx)
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		for p.pause(running, 1) == nil {
+		for p.pauseUnless(running, 1, p.backlog.arrived) == nil {
 			list, err := site.fetch(running)
-			if err == nil && list.tag != p.list.tag && p.fetching.Load() && p.gained.Load() {
+			if err == nil && (list.tag != p.list.tag || p.backlog.waiting()) && p.fetching.Load() && p.gained.Load() {
 				newer = list
 				stop()
 			}

@@ -500,3 +500,25 @@ func TestTheFirstFilesComeWithTheListAndAreCheckedLikeAnyOther(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLargeFileHoldsUpARestlessOne(t *testing.T) {
+	s := newScene(t, files{"log": "0", "film": noise(1, 2*partSize)})
+	s.site.Editions = oneEdition{}
+	var changes atomic.Int64
+	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == filelist.PartPrefix+"log" { // it is missed once, and then stays as it is
+			if changes.Add(1) == 1 {
+				write(t, s.site.Path, files{"log": "1"})
+			}
+			http.NotFound(w, r)
+			return true
+		} else if strings.HasSuffix(r.URL.Path, "film") {
+			w.Header().Set("Content-Length", fmt.Sprint(partSize))
+			w.(http.Flusher).Flush()
+			<-s.Context().Done()
+			return true
+		}
+		return false
+	})
+	s.follow(s.mirror())(files{"log": "1"})
+}
