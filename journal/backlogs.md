@@ -24,6 +24,18 @@ The audit then found requests that waited 39 s after an outage of 17, while fres
 The first answer after 3 s of failed hellos now opens the window to 16 and wakes the link's streams. In the test's rig, 10 of 60 streams had an answer 5 s later, and now all have.
 Only streams whose last hello is older than the answered one are woken, or a slow mesh would get a further hello for each picture of a page. With this change the overload above ran at 76% of capacity, and none of 1,626 pages failed after it.
 
+## A window that stayed at 2
+
+Another run of `return` had 42 of 775 requests late or refused. A third of one reader's hellos were lost, the rest were slower than its quickest, and its window stayed at 2 for 47 s. That was the fifth fault with this one root, so the floor itself had to rise.
+
+| Floor while answers come | The test's 120 requests | Capacity in the overload | Failed 30 s after it |
+| --- | --- | --- | --- |
+| 2 for each link | Not all answered in 26 s | 76% | 0 |
+| 12 for each link | All answered | **19%** | **361 of 1,897** |
+| **12 for the router, shared by its links that have a backlog** | All answered | 72% | 0 of 1,162 |
+
+Six sites and sixteen readers make 96 windows, and 12 for each was six seconds of work.
+
 ## What an overload still costs
 
 Pages were finished at 27 to 79% of capacity in each 10 s of the overload, and at 60 and 71% over the whole minute. The target is 80%. A profile of the core shows where the rest goes: 11% is the proxy's HTTP server and 8 to 10% the collector.

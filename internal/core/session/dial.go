@@ -137,8 +137,8 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 			return other.dialer.window == d.window && !other.attached() && other.dialer.last < a.began // not those that are merely slow
 		})
 	}
+	s.m.tendBacklog(d.window)
 	s.land()
-	s.m.shed(d.window)
 	switch {
 	case r.Outcome == outcomePong && s.service.Kind == Ping:
 		s.established, s.inEnded = true, true

@@ -17,6 +17,8 @@ const (
 	fewestInTurn  = 2
 	afterOutage   = 16
 	largestWindow = 1024
+	// So few hellos from one router are no load, however slow or lossy the way is. The links that are answered and have a backlog share them.
+	fewestAnswered = 12
 	// One place in this many goes to the stream that has been queued longest.
 	oldestEvery = 4
 	// Connections that wait cost processor time too. A backlog that answers have not cleared in clearWithin
@@ -109,13 +111,16 @@ func (s *Stream) dequeue() {
 	}
 }
 
-// shed follows an answer. In an overload it refuses the streams that have waited longest for their first hello.
-func (m *Manager) shed(w *window) {
-	now, backlog := m.Loop.Now(), 0
+// tendBacklog follows an answer. In an overload it refuses the streams that have waited longest for their first hello.
+func (m *Manager) tendBacklog(w *window) {
+	now, backlog, links := m.Loop.Now(), 0, 0
 	for _, other := range m.windows {
 		if other.answeredAt != 0 && now < other.answeredAt+freshFor { // those that wait for a dead site are no load
-			backlog += other.queued
+			backlog, links = backlog+other.queued, links+min(other.queued, 1)
 		}
+	}
+	if w.queued > 0 {
+		w.size = max(w.size, fewestAnswered/max(links, 1))
 	}
 	if backlog <= keptWaiting/2 || now >= m.answeredAt+freshFor {
 		m.behindAt = now

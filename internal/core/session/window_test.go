@@ -301,3 +301,27 @@ func TestTheFirstAnswerAfterALongOutageBringsTheWholeBacklogAlong(t *testing.T) 
 		}
 	}
 }
+
+// A third of the hellos are lost, and the others take longer than the first did.
+func TestAWindowThatIsAnsweredNeverStaysAtItsLeast(t *testing.T) {
+	r, hellos, due := newRig(), 0, map[*path]time.Duration{}
+	r.swallow(func(claim.Link) bool { hellos++; return hellos%3 == 0 })
+	r.reader.Dial(claim.Link{}, Service{}, nil)
+	r.step(5)
+	r.blocked = func(p *path) bool {
+		due[p] = cmp.Or(due[p], r.loop.Now()+700*time.Millisecond)
+		return r.loop.Now() < due[p]
+	}
+	r.reader.windows[claim.Link{}].size = fewestInTurn
+	var all []*Stream
+	for range 120 {
+		all = append(all, r.reader.Dial(claim.Link{}, Service{Kind: Ping}, nil))
+		r.step(1)
+	}
+	r.step(20 * second)
+	for i, s := range all {
+		if !s.Established() {
+			t.Fatalf("stream %d has %v", i, s.Err())
+		}
+	}
+}
