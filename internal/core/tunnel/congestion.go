@@ -25,9 +25,6 @@ const (
 	fullQueue   = 80 * time.Millisecond
 	maxDrain    = 100 * time.Millisecond
 	leastWindow = 8 * MaxDatagram
-	// The path may be far narrower than the uplink, and all that overflows it is sent again ahead of any page.
-	// So the bytes in flight are at most twice what has ever met no queue, or firstFlight.
-	firstFlight = 96 << 10
 
 	// A verdict needs this much evidence.
 	minTrialTime    = 40 * time.Millisecond
@@ -66,7 +63,6 @@ type congestion struct {
 	rate   float64 // bytes a second, with all headers
 	burst  time.Duration
 	window int // bytes in flight; only a safeguard
-	proved int // the most that were in flight with no queue
 
 	hint       float64       // the configured uplink, or 0
 	resting    float64       // the part of the hint that the path has not disproved
@@ -126,7 +122,6 @@ func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 	c.rate = min(max(rate, minRate), maxRate)
 	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit)
 	c.window = int(min(c.rate*(2*roundTrip+4*maxAckDelay).Seconds(), sequenceWindow*MaxDatagram)) + leastWindow
-	c.window = min(c.window, max(2*c.proved, firstFlight))
 }
 
 func (c *congestion) timeFor(bytes int) time.Duration { return sendingTime(bytes, c.rate) }
@@ -173,8 +168,6 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 	}
 	if s.queue > highQueue {
 		c.queuedAt = now
-	} else {
-		c.proved = max(c.proved, s.inFlight)
 	}
 	rate := c.rate
 	if s.number >= c.trialFrom {
