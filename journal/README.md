@@ -16,6 +16,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A cushion on lines that hold packets](cushion.md) | In use |
 | [Routers that are short of processor time](starved-routers.md) | In use |
 | [Telling a longer path from a queue](rising-delay.md) | In use |
+| [A cold tunnel's first flight](cold-tunnels.md) | **Gone.** No limit was kept |
 | [Reaching a friend from any network](reaching-friends.md) | Partly gone: a note no longer spreads [from its writer](walking-notes.md) |
 | [A note walks before it spreads](walking-notes.md) | In use |
 | [Gateways that depart from UPnP](gateway-quirks.md) | In use |
