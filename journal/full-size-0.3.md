@@ -75,3 +75,20 @@ The build and the machines had both changed, so the run cannot say which matters
 Flows cost it no simulated time, but they did cost real time: a simulated second of the big owner took 10 s at the end, and 6 at the start. The split slowed from 5 s to 25, and never finished.
 
 **That the steady run and the ring were enough of a rehearsal.** The big owner and the split were first played at full size on the final build, when there was no time left to mend and play them again.
+
+## The ring again
+
+After the mends for [starved routers](starved-routers.md) and [retries](dead-owners.md), the machine time that was left paid for one more run. We chose the ring, since its cause was the least certain, and gave it no more machines than before.
+
+| Figure | [48179ff, 62 machines](reports/run-islands-48179ff.txt) | [628fed3, 60 machines](../docs/performance/reports/run-islands.txt) |
+| --- | --- | --- |
+| Pages: failed, median, 99% | 1; 2.0 s; 28.8 s | 0; 1.8 s; 4.8 s |
+| Downloads that failed | 547 | 2 |
+| Longest silence after the second cut | 53.6 s | 17.8 s |
+| Retries | 57,371 | 19,925 |
+| Routing updates over 30 s after that cut | 82 million | 23,469 |
+| Routers' cores; the lab's | 115; 67 | 88; 60 |
+| Largest router | 204 MiB | 103 MiB |
+| Time stolen by the machines' hosts | 3.1% | 1.8% |
+
+It is one run, of many changes at once, and these machines lost less to their hosts. The small runs in the two entries give each change alone.
