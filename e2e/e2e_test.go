@@ -264,3 +264,10 @@ func (w *world) dial(address string) *net.TCPConn {
 	w.check(conn.SetDeadline(time.Now().Add(patience)))
 	return conn.(*net.TCPConn)
 }
+
+func (w *world) tool(program string, args ...string) []byte {
+	w.Helper()
+	out, err := launch.Output(launch.Command(w.ctx, program, args...))
+	w.check(err)
+	return []byte(out)
+}

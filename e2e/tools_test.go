@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
@@ -32,13 +31,6 @@ func need(t *testing.T, programs ...string) {
 			t.Skipf("%s is not installed", program)
 		}
 	}
-}
-
-func (w *world) tool(program string, args ...string) []byte {
-	w.Helper()
-	out, err := launch.Output(launch.Command(w.ctx, program, args...))
-	w.check(err)
-	return []byte(out)
 }
 
 // inetd publishes a program that talks on its standard input and output, and
