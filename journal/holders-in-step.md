@@ -55,6 +55,10 @@ It also refused ports that it had yet to hear of. Now only the first holder says
 
 At first a follower looked for an absent first holder every few seconds for ever: 21 visits in 30 s. It now slows to one look in 1 to 2 minutes, and the first holder calls when it is back.
 
-## Not measured
+## What observers make of it
 
-No analysis has tried to pair two holders by their traffic. Their visits carry no note, are padded like any reader's and come at random times, but they never stop, and a large change flows from one to the other.
+The holders' visits carry no note, are padded like any reader's and come at random times, but they never stop. Observers can match them between two legs without a link or a door (runs M and O in [the manual](../docs/leaks.md#runs)).
+That pairs both holders for 0.14% of unlisted blocks, and finds the second for 0.54% if the first is known, while either is named for 0.82%. Pairing needs an observer beside each, and naming needs one beside either and one at a door.
+
+We had not expected the other result. Over a day, either holder is named for 2.4% of unlisted blocks, where a block that nobody reads shows nothing. A follower is a reader that never leaves.
+The run's 48 separate visits give heralds more chances than one long stream would, so that is an upper bound. We built nothing against it.

@@ -16,7 +16,14 @@ An observer that is the owner's first hop blames the friend that the leg comes f
 
 The counts of friends are from a day packed into 20 minutes. The analysis was taught the new padding before the last row: it allows either radius for a leg that carried under a third of the sessions.
 
-SEEDS
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0, `traffic-padded` | 8.2 | 8.8 | 8.6 | 7.4 | 8.2 | 9.1 | **8.4** |
+| 0.3.0, `traffic-guards` | 8.9 | 8.9 | 8.9 | 7.4 | 8.3 | 7.6 | 8.3 |
+| Now, `traffic-padded` | 6.8 | 8.2 | 8.1 | 7.2 | 7.4 | 7.5 | 7.5 |
+| Now, `traffic-guards` | 7.4 | 8.1 | 9.0 | 6.9 | 7.6 | 7.1 | **7.7** |
+
+The mean's standard error is 0.3, so the limit is met, but not clearly. We designed on seed 1. Seeds 1 to 3 ran just before 0d10c88, and the others with [the changes for droppers](waits-beside-droppers.md) too.
 
 **What it costs.** An owner uses 2.1 guards in a day, and not 1.9. When the router beyond the first hop dies, a site may be away up to 2.5 s longer. Pages that are served in an outage take up to 120 ms more.
 We did not measure those two alone at full size.
