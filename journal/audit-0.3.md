@@ -99,3 +99,40 @@ The downloads that `steady` lost on a busy machine had been silent for 2 to 4 s 
   for up to ten years, and 0.3 makes more use of that wait. A real wrong clock shifts both. `audit/build` now does too, and the same seed passed, though on code with other fixes as well.
 - **served** first counted two resets that are by design: those of a rekey, and that of a version which is seconds old when its holder is lost.
 - A paused router dies of SIGHUP if the shell that started the audit exits meanwhile. Start long runs with `setsid`.
+
+## The results of 0.3.0
+
+These are single runs on one shared machine with 32 cores. Commit cbd0a50 has the release's code, and ran while the machine was quiet. The other plans ran on 768b3ec,
+one small change earlier, beside other work. *Wait* is the routers' time spent waiting for a processor, divided by their running time.
+
+**No run gave a wrong byte, reached a wrong holder, let in a revoked link, served a held-back file or lost a claim.** Some broke a promise of time, or reset connections.
+
+| Plan | Commit | Wait | Requests | Breaches |
+| --- | --- | --- | --- | --- |
+| `full --routers 30 --seed 619836203` | cbd0a50 | 0.6 | 13,300 | None |
+| `holders`, `steady`, and `overload --seed 10` | cbd0a50 | 0.4 | 1,291 | None. On a busier machine, up to 6 uploads in `overload` took 30 to 41 s |
+| `return --seed 90031523` | cbd0a50 | 0.4 | 1,467 | **answered** 13 |
+| `full --routers 30 --seed 694090879` | 768b3ec | 2.5 | 13,290 | None |
+| `uneven --seed 4410982` | 768b3ec | 4.0 | 10,536 | None. Two earlier runs on busy machines had 3 and 5 late uploads |
+| `rough --seed 4410982` | 768b3ec | 5.0 | 10,668 | **answered** 112, **survives** 7 |
+| `followers --seed 9` | 768b3ec | 7.3 | 4,549 | **in-step** 38, **served** 26. At a wait of 2.6, an earlier commit had **in-step** 1 |
+| `return-tcp` and `seizure` | 768b3ec | 1.7 to 2.7 | 1,923 | None |
+| `upgrade` and `upgrade-first`, each from 0.2 and from 0.1.2 | 768b3ec | 1.0 to 3.1 | 7,207 | None |
+| `power-loss` | 768b3ec | 8.9 | 7,476 | None in six cuts, the nearest of which came 50 ms after a claim was saved |
+| `full --routers 30 --seed 619836203`, starved | 768b3ec | 12 | 13,101 | **answered** 263, **survives** 3, **takeover** 3, **invited** 3 |
+| `steady`, on a busy machine | 768b3ec | 2.0 | 544 | **survives** 9 |
+
+- **In `return`,** one reader makes 120 requests in 5 s, across the end of an outage. Its router can take the slow answers for an overload, and refuse the oldest. The cause is not fully known.
+- **In `rough`,** links are asked for more than they carry. Most late requests are uploads, and the resets are at sites with two holders.
+- **In `followers`,** a follower serves old files when copying cannot keep up. A 3 MB file that changes every 8 s on busy links may never arrive.
+- **Starved routers** answer late, refuse and reset. The **invited** breaches are strangers whom their own routers refused early, as overloaded.
+
+Several machines have run only earlier commits of this release. On three or four virtual machines with 4 cores each and an MTU of 1,500, those too gave no wrong answer.
+
+## On the way to 0.3.1
+
+Runs during the work found three faults, each mended before the last runs. A reader's backlog [drained slowly after an outage](backlogs.md#the-end-of-an-outage), and its window [could stay at 2](backlogs.md#a-window-that-stayed-at-2).
+Followers of a first holder that still ran 0.3.0 stopped copying (31 stale readings). `return` was run five times on as many commits: 1 late; 42 late or refused; 20 refused by a starved router; clean; and 3 late on the last.
+
+The audit also refused a change to the lab's checker. We had dated a probed outage from the probe before it, since a probe that was half a second late, 9 s after a failure, had counted as an outage of 10 s.
+Two planted faults then passed that had been caught before. The figure keeps the new dating, and the verdict on promise 3 has the old (97543b7).

@@ -43,13 +43,14 @@ Seven real routers on loopback, one run of each build. For the second and third 
 | Versions in 60 s of a 4 MB file that is replaced each second | 0 | 6, all whole |
 | The same for one that is overwritten in place | 0 | 6, all whole |
 | A page from a follower that is behind, after the first holder is killed or paused (3 times) | 17.8 to 18.9 s | 1.5 to 5.2 s |
-| Three followers have a change after a split of 30 minutes has healed | SPLITBASE | SPLITNEW |
+| Three followers have a change after a split of 30 minutes has healed | 5.2 to 47.2 s | 0.9 to 1.0 s |
 
 A follower steps in when every pick is answered by another holder while its own question is overdue. Those answers are the control: in a mesh that is only slow they are late too.
 
 A split ends with no event at either holder. But the smaller side sees the doors within its reach at least double, so each side acts when they grow by a quarter. A shorter longest pause would have cost every orphaned follower visits for good.
 
-AUDIT
+The audit's `followers` plan still had 12 and then 4 stale readings on the way, all of one 3 MB file that a follower could not finish while readers shared its path. A starved run had 27.
+After the last changes it had none of 3,139 in a starved run, and none in [the audit's own](../docs/audit.md#results).
 
 ## What failed on the way
 
