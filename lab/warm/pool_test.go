@@ -56,11 +56,15 @@ func TestRoutersThatLearnTheSameShareIt(t *testing.T) {
 		})
 	}
 	running.Wait()
-	heap() // for the pool's cleanups
+	const limit = 60_000
 	each := (heap() - before) / routers
+	// The pool's cleanups run in the background, after a collection.
+	for giveUp := time.Now().Add(10 * time.Second); each > limit && time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
+		each = (heap() - before) / routers
+	}
 	t.Log(each, "bytes a router")
 	for _, d := range directories {
-		if d.Digest() != directories[0].Digest() || !d.Outranks(records[0].Claim.Address(claim.Network{}), &records[0].Claim) || each > 60_000 {
+		if d.Digest() != directories[0].Digest() || !d.Outranks(records[0].Claim.Address(claim.Network{}), &records[0].Claim) || each > limit {
 			t.Fatalf("%d bytes a router, %+v", each, d.Stats())
 		}
 	}
