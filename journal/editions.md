@@ -56,3 +56,9 @@ After the last changes it had none of 3,139 in a starved run, and none in [the a
 
 - The follower began to doubt the first holder only after its question had been written. A test in which that write blocked never stepped in. We first blamed the pause between questions.
 - A follower that was killed in the middle of a pass had a stored tag that matched nothing, and would have refused every mirror until the first holder returned. It now checks its copy against the record when it starts.
+
+## The mirror's speed
+
+0.3.0 filled 92% (1 GB) and 83% (10,000 files of 20 kB) of 50 Mbit/s with no legs, 78% with files of 4 kB, and 59 to 64% at 150 Mbit/s. With two legs it seemed to fill as little as 35%.
+That was the path, which in a chain of six routers may cross the narrow link twice. The benchmark now counts the crossings.
+Sending the first files with the list (f56f499) took files of 4 kB from 76 to 81% to 78 to 84%. At 150 Mbit/s, the benchmark's own relay could not hold a burst (3948b7d), and the figure depends on free cores: beside other work it was as low as 40%, and alone 84 to 86%.
