@@ -54,3 +54,18 @@ An owner on a line of 10 Mbit/s came back after a minute to 1,600 waiting reader
 
 We landed the second before measuring it, and it gained nothing overall. The pages of the first 16 s fell behind one by one, and were then buried in the middle of the backlog.
 The third serves no more pages than the others. It spends the line on readers who will still be there, and the ones that fail are more often those from before the return.
+
+## The overload is not mended
+
+On the last commit (a95b014), the overload above ended in a collapse: 643 of 1,903 pages failed 30 s after it. Single runs had hidden that this happens now and then. We then ran several at once, with two or three cores each:
+
+| Build | Runs with failed pages 30 s after | Capacity that the runs measured, pages a second |
+| --- | --- | --- |
+| a95b014, the first run | 1 of 1 | 212 |
+| a95b014 | 0 of 5 | 122 to 149 |
+| No opening to 16 after an outage, and a shared floor of 16 | 1 of 5 | 113 to 164 |
+| That, and the admission counts a connection for 12 s, not 4 | 0 of 5 | 133 to 140 |
+| A floor only for a link that alone has a backlog | 2 of 6 | 166 to 199 |
+
+We had guessed that the floor fed the overload, and the last row says that it is not the whole cause. None of these was kept, since the runs cannot tell them apart.
+The runs that measured more capacity, and so offered more, failed more often. Whether the later start of refusals, at 12 s, has made this worse than in 0.3.0 is not known.
