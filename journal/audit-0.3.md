@@ -136,3 +136,23 @@ Followers of a first holder that still ran 0.3.0 stopped copying (31 stale readi
 
 The audit also refused a change to the lab's checker. We had dated a probed outage from the probe before it, since a probe that was half a second late, 9 s after a failure, had counted as an outage of 10 s.
 Two planted faults then passed that had been caught before. The figure keeps the new dating, and the verdict on promise 3 has the old (97543b7).
+
+### Every run before the last
+
+All had five cores. Those marked * shared them with another plan, which five cores do not carry well.
+
+| Plan | Commit | Wait | Breaches |
+| --- | --- | --- | --- |
+| `return --seed 90031523` | 668950b, d3401a5, 6649d28*, a190ed4 | 1.1, 1.8, 6.3, 1.4 | **answered** 1, 42, 20 and 0 |
+| `rough --seed 4410982` | 9b9967c, a190ed4 | 2.5, 2.5 | **answered** 137 and **survives** 5; **answered** 67 and **takeover** 2. A run on 668950b* was stopped, to free the cores |
+| `uneven --seed 4410982` | 668950b*, 9b9967c | 9.2, 2.5 | **answered** 53, **survives** 1 and **takeover** 1; none |
+| `followers --seed 9` | 668950b*, d3401a5, 6649d28 | 2.3, 1.3, 1.3 | **in-step** 12, 4 and 0 |
+| `upgrade-followers --seed 9` | 668950b*, d3401a5, 6649d28* | 7.6, 1.0, 2.2 | **served** 14; **in-step** 31; none |
+| `steady`, `overload`, `upgrade-beside`, `old-disks` | 668950b* | 1.7 to 3.3 | None |
+| `old-disks`, and `full` beside 0.3.0 | 9b9967c | 0.4, 1.8 | None |
+| `holders`, `return-tcp`, `seizure`, and `old-disks` beside 0.3.0 | d3401a5 | 0.3 to 2.1 | None |
+
+`upgrade-first` takes a link between two releases for cut, which would have excused everything between 0.3.0 and 0.3.1. `upgrade-beside` and `upgrade-followers` excuse none.
+
+`old-disks` at first passed 0.3.0, which reopens a closed port. The owner left 12 s after closing it, and the check owes nothing until a friend has had 15 s to hear.
+With 21 s, 0.3.0 has **revoked** 1,414 of 1,484, and 0.3.1 none. **forward** has been seen to fail only on a planted record.
