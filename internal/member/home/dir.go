@@ -14,8 +14,6 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
-
-	"lanternwick.org/wick/internal/disk"
 )
 
 const (
@@ -57,41 +55,6 @@ func DefaultPath() (string, error) {
 	return filepath.Join(base, "wick"), nil
 }
 
-// Create makes a router with a new identity. It never replaces one.
-func Create(path string, config Config) (*Dir, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return nil, err
-	}
-	d := &Dir{path: path}
-	text := renderConfig(config)
-	if _, err := parseConfig(configFile, text); err != nil {
-		return nil, err
-	}
-	if err := disk.MakeDir(path); err != nil {
-		return nil, err
-	}
-	if entries, err := os.ReadDir(path); err == nil && len(entries) == 0 {
-		_ = os.Chmod(path, 0o700) // each file is private anyway, and doctor reports an open directory
-	}
-	unlock, err := d.lock()
-	if err != nil {
-		return nil, err
-	}
-	defer unlock()
-	if _, err := os.Lstat(d.Path(identityFile)); err == nil {
-		return nil, fmt.Errorf("%s: %w: change it with \"wick set\", or make another with --dir", path, ErrExists)
-	}
-	if err := WriteFile(d.Path(configFile), text); err != nil {
-		return nil, err
-	}
-	// The identity comes last, so an interrupted Create can be repeated.
-	if err := d.writeIdentity(); err != nil {
-		return nil, err
-	}
-	return d, disk.SyncDir(filepath.Dir(path)) // whoever made it may not have
-}
-
 func (d *Dir) writeIdentity() error {
 	d.secret = randomKey()
 	return writeJSON(d.Path(identityFile), identity{formatVersion, d.secret})
@@ -100,29 +63,6 @@ func (d *Dir) writeIdentity() error {
 func randomKey() (k Key) {
 	_, _ = rand.Read(k[:]) // documented never to fail
 	return k
-}
-
-// Open reads the identity of the router at path.
-func Open(path string) (*Dir, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return nil, err
-	}
-	d := &Dir{path: path}
-	data, err := ReadOptional(d.Path(identityFile))
-	if data == nil && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-		return nil, fmt.Errorf("%s: %w: make one with \"wick init\", or name yours with --dir", path, ErrNoRouter)
-	} else if err != nil {
-		return nil, err
-	}
-	var stored identity
-	if err := decodeJSON(d.Path(identityFile), data, &stored, formatVersion); err != nil {
-		return nil, err
-	}
-	if d.secret = stored.Secret; d.secret == (Key{}) {
-		return nil, fmt.Errorf("%s is damaged: it holds no secret", d.Path(identityFile))
-	}
-	return d, nil
 }
 
 // Present checks that the directory has not been moved, unmounted or replaced since it was opened.
@@ -139,16 +79,6 @@ func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
 
 // Secret returns the router's own secret. It has nothing to do with its blocks.
 func (d *Dir) Secret() [32]byte { return d.secret }
-
-// RenewIdentity gives a stopped router a new secret, and so a new card.
-func (d *Dir) RenewIdentity() error {
-	unlock, err := d.LockRouter()
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	return d.writeIdentity()
-}
 
 // LockRouter admits one running router to the directory. The system lifts the lock if the process dies.
 func (d *Dir) LockRouter() (unlock func(), err error) {
