@@ -66,7 +66,7 @@ func (r Router) Dial(ctx context.Context, network, address string) (net.Conn, er
 func (r Router) Listen(ctx context.Context, network, address string) (net.Listener, error) {
 	l, err := r.listen(ctx, Addr{network, address})
 	if err != nil {
-		return nil, &net.OpError{Op: "listen", Net: network, Addr: Addr{network, address}, Err: err}
+		return nil, &net.OpError{Op: "listen", Net: network, Addr: Addr{network, address}.redacted(), Err: err}
 	}
 	return l, nil
 }

@@ -30,6 +30,7 @@ type Conn struct {
 	header   []byte // what a timed-out Write left of the chunk's length
 	unsent   int    // and of its bytes
 	finished bool
+	unmarked error // why the end could not be marked
 }
 
 func newConn(socket net.Conn, in *bufio.Reader) *Conn { return &Conn{Conn: socket, in: in} }
@@ -86,25 +87,29 @@ func (c *Conn) Write(p []byte) (written int, err error) {
 	return written, asReset(err)
 }
 
-// CloseWrite tells the other side that all has been written. It fails after a
-// Write that timed out midway and was not completed.
+// CloseWrite tells the other side that all has been written. As on TCP, no deadline applies to it.
+// It fails after a Write that timed out midway and was not completed.
 func (c *Conn) CloseWrite() error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	_ = c.SetWriteDeadline(time.Time{}) // fails only if the write does
 	return c.finish()
 }
 
+// finish marks the end once, and says each time how that went.
 func (c *Conn) finish() error {
 	if c.finished {
-		return nil
+		return c.unmarked
 	}
 	c.finished = true
 	if c.unsent > 0 && len(c.header) < 2 {
 		c.Abort()
-		return ErrReset
+		c.unmarked = ErrReset
+	} else {
+		_, err := c.Conn.Write([]byte{0, 0})
+		c.unmarked = asReset(err)
 	}
-	_, err := c.Conn.Write([]byte{0, 0})
-	return asReset(err)
+	return c.unmarked
 }
 
 // closeWait is how long Close waits for room to mark the end of the stream.

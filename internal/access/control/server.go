@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -17,12 +18,15 @@ import (
 // requestWait is how long a connection may stay silent before its request.
 const requestWait = 10 * time.Second
 
+// A listener's number is drawn at random, or one that outlives a router would get the visitors of whichever
+// has its number in the next. maxListenerID is the largest number that every reader of JSON keeps exactly.
+const maxListenerID = 1<<53 - 1
+
 type server struct {
 	router Router
 
 	mu        sync.Mutex
 	listeners map[uint64]*lease
-	lastID    uint64
 }
 
 // lease is a port that stays published while its program stays connected.
@@ -140,9 +144,8 @@ func (s *server) listen(ctx context.Context, req request, socket net.Conn) error
 		return err
 	}
 	l := &lease{visitors: make(chan Stream), over: ctx.Done()}
+	id := 1 + rand.Uint64N(maxListenerID)
 	s.mu.Lock()
-	s.lastID++
-	id := s.lastID
 	s.listeners[id] = l
 	s.mu.Unlock()
 
