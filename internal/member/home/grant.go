@@ -123,33 +123,37 @@ func (s *State) Reconsider(folder string) {
 	}
 }
 
-// Heed takes in all the notices that the mesh has. A notice does not say which part
-// of an agreement was taken back, so all that folder's files are judged anew.
+// Heed takes in all the notices that the mesh has, and changes nothing but s. It returns the folders whose agreements
+// have ended. A notice does not say which part of one was taken back, so all that folder's files are to be judged anew.
+func (s *State) Heed(mesh Mesh) (reconsidered []string) {
+	for _, g := range s.Grants() {
+		if mesh.has(g.Notice) {
+			g.end(s)
+			delete(s.Granted, g.id)
+			if g.agreement != "" {
+				reconsidered = append(reconsidered, g.agreement)
+			}
+		}
+	}
+	for i := range s.Blocks {
+		s.Blocks[i].Heed(mesh)
+	}
+	for i := range s.Follows {
+		s.Follows[i].heed(s.BlockAt(s.Follows[i].Link.Block), mesh)
+	}
+	return reconsidered
+}
+
+// Heed stores what State.Heed makes of the notices that the mesh has.
 func (d *Dir) Heed(mesh Mesh) error {
 	state, err := d.State()
 	if err != nil {
 		return err
 	}
-	for _, g := range state.Grants() {
-		if g.agreement != "" && mesh.has(g.Notice) {
-			if err := d.Agree(g.agreement, func(a *Agreement) { a.Always, a.Files = nil, nil }); err != nil {
-				return err
-			}
+	for _, folder := range state.Heed(mesh) {
+		if err := d.Agree(folder, func(a *Agreement) { a.Always, a.Files = nil, nil }); err != nil {
+			return err
 		}
 	}
-	return d.Update(func(s *State) error {
-		for _, g := range s.Grants() {
-			if mesh.has(g.Notice) {
-				g.end(s)
-				delete(s.Granted, g.id)
-			}
-		}
-		for i := range s.Blocks {
-			s.Blocks[i].Heed(mesh)
-		}
-		for i := range s.Follows {
-			s.Follows[i].heed(s.BlockAt(s.Follows[i].Link.Block), mesh)
-		}
-		return nil
-	})
+	return d.Update(func(s *State) error { s.Heed(mesh); return nil })
 }
