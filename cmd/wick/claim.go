@@ -27,7 +27,8 @@ type claiming struct {
 	public, unlisted bool
 	patience         *patience
 	lender           *lender
-	adjust           func(*home.Block) // a further change to each block
+	adjust           func(*home.Block)       // a further change to each block
+	choose           func(home.Owner) string // picks the one name again, under the lock
 }
 
 func newClaiming(a *app, cmd *cobra.Command) *claiming {
@@ -129,6 +130,9 @@ func (c *claiming) run(typed []string, format string) error {
 	var blocks []home.Block
 	firstEver := false
 	err = dir.UpdateOwner(config.Network, func(locked home.Owner) (err error) {
+		if c.choose != nil {
+			names = []string{c.choose(locked)}
+		}
 		locked.Lent, locked.Claimed = owner.Lent, owner.Claimed
 		seeds := len(locked.Ring.Seeds)
 		blocks, err = c.write(locked, names, newest)
