@@ -112,12 +112,15 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 			return nil
 		}
 	}
+	if errors.Is(err, home.ErrKeysMayBeGone) {
+		return err
+	}
 	if unwritten {
 		if lost := dir.UpdateKeys(func(_ *home.State, ring *home.Keyring) error {
 			ring.AddSeed(seed)
 			return nil
-		}); lost != nil {
-			return fmt.Errorf("%w, and %w. The words that were shown are void: destroy your copy", err, lost)
+		}); lost != nil { // the note that the words were shown is on the disk
+			return fmt.Errorf("%w, and %w. Keep your copy of the words: \"wick keys remove\" will ask for them", err, lost)
 		}
 	}
 	return fmt.Errorf("nothing was erased: %w. The phrase stays on this router, and \"wick keys remove\" shows the same words again", err)
@@ -182,7 +185,7 @@ func (a *app) moveKeysToFile(dir *home.Dir, network, path string, key *secret) e
 			return err
 		}
 		contents.Origin = backup.OriginOf(dir)
-		if err = key.writeBackup(path, contents); err == nil {
+		if err = key.writeBackup(path, contents, false); err == nil {
 			_, err = key.openBackup(path)
 		}
 		return err

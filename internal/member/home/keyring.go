@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -73,41 +72,6 @@ func (d *Dir) Keyring() (*Keyring, error) {
 		}
 	}
 	return ring, nil
-}
-
-// UpdateKeys is Update with the keyring. It writes the keys first, so a crash never leaves a claim whose key is lost.
-func (d *Dir) UpdateKeys(change func(*State, *Keyring) error) error {
-	return d.Update(func(state *State) error {
-		ring, err := d.Keyring()
-		if err != nil {
-			return err
-		}
-		before := *ring
-		before.Seeds, before.Keys = slices.Clone(ring.Seeds), slices.Clone(ring.Keys)
-		if err := change(state, ring); err != nil || reflect.DeepEqual(before, *ring) {
-			return err
-		}
-		return wipeAfter(d.Path(keysFile), false, func() error { return d.store(keysFile, ring) })
-	})
-}
-
-// RemoveKeys takes every seed and block key off the router, once keep has stored them elsewhere.
-func (d *Dir) RemoveKeys(network string, keep func(*State, *Keyring) error) error {
-	return d.Update(func(state *State) error {
-		ring, err := d.Keyring()
-		if err != nil {
-			return err
-		}
-		for i := range state.Blocks {
-			if key, ok := ring.KeyOf(claim.NetworkNamed(network), &state.Blocks[i]); ok {
-				state.Blocks[i].LearnReaderKey(claim.NetworkNamed(network), key)
-			}
-		}
-		if err := keep(state, ring); err != nil {
-			return err
-		}
-		return wipeAfter(d.Path(keysFile), true, func() error { return d.store(keysFile, Keyring{Version: keysVersion, Removed: true}) })
-	})
 }
 
 // EnsureSeed makes the first seed, unless there is one or the member keeps it elsewhere.
