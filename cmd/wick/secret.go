@@ -42,7 +42,7 @@ func readingSecret(a *app, cmd *cobra.Command) *secret {
 // writingSecret gives cmd the flags for writing one.
 func writingSecret(a *app, cmd *cobra.Command) *secret {
 	s := readingSecret(a, cmd)
-	cmd.Flags().BoolVar(&s.force, "force", false, "replace FILE even if that could lose a key")
+	cmd.Flags().BoolVar(&s.force, "force", false, "replace FILE even if something in it is then lost")
 	return s
 }
 
@@ -181,7 +181,7 @@ func (s *secret) checkUnpublished(path string) error {
 }
 
 // writeBackup replaces an older backup only if nothing is lost with it, and returns once the disk has given the new one back.
-func (s *secret) writeBackup(path string, contents *backup.Backup) error {
+func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) error {
 	if err := s.checkUnpublished(path); err != nil {
 		return err
 	}
@@ -197,8 +197,8 @@ func (s *secret) writeBackup(path string, contents *backup.Backup) error {
 			return fmt.Errorf("%s exists, and is not a backup that opens the same way: choose another name, or add --force", path)
 		} else if !contents.Replaces(old) {
 			return fmt.Errorf("%s holds keys that this router does not, which would be lost: choose another name, or add --force", path)
-		} else if !contents.Outdates(old) {
-			return fmt.Errorf("%s holds claims that this router lacks, and their ports and links would be lost: restore it first, choose another name, or add --force", path)
+		} else if lost := contents.Lacks(old, named); lost != "" {
+			return fmt.Errorf("%s holds %s, which the new backup lacks, so that would be lost: restore it first, choose another name, or add --force", path, lost)
 		}
 	}
 	sealed, err := contents.Seal(s.recipients...)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -15,14 +16,51 @@ func (b *Backup) Replaces(old *Backup) bool {
 		!slices.ContainsFunc(old.Keys, func(k home.BlockKey) bool { return ring.At(k.Host) == nil && !ring.Covers(network, k) })
 }
 
-// Outdates reports whether b is no poorer than old in claims, and in the ports and links that go with them.
-// A block that the member has forgotten does not count, unless all have gone.
-func (b *Backup) Outdates(old *Backup) bool {
-	state, ring := home.State{Blocks: b.Blocks}, b.Keyring()
-	return !slices.ContainsFunc(old.Blocks, func(was home.Block) bool {
-		if now := state.BlockAt(was.Address); now != nil {
-			return was.Claim.Beats(&now.Claim)
+// Lacks names something of old, other than a key, that would be lost if b took its place. It returns "" if there is none.
+// Named says that b was made of some blocks only.
+func (b *Backup) Lacks(old *Backup, named bool) string {
+	// Only on the router that made the old one can a gap be the member's own doing.
+	sameRouter := b.Origin.Router == old.Origin.Router
+	state := home.State{Blocks: b.Blocks}
+	for i := range old.Blocks {
+		was := &old.Blocks[i]
+		if lost := lostOf(was, state.BlockAt(was.Address), sameRouter); lost != "" {
+			return lost + " " + home.Quote(was.Name)
 		}
-		return len(b.Blocks) == 0 || ring.At(was.Address.Host()) != nil
-	})
+	}
+	for _, nickname := range old.Nicknames {
+		if (named || !sameRouter) && !slices.ContainsFunc(b.Nicknames, func(n home.Nickname) bool { return n.Host == nickname.Host }) {
+			return "the nickname " + home.Quote(nickname.Name)
+		}
+	}
+	return ""
+}
+
+// lostOf says what a block has lost, in words that its name completes. The block as it is now may be nil.
+func lostOf(was, now *home.Block, sameRouter bool) string {
+	switch {
+	case now == nil:
+		return "the block"
+	case was.Claim.Beats(&now.Claim):
+		return "a newer claim on"
+	}
+	// A block that comes back from paper has a newer claim, and no ports.
+	for _, service := range slices.Concat(was.Services, was.Paused) {
+		if (!sameRouter || now.Claim != was.Claim) && !slices.ContainsFunc(slices.Concat(now.Services, now.Paused), service.SamePort) {
+			return fmt.Sprintf("port %d of", service.Port)
+		}
+	}
+	renewed := len(now.Links.Ended) > len(was.Links.Ended)
+	for _, r := range was.Links.Readers {
+		kept := func(other home.Reader) bool { return other.Link == r.Link || renewed && other.Name == r.Name }
+		if !slices.ContainsFunc(now.Links.Readers, kept) && !slices.Contains(now.Links.Revoked, r.Link) {
+			return "the link that " + home.Quote(r.Name) + " has to"
+		}
+	}
+	for _, link := range was.Links.Revoked {
+		if !renewed && !slices.Contains(now.Links.Revoked, link) {
+			return "the revocation of a link to"
+		}
+	}
+	return ""
 }
