@@ -40,7 +40,7 @@ func publishCommand(a *app) *cobra.Command {
 		}
 		err := a.chooseFiles(&service, args[0], list)
 		if err == nil && name == "" {
-			name, err = a.nameAfter(service)
+			name, err = c.nameAfter(service)
 		}
 		if err != nil {
 			return err
@@ -152,27 +152,39 @@ func unpublishFiles(b *home.Block) (found bool) {
 
 func sameFolder(a, b string) bool { return a == b || within(a, b) && within(b, a) }
 
-// nameAfter names a block for a folder. It picks none that exists unless that has this very folder now:
-// whoever was given its link for something else would get this too.
-func (a *app) nameAfter(service home.Service) (string, error) {
-	_, _, owner, err := a.owner()
+// nameAfter names a block for a folder. Another command may take that name first, so the claim chooses again under the lock.
+func (c *claiming) nameAfter(service home.Service) (string, error) {
+	_, _, owner, err := c.owner()
 	if err != nil {
 		return "", err
 	}
+	c.choose = func(locked home.Owner) string {
+		name, taken := blockFor(locked, service)
+		if taken != "" {
+			c.sayf("You already have a block named %s, so this is %s, with a new link. To use the old link, add --as %[1]s.", taken, name)
+		}
+		return name
+	}
+	name, _ := blockFor(owner, service)
+	return name, nil
+}
+
+// blockFor picks no block that exists unless that has this very folder now: whoever was given its link
+// for something else would get this too. It also returns the folder's own name, if that is taken.
+func blockFor(owner home.Owner, service home.Service) (name, taken string) {
 	for _, b := range owner.State.Blocks {
 		if slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool {
 			s.Listed = service.Listed
 			return s == service
 		}) {
-			return b.Name, nil
+			return b.Name, ""
 		}
 	}
 	wanted := home.NameAfter(service.Folder)
-	name := owner.UnusedName(wanted)
-	if name != wanted {
-		a.sayf("You already have a block named %s, so this is %s, with a new link. To use the old link, add --as %[1]s.", wanted, name)
+	if name = owner.UnusedName(wanted); name != wanted {
+		return name, wanted
 	}
-	return name, nil
+	return name, ""
 }
 
 // within reports whether path is folder or lies inside it, whatever links lead there.
