@@ -30,6 +30,7 @@ func initCommand(a *app) *cobra.Command {
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config := home.DefaultConfig()
+		var chosen []home.Setting
 		for _, f := range flags {
 			if flag := cmd.Flags().Lookup(f.flag); flag.Changed {
 				setting, err := home.FindSetting(f.setting)
@@ -39,12 +40,13 @@ func initCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
+				chosen = append(chosen, setting)
 			}
 		}
 		if config.CheckProxy() != nil {
 			return errors.New("a proxy that other machines can reach needs a password: add --proxy-password, or leave --proxy out")
 		}
-		dir, err := a.create(config)
+		dir, err := a.create(config, chosen...)
 		if err != nil {
 			return err
 		}
@@ -59,7 +61,7 @@ func initCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) create(config home.Config) (*home.Dir, error) {
+func (a *app) create(config home.Config, chosen ...home.Setting) (*home.Dir, error) {
 	if a.pathErr != nil {
 		return nil, a.pathErr
 	}
@@ -73,5 +75,5 @@ func (a *app) create(config home.Config) (*home.Dir, error) {
 		config.Listen = net.JoinHostPort(host, port)
 		socket.Close()
 	}
-	return home.Create(a.path, config)
+	return home.Create(a.path, config, chosen...)
 }

@@ -97,8 +97,13 @@ func parseConfig(path string, text []byte) (Config, error) {
 		return Config{}, explainTOML(path, text, err)
 	}
 	for _, s := range Settings {
+		first, end := findSetting(text, s.Name)
+		// The decoder matches a name in any case, but notices a repeat only in the same.
+		if again, found := findSetting(text[end:], s.Name); end > 0 && found > 0 {
+			return Config{}, fmt.Errorf("%s, line %d: %s is already set above; write it once, like this: %[3]s = %s",
+				path, 1+bytes.Count(text[:end+again], []byte("\n")), s.Name, s.Example)
+		}
 		if err := s.clean(&config); err != nil {
-			first, _ := findSetting(text, s.Name)
 			return Config{}, fmt.Errorf("%s, line %d: %s: %w", path, 1+bytes.Count(text[:first], []byte("\n")), s.Name, err)
 		}
 	}

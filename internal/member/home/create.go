@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,8 +11,12 @@ import (
 	"lanternwick.org/wick/internal/disk"
 )
 
+// ErrNoIdentity means that a directory has a router's other files, but not its identity.
+var ErrNoIdentity = errors.New(identityFile + " is missing")
+
 // Create makes a router with a new identity. It never replaces one.
-func Create(path string, config Config) (*Dir, error) {
+// If config.toml is already there, it stays, and takes only the chosen settings from config.
+func Create(path string, config Config, chosen ...Setting) (*Dir, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
@@ -35,6 +40,14 @@ func Create(path string, config Config) (*Dir, error) {
 	if _, err := os.Lstat(d.Path(identityFile)); err == nil {
 		return nil, fmt.Errorf("%s: %w: change it with \"wick set\", or make another with --dir", path, ErrExists)
 	}
+	if err := d.checkUnused(); err != nil {
+		return nil, err
+	}
+	if _, err := os.Lstat(d.Path(configFile)); !errors.Is(err, fs.ErrNotExist) {
+		if text, _, err = d.editedConfig(config, chosen...); err != nil {
+			return nil, err
+		}
+	}
 	if err := WriteFile(d.Path(configFile), text); err != nil {
 		return nil, err
 	}
@@ -43,6 +56,32 @@ func Create(path string, config Config) (*Dir, error) {
 		return nil, err
 	}
 	return d, disk.SyncDir(filepath.Dir(path)) // whoever made it may not have
+}
+
+// checkUnused refuses a directory without an identity in which a router has been.
+func (d *Dir) checkUnused() error {
+	for _, name := range []string{stateFile, keysFile, marker(stateFile), marker(keysFile)} {
+		if _, err := os.Lstat(d.Path(name)); err == nil {
+			return fmt.Errorf("%s: %w: put it back, or give the router a new identity with \"wick renew\"", d.path, ErrNoIdentity)
+		}
+	}
+	return nil
+}
+
+// ReplaceIdentity gives a stopped router whose identity is missing a new one.
+func ReplaceIdentity(path string) error {
+	d := &Dir{path: path}
+	for _, lock := range []func() (func(), error){d.LockRouter, d.lock} {
+		unlock, err := lock()
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
+	if _, err := Open(path); !errors.Is(err, ErrNoIdentity) {
+		return err
+	}
+	return d.writeIdentity()
 }
 
 // Open reads the identity of the router at path.
@@ -54,7 +93,7 @@ func Open(path string) (*Dir, error) {
 	d := &Dir{path: path}
 	data, err := ReadOptional(d.Path(identityFile))
 	if data == nil && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-		return nil, fmt.Errorf("%s: %w: make one with \"wick init\", or name yours with --dir", path, ErrNoRouter)
+		return nil, cmp.Or(d.checkUnused(), fmt.Errorf("%s: %w: make one with \"wick init\", or name yours with --dir", path, ErrNoRouter))
 	} else if err != nil {
 		return nil, err
 	}

@@ -145,27 +145,35 @@ func (d *Dir) Set(s Setting, typed string) (Config, error) {
 		return Config{}, err
 	}
 	defer unlock()
-	text, err := d.configText()
-	if err != nil {
-		return Config{}, err
-	}
 	var wanted Config
 	if err := s.Assign(&wanted, typed); err != nil {
 		return Config{}, err
 	}
-	if first, end := findSetting(text, s.Name); end > 0 {
-		text = slices.Concat(text[:first], []byte(s.Line(wanted)), text[end:])
-	} else {
-		text = append(text, s.paragraph(wanted)...)
-	}
-	config, err := parseConfig(d.Path(configFile), text)
-	if err == nil && strings.HasPrefix(s.Name, "proxy") {
-		err = config.CheckProxy()
-	}
+	text, config, err := d.editedConfig(wanted, s)
 	if err != nil {
 		return Config{}, err
 	}
 	return config, WriteFile(d.Path(configFile), text)
+}
+
+// editedConfig returns config.toml with the values that some settings have in wanted, and what it then says.
+func (d *Dir) editedConfig(wanted Config, settings ...Setting) ([]byte, Config, error) {
+	text, err := d.configText()
+	if err != nil {
+		return nil, Config{}, err
+	}
+	for _, s := range settings {
+		if first, end := findSetting(text, s.Name); end > 0 {
+			text = slices.Concat(text[:first], []byte(s.Line(wanted)), text[end:])
+		} else {
+			text = append(text, s.paragraph(wanted)...)
+		}
+	}
+	config, err := parseConfig(d.Path(configFile), text)
+	if err == nil && slices.ContainsFunc(settings, func(s Setting) bool { return strings.HasPrefix(s.Name, "proxy") }) {
+		err = config.CheckProxy()
+	}
+	return text, config, err
 }
 
 // findSetting returns the offsets of NAME = VALUE in text, or zeros.
