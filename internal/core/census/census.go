@@ -179,10 +179,11 @@ func (c *Census) absences() absences {
 }
 
 // Reaches reports whether a flow to a door has somewhere to go, now or after a repair.
+// Without transit the router's own door does not count, since no other router can reach it.
 func (c *Census) Reaches(door claim.Address) bool {
 	var hops [8]route.Hop
 	r := c.table.Route(door, hops[:0])
-	return r.Local || r.Repairing || len(r.Hops) > 0
+	return r.Local && c.table.Transit() || r.Repairing || len(r.Hops) > 0
 }
 
 // Reachable returns the doors that have a route, by address. Do not change it.
@@ -231,6 +232,9 @@ func (c *Census) Closest(target claim.Address, n int) []claim.Address {
 	}
 	closest := make([]claim.Address, 0, n+1)
 	for _, d := range c.Reachable() {
+		if d.Via < 0 && !c.table.Transit() {
+			continue
+		}
 		if len(closest) < n || compare(d.Address, closest[n-1]) < 0 {
 			i, _ := slices.BinarySearchFunc(closest, d.Address, compare)
 			closest = slices.Insert(closest, i, d.Address)

@@ -148,7 +148,7 @@ func (t *DoorSet) makeRoom() {
 func (t *DoorSet) aside(pool []route.Door, rank func(route.Friend) int) (doors []route.Door) {
 	for _, d := range pool {
 		for f := range route.Friend(route.MaxFriends) {
-			if !d.Behind(f) || t.Role == Guard && !t.t.allows(f) {
+			if !d.Behind(f) || !t.may(f) {
 				continue
 			}
 			if len(doors) > 0 && rank(f) < rank(doors[0].Via) {
@@ -165,13 +165,12 @@ func (t *DoorSet) aside(pool []route.Door, rank func(route.Friend) int) (doors [
 // unused returns the other routers' doors that neither set has, nearest first.
 // Each one's Via is the first hop that a leg to it would take.
 func (t *DoorSet) unused() (doors []route.Door) {
-	members := slices.Concat(t.t.Guards.members, t.t.Entries.members)
 	for _, d := range t.t.census.Pool() {
-		if d.Address == t.t.d.Self || slices.ContainsFunc(members, func(m *Member) bool { return m.door == d.Address }) {
+		if !t.t.free(d.Address) {
 			continue
 		}
-		if t.Role == Guard && !t.t.allows(d.Via) {
-			i := slices.IndexFunc(t.t.only, d.Behind)
+		if !t.may(d.Via) {
+			i := slices.IndexFunc(t.t.only, func(f route.Friend) bool { return d.Behind(f) && t.may(f) })
 			if i < 0 {
 				continue
 			}

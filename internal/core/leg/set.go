@@ -115,6 +115,11 @@ func (t *DoorSet) Usable() []*Member {
 	return usable
 }
 
+// AllUp returns the members whose legs work, behind whichever friend. They are for when the usable ones pass nothing on.
+func (t *DoorSet) AllUp() []*Member {
+	return slices.DeleteFunc(slices.Clone(t.Members()), func(m *Member) bool { return !m.Up() })
+}
+
 // Widest returns the sound members that carry most if each gets an equal share.
 func (t *DoorSet) Widest() (best []*Member) {
 	sound := slices.DeleteFunc(slices.Clone(t.Members()), func(m *Member) bool { return !m.Sound() || t.place(m) == 2 })
@@ -158,20 +163,16 @@ func (t *DoorSet) add(choice Choice) {
 func (t *DoorSet) firstHop(m *Member, r route.Route) (flow.Options, bool) {
 	restricted := t.Role == Guard && len(t.t.only) > 0
 	if m.Via == Anyone {
-		i := slices.IndexFunc(r.Hops, func(h route.Hop) bool { return t.t.allows(h.Friend) })
+		i := slices.IndexFunc(r.Hops, func(h route.Hop) bool { return t.t.allows(h.Friend) && t.may(h.Friend) })
 		if i < 0 || !t.t.census.Settled() {
 			return flow.Options{}, false
 		}
 		m.Via = r.Hops[i].Friend
 		t.t.stored()
 	}
-	first, second := t.t.hops()
-	if m.Via == first && t.staying() {
-		second = first
-	}
-	for _, friend := range []route.Friend{m.Via, second} {
+	for _, friend := range t.starts(m) {
 		i := slices.IndexFunc(r.Hops, func(h route.Hop) bool { return h.Friend == friend })
-		if i < 0 || restricted && !t.t.allows(friend) || !restricted && !m.forced && r.Hops[i].Metric > r.Hops[0].Metric+flow.VarySlack {
+		if i < 0 || !restricted && !m.forced && r.Hops[i].Metric > r.Hops[0].Metric+flow.VarySlack {
 			continue
 		}
 		options := flow.Options{Via: []route.Friend{friend}, NoReturn: true}
@@ -182,6 +183,18 @@ func (t *DoorSet) firstHop(m *Member, r route.Route) (flow.Options, bool) {
 	}
 	return flow.Options{}, false
 }
+
+// starts returns the friends at which a member's leg may start, best first.
+func (t *DoorSet) starts(m *Member) []route.Friend {
+	first, second := t.t.hops()
+	if m.Via == first && t.staying() {
+		second = first
+	}
+	return slices.DeleteFunc([]route.Friend{m.Via, second}, func(f route.Friend) bool { return !t.may(f) })
+}
+
+// may reports whether the set's legs may start at a friend.
+func (t *DoorSet) may(f route.Friend) bool { return t.Role != Guard || t.t.carries(f) }
 
 func (t *DoorSet) remove(doomed func(*Member) bool) {
 	t.members = slices.DeleteFunc(t.members, func(m *Member) bool {

@@ -2,8 +2,10 @@ package leg
 
 import (
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/census"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -22,6 +24,11 @@ type DoorSets struct {
 	stored func() // the choices have changed
 	only   []route.Friend
 	task   sched.Task
+
+	// The other friends' handicap, when it was set, and since when it has been too small; see makeWay.
+	handicap             int
+	handicapAt, barredAt time.Duration
+	parts                parts
 }
 
 // NewDoorSets starts legs to the stored choices, and draws the others in time.
@@ -45,19 +52,14 @@ func (t *DoorSets) both() [2]*DoorSet { return [2]*DoorSet{&t.Guards, &t.Entries
 // Review says that the census has changed.
 func (t *DoorSets) Review() { t.d.Loop.Wake(&t.task) }
 
-// Restrict limits the friends that may be a guard's first hop. None means any.
-func (t *DoorSets) Restrict(friends []route.Friend) {
-	t.only = slices.Clone(friends)
-	t.Guards.triedAt, t.Entries.triedAt = 0, 0
-	t.Guards.remove(func(m *Member) bool { return m.Via != Anyone && !t.allows(m.Via) })
-	t.Review()
+// free reports whether a door is another router's, and in neither set.
+func (t *DoorSets) free(door claim.Address) bool {
+	has := func(m *Member) bool { return m.door == door }
+	return door != t.d.Self && !slices.ContainsFunc(t.Guards.members, has) && !slices.ContainsFunc(t.Entries.members, has)
 }
 
-// Restriction returns what Restrict was given.
-func (t *DoorSets) Restriction() []route.Friend { return t.only }
-
-// allows reports whether Restrict lets a friend carry an owner's legs.
-func (t *DoorSets) allows(f route.Friend) bool { return len(t.only) == 0 || slices.Contains(t.only, f) }
+// carries reports whether a guard's leg may start at a friend now.
+func (t *DoorSets) carries(f route.Friend) bool { return t.allows(f) && !t.parts.cutOff(f) }
 
 // hops returns the router's first and second hop.
 func (t *DoorSets) hops() (first, second route.Friend) {
@@ -75,6 +77,7 @@ func (t *DoorSets) hops() (first, second route.Friend) {
 func (t *DoorSets) run() {
 	next := sched.Never
 	if t.census.OnlineFor(0) {
+		next = min(t.reviewParts(), t.makeWay())
 		// In turns, so that a small mesh's few doors are shared out.
 		for drew := t.census.Settled(); drew; {
 			guard, entry := t.Guards.fill(), t.Entries.fill()
@@ -90,6 +93,7 @@ func (t *DoorSets) run() {
 		for _, set := range t.both() {
 			set.drawAt, set.strandedAt = 0, 0 // time offline says nothing against any door or friend
 		}
+		t.barredAt, t.parts.since = 0, 0
 	}
 	t.d.Loop.At(&t.task, next)
 	for _, set := range t.both() {

@@ -12,8 +12,8 @@ import (
 const reviewEvery = 250 * time.Millisecond
 
 type doorsSeen struct {
-	online, settled, partial bool
-	routed, known, repairing int
+	online, settled, partial, transit bool
+	routed, known, repairing          int
 }
 
 func (n *Node) routeChanged(a claim.Address) {
@@ -38,7 +38,7 @@ func (n *Node) review() {
 	doorAt := n.door.Review()
 	n.sets.Review()
 	stats := n.table.Stats()
-	if seen := (doorsSeen{n.caughtUp, n.census.Settled(), n.census.Partial(), stats.Doors, len(n.census.Known), stats.Repairing}); seen != n.blocksSaw {
+	if seen := (doorsSeen{n.caughtUp, n.census.Settled(), n.census.Partial(), n.table.Transit(), stats.Doors, len(n.census.Known), stats.Repairing}); seen != n.blocksSaw {
 		n.blocksSaw = seen
 		n.owner.Review()
 	}

@@ -20,6 +20,8 @@ const (
 	renewEvery = 72 * time.Hour
 	// A record that has not come back from the directory in postAgain is posted at another door.
 	postAgain = 1200 * time.Millisecond
+	// After so many posts, the guards behind the first hop may be the ones that lose them.
+	postsBehindOneFriend = 8
 	// grindSteps is how many hashes fit in one turn at the gate.
 	grindSteps = 2000
 )
@@ -255,6 +257,9 @@ func (b *block) spreadBeacon() time.Duration {
 	usable := o.DoorSets.Guards.Usable()
 	if len(usable) == 0 {
 		return now + postAgain/8
+	}
+	if b.posts >= postsBehindOneFriend {
+		usable = o.DoorSets.Guards.AllUp()
 	}
 	if turn := o.Dialer.OwnWork.Pass(&b.task); !turn {
 		return sched.Never

@@ -103,7 +103,7 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 	}
 	if own {
 		if try.Retry >= repeatFrom { // as for a test's second ping, since both of the first may drop calls
-			usable = slices.DeleteFunc(slices.Clone(set.Members()), func(m *leg.Member) bool { return !m.Up() })
+			usable = set.AllUp()
 		}
 		via = usable[try.Retry%len(usable)]
 	}

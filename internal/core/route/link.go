@@ -63,6 +63,7 @@ const (
 type link struct {
 	friend   Friend
 	cost     metric
+	handicap metric // see Table.SetHandicap
 	up       bool
 	usable   bool // up, and its routes are not left over from before an outage
 	demerits demerits
@@ -107,7 +108,7 @@ func (t *Table) link(f Friend) *link {
 func (t *Table) Up(now time.Duration, f Friend, cost int, fresh bool) {
 	l := t.byFriend[f]
 	if l == nil {
-		l, fresh = &link{friend: f}, true
+		l, fresh = &link{friend: f, handicap: t.handicaps[f]}, true
 		t.byFriend[f] = l
 		t.links = append(t.links, l)
 		slices.SortFunc(t.links, func(a, b *link) int { return cmp.Compare(a.friend, b.friend) })
@@ -193,6 +194,16 @@ func (t *Table) SetCost(now time.Duration, f Friend, cost int) {
 	}
 }
 
+// SetHandicap has f's routes count as if f had advertised them so much longer. Other friends then become
+// next hops by an ordinary repair, so the router says and sends nothing that it would not if they were.
+func (t *Table) SetHandicap(now time.Duration, f Friend, by int) {
+	t.handicaps[f] = metric(by)
+	if l := t.link(f); l != nil && l.handicap != metric(by) {
+		l.handicap = metric(by)
+		t.touchVia(now, l)
+	}
+}
+
 // touchVia has every door looked at that depends on l.
 func (t *Table) touchVia(now time.Duration, l *link) {
 	for s := range l.cells.len() {
@@ -232,10 +243,12 @@ func (p preference) metric() metric {
 // preference rates l as a next hop for a router with this feasible distance.
 func (l *link) preference(s slot, distance metric) preference {
 	c := l.cells.at(s)
-	if !l.usable || !c.feasible(distance) || c.metric+l.cost > claim.MaxMetric {
+	// A handicap takes no route away, however long that is.
+	counted := max(c.metric, min(c.metric+l.handicap, claim.MaxMetric-l.cost))
+	if !l.usable || !c.is(routed) || counted >= distance || counted+l.cost > claim.MaxMetric {
 		return unusable
 	}
-	return preference(c.metric+l.cost) + when(l.demerits.unsteady() || c.demerits.unsteady(), unsteady)
+	return preference(counted+l.cost) + when(l.demerits.unsteady() || c.demerits.unsteady(), unsteady)
 }
 
 // mark notes that the friend is owed an update on slot s. Records are long, so

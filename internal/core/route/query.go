@@ -106,6 +106,24 @@ func (t *Table) Via(f Friend, a claim.Address) (Rank, bool) {
 	return rank, true
 }
 
+// Offers reports whether f has a route to a that can be used, feasible or not.
+func (t *Table) Offers(f Friend, a claim.Address) bool {
+	_, routed := t.Via(f, a)
+	return routed
+}
+
+// FeasibleUnaided reports whether f would be a next hop to a if no friend had a handicap.
+func (t *Table) FeasibleUnaided(f Friend, a claim.Address) bool {
+	if !t.Offers(f, a) {
+		return false
+	}
+	s := t.find(a)
+	return !slices.ContainsFunc(t.links, func(l *link) bool {
+		c := l.cells.at(s)
+		return l.usable && c.is(routed) && c.metric+l.cost <= t.link(f).cells.at(s).metric
+	})
+}
+
 // Originating reports whether Originate is in force for a.
 func (t *Table) Originating(a claim.Address) bool {
 	s := t.find(a)

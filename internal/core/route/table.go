@@ -81,6 +81,7 @@ type Table struct {
 	pace      time.Duration // how long friends take to answer
 
 	transit, wantTransit bool
+	handicaps            [MaxFriends]metric
 	catchUp              catchUp
 
 	phase    time.Duration // ticks fall at phase + k*tickPeriod
@@ -207,6 +208,9 @@ func (t *Table) SetTransit(now time.Duration, transit bool) {
 		t.scheduleTick(now)
 	}
 }
+
+// Transit returns what SetTransit was last given.
+func (t *Table) Transit() bool { return t.wantTransit }
 
 func notify[T any](callback func(T), about T) {
 	if callback != nil {

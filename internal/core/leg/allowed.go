@@ -1,0 +1,111 @@
+package leg
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/route"
+	"lanternwick.org/wick/internal/core/sched"
+)
+
+// A leg starts only at a feasible friend, and the friends that the member allows may be feasible for no door that is
+// free. The router then takes its other friends' routes for longer than they are, until an allowed one is. To start
+// a leg at a friend who is not feasible would show where it starts, and it could come back and leave by another.
+const (
+	firstHandicap, lastHandicap = 16, 256
+	handicapGrowth              = 4
+	handicapGap                 = 4 * time.Second // for the repairs that a larger one brings about
+)
+
+// Restrict limits the friends that may be a guard's first hop. None means any.
+func (t *DoorSets) Restrict(friends []route.Friend) {
+	t.only = slices.Clone(friends)
+	t.Guards.triedAt, t.Entries.triedAt = 0, 0
+	t.Guards.remove(func(m *Member) bool { return m.Via != Anyone && !t.allows(m.Via) })
+	t.setHandicap(0)
+	t.Review()
+}
+
+// Restriction returns what Restrict was given.
+func (t *DoorSets) Restriction() []route.Friend { return t.only }
+
+// allows reports whether Restrict lets a friend carry an owner's legs.
+func (t *DoorSets) allows(f route.Friend) bool { return len(t.only) == 0 || slices.Contains(t.only, f) }
+
+func (t *DoorSets) setHandicap(by int) {
+	t.handicap, t.handicapAt, t.barredAt = by, t.d.Loop.Now(), 0
+	for f := range route.Friend(route.MaxFriends) {
+		if t.allows(f) {
+			t.d.Table.SetHandicap(t.handicapAt, f, 0)
+		} else {
+			t.d.Table.SetHandicap(t.handicapAt, f, by)
+		}
+	}
+}
+
+// makeWay sees to it that a guard can be reached by an allowed friend, and returns when to look again.
+// Only routes decide it, so neither load nor a site shows in the metrics.
+func (t *DoorSets) makeWay() time.Duration {
+	now := t.d.Loop.Now()
+	if len(t.only) == 0 || t.Guards.Local {
+		return sched.Never
+	}
+	if !t.barred() {
+		t.barredAt = 0
+		return t.endHandicap()
+	}
+	if t.barredAt == 0 {
+		t.barredAt = now
+	}
+	if due := max(t.barredAt+stayFor, t.handicapAt+handicapGap); now < due {
+		return due
+	}
+	free := slices.ContainsFunc(t.census.Pool(), func(d route.Door) bool { return t.free(d.Address) })
+	if (!free || t.handicap == lastHandicap) && t.giveUpEntry() {
+		return now + drawGap
+	}
+	if t.handicap < lastHandicap {
+		t.setHandicap(max(firstHandicap, handicapGrowth*t.handicap))
+	}
+	return now + handicapGap
+}
+
+// barred reports whether an allowed friend has a route, and yet leads to no guard and to no door that could be one.
+func (t *DoorSets) barred() bool {
+	var hops [8]route.Hop
+	return !slices.ContainsFunc(t.Guards.members, func(m *Member) bool {
+		return m.door != t.d.Self && slices.ContainsFunc(t.d.Table.Route(m.door, hops[:0]).Hops, func(h route.Hop) bool {
+			return slices.Contains(t.Guards.starts(m), h.Friend)
+		})
+	}) && len(t.Guards.unused()) == 0 && slices.ContainsFunc(t.census.Pool(), func(d route.Door) bool {
+		return d.Address != t.d.Self && slices.ContainsFunc(t.only, func(f route.Friend) bool { return t.d.Table.Offers(f, d.Address) })
+	})
+}
+
+// giveUpEntry makes a guard of an entry that lies behind an allowed friend. A reader can do with any other door.
+func (t *DoorSets) giveUpEntry() bool {
+	for _, d := range t.census.Pool() {
+		entry := func(m *Member) bool { return m.door == d.Address }
+		if i := slices.IndexFunc(t.only, d.Behind); i >= 0 && slices.ContainsFunc(t.Entries.members, entry) {
+			t.Entries.remove(entry)
+			t.Guards.makeRoom()
+			return t.Guards.draw([]route.Door{{Address: d.Address, Via: t.only[i]}})
+		}
+	}
+	return false
+}
+
+// endHandicap does so once the guard in use has no need of it, and returns when to look again.
+func (t *DoorSets) endHandicap() time.Duration {
+	now := t.d.Loop.Now()
+	switch usable := t.Guards.Usable(); {
+	case t.handicap == 0:
+	case now < t.handicapAt+memory:
+		return t.handicapAt + memory
+	case len(usable) > 0 && t.d.Table.FeasibleUnaided(usable[0].Via, usable[0].door):
+		t.setHandicap(0)
+	default:
+		return now + memory
+	}
+	return sched.Never
+}
