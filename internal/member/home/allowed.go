@@ -80,7 +80,7 @@ func (d *Dir) Agree(folder string, change func(*Agreement)) error {
 	if len(agreement.Always)+len(agreement.Files) > 0 {
 		allowed.Folders = append(allowed.Folders, agreement)
 	}
-	return writeJSON(d.Path(allowedFile), allowed)
+	return d.writeJSON(allowedFile, allowed)
 }
 
 // In returns the agreement for a published folder, which may be empty. It takes a nil Allowed for an empty one.

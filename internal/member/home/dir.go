@@ -36,6 +36,7 @@ var (
 type Dir struct {
 	path   string
 	secret Key
+	router bool // it is that of a running router, which leaves the reserve to commands
 }
 
 type identity struct {
@@ -80,23 +81,6 @@ func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
 // Secret returns the router's own secret. It has nothing to do with its blocks.
 func (d *Dir) Secret() [32]byte { return d.secret }
 
-// LockRouter admits one running router to the directory. The system lifts the lock if the process dies.
-func (d *Dir) LockRouter() (unlock func(), err error) {
-	if err := checkOwner(d.path); err != nil {
-		return nil, err
-	}
-	lock := flock.New(d.Path(routerLock))
-	locked, err := lock.TryLock()
-	if err != nil {
-		return nil, err
-	}
-	if !locked {
-		return nil, fmt.Errorf("%s: %w: see \"wick status\"", d.path, ErrRunning)
-	}
-	d.expect(stateFile, keysFile)
-	return func() { _ = lock.Unlock() }, nil // closing the file cannot leave it locked
-}
-
 // lock waits for other writers, then clears away what a killed one left, as it may hold keys.
 func (d *Dir) lock() (unlock func(), err error) {
 	if err := checkOwner(d.path); err != nil {
@@ -107,7 +91,10 @@ func (d *Dir) lock() (unlock func(), err error) {
 		return nil, fmt.Errorf("cannot change %s: %w", d.path, err)
 	}
 	d.RemoveLeftovers(configFile, identityFile, stateFile, keysFile)
-	return func() { _ = lock.Unlock() }, nil
+	return func() {
+		_ = d.fillReserve() // the router keeps trying
+		_ = lock.Unlock()
+	}, nil
 }
 
 // RemoveLeftovers removes the temporary files of killed writers. Nobody may be writing the named files.

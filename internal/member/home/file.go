@@ -14,15 +14,24 @@ import (
 // WriteFile replaces the file at path, readable by its owner only. A crash leaves the
 // old content or the new, and once WriteFile returns the new content survives one.
 func WriteFile(path string, data []byte) error {
-	// Renaming would replace a link, and so put keys that were meant for another disk on this one.
-	if target, err := os.Readlink(path); err == nil {
-		resolved, err := filepath.EvalSymlinks(path)
-		if err != nil {
-			return fmt.Errorf("cannot write %s, a link to %s: %w", path, target, err)
-		}
-		path = resolved
+	path, err := behindLink(path)
+	if err != nil {
+		return err
 	}
 	return write(path, data, os.Rename)
+}
+
+// behindLink returns the file to replace. Renaming would replace a link, and so put keys that were meant for another disk on this one.
+func behindLink(path string) (string, error) {
+	target, notLink := os.Readlink(path)
+	if notLink != nil {
+		return path, nil
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", fmt.Errorf("cannot write %s, a link to %s: %w", path, target, err)
+	}
+	return resolved, nil
 }
 
 // CreateFile is WriteFile for a file that must not exist yet.
@@ -37,12 +46,19 @@ func CreateFile(path string, data []byte) error {
 }
 
 func write(path string, data []byte, install func(from, to string) error) error {
-	dir := filepath.Dir(path)
-	temporary, err := os.CreateTemp(dir, temporaryPattern(path))
+	temporary, err := os.CreateTemp(filepath.Dir(path), temporaryPattern(path))
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
 	}
-	_, err = temporary.Write(data)
+	return writeThrough(temporary, path, data, install)
+}
+
+// writeThrough puts data in place of whatever a temporary file holds, closes it, and installs it at path.
+func writeThrough(temporary *os.File, path string, data []byte, install func(from, to string) error) error {
+	_, err := temporary.Write(data)
+	if info, _ := temporary.Stat(); err == nil && (info == nil || info.Size() > int64(len(data))) {
+		err = temporary.Truncate(int64(len(data)))
+	}
 	if err == nil {
 		err = temporary.Sync()
 	}
@@ -53,7 +69,7 @@ func write(path string, data []byte, install func(from, to string) error) error 
 		discard(temporary.Name())
 		return fmt.Errorf("cannot write %s, which is unchanged: %w", path, err)
 	}
-	return disk.SyncDir(dir)
+	return disk.SyncDir(filepath.Dir(path))
 }
 
 func temporaryPattern(path string) string { return "." + filepath.Base(path) + ".new*" }

@@ -20,6 +20,12 @@ func checkOwner(path string) error {
 	return nil
 }
 
+// shared reports whether a file has another name too, as in a snapshot.
+func shared(info os.FileInfo) bool {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return ok && stat.Nlink > 1
+}
+
 // nameless reports whether an open file is in no directory any more.
 func nameless(info os.FileInfo) bool {
 	stat, ok := info.Sys().(*syscall.Stat_t)
