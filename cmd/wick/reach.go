@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
@@ -74,7 +77,7 @@ func connectCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:               "connect LINK PORT",
 		Short:             "Join standard input and output to a site",
-		Long:              "Join standard input and output to a TCP port of a site, as ssh's ProxyCommand needs.",
+		Long:              "Join standard input and output to a TCP port of a site, as ssh's ProxyCommand needs.\nIt ends when both the input and the site's answer have ended.",
 		Example:           "ssh -o ProxyCommand='wick connect %h %p' writer@ada.wick",
 		Args:              arguments(1, 2),
 		ValidArgsFunction: a.complete(0, 0, nicknames),
@@ -93,14 +96,39 @@ func connectCommand(a *app) *cobra.Command {
 			if err != nil {
 				return explainReach(host, withCause(ctx, err))
 			}
-			defer stream.Close()
-			go func() {
-				if _, err := io.Copy(stream, a.in); err != nil || stream.CloseWrite() != nil {
-					stream.Abort()
-				}
-			}()
-			_, err = io.Copy(a.out, stream)
-			return err
+			return a.joinStandard(stream)
 		},
 	}
+}
+
+// joinStandard copies between standard input and output and a stream, until both directions have ended. It closes the stream.
+func (a *app) joinStandard(stream control.Stream) error {
+	defer stream.Abort() // only CloseWrite may say that all was sent
+	sent := make(chan error, 1)
+	go func() {
+		err := sendAll(stream, a.in)
+		// After a break, the site's last words are still to be read.
+		if sent <- err; err != nil && !errors.Is(err, control.ErrReset) {
+			stream.Abort()
+		}
+	}()
+	if _, err := io.Copy(a.out, stream); errors.Is(err, net.ErrClosed) {
+		return <-sent
+	} else if err != nil {
+		return err
+	}
+	if len(sent) == 0 && term.IsTerminal(int(a.in.Fd())) {
+		a.sayf("The site has no more to say. End your input to leave.")
+	} else if out, ok := a.out.(*os.File); ok {
+		endOutput(out)
+	}
+	return <-sent
+}
+
+func sendAll(stream control.Stream, input io.Reader) error {
+	if _, err := io.Copy(stream, input); err != nil {
+		return fmt.Errorf("not all of the input was sent: %w", err)
+	}
+	_ = stream.CloseWrite() // a site that has all it wants may have hung up, and a break shows in its own direction
+	return nil
 }

@@ -1,0 +1,8 @@
+//go:build !unix
+
+package main
+
+import "os"
+
+// endOutput lets the program that reads a file see its end.
+func endOutput(out *os.File) { _ = out.Close() }
