@@ -71,16 +71,26 @@ func findMeshHost(state *home.State, text string) (found destination, failure er
 
 // fullHost resolves one label. Scripts without spaces, and joined lines, may have put other words before a host name.
 func fullHost(state *home.State, label string) (string, error) {
-	link, err := state.Resolve(label + claim.Suffix)
+	host, err := expand(state, label)
 	const secretLabel, bareLabel = 63, 24
 	for _, length := range []int{secretLabel, bareLabel} {
 		if err != nil && len(label) > length && len(label) != secretLabel {
 			if tail, mistyped := claim.ParseLink(label[len(label)-length:] + claim.Suffix); mistyped == nil {
-				link, err = tail, nil
+				host, err = tail.Host(), nil
 			}
 		}
 	}
-	return link.Host(), err
+	return host, err
+}
+
+// expand returns the full host name for a name without .wick. It keeps subdomains, a nickname's too: one may choose the block's address.
+func expand(state *home.State, name string) (string, error) {
+	link, err := state.Resolve(name + claim.Suffix)
+	if err != nil {
+		return "", err
+	}
+	labels := strings.Split(strings.TrimSuffix(state.Expand(name+claim.Suffix), claim.Suffix), ".")
+	return strings.Join(append(labels[:len(labels)-1], link.Host()), "."), nil
 }
 
 // findShortName reads the forms that lack .wick.
@@ -98,11 +108,11 @@ func findShortName(state *home.State, text string) (found destination, _ error) 
 		found.host = claim.HostLabel(claim.HostOf(ip.String())) + address.Host()
 		return found, nil
 	}
-	link, err := state.Resolve(name + claim.Suffix)
+	host, err := expand(state, name)
 	blockName, _ := home.CleanName("block", name) // no block's name is empty
 	switch own := state.Block(blockName); {
 	case err == nil:
-		found.host = link.Host()
+		found.host = host
 	case own != nil:
 		found.host = own.Host()
 	case errors.Is(err, claim.ErrHostTypo):

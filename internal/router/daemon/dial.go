@@ -75,7 +75,7 @@ func (d *Daemon) prepare(ctx context.Context, host string, service session.Servi
 	if err != nil {
 		return nil, err
 	}
-	service.Host = claim.HostOf(host)
+	service.Host = claim.HostOf(d.Expand(host))
 	return d.prepareLink(ctx, link, service)
 }
 
@@ -127,7 +127,11 @@ func (c *conn) startSilent() {
 // open returns as soon as the block is known. The program can then send its
 // request at once, and have the answer after one round trip.
 func (d *Daemon) open(ctx context.Context, host string, port uint16) (control.Stream, error) {
-	c, err := d.prepare(ctx, host, session.Service{Kind: session.TCP, Port: port})
+	service, err := serviceOf("tcp", port)
+	if err != nil {
+		return nil, err
+	}
+	c, err := d.prepare(ctx, host, service)
 	if err != nil {
 		return nil, err
 	}
