@@ -163,3 +163,4 @@ func (c *watched) mayBeStockServer(answer []byte) bool {
 
 func (c *watched) CloseWrite() error { return relay.CloseWrite(c.Conn) }
 func (c *watched) Abort()            { relay.Abort(c.Conn) }
+func (c *watched) Break()            { relay.Break(c.Conn) }

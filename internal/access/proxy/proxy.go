@@ -68,6 +68,7 @@ type readAhead struct {
 func (c *readAhead) Read(p []byte) (int, error) { return c.in.Read(p) }
 func (c *readAhead) CloseWrite() error          { return relay.CloseWrite(c.Conn) }
 func (c *readAhead) Abort()                     { relay.Abort(c.Conn) }
+func (c *readAhead) Break()                     { relay.Break(c.Conn) }
 
 // refuse sends last words. Closing with bytes unread would reset the connection, which may destroy them.
 func (c *readAhead) refuse(answer []byte) {

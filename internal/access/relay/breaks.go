@@ -4,14 +4,19 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// verdictWait is how long an end of file waits for a write under way.
-// After a break that write fails at once.
-const verdictWait = time.Second
+const (
+	// verdictWait is how long an end of file waits for a write under way.
+	// After a break that write fails at once.
+	verdictWait = time.Second
+	// stallWait is how long a reset waits behind bytes that the other end does not take. It may be stuck in a write of its own.
+	stallWait = 2 * time.Second
+)
 
 // remembering is a connection that never ends in good order after a break. Linux reports
 // one only once, to whichever read or write asks first. Later reads see an end of file.
@@ -73,6 +78,25 @@ func Abort(conn net.Conn) {
 	_ = conn.Close()
 }
 
+// Break is Abort, but the reset follows what has been written. That may be the answer that explains it.
+func Break(conn net.Conn) {
+	if conn, ok := Guard(conn).(interface{ Break() }); ok {
+		conn.Break()
+		return
+	}
+	Abort(conn)
+}
+
+// passBreak resets conn, whose source has failed. If it was this process that gave the source up, as when
+// a site is withdrawn, nothing more is delivered.
+func passBreak(conn net.Conn, cause error) {
+	if errors.Is(cause, net.ErrClosed) || errors.Is(cause, os.ErrDeadlineExceeded) {
+		Abort(conn)
+	} else {
+		Break(conn)
+	}
+}
+
 // Guard makes a TCP connection end in a reset unless Close is called. If the
 // process is killed, the system would otherwise send an orderly end. It also
 // remembers a break that comes before the connection is given to Join.
@@ -93,6 +117,18 @@ type guarded struct {
 func (c guarded) CloseWrite() error { return c.tcp.CloseWrite() }
 
 func (c guarded) Abort() { _ = c.tcp.Close() }
+
+// Break waits, since a reset makes the system drop what it has not delivered.
+func (c guarded) Break() {
+	defer c.Abort()
+	begun := time.Now()
+	for left, moved := undelivered(c.tcp), begun; left > 0 && time.Since(moved) < stallWait && time.Since(begun) < drainWait; {
+		time.Sleep(time.Millisecond + time.Since(moved)/4)
+		if now := undelivered(c.tcp); now != left {
+			left, moved = now, time.Now()
+		}
+	}
+}
 
 func (c guarded) Close() error {
 	_ = c.tcp.SetLinger(-1)

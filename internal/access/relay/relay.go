@@ -75,8 +75,8 @@ func (s *side) fillFrom(source *side) {
 			return
 		}
 		if err != nil {
-			s.close()
 			source.close()
+			passBreak(s.Conn, err)
 			return
 		}
 	}

@@ -16,6 +16,7 @@ type through struct {
 func (c through) Read(p []byte) (int, error) { return c.filter.Read(p) }
 func (c through) CloseWrite() error          { return CloseWrite(c.Conn) }
 func (c through) Abort()                     { Abort(c.Conn) }
+func (c through) Break()                     { Break(c.Conn) }
 func (c through) WhenEvicted(do func())      { whenEvicted(c.Conn, do) }
 func (c through) WhenOver(do func())         { whenOver(c.Conn, do) }
 

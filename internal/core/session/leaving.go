@@ -25,6 +25,8 @@ func (m *Manager) Leave() {
 	for _, s := range slices.Clone(m.streams) {
 		if s.waiting() {
 			s.evict()
+		} else if s.breaking != nil {
+			s.Abort()
 		}
 	}
 }

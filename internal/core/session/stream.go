@@ -49,8 +49,9 @@ type Stream struct {
 	told     ack // the last ack sent
 	ackOwed  bool
 
-	closed bool  // by our program
-	err    error // set once the stream has finished
+	closed   bool      // by our program
+	breaking *breaking // nil unless Break was called
+	err      error     // set once the stream has finished
 }
 
 // Block returns the block that the stream is to.
@@ -233,6 +234,9 @@ func (s *Stream) run() {
 	if s.err == nil {
 		s.send()
 		s.watch()
+	}
+	if s.err == nil && s.breaking != nil {
+		s.tendBreak()
 	}
 	if s.Notify != nil {
 		s.Notify()

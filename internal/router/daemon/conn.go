@@ -112,7 +112,8 @@ func (c *conn) Write(p []byte) (written int, err error) {
 		}
 		early := c.start(p)
 		if c.dialled && written == 0 {
-			c.stream.Repeatable(repeatable(p)[early:])
+			safe := repeatable(p)
+			c.stream.Repeatable(safe[min(early, len(safe)):])
 		}
 		if !c.dialled && written == 0 {
 			if n, isAnswer := answerLength(p); isAnswer {
@@ -203,6 +204,9 @@ func (c *conn) Close() error {
 }
 
 func (c *conn) Abort() { c.end(net.ErrClosed, (*session.Stream).Abort) }
+
+// Break resets the stream behind what was written, in the background.
+func (c *conn) Break() { c.end(net.ErrClosed, (*session.Stream).Break) }
 
 func (c *conn) end(cause error, finish func(*session.Stream)) {
 	c.d.mu.Lock()
