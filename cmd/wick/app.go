@@ -123,7 +123,8 @@ func withCause(ctx context.Context, err error) error {
 	return err
 }
 
-// untilStopped ends at Ctrl-C or a request to terminate.
+// untilStopped ends at Ctrl-C or a request to terminate, and not when whatever reads the command's output has gone.
 func untilStopped(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // the programs that it starts would inherit Ignore
 	return signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 }

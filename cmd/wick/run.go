@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/router/daemon"
+	"lanternwick.org/wick/internal/router/logqueue"
 )
 
 func runCommand(a *app) *cobra.Command {
@@ -27,9 +28,11 @@ func runCommand(a *app) *cobra.Command {
 			}
 			ctx, stop := untilStopped(cmd)
 			defer stop()
+			log := logqueue.New(a.progress)
+			defer log.Close()
 			daemon.TuneProcess()
 			return daemon.Run(ctx, dir.Path(""), daemon.Options{
-				Log: slog.New(slog.NewTextHandler(a.progress, options)), FindGateway: findGateway, Contended: daemon.AwaitTurns,
+				Log: slog.New(slog.NewTextHandler(log, options)), FindGateway: findGateway, Contended: daemon.AwaitTurns,
 			})
 		},
 	}

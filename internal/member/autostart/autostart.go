@@ -54,6 +54,7 @@ Type=exec
 ExecStart="%[1]s" --dir "%[2]s" run
 ExecReload="%[1]s" --dir "%[2]s" reload
 Restart=on-failure
+RestartForceExitStatus=SIGHUP SIGPIPE
 RestartSec=5
 NoNewPrivileges=yes
 UMask=0077
