@@ -41,6 +41,7 @@ func allowCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		before := a.withdrawals()
 		scopes, err := findScopes(dir, args)
 		for _, s := range scopes {
 			switch {
@@ -55,7 +56,7 @@ func allowCommand(a *app) *cobra.Command {
 		if list || len(scopes) == 0 {
 			return err
 		}
-		return errors.Join(err, a.apply(cmd.Context()))
+		return errors.Join(err, a.applySince(cmd.Context(), before))
 	}
 	return cmd
 }

@@ -16,19 +16,19 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 	if err != nil {
 		return err
 	}
+	before := a.withdrawals()
 	if err := dir.Update(change); err != nil {
 		return err
 	}
-	return a.apply(ctx)
+	return a.applySince(ctx, before)
 }
 
 // apply has a running router read its directory again. One that starts later reads it anyway.
 // A router applies all that it can, so if it still answers, its complaint is about
 // something else, such as a forward whose port is taken, and fails no command.
 func (a *app) apply(ctx context.Context) error {
-	defer a.awaitWithdrawals(ctx)
 	err := a.applyAll(ctx)
-	if err == nil || errors.Is(err, errNoAnswer) || errors.Is(err, control.ErrStale) {
+	if err == nil || errors.Is(err, errNoAnswer) || errors.Is(err, control.ErrNoSocket) || errors.Is(err, control.ErrStale) {
 		return err
 	}
 	if status, silent := a.status(ctx); silent != nil {
@@ -40,17 +40,41 @@ func (a *app) apply(ctx context.Context) error {
 	return nil
 }
 
-// tellWait is how long a command waits for the mesh to save what it has withdrawn. The router keeps trying after that.
-const tellWait = 5 * time.Second
-
-func (a *app) awaitWithdrawals(ctx context.Context) {
-	if state, err := a.state(); err != nil || len(state.Withdrawn) == 0 {
-		return
+// applySince is apply for a change that may have taken a grant back, given the withdrawals
+// before it. If it has, this waits until a friend has stored the notice, or says that none has.
+func (a *app) applySince(ctx context.Context, before int) error {
+	if err := a.apply(ctx); err != nil || a.withdrawals() <= before {
+		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, tellWait)
+	if err := a.awaitWithdrawals(ctx); err != nil {
+		a.sayf("Note: no friend has stored this change yet: %v.\n"+
+			"Until one has, a second holder does not know of it, and an older copy of this directory would undo it.", err)
+	}
+	return nil
+}
+
+// withdrawals counts the notices that the state has for the mesh. None is ever dropped.
+func (a *app) withdrawals() int {
+	state, err := a.state()
+	if err != nil {
+		return 0 // no change succeeds either
+	}
+	return len(state.Withdrawn)
+}
+
+// awaitWithdrawals waits while there is hope. The router keeps trying after that.
+func (a *app) awaitWithdrawals(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mesh does not answer"))
 	defer cancel()
-	for status, err := a.status(ctx); err == nil && status.Untold > 0 && friendUp(status); status, err = a.status(ctx) {
-		time.Sleep(startInterval)
+	for ; ; time.Sleep(startInterval) {
+		switch status, err := a.status(ctx); {
+		case err != nil || status.Untold == 0:
+			return withCause(ctx, err)
+		case len(status.Friends) == 0:
+			return errors.New("you have no friends")
+		case !friendUp(status):
+			return errNoFriendUp
+		}
 	}
 }
 
@@ -68,10 +92,11 @@ func (a *app) changeBlocks(ctx context.Context, change func(home.Owner) error) e
 	if err != nil {
 		return err
 	}
+	before := a.withdrawals()
 	if err := dir.UpdateOwner(config.Network, change); err != nil {
 		return err
 	}
-	return a.apply(ctx)
+	return a.applySince(ctx, before)
 }
 
 func (a *app) changeBlock(ctx context.Context, typed string, change func(*home.Block) error) error {
