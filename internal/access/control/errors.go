@@ -8,6 +8,7 @@ import (
 // These errors keep their identity, for errors.Is, across the socket.
 var (
 	ErrNotRunning  = errors.New("the router is not running; start it with \"wick run\"")
+	ErrNoSocket    = errors.New("a router holds this directory, but its control socket cannot be reached: restart it")
 	ErrBadHost     = errors.New("not a link or a nickname")
 	ErrUnknown     = errors.New("nobody on this network has claimed that link's block")
 	ErrUnreachable = errors.New("the site cannot be reached just now")

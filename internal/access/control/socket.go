@@ -3,11 +3,16 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/member/home"
 )
 
 const (
@@ -15,14 +20,95 @@ const (
 	socketName   = "control.sock"
 	// maxSocketPath fits the sockaddr_un of every supported system.
 	maxSocketPath = 100
+	// socketWait outlasts a router's stop, and several of its looks at its directory.
+	socketWait  = 10 * time.Second
+	socketRetry = 25 * time.Millisecond
 )
+
+// A Socket is a router's control socket.
+type Socket struct {
+	folder string
+
+	mu       sync.Mutex
+	listener net.Listener
+	file     os.FileInfo
+	closed   bool
+}
 
 // ListenSocket opens the control socket of dir, replacing a dead router's.
 // The caller must hold the directory's lock.
-func ListenSocket(dir string) (net.Listener, error) {
+func ListenSocket(dir string) (*Socket, error) {
+	s := &Socket{folder: filepath.Join(dir, socketFolder)}
+	if err := s.Renew(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Lost reports whether the socket's file has been deleted or replaced.
+func (s *Socket) Lost() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lost()
+}
+
+func (s *Socket) lost() bool {
+	file, err := os.Lstat(filepath.Join(s.folder, socketName))
+	return err != nil || s.file == nil || runtime.GOOS != "windows" && !os.SameFile(file, s.file) // Windows cannot compare sockets
+}
+
+// Renew makes the socket's file again if it is lost. Connections carry on.
+func (s *Socket) Renew() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || !s.lost() {
+		return nil
+	}
+	listener, err := listenIn(s.folder)
+	if err != nil {
+		return err
+	}
+	if s.listener != nil {
+		_ = s.listener.Close() // nobody can reach it
+	}
+	s.listener = listener
+	s.file, _ = os.Lstat(filepath.Join(s.folder, socketName)) // or else it is lost again
+	return nil
+}
+
+func (s *Socket) current() net.Listener {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listener
+}
+
+// Accept implements net.Listener.
+func (s *Socket) Accept() (net.Conn, error) {
+	for {
+		listener := s.current()
+		if conn, err := listener.Accept(); err == nil || listener == s.current() {
+			return conn, err
+		}
+	}
+}
+
+// Addr implements net.Listener.
+func (s *Socket) Addr() net.Addr { return s.current().Addr() }
+
+// Close implements net.Listener.
+func (s *Socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed && !s.lost() {
+		_ = os.Remove(filepath.Join(s.folder, socketName)) // the next router replaces it anyway
+	}
+	s.closed = true
+	return s.listener.Close()
+}
+
+func listenIn(folder string) (net.Listener, error) {
 	// The folder's mode keeps other users out. Not every system honours a
 	// socket's own, and that could only be set after it is already listening.
-	folder := filepath.Join(dir, socketFolder)
 	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return nil, err
 	}
@@ -33,18 +119,34 @@ func ListenSocket(dir string) (net.Listener, error) {
 		return nil, err
 	}
 	return withShortPath(folder, func(path string) (net.Listener, error) {
-		return net.Listen("unix", path)
+		listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
+		if err != nil {
+			return nil, err
+		}
+		listener.SetUnlinkOnClose(false) // by then the name may be another's
+		return listener, nil
 	})
 }
 
+// dialSocket takes a router for stopped only if its lock is free. One that holds
+// the lock without a socket is starting, is stopping, or will soon make a new one.
 func dialSocket(ctx context.Context, dir string) (net.Conn, error) {
-	conn, err := withShortPath(filepath.Join(dir, socketFolder), func(path string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", path)
-	})
-	if err != nil && ctx.Err() == nil && !errors.Is(err, fs.ErrPermission) {
-		return nil, ErrNotRunning
+	for giveUp := time.Now().Add(socketWait); ; time.Sleep(socketRetry) {
+		conn, err := withShortPath(filepath.Join(dir, socketFolder), func(path string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", path)
+		})
+		if err == nil || ctx.Err() != nil || errors.Is(err, fs.ErrPermission) {
+			return conn, err
+		}
+		switch running, lockErr := home.Running(dir); {
+		case lockErr != nil:
+			return nil, fmt.Errorf("cannot tell whether the router is running: %w", lockErr)
+		case !running:
+			return nil, ErrNotRunning
+		case time.Now().After(giveUp):
+			return nil, fmt.Errorf("%w (%w)", ErrNoSocket, err)
+		}
 	}
-	return conn, err
 }
 
 // withShortPath calls use with a path to the socket in folder that is short

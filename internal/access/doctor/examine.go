@@ -11,12 +11,12 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"syscall"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -117,7 +117,7 @@ func checkFiles(dir *home.Dir, depth Depth) (findings []Finding) {
 }
 
 func writeFailure(path string, err error) Finding {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if disk.Full(err) {
 		return Finding{Files, true, "The disk that holds " + path + " is full, so no claim can be saved.", "Free some space. The router carries on by itself."}
 	}
 	return Finding{Files, true, fmt.Sprintf("The router cannot write to its directory: %v.", err), "Check who owns it, and that the disk is not read-only."}
@@ -127,6 +127,8 @@ func whySilent(err error, config home.Config, depth Depth) []Finding {
 	switch {
 	case errors.Is(err, errNoAnswer):
 		return []Finding{{Router, true, "The router is running, but does not answer.", "It may be paused or stuck. Stop it, and start it again."}}
+	case errors.Is(err, control.ErrNoSocket):
+		return []Finding{{Router, true, "The router is running, but commands cannot reach it.", "Its log may tell why. Stop it, and start it again on this machine."}}
 	case !errors.Is(err, control.ErrNotRunning):
 		return []Finding{{Router, true, fmt.Sprintf("The router cannot be asked: %v.", err), "Run this command as the router's user, with the same release of wick."}}
 	}

@@ -25,6 +25,7 @@ func (n *Node) routeChanged(a claim.Address) {
 func (n *Node) recordChanged(block claim.Address) {
 	n.owner.RecordChanged(block)
 	n.sessions.Retry(block)
+	n.learned(block)
 }
 
 func (n *Node) reviewSoon() { n.loop.By(&n.reviewing, n.loop.Now().Truncate(reviewEvery)+reviewEvery) }

@@ -29,7 +29,7 @@ type Config struct {
 	Wire       tunnel.Wire
 
 	// Save is given the guards, the entries and the remembered doors when they
-	// change, to be stored atomically and passed as State at the next start.
+	// change, to be stored atomically and passed as State at the next start. State is nil at the first.
 	Save  func(state []byte)
 	State []byte
 
@@ -46,6 +46,8 @@ type Config struct {
 	Compare   func(a, b []byte) session.Likeness // see session.Config
 	// Changed says that the state of a friend or a held block may have changed.
 	Changed func()
+	// Learned says that the directory has news of a block.
+	Learned func(claim.Address)
 
 	// The rest is for the lab, and no setting of a member's router reaches it.
 	Hiding    Policy
@@ -66,7 +68,7 @@ func New(now time.Duration, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{changed: config.Changed}
+	n := &Node{changed: config.Changed, learned: config.Learned}
 	n.loop.Advance(now)
 	n.reviewing.Run = n.review
 	n.saving.Run = func() {
@@ -97,6 +99,9 @@ func (c *Config) fillDefaults() {
 	}
 	if c.Changed == nil {
 		c.Changed = func() {}
+	}
+	if c.Learned == nil {
+		c.Learned = func(claim.Address) {}
 	}
 }
 

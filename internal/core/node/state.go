@@ -70,7 +70,7 @@ func (s *state) encode() []byte {
 }
 
 func decodeState(raw []byte) (s state, err error) {
-	if len(raw) == 0 {
+	if raw == nil {
 		return s, nil
 	}
 	var header stateHeader

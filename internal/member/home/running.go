@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -61,11 +62,17 @@ func (l *RouterLock) take() error {
 	}
 }
 
-// Renew takes the lock again if its file has been deleted or replaced.
-func (l *RouterLock) Renew() error {
+// Lost reports whether the lock's file has been deleted or replaced.
+func (l *RouterLock) Lost() bool {
 	held, err := l.held.Stat()
-	if named, _ := os.Stat(l.path); err != nil || os.SameFile(held, named) {
-		return err
+	named, _ := os.Stat(l.path)
+	return err == nil && !os.SameFile(held, named)
+}
+
+// Renew takes the lock again if it is lost.
+func (l *RouterLock) Renew() error {
+	if !l.Lost() {
+		return nil
 	}
 	return l.take()
 }
@@ -81,7 +88,7 @@ func (l *RouterLock) Unlock() {
 func Running(path string) (bool, error) {
 	look := flock.New(filepath.Join(path, routerLock), flock.SetFlag(os.O_RDONLY))
 	free, err := look.TryRLock()
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return false, nil
 	} else if err != nil {
 		return false, err

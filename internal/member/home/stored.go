@@ -129,7 +129,7 @@ func (d *Dir) load(name string, value any, newest int) error {
 
 // store writes a file for load.
 func (d *Dir) store(name string, value any) error {
-	if err := writeJSON(d.Path(name), value); err != nil {
+	if err := d.writeJSON(name, value); err != nil {
 		return err
 	}
 	d.expect(name)

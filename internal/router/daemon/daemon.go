@@ -61,7 +61,8 @@ type Daemon struct {
 	lookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	started    time.Time
 	running    context.Context // ends when the router stops
-	workers    sync.WaitGroup
+	keepers    sync.WaitGroup  // look after the router and its own files
+	workers    sync.WaitGroup  // serve visitors, programs and sites
 
 	archive     *store.File
 	problems    problems
@@ -71,9 +72,16 @@ type Daemon struct {
 	editions    editions
 	unflushed   signal // see flushSoon
 	changed     signal // the node may have news about a friend or a block
+	unwritten   signal // the router has heard notices that its directory lacks
 
+	// reloading is held while the directory is read, and so for as long as its disk hangs.
 	reloading sync.Mutex
 	tasks     map[task]*runningTask
+	read      readings
+
+	// enforcing comes between reloading and mu. Whoever holds it may not touch the disk.
+	enforcing sync.Mutex
+	stored    stored
 
 	mu         sync.Mutex // guards all below
 	node       *node.Node
@@ -87,9 +95,11 @@ type Daemon struct {
 	contention contention
 	stopped    bool
 	config     home.Config
-	state      *home.State                  // replaced, never changed
+	state      *home.State                  // the stored one less what the mesh has withdrawn; replaced, never changed
 	allowed    atomic.Pointer[home.Allowed] // the same, and needs no lock
-	notices    *notices                     // likewise
+	notices    *notices                     // those of the stored state; replaced, never changed
+	heeded     map[claim.Address]bool       // those of them that state takes in; likewise
+	noticed    bool                         // the directory has news of one of them
 	friends    map[string]*friend
 	blocks     map[claim.Address]*home.Block // those that the node holds
 	sites      map[claim.Address][]*site
@@ -108,11 +118,11 @@ func Run(ctx context.Context, path string, options Options) error {
 	if err != nil {
 		return err
 	}
-	unlock, err := dir.LockRouter()
+	lock, err := dir.BeRouter()
 	if err != nil {
 		return err
 	}
-	defer unlock()
+	defer lock.Unlock()
 	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, editionsFile)
 	// Before the state is read: a command that changes it later must find us.
 	socket, err := control.ListenSocket(dir.Path(""))
@@ -134,7 +144,7 @@ func Run(ctx context.Context, path string, options Options) error {
 	if d.archive, err = store.Open(dir.Path(archiveFile), d.archived); err != nil {
 		return err
 	}
-	if err = d.start(socket, config, options); err == nil {
+	if err = d.start(presence{lock, socket}, config, options); err == nil {
 		<-ctx.Done()
 	}
 	stop()
@@ -151,6 +161,9 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 		dir: dir, log: log, lookUpHost: options.LookUpHost, started: time.Now(), running: ctx,
 		changed:   newSignal(),
 		unflushed: newSignal(),
+		unwritten: newSignal(),
+		read:      readings{state: dir.WatchState(), config: dir.WatchConfig()},
+		notices:   &notices{},
 		tasks:     map[task]*runningTask{},
 		state:     &home.State{},
 		friends:   map[string]*friend{},
@@ -163,22 +176,25 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	return d
 }
 
-func (d *Daemon) start(socket net.Listener, config home.Config, options Options) error {
+func (d *Daemon) start(present presence, config home.Config, options Options) error {
 	if err := d.startNode(config, options.Configure); err != nil {
 		return err
 	}
 	d.prepareReach(options)
-	if err := d.reload(true); err != nil {
+	if err := d.reload(atStart); err != nil {
 		return err
 	}
-	d.workers.Go(d.keepFlushed)
-	d.workers.Go(d.keepReachable)
-	d.workers.Go(func() { control.Serve(d.running, socket, rationedRouter{d}) })
-	d.workers.Go(d.watch)
-	d.workers.Go(d.keepNotices)
-	d.workers.Go(d.keepVolume)
-	d.workers.Go(d.keepEarlyMark)
-	d.workers.Go(func() { d.hiding.run(d.running) })
+	d.keepers.Go(d.keepFlushed)
+	d.keepers.Go(d.keepReachable)
+	d.workers.Go(func() { control.Serve(d.running, present.socket, rationedRouter{d}) })
+	d.keepers.Go(d.watch)
+	d.keepers.Go(d.keepNotices)
+	d.keepers.Go(d.keepHeeded)
+	d.keepers.Go(func() { d.keepLooking(present) })
+	d.keepers.Go(d.keepReserve)
+	d.keepers.Go(d.keepVolume)
+	d.keepers.Go(d.keepEarlyMark)
+	d.keepers.Go(func() { d.hiding.run(d.running) })
 
 	status, _ := d.Status(d.running)
 	d.log.Info("router started", "network", status.Network, "listen", status.Listen, "proxy", status.Proxy, "friends", len(status.Friends))
@@ -223,7 +239,7 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 			return d.handlerFor(port{block, service}) != nil
 		},
 		Compare: compareAnswers, Accept: d.accept,
-		Changed: d.changed.raise,
+		Changed: d.changed.raise, Learned: d.learned,
 	}
 	if configure != nil {
 		configure(&settings)
@@ -263,6 +279,9 @@ func (d *Daemon) leave() {
 	}
 }
 
+// workersWait bounds how long it waits for workers, which a published folder's disk may hold for ever.
+const workersWait = 5 * time.Second
+
 // shutDown waits for the workers, whose connections the end of d.running has
 // reset, and for those resets to arrive. Only then does it silence the node.
 func (d *Daemon) shutDown() {
@@ -270,7 +289,13 @@ func (d *Daemon) shutDown() {
 	d.reloading.Lock()
 	d.With(func(time.Duration, *node.Node) {})
 	d.reloading.Unlock()
-	d.workers.Wait()
+	d.keepers.Wait()
+	done := newSignal()
+	go func() {
+		d.workers.Wait()
+		done.raise()
+	}()
+	done.pause(context.Background(), workersWait)
 	d.leave()
 	d.reach.close()
 	d.mu.Lock()

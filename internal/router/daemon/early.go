@@ -112,13 +112,14 @@ func (d *Daemon) keepEarlyMark() {
 
 // awaitEarlyMark returns once a visitor's early data may be acted on: the mark
 // covers it, or the visitor has shown that it is no recording. A slow or full
-// disk thus costs one round trip at most.
+// disk thus costs one round trip at most. The router may lose touch with the
+// mesh meanwhile, and the visitor then waits until it has caught up again.
 func (d *Daemon) awaitEarlyMark(stream *session.Stream) (safe bool) {
 	since := d.now()
 	err := d.await(d.running, func() bool {
 		waited := d.now() - since
 		since, d.counters.DiskMicros = since+waited, d.counters.DiskMicros+uint64(waited.Microseconds())
-		safe = stream.EarlyStamp() <= d.early.stored.Load() || stream.Established()
+		safe = (stream.EarlyStamp() <= d.early.stored.Load() || stream.Established()) && d.node.Directory().CaughtUp()
 		return safe || stream.Err() != nil
 	})
 	return err == nil && safe

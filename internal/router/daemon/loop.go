@@ -45,6 +45,7 @@ func (d *Daemon) noticeSleep() time.Duration {
 		d.node.Directory().Resync()
 	}
 	d.slept = slept
+	d.node.Advance(now)
 	return now
 }
 

@@ -19,6 +19,7 @@ type notices struct {
 	// grants are the notices that would show the state to be out of date, by block. Friends' are under the zero address.
 	grants    map[claim.Address][]claim.Address
 	addresses map[home.Notice]claim.Address
+	all       map[claim.Address]bool // the addresses of all of them
 }
 
 type owedNotice struct {
@@ -29,8 +30,9 @@ type owedNotice struct {
 }
 
 // next takes a key operation for each link and new grant, so it must not run under the lock.
-func (last *notices) next(network claim.Network, state *home.State) *notices {
-	ns := &notices{awaited: map[claim.Address][]claim.Address{}, grants: map[claim.Address][]claim.Address{}, addresses: map[home.Notice]claim.Address{}}
+func (ns *notices) next(network claim.Network, state *home.State) *notices {
+	last := ns
+	ns = &notices{awaited: map[claim.Address][]claim.Address{}, grants: map[claim.Address][]claim.Address{}, addresses: map[home.Notice]claim.Address{}}
 	addressOf := func(n home.Notice) claim.Address {
 		at, known := last.addresses[n]
 		if !known {
@@ -60,12 +62,37 @@ func (last *notices) next(network claim.Network, state *home.State) *notices {
 			ns.awaited[b.Address] = awaited
 		}
 	}
+	ns.all = ns.heard(func(claim.Address) bool { return true })
+	for _, owed := range ns.owed {
+		ns.all[owed.at] = true
+	}
 	return ns
 }
 
+// heard returns those of the notices listened for that the mesh has.
+func (ns *notices) heard(has func(claim.Address) bool) map[claim.Address]bool {
+	heard := map[claim.Address]bool{}
+	for _, byBlock := range []map[claim.Address][]claim.Address{ns.grants, ns.awaited} {
+		for _, addresses := range byBlock {
+			for _, at := range addresses {
+				if has(at) {
+					heard[at] = true
+				}
+			}
+		}
+	}
+	return heard
+}
+
+// learned is called by the node, under the lock.
+func (d *Daemon) learned(block claim.Address) { d.noticed = d.noticed || d.notices.all[block] }
+
+// unheeded reports whether the mesh has a notice that the router has yet to put into effect. It runs under the lock.
+func (d *Daemon) unheeded(at claim.Address) bool { return d.node.Directory().Has(at) && !d.heeded[at] }
+
 // outOfDate reports whether the mesh knows of a withdrawal from a block that the state has yet to take in. It runs under the lock.
 func (d *Daemon) outOfDate(block claim.Address) bool {
-	return slices.ContainsFunc(d.notices.grants[block], d.node.Directory().Has)
+	return slices.ContainsFunc(d.notices.grants[block], d.unheeded)
 }
 
 // mesh may only be used under the lock.
@@ -83,26 +110,23 @@ func (d *Daemon) untold(block claim.Address) (n int) {
 	return n
 }
 
-// keepNotices gives the mesh the notices that it lacks, and heeds those that it has.
+// keepNotices gives the mesh the notices that it lacks, and heeds those that it has. It never waits for the disk.
+// A notice that has come is certain, so only giving waits until the router has caught up.
 func (d *Daemon) keepNotices() {
 	var giving []claim.Address
 	for d.running.Err() == nil {
-		seen := &notices{}
-		var blocks int
-		var heard []claim.Address
+		var seen *notices
+		var caughtUp, news bool
 		d.With(func(now time.Duration, n *node.Node) {
-			seen, blocks = d.notices, n.Directory().Len()
-			giving, heard = d.giveNotices(now, giving), d.hearNotices(now)
+			seen, caughtUp, d.noticed = d.notices, n.CaughtUp(), false
+			if news = d.hearNotices(now); caughtUp {
+				giving = d.giveNotices(now, giving)
+			}
 		})
-		if len(heard) > 0 && d.problems.note("notices", d.heed(heard)) != nil {
-			newSignal().pause(d.running, retryAfter(false))
-			continue
+		if news {
+			_ = d.enforce(nil) // its failures are noted as problems
 		}
-		listening := len(seen.owed)+len(seen.awaited)+len(seen.grants)+len(giving) > 0
-		// A notice is a new block, so the directory grows with each.
-		_ = d.await(d.running, func() bool {
-			return (d.notices != seen || listening && d.node.Directory().Len() != blocks) && d.node.CaughtUp()
-		})
+		_ = d.await(d.running, func() bool { return d.notices != seen || d.noticed || !caughtUp && d.node.CaughtUp() })
 	}
 }
 
@@ -132,41 +156,28 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address) []claim.
 	return giving
 }
 
-// hearNotices ends the visits of dead links without waiting for the disk, and returns the notices that say so.
-func (d *Daemon) hearNotices(now time.Duration) (heard []claim.Address) {
-	for _, grants := range d.notices.grants {
-		for _, at := range grants {
-			if d.node.Directory().Has(at) {
-				heard = append(heard, at)
-			}
-		}
-	}
+// hearNotices reports whether there is something to enforce. That takes a while for many blocks, so it ends the visits of dead links at once.
+func (d *Daemon) hearNotices(now time.Duration) (news bool) {
 	for block, awaited := range d.notices.awaited {
-		before := len(heard)
-		for _, at := range awaited {
-			if d.node.Directory().Has(at) {
-				heard = append(heard, at)
-			}
-		}
-		if b := d.blocks[block]; b != nil && len(heard) > before {
+		if b := d.blocks[block]; b != nil && slices.ContainsFunc(awaited, d.unheeded) {
 			d.node.Hold(now, d.holding(b))
 		}
 	}
-	return heard
+	return len(d.notices.heard(d.unheeded)) > 0
 }
 
-func (d *Daemon) heed(heard []claim.Address) error {
-	d.mu.Lock()
-	mesh := d.mesh()
-	d.mu.Unlock()
-	mesh.Has = func(at claim.Address) bool { return slices.Contains(heard, at) }
-	return d.takeUp(d.dir.Heed(mesh))
-}
-
-// takeUp reads the directory again after a change, unless that has failed.
-func (d *Daemon) takeUp(err error) error {
-	if err == nil {
-		_ = d.reload(false) // its failures are noted as problems
+// keepHeeded stores what the router has heeded, for as long as that takes.
+func (d *Daemon) keepHeeded() {
+	for wait := never; d.unwritten.pause(d.running, wait); {
+		d.mu.Lock()
+		network, heeded := d.mesh().Network, d.heeded
+		d.mu.Unlock()
+		var err error
+		if len(heeded) > 0 {
+			err = d.dir.Heed(meshWith(network, heeded))
+		}
+		if wait = retryAfter(d.problems.note("notices", err) == nil); err == nil {
+			_ = d.reload(unasked) // keepLooking tries again
+		}
 	}
-	return err
 }

@@ -5,74 +5,144 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
-	"lanternwick.org/wick/internal/core/owner"
-	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/home"
 )
 
+// An occasion is why the router reads its directory.
+type occasion int
+
+const (
+	atStart   occasion = iota
+	onRequest          // by a command
+	// unasked reads the state only if it has changed. It never applies the settings, which may be half edited.
+	unasked
+)
+
+// readings is what the router knows of its member's files.
+type readings struct {
+	state, config home.Watch
+	stale         bool        // the last reading of the state failed
+	staleAllowed  bool        // or that of the agreements
+	settings      home.Config // as written, whether or not they could be applied
+}
+
 // Reload implements control.Router. What cannot be applied is reported and
 // left as it was; the rest takes effect.
-func (d *Daemon) Reload(context.Context) error { return d.reload(false) }
+func (d *Daemon) Reload(context.Context) error { return d.reload(onRequest) }
 
-func (d *Daemon) reload(starting bool) error {
+// takeUp reads the state again after a change, unless that has failed.
+func (d *Daemon) takeUp(err error) error {
+	if err == nil {
+		err = d.reload(unasked)
+	}
+	return err
+}
+
+func (d *Daemon) reload(why occasion) error {
 	d.reloading.Lock()
 	defer d.reloading.Unlock()
-	if !starting && d.running.Err() != nil {
+	if why != atStart && d.running.Err() != nil {
 		return control.ErrNotRunning
 	}
+	if changed := d.read.state.Changed(); why == unasked && !changed && !d.read.stale {
+		if d.read.staleAllowed {
+			if allowed := d.readAllowed(); !d.read.staleAllowed {
+				_ = d.enforce(&stored{d.stored.state, allowed}) // its failures are noted as problems
+			}
+		}
+		return nil
+	}
+	state, err := d.readState(why)
+	if d.read.stale = err != nil; d.problems.note("state", err) != nil {
+		return err
+	}
 	// A typo in the settings must not keep a friend from being removed.
-	config, configErr := d.dir.Config()
+	var configErr error
+	if why != unasked {
+		if configErr = d.loadConfig(); why == atStart && configErr != nil {
+			return configErr
+		}
+		_ = d.problems.note("settings", configErr)
+	}
+	firstHopsErr := d.enforce(&stored{state, d.readAllowed()})
+	_ = d.problems.note("editions", d.editions.prune(state))
+
+	d.reach.StopListening() // the member's own ports come first
+	tasksErr := d.applyTasks(d.config, state)
+	d.listenForStreams()
+	d.reach.wake.raise()
+	switch why {
+	case onRequest:
+		return errors.Join(configErr, firstHopsErr, tasksErr)
+	case atStart:
+		// Friends rely on this router, so only a missing proxy keeps it from starting.
+		if running := d.tasks[proxyTask(d.config)]; running != nil {
+			return running.err
+		}
+	}
+	return nil // the state is in effect, and the rest is noted as problems
+}
+
+func (d *Daemon) readState(why occasion) (*home.State, error) {
 	state, err := d.dir.State()
-	if err = cmp.Or(d.dir.Present(), err); err != nil && !starting {
+	err = cmp.Or(d.dir.Present(), err)
+	// A claim that the mesh has and a crash takes from the disk could not be served.
+	if err == nil && d.bringsClaims(state) {
+		if err = d.dir.SyncState(); why == atStart {
+			return state, nil // a disk that cannot be written is no reason to leave friends without a router
+		}
+	}
+	if err != nil && why != atStart {
 		err = fmt.Errorf("%w: %w", control.ErrStale, err)
 	}
-	if d.problems.note("state", err) != nil || starting && configErr != nil {
-		return cmp.Or(err, configErr)
+	return state, err
+}
+
+// bringsClaims reports whether a state holds a claim that the last one did not have.
+func (d *Daemon) bringsClaims(state *home.State) bool {
+	known := map[claim.Claim]bool{}
+	if last := d.stored.state; last != nil { // only a reload replaces it
+		for i := range last.Blocks {
+			known[last.Blocks[i].Claim] = true
+		}
 	}
-	if configErr != nil {
-		config = d.config
-	} else if configErr = d.applyFixed(&config); starting && configErr != nil {
-		return configErr
+	return slices.ContainsFunc(state.Blocks, func(b home.Block) bool { return b.Standing == home.Held && !known[b.Claim] })
+}
+
+// readAllowed keeps to the last agreements if the file cannot be read.
+func (d *Daemon) readAllowed() *home.Allowed {
+	allowed, err := d.dir.Allowed()
+	if d.read.staleAllowed = d.problems.note("allowed", err) != nil; d.read.staleAllowed {
+		return d.stored.allowed
 	}
-	d.loadAllowed()
-	firstHops, firstHopsErr := chooseFirstHops(config, state)
-	configErr = d.problems.note("settings", errors.Join(configErr, firstHopsErr))
-	network := claim.NetworkNamed(config.Network)
-	notices, offers := cmp.Or(d.notices, &notices{}).next(network, state), offersOf(home.Owner{Network: network, State: state})
+	return allowed
+}
+
+// loadConfig keeps to the last settings if the file cannot be read.
+func (d *Daemon) loadConfig() error {
+	d.read.config.Changed()
+	config, err := d.dir.Config()
+	if err != nil {
+		return err
+	}
+	d.read.settings = config
+	_ = d.problems.note("unread settings", nil)
+	err = d.applyFixed(&config)
 	d.With(func(now time.Duration, n *node.Node) {
-		d.config, d.state, d.notices = config, state, notices
-		d.applyFriends(now, state)
-		n.SetFirstHops(firstHops)
+		d.config = config
 		n.SetUplink(config.UplinkKbit())
-		d.applyBlocks(now, state)
-		d.applySites(offers)
-		d.applyServices()
 		n.Tunnels().SetRateLimit(config.LimitBytesPerSecond())
 		d.volume.limit = config.MonthlyBytes()
 		d.judgeVolume(now)
 	})
-	_ = d.problems.note("editions", d.editions.prune(state))
 	d.volume.wake.raise()
-	d.changed.raise()
-
-	d.reach.StopListening() // the member's own ports come first
-	tasksErr := d.applyTasks(config, state)
-	d.listenForStreams()
-	d.reach.wake.raise()
-	if starting {
-		// Friends rely on this router, so only a missing proxy keeps it from starting.
-		if running := d.tasks[proxyTask(config)]; running != nil {
-			return running.err
-		}
-		return nil
-	}
-	return errors.Join(configErr, tasksErr)
+	return err
 }
 
 // applyFixed deals with the settings that may fail to change, and puts the old
@@ -88,50 +158,6 @@ func (d *Daemon) applyFixed(config *home.Config) (err error) {
 		}
 	}
 	return err
-}
-
-// chooseFirstHops never widens the member's choice to everybody, even if all
-// the friends it names are gone.
-func chooseFirstHops(config home.Config, state *home.State) (ids []tunnel.PeerID, err error) {
-	for _, name := range config.FirstHopFriends {
-		if f := state.Friend(name); f != nil {
-			ids = append(ids, f.ID)
-		}
-	}
-	if len(ids) == 0 && len(config.FirstHopFriends) > 0 {
-		const nobody = tunnel.MaxPeers
-		return []tunnel.PeerID{nobody}, errors.New("none of first_hop_friends is a friend, so your blocks are not served: change it with \"wick set\"")
-	}
-	return ids, nil
-}
-
-// applyBlocks runs under the lock.
-func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
-	held := make(map[claim.Address]*home.Block, len(state.Blocks))
-	for i := range state.Blocks {
-		b := &state.Blocks[i]
-		old := d.blocks[b.Address]
-		delete(d.blocks, b.Address)
-		switch {
-		case b.Standing == home.Held:
-			held[b.Address] = b
-			if !reflect.DeepEqual(old, b) {
-				d.node.Hold(now, d.holding(b))
-			}
-		case old != nil:
-			d.node.Release(now, b.Address)
-		}
-	}
-	for address := range d.blocks {
-		d.node.Release(now, address)
-	}
-	d.blocks = held
-}
-
-func (d *Daemon) holding(b *home.Block) owner.Holding {
-	mesh := d.mesh()
-	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.AdmitsHolder(link) }
-	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, AllGuards: b.AllGuards, Secret: b.Secret(), Admits: admits}
 }
 
 // watch acts on the node's news, away from the lock.
@@ -160,6 +186,6 @@ func (d *Daemon) recordSuperseded() bool {
 		return false
 	}
 	d.log.Warn("a newer claim has replaced one that this router served; see \"wick status\"")
-	_ = d.reload(false) // its failures are noted as problems
+	_ = d.reload(unasked) // its failures are noted as problems
 	return true
 }

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -21,13 +20,6 @@ const (
 	surveyRest  = 10
 	mostTelling = 1000
 )
-
-// loadAllowed keeps to the last agreements if the file cannot be read.
-func (d *Daemon) loadAllowed() {
-	if allowed, err := d.dir.Allowed(); d.problems.note("allowed", err) == nil && !reflect.DeepEqual(allowed, d.allowed.Load()) {
-		d.allowed.Store(allowed)
-	}
-}
 
 // screen has a new service hold back the files that name an author or a place. It runs under the lock.
 func (d *Daemon) screen(s *service) {
@@ -63,7 +55,7 @@ func (d *Daemon) recordInherited(path string, served []folder.Telling) error {
 	if err != nil {
 		return d.problems.note("inherit", fmt.Errorf("cannot record which files of %s were served before the upgrade: %w", path, err))
 	}
-	_ = d.reload(false) // its failures are noted as problems
+	_ = d.reload(unasked) // keepLooking tries again
 	return d.problems.note("inherit", nil)
 }
 

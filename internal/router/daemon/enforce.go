@@ -1,0 +1,129 @@
+package daemon
+
+import (
+	"encoding/json"
+	"errors"
+	"reflect"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/owner"
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// stored is what the router last read of its member's decisions.
+type stored struct {
+	state   *home.State
+	allowed *home.Allowed
+}
+
+// enforce puts into effect what is stored, less all that the mesh has a notice for. It takes
+// a new reading, or nil for the last one. It needs no disk, so a full or hung one keeps nobody in.
+func (d *Daemon) enforce(read *stored) error {
+	d.enforcing.Lock()
+	defer d.enforcing.Unlock()
+	d.mu.Lock()
+	config, notices := d.config, d.notices
+	d.mu.Unlock()
+	network := claim.NetworkNamed(config.Network)
+	if read != nil {
+		d.stored, notices = *read, notices.next(network, read.state)
+	}
+	d.mu.Lock()
+	heard := notices.heard(d.node.Directory().Has)
+	d.mu.Unlock()
+
+	left, err := d.stored.heeding(network, heard)
+	if d.problems.note("heeding", err) != nil {
+		return err
+	}
+	if !reflect.DeepEqual(left.allowed, d.allowed.Load()) {
+		d.allowed.Store(left.allowed)
+	}
+	firstHops, err := chooseFirstHops(config, left.state)
+	offers := offersOf(home.Owner{Network: network, State: left.state})
+	d.With(func(now time.Duration, n *node.Node) {
+		d.state, d.notices, d.heeded = left.state, notices, heard
+		d.applyFriends(now, d.state)
+		n.SetFirstHops(firstHops)
+		d.applyBlocks(now, d.state)
+		d.applySites(offers)
+		d.applyServices()
+	})
+	d.changed.raise()
+	d.reach.wake.raise()
+	if len(heard) > 0 {
+		d.unwritten.raise()
+	}
+	return d.problems.note("first hops", err)
+}
+
+// heeding returns what is left once notices have been taken in.
+func (s stored) heeding(network claim.Network, heard map[claim.Address]bool) (stored, error) {
+	if len(heard) == 0 {
+		return s, nil
+	}
+	left := stored{&home.State{}, s.allowed}
+	text, err := json.Marshal(s.state) // for a copy that shares nothing
+	if err = errors.Join(err, json.Unmarshal(text, left.state)); err != nil {
+		return s, err
+	}
+	if void := left.state.Heed(meshWith(network, heard)); len(void) > 0 && s.allowed != nil {
+		left.allowed = new(*s.allowed)
+		left.allowed.Folders = slices.DeleteFunc(slices.Clone(s.allowed.Folders), func(a *home.Agreement) bool {
+			return slices.Contains(void, string(a.Folder))
+		})
+	}
+	return left, nil
+}
+
+func meshWith(network claim.Network, heard map[claim.Address]bool) home.Mesh {
+	return home.Mesh{Network: network, Has: func(at claim.Address) bool { return heard[at] }}
+}
+
+// chooseFirstHops never widens the member's choice to everybody, even if all
+// the friends it names are gone.
+func chooseFirstHops(config home.Config, state *home.State) (ids []tunnel.PeerID, err error) {
+	for _, name := range config.FirstHopFriends {
+		if f := state.Friend(name); f != nil {
+			ids = append(ids, f.ID)
+		}
+	}
+	if len(ids) == 0 && len(config.FirstHopFriends) > 0 {
+		const nobody = tunnel.MaxPeers
+		return []tunnel.PeerID{nobody}, errors.New("none of first_hop_friends is a friend, so your blocks are not served: change it with \"wick set\"")
+	}
+	return ids, nil
+}
+
+// applyBlocks runs under the lock.
+func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
+	held := make(map[claim.Address]*home.Block, len(state.Blocks))
+	for i := range state.Blocks {
+		b := &state.Blocks[i]
+		old := d.blocks[b.Address]
+		delete(d.blocks, b.Address)
+		switch {
+		case b.Standing == home.Held:
+			held[b.Address] = b
+			if !reflect.DeepEqual(old, b) {
+				d.node.Hold(now, d.holding(b))
+			}
+		case old != nil:
+			d.node.Release(now, b.Address)
+		}
+	}
+	for address := range d.blocks {
+		d.node.Release(now, address)
+	}
+	d.blocks = held
+}
+
+func (d *Daemon) holding(b *home.Block) owner.Holding {
+	mesh := d.mesh()
+	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.AdmitsHolder(link) }
+	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, AllGuards: b.AllGuards, Secret: b.Secret(), Admits: admits}
+}
