@@ -11,9 +11,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
@@ -27,7 +29,8 @@ func mirrorCommand(a *app) *cobra.Command {
 		Short: "Make a verified copy of a published folder, or bring it up to date",
 		Long: "Make FOLDER a copy of a published folder, or bring it up to date. Only what differs is\n" +
 			"fetched, and each file is checked against its hash. Stop it at any time, and run it again\n" +
-			"to go on. A file that you changed in the copy is moved to " + mirror.ChangedFolder + ".",
+			"to go on. A file that you changed in the copy is moved to " + mirror.ChangedFolder + ". What is\n" +
+			fmt.Sprintf("replaced or removed is kept in %s for %d days.", mirror.BinFolder, mirror.BinDays),
 		Example: "wick mirror ada.wick ~/archive/ada\nwick mirror http://ada.wick/essays/ essays --delete",
 		Args:    arguments(2, 2),
 	}
@@ -123,6 +126,12 @@ func (a *app) tellOfCopy(m *mirror.Mirror, result mirror.Result) {
 	if result.Removed > 0 {
 		a.sayf("Removed %s that the site has dropped.", plural(result.Removed, "file"))
 	}
+	if result.Removed+result.Replaced > 0 {
+		a.sayf("What was removed or replaced is kept for %d days in %s.", mirror.BinDays, printable(filepath.Join(m.Folder, mirror.BinFolder)))
+	}
+	if result.Erased > 0 {
+		a.sayf("The disk needed the room, so the bin lost %s early.", plural(result.Erased, "file"))
+	}
 	if len(result.Dropped) > 0 {
 		a.sayf("Kept %s that the site has dropped, which --delete would remove: %s", plural(len(result.Dropped), "file"), someNames(result.Dropped))
 	}
@@ -131,6 +140,19 @@ func (a *app) tellOfCopy(m *mirror.Mirror, result mirror.Result) {
 	}
 	for _, name := range result.SetAside {
 		a.sayf("  %s", printable(filepath.Join(m.Folder, name)))
+	}
+}
+
+// tellOfBins says what a follower's copies keep of the files that their sites have dropped or replaced.
+func (a *app) tellOfBins(follows []control.Following) {
+	for _, f := range follows {
+		for _, bin := range f.Bins {
+			a.printf("  What %s has dropped or replaced is kept for %d days in %s: %s%s (%s).", f.Name, mirror.BinDays, printable(bin.Folder),
+				either(bin.More, "over ", ""), plural(bin.Files, "file"), folder.Size(bin.Bytes))
+			if !bin.Erased.IsZero() {
+				a.printf("    The disk needed the room, so some were erased early, most recently on %s.", bin.Erased.Format(time.DateOnly))
+			}
+		}
 	}
 }
 

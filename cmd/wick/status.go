@@ -74,6 +74,7 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 		fmt.Fprintln(table, "  "+strings.Join(rows, "\n  "))
 		blocksErr = errors.Join(blocksErr, table.Flush())
 	}
+	a.tellOfBins(live.Follows)
 	if len(r.Warnings) > 0 {
 		a.printf("\nWarnings")
 	}

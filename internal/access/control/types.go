@@ -148,6 +148,16 @@ type Following struct {
 	Pending   int      `json:"pending,omitempty"` // files that the first holder has yet to hash
 	Problem   string   `json:"problem,omitempty"`
 	SetAside  []string `json:"set_aside,omitempty"` // where files lie that had been changed in the copy
+	Bins      []Bin    `json:"bins,omitempty"`
+}
+
+// A Bin is where a copy keeps the files that the site has dropped or replaced.
+type Bin struct {
+	Folder string    `json:"folder"`
+	Files  int       `json:"files"`
+	Bytes  int64     `json:"bytes"`
+	More   bool      `json:"more,omitempty"`        // it has more than were counted
+	Erased time.Time `json:"erased_early,omitzero"` // when files last had to go early, because the disk needed the room
 }
 
 // Step is how far a follower is from its first holder.

@@ -27,6 +27,9 @@ const (
 // A request for the list has that as its query, so that it can travel with a hello.
 const EditionHeader = "Wick-Edition"
 
+// UnorderedHeader is set in the reply of a holder that cannot tell whether its list is newer than the mirror's edition.
+const UnorderedHeader = "Wick-Unordered"
+
 // A mirror that has no file yet asks for the list with FirstQuery. The reply then goes on with the
 // contents of the First files, which saves a round trip, and its LengthHeader says where they begin.
 const (

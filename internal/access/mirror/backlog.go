@@ -158,7 +158,7 @@ func (m *Mirror) fetchWhole(ctx context.Context, conn *connection, b *backlog, w
 		_ = conn.requests.Flush() // a failure shows when the reply is read
 		for i, d := range batch {
 			err := m.receiveWhole(conn, root, &arrivals[i])
-			if err != nil {
+			if m.shortage.note(err); err != nil {
 				_ = root.Remove(arrivals[i].path) // or else the next run does
 			}
 			b.mu.Lock()

@@ -134,7 +134,7 @@ func (p *pass) store(s *part, body io.Reader, buffer []byte) (err error) {
 
 // finish verifies a content, makes it durable, and gives it its names.
 func (p *pass) finish(ctx context.Context, c *content) {
-	err := p.seal(ctx, c)
+	err, named := p.seal(ctx, c), false
 	for i, e := range c.names {
 		from, failed := c.path(), err
 		if failed == nil && i < len(c.names)-1 {
@@ -146,13 +146,13 @@ func (p *pass) finish(ctx context.Context, c *content) {
 		if failed == nil {
 			failed = p.install(ctx, from, e)
 		}
-		if failed == nil {
+		if named = failed == nil; named {
 			p.backlog.paid(e.Name)
 		} else if ctx.Err() == nil {
 			p.fail(e, failed)
 		}
 	}
-	if c.Size > chunkSize && (errors.Is(err, errMismatch) || err == nil && ctx.Err() == nil) {
+	if c.Size > chunkSize && (errors.Is(err, errMismatch) || named) {
 		_ = p.root.Remove(c.path() + gotSuffix) // or else the next pass does
 	}
 }

@@ -45,6 +45,9 @@ func (p *pass) open() (release func() error, err error) {
 		}
 	}
 	if err == nil {
+		if p.expire(); p.overflow != nil {
+			p.clearMargin()
+		}
 		err = p.openRecord(p.root)
 	}
 	if err != nil {
@@ -112,7 +115,7 @@ func (p *pass) expendable(ctx context.Context, name string) (disk.Stamp, error) 
 	was := p.record.get(name)
 	stamp, err := p.stampAt(name)
 	if err != nil || was.Name == "" || !stamp.Type.IsRegular() {
-		return disk.Stamp{}, nil //nolint:nilerr // it is not expendable, and makeWay tells why
+		return disk.Stamp{}, nil //nolint:nilerr // it is not expendable, and vacate tells why
 	}
 	if same, _ := p.holds(ctx, name, was.Entry); !same {
 		return disk.Stamp{}, context.Cause(ctx)
@@ -120,13 +123,28 @@ func (p *pass) expendable(ctx context.Context, name string) (disk.Stamp, error) 
 	return stamp, nil
 }
 
-// makeWay moves whatever has a name to ChangedFolder, unless it still has the expendable stamp.
-func (p *pass) makeWay(name string, expendable disk.Stamp) error {
-	if stamp, err := p.stampAt(name); errors.Is(err, fs.ErrNotExist) || err == nil && stamp == expendable {
-		return nil
-	} else if err != nil {
-		return err
+// vacate takes a name from whatever has it, and gives it to the successor unless that is "". What still has the
+// expendable stamp goes to the bin, which vacate reports. Anything else is the member's, and goes to ChangedFolder.
+func (p *pass) vacate(name string, expendable disk.Stamp, successor string) (binned bool, _ error) {
+	stamp, err := p.stampAt(name)
+	p.touched[path.Dir(name)] = true
+	switch {
+	case err == nil && stamp == expendable:
+		err = p.retire(name, successor)
+		return err == nil, err
+	case err == nil:
+		err = p.setAside(name)
+	case errors.Is(err, fs.ErrNotExist):
+		err = nil
 	}
+	if err == nil && successor != "" {
+		err = p.root.Rename(successor, name)
+	}
+	return false, err
+}
+
+// setAside moves what the member has changed to ChangedFolder.
+func (p *pass) setAside(name string) error {
 	// Each clash has a numbered folder, so that a name is kept as it is and nothing is overwritten there either.
 	if err := p.root.MkdirAll(ChangedFolder, 0o777); err != nil {
 		return err
@@ -140,12 +158,12 @@ func (p *pass) makeWay(name string, expendable disk.Stamp) error {
 		}
 	}
 	to := p.aside + "/" + name
-	err := p.root.MkdirAll(path.Dir(to), 0o777)
+	err := p.makeParents(to)
 	if err == nil {
 		err = p.root.Rename(name, to)
 	}
 	if err == nil {
-		p.result.SetAside, p.touched[path.Dir(to)] = append(p.result.SetAside, to), true
+		p.result.SetAside = append(p.result.SetAside, to)
 	}
 	return err
 }
@@ -157,13 +175,11 @@ func (p *pass) install(ctx context.Context, from string, e filelist.Entry) error
 		return err
 	}
 	return p.record.put(e, func() (disk.Stamp, error) {
-		if err := p.makeWay(e.Name, old); err != nil {
+		if binned, err := p.vacate(e.Name, old, from); err != nil {
 			return disk.Stamp{}, err
+		} else if binned {
+			p.result.Replaced++
 		}
-		if err := p.root.Rename(from, e.Name); err != nil {
-			return disk.Stamp{}, err
-		}
-		p.touched[path.Dir(e.Name)] = true
 		p.result.Fetched++
 		p.meter.files.Add(1)
 		return p.stampAt(e.Name)
@@ -180,10 +196,9 @@ func (p *pass) makeFolder(e filelist.Entry) error {
 	return p.record.put(e, func() (disk.Stamp, error) {
 		if exists {
 			return stamp, nil
-		} else if err := p.makeWay(name, disk.Stamp{}); err != nil {
+		} else if _, err := p.vacate(name, disk.Stamp{}, ""); err != nil {
 			return stamp, err
 		}
-		p.touched[path.Dir(name)] = true
 		return stamp, p.root.Mkdir(name, 0o777)
 	})
 }
@@ -199,16 +214,12 @@ func (p *pass) remove(ctx context.Context, e filelist.Entry) error {
 		return nil
 	}
 	old, err := p.expendable(ctx, name)
-	if err = cmp.Or(err, p.adopted()); err == nil {
-		err = p.makeWay(name, old)
+	if err = cmp.Or(err, p.adopted()); err != nil {
+		return err
 	}
-	if err == nil {
-		if err = p.root.Remove(name); err == nil {
-			p.result.Removed++
-		}
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	binned, err := p.vacate(name, old, "")
+	if binned {
+		p.result.Removed++
 	}
 	return err
 }

@@ -52,7 +52,7 @@ func (m *Mirror) Follow(ctx context.Context, report func(Result, error)) {
 			continue
 		}
 		share := 1.0
-		if p.tryAgain {
+		if p.tryAgain || p.roomMayHelp {
 			share = 0.25
 		}
 		if m.pause(ctx, 0.1) == nil && m.pauseUnless(ctx, share-0.1, m.nudges()) == nil {
@@ -98,7 +98,11 @@ func follow(ctx context.Context, p *pass, site *lister) (newer *listing, err err
 }
 
 func forgive(strikes map[string]strike, list *listing) {
-	maps.DeleteFunc(strikes, func(name string, s strike) bool {
-		return list.find(name).Sum != s.sum || time.Since(s.last) > strikesLast
-	})
+	maps.DeleteFunc(strikes, func(name string, s strike) bool { return list.find(name).Sum != s.sum })
+	for name, s := range strikes {
+		if time.Since(s.last) > s.rest {
+			s.count = 0
+			strikes[name] = s
+		}
+	}
 }

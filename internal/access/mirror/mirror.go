@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
 )
 
 const (
@@ -48,7 +49,7 @@ type Mirror struct {
 	Dial func(context.Context) (net.Conn, error)
 	// Ask, if it is set, is Dial with the first bytes to send, which saves a round trip.
 	Ask func(ctx context.Context, opening []byte) (net.Conn, error)
-	// Delete removes the files that the site has dropped. It is off because an archive should outlast a site's
+	// Delete moves the files that the site has dropped to the bin. It is off because an archive should outlast a site's
 	// mistakes, and is for a copy that is served as the site: journal/folder-lists.md.
 	Delete bool
 	// Verify reads the whole copy again, which finds damage that the file system has not noticed.
@@ -59,12 +60,14 @@ type Mirror struct {
 	// Patience is how long the site may be silent or out of reach. The default is two minutes.
 	Patience time.Duration
 
-	poll    time.Duration // for tests
-	record  record
-	meter   meter
-	edition atomic.Pointer[string] // nil until it has been read
-	nudging sync.Once
-	nudged  chan struct{}
+	poll     time.Duration                         // for tests
+	measure  func() (free, total int64, err error) // for tests
+	shortage shortage
+	record   record
+	meter    meter
+	edition  atomic.Pointer[string] // nil until it has been read
+	nudging  sync.Once
+	nudged   chan struct{}
 }
 
 // A Result says what the copy holds, and what was done to it.
@@ -79,9 +82,11 @@ type Result struct {
 	Exact   bool // it has just that list's files
 	Ahead   bool // the holders that answered have older files, so the copy kept to its last list
 
-	Fetched  int   // files that were written
-	Received int64 // bytes of them that came from the site
-	Removed  int
+	Fetched  int      // files that were written
+	Received int64    // bytes of them that came from the site
+	Removed  int      // files that the site has dropped, and that went to the bin
+	Replaced int      // files whose earlier version went to the bin
+	Erased   int      // files that left the bin early, because the disk needed the room
 	Dropped  []string // files that the site no longer has, and that were kept
 	SetAside []string // where files that had been changed in the copy now lie, from the copy's top
 }
@@ -122,6 +127,7 @@ type strike struct {
 	sum   filelist.Sum
 	count int
 	last  time.Time
+	rest  time.Duration // after which a follower tries anew
 	err   error
 }
 
@@ -172,7 +178,10 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 			return result, err
 		}
 		if list, err = site.fetch(ctx); err == nil {
-			list, err = site.chase(ctx, owed)
+			listed := list
+			if list, err = site.chase(ctx, owed); disk.Full(err) && !m.shortage.hopeless() {
+				list, err = listed, nil // the pass makes room
+			}
 		}
 		if err != nil && !isBroken(err) {
 			return result, err

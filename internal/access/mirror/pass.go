@@ -41,10 +41,18 @@ type pass struct {
 	root     *os.Root
 	touched  map[string]bool // directories whose names have changed
 	aside    string          // where this pass sets files aside
+	batch    string          // where it puts them in the bin
 	fetching atomic.Bool
 	gained   atomic.Bool
-	adopted  func() error // calls adopt once
-	restless bool         // no version of such a file has come yet
+	adopted  func() error     // calls adopt once
+	restless bool             // no version of such a file has come yet
+	changing []filelist.Entry // the restless files
+
+	reckon        bool  // the disk has lately been full
+	overflow      error // of the write that found it so, if that was since the last pass began
+	leftOut       bool  // a file would not fit
+	roomMayHelp   bool
+	fetchedBefore int
 
 	mu       sync.Mutex
 	strikes  map[string]strike
@@ -57,6 +65,12 @@ func (p *pass) run(ctx context.Context, conn *connection) (err error) {
 		defer conn.Close()
 	}
 	p.touched, p.failed, p.adopted = map[string]bool{}, FilesError{}, sync.OnceValue(p.adopt)
+	p.fetchedBefore = p.result.Fetched
+	p.reckon, p.overflow = p.shortage.begin()
+	defer func() {
+		p.shortage.note(err)
+		p.roomMayHelp = p.shortage.end(p)
+	}()
 	release, err := p.open()
 	if err != nil {
 		return err
@@ -68,11 +82,17 @@ func (p *pass) run(ctx context.Context, conn *connection) (err error) {
 	}()
 	wanted, err := p.compare(ctx)
 	if err == nil {
+		if p.reckon {
+			wanted = p.fit(wanted)
+		}
 		if p.compared != nil {
 			p.compared(p.list)
 		}
 		err = p.fetch(ctx, wanted, conn)
 		p.sumUp()
+	}
+	if p.batch != "" {
+		p.keepSlack()
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -99,23 +119,27 @@ func (p *pass) sumUp() {
 // mayYetFinish reports whether another pass could do more than this one.
 func (p *pass) mayYetFinish(err error) bool {
 	_, partly := errors.AsType[FilesError](err)
-	return isBroken(err) || errors.Is(err, ErrPending) || errors.Is(err, ErrChanging) || partly && (p.tryAgain || p.restless || p.meter.pending.Load() > 0)
+	return err != nil && p.roomMayHelp || isBroken(err) || errors.Is(err, ErrPending) || errors.Is(err, ErrChanging) || partly && (p.tryAgain || p.restless || p.meter.pending.Load() > 0)
 }
 
-// fail notes that an entry was not copied. Only what the site did wrong may go right the next time.
+// fail notes that an entry was not copied. Only what the site did wrong is tried again at once.
+// A follower soon tries again after a fault of its own disk, and less often each time.
 func (p *pass) fail(e filelist.Entry, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := strike{e.Sum, p.strikes[e.Name].count + 1, time.Now(), err}
+	before := p.strikes[e.Name]
+	s := strike{e.Sum, before.count + 1, time.Now(), strikesLast, err}
 	if !errors.Is(err, errNotServed) && !errors.Is(err, errMismatch) {
-		s.count = maxStrikes
+		s.count, s.rest = maxStrikes, min(max(2*before.rest, cmp.Or(p.poll, defaultPoll)), strikesLast)
 	}
 	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
 		s.err = pathErr.Err // its path is the site's text, and not fit for a terminal
 	} else if linkErr, ok := errors.AsType[*os.LinkError](err); ok {
 		s.err = linkErr.Err
 	}
-	p.strikes[e.Name], p.failed[e.Name], p.tryAgain = s, s.err, p.tryAgain || s.count < maxStrikes
+	if p.failed[e.Name] = s.err; !p.shortage.note(err) {
+		p.strikes[e.Name], p.tryAgain = s, p.tryAgain || s.count < maxStrikes
+	}
 }
 
 // compare does all that needs no fetching, and returns the contents that are still wanted.
@@ -165,7 +189,7 @@ func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wante
 		case err != nil:
 			p.fail(e, err)
 		case restless:
-			p.restless = p.restless || !landed
+			p.restless, p.changing = p.restless || !landed, append(p.changing, e)
 		case e.Pending():
 			pending++
 		case p.strikes[e.Name].count >= maxStrikes:

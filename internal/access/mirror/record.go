@@ -24,11 +24,13 @@ const (
 	ownFolder = ".wick-mirror"
 	// ChangedFolder is where files that were changed in the copy are moved to.
 	ChangedFolder = ownFolder + "/changed"
-	partsFolder   = ownFolder + "/parts"
-	wholeFolder   = ownFolder + "/whole"
-	listFile      = ownFolder + "/list"
-	recordFile    = ownFolder + "/record"
-	lockFile      = ownFolder + "/lock"
+	// BinFolder is where the site's files are kept for a while once it has dropped or replaced them.
+	BinFolder   = ownFolder + "/bin"
+	partsFolder = ownFolder + "/parts"
+	wholeFolder = ownFolder + "/whole"
+	listFile    = ownFolder + "/list"
+	recordFile  = ownFolder + "/record"
+	lockFile    = ownFolder + "/lock"
 
 	recordHeading = "wick-mirror 1 "
 )
@@ -171,6 +173,7 @@ func replace(root *os.Root, name string, text *bytes.Buffer) error {
 	}
 	_, err = text.WriteTo(file)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		_ = root.Remove(name + ".new") // it may have taken the disk's last room
 		return err
 	}
 	return root.Rename(name+".new", name)

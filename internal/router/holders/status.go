@@ -91,6 +91,7 @@ func Progress(sites []*Site) control.Following {
 		}
 		f.Serving, f.Problem = f.Serving && more.Serving, cmp.Or(f.Problem, more.Problem)
 		f.BytesLeft, f.Pending = f.BytesLeft+more.BytesLeft, f.Pending+more.Pending
+		f.Bins = append(f.Bins, more.Bins...)
 		within, _ := filepath.Rel(f.Folder, more.Folder) // both are absolute
 		for _, name := range more.SetAside {
 			f.SetAside = append(f.SetAside, path.Join(filepath.ToSlash(within), name))
@@ -107,6 +108,9 @@ func (s *Site) describe() control.Following {
 	f := control.Following{
 		Folder: s.copy.Folder, Serving: p.ready(), InStep: p.stage == inStep, SetAside: s.copy.Changed(),
 		Step: [...]control.Step{looking: control.Looking, alone: control.Away, behind: control.Behind, inStep: control.InStep}[p.stage],
+	}
+	if bin := s.copy.Bin(); bin.Files > 0 || !bin.Erased.IsZero() {
+		f.Bins = []control.Bin{control.Bin(bin)}
 	}
 	if p.stage == behind {
 		f.BytesLeft, f.Pending = copied.AllBytes-copied.Bytes, copied.Pending

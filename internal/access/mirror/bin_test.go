@@ -1,0 +1,162 @@
+//go:build unix
+
+package mirror
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
+)
+
+// inBin returns "NAME=TEXT" for each file in the bin, oldest first.
+func (s *scene) inBin() (found []string) {
+	if _, err := os.Stat(filepath.Join(s.copy, BinFolder)); err != nil {
+		return nil
+	}
+	all := read(s, filepath.Join(s.copy, BinFolder))
+	for _, place := range slices.Sorted(maps.Keys(all)) {
+		if steps := strings.SplitN(place, "/", 3); len(steps) == 3 {
+			found = append(found, fmt.Sprintf("%s=%.8s", steps[2], all[place]))
+		}
+	}
+	return found
+}
+
+func (s *scene) expectBin(want ...string) {
+	s.Helper()
+	if got := s.inBin(); !slices.Equal(got, want) {
+		s.Fatalf("the bin has %q, not %q", got, want)
+	}
+}
+
+// deleting is a mirror with --delete.
+func (s *scene) deleting() *Mirror {
+	m := s.mirror()
+	m.Delete = true
+	return m
+}
+
+func (s *scene) drop(names ...string) {
+	for _, name := range names {
+		must(s, os.RemoveAll(filepath.Join(s.site.Path, name)))
+	}
+}
+
+func daysAgo(days int) string {
+	return BinFolder + "/" + time.Now().UTC().AddDate(0, 0, -days).Format(batchLayout) + "/"
+}
+
+func TestNoListDestroysAVersion(t *testing.T) {
+	s := newScene(t, files{"a": "old", "d/b": "only"})
+	s.sync(s.deleting())
+	for _, text := range []string{"later", "old", "edited"} { // an old disk comes back, and is written to
+		write(t, s.site.Path, files{"a": text})
+		if got := s.sync(s.mirror()); got.Replaced != 1 {
+			t.Errorf("%+v", got)
+		}
+	}
+	s.drop("a", "d")
+	s.sync(s.deleting())
+	s.expect(files{})
+	s.expectBin("a=old", "a=later", "a=old", "a=edited", "d/b=only")
+	if bin := s.mirror().Bin(); bin.Files != 5 || bin.Bytes != 21 || !bin.Erased.IsZero() {
+		t.Errorf("%+v", bin)
+	}
+
+	second := &folder.Handler{Path: s.copy, Copy: s.mirror(), Listed: true}
+	asks := []string{"/", filelist.ListPath}
+	for v := range s.mirror().binned() {
+		asks = append(asks, "/"+v.path, "/"+v.name, filelist.PartURL(v.path, 0, 1), filelist.WholePrefix+v.path)
+	}
+	for i, path := range asks {
+		reply := httptest.NewRecorder()
+		second.ServeHolder(reply, httptest.NewRequest(http.MethodGet, path, nil))
+		if (reply.Code == http.StatusOK) != (i < 2) || strings.Contains(reply.Body.String(), ownFolder) {
+			t.Errorf("%s gives %d: %s", path, reply.Code, reply.Body)
+		}
+	}
+}
+
+func TestTheBinKeepsThirtyDays(t *testing.T) {
+	s := newScene(t, files{"a": "1"})
+	write(t, s.copy, files{daysAgo(BinDays+1) + "a": "due", daysAgo(BinDays) + "a": "not due", BinFolder + "/1970-01-01/000100/a": "no clock"})
+	s.sync(s.mirror())
+	s.expectBin("a=no clock", "a=not due")
+}
+
+// cramped has a mirror find that its last write failed, on a disk of a certain size.
+func (s *scene) cramped(size int64) *Mirror {
+	m := s.deleting()
+	m.measure = func() (free, total int64, _ error) {
+		free = size
+		for _, top := range []string{s.copy, filepath.Join(s.copy, ownFolder)} {
+			for _, text := range read(s, top) {
+				free -= int64(len(text))
+			}
+		}
+		return free, size, nil
+	}
+	m.shortage.note(syscall.ENOSPC)
+	return m
+}
+
+func bulk(text string, mebibytes int) string {
+	return fmt.Sprintf("%-8s", text) + strings.Repeat("x", mebibytes<<20)
+}
+
+func TestTheBinGivesWayOldestFirstAndOnlyToWhatFits(t *testing.T) {
+	s := newScene(t, files{"huge": bulk("huge", 9), "page": "1"})
+	write(t, s.copy, files{daysAgo(3) + "c": bulk("3", 2), daysAgo(2) + "b": bulk("2", 2), daysAgo(1) + "a": bulk("1", 2)})
+	if _, err := s.cramped(8 << 20).Sync(t.Context()); err == nil || !strings.Contains(err.Error(), "no space") {
+		t.Errorf("got %v", err)
+	}
+	s.expect(files{"page": "1"})
+	s.expectBin("c=3       ", "b=2       ", "a=1       ")
+
+	s.drop("huge")
+	write(t, s.site.Path, files{"film": bulk("film", 3)})
+	if got := s.sync(s.cramped(8 << 20)); got.Erased != 1 || s.mirror().Bin().Erased.IsZero() {
+		t.Errorf("nobody is told: %+v", got)
+	}
+	s.expectBin("b=2       ", "a=1       ")
+}
+
+func TestAFileThatKeepsChangingPushesNothingOutOfTheBin(t *testing.T) {
+	s := newScene(t, files{"only": bulk("only", 1), "log": bulk("0", 1)})
+	s.sync(s.mirror())
+	s.drop("only")
+	for i := range 8 {
+		write(t, s.site.Path, files{"log": bulk(fmt.Sprint(i+1), 1)})
+		s.sync(s.cramped(11 << 19))
+	}
+	s.expectBin("only=only    ", "log=5       ", "log=6       ", "log=7       ")
+	write(t, s.site.Path, files{"new": bulk("new", 2)})
+	s.sync(s.cramped(11 << 19))
+	s.expectBin("only=only    ", "log=7       ")
+}
+
+func TestAFileThatKeepsChangingFillsNoDisk(t *testing.T) {
+	s := newScene(t, files{"only": "only", "log": "0"})
+	s.sync(s.mirror())
+	s.drop("only")
+	for i := range sparedVersions + 5 {
+		write(t, s.site.Path, files{"log": fmt.Sprint(i + 1)})
+		m := s.deleting()
+		m.measure = func() (free, total int64, _ error) { return 1 << 20, 1 << 30, nil }
+		s.sync(m)
+	}
+	if got := s.inBin(); len(got) != sparedVersions+2 || got[0] != "only=only" || got[1] != "log=4" {
+		t.Errorf("the bin has %q", got)
+	}
+}

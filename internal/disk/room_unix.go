@@ -1,0 +1,19 @@
+//go:build linux || darwin || freebsd
+
+package disk
+
+import "golang.org/x/sys/unix"
+
+// Room returns how many bytes the disk that holds a path has free for this user, and how many it has in all.
+// A disk that can take no more files has none free.
+func Room(path string) (free, total int64, err error) {
+	var s unix.Statfs_t
+	if err := unix.Statfs(path, &s); err != nil {
+		return 0, 0, err
+	}
+	const fewFiles = 16
+	if s.Files > fewFiles && s.Ffree < fewFiles {
+		s.Bavail = 0
+	}
+	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize), nil //nolint:unconvert // the types differ between systems
+}
