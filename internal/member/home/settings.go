@@ -153,7 +153,7 @@ func (d *Dir) Set(s Setting, typed string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	return config, WriteFile(d.Path(configFile), text)
+	return config, d.writeFile(configFile, text)
 }
 
 // editedConfig returns config.toml with the values that some settings have in wanted, and what it then says.
