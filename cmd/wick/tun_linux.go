@@ -51,9 +51,9 @@ func (a *app) expand(host string) string {
 	return state.Expand(host)
 }
 
-// tellResolved has systemd-resolved send .wick names, and only those, to the interface. It forgets when that goes.
+// tellResolved has systemd-resolved send the names and addresses of the mesh, and only those, to the interface. It forgets when that goes.
 func tellResolved(ctx context.Context, name string) bool {
-	for _, args := range [][]string{{"domain", name, "~wick"}, {"default-route", name, "no"}, {"dns", name, tun.Resolver.String()}} {
+	for _, args := range [][]string{{"domain", name, "~wick", "~" + tun.ReverseZone}, {"default-route", name, "no"}, {"dns", name, tun.Resolver.String()}} {
 		if exec.CommandContext(ctx, "resolvectl", args...).Run() != nil {
 			return false
 		}

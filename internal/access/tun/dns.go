@@ -3,10 +3,14 @@
 package tun
 
 import (
+	"encoding/binary"
+	"io"
+	"net"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
@@ -17,6 +21,10 @@ const (
 	dnsPort = 53
 	// dnsTTL is short because a nickname can change, and a cache is a record of what was read.
 	dnsTTL = 5
+	// dnsIdle ends a TCP connection that brings no query.
+	dnsIdle = 10 * time.Second
+	// ReverseZone is where programs ask for the name of an address in claim.Prefix.
+	ReverseZone = "7.7.d.f.ip6.arpa"
 )
 
 var (
@@ -41,6 +49,9 @@ func meantForMesh(host string) bool {
 	}
 }
 
+// namesAnAddress reports whether a name spells an address of the mesh, also with a search domain appended.
+func namesAnAddress(host string) bool { return strings.Contains("."+host+".", "."+ReverseZone+".") }
+
 // isSearchDomain reads the file each time, since it changes with the network.
 func isSearchDomain(domain string) bool {
 	conf, _ := os.ReadFile(resolvConf) // without it there is only the host name's domain
@@ -53,6 +64,29 @@ func isSearchDomain(domain string) bool {
 		}
 	}
 	return false
+}
+
+// answerStream replies to queries over TCP. If it did not, the C library would put them to its next name server.
+func (n *names) answerStream(conn net.Conn) {
+	defer conn.Close()
+	for {
+		_ = conn.SetDeadline(time.Now().Add(dnsIdle))
+		var size uint16
+		if binary.Read(conn, binary.BigEndian, &size) != nil {
+			return
+		}
+		query := make([]byte, size)
+		if _, err := io.ReadFull(conn, query); err != nil {
+			return
+		}
+		reply := n.answer(query)
+		if reply == nil {
+			return
+		}
+		if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...)); err != nil {
+			return
+		}
+	}
 }
 
 // answer replies to a DNS query, or returns nil if it is none. It never asks anybody else.
@@ -77,10 +111,10 @@ func (n *names) answer(query []byte) []byte {
 	switch {
 	case header.OpCode != 0:
 		reply.RCode, reply.Authoritative = dnsmessage.RCodeNotImplemented, false
-	case question.Class != dnsmessage.ClassINET || !meantForMesh(host):
+	case !meantForMesh(host) && !namesAnAddress(host):
 		// A refusal sends the C library on to its next name server.
 		reply.RCode, reply.Authoritative = dnsmessage.RCodeRefused, false
-	case "."+host == claim.Suffix:
+	case "."+host == claim.Suffix, host == ReverseZone, question.Class != dnsmessage.ClassINET:
 		// It exists: a name error would tell a caching resolver that nothing under it does (RFC 8020).
 	default:
 		ip, err := n.lookUp(host)

@@ -82,10 +82,28 @@ func (i *Interface) sendTCP(ctx context.Context, p packet) {
 // carryTCP answers the program's SYN only once the mesh has, so that connect() means what it says.
 func (i *Interface) carryTCP(ctx context.Context, program *side) {
 	defer i.tcp.finish(program)
+	if program.ends.service == nameServer {
+		if conn, err := i.accept(ctx, program); err == nil {
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			i.names.answerStream(conn)
+		}
+		return
+	}
 	stream, err := i.dial(ctx, "tcp", program.syn)
 	if err != nil {
 		return
 	}
+	conn, err := i.accept(ctx, program)
+	if err != nil {
+		stream.Abort()
+		return
+	}
+	defer context.AfterFunc(ctx, func() { relay.Abort(conn); stream.Abort() })()
+	relay.Join(i.names.visit(program.ends.service.Addr()).Filter(relay.Guard(conn), stream))
+}
+
+// accept returns our end of a program's connection, or tells the program that there is none.
+func (i *Interface) accept(ctx context.Context, program *side) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, socket syscall.RawConn) error {
 		port, err := bindLocal(socket)
 		if err == nil {
@@ -95,12 +113,9 @@ func (i *Interface) carryTCP(ctx context.Context, program *side) {
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp6", partner.String())
 	if err != nil {
-		stream.Abort()
 		i.write(program.syn.unreachable(codeNoAddress))
-		return
 	}
-	defer context.AfterFunc(ctx, func() { relay.Abort(conn); stream.Abort() })()
-	relay.Join(i.names.visit(program.ends.service.Addr()).Filter(relay.Guard(conn), stream))
+	return conn, err
 }
 
 // bindLocal gives a socket its port before it connects, so that no other can be taken for it.

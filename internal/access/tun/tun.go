@@ -26,6 +26,8 @@ var (
 	Resolver = netip.MustParseAddr("fd77::53")
 )
 
+var nameServer = netip.AddrPortFrom(Resolver, dnsPort)
+
 const (
 	// mtu spares UDP from fragmentation, and TCP from many small packets.
 	mtu = 65535
@@ -94,7 +96,7 @@ func (i *Interface) handle(ctx context.Context, raw []byte) {
 	switch {
 	case p.protocol() == protocolTCP:
 		i.sendTCP(ctx, p)
-	case p.protocol() == protocolUDP && p.destination() == netip.AddrPortFrom(Resolver, dnsPort):
+	case p.protocol() == protocolUDP && p.destination() == nameServer:
 		if reply := i.names.answer(p.datagram()); reply != nil {
 			i.write(p.udpReply(reply))
 		}

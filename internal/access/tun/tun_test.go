@@ -278,10 +278,17 @@ func TestResolver(t *testing.T) {
 		{"a.wick.typo.wick.office.example", "A", "NXDOMAIN"},
 		{unlisted.Host()[1:] + ".elsewhere.example", "A", "NXDOMAIN"},
 		{"wick.", "A", "NOERROR"},
+		{"-x", held.IP().String(), "NXDOMAIN"},
+		{"-x", "fd78::1", "REFUSED"},
+		{"1." + ReverseZone + ".lan", "PTR", "NXDOMAIN"},
+		{ReverseZone, "SOA", "NOERROR"},
+		{held.Host(), "-cCH", "NOERROR"},
 		{held.Host(), "+opcode=status", "NOTIMP"},
 	} {
-		if out := run(t, "dig", "@"+Resolver.String(), c.name, c.kind); !strings.Contains(out, c.want) {
-			t.Errorf("want %q in\n%s", c.want, out)
+		for _, by := range []string{"+notcp", "+tcp"} {
+			if out := run(t, "dig", "@"+Resolver.String(), by, c.name, c.kind); !strings.Contains(out, c.want) {
+				t.Errorf("want %q in\n%s", c.want, out)
+			}
 		}
 	}
 }
