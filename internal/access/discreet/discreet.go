@@ -3,7 +3,9 @@
 package discreet
 
 import (
+	"errors"
 	"net/url"
+	"slices"
 	"strings"
 
 	"lanternwick.org/wick/internal/access/headers"
@@ -33,6 +35,9 @@ func (v Visit) ByNickname() bool {
 // Fields are the fields of an HTTP request in which programs put the names of hosts.
 var Fields = []string{"Host", "Origin", "Referer", "Ping-From", "Ping-To", "Destination"}
 
+// scripted are those of the Fields that a page's script can fill with any name.
+var scripted = []string{"Ping-From", "Ping-To", "Destination"}
+
 // Field returns what the site may be told of one of the Fields, or "" if nothing.
 func (v Visit) Field(name, value string) string {
 	address := &url.URL{Host: value}
@@ -41,6 +46,11 @@ func (v Visit) Field(name, value string) string {
 		if address, err = url.Parse(value); err != nil {
 			return ""
 		}
+	}
+	// A page must not find out which of its guesses are nicknames, so all but that of this visit fare alike.
+	_, notLink := claim.ParseLink(address.Hostname())
+	if notLink != nil && !errors.Is(notLink, claim.ErrNotMesh) && slices.Contains(scripted, name) && siteOf(address.Hostname()) != siteOf(v.Typed) {
+		return ""
 	}
 	host := v.expand(address.Hostname())
 	switch {
