@@ -50,7 +50,10 @@ var chromiumPreferences = map[string]any{
 	"https_first_balanced_mode_enabled":              false,
 	"download.prompt_for_download":                   true, // or a page could leave a file on the disk
 	"safebrowsing.enabled":                           false,
-	"translate.enabled":                              false,
+	"custom_handlers.enabled":                        true,
+	// A page may start the mail program, which is outside the mesh, without a question. This handler leads nowhere instead.
+	"custom_handlers.registered_protocol_handlers": []map[string]any{{"protocol": "mailto", "url": "https://mail.invalid/%s", "default": true}},
+	"translate.enabled":                            false,
 }
 
 // chromiumProxies sends everything to the gate, past two limits of six requests at a time. See journal/pictures.md.
