@@ -8,10 +8,9 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
-	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 const (
@@ -21,9 +20,11 @@ const (
 	openFor, closedFor = time.Minute, time.Second
 )
 
+type page struct{ path, words string }
+
 // privatePages are those that web servers keep for their own machine, each with words that it holds.
 // They show the machine's name and clock, its paths, or other visitors' requests.
-var privatePages = []struct{ path, words string }{
+var privatePages = []page{
 	{"/server-status", "Apache Server Status"}, {"/server-status", "<h1>Server-Status"}, {"/server-info", "Apache Server Information"}, // Apache, lighttpd
 	{"/balancer-manager", "Balancer Manager"}, {"/ldap-status", "LDAP Cache"}, {"/server-config", "Server-Features"},
 	{"/nginx_status", "Active connections:"}, {"/stub_status", "Active connections:"}, {"/basic_status", "Active connections:"},
@@ -33,7 +34,7 @@ var privatePages = []struct{ path, words string }{
 }
 
 // A PrivatePageError names a page that a program keeps for its own machine, and would show to visitors.
-type PrivatePageError struct{ Path string }
+type PrivatePageError struct{ Path, host string }
 
 func (e *PrivatePageError) Error() string {
 	return "the program would show visitors " + e.Path + ", a page that it keeps for localhost"
@@ -56,7 +57,7 @@ func (p *Program) exposed(ctx context.Context) error {
 	defer p.mu.Unlock()
 	if age := time.Since(p.triedAt); age > openFor || p.exposure != nil && age > closedFor {
 		// A program that is too busy to answer is no safer than it was.
-		if exposure, err := p.tryPages(context.WithoutCancel(ctx)); err == nil {
+		if exposure, err := p.tryPages(context.WithoutCancel(ctx), p.hosts(), privatePages); err == nil {
 			p.exposure = exposure
 		}
 		p.triedAt = time.Now()
@@ -67,7 +68,39 @@ func (p *Program) exposed(ctx context.Context) error {
 	return nil
 }
 
-func (p *Program) tryPages(ctx context.Context) (*PrivatePageError, error) {
+// hosts returns the names under which every visitor may ask, since a server can show each name other pages. It needs the lock.
+func (p *Program) hosts() []string {
+	return slices.DeleteFunc([]string{"localhost", p.bare, p.link}, func(host string) bool { return host == "" })
+}
+
+// ServesAt says which link leads to the program.
+func (p *Program) ServesAt(link claim.Link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.bare == "" {
+		p.bare, p.triedAt = link.Block.Host(), time.Time{}
+	}
+	if !link.Bare() && (p.service.ShowLink || p.onPort(tlsPorts)) { // any other server never sees it
+		p.link = link.Host()
+	}
+}
+
+// shows tries some pages now, for a visitor who has asked for them. Only what it finds under the site's own
+// names keeps others out too: a program that repeats a host's name would let a visitor bring that about.
+func (p *Program) shows(ctx context.Context, hosts []string, pages []page) error {
+	exposure, err := p.tryPages(ctx, hosts, pages)
+	if exposure == nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.Contains(p.hosts(), exposure.host) {
+		p.exposure, p.triedAt = exposure, time.Now()
+	}
+	return exposure
+}
+
+func (p *Program) tryPages(ctx context.Context, hosts []string, pages []page) (*PrivatePageError, error) {
 	ctx, cancel := context.WithTimeout(ctx, pagesWait)
 	defer cancel()
 	web := &http.Transport{
@@ -75,22 +108,25 @@ func (p *Program) tryPages(ctx context.Context) (*PrivatePageError, error) {
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // we ask what it shows, not who it is
 	}
 	defer web.CloseIdleConnections()
-	site := "http://localhost"
+	scheme := "http://"
 	if p.onPort(tlsPorts) {
-		site = "https://localhost"
+		scheme = "https://"
 	}
-	for _, page := range privatePages {
-		// HEAD first, since a program need not do anything for it.
-		_, found, err := ask(ctx, web, http.MethodHead, site+page.path)
-		var text []byte
-		if found {
-			text, _, err = ask(ctx, web, http.MethodGet, site+page.path)
+	for _, host := range hosts {
+		for _, page := range pages {
+			// HEAD first, since a program need not do anything for it.
+			_, found, err := ask(ctx, web, http.MethodHead, scheme+host+page.path)
+			var text []byte
+			if found {
+				text, _, err = ask(ctx, web, http.MethodGet, scheme+host+page.path)
+			}
+			if bytes.Contains(text, []byte(page.words)) {
+				return &PrivatePageError{page.path, host}, nil
+			} else if err != nil {
+				return nil, err
+			}
 		}
-		if bytes.Contains(text, []byte(page.words)) {
-			return &PrivatePageError{page.path}, nil
-		} else if err != nil {
-			return nil, err
-		}
+		web.CloseIdleConnections() // a server may take one at a time
 	}
 	return nil, nil
 }
@@ -112,55 +148,3 @@ func ask(ctx context.Context, web http.RoundTripper, method, url string) (text [
 	text, err = io.ReadAll(io.LimitReader(reply.Body, 16<<10))
 	return text, true, err
 }
-
-// watched holds back a program's first answer while its pages are tried, if that answer may come from one of the web
-// servers that are installed with such pages. This covers a server that was started or changed after it was published,
-// and sends no other kind of program anything that a visitor did not.
-type watched struct {
-	net.Conn
-	program  *Program
-	answered bool
-
-	mu      sync.Mutex
-	opening []byte // the visitor's first bytes, after any blank lines
-}
-
-const openingSize = len("GET ")
-
-func (c *watched) Write(p []byte) (int, error) {
-	c.mu.Lock()
-	if len(c.opening) < openingSize {
-		c.opening = bytes.TrimLeft(append(c.opening, p...), "\r\n")
-		c.opening = slices.Clone(c.opening[:min(len(c.opening), openingSize)])
-	}
-	c.mu.Unlock()
-	return c.Conn.Write(p)
-}
-
-func (c *watched) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 && !c.answered {
-		if c.answered = true; c.mayBeStockServer(p[:n]) {
-			if err := c.program.exposed(context.Background()); err != nil {
-				c.Abort()
-				return 0, err
-			}
-		}
-	}
-	return n, err
-}
-
-func (c *watched) mayBeStockServer(answer []byte) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !bytes.HasPrefix(answer, []byte("HTTP/")) { // HTTP/0.9 and HTTP/2 have no such line
-		return string(c.opening) == "GET " || string(c.opening) == "PRI " || c.program.onPort(tlsPorts)
-	}
-	head, _, _ := bytes.Cut(answer, []byte("\r\n\r\n"))
-	return slices.ContainsFunc([]string{"\nServer: Apache", "\nServer: lighttpd", "\nServer: nginx", "HTTP/1.1 100", "Upgrade: h2c"},
-		func(sign string) bool { return bytes.Contains(head, []byte(sign)) })
-}
-
-func (c *watched) CloseWrite() error { return relay.CloseWrite(c.Conn) }
-func (c *watched) Abort()            { relay.Abort(c.Conn) }
-func (c *watched) Break()            { relay.Break(c.Conn) }

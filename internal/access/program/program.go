@@ -20,9 +20,10 @@ var ErrAbsent = errors.New("nothing listens there")
 type Program struct {
 	service home.Service
 
-	mu       sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
-	triedAt  time.Time
-	exposure *PrivatePageError
+	mu         sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
+	triedAt    time.Time
+	exposure   *PrivatePageError
+	bare, link string // see hosts
 }
 
 // New returns the program of a service that has a target.
@@ -36,6 +37,11 @@ type Visitor struct {
 
 // Connect opens a visitor's connection to the program. If it fails, the program has seen nothing of the visit.
 func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
+	if v.Reader == "" {
+		p.ServesAt(v.Link)
+	} else {
+		p.ServesAt(claim.Link{Block: v.Link.Block})
+	}
 	if err := p.stillExposed(ctx); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,75 @@
+package program
+
+import (
+	"fmt"
+	"net/http"
+	"path"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+var wiki = Visitor{Link: claim.Link{Block: claim.Address{1}}}
+
+// statusUnder is an Apache that shows its status page under one name, while it is turned on.
+func statusUnder(t *testing.T, host string, on *atomic.Bool) *Program {
+	address := webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Server", "Apache"); on.Load() && r.Host == host && strings.HasPrefix(path.Clean(r.URL.Path), "/server-status") {
+			fmt.Fprint(w, "Apache Server Status for marta.example")
+		} else {
+			fmt.Fprint(w, "an essay")
+		}
+	})
+	return New(home.Service{Port: 80, Target: address.String()})
+}
+
+func TestAPrivatePageIsJudgedUnderTheVisitorsNameAndAtOnce(t *testing.T) {
+	const last = "Connection: close\r\n\r\n"
+	for _, host := range []string{wiki.Link.Host(), "intranet.example:8080"} {
+		for _, request := range []string{
+			"GET /server-status HTTP/1.1\r\nHost: *\r\n" + last,
+			"GET /a/..//%73erver-status/b?auto HTTP/1.1\nhOsT:*\n" + last,
+			"GET http://*/server-status HTTP/1.1\r\nHost: other\r\n" + last,
+			"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 40000\r\n\r\n" + strings.Repeat("x", 40000) + "GET /server-status HTTP/1.1\r\nHost: *\r\n" + last,
+		} {
+			var on atomic.Bool
+			p, request := statusUnder(t, host, &on), strings.ReplaceAll(request, "*", host)
+			if got := visit(t, p, wiki, request); !strings.HasSuffix(got, "an essay") {
+				t.Fatalf("with the page off, %.60q got %q", request, got)
+			}
+			if on.Store(true); strings.Contains(visit(t, p, wiki, request), "marta") {
+				t.Errorf("%.60q got the page", request)
+			}
+			if othersOut := p.Check(t.Context()) != nil; othersOut != (host == wiki.Link.Host()) {
+				t.Errorf("under %s, other visitors are kept out: %v", host, othersOut)
+			}
+		}
+	}
+}
+
+func TestTheSitesOwnNameIsTriedBeforeItIsServed(t *testing.T) {
+	var on atomic.Bool
+	on.Store(true)
+	p := statusUnder(t, wiki.Link.Host(), &on)
+	p.ServesAt(wiki.Link)
+	if _, err := p.Examine(t.Context(), true); err == nil || !strings.Contains(err.Error(), "/server-status") {
+		t.Errorf("examining gave %v", err)
+	}
+}
+
+func FuzzAsking(f *testing.F) {
+	f.Add([]byte("GET http://a/console HTTP/1.1\r\nHost:\r\n b\r\n\r\nGET /debug/vars\n"), 7)
+	f.Fuzz(func(t *testing.T, sent []byte, cut int) {
+		var whole, pieces asking
+		whole.read(sent)
+		cut = min(max(cut, 0), len(sent))
+		pieces.read(sent[:cut])
+		pieces.read(sent[cut:])
+		if a, b := fmt.Sprint(whole.take()), fmt.Sprint(pieces.take()); a != b {
+			t.Errorf("in one piece it found %s, and in two %s", a, b)
+		}
+	})
+}

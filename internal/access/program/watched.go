@@ -1,0 +1,89 @@
+package program
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"sync"
+
+	"lanternwick.org/wick/internal/access/relay"
+)
+
+// watched holds back a program's first answer while its pages are tried, if that answer may come from one of the web
+// servers that are installed with such pages. This covers a server that was started or changed after it was published,
+// and sends no other kind of program anything that a visitor did not.
+//
+// A visitor chooses the host's name, and a page can appear at any time. So the answer to a request
+// for one of the pages is held back too, while that page is tried under that name.
+type watched struct {
+	net.Conn
+	program  *Program
+	answered bool
+	web      bool // it has answered as a web server does
+
+	mu      sync.Mutex
+	opening []byte // the visitor's first bytes, after any blank lines
+	asking  asking
+}
+
+const openingSize = len("GET ")
+
+func (c *watched) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	if len(c.opening) < openingSize {
+		c.opening = bytes.TrimLeft(append(c.opening, p...), "\r\n")
+		c.opening = slices.Clone(c.opening[:min(len(c.opening), openingSize)])
+	}
+	c.asking.read(p)
+	c.mu.Unlock()
+	return c.Conn.Write(p)
+}
+
+func (c *watched) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		if err := c.judge(p[:n]); err != nil {
+			c.Abort()
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+// judge returns the reason to keep an answer from the visitor, if there is one.
+func (c *watched) judge(answer []byte) error {
+	if !c.answered {
+		stock := c.mayBeStockServer(answer)
+		if c.answered, c.web = true, stock || bytes.HasPrefix(answer, []byte("HTTP/")); stock {
+			if err := c.program.exposed(context.Background()); err != nil {
+				return err
+			}
+		}
+	}
+	c.mu.Lock()
+	asked, err := c.asking.take()
+	c.mu.Unlock()
+	switch {
+	case !c.web || len(asked.pages) == 0:
+		return nil
+	case err != nil:
+		return err
+	}
+	return c.program.shows(context.Background(), asked.hosts, asked.pages)
+}
+
+func (c *watched) mayBeStockServer(answer []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !bytes.HasPrefix(answer, []byte("HTTP/")) { // HTTP/0.9 and HTTP/2 have no such line
+		return string(c.opening) == "GET " || string(c.opening) == "PRI " || c.program.onPort(tlsPorts)
+	}
+	head, _, _ := bytes.Cut(answer, []byte("\r\n\r\n"))
+	return slices.ContainsFunc([]string{"\nServer: Apache", "\nServer: lighttpd", "\nServer: nginx", "HTTP/1.1 100", "Upgrade: h2c"},
+		func(sign string) bool { return bytes.Contains(head, []byte(sign)) })
+}
+
+func (c *watched) CloseWrite() error { return relay.CloseWrite(c.Conn) }
+func (c *watched) Abort()            { relay.Abort(c.Conn) }
+func (c *watched) Break()            { relay.Break(c.Conn) }
