@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"filippo.io/age"
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 	"golang.org/x/text/unicode/norm"
@@ -185,7 +186,12 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 	if err := s.checkUnpublished(path); err != nil {
 		return err
 	}
+	defer lockFolderOf(path)()
 	info, err := os.Stat(path)
+	write := home.WriteFile
+	if _, absent := os.Lstat(path); absent != nil {
+		write = home.CreateFile // another machine may be making it too
+	}
 	if key, missing := os.Stat(s.keyFile); err == nil && missing == nil && os.SameFile(info, key) {
 		return fmt.Errorf("%s cannot be both the backup and its key file", path)
 	}
@@ -205,13 +211,23 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 	if err != nil {
 		return err
 	}
-	if err := home.WriteFile(path, sealed); err != nil {
+	if err := write(path, sealed); err != nil {
 		return err
 	}
 	if stored, err := disk.ReadBack(path); err != nil || !bytes.Equal(stored, sealed) {
 		return fmt.Errorf("the disk does not give back what was written to %s: use another disk", path)
 	}
 	return nil
+}
+
+// lockFolderOf has the commands of all routers take turns at a backup, or one could replace what it has not checked.
+func lockFolderOf(path string) (unlock func()) {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
+	_ = lock.Lock() // not every system can lock a folder, and a backup must be possible there too
+	return func() { _ = lock.Close() }
 }
 
 func (s *secret) openBackup(path string) (*backup.Backup, error) {
