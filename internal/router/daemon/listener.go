@@ -6,16 +6,18 @@ import (
 	"net"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/session"
 )
 
-// backlog is how many visitors may wait for a Go program's Accept.
+// backlog is how many visitors wait for a Go program's Accept even if they have left. Others wait for as long as they stay.
 const backlog = 128
 
 // listener is a port that a Go program has published.
 type listener struct {
 	d        *Daemon
 	port     port
-	visitors chan visit // closed, and sent to, under the daemon's lock
+	visitors chan visit
+	closed   chan struct{}
 }
 
 // Listen implements control.Router.
@@ -30,7 +32,7 @@ func (d *Daemon) Listen(_ context.Context, network, name string, number uint16) 
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{d, port{b.Address, service}, make(chan visit, backlog)}
+	l := &listener{d, port{b.Address, service}, make(chan visit, backlog), make(chan struct{})}
 	if d.handlerAt(l.port) != nil {
 		return nil, fmt.Errorf("%s port %d of %q is already published", network, number, name)
 	}
@@ -38,24 +40,45 @@ func (d *Daemon) Listen(_ context.Context, network, name string, number uint16) 
 	return l, nil
 }
 
+// offer needs no bound of its own, since the node's pool limits how many visitors there are.
 func (l *listener) offer(c visit) {
-	l.d.mu.Lock()
-	taken := l.d.listeners[l.port] == l && len(l.visitors) < backlog
-	if taken {
-		l.visitors <- c
+	select {
+	case l.visitors <- c:
+	default:
+		left := newSignal()
+		c.WhenOver(left.raise)
+		select {
+		case l.visitors <- c:
+		case <-left:
+			c.Abort()
+		case <-l.closed:
+			c.end(net.ErrClosed, (*session.Stream).Refuse)
+		}
 	}
-	l.d.mu.Unlock()
-	if !taken {
-		c.Abort()
+	select {
+	case <-l.closed:
+		l.refuseWaiting()
+	default:
+	}
+}
+
+// refuseWaiting sends on to any other holder the visitors of whom nothing has been read.
+func (l *listener) refuseWaiting() {
+	for {
+		select {
+		case c := <-l.visitors:
+			c.end(net.ErrClosed, (*session.Stream).Refuse)
+		default:
+			return
+		}
 	}
 }
 
 func (l *listener) Accept() (control.Stream, error) {
 	select {
-	case c, ok := <-l.visitors:
-		if ok {
-			return c, nil
-		}
+	case c := <-l.visitors:
+		return c, nil
+	case <-l.closed:
 	case <-l.d.running.Done():
 	}
 	return nil, net.ErrClosed
@@ -65,11 +88,9 @@ func (l *listener) Close() error {
 	l.d.mu.Lock()
 	if l.d.listeners[l.port] == l {
 		delete(l.d.listeners, l.port)
-		close(l.visitors)
+		close(l.closed)
 	}
 	l.d.mu.Unlock()
-	for c := range l.visitors {
-		c.Abort()
-	}
+	l.refuseWaiting()
 	return nil
 }
