@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/daemon"
 )
 
 const (
@@ -63,6 +64,9 @@ func Examine(ctx context.Context, dir *home.Dir, router control.Router, depth De
 
 	status, err := ask(ctx, router)
 	if r.Running, r.Status, r.Err = err == nil, status, cmp.Or(stateErr, err); !r.Running {
+		if unread == nil && errors.Is(err, control.ErrNotRunning) {
+			r.Warnings = append(r.Warnings, checkStart(dir, config)...)
+		}
 		r.Status, r.Warnings = stoppedStatus(r.State), append(r.Warnings, whySilent(err, config, depth)...)
 		return r
 	}
@@ -114,6 +118,14 @@ func checkFiles(dir *home.Dir, depth Depth) (findings []Finding) {
 		findings = append(findings, Finding{Files, false, "Other users of this machine can look into " + dir.Path("") + ".", "Run \"chmod 700\" on it."})
 	}
 	return findings
+}
+
+// checkStart finds the router's own files that would keep it from starting.
+func checkStart(dir *home.Dir, config home.Config) []Finding {
+	if err := daemon.CheckFiles(dir, config.Network); err != nil {
+		return []Finding{{Files, true, err.Error(), "The router cannot start until that is mended."}}
+	}
+	return nil
 }
 
 func writeFailure(path string, err error) Finding {

@@ -69,6 +69,12 @@ func (s *state) encode() []byte {
 	return fixed.Append(out, crc32.ChecksumIEEE(out))
 }
 
+// CheckState returns the error that New would give for a Config.State.
+func CheckState(raw []byte) error {
+	_, err := decodeState(raw)
+	return err
+}
+
 func decodeState(raw []byte) (s state, err error) {
 	if raw == nil {
 		return s, nil

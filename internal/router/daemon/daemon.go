@@ -206,17 +206,8 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 
 func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) error {
 	d.hiding = newKeeper(d.dir.Path(hidingFile), &d.problems)
-	hiding, err := home.ReadOptional(d.hiding.path)
-	if err != nil {
-		return err
-	}
-	if err := d.early.load(d.dir.Path(earlyFile)); err != nil {
-		return err
-	}
-	if err := d.editions.load(d.dir.Path(editionsFile)); err != nil {
-		return err
-	}
-	if err := d.volume.load(d.dir.Path(volumeFile)); err != nil {
+	hiding, err := readHiding(d.dir)
+	if err = errors.Join(err, d.loadCounts()); err != nil {
 		return err
 	}
 	var seed [32]byte
@@ -248,10 +239,6 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 	defer d.mu.Unlock()
 	d.config = home.Config{Network: config.Network}
 	d.node, err = node.New(d.now(), settings)
-	if errors.Is(err, node.ErrDamagedState) {
-		// Not ours to shrug off: every new guard is one more stranger who learns something.
-		return fmt.Errorf("%s: %w: put back a copy, or delete it to draw new guards", d.hiding.path, err)
-	}
 	return err
 }
 

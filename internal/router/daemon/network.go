@@ -19,17 +19,21 @@ func leaveOtherNetwork(dir *home.Dir, network string) error {
 		_ = storeJSON(dir.Path(networkFile), network) // a full disk must not stop the start
 		return nil
 	}
-	// Only a slip in config.toml gets an owner here, and it must not cost the guards.
-	state, err := dir.State()
-	if err != nil {
+	if err := checkMayLeave(dir, last, network); err != nil {
 		return err
-	}
-	if len(state.Blocks) > 0 && state.Blocks[0].Verify(claim.NetworkNamed(network)) != nil {
-		return fmt.Errorf("your blocks belong to the network %q, not %q: run \"wick set network %[1]s\"", last, network)
 	}
 	// The new name must not reach the disk before the removals do.
 	if err := disk.Remove(dir.Path(""), archiveFile, hidingFile); err != nil {
 		return err
 	}
 	return storeJSON(dir.Path(networkFile), network)
+}
+
+// checkMayLeave stops an owner. Only a slip in config.toml gets one here, and it must not cost the guards.
+func checkMayLeave(dir *home.Dir, last, network string) error {
+	state, err := dir.State()
+	if err == nil && len(state.Blocks) > 0 && state.Blocks[0].Verify(claim.NetworkNamed(network)) != nil {
+		return fmt.Errorf("your blocks belong to the network %q, not %q: run \"wick set network %[1]s\"", last, network)
+	}
+	return err
 }

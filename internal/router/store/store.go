@@ -90,11 +90,7 @@ func open(d medium, size int64, finished func()) (*File, error) {
 		}
 		d.DropCache()
 	}
-	found := make([]byte, len(header()))
-	if _, err := d.ReadAt(found, 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	whole, err := checkHeader(found, size)
+	whole, err := readHeader(d, size)
 	if err != nil {
 		return nil, err
 	}
