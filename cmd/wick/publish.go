@@ -173,7 +173,7 @@ func (c *claiming) nameAfter(service home.Service) (string, error) {
 // for something else would get this too. It also returns the folder's own name, if that is taken.
 func blockFor(owner home.Owner, service home.Service) (name, taken string) {
 	for _, b := range owner.State.Blocks {
-		if slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool {
+		if b.Standing != home.GivenUp && slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool {
 			s.Listed = service.Listed
 			return s == service
 		}) {

@@ -162,11 +162,10 @@ func (a *app) refuseRoutersOwn(service home.Service) error {
 		return err
 	}
 	config, _ := dir.Config() // a typo in the settings fails no other change
-	path, socket := service.Socket()
-	if socket && within(path, dir.Path("")) || !service.UDP && (program.Reaches(service.Target, config.Proxy) || program.Reaches(service.Target, config.Metrics)) {
-		return fmt.Errorf("%s belongs to the router itself, and is never published", service.Target)
+	if path, socket := service.Socket(); socket && within(path, dir.Path("")) {
+		return fmt.Errorf("%s %w", service.Target, program.ErrRoutersOwn)
 	}
-	return nil
+	return program.CheckNotRouters(service, config)
 }
 
 func unserveCommand(a *app) *cobra.Command {

@@ -2,10 +2,12 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -65,7 +67,7 @@ func (a *app) friendList(args []string) string {
 	return strings.Join(names, ",")
 }
 
-// checkSetting refuses a value that is well formed, but would cut this router's blocks off.
+// checkSetting refuses a value that is well formed, but would cut this router's blocks off, or publish the router.
 func checkSetting(dir *home.Dir, setting home.Setting, value string) error {
 	var wanted home.Config
 	if err := setting.Assign(&wanted, value); err != nil {
@@ -78,6 +80,14 @@ func checkSetting(dir *home.Dir, setting home.Setting, value string) error {
 	for _, name := range wanted.FirstHopFriends {
 		if owner.State.Friend(name) == nil {
 			return noSuchFriend(owner.State, name)
+		}
+	}
+	for _, b := range owner.State.Blocks {
+		for _, service := range slices.Concat(b.Services, b.Paused) {
+			if program.CheckNotRouters(service, wanted) != nil {
+				return fmt.Errorf("%s publishes %s, so its visitors would reach the router itself: choose another port, or first run \"wick unserve %s %d\"",
+					b.Name, service.Target, home.Quote(b.Name), service.Port)
+			}
 		}
 	}
 	if wanted.Network != "" && owner.Verify() != nil {

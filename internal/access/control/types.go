@@ -180,7 +180,7 @@ type Service struct {
 	Address byte    `json:"address"` // which of the block's 256; its link leads to 1
 	Source  string  `json:"source"`  // a path, or a program's address
 	Trouble Trouble `json:"trouble,omitempty"`
-	Detail  string  `json:"detail,omitempty"` // the page, for PrivatePage
+	Detail  string  `json:"detail,omitempty"` // the page for PrivatePage, and the reason for GivesAway
 	Telling
 }
 
@@ -205,6 +205,7 @@ const (
 	Unreadable   Trouble = "unreadable"    // the folder, file or socket is closed to the router, or its disk does not answer
 	NotListening Trouble = "not-listening" // the program
 	PrivatePage  Trouble = "private-page"  // the program would show a page that it keeps for its own machine
+	GivesAway    Trouble = "gives-away"    // the program is this machine's ssh or mail server, or the router's own proxy or metrics
 )
 
 // Counters are totals since the router started.

@@ -107,6 +107,8 @@ func whyTurnedAway(s control.Service) (cause, remedy string) {
 		return "the router does not find " + s.Source, "Put it back, or mount its disk." + sandbox
 	case control.Unreadable:
 		return "the router cannot read " + s.Source, "Let the router's user read it, and check its disk." + sandbox
+	case control.GivesAway:
+		return s.Detail, "Publish another program there: \"wick serve\" says what is needed."
 	case control.PrivatePage:
 		return fmt.Sprintf("the program at %s would show visitors %s, which is meant for its own machine", s.Source, s.Detail),
 			"Switch that page off in the program, or run your \"wick serve\" again with --insist."

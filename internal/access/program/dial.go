@@ -3,6 +3,7 @@ package program
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -146,8 +147,21 @@ func strangerAddress() netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 77, byte(rand.N(256)), byte(1 + rand.N(254))})
 }
 
-// Reaches reports whether a target leads to what listens on an address of this machine.
-func Reaches(target, listening string) bool {
+// CheckNotRouters fails if a service leads to the router's own proxy or metrics, by which visitors would
+// read the mesh as its member, or learn who its friends are.
+func CheckNotRouters(service home.Service, config home.Config) error {
+	_, proxyPort, _ := net.SplitHostPort(config.Proxy)
+	switch {
+	case service.UDP || service.Target == "":
+	case reaches(service.Target, config.Proxy), reaches(service.Target, config.Metrics),
+		config.CheckProxy() != nil && reaches(service.Target, net.JoinHostPort("127.0.0.1", proxyPort)): // where it then stays
+		return fmt.Errorf("%s %w", service.Target, ErrRoutersOwn)
+	}
+	return nil
+}
+
+// reaches reports whether a target leads to what listens on an address of this machine.
+func reaches(target, listening string) bool {
 	return target == listening || slices.ContainsFunc(loopbacks(target), func(to netip.AddrPort) bool {
 		return slices.Contains(loopbacks(listening), to)
 	})

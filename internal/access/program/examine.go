@@ -24,6 +24,7 @@ var (
 var (
 	ErrTwoPrograms = errors.New("two programs have that port, one on 127.0.0.1 and one on [::1]: name the address of the one to publish")
 	ErrMachinesSSH = errors.New("that ssh server also answers outside the mesh, so its host key would lead visitors to this machine's address")
+	ErrRoutersOwn  = errors.New("belongs to the router itself, and is never published")
 	ErrMailServer  = errors.New("a mail server takes visitors for localhost, and mail that it sends for them shows this machine's address")
 )
 
@@ -37,14 +38,14 @@ type Findings struct {
 // Examine looks at a program as a visitor would, and fails if visits would give the machine away.
 // With web, the program is known to be a web server, whatever its ports.
 func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error) {
-	if f.Absent = p.Check(ctx) != nil; f.Absent {
+	if f.Absent = p.checkThere(ctx) != nil; f.Absent {
 		return f, nil
 	}
 	sockets := p.listeners()
 	if len(sockets) == len(localhost) && (sockets[0].user != sockets[1].user || sockets[0].holder() != sockets[1].holder()) {
 		return f, ErrTwoPrograms
 	}
-	f.Everywhere = slices.ContainsFunc(sockets, func(s socket) bool { return s.bound.IsUnspecified() })
+	f.Everywhere = p.listensEverywhere()
 	for _, to := range loopbacks(p.service.Target) {
 		if _, listens := listenerAt(p.network(), to); listens == present || sockets == nil {
 			from := p.source(to)
@@ -56,12 +57,34 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	case p.service.UDP || p.service.Insist:
 	case web || p.onPort(webPorts) || p.onPort(tlsPorts):
 		err = p.exposed(ctx)
-	case p.onPort(sshPorts) && (f.Everywhere || p.isRemote()) && p.greets(ctx, "SSH-"):
-		err = ErrMachinesSSH
-	case p.onPort(mailPorts) && p.greets(ctx, "220"):
-		err = ErrMailServer
+	default:
+		err = p.checkGreeting(ctx)
 	}
 	return f, err
+}
+
+// tellingGreeting returns the first words by which the program would prove to be one that gives the machine away,
+// and the error for that. A program may start after it was published, so every visit's first words are judged too.
+func (p *Program) tellingGreeting() (words string, _ error) {
+	switch {
+	case p.service.UDP || p.service.Insist:
+	case p.onPort(sshPorts) && (p.listensEverywhere() || p.isRemote()):
+		return "SSH-", ErrMachinesSSH
+	case p.onPort(mailPorts):
+		return "220", ErrMailServer
+	}
+	return "", nil
+}
+
+func (p *Program) checkGreeting(ctx context.Context) error {
+	if words, err := p.tellingGreeting(); err != nil && p.greets(ctx, words) {
+		return err
+	}
+	return nil
+}
+
+func (p *Program) listensEverywhere() bool {
+	return slices.ContainsFunc(p.listeners(), func(s socket) bool { return s.bound.IsUnspecified() })
 }
 
 func (p *Program) isRemote() bool {

@@ -69,6 +69,13 @@ func (p *Program) Check(ctx context.Context) error {
 	if err := p.stillExposed(ctx); err != nil {
 		return err
 	}
+	if err := p.checkGreeting(ctx); err != nil {
+		return err
+	}
+	return p.checkThere(ctx)
+}
+
+func (p *Program) checkThere(ctx context.Context) error {
 	if len(p.listeners()) > 0 {
 		return nil
 	}

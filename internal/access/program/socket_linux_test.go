@@ -102,8 +102,20 @@ func TestServersThatWouldGiveTheMachineAway(t *testing.T) {
 				conn.Close()
 			}
 		}()
-		if _, err := New(home.Service{Port: c.port, Target: onLocalhost(listener.Addr())}).Examine(t.Context(), false); !errors.Is(err, c.want) {
+		service := home.Service{Port: c.port, Target: onLocalhost(listener.Addr())}
+		if _, err := New(service).Examine(t.Context(), false); !errors.Is(err, c.want) {
 			t.Errorf("%+v: %v", c, err)
+		}
+		// The router judges it too, since it may never have been examined on this machine.
+		if err := New(service).Check(t.Context()); !errors.Is(err, c.want) {
+			t.Errorf("%+v: the check gives %v", c, err)
+		}
+		if got := visit(t, New(service), Visitor{}, ""); (got == c.greeting) != (c.want == nil) {
+			t.Errorf("%+v: a visitor got %q", c, got)
+		}
+		service.Insist = true
+		if got := visit(t, New(service), Visitor{}, ""); got != c.greeting {
+			t.Errorf("%+v: although the member insists, a visitor got %q", c, got)
 		}
 	}
 }

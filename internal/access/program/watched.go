@@ -54,6 +54,9 @@ func (c *watched) Read(p []byte) (int, error) {
 // judge returns the reason to keep an answer from the visitor, if there is one.
 func (c *watched) judge(answer []byte) error {
 	if !c.answered {
+		if words, err := c.program.tellingGreeting(); err != nil && bytes.HasPrefix(answer, []byte(words)) {
+			return err
+		}
 		stock := c.mayBeStockServer(answer)
 		if c.answered, c.web = true, stock || bytes.HasPrefix(answer, []byte("HTTP/")); stock {
 			if err := c.program.exposed(context.Background()); err != nil {

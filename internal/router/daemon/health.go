@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -24,7 +25,7 @@ type health map[port]control.Service
 // checkServices runs away from the lock. Callers share a check that is under way, so a stalled disk holds one thread.
 func (d *Daemon) checkServices(ctx context.Context) health {
 	d.mu.Lock()
-	services := d.services // replaced, never changed
+	services, config := d.services, d.config // replaced, never changed
 	d.mu.Unlock()
 	checks := map[port]<-chan singleflight.Result{}
 	surveys := map[port]func(context.Context) control.Telling{}
@@ -36,10 +37,12 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 	defer cancel()
 	found := health{}
 	for p, s := range services {
-		err := outcome(ctx, checks[p])
+		err := cmp.Or(program.CheckNotRouters(s.Service, config), outcome(ctx, checks[p]))
 		state := control.Service{Port: s.Port, UDP: s.UDP, Address: claim.HostNumber(s.Host), Source: s.Target + s.Folder, Trouble: s.troubleOf(err)}
 		if page, ok := errors.AsType[*program.PrivatePageError](err); ok {
 			state.Detail = page.Path
+		} else if state.Trouble == control.GivesAway {
+			state.Detail = err.Error()
 		}
 		state.Telling = surveys[p](ctx)
 		found[p] = state
@@ -73,6 +76,8 @@ func (s *service) troubleOf(err error) control.Trouble {
 		return ""
 	case private:
 		return control.PrivatePage
+	case errors.Is(err, program.ErrRoutersOwn), errors.Is(err, program.ErrMachinesSSH), errors.Is(err, program.ErrMailServer):
+		return control.GivesAway
 	case s.Folder == "" && !errors.Is(err, fs.ErrPermission):
 		return control.NotListening
 	case errors.Is(err, fs.ErrNotExist):

@@ -128,6 +128,9 @@ func (d *Daemon) handlerFor(p port) func(visit) {
 
 func (d *Daemon) handlerAt(p port) func(visit) {
 	if s := d.services[p]; s != nil {
+		if program.CheckNotRouters(s.Service, d.config) != nil {
+			return nil
+		}
 		return func(v visit) { d.admit(s, v) }
 	}
 	if l := d.listeners[p]; l != nil {
