@@ -24,7 +24,7 @@ Read    browse, nickname           a browser for the mesh; a short name for a lo
 Keys    backup, restore, keys      keep your blocks safe: in a file, on paper, off the router
         rekey, renew               take a block back; give a copied router its own identity
 Check   status, page, doctor, ping what works, and what to do if not
-Other   set, reload, demo, version, completion, manual
+Other   set, reload, confirm, demo, version, completion, manual
 
 "wick help COMMAND" tells more. Each takes --dir DIR (default $WICK_DIR, or ~/.config/wick).
 
@@ -62,7 +62,7 @@ func rootCommand(a *app) *cobra.Command {
 	_ = root.MarkPersistentFlagDirname("dir") // fails only for an unknown flag
 	root.AddCommand(
 		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
-		publishCommand(a), unpublishCommand(a), allowCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a),
+		publishCommand(a), unpublishCommand(a), allowCommand(a), confirmCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a),
 		blockCommand(a), linkCommand(a), holderCommand(a),
 		browseCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),

@@ -126,6 +126,12 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		} else {
 			err = errors.ErrUnsupported
 		}
+	case opConfirm:
+		if confirmer, ok := s.router.(Confirmer); ok {
+			r.WasHeld, err = confirmer.Confirm(ctx, string(req.Path))
+		} else {
+			err = errors.ErrUnsupported
+		}
 	case opListen:
 		err = s.listen(ctx, req, socket)
 	case opAccept:

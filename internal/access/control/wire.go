@@ -22,6 +22,7 @@ const (
 	opDial         = "dial"
 	opAsk          = "ask"
 	opListen       = "listen"
+	opConfirm      = "confirm"
 	opAccept       = "accept"
 
 	maxRequest = 16 << 10
@@ -36,6 +37,7 @@ type request struct {
 	Name     string   `json:"name,omitempty"` // a host or a block
 	Port     uint16   `json:"port,omitempty"`
 	Opening  []byte   `json:"opening,omitempty"`
+	Path     []byte   `json:"path,omitempty"` // it may not be UTF-8
 	Listener uint64   `json:"listener,omitempty"`
 	Blocks   [][]byte `json:"blocks,omitempty"`
 }
@@ -47,6 +49,7 @@ type reply struct {
 	Claims   [][]byte      `json:"claims,omitempty"`
 	Blocks   [][]byte      `json:"blocks,omitempty"`
 	RTT      time.Duration `json:"rtt_ns,omitempty"`
+	WasHeld  bool          `json:"was_held,omitempty"`
 	Listener uint64        `json:"listener,omitempty"`
 	Reader   string        `json:"reader,omitempty"`
 }

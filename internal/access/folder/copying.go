@@ -91,7 +91,7 @@ func (h *Handler) shareList(t *tree, listed bool) (_ *body, done func(), _ error
 		entries, err := h.list(t, listed)
 		list := filelist.Append(make([]byte, 0, 100*len(entries)), entries)
 		if err == nil && h.Editions != nil {
-			h.Editions.Listed("W/"+h.tag(sha256.Sum256(list)).header(), !slices.ContainsFunc(entries, filelist.Entry.Pending))
+			h.Editions.Listed("W/"+h.tag(sha256.Sum256(list)).header(), outline(entries), !slices.ContainsFunc(entries, filelist.Entry.Pending))
 		}
 		return list, err
 	})
@@ -145,7 +145,7 @@ func (h *Handler) list(t *tree, listed bool) (entries []filelist.Entry, err erro
 				entries = append(entries, filelist.Entry{Name: e.name, Size: e.Stamp.Size, Sum: e.Sum})
 			}
 		},
-	}.run()
+	}.takeStock()
 	if err := errors.Join(err, refusal); err != nil {
 		return nil, err
 	}

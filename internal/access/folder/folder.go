@@ -40,10 +40,13 @@ type Handler struct {
 	Copy Copy
 	// Editions numbers the lists. If it is nil they have no order.
 	Editions Editions
+	// Stock is the file in which it remembers what the folder has had. Without one, it takes whatever is gone for deleted.
+	Stock string
 	// Stop ends the work in the background when it is closed.
 	Stop <-chan struct{}
 
 	memory        memory
+	stock         stock
 	digests       digests
 	hashing       hashing
 	ordering      sync.Mutex // of lists, for Editions
@@ -96,8 +99,15 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, holder bool) {
 		}
 	}
 	name = path.Clean("/" + name)
+	if h.checkFootings(t, name) != nil {
+		unavailable(w)
+		return
+	}
 	found, err := h.find(t, name)
-	if err != nil {
+	if err != nil && h.misses(name, err) {
+		unavailable(w)
+		return
+	} else if err != nil {
 		notFound(w)
 		return
 	}
@@ -138,7 +148,8 @@ func unavailable(w http.ResponseWriter) {
 func notFound(w http.ResponseWriter) { http.Error(w, "Not found.", http.StatusNotFound) }
 
 // Check returns the reason why nothing can be served, if there is one.
-func (h *Handler) Check() error {
+func (h *Handler) Check() (err error) {
+	defer func() { h.noteGone(err) }()
 	t, err := h.openTree()
 	if err != nil {
 		return err
@@ -148,7 +159,7 @@ func (h *Handler) Check() error {
 	if err != nil {
 		return err
 	}
-	return top.Close()
+	return cmp.Or(top.Close(), h.checkFootings(t, "/"))
 }
 
 func (h *Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree, name string, directory *item) {

@@ -81,7 +81,7 @@ func (h *Handler) survey(wanted func(entry) bool) (Survey, error) {
 			}
 			s.count(e)
 		},
-	}.run()
+	}.takeStock()
 	return s, err
 }
 

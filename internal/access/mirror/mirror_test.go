@@ -416,7 +416,7 @@ func (s *scene) restless(size int) (version func(text string) int) {
 
 type oneEdition struct{}
 
-func (oneEdition) Listed(string, bool)                    {}
+func (oneEdition) Listed(string, string, bool)            {}
 func (oneEdition) Edition(string, string) (string, error) { return "00", nil }
 
 func TestASiteWithoutEditionsIsAlwaysAskedForParts(t *testing.T) {

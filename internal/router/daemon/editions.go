@@ -1,8 +1,10 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -65,5 +67,5 @@ func (e *editions) change(change func(map[string]holders.Stored), state *home.St
 }
 
 func (e *editions) prune(state *home.State) error {
-	return e.change(func(map[string]holders.Stored) {}, state)
+	return errors.Join(e.change(func(map[string]holders.Stored) {}, state), pruneStocks(filepath.Dir(e.path), state))
 }

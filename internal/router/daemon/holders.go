@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"net"
 	"slices"
@@ -182,15 +181,9 @@ func (d *Daemon) describeSites(ctx context.Context, status *control.Status) {
 		addresses[state.Blocks[i].Name] = state.Blocks[i].Address
 	}
 	for i, b := range status.Blocks {
-		sites := router.Sites(addresses[b.Name])
-		status.Blocks[i].Holders = holders.Followers(ctx, sites)
-		for _, s := range sites {
-			if s.SetBack(ctx) {
-				status.Problems = append(status.Problems, fmt.Sprintf("the files of %s on port %d are older than those that it has served before, as on a disk that was put back, "+
-					"so followers and mirrors keep theirs: bring the later ones back from such a copy, or change any file to go on with these", b.Name, s.Folder.Files.Port))
-			}
-		}
+		status.Blocks[i].Holders = holders.Followers(ctx, router.Sites(addresses[b.Name]))
 	}
+	status.Problems = append(status.Problems, d.folderProblems(ctx)...)
 	for _, f := range state.Follows {
 		if sites := router.Sites(f.Link.Block); len(sites) > 0 && sites[0].Following != nil {
 			following := holders.Progress(sites)

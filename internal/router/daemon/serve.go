@@ -2,7 +2,9 @@ package daemon
 
 import (
 	"context"
+	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -14,6 +16,9 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/holders"
 )
+
+// firstRequestWait is how long a request may take to follow its hello.
+const firstRequestWait = 2 * time.Second
 
 // port names one service of one block.
 type port struct {
@@ -55,7 +60,7 @@ func (d *Daemon) applyServices() {
 				s.published, s.withdraw = context.WithCancel(d.running)
 				s.files = &folder.Handler{
 					Path: s.Folder, OneFile: s.OneFile, Private: d.dir.Path(""), TagKey: tagKey[:],
-					Listed: s.Listed, Stop: s.published.Done(),
+					Listed: s.Listed, Stock: d.dir.Path(stockName(b, wanted)), Stop: s.published.Done(),
 				}
 				if site != nil {
 					if s.files.Editions = site; site.Following != nil {
@@ -144,7 +149,7 @@ func (d *Daemon) admit(s *service, v visit) {
 	defer context.AfterFunc(s.published, v.Abort)()
 	err := d.descriptors.admit()
 	if err == nil {
-		err = s.serve(v)
+		err = s.serve(v, func() bool { return d.stillServes(v) })
 	}
 	if err != nil {
 		d.log.Debug("a visitor was turned away", "trouble", s.troubleOf(err))
@@ -152,13 +157,33 @@ func (d *Daemon) admit(s *service, v visit) {
 	}
 }
 
-func (s *service) serve(v visit) error {
-	if s.Folder != "" {
-		err := s.files.Check()
-		if err == nil {
-			s.files.Serve(v)
-		}
+// stillServes reports whether a new visitor would be served where one has been accepted.
+func (d *Daemon) stillServes(v visit) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.leavesToOthers(v.stream.Block(), v.stream.Service())
+}
+
+// serveFolder ends a connection at the first request that a better holder should answer. Clients then ask again on a
+// new one, but only if they have used it before. So a request that follows its hello at once is still answered.
+func (s *service) serveFolder(v visit, ready func() bool) error {
+	if err := s.files.Check(); err != nil {
 		return err
+	}
+	freshUntil := time.Now().Add(firstRequestWait)
+	relay.ServeVisitor(v, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if time.Now().After(freshUntil) && !ready() {
+			panic(http.ErrAbortHandler)
+		}
+		freshUntil = time.Time{}
+		s.files.ServeHTTP(w, r)
+	}))
+	return nil
+}
+
+func (s *service) serve(v visit, ready func() bool) error {
+	if s.Folder != "" {
+		return s.serveFolder(v, ready)
 	}
 	dialling, giveUp := context.WithCancel(s.published)
 	v.WhenEvicted(giveUp)

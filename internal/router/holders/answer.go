@@ -103,18 +103,40 @@ func (s *Site) answer(ctx context.Context, q *question, shared *home.Shared, unl
 	if q.Files || q.Key == a.Key {
 		return a // the asker only needs to know whom it has reached
 	}
-	e := s.present(ctx, shared, q.edition)
-	s.mu.Lock()
-	maps.DeleteFunc(s.reports, func(_ home.Key, r report) bool { return time.Since(r.at) > silentAfter })
-	s.reports[q.Key] = report{q.edition, time.Now(), unlisted}
-	s.mu.Unlock()
-	if a.edition = e.edition; !s.More && q.Digest != a.Digest && (a.fromFirst() || a.Heard > q.Heard) {
+	if s.Following == nil {
+		a.position = s.firstsPosition(ctx, shared, q, unlisted)
+	} else if a.position = s.followersPosition(ctx); s.meet(ctx, &q.position) {
+		raise(s.called) // after a long time alone, the next look is minutes away
+	}
+	if !s.More && q.Digest != a.Digest && (a.fromFirst() || a.Heard > q.Heard) {
 		a.Shared = shared
 	}
-	if files := s.files(); files != nil && a.Tag == "" {
-		a.Lost = e.SetBack != "" || files.Check() != nil
-	}
 	return a
+}
+
+// followersPosition has a tag only if the copy can be passed on.
+func (s *Site) followersPosition(ctx context.Context) position {
+	tag := s.tag(ctx)
+	e := s.stored()
+	p := s.positionOf(e, tag)
+	if tag != e.Tag {
+		p.Tag = ""
+	}
+	return p
+}
+
+// firstsPosition also notes how the asker and the folder are, since Leads cannot wait to find out.
+func (s *Site) firstsPosition(ctx context.Context, shared *home.Shared, q *question, unlisted bool) position {
+	p := position{edition: s.present(ctx, shared, &q.position)}
+	health := s.examine()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.reports, func(_ home.Key, r report) bool { return time.Since(r.at) > silentAfter })
+	s.reports[q.Key], s.health = report{q.position, time.Now(), unlisted}, health
+	if p.Lost = health == gone || s.yields(); p.Lost {
+		p.Tag = ""
+	}
+	return p
 }
 
 // serveFiles looks the folder up for each request, since the member may take it down at any time.

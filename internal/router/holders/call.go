@@ -22,6 +22,7 @@ func (s *Site) lead(ctx context.Context) {
 		s.began = time.Now()
 	}
 	s.mu.Unlock()
+	s.tag(ctx) // if only the router's directory was put back, followers have just these files, whatever is changed from now on
 	for ctx.Err() == nil {
 		s.call(ctx)
 		select {
@@ -38,19 +39,46 @@ func (s *Site) missing(b *home.Block, since time.Time) []home.Holder {
 	return slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return !h.Joined() || s.reports[h.Key].at.After(since) })
 }
 
+// health is how much of its folder a first holder can read.
+type health int
+
+const (
+	sound health = iota
+	partlyLost
+	gone
+)
+
+func (s *Site) examine() health {
+	files := s.files()
+	switch {
+	case files == nil:
+		return sound
+	case files.Check() != nil:
+		return gone
+	case files.Loss() != nil:
+		return partlyLost
+	}
+	return sound
+}
+
+// yields reports whether a follower that is up has better files than the first holder. It runs under the lock.
+func (s *Site) yields() bool {
+	for _, r := range s.reports {
+		if r.canServe() && time.Since(r.at) < silentAfter &&
+			(s.health == gone || s.health == partlyLost && r.latest() >= s.shown.Copied || s.shown.Later != 0 && !s.shown.owns(r.latest())) {
+			return true
+		}
+	}
+	return false
+}
+
 // Leads reports whether a first holder may serve its folder. After a start it gives its followers
-// time to say that they have later files, and it leaves readers to one that does.
+// time to say that they have later files, and it leaves readers to one that has better ones.
 func (s *Site) Leads(b *home.Block) bool {
 	asked := len(s.missing(b, time.Time{})) == 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e, unchanged := s.shown, s.unchanged
-	for _, r := range s.reports {
-		if e.SetBack != "" && r.Copied > e.Copied && time.Since(r.at) < 2*lookEvery {
-			return false
-		}
-	}
-	return asked || !unchanged || !s.began.IsZero() && time.Since(s.began) > 2*lookEvery
+	return !s.yields() && (asked || s.startedWith == "" || !s.began.IsZero() && time.Since(s.began) > 2*lookEvery)
 }
 
 // call has followers that look for us only rarely by now do so at once.

@@ -26,12 +26,8 @@ type edition struct {
 type Stored struct {
 	edition
 	Ending home.Link `json:"ending,omitzero"` // of the folder whose files were numbered
-	// SetBack is the tag of a first holder's files if others have had later ones, as when its disk was put back.
-	SetBack string `json:"set_back,omitempty"`
+	count
 }
-
-// lastNumber keeps anybody from making the count wrap.
-const lastNumber = 1 << 62
 
 var errNotNow = errors.New("the files have no number just now")
 
@@ -45,61 +41,30 @@ func (s *Site) keep(change func(*Stored)) Stored {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.shown, s.unchanged = s.kept, s.startedWith != ""
+	s.shown = s.kept
 	return s.kept
 }
 
 func (s *Site) stored() Stored { return s.keep(func(*Stored) {}) }
-
-// count takes the next number, which is above one that another has heard. Numbers are even, as in release 0.3.0.
-func (e *edition) count(heard uint64) uint64 {
-	e.Heard = max(e.Heard, min(heard, lastNumber)) | 1 + 1
-	return e.Heard
-}
-
-// Listed implements folder.Editions.
-func (s *Site) Listed(tag string, complete bool) {
-	if s.Following != nil {
-		return
-	}
-	s.keep(func(e *Stored) {
-		if complete && tag != s.startedWith {
-			s.startedWith, e.SetBack = "", ""
-		}
-		if tag != e.Tag && e.SetBack == "" {
-			e.Copied, e.Tag = e.count(0), tag
-		}
-	})
-}
-
-// hear tells a first holder of files that it has once had. If it has lost count of those, its disk has been put back.
-// Its own files are then the later ones only if they have changed since.
-func (s *Site) hear(e *Stored, copied uint64, tag string) {
-	switch {
-	case min(copied, lastNumber) <= e.Copied:
-	case s.startedWith == "" || tag == s.startedWith:
-		e.Copied, e.SetBack = e.count(copied), ""
-	default:
-		if e.SetBack, e.Tag = s.startedWith, s.startedWith; copied > e.Heard {
-			e.count(copied)
-		}
-	}
-}
 
 // Edition implements folder.Editions.
 func (s *Site) Edition(after, tag string) (string, error) {
 	if s.Following != nil {
 		return s.editionOfCopy(after, tag)
 	}
-	had, known := unseal(s.Seal, after) // another router's is no later than ours, for all that we know
+	had, known := unseal(s.Seal, after)
 	e := s.keep(func(e *Stored) { s.hear(e, had.latest, had.tag) })
 	switch {
-	case known && min(had.latest, lastNumber) > e.Copied:
+	case !e.owns(had.latest):
 		return "", folder.ErrOlder
-	case tag != "" && tag != e.Tag && e.SetBack == "":
+	case tag != "" && tag != e.Tag:
 		return "", errNotNow
 	}
-	return span{e.Copied, e.Copied, e.Tag}.seal(s.Seal), nil
+	edition := span{e.Copied, e.Copied, e.Tag}.seal(s.Seal)
+	if after != "" && !known {
+		return edition, folder.ErrUnordered
+	}
+	return edition, nil
 }
 
 func (s *Site) editionOfCopy(after, tag string) (string, error) {

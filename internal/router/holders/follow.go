@@ -8,7 +8,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,10 +35,12 @@ const (
 
 // progress is how a follower is doing.
 type progress struct {
-	asOf     time.Time // the copy has all that its source had then
-	standsIn bool      // no holder that is up has better files
-	stage    stage
-	err      error // what keeps it from being in step
+	asOf      time.Time // the copy has all that the first holder had then
+	standsIn  bool      // no holder that is up has better files
+	searched  bool      // it has made sure of that, and one look at a time will do
+	outranked time.Time // when another follower was last seen to be ahead
+	stage     stage
+	err       error // what keeps it from being in step
 
 	source  home.Key // whom it follows, as in answer
 	pick    byte
@@ -50,6 +51,9 @@ type progress struct {
 }
 
 func (p *progress) ready() bool { return p.standsIn || time.Since(p.asOf) < longestLag }
+
+// unrivalled outlasts a look or two that miss the follower which is ahead.
+func (p *progress) unrivalled() bool { return time.Since(p.outranked) >= leastSearch }
 
 type stage int
 
@@ -64,6 +68,12 @@ func (s *Site) note(change func(*progress)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change(&s.progress)
+}
+
+func (s *Site) now() progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress
 }
 
 // Ready reports whether a follower may serve its copy: it has caught up, or no holder that is up is ahead of it.
@@ -94,9 +104,9 @@ func (s *Site) Run(ctx context.Context) {
 		}
 	}
 	for heardAt := time.Now(); ctx.Err() == nil; {
-		p, err := s.search(ctx)
-		if p != nil {
-			err = s.follow(ctx, p)
+		seen := s.search(ctx)
+		if seen.ahead != nil {
+			err := s.follow(ctx, seen.ahead)
 			heardAt = time.Now()
 			s.noteUnlessOver(ctx, func(p *progress) { p.stage, p.err = looking, err })
 			if err != nil {
@@ -105,9 +115,17 @@ func (s *Site) Run(ctx context.Context) {
 			pause(ctx, lookEvery/8, nil)
 			continue
 		}
-		whole := s.wasWhole()
-		s.noteUnlessOver(ctx, func(p *progress) { p.standsIn, p.stage, p.err, p.asOf = whole, alone, err, time.Time{} })
-		if pause(ctx, min(max(time.Since(heardAt)/patience, lookEvery), longestPause), s.called) {
+		whole, wait := s.wasWhole(), min(max(time.Since(heardAt)/patience, lookEvery), longestPause)
+		s.noteUnlessOver(ctx, func(p *progress) {
+			p.searched, p.stage, p.err, p.asOf = p.unrivalled(), alone, seen.refusal, time.Time{}
+			if p.standsIn = whole && p.searched; seen.first {
+				p.stage = behind
+			}
+			if seen.first || !p.searched { // it must soon notice if that one recovers, or fails
+				heardAt, wait = time.Now(), askEvery
+			}
+		})
+		if pause(ctx, wait, s.called) {
 			heardAt = time.Now()
 		}
 	}
@@ -144,24 +162,32 @@ func pause(ctx context.Context, least time.Duration, signal <-chan struct{}) boo
 
 // search looks once while the copy is being served. Before that it must be sure that nobody is ahead, and
 // one look can miss a holder: a herald passes the pick of one that has just failed to any other.
-func (s *Site) search(ctx context.Context) (*peer, error) {
+func (s *Site) search(ctx context.Context) sight {
 	began := time.Now()
+	if last := s.now().outranked; time.Since(last) < leastSearch {
+		began = last // nobody has been seen ahead since
+	}
 	for looks := 1; ; looks++ {
-		p, answered, err := s.look(ctx)
-		s.mu.Lock()
-		settled := s.progress.standsIn || s.progress.stage == alone || s.progress.touched && answered
-		s.mu.Unlock()
-		sure := (looks >= leastLooks || looks > 1 && answered) && time.Since(began) >= leastSearch || time.Since(began) >= longestLag
-		if p != nil || err != nil || sure || settled || ctx.Err() != nil {
-			return p, err
+		seen, p := s.look(ctx), s.now()
+		settled := p.standsIn || p.searched || p.touched && seen.answered || p.outranked.After(began)
+		sure := (looks >= leastLooks || looks > 1 && seen.answered) && time.Since(began) >= leastSearch || time.Since(began) >= longestLag
+		if seen.ahead != nil || seen.refusal != nil || sure || settled || ctx.Err() != nil {
+			return seen
 		}
 		pause(ctx, lookEvery/8, nil)
 	}
 }
 
-// look asks all holders at once, and returns the first to answer that is ahead of us. If there is none, it
-// reports whether every pick was answered, which shows that the mesh is not just slow. Its only error is a refusal.
-func (s *Site) look(ctx context.Context) (ahead *peer, answered bool, refusal error) {
+// A sight is what one look has shown.
+type sight struct {
+	ahead    *peer // the first to answer from which there is something to get
+	answered bool  // every pick was, which shows that the mesh is not just slow
+	first    bool  // the first holder was among them
+	refusal  error
+}
+
+// look asks all holders at once.
+func (s *Site) look(ctx context.Context) (seen sight) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var turn int
@@ -172,42 +198,36 @@ func (s *Site) look(ctx context.Context) (ahead *peer, answered bool, refusal er
 	for next := range picks {
 		all.Go(func() {
 			p, err := s.reach(ctx, first+next, pass, false)
+			if err == nil && !p.fromFirst() && s.sameFolder(&p.answer) {
+				s.meet(ctx, &p.position)
+			}
 			useful := err == nil && s.ahead(ctx, &p.answer)
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
 			case errors.Is(err, errUsedUp):
-				refusal = err
+				seen.refusal = err
 			case useful && ctx.Err() == nil:
-				ahead = p
+				seen.ahead = p
 				found()
 			case err == nil:
-				answers++
+				answers, seen.first = answers+1, seen.first || p.fromFirst()
 				p.Close()
 			}
 		})
 	}
 	all.Wait()
-	return ahead, answers == picks, refusal
+	seen.answered = answers == picks
+	return seen
 }
 
-// ahead reports whether there is anything to get from a holder.
-func (s *Site) ahead(ctx context.Context, a *answer) bool {
-	return a.fromFirst() && (!s.More || s.sameFolder(a)) || a.Shared != nil || s.lacksFiles(ctx, a)
-}
-
-// lacksFiles reports whether another follower has files that are newer than ours, or that ours have lost, and none that is older.
-func (s *Site) lacksFiles(ctx context.Context, a *answer) bool {
-	ours := s.stored()
-	return s.hasFiles() && s.sameFolder(a) && a.Tag != "" && a.Copied >= s.latest(ours) &&
-		(a.Copied > ours.Copied || !slices.Contains([]string{a.Tag, ours.Tag}, s.tag(ctx)))
-}
-
-// follow stays with the first holder until that falls silent, and with another until it has nothing more.
+// follow stays with the first holder until that falls silent or loses its files, and with another until it has nothing more.
 // It returns only errors that are this router's to mend.
 func (s *Site) follow(ctx context.Context, p *peer) error {
 	defer p.Close()
-	s.note(func(now *progress) { now.source, now.pick, now.pass, now.looks = p.Key, p.pick, p.pass, 0 })
+	s.note(func(now *progress) {
+		now.source, now.pick, now.pass, now.looks, now.searched = p.Key, p.pick, p.pass, 0, false
+	})
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -216,7 +236,10 @@ func (s *Site) follow(ctx context.Context, p *peer) error {
 		if err := s.take(&p.answer); err != nil {
 			return err
 		}
-		done := !p.fromFirst() && !s.lacksFiles(ctx, &p.answer)
+		done := !s.isSource(ctx, &p.answer)
+		if !p.fromFirst() && s.sameFolder(&p.answer) {
+			s.meet(ctx, &p.position)
+		}
 		// The mirror ends with this function, and one that has just caught up must count.
 		if !done || started {
 			s.judge(ctx, p)
@@ -276,13 +299,13 @@ func (s *Site) askAgain(ctx context.Context, p *peer) bool {
 				return
 			case <-time.After(wait):
 			}
-			other, answered, _ := s.look(waiting)
-			if other != nil {
+			seen := s.look(waiting)
+			if other := seen.ahead; other != nil {
 				if other.Close(); !other.fromFirst() {
 					stop() // there is more to be had from that one
 				}
-			} else if whole := s.wasWhole(); answered && s.copy.Progress().Received == received {
-				s.noteUnlessOver(waiting, func(p *progress) { p.standsIn = whole })
+			} else if whole := s.wasWhole(); seen.answered && s.copy.Progress().Received == received {
+				s.noteUnlessOver(waiting, func(p *progress) { p.standsIn = whole && p.unrivalled() })
 				return
 			}
 		}
@@ -323,7 +346,7 @@ func raise(signal chan struct{}) {
 // followers must be able to get what it has copied, even if the source never answers again.
 func (s *Site) passed(ctx context.Context, result mirror.Result, err error) {
 	s.noteUnlessOver(ctx, func(p *progress) {
-		if result.AsOf.After(p.asOf) {
+		if result.AsOf.After(p.asOf) && p.source == (home.Key{}) {
 			p.asOf = result.AsOf
 		}
 		if p.err = err; errors.Is(err, mirror.ErrChanging) || errors.Is(err, mirror.ErrOlder) {
@@ -355,12 +378,16 @@ func (s *Site) intactTag() (tag string) {
 
 // judge compares the copy with the files of a holder that has just answered.
 func (s *Site) judge(ctx context.Context, a *peer) {
-	same, whole := !s.hasFiles() || a.Tag != "" && a.Tag == s.tag(ctx), s.wasWhole()
+	same := !s.hasFiles() || a.Tag != "" && a.Tag == s.tag(ctx)
+	s.wasWhole() // before the mirror makes its folder again
 	s.noteUnlessOver(ctx, func(p *progress) {
 		if p.stage = behind; same {
-			p.stage, p.asOf = inStep, a.asked
+			p.stage = inStep
 		}
-		p.standsIn, p.touched = a.Lost && whole, p.touched || a.fromFirst()
+		if same && a.fromFirst() { // a third may be ahead of any other
+			p.asOf = a.asked
+		}
+		p.standsIn, p.touched = false, p.touched || a.fromFirst()
 	})
 	if same && s.hasFiles() {
 		s.keep(func(e *Stored) { e.Copied, e.Tag = max(e.Copied, a.Copied), a.Tag })

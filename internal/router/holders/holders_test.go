@@ -43,6 +43,7 @@ type holder struct {
 	*Site
 	m      *mesh
 	folder string
+	stock  string
 	files  *folder.Handler
 	stop   func()
 	alive  context.Context
@@ -51,6 +52,7 @@ type holder struct {
 	noFiles   atomic.Bool
 	silent    atomic.Bool // its connections hang, and heralds pass its visitors on
 	visits    atomic.Int64
+	slowWalk  atomic.Int64 // how long it takes to find its tag
 	// The mesh's lock guards these.
 	state  *home.State
 	stored Stored
@@ -79,7 +81,7 @@ func (h *holder) Update(change func(*home.State) error) error {
 
 func (h *holder) Claim(context.Context, claim.Address) (claim.Claim, error) { return h.m.claim, nil }
 
-func (h *holder) Files(claim.Address, home.Port) Files { return h.files }
+func (h *holder) Files(claim.Address, home.Port) Files { return hampered{h.files, h} }
 
 func (h *holder) Sites(claim.Address) []*Site { return []*Site{h.Site} }
 
@@ -152,7 +154,7 @@ func (h *holder) start() *holder {
 		config.Following = &home.Following{Link: following.Link, Pass: following.Pass, Key: following.Key, Folder: following.Folder, Offer: home.Offer{Folder: config.Folder}}
 	}
 	h.Site, h.alive = New(config, h.stored), ctx
-	h.files = &folder.Handler{Path: h.folder, Stop: ctx.Done(), Editions: h.Site, Listed: true}
+	h.files = &folder.Handler{Path: h.folder, Stop: ctx.Done(), Editions: h.Site, Listed: true, Stock: h.stock}
 	h.m.mu.Lock()
 	h.m.up = append(h.m.up, h)
 	h.m.mu.Unlock()
@@ -176,7 +178,7 @@ func (h *holder) start() *holder {
 
 func newFirst(t *testing.T) *holder {
 	o := home.Owner{Network: network, State: &home.State{}, Ring: &home.Keyring{}}
-	h := &holder{state: o.State, folder: t.TempDir()}
+	h := &holder{state: o.State, folder: t.TempDir(), stock: filepath.Join(t.TempDir(), "stock")}
 	must(0, o.Mint("essays", home.AsBefore))
 	b := o.State.Block("essays")
 	b.Publish(home.Service{Port: 80, Folder: h.folder})
@@ -236,6 +238,8 @@ func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
 		first.stored = oldDisk
 		first.put("after the restore")
 		first.start()
+		second.serves("the third")
+		first.Confirm()
 		second.serves("after the restore")
 		first.stop()
 		third.start().serves("after the restore")
@@ -462,6 +466,8 @@ func TestAFirstHolderOnAnOldDiskSetsNobodyBack(t *testing.T) {
 				t.Error("it has not noticed")
 			}
 			first.put("written anew")
+			second.serves("later")
+			first.Confirm()
 			second.serves("written anew")
 			if first.mirrorGets(copied, "written anew", false); !leads() {
 				t.Error("it does not serve")

@@ -62,7 +62,7 @@ func (s *Site) ask(ctx context.Context, w io.Writer, files bool) error {
 	}
 	q := question{Files: files}
 	if q.Key, q.Proof = prove(s.Following.Key, &current); !files {
-		q.edition = s.have(ctx)
+		q.position = s.have(ctx)
 	}
 	if q.Seal = s.stored().Seal; s.More {
 		q.More = s.Folder.Files
@@ -83,15 +83,15 @@ func (p *peer) listen(ctx context.Context) error {
 	return p.SetReadDeadline(time.Time{})
 }
 
-// have returns the edition that a follower asks from. Without the current claim, that is none.
-func (s *Site) have(ctx context.Context) edition {
+// have returns the position that a follower asks from. Without the current claim, that is none.
+func (s *Site) have(ctx context.Context) position {
 	state := s.State()
 	b, f := state.BlockAt(s.Block), state.Following(s.Block)
 	if b == nil || b.Standing != home.Held || f == nil || f.Pending {
-		return edition{}
+		return position{}
 	}
-	e := s.stored().edition
-	e.Tag = s.tag(ctx)
+	tag := s.tag(ctx)
+	e := s.positionOf(s.stored(), tag)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.progress.taken && !s.More {

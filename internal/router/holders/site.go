@@ -40,6 +40,7 @@ type Router interface {
 // Files is a published folder.
 type Files interface {
 	Check() error
+	Loss() error
 	Tag() (string, error)
 	ServeHolder(http.ResponseWriter, *http.Request)
 }
@@ -69,38 +70,47 @@ type Site struct {
 
 	tags tags
 
-	keeping     sync.Mutex // guards these two, and the way to the disk
-	kept        Stored
-	startedWith string // the tag of a first holder's files, until they change
+	startedWith string // the tag that a first holder has found stored
+	mark        uint64 // ends each number that it takes in this run
+
+	keeping  sync.Mutex // guards these four, and the way to the disk
+	kept     Stored
+	found    string // the tag of a first holder's first complete list
+	numbered string // the tag that a first holder last took a number for
+	hashing  bool   // no list since its start has had all its hashes, or has shown a change
 
 	mu       sync.Mutex // guards the rest
 	reports  map[home.Key]report
 	progress progress
 	// These are for Leads, which must not wait for the disk.
-	began     time.Time // when a first holder first ran
-	shown     Stored
-	unchanged bool
+	began  time.Time // when a first holder first ran
+	shown  Stored
+	health health
 }
 
 // report is what a follower last said of itself.
 type report struct {
-	edition
+	position
 	at       time.Time
 	unlisted bool // it came without its invitation
 }
 
 // New returns a site that starts from what an earlier one has kept.
 func New(config Config, stored Stored) *Site {
+	if config.Following == nil && stored.Runs[0] == 0 { // release 0.3.1 has counted so far
+		stored.Settled = cmp.Or(stored.Copied, stored.Heard)
+	}
 	if stored.Ending != config.Folder.Ending && stored.Ending != (home.Link{}) { // those were another folder's files
-		stored.Copied, stored.Tag, stored.SetBack = 0, "", ""
+		stored.Copied, stored.Tag, stored.Outline = 0, "", ""
+		stored.Settled, stored.Later, stored.LaterTag = max(stored.Settled, stored.Later), 0, ""
 	}
 	stored.Ending = config.Folder.Ending
 	s := &Site{Config: config, kept: stored, reports: map[home.Key]report{}, news: make(chan struct{}, 1), called: make(chan struct{}, 1)}
 	if f := config.Following; f != nil {
 		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Delete: true}
 	} else {
-		s.kept.Seal, s.startedWith = config.Seal, cmp.Or(stored.SetBack, stored.Tag)
-		s.shown, s.unchanged = s.kept, s.startedWith != ""
+		s.kept.Seal, s.startedWith, s.numbered, s.hashing, s.mark = config.Seal, stored.Tag, stored.Tag, true, newMark()
+		s.shown = s.kept
 	}
 	return s
 }
@@ -117,32 +127,25 @@ func (s *Site) files() Files { return s.Files(s.Block, s.Folder.Files) }
 
 func (s *Site) owner() home.Owner { return home.Owner{Network: s.Network, State: s.State()} }
 
-// present returns the edition that this holder can pass on. A first holder numbers it
-// above the last, and above what the asker has, which outlasts a disk that was put back.
-func (s *Site) present(ctx context.Context, shared *home.Shared, theirs edition) Stored {
+// present returns a first holder's edition. It numbers its links above the last, and above
+// what the asker has, which outlasts a disk that was put back.
+func (s *Site) present(ctx context.Context, shared *home.Shared, theirs *position) edition {
 	tag := s.tag(ctx)
-	if s.Following != nil {
-		e := s.stored()
-		if tag != e.Tag {
-			e.Tag = ""
-		}
-		return e
-	}
 	text, _ := json.Marshal(shared) // it has no value that could fail
 	digest := home.Key(sha256.Sum256(text))
 	e := s.keep(func(e *Stored) {
 		if theirs.Seal == s.Seal {
-			s.hear(e, theirs.Copied, theirs.Tag)
-		} else if min(theirs.Copied, lastNumber) > e.Copied && e.SetBack == "" { // it may be another router's count
-			e.Copied = e.count(theirs.Copied)
+			s.hear(e, theirs.latest(), theirs.Tag)
+		} else if !e.owns(theirs.Copied) && e.Later == 0 { // it may be another router's count
+			s.settle(e, theirs.Copied)
 		}
 		if digest != e.Digest || min(theirs.Heard, lastNumber) > e.Heard {
-			e.count(theirs.Heard)
+			s.count(e, theirs.Heard)
 			e.Digest = digest
 		}
 	})
-	if tag == "" || e.SetBack != "" {
+	if tag == "" {
 		e.Tag = ""
 	}
-	return e
+	return e.edition
 }

@@ -57,7 +57,9 @@ func (s *Site) followers(ctx context.Context) (followers []control.Holder) {
 	if !s.More {
 		shared = owner.Share(b)
 	}
-	ours := s.present(ctx, &shared, edition{})
+	// A member who is told that a change has arrived may switch this router off.
+	listed := len(reports) > 0 && s.freshTag(ctx) != ""
+	ours := s.present(ctx, &shared, &position{})
 	for _, h := range holders {
 		step := control.Behind
 		switch r, heard := reports[h.Key]; {
@@ -65,20 +67,12 @@ func (s *Site) followers(ctx context.Context) (followers []control.Holder) {
 			step = control.Invited
 		case !heard:
 			step = control.Away
-		case r.Digest == ours.Digest && (!s.hasFiles() || r.Tag != "" && r.Tag == ours.Tag):
+		case r.Digest == ours.Digest && (!s.hasFiles() || listed && r.Tag != "" && r.Tag == ours.Tag):
 			step = control.InStep
 		}
 		followers = append(followers, control.Holder{Name: h.Name, Step: step, InStep: step == control.InStep})
 	}
 	return followers
-}
-
-// SetBack reports whether a first holder's files are older than those that a follower or a mirror has had.
-func (s *Site) SetBack(ctx context.Context) bool {
-	if s.stored().SetBack != "" {
-		s.tag(ctx) // a change ends it
-	}
-	return s.stored().SetBack != ""
 }
 
 // Progress returns how a follower is doing with a block: as in the site that has come least far.
@@ -101,9 +95,7 @@ func Progress(sites []*Site) control.Following {
 }
 
 func (s *Site) describe() control.Following {
-	s.mu.Lock()
-	p := s.progress
-	s.mu.Unlock()
+	p := s.now()
 	copied := s.copy.Progress()
 	f := control.Following{
 		Folder: s.copy.Folder, Serving: p.ready(), InStep: p.stage == inStep, SetAside: s.copy.Changed(),

@@ -21,23 +21,39 @@ type tags struct {
 }
 
 type walked struct {
-	files Files
-	tag   string
-	until time.Time
+	files        Files
+	tag          string
+	began, ended time.Time
 }
+
+func (w *walked) took() time.Duration { return w.ended.Sub(w.began) }
 
 // tag returns that of the files which are published here, or "" if there is no list of them just now.
 func (s *Site) tag(ctx context.Context) string {
+	return s.tagUnless(ctx, func(last *walked) bool { return time.Since(last.ended) > tagRest*last.took() })
+}
+
+// freshTag is like tag, but misses no change that was made before the call, unless the folder is too large to wait for.
+func (s *Site) freshTag(ctx context.Context) string {
+	asked := time.Now()
+	stale := func(last *walked) bool { return last.began.Before(asked) && last.took() < tagWait }
+	if s.tagUnless(ctx, stale) == "" {
+		return ""
+	}
+	return s.tagUnless(ctx, stale) // the first may have joined a walk that was under way
+}
+
+func (s *Site) tagUnless(ctx context.Context, stale func(*walked) bool) string {
 	files := s.files()
 	if files == nil {
 		return ""
 	}
-	if last := s.tags.last.Load(); last == nil || last.files != files || time.Now().After(last.until) {
+	if last := s.tags.last.Load(); last == nil || last.files != files || stale(last) {
 		select {
 		case <-s.tags.walks.DoChan("", func() (any, error) {
 			began := time.Now()
 			tag, err := files.Tag()
-			s.tags.last.Store(&walked{files, tag, time.Now().Add(tagRest * time.Since(began))})
+			s.tags.last.Store(&walked{files, tag, began, time.Now()})
 			return tag, err
 		}):
 		case <-time.After(tagWait):

@@ -29,7 +29,7 @@ type question struct {
 	Back bool `json:"back,omitempty"`
 	// More is the port of the folder that is meant, unless that is the lowest. Links go with the lowest.
 	More home.Port `json:"more,omitzero"`
-	edition
+	position
 }
 
 // An answer follows each question.
@@ -37,9 +37,7 @@ type answer struct {
 	Refusal string    `json:"refusal,omitempty"`
 	Key     home.Key  `json:"key,omitzero"`  // the answering follower's; zero for the first holder
 	Port    home.Port `json:"port,omitzero"` // of the folder that the edition is of
-	edition
-	// Lost says that it cannot serve its folder, or that its files were set back, so that the copy is better.
-	Lost bool `json:"lost,omitempty"`
+	position
 	// Shared is left out if the asker has it, or has a later one.
 	Shared *home.Shared `json:"shared,omitempty"`
 }

@@ -1,0 +1,128 @@
+package folder
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// An inventory is what a folder had when it was last found whole. It is replaced, and never changed.
+// Its places have slashes, and the top is ".".
+type inventory struct {
+	Files []string // in order
+	// Footings are those of the top, and of each folder in it where a disk is mounted.
+	Footings map[string]footing
+	// Refilling says that the folder or a disk in it has been away for a while, so that what appears may be only a start.
+	Refilling bool
+}
+
+// A footing is a folder's own, with the path at which its disk is mounted.
+type footing struct {
+	disk.Footing
+	On string
+}
+
+func (v *inventory) has(file string) bool {
+	_, found := slices.BinarySearch(v.Files, file)
+	return found
+}
+
+// under returns the files in a folder, at any depth.
+func (v *inventory) under(place string) []string {
+	if place == "." {
+		return v.Files
+	}
+	from, _ := slices.BinarySearch(v.Files, place+"/")
+	to, _ := slices.BinarySearch(v.Files, place+"0") // the byte after a slash
+	return v.Files[from:to]
+}
+
+func (v *inventory) hasAnyAt(place string) bool { return v.has(place) || len(v.under(place)) > 0 }
+
+func (v *inventory) equal(other *inventory) bool {
+	return v.Refilling == other.Refilling && maps.Equal(v.Footings, other.Footings) && slices.Equal(v.Files, other.Files)
+}
+
+// covers reports whether a place is a folder or lies in it.
+func covers(folder, place string) bool {
+	return folder == "." || place == folder || strings.HasPrefix(place, folder+"/")
+}
+
+// stock is what a Handler knows of its folder's past.
+type stock struct {
+	sync.Mutex
+	had      *inventory // nil until it has been read
+	takenAt  time.Time  // when the last walk that counts began
+	loss     *LossError // what was last found
+	awayFrom time.Time  // since when the folder or a disk in it has been seen to be away
+
+	saving sync.Mutex
+	saved  *inventory
+}
+
+// keepsStock is false for a copy, which has its own record, and for one file, which cannot be taken for empty.
+func (h *Handler) keepsStock() bool { return h.Stock != "" && h.Copy == nil && !h.OneFile }
+
+// inventory reads the stock's file at the first call. A damaged one counts as empty.
+func (h *Handler) inventory() (*inventory, error) {
+	s := &h.stock
+	s.Lock()
+	defer s.Unlock()
+	if s.had == nil {
+		data, err := os.ReadFile(h.Stock)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if s.had = (&inventory{}); gob.NewDecoder(bytes.NewReader(data)).Decode(s.had) != nil || !slices.IsSorted(s.had.Files) {
+			s.had = &inventory{}
+		}
+		s.saved = s.had
+	}
+	return s.had, nil
+}
+
+// saveStock writes the inventory if that has changed. After a failure, the next call tries again.
+func (h *Handler) saveStock() error {
+	s := &h.stock
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	had, err := h.inventory()
+	if err != nil || had == s.saved || giveWay(h.Stop) != nil { // no trace may stay of what is no longer published
+		return err
+	}
+	var data bytes.Buffer
+	_ = gob.NewEncoder(&data).Encode(had) // a buffer cannot fail
+	if err = disk.MakeDir(filepath.Dir(h.Stock)); err == nil {
+		err = home.WriteFile(h.Stock, data.Bytes())
+	}
+	if err == nil {
+		s.saved = had
+	}
+	return err
+}
+
+// Confirm takes the folder as it is now for what its member wants. It reports whether anything had been taken for lost.
+func (h *Handler) Confirm() (wasLost bool, _ error) {
+	if _, err := h.Survey(nil); !isLoss(err) {
+		return false, err
+	}
+	s := &h.stock
+	s.Lock()
+	s.had, s.takenAt, s.loss, s.awayFrom = &inventory{}, time.Now(), nil, time.Time{}
+	s.Unlock()
+	if _, err := h.Survey(nil); err != nil {
+		return true, err
+	}
+	return true, h.saveStock()
+}

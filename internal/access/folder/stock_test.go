@@ -1,0 +1,152 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
+)
+
+var archived = []string{"a.txt", "b.txt", "scans/c.txt"}
+
+func fill(t *testing.T, folder string, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		must(t, os.MkdirAll(filepath.Dir(filepath.Join(folder, name)), 0o700))
+		must(t, os.WriteFile(filepath.Join(folder, name), []byte(name), 0o600))
+	}
+}
+
+// stocked publishes a folder with the archived files, and lists it once.
+func stocked(t *testing.T, folder string) *Handler {
+	t.Helper()
+	fill(t, folder, archived...)
+	h := &Handler{Path: folder, Listed: true, Stock: filepath.Join(t.TempDir(), "stocks", "one")}
+	expectLoss(t, h, "")
+	return h
+}
+
+func restarted(h *Handler) *Handler { return &Handler{Path: h.Path, Listed: true, Stock: h.Stock} }
+
+// expectLoss expects a list just if there is no cause.
+func expectLoss(t *testing.T, h *Handler, cause Cause) {
+	t.Helper()
+	status := get(h, filelist.ListPath).Code
+	loss, lost := errors.AsType[*LossError](h.Loss())
+	if cause == "" && (lost || status != http.StatusOK) || cause != "" && (!lost || loss.Cause != cause || status != http.StatusServiceUnavailable) {
+		t.Fatalf("the list has status %d, and the loss is %v; want %q", status, h.Loss(), cause)
+	}
+}
+
+func expectStatus(t *testing.T, h *Handler, want map[string]int) {
+	t.Helper()
+	for path, status := range want {
+		if got := get(h, path).Code; got != status {
+			t.Errorf("%s has status %d, want %d", path, got, status)
+		}
+	}
+}
+
+// swapForEmpty leaves what an unmounted disk does: another folder, with nothing in it.
+func swapForEmpty(t *testing.T, folder string) (putBack func()) {
+	must(t, os.Rename(folder, folder+"-away"))
+	fill(t, folder, ".keep")
+	return func() {
+		must(t, os.RemoveAll(folder))
+		must(t, os.Rename(folder+"-away", folder))
+	}
+}
+
+func TestAnEmptyFolderInThePlaceOfAFullOneIsMissing(t *testing.T) {
+	h := stocked(t, filepath.Join(t.TempDir(), "site"))
+	putBack := swapForEmpty(t, h.Path)
+	for _, h := range []*Handler{h, restarted(h)} {
+		if err := h.Check(); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("the check gives %v", err)
+		}
+		expectLoss(t, h, Emptied)
+		expectStatus(t, h, map[string]int{"/": 503, "/a.txt": 503})
+	}
+	putBack()
+	must(t, h.Check())
+	expectLoss(t, h, "")
+
+	swapForEmpty(t, h.Path)
+	if wasLost, err := h.Confirm(); !wasLost || err != nil {
+		t.Fatalf("confirming gives %v, %v", wasLost, err)
+	}
+	h = restarted(h)
+	must(t, h.Check())
+	expectLoss(t, h, "")
+}
+
+func TestAMemberCanDeleteEveryFile(t *testing.T) {
+	h := stocked(t, t.TempDir())
+	top, err := os.Open(h.Path)
+	must(t, err)
+	defer top.Close()
+	if footing, _ := disk.FootingOf(top); footing.Born == 0 {
+		t.Skip("this file system does not say when a folder was made")
+	}
+	for _, name := range []string{"a.txt", "b.txt", "scans"} {
+		must(t, os.RemoveAll(filepath.Join(h.Path, name)))
+	}
+	must(t, h.Check())
+	expectLoss(t, h, "")
+	expectStatus(t, h, map[string]int{"/": 200, "/a.txt": 404})
+}
+
+func TestAFolderThatIsBeingRestoredGivesNoList(t *testing.T) {
+	for name, c := range map[string]struct {
+		away time.Duration
+		then []string
+		want Cause
+	}{
+		"begun":      {time.Minute, archived[:2], Unfilled},
+		"restored":   {time.Minute, archived, ""},
+		"begun anew": {time.Minute, []string{"a.txt", "new.txt"}, ""},
+		"rebuilt":    {time.Second, archived[:2], ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := stocked(t, filepath.Join(t.TempDir(), "site"))
+				must(t, os.Rename(h.Path, h.Path+"-away"))
+				for range 2 {
+					if h.Check() == nil {
+						t.Fatal("it is not missed")
+					}
+					time.Sleep(c.away)
+				}
+				fill(t, h.Path, c.then...)
+				h = restarted(h)
+				if expectLoss(t, h, c.want); c.want != "" {
+					expectStatus(t, h, map[string]int{"/a.txt": 200, "/scans/c.txt": 503, "/never.txt": 404})
+				}
+			})
+		})
+	}
+}
+
+func FuzzStock(f *testing.F) {
+	folder, stock := f.TempDir(), filepath.Join(f.TempDir(), "stock")
+	must(f, os.WriteFile(filepath.Join(folder, "a.txt"), nil, 0o600))
+	get(&Handler{Path: folder, Listed: true, Stock: stock}, filelist.ListPath)
+	genuine, err := os.ReadFile(stock)
+	must(f, err)
+	f.Add(genuine)
+	f.Add(genuine[:len(genuine)/2])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		h := &Handler{Path: folder, Listed: true, Stock: filepath.Join(t.TempDir(), "stock")}
+		must(t, os.WriteFile(h.Stock, data, 0o600))
+		_, err := h.Confirm()
+		must(t, err)
+		expectLoss(t, h, "")
+	})
+}

@@ -1,0 +1,95 @@
+package daemon
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// stockFolder has a file for each published folder, with what that has had.
+const stockFolder = "folder-stock"
+
+func stockName(b *home.Block, s home.Service) string {
+	return filepath.Join(stockFolder, fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, b.Address.Host(), " ", s.Port, s.Host, " ", s.Folder))))
+}
+
+// pruneStocks forgets the folders that are no longer published.
+func pruneStocks(dir string, state *home.State) error {
+	files, _ := os.ReadDir(filepath.Join(dir, stockFolder)) // there may be none yet
+	wanted := map[string]bool{}
+	for i := range state.Blocks {
+		for _, s := range slices.Concat(state.Blocks[i].Services, state.Blocks[i].Paused) {
+			wanted[filepath.Base(stockName(&state.Blocks[i], s))] = true
+		}
+	}
+	var unwanted []string
+	for _, file := range files {
+		// A file that is being written has its name after a dot.
+		if name, _, _ := strings.Cut(strings.TrimPrefix(file.Name(), "."), "."); !wanted[name] {
+			unwanted = append(unwanted, file.Name())
+		}
+	}
+	if len(unwanted) == 0 {
+		return nil
+	}
+	return disk.Remove(filepath.Join(dir, stockFolder), unwanted...)
+}
+
+// An ownFolder is one that this router's member publishes.
+type ownFolder struct {
+	*service
+	block string
+}
+
+func (d *Daemon) ownFolders() (folders []ownFolder) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for p, s := range d.services {
+		if s.Folder != "" && s.files.Copy == nil {
+			folders = append(folders, ownFolder{s, d.blocks[p.block].Name})
+		}
+	}
+	return folders
+}
+
+// folderProblems tells of the folders whose files are held not to be the member's last word.
+func (d *Daemon) folderProblems(ctx context.Context) (problems []string) {
+	for _, f := range d.ownFolders() {
+		confirm := fmt.Sprintf("run \"wick confirm %s\"", home.Quote(f.Folder))
+		if loss, lost := errors.AsType[*folder.LossError](f.files.Loss()); lost {
+			problems = append(problems, fmt.Sprintf("%q %s, so followers and mirrors of %s keep what they have, and get no changes: mend that, or %s to go on without those files",
+				filepath.Join(f.Folder, loss.Place), loss.Cause, f.block, confirm))
+		}
+		if f.site != nil && f.site.SetBack(ctx) {
+			problems = append(problems, fmt.Sprintf("the files of %s on port %d are older than those that it has served before, as on a disk that was put back, "+
+				"so followers and mirrors keep theirs: bring the later ones back from such a copy, or %s to go on with the folder as it is", f.block, f.Port, confirm))
+		}
+	}
+	slices.Sort(problems)
+	return slices.Compact(problems)
+}
+
+// Confirm implements control.Confirmer.
+func (d *Daemon) Confirm(_ context.Context, path string) (wasHeld bool, _ error) {
+	folders := slices.DeleteFunc(d.ownFolders(), func(f ownFolder) bool { return f.Folder != path })
+	if len(folders) == 0 {
+		return false, errors.New("the router does not serve that folder just now")
+	}
+	for _, f := range folders {
+		wasLost, err := f.files.Confirm()
+		if err != nil {
+			return false, err
+		}
+		wasHeld = f.site != nil && f.site.Confirm() || wasLost || wasHeld
+	}
+	return wasHeld, nil
+}

@@ -1,0 +1,121 @@
+package holders
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+)
+
+// A first holder whose disk was put back takes numbers a second time. So that it can tell those of the time that it
+// has lost from its own, however far it has counted since, all numbers of one run end in a mark that is drawn for it.
+const (
+	// numberStep is how far apart numbers are. The marks lie below it.
+	numberStep = 1 << 24
+	// lastNumber keeps anybody from making the count wrap.
+	lastNumber = 1 << 62
+	// beyondLost is more than a first holder can have counted in a time that it has lost.
+	beyondLost = numberStep << 24
+)
+
+// count is what only a first holder stores.
+type count struct {
+	// Runs has the last number of each of the latest runs that took any, the newest first.
+	Runs [16]uint64 `json:"runs,omitzero"`
+	// Settled is the number up to which nobody has files that the folder should have instead.
+	Settled uint64 `json:"settled,omitempty"`
+	// Outline is that of the list which was last numbered.
+	Outline string `json:"outline,omitempty"`
+	// Later is the highest number of a lost time that a follower or a mirror has, with its tag.
+	// While there is one, the files are set back, and get no new number.
+	Later    uint64 `json:"later,omitempty"`
+	LaterTag string `json:"later_tag,omitempty"`
+}
+
+// newMark is even, since a follower of release 0.3.0 adds one to a number.
+func newMark() uint64 { return 2 + 2*rand.Uint64N(numberStep/2-1) }
+
+// owns reports whether the folder has come from the files with a number.
+func (c *count) owns(number uint64) bool {
+	number &^= 1
+	return number <= c.Settled || slices.ContainsFunc(c.Runs[:], func(last uint64) bool {
+		return number <= last && number%numberStep == last%numberStep
+	})
+}
+
+// count takes the next number, which is above one that another has heard.
+func (s *Site) count(e *Stored, heard uint64) uint64 {
+	if e.Runs[0]%numberStep != s.mark {
+		e.Settled = max(e.Settled, e.Runs[len(e.Runs)-1])
+		copy(e.Runs[1:], e.Runs[:])
+	}
+	e.Heard = (max(e.Heard, min(heard, lastNumber))/numberStep+1)*numberStep + s.mark
+	e.Runs[0] = e.Heard
+	return e.Heard
+}
+
+// settle takes the present files for later than all up to a number.
+func (s *Site) settle(e *Stored, number uint64) {
+	e.Settled, e.Later, e.LaterTag = max(e.Settled, min(number, lastNumber)), 0, ""
+	e.Copied, s.numbered = s.count(e, number), e.Tag
+}
+
+// Listed implements folder.Editions.
+func (s *Site) Listed(tag, outline string, complete bool) {
+	if s.Following != nil {
+		return
+	}
+	s.keep(func(e *Stored) {
+		// After a restore all is hashed anew, which is no change.
+		e.Tag, s.hashing = tag, s.hashing && !complete && outline == e.Outline
+		if complete && s.found == "" {
+			s.found = tag
+		}
+		switch {
+		case e.Later != 0 && complete && tag == e.LaterTag:
+			s.settle(e, e.Later)
+		case e.Later != 0 || s.hashing:
+			return
+		case tag != s.numbered:
+			e.Copied, s.numbered = s.count(e, 0), tag
+		}
+		e.Outline = outline
+	})
+}
+
+// hear tells a first holder of files that it has once had. If it knows nothing of their number, its disk has been put
+// back. Its own files are then the older ones, unless they are or were just the same.
+func (s *Site) hear(e *Stored, number uint64, tag string) {
+	number = min(number, lastNumber)
+	same := tag != "" && (tag == e.Tag || tag == s.startedWith || tag == s.found)
+	switch {
+	case e.owns(number):
+	case same && number >= e.Later:
+		s.settle(e, number)
+	case same:
+		e.Settled = number
+	case number > e.Later || number == e.Later && tag != "":
+		e.Later, e.LaterTag = number, tag
+	}
+}
+
+// SetBack reports whether a first holder's files are older than those that a follower or a mirror has had.
+func (s *Site) SetBack(ctx context.Context) bool {
+	if s.stored().Later != 0 {
+		s.tag(ctx) // they may have been brought back
+	}
+	return s.stored().Later != 0
+}
+
+// Confirm has a first holder go on with its files as they are, and reports whether those were set back.
+func (s *Site) Confirm() (wasSetBack bool) {
+	s.keep(func(e *Stored) {
+		if wasSetBack = e.Later != 0; wasSetBack {
+			s.settle(e, max(e.Later, e.Heard)+beyondLost)
+		}
+	})
+	s.tags.last.Store(nil)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.health = sound
+	return wasSetBack
+}

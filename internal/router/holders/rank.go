@@ -1,0 +1,70 @@
+package holders
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// A position is what one holder tells another of itself.
+type position struct {
+	edition
+	// Latest is the highest number from which a follower has any file. It is above Copied while some are still to come.
+	Latest uint64 `json:"latest,omitempty"`
+	// Lost says that it does not serve its folder: it cannot read that, or it is the first holder and a copy is better.
+	Lost bool `json:"lost,omitempty"`
+}
+
+func (p *position) latest() uint64 { return max(p.Copied, p.Latest) }
+
+// canServe reports whether a follower would answer readers if nobody were ahead of it.
+func (p *position) canServe() bool { return p.Copied > 0 && !p.Lost }
+
+// positionOf returns a follower's position, if its files have a tag just now.
+func (s *Site) positionOf(e Stored, tag string) position {
+	p := position{edition: e.edition, Latest: s.latest(e)}
+	if p.Tag = tag; tag == "" && s.hasFiles() {
+		files := s.files()
+		p.Lost = files == nil || files.Check() != nil
+	}
+	return p
+}
+
+// meet takes what another follower says of itself, in a question or an answer, and reports whether that one is ahead.
+// It then has the readers, whether or not its files can be copied. The order is total, so somebody always serves.
+func (s *Site) meet(ctx context.Context, other *position) bool {
+	ours := s.stored()
+	if !other.canServe() || cmp.Or(cmp.Compare(other.latest(), s.latest(ours)), cmp.Compare(other.Copied, ours.Copied)) <= 0 ||
+		other.Tag != "" && other.Tag == s.tag(ctx) {
+		return false
+	}
+	s.note(func(p *progress) { p.standsIn, p.searched, p.touched, p.outranked = false, false, false, time.Now() })
+	return true
+}
+
+// ahead reports whether there is anything to get from a holder.
+func (s *Site) ahead(ctx context.Context, a *answer) bool {
+	return a.Shared != nil || s.isSource(ctx, a)
+}
+
+// isSource reports whether a holder's files are to be followed.
+func (s *Site) isSource(ctx context.Context, a *answer) bool {
+	if a.fromFirst() {
+		return !a.Lost && (!s.More || s.sameFolder(a))
+	}
+	return s.lacksFiles(ctx, a)
+}
+
+// lacksFiles reports whether another follower has files that are newer than ours, or that ours have lost, and none that is older.
+func (s *Site) lacksFiles(ctx context.Context, a *answer) bool {
+	if !s.hasFiles() || !s.sameFolder(a) || a.Tag == "" {
+		return false
+	}
+	ours := s.stored()
+	if taken, _ := unseal(ours.Seal, s.copy.Edition()); taken.tag == a.Tag && s.tag(ctx) != a.Tag {
+		return true // we have begun with that very list
+	}
+	latest := s.latest(ours)
+	return a.Copied >= latest && (a.Copied > ours.Copied || a.latest() > latest || !slices.Contains([]string{a.Tag, ours.Tag}, s.tag(ctx)))
+}
