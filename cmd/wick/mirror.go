@@ -170,6 +170,8 @@ func (a *app) mirrorFailure(err error, result mirror.Result) error {
 		return fmt.Errorf("%w: its owner can allow that with \"wick publish FOLDER --list\"", err)
 	case errors.Is(err, mirror.ErrOlder):
 		return fmt.Errorf("%w, which lacks some: run the same command again later, or add --older to take what the site has now", err)
+	case errors.Is(err, mirror.ErrUnordered):
+		return fmt.Errorf("%w. Run the same command again later, or add --older to take its files; what they replace is kept for %d days", err, mirror.BinDays)
 	case result.Received > 0:
 		return fmt.Errorf("%w; run the same command again to go on", err)
 	}

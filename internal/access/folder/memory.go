@@ -12,6 +12,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/access/spelling"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -39,6 +40,8 @@ type memory struct {
 	pruned  int           // how many were known after the last pruning
 	unsaved time.Duration // of reading
 	written time.Time     // the saved file's time, when it was last read
+
+	spellings spelling.Index // has its own lock
 }
 
 type savedMemory struct {

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"lanternwick.org/wick/internal/access/spelling"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -101,40 +103,64 @@ func (t *tree) step(directory, name string) (string, error) {
 	if err := judgeName(name); err != nil {
 		return "", err
 	}
-	place := filepath.Join(directory, name)
-	if _, err := t.Lstat(place); errors.Is(err, fs.ErrNotExist) && !isASCII(name) {
-		place = filepath.Join(directory, t.respell(directory, name))
+	spellings := &t.host.memory.spellings
+	info, err := t.Lstat(filepath.Join(directory, name))
+	if err == nil {
+		var listed string
+		// A copy goes by the site's spelling, which its own disk may not keep.
+		if listed, err = spellings.Listed(t.Root, directory, name); t.host.Copy == nil {
+			name = listed
+		}
+	} else if errors.Is(err, fs.ErrNotExist) && !isASCII(name) {
+		if name, err = spellings.Respelled(t.Root, directory, name); err == nil {
+			info, err = t.Lstat(filepath.Join(directory, name))
+		}
 	}
-	info, err := t.Lstat(place)
-	if err != nil {
+	if errors.Is(err, spelling.ErrAlias) {
+		return "", ErrHidden
+	} else if err = cmp.Or(err, judgeName(name)); err != nil {
 		return "", err
 	}
-	// Where a file has other names, as DESKTO~1.INI on Windows, this also gives the true one.
+	// On Windows a link need not have the type of one.
+	place := filepath.Join(directory, name)
 	target, err := filepath.EvalSymlinks(filepath.Join(t.top, place))
-	if err == nil {
-		place, err = filepath.Rel(t.top, target)
+	if err == nil && target != filepath.Join(t.top, place) {
+		place, err = t.placeOf(target)
 	}
-	if err == nil && (place == "." || filepath.IsLocal(place) && !slices.ContainsFunc(strings.Split(place, string(filepath.Separator)), leftOut)) {
+	switch link := info.Mode().Type() == fs.ModeSymlink; {
+	case err == nil:
 		return place, nil
-	}
-	if info.Mode().Type() == fs.ModeSymlink {
+	case isFault(err) && (!link || !errors.Is(err, fs.ErrPermission)): // a link may lead anywhere
+		return "", err
+	case link:
 		return "", ErrBadLink
 	}
 	return "", ErrHidden
 }
 
-// respell finds a name that is stored with its accents written the other way.
-func (t *tree) respell(directory, name string) string {
-	if file, err := t.open(directory, ""); err == nil {
-		defer file.Close()
-		names, _ := file.Readdirnames(-1) // what was read is all that there is to try
-		for _, stored := range names {
-			if sameName(stored, name) {
-				return stored
-			}
-		}
+// placeOf returns the place of a path without links, if every step to it is published.
+func (t *tree) placeOf(target string) (place string, _ error) {
+	inner, err := filepath.Rel(t.top, target)
+	if inner == "." {
+		return inner, nil
+	} else if err != nil || !filepath.IsLocal(inner) {
+		return "", ErrBadLink
 	}
-	return name
+	place = "."
+	for name := range strings.SplitSeq(inner, string(filepath.Separator)) {
+		name, err := t.host.memory.spellings.Listed(t.Root, place, name)
+		if err != nil || leftOut(name) {
+			return "", cmp.Or[error](err, ErrBadLink)
+		}
+		place = filepath.Join(place, name)
+	}
+	return place, nil
+}
+
+// isFault reports whether an error leaves open what is published: the system has failed, and not found nothing.
+func isFault(err error) bool {
+	_, ofSystem := errors.AsType[syscall.Errno](err)
+	return ofSystem && !disk.Absent(err) || errors.Is(err, errChanged) || errors.Is(err, errStopped)
 }
 
 func sameName(a, b string) bool { return norm.NFC.String(a) == norm.NFC.String(b) }
@@ -144,8 +170,8 @@ func isASCII(text string) bool {
 }
 
 func (t *tree) open(place, name string) (*item, error) {
-	if t.inRoutersDirectory(place) {
-		return nil, ErrRoutersOwn
+	if err := t.outsideRouters(place); err != nil {
+		return nil, err
 	}
 	// Opening a pipe or a device may already do something.
 	if info, err := t.Stat(place); err != nil {
@@ -159,26 +185,30 @@ func (t *tree) open(place, name string) (*item, error) {
 	}
 	stamp, err := disk.StampOf(file)
 	if err != nil || !t.serves(stamp.Type) {
-		return nil, errors.Join(ErrSpecial, file.Close())
+		return nil, errors.Join(cmp.Or[error](err, ErrSpecial), file.Close())
 	}
 	return &item{file, stamp, name, place}, nil
 }
 
-// inRoutersDirectory also knows a copy, as a member makes before an upgrade, by the two files that every one has.
-func (t *tree) inRoutersDirectory(place string) bool {
+// outsideRouters returns ErrRoutersOwn for a place in a router's directory. It also knows a copy, as a member makes
+// before an upgrade, by the two files that every one has.
+func (t *tree) outsideRouters(place string) error {
 	if t.private != "" && inside(filepath.Join(t.top, place), t.private) {
-		return true
+		return ErrRoutersOwn
 	}
-	has := func(name string) bool {
-		_, err := t.Lstat(filepath.Join(place, name))
-		return err == nil
-	}
-	for ; !has("identity.json") || !has("config.toml"); place = filepath.Dir(place) {
-		if place == "." {
-			return false
+	for ; ; place = filepath.Dir(place) {
+		_, err := t.Lstat(filepath.Join(place, "identity.json"))
+		if err == nil {
+			_, err = t.Lstat(filepath.Join(place, "config.toml"))
+		}
+		if err == nil {
+			return ErrRoutersOwn
+		} else if isFault(err) {
+			return err
+		} else if place == "." {
+			return nil
 		}
 	}
-	return true
 }
 
 func (t *tree) serves(kind fs.FileMode) bool {
@@ -197,6 +227,8 @@ func (t *tree) frontPage(directory string, names []string) (*item, error) {
 				return page, nil
 			} else if err == nil {
 				page.Close()
+			} else if isFault(err) {
+				return nil, err
 			}
 		}
 	}

@@ -34,6 +34,9 @@ type content struct {
 	refused atomic.Bool
 }
 
+// contentKey is the same for all files with one content.
+func contentKey(e filelist.Entry) filelist.Entry { return filelist.Entry{Size: e.Size, Sum: e.Sum} }
+
 func (c *content) parts() int64 { return max(1, (c.Size+partSize-1)/partSize) }
 func (c *content) base() string { return fmt.Sprintf("%s-%d", c.Sum, c.Size) }
 func (c *content) path() string { return partsFolder + "/" + c.base() }

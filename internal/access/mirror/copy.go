@@ -63,16 +63,6 @@ func (p *pass) open() (release func() error, err error) {
 	}, nil
 }
 
-// stampAt returns the stamp of whatever has a name, without following a link.
-func (p *pass) stampAt(name string) (disk.Stamp, error) {
-	directory, err := disk.OpenIn(p.root, path.Dir(name), os.O_RDONLY|syscall.O_NONBLOCK)
-	if err != nil {
-		return disk.Stamp{}, err
-	}
-	defer directory.Close()
-	return disk.StampIn(directory, path.Base(name))
-}
-
 // pour copies a file's content to w, and reports whether it is an entry's.
 func (p *pass) pour(ctx context.Context, w io.Writer, name string, e filelist.Entry) (bool, error) {
 	file, err := disk.OpenIn(p.root, name, os.O_RDONLY|syscall.O_NONBLOCK)
@@ -126,6 +116,9 @@ func (p *pass) expendable(ctx context.Context, name string) (disk.Stamp, error) 
 // vacate takes a name from whatever has it, and gives it to the successor unless that is "". What still has the
 // expendable stamp goes to the bin, which vacate reports. Anything else is the member's, and goes to ChangedFolder.
 func (p *pass) vacate(name string, expendable disk.Stamp, successor string) (binned bool, _ error) {
+	if err := p.enter(path.Dir(name)); err != nil {
+		return false, err
+	}
 	stamp, err := p.stampAt(name)
 	p.touched[path.Dir(name)] = true
 	switch {
@@ -157,6 +150,7 @@ func (p *pass) setAside(name string) error {
 			return err
 		}
 	}
+	p.entered.Delete(name)
 	to := p.aside + "/" + name
 	err := p.makeParents(to)
 	if err == nil {
@@ -182,7 +176,7 @@ func (p *pass) install(ctx context.Context, from string, e filelist.Entry) error
 		}
 		p.result.Fetched++
 		p.meter.files.Add(1)
-		return p.stampAt(e.Name)
+		return p.stampOfKnown(e.Name)
 	})
 }
 
@@ -199,7 +193,10 @@ func (p *pass) makeFolder(e filelist.Entry) error {
 		} else if _, err := p.vacate(name, disk.Stamp{}, ""); err != nil {
 			return stamp, err
 		}
-		return stamp, p.root.Mkdir(name, 0o777)
+		if err = p.root.Mkdir(name, 0o777); err == nil {
+			p.entered.Store(name, true)
+		}
+		return stamp, err
 	})
 }
 
@@ -210,6 +207,7 @@ func (p *pass) remove(ctx context.Context, e filelist.Entry) error {
 	if e.IsFolder() {
 		if stamp, err := p.stampAt(name); err == nil && stamp.Type.IsDir() {
 			_ = p.root.Remove(name) // only an empty one goes
+			p.entered.Delete(name)
 		}
 		return nil
 	}

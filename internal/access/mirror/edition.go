@@ -3,6 +3,7 @@ package mirror
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -17,6 +18,9 @@ import (
 
 // ErrOlder is the error for a holder whose files are older than the copy's.
 var ErrOlder = errors.New("the holder that answers has older files than this copy")
+
+// ErrUnordered is the error for a holder that would replace or remove files, and cannot show that its own are newer.
+var ErrUnordered = errors.New("the router that answers is not the one that this copy has followed, and its files may be older")
 
 var errCatchingUp = errors.New("the holder that answers is catching up")
 
@@ -63,8 +67,29 @@ func (m *Mirror) kept() *listing {
 	return list
 }
 
+// onlyAdds returns nil if a list has each file that the copy has of its kept one, and so cannot set it back.
+func (m *Mirror) onlyAdds(list *listing) (err error) {
+	for _, e := range cmp.Or(m.kept(), &listing{}).entries {
+		switch had, now := m.versions(e.Name)[0], list.find(e.Name); {
+		case had.Name == "" || e.IsFolder() || now == had.Entry:
+		case now.Name != "" && now.Pending() && now.Size == had.Size:
+			err = errCatchingUp
+		default:
+			return ErrUnordered
+		}
+	}
+	return err
+}
+
 // adopt makes the pass's list the kept one. That must be on the disk before any file is changed by it.
 func (p *pass) adopt() error {
+	if p.list.edition == "" && p.Older && p.Edition() != "" { // the member has chosen a holder that numbers nothing
+		err := disk.Remove(filepath.Join(p.Folder, ownFolder), filepath.Base(listFile))
+		if err == nil {
+			p.edition.Store(new(""))
+		}
+		return err
+	}
 	if p.list.edition == "" || p.list.edition == p.Edition() {
 		return nil
 	}

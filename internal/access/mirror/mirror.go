@@ -54,7 +54,7 @@ type Mirror struct {
 	Delete bool
 	// Verify reads the whole copy again, which finds damage that the file system has not noticed.
 	Verify bool
-	// Older takes a site's files even if they are older than the copy's. It is off because a holder that is behind would
+	// Older takes a site's files even if they are older than the copy's, or may be. It is off because a holder that is behind would
 	// then set the copy back, and is for a site that has lost its latest files for good: journal/editions.md.
 	Older bool
 	// Patience is how long the site may be silent or out of reach. The default is two minutes.
@@ -65,7 +65,9 @@ type Mirror struct {
 	shortage shortage
 	record   record
 	meter    meter
-	edition  atomic.Pointer[string] // nil until it has been read
+	edition  atomic.Pointer[string]  // nil until it has been read
+	latest   atomic.Pointer[listing] // of the last pass, or else the kept one
+	loading  sync.Once
 	nudging  sync.Once
 	nudged   chan struct{}
 }
@@ -146,7 +148,7 @@ func (e FilesError) Error() string {
 // be copied, it takes any version that the site has had meanwhile. It can be stopped at any moment, and the next Sync goes on from there.
 func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 	there, _ := os.ReadDir(m.Folder) // the pass tells what is wrong
-	site, owed := &lister{Mirror: m, empty: len(there) == 0 && strings.Trim(m.Within, "/") == ""}, newBacklog()
+	site, owed := &lister{Mirror: m, wary: !m.Older, empty: len(there) == 0 && strings.Trim(m.Within, "/") == ""}, newBacklog()
 	defer site.hangUp()
 	list, err := site.fetch(ctx)
 	for tries := 1; tries < maxStrikes && isBroken(err) && site.reached; tries++ {

@@ -8,17 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
-	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/text/unicode/norm"
-
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/spelling"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -38,15 +34,17 @@ type pass struct {
 	backlog  *backlog
 	compared func(*listing) // may be nil
 
-	root     *os.Root
-	touched  map[string]bool // directories whose names have changed
-	aside    string          // where this pass sets files aside
-	batch    string          // where it puts them in the bin
-	fetching atomic.Bool
-	gained   atomic.Bool
-	adopted  func() error     // calls adopt once
-	restless bool             // no version of such a file has come yet
-	changing []filelist.Entry // the restless files
+	root      *os.Root
+	spellings spelling.Index
+	entered   sync.Map        // the names that are known to be real folders
+	touched   map[string]bool // directories whose names have changed
+	aside     string          // where this pass sets files aside
+	batch     string          // where it puts them in the bin
+	fetching  atomic.Bool
+	gained    atomic.Bool
+	adopted   func() error     // calls adopt once
+	restless  bool             // no version of such a file has come yet
+	changing  []filelist.Entry // the restless files
 
 	reckon        bool  // the disk has lately been full
 	overflow      error // of the write that found it so, if that was since the last pass began
@@ -144,6 +142,10 @@ func (p *pass) fail(e filelist.Entry, err error) {
 
 // compare does all that needs no fetching, and returns the contents that are still wanted.
 func (p *pass) compare(ctx context.Context) ([]*content, error) {
+	p.latest.Store(p.list)
+	if err := p.respell(); err != nil {
+		return nil, err
+	}
 	if err := p.land(ctx); err != nil {
 		return nil, err
 	}
@@ -151,11 +153,13 @@ func (p *pass) compare(ctx context.Context) ([]*content, error) {
 	if err != nil {
 		return nil, err
 	}
-	held := p.record.all()
-	if err := p.gather(ctx, wanted, held); err != nil {
+	if p.Delete && len(wanted) > 0 {
+		wanted = p.move(ctx, folders, wanted)
+	}
+	if err := p.gather(ctx, wanted, p.record.all()); err != nil {
 		return nil, err
 	}
-	if err := p.drop(ctx, held); err != nil {
+	if err := p.drop(ctx); err != nil {
 		return nil, err
 	}
 	for _, e := range folders {
@@ -181,8 +185,11 @@ func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wante
 		if err == nil && e.IsFolder() {
 			folders = append(folders, e)
 			continue
-		} else if err == nil && !e.Pending() && p.inStep(ctx, e) {
-			continue
+		} else if err == nil {
+			var has bool
+			if has, err = p.inStep(ctx, e); has {
+				continue
+			}
 		}
 		lacking[e.Name] = true
 		switch restless, landed := p.backlog.owe(e, p.list.mark, cmp.Or(p.poll, defaultPoll)); {
@@ -195,7 +202,7 @@ func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wante
 		case p.strikes[e.Name].count >= maxStrikes:
 			p.failed[e.Name] = p.strikes[e.Name].err
 		default:
-			key := filelist.Entry{Size: e.Size, Sum: e.Sum}
+			key := contentKey(e)
 			if bySum[key] == nil {
 				bySum[key] = &content{Entry: e}
 				wanted = append(wanted, bySum[key])
@@ -210,50 +217,34 @@ func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wante
 	return folders, wanted, nil
 }
 
-// nameCheck returns a judge of whether each name in turn can be given to a file here.
-func (p *pass) nameCheck() func(string) error {
-	_, exact := p.root.Lstat(strings.ToUpper(recordFile))
-	seen := map[string]bool{}
-	return func(name string) error {
-		name = strings.TrimSuffix(name, "/")
-		if !filepath.IsLocal(name) || runtime.GOOS == "windows" && strings.ContainsAny(name, `\:`) {
-			return errBadName
-		}
-		if exact == nil {
-			folded := strings.ToLower(norm.NFC.String(name))
-			if seen[folded] {
-				return errSameName
-			}
-			seen[folded] = true
-		}
-		return nil
-	}
-}
-
-// inStep reports whether the copy has a file as it is listed, whoever put it there.
-func (p *pass) inStep(ctx context.Context, e filelist.Entry) bool {
+// inStep reports whether the copy has a file as it is listed, whoever put it there. It fails if the name leads to another.
+func (p *pass) inStep(ctx context.Context, e filelist.Entry) (bool, error) {
 	stamp, err := p.stampAt(e.Name)
-	if err != nil || !stamp.Type.IsRegular() {
-		return false
+	if errors.Is(err, spelling.ErrAlias) {
+		return false, err
+	} else if err != nil || e.Pending() || !stamp.Type.IsRegular() {
+		return false, nil //nolint:nilerr // the attempt to write it tells
 	}
 	was := p.record.get(e.Name)
 	if was.Name != "" && was.stamp == checksum(stamp) && !p.verify {
-		return was.Entry == e
+		return was.Entry == e, nil
 	}
 	same, _ := p.holds(ctx, e.Name, e) // what cannot be read is set aside
-	return same && p.record.put(e, func() (disk.Stamp, error) { return stamp, nil }) == nil
+	return same && p.record.put(e, func() (disk.Stamp, error) { return stamp, nil }) == nil, nil
 }
 
 // drop deals with what came from the site and is no longer listed.
-func (p *pass) drop(ctx context.Context, held []copied) error {
+func (p *pass) drop(ctx context.Context) error {
 	p.result.Dropped = nil
-	held = slices.DeleteFunc(held, func(c copied) bool { return p.list.find(c.Name).Name != "" })
-	slices.SortFunc(held, func(a, b copied) int { return strings.Compare(b.Name, a.Name) }) // each folder after its content
-	for _, c := range held {
-		stamp, err := p.stampAt(path.Clean(c.Name))
+	mayBeRenamed, stays := p.mayBeRenamed(), map[string]bool{}
+	for _, c := range p.unlisted() {
+		name := path.Clean(c.Name)
+		stamp, err := p.stampAt(name)
 		switch {
-		case err != nil || stamp.Type.IsDir() != c.IsFolder():
+		case disk.Absent(err) || errors.Is(err, spelling.ErrAlias) || err == nil && stamp.Type.IsDir() != c.IsFolder():
 			p.record.forget(c.Name)
+		case p.Delete && (stays[name] || mayBeRenamed(c.Entry)):
+			stays[path.Dir(name)] = true
 		case p.Delete:
 			if err := p.remove(ctx, c.Entry); err != nil {
 				return fmt.Errorf("cannot remove %q: %w", c.Name, cmp.Or(errors.Unwrap(err), err))

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -90,9 +91,18 @@ func (m *Mirror) load() error {
 	return nil
 }
 
-// Has reports whether a file in the copy came from the site as it is. With SumAt it makes a folder.Copy.
+// Has reports whether a file in the copy came from the site as it is. With Owes and SumAt it makes a folder.Copy.
 func (m *Mirror) Has(name string, size int64, is func(filelist.Sum) bool) bool {
 	return slices.ContainsFunc(m.versions(name), func(c copied) bool { return c.Name != "" && c.Size == size && is(c.Sum) })
+}
+
+// Owes reports whether the site lists a file or folder at a place, whatever the copy has there.
+func (m *Mirror) Owes(place string) bool {
+	if m.latest.Load() == nil {
+		m.loading.Do(func() { m.latest.CompareAndSwap(nil, cmp.Or(m.kept(), &listing{})) })
+	}
+	list := m.latest.Load()
+	return list.find(place).Name != "" || list.find(place+"/").Name != ""
 }
 
 // SumAt returns the sum of a file that has not changed since it was verified, or else zero.

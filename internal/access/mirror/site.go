@@ -132,6 +132,7 @@ type lister struct {
 	conn    *connection
 	last    *listing
 	reached bool // a dial has succeeded
+	wary    bool // a list that has no order with the copy's may only add to it
 	empty   bool // the copy has no file, so the first may come with the list
 }
 
@@ -227,10 +228,16 @@ func (l *lister) read(asked time.Time) error {
 		l.conn.unasked = rest
 	}
 	list := &listing{mark: now, all: entries, tag: header.Get("ETag")}
-	if err = list.narrow(l.Within); err == nil {
-		l.last = list
+	if err = list.narrow(l.Within); err != nil {
+		return err
 	}
-	return err
+	if l.wary && l.Edition() != "" && (now.edition == "" || header.Get(filelist.UnorderedHeader) != "") {
+		if err = l.onlyAdds(list); err != nil {
+			return &brokenError{err}
+		}
+	}
+	l.last = list
+	return nil
 }
 
 // narrow leaves one folder's content, or one file.

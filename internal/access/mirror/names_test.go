@@ -1,0 +1,94 @@
+//go:build unix
+
+package mirror
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+func (s *scene) rename(from, to string) {
+	must(s, os.Rename(filepath.Join(s.site.Path, from), filepath.Join(s.site.Path, to)))
+}
+
+func TestALinkInTheCopyStandsForNoFolder(t *testing.T) {
+	s := newScene(t, files{"photos/a": "1", "dropped/b": "2"})
+	s.sync(s.mirror())
+	for _, name := range []string{"photos", "dropped"} {
+		must(t, errors.Join(os.Rename(filepath.Join(s.copy, name), filepath.Join(s.copy, "my "+name)), os.Symlink("my "+name, filepath.Join(s.copy, name))))
+	}
+	if s.mirror().Intact() {
+		t.Error("the copy counts as intact")
+	}
+	s.drop("dropped")
+	s.sync(s.deleting())
+	s.expect(files{"photos/a": "1", "my photos/a": "1", "my dropped/b": "2"})
+}
+
+func TestARenamedFileStaysUntilItsHashIsKnownAndThenMoves(t *testing.T) {
+	s := newScene(t, files{"old/film": "a long film", "other": "dropped"})
+	s.sync(s.mirror())
+	s.rename("old", "new")
+	s.drop("other")
+	var hashed atomic.Bool
+	s.intercept(func(w http.ResponseWriter, _ *http.Request) bool {
+		if hashed.Load() {
+			return false
+		}
+		_, err := w.Write(filelist.Append(nil, []filelist.Entry{{Name: "new/"}, {Name: "new/film", Size: 11}}))
+		return err == nil
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	s.deleting().Follow(ctx, func(Result, error) { stop() })
+	s.expect(files{"old/film": "a long film"})
+
+	hashed.Store(true)
+	if got := s.sync(s.deleting()); got.Received != 0 {
+		t.Errorf("%+v", got)
+	}
+	s.expect(files{"new/film": "a long film"})
+	s.expectBin("other=dropped")
+	if _, err := os.Stat(filepath.Join(s.copy, "old")); err == nil {
+		t.Error("the old folder is left")
+	}
+}
+
+func TestAHolderThatCannotShowItsOrderOnlyAdds(t *testing.T) {
+	for what, unordered := range map[string]func(*scene){
+		"of release 0.3.0": func(s *scene) { s.site.Editions = nil },
+		"with another seal": func(s *scene) {
+			s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.RawQuery != "" {
+					w.Header().Set(filelist.UnorderedHeader, "1")
+				}
+				return false
+			})
+		},
+	} {
+		s := newScene(t, files{"a": "later", "b": "only"})
+		s.site.Editions = oneEdition{}
+		s.sync(s.mirror())
+		unordered(s)
+		write(t, s.site.Path, files{"c": "added"})
+		s.sync(s.deleting())
+		for _, setBack := range []func(){func() { write(t, s.site.Path, files{"a": "older"}) }, func() { write(t, s.site.Path, files{"a": "later"}); s.drop("b") }} {
+			setBack()
+			if _, err := s.deleting().Sync(t.Context()); !errors.Is(err, ErrUnordered) {
+				t.Errorf("a holder %s gives %v", what, err)
+			}
+			s.expect(files{"a": "later", "b": "only", "c": "added"})
+		}
+		m := s.deleting()
+		m.Older = true
+		s.sync(m)
+		s.expect(files{"a": "later", "c": "added"})
+		s.sync(s.deleting())
+	}
+}
