@@ -74,6 +74,8 @@ type Daemon struct {
 	changed     signal // the node may have news about a friend or a block
 	unwritten   signal // the router has heard notices that its directory lacks
 
+	storing chan struct{} // has a token while a follower writes the state
+
 	// reloading is held while the directory is read, and so for as long as its disk hangs.
 	reloading sync.Mutex
 	tasks     map[task]*runningTask
@@ -82,6 +84,7 @@ type Daemon struct {
 	// enforcing comes between reloading and mu. Whoever holds it may not touch the disk.
 	enforcing sync.Mutex
 	stored    stored
+	ceilings  map[claim.Address]ceiling
 
 	mu         sync.Mutex // guards all below
 	node       *node.Node
@@ -163,6 +166,8 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 		unflushed: newSignal(),
 		unwritten: newSignal(),
 		read:      readings{state: dir.WatchState(), config: dir.WatchConfig()},
+		storing:   make(chan struct{}, 1),
+		ceilings:  map[claim.Address]ceiling{},
 		notices:   &notices{},
 		tasks:     map[task]*runningTask{},
 		state:     &home.State{},

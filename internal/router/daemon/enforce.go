@@ -36,7 +36,7 @@ func (d *Daemon) enforce(read *stored) error {
 	heard := notices.heard(d.node.Directory().Has)
 	d.mu.Unlock()
 
-	left, err := d.stored.heeding(network, heard)
+	left, err := d.stored.heeding(network, heard, d.ceilings)
 	if d.problems.note("heeding", err) != nil {
 		return err
 	}
@@ -61,15 +61,18 @@ func (d *Daemon) enforce(read *stored) error {
 	return d.problems.note("first hops", err)
 }
 
-// heeding returns what is left once notices have been taken in.
-func (s stored) heeding(network claim.Network, heard map[claim.Address]bool) (stored, error) {
-	if len(heard) == 0 {
+// heeding returns what is left once notices and ceilings have been taken in.
+func (s stored) heeding(network claim.Network, heard map[claim.Address]bool, ceilings map[claim.Address]ceiling) (stored, error) {
+	if len(heard)+len(ceilings) == 0 {
 		return s, nil
 	}
-	left := stored{&home.State{}, s.allowed}
-	text, err := json.Marshal(s.state) // for a copy that shares nothing
-	if err = errors.Join(err, json.Unmarshal(text, left.state)); err != nil {
+	state, err := copyOf(s.state)
+	if err != nil {
 		return s, err
+	}
+	left := stored{state, s.allowed}
+	for block, c := range ceilings {
+		c.lower(state, block)
 	}
 	if void := left.state.Heed(meshWith(network, heard)); len(void) > 0 && s.allowed != nil {
 		left.allowed = new(*s.allowed)
@@ -78,6 +81,13 @@ func (s stored) heeding(network claim.Network, heard map[claim.Address]bool) (st
 		})
 	}
 	return left, nil
+}
+
+// copyOf returns a state that shares nothing with the first.
+func copyOf(state *home.State) (*home.State, error) {
+	copied := &home.State{}
+	text, err := json.Marshal(state)
+	return copied, errors.Join(err, json.Unmarshal(text, copied))
 }
 
 func meshWith(network claim.Network, heard map[claim.Address]bool) home.Mesh {

@@ -85,7 +85,7 @@ func (d *Daemon) siteFor(c holders.Config) *site {
 	}
 	s, name := &site{}, editionName(c)
 	s.running, s.stop = context.WithCancel(d.running)
-	if c.Router, c.Network = (siteRouter{d}), d.mesh().Network; c.Following == nil {
+	if c.Router, c.Network = d.routerFor(c), d.mesh().Network; c.Following == nil {
 		c.Seal = claim.Derive(d.dir.Secret(), "wick edition seal 1", []byte(name))
 	}
 	c.Keep = func(edition holders.Stored) {
