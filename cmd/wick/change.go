@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -17,10 +18,60 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 		return err
 	}
 	before := a.withdrawals()
-	if err := dir.Update(change); err != nil {
+	var narrowed []string
+	if err := dir.Update(func(s *home.State) error {
+		had := breadths(s)
+		err := change(s)
+		for name, has := range breadths(s) {
+			if has < had[name] {
+				narrowed = append(narrowed, name)
+			}
+		}
+		return err
+	}); err != nil {
 		return err
 	}
-	return a.applySince(ctx, before)
+	if err := a.applySince(ctx, before); err != nil {
+		return err
+	}
+	return a.checkNewest(ctx, narrowed)
+}
+
+// breadths counts each block's ports, readers and holders, by its name.
+func breadths(s *home.State) map[string]int {
+	counts := map[string]int{}
+	for i := range s.Blocks {
+		b := &s.Blocks[i]
+		counts[b.Name] = len(b.Services) + len(b.Paused) + len(b.Links.Readers) + len(b.Holders)
+	}
+	return counts
+}
+
+// checkNewest fails if something was taken from a block whose claim has been replaced. The
+// router with the newer claim has its own ports and links, so it need not follow this one.
+func (a *app) checkNewest(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	status, err := a.status(ctx)
+	for err == nil && friendUp(status) && !status.CaughtUp {
+		time.Sleep(startInterval)
+		status, err = a.status(ctx)
+	}
+	state, err := a.state()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		b := state.Block(name)
+		if b != nil && b.Standing == home.Superseded || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }) {
+			return fmt.Errorf("that is done on this router only, which no longer serves %s. The router with the newer claim may go on as before:"+
+				" run this command there, or take the block back with \"wick rekey %s\"", name, home.Quote(name))
+		}
+	}
+	return nil
 }
 
 // apply has a running router read its directory again. One that starts later reads it anyway.

@@ -126,6 +126,8 @@ func (a *app) awaitTold(ctx context.Context, name string) error {
 			return withCause(ctx, err)
 		case !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name }):
 			return errors.New("the block is given up")
+		case slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }):
+			return control.ErrSuperseded
 		case !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Untold > 0 }):
 			return nil
 		case !friendUp(status):
