@@ -1,0 +1,15 @@
+# keys-remove-side-by-side-loses-keys
+
+State: fixed. Rank 1. Harm: lost data.
+
+When two routers ran `wick keys remove` into one file at the same moment, both erased their keys, and the file held only one router's.
+
+**Found by.** An independent test of the operator's tools, by a model.
+
+**Cause.** Each command checked what the file held and then replaced it, under its own router's lock only.
+
+**Fix.** Writers take turns under a lock on the file's folder. A file that was absent is created only if it still is, which also covers a second machine.
+
+**Cost.** Where a folder cannot be locked, as on Windows and some network shares, two commands that replace an existing file in the same instant can still collide.
+
+**Test.** `TestOfRoutersThatWriteOneBackupSideBySideOnlyOneSucceeds` in `cmd/wick` failed 4 runs of 10 without the fix, and none of 10 with it. The finder's script was lost before it could be run again.
