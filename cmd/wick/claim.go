@@ -27,7 +27,8 @@ type claiming struct {
 	public, unlisted bool
 	patience         *patience
 	lender           *lender
-	adjust           func(*home.Block)       // a further change to each block
+	mesh             home.Mesh               // what the router knew before the change
+	publishes        *publication            // on the one block
 	choose           func(home.Owner) string // picks the one name again, under the lock
 }
 
@@ -72,7 +73,7 @@ func rekeyCommand(a *app) *cobra.Command {
 	}
 	c := newClaiming(a, cmd)
 	c.rekey = true
-	cmd.Flags().BoolVar(&c.all, "all", false, "every block here that you have not given up")
+	cmd.Flags().BoolVar(&c.all, "all", false, "every block here; one that you have given up stays so")
 	cmd.Flags().BoolVar(&c.newLinks, "new-links", false, "also replace the main link and every reader's")
 	cmd.Args = func(cmd *cobra.Command, names []string) error {
 		if c.all {
@@ -113,20 +114,22 @@ func (c *claiming) run(typed []string, format string) error {
 	if owner.Lent, err = c.lender.lend(); err != nil {
 		return err
 	}
+	var idle []string
 	if c.all {
-		if names = slices.DeleteFunc(owner.OwnNames(), func(name string) bool { return givenUp(owner, name) }); len(names) == 0 {
-			return errors.New("no block of yours is here: bring them back with \"wick restore FILE\" or \"wick keys recover\", or add --phrase to take over one that this router follows")
+		if names, idle, err = c.everyBlock(owner); err != nil {
+			return err
 		}
 	}
-	newest, err := c.newestClaims(ctx, owner, names)
+	newest, err := c.newestClaims(ctx, owner, slices.Concat(names, idle))
 	if err != nil {
 		return err
 	}
-	if len(newest) > 0 {
+	if c.mesh = c.news(ctx); len(newest) > 0 {
 		if owner.Claimed, err = c.claimed(ctx); err != nil {
 			return err
 		}
 	}
+	var awake []awakened
 	var blocks []home.Block
 	firstEver := false
 	err = dir.UpdateOwner(config.Network, func(locked home.Owner) (err error) {
@@ -135,6 +138,9 @@ func (c *claiming) run(typed []string, format string) error {
 		}
 		locked.Lent, locked.Claimed = owner.Lent, owner.Claimed
 		seeds := len(locked.Ring.Seeds)
+		if awake, err = c.awaken(locked, idle, newest); err != nil {
+			return err
+		}
 		blocks, err = c.write(locked, names, newest)
 		firstEver = len(locked.Ring.Seeds) > seeds
 		return err
@@ -142,9 +148,10 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
-	if err = c.apply(ctx); err == nil {
+	if err = c.applySince(ctx, len(owner.State.Withdrawn)); err == nil {
 		err = c.awaitSaved(ctx, blocks)
 	}
+	err = errors.Join(err, c.giveUpAgain(ctx, awake, err == nil))
 	if firstEver {
 		c.sayf("Only this disk proves that the block is yours. If it is lost or seized, so is the block.\nMove the keys onto paper with \"wick keys remove\".")
 		c.sayBeyond(owner.Names())
@@ -158,6 +165,10 @@ func (c *claiming) run(typed []string, format string) error {
 		c.printf(format, blocks[i].Host())
 	}
 	return err
+}
+
+func errChanged(name string) error {
+	return fmt.Errorf("another command has just changed %s: run this one again", name)
 }
 
 func givenUp(owner home.Owner, name string) bool {
@@ -220,13 +231,6 @@ func (c *claiming) newestClaims(ctx context.Context, owner home.Owner, names []s
 }
 
 func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Address]claim.Claim) ([]home.Block, error) {
-	for i := range owner.State.Blocks {
-		if b := &owner.State.Blocks[i]; c.all && c.newLinks && b.Standing == home.GivenUp {
-			if err := owner.RenewGivenUp(b); err != nil {
-				return nil, fmt.Errorf("%w. If you will never serve it again, run \"wick block forget %s\"", err, home.Quote(b.Name))
-			}
-		}
-	}
 	var blocks []home.Block
 	for _, name := range names {
 		var err error
@@ -235,7 +239,7 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 		case !exists && !c.rekey:
 			err = owner.Mint(name, c.listing())
 		case c.takesOver(owner, name) && !asked:
-			err = fmt.Errorf("another command has just changed %s: run this one again", name)
+			err = errChanged(name)
 		case c.retiring != "":
 			err = c.retire(owner, name, &known)
 		case c.newLinks:
@@ -262,8 +266,8 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 		if c.cmd.Flags().Changed("all-guards") {
 			b.AllGuards = c.allGuards
 		}
-		if c.adjust != nil {
-			c.adjust(b)
+		if owner.State.ConfirmBlock(b, c.mesh); c.publishes != nil {
+			c.publish(owner.State, b, *c.publishes, c.mesh)
 		}
 		blocks = append(blocks, *b)
 	}

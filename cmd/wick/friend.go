@@ -63,7 +63,11 @@ func friendAddCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := a.change(cmd.Context(), func(s *home.State) error { return s.AddFriend(name, home.Key(theirs.Key), addresses) }); err != nil {
+		mesh := a.news(cmd.Context())
+		if err := a.change(cmd.Context(), func(s *home.State) error {
+			s.ConfirmFriend(home.Key(theirs.Key), mesh)
+			return s.AddFriend(name, home.Key(theirs.Key), addresses)
+		}); err != nil {
 			return err
 		}
 		a.sayf("Added %s (%s). The tunnel comes up once they have added your card too.", name, orElse(addresses, "waiting for their call"))

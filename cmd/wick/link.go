@@ -46,7 +46,7 @@ func linkAddCommand(a *app) *cobra.Command {
 		if owner.State == nil {
 			return keysErr
 		}
-		owner.Claimed, _ = a.claimed(cmd.Context()) // a router that starts later heeds the mesh then
+		mesh := a.newsWithin(cmd.Context(), friendGrace)
 		var link claim.Link
 		if old != "" {
 			if old, err = resolve(owner.State, old); err != nil {
@@ -54,29 +54,44 @@ func linkAddCommand(a *app) *cobra.Command {
 			}
 			link, _ = claim.ParseLink(old) // it has been resolved
 		}
-		lasting := true
-		if err := a.changeOwnBlock(cmd.Context(), args[0], func(_ *home.State, b *home.Block) (err error) {
+		lasting, spare := true, false
+		if err := a.changeOwnBlock(cmd.Context(), args[0], func(s *home.State, b *home.Block) (err error) {
 			if old != "" {
-				return b.AdoptReader(reader, link, owner.Mesh())
+				return b.AdoptReader(reader, link, mesh)
 			}
-			if keysErr == nil {
-				if key, err := owner.Key(b.Name); err == nil {
-					b.LearnReaderKey(owner.Network, key)
-				}
-			}
+			learnReaderKey(owner, keysErr, b)
 			lasting = b.Links.ReaderKey != home.Key{}
-			link, err = b.AddReader(reader, owner.Mesh())
+			if link, err = b.AddReader(reader, mesh); err == nil && s.PutBack && !mesh.Current {
+				link, spare = b.AddSpare(reader), true
+			}
 			return err
 		}); err != nil {
 			return err
 		}
-		if !lasting {
+		switch {
+		case spare:
+			a.sayf("This directory is a copy, and its router has yet to learn what was revoked since. So this is a further link for %s,\n"+
+				"which your phrase alone cannot bring back. Their usual one works too, unless it was revoked.", reader)
+		case !mesh.Current:
+			a.sayf("The mesh could not be asked whether this link was revoked elsewhere. If it was, it will not work, and \"wick status\" will say so.")
+		}
+		if !lasting && !spare {
 			a.sayf("Your phrase alone cannot bring this link back, so keep a backup. It can for those that you make after \"wick rekey %s --phrase\".", home.Quote(args[0]))
 		}
 		a.printf("%s", link.Host())
 		return nil
 	}
 	return cmd
+}
+
+// learnReaderKey lets the phrase find the links and revocations of a block that an older release claimed, if its key is here.
+func learnReaderKey(owner home.Owner, keysErr error, b *home.Block) {
+	if keysErr != nil {
+		return
+	}
+	if key, ok := owner.Ring.KeyOf(owner.Network, b); ok {
+		b.LearnReaderKey(owner.Network, key)
+	}
 }
 
 func linkRemoveCommand(a *app) *cobra.Command {
@@ -94,7 +109,9 @@ func linkRemoveCommand(a *app) *cobra.Command {
 				return err
 			}
 			var block *home.Block
+			_, _, owner, keysErr := a.owner()
 			if err := a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error {
+				learnReaderKey(owner, keysErr, b)
 				if block = b; !b.RemoveReader(reader) {
 					readers := collect(b.Links.Readers, func(r home.Reader) string { return r.Name })
 					return fmt.Errorf("%s has no link for %q; it has links for: %s", b.Name, reader, orElse(readers, "nobody"))

@@ -63,6 +63,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"capture": capture, "await": await, "router": makeRouters, "befriend": befriend, "samples": copySamples,
+			"duplicate": duplicate, "vanishes": vanishes,
 		},
 	})
 }
@@ -98,6 +99,15 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Fatalf("wick %v never printed %q", args[1:], args[0])
 }
 
+// vanishes TEXT FILE waits until a router has taken a text out of a file.
+func vanishes(ts *testscript.TestScript, _ bool, args []string) {
+	for deadline := time.Now().Add(30 * time.Second); strings.Contains(ts.ReadFile(args[1]), args[0]); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			ts.Fatalf("%s still has %q", args[1], args[0])
+		}
+	}
+}
+
 // router DIR... makes routers on loopback, and keeps each card in the variable DIR.
 func makeRouters(ts *testscript.TestScript, _ bool, dirs []string) {
 	for _, dir := range dirs {
@@ -109,6 +119,19 @@ func makeRouters(ts *testscript.TestScript, _ bool, dirs []string) {
 // samples RELEASE copies what that release wrote to the folder "old".
 func copySamples(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(os.CopyFS(ts.MkAbs("old"), os.DirFS("testdata/"+args[0])))
+}
+
+// duplicate DIR COPY copies a router's files, as a member's own backup program would.
+func duplicate(ts *testscript.TestScript, _ bool, dirs []string) {
+	time.Sleep(disk.FineTick) // so that the copy has a stamp of its own
+	ts.Check(os.Mkdir(ts.MkAbs(dirs[1]), 0o700))
+	entries, err := os.ReadDir(ts.MkAbs(dirs[0]))
+	ts.Check(err)
+	for _, entry := range entries {
+		if name := entry.Name(); entry.Type().IsRegular() && name[0] != '.' {
+			ts.Check(os.WriteFile(ts.MkAbs(dirs[1]+"/"+name), []byte(ts.ReadFile(dirs[0]+"/"+name)), 0o600))
+		}
+	}
 }
 
 // befriend DIR OTHER... swaps cards between the first router and each other.

@@ -150,8 +150,7 @@ func (a *app) findKeys(ctx context.Context, network claim.Network, seed phrase.S
 	var keys []home.BlockKey
 	ring := home.Keyring{Seeds: []phrase.Seed{seed}}
 	for i := range claims {
-		if key, ours := ring.Derives(network, &claims[i]); ours {
-			key.Heed(home.Mesh{Network: network, Has: claimed})
+		if key, ours := ring.Recover(home.Mesh{Network: network, Has: claimed}, &claims[i]); ours {
 			key.Name = "block-" + key.Host[:5]
 			keys = append(keys, key)
 		}

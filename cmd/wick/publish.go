@@ -49,7 +49,7 @@ func publishCommand(a *app) *cobra.Command {
 		if service.OneFile {
 			link += strings.ReplaceAll(url.PathEscape(filepath.Base(service.Folder)), "%", "%%")
 		}
-		c.adjust = func(b *home.Block) { b.Publish(service) }
+		c.publishes = &publication{service, list != nil}
 		if err := c.run([]string{name}, link); err != nil {
 			return err
 		}

@@ -18,13 +18,22 @@ func renewCommand(a *app) *cobra.Command {
 		Args:    arguments(0, 0),
 		RunE: func(*cobra.Command, []string) error {
 			dir, err := a.open()
+			if errors.Is(err, home.ErrNoIdentity) {
+				if err = home.ReplaceIdentity(a.path); err == nil {
+					dir, err = a.open()
+				}
+			}
 			if err != nil {
 				return err
 			}
-			if err := dir.RenewIdentity(); errors.Is(err, home.ErrRunning) {
+			left, err := dir.RenewIdentity()
+			if errors.Is(err, home.ErrRunning) {
 				return errors.New("the router is running: stop it first")
 			} else if err != nil {
 				return err
+			}
+			if len(left) > 0 {
+				a.sayf("An invitation works once, so this router no longer accepts these unused ones: %s. \"wick holder invite\" makes new ones.", orElse(left, ""))
 			}
 			a.sayf("The router has a new identity. No friend knows it until they add this card:")
 			return a.printCard(nil)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +38,12 @@ func restoreCommand(a *app) *cobra.Command {
 		if noKeys {
 			contents.Seeds, contents.Keys = nil, nil
 		}
-		contents.Vet()
+		chosen := slices.Clone(contents.Blocks)
+		if resume {
+			contents.VetRecent()
+		} else {
+			contents.Vet()
+		}
 		var restored []backup.Restored
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) error {
 			restored = contents.Restore(owner)
@@ -58,6 +64,7 @@ func restoreCommand(a *app) *cobra.Command {
 			a.sayf("Their keys are now on this router: \"wick keys remove\" takes them off.")
 		}
 		a.sayOtherHolders(contents)
+		a.sayHidden(chosen, restored)
 		return a.printRestored(restored)
 	}
 	return cmd
@@ -103,6 +110,22 @@ func (a *app) printRestored(restored []backup.Restored) error {
 		}
 	}
 	return rows.Flush()
+}
+
+// sayHidden tells which blocks are better hidden here than in the backup, and how to have them as they were.
+func (a *app) sayHidden(chosen []home.Block, restored []backup.Restored) {
+	before := home.State{Blocks: chosen}
+	for _, r := range restored {
+		if r.Block == nil {
+			continue
+		}
+		was := before.BlockAt(r.Block.Address)
+		flags := either(was.Legs < r.Block.Legs, fmt.Sprintf(" --legs %d", was.Legs), "") + either(was.AllGuards && !r.Block.AllGuards, " --all-guards", "")
+		if flags != "" {
+			a.sayf("The backup has %s with%s, which makes its owner easier to find, and is not in effect here. If you still want that, run \"wick claim %s%[2]s\".",
+				r.Name, flags, home.Quote(r.Name))
+		}
+	}
 }
 
 // sayOtherHolders tells of the routers that the backup's router was in step with, and that this one is not.

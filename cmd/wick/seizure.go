@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -16,12 +18,21 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 			c.sayf("These holders of %s are now shut off: %s.", was.Name, orElse(collect(was.Holders, func(h home.Holder) string { return h.Name }), ""))
 		}
 	}
+	relinked := slices.ContainsFunc(blocks, func(b home.Block) bool {
+		was := before.BlockAt(b.Address)
+		return was != nil && !was.Public() && !b.Public() && was.Links.Main != b.Links.Main
+	})
+	if relinked && !c.newLinks {
+		c.sayf("The links are not those that this router had, since an earlier \"wick rekey --new-links\" has replaced them. \"wick link list\" shows the new ones.")
+	}
 	if !c.rekey {
 		return
 	}
 	c.sayf("Any second router is now shut off. To bring it back, run \"wick holder invite %s\".", either(len(blocks) == 1, home.Quote(blocks[0].Name), "NAME"))
 	if c.newLinks {
 		c.saySeized(before, blocks)
+	} else if relinked {
+		c.sayf("If the other router was seized, whoever has it may still read: run this again with --new-links.")
 	} else {
 		c.sayf("The links stay. If the other router was seized, whoever has it can still read: run this again with --new-links.")
 	}

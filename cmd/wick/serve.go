@@ -46,8 +46,9 @@ func serveCommand(a *app) *cobra.Command {
 			return err
 		}
 		var done string
-		err := a.changeBlock(ctx, args[0], func(b *home.Block) error {
-			b.Publish(service)
+		mesh := a.news(ctx)
+		err := a.changeNamed(ctx, args[0], func(s *home.State, b *home.Block) error {
+			a.publish(s, b, publication{Service: service}, mesh)
 			if done = claim.HostLabel(service.Host) + b.Host() + ":" + describeHere(service); b.Standing != home.Held {
 				done += fmt.Sprintf("\nBut this router does not serve %s until you run \"wick rekey %s\".", b.Name, home.Quote(b.Name))
 			}

@@ -75,6 +75,7 @@ func (a *app) printStatus(r doctor.Report, state *home.State) error {
 		blocksErr = errors.Join(blocksErr, table.Flush())
 	}
 	a.tellOfBins(live.Follows)
+	a.printLosses(state)
 	if len(r.Warnings) > 0 {
 		a.printf("\nWarnings")
 	}

@@ -68,19 +68,22 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	return nil
 }
 
-// takeUp lists a folder's files, unless it is published already and does not. What was always allowed
-// in a folder that is not published is so no longer, since another may have taken its name.
+// takeUp lists a folder's files, unless a block has that folder and does not, even if it is paused or not served. What was
+// always allowed in a folder that is not published is so no longer, since another may have taken its name.
 func takeUp(dir *home.Dir, service *home.Service) error {
 	state, err := dir.State()
 	if err != nil {
 		return err
 	}
+	same := func(s home.Service) bool { return s.Folder != "" && sameFolder(s.Folder, service.Folder) }
+	service.Listed = !slices.ContainsFunc(state.Blocks, func(b home.Block) bool {
+		return slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return !s.Listed && same(s) })
+	})
 	published := state.Folders()
 	if at := slices.IndexFunc(published, func(s home.Service) bool { return s.Folder == service.Folder }); at >= 0 {
 		service.Listed = published[at].Listed
 		return nil
 	}
-	service.Listed = true
 	allowed, err := dir.Allowed()
 	if len(allowed.In(service.Folder).Always) == 0 {
 		return err

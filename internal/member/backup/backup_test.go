@@ -152,7 +152,7 @@ func TestOnlyTheOriginVouchesForABackup(t *testing.T) {
 		"directory lost":  {func(d *home.Dir, _ *Backup) error { return os.RemoveAll(d.Path("")) }, true},
 		"state lost":      {func(d *home.Dir, _ *Backup) error { return os.Remove(d.Path("state.json")) }, true},
 		"state damaged":   {func(d *home.Dir, _ *Backup) error { return os.WriteFile(d.Path("state.json"), []byte("{"), 0o600) }, true},
-		"another router":  {func(d *home.Dir, _ *Backup) error { return d.RenewIdentity() }, true},
+		"another router":  {func(d *home.Dir, _ *Backup) error { _, err := d.RenewIdentity(); return err }, true},
 		"superseded":      {func(d *home.Dir, b *Backup) error { return d.Supersede(b.Blocks[0].Claim) }, true},
 	} {
 		first, dir := router(t, "essays"), must(home.Create(t.TempDir(), home.DefaultConfig()))

@@ -29,8 +29,13 @@ func thisMachine() home.Key {
 }
 
 // Vet pauses whatever the backup might publish against the member's present wishes.
-// Only the router that made it knows those, so without that router it pauses everything.
-func (b *Backup) Vet() {
+// Only the router that made it knows those, so without that router it pauses everything, and hides every block fully.
+func (b *Backup) Vet() { b.vet((*home.Block).Hide) }
+
+// VetRecent is Vet for a backup that the member says is up to date. Its blocks stay hidden as it says.
+func (b *Backup) VetRecent() { b.vet(func(*home.Block) {}) }
+
+func (b *Backup) vet(hide func(*home.Block)) {
 	present := b.Origin.state()
 	for i := range b.Blocks {
 		block := &b.Blocks[i]
@@ -38,6 +43,7 @@ func (b *Backup) Vet() {
 			block.Follow(original)
 		} else {
 			block.Pause()
+			hide(block)
 		}
 	}
 }

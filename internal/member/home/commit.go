@@ -35,11 +35,11 @@ func (d *Dir) Update(change func(*State) error) error {
 
 // changed returns the state as a change leaves it.
 func (d *Dir) changed(change func(*State) error) (*State, error) {
-	state, err := d.State()
+	state, err := d.stateToChange()
 	if err != nil {
 		return nil, err
 	}
-	before := state.Grants()
+	before := state.ledger()
 	if err := change(state); err != nil {
 		return nil, err
 	}

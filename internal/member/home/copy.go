@@ -7,12 +7,18 @@ import "slices"
 
 // Pause stops all of a block's services and readers' links until Resume.
 func (b *Block) Pause() {
-	b.Paused, b.Services = slices.Concat(b.Paused, b.Services), nil
+	b.PausePorts()
 	for i := range b.Paused {
 		b.Paused[i].Insist = false // that was said of another machine's program
 	}
 	b.Links.pause()
 }
+
+// PausePorts stops all of a block's services until Resume.
+func (b *Block) PausePorts() { b.Paused, b.Services = slices.Concat(b.Paused, b.Services), nil }
+
+// Hide takes back every choice that makes a block's owner easier to find. Resume does not bring those back.
+func (b *Block) Hide() { b.Legs, b.AllGuards = DefaultLegs, false }
 
 // Resume publishes every paused service and reader's link.
 func (b *Block) Resume() {

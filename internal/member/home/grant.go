@@ -14,18 +14,40 @@ import (
 // So a copy of the directory from before then learns of it from the mesh: journal/old-disks.md.
 type Grant struct {
 	Notice
+	History
 	Block claim.Address // zero for a friend
 
 	id, within string // a grant needs no notice if the one that it is within goes too
+	what       string // as the member knows it
 	end        func(*State)
+	port       bool
 	agreement  string // the folder, if it is the agreement for one
+	stayDark   bool
 }
 
-// A Withdrawal is the notice of a grant that has gone.
-type Withdrawal struct {
+// History has a grant's other notices: journal/notices-and-decisions.md.
+type History struct {
+	// Former were its notices before the member confirmed it. They no longer end it, but older copies
+	// of the directory listen for them, so they are given with the newest.
+	Former []Notice `json:"former,omitempty"`
+	// Inherited end it too, and are not its own to give.
+	Inherited []Inheritance `json:"inherited,omitempty"`
+}
+
+// An Inheritance is a notice that a grant has from the router that this one is a copy of, or from a grant that it is within.
+type Inheritance struct {
 	Notice Notice `json:"notice"`
-	// Friend says that the grant was a tunnel. The friend knows who ended it, so the notice must not use the router's guards.
-	Friend bool `json:"friend,omitempty"`
+	// Until is when the two routers parted, if they have. What the other takes back after that is its own affair.
+	Until Moment `json:"until,omitempty"`
+}
+
+// Awaited returns the notices that would give State.Heed something to do about the grant.
+func (g *Grant) Awaited() []Notice {
+	notices := g.own()
+	for _, inherited := range g.Inherited {
+		notices = append(notices, inherited.Notice)
+	}
+	return notices
 }
 
 func grantID(parts ...any) string {
@@ -33,14 +55,30 @@ func grantID(parts ...any) string {
 	return hex.EncodeToString(sum[:12])
 }
 
+func friendID(key Key) string { return grantID("friend", hex.EncodeToString(key[:])) }
+
+func blockID(block claim.Address) string { return grantID("block", block.Host()) }
+
 func serviceID(block claim.Address, s Service) string {
 	return grantID("port", block.Host(), s.Port, s.UDP, s.Host, s.Folder, s.Target)
 }
 
-// Grants returns all that the router grants now.
+// openings are the choices by which a port gives visitors more. Each is a grant within the port's.
+var openings = []struct {
+	id, what string
+	of       func(*Service) *bool
+}{
+	{listOpening, "the list of files", func(s *Service) *bool { return &s.Listed }},
+	{"show link", "--show-link", func(s *Service) *bool { return &s.ShowLink }},
+	{"insist", "--insist", func(s *Service) *bool { return &s.Insist }},
+}
+
+const listOpening = "list"
+
+// Grants returns all that the router grants now, each before those that are within it.
 func (s *State) Grants() (grants []Grant) {
 	for _, f := range s.Friends {
-		grants = append(grants, Grant{id: grantID("friend", hex.EncodeToString(f.Key[:])), end: func(s *State) {
+		grants = append(grants, Grant{id: friendID(f.Key), what: "the friend " + f.Name, end: func(s *State) {
 			s.Friends = slices.DeleteFunc(s.Friends, func(other Friend) bool { return other.Key == f.Key })
 		}})
 	}
@@ -54,7 +92,7 @@ func (s *State) Grants() (grants []Grant) {
 		}
 	}
 	for i := range grants {
-		grants[i].Notice = s.Granted[grants[i].id]
+		grants[i].Notice, grants[i].History = s.Granted[grants[i].id], s.Histories[grants[i].id]
 	}
 	return grants
 }
@@ -62,33 +100,40 @@ func (s *State) Grants() (grants []Grant) {
 // appendGrants leaves out what a follower has from its first holder: if both gave notices at once, observers could pair them.
 func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
 	address := b.Address
-	add := func(id, within string, end func(*Block)) string {
-		grants = append(grants, Grant{Block: address, id: id, within: within, end: func(s *State) { end(s.BlockAt(address)) }})
-		return id
+	add := func(g Grant, end func(*Block)) string {
+		g.Block, g.stayDark, g.end = address, b.StayDark, func(s *State) { end(s.BlockAt(address)) }
+		grants = append(grants, g)
+		return g.id
 	}
-	block := add(grantID("block", address.Host()), "", func(b *Block) { b.Standing = GivenUp })
+	block := add(Grant{id: blockID(address), what: "the block, which is now given up"}, func(b *Block) {
+		b.Standing = GivenUp
+		b.PausePorts() // it may have come back since, and lost some of them under notices that this copy never had
+	})
 	for _, service := range slices.Concat(b.Services, b.Paused) {
 		if f != nil && slices.Contains(f.Copies(), service) {
 			continue
 		}
-		port := add(serviceID(address, service), block, func(b *Block) { b.Unpublish(service) })
+		name := fmt.Sprintf("port %d -> %s", service.Port, service.Target+service.Folder)
+		port := add(Grant{id: serviceID(address, service), within: block, what: name, port: true}, func(b *Block) { b.Unpublish(service) })
 		if service.Folder != "" {
-			add(grantID("agreement", port), port, func(*Block) {})
-			grants[len(grants)-1].agreement = service.Folder
+			what := "the files in " + service.Folder + " that were allowed although they name an author or a place"
+			add(Grant{id: grantID("agreement", port), within: port, what: what, agreement: service.Folder}, func(*Block) {})
 		}
-		if service.Listed {
-			add(grantID("list", port), port, func(b *Block) {
-				for _, services := range [][]Service{b.Services, b.Paused} {
-					if listed := find(services, func(s *Service) bool { return s.SamePort(service) }); listed != nil {
-						listed.Listed = false
+		for _, opening := range openings {
+			if *opening.of(&service) {
+				add(Grant{id: grantID(opening.id, port), within: port, what: opening.what + " on " + name}, func(b *Block) {
+					for _, services := range [][]Service{b.Services, b.Paused} {
+						if open := find(services, func(s *Service) bool { return s.SamePort(service) }); open != nil {
+							*opening.of(open) = false
+						}
 					}
-				}
-			})
+				})
+			}
 		}
 	}
 	for _, h := range b.Holders {
 		if !h.Joined() { // its use ends an invitation too
-			add(grantID("invitation", hex.EncodeToString(h.Pass[:])), block, func(b *Block) {
+			add(Grant{id: grantID("invitation", hex.EncodeToString(h.Pass[:])), within: block, what: "the invitation for " + h.Name}, func(b *Block) {
 				b.Holders = slices.DeleteFunc(b.Holders, func(other Holder) bool { return other.Pass == h.Pass })
 			})
 		}
@@ -96,64 +141,27 @@ func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
 	return grants
 }
 
-// account gives each new grant a notice, and owes the mesh those of the grants that have gone since before.
-func (s *State) account(before []Grant, draw func(id string) Key) {
-	granted := map[string]Notice{}
-	for _, g := range s.Grants() {
-		if granted[g.id] = g.Notice; g.Notice == (Notice{}) {
-			granted[g.id] = Notice(draw(g.id))
-		}
-	}
-	for _, g := range before {
-		if _, alone := granted[g.within]; g.Notice != (Notice{}) && granted[g.id] != g.Notice && (alone || g.within == "") {
-			s.Withdrawn = append(s.Withdrawn, Withdrawal{g.Notice, g.Block == claim.Address{}})
-		}
-	}
-	if s.Granted = granted; len(granted) == 0 {
-		s.Granted = nil
-	}
-}
-
 // Reconsider says that the member has taken back a part of the agreement for a folder.
 func (s *State) Reconsider(folder string) {
 	for _, g := range s.Grants() {
 		if g.agreement == folder {
-			delete(s.Granted, g.id)
+			s.dropNotices(g.id)
 		}
 	}
 }
 
-// Heed takes in all the notices that the mesh has, and changes nothing but s. It returns the folders whose agreements
-// have ended. A notice does not say which part of one was taken back, so all that folder's files are to be judged anew.
-func (s *State) Heed(mesh Mesh) (reconsidered []string) {
-	for _, g := range s.Grants() {
-		if mesh.has(g.Notice) {
-			g.end(s)
-			delete(s.Granted, g.id)
-			if g.agreement != "" {
-				reconsidered = append(reconsidered, g.agreement)
-			}
-		}
-	}
-	for i := range s.Blocks {
-		s.Blocks[i].Heed(mesh)
-	}
-	for i := range s.Follows {
-		s.Follows[i].heed(s.BlockAt(s.Follows[i].Link.Block), mesh)
-	}
-	return reconsidered
+// dropNotices has a grant's notices given. If the grant stays, it gets a new one.
+func (s *State) dropNotices(id string) {
+	delete(s.Granted, id)
+	delete(s.Histories, id)
 }
 
-// Heed stores what State.Heed makes of the notices that the mesh has.
-func (d *Dir) Heed(mesh Mesh) error {
-	state, err := d.State()
-	if err != nil {
-		return err
+func (s *State) setHistory(id string, h History) {
+	if delete(s.Histories, id); len(h.Former)+len(h.Inherited) == 0 {
+		return
 	}
-	for _, folder := range state.Heed(mesh) {
-		if err := d.Agree(folder, func(a *Agreement) { a.Always, a.Files = nil, nil }); err != nil {
-			return err
-		}
+	if s.Histories == nil {
+		s.Histories = map[string]History{}
 	}
-	return d.Update(func(s *State) error { s.Heed(mesh); return nil })
+	s.Histories[id] = h
 }

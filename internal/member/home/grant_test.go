@@ -10,12 +10,18 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// meshOf has the notices that a directory owes.
-func meshOf(d *Dir) Mesh {
-	owed := must(d.State()).Withdrawn
-	return Mesh{network, func(at claim.Address) bool {
-		return slices.ContainsFunc(owed, func(w Withdrawal) bool { return w.Notice.Address(network) == at })
-	}}
+// meshOf has the notices that some directories owe now.
+func meshOf(dirs ...*Dir) Mesh {
+	versions := map[claim.Address]uint64{}
+	for _, d := range dirs {
+		state := must(d.State())
+		for _, w := range slices.Concat(state.Withdrawn, state.ledger().links) {
+			if b := w.Block(network); versions[b.Address] == 0 {
+				versions[b.Address] = b.Claim.Version()
+			}
+		}
+	}
+	return Mesh{Network: network, Has: func(at claim.Address) bool { return versions[at] != 0 }, Version: func(at claim.Address) uint64 { return versions[at] }}
 }
 
 func granting(t *testing.T) *Dir {
@@ -56,10 +62,14 @@ func TestAnOldCopyLearnsOfEveryWithdrawalFromTheMesh(t *testing.T) {
 			check(t, d.Update(func(s *State) error { withdraw(s, s.Block("essays")); return nil }))
 			check(t, old.Heed(meshOf(d)))
 			now, then := must(d.State()), must(old.State())
+			if b := &now.Blocks[0]; what == "the block" { // the old copy cannot tell what became of its parts afterwards
+				b.Services[0].Listed, b.Holders = false, nil
+				b.PausePorts()
+			}
 			if !reflect.DeepEqual(now.Blocks, then.Blocks) || !reflect.DeepEqual(now.Friends, then.Friends) {
 				t.Errorf("%s: the old copy has\n%+v, not\n%+v", what, then, now)
 			}
-			if agreed := len(must(old.Allowed()).Folders) > 0; agreed == (what == "an agreement") {
+			if agreed := len(must(old.Allowed()).Folders) > 0; agreed == slices.Contains([]string{"an agreement", "a folder", "the block"}, what) {
 				t.Errorf("%s: agreed is %v", what, agreed)
 			}
 			if (len(now.Withdrawn) == 1) == (what == "nothing") {

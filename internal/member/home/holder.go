@@ -236,7 +236,7 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 		if service.OneFile {
 			folder.File = filepath.Base(service.Folder)
 		}
-		if notice, ok := o.State.Granted[serviceID(b.Address, service)]; ok {
+		if notice, ok := o.State.oldest(serviceID(b.Address, service)); ok {
 			folder.Ending.Block = notice.Address(o.Network)
 		}
 		if offer.Files == (Port{}) {

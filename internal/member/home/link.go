@@ -110,8 +110,10 @@ func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
 	if b.Public() {
 		return claim.Link{}, b.errPublic()
 	}
-	if r := b.Links.reader(name); r != nil && b.revokedIn(mesh, r.Link) {
-		b.Links.revoke(r.Link)
+	for _, r := range slices.Clone(b.Links.Readers) {
+		if r.Name == name && b.revokedIn(mesh, r.Link) {
+			b.Links.revoke(r.Link)
+		}
 	}
 	if b.Links.reader(name) == nil {
 		b.issue(name, mesh)
@@ -121,6 +123,20 @@ func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
 	return r.Link.Link, nil
 }
 
+// AddSpare gives a reader a further link. It is random, so it cannot have been revoked, and no name brings it back.
+func (b *Block) AddSpare(name string) claim.Link {
+	link := b.Links.derived(randomKey(), name, 0)
+	b.Links.Readers = append(b.Links.Readers, Reader{Name: name, Link: link})
+	return link.Link
+}
+
+// derived returns the link that a key makes for a name, after so many others.
+func (l *Links) derived(key Key, name string, n uint32) Link {
+	link, raw := l.Main, claim.Derive(key, "wick reader pass 1", binary.BigEndian.AppendUint32(nil, n), []byte(name))
+	link.Pass = claim.Pass(raw[:])
+	return link
+}
+
 // issue lists a reader with the first of their name's links that is neither revoked nor in use.
 func (b *Block) issue(name string, mesh Mesh) {
 	l, key := &b.Links, b.Links.ReaderKey
@@ -128,9 +144,7 @@ func (b *Block) issue(name string, mesh Mesh) {
 		key = randomKey()
 	}
 	for n := uint32(0); ; n++ {
-		link, raw := l.Main, claim.Derive(key, "wick reader pass 1", binary.BigEndian.AppendUint32(nil, n), []byte(name))
-		link.Pass = claim.Pass(raw[:])
-		switch {
+		switch link := l.derived(key, name, n); {
 		case slices.Contains(l.Revoked, link), l.readerWith(link) != nil:
 		case b.revokedIn(mesh, link):
 			l.revoke(link)
@@ -157,10 +171,10 @@ func (b *Block) AdoptReader(name string, link claim.Link, mesh Mesh) error {
 		return fmt.Errorf("that is the main link of %s, which always works: leave out --link to make one that you can revoke", b.Name)
 	case slices.Contains(l.Revoked, given) || b.revokedIn(mesh, given):
 		return errors.New("that link was revoked, and never works again: leave out --link to make another")
-	case owner != named:
+	case owner != nil && owner.Name == name:
+		owner.Paused = false
+	case owner != nil || named != nil:
 		return fmt.Errorf("%q already has another link, or that link another name: see \"wick link list %s\"", name, Quote(b.Name))
-	case named != nil:
-		named.Paused = false
 	default:
 		l.Readers = append(l.Readers, Reader{Name: name, Link: given})
 	}
@@ -176,16 +190,21 @@ func (b *Block) LearnReaderKey(network claim.Network, key BlockKey) {
 
 // links returns the links of a block that has been given new ones so many times, with no reader yet.
 func (k *BlockKey) links(network claim.Network, renewals int) Links {
-	l := Links{
-		Main:      Link{claim.BlockKey(k.Key).RenewedLink(network, renewals)},
-		ReaderKey: k.derive("wick reader key 1", network, renewals),
-		NoticeKey: k.derive("wick notice key 1", network, renewals),
-		Ending:    Link{claim.Link{Block: k.ending(network, renewals).Address(network)}},
-	}
+	l := k.linkKeys(network, renewals)
+	l.Ending = Link{claim.Link{Block: k.ending(network, renewals).Address(network)}}
 	for n := range renewals {
 		l.Ended = append(l.Ended, k.ending(network, n))
 	}
 	return l
+}
+
+// linkKeys is links without the notices that end them.
+func (k *BlockKey) linkKeys(network claim.Network, renewals int) Links {
+	return Links{
+		Main:      Link{claim.BlockKey(k.Key).RenewedLink(network, renewals)},
+		ReaderKey: k.derive("wick reader key 1", network, renewals),
+		NoticeKey: k.derive("wick notice key 1", network, renewals),
+	}
 }
 
 func (k *BlockKey) derive(label string, network claim.Network, renewals int) Key {
@@ -200,18 +219,20 @@ func (b *Block) relink(links Links, mesh Mesh) {
 		return
 	}
 	for _, r := range old.Readers {
-		b.issue(r.Name, mesh)
-		b.Links.reader(r.Name).Paused = r.Paused
+		if b.Links.reader(r.Name) == nil {
+			b.issue(r.Name, mesh)
+			b.Links.reader(r.Name).Paused = r.Paused
+		}
 	}
 }
 
-// RemoveReader revokes a reader's link for good, and reports whether there was one.
-func (b *Block) RemoveReader(name string) bool {
-	r := b.Links.reader(name)
-	if r != nil {
+// RemoveReader revokes all of a reader's links for good, and reports whether there was one.
+func (b *Block) RemoveReader(name string) (found bool) {
+	for r := b.Links.reader(name); r != nil; r = b.Links.reader(name) {
 		b.Links.revoke(r.Link)
+		found = true
 	}
-	return r != nil
+	return found
 }
 
 func (l *Links) revoke(link Link) {
@@ -244,7 +265,9 @@ func (l *Links) merge(other Links) {
 	}
 	for _, r := range other.Readers {
 		if !slices.Contains(l.Revoked, r.Link) && l.readerWith(r.Link) == nil {
-			r.Name = unusedName(r.Name, func(name string) bool { return l.reader(name) != nil })
+			if same := l.reader(r.Name); same == nil || other.readerWith(same.Link) == nil { // or it is that reader's spare
+				r.Name = unusedName(r.Name, func(name string) bool { return l.reader(name) != nil })
+			}
 			l.Readers = append(l.Readers, r)
 		}
 	}

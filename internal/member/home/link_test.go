@@ -99,7 +99,7 @@ func TestDamageNeverReadsAsLessHiding(t *testing.T) {
 		{`"legs": 2`, `"legs": null`},
 		{`"legs": 2`, `"leg": 2`},
 		{`"legs": 2`, `"legs": 2, "stay_dark": null`},
-		{`"version": 4`, `"version": 4, "friends": null`},
+		{`"version": 5`, `"version": 5, "friends": null`},
 		{`"blocks"`, `"block"`},
 		{`"main": "` + main + `"`, ``},
 		{main, main[:30] + strings.Repeat("a", 10) + main[40:]},

@@ -1,8 +1,10 @@
 package home
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -28,12 +30,27 @@ func (n Notice) Address(network claim.Network) claim.Address {
 	return claim.BlockKey(n).Address(network)
 }
 
+// A Moment is a time, in hundredths of a second since firstDay, so that it fits a serial. Zero is an unknown or earlier one.
+type Moment uint64
+
+func momentOf(t time.Time) Moment {
+	return Moment(min(max(t.Sub(firstDay)/(10*time.Millisecond), 0), 1<<serialBits-1))
+}
+
+// mask hides a moment in a notice's serial, which looks random to whoever lacks the key.
+func (n Notice) mask() uint64 {
+	raw := claim.Derive(n, "wick notice serial 1")
+	return binary.BigEndian.Uint64(raw[:]) >> (64 - serialBits)
+}
+
 // Block returns what a router holds until the mesh has the notice. It is the same on every holder.
-func (n Notice) Block(network claim.Network) Block {
-	raw, key := claim.Derive(n, "wick notice serial 1"), claim.BlockKey(n)
-	version := unlistedBit | firstVersion(binary.BigEndian.Uint64(raw[:])>>(64-serialBits))
-	b := Block{Address: n.Address(network), Key: claim.Derive(n, "wick notice serving key 1"), Standing: Held, Legs: DefaultLegs}
-	b.Claim, b.Links.Main = key.Sign(network, version, b.Key), Link{key.MainLink(network)}
+func (n Notice) Block(network claim.Network) Block { return Withdrawal{Notice: n}.Block(network) }
+
+// Block returns what a router holds until the mesh has the notice.
+func (w Withdrawal) Block(network claim.Network) Block {
+	n, key := w.Notice, claim.BlockKey(w.Notice)
+	b := Block{Address: n.Address(network), Key: claim.Derive(n, "wick notice serving key 1"), Standing: Held, Legs: DefaultLegs, StayDark: w.StayDark}
+	b.Claim, b.Links.Main = key.Sign(network, unlistedBit|firstVersion(n.mask()^uint64(w.At)), b.Key), Link{key.MainLink(network)}
 	return b
 }
 
@@ -41,34 +58,59 @@ func (n Notice) Block(network claim.Network) Block {
 type Mesh struct {
 	Network claim.Network
 	Has     func(claim.Address) bool
+	// Version returns that of the claim on an address. Without it, every notice counts as given long ago.
+	Version func(claim.Address) uint64
+	// Current says that the router has caught up with a friend, so that what it lacks is taken not to exist.
+	Current bool
 }
 
 func (m Mesh) has(n Notice) bool { return m.Has != nil && m.Has(n.Address(m.Network)) }
 
+// givenAt returns the moment in a notice that the mesh has.
+func (m Mesh) givenAt(n Notice) Moment {
+	if m.Version == nil {
+		return 0
+	}
+	return Moment(serialIn(m.Version(n.Address(m.Network))) ^ n.mask())
+}
+
 // NoticeOf returns the notice that revokes a reader's link. The holders of a claim that release 0.2
 // signed share only its serving key, and a block that was given up has lost even that.
 func (b *Block) NoticeOf(link claim.Link) (n Notice, ok bool) {
-	key := b.Links.NoticeKey
-	if key == (Key{}) {
-		key = Key(b.Key)
-	}
+	return revocation(cmp.Or(b.Links.NoticeKey, Key(b.Key)), link)
+}
+
+func revocation(key Key, link claim.Link) (n Notice, ok bool) {
 	return claim.Derive(key, "wick notice 1", link.Secret[:], link.Pass[:]), key != Key{}
+}
+
+// revocations returns every notice that would revoke a link. The phrase does not bring a serving key back,
+// so where that stands in for the notice key, a second notice derives from the key that makes the links.
+func (b *Block) revocations(link Link) (notices []Notice) {
+	if n, ok := b.NoticeOf(link.Link); ok {
+		notices = append(notices, n)
+	}
+	if n, ok := revocation(b.Links.ReaderKey, link.Link); ok {
+		notices = append(notices, n)
+	}
+	return notices
 }
 
 // Notices returns all that the mesh should have of a block.
 func (b *Block) Notices() []Notice {
 	notices := slices.Clone(b.Links.Ended)
 	for _, link := range b.Links.Revoked {
-		if n, ok := b.NoticeOf(link.Link); ok {
-			notices = append(notices, n)
+		given := b.revocations(link)
+		if b.Links.NoticeKey != (Key{}) {
+			given = given[:1]
 		}
+		notices = append(notices, given...)
 	}
 	return notices
 }
 
 func (b *Block) revokedIn(mesh Mesh, link Link) bool {
-	n, ok := b.NoticeOf(link.Link)
-	return ok && mesh.has(n)
+	return slices.ContainsFunc(b.revocations(link), mesh.has)
 }
 
 func (b *Block) endedIn(mesh Mesh) bool {
@@ -96,7 +138,7 @@ func (b *Block) Heed(mesh Mesh) {
 // Awaited returns the addresses at which a claim would give Heed something to do.
 func (b *Block) Awaited(network claim.Network) (addresses []claim.Address) {
 	for _, r := range b.Links.Readers {
-		if n, ok := b.NoticeOf(r.Link.Link); ok {
+		for _, n := range b.revocations(r.Link) {
 			addresses = append(addresses, n.Address(network))
 		}
 	}
@@ -115,5 +157,42 @@ func (k *BlockKey) ending(network claim.Network, renewals int) Notice {
 func (k *BlockKey) Heed(mesh Mesh) {
 	for k.Renewals < maxRenewals && mesh.has(k.ending(mesh.Network, k.Renewals)) {
 		k.Renewals++
+	}
+}
+
+// publicity returns the notice which says that a claim's block has never been unlisted, although the claim has the bit.
+func (k *BlockKey) publicity(c *claim.Claim) Notice {
+	return claim.Derive(k.Key, "wick public claim 1", c[:])
+}
+
+// alwaysPublic reports whether a claim's block is known never to have been unlisted.
+func (k *BlockKey) alwaysPublic(mesh Mesh, c *claim.Claim) bool {
+	return !WasUnlisted(c) || mesh.has(k.publicity(c))
+}
+
+// Recover returns the key of a claim's block if it comes from one of the seeds, with all that the mesh says of its links.
+func (r *Keyring) Recover(mesh Mesh, c *claim.Claim) (BlockKey, bool) {
+	key, ours := r.Derives(mesh.Network, c)
+	if ours {
+		key.Heed(mesh)
+		key.Unlisted = !key.alwaysPublic(mesh, c)
+	}
+	return key, ours
+}
+
+// heedRenewals drops the readers whose links were revoked after any renewal from the block's last to the key's.
+// A name's first link after a renewal derives from the block key, as does its notice.
+func (b *Block) heedRenewals(key *BlockKey, mesh Mesh) {
+	for n := len(b.Links.Ended); n <= key.Renewals && len(b.Links.Readers) > 0; n++ {
+		then := Block{Links: key.linkKeys(mesh.Network, n)}
+		for _, r := range slices.Clone(b.Links.Readers) {
+			link := r.Link
+			if then.Links.Main != b.Links.Main {
+				link = then.Links.derived(then.Links.ReaderKey, r.Name, 0)
+			}
+			if then.revokedIn(mesh, link) {
+				b.RemoveReader(r.Name)
+			}
+		}
 	}
 }

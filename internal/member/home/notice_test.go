@@ -15,14 +15,15 @@ func told(blocks ...*Block) Mesh {
 			has = append(has, n.Address(network))
 		}
 	}
-	return Mesh{network, func(a claim.Address) bool { return slices.Contains(has, a) }}
+	return Mesh{Network: network, Has: func(a claim.Address) bool { return slices.Contains(has, a) }}
 }
 
 // recovered takes a block back with nothing but its phrase.
 func recovered(t *testing.T, o Owner, newest claim.Claim, mesh Mesh) *Block {
 	t.Helper()
 	paper := Owner{Network: network, State: &State{}, Ring: &Keyring{Seeds: o.Ring.Seeds}, Claimed: mesh.Has}
-	key, _ := paper.Ring.Derives(network, &newest)
+	mesh.Network = network
+	key, _ := paper.Ring.Recover(mesh, &newest)
 	key.Name = "found"
 	check(t, paper.Reclaim(paper.AddKey(key), &newest, AsBefore))
 	return paper.State.Block("found")
@@ -114,7 +115,8 @@ func TestNoOldCopyBringsBackASeizedLink(t *testing.T) {
 
 	before := b.Link()
 	b.Standing = GivenUp
-	check(t, o.RenewGivenUp(b))
+	check(t, o.Renew("essays", &claim.Claim{}, AsBefore))
+	b.Standing = GivenUp
 	if check(t, o.Reclaim("essays", &claim.Claim{}, AsBefore)); b.Admits(before) {
 		t.Error("a block that was given up came back with its seized link")
 	}

@@ -24,7 +24,7 @@ type Owner struct {
 }
 
 // Mesh returns what the owner knows of the mesh.
-func (o Owner) Mesh() Mesh { return Mesh{o.Network, o.Claimed} }
+func (o Owner) Mesh() Mesh { return Mesh{Network: o.Network, Has: o.Claimed} }
 
 // Owner reads the member's blocks, for looking only.
 func (d *Dir) Owner(network string) (owner Owner, err error) {
@@ -132,29 +132,17 @@ func (o Owner) Renew(name string, newest *claim.Claim, listing Listing) error {
 	return o.reclaim(name, newest, listing, true)
 }
 
-// RenewGivenUp replaces the links of a block that is not served, and signs no claim.
-func (o Owner) RenewGivenUp(b *Block) error {
-	if b.Links.Main.Bare() {
-		return nil
-	}
-	key, err := o.Key(b.Name)
-	if err != nil {
-		return err
-	}
-	o.countRenewals(&key, true)
-	public := b.Links.Public
-	b.relink(key.links(o.Network, key.Renewals), o.Mesh())
-	b.Links.Public = public
-	return nil
-}
-
 // countRenewals brings a key up to date with its block here and with the mesh, and then adds one if asked.
 func (o Owner) countRenewals(key *BlockKey, add bool) {
-	if b := o.State.Block(key.Name); b != nil {
+	b := o.State.Block(key.Name)
+	if b != nil {
 		b.Heed(o.Mesh()) // while it still has the key that the notices may come from
 		key.Renewals = max(key.Renewals, len(b.Links.Ended))
 	}
-	if key.Heed(o.Mesh()); add {
+	if key.Heed(o.Mesh()); b != nil {
+		b.heedRenewals(key, o.Mesh())
+	}
+	if add {
 		key.Renewals++
 	}
 	if filed := o.Ring.At(key.Host); filed != nil {
@@ -170,11 +158,14 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	if err := key.Verify(o.Network); err != nil {
 		return err
 	}
-	best, unlisted, takeover := *newest, key.Unlisted || WasUnlisted(newest), true
+	alwaysPublic := func(c *claim.Claim) bool {
+		return key.alwaysPublic(o.Mesh(), c) || slices.ContainsFunc(o.State.Withdrawn, func(w Withdrawal) bool { return w.Notice == key.publicity(c) })
+	}
+	best, unlisted, takeover := *newest, key.Unlisted || !alwaysPublic(newest), true
 	switch b := o.State.Block(name); {
 	case b == nil:
 	case newest.Beats(&b.Claim):
-		unlisted = WasUnlisted(newest)
+		unlisted = !alwaysPublic(newest)
 		b.Links.pause()
 	default:
 		best, unlisted, takeover = b.Claim, !b.Public(), b.Copied
@@ -183,8 +174,12 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	if version == best.Version() {
 		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block on a new router, and tell your readers", key.Name)
 	}
-	o.countRenewals(&key, renew && WasUnlisted(&best))
-	o.sign(key, version, listing == Unlisted || listing == AsBefore && unlisted)
+	o.countRenewals(&key, renew) // also for a public block, which a claim that nobody here has seen may have unlisted
+	b := o.sign(key, version|unlistedBit, listing == Unlisted || listing == AsBefore && unlisted)
+	if b.Public() && alwaysPublic(&best) {
+		// With no legs, everyone sees who has signed this claim at this moment.
+		o.State.Withdrawn = append(o.State.Withdrawn, Withdrawal{Notice: key.publicity(&b.Claim), Friend: b.Legs == 0, StayDark: b.StayDark})
+	}
 	return nil
 }
 
@@ -213,7 +208,7 @@ func (o Owner) Key(name string) (BlockKey, error) {
 	return key, nil
 }
 
-func (o Owner) sign(key BlockKey, version uint64, unlisted bool) {
+func (o Owner) sign(key BlockKey, version uint64, unlisted bool) *Block {
 	b := o.State.Block(key.Name)
 	if b == nil {
 		o.State.Blocks = append(o.State.Blocks, Block{Name: key.Name, Address: key.Address(), Legs: DefaultLegs})
@@ -230,6 +225,7 @@ func (o Owner) sign(key BlockKey, version uint64, unlisted bool) {
 		b.relink(key.links(o.Network, key.Renewals), o.Mesh())
 		b.Links.Public = !unlisted
 	}
+	return b
 }
 
 // NameFor returns the name that a block has here, or else an unused one close to wanted.

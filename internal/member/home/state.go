@@ -20,9 +20,15 @@ type State struct {
 	Nicknames []Nickname  `json:"nicknames,omitempty"`
 	// Unscreened are published folders of which the router has yet to record what an older release served.
 	Unscreened []Path `json:"unscreened,omitempty"`
-	// Granted has the notice of each Grant, and Withdrawn those that the mesh should have. Update keeps both.
-	Granted   map[string]Notice `json:"granted,omitempty"`
-	Withdrawn []Withdrawal      `json:"withdrawn,omitempty"`
+	// Granted and Histories have the notices of each Grant, and Withdrawn those that the mesh should have. Update keeps all three.
+	Granted   map[string]Notice  `json:"granted,omitempty"`
+	Histories map[string]History `json:"histories,omitempty"`
+	Withdrawn []Withdrawal       `json:"withdrawn,omitempty"`
+	Losses    []Loss             `json:"losses,omitempty"`
+	// Upgrading says that the grants come from a release that had none, and that FinishUpgrade has yet to run.
+	Upgrading bool `json:"upgrading,omitempty"`
+	// PutBack says that the state is known to be a copy, and that its router has not caught up since. Only a change finds that out.
+	PutBack bool `json:"put_back,omitempty"`
 }
 
 // A Friend is a router that we keep a tunnel to.
@@ -55,7 +61,8 @@ func (d *Dir) State() (*State, error) {
 	}
 	state.noteUnscreened()
 	// An older release's grants have no notices, and every copy of its directory must come to the same ones.
-	state.account(nil, func(id string) Key { return claim.Derive(d.secret, "wick first grant 1", []byte(id)) })
+	state.account(ledger{}, func(id string) Key { return claim.Derive(d.secret, "wick first grant 1", []byte(id)) })
+	state.Upgrading = state.Upgrading || state.Version < 4 && len(state.Granted) > 0 && !d.stamped()
 	state.Version = stateVersion // earlier versions only lack fields
 	if err := state.check(); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", d.Path(stateFile), err)

@@ -16,7 +16,7 @@ import (
 const (
 	formatVersion = 1
 	keysVersion   = 2
-	stateVersion  = 4
+	stateVersion  = 5
 )
 
 func checkVersion(name string, version, newest int) error {
@@ -132,7 +132,9 @@ func (d *Dir) store(name string, value any) error {
 	if err := d.writeJSON(name, value); err != nil {
 		return err
 	}
-	d.expect(name)
+	if d.expect(name); name == stateFile {
+		d.stampState()
+	}
 	return nil
 }
 

@@ -10,8 +10,9 @@ import (
 //
 // A block's key derives from a seed and the random serial. So a seed finds its
 // blocks among the mesh's claims, and no counter has to survive or be shared.
-// The bit is set for good once the block has been unlisted, so that a member who
-// has only the phrase or an old backup does not publish it to everyone.
+// The bit says that the block may have been unlisted, so that a member who has only the
+// phrase or an old backup does not publish it to everyone. It outranks the generation, so
+// every claim after a block's first has it, and a notice says if the block is public all the same.
 const (
 	generationBits = 24
 	serialBits     = 39
@@ -29,12 +30,14 @@ const (
 
 var firstDay = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// WasUnlisted reports whether a claim's block is unlisted or has ever been.
+// WasUnlisted reports whether a claim's block may be unlisted or may ever have been.
 func WasUnlisted(c *claim.Claim) bool { return c.Version()&unlistedBit != 0 }
 
 func firstVersion(serial uint64) uint64 { return serial<<generationBits + 1 }
 
-func serialOf(c *claim.Claim) uint64 { return c.Version() &^ unlistedBit >> generationBits }
+func serialOf(c *claim.Claim) uint64 { return serialIn(c.Version()) }
+
+func serialIn(version uint64) uint64 { return version &^ unlistedBit >> generationBits }
 
 // versionAfter returns the version of the claim that is to replace the one with version newest.
 // That is newest again if no later one exists.

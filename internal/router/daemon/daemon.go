@@ -185,6 +185,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	if err := d.startNode(config, options.Configure); err != nil {
 		return err
 	}
+	d.finishUpgrade()
 	d.prepareReach(options)
 	if err := d.reload(atStart); err != nil {
 		return err
@@ -195,6 +196,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	d.keepers.Go(d.watch)
 	d.keepers.Go(d.keepNotices)
 	d.keepers.Go(d.keepHeeded)
+	d.keepers.Go(d.recordCaughtUp)
 	d.keepers.Go(func() { d.keepLooking(present) })
 	d.keepers.Go(d.keepReserve)
 	d.keepers.Go(d.keepVolume)

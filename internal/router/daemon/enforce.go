@@ -36,7 +36,10 @@ func (d *Daemon) enforce(read *stored) error {
 	heard := notices.heard(d.node.Directory().Has)
 	d.mu.Unlock()
 
-	left, err := d.stored.heeding(network, heard, d.ceilings)
+	left, err := d.stored, error(nil)
+	if len(heard)+len(d.ceilings) > 0 {
+		left, err = d.stored.heeding(d.meshWith(network, heard), d.ceilings)
+	}
 	if d.problems.note("heeding", err) != nil {
 		return err
 	}
@@ -62,10 +65,7 @@ func (d *Daemon) enforce(read *stored) error {
 }
 
 // heeding returns what is left once notices and ceilings have been taken in.
-func (s stored) heeding(network claim.Network, heard map[claim.Address]bool, ceilings map[claim.Address]ceiling) (stored, error) {
-	if len(heard)+len(ceilings) == 0 {
-		return s, nil
-	}
+func (s stored) heeding(mesh home.Mesh, ceilings map[claim.Address]ceiling) (stored, error) {
 	state, err := copyOf(s.state)
 	if err != nil {
 		return s, err
@@ -74,7 +74,7 @@ func (s stored) heeding(network claim.Network, heard map[claim.Address]bool, cei
 	for block, c := range ceilings {
 		c.lower(state, block)
 	}
-	if void := left.state.Heed(meshWith(network, heard)); len(void) > 0 && s.allowed != nil {
+	if void := left.state.Heed(mesh); len(void) > 0 && s.allowed != nil {
 		left.allowed = new(*s.allowed)
 		left.allowed.Folders = slices.DeleteFunc(slices.Clone(s.allowed.Folders), func(a *home.Agreement) bool {
 			return slices.Contains(void, string(a.Folder))
@@ -90,8 +90,14 @@ func copyOf(state *home.State) (*home.State, error) {
 	return copied, errors.Join(err, json.Unmarshal(text, copied))
 }
 
-func meshWith(network claim.Network, heard map[claim.Address]bool) home.Mesh {
-	return home.Mesh{Network: network, Has: func(at claim.Address) bool { return heard[at] }}
+// meshWith returns a mesh that has only some of the directory's claims. It may only be used off the lock.
+func (d *Daemon) meshWith(network claim.Network, heard map[claim.Address]bool) home.Mesh {
+	return home.Mesh{Network: network, Has: func(at claim.Address) bool { return heard[at] }, Version: func(at claim.Address) uint64 {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		name, _ := d.node.Directory().Name(at)
+		return name.Version()
+	}}
 }
 
 // chooseFirstHops never widens the member's choice to everybody, even if all

@@ -23,10 +23,8 @@ type notices struct {
 }
 
 type owedNotice struct {
-	home.Notice
+	home.Withdrawal
 	block, at claim.Address
-	stayDark  bool
-	openly    bool // it is offered to friends, and not sent through guards
 }
 
 // next takes a key operation for each link and new grant, so it must not run under the lock.
@@ -43,10 +41,13 @@ func (ns *notices) next(network claim.Network, state *home.State) *notices {
 	}
 	stayDark := slices.ContainsFunc(state.Blocks, func(b home.Block) bool { return b.StayDark })
 	for _, w := range state.Withdrawn {
-		ns.owed = append(ns.owed, owedNotice{Notice: w.Notice, at: addressOf(w.Notice), stayDark: stayDark, openly: w.Friend})
+		w.StayDark = w.StayDark || stayDark
+		ns.owed = append(ns.owed, owedNotice{Withdrawal: w, at: addressOf(w.Notice)})
 	}
 	for _, g := range state.Grants() {
-		ns.grants[g.Block] = append(ns.grants[g.Block], addressOf(g.Notice))
+		for _, n := range g.Awaited() {
+			ns.grants[g.Block] = append(ns.grants[g.Block], addressOf(n))
+		}
 	}
 	for _, f := range state.Follows {
 		for _, folder := range f.Offer.Folders() {
@@ -56,7 +57,7 @@ func (ns *notices) next(network claim.Network, state *home.State) *notices {
 	for i := range state.Blocks {
 		b := &state.Blocks[i]
 		for _, n := range b.Notices() {
-			ns.owed = append(ns.owed, owedNotice{Notice: n, block: b.Address, at: addressOf(n), stayDark: b.StayDark})
+			ns.owed = append(ns.owed, owedNotice{home.Withdrawal{Notice: n, StayDark: b.StayDark}, b.Address, addressOf(n)})
 		}
 		if awaited := b.Awaited(network); len(awaited) > 0 {
 			ns.awaited[b.Address] = awaited
@@ -143,12 +144,11 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address) []claim.
 	for _, owed := range slices.Backward(d.notices.owed) {
 		switch {
 		case mesh.Has(owed.at):
-		case owed.openly:
+		case owed.Friend:
 			b := owed.Block(mesh.Network)
 			d.node.Directory().Offer(&claim.Record{Claim: b.Claim, Beacon: b.Key.Announce(&b.Claim, nil, claim.Salt{}, nil)})
 		case len(giving) < noticesAtOnce && !slices.Contains(giving, owed.at):
 			b := owed.Block(mesh.Network)
-			b.StayDark = owed.stayDark
 			d.node.Hold(now, d.holding(&b))
 			giving = append(giving, owed.at)
 		}
@@ -174,7 +174,7 @@ func (d *Daemon) keepHeeded() {
 		d.mu.Unlock()
 		var err error
 		if len(heeded) > 0 {
-			err = d.dir.Heed(meshWith(network, heeded))
+			err = d.dir.Heed(d.meshWith(network, heeded))
 		}
 		if wait = retryAfter(d.problems.note("notices", err) == nil); err == nil {
 			_ = d.reload(unasked) // keepLooking tries again

@@ -1,0 +1,274 @@
+package home
+
+import (
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/disk"
+)
+
+var (
+	essaysFolder = Service{Port: 80, Folder: "/essays", Listed: true}
+	essaysShell  = Service{Port: 22, Target: "127.0.0.1:22"}
+)
+
+func alter(t *testing.T, d *Dir, change func(*State, *Block)) {
+	t.Helper()
+	check(t, d.Update(func(s *State) error { change(s, s.Block("essays")); return nil }))
+}
+
+// takeBack removes the friend ada and the shell of a directory from granting.
+func takeBack(s *State, b *Block) {
+	s.Friends = slices.DeleteFunc(s.Friends, func(f Friend) bool { return f.Name == "ada" })
+	b.Unpublish(essaysShell)
+}
+
+func addAgain(mesh Mesh) func(*State, *Block) {
+	return func(s *State, b *Block) {
+		s.ConfirmFriend(Key{1}, mesh)
+		_ = s.AddFriend("ada", Key{1}, nil)
+		b.Publish(essaysShell)
+		s.ConfirmPort(b, essaysShell, false, mesh)
+	}
+}
+
+// heeds has a directory heed a mesh, and checks whether that leaves it with what takeBack removes.
+func heeds(t *testing.T, who string, d *Dir, mesh Mesh, keeps bool) {
+	t.Helper()
+	check(t, d.Heed(mesh))
+	s := must(d.State())
+	if b := s.Block("essays"); (s.Friend("ada") != nil) != keeps || (b.Standing == Held && slices.Contains(b.Services, essaysShell)) != keeps {
+		t.Errorf("%s should keep them: %v. It has the friends %v, and the %s block has %v", who, keeps, s.Friends, b.Standing, b.Services)
+	}
+	for _, g := range s.Grants() {
+		if slices.ContainsFunc(g.Awaited(), mesh.has) {
+			t.Errorf("%s would heed a notice for %s again and again", who, g.what)
+		}
+	}
+}
+
+// aMomentLater lets the clock that dates notices move on.
+func aMomentLater() { time.Sleep(disk.FineTick) }
+
+func TestARenewedCopyAndItsOriginalDoNotAffectEachOther(t *testing.T) {
+	for _, tidy := range []string{"copy", "original"} {
+		dirs := map[bool]*Dir{}
+		original := granting(t)
+		renewed := copyOf(t, original.path)
+		if left := must(renewed.RenewIdentity()); len(left) != 1 || len(must(renewed.State()).Blocks[0].Holders) > 0 {
+			t.Errorf("the copy has left the invitations %v to its original", left)
+		}
+		dirs[tidy == "copy"], dirs[tidy != "copy"] = renewed, original
+		aMomentLater()
+		alter(t, dirs[true], takeBack)
+		check(t, own(dirs[true], func(o Owner) error { return o.Forget("essays") }))
+		heeds(t, "the other than the "+tidy, dirs[false], meshOf(original, renewed), true)
+	}
+}
+
+func TestARenewedOldDiskStillLearnsWhatWasTakenBack(t *testing.T) {
+	d := granting(t)
+	old := copyOf(t, d.path)
+	alter(t, d, takeBack)
+	must(old.RenewIdentity())
+	must(old.RenewIdentity())
+	heeds(t, "the old disk", old, meshOf(d), false)
+}
+
+func TestWhatIsConfirmedOnAnOldDiskStaysUntilItIsTakenBackAgain(t *testing.T) {
+	d := granting(t)
+	old := copyOf(t, d.path)
+	alter(t, d, takeBack)
+	alter(t, old, addAgain(Mesh{}))
+	unstarted := copyOf(t, old.path)
+	heeds(t, "the old disk", old, meshOf(d), true)
+	alter(t, old, takeBack)
+	heeds(t, "a copy from before its start", unstarted, meshOf(d, old), false)
+}
+
+func TestConfirmingGivesNoNoticeAndMissesNoOlderDisk(t *testing.T) {
+	d := granting(t)
+	oldest := copyOf(t, d.path)
+	before := must(d.State())
+	alter(t, d, addAgain(Mesh{Network: network, Has: meshOf(d).Has, Current: true}))
+	if after := must(d.State()); !reflect.DeepEqual(before.Granted, after.Granted) {
+		t.Error("a router that has caught up drew further notices")
+	}
+	alter(t, d, addAgain(Mesh{}))
+	older := copyOf(t, d.path)
+	alter(t, d, addAgain(Mesh{}))
+	heeds(t, "a copy", copyOf(t, oldest.path), meshOf(d), true)
+	alter(t, d, takeBack)
+	heeds(t, "the oldest copy", oldest, meshOf(d), false)
+	heeds(t, "a later copy", older, meshOf(d), false)
+}
+
+func TestConfirmingABlockBringsBackNoOtherPort(t *testing.T) {
+	d := granting(t)
+	old := copyOf(t, d.path)
+	alter(t, d, func(_ *State, b *Block) { b.Standing = GivenUp })
+	for range 3 {
+		alter(t, old, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}) })
+	}
+	for _, g := range must(old.State()).Grants() {
+		if len(g.Inherited) > 1 {
+			t.Errorf("%s listens for %d of its block's notices", g.what, len(g.Inherited))
+		}
+	}
+	alter(t, old, addAgain(Mesh{}))
+	heeds(t, "the old disk", old, meshOf(d), true)
+	if b := must(old.State()).Blocks[0]; len(b.Services) != 1 || len(b.Holders) > 0 || len(must(old.Allowed()).Folders) > 0 {
+		t.Errorf("it has %+v", b)
+	}
+}
+
+func TestAnOldDiskServesNoPortOfABlockThatWasGivenUpMeanwhile(t *testing.T) {
+	d := granting(t)
+	old := copyOf(t, d.path)
+	alter(t, d, func(_ *State, b *Block) { b.Standing = GivenUp })
+	check(t, reclaim(d, "essays", claim.Claim{}, nil))
+	alter(t, d, func(_ *State, b *Block) { b.Unpublish(essaysFolder) })
+	check(t, old.Heed(meshOf(d)))
+	check(t, reclaim(old, "essays", read(d).State.Blocks[0].Claim, nil))
+	if b := must(old.State()).Blocks[0]; len(b.Services) > 0 || len(b.Paused) != 2 {
+		t.Errorf("it has %+v", b)
+	}
+}
+
+func TestAnOldDiskLearnsThatAPortsOptionWasTakenBack(t *testing.T) {
+	d, open := granting(t), essaysShell
+	open.ShowLink, open.Insist = true, true
+	alter(t, d, func(_ *State, b *Block) { b.Publish(open) })
+	old := copyOf(t, d.path)
+	alter(t, d, addAgain(Mesh{}))
+	heeds(t, "the old disk", old, meshOf(d), true)
+}
+
+func TestALossIsShownUntilItIsGrantedAgain(t *testing.T) {
+	d := granting(t)
+	old := copyOf(t, d.path)
+	alter(t, d, takeBack)
+	check(t, old.Heed(meshOf(d)))
+	if losses := must(old.State()).Losses; len(losses) != 2 || losses[0].What != "the friend ada" || len(must(d.State()).Losses) > 0 {
+		t.Errorf("the losses are %+v", losses)
+	}
+	later := must(old.State())
+	if later.keepLosses(time.Now().Add(lossShown + time.Minute)); len(later.Losses) > 0 {
+		t.Error("they are shown for ever")
+	}
+	if alter(t, old, addAgain(Mesh{})); len(must(old.State()).Losses) > 0 {
+		t.Error("they are shown although both are back")
+	}
+}
+
+// asOfVersion3 returns a copy of a directory as release 0.3.0 would have left it.
+func asOfVersion3(t *testing.T, d *Dir) *Dir {
+	old, state := copyOf(t, d.path), must(d.State())
+	state.Version, state.Granted = 3, nil
+	check(t, writeJSON(old.Path(stateFile), state))
+	check(t, os.Remove(old.Path(stampFile)))
+	return old
+}
+
+func TestASecondUpgradeKeepsWhatWasAddedInBetween(t *testing.T) {
+	d := granting(t)
+	first, second, beforeSecond, oldDisk := asOfVersion3(t, d), asOfVersion3(t, d), asOfVersion3(t, d), asOfVersion3(t, d)
+	check(t, first.FinishUpgrade(Mesh{}))
+	alter(t, first, takeBack)
+
+	alter(t, second, func(*State, *Block) {}) // a command may come before the router starts
+	check(t, second.FinishUpgrade(meshOf(first)))
+	heeds(t, "a router that has run with those notices stored", second, meshOf(first), true)
+	alter(t, second, takeBack)
+	check(t, beforeSecond.FinishUpgrade(meshOf(first)))
+	heeds(t, "a copy from before the second upgrade", beforeSecond, meshOf(first, second), false)
+
+	check(t, oldDisk.FinishUpgrade(Mesh{}))
+	check(t, oldDisk.FinishUpgrade(meshOf(first))) // after a kill, with the notices stored and not heeded
+	heeds(t, "a disk from before the first upgrade", oldDisk, meshOf(first), false)
+
+	check(t, WriteFile(first.Path(stateFile), must(os.ReadFile(asOfVersion3(t, d).Path(stateFile)))))
+	check(t, first.FinishUpgrade(meshOf(second)))
+	heeds(t, "a router of which only the state was put back", first, meshOf(second), false)
+}
+
+func TestARevocationStaysOwedWhenItsBlockNoLongerHasIt(t *testing.T) {
+	for what, change := range map[string]func(Owner, *Block) error{
+		"forgotten": func(o Owner, _ *Block) error { return o.Forget("essays") },
+		"renewed":   func(o Owner, _ *Block) error { return o.Renew("essays", &claim.Claim{}, AsBefore) },
+		"given up":  func(_ Owner, b *Block) error { b.Standing = GivenUp; return nil },
+		"joined": func(o Owner, b *Block) error {
+			b.Standing = GivenUp
+			_, err := o.Join(b.Link(), "essays", t.TempDir())
+			return err
+		},
+	} {
+		for _, age := range []func(*Block){func(*Block) {}, asOfVersion2} {
+			d := newDir(t)
+			check(t, mint(d, "essays"))
+			var ada claim.Link
+			alter(t, d, func(_ *State, b *Block) { age(b); b.StayDark, ada = true, must(b.AddReader("ada", Mesh{})) })
+			second := must(d.State()).Blocks[0]
+			alter(t, d, func(_ *State, b *Block) { b.RemoveReader("ada") })
+			check(t, own(d, func(o Owner) error { return change(o, o.State.Block("essays")) }))
+			if !second.revokedIn(meshOf(d), Link{ada}) || slices.ContainsFunc(must(d.State()).Withdrawn, func(w Withdrawal) bool { return !w.StayDark }) {
+				t.Errorf("%s: it owes %+v", what, must(d.State()).Withdrawn)
+			}
+		}
+	}
+}
+
+func TestACopyIsNoticedUntilItsRouterHasCaughtUp(t *testing.T) {
+	d := granting(t)
+	aMomentLater()
+	for _, changed := range []bool{false, true} {
+		old := copyOf(t, d.path)
+		if changed {
+			alter(t, old, takeBack)
+		}
+		if must(d.stateToChange()).PutBack || !must(old.stateToChange()).PutBack {
+			t.Error("the copy, and only that, should be noticed")
+		}
+		if check(t, old.CaughtUp()); must(old.stateToChange()).PutBack {
+			t.Error("it stays a copy")
+		}
+	}
+}
+
+func TestASpareLinkGoesWithItsReader(t *testing.T) {
+	o, b := holder(t, AsBefore)
+	usual := must(b.AddReader("ada", Mesh{}))
+	before := b.Clone()
+	spare := b.AddSpare("ada")
+	restored := Owner{Network: network, State: &State{Blocks: []Block{before}}, Ring: o.Ring}.AddBlock(b.Clone())
+	for _, got := range []*Block{new(b.Clone()), restored} {
+		if check(t, got.Verify(network)); got.ReaderOf(usual) != "ada" || got.ReaderOf(spare) != "ada" {
+			t.Errorf("it has %+v", got.Links.Readers)
+		}
+		if got.RemoveReader("ada"); got.Admits(usual) || got.Admits(spare) {
+			t.Error("a link is left")
+		}
+	}
+	if check(t, o.Renew("essays", &claim.Claim{}, AsBefore)); len(b.Links.Readers) != 1 {
+		t.Errorf("new links gave %+v", b.Links.Readers)
+	}
+}
+
+// Followers that took it for another folder would copy an old disk's files over their later ones.
+func TestAConfirmedFolderStaysTheSameToFollowersUnlessItWasTakenDown(t *testing.T) {
+	ending := func(d *Dir) claim.Address { o := read(d); return o.OfferOf(&o.State.Blocks[0]).Ending.Block }
+	d := granting(t)
+	old := copyOf(t, d.path)
+	alter(t, old, func(s *State, b *Block) { s.ConfirmPort(b, essaysFolder, false, Mesh{}) })
+	if ending(old) != ending(d) {
+		t.Error("it is offered as another folder")
+	}
+	alter(t, d, func(_ *State, b *Block) { b.Unpublish(essaysFolder) })
+	if check(t, old.Heed(meshOf(d))); ending(old) == (claim.Address{}) || meshOf(d, old).Has(ending(old)) {
+		t.Error("followers would not serve it")
+	}
+}

@@ -1,0 +1,142 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// A Loss is something that a notice has taken from this router. The member is shown it until it is granted again, or for lossShown.
+type Loss struct {
+	ID    string `json:"id"`
+	Block Link   `json:"block,omitzero"` // zero for a friend
+	What  string `json:"what"`
+	At    Moment `json:"at,omitempty"`
+	// Folder is set for an agreement, whose grant stays.
+	Folder Path `json:"folder,omitempty"`
+}
+
+const lossShown = 30 * 24 * time.Hour
+
+func readerID(block claim.Address, name string) string { return grantID("reader", block.Host(), name) }
+
+// Heed takes in all the notices that the mesh has, and changes nothing but s. It returns the folders whose agreements
+// have ended. A notice does not say which part of one was taken back, so all that folder's files are to be judged anew.
+func (s *State) Heed(mesh Mesh) (reconsidered []string) {
+	gone := map[string]bool{}
+	for _, g := range s.Grants() {
+		along := gone[g.within]
+		if gone[g.id] = along || s.hear(&g, mesh); !gone[g.id] {
+			continue
+		}
+		if !along {
+			s.lose(Loss{ID: g.id, Block: Link{claim.Link{Block: g.Block}}, What: g.what, Folder: Path(g.agreement)})
+		}
+		if !along || !g.port { // a block's ports are only paused
+			g.end(s)
+		}
+		if s.dropNotices(g.id); g.agreement != "" {
+			reconsidered = append(reconsidered, g.agreement)
+		}
+	}
+	for i := range s.Blocks {
+		b := &s.Blocks[i]
+		readers := slices.Clone(b.Links.Readers)
+		b.Heed(mesh)
+		for _, r := range readers {
+			if b.Links.readerWith(r.Link) == nil && s.Following(b.Address) == nil { // a follower hears of every revocation so
+				s.lose(Loss{ID: readerID(b.Address, r.Name), Block: Link{claim.Link{Block: b.Address}}, What: "the link of " + r.Name})
+			}
+		}
+	}
+	for i := range s.Follows {
+		s.Follows[i].heed(s.BlockAt(s.Follows[i].Link.Block), mesh)
+	}
+	s.Upgrading = false
+	return reconsidered
+}
+
+// hear reports whether the mesh has ended a grant. If not, the grant drops the notices that have come and do not end it.
+func (s *State) hear(g *Grant, mesh Mesh) bool {
+	if mesh.has(g.Notice) || slices.ContainsFunc(g.Inherited, func(i Inheritance) bool {
+		return mesh.has(i.Notice) && (i.Until == 0 || mesh.givenAt(i.Notice) <= i.Until)
+	}) {
+		return true
+	}
+	s.dropGiven(g, mesh)
+	return false
+}
+
+// dropGiven takes the notices that the mesh has out of a grant's history.
+func (s *State) dropGiven(g *Grant, mesh Mesh) {
+	g.Former = slices.DeleteFunc(slices.Clone(g.Former), mesh.has)
+	g.Inherited = slices.DeleteFunc(slices.Clone(g.Inherited), func(i Inheritance) bool { return mesh.has(i.Notice) })
+	s.setHistory(g.id, g.History)
+}
+
+func (s *State) lose(loss Loss) {
+	s.Losses = append(slices.DeleteFunc(s.Losses, func(l Loss) bool { return l.ID == loss.ID }), loss)
+}
+
+// keepLosses dates the new losses, and drops those that need not be shown any more.
+func (s *State) keepLosses(now time.Time) {
+	var kept []Loss
+	for _, loss := range s.Losses {
+		_, back := s.Granted[loss.ID]
+		b := s.BlockAt(loss.Block.Block)
+		if b != nil && slices.ContainsFunc(b.Links.Readers, func(r Reader) bool { return readerID(b.Address, r.Name) == loss.ID }) {
+			back = true
+		}
+		if loss.At == 0 {
+			loss.At = momentOf(now)
+		}
+		if back == (loss.Folder != "") && (b != nil || loss.Block == Link{}) && loss.At >= momentOf(now.Add(-lossShown)) {
+			kept = append(kept, loss)
+		}
+	}
+	s.Losses = kept
+}
+
+// Heed stores what State.Heed makes of the notices that the mesh has.
+func (d *Dir) Heed(mesh Mesh) error {
+	state, err := d.State()
+	if err != nil {
+		return err
+	}
+	var empty []Path
+	for _, folder := range slices.Compact(slices.Sorted(slices.Values(state.Heed(mesh)))) {
+		if err := d.Agree(folder, func(a *Agreement) {
+			if len(a.Always)+len(a.Files) == 0 {
+				empty = append(empty, a.Folder)
+			}
+			a.Always, a.Files = nil, nil
+		}); err != nil {
+			return err
+		}
+	}
+	return d.Update(func(s *State) error {
+		s.Heed(mesh)
+		s.Losses = slices.DeleteFunc(s.Losses, func(l Loss) bool { return slices.Contains(empty, l.Folder) })
+		return nil
+	})
+}
+
+// FinishUpgrade is for a router that has yet to hear from a friend, so that known is only what it has stored itself.
+//
+// A release without grants leaves each to get a derived notice, the same however often it is added again. If the router
+// has stored that notice already, then it went back to such a release afterwards, and its member's word there is the later one.
+func (d *Dir) FinishUpgrade(known Mesh) error {
+	if state, err := d.State(); err != nil || !state.Upgrading {
+		return err
+	}
+	return d.Update(func(s *State) error {
+		for _, g := range s.Grants() {
+			for s.dropGiven(&g, known); known.has(s.Granted[g.id]); {
+				s.Granted[g.id] = claim.Derive(s.Granted[g.id], "wick next grant 1") // every copy must come to the same
+			}
+		}
+		s.Upgrading = false
+		return nil
+	})
+}

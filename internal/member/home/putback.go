@@ -1,0 +1,53 @@
+package home
+
+import (
+	"fmt"
+	"os"
+
+	"lanternwick.org/wick/internal/disk"
+)
+
+// stampFile has what the file system said of state.json when it was last written. No copy of a file keeps that.
+// A snapshot of the whole file system does, so nothing may count on a copy being noticed.
+const stampFile = "state.stamp"
+
+func (d *Dir) stateStamp() string {
+	file, err := os.Open(d.Path(stateFile))
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	stamp, _ := disk.StampOf(file) // a failure gives the same each time
+	return fmt.Sprintln(stamp.Changed)
+}
+
+func (d *Dir) stampState() {
+	_ = os.WriteFile(d.Path(stampFile), []byte(d.stateStamp()), 0o600) // the state then only passes for a copy
+}
+
+// stamped reports whether a release that stamps has written a state here.
+func (d *Dir) stamped() bool {
+	_, err := os.Lstat(d.Path(stampFile))
+	return err == nil
+}
+
+// stateToChange is State for a writer, which must keep what its write would hide.
+func (d *Dir) stateToChange() (*State, error) {
+	state, err := d.State()
+	if stamp, unread := os.ReadFile(d.Path(stampFile)); err == nil && unread == nil && string(stamp) != d.stateStamp() {
+		state.PutBack = true
+	}
+	return state, err
+}
+
+// CaughtUp records that the router has learnt from a friend what the mesh has.
+func (d *Dir) CaughtUp() error {
+	if state, err := d.stateToChange(); err != nil || !state.PutBack {
+		return err
+	}
+	return d.Update(func(s *State) error {
+		s.PutBack = false
+		d.stampState() // as a state that stays the same is not written
+		return nil
+	})
+}

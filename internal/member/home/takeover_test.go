@@ -1,0 +1,94 @@
+package home
+
+import (
+	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// heirOf is another router with a copy of a block and its seeds.
+func heirOf(o Owner, b *Block, mesh Mesh) Owner {
+	heir := Owner{Network: network, State: &State{}, Ring: &Keyring{Seeds: o.Ring.Seeds}, Claimed: mesh.Has}
+	heir.AddBlock(b.Clone())
+	return heir
+}
+
+func TestARekeyBeatsAnUnlistingThatNobodyHasSeen(t *testing.T) {
+	o, b := holder(t, Public)
+	first, heir := b.Claim, heirOf(o, b, Mesh{})
+	check(t, o.Reclaim("essays", &claim.Claim{}, Unlisted))
+	check(t, heir.Renew("essays", &first, AsBefore))
+	got := heir.State.Block("essays")
+	if check(t, got.Verify(network)); !got.Claim.Beats(&b.Claim) || !got.Public() || !got.Link().Bare() {
+		t.Errorf("the heir has the version %x against %x, and the link %s", got.Claim.Version(), b.Claim.Version(), got.Host())
+	}
+	if b.AdmitsIn(told(got), b.Link()) {
+		t.Error("the unseen links outlast the new ones")
+	}
+}
+
+func TestPaperBringsABlockBackPublicOnlyIfItAlwaysWas(t *testing.T) {
+	d := granting(t)
+	backup := read(d).State.Blocks[0]
+	for i, step := range []struct {
+		listing Listing
+		public  bool
+	}{{AsBefore, true}, {AsBefore, true}, {Unlisted, false}, {Public, false}} {
+		check(t, own(d, func(o Owner) error { return o.Reclaim("essays", &claim.Claim{}, step.listing) }))
+		o, mesh := read(d), meshOf(d)
+		newest, heir := o.State.Blocks[0].Claim, heirOf(o, &backup, mesh)
+		check(t, heir.Reclaim("essays", &newest, AsBefore))
+		if paper := recovered(t, o, newest, mesh); paper.Public() != step.public || heir.State.Blocks[0].Public() != step.public {
+			t.Errorf("after step %d it is public from paper: %v, and from a backup: %v", i, paper.Public(), heir.State.Blocks[0].Public())
+		}
+		if recovered(t, o, newest, Mesh{}).Public() {
+			t.Errorf("after step %d it is public although the mesh does not say so", i)
+		}
+	}
+}
+
+func TestPaperRevivesNoRevokedLinkOfAnUpgradedBlock(t *testing.T) {
+	o, b := holder(t, AsBefore)
+	asOfVersion2(b)
+	b.LearnReaderKey(network, o.Ring.Keys[0])
+	leaked := must(b.AddReader("ada", Mesh{}))
+	second := b.Clone()
+	asOfVersion2(&second)
+	b.RemoveReader("ada")
+	current, mesh := must(b.AddReader("ada", Mesh{})), told(b)
+	found := recovered(t, o, b.Claim, mesh)
+	if must(found.AddReader("ada", mesh)) != current || found.AdoptReader("eve", leaked, mesh) == nil || second.AdmitsIn(mesh, leaked) {
+		t.Errorf("recovery gave %+v", found.Links)
+	}
+}
+
+func TestNoOldBackupMakesALinkForARevokedReader(t *testing.T) {
+	for _, age := range []func(*Block){func(*Block) {}, asOfVersion2} {
+		for renewalsBefore := range 3 {
+			d := newDir(t)
+			check(t, mint(d, "essays"))
+			alter(t, d, func(_ *State, b *Block) {
+				age(b)
+				must(b.AddReader("ada", Mesh{}))
+				must(b.AddReader("mallory", Mesh{}))
+			})
+			backup := read(d).State.Blocks[0]
+			check(t, reclaim(d, "essays", claim.Claim{}, nil))
+			for n := range 3 {
+				if n == renewalsBefore {
+					alter(t, d, func(_ *State, b *Block) { b.RemoveReader("mallory") })
+				}
+				if n < 2 {
+					check(t, own(d, func(o Owner) error { return o.Renew("essays", &claim.Claim{}, AsBefore) }))
+				}
+			}
+			for _, renew := range []bool{false, true} {
+				heir := heirOf(read(d), &backup, meshOf(d))
+				check(t, heir.reclaim("essays", &read(d).State.Blocks[0].Claim, AsBefore, renew))
+				if readers := heir.State.Blocks[0].Links.Readers; len(readers) != 1 || readers[0].Name != "ada" {
+					t.Errorf("revoked after %d renewals, and renewed again: %v: %+v", renewalsBefore, renew, readers)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,17 @@
+package daemon
+
+// finishUpgrade runs before any friend can add to the directory.
+func (d *Daemon) finishUpgrade() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err := d.dir.FinishUpgrade(d.mesh()); err != nil {
+		d.log.Warn("the upgrade of the state is not stored", "error", err) // every notice then counts, which opens nothing
+	}
+}
+
+// recordCaughtUp lets commands trust a copied directory again, once its router has heeded what its friends know.
+func (d *Daemon) recordCaughtUp() {
+	if d.await(d.running, func() bool { return d.node.CaughtUp() && len(d.notices.heard(d.node.Directory().Has)) == 0 }) == nil {
+		_ = d.dir.CaughtUp() // commands then stay careful until the next start
+	}
+}
