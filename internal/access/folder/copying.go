@@ -123,12 +123,15 @@ func pack(data []byte) []byte {
 // list waits only so long for hashes. The rest are worked out in the background, for a later list.
 func (h *Handler) list(t *tree, listed bool) (entries []filelist.Entry, err error) {
 	var refusal error
+	var fronted []string
 	places := map[int]string{} // of the entries that lack a sum
 	err = walk{
 		Handler: h, tree: t, throughLinks: true,
-		enter: func(_ string, directory *item, names []string) {
-			if !listed && hasFrontPage(directory, names) {
+		enter: func(path string, directory *item, names []string) {
+			if !listed && h.isFronted(directory, names) {
 				refusal = errNotListed
+			} else if !h.Listed && h.Copy == nil && hasFrontPage(directory, names) {
+				fronted = append(fronted, path)
 			}
 		},
 		visit: func(e entry) {
@@ -150,6 +153,7 @@ func (h *Handler) list(t *tree, listed bool) (entries []filelist.Entry, err erro
 		return nil, err
 	}
 	h.addSums(t, entries, places)
+	entries = append(entries, withheldFronts(entries, fronted)...)
 	slices.SortFunc(entries, func(a, b filelist.Entry) int { return strings.Compare(a.Name, b.Name) })
 	return entries, nil
 }

@@ -47,6 +47,7 @@ type Handler struct {
 
 	memory        memory
 	stock         stock
+	fronts        fronts
 	digests       digests
 	hashing       hashing
 	ordering      sync.Mutex // of lists, for Editions
@@ -62,6 +63,11 @@ type Copy interface {
 	Has(place string, size int64, is func(filelist.Sum) bool) bool
 	// SumAt returns a file's sum if it has not changed since it came, or else zero.
 	SumAt(place string, stamp disk.Stamp) filelist.Sum
+	// Check fails if the folder has no copy, as when its disk is not mounted.
+	Check() error
+	// Listed returns the list that it is following, whether or not its files have come. That changes only with Edition.
+	Listed() (entries []filelist.Entry, known bool)
+	Edition() string
 }
 
 func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait) }
@@ -119,6 +125,8 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, holder bool) {
 		h.servePart(w, r, found)
 	case whole:
 		h.serveWhole(w, r, found, holder)
+	case h.isWithheldFront(found):
+		notFound(w)
 	case !found.isDir():
 		h.serveFile(w, r, found, wantsPage(r))
 	case name != "/" && !strings.HasSuffix(r.URL.Path, "/"):
@@ -172,7 +180,7 @@ func (h *Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree
 		page, done, err := h.share("listing "+name, func() (_ []byte, err error) {
 			if names, err = directory.Readdirnames(-1); err != nil {
 				return nil, err
-			} else if hasFrontPage(directory, names) {
+			} else if h.isFronted(directory, names) {
 				return nil, errNotListed
 			}
 			return h.listing(t, name, directory, names)

@@ -46,9 +46,14 @@ var otherFrontPages = []string{
 	"index", "index.htm*", "index.*.htm*", "index.md?*", "index.php*", "index.asp*", "index.jsp", "index.cgi", "index.pl", "index.gmi", "default.asp*",
 }
 
+func isFrontPage(name string) bool {
+	name = strings.TrimSpace(name)
+	return matchesAny(frontPages, name) || matchesAny(otherFrontPages, name)
+}
+
 func hasFrontPage(directory *item, names []string) bool {
 	return slices.ContainsFunc(names, func(name string) bool {
-		if trimmed := strings.TrimSpace(name); !matchesAny(frontPages, trimmed) && !matchesAny(otherFrontPages, trimmed) {
+		if !isFrontPage(name) {
 			return false
 		}
 		stamp, _ := disk.StampIn(directory.File, name) // in doubt it is a file

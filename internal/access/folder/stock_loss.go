@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -62,15 +61,8 @@ func (h *Handler) Loss() error {
 func (t *tree) footingOf(directory *item) (footing, error) {
 	own, err := disk.FootingOf(directory.File)
 	f := footing{own, filepath.Join(t.top, directory.place)}
-	for at := own; err == nil && !at.Mount && f.On != filepath.Dir(f.On); {
-		f.On = filepath.Dir(f.On)
-		var outer *os.File
-		if outer, err = os.Open(f.On); err == nil {
-			at, err = disk.FootingOf(outer)
-			outer.Close()
-		} else if errors.Is(err, fs.ErrPermission) {
-			err = nil
-		}
+	if err == nil && !own.Mount {
+		f.On, err = disk.MountPointOf(filepath.Dir(f.On))
 	}
 	return f, err
 }
@@ -95,9 +87,11 @@ func (t *tree) judgeFooting(had *inventory, place string, now footing, lacks fun
 	return nil
 }
 
-// checkFootings returns a LossError if the disk that a clean URL path lay on is away. It does not walk.
+// checkFootings fails if the disk that a clean URL path lay on is away. It does not walk.
 func (h *Handler) checkFootings(t *tree, name string) error {
-	if !h.keepsStock() {
+	if h.Copy != nil {
+		return h.Copy.Check()
+	} else if !h.keepsStock() {
 		return nil
 	}
 	had, err := h.inventory()

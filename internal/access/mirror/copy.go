@@ -25,6 +25,14 @@ var ErrBusy = errors.New("another mirror is writing to that folder just now")
 
 // open takes the copy for this pass. From here on every path goes through the root, which no name or link can leave.
 func (p *pass) open() (release func() error, err error) {
+	if p.Guard != nil {
+		if err := p.Guard(); err != nil {
+			return nil, err
+		}
+	}
+	if errors.Is(p.Check(), fs.ErrNotExist) { // its kept list has gone too
+		p.edition.Store(nil)
+	}
 	// A copy that has been made and is gone may be on a disk that is not mounted, so its parents are not made again.
 	if p.record.all() == nil {
 		err = os.MkdirAll(p.Folder, 0o777)

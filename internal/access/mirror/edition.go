@@ -33,7 +33,9 @@ func (m *Mirror) Edition() string {
 		return *edition
 	}
 	edition := m.readKept(nil)
-	m.edition.CompareAndSwap(nil, &edition)
+	if edition != "" || m.Check() == nil { // or else its disk may yet be mounted
+		m.edition.CompareAndSwap(nil, &edition)
+	}
 	return edition
 }
 

@@ -57,6 +57,8 @@ type Mirror struct {
 	// Older takes a site's files even if they are older than the copy's, or may be. It is off because a holder that is behind would
 	// then set the copy back, and is for a site that has lost its latest files for good: journal/editions.md.
 	Older bool
+	// Guard, if it is set, is called before each pass, and keeps that from writing if it fails.
+	Guard func() error
 	// Patience is how long the site may be silent or out of reach. The default is two minutes.
 	Patience time.Duration
 

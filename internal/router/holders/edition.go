@@ -26,6 +26,7 @@ type edition struct {
 type Stored struct {
 	edition
 	Ending home.Link `json:"ending,omitzero"` // of the folder whose files were numbered
+	Disk   home.Path `json:"disk,omitempty"`  // where the disk was mounted that a follower's copy lies on
 	count
 }
 

@@ -3,11 +3,7 @@ package holders
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"math/rand/v2"
-	"os"
-	"path"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -93,7 +89,7 @@ func (s *Site) Run(ctx context.Context) {
 		s.lead(ctx)
 		return
 	}
-	if s.wasWhole() { // before the mirror makes its folder again
+	if s.wasWhole() {
 		if tag := s.intactTag(); tag != "" { // the router may have been killed in the middle of a pass
 			s.keep(func(e *Stored) {
 				if taken, known := unseal(e.Seal, s.copy.Edition()); known && tag != e.Tag { // or its folder put back
@@ -129,15 +125,6 @@ func (s *Site) Run(ctx context.Context) {
 			heardAt = time.Now()
 		}
 	}
-}
-
-// wasWhole reports whether the copy has had all the files of some edition, and has not been emptied since.
-// Any other would tell readers that files do not exist.
-func (s *Site) wasWhole() bool {
-	if _, err := os.Stat(filepath.Join(s.copy.Folder, path.Dir(mirror.ChangedFolder))); err != nil {
-		s.keep(func(e *Stored) { e.Copied, e.Tag = 0, "" })
-	}
-	return s.stored().Copied > 0
 }
 
 // noteUnlessOver keeps a verdict that was cut short from undoing a Lapse.
@@ -249,7 +236,7 @@ func (s *Site) follow(ctx context.Context, p *peer) error {
 		}
 		if s.hasFiles() && !started {
 			started = true
-			copying.Go(func() { s.copyFiles(ctx) })
+			copying.Go(func() { s.copy.Follow(ctx, func(result mirror.Result, err error) { s.passed(ctx, result, err) }) })
 		}
 		wait := askEvery
 		s.note(func(p *progress) {
@@ -263,23 +250,6 @@ func (s *Site) follow(ctx context.Context, p *peer) error {
 			s.copy.Nudge()
 		}
 	}
-}
-
-func (s *Site) copyFiles(ctx context.Context) {
-	if s.More && s.makeRoom() != nil {
-		return
-	}
-	s.copy.Follow(ctx, func(result mirror.Result, err error) { s.passed(ctx, result, err) })
-}
-
-// makeRoom makes the place of a further folder's copy, but not the folder that the member has named: its disk may not be mounted.
-func (s *Site) makeRoom() error {
-	err := os.Mkdir(filepath.Dir(s.copy.Folder), 0o700)
-	if errors.Is(err, fs.ErrExist) {
-		return nil
-	}
-	s.note(func(p *progress) { p.err = err })
-	return err
 }
 
 // askAgain reports whether the holder has answered. If that is overdue, and all picks lead to others
@@ -316,6 +286,9 @@ func (s *Site) askAgain(ctx context.Context, p *peer) bool {
 // take stores the links of an answer.
 func (s *Site) take(a *answer) error {
 	if a.Shared != nil && !s.More {
+		if f := s.State().Following(s.Block); f != nil && f.Pending { // the member has just named the folder
+			s.keep(func(e *Stored) { e.Disk = "" })
+		}
 		if err := s.Update(func(state *home.State) error {
 			return home.Owner{Network: s.Network, State: state}.Take(s.Block, *a.Shared)
 		}); err != nil {
@@ -379,7 +352,6 @@ func (s *Site) intactTag() (tag string) {
 // judge compares the copy with the files of a holder that has just answered.
 func (s *Site) judge(ctx context.Context, a *peer) {
 	same := !s.hasFiles() || a.Tag != "" && a.Tag == s.tag(ctx)
-	s.wasWhole() // before the mirror makes its folder again
 	s.noteUnlessOver(ctx, func(p *progress) {
 		if p.stage = behind; same {
 			p.stage = inStep

@@ -33,10 +33,11 @@ func must[T any](value T, err error) T {
 // mesh joins the holders of one block with pipes.
 type mesh struct {
 	*testing.T
-	block claim.Address
-	mu    sync.Mutex
-	claim claim.Claim
-	up    []*holder
+	block  claim.Address
+	noList bool
+	mu     sync.Mutex
+	claim  claim.Claim
+	up     []*holder
 }
 
 type holder struct {
@@ -154,7 +155,7 @@ func (h *holder) start() *holder {
 		config.Following = &home.Following{Link: following.Link, Pass: following.Pass, Key: following.Key, Folder: following.Folder, Offer: home.Offer{Folder: config.Folder}}
 	}
 	h.Site, h.alive = New(config, h.stored), ctx
-	h.files = &folder.Handler{Path: h.folder, Stop: ctx.Done(), Editions: h.Site, Listed: true, Stock: h.stock}
+	h.files = &folder.Handler{Path: h.folder, Stop: ctx.Done(), Editions: h.Site, Listed: !h.m.noList, Stock: h.stock}
 	h.m.mu.Lock()
 	h.m.up = append(h.m.up, h)
 	h.m.mu.Unlock()
@@ -187,13 +188,15 @@ func newFirst(t *testing.T) *holder {
 	return h.start()
 }
 
-func (h *holder) invite() *holder {
+func (h *holder) invite() *holder { return h.inviteTo(h.m.TempDir()) }
+
+func (h *holder) inviteTo(folder string) *holder {
 	var invitation claim.Link
 	must(0, h.Update(func(s *home.State) (err error) {
 		_, invitation, err = s.Blocks[0].Invite("")
 		return err
 	}))
-	second := &holder{m: h.m, state: &home.State{}, folder: h.m.TempDir()}
+	second := &holder{m: h.m, state: &home.State{}, folder: folder}
 	must(home.Owner{Network: network, State: second.state, Ring: &home.Keyring{}}.Join(invitation, "copy", second.folder))
 	return second.start()
 }

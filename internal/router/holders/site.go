@@ -107,7 +107,7 @@ func New(config Config, stored Stored) *Site {
 	stored.Ending = config.Folder.Ending
 	s := &Site{Config: config, kept: stored, reports: map[home.Key]report{}, news: make(chan struct{}, 1), called: make(chan struct{}, 1)}
 	if f := config.Following; f != nil {
-		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Delete: true}
+		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Delete: true}
 	} else {
 		s.kept.Seal, s.startedWith, s.numbered, s.hashing, s.mark = config.Seal, stored.Tag, stored.Tag, true, newMark()
 		s.shown = s.kept

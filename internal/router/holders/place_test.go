@@ -1,0 +1,86 @@
+package holders
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+func (h *holder) get(path string) *httptest.ResponseRecorder {
+	reply := httptest.NewRecorder()
+	h.files.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, path, nil))
+	return reply
+}
+
+func TestACopyThatIsEmptiedWhileItIsServedDeniesNoFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		must(0, os.RemoveAll(second.folder))
+		must(0, os.Mkdir(second.folder, 0o700))
+		for range 200 {
+			if synctest.Wait(); second.Ready() && second.get("/a.txt").Code == http.StatusNotFound {
+				t.Fatal("it says that the file does not exist")
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		second.serves("one")
+		second.stop()
+		if second.start().Copy().Edition() == "" {
+			t.Error("the new copy has no edition")
+		}
+	})
+}
+
+func TestAFollowerHidesTheNamesBesideAFrontPageThatItLacks(t *testing.T) {
+	for name, front := range map[string]struct{ name, text string }{
+		"held back":        {"index.html", `<!doctype html><head><meta name="author" content="Ada Lovelace"></head>`},
+		"an editor's":      {"index.html~", "<p>Welcome"},
+		"yet to be copied": {"index.html." + endless, strings.Repeat("film", 1<<20)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				first := newFirst(t)
+				first.stop()
+				first.m.noList = true
+				first.write("index.html", "<p>Welcome")
+				second := first.start().invite()
+				second.serves("one")
+				must(0, os.Mkdir(filepath.Join(first.folder, "drafts"), 0o700))
+				must(0, os.Remove(filepath.Join(first.folder, "index.html")))
+				for _, folder := range []string{"", "drafts/"} {
+					first.write(folder+front.name, front.text)
+					first.write(folder+"a.txt", "two")
+				}
+				hides := func() {
+					for _, path := range []string{"/", "/drafts/", filelist.ListPath} {
+						if reply := second.get(path); strings.Contains(reply.Body.String(), "a.txt") {
+							t.Fatalf("%s shows %s", path, reply.Body)
+						}
+					}
+				}
+				for range 100 {
+					time.Sleep(100 * time.Millisecond)
+					hides()
+				}
+				if in := second.describe().InStep; in == strings.HasSuffix(front.name, endless) {
+					t.Errorf("it is %+v", second.describe())
+				}
+				first.stop()
+				second.stop()
+				second.start().serves("two")
+				if hides(); second.get("/index.html-withheld").Code != http.StatusNotFound {
+					t.Error("it serves a file that the first holder does not have")
+				}
+			})
+		})
+	}
+}
