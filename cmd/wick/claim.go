@@ -30,6 +30,7 @@ type claiming struct {
 	mesh             home.Mesh               // what the router knew before the change
 	publishes        *publication            // on the one block
 	choose           func(home.Owner) string // picks the one name again, under the lock
+	notes            []string                // for the member, once the claims are written
 }
 
 func newClaiming(a *app, cmd *cobra.Command) *claiming {
@@ -159,6 +160,9 @@ func (c *claiming) run(typed []string, format string) error {
 		c.sayBeyond(owner.BeyondPhrases(owner.Lent.Seeds...))
 	}
 	c.sayShutOff(owner.State, blocks)
+	for _, note := range c.notes {
+		c.sayf("%s", note)
+	}
 	for i := range blocks {
 		c.sayPaused(&blocks[i])
 		c.sayListing(&blocks[i])
@@ -235,6 +239,10 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 	for _, name := range names {
 		var err error
 		address, exists := owner.Find(name)
+		var followed home.Following
+		if f := owner.State.Following(address); f != nil {
+			followed = *f
+		}
 		switch known, asked := newest[address]; {
 		case !exists && !c.rekey:
 			err = owner.Mint(name, c.listing())
@@ -251,6 +259,9 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 			return nil, err
 		}
 		b := owner.State.Block(name)
+		if owner.State.Following(b.Address) == nil {
+			c.notes = append(c.notes, pauseMixedCopies(b, &followed)...)
+		}
 		if c.public && !b.Public() {
 			if err := owner.State.CheckFirst(b); err != nil {
 				return nil, err

@@ -55,9 +55,15 @@ func (d *Daemon) applyServices() {
 		tagKey := claim.Derive(b.Key, "wick folder tags 1")
 		for _, wanted := range b.Services {
 			p, site := portOf(b, wanted), d.siteOf(b.Address, wanted)
-			if services[p] = d.services[p]; services[p] == nil || services[p].Service != wanted || services[p].site != site || string(services[p].files.TagKey) != string(tagKey[:]) {
+			old := d.services[p]
+			same := old != nil && old.Service == wanted && string(old.files.TagKey) == string(tagKey[:])
+			if services[p] = old; !same || old.site != site {
 				s := &service{Service: wanted, site: site, program: program.New(wanted)}
-				s.published, s.withdraw = context.WithCancel(d.running)
+				if same && old.files.Copy == nil && d.state.Following(b.Address) == nil { // another folder has become the lowest, or ceased to be
+					s.published, s.withdraw = old.published, old.withdraw
+				} else {
+					s.published, s.withdraw = context.WithCancel(d.running)
+				}
 				s.files = &folder.Handler{
 					Path: s.Folder, OneFile: s.OneFile, Private: d.dir.Path(""), TagKey: tagKey[:],
 					Listed: s.Listed, Stock: d.dir.Path(stockName(b, wanted)), Stop: s.published.Done(),
@@ -73,7 +79,7 @@ func (d *Daemon) applyServices() {
 		}
 	}
 	for p, old := range d.services {
-		if services[p] != old {
+		if services[p] == nil || services[p].published != old.published {
 			old.withdraw()
 		}
 	}
@@ -149,7 +155,7 @@ func (d *Daemon) admit(s *service, v visit) {
 	defer context.AfterFunc(s.published, v.Abort)()
 	err := d.descriptors.admit()
 	if err == nil {
-		err = s.serve(v, func() bool { return d.stillServes(v) })
+		err = s.serve(v, func() bool { return d.stillServes(s, v) })
 	}
 	if err != nil {
 		d.log.Debug("a visitor was turned away", "trouble", s.troubleOf(err))
@@ -158,10 +164,11 @@ func (d *Daemon) admit(s *service, v visit) {
 }
 
 // stillServes reports whether a new visitor would be served where one has been accepted.
-func (d *Daemon) stillServes(v visit) bool {
+func (d *Daemon) stillServes(s *service, v visit) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return !d.leavesToOthers(v.stream.Block(), v.stream.Service())
+	p := port{v.stream.Block(), v.stream.Service()}
+	return d.blocks[p.block] != nil && d.services[d.servedAt(p)] == s && !d.leavesToOthers(p.block, p.service)
 }
 
 // serveFolder ends a connection at the first request that a better holder should answer. Clients then ask again on a

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
@@ -68,7 +70,8 @@ type Site struct {
 	news   chan struct{}  // the other holder should hear at once how far we are
 	called chan struct{}  // holders that were out of reach may be back
 
-	tags tags
+	tags    tags
+	reading singleflight.Group // of a copy for a status, so that a stalled disk holds one thread
 
 	startedWith string // the tag that a first holder has found stored
 	mark        uint64 // ends each number that it takes in this run

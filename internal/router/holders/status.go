@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"path"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -16,6 +18,9 @@ import (
 
 // silentAfter is how long a follower may go without asking before it counts as away.
 const silentAfter = 2*askEvery + answerWait
+
+// diskWait is how long a status waits for the disk of a copy.
+const diskWait = 2 * time.Second
 
 // unknownHolder stands for the name of a follower that joined after the first holder's disk was copied.
 const unknownHolder = "(unknown)"
@@ -77,9 +82,14 @@ func (s *Site) followers(ctx context.Context) (followers []control.Holder) {
 
 // Progress returns how a follower is doing with a block: as in the site that has come least far.
 func Progress(sites []*Site) control.Following {
-	f := sites[0].describe()
-	for _, s := range sites[1:] {
-		more := s.describe()
+	each := make([]control.Following, len(sites))
+	var all sync.WaitGroup
+	for i, s := range sites {
+		all.Go(func() { each[i] = s.describe() })
+	}
+	all.Wait()
+	f := each[0]
+	for _, more := range each[1:] {
 		if f.InStep && !more.InStep {
 			f.Step, f.InStep = control.Behind, false
 		}
@@ -98,11 +108,8 @@ func (s *Site) describe() control.Following {
 	p := s.now()
 	copied := s.copy.Progress()
 	f := control.Following{
-		Folder: s.copy.Folder, Serving: p.ready(), InStep: p.stage == inStep, SetAside: s.copy.Changed(),
+		Folder: s.copy.Folder, Serving: p.ready(), InStep: p.stage == inStep,
 		Step: [...]control.Step{looking: control.Looking, alone: control.Away, behind: control.Behind, inStep: control.InStep}[p.stage],
-	}
-	if bin := s.copy.Bin(); bin.Files > 0 || !bin.Erased.IsZero() {
-		f.Bins = []control.Bin{control.Bin(bin)}
 	}
 	if p.stage == behind {
 		f.BytesLeft, f.Pending = copied.AllBytes-copied.Bytes, copied.Pending
@@ -112,6 +119,22 @@ func (s *Site) describe() control.Following {
 	}
 	if errors.Is(p.err, errUsedUp) {
 		f.Step = control.TurnedDown
+	}
+	select {
+	case read := <-s.reading.DoChan("", func() (any, error) { return s.keptAside(), nil }):
+		kept, _ := read.Val.(control.Following)
+		f.SetAside, f.Bins = slices.Clone(kept.SetAside), slices.Clone(kept.Bins)
+	case <-time.After(diskWait):
+		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", diskWait))
+	}
+	return f
+}
+
+// keptAside tells of the files that a copy keeps besides the site's.
+func (s *Site) keptAside() control.Following {
+	f := control.Following{SetAside: s.copy.Changed()}
+	if bin := s.copy.Bin(); bin.Files > 0 || !bin.Erased.IsZero() {
+		f.Bins = []control.Bin{control.Bin(bin)}
 	}
 	return f
 }
