@@ -13,6 +13,18 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 )
 
+func TestAMemberReadsANewSiteFromItsFollowerOnceTheFolderIsGone(t *testing.T) {
+	w, first, _ := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	e.invite(first, second)
+	w.check(os.RemoveAll(e.folder))
+	w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Follows[0].Step == control.Behind }))
+	for range 4 {
+		w.reads(first, e.main, "lamps.txt", "On lamps")
+	}
+}
+
 func TestAFollowerServesALostFolderUntilItsMemberConfirms(t *testing.T) {
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
