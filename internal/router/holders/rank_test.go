@@ -173,3 +173,20 @@ func TestInStepIsNeverSaidOfAFollowerThatLacksAChange(t *testing.T) {
 		time.Sleep(tagWait)
 	})
 }
+
+func TestInStepIsNeverSaidOfAFollowerThatMayHaveAChangeWhichWasUndone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.onlyFiles.Store(true) // so its last word stays the same
+		first.write("b.txt", "by mistake")
+		for second.read("b.txt") == "" {
+			time.Sleep(100 * time.Millisecond)
+		}
+		must(0, os.Remove(filepath.Join(first.folder, "b.txt")))
+		if time.Sleep(time.Millisecond); Followers(t.Context(), first.Sites(first.Block))[0].InStep {
+			t.Error("it is in step with a file that was deleted")
+		}
+	})
+}

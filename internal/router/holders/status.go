@@ -72,7 +72,8 @@ func (s *Site) followers(ctx context.Context) (followers []control.Holder) {
 			step = control.Invited
 		case !heard:
 			step = control.Away
-		case r.Digest == ours.Digest && (!s.hasFiles() || listed && r.Tag != "" && r.Tag == ours.Tag):
+		// The tag alone may be from before a change that the follower has copied, and that was then undone.
+		case r.Digest == ours.Digest && (!s.hasFiles() || listed && r.Tag != "" && r.Tag == ours.Tag && r.Copied >= ours.Copied):
 			step = control.InStep
 		}
 		followers = append(followers, control.Holder{Name: h.Name, Step: step, InStep: step == control.InStep})

@@ -1,0 +1,337 @@
+package holders
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/mirror"
+)
+
+// A story is a first holder, two followers and a mirror, to which random things happen.
+type story struct {
+	*testing.T
+	rand      *rand.Rand
+	first     *holder
+	followers []*holder
+	mirror    string
+	// fill leaves a follower's disk without room, or frees it again. It may be nil.
+	fill func(folder string, full bool)
+
+	told     []string
+	versions int
+	off      map[*holder]bool
+	full     map[*holder]bool
+	away     bool                       // the first holder's folder is an empty mount point
+	snapshot *snapshot                  // of the first holder's disk
+	had      map[string]map[string]bool // by a copy's folder, each version that it has had
+	shown    map[string]texts           // by a copy's folder, its files at the last check
+	mayGo    map[string]bool            // names that the member has taken away, or could not be known to have lost
+}
+
+// texts are files by their names.
+type texts map[string]string
+
+type snapshot struct {
+	stored Stored
+	stock  []byte
+	files  texts
+}
+
+// textsIn returns the files of a site, and apart from them those that a mirror keeps for itself.
+func textsIn(folder string) (site, kept texts) {
+	site, kept = texts{}, texts{}
+	must(0, fs.WalkDir(os.DirFS(folder), ".", func(name string, e fs.DirEntry, err error) error {
+		if err != nil || e.IsDir() {
+			return err
+		} else if !strings.HasPrefix(name, ".") {
+			site[name] = string(must(os.ReadFile(filepath.Join(folder, name))))
+		} else if strings.HasPrefix(name, mirror.BinFolder) || strings.HasPrefix(name, mirror.ChangedFolder) {
+			kept[name] = string(must(os.ReadFile(filepath.Join(folder, name))))
+		}
+		return nil
+	}))
+	return site, kept
+}
+
+func siteIn(folder string) texts {
+	site, _ := textsIn(folder)
+	return site
+}
+
+func (s *story) tell(format string, args ...any) {
+	s.told = append(s.told, time.Now().Format("04:05.0 ")+fmt.Sprintf(format, args...))
+}
+
+func (s *story) fail(format string, args ...any) {
+	s.Helper()
+	s.Fatalf("%s, after:\n%s", fmt.Sprintf(format, args...), strings.Join(s.told, "\n"))
+}
+
+func (s *story) holders() []*holder { return append([]*holder{s.first}, s.followers...) }
+
+func (s *story) write(name, text string) {
+	must(0, os.MkdirAll(filepath.Dir(filepath.Join(s.first.folder, name)), 0o700))
+	s.first.write(name, text)
+}
+
+// change has the member write, rename or delete a file. No two versions have one size, since the virtual clock cannot age a file.
+func (s *story) change() {
+	if s.away {
+		return
+	}
+	s.versions++
+	names, fresh := slices.Sorted(maps.Keys(siteIn(s.first.folder))), fmt.Sprintf("%s%d.txt", []string{"", "scans/"}[s.rand.IntN(2)], s.versions)
+	name, text := names[s.rand.IntN(len(names))], strings.Repeat("v", s.versions+10)
+	switch kind := s.rand.IntN(4); {
+	case kind == 0:
+		s.tell("edit %s", name)
+		s.write(name, text)
+	case kind == 1 || len(names) == 1:
+		s.tell("add %s", fresh)
+		s.write(fresh, text)
+	case kind == 2:
+		s.tell("rename %s", name)
+		must(0, os.Rename(filepath.Join(s.first.folder, name), filepath.Join(s.first.folder, filepath.Base(fresh))))
+		s.mayGo[name] = true
+	default:
+		s.tell("delete %s", name)
+		must(0, os.Remove(filepath.Join(s.first.folder, name)))
+		s.mayGo[name] = true
+	}
+}
+
+func (s *story) toggle(h *holder) {
+	s.tell("holder %d is off: %t", slices.Index(s.holders(), h), !s.off[h])
+	if s.off[h] = !s.off[h]; s.off[h] {
+		h.stop()
+	} else {
+		h.start()
+	}
+}
+
+func (s *story) toggleMount() {
+	s.away = !s.away
+	s.tell("unmounted: %t", s.away)
+	if folder := s.first.folder; s.away {
+		must(0, errors.Join(os.Rename(folder, folder+"-away"), os.Mkdir(folder, 0o700)))
+	} else {
+		must(0, errors.Join(os.Remove(folder), os.Rename(folder+"-away", folder)))
+	}
+}
+
+func (s *story) toggleRoom(h *holder) {
+	if s.fill != nil {
+		s.full[h] = !s.full[h]
+		s.tell("holder %d is full: %t", slices.Index(s.holders(), h), s.full[h])
+		s.fill(h.folder, s.full[h])
+	}
+}
+
+// oldDisk copies the first holder's disk, or puts that copy back.
+func (s *story) oldDisk() {
+	if s.away {
+		return
+	}
+	old := s.snapshot
+	if s.snapshot = nil; old == nil {
+		s.tell("snapshot")
+		s.snapshot = &snapshot{s.first.stored, must(os.ReadFile(s.first.stock)), siteIn(s.first.folder)}
+		return
+	}
+	watched := s.rand.IntN(2) == 0
+	if watched {
+		s.mend()
+	}
+	if !s.off[s.first] {
+		s.toggle(s.first)
+	}
+	s.tell("old disk")
+	later := siteIn(s.first.folder)
+	s.first.stored = old.stored
+	must(0, os.WriteFile(s.first.stock, old.stock, 0o600))
+	s.replace(old.files)
+	if watched { // followers that are up lose nothing from sight, however slowly the files are copied back
+		s.toggle(s.first)
+		for _, name := range slices.Sorted(maps.Keys(later)) {
+			s.pass(3 * time.Second)
+			s.write(name, later[name])
+		}
+		s.replace(later)
+		s.pass(20 * time.Second)
+		if s.first.SetBack(s.Context()) {
+			s.fail("the first holder has the later files, and is set back")
+		}
+		later = old.files
+	}
+	for name := range later {
+		if _, has := siteIn(s.first.folder)[name]; !has {
+			s.mayGo[name] = true
+		}
+	}
+}
+
+// replace gives the first holder's folder other files.
+func (s *story) replace(files texts) {
+	now := siteIn(s.first.folder)
+	for name, text := range files {
+		if now[name] != text {
+			s.write(name, text)
+		}
+	}
+	for name := range now {
+		if _, stays := files[name]; !stays {
+			must(0, os.Remove(filepath.Join(s.first.folder, name)))
+		}
+	}
+}
+
+// serving returns the holders that a visitor could get an answer from.
+func (s *story) serving() []*holder {
+	return slices.DeleteFunc(s.holders(), func(h *holder) bool {
+		return s.off[h] || h.files.Check() != nil || h == s.first && !h.leads() || h != s.first && !h.Ready()
+	})
+}
+
+func (s *story) runMirror() {
+	serving := s.serving()
+	if len(serving) == 0 {
+		return
+	}
+	h := serving[s.rand.IntN(len(serving))]
+	s.tell("mirror from holder %d", slices.Index(s.holders(), h))
+	before := siteIn(h.folder)
+	result, err := h.mirror(s.mirror)
+	synctest.Wait()
+	if got := siteIn(s.mirror); err == nil && !result.Ahead && maps.Equal(before, siteIn(h.folder)) && !maps.Equal(got, before) {
+		s.fail("the mirror is up to date with %v, and the site has %v", got, before)
+	}
+}
+
+// pass lets time go by, and checks what must always hold.
+func (s *story) pass(span time.Duration) {
+	for end := time.Now().Add(span); time.Now().Before(end); {
+		time.Sleep(min(2*time.Second, time.Until(end)))
+		synctest.Wait()
+		for _, folder := range []string{s.followers[0].folder, s.followers[1].folder, s.mirror} {
+			s.checkKept(folder)
+		}
+	}
+	if s.off[s.first] {
+		return
+	}
+	said := Followers(s.Context(), s.first.Sites(s.first.Block))
+	synctest.Wait()
+	for i, h := range s.followers {
+		if got, want := siteIn(h.folder), siteIn(s.first.folder); said[i].InStep && !maps.Equal(got, want) {
+			s.fail("holder %d is in step with %v, and the site has %v", i+1, got, want)
+		}
+	}
+}
+
+func (s *story) checkKept(folder string) {
+	site, kept := textsIn(folder)
+	has := map[string]bool{}
+	for _, text := range slices.Concat(slices.Collect(maps.Values(site)), slices.Collect(maps.Values(kept))) {
+		has[text] = true
+	}
+	for text := range s.had[folder] {
+		if !has[text] && (&mirror.Mirror{Folder: folder}).Bin().Erased.IsZero() { // which a status would tell
+			s.fail("%s has lost version %d", folder, len(text)-10)
+		}
+	}
+	for name := range s.shown[folder] {
+		if _, stays := site[name]; !stays && !s.mayGo[name] {
+			s.fail("%s has dropped %s, which nobody has deleted", folder, name)
+		}
+	}
+	s.had[folder], s.shown[folder] = has, site
+}
+
+// checkAgreed waits for the promised time. Whoever answers then has the same files, and somebody does if any follower is up.
+func (s *story) checkAgreed() {
+	s.tell("quiet")
+	s.pass(20 * time.Second)
+	serving := s.serving()
+	if len(serving) == 0 && (!s.off[s.followers[0]] || !s.off[s.followers[1]]) {
+		s.fail("nobody serves")
+	}
+	for _, h := range serving {
+		if got, want := siteIn(h.folder), siteIn(serving[0].folder); !maps.Equal(got, want) {
+			s.fail("holder %d serves %v, beside one with %v", slices.Index(s.holders(), h), got, want)
+		}
+	}
+}
+
+// mend ends every fault, and expects all copies to have the site's files.
+func (s *story) mend() {
+	if s.away {
+		s.toggleMount()
+	}
+	for _, h := range s.holders() {
+		if s.full[h] {
+			s.toggleRoom(h)
+		}
+		if s.off[h] {
+			s.toggle(h)
+		}
+	}
+	s.checkAgreed()
+	_, _ = s.first.mirror(s.mirror) // it may be the only one that knows of a lost time
+	if s.first.SetBack(s.Context()) {
+		s.tell("confirm")
+		s.first.Confirm()
+	}
+	s.checkAgreed()
+	_, err := s.first.mirror(s.mirror)
+	for _, folder := range []string{s.followers[0].folder, s.followers[1].folder, s.mirror} {
+		if got, want := siteIn(folder), siteIn(s.first.folder); err != nil || !maps.Equal(got, want) || len(s.serving()) != 3 {
+			s.fail("%s has %v, and the site %v; %d serve, and the mirror says %v", folder, got, want, len(s.serving()), err)
+		}
+	}
+}
+
+// playStories plays one story for each seed. The seed fixes what happens, but not when followers ask.
+func playStories(t *testing.T, seeds uint64, newDisk func(*testing.T) string, fill func(string, bool)) {
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := &story{
+					T: t, rand: rand.New(rand.NewPCG(seed, 0)), first: newFirst(t), mirror: t.TempDir(), fill: fill,
+					off: map[*holder]bool{}, full: map[*holder]bool{}, had: map[string]map[string]bool{}, shown: map[string]texts{}, mayGo: map[string]bool{},
+				}
+				s.followers = []*holder{s.first.inviteTo(newDisk(t)), s.first.inviteTo(newDisk(t))}
+				s.mend()
+				events := []func(){
+					s.change, s.change, s.change, s.change, s.runMirror, s.toggleMount, s.oldDisk, s.checkAgreed,
+					func() { s.toggle(s.first) },
+					func() { s.toggle(s.followers[s.rand.IntN(2)]) },
+					func() { s.toggle(s.followers[s.rand.IntN(2)]) },
+					func() { s.toggleRoom(s.followers[s.rand.IntN(2)]) },
+				}
+				for range 40 {
+					events[s.rand.IntN(len(events))]()
+					s.pass(time.Duration(1+s.rand.IntN(50)) * 100 * time.Millisecond)
+				}
+				s.mend()
+			})
+		})
+	}
+}
+
+var stories = flag.Uint64("stories", 6, "how many seeds to play")
+
+func TestCopiesLoseNothingAndAgreeWhateverHappens(t *testing.T) {
+	playStories(t, *stories, (*testing.T).TempDir, nil)
+}
