@@ -36,7 +36,7 @@ func serveCommand(a *app) *cobra.Command {
 	cmd.Flags().StringVar((*string)(&service.TellReader), "tell-reader", "", "`HOW` to tell it whose link was used: header or proxy-protocol")
 	cmd.Flags().TextVar(&service.From, "from", netip.Addr{}, "the loopback `ADDRESS` that visitors seem to come from")
 	cmd.Flags().BoolVar(&service.ShowLink, "show-link", false, "let a web server see visitors' secret links")
-	cmd.Flags().BoolVar(&service.Insist, "insist", false, "publish a program even if it gives this machine away")
+	cmd.Flags().BoolVar(&service.Insist, "insist", false, "publish even if it gives this machine away or misses a cut")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		ctx := cmd.Context()
 		if err := readPort(&service, args[1]); err != nil {
@@ -132,6 +132,10 @@ func (a *app) examine(ctx context.Context, service home.Service, web bool) error
 	if err := a.refuseRoutersOwn(service); err != nil {
 		return err
 	}
+	if program.MayLackMarkedEnds(service) {
+		return errors.New("not published: on a Unix socket, an upload that is cut off ends just like a whole one.\n" +
+			"Have the program listen on 127.0.0.1, or publish a web server on port 80 or 8080. If its protocol marks its own ends, add --insist")
+	}
 	found, err := program.New(service).Examine(ctx, web || service.TellReader == home.ByHeader)
 	if errors.Is(err, program.ErrTwoPrograms) {
 		return err
@@ -146,6 +150,9 @@ func (a *app) examine(ctx context.Context, service home.Service, web bool) error
 	}
 	if found.Absent {
 		a.sayf("Nothing listens on %s yet.", service.Target)
+	}
+	if program.NeedsMarkedEnds(service) {
+		a.sayf("Only HTTP, TLS and ssh are passed to a Unix socket, since it cannot show that an upload was cut off.")
 	}
 	if found.Everywhere {
 		a.sayf("The program also listens on this machine's other addresses, where it can be recognised. Have it listen on 127.0.0.1 only.")

@@ -1,15 +1,11 @@
 package browser
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log"
 	"net"
 	"net/http"
-	"net/http/httputil"
 	"net/netip"
 	"net/url"
 	"strings"
@@ -23,8 +19,6 @@ import (
 // proxyWait is how long the router's proxy may take to give an answer of its own.
 const proxyWait = 5 * time.Second
 
-var noLog = log.New(io.Discard, "", 0) // it would name the sites visited
-
 // A gate is the proxy that the browser is given. It passes requests on to the router's proxy, and holds the
 // rules that only a browser needs: there, it is pages that make requests, and they may be hostile.
 type gate struct {
@@ -33,7 +27,7 @@ type gate struct {
 
 	router   netip.AddrPort
 	toRouter *http.Transport
-	server   *http.Server
+	close    func()
 }
 
 func openGate(router netip.AddrPort, unnamedForms bool) (*gate, error) {
@@ -46,8 +40,9 @@ func openGate(router netip.AddrPort, unnamedForms bool) (*gate, error) {
 		g.forms = &forms{origins: map[claim.Address]string{}}
 	}
 	g.toRouter = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: router.String()}), DisableKeepAlives: true, DisableCompression: true}
-	g.server = &http.Server{Handler: g, ErrorLog: noLog}
-	go func() { _ = g.server.Serve(listener) }() // until close
+	var open context.Context
+	open, g.close = context.WithCancel(context.Background())
+	go relay.Accept(open, listener, func(ctx context.Context, conn net.Conn) { relay.ServeHTTP(ctx, conn, g) })
 	return g, nil
 }
 
@@ -58,8 +53,6 @@ func listen() (net.Listener, netip.AddrPort, error) {
 	}
 	return listener, listener.Addr().(*net.TCPAddr).AddrPort(), nil
 }
-
-func (g *gate) close() { _ = g.server.Close() }
 
 // askRouter returns what the router's proxy says to a browser that opens an address which is no link. No site is visited.
 func (g *gate) askRouter(address string, credentials []string) (status int, header http.Header, err error) {
@@ -101,15 +94,15 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // connect leaves the answer to the router. The tunnel may hold a WebSocket, whose request names the page that opened it.
 func (g *gate) connect(w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
-	router, err := net.Dial("tcp", g.router.String())
+	router, err := g.dialRouter(r)
 	if err != nil {
-		g.fail(w, r, err)
+		g.fail(w)
 		return
 	}
 	browser, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		_ = router.Close()
-		g.fail(w, r, err)
+		g.fail(w)
 		return
 	}
 	_ = r.WriteProxy(router) // a dead router shows in the relay too
@@ -117,49 +110,37 @@ func (g *gate) connect(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 }
 
 func (g *gate) forward(w http.ResponseWriter, r *http.Request, link claim.Link) {
-	answer := &proxyAnswer{Transport: g.toRouter, header: w.Header()}
-	proxy := httputil.ReverseProxy{
-		Transport: answer, FlushInterval: -1, ErrorLog: noLog, ErrorHandler: g.fail,
-		Rewrite: func(r *httputil.ProxyRequest) {
-			// The target goes on exactly as it was sent.
-			to := r.Out.URL
-			to.Scheme, to.Host, to.RawQuery = "http", r.In.Host, r.In.URL.RawQuery
-			to.Opaque = "//" + r.In.Host + cmp.Or(r.In.URL.RawPath, r.In.URL.EscapedPath())
-			r.Out.Header["Proxy-Authorization"] = r.In.Header["Proxy-Authorization"]
-		},
-		ModifyResponse: func(answer *http.Response) error {
-			confine(answer, link)
-			return nil
-		},
+	router, err := g.dialRouter(r)
+	if err != nil {
+		g.fail(w)
+		return
 	}
-	_ = http.NewResponseController(w).EnableFullDuplex() // a site may answer during an upload
-	proxy.ServeHTTP(w, r)
+	relay.Exchange{
+		Target: "http://" + r.Host + strings.TrimPrefix(relay.PathAndQuery(r), "*"), Host: r.Host, Header: relay.Onward(r),
+		ToProxy: true, FromBrowser: true,
+		EditAnswer: func(answer *relay.Answer) { confine(answer, link) },
+		Explain:    func(error) (int, string) { return http.StatusBadGateway, noRouter },
+	}.Run(w, r, router)
 }
 
-// proxyAnswer passes on what ReverseProxy would change in the router's answer.
-type proxyAnswer struct {
-	*http.Transport
-	header http.Header
-}
-
-func (a *proxyAnswer) RoundTrip(r *http.Request) (*http.Response, error) {
-	answer, err := a.Transport.RoundTrip(r)
-	if err == nil {
-		a.header["Proxy-Authenticate"] = answer.Header["Proxy-Authenticate"]
-		a.header["Content-Type"] = nil // or net/http would guess one where the site gave none
+func (g *gate) dialRouter(r *http.Request) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(relay.UntilBreak(r), "tcp", g.router.String())
+	if err != nil {
+		return nil, err
 	}
-	return answer, err
+	return relay.Guard(conn), nil
 }
 
-func (g *gate) fail(w http.ResponseWriter, _ *http.Request, err error) {
-	http.Error(w, fmt.Sprintf("wick: the router's proxy does not answer: %v.\n\nRun \"wick doctor\".", err), http.StatusBadGateway)
-}
+// noRouter never quotes an error: a page can read it, and the system's errors hold both machines' addresses.
+const noRouter = "wick: the router's proxy does not answer.\n\nRun \"wick doctor\"."
+
+func (g *gate) fail(w http.ResponseWriter) { http.Error(w, noRouter, http.StatusBadGateway) }
 
 // confine keeps other sites' scripts and frames out of a page whose address is a secret, since they could read it.
-func confine(answer *http.Response, link claim.Link) {
+func confine(answer *relay.Answer, link claim.Link) {
 	const field = "Content-Security-Policy"
 	// The fields of a 304 replace those in the browser's cache, which may hold a policy of the site's as well.
-	if link.Bare() || answer.StatusCode == http.StatusNotModified && answer.Header[field] == nil {
+	if link.Bare() || answer.Status == http.StatusNotModified && answer.Header[field] == nil {
 		return
 	}
 	const policy = "script-src OWN 'unsafe-inline' 'unsafe-eval'; frame-src OWN; object-src OWN"

@@ -28,7 +28,7 @@ func (g *gate) offerNickname(w http.ResponseWriter, r *http.Request, cause error
 	}
 	status, header, err := g.askRouter("http://"+r.Host+r.URL.RequestURI(), r.Header["Proxy-Authorization"])
 	if err != nil {
-		g.fail(w, r, err)
+		g.fail(w)
 		return
 	}
 	if status == http.StatusProxyAuthRequired {

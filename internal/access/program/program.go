@@ -52,13 +52,15 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 	return &watched{Conn: conn, program: p}, nil
 }
 
-// Serve passes a visit on over the connection from Connect, and closes both.
-func (p *Program) Serve(v Visitor, visit, conn net.Conn) {
+// Serve passes a visit on over the connection from Connect, and closes both. Any further connections to the program are reset when ctx ends.
+func (p *Program) Serve(ctx context.Context, v Visitor, visit, conn net.Conn) {
 	switch {
 	case p.service.UDP:
 		joinDatagrams(visit, conn)
 	case p.service.TellReader == home.ByHeader:
-		p.serveRequests(v, visit, conn)
+		p.serveRequests(ctx, v, visit, conn)
+	case NeedsMarkedEnds(p.service):
+		p.maskFor(v).join(withMarkedEnds(visit), conn)
 	default:
 		p.maskFor(v).join(visit, conn)
 	}

@@ -61,7 +61,7 @@ func begin(t *testing.T, p *Program, v Visitor) (net.Conn, error) {
 	}
 	near, far := net.Pipe()
 	t.Cleanup(func() { near.Close() })
-	go p.Serve(v, far, conn)
+	go p.Serve(t.Context(), v, far, conn)
 	return near, near.SetDeadline(time.Now().Add(time.Minute))
 }
 
@@ -171,13 +171,13 @@ func TestUpgradesPassWithTheReaderHeader(t *testing.T) {
 	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
 		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
 			defer conn.Close()
-			fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n")
+			fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
 			_, _ = io.Copy(conn, conn)
 		}
 	}).String()})
 	conn, err := begin(t, p, Visitor{})
 	check(t, err)
-	fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\n")
+	fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
 	in := bufio.NewReader(conn)
 	reply, err := http.ReadResponse(in, nil)
 	check(t, err)

@@ -1,14 +1,14 @@
 package program
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
-	"io"
-	"log"
+	"maps"
 	"net"
 	"net/http"
-	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 
 	"lanternwick.org/wick/internal/access/headers"
@@ -30,41 +30,64 @@ func proxyHeader(port uint16, reader string) []byte {
 	return append(binary.BigEndian.AppendUint16(head, uint16(len(body))), body...)
 }
 
+// opaqueUpgrades are the protocols that a visitor may switch to: WebSocket, and the raw stream that Docker has made
+// common. In others, such as HTTP/2 or TLS, requests may follow whose headers the visitor alone would write.
+var opaqueUpgrades = []string{"websocket", "tcp"}
+
+const noAnswer = "wick: the site's program gave no usable answer."
+
 // serveRequests reads each request and writes it anew, so that nothing a visitor sends can pass for our header.
-func (p *Program) serveRequests(v Visitor, visit, first net.Conn) {
+// Each goes on a connection of its own: on a used one, a request might meet the program's close and be lost.
+func (p *Program) serveRequests(ctx context.Context, v Visitor, visit, first net.Conn) {
 	spare := make(chan net.Conn, 1)
 	spare <- first
-	defer first.Close()
-	web := &http.Transport{DisableCompression: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		select {
-		case conn := <-spare:
-			return conn, nil
-		default:
-			return p.Connect(ctx, v)
+	relay.ServeVisitor(visit, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodConnect || r.ProtoMajor != 1 {
+			w.Header().Set("Connection", "close")
+			http.Error(w, "wick: this site takes only HTTP/1 requests, and no CONNECT.", http.StatusNotImplemented)
+			return
 		}
-	}}
-	defer web.CloseIdleConnections()
-	mask := p.maskFor(v)
-	proxy := &httputil.ReverseProxy{
-		Transport: web, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
-		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", v.Link.Block.Host(), r.In.URL.RawQuery
-			r.Out.Trailer = nil
-			r.Out.Host, _ = mask.hide("Host", r.In.Host)
-			headers.EditAll(r.Out.Header, mask.hide)
-			for name := range r.Out.Header {
-				if passesForOurs(name) {
-					delete(r.Out.Header, name)
-				}
-			}
-			r.Out.Header.Set(ReaderHeader, url.PathEscape(v.Reader))
-		},
-		ModifyResponse: func(reply *http.Response) error {
-			headers.EditAll(reply.Header, mask.restore)
-			return nil
-		},
+		var conn net.Conn
+		var err error
+		select {
+		case conn = <-spare:
+		default:
+			conn, err = p.Connect(relay.UntilBreak(r), v)
+		}
+		if err != nil {
+			http.Error(w, noAnswer, http.StatusBadGateway)
+			return
+		}
+		defer context.AfterFunc(ctx, func() { relay.Abort(conn) })()
+		p.exchangeFor(v, r).Run(w, r, conn)
+	}))
+	select {
+	case unused := <-spare:
+		_ = unused.Close()
+	default:
 	}
-	relay.ServeVisitor(visit, proxy)
+}
+
+func (p *Program) exchangeFor(v Visitor, r *http.Request) relay.Exchange {
+	mask := p.maskFor(v)
+	edit := func(fields http.Header) {
+		headers.EditAll(fields, mask.hide)
+		maps.DeleteFunc(fields, func(name string, _ []string) bool { return passesForOurs(name) })
+	}
+	header := relay.Onward(r)
+	edit(header)
+	header.Set(ReaderHeader, url.PathEscape(v.Reader))
+	upgrades := slices.DeleteFunc(relay.Tokens(header["Upgrade"]), func(name string) bool { return !slices.Contains(opaqueUpgrades, strings.ToLower(name)) })
+	// A program that ignores both an upgrade and a body would take that body for the next request.
+	if header.Del("Upgrade"); len(upgrades) > 0 && r.ContentLength == 0 {
+		header.Set("Upgrade", strings.Join(upgrades, ", "))
+	}
+	host, _ := mask.hide("Host", cmp.Or(r.Host, v.Link.Block.Host()))
+	return relay.Exchange{
+		Target: relay.PathAndQuery(r), Host: host, Header: header, EditTrailer: edit,
+		EditAnswer: func(answer *relay.Answer) { headers.EditAll(answer.Header, mask.restore) },
+		Explain:    func(error) (int, string) { return http.StatusBadGateway, noAnswer },
+	}
 }
 
 // passesForOurs knows that many programs read any punctuation in a header's name as an underscore.

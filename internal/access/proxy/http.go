@@ -27,16 +27,11 @@ func (p Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		p.connect(w, r, visit)
 		return
 	}
-	if !r.ProtoAtLeast(1, 1) { // RFC 9110, 7.8 and 10.1.1
-		r.Header.Del("Upgrade")
-		r.Header.Del("Expect")
+	if mustClose(r) {
+		r.Close = true
+		w.Header().Set("Connection", "close")
 	}
-	refuse := func(status int, text string) {
-		if mustClose(r) {
-			w.Header().Set("Connection", "close")
-		}
-		http.Error(w, text, status)
-	}
+	refuse := func(status int, text string) { http.Error(w, text, status) }
 	switch {
 	case r.URL.Host == "":
 		refuse(http.StatusBadRequest, "This is wick's proxy, not a site. To read sites in a browser, run \"wick browse\".")
@@ -82,11 +77,10 @@ func spendForward(r *http.Request) bool {
 }
 
 func (p Proxy) connect(w http.ResponseWriter, r *http.Request, visit discreet.Visit) {
-	// A client may send all it has and half-close, which ends r's context.
-	stream, err := p.dial(context.WithoutCancel(r.Context()), visit.Host, r.URL.Port())
+	stream, err := p.dial(relay.UntilBreak(r), visit.Host, r.URL.Port())
 	if err != nil {
 		w.Header().Set("Connection", "close") // bytes meant for the tunnel may follow
-		explain(w, err)
+		showFailure(w, err)
 		return
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
@@ -95,7 +89,7 @@ func (p Proxy) connect(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 		return
 	}
 	_, _ = io.WriteString(conn, "HTTP/1.1 200 Connection established\r\n\r\n")
-	relay.Join(visit.Filter(&readAhead{conn, buffered.Reader}, stream))
+	relay.Join(visit.Filter(relay.Through(conn, buffered), stream))
 }
 
 var errBadTarget = errors.New("the target must be HOST:PORT, with a port from 1 to 65535")
@@ -108,9 +102,17 @@ func (p Proxy) dial(ctx context.Context, host, digits string) (control.Stream, e
 	return p.Open(ctx, host, uint16(port))
 }
 
-// explain writes an error page. It is plain text, so a host name in it cannot
+// showFailure writes an error page. It is plain text, so a host name in it cannot
 // become markup.
-func explain(w http.ResponseWriter, err error) {
+func showFailure(w http.ResponseWriter, err error) {
+	status, text := explain(err)
+	http.Error(w, text, status)
+}
+
+var errNoAnswer = errors.New("no usable answer came")
+
+// explain quotes only the router's own errors. A page can read the text, and the system's errors may hold addresses.
+func explain(err error) (status int, text string) {
 	status, advice := http.StatusBadGateway, "The site broke off or did not answer in HTTP. Try again."
 	switch {
 	case errors.Is(err, errBadTarget):
@@ -126,6 +128,8 @@ func explain(w http.ResponseWriter, err error) {
 	case errors.Is(err, control.ErrUnreachable):
 		status, err = http.StatusGatewayTimeout, control.ErrUnreachable
 		advice = "Its router may be switched off, or this link may have been revoked. If no site loads at all, run \"wick doctor\"."
+	case !errors.Is(err, control.ErrReset):
+		err = errNoAnswer
 	}
-	http.Error(w, fmt.Sprintf("wick: %v.\n\n%s", err, advice), status)
+	return status, fmt.Sprintf("wick: %v.\n\n%s", err, advice)
 }

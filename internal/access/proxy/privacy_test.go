@@ -144,6 +144,9 @@ func TestASiteSeesAnOrderlyEndOnlyAfterAWholeExchange(t *testing.T) {
 		if <-asked; c.orderly {
 			_, _ = io.ReadAll(client)
 		}
+		if !c.orderly && !strings.HasPrefix(c.request, "PUT") {
+			relay.Abort(client) // behind a whole request, a plain close cannot be told from a half-close
+		}
 		client.Close()
 		if err := <-end; (err == nil) != c.orderly {
 			t.Errorf("%q, answered with %q, ended with %v", c.request, c.answer, err)

@@ -6,7 +6,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/subtle"
-	"io"
 	"net"
 	"time"
 
@@ -15,12 +14,8 @@ import (
 	"lanternwick.org/wick/internal/access/relay"
 )
 
-const (
-	// handshakeWait is how long a client may take to say what it wants.
-	handshakeWait = 30 * time.Second
-	// refusalWait is how long a refused client has to hang up. RFC 1928 allows 10 s.
-	refusalWait = 2 * time.Second
-)
+// handshakeWait is how long a client may take to say what it wants.
+const handshakeWait = 30 * time.Second
 
 // Open starts a TCP connection across the mesh. It may return before the other
 // end has answered; a refusal is then the error of the first Read.
@@ -70,10 +65,8 @@ func (c *readAhead) CloseWrite() error          { return relay.CloseWrite(c.Conn
 func (c *readAhead) Abort()                     { relay.Abort(c.Conn) }
 func (c *readAhead) Break()                     { relay.Break(c.Conn) }
 
-// refuse sends last words. Closing with bytes unread would reset the connection, which may destroy them.
+// refuse sends last words, which are too few to block.
 func (c *readAhead) refuse(answer []byte) {
-	_ = c.SetDeadline(time.Now().Add(refusalWait))
 	_, _ = c.Write(answer)
-	_ = c.CloseWrite()
-	_, _ = io.Copy(io.Discard, c.in)
+	relay.Linger(c)
 }

@@ -43,7 +43,9 @@ const (
 
 var answers = []struct{ rule, request, answer, want, unwanted string }{
 	{"RFC 9112, 5.1", plainRequest, "HTTP/1.1 200 OK\r\nlocation : /a\r\n\r\n", "\r\nLocation: /a\r\n", ""},
-	{"RFC 9112, 5.1", plainRequest, "HTTP/1.1 200 OK\r\nTransfer-Encoding : chunked\r\n\r\n1\r\na\r\n0\r\n\r\n", " 502 ", ""},
+	{"RFC 9112, 5.1", plainRequest, "HTTP/1.1 200 OK\r\nTransfer-Encoding : chunked\r\n\r\n1\r\na\r\n0\r\n\r\n", "\r\n\r\n1\r\na\r\n0\r\n\r\n", " :"},
+	{"RFC 9112, 6.1", plainRequest, "HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n", "Transfer-Encoding: gzip, chunked\r\n", ""},
+	{"RFC 9110, 7.6.1", plainRequest, "HTTP/1.1 204 OK\r\nConnection: close, X-Hop\r\nX-Hop: 1\r\n\r\n", "wick\r\n\r\n", "X-Hop"},
 	{"RFC 9112, 6.3", plainRequest, "HTTP/1.1 200 OK\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab", " 502 ", ""},
 	{"RFC 9110, 15", plainRequest, "HTTP/1.1 099 Odd\r\n\r\n", " 502 ", ""},
 	{"RFC 9110, 7.6.1", plainRequest, "HTTP/1.1 103 Early Hints\r\nConnection: X-Hop\r\nX-Hop: 1\r\nLink: </a>\r\n\r\nHTTP/1.1 204 OK\r\n\r\n", "Link: </a>", "X-Hop"},

@@ -1,12 +1,16 @@
 package relay
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log"
 	"net"
 	"net/http"
-	"sync"
+	"os"
+	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,19 +24,30 @@ const (
 // that gives up midway resets the connection: a response without a length
 // would otherwise look complete.
 func ServeHTTP(ctx context.Context, conn net.Conn, handler http.Handler) {
-	one := &oneConn{Conn: conn, closed: make(chan struct{})}
+	one := &oneConn{wrapper: wrapper{conn}, closed: make(chan struct{}), free: make(chan struct{}, 1)}
+	one.unbroken, one.noteBreak = context.WithCancel(ctx)
+	defer one.noteBreak()
 	server := http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			one.inHeader.Store(false)
 			finished := false
 			defer func() {
 				if !finished {
 					one.Abort()
+				} else if one.handedBack.Swap(false) {
+					one.free <- struct{}{}
 				}
 			}()
 			handler.ServeHTTP(w, r)
 			finished = true
 		}),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateNew || state == http.StateIdle {
+				one.lines.Store(0)
+				one.inHeader.Store(true)
+			}
+		},
+		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, connKey{}, one) },
 		ReadHeaderTimeout: headerWait,
 		IdleTimeout:       idleWait,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -40,21 +55,67 @@ func ServeHTTP(ctx context.Context, conn net.Conn, handler http.Handler) {
 		// The built-in answer to "OPTIONS *" would show a visitor this machine's clock.
 		DisableGeneralOptionsHandler: true,
 	}
-	_ = server.Serve(&oneListener{conn: one}) // always net.ErrClosed
+	one.free <- struct{}{}
+	_ = server.Serve(oneListener{one}) // always net.ErrClosed
 }
 
-// oneConn tells when it has been closed.
+type connKey struct{}
+
+// UntilBreak returns a context that ends if the connection of a request to ServeHTTP breaks. The request's own
+// also ends at a half-close, after which a client still wants its answer.
+func UntilBreak(r *http.Request) context.Context {
+	if one, ok := r.Context().Value(connKey{}).(*oneConn); ok {
+		return one.unbroken
+	}
+	return r.Context()
+}
+
+// oneConn is the connection that ServeHTTP serves. It tells when it has been closed.
 type oneConn struct {
-	net.Conn
-	closed chan struct{}
-	once   sync.Once
+	wrapper
+	closing atomic.Bool
+	closed  chan struct{}
+
+	unbroken  context.Context
+	noteBreak func()
+
+	inHeader atomic.Bool
+	lines    atomic.Int64 // read since the header began
+
+	unread     []byte // what a handler that took the connection over had read ahead
+	handedBack atomic.Bool
+	free       chan struct{} // holds a token while net/http is to take the connection up
 }
 
-func (c *oneConn) CloseWrite() error { return CloseWrite(c.Conn) }
+func (c *oneConn) Read(p []byte) (n int, err error) {
+	// net/http asks for more only while a header is unfinished, so no line of a body counts against it.
+	if c.inHeader.Load() && c.lines.Load() > maxFields {
+		return 0, errLongHeader
+	}
+	if len(c.unread) > 0 {
+		n = copy(p, c.unread)
+		c.unread = c.unread[n:]
+	} else if n, err = c.Conn.Read(p); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.noteBreak()
+	}
+	if c.inHeader.Load() {
+		c.lines.Add(int64(bytes.Count(p[:n], []byte("\n"))))
+	}
+	return n, err
+}
+
+// handBack undoes a Hijack, once the handler has returned. The next request begins with unread.
+func (c *oneConn) handBack(unread []byte) {
+	c.unread = slices.Concat(unread, c.unread)
+	c.handedBack.Store(true)
+}
 
 func (c *oneConn) Close() error {
-	defer c.once.Do(func() { close(c.closed) })
-	return c.Conn.Close()
+	err := c.Conn.Close()
+	if !c.closing.Swap(true) {
+		close(c.closed)
+	}
+	return err
 }
 
 func (c *oneConn) Abort() {
@@ -62,20 +123,22 @@ func (c *oneConn) Abort() {
 	_ = c.Close()
 }
 
-// oneListener yields its connection, and ends when that is closed.
-type oneListener struct {
-	conn  *oneConn
-	taken bool
+func (c *oneConn) Break() {
+	Break(c.Conn)
+	_ = c.Close()
 }
 
-func (l *oneListener) Accept() (net.Conn, error) {
-	if !l.taken {
-		l.taken = true
+// oneListener yields its connection whenever that is free, and ends when it is closed.
+type oneListener struct{ conn *oneConn }
+
+func (l oneListener) Accept() (net.Conn, error) {
+	select {
+	case <-l.conn.free:
 		return l.conn, nil
+	case <-l.conn.closed:
+		return nil, net.ErrClosed
 	}
-	<-l.conn.closed
-	return nil, net.ErrClosed
 }
 
-func (l *oneListener) Close() error   { return nil }
-func (l *oneListener) Addr() net.Addr { return l.conn.LocalAddr() }
+func (l oneListener) Close() error   { return nil }
+func (l oneListener) Addr() net.Addr { return l.conn.LocalAddr() }

@@ -19,6 +19,8 @@ const (
 	// drainWait is how long a connection that has stopped reading may go on
 	// writing: what it sends may be the answer that explains why.
 	drainWait = 30 * time.Second
+	// lingerWait is how long a refused client has to hang up. RFC 1928 allows 10 s.
+	lingerWait = 2 * time.Second
 )
 
 var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
@@ -108,6 +110,15 @@ func CloseWrite(conn net.Conn) error {
 		return half.CloseWrite()
 	}
 	return conn.Close()
+}
+
+// Linger ends a connection behind last words, and gives its other end time to hang up. Closing with bytes unread
+// would reset the connection, which may destroy those words.
+func Linger(conn net.Conn) {
+	_ = conn.SetDeadline(time.Now().Add(lingerWait))
+	_ = CloseWrite(conn)
+	_, _ = io.Copy(io.Discard, conn)
+	_ = conn.Close()
 }
 
 // acceptPause is the wait after a failed accept, as when descriptors run out.

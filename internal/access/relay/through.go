@@ -6,19 +6,23 @@ import (
 )
 
 // Through returns a connection that reads from a filter of conn's bytes. To Join, it is otherwise conn.
-func Through(conn net.Conn, filter io.Reader) net.Conn { return through{conn, filter} }
+func Through(conn net.Conn, filter io.Reader) net.Conn { return through{wrapper{conn}, filter} }
 
 type through struct {
-	net.Conn
+	wrapper
 	filter io.Reader
 }
 
 func (c through) Read(p []byte) (int, error) { return c.filter.Read(p) }
-func (c through) CloseWrite() error          { return CloseWrite(c.Conn) }
-func (c through) Abort()                     { Abort(c.Conn) }
-func (c through) Break()                     { Break(c.Conn) }
-func (c through) WhenEvicted(do func())      { whenEvicted(c.Conn, do) }
-func (c through) WhenOver(do func())         { whenOver(c.Conn, do) }
+
+// wrapper passes on the methods that embedding a net.Conn would hide.
+type wrapper struct{ net.Conn }
+
+func (c wrapper) CloseWrite() error     { return CloseWrite(c.Conn) }
+func (c wrapper) Abort()                { Abort(c.Conn) }
+func (c wrapper) Break()                { Break(c.Conn) }
+func (c wrapper) WhenEvicted(do func()) { whenEvicted(c.Conn, do) }
+func (c wrapper) WhenOver(do func())    { whenOver(c.Conn, do) }
 
 func whenEvicted(conn net.Conn, do func()) {
 	if watched, ok := conn.(interface{ WhenEvicted(func()) }); ok {

@@ -12,7 +12,7 @@ import (
 // ServeVisitor is ServeHTTP for a visitor from the mesh, who must not learn this machine's clock:
 // a clock's error is a fingerprint. Replies carry no date but one that the handler sets.
 func ServeVisitor(conn net.Conn, handler http.Handler) {
-	visit := &undated{Conn: conn}
+	visit := &undated{wrapper: wrapper{conn}}
 	ServeHTTP(context.Background(), visit, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		visit.handling.Store(true)
 		defer visit.handling.Store(false)
@@ -59,7 +59,7 @@ func (w *undatedReply) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 // undated takes the date out of the answers that net/http gives without asking the handler,
 // as it does to an unknown Expect. Any visitor could read this machine's clock from them.
 type undated struct {
-	net.Conn
+	wrapper
 	handling atomic.Bool // what is written is the handler's, and may be a file
 }
 
@@ -74,6 +74,3 @@ func (c *undated) Write(p []byte) (int, error) {
 	}
 	return len(p), nil
 }
-
-func (c *undated) CloseWrite() error { return CloseWrite(c.Conn) }
-func (c *undated) Abort()            { Abort(c.Conn) }

@@ -200,6 +200,6 @@ func (s *service) serve(v visit, ready func() bool) error {
 		return err
 	}
 	defer context.AfterFunc(s.published, func() { relay.Abort(conn) })()
-	s.program.Serve(v.who, v, conn)
+	s.program.Serve(s.published, v.who, v, conn)
 	return nil
 }

@@ -1,0 +1,328 @@
+package relay
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// answerHeaderWait is how long the header of an answer may take once it has begun. It outlasts the outage that a session survives.
+const answerHeaderWait = 4 * time.Minute
+
+var errUnasked = errors.New("the site switched to a protocol that was not asked for")
+
+// An Exchange passes one request to a site on a connection of its own, and the answer back, as Join would pass their
+// bytes: each arrives whole or in a reset, neither waits for the other, and nothing is sent twice. Both are written anew,
+// so no part of a body can pass for a header. httputil.ReverseProxy keeps none of that: see journal/one-exchange.md.
+type Exchange struct {
+	Target, Host string
+	Header       http.Header // from Onward
+
+	// EditTrailer, unless nil, sees the fields that follow the request's body, and before that their names alone.
+	EditTrailer func(http.Header)
+	// EditAnswer sees each answer before the client does, interim ones too.
+	EditAnswer func(*Answer)
+	// Explain gives the page that stands for an answer which failed before it began. A page's scripts can read it.
+	Explain func(error) (status int, text string)
+
+	// ToProxy says that the site is a proxy, whose password the client gives.
+	ToProxy bool
+	// FromBrowser says that the client never half-closes, so its end means that it has left.
+	FromBrowser bool
+}
+
+// exchange is an Exchange under way.
+type exchange struct {
+	Exchange
+	request      *http.Request
+	client, site net.Conn
+	fromSite     *bufio.Reader
+	upload       body
+
+	uploadErr  error
+	uploaded   chan struct{} // closed once uploadErr is set
+	unwatched  chan struct{} // closed once nothing reads the client any more
+	halfClosed atomic.Bool   // by the client, behind its request
+	status     atomic.Int64  // of the final answer, once that has begun
+	last       bool          // the client's connection ends with this answer
+}
+
+// Run takes over the connection of a request to ServeHTTP, and hands it back if it can carry another. It closes site.
+func (x Exchange) Run(w http.ResponseWriter, r *http.Request, site net.Conn) {
+	client, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		Abort(site)
+		panic(http.ErrAbortHandler)
+	}
+	e := &exchange{
+		Exchange: x, request: r, client: client, site: site, fromSite: bufio.NewReaderSize(site, idleSize),
+		upload:   body{in: buffered.Reader, length: r.ContentLength, edit: x.editTrailer},
+		uploaded: make(chan struct{}), unwatched: make(chan struct{}), last: r.Close || !r.ProtoAtLeast(1, 1),
+	}
+	e.upload.ended.Store(r.ContentLength == 0)
+	whenEvicted(client, e.abandon)
+	go e.send(e.head())
+	switch err := e.passAnswer(); {
+	case errors.Is(err, errUndelivered):
+		e.finishUnheard()
+	case err != nil:
+		e.finishBroken(err)
+	case e.status.Load() == http.StatusSwitchingProtocols:
+		e.finishSwitched()
+	default:
+		e.finishAnswered()
+	}
+}
+
+func (x Exchange) editTrailer(trailer http.Header) {
+	if dropForwarding(trailer); x.EditTrailer != nil {
+		x.EditTrailer(trailer)
+	}
+}
+
+// head returns the request's first line and header.
+func (e *exchange) head() []byte {
+	r, header := e.request, e.Header.Clone()
+	header.Del("Trailer")
+	if r.ContentLength == inChunks {
+		header.Set("Transfer-Encoding", "chunked")
+		if e.upload.clean(r.Trailer); len(r.Trailer) > 0 {
+			header.Set("Trailer", strings.Join(slices.Sorted(maps.Keys(r.Trailer)), ", "))
+		}
+	} else if r.Header["Content-Length"] != nil {
+		header.Set("Content-Length", strconv.FormatInt(r.ContentLength, 10))
+	}
+	header.Set("Connection", "close")
+	if header.Get("Upgrade") != "" {
+		header.Set("Connection", "Upgrade")
+	}
+	if header.Get("Te") != "" {
+		header.Add("Connection", "TE") // RFC 9110, 10.1.4
+	}
+	if e.ToProxy {
+		header["Proxy-Authorization"] = r.Header["Proxy-Authorization"]
+	}
+	return message(fmt.Sprintf("%s %s HTTP/1.1\r\nHost: %s", r.Method, e.Target, e.Host), header)
+}
+
+// send passes the request on, and then watches for the client's end.
+func (e *exchange) send(head []byte) {
+	defer close(e.unwatched)
+	err := deliver(e.site, head)
+	if err == nil {
+		err = e.upload.pass(e.site, e.upload.length == inChunks)
+	}
+	e.uploadErr = err
+	close(e.uploaded)
+	switch {
+	case err == nil:
+		e.watch()
+	case errors.Is(err, os.ErrDeadlineExceeded):
+	// The answer may say why the site takes no more, or be why the client sends no more.
+	case errors.Is(err, errUndelivered), errors.Is(err, io.ErrUnexpectedEOF) && e.status.Load() >= http.StatusMultipleChoices:
+		_ = e.site.SetReadDeadline(time.Now().Add(drainWait))
+	default:
+		e.abandon()
+	}
+}
+
+// watch leaves what the client sends behind its request unread: that is the next one, or follows a switch.
+func (e *exchange) watch() {
+	in := e.upload.in
+	var err error
+	for err == nil {
+		_, err = in.Peek(in.Buffered() + 1)
+	}
+	switch ended := errors.Is(err, io.EOF) && !e.FromBrowser; {
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, bufio.ErrBufferFull), ended && in.Buffered() > 0:
+	case ended:
+		e.halfClosed.Store(true)
+		_ = CloseWrite(e.site)
+		whenOver(e.client, func() { _ = e.site.Close() })
+	default:
+		Abort(e.client)
+		e.breakSite()
+	}
+}
+
+// stopReading returns once the client is no longer read. That cuts an upload short.
+func (e *exchange) stopReading() {
+	_ = e.client.SetReadDeadline(time.Now())
+	<-e.unwatched
+	_ = e.client.SetReadDeadline(time.Time{})
+}
+
+func (e *exchange) abandon() {
+	Abort(e.client)
+	Abort(e.site)
+}
+
+// breakSite tells the site that its client has gone. An upload that was whole by then still arrives.
+func (e *exchange) breakSite() {
+	if e.uploadErr == nil && e.upload.length != 0 {
+		Break(e.site)
+	} else {
+		Abort(e.site)
+	}
+}
+
+// passAnswer passes on any interim answers, and then the final one with its body.
+func (e *exchange) passAnswer() error {
+	for {
+		a, err := e.nextAnswer()
+		if err != nil {
+			return err
+		}
+		if a.Status >= http.StatusOK {
+			return e.passFinal(a)
+		}
+		if a.Status == http.StatusSwitchingProtocols {
+			a.Header.Set("Connection", "Upgrade")
+			e.status.Store(http.StatusSwitchingProtocols)
+			return deliver(e.client, a.text())
+		}
+		if e.request.ProtoAtLeast(1, 1) { // HTTP/1.0 has no interim answers
+			if err := deliver(e.client, a.text()); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (e *exchange) nextAnswer() (*Answer, error) {
+	if _, err := e.fromSite.Peek(1); err != nil {
+		return nil, unexpected(err)
+	}
+	defer time.AfterFunc(answerHeaderWait, func() { Abort(e.site) }).Stop()
+	a, err := readAnswer(e.fromSite, e.request.Method)
+	if err != nil {
+		return nil, err
+	}
+	keep := []string{"Content-Length"}
+	if a.Status == http.StatusSwitchingProtocols {
+		if chosen := a.Header.Get("Upgrade"); chosen == "" || !httpguts.HeaderValuesContainsToken(e.Header["Upgrade"], chosen) {
+			return nil, errUnasked
+		}
+		keep = append(keep, "Upgrade")
+	}
+	if e.ToProxy {
+		keep = append(keep, "Proxy-Authenticate")
+	}
+	dropHopByHop(a.Header, keep...)
+	e.EditAnswer(a)
+	return a, nil
+}
+
+func (e *exchange) passFinal(a *Answer) error {
+	chunked := a.length < 0 && e.request.ProtoAtLeast(1, 1)
+	if chunked {
+		a.Header.Set("Transfer-Encoding", strings.Join(append(a.codings, "chunked"), ", "))
+	} else if len(a.codings) > 0 {
+		return errFraming
+	}
+	// This client may not send the rest of its body, and then nothing would tell where its next request begins.
+	if !e.upload.ended.Load() && (a.Status >= http.StatusMultipleChoices || e.Header.Get("Expect") != "") {
+		e.last = true
+	}
+	if e.last {
+		a.Header.Set("Connection", "close")
+	}
+	e.status.Store(int64(a.Status))
+	if err := deliver(e.client, a.text()); err != nil {
+		return err
+	}
+	return (&body{in: e.fromSite, length: a.length}).pass(e.client, chunked)
+}
+
+// finishAnswered lets the upload run to its end, since a site may answer first and read afterwards.
+func (e *exchange) finishAnswered() {
+	if e.last {
+		_ = CloseWrite(e.client)
+	}
+	<-e.uploaded
+	if e.uploadErr != nil {
+		Abort(e.site)
+		<-e.unwatched
+		if e.status.Load() >= http.StatusBadRequest {
+			Linger(e.client)
+		} else {
+			Break(e.client) // or the answer would confirm what never arrived
+		}
+		return
+	}
+	e.stopReading()
+	_ = e.site.Close()
+	if one, ok := e.client.(*oneConn); ok && !e.last && e.awaitRequest() {
+		unread, _ := e.upload.in.Peek(e.upload.in.Buffered())
+		one.handBack(unread)
+	} else {
+		Linger(e.client)
+	}
+}
+
+// awaitRequest reports whether the client begins another request. It skips empty lines before that (RFC 9112, 2.2).
+func (e *exchange) awaitRequest() bool {
+	_ = e.client.SetReadDeadline(time.Now().Add(idleWait))
+	for {
+		next, err := e.upload.in.Peek(1)
+		if err != nil || next[0] != '\r' && next[0] != '\n' {
+			return err == nil
+		}
+		_, _ = e.upload.in.Discard(1)
+	}
+}
+
+// finishSwitched joins client and site after an upgrade.
+func (e *exchange) finishSwitched() {
+	if <-e.uploaded; e.uploadErr != nil {
+		e.finishBroken(e.uploadErr)
+		return
+	}
+	e.stopReading()
+	Join(Through(e.client, e.upload.in), Through(e.site, e.fromSite))
+}
+
+// finishBroken follows the site's failure.
+func (e *exchange) finishBroken(cause error) {
+	Abort(e.site)
+	if e.stopReading(); e.status.Load() != 0 {
+		Break(e.client)
+		return
+	}
+	status, text := e.Explain(cause)
+	page := (&Answer{Status: status, Header: http.Header{
+		"Content-Type": {"text/plain; charset=utf-8"}, "X-Content-Type-Options": {"nosniff"},
+		"Content-Length": {strconv.Itoa(len(text) + 1)}, "Connection": {"close"},
+	}}).text()
+	if e.request.Method != http.MethodHead {
+		page = append(page, text+"\n"...)
+	}
+	_ = deliver(e.client, page) // the client may have left
+	Linger(e.client)
+}
+
+// finishUnheard follows a client that takes no more of its answer. What it has sent may still be on its way.
+func (e *exchange) finishUnheard() {
+	giveUp := time.Now().Add(drainWait)
+	_, _ = e.client.SetReadDeadline(giveUp), e.site.SetWriteDeadline(giveUp)
+	<-e.uploaded
+	e.stopReading()
+	Abort(e.client)
+	if e.halfClosed.Load() {
+		_ = e.site.Close()
+	} else {
+		e.breakSite()
+	}
+}
