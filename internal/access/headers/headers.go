@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -30,8 +31,9 @@ const (
 var ErrUnreadable = errors.New("this is not well-formed HTTP/1")
 
 var (
-	requestEnd = regexp.MustCompile(` HTTP/(\d)\.\d\r?\n$`)
-	replyStart = regexp.MustCompile(`^HTTP/1\.\d (\d{3})`)
+	requestEnd  = regexp.MustCompile(` HTTP/(\d)\.\d\r?\n$`)
+	requestLine = regexp.MustCompile(`^\s*[A-Z-]+ \S+ HTTP/1\.\d\r?\n`)
+	replyStart  = regexp.MustCompile(`^HTTP/1\.\d (\d{3})`)
 )
 
 // An Edit returns a field's new value, or false to drop the field. The name is in its canonical form.
@@ -63,6 +65,7 @@ type Filter struct {
 
 	start, end []byte // of the first line so far
 	message    message
+	question   *question // the request being read
 }
 
 // A step moves the next piece of the stream to out, and chooses the step after it.
@@ -72,12 +75,20 @@ type step func() error
 type message struct {
 	length            uint64
 	chunked, bodiless bool
+	expects           bool // of a request: its client may wait to be asked for the body
+	last              bool // of a reply: the client must send no further request
 }
 
-// asked holds, for each request that awaits its reply, whether it was a HEAD.
+// A question is a request that awaits its reply.
+type question struct {
+	head      bool
+	holdsBack atomic.Bool // it said Expect, and none of its body has come
+}
+
+// asked holds the questions in their order.
 type asked struct {
 	sync.Mutex
-	heads []bool
+	questions []*question
 }
 
 // Requests filters what a client sends. Only those bytes decide, so nothing that a server says can switch it off.
@@ -167,7 +178,8 @@ func (f *Filter) beginRequest() error {
 		return f.giveUp(nil, ErrUnreadable)
 	default:
 		f.message, f.next = message{}, f.field
-		f.asked.add(bytes.HasPrefix(f.start, []byte("HEAD ")))
+		f.question = &question{head: bytes.HasPrefix(f.start, []byte("HEAD "))}
+		f.asked.add(f.question)
 	}
 	return nil
 }
@@ -181,27 +193,31 @@ func (f *Filter) beginReply() error {
 	}
 	f.message, f.next = message{length: toTheEnd, bodiless: true}, f.field
 	if status := string(match[1]); status[0] != '1' {
-		wasHead := f.asked.take()
-		f.message.bodiless = wasHead || status == "204" || status == "304"
+		q := f.asked.take()
+		f.message.bodiless = q.head || status == "204" || status == "304"
+		// The client may now leave its body out, and its next request would pass for that body, unedited.
+		f.message.last = q.holdsBack.Load()
 	}
 	return nil
 }
 
-func (a *asked) add(head bool) {
+func (a *asked) add(q *question) {
 	a.Lock()
 	defer a.Unlock()
-	if len(a.heads) < maxUnanswered {
-		a.heads = append(a.heads, head)
+	if len(a.questions) < maxUnanswered {
+		a.questions = append(a.questions, q)
 	}
 }
 
-func (a *asked) take() (head bool) {
+func (a *asked) take() *question {
 	a.Lock()
 	defer a.Unlock()
-	if len(a.heads) > 0 {
-		head, a.heads = a.heads[0], a.heads[1:]
+	if len(a.questions) == 0 {
+		return &question{}
 	}
-	return head
+	q := a.questions[0]
+	a.questions = a.questions[1:]
+	return q
 }
 
 func (f *Filter) line() (line []byte, err error) {
@@ -223,6 +239,9 @@ func (f *Filter) field() error {
 	name, value = textproto.CanonicalMIMEHeaderKey(strings.TrimSpace(name)), strings.TrimSpace(value)
 	switch name {
 	case "":
+		if f.message.last {
+			f.out.WriteString("Connection: close\r\n")
+		}
 		f.out.Write(line)
 		f.endHeader()
 		return nil
@@ -232,6 +251,12 @@ func (f *Filter) field() error {
 		}
 	case "Transfer-Encoding":
 		f.message.chunked = true
+	case "Expect":
+		f.message.expects = f.question != nil
+	case "Connection":
+		if f.message.last {
+			return nil
+		}
 	}
 	if edited, keep := f.edit(name, value); keep && edited == value {
 		f.out.Write(line)
@@ -244,11 +269,26 @@ func (f *Filter) field() error {
 func (f *Filter) endHeader() {
 	switch f.next = f.firstLine; {
 	case f.message.bodiless:
+	case f.message.expects && (f.message.chunked || f.message.length > 0):
+		f.question.holdsBack.Store(true)
+		f.next = f.awaitBody
 	case f.message.chunked:
 		f.next = f.chunkSize
 	default:
 		f.left = f.message.length
 	}
+}
+
+// awaitBody does not count on the reply's Connection field, which a server that wanted to could slip past its filter.
+func (f *Filter) awaitBody() error {
+	_, err := f.in.Peek(1)
+	f.question.holdsBack.Store(false)
+	if f.Strict && requestLine.Match(f.arrived()) {
+		return ErrUnreadable
+	}
+	f.message.expects = false
+	f.endHeader()
+	return err
 }
 
 func (f *Filter) chunkSize() error {
