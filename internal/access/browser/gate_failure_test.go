@@ -1,0 +1,28 @@
+package browser
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/access/relay"
+)
+
+func TestAFailureTellsAPageNoAddress(t *testing.T) {
+	listener, router, err := listen()
+	must(t, err)
+	go relay.Accept(t.Context(), listener, func(_ context.Context, conn net.Conn) {
+		_, _ = conn.Read(make([]byte, 1))
+		relay.Abort(conn)
+	})
+	g, err := openGate(router, false)
+	must(t, err)
+	defer g.close()
+	for _, request := range []string{"GET http://" + other + "/ HTTP/1.1", "GET http://diary.wick/ HTTP/1.1\r\nUpgrade-Insecure-Requests: 1"} {
+		if status, _, body := ask(t, g.address, request+"\r\nHost: x"); status != http.StatusBadGateway || strings.ContainsAny(body, "0123456789") {
+			t.Errorf("got %d %q", status, body)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package proxy
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/relay"
+)
+
+func TestAnAnswerWithEndlessFieldsIsGivenUp(t *testing.T) {
+	conn := send(t, startWith(t, func(conn net.Conn, in *bufio.Reader, _ *http.Request) {
+		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n"+strings.Repeat("a:\r\n", 2000))
+		_, _ = io.Copy(io.Discard, in)
+	}), plainRequest)
+	if status, _, _ := readResponse(t, bufio.NewReader(conn)); status != http.StatusBadGateway {
+		t.Errorf("got %d", status)
+	}
+}
+
+func TestAnErrorPageQuotesNoErrorOfTheSystem(t *testing.T) {
+	conn := send(t, startWith(t, func(conn net.Conn, _ *bufio.Reader, _ *http.Request) { relay.Abort(conn) }), plainRequest)
+	if status, _, body := readResponse(t, bufio.NewReader(conn)); status != http.StatusBadGateway || strings.Contains(body, "tcp") {
+		t.Errorf("got %d %q", status, body)
+	}
+}
+
+func TestAnAcceptedUploadThatTheSiteDropsResetsTheClient(t *testing.T) {
+	conn := send(t, startWith(t, answering("HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")),
+		"PUT http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\nContent-Length: 200000\r\n\r\n")
+	if status, _, _ := readResponse(t, bufio.NewReader(conn)); status != http.StatusAccepted {
+		t.Fatalf("got %d", status)
+	}
+	for range 2000 {
+		if _, err := conn.Write(make([]byte, 100)); err != nil {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+	t.Error("all of the upload was taken")
+}
+
+// RFC 9112, 2.2.
+func TestEmptyLinesBetweenRequestsAreSkipped(t *testing.T) {
+	const request = "GET http://mirror.wick/ HTTP/1.1\r\nHost: x\r\n\r\n"
+	in := bufio.NewReader(send(t, start(t), request+"\r\n"+request))
+	for range 2 {
+		if status, _, body := readResponse(t, in); status != http.StatusOK {
+			t.Errorf("got %d %q", status, body)
+		}
+	}
+}
