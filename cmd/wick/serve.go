@@ -42,7 +42,7 @@ func serveCommand(a *app) *cobra.Command {
 		if err := readPort(&service, args[1]); err != nil {
 			return err
 		}
-		if err := a.chooseTarget(ctx, &service, args[2]); err != nil {
+		if err := a.chooseTarget(ctx, args[0], &service, args[2]); err != nil {
 			return err
 		}
 		var done string
@@ -94,7 +94,7 @@ func describeHere(s home.Service) string {
 	return text + either(s.ShowLink, " --show-link", "") + either(s.Insist, " --insist", "")
 }
 
-func (a *app) chooseTarget(ctx context.Context, service *home.Service, typed string) (err error) {
+func (a *app) chooseTarget(ctx context.Context, block string, service *home.Service, typed string) (err error) {
 	switch {
 	case !service.TellReader.Known() || service.UDP && service.TellReader != "":
 		return fmt.Errorf("--tell-reader is %s or %s, and needs TCP", home.ByHeader, home.ByProxyProtocol)
@@ -107,7 +107,7 @@ func (a *app) chooseTarget(ctx context.Context, service *home.Service, typed str
 	}
 	path, socket := strings.CutPrefix(typed, home.SocketPrefix)
 	if service.Target, err = card.CleanAddress(strings.TrimSuffix(address, "/")); err == nil && !socket {
-		return a.examine(ctx, *service, web)
+		return a.examine(ctx, block, *service, web)
 	}
 	info, missing := os.Stat(path)
 	switch socket = socket || missing == nil && info.Mode().Type() == fs.ModeSocket; {
@@ -118,7 +118,7 @@ func (a *app) chooseTarget(ctx context.Context, service *home.Service, typed str
 			return err
 		}
 		service.Target = home.SocketPrefix + path
-		return a.examine(ctx, *service, false)
+		return a.examine(ctx, block, *service, false)
 	case missing != nil:
 		return fmt.Errorf("TARGET is neither a folder nor an address: %w", err)
 	case service.TellReader != "" || service.From.IsValid() || service.ShowLink || service.Insist:
@@ -128,7 +128,7 @@ func (a *app) chooseTarget(ctx context.Context, service *home.Service, typed str
 }
 
 // examine refuses a program that would give the machine away, and tells what else it finds.
-func (a *app) examine(ctx context.Context, service home.Service, web bool) error {
+func (a *app) examine(ctx context.Context, block string, service home.Service, web bool) error {
 	if err := a.refuseRoutersOwn(service); err != nil {
 		return err
 	}
@@ -136,7 +136,13 @@ func (a *app) examine(ctx context.Context, service home.Service, web bool) error
 		return errors.New("not published: on a Unix socket, an upload that is cut off ends just like a whole one.\n" +
 			"Have the program listen on 127.0.0.1, or publish a web server on port 80 or 8080. If its protocol marks its own ends, add --insist")
 	}
-	found, err := program.New(service).Examine(ctx, web || service.TellReader == home.ByHeader)
+	p := program.New(service)
+	if state, err := a.state(); err != nil {
+		return err
+	} else if name, _ := home.CleanName("block", block); state.Block(name) != nil { // a wrong name fails the change
+		p.ServesAt(state.Block(name).Link())
+	}
+	found, err := p.Examine(ctx, web || service.TellReader == home.ByHeader)
 	if errors.Is(err, program.ErrTwoPrograms) {
 		return err
 	} else if err != nil {
