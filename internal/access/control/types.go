@@ -181,6 +181,8 @@ type Service struct {
 	Source  string  `json:"source"`  // a path, or a program's address
 	Trouble Trouble `json:"trouble,omitempty"`
 	Detail  string  `json:"detail,omitempty"` // the page for PrivatePage, and the reason for GivesAway
+	// ResetsOthers marks a Unix socket that is given only HTTP, TLS and ssh, on a port that suggests none of them.
+	ResetsOthers bool `json:"resets_other_protocols,omitempty"`
 	Telling
 }
 

@@ -95,6 +95,12 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 					fmt.Sprintf("%s To stop publishing it, run \"wick unserve %s\".", remedy, unserveArguments(b.Name, s)),
 				})
 			}
+			if s.ResetsOthers {
+				findings = append(findings, Finding{
+					Blocks, false, fmt.Sprintf("Port %d of %s takes only HTTP, TLS and ssh, since %s cannot show that an upload was cut off.", s.Port, b.Name, s.Source),
+					"Have the program listen on 127.0.0.1. If its protocol marks its own ends, run your \"wick serve\" again with --insist.",
+				})
+			}
 		}
 	}
 	return findings

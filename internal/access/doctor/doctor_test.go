@@ -46,6 +46,9 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 		{ailing(control.Service{Source: "/srv/essays", Trouble: control.Unreadable}), Blocks, true, "cannot read /srv/essays"},
 		{ailing(control.Service{Source: "127.0.0.1:8080", Trouble: control.NotListening}), Blocks, true, "Start that program"},
 		{ailing(control.Service{Trouble: control.PrivatePage, Detail: "/server-status"}), Blocks, true, "/server-status"},
+		{func(s *control.Status) {
+			s.Blocks[0].Services = []control.Service{{Source: "unix:/run/drop.sock", ResetsOthers: true}}
+		}, Blocks, false, "unix:/run/drop.sock cannot show that an upload was cut off"},
 		{down(control.Friend{Problem: control.Flapping}), Friends, true, "resting"},
 		{func(s *control.Status) { s.Friends = append(s.Friends, control.Friend{Name: "ben"}) }, Friends, false, "ben"},
 		{func(s *control.Status) { s.Friends[0].Duplicate = true }, Friends, false, "identity of ada"},

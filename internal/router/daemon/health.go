@@ -44,6 +44,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 		} else if state.Trouble == control.GivesAway {
 			state.Detail = err.Error()
 		}
+		state.ResetsOthers = program.MayLackMarkedEnds(s.Service)
 		state.Telling = surveys[p](ctx)
 		found[p] = state
 	}
