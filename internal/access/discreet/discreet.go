@@ -5,6 +5,7 @@ package discreet
 import (
 	"errors"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -64,6 +65,27 @@ func (v Visit) Field(name, value string) string {
 		return strings.Replace(value, address.Hostname(), link.Block.Host(), 1)
 	}
 	return value
+}
+
+var (
+	hostLike = regexp.MustCompile(`[\pL\pM\pN_.-]+`)
+	// echoed are the fields that repeat what a site has said. It would see which of its guesses came back changed.
+	echoed = []string{"Authorization", "Cookie", "If-Match", "If-None-Match", "If-Range"}
+)
+
+// OtherField is a headers.Edit for all but the Fields, such as WebDAV's If. It puts the link in the place of this
+// visit's nickname, and touches no other: a page could find out which of its guesses are nicknames.
+func (v Visit) OtherField(name, value string) (string, bool) {
+	if !v.ByNickname() || slices.Contains(Fields, name) || slices.Contains(echoed, name) {
+		return value, true
+	}
+	own := siteOf(v.Typed)
+	return hostLike.ReplaceAllStringFunc(value, func(word string) string {
+		if siteOf(word) == own {
+			return v.expand(word)
+		}
+		return word
+	}), true
 }
 
 // Back is a headers.Edit that puts the name which the program knows into the site's answer.

@@ -41,6 +41,8 @@ var streams = []string{
 	"PUT / HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n24;x\r\n" + get + "\r\n0\r\nSum: 1\r\n\r\nGET / HTTP/1.1\r\nHost: *\r\n\r\n",
 	"GET / HTTP/1.1\r\nHost: *\r\nUpgrade: websocket\r\n\r\n\x81\x85\n" + get,
 	"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\r\nGET /refused HTTP/1.1\r\nHost: *\r\n\r\n",
+	"PUT / HTTP/1.1\r\nIf: <http://*/a> (<urn:1>) <http://www.*:81/b>\r\nAlt-Used: *\r\nLink: <http://drafts.wick/>, <http://my-diary.wick/>\r\n\r\n",
+	"GET / HTTP/1.1\r\nHost: *\r\nCookie: guess=diary.wick\r\nIf-None-Match: \"diary.wick\"\r\n\r\n",
 	"SSH-2.0-OpenSSH\r\n" + get,
 	"\x16\x03",
 	"hello",

@@ -89,5 +89,8 @@ func (v Visit) edit(name, value string) (string, bool) {
 		told := v.Field(name, value)
 		return told, told != ""
 	}
-	return value, name != "Upgrade" || !strings.Contains(value, "h2c") // the program goes on in HTTP/1
+	if name == "Upgrade" && strings.Contains(value, "h2c") {
+		return "", false // the program goes on in HTTP/1
+	}
+	return v.OtherField(name, value)
 }

@@ -49,6 +49,7 @@ func (p Proxy) forward(w http.ResponseWriter, r *http.Request, visit discreet.Vi
 func via(major, minor int) string { return fmt.Sprintf("%d.%d wick", major, minor) }
 
 func hideNames(header http.Header, visit discreet.Visit) {
+	headers.EditAll(header, visit.OtherField)
 	for _, name := range discreet.Fields {
 		told := visit.Field(name, header.Get(name))
 		if header.Del(name); told != "" {

@@ -34,7 +34,7 @@ func tattler(conn net.Conn, _ *bufio.Reader, r *http.Request) {
 
 func TestASiteHearsItsLinkAndNoNickname(t *testing.T) {
 	proxy := startWith(t, tattler)
-	const fields = " HTTP/1.1\r\nHost: diary.wick\r\nOrigin: http://diary.wick\r\nReferer: http://diary.wick/a\r\nConnection: close\r\n\r\n"
+	const fields = " HTTP/1.1\r\nHost: diary.wick\r\nOrigin: http://diary.wick\r\nReferer: http://diary.wick/a\r\nIf: <http://diary.wick/a> (<urn:1>)\r\nConnection: close\r\n\r\n"
 	for _, request := range []string{
 		"GET http://diary.wick/" + fields,
 		"CONNECT diary.wick:80 HTTP/1.1\r\nHost: diary.wick\r\n\r\nGET /" + fields,
@@ -45,7 +45,7 @@ func TestASiteHearsItsLinkAndNoNickname(t *testing.T) {
 		if !strings.Contains(answer, "Domain=diary.wick") || strings.Contains(answer, diary.Host()) {
 			t.Errorf("%q: the program got %q", request, answer)
 		}
-		if strings.Contains(heard, "diary") || strings.Count(heard, diary.Host()) != 3 {
+		if strings.Contains(heard, "diary") || strings.Count(heard, diary.Host()) != 4 {
 			t.Errorf("%q: the site heard %q, %v", request, heard, err)
 		}
 	}
