@@ -9,8 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,7 +34,7 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, lis
 	}
 	tag := h.tag(list.sum).header()
 	after, withFirst := strings.CutPrefix(r.URL.RawQuery, filelist.FirstQuery)
-	if edition, ok := h.edition(w, after, "W/"+tag); !ok {
+	if edition, ok := h.edition(w, t, after, "W/"+tag); !ok {
 		return
 	} else if edition != "" {
 		w.Header().Set(filelist.EditionHeader, edition)
@@ -55,8 +53,14 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, lis
 		first, more = filelist.First(filelist.Entries(list.bytes))
 	}
 	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
-		packed, done, _ := h.share("packed "+tag, func() ([]byte, error) { return pack(list.bytes), nil })
+		packed, done, err := h.share(t.errand, "packed "+tag, func() (packed []byte, _ error) {
+			t.errand.aside(elsewhere, func() { packed = pack(list.bytes) })
+			return packed, nil
+		})
 		defer done()
+		if err != nil { // nobody waits for the reply
+			return
+		}
 		w.Header().Set("Content-Encoding", "gzip")
 		list = packed
 	}
@@ -85,8 +89,8 @@ func (h *Handler) sendFirst(w io.Writer, t *tree, e filelist.Entry) error {
 }
 
 func (h *Handler) shareList(t *tree, listed bool) (_ *body, done func(), _ error) {
-	return h.share("list "+strconv.FormatBool(listed), func() ([]byte, error) {
-		h.ordering.Lock()
+	return h.share(t.errand, "list "+strconv.FormatBool(listed), func() ([]byte, error) {
+		t.errand.aside(behind, h.ordering.Lock)
 		defer h.ordering.Unlock()
 		entries, err := h.list(t, listed)
 		list := filelist.Append(make([]byte, 0, 100*len(entries)), entries)
@@ -176,7 +180,7 @@ func (h *Handler) addSums(t *tree, entries []filelist.Entry, places map[int]stri
 		}
 	}
 	for i, job := range jobs {
-		add(i, job.await(ctx))
+		add(i, job.await(ctx, t.errand))
 	}
 }
 
@@ -185,7 +189,7 @@ func (h *Handler) addSums(t *tree, entries []filelist.Entry, places map[int]stri
 func (h *Handler) servePart(w http.ResponseWriter, r *http.Request, file *item) {
 	from, size, ok := filelist.ParsePart(r.URL.RawQuery)
 	if _, err := h.published(file); err != nil {
-		notFound(w)
+		refuse(w, err)
 		return
 	} else if !ok || from+size > file.stamp.Size {
 		http.Error(w, "The file has no such part.", http.StatusRequestedRangeNotSatisfiable)
@@ -201,11 +205,11 @@ func (h *Handler) servePart(w http.ResponseWriter, r *http.Request, file *item) 
 }
 
 // serveWhole sends one version of a file that changes too often to be fetched in parts. The reply is cut off
-// if those bytes are overwritten meanwhile, unless it is sent from a snapshot. Only holders may cost the disk that.
-func (h *Handler) serveWhole(w http.ResponseWriter, r *http.Request, file *item, snapshot bool) {
+// if those bytes are overwritten meanwhile, unless it is sent from a snapshot.
+func (h *Handler) serveWhole(w http.ResponseWriter, r *http.Request, file *item, holder bool) {
 	v, err := h.version(r.Context(), file, 0)
 	if err != nil {
-		notFound(w)
+		refuse(w, err)
 		return
 	}
 	var content io.Reader = v.reader()
@@ -215,41 +219,13 @@ func (h *Handler) serveWhole(w http.ResponseWriter, r *http.Request, file *item,
 			unavailable(w)
 			return
 		}
-	} else if snapshot && h.Private != "" {
-		if kept, err := h.snapshot(v); err == nil { // a full disk leaves the other way
-			defer discard(kept)
-			content = io.NewSectionReader(kept, 0, v.size)
-		}
+	} else if kept, release, err := h.snapshot(v, holder); err == nil { // a full disk leaves the other way
+		defer release()
+		content = io.NewSectionReader(kept, 0, v.size)
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.FormatInt(v.size, 10))
 	_, _ = io.Copy(w, content) // as for a part
-}
-
-// snapshot copies a version to a file in the router's directory. Where the system allows it, that has no name.
-func (h *Handler) snapshot(v *version) (*os.File, error) {
-	folder := filepath.Join(h.Private, memoryFolder)
-	_ = os.Mkdir(folder, 0o700) // the next step tells
-	kept, err := os.CreateTemp(folder, "snapshot-")
-	if err != nil {
-		return nil, err
-	}
-	_ = os.Remove(kept.Name()) // or else it goes when it is closed
-	for from := int64(0); from < v.size && err == nil; from += pieceSize {
-		if _, err = io.Copy(kept, io.NewSectionReader(v, from, min(pieceSize, v.size-from))); err == nil {
-			err = giveWay(h.Stop)
-		}
-	}
-	if err != nil {
-		discard(kept)
-		return nil, err
-	}
-	return kept, nil
-}
-
-func discard(snapshot *os.File) {
-	snapshot.Close()
-	_ = os.Remove(snapshot.Name()) // it has usually gone already
 }
 
 // A judgedFile gives no bytes of a file that has been changed into one that is held back.

@@ -52,25 +52,23 @@ type digests struct {
 }
 
 // digest reads the start of an open file, unless that was done at this stamp.
-func (h *Handler) digest(file *item, stamp disk.Stamp, size int64) (*digest, error) {
+func (h *Handler) digest(file *item, stamp disk.Stamp, size int64) (d *digest, err error) {
 	content := io.NewSectionReader(file, 0, size)
 	if size <= alwaysRead {
-		return digestOf(content, h.Stop)
+		return digestOf(content, file.errand.giveWay)
 	}
 	// A crowd whose every request read the file would keep the router from its tunnels for seconds.
 	key := reading{file.place, stamp, size}
-	turn := h.digests.turns.join(key)
-	defer turn.leave()
-	turn.Lock()
-	defer turn.Unlock()
-	if d := h.digests.get(key); d != nil {
-		return d, nil
-	}
-	settled := stamp.Unsettled() == 0
-	d, err := digestOf(content, h.Stop)
-	if err == nil && settled {
-		h.digests.put(key, d)
-	}
+	err = h.digests.turns.alone(file.errand, key, func() (err error) {
+		if d = h.digests.get(key); d != nil {
+			return nil
+		}
+		settled := stamp.Unsettled() == 0
+		if d, err = digestOf(content, file.errand.giveWay); err == nil && settled {
+			h.digests.put(key, d)
+		}
+		return err
+	})
 	return d, err
 }
 
@@ -95,7 +93,7 @@ func (c *digests) forget(key reading) {
 	delete(c.known, key)
 }
 
-func digestOf(file *io.SectionReader, stop <-chan struct{}) (*digest, error) {
+func digestOf(file *io.SectionReader, giveWay func() error) (*digest, error) {
 	d := &digest{pieces: []uint64{}, utf8: file.Size() <= large}
 	whole, buffer := sha256.New(), make([]byte, min(file.Size()+1, pieceSize))
 	var text []byte // after each piece, the start of a character that the next piece finishes
@@ -122,7 +120,7 @@ func digestOf(file *io.SectionReader, stop <-chan struct{}) (*digest, error) {
 			whole.Sum(d.sum[:0])
 			return d, nil
 		}
-		if err := giveWay(stop); err != nil {
+		if err := giveWay(); err != nil {
 			return nil, err
 		}
 	}

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/disk"
@@ -42,9 +44,15 @@ type Handler struct {
 	Editions Editions
 	// Stock is the file in which it remembers what the folder has had. Without one, it takes whatever is gone for deleted.
 	Stock string
+	// Admit, if it is set, is asked before each request opens anything. An error turns the request away.
+	Admit func() error
 	// Stop ends the work in the background when it is closed.
 	Stop <-chan struct{}
 
+	errands       errands
+	checks        singleflight.Group
+	checking      atomic.Bool
+	judging       turns[string, struct{}] // by place
 	memory        memory
 	stock         stock
 	fronts        fronts
@@ -81,13 +89,21 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.serve(w,
 func (h *Handler) ServeHolder(w http.ResponseWriter, r *http.Request) { h.serve(w, r, true) }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, holder bool) {
+	h.inTurn(w, func(w http.ResponseWriter, e *errand) { h.answer(w, r, e, holder) })
+}
+
+func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, holder bool) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		w.Header().Set("Allow", "GET, HEAD")
 		http.Error(w, "This site is read-only.", http.StatusMethodNotAllowed)
 		return
 	}
-	t, err := h.openTree()
+	if h.Admit != nil && h.Admit() != nil {
+		unavailable(w)
+		return
+	}
+	t, err := h.openTreeFor(e)
 	if err != nil {
 		unavailable(w)
 		return
@@ -100,7 +116,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, holder bool) {
 	name, part := strings.CutPrefix(r.URL.Path, filelist.PartPrefix)
 	name, whole := strings.CutPrefix(name, filelist.WholePrefix)
 	if after := r.Header.Get(filelist.EditionHeader); after != "" {
-		if _, ok := h.edition(w, after, ""); !ok {
+		if _, ok := h.edition(w, t, after, ""); !ok {
 			return
 		}
 	}
@@ -114,7 +130,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request, holder bool) {
 		unavailable(w)
 		return
 	} else if err != nil {
-		notFound(w)
+		refuse(w, err)
 		return
 	}
 	defer found.Close()
@@ -152,13 +168,36 @@ func unavailable(w http.ResponseWriter) {
 	http.Error(w, "This site is not available just now.", http.StatusServiceUnavailable)
 }
 
-// notFound is the one answer for every cause: errors name paths, and another status would show that a hidden file exists.
+// refuse answers for a file that could not be had. Readers take "not found" as final, so a fault does not give that.
+func refuse(w http.ResponseWriter, err error) {
+	if mayPass(err) {
+		unavailable(w)
+	} else {
+		notFound(w)
+	}
+}
+
+// notFound is the one answer for all that is not published: errors name paths, and another status would show that a hidden file exists.
 func notFound(w http.ResponseWriter) { http.Error(w, "Not found.", http.StatusNotFound) }
 
-// Check returns the reason why nothing can be served, if there is one.
-func (h *Handler) Check() (err error) {
+// Check returns the reason why nothing can be served, if there is one. Callers share a check, and a stalled disk fails it.
+func (h *Handler) Check() error {
+	_, err, _ := h.checks.Do("", func() (any, error) {
+		if h.checking.Swap(true) { // the last one was given up, and has still not ended
+			return nil, errStalled
+		}
+		e := h.newErrand(false)
+		return nil, e.attend(func() error {
+			defer h.checking.Store(false)
+			return h.check(e)
+		})
+	})
+	return err
+}
+
+func (h *Handler) check(e *errand) (err error) {
 	defer func() { h.noteGone(err) }()
-	t, err := h.openTree()
+	t, err := h.openTreeFor(e)
 	if err != nil {
 		return err
 	}
@@ -172,12 +211,15 @@ func (h *Handler) Check() (err error) {
 
 func (h *Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree, name string, directory *item) {
 	front, err := t.child(directory.place, frontPages[0])
-	if err != nil || front.isDir() {
+	if mayPass(err) {
+		unavailable(w)
+		return
+	} else if err != nil || front.isDir() {
 		if err == nil {
 			front.Close()
 		}
 		var names []string
-		page, done, err := h.share("listing "+name, func() (_ []byte, err error) {
+		page, done, err := h.share(t.errand, "listing "+name, func() (_ []byte, err error) {
 			if names, err = directory.Readdirnames(-1); err != nil {
 				return nil, err
 			} else if h.isFronted(directory, names) {
@@ -190,8 +232,11 @@ func (h *Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree
 			h.servePage(w, r, page)
 			return
 		}
-		if front, err = t.frontPage(directory.place, names); err != nil {
-			notFound(w)
+		if errors.Is(err, errNotListed) {
+			front, err = t.frontPage(directory.place, names)
+		}
+		if err != nil {
+			refuse(w, err)
 			return
 		}
 	}
@@ -205,11 +250,8 @@ func (h *Handler) serveFile(w http.ResponseWriter, r *http.Request, file *item, 
 		patience = hashWaitToCompare
 	}
 	content, err := h.version(r.Context(), file, patience)
-	if errors.Is(err, errChanged) {
-		unavailable(w)
-		return
-	} else if err != nil {
-		notFound(w)
+	if err != nil {
+		refuse(w, err)
 		return
 	}
 	if h.OneFile {

@@ -27,11 +27,13 @@ type hashJob struct {
 	result facts // without a sum if the file could not be read
 }
 
-func (j *hashJob) await(ctx context.Context) facts {
-	select {
-	case <-j.done:
-	case <-ctx.Done():
-	}
+func (j *hashJob) await(ctx context.Context, e *errand) facts {
+	e.aside(elsewhere, func() {
+		select {
+		case <-j.done:
+		case <-ctx.Done():
+		}
+	})
 	select {
 	case <-j.done:
 		return j.result
@@ -86,7 +88,7 @@ func (h *Handler) hashAt(t *tree, place string) (facts, error) {
 	}
 	defer file.Close()
 	if file.stamp.Size > large {
-		time.Sleep(file.stamp.Unsettled()) // or the work would not be remembered
+		t.errand.sleep(file.stamp.Unsettled()) // or the work would not be remembered
 	}
 	known, err := h.published(file)
 	if err == nil && !known.hashed() {

@@ -18,21 +18,53 @@ func (h *Handler) published(file *item) (facts, error) {
 			h.memory.put(file.place, known)
 		}
 	} else if known.Stamp != file.stamp {
-		began, settled := time.Now(), file.stamp.Unsettled() == 0
-		content := &watchedReader{ReaderAt: file}
-		known = facts{Stamp: file.stamp, Traces: metadata.Find(file.place, io.NewSectionReader(content, 0, file.stamp.Size))}
-		if content.err != nil {
-			return known, content.err
-		}
-		if h.memory.spent(began); settled {
-			h.memory.put(file.place, known)
-		}
-		if settled && file.stamp.Size <= 2*pieceSize { // now it costs next to nothing, and the first list need not wait
-			known, _ = h.hash(file, known)
+		err := h.judging.alone(file.errand, file.place, func() (err error) {
+			if known = h.memory.get(file.place); known.Stamp != file.stamp {
+				known, err = h.judge(file)
+			}
+			return err
+		})
+		if err != nil {
+			return facts{Stamp: file.stamp}, err
 		}
 	}
 	err := h.release(file, &known)
 	return known, err
+}
+
+// judge works out the facts of a file as it is on the disk.
+func (h *Handler) judge(file *item) (known facts, err error) {
+	began, settled := time.Now(), file.stamp.Unsettled() == 0
+	known.Stamp = file.stamp
+	if known.Traces, err = findTraces(file, file, file.stamp.Size); err != nil {
+		return known, err
+	}
+	if h.memory.spent(began); settled {
+		h.memory.put(file.place, known)
+	}
+	if settled && file.stamp.Size <= 2*pieceSize { // now it costs next to nothing, and the first list need not wait
+		known, _ = h.hash(file, known)
+	}
+	return known, nil
+}
+
+// A search can take tens of megabytes, so the whole router makes one at a time in large files, and two in small ones.
+var searchingLarge, searchingSmall = make(chan struct{}, 1), make(chan struct{}, 2)
+
+// findTraces searches a file's content for an author or a place.
+func findTraces(file *item, content io.ReaderAt, size int64) (metadata.Traces, error) {
+	places := searchingSmall
+	if size > alwaysRead {
+		places = searchingLarge
+	}
+	giveBack, err := file.errand.borrow(places)
+	if err != nil {
+		return metadata.Traces{}, err
+	}
+	defer giveBack()
+	watched := &watchedReader{ReaderAt: content}
+	traces := metadata.Find(file.place, io.NewSectionReader(watched, 0, size))
+	return traces, watched.err
 }
 
 // A watchedReader keeps its error, since a file in which nothing was found may just not have been read.

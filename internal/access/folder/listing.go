@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,11 +23,14 @@ type row struct {
 // the file system and the order of writing.
 func (h *Handler) listing(t *tree, title string, directory *item, names []string) ([]byte, error) {
 	rows := make([]row, 0, len(names))
+	var fault error // a page without the name would say that there is no such file
 	err := h.entries(t, directory, names, func(e entry) {
 		if key := strings.ToLower(norm.NFKD.String(e.name)); e.err == nil && e.isDir() {
 			rows = append(rows, row{e.name + "/", "1 " + key, 0})
 		} else if e.err == nil {
 			rows = append(rows, row{e.name, "2 " + key, e.Stamp.Size})
+		} else if mayPass(e.err) && !errors.Is(e.err, errChanged) {
+			fault = e.err
 		}
 	})
 	slices.SortFunc(rows, func(a, b row) int { return cmp.Or(natural.Compare(a.key, b.key), strings.Compare(a.name, b.name)) })
@@ -43,7 +47,7 @@ func (h *Handler) listing(t *tree, title string, directory *item, names []string
 		fmt.Fprintf(page, "<tr><td><a href=\"./%s\">%s</a><td>%s\n", asText(filelist.Escape(r.name)), asText(r.name), size)
 	}
 	fmt.Fprintln(page, "</table>")
-	return page.Bytes(), err
+	return page.Bytes(), cmp.Or(err, fault)
 }
 
 // Size words a number of bytes.

@@ -17,6 +17,9 @@ const (
 	costlyFor = 5 * time.Minute
 )
 
+// rendering keeps the texts that wait to be made pages out of memory.
+var rendering = make(chan struct{}, 1)
+
 func isMarkdown(name string) bool { return matchesAny([]string{"*.md", "*.markdown"}, name) }
 
 // wantsPage tells a browser from a program that downloads, which gets the file as it is.
@@ -26,23 +29,38 @@ func wantsPage(r *http.Request) bool {
 
 // serveMarkdown reports whether it could make a page of the text. One that is too long or costly goes out as it is.
 func (h *Handler) serveMarkdown(w http.ResponseWriter, r *http.Request, file *item, content *version) bool {
-	if failed, costly := h.tooCostly.Load(content.sum); costly && time.Since(failed.(time.Time)) < costlyFor || !content.utf8 || content.size > markdown.MaxSize {
+	if h.isTooCostly(content) || !content.utf8 || content.size > markdown.MaxSize {
 		return false
 	}
-	page, done, err := h.share("markdown "+content.sum.String()+file.name, func() ([]byte, error) {
+	page, done, err := h.share(file.errand, "markdown "+content.sum.String()+file.name, func() (page []byte, err error) {
+		if h.isTooCostly(content) { // as the request before this one has found
+			return nil, markdown.ErrTooCostly
+		}
+		giveBack, err := file.errand.borrow(rendering)
+		if err != nil {
+			return nil, err
+		}
+		defer giveBack()
 		source, err := io.ReadAll(content.reader())
 		if err != nil {
 			return nil, err
 		}
-		return renderMarkdown(file.name, source)
+		file.errand.aside(elsewhere, func() { page, err = renderMarkdown(file.name, source) })
+		if errors.Is(err, markdown.ErrTooCostly) {
+			h.tooCostly.Store(content.sum, time.Now())
+		}
+		return page, err
 	})
 	defer done()
 	if err == nil {
 		h.servePage(w, r, page)
-	} else if errors.Is(err, markdown.ErrTooCostly) {
-		h.tooCostly.Store(content.sum, time.Now())
 	}
 	return err == nil
+}
+
+func (h *Handler) isTooCostly(content *version) bool {
+	failed, costly := h.tooCostly.Load(content.sum)
+	return costly && time.Since(failed.(time.Time)) < costlyFor
 }
 
 func renderMarkdown(title string, source []byte) ([]byte, error) {

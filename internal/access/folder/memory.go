@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -107,23 +108,39 @@ func (h *Handler) recall() {
 	m.known = saved.Known
 }
 
+// due returns the known places if it is time to tidy them, which is then the caller's job.
+func (m *memory) due(saves bool) (places []string, save bool) {
+	m.Lock()
+	defer m.Unlock()
+	if save = saves && m.unsaved > worthSaving+time.Duration(len(m.known))*worthSavingEach; save {
+		m.unsaved = 0
+	} else if len(m.known) < 2*m.pruned+1000 {
+		return nil, false
+	}
+	m.pruned = len(m.known)
+	return slices.Collect(maps.Keys(m.known)), save
+}
+
 // tidy forgets files that have gone, once there may be many, and saves the rest if they were costly to learn.
 func (h *Handler) tidy(t *tree) {
 	m := &h.memory
-	m.Lock()
-	defer m.Unlock()
-	save := h.saves() && m.unsaved > worthSaving+time.Duration(len(m.known))*worthSavingEach
-	if !save && len(m.known) < 2*m.pruned+1000 {
+	places, save := m.due(h.saves())
+	if len(places) == 0 {
 		return
 	}
-	maps.DeleteFunc(m.known, func(place string, _ facts) bool {
+	gone := slices.DeleteFunc(places, func(place string) bool { // away from the lock, since the disk may stall
+		defer t.errand.progress()
 		_, err := os.Lstat(filepath.Join(t.top, place))
-		return err != nil
+		return !disk.Absent(err)
 	})
+	m.Lock()
+	defer m.Unlock()
+	for _, place := range gone {
+		delete(m.known, place)
+	}
 	if m.pruned = len(m.known); !save {
 		return
 	}
-	m.unsaved = 0
 	var data bytes.Buffer
 	_ = gob.NewEncoder(&data).Encode(savedMemory{metadata.Edition, m.known}) // a buffer cannot fail
 	sum := sha256.Sum256(data.Bytes())

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"syscall"
@@ -58,11 +59,30 @@ func TestAFolderWhoseDiskIsNotMountedIsMissing(t *testing.T) {
 	}
 }
 
-func TestWhatCanNoLongerBeReadIsNotTakenForDeleted(t *testing.T) {
-	runtime.LockOSThread() // for good, so that no other test gets a thread without root's right to read all
+// heedsPermissions reports whether this process does. If not, it runs the test in one that does.
+func heedsPermissions(t *testing.T) bool {
+	const marker = "WICK_TEST_HEEDS_PERMISSIONS"
+	if os.Geteuid() != 0 || os.Getenv(marker) != "" {
+		return true
+	}
+	runtime.LockOSThread() // for good, so that no other test starts a process without root's right to read all
+	for _, right := range []uintptr{unix.CAP_DAC_OVERRIDE, unix.CAP_DAC_READ_SEARCH} {
+		must(t, unix.Prctl(unix.PR_CAPBSET_DROP, right, 0, 0, 0))
+	}
 	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 	must(t, unix.Capset(&header, &new([2]unix.CapUserData)[0]))
+	again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	again.Env = append(os.Environ(), marker+"=1")
+	if out, err := again.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+	return false
+}
 
+func TestWhatCanNoLongerBeReadIsNotTakenForDeleted(t *testing.T) {
+	if !heedsPermissions(t) {
+		return
+	}
 	h := stocked(t, t.TempDir())
 	must(t, os.WriteFile(filepath.Join(h.Path, "private.txt"), nil, 0))
 	expectLoss(t, h, "")

@@ -42,24 +42,45 @@ type tree struct {
 	start    string // the place of what was published: "." or, for one file, its name
 	private  string
 	host     *Handler
+	errand   *errand
+	alone    bool // the errand ends with the tree
 }
 
 // An item is an open file or directory.
 type item struct {
 	*os.File
-	stamp disk.Stamp // of the open file, whatever has its name by now
-	name  string     // as the visitor knows it
-	place string     // its path from the top, without links
+	stamp  disk.Stamp // of the open file, whatever has its name by now
+	name   string     // as the visitor knows it
+	place  string     // its path from the top, without links
+	errand *errand
+}
+
+func (i *item) ReadAt(p []byte, offset int64) (int, error) {
+	defer i.errand.progress()
+	return i.File.ReadAt(p, offset)
 }
 
 func (i *item) isDir() bool { return i.stamp.Type == fs.ModeDir }
 
+// openTree is for work that no visitor starts. That takes no turn, and waits for the disk however long it takes.
 func (h *Handler) openTree() (*tree, error) {
+	e := h.newErrand(false)
+	e.enter(nil)
+	t, err := h.openTreeFor(e)
+	if err != nil {
+		e.leave(elsewhere)
+		return nil, err
+	}
+	t.alone = true
+	return t, nil
+}
+
+func (h *Handler) openTreeFor(e *errand) (*tree, error) {
 	top, err := filepath.EvalSymlinks(h.Path)
 	if err != nil {
 		return nil, err
 	}
-	t := &tree{top: top, start: ".", host: h}
+	t := &tree{top: top, start: ".", host: h, errand: e}
 	if h.OneFile {
 		t.top, t.start = filepath.Dir(top), filepath.Base(top)
 	}
@@ -74,6 +95,9 @@ func (h *Handler) openTree() (*tree, error) {
 }
 
 func (t *tree) Close() error {
+	if t.alone {
+		defer t.errand.leave(elsewhere)
+	}
 	t.host.tidy(t)
 	return t.Root.Close()
 }
@@ -103,6 +127,7 @@ func (t *tree) step(directory, name string) (string, error) {
 	if err := judgeName(name); err != nil {
 		return "", err
 	}
+	defer t.errand.progress()
 	spellings := &t.host.memory.spellings
 	info, err := t.Lstat(filepath.Join(directory, name))
 	if err == nil {
@@ -160,8 +185,11 @@ func (t *tree) placeOf(target string) (place string, _ error) {
 // isFault reports whether an error leaves open what is published: the system has failed, and not found nothing.
 func isFault(err error) bool {
 	_, ofSystem := errors.AsType[syscall.Errno](err)
-	return ofSystem && !disk.Absent(err) || errors.Is(err, errChanged) || errors.Is(err, errStopped)
+	return ofSystem && !disk.Absent(err) || errors.Is(err, errChanged) || errors.Is(err, errStopped) || errors.Is(err, errStalled)
 }
+
+// mayPass is isFault, but takes what the router is not permitted to read for unpublished.
+func mayPass(err error) bool { return isFault(err) && !errors.Is(err, fs.ErrPermission) }
 
 func sameName(a, b string) bool { return norm.NFC.String(a) == norm.NFC.String(b) }
 
@@ -170,6 +198,7 @@ func isASCII(text string) bool {
 }
 
 func (t *tree) open(place, name string) (*item, error) {
+	defer t.errand.progress()
 	if err := t.outsideRouters(place); err != nil {
 		return nil, err
 	}
@@ -187,7 +216,7 @@ func (t *tree) open(place, name string) (*item, error) {
 	if err != nil || !t.serves(stamp.Type) {
 		return nil, errors.Join(cmp.Or[error](err, ErrSpecial), file.Close())
 	}
-	return &item{file, stamp, name, place}, nil
+	return &item{file, stamp, name, place, t.errand}, nil
 }
 
 // outsideRouters returns ErrRoutersOwn for a place in a router's directory. It also knows a copy, as a member makes
@@ -203,7 +232,7 @@ func (t *tree) outsideRouters(place string) error {
 		}
 		if err == nil {
 			return ErrRoutersOwn
-		} else if isFault(err) {
+		} else if !disk.Absent(err) {
 			return err
 		} else if place == "." {
 			return nil

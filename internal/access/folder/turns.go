@@ -13,7 +13,7 @@ type turns[K comparable, V any] struct {
 }
 
 type turn[V any] struct {
-	sync.Mutex
+	lock  chan struct{}
 	value V
 	users int
 	leave func()
@@ -27,7 +27,7 @@ func (t *turns[K, V]) join(key K) *turn[V] {
 	}
 	shared := t.open[key]
 	if shared == nil {
-		shared = &turn[V]{leave: func() {
+		shared = &turn[V]{lock: make(chan struct{}, 1), leave: func() {
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			if t.open[key].users--; t.open[key].users == 0 {
@@ -38,6 +38,19 @@ func (t *turns[K, V]) join(key K) *turn[V] {
 	}
 	shared.users++
 	return shared
+}
+
+func (t *turn[V]) unlock() { <-t.lock }
+
+// alone does some work while nobody else does any under the same key.
+func (t *turns[K, V]) alone(e *errand, key K, work func() error) error {
+	turn := t.join(key)
+	defer turn.leave()
+	if err := e.take(turn.lock); err != nil {
+		return err
+	}
+	defer turn.unlock()
+	return work()
 }
 
 // A body is a reply that was made, not read from a file.
@@ -53,11 +66,13 @@ type madeBody struct {
 
 // share makes a reply once for a crowd, and holds it once while they read. Yet nobody gets one that was begun
 // before they asked, so it is never stale.
-func (h *Handler) share(key string, build func() ([]byte, error)) (_ *body, done func(), _ error) {
+func (h *Handler) share(e *errand, key string, build func() ([]byte, error)) (_ *body, done func(), _ error) {
 	asked := time.Now()
 	turn := h.bodies.join(key)
-	turn.Lock()
-	defer turn.Unlock()
+	if err := e.take(turn.lock); err != nil {
+		return nil, turn.leave, err
+	}
+	defer turn.unlock()
 	if made := &turn.value; !made.began.After(asked) {
 		began := time.Now()
 		bytes, err := build()

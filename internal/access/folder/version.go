@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/access/metadata"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -32,7 +31,7 @@ func (h *Handler) version(ctx context.Context, file *item, patience time.Duratio
 	if file.stamp.Size <= large {
 		return v, v.read(file.stamp.Size)
 	}
-	time.Sleep(file.stamp.Unsettled())
+	file.errand.sleep(file.stamp.Unsettled())
 	known, err := h.published(file)
 	if err != nil {
 		return nil, err
@@ -40,7 +39,7 @@ func (h *Handler) version(ctx context.Context, file *item, patience time.Duratio
 	if v.size, v.sum = file.stamp.Size, known.Sum; !known.hashed() {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if known = h.hashLater(file.place).await(ctx); known.Stamp == file.stamp {
+		if known = h.hashLater(file.place).await(ctx, file.errand); known.Stamp == file.stamp {
 			v.sum = known.Sum
 		}
 	}
@@ -61,16 +60,35 @@ func (v *version) read(size int64) error {
 	v.digest = *d
 	known := h.memory.get(place)
 	if known.Sum != d.sum {
-		known.Traces, known.Sum = metadata.Find(place, v.reader()), d.sum
+		if known, err = v.judge(); err != nil {
+			return err
+		}
 	}
-	if known.Stamp = v.stamp; v.err != nil {
-		return v.err
-	}
+	known.Stamp = v.stamp
 	if settled && d.size == v.stamp.Size {
 		h.memory.put(place, known)
 	}
 	known.Stamp.Size = d.size
 	return h.release(v.source, &known)
+}
+
+// judge returns the facts of the version's bytes, without a stamp. A crowd has them worked out once.
+func (v *version) judge() (known facts, err error) {
+	h, file := v.host, v.source
+	if h.Copy != nil { // the first holder has judged them
+		return facts{Sum: v.sum}, nil
+	}
+	err = h.judging.alone(file.errand, file.place, func() (err error) {
+		if known = h.memory.get(file.place); known.Sum == v.sum {
+			return nil
+		}
+		known = facts{Sum: v.sum}
+		if known.Traces, err = findTraces(file, v, v.size); err == nil {
+			h.memory.put(file.place, known)
+		}
+		return err
+	})
+	return known, err
 }
 
 func (v *version) reader() *io.SectionReader { return io.NewSectionReader(v, 0, v.size) }

@@ -151,7 +151,7 @@ func TestDigestKnowsUTF8AcrossPieces(t *testing.T) {
 	for shift := range 5 {
 		text := []byte(strings.Repeat("x", shift) + strings.Repeat("𝄞", pieceSize/2))
 		for want, content := range map[bool][]byte{true: text, false: text[:len(text)-1]} {
-			if d, err := digestOf(io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), nil); err != nil || d.utf8 != want {
+			if d, err := digestOf(io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), func() error { return nil }); err != nil || d.utf8 != want {
 				t.Errorf("shifted by %d: %v, %v", shift, d.utf8, err)
 			}
 		}

@@ -24,13 +24,13 @@ func (e entry) isDir() bool { return e.Stamp.Type == fs.ModeDir }
 func (h *Handler) entries(t *tree, directory *item, names []string, yield func(entry)) error {
 	for i, name := range names {
 		if i%64 == 0 {
-			if err := giveWay(h.Stop); err != nil {
+			if err := t.errand.giveWay(); err != nil {
 				return err
 			}
 		}
 		e := entry{name: name, place: filepath.Join(directory.place, name)}
 		stamp, err := disk.StampIn(directory.File, name)
-		if errors.Is(err, fs.ErrNotExist) {
+		if t.errand.progress(); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		e.Stamp, e.linked = stamp, stamp.Type == fs.ModeSymlink

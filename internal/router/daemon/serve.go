@@ -66,7 +66,7 @@ func (d *Daemon) applyServices() {
 				}
 				s.files = &folder.Handler{
 					Path: s.Folder, OneFile: s.OneFile, Private: d.dir.Path(""), TagKey: tagKey[:],
-					Listed: s.Listed, Stock: d.dir.Path(stockName(b, wanted)), Stop: s.published.Done(),
+					Listed: s.Listed, Stock: d.dir.Path(stockName(b, wanted)), Admit: d.descriptors.admit, Stop: s.published.Done(),
 				}
 				if site != nil {
 					if s.files.Editions = site; site.Following != nil {

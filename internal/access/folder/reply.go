@@ -1,0 +1,57 @@
+package folder
+
+import (
+	"maps"
+	"net/http"
+	"sync"
+)
+
+// A reply is written by an errand, which may outlast its request. It holds no turn while the visitor reads.
+type reply struct {
+	errand *errand
+	header http.Header
+
+	mu sync.Mutex
+	to http.ResponseWriter // nil once the request has ended
+}
+
+func (r *reply) Header() http.Header { return r.header }
+
+func (r *reply) WriteHeader(status int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.to != nil && !r.errand.begun.Swap(true) {
+		maps.Copy(r.to.Header(), r.header)
+		r.to.WriteHeader(status)
+	}
+}
+
+func (r *reply) Write(p []byte) (n int, err error) {
+	r.WriteHeader(http.StatusOK)
+	r.errand.aside(elsewhere, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if err = errStalled; r.to != nil {
+			n, err = r.to.Write(p)
+		}
+	})
+	return n, err
+}
+
+// inTurn has a request answered by an errand. The visitor of one that gets stuck is told so, or else cut off.
+func (h *Handler) inTurn(w http.ResponseWriter, answer func(http.ResponseWriter, *errand)) {
+	e := h.newErrand(true)
+	r := &reply{errand: e, header: http.Header{}, to: w}
+	err := e.attend(func() error {
+		answer(r, e)
+		r.WriteHeader(http.StatusOK)
+		return nil
+	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.to = nil; err != nil && e.begun.Load() {
+		panic(http.ErrAbortHandler)
+	} else if err != nil {
+		unavailable(w)
+	}
+}
