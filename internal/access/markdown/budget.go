@@ -97,6 +97,25 @@ func (tableMeter) Transform(paragraph *ast.Paragraph, reader text.Reader, contex
 	spend(context, 2*cells)
 }
 
+// A searchMeter pays for the lines that its parser goes through in search of a closing mark. One that is missing is
+// sought to the paragraph's end, for each opening mark anew.
+type searchMeter struct{ parser.InlineParser }
+
+func (m searchMeter) Parse(parent ast.Node, reader text.Reader, context parser.Context) ast.Node {
+	return m.InlineParser.Parse(parent, meteredReader{reader, context}, context)
+}
+
+type meteredReader struct {
+	text.Reader
+	context parser.Context
+}
+
+func (r meteredReader) AdvanceLine() {
+	line, _ := r.PeekLine()
+	spend(r.context, 1+len(line)>>8)
+	r.Reader.AdvanceLine()
+}
+
 type limitedPage struct{ page *bytes.Buffer }
 
 func (w limitedPage) Write(p []byte) (int, error) {

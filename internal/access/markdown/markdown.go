@@ -37,10 +37,10 @@ var textParser = sync.OnceValue(func() parser.Parser {
 		),
 		parser.WithInlineParsers(
 			util.Prioritized[parser.InlineParser](inlineMeter{}, -1),
-			util.Prioritized(parser.NewCodeSpanParser(), 100),
+			util.Prioritized[parser.InlineParser](searchMeter{parser.NewCodeSpanParser()}, 100),
 			util.Prioritized(parser.NewLinkParser(), 200),
 			util.Prioritized(parser.NewAutoLinkParser(), 300),
-			util.Prioritized[parser.InlineParser](hiddenTags{parser.NewRawHTMLParser()}, 400),
+			util.Prioritized[parser.InlineParser](hiddenTags{searchMeter{parser.NewRawHTMLParser()}}, 400),
 			util.Prioritized(parser.NewEmphasisParser(), 500),
 		),
 		parser.WithParagraphTransformers(

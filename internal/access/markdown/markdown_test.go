@@ -60,6 +60,7 @@ func TestNoTextCostsMuchMemory(t *testing.T) {
 		strings.Repeat("|a", 2000) + "\n" + strings.Repeat("|-", 2000) + "\n" + strings.Repeat("x\n", 2000),
 		filled("> a|b\n> -|-\n", "> c|d\n"), filled("[a]: /"+strings.Repeat("x", 500_000)+"\n\n", "[a]"+strings.Repeat(" ", 20)),
 		filled("[^a]: b\n\n", "[^a]"), filled("a\n-\n"+strings.Repeat("|a", 9), "|"), filled("a\n-:\n", "b\n"),
+		strings.Repeat("\\``\n", 15_000), strings.Repeat("a <!--\n", 15_000),
 	}
 	for _, unit := range []string{">", "- ", "1. ", "*a ", "*a* ", "**_", "[", "[](", "![", "`a", "a\n", "a\n\n", "#\n", "-\n", "a@b.cd ", "www.a.bc ", "<!--\n", "~~a", "\"", "\\*", "a!", "(", "a ", "# a\n"} {
 		texts = append(texts, filled("", unit))
