@@ -60,8 +60,9 @@ type (
 func (blockMeter) Trigger() []byte             { return []byte(">-+*0123456789[#`~<") }
 func (blockMeter) CanInterruptParagraph() bool { return true }
 
-func (blockMeter) Open(_ ast.Node, _ text.Reader, context parser.Context) (ast.Node, parser.State) {
-	if spend(context, 2); len(context.OpenedBlocks()) > maxDepth {
+func (blockMeter) Open(_ ast.Node, reader text.Reader, context parser.Context) (ast.Node, parser.State) {
+	_, line := reader.Position() // a tab has each level copy it
+	if spend(context, 2+line.Len()>>8); len(context.OpenedBlocks()) > maxDepth {
 		panic(ErrTooCostly)
 	}
 	return nil, parser.NoChildren

@@ -62,7 +62,7 @@ func TestNoTextCostsMuchMemory(t *testing.T) {
 		filled("[^a]: b\n\n", "[^a]"), filled("a\n-\n"+strings.Repeat("|a", 9), "|"), filled("a\n-:\n", "b\n"),
 		strings.Repeat("\\``\n", 15_000), strings.Repeat("a <!--\n", 15_000),
 	}
-	for _, unit := range []string{">", "- ", "1. ", "*a ", "*a* ", "**_", "[", "[](", "![", "`a", "a\n", "a\n\n", "#\n", "-\n", "a@b.cd ", "www.a.bc ", "<!--\n", "~~a", "\"", "\\*", "a!", "(", "a ", "# a\n"} {
+	for _, unit := range []string{">", ">\t", "- ", "1. ", "*a ", "*a* ", "**_", "[", "[](", "![", "`a", "a\n", "a\n\n", "#\n", "-\n", "a@b.cd ", "www.a.bc ", "<!--\n", "~~a", "\"", "\\*", "a!", "(", "a ", "# a\n"} {
 		texts = append(texts, filled("", unit))
 	}
 	for _, source := range texts {
