@@ -59,7 +59,7 @@ Between two routers the hidden path crosses the one link three times. The benchm
 
 ## What a copy keeps
 
-A mirror keeps dropped files by default, because an archive should outlast a site's mistakes, such as an unmounted disk. A follower deletes them, because its member took them down.
+A mirror keeps dropped files by default, because an archive should outlast a site's mistakes, such as an unmounted disk. A follower takes them out of its copy, because its member took them down. Both keep what they remove in [a bin](bin.md).
 A file that was changed in the copy could be skipped, overwritten or moved aside. Skipping leaves a holder serving something else for good, and damage unrepaired. So it is moved aside, and
 before any file is replaced it is read again, whatever its stamp says.
 
@@ -71,3 +71,4 @@ All three copies then equalled the site. Before the fix that this run prompted, 
 A table of 2,000 columns and 2,000 short rows is 12 kB, and goldmark fills in 4 million cells. A limit on columns would have left the rest of the kind: a reference to a long address,
 used many times, allocated 11 GB, and a megabyte of `![` seems to have been most of a test run of 205 s. So parsers that never match meter the steps, a writer bounds the page, and a deadline catches the rest.
 Of 2,126 random repetitive texts, two took over a second or 64 MiB: both ended within 5 s, and one of them made 7 GB of garbage on the way. The router remembers a text that failed for five minutes.
+The search for a closing mark is [metered too](bugs/markdown-searches-without-end.md).
