@@ -42,6 +42,7 @@ type seat struct {
 	trip     time.Duration // that its last reply took
 
 	troubledUntil time.Duration // see noteTrouble
+	displaced     *leg.Client   // whose seat this one took, and who may want it when this one is dropped
 }
 
 func (h *herald) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
@@ -53,14 +54,26 @@ func (h *herald) put(c *leg.Client, id leg.ID, t *leg.Tether) (drop func()) {
 	}
 	name, s := t.Name(), &seat{Tether: t, id: id, block: h.blockOf(t), guest: c}
 	// A guard has one seat, however often it repeats its tether or has been given another.
-	h.remove(name, func(old *seat) bool { return old.Seat == t.Seat })
-	if seats := h.names[name]; len(seats) >= maxSeats {
-		worst := slices.MaxFunc(seats, byDoubt)
-		h.remove(name, func(old *seat) bool { return old == worst })
+	seats := h.names[name]
+	i := slices.IndexFunc(seats, func(old *seat) bool { return old.Seat == t.Seat })
+	if i < 0 && len(seats) >= maxSeats {
+		i = slices.Index(seats, slices.MaxFunc(seats, byDoubt))
+	}
+	if i >= 0 {
+		// Its guest's list must lose it too, or that guest would never put it again.
+		old := seats[i]
+		old.displaced = nil
+		if old.guest.Forget(old.id); old.guest != c {
+			s.displaced = old.guest
+		}
 	}
 	h.names[name] = append(h.names[name], s)
 	h.tethers++
-	return func() { h.remove(name, func(old *seat) bool { return old == s }) }
+	return func() {
+		if h.remove(name, func(old *seat) bool { return old == s }); s.displaced != nil {
+			s.displaced.AskAgain()
+		}
+	}
 }
 
 func (h *herald) remove(name leg.Name, doomed func(*seat) bool) {

@@ -42,6 +42,26 @@ func TestAGuardCannotCrowdOutAnotherByRepeatingItsTether(t *testing.T) {
 	}
 }
 
+func TestATetherThatLostItsSeatGetsItBackWhenThatIsFree(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		r := newRig(t)
+		wanted, other := r.tether(1), r.tether(1)
+		other.Holder[0]++
+		other.Sign(claim.NewSigner(r.serving))
+		first := r.guest(r.herald, leg.Herald, wanted)
+		r.Pass(time.Second)
+		second := r.guest(r.herald, leg.Herald, other)
+		if r.Pass(time.Second); away {
+			first.HangUp()
+		}
+		second.Drop(other.ID())
+		r.Pass(10 * time.Second)
+		if r.knock("hello"); len(first.visits) != 1 {
+			t.Errorf("with a new leg %v, the tether has no seat", away)
+		}
+	}
+}
+
 func TestFormerGuardsThatFailGiveUpTheirSeatsFirst(t *testing.T) {
 	r := newRig(t)
 	owner := r.owner()

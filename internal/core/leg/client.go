@@ -227,6 +227,17 @@ func (c *Client) keep(t *Tether) {
 	}
 }
 
+// Forget drops a tether that the door has no more use for. The guest learns of that with its next leg.
+func (c *Client) Forget(id ID) { c.drop(id) }
+
+// AskAgain has a guest that is present repeat its tethers.
+func (c *Client) AskAgain() {
+	if c.leg != nil && c.askAt == 0 {
+		c.askAt = c.h.Loop.Now()
+		c.h.Loop.Wake(&c.task)
+	}
+}
+
 func (c *Client) drop(id ID) {
 	if k := c.tethers[id]; k != nil {
 		delete(c.tethers, id)
