@@ -15,7 +15,7 @@ const (
 	page     Size = 1
 	download Size = 5 // over 640 KiB
 	bulk          = Size(len(sizeLimits))
-	// A flow that outgrows its size is taken for one 16 times as large. With smaller
+	// A flow that outgrows its announced size is taken for one 16 times as large. With smaller
 	// steps, a full link would carry the start of every download and the end of none.
 	outgrowBy = 4
 
@@ -31,9 +31,12 @@ func (p *port) class() Size {
 	case p.size == bulk || p.served < sizeLimits[p.size]:
 		return p.size
 	}
-	class := page
+	class, step := page, Size(outgrowBy)
+	if p.size == request { // nothing was announced, as for an upload beyond its entry, so nothing was untrue
+		step = 1
+	}
 	for class < bulk && p.served >= sizeLimits[class] {
-		class += outgrowBy
+		class += step
 	}
 	return min(class, bulk)
 }
@@ -47,7 +50,7 @@ func (s *Switch) rest(p *port) {
 
 // resize sets the Size of what leaves by p. Its link hears of it with the next data.
 func (s *Switch) resize(p *port, size Size) {
-	if p.size != size {
+	if p.size != size && size != request {
 		p.size, p.sizeOwed = size, true
 		if p.link != nil {
 			s.schedule(p)

@@ -62,6 +62,17 @@ func TestAShorterTransferGoesFirstAtEverySize(t *testing.T) {
 	}
 }
 
+func TestAShortTransferOfNoAnnouncedSizeGoesBeforeLongerOnes(t *testing.T) {
+	c := newChain()
+	all := c.downloads(20, 600_000)
+	c.carry(100, all...)
+	near, far := c.open()
+	upload := &transfer{near: near, far: far, size: 300_000}
+	if c.carry(300, append(all, upload)...); upload.got != upload.size {
+		t.Errorf("it has %d bytes", upload.got)
+	}
+}
+
 func TestALaterRouterKnowsADownloadByItsFirstBytes(t *testing.T) {
 	c := newChain()
 	download := c.transfer(1<<20, 1<<20)

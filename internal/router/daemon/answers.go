@@ -22,6 +22,19 @@ func answerLength(p []byte) (n uint64, isAnswer bool) {
 	return uint64(len(head)) + uint64(max(answer.ContentLength, 0)), true
 }
 
+// uploadLength returns how long the HTTP request is that p begins, if it says so.
+func uploadLength(p []byte) (n uint64, isUpload bool) {
+	if !bytes.HasPrefix(p, []byte("POST ")) && !bytes.HasPrefix(p, []byte("PUT ")) && !bytes.HasPrefix(p, []byte("PATCH ")) {
+		return 0, false
+	}
+	head := headOf(p)
+	request, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(head), len(head)))
+	if err != nil || request.ContentLength <= 0 {
+		return 0, false
+	}
+	return uint64(len(head)) + uint64(request.ContentLength), true
+}
+
 var (
 	// Two web servers differ in the date even on the same file.
 	dateField = regexp.MustCompile(`(?im)^Date: [^\r\n]*`)

@@ -24,6 +24,17 @@ func TestAnswerLength(t *testing.T) {
 	}
 }
 
+func TestUploadLength(t *testing.T) {
+	const head = "PUT /a HTTP/1.1\r\nContent-Length: 300000\r\n\r\n"
+	for request, want := range map[string]int{
+		head + "ab": len(head) + 300000, head[:30]: 0, "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n": 0, "GET / HTTP/1.1\r\n\r\n": 0,
+	} {
+		if n, isUpload := uploadLength([]byte(request)); n != uint64(want) || isUpload != (want > 0) {
+			t.Errorf("%q gives %d and %v", request, n, isUpload)
+		}
+	}
+}
+
 func TestCompareAnswers(t *testing.T) {
 	for change, want := range map[[2]string]session.Likeness{
 		{"Mon", "Tue"}: session.Same, {"Mon", "Monday"}: session.Alike, {"Sun", "Sat"}: session.Alike, {`"7"`, `"8"`}: session.Alike,
@@ -44,6 +55,7 @@ func FuzzCompareAnswers(f *testing.F) {
 	f.Add([]byte("HTTP/1.0 200\nDate: 1\n\nab"), []byte("HTTP/1.0 200\nDate: 22\n\nab"))
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		answerLength(a)
+		uploadLength(a)
 		if body := len(headOf(a)); compareAnswers(a, b) == session.Same && (len(a) != len(b) || !bytes.Equal(a[body:], b[body:])) {
 			t.Errorf("%q and %q are joined", a, b)
 		}

@@ -114,6 +114,9 @@ func (c *conn) Write(p []byte) (written int, err error) {
 		if c.dialled && written == 0 {
 			safe := repeatable(p)
 			c.stream.Repeatable(safe[min(early, len(safe)):])
+			if n, isUpload := uploadLength(p); isUpload {
+				c.stream.Expect(n)
+			}
 		}
 		if !c.dialled && written == 0 {
 			if n, isAnswer := answerLength(p); isAnswer {
