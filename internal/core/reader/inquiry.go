@@ -127,7 +127,7 @@ func (q *inquiry) examine(s *suspect) (next time.Duration, over bool) {
 	case len(s.sent) == controls-1:
 		// Its successor is then known to be better. No site can bring this about.
 		for _, m := range q.DoorSets.Entries.Members() {
-			if s.entry == q.DoorSets.Entries.Usable()[0] && m.Sound() {
+			if slices.Index(q.DoorSets.Entries.Usable(), s.entry) == 0 && m.Sound() {
 				q.suspect(m)
 			}
 		}
