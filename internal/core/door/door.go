@@ -61,6 +61,8 @@ type Config struct {
 	Secret     [32]byte
 	UplinkKbit int
 	Friends    func() int // how many are connected
+	// Nearest, if not nil, returns the least round trip to a friend.
+	Nearest func() time.Duration
 	// Dialer's own door is this one.
 	Dialer    *leg.Dialer
 	Census    *census.Census

@@ -18,6 +18,9 @@ const (
 	leastFriends         = 5
 	// unknownShare is the part of routers with no configured uplink that count as wide.
 	unknownShare = 0.25
+	// A router whose nearest friend is remoteTrip away adds its door only to fewer than fewestDoors.
+	remoteTrip  = 500 * time.Millisecond
+	fewestDoors = 8
 )
 
 // Need says whether the router names its own door as a herald, which then must be open.
@@ -70,11 +73,23 @@ func (d *Door) eagerness() float64 {
 
 // enough returns the number of doors below which this one opens whatever its luck.
 // More doors make legs and their padding shorter, but a narrow line makes a poor one.
+// So does a remote one: in a small mesh others draw it however far it is, and their every page then crosses its line twice.
 func (d *Door) enough() int {
+	if d.remoteness() > 0 {
+		return min(d.MinDoors, fewestDoors)
+	}
 	if d.UplinkKbit != 0 && d.UplinkKbit < narrowKbit {
 		return d.MinDoors / 4
 	}
 	return d.MinDoors
+}
+
+// remoteness returns the round trip to the nearest friend, or 0 if that is an ordinary one.
+func (d *Door) remoteness() time.Duration {
+	if d.Nearest == nil || d.Nearest() < remoteTrip {
+		return 0
+	}
+	return d.Nearest()
 }
 
 // decide opens or closes the door. It opens at a secret time: at one that
@@ -93,6 +108,7 @@ func (d *Door) decide() time.Duration {
 		d.openAt = 0
 	} else if d.openAt == 0 {
 		d.openAt = now + time.Duration(d.luck/(d.luck+d.eagerness()*(1-d.luck))*float64(openWithin))
+		d.openAt += 3 * d.remoteness() // the others' doors take that long to become known
 	}
 	switch {
 	case d.open && (regular || d.Census.Doors() < 2*d.MinDoors):

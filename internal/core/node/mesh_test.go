@@ -35,13 +35,14 @@ var (
 // Holding saves the tests from naming package owner, so they can call a router that.
 type Holding = owner.Holding
 
-// mesh runs whole routers over lossless links in virtual time.
+// mesh runs whole routers in virtual time.
 type mesh struct {
 	t       testing.TB
 	loop    sched.Loop
 	rand    *rand.Rand
 	routers []*router
 	cut     map[[2]int]bool
+	loss    map[[2]int]float64
 	delay   time.Duration // of every link
 	sent    int           // bytes, on all links
 }
@@ -60,6 +61,7 @@ type router struct {
 	unread  []func() // datagrams that wait in a paused router's socket
 
 	byteTime time.Duration // on its links
+	delay    time.Duration // that its line adds
 	busy     map[int]time.Duration
 	buffer   [tunnel.MaxDatagram]byte
 	alarm    sched.Task
@@ -158,13 +160,13 @@ func (r *router) Buffer() []byte { return r.buffer[:] }
 
 func (r *router) Send(to netip.AddrPort, datagram []byte) {
 	m, peer := r.m, r.m.routers[to.Port()-1000]
-	if m.cut[[2]int{r.number, peer.number}] {
+	if way := [2]int{r.number, peer.number}; m.cut[way] || m.loss[way] > 0 && m.rand.Float64() < m.loss[way] {
 		return
 	}
 	datagram, m.sent = slices.Clone(datagram), m.sent+len(datagram)
 	r.busy[peer.number] = max(r.busy[peer.number], m.loop.Now()) + time.Duration(len(datagram))*max(r.byteTime, peer.byteTime)
 	receive := func() { peer.node.Receive(m.loop.Now(), address(r.number), datagram) }
-	virtual.At(&m.loop, r.busy[peer.number]+m.delay, func() {
+	virtual.At(&m.loop, r.busy[peer.number]+m.delay+r.delay+peer.delay, func() {
 		switch {
 		case peer.node != nil && !peer.paused:
 			receive()

@@ -155,7 +155,7 @@ func (n *Node) startDoor(c *Config, stored *state) (err error) {
 			Share: p.DoorShare, Force: p.ForceDoor, MinDoors: p.MinDoors, Race: p.Race, Backtrack: p.Backtrack,
 			Learn: p.Learn,
 		},
-		Network: network, Secret: c.Secret, UplinkKbit: c.UplinkKbit, Friends: n.connected, Dialer: n.dialer, Census: n.census, Directory: n.directory,
+		Network: network, Secret: c.Secret, UplinkKbit: c.UplinkKbit, Friends: n.connected, Nearest: n.nearest, Dialer: n.dialer, Census: n.census, Directory: n.directory,
 		WasOpen: stored.doorOpen, Number: stored.doorNumber, Stored: n.saveSoon,
 	}, origin, serving)
 	return err

@@ -64,6 +64,7 @@ type link struct {
 	friend   Friend
 	cost     metric
 	handicap metric // see Table.SetHandicap
+	lossy    bool
 	up       bool
 	usable   bool // up, and its routes are not left over from before an outage
 	demerits demerits
@@ -204,6 +205,26 @@ func (t *Table) SetHandicap(now time.Duration, f Friend, by int) {
 	}
 }
 
+// lossHandicap is less than a handicap can be, so that a member's choice of friends has the last word.
+const lossHandicap = 128
+
+// SetLossy says whether the link to f loses most of its packets. Its routes then have a handicap, and so serve only where no others do.
+func (t *Table) SetLossy(now time.Duration, f Friend, lossy bool) {
+	if l := t.link(f); l != nil && l.lossy != lossy {
+		l.lossy = lossy
+		t.touchVia(now, l)
+	}
+}
+
+// counted returns what a friend's metric is taken for. A handicap takes no route away, however long that is.
+func (l *link) counted(s slot, handicap metric) metric {
+	advertised := l.cells.at(s).metric
+	if l.lossy {
+		handicap += lossHandicap
+	}
+	return max(advertised, min(advertised+handicap, claim.MaxMetric-l.cost))
+}
+
 // touchVia has every door looked at that depends on l.
 func (t *Table) touchVia(now time.Duration, l *link) {
 	for s := range l.cells.len() {
@@ -243,8 +264,7 @@ func (p preference) metric() metric {
 // preference rates l as a next hop for a router with this feasible distance.
 func (l *link) preference(s slot, distance metric) preference {
 	c := l.cells.at(s)
-	// A handicap takes no route away, however long that is.
-	counted := max(c.metric, min(c.metric+l.handicap, claim.MaxMetric-l.cost))
+	counted := l.counted(s, l.handicap)
 	if !l.usable || !c.is(routed) || counted >= distance || counted+l.cost > claim.MaxMetric {
 		return unusable
 	}

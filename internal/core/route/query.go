@@ -119,8 +119,7 @@ func (t *Table) FeasibleUnaided(f Friend, a claim.Address) bool {
 	}
 	s := t.find(a)
 	return !slices.ContainsFunc(t.links, func(l *link) bool {
-		c := l.cells.at(s)
-		return l.usable && c.is(routed) && c.metric+l.cost <= t.link(f).cells.at(s).metric
+		return l.usable && l.cells.at(s).is(routed) && l.counted(s, 0)+l.cost <= t.link(f).counted(s, 0)
 	})
 }
 

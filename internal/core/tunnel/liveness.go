@@ -34,6 +34,7 @@ type liveness struct {
 	theirFlags          flags         // of the friend's newest packet
 	deaf                bool          // we have heard nothing for longer than a stall lasts
 	stalls              stalls
+	lossIn, lossOut     lossGauge
 
 	// A link is proven once a packet numbered proveFrom or above is
 	// acknowledged. Packets that sat in a buffer cannot do that.
@@ -193,7 +194,7 @@ func (p *peer) heartbeat(now time.Duration) {
 		p.lastWish = now
 		p.sendControlFrame(now, controlWish, nil)
 	case now-p.lastSent < rest+heartbeatSlack:
-	case !p.proven:
+	case !p.proven, p.lossOut.inDoubt():
 		p.ping(now)
 	default:
 		p.sendControl(now, 0, 0)
