@@ -149,7 +149,7 @@ func blockGiveUpCommand(a *app) *cobra.Command {
 				if b.Standing == home.Superseded {
 					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %s\" here", b.Name, home.Quote(b.Name))
 				}
-				b.Standing = home.GivenUp
+				s.GiveUp(b)
 				return nil
 			})
 		},

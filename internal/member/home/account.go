@@ -40,6 +40,9 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 			b.Key = claim.ServingKey{} // as it is stored; an old claim's notices derive from it
 		}
 	}
+	for i := range s.Follows {
+		s.Follows[i].noteDeclined(s.BlockAt(s.Follows[i].Link.Block))
+	}
 	after, kept := s.ledger(), map[Notice]bool{}
 	s.Granted, s.Histories = nil, nil
 	for _, g := range after.grants {

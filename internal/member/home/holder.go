@@ -50,6 +50,8 @@ type Following struct {
 	Offer  Offer  `json:"offer,omitzero"`
 	// Pending says that no holder has answered since the member joined. Until one does, the block stays as it was.
 	Pending bool `json:"pending,omitempty"`
+	// Declined says that the member has unpublished a copy. No copy then comes to a further port until the member joins again.
+	Declined bool `json:"declined,omitempty"`
 }
 
 // An Offer is what the first holder publishes, without anything about its machine.
@@ -58,6 +60,8 @@ type Offer struct {
 	// Folder is the one on the lowest port. It is zero if only programs are published.
 	Folder
 	More []Folder `json:"more,omitempty"`
+	// GivenUp is where the notice will be when the first holder gives the block up.
+	GivenUp Link `json:"given_up,omitzero"`
 }
 
 // A Folder is one that followers copy.
@@ -208,9 +212,17 @@ func (f *Following) Copies() (services []Service) {
 	return services
 }
 
-// heed stops serving the folders that the mesh says the first holder has taken down. The block may be nil.
+// noteDeclined keeps Declined true. The block may be nil.
+func (f *Following) noteDeclined(b *Block) {
+	if b != nil && !f.Pending && slices.ContainsFunc(f.Copies(), func(s Service) bool { return !slices.ContainsFunc(b.Services, s.SamePort) }) {
+		f.Declined = true
+	}
+}
+
+// heed stops serving what the mesh says the first holder has taken down. The block may be nil.
 func (f *Following) heed(b *Block, mesh Mesh) {
-	ended := func(folder Folder) bool { return folder.Ending != Link{} && mesh.Has(folder.Ending.Block) }
+	givenUp := f.Offer.GivenUp != Link{} && mesh.Has(f.Offer.GivenUp.Block)
+	ended := func(folder Folder) bool { return givenUp || folder.Ending != Link{} && mesh.Has(folder.Ending.Block) }
 	for _, folder := range f.Offer.Folders() {
 		if b != nil && ended(folder) && slices.Contains(b.Services, f.Copy(folder)) {
 			b.Unpublish(f.Copy(folder))
@@ -219,6 +231,25 @@ func (f *Following) heed(b *Block, mesh Mesh) {
 	if f.Offer.More = slices.DeleteFunc(f.Offer.More, ended); ended(f.Offer.Folder) {
 		f.Offer.Folder = Folder{}
 	}
+	if givenUp {
+		if f.Offer = (Offer{}); b != nil && b.Standing == Held {
+			b.Standing = Superseded // to give it up would give a notice, which observers could pair with the first holder's
+		}
+	}
+}
+
+// givingUp returns the notice that stops a block's followers. It is not the block's own, which is also given for a block that is forgotten.
+func (s *State) givingUp(b *Block) (_ Notice, ok bool) {
+	n, ok := s.oldest(blockID(b.Address))
+	return claim.Derive(n, "wick given up 1", b.Claim[:]), ok && s.Following(b.Address) == nil
+}
+
+// GiveUp stops serving a block, here and at its followers. An old disk may not know all of those.
+func (s *State) GiveUp(b *Block) {
+	if n, ok := s.givingUp(b); ok {
+		s.Withdrawn = append(s.Withdrawn, Withdrawal{Notice: n, StayDark: b.StayDark})
+	}
+	b.Standing = GivenUp
 }
 
 // OfferOf returns what a block's first holder publishes.
@@ -253,7 +284,11 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 func (o Owner) Share(b *Block) Shared {
 	c := b.Clone()
 	c.Links.ReaderKey = Key{}
-	return Shared{c.Claim[:], Key(c.Key), c.Links, slices.DeleteFunc(c.Holders, func(h Holder) bool { return !h.Joined() }), o.OfferOf(b)}
+	offer := o.OfferOf(b)
+	if n, ok := o.State.givingUp(b); ok {
+		offer.GivenUp.Block = n.Address(o.Network)
+	}
+	return Shared{c.Claim[:], Key(c.Key), c.Links, slices.DeleteFunc(c.Holders, func(h Holder) bool { return !h.Joined() }), offer}
 }
 
 var errShared = errors.New("another holder has sent something that is not valid")
@@ -286,10 +321,10 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 	taken := *f
 	taken.Offer, taken.Pending = shared.Offer, false
 	// What this router's member has unpublished, or put in the copy's place, stays so.
-	copies := taken.Copies()
+	copies, served := taken.Copies(), slices.Clone(b.Services)
 	b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return slices.Contains(old, s) && !slices.Contains(copies, s) })
 	for _, service := range copies {
-		if !slices.Contains(old, service) && !slices.ContainsFunc(b.Services, service.SamePort) {
+		if (!f.Declined || slices.ContainsFunc(served, service.SamePort)) && !slices.Contains(old, service) && !slices.ContainsFunc(b.Services, service.SamePort) {
 			b.Publish(service)
 		}
 	}

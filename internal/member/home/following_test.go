@@ -1,0 +1,72 @@
+package home
+
+import "testing"
+
+// followerOf has a new router join the block of a directory from granting, and returns a way to bring it into step.
+func followerOf(t *testing.T, first *Dir) (second *Dir, step func() *Block) {
+	second = newDir(t)
+	alter(t, first, func(_ *State, b *Block) {
+		_, invitation, err := b.Invite("attic")
+		check(t, err)
+		check(t, own(second, func(o Owner) error { _, err := o.Join(invitation, "essays", copyFolder); return err }))
+	})
+	step = func() *Block {
+		from := read(first)
+		b := from.State.Block("essays")
+		check(t, own(second, func(o Owner) error { return o.Take(b.Address, from.Share(b)) }))
+		return must(second.State()).Block("essays")
+	}
+	step()
+	return second, step
+}
+
+func TestACopyThatWasUnpublishedStaysSoUntilItsMemberJoinsAgain(t *testing.T) {
+	for what, changes := range map[string][]func(*State, *Block){
+		"no longer listed": {func(_ *State, b *Block) { b.Services[0].Listed = false }},
+		"a lower port":     {func(_ *State, b *Block) { b.Publish(Service{Port: 8, Folder: "/drafts"}) }},
+		"published again":  {func(_ *State, b *Block) { b.Unpublish(essaysFolder) }, func(_ *State, b *Block) { b.Publish(essaysFolder) }},
+	} {
+		for _, declines := range []bool{false, true} {
+			first := granting(t)
+			second, step := followerOf(t, first)
+			if declines {
+				alter(t, second, func(_ *State, b *Block) { b.Unpublish(essaysFolder) })
+			}
+			for _, change := range changes {
+				alter(t, first, change)
+				check(t, second.Heed(meshOf(first)))
+				step()
+			}
+			if served := step().Services; (len(served) == 0) != declines {
+				t.Errorf("%s, and unpublished at the follower: %v. It serves %v", what, declines, served)
+			}
+			check(t, own(second, func(o Owner) error {
+				_, err := o.Join(o.State.Follows[0].Invitation(), "essays", copyFolder)
+				return err
+			}))
+			if len(step().Services) == 0 {
+				t.Errorf("%s: it serves nothing after joining again", what)
+			}
+		}
+	}
+}
+
+func TestGivingUpStopsAFollowerThatTheDiskDoesNotKnowOf(t *testing.T) {
+	for _, forgets := range []bool{false, true} {
+		first := granting(t)
+		old := copyOf(t, first.path)
+		alter(t, first, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}) })
+		second, _ := followerOf(t, first)
+		if forgets {
+			check(t, own(old, func(o Owner) error { return o.Forget("essays") }))
+		} else {
+			alter(t, old, (*State).GiveUp)
+		}
+		check(t, first.Heed(meshOf(old)))
+		check(t, second.Heed(meshOf(old, first)))
+		s := must(second.State())
+		if b := s.Blocks[0]; (b.Standing == Held) != forgets || (len(b.Services) > 0) != forgets || len(s.Withdrawn) > 0 {
+			t.Errorf("forgotten: %v. The follower's block is %s, with %v, and it gives %d notices", forgets, b.Standing, b.Services, len(s.Withdrawn))
+		}
+	}
+}
