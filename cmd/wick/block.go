@@ -116,19 +116,20 @@ func blockResumeCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.changeBlock(cmd.Context(), args[0], a.resume)
+			return a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error { return a.resume(b, b) })
 		},
 	}
 }
 
-// resume holds folders to the rules of "wick publish", which on this machine they have not yet met.
-func (a *app) resume(b *home.Block) error {
+// resume publishes the paused parts of a block, but no port that wanted lacks.
+// It holds folders to the rules of "wick publish", which on this machine they have not yet met.
+func (a *app) resume(b, wanted *home.Block) error {
 	for _, service := range b.Paused {
 		if service.Folder != "" && within(a.path, service.Folder) {
 			return fmt.Errorf("%s holds the router's directory, with its keys: first run \"wick unserve %s %d\"", service.Folder, home.Quote(b.Name), service.Port)
 		}
 	}
-	b.Resume()
+	b.ResumeAs(wanted)
 	return nil
 }
 

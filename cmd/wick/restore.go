@@ -47,12 +47,10 @@ func restoreCommand(a *app) *cobra.Command {
 		var restored []backup.Restored
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) error {
 			restored = contents.Restore(owner)
-			for i := 0; resume && i < len(restored); i++ {
-				if b := owner.State.Block(restored[i].Name); b != nil {
-					if err := a.resume(b); err != nil {
-						return err
-					}
-					restored[i].Block = b
+			for i := 0; resume && i < len(contents.Blocks); i++ { // these come first in restored
+				restored[i].Block = owner.State.Block(restored[i].Name)
+				if err := a.resume(restored[i].Block, &contents.Blocks[i]); err != nil {
+					return err
 				}
 			}
 			return nil

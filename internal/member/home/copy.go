@@ -36,12 +36,7 @@ func (b *Block) HasPaused() bool {
 // Follow takes back from a copy what the original has unpublished, revoked or hidden since.
 func (b *Block) Follow(original *Block) {
 	b.Legs, b.StayDark, b.AllGuards = original.Legs, original.StayDark, b.AllGuards && original.AllGuards
-	for _, service := range slices.Clone(b.Services) {
-		if !slices.Contains(original.Services, service) {
-			b.Unpublish(service)
-			b.Paused = append(b.Paused, service)
-		}
-	}
+	b.pauseBut(original.Services)
 	for _, link := range original.Links.Revoked {
 		if link.Secret == b.Links.Main.Secret {
 			b.Links.revoke(link)
@@ -51,6 +46,23 @@ func (b *Block) Follow(original *Block) {
 		r := &b.Links.Readers[i]
 		r.Paused = r.Paused || original.ReaderOf(r.Link.Link) == ""
 	}
+}
+
+// pauseBut pauses every service but those that are known to be wanted.
+func (b *Block) pauseBut(wanted []Service) {
+	for _, service := range slices.Clone(b.Services) {
+		if !slices.Contains(wanted, service) {
+			b.Unpublish(service)
+			b.Paused = append(b.Paused, service)
+		}
+	}
+}
+
+// ResumeAs is Resume that leaves a port paused unless a copy of the block which is up to date has it.
+func (b *Block) ResumeAs(recent *Block) {
+	wanted := slices.Concat(b.Services, recent.Services, recent.Paused)
+	b.Resume()
+	b.pauseBut(wanted)
 }
 
 // Clone returns a copy that shares nothing with b.
@@ -64,6 +76,7 @@ func (b *Block) Clone() Block {
 
 // AddBlock makes the router a holder of another's claim, and returns the block as it stands here.
 // Of a block that is already here it keeps the better claim, and publishes no further port.
+// The ports that it had under a worse claim may have been dropped since, so they are paused unless the other publishes them.
 func (o Owner) AddBlock(other Block) *Block {
 	other.Copied, other.Holders = true, nil // they follow the router that invited them
 	b := o.State.BlockAt(other.Address)
@@ -78,6 +91,7 @@ func (o Owner) AddBlock(other Block) *Block {
 		b.Claim, b.Key, b.Copied, b.Standing = other.Claim, other.Key, true, other.Standing
 		if o.State.Following(b.Address) == nil {
 			b.Holders = nil // that claim may have retired some
+			b.pauseBut(other.Services)
 		}
 		b.Links.Public = !b.Links.Main.Bare() && other.Public()
 	case other.Claim == b.Claim: // under one claim, a block can only have gone from unlisted to public

@@ -121,7 +121,7 @@ func (o Owner) Mint(name string, listing Listing) error {
 }
 
 // Reclaim signs a claim that beats ours and newest, the best that the mesh knows, with a fresh serving key.
-// Whoever signed a claim that is news to us may have shut readers out, so their links are then paused,
+// Whoever signed a claim that is news to us may have shut readers out or dropped ports, so those are then paused,
 // and a block that may be unlisted is taken to be.
 func (o Owner) Reclaim(name string, newest *claim.Claim, listing Listing) error {
 	return o.reclaim(name, newest, listing, false)
@@ -166,7 +166,9 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	case b == nil:
 	case newest.Beats(&b.Claim):
 		unlisted = !alwaysPublic(newest)
-		b.Links.pause()
+		if b.Links.pause(); !b.Copied { // a copy's ports are those that its member has chosen for it
+			b.PausePorts()
+		}
 	default:
 		best, unlisted, takeover = b.Claim, !b.Public(), b.Copied
 	}
