@@ -49,11 +49,14 @@ func (h *Handler) Inherit() func(record func([]Telling) error) error {
 			err = record(served)
 		}
 		if err == nil {
-			h.inheritBefore.Store(0)
+			h.EndInheritance()
 		}
 		return err
 	}
 }
+
+// EndInheritance undoes Inherit.
+func (h *Handler) EndInheritance() { h.inheritBefore.Store(0) }
 
 func (h *Handler) survey(wanted func(entry) bool) (Survey, error) {
 	t, err := h.openTree()

@@ -69,6 +69,27 @@ func (d *Dir) Agree(folder string, change func(*Agreement)) error {
 		return err
 	}
 	defer unlock()
+	return d.agree(folder, change)
+}
+
+// Inherit records the files that an older release served of a folder, unless that is no longer Unscreened.
+func (d *Dir) Inherit(folder string, files []AllowedFile) error {
+	return d.Update(func(s *State) error {
+		if !s.screen(folder) {
+			return nil
+		}
+		return d.agree(folder, func(a *Agreement) { a.Add(files...) })
+	})
+}
+
+// screen takes a folder out of Unscreened, and reports whether it was there.
+func (s *State) screen(folder string) bool {
+	before := len(s.Unscreened)
+	s.Unscreened = slices.DeleteFunc(s.Unscreened, func(p Path) bool { return p == Path(folder) })
+	return len(s.Unscreened) < before
+}
+
+func (d *Dir) agree(folder string, change func(*Agreement)) error {
 	d.RemoveLeftovers(allowedFile)
 	allowed, err := d.Allowed()
 	if err != nil {

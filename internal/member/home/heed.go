@@ -38,6 +38,7 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 		}
 		if s.dropNotices(g.id); g.agreement != "" {
 			reconsidered = append(reconsidered, g.agreement)
+			s.screen(g.agreement)
 		}
 	}
 	for i := range s.Blocks {
@@ -100,24 +101,18 @@ func (s *State) keepLosses(now time.Time) {
 
 // Heed stores what State.Heed makes of the notices that the mesh has.
 func (d *Dir) Heed(mesh Mesh) error {
-	state, err := d.State()
-	if err != nil {
-		return err
-	}
-	var empty []Path
-	for _, folder := range slices.Compact(slices.Sorted(slices.Values(state.Heed(mesh)))) {
-		if err := d.Agree(folder, func(a *Agreement) {
-			if len(a.Always)+len(a.Files) == 0 {
-				empty = append(empty, a.Folder)
-			}
-			a.Always, a.Files = nil, nil
-		}); err != nil {
-			return err
-		}
-	}
 	return d.Update(func(s *State) error {
-		s.Heed(mesh)
-		s.Losses = slices.DeleteFunc(s.Losses, func(l Loss) bool { return slices.Contains(empty, l.Folder) })
+		unscreened := slices.Clone(s.Unscreened)
+		for _, folder := range slices.Compact(slices.Sorted(slices.Values(s.Heed(mesh)))) {
+			if err := d.agree(folder, func(a *Agreement) {
+				if len(a.Always)+len(a.Files) == 0 && !slices.Contains(unscreened, a.Folder) {
+					s.Losses = slices.DeleteFunc(s.Losses, func(l Loss) bool { return l.Folder == a.Folder && l.At == 0 })
+				}
+				a.Always, a.Files = nil, nil
+			}); err != nil {
+				return err
+			}
+		}
 		return nil
 	})
 }

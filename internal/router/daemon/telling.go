@@ -39,20 +39,22 @@ func (d *Daemon) screen(s *service) {
 	})
 }
 
+// endInheritances has each service go by its agreement alone once the state says so, as after a notice. It runs under the lock.
+func (d *Daemon) endInheritances() {
+	for _, s := range d.services {
+		if !slices.Contains(d.state.Unscreened, home.Path(s.Folder)) {
+			s.files.EndInheritance()
+		}
+	}
+}
+
 func (d *Daemon) recordInherited(path string, served []folder.Telling) error {
 	files := make([]home.AllowedFile, len(served))
 	for i, file := range served {
 		files[i] = file.Version()
 		files[i].Inherited = true
 	}
-	err := d.dir.Agree(path, func(a *home.Agreement) { a.Add(files...) })
-	if err == nil {
-		err = d.dir.Update(func(s *home.State) error {
-			s.Unscreened = slices.DeleteFunc(s.Unscreened, func(p home.Path) bool { return p == home.Path(path) })
-			return nil
-		})
-	}
-	if err != nil {
+	if err := d.dir.Inherit(path, files); err != nil {
 		return d.problems.note("inherit", fmt.Errorf("cannot record which files of %s were served before the upgrade: %w", path, err))
 	}
 	_ = d.reload(unasked) // keepLooking tries again
