@@ -277,7 +277,13 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 		if c.cmd.Flags().Changed("all-guards") {
 			b.AllGuards = c.allGuards
 		}
-		if owner.State.ConfirmBlock(b, c.mesh); c.publishes != nil {
+		owner.State.ConfirmBlock(b, c.mesh)
+		for _, exposure := range []home.Exposure{home.FewerLegs, home.AllGuards, home.CutOff} {
+			if c.cmd.Flags().Changed(string(exposure)) {
+				owner.State.ConfirmExposure(b, exposure, c.mesh)
+			}
+		}
+		if c.publishes != nil {
 			c.publish(owner.State, b, *c.publishes, c.mesh)
 		}
 		blocks = append(blocks, *b)

@@ -95,8 +95,11 @@ func (s *State) oldest(id string) (n Notice, ok bool) {
 // That must not end what the member has said since. So unless the mesh is known to lack it, the grant gets a further one.
 func (s *State) ConfirmFriend(key Key, mesh Mesh) { s.confirm(friendID(key), mesh) }
 
-// ConfirmBlock is ConfirmFriend for a block. It confirms none of the block's ports.
+// ConfirmBlock is ConfirmFriend for a block. It confirms none of the block's parts.
 func (s *State) ConfirmBlock(b *Block, mesh Mesh) { s.confirm(blockID(b.Address), mesh) }
+
+// ConfirmExposure is ConfirmFriend for one of a block's choices.
+func (s *State) ConfirmExposure(b *Block, e Exposure, mesh Mesh) { s.confirm(b.exposureID(e), mesh) }
 
 // ConfirmPort is ConfirmFriend for a service and its options. It confirms the list of files only if the member has asked for that.
 func (s *State) ConfirmPort(b *Block, service Service, list bool, mesh Mesh) {

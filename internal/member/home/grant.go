@@ -10,7 +10,7 @@ import (
 )
 
 // A Grant is something that the member lets others have, and may take back: a friend's tunnel, a block, a port, a folder's
-// list, an agreement or an invitation. Each has a secret Notice, which the router gives once the grant has gone.
+// list, an agreement, an invitation or an Exposure. Each has a secret Notice, which the router gives once the grant has gone.
 // So a copy of the directory from before then learns of it from the mesh: journal/old-disks.md.
 type Grant struct {
 	Notice
@@ -20,7 +20,7 @@ type Grant struct {
 	id, within string // a grant needs no notice if the one that it is within goes too
 	what       string // as the member knows it
 	end        func(*State)
-	port       bool
+	stays      bool   // if only the grant that it is within is ended
 	agreement  string // the folder, if it is the agreement for one
 	stayDark   bool
 }
@@ -75,6 +75,23 @@ var openings = []struct {
 
 const listOpening = "list"
 
+// An Exposure is a choice that makes a block's owner easier to find. Each is a grant within the block's.
+type Exposure string
+
+// The exposures, by the flags that choose them.
+const (
+	FewerLegs Exposure = "legs"
+	AllGuards Exposure = "all-guards"
+	CutOff    Exposure = "stay-dark" // which is off
+)
+
+func (b *Block) exposureID(e Exposure) string {
+	if e == FewerLegs {
+		return grantID(string(e), b.Address.Host(), b.Legs)
+	}
+	return grantID(string(e), b.Address.Host())
+}
+
 // Grants returns all that the router grants now, each before those that are within it.
 func (s *State) Grants() (grants []Grant) {
 	for _, f := range s.Friends {
@@ -109,12 +126,21 @@ func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
 		b.Standing = GivenUp
 		b.PausePorts() // it may have come back since, and lost some of them under notices that this copy never had
 	})
+	if b.Legs < DefaultLegs {
+		add(Grant{id: b.exposureID(FewerLegs), within: block, what: fmt.Sprintf("--legs %d", b.Legs)}, func(b *Block) { b.Legs = DefaultLegs })
+	}
+	if b.AllGuards {
+		add(Grant{id: b.exposureID(AllGuards), within: block, what: "--all-guards"}, func(b *Block) { b.AllGuards = false })
+	}
+	if !b.StayDark {
+		add(Grant{id: b.exposureID(CutOff), within: block, what: "serving while cut off, so it has --stay-dark", stays: true}, func(b *Block) { b.StayDark = true })
+	}
 	for _, service := range slices.Concat(b.Services, b.Paused) {
 		if f != nil && slices.Contains(f.Copies(), service) {
 			continue
 		}
 		name := fmt.Sprintf("port %d -> %s", service.Port, service.Target+service.Folder)
-		port := add(Grant{id: serviceID(address, service), within: block, what: name, port: true}, func(b *Block) { b.Unpublish(service) })
+		port := add(Grant{id: serviceID(address, service), within: block, what: name, stays: true}, func(b *Block) { b.Unpublish(service) })
 		if service.Folder != "" {
 			what := "the files in " + service.Folder + " that were allowed although they name an author or a place"
 			add(Grant{id: grantID("agreement", port), within: port, what: what, agreement: service.Folder}, func(*Block) {})

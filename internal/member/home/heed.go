@@ -33,7 +33,7 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 		if !along {
 			s.lose(Loss{ID: g.id, Block: Link{claim.Link{Block: g.Block}}, What: g.what, Folder: Path(g.agreement)})
 		}
-		if !along || !g.port { // a block's ports are only paused
+		if !along || !g.stays {
 			g.end(s)
 		}
 		if s.dropNotices(g.id); g.agreement != "" {
