@@ -27,6 +27,7 @@ type claiming struct {
 	public, unlisted bool
 	patience         *patience
 	lender           *lender
+	unsigned         []string                // blocks for which --unlisted could sign no claim
 	mesh             home.Mesh               // what the router knew before the change
 	publishes        *publication            // on the one block
 	choose           func(home.Owner) string // picks the one name again, under the lock
@@ -125,7 +126,8 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
-	if c.mesh = c.news(ctx); len(newest) > 0 {
+	c.mesh = c.news(ctx)
+	if owner.Claimed = c.mesh.Has; len(newest) > 0 {
 		if owner.Claimed, err = c.claimed(ctx); err != nil {
 			return err
 		}
@@ -165,10 +167,23 @@ func (c *claiming) run(typed []string, format string) error {
 	}
 	for i := range blocks {
 		c.sayPaused(&blocks[i])
-		c.sayListing(&blocks[i])
+		c.sayWhoVisits(owner.State, &blocks[i])
 		c.printf(format, blocks[i].Host())
 	}
 	return err
+}
+
+// sayWhoVisits is sayListing that promises no more than an unlisting has done.
+func (c *claiming) sayWhoVisits(before *home.State, b *home.Block) {
+	if slices.Contains(c.unsigned, b.Name) || c.listing() == home.Unlisted && b.Standing == home.Superseded {
+		c.sayf("%s needs a secret link at this router, as before. Another holder may have made it public:\n"+
+			"to end that, run this on its first holder, with --phrase or --keys FILE if the keys are not there.", b.Name)
+		return
+	}
+	if was := before.BlockAt(b.Address); was != nil && was.Claim != b.Claim && !c.rekey && c.listing() == home.Unlisted {
+		c.sayf("%s has a newer claim, so that no copy of it stays public. That shuts off any holder that was set up from a backup.", b.Name)
+	}
+	c.sayListing(b)
 }
 
 func errChanged(name string) error {
@@ -196,9 +211,25 @@ func (c *claiming) takesOver(owner home.Owner, name string) bool {
 }
 
 // unlists reports whether a block needs a newer claim so that no copy of it stays public.
+// Going public leaves no mark, so another holder may have done so although this router has not.
 func (c *claiming) unlists(owner home.Owner, name string) bool {
 	b := owner.State.Block(name)
-	return b != nil && b.Standing == home.Held && b.Public() && c.listing() == home.Unlisted
+	return b != nil && b.Standing == home.Held && c.listing() == home.Unlisted
+}
+
+// unlist signs that claim. For a block that is unlisted here already, the followers carry on.
+func (c *claiming) unlist(owner home.Owner, b *home.Block) error {
+	if b.Public() {
+		return owner.Reclaim(b.Name, &claim.Claim{}, home.Unlisted)
+	}
+	if _, err := owner.Key(b.Name); err != nil || owner.State.CheckFirst(b) != nil {
+		c.unsigned = append(c.unsigned, b.Name)
+		return nil
+	}
+	kept := b.Holders
+	err := owner.Reclaim(b.Name, &claim.Claim{}, home.Unlisted)
+	b.Holders = kept
+	return err
 }
 
 // newestClaims asks the mesh for the claims that the new ones must beat. Unlisting alone
@@ -252,8 +283,10 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 			err = c.retire(owner, name, &known)
 		case c.newLinks:
 			err = owner.Renew(name, &known, c.listing())
-		case c.takesOver(owner, name) || c.unlists(owner, name):
+		case c.takesOver(owner, name):
 			err = owner.Reclaim(name, &known, c.listing())
+		case c.unlists(owner, name):
+			err = c.unlist(owner, owner.State.Block(name))
 		}
 		if err != nil {
 			return nil, err
