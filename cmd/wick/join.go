@@ -133,6 +133,12 @@ func (a *app) prepareCopy(state *home.State, name, folder string) error {
 
 var errTurnedDown = errors.New("another router has already used this invitation: ask for a new one")
 
+// answered reports whether a holder has answered since the member joined. A router that joins again is in step before that.
+func (a *app) answered(name string) bool {
+	state, err := a.state()
+	return err == nil && !slices.ContainsFunc(state.Follows, func(f home.Following) bool { return f.Name == name && f.Pending })
+}
+
 // awaitServing waits for as long as the copy keeps growing.
 func (a *app) awaitServing(ctx context.Context, name string, limit time.Duration) (control.Block, error) {
 	var last control.Following
@@ -158,7 +164,7 @@ func (a *app) awaitServing(ctx context.Context, name string, limit time.Duration
 		switch last = f; {
 		case f.Step == control.TurnedDown:
 			return control.Block{}, errTurnedDown
-		case f.InStep && j >= 0 && status.Blocks[j].Reachable, time.Since(unserved) > joinSettling:
+		case f.InStep && j >= 0 && status.Blocks[j].Reachable && a.answered(name), time.Since(unserved) > joinSettling:
 			for _, path := range f.SetAside {
 				a.sayf("A file that differed from the site's now lies at %q.", filepath.Join(f.Folder, path))
 			}

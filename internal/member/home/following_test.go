@@ -55,15 +55,20 @@ func TestGivingUpStopsAFollowerThatTheDiskDoesNotKnowOf(t *testing.T) {
 	for _, forgets := range []bool{false, true} {
 		first := granting(t)
 		old := copyOf(t, first.path)
-		alter(t, first, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}) })
+		if !forgets { // the later disk has a further notice, which the old one lacks
+			alter(t, first, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}) })
+		}
 		second, _ := followerOf(t, first)
 		if forgets {
 			check(t, own(old, func(o Owner) error { return o.Forget("essays") }))
 		} else {
 			alter(t, old, (*State).GiveUp)
 		}
-		check(t, first.Heed(meshOf(old)))
-		check(t, second.Heed(meshOf(old, first)))
+		if forgets { // a third copy then gives the block up, which is not the member's word
+			check(t, first.Heed(meshOf(old)))
+			old = first
+		}
+		check(t, second.Heed(meshOf(old)))
 		s := must(second.State())
 		if b := s.Blocks[0]; (b.Standing == Held) != forgets || (len(b.Services) > 0) != forgets || len(s.Withdrawn) > 0 {
 			t.Errorf("forgotten: %v. The follower's block is %s, with %v, and it gives %d notices", forgets, b.Standing, b.Services, len(s.Withdrawn))

@@ -118,7 +118,7 @@ func (s *State) Grants() (grants []Grant) {
 func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
 	address := b.Address
 	add := func(g Grant, end func(*Block)) string {
-		g.Block, g.stayDark, g.end = address, b.StayDark, func(s *State) { end(s.BlockAt(address)) }
+		g.Block, g.stayDark, g.end = address, g.stayDark || b.StayDark, func(s *State) { end(s.BlockAt(address)) }
 		grants = append(grants, g)
 		return g.id
 	}
@@ -133,7 +133,7 @@ func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
 		add(Grant{id: b.exposureID(AllGuards), within: block, what: "--all-guards"}, func(b *Block) { b.AllGuards = false })
 	}
 	if !b.StayDark {
-		add(Grant{id: b.exposureID(CutOff), within: block, what: "serving while cut off, so it has --stay-dark", stays: true}, func(b *Block) { b.StayDark = true })
+		add(Grant{id: b.exposureID(CutOff), within: block, what: "serving while cut off, so it has --stay-dark", stays: true, stayDark: true}, func(b *Block) { b.StayDark = true })
 	}
 	for _, service := range slices.Concat(b.Services, b.Paused) {
 		if f != nil && slices.Contains(f.Copies(), service) {

@@ -50,8 +50,9 @@ type Following struct {
 	Offer  Offer  `json:"offer,omitzero"`
 	// Pending says that no holder has answered since the member joined. Until one does, the block stays as it was.
 	Pending bool `json:"pending,omitempty"`
-	// Declined says that the member has unpublished a copy. No copy then comes to a further port until the member joins again.
-	Declined bool `json:"declined,omitempty"`
+	// Declined are the ports whose copies the member has unpublished. While there is one, no copy comes to a further port:
+	// the first holder may have moved the folder there.
+	Declined []Port `json:"declined,omitempty"`
 }
 
 // An Offer is what the first holder publishes, without anything about its machine.
@@ -214,8 +215,16 @@ func (f *Following) Copies() (services []Service) {
 
 // noteDeclined keeps Declined true. The block may be nil.
 func (f *Following) noteDeclined(b *Block) {
-	if b != nil && !f.Pending && slices.ContainsFunc(f.Copies(), func(s Service) bool { return !slices.ContainsFunc(b.Services, s.SamePort) }) {
-		f.Declined = true
+	if b == nil || f.Pending {
+		return
+	}
+	for _, service := range f.Copies() {
+		switch at := slices.Index(f.Declined, service.At()); {
+		case at < 0 && !slices.ContainsFunc(b.Services, service.SamePort):
+			f.Declined = append(f.Declined, service.At())
+		case at >= 0 && slices.Contains(b.Services, service):
+			f.Declined = slices.Delete(f.Declined, at, at+1)
+		}
 	}
 }
 
@@ -313,7 +322,7 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 			b.Links.revoke(link)
 		}
 	}
-	old := f.Copies()
+	old, served := f.Copies(), slices.Clone(b.Services)
 	if f.Pending { // it would otherwise go on serving files that nothing keeps in step
 		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Folder != "" })
 		b.Paused, old = nil, nil
@@ -321,10 +330,10 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 	taken := *f
 	taken.Offer, taken.Pending = shared.Offer, false
 	// What this router's member has unpublished, or put in the copy's place, stays so.
-	copies, served := taken.Copies(), slices.Clone(b.Services)
+	copies := taken.Copies()
 	b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return slices.Contains(old, s) && !slices.Contains(copies, s) })
 	for _, service := range copies {
-		if (!f.Declined || slices.ContainsFunc(served, service.SamePort)) && !slices.Contains(old, service) && !slices.ContainsFunc(b.Services, service.SamePort) {
+		if (len(f.Declined) == 0 || slices.ContainsFunc(served, service.SamePort)) && !slices.Contains(old, service) && !slices.ContainsFunc(b.Services, service.SamePort) {
 			b.Publish(service)
 		}
 	}
