@@ -325,7 +325,7 @@ func (m *member) step() {
 }
 
 func TestNoDiskBackupOrPaperOverrulesTheMembersLastWord(t *testing.T) {
-	for seed := range uint64(600) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &member{

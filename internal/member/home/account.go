@@ -105,6 +105,7 @@ func (s *State) ConfirmExposure(b *Block, e Exposure, mesh Mesh) { s.confirm(b.e
 func (s *State) ConfirmPort(b *Block, service Service, list bool, mesh Mesh) {
 	port := serviceID(b.Address, service)
 	s.confirm(port, mesh)
+	s.confirm(grantID(idle, port), mesh)
 	for _, opening := range openings {
 		if list || opening.id != listOpening {
 			s.confirm(grantID(opening.id, port), mesh)

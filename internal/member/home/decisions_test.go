@@ -286,3 +286,15 @@ func TestAnOldDiskLearnsThatItsBlockIsBetterHidden(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldDiskLearnsOfAPortThatWasDroppedWhileItsBlockWasGivenUp(t *testing.T) {
+	d := granting(t)
+	alter(t, d, (*State).GiveUp)
+	old := copyOf(t, d.path)
+	alter(t, d, func(_ *State, b *Block) { b.Unpublish(essaysFolder) })
+	check(t, old.Heed(meshOf(d)))
+	check(t, reclaim(old, "essays", claim.Claim{}, nil))
+	if b := must(old.State()).Blocks[0]; !slices.Equal(b.Services, []Service{essaysShell}) {
+		t.Errorf("it serves %v", b.Services)
+	}
+}

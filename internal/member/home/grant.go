@@ -73,7 +73,10 @@ var openings = []struct {
 	{"insist", "--insist", func(s *Service) *bool { return &s.Insist }},
 }
 
-const listOpening = "list"
+const (
+	listOpening = "list"
+	idle        = "idle" // starts the ids of a given-up block's grants
+)
 
 // An Exposure is a choice that makes a block's owner easier to find. Each is a grant within the block's.
 type Exposure string
@@ -106,6 +109,8 @@ func (s *State) Grants() (grants []Grant) {
 	for i := range s.Blocks {
 		if b := &s.Blocks[i]; b.Standing != GivenUp {
 			grants = b.appendGrants(grants, follows[b.Address])
+		} else if follows[b.Address] == nil {
+			grants = b.appendIdlePorts(grants)
 		}
 	}
 	for i := range grants {
@@ -114,12 +119,34 @@ func (s *State) Grants() (grants []Grant) {
 	return grants
 }
 
+// grant makes g one of the block's, which a notice ends in some way.
+func (b *Block) grant(g Grant, end func(*Block)) Grant {
+	address := b.Address
+	g.Block, g.stayDark, g.end = address, g.stayDark || b.StayDark, func(s *State) { end(s.BlockAt(address)) }
+	return g
+}
+
+func describePort(s Service) string { return fmt.Sprintf("port %d -> %s", s.Port, s.Target+s.Folder) }
+
+// appendIdlePorts adds the ports that a given-up block would publish if it were claimed again.
+func (b *Block) appendIdlePorts(grants []Grant) []Grant {
+	if len(b.Services) == 0 {
+		return grants
+	}
+	all := b.grant(Grant{id: grantID(idle, b.Address.Host()), what: "its ports, which are now paused"}, (*Block).PausePorts)
+	grants = append(grants, all)
+	for _, service := range b.Services {
+		port := Grant{id: grantID(idle, serviceID(b.Address, service)), within: all.id, what: describePort(service), stays: true}
+		grants = append(grants, b.grant(port, func(b *Block) { b.Unpublish(service) }))
+	}
+	return grants
+}
+
 // appendGrants leaves out what a follower has from its first holder: if both gave notices at once, observers could pair them.
 func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
 	address := b.Address
 	add := func(g Grant, end func(*Block)) string {
-		g.Block, g.stayDark, g.end = address, g.stayDark || b.StayDark, func(s *State) { end(s.BlockAt(address)) }
-		grants = append(grants, g)
+		grants = append(grants, b.grant(g, end))
 		return g.id
 	}
 	block := add(Grant{id: blockID(address), what: "the block, which is now given up"}, func(b *Block) {
@@ -139,7 +166,7 @@ func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
 		if f != nil && slices.Contains(f.Copies(), service) {
 			continue
 		}
-		name := fmt.Sprintf("port %d -> %s", service.Port, service.Target+service.Folder)
+		name := describePort(service)
 		port := add(Grant{id: serviceID(address, service), within: block, what: name, stays: true}, func(b *Block) { b.Unpublish(service) })
 		if service.Folder != "" {
 			what := "the files in " + service.Folder + " that were allowed although they name an author or a place"
