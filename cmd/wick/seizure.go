@@ -29,11 +29,12 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 		return
 	}
 	c.sayf("Any second router is now shut off. To bring it back, run \"wick holder invite %s\".", either(len(blocks) == 1, home.Quote(blocks[0].Name), "NAME"))
-	if c.newLinks {
+	switch {
+	case c.newLinks:
 		c.saySeized(before, blocks)
-	} else if relinked {
+	case relinked:
 		c.sayf("If the other router was seized, whoever has it may still read: run this again with --new-links.")
-	} else {
+	default:
 		c.sayf("The links stay. If the other router was seized, whoever has it can still read: run this again with --new-links.")
 	}
 }

@@ -43,7 +43,7 @@ func (s *State) part(now Moment) (invitations []string) {
 		})
 	}
 	for _, g := range s.Grants() {
-		inherited := append(g.Inherited, Inheritance{Notice: g.Notice})
+		inherited := append(slices.Clone(g.Inherited), Inheritance{Notice: g.Notice})
 		for i := range inherited {
 			if inherited[i].Until == 0 {
 				inherited[i].Until = now
