@@ -103,7 +103,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald cla
 	}
 	noted(back, h.Stalled && s != nil && s.sent > h.Received)
 	if outcome != outcomeAttached {
-		if outcome == outcomeElsewhere && len(early) > 0 {
+		if (outcome == outcomeElsewhere || outcome == outcomeRefused) && len(early) > 0 {
 			m.replays.spend(h.ID, h.Stamp, m.Unix()) // a copy must not be served here as well
 		}
 		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcome}))

@@ -25,6 +25,7 @@ type dialer struct {
 	trickles  int           // those that were left for being too slow
 	roundTrip time.Duration // of the last hello that was answered
 	refusers  [][8]byte     // the holders whose service did not take the stream
+	closedAt  int           // how many picks have led to a holder that does not publish the service
 
 	window   *window
 	flying   bool          // it has a place there
@@ -144,7 +145,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		s.established, s.inEnded = true, true
 		s.finish(ErrClosed)
 	case r.Outcome == outcomeRefused:
-		s.finish(ErrRefused)
+		s.foundClosed(a)
 	case r.Outcome == outcomeElsewhere, r.Outcome == outcomeGone && s.mayMove(),
 		r.Outcome == outcomeAttached && d.standsFor != nil && r.Ticket.Holder == d.standsFor.ticket.Holder:
 		s.drop(a)
@@ -160,6 +161,19 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		return s.attachTo(a, &r)
 	}
 	return nil
+}
+
+// foundClosed goes on to the next holder, which may publish a port that this one does not.
+func (s *Stream) foundClosed(a *attachment) {
+	d := s.dialer
+	if s.drop(a); a.pick != d.pick {
+		return // the stream has gone on already
+	}
+	if d.closedAt++; d.closedAt >= maxRefusals {
+		s.finish(ErrRefused)
+		return
+	}
+	d.pick, d.hurried = d.pick+1, true
 }
 
 func (s *Stream) attachTo(a *attachment, r *reply) error {
