@@ -9,6 +9,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -74,6 +75,7 @@ type Friend struct {
 	InCommon      bool    `json:"friend_in_common,omitempty"` // a friend who is up has proved to be its friend too
 	Duplicate     bool    `json:"duplicate,omitempty"`        // two running routers seem to share its key
 	Copied        bool    `json:"copied,omitempty"`           // it says the same of ours
+	Routeless     bool    `json:"routeless,omitempty"`        // it is up and offers no route, as past its monthly cap
 }
 
 // Queue says how long traffic has waited to go to a friend, whoever it is for. Each transfer counts
@@ -292,4 +294,10 @@ type Router interface {
 // An Asker dials TCP with the first bytes that it has to send, and so saves a round trip.
 type Asker interface {
 	Ask(ctx context.Context, host string, port uint16, opening []byte) (Stream, error)
+}
+
+// CutOff reports whether friends are up, and none of them leads anywhere.
+func (s Status) CutOff() bool {
+	return slices.ContainsFunc(s.Friends, func(f Friend) bool { return f.Routeless }) &&
+		!slices.ContainsFunc(s.Friends, func(f Friend) bool { return f.Up && !f.Routeless })
 }

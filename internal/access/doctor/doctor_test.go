@@ -55,6 +55,10 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 		{down(control.Friend{Problem: control.OneWay, Copied: true}), Router, true, "wick renew"},
 		{func(s *control.Status) { s.Volume.Capped = true }, Router, false, "monthly_gb"},
 		{func(s *control.Status) { s.Problems = []string{"the disk is full"} }, Router, true, "disk is full"},
+		{func(s *control.Status) { s.Friends[0].Routeless, s.Doors, s.Blocks[0].Reachable = true, 1, false }, Mesh, true, "monthly cap"},
+		{func(s *control.Status) {
+			s.Friends = append(s.Friends, control.Friend{Name: "ben", Up: true, Routeless: true})
+		}, Mesh, false, "through ben"},
 		{func(s *control.Status) { s.CaughtUp = false }, Mesh, false, "learning"},
 		{func(s *control.Status) { s.Doors = smallMesh - 1 }, Mesh, false, "too small to hide in"},
 		{func(s *control.Status) { s.Blocks[0].Superseded = true }, Blocks, true, "wick rekey essays"},

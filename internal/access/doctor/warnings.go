@@ -72,6 +72,8 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 	if connected && !status.CaughtUp {
 		findings = append(findings, Finding{Mesh, false, "The router is still learning the mesh from its friends.", "Wait a minute."})
 	}
+	findings = append(findings, routelessWarnings(status)...)
+	connected = connected && !status.CutOff()
 	if connected && status.CaughtUp && status.Doors < smallMesh {
 		findings = append(findings, Finding{
 			Mesh, false, fmt.Sprintf("The mesh is too small to hide in: it has fewer than %d routers.", smallMesh),
@@ -79,6 +81,23 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 		})
 	}
 	return append(findings, blockWarnings(status, state, connected)...)
+}
+
+func routelessWarnings(status control.Status) []Finding {
+	var names []string
+	for _, friend := range status.Friends {
+		if friend.Routeless {
+			names = append(names, friend.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	problem := fmt.Sprintf("No route leads through %s, so any part of the mesh that lies only that way is out of reach.", list(names))
+	if status.CutOff() {
+		problem = fmt.Sprintf("No route leads through %s, so you can read no site, and nobody can read yours.", list(names))
+	}
+	return []Finding{{Mesh, status.CutOff(), problem, "A router that has reached its monthly cap carries nothing for others. Ask them to raise monthly_gb, or add another friend."}}
 }
 
 // Tunnel sums a friend's tunnel up in a few words.

@@ -164,6 +164,9 @@ var carriers = map[tunnel.Carrier]control.Carrier{
 	tunnel.Accepted:  control.TCP,
 }
 
+// routesWait is the time that a new friend has to open its door and send its routes.
+const routesWait = 10 * time.Second
+
 func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 	info, waits := d.node.Tunnels().Info(now, f.ID), d.node.Waits(f.ID)
 	status := control.Friend{
@@ -187,6 +190,7 @@ func (d *Daemon) friendStatus(now time.Duration, f *friend) control.Friend {
 		Duplicate:     info.Duplicate,
 		Copied:        info.Copied,
 		Carrier:       carriers[info.Carrier],
+		Routeless:     info.Up && now-info.Since > routesWait && d.node.Routeless(f.ID),
 	}
 	if info.Address.IsValid() {
 		status.Address = info.Address.String()

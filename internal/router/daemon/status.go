@@ -64,9 +64,6 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 		Counters:      d.counters,
 		Efforts:       control.Efforts(d.node.Counts()),
 	}
-	if routing.Reading {
-		status.Routes = status.Claims // every block that is known can be asked for
-	}
 	c := &status.Counters
 	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected+routing.Directory.Rejected
 	c.DirectoryBytes = routing.Directory.SentBytes
@@ -77,9 +74,15 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 	for i, f := range d.state.Friends {
 		status.Friends[i] = d.friendStatus(now, d.friends[f.Name])
 	}
+	cutOff := status.CutOff() // its own door then serves as entry and herald, and nobody else can reach that
+	if routing.Reading && !cutOff {
+		status.Routes = status.Claims // every block that is known can be asked for
+	}
 	for i := range d.state.Blocks {
 		if b := &d.state.Blocks[i]; b.Standing != home.GivenUp {
-			status.Blocks = append(status.Blocks, complete(d.blockStatus(b), b))
+			block := d.blockStatus(b)
+			block.Reachable = block.Reachable && !cutOff
+			status.Blocks = append(status.Blocks, complete(block, b))
 		}
 	}
 	return status
