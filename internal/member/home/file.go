@@ -11,6 +11,9 @@ import (
 	"lanternwick.org/wick/internal/disk"
 )
 
+// errNotDurable marks the one failure of a write that comes after the file is replaced.
+var errNotDurable = errors.New("but a loss of power could still undo that")
+
 // WriteFile replaces the file at path, readable by its owner only. A crash leaves the
 // old content or the new, and once WriteFile returns the new content survives one.
 func WriteFile(path string, data []byte) error {
@@ -69,7 +72,10 @@ func writeThrough(temporary *os.File, path string, data []byte, install func(fro
 		discard(temporary.Name())
 		return fmt.Errorf("cannot write %s, which is unchanged: %w", path, err)
 	}
-	return disk.SyncDir(filepath.Dir(path))
+	if err := disk.SyncDir(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("%s is changed, %w: %w", path, errNotDurable, err)
+	}
+	return nil
 }
 
 func temporaryPattern(path string) string { return "." + filepath.Base(path) + ".new*" }

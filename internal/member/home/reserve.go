@@ -36,11 +36,11 @@ func (d *Dir) writeJSON(name string, value any) error {
 // writeFile is WriteFile for one of the member's files, which falls back on the reserve. It needs the writers' lock.
 func (d *Dir) writeFile(name string, data []byte) error {
 	err := WriteFile(d.Path(name), data)
-	if !disk.Full(err) || d.router {
+	if !disk.Full(err) || errors.Is(err, errNotDurable) || d.router {
 		return err
 	}
-	if d.writeInSpare(name, data) == nil {
-		return nil
+	if err := d.writeInSpare(name, data); err == nil || errors.Is(err, errNotDurable) {
+		return err
 	}
 	// A disk that copies on writing needs new room all the same, and now has the spare's.
 	return WriteFile(d.Path(name), data)
