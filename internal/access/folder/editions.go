@@ -41,12 +41,13 @@ func (h *Handler) edition(w http.ResponseWriter, t *tree, after, tag string) (ed
 	}
 	var err error
 	t.errand.aside(elsewhere, func() { edition, err = h.Editions.Edition(after, tag) }) // it may write to another disk
-	if errors.Is(err, ErrUnordered) {
+	switch {
+	case errors.Is(err, ErrUnordered):
 		w.Header().Set(filelist.UnorderedHeader, "1")
 		return edition, true
-	} else if errors.Is(err, ErrOlder) {
+	case errors.Is(err, ErrOlder):
 		http.Error(w, "Your copy is newer than this holder's.", http.StatusConflict)
-	} else if err != nil {
+	case err != nil:
 		http.Error(w, "This holder is catching up.", http.StatusTooEarly)
 	}
 	return edition, err == nil

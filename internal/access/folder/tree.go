@@ -230,11 +230,12 @@ func (t *tree) outsideRouters(place string) error {
 		if err == nil {
 			_, err = t.Lstat(filepath.Join(place, "config.toml"))
 		}
-		if err == nil {
+		switch {
+		case err == nil:
 			return ErrRoutersOwn
-		} else if !disk.Absent(err) {
+		case !disk.Absent(err):
 			return err
-		} else if place == "." {
+		case place == ".":
 			return nil
 		}
 	}
