@@ -72,7 +72,7 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 	if err != nil {
 		return err
 	}
-	found, err := findDestination(state, link)
+	found, inner, err := findPlace(state, link)
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 		return fmt.Errorf("%s holds the router's directory or lies in it: give the copy a folder of its own", m.Folder)
 	}
 	site, _ := state.Resolve(found.host) // it was just resolved
-	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), pathIn(link)
+	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), inner
 	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }
 	m.Ask = func(ctx context.Context, opening []byte) (net.Conn, error) {
 		return a.router().Ask(ctx, found.host, port, opening)
@@ -100,14 +100,30 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 	return nil
 }
 
-// pathIn returns the path that follows the host in a pasted link.
+// findPlace returns a pasted link's site, and the path in it. A folder may be named like a site, so a host at the very start decides.
+func findPlace(state *home.State, typed string) (_ destination, path string, _ error) {
+	plain := regexp.MustCompile(`(?s)^((?:\w+://)?[\pL\pN.-]+(?::\d+)?)/(.*)`).FindStringSubmatch(home.Visible(strings.TrimSpace(typed)))
+	if plain != nil && !regexp.MustCompile(`(?i)\s\S*\.wick|://`).MatchString(plain[2]) {
+		if found, err := findDestination(state, plain[1]); err == nil {
+			return found, barePath(plain[2]), nil
+		}
+	}
+	found, err := findDestination(state, typed)
+	return found, pathIn(typed), err
+}
+
+// pathIn returns the path that follows the first host in a pasted link, or in the target of a Markdown link.
 func pathIn(typed string) string {
 	text := home.Visible(strings.TrimSpace(typed))
-	match := regexp.MustCompile(`(?is)^.*\.wick\.?(?::\d+)?/(.*)|^(?:\w+://)?[^\s/]+/([^/].*)`).FindStringSubmatch(text)
+	match := regexp.MustCompile(`(?is)^(?:.*\]\(\w+://)?.*?\.wick\.?(?::\d+)?/(.*)|^(?:\w+://)?[^\s/]+/([^/].*)`).FindStringSubmatch(text)
 	if match == nil {
 		return ""
 	}
-	path := match[1] + match[2]
+	return barePath(match[1] + match[2])
+}
+
+// barePath cuts off whatever follows a link's path, and decodes that.
+func barePath(path string) string {
 	if end := strings.IndexAny(path, "?#<>\"\r\n"); end >= 0 {
 		path = path[:end]
 	}
@@ -134,6 +150,9 @@ func (a *app) tellOfCopy(m *mirror.Mirror, result mirror.Result) {
 	}
 	if len(result.Dropped) > 0 {
 		a.sayf("Kept %s that the site has dropped, which --delete would remove: %s", plural(len(result.Dropped), "file"), someNames(result.Dropped))
+	}
+	if len(result.Damaged) > 0 {
+		a.sayf("Found damage in %s that the site has dropped, and so cannot repair: %s", plural(len(result.Damaged), "file"), someNames(result.Damaged))
 	}
 	if len(result.SetAside) > 0 {
 		a.sayf("These were not as the site had sent them, so they were moved aside:")

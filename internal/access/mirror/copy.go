@@ -63,7 +63,7 @@ func (p *pass) open() (release func() error, err error) {
 	}
 	return func() (err error) {
 		for directory := range p.touched {
-			if failed := disk.SyncDir(filepath.Join(p.Folder, directory)); !errors.Is(failed, fs.ErrNotExist) {
+			if failed := disk.SyncDir(filepath.Join(p.Folder, directory)); !errors.Is(failed, fs.ErrNotExist) && !errors.Is(failed, syscall.ENOTDIR) {
 				err = errors.Join(err, failed)
 			}
 		}

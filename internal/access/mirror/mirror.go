@@ -92,6 +92,7 @@ type Result struct {
 	Replaced int      // files whose earlier version went to the bin
 	Erased   int      // files that left the bin early, because the disk needed the room
 	Dropped  []string // files that the site no longer has, and that were kept
+	Damaged  []string // those of them that Verify has found damaged, and that nothing can repair
 	SetAside []string // where files that had been changed in the copy now lie, from the copy's top
 }
 
@@ -161,7 +162,7 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 	}
 	strikes, hopeful := map[string]strike{}, time.Now()
 	for verify := m.Verify; ; {
-		received := m.meter.received.Load()
+		received, began := m.meter.received.Load(), time.Now()
 		if result.Ahead = errors.Is(err, ErrOlder); result.Ahead {
 			if list = m.kept(); list != nil {
 				err = nil
@@ -169,9 +170,11 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 		}
 		if err == nil {
 			p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, backlog: owed, verify: verify}
-			if err, verify = p.run(ctx, site.lend()), false; !p.mayYetFinish(err) {
+			p.compared = func(*listing) { hopeful = hopeful.Add(time.Since(began)) } // the site was not silent, but unasked
+			if err = p.run(ctx, site.lend()); !p.mayYetFinish(err) {
 				return result, err
 			}
+			verify = p.verify
 		}
 		if !isBroken(err) && !errors.Is(err, ErrChanging) || m.meter.received.Load() > received {
 			hopeful = time.Now()

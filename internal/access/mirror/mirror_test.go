@@ -25,7 +25,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/disk"
 )
 
 type files = map[string]string
@@ -323,14 +322,7 @@ func TestOneFolderOrFileOfASite(t *testing.T) {
 
 func TestVerifyFindsSilentDamage(t *testing.T) {
 	s := newScene(t, files{"a": "right"})
-	m := s.mirror()
-	s.sync(m)
-	write(t, s.copy, files{"a": "rotte"})
-	p := &pass{Mirror: m}
-	release, err := p.open()
-	must(t, err)
-	must(t, errors.Join(m.record.put(m.record.get("a").Entry, func() (disk.Stamp, error) { return p.stampAt("a") }), release()))
-	if m.Verify = true; len(s.sync(m).SetAside) != 1 {
+	if len(s.sync(s.rotten("a")).SetAside) != 1 {
 		t.Error("the damaged file was not kept")
 	}
 	s.expect(files{"a": "right"})

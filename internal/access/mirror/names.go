@@ -130,7 +130,7 @@ func (p *pass) respell() error {
 			}
 		}
 		if p.record.get(e.Name).Name == "" {
-			if err := p.record.put(e, func() (disk.Stamp, error) { return disk.Stamp{}, nil }); err != nil { // so it is read again
+			if err := p.record.doubt(e); err != nil {
 				return err
 			}
 		}

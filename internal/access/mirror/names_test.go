@@ -92,3 +92,13 @@ func TestAHolderThatCannotShowItsOrderOnlyAdds(t *testing.T) {
 		s.sync(s.deleting())
 	}
 }
+
+func TestAFileTakesThePlaceOfNestedFolders(t *testing.T) {
+	s := newScene(t, files{"notes/1920/may": "old"})
+	s.sync(s.mirror())
+	s.drop("notes")
+	write(t, s.site.Path, files{"notes": "new"})
+	s.sync(s.deleting())
+	s.expect(files{"notes": "new"})
+	s.expectBin("notes/1920/may=old")
+}

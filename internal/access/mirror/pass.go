@@ -30,7 +30,7 @@ type pass struct {
 	*Mirror
 	list     *listing
 	result   *Result
-	verify   bool
+	verify   bool // the copy has yet to be read again
 	backlog  *backlog
 	compared func(*listing) // may be nil
 
@@ -143,6 +143,12 @@ func (p *pass) fail(e filelist.Entry, err error) {
 // compare does all that needs no fetching, and returns the contents that are still wanted.
 func (p *pass) compare(ctx context.Context) ([]*content, error) {
 	p.latest.Store(p.list)
+	if p.verify {
+		if err := p.findDamage(ctx); err != nil {
+			return nil, err
+		}
+		p.verify = false
+	}
 	if err := p.respell(); err != nil {
 		return nil, err
 	}
@@ -168,6 +174,31 @@ func (p *pass) compare(ctx context.Context) ([]*content, error) {
 		}
 	}
 	return wanted, nil
+}
+
+// findDamage reads each file that the record vouches for, and has the record stop vouching for a damaged one.
+// That outlasts the pass, so the file is repaired by whichever list can do it. All other files are read by inStep.
+func (p *pass) findDamage(ctx context.Context) error {
+	held := p.record.all()
+	slices.SortFunc(held, func(a, b copied) int { return cmp.Compare(a.Name, b.Name) })
+	for _, c := range held {
+		stamp, err := p.stampAt(path.Clean(c.Name))
+		if edited := err == nil && checksum(stamp) != c.stamp && c.stamp != checksum(disk.Stamp{}); edited || c.IsFolder() || disk.Absent(err) {
+			continue
+		}
+		if same, _ := p.holds(ctx, c.Name, c.Entry); ctx.Err() != nil {
+			return ctx.Err()
+		} else if same {
+			continue
+		}
+		if err := p.record.doubt(c.Entry); err != nil {
+			return err
+		}
+		if !p.Delete && p.list.find(c.Name).Name == "" {
+			p.result.Damaged = append(p.result.Damaged, c.Name)
+		}
+	}
+	return nil
 }
 
 func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wanted []*content, _ error) {
@@ -226,7 +257,7 @@ func (p *pass) inStep(ctx context.Context, e filelist.Entry) (bool, error) {
 		return false, nil //nolint:nilerr // the attempt to write it tells
 	}
 	was := p.record.get(e.Name)
-	if was.Name != "" && was.stamp == checksum(stamp) && !p.verify {
+	if was.Name != "" && was.stamp == checksum(stamp) {
 		return was.Entry == e, nil
 	}
 	same, _ := p.holds(ctx, e.Name, e) // what cannot be read is set aside

@@ -217,6 +217,11 @@ func (r *record) put(e filelist.Entry, place func() (disk.Stamp, error)) error {
 	return err
 }
 
+// doubt records a file that must be read before it counts as the entry's.
+func (r *record) doubt(e filelist.Entry) error {
+	return r.put(e, func() (disk.Stamp, error) { return disk.Stamp{}, nil })
+}
+
 func (r *record) forget(name string) {
 	r.Lock()
 	defer r.Unlock()
