@@ -71,6 +71,8 @@ type Copy interface {
 	Has(place string, size int64, is func(filelist.Sum) bool) bool
 	// SumAt returns a file's sum if it has not changed since it came, or else zero.
 	SumAt(place string, stamp disk.Stamp) filelist.Sum
+	// Came reports whether a file has come from the site, which has not dropped it since.
+	Came(place string) bool
 	// Check fails if the folder has no copy, as when its disk is not mounted.
 	Check() error
 	// Listed returns the list that it is following, whether or not its files have come. That changes only with Edition.
@@ -250,7 +252,10 @@ func (h *Handler) serveFile(w http.ResponseWriter, r *http.Request, file *item, 
 		patience = hashWaitToCompare
 	}
 	content, err := h.version(r.Context(), file, patience)
-	if err != nil {
+	if err != nil && h.misses(slashed(file.place), err) {
+		unavailable(w)
+		return
+	} else if err != nil {
 		refuse(w, err)
 		return
 	}

@@ -150,6 +150,9 @@ func isEmpty(directory *item) bool {
 // misses reports whether a clean URL path that has given an error leads to files that were published, and not deleted.
 func (h *Handler) misses(name string, err error) bool {
 	s, place := &h.stock, path.Join(".", name)
+	if h.Copy != nil {
+		return h.Copy.Came(place)
+	}
 	s.Lock()
 	defer s.Unlock()
 	return s.had != nil && s.had.hasAnyAt(place) && (cannotRead(err) || s.loss != nil && covers(s.loss.Place, place) && errors.Is(err, fs.ErrNotExist))

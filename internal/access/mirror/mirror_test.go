@@ -374,7 +374,7 @@ func TestACopyServesJustWhatCameFromTheSite(t *testing.T) {
 		t.Errorf("the lists have the tags %s and %s: %v", first, tag, err)
 	}
 	write(t, s.copy, files{"edited": "x"})
-	for name, want := range map[string]int{"agreed.rtf": 200, "touched": 200, "held.rtf": 404, "stray/a": 404, "edited": 404} {
+	for name, want := range map[string]int{"agreed.rtf": 200, "touched": 200, "held.rtf": 404, "stray/a": 404, "edited": 503} {
 		reply := httptest.NewRecorder()
 		if second.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/"+name, nil)); reply.Code != want {
 			t.Errorf("%s: %d", name, reply.Code)

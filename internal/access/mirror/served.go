@@ -21,3 +21,6 @@ func (m *Mirror) Listed() (entries []filelist.Entry, known bool) {
 	}
 	return list.entries, true
 }
+
+// Came reports whether a file has come from the site, whatever has become of it since.
+func (m *Mirror) Came(name string) bool { return m.versions(name)[0].Name != "" }

@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -37,6 +38,9 @@ type progress struct {
 	outranked time.Time // when another follower was last seen to be ahead
 	stage     stage
 	err       error // what keeps it from being in step
+
+	untaken   error // why links could not be stored, as on a full disk
+	untakenAt time.Time
 
 	source  home.Key // whom it follows, as in answer
 	pick    byte
@@ -113,7 +117,7 @@ func (s *Site) Run(ctx context.Context) {
 		}
 		whole, wait := s.wasWhole(), min(max(time.Since(heardAt)/patience, lookEvery), longestPause)
 		s.noteUnlessOver(ctx, func(p *progress) {
-			p.searched, p.stage, p.err, p.asOf = p.unrivalled(), alone, seen.refusal, time.Time{}
+			p.searched, p.stage, p.err, p.asOf = p.unrivalled(), alone, cmp.Or(seen.refusal, p.untaken), time.Time{}
 			if p.standsIn = whole && p.searched; seen.first {
 				p.stage = behind
 			}
@@ -220,10 +224,16 @@ func (s *Site) follow(ctx context.Context, p *peer) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	for started, tag := false, p.Tag; ; tag = p.Tag {
-		if err := s.take(&p.answer); err != nil {
-			return err
-		}
+		failed := s.take(&p.answer)
 		done := !s.isSource(ctx, &p.answer)
+		if failed != nil {
+			s.noteUnlessOver(ctx, func(now *progress) {
+				if now.untaken, now.untakenAt = failed, time.Now(); !done { // readers are that holder's, though we cannot follow it
+					now.standsIn, now.asOf, now.touched = false, time.Time{}, now.touched || p.fromFirst()
+				}
+			})
+			return failed
+		}
 		if !p.fromFirst() && s.sameFolder(&p.answer) {
 			s.meet(ctx, &p.position)
 		}
@@ -294,7 +304,7 @@ func (s *Site) take(a *answer) error {
 		}); err != nil {
 			return err
 		}
-		s.note(func(p *progress) { p.taken = true })
+		s.note(func(p *progress) { p.taken, p.untaken, p.untakenAt = true, nil, time.Time{} })
 		raise(s.news)
 	}
 	s.keep(func(e *Stored) {

@@ -51,6 +51,7 @@ type holder struct {
 	// onlyFiles has it serve its folder, and answer no other question.
 	onlyFiles atomic.Bool
 	noFiles   atomic.Bool
+	readOnly  atomic.Bool // its state cannot be written
 	silent    atomic.Bool // its connections hang, and heralds pass its visitors on
 	visits    atomic.Int64
 	slowWalk  atomic.Int64 // how long it takes to find its tag
@@ -67,6 +68,9 @@ func (h *holder) State() *home.State {
 }
 
 func (h *holder) Update(change func(*home.State) error) error {
+	if h.readOnly.Load() {
+		return errors.New("the disk is full")
+	}
 	h.m.mu.Lock()
 	defer h.m.mu.Unlock()
 	state := &home.State{Follows: append([]home.Following{}, h.state.Follows...)}

@@ -40,6 +40,27 @@ func TestACopyThatIsEmptiedWhileItIsServedDeniesNoFile(t *testing.T) {
 	})
 }
 
+func TestAFollowerDeniesNoFileThatItsMemberHasChanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		first.write("b.txt", "another")
+		first.write("c.txt", "withdrawn")
+		second := first.invite()
+		second.serves("one")
+		must(0, os.Remove(filepath.Join(first.folder, "c.txt")))
+		second.serves("one")
+		first.stop()
+		must(0, os.Remove(filepath.Join(second.folder, "a.txt")))
+		second.write("b.txt", "with a note")
+		second.write("diary.txt", "its own")
+		for path, want := range map[string]int{"/a.txt": 503, "/b.txt": 503, "/c.txt": 404, "/diary.txt": 404} {
+			if got := second.get(path).Code; got != want {
+				t.Errorf("%s has status %d, want %d", path, got, want)
+			}
+		}
+	})
+}
+
 func TestAFollowerHidesTheNamesBesideAFrontPageThatItLacks(t *testing.T) {
 	for name, front := range map[string]struct{ name, text string }{
 		"held back":        {"index.html", `<!doctype html><head><meta name="author" content="Ada Lovelace"></head>`},

@@ -43,9 +43,10 @@ func (s *Site) meet(ctx context.Context, other *position) bool {
 	return true
 }
 
-// ahead reports whether there is anything to get from a holder.
+// ahead reports whether there is anything to get from a holder. Links that cannot be stored
+// are passed over for a while, or the follower would never find out who has the best files.
 func (s *Site) ahead(ctx context.Context, a *answer) bool {
-	return a.Shared != nil || s.isSource(ctx, a)
+	return a.Shared != nil && time.Since(s.now().untakenAt) > longestLag || s.isSource(ctx, a)
 }
 
 // isSource reports whether a holder's files are to be followed.

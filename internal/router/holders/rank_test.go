@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // endless is the name of a file that is listed, and never comes.
@@ -188,5 +189,39 @@ func TestInStepIsNeverSaidOfAFollowerThatMayHaveAChangeWhichWasUndone(t *testing
 		if time.Sleep(time.Millisecond); Followers(t.Context(), first.Sites(first.Block))[0].InStep {
 			t.Error("it is in step with a file that was deleted")
 		}
+	})
+}
+
+func (h *holder) addReader(name string) {
+	must(0, h.Update(func(s *home.State) error {
+		_, err := s.Blocks[0].AddReader(name, home.Mesh{})
+		return err
+	}))
+}
+
+func TestAFollowerThatCannotStoreLinksServesOnlyIfNobodyElseDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.readOnly.Store(true)
+		first.stop()
+		second.serves("one")
+		first.addReader("ada")
+		first.put("later")
+		first.start()
+		time.Sleep(longestLag)
+		if second.servesOnly("later"); second.describe().Problem == "" {
+			t.Error("it names no problem")
+		}
+
+		must(0, os.Rename(first.folder, first.folder+"-away"))
+		time.Sleep(longestLag)
+		for range 4 {
+			second.serves("one")
+		}
+		must(0, os.Rename(first.folder+"-away", first.folder))
+		second.readOnly.Store(false)
+		second.serves("later")
 	})
 }

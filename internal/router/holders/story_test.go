@@ -25,7 +25,7 @@ type story struct {
 	first     *holder
 	followers []*holder
 	mirror    string
-	// fill leaves a follower's disk without room, or frees it again. It may be nil.
+	// fill leaves the disk of a copy without room, or frees it again. If it is nil, only routers' own disks fill.
 	fill func(folder string, full bool)
 
 	told     []string
@@ -33,6 +33,7 @@ type story struct {
 	off      map[*holder]bool
 	full     map[*holder]bool
 	away     bool                       // the first holder's folder is an empty mount point
+	forked   bool                       // it has gone on from an old disk, so a follower may leave its new files for those of the lost time
 	snapshot *snapshot                  // of the first holder's disk
 	had      map[string]map[string]bool // by a copy's folder, each version that it has had
 	shown    map[string]texts           // by a copy's folder, its files at the last check
@@ -93,6 +94,7 @@ func (s *story) change() {
 	s.versions++
 	names, fresh := slices.Sorted(maps.Keys(siteIn(s.first.folder))), fmt.Sprintf("%s%d.txt", []string{"", "scans/"}[s.rand.IntN(2)], s.versions)
 	name, text := names[s.rand.IntN(len(names))], strings.Repeat("v", s.versions+10)
+	s.mayGo[fresh], s.mayGo[filepath.Base(fresh)] = s.forked, s.forked
 	switch kind := s.rand.IntN(4); {
 	case kind == 0:
 		s.tell("edit %s", name)
@@ -131,9 +133,9 @@ func (s *story) toggleMount() {
 }
 
 func (s *story) toggleRoom(h *holder) {
-	if s.fill != nil {
-		s.full[h] = !s.full[h]
-		s.tell("holder %d is full: %t", slices.Index(s.holders(), h), s.full[h])
+	s.full[h] = !s.full[h]
+	s.tell("holder %d is full: %t", slices.Index(s.holders(), h), s.full[h])
+	if h.readOnly.Store(s.full[h]); s.fill != nil {
 		s.fill(h.folder, s.full[h])
 	}
 }
@@ -161,7 +163,7 @@ func (s *story) oldDisk() {
 	s.first.stored = old.stored
 	must(0, os.WriteFile(s.first.stock, old.stock, 0o600))
 	s.replace(old.files)
-	if watched { // followers that are up lose nothing from sight, however slowly the files are copied back
+	if s.forked = !watched; watched { // followers that are up lose nothing from sight, however slowly the files are copied back
 		s.toggle(s.first)
 		for _, name := range slices.Sorted(maps.Keys(later)) {
 			s.pass(3 * time.Second)
@@ -299,6 +301,7 @@ func (s *story) mend() {
 			s.fail("%s has %v, and the site %v; %d serve, and the mirror says %v", folder, got, want, len(s.serving()), err)
 		}
 	}
+	s.forked = false
 }
 
 // playStories plays one story for each seed. The seed fixes what happens, but not when followers ask.
@@ -316,6 +319,7 @@ func playStories(t *testing.T, seeds uint64, newDisk func(*testing.T) string, fi
 				events := []func(){
 					s.change, s.change, s.change, s.change, s.runMirror, s.toggleMount, s.oldDisk, s.checkAgreed,
 					func() { s.toggle(s.first) },
+					func() { s.tell("add a link"); s.first.addReader(fmt.Sprint("reader", len(s.told))) },
 					func() { s.toggle(s.followers[s.rand.IntN(2)]) },
 					func() { s.toggle(s.followers[s.rand.IntN(2)]) },
 					func() { s.toggleRoom(s.followers[s.rand.IntN(2)]) },
