@@ -165,6 +165,7 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 	h.Note(end, func() Fact { return Fact{Kind: HeraldVisit, Block: seats[0].block} })
 	h.noteTrouble(&wish, hello, seats)
 	var tried []*leg.Leg
+	var round round
 	h.join(end, &splice{width: 1, holds: &wish.Name, discreet: slices.ContainsFunc(seats, (*seat).gated), next: func() *subflow {
 		seats := h.admitted(&wish, hello, gates)
 		h.order(&wish, seats)
@@ -172,7 +173,7 @@ func (h *herald) knock(end *flow.End, knock *leg.Knock, hello []byte) bool {
 			if over := s.guest.Leg(); over != nil && !slices.Contains(tried, over) {
 				tried, s.askedAt = append(tried, over), cmp.Or(s.askedAt, h.loop.Now())
 				header := append(fixed.Append(nil, &leg.Visit{Tether: s.id, Proof: wish.Proof}), hello...)
-				return &subflow{end: s.guest.Visit(header), judged: func(good bool) { s.judge(good, h.loop.Now()) }}
+				return &subflow{end: s.guest.Visit(header), judged: func(good bool) { round.judge(s, good, h.loop.Now()) }}
 			}
 		}
 		return nil
@@ -200,4 +201,37 @@ func (s *seat) judge(good bool, now time.Duration) {
 		s.failures, s.failedAt = s.failures+1, now
 	}
 	s.askedAt = 0
+}
+
+// A round judges the seats that one hello goes to. No holder replies to a revoked link, and its guard says what it would
+// of an absent one. So a hello that has failed at two seats counts against neither, unless a third replies.
+type round struct {
+	doubted []*seat
+	acquit  func() // the first of them
+}
+
+func (r *round) judge(s *seat, good bool, now time.Duration) {
+	switch {
+	case good:
+		if len(r.doubted) > 1 {
+			for _, other := range r.doubted {
+				other.judge(false, now)
+			}
+		}
+		r.doubted = nil
+		s.judge(true, now)
+		return
+	case len(r.doubted) > 0:
+		r.acquit()
+		s.askedAt = 0
+	default:
+		failures, failedAt := s.failures, s.failedAt
+		s.judge(false, now)
+		r.acquit = func() {
+			if s.failures == failures+1 && s.failedAt == now {
+				s.failures, s.failedAt = failures, failedAt
+			}
+		}
+	}
+	r.doubted = append(r.doubted, s)
 }

@@ -79,6 +79,28 @@ func TestFormerGuardsThatFailGiveUpTheirSeatsFirst(t *testing.T) {
 	}
 }
 
+func TestHellosThatEveryHolderRefusesKeepNoHolderFromItsReaders(t *testing.T) {
+	r := newRig(t)
+	second := r.tether(2)
+	second.Holder[0]++
+	second.Sign(claim.NewSigner(r.serving))
+	first, other := r.guest(r.herald, leg.Herald, r.tether(1)), r.guest(r.herald, leg.Herald, second)
+	r.Pass(time.Second)
+	r.knock("revoked")
+	for _, holder := range []*guest{first, other} {
+		holder.visits[0].WriteRecord(nil) // as a guard does when its guest has closed the flow
+		r.Pass(50 * time.Millisecond)
+	}
+	call := r.call("to the other")
+	call.Pick = 1
+	r.reader.Call(call, []byte("to the other"))
+	r.Pass(50 * time.Millisecond)
+	r.answer(other)
+	if r.knock("to the first"); len(first.visits) != 2 {
+		t.Error("no pick leads to the first holder")
+	}
+}
+
 // A revoked link passes the gate, and its holder then closes the flow.
 func TestARefusedReaderCannotTellWhetherTheHolderIsUp(t *testing.T) {
 	heard := func(secret claim.Secret, up bool) (log []string) {
