@@ -9,9 +9,17 @@ import (
 	"lanternwick.org/wick/internal/core/fixed"
 )
 
-// maxRefusals is how often a stream's service must refuse it before it fails.
-// Each refusal sends it on to the next holder.
-const maxRefusals = 3
+// Each refusal sends a stream on to the next pick. One holder can have picksEach of them, one for each of its guards.
+const picksEach, mostHolders = 3, 4
+
+// mayFindTaker reports whether the next pick could lead to a holder that has not refused.
+func (d *dialer) mayFindTaker() bool {
+	holders := map[[8]byte]bool{}
+	for _, holder := range d.refusers {
+		holders[holder] = true
+	}
+	return len(holders) < mostHolders && len(d.refusers) <= picksEach*len(holders)
+}
 
 // dialer is the reader's half of a stream: it makes the attachments.
 type dialer struct {
@@ -212,7 +220,7 @@ func (s *Stream) turnedAway(refused bool) {
 		d.refusers = append(d.refusers, s.ticket.Holder)
 	}
 	switch {
-	case d != nil && s.received == 0 && s.acked == 0 && !s.endAcked && len(d.refusers) < maxRefusals:
+	case d != nil && s.received == 0 && s.acked == 0 && !s.endAcked && d.mayFindTaker():
 		s.detachAll()
 		s.ticket, s.established, s.sent, s.peerConsumed, d.pick = ticket{}, false, 0, 0, d.pick+1
 		if !refused {
