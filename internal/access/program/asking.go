@@ -118,7 +118,7 @@ func pagesAt(target string) (pages []page, hosts []string) {
 	})
 	target = strings.ToLower(strings.ReplaceAll(target, `\`, "/"))
 	for _, page := range privatePages {
-		if name := path.Clean(page.path); strings.Contains(target, name) || strings.Contains(path.Clean("/"+target), name) {
+		if page.mayBeAt(target) {
 			pages = append(pages, page)
 		}
 	}
@@ -126,6 +126,16 @@ func pagesAt(target string) (pages []page, hosts []string) {
 		return nil, nil
 	}
 	return pages, hosts
+}
+
+// mayBeAt is generous, since servers differ in how they read a path. But a common word counts only as the whole path,
+// or a server that takes one visitor at a time could serve no page that has it.
+func (p page) mayBeAt(target string) bool {
+	name, cleaned := path.Clean(p.path), path.Clean("/"+target)
+	if name == "/console" {
+		return cleaned == name
+	}
+	return strings.Contains(target, name) || strings.Contains(cleaned, name)
 }
 
 // take returns what has been asked for in full since it was last called.

@@ -60,6 +60,14 @@ func TestTheSitesOwnNameIsTriedBeforeItIsServed(t *testing.T) {
 	}
 }
 
+func TestACommonWordInAPathIsNoPrivatePage(t *testing.T) {
+	for target, want := range map[string]int{"/console?a": 1, "//a/../%63onsole": 1, "/games/consoles.html": 0, "/games/console/": 0, "/consoles": 0} {
+		if pages, _ := pagesAt(target); len(pages) != want {
+			t.Errorf("%s leads to %v", target, pages)
+		}
+	}
+}
+
 func FuzzAsking(f *testing.F) {
 	f.Add([]byte("GET http://a/console HTTP/1.1\r\nHost:\r\n b\r\n\r\nGET /debug/vars\n"), 7)
 	f.Fuzz(func(t *testing.T, sent []byte, cut int) {
