@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"filippo.io/age"
 	"github.com/gofrs/flock"
@@ -186,7 +188,11 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 	if err := s.checkUnpublished(path); err != nil {
 		return err
 	}
-	defer lockFolderOf(path)()
+	unlock, err := takeTurnAt(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	info, err := os.Stat(path)
 	write := home.WriteFile
 	if _, absent := os.Lstat(path); absent != nil {
@@ -220,14 +226,30 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 	return nil
 }
 
-// lockFolderOf has the commands of all routers take turns at a backup, or one could replace what it has not checked.
-func lockFolderOf(path string) (unlock func()) {
+// backupTurn is how long a command waits for another that writes the same backup.
+const backupTurn = time.Minute
+
+// takeTurnAt has the commands of all routers take turns at a backup, or one could replace what it has not checked.
+// The lock is a file of ours, since a member's script may have locked the backup or its folder.
+func takeTurnAt(path string) (done func(), _ error) {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
-	_ = lock.Lock() // not every system can lock a folder, and a backup must be possible there too
-	return func() { _ = lock.Close() }
+	ctx, cancel := context.WithTimeout(context.Background(), backupTurn)
+	defer cancel()
+	for {
+		lock := flock.New(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".wick-lock"))
+		_, err := lock.TryLockContext(ctx, 20*time.Millisecond)
+		if errors.Is(err, context.DeadlineExceeded) {
+			return nil, fmt.Errorf("another command is still writing %s: try again when it has ended", path)
+		}
+		held, _ := lock.Stat()
+		// Not every disk has locks, and a backup must be possible there too. Whoever had the lock before has removed its file.
+		if there, _ := os.Stat(lock.Path()); err != nil || os.SameFile(held, there) {
+			return func() { _, _ = os.Remove(lock.Path()), lock.Close() }, nil
+		}
+		_ = lock.Close()
+	}
 }
 
 func (s *secret) openBackup(path string) (*backup.Backup, error) {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/gofrs/flock"
+
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -21,6 +23,9 @@ func TestOfRoutersThatWriteOneBackupSideBySideOnlyOneSucceeds(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
+		script := flock.New(stick, flock.SetFlag(os.O_RDONLY))
+		_ = script.Lock() // as "flock FOLDER wick backup" does, where a folder can be locked
+		defer script.Close()
 		var all sync.WaitGroup
 		var written atomic.Int32
 		for range 8 {
