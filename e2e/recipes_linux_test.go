@@ -66,6 +66,8 @@ func TestTheGitAndSFTPRecipe(t *testing.T) {
 	w.check(os.WriteFile(filepath.Join(ada.Home, ".local/bin/sudo"), []byte("#!/bin/sh\nPATH=$PATH:/usr/sbin exec \"$@\""), 0o700))
 	w.follow(ada, "git init --quiet --bare /srv/private.git; chmod -R a+rwX /srv/private.git")
 
+	// With these settings of Ben's, any visit would fail.
+	w.follow(ben, `mkdir -p ~/.ssh; printf 'Host *\n User benedict\n' >~/.ssh/config`)
 	ada.Words["PUBLIC_KEY"] = w.follow(ben, w.recipe("recipes.md", "The visitor's key", 1)[0])
 	for _, step := range w.recipe("recipes.md", "The server", 4) {
 		ben.Words["LINK"] = w.follow(ada, step)
@@ -76,24 +78,28 @@ func TestTheGitAndSFTPRecipe(t *testing.T) {
 	if listed := w.follow(ben, visit[1]); !strings.Contains(listed, "draft.txt") {
 		t.Errorf("sftp listed %q", listed)
 	}
+	if out, err := ben.Run(w.ctx, "echo ls | sftp -b - workshop.wick", ""); err == nil {
+		t.Errorf("a visit with the usual settings worked: %s", out)
+	}
+	w.follow(ben, "git config --global core.sshCommand 'ssh -F ~/.ssh/mesh'")
 	if got := w.follow(ben, "git clone mesh-git@workshop.wick:notes.git again; cmp again/draft.txt /srv/mesh/files/shared/draft.txt; git -C again log --format='%an %ai'"); !strings.HasPrefix(got, "Ben ") || !strings.HasSuffix(got, " +0000") {
 		t.Errorf("the commit is by %q", got)
 	}
 
 	for _, overstep := range []string{
-		"ssh workshop.wick 'echo ran' | grep ran",
-		"ssh mesh-git@workshop.wick 'echo ran' | grep ran",
-		"ssh mesh-git@workshop.wick \"git-upload-pack 'notes.git'; echo ran\" | grep ran",
-		"echo 'echo ran' | ssh mesh-git@workshop.wick | grep ran",
-		"ssh root@workshop.wick true",
-		"ssh -W 127.0.0.1:2222 workshop.wick | grep SSH",
+		"ssh -F ~/.ssh/mesh workshop.wick 'echo ran' | grep ran",
+		"ssh -F ~/.ssh/mesh mesh-git@workshop.wick 'echo ran' | grep ran",
+		"ssh -F ~/.ssh/mesh mesh-git@workshop.wick \"git-upload-pack 'notes.git'; echo ran\" | grep ran",
+		"echo 'echo ran' | ssh -F ~/.ssh/mesh mesh-git@workshop.wick | grep ran",
+		"ssh -F ~/.ssh/mesh root@workshop.wick true",
+		"ssh -F ~/.ssh/mesh -W 127.0.0.1:2222 workshop.wick | grep SSH",
 		"git ls-remote mesh-git@workshop.wick:/srv/private.git",
 		"git ls-remote mesh-git@workshop.wick:../../private.git",
-		"scp workshop.wick:/etc/passwd .",
-		"scp workshop.wick:../../../../../etc/passwd .",
-		"scp workshop.wick:/proc/net/route .",
-		"scp mesh-git@workshop.wick:/etc/passwd .",
-		"scp ~/notes/draft.txt mesh-git@workshop.wick:notes.git/hooks/update",
+		"scp -F ~/.ssh/mesh workshop.wick:/etc/passwd .",
+		"scp -F ~/.ssh/mesh workshop.wick:../../../../../etc/passwd .",
+		"scp -F ~/.ssh/mesh workshop.wick:/proc/net/route .",
+		"scp -F ~/.ssh/mesh mesh-git@workshop.wick:/etc/passwd .",
+		"scp -F ~/.ssh/mesh ~/notes/draft.txt mesh-git@workshop.wick:notes.git/hooks/update",
 	} {
 		if out, err := ben.Run(w.ctx, overstep, ""); err == nil {
 			t.Errorf("a visitor could run %s: %s", overstep, out)
