@@ -177,7 +177,7 @@ func (s *Stream) foundClosed(a *attachment) {
 	if s.drop(a); a.pick != d.pick {
 		return // the stream has gone on already
 	}
-	if d.closedAt++; d.closedAt >= maxRefusals {
+	if d.closedAt++; d.closedAt > picksEach {
 		s.finish(ErrRefused)
 		return
 	}
