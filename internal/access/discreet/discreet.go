@@ -93,7 +93,15 @@ func (v Visit) Back(name, value string) (string, bool) {
 	if !v.ByNickname() {
 		return value, true
 	}
-	return headers.Rename(siteOf(v.Host), siteOf(v.Typed))(name, value)
+	// A nickname may stand for one of a block's addresses, and then cannot name the others.
+	nickname := siteOf(v.Typed)
+	subdomains := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(v.Typed), "."), nickname)
+	told := strings.TrimPrefix(strings.ToLower(v.Host), subdomains)
+	if name == "Set-Cookie" { // one for the whole block is for this address too
+		value, _ = headers.Rename(told, siteOf(told))(name, value)
+		told = siteOf(told)
+	}
+	return headers.Rename(told, nickname)(name, value)
 }
 
 // siteOf leaves subdomains out of a mesh name.

@@ -104,3 +104,21 @@ func FuzzFilter(f *testing.F) {
 		}
 	})
 }
+
+func TestANicknameForOneAddressNamesNoOther(t *testing.T) {
+	link := diary.Host()
+	seventh := NewVisit("www.seventh.wick", strings.NewReplacer("seventh.wick", "7."+link).Replace)
+	for field, want := range map[string]string{
+		"Location: http://7.*/a":          "http://seventh.wick/a",
+		"Location: http://www.7.*/":       "http://www.seventh.wick/",
+		"Location: http://*/":             "http://*/",
+		"Location: http://17.*/":          "http://17.*/",
+		"Set-Cookie: a=1; Domain=*":       "a=1; Domain=seventh.wick",
+		"Set-Cookie: a=1; Domain=www.7.*": "a=1; Domain=www.seventh.wick",
+	} {
+		name, value, _ := strings.Cut(strings.ReplaceAll(field, "*", link), ": ")
+		if got, _ := seventh.Back(name, value); got != strings.ReplaceAll(want, "*", link) {
+			t.Errorf("%s became %s", field, got)
+		}
+	}
+}
