@@ -89,7 +89,7 @@ func (p *Program) dial(ctx context.Context, reader string) (net.Conn, error) {
 func (p *Program) dialTarget(ctx context.Context) (conn net.Conn, err error) {
 	dialer := net.Dialer{Timeout: acceptWait}
 	if path, ok := p.service.Socket(); ok {
-		return dialer.DialContext(ctx, "unix", path)
+		return dialSocket(ctx, path)
 	}
 	addresses := loopbacks(p.service.Target)
 	if addresses == nil {

@@ -3,9 +3,12 @@ package program
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"net"
 	"regexp"
+	"syscall"
+	"time"
 
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/member/home"
@@ -69,4 +72,18 @@ func (o *opening) Read(p []byte) (int, error) {
 		seen = len(first)
 	}
 	return o.in.Read(p)
+}
+
+// dialSocket waits for room in the program's queue, as TCP does. Linux would fail at once, and offers nothing to wait on.
+func dialSocket(ctx context.Context, path string) (net.Conn, error) {
+	const longestPause = 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, acceptWait)
+	defer cancel()
+	for pause := time.Millisecond; ; pause = min(2*pause, longestPause) {
+		conn, err := new(net.Dialer).DialContext(ctx, "unix", path)
+		if !errors.Is(err, syscall.EAGAIN) {
+			return conn, err
+		}
+		time.Sleep(pause) // the next try fails once ctx has ended
+	}
 }
