@@ -44,6 +44,17 @@ func TestAnAcceptedUploadThatTheSiteDropsResetsTheClient(t *testing.T) {
 	t.Error("all of the upload was taken")
 }
 
+// To a client, a used connection that ends without a byte was stale, and it sends its request again.
+func TestTheHeaderOfAnAnswerThatBreaksArrives(t *testing.T) {
+	proxy := startWith(t, answering("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"))
+	for range 20 {
+		got, err := io.ReadAll(send(t, proxy, "POST http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\nContent-Length: 0\r\n\r\n"))
+		if !strings.HasPrefix(string(got), "HTTP/1.1 200 ") || err == nil {
+			t.Fatalf("got %q, and then %v", got, err)
+		}
+	}
+}
+
 // RFC 9112, 2.2.
 func TestEmptyLinesBetweenRequestsAreSkipped(t *testing.T) {
 	const request = "GET http://mirror.wick/ HTTP/1.1\r\nHost: x\r\n\r\n"
