@@ -92,17 +92,17 @@ func connectCommand(a *app) *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeoutCause(cmd.Context(), reachWait, control.ErrUnreachable)
 			defer cancel()
-			stream, err := a.router().Dial(ctx, "tcp", host, port)
+			stream, receipt, err := a.router().DialWithReceipt(ctx, host, port)
 			if err != nil {
 				return explainReach(host, withCause(ctx, err))
 			}
-			return a.joinStandard(stream)
+			return a.joinStandard(stream, receipt)
 		},
 	}
 }
 
 // joinStandard copies between standard input and output and a stream, until both directions have ended. It closes the stream.
-func (a *app) joinStandard(stream control.Stream) error {
+func (a *app) joinStandard(stream control.Stream, receipt func() error) error {
 	defer stream.Abort() // only CloseWrite may say that all was sent
 	sent := make(chan error, 1)
 	go func() {
@@ -122,13 +122,19 @@ func (a *app) joinStandard(stream control.Stream) error {
 	} else if out, ok := a.out.(*os.File); ok {
 		endOutput(out)
 	}
-	return <-sent
+	if err := <-sent; err != nil {
+		return err
+	}
+	if err := receipt(); err != nil {
+		return fmt.Errorf("the site may not have got all of the input: %w", err)
+	}
+	return nil
 }
 
 func sendAll(stream control.Stream, input io.Reader) error {
 	if _, err := io.Copy(stream, input); err != nil {
 		return fmt.Errorf("not all of the input was sent: %w", err)
 	}
-	_ = stream.CloseWrite() // a site that has all it wants may have hung up, and a break shows in its own direction
+	_ = stream.CloseWrite() // a site that has all it wants may have hung up, and a break shows in the receipt
 	return nil
 }

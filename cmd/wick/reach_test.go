@@ -49,10 +49,21 @@ func TestConnectSendsAllItsInputOrFails(t *testing.T) {
 			_, _ = feed.Close(), shown.Close()
 		}()
 		site := &halfClosed{room: room}
-		err := (&app{in: in, out: out}).joinStandard(site)
+		err := (&app{in: in, out: out}).joinStandard(site, func() error { return nil })
 		if fits := room == len(upload); (err == nil) != fits || site.ended != fits || fits && string(site.got) != upload {
 			t.Errorf("a site with room for %d got %q, ended %v, and the command said %v", room, site.got, site.ended, err)
 		}
 		_, _ = in.Close(), out.Close()
+	}
+}
+
+func TestConnectFailsWithoutAReceipt(t *testing.T) {
+	in, err := os.Open(os.DevNull)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer in.Close()
+	if err := (&app{in: in, out: io.Discard}).joinStandard(&halfClosed{}, func() error { return control.ErrReset }); !errors.Is(err, control.ErrReset) {
+		t.Errorf("the command said %v", err)
 	}
 }

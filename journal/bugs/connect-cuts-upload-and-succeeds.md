@@ -14,7 +14,7 @@ State: fixed. Rank 1. Harm: lost data.
 
 **Tried and failed.** Nothing.
 
-**Elsewhere.** A failed write to standard output now resets the site too. As with TCP, exit status 0 does not prove that the site has read the last bytes, if it ended its own direction before them.
+**Elsewhere.** A failed write to standard output now resets the site too. A new test then found [connect-succeeds-after-a-break](connect-succeeds-after-a-break.md).
 
 **Cost.** The command no longer leaves by itself while its input stays open. On a terminal it says so.
 

@@ -63,9 +63,13 @@ func (s *server) handle(ctx context.Context, socket net.Conn) {
 	if err != nil {
 		r = reply{Error: newFailure(err)}
 	}
+	receipted, canTell := stream.(Receipted)
+	r.Receipt = req.Receipt && canTell
 	_ = writeLine(socket, r) // a dead client shows in the relay too
-	if stream != nil {
-		relay.Join(s.withoutNickname(req, &afterPeek{conn, waiting.Done(), ctx}, stream))
+	if program := (&afterPeek{conn, waiting.Done(), ctx}); r.Receipt {
+		s.joinWithReceipt(req, program, stream, receipted)
+	} else if stream != nil {
+		relay.Join(s.withoutNickname(req, program, stream))
 	}
 }
 

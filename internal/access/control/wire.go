@@ -37,6 +37,7 @@ type request struct {
 	Name     string   `json:"name,omitempty"` // a host or a block
 	Port     uint16   `json:"port,omitempty"`
 	Opening  []byte   `json:"opening,omitempty"`
+	Receipt  bool     `json:"receipt,omitempty"`
 	Path     []byte   `json:"path,omitempty"` // it may not be UTF-8
 	Listener uint64   `json:"listener,omitempty"`
 	Blocks   [][]byte `json:"blocks,omitempty"`
@@ -52,6 +53,7 @@ type reply struct {
 	WasHeld  bool          `json:"was_held,omitempty"`
 	Listener uint64        `json:"listener,omitempty"`
 	Reader   string        `json:"reader,omitempty"`
+	Receipt  bool          `json:"receipt,omitempty"` // one will follow the stream
 }
 
 // JSON spells a byte slice in base64, but a byte array as a list of numbers.

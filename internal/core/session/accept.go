@@ -170,7 +170,7 @@ func (s *Stream) answer(c *channel.Channel, h *hello) {
 	s.attachments = append(s.attachments, &attachment{
 		channel: c, attempt: h.Attempt, began: now, ready: true, sent: h.Received, resumedAt: h.Received, arrived: s.received,
 	})
-	c.Send(fixed.Append(m.buffer(), &reply{Received: s.received, Ticket: s.ticket}))
+	c.Send(fixed.Append(m.buffer(), &reply{Received: s.progress().Received, Ticket: s.ticket}))
 	s.spoke = now
 	s.ackOwed = h.Resume != ticket{} // the last ack may have been lost, and the reply has no window
 	c.End.Watch(&s.task)

@@ -210,13 +210,17 @@ func (s *Stream) progress() ack {
 	if s.inEnded {
 		consumed-- // the end is no byte
 	}
-	return ack{Received: s.received, Consumed: consumed, Window: uint32(s.window())}
+	now := ack{Received: s.received, Consumed: consumed, Window: uint32(s.window())}
+	if s.withholdsEnd() {
+		now.Received--
+	}
+	return now
 }
 
 // send gives the attachment in use as much as its flow has room for.
 func (s *Stream) send() {
 	if s.ackDue() {
-		s.sendAck(recordAck)
+		s.sendAck(s.ackKind())
 	}
 	if !s.attached() {
 		return

@@ -30,7 +30,8 @@ func (s *Stream) ackDue() bool {
 	now := s.progress()
 	news := max(now.Received-s.told.Received, now.Consumed-s.told.Consumed)
 	much := max(ackEvery, min(now.Received/4, uint64(now.Window/4), mostUnacked))
-	if s.ackOwed || news >= much || news > 0 && s.m.Loop.Now() >= s.spoke+quiet {
+	ended := s.inEnded && now.Received > s.told.Received
+	if s.ackOwed || ended || news >= much || news > 0 && s.m.Loop.Now() >= s.spoke+quiet {
 		return true
 	}
 	if news >= ackEvery {

@@ -49,6 +49,8 @@ type Stream struct {
 	told     ack // the last ack sent
 	ackOwed  bool
 
+	wantsReceipt bool
+
 	closed   bool      // by our program
 	breaking *breaking // nil unless Break was called
 	err      error     // set once the stream has finished
@@ -153,6 +155,10 @@ func (s *Stream) CloseWrite() {
 
 // Close delivers what was written, in the background, and discards what arrives.
 func (s *Stream) Close() {
+	if s.visitor != nil && s.endAcked && s.in.Len() > 0 {
+		s.Abort() // nothing is left to deliver, and an ack would say that those bytes were read
+		return
+	}
 	s.stopReading()
 	s.CloseWrite()
 	if s.dialer != nil && !s.established && s.written() == 0 {
@@ -250,7 +256,7 @@ func (s *Stream) watch() {
 		giveUp = s.heard + confirmWait
 	}
 	switch {
-	case s.endAcked && (s.closed || s.inEnded):
+	case s.endAcked && (s.closed || s.inEnded && !s.withholdsEnd()):
 		s.leave(recordReset, ErrClosed)
 	case s.m.Loop.Now() >= giveUp:
 		s.finish(ErrUnreachable)

@@ -1,0 +1,48 @@
+package control
+
+import (
+	"context"
+
+	"lanternwick.org/wick/internal/access/relay"
+)
+
+// A break after a site's end has no direction left to show in. So a client can ask for a receipt behind that end.
+
+// Receipted is a router's stream that can tell what became of the bytes that were written to it.
+type Receipted interface {
+	// WantReceipt comes before the first Write.
+	WantReceipt()
+	// Receipt follows the stream's close. It waits until the site has taken all, and fails if it never will.
+	Receipt(ctx context.Context) error
+}
+
+// joinWithReceipt is relay.Join, and then sends the receipt unless that has aborted the program's socket.
+func (s *server) joinWithReceipt(req request, program *afterPeek, site Stream, receipted Receipted) {
+	receipted.WantReceipt()
+	relay.Join(s.withoutNickname(req, keptOpen{program}, site))
+	if receipted.Receipt(program.ctx) == nil {
+		_ = writeLine(program.Conn.Conn, reply{}) // the client may have left
+	}
+}
+
+type keptOpen struct{ *afterPeek }
+
+func (keptOpen) Close() error { return nil }
+
+// DialWithReceipt is Dial for TCP. Once both directions have ended, receipt waits until the site has taken all that was
+// written, and fails if it never will. It returns at once if the router is too old to tell.
+func (c Client) DialWithReceipt(ctx context.Context, host string, port uint16) (_ Stream, receipt func() error, _ error) {
+	conn, r, err := c.open(ctx, request{Op: opDial, Network: "tcp", Name: host, Port: port, Receipt: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	return conn, func() error {
+		if !r.Receipt {
+			return nil
+		}
+		if _, err := readReply(conn); err != nil {
+			return ErrReset
+		}
+		return nil
+	}, nil
+}
