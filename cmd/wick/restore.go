@@ -76,6 +76,7 @@ func (a *app) prepareFor(contents *backup.Backup) error {
 		config.Network = contents.Network
 		if _, err = a.create(config); err == nil {
 			a.sayf("Made a router in %s. It needs friends: see \"wick card\" and \"wick friend add\".", a.path)
+			_, config, err = a.settings() // those that were there already have stayed
 		}
 	}
 	if err == nil && config.Network != contents.Network {
