@@ -69,7 +69,8 @@ func rekeyCommand(a *app) *cobra.Command {
 		Short: "Sign a newer claim, so that only this router serves a block",
 		Long: "Sign a newer claim, so that only this router serves the block. Its links stay, which\n" +
 			"suits a router that was lost. One that was seized shows them all, so then add --new-links.\n" +
-			"It signs nothing until a friend has told this router of the claim to beat.",
+			"It signs nothing until a friend has told this router of the claim to beat.\n" +
+			"Every member can see which blocks were rekeyed on one day, and guess that they share an owner.",
 		Example:           "wick restore blocks.age\nwick rekey --all",
 		ValidArgsFunction: a.complete(0, unlimited, blockNames),
 	}

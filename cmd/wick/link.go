@@ -61,9 +61,7 @@ func linkAddCommand(a *app) *cobra.Command {
 			}
 			learnReaderKey(owner, keysErr, b)
 			lasting = b.Links.ReaderKey != home.Key{}
-			if link, err = b.AddReader(reader, mesh); err == nil && s.PutBack && !mesh.Current {
-				link, spare = b.AddSpare(reader), true
-			}
+			link, spare, err = s.LinkFor(b, reader, mesh)
 			return err
 		}); err != nil {
 			return err

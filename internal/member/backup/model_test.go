@@ -152,9 +152,7 @@ func (m *member) addReader() {
 		if b.Public() {
 			return nil
 		}
-		if m.working[name], err = b.AddReader(name, m.mesh()); o.State.PutBack && m.offline {
-			m.working[name] = b.AddSpare(name)
-		}
+		m.working[name], _, err = o.State.LinkFor(b, name, m.mesh())
 		m.decide(name, true)
 		return err
 	})

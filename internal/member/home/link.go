@@ -123,6 +123,15 @@ func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
 	return r.Link.Link, nil
 }
 
+// LinkFor is AddReader, but on a directory that is known to be a copy, and may lack a revocation, it returns a spare link.
+func (s *State) LinkFor(b *Block, name string, mesh Mesh) (_ claim.Link, spare bool, _ error) {
+	link, err := b.AddReader(name, mesh)
+	if err == nil && s.PutBack && !mesh.Current {
+		return b.AddSpare(name), true, nil
+	}
+	return link, false, err
+}
+
 // AddSpare gives a reader a further link. It is random, so it cannot have been revoked, and no name brings it back.
 func (b *Block) AddSpare(name string) claim.Link {
 	link := b.Links.derived(randomKey(), name, 0)
