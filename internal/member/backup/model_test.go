@@ -76,7 +76,7 @@ func (m *member) pick(names ...string) string { return names[m.random.IntN(len(n
 func portName(s home.Service) string { return "port " + s.Folder }
 
 func (m *member) service() home.Service {
-	port := uint16(80 + m.random.IntN(3))
+	port := uint16(80 + m.random.IntN(2))
 	return home.Service{Port: port, Folder: fmt.Sprint("/", port)}
 }
 
@@ -228,12 +228,12 @@ func (m *member) copyDisk() {
 }
 
 func (m *member) putBack() {
-	at := m.random.IntN(len(m.disks))
+	at := max(len(m.disks)-1-m.random.IntN(3)/2, 0)
 	m.history = append(m.history, fmt.Sprint("put back disk ", at))
 	time.Sleep(disk.FineTick) // so that the copy has a stamp of its own
 	m.dir, m.disks, m.offline = m.copyOf(m.disks[at]), m.disks[:at+1], true
 	clear(m.owed)
-	for range m.random.IntN(3) {
+	for range m.random.IntN(4) {
 		[]func(){m.serve, m.addFriend, m.addReader}[m.random.IntN(3)]()
 	}
 }
@@ -311,19 +311,24 @@ func (m *member) judge() error {
 	return nil
 }
 
+// step mostly adds and takes back, since a fault shows only if both come between a copy and its return.
 func (m *member) step() {
-	steps := []func(){m.copyDisk, m.putBack, m.backUp, m.serve, m.unserve, m.unserve, m.rekey}
-	if m.block().Standing == home.Held {
-		steps = append(steps, m.copyDisk, m.serve, m.addFriend, m.removeFriend, m.addReader, m.addReader, m.removeReader, m.removeReader,
-			m.renewLinks, m.unlist, m.makePublic, m.giveUp, m.resume, m.restore, m.recoverFromPaper)
-	} else if m.block().Standing == home.Superseded {
-		steps = []func(){m.rekey, m.renewLinks} // it refuses to take anything back
+	var steps []func()
+	switch standing := m.block().Standing; {
+	case standing == home.Superseded: // it refuses to take anything back
+		steps = []func(){m.rekey, m.renewLinks}
+	case standing == home.GivenUp:
+		steps = []func(){m.copyDisk, m.putBack, m.backUp, m.serve, m.unserve, m.unserve, m.rekey}
+	case m.random.IntN(5) == 0:
+		steps = []func(){m.backUp, m.rekey, m.renewLinks, m.unlist, m.makePublic, m.giveUp, m.restore, m.recoverFromPaper}
+	default:
+		steps = []func(){m.copyDisk, m.putBack, m.serve, m.unserve, m.addFriend, m.removeFriend, m.addReader, m.removeReader, m.resume}
 	}
 	steps[m.random.IntN(len(steps))]()
 }
 
 func TestNoDiskBackupOrPaperOverrulesTheMembersLastWord(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &member{
@@ -334,10 +339,13 @@ func TestNoDiskBackupOrPaperOverrulesTheMembersLastWord(t *testing.T) {
 			m.do("claim", func(o home.Owner, _ *home.Block) error {
 				return o.Mint("essays", map[bool]home.Listing{true: home.Public}[m.public])
 			})
+			m.serve()
+			m.addFriend()
+			m.addReader()
 			m.run()
 			m.copyDisk()
 			m.backUp()
-			for range 50 {
+			for range 100 {
 				m.step()
 				m.run()
 				m.check(m.judge())
