@@ -1,6 +1,7 @@
 package home
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"lanternwick.org/wick/internal/disk"
@@ -15,9 +17,10 @@ import (
 
 // The reserve is a few spare files of random bytes, so that a member can take access away on a full disk. A command
 // writes over a spare and renames it, which needs no new room. Room that it freed first could go to whatever has
-// filled the disk. Each change frees about as much as it used, and the other spares are for when that is lost.
+// filled the disk. A file that withdrawals change therefore frees none: it keeps the spare's length, and its
+// old version becomes a spare in turn. The others use spares up, but not the last ones.
 const (
-	spares = 4
+	spares, lastSpares = 4, 2
 	// spareSlack is what a spare has beyond a quarter more than the largest file.
 	spareSlack = 8 << 10
 )
@@ -46,32 +49,64 @@ func (d *Dir) writeFile(name string, data []byte) error {
 	return WriteFile(d.Path(name), data)
 }
 
-// writeInSpare uses up the largest spare, whether or not it succeeds.
+// recycled reports whether a file trades places with spares. The settings are for editing, and keys are wiped where they lie.
+func recycled(name string) bool { return name == stateFile || name == allowedFile }
+
+// writeInSpare writes a file in the largest spare. If that fails, the spare is gone.
 func (d *Dir) writeInSpare(name string, data []byte) error {
 	var largest os.FileInfo
+	left := 0
 	for i := range spares {
-		if info, err := os.Lstat(d.spare(i)); err == nil && ownSpare(info) && (largest == nil || info.Size() >= largest.Size()) {
-			largest = info
+		if info, err := os.Lstat(d.spare(i)); err == nil && ownSpare(info) && info.Size() > 0 {
+			if left++; largest == nil || info.Size() >= largest.Size() {
+				largest = info
+			}
 		}
 	}
-	if largest == nil {
+	if left == 0 || left <= lastSpares && !recycled(name) {
 		return errors.New("the reserve is used up")
 	}
 	path, err := behindLink(d.Path(name))
 	if err != nil {
 		return err
 	}
-	// Under this name the next writer wipes it, should we be killed.
-	temporary := filepath.Join(filepath.Dir(path), strings.TrimSuffix(temporaryPattern(path), "*"))
-	if err := os.Rename(d.Path(largest.Name()), temporary); err != nil {
-		return errors.Join(err, os.Remove(d.Path(largest.Name())))
+	// Under these names the next writer wipes them, should we be killed.
+	spare, temporary := d.Path(largest.Name()), filepath.Join(filepath.Dir(path), strings.TrimSuffix(temporaryPattern(path), "*"))
+	old := temporary + "-old"
+	if err := os.Rename(spare, temporary); err != nil {
+		return errors.Join(err, os.Remove(spare))
 	}
 	file, err := os.OpenFile(temporary, os.O_WRONLY, 0)
 	if err != nil {
 		return errors.Join(err, os.Remove(temporary))
 	}
 	_ = file.Chmod(0o600) // a copy may have widened it; a memory stick has no modes
-	return writeThrough(file, path, data, os.Rename)
+	if !recycled(name) || os.Link(path, old) != nil {
+		return writeThrough(file, path, data, os.Rename)
+	}
+	padding := bytes.Repeat([]byte(" "), max(0, int(largest.Size())-len(data)))
+	// Only once the new version is durable may the old one be written over.
+	if err = writeThrough(file, path, slices.Concat(data, padding), os.Rename); err != nil || makeSpare(old, spare) != nil {
+		_ = os.Remove(old) // the next writer tries again
+	}
+	return err
+}
+
+// makeSpare turns an old version of a file into a spare that tells nothing of it.
+func makeSpare(old, spare string) error {
+	info, err := os.Lstat(old)
+	if err != nil || !ownSpare(info) {
+		return errors.New("the old version is not this directory's alone")
+	}
+	file, err := os.OpenFile(old, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, info.Size())) // a reader who finds zeros reads the new version
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(old, spare)
 }
 
 // ownSpare reports whether what is written to a spare stays in this directory.
@@ -96,9 +131,7 @@ func (d *Dir) shortSpares() (short []string, size int64) {
 		return nil, 0 // there is nothing to take back
 	}
 	for _, name := range []string{configFile, stateFile, keysFile, allowedFile} {
-		if info, err := os.Stat(d.Path(name)); err == nil {
-			size = max(size, info.Size()*5/4+spareSlack)
-		}
+		size = max(size, d.unpadded(name)*5/4+spareSlack)
 	}
 	for i := range spares {
 		if info, err := os.Lstat(d.spare(i)); err != nil || !ownSpare(info) || info.Size() < size {
@@ -106,6 +139,19 @@ func (d *Dir) shortSpares() (short []string, size int64) {
 		}
 	}
 	return short, size * 5 / 4 // so that they seldom grow
+}
+
+// unpadded returns a file's size without the rest of the spare that it was written in, or 0 if it cannot be read.
+func (d *Dir) unpadded(name string) int64 {
+	if recycled(name) {
+		data, _ := readFile(d.Path(name))
+		return int64(len(bytes.TrimRight(data, " ")))
+	}
+	info, err := os.Stat(d.Path(name))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
 }
 
 // fillReserve needs the writers' lock. It keeps whatever room it gets.

@@ -2,6 +2,8 @@ package home
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,16 +19,16 @@ func dirWithState(t *testing.T) *Dir {
 
 func TestASpareBecomesTheFileAndIsMadeAgain(t *testing.T) {
 	d, content := dirWithState(t), []byte(`{"version": 1}`)
-	for range spares {
-		if err := d.writeInSpare(stateFile, content); err != nil {
+	for range spares - lastSpares {
+		if err := d.writeInSpare(configFile, content); err != nil {
 			t.Fatal(err)
 		}
-		if got := must(os.ReadFile(d.Path(stateFile))); !bytes.Equal(got, content) {
+		if got := must(os.ReadFile(d.Path(configFile))); !bytes.Equal(got, content) {
 			t.Fatalf("the file has %d bytes, not %d", len(got), len(content))
 		}
 	}
-	if d.writeInSpare(stateFile, content) == nil {
-		t.Error("a spare was used twice")
+	if d.writeInSpare(configFile, content) == nil {
+		t.Error("a spare was used twice, or one of the last")
 	}
 	if err := d.Reserve(); err != nil || len(must(filepath.Glob(d.Path("reserve.*")))) != spares {
 		t.Errorf("the reserve was not made again: %v", err)
@@ -45,5 +47,28 @@ func TestNothingIsWrittenIntoASnapshotsSpare(t *testing.T) {
 	}
 	if err := d.Reserve(); err != nil || d.writeInSpare(stateFile, []byte("secret")) != nil {
 		t.Errorf("it made no spares of its own: %v", err)
+	}
+}
+
+// Below root's share of a disk, or over a quota, room that is freed does not come back.
+func TestWithdrawalsFreeNoRoomAndSoNeverUseTheReserveUp(t *testing.T) {
+	d := must(Create(t.TempDir(), DefaultConfig()))
+	check(t, d.Update(func(s *State) error { return s.AddFriend("friend-0", Key{1}, nil) }))
+	for range spares {
+		_ = d.writeInSpare(configFile, must(os.ReadFile(d.Path(configFile))))
+	}
+	for i := range 3 * spares {
+		state := must(d.State())
+		gone := state.Friends[0].Name
+		state.Friends[0].Name = fmt.Sprint("friend-", i+1)
+		check(t, d.writeInSpare(stateFile, must(json.Marshal(state))))
+		if got := must(d.State()).Friends[0].Name; got != state.Friends[0].Name {
+			t.Fatalf("change %d left %q", i, got)
+		}
+		for _, entry := range must(os.ReadDir(d.Path(""))) {
+			if data, _ := os.ReadFile(d.Path(entry.Name())); bytes.Contains(data, []byte(`"`+gone+`"`)) {
+				t.Fatalf("%s still has the old state", entry.Name())
+			}
+		}
 	}
 }
