@@ -56,6 +56,7 @@ func (d *Daemon) reload(why occasion) error {
 				_ = d.enforce(&stored{d.stored.state, allowed}) // its failures are noted as problems
 			}
 		}
+		d.retryTasks()
 		return nil
 	}
 	state, err := d.readState(why)

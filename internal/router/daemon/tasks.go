@@ -83,18 +83,36 @@ func (d *Daemon) applyTasks(config home.Config, state *home.State) (err error) {
 			err = errors.Join(err, d.tasks[t].err)
 		}
 	}
+	d.noteProxy(config)
+	return err
+}
+
+// retryTasks opens the ports that could not be opened before.
+func (d *Daemon) retryTasks() {
+	for t, failed := range d.tasks {
+		if failed.err == nil {
+			continue
+		}
+		if d.tasks[t] = d.startTask(t, failed.open); d.tasks[t].err == nil {
+			failed.stop() // which ends its problem
+			d.noteProxy(d.config)
+		}
+	}
+}
+
+func (d *Daemon) noteProxy(config home.Config) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.proxy = ""
 	if running := d.tasks[proxyTask(config)]; running != nil {
 		d.proxy = running.address
 	}
-	return err
 }
 
 type runningTask struct {
 	address string // as bound
 	err     error
+	open    opener // of one that failed
 	stop    func()
 }
 
@@ -103,7 +121,7 @@ func (d *Daemon) startTask(t task, open opener) *runningTask {
 	if err != nil {
 		what := fmt.Sprint(t)
 		err = d.problems.note(what, fmt.Errorf("cannot open the %s: %w: %s", t.kind, err, home.WhyCannotListen(t.listen, err, changes[t.kind])))
-		return &runningTask{err: err, stop: func() { _ = d.problems.note(what, nil) }}
+		return &runningTask{err: err, open: open, stop: func() { _ = d.problems.note(what, nil) }}
 	}
 	ctx, cancel := context.WithCancel(d.running)
 	d.workers.Go(func() { bound.serve(ctx) })
