@@ -25,7 +25,19 @@ const (
 	spareSlack = 8 << 10
 )
 
-func (d *Dir) spare(i int) string { return d.Path(fmt.Sprintf("reserve.%d", i+1)) }
+// sparesFor returns the paths of the spares that a file can be written in. One that is a link has its own, beside its target.
+func (d *Dir) sparesFor(name string) (paths []string) {
+	stem := d.Path("reserve")
+	if target, err := behindLink(d.Path(name)); err != nil {
+		return nil
+	} else if target != d.Path(name) {
+		stem = target + ".reserve"
+	}
+	for i := range spares {
+		paths = append(paths, fmt.Sprintf("%s.%d", stem, i+1))
+	}
+	return paths
+}
 
 // writeJSON is writeFile for a value.
 func (d *Dir) writeJSON(name string, value any) error {
@@ -55,11 +67,11 @@ func recycled(name string) bool { return name == stateFile || name == allowedFil
 // writeInSpare writes a file in the largest spare. If that fails, the spare is gone.
 func (d *Dir) writeInSpare(name string, data []byte) error {
 	var largest os.FileInfo
-	left := 0
-	for i := range spares {
-		if info, err := os.Lstat(d.spare(i)); err == nil && ownSpare(info) && info.Size() > 0 {
+	spare, left := "", 0
+	for _, path := range d.sparesFor(name) {
+		if info, err := os.Lstat(path); err == nil && ownSpare(info) && info.Size() > 0 {
 			if left++; largest == nil || info.Size() >= largest.Size() {
-				largest = info
+				spare, largest = path, info
 			}
 		}
 	}
@@ -71,7 +83,7 @@ func (d *Dir) writeInSpare(name string, data []byte) error {
 		return err
 	}
 	// Under these names the next writer wipes them, should we be killed.
-	spare, temporary := d.Path(largest.Name()), filepath.Join(filepath.Dir(path), strings.TrimSuffix(temporaryPattern(path), "*"))
+	temporary := filepath.Join(filepath.Dir(path), strings.TrimSuffix(temporaryPattern(path), "*"))
 	old := temporary + "-old"
 	if err := os.Rename(spare, temporary); err != nil {
 		return errors.Join(err, os.Remove(spare))
@@ -133,9 +145,9 @@ func (d *Dir) shortSpares() (short []string, size int64) {
 	for _, name := range []string{configFile, stateFile, keysFile, allowedFile} {
 		size = max(size, d.unpadded(name)*5/4+spareSlack)
 	}
-	for i := range spares {
-		if info, err := os.Lstat(d.spare(i)); err != nil || !ownSpare(info) || info.Size() < size {
-			short = append(short, d.spare(i))
+	for _, path := range slices.Concat(d.sparesFor(stateFile), d.sparesFor(allowedFile)) {
+		if info, err := os.Lstat(path); (err != nil || !ownSpare(info) || info.Size() < size) && !slices.Contains(short, path) {
+			short = append(short, path)
 		}
 	}
 	return short, size * 5 / 4 // so that they seldom grow
@@ -157,12 +169,11 @@ func (d *Dir) unpadded(name string) int64 {
 // fillReserve needs the writers' lock. It keeps whatever room it gets.
 func (d *Dir) fillReserve() error {
 	short, size := d.shortSpares()
+	var errs []error
 	for _, path := range short {
-		if err := extendSpare(path, size); err != nil {
-			return err
-		}
+		errs = append(errs, extendSpare(path, size)) // the next may be on another disk
 	}
-	return nil
+	return errors.Join(errs...)
 }
 
 func extendSpare(path string, size int64) error {

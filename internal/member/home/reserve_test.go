@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -37,8 +38,8 @@ func TestASpareBecomesTheFileAndIsMadeAgain(t *testing.T) {
 
 func TestNothingIsWrittenIntoASnapshotsSpare(t *testing.T) {
 	d, snapshot := dirWithState(t), t.TempDir()
-	for i := range spares {
-		if err := os.Link(d.spare(i), filepath.Join(snapshot, filepath.Base(d.spare(i)))); err != nil || !shared(must(os.Stat(d.spare(i)))) {
+	for _, spare := range d.sparesFor(stateFile) {
+		if err := os.Link(spare, filepath.Join(snapshot, filepath.Base(spare))); err != nil || !shared(must(os.Stat(spare))) {
 			t.Skip("this system cannot tell a file with two names:", err)
 		}
 	}
@@ -70,5 +71,23 @@ func TestWithdrawalsFreeNoRoomAndSoNeverUseTheReserveUp(t *testing.T) {
 				t.Fatalf("%s still has the old state", entry.Name())
 			}
 		}
+	}
+}
+
+func TestAStateOnAnotherDiskHasSparesThere(t *testing.T) {
+	d, target := dirWithState(t), filepath.Join(t.TempDir(), "kept.json")
+	check(t, os.Rename(d.Path(stateFile), target))
+	if err := os.Symlink(target, d.Path(stateFile)); err != nil {
+		t.Skip("needs symbolic links:", err)
+	}
+	check(t, d.Reserve())
+	var there []os.FileInfo
+	for _, spare := range must(filepath.Glob(target + ".reserve.*")) {
+		there = append(there, must(os.Stat(spare)))
+	}
+	check(t, d.writeInSpare(stateFile, []byte(`{"version": 1}`)))
+	written := must(os.Stat(target))
+	if !slices.ContainsFunc(there, func(spare os.FileInfo) bool { return spare.Size() == written.Size() }) || len(must(d.State()).Friends) != 0 {
+		t.Errorf("the state was written in none of the %d spares on its disk", len(there))
 	}
 }
