@@ -21,6 +21,9 @@ func markOf(seed phrase.Seed) []byte {
 }
 
 func noteShown(dir *home.Dir, seed phrase.Seed) error {
+	if err := dir.CheckOwner(); err != nil {
+		return err
+	}
 	return home.WriteFile(dir.Path(shownFile), markOf(seed))
 }
 

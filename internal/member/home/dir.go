@@ -81,6 +81,9 @@ func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
 // Secret returns the router's own secret. It has nothing to do with its blocks.
 func (d *Dir) Secret() [32]byte { return d.secret }
 
+// CheckOwner is for whoever writes a file of their own here. It refuses root in another user's directory.
+func (d *Dir) CheckOwner() error { return checkOwner(d.path) }
+
 // lock waits for other writers, then clears away what a killed one left, as it may hold keys.
 func (d *Dir) lock() (unlock func(), err error) {
 	if err := checkOwner(d.path); err != nil {
