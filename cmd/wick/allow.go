@@ -193,13 +193,14 @@ func (a *app) disallow(dir *home.Dir, s scope) error {
 	for _, file := range files {
 		sums[file.Version().Sum] = true
 	}
+	// The notice comes first: alone it only makes older copies of the directory hold more back.
+	if err := dir.Update(func(state *home.State) error { state.Reconsider(s.Folder); return nil }); err != nil {
+		return fmt.Errorf("the files are still allowed: %w", err)
+	}
 	err = dir.Agree(s.Folder, func(a *home.Agreement) {
 		a.Always = slices.DeleteFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) })
 		a.Files = slices.DeleteFunc(a.Files, func(f home.AllowedFile) bool { return sums[f.Sum] || s.place.Covers(string(f.Place)) })
 	})
-	if err == nil {
-		err = dir.Update(func(state *home.State) error { state.Reconsider(s.Folder); return nil })
-	}
 	if err == nil {
 		a.sayf("Holding back %s. Readers keep what they have already fetched.", plural(len(files), "file"))
 	}

@@ -34,7 +34,7 @@ var (
 	tracedCall = regexp.MustCompile(`(?m)^(\w+)\(`)
 	meshLink   = regexp.MustCompile(`[a-z0-9.-]+\.wick`)
 	// admitsChange matches the errors of a command that has happened, or may have.
-	admitsChange = regexp.MustCompile(`(state\.json|config\.toml) is changed|block is gone from this router|may no longer have them`)
+	admitsChange = regexp.MustCompile(`(?m)^wick: DIR/(state\.json|allowed\.json|config\.toml) is changed|block is gone from this router|may no longer have them`)
 )
 
 // A member has a router's directory to run commands in.
@@ -110,7 +110,12 @@ func (m member) decisions(start member) string {
 	first, firstConfig := start.owner()
 	now, config := m.owner()
 	known := meshLink.FindAllString(describe(first, firstConfig, first.State), -1)
-	return meshLink.ReplaceAllStringFunc(describe(now, config, first.State), func(link string) string {
+	dir, err := home.Open(m.dir)
+	m.check(err)
+	allowed, err := dir.Allowed()
+	m.check(err)
+	agreed := fmt.Sprint(collect(allowed.Folders, func(a *home.Agreement) string { return fmt.Sprint(*a) }))
+	return meshLink.ReplaceAllStringFunc(describe(now, config, first.State)+agreed, func(link string) string {
 		return either(slices.Contains(known, link), link, "NEW")
 	})
 }
@@ -166,7 +171,7 @@ func TestACommandHappensWhollyOrNotAtAllWhereverItFails(t *testing.T) {
 	site := owner.Link("poems").Host()
 	for _, command := range []string{
 		"set listen 127.0.0.1:0", "friend add ada " + cards["ada"], "serve essays 80 " + essays, "link add essays ada",
-		"holder invite essays attic", "nickname add verse " + site,
+		"holder invite essays attic", "nickname add verse " + site, "allow --always " + essays,
 	} {
 		if said, status := start.run(command); status != 0 {
 			t.Fatal(command, said)
@@ -183,7 +188,7 @@ func TestACommandHappensWhollyOrNotAtAllWhereverItFails(t *testing.T) {
 		"holder invite": "holder invite essays cellar", "holder remove": "holder remove essays attic",
 		"rename": "block rename poems verse", "give up": "block give-up poems", "forget": "block forget poems",
 		"nickname add": "nickname add rhymes " + site, "nickname remove": "nickname remove verse",
-		"set": "set monthly_gb 5",
+		"undo": "allow --undo " + essays, "set": "set monthly_gb 5",
 	} {
 		t.Run(name, func(t *testing.T) {
 			failAtEachStep(member{t, start.dir}, command, func(t *testing.T) (member, *daemon.Daemon) {
@@ -205,6 +210,7 @@ func failAtEachStep(start member, command string, fresh func(*testing.T) (member
 	clean, _ := fresh(start.t)
 	usualWords, usualStatus := clean.run(command, "--")
 	before, done := start.decisions(start), clean.decisions(start)
+	usual, _ := clean.owner()
 	trace, err := os.ReadFile(clean.dir + ".trace")
 	if err != nil || before == done || !tracedCall.Match(trace) {
 		start.t.Fatalf("with no fault it changed nothing: %s %v", usualWords, err)
@@ -225,6 +231,9 @@ func failAtEachStep(start member, command string, fresh func(*testing.T) (member
 			t.Fatalf("it said %q, and left\n%s\nwhich is neither\n%s\nnor\n%s", said, after, before, done)
 		case !killed && saysDone != (after == done):
 			t.Fatalf("it said %q and exited %d, but has happened: %t", said, status, after == done)
+		}
+		if owner, _ := m.owner(); after == done && len(owner.State.Withdrawn) < len(usual.State.Withdrawn) {
+			t.Error("it has happened, and the mesh will not be told")
 		}
 		m.awaitEnforced(router)
 		if after == before && strings.HasPrefix(command, "rekey") {
