@@ -84,7 +84,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald cla
 	if !holder.admits(link, h.Service) {
 		// The reset of a revoked stream may have been lost. Its reader may not ask for ever whether we are up.
 		if m.revoked.has(h.ID, m.Loop.Now()) {
-			c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeGone}))
+			c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcomeReset}))
 		}
 		return nil
 	}
@@ -127,6 +127,12 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 	case h.Service.Kind == Ping:
 		return outcomePong
 	case resumes && s != nil && s.ticket == h.Resume:
+	case resumes && m.refused.has(h.Resume.key(), m.Loop.Now()):
+		return outcomeRefusedCopy
+	case resumes && m.sentAway.has(h.Resume.key(), m.Loop.Now()):
+		return outcomeSentAway
+	case resumes && h.Resume.Holder == holder.mark(h.ID) && m.leaving != nil:
+		return outcomeReset
 	case resumes && h.Resume.Holder == holder.mark(h.ID):
 		return outcomeGone
 	case resumes, s != nil && s.established:

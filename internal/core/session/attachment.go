@@ -73,7 +73,7 @@ func (s *Stream) makeWay() {
 // receive handles what has arrived on every attachment, and drops the broken ones.
 func (s *Stream) receive() {
 	for _, a := range slices.Clone(s.attachments) {
-		for s.err == nil && s.canTake() {
+		for s.err == nil && (!a.ready || s.canTake()) { // a reply takes no room
 			record, ok := a.channel.Next()
 			if !ok {
 				s.hearPart(a)
@@ -91,6 +91,10 @@ func (s *Stream) receive() {
 			if a.partial = 0; s.handle(a, record) != nil {
 				s.leave(recordReset, ErrReset)
 			}
+		}
+		// A reader that has no room must resume all the same, or its holder gives up. That sends again what the flow still held.
+		if s.dialer != nil && a.channel.End.Closed() {
+			s.drop(a)
 		}
 	}
 }
@@ -214,6 +218,7 @@ func (s *Stream) progress() ack {
 	if s.withholdsEnd() {
 		now.Received--
 	}
+	s.holdBack(&now)
 	return now
 }
 

@@ -34,6 +34,7 @@ type dialer struct {
 	roundTrip time.Duration // of the last hello that was answered
 	refusers  [][8]byte     // the holders whose service did not take the stream
 	closedAt  int           // how many picks have led to a holder that does not publish the service
+	barren    int           // how many of a stand-in's have led to a holder that has had the stream
 
 	window   *window
 	flying   bool          // it has a place there
@@ -43,7 +44,7 @@ type dialer struct {
 	landAt   time.Duration // when it loses the place if it has had no answer; 0 until it has sent a hello
 
 	probe     func(*claim.Claim, []byte) Way // for Probe: sends its one hello
-	repeat    *repeat                        // nil once anything unsafe to repeat is written
+	repeat    *repeat                        // nil on a stand-in or a farewell
 	standsFor *Stream                        // set on a stand-in, which wants any holder but that stream's
 }
 
@@ -54,7 +55,7 @@ func (m *Manager) Dial(link claim.Link, service Service, early []byte) *Stream {
 	var id streamID
 	_, _ = m.Source.Read(id[:])
 	s := m.dial(id, link, service, early, min(len(early), MaxEarly))
-	s.dialer.pick, s.dialer.repeat = byte(m.rand.Uint32()), &repeat{request: slices.Clone(early)}
+	s.dialer.pick, s.dialer.repeat = byte(m.rand.Uint32()), &repeat{request: slices.Clone(early), early: s.dialer.early, likeness: Same}
 	return s
 }
 
@@ -154,21 +155,39 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		s.finish(ErrClosed)
 	case r.Outcome == outcomeRefused:
 		s.foundClosed(a)
-	case r.Outcome == outcomeElsewhere, r.Outcome == outcomeGone && s.mayMove(),
-		r.Outcome == outcomeAttached && d.standsFor != nil && r.Ticket.Holder == d.standsFor.ticket.Holder:
-		s.drop(a)
-		// A new stream has found a holder, so the one that is away no longer matters to it.
-		d.misled, d.other, d.away = d.misled+1, a.pick, s.established && (d.away || a.channel.Notified)
-		// Heralds may have passed over the stream's own holder, which they do not once it says that it resumes.
-		if !s.established || d.misled > 1 {
-			d.pick = a.pick + 1
+	case r.Outcome == outcomeElsewhere:
+		s.passOver(a)
+	case d.standsFor != nil && (r.Outcome == outcomeGone && !s.established || r.Outcome == outcomeAttached && r.Ticket.Holder == d.standsFor.ticket.Holder):
+		if d.barren++; d.barren > picksEach && (r.Outcome == outcomeGone || d.standsFor.lost()) {
+			return ErrReset
 		}
+		s.passOver(a)
+	case r.Outcome == outcomeGone, r.Outcome == outcomeReset && s.hasStandIn():
+		if !s.hasStandIn() {
+			d.other = a.pick + 1
+		}
+		s.lose(ErrReset)
+	case s.established && (r.Outcome == outcomeRefusedCopy || r.Outcome == outcomeSentAway):
+		s.hear(a)
+		s.turnedAway(r.Outcome == outcomeRefusedCopy)
 	case r.Outcome != outcomeAttached:
 		return ErrReset
 	default:
 		return s.attachTo(a, &r)
 	}
 	return nil
+}
+
+// passOver leaves a holder that cannot have the stream.
+func (s *Stream) passOver(a *attachment) {
+	d := s.dialer
+	s.drop(a)
+	// A new stream has found a holder, so the one that is away no longer matters to it.
+	d.misled, d.other, d.away = d.misled+1, a.pick, s.established && (d.away || a.channel.Notified)
+	// Heralds may have passed over the stream's own holder, which they do not once it says that it resumes.
+	if !s.established || d.misled > 1 {
+		d.pick = a.pick + 1
+	}
 }
 
 // foundClosed goes on to the next holder, which may publish a port that this one does not.
@@ -215,20 +234,23 @@ func (s *Stream) untouched() bool {
 
 // turnedAway starts a stream anew at the next holder, after its own has sent it away unread.
 func (s *Stream) turnedAway(refused bool) {
-	d := s.dialer
+	d, err := s.dialer, ErrReset
+	if refused {
+		err = ErrRefused
+	}
 	if d != nil && refused {
 		d.refusers = append(d.refusers, s.ticket.Holder)
 	}
 	switch {
+	case d != nil && s.hasStandIn(): // the next holder has the request already
+		s.lose(err)
 	case d != nil && s.received == 0 && s.acked == 0 && !s.endAcked && d.mayFindTaker():
 		s.detachAll()
 		s.ticket, s.established, s.sent, s.peerConsumed, d.pick = ticket{}, false, 0, 0, d.pick+1
 		if !refused {
 			d.tries = tries{hellos: 1, misled: 1, last: s.m.Loop.Now()}
 		}
-	case refused:
-		s.finish(ErrRefused)
 	default:
-		s.finish(ErrReset)
+		s.finish(err)
 	}
 }

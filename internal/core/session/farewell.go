@@ -8,7 +8,7 @@ package session
 // sayFarewell starts that ping, if the holder may still be at work on the stream.
 func (s *Stream) sayFarewell() {
 	// A stand-in's ticket may have passed to the stream that it stood for.
-	if s.err != nil || s.dialer == nil || s.dialer.standsFor != nil || !s.established || s.inEnded && s.endAcked {
+	if s.err != nil || s.dialer == nil || s.dialer.standsFor != nil || !s.established || s.inEnded && s.endAcked || s.lost() {
 		return
 	}
 	ping := s.m.dial(s.id, s.link, Service{Kind: Ping}, nil, 0)

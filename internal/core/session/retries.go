@@ -144,7 +144,11 @@ func (s *Stream) nextHello() time.Duration {
 	case d.hurried, len(s.attachments) == 0 && d.hellos == 0:
 		due = 0
 	case len(s.attachments) == 0:
-		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), longestWait)
+		gap := longestWait
+		if s.established && d.misled > 1 { // its own holder may be back, but only one pick in several leads to it
+			gap = min(gap, s.longestGap())
+		}
+		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), gap)
 	case !s.attached():
 		due = max(due, d.landAt) // one hello to a place
 	case !s.canTake():

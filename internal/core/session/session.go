@@ -58,8 +58,11 @@ const (
 	longestWait = 8 * time.Second
 	// freshFor is how long a reader's wait counts as fresh. Fresh readers go before the backlog.
 	freshFor = 3 * time.Second
-	// maxSilence is how long a stream outlives the last word from its other end.
-	maxSilence = 3 * time.Minute
+	// longestOutage is how long a stream may have no way at all.
+	longestOutage = 3 * time.Minute
+	// maxSilence is how long a stream outlives the last word from its other end. That word may come one wait
+	// before an outage. After it the mesh may take half a minute to find a way, and the next hello another wait.
+	maxSilence = longestWait + longestOutage + 30*time.Second + longestWait
 )
 
 // Try describes the hello that is to be sent.
@@ -111,6 +114,8 @@ type Config struct {
 	Accept func(*Stream)
 	// Compare judges the first bytes of two holders' answers to one request. If nil, they must be equal.
 	Compare func(a, b []byte) Likeness
+	// InHeader says that Compare needs more of an answer than this start. It may be nil.
+	InHeader func(start []byte) bool
 }
 
 // Manager holds a router's streams.
@@ -134,6 +139,8 @@ type Manager struct {
 	accepted map[streamID]*Stream
 	revoked  recent // their readers are told so
 	served   recent // a program has read them, so none may be served again
+	refused  recent // by ticket, like sentAway: no program has read them, so their readers may go to another holder
+	sentAway recent
 	pool     pool
 	hellos   sched.Budget
 	replays  replayGuard

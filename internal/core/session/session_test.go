@@ -32,6 +32,7 @@ type rig struct {
 	hellos         [][]byte
 	accepted       []*Stream
 	blocked        func(*path) bool // stalls the paths that it names
+	picked         func(pick byte)  // may change the server before a hello reaches it
 }
 
 type path struct {
@@ -62,6 +63,9 @@ func (r *rig) manager(floor int64) *Manager {
 		Published: func(claim.Address, Service) bool { return true },
 		Accept:    func(s *Stream) { r.accepted = append(r.accepted, s) },
 		Compare:   compareAnswers,
+		InHeader: func(start []byte) bool {
+			return bytes.HasPrefix(start, []byte("HTTP")) && !bytes.Contains(start, []byte("\r\n\r\n"))
+		},
 		Send: func(_ claim.Link, try Try, seal func(Note) []byte) Way {
 			hello := seal(Note{})
 			end, near := r.flows.Pipe()
@@ -90,6 +94,9 @@ func (r *rig) step(times int) {
 			if p.far == nil {
 				hello, _ := p.near.ReadRecord()
 				r.hellos = append(r.hellos, slices.Clone(hello))
+				if r.picked != nil {
+					r.picked(p.try.Pick)
+				}
 				p.far = r.serve(hello)
 				return false
 			}

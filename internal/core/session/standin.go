@@ -1,193 +1,221 @@
 package session
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
-	"hash/maphash"
 	"time"
 
 	"lanternwick.org/wick/internal/core/sched"
 )
 
 // A reader cannot tell a dead holder from one that is cut off, so it must not
-// give up early. But if all that it has sent is safe to repeat, it can ask the
+// give up early. But if its latest request is safe to repeat, it can ask the
 // block's other holder too. If that stand-in's answer starts with the bytes that
-// the program already has, it can supply the rest. If not, the stream is
-// reset in the end, so that the program can ask again.
+// the program already has, it can supply the rest. If it is another answer, the
+// stream is reset in the end, so that the program can ask again. A stand-in that
+// shows neither leaves the stream to wait for its own holder, like any other.
 const (
-	// maxRepeat is the most that is kept of a stream's requests.
-	maxRepeat = 64 << 10
-	headSize  = 1 << 10
 	// Its own holder may just be changing paths, so a stream that cannot move has this long to resume.
 	resumeWait = longestWait + quiet
 	// While the other answer is alike, it waits until its holder has been silent for longSilence.
 	longSilence = 25 * time.Second
+	// A stream that its holder has lost looks for another for so many timeouts. There may be none.
+	searchTimeouts = 3
 )
-
-// Likeness says how two holders' answers compare.
-type Likeness byte
-
-// The degrees of likeness.
-const (
-	Different Likeness = iota
-	Alike              // the same so far, but perhaps of two versions, so they are never joined
-	Same
-)
-
-// summary stands for the start of an answer. Its hash need not resist attack:
-// only the block's holders choose the bytes.
-type summary struct {
-	head []byte
-	rest maphash.Hash
-}
-
-func (a *summary) add(data []byte) {
-	n := min(len(data), headSize-len(a.head))
-	a.head = append(a.head, data[:n]...)
-	_, _ = a.rest.Write(data[n:]) // cannot fail
-}
-
-func (m *Manager) likeness(a, b *summary) Likeness {
-	switch {
-	case a.rest.Sum64() != b.rest.Sum64():
-	case bytes.Equal(a.head, b.head):
-		return Same
-	case m.Compare != nil:
-		return m.Compare(a.head, b.head)
-	}
-	return Different
-}
-
-// repeat is what a reader keeps while its stream could move to another holder.
-type repeat struct {
-	request []byte
-	answer  summary
-	began   time.Duration // when the answer's first bytes came
-	standIn *standIn
-	spent   bool // another holder has had the request, and must not get it again
-}
 
 type standIn struct {
-	stream   *Stream // nil if the request is spent
-	answer   summary
-	compared uint64
-	began    time.Duration // when its answer did; 0 until then
-	differs  bool
-	giveUp   time.Duration // when the stream is reset, unless it has moved or resumed
-}
-
-// Repeatable says that the bytes which are written next may reach a second
-// holder without harm. Early data always may.
-func (s *Stream) Repeatable(next []byte) {
-	if r := s.dialer.repeat; r != nil && len(next) > 0 && uint64(len(r.request)) == s.written() && len(r.request)+len(next) <= maxRepeat {
-		s.dismissStandIn()
-		r.request = append(r.request, next...)
-	}
-}
-
-// noteAnswer takes the bytes that have just arrived.
-func (s *Stream) noteAnswer(data []byte) {
-	if s.dialer != nil && s.dialer.repeat != nil {
-		s.dialer.repeat.began = cmp.Or(s.dialer.repeat.began, s.heard)
-		s.dialer.repeat.answer.add(data)
-	}
+	stream *Stream // nil if the request is spent, or once this has nothing more to show
+	answer summary
+	sought time.Duration // since when a lost stream has depended on it
+	began  time.Duration // when its answer did; 0 until then
+	gained time.Duration // when it last came closer to catching up
+	giveUp time.Duration // when the stream is reset, unless it has moved or resumed
 }
 
 func (s *Stream) dismissStandIn() {
 	if s.dialer != nil && s.dialer.repeat != nil && s.dialer.repeat.standIn != nil {
-		r := s.dialer.repeat
-		if other := r.standIn.stream; other != nil {
-			r.spent = r.spent || other.established
-			other.Abort()
-		}
-		r.standIn = nil
+		s.dialer.repeat.endStandIn()
+		s.dialer.repeat.standIn = nil
 	}
+}
+
+func (r *repeat) endStandIn() {
+	if other := r.standIn.stream; other != nil {
+		r.spent, r.standIn.stream = r.spent || other.established, nil
+		other.Abort()
+	}
+}
+
+// hasStandIn reports whether another holder is being asked.
+func (s *Stream) hasStandIn() bool {
+	r := s.dialer.repeat
+	return r != nil && r.standIn != nil && r.standIn.stream != nil
+}
+
+// lose takes a holder's word that it will not go on with the stream, which then fails with err unless another does.
+func (s *Stream) lose(err error) {
+	if r := s.dialer.repeat; !s.established || !s.mayRepeat() || r.whole && !s.hasStandIn() {
+		s.leave(recordReset, err)
+		return
+	}
+	s.detachAll()
+	s.dequeue()
+	s.land()
+	s.dialer.repeat.lost = err
+}
+
+func (s *Stream) lost() bool { return s.dialer.repeat != nil && s.dialer.repeat.lost != nil }
+
+// missesHolder reports whether other holders answer the stream's hellos, and its own is silent.
+func (s *Stream) missesHolder() bool {
+	d := s.dialer
+	switch {
+	case !s.established || d.misled == 0 || d.misled == 1 && d.repeat.answer.size >= pageSize: // once may be a mere wrong turn
+		return false
+	case s.attached() && s.m.Loop.Now() < s.heard+freshFor: // its own holder is only slow
+		return false
+	}
+	return true
 }
 
 // tendStandIn starts, checks or dismisses the stream's stand-in.
 func (s *Stream) tendStandIn() {
-	d := s.dialer
-	r := d.repeat
-	switch {
-	case r == nil || len(r.request) == 0 && s.written() == 0:
-	case s.written() > uint64(len(r.request)) || s.inEnded || s.closed:
-		s.dismissStandIn()
-		d.repeat = nil
-	case !s.established || d.misled == 0 || d.misled == 1 && s.received >= pageSize: // once may be a mere wrong turn
-		s.dismissStandIn()
-	case s.attached() && s.m.Loop.Now() < s.heard+freshFor: // its own holder is only slow
-		s.dismissStandIn()
-	case r.standIn == nil && r.spent:
-		r.standIn = &standIn{giveUp: s.m.Loop.Now() + resumeWait}
-		s.m.Loop.By(&s.task, r.giveUp())
-	case r.standIn == nil:
-		// It keeps the ID, so that a holder which is only slow does not take the request again.
-		r.standIn = &standIn{stream: s.m.dial(s.id, s.link, s.service, r.request[:s.written()], d.early), giveUp: sched.Never}
-		r.standIn.stream.dialer.standsFor, r.standIn.stream.dialer.pick = s, d.other
-		r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
-		r.standIn.stream.Notify = func() { s.m.Loop.Wake(&s.task) }
-	// A page is cheap to ask for again, so it does not wait for a holder that is known to be away.
-	case s.m.Loop.Now() >= r.standIn.giveUp, r.standIn.differs && d.away && (s.received < pageSize || s.active < r.began+quiet):
-		s.leave(recordReset, ErrReset)
-	default:
-		s.compare(r.standIn)
-		s.m.Loop.By(&s.task, r.giveUp())
-	}
-}
-
-// mayMove reports whether another holder's answer is being compared, so that the stream could outlive its own holder.
-func (s *Stream) mayMove() bool {
 	r := s.dialer.repeat
-	return r != nil && r.standIn != nil && r.standIn.stream != nil && r.standIn.stream.established && !r.standIn.stream.closed
+	giveUp := sched.Never
+	switch {
+	case r == nil:
+		return
+	case s.service.Kind == UDP && s.missesHolder(): // datagrams may be lost, and the next one finds the other holder
+		giveUp = s.heard + resumeWait
+	case s.mayRepeat() && (s.lost() || s.missesHolder()):
+		if r.standIn == nil {
+			s.startStandIn()
+		}
+		s.compare(r.standIn)
+		giveUp = s.lastChance()
+	case s.lost():
+		giveUp = 0
+	default:
+		s.dismissStandIn()
+	}
+	if s.m.Loop.Now() >= giveUp {
+		s.leave(recordReset, cmp.Or(r.lost, ErrReset))
+		return
+	}
+	s.m.Loop.By(&s.task, giveUp)
 }
 
-func (r *repeat) giveUp() time.Duration {
-	if r.standIn == nil {
-		return sched.Never
+func (s *Stream) startStandIn() {
+	r := s.dialer.repeat
+	r.standIn = &standIn{giveUp: sched.Never}
+	if r.spent {
+		r.standIn.began = s.m.Loop.Now()
+		s.judgeStandIn(r.likeness)
+		return
 	}
-	return r.standIn.giveUp
+	early := r.early
+	if s.lost() {
+		early = 0 // its own holder may have restarted, and would act on it
+	}
+	// It keeps the ID, so that a holder which is only slow does not take the request again.
+	other := s.m.dial(s.id, s.link, s.service, r.request, early)
+	other.dialer.standsFor, other.dialer.pick = s, s.dialer.other
+	other.Notify = func() { s.m.Loop.Wake(&s.task) }
+	r.standIn.stream = other
+	r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
+}
+
+// lastChance returns when a stream that misses its holder is reset.
+func (s *Stream) lastChance() time.Duration {
+	r := s.dialer.repeat
+	with := r.standIn
+	switch {
+	case with == nil: // it has moved
+		return sched.Never
+	case s.lost() && (with.stream == nil || r.likeness != Same):
+		return 0
+	case s.lost() && !with.stream.established:
+		with.sought = cmp.Or(with.sought, s.m.Loop.Now())
+		return with.sought + searchTimeouts*s.m.timeout()
+	// A page is cheap to ask for again, so it does not wait for a holder that is known to be away.
+	case r.likeness == Different && with.gained != 0 && s.dialer.away && (r.answer.size < pageSize || s.active < r.began+quiet):
+		return 0
+	}
+	return with.giveUp
+}
+
+// lastSign returns when the stream last had a reason to hope. A long answer may take a stand-in long to catch up with.
+func (s *Stream) lastSign() time.Duration {
+	if s.dialer != nil && s.hasStandIn() {
+		return max(s.heard, s.dialer.repeat.standIn.gained)
+	}
+	return s.heard
 }
 
 func (s *Stream) compare(with *standIn) {
-	other := with.stream
+	r, other := s.dialer.repeat, with.stream
 	if other == nil {
 		return
 	}
 	if s.outEnded && !other.outEnded {
 		other.CloseWrite()
 	}
-	// An answer must have begun, or a holder that is merely slower could take over.
-	// A holder that served an earlier stand-in answers that the stream is gone.
-	if other.received == 0 && !errors.Is(other.err, ErrReset) || other.closed {
-		return
-	}
-	if with.began == 0 || other.in.Len() > 0 { // it may take long to catch up
-		with.began = cmp.Or(with.began, s.m.Loop.Now())
-		with.giveUp = min(s.m.Loop.Now()+resumeWait, max(s.heard+longSilence, s.m.Loop.Now()+quiet))
-	}
-	for with.compared < s.received && other.in.Len() > 0 {
-		buf := s.m.buffer()
-		n, _ := other.Read(buf[:min(uint64(cap(buf)), s.received-with.compared)])
-		with.answer.add(buf[:n])
-		with.compared += uint64(n)
-	}
 	broken := other.err != nil && !other.inEnded
-	if with.compared < s.received && !broken && !other.inEnded {
+	// An answer must have begun, or a holder that is merely slower could take over.
+	if other.received == 0 {
+		if broken {
+			r.endStandIn()
+		}
 		return
 	}
-	r := s.dialer.repeat
-	switch likeness := s.m.likeness(&with.answer, &r.answer); {
-	case likeness == Same && with.compared == s.received && !broken:
+	before := with.answer.size
+	for with.answer.size < r.answer.size && other.in.Len() > 0 {
+		buf := s.m.buffer()
+		n, _ := other.Read(buf[:min(uint64(cap(buf)), r.answer.size-with.answer.size)])
+		with.answer.add(buf[:n], s.m.InHeader)
+	}
+	if with.began == 0 || with.answer.size > before {
+		with.began, with.gained = cmp.Or(with.began, s.m.Loop.Now()), s.m.Loop.Now()
+	}
+	likeness, caughtUp := r.likeness, with.answer.size == r.answer.size
+	switch {
+	case !caughtUp && other.inEnded:
+		likeness = Different
+	case caughtUp || before < uint64(len(r.answer.head)):
+		likeness = s.m.likeness(&with.answer, &r.answer)
+	}
+	if likeness == Same && caughtUp && !broken {
 		s.takeOver(other)
 		return
-	case likeness == Alike:
-		with.giveUp = max(with.giveUp, s.heard+longSilence)
-	case likeness == Different:
-		with.differs, with.giveUp = true, min(with.giveUp, with.began+resumeWait)
-		s.m.Loop.Wake(&s.task)
 	}
-	other.Abort()
+	if likeness != r.likeness {
+		s.judgeStandIn(likeness)
+	}
+	if likeness == Different || caughtUp || broken {
+		r.endStandIn()
+	}
+}
+
+// judgeStandIn sets how long the stream waits for its own holder, now that the other's answer is known to be so.
+func (s *Stream) judgeStandIn(likeness Likeness) {
+	r := s.dialer.repeat
+	r.likeness = likeness
+	if likeness != Same {
+		r.standIn.giveUp = max(s.heard+longSilence, s.m.Loop.Now()+quiet)
+	}
+	if likeness == Different {
+		r.standIn.giveUp = min(r.standIn.giveUp, r.standIn.began+resumeWait)
+	}
+}
+
+// holdBack makes a stand-in's ack speak for the program, which may have read far less
+// than has been compared. Its holder may run ahead of the program only by one window.
+func (s *Stream) holdBack(progress *ack) {
+	if s.dialer == nil || s.dialer.standsFor == nil {
+		return
+	}
+	own := s.dialer.standsFor
+	unread, size := uint64(own.in.Len()), own.dialer.repeat.answer.size
+	progress.Consumed, progress.Window = min(progress.Consumed, size-min(size, unread)), max(progress.Window, uint32(unread))
 }
 
 // takeOver moves s to the holder that other is attached to, and ends other.
@@ -198,7 +226,8 @@ func (s *Stream) takeOver(other *Stream) {
 	s.out, other.out = other.out, s.out
 	s.ticket, s.heard = other.ticket, other.heard
 	s.acked, s.sent, s.peerConsumed, s.endAcked = other.acked, other.sent, other.peerConsumed, other.endAcked
-	s.received, s.inEnded, s.ackOwed = other.received, other.inEnded, true
+	s.received, s.inEnded, s.told, s.ackOwed, s.expected = other.received, other.inEnded, other.told, true, 0
+	s.dialer.repeat.from, s.dialer.repeat.lost = 0, nil // the offsets are now those of the other holder, which has had only this request
 	s.attachments, other.attachments = other.attachments, nil
 	for _, a := range s.attachments {
 		a.channel.End.Watch(&s.task)

@@ -123,18 +123,27 @@ func TestASecondOutageDoesNotMakeTheOtherHolderServeARequestAgain(t *testing.T) 
 	c.run(4*second, 0)
 	c.server, c.holder = other, itsKey
 	c.breakPaths()
-	if c.run(20*second, 0); len(c.accepted) != 2 || !errors.Is(c.client.err, ErrReset) {
+	if c.run(20*second, 0); len(c.accepted) != 2 || c.client.err != nil {
 		t.Errorf("%d holders took the request, and the reader has %v", len(c.accepted), c.client.err)
 	}
+	c.finishesAtItsOwnHolder(t, webAnswer("10:00:00", 1), 5000)
 }
 
-func TestARepeatableRequestIsResetIfTheOtherAnswerNeverCatchesUp(t *testing.T) {
+func TestARequestWaitsForItsOwnHolderIfTheOtherAnswerNeverCatchesUp(t *testing.T) {
 	first := webAnswer("10:00:00", 1)
 	c := newCutOff("GET /", first, nil, 5000)
 	c.run(second, 0)
 	_, _ = c.accepted[1].Write(first[:100])
-	if c.run(19*second/2, 0); !errors.Is(c.client.err, ErrReset) {
-		t.Errorf("the reader has %v", c.client.err)
+	c.run(60*second, 0)
+	c.finishesAtItsOwnHolder(t, first, 5000)
+}
+
+func (c *cutOff) finishesAtItsOwnHolder(t *testing.T, answer []byte, sent int) {
+	t.Helper()
+	c.back()
+	c.servers[0].out = answer[sent:]
+	if c.run(15*second, 1); !errors.Is(c.client.err, io.EOF) || !bytes.Equal(c.client.in, answer) {
+		t.Errorf("with its holder back, the reader has %d bytes and %v", len(c.client.in), c.client.err)
 	}
 }
 
@@ -156,8 +165,8 @@ func TestAnyOtherStreamWaitsForItsOwnHolder(t *testing.T) {
 func TestARepeatableRequestThatWasNotEarlyMovesToo(t *testing.T) {
 	r, answer := newRig(), webAnswer("10:00:00", 1)
 	stream, request := r.reader.Dial(claim.Link{}, Service{}, nil), []byte("GET / with a cookie")
-	stream.Repeatable(request)
 	_, _ = stream.Write(request)
+	stream.Repeatable(request)
 	r.step(5)
 	_, _ = r.accepted[0].Write(answer[:5000])
 	r.step(5)

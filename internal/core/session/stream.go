@@ -194,6 +194,13 @@ func (s *Stream) Refuse() {
 // leave finishes the stream and says so. If that is lost, a reader finds out
 // when it tries to resume, and a holder from the farewell.
 func (s *Stream) leave(record byte, err error) {
+	switch {
+	case s.visitor == nil:
+	case record == recordRefuse:
+		s.m.refused.add(s.ticket.key(), s.m.Loop.Now())
+	case record == recordElsewhere:
+		s.m.sentAway.add(s.ticket.key(), s.m.Loop.Now())
+	}
 	if s.sayFarewell(); s.m.leaving.cutsShort(s) {
 		s.detachAll()
 	}
@@ -251,7 +258,7 @@ func (s *Stream) run() {
 
 // watch finishes a stream that is complete or abandoned, and sets the alarm.
 func (s *Stream) watch() {
-	giveUp := s.heard + maxSilence
+	giveUp := s.lastSign() + maxSilence
 	if !s.established && (s.waiting() || s.dialer != nil && s.closed) {
 		giveUp = s.heard + confirmWait
 	}
@@ -260,7 +267,7 @@ func (s *Stream) watch() {
 		s.leave(recordReset, ErrClosed)
 	case s.m.Loop.Now() >= giveUp:
 		s.finish(ErrUnreachable)
-	case s.dialer != nil:
+	case s.dialer != nil && !s.lost():
 		s.m.Loop.By(&s.task, min(giveUp, s.redial()))
 	default:
 		s.m.Loop.By(&s.task, giveUp)

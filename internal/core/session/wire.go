@@ -15,6 +15,9 @@ type ticket struct {
 	Copy   [8]byte // random
 }
 
+// key lets a recent hold tickets.
+func (t ticket) key() streamID { return streamID(append(t.Holder[:], t.Copy[:]...)) }
+
 // hello starts an attachment. Early data follows it.
 type hello struct {
 	ID       streamID // secret, so only the reader can resume
@@ -58,6 +61,10 @@ const (
 	outcomeRefused        // the service is not published
 	outcomeElsewhere      // the stream is another holder's, or this one is busy
 	outcomePong           // the whole answer to a Ping
+	// The rest repeat a last record that may have been lost. Readers of 0.3.1 reset the stream on any of them.
+	outcomeReset       // recordReset, from a holder that is stopping or has revoked the link
+	outcomeRefusedCopy // recordRefuse
+	outcomeSentAway    // recordElsewhere
 )
 
 // The first byte of each later record. Data and the end count towards offsets:

@@ -42,10 +42,31 @@ var (
 	versionFields = regexp.MustCompile(`(?im)^(Date|Last-Modified|Expires|ETag): [^\r\n]*`)
 )
 
+var interimAnswer = regexp.MustCompile(`^HTTP/1\.\d 1(00|0[2-9]|[1-9]\d)`)
+
+// headersOf cuts an HTTP answer after its header, and those of the interim answers that come before it.
+func headersOf(answer []byte) (headers []byte, whole bool) {
+	for n := 0; ; {
+		head := headOf(answer[n:])
+		if !bytes.HasPrefix(head, []byte("HTTP/1.")[:min(len(head), len("HTTP/1."))]) {
+			return answer[:n], true
+		}
+		if n += len(head); !endsHeader(head) || !interimAnswer.Match(head) {
+			return answer[:n], endsHeader(head)
+		}
+	}
+}
+
+// inHeader reports whether the start of an answer ends within an HTTP header.
+func inHeader(start []byte) bool {
+	_, whole := headersOf(start)
+	return !whole
+}
+
 // compareAnswers judges the first bytes of two holders' answers to one request.
 func compareAnswers(a, b []byte) session.Likeness {
 	without := func(fields *regexp.Regexp, answer []byte) []byte {
-		head := headOf(answer)
+		head, _ := headersOf(answer)
 		return append(fields.ReplaceAll(head, []byte("-")), answer[len(head):]...)
 	}
 	switch {

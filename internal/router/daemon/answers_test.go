@@ -56,7 +56,8 @@ func FuzzCompareAnswers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		answerLength(a)
 		uploadLength(a)
-		if body := len(headOf(a)); compareAnswers(a, b) == session.Same && (len(a) != len(b) || !bytes.Equal(a[body:], b[body:])) {
+		headers, _ := headersOf(a)
+		if body := len(headers); compareAnswers(a, b) == session.Same && (len(a) != len(b) || !bytes.Equal(a[body:], b[body:])) {
 			t.Errorf("%q and %q are joined", a, b)
 		}
 	})

@@ -18,12 +18,13 @@ import (
 
 // conn is a net.Conn around a stream. The daemon's lock guards its fields.
 type conn struct {
-	d       *Daemon
-	block   claim.Address
-	link    claim.Link // what was dialled
-	service session.Service
-	stream  *session.Stream // nil until a dialled conn has started
-	dialled bool
+	d        *Daemon
+	block    claim.Address
+	link     claim.Link // what was dialled
+	service  session.Service
+	stream   *session.Stream // nil until a dialled conn has started
+	dialled  bool
+	dialogue dialogue // of a dialled conn
 
 	changed          sync.Cond
 	reading, writing deadline
@@ -95,6 +96,9 @@ func (c *conn) Read(p []byte) (int, error) {
 			continue
 		}
 		if n, err := c.stream.Read(p); n > 0 || err != nil {
+			if c.dialled && n > 0 && c.dialogue.read(p[:n]) {
+				c.stream.Answered()
+			}
 			c.d.flushSoon()
 			return n, streamError(err)
 		}
@@ -112,8 +116,6 @@ func (c *conn) Write(p []byte) (written int, err error) {
 		}
 		early := c.start(p)
 		if c.dialled && written == 0 {
-			safe := repeatable(p)
-			c.stream.Repeatable(safe[min(early, len(safe)):])
 			if n, isUpload := uploadLength(p); isUpload {
 				c.stream.Expect(n)
 			}
@@ -124,7 +126,9 @@ func (c *conn) Write(p []byte) (written int, err error) {
 			}
 		}
 		n, err := c.stream.Write(p[early:])
-		n += early
+		if n += early; c.dialled && n > 0 {
+			c.stream.Repeatable(c.dialogue.wrote(p[:n]))
+		}
 		p, written = p[n:], written+n
 		if n > 0 {
 			c.d.flushSoon()

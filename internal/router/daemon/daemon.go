@@ -236,7 +236,7 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		Published: func(block claim.Address, service session.Service) bool {
 			return d.handlerFor(port{block, service}) != nil
 		},
-		Compare: compareAnswers, Accept: d.accept,
+		Compare: compareAnswers, InHeader: inHeader, Accept: d.accept,
 		Changed: d.changed.raise, Learned: d.learned,
 	}
 	if configure != nil {

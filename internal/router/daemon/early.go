@@ -14,10 +14,11 @@ import (
 // safeRequest needs the whole line: other protocols have a GET too.
 var safeRequest = regexp.MustCompile(`^(GET|HEAD) \S+ HTTP/1\.[01]\r?\n`)
 
+const tlsHeader, tlsHandshake, tlsClientHello = 5, 22, 1
+
 // repeatable returns the start of a connection's first bytes that does no harm
 // if it reaches two holders of a block.
 func repeatable(first []byte) []byte {
-	const tlsHeader, tlsHandshake, tlsClientHello = 5, 22, 1
 	switch {
 	case safeRequest.Match(through(first, "\n")):
 		// Not what follows the header: that may be a pipelined POST.
