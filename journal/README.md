@@ -145,3 +145,11 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Timing 0.3 beside earlier releases](beside-earlier-releases.md) | A record of 0.3 |
 
 The folder [reports](reports) has the summaries of runs that these entries cite.
+
+## Bugs
+
+Each bug has a file that says who found it, how it showed, its cause, its fix and its test. Rank 1 is the worst. A bug that is *not shown* did not appear when it was tried.
+
+<!-- From journal/bugs, by "go test ./internal/harness/knownbug -update". -->
+
+<!-- End of the list. -->

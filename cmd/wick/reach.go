@@ -78,7 +78,7 @@ func connectCommand(a *app) *cobra.Command {
 		Use:               "connect LINK PORT",
 		Short:             "Join standard input and output to a site",
 		Long:              "Join standard input and output to a TCP port of a site, as ssh's ProxyCommand needs.\nIt ends when both the input and the site's answer have ended.",
-		Example:           "ssh -F none -i ~/.ssh/mesh_only -o IdentitiesOnly=yes -o ProxyCommand='wick connect %h %p' writer@ada.wick",
+		Example:           "ssh -F ~/.ssh/mesh ada.wick  # that file has: ProxyCommand wick connect %h %p",
 		Args:              arguments(1, 2),
 		ValidArgsFunction: a.complete(0, 0, nicknames),
 		RunE: func(cmd *cobra.Command, args []string) error {

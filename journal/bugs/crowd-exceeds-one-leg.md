@@ -1,0 +1,15 @@
+# crowd-exceeds-one-leg
+
+State: open. Rank 3. Harm: availability.
+
+When a crowd asks a site for more than its one path into the mesh carries, pages wait for a minute or fail, although its router has room on other links. Large downloads at the busiest sites suffer first.
+
+**Found by.** The project's own measurements of an earlier release.
+
+**How it showed.** With 300 real routers, 1,537 pages failed after one of two holders died. At the brief's load, 2.3% of downloads of 1 MiB and 12.5% of 5 MiB took over 60 s. Neither was measured again.
+
+**Cause.** A site has one leg, which is as wide as its narrowest router.
+
+**Tried and failed.** [Nine wider designs](../crowded-sites.md) named more owners, or slowed pages. No new one was tried.
+
+**Test.** `node.TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks`, in virtual time, which is expected to fail.
