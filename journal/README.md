@@ -152,4 +152,82 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 
 <!-- From journal/bugs, by "go test ./internal/harness/knownbug -update". -->
 
+| Bug | Harm | Rank | State |
+| --- | --- | --- | --- |
+| [backup-replaces-other-claims](bugs/backup-replaces-other-claims.md) | lost data | 1 | fixed |
+| [block-forget-wipes-key-first](bugs/block-forget-wipes-key-first.md) | lost data | 1 | fixed |
+| [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | lost data | 1 | fixed |
+| [connect-cuts-upload-and-succeeds](bugs/connect-cuts-upload-and-succeeds.md) | lost data | 1 | fixed |
+| [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) | lost data | 1 | fixed |
+| [init-overwrites-settings](bugs/init-overwrites-settings.md) | lost data | 1 | fixed |
+| [keys-remove-erases-and-denies-it](bugs/keys-remove-erases-and-denies-it.md) | lost data | 1 | fixed |
+| [keys-remove-side-by-side-loses-keys](bugs/keys-remove-side-by-side-loses-keys.md) | lost data | 1 | fixed |
+| [mirror-writes-through-short-names](bugs/mirror-writes-through-short-names.md) | lost data | 1 | fixed |
+| [new-router-sets-mirror-back](bugs/new-router-sets-mirror-back.md) | lost data | 1 | fixed |
+| [old-disk-after-an-edit](bugs/old-disk-after-an-edit.md) | lost data | 1 | fixed |
+| [proxy-cuts-accepted-upload](bugs/proxy-cuts-accepted-upload.md) | lost data | 1 | fixed |
+| [proxy-drops-trailers](bugs/proxy-drops-trailers.md) | lost data | 1 | fixed |
+| [reader-header-hides-breaks](bugs/reader-header-hides-breaks.md) | lost data | 1 | fixed |
+| [reader-header-holes-upload](bugs/reader-header-holes-upload.md) | lost data | 1 | fixed |
+| [rename-deletes-followers-copy](bugs/rename-deletes-followers-copy.md) | lost data | 1 | fixed |
+| [tell-reader-eats-upload](bugs/tell-reader-eats-upload.md) | lost data | 1 | fixed |
+| [unix-socket-cut-upload-looks-whole](bugs/unix-socket-cut-upload-looks-whole.md) | lost data | 1 | fixed |
+| [unix-socket-cut-upload](bugs/unix-socket-cut-upload.md) | lost data | 1 | fixed |
+| [page-guesses-nicknames](bugs/page-guesses-nicknames.md) | exposure | 1 | fixed |
+| [page-reads-the-readers-address](bugs/page-reads-the-readers-address.md) | exposure | 1 | fixed |
+| [page-starts-the-mail-program](bugs/page-starts-the-mail-program.md) | exposure | 1 | fixed |
+| [ping-tells-the-provider](bugs/ping-tells-the-provider.md) | exposure | 1 | fixed |
+| [publish-revives-given-up-block](bugs/publish-revives-given-up-block.md) | exposure | 1 | fixed |
+| [reader-forged-after-an-upgrade](bugs/reader-forged-after-an-upgrade.md) | exposure | 1 | fixed |
+| [resume-publishes-machines-ssh](bugs/resume-publishes-machines-ssh.md) | exposure | 1 | fixed |
+| [set-proxy-publishes-the-proxy](bugs/set-proxy-publishes-the-proxy.md) | exposure | 1 | fixed |
+| [short-names-open-hidden-files](bugs/short-names-open-hidden-files.md) | exposure | 1 | fixed |
+| [ssh-recipe-offers-usual-key](bugs/ssh-recipe-offers-usual-key.md) | exposure | 1 | fixed |
+| [status-page-of-another-host-name](bugs/status-page-of-another-host-name.md) | exposure | 1 | fixed |
+| [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | exposure | 1 | fixed |
+| [private-page-served-for-a-minute](bugs/private-page-served-for-a-minute.md) | exposure | 2 | fixed |
+| [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | open |
+| [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
+| [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
+| [mirror-complete-behind-symlink](bugs/mirror-complete-behind-symlink.md) | wrong answer | 1 | fixed |
+| [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
+| [publish-side-by-side-shares-a-link](bugs/publish-side-by-side-shares-a-link.md) | wrong answer | 1 | fixed |
+| [reader-header-cancels-on-half-close](bugs/reader-header-cancels-on-half-close.md) | wrong answer | 1 | fixed |
+| [reader-header-repeats-post](bugs/reader-header-repeats-post.md) | wrong answer | 1 | fixed |
+| [refusal-of-upload-is-lost](bugs/refusal-of-upload-is-lost.md) | wrong answer | 1 | fixed |
+| [verify-leaves-damage](bugs/verify-leaves-damage.md) | wrong answer | 1 | fixed |
+| [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
+| [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
+| [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
+| [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
+| [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | wrong answer | 3 | fixed |
+| [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
+| [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
+| [crowd-examines-a-file-again](bugs/crowd-examines-a-file-again.md) | crash or hang | 2 | fixed |
+| [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
+| [unfinished-headers-fill-a-holder](bugs/unfinished-headers-fill-a-holder.md) | crash or hang | 2 | fixed |
+| [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | availability | 1 | fixed |
+| [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | availability | 1 | fixed |
+| [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | availability | 1 | fixed |
+| [revoked-reader-hides-first-holder](bugs/revoked-reader-hides-first-holder.md) | availability | 1 | fixed |
+| [cap-takes-down-site-with-no-legs](bugs/cap-takes-down-site-with-no-legs.md) | availability | 2 | fixed |
+| [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | availability | 2 | open |
+| [console-page-is-reset](bugs/console-page-is-reset.md) | availability | 2 | fixed |
+| [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | availability | 2 | fixed |
+| [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
+| [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
+| [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
+| [page-fills-its-readers-router](bugs/page-fills-its-readers-router.md) | availability | 2 | fixed |
+| [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | open |
+| [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
+| [slow-line-return](bugs/slow-line-return.md) | availability | 2 | fixed |
+| [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
+| [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
+| [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
+| [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | open |
+| [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
+| [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
+| [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
+| [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
+
 <!-- End of the list. -->
