@@ -18,4 +18,4 @@ State: fixed. Rank 1. Harm: lost data.
 
 **Cost.** The command no longer leaves by itself while its input stays open. On a terminal it says so.
 
-**Test.** `TestConnectSendsAllItsInputOrFails` in `cmd/wick`. It calls the new function, so it cannot be run on 0.3.1. The finder's script passed in two runs with its trigger, and in one without.
+**Test.** `TestConnectSendsAllItsInputOrFails` in `cmd/wick`. It fails if the command leaves at the site's end. The finder's script passed in four runs with its trigger, and in two without.

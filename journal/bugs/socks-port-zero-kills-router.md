@@ -14,7 +14,7 @@ One SOCKS request for port 0 of any block ended the reader's router.
 
 **Tried and failed.** Recovering from panics in each connection's handler was not done: the panic came under the router's lock, with a stream half updated.
 
-**Elsewhere.** A seeded test sends garbled requests by five ways in, with and without a nickname, to a program that garbles its answers.
+**Elsewhere.** A seeded test sends garbled requests by five ways in, with and without a nickname, to a program that garbles its answers. Eight fuzzers of the ways in ran for 12 s each, with 82,000 to 293,000 inputs, and found nothing.
 
 **Cost.** None.
 

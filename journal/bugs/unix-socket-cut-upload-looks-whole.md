@@ -18,4 +18,4 @@ To a program on a Unix socket, an upload that was cut off ended just like a whol
 
 **Cost.** Other protocols on a Unix socket stop working until they are moved to 127.0.0.1 or published with `--insist`. A web server's socket needs a usual port, such as 80 or 8080, to be published anew.
 
-**Test.** `program.TestAUnixSocketGetsOnlyProtocolsThatShowACut`. The finder's script can no longer publish its socket. Its replacement sends the same upload under the same three faults to a port for the web and to one as 0.3.1 left it, and adds uploads by HTTP. It passed in two runs with its trigger and in one without. On 0.3.1 it fails, with nine cut uploads that look whole.
+**Test.** `program.TestAUnixSocketGetsOnlyProtocolsThatShowACut`, which fails without the check of the first bytes. The finder's script can no longer publish its socket. Its replacement sends the same upload under the same three faults to a port for the web and to one as 0.3.1 left it, and adds uploads by HTTP. It passed in two runs with its trigger and in one without. On 0.3.1 it fails, with nine cut uploads that look whole.
