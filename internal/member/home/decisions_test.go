@@ -253,6 +253,13 @@ func TestASpareLinkGoesWithItsReader(t *testing.T) {
 			t.Error("a link is left")
 		}
 	}
+	stale := b.Clone()
+	stale.Pause()
+	before = stale.Clone()
+	before.Links.revoke(Link{usual})
+	if stale.Heed(told(&before)); len(stale.Links.Readers) > 0 {
+		t.Errorf("a backup keeps %+v", stale.Links.Readers)
+	}
 	if check(t, o.Renew("essays", &claim.Claim{}, AsBefore)); len(b.Links.Readers) != 1 {
 		t.Errorf("new links gave %+v", b.Links.Readers)
 	}

@@ -251,6 +251,15 @@ func (l *Links) revoke(link Link) {
 	l.Readers = slices.DeleteFunc(l.Readers, func(r Reader) bool { return r.Link == link })
 }
 
+// revokeWithSpares revokes a reader's link, and those of their others that are paused. Whoever has revoked it may not have known of them.
+func (l *Links) revokeWithSpares(r Reader) {
+	for _, other := range slices.Clone(l.Readers) {
+		if other.Link == r.Link || other.Name == r.Name && other.Paused {
+			l.revoke(other.Link)
+		}
+	}
+}
+
 func (l *Links) pause() {
 	for i := range l.Readers {
 		l.Readers[i].Paused = true

@@ -127,7 +127,7 @@ func (b *Block) AdmitsIn(mesh Mesh, link claim.Link) bool {
 func (b *Block) Heed(mesh Mesh) {
 	for _, r := range slices.Clone(b.Links.Readers) {
 		if b.revokedIn(mesh, r.Link) {
-			b.Links.revoke(r.Link)
+			b.Links.revokeWithSpares(r)
 		}
 	}
 	if b.Standing == Held && b.endedIn(mesh) {
