@@ -68,3 +68,15 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 	alter(t, snapshot, func(s *State, b *Block) { given, _, _ = s.LinkFor(b, "ada", Mesh{}) })
 	knownbug.Expect(t, "stopped-router-gives-out-revoked-link", breachIf(given == revoked, "the link is the revoked one"))
 }
+
+func TestTwoHeirsInTurnNeverMakeTheSameLinks(t *testing.T) {
+	o, b := holder(t, AsBefore)
+	made, repeated := map[claim.Link]bool{}, false
+	for range leapLengths + 1 {
+		heir := heirOf(o, b, Mesh{})
+		check(t, heir.Renew("essays", &b.Claim, AsBefore))
+		link := heir.State.Blocks[0].Link()
+		repeated, made[link] = repeated || made[link], true
+	}
+	knownbug.Expect(t, "second-heir-repeats-new-links", breachIf(repeated, "two heirs that knew nothing of each other made the same links"))
+}

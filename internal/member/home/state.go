@@ -25,6 +25,8 @@ type State struct {
 	Histories map[string]History `json:"histories,omitempty"`
 	Withdrawn []Withdrawal       `json:"withdrawn,omitempty"`
 	Losses    []Loss             `json:"losses,omitempty"`
+	// TakenOver are the blocks that this router has taken over from another, and has not given new links since.
+	TakenOver []Link `json:"taken_over,omitempty"`
 	// Upgrading says that the grants come from a release that had none, and that FinishUpgrade has yet to run.
 	Upgrading bool `json:"upgrading,omitempty"`
 	// PutBack says that the state is known to be a copy, and that its router has not caught up since. Only a change finds that out.

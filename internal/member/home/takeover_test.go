@@ -92,3 +92,27 @@ func TestNoOldBackupMakesALinkForARevokedReader(t *testing.T) {
 		}
 	}
 }
+
+func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
+	for missed := range shortestLeap {
+		for _, rekeysFirst := range []bool{false, true} {
+			o, b := holder(t, AsBefore)
+			known, heir := b.Claim, heirOf(o, b, Mesh{})
+			for range missed {
+				check(t, o.Renew("essays", &claim.Claim{}, AsBefore))
+			}
+			if rekeysFirst {
+				check(t, heir.Reclaim("essays", &known, AsBefore))
+			}
+			check(t, heir.Renew("essays", &known, AsBefore))
+			got := heir.State.Block("essays")
+			mesh := told(b, got)
+			if got.AdmitsIn(mesh, b.Link()) || b.AdmitsIn(mesh, b.Link()) || !got.AdmitsIn(mesh, got.Link()) {
+				t.Errorf("after %d renewals that it missed, the seized link works or the new one does not", missed)
+			}
+			if recovered(t, o, got.Claim, mesh).Link() != got.Link() {
+				t.Error("paper does not bring the new link back")
+			}
+		}
+	}
+}
