@@ -38,7 +38,9 @@ Notices that are given in the same second can be linked to each other, and that 
 
 ## The test
 
-`backup.TestNoDiskBackupOrPaperOverrulesTheMembersLastWord` plays 50 random commands, old disks, restores and recoveries for each seed, against the member's last word on each port, reader and friend.
-Of its first 600 seeds, three failed, all on a port that was dropped while its block was given up. After that fix, 1,500 seeds passed. It keeps 40.
+`backup.TestNoDiskBackupOrPaperOverrulesTheMembersLastWord` plays 100 random commands, old disks, restores and recoveries for each seed, against the member's last word on each port, reader and friend.
+A first form, with 50 steps, failed in 3 of 600 seeds, all on a port that was dropped while its block was given up, and then passed 1,500. But its first 40 seeds caught none of 15 planted faults.
+With more adding and taking back between a copy and its return, 30 seeds catch 5 of the 8 that were planted again. It plays neither forgetting nor unseen claims, and the third miss is covered by another fix.
+Of 500 seeds of this form one failed, on a random link that kept a revoked reader in a backup, which is fixed.
 
 It puts back only copies that led to the present disk. A copy from a line that was abandoned has keys which the present disk never had, so it misses their withdrawal.

@@ -41,7 +41,7 @@ func TestBlocksThatAreRekeyedTogetherDoNotShowIt(t *testing.T) {
 	knownbug.Expect(t, "rekeys-link-their-blocks", breachIf(len(generations) < 3, "their claims have the same generation"))
 }
 
-func TestAnOldDiskLosesNothingThatWasAddedOrSetSince(t *testing.T) {
+func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
 	d := granting(t)
 	old := copyOf(t, d.path)
 	alter(t, d, func(_ *State, b *Block) { b.Publish(Service{Port: 81, Folder: "/poems"}) })

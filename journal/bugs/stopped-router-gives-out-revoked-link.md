@@ -1,0 +1,21 @@
+# stopped-router-gives-out-revoked-link
+
+State: open. Rank 3. Harm: wrong answer.
+
+After a snapshot of the whole file system is put back, `wick link add` on a stopped router can print a link that you have revoked since. The link opens nothing, and `wick status` says so once the router has caught up.
+
+**Found by.** An independent test of the operator's tools, by a model.
+
+**How it showed.** The printed link was the revoked one, and the reader was refused.
+
+**Cause.** Only the mesh knows of the revocation, and a stopped router cannot ask it.
+
+**Fix.** In part. A directory that was copied back is noticed by its state's time of change, and then gives a further, random link. A snapshot keeps that time, so the command only warns.
+
+**Tried and failed.** A random link whenever the mesh cannot be asked was ruled out: the phrase would bring back no link that was made on a stopped router.
+
+**Elsewhere.** `link list` shows the revoked link on any old disk until the router has caught up. A copy that 0.3.1 wrote is not noticed.
+
+**Cost.** None.
+
+**Test.** `home.TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink` is expected to fail. `old-disk.txtar` covers a copy.
