@@ -29,12 +29,12 @@ func confirmCommand(a *app) *cobra.Command {
 				return err
 			}
 			for _, folder := range folders {
-				wasHeld, err := a.router().Confirm(cmd.Context(), folder)
-				if err != nil {
+				switch wasHeld, err := a.router().Confirm(cmd.Context(), folder); {
+				case err != nil:
 					return fmt.Errorf("%s is not confirmed: %w", folder, err)
-				} else if wasHeld {
+				case wasHeld:
 					a.sayf("Followers and mirrors now take %s as it is.", folder)
-				} else {
+				default:
 					a.sayf("The router knows of nothing that %s has lost, so nothing has changed.", folder)
 				}
 			}

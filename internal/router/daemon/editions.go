@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
@@ -15,10 +17,12 @@ import (
 
 // editions is how far the router has come with each site, by its editionName.
 type editions struct {
-	path    string
-	writing sync.Mutex
-	mu      sync.Mutex
-	all     map[string]holders.Stored
+	path     string
+	writing  sync.Mutex // also guards unsaved
+	unsaved  bool
+	retrying atomic.Bool
+	mu       sync.Mutex
+	all      map[string]holders.Stored
 }
 
 // editionName is a site's bare host name, and for a further folder its port and address.
@@ -57,13 +61,27 @@ func (e *editions) change(change func(map[string]holders.Stored), state *home.St
 		address, _ := claim.ParseHost(host)
 		return state.BlockAt(address) == nil
 	})
-	if maps.Equal(all, e.all) {
+	if maps.Equal(all, e.all) && !e.unsaved {
 		return nil
 	}
 	e.mu.Lock()
 	e.all = all
 	e.mu.Unlock()
-	return storeJSON(e.path, all)
+	err := storeJSON(e.path, all)
+	e.unsaved = err != nil
+	return err
+}
+
+// noteEditions takes the outcome of a write. After a failure it tries again, since the next change may be months away.
+func (d *Daemon) noteEditions(err error) {
+	if _ = d.problems.note("editions", err); err == nil || d.editions.retrying.Swap(true) {
+		return
+	}
+	time.AfterFunc(diskRetry, func() {
+		if d.editions.retrying.Store(false); d.running.Err() == nil {
+			d.noteEditions(d.editions.change(func(map[string]holders.Stored) {}, siteRouter{d}.State()))
+		}
+	})
 }
 
 func (e *editions) prune(state *home.State) error {

@@ -90,7 +90,7 @@ func (d *Daemon) siteFor(c holders.Config) *site {
 	}
 	c.Keep = func(edition holders.Stored) {
 		if s.running.Err() == nil || d.running.Err() != nil { // or else another site has its place
-			_ = d.problems.note("editions", d.editions.keep(name, edition, c.State()))
+			d.noteEditions(d.editions.keep(name, edition, c.State()))
 		}
 	}
 	s.Site = holders.New(c, d.editions.of(name))

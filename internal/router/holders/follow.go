@@ -152,16 +152,17 @@ func pause(ctx context.Context, least time.Duration, signal <-chan struct{}) boo
 }
 
 // search looks once while the copy is being served. Before that it must be sure that nobody is ahead, and
-// one look can miss a holder: a herald passes the pick of one that has just failed to any other.
+// one look can miss a holder: a herald passes the pick of one that has just failed to any other, and one that
+// uses all its guards has three picks. So each look goes on from the picks of the last.
 func (s *Site) search(ctx context.Context) sight {
 	began := time.Now()
 	if last := s.now().outranked; time.Since(last) < leastSearch {
 		began = last // nobody has been seen ahead since
 	}
-	for looks := 1; ; looks++ {
-		seen, p := s.look(ctx), s.now()
+	for looks, from := 1, anyPick(); ; looks, from = looks+1, from+s.picks() {
+		seen, p := s.look(ctx, from), s.now()
 		settled := p.standsIn || p.searched || p.touched && seen.answered || p.outranked.After(began)
-		sure := (looks >= leastLooks || looks > 1 && seen.answered) && time.Since(began) >= leastSearch || time.Since(began) >= longestLag
+		sure := looks >= leastLooks && time.Since(began) >= leastSearch || time.Since(began) >= longestLag
 		if seen.ahead != nil || seen.refusal != nil || sure || settled || ctx.Err() != nil {
 			return seen
 		}
@@ -177,13 +178,16 @@ type sight struct {
 	refusal  error
 }
 
-// look asks all holders at once.
-func (s *Site) look(ctx context.Context) (seen sight) {
+// anyPick leaves room for the picks of leastLooks looks.
+func anyPick() byte { return rand.N[byte](255 - leastLooks*(home.MaxHolders+2)) }
+
+// look asks as many picks at once as there are holders.
+func (s *Site) look(ctx context.Context, first byte) (seen sight) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var turn int
 	s.note(func(p *progress) { turn, p.looks = p.looks, p.looks+1 })
-	first, pass, picks, answers := rand.N[byte](254-home.MaxHolders), s.pass(turn), s.picks(), byte(0)
+	pass, picks, answers := s.pass(turn), s.picks(), byte(0)
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for next := range picks {
@@ -279,7 +283,7 @@ func (s *Site) askAgain(ctx context.Context, p *peer) bool {
 				return
 			case <-time.After(wait):
 			}
-			seen := s.look(waiting)
+			seen := s.look(waiting, anyPick())
 			if other := seen.ahead; other != nil {
 				if other.Close(); !other.fromFirst() {
 					stop() // there is more to be had from that one

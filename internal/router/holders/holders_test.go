@@ -58,6 +58,7 @@ type holder struct {
 	// The mesh's lock guards these.
 	state  *home.State
 	stored Stored
+	picked [256]bool
 	misled int // so many of its visits lead back to itself
 }
 
@@ -112,6 +113,7 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question [
 	}
 	other := ring[at]
 	h.visits.Add(1)
+	h.picked[pick] = true
 	if h.misled > 0 {
 		other = h
 		h.misled--

@@ -225,3 +225,24 @@ func TestAFollowerThatCannotStoreLinksServesOnlyIfNobodyElseDoes(t *testing.T) {
 		second.serves("later")
 	})
 }
+
+func TestAReturningFollowerTriesThreePicksForEachHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		first.stop()
+		second.stop()
+		third.picked = [256]bool{}
+		third.start().serves("one")
+		third.stop()
+		longest, run := 0, 0
+		for _, picked := range third.picked {
+			if run++; !picked {
+				run = 0
+			}
+			longest = max(longest, run)
+		}
+		if longest < 3*int(third.picks()) {
+			t.Errorf("it has tried only %d picks in a row", longest)
+		}
+	})
+}

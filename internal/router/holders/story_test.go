@@ -53,11 +53,12 @@ type snapshot struct {
 func textsIn(folder string) (site, kept texts) {
 	site, kept = texts{}, texts{}
 	must(0, fs.WalkDir(os.DirFS(folder), ".", func(name string, e fs.DirEntry, err error) error {
-		if err != nil || e.IsDir() {
+		switch {
+		case err != nil || e.IsDir():
 			return err
-		} else if !strings.HasPrefix(name, ".") {
+		case !strings.HasPrefix(name, "."):
 			site[name] = string(must(os.ReadFile(filepath.Join(folder, name))))
-		} else if strings.HasPrefix(name, mirror.BinFolder) || strings.HasPrefix(name, mirror.ChangedFolder) {
+		case strings.HasPrefix(name, mirror.BinFolder) || strings.HasPrefix(name, mirror.ChangedFolder):
 			kept[name] = string(must(os.ReadFile(filepath.Join(folder, name))))
 		}
 		return nil
