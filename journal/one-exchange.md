@@ -42,3 +42,6 @@ request. Speed was not measured.
 
 `daemon.TestEveryWayInBehavesAsADirectConnection` plays 13 exchanges directly and by SOCKS, `CONNECT`, the HTTP proxy, a forward and the control socket,
 each with and without the reader's header. The control socket is what `wick connect` and package `mesh` use. It leaves out `wick tun`, which needs root, and the gate.
+
+It failed once on a busy machine, for a fault in the exchange. A client that sent a few bytes and reset right behind a 101 could be seen to break before the
+connections were joined, and those bytes were dropped. `proxy.TestLastWordsRightBehindASwitchArrive` forces that order.

@@ -2,13 +2,18 @@ package proxy
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
 )
 
@@ -52,6 +57,53 @@ func TestTheHeaderOfAnAnswerThatBreaksArrives(t *testing.T) {
 		if !strings.HasPrefix(string(got), "HTTP/1.1 200 ") || err == nil {
 			t.Fatalf("got %q, and then %v", got, err)
 		}
+	}
+}
+
+// pausing is a connection that stays in each Write until its Read has failed.
+type pausing struct {
+	net.Conn
+	failed chan struct{}
+	fail   func()
+}
+
+func (c pausing) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.fail()
+	}
+	return n, err
+}
+
+func (c pausing) Write(p []byte) (int, error) {
+	defer func() { <-c.failed }()
+	return c.Conn.Write(p)
+}
+
+func TestLastWordsRightBehindASwitchArrive(t *testing.T) {
+	site, proxy := listen(t), listen(t)
+	defer site.Close()
+	background(t, func(ctx context.Context) {
+		relay.Accept(ctx, proxy, func(ctx context.Context, conn net.Conn) {
+			failed := make(chan struct{})
+			open := func(context.Context, string, uint16) (control.Stream, error) { return dialSite(site) }
+			proxyFor(open).serveClient(ctx, pausing{conn, failed, sync.OnceFunc(func() { close(failed) })})
+		})
+	})
+	client := send(t, proxy.Addr().String(), upgradeRequest)
+	visit, err := site.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer visit.Close()
+	in := bufio.NewReader(visit)
+	_, _ = http.ReadRequest(in)
+	_, _ = io.WriteString(visit, switching)
+	_, _ = client.Read(make([]byte, 1))
+	_, _ = io.WriteString(client, "bye")
+	relay.Abort(client)
+	if got, err := io.ReadAll(in); string(got) != "bye" || err == nil {
+		t.Errorf("the site got %q, and then %v", got, err)
 	}
 }
 

@@ -147,6 +147,7 @@ func (e *exchange) watch() {
 	}
 	switch ended := errors.Is(err, io.EOF) && !e.FromBrowser; {
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, bufio.ErrBufferFull), ended && in.Buffered() > 0:
+	case e.status.Load() == http.StatusSwitchingProtocols: // Join passes on what has been read, and then meets the same error
 	case ended:
 		e.halfClosed.Store(true)
 		_ = CloseWrite(e.site)
