@@ -27,8 +27,8 @@ func init() {
 	}
 }
 
-// diskSteps are the calls that end each write: a sync of the new file, its renaming, a sync of the directory, and a wiping.
-const diskSteps = "fsync,?renameat,?renameat2,linkat,unlinkat"
+// diskSteps are the calls that end each write: a sync of the new file, its renaming, and a sync of the directory or of a wiped file.
+const diskSteps = "fsync,?renameat,?renameat2,linkat"
 
 var (
 	tracedCall = regexp.MustCompile(`(?m)^(\w+)\(`)
@@ -74,7 +74,7 @@ func (m member) withRouter(t *testing.T) (member, *daemon.Daemon) {
 	}()
 	select {
 	case router := <-ready:
-		t.Cleanup(func() { stop(); <-ended })
+		t.Cleanup(func() { stop(); copied.check(<-ended) })
 		return copied, router
 	case err := <-ended:
 		stop()

@@ -19,7 +19,7 @@ func TestAccessIsTakenAwayOnADiskThatKeepsFilling(t *testing.T) {
 	if err := unix.Mount("tmpfs", top, "tmpfs", 0, "size=1m"); err != nil {
 		t.Skip("needs a small disk:", err)
 	}
-	defer unix.Unmount(top, unix.MNT_DETACH)
+	defer func() { check(t, unix.Unmount(top, unix.MNT_DETACH)) }()
 	d := must(Create(filepath.Join(top, "wick"), DefaultConfig()))
 	const friends = 3 * spares
 	for i := range byte(friends) {
