@@ -55,6 +55,7 @@ var checks = []struct {
 	{"answered", "A request to a holder that is joined to the reader is answered within 30 s, not counting its router's time alone", answeredInTime},
 	{"alone", "A router that has had no path to any friend for 2 s answers nobody", aloneAnswersNobody},
 	{"survives", "A connection lasts while both its routers run and the claim stands", connectionsSurvive},
+	{"patient", "A reader waits 8 s for a holder that still runs, before another's answer resets it", resetsComeAfterAWait},
 	{"takeover", "When a holder is lost in mid-answer, another finishes the same bytes, or the reader is reset within 10 s of its answer", othersTakeOver},
 	{"intact", "Bytes and datagrams arrive unchanged, in order and once", bytesAreIntact},
 	{"whole", "What was cut off never looks complete", endsAreTrue},

@@ -176,24 +176,34 @@ func (h *history) someHolderStays(host string, reader int, from, until record.Ti
 	})
 }
 
-// mayBeCutOff reports whether the version that was being read has been replaced, or
-// lost a holder while it was too new for the others to be sure to have it.
-func (h *history) mayBeCutOff(g record.Reading) bool {
-	lost := slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool { return h.parted(g.Reader, holder, g.Begin, g.End) >= leastLoss })
-	return slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(got version) bool {
-		return got.explains(g) && (got.replaced < g.End+slack || lost && g.Begin < got.End+followLimit+copyLimit)
+// changedMeanwhile reports whether the version that was being read has been replaced.
+func (h *history) changedMeanwhile(g record.Reading) bool {
+	return slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(got version) bool { return got.explains(g) && got.replaced < g.End+slack })
+}
+
+// lostItsOnlyHolder reports whether a holder was lost while the version that was being read was
+// too new for some other follower to be sure to have it. The first holder has every version.
+func (h *history) lostItsOnlyHolder(g record.Reading) bool {
+	holders, first := h.mayHaveAnswered(g), h.holdings[g.Host][0].Router
+	return slices.ContainsFunc(holders, func(lost int) bool {
+		return h.parted(g.Reader, lost, g.Begin, g.End) >= leastLoss && slices.ContainsFunc(holders, func(other int) bool { return other != lost && other != first })
+	}) && slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(got version) bool {
+		return got.explains(g) && g.Begin < got.End+followLimit+copyLimit
 	})
 }
 
-// filesAreServed lets a rekey end the readings that are under way.
+// owedFile lets a rekey end the readings that are under way.
+func (h *history) owedFile(g record.Reading) bool {
+	rekeyed := g.Error != "" && g.End < g.Begin+repairLimit && h.changedHands(g.Host, g.Begin, g.End+slack)
+	return !rekeyed && h.invited(record.Order{Host: g.Host, Link: g.Link}, g.End+slack) && h.someHolderStays(g.Host, g.Reader, g.Begin, g.End+slack)
+}
+
 func filesAreServed(h *history, v *Verdict) {
 	for _, g := range h.Readings {
-		if !h.invited(record.Order{Host: g.Host, Link: g.Link}, g.End+slack) || !h.someHolderStays(g.Host, g.Reader, g.Begin, g.End+slack) ||
-			g.Error != "" && g.End < g.Begin+repairLimit && h.changedHands(g.Host, g.Begin, g.End+slack) {
-			continue
+		if h.owedFile(g) {
+			v.judge(g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.changedMeanwhile(g) || h.lostItsOnlyHolder(g)), g.Begin,
+				"%s ended after %.1f s and %d bytes: %s", describeReading(g), (g.End - g.Begin).Seconds(), g.Bytes, g.Error)
 		}
-		v.judge(g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.mayBeCutOff(g)), g.Begin,
-			"%s ended after %.1f s and %d bytes: %s", describeReading(g), (g.End - g.Begin).Seconds(), g.Bytes, g.Error)
 	}
 }
 

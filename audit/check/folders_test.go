@@ -101,7 +101,18 @@ var folderCases = []struct {
 	{"served", "a file that has not changed is cut off", func(r *record.Record, g *record.Reading, _ *record.Copy) { cutShort(r, g, 1) }},
 	{"", "a file changes in mid-answer", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 49); cutShort(r, g, 0) }},
 	{"served", "a new version is cut off", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 55); cutShort(r, g, 1) }},
-	{"", "a new version loses its holder", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+	{"", "a new version loses its holder, and is waited for", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 55)
+		cutShort(r, g, 1)
+		g.End += 9 * time.Second
+		pause(r, 0, 56*time.Second, 70*time.Second)
+	}},
+	{"served", "a new version loses only a follower", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 55)
+		cutShort(r, g, 1)
+		pause(r, 2, 55200*time.Millisecond, 60*time.Second)
+	}},
+	{"patient", "a new version loses its holder, and is cut off at once", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		moveTo(g, 55)
 		cutShort(r, g, 1)
 		pause(r, 0, 55200*time.Millisecond, 60*time.Second)

@@ -25,7 +25,7 @@ func repeatable(order record.Order) bool {
 
 // metOtherBytes reports whether a reader had to be reset: another holder answered the same
 // request differently, and its own was really lost during the wait that the reset ended.
-// Only a page may be reset without waiting.
+// Whether a page was waited for is left to resetsComeAfterAWait.
 func (h *history) metOtherBytes(q *record.Request) bool {
 	heard := max(q.Answered, q.Heard)
 	waited := q.End-heard >= compareLimit || heard-q.Answered < pageLimit || q.Bytes < pageBytes
@@ -33,6 +33,24 @@ func (h *history) metOtherBytes(q *record.Request) bool {
 		return own != record.Anyone && h.parted(q.Reader, own, max(heard, q.End-resetLimit), q.End) >= leastLoss &&
 			slices.ContainsFunc(h.reached[q.ID], func(holder int) bool { return holder != own })
 	})
+}
+
+// resetsComeAfterAWait judges the resets that other checks excuse by a holder's loss. A holder
+// that still runs may come back, so the reader must have waited for it, however small the answer.
+func resetsComeAfterAWait(h *history, v *Verdict) {
+	for _, q := range h.Requests {
+		if q.Error != "" && !q.Left && h.hadToLast(&q) && h.metOtherBytes(&q) {
+			waited := q.End - max(q.Answered, q.Heard)
+			v.judge(waited >= compareLimit, q.End, "%s was reset after %.1f s of silence", describe(&q), waited.Seconds())
+		}
+	}
+	for _, g := range h.Readings {
+		stopped := func(router int) bool { return !h.runs(router, g.Begin, g.End+slack) }
+		if g.Answered != 0 && g.Error != "" && h.owedFile(g) && h.lostItsOnlyHolder(g) && !h.changedMeanwhile(g) && !slices.ContainsFunc(h.mayHaveAnswered(g), stopped) {
+			waited := g.End - g.Answered
+			v.judge(waited >= compareLimit, g.End, "%s was reset %.1f s after it began to arrive", describeReading(g), waited.Seconds())
+		}
+	}
 }
 
 // othersTakeOver judges answers whose longest silence began with the loss of a holder

@@ -129,11 +129,16 @@ func (h *history) waits() string {
 	return fmt.Sprintf("first byte of a GET: median %v, 99%% %v, longest %v", waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
 }
 
+// hadToLast reports whether a request was answered, both its routers ran throughout, and the claim stood.
+func (h *history) hadToLast(q *record.Request) bool {
+	until := q.End + slack
+	stopped := func(router int) bool { return router != record.Anyone && !h.runs(router, q.Begin, until) }
+	return q.By != nil && !stopped(q.Reader) && !slices.ContainsFunc(h.answerers(q), stopped) && h.settled(q, until)
+}
+
 func connectionsSurvive(h *history, v *Verdict) {
 	for _, q := range h.Requests {
-		until := q.End + slack
-		stopped := func(router int) bool { return router != record.Anyone && !h.runs(router, q.Begin, until) }
-		if q.By != nil && !stopped(q.Reader) && !slices.ContainsFunc(h.answerers(&q), stopped) && h.settled(&q, until) && !h.metOtherBytes(&q) {
+		if h.hadToLast(&q) && !h.metOtherBytes(&q) {
 			v.judge(q.Error == "" || q.Left, q.End, "%s at router %d broke after %.1f s: %s", describe(&q), h.answerers(&q), (q.End - q.Begin).Seconds(), q.Error)
 		}
 	}

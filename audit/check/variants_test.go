@@ -61,12 +61,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"the same bytes are finished":        func(r *record.Record) { loseHolder(r, false, 5, "") },
 		"the other holder's version, whole":  func(r *record.Record) { loseHolder(r, true, 5, "") },
 		"a revoked link's download is reset": func(r *record.Record) { revoke(r, 42); r.Requests[get].Error = "reset" },
-		"a small answer is reset at once": func(r *record.Record) {
-			q := loseHolder(r, true, 3, "reset")
-			q.Body = record.Consume(io.LimitReader(q.PayloadAt(2), 50_000))
-			q.Error = "reset"
-		},
-		"a slow reader leaves": func(r *record.Record) { r.Requests[get].Error, r.Requests[get].Left = "left", true },
+		"a slow reader leaves":               func(r *record.Record) { r.Requests[get].Error, r.Requests[get].Left = "left", true },
 		"the friend who knows is cut off": func(r *record.Record) {
 			returnStale(r)
 			addFaults(r, record.Fault{At: 38 * time.Second, Kind: record.Cut, Router: 2, Friend: 1}, record.Fault{At: 45 * time.Second, Kind: record.Mend, Router: 2, Friend: 1})
@@ -77,6 +72,18 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		change(r)
 		if got := broken(t, r); got != nil {
 			t.Errorf("%s: broken are %v", name, got)
+		}
+	}
+}
+
+func TestASmallAnswerMustBeWaitedForToo(t *testing.T) {
+	for seconds, want := range map[int][]string{3: {"patient"}, 9: nil} {
+		r := sample(t)
+		q := loseHolder(r, true, seconds, "reset")
+		q.Body = record.Consume(io.LimitReader(q.PayloadAt(2), 50_000))
+		q.Error = "reset"
+		if got := broken(t, r); !slices.Equal(got, want) {
+			t.Errorf("reset after %d s: broken are %v", seconds, got)
 		}
 	}
 }

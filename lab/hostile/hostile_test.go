@@ -79,8 +79,7 @@ func TestFloodsCostNoFetch(t *testing.T) {
 	}
 }
 
-// A router that swallows flows cannot always be avoided in time, but nine
-// fetches in ten must get round the best connected one.
+// Every fetch must get round the best connected router.
 func TestReadersAndOwnersGoRoundDroppers(t *testing.T) {
 	for _, misdeed := range []hostile.Misdeed{
 		hostile.Forge, hostile.Lie, hostile.BlackHole, hostile.Deaf,
@@ -89,8 +88,7 @@ func TestReadersAndOwnersGoRoundDroppers(t *testing.T) {
 	} {
 		t.Run(string(misdeed), func(t *testing.T) {
 			t.Parallel()
-			result := try(t, misdeed, 1, 60_000, 60_000)
-			if t.Logf("%d of %d failed", result.Failed, result.Fetches); result.Failed > result.Fetches/10 {
+			if result := try(t, misdeed, 1, 60_000, 60_000); result.Failed > 0 {
 				t.Errorf("%+v", result)
 			}
 		})

@@ -161,6 +161,20 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	}
 }
 
+func TestOnlyAProbeThatEndsInTimeDatesItsOwnOutage(t *testing.T) {
+	for want, outage := range map[Millis]record.Outage{
+		12_000: {Block: 2, Router: -1, From: loneKillAt + 6000, To: loneKillAt + 12_000},
+		13_000: {Block: -1, Router: 3, From: loneKillAt + 6000, To: loneKillAt + 13_000},
+		8000:   {Block: 2, Router: 3, From: loneKillAt + 6000, To: loneKillAt + 14_000},
+	} {
+		run, j := flawless(t)
+		j.Outages = []record.Outage{outage}
+		if got := Build(run).WorstRepair; got == nil || *got != want {
+			t.Errorf("%+v does not count as %d ms", outage, want)
+		}
+	}
+}
+
 func TestLateShortAndMissingFetchesFail(t *testing.T) {
 	run, j := flawless(t)
 	for i, spoil := range []func(*record.Fetch){

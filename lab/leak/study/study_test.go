@@ -17,17 +17,20 @@ import (
 
 func TestDefaultsLeaveOnlyTheFirstHop(t *testing.T) {
 	t.Parallel()
-	// Linked blocks come in pairs, so three lucky pairs would fail a single run.
+	// The last run is judged alone, and all three are judged together, which shows smaller leaks.
 	var r *leak.Results
 	pooled := leak.NewScorer()
 	for _, seed := range []uint64{3, 2, 1} {
 		var x *studytest.Experiment
 		x, r = studytest.RunHere(t, 2, func(s *study.Study) { s.ClaimLate, s.Options.Seed = true, seed })
-		studytest.RoutingTellsAtMost(t, r, 4)
+		if err := studytest.RoutingExceeds(r, 4); err != nil {
+			t.Error(err)
+		}
 		if err := x.AddTo(pooled, x.Workload, x.Dir); err != nil {
 			t.Fatal(err)
 		}
 	}
+	studytest.RoutingTellsNothing(t, r)
 	studytest.RoutingTellsNothing(t, pooled.Results())
 	// An observer that is the first hop cannot be hidden from; nothing may add to that.
 	studytest.NamesAtLeast(t, r, 0.1, "traffic-volume", "traffic-padded")

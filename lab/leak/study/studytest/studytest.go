@@ -3,6 +3,8 @@
 package studytest
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -79,19 +81,23 @@ func Finds[R interface{ Leaks() bool }](t *testing.T, results map[string]R, anal
 	}
 }
 
-// RoutingTellsNothing allows twice a blind guess, since one of so many 95% intervals may well miss it.
+// allowance is a multiple of a blind guess. It is over 1, since one of so many 95% intervals may well miss that.
+const allowance = 2
+
+// RoutingTellsNothing requires each analysis of routing to stay within the allowance.
 // It does not hold for blocks that are claimed at one moment, which that alone links.
 func RoutingTellsNothing(t *testing.T, r *leak.Results) {
 	t.Helper()
-	RoutingTellsAtMost(t, r, 2)
+	if err := RoutingExceeds(r, allowance); err != nil {
+		t.Error(err)
+	}
 }
 
-// RoutingTellsAtMost bounds each analysis of routing by a multiple of a blind guess.
-func RoutingTellsAtMost(t *testing.T, r *leak.Results, timesBlind float64) {
-	t.Helper()
+// RoutingExceeds names each analysis of routing that surely beats a multiple of a blind guess.
+func RoutingExceeds(r *leak.Results, timesBlind float64) (err error) {
 	check := func(name string, share *leak.Share) {
 		if strings.HasPrefix(name, "routing-") && share.Low > timesBlind*share.Blind {
-			t.Errorf("%s was right for %v, against %.2f%% blind", name, share, 100*share.Blind)
+			err = errors.Join(err, fmt.Errorf("%s was right for %v, against %.2f%% blind", name, share, 100*share.Blind))
 		}
 	}
 	for name, n := range r.Naming {
@@ -101,6 +107,7 @@ func RoutingTellsAtMost(t *testing.T, r *leak.Results, timesBlind float64) {
 	for name, share := range r.Linking {
 		check(name, share)
 	}
+	return err
 }
 
 // Load returns the logs, and makes all who kept them the workload's observers.

@@ -2,9 +2,11 @@
 package traffic_test
 
 import (
+	"fmt"
 	"testing"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/lab/leak/study"
 	"lanternwick.org/wick/lab/leak/study/studytest"
 )
@@ -61,6 +63,11 @@ func TestTwoSitesRecogniseAReader(t *testing.T) {
 	if entry, timed := r.Readers["pair-entry"], r.Readers["pair-timed"]; entry.Value < 0.25 || timed.Value <= entry.Value {
 		t.Errorf("the entry picks %v, and with the round trip %v", entry, timed)
 	}
+	var breach error
+	if timed := r.Readers["pair-timed"]; timed.Leaks() {
+		breach = fmt.Errorf("two sites pick the same reader for %v", timed)
+	}
+	knownbug.Expect(t, "sites-recognise-a-reader", breach)
 }
 
 func TestCrowdedOwnersAreScoredAsBusyAndTheirGuardsAreFound(t *testing.T) {

@@ -1,0 +1,98 @@
+package internal_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/audit/check"
+	"lanternwick.org/wick/audit/record"
+	"lanternwick.org/wick/internal/harness/knownbug"
+)
+
+// These tests show gaps in the project's own checks.
+
+func projectFile(t *testing.T, name string) string {
+	t.Helper()
+	text, err := os.ReadFile("../" + name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
+	script := projectFile(t, ".ci/run")
+	var breach error
+	for _, plan := range []string{"rough", "overload", "return", "followers", "upgrade-followers"} {
+		if !strings.Contains(script, "--plan "+plan) {
+			breach = errors.Join(breach, fmt.Errorf("%s is not played", plan))
+		}
+	}
+	knownbug.Expect(t, "ci-leaves-out-failing-plans", breach)
+}
+
+func TestThisMachineRunsEveryTest(t *testing.T) {
+	_, list, _ := strings.Cut(projectFile(t, ".ci/run"), "programs=(")
+	list, _, _ = strings.Cut(list, ")")
+	programs := regexp.MustCompile(`\[(\S+)\]=`).FindAllStringSubmatch(list, -1)
+	if programs == nil {
+		t.Fatal(".ci/run lists no programs")
+	}
+	t.Setenv("PATH", os.Getenv("PATH")+string(os.PathListSeparator)+"/usr/sbin")
+	var breach error
+	if os.Geteuid() != 0 {
+		breach = errors.New("the tests that need root are skipped")
+	}
+	for _, program := range programs {
+		if _, err := exec.LookPath(program[1]); err != nil {
+			breach = errors.Join(breach, fmt.Errorf("the checks that need %s are skipped", program[1]))
+		}
+	}
+	knownbug.Unsteady(t, "tests-pass-by-skipping", breach)
+}
+
+func TestTheRunsAtFullSizeAreOfALaterRelease(t *testing.T) {
+	const old = "Commit 48179ff" // of 0.3.0
+	var breach error
+	for _, run := range []string{"steady", "split", "big-owner"} {
+		if strings.Contains(projectFile(t, "docs/performance/reports/run-"+run+".txt"), old) {
+			breach = errors.Join(breach, fmt.Errorf("%s was last played with 0.3.0", run))
+		}
+	}
+	knownbug.Expect(t, "full-size-results-are-old", breach)
+}
+
+// A file is replaced at 50 s, and its first holder, router 0, serves the old version at 55 s.
+func TestTheAuditSeesAFirstHolderServeAnOldVersion(t *testing.T) {
+	const host, file, s = "folder.wick", "a.md", time.Second
+	seen := func(followers ...record.Following) bool {
+		r, err := record.Read("../audit/check/testdata/clean.jsonl")
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Holdings, r.Followings = append(r.Holdings, record.Holding{Begin: 2 * s, End: 3 * s, Host: host}), followers
+		for i, at := range []time.Duration{3 * s, 50 * s} {
+			r.Edits = append(r.Edits, record.Edit{Begin: at, End: at, Host: host, File: file, Number: i, Size: 1000})
+		}
+		r.Readings = []record.Reading{{Begin: 55 * s, Answered: 56 * s, End: 56 * s, Reader: 1, Host: host, File: file, Body: record.Consume(r.Edits[0].Content())}}
+		report, err := check.Record(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return strings.Contains(fmt.Sprint(report.Err()), "in-step")
+	}
+	if !seen() {
+		t.Fatal("it is missed even with no follower")
+	}
+	var breach error
+	if !seen(record.Following{At: 4 * s, Router: 2, Host: host}) {
+		breach = errors.New("a follower that may be behind excuses it")
+	}
+	knownbug.Expect(t, "audit-cannot-tell-who-served-a-file", breach)
+}

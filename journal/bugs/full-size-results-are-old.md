@@ -1,0 +1,15 @@
+# full-size-results-are-old
+
+State: open. Rank 3. Harm: checks.
+
+The main job, the split and the big owner were last played on 9,000 real routers with 0.3.0. Most leak figures are from simulations of earlier code, and memory was watched for only 25 minutes.
+
+**Found by.** A review of the project's history, by a model.
+
+**How it showed.** Each report in docs/performance/reports, and each run in docs/leaks.md, names its commit. The audit's results are single runs.
+
+**Cause.** A run at full size takes 60 machines or more, and this release was tested on one.
+
+**Tried and failed.** Smaller copies of [the big owner](dead-owner-stalls-other-sites.md) and [the split](split-fails-pages.md) were played. They cannot stand in for the full size.
+
+**Test.** `internal.TestTheRunsAtFullSizeAreOfALaterRelease`, which is expected to fail.

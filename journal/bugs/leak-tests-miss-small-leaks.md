@@ -1,0 +1,15 @@
+# leak-tests-miss-small-leaks
+
+State: open. Rank 3. Harm: checks.
+
+The tests that routing names no owner notice only an analysis that is surely twice as good as a blind guess. A smaller leak would pass.
+
+**Found by.** A review of the project's history, by a model.
+
+**How it showed.** After one seed had failed, 646dd2b pooled three seeds and allowed each four times a blind guess. The limit of twice a blind guess is older, and [a real leak once stayed under it](../guard-as-herald.md).
+
+**Cause.** Each study has under 200 blocks and over 20 analyses, so one of their 95% intervals often misses the blind guess by chance.
+
+**Tried and failed.** `study.TestDefaultsLeaveOnlyTheFirstHop` again holds seed 1 alone to twice a blind guess, beside the pooled check, and passes. It is thus as strict as either earlier form. The factor of two stays: closing that gap takes many more blocks than a test has time for. [The leak studies](../../docs/leaks.md) have them, and are run by hand.
+
+**Test.** `studytest.TestAnyLeakOfRoutingIsNoticed`, which is expected to fail.
