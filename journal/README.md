@@ -20,6 +20,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Reaching a friend from any network](reaching-friends.md) | Partly gone: a note no longer spreads [from its writer](walking-notes.md) |
 | [A note walks before it spreads](walking-notes.md) | In use |
 | [Gateways that depart from UPnP](gateway-quirks.md) | In use |
+| [Leaving a lossy link](lossy-links.md) | In use |
 
 ## Routes and the directory
 
@@ -68,6 +69,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Waiting less beside droppers](waits-beside-droppers.md) | In use |
 | [Who leaves a full door](full-doors.md) | In use |
 | [Polls in place of self-tests](polls.md) | In use |
+| [Making way for an allowed friend](allowed-friends.md) | In use |
 
 ## Hiding owners and readers
 
@@ -107,6 +109,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Keeping a site's routers in step](holders-in-step.md) | Partly gone: its odd numbers |
 | [What an old disk learns from the mesh](old-disks.md) | In use |
 | [Editions, restless files and stepping in](editions.md) | In use |
+| [One point at which a command commits](one-commit-point.md) | In use |
+| [A notice ends only what was decided before it](notices-and-decisions.md) | In use |
 
 ## Publishing and reading
 
@@ -122,6 +126,9 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Hiding which public site a browser started at](public-sites-and-forms.md) | In use |
 | [Fifty pictures at once](pictures.md) | Partly gone: [nothing travels by HTTP/2](greeter.md) now |
 | [Pictures at once, without HTTP/2](greeter.md) | In use |
+| [The bin](bin.md) | In use |
+| [Turns at a folder's disk](disk-turns.md) | In use |
+| [One exchange for three HTTP hops](one-exchange.md) | In use |
 
 ## The lab, tests and whole runs
 
