@@ -102,6 +102,14 @@ func (e *End) Buffered() int {
 	return e.port.queue.Len()
 }
 
+// Gathered returns how many bytes have come of the record that ReadRecord waits for, its length included.
+func (e *End) Gathered() int {
+	if e.record != 0 {
+		return e.Buffered() + 2
+	}
+	return e.Buffered()
+}
+
 // Closed reports whether the flow has ended. Read may still have bytes.
 func (e *End) Closed() bool { return e.port.closed && (e.lag == nil || len(e.lag.arrivals) == 0) }
 

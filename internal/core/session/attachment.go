@@ -101,7 +101,7 @@ func (s *Stream) receive() {
 
 // hearPart notes that more of a record has come. Behind a long queue one trickles in.
 func (s *Stream) hearPart(a *attachment) {
-	partial := a.channel.End.Buffered()
+	partial := a.channel.End.Gathered()
 	if !a.ready || s.dialer == nil || partial <= a.partial {
 		return
 	}
@@ -214,7 +214,7 @@ func (s *Stream) progress() ack {
 	if s.inEnded {
 		consumed-- // the end is no byte
 	}
-	now := ack{Received: s.received, Consumed: consumed, Window: uint32(s.window())}
+	now := ack{Received: s.received, Consumed: consumed, Window: uint32(s.window(consumed))}
 	if s.withholdsEnd() {
 		now.Received--
 	}

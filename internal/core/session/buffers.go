@@ -26,9 +26,13 @@ func (s *Stream) stock() (left, least int) {
 // window is how much unread data the stream asks for. It shrinks long before the
 // stock is gone. So a slow program's bytes wait at their source, and neither in
 // the other end's buffers nor in front of its acks.
-func (s *Stream) window() int {
+//
+// While more waits than that, the sender still gets back half of what the
+// program has read. A web server hangs up if it can write nothing for a minute.
+func (s *Stream) window(consumed uint64) int {
 	left, _ := s.stock()
-	return min(max(left/8, leastWindow), maxUnread)
+	read := int(min(consumed-min(consumed, s.told.Consumed), maxUnread))
+	return min(max(left/8, leastWindow, s.in.Len()+read/2), maxUnread)
 }
 
 // canTake reports whether another record may be read. It bounds what a sender

@@ -44,6 +44,7 @@ type dialer struct {
 	landAt   time.Duration // when it loses the place if it has had no answer; 0 until it has sent a hello
 
 	probe     func(*claim.Claim, []byte) Way // for Probe: sends its one hello
+	heir      bool                           // it only waits for the reply to a stream that has ended; see awaitReply
 	repeat    *repeat                        // nil on a stand-in or a farewell
 	standsFor *Stream                        // set on a stand-in, which wants any holder but that stream's
 }

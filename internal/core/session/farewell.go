@@ -1,5 +1,11 @@
 package session
 
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/sched"
+)
+
 // A reset is lost if its flow breaks just then. A reader finds that out when it
 // resumes, but a holder never resumes: it would keep the stream, and its program's
 // connection, for maxSilence. So a reader that leaves early also pings the
@@ -8,7 +14,11 @@ package session
 // sayFarewell starts that ping, if the holder may still be at work on the stream.
 func (s *Stream) sayFarewell() {
 	// A stand-in's ticket may have passed to the stream that it stood for.
-	if s.err != nil || s.dialer == nil || s.dialer.standsFor != nil || !s.established || s.inEnded && s.endAcked || s.lost() {
+	if s.err != nil || s.dialer == nil || s.dialer.standsFor != nil || s.inEnded && s.endAcked || s.lost() {
+		return
+	}
+	if !s.established {
+		s.awaitReply()
 		return
 	}
 	ping := s.m.dial(s.id, s.link, Service{Kind: Ping}, nil, 0)
@@ -20,4 +30,29 @@ func (s *Stream) hearFarewell(h *hello) {
 	if h.Service.Kind == Ping && h.Resume == s.ticket {
 		s.finish(ErrReset)
 	}
+}
+
+// awaitReply leaves the hello of a stream that ends before its first reply to another, which resets it once
+// that has come. It sends no hello of its own, and waits no longer than a timeout, since the site may be overloaded.
+func (s *Stream) awaitReply() {
+	n := len(s.attachments)
+	if n == 0 || s.service.Kind == Ping || s.dialer.heir || s.m.Loop.Now() >= s.attachments[n-1].began+s.m.timeout() {
+		return
+	}
+	heir := s.m.dial(s.id, s.link, s.service, nil, 0)
+	heir.attempt, heir.sent, heir.closed, heir.dialer.heir = s.attempt, s.sent, true, true
+	heir.attachments, s.attachments = s.attachments, nil
+	for _, a := range heir.attachments {
+		a.channel.End.Watch(&heir.task)
+	}
+}
+
+// tendHeir returns when the stream that awaitReply has started is given up.
+func (s *Stream) tendHeir() time.Duration {
+	until := s.dialer.dialled + s.m.timeout()
+	if s.established || len(s.attachments) == 0 || s.m.Loop.Now() >= until {
+		s.Abort()
+		return sched.Never
+	}
+	return until
 }

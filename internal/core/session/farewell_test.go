@@ -46,3 +46,13 @@ func TestAStreamThatEndsInOrderNeedsNoFarewell(t *testing.T) {
 		t.Errorf("%d hellos, %d and %d streams left", len(r.hellos), r.reader.Len(), r.server.Len())
 	}
 }
+
+func TestAReaderThatLeavesBeforeTheFirstReplyResetsItsHolder(t *testing.T) {
+	r := newRig()
+	stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
+	r.step(1)
+	stream.Abort()
+	if r.step(second); len(r.accepted) != 1 || !errors.Is(r.accepted[0].Err(), ErrReset) || r.reader.Len() != 0 {
+		t.Errorf("the holder has %v, and the reader %d streams", r.accepted[0].Err(), r.reader.Len())
+	}
+}

@@ -195,7 +195,7 @@ func TestADownloadThatTricklesByEveryWayMovesEverMoreRarelyAndLivesOn(t *testing
 	w := newSite()
 	stream := w.dial()
 	v := w.ask(stream, download)
-	if w.trickle(8*60, 2); stream.Attempts() > 8 {
+	if w.trickle(8*60, 1); stream.Attempts() > 8 {
 		t.Errorf("it has sent %d hellos", stream.Attempts())
 	}
 	w.step(30 * second)

@@ -83,6 +83,9 @@ func (s *Stream) redial() time.Duration {
 	if d.probe != nil {
 		return s.probeOnce()
 	}
+	if d.heir {
+		return s.tendHeir()
+	}
 	if now >= s.nextPing() {
 		if !s.canTake() {
 			s.heard = now // the silence is our own doing
