@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"os/user"
 	"path/filepath"
 	"syscall"
@@ -25,6 +26,10 @@ func (a *app) runInterface(cmd *cobra.Command, name string) error {
 	}
 	ctx, stop := untilStopped(cmd)
 	defer stop()
+	if !signal.Ignored(syscall.SIGHUP) { // its terminal has been closed, and programs must get their resets
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	iface, err := tun.Open(name, a.router(), a.expand)
 	if err != nil {
 		return err

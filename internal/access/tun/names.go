@@ -4,17 +4,23 @@ package tun
 
 import (
 	"cmp"
+	"crypto/rand"
 	"maps"
 	"net/netip"
 	"slices"
 	"sync"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/core/claim"
 )
 
 // maxLookups bounds the addresses remembered. The least recently used goes first.
 const maxLookups = 4096
+
+// aliases are the addresses of nicknames. Only by its address does a connection show that its program will say the
+// nickname, which must then be kept from the site. A block lies in this range only by a chance of one in 2^64.
+var aliases = netip.MustParsePrefix("fd77:0:0:0:1::/80")
 
 // names remembers how programs named each address. A packet carries only the address,
 // and a site may want the secret of its link too.
@@ -23,6 +29,7 @@ type names struct {
 	mu     sync.Mutex
 	known  map[netip.Addr]*lookup
 	clock  uint64
+	secret [32]byte // for aliasOf
 }
 
 type lookup struct {
@@ -40,33 +47,50 @@ func (n *names) lookUp(host string) (netip.Addr, error) {
 	ip := link.Block.IPOf(claim.HostOf(visit.Host))
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	// Programs that looked the address up earlier may still be using it, so a plainer name takes nothing away.
-	if earlier := n.known[ip]; earlier != nil {
-		if !visit.ByNickname() {
-			visit.Typed = earlier.visit.Typed
-		}
-		if link.Bare() {
-			visit.Host = earlier.visit.Host
-		}
-	} else if len(n.known) == maxLookups {
+	// Programs that looked the address up earlier may still be using it, so a bare name takes no secret away.
+	if earlier := n.known[ip]; earlier != nil && link.Bare() {
+		visit.Host = earlier.visit.Host
+	}
+	n.remember(ip, discreet.NewVisit(visit.Host, n.expand))
+	if visit.ByNickname() {
+		ip = n.aliasOf(visit)
+		n.remember(ip, visit)
+	}
+	return ip, nil
+}
+
+// aliasOf returns a nickname's own address. It tells nothing of the nickname, and is another in each run.
+func (n *names) aliasOf(visit discreet.Visit) netip.Addr {
+	if n.secret == [32]byte{} {
+		_, _ = rand.Read(n.secret[:]) // cannot fail
+	}
+	ip, drawn := aliases.Addr().As16(), claim.Derive(n.secret, "wick tun alias 1", []byte(visit.Typed+" "+visit.Host))
+	copy(ip[aliases.Bits()/8:], drawn[:])
+	return netip.AddrFrom16(ip)
+}
+
+func (n *names) remember(ip netip.Addr, visit discreet.Visit) {
+	if n.known[ip] == nil && len(n.known) == maxLookups {
 		delete(n.known, slices.MinFunc(slices.Collect(maps.Keys(n.known)), func(a, b netip.Addr) int {
 			return cmp.Compare(n.known[a].used, n.known[b].used)
 		}))
 	}
 	n.clock++
 	n.known[ip] = &lookup{visit, n.clock}
-	return ip, nil
 }
 
-// visit names an address as well as it can.
-func (n *names) visit(ip netip.Addr) discreet.Visit {
+// visit names an address as well as it can. It fails for that of a nickname which has been forgotten.
+func (n *names) visit(ip netip.Addr) (discreet.Visit, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	known := n.known[ip]
-	if known == nil {
-		return discreet.Visit{Typed: ip.String(), Host: ip.String()}
+	switch {
+	case known != nil:
+		n.clock++
+		known.used = n.clock
+		return known.visit, nil
+	case aliases.Contains(ip):
+		return discreet.Visit{}, control.ErrUnknown
 	}
-	n.clock++
-	known.used = n.clock
-	return known.visit
+	return discreet.Visit{Typed: ip.String(), Host: ip.String()}, nil
 }

@@ -98,6 +98,15 @@ func (p packet) reset() packet {
 	return newPacket(protocolTCP, header[:], nil).answering(p, tcpChecksum)
 }
 
+// challenge is a SYN for a connection that is open already. Its socket answers with an acknowledgement (RFC 5961).
+func (e ends) challenge() packet {
+	header := [tcpHeaderSize]byte{tcpFlags - 1: tcpHeaderSize / 4 << 4, tcpFlags: flagSYN}
+	sent := newPacket(protocolTCP, header[:], nil)
+	sent.setAddresses(e.program.Addr(), e.service.Addr())
+	sent.setPorts(e.program.Port(), e.service.Port())
+	return sent.clone().answering(sent, tcpChecksum)
+}
+
 // readdress changes a TCP segment's ends, and adjusts its checksum without reading its data (RFC 1624).
 func (p packet) readdress(from, to netip.AddrPort) {
 	addressesAndPorts, checksum := p[8:ipHeaderSize+4], p.body()[tcpChecksum:]

@@ -89,7 +89,7 @@ func (i *Interface) carryTCP(ctx context.Context, program *side) {
 		}
 		return
 	}
-	stream, err := i.dial(ctx, "tcp", program.syn)
+	stream, visit, err := i.dial(ctx, "tcp", program.syn)
 	if err != nil {
 		return
 	}
@@ -99,7 +99,7 @@ func (i *Interface) carryTCP(ctx context.Context, program *side) {
 		return
 	}
 	defer context.AfterFunc(ctx, func() { relay.Abort(conn); stream.Abort() })()
-	relay.Join(i.names.visit(program.ends.service.Addr()).Filter(relay.Guard(conn), stream))
+	relay.Join(visit.Filter(relay.Guard(conn), stream))
 }
 
 // accept returns our end of a program's connection, or tells the program that there is none.

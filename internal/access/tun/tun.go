@@ -75,6 +75,7 @@ func (i *Interface) Serve(ctx context.Context) error {
 	defer i.udp.Wait()
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = i.device.SetReadDeadline(time.Now().Add(lastWords)) })
+	i.endLeftovers()
 	buffer := make([]byte, mtu)
 	for {
 		n, err := i.device.Read(buffer)
@@ -118,7 +119,11 @@ func (i *Interface) ping(ctx context.Context, request packet) {
 		defer func() { <-i.pings }()
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		if _, err := i.router.Ping(ctx, i.names.visit(request.destination().Addr()).Host); err != nil {
+		visit, err := i.names.visit(request.destination().Addr())
+		if err == nil {
+			_, err = i.router.Ping(ctx, visit.Host)
+		}
+		if err != nil {
 			i.write(request.unreachable(codeNoAddress))
 			return
 		}
@@ -127,16 +132,18 @@ func (i *Interface) ping(ctx context.Context, request packet) {
 }
 
 // dial opens the stream that a program's first packet asks for, or tells the program why not.
-func (i *Interface) dial(ctx context.Context, network string, first packet) (control.Stream, error) {
+func (i *Interface) dial(ctx context.Context, network string, first packet) (stream control.Stream, visit discreet.Visit, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stream, err := i.router.Dial(ctx, network, i.names.visit(first.destination().Addr()).Host, first.destination().Port())
+	if visit, err = i.names.visit(first.destination().Addr()); err == nil {
+		stream, err = i.router.Dial(ctx, network, visit.Host, first.destination().Port())
+	}
 	if errors.Is(err, control.ErrRefused) {
 		i.write(first.unreachable(codeNoPort))
 	} else if err != nil {
 		i.write(first.unreachable(codeNoAddress))
 	}
-	return stream, err
+	return stream, visit, err
 }
 
 // write hands a packet to the kernel, which never blocks. A failure is a lost packet.

@@ -31,7 +31,7 @@ var held, unheld = claim.Address{1}, claim.Address{2}
 
 var (
 	unlisted = claim.Link{Block: claim.Address{3}, Secret: claim.Secret{3}}
-	expand   = strings.NewReplacer("diary.wick", unlisted.Host()).Replace
+	expand   = strings.NewReplacer("diary.wick", unlisted.Host(), "notes.wick", held.Host()).Replace
 )
 
 const (
@@ -263,7 +263,8 @@ func TestResolver(t *testing.T) {
 	for _, c := range []struct{ name, kind, want string }{
 		{held.Host(), "AAAA", held.IP().String()},
 		{"WWW." + strings.ToUpper(held.Host()), "AAAA", held.IP().String()},
-		{"7.diary.wick", "AAAA", unlisted.Block.IPOf(claim.HostNumber(7)).String()},
+		{"7.diary.wick", "AAAA", "fd77::1:"},
+		{"7." + unlisted.Host(), "AAAA", unlisted.Block.IPOf(claim.HostNumber(7)).String()},
 		{held.Host(), "A", "ANSWER: 0"},
 		{held.Host(), "A", "NOERROR"},
 		{"b" + held.Host()[1:], "AAAA", "NXDOMAIN"},
@@ -300,17 +301,62 @@ func TestALookUpLetsProgramsReachAnUnlistedSiteByItsAddress(t *testing.T) {
 		t.Fatalf("before the look-up: %v", err)
 	}
 	// Neither the bare name nor the link may undo what the nickname began.
+	alias := resolve(t, "diary.wick")
 	for _, name := range []string{"diary.wick", unlisted.Block.Host(), unlisted.Host()} {
-		if out := run(t, "dig", "@"+Resolver.String(), name, "AAAA"); !strings.Contains(out, address.Addr().String()) {
-			t.Fatal(out)
+		if got := resolve(t, name); (got == address.Addr()) == (name == "diary.wick") {
+			t.Fatalf("%s has the address %v", name, got)
 		}
-		conn := dial(t, "tcp", address.Addr(), echoPort)
-		const request = "GET / HTTP/1.1\r\nHost: diary.wick\r\n\r\n"
-		_, _ = io.WriteString(conn, request)
-		must(t, relay.CloseWrite(conn))
-		if heard, err := io.ReadAll(conn); string(heard) != expand(request) {
+		const request, preface = "GET / HTTP/1.1\r\nHost: diary.wick\r\n\r\n", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+		if heard, err := echo(t, alias, request); heard != expand(request) {
 			t.Errorf("after a look-up of %s the site heard %q, %v", name, heard, err)
 		}
+		if heard, err := echo(t, address.Addr(), preface); heard != preface {
+			t.Errorf("after a look-up of %s the site's own address passed %q, %v", name, heard, err)
+		}
+	}
+}
+
+func resolve(t *testing.T, name string) netip.Addr {
+	ip, err := netip.ParseAddr(strings.TrimSpace(run(t, "dig", "+short", "@"+Resolver.String(), name, "AAAA")))
+	must(t, err)
+	return ip
+}
+
+func echo(t *testing.T, ip netip.Addr, text string) (string, error) {
+	conn := dial(t, "tcp", ip, echoPort)
+	_, _ = io.WriteString(conn, text)
+	_ = relay.CloseWrite(conn) // the read tells of a failure
+	heard, err := io.ReadAll(conn)
+	return string(heard), err
+}
+
+func TestANicknamesAddressLeadsNowhereAfterARestart(t *testing.T) {
+	stop := start(t)
+	alias := resolve(t, "notes.wick")
+	stop()
+	start(t)
+	if _, err := net.Dial("tcp", netip.AddrPortFrom(alias, echoPort).String()); !errors.Is(err, syscall.EHOSTUNREACH) {
+		t.Errorf("a program that would tell the site its nickname gets %v", err)
+	}
+}
+
+func TestTheNextRunResetsTheConnectionsOfOneThatWasKilled(t *testing.T) {
+	start(t)()
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // it never says a word
+	must(t, err)
+	defer listener.Close()
+	killed, err := Open("wick0", oneBlock{echoPort: listener.Addr().String()}, expand)
+	must(t, err)
+	ended := make(chan error)
+	go func() { ended <- killed.Serve(t.Context()) }()
+	conn := dial(t, "tcp", held.IP(), echoPort)
+	must(t, conn.(*net.TCPConn).SetKeepAlive(false))
+	must(t, killed.device.Close())
+	<-ended
+	start(t)
+	must(t, conn.SetReadDeadline(time.Now().Add(10*time.Second)))
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Error(err)
 	}
 }
 

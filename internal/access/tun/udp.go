@@ -15,7 +15,10 @@ func (i *Interface) sendUDP(ctx context.Context, p packet) {
 	i.udp.Send(ctx, p.ends(), p.datagram(), func() conversation.Ends {
 		first := p.clone()
 		return conversation.Ends{
-			Dial: func(ctx context.Context) (control.Stream, error) { return i.dial(ctx, "udp", first) },
+			Dial: func(ctx context.Context) (control.Stream, error) {
+				stream, _, err := i.dial(ctx, "udp", first)
+				return stream, err
+			},
 			Reply: func(datagram []byte) {
 				if len(datagram) <= maxDatagram {
 					i.write(first.udpReply(datagram))
