@@ -106,6 +106,7 @@ func Guard(conn net.Conn) net.Conn {
 		return conn
 	}
 	_ = tcp.SetLinger(0)
+	keepPace(tcp)
 	return guarded{remember(Quiet(tcp)), tcp}
 }
 
