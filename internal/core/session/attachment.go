@@ -92,11 +92,21 @@ func (s *Stream) receive() {
 				s.leave(recordReset, ErrReset)
 			}
 		}
-		// A reader that has no room must resume all the same, or its holder gives up. That sends again what the flow still held.
 		if s.dialer != nil && a.channel.End.Closed() {
-			s.drop(a)
+			s.abandon(a)
 		}
 	}
+}
+
+// abandon drops a broken flow that the reader has had no room to empty. It must resume all
+// the same, or its holder gives up. Only a reset would not be sent again.
+func (s *Stream) abandon(a *attachment) {
+	for record, ok := a.channel.Next(); ok; record, ok = a.channel.Next() {
+		if len(record) > 0 && record[0] == recordReset {
+			s.finish(ErrReset)
+		}
+	}
+	s.drop(a)
 }
 
 // hearPart notes that more of a record has come. Behind a long queue one trickles in.

@@ -52,25 +52,28 @@ func TestAFloodFromOneEntryAtEveryHeraldCostsTheOthersNothing(t *testing.T) {
 func TestSlowlyAcknowledgedPagesHoldUpNobody(t *testing.T) {
 	t.Parallel()
 	for _, perAck := range []uint64{1, slowestRate / 2} {
-		w := newSite()
-		var pages []*visit
-		slow := map[*channel.Channel]uint64{}
-		for step := range 40 * second {
-			if step%2 == 0 {
-				slow[w.start(byte(step/2%heralds), Note{1, byte(step), byte(step >> 8)}, []byte{0, 80})] = 0
-			}
-			if step%second == 0 {
-				w.acknowledgeSlowly(slow, perAck)
-			}
-			if w.step(1); step%7 == 0 {
-				pages = append(pages, w.ask(w.dial(), page))
-			}
-		}
-		w.step(30 * second)
-		for _, v := range pages {
+		for _, v := range pagesAmongSlowReaders(10, perAck) {
 			v.expect(t, "a page", 50, 2*time.Second)
 		}
 	}
+}
+
+// pagesAmongSlowReaders returns ordinary visits to a site at which so many slow ones begin in each second.
+func pagesAmongSlowReaders(rate int, perAck uint64) (pages []*visit) {
+	w, slow := newSite(), map[*channel.Channel]uint64{}
+	for step := range 40 * second {
+		for n := len(slow); n*second <= step*rate; n++ {
+			slow[w.start(byte(n%heralds), Note{1, byte(2 * n), byte(2 * n >> 8)}, []byte{0, 80})] = 0
+		}
+		if step%second == 0 {
+			w.acknowledgeSlowly(slow, perAck)
+		}
+		if w.step(1); step%7 == 0 {
+			pages = append(pages, w.ask(w.dial(), page))
+		}
+	}
+	w.step(30 * second)
+	return pages
 }
 
 // acknowledgeSlowly has each reader that has been sent data acknowledge n more bytes of it.

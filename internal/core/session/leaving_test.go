@@ -56,3 +56,19 @@ func TestARouterWithNoStreamsLeavesAtOnce(t *testing.T) {
 		t.Error("it stays")
 	}
 }
+
+func TestAReaderWithNoRoomHearsThatItsHolderStops(t *testing.T) {
+	r := newRig()
+	s := r.reader.Dial(claim.Link{}, Service{}, nil)
+	r.step(5)
+	r.give(r.accepted[0], make([]byte, leastWindow))
+	r.reader.buffered += readerStock // what other paused downloads hold
+	r.server.Leave()
+	r.accepted[0].Abort()
+	r.step(5 * second)
+	r.blocked = func(*path) bool { return true }
+	r.breakPaths()
+	if r.step(second); !errors.Is(s.Err(), ErrReset) {
+		t.Errorf("the reader has %v", s.Err())
+	}
+}

@@ -23,6 +23,8 @@ const (
 	firstOpenings               = 8
 	// The newest few connections are never refused: they are all that a browser has.
 	keptWaiting = 32
+	// One place in this many goes to the connection that has waited longest.
+	oldestEvery = 4
 )
 
 // admission keeps a starved router from starting more connections than it can
@@ -35,6 +37,7 @@ type admission struct {
 	starvedUntil time.Time
 	limit        float64 // rises with timely answers and falls with late ones; 0 at first
 	openings     int
+	turn         int           // counts the places given
 	heldBack     time.Duration // in all, of those that got a place
 	late         bool          // the last answer was
 	waiting      []*place      // oldest first
@@ -67,14 +70,18 @@ func (a *admission) ask(now time.Time) *place {
 	return p
 }
 
-// decide serves the newest first, so that what is finished is finished quickly.
+// decide mostly serves the newest first, so that what is finished is finished quickly. But none waits for ever.
 func (a *admission) decide(now time.Time) {
 	if a.limit == 0 {
 		a.limit = firstOpenings
 	}
 	for n := len(a.waiting); n > 0 && (!a.starved(now) || a.openings < int(a.limit)); n-- {
-		p := a.waiting[n-1]
-		a.waiting, p.granted = a.waiting[:n-1], now
+		i := n - 1
+		if a.turn++; a.turn%oldestEvery == 0 {
+			i = 0
+		}
+		p := a.waiting[i]
+		a.waiting, p.granted = slices.Delete(a.waiting, i, i+1), now
 		a.openings, a.heldBack = a.openings+1, a.heldBack+now.Sub(p.asked)
 		p.verdict <- nil
 	}

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,23 @@ func TestOnlyAStarvedRouterWithLateAnswersRefusesConnections(t *testing.T) {
 		if granted+refused != asks || a.openings != 0 || (refused > 0) != test.refuses || test.refuses && (most > 2*firstOpenings || granted < 40) {
 			t.Errorf("%s: %d granted, %d at once, %d refused, and %d places are still taken", name, granted, most, refused, a.openings)
 		}
+	}
+}
+
+func TestNewerConnectionsKeepNoOlderOneWaitingForEver(t *testing.T) {
+	now := time.Unix(1, 0)
+	a := admission{starvedUntil: now.Add(time.Hour), limit: 1}
+	a.ask(now)
+	var older []*place
+	for range 12 {
+		older = append(older, a.ask(now))
+	}
+	for range 4 * len(older) {
+		a.ask(now)
+		a.openings = 0 // the one place is free again
+		a.decide(now)
+	}
+	if i := slices.IndexFunc(older, func(p *place) bool { return len(p.verdict) == 0 }); i >= 0 {
+		t.Errorf("connection %d still waits", i)
 	}
 }
