@@ -27,12 +27,12 @@ func (s *Stream) stock() (left, least int) {
 // stock is gone. So a slow program's bytes wait at their source, and neither in
 // the other end's buffers nor in front of its acks.
 //
-// While more waits than that, the sender still gets back half of what the
+// While more waits than that, the sender still gets back most of what the
 // program has read. A web server hangs up if it can write nothing for a minute.
 func (s *Stream) window(consumed uint64) int {
 	left, _ := s.stock()
 	read := int(min(consumed-min(consumed, s.told.Consumed), maxUnread))
-	return min(max(left/8, leastWindow, s.in.Len()+read/2), maxUnread)
+	return min(max(left/8, leastWindow, s.in.Len()+read*7/8), maxUnread)
 }
 
 // canTake reports whether another record may be read. It bounds what a sender
