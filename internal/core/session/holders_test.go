@@ -178,7 +178,10 @@ func TestAStreamOfDatagramsEndsWhenOnlyAnotherHolderAnswers(t *testing.T) {
 	r.step(5)
 	all[0] = nil
 	r.breakPaths()
-	if r.step(15 * second); !errors.Is(s.Err(), ErrReset) {
+	if r.step(20 * second); s.Err() != nil {
+		t.Errorf("its holder may be back in a moment, but the reader has %v", s.Err())
+	}
+	if r.step(6 * second); !errors.Is(s.Err(), ErrReset) {
 		t.Errorf("the reader has %v", s.Err())
 	}
 }

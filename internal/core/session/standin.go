@@ -85,7 +85,7 @@ func (s *Stream) tendStandIn() {
 	case r == nil:
 		return
 	case s.service.Kind == UDP && s.missesHolder(): // datagrams may be lost, and the next one finds the other holder
-		giveUp = s.heard + resumeWait
+		giveUp = s.heard + longSilence
 	case s.mayRepeat() && (s.lost() || s.missesHolder()):
 		if r.standIn == nil {
 			s.startStandIn()
