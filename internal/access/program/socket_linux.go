@@ -9,7 +9,7 @@ import (
 // Each stalled visitor would leave megabytes in the kernel. And a program may write again only once
 // a third of its buffer is free, which at a slow reader's pace takes longer than a web server waits.
 const (
-	programSegment = 15000 // with its overhead just under a power of two, to which Linux rounds it up
+	programSegment = 15000    // with its overhead just under a power of two, to which Linux rounds it up
 	programBuffer  = 64 << 10 // the usual size, but it no longer grows
 )
 
