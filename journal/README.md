@@ -165,6 +165,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [block-forget-wipes-key-first](bugs/block-forget-wipes-key-first.md) | lost data | 1 | fixed |
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | lost data | 1 | fixed |
 | [connect-cuts-upload-and-succeeds](bugs/connect-cuts-upload-and-succeeds.md) | lost data | 1 | fixed |
+| [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | lost data | 1 | fixed |
 | [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) | lost data | 1 | fixed |
 | [init-overwrites-settings](bugs/init-overwrites-settings.md) | lost data | 1 | fixed |
 | [keys-remove-erases-and-denies-it](bugs/keys-remove-erases-and-denies-it.md) | lost data | 1 | fixed |
@@ -172,46 +173,116 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mirror-writes-through-short-names](bugs/mirror-writes-through-short-names.md) | lost data | 1 | fixed |
 | [new-router-sets-mirror-back](bugs/new-router-sets-mirror-back.md) | lost data | 1 | fixed |
 | [old-disk-after-an-edit](bugs/old-disk-after-an-edit.md) | lost data | 1 | fixed |
+| [old-disk-undoes-new-commands](bugs/old-disk-undoes-new-commands.md) | lost data | 1 | fixed |
+| [old-disk-unnoticed-while-hashing](bugs/old-disk-unnoticed-while-hashing.md) | lost data | 1 | fixed |
 | [proxy-cuts-accepted-upload](bugs/proxy-cuts-accepted-upload.md) | lost data | 1 | fixed |
 | [proxy-drops-trailers](bugs/proxy-drops-trailers.md) | lost data | 1 | fixed |
 | [reader-header-hides-breaks](bugs/reader-header-hides-breaks.md) | lost data | 1 | fixed |
 | [reader-header-holes-upload](bugs/reader-header-holes-upload.md) | lost data | 1 | fixed |
 | [rename-deletes-followers-copy](bugs/rename-deletes-followers-copy.md) | lost data | 1 | fixed |
+| [renewed-copy-takes-down-the-original](bugs/renewed-copy-takes-down-the-original.md) | lost data | 1 | fixed |
+| [second-upgrade-drops-friend-and-site](bugs/second-upgrade-drops-friend-and-site.md) | lost data | 1 | fixed |
 | [tell-reader-eats-upload](bugs/tell-reader-eats-upload.md) | lost data | 1 | fixed |
 | [unix-socket-cut-upload-looks-whole](bugs/unix-socket-cut-upload-looks-whole.md) | lost data | 1 | fixed |
 | [unix-socket-cut-upload](bugs/unix-socket-cut-upload.md) | lost data | 1 | fixed |
+| [unmounted-disk-empties-follower](bugs/unmounted-disk-empties-follower.md) | lost data | 1 | fixed |
+| [unmounted-drive-wipes-follower](bugs/unmounted-drive-wipes-follower.md) | lost data | 1 | fixed |
+| [unreadable-subfolder-is-deleted](bugs/unreadable-subfolder-is-deleted.md) | lost data | 1 | fixed |
+| [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
+| [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | open |
+| [follower-republishes-unpublished-copy](bugs/follower-republishes-unpublished-copy.md) | exposure | 1 | fixed |
+| [forget-drops-untold-revocation](bugs/forget-drops-untold-revocation.md) | exposure | 1 | fixed |
+| [full-disk-blocks-revoking](bugs/full-disk-blocks-revoking.md) | exposure | 1 | fixed |
+| [full-follower-serves-unpublished-folder](bugs/full-follower-serves-unpublished-folder.md) | exposure | 1 | fixed |
+| [give-up-leaves-unknown-follower](bugs/give-up-leaves-unknown-follower.md) | exposure | 1 | fixed |
+| [heeded-withdrawal-is-not-applied](bugs/heeded-withdrawal-is-not-applied.md) | exposure | 1 | fixed |
+| [interrupted-command-never-takes-effect](bugs/interrupted-command-never-takes-effect.md) | exposure | 1 | fixed |
+| [interrupted-withdrawal-never-applies](bugs/interrupted-withdrawal-never-applies.md) | exposure | 1 | fixed |
+| [lost-socket-hides-running-router](bugs/lost-socket-hides-running-router.md) | exposure | 1 | fixed |
+| [new-links-repeat-the-seized-ones](bugs/new-links-repeat-the-seized-ones.md) | exposure | 1 | fixed |
+| [old-disk-inherits-withdrawn-file](bugs/old-disk-inherits-withdrawn-file.md) | exposure | 1 | fixed |
 | [page-guesses-nicknames](bugs/page-guesses-nicknames.md) | exposure | 1 | fixed |
 | [page-reads-the-readers-address](bugs/page-reads-the-readers-address.md) | exposure | 1 | fixed |
 | [page-starts-the-mail-program](bugs/page-starts-the-mail-program.md) | exposure | 1 | fixed |
+| [paper-revives-revoked-link-of-upgraded-block](bugs/paper-revives-revoked-link-of-upgraded-block.md) | exposure | 1 | fixed |
 | [ping-tells-the-provider](bugs/ping-tells-the-provider.md) | exposure | 1 | fixed |
 | [publish-revives-given-up-block](bugs/publish-revives-given-up-block.md) | exposure | 1 | fixed |
 | [reader-forged-after-an-upgrade](bugs/reader-forged-after-an-upgrade.md) | exposure | 1 | fixed |
+| [restore-announces-with-no-legs](bugs/restore-announces-with-no-legs.md) | exposure | 1 | fixed |
+| [restore-revives-dropped-port](bugs/restore-revives-dropped-port.md) | exposure | 1 | fixed |
 | [resume-publishes-machines-ssh](bugs/resume-publishes-machines-ssh.md) | exposure | 1 | fixed |
+| [revoked-reader-served-while-catching-up](bugs/revoked-reader-served-while-catching-up.md) | exposure | 1 | fixed |
+| [seizure-skips-reclaimed-block](bugs/seizure-skips-reclaimed-block.md) | exposure | 1 | fixed |
 | [set-proxy-publishes-the-proxy](bugs/set-proxy-publishes-the-proxy.md) | exposure | 1 | fixed |
 | [short-names-open-hidden-files](bugs/short-names-open-hidden-files.md) | exposure | 1 | fixed |
 | [ssh-recipe-offers-usual-key](bugs/ssh-recipe-offers-usual-key.md) | exposure | 1 | fixed |
+| [stalled-disk-keeps-revoked-reader](bugs/stalled-disk-keeps-revoked-reader.md) | exposure | 1 | fixed |
 | [status-page-of-another-host-name](bugs/status-page-of-another-host-name.md) | exposure | 1 | fixed |
+| [superseded-router-confirms-revocation](bugs/superseded-router-confirms-revocation.md) | exposure | 1 | fixed |
+| [takeover-publishes-followers-own-files](bugs/takeover-publishes-followers-own-files.md) | exposure | 1 | fixed |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | exposure | 1 | fixed |
+| [withdrawal-is-unstored-without-a-word](bugs/withdrawal-is-unstored-without-a-word.md) | exposure | 1 | fixed |
+| [emptied-hiding-state-draws-new-guards](bugs/emptied-hiding-state-draws-new-guards.md) | exposure | 2 | fixed |
+| [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
+| [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
+| [old-disk-after-give-up](bugs/old-disk-after-give-up.md) | exposure | 2 | fixed |
+| [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
 | [private-page-served-for-a-minute](bugs/private-page-served-for-a-minute.md) | exposure | 2 | fixed |
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | open |
+| [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
+| [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | exposure | 2 | open |
+| [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
+| [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 2 | open |
+| [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
+| [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
+| [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
+| [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
+| [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
+| [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | open |
+| [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
+| [full-follower-stays-stale](bugs/full-follower-stays-stale.md) | wrong answer | 1 | fixed |
+| [in-step-said-too-early](bugs/in-step-said-too-early.md) | wrong answer | 1 | fixed |
+| [lone-follower-ignores-newer-one](bugs/lone-follower-ignores-newer-one.md) | wrong answer | 1 | fixed |
 | [mirror-complete-behind-symlink](bugs/mirror-complete-behind-symlink.md) | wrong answer | 1 | fixed |
 | [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
+| [old-follower-misses-changing-page](bugs/old-follower-misses-changing-page.md) | wrong answer | 1 | fixed |
+| [old-listener-takes-other-visitors](bugs/old-listener-takes-other-visitors.md) | wrong answer | 1 | fixed |
+| [open-connection-stays-stale](bugs/open-connection-stays-stale.md) | wrong answer | 1 | fixed |
+| [proxy-drops-header-and-post-repeats](bugs/proxy-drops-header-and-post-repeats.md) | wrong answer | 1 | fixed |
 | [publish-side-by-side-shares-a-link](bugs/publish-side-by-side-shares-a-link.md) | wrong answer | 1 | fixed |
 | [reader-header-cancels-on-half-close](bugs/reader-header-cancels-on-half-close.md) | wrong answer | 1 | fixed |
 | [reader-header-repeats-post](bugs/reader-header-repeats-post.md) | wrong answer | 1 | fixed |
 | [refusal-of-upload-is-lost](bugs/refusal-of-upload-is-lost.md) | wrong answer | 1 | fixed |
+| [request-served-while-alone](bugs/request-served-while-alone.md) | wrong answer | 1 | fixed |
+| [retired-holder-makes-follower-stale](bugs/retired-holder-makes-follower-stale.md) | wrong answer | 1 | fixed |
+| [returning-follower-misses-damaged-peer](bugs/returning-follower-misses-damaged-peer.md) | wrong answer | 1 | fixed |
+| [returning-follower-misses-half-copied-peer](bugs/returning-follower-misses-half-copied-peer.md) | wrong answer | 1 | fixed |
+| [unseen-unlisting-beats-rekey](bugs/unseen-unlisting-beats-rekey.md) | wrong answer | 1 | fixed |
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | wrong answer | 1 | fixed |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
+| [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
+| [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
+| [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
+| [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
+| [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
+| [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
+| [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
+| [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
+| [restore-takes-other-network](bugs/restore-takes-other-network.md) | wrong answer | 3 | fixed |
 | [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | wrong answer | 3 | fixed |
+| [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | open |
+| [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
+| [blocked-log-freezes-router](bugs/blocked-log-freezes-router.md) | crash or hang | 2 | fixed |
 | [crowd-examines-a-file-again](bugs/crowd-examines-a-file-again.md) | crash or hang | 2 | fixed |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
+| [stalled-folder-piles-up-threads](bugs/stalled-folder-piles-up-threads.md) | crash or hang | 2 | fixed |
 | [unfinished-headers-fill-a-holder](bugs/unfinished-headers-fill-a-holder.md) | crash or hang | 2 | fixed |
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | availability | 1 | fixed |
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | availability | 1 | fixed |
@@ -220,21 +291,30 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [cap-takes-down-site-with-no-legs](bugs/cap-takes-down-site-with-no-legs.md) | availability | 2 | fixed |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | availability | 2 | open |
 | [console-page-is-reset](bugs/console-page-is-reset.md) | availability | 2 | fixed |
+| [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | availability | 2 | fixed |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
+| [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | open |
+| [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
+| [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
+| [own-router-refuses-lost-folder](bugs/own-router-refuses-lost-folder.md) | availability | 2 | fixed |
 | [page-fills-its-readers-router](bugs/page-fills-its-readers-router.md) | availability | 2 | fixed |
+| [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | open |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
 | [slow-line-return](bugs/slow-line-return.md) | availability | 2 | fixed |
+| [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | availability | 2 | open |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
+| [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | open |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
+| [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
 
 <!-- End of the list. -->

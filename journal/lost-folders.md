@@ -1,0 +1,32 @@
+# Lost folders, old disks and the rank of followers
+
+Copies delete what a list omits. [The bin](bin.md) makes that recoverable, and these rules keep wrong lists from being given at all. [The protocol](../docs/protocol/holders.md) has the details.
+
+## Telling a lost folder from an emptied one
+
+| Option | Verdict |
+| --- | --- |
+| Refuse any list that drops most files | A member who tidies up is refused, and a small disk under a subfolder is missed |
+| Compare the top's inode or device | It breaks a release that is swapped in by a link, and devices change between starts |
+| **Remember the names, and where each disk was mounted** | It needs a file for each folder, and one command for a member who meant it |
+
+## Telling an old disk from an edit
+
+| Option | Verdict |
+| --- | --- |
+| Compare with the count at the start | A second start forgets it |
+| A clock | It identifies the machine |
+| **End each number in a mark that is drawn for the run** | A lost number is known after any count of edits and 15 more runs. Two runs share a mark once in 8 million |
+
+One case goes only into the bin. A follower that missed the lost time may copy new changes from the old disk before a follower with the lost files is heard. Followers compare only numbers,
+so whichever has the lower takes the other's files. The first holder still says that it is set back, and the lost files may then have to come from that follower's bin.
+
+## The random test
+
+`holders.TestCopiesLoseNothingAndAgreeWhateverHappens` plays a first holder, two followers and a mirror on a virtual clock, with edits, renames, unmounts, stops, old disks and states that cannot be written.
+`holders.TestCopiesLoseNothingAndAgreeOnDisksThatFill` also fills the disks of the copies, and needs root. The flag `-stories` sets how many seeds each plays.
+
+They check that no version leaves a copy and its bin, that no copy drops a name which nobody deleted, that "in step" and "up to date" are true, and that all who serve agree after 20 quiet seconds.
+They fail if the bin, the marks or the check of mount points is taken out.
+
+Of 150 seeds, one found that ["in step" could rest on an old report](bugs/in-step-said-too-early.md). A later run of 60 met the case above, for which the check of names now allows. After that, 150 seeds of each test passed.
