@@ -98,6 +98,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [How commands change a router](router-directory.md) | In use |
 | [Who ends a program's TCP connection on the network interface](interface-tcp.md) | In use |
 | [The status page is a command, not a port of the router](status-page.md) | In use |
+| [What a router enforces](enforcing.md) | In use |
 
 ## Keys and holders
 
