@@ -3,15 +3,8 @@ package metadata
 import (
 	"bytes"
 	"compress/zlib"
-	"encoding/binary"
+	"encoding/hex"
 	"io"
-	"strings"
-)
-
-// Documents, sound and film are searched as plain bytes. Some of their kinds have no fixed start.
-var (
-	scannedStarts  = []string{`{\rtf`, "ID3", "fLaC", "OggS", "RIFF", "FORM", "\x1a\x45\xdf\xa3", "GIF8", "8BPS", "FUJIFILM", "%!PS"}
-	scannedEndings = strings.Fields(".pdf .mp4 .m4v .m4a .mov .3gp .mp3")
 )
 
 // oldOffice starts the compound files of Word, Excel, PowerPoint and Outlook, which also wrap their encrypted documents,
@@ -19,73 +12,98 @@ var (
 // so none counts as clean.
 var oldOffice = []string{"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1", "\x9b\xa5\x21\x00", "\xdb\xa5\x2d\x00", "\x31\xbe\x00\x00", "\x32\xbe\x00\x00", "\xffWPC"}
 
+// xmpValue follows a property of XMP that is set, as an attribute, an element or a list.
+const xmpValue = `(=["'][^"']|>(\s*<rdf:[^>]*>)*\s*[^<\s])`
+
 // Each pattern starts with fixed text, which lets the search skip through a large file.
 var properties = patterns{
 	authors: anyOf(
-		`/Author\s*(\([^)]|<[0-9A-Fa-f]{2}|\d+ 0 R)`,                              // PDF
-		`<dc:creator(\s[^>]*[^/>])?>(\s*<(rdf|cc|dc):[^>]*>)*\s*[^<\s]`,           // XMP, SVG, e-books and office documents
-		`<cp:lastModifiedBy>[^<]`, `<meta:initial-creator>[^<]`, `w:author="[^"]`, // office documents
-		`\{\\author [^}]`, // RTF
-		"TPE1\x00\x00", "ART\x00\x00\x00.data", "\x00\x00\x00(ARTIST|artist)=", "IART.\x00\x00\x00", `ARTISTD`,
-		"ART\x00[^\x00][\x00\x15U].[ -~]{2}", `com\.apple\.quicktime\.(author|artist)`, // sound and film
+		`/Author\s*(\([^)]|<[0-9A-Fa-f]{2}|\d+ 0 R)`,                    // PDF
+		`<dc:creator(\s[^>]*[^/>])?>(\s*<(rdf|cc|dc):[^>]*>)*\s*[^<\s]`, // XMP, SVG, e-books and office documents
+		`<dc:rights>(\s*<rdf:[^>]*>)+\s*[^<\s]`, `dc:creator=["'][^"']`, `pdf:Author`+xmpValue, `tiff:Artist`+xmpValue,
+		`xmp(:Author|DM:artist|Rights:Owner)`+xmpValue, `photoshop:(Credit|CaptionWriter)`+xmpValue, `OwnerName`+xmpValue,
+		`<cp:lastModifiedBy>[^<]`, `<meta:(initial-creator|printed-by)>[^<]`, `<o:(Last)?Author>[^<]`, // office documents
+		`w:author="[^"]`, `w15:author="[^"]`, `<p(188)?:(cmAuthor|author)\s[^>]*\bname="[^"]`, // their comments and tracked changes
+		`person\s[^>]*\bdisplayName="[^"]`, `<header guid=[^>]*\buserName="[^"]`,
+		`<author>(\s*<([\w-]+\s*/?|/\w+-name)>)*\s*[^<\s][^<]*</`,                 // spreadsheets' comments, FictionBook and feeds
+		`\{\\(author|operator|\*\\atnauthor)( [^}]|\\['u])`, `\\revtbl\s*\{[^;}]`, // RTF
 	),
 	places: anyOf(
-		`exif:GPSLatitude[=>]`, `photoshop:City(=["']|>)[^"'<]`, `<trkpt `, `<wpt `,
-		`com\.apple\.quicktime\.location\.ISO6709`, `xyz(?s:.{2,4})[+-]\d\d\.\d`, "loci\x00\x00\x00\x00", `LOCATIOND`, // films from telephones
+		`exif:GPSLatitude[=>]`, `photoshop:City`+xmpValue, `<trkpt `, `<wpt\s+l`,
+		`Iptc4xmp(Ext|Core):(City|Sublocation|Location|LocationName|ProvinceState|CiAdrCity|CiAdrExtadr)`+xmpValue,
 	),
 }
 
+// emptyText is a PDF's ways to write an empty text in UTF-16.
+const emptyText = `\s*(\(\x{FFFD}{2}\)|\(\\376\\377\)|<(?i:FEFF)>)`
+
 var (
-	// packedObjects starts a stream in which a PDF may keep its properties.
-	packedObjects = lazily(`/ObjStm(?s:.{0,500}?)stream\r?\n`)
-	// emptyAuthor is a PDF's ways to write an empty text in UTF-16.
-	emptyAuthor = lazily(`/Author\s*(\(\x{FFFD}{2}\)|\(\\376\\377\)|<(?i:FEFF)>)`)
+	// nobody is what programs write where they know no name.
+	nobody = anyOf(`/(Author|T)`+emptyText, `\{Unknown;\}`)
+
+	// A comment in a PDF has its author under the key that other objects use for a title.
+	pdfComment = lazily(`/Subtype\s*/(Text|FreeText|Line|Square|Circle|Polygon|PolyLine|Highlight|Underline|Squiggly|StrikeOut|Caret|Stamp|Ink|FileAttachment|Sound|Redact)\b`)
+	pdfTitle   = lazily(`/T(\s*(\([^)]|<[0-9A-Fa-f]{2})|\s+\d+ 0 R)`)
+	// pdfStreams start the streams in which a PDF may pack its objects, its properties and attached files.
+	pdfStreams = lazily(`/Type\s*/(ObjStm|Metadata|EmbeddedFile)\b((?s:.{0,1000}?))stream\r?\n`)
+	// sealed is what cannot be read: an encrypted PDF or OpenDocument, a photograph that is packed twice, and a document inside a PDF.
+	sealed = anyOf(`/Encrypt\s*(\d+ 0 R|<<)`, `<manifest:encryption-data`, `Decode\s*/DCTDecode`, `stream\r?\nPK\x03\x04`)
+
+	djvuAuthor = lazily(`\([Aa]uthor\s+"[^"]`)
+	rtfPicture = lazily(`blip\b[^}]*?(?:\}\s*)?((?i:ffd8ff|89504e47)[0-9A-Fa-f\s]*)`)
 )
 
-func (s *search) ends(content *io.SectionReader) {
-	if content.Size() <= 2*reach {
-		s.scan(readAt(content, 0, 2*reach))
-		return
-	}
-	s.scan(readAt(content, 0, reach))
-	s.scan(readAt(content, content.Size()-reach, reach))
-}
-
-// film also reads the ends of the box that describes it, which in a long film is far from either end of the file.
-func (s *search) film(content *io.SectionReader) {
-	s.ends(content)
-	for at, boxes := int64(0), 0; boxes < 16 && content.Size() > 2*reach; boxes++ {
-		header := readAt(content, at, 16)
-		if len(header) < 16 {
-			return
-		}
-		size := int64(binary.BigEndian.Uint32(header))
-		if size == 1 {
-			size = int64(binary.BigEndian.Uint64(header[8:]))
-		}
-		if size < 8 || size > content.Size()-at {
-			return
-		}
-		if has(header, 4, "moov") {
-			s.ends(io.NewSectionReader(content, at, size))
-		}
-		at += size
-	}
-}
-
-func (s *search) scan(data []byte) {
-	s.properties(data)
-	s.embeddedExif(data)
-	for _, header := range packedObjects().FindAllIndex(data, -1) {
-		if objects, err := zlib.NewReader(bytes.NewReader(data[header[1]:])); err == nil && s.left > 0 {
-			s.properties(s.unpack(objects, reach))
-		}
-	}
-}
-
 func (s *search) properties(data []byte) {
-	if bytes.Contains(data, []byte("/Author")) {
-		data = emptyAuthor().ReplaceAll(data, nil)
+	for _, blank := range nobody {
+		if blank().Match(data) {
+			data = blank().ReplaceAll(data, nil)
+		}
 	}
 	s.match(properties, data)
+	s.Perhaps = s.Perhaps || pdfComment().Match(data) && pdfTitle().Match(data)
+	s.Unread = s.Unread || matchesAny(sealed, data)
+}
+
+// pdf reads all of it, since a comment or a photograph may lie anywhere.
+func (s *search) pdf(content *io.SectionReader) {
+	for at, data := range windows(content) {
+		s.properties(data)
+		s.embeddedTags(data)
+		for _, found := range pdfStreams().FindAllSubmatchIndex(data, -1) {
+			if found[0] >= reach || s.spent() { // the next window starts at reach
+				break
+			}
+			dictionary := data[max(0, found[0]-headSize):found[1]]
+			dictionary = dictionary[max(0, bytes.LastIndex(dictionary, []byte("obj"))):]
+			start := at + int64(found[1])
+			switch unpacker, err := zlib.NewReader(io.NewSectionReader(content, start, content.Size()-start)); {
+			case err != nil:
+				s.Unread = s.Unread || bytes.Contains(dictionary, []byte("/Filter"))
+			case has(data, found[2], "EmbeddedFile"):
+				s.inner("", unpacker)
+			default:
+				s.properties(s.unpack(unpacker))
+			}
+		}
+	}
+}
+
+// rtf also reads its pictures, which are spelt in hexadecimal digits.
+func (s *search) rtf(content *io.SectionReader) {
+	data := s.unpack(fromStart(content))
+	s.properties(data)
+	s.Unread = s.Unread || bytes.Contains(data, []byte(`\objdata`)) // an old office document
+	for _, found := range rtfPicture().FindAllSubmatch(data, -1) {
+		picture, _ := hex.AppendDecode(nil, bytes.Join(bytes.Fields(found[1]), nil)) // an odd digit is left over
+		s.inner("", bytes.NewReader(picture))
+	}
+}
+
+// djvu cannot read the packed annotations, among which a book's properties are.
+func (s *search) djvu(content *io.SectionReader) {
+	for _, data := range windows(content) {
+		s.properties(data)
+		s.Author = s.Author || djvuAuthor().Match(data)
+		s.Unread = s.Unread || bytes.Contains(data, []byte("ANTz\x00"))
+	}
 }

@@ -4,7 +4,10 @@ package metadata
 
 import (
 	"bytes"
+	"compress/bzip2"
+	"compress/gzip"
 	"io"
+	"iter"
 	"path"
 	"regexp"
 	"slices"
@@ -13,14 +16,14 @@ import (
 )
 
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 4
+const Edition = 5
 
 const (
-	// reach bounds what is read of a file's start, of its end, and of each packed part. Metadata lies at one end.
+	// reach bounds what is read of a file's start and of its end, in the kinds whose metadata lies at one end.
 	reach = 1 << 20
 	// budget bounds what is unpacked of one file, and maxDepth how many packings are opened one inside another.
 	budget   = 64 << 20
-	maxDepth = 3
+	maxDepth = 5
 	// headSize is enough to tell a file's kind.
 	headSize = 1 << 10
 )
@@ -30,9 +33,15 @@ type Traces struct {
 	Author, Place bool
 	// Perhaps says that no author was found, but there may well be one.
 	Perhaps bool
+	// Unread says that nothing was found, but a part could not be examined: it is cut off, damaged, encrypted,
+	// packed in an unknown way or too deeply, or too large.
+	Unread bool
 }
 
 func (t Traces) String() string {
+	if t.Unread {
+		return "perhaps an author or a place, in a part that wick cannot read"
+	}
 	var told []string
 	if t.Place {
 		told = append(told, "a place")
@@ -45,12 +54,12 @@ func (t Traces) String() string {
 	return strings.Join(told, " and ")
 }
 
-// Find examines a file by its content. A name can only add to what is looked for. It passes over whatever
-// it cannot make sense of.
+// Find examines a file by its content. A name can only add to what is looked for.
 func Find(name string, content *io.SectionReader) Traces {
 	s := search{left: budget}
 	s.file(name, content)
 	s.Perhaps = s.Perhaps && !s.Author
+	s.Unread = s.Unread && !s.Author && !s.Place && !s.Perhaps
 	return s.Traces
 }
 
@@ -65,17 +74,34 @@ func (s *search) file(name string, content *io.SectionReader) {
 	case isPicture:
 		s.picture(content, format)
 	case has(head, 0, "PK\x03\x04"):
-		s.zip(content)
+		s.zip(head, content)
 	case has(head, 0, oldOffice...):
 		s.Perhaps = true
 		s.ends(content)
 	case has(head, 0, "\x1f\x8b\x08"):
-		s.gzip(name, content)
+		if unpacker, err := gzip.NewReader(fromStart(content)); err != nil {
+			s.Unread = true
+		} else {
+			s.stream(strings.TrimSuffix(name, ".gz"), unpacker)
+		}
+	case has(head, 0, "BZh") && has(head, 4, "1AY&SY"):
+		s.stream(strings.TrimSuffix(name, ".bz2"), bzip2.NewReader(fromStart(content)))
 	case has(head, tarMagicAt, "ustar"):
-		s.tar(content)
+		s.tar(fromStart(content))
+	case has(head, 0, unopened...) || has(head, 0, bigTIFF...) || has(head, 60, "BOOKMOBI"):
+		s.Unread = true
+		s.ends(content)
+	case has(head, 0, "AT&TFORM"):
+		s.djvu(content)
 	case has(head, 4, "ftyp", "moov", "mdat", "wide", "free"):
 		s.film(content)
-	case has(head, 0, scannedStarts...) || bytes.Contains(head, []byte("%PDF-")) || slices.Contains(scannedEndings, extension):
+	case has(head, 0, "ID3"):
+		s.id3(head, content)
+	case has(head, 0, `{\rtf`):
+		s.rtf(content)
+	case bytes.Contains(head, []byte("%PDF-")) || extension == ".pdf":
+		s.pdf(content)
+	case !isText(extension, head) || has(head, 0, scannedStarts...) || slices.Contains(scannedEndings, extension):
 		s.ends(content)
 	}
 	if isText(extension, head) {
@@ -83,21 +109,63 @@ func (s *search) file(name string, content *io.SectionReader) {
 	}
 }
 
-// inner examines a file that is packed in another, as far as the budget goes.
-func (s *search) inner(name string, packed io.Reader, limit int) {
+// Files of these kinds are searched as plain bytes even if they start like a text.
+var (
+	scannedStarts  = []string{"fLaC", "OggS", "RIFF", "FORM", "\x1a\x45\xdf\xa3", "GIF8", "8BPS", "FUJIFILM", "%!PS"}
+	scannedEndings = strings.Fields(".mp4 .m4v .m4a .mov .3gp .mp3")
+)
+
+// inner examines a file that is packed in another.
+func (s *search) inner(name string, packed io.Reader) {
+	data := s.unpack(packed)
 	if s.depth == maxDepth {
+		s.Unread = true
 		return
 	}
-	data := s.unpack(packed, limit)
 	s.depth++
 	s.file(name, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
 	s.depth--
 }
 
-func (s *search) unpack(packed io.Reader, limit int) []byte {
-	data, _ := io.ReadAll(io.LimitReader(packed, int64(min(limit, s.left)))) // a damaged part still tells what comes before the damage
+// unpack reads a part to its end, or as far as it can: a damaged part still tells what comes before the damage.
+func (s *search) unpack(packed io.Reader) []byte {
+	data, err := io.ReadAll(io.LimitReader(packed, int64(s.left)))
 	s.left -= len(data) + headSize
+	s.Unread = s.spent() || s.Unread || err != nil
 	return data
+}
+
+// spent reports whether the budget has run out, which leaves the rest unread.
+func (s *search) spent() bool {
+	s.Unread = s.Unread || s.left <= 0
+	return s.left <= 0
+}
+
+func fromStart(content *io.SectionReader) *io.SectionReader {
+	return io.NewSectionReader(content, 0, content.Size())
+}
+
+// windows yields all of a file in pieces, with their offsets. They overlap by more than the length of a photograph's tags.
+func windows(content *io.SectionReader) iter.Seq2[int64, []byte] {
+	const overlap = 128 << 10
+	return func(yield func(int64, []byte) bool) {
+		for at := int64(0); at < content.Size(); at += reach {
+			if data := readAt(content, at, reach+overlap); len(data) == 0 || !yield(at, data) {
+				return
+			}
+		}
+	}
+}
+
+// after yields what follows each occurrence of a mark.
+func after(data []byte, mark string) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest, found := data, true; found; {
+			if _, rest, found = bytes.Cut(rest, []byte(mark)); found && !yield(rest) {
+				return
+			}
+		}
+	}
 }
 
 func readAt(content *io.SectionReader, offset, size int64) []byte {
@@ -127,7 +195,10 @@ func anyOf(sources ...string) (compiled []func() *regexp.Regexp) {
 }
 
 func (s *search) match(p patterns, data []byte) {
-	found := func(pattern func() *regexp.Regexp) bool { return pattern().Match(data) }
-	s.Author = s.Author || slices.ContainsFunc(p.authors, found)
-	s.Place = s.Place || slices.ContainsFunc(p.places, found)
+	s.Author = s.Author || matchesAny(p.authors, data)
+	s.Place = s.Place || matchesAny(p.places, data)
+}
+
+func matchesAny(patterns []func() *regexp.Regexp, data []byte) bool {
+	return slices.ContainsFunc(patterns, func(pattern func() *regexp.Regexp) bool { return pattern().Match(data) })
 }

@@ -3,45 +3,76 @@ package metadata
 import (
 	"archive/tar"
 	"archive/zip"
-	"compress/gzip"
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
-	"strings"
 )
 
 const tarMagicAt = 257
 
-// describing matches the parts of a document that hold its properties, comments and tracked changes.
-var describing = lazily(`^(docProps/core|meta|content|word/(document|comments))\.xml$|\.opf$`)
+// unopened starts the packings that are not read: xz, LZMA, lzip, Zstandard, LZ4, compress, 7z, RAR, CAB and a ZIP in parts.
+var unopened = []string{
+	"\xfd7zXZ\x00", "\x5d\x00\x00\x80\x00", "LZIP\x01", "\x28\xb5\x2f\xfd", "\x04\x22\x4d\x18", "\x1f\x9d\x90",
+	"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "MSCF\x00\x00\x00\x00", "PK\x07\x08",
+}
 
 // zip reads office documents, e-books and plain archives alike.
-func (s *search) zip(content *io.SectionReader) {
+func (s *search) zip(head []byte, content *io.SectionReader) {
 	archive, _ := zip.NewReader(content, content.Size()) // it also complains of names, which do not matter here
-	if archive == nil {
+	if archive == nil || !listsFirst(archive, head) {
+		s.Unread = true
+		s.ends(content)
 		return
 	}
-	telling := slices.DeleteFunc(slices.Clone(archive.File), func(f *zip.File) bool { return !describing().MatchString(f.Name) })
-	for i, file := range append(telling, archive.File...) {
-		if s.left <= 0 {
+	for _, file := range archive.File {
+		part, err := file.Open()
+		if err != nil || s.spent() {
+			s.Unread = true
+			continue
+		}
+		s.inner(file.Name, part)
+	}
+}
+
+// listsFirst reports whether a ZIP's directory has the file with which the ZIP begins.
+// One that is half written has no directory, but may end with that of a ZIP inside it.
+func listsFirst(archive *zip.Reader, head []byte) bool {
+	const lengthsAt, fixed = 26, 30
+	if len(head) < fixed {
+		return false
+	}
+	first := fixed + int64(binary.LittleEndian.Uint16(head[lengthsAt:])) + int64(binary.LittleEndian.Uint16(head[lengthsAt+2:]))
+	return slices.ContainsFunc(archive.File, func(file *zip.File) bool {
+		at, err := file.DataOffset()
+		return err == nil && at == first
+	})
+}
+
+// stream examines the one file that gzip or bzip2 has packed.
+func (s *search) stream(name string, unpacker io.Reader) {
+	unpacked := bufio.NewReader(unpacker)
+	head, err := unpacked.Peek(headSize)
+	s.Unread = s.Unread || err != nil && !errors.Is(err, io.EOF)
+	if has(head, tarMagicAt, "ustar") {
+		s.tar(unpacked)
+	} else {
+		s.inner(name, unpacked)
+	}
+}
+
+func (s *search) tar(content io.Reader) {
+	bounded := &io.LimitedReader{R: content, N: 2 * budget} // headers can be of any length too
+	for archive := tar.NewReader(bounded); !s.spent(); {
+		header, err := archive.Next()
+		if header == nil {
+			// Only zeros may follow the end, where a second archive could have been appended.
+			s.Unread = s.Unread || !errors.Is(err, io.EOF) || len(bytes.Trim(s.unpack(bounded), "\x00")) > 0 || bounded.N == 0
 			return
 		}
-		if part, err := file.Open(); err == nil && i < len(telling) {
-			s.scan(s.unpack(part, reach))
-		} else if err == nil {
-			s.inner(file.Name, part, reach)
-		}
-	}
-}
-
-func (s *search) gzip(name string, content *io.SectionReader) {
-	if unpacker, err := gzip.NewReader(io.NewSectionReader(content, 0, content.Size())); err == nil {
-		s.inner(strings.TrimSuffix(name, ".gz"), unpacker, 4*reach)
-	}
-}
-
-func (s *search) tar(content *io.SectionReader) {
-	archive := tar.NewReader(io.NewSectionReader(content, 0, content.Size()))
-	for header, _ := archive.Next(); header != nil && s.left > 0; header, _ = archive.Next() {
-		s.inner(header.Name, archive, reach)
+		s.Perhaps = s.Perhaps || header.Uname != "" && header.Uname != "root" // the account of whoever owned the file
+		s.inner(header.Name, archive)
 	}
 }

@@ -12,16 +12,13 @@ import (
 	"github.com/bep/imagemeta"
 )
 
-// pictureReach is how much of a picture is also searched as plain bytes. Exif takes 64 KiB at most.
-const pictureReach = 128 << 10
-
 func pictureFormat(head []byte) (imagemeta.ImageFormat, bool) {
 	switch {
 	case has(head, 0, "\xff\xd8\xff"):
 		return imagemeta.JPEG, true
 	case has(head, 0, "\x89PNG"):
 		return imagemeta.PNG, true
-	case has(head, 0, tiffStarts...): // and so do most cameras' raw files
+	case has(head, 0, tiffStarts...) || has(head, 0, rawStarts...): // and so do most cameras' raw files
 		return imagemeta.TIFF, true
 	case has(head, 0, "RIFF") && has(head, 8, "WEBP"):
 		return imagemeta.WebP, true
@@ -35,28 +32,46 @@ func pictureFormat(head []byte) (imagemeta.ImageFormat, bool) {
 	return 0, false
 }
 
-var tiffStarts = []string{"II*\x00", "MM\x00*"}
+var (
+	tiffStarts = []string{"II*\x00", "MM\x00*"}
+	// rawStarts are those of Olympus and Panasonic, whose raw files are TIFF under another mark.
+	rawStarts = []string{"IIRO", "IIRS", "IIU\x00"}
+	bigTIFF   = []string{"II+\x00\x08\x00", "MM\x00+\x00\x08"}
+)
 
 func (s *search) picture(content *io.SectionReader, format imagemeta.ImageFormat) {
-	s.tags(io.NewSectionReader(content, 0, content.Size()), format)
-	start := readAt(content, 0, pictureReach)
-	s.scan(start)
+	s.tags(fromStart(content), format)
+	s.ends(content)
 	switch format {
 	case imagemeta.PNG:
 		s.pngTexts(content)
 	case imagemeta.JPEG:
-		s.jpegComments(start)
+		s.jpegSegments(content)
+	case imagemeta.TIFF:
+		if has(readAt(content, 0, 4), 0, rawStarts...) {
+			start := readAt(content, 0, reach)
+			copy(start, tiffStarts[0])
+			s.tags(bytes.NewReader(start), format)
+		}
 	}
 }
 
-func (s *search) jpegComments(data []byte) {
-	const comment, pixels = 0xfe, 0xda
-	for data = data[min(2, len(data)):]; len(data) >= 4 && data[0] == 0xff && data[1] != pixels; {
-		end := min(max(2+int(binary.BigEndian.Uint16(data[2:])), 4), len(data))
-		if text := data[4:end]; data[1] == comment && !has(text, 0, "CREATOR: gd-jpeg") { // which is a program
-			s.comment(text)
+// jpegSegments reads the comments, and notices tags that are cut off.
+func (s *search) jpegSegments(content *io.SectionReader) {
+	const tags, comment, pixels = 0xe1, 0xfe, 0xda
+	for at := int64(2); !s.spent(); s.left -= headSize {
+		header := readAt(content, at, 4)
+		if len(header) < 4 || header[0] != 0xff || header[1] == pixels {
+			return
 		}
-		data = data[end:]
+		size := max(int64(binary.BigEndian.Uint16(header[2:]))-2, 0)
+		if header[1] == comment {
+			if text := readAt(content, at+4, size); !has(text, 0, "CREATOR: gd-jpeg") { // which is a program
+				s.comment(text)
+			}
+		}
+		at += 4 + size
+		s.Unread = s.Unread || header[1] == tags && at > content.Size()
 	}
 }
 
@@ -66,7 +81,7 @@ func (s *search) tags(content io.ReadSeeker, format imagemeta.ImageFormat) {
 		ShouldHandleTag: func(imagemeta.TagInfo) bool { return true },
 		HandleTag: func(tag imagemeta.TagInfo) error {
 			switch strings.ToLower(tag.Tag) {
-			case "artist", "xpauthor", "ownername", "cameraownername", "by-line", "creator", "copyright", "copyrightnotice", "credit", "photographer":
+			case "artist", "xpauthor", "ownername", "cameraownername", "by-line", "creator", "copyright", "rights", "copyrightnotice", "credit", "photographer":
 				s.Author = s.Author || isSet(tag)
 			case "gpslatitude", "gpslongitude", "gpsdestlatitude", "city", "sub-location", "location":
 				s.Place = s.Place || isSet(tag)
@@ -82,13 +97,31 @@ func isSet(tag imagemeta.TagInfo) bool {
 	return value != "" && value != "NaN" && value != "undef"
 }
 
-// embeddedExif reads the tags of photographs that lie as they are in another file, such as a PDF.
-func (s *search) embeddedExif(data []byte) {
-	for _, mark := range []string{"Exif\x00\x00", "CMT1"} { // the second is in Canon's raw files
-		for rest, found := data, true; found && s.left > 0; {
-			if _, rest, found = bytes.Cut(rest, []byte(mark)); has(rest, 0, tiffStarts...) {
-				s.left -= 64 << 10
-				s.tags(bytes.NewReader(rest), imagemeta.TIFF)
+var (
+	// iptcStarts are the marks of IPTC's tags in Photoshop's resources and in JPEG 2000.
+	iptcStarts = []string{"8BIM\x04\x04", "\x33\xc7\xa4\xd2\xb8\x1d\x47\x23\xa0\xba\xf1\xa3\xe0\x97\xad\x38"}
+	iptc       = patterns{anyOf(`\x1c\x02[\x50\x6e\x74]\x00[^\x00][^\x00 ]`), anyOf(`\x1c\x02[\x5a\x5c]\x00[^\x00][^\x00 ]`)}
+)
+
+// embeddedTags reads the Exif and IPTC tags that lie as they are in a file of any kind, such as a PDF.
+func (s *search) embeddedTags(data []byte) {
+	const tagsSize = 16 << 10
+	for _, start := range tiffStarts {
+		for rest := range after(data, start) {
+			// Four bytes occur by chance, so they count only with the usual offset, or after a mark. The second is Canon's.
+			at := len(data) - len(rest) - len(start)
+			named := bytes.HasSuffix(data[:at], []byte("Exif\x00\x00")) || bytes.HasSuffix(data[:at], []byte("CMT1"))
+			if (named || has(rest, 0, "\x08\x00\x00\x00", "\x00\x00\x00\x08")) && !s.spent() {
+				s.left -= tagsSize
+				s.tags(bytes.NewReader(data[at:]), imagemeta.TIFF)
+			}
+		}
+	}
+	for _, start := range iptcStarts {
+		for rest := range after(data, start) {
+			if !s.spent() {
+				s.left -= tagsSize
+				s.match(iptc, rest[:min(len(rest), tagsSize)])
 			}
 		}
 	}
@@ -96,21 +129,21 @@ func (s *search) embeddedExif(data []byte) {
 
 // pngTexts reads the chunks of text, which may be packed, and may follow the pixels.
 func (s *search) pngTexts(content *io.SectionReader) {
-	for at := int64(8); s.left > 0; s.left -= headSize {
+	for at := int64(8); !s.spent(); s.left -= headSize {
 		header := readAt(content, at, 8)
 		if len(header) < 8 {
 			return
 		}
 		size, kind := int64(binary.BigEndian.Uint32(header)), string(header[4:])
 		if kind == "tEXt" || kind == "zTXt" || kind == "iTXt" {
-			keyword, text, _ := bytes.Cut(s.unpack(io.NewSectionReader(content, at+8, size), reach), []byte{0})
+			keyword, text, _ := bytes.Cut(s.unpack(io.NewSectionReader(content, at+8, size)), []byte{0})
 			packed := kind == "zTXt" || kind == "iTXt" && has(text, 0, "\x01")
 			if kind == "iTXt" && len(text) > 2 { // two flags, a language and a translated keyword come first
 				fields := bytes.SplitN(text[2:], []byte{0}, 3)
 				text = fields[len(fields)-1]
 			}
 			if unpacker, err := zlib.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte{0}))); packed && err == nil {
-				text = s.unpack(unpacker, reach)
+				text = s.unpack(unpacker)
 			}
 			if words := bytes.Fields(text); has(keyword, 0, "Raw profile type") && len(words) > 2 { // a name, a length, and hexadecimal digits
 				text, _ = hex.AppendDecode(nil, bytes.Join(words[2:], nil))

@@ -57,7 +57,8 @@ var (
 	headerLine = lazily(`\A(?:---\s*\n)?[\w -]+:.*(?:\n.*\S.*)*`)
 
 	fencedCode = lazily("(?ms)^ {0,3}(?:```[^`\n]*\n.*?^ {0,3}```|~~~.*?^ {0,3}~~~)|`[^`\n]+`")
-	dataURL    = lazily(`;base64,`)
+	// encoded starts a file in base64: in an address, in FictionBook, and in the office documents that are one XML file.
+	encoded = anyOf(`;base64,`, `<binary\s[^>]*>`, `<office:binary-data>`, `<w:binData\s[^>]*>`, `<pkg:binaryData>`)
 
 	markdownEndings = strings.Fields(".md .markdown .mdown .mkd .mdx .rmd .qmd")
 	pageEndings     = strings.Fields(".html .htm .xhtml .shtml .svg .fodt .gpx")
@@ -92,6 +93,7 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 	if markdown || page {
 		limit = textReach
 	}
+	s.Unread = s.Unread || (markdown || page) && content.Size() > limit
 	text := decode(readAt(content, 0, limit))
 	if !bytes.Contains(text, []byte("\n")) {
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
@@ -132,8 +134,22 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 	if markdown || page {
 		s.metaTags(rest)
 		s.properties(rest)
-		for _, at := range dataURL().FindAllIndex(rest, -1) {
-			s.inner("", base64.NewDecoder(base64.StdEncoding, bytes.NewReader(rest[at[1]:])), pictureReach)
+		s.encodedFiles(rest)
+	}
+}
+
+func (s *search) encodedFiles(page []byte) {
+	for _, start := range encoded {
+		for _, at := range start().FindAllIndex(page, -1) {
+			digits := page[at[1]:]
+			if end := bytes.IndexAny(digits, `<>"');`); end >= 0 {
+				digits = digits[:end]
+			}
+			if s.spent() {
+				return
+			}
+			file, _ := base64.StdEncoding.AppendDecode(nil, bytes.Join(bytes.Fields(digits), nil)) // other text may follow it
+			s.inner("", bytes.NewReader(file))
 		}
 	}
 }

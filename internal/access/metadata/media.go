@@ -1,0 +1,143 @@
+package metadata
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A mark is the name of a binary tag, and what follows it if it is set. Both together are too long to occur by chance.
+type mark struct {
+	name string
+	then func() *regexp.Regexp
+}
+
+func marked(then string, names ...string) (marks []mark) {
+	for _, name := range names {
+		marks = append(marks, mark{name, lazily(`\A(?s:` + then + `)`)})
+	}
+	return marks
+}
+
+var (
+	authorMarks = slices.Concat(
+		marked(`\x00\x00`, "TPE1", "TPE2", "TCOM"),                                // ID3
+		marked(`\x00[^\x00]|\x00\x00..?data`, "\xa9ART", "\xa9aut", "\xa9wrt"),    // QuickTime and MP4
+		marked(`\x00\x00..?data`, "aART"),                                         // MP4
+		marked(`\x00{4}[^\x00]`, "auth", "perf"),                                  // 3GP
+		marked(`[^\x00]\x00\x00\x00[^\x00]|.[\x01-\x03]\x00\x00[^\x00]`, "IART"),  // WAV and AVI
+		marked(`\x00\x00\x00[^\x00]{2}`, "AUTH"),                                  // AIFF
+		marked(`\x00[^\x00]`, "\x00\x00\x00\x00Artist", "\x00\x00\x00\x00artist"), // APE
+		marked(``, "ARTISTD", "AUTHORD\x87", "\x00\x06artist\x02"),                // Matroska and FLV
+		marked(`author|artist`, "com.apple.quicktime."),
+	)
+	placeMarks = slices.Concat(
+		marked(`.{2,4}[+-]\d\d\.\d`, "xyz"), marked(`\x00{4}`, "loci"),
+		marked(``, "com.apple.quicktime.location.ISO6709", "LOCATIOND"),
+	)
+
+	// These name the comments of FLAC and Ogg, in any case.
+	vorbisAuthors = strings.Fields("artist albumartist album_artist performer composer author")
+	vorbisPlaces  = strings.Fields("location")
+)
+
+// asfDescription starts the title and the author of a WMA or WMV file.
+const asfDescription = "\x33\x26\xb2\x75\x8e\x66\xcf\x11\xa6\xd9\x00\xaa\x00\x62\xce\x6c"
+
+// ends searches a file of any kind as plain bytes.
+func (s *search) ends(content *io.SectionReader) {
+	if content.Size() <= 2*reach {
+		s.scan(readAt(content, 0, 2*reach))
+		return
+	}
+	s.scan(readAt(content, 0, reach))
+	s.scan(readAt(content, content.Size()-reach, reach))
+}
+
+func (s *search) whole(content *io.SectionReader) {
+	for _, data := range windows(content) {
+		s.scan(data)
+	}
+}
+
+func (s *search) scan(data []byte) {
+	s.properties(data)
+	s.embeddedTags(data)
+	s.Author = s.Author || hasMark(data, authorMarks) || hasVorbisComment(data, vorbisAuthors)
+	s.Place = s.Place || hasMark(data, placeMarks) || hasVorbisComment(data, vorbisPlaces)
+	const authorLengthAt = 10
+	for rest := range after(data, asfDescription) {
+		s.Author = s.Author || len(rest) >= authorLengthAt+2 && binary.LittleEndian.Uint16(rest[authorLengthAt:]) > 2
+	}
+	s.Author = s.Author || has(data, 0, "caff") && bytes.Contains(data, []byte("artist\x00"))
+	const id3v1Size, artistAt, artistSize = 128, 33, 30
+	if tag := data[max(0, len(data)-id3v1Size):]; len(tag) == id3v1Size && has(tag, 0, "TAG") {
+		s.Author = s.Author || len(bytes.Trim(tag[artistAt:][:artistSize], " \x00")) > 0
+	}
+}
+
+func hasMark(data []byte, marks []mark) bool {
+	for _, m := range marks {
+		for rest := range after(data, m.name) {
+			if m.then().Match(rest[:min(len(rest), 32)]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hasVorbisComment looks for the end of a length, one of some keys, and a value.
+func hasVorbisComment(data []byte, keys []string) bool {
+	for rest := range after(data, "=") {
+		before := data[:len(data)-len(rest)-1]
+		for _, key := range keys {
+			if at := len(before) - len(key); at >= 2 && has(before, at-2, "\x00\x00") && bytes.EqualFold(before[at:], []byte(key)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// id3 reads all of the tag with which a sound file starts, since its cover may come before the artist.
+func (s *search) id3(head []byte, content *io.SectionReader) {
+	s.ends(content)
+	const versionAt, sizeAt, headerSize = 3, 6, 10
+	if len(head) < headerSize {
+		return
+	}
+	size := int64(0)
+	for _, b := range head[sizeAt:headerSize] {
+		size = size<<7 | int64(b&0x7f)
+	}
+	for _, data := range windows(io.NewSectionReader(content, 0, min(headerSize+size, content.Size()))) {
+		s.scan(data)
+		s.Author = s.Author || head[versionAt] == 2 && bytes.Contains(data, []byte("TP1\x00"))
+	}
+}
+
+// film also reads the box that describes it, which in a long film may be far from either end of the file.
+func (s *search) film(content *io.SectionReader) {
+	s.ends(content)
+	for at, boxes := int64(0), 0; boxes < 16 && content.Size() > 2*reach; boxes++ {
+		header := readAt(content, at, 16)
+		if len(header) < 16 {
+			return
+		}
+		size := int64(binary.BigEndian.Uint32(header))
+		if size == 1 {
+			size = int64(binary.BigEndian.Uint64(header[8:]))
+		}
+		if size < 8 || size > content.Size()-at {
+			return
+		}
+		if has(header, 4, "moov") {
+			s.whole(io.NewSectionReader(content, at, size))
+		}
+		at += size
+	}
+}
