@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
 	routes "github.com/jackpal/gateway"
@@ -44,7 +46,33 @@ func Find(listen netip.AddrPort) (Gateway, error) {
 		return Gateway{}, ErrNone
 	}
 	address, _ := netip.AddrFromSlice(ip)
-	return choose(listen, address.Unmap(), sourceFor)
+	g, err := choose(listen, address.Unmap(), sourceFor)
+	if err == nil && !isHomeLink(interfaceOf(g.local)) {
+		return Gateway{}, ErrNone
+	}
+	return g, err
+}
+
+// isHomeLink is false for a VPN's interface, whose server looks like a home's gateway if it holds the default route.
+// A VPN that imitates Ethernet can be told only by its name.
+func isHomeLink(link net.Interface) bool {
+	name := strings.ToLower(link.Name)
+	return len(link.HardwareAddr) > 0 && link.Flags&net.FlagPointToPoint == 0 && !strings.Contains(name, "vpn") &&
+		!slices.ContainsFunc([]string{"tap", "tun", "zt"}, func(start string) bool { return strings.HasPrefix(name, start) })
+}
+
+// interfaceOf returns the interface that has an address, or an empty one.
+func interfaceOf(local netip.Addr) net.Interface {
+	links, _ := net.Interfaces() // a gateway is not asked over an unknown interface
+	for _, link := range links {
+		addresses, _ := link.Addrs()
+		for _, address := range addresses {
+			if prefix, err := netip.ParsePrefix(address.String()); err == nil && prefix.Addr() == local {
+				return link
+			}
+		}
+	}
+	return net.Interface{}
 }
 
 // anywhere stands for the Internet when the system is asked for a route.
