@@ -73,7 +73,7 @@ func (s *search) file(name string, content *io.SectionReader) {
 	switch format, isPicture := pictureFormat(head); {
 	case isPicture:
 		s.picture(content, format)
-	case has(head, 0, "PK\x03\x04"):
+	case has(head, 0, "PK\x03\x04") && len(head) > zipHeader:
 		s.zip(head, content)
 	case has(head, 0, oldOffice...):
 		s.Perhaps = true

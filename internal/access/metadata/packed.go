@@ -11,7 +11,11 @@ import (
 	"slices"
 )
 
-const tarMagicAt = 257
+const (
+	tarMagicAt = 257
+	// zipHeader is the fixed part of what stands before each file in a ZIP.
+	zipHeader = 30
+)
 
 // unopened starts the packings that are not read: xz, LZMA, lzip, Zstandard, LZ4, compress, 7z, RAR, CAB and a ZIP in parts.
 var unopened = []string{
@@ -40,11 +44,8 @@ func (s *search) zip(head []byte, content *io.SectionReader) {
 // listsFirst reports whether a ZIP's directory has the file with which the ZIP begins.
 // One that is half written has no directory, but may end with that of a ZIP inside it.
 func listsFirst(archive *zip.Reader, head []byte) bool {
-	const lengthsAt, fixed = 26, 30
-	if len(head) < fixed {
-		return false
-	}
-	first := fixed + int64(binary.LittleEndian.Uint16(head[lengthsAt:])) + int64(binary.LittleEndian.Uint16(head[lengthsAt+2:]))
+	const lengthsAt = 26
+	first := zipHeader + int64(binary.LittleEndian.Uint16(head[lengthsAt:])) + int64(binary.LittleEndian.Uint16(head[lengthsAt+2:]))
 	return slices.ContainsFunc(archive.File, func(file *zip.File) bool {
 		at, err := file.DataOffset()
 		return err == nil && at == first
