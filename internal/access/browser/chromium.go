@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -93,7 +94,7 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 	if link, err := url.Parse(s.Link); err == nil && s.Secure {
 		args = append(args, fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname()))
 	}
-	return args, mergePreferences(filepath.Join(profile, "Default", "Preferences"))
+	return args, mergePreferences(profile)
 }
 
 // readJSON starts afresh if a text is unreadable, as Chromium does.
@@ -123,15 +124,18 @@ func dropSites(object map[string]any) {
 }
 
 // mergePreferences keeps the user's other choices.
-func mergePreferences(path string) error {
+func mergePreferences(profile string) error {
+	path, unasked := filepath.Join(profile, "Default", "Preferences"), filepath.Join(profile, "unasked")
 	old, _ := os.ReadFile(path) // there is none at first
 	all := readJSON(old)
 	for name, value := range chromiumPreferences {
 		setNested(all, name, value)
 	}
+	// A download starts in this folder while the question is open. The question offers another, savefile.default_directory.
+	setNested(all, "download.default_directory", unasked)
 	text, err := json.Marshal(all)
 	if err == nil {
-		err = os.MkdirAll(filepath.Dir(path), 0o700)
+		err = errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.MkdirAll(unasked, 0o700))
 	}
 	if err != nil {
 		return err

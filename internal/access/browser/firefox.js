@@ -56,6 +56,9 @@ user_pref("browser.cache.disk.enable", false);
 
 // No page can leave a file on the disk without asking.
 user_pref("browser.download.useDownloadDir", false);
+user_pref("browser.download.start_downloads_in_tmp_dir", true);
+user_pref("browser.download.viewableInternally.enabledTypes", "");
+user_pref("browser.download.manager.addToRecentDocs", false);
 user_pref("browser.download.open_pdf_attachments_inline", true);
 
 // Nothing outside the mesh can be reached, so these would only show errors.

@@ -18,31 +18,35 @@ func inEachBrowser(t *testing.T, link string, serve func(*findings, http.Respons
 			if err != nil || testing.Short() {
 				t.Skip("needs time, and", k.name)
 			}
-			if !isolated(t) {
-				return
-			}
-			isolate.Empty(t, "/mnt", sharedMemory)
-			startScreen(t)
-			t.Setenv("HOME", "/mnt")
-			t.Setenv("TMPDIR", "/mnt")
-			f := &findings{all: map[string]string{}, release: make(chan struct{})}
-			s := newSession(b, f.proxyTo(t, func(w http.ResponseWriter, r *http.Request) {
-				if w.Header().Set("Content-Type", "text/html"); r.URL.Path == "/tell" {
-					f.note(r.FormValue("name"), r.FormValue("value"))
-				} else {
-					serve(f, w, r)
-				}
-			}))
-			s.Link, s.Secure = link, false
-			ctx, stop := context.WithCancel(t.Context())
-			defer stop()
-			ended := make(chan error)
-			go func() { ended <- b.Run(ctx, s) }()
-			watch(t, f)
-			stop()
-			must(t, <-ended)
+			inBrowser(t, b, link, serve, watch)
 		})
 	}
+}
+
+func inBrowser(t *testing.T, b Browser, link string, serve func(*findings, http.ResponseWriter, *http.Request), watch func(*testing.T, *findings)) {
+	if !isolated(t) {
+		return
+	}
+	isolate.Empty(t, "/mnt", sharedMemory)
+	startScreen(t)
+	t.Setenv("HOME", "/mnt")
+	t.Setenv("TMPDIR", "/mnt")
+	f := &findings{all: map[string]string{}, release: make(chan struct{})}
+	s := newSession(b, f.proxyTo(t, func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Type", "text/html"); r.URL.Path == "/tell" {
+			f.note(r.FormValue("name"), r.FormValue("value"))
+		} else {
+			serve(f, w, r)
+		}
+	}))
+	s.Link, s.Secure = link, false
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	ended := make(chan error)
+	go func() { ended <- b.Run(ctx, s) }()
+	watch(t, f)
+	stop()
+	must(t, <-ended)
 }
 
 // The page, a download and half of the pictures have begun to arrive. The other pictures have only been asked for.
