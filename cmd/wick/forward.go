@@ -15,8 +15,8 @@ func forwardCommand(a *app) *cobra.Command {
 	return group(&cobra.Command{
 		Use:     "forward",
 		Short:   "Forward local ports to sites",
-		Long:    "A forward makes one port of a site appear on a port of this machine, for programs\nthat know no proxy. It lasts until you remove it.",
-		Example: "wick forward add 2222 ada.wick:22\nrsync -e 'ssh -p 2222' -a essays/ writer@localhost:essays/",
+		Long:    "A forward makes one port of a site appear on a port of this machine, for programs\nthat know no proxy. It lasts until you remove it. For ssh, use \"wick connect\".",
+		Example: "wick forward add 8730 ada.wick:873\nrsync -a rsync://localhost:8730/essays/ essays/",
 	}, forwardAddCommand(a), forwardRemoveCommand(a), &cobra.Command{
 		Use:     "list",
 		Short:   "List forwards",
@@ -51,7 +51,7 @@ func forwardAddCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "add LOCALPORT LINK:PORT",
 		Short:   "Forward a local port",
-		Example: "wick forward add 2222 ada.wick:22\nwick forward add 5353/udp ada.wick:53",
+		Example: "wick forward add 8730 ada.wick:873\nwick forward add 5353/udp ada.wick:53",
 		Args:    arguments(2, 3),
 	}
 	udp := udpFlag(cmd)
@@ -90,7 +90,7 @@ func forwardRemoveCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:               "remove LOCALPORT",
 		Short:             "Stop forwarding a port",
-		Example:           "wick forward remove 2222",
+		Example:           "wick forward remove 8730",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, forwarded),
 	}

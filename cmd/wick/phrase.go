@@ -19,7 +19,7 @@ func phraseCommand(a *app) *cobra.Command {
 		Use:   "phrase",
 		Short: "Print the words that bring back every block",
 		Long: "Print the recovery phrase, to copy onto paper. It brings back every block that you have\n" +
-			"claimed or will claim, and gives them to anyone who reads it.",
+			"claimed or will claim here, and gives them to anyone who reads it. Blocks that you\nrestored from another router may have a phrase of their own.",
 		Example: "wick keys phrase",
 		Args:    arguments(0, 0),
 	}

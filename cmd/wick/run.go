@@ -14,7 +14,7 @@ func runCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "run",
 		Short:   "Run the router in the foreground",
-		Long:    "Run the router in the foreground, until Ctrl-C. Other commands work meanwhile from\nanother terminal, and take effect at once; only a new network needs a restart. To stop\na router in the background, kill the process that \"wick status\" names.",
+		Long:    "Run the router in the foreground, until Ctrl-C. Other commands work meanwhile from\nanother terminal, and take effect at once; only a new network, or a new host to\nlisten on with the same port, needs a restart. To stop a router in the background,\nkill the process that \"wick status\" names.",
 		Example: "wick run",
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
