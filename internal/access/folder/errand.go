@@ -51,6 +51,7 @@ type errand struct {
 	// These are under the lock of all.
 	doing activity
 	since time.Time // it last made progress
+	at    string    // the place that it last turned to
 }
 
 func (h *Handler) newErrand(takesTurns bool) *errand {
@@ -82,6 +83,32 @@ func (e *errand) progress() {
 	e.all.Lock()
 	defer e.all.Unlock()
 	e.since = time.Now()
+}
+
+// turnTo says which place the disk is asked about next.
+func (e *errand) turnTo(place string) {
+	e.all.Lock()
+	defer e.all.Unlock()
+	e.at = place
+}
+
+func (e *errand) place() string {
+	e.all.Lock()
+	defer e.all.Unlock()
+	return cmp.Or(e.at, ".")
+}
+
+// stalledAt returns where the disk has kept an errand waiting longest, if that counts as a stall.
+func (all *errands) stalledAt() (place string, stalled bool) {
+	all.Lock()
+	defer all.Unlock()
+	since := time.Now().Add(-stallTime)
+	for e := range all.inside {
+		if e.since.Before(since) {
+			place, stalled, since = cmp.Or(e.at, "."), true, e.since
+		}
+	}
+	return place, stalled
 }
 
 // enter waits for a turn, and reports whether that came before the signal.

@@ -213,7 +213,7 @@ func (h *Handler) check(e *errand) (err error) {
 
 func (h *Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree, name string, directory *item) {
 	front, err := t.child(directory.place, frontPages[0])
-	if mayPass(err) {
+	if mayPass(err) || err != nil && h.misses(path.Join(slashed(directory.place), frontPages[0]), err) {
 		unavailable(w)
 		return
 	} else if err != nil || front.isDir() {
@@ -237,7 +237,10 @@ func (h *Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree
 		if errors.Is(err, errNotListed) {
 			front, err = t.frontPage(directory.place, names)
 		}
-		if err != nil {
+		if err != nil && h.missesFront(directory, names, err) {
+			unavailable(w)
+			return
+		} else if err != nil {
 			refuse(w, err)
 			return
 		}

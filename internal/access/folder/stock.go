@@ -114,7 +114,13 @@ func (h *Handler) saveStock() error {
 
 // Confirm takes the folder as it is now for what its member wants. It reports whether anything had been taken for lost.
 func (h *Handler) Confirm() (wasLost bool, _ error) {
-	if _, err := h.Survey(nil); !isLoss(err) {
+	var err error
+	if place, stalled := h.errands.stalledAt(); stalled {
+		err = &LossError{slashed(place), Stalled}
+	} else {
+		_, err = h.Survey(nil)
+	}
+	if loss, lost := errors.AsType[*LossError](err); !lost || !loss.Confirmable() {
 		return false, err
 	}
 	s := &h.stock

@@ -1,6 +1,8 @@
 package folder
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/isolate"
 )
 
@@ -95,4 +98,83 @@ func TestWhatCanNoLongerBeReadIsNotTakenForDeleted(t *testing.T) {
 		must(t, os.Chmod(filepath.Join(h.Path, closed), 0o700))
 		expectLoss(t, h, "")
 	}
+}
+
+func TestAFrontPageThatCanNoLongerBeReadIsNotDenied(t *testing.T) {
+	if !heedsPermissions(t) {
+		return
+	}
+	top := t.TempDir()
+	fill(t, top, "index.html", "scans/Index.md")
+	h := stocked(t, top)
+	must(t, errors.Join(os.Chmod(filepath.Join(top, "index.html"), 0), os.Chmod(filepath.Join(top, "scans/Index.md"), 0)))
+	expectStatus(t, h, map[string]int{"/": 503, "/scans/": 503, "/a.txt": 200})
+}
+
+// withDisk returns a stocked folder with a disk at a place, which has one file more.
+func withDisk(t *testing.T, place string) (h *Handler, point string) {
+	top := t.TempDir()
+	point = filepath.Join(top, place)
+	must(t, os.MkdirAll(point, 0o700))
+	must(t, syscall.Mount(t.TempDir(), point, "", syscall.MS_BIND, ""))
+	fill(t, point, "d.txt")
+	return stocked(t, top), point
+}
+
+func TestADiskThatTakesItsMountPointAlongIsMissing(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	h, point := withDisk(t, "media/drive")
+	top, err := os.Open(point)
+	must(t, err)
+	footing, err := disk.FootingOf(top)
+	must(t, errors.Join(err, top.Close()))
+	place := "/media/drive/d.txt"
+	if footing.Born != 0 { // a disk that has only moved is known again
+		must(t, os.Rename(filepath.Join(h.Path, "media"), filepath.Join(h.Path, "disks")))
+		point, place = filepath.Join(h.Path, "disks/drive"), "/disks/drive/d.txt"
+		expectLoss(t, h, "")
+	}
+	must(t, errors.Join(syscall.Unmount(point, 0), os.Remove(point)))
+	for _, h := range []*Handler{h, restarted(h)} {
+		expectStatus(t, h, map[string]int{place: 503, "/a.txt": 200})
+		expectLoss(t, h, Unmounted)
+	}
+	_, err = h.Confirm()
+	must(t, err)
+	expectLoss(t, h, "")
+}
+
+func TestAShareThatHangsOrDiesUnderAFolderLosesNoFile(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	h, point := withDisk(t, "share")
+	server, err := syscall.Open("/dev/fuse", os.O_RDWR, 0) // which never answers
+	if err == nil {
+		err = syscall.Mount("share", point, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", server))
+	}
+	if err != nil {
+		must(t, syscall.Unmount(point, 0))
+		t.Skip("needs FUSE:", err)
+	}
+	expectLoss(t, h, Stalled)
+	if loss, _ := errors.AsType[*LossError](h.Loss()); loss.Place != "share" {
+		t.Errorf("the loss is %v", loss)
+	}
+	if _, err := h.Confirm(); err == nil {
+		t.Error("a folder that hangs is confirmed")
+	}
+
+	must(t, syscall.Close(server))
+	if _, err := h.Tag(); err == nil { // which waits for the walk that hung
+		t.Error("it has a list")
+	}
+	expectLoss(t, h, Failing)
+	if _, err := h.Confirm(); err == nil {
+		t.Error("a folder that cannot be listed is confirmed")
+	}
+	must(t, errors.Join(syscall.Unmount(point, syscall.MNT_DETACH), syscall.Unmount(point, syscall.MNT_DETACH)))
+	expectLoss(t, restarted(h), Unmounted)
 }

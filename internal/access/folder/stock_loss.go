@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -34,21 +35,34 @@ const (
 	Unmounted  Cause = "was on a disk that is not mounted now"
 	Emptied    Cause = "is empty, as it is when its disk is missing"
 	Unreadable Cause = "can no longer be read"
+	Failing    Cause = "cannot be read, since its disk or share gives errors"
+	Stalled    Cause = "cannot be read, since its disk or share does not answer"
 	Unfilled   Cause = "has been away, and lacks some of the files that it had"
 )
 
 func (e *LossError) Error() string { return e.Place + " " + string(e.Cause) }
 
 // Is has a disk that is away count as a missing folder.
-func (e *LossError) Is(target error) bool { return target == fs.ErrNotExist && e.Cause != Unreadable }
-
-func isLoss(err error) bool {
-	_, lost := errors.AsType[*LossError](err)
-	return lost
+func (e *LossError) Is(target error) bool {
+	return target == fs.ErrNotExist && e.Cause != Unreadable && e.Confirmable()
 }
 
-// Loss returns the LossError that was last found, unless the folder has been whole since.
+// Confirmable reports whether the folder could be listed without what it has lost. A faulty disk must first be unmounted.
+func (e *LossError) Confirmable() bool { return e.Cause != Failing && e.Cause != Stalled }
+
+// lossBy returns the loss at a place that cannotRead.
+func lossBy(place string, err error) *LossError {
+	if errors.Is(err, fs.ErrPermission) {
+		return &LossError{place, Unreadable}
+	}
+	return &LossError{place, Failing}
+}
+
+// Loss returns the LossError that was last found, unless the folder has been whole since. It does not use the disk.
 func (h *Handler) Loss() error {
+	if place, stalled := h.errands.stalledAt(); stalled {
+		return &LossError{slashed(place), Stalled}
+	}
 	h.stock.Lock()
 	defer h.stock.Unlock()
 	if h.stock.loss == nil {
@@ -110,7 +124,9 @@ func (h *Handler) checkFootings(t *tree, name string) error {
 
 func (h *Handler) checkFooting(t *tree, had *inventory, place string) error {
 	directory, err := t.open(filepath.FromSlash(place), "")
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) && len(had.under(place)) > 0 { // some systems remove a mount point with its disk
+		return h.noteLoss(&LossError{place, Unmounted})
+	} else if err != nil {
 		return nil //nolint:nilerr // whoever opens it next finds out
 	}
 	defer directory.Close()
@@ -125,17 +141,25 @@ func (h *Handler) checkFooting(t *tree, had *inventory, place string) error {
 		_, err := t.Lstat(filepath.FromSlash(file))
 		return err != nil
 	}, func() bool { return isEmpty(directory) })
+	if loss != nil {
+		return h.noteLoss(loss)
+	}
 	s := &h.stock
 	s.Lock()
 	defer s.Unlock()
-	if loss != nil {
-		s.loss = loss
-		return loss
-	} else if s.had == had && t.hasLeft(place, had.Footings[place], now) { // all its files have moved, and one check of that will do
+	if s.had == had && t.hasLeft(place, had.Footings[place], now) { // all its files have moved, and one check of that will do
 		s.had = &inventory{had.Files, maps.Clone(had.Footings), had.Refilling}
 		s.had.Footings[place] = now
 	}
 	return nil
+}
+
+// noteLoss keeps a loss that was found without a whole walk, and returns it.
+func (h *Handler) noteLoss(loss *LossError) error {
+	h.stock.Lock()
+	defer h.stock.Unlock()
+	h.stock.loss = loss
+	return loss
 }
 
 func isEmpty(directory *item) bool {
@@ -151,15 +175,24 @@ func isEmpty(directory *item) bool {
 func (h *Handler) misses(name string, err error) bool {
 	s, place := &h.stock, path.Join(".", name)
 	if h.Copy != nil {
-		return h.Copy.Came(place)
+		return h.Copy.Came(place) || h.Copy.Came(place+"/")
 	}
 	s.Lock()
 	defer s.Unlock()
 	return s.had != nil && s.had.hasAnyAt(place) && (cannotRead(err) || s.loss != nil && covers(s.loss.Place, place) && errors.Is(err, fs.ErrNotExist))
 }
 
+// missesFront is misses for a directory whose front page has given an error.
+func (h *Handler) missesFront(directory *item, names []string, err error) bool {
+	return slices.ContainsFunc(slices.Concat(frontPages, names), func(name string) bool {
+		return slices.Contains(frontPages, strings.ToLower(name)) && h.misses(path.Join(slashed(directory.place), name), err)
+	})
+}
+
+// cannotRead reports whether the system has refused or failed to read something that may well be there.
 func cannotRead(err error) bool {
-	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EIO)
+	_, system := errors.AsType[syscall.Errno](err)
+	return system && isFault(err)
 }
 
 // noteGone takes the outcome of a check of the whole folder.
@@ -201,7 +234,7 @@ func (h *Handler) noteAway() {
 type tally struct {
 	inventory                    // of what is published
 	others    []string           // files that are there, but not published
-	closed    []string           // what could not be read
+	closed    []*LossError       // what could not be read
 	former    map[string]footing // of the folders that had one
 }
 
@@ -225,14 +258,16 @@ func (w walk) takeStock() error {
 		found.visit(e)
 		visit(e)
 	}
-	if err := cmp.Or(w.run(), failed); err != nil {
+	if err := cmp.Or(w.run(), failed); cannotRead(err) && !errors.Is(err, fs.ErrPermission) { // a folder has failed midway
+		return w.noteLoss(lossBy(slashed(w.tree.errand.place()), err))
+	} else if err != nil {
 		return err
 	}
 	slices.Sort(found.Files)
 	slices.Sort(found.others)
 	found.Files = slices.Compact(found.Files) // links lead to some twice
 	if loss := w.restock(found, began); loss != nil {
-		if loss.Cause != Unreadable {
+		if errors.Is(loss, fs.ErrNotExist) {
 			w.noteAway()
 		}
 		return loss
@@ -275,7 +310,7 @@ func (y *tally) visit(e entry) {
 	_, private := errors.AsType[LeftOutError](e.err)
 	switch {
 	case cannotRead(e.err):
-		y.closed = append(y.closed, place)
+		y.closed = append(y.closed, lossBy(place, e.err))
 	case e.isDir(), errors.Is(e.err, fs.ErrNotExist), leftOut(path.Base(place)):
 	case private:
 		y.others = append(y.others, place)
@@ -285,15 +320,20 @@ func (y *tally) visit(e entry) {
 }
 
 func (y *tally) judge(t *tree, had *inventory) *LossError {
-	if i := slices.IndexFunc(y.closed, had.hasAnyAt); i >= 0 {
-		return &LossError{y.closed[i], Unreadable}
+	for _, loss := range y.closed {
+		if had.hasAnyAt(loss.Place) {
+			return loss
+		}
 	}
 	others, back := inventory{Files: y.others}, true
 	lacks := func(file string) bool { return !y.has(file) && !others.has(file) }
 	for _, place := range slices.Sorted(maps.Keys(had.Footings)) {
 		now, there := y.former[place]
 		if back = back && now.Footing == had.Footings[place].Footing; !there {
-			continue // even its mount point was removed
+			if slices.ContainsFunc(had.under(place), lacks) && !y.hasMoved(had, place) {
+				return &LossError{place, Unmounted}
+			}
+			continue
 		}
 		if loss := t.judgeFooting(had, place, now, lacks, func() bool { return !y.hasAnyAt(place) && !others.hasAnyAt(place) }); loss != nil {
 			return loss
@@ -304,4 +344,14 @@ func (y *tally) judge(t *tree, had *inventory) *LossError {
 		return &LossError{".", Unfilled}
 	}
 	return nil
+}
+
+// hasMoved reports whether a disk is now mounted at a new place in the folder, as after a folder above it was renamed.
+func (y *tally) hasMoved(had *inventory, place string) bool {
+	for other, now := range y.Footings {
+		if _, known := had.Footings[other]; !known && now.isSurely(had.Footings[place]) {
+			return true
+		}
+	}
+	return false
 }

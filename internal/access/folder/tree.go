@@ -198,6 +198,7 @@ func isASCII(text string) bool {
 }
 
 func (t *tree) open(place, name string) (*item, error) {
+	t.errand.turnTo(place)
 	defer t.errand.progress()
 	if err := t.outsideRouters(place); err != nil {
 		return nil, err

@@ -29,6 +29,7 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 			}
 		}
 		e := entry{name: name, place: filepath.Join(directory.place, name)}
+		t.errand.turnTo(e.place)
 		stamp, err := disk.StampIn(directory.File, name)
 		if t.errand.progress(); errors.Is(err, fs.ErrNotExist) {
 			continue

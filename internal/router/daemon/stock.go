@@ -66,8 +66,12 @@ func (d *Daemon) folderProblems(ctx context.Context) (problems []string) {
 	for _, f := range d.ownFolders() {
 		confirm := fmt.Sprintf("run \"wick confirm %s\"", home.Quote(f.Folder))
 		if loss, lost := errors.AsType[*folder.LossError](f.files.Loss()); lost {
-			problems = append(problems, fmt.Sprintf("%q %s, so followers and mirrors of %s keep what they have, and get no changes: mend that, or %s to go on without those files",
-				filepath.Join(f.Folder, loss.Place), loss.Cause, f.block, confirm))
+			remedy := "mend that"
+			if loss.Confirmable() {
+				remedy += ", or " + confirm + " to go on without those files"
+			}
+			problems = append(problems, fmt.Sprintf("%q %s, so followers and mirrors of %s keep what they have, and get no changes: %s",
+				filepath.Join(f.Folder, loss.Place), loss.Cause, f.block, remedy))
 		}
 		if f.site != nil && f.site.SetBack(ctx) {
 			problems = append(problems, fmt.Sprintf("the files of %s on port %d are older than those that it has served before, as on a disk that was put back, "+

@@ -45,15 +45,19 @@ func TestAFollowerDeniesNoFileThatItsMemberHasChanged(t *testing.T) {
 		first := newFirst(t)
 		first.write("b.txt", "another")
 		first.write("c.txt", "withdrawn")
+		first.write("index.html", "<p>Welcome")
+		must(0, os.Mkdir(filepath.Join(first.folder, "letters"), 0o700))
 		second := first.invite()
 		second.serves("one")
 		must(0, os.Remove(filepath.Join(first.folder, "c.txt")))
 		second.serves("one")
 		first.stop()
 		must(0, os.Remove(filepath.Join(second.folder, "a.txt")))
+		must(0, os.Remove(filepath.Join(second.folder, "index.html")))
+		must(0, os.Remove(filepath.Join(second.folder, "letters")))
 		second.write("b.txt", "with a note")
 		second.write("diary.txt", "its own")
-		for path, want := range map[string]int{"/a.txt": 503, "/b.txt": 503, "/c.txt": 404, "/diary.txt": 404} {
+		for path, want := range map[string]int{"/": 503, "/letters/": 503, "/a.txt": 503, "/b.txt": 503, "/c.txt": 404, "/diary.txt": 404} {
 			if got := second.get(path).Code; got != want {
 				t.Errorf("%s has status %d, want %d", path, got, want)
 			}
