@@ -167,6 +167,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | lost data | 1 | fixed |
 | [connect-cuts-upload-and-succeeds](bugs/connect-cuts-upload-and-succeeds.md) | lost data | 1 | fixed |
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | lost data | 1 | fixed |
+| [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | lost data | 1 | fixed |
 | [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) | lost data | 1 | fixed |
 | [init-overwrites-settings](bugs/init-overwrites-settings.md) | lost data | 1 | fixed |
 | [keys-remove-erases-and-denies-it](bugs/keys-remove-erases-and-denies-it.md) | lost data | 1 | fixed |
@@ -180,6 +181,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [proxy-drops-trailers](bugs/proxy-drops-trailers.md) | lost data | 1 | fixed |
 | [reader-header-hides-breaks](bugs/reader-header-hides-breaks.md) | lost data | 1 | fixed |
 | [reader-header-holes-upload](bugs/reader-header-holes-upload.md) | lost data | 1 | fixed |
+| [removed-mount-point-empties-follower](bugs/removed-mount-point-empties-follower.md) | lost data | 1 | fixed |
 | [rename-deletes-followers-copy](bugs/rename-deletes-followers-copy.md) | lost data | 1 | fixed |
 | [renewed-copy-takes-down-the-original](bugs/renewed-copy-takes-down-the-original.md) | lost data | 1 | fixed |
 | [second-upgrade-drops-friend-and-site](bugs/second-upgrade-drops-friend-and-site.md) | lost data | 1 | fixed |
@@ -190,6 +192,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unmounted-drive-wipes-follower](bugs/unmounted-drive-wipes-follower.md) | lost data | 1 | fixed |
 | [unreadable-subfolder-is-deleted](bugs/unreadable-subfolder-is-deleted.md) | lost data | 1 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
+| [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | open |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | open |
 | [follower-republishes-unpublished-copy](bugs/follower-republishes-unpublished-copy.md) | exposure | 1 | fixed |
 | [forget-drops-untold-revocation](bugs/forget-drops-untold-revocation.md) | exposure | 1 | fixed |
@@ -267,12 +270,15 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
+| [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
+| [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
+| [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | open |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [restore-takes-other-network](bugs/restore-takes-other-network.md) | wrong answer | 3 | fixed |
@@ -296,6 +302,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | availability | 2 | fixed |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
+| [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | availability | 2 | fixed |
 | [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | open |
 | [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
 | [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |

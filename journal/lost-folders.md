@@ -18,7 +18,7 @@ Copies delete what a list omits. [The bin](bin.md) makes that recoverable, and t
 | A clock | It identifies the machine |
 | **End each number in a mark that is drawn for the run** | A lost number is known after any count of edits and 15 more runs. Two runs share a mark once in 8 million |
 
-One case goes only into the bin. A follower that missed the lost time may copy new changes from the old disk before a follower with the lost files is heard. Followers compare only numbers,
+[One case](bugs/followers-part-over-an-old-disk.md) goes only into the bin. A follower that missed the lost time may copy new changes from the old disk before a follower with the lost files is heard. Followers compare only numbers,
 so whichever has the lower takes the other's files. The first holder still says that it is set back, and the lost files may then have to come from that follower's bin.
 
 ## The random test

@@ -12,7 +12,7 @@ A folder on a share that had stopped answering kept readers waiting beside a hea
 
 **Fix.** Requests take [turns at the disk](../disk-turns.md), and a check fails after 10 s. The first holder then tells its followers that it has lost the folder. Stopping waits only for a bounded time.
 
-**Elsewhere.** A status waits 2 s for the disk of a copy. That has no test. A stalled disk under a subfolder does not make the first holder leave readers to a follower.
+**Elsewhere.** A status waits 2 s for the disk of a copy. That has no test. A disk under a subfolder has [its own entry](hung-subfolder-is-not-taken-over.md).
 
 **Cost.** A disk that takes over 10 s to wake turns its first visitors away.
 

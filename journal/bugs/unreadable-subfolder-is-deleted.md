@@ -10,7 +10,7 @@ A subfolder that the router could no longer read, as after a `chmod`, was delete
 
 **Cause.** The list left out whatever gave a permission error, and copies delete what a list omits.
 
-**Fix.** A file or folder that was published, and now gives a permission or input error, stops the list and answers 503. One that could never be read is left out as before.
+**Fix.** A file or folder that was published, and now gives an error, stops the list and answers 503. One that could never be read is left out as before.
 
 **Cost.** Taking a file off a site with `chmod` now needs `wick confirm`.
 

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -159,6 +160,8 @@ func TestAShareThatHangsOrDiesUnderAFolderLosesNoFile(t *testing.T) {
 		must(t, syscall.Unmount(point, 0))
 		t.Skip("needs FUSE:", err)
 	}
+	die := sync.OnceValue(func() error { return syscall.Close(server) })
+	defer die() //nolint:errcheck // a test that has failed must not hang in its cleanup
 	expectLoss(t, h, Stalled)
 	if loss, _ := errors.AsType[*LossError](h.Loss()); loss.Place != "share" {
 		t.Errorf("the loss is %v", loss)
@@ -167,7 +170,7 @@ func TestAShareThatHangsOrDiesUnderAFolderLosesNoFile(t *testing.T) {
 		t.Error("a folder that hangs is confirmed")
 	}
 
-	must(t, syscall.Close(server))
+	must(t, die())
 	if _, err := h.Tag(); err == nil { // which waits for the walk that hung
 		t.Error("it has a list")
 	}
