@@ -6,7 +6,7 @@ A claim or a rekey is saved only by way of the router's guards. If they or the r
 
 **Found by.** The project's own measurements of an earlier release.
 
-**How it showed.** It took 18.8 s after a split of 9,000 routers. In virtual time, with three guards that open no flows, it had not ended after five minutes.
+**How it showed.** It took 18.8 s after a split of 9,000 routers, and 48.1 s in [a simulated split of 1,500](split-fails-pages.md). In virtual time, with three guards that open no flows, it had not ended after five minutes.
 
 **Cause.** A record goes to a random door through a guard, so that friends cannot tell whose it is. A guard that answers probes is kept.
 
