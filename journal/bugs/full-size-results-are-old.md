@@ -10,6 +10,6 @@ The main job, the split and the big owner were last played on 9,000 real routers
 
 **Cause.** A run at full size takes 60 machines or more, and this release was tested on one.
 
-**Tried and failed.** Smaller copies of [the big owner](dead-owner-stalls-other-sites.md) and [the split](split-fails-pages.md) were played. They cannot stand in for the full size.
+**Tried and failed.** Smaller copies of [the big owner](big-owner-returns-to-a-backlog.md) and [the split](split-fails-pages.md) were played. They cannot stand in for the full size.
 
 **Test.** `internal.TestTheRunsAtFullSizeAreOfALaterRelease`, which is expected to fail.
