@@ -40,12 +40,15 @@ var plainRequest = regexp.MustCompile(`(?i)^[A-Z]+ (/|\w+://[^/@\s]*[/ ])[^\n]*\
 	`Range|If-(Range|Match|None-Match|Modified-Since|Unmodified-Since)|Referer|Origin|DNT|Upgrade-Insecure-Requests|` +
 	`Sec-(Fetch-[a-z]+|CH-[a-z-]+|GPC|Purpose)):[^\r\n]*\r?\n)*(\r?\n)?$`)
 
+// query matches a query in a request's target or Referer. Many sites put a token there.
+var query = regexp.MustCompile(`(?i)(^|\nReferer:)[^\n]*\?`)
+
 // earlyPart returns the start of a connection's first bytes that may travel as
 // early data. Whoever recorded a hello can read it once the holder's key is
 // seized, so credentials wait for the handshake.
 func earlyPart(first []byte) []byte {
 	part := repeatable(first)
-	if safeRequest.Match(part) && !plainRequest.Match(part) {
+	if safeRequest.Match(part) && (!plainRequest.Match(part) || query.Match(part)) {
 		return nil
 	}
 	return part

@@ -1,9 +1,14 @@
 package daemon
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
+)
 
 func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
-	const start = "GET /a?b=c HTTP/1.1\r\nHost: a\r\n"
+	const start = "GET /a HTTP/1.1\r\nHost: a\r\n"
 	for _, request := range []string{
 		start + "\r\n",
 		"HEAD / HTTP/1.0\n\n",
@@ -17,6 +22,9 @@ func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
 		}
 	}
 	for _, request := range []string{
+		"GET /a?token=1 HTTP/1.1\r\nHost: a\r\n\r\n",
+		"GET http://a.wick?token=1 HTTP/1.1\r\n\r\n",
+		start + "referer: http://a/b?token=1\r\n\r\n",
 		start + "Cookie: s=1\r\n\r\n",
 		start + "cOOKIE: s=1\r\nAccept: */*\r\n\r\n",
 		start + "Authorization: Basic YTpi\r\n\r\n",
@@ -33,4 +41,12 @@ func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
 			t.Errorf("of %q, %q is early", request, got)
 		}
 	}
+}
+
+func TestATokenInAPathIsNoEarlyData(t *testing.T) {
+	var breach error
+	if len(earlyPart([]byte("GET /reset/4f9c2e71d0 HTTP/1.1\r\nHost: a\r\n\r\n"))) > 0 {
+		breach = errors.New("the path travels in the hello, which the serving key opens")
+	}
+	knownbug.Expect(t, "seizure-reads-link-and-path", breach)
 }
