@@ -13,5 +13,5 @@ rules for calm pages, where a blind guess names 0.012%.
 A block is new from when this router makes it until others have made 16 visits, or the router restarts. After that the owner is one visitor among others. The answer is held back for three round trips to the guard, and in a
 mesh of 24 routers it is within a factor of three of every stranger's. It costs readers nothing. `Policy.NoHome` brings the old way back, as the control for the analysis.
 
-**What it costs.** While a public block is new, a hostile page that its owner opens can fetch it. The delay is plausible, but a large file comes faster than a line would bring it. We have not measured that.
+**What it costs.** While a public block is new, a hostile page that its owner opens can fetch it. The delay is plausible, and [the speed is that of the owner's leg](bugs/own-new-site-is-too-fast.md).
 And the owner's own look at a new site no longer shows that others can reach it.

@@ -12,6 +12,13 @@ type lag struct {
 	arrivals []arrival
 	hidden   int // bytes in the End's queue that are not yet due
 	task     sched.Task
+	line     *Line
+}
+
+// A Line is an imagined link, on which the bytes of several Ends take turns.
+type Line struct {
+	Mbit int
+	free time.Duration // when all that it has taken will have crossed it
 }
 
 type arrival struct {
@@ -29,6 +36,12 @@ func (e *End) Lag(by time.Duration) {
 	if e.lag != nil {
 		e.lag.by = by
 	}
+}
+
+// LagBehind is Lag for an End whose bytes also come no sooner than a line has carried them.
+func (e *End) LagBehind(line *Line, by time.Duration) {
+	e.Lag(max(by, 1))
+	e.lag.line = line
 }
 
 // Lagging returns what Lag has set.
@@ -51,7 +64,12 @@ func (e *End) arrived(n int) {
 	if l == nil {
 		return
 	}
-	due := (e.s.Loop.Now() + l.by).Truncate(time.Millisecond)
+	due := e.s.Loop.Now() + l.by
+	if line := l.line; line != nil {
+		line.free = max(line.free, e.s.Loop.Now()) + time.Duration(n)*8*time.Microsecond/time.Duration(max(line.Mbit, 1))
+		due = max(due, line.free)
+	}
+	due = due.Truncate(time.Millisecond)
 	if last := len(l.arrivals) - 1; last >= 0 && l.arrivals[last].due == due {
 		l.arrivals[last].bytes += n
 	} else {

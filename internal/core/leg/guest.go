@@ -125,6 +125,9 @@ func (g *Guest) RoundTrip() time.Duration { return g.rtt.Mean() }
 // LastTrip returns how long the leg's last probe took, without the padding. The guest must be Up.
 func (g *Guest) LastTrip() time.Duration { return g.end.answer.trip }
 
+// Width returns the narrowest uplink on the last leg in Mbit/s, or 0.
+func (g *Guest) Width() int { return g.width }
+
 // Probe tests the leg, if there is one.
 func (g *Guest) Probe() {
 	if l := g.Leg(); l != nil {

@@ -30,7 +30,7 @@ func (w homeWay) LegTrip() time.Duration { return w.trip }
 func (homeWay) Answered()                {}
 
 // VisitAtHome serves the router's own hello to a new block of its own, and returns nil for any other.
-// The answer is as late as one from the mesh, or a page could time which sites its reader owns.
+// The answer is as late and as slow as one from the mesh, or a page could time which sites its reader owns.
 func (o *Owner) VisitAtHome(address claim.Address, try session.Try, seal func(session.Note) []byte) session.Way {
 	b, guards := o.blocks[address], o.DoorSets.Guards.Usable()
 	forHolders := try.Service == session.Service{Kind: session.TCP}
@@ -42,8 +42,10 @@ func (o *Owner) VisitAtHome(address claim.Address, try session.Try, seal func(se
 	}
 	trip := max(guards[0].RoundTrip(), guards[0].LastTrip())
 	near, far := o.Dialer.Flows.Pipe()
-	near.Lag(tripsInAVisit*trip/2 + time.Duration(o.rand.Int64N(int64(trip)/8+1)))
-	far.Lag(near.Lagging())
+	mbit := min(guards[0].Width(), o.Dialer.Flows.UplinkMbit)
+	o.homeDown.Mbit, o.homeUp.Mbit = mbit, mbit
+	near.LagBehind(&o.homeDown, tripsInAVisit*trip/2+time.Duration(o.rand.Int64N(int64(trip)/8+1)))
+	far.LagBehind(&o.homeUp, near.Lagging())
 	hello := seal(session.Note{})
 	o.loop.At(&sched.Task{Run: func() {
 		if o.blocks[address] != b || !b.answers() {

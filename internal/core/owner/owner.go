@@ -87,13 +87,16 @@ type Config struct {
 // Owner holds a router's blocks.
 type Owner struct {
 	Config
-	loop     *sched.Loop
-	rand     *rand.Rand
-	blocks   map[claim.Address]*block
-	order    []*block
-	tethers  map[leg.ID]*tether
-	unready  int // blocks whose tethers have not been worked out yet
-	open     int // blocks with no legs
+	loop    *sched.Loop
+	rand    *rand.Rand
+	blocks  map[claim.Address]*block
+	order   []*block
+	tethers map[leg.ID]*tether
+	unready int // blocks whose tethers have not been worked out yet
+	open    int // blocks with no legs
+
+	homeDown, homeUp flow.Line // of the visits that stay in the router
+
 	carriers carriers
 	poller   poller
 	tester   tester
