@@ -7,32 +7,43 @@ import (
 	"time"
 )
 
-// The reserve lies behind an idle link, so it is quick however sound the busy leg is.
+// narrowLines are rates in kbit/s: at first, and then.
+var narrowLines = [][2]time.Duration{{128, 128}, {20_000, 256}}
+
+// fillNarrowLine has router 12 fetch many pictures from router 0, while one of them has a narrow line. It returns an error if that
+// moves the entry or the guard. The reserve lies behind an idle link, so it is quick however sound the busy leg is.
+func fillNarrowLine(t *testing.T, seed uint64, narrow int, kbit [2]time.Duration) (moved error) {
+	m := newMesh(t, 24, seed)
+	owner, reader := m.routers[0], m.routers[12]
+	m.routers[narrow].byteTime = 8 * time.Millisecond / kbit[0]
+	m.start().run(20 * time.Second)
+	block := owner.claim(2)
+	m.routers[narrow].byteTime = 8 * time.Millisecond / kbit[1]
+	m.run(10 * time.Second)
+	entries, guards := reader.node.Entries(), owner.node.Guards()
+	var pictures []*fetch
+	for range 32 {
+		pictures = append(pictures, reader.fetch(block, 50))
+	}
+	m.must("the pictures come", 4*time.Minute, func() bool {
+		if moved == nil && (reader.node.Entries()[0] != entries[0] || owner.node.Guards()[0] != guards[0]) {
+			moved = fmt.Errorf("after %v the entry or the guard is another", m.loop.Now()-pictures[0].began)
+		}
+		return !slices.ContainsFunc(pictures, func(f *fetch) bool { return !f.done() })
+	})
+	for _, picture := range pictures {
+		picture.from(owner, time.Second)
+	}
+	return moved
+}
+
 func TestPicturesThatFillANarrowLineMoveNoEntryOrGuard(t *testing.T) {
 	for _, narrow := range []int{0, 12} {
-		for _, kbit := range [][2]time.Duration{{128, 128}, {20_000, 256}} { // at first, and then
+		for _, kbit := range narrowLines {
 			t.Run(fmt.Sprint(narrow, int(kbit[0])), func(t *testing.T) {
 				t.Parallel()
-				m := newMesh(t, 24, 1)
-				owner, reader := m.routers[0], m.routers[12]
-				m.routers[narrow].byteTime = 8 * time.Millisecond / kbit[0]
-				m.start().run(20 * time.Second)
-				block := owner.claim(2)
-				m.routers[narrow].byteTime = 8 * time.Millisecond / kbit[1]
-				m.run(10 * time.Second)
-				entries, guards := reader.node.Entries(), owner.node.Guards()
-				var pictures []*fetch
-				for range 32 {
-					pictures = append(pictures, reader.fetch(block, 50))
-				}
-				m.must("the pictures come", 4*time.Minute, func() bool {
-					if reader.node.Entries()[0] != entries[0] || owner.node.Guards()[0] != guards[0] {
-						t.Fatalf("after %v the entry or the guard is another", m.loop.Now()-pictures[0].began)
-					}
-					return !slices.ContainsFunc(pictures, func(f *fetch) bool { return !f.done() })
-				})
-				for _, picture := range pictures {
-					picture.from(owner, time.Second)
+				if err := fillNarrowLine(t, 1, narrow, kbit); err != nil {
+					t.Fatal(err)
 				}
 			})
 		}

@@ -1,0 +1,15 @@
+# island-shows-its-owners
+
+State: open. Rank 3. Harm: exposure.
+
+A site that is cut off with a few routers is still served there, so they learn that its owner is among them. A guard in the island sees that even with `--stay-dark`. When two old meshes join, a site's heralds show for weeks which one it came from.
+
+**Found by.** The project's own measurements of an earlier release.
+
+**How it showed.** After a split, flows named 1.4% of owners, against a limit of 0.5%. This was not measured again.
+
+**Cause.** Serving whoever can be reached and hiding who can be reached exclude each other, and serving is the default. See [islands](../islands-and-beacons.md).
+
+**What to try.** With `--stay-dark`, close the leg to a guard in the island as a cut would. The default has no fix that keeps islands served.
+
+**Test.** `node.TestAnIslandDoesNotLearnThatAnOwnerIsInIt`, which is expected to fail.

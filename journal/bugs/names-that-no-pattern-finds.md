@@ -1,0 +1,15 @@
+# names-that-no-pattern-finds
+
+State: open. Rank 2. Harm: exposure.
+
+A file can be served although it names somebody: in the middle of a comment, in a format or tag that wick does not know, or far inside a long picture, sound or film. Files that a release before 0.3 served stay served.
+
+**Found by.** The project's own notes on an earlier release.
+
+**Cause.** The search is by patterns, in known places, and knows no names.
+
+**Tried and failed.** Encrypted documents, long documents and archives [are now held back or read whole](archive-hides-a-photo.md). Any two capitalised words in an HTML comment would hold back most templates; see [the options](../held-back.md#old-office-documents-and-bare-names).
+
+**What to try.** A list of names that the member gives, searched for in every unpacked byte.
+
+**Test.** `metadata.TestANameInTheMiddleOfACommentIsFound`, which is expected to fail.

@@ -1,0 +1,15 @@
+# sites-of-one-owner-are-linked
+
+State: open. Rank 3. Harm: exposure.
+
+Observers who visit two sites can tell that they have one owner about one time in five. A guard always knows which sites share an owner, and can guess when that owner revokes a link.
+
+**Found by.** The project's own measurements of an earlier release.
+
+**How it showed.** Fetching linked 19% of pairs. This was not measured again, and the guess at a revocation never was.
+
+**Cause.** All of a router's blocks, and the short-lived one of a notice, share one leg and one guard.
+
+**What to try.** A guard for each block ends the linking at the guard, but gives observers a chance at the owner for each. They would still share the first hop. Sites that must not be linked need separate routers.
+
+**Test.** `node.TestAGuardCannotTellWhichBlocksShareAnOwner`, which is expected to fail.
