@@ -1,5 +1,5 @@
 // Package studytest runs small studies for tests. Those take minutes on two cores, so they
-// are spread over three packages, each well within Go's time limit.
+// are spread over several packages, each well within Go's time limit.
 package studytest
 
 import (
