@@ -71,6 +71,9 @@ func (s *Stream) Attempts() int { return int(s.attempt) }
 // Established reports whether the other end has answered.
 func (s *Stream) Established() bool { return s.established }
 
+// HasPage reports whether the other end's bytes have ended, or are more than a page's worth.
+func (s *Stream) HasPage() bool { return s.inEnded || s.received >= pageSize }
+
 // Err returns why the stream has finished, or nil while it has not.
 func (s *Stream) Err() error { return s.err }
 

@@ -18,7 +18,7 @@ const (
 	// An answer is late after lateAnswer. A connection that has had none gives up its
 	// place after four times that, since its site may simply be down.
 	lateAnswer = time.Second
-	// A starved router lets so many connections await their first answer.
+	// A starved router lets so many connections await their first answer; see conn.opening.
 	leastOpenings, mostOpenings = 3, 256
 	firstOpenings               = 8
 	// The newest few connections are never refused: they are all that a browser has.

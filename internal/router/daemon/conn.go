@@ -53,7 +53,7 @@ func (c *conn) attach(stream *session.Stream) {
 
 func (c *conn) notify() {
 	c.changed.Broadcast()
-	if c.leavePlace != nil && (c.failure != nil || c.stream != nil && (c.stream.Established() || c.stream.Err() != nil)) {
+	if c.leavePlace != nil && !c.opening() {
 		c.leavePlace()
 		c.leavePlace = nil
 	}
@@ -65,6 +65,18 @@ func (c *conn) notify() {
 		go c.whenEvicted()
 		c.whenEvicted = nil
 	}
+}
+
+// opening reports whether a dialled conn still waits for its first answer. That of a GET is the page itself:
+// a holder's reply passes every queue, and says nothing of the work that is left.
+func (c *conn) opening() bool {
+	switch {
+	case c.failure != nil || c.stream != nil && c.stream.Err() != nil:
+		return false
+	case c.stream == nil || !c.stream.Established():
+		return true
+	}
+	return c.dialogue.awaitsPage() && !c.stream.HasPage()
 }
 
 // WhenEvicted calls the last f that it was given, if the router evicts this visitor.
@@ -98,6 +110,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		if n, err := c.stream.Read(p); n > 0 || err != nil {
 			if c.dialled && n > 0 && c.dialogue.read(p[:n]) {
 				c.stream.Answered()
+				c.notify()
 			}
 			c.d.flushSoon()
 			return n, streamError(err)

@@ -57,6 +57,9 @@ func (d *dialogue) wrote(p []byte) []byte {
 	return nil
 }
 
+// awaitsPage reports whether safe HTTP requests, and nothing else, are still to be answered in full.
+func (d *dialogue) awaitsPage() bool { return d.checked > 0 }
+
 func (d *dialogue) keep(p []byte) {
 	if d.unsafe || len(d.asked)+len(p) > maxRepeat {
 		d.forbid()

@@ -150,7 +150,7 @@ func (r *tenant) tend(f *pageFetch, now time.Duration) (over bool) {
 		n, err = f.stream.Read(r.buffer[:])
 	}
 	over = err != nil || now > f.deadline
-	if over || f.stream != nil && f.stream.Established() {
+	if over || f.stream != nil && f.stream.HasPage() {
 		r.admission.leave(f.place, clockAt(now))
 	}
 	if errors.Is(err, io.EOF) && f.got == smallPage && now <= f.deadline {
@@ -216,4 +216,32 @@ func TestAStarvedRouterHoldsConnectionsBack(t *testing.T) {
 	stream, err := reader.open(t.Context(), host, 80)
 	check(t, err)
 	stream.Abort()
+}
+
+func TestAPageKeepsItsPlaceUntilItHasCome(t *testing.T) {
+	owner, reader := pair(t, Options{})
+	host := owner.hold(0)
+	listener, err := owner.Listen(t.Context(), "tcp", "library", 80)
+	check(t, err)
+	for opening, keeps := range map[string]bool{aGet: true, "SSH-2.0-x\r\n": false, "PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n": false} {
+		near, err := reader.connect(t.Context(), host, session.Service{Port: 80}, []byte(opening)...)
+		check(t, err)
+		hasPlace := func() (has bool) {
+			reader.With(func(time.Duration, *node.Node) { has = near.leavePlace != nil })
+			return has
+		}
+		if hasPlace() != keeps {
+			t.Errorf("once the holder has replied to %q, that it keeps its place is not %v", opening, keeps)
+		}
+		far, err := listener.Accept()
+		check(t, err)
+		_, err = io.WriteString(far, anEmptyAnswer)
+		check(t, err)
+		_, err = io.ReadFull(near, make([]byte, len(anEmptyAnswer)))
+		if check(t, err); hasPlace() {
+			t.Errorf("%q keeps its place after a whole answer", opening)
+		}
+		near.Abort()
+		far.Abort()
+	}
 }
