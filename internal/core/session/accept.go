@@ -52,7 +52,7 @@ func (h *Holder) WouldAdmit(record []byte) bool {
 }
 
 func (h *Holder) mark(id streamID) [8]byte {
-	mark := claim.Derive(h.Secret, "wick ticket 1", id[:])
+	mark := claim.Derive(h.Secret, "wick ticket 1", id.family())
 	return [8]byte(mark[:])
 }
 

@@ -56,7 +56,7 @@ func (m *Manager) Dial(link claim.Link, service Service, early []byte) *Stream {
 	var id streamID
 	_, _ = m.Source.Read(id[:])
 	s := m.dial(id, link, service, early, min(len(early), MaxEarly))
-	s.dialer.pick, s.dialer.repeat = byte(m.rand.Uint32()), &repeat{request: slices.Clone(early), early: s.dialer.early, likeness: Same}
+	s.dialer.pick, s.dialer.repeat = byte(m.rand.Uint32()), &repeat{id: id, request: slices.Clone(early), early: s.dialer.early, likeness: Same}
 	return s
 }
 
@@ -82,7 +82,7 @@ func (m *Manager) Probe(link claim.Link, send func(current *claim.Claim, hello [
 func (s *Stream) attach(current *claim.Claim) bool {
 	m, d, counter := s.m, s.dialer, s
 	if d.standsFor != nil {
-		counter = d.standsFor // the two share an ID
+		counter = d.standsFor // the two may share an ID
 	}
 	var c *channel.Channel
 	seal := func(note Note) (sealed []byte) {

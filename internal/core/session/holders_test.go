@@ -82,6 +82,41 @@ func TestALaterRequestIsTakenOverByItself(t *testing.T) {
 	}
 }
 
+func TestEachRequestOfAStreamCanMoveOnceAndReachesEachHolderOnce(t *testing.T) {
+	r, answer := newRig(), webAnswer("10:00:00", 1)[:9000]
+	all := r.holders(2)
+	s := r.dialFirstHolder(Service{}, "GET /")
+	for turn := range 4 {
+		r.give(r.accepted[turn], answer[:5000])
+		own := all[turn%2]
+		all[turn%2] = nil
+		r.breakPaths()
+		if r.step(3 * second); len(r.accepted) != turn+2 {
+			t.Fatalf("request %d: there have been %d visits", turn, len(r.accepted))
+		}
+		all[turn%2] = own
+		r.give(r.accepted[turn+1], answer)
+		r.breakPaths() // it must resume under the ID by which it has moved
+		r.step(2 * second)
+		got := make([]byte, 2*len(answer))
+		if n, err := s.Read(got); !bytes.Equal(got[:n], answer) || !s.attached() {
+			t.Fatalf("request %d: the reader has %d bytes and %v", turn, n, err)
+		}
+		s.Answered()
+		_, _ = s.Write([]byte("GET /next"))
+		s.Repeatable([]byte("GET /next"))
+		r.step(5)
+	}
+	// A stand-in that finds only the stream's own holder gives it nothing.
+	all[1], s.dialer.misled = nil, 2
+	r.blocked = func(p *path) bool {
+		return slices.ContainsFunc(s.attachments, func(a *attachment) bool { return a.way == p })
+	}
+	if r.step(20 * second); !s.hasStandIn() || len(r.accepted) != 5 {
+		t.Errorf("there have been %d visits", len(r.accepted))
+	}
+}
+
 func TestAnUnsafeRequestAfterAWholeAnswerIsNotRepeated(t *testing.T) {
 	r := newRig()
 	all := r.holders(2)

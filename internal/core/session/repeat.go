@@ -62,6 +62,8 @@ type repeat struct {
 	whole   bool          // the program has read all of the answer, so the next request stands alone
 	void    bool          // something has come that does not answer this request
 
+	id       streamID // for its stand-ins
+	asked    bool     // there has been one
 	standIn  *standIn
 	spent    bool     // another holder has had the request, and must not get it again
 	likeness Likeness // of that holder's answer, as far as it came
@@ -77,7 +79,10 @@ func (s *Stream) Repeatable(request []byte) {
 	case n == 0 || n > s.written():
 	case r.whole:
 		s.dismissStandIn()
-		*r = repeat{request: request, from: s.written() - n, likeness: Same, lost: r.lost}
+		if r.asked {
+			r.id = r.id.next()
+		}
+		*r = repeat{id: r.id, request: request, from: s.written() - n, likeness: Same, lost: r.lost}
 	case r.from+n == s.written() && len(request) > len(r.request):
 		s.dismissStandIn()
 		r.request = request

@@ -116,11 +116,11 @@ func (s *Stream) startStandIn() {
 	if s.lost() {
 		early = 0 // its own holder may have restarted, and would act on it
 	}
-	// It keeps the ID, so that a holder which is only slow does not take the request again.
-	other := s.m.dial(s.id, s.link, s.service, r.request, early)
+	// The ID is of the stream's family, so that a holder which is only slow is known by its ticket, and does not get the request again.
+	other := s.m.dial(r.id, s.link, s.service, r.request, early)
 	other.dialer.standsFor, other.dialer.pick = s, s.dialer.other
 	other.Notify = func() { s.m.Loop.Wake(&s.task) }
-	r.standIn.stream = other
+	r.standIn.stream, r.asked = other, true
 	r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
 }
 
@@ -224,7 +224,7 @@ func (s *Stream) takeOver(other *Stream) {
 	s.hold(-s.out.Len()) // other may have finished, and then frees nothing
 	s.out.Reset()
 	s.out, other.out = other.out, s.out
-	s.ticket, s.heard = other.ticket, other.heard
+	s.id, s.ticket, s.heard = other.id, other.ticket, other.heard
 	s.acked, s.sent, s.peerConsumed, s.endAcked = other.acked, other.sent, other.peerConsumed, other.endAcked
 	s.received, s.inEnded, s.told, s.ackOwed, s.expected = other.received, other.inEnded, other.told, true, 0
 	s.dialer.repeat.from, s.dialer.repeat.lost = 0, nil // the offsets are now those of the other holder, which has had only this request

@@ -6,7 +6,16 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 )
 
+// streamID is random. Its last byte rises when a stream's next request needs an ID that no holder has served.
 type streamID [16]byte
+
+func (id streamID) next() streamID {
+	id[len(id)-1]++
+	return id
+}
+
+// family returns what all the IDs of one stream share.
+func (id streamID) family() []byte { return id[:len(id)-1] }
 
 // ticket names one holder's copy of a stream. A hello that raced or was replayed
 // leaves other copies, and resuming at one of those would deliver bytes twice.
