@@ -18,7 +18,7 @@ func TestADownloadOutlastsALongSilenceThoughTheOtherAnswerDiffers(t *testing.T) 
 	if c.run(15*second, 2); len(c.client.in) != len(first) {
 		breach = fmt.Errorf("its own holder was back after 44 s, but the reader has %w", c.client.err)
 	}
-	knownbug.Expect(t, "slow-holder-taken-for-lost", breach)
+	knownbug.Expect(t, "other-holder-resets-an-answer", breach)
 }
 
 func TestARecordedHelloIsNotServedAfterAnOldDiskAndAClockThatWasSetBack(t *testing.T) {

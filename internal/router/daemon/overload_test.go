@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/netip"
@@ -17,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/virtual"
 )
 
@@ -194,6 +196,16 @@ func TestRoutersThatShareACoreKeepFinishingPagesInAnOverload(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestStarvedRoutersAnswerEveryPage(t *testing.T) {
+	t.Parallel()
+	const offered = 200
+	var breach error
+	if finished := newSharedCore(t, 30).offer(offered, 6); finished < offered {
+		breach = fmt.Errorf("%d of %d pages a second were finished in time", finished, offered)
+	}
+	knownbug.Expect(t, "starved-routers-refuse-and-reset", breach)
 }
 
 func TestAStarvedRouterHoldsConnectionsBack(t *testing.T) {
