@@ -226,11 +226,21 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [takeover-publishes-followers-own-files](bugs/takeover-publishes-followers-own-files.md) | exposure | 1 | fixed |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | exposure | 1 | fixed |
 | [withdrawal-is-unstored-without-a-word](bugs/withdrawal-is-unstored-without-a-word.md) | exposure | 1 | fixed |
+| [archive-hides-a-photo](bugs/archive-hides-a-photo.md) | exposure | 2 | fixed |
+| [comment-authors-served](bugs/comment-authors-served.md) | exposure | 2 | fixed |
+| [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | exposure | 2 | fixed |
+| [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | exposure | 2 | open |
 | [emptied-hiding-state-draws-new-guards](bugs/emptied-hiding-state-draws-new-guards.md) | exposure | 2 | fixed |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
+| [half-written-file-served](bugs/half-written-file-served.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
+| [link-leaves-by-the-readers-machine](bugs/link-leaves-by-the-readers-machine.md) | exposure | 2 | open |
+| [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 2 | open |
 | [old-disk-after-give-up](bugs/old-disk-after-give-up.md) | exposure | 2 | fixed |
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
+| [own-new-site-is-too-fast](bugs/own-new-site-is-too-fast.md) | exposure | 2 | fixed |
+| [page-saves-files-unasked](bugs/page-saves-files-unasked.md) | exposure | 2 | fixed |
+| [pages-move-a-slow-entry-or-guard](bugs/pages-move-a-slow-entry-or-guard.md) | exposure | 2 | open |
 | [private-page-served-for-a-minute](bugs/private-page-served-for-a-minute.md) | exposure | 2 | fixed |
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | open |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
@@ -238,12 +248,28 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | exposure | 2 | open |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
 | [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 2 | open |
+| [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
+| [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | open |
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
+| [tags-that-are-not-read](bugs/tags-that-are-not-read.md) | exposure | 2 | fixed |
+| [tun-restart-tells-nickname](bugs/tun-restart-tells-nickname.md) | exposure | 2 | fixed |
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
+| [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |
+| [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
+| [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
+| [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
+| [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 3 | open |
+| [minted-doors-see-more](bugs/minted-doors-see-more.md) | exposure | 3 | open |
+| [patient-observers-name-an-owner](bugs/patient-observers-name-an-owner.md) | exposure | 3 | open |
+| [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | open |
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
+| [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | open |
+| [sites-of-one-owner-are-linked](bugs/sites-of-one-owner-are-linked.md) | exposure | 3 | open |
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | exposure | 3 | open |
+| [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
+| [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | exposure | 3 | open |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | open |
 | [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
@@ -281,6 +307,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | open |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
+| [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | open |
 | [restore-takes-other-network](bugs/restore-takes-other-network.md) | wrong answer | 3 | fixed |
 | [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | open |
@@ -289,20 +316,31 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
 | [blocked-log-freezes-router](bugs/blocked-log-freezes-router.md) | crash or hang | 2 | fixed |
 | [crowd-examines-a-file-again](bugs/crowd-examines-a-file-again.md) | crash or hang | 2 | fixed |
+| [deep-overload-loses-tunnels](bugs/deep-overload-loses-tunnels.md) | crash or hang | 2 | not shown |
+| [early-reset-is-lost](bugs/early-reset-is-lost.md) | crash or hang | 2 | fixed |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
+| [overload-trace](bugs/overload-trace.md) | crash or hang | 2 | fixed |
 | [stalled-folder-piles-up-threads](bugs/stalled-folder-piles-up-threads.md) | crash or hang | 2 | fixed |
+| [starved-router-buries-old-connections](bugs/starved-router-buries-old-connections.md) | crash or hang | 2 | fixed |
+| [tun-hangup-hangs-programs](bugs/tun-hangup-hangs-programs.md) | crash or hang | 2 | fixed |
 | [unfinished-headers-fill-a-holder](bugs/unfinished-headers-fill-a-holder.md) | crash or hang | 2 | fixed |
+| [stalled-downloads-fill-the-kernel](bugs/stalled-downloads-fill-the-kernel.md) | crash or hang | 3 | open |
 | [capped-owner-never-saves-claim](bugs/capped-owner-never-saves-claim.md) | availability | 1 | fixed |
 | [first-hop-friend-never-used](bugs/first-hop-friend-never-used.md) | availability | 1 | fixed |
 | [retired-holder-hides-first-holder](bugs/retired-holder-hides-first-holder.md) | availability | 1 | fixed |
 | [revoked-reader-hides-first-holder](bugs/revoked-reader-hides-first-holder.md) | availability | 1 | fixed |
+| [all-guards-refuses-beside-second-holder](bugs/all-guards-refuses-beside-second-holder.md) | availability | 2 | fixed |
+| [big-owner-returns-to-a-backlog](bugs/big-owner-returns-to-a-backlog.md) | availability | 2 | open |
 | [cap-takes-down-site-with-no-legs](bugs/cap-takes-down-site-with-no-legs.md) | availability | 2 | fixed |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | availability | 2 | open |
+| [connection-never-moves-back](bugs/connection-never-moves-back.md) | availability | 2 | fixed |
 | [console-page-is-reset](bugs/console-page-is-reset.md) | availability | 2 | fixed |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | availability | 2 | fixed |
+| [followers-delay-resuming](bugs/followers-delay-resuming.md) | availability | 2 | fixed |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | availability | 2 | fixed |
+| [long-header-is-not-taken-over](bugs/long-header-is-not-taken-over.md) | availability | 2 | fixed |
 | [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | open |
 | [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
 | [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |
@@ -311,26 +349,47 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | availability | 2 | open |
 | [own-router-refuses-lost-folder](bugs/own-router-refuses-lost-folder.md) | availability | 2 | fixed |
 | [page-fills-its-readers-router](bugs/page-fills-its-readers-router.md) | availability | 2 | fixed |
+| [paused-downloads-lost](bugs/paused-downloads-lost.md) | availability | 2 | fixed |
+| [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
+| [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
+| [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | open |
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | open |
+| [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
+| [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
 | [slow-line-return](bugs/slow-line-return.md) | availability | 2 | fixed |
+| [slow-steady-download-from-a-web-server](bugs/slow-steady-download-from-a-web-server.md) | availability | 2 | fixed |
+| [split-fails-pages](bugs/split-fails-pages.md) | availability | 2 | not shown |
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | availability | 2 | open |
+| [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | availability | 2 | open |
+| [takeover-resets-slow-reader](bugs/takeover-resets-slow-reader.md) | availability | 2 | fixed |
+| [tun-nickname-sticks](bugs/tun-nickname-sticks.md) | availability | 2 | fixed |
+| [udp-waits-for-dead-holder](bugs/udp-waits-for-dead-holder.md) | availability | 2 | fixed |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
+| [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | availability | 3 | open |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | open |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
+| [long-outage](bugs/long-outage.md) | availability | 3 | fixed |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |
+| [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 3 | open |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
+| [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
+| [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | checks | 2 | open |
 | [audit-excuses-early-resets](bugs/audit-excuses-early-resets.md) | checks | 2 | fixed |
 | [ci-leaves-out-failing-plans](bugs/ci-leaves-out-failing-plans.md) | checks | 2 | open |
 | [dropper-test-allows-failures](bugs/dropper-test-allows-failures.md) | checks | 2 | fixed |
+| [every-event-test-is-unsteady](bugs/every-event-test-is-unsteady.md) | checks | 2 | not shown |
+| [short-plan-is-unsteady](bugs/short-plan-is-unsteady.md) | checks | 2 | fixed |
+| [tests-step-round-known-faults](bugs/tests-step-round-known-faults.md) | checks | 2 | fixed |
+| [whole-failed-once](bugs/whole-failed-once.md) | checks | 2 | not shown |
 | [audit-stops-its-clock-when-alone](bugs/audit-stops-its-clock-when-alone.md) | checks | 3 | not shown |
 | [full-size-results-are-old](bugs/full-size-results-are-old.md) | checks | 3 | open |
 | [leak-tests-miss-small-leaks](bugs/leak-tests-miss-small-leaks.md) | checks | 3 | open |
