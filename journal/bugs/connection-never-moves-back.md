@@ -14,4 +14,4 @@ A connection that had once moved to the other holder was never taken over again,
 
 **Cost.** A holder of 0.3.1 is not known under the new id, so it may get such a later `GET` twice. If a holder of 0.3.1 crashes and comes back upgraded, it does not know its old tickets, and their readers wait until they give up.
 
-**Test.** `session.TestEachRequestOfAStreamCanMoveOnceAndReachesEachHolderOnce` covers it. The finder's script passed once with its trigger. It was not run without.
+**Test.** `session.TestEachRequestOfAStreamCanMoveOnceAndReachesEachHolderOnce` fails without the fix. The finder's script passed once with its trigger. It was not run without.

@@ -352,7 +352,9 @@ func TestTheNextRunResetsTheConnectionsOfOneThatWasKilled(t *testing.T) {
 	conn := dial(t, "tcp", held.IP(), echoPort)
 	must(t, conn.(*net.TCPConn).SetKeepAlive(false))
 	must(t, killed.device.Close())
-	<-ended
+	if <-ended == nil {
+		t.Error("it has not missed its device")
+	}
 	start(t)
 	must(t, conn.SetReadDeadline(time.Now().Add(10*time.Second)))
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
