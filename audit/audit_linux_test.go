@@ -47,6 +47,31 @@ func TestTheTableOfPromisesNamesTestsThatExist(t *testing.T) {
 	}
 }
 
+func TestAPromiseEitherHoldsOrLinksToItsOpenBugs(t *testing.T) {
+	table, err := os.ReadFile("../docs/promises.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	bugs, hedge := regexp.MustCompile(`journal/bugs/[a-z0-9-]+\.md`), regexp.MustCompile(`\b(unless|but for|except)\b`)
+	for line := range strings.Lines(string(table)) {
+		cells := strings.Split(line, " | ")
+		if len(cells) != 3 || cells[0] == "| Promise" || cells[0] == "| ---" {
+			continue
+		}
+		result := cells[2]
+		linked := bugs.FindAllString(result, -1)
+		holds := strings.HasPrefix(result, "Holds") && linked == nil && !hedge.MatchString(result)
+		if !holds && (!strings.HasPrefix(result, "Broken") || linked == nil) {
+			t.Errorf("this neither holds outright, nor is broken by a bug that it names: %s", line)
+		}
+		for _, bug := range linked {
+			if entry, _ := os.ReadFile("../" + bug); !strings.Contains(string(entry), "\nState: open.") {
+				t.Errorf("docs/promises.md blames %s, which is not an open bug", bug)
+			}
+		}
+	}
+}
+
 func TestPromisesHoldThroughTheShortPlan(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs real routers for about a minute")

@@ -2,6 +2,7 @@ package internal_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,7 +16,9 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
-// These tests show gaps in the project's own checks.
+// These tests show gaps in the project's own checks, and a bug that only the audit shows.
+
+var rough = flag.Bool("rough", false, "play the audit's plan of that name, which takes five minutes and six cores")
 
 func projectFile(t *testing.T, name string) string {
 	t.Helper()
@@ -95,4 +98,20 @@ func TestTheAuditSeesAFirstHolderServeAnOldVersion(t *testing.T) {
 		breach = errors.New("a follower that may be behind excuses it")
 	}
 	knownbug.Expect(t, "audit-cannot-tell-who-served-a-file", breach)
+}
+
+func TestRequestsAreAnsweredOnOverloadedLinks(t *testing.T) {
+	if !*rough {
+		t.Skip("needs -rough")
+	}
+	out, _ := exec.CommandContext(t.Context(), "../audit/run", "--plan", "rough", "--seed", "4410982", "--out", t.TempDir()).CombinedOutput()
+	verdict := regexp.MustCompile(`(?m)^answered +(\d+) +(\d+) `).FindSubmatch(out)
+	if verdict == nil {
+		t.Fatalf("the audit gave no verdict:\n%s", out)
+	}
+	var breach error
+	if string(verdict[2]) != "0" {
+		breach = fmt.Errorf("%s of %s requests were late", verdict[2], verdict[1])
+	}
+	knownbug.Expect(t, "uploads-crawl-on-overloaded-links", breach)
 }

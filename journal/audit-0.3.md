@@ -84,7 +84,7 @@ Every parser that is new in 0.3 has a fuzz target; six were added. Each ran for 
 
 Every plan ran on f6268f4, at waits of 0.6 to 5.6. Its breaches were **takeover** 1 in one of two runs of `full`, **answered** 3 in `uneven`, 5 in `overload` and 13 in `return`,
 **in-step** 1 in `followers`, and **answered** 132 and **survives** 4 in `rough`. The repeat on 768b3ec met a load of 700 from other work, and a disk that stalled for about 40 s.
-Five plans then ran on cbd0a50 with the machine quiet. [The audit's page](../docs/audit.md#results) has the latest of each. Two more runs fell into the stall:
+Five plans then ran on cbd0a50 with the machine quiet. [The table below](#the-results-of-030) has the latest of each. Two more runs fell into the stall:
 
 - `return` had **alone** 1. The request came while the holder had tunnels, and reached its program 3 s after they were down, probably behind the disk.
 - `full`, a commit earlier and with another seed, had **answered** 250, **alone** 15, **invited** 6 and **survives** 2. In the cases of **alone** that I read, a friend took 7 s to stop.
@@ -156,3 +156,31 @@ All had five cores. Those marked * shared them with another plan, which five cor
 
 `old-disks` at first passed 0.3.0, which reopens a closed port. The owner left 12 s after closing it, and the check owes nothing until a friend has had 15 s to hear.
 With 21 s, 0.3.0 has **revoked** 1,414 of 1,484, and 0.3.1 none. **forward** has been seen to fail only on a planted record.
+
+## The results of 0.3.1
+
+These are single runs of commit a95b014, which has the release's code, on one shared machine with 32 cores, and several at a time. The last two ran on four virtual machines with 4 cores each.
+*Wait* is the routers' time spent waiting for a processor, divided by their running time.
+
+**No run gave a wrong byte, reached a wrong holder, let in a revoked link, served a held-back file or lost a claim.** Four broke a promise of time, and one of those also reset connections.
+
+| Plan | Wait | Requests | Breaches |
+| --- | --- | --- | --- |
+| `full --routers 30 --seed 442319184` | 4.6 | 13,158 | None |
+| `uneven --seed 4410982` | 1.7 | 10,617 | None |
+| `followers --seed 9` | 2.0 | 4,667 | None |
+| `holders`, `steady`, `seizure`, `old-disks` and `return-tcp` | 0.4 to 3.0 | 4,634 | None |
+| `upgrade` and `upgrade-first`, each from 0.2 and from 0.1.2 | 0.7 to 0.9 | 7,257 | None |
+| `full`, `old-disks` and `upgrade-beside`, beside 0.3.0 | 0.5 to 2.2 | 15,283 | None |
+| `overload --seed 10` | 0.6 | 415 | **answered** 1 |
+| `return --seed 90031523` | 2.0 | 1,476 | **answered** 3 |
+| `rough --seed 4410982` | 2.1 | 10,500 | **answered** 123, **survives** 2, **takeover** 2 |
+| `upgrade-followers --seed 9`, beside 0.3.0 | 1.1 | 4,727 | **in-step** 26 |
+| `full --seed 937454208`, 40 routers on four machines | 2.2 | 17,696 | None |
+| `outside --seed 5150321`, on four machines that were split, paused and lost power | 1.2 | 9,071 | None |
+
+- **In `overload` and `rough`,** links are asked for more than they carry. The late requests are mostly uploads, whose bodies crawl. All four resets are at a site with two holders.
+  Two downloads had been silent for 44 s, and were reset when the other holder answered differently. Two pages were reset when their holder restarted, before the other had been asked.
+- **In `return`,** three requests took 34 to 42 s. Their site had just returned behind a link with a round trip of 1.2 s and 5% loss. Its first visitor arrived 18 s after that link came up, and others up to 25 s later. Why is not known.
+- **In `upgrade-followers`,** a follower that ran 0.3.0 did not copy a changed page in the 30 s before it was paused, and later served it as the only holder. Whether its newer first holder played a part is not known.
+- **Starved routers** answer late, refuse and reset.

@@ -50,7 +50,7 @@ A follower steps in when every pick is answered by another holder while its own 
 A split ends with no event at either holder. But the smaller side sees the doors within its reach at least double, so each side acts when they grow by a quarter. A shorter longest pause would have cost every orphaned follower visits for good.
 
 The audit's `followers` plan still had 12 and then 4 stale readings on the way, all of one 3 MB file that a follower could not finish while readers shared its path. A starved run had 27.
-After the last changes it had none of 3,139 in a starved run, and none in [the audit's own](../docs/audit.md#results).
+After the last changes it had none of 3,139 in a starved run, and none in [the audit's own](audit-0.3.md#the-results-of-031).
 
 ## What failed on the way
 

@@ -1,0 +1,15 @@
+# second-outage-is-not-taken-over
+
+State: open. Rank 3. Harm: availability.
+
+At a site with two routers, a download gets the other router's help only once. If its own router dies after an earlier outage, it waits for nearly four minutes and fails.
+
+**Found by.** A review of the promises against the fixes, by a model.
+
+**How it showed.** It is the cost of [second-outage-two-holders](second-outage-two-holders.md). Before that fix such a download was reset after 9 s, even if its holder came back. The audit's check **takeover** counts the wait as a breach, and was left as it is.
+
+**Cause.** The first outage uses up the one request that the other holder may get, since a request may reach each run of a holder only once.
+
+**Tried and failed.** Nothing. A request that is safe to repeat could be sent again under a new id, but the promise of at most once would have to allow that.
+
+**Test.** `session.TestAnotherHolderFinishesTheSameAnswerInASecondOutage`, which is expected to fail.

@@ -1,0 +1,17 @@
+# uploads-crawl-on-overloaded-links
+
+State: open. Rank 2. Harm: availability.
+
+Where links are asked for more than they carry, some uploads take over 30 s, or fail.
+
+**Found by.** The audit, in every recorded run of its plan `rough`.
+
+**How it showed.** `audit/run --plan rough --seed 4410982` had 146 late or failed requests among the 7,435 that were owed, at f6d2ca0. All were uploads. Its routers waited for a processor 3.5 times as long as they ran. With 0.3.1 it had 123, on a less busy machine.
+
+**Cause.** Not traced. The audit's clients do not slow down, so the thin links are always full, and shorter transfers go first.
+
+**Tried and failed.** [Short uploads no longer go behind long downloads](short-upload-waits.md). The plans `overload` and `return` then passed, once each, but this one did no better.
+
+**Elsewhere.** The same run had 24 breaches of **survives**, all [at sites with two holders](other-holder-resets-an-answer.md): 14 UDP conversations, 8 pages and 2 downloads. 0.3.1 had two. Why the pages and downloads broke was not traced.
+
+**Test.** `go test ./internal -run OverloadedLinks -rough` plays that plan, and is expected to fail. It takes five minutes, so CI leaves it out.
