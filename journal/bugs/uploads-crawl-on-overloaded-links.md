@@ -14,4 +14,4 @@ Where links are asked for more than they carry, some uploads take over 30 s, or 
 
 **Elsewhere.** The same run had 24 breaches of **survives**, all [at sites with two holders](other-holder-resets-an-answer.md): 14 UDP conversations, 8 pages and 2 downloads. 0.3.1 had two. Why the pages and downloads broke was not traced.
 
-**Test.** `go test ./internal -run OverloadedLinks -rough` plays that plan, and is expected to fail. It takes five minutes, so CI leaves it out.
+**Test.** `go test ./internal -run OverloadedLinks -rough` plays that plan, and is expected to fail. It takes five minutes, so CI leaves it out. Its one run, beside other load, had 80 late requests of 7,028.
