@@ -16,4 +16,4 @@ A member whose router came back from an old disk, and who copied the later files
 
 **Cost.** Changing a file no longer ends the state. If the later files differ in anything, as in what is held back, the member must confirm.
 
-**Test.** `holders.TestFilesStaySetBackUntilTheLastIsCopiedBack` fails if any change ends the state. `folder.TestAFolderThatIsBeingRestoredGivesNoList` has the refilled folder. The finder's script passed twice with its trigger and once without.
+**Test.** `holders.TestFilesStaySetBackUntilTheLastIsCopiedBack` fails if any change ends the state. `folder.TestAFolderThatIsBeingRestoredGivesNoList` has the refilled folder. The finder's script passed three times with its trigger and once without.

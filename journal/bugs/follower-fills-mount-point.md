@@ -16,4 +16,4 @@ A follower that started before its disk was mounted copied the whole site under 
 
 **Cost.** To give such a disk up, the member joins again.
 
-**Test.** `holders.TestAFollowerWritesNothingUnderAnEmptyMountPoint`, which fails without the fix. The finder's script passed twice with its trigger and once without.
+**Test.** `holders.TestAFollowerWritesNothingUnderAnEmptyMountPoint`, which fails without the fix. The finder's script passed three times with its trigger and once without.

@@ -16,4 +16,4 @@ With `--no-list`, a follower showed the names in a folder whose front page was h
 
 **Cost.** The empty file appears in the copy.
 
-**Test.** `holders.TestAFollowerHidesTheNamesBesideAFrontPageThatItLacks`, which fails without either half. The finder's script passed twice with its trigger and once without.
+**Test.** `holders.TestAFollowerHidesTheNamesBesideAFrontPageThatItLacks`, which fails without either half. The finder's script passed three times with its trigger and once without.

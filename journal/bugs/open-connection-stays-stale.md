@@ -16,4 +16,4 @@ A follower that had left readers to the first holder still gave old files to bro
 
 **Cost.** A client that does not repeat a request on a used connection sees an error.
 
-**Test.** `e2e.TestAFollowerServesALostFolderUntilItsMemberConfirms`, which fails without the check. The finder's script passed twice with its trigger and once without.
+**Test.** `e2e.TestAFollowerServesALostFolderUntilItsMemberConfirms`, which fails without the check. The finder's script passed three times with its trigger and once without.

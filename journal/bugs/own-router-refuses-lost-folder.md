@@ -16,4 +16,4 @@ When a published folder was gone, its member could not read the follower's copy 
 
 **Cost.** In that state the owner's visits to a new block leave its router.
 
-**Test.** `node.TestAnOwnerReachesTheOtherHolderOfANewBlock`, which fails without the second half. `e2e.TestAMemberReadsANewSiteFromItsFollowerOnceTheFolderIsGone` has the whole case, but only takes longer without that half. The finder's script failed once with the first half alone. With both it passed once with its trigger and once without.
+**Test.** `node.TestAnOwnerReachesTheOtherHolderOfANewBlock`, which fails without the second half. `e2e.TestAMemberReadsANewSiteFromItsFollowerOnceTheFolderIsGone` has the whole case, but only takes longer without that half. The finder's script failed once with the first half alone. With both it passed twice with its trigger and once without.

@@ -16,4 +16,4 @@ A follower that returned served old pages beside one with later files, if somebo
 
 **Cost.** When the better follower fails, the other steps in after 5 to 8 s.
 
-**Test.** `holders.TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied`, which fails if rank needs a tag. The finder's script passed twice with its trigger and once without.
+**Test.** `holders.TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied`, which fails if rank needs a tag. The finder's script passed three times with its trigger and once without.

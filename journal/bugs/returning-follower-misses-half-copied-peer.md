@@ -14,4 +14,4 @@ A follower that returned served old and deleted files beside another that had th
 
 **Cost.** Messages have one more field. A follower of 0.3.1 ignores it, and so keeps the bug.
 
-**Test.** `holders.TestAReturningFollowerTakesFromOneThatLacksALargeFile`, which fails without the field. The finder's script passed twice with its trigger and once without.
+**Test.** `holders.TestAReturningFollowerTakesFromOneThatLacksALargeFile`, which fails without the field. The finder's script passed three times with its trigger and once without.

@@ -16,4 +16,4 @@ A folder on a share that had stopped answering kept readers waiting beside a hea
 
 **Cost.** A disk that takes over 10 s to wake turns its first visitors away.
 
-**Test.** `folder.TestAStalledDiskHoldsFewRequestsAndNoVisitor`. The finder's script failed once before the turns were added. With them it passed once with its trigger, at 3 threads, and once without.
+**Test.** `folder.TestAStalledDiskHoldsFewRequestsAndNoVisitor`. The finder's script failed once before the turns were added. With them it passed twice with its trigger, at 3 threads, and once without.

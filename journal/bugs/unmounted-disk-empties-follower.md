@@ -16,4 +16,4 @@ When the disk of a published folder was not mounted, every follower deleted its 
 
 **Cost.** Each folder has a file in `folder-stock/`. While a disk is missing, changes to the rest of the folder reach no copy. A member who swaps a folder for an empty one must confirm that.
 
-**Test.** `folder.TestAFolderWhoseDiskIsNotMountedIsMissing` and `folder.TestAnEmptyFolderInThePlaceOfAFullOneIsMissing` fail without the stock. `e2e.TestAFollowerServesALostFolderUntilItsMemberConfirms` has the whole case. The finder's script passed twice with its trigger and once without.
+**Test.** `folder.TestAFolderWhoseDiskIsNotMountedIsMissing` and `folder.TestAnEmptyFolderInThePlaceOfAFullOneIsMissing` fail without the stock. `e2e.TestAFollowerServesALostFolderUntilItsMemberConfirms` has the whole case. The finder's script passed three times with its trigger and once without.
