@@ -54,6 +54,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [One pool at the holder, and rescues that tell a queue from a failure](session-pool.md) | Partly gone: its rescues, and its fixed rate of admission |
 | [Busy blocks on narrow legs](busy-blocks.md) | **Gone.** So are its extra legs, and [its order of queues](shortest-first.md) |
 | [A busy owner's replies choose their own leg](busy-owners.md) | **Gone.** By default a site has [one guard](crowded-sites.md) |
+| [Stand-ins that do no harm](stand-ins.md) | In use |
 
 ## Legs, and routers that drop
 
@@ -112,6 +113,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Editions, restless files and stepping in](editions.md) | In use |
 | [One point at which a command commits](one-commit-point.md) | In use |
 | [A notice ends only what was decided before it](notices-and-decisions.md) | In use |
+| [Lost folders, old disks and the rank of followers](lost-folders.md) | In use |
 
 ## Publishing and reading
 
@@ -151,6 +153,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [0.2 at full size](full-size-0.2.md) | A record of 0.2 |
 | [0.3 at full size](full-size-0.3.md) | A record of 0.3 |
 | [Timing 0.3 beside earlier releases](beside-earlier-releases.md) | A record of 0.3 |
+| [Limits that break no promise](limits.md) | In use |
+| [Open bugs that have no test yet](untested-finds.md) | In use |
 
 The folder [reports](reports) has the summaries of runs that these entries cite.
 
@@ -366,6 +370,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [takeover-resets-slow-reader](bugs/takeover-resets-slow-reader.md) | availability | 2 | fixed |
 | [tun-nickname-sticks](bugs/tun-nickname-sticks.md) | availability | 2 | fixed |
 | [udp-waits-for-dead-holder](bugs/udp-waits-for-dead-holder.md) | availability | 2 | fixed |
+| [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
 | [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | availability | 3 | open |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
@@ -380,6 +385,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 3 | open |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
+| [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | open |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | checks | 2 | open |
@@ -387,6 +393,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [ci-leaves-out-failing-plans](bugs/ci-leaves-out-failing-plans.md) | checks | 2 | open |
 | [dropper-test-allows-failures](bugs/dropper-test-allows-failures.md) | checks | 2 | fixed |
 | [every-event-test-is-unsteady](bugs/every-event-test-is-unsteady.md) | checks | 2 | not shown |
+| [promises-were-narrowed](bugs/promises-were-narrowed.md) | checks | 2 | fixed |
 | [short-plan-is-unsteady](bugs/short-plan-is-unsteady.md) | checks | 2 | fixed |
 | [tests-step-round-known-faults](bugs/tests-step-round-known-faults.md) | checks | 2 | fixed |
 | [whole-failed-once](bugs/whole-failed-once.md) | checks | 2 | not shown |
