@@ -69,12 +69,12 @@ for format in odt docx rtf fodt; do
 	save clean "$format" plain.fodt
 	save telling "$format" comment.fodt photo.fodt
 done
-for format in odt docx rtf; do save telling $format tracked.fodt; done
+for format in odt docx rtf; do save telling "$format" tracked.fodt; done
 pdf='pdf:writer_pdf_Export:{"ExportNotes":{"type":"boolean","value":"true"}}'
 save clean "$pdf" plain.fodt
 save telling "$pdf" comment.fodt
-for format in ods xlsx; do save clean $format plain.fods && save telling $format comment.fods; done
-for format in odp pptx; do save clean $format plain.fodp && save telling $format comment.fodp; done
+for format in ods xlsx; do save clean "$format" plain.fods && save telling "$format" comment.fods; done
+for format in odp pptx; do save clean "$format" plain.fodp && save telling "$format" comment.fodp; done
 exiftool -q "-Author=$name" -o telling/author.pdf clean/plain.pdf
 
 for kind in epub fb2 docx rtf; do
