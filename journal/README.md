@@ -246,7 +246,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-saves-files-unasked](bugs/page-saves-files-unasked.md) | exposure | 2 | fixed |
 | [pages-move-a-slow-entry-or-guard](bugs/pages-move-a-slow-entry-or-guard.md) | exposure | 2 | open |
 | [private-page-served-for-a-minute](bugs/private-page-served-for-a-minute.md) | exposure | 2 | fixed |
-| [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | open |
+| [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | fixed |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | exposure | 2 | open |

@@ -147,10 +147,13 @@ func (a *app) examine(ctx context.Context, block string, service home.Service, w
 		return err
 	} else if err != nil {
 		remedy := "Turn that page off (for Apache: a2dismod status), or close it to localhost too"
-		if errors.Is(err, program.ErrMachinesSSH) {
+		switch {
+		case errors.Is(err, program.ErrMachinesSSH):
 			remedy = "Run a second sshd on 127.0.0.1 with a host key of its own"
-		} else if errors.Is(err, program.ErrMailServer) {
+		case errors.Is(err, program.ErrMailServer):
 			remedy = "Make it relay nothing for 127.0.0.0/8"
+		case errors.Is(err, program.ErrWebUnderTLS):
+			remedy = "Publish a port on which it speaks plain HTTP: the mesh encrypts every visit"
 		}
 		return fmt.Errorf("not published: %w.\n%s. If it gives nothing away, add --insist", err, remedy)
 	}

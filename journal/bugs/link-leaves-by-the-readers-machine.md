@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: exposure.
 
-Other users of a reader's machine can see the link that `wick browse` was started with, and use the links that `wick tun` remembers. A link also goes to the provider's name server with `socks5://` or after `wick tun` has stopped, and to a site that is opened by `https://`.
+Other users of a reader's machine can see the link that `wick browse` was started with, and use the links that `wick tun` remembers. A link also goes to the provider's name server with `socks5://` or after `wick tun` has stopped, to a site that is opened by `https://`, and into the log of a server that a program visits by HTTP/2.
 
 **Found by.** The project's own notes on an earlier release.
 

@@ -33,6 +33,12 @@ func (a *asked) add(pages []page, hosts ...string) {
 	a.pages, a.hosts = union(a.pages, pages, len(privatePages)), union(a.hosts, hosts, mostHosts+1)
 }
 
+func (a *asked) addRequest(request asked) {
+	if a.add(request.pages, request.hosts...); len(request.hosts) == 0 {
+		a.add(nil, anyHost)
+	}
+}
+
 func union[T comparable](set, more []T, most int) []T {
 	for _, item := range more {
 		if len(set) < most && !slices.Contains(set, item) {
@@ -49,10 +55,12 @@ type asking struct {
 	inHost   bool   // the last line was a Host field, which the next may continue
 	begun    asked  // in the header that is arriving
 	complete asked
+	frames   askingInFrames
 }
 
 func (a *asking) read(sent []byte) {
 	for piece := range bytes.Lines(sent) {
+		a.frames.read(piece, &a.complete)
 		if len(a.line) > 0 || piece[len(piece)-1] != '\n' {
 			piece = append(a.line, piece[max(len(piece)-longestLine, 0):]...)
 		}
@@ -76,10 +84,7 @@ func (a *asking) readLine(line []byte) {
 	case a.inHost:
 		a.addHost(bytes.TrimSpace(value))
 	case len(text) == 0:
-		if len(a.begun.hosts) == 0 {
-			a.addHost([]byte(anyHost))
-		}
-		a.complete.add(a.begun.pages, a.begun.hosts...)
+		a.complete.addRequest(a.begun)
 		a.begun = asked{}
 	}
 	// A request is METHOD TARGET VERSION, and in HTTP/0.9 only GET TARGET.

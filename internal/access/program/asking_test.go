@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/net/http2"
+
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -70,6 +72,7 @@ func TestACommonWordInAPathIsNoPrivatePage(t *testing.T) {
 
 func FuzzAsking(f *testing.F) {
 	f.Add([]byte("GET http://a/console HTTP/1.1\r\nHost:\r\n b\r\n\r\nGET /debug/vars\n"), 7)
+	f.Add([]byte(http2.ClientPreface+"\x00\x00\x0a\x01\x04\x00\x00\x00\x01\x04\x08/console"), 30)
 	f.Fuzz(func(t *testing.T, sent []byte, cut int) {
 		var whole, pieces asking
 		whole.read(sent)

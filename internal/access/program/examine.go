@@ -55,6 +55,8 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	}
 	switch {
 	case p.service.UDP || p.service.Insist:
+	case p.checkTLS(ctx) != nil:
+		err = ErrWebUnderTLS
 	case web || p.onPort(webPorts) || p.onPort(tlsPorts):
 		err = p.exposed(ctx)
 	default:

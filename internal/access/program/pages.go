@@ -3,7 +3,6 @@ package program
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -80,7 +79,7 @@ func (p *Program) ServesAt(link claim.Link) {
 	if p.bare == "" {
 		p.bare, p.triedAt = link.Block.Host(), time.Time{}
 	}
-	if !link.Bare() && (p.service.ShowLink || p.onPort(tlsPorts)) { // any other server never sees it
+	if !link.Bare() && p.service.ShowLink { // any other server never sees it
 		p.link = link.Host()
 	}
 }
@@ -103,22 +102,15 @@ func (p *Program) shows(ctx context.Context, hosts []string, pages []page) error
 func (p *Program) tryPages(ctx context.Context, hosts []string, pages []page) (*PrivatePageError, error) {
 	ctx, cancel := context.WithTimeout(ctx, pagesWait)
 	defer cancel()
-	web := &http.Transport{
-		DialContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return p.dial(ctx, "") },
-		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, // we ask what it shows, not who it is
-	}
+	web := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return p.dial(ctx, "") }}
 	defer web.CloseIdleConnections()
-	scheme := "http://"
-	if p.onPort(tlsPorts) {
-		scheme = "https://"
-	}
 	for _, host := range hosts {
 		for _, page := range pages {
 			// HEAD first, since a program need not do anything for it.
-			_, found, err := ask(ctx, web, http.MethodHead, scheme+host+page.path)
+			_, found, err := ask(ctx, web, http.MethodHead, "http://"+host+page.path)
 			var text []byte
 			if found {
-				text, _, err = ask(ctx, web, http.MethodGet, scheme+host+page.path)
+				text, _, err = ask(ctx, web, http.MethodGet, "http://"+host+page.path)
 			}
 			if bytes.Contains(text, []byte(page.words)) {
 				return &PrivatePageError{page.path, host}, nil

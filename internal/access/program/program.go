@@ -3,6 +3,7 @@
 package program
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -24,6 +25,9 @@ type Program struct {
 	triedAt    time.Time
 	exposure   *PrivatePageError
 	bare, link string // see hosts
+
+	shookAt     time.Time
+	webUnderTLS bool
 }
 
 // New returns the program of a service that has a target.
@@ -71,7 +75,7 @@ func (p *Program) Check(ctx context.Context) error {
 	if err := p.stillExposed(ctx); err != nil {
 		return err
 	}
-	if err := p.checkGreeting(ctx); err != nil {
+	if err := cmp.Or(p.checkGreeting(ctx), p.checkTLS(ctx)); err != nil {
 		return err
 	}
 	return p.checkThere(ctx)

@@ -21,6 +21,7 @@ type watched struct {
 	program  *Program
 	answered bool
 	web      bool // it has answered as a web server does
+	frames   bool // it may have gone over to HTTP/2
 
 	mu      sync.Mutex
 	opening []byte // the visitor's first bytes, after any blank lines
@@ -57,7 +58,13 @@ func (c *watched) judge(answer []byte) error {
 		if words, err := c.program.tellingGreeting(); err != nil && bytes.HasPrefix(answer, []byte(words)) {
 			return err
 		}
+		if startsTLS(answer) {
+			if err := c.program.judgeTLS(context.Background()); err != nil {
+				return err
+			}
+		}
 		stock := c.mayBeStockServer(answer)
+		c.frames = stock && !bytes.HasPrefix(answer, []byte("HTTP/"))
 		if c.answered, c.web = true, stock || bytes.HasPrefix(answer, []byte("HTTP/")); stock {
 			if err := c.program.exposed(context.Background()); err != nil {
 				return err
@@ -66,8 +73,13 @@ func (c *watched) judge(answer []byte) error {
 	}
 	c.mu.Lock()
 	asked, err := c.asking.take()
+	lost := c.asking.frames.lost
 	c.mu.Unlock()
+	// Bytes that only look like HTTP/2, as in an uploaded file, must not get a visitor refused.
+	c.frames = c.frames || bytes.Contains(answer, []byte("HTTP/1.1 101"))
 	switch {
+	case c.frames && lost:
+		return errUnreadFrames
 	case !c.web || len(asked.pages) == 0:
 		return nil
 	case err != nil:
@@ -80,7 +92,7 @@ func (c *watched) mayBeStockServer(answer []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !bytes.HasPrefix(answer, []byte("HTTP/")) { // HTTP/0.9 and HTTP/2 have no such line
-		return string(c.opening) == "GET " || string(c.opening) == "PRI " || c.program.onPort(tlsPorts)
+		return string(c.opening) == "GET " || string(c.opening) == "PRI "
 	}
 	head, _, _ := bytes.Cut(answer, []byte("\r\n\r\n"))
 	return slices.ContainsFunc([]string{"\nServer: Apache", "\nServer: lighttpd", "\nServer: nginx", "HTTP/1.1 100", "Upgrade: h2c"},

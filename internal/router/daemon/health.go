@@ -77,7 +77,8 @@ func (s *service) troubleOf(err error) control.Trouble {
 		return ""
 	case private:
 		return control.PrivatePage
-	case errors.Is(err, program.ErrRoutersOwn), errors.Is(err, program.ErrMachinesSSH), errors.Is(err, program.ErrMailServer):
+	case errors.Is(err, program.ErrRoutersOwn), errors.Is(err, program.ErrMachinesSSH), errors.Is(err, program.ErrMailServer),
+		errors.Is(err, program.ErrWebUnderTLS):
 		return control.GivesAway
 	case s.Folder == "" && !errors.Is(err, fs.ErrPermission):
 		return control.NotListening

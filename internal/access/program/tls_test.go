@@ -1,0 +1,60 @@
+package program
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func TestAWebServerUnderTLSNeedsInsisting(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Host == "intranet.example" {
+			fmt.Fprint(w, "Apache Server Status for marta.example")
+		}
+	}))
+	defer server.Close()
+	for _, service := range []home.Service{{Port: 443}, {Port: 9443}, {Port: 443, Insist: true}} {
+		service.Target = server.Listener.Addr().String()
+		p := New(service)
+		if _, err := p.Examine(t.Context(), false); (err != nil) != (service.Port == 443 && !service.Insist) {
+			t.Errorf("examining %+v gave %v", service, err)
+		}
+		browser := &http.Transport{
+			DialContext:     func(context.Context, string, string) (net.Conn, error) { return begin(t, p, wiki) },
+			TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true,
+		}
+		if text, _, err := ask(t.Context(), browser, http.MethodGet, "https://intranet.example/server-status"); strings.Contains(string(text), "marta") != service.Insist {
+			t.Errorf("at %+v a visitor got %q, %v", service, text, err)
+		}
+		if err := p.Check(t.Context()); errors.Is(err, ErrWebUnderTLS) == service.Insist {
+			t.Errorf("checking %+v gave %v", service, err)
+		}
+	}
+}
+
+func TestOtherProgramsMaySpeakTLS(t *testing.T) {
+	lender := httptest.NewTLSServer(nil) // of its certificate
+	lender.Close()
+	listener := tls.NewListener(listen(t, "tcp", "127.0.0.1:0"), &tls.Config{Certificates: lender.TLS.Certificates})
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() { fmt.Fprint(conn, "welcome"); conn.Close() }()
+		}
+	}()
+	p := New(home.Service{Port: 6697, Target: listener.Addr().String()})
+	conn, err := begin(t, p, wiki)
+	check(t, err)
+	if got, err := io.ReadAll(tls.Client(conn, &tls.Config{InsecureSkipVerify: true})); string(got) != "welcome" {
+		t.Errorf("a visitor got %q, %v", got, err)
+	}
+	check(t, p.Check(t.Context()))
+}
