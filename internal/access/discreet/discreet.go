@@ -68,7 +68,8 @@ func (v Visit) Field(name, value string) string {
 }
 
 var (
-	hostLike = regexp.MustCompile(`[\pL\pM\pN_.-]+`)
+	// hostLike also finds a name in an address that has been percent-encoded, where an escape below 0x80 is no part of it.
+	hostLike = regexp.MustCompile(`%(?:25)*[0-7][[:xdigit:]]|(?:[\pL\pM\pN_.-]|%[89a-fA-F][[:xdigit:]])+`)
 	// echoed are the fields that repeat what a site has said. It would see which of its guesses came back changed.
 	echoed = []string{"Authorization", "Cookie", "If-Match", "If-None-Match", "If-Range"}
 )
@@ -81,8 +82,8 @@ func (v Visit) OtherField(name, value string) (string, bool) {
 	}
 	own := siteOf(v.Typed)
 	return hostLike.ReplaceAllStringFunc(value, func(word string) string {
-		if siteOf(word) == own {
-			return v.expand(word)
+		if host, err := url.PathUnescape(word); err == nil && siteOf(host) == own {
+			return v.expand(host)
 		}
 		return word
 	}), true

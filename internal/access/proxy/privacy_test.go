@@ -4,13 +4,16 @@ import (
 	"bufio"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/relay"
@@ -118,6 +121,32 @@ func TestOnlyThePasswordOpensAGuardedProxy(t *testing.T) {
 		request := "CONNECT a.wick:80 HTTP/1.1\r\nHost: x\r\nProxy-Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte(":"+given))
 		if line, _ := bufio.NewReader(send(t, listener.Addr().String(), request+"\r\n\r\n")).ReadString('\n'); strings.Contains(line, " 200 ") != want {
 			t.Errorf("CONNECT as %v: %q", user, line)
+		}
+	}
+}
+
+// A plain close behind a whole request is passed on as a half-close, as TCP does. The site learns the rest when it answers.
+func TestASiteCannotFinishAnAnswerToAProgramThatHasClosed(t *testing.T) {
+	for request, head := range map[string]string{
+		plainRequest:   "HTTP/1.1 200 OK\r\n\r\n",
+		upgradeRequest: "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n",
+	} {
+		asked, closed, end := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+		client := send(t, startWith(t, func(conn net.Conn, _ *bufio.Reader, _ *http.Request) {
+			close(asked)
+			<-closed
+			_ = conn.SetDeadline(time.Now().Add(time.Minute))
+			_, err := io.WriteString(conn, head)
+			for ; err == nil; time.Sleep(time.Millisecond) {
+				_, err = io.WriteString(conn, "more")
+			}
+			end <- err
+		}), request)
+		<-asked
+		client.Close()
+		close(closed)
+		if err := <-end; errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("after %q the site could write for a minute", request)
 		}
 	}
 }
