@@ -235,6 +235,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [crashed-tab-leaves-the-link](bugs/crashed-tab-leaves-the-link.md) | exposure | 2 | fixed |
 | [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | exposure | 2 | open |
 | [emptied-hiding-state-draws-new-guards](bugs/emptied-hiding-state-draws-new-guards.md) | exposure | 2 | fixed |
+| [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | exposure | 2 | fixed |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [half-written-file-served](bugs/half-written-file-served.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
@@ -376,7 +377,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
-| [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | open |
+| [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |

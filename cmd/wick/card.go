@@ -98,7 +98,7 @@ func publicAddresses(dir *home.Dir, config home.Config) []string {
 	}
 	if listen, err := net.ResolveUDPAddr("udp", config.Listen); err == nil {
 		if found, err := findGateway(netip.AddrPortFrom(listen.AddrPort().Addr().Unmap(), uint16(listen.Port))); err == nil {
-			if mapping, err := found.Map(ctx, false, gateway.Mapping{}); err == nil {
+			if mapping, err := found.Map(ctx, false, gateway.Receipt{}); err == nil {
 				if stopped != nil {
 					mapping.Release(ctx) // or some gateways would tell the router that the port is taken
 				}

@@ -168,8 +168,14 @@ func TestTheGatewayIsAskedForAPort(t *testing.T) {
 			a.filter("meta l4proto udp")
 			eventually(t, "TCP through the gateway", s.reader.tunnelRunsOn(control.TCP))
 
+			receipt := filepath.Join(s.reader.dir, "gateway.json")
+			_, err := os.Stat(receipt)
+			must(t, err)
 			s.reader.wick("set", "public_addresses", "home.test:7465")
 			eventually(t, "port given back", func(context.Context) error {
+				if _, err := os.Stat(receipt); err == nil {
+					return fmt.Errorf("%s is still there", receipt)
+				}
 				if rules := b.gateway.sh("nft list table inet ports"); strings.Contains(rules, "dnat") {
 					return fmt.Errorf("%s", rules)
 				}

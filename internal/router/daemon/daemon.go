@@ -37,6 +37,7 @@ const (
 	networkFile  = "network.json"
 	editionsFile = "editions.json"
 	toldFile     = "addresses.json"
+	receiptFile  = "gateway.json"
 )
 
 // Options are the settings that only Go code can give.
@@ -126,7 +127,7 @@ func Run(ctx context.Context, path string, options Options) error {
 		return err
 	}
 	defer lock.Unlock()
-	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, editionsFile)
+	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, editionsFile, receiptFile)
 	// Before the state is read: a command that changes it later must find us.
 	socket, err := control.ListenSocket(dir.Path(""))
 	if err != nil {

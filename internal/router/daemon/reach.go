@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -125,7 +126,8 @@ func (d *Daemon) describeReach(status *control.Status) {
 
 // keepReachable sleeps without a timer where there is no gateway and nothing has failed.
 func (d *Daemon) keepReachable() {
-	var lease portLease
+	lease := portLease{path: d.dir.Path(receiptFile)}
+	lease.Receipt, _ = loadJSON[gateway.Receipt](lease.path) // without it the router may get another port
 	for wait := never; d.reach.wake.pause(d.running, wait); {
 		wait = min(retryAfter(d.saveTold()), d.retryListening(), d.renew(&lease))
 	}
@@ -181,12 +183,19 @@ type portLease struct {
 	gateway.Mapping
 	request portRequest
 	asked   time.Time
+	path    string // of the stored receipt
 }
 
+// release leaves alone a receipt from before a crash, until the gateway has been asked again.
 func (l *portLease) release() {
+	if !l.Address.IsValid() {
+		return
+	}
+	_ = os.Remove(l.path) // first, since the port may go to another computer at once
 	ctx, cancel := context.WithTimeout(context.Background(), releaseWait)
 	defer cancel()
 	l.Release(ctx)
+	l.Mapping = gateway.Mapping{}
 }
 
 // renew asks the gateway for the port, and returns when to do so again.
@@ -194,7 +203,7 @@ func (d *Daemon) renew(lease *portLease) time.Duration {
 	request, anyDown := d.wantedPort()
 	if request != lease.request {
 		lease.release()
-		*lease = portLease{request: request}
+		lease.request, lease.asked = request, time.Time{}
 		d.showMapping(netip.AddrPort{}, "")
 	}
 	if request == (portRequest{}) {
@@ -206,7 +215,7 @@ func (d *Daemon) renew(lease *portLease) time.Duration {
 	found, err := d.reach.findGateway(request.listen)
 	var mapping gateway.Mapping
 	if err == nil {
-		mapping, err = found.Map(d.running, request.tcp, lease.Mapping)
+		mapping, err = found.Map(d.running, request.tcp, lease.Receipt)
 	}
 	if d.running.Err() != nil {
 		return never
@@ -216,6 +225,7 @@ func (d *Daemon) renew(lease *portLease) time.Duration {
 	switch {
 	case err == nil:
 		lease.Mapping, wait = mapping, mapping.Lease/2
+		_ = d.problems.note(receiptFile, storeJSON(lease.path, lease.Receipt))
 		d.showMapping(lease.Address, fmt.Sprintf("the gateway passes %s to this router", lease.Address))
 	case errors.Is(err, gateway.ErrNone):
 		d.showMapping(netip.AddrPort{}, "")

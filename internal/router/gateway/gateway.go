@@ -113,13 +113,22 @@ type mapper interface {
 type Mapping struct {
 	Address netip.AddrPort
 	Lease   time.Duration
+	Receipt Receipt
 	by      mapper
-	gateway Gateway
 }
 
-// Map asks for the port, or renews the last Mapping if that is this gateway's. With tcp, it asks for that too.
+// A Receipt says which outside port a gateway has given. Some gateways will neither renew a port nor say whose it is,
+// so a router that has crashed needs this to know its own.
+type Receipt struct {
+	Gateway netip.Addr     `json:"gateway"`
+	Inside  netip.AddrPort `json:"inside"`
+	Outside uint16         `json:"outside"`
+	Until   time.Time      `json:"until"` // after which another computer may have it
+}
+
+// Map asks for the port, or renews the last one if that is this gateway's. With tcp, it asks for that too.
 // It takes about two seconds if nothing answers.
-func (g Gateway) Map(ctx context.Context, tcp bool, last Mapping) (Mapping, error) {
+func (g Gateway) Map(ctx context.Context, tcp bool, last Receipt) (Mapping, error) {
 	g = g.holding(last)
 	mapping, pmpErr := g.mapBy(ctx, newPMP(g), tcp)
 	if pmpErr == nil || errors.Is(pmpErr, ErrShared) {
@@ -132,9 +141,9 @@ func (g Gateway) Map(ctx context.Context, tcp bool, last Mapping) (Mapping, erro
 	return g.mapBy(ctx, by, tcp)
 }
 
-func (g Gateway) holding(last Mapping) Gateway {
-	if last.gateway.held = 0; last.gateway == g {
-		g.held = last.Address.Port()
+func (g Gateway) holding(last Receipt) Gateway {
+	if last.Gateway == g.address && last.Inside == netip.AddrPortFrom(g.local, g.port) && time.Now().Before(last.Until) {
+		g.held = last.Outside
 	}
 	return g
 }
@@ -154,7 +163,8 @@ func (g Gateway) mapBy(ctx context.Context, by mapper, tcp bool) (Mapping, error
 	if tcp {
 		_, _, _ = by.add(ctx, "tcp", port) // UDP is worth having alone
 	}
-	return Mapping{netip.AddrPortFrom(ip, port), min(lease, Lease), by, g}, nil
+	receipt := Receipt{g.address, netip.AddrPortFrom(g.local, g.port), port, time.Now().Add(lease)}
+	return Mapping{netip.AddrPortFrom(ip, port), min(lease, Lease), receipt, by}, nil
 }
 
 // Release gives the port back. If the gateway does not hear that, the lease runs out.

@@ -97,7 +97,7 @@ func TestQuirkyGatewaysGiveAndKeepOnePort(t *testing.T) {
 		server := httptest.NewServer(&q)
 		defer server.Close()
 		renew := func(last Mapping) Mapping {
-			g := Gateway{address: loopback, local: loopback, port: 7465}.holding(last)
+			g := Gateway{address: loopback, local: loopback, port: 7465}.holding(last.Receipt)
 			by := g.serviceAt(t.Context(), &url.URL{Scheme: "http", Host: server.Listener.Addr().String()})
 			if by == nil {
 				t.Fatalf("%s: no service", name)

@@ -23,6 +23,7 @@ const (
 	requestWait = 3 * time.Second
 	// Another computer in the home may have the port, so the next few are tried too.
 	portsTried = 4
+	forGood    = 100 * 365 * 24 * time.Hour
 )
 
 // upnp is a gateway's connection service. Its three kinds have the same actions.
@@ -111,15 +112,15 @@ func (u upnp) externalIP(ctx context.Context) (netip.Addr, error) {
 func (u upnp) add(ctx context.Context, transport string, wanted uint16) (outside uint16, lease time.Duration, err error) {
 	for outside = wanted; outside-wanted < portsTried; outside++ {
 		// Some gateways will not renew a port, and say that it is taken.
-		if err = u.addAnyLease(ctx, transport, outside); refused(err) && u.isOurs(ctx, transport, outside) {
+		if lease, err = u.addAnyLease(ctx, transport, outside); refused(err) && u.isOurs(ctx, transport, outside) {
 			u.remove(ctx, transport, outside)
-			err = u.addAnyLease(ctx, transport, outside)
+			lease, err = u.addAnyLease(ctx, transport, outside)
 		}
 		if !refused(err) || transport == "tcp" { // that must have the same number as UDP
 			break
 		}
 	}
-	return outside, Lease, err
+	return outside, lease, err
 }
 
 // refused tells an answer that says no from none at all.
@@ -129,12 +130,11 @@ func refused(err error) bool {
 }
 
 // addAnyLease knows that some gateways give only leases that never end.
-func (u upnp) addAnyLease(ctx context.Context, transport string, outside uint16) error {
-	err := u.addExactly(ctx, transport, outside, Lease)
-	if refused(err) {
-		err = u.addExactly(ctx, transport, outside, 0)
+func (u upnp) addAnyLease(ctx context.Context, transport string, outside uint16) (time.Duration, error) {
+	if err := u.addExactly(ctx, transport, outside, Lease); !refused(err) {
+		return Lease, err
 	}
-	return err
+	return forGood, u.addExactly(ctx, transport, outside, 0)
 }
 
 // isOurs goes by the last mapping if the gateway does not say where a port leads.
