@@ -6,7 +6,6 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -66,10 +65,7 @@ func (w *world) startApache(address string) {
 func TestApachesStatusPageNeedsInsisting(t *testing.T) {
 	need(t, "/usr/sbin/apache2")
 	w, owner, reader := newPair(t)
-	free, err := net.Listen("tcp", localmesh.OwnLoopback()+":0")
-	w.check(err)
-	address, host := free.Addr().String(), w.publish(owner).host
-	free.Close()
+	address, host := localmesh.FreeAddress(), w.publish(owner).host
 
 	// Published while it is stopped, it is caught by the router, even in a request that gets no header back.
 	w.run(owner, "serve", "library", "80", address)

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/daemon"
 )
@@ -158,7 +159,7 @@ func TestACommandHappensWhollyOrNotAtAllWhereverItFails(t *testing.T) {
 	top := t.TempDir()
 	start, cards := member{t, filepath.Join(top, "wick")}, map[string]string{}
 	for _, name := range []string{"wick", "ada", "ben"} {
-		card, err := exec.Command("wick", "init", "--dir", filepath.Join(top, name), "--listen", freeAddress(), "--proxy", "127.0.0.1:0").Output()
+		card, err := exec.Command("wick", "init", "--dir", filepath.Join(top, name), "--listen", localmesh.FreeAddress(), "--proxy", "127.0.0.1:0").Output()
 		start.check(err)
 		cards[name] = strings.TrimSpace(string(card))
 		start.check(os.Mkdir(filepath.Join(top, name+"-files"), 0o700))

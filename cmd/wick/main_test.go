@@ -9,9 +9,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
-	"runtime"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +21,7 @@ import (
 	"lanternwick.org/wick/internal/router/gateway"
 
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
 func TestMain(m *testing.M) {
@@ -50,8 +49,8 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
-			env.Setenv("FREE", freeAddress())
-			env.Setenv("FREE2", freeAddress())
+			env.Setenv("FREE", localmesh.FreeAddress())
+			env.Setenv("FREE2", localmesh.FreeAddress())
 			return nil
 		},
 		Condition: func(name string) (bool, error) {
@@ -66,19 +65,6 @@ func TestScripts(t *testing.T) {
 			"duplicate": duplicate, "vanishes": vanishes,
 		},
 	})
-}
-
-var portsTaken atomic.Int32
-
-// freeAddress stays free while a router is stopped: the system hands out only
-// higher ports, and on Linux each test process has a loopback address of its own.
-func freeAddress() string {
-	const firstPort = 23000
-	ip, pid := [4]byte{127, 0, 0, 1}, os.Getpid()
-	if runtime.GOOS == "linux" {
-		ip = [4]byte{127, 64 + byte(pid>>16), byte(pid >> 8), byte(pid)}
-	}
-	return netip.AddrPortFrom(netip.AddrFrom4(ip), firstPort+uint16(portsTaken.Add(1))).String()
 }
 
 // capture VAR keeps the last line of standard output.
@@ -111,7 +97,7 @@ func vanishes(ts *testscript.TestScript, _ bool, args []string) {
 // router DIR... makes routers on loopback, and keeps each card in the variable DIR.
 func makeRouters(ts *testscript.TestScript, _ bool, dirs []string) {
 	for _, dir := range dirs {
-		ts.Check(ts.Exec("wick", "init", "--dir", dir, "--listen", freeAddress(), "--proxy", "127.0.0.1:0"))
+		ts.Check(ts.Exec("wick", "init", "--dir", dir, "--listen", localmesh.FreeAddress(), "--proxy", "127.0.0.1:0"))
 		capture(ts, false, []string{dir})
 	}
 }

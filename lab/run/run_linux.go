@@ -40,7 +40,8 @@ type machine struct {
 	linkMbit     []float64
 	notes        []string // about the whole run, from before the journal was opened
 	routers      map[int]*router
-	port         uint16 // of every router's tunnels and proxy, each on its own address
+	port         uint16           // of every router's tunnels and proxy, each on its own address
+	listener     *net.TCPListener // for other machines, if any are listed
 	peers        *peers
 	shaper       *shape.Shaper
 	gauge        *gauge.Gauge
@@ -70,6 +71,12 @@ func (m *machine) run(ctx context.Context) (err error) {
 	}
 	if m.Tick != 0 && (m.Tick < 50*time.Microsecond || m.Tick > 10*time.Millisecond) {
 		return fmt.Errorf("a tick of %v is not between 50µs and 10ms", m.Tick)
+	}
+	if len(m.Hosts) > 1 {
+		if m.listener, err = m.listen(); err != nil {
+			return err
+		}
+		defer m.listener.Close()
 	}
 	if m.Spares > 0 {
 		note, err := m.leaveOutSpares(ctx)
@@ -141,10 +148,7 @@ func (m *machine) play(ctx context.Context) (err error) {
 		return err
 	}
 	defer release()
-	if m.peers, err = newPeers(m); err != nil {
-		return err
-	}
-	defer m.peers.close()
+	m.peers = newPeers(m)
 	m.shaper, err = shape.Start(shape.Config{
 		Workload: m.w, Seed: m.Seed, Machine: m.Index, Placement: m.placed, RouterPort: m.port, Dial: m.peers.dialTrunk,
 		Shards: m.shards(), Tick: m.Tick, LinkMbit: m.linkMbit,

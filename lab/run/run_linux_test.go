@@ -117,15 +117,6 @@ func optionsFor(t *testing.T, w *workload.Workload, wick string) Options {
 	}
 }
 
-func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp4", localmesh.OwnLoopback()+":0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 func expectNoProcessUses(t *testing.T, dir string) {
 	t.Helper()
 	paths, _ := filepath.Glob("/proc/*/cmdline")
@@ -158,7 +149,7 @@ func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
 	if err := w.Validate(); err != nil {
 		t.Fatal(err)
 	}
-	hosts := []string{freeAddress(t), freeAddress(t)}
+	hosts := []string{localmesh.FreeAddress(), localmesh.FreeAddress()}
 	var machines errgroup.Group
 	var outs, disks []string
 	for index := range hosts {
@@ -254,7 +245,7 @@ func TestAMachineWithNoFetchLeftStaysForTheOthers(t *testing.T) {
 
 func playOnTwo(t *testing.T, w *workload.Workload) *report.Report {
 	var machines errgroup.Group
-	hosts, outs := []string{freeAddress(t), freeAddress(t)}, []string(nil)
+	hosts, outs := []string{localmesh.FreeAddress(), localmesh.FreeAddress()}, []string(nil)
 	for index := range hosts {
 		options := optionsFor(t, w, "wick")
 		options.Hosts, options.Index, outs = hosts, index, append(outs, options.Out)
@@ -270,7 +261,7 @@ func playOnTwo(t *testing.T, w *workload.Workload) *report.Report {
 
 func TestSparesAreLeftOutBeforeTheStartAndListed(t *testing.T) {
 	t.Parallel()
-	w, hosts := ring(8000), []string{freeAddress(t), freeAddress(t), freeAddress(t)}
+	w, hosts := ring(8000), []string{localmesh.FreeAddress(), localmesh.FreeAddress(), localmesh.FreeAddress()}
 	var machines sync.WaitGroup
 	outs, results := make([]string, len(hosts)), make([]error, len(hosts))
 	for index := range hosts {
@@ -290,6 +281,38 @@ func TestSparesAreLeftOutBeforeTheStartAndListed(t *testing.T) {
 	if r.Err() != nil || r.Machines != 2 || r.Loads["main"].Failed > 0 || len(r.Cost.Stolen) != 2 || !strings.Contains(fmt.Sprint(r.Notes), "start: "+hosts[spare]) {
 		t.Errorf("verdict %v on %d machines; fetches %+v; notes %q", r.Err(), r.Machines, r.Loads["main"], r.Notes)
 	}
+}
+
+func TestTheFirstMachineKeepsItsPortAfterChoosing(t *testing.T) {
+	hosts := []string{localmesh.FreeAddress(), localmesh.FreeAddress()}
+	first := newMachine(Options{Workload: ring(1000), Hosts: hosts, Spares: 1, Progress: t.Output()})
+	second := newMachine(first.Options)
+	second.Index = 1
+	var err error
+	if first.listener, err = first.listen(); err != nil {
+		t.Fatal(err)
+	}
+	defer first.listener.Close()
+	var other errgroup.Group
+	other.Go(func() error {
+		if _, err := second.volunteer(t.Context(), fitness{Run: "one", Machine: 1}); err != nil {
+			return err
+		}
+		conn, err := net.Dial("tcp", hosts[0])
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+	_, err = first.choose(t.Context(), fitness{Run: "one"})
+	if err = errors.Join(err, other.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	conn, err := first.listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
 }
 
 func TestTheAbsentAndThenTheWorstAreLeftOut(t *testing.T) {

@@ -108,10 +108,6 @@ func stolenSeconds() float64 {
 
 // choose hears the other machines until all have called or the time is up, and answers them.
 func (m *machine) choose(ctx context.Context, own fitness) (selection, error) {
-	listener, err := m.listen()
-	if err != nil {
-		return selection{}, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, preparationLimit)
 	defer cancel()
 	type application struct {
@@ -119,7 +115,7 @@ func (m *machine) choose(ctx context.Context, own fitness) (selection, error) {
 		conn net.Conn
 	}
 	applications := make(chan application)
-	go serveEach(listener, func(conn net.Conn) {
+	hear := func(conn net.Conn) {
 		context.AfterFunc(ctx, func() { time.AfterFunc(answerGrace, func() { conn.Close() }) })
 		a := application{conn: conn}
 		line, err := bufio.NewReader(conn).ReadSlice('\n')
@@ -131,7 +127,9 @@ func (m *machine) choose(ctx context.Context, own fitness) (selection, error) {
 		case applications <- a:
 		case <-ctx.Done():
 		}
-	})
+	}
+	var hearing sync.WaitGroup
+	hearing.Go(func() { serveEach(m.listener, hear) })
 	tested, callers := map[int]fitness{0: own}, []net.Conn(nil)
 	for len(tested) < len(m.Hosts) && ctx.Err() == nil {
 		select {
@@ -140,7 +138,10 @@ func (m *machine) choose(ctx context.Context, own fitness) (selection, error) {
 		case <-ctx.Done():
 		}
 	}
-	listener.Close() // before any machine goes on to call the next one on this port
+	// Later calls are for the run itself, and wait for it. Deadlines fail only on a closed listener.
+	_ = m.listener.SetDeadline(time.Now())
+	hearing.Wait()
+	_ = m.listener.SetDeadline(time.Time{})
 	chosen, err := selectFittest(m.Hosts, tested, m.Spares)
 	for _, conn := range callers {
 		_ = json.NewEncoder(conn).Encode(chosen) // a machine that misses it is missed at the next meeting

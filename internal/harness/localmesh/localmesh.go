@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,6 +60,23 @@ func OwnLoopback() string {
 		return "127.0.0.1"
 	}
 	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(60), rand.IntN(256), 1+rand.IntN(254))
+}
+
+var portsTaken atomic.Int32
+
+// FreeAddress returns a host and port that stay free until the caller opens them, and after it has closed them.
+// The system hands out only higher ports, and on Linux each process has a loopback address of its own.
+// Opening port 0 and closing it would not do: another program, or a child that is being started, may then hold it.
+func FreeAddress() string {
+	const firstPort = 23000
+	ip, pid := [4]byte{127, 0, 0, 1}, os.Getpid()
+	port := firstPort + uint16(portsTaken.Add(1))
+	if runtime.GOOS == "linux" {
+		ip = [4]byte{127, 64 + byte(pid>>16), byte(pid >> 8), byte(pid)}
+	} else {
+		port += uint16(pid % 32 * 256)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom4(ip), port).String()
 }
 
 // Ring links each of n routers to those that are some steps further round.

@@ -22,6 +22,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -264,7 +265,7 @@ func TestFriendsHostNameIsLookedUpAgain(t *testing.T) {
 func TestReloadAppliesWhatItCan(t *testing.T) {
 	owner, reader := pair(t, Options{})
 	host := owner.hold(0)
-	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	taken, err := net.Listen("tcp", localmesh.FreeAddress())
 	check(t, err)
 	if err := reader.change(func(s *home.State) {
 		s.Forwards = []home.Forward{{Listen: taken.Addr().String(), Host: host, Port: 80}}

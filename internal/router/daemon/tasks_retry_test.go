@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAForwardOpensOnceItsPortIsFree(t *testing.T) {
 	t.Parallel()
-	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	taken, err := net.Listen("tcp", localmesh.FreeAddress())
 	check(t, err)
 	defer taken.Close()
 	r := start(t, newDir(t), Options{})
