@@ -35,6 +35,9 @@ type Conn struct {
 
 func newConn(socket net.Conn, in *bufio.Reader) *Conn { return &Conn{Conn: socket, in: in} }
 
+// NetConn returns the socket, for package relay to look at.
+func (c *Conn) NetConn() net.Conn { return c.Conn }
+
 // Reader is for ReaderOf.
 func (c *Conn) Reader() string { return c.reader }
 

@@ -99,6 +99,7 @@ func (c *watched) mayBeStockServer(answer []byte) bool {
 		func(sign string) bool { return bytes.Contains(head, []byte(sign)) })
 }
 
+func (c *watched) NetConn() net.Conn { return c.Conn }
 func (c *watched) CloseWrite() error { return relay.CloseWrite(c.Conn) }
 func (c *watched) Abort()            { relay.Abort(c.Conn) }
 func (c *watched) Break()            { relay.Break(c.Conn) }

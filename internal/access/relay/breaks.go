@@ -115,6 +115,8 @@ type guarded struct {
 	tcp *net.TCPConn
 }
 
+func (c guarded) NetConn() net.Conn { return c.tcp }
+
 func (c guarded) CloseWrite() error { return c.tcp.CloseWrite() }
 
 func (c guarded) Abort() { _ = c.tcp.Close() }

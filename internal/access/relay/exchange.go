@@ -149,6 +149,7 @@ func (e *exchange) watch() {
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, bufio.ErrBufferFull), ended && in.Buffered() > 0:
 	case e.status.Load() == http.StatusSwitchingProtocols: // Join passes on what has been read, and then meets the same error
 	case ended:
+		account(e.client, e.site)
 		e.halfClosed.Store(true)
 		_ = CloseWrite(e.site)
 		whenOver(e.client, func() { _ = e.site.Close() })
@@ -254,6 +255,7 @@ func (e *exchange) finishAnswered() {
 	}
 	<-e.uploaded
 	if e.uploadErr != nil {
+		disown(e.client)
 		Abort(e.site)
 		<-e.unwatched
 		if e.status.Load() >= http.StatusBadRequest {
@@ -263,7 +265,9 @@ func (e *exchange) finishAnswered() {
 		}
 		return
 	}
-	e.stopReading()
+	if e.stopReading(); !e.halfClosed.Load() {
+		account(e.client, e.site)
+	}
 	_ = e.site.Close()
 	if one, ok := e.client.(*oneConn); ok && !e.last && e.awaitRequest() {
 		unread, _ := e.upload.in.Peek(e.upload.in.Buffered())
@@ -297,6 +301,7 @@ func (e *exchange) finishSwitched() {
 
 // finishBroken follows the site's failure.
 func (e *exchange) finishBroken(cause error) {
+	disown(e.client)
 	Abort(e.site)
 	if e.stopReading(); e.status.Load() != 0 {
 		Break(e.client)

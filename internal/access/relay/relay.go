@@ -66,11 +66,14 @@ func (s *side) fillFrom(source *side) {
 			buffers.Put(buffer)
 		}
 		if !written {
+			disown(source.Conn)
 			giveUp := time.Now().Add(drainWait)
 			_, _ = s.SetReadDeadline(giveUp), source.SetWriteDeadline(giveUp)
 			return
 		}
 		if errors.Is(err, io.EOF) {
+			stopProbing(s.Conn, source.Conn)
+			account(source.Conn, s.Conn)
 			s.complete.Store(CloseWrite(s.Conn) == nil)
 			// Nobody reads source any more, so a silent s would hide its failure for ever.
 			whenOver(source.Conn, func() { _ = s.SetReadDeadline(time.Now()) })
@@ -117,7 +120,9 @@ func CloseWrite(conn net.Conn) error {
 func Linger(conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(lingerWait))
 	_ = CloseWrite(conn)
-	_, _ = io.Copy(io.Discard, conn)
+	if n, _ := io.Copy(io.Discard, conn); n > 0 {
+		disown(conn)
+	}
 	_ = conn.Close()
 }
 

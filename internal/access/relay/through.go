@@ -18,6 +18,7 @@ func (c through) Read(p []byte) (int, error) { return c.filter.Read(p) }
 // wrapper passes on the methods that embedding a net.Conn would hide.
 type wrapper struct{ net.Conn }
 
+func (c wrapper) NetConn() net.Conn     { return c.Conn }
 func (c wrapper) CloseWrite() error     { return CloseWrite(c.Conn) }
 func (c wrapper) Abort()                { Abort(c.Conn) }
 func (c wrapper) Break()                { Break(c.Conn) }

@@ -2,8 +2,11 @@ package relay
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/internal/access/sockets"
 )
 
 // undelivered returns how many written bytes the other end's system may yet take.
@@ -16,4 +19,51 @@ func undelivered(conn *net.TCPConn) (n int) {
 		}
 	})
 	return n
+}
+
+// fateOf returns a function that tells what has become of the bytes written to conn. Those
+// that a program on another machine has yet to read count as taken, once its system has them.
+func fateOf(conn net.Conn) func() fate {
+	socket, ok := within[syscall.Conn](conn)
+	if !ok {
+		return func() fate { return taken }
+	}
+	raw, _ := socket.SyscallConn() // fails only for a nil connection
+	local, _ := conn.LocalAddr().(*net.TCPAddr)
+	remote, isTCP := conn.RemoteAddr().(*net.TCPAddr)
+	vanished := false
+	return func() fate {
+		own := dropped // if it has been closed
+		_ = raw.Control(func(fd uintptr) { own = ownFate(int(fd)) })
+		if own != taken || !isTCP {
+			return own
+		}
+		peer, found := sockets.Find("tcp", remote.AddrPort(), local.AddrPort())
+		switch {
+		case found && !peer.Listens && peer.Unread == 0:
+			return taken
+		case found && !peer.Listens:
+			return unread
+		case !vanished: // a socket leaves the system's table just before its reset is sent
+			vanished = true
+			return unread
+		}
+		return taken
+	}
+}
+
+// ownFate asks the socket itself. A Unix socket counts bytes until they are read, and notes an error before it drops any.
+func ownFate(fd int) fate {
+	left, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	state := []unix.PollFd{{Fd: int32(fd)}}
+	if _, err := unix.Poll(state, 0); err != nil { // which leaves the error for a read to find
+		return unread
+	}
+	switch _, gone := unix.Getpeername(fd); {
+	case gone != nil || state[0].Revents&unix.POLLERR != 0:
+		return dropped
+	case left > 0:
+		return unread
+	}
+	return taken
 }

@@ -169,8 +169,12 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 
 func (s *Stream) takeAck(body []byte) error {
 	var progress ack
-	if _, ok := fixed.Cut(body, &progress); !ok {
+	rest, ok := fixed.Cut(body, &progress)
+	if !ok {
 		return errRecord
+	}
+	if s.visitor != nil && len(rest) > 0 && rest[0] == askReceipt {
+		s.wantsReceipt = true
 	}
 	consumed := max(s.peerConsumed, min(progress.Consumed, s.sent, s.written()))
 	s.moved(int(consumed - s.peerConsumed))
@@ -192,6 +196,8 @@ func (s *Stream) take(a *attachment, data []byte) error {
 	if !s.closed {
 		s.in.Write(data)
 		s.hold(len(data))
+	} else if len(data) > 0 {
+		s.Disown()
 	}
 	return nil
 }
@@ -225,8 +231,10 @@ func (s *Stream) progress() ack {
 		consumed-- // the end is no byte
 	}
 	now := ack{Received: s.received, Consumed: consumed, Window: uint32(s.window(consumed))}
-	if s.withholdsEnd() {
-		now.Received--
+	if s.withholdsReceipt() {
+		if now.Consumed -= min(now.Consumed, 1); s.inEnded {
+			now.Received--
+		}
 	}
 	s.holdBack(&now)
 	return now
@@ -274,7 +282,11 @@ func (s *Stream) sendAck(kind byte) {
 		// Data leaves some room, so none at all means a peer that does not read.
 		if a.ready && a.channel.End.Room() > 0 {
 			s.told, s.ackOwed, s.spoke = s.progress(), false, s.m.Loop.Now()
-			a.channel.Send(fixed.Append(append(s.m.buffer(), kind), &s.told))
+			record := fixed.Append(append(s.m.buffer(), kind), &s.told)
+			if s.dialer != nil && s.wantsReceipt {
+				record = append(record, askReceipt)
+			}
+			a.channel.Send(record)
 		}
 	}
 }

@@ -18,6 +18,7 @@ func (s *Stream) Break() {
 		return
 	}
 	s.stopReading()
+	s.Disown()
 	s.breaking = &breaking{giveUp: s.m.Loop.Now() + maxSilence}
 	s.m.Loop.Wake(&s.task)
 }

@@ -27,6 +27,8 @@ func (m *Manager) Leave() {
 			s.evict()
 		} else if s.breaking != nil {
 			s.Abort()
+		} else if s.OwesReceipt() {
+			m.Loop.Wake(&s.task)
 		}
 	}
 }

@@ -1,19 +1,35 @@
 package session
 
-// An answer tells a reader that its upload arrived. A program that has already ended its own direction can give none,
-// and its router may hold megabytes that it has yet to read. Then the ack of the upload's end stands for the answer.
+// An ack says that the holder's router has the bytes, and its program may yet hang up on them. A reader that must know
+// asks for a receipt. The holder's acks then stay one short, of the bytes and of their end, until its program has
+// closed the stream with all of them taken. So a receipt is an ordinary ack, and outlasts the loss of a flow like one.
 
-// withholdsEnd reports whether a holder leaves the reader's end unacknowledged, until its program has read up to it.
-func (s *Stream) withholdsEnd() bool {
-	return s.visitor != nil && s.outEnded && s.inEnded && s.in.Len() > 0 && s.told.Received < s.received
+// askReceipt follows each ack of a reader that wants one. Holders of 0.3.1 do not look there.
+const askReceipt = 1
+
+// WantReceipt makes a reader find out what Delivered reports. It must come before the first Write.
+func (s *Stream) WantReceipt() {
+	s.wantsReceipt, s.ackOwed = true, true
+	s.m.Loop.Wake(&s.task)
 }
 
-// WantReceipt makes a reader find out what Delivered reports, even from a holder that closes before the reader's end.
-func (s *Stream) WantReceipt() { s.wantsReceipt = true }
+// OwesReceipt reports whether a visitor's reader has asked for a receipt.
+func (s *Stream) OwesReceipt() bool { return s.visitor != nil && s.wantsReceipt }
+
+// Disown says that not all which was read from the stream has reached its program.
+func (s *Stream) Disown() { s.spilt = true }
+
+func (s *Stream) withholdsReceipt() bool { return s.OwesReceipt() && (!s.closed || s.spilt) }
+
+// staysForReceipt reports whether a holder outlasts its finished stream: until it has a verdict,
+// and then until the reader hangs up, since the ack with a good one may be lost.
+func (s *Stream) staysForReceipt() bool {
+	return s.OwesReceipt() && (!s.closed || s.inEnded && !s.spilt && s.m.leaving == nil)
+}
 
 // ackKind asks for an ack in return if this may be the last chance.
 func (s *Stream) ackKind() byte {
-	if s.wantsReceipt && s.inEnded && s.told.Received < s.received && !s.Delivered() {
+	if s.dialer != nil && s.wantsReceipt && s.inEnded && s.told.Received < s.received && !s.Delivered() {
 		return recordPing
 	}
 	return recordAck

@@ -118,7 +118,7 @@ func (s *Stream) startStandIn() {
 	}
 	// The ID is of the stream's family, so that a holder which is only slow is known by its ticket, and does not get the request again.
 	other := s.m.dial(r.id, s.link, s.service, r.request, early)
-	other.dialer.standsFor, other.dialer.pick = s, s.dialer.other
+	other.dialer.standsFor, other.dialer.pick, other.wantsReceipt = s, s.dialer.other, s.wantsReceipt
 	other.Notify = func() { s.m.Loop.Wake(&s.task) }
 	r.standIn.stream, r.asked = other, true
 	r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())

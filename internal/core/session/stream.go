@@ -49,7 +49,8 @@ type Stream struct {
 	told     ack // the last ack sent
 	ackOwed  bool
 
-	wantsReceipt bool
+	wantsReceipt bool // the reader does
+	spilt        bool // bytes have arrived that no program took
 
 	closed   bool      // by our program
 	breaking *breaking // nil unless Break was called
@@ -158,10 +159,7 @@ func (s *Stream) CloseWrite() {
 
 // Close delivers what was written, in the background, and discards what arrives.
 func (s *Stream) Close() {
-	if s.visitor != nil && s.endAcked && s.in.Len() > 0 {
-		s.Abort() // nothing is left to deliver, and an ack would say that those bytes were read
-		return
-	}
+	s.ackOwed = s.ackOwed || s.OwesReceipt()
 	s.stopReading()
 	s.CloseWrite()
 	if s.dialer != nil && !s.established && s.written() == 0 {
@@ -172,6 +170,7 @@ func (s *Stream) Close() {
 // stopReading frees what has arrived. Until then it counts as buffered, also
 // after the stream has finished: the other end can finish it at will.
 func (s *Stream) stopReading() {
+	s.spilt = s.spilt || s.in.Len() > 0
 	s.hold(-s.in.Len())
 	s.in.Reset()
 	s.closed = true
@@ -266,7 +265,7 @@ func (s *Stream) watch() {
 		giveUp = s.heard + confirmWait
 	}
 	switch {
-	case s.endAcked && (s.closed || s.inEnded && !s.withholdsEnd()):
+	case s.endAcked && (s.closed || s.inEnded) && !s.staysForReceipt():
 		s.leave(recordReset, ErrClosed)
 	case s.m.Loop.Now() >= giveUp:
 		s.finish(ErrUnreachable)

@@ -1,0 +1,83 @@
+package relay
+
+import (
+	"net"
+	"time"
+)
+
+// A write succeeds once the system has the bytes, and a program that closes behind a half-close drops them without a
+// reset. So where a sender wants a receipt, its end is passed on only once the program has read all that came before.
+
+// Accountable is a connection whose sender can ask whether its bytes were taken. Close says that they were, unless Disown came first.
+type Accountable interface {
+	// OwesReceipt reports whether the sender has asked.
+	OwesReceipt() bool
+	// Disown says that not all which was read has reached the program.
+	Disown()
+}
+
+// fate is what the system says of the bytes that were written to a socket.
+type fate int
+
+const (
+	taken fate = iota
+	unread
+	dropped
+)
+
+// longestLook bounds the wait between two looks at a program that does not read.
+const longestLook = time.Second
+
+// within returns the connection of some kind that conn is, or wraps.
+func within[T any](conn net.Conn) (found T, ok bool) {
+	for {
+		found, ok = conn.(T)
+		outer, wraps := conn.(interface{ NetConn() net.Conn })
+		if ok || !wraps {
+			return found, ok
+		}
+		conn = outer.NetConn()
+	}
+}
+
+func owesReceipt(source net.Conn) bool {
+	sender, ok := within[Accountable](source)
+	return ok && sender.OwesReceipt()
+}
+
+func disown(source net.Conn) {
+	if sender, ok := within[Accountable](source); ok {
+		sender.Disown()
+	}
+}
+
+// account waits, if source owes a receipt, until all that was written to program has been read or dropped. It replaces source's WhenOver.
+func account(source, program net.Conn) {
+	if !owesReceipt(source) {
+		return
+	}
+	over, look := make(chan struct{}), fateOf(program)
+	whenOver(source, func() { close(over) })
+	for begun := time.Now(); ; {
+		switch look() {
+		case taken:
+			return
+		case dropped:
+			disown(source)
+			return
+		case unread:
+		}
+		select {
+		case <-over:
+			return
+		case <-time.After(min(time.Millisecond+time.Since(begun)/8, longestLook)):
+		}
+	}
+}
+
+// stopProbing follows a program's end. A probe of one that has closed would in time draw a reset, as dropped bytes do.
+func stopProbing(source, program net.Conn) {
+	if tcp, ok := within[*net.TCPConn](program); ok && owesReceipt(source) {
+		_ = tcp.SetKeepAlive(false)
+	}
+}
