@@ -2,8 +2,12 @@ package program
 
 import (
 	"bufio"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httputil"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -55,4 +59,52 @@ func TestAPostReachesTheProgramAtMostOnce(t *testing.T) {
 	if posts.Load() != 1 {
 		t.Errorf("the POST arrived %d times", posts.Load())
 	}
+}
+
+// Another holder can finish an answer only if it would have sent the same bytes.
+func TestAnAnswersBytesDoNotDependOnTiming(t *testing.T) {
+	long := strings.Repeat("x", 40_000)
+	for name, answer := range map[string]string{
+		"in chunks":  "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n" + fmt.Sprintf("2\r\nab\r\n%x\r\n%s\r\n1\r\nc\r\n0\r\nSum: 1\r\n\r\n", len(long), long),
+		"to the end": "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + long,
+		"compressed": "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: gzip\r\n\r\n" + long,
+	} {
+		for _, piece := range []int{7, len(answer)} {
+			if got := passedOn(t, answer, piece); got != answer {
+				t.Errorf("%s, in pieces of %d: the visitor got %d bytes of %d, which begin %.120q", name, piece, len(got), len(answer), got)
+			}
+		}
+	}
+}
+
+// passedOn returns what a visitor gets of an answer that its program writes in pieces.
+func passedOn(t *testing.T, answer string, piece int) string {
+	visitor, visit := net.Pipe()
+	program, conn := net.Pipe()
+	defer visitor.Close()
+	go New(home.Service{TellReader: home.ByHeader}).Serve(t.Context(), Visitor{}, visit, conn)
+	go func() {
+		defer program.Close()
+		_, _ = http.ReadRequest(bufio.NewReader(program))
+		for part := range slices.Chunk([]byte(answer), piece) {
+			_, _ = program.Write(part)
+		}
+	}()
+	_, _ = io.WriteString(visitor, "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")
+	got, _ := io.ReadAll(visitor)
+	return string(got)
+}
+
+func FuzzChunks(f *testing.F) {
+	for _, body := range []string{"2;a=b\r\nab\r\n0\r\n\r\n", "2\r\nabc\r\n0\r\n\r\n", "5\r\nab", "-1\r\n", "A \r\n0123456789\r\n0\r\nSum: 1\r\n\r\n"} {
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body string) {
+		_, passed, _ := strings.Cut(passedOn(t, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"+body, 1<<20), "\r\n\r\n")
+		want, unlawful := io.ReadAll(httputil.NewChunkedReader(strings.NewReader(body)))
+		got, _ := io.ReadAll(httputil.NewChunkedReader(strings.NewReader(passed)))
+		if n := min(len(got), len(want)); string(got[:n]) != string(want[:n]) || unlawful == nil && len(got) > len(want) {
+			t.Errorf("%q became %q", body, passed)
+		}
+	})
 }

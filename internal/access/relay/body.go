@@ -8,6 +8,8 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httputil"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/net/http/httpguts"
@@ -70,6 +72,51 @@ func (b *body) pass(out io.Writer, chunked bool) error {
 		return deliver(out, message("0", b.trailer))
 	}
 	return nil
+}
+
+// passChunks copies a body that comes in chunks, and keeps their sizes.
+func (b *body) passChunks(out io.Writer) error {
+	for {
+		size, err := readChunkSize(b.in)
+		if err != nil {
+			return err
+		}
+		if size == 0 {
+			break
+		}
+		if err := deliver(out, fmt.Appendf(nil, "%x\r\n", size)); err != nil {
+			return err
+		}
+		if err := (&body{in: b.in, length: size}).pass(out, false); err != nil {
+			return err
+		}
+		if end, err := b.in.ReadSlice('\n'); err != nil {
+			return unexpected(err)
+		} else if string(end) != "\r\n" {
+			return errFraming
+		}
+		if err := deliver(out, []byte("\r\n")); err != nil {
+			return err
+		}
+	}
+	if err := b.readTrailer(); err != nil {
+		return err
+	}
+	return deliver(out, message("0", b.trailer))
+}
+
+// readChunkSize drops any extensions.
+func readChunkSize(in *bufio.Reader) (int64, error) {
+	line, err := in.ReadSlice('\n')
+	if err != nil {
+		return 0, unexpected(err)
+	}
+	digits, _, _ := strings.Cut(string(line), ";")
+	size, err := strconv.ParseUint(strings.TrimRight(digits, " \t\r\n"), 16, 63)
+	if err != nil {
+		return 0, errFraming
+	}
+	return int64(size), nil
 }
 
 // copyPiece passes on what one read brings, in one write. In between it tells how much that is.

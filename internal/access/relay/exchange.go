@@ -41,6 +41,8 @@ type Exchange struct {
 	ToProxy bool
 	// FromBrowser says that the client never half-closes, so its end means that it has left.
 	FromBrowser bool
+	// KeepFraming leaves an answer in the site's own chunks, or in none. The client's bytes then do not depend on timing.
+	KeepFraming bool
 }
 
 // exchange is an Exchange under way.
@@ -228,12 +230,17 @@ func (e *exchange) nextAnswer() (*Answer, error) {
 }
 
 func (e *exchange) passFinal(a *Answer) error {
-	chunked := a.length < 0 && e.request.ProtoAtLeast(1, 1)
+	knowsCodings, bare := e.request.ProtoAtLeast(1, 1), e.KeepFraming && a.length == toTheEnd
+	chunked := a.length < 0 && knowsCodings && !bare
 	if chunked {
-		a.Header.Set("Transfer-Encoding", strings.Join(append(a.codings, "chunked"), ", "))
-	} else if len(a.codings) > 0 {
-		return errFraming
+		a.codings = append(a.codings, "chunked")
 	}
+	if len(a.codings) > 0 && !knowsCodings {
+		return errFraming
+	} else if len(a.codings) > 0 {
+		a.Header.Set("Transfer-Encoding", strings.Join(a.codings, ", "))
+	}
+	e.last = e.last || bare
 	// This client may not send the rest of its body, and then nothing would tell where its next request begins.
 	if !e.upload.ended.Load() && (a.Status >= http.StatusMultipleChoices || e.Header.Get("Expect") != "") {
 		e.last = true
@@ -245,7 +252,11 @@ func (e *exchange) passFinal(a *Answer) error {
 	if err := deliver(e.client, a.text()); err != nil {
 		return err
 	}
-	return (&body{in: e.fromSite, length: a.length}).pass(e.client, chunked)
+	answer := body{in: e.fromSite, length: a.length}
+	if chunked && e.KeepFraming {
+		return answer.passChunks(e.client)
+	}
+	return answer.pass(e.client, chunked)
 }
 
 // finishAnswered lets the upload run to its end, since a site may answer first and read afterwards.

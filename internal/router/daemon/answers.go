@@ -3,36 +3,31 @@ package daemon
 import (
 	"bufio"
 	"bytes"
-	"net/http"
+	"net/textproto"
 	"regexp"
+	"strconv"
 
 	"lanternwick.org/wick/internal/core/session"
 )
 
-// answerLength returns how long the HTTP answer is that p begins. One that does not say is as long as p.
-func answerLength(p []byte) (n uint64, isAnswer bool) {
-	if !bytes.HasPrefix(p, []byte("HTTP/1.")) {
+// lengthyStart matches the start of an HTTP answer, or of a request that may have a body.
+var lengthyStart = regexp.MustCompile(`^(HTTP/1\.|POST |PUT |PATCH )`)
+
+// messageLength returns how long the HTTP answer or upload is that p begins. An answer that does not say is as long as its header.
+func messageLength(p []byte) (n uint64, known bool) {
+	if !lengthyStart.Match(p[:min(len(p), len("HTTP/1."))]) {
 		return 0, false
 	}
 	head := headOf(p)
-	answer, err := http.ReadResponse(bufio.NewReaderSize(bytes.NewReader(head), len(head)), nil) //nolint:bodyclose // it reads from memory
+	_, fields, _ := bytes.Cut(head, []byte("\n"))
+	header, err := textproto.NewReader(bufio.NewReaderSize(bytes.NewReader(fields), len(fields))).ReadMIMEHeader()
+	if stated := header.Get("Content-Length"); err == nil && (stated != "" || !bytes.HasPrefix(p, []byte("HTTP/"))) {
+		n, err = strconv.ParseUint(stated, 10, 63)
+	}
 	if err != nil {
 		return 0, false
 	}
-	return uint64(len(head)) + uint64(max(answer.ContentLength, 0)), true
-}
-
-// uploadLength returns how long the HTTP request is that p begins, if it says so.
-func uploadLength(p []byte) (n uint64, isUpload bool) {
-	if !bytes.HasPrefix(p, []byte("POST ")) && !bytes.HasPrefix(p, []byte("PUT ")) && !bytes.HasPrefix(p, []byte("PATCH ")) {
-		return 0, false
-	}
-	head := headOf(p)
-	request, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(head), len(head)))
-	if err != nil || request.ContentLength <= 0 {
-		return 0, false
-	}
-	return uint64(len(head)) + uint64(request.ContentLength), true
+	return uint64(len(head)) + n, true
 }
 
 var (

@@ -18,7 +18,7 @@ func TestAnswerLength(t *testing.T) {
 		"HTTP/1.1 200 OK\r\nContent-Length: -4\r\n\r\n":              0,
 		"SSH-2.0-x\r\n\r\n":                                          0,
 	} {
-		if n, isAnswer := answerLength([]byte(answer)); n != uint64(want) || isAnswer != (want > 0) {
+		if n, isAnswer := messageLength([]byte(answer)); n != uint64(want) || isAnswer != (want > 0) {
 			t.Errorf("%q gives %d and %v", answer, n, isAnswer)
 		}
 	}
@@ -29,7 +29,7 @@ func TestUploadLength(t *testing.T) {
 	for request, want := range map[string]int{
 		head + "ab": len(head) + 300000, head[:30]: 0, "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n": 0, "GET / HTTP/1.1\r\n\r\n": 0,
 	} {
-		if n, isUpload := uploadLength([]byte(request)); n != uint64(want) || isUpload != (want > 0) {
+		if n, isUpload := messageLength([]byte(request)); n != uint64(want) || isUpload != (want > 0) {
 			t.Errorf("%q gives %d and %v", request, n, isUpload)
 		}
 	}
@@ -54,8 +54,7 @@ func FuzzCompareAnswers(f *testing.F) {
 	f.Add([]byte(anAnswer), []byte(strings.Replace(anAnswer, "Mon", "Tue", 1)))
 	f.Add([]byte("HTTP/1.0 200\nDate: 1\n\nab"), []byte("HTTP/1.0 200\nDate: 22\n\nab"))
 	f.Fuzz(func(t *testing.T, a, b []byte) {
-		answerLength(a)
-		uploadLength(a)
+		messageLength(a)
 		headers, _ := headersOf(a)
 		if body := len(headers); compareAnswers(a, b) == session.Same && (len(a) != len(b) || !bytes.Equal(a[body:], b[body:])) {
 			t.Errorf("%q and %q are joined", a, b)

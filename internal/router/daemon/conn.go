@@ -128,13 +128,8 @@ func (c *conn) Write(p []byte) (written int, err error) {
 			return written, err
 		}
 		early := c.start(p)
-		if c.dialled && written == 0 {
-			if n, isUpload := uploadLength(p); isUpload {
-				c.stream.Expect(n)
-			}
-		}
-		if !c.dialled && written == 0 {
-			if n, isAnswer := answerLength(p); isAnswer {
+		if written == 0 {
+			if n, known := messageLength(p); known {
 				c.stream.Expect(n)
 			}
 		}
