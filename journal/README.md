@@ -170,6 +170,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [block-forget-wipes-key-first](bugs/block-forget-wipes-key-first.md) | lost data | 1 | fixed |
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | lost data | 1 | fixed |
 | [connect-cuts-upload-and-succeeds](bugs/connect-cuts-upload-and-succeeds.md) | lost data | 1 | fixed |
+| [connect-succeeds-when-site-hangs-up](bugs/connect-succeeds-when-site-hangs-up.md) | lost data | 1 | fixed |
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | lost data | 1 | fixed |
 | [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | lost data | 1 | fixed |
 | [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) | lost data | 1 | fixed |
@@ -356,6 +357,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-fills-its-readers-router](bugs/page-fills-its-readers-router.md) | availability | 2 | fixed |
 | [paused-downloads-lost](bugs/paused-downloads-lost.md) | availability | 2 | fixed |
 | [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
+| [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
 | [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
 | [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | open |
