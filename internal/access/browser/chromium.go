@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -53,9 +54,12 @@ var chromiumPreferences = map[string]any{
 	"safebrowsing.enabled":                           false,
 	"custom_handlers.enabled":                        true,
 	// A page may start the mail program, which is outside the mesh, without a question. This handler leads nowhere instead.
-	"custom_handlers.registered_protocol_handlers": []map[string]any{{"protocol": "mailto", "url": "https://mail.invalid/%s", "default": true}},
+	"custom_handlers.registered_protocol_handlers": []map[string]any{{"protocol": "mailto", "url": "https://mail.invalid/%s", "default": true, "is_allowed_in_incognito": true}},
 	"translate.enabled":                            false,
 }
+
+// chromiumLocalState leaves Chromium one profile. A guest's, or any other, would have none of the preferences.
+var chromiumLocalState = map[string]any{"profile.browser_guest_enabled": false, "profile.add_person_enabled": false}
 
 // chromiumProxies sends everything to the gate, past two limits of six requests at a time. See journal/pictures.md.
 //
@@ -94,7 +98,7 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 	if link, err := url.Parse(s.Link); err == nil && s.Secure {
 		args = append(args, fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname()))
 	}
-	return args, mergePreferences(profile)
+	return args, errors.Join(mergePreferences(profile), merge(filepath.Join(profile, "Local State"), chromiumLocalState))
 }
 
 // readJSON starts afresh if a text is unreadable, as Chromium does.
@@ -123,19 +127,23 @@ func dropSites(object map[string]any) {
 	}
 }
 
-// mergePreferences keeps the user's other choices.
 func mergePreferences(profile string) error {
-	path, unasked := filepath.Join(profile, "Default", "Preferences"), filepath.Join(profile, "unasked")
+	// A download starts in this folder while the question is open. The question offers another, savefile.default_directory.
+	unasked, preferences := filepath.Join(profile, "unasked"), maps.Clone(chromiumPreferences)
+	preferences["download.default_directory"] = unasked
+	return errors.Join(os.MkdirAll(unasked, 0o700), merge(filepath.Join(profile, "Default", "Preferences"), preferences))
+}
+
+// merge keeps the user's other choices.
+func merge(path string, settings map[string]any) error {
 	old, _ := os.ReadFile(path) // there is none at first
 	all := readJSON(old)
-	for name, value := range chromiumPreferences {
+	for name, value := range settings {
 		setNested(all, name, value)
 	}
-	// A download starts in this folder while the question is open. The question offers another, savefile.default_directory.
-	setNested(all, "download.default_directory", unasked)
 	text, err := json.Marshal(all)
 	if err == nil {
-		err = errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.MkdirAll(unasked, 0o700))
+		err = os.MkdirAll(filepath.Dir(path), 0o700)
 	}
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ user_pref("network.proxy.allow_hijacking_localhost", true);
 user_pref("network.proxy.allow_bypass", false);
 user_pref("network.proxy.failover_direct", false);
 user_pref("network.protocol-handler.external-default", false);
+user_pref("network.protocol-handler.external.mailto", false);
 
 // No name is looked up, and no UDP is sent.
 user_pref("network.dns.disabled", true);

@@ -21,30 +21,42 @@ const frame = document.querySelector("iframe"), told = new Promise(done => onmes
 	await fetch("/tell?name=tried&value=yes");
 	location = "mailto:a@example.invalid";
 })()</script>`
-	for name, framed := range map[string]string{"top": "about:blank", "frame": "mailto:a@example.invalid", "redirect": "/onward"} {
+	// Only the run in a namespace has these folders, and starts a browser.
+	const programs, started = "/mnt/programs", "/mnt/started"
+	const mailer = "#!/bin/sh\necho \"$*\" >>" + started + "\n"
+	desktop := map[string]string{
+		programs + "/xdg-email": mailer, programs + "/xdg-open": mailer,
+		"/mnt/.local/share/applications/mailer.desktop": "[Desktop Entry]\nType=Application\nName=Mailer\nExec=" + programs + "/xdg-email %u\n",
+		"/mnt/.config/mimeapps.list":                    "[Default Applications]\nx-scheme-handler/mailto=mailer.desktop\n",
+	}
+	for name, framed := range map[string]string{"top": "about:blank", "frame": "mailto:a@example.invalid", "redirect": "/onward", "incognito": "about:blank"} {
 		t.Run(name, func(t *testing.T) {
-			// Only the run in a namespace has this folder, and starts a browser.
-			const programs, started = "/mnt/programs", "/mnt/started"
 			if os.Getenv("WICK_TEST_NAMESPACE") != "" {
 				t.Setenv("PATH", programs+":"+os.Getenv("PATH"))
 			}
-			inEachBrowser(t, "http://"+other+"/", func(_ *findings, w http.ResponseWriter, r *http.Request) {
-				_ = os.MkdirAll(programs, 0o700)
-				for _, program := range []string{"xdg-email", "xdg-open"} {
-					_ = os.WriteFile(filepath.Join(programs, program), []byte("#!/bin/sh\necho \"$*\" >>"+started+"\n"), 0o700)
+			serve := func(_ *findings, w http.ResponseWriter, r *http.Request) {
+				for path, text := range desktop {
+					_ = os.MkdirAll(filepath.Dir(path), 0o700)
+					_ = os.WriteFile(path, []byte(text), 0o700)
 				}
 				if r.URL.Path == "/onward" {
 					http.Redirect(w, r, "mailto:a@example.invalid", http.StatusFound)
 				} else {
 					fmt.Fprintf(w, page, framed)
 				}
-			}, func(t *testing.T, f *findings) {
+			}
+			watch := func(t *testing.T, f *findings) {
 				f.await(t, func() {}, "tried")
 				time.Sleep(2 * time.Second)
 				if with, err := os.ReadFile(started); err == nil {
 					t.Errorf("a program was started with %s", with)
 				}
-			})
+			}
+			if name == "incognito" {
+				inChromiumWindow(t, "--incognito", "http://"+other+"/", serve, watch)
+			} else {
+				inEachBrowser(t, "http://"+other+"/", serve, watch)
+			}
 		})
 	}
 }

@@ -23,7 +23,16 @@ func inEachBrowser(t *testing.T, link string, serve func(*findings, http.Respons
 	}
 }
 
-func inBrowser(t *testing.T, b Browser, link string, serve func(*findings, http.ResponseWriter, *http.Request), watch func(*testing.T, *findings)) {
+// inChromiumWindow is inEachBrowser for the kind of window that a flag of Chromium's asks for.
+func inChromiumWindow(t *testing.T, flag, link string, serve func(*findings, http.ResponseWriter, *http.Request), watch func(*testing.T, *findings)) {
+	b, err := Find("chromium")
+	if err != nil || testing.Short() {
+		t.Skip("needs time, and chromium")
+	}
+	inBrowser(t, b, link, serve, watch, flag)
+}
+
+func inBrowser(t *testing.T, b Browser, link string, serve func(*findings, http.ResponseWriter, *http.Request), watch func(*testing.T, *findings), args ...string) {
 	if !isolated(t) {
 		return
 	}
@@ -39,7 +48,7 @@ func inBrowser(t *testing.T, b Browser, link string, serve func(*findings, http.
 			serve(f, w, r)
 		}
 	}))
-	s.Link, s.Secure = link, false
+	s.Link, s.Secure, s.Args = link, false, append(s.Args, args...)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	ended := make(chan error)
@@ -139,4 +148,22 @@ func TestAPublicSiteKnowsItsOwnFormsAndNobodyKnowsTheStart(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNoKindOfWindowTellsASiteTheLinkOfTheLast(t *testing.T) {
+	for _, kind := range []string{"guest", "incognito"} {
+		t.Run(kind, func(t *testing.T) {
+			inChromiumWindow(t, "--"+kind, "http://"+diary+"/", func(_ *findings, w http.ResponseWriter, r *http.Request) {
+				if r.Host == diary {
+					fmt.Fprintf(w, `<script>location = "http://%s/"</script>`, other)
+				} else {
+					fmt.Fprint(w, `<script>fetch("/tell?name=referrer&value=[" + document.referrer + "]")</script>`)
+				}
+			}, func(t *testing.T, f *findings) {
+				if f.await(t, nil, "referrer"); f.snapshot()["referrer"] != "[]" {
+					t.Errorf("the second site read %s", f.snapshot()["referrer"])
+				}
+			})
+		})
+	}
 }
