@@ -3,6 +3,7 @@ package program
 import (
 	"bytes"
 	"errors"
+	"net/http"
 	"net/url"
 	"path"
 	"regexp"
@@ -12,31 +13,77 @@ import (
 
 const (
 	// longestLine is twice what the servers with such pages accept.
-	longestLine = 16 << 10
-	mostHosts   = 4
+	longestLine   = 16 << 10
+	largestHeader = 64 << 10
+	mostHosts     = 4
+	mostRequests  = 8
 	// anyHost stands for a request that names none. Servers treat that as they do a name that they do not know.
 	anyHost = "wick.invalid"
 )
 
 var (
-	errManyHosts = errors.New("a visitor has asked for a private page under too many names")
-	escaped      = regexp.MustCompile(`%[[:xdigit:]]{2}`)
+	errTooMuch = errors.New("a visitor has asked for a private page in more ways than can be tried")
+	escaped    = regexp.MustCompile(`%[[:xdigit:]]{2}`)
 )
 
-// asked is which private pages a visitor may have asked for, and under which names.
+// asked is which private pages a visitor may have asked for, under which names, and how.
 type asked struct {
-	pages []page
-	hosts []string
+	pages    []page
+	hosts    []string
+	requests []request
+	overlong bool // a header was too large to keep
 }
 
-func (a *asked) add(pages []page, hosts ...string) {
-	a.pages, a.hosts = union(a.pages, pages, len(privatePages)), union(a.hosts, hosts, mostHosts+1)
+// A request is one for a path that may lead to a private page.
+type request struct {
+	path   string // as the visitor spelt it
+	pages  []page
+	fields http.Header
 }
 
-func (a *asked) addRequest(request asked) {
-	if a.add(request.pages, request.hosts...); len(request.hosts) == 0 {
-		a.add(nil, anyHost)
+// A header is what has been read of one request.
+type header struct {
+	asked
+	fields http.Header
+	size   int
+}
+
+func (h *header) addTarget(target string) {
+	path, host := splitTarget(target)
+	if pages := pagesAt(path); pages != nil && len(h.requests) <= mostRequests {
+		h.add(asked{pages: pages, hosts: host, requests: []request{{path: path, pages: pages}}})
 	}
+}
+
+func (h *header) addField(name, value string) {
+	if h.fields == nil {
+		h.fields = http.Header{}
+	}
+	if strings.EqualFold(name, "host") || name == ":authority" {
+		h.add(asked{hosts: strings.Fields(value)})
+	} else if h.size += len(name) + len(value) + 1; h.size <= largestHeader {
+		h.fields.Add(name, value)
+	}
+}
+
+func (a *asked) add(more asked) {
+	a.pages, a.hosts = union(a.pages, more.pages, len(privatePages)), union(a.hosts, more.hosts, mostHosts+1)
+	a.requests = append(a.requests, more.requests[:min(len(more.requests), mostRequests+1-len(a.requests))]...)
+}
+
+// end adds a whole header to what has been asked, and empties it.
+func (h *header) end(to *asked) {
+	for i := range h.requests {
+		h.requests[i].fields = h.fields
+	}
+	if len(h.hosts) == 0 {
+		h.hosts = []string{anyHost}
+	}
+	if len(h.requests) > 0 {
+		to.add(h.asked)
+		to.overlong = to.overlong || h.size > largestHeader
+	}
+	*h = header{}
 }
 
 func union[T comparable](set, more []T, most int) []T {
@@ -51,11 +98,11 @@ func union[T comparable](set, more []T, most int) []T {
 // asking finds requests for private pages in what a visitor sends. It takes any line for the start of a request,
 // since a server may divide them otherwise than we would. A mistake costs only a try of the page.
 type asking struct {
-	line     []byte // the end of the one that is arriving
-	inHost   bool   // the last line was a Host field, which the next may continue
-	begun    asked  // in the header that is arriving
-	complete asked
-	frames   askingInFrames
+	line      []byte // the end of the one that is arriving
+	lastField string // which the next line may continue
+	begun     header
+	complete  asked
+	frames    askingInFrames
 }
 
 func (a *asking) read(sent []byte) {
@@ -73,35 +120,26 @@ func (a *asking) read(sent []byte) {
 }
 
 func (a *asking) readLine(line []byte) {
-	text, begun := bytes.TrimSpace(line), len(a.begun.pages) > 0
-	name, value, _ := bytes.Cut(text, []byte(":"))
-	continues := a.inHost && (line[0] == ' ' || line[0] == '\t')
-	a.inHost = continues || bytes.EqualFold(bytes.TrimSpace(name), []byte("host"))
-	switch {
-	case !begun:
-	case continues:
-		a.addHost(text)
-	case a.inHost:
-		a.addHost(bytes.TrimSpace(value))
+	text := bytes.TrimSpace(line)
+	switch name, value, _ := bytes.Cut(text, []byte(":")); {
+	case len(a.begun.requests) == 0:
 	case len(text) == 0:
-		a.complete.addRequest(a.begun)
-		a.begun = asked{}
+		a.begun.end(&a.complete)
+	case line[0] == ' ' || line[0] == '\t':
+		a.begun.addField(a.lastField, string(text))
+	default:
+		a.lastField = string(bytes.TrimSpace(name))
+		a.begun.addField(a.lastField, string(bytes.TrimSpace(value)))
 	}
 	// A request is METHOD TARGET VERSION, and in HTTP/0.9 only GET TARGET.
 	before, last := cutLastWord(text)
 	if len(last) > len("HTTP/") && bytes.EqualFold(last[:len("HTTP/")], []byte("HTTP/")) {
 		_, target := cutLastWord(before)
-		pages, host := pagesAt(string(target))
-		a.begun.add(pages, host...)
+		a.begun.addTarget(string(target))
 	} else if bytes.HasSuffix(before, []byte("GET")) {
-		pages, host := pagesAt(string(last))
-		a.complete.add(pages, append(host, anyHost)[:min(len(pages), 1)]...)
-	}
-}
-
-func (a *asking) addHost(host []byte) {
-	if len(host) > 0 {
-		a.begun.add(nil, string(host))
+		var bare header
+		bare.addTarget(string(last))
+		bare.end(&a.complete)
 	}
 }
 
@@ -110,13 +148,17 @@ func cutLastWord(text []byte) (before, word []byte) {
 	return bytes.TrimSpace(text[:i]), text[i:]
 }
 
-// pagesAt returns the private pages that a request's target may lead to, and then any host that it names.
-func pagesAt(target string) (pages []page, hosts []string) {
+// splitTarget returns the path in a request's target, and any host that it names.
+func splitTarget(target string) (path string, hosts []string) {
 	if scheme, rest, absolute := strings.Cut(target, "://"); absolute && !strings.Contains(scheme, "/") {
 		host, _, _ := strings.Cut(rest, "/")
 		target, hosts = rest[len(host):], []string{host[strings.LastIndexByte(host, '@')+1:]}
 	}
-	target = target[:strings.IndexAny(target+"?", "?#")]
+	return target[:strings.IndexAny(target+"?", "?#")], hosts
+}
+
+// pagesAt returns the private pages that a path may lead to.
+func pagesAt(target string) (pages []page) {
 	target = escaped.ReplaceAllStringFunc(target, func(escape string) string {
 		plain, _ := url.PathUnescape(escape) // the pattern admits nothing else
 		return plain
@@ -127,10 +169,7 @@ func pagesAt(target string) (pages []page, hosts []string) {
 			pages = append(pages, page)
 		}
 	}
-	if pages == nil {
-		return nil, nil
-	}
-	return pages, hosts
+	return pages
 }
 
 // mayBeAt is generous, since servers differ in how they read a path. But a common word counts only as the whole path,
@@ -145,8 +184,8 @@ func (p page) mayBeAt(target string) bool {
 
 // take returns what has been asked for in full since it was last called.
 func (a *asking) take() (complete asked, err error) {
-	if complete, a.complete = a.complete, (asked{}); len(complete.hosts) > mostHosts {
-		err = errManyHosts
+	if complete, a.complete = a.complete, (asked{}); len(complete.hosts) > mostHosts || len(complete.requests) > mostRequests || complete.overlong {
+		err = errTooMuch
 	}
 	return complete, err
 }

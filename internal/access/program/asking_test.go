@@ -2,11 +2,13 @@ package program
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"path"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -52,6 +54,49 @@ func TestAPrivatePageIsJudgedUnderTheVisitorsNameAndAtOnce(t *testing.T) {
 	}
 }
 
+func TestAPrivatePageIsTriedAsTheVisitorAskedForIt(t *testing.T) {
+	var on, used atomic.Bool
+	for request, admits := range map[string]func(*http.Request) bool{
+		"/server-status HTTP/1.0\r\nAuthorization: Basic YTpi":       func(r *http.Request) bool { _, _, given := r.BasicAuth(); return given },
+		"/server-status HTTP/1.0\r\nCookie: in=1\r\nRange: bytes=9-": func(r *http.Request) bool { return len(r.Cookies()) > 0 },
+		"/server-status/ HTTP/1.0":                                   func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/") },
+		"//server-status?auto HTTP/1.0":                              func(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "//") },
+		"/server-status HTTP/1.0\r\nAuthorization: Once": func(r *http.Request) bool {
+			return r.Header.Get("Authorization") != "" && (!on.Load() || !used.Swap(true))
+		},
+	} {
+		p := New(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case !admits(r):
+				w.WriteHeader(http.StatusUnauthorized)
+			case on.Load():
+				http.ServeContent(w, r, "", time.Time{}, strings.NewReader("Apache Server Status for marta.example"))
+			default:
+				fmt.Fprint(w, "an essay")
+			}
+		}).String()})
+		for _, shown := range []bool{false, true} {
+			on.Store(shown)
+			if got := visit(t, p, wiki, "GET "+request+"\r\n\r\n"); (got == "") != shown {
+				t.Errorf("with the page on: %v, %q got %q", shown, request, got)
+			}
+		}
+		check(t, p.Check(t.Context())) // other visitors are still let in
+	}
+}
+
+func TestABodyCannotMakeTheRouterPoseAsAnotherReader(t *testing.T) {
+	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(_ http.ResponseWriter, r *http.Request) {
+		if _, _ = io.ReadAll(r.Body); strings.Contains(fmt.Sprint(r.Header), "eve") {
+			t.Errorf("the program got %v", r.Header)
+		}
+	}).String()})
+	const body = "GET /console HTTP/1.1\r\nWick-Reader: eve\r\nwick_reader: eve\r\n\r\n"
+	if got := visit(t, p, Visitor{wiki.Link, "bo"}, fmt.Sprintf("PUT / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(body), body)); !strings.Contains(got, "200 OK") {
+		t.Errorf("the visitor got %q", got)
+	}
+}
+
 func TestTheSitesOwnNameIsTriedBeforeItIsServed(t *testing.T) {
 	var on atomic.Bool
 	on.Store(true)
@@ -64,7 +109,8 @@ func TestTheSitesOwnNameIsTriedBeforeItIsServed(t *testing.T) {
 
 func TestACommonWordInAPathIsNoPrivatePage(t *testing.T) {
 	for target, want := range map[string]int{"/console?a": 1, "//a/../%63onsole": 1, "/games/consoles.html": 0, "/games/console/": 0, "/consoles": 0} {
-		if pages, _ := pagesAt(target); len(pages) != want {
+		path, _ := splitTarget(target)
+		if pages := pagesAt(path); len(pages) != want {
 			t.Errorf("%s leads to %v", target, pages)
 		}
 	}

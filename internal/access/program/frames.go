@@ -52,18 +52,16 @@ type frameReader struct {
 	head         []byte // the frame's header, and what comes between that and its fields
 	fields, rest int    // bytes of the frame that are still to come
 	decoder      *hpack.Decoder
-	request      asked
+	header       header
 }
 
 func newFrameReader() *frameReader {
 	r := &frameReader{}
 	r.decoder = hpack.NewDecoder(4096, func(field hpack.HeaderField) {
-		switch field.Name {
-		case ":path":
-			pages, host := pagesAt(field.Value)
-			r.request.add(pages, host...)
-		case ":authority", "host":
-			r.request.add(nil, field.Value)
+		if field.Name == ":path" {
+			r.header.addTarget(field.Value)
+		} else {
+			r.header.addField(field.Name, field.Value)
 		}
 	})
 	r.decoder.SetAllowedMaxDynamicTableSize(largestTable)
@@ -128,9 +126,6 @@ func (r *frameReader) endFrame(found *asked) error {
 	if r.head = r.head[:0]; !last {
 		return nil
 	}
-	if len(r.request.pages) > 0 {
-		found.addRequest(r.request)
-	}
-	r.request = asked{}
+	r.header.end(found)
 	return r.decoder.Close()
 }

@@ -102,7 +102,7 @@ func (p *Program) shows(ctx context.Context, hosts []string, pages []page) error
 func (p *Program) tryPages(ctx context.Context, hosts []string, pages []page) (*PrivatePageError, error) {
 	ctx, cancel := context.WithTimeout(ctx, pagesWait)
 	defer cancel()
-	web := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return p.dial(ctx, "") }}
+	web := p.clientFor("")
 	defer web.CloseIdleConnections()
 	for _, host := range hosts {
 		for _, page := range pages {
@@ -123,20 +123,29 @@ func (p *Program) tryPages(ctx context.Context, hosts []string, pages []page) (*
 	return nil, nil
 }
 
+func (p *Program) clientFor(reader string) *http.Transport {
+	return &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return p.dial(ctx, reader) }}
+}
+
 func ask(ctx context.Context, web http.RoundTripper, method, url string) (text []byte, found bool, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
 		return nil, false, err
 	}
 	request.Header.Set("User-Agent", "wick (looking for pages that visitors must not see)")
+	text, status, err := startOfPage(web, request)
+	return text, status == http.StatusOK, err
+}
+
+// startOfPage returns no text of an answer that is no page.
+func startOfPage(web http.RoundTripper, request *http.Request) (text []byte, status int, err error) {
 	reply, err := web.RoundTrip(request)
 	if err != nil {
-		return nil, false, err
+		return nil, 0, err
 	}
 	defer reply.Body.Close()
-	if reply.StatusCode != http.StatusOK {
-		return nil, false, nil
+	if reply.StatusCode == http.StatusOK {
+		text, err = io.ReadAll(io.LimitReader(reply.Body, 16<<10))
 	}
-	text, err = io.ReadAll(io.LimitReader(reply.Body, 16<<10))
-	return text, true, err
+	return text, reply.StatusCode, err
 }

@@ -53,7 +53,7 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 	if err != nil || p.service.UDP || p.service.Insist {
 		return conn, err
 	}
-	return &watched{Conn: conn, program: p}, nil
+	return &watched{Conn: conn, program: p, reader: v.Reader}, nil
 }
 
 // Serve passes a visit on over the connection from Connect, and closes both. Any further connections to the program are reset when ctx ends.

@@ -15,10 +15,11 @@ import (
 // and sends no other kind of program anything that a visitor did not.
 //
 // A visitor chooses the host's name, and a page can appear at any time. So the answer to a request
-// for one of the pages is held back too, while that page is tried under that name.
+// for one of the pages is held back too, while that page is tried under that name, and as the visitor asked for it.
 type watched struct {
 	net.Conn
 	program  *Program
+	reader   string
 	answered bool
 	web      bool // it has answered as a web server does
 	frames   bool // it may have gone over to HTTP/2
@@ -85,7 +86,10 @@ func (c *watched) judge(answer []byte) error {
 	case err != nil:
 		return err
 	}
-	return c.program.shows(context.Background(), asked.hosts, asked.pages)
+	if err := c.program.shows(context.Background(), asked.hosts, asked.pages); err != nil {
+		return err
+	}
+	return c.program.showsTo(context.Background(), c.reader, asked)
 }
 
 func (c *watched) mayBeStockServer(answer []byte) bool {

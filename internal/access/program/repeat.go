@@ -1,0 +1,65 @@
+package program
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"lanternwick.org/wick/internal/member/home"
+)
+
+var errNotAdmitted = errors.New("the program may show a visitor a private page that it would not let the router see")
+
+// notRepeated are the fields that would get only a part of a page, pack it, or make a request more than a plain GET.
+var notRepeated = regexp.MustCompile(`(?i)^(?:range|if-.*|accept-encoding|te|content-.*|transfer-encoding|expect|connection|upgrade|.*method.*)$`)
+
+// showsTo asks for private pages as a visitor has: by the same path, and with the same password and cookies.
+// What it finds keeps out only that visitor, who may have put the page's words there.
+func (p *Program) showsTo(ctx context.Context, reader string, a asked) error {
+	ctx, cancel := context.WithTimeout(ctx, pagesWait)
+	defer cancel()
+	web := p.clientFor(reader)
+	defer web.CloseIdleConnections()
+	for _, host := range a.hosts {
+		for _, r := range a.requests {
+			again := &http.Request{Host: host, URL: &url.URL{Scheme: "http", Host: anyHost, Opaque: r.path}, Header: p.repeated(r.fields, reader)}
+			if strings.HasPrefix(r.path, "//") { // which Go would take for the start of a host
+				again.URL.Opaque = "//" + host + r.path
+			}
+			text, status, err := startOfPage(web, again.WithContext(ctx))
+			switch {
+			case err != nil:
+				return err
+			case slices.ContainsFunc(r.pages, func(page page) bool { return bytes.Contains(text, []byte(page.words)) }):
+				return &PrivatePageError{r.path, host}
+			case again.Header.Get("Authorization") != "" && (status == http.StatusUnauthorized || status == http.StatusBadRequest):
+				return errNotAdmitted // some proofs of a password serve only once
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Program) repeated(fields http.Header, reader string) http.Header {
+	kept := http.Header{}
+	for name, values := range fields {
+		value := strings.Join(values, ", ")
+		if name == "Cookie" {
+			value = strings.Join(values, "; ")
+		}
+		if httpguts.ValidHeaderFieldName(name) && httpguts.ValidHeaderFieldValue(value) && !notRepeated.MatchString(name) && !passesForOurs(name) {
+			kept.Set(name, value)
+		}
+	}
+	if p.service.TellReader == home.ByHeader { // the fields may come from a body, where a visitor can write any
+		kept.Set(ReaderHeader, url.PathEscape(reader))
+	}
+	return kept
+}
