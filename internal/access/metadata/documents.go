@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"bytes"
-	"compress/zlib"
 	"encoding/hex"
 	"io"
 )
@@ -22,6 +21,7 @@ var properties = patterns{
 		`<dc:creator(\s[^>]*[^/>])?>(\s*<(rdf|cc|dc):[^>]*>)*\s*[^<\s]`, // XMP, SVG, e-books and office documents
 		`<dc:rights>(\s*<rdf:[^>]*>)+\s*[^<\s]`, `dc:creator=["'][^"']`, `pdf:Author`+xmpValue, `tiff:Artist`+xmpValue,
 		`xmp(:Author|DM:artist|Rights:Owner)`+xmpValue, `photoshop:(Credit|CaptionWriter)`+xmpValue, `OwnerName`+xmpValue,
+		`dc:contributor>(\s*<rdf:[^>]*>)+\s*[^<\s]`, `Iptc4xmpCore:Ci(EmailWork|TelWork)`+xmpValue,
 		`<cp:lastModifiedBy>[^<]`, `<meta:(initial-creator|printed-by)>[^<]`, `<o:(Last)?Author>[^<]`, // office documents
 		`w:author="[^"]`, `w15:author="[^"]`, `<p(188)?:(cmAuthor|author)\s[^>]*\bname="[^"]`, // their comments and tracked changes
 		`person\s[^>]*\bdisplayName="[^"]`, `<header guid=[^>]*\buserName="[^"]`,
@@ -44,8 +44,6 @@ var (
 	// A comment in a PDF has its author under the key that other objects use for a title.
 	pdfComment = lazily(`/Subtype\s*/(Text|FreeText|Line|Square|Circle|Polygon|PolyLine|Highlight|Underline|Squiggly|StrikeOut|Caret|Stamp|Ink|FileAttachment|Sound|Redact)\b`)
 	pdfTitle   = lazily(`/T(\s*(\([^)]|<[0-9A-Fa-f]{2})|\s+\d+ 0 R)`)
-	// pdfStreams start the streams in which a PDF may pack its objects, its properties and attached files.
-	pdfStreams = lazily(`/Type\s*/(ObjStm|Metadata|EmbeddedFile)\b((?s:.{0,1000}?))stream\r?\n`)
 	// sealed is what cannot be read: an encrypted PDF or OpenDocument, a photograph that is packed twice, and a document inside a PDF.
 	sealed = anyOf(`/Encrypt\s*(\d+ 0 R|<<)`, `<manifest:encryption-data`, `Decode\s*/DCTDecode`, `stream\r?\nPK\x03\x04`)
 
@@ -62,30 +60,6 @@ func (s *search) properties(data []byte) {
 	s.match(properties, data)
 	s.Perhaps = s.Perhaps || pdfComment().Match(data) && pdfTitle().Match(data)
 	s.Unread = s.Unread || matchesAny(sealed, data)
-}
-
-// pdf reads all of it, since a comment or a photograph may lie anywhere.
-func (s *search) pdf(content *io.SectionReader) {
-	for at, data := range windows(content) {
-		s.properties(data)
-		s.embeddedTags(data)
-		for _, found := range pdfStreams().FindAllSubmatchIndex(data, -1) {
-			if found[0] >= reach || s.spent() { // the next window starts at reach
-				break
-			}
-			dictionary := data[max(0, found[0]-headSize):found[1]]
-			dictionary = dictionary[max(0, bytes.LastIndex(dictionary, []byte("obj"))):]
-			start := at + int64(found[1])
-			switch unpacker, err := zlib.NewReader(io.NewSectionReader(content, start, content.Size()-start)); {
-			case err != nil:
-				s.Unread = s.Unread || bytes.Contains(dictionary, []byte("/Filter"))
-			case has(data, found[2], "EmbeddedFile"):
-				s.inner("", unpacker)
-			default:
-				s.properties(s.unpack(unpacker))
-			}
-		}
-	}
 }
 
 // rtf also reads its pictures, which are spelt in hexadecimal digits.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,16 +27,17 @@ var (
 	authorMarks = slices.Concat(
 		marked(`\x00\x00`, "TPE1", "TPE2", "TCOM"),                                // ID3
 		marked(`\x00[^\x00]|\x00\x00..?data`, "\xa9ART", "\xa9aut", "\xa9wrt"),    // QuickTime and MP4
-		marked(`\x00\x00..?data`, "aART"),                                         // MP4
+		marked(`\x00\x00..?data`, "aART", "auth", "perf"),                         // MP4
 		marked(`\x00{4}[^\x00]`, "auth", "perf"),                                  // 3GP
 		marked(`[^\x00]\x00\x00\x00[^\x00]|.[\x01-\x03]\x00\x00[^\x00]`, "IART"),  // WAV and AVI
 		marked(`\x00\x00\x00[^\x00]{2}`, "AUTH"),                                  // AIFF
 		marked(`\x00[^\x00]`, "\x00\x00\x00\x00Artist", "\x00\x00\x00\x00artist"), // APE
 		marked(``, "ARTISTD", "AUTHORD\x87", "\x00\x06artist\x02"),                // Matroska and FLV
 		marked(`author|artist`, "com.apple.quicktime."),
+		marked(`(?i:author|(album_)?artist|composer|performer)\x00\x00`, "mdta"), // as ffmpeg names them
 	)
 	placeMarks = slices.Concat(
-		marked(`.{2,4}[+-]\d\d\.\d`, "xyz"), marked(`\x00{4}`, "loci"),
+		marked(`(.{2,4}|\x00\x00..?data.{8})[+-]\d\d\.\d`, "xyz"), marked(`(?i:location)[\x00-]`, "mdta"), marked(`\x00{4}`, "loci"),
 		marked(``, "com.apple.quicktime.location.ISO6709", "LOCATIOND"),
 	)
 
@@ -123,21 +125,33 @@ func (s *search) id3(head []byte, content *io.SectionReader) {
 // film also reads the box that describes it, which in a long film may be far from either end of the file.
 func (s *search) film(content *io.SectionReader) {
 	s.ends(content)
-	for at, boxes := int64(0), 0; boxes < 16 && content.Size() > 2*reach; boxes++ {
-		header := readAt(content, at, 16)
-		if len(header) < 16 {
-			return
+	for kind, box := range boxes(content) {
+		if kind == "moov" && content.Size() > 2*reach {
+			s.whole(box)
 		}
-		size := int64(binary.BigEndian.Uint32(header))
-		if size == 1 {
-			size = int64(binary.BigEndian.Uint64(header[8:]))
+	}
+}
+
+// boxes yields the first parts of a file in the form of MP4, each with its kind. The last may be cut off.
+func boxes(content *io.SectionReader) iter.Seq2[string, *io.SectionReader] {
+	const most, longestHeader = 64, 16
+	return func(yield func(string, *io.SectionReader) bool) {
+		for at, n := int64(0), 0; n < most; n++ {
+			header := readAt(content, at, longestHeader)
+			if len(header) < 8 {
+				return
+			}
+			size := int64(binary.BigEndian.Uint32(header))
+			if size == 1 && len(header) == longestHeader {
+				size = int64(binary.BigEndian.Uint64(header[8:]))
+			}
+			if size < 8 || size > content.Size()-at {
+				size = content.Size() - at
+			}
+			if !yield(string(header[4:8]), io.NewSectionReader(content, at, size)) {
+				return
+			}
+			at += size
 		}
-		if size < 8 || size > content.Size()-at {
-			return
-		}
-		if has(header, 4, "moov") {
-			s.whole(io.NewSectionReader(content, at, size))
-		}
-		at += size
 	}
 }

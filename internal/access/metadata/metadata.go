@@ -16,7 +16,7 @@ import (
 )
 
 // Edition rises whenever Find learns something new, so that what was remembered of its answers is dropped.
-const Edition = 5
+const Edition = 6
 
 const (
 	// reach bounds what is read of a file's start and of its end, in the kinds whose metadata lies at one end.

@@ -19,7 +19,8 @@ const (
 
 // unopened starts the packings that are not read: xz, LZMA, lzip, Zstandard, LZ4, compress, 7z, RAR, CAB and a ZIP in parts.
 var unopened = []string{
-	"\xfd7zXZ\x00", "\x5d\x00\x00\x80\x00", "LZIP\x01", "\x28\xb5\x2f\xfd", "\x04\x22\x4d\x18", "\x1f\x9d\x90",
+	"\xfd7zXZ\x00", "\x5d\x00\x00\x80\x00", "\x5d\x00\x00\x00\x01", "\x5d\x00\x00\x00\x02", "\x5d\x00\x00\x00\x04",
+	"LZIP\x01", "\x28\xb5\x2f\xfd", "\x04\x22\x4d\x18", "\x1f\x9d\x90",
 	"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "MSCF\x00\x00\x00\x00", "PK\x07\x08",
 }
 
@@ -31,6 +32,7 @@ func (s *search) zip(head []byte, content *io.SectionReader) {
 		s.ends(content)
 		return
 	}
+	s.comment([]byte(archive.Comment))
 	for _, file := range archive.File {
 		part, err := file.Open()
 		if err != nil || s.spent() {

@@ -47,6 +47,10 @@ func (s *search) picture(content *io.SectionReader, format imagemeta.ImageFormat
 		s.pngTexts(content)
 	case imagemeta.JPEG:
 		s.jpegSegments(content)
+	case imagemeta.JXL:
+		for kind := range boxes(content) { // these hold tags, and what else a JPEG had, packed by Brotli
+			s.Unread = s.Unread || kind == "brob" || kind == "jbrd"
+		}
 	case imagemeta.TIFF:
 		if has(readAt(content, 0, 4), 0, rawStarts...) {
 			start := readAt(content, 0, reach)
@@ -81,7 +85,8 @@ func (s *search) tags(content io.ReadSeeker, format imagemeta.ImageFormat) {
 		ShouldHandleTag: func(imagemeta.TagInfo) bool { return true },
 		HandleTag: func(tag imagemeta.TagInfo) error {
 			switch strings.ToLower(tag.Tag) {
-			case "artist", "xpauthor", "ownername", "cameraownername", "by-line", "creator", "copyright", "rights", "copyrightnotice", "credit", "photographer":
+			case "artist", "xpauthor", "ownername", "cameraownername", "by-line", "creator", "copyright", "rights", "copyrightnotice", "credit", "photographer",
+				"contact", "writer-editor":
 				s.Author = s.Author || isSet(tag)
 			case "gpslatitude", "gpslongitude", "gpsdestlatitude", "city", "sub-location", "location":
 				s.Place = s.Place || isSet(tag)
@@ -100,7 +105,7 @@ func isSet(tag imagemeta.TagInfo) bool {
 var (
 	// iptcStarts are the marks of IPTC's tags in Photoshop's resources and in JPEG 2000.
 	iptcStarts = []string{"8BIM\x04\x04", "\x33\xc7\xa4\xd2\xb8\x1d\x47\x23\xa0\xba\xf1\xa3\xe0\x97\xad\x38"}
-	iptc       = patterns{anyOf(`\x1c\x02[\x50\x6e\x74]\x00[^\x00][^\x00 ]`), anyOf(`\x1c\x02[\x5a\x5c]\x00[^\x00][^\x00 ]`)}
+	iptc       = patterns{anyOf(`\x1c\x02[\x50\x6e\x74\x76\x7a]\x00[^\x00][^\x00 ]`), anyOf(`\x1c\x02[\x5a\x5c]\x00[^\x00][^\x00 ]`)}
 )
 
 // embeddedTags reads the Exif and IPTC tags that lie as they are in a file of any kind, such as a PDF.

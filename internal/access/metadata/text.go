@@ -141,13 +141,14 @@ func (s *search) text(extension string, head []byte, content *io.SectionReader) 
 func (s *search) encodedFiles(page []byte) {
 	for _, start := range encoded {
 		for _, at := range start().FindAllIndex(page, -1) {
-			digits := page[at[1]:]
-			if end := bytes.IndexAny(digits, `<>"');`); end >= 0 {
-				digits = digits[:end]
-			}
 			if s.spent() {
 				return
 			}
+			digits := page[at[1]:]
+			if end := bytes.IndexAny(digits, `<>"'),`); end >= 0 {
+				digits = digits[:end]
+			}
+			digits = []byte(html.UnescapeString(string(digits)))                                   // drawing programs write line ends as &#10;
 			file, _ := base64.StdEncoding.AppendDecode(nil, bytes.Join(bytes.Fields(digits), nil)) // other text may follow it
 			s.inner("", bytes.NewReader(file))
 		}

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Makes saved.tar.gz, whose files are saved by real programs. Those in clean/ name nobody, and those in telling/ do.
-# It needs LibreOffice, exiftool, ffmpeg, ImageMagick, pandoc, zip, 7z, bzip2 and xz.
+# It needs LibreOffice, exiftool, ffmpeg, ImageMagick, pandoc, cjxl, pdfattach, qpdf, zip, 7z, bzip2 and xz.
 set -eu
 out=$(cd "$(dirname "$0")" && pwd)/saved.tar.gz
 work=$(mktemp -d)
@@ -12,7 +12,7 @@ name='Ada Byron' # nine bytes, so that its length is a line feed in some formats
 for kind in jpg png tif jp2 gif psd avif; do
 	convert -size 16x16 xc:gray -strip "clean/plain.$kind"
 	for tag in "EXIF:Artist=$name" EXIF:GPSLatitude=51.5 "XMP:Creator=$name" "XMP:Rights=$name" XMP:LocationCreatedCity=Exampleton \
-		"IPTC:By-line=$name" IPTC:City=Exampleton; do
+		"XMP:Contributor=$name" XMP:CreatorWorkEmail=ada@example.org "IPTC:Contact=$name" "IPTC:Writer-Editor=$name" "IPTC:By-line=$name" IPTC:City=Exampleton; do
 		case $kind:$tag in gif:EXIF* | gif:IPTC* | avif:IPTC*) continue ;; esac
 		exiftool -q -q "-$tag" -o "telling/$(echo "${tag%=*}" | tr : -).$kind" "clean/plain.$kind"
 	done
@@ -20,6 +20,8 @@ for kind in jpg png tif jp2 gif psd avif; do
 done
 convert clean/plain.jpg clean/plain.webp
 for tag in EXIF-Artist EXIF-GPSLatitude XMP-Rights XMP-LocationCreatedCity; do convert telling/$tag.jpg telling/$tag.webp; done
+cjxl --quiet clean/plain.png clean/plain.jxl
+for tag in EXIF-Artist IPTC-By-line; do cjxl --quiet --lossless_jpeg=1 telling/$tag.jpg telling/$tag.jxl; done
 
 sound() { ffmpeg -v error -f lavfi -i anullsrc=r=8000:cl=mono -t 0.1 "$@"; }
 for kind in wav avi mov mp4 m4a mp3 flac ogg opus mkv webm wma caf wv; do
@@ -36,6 +38,10 @@ sound -write_id3v1 1 -metadata "artist=$name" both.mp3
 sound -id3v2_version 0 bare.mp3
 { cat bare.mp3 && tail -c 128 both.mp3; } >telling/id3v1.mp3
 for kind in mov mp4 mkv; do sound -metadata location=+51.5000-000.1000/ "telling/place.$kind"; done
+exiftool -q -GPSCoordinates=51.5,1.5 -o telling/listed-place.mp4 clean/titled.mp4
+exiftool -q "-ItemList:Author=$name" -o telling/listed-author.mp4 clean/titled.mp4
+sound -movflags use_metadata_tags -metadata title=Lamps clean/keyed.mp4
+sound -movflags use_metadata_tags -metadata "artist=$name" telling/keyed.mp4
 
 # flat FILE KIND BODY writes a document for LibreOffice to save in other formats.
 flat() {
@@ -92,8 +98,20 @@ pack telling/packed.tar.xz telling/comment.docx
 tar --owner=ada:1000 -cf telling/account.tar clean/plain.jpg
 zip -q clean/packed.zip clean clean/plain.jpg clean/plain.docx
 zip -q telling/packed.zip clean/plain.jpg telling/comment.docx
+echo "Author: $name" | zip -q -z telling/comment.zip clean/plain.jpg
+xz --format=lzma -9 <telling/comment.rtf >telling/packed.lzma
+for file in clean/plain.png telling/EXIF-GPSLatitude.png; do
+	echo "<svg><image href=\"data:image/png;base64,$(base64 $file | sed 's/$/\&#10;/' | tr -d '\n')\"/></svg>" >$file.svg
+done
 zip -q -P secret telling/encrypted.zip telling/comment.rtf
 for method in BZip2 LZMA Deflate64; do 7z a -mm=$method telling/$method.zip telling/comment.rtf >/dev/null; done
 7z a telling/packed.7z telling/comment.rtf >/dev/null
+
+printf -- '---\nauthor: %s\n---\nLamps\n' "$name" >telling/essay.md
+echo Lamps >clean/essay.md
+for file in clean/essay.md clean/plain.jpg telling/essay.md telling/artist.mp3 telling/packed.tar.gz telling/EXIF-Artist.jpg; do
+	pdfattach clean/plain.pdf $file $file.pdf
+	qpdf --object-streams=generate $file.pdf $file.packed.pdf
+done
 
 pack "$out" --sort=name clean telling

@@ -1,0 +1,90 @@
+package metadata
+
+import (
+	"bytes"
+	"compress/zlib"
+	"io"
+	"strconv"
+)
+
+var (
+	// pdfStreams start the streams in which a PDF may pack its objects and its properties, and attached files that say what they are.
+	pdfStreams = lazily(`/Type\s*/(ObjStm|Metadata|EmbeddedFile)\b((?s:.{0,1000}?))stream\r?\n`)
+	// pdfFiles name the objects that hold attached files, which need not say so themselves.
+	pdfFiles     = lazily(`/U?F\s+(\d+)\s+\d+\s+R\b`)
+	pdfNumber    = lazily(`(\d+)\s+\d+\s+$`)
+	pdfAnyStream = lazily(`\A\s*<<(?s:.*?)>>\s*stream\r?\n`)
+	pdfLength    = lazily(`/Length\s+(\d+)\s*[/>]`)
+)
+
+// pdf reads all of it, since a comment or a photograph may lie anywhere.
+func (s *search) pdf(content *io.SectionReader) {
+	attached := map[string]bool{}
+	objects := func(data []byte) {
+		s.properties(data)
+		for _, found := range pdfFiles().FindAllSubmatch(data, -1) {
+			if !attached[string(found[1])] && !s.spent() {
+				attached[string(found[1])], s.left = true, s.left-headSize
+			}
+		}
+	}
+	for at, data := range windows(content) {
+		objects(data)
+		s.embeddedTags(data)
+		for _, found := range pdfStreams().FindAllSubmatchIndex(data, -1) {
+			if found[0] >= reach || s.spent() { // the next window starts at reach
+				break
+			}
+			dictionary := data[max(0, found[0]-headSize):found[1]]
+			dictionary = dictionary[max(0, bytes.LastIndex(dictionary, []byte("obj"))):]
+			if has(data, found[2], "EmbeddedFile") {
+				s.attachment(content, at+int64(found[1]), dictionary)
+			} else if unpacker := s.pdfUnpacker(content, at+int64(found[1]), dictionary); unpacker != nil {
+				objects(s.unpack(unpacker))
+			}
+		}
+	}
+	if len(attached) > 0 {
+		s.unmarkedAttachments(content, attached)
+	}
+}
+
+func (s *search) unmarkedAttachments(content *io.SectionReader, attached map[string]bool) {
+	const longestNumber = 32
+	for at, data := range windows(content) {
+		for rest := range after(data, "obj") {
+			end := len(data) - len(rest) - len("obj")
+			if at > 0 && end < longestNumber || end >= reach+longestNumber || s.spent() { // another window has it whole
+				continue
+			}
+			if number := pdfNumber().FindSubmatch(data[max(0, end-longestNumber):end]); number == nil || !attached[string(number[1])] {
+				continue
+			}
+			object, _, _ := bytes.Cut(rest[:min(len(rest), 4*headSize)], []byte("endobj"))
+			if dictionary := pdfAnyStream().Find(object); dictionary != nil && !bytes.Contains(dictionary, []byte("/EmbeddedFile")) {
+				s.attachment(content, at+int64(len(data)-len(rest)+len(dictionary)), dictionary)
+			}
+		}
+	}
+}
+
+func (s *search) attachment(content *io.SectionReader, start int64, dictionary []byte) {
+	if unpacker := s.pdfUnpacker(content, start, dictionary); unpacker != nil {
+		s.inner("", unpacker)
+	} else if length := pdfLength().FindSubmatch(dictionary); length != nil {
+		size, _ := strconv.ParseInt(string(length[1]), 10, 64) // the largest, if it is too large
+		s.inner("", io.NewSectionReader(content, start, min(size, content.Size()-start)))
+	} else {
+		s.Unread = true
+	}
+}
+
+// pdfUnpacker returns nil for a stream that is not packed, or in a way that is not read.
+func (s *search) pdfUnpacker(content *io.SectionReader, start int64, dictionary []byte) io.Reader {
+	unpacker, err := zlib.NewReader(io.NewSectionReader(content, start, content.Size()-start))
+	if err != nil {
+		s.Unread = s.Unread || bytes.Contains(dictionary, []byte("/Filter"))
+		return nil
+	}
+	return unpacker
+}
