@@ -25,7 +25,26 @@ type Visit struct {
 }
 
 // NewVisit begins a visit to the host that a program named.
-func NewVisit(typed string, expand Expand) Visit { return Visit{typed, expand(typed), expand} }
+// A nickname keeps its meaning throughout, since the program goes on saying it after it has been removed.
+func NewVisit(typed string, expand Expand) Visit {
+	v := Visit{typed, expand(typed), expand}
+	if v.ByNickname() {
+		nickname, link := siteOf(typed), strings.TrimPrefix(v.Host, subdomainsOf(typed))
+		v.expand = func(host string) string {
+			if siteOf(host) == nickname {
+				return subdomainsOf(host) + link
+			}
+			return expand(host)
+		}
+	}
+	return v
+}
+
+// subdomainsOf returns what stands before the last two labels of a name.
+func subdomainsOf(host string) string {
+	labels := strings.SplitAfter(strings.TrimSuffix(host, "."), ".")
+	return strings.Join(labels[:max(len(labels)-2, 0)], "")
+}
 
 // ByNickname reports whether the program named the host by a nickname.
 func (v Visit) ByNickname() bool {

@@ -71,6 +71,18 @@ func TestWhatHasArrivedIsPassedOnInOnePiece(t *testing.T) {
 	}
 }
 
+func TestANicknameKeepsItsMeaningWhileAVisitLasts(t *testing.T) {
+	for _, later := range []string{"diary.wick", drafts.Host()} { // it is removed, or given to another site
+		meaning := diary.Host()
+		v := NewVisit("www.diary.wick", func(host string) string { return strings.ReplaceAll(host, "diary.wick", meaning) })
+		meaning = later
+		const sent = "PUT / HTTP/1.1\r\nHost: www.diary.wick\r\nOrigin: http://diary.wick\r\nIf: <http://diary.wick/a>\r\n\r\n"
+		if got, err := io.ReadAll(v.FilterRequests(script{Reader: strings.NewReader(sent)})); string(got) != expand(sent) {
+			t.Errorf("the site heard %q, %v", got, err)
+		}
+	}
+}
+
 func TestOtherSitesStayUnnamed(t *testing.T) {
 	for _, other := range []string{"drafts.wick", drafts.Host()} {
 		got, _ := heard(strings.NewReader("GET / HTTP/1.1\r\nreferer: http://" + other + "/a\r\nOrigin: http://" + other + "\r\nUpgrade: h2c\r\n\r\n"))

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -49,7 +50,9 @@ func (n *names) lookUp(host string) (netip.Addr, error) {
 	defer n.mu.Unlock()
 	// Programs that looked the address up earlier may still be using it, so a bare name takes no secret away.
 	if earlier := n.known[ip]; earlier != nil && link.Bare() {
-		visit.Host = earlier.visit.Host
+		if known, err := claim.ParseLink(earlier.visit.Host); err == nil {
+			visit.Host = strings.Replace(visit.Host, link.Host(), known.Host(), 1)
+		}
 	}
 	n.remember(ip, discreet.NewVisit(visit.Host, n.expand))
 	if visit.ByNickname() {

@@ -316,6 +316,17 @@ func TestALookUpLetsProgramsReachAnUnlistedSiteByItsAddress(t *testing.T) {
 	}
 }
 
+func TestALookUpLendsAnotherNameNoSubdomain(t *testing.T) {
+	n := names{expand: expand, known: map[netip.Addr]*lookup{}}
+	for _, host := range []string{"forum.notes.wick", "notes.wick", "www.notes.wick"} {
+		ip, err := n.lookUp(host)
+		must(t, err)
+		if visit, err := n.visit(ip); visit.Host != expand(host) {
+			t.Errorf("%s leads to %s, %v", host, visit.Host, err)
+		}
+	}
+}
+
 func resolve(t *testing.T, name string) netip.Addr {
 	ip, err := netip.ParseAddr(strings.TrimSpace(run(t, "dig", "+short", "@"+Resolver.String(), name, "AAAA")))
 	must(t, err)
