@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -65,28 +66,45 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	return f, err
 }
 
-// tellingGreeting returns the first words by which the program would prove to be one that gives the machine away,
-// and the error for that. A program may start after it was published, so every visit's first words are judged too.
-func (p *Program) tellingGreeting() (words string, _ error) {
+// judgeGreeting returns the error for a program whose first words show that it gives the machine away.
+// A program may start after it was published, so every visit's first words are judged too.
+func (p *Program) judgeGreeting(ctx context.Context, words []byte) error {
 	switch {
-	case p.service.UDP || p.service.Insist:
-	case p.onPort(sshPorts) && (p.listensEverywhere() || p.isRemote()):
-		return "SSH-", ErrMachinesSSH
-	case p.onPort(mailPorts):
-		return "220", ErrMailServer
+	case bytes.HasPrefix(words, []byte("SSH-")):
+		return p.judgeSSH(ctx)
+	case bytes.HasPrefix(words, []byte("220")) && (p.onPort(mailPorts) || bytes.Contains(words, []byte("SMTP"))):
+		p.greetedAsMail.Store(true)
+		return ErrMailServer
 	}
-	return "", nil
+	return nil
 }
 
+// checkGreeting disturbs only a program that is likely to be refused.
 func (p *Program) checkGreeting(ctx context.Context) error {
-	if words, err := p.tellingGreeting(); err != nil && p.greets(ctx, words) {
-		return err
+	asMail, inSSH := p.onPort(mailPorts) || p.greetedAsMail.Load(), p.onPort(sshPorts) || p.greetedInSSH.Load()
+	if !p.service.UDP && !p.service.Insist && (asMail || inSSH && p.mayBeMachinesSSH()) {
+		return p.judgeGreeting(ctx, p.greeting(ctx))
 	}
 	return nil
 }
 
 func (p *Program) listensEverywhere() bool {
-	return slices.ContainsFunc(p.listeners(), func(s socket) bool { return s.bound.IsUnspecified() })
+	targets := loopbacks(p.service.Target)
+	return slices.ContainsFunc(p.listeners(), func(s socket) bool { return s.bound.IsUnspecified() }) ||
+		len(targets) > 0 && listensOutside(p.network(), targets[0].Port())
+}
+
+// listensOutside reports whether something has a port on one of the addresses by which other machines reach this one.
+func listensOutside(network string, port uint16) bool {
+	addresses, _ := net.InterfaceAddrs() // then there is none to ask about
+	return slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		prefix, err := netip.ParsePrefix(address.String())
+		if err != nil || prefix.Addr().IsLoopback() {
+			return false
+		}
+		_, listens := listenerAt(network, netip.AddrPortFrom(prefix.Addr(), port))
+		return listens == present
+	})
 }
 
 func (p *Program) isRemote() bool {
@@ -94,14 +112,14 @@ func (p *Program) isRemote() bool {
 	return !socket && loopbacks(p.service.Target) == nil
 }
 
-func (p *Program) greets(ctx context.Context, greeting string) bool {
+func (p *Program) greeting(ctx context.Context) []byte {
 	conn, err := p.dial(ctx, "")
 	if err != nil {
-		return false
+		return nil
 	}
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(greetingWait))
 	first := make([]byte, 512)
 	n, _ := conn.Read(first) // silence is no greeting
-	return bytes.HasPrefix(first[:n], []byte(greeting))
+	return first[:n]
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -26,9 +27,22 @@ type Program struct {
 	exposure   *PrivatePageError
 	bare, link string // see hosts
 
-	shookAt     time.Time
-	webUnderTLS bool
+	tlsVerdict, keyVerdict verdict
+
+	greetedInSSH, greetedAsMail atomic.Bool
 }
+
+// A verdict is the outcome of a try that is too costly for every visit.
+type verdict struct {
+	refused bool
+	at      time.Time
+}
+
+func (v *verdict) due() bool {
+	return time.Since(v.at) > openFor || v.refused && time.Since(v.at) > closedFor
+}
+
+func (v *verdict) set(refused bool) { *v = verdict{refused, time.Now()} }
 
 // New returns the program of a service that has a target.
 func New(service home.Service) *Program { return &Program{service: service} }

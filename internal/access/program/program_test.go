@@ -120,6 +120,22 @@ func TestAStatusPageKeepsVisitorsOutUntilItIsClosed(t *testing.T) {
 	}
 }
 
+func TestAMailServerIsRefusedOnAnyPort(t *testing.T) {
+	for greeting, want := range map[string]error{"220 mail ESMTP Postfix\r\n": ErrMailServer, "220 FTP is ready\r\n": nil} {
+		listener := listen(t, "tcp", "127.0.0.1:0")
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				fmt.Fprint(conn, greeting)
+				conn.Close()
+			}
+		}()
+		p := New(home.Service{Port: 2525, Target: listener.Addr().String()})
+		if got, err := visit(t, p, Visitor{}, ""), p.Check(t.Context()); (got == greeting) != (want == nil) || !errors.Is(err, want) {
+			t.Errorf("of %q a visitor got %q, and the check gives %v", greeting, got, err)
+		}
+	}
+}
+
 func TestTheReaderHeaderIsOursAndHoldsNoSecret(t *testing.T) {
 	link := claim.BlockKey{1}.MainLink(claim.Network{})
 	seen := make(chan string, 4)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"time"
 )
 
 // ErrWebUnderTLS is for a web server whose requests the router cannot read.
@@ -21,11 +20,11 @@ func (p *Program) judgeTLS(ctx context.Context) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if time.Since(p.shookAt) > openFor || p.webUnderTLS && time.Since(p.shookAt) > closedFor {
-		_, p.webUnderTLS = p.shakeHands(ctx, p.bare)
-		p.shookAt = time.Now()
+	if p.tlsVerdict.due() {
+		_, web := p.shakeHands(ctx, p.bare)
+		p.tlsVerdict.set(web)
 	}
-	if p.webUnderTLS {
+	if p.tlsVerdict.refused {
 		return ErrWebUnderTLS
 	}
 	return nil
@@ -34,7 +33,7 @@ func (p *Program) judgeTLS(ctx context.Context) error {
 // checkTLS disturbs only a program on a usual port for TLS, or one that has been refused for it.
 func (p *Program) checkTLS(ctx context.Context) error {
 	p.mu.Lock()
-	refused, name := p.webUnderTLS, p.bare
+	refused, name := p.tlsVerdict.refused, p.bare
 	p.mu.Unlock()
 	if p.service.UDP || p.service.Insist || !refused && !p.onPort(tlsPorts) {
 		return nil

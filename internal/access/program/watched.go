@@ -56,7 +56,7 @@ func (c *watched) Read(p []byte) (int, error) {
 // judge returns the reason to keep an answer from the visitor, if there is one.
 func (c *watched) judge(answer []byte) error {
 	if !c.answered {
-		if words, err := c.program.tellingGreeting(); err != nil && bytes.HasPrefix(answer, []byte(words)) {
+		if err := c.program.judgeGreeting(context.Background(), answer); err != nil {
 			return err
 		}
 		if startsTLS(answer) {
