@@ -199,14 +199,18 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | open |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | open |
+| [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [follower-republishes-unpublished-copy](bugs/follower-republishes-unpublished-copy.md) | exposure | 1 | fixed |
 | [forget-drops-untold-revocation](bugs/forget-drops-untold-revocation.md) | exposure | 1 | fixed |
 | [full-disk-blocks-revoking](bugs/full-disk-blocks-revoking.md) | exposure | 1 | fixed |
 | [full-follower-serves-unpublished-folder](bugs/full-follower-serves-unpublished-folder.md) | exposure | 1 | fixed |
 | [give-up-leaves-unknown-follower](bugs/give-up-leaves-unknown-follower.md) | exposure | 1 | fixed |
+| [guest-window-gives-away-the-link](bugs/guest-window-gives-away-the-link.md) | exposure | 1 | fixed |
 | [heeded-withdrawal-is-not-applied](bugs/heeded-withdrawal-is-not-applied.md) | exposure | 1 | fixed |
+| [incognito-starts-the-mail-program](bugs/incognito-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [interrupted-command-never-takes-effect](bugs/interrupted-command-never-takes-effect.md) | exposure | 1 | fixed |
 | [interrupted-withdrawal-never-applies](bugs/interrupted-withdrawal-never-applies.md) | exposure | 1 | fixed |
+| [jpeg-xl-keeps-its-place](bugs/jpeg-xl-keeps-its-place.md) | exposure | 1 | fixed |
 | [lost-socket-hides-running-router](bugs/lost-socket-hides-running-router.md) | exposure | 1 | fixed |
 | [new-links-repeat-the-seized-ones](bugs/new-links-repeat-the-seized-ones.md) | exposure | 1 | fixed |
 | [old-disk-inherits-withdrawn-file](bugs/old-disk-inherits-withdrawn-file.md) | exposure | 1 | fixed |
@@ -215,6 +219,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-starts-the-mail-program](bugs/page-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [paper-revives-revoked-link-of-upgraded-block](bugs/paper-revives-revoked-link-of-upgraded-block.md) | exposure | 1 | fixed |
 | [ping-tells-the-provider](bugs/ping-tells-the-provider.md) | exposure | 1 | fixed |
+| [private-page-behind-password](bugs/private-page-behind-password.md) | exposure | 1 | fixed |
 | [publish-revives-given-up-block](bugs/publish-revives-given-up-block.md) | exposure | 1 | fixed |
 | [reader-forged-after-an-upgrade](bugs/reader-forged-after-an-upgrade.md) | exposure | 1 | fixed |
 | [restore-announces-with-no-legs](bugs/restore-announces-with-no-legs.md) | exposure | 1 | fixed |
@@ -224,6 +229,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [seizure-skips-reclaimed-block](bugs/seizure-skips-reclaimed-block.md) | exposure | 1 | fixed |
 | [set-proxy-publishes-the-proxy](bugs/set-proxy-publishes-the-proxy.md) | exposure | 1 | fixed |
 | [short-names-open-hidden-files](bugs/short-names-open-hidden-files.md) | exposure | 1 | fixed |
+| [ssh-outside-the-mesh-is-published](bugs/ssh-outside-the-mesh-is-published.md) | exposure | 1 | fixed |
 | [ssh-recipe-offers-usual-key](bugs/ssh-recipe-offers-usual-key.md) | exposure | 1 | fixed |
 | [stalled-disk-keeps-revoked-reader](bugs/stalled-disk-keeps-revoked-reader.md) | exposure | 1 | fixed |
 | [status-page-of-another-host-name](bugs/status-page-of-another-host-name.md) | exposure | 1 | fixed |
@@ -247,11 +253,13 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [own-new-site-is-too-fast](bugs/own-new-site-is-too-fast.md) | exposure | 2 | fixed |
 | [page-saves-files-unasked](bugs/page-saves-files-unasked.md) | exposure | 2 | fixed |
 | [pages-move-a-slow-entry-or-guard](bugs/pages-move-a-slow-entry-or-guard.md) | exposure | 2 | open |
+| [pdf-attachment-is-not-read](bugs/pdf-attachment-is-not-read.md) | exposure | 2 | fixed |
 | [private-page-served-for-a-minute](bugs/private-page-served-for-a-minute.md) | exposure | 2 | fixed |
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | fixed |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
 | [refused-upload-shows-link](bugs/refused-upload-shows-link.md) | exposure | 2 | fixed |
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | exposure | 2 | open |
+| [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | exposure | 2 | fixed |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
 | [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 2 | open |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
@@ -263,6 +271,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
+| [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
@@ -307,6 +316,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
+| [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |

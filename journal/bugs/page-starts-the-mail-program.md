@@ -12,7 +12,7 @@ In Chromium, a page could start the reader's mail program, with text of its choi
 
 **Tried and failed.** A list of blocked URLs in the profile's policy crashed Chromium 156 when a frame was redirected to `mailto:`.
 
-**Elsewhere.** `news:` and `snews:` started nothing. Other schemes bring a question. Firefox was already closed. macOS and Windows were not tried.
+**Elsewhere.** `news:` and `snews:` started nothing. Other schemes bring a question. Firefox seemed closed, [and was not](firefox-starts-the-mail-program.md). macOS and Windows were not tried.
 
 **Cost.** A mail link in `wick browse` does nothing useful: the reader copies the address.
 
