@@ -158,13 +158,13 @@ func (a *app) awaitServing(ctx context.Context, name string, limit time.Duration
 		if f.BytesLeft != last.BytesLeft && f.BytesLeft > 0 || f.Pending > 0 {
 			moved = time.Now()
 		}
-		if !f.Serving || f.Step == control.Away || j < 0 || !status.Blocks[j].Reachable {
+		if !f.Serving || f.Step == control.Away || j < 0 || !status.Blocks[j].Serves() {
 			unserved = time.Now()
 		}
 		switch last = f; {
 		case f.Step == control.TurnedDown:
 			return control.Block{}, errTurnedDown
-		case f.InStep && j >= 0 && status.Blocks[j].Reachable && a.answered(name), time.Since(unserved) > joinSettling:
+		case f.InStep && j >= 0 && status.Blocks[j].Serves() && a.answered(name), time.Since(unserved) > joinSettling:
 			for _, path := range f.SetAside {
 				a.sayf("A file that differed from the site's now lies at %q.", filepath.Join(f.Folder, path))
 			}

@@ -76,6 +76,8 @@ type Friend struct {
 	Duplicate     bool    `json:"duplicate,omitempty"`        // two running routers seem to share its key
 	Copied        bool    `json:"copied,omitempty"`           // it says the same of ours
 	Routeless     bool    `json:"routeless,omitempty"`        // it is up and offers no route, as past its monthly cap
+	DeadEnd       bool    `json:"dead_end,omitempty"`         // it is in first_hop_friends, and reaches the mesh only through this router
+	Apart         bool    `json:"apart,omitempty"`            // this router is past its cap, and serves no site to that friend's part of the mesh
 }
 
 // Queue says how long traffic has waited to go to a friend, whoever it is for. Each transfer counts
@@ -122,6 +124,8 @@ type Block struct {
 	Saved      bool   `json:"saved"`
 	Reachable  bool   `json:"reachable"`
 	Superseded bool   `json:"superseded"` // a better claim exists, so this router no longer serves it
+	// InPart says that it can be reached from only a part of the mesh, and so is not Reachable; see Friend.Apart.
+	InPart bool `json:"in_part,omitempty"`
 	// Crowded says that within the last hour it has had more visitors than its path could carry.
 	Crowded bool `json:"crowded,omitempty"`
 	// Holders are the routers that this one has invited to serve the block too.
@@ -131,6 +135,9 @@ type Block struct {
 	// Services are checked afresh for each Status. A block is not Reachable while all of them are in trouble.
 	Services []Service `json:"services,omitempty"`
 }
+
+// Serves reports whether readers can reach the block, if only from a part of the mesh.
+func (b Block) Serves() bool { return b.Reachable || b.InPart }
 
 // Holder is the state of a router that follows this one.
 type Holder struct {

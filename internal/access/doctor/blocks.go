@@ -25,7 +25,7 @@ func Condition(b control.Block, running bool) string {
 		return "router stopped"
 	case !b.Saved:
 		return "not yet saved"
-	case !b.Reachable:
+	case !b.Serves():
 		return "saved, unreachable"
 	case !Healthy(b):
 		return "saved, partly unreachable"
@@ -49,7 +49,7 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 			superseded = append(superseded, b.Name)
 		case connected && !b.Saved:
 			unsaved = append(unsaved, b.Name)
-		case connected && !b.Reachable && !slices.ContainsFunc(b.Services, inTrouble):
+		case connected && !b.Serves() && !slices.ContainsFunc(b.Services, inTrouble):
 			unreachable = append(unreachable, b.Name)
 		}
 	}

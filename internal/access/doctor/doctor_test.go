@@ -59,6 +59,10 @@ func TestEachFaultGivesOneFinding(t *testing.T) {
 		{func(s *control.Status) {
 			s.Friends = append(s.Friends, control.Friend{Name: "ben", Up: true, Routeless: true})
 		}, Mesh, false, "through ben"},
+		{func(s *control.Status) { s.Friends[0].DeadEnd = true }, Mesh, false, "do not go by ada"},
+		{func(s *control.Status) {
+			s.Friends[0].Apart, s.Blocks[0].Reachable, s.Blocks[0].InPart = true, false, true
+		}, Mesh, true, "only through ada"},
 		{func(s *control.Status) { s.CaughtUp = false }, Mesh, false, "learning"},
 		{func(s *control.Status) { s.Doors = smallMesh - 1 }, Mesh, false, "too small to hide in"},
 		{func(s *control.Status) { s.Blocks[0].Superseded = true }, Blocks, true, "wick rekey essays"},

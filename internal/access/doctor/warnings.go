@@ -73,6 +73,7 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 		findings = append(findings, Finding{Mesh, false, "The router is still learning the mesh from its friends.", "Wait a minute."})
 	}
 	findings = append(findings, routelessWarnings(status)...)
+	findings = append(findings, carrierWarnings(status)...)
 	connected = connected && !status.CutOff()
 	if connected && status.CaughtUp && status.Doors < smallMesh {
 		findings = append(findings, Finding{
@@ -83,13 +84,37 @@ func warnings(status control.Status, state *home.State, knocks map[string]knock)
 	return append(findings, blockWarnings(status, state, connected)...)
 }
 
-func routelessWarnings(status control.Status) []Finding {
-	var names []string
+func friendsWho(status control.Status, are func(control.Friend) bool) (names []string) {
 	for _, friend := range status.Friends {
-		if friend.Routeless {
+		if are(friend) {
 			names = append(names, friend.Name)
 		}
 	}
+	return names
+}
+
+// carrierWarnings names the friends who are up, and by whom the member's sites cannot go.
+func carrierWarnings(status control.Status) (findings []Finding) {
+	if len(status.Blocks) == 0 {
+		return nil
+	}
+	if names := friendsWho(status, func(f control.Friend) bool { return f.DeadEnd }); len(names) > 0 {
+		findings = append(findings, Finding{
+			Mesh, false, fmt.Sprintf("Your sites do not go by %s: the way from there to most of the mesh leads back through your router, and out by a friend who is not in first_hop_friends.", list(names)),
+			"Ask them to add or mend a link to another friend, or allow more friends with \"wick set first_hop_friends NAME,NAME\".",
+		})
+	}
+	if names := friendsWho(status, func(f control.Friend) bool { return f.Apart }); len(names) > 0 {
+		findings = append(findings, Finding{
+			Mesh, true, fmt.Sprintf("Readers who reach the mesh only through %s may be unable to read your sites: past its monthly cap, your router no longer joins them to the rest.", list(names)),
+			"Raise the cap with \"wick set monthly_gb GB\", or ask them to add a friend in the rest of the mesh.",
+		})
+	}
+	return findings
+}
+
+func routelessWarnings(status control.Status) []Finding {
+	names := friendsWho(status, func(f control.Friend) bool { return f.Routeless })
 	if len(names) == 0 {
 		return nil
 	}

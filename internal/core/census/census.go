@@ -222,6 +222,11 @@ func NearAmong(doors int, share float64) int {
 // Closest returns the n reachable doors whose addresses are closest to target,
 // so two routers in one island find the same ones.
 func (c *Census) Closest(target claim.Address, n int) []claim.Address {
+	return c.ClosestOf(target, n, func(claim.Address) bool { return true })
+}
+
+// ClosestOf is Closest among the doors that suit.
+func (c *Census) ClosestOf(target claim.Address, n int, suits func(claim.Address) bool) []claim.Address {
 	compare := func(a, b claim.Address) int {
 		for i := range a {
 			if a[i] != b[i] {
@@ -235,7 +240,7 @@ func (c *Census) Closest(target claim.Address, n int) []claim.Address {
 		if d.Via < 0 && !c.table.Transit() {
 			continue
 		}
-		if len(closest) < n || compare(d.Address, closest[n-1]) < 0 {
+		if (len(closest) < n || compare(d.Address, closest[n-1]) < 0) && suits(d.Address) {
 			i, _ := slices.BinarySearchFunc(closest, d.Address, compare)
 			closest = slices.Insert(closest, i, d.Address)
 			closest = closest[:min(len(closest), n)]

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -17,11 +18,14 @@ const (
 	handicapGap                 = 4 * time.Second // for the repairs that a larger one brings about
 )
 
-// Restrict limits the friends that may be a guard's first hop. None means any.
+// Restrict limits the friends that may be the first hop of an owner's legs. None means any.
 func (t *DoorSets) Restrict(friends []route.Friend) {
-	t.only = slices.Clone(friends)
+	t.only, t.deadEnds = slices.Clone(friends), 0
 	t.Guards.triedAt, t.Entries.triedAt = 0, 0
-	t.Guards.remove(func(m *Member) bool { return m.Via != Anyone && !t.allows(m.Via) })
+	t.Guards.remove(func(m *Member) bool {
+		own := m.door == t.d.Self && !t.Guards.Local // any friend leads to that
+		return (own || m.Via != Anyone) && !t.allows(m.Via)
+	})
 	t.setHandicap(0)
 	t.Review()
 }
@@ -43,14 +47,20 @@ func (t *DoorSets) setHandicap(by int) {
 	}
 }
 
-// makeWay sees to it that a guard can be reached by an allowed friend, and returns when to look again.
-// Only routes decide it, so neither load nor a site shows in the metrics.
+// offered reports whether a friend who may carry an owner's legs has a route to another router's door.
+func (t *DoorSets) offered(door claim.Address) bool {
+	return door != t.d.Self && slices.ContainsFunc(t.only, func(f route.Friend) bool { return t.carries(f) && t.d.Table.Offers(f, door) })
+}
+
+// makeWay sees to it that an allowed friend leads to a guard, to a herald of each block that has none, and on into the
+// mesh. It returns when to look again. Load plays no part, and a block with a guard never shows in the metrics.
 func (t *DoorSets) makeWay() time.Duration {
 	now := t.d.Loop.Now()
 	if len(t.only) == 0 || t.Guards.Local {
 		return sched.Never
 	}
-	if !t.barred() {
+	back, direct, guards := t.reviewDeadEnds(), t.reviewDirect(), t.barred()
+	if !back && !direct && !guards {
 		t.barredAt = 0
 		return t.endHandicap()
 	}
@@ -61,7 +71,7 @@ func (t *DoorSets) makeWay() time.Duration {
 		return due
 	}
 	free := slices.ContainsFunc(t.census.Pool(), func(d route.Door) bool { return t.free(d.Address) })
-	if (!free || t.handicap == lastHandicap) && t.giveUpEntry() {
+	if guards && (!free || t.handicap == lastHandicap) && t.giveUpEntry() {
 		return now + drawGap
 	}
 	if t.handicap < lastHandicap {
@@ -77,16 +87,14 @@ func (t *DoorSets) barred() bool {
 		return m.door != t.d.Self && slices.ContainsFunc(t.d.Table.Route(m.door, hops[:0]).Hops, func(h route.Hop) bool {
 			return slices.Contains(t.Guards.starts(m), h.Friend)
 		})
-	}) && len(t.Guards.unused()) == 0 && slices.ContainsFunc(t.census.Pool(), func(d route.Door) bool {
-		return d.Address != t.d.Self && slices.ContainsFunc(t.only, func(f route.Friend) bool { return t.d.Table.Offers(f, d.Address) })
-	})
+	}) && len(t.Guards.unused()) == 0 && slices.ContainsFunc(t.census.Pool(), func(d route.Door) bool { return t.offered(d.Address) })
 }
 
 // giveUpEntry makes a guard of an entry that lies behind an allowed friend. A reader can do with any other door.
 func (t *DoorSets) giveUpEntry() bool {
 	for _, d := range t.census.Pool() {
 		entry := func(m *Member) bool { return m.door == d.Address }
-		if i := slices.IndexFunc(t.only, d.Behind); i >= 0 && slices.ContainsFunc(t.Entries.members, entry) {
+		if i := slices.IndexFunc(t.only, func(f route.Friend) bool { return d.Behind(f) && t.carries(f) }); i >= 0 && slices.ContainsFunc(t.Entries.members, entry) {
 			t.Entries.remove(entry)
 			t.Guards.makeRoom()
 			return t.Guards.draw([]route.Door{{Address: d.Address, Via: t.only[i]}})
@@ -102,7 +110,7 @@ func (t *DoorSets) endHandicap() time.Duration {
 	case t.handicap == 0:
 	case now < t.handicapAt+memory:
 		return t.handicapAt + memory
-	case len(usable) > 0 && t.d.Table.FeasibleUnaided(usable[0].Via, usable[0].door):
+	case len(usable) > 0 && t.d.Table.FeasibleUnaided(usable[0].Via, usable[0].door) && !t.wouldLeadBack():
 		t.setHandicap(0)
 	default:
 		return now + memory

@@ -20,7 +20,7 @@ func (t *DoorSet) staying() bool {
 		return false
 	}
 	// A router that has just started may not have heard from that friend yet. One whose legs fail may be behind a dropper.
-	gone := !t.t.d.Flows.Linked(first) && t.t.census.OnlineFor(stayFor) || t.t.parts.cutOff(first)
+	gone := !t.t.d.Flows.Linked(first) && t.t.census.OnlineFor(stayFor) || !t.t.carries(first)
 	return !gone && slices.ContainsFunc(t.members, func(m *Member) bool { return m.Via == first }) &&
 		!slices.ContainsFunc(t.members, func(m *Member) bool { return m.Via == first && m.score.faults > 0 && t.strandedAt != 0 })
 }

@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -10,6 +11,17 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
+// routesGap gathers a friend's routing messages before they are looked at.
+const routesGap = 100 * time.Millisecond
+
+// Owner is what the sets need of the router's blocks.
+type Owner interface {
+	// DirectLegs lists, block by block, the guests that Direct has made.
+	DirectLegs() iter.Seq[[]*Guest]
+	// Review says that Serves may now answer otherwise.
+	Review()
+}
+
 // DoorSets keeps a router's guards and entries. Every friend that ever carries a
 // router's own sessions can name it, so both sets lie behind the same friend,
 // and in an outage behind the same other one. Every router has both, owner or not.
@@ -17,6 +29,8 @@ type DoorSets struct {
 	Guards, Entries DoorSet
 	// OnUsable is called when a set that had no usable member has one.
 	OnUsable func()
+	// Owner must be set before Restrict is called, or transit ends.
+	Owner Owner
 
 	d      *Dialer
 	census *census.Census
@@ -29,6 +43,7 @@ type DoorSets struct {
 	handicap             int
 	handicapAt, barredAt time.Duration
 	parts                parts
+	deadEnds             friends
 }
 
 // NewDoorSets starts legs to the stored choices, and draws the others in time.
@@ -52,6 +67,13 @@ func (t *DoorSets) both() [2]*DoorSet { return [2]*DoorSet{&t.Guards, &t.Entries
 // Review says that the census has changed.
 func (t *DoorSets) Review() { t.d.Loop.Wake(&t.task) }
 
+// Heard says that a friend's routes have changed. Unless that changes a best next hop, nothing else tells of it.
+func (t *DoorSets) Heard() {
+	if len(t.only) > 0 || !t.d.Table.Transit() {
+		t.d.Loop.By(&t.task, t.d.Loop.Now()+routesGap)
+	}
+}
+
 // free reports whether a door is another router's, and in neither set.
 func (t *DoorSets) free(door claim.Address) bool {
 	has := func(m *Member) bool { return m.door == door }
@@ -59,7 +81,9 @@ func (t *DoorSets) free(door claim.Address) bool {
 }
 
 // carries reports whether a guard's leg may start at a friend now.
-func (t *DoorSets) carries(f route.Friend) bool { return t.allows(f) && !t.parts.cutOff(f) }
+func (t *DoorSets) carries(f route.Friend) bool {
+	return t.allows(f) && !(t.parts.cut | t.deadEnds).has(f)
+}
 
 // hops returns the router's first and second hop.
 func (t *DoorSets) hops() (first, second route.Friend) {

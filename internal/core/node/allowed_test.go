@@ -132,3 +132,156 @@ func TestInATriangleEitherFriendAloneCarriesASite(t *testing.T) {
 		}
 	}
 }
+
+// detour is an owner who allows only ada. Her one other friend, far, is so slow that her best routes lead through the owner.
+type detour struct {
+	*mesh
+	owner, ada, far *router
+	barredHeard     *int
+}
+
+func newDetour(t *testing.T, seed uint64, farKbit int) detour {
+	m, others := withOutsiders(t, 22, 3, seed)
+	d := detour{mesh: m, owner: others[0], ada: others[1], far: others[2]}
+	d.owner.join(d.ada, m.routers[0])
+	d.far.join(d.ada, m.routers[3])
+	usual := d.far.adjust
+	d.far.adjust = func(c *node.Config) { usual(c); c.UplinkKbit = farKbit }
+	d.ada.adjust = func(c *node.Config) { c.Hiding.ForceDoor = true }
+	d.owner.adjust = func(c *node.Config) {
+		usual(c)
+		c.Hiding.Draw = func(claim.Address, []claim.Address) []claim.Address { // the quickest herald lies behind the owner
+			return []claim.Address{d.ada.node.Door().Address(), m.routers[11].node.Door().Address()}
+		}
+	}
+	d.barredHeard = m.routers[0].hears(d.owner)
+	for _, r := range m.routers {
+		r.start()
+	}
+	d.owner.allowOnly(d.ada)
+	m.run(20 * time.Second)
+	return d
+}
+
+// keepsToAda fetches a page from each of several places, and wants none to leave the owner by the other friend.
+func (d detour) keepsToAda(block claim.Address) {
+	d.t.Helper()
+	*d.barredHeard = 0
+	for _, reader := range d.routers[15:20] {
+		reader.fetch(block, 100).from(d.owner, promised)
+	}
+	if *d.barredHeard > 50<<10 {
+		d.t.Errorf("the friend who is not allowed got %d bytes", *d.barredHeard)
+	}
+}
+
+func TestPagesDoNotComeBackFromAnAllowedFriendWhoseOtherWayIsSlow(t *testing.T) {
+	for legs := range 3 {
+		t.Run(fmt.Sprint(legs), func(t *testing.T) {
+			t.Parallel()
+			d := newDetour(t, uint64(legs), 1000)
+			block := d.owner.claim(legs)
+			d.keepsToAda(block)
+			for range 22 { // past the time at which a handicap may end
+				d.run(30 * time.Second)
+				d.keepsToAda(block)
+			}
+		})
+	}
+}
+
+func TestASiteIsDownWhileItsAllowedFriendHasNoOtherWay(t *testing.T) {
+	for legs := range 3 {
+		t.Run(fmt.Sprint(legs), func(t *testing.T) {
+			t.Parallel()
+			d := newDetour(t, uint64(legs), 20_000)
+			block := d.owner.claim(legs)
+			d.routers[17].fetch(block, 1).from(d.owner, promised)
+			download := d.routers[17].fetch(block, 20_000)
+			d.run(time.Second)
+			d.far.kill()
+			*d.barredHeard = 0
+			page := d.routers[16].fetch(block, 200)
+			if d.run(40 * time.Second); page.body.Len() > 0 || *d.barredHeard > 50<<10 {
+				t.Errorf("a reader got %d bytes, and the friend who is not allowed %d", page.body.Len(), *d.barredHeard)
+			}
+			if d.owner.node.Block(block).Reachable || !d.owner.node.DeadEnd(0) {
+				t.Error("the owner does not say so")
+			}
+			d.far.start()
+			d.routers[16].fetch(block, 1).from(d.owner, promised)
+			download.from(d.owner, 2*time.Minute)
+		})
+	}
+}
+
+func TestEveryLegStartsAtAFeasibleAllowedFriendAndLeavesALossyOne(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m, others := withOutsiders(t, 20, 3, seed)
+			owner, ada, ben := others[0], others[1], others[2]
+			owner.join(ada, ben, m.routers[0])
+			ada.join(m.routers[3], m.routers[4])
+			ben.join(m.routers[11], m.routers[12])
+			for _, friend := range []*router{ada, ben} {
+				usual := friend.adjust
+				friend.adjust = func(c *node.Config) {
+					usual(c)
+					c.UplinkKbit, c.Intercept = 2000, func(h tunnel.Handler) tunnel.Handler {
+						return sieve{h, func(p tunnel.PeerID, f *flow.Frame) bool {
+							if p == 0 && f.Kind == flow.KindOpen && owner.node.Table().Route(f.Address, nil).Rank.Beats(f.Rank) && m.loss == nil {
+								t.Errorf("an open has the rank %v, which no forwarder would send", f.Rank)
+							}
+							return false
+						}}
+					}
+				}
+			}
+			m.start()
+			owner.allowOnly(ada, ben)
+			m.run(15 * time.Second)
+			holding := m.holding(m.secret(), 1, 1)
+			block := holding.Claim.Address(network)
+			owner.node.Hold(m.loop.Now(), holding)
+			owner.flush()
+			pagesArrive(m.routers[6], owner, block, 10)
+			lossy := ada
+			if owner.node.Link(1).SentBytes > owner.node.Link(0).SentBytes {
+				lossy = ben
+			}
+			m.loss = map[[2]int]float64{{owner.number, lossy.number}: 0.75}
+			pagesArrive(m.routers[6], owner, block, 20)
+		})
+	}
+}
+
+func TestASiteWithFewLegsIsDownWithAllItsAllowedFriends(t *testing.T) {
+	for seed := range uint64(8) {
+		m := newMesh(t, 6, seed).start() // so few doors that the owner's own may be a herald
+		owner, ada := m.routers[0], m.routers[1]
+		block := owner.claim(int(seed % 2))
+		owner.allowOnly(ada)
+		m.routers[3].fetch(block, 1).from(owner, promised)
+		ada.kill()
+		m.run(5 * time.Second)
+		if page := m.routers[3].fetch(block, 1); m.until(promised, page.done) || owner.node.Block(block).Reachable {
+			t.Errorf("seed %d: the site is still up", seed)
+		}
+		owner.allowOnly()
+		m.routers[3].fetch(block, 1).from(owner, promised)
+	}
+}
+
+func TestADownloadLeavesAFriendWhoIsNoLongerAllowed(t *testing.T) {
+	s := newSlowFriend(t, 1, 20_000)
+	s.owner.allowOnly(s.routers[0])
+	s.run(15 * time.Second)
+	download := s.routers[20].fetch(s.owner.claim(2), 10_000)
+	s.run(time.Second)
+	s.owner.allowOnly(s.ada, s.ben)
+	*s.barredHeard = 0
+	if download.from(s.owner, time.Minute); *s.barredHeard > 500<<10 {
+		t.Errorf("that friend got %d more bytes", *s.barredHeard)
+	}
+}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -59,5 +60,46 @@ func TestASiteWithNoLegsOutlastsItsRoutersCap(t *testing.T) {
 		block := owner.claim(0)
 		owner.reachCap()
 		m.routers[5].fetch(block, 50).from(owner, 30*time.Second)
+	}
+}
+
+func TestACappedOwnerServesTheLargerOfTwoLikeParts(t *testing.T) {
+	for legs := range 3 {
+		t.Run(fmt.Sprint(legs), func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, 22, uint64(legs))
+			owner, larger, lesser := m.routers[21], m.routers[:12], m.routers[12:21]
+			for _, r := range m.routers {
+				r.friends = nil
+			}
+			for _, part := range [][]*router{larger, lesser} {
+				for i, r := range part {
+					r.join(part[(i+1)%len(part)], part[(i+3)%len(part)])
+				}
+			}
+			owner.join(lesser[0], larger[0])
+			way := [2]int{owner.number, larger[0].number}
+			m.cut[way] = true // until its guards are drawn
+			m.start()
+			m.cut[way] = false
+			m.run(40 * time.Second)
+			var blocks []claim.Address
+			for range 24 {
+				blocks = append(blocks, owner.claim(legs))
+			}
+			owner.reachCap()
+			var pages []*fetch
+			for _, block := range blocks {
+				pages = append(pages, larger[7].fetch(block, 1))
+			}
+			for _, page := range pages {
+				if err := page.late(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if m.run(10 * time.Second); !owner.node.Apart(0) || owner.node.Apart(1) {
+				t.Error("the owner does not say which friend it leaves out")
+			}
+		})
 	}
 }

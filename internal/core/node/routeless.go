@@ -18,3 +18,9 @@ func (n *Node) Routeless(id tunnel.PeerID) bool {
 	}
 	return !slices.ContainsFunc(n.table.Doors(nil), func(d route.Door) bool { return n.table.Offers(route.Friend(id), d.Address) })
 }
+
+// DeadEnd reports whether a friend in SetFirstHops carries no site, because it reaches the mesh only through this router.
+func (n *Node) DeadEnd(id tunnel.PeerID) bool { return n.sets.DeadEnd(route.Friend(id)) }
+
+// Apart reports whether the router, having no transit, serves no site to a friend's part of the mesh.
+func (n *Node) Apart(id tunnel.PeerID) bool { return n.sets.Apart(route.Friend(id)) }

@@ -191,7 +191,7 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 	})
 	n.sets.Entries.OnChange = n.reader.EntriesChanged
 	n.sets.Guards.OnChange = n.owner.GuardsChanged
-	n.sets.OnUsable = n.sessions.RetryAll
+	n.sets.OnUsable, n.sets.Owner = n.sessions.RetryAll, n.owner
 }
 
 // lookup gives no claim until the router has caught up, since it may have been replaced.

@@ -154,7 +154,7 @@ func (b *block) lost(herald claim.Address) bool { return !b.o.Census.Reaches(her
 func (b *block) announce() time.Duration {
 	o, now := b.o, b.o.loop.Now()
 	own := []claim.Address{o.Dialer.Self}
-	if b.Legs == 0 {
+	if b.Legs == 0 && !o.restricted() {
 		if !b.signed && !slices.Equal(b.heralds, own) {
 			b.sign(func() []claim.Address { return own })
 		}

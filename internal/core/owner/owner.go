@@ -24,7 +24,7 @@ type Holding struct {
 	Claim claim.Claim
 	Key   claim.ServingKey
 	// Legs is 2 to hide behind a guard, 1 to reach the heralds directly, and 0
-	// to name the router's own door as the only herald.
+	// to name the router's own door as the only herald. Under Restrict, 0 counts as 1.
 	Legs int
 	// StayDark leaves the block unreachable while most of the mesh is out of
 	// reach, rather than show the island that the owner is there.
@@ -150,7 +150,9 @@ func (o *Owner) countOpen(b *block, by int) {
 }
 
 // NamesOwnDoor reports whether a block has no legs, so the router's door must be open.
-func (o *Owner) NamesOwnDoor() bool { return o.open > 0 }
+func (o *Owner) NamesOwnDoor() bool { return o.open > 0 && !o.restricted() }
+
+func (o *Owner) restricted() bool { return len(o.DoorSets.Restriction()) > 0 }
 
 // Release stops serving a block.
 func (o *Owner) Release(address claim.Address) {
@@ -203,10 +205,13 @@ func (o *Owner) Restrict(friends []route.Friend) {
 		m.HangUp()
 	}
 	for _, b := range o.order {
+		b.signed = b.signed && b.Legs > 0
+		o.Sessions.Sever(b.holder.Block) // they outlast their legs, and resume by the new ones
 		for _, t := range b.tethers {
 			t.guest.HangUp()
 		}
 	}
+	o.Review()
 }
 
 // GuardsChanged says that the state of the set of guards may have changed.

@@ -133,13 +133,17 @@ func (b *block) believes(bulletin leg.Bulletin) bool {
 }
 
 func (b *block) testable() bool {
-	return b.Legs == 2 && b.spread && b.reachable() && slices.ContainsFunc(b.heralds, b.o.Census.Reaches)
+	return b.Legs == 2 && b.spread && b.reachable() && len(b.servingHeralds()) > 0
+}
+
+func (b *block) servingHeralds() []claim.Address {
+	return slices.DeleteFunc(slices.Clone(b.heralds), func(herald claim.Address) bool { return !b.servedBy(herald) })
 }
 
 // testHeralds returns the block's heralds that can be reached. The
 // order is secret, or a stranger could mint the door that comes first.
 func (b *block) testHeralds() []claim.Address {
-	return slices.SortedFunc(slices.Values(slices.DeleteFunc(slices.Clone(b.heralds), b.lost)), func(one, other claim.Address) int {
+	return slices.SortedFunc(slices.Values(b.servingHeralds()), func(one, other claim.Address) int {
 		x, y := claim.Derive(b.o.Secret, "wick test herald 1", one[:]), claim.Derive(b.o.Secret, "wick test herald 1", other[:])
 		return bytes.Compare(x[:], y[:])
 	})

@@ -115,7 +115,7 @@ func (t *tester) start() {
 		t.stop()
 		return
 	}
-	via, heralds := usable[min(1, len(usable)-1)], slices.DeleteFunc(slices.Clone(b.heralds), b.lost)
+	via, heralds := usable[min(1, len(usable)-1)], b.servingHeralds()
 	if !t.second {
 		heralds = b.testHeralds()[:1]
 	} else if i := slices.IndexFunc(o.DoorSets.Guards.Members(), func(m *leg.Member) bool { return m != usable[0] && m != via && m.Sound() }); i >= 0 {

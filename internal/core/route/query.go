@@ -123,6 +123,25 @@ func (t *Table) FeasibleUnaided(f Friend, a claim.Address) bool {
 	})
 }
 
+// LeadsBack reports whether f's route to a is so long that it may lead through this router, and names the friend
+// by which it would then leave. With unaided, it answers for a router that gives no friend a handicap.
+func (t *Table) LeadsBack(f Friend, a claim.Address, unaided bool) (out Friend, back bool) {
+	s := t.find(a)
+	if !t.transit || !t.Offers(f, a) || t.doors.at(s).is(local) {
+		return nobody, false
+	}
+	d := t.doors.at(s)
+	ours, out := d.metric, Friend(d.via)
+	for _, l := range when(unaided, t.links) {
+		if l.usable && l.cells.at(s).is(routed) && l.counted(s, 0)+l.cost < ours {
+			ours, out = l.counted(s, 0)+l.cost, l.friend
+		}
+	}
+	// The two ends may round the link's cost differently.
+	l := t.link(f)
+	return out, l.cells.at(s).metric >= ours+max(l.cost-1, 1) && ours != noRoute
+}
+
 // Originating reports whether Originate is in force for a.
 func (t *Table) Originating(a claim.Address) bool {
 	s := t.find(a)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -75,6 +76,7 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 		status.Friends[i] = d.friendStatus(now, d.friends[f.Name])
 	}
 	cutOff := status.CutOff() // its own door then serves as entry and herald, and nobody else can reach that
+	split := slices.ContainsFunc(status.Friends, func(f control.Friend) bool { return f.Apart })
 	if routing.Reading && !cutOff {
 		status.Routes = status.Claims // every block that is known can be asked for
 	}
@@ -82,7 +84,10 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 		if b := &d.state.Blocks[i]; b.Standing != home.GivenUp {
 			block := d.blockStatus(b)
 			block.Reachable = block.Reachable && !cutOff
-			status.Blocks = append(status.Blocks, complete(block, b))
+			if block = complete(block, b); block.Reachable && split {
+				block.Reachable, block.InPart = false, true
+			}
+			status.Blocks = append(status.Blocks, block)
 		}
 	}
 	return status
