@@ -66,6 +66,9 @@ func forwardAddCommand(a *app) *cobra.Command {
 			if f.Host, f.Port, err = resolveService(s, args[1:]); err != nil {
 				return err
 			}
+			if err := refusePublished(s, home.Config{}, f); err != nil {
+				return err
+			}
 			if !removeForward(s, f) {
 				if err := doctor.CanListen(f.Listen, f.UDP); err != nil {
 					return fmt.Errorf("%w: choose another local port, since %s", err, home.WhyCannotListen(f.Listen, err, "wick forward add %s LINK:PORT"))

@@ -182,7 +182,11 @@ func (a *app) refuseRoutersOwn(service home.Service) error {
 	if path, socket := service.Socket(); socket && within(path, dir.Path("")) {
 		return fmt.Errorf("%s %w", service.Target, program.ErrRoutersOwn)
 	}
-	return program.CheckNotRouters(service, config)
+	state, err := a.state()
+	if err != nil {
+		return err
+	}
+	return program.CheckNotRouters(service, config, state.Forwards...)
 }
 
 func unserveCommand(a *app) *cobra.Command {

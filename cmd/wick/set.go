@@ -82,13 +82,8 @@ func checkSetting(dir *home.Dir, setting home.Setting, value string) error {
 			return noSuchFriend(owner.State, name)
 		}
 	}
-	for _, b := range owner.State.Blocks {
-		for _, service := range slices.Concat(b.Services, b.Paused) {
-			if program.CheckNotRouters(service, wanted) != nil {
-				return fmt.Errorf("%s publishes %s, so its visitors would reach the router itself: choose another port, or first run \"wick unserve %s %d\"",
-					b.Name, service.Target, home.Quote(b.Name), service.Port)
-			}
-		}
+	if err := refusePublished(owner.State, wanted); err != nil {
+		return err
 	}
 	if wanted.Network != "" && owner.Verify() != nil {
 		return fmt.Errorf("your blocks belong to another network than %q: for that one, make a second router with \"wick init --dir DIR --network %s\"", wanted.Network, wanted.Network)
@@ -129,4 +124,17 @@ func reloadCommand(a *app) *cobra.Command {
 			return a.applyAll(cmd.Context())
 		},
 	}
+}
+
+// refusePublished fails if the router would listen on a port that a block publishes.
+func refusePublished(s *home.State, config home.Config, forwards ...home.Forward) error {
+	for _, b := range s.Blocks {
+		for _, service := range slices.Concat(b.Services, b.Paused) {
+			if program.CheckNotRouters(service, config, forwards...) != nil {
+				return fmt.Errorf("%s publishes %s, so its visitors would reach the router itself: choose another port, or first run \"wick unserve %s %d\"",
+					b.Name, service.Target, home.Quote(b.Name), service.Port)
+			}
+		}
+	}
+	return nil
 }

@@ -216,7 +216,7 @@ const (
 	Unreadable   Trouble = "unreadable"    // the folder, file or socket is closed to the router, or its disk does not answer
 	NotListening Trouble = "not-listening" // the program
 	PrivatePage  Trouble = "private-page"  // the program would show a page that it keeps for its own machine
-	GivesAway    Trouble = "gives-away"    // the program is this machine's ssh or mail server, a web server under TLS, or the router's own proxy or metrics
+	GivesAway    Trouble = "gives-away"    // the program is this machine's ssh or mail server, a web server under TLS, or the router's own port
 )
 
 // Counters are totals since the router started.

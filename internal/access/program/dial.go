@@ -147,12 +147,15 @@ func strangerAddress() netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 77, byte(rand.N(256)), byte(1 + rand.N(254))})
 }
 
-// CheckNotRouters fails if a service leads to the router's own proxy or metrics, by which visitors would
+// CheckNotRouters fails if a service leads to the router's own proxy, forwards or metrics, by which visitors would
 // read the mesh as its member, or learn who its friends are.
-func CheckNotRouters(service home.Service, config home.Config) error {
+func CheckNotRouters(service home.Service, config home.Config, forwards ...home.Forward) error {
 	_, proxyPort, _ := net.SplitHostPort(config.Proxy)
 	switch {
-	case service.UDP || service.Target == "":
+	case service.Target == "":
+	case slices.ContainsFunc(forwards, func(f home.Forward) bool { return f.UDP == service.UDP && reaches(service.Target, f.Listen) }):
+		return fmt.Errorf("%s is one of your forwards, which %w", service.Target, ErrRoutersOwn)
+	case service.UDP:
 	case reaches(service.Target, config.Proxy), reaches(service.Target, config.Metrics),
 		config.CheckProxy() != nil && reaches(service.Target, net.JoinHostPort("127.0.0.1", proxyPort)): // where it then stays
 		return fmt.Errorf("%s %w", service.Target, ErrRoutersOwn)

@@ -25,7 +25,7 @@ type health map[port]control.Service
 // checkServices runs away from the lock. Callers share a check that is under way, so a stalled disk holds one thread.
 func (d *Daemon) checkServices(ctx context.Context) health {
 	d.mu.Lock()
-	services, config := d.services, d.config // replaced, never changed
+	services, config, forwards := d.services, d.config, d.state.Forwards // replaced, never changed
 	d.mu.Unlock()
 	checks := map[port]<-chan singleflight.Result{}
 	surveys := map[port]func(context.Context) control.Telling{}
@@ -37,7 +37,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 	defer cancel()
 	found := health{}
 	for p, s := range services {
-		err := cmp.Or(program.CheckNotRouters(s.Service, config), outcome(ctx, checks[p]))
+		err := cmp.Or(program.CheckNotRouters(s.Service, config, forwards...), outcome(ctx, checks[p]))
 		state := control.Service{Port: s.Port, UDP: s.UDP, Address: claim.HostNumber(s.Host), Source: s.Target + s.Folder, Trouble: s.troubleOf(err)}
 		if page, ok := errors.AsType[*program.PrivatePageError](err); ok {
 			state.Detail = page.Path

@@ -139,7 +139,7 @@ func (d *Daemon) handlerFor(p port) func(visit) {
 
 func (d *Daemon) handlerAt(p port) func(visit) {
 	if s := d.services[p]; s != nil {
-		if program.CheckNotRouters(s.Service, d.config) != nil {
+		if program.CheckNotRouters(s.Service, d.config, d.state.Forwards...) != nil {
 			return nil
 		}
 		return func(v visit) { d.admit(s, v) }
