@@ -190,6 +190,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rename-deletes-followers-copy](bugs/rename-deletes-followers-copy.md) | lost data | 1 | fixed |
 | [renewed-copy-takes-down-the-original](bugs/renewed-copy-takes-down-the-original.md) | lost data | 1 | fixed |
 | [second-upgrade-drops-friend-and-site](bugs/second-upgrade-drops-friend-and-site.md) | lost data | 1 | fixed |
+| [takeover-drops-accepted-upload](bugs/takeover-drops-accepted-upload.md) | lost data | 1 | fixed |
 | [tell-reader-eats-upload](bugs/tell-reader-eats-upload.md) | lost data | 1 | fixed |
 | [unix-socket-cut-upload-looks-whole](bugs/unix-socket-cut-upload-looks-whole.md) | lost data | 1 | fixed |
 | [unix-socket-cut-upload](bugs/unix-socket-cut-upload.md) | lost data | 1 | fixed |

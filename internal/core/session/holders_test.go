@@ -82,6 +82,42 @@ func TestALaterRequestIsTakenOverByItself(t *testing.T) {
 	}
 }
 
+func TestARequestDoesNotLeaveAnUploadBehindThatWasAnsweredEarly(t *testing.T) {
+	for _, c := range []struct {
+		size, read int
+		moves      bool
+	}{{200 << 10, 0, false}, {200 << 10, 200 << 10, false}, {100, 0, false}, {100, 100, true}} {
+		r := newRig()
+		all := r.holders(2)
+		s := r.dialFirstHolder(Service{}, "")
+		r.give(s, make([]byte, c.size))
+		_, _ = r.accepted[0].Read(make([]byte, c.read))
+		r.give(r.accepted[0], []byte("accepted"))
+		r.step(2 * second)
+		_, _ = s.Read(make([]byte, 100))
+		s.Answered()
+		own := all[0]
+		all[0] = nil
+		r.breakPaths()
+		_, _ = s.Write([]byte("GET /"))
+		s.Repeatable([]byte("GET /"))
+		if r.step(12 * second); (len(r.accepted) == 2) != c.moves {
+			t.Fatalf("with %d of %d bytes read, %d holders have had a request", c.read, c.size, len(r.accepted))
+		}
+		if !c.moves {
+			all[0] = own
+			r.step(10 * second)
+		}
+		want := len("GET /")
+		if !c.moves {
+			want += c.size - c.read
+		}
+		if client, server := r.finish(s, webAnswer("10:00:00", 1)); !errors.Is(client.err, io.EOF) || len(server.in) != want {
+			t.Errorf("with %d of %d bytes read, %d more arrived, and the reader has %v", c.read, c.size, len(server.in), client.err)
+		}
+	}
+}
+
 func TestEachRequestOfAStreamCanMoveOnceAndReachesEachHolderOnce(t *testing.T) {
 	r, answer := newRig(), webAnswer("10:00:00", 1)[:9000]
 	all := r.holders(2)

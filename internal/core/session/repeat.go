@@ -56,6 +56,7 @@ func (m *Manager) likeness(other, own *summary) Likeness {
 type repeat struct {
 	request []byte
 	from    uint64 // its offset in the stream
+	upload  uint64 // how many bytes right before it were not safe to repeat
 	early   int    // how much of it a hello may carry
 	answer  summary
 	began   time.Duration // when the answer's first bytes came
@@ -82,7 +83,8 @@ func (s *Stream) Repeatable(request []byte) {
 		if r.asked {
 			r.id = r.id.next()
 		}
-		*r = repeat{id: r.id, request: request, from: s.written() - n, likeness: Same, lost: r.lost}
+		from := s.written() - n
+		*r = repeat{id: r.id, request: request, from: from, upload: from - min(from, r.end()), likeness: Same, lost: r.lost}
 	case r.from+n == s.written() && len(request) > len(r.request):
 		s.dismissStandIn()
 		r.request = request
@@ -105,13 +107,22 @@ func (s *Stream) noteAnswer(data []byte) {
 	}
 }
 
-func (s *Stream) keptAll() bool {
+func (r *repeat) end() uint64 { return r.from + uint64(len(r.request)) }
+
+func (s *Stream) keptAll() bool { return s.dialer.repeat.end() == s.written() }
+
+// smallUpload fits in any program's socket, where it outlasts the router that put it there.
+const smallUpload = 16 << 10
+
+// owesUpload reports whether the stream's holder may yet lose bytes that came before the latest request. A program may
+// answer an upload before it has read it, so only its answer to the next request shows that it has.
+func (s *Stream) owesUpload() bool {
 	r := s.dialer.repeat
-	return r.from+uint64(len(r.request)) == s.written()
+	return r.upload > 0 && r.answer.size == 0 && (r.upload > smallUpload || s.peerConsumed < r.from)
 }
 
 // mayRepeat reports whether another holder's answer to the latest request could take the place of the stream's own.
 func (s *Stream) mayRepeat() bool {
 	r := s.dialer.repeat
-	return r != nil && len(r.request) > 0 && s.keptAll() && !r.void && !s.inEnded && !s.closed
+	return r != nil && len(r.request) > 0 && s.keptAll() && !s.owesUpload() && !r.void && !s.inEnded && !s.closed
 }

@@ -227,7 +227,8 @@ func (s *Stream) takeOver(other *Stream) {
 	s.id, s.ticket, s.heard = other.id, other.ticket, other.heard
 	s.acked, s.sent, s.peerConsumed, s.endAcked = other.acked, other.sent, other.peerConsumed, other.endAcked
 	s.received, s.inEnded, s.told, s.ackOwed, s.expected = other.received, other.inEnded, other.told, true, 0
-	s.dialer.repeat.from, s.dialer.repeat.lost = 0, nil // the offsets are now those of the other holder, which has had only this request
+	r := s.dialer.repeat
+	r.from, r.upload, r.lost = 0, 0, nil // the offsets are now those of the other holder, which has had only this request
 	s.attachments, other.attachments = other.attachments, nil
 	for _, a := range s.attachments {
 		a.channel.End.Watch(&s.task)
