@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/tunnel"
@@ -61,43 +59,42 @@ func TestACrowdIsServedWhileItsOwnerHasRoomOnOtherLinks(t *testing.T) {
 	knownbug.Expect(t, "crowd-exceeds-one-leg", breach)
 }
 
-// withDroppingGuards returns an owner, and what makes all its guards open no further flow.
-func withDroppingGuards(t *testing.T) (owner *router, drop func()) {
-	var mute []*router
-	m := watched(t, func(from *router, f *flow.Frame) bool { return f.Kind == flow.KindOpen && slices.Contains(mute, from) })
-	return m.routers[0], func() {
-		for _, guard := range m.routers[0].node.Guards() {
-			mute = append(mute, m.doorOwner(guard))
-		}
-	}
-}
-
-func TestAClaimIsSavedThoughNoGuardPassesItsPostsOn(t *testing.T) {
-	owner, drop := withDroppingGuards(t)
-	m, holding := owner.m, owner.m.holding(owner.m.secret(), 1, 2)
+func TestAClaimIsSavedThoughEveryGuardDropsPostsAndNothingElse(t *testing.T) {
+	owner, drop := withDroppingGuards(t, posts)
 	drop()
-	owner.node.Hold(m.loop.Now(), holding)
-	owner.flush()
 	var breach error
-	if !m.until(5*time.Minute, func() bool { return owner.node.Block(holding.Claim.Address(network)).Saved }) {
+	if !owner.saves(5 * time.Minute) {
 		breach = errors.New("the claim is not saved after five minutes, with four friends up")
 	}
 	knownbug.Expect(t, "saving-a-claim-has-no-bound", breach)
 }
 
-func TestAnOwnerReadsItsSiteThoughItsGuardsDropItsCalls(t *testing.T) {
-	owner, drop := withDroppingGuards(t)
-	var block claim.Address
-	for hasHerald := true; hasHerald; { // a guard needs no flow to be its own herald
-		block = owner.claim(2)
-		hasHerald = slices.ContainsFunc(owner.node.Block(block).Heralds, func(h claim.Address) bool { return slices.Contains(owner.node.Guards(), h) })
+func TestASiteLeavesAGuardThatPassesTestsAndCutsPagesShort(t *testing.T) {
+	m := newMesh(t, 24, 1)
+	var guard *router
+	cutting, onward := false, map[[3]int]bool{} // the flows that routers have opened and their branches, by opener, friend and label
+	for _, r := range m.routers {
+		r.adjust = func(c *node.Config) {
+			c.Intercept = func(h tunnel.Handler) tunnel.Handler {
+				return sieve{h, func(p tunnel.PeerID, f *flow.Frame) bool {
+					from := r.friends[p]
+					switch {
+					case f.Kind == flow.KindOpen:
+						onward[[3]int{from, r.number, int(f.Label)}] = true
+					case f.Kind == flow.KindBranch && onward[[3]int{r.number, from, int(f.Parent ^ 1)}]:
+						onward[[3]int{r.number, from, int(f.Label ^ 1)}] = true
+					}
+					return cutting && from == guard.number && len(f.Data) > 1000 && onward[[3]int{from, r.number, int(f.Label)}]
+				}}
+			}
+		}
 	}
-	for range 20 { // until then, its own visits stay at home
-		owner.m.routers[12].fetch(block, 1).from(owner, promised)
-	}
-	drop()
-	owner.m.routers[12].fetch(block, 1).from(owner, promised)
-	knownbug.Expect(t, "hostile-guards-keep-a-site-down", owner.fetch(block, 1).late())
+	owner := m.start().routers[0]
+	block := owner.claim(2)
+	guard, cutting = m.doorOwner(owner.node.Guards()[0]), true
+	m.routers[12].fetch(block, 50)
+	m.run(2 * time.Minute)
+	knownbug.Expect(t, "hostile-guards-keep-a-site-down", m.routers[12].fetch(block, 50).late())
 }
 
 func TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor(t *testing.T) {

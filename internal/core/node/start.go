@@ -184,13 +184,16 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 	n.owner = owner.New(owner.Config{
 		Policy:  owner.Policy{Heralds: p.Heralds, Keepalive: p.Keepalive, SelfTest: p.SelfTest, Draw: p.Draw, PostAt: p.PostAt, NoHome: p.NoHome},
 		Network: claim.NetworkNamed(c.Network), Secret: c.Secret, Dialer: n.dialer, DoorSets: n.sets, Census: n.census,
-		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed,
+		Directory: n.directory, Sessions: n.sessions, Changed: c.Changed, DoubtGuard: func() { n.reader.DoubtGuard() },
 	})
 	n.reader = reader.New(reader.Config{
 		Dialer: n.dialer, Census: n.census, DoorSets: n.sets, ByHerald: p.ByHerald, Holds: n.owner.Holds, Moved: n.sessions.RetryAll,
 	})
 	n.sets.Entries.OnChange = n.reader.EntriesChanged
-	n.sets.Guards.OnChange = n.owner.GuardsChanged
+	n.sets.Guards.OnChange = func() {
+		n.owner.GuardsChanged()
+		n.reader.GuardsChanged()
+	}
 	n.sets.OnUsable, n.sets.Owner = n.sessions.RetryAll, n.owner
 }
 

@@ -20,6 +20,8 @@ const (
 	renewEvery = 72 * time.Hour
 	// A record that has not come back from the directory in postAgain is posted at another door.
 	postAgain = 1200 * time.Millisecond
+	// After postsBeforeDoubt, the guard is tested with controls. A guard that fails them gives way, if need be to a new one.
+	postsBeforeDoubt = 4
 	// After so many posts, the guards behind the first hop may be the ones that lose them.
 	postsBehindOneFriend = 8
 	// grindSteps is how many hashes fit in one turn at the gate.
@@ -263,6 +265,9 @@ func (b *block) spreadBeacon() time.Duration {
 	}
 	if turn := o.Dialer.OwnWork.Pass(&b.task); !turn {
 		return sched.Never
+	}
+	if b.posts >= postsBeforeDoubt {
+		o.DoubtGuard()
 	}
 	via, call := usable[b.posts/2%len(usable)], &leg.Call{Kind: leg.CallPost, Plan: leg.Plan{Path: flow.Path(min(b.posts, int(flow.Stray)))}}
 	call.Heralds[0] = o.postDoor(via.Door())

@@ -37,7 +37,7 @@ func (o *Owner) VisitAtHome(address claim.Address, try session.Try, seal func(se
 	if b == nil || b.newFor == 0 || o.NoHome || try.Retry >= homeTries || forHolders || len(guards) == 0 || !b.answers() {
 		return nil
 	}
-	if elsewhere := o.Sessions.Elsewhere; elsewhere != nil && elsewhere(address, try.Service) {
+	if elsewhere := o.Sessions.Elsewhere; b.Shared && try.TurnedAway || elsewhere != nil && elsewhere(address, try.Service) {
 		return nil // only heralds lead to the block's other holders
 	}
 	trip := max(guards[0].RoundTrip(), guards[0].LastTrip())

@@ -34,6 +34,8 @@ type Holding struct {
 	// guards, so observers name the owner more often. Turn it on for a crowded site whose owner
 	// can afford that; see journal/crowded-sites.md.
 	AllGuards bool
+	// Shared says that other routers may hold the block too.
+	Shared bool
 	// Secret is zero for a public block.
 	Secret claim.Secret
 	// Admits says whether a visitor's link is good. If nil, all are.
@@ -81,7 +83,9 @@ type Config struct {
 	Census    *census.Census
 	Directory Directory
 	Sessions  *session.Manager
-	Changed   func() // the Status of a block may have changed
+	// DoubtGuard asks for a test of whether the guard in use passes calls on.
+	DoubtGuard func()
+	Changed    func() // the Status of a block may have changed
 }
 
 // Owner holds a router's blocks.

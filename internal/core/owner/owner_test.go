@@ -39,7 +39,8 @@ func newRigWithGuards(t testing.TB, guards int) *rig {
 	dialer := r.Dialer()
 	sets := r.DoorSets(dialer, func(end *flow.End, over *leg.Leg, header []byte) { r.owner.Visit(end, over, header) }, r.doors[:guards], r.doors[guards:guards+2])
 	r.owner = New(Config{
-		Policy: Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, DoorSets: sets, Census: r.Census, Directory: r, Changed: func() {},
+		DoubtGuard: func() {},
+		Policy:     Policy{Keepalive: time.Minute}, Network: solo.Network, Dialer: dialer, DoorSets: sets, Census: r.Census, Directory: r, Changed: func() {},
 		Sessions: session.New(session.Config{
 			Loop: r.Loop, Source: r.Source, Unix: func() int64 { return 0 }, Accept: func(*session.Stream) {},
 			Published: func(claim.Address, session.Service) bool { return false },

@@ -19,14 +19,17 @@ const (
 	// A control that came back within quickTrip shows for quickFor that the mesh is not slow.
 	quickTrip = 1500 * time.Millisecond
 	quickFor  = 5 * time.Second
+	// guardControlSize is that of an ordinary hello.
+	guardControlSize = 512
 )
 
 // inquiry finds out whether an entry is why a hello failed. It sends controls:
 // hellos to random doors, which answer them. To the entry they look like retries
 // at fallback heralds. An entry that answers its probes quickly, and brings no
-// control back, is convicted.
+// control back, is convicted. So is a guard, when the router's own calls through it fail.
 type inquiry struct {
 	*Reader
+	set       *leg.DoorSet
 	suspects  []*suspect
 	helloSize int
 	quickAt   time.Duration
@@ -88,6 +91,16 @@ func (r *Reader) EntriesChanged() {
 	}
 }
 
+// GuardsChanged says that the state of the set of guards may have changed.
+func (r *Reader) GuardsChanged() { r.loop.Wake(&r.guardInquiry.task) }
+
+// DoubtGuard tests whether the guard in use passes calls on, since some have come to nothing.
+func (r *Reader) DoubtGuard() {
+	if usable := r.DoorSets.Guards.Usable(); len(usable) > 0 {
+		r.guardInquiry.open(usable[0], guardControlSize, true)
+	}
+}
+
 func (q *inquiry) run() {
 	next := sched.Never
 	for _, s := range slices.Clone(q.suspects) {
@@ -126,8 +139,8 @@ func (q *inquiry) examine(s *suspect) (next time.Duration, over bool) {
 		return min(next, s.since+leg.MaxSilence), false
 	case len(s.sent) == controls-1:
 		// Its successor is then known to be better. No site can bring this about.
-		for _, m := range q.DoorSets.Entries.Members() {
-			if slices.Index(q.DoorSets.Entries.Usable(), s.entry) == 0 && m.Sound() {
+		for _, m := range q.set.Members() {
+			if slices.Index(q.set.Usable(), s.entry) == 0 && m.Sound() {
 				q.suspect(m)
 			}
 		}

@@ -70,12 +70,17 @@ type Reader struct {
 	lead    *leg.Member // the entry in use
 	inquiry inquiry
 	misses  misses
+	// guardInquiry is kept apart, or the times of their controls could tell an entry and a guard that they have one guest.
+	guardInquiry inquiry
 }
 
 // New returns a reader.
 func New(config Config) *Reader {
 	r := &Reader{Config: config, loop: config.Dialer.Loop, rand: rand.New(config.Dialer.Source)}
-	r.inquiry.Reader, r.inquiry.task.Run = r, r.inquiry.run
+	r.inquiry.set, r.guardInquiry.set = &r.DoorSets.Entries, &r.DoorSets.Guards
+	for _, q := range []*inquiry{&r.inquiry, &r.guardInquiry} {
+		q.Reader, q.task.Run = r, q.run
+	}
 	return r
 }
 
@@ -104,6 +109,9 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 	if own {
 		if try.Retry >= repeatFrom { // as for a test's second ping, since both of the first may drop calls
 			usable = set.AllUp()
+		}
+		if try.Retry >= missedAfter {
+			r.DoubtGuard()
 		}
 		via = usable[try.Retry%len(usable)]
 	}
@@ -184,5 +192,6 @@ func (w *way) LegTrip() time.Duration { return max(w.via.RoundTrip(), w.via.Last
 
 func (w *way) Answered() {
 	w.r.inquiry.acquit(w.via)
+	w.r.guardInquiry.acquit(w.via)
 	w.r.misses.answered()
 }

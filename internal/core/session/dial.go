@@ -93,7 +93,10 @@ func (s *Stream) attach(current *claim.Claim) bool {
 	if d.probe != nil {
 		way = d.probe(current, seal(Note{}))
 	} else {
-		way = m.Send(s.link, Try{Retry: s.retry(), Unanswered: d.window.cuts, Pick: d.pick, Stalled: s.silent(), Resumes: s.established && d.misled > 0, Away: d.away, Service: s.service}, seal)
+		way = m.Send(s.link, Try{
+			Retry: s.retry(), Unanswered: d.window.cuts, Pick: d.pick, Stalled: s.silent(), Resumes: s.established && d.misled > 0, Away: d.away, Service: s.service,
+			TurnedAway: len(d.refusers)+d.closedAt > 0,
+		}, seal)
 	}
 	if way == nil {
 		return false

@@ -78,6 +78,8 @@ type Try struct {
 	Stalled bool
 	// Resumes says that the stream has been answered, and another holder has since said that it is not its.
 	Resumes bool
+	// TurnedAway says that a holder has not taken the stream, so another is wanted.
+	TurnedAway bool
 	// Away says that an earlier hello got through to the heralds, and found a holder out of reach.
 	Away    bool
 	Service Service

@@ -142,5 +142,8 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 func (d *Daemon) holding(b *home.Block) owner.Holding {
 	mesh := d.mesh()
 	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.AdmitsHolder(link) }
-	return owner.Holding{Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, AllGuards: b.AllGuards, Secret: b.Secret(), Admits: admits}
+	return owner.Holding{
+		Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, AllGuards: b.AllGuards, Secret: b.Secret(), Admits: admits,
+		Shared: b.Copied || len(b.Holders) > 0 || d.state.Following(b.Address) != nil,
+	}
 }
