@@ -244,6 +244,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [dead-blocks-show-a-second-entry](bugs/dead-blocks-show-a-second-entry.md) | exposure | 2 | open |
 | [emptied-hiding-state-draws-new-guards](bugs/emptied-hiding-state-draws-new-guards.md) | exposure | 2 | fixed |
 | [encoded-nickname-reaches-the-site](bugs/encoded-nickname-reaches-the-site.md) | exposure | 2 | fixed |
+| [firefox-download-leaves-the-link](bugs/firefox-download-leaves-the-link.md) | exposure | 2 | fixed |
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [forward-on-a-published-port](bugs/forward-on-a-published-port.md) | exposure | 2 | fixed |
 | [git-pull-tells-the-provider](bugs/git-pull-tells-the-provider.md) | exposure | 2 | fixed |

@@ -103,6 +103,7 @@ func (b Browser) Run(ctx context.Context, s Session) (err error) {
 	}
 	cmd := exec.Command(b.program, args...)
 	cmd.Env = append(os.Environ(), "TZ=UTC", "LANGUAGE=en_US", "LC_ALL=C.UTF-8", "MOZ_CRASHREPORTER_DISABLE=1", "TMPDIR="+p.live,
+		"GIO_USE_VFS=local", // or the desktop stores the address of each download
 		"BREAKPAD_DUMP_LOCATION="+filepath.Join(p.live, "crashes")) // no flag stops Chromium from dumping a crashed tab's memory
 	forbidCoreFiles()
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = s.Stdin, s.Stdout, s.Stderr

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -75,4 +76,17 @@ func TestACrashedTabIsDumpedOnlyInMemory(t *testing.T) {
 			t.Errorf("the tab's memory is in %s", path)
 		}
 	})
+}
+
+// Firefox gives each download's address to GIO, which hands it to the desktop's store unless it is told to work alone.
+func TestABrowserIsKeptFromTheDesktopsNotesOnFiles(t *testing.T) {
+	t.Setenv("GIO_USE_VFS", "gvfs")
+	program, seen := filepath.Join(t.TempDir(), "firefox"), &strings.Builder{}
+	must(t, os.WriteFile(program, []byte("#!/bin/sh\necho $GIO_USE_VFS\n"), 0o700))
+	b, err := Find(program)
+	must(t, err)
+	must(t, b.Run(t.Context(), Session{Profiles: t.TempDir(), Proxy: netip.MustParseAddrPort("127.0.0.1:0"), Stdout: seen}))
+	if seen.String() != "local\n" {
+		t.Errorf("the browser is to use %q", seen)
+	}
 }
