@@ -6,11 +6,11 @@ A file can be served although it names somebody: in the middle of a comment, in 
 
 **Found by.** The project's own notes on an earlier release.
 
-**How it showed.** An independent test, by a model, had these served: an author in a comment of CSS, TeX or a GIF, a tar in the format of 1979, a ZIP behind other bytes, and a Markdown comment in a file named `.txt`.
+**How it showed.** An independent test, by a model, had these served: an author in a comment of CSS or TeX, and a Markdown comment in a file named `.txt`.
 
 **Cause.** The search is by patterns, in known places, and knows no names.
 
-**Tried and failed.** Encrypted documents, long documents and archives [are now held back or read whole](archive-hides-a-photo.md). Any two capitalised words in an HTML comment would hold back most templates; see [the options](../held-back.md#old-office-documents-and-bare-names).
+**Tried and failed.** Encrypted documents, long documents and archives [are now held back or read whole](archive-hides-a-photo.md). So are a GIF's comments, a tar in its oldest form and a ZIP behind other bytes. Reading the comments of style sheets and scripts would hold back nearly every library, for its licence. Any two capitalised words in an HTML comment would hold back most templates; see [the options](../held-back.md#old-office-documents-and-bare-names).
 
 **What to try.** A list of names that the member gives, searched for in every unpacked byte.
 

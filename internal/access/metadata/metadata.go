@@ -86,7 +86,7 @@ func (s *search) file(name string, content *io.SectionReader) {
 		}
 	case has(head, 0, "BZh") && has(head, 4, "1AY&SY"):
 		s.stream(strings.TrimSuffix(name, ".bz2"), bzip2.NewReader(fromStart(content)))
-	case has(head, tarMagicAt, "ustar"):
+	case isTar(head):
 		s.tar(fromStart(content))
 	case has(head, 0, unopened...) || has(head, 0, bigTIFF...) || has(head, 60, "BOOKMOBI"):
 		s.Unread = true
@@ -103,6 +103,12 @@ func (s *search) file(name string, content *io.SectionReader) {
 		s.pdf(content)
 	case !isText(extension, head) || has(head, 0, scannedStarts...) || slices.Contains(scannedEndings, extension):
 		s.ends(content)
+	}
+	if has(head, 0, "GIF8") {
+		s.gifComments(content)
+	}
+	if !has(head, 0, "PK\x03\x04") && !isTar(head) {
+		s.zipAtEnd(content)
 	}
 	if isText(extension, head) {
 		s.text(extension, head, content)

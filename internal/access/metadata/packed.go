@@ -32,6 +32,17 @@ func (s *search) zip(head []byte, content *io.SectionReader) {
 		s.ends(content)
 		return
 	}
+	s.zipped(archive)
+}
+
+// zipAtEnd reads a ZIP that follows something else, such as the program that unpacks it.
+func (s *search) zipAtEnd(content *io.SectionReader) {
+	if archive, _ := zip.NewReader(content, content.Size()); archive != nil {
+		s.zipped(archive)
+	}
+}
+
+func (s *search) zipped(archive *zip.Reader) {
 	s.comment([]byte(archive.Comment))
 	for _, file := range archive.File {
 		part, err := file.Open()
@@ -59,11 +70,17 @@ func (s *search) stream(name string, unpacker io.Reader) {
 	unpacked := bufio.NewReader(unpacker)
 	head, err := unpacked.Peek(headSize)
 	s.Unread = s.Unread || err != nil && !errors.Is(err, io.EOF)
-	if has(head, tarMagicAt, "ustar") {
+	if isTar(head) {
 		s.tar(unpacked)
 	} else {
 		s.inner(name, unpacked)
 	}
+}
+
+// isTar knows the oldest form, which has no mark, by its header's checksum.
+func isTar(head []byte) bool {
+	header, _ := tar.NewReader(bytes.NewReader(head)).Next()
+	return header != nil || has(head, tarMagicAt, "ustar")
 }
 
 func (s *search) tar(content io.Reader) {

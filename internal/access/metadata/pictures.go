@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/bep/imagemeta"
 )
@@ -59,6 +60,22 @@ func (s *search) picture(content *io.SectionReader, format imagemeta.ImageFormat
 		}
 	}
 }
+
+// gifComments takes only text for a comment, since its mark of two bytes also occurs among the pixels.
+func (s *search) gifComments(content *io.SectionReader) {
+	for _, data := range windows(content) {
+		for rest := range after(data, "\x21\xfe") {
+			if len(rest) == 0 {
+				continue
+			}
+			if text := rest[1:min(len(rest), 1+int(rest[0]))]; len(text) >= shortestComment && utf8.Valid(text) {
+				s.comment(text)
+			}
+		}
+	}
+}
+
+const shortestComment = len("by: Ada")
 
 // jpegSegments reads the comments, and notices tags that are cut off.
 func (s *search) jpegSegments(content *io.SectionReader) {

@@ -103,6 +103,12 @@ xz --format=lzma -9 <telling/comment.rtf >telling/packed.lzma
 for file in clean/plain.png telling/EXIF-GPSLatitude.png; do
 	echo "<svg><image href=\"data:image/png;base64,$(base64 $file | sed 's/$/\&#10;/' | tr -d '\n')\"/></svg>" >$file.svg
 done
+for file in clean/plain.docx telling/comment.docx; do
+	tar --format=v7 -cf $file.v7.tar clean/plain.gif $file clean/plain.psd
+	cat clean/plain.png $file >$file.png
+done
+exiftool -q "-Comment=Author: $name" -o telling/comment.gif clean/plain.gif
+exiftool -q -Comment=Lamps -o clean/comment.gif clean/plain.gif
 zip -q -P secret telling/encrypted.zip telling/comment.rtf
 for method in BZip2 LZMA Deflate64; do 7z a -mm=$method telling/$method.zip telling/comment.rtf >/dev/null; done
 7z a telling/packed.7z telling/comment.rtf >/dev/null
