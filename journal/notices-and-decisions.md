@@ -26,6 +26,19 @@ The offer now has the oldest key that the mesh lacks.
 
 This compares two clocks if the copies are on two machines. A notice from 0.3.1 has no moment, and counts as early, so an original that still runs 0.3.1 can take things from its copy.
 
+## What a renewed router owes
+
+With new keys alone, a follower that was off and a disk from before the renewal heard of no later withdrawal.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the keys unless the directory is noticed to be a copy | Not built. A cloned machine is not noticed, and the member may renew the original |
+| Give the old notice with a hidden mark, which the original ignores | Not built. An original on 0.3.1 would obey it, and could not give that notice itself any more |
+| **Give a second notice that derives from the old key: its echo** | Chosen. The original's own notice stays unused |
+
+Followers are told where each echo will be. A renewal heeds the echoes from before it, but not those that the router has already heard and run on beside.
+A disk that is started without a renewal has the same bytes and the same commands behind it as an original, so it must keep everything.
+
 ## The order of claims
 
 The top bit of a version meant "was unlisted", and outranked the day. No low bit is free, because stored claims have random serials and both parities. So every claim after a block's first now has the bit.

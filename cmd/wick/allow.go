@@ -50,7 +50,7 @@ func allowCommand(a *app) *cobra.Command {
 			case undo:
 				err = errors.Join(err, a.disallow(dir, s))
 			default:
-				err = errors.Join(err, a.allow(dir, s, always))
+				err = errors.Join(err, a.allow(dir, s, always, a.news(cmd.Context())))
 			}
 		}
 		if list || len(scopes) == 0 {
@@ -142,27 +142,25 @@ func (a *app) listTelling(dir *home.Dir, s scope) error {
 	return err
 }
 
-func (a *app) allow(dir *home.Dir, s scope, always bool) error {
+func (a *app) allow(dir *home.Dir, s scope, always bool, mesh home.Mesh) error {
 	found, agreement, err := survey(dir, s.Service, func(place string) bool { return !always && s.place.Covers(place) })
 	if err != nil {
 		return err
 	}
 	unagreed := s.only(slices.Concat(found.Unagreed(agreement)))
+	var places []home.Path
 	var versions []home.AllowedFile
-	for _, file := range unagreed {
-		if !always && file.Pending() {
-			return fmt.Errorf("%s changed or failed while it was being read: try again", s.path(file))
+	if always {
+		places = append(places, s.place)
+	} else {
+		for _, file := range s.only(found.Telling) { // also what is allowed already, as an old disk may be about to lose that
+			if file.Pending() {
+				return fmt.Errorf("%s changed or failed while it was being read: try again", s.path(file))
+			}
+			versions = append(versions, file.Version())
 		}
-		versions = append(versions, file.Version())
 	}
-	err = dir.Agree(s.Folder, func(a *home.Agreement) {
-		if !always {
-			a.Add(versions...)
-		} else if !slices.Contains(a.Always, s.place) {
-			a.Always = append(a.Always, s.place)
-		}
-	})
-	if err != nil {
+	if err := dir.Allow(s.Folder, places, versions, mesh); err != nil {
 		return err
 	}
 	for _, file := range unagreed {
@@ -198,6 +196,7 @@ func (a *app) disallow(dir *home.Dir, s scope) error {
 		return fmt.Errorf("the files are still allowed: %w", err)
 	}
 	err = dir.Agree(s.Folder, func(a *home.Agreement) {
+		a.Batches = nil
 		a.Always = slices.DeleteFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) })
 		a.Files = slices.DeleteFunc(a.Files, func(f home.AllowedFile) bool { return sums[f.Sum] || s.place.Covers(string(f.Place)) })
 	})

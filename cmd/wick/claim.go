@@ -127,6 +127,10 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
+	unasked := c.addUnlisted(ctx, owner, names, newest)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	c.mesh = c.news(ctx)
 	if owner.Claimed = c.mesh.Has; len(newest) > 0 {
 		if owner.Claimed, err = c.claimed(ctx); err != nil {
@@ -155,7 +159,7 @@ func (c *claiming) run(typed []string, format string) error {
 	if err = c.applySince(ctx, len(owner.State.Withdrawn)); err == nil {
 		err = c.awaitSaved(ctx, blocks)
 	}
-	err = errors.Join(err, c.giveUpAgain(ctx, awake, err == nil))
+	err = errors.Join(err, c.giveUpAgain(ctx, awake, err == nil), unasked)
 	if firstEver {
 		c.sayf("Only this disk proves that the block is yours. If it is lost or seized, so is the block.\nMove the keys onto paper with \"wick keys remove\".")
 		c.sayBeyond(owner.Names())
@@ -178,11 +182,12 @@ func (c *claiming) run(typed []string, format string) error {
 func (c *claiming) sayWhoVisits(before *home.State, b *home.Block) {
 	if slices.Contains(c.unsigned, b.Name) || c.listing() == home.Unlisted && b.Standing == home.Superseded {
 		c.sayf("%s needs a secret link at this router, as before. Another holder may have made it public:\n"+
-			"to end that, run this on its first holder, with --phrase or --keys FILE if the keys are not there.", b.Name)
+			"to end that, run this on its first holder while a friend is up, with --phrase or --keys FILE if the keys are not there.", b.Name)
 		return
 	}
 	if was := before.BlockAt(b.Address); was != nil && was.Claim != b.Claim && !c.rekey && c.listing() == home.Unlisted {
-		c.sayf("%s has a newer claim, so that no copy of it stays public. That shuts off any holder that was set up from a backup.", b.Name)
+		c.sayf("%s has a newer claim, so that no copy of it stays public. That shuts off %s.", b.Name,
+			either(was.Copied, "every other holder, also the first", "any holder that was set up from a backup"))
 	}
 	c.sayListing(b)
 }
@@ -218,23 +223,40 @@ func (c *claiming) unlists(owner home.Owner, name string) bool {
 	return b != nil && b.Standing == home.Held && c.listing() == home.Unlisted
 }
 
-// unlist signs that claim. For a block that is unlisted here already, the followers carry on.
-func (c *claiming) unlist(owner home.Owner, b *home.Block) error {
+// maySign reports whether a block's key is at hand, and the router follows no other.
+func maySign(owner home.Owner, b *home.Block) bool {
+	_, err := owner.Key(b.Name)
+	return err == nil && owner.State.CheckFirst(b) == nil
+}
+
+// unlist signs that claim. A block that is public here needs no news, as it must be shut at once. For any other the followers
+// carry on, so no newer claim may have retired one. A holder from a backup shuts the first off only if the block is known to be open.
+func (c *claiming) unlist(owner home.Owner, b *home.Block, newest *claim.Claim, asked bool) error {
 	if b.Public() {
-		return owner.Reclaim(b.Name, &claim.Claim{}, home.Unlisted)
+		return owner.Reclaim(b.Name, newest, home.Unlisted)
 	}
-	if _, err := owner.Key(b.Name); err != nil || owner.State.CheckFirst(b) != nil {
+	if !asked || !maySign(owner, b) || newest.Beats(&b.Claim) || b.Copied && !b.OpenedIn(owner.Mesh()) {
 		c.unsigned = append(c.unsigned, b.Name)
 		return nil
 	}
 	kept := b.Holders
-	err := owner.Reclaim(b.Name, &claim.Claim{}, home.Unlisted)
+	err := owner.Reclaim(b.Name, newest, home.Unlisted)
 	b.Holders = kept
 	return err
 }
 
-// newestClaims asks the mesh for the claims that the new ones must beat. Unlisting alone
-// needs none, as it must hold here at once, with or without the mesh.
+// addUnlisted adds the newest claims on the blocks that are to be unlisted again. If the mesh cannot be asked, the rest of the command goes on.
+func (c *claiming) addUnlisted(ctx context.Context, owner home.Owner, names []string, newest map[claim.Address]claim.Claim) error {
+	var addresses []claim.Address
+	for _, name := range names {
+		if b := owner.State.Block(name); !c.takesOver(owner, name) && c.unlists(owner, name) && !b.Public() && maySign(owner, b) {
+			addresses = append(addresses, b.Address)
+		}
+	}
+	return c.askClaims(ctx, addresses, newest)
+}
+
+// newestClaims asks the mesh for the claims that the new ones must beat.
 func (c *claiming) newestClaims(ctx context.Context, owner home.Owner, names []string) (map[claim.Address]claim.Claim, error) {
 	var addresses []claim.Address
 	for _, name := range names {
@@ -247,23 +269,25 @@ func (c *claiming) newestClaims(ctx context.Context, owner home.Owner, names []s
 		}
 		addresses = append(addresses, address)
 	}
+	newest := map[claim.Address]claim.Claim{}
+	return newest, c.askClaims(ctx, addresses, newest)
+}
+
+// askClaims adds the mesh's claims on some addresses to newest.
+func (c *claiming) askClaims(ctx context.Context, addresses []claim.Address, newest map[claim.Address]claim.Claim) error {
 	if len(addresses) == 0 {
-		return nil, nil
+		return nil
 	}
 	if err := c.patience.forNews(ctx); err != nil {
-		return nil, fmt.Errorf("nothing was signed, since the claim to beat must come from the mesh, but %w.\nRun this again once a friend is up, or add --wait 10m", err)
+		return fmt.Errorf("nothing was signed, since the claim to beat must come from the mesh, but %w.\nRun this again once a friend is up, or add --wait 10m", err)
 	}
 	asking, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
 	defer cancel()
 	claims, err := c.router().Claims(asking, addresses)
-	if err != nil {
-		return nil, withCause(asking, err)
-	}
-	newest := map[claim.Address]claim.Claim{}
 	for i, known := range claims {
 		newest[addresses[i]] = known
 	}
-	return newest, nil
+	return withCause(asking, err)
 }
 
 func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Address]claim.Claim) ([]home.Block, error) {
@@ -287,7 +311,7 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 		case c.takesOver(owner, name):
 			err = owner.Reclaim(name, &known, c.listing())
 		case c.unlists(owner, name):
-			err = c.unlist(owner, owner.State.Block(name))
+			err = c.unlist(owner, owner.State.Block(name), &known, asked)
 		}
 		if err != nil {
 			return nil, err
@@ -295,12 +319,6 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 		b := owner.State.Block(name)
 		if owner.State.Following(b.Address) == nil {
 			c.notes = append(c.notes, pauseMixedCopies(b, &followed)...)
-		}
-		if c.public && !b.Public() {
-			if err := owner.State.CheckFirst(b); err != nil {
-				return nil, err
-			}
-			b.MakePublic()
 		}
 		if c.cmd.Flags().Changed("legs") {
 			b.Legs = c.legs
@@ -310,6 +328,12 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 		}
 		if c.cmd.Flags().Changed("all-guards") {
 			b.AllGuards = c.allGuards
+		}
+		if c.public && !b.Public() {
+			if err := owner.State.CheckFirst(b); err != nil {
+				return nil, err
+			}
+			owner.State.Open(b)
 		}
 		owner.State.ConfirmBlock(b, c.mesh)
 		for _, exposure := range []home.Exposure{home.FewerLegs, home.AllGuards, home.CutOff} {

@@ -115,7 +115,7 @@ func (m member) decisions(start member) string {
 	m.check(err)
 	allowed, err := dir.Allowed()
 	m.check(err)
-	agreed := fmt.Sprint(collect(allowed.Folders, func(a *home.Agreement) string { return fmt.Sprint(*a) }))
+	agreed := fmt.Sprint(collect(allowed.Folders, func(a *home.Agreement) string { return fmt.Sprint(a.Folder, a.Always, a.Files) }))
 	return meshLink.ReplaceAllStringFunc(describe(now, config, first.State)+agreed, func(link string) string {
 		return either(slices.Contains(known, link), link, "NEW")
 	})

@@ -10,9 +10,9 @@ State: fixed. Rank 2. Harm: exposure.
 
 **Cause.** Going public leaves no mark in the mesh, and the command signed only if the block was public on its own router.
 
-**Fix.** It always signs a newer claim, and keeps the followers of a block that was unlisted here already. On a follower, or without the key, it says that another holder may be public and what to run.
+**Fix.** It signs a newer claim, [if the mesh has none](unlisting-on-old-disk-readmits-retired-holder.md), and keeps the followers of a block that was unlisted here already. On a follower, or without the key, it says that another holder may be public and what to run.
 
-**Tried and failed.** A notice for going public was ruled out by reading: a holder of 0.3.1, or one that is cut off, would give none.
+**Tried and failed.** A notice for going public is not enough, since a holder of 0.3.1, or one that is cut off, gives none. Only [a holder from a backup](unlisting-on-hand-holder-shuts-off-first.md) waits for one.
 
 **Elsewhere.** `publish --unlisted` takes the same path.
 

@@ -44,6 +44,9 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 		s.Follows[i].noteDeclined(s.BlockAt(s.Follows[i].Link.Block))
 	}
 	after, kept := s.ledger(), map[Notice]bool{}
+	s.dropBatches(func(batch Batch) bool {
+		return !slices.ContainsFunc(after.grants, func(g Grant) bool { return Path(g.agreement) == batch.Folder })
+	})
 	s.Granted, s.Histories = nil, nil
 	for _, g := range after.grants {
 		if g.Notice == (Notice{}) {
@@ -54,7 +57,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 		}
 		s.Granted[g.id] = g.Notice
 		s.setHistory(g.id, g.History)
-		for _, n := range g.own() {
+		for _, n := range g.owed() {
 			kept[n] = true
 		}
 	}
@@ -64,7 +67,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 	gone, now := before.links, time.Now()
 	for _, g := range before.grants {
 		if _, alone := s.Granted[g.within]; alone || g.within == "" {
-			for _, n := range g.own() {
+			for _, n := range g.owed() {
 				gone = append(gone, Withdrawal{Notice: n, Friend: g.Block == claim.Address{}, StayDark: g.stayDark, At: momentOf(now)})
 			}
 		}
@@ -77,8 +80,17 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 	s.keepLosses(now)
 }
 
-// own returns the notices that are given when the grant goes.
+// own returns the notices that the grant has had since the router was last renewed.
 func (g *Grant) own() []Notice { return append(slices.Clone(g.Former), g.Notice) }
+
+// owed returns the notices that are given when the grant goes.
+func (g *Grant) owed() []Notice {
+	notices := g.own()
+	for _, n := range g.Parted {
+		notices = append(notices, n.echo())
+	}
+	return notices
+}
 
 // oldest returns the first of a grant's own notices. Followers know a folder by it, so confirming must not change it.
 func (s *State) oldest(id string) (n Notice, ok bool) {
@@ -113,10 +125,15 @@ func (s *State) ConfirmPort(b *Block, service Service, list bool, mesh Mesh) {
 	}
 }
 
+// inDoubt reports whether the mesh may have a notice for the grant.
+func (g *Grant) inDoubt(mesh Mesh) bool {
+	return !mesh.Current || slices.ContainsFunc(g.Awaited(), mesh.has)
+}
+
 func (s *State) confirm(id string, mesh Mesh) {
 	grants := s.Grants()
 	g := find(grants, func(g *Grant) bool { return g.id == id })
-	if g == nil || g.Notice == (Notice{}) || mesh.Current && !slices.ContainsFunc(g.Awaited(), mesh.has) {
+	if g == nil || g.Notice == (Notice{}) || !g.inDoubt(mesh) {
 		return
 	}
 	// What is within the grant would have gone with it, under no notice of its own.
@@ -137,5 +154,6 @@ func (s *State) confirm(id string, mesh Mesh) {
 		s.setHistory(part.id, part.History)
 	}
 	s.Granted[id] = Notice(randomKey())
-	s.setHistory(id, History{Former: g.own()})
+	g.Former, g.Inherited = g.own(), nil
+	s.setHistory(id, g.History)
 }

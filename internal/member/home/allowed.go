@@ -41,6 +41,8 @@ type Agreement struct {
 	Folder Path          `json:"folder"`
 	Always []Path        `json:"always,omitempty"` // places in it where nothing is held back, whatever comes later
 	Files  []AllowedFile `json:"files,omitempty"`  // in the order of their sizes
+	// Batches has those of them that a Batch stands for, by its ID.
+	Batches map[string]*Agreement `json:"batches,omitempty"`
 }
 
 // An AllowedFile is one version of a file. It stays allowed under another name.

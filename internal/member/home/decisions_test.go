@@ -305,3 +305,81 @@ func TestAnOldDiskLearnsOfAPortThatWasDroppedWhileItsBlockWasGivenUp(t *testing.
 		t.Errorf("it serves %v", b.Services)
 	}
 }
+
+func TestADiskFromBeforeARenewalLearnsWhatWasTakenBackAfterIt(t *testing.T) {
+	for _, confirms := range []bool{false, true} {
+		d := granting(t)
+		old := copyOf(t, d.path)
+		for range 2 {
+			if confirms {
+				alter(t, d, addAgain(Mesh{}))
+			}
+			must(d.RenewIdentity())
+		}
+		aMomentLater()
+		alter(t, d, takeBack)
+		must(old.RenewIdentity())
+		heeds(t, "the old disk", old, meshOf(d), false)
+	}
+}
+
+func TestAnOriginalThatHasOutlivedItsCopyCanBeRenewedToo(t *testing.T) {
+	original := granting(t)
+	renewed := copyOf(t, original.path)
+	must(renewed.RenewIdentity())
+	alter(t, original, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}) })
+	aMomentLater()
+	alter(t, renewed, takeBack)
+	check(t, own(renewed, func(o Owner) error { return o.Forget("essays") }))
+	heeds(t, "the original", original, meshOf(renewed), true)
+	old := copyOf(t, original.path)
+	must(original.RenewIdentity())
+	heeds(t, "the renewed original", original, meshOf(renewed), true)
+	alter(t, original, takeBack)
+	must(old.RenewIdentity())
+	heeds(t, "its old disk", old, meshOf(renewed, original), false)
+}
+
+func TestARenewedFolderStaysTheSameToFollowersAndMirrors(t *testing.T) {
+	d := granting(t)
+	alter(t, d, func(_ *State, b *Block) { b.Publish(Service{Port: 81, Folder: "/poems"}) })
+	known := func() (all []any) {
+		d := must(Open(d.path))
+		o := read(d)
+		b := &o.State.Blocks[0]
+		for _, f := range o.OfferOf(b).Folders() {
+			all = append(all, f.Identity(), d.Seal(o.State, b.Address, &f.Files))
+		}
+		return append(all, d.Seal(o.State, b.Address, nil))
+	}
+	before := known()
+	for range 2 {
+		must(must(Open(d.path)).RenewIdentity())
+		alter(t, d, func(s *State, b *Block) { s.ConfirmBlock(b, Mesh{}); s.ConfirmPort(b, essaysFolder, false, Mesh{}) })
+		if now := known(); !slices.Equal(now, before) {
+			t.Errorf("they know it by %v, and not %v", now, before)
+		}
+	}
+}
+
+func TestWhatIsAllowedOnAnOldDiskStaysUntilItIsTakenBackAgain(t *testing.T) {
+	for _, renews := range []bool{false, true} {
+		d, photo := granting(t), AllowedFile{Place: "b.jpg", Size: 1, Sum: Key{1}}
+		reconsider := func(s *State, _ *Block) { s.Reconsider("/essays") }
+		old := copyOf(t, d.path)
+		if alter(t, d, reconsider); renews {
+			must(old.RenewIdentity())
+		}
+		check(t, old.Allow("/essays", []Path{"signed"}, []AllowedFile{photo}, Mesh{}))
+		unstarted := copyOf(t, old.path)
+		check(t, old.Heed(meshOf(d)))
+		if a := must(old.Allowed()).In("/essays"); !slices.Equal(a.Always, []Path{"signed"}) || !slices.Equal(a.Files, []AllowedFile{photo}) {
+			t.Errorf("the old disk allows %+v", a)
+		}
+		alter(t, old, reconsider)
+		check(t, unstarted.Heed(meshOf(d, old)))
+		if left := must(unstarted.Allowed()).Folders; len(left) > 0 {
+			t.Errorf("a copy from before its start allows %+v", left[0])
+		}
+	}
+}

@@ -75,3 +75,27 @@ func TestGivingUpStopsAFollowerThatTheDiskDoesNotKnowOf(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerThatWasOffDuringARenewalHearsWhatWasTakenDown(t *testing.T) {
+	for what, change := range map[string]func(*State, *Block){
+		"unpublished": func(_ *State, b *Block) { b.Unpublish(essaysFolder) },
+		"given up":    (*State).GiveUp,
+	} {
+		first := granting(t)
+		second, step := followerOf(t, first)
+		renewed := copyOf(t, first.path)
+		must(renewed.RenewIdentity())
+		alter(t, renewed, change)
+		check(t, second.Heed(meshOf(renewed)))
+		if served := must(second.State()).Folders(); len(served) > 0 {
+			t.Errorf("%s: it serves %v", what, served)
+		}
+		// If that was a copy, its original has the follower back.
+		check(t, first.Heed(meshOf(renewed)))
+		step()
+		check(t, second.Heed(meshOf(renewed, first)))
+		if served := must(second.State()).Folders(); len(served) != 1 {
+			t.Errorf("%s on a copy: it serves %v for the original", what, served)
+		}
+	}
+}

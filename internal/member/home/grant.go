@@ -32,6 +32,11 @@ type History struct {
 	Former []Notice `json:"former,omitempty"`
 	// Inherited end it too, and are not its own to give.
 	Inherited []Inheritance `json:"inherited,omitempty"`
+	// Parted were its own before the router was renewed. The router that this one may be a copy of has them too,
+	// so their echoes are given in their place.
+	Parted []Notice `json:"parted,omitempty"`
+	// Seal is the one that a block or a folder had then. See Dir.Seal.
+	Seal Key `json:"seal,omitzero"`
 }
 
 // An Inheritance is a notice that a grant has from the router that this one is a copy of, or from a grant that it is within.
@@ -39,13 +44,20 @@ type Inheritance struct {
 	Notice Notice `json:"notice"`
 	// Until is when the two routers parted, if they have. What the other takes back after that is its own affair.
 	Until Moment `json:"until,omitempty"`
+	// Outlived says that a renewed copy has given the notice's echo, and that this router has carried on beside it.
+	Outlived bool `json:"outlived,omitempty"`
 }
+
+// echoes reports whether the notice's echo would be news.
+func (i Inheritance) echoes() bool { return i.Until == 0 && !i.Outlived }
 
 // Awaited returns the notices that would give State.Heed something to do about the grant.
 func (g *Grant) Awaited() []Notice {
-	notices := g.own()
+	notices := append(g.own(), g.Notice.echo())
 	for _, inherited := range g.Inherited {
-		notices = append(notices, inherited.Notice)
+		if notices = append(notices, inherited.Notice); inherited.echoes() {
+			notices = append(notices, inherited.Notice.echo())
+		}
 	}
 	return notices
 }
@@ -108,7 +120,7 @@ func (s *State) Grants() (grants []Grant) {
 	}
 	for i := range s.Blocks {
 		if b := &s.Blocks[i]; b.Standing != GivenUp {
-			grants = b.appendGrants(grants, follows[b.Address])
+			grants = b.appendGrants(grants, follows[b.Address], s.Batches)
 		} else if follows[b.Address] == nil {
 			grants = b.appendIdlePorts(grants)
 		}
@@ -143,7 +155,7 @@ func (b *Block) appendIdlePorts(grants []Grant) []Grant {
 }
 
 // appendGrants leaves out what a follower has from its first holder: if both gave notices at once, observers could pair them.
-func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
+func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Grant {
 	address := b.Address
 	add := func(g Grant, end func(*Block)) string {
 		grants = append(grants, b.grant(g, end))
@@ -171,6 +183,12 @@ func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
 		if service.Folder != "" {
 			what := "the files in " + service.Folder + " that were allowed although they name an author or a place"
 			add(Grant{id: grantID("agreement", port), within: port, what: what, agreement: service.Folder}, func(*Block) {})
+			for _, batch := range batches {
+				if batch.Folder == Path(service.Folder) {
+					add(Grant{id: grantID("batch", port, batch.ID), within: port, what: what, agreement: service.Folder}, nil)
+					grants[len(grants)-1].end = func(s *State) { s.dropBatches(func(other Batch) bool { return other == batch }) }
+				}
+			}
 		}
 		for _, opening := range openings {
 			if *opening.of(&service) {
@@ -196,6 +214,7 @@ func (b *Block) appendGrants(grants []Grant, f *Following) []Grant {
 
 // Reconsider says that the member has taken back a part of the agreement for a folder.
 func (s *State) Reconsider(folder string) {
+	s.dropBatches(func(batch Batch) bool { return batch.Folder == Path(folder) })
 	for _, g := range s.Grants() {
 		if g.agreement == folder {
 			s.dropNotices(g.id)
@@ -210,7 +229,7 @@ func (s *State) dropNotices(id string) {
 }
 
 func (s *State) setHistory(id string, h History) {
-	if delete(s.Histories, id); len(h.Former)+len(h.Inherited) == 0 {
+	if delete(s.Histories, id); len(h.Former)+len(h.Inherited)+len(h.Parted) == 0 {
 		return
 	}
 	if s.Histories == nil {

@@ -22,7 +22,7 @@ const lossShown = 30 * 24 * time.Hour
 func readerID(block claim.Address, name string) string { return grantID("reader", block.Host(), name) }
 
 // Heed takes in all the notices that the mesh has, and changes nothing but s. It returns the folders whose agreements
-// have ended. A notice does not say which part of one was taken back, so all that folder's files are to be judged anew.
+// have ended. A notice does not say which part of one was taken back, so of each only what is Left stays.
 func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 	gone := map[string]bool{}
 	for _, g := range s.Grants() {
@@ -65,6 +65,7 @@ func (s *State) hear(g *Grant, mesh Mesh) bool {
 	}) {
 		return true
 	}
+	s.outlive(g, mesh)
 	s.dropGiven(g, mesh)
 	return false
 }
@@ -105,10 +106,11 @@ func (d *Dir) Heed(mesh Mesh) error {
 		unscreened := slices.Clone(s.Unscreened)
 		for _, folder := range slices.Compact(slices.Sorted(slices.Values(s.Heed(mesh)))) {
 			if err := d.agree(folder, func(a *Agreement) {
-				if len(a.Always)+len(a.Files) == 0 && !slices.Contains(unscreened, a.Folder) {
+				left := s.Left(a)
+				if len(a.Always)+len(a.Files) == len(left.Always)+len(left.Files) && !slices.Contains(unscreened, a.Folder) {
 					s.Losses = slices.DeleteFunc(s.Losses, func(l Loss) bool { return l.Folder == a.Folder && l.At == 0 })
 				}
-				a.Always, a.Files = nil, nil
+				*a = *left
 			}); err != nil {
 				return err
 			}

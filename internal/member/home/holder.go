@@ -63,6 +63,8 @@ type Offer struct {
 	More []Folder `json:"more,omitempty"`
 	// GivenUp is where the notice will be when the first holder gives the block up.
 	GivenUp Link `json:"given_up,omitzero"`
+	// GivenUpEcho is where it will be if the first holder has been renewed by then.
+	GivenUpEcho Link `json:"given_up_echo,omitzero"`
 }
 
 // A Folder is one that followers copy.
@@ -72,6 +74,22 @@ type Folder struct {
 	Listed bool   `json:"listed,omitempty"`
 	// Ending is where the notice will be when the first holder no longer publishes it.
 	Ending Link `json:"ending,omitzero"`
+	// Echo is where it will be if the first holder has been renewed by then.
+	Echo Link `json:"echo,omitzero"`
+	// Was is its Ending from before the first holder was first renewed.
+	Was Link `json:"was,omitzero"`
+}
+
+// Identity stays the same for as long as the folder is published.
+func (f Folder) Identity() Link { return cmp.Or(f.Was, f.Ending) }
+
+// Awaited returns the addresses at which a claim would stop a follower from serving something.
+func (o Offer) Awaited() []claim.Address {
+	addresses := []claim.Address{o.GivenUp.Block, o.GivenUpEcho.Block}
+	for _, folder := range o.Folders() {
+		addresses = append(addresses, folder.Ending.Block, folder.Echo.Block)
+	}
+	return addresses
 }
 
 // Folders returns all that are offered, the lowest first.
@@ -230,8 +248,9 @@ func (f *Following) noteDeclined(b *Block) {
 
 // heed stops serving what the mesh says the first holder has taken down. The block may be nil.
 func (f *Following) heed(b *Block, mesh Mesh) {
-	givenUp := f.Offer.GivenUp != Link{} && mesh.Has(f.Offer.GivenUp.Block)
-	ended := func(folder Folder) bool { return givenUp || folder.Ending != Link{} && mesh.Has(folder.Ending.Block) }
+	has := func(at Link) bool { return at != Link{} && mesh.Has(at.Block) }
+	givenUp := has(f.Offer.GivenUp) || has(f.Offer.GivenUpEcho)
+	ended := func(folder Folder) bool { return givenUp || has(folder.Ending) || has(folder.Echo) }
 	for _, folder := range f.Offer.Folders() {
 		if b != nil && ended(folder) && slices.Contains(b.Services, f.Copy(folder)) {
 			b.Unpublish(f.Copy(folder))
@@ -247,16 +266,22 @@ func (f *Following) heed(b *Block, mesh Mesh) {
 	}
 }
 
-// givingUp returns the notice that stops a block's followers. It is not the block's own, which is also given for a block that is forgotten.
-func (s *State) givingUp(b *Block) (_ Notice, ok bool) {
+// givingUp returns the notice that stops a block's followers, for one of the block's own. That would not do, as it is also given for a block that is forgotten.
+func (b *Block) givingUp(n Notice) Notice { return claim.Derive(n, "wick given up 1", b.Claim[:]) }
+
+// leads returns the oldest notice of a block whose first holder this router is.
+func (s *State) leads(b *Block) (_ Notice, ok bool) {
 	n, ok := s.oldest(blockID(b.Address))
-	return claim.Derive(n, "wick given up 1", b.Claim[:]), ok && s.Following(b.Address) == nil
+	return n, ok && s.Following(b.Address) == nil
 }
 
 // GiveUp stops serving a block, here and at its followers. An old disk may not know all of those.
 func (s *State) GiveUp(b *Block) {
-	if n, ok := s.givingUp(b); ok {
-		s.Withdrawn = append(s.Withdrawn, Withdrawal{Notice: n, StayDark: b.StayDark})
+	if n, ok := s.leads(b); ok {
+		g := Grant{Notice: n, History: History{Parted: s.Histories[blockID(b.Address)].Parted}}
+		for _, n := range g.owed() {
+			s.Withdrawn = append(s.Withdrawn, Withdrawal{Notice: b.givingUp(n), StayDark: b.StayDark})
+		}
 	}
 	b.Standing = GivenUp
 }
@@ -276,8 +301,12 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 		if service.OneFile {
 			folder.File = filepath.Base(service.Folder)
 		}
-		if notice, ok := o.State.oldest(serviceID(b.Address, service)); ok {
-			folder.Ending.Block = notice.Address(o.Network)
+		id := serviceID(b.Address, service)
+		if notice, ok := o.State.oldest(id); ok {
+			folder.Ending.Block, folder.Echo.Block = notice.Address(o.Network), o.State.Granted[id].echo().Address(o.Network)
+		}
+		if parted := o.State.Histories[id].Parted; len(parted) > 0 {
+			folder.Was.Block = parted[0].Address(o.Network)
 		}
 		if offer.Files == (Port{}) {
 			offer.Folder = folder
@@ -294,8 +323,9 @@ func (o Owner) Share(b *Block) Shared {
 	c := b.Clone()
 	c.Links.ReaderKey = Key{}
 	offer := o.OfferOf(b)
-	if n, ok := o.State.givingUp(b); ok {
-		offer.GivenUp.Block = n.Address(o.Network)
+	if n, ok := o.State.leads(b); ok {
+		offer.GivenUp.Block = b.givingUp(n).Address(o.Network)
+		offer.GivenUpEcho.Block = b.givingUp(o.State.Granted[blockID(b.Address)].echo()).Address(o.Network)
 	}
 	return Shared{c.Claim[:], Key(c.Key), c.Links, slices.DeleteFunc(c.Holders, func(h Holder) bool { return !h.Joined() }), offer}
 }

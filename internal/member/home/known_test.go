@@ -80,3 +80,12 @@ func TestTwoHeirsInTurnNeverMakeTheSameLinks(t *testing.T) {
 	}
 	knownbug.Expect(t, "second-heir-repeats-new-links", breachIf(repeated, "two heirs that knew nothing of each other made the same links"))
 }
+
+func TestADiskFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
+	d := granting(t)
+	old := copyOf(t, d.path)
+	must(d.RenewIdentity())
+	alter(t, d, takeBack)
+	check(t, old.Heed(meshOf(d)))
+	knownbug.Expect(t, "disk-from-before-renew-misses-withdrawals", breachIf(must(old.State()).Friend("ada") != nil, "the removed friend is back"))
+}

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -26,7 +27,17 @@ func recovered(t *testing.T, o Owner, newest claim.Claim, mesh Mesh) *Block {
 	key, _ := paper.Ring.Recover(mesh, &newest)
 	key.Name = "found"
 	check(t, paper.Reclaim(paper.AddKey(key), &newest, AsBefore))
-	return paper.State.Block("found")
+	found := paper.State.Block("found")
+
+	// The key may have been found before the notices came, so the rekey must look for them too.
+	early := Owner{Network: network, State: &State{}, Ring: &Keyring{Seeds: o.Ring.Seeds}, Claimed: mesh.Has}
+	key, _ = early.Ring.Derives(network, &newest)
+	key.Name = "found"
+	check(t, early.Reclaim(early.AddKey(key), &newest, AsBefore))
+	if got := early.State.Block("found"); !reflect.DeepEqual(got.Links, found.Links) {
+		t.Errorf("a key that knew of no notice gave %+v, and not %+v", got.Links, found.Links)
+	}
+	return found
 }
 
 // asOfVersion2 drops what release 0.2 did not store.
@@ -116,7 +127,10 @@ func TestNoOldCopyBringsBackASeizedLink(t *testing.T) {
 	before := b.Link()
 	b.Standing = GivenUp
 	check(t, o.Renew("essays", &claim.Claim{}, AsBefore))
-	b.Standing = GivenUp
+	b.Standing, b.Key = GivenUp, claim.ServingKey{}
+	if b.Admits(before) || recovered(t, o, b.Claim, told(b)).Admits(before) {
+		t.Error("a block that was given up keeps its seized link")
+	}
 	if check(t, o.Reclaim("essays", &claim.Claim{}, AsBefore)); b.Admits(before) {
 		t.Error("a block that was given up came back with its seized link")
 	}

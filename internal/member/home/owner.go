@@ -214,6 +214,19 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 // MakePublic lets any member visit a block. The way back is Reclaim, whose newer claim stops every public copy.
 func (b *Block) MakePublic() { b.Links.Public = !b.Links.Main.Bare() }
 
+// opening returns the notice which tells a claim's other holders that one of them has made the block public.
+func (b *Block) opening() Notice { return claim.Derive(b.Key, "wick made public 1", b.Claim[:]) }
+
+// Open is MakePublic that tells the block's other holders.
+func (s *State) Open(b *Block) {
+	if b.MakePublic(); b.Standing == Held {
+		s.Withdrawn = append(s.Withdrawn, Withdrawal{Notice: b.opening(), Friend: b.Legs == 0, StayDark: b.StayDark})
+	}
+}
+
+// OpenedIn reports whether the mesh says that a holder of the block's claim has made it public.
+func (b *Block) OpenedIn(mesh Mesh) bool { return mesh.has(b.opening()) }
+
 // Key returns the block key for a local name.
 func (o Owner) Key(name string) (BlockKey, error) {
 	if _, ok := o.Find(name); !ok {

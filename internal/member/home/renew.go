@@ -1,8 +1,12 @@
 package home
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 // RenewIdentity gives a stopped router a new secret, and so a new card, and parts it from any router that it is a copy of.
@@ -22,7 +26,7 @@ func (d *Dir) RenewIdentity() (left []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	left = state.part(momentOf(time.Now()))
+	left = state.part(momentOf(time.Now()), d.seals(state))
 	// The state comes first: an older release's notices derive from the secret.
 	if err := d.commit(state); err != nil {
 		return nil, err
@@ -30,9 +34,53 @@ func (d *Dir) RenewIdentity() (left []string, _ error) {
 	return left, d.writeIdentity()
 }
 
+// Seal returns the key under which a first holder tells the editions of a block's lowest folder, or of the further one on a port.
+// It outlasts a renewal, or an old disk could not tell that followers and mirrors have later files.
+func (d *Dir) Seal(s *State, block claim.Address, further *Port) Key {
+	id, name := blockID(block), block.Host()
+	if b := s.BlockAt(block); further != nil && b != nil {
+		id, name = "", fmt.Sprintf("%s:%d:%d", name, further.Port, further.Host)
+		if service := find(b.Services, func(s *Service) bool { return s.At() == *further }); service != nil {
+			id = serviceID(block, *service)
+		}
+	}
+	return cmp.Or(s.Histories[id].Seal, claim.Derive(d.secret, "wick edition seal 1", []byte(name)))
+}
+
+// seals returns every Seal, by its grant.
+func (d *Dir) seals(s *State) map[string]Key {
+	seals := map[string]Key{}
+	for _, b := range s.Blocks {
+		seals[blockID(b.Address)] = d.Seal(s, b.Address, nil)
+		for _, service := range b.Services {
+			if service.Folder != "" {
+				seals[serviceID(b.Address, service)] = d.Seal(s, b.Address, new(service.At()))
+			}
+		}
+	}
+	return seals
+}
+
+// echo returns what a renewed router gives in place of a notice that it had before. That stops followers, and ends the grant
+// on any copy of the directory that is renewed later. A router that runs on unrenewed is the original, and outlives it.
+func (n Notice) echo() Notice { return claim.Derive(n, "wick echo 1") }
+
+// outlive keeps the echoes that the mesh has from counting against a grant, at its followers or after a renewal.
+func (s *State) outlive(g *Grant, mesh Mesh) {
+	g.Inherited = slices.Clone(g.Inherited)
+	for i, inherited := range g.Inherited {
+		g.Inherited[i].Outlived = inherited.Outlived || inherited.echoes() && mesh.has(inherited.Notice.echo())
+	}
+	for mesh.has(g.Notice.echo()) {
+		g.Former, g.Notice = g.own(), claim.Derive(g.Notice, "wick outlived 1") // the same in memory and on the disk
+		s.Granted[g.id] = g.Notice
+	}
+	s.setHistory(g.id, g.History)
+}
+
 // part gives every grant a notice that no other router has, and gives the mesh none. The directory may also
-// be an old disk, so the notices that it had still end what was taken back before now.
-func (s *State) part(now Moment) (invitations []string) {
+// be an old disk, so the notices that it had, and their echoes, still end what was taken back before now.
+func (s *State) part(now Moment, seals map[string]Key) (invitations []string) {
 	for i := range s.Blocks {
 		b := &s.Blocks[i]
 		b.Holders = slices.DeleteFunc(b.Holders, func(h Holder) bool {
@@ -43,13 +91,13 @@ func (s *State) part(now Moment) (invitations []string) {
 		})
 	}
 	for _, g := range s.Grants() {
-		inherited := append(slices.Clone(g.Inherited), Inheritance{Notice: g.Notice})
-		for i := range inherited {
-			if inherited[i].Until == 0 {
-				inherited[i].Until = now
+		history := History{Parted: slices.Concat(g.Parted, g.own()), Seal: cmp.Or(g.Seal, seals[g.id])}
+		for _, i := range append(slices.Clone(g.Inherited), Inheritance{Notice: g.Notice}) {
+			if history.Inherited = append(history.Inherited, Inheritance{Notice: i.Notice, Until: cmp.Or(i.Until, now)}); i.echoes() {
+				history.Inherited = append(history.Inherited, Inheritance{Notice: i.Notice.echo(), Until: now})
 			}
 		}
-		s.setHistory(g.id, History{Inherited: inherited})
+		s.setHistory(g.id, history)
 	}
 	s.Granted = nil
 	s.account(ledger{}, func(string) Key { return randomKey() })

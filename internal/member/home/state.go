@@ -19,7 +19,8 @@ type State struct {
 	Forwards  []Forward   `json:"forwards,omitempty"`
 	Nicknames []Nickname  `json:"nicknames,omitempty"`
 	// Unscreened are published folders of which the router has yet to record what an older release served.
-	Unscreened []Path `json:"unscreened,omitempty"`
+	Unscreened []Path  `json:"unscreened,omitempty"`
+	Batches    []Batch `json:"batches,omitempty"`
 	// Granted and Histories have the notices of each Grant, and Withdrawn those that the mesh should have. Update keeps all three.
 	Granted   map[string]Notice  `json:"granted,omitempty"`
 	Histories map[string]History `json:"histories,omitempty"`

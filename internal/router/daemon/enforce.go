@@ -77,9 +77,12 @@ func (s stored) heeding(mesh home.Mesh, ceilings map[claim.Address]ceiling) (sto
 	}
 	if void := left.state.Heed(mesh); len(void) > 0 && s.allowed != nil {
 		left.allowed = new(*s.allowed)
-		left.allowed.Folders = slices.DeleteFunc(slices.Clone(s.allowed.Folders), func(a *home.Agreement) bool {
-			return slices.Contains(void, string(a.Folder))
-		})
+		left.allowed.Folders = slices.Clone(s.allowed.Folders)
+		for i, a := range left.allowed.Folders {
+			if slices.Contains(void, string(a.Folder)) {
+				left.allowed.Folders[i] = state.Left(a)
+			}
+		}
 	}
 	return left, nil
 }

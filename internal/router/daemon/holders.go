@@ -86,7 +86,9 @@ func (d *Daemon) siteFor(c holders.Config) *site {
 	s, name := &site{}, editionName(c)
 	s.running, s.stop = context.WithCancel(d.running)
 	if c.Router, c.Network = d.routerFor(c), d.mesh().Network; c.Following == nil {
-		c.Seal = claim.Derive(d.dir.Secret(), "wick edition seal 1", []byte(name))
+		if c.Seal = d.dir.Seal(d.state, c.Block, nil); c.More {
+			c.Seal = d.dir.Seal(d.state, c.Block, &c.Folder.Files)
+		}
 	}
 	c.Keep = func(edition holders.Stored) {
 		if s.running.Err() == nil || d.running.Err() != nil { // or else another site has its place

@@ -50,10 +50,7 @@ func (ns *notices) next(network claim.Network, state *home.State) *notices {
 		}
 	}
 	for _, f := range state.Follows {
-		ns.grants[f.Link.Block] = append(ns.grants[f.Link.Block], f.Offer.GivenUp.Block)
-		for _, folder := range f.Offer.Folders() {
-			ns.grants[f.Link.Block] = append(ns.grants[f.Link.Block], folder.Ending.Block)
-		}
+		ns.grants[f.Link.Block] = append(ns.grants[f.Link.Block], f.Offer.Awaited()...)
 	}
 	for i := range state.Blocks {
 		b := &state.Blocks[i]

@@ -103,11 +103,11 @@ func New(config Config, stored Stored) *Site {
 	if config.Following == nil && stored.Runs[0] == 0 { // release 0.3.1 has counted so far
 		stored.Settled = cmp.Or(stored.Copied, stored.Heard)
 	}
-	if stored.Ending != config.Folder.Ending && stored.Ending != (home.Link{}) { // those were another folder's files
+	if stored.Ending != config.Folder.Identity() && stored.Ending != (home.Link{}) { // those were another folder's files
 		stored.Copied, stored.Tag, stored.Outline = 0, "", ""
 		stored.Settled, stored.Later, stored.LaterTag = max(stored.Settled, stored.Later), 0, ""
 	}
-	stored.Ending = config.Folder.Ending
+	stored.Ending = config.Folder.Identity()
 	s := &Site{Config: config, kept: stored, reports: map[home.Key]report{}, news: make(chan struct{}, 1), called: make(chan struct{}, 1)}
 	if f := config.Following; f != nil {
 		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Delete: true}
