@@ -384,6 +384,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
+| [slow-holder-is-taken-for-lost](bugs/slow-holder-is-taken-for-lost.md) | availability | 2 | fixed |
 | [slow-line-return](bugs/slow-line-return.md) | availability | 2 | fixed |
 | [slow-steady-download-from-a-web-server](bugs/slow-steady-download-from-a-web-server.md) | availability | 2 | fixed |
 | [split-fails-pages](bugs/split-fails-pages.md) | availability | 2 | not shown |
@@ -407,6 +408,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |
 | [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 3 | open |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
+| [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | open |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |

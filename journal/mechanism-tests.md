@@ -105,7 +105,7 @@ so such a path seems silent for a moment.
 
 | Mechanism | The first test that fails without it | |
 | --- | --- | --- |
-| Another way after a close | `node.TestAPageInFlightEndsSoonWhenItsHolderDiesAndTheOtherAnswerDiffers` | |
+| Another way after a close | `node.TestAPageWhoseHolderDiesEndsNineSecondsAfterAnotherAnswerThatDiffers` | |
 | Hello waits for a leg | `door.TestEveryCopyOfAHelloIsToldThatItHasNowhereToGo` | |
 | Waiting notice | `door.TestEveryCopyOfAHelloIsToldThatItHasNowhereToGo` | |
 | Taken notice | `door.TestAnEntryWaitsForAReplyThatTakesAnotherWayButNotForEver` | new |
@@ -122,11 +122,11 @@ so such a path seems silent for a moment.
 | Entry roams | `node.TestAnEntryWhoseOnlyFeasibleFriendSwallowsHellosTriesAnother` | new |
 | Late seat has failed | `door.TestFormerGuardsThatFailGiveUpTheirSeatsFirst` | |
 | Failed holder is passed over | `door.TestAHolderThatHasJustFailedIsPassedOver` | new |
-| A resume reaches a failed holder | `node.TestAPageInFlightEndsSoonWhenItsHolderDiesAndTheOtherAnswerDiffers` | |
+| A resume reaches a failed holder | `node.TestAPageWhoseHolderDiesEndsNineSecondsAfterAnotherAnswerThatDiffers` | |
 | Retry takes another guard | `door.TestARetryGoesToAnotherGuard` | new |
 | Failed seats go last | `door.TestAGuardCannotCrowdOutAnotherByRepeatingItsTether` | |
 | Trouble in bulletins | `node.TestSelfTestsWaitForAFailingReaderAndLeaveNothingBehind` | |
-| Away notice | `node.TestAPageInFlightEndsSoonWhenItsHolderDiesAndTheOtherAnswerDiffers` | |
+| Away notice | `node.TestAPageWhoseHolderDiesEndsNineSecondsAfterAnotherAnswerThatDiffers` | |
 | Copies of a hello meet | `door.TestEveryCopyOfAHelloGetsTheReplyAndThePageFollowsTheReader` | |
 | Seen hellos | `door.TestAReplayedHelloDoesNotReachAnUnlistedOwner` | |
 | Hello again on a new leg | `door.TestAHelloIsOfferedAgainOnTheOwnersNextLeg` | new |
@@ -193,7 +193,6 @@ so such a path seems silent for a moment.
 | Farewell | `session.TestAHolderLearnsOfALostReset` | |
 | Stand-in takes over | `session.TestAnotherHolderFinishesTheSameAnswer` | |
 | Stand-in after one wrong holder if nothing came | `session.TestARequestWithNoAnswerYetMovesAtTheFirstWrongHolder` | new |
-| Early reset when the holder is away | `node.TestAPageInFlightEndsSoonWhenItsHolderDiesAndTheOtherAnswerDiffers` | |
 | Alike answers wait longer | `session.TestAnAnswerThatIsOnlyAlikeIsNeverJoinedAndOutlastsAPause` | |
 | Busy holder sends newcomers on | `session.TestAReaderThatIsTurnedAwayTriesTheNextHolder` | |
 | Answer again after a lost reply | `session.TestAHelloWhoseReplyWasLostIsAnsweredAgainAndServedOnce` | new |

@@ -11,6 +11,6 @@ The rule now is that only an answer which is known to differ shortens the wait.
 | A stand-in that is spent or fails | The stream waits for its own holder | A reset after 9 s lost 5 of 5 downloads to a second cut, now 0 of 5 |
 | A long catching up | Goes on while it gains, and the headers are judged as soon as both are there | A limit of 25 s could never take over a large download |
 | Gone | Starts a stand-in without early data | A reset lost 6 to 13 of 13 downloads to a quick restart, now 0 of 9. Asking the restarted holder too would help sites with one holder, and was not built |
-| An answer that differs | Is reset early, as before | Waiting would hang each changing page for 226 s. The price is [an open bug](bugs/other-holder-resets-an-answer.md) |
+| An answer that differs | Is reset after 9 s, unless its own holder is [only slow](bugs/slow-holder-is-taken-for-lost.md) | Waiting would hang each changing page for 226 s. The price is [an open bug](bugs/other-holder-resets-an-answer.md) |
 
 Each figure is from one run of the finder's script, before and after.

@@ -10,7 +10,7 @@ A UDP client got no answer for three minutes after its holder died, though the o
 
 **Cause.** A UDP stream waited for its own holder like one of TCP, although datagrams may be lost.
 
-**Fix.** It is reset once other holders answer its hellos and its own has been silent for 25 s. The next datagram opens a new stream.
+**Fix.** It is reset once another holder takes a new stream and its own has been silent for 25 s. The next datagram opens a new stream.
 
 **Tried and failed.** With 9 s, a split of 5 s and its repair ended conversations whose holder was alive, in 2 of 5 runs of the audit's short plan.
 

@@ -98,7 +98,7 @@ func TestAPageComesByAHeraldIfItsStraightWayIsSwallowed(t *testing.T) {
 	}
 }
 
-func TestAPageInFlightEndsSoonWhenItsHolderDiesAndTheOtherAnswerDiffers(t *testing.T) {
+func TestAPageWhoseHolderDiesEndsNineSecondsAfterAnotherAnswerThatDiffers(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, 24, 8)
 	first, second, reader := m.routers[0], m.routers[8], m.routers[16]
@@ -109,7 +109,11 @@ func TestAPageInFlightEndsSoonWhenItsHolderDiesAndTheOtherAnswerDiffers(t *testi
 	m.run(40 * time.Millisecond)
 	dead := serving
 	dead.kill()
-	m.must("the page ends", 5*time.Second, page.done)
+	m.must("the other holder is asked", 5*time.Second, func() bool { return serving != dead })
+	if m.run(9 * time.Second); page.done() {
+		t.Fatal("the page did not wait for its own holder")
+	}
+	m.must("the page ends", time.Second, page.done)
 	if page.body.Len() == 0 || page.body.Len() == 300<<10 {
 		t.Fatalf("the page was not in flight: %d bytes", page.body.Len())
 	}

@@ -2,9 +2,7 @@ package session
 
 import (
 	"bytes"
-	"cmp"
 	"hash/maphash"
-	"time"
 )
 
 // An answer's start is kept, so that Config.Compare can judge it. That is headSize bytes, or as many more as its header takes.
@@ -59,9 +57,8 @@ type repeat struct {
 	upload  uint64 // how many bytes right before it were not safe to repeat
 	early   int    // how much of it a hello may carry
 	answer  summary
-	began   time.Duration // when the answer's first bytes came
-	whole   bool          // the program has read all of the answer, so the next request stands alone
-	void    bool          // something has come that does not answer this request
+	whole   bool // the program has read all of the answer, so the next request stands alone
+	void    bool // something has come that does not answer this request
 
 	id       streamID // for its stand-ins
 	asked    bool     // there has been one
@@ -102,7 +99,6 @@ func (s *Stream) noteAnswer(data []byte) {
 	r := s.dialer.repeat
 	r.void, r.whole = r.void || r.whole || !s.keptAll(), false
 	if !r.void {
-		r.began = cmp.Or(r.began, s.heard)
 		r.answer.add(data, s.m.InHeader)
 	}
 }

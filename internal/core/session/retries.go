@@ -27,6 +27,7 @@ const (
 type tries struct {
 	hellos    int
 	misled    int           // those that busy or other holders answered
+	passed    uint32        // the newest attempt among those
 	last      time.Duration // when the newest was sent
 	notBefore time.Duration // set while there is no claim or way
 	away      bool          // a door has said that a holder is out of reach

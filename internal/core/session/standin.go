@@ -11,8 +11,9 @@ import (
 // give up early. But if its latest request is safe to repeat, it can ask the
 // block's other holder too. If that stand-in's answer starts with the bytes that
 // the program already has, it can supply the rest. If it is another answer, the
-// stream is reset in the end, so that the program can ask again. A stand-in that
-// shows neither leaves the stream to wait for its own holder, like any other.
+// stream is reset in the end, so that the program can ask again, but never while
+// its own holder may only be slow. A stand-in that shows neither leaves the stream
+// to wait for its own holder, like any other.
 const (
 	// Its own holder may just be changing paths, so a stream that cannot move has this long to resume.
 	resumeWait = longestWait + quiet
@@ -28,7 +29,15 @@ type standIn struct {
 	sought time.Duration // since when a lost stream has depended on it
 	began  time.Duration // when its answer did; 0 until then
 	gained time.Duration // when it last came closer to catching up
-	giveUp time.Duration // when the stream is reset, unless it has moved or resumed
+	parked bool          // the stream's own holder is back
+}
+
+// park stops or restarts the stand-in's answer, by the window in its acks.
+func (with *standIn) park(parked bool) {
+	if other := with.stream; with.parked != parked && other != nil {
+		with.parked, with.began, other.ackOwed = parked, 0, true
+		other.m.Loop.Wake(&other.task)
+	}
 }
 
 func (s *Stream) dismissStandIn() {
@@ -84,16 +93,19 @@ func (s *Stream) tendStandIn() {
 	switch {
 	case r == nil:
 		return
-	case s.service.Kind == UDP && s.missesHolder(): // datagrams may be lost, and the next one finds the other holder
-		giveUp = s.heard + longSilence
+	case s.service.Kind == UDP && s.missesHolder():
+		giveUp = s.seekTaker()
 	case s.mayRepeat() && (s.lost() || s.missesHolder()):
 		if r.standIn == nil {
 			s.startStandIn()
 		}
+		r.standIn.park(false)
 		s.compare(r.standIn)
 		giveUp = s.lastChance()
 	case s.lost():
 		giveUp = 0
+	case s.service.Kind == TCP && s.mayRepeat() && !r.whole && s.hasStandIn() && r.standIn.stream.established && r.likeness == Same:
+		r.standIn.park(true) // its holder would not take the request again in a second outage
 	default:
 		s.dismissStandIn()
 	}
@@ -106,22 +118,64 @@ func (s *Stream) tendStandIn() {
 
 func (s *Stream) startStandIn() {
 	r := s.dialer.repeat
-	r.standIn = &standIn{giveUp: sched.Never}
+	r.standIn = &standIn{}
 	if r.spent {
 		r.standIn.began = s.m.Loop.Now()
-		s.judgeStandIn(r.likeness)
 		return
 	}
 	early := r.early
 	if s.lost() {
 		early = 0 // its own holder may have restarted, and would act on it
 	}
+	s.dialStandIn(r.request, early)
+}
+
+func (s *Stream) dialStandIn(request []byte, early int) {
+	r := s.dialer.repeat
 	// The ID is of the stream's family, so that a holder which is only slow is known by its ticket, and does not get the request again.
-	other := s.m.dial(r.id, s.link, s.service, r.request, early)
+	other := s.m.dial(r.id, s.link, s.service, request, early)
 	other.dialer.standsFor, other.dialer.pick, other.wantsReceipt = s, s.dialer.other, s.wantsReceipt
 	other.Notify = func() { s.m.Loop.Wake(&s.task) }
 	r.standIn.stream, r.asked = other, true
 	r.standIn.answer.rest.SetSeed(r.answer.rest.Seed())
+}
+
+// seekTaker is for datagrams, which may be lost. Their stand-in carries none: it only shows that another holder would
+// take the next one. It returns when the stream is reset, so that its program opens a new one.
+func (s *Stream) seekTaker() time.Duration {
+	r, now := s.dialer.repeat, s.m.Loop.Now()
+	if !s.hasStandIn() || r.standIn.stream.err != nil && now >= r.standIn.stream.dialer.dialled+longestWait {
+		r.standIn = &standIn{}
+		s.dialStandIn(nil, 0)
+	}
+	with := r.standIn
+	if !with.stream.attached() {
+		with.began = 0
+		return sched.Never
+	}
+	with.began = cmp.Or(with.began, now)
+	return s.patience(Alike)
+}
+
+// patience returns until when a stream waits for its own holder, if the other's answer is so.
+func (s *Stream) patience(likeness Likeness) time.Duration {
+	began := s.dialer.repeat.standIn.began
+	until := began + resumeWait
+	switch {
+	case likeness == Same, s.attached(): // a flow to a holder that is out of reach is closed, so this one is only slow
+		return sched.Never
+	case began >= s.heard+longSilence: // no holder was in reach, and they do not all return at once
+		until = began + longSilence
+	case likeness == Alike:
+		until = max(until, s.heard+longSilence)
+	}
+	// A hello that is passed on to another holder returns at once. One that later ones have overtaken may be on a slow way to its own.
+	for _, a := range s.attachments {
+		if a.attempt < s.dialer.passed && !a.channel.Notified {
+			until = max(until, a.began+longSilence)
+		}
+	}
+	return until
 }
 
 // lastChance returns when a stream that misses its holder is reset.
@@ -136,11 +190,8 @@ func (s *Stream) lastChance() time.Duration {
 	case s.lost() && !with.stream.established:
 		with.sought = cmp.Or(with.sought, s.m.Loop.Now())
 		return with.sought + searchTimeouts*s.m.timeout()
-	// A page is cheap to ask for again, so it does not wait for a holder that is known to be away.
-	case r.likeness == Different && with.gained != 0 && s.dialer.away && (r.answer.size < pageSize || s.active < r.began+quiet):
-		return 0
 	}
-	return with.giveUp
+	return s.patience(r.likeness)
 }
 
 // lastSign returns when the stream last had a reason to hope. A long answer may take a stand-in long to catch up with.
@@ -187,23 +238,8 @@ func (s *Stream) compare(with *standIn) {
 		s.takeOver(other)
 		return
 	}
-	if likeness != r.likeness {
-		s.judgeStandIn(likeness)
-	}
-	if likeness == Different || caughtUp || broken {
+	if r.likeness = likeness; likeness == Different || caughtUp || broken {
 		r.endStandIn()
-	}
-}
-
-// judgeStandIn sets how long the stream waits for its own holder, now that the other's answer is known to be so.
-func (s *Stream) judgeStandIn(likeness Likeness) {
-	r := s.dialer.repeat
-	r.likeness = likeness
-	if likeness != Same {
-		r.standIn.giveUp = max(s.heard+longSilence, s.m.Loop.Now()+quiet)
-	}
-	if likeness == Different {
-		r.standIn.giveUp = min(r.standIn.giveUp, r.standIn.began+resumeWait)
 	}
 }
 
@@ -216,6 +252,9 @@ func (s *Stream) holdBack(progress *ack) {
 	own := s.dialer.standsFor
 	unread, size := uint64(own.in.Len()), own.dialer.repeat.answer.size
 	progress.Consumed, progress.Window = min(progress.Consumed, size-min(size, unread)), max(progress.Window, uint32(unread))
+	if with := own.dialer.repeat.standIn; with != nil && with.parked {
+		progress.Window = 0
+	}
 }
 
 // takeOver moves s to the holder that other is attached to, and ends other.

@@ -267,6 +267,8 @@ func (s *Stream) watch() {
 	switch {
 	case s.endAcked && (s.closed || s.inEnded) && !s.staysForReceipt():
 		s.leave(recordReset, ErrClosed)
+	case s.m.Loop.Now() >= giveUp && s.waiting(): // its reader may only have been paused, and can then start again
+		s.leave(recordElsewhere, ErrUnreachable)
 	case s.m.Loop.Now() >= giveUp:
 		s.finish(ErrUnreachable)
 	case s.dialer != nil && !s.lost():

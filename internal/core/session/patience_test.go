@@ -1,0 +1,156 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
+)
+
+// twoHolders starts a stream at the first of two holders, and returns a function that gives the second's visitors another answer.
+func twoHolders(kind Kind) (r *rig, all []*Manager, s *Stream, run func(steps int)) {
+	r = newRig()
+	all = r.holders(2)
+	s = r.dialFirstHolder(Service{Kind: kind}, map[Kind]string{TCP: "GET /"}[kind])
+	r.give(r.accepted[0], webAnswer("10:00:00", 1)[:5000])
+	other := side{out: webAnswer("10:00:00", 2)}
+	return r, all, s, func(steps int) {
+		for range steps {
+			if len(r.accepted) > 1 && kind == TCP {
+				other.work(r.accepted[1])
+			}
+			r.step(1)
+		}
+	}
+}
+
+func (r *rig) mustFinishAtTheFirstHolder(t *testing.T, name string, s *Stream) {
+	t.Helper()
+	if len(r.accepted) < 2 {
+		t.Errorf("%s: the other holder was not asked", name)
+	}
+	r.accepted = r.accepted[:1]
+	answer := webAnswer("10:00:00", 1)
+	if client, _ := r.finish(s, answer[5000:]); !errors.Is(client.err, io.EOF) || !bytes.Equal(client.in, answer) {
+		t.Errorf("%s, kind %d: the reader has %d bytes and %v", name, s.service.Kind, len(client.in), client.err)
+	}
+}
+
+func TestAHolderThatIsOnlySlowKeepsItsStreamWhateverTheOtherAnswers(t *testing.T) {
+	for _, kind := range []Kind{TCP, UDP} {
+		for name, breaks := range map[string]bool{"its flow stands still": false, "its flow is closed": true} {
+			r, _, s, run := twoHolders(kind)
+			r.blocked = func(p *path) bool { return p.try.Pick%2 == 0 }
+			if breaks {
+				r.breakPaths()
+			}
+			run(120 * second)
+			r.blocked = nil
+			r.mustFinishAtTheFirstHolder(t, name, s)
+		}
+	}
+}
+
+func TestAfterASplitAStreamsOwnHolderMayBeTheLastToReturn(t *testing.T) {
+	for _, kind := range []Kind{TCP, UDP} {
+		r, all, s, run := twoHolders(kind)
+		for range 36 * second {
+			r.blocked = func(*path) bool { return true }
+			r.breakPaths()
+			run(1)
+		}
+		own := all[0]
+		r.blocked, all[0] = nil, nil
+		run(18 * second)
+		all[0] = own
+		r.mustFinishAtTheFirstHolder(t, "after a split", s)
+	}
+}
+
+func TestDatagramsWaitForTheirHolderIfNoOtherWouldTakeThem(t *testing.T) {
+	for name, decline := range map[string]func(*rig, *Manager){
+		"not published": func(_ *rig, m *Manager) { m.Published = func(claim.Address, Service) bool { return false } },
+		"no program":    func(_ *rig, m *Manager) { m.Accept = (*Stream).Refuse },
+	} {
+		r, all, s, run := twoHolders(UDP)
+		willing := all[1].Config
+		decline(r, all[1])
+		all[0] = nil
+		r.breakPaths()
+		if run(100 * second); s.Err() != nil {
+			t.Errorf("%s: the reader has %v", name, s.Err())
+		}
+		all[1].Config = willing
+		if run(45 * second); !errors.Is(s.Err(), ErrReset) {
+			t.Errorf("%s: the other holder would now take them, but the reader has %v", name, s.Err())
+		}
+		if run(2 * second); all[1].Len() != 0 {
+			t.Errorf("%s: the stand-in is left over", name)
+		}
+	}
+}
+
+func TestAReaderThatIsPausedBehindItsHelloStartsAgain(t *testing.T) {
+	for _, flowLasts := range []bool{true, false} {
+		r := newRig()
+		s := r.reader.Dial(claim.Link{}, Service{}, nil)
+		_, _ = s.Write([]byte("POST /pay"))
+		r.step(1)
+		r.loop.Run()
+		first := r.paths[0]
+		first.far.Pass(first.near) // the reply comes, and its ack does not leave
+		r.blocked = func(*path) bool { return true }
+		if r.step(35 * second); !flowLasts {
+			r.breakPaths()
+		}
+		r.blocked = nil
+		if r.step(10 * second); len(r.accepted) != 1 {
+			t.Fatalf("there have been %d visits, and the reader has %v", len(r.accepted), s.Err())
+		}
+		if client, server := r.finish(s, []byte("paid")); string(client.in) != "paid" || string(server.in) != "POST /pay" {
+			t.Errorf("the program got %q, and the reader %q and %v", server.in, client.in, client.err)
+		}
+	}
+}
+
+func TestAnotherHolderFinishesTheSameAnswerInASecondOutage(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	c := newCutOff("GET /", answer, answer, 5000)
+	c.servers[0].out = nil
+	c.run(5*second, 0)
+	_, _ = c.accepted[1].Read(make([]byte, 5))
+	c.servers[1].out = answer[4:]
+	_, _ = c.accepted[1].Write(answer[:4])
+	c.run(second, 0)
+	other, itsKey := c.server, c.holder
+	c.back()
+	if c.run(4*second, 0); !c.stream.attached() {
+		t.Fatal("the stream did not return to its own holder")
+	}
+	c.server, c.holder = other, itsKey
+	c.breakPaths()
+	c.servers = append(c.servers, side{out: answer})
+	if c.run(40*second, 3); !bytes.Equal(c.client.in, answer) || len(c.accepted) != 2 {
+		t.Errorf("40 s after its holder was lost again, the reader has %d of %d bytes", len(c.client.in), len(answer))
+	}
+}
+
+func TestAStandInIsSentNoMoreWhileTheStreamsOwnHolderIsBack(t *testing.T) {
+	r, all, s, _ := twoHolders(TCP)
+	own, answer := all[0], webAnswer("10:00:00", 1)
+	all[0] = nil
+	r.breakPaths()
+	r.step(2 * second)
+	r.give(r.accepted[1], answer[:100])
+	all[0] = own
+	r.step(5 * second)
+	if n, err := r.accepted[1].Write(answer[100:]); !s.attached() || n != 0 || err != nil {
+		t.Errorf("the other holder could write %d bytes, and has %v", n, err)
+	}
+	r.mustFinishAtTheFirstHolder(t, "after a hiccup", s)
+	if r.step(second); all[1].Len() != 0 {
+		t.Error("the stand-in is left over")
+	}
+}
