@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"regexp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,12 +44,30 @@ var plainRequest = regexp.MustCompile(`(?i)^[A-Z]+ (/|\w+://[^/@\s]*[/ ])[^\n]*\
 // query matches a query in a request's target or Referer. Many sites put a token there.
 var query = regexp.MustCompile(`(?i)(^|\nReferer:)[^\n]*\?`)
 
+var (
+	// paths matches those of a request's target and Referer.
+	paths = regexp.MustCompile(`(?i)(?:^\S+|\nReferer:)[ \t]*(?:\w+://[^/\s]*)?(\S*)`)
+	// longRun matches the letters and digits that are many enough for a token, and word those that are hardly one.
+	longRun = regexp.MustCompile(`[A-Za-z0-9]{8,}`)
+	word    = regexp.MustCompile(`^[A-Z]?[a-z]{1,15}$`)
+)
+
+// mayHoldToken reports whether a request has a query, or a path that is more than words and short numbers.
+func mayHoldToken(request []byte) bool {
+	for _, match := range paths.FindAllSubmatch(request, -1) {
+		if slices.ContainsFunc(longRun.FindAll(match[1], -1), func(run []byte) bool { return !word.Match(run) }) {
+			return true
+		}
+	}
+	return query.Match(request)
+}
+
 // earlyPart returns the start of a connection's first bytes that may travel as
 // early data. Whoever recorded a hello can read it once the holder's key is
 // seized, so credentials wait for the handshake.
 func earlyPart(first []byte) []byte {
 	part := repeatable(first)
-	if safeRequest.Match(part) && (!plainRequest.Match(part) || query.Match(part)) {
+	if safeRequest.Match(part) && (!plainRequest.Match(part) || mayHoldToken(part)) {
 		return nil
 	}
 	return part

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
@@ -43,9 +44,26 @@ func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
 	}
 }
 
-func TestATokenInAPathIsNoEarlyData(t *testing.T) {
+func TestAPathThatMayHoldATokenIsNoEarlyData(t *testing.T) {
+	site := "http://" + strings.Repeat("a2", 31) + "a.wick"
+	for path, early := range map[string]bool{
+		"/": true, "/Letters/2024-05/correspondence_0012.html": true, "/%D0%B0%D1%80%D1%85%D0%B8%D0%B2": true,
+		"/reset/4f9c2e71d0": false, "/s/qZxWmKpLbTrYcVd": false, "/d/123e4567-e89b-12d3-a456-426614174000": false, "/pin/83920174": false,
+		"/qzxwmkplbtrycvdnhsgf": false,
+	} {
+		for _, request := range []string{
+			"GET " + path + " HTTP/1.1\r\n\r\n", "HEAD " + site + path + " HTTP/1.1\r\n\r\n", "GET / HTTP/1.1\r\nreferer: " + site + path + "\r\n\r\n",
+		} {
+			if got := len(earlyPart([]byte(request))) > 0; got != early {
+				t.Errorf("%q is early: %v", request, got)
+			}
+		}
+	}
+}
+
+func TestASecretPathOfPlainWordsIsNoEarlyData(t *testing.T) {
 	var breach error
-	if len(earlyPart([]byte("GET /reset/4f9c2e71d0 HTTP/1.1\r\nHost: a\r\n\r\n"))) > 0 {
+	if len(earlyPart([]byte("GET /invite/seven-lamps-on-the-quay HTTP/1.1\r\nHost: a\r\n\r\n"))) > 0 {
 		breach = errors.New("the path travels in the hello, which the serving key opens")
 	}
 	knownbug.Expect(t, "seizure-reads-link-and-path", breach)
