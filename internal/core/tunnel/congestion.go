@@ -74,8 +74,9 @@ type congestion struct {
 	carried    float64 // the rate at which the last stretch arrived
 	ownLoss    float64 // the share of packets that the path loses when not overloaded
 	// burstLimit falls when bursts overflow a buffer too shallow to show as delay.
-	burstLimit time.Duration
-	overflowAt time.Duration
+	burstLimit  time.Duration
+	overflowAt  time.Duration
+	beforeCrawl float64 // the rate to return to, or 0; see crawl
 
 	tolerance  tolerance
 	holdups    holdups
@@ -119,9 +120,26 @@ func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
 	if rate == c.hint && rate != c.rate {
 		c.step = firstStep
 	}
-	c.rate = min(max(rate, minRate), maxRate)
+	if c.rate = min(max(rate, minRate), maxRate); c.beforeCrawl != 0 {
+		c.rate = minRate
+	}
 	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit)
 	c.window = int(min(c.rate*(2*roundTrip+4*maxAckDelay).Seconds(), sequenceWindow*MaxDatagram)) + leastWindow
+}
+
+// crawl keeps the rate at minRate for as long as that is wanted, and then gives it back.
+func (c *congestion) crawl(wanted bool, next uint64, roundTrip time.Duration) {
+	rate := c.beforeCrawl
+	switch {
+	case wanted == (rate != 0):
+		return
+	case wanted:
+		c.beforeCrawl = c.rate
+	default:
+		c.beforeCrawl, c.step = 0, firstStep
+	}
+	c.setRate(rate, roundTrip)
+	c.restartMeasuring(next)
 }
 
 func (c *congestion) timeFor(bytes int) time.Duration { return sendingTime(bytes, c.rate) }

@@ -4,8 +4,11 @@ import "time"
 
 const (
 	// A link is lossy from when it loses lossyFrom of its packets until it loses less than lossyUntil.
-	// Load does not bring that about, since the rate is cut within a spell or two.
 	lossyFrom, lossyUntil = 0.45, 0.2
+	// Load must not bring that about, or a reader could change an owner's metrics. But a policer or a shallow buffer
+	// can lose as much. So the last two spells must be slow ones, in which under slowSpell bytes a second got through.
+	// The sender brings that about by keeping to minRate, at which an overflow ends and a bad line loses as before.
+	slowSpell = 0.75 * minRate
 	// Each spell of so much time and so many packets has a quarter of the say, however fast it was sent.
 	spellTime, spellPackets = time.Second, 8
 	spellWeight             = 0.25
@@ -20,6 +23,9 @@ type lossGauge struct {
 	since         time.Duration
 	arrived, lost int
 	run           uint64
+	bytes         int // of those that arrived
+	wasSlow       bool
+	onTrial       bool // only slow spells are missing for the verdict
 }
 
 func (g *lossGauge) miss(packets uint64) {
@@ -29,14 +35,18 @@ func (g *lossGauge) miss(packets uint64) {
 }
 
 // arrive counts a packet. One that was overtaken had been missed.
-func (g *lossGauge) arrive(now time.Duration, overtaken bool) {
-	if g.arrived, g.run = g.arrived+1, 0; overtaken {
+func (g *lossGauge) arrive(now time.Duration, bytes int, overtaken bool) {
+	if g.arrived, g.run, g.bytes = g.arrived+1, 0, g.bytes+bytes; overtaken {
 		g.lost = max(g.lost-1, 0)
 	}
 	if all := g.arrived + g.lost; all >= spellPackets && now >= g.since+spellTime {
 		g.share += spellWeight * (float64(g.lost)/float64(all) - g.share)
-		g.lossy = g.share >= lossyFrom || g.lossy && g.share >= lossyUntil
-		g.since, g.arrived, g.lost = now, 0, 0
+		slow := float64(g.bytes) < slowSpell*(now-g.since).Seconds()
+		g.lossy = g.share >= lossyFrom && slow && g.wasSlow || g.lossy && g.inDoubt()
+		if g.onTrial = g.share >= lossyFrom && !g.lossy; g.onTrial {
+			g.share = lossyFrom // so that one good spell acquits
+		}
+		g.since, g.arrived, g.lost, g.bytes, g.wasSlow = now, 0, 0, 0, slow
 	}
 }
 
