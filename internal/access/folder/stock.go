@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/disk"
@@ -67,8 +68,8 @@ type stock struct {
 	loss     *LossError // what was last found
 	awayFrom time.Time  // since when the folder or a disk in it has been seen to be away
 
-	saving sync.Mutex
-	saved  *inventory
+	saver disk.Saver
+	saved atomic.Pointer[inventory]
 }
 
 // keepsStock is false for a copy, which has its own record, and for one file, which cannot be taken for empty.
@@ -87,18 +88,19 @@ func (h *Handler) inventory() (*inventory, error) {
 		if s.had = (&inventory{}); gob.NewDecoder(bytes.NewReader(data)).Decode(s.had) != nil || !slices.IsSorted(s.had.Files) {
 			s.had = &inventory{}
 		}
-		s.saved = s.had
+		s.saved.Store(s.had)
 	}
 	return s.had, nil
 }
 
 // saveStock writes the inventory if that has changed. After a failure, the next call tries again.
-func (h *Handler) saveStock() error {
+// It waits only briefly, since that disk may hang while the folder's is sound.
+func (h *Handler) saveStock() error { return h.stock.saver.Save(h.writeStock) }
+
+func (h *Handler) writeStock() error {
 	s := &h.stock
-	s.saving.Lock()
-	defer s.saving.Unlock()
 	had, err := h.inventory()
-	if err != nil || had == s.saved || giveWay(h.Stop) != nil { // no trace may stay of what is no longer published
+	if err != nil || had == s.saved.Load() || giveWay(h.Stop) != nil { // no trace may stay of what is no longer published
 		return err
 	}
 	var data bytes.Buffer
@@ -107,7 +109,7 @@ func (h *Handler) saveStock() error {
 		err = home.WriteFile(h.Stock, data.Bytes())
 	}
 	if err == nil {
-		s.saved = had
+		s.saved.Store(had)
 	}
 	return err
 }
@@ -130,5 +132,5 @@ func (h *Handler) Confirm() (wasLost bool, _ error) {
 	if _, err := h.Survey(nil); err != nil {
 		return true, err
 	}
-	return true, h.saveStock()
+	return true, s.saver.Finish(h.writeStock)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/holders"
 )
@@ -18,11 +19,11 @@ import (
 // editions is how far the router has come with each site, by its editionName.
 type editions struct {
 	path     string
-	writing  sync.Mutex // also guards unsaved
-	unsaved  bool
+	saver    disk.Saver
 	retrying atomic.Bool
 	mu       sync.Mutex
-	all      map[string]holders.Stored
+	all      map[string]holders.Stored // replaced, never changed
+	unsaved  bool
 }
 
 // editionName is a site's bare host name, and for a further folder its port and address.
@@ -49,10 +50,9 @@ func (e *editions) keep(name string, edition holders.Stored, state *home.State) 
 	return e.change(func(all map[string]holders.Stored) { all[name] = edition }, state)
 }
 
-// change also drops the blocks that the member has forgotten, of which no trace may stay.
+// change also drops the blocks that the member has forgotten, of which no trace may stay. It waits only briefly for the disk.
 func (e *editions) change(change func(map[string]holders.Stored), state *home.State) error {
-	e.writing.Lock()
-	defer e.writing.Unlock()
+	e.mu.Lock()
 	all := map[string]holders.Stored{}
 	maps.Copy(all, e.all)
 	change(all)
@@ -61,25 +61,41 @@ func (e *editions) change(change func(map[string]holders.Stored), state *home.St
 		address, _ := claim.ParseHost(host)
 		return state.BlockAt(address) == nil
 	})
-	if maps.Equal(all, e.all) && !e.unsaved {
+	unsaved := e.unsaved || !maps.Equal(all, e.all)
+	e.all, e.unsaved = all, unsaved
+	if e.mu.Unlock(); !unsaved {
 		return nil
 	}
+	return e.saver.Save(e.write)
+}
+
+func (e *editions) write() error {
 	e.mu.Lock()
-	e.all = all
+	all := e.all
 	e.mu.Unlock()
 	err := storeJSON(e.path, all)
-	e.unsaved = err != nil
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.unsaved = err != nil || !maps.Equal(all, e.all)
 	return err
 }
 
 // noteEditions takes the outcome of a write. After a failure it tries again, since the next change may be months away.
+// A write that is only late is no problem until then.
 func (d *Daemon) noteEditions(err error) {
-	if _ = d.problems.note("editions", err); err == nil || d.editions.retrying.Swap(true) {
+	if !errors.Is(err, disk.ErrSlow) {
+		_ = d.problems.note("editions", err)
+	}
+	if err == nil || d.editions.retrying.Swap(true) {
 		return
 	}
 	time.AfterFunc(diskRetry, func() {
-		if d.editions.retrying.Store(false); d.running.Err() == nil {
-			d.noteEditions(d.editions.change(func(map[string]holders.Stored) {}, siteRouter{d}.State()))
+		if d.editions.retrying.Store(false); d.running.Err() != nil {
+			return
+		}
+		err := d.editions.change(func(map[string]holders.Stored) {}, siteRouter{d}.State())
+		if d.noteEditions(err); errors.Is(err, disk.ErrSlow) {
+			_ = d.problems.note("editions", fmt.Errorf("%s is not written: %w", d.editions.path, err))
 		}
 	})
 }

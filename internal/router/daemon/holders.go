@@ -90,10 +90,12 @@ func (d *Daemon) siteFor(c holders.Config) *site {
 			c.Seal = d.dir.Seal(d.state, c.Block, &c.Folder.Files)
 		}
 	}
-	c.Keep = func(edition holders.Stored) {
+	c.Keep = func(edition holders.Stored) (err error) {
 		if s.running.Err() == nil || d.running.Err() != nil { // or else another site has its place
-			d.noteEditions(d.editions.keep(name, edition, c.State()))
+			err = d.editions.keep(name, edition, c.State())
+			d.noteEditions(err)
 		}
+		return err
 	}
 	s.Site = holders.New(c, d.editions.of(name))
 	return s

@@ -72,7 +72,7 @@ func (d *Daemon) reload(why occasion) error {
 		_ = d.problems.note("settings", configErr)
 	}
 	firstHopsErr := d.enforce(&stored{state, d.readAllowed()})
-	_ = d.problems.note("editions", d.editions.prune(state))
+	d.noteEditions(d.editions.prune(state))
 
 	d.reach.StopListening() // the member's own ports come first
 	tasksErr := d.applyTasks(d.config, state)

@@ -2,6 +2,8 @@ package holders
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 )
@@ -33,6 +35,38 @@ type count struct {
 
 // newMark is even, since a follower of release 0.3.0 adds one to a number.
 func newMark() uint64 { return 2 + 2*rand.Uint64N(numberStep/2-1) }
+
+// spareMark is that of the numbers which follow a stored one while the disk takes no write. A restart forgets them,
+// and this tells them from those of a time whose disk was lost.
+func spareMark(stored uint64) uint64 {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(nil, stored))
+	return 2 + 2*(binary.BigEndian.Uint64(sum[:])%(numberStep/2-1))
+}
+
+// chooseMark follows a write. A number that it has failed to store has not been shown yet, and is taken again.
+func (s *Site) chooseMark(before *Stored) {
+	e := &s.kept
+	switch {
+	case !s.unsaved && s.spare:
+		s.mark, s.spare = newMark(), false
+	case s.unsaved && !s.spare && e.Heard != before.Heard:
+		s.mark, s.spare, e.Runs = spareMark(before.Runs[0]), true, before.Runs
+		if s.count(e, 0); e.Copied != before.Copied {
+			e.Copied = e.Heard
+		}
+		_ = s.Keep(*e) // it goes on trying
+	}
+}
+
+// spareOf returns the stored number that another has followed unstored, if it has. The write that failed may yet have stored the next.
+func (c *count) spareOf(number uint64) (stored uint64, ok bool) {
+	for _, last := range c.Runs {
+		if mark := number &^ 1 % numberStep; number > last && (mark == spareMark(last) || mark == spareMark(last-numberStep)) {
+			return last, true
+		}
+	}
+	return 0, false
+}
 
 // owns reports whether the folder has come from the files with a number.
 func (c *count) owns(number uint64) bool {
@@ -84,11 +118,15 @@ func (s *Site) Listed(tag, outline string, complete bool) {
 
 // hear tells a first holder of files that it has once had. If it knows nothing of their number, its disk has been put
 // back. Its own files are then the older ones, unless they are or were just the same.
+// A number that could not be stored shows no such thing, unless the files too are as they were before it.
 func (s *Site) hear(e *Stored, number uint64, tag string) {
 	number = min(number, lastNumber)
 	same := tag != "" && (tag == e.Tag || tag == s.startedWith || tag == s.found)
+	stored, spare := e.spareOf(number)
+	same = same || spare && e.Copied > stored
 	switch {
 	case e.owns(number):
+	case spare && !same && s.hashing: // it cannot tell yet
 	case same && number >= e.Later:
 		s.settle(e, number)
 	case same:

@@ -93,7 +93,7 @@ func TestAnOldDiskIsNoticedHoweverFarItHasCountedSince(t *testing.T) {
 }
 
 func bareFirst(stored Stored) *Site {
-	return New(Config{Seal: home.Key{1}, Keep: func(Stored) {}}, stored)
+	return New(Config{Seal: home.Key{1}, Keep: func(Stored) error { return nil }}, stored)
 }
 
 func TestListsThatLackHashesHideNoOldDisk(t *testing.T) {
@@ -147,5 +147,53 @@ func TestAnOldDirectoryBesideThePresentFolderSetsNothingBack(t *testing.T) {
 		time.Sleep(time.Second)
 		first.put("anew")
 		second.start().serves("anew")
+	})
+}
+
+func TestAFullDiskIsNotTakenForAnOldOne(t *testing.T) {
+	for _, absent := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first, copied := newFirst(t), t.TempDir()
+			second := first.invite()
+			second.serves("one")
+			first.forgetful.Store(true)
+			for _, text := range []string{"second", "the third"} {
+				first.put(text)
+				second.serves(text)
+				first.mirrorGets(copied, text, false)
+			}
+			first.stop()
+			first.forgetful.Store(false)
+			if first.put("and the fourth"); absent { // for a whole run
+				second.stop()
+				first.start()
+				time.Sleep(time.Second)
+				first.stop()
+				second.start()
+			}
+			first.start()
+			second.serves("and the fourth")
+			if first.mirrorGets(copied, "and the fourth", false); first.SetBack(t.Context()) || !first.leads() {
+				t.Error("it is set back")
+			}
+		})
+	}
+}
+
+func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.forgetful.Store(true)
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		first.forgetful.Store(false)
+		first.put("one")
+		first.start()
+		if second.serves("later"); !first.SetBack(t.Context()) {
+			t.Error("it has not noticed")
+		}
 	})
 }

@@ -38,7 +38,9 @@ func (s *Site) keep(change func(*Stored)) Stored {
 	defer s.keeping.Unlock()
 	before := s.kept
 	if change(&s.kept); s.kept != before {
-		s.Keep(s.kept)
+		if s.unsaved = s.Keep(s.kept) != nil; s.Following == nil {
+			s.chooseMark(&before)
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

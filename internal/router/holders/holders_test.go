@@ -52,6 +52,7 @@ type holder struct {
 	onlyFiles atomic.Bool
 	noFiles   atomic.Bool
 	readOnly  atomic.Bool // its state cannot be written
+	forgetful atomic.Bool // nor can its editions
 	silent    atomic.Bool // its connections hang, and heralds pass its visitors on
 	visits    atomic.Int64
 	slowWalk  atomic.Int64 // how long it takes to find its tag
@@ -93,10 +94,14 @@ func (h *holder) Sites(claim.Address) []*Site { return []*Site{h.Site} }
 
 func (h *holder) AwaitTold(context.Context) {}
 
-func (h *holder) store(stored Stored) {
+func (h *holder) store(stored Stored) error {
+	if h.forgetful.Load() {
+		return errors.New("the disk is full")
+	}
 	h.m.mu.Lock()
 	defer h.m.mu.Unlock()
 	h.stored = stored
+	return nil
 }
 
 func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error) {

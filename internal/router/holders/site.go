@@ -59,8 +59,8 @@ type Config struct {
 	// Following is nil on a first holder, and only that has a Seal.
 	Following *home.Following
 	Seal      home.Key
-	// Keep stores what the Site is to start from next time, and reports a failure itself.
-	Keep func(Stored)
+	// Keep stores what the Site is to start from next time, or soon fails. It then tries again by itself.
+	Keep func(Stored) error
 }
 
 // A Site is one folder of a block, as one of its holders sees it.
@@ -74,10 +74,12 @@ type Site struct {
 	reading singleflight.Group // of a copy for a status, so that a stalled disk holds one thread
 
 	startedWith string // the tag that a first holder has found stored
-	mark        uint64 // ends each number that it takes in this run
 
-	keeping  sync.Mutex // guards these four, and the way to the disk
+	keeping  sync.Mutex // guards these, and the way to the disk
 	kept     Stored
+	unsaved  bool   // the disk may lack some of that
+	mark     uint64 // ends each number that a first holder takes
+	spare    bool   // that is a spareMark
 	found    string // the tag of a first holder's first complete list
 	numbered string // the tag that a first holder last took a number for
 	hashing  bool   // no list since its start has had all its hashes, or has shown a change
