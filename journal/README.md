@@ -325,6 +325,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
+| [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
@@ -408,11 +409,13 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |
 | [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 3 | open |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
+| [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | open |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
+| [upgraded-holder-leaves-readers-waiting](bugs/upgraded-holder-leaves-readers-waiting.md) | availability | 3 | fixed |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | checks | 2 | open |
 | [audit-excuses-early-resets](bugs/audit-excuses-early-resets.md) | checks | 2 | fixed |
 | [ci-leaves-out-failing-plans](bugs/ci-leaves-out-failing-plans.md) | checks | 2 | open |

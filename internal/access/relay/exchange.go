@@ -18,8 +18,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
-// answerHeaderWait is how long the header of an answer may take once it has begun. It outlasts the outage that a session survives.
-const answerHeaderWait = 4 * time.Minute
+// answerHeaderWait is how long the header of an answer may take once it has begun.
+const answerHeaderWait = outageWait
 
 var errUnasked = errors.New("the site switched to a protocol that was not asked for")
 
@@ -280,7 +280,7 @@ func (e *exchange) finishAnswered() {
 		account(e.client, e.site)
 	}
 	_ = e.site.Close()
-	if one, ok := e.client.(*oneConn); ok && !e.last && e.awaitRequest() {
+	if one, ok := e.client.(*oneConn); ok && !e.last && e.awaitRequest(one) {
 		unread, _ := e.upload.in.Peek(e.upload.in.Buffered())
 		one.handBack(unread)
 	} else {
@@ -289,8 +289,10 @@ func (e *exchange) finishAnswered() {
 }
 
 // awaitRequest reports whether the client begins another request. It skips empty lines before that (RFC 9112, 2.2).
-func (e *exchange) awaitRequest() bool {
-	_ = e.client.SetReadDeadline(time.Now().Add(idleWait))
+func (e *exchange) awaitRequest(client *oneConn) bool {
+	client.awaitHeader()
+	defer client.inHeader.Store(false)
+	_ = client.SetReadDeadline(time.Now().Add(idleWait))
 	for {
 		next, err := e.upload.in.Peek(1)
 		if err != nil || next[0] != '\r' && next[0] != '\n' {

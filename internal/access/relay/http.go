@@ -18,6 +18,8 @@ const (
 	headerWait     = 30 * time.Second
 	idleWait       = 2 * time.Minute
 	maxHeaderBytes = 64 << 10
+	// outageWait outlasts the outage that a session survives.
+	outageWait = 4 * time.Minute
 )
 
 // ServeHTTP answers requests on one connection until it is closed. A handler
@@ -43,8 +45,7 @@ func ServeHTTP(ctx context.Context, conn net.Conn, handler http.Handler) {
 		}),
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateNew || state == http.StateIdle {
-				one.lines.Store(0)
-				one.inHeader.Store(true)
+				one.awaitHeader()
 			}
 		},
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, connKey{}, one) },
@@ -79,8 +80,9 @@ type oneConn struct {
 	unbroken  context.Context
 	noteBreak func()
 
-	inHeader atomic.Bool
-	lines    atomic.Int64 // read since the header began
+	inHeader  atomic.Bool
+	lines     atomic.Int64 // read since the header began
+	prolonged atomic.Int64 // by how much the wait for it has been
 
 	unread     []byte // what a handler that took the connection over had read ahead
 	handedBack atomic.Bool
@@ -95,13 +97,35 @@ func (c *oneConn) Read(p []byte) (n int, err error) {
 	if len(c.unread) > 0 {
 		n = copy(p, c.unread)
 		c.unread = c.unread[n:]
-	} else if n, err = c.Conn.Read(p); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded) {
+	} else if n, err = c.readPatiently(p); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.noteBreak()
 	}
 	if c.inHeader.Load() {
 		c.lines.Add(int64(bytes.Count(p[:n], []byte("\n"))))
 	}
 	return n, err
+}
+
+// readPatiently prolongs the wait for a request while that may be held up by an outage, for outageWait in all.
+func (c *oneConn) readPatiently(p []byte) (int, error) {
+	for {
+		n, err := c.Conn.Read(p)
+		if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !c.inHeader.Load() || c.prolonged.Load() >= int64(outageWait) {
+			return n, err
+		}
+		if visitor, ok := within[interface{ OutOfTouch() bool }](c.Conn); !ok || !visitor.OutOfTouch() {
+			return n, err
+		}
+		c.prolonged.Add(int64(headerWait))
+		_ = c.SetReadDeadline(time.Now().Add(headerWait))
+	}
+}
+
+// awaitHeader says that the next bytes begin a request.
+func (c *oneConn) awaitHeader() {
+	c.lines.Store(0)
+	c.prolonged.Store(0)
+	c.inHeader.Store(true)
 }
 
 // handBack undoes a Hijack, once the handler has returned. The next request begins with unread.

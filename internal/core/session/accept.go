@@ -51,9 +51,14 @@ func (h *Holder) WouldAdmit(record []byte) bool {
 	return err == nil && ok && h.admits(claim.Link{Block: h.Block, Secret: opened.Secret, Pass: opened.Pass}, opened.Service)
 }
 
-func (h *Holder) mark(id streamID) [8]byte {
-	mark := claim.Derive(h.Secret, "wick ticket 1", id.family())
+func (h *Holder) mark(id []byte) [8]byte {
+	mark := claim.Derive(h.Secret, "wick ticket 1", id)
 	return [8]byte(mark[:])
+}
+
+// gave reports whether a hello's ticket is this holder's. It may have run 0.3.1 then, which marked the whole ID.
+func (h *Holder) gave(resuming *hello) bool {
+	return resuming.Resume.Holder == h.mark(resuming.ID.family()) || resuming.Resume.Holder == h.mark(resuming.ID[:])
 }
 
 // Serve answers the hello that arrived first on end, by way of a herald. It
@@ -131,9 +136,9 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 		return outcomeRefusedCopy
 	case resumes && m.sentAway.has(h.Resume.key(), m.Loop.Now()):
 		return outcomeSentAway
-	case resumes && h.Resume.Holder == holder.mark(h.ID) && m.leaving != nil:
+	case resumes && holder.gave(h) && m.leaving != nil:
 		return outcomeReset
-	case resumes && h.Resume.Holder == holder.mark(h.ID):
+	case resumes && holder.gave(h):
 		return outcomeGone
 	case resumes, s != nil && s.established:
 		return outcomeElsewhere
@@ -155,7 +160,7 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 func (m *Manager) visit(h *hello, early []byte, link claim.Link, holder *Holder, from origin) *Stream {
 	s := m.newStream(h.ID, link, h.Service)
 	m.pool.enter(s, from, time.Duration(h.Waited)*waitedUnit)
-	m.accepted[h.ID], s.ticket.Holder = s, holder.mark(h.ID)
+	m.accepted[h.ID], s.ticket.Holder = s, holder.mark(h.ID.family())
 	_, _ = m.Source.Read(s.ticket.Copy[:])
 	// Other early data is dropped, and the reader sends it again. So a holder
 	// uses what a hello carries at most once, whatever its restarts.

@@ -154,3 +154,53 @@ func TestAStandInIsSentNoMoreWhileTheStreamsOwnHolderIsBack(t *testing.T) {
 		t.Error("the stand-in is left over")
 	}
 }
+
+func TestAnIdleStreamDoesNotFetchItsLastAnswerAgain(t *testing.T) {
+	r, all, s, _ := twoHolders(TCP)
+	_, _ = s.Read(make([]byte, 5000))
+	s.Answered()
+	all[0] = nil
+	r.breakPaths()
+	if r.step(60 * second); len(r.accepted) != 1 || s.Err() != nil {
+		t.Fatalf("%d holders have had the request, and the reader has %v", len(r.accepted), s.Err())
+	}
+	_, _ = s.Write([]byte("GET /next"))
+	s.Repeatable([]byte("GET /next"))
+	r.step(second)
+	if client, server := r.finish(s, []byte("page")); string(client.in) != "page" || string(server.in) != "GET /next" {
+		t.Errorf("the other holder got %q, and the reader %q and %v", server.in, client.in, client.err)
+	}
+}
+
+func TestAHolderKnowsATicketThatItGaveInTheLastRelease(t *testing.T) {
+	r := newRig()
+	s := r.dialFirstHolder(Service{}, "")
+	old := claim.Derive(r.holder.Secret, "wick ticket 1", s.id[:])
+	s.ticket.Holder, r.server = [8]byte(old[:]), r.manager(0)
+	r.breakPaths()
+	if r.step(10 * second); !errors.Is(s.Err(), ErrReset) {
+		t.Errorf("the reader has %v", s.Err())
+	}
+}
+
+func TestAVisitorIsOutOfTouchDuringAnOutageAndRightAfterIt(t *testing.T) {
+	r := newRig()
+	_, visitor := r.establish()
+	expect := func(when string, steps int, want bool) {
+		for range steps {
+			if r.step(1); visitor.OutOfTouch() != want {
+				t.Fatalf("%s, at %v: out of touch is %v", when, r.loop.Now(), !want)
+			}
+		}
+	}
+	r.step(12 * second)
+	expect("while idle", 60*second, false)
+	r.blocked = func(*path) bool { return true }
+	r.step(12 * second)
+	expect("in an outage", 60*second, true)
+	r.breakPaths()
+	r.blocked = nil
+	expect("right after it", 10*second, true)
+	r.step(12 * second)
+	expect("later", second, false)
+}

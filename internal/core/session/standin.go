@@ -95,7 +95,7 @@ func (s *Stream) tendStandIn() {
 		return
 	case s.service.Kind == UDP && s.missesHolder():
 		giveUp = s.seekTaker()
-	case s.mayRepeat() && (s.lost() || s.missesHolder()):
+	case s.mayRepeat() && (s.lost() || s.missesHolder()) && (!r.whole || s.hasStandIn() && !r.standIn.parked): // an idle stream has nothing to ask for
 		if r.standIn == nil {
 			s.startStandIn()
 		}

@@ -79,6 +79,13 @@ func (v *visitor) become(state visitState, now time.Duration) {
 	v.state, v.since, v.ackedAt, v.paidTo = state, now, now, now
 }
 
+// OutOfTouch reports whether a visitor's reader may have sent bytes that an outage holds up: it has missed a ping, or only just resumed.
+func (s *Stream) OutOfTouch() bool {
+	const pingDue = longestWait + freshFor
+	now, n := s.m.Loop.Now(), len(s.attachments)
+	return s.err == nil && (n == 0 || now >= s.heard+pingDue || now < s.attachments[n-1].began+pingDue)
+}
+
 func (s *Stream) waiting() bool { return s.visitor != nil && s.visitor.state == waiting }
 
 // queued reports whether a visitor waits for room alone. It is no replay: its

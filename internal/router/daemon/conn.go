@@ -89,6 +89,13 @@ func (c *conn) WhenEvicted(f func()) {
 	}
 }
 
+// OutOfTouch is for relay.ServeHTTP.
+func (c *conn) OutOfTouch() bool {
+	c.d.mu.Lock()
+	defer c.d.mu.Unlock()
+	return !c.dialled && c.stream.OutOfTouch()
+}
+
 // WhenOver calls f once nothing more can be written, for relay.Join.
 func (c *conn) WhenOver(f func()) {
 	c.d.mu.Lock()

@@ -75,7 +75,8 @@ func (d *dialogue) takeRequest(header []byte) {
 	if d.opaque = err != nil || request.ProtoMajor != 1 || request.Method == http.MethodConnect || len(d.methods) == maxUnanswered; d.opaque {
 		return
 	}
-	if !safeRequest.Match(header) {
+	// What follows an upgrade is a conversation with one program, even while the client has said nothing.
+	if !safeRequest.Match(header) || request.Header.Get("Upgrade") != "" {
 		d.forbid()
 	}
 	d.spokeHTTP, d.checked, d.methods = true, len(d.asked), append(d.methods, request.Method)
@@ -116,9 +117,9 @@ func (d *dialogue) takeAnswer(header []byte) {
 	switch {
 	case err != nil || answer.StatusCode == http.StatusSwitchingProtocols:
 		d.opaque = true
-	case answer.Body == http.NoBody:
-	case answer.ContentLength < 0 && len(answer.TransferEncoding) == 0: // it lasts as long as the connection
+	case answer.Close: // it may last as long as the connection, or its program wait for that end
 		d.opaque = true
+	case answer.Body == http.NoBody:
 	default:
 		d.answers.expect(answer.ContentLength, answer.TransferEncoding)
 	}

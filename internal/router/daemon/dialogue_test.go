@@ -36,6 +36,8 @@ func TestOnlySafeRequestsSinceTheLastWholeAnswerAreRepeated(t *testing.T) {
 		"a body after an early end": {[]string{post, anEmptyAnswer, aGet}, ""},
 		"the body of a GET":         {[]string{"GET" + post[4:], "", aGet}, ""},
 		"after an upgrade":          {[]string{aGet, "HTTP/1.1 101 OK\r\n\r\n", aGet}, ""},
+		"an upgrade":                {[]string{"GET /chat HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n"}, ""},
+		"behind a last answer":      {[]string{aGet, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 0\r\n\r\n", aGet}, ""},
 		"in a tunnel":               {[]string{"CONNECT a:1 HTTP/1.1\r\n\r\n", anEmptyAnswer, aGet}, ""},
 		"in an endless answer":      {[]string{aGet, "HTTP/1.1 200 OK\r\n\r\n", aGet}, ""},
 	} {
