@@ -99,7 +99,7 @@ func TestPromisesHoldThroughTheShortPlan(t *testing.T) {
 		t.Fatal(err)
 	}
 	report.Print(t.Output())
-	var early []string
+	var early []check.Breach
 	for i, v := range report.Verdicts {
 		if v.Name == "patient" {
 			early, report.Verdicts[i].Breaches = v.Breaches, nil
@@ -109,6 +109,6 @@ func TestPromisesHoldThroughTheShortPlan(t *testing.T) {
 		t.Fatal(err)
 	}
 	if early != nil { // as package knownbug would, which the audit may not import
-		t.Skipf("known bug other-holder-resets-an-answer: %s", early)
+		t.Skipf("known bug other-holder-resets-an-answer: %v", early)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,12 +29,14 @@ const firstPort = "9100"
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	command := playCommand()
+	var known string
+	command := playCommand(&known)
+	command.PersistentFlags().StringVar(&known, "known", "", "a folder like journal/bugs. Breaches that look like its open bugs are named, and do not fail the run")
 	command.AddCommand(&cobra.Command{
 		Use:   "check RECORD...",
 		Short: "Judge the records of all machines of a run",
 		Args:  cobra.MinimumNArgs(1),
-		RunE:  func(_ *cobra.Command, paths []string) error { return judge(paths...) },
+		RunE:  func(_ *cobra.Command, paths []string) error { return judge(known, paths...) },
 	})
 	err := command.ExecuteContext(ctx)
 	stop()
@@ -42,11 +45,12 @@ func main() {
 	}
 }
 
-func playCommand() *cobra.Command {
+func playCommand(known *string) *cobra.Command {
 	var (
 		name    string
 		seed    uint64
 		routers int
+		length  time.Duration
 		hosts   []string
 		options = play.Options{Progress: os.Stderr}
 	)
@@ -62,6 +66,9 @@ func playCommand() *cobra.Command {
 				seed = 1 + rand.Uint64N(1e9)
 			}
 			p, err := plan.New(name, seed, routers)
+			if err == nil && length != 0 {
+				err = p.Shorten(length)
+			}
 			if err != nil {
 				return err
 			}
@@ -75,13 +82,14 @@ func playCommand() *cobra.Command {
 			if err := play.Run(command.Context(), p, options); err != nil || len(hosts) > 1 {
 				return err
 			}
-			return judge(options.RecordPath())
+			return judge(*known, options.RecordPath())
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&name, "plan", "full", "full, short, uneven, rough, outside (load only: you cut the power, and run this again), or a scene: "+strings.Join(plan.Scenes(), ", "))
 	flags.Uint64Var(&seed, "seed", 0, "of the graph and the faults (default: a new one)")
 	flags.IntVar(&routers, "routers", 0, "in all (default: the plan's)")
+	flags.DurationVar(&length, "length", 0, "a shorter time for the same faults, such as 90s (default: the plan's)")
 	flags.StringSliceVar(&hosts, "hosts", nil, "all machines of the run, as HOST[:PORT],... Each uses 5,000 ports from there (default "+firstPort+")")
 	flags.IntVar(&options.Index, "index", 0, "this machine's place in --hosts, from 0")
 	flags.StringVar(&options.Out, "out", "", "folder for the record and the logs (default: a temporary one)")
@@ -135,12 +143,15 @@ func ownLoopback() string {
 	return netip.AddrFrom4([4]byte{127, 128 + byte(pid>>16), byte(pid >> 8), byte(pid)}).String()
 }
 
-func judge(paths ...string) error {
+func judge(known string, paths ...string) error {
 	r, err := record.Read(paths...)
 	if err != nil {
 		return err
 	}
 	report, err := check.Record(r)
+	if err == nil && known != "" {
+		err = report.Expect(known)
+	}
 	if err != nil {
 		return err
 	}

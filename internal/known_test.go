@@ -9,10 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
-	"lanternwick.org/wick/audit/check"
-	"lanternwick.org/wick/audit/record"
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
@@ -69,35 +66,6 @@ func TestTheRunsAtFullSizeAreOfALaterRelease(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, "full-size-results-are-old", breach)
-}
-
-// A file is replaced at 50 s, and its first holder, router 0, serves the old version at 55 s.
-func TestTheAuditSeesAFirstHolderServeAnOldVersion(t *testing.T) {
-	const host, file, s = "folder.wick", "a.md", time.Second
-	seen := func(followers ...record.Following) bool {
-		r, err := record.Read("../audit/check/testdata/clean.jsonl")
-		if err != nil {
-			t.Fatal(err)
-		}
-		r.Holdings, r.Followings = append(r.Holdings, record.Holding{Begin: 2 * s, End: 3 * s, Host: host}), followers
-		for i, at := range []time.Duration{3 * s, 50 * s} {
-			r.Edits = append(r.Edits, record.Edit{Begin: at, End: at, Host: host, File: file, Number: i, Size: 1000})
-		}
-		r.Readings = []record.Reading{{Begin: 55 * s, Answered: 56 * s, End: 56 * s, Reader: 1, Host: host, File: file, Body: record.Consume(r.Edits[0].Content())}}
-		report, err := check.Record(r)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return strings.Contains(fmt.Sprint(report.Err()), "in-step")
-	}
-	if !seen() {
-		t.Fatal("it is missed even with no follower")
-	}
-	var breach error
-	if !seen(record.Following{At: 4 * s, Router: 2, Host: host}) {
-		breach = errors.New("a follower that may be behind excuses it")
-	}
-	knownbug.Expect(t, "audit-cannot-tell-who-served-a-file", breach)
 }
 
 func TestRequestsAreAnsweredOnOverloadedLinks(t *testing.T) {

@@ -21,22 +21,41 @@ const repairLimit = 30 * time.Second
 type Verdict struct {
 	Name, Promise string
 	Cases         int // that the promise applied to
-	Breaches      []string
+	Breaches      []Breach
 
 	zero      record.Time
 	mayBeIdle bool // having no cases is no failure
 }
 
+// Breach is one case in which a promise was not kept.
+type Breach struct {
+	Text string
+	Bug  string // the open bug that explains it, once Expect has been called
+
+	at   record.Time
+	like string // the bug that it looks like, open or not
+}
+
+func (v *Verdict) unexpected() int {
+	return len(slices.DeleteFunc(slices.Clone(v.Breaches), func(b Breach) bool { return b.Bug != "" }))
+}
+
 // judge counts a case, and describes it if the promise was not kept.
 func (v *Verdict) judge(kept bool, at record.Time, format string, args ...any) {
+	v.judgeLike("", kept, at, format, args...)
+}
+
+// judgeLike is judge for a case whose breach would look like a known bug.
+func (v *Verdict) judgeLike(bug string, kept bool, at record.Time, format string, args ...any) {
 	v.Cases++
 	if !kept {
 		v.breach(at, format, args...)
+		v.Breaches[len(v.Breaches)-1].like = bug
 	}
 }
 
 func (v *Verdict) breach(at record.Time, format string, args ...any) {
-	v.Breaches = append(v.Breaches, fmt.Sprintf("at %.1f s: ", (at-v.zero).Seconds())+fmt.Sprintf(format, args...))
+	v.Breaches = append(v.Breaches, Breach{Text: fmt.Sprintf("at %.1f s: ", (at-v.zero).Seconds()) + fmt.Sprintf(format, args...), at: at})
 }
 
 var checks = []struct {
@@ -60,6 +79,7 @@ var checks = []struct {
 	{"intact", "Bytes and datagrams arrive unchanged, in order and once", bytesAreIntact},
 	{"whole", "What was cut off never looks complete", endsAreTrue},
 	{"once", "A request arrives at most once (a GET: at each run of each holder), and an acknowledged upload whole", atMostOnce},
+	{"early", "An upload that a service accepts before it has read it still arrives whole", earlyAnswersLoseNothing},
 	{"invited", "A stranger's link reaches no service, and fails no sooner than one to a site that is off", onlyTheInvited},
 	{"revoked", "A revoked link or a closed port opens nothing at a holder that has had 15 s to hear of it, or returns beside a friend who knows, and its connections end", revokedIsShutOut},
 	{"version", "What a reader or a mirror gets of a file is one version that its owner published", versionsAreWhole},
@@ -68,6 +88,7 @@ var checks = []struct {
 	{"served", "A file is answered within 30 s while any of its holders is joined to the reader, and whole unless it changes", filesAreServed},
 	{"mirror", "A mirror succeeds while its router runs and a holder is joined to it", mirrorsSucceed},
 	{"forward", "A mirror's file never goes back to an older version", mirrorsGoForward},
+	{"mounted", "Nothing is written in the place of a disk that is not mounted", mountPointsStayEmpty},
 	{"upgraded", "After an upgrade, all that a member had set up works as before", upgradeLosesNothing},
 	{"discreet", "A log names no block and no router but friends, and files are their owner's alone", tracesAreDiscreet},
 	{"runs", "No router crashes, or fails to start or stop", noCrashes},
@@ -110,11 +131,11 @@ func Record(r *record.Record) (*Report, error) {
 	return report, nil
 }
 
-// Err names the checks that found a breach, or nothing to judge.
+// Err names the checks that found a breach that is not expected, or nothing to judge.
 func (r *Report) Err() error {
 	var failed []string
 	for _, v := range r.Verdicts {
-		if len(v.Breaches) > 0 || v.Cases == 0 && !v.mayBeIdle {
+		if v.unexpected() > 0 || v.Cases == 0 && !v.mayBeIdle {
 			failed = append(failed, v.Name)
 		}
 	}
@@ -126,11 +147,10 @@ func (r *Report) Err() error {
 
 // Print writes what the run contained, the verdicts, and the first breaches of each.
 func (r *Report) Print(w io.Writer) {
-	const shown = 8
 	h := r.history
 	faults, requests := map[record.FaultKind]int{}, map[record.Kind]int{}
 	for _, f := range h.Faults {
-		if f.Kind != record.Up && f.Kind != record.Resume && f.Kind != record.Mend {
+		if f.Kind != record.Up && f.Kind != record.Resume && f.Kind != record.Mend && f.Kind != record.Remount {
 			faults[f.Kind]++
 		}
 	}
@@ -151,8 +171,23 @@ func (r *Report) Print(w io.Writer) {
 	}
 	_ = table.Flush()
 	for _, v := range r.Verdicts {
-		for _, breach := range v.Breaches[:min(shown, len(v.Breaches))] {
-			fmt.Fprintf(w, "%s %s\n", v.Name, breach)
+		v.printBreaches(w)
+	}
+}
+
+func (v *Verdict) printBreaches(w io.Writer) {
+	const shown = 8
+	byBug := map[string][]string{}
+	for _, b := range v.Breaches {
+		byBug[b.Bug] = append(byBug[b.Bug], b.Text)
+	}
+	for _, bug := range slices.Sorted(maps.Keys(byBug)) {
+		texts := byBug[bug]
+		if bug != "" {
+			fmt.Fprintf(w, "known bug %s: %d of the breaches of %s\n", bug, len(texts), v.Name)
+		}
+		for _, text := range texts[:min(shown, len(texts))] {
+			fmt.Fprintf(w, "%s %s\n", v.Name, text)
 		}
 	}
 }

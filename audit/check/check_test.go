@@ -84,6 +84,7 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 			r.Arrivals = r.Arrivals[:len(r.Arrivals)-1]
 		}},
 		{"takeover", "the same bytes are not finished", func(r *record.Record) { loseHolder(r, false, 5, "reset") }},
+		{"takeover", "the same bytes are taken for others", func(r *record.Record) { loseHolder(r, false, 11, "reset") }},
 		{"intact", "two holders' bytes are joined", func(r *record.Record) {
 			q := loseHolder(r, true, 5, "")
 			rest := q.PayloadAt(1)
@@ -142,6 +143,15 @@ func TestEachCheckFailsOnAPlantedFault(t *testing.T) {
 		{"once", "an upload arrives twice", func(r *record.Record) { r.Arrivals = append(r.Arrivals, r.Arrivals[upload]) }},
 		{"once", "one holder gets a GET twice", func(r *record.Record) { r.Arrivals = append(r.Arrivals, r.Arrivals[get]) }},
 		{"once", "an acknowledged upload is missing", func(r *record.Record) { r.Receipts = nil }},
+		{"early", "an accepted upload is cut off", func(r *record.Record) {
+			r.Requests[upload].Early = record.Accepts
+			r.Receipts[0].Body = record.Consume(io.LimitReader(r.Requests[upload].Payload(), 5))
+			r.Receipts[0].Error = "reset"
+		}},
+		{"answered", "a refusal is lost", func(r *record.Record) {
+			r.Requests[upload].Early, r.Requests[upload].By, r.Receipts = record.Refuses, nil, nil
+		}},
+		{"revoked", "a killed command has not counted after 2 s", func(r *record.Record) { revoke(r, 35); r.Revocations[0].Killed = true }},
 		{"discreet", "a log has a host name", func(r *record.Record) { r.Traces[0].Log += "host=KQ26Y3M2TOFSQTYY55HKAJMI" }},
 		{"discreet", "a log has a mesh address", func(r *record.Record) { r.Traces[0].Log += "to=[fd77:5435::1]:80" }},
 		{"discreet", "a log has a block's name", func(r *record.Record) { r.Traces[0].Log += "block=b0" }},

@@ -135,34 +135,87 @@ func (h *history) lastReturn(holder int, g record.Reading) record.Time {
 	return 0
 }
 
+// offeredAt is when a first holder had an edit to give: at once, unless its disk was unmounted before followers had to have it.
+func (h *history) offeredAt(first int, edited record.Time) record.Time {
+	missed := false
+	for _, f := range h.faults[first] {
+		switch {
+		case f.Kind == record.Unmount && edited <= f.At && f.At < edited+followLimit+copyLimit:
+			missed = true
+		case f.Kind == record.Remount && missed:
+			return f.At
+		}
+	}
+	return edited
+}
+
 // mustHaveCopied reports whether a follower may no longer answer a reading from before an edit.
 func (h *history) mustHaveCopied(follower, first int, edited record.Time, g record.Reading) bool {
 	s, returned := h.lastAbsence(follower, g.End)
+	edited = h.offeredAt(first, edited)
 	return h.joinedFor(followLimit+copyLimit, follower, first, edited) < g.Begin ||
 		returned && s.from+tunnelLimit < g.Begin && edited < s.until && h.joined(follower, first, s.until+slack, max(g.End, s.until+slack))
 }
 
-// holdersAreInStep cannot tell who answered, so any holder that may be behind excuses an old version.
+type copiedFile struct {
+	follower   int
+	host, name string
+}
+
+func sortGlimpses(all []record.Glimpse) map[copiedFile][]record.Glimpse {
+	glimpses := map[copiedFile][]record.Glimpse{}
+	for _, g := range all {
+		file := copiedFile{g.Router, g.Host, g.File}
+		glimpses[file] = append(glimpses[file], g)
+	}
+	return glimpses
+}
+
+// wasBehind reports whether, at some moment of a reading, a follower's copy of the file was no later than a version.
+func (h *history) wasBehind(follower int, got version, g record.Reading) bool {
+	behind := true
+	for _, seen := range h.glimpses[copiedFile{follower, g.Host, g.File}] {
+		switch {
+		case seen.Opened || seen.From > g.End+slack:
+		case seen.Until < g.Begin-slack:
+			behind = seen.Number <= got.Number
+		default:
+			behind = behind || seen.Number <= got.Number
+		}
+	}
+	return behind
+}
+
+// openedFor reports whether a follower's copy of a file was opened during a reading of it, or was not watched.
+func (h *history) openedFor(follower int, g record.Reading) bool {
+	glimpses := h.glimpses[copiedFile{follower, g.Host, g.File}]
+	return glimpses == nil || slices.ContainsFunc(glimpses, func(seen record.Glimpse) bool {
+		return seen.Opened && g.Begin-slack <= seen.Until && seen.From <= g.End+slack
+	})
+}
+
+// holdersAreInStep excuses an old version only by a follower that may be behind, and whose disk shows that
+// it was. If a reader got the file's bytes, that follower must also have opened it.
 func holdersAreInStep(h *history, v *Verdict) {
-	judge := func(g record.Reading) {
+	judge := func(g record.Reading, sent bool) {
 		got, found := h.latest(g)
 		if !found {
 			return
 		}
 		first := h.holdings[g.Host][0].Router
 		v.judge(got.replaced > g.Begin-slack || slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
-			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g)
+			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g) && h.wasBehind(holder, got, g) && (!sent || h.openedFor(holder, g))
 		}), g.Begin, "%s got version %d, which was replaced %.1f s earlier", describeReading(g), got.Number, (g.Begin - got.replaced).Seconds())
 	}
 	for _, g := range h.Readings {
 		if g.Answered != 0 {
-			judge(g)
+			judge(g, !g.Missing)
 		}
 	}
 	for _, c := range h.Copies {
 		for _, g := range h.filesOf(c) {
 			if c.Error == "" {
-				judge(g)
+				judge(g, false)
 			}
 		}
 	}
@@ -236,6 +289,14 @@ func mirrorsGoForward(h *history, v *Verdict) {
 			if v.judge(i >= 0, c.End, "router %d's mirror of %s went back from version %d of %s", c.Reader, c.Host, had[key], g.File); i >= 0 {
 				had[key] = versions[i].Number
 			}
+		}
+	}
+}
+
+func mountPointsStayEmpty(h *history, v *Verdict) {
+	for _, f := range h.Faults {
+		if f.Kind == record.Remount {
+			v.judge(f.Strays == 0, f.At, "router %d left %d files or folders in its empty mount point", f.Router, f.Strays)
 		}
 	}
 }

@@ -60,6 +60,18 @@ func setBack(r *record.Record) {
 	r.Copies = []record.Copy{later, older, c}
 }
 
+// glimpse shows router 2's copy getting the second version at one time, and being opened at others.
+func glimpse(r *record.Record, copied time.Duration, opened ...time.Duration) {
+	add := func(at time.Duration, number int, opened bool) {
+		r.Glimpses = append(r.Glimpses, record.Glimpse{From: at, Until: at, Router: 2, Host: "folder.wick", File: "a.md", Number: number, Opened: opened})
+	}
+	add(5*time.Second, 0, false)
+	add(copied, 1, false)
+	for _, at := range opened {
+		add(at, 0, true)
+	}
+}
+
 // folderCases each break the one check that they name, or none.
 var folderCases = []struct {
 	check, what string
@@ -80,6 +92,41 @@ var folderCases = []struct {
 	{"in-step", "a reader gets an old version", func(r *record.Record, g *record.Reading, _ *record.Copy) { g.Body = content(r, 0) }},
 	{"in-step", "a mirror keeps an old version", func(r *record.Record, _ *record.Reading, c *record.Copy) { c.Files["a.md"] = content(r, 0) }},
 	{"", "the follower still has time", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 69); g.Body = content(r, 0) }},
+	{"", "the follower is behind, and opens its file", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 55)
+		g.Body = content(r, 0)
+		glimpse(r, 60*time.Second, 55500*time.Millisecond)
+	}},
+	{"in-step", "the follower is behind, but it is the first holder that serves an old version", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 55)
+		g.Body = content(r, 0)
+		glimpse(r, 60*time.Second, 54*time.Second, 57*time.Second)
+	}},
+	{"in-step", "the follower opens its file, which is no longer the old one", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 55)
+		g.Body = content(r, 0)
+		glimpse(r, 53*time.Second, 55500*time.Millisecond)
+	}},
+	{"", "the follower copies a file while it serves the old one", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		moveTo(g, 55)
+		g.Body = content(r, 0)
+		glimpse(r, 55600*time.Millisecond, 55500*time.Millisecond)
+	}},
+	{"in-step", "a mirror keeps a version that no holder still has", func(r *record.Record, _ *record.Reading, c *record.Copy) {
+		c.Begin, c.End, c.Files["a.md"] = 55*time.Second, 56*time.Second, content(r, 0)
+		glimpse(r, 53*time.Second)
+	}},
+	{"", "the first holder loses its disk before the follower has copied", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		addFaults(r, record.Fault{At: 52 * time.Second, Kind: record.Unmount}, record.Fault{At: 70 * time.Second, Kind: record.Remount})
+		g.Body = content(r, 0)
+	}},
+	{"in-step", "it has long had its disk again", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		addFaults(r, record.Fault{At: 52 * time.Second, Kind: record.Unmount}, record.Fault{At: 59 * time.Second, Kind: record.Remount})
+		g.Body = content(r, 0)
+	}},
+	{"mounted", "a follower copies into an empty mount point", func(r *record.Record, _ *record.Reading, _ *record.Copy) {
+		addFaults(r, record.Fault{At: 60 * time.Second, Kind: record.Remount, Router: 2, Strays: 1})
+	}},
 	{"in-step", "the follower returns, and answers before it has caught up", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		pause(r, 2, 45*time.Second, 79*time.Second)
 		g.Body = content(r, 0)

@@ -22,14 +22,15 @@ type history struct {
 	*record.Record
 	record.Setting
 	epochs   []epoch
-	spells   [][]spell                   // by router
-	faults   map[int][]record.Fault      // by router
-	censuses map[int][]*record.Census    // by router
-	final    map[int]*record.Census      // by router
-	holdings map[string][]record.Holding // by host
-	requests map[string]*record.Request  // by ID
-	reached  map[string][]int            // the holders at which an ID arrived
-	versions map[[2]string][]version     // by host and file, in order
+	spells   [][]spell                       // by router
+	faults   map[int][]record.Fault          // by router
+	censuses map[int][]*record.Census        // by router
+	final    map[int]*record.Census          // by router
+	holdings map[string][]record.Holding     // by host
+	requests map[string]*record.Request      // by ID
+	reached  map[string][]int                // the holders at which an ID arrived
+	versions map[[2]string][]version         // by host and file, in order
+	glimpses map[copiedFile][]record.Glimpse // in order
 	learnt   map[lesson]record.Time
 }
 
@@ -69,7 +70,7 @@ func newHistory(r *record.Record) *history {
 	for _, a := range r.Arrivals {
 		h.reached[a.ID] = append(h.reached[a.ID], a.Holder)
 	}
-	h.versions = findVersions(r.Edits)
+	h.versions, h.glimpses = findVersions(r.Edits), sortGlimpses(r.Glimpses)
 	h.replayFaults()
 	for router := range h.Routers {
 		h.spells = append(h.spells, h.findSpells(router))

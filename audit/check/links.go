@@ -10,6 +10,9 @@ import (
 // cutLimit is how long a service may go on hearing from a link that has been revoked.
 const cutLimit = 2 * time.Second
 
+// noticeLimit is how long a router may take to notice what a killed command has stored. It looks each second.
+const noticeLimit = 2 * time.Second
+
 // invited reports whether an order's link was given out, and not taken back until a time.
 func (h *history) invited(order record.Order, until record.Time) bool {
 	return !order.Link.Strangers() &&
@@ -46,6 +49,9 @@ func (h *history) hasBeenTold(router, teller int, done, by record.Time) bool {
 
 func revokedIsShutOut(h *history, v *Verdict) {
 	for _, r := range h.Revocations {
+		if r.Killed {
+			r.End += noticeLimit
+		}
 		if r.End != 0 {
 			h.judgeLaterRequests(r, v)
 			h.judgeOpenConnections(r, v)

@@ -96,9 +96,8 @@ func (h *history) owed(q *record.Request) bool {
 func answeredInTime(h *history, v *Verdict) {
 	for _, q := range h.Requests {
 		if h.owed(&q) && !h.gaveUpAlone(&q) {
-			if v.Cases++; q.By == nil || q.Answered > h.deadline(&q) {
-				v.breach(q.Begin, "%s ended after %.1f s (%s): %s", describe(&q), (q.End - q.Begin).Seconds(), h.usage(q.Begin, q.End), q.Error)
-			}
+			v.judgeLike(h.lateBy(&q), q.By != nil && q.Answered <= h.deadline(&q), q.Begin,
+				"%s ended after %.1f s (%s): %s", describe(&q), (q.End - q.Begin).Seconds(), h.usage(q.Begin, q.End), q.Error)
 		}
 	}
 }
@@ -139,7 +138,7 @@ func (h *history) hadToLast(q *record.Request) bool {
 func connectionsSurvive(h *history, v *Verdict) {
 	for _, q := range h.Requests {
 		if h.hadToLast(&q) && !h.metOtherBytes(&q) {
-			v.judge(q.Error == "" || q.Left, q.End, "%s at router %d broke after %.1f s: %s", describe(&q), h.answerers(&q), (q.End - q.Begin).Seconds(), q.Error)
+			v.judgeLike(h.resetBy(&q), q.Error == "" || q.Left, q.End, "%s at router %d broke after %.1f s: %s", describe(&q), h.answerers(&q), (q.End - q.Begin).Seconds(), q.Error)
 		}
 	}
 }
@@ -196,7 +195,7 @@ func atMostOnce(h *history, v *Verdict) {
 		whole[r.ID] = r.Error == "" && r.Bytes == r.Size
 	}
 	for _, q := range h.Requests {
-		if q.Kind == record.Upload && q.By != nil {
+		if q.Kind == record.Upload && q.Early == "" && q.By != nil {
 			v.judge(whole[q.ID], q.End, "%s was acknowledged, and has not arrived whole", describe(&q))
 		}
 	}

@@ -61,6 +61,8 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"the same bytes are finished":        func(r *record.Record) { loseHolder(r, false, 5, "") },
 		"the other holder's version, whole":  func(r *record.Record) { loseHolder(r, true, 5, "") },
 		"a revoked link's download is reset": func(r *record.Record) { revoke(r, 42); r.Requests[get].Error = "reset" },
+		"a refused upload is never read":     func(r *record.Record) { r.Requests[upload].Early, r.Receipts = record.Refuses, nil },
+		"an accepted upload arrives":         func(r *record.Record) { r.Requests[upload].Early = record.Accepts },
 		"a slow reader leaves":               func(r *record.Record) { r.Requests[get].Error, r.Requests[get].Left = "left", true },
 		"the friend who knows is cut off": func(r *record.Record) {
 			returnStale(r)

@@ -51,6 +51,17 @@ const (
 	Retire // its follower Other
 
 	ClosePort // of its own block
+
+	Early       // uploads to block Other, which its service answers before it has read them
+	KeptAlive   // a slow answer from block Other, as the second on its connection
+	Knock       // asks block Other by the link that is to be revoked
+	RevokeAbort // as Revoke, but the command is killed once it has stored the change
+	Linger      // as Browse, on connections that are kept alive
+	Unmount     // the disk with its folder or copy
+	Remount
+	Crowd   // another program takes all the room on that disk
+	Uncrowd // and gives it back
+	Rewrite // a file of its folder that otherwise never changes
 )
 
 // Step is an action at a time. Each router takes its steps one after another.

@@ -38,6 +38,8 @@ type Plan struct {
 	Load, Claims float64
 	// Strangers also try links that they were not given, and owners revoke one.
 	Strangers bool
+	// OwnDisks puts each folder and each copy on a disk of its own.
+	OwnDisks bool
 	// Aims names the checks that must find something to judge.
 	Aims []string
 
@@ -107,6 +109,18 @@ func New(name string, seed uint64, routers int) (*Plan, error) {
 		p.Aims = append([]string{"alone", "informed", "rekey"}, everyAim...)
 	}
 	return p, nil
+}
+
+// Shorten plays the same steps in less time. Faults that are then too short for some check leave it idle.
+func (p *Plan) Shorten(length time.Duration) error {
+	if length < p.Length/4 || length > p.Length {
+		return fmt.Errorf("the plan %s can be played in %v to %v", p.Name, p.Length/4, p.Length)
+	}
+	for i, step := range p.Steps {
+		p.Steps[i].At = time.Duration(float64(step.At) * float64(length) / float64(p.Length))
+	}
+	p.Length = length
+	return nil
 }
 
 // Unlisted reports whether a block has secret links, if the program can make them.

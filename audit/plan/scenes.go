@@ -15,6 +15,8 @@ var scenes = map[string]func(*Plan){
 	"holders": (*Plan).stageLostHolders,
 	"upgrade": (*Plan).stageUpgrade,
 
+	"clients":       (*Plan).stageClients,
+	"disks":         (*Plan).stageDisks,
 	"old-disks":     (*Plan).stageOldDisks,
 	"return-tcp":    (*Plan).stageReturnsByTCP,
 	"overload":      (*Plan).stageOverload,
@@ -177,6 +179,53 @@ func (p *Plan) stageFollowers() {
 		p.absent(66, 80, flaky, how)
 		p.add(67, first, Revoke)
 		p.absent(78, 92, first, how)
+	}
+}
+
+// stageDisks has three folders on disks of their own, each with one follower, a mirror and a reader who keeps
+// its connections. The first folder's holder starts without its disk, and the second's follower does.
+// The third's follower has a full disk while a file changes, and must have that file when it is left alone.
+func (p *Plan) stageDisks() {
+	p.Length, p.Aims, p.OwnDisks = 100*time.Second, []string{"version", "in-step", "served", "mirror", "mounted"}, true
+	p.mainland(MinRouters)
+	p.Followers = map[int][]int{}
+	for first := range 3 {
+		p.Followers[first] = []int{3 + first}
+		p.addWith(0, 6+first, Linger, first)
+		p.addWith(0, 9+first, Mirror, first)
+	}
+	for _, r := range []int{0, 3 + 1} {
+		p.add(10, r, Kill, Unmount, Start)
+		p.add(45, r, Remount)
+	}
+	p.add(10, 3+2, Crowd)
+	p.add(12, 2, Rewrite)
+	p.add(45, 3+2, Uncrowd)
+	for first := range 3 {
+		p.absent(75, 90, first, off)
+	}
+}
+
+// stageClients has what programs and people do, and plain requests do not show. Services answer uploads early,
+// downloads lose their holder on connections that have been used before, and commands are killed half way.
+func (p *Plan) stageClients() {
+	p.Length, p.Aims = 40*time.Second, []string{"early", "answered", "takeover", "revoked"}
+	p.Claims = 0.1 // any command makes a router read what a killed one has left
+	p.mainland(MinRouters)
+	for i, how := range []absence{off, asleep} {
+		block := 2 * i
+		p.Second[block] = block + 8
+		p.absent(20, 90, block, how)
+		for _, reader := range []int{5, 6, 7, 9, 11} {
+			p.addWith(14, reader, KeptAlive, block)
+		}
+	}
+	for _, owner := range []int{4, 5, 6} { // two of any three are unlisted
+		p.add(5, owner, RevokeAbort)
+		for _, at := range []float64{25, 50} {
+			p.addWith(at, owner+1, Knock, owner)
+			p.addWith(at, owner+1, Early, owner)
+		}
 	}
 }
 

@@ -39,6 +39,8 @@ type client struct {
 	record.Request
 	typed string // the link
 	conn  *net.TCPConn
+	// patience ends the request. A download that still moves puts that off, or its end would count as a break.
+	patience *time.Timer
 }
 
 // Dial is for the SOCKS library, which would otherwise keep the connection to itself.
@@ -60,6 +62,11 @@ func (c *client) run(ctx context.Context) error {
 	if err := c.connect(in); err != nil {
 		return err
 	}
+	if c.KeptAlive {
+		if err := c.fetchFirstPage(ctx, in); err != nil {
+			return err
+		}
+	}
 	request := c.message()
 	sent := make(chan error, 1)
 	go func() { sent <- c.send(ctx, request) }()
@@ -76,10 +83,25 @@ func (c *client) run(ctx context.Context) error {
 	}
 	c.Body = record.Consume(c.timed(response.Body))
 	// Linux reports a reset once. If a write was told, a read sees an orderly end.
-	if err := <-sent; errors.Is(err, syscall.ECONNRESET) {
+	if err := <-sent; errors.Is(err, syscall.ECONNRESET) && c.Early != record.Refuses {
 		return err
 	}
+	if c.Early == record.Accepts {
+		_ = c.conn.SetLinger(-1) // nothing says that the upload has arrived, so a reset could overtake it
+	}
 	return nil
+}
+
+func (c *client) fetchFirstPage(ctx context.Context, in *bufio.Reader) error {
+	request, _ := http.NewRequest(http.MethodGet, "http://"+c.typed+firstPage, nil) // a host name parses
+	if err := c.send(ctx, request); err != nil {
+		return err
+	}
+	response, err := readResponse(in, request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close() // which reads it all
 }
 
 // connect takes one of the three ways through the proxy.
@@ -110,6 +132,9 @@ func (c *client) message() *http.Request {
 	switch c.Kind {
 	case record.Upload:
 		request.Method, request.Body, request.ContentLength = http.MethodPost, io.NopCloser(c.Payload()), int64(c.Size)
+		if c.Early == record.Accepts { // so that most of it follows the answer
+			request.Body = io.NopCloser(paced(c.Payload(), c.Size))
+		}
 	case record.Echo:
 		request.Method = http.MethodPut
 	}

@@ -25,11 +25,13 @@ const (
 	mirrorGap = 2 * time.Second
 )
 
-// folderFiles are those of each folder. The last two never change.
-var folderFiles = []struct {
+type folderFile struct {
 	name string
 	size int
-}{
+}
+
+// folderFiles are those of each folder. The last two change only if the plan says so.
+var folderFiles = []folderFile{
 	{"a.txt", pageSize}, {"b.txt", 500}, {"note.md", 3000}, {"large.txt", 3 << 20}, {"still.txt", pageSize}, {"still-large.txt", 2 << 20},
 }
 
@@ -53,8 +55,8 @@ func (r *router) setUpFolders(ctx context.Context) error {
 			continue
 		}
 		invitation, err := r.notices.await(ctx, r.machineOf(block), "invitation-"+routerName(r.id))
-		if err == nil {
-			_, err = r.wick(ctx, "holder", "join", string(invitation), r.folder("copy"), "--as", "new-copy")
+		if err = errors.Join(err, r.makeDisk()); err == nil {
+			_, err = r.wick(ctx, "holder", "join", string(invitation), r.holding("copy"), "--as", "new-copy")
 		}
 		if err != nil {
 			return err
@@ -64,16 +66,33 @@ func (r *router) setUpFolders(ctx context.Context) error {
 	return nil
 }
 
+// watchCopies looks at a disk where it is always mounted.
+func (r *router) watchCopies(ctx context.Context) (err error) {
+	folder := r.folder("copy")
+	if r.plan.OwnDisks {
+		folder = filepath.Join(r.hiddenDisk(), "copy")
+	}
+	for block, followers := range r.plan.Followers {
+		if slices.Contains(followers, r.id) {
+			err = errors.Join(err, r.watchCopy(ctx, folder, r.hosts[block]))
+		}
+	}
+	return err
+}
+
 func (r *router) publishFolder(ctx context.Context) error {
 	followers := r.plan.Followers[r.id]
 	if followers == nil {
 		return nil
 	}
-	err := os.MkdirAll(r.folder("site"), 0o700)
+	if err := r.makeDisk(); err != nil {
+		return err
+	}
+	err := os.MkdirAll(r.holding("site"), 0o700)
 	for _, file := range folderFiles {
 		err = errors.Join(err, r.edit(record.Edit{File: file.name, Size: file.size}))
 	}
-	_, serveErr := r.wick(ctx, "serve", blockName(r.id), folderPort, r.folder("site"))
+	_, serveErr := r.wick(ctx, "serve", blockName(r.id), folderPort, r.holding("site"))
 	err = errors.Join(err, serveErr)
 	for _, follower := range followers {
 		invitation, inviteErr := r.wick(ctx, "holder", "invite", blockName(r.id), routerName(follower))
@@ -92,10 +111,18 @@ func (r *router) editAny() {
 }
 
 func (r *router) edit(e record.Edit) (err error) {
+	r.editing.Lock()
+	defer r.editing.Unlock()
+	if r.unmounted {
+		return nil
+	}
 	r.edits++
 	e.Router, e.Host, e.Number = r.id, r.hosts[r.id], r.edits
 	content, _ := io.ReadAll(e.Content()) // from memory
-	draft, path := r.folder("draft"), filepath.Join(r.folder("site"), e.File)
+	draft, path := r.folder("draft"), filepath.Join(r.holding("site"), e.File)
+	if r.plan.OwnDisks { // a file cannot be renamed to another disk, and wick serves no hidden one
+		draft = filepath.Join(r.holding("site"), ".draft")
+	}
 	if err := os.WriteFile(draft, content, 0o600); err != nil {
 		return err
 	}
@@ -118,23 +145,29 @@ func (r *router) retire(ctx context.Context, follower int) error {
 	return r.noteHolding(blockName(r.id), record.Holding{Begin: begin, Saved: true, Rekey: true})
 }
 
-func (r *router) browse(ctx context.Context, block int) {
+// browse may keep its connections alive. The client then asks again if one turns out to be closed, as browsers do.
+func (r *router) browse(ctx context.Context, block int, linger bool) {
+	client := newWebClient(&url.URL{Scheme: "http", Host: r.proxy()})
+	if linger {
+		client.Transport = &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "socks5h", Host: r.proxy()}), DisableCompression: true}
+	}
+	context.AfterFunc(ctx, client.CloseIdleConnections)
 	r.clients.Go(func() {
 		for r.running(ctx, browseGap) {
 			file := folderFiles[rand.N(len(folderFiles))]
 			if file.size <= pageSize || rand.N(3) == 0 {
 				link := []record.Link{record.Main, record.Kept, record.Revoked}[rand.N(3)]
-				r.clients.Go(func() { r.readFile(ctx, block, link, file.name) })
+				r.clients.Go(func() { r.readFile(ctx, client, block, link, file.name) })
 			}
 		}
 	})
 }
 
-func (r *router) readFile(ctx context.Context, block int, link record.Link, file string) {
+func (r *router) readFile(ctx context.Context, client *http.Client, block int, link record.Link, file string) {
 	g := record.Reading{Begin: r.clock.now(), Reader: r.id, Host: r.hosts[block], File: file, Link: link}
 	ctx, cancel := context.WithTimeout(ctx, r.giveUpAt(g.Begin)-g.Begin)
 	defer cancel()
-	response, err := get(ctx, r.folderAddress(block, link)+file, &url.URL{Scheme: "http", Host: r.proxy()})
+	response, err := get(ctx, client, r.folderAddress(block, link)+file)
 	if err != nil {
 		g.Error = errors.Unwrap(err).Error() // without the link
 	} else {

@@ -5,8 +5,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -121,6 +125,45 @@ func (r *router) planRevocation(ctx context.Context) {
 
 func (r *router) revoke(ctx context.Context) {
 	r.takeBack(ctx, record.Revocation{}, []string{"link", "remove", blockName(r.id), string(record.Revoked)})
+}
+
+// revokeAndAbort kills the command as soon as state.json has changed, which a slow disk leaves time for.
+// If the link is then still listed, the member runs the command again.
+func (r *router) revokeAndAbort(ctx context.Context) error {
+	if !r.hasReaders(r.id) {
+		return nil
+	} else if r.Strace == "" {
+		return errors.New("this plan needs strace")
+	}
+	listed := func() (bool, error) {
+		list, err := r.output(ctx, "", "link", "list", blockName(r.id))
+		return strings.Contains(list, r.links[r.id][record.Revoked]), err
+	}
+	revocation := record.Revocation{Begin: r.clock.now(), Router: r.id, Host: r.hosts[r.id]}
+	r.record.Add(record.Entry{Revocation: &revocation})
+	if is, err := listed(); !is {
+		return errors.Join(fmt.Errorf("router %d does not list its reader's link", r.id), err)
+	}
+	running, kill := context.WithCancel(ctx)
+	go func() {
+		path := filepath.Join(r.dir, "state.json")
+		before, _ := os.ReadFile(path) // the command fails too
+		for now := before; bytes.Equal(now, before) && sleep(running, pollGap); {
+			now, _ = os.ReadFile(path)
+		}
+		kill()
+	}()
+	err := r.command(running, r.onSlowDisk(r.program()), "link", "remove", blockName(r.id), string(record.Revoked)).Run()
+	kill()
+	revocation.Killed = err != nil
+	is, err := listed()
+	if is {
+		r.revoke(ctx)
+	} else if err == nil {
+		revocation.End = r.clock.now()
+		r.record.Add(record.Entry{Revocation: &revocation})
+	}
+	return err
 }
 
 func (r *router) closePort(ctx context.Context) {

@@ -99,8 +99,10 @@ func (r *router) request(ctx context.Context, order record.Order, block int) {
 	order.ID, order.Host = cryptorand.Text()[:16], r.hosts[block]
 	r.clients.Go(func() {
 		c := client{router: r, typed: r.links[block][order.Link], Request: record.Request{Order: order, Reader: r.id, Begin: r.clock.now()}}
-		ctx, cancel := context.WithTimeout(ctx, r.giveUpAt(c.Begin)-c.Begin)
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		c.patience = time.AfterFunc(r.giveUpAt(c.Begin)-c.Begin, cancel)
+		defer c.patience.Stop()
 		if err := c.run(ctx); err != nil {
 			c.Error = err.Error()
 		}

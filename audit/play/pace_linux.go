@@ -40,6 +40,9 @@ func (c *client) timed(answer io.Reader) io.Reader {
 		if n > 0 {
 			c.Heard = c.clock.now()
 		}
+		if left := c.giveUpAt(c.Begin) - c.Heard; n > 0 && c.Kind == record.Download && left < calm {
+			c.patience.Reset(calm)
+		}
 		return n, err
 	})
 }

@@ -28,6 +28,8 @@ const (
 	// calm is the time that the mesh is promised for agreeing.
 	calm    = 30 * time.Second
 	pollGap = 20 * time.Millisecond
+	// The load can fill a link that carries no more than thinRate bytes a second.
+	thinRate = 1e6
 )
 
 // Options say where and with what a plan is played.
@@ -91,6 +93,9 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (err error) {
 		}
 		stop()
 		m.clients.Wait()
+		for _, r := range m.routers {
+			r.removeDisk()
+		}
 		err = errors.Join(err, m.record.Close())
 	}()
 	if err := m.open(ctx); err != nil {
@@ -192,6 +197,9 @@ func (m *machine) setUp(lasting context.Context) error {
 	if err := m.each(func(r *router) error { return r.becomeReady(ctx) }); err != nil {
 		return err
 	}
+	if err := m.each(func(r *router) error { return r.watchCopies(lasting) }); err != nil {
+		return err
+	}
 	if m.zero, err = m.meet(ctx, "ready"); err != nil {
 		return err
 	}
@@ -204,7 +212,7 @@ func (m *machine) setUp(lasting context.Context) error {
 		setting.Aims = slices.DeleteFunc(slices.Clone(setting.Aims), func(aim string) bool { return aim == "invited" || aim == "revoked" })
 	}
 	for _, l := range m.plan.Links {
-		setting.Links = append(setting.Links, l.Ends)
+		setting.Links, setting.Thin = append(setting.Links, l.Ends), setting.Thin || 0 < l.Rate && l.Rate <= thinRate
 	}
 	m.record.Add(record.Entry{Setting: setting})
 	return nil

@@ -30,8 +30,11 @@ type router struct {
 	plugged   atomic.Bool
 	restarted atomic.Bool
 	keysOff   atomic.Bool
-	edits     int      // of its folder, so far
 	launch    []string // how the next run starts, if not as plain wick
+
+	editing   sync.Mutex
+	edits     int  // of its folder, so far
+	unmounted bool // its folder's disk is, so that nothing can be edited
 
 	mu  sync.Mutex
 	run *run // nil while down

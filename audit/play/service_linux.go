@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"slices"
 	"syscall"
+	"time"
 
 	"lanternwick.org/wick/audit/record"
 )
@@ -26,6 +27,11 @@ const (
 	orderHeader   = "Pragma"
 	serviceHeader = "Audit-Service"
 )
+
+// firstPage is what a client fetches before an order that is KeptAlive.
+const firstPage = "/first"
+
+func dateField() string { return "Date: " + time.Now().UTC().Format(http.TimeFormat) + "\r\n" }
 
 // service is a program of its own for each router and block, so that it can
 // tell where the router really sent a visitor.
@@ -101,6 +107,11 @@ func (s service) answer(conn *net.TCPConn) {
 	_ = conn.SetLinger(0) // even if this process is killed
 	in := bufio.NewReader(conn)
 	request, err := http.ReadRequest(in)
+	for err == nil && request.URL.Path == firstPage {
+		if _, err = fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\n%sContent-Length: 2\r\n\r\nok", dateField()); err == nil {
+			request, err = http.ReadRequest(in)
+		}
+	}
 	var order record.Order
 	if err != nil || json.Unmarshal([]byte(request.Header.Get(orderHeader)), &order) != nil {
 		return
@@ -115,6 +126,13 @@ func (s service) answer(conn *net.TCPConn) {
 		s.record.Add(record.Entry{Receipt: &record.Receipt{Order: order, Body: body, End: s.clock.now()}})
 		return body.Error == ""
 	}
+	if order.Early != "" {
+		_, err = fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n%s: %s\r\n\r\n", serviceHeader, asJSON(s.Service))
+		if order.Early == record.Accepts && receive(request.Body) {
+			_ = conn.SetLinger(-1)
+		}
+		return
+	}
 	if order.Kind == record.Upload && !receive(request.Body) {
 		return
 	}
@@ -125,7 +143,11 @@ func (s service) answer(conn *net.TCPConn) {
 	if order.Unsigned {
 		s.Holder = record.Anyone
 	}
-	_, err = fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n%s: %s\r\n\r\n", serviceHeader, asJSON(s.Service))
+	var date string
+	if order.KeptAlive {
+		date = dateField()
+	}
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\n%sConnection: close\r\n%s: %s\r\n\r\n", date, serviceHeader, asJSON(s.Service))
 	switch order.Kind {
 	case record.Echo:
 		if !receive(io.TeeReader(in, conn)) {

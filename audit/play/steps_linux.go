@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -68,8 +69,12 @@ func (r *router) take(ctx context.Context, step plan.Step) error {
 		r.note(record.Cut, step.Other, "another release")
 	case plan.Reconcile:
 		r.note(record.Mend, step.Other, "")
-	case plan.Browse:
-		r.browse(ctx, step.Other)
+	case plan.Browse, plan.Linger:
+		r.browse(ctx, step.Other, step.Do == plan.Linger)
+	case plan.Rewrite:
+		return r.edit(record.Edit{File: folderFiles[changingFiles].name, Size: folderFiles[changingFiles].size})
+	case plan.RevokeAbort:
+		return r.revokeAndAbort(ctx)
 	case plan.Mirror:
 		r.keepMirroring(ctx, step.Other)
 	case plan.Revoke:
@@ -102,6 +107,16 @@ func (r *router) read(ctx context.Context, step plan.Step) {
 		for _, personal := range []bool{false, true} {
 			orders = append(orders, record.Order{Kind: record.Download, Size: 6 * pacedRate, Unsigned: true, Personal: personal, Paced: true})
 		}
+	case plan.KeptAlive:
+		orders = slices.Repeat([]record.Order{{Kind: record.Download, Size: 6 * pacedRate, Unsigned: true, Paced: true, KeptAlive: true}}, 2)
+	case plan.Early:
+		for range 4 {
+			orders = append(orders, record.Order{Kind: record.Upload, Size: 10 * echoPiece, Early: record.Accepts}, record.Order{Kind: record.Upload, Size: 20_000, Early: record.Refuses})
+		}
+	case plan.Knock:
+		if r.hasReaders(step.Other) {
+			orders = slices.Repeat([]record.Order{{Kind: record.Get, Size: 100, Link: record.Revoked}}, 3)
+		}
 	case plan.Steady:
 		orders = append(orders, record.Order{Kind: record.Download, Size: endless, Rate: steady})
 	case plan.Trickle:
@@ -130,8 +145,7 @@ func (r *router) harmDisk(ctx context.Context, step plan.Step) error {
 	case plan.SlowDisk:
 		if r.Strace != "" {
 			r.note(record.SlowDisk, 0, "")
-			const calls = "fsync,fdatasync,pwrite64"
-			r.launch = []string{r.Strace, "-Dfqq", "--seccomp-bpf", "-o", os.DevNull, "--trace=" + calls, "--inject=" + calls + ":delay_enter=400ms", r.Wick}
+			r.launch = r.onSlowDisk(r.Wick)
 		}
 	case plan.FillDisk:
 		r.note(record.FullDisk, 0, "")
@@ -141,10 +155,23 @@ func (r *router) harmDisk(ctx context.Context, step plan.Step) error {
 		}
 		const tornAt = 50 // bytes into the next record
 		return r.limitFiles(uint64(step.Other) * uint64(archive.Size()+tornAt))
+	case plan.Unmount:
+		return r.unmount()
+	case plan.Remount:
+		return r.remount()
+	case plan.Crowd:
+		return r.crowdDisk()
+	case plan.Uncrowd:
+		return os.Remove(r.ballast())
 	case plan.FreeDisk:
 		return r.limitFiles(unix.RLIM_INFINITY)
 	}
 	return nil
+}
+
+func (m *machine) onSlowDisk(program string) []string {
+	const calls = "fsync,fdatasync,pwrite64"
+	return []string{m.Strace, "-Dfqq", "--seccomp-bpf", "-o", os.DevNull, "--trace=" + calls, "--inject=" + calls + ":delay_enter=400ms", program}
 }
 
 // limitFiles makes writes fail as on a full disk, without needing root.

@@ -88,9 +88,12 @@ func (r *router) takeStock(ctx context.Context) error {
 }
 
 // get makes one request, on a connection of its own.
-func get(ctx context.Context, address string, proxy *url.URL) (*http.Response, error) {
+func newWebClient(proxy *url.URL) *http.Client {
+	return &http.Client{Transport: &http.Transport{Proxy: http.ProxyURL(proxy), DisableKeepAlives: true, DisableCompression: true}}
+}
+
+func get(ctx context.Context, client *http.Client, address string) (*http.Response, error) {
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, address, nil) // an address parses
-	client := http.Client{Transport: &http.Transport{Proxy: http.ProxyURL(proxy), DisableKeepAlives: true, DisableCompression: true}}
 	return client.Do(request)
 }
 
@@ -98,7 +101,7 @@ func get(ctx context.Context, address string, proxy *url.URL) (*http.Response, e
 func fetch(ctx context.Context, site string, proxy *url.URL) string {
 	ctx, cancel := context.WithTimeout(ctx, calm)
 	defer cancel()
-	response, err := get(ctx, site+"/page.txt", proxy)
+	response, err := get(ctx, newWebClient(proxy), site+"/page.txt")
 	if err != nil {
 		return ""
 	}

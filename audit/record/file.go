@@ -59,6 +59,7 @@ type Record struct {
 	Followings []Following
 	Readings   []Reading
 	Copies     []Copy
+	Glimpses   []Glimpse
 }
 
 // Read merges record files.
@@ -106,6 +107,7 @@ func (r *Record) readFile(path string) error {
 		collect(&r.Followings, e.Following)
 		collect(&r.Readings, e.Reading)
 		collect(&r.Copies, e.Copy)
+		collect(&r.Glimpses, e.Glimpse)
 	}
 }
 

@@ -28,6 +28,13 @@ func (e Edit) Content() io.Reader {
 	return io.MultiReader(strings.NewReader(head), letters{Order{ID: e.Host + head, Size: e.Size}.Payload()})
 }
 
+// NumberOf returns the number of the edit whose content begins so, or 0.
+func NumberOf(head []byte) (number int) {
+	_, rest, _ := strings.Cut(string(head), "Ada Number")
+	_, _ = fmt.Sscan(rest, &number)
+	return number
+}
+
 type letters struct{ io.Reader }
 
 func (l letters) Read(p []byte) (int, error) {
@@ -46,7 +53,7 @@ type Following struct {
 	Retired bool `json:",omitempty"`
 }
 
-// Reading is one GET of a published file. Nothing in it tells which holder answered.
+// Reading is one GET of a published file. Only the Glimpses tell which holder may have answered.
 type Reading struct {
 	Begin, End Time
 	Answered   Time `json:",omitempty"`
@@ -64,4 +71,14 @@ type Copy struct {
 	Host       string
 	Error      string `json:",omitempty"`
 	Files      map[string]Body
+}
+
+// Glimpse is what the kernel showed of a file in a follower's copy, at some moment between two times.
+type Glimpse struct {
+	From, Until Time
+	Router      int
+	Host, File  string
+	// Some program has Opened it, or else it has become the version with this Number, which is 0 for none.
+	Opened bool `json:",omitempty"`
+	Number int  `json:",omitempty"`
 }

@@ -35,6 +35,7 @@ type Entry struct {
 	Following *Following `json:",omitempty"`
 	Reading   *Reading   `json:",omitempty"`
 	Copy      *Copy      `json:",omitempty"`
+	Glimpse   *Glimpse   `json:",omitempty"`
 }
 
 // Setting opens one machine's record, once the mesh is ready.
@@ -50,6 +51,8 @@ type Setting struct {
 	Aims []string
 	// Mixed says that routers start as an earlier release.
 	Mixed bool `json:",omitempty"`
+	// Thin says that some links carry less than the load may ask of them.
+	Thin bool `json:",omitempty"`
 }
 
 // FaultKind says what happened to a router or link.
@@ -71,6 +74,8 @@ const (
 	FullDisk   FaultKind = "full disk"
 	SlowDisk   FaultKind = "slow disk"
 	WrongClock FaultKind = "wrong clock"
+	Unmount    FaultKind = "unmount" // of the disk with its folder or copy
+	Remount    FaultKind = "remount"
 	Starved    FaultKind = "starved of CPU" // by other programs; it excuses nothing
 )
 
@@ -82,6 +87,8 @@ type Fault struct {
 	Detail         string `json:",omitempty"`
 	// Unsynced is how far a PowerLoss set back a file that was never synced.
 	Unsynced time.Duration `json:",omitempty"`
+	// Strays counts what a Remount found in the empty mount point.
+	Strays int `json:",omitempty"`
 }
 
 // Claim identifies a signed claim by the two things that order claims.
@@ -141,6 +148,8 @@ type Revocation struct {
 	Router     int
 	Host       string
 	Port       bool `json:",omitempty"`
+	// Killed says that the command was killed, and that the link was then no longer listed.
+	Killed bool `json:",omitempty"`
 }
 
 // Covers reports whether it takes back what a link to a host has opened.
@@ -213,7 +222,20 @@ type Order struct {
 	Paced bool `json:",omitempty"`
 	// Rate is the bytes a second at which the client reads until the plan ends, if not 0.
 	Rate int `json:",omitempty"`
+	// Early has the service answer an Upload before it has read it.
+	Early Early `json:",omitempty"`
+	// KeptAlive has the client fetch a small page first, on the same connection. Both answers bear a date.
+	KeptAlive bool `json:",omitempty"`
 }
+
+// Early is what a service does with an upload that it has answered.
+type Early string
+
+// A service that Accepts reads it all. One that Refuses closes at once, so that its system sends a reset.
+const (
+	Accepts Early = "accepts"
+	Refuses Early = "refuses"
+)
 
 // Anyone is the Holder in an unsigned answer.
 const Anyone = -1

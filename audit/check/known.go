@@ -1,0 +1,74 @@
+package check
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/audit/record"
+)
+
+// The bugs whose breaches the record can tell from others, by their names in journal/bugs.
+const (
+	otherHolderResets = "other-holder-resets-an-answer"
+	uploadsCrawl      = "uploads-crawl-on-overloaded-links"
+	starvedRouters    = "starved-routers-refuse-and-reset"
+)
+
+// checksOfTime fail when answers are late or missing. None of them fails for a wrong answer.
+var checksOfTime = strings.Fields("answered survives patient takeover served mirror")
+
+// Expect marks the breaches of those bugs that a folder like journal/bugs lists as open.
+// They are still printed, under the bug's name, but no longer fail the run.
+func (r *Report) Expect(journal string) error {
+	if _, err := os.Stat(journal); err != nil {
+		return err
+	}
+	isOpen := func(bug string) bool {
+		entry, _ := os.ReadFile(filepath.Join(journal, bug+".md")) // a bug with no entry is not open
+		return strings.Contains(string(entry), "\nState: open.")
+	}
+	for _, v := range r.Verdicts {
+		for i, b := range v.Breaches {
+			if b.like != "" && isOpen(b.like) {
+				v.Breaches[i].Bug = b.like
+			} else if slices.Contains(checksOfTime, v.Name) && r.history.starved(b.at) && isOpen(starvedRouters) {
+				v.Breaches[i].Bug = starvedRouters
+			}
+		}
+	}
+	return nil
+}
+
+// starved reports whether, around a time, the routers spent over a quarter of it waiting for a processor.
+func (h *history) starved(at record.Time) bool {
+	var waited, all time.Duration
+	for _, u := range h.Usages {
+		if (u.At - at).Abs() <= repairLimit {
+			waited, all = waited+u.Waited, all+time.Second*time.Duration(h.Routers)/time.Duration(h.Machines)
+		}
+	}
+	return waited > all/4
+}
+
+// lateBy names the bug that a late request looks like, if any.
+func (h *history) lateBy(q *record.Request) string {
+	if q.Kind == record.Upload && h.Thin {
+		return uploadsCrawl
+	}
+	return ""
+}
+
+// resetBy names the bug that a broken connection looks like, if any: another holder
+// has answered it differently, or it is a UDP conversation that had long been silent at a site that has one.
+func (h *history) resetBy(q *record.Request) string {
+	followed := slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Host == q.Host })
+	differed := repeatable(q.Order) && (q.Personal || !q.Unsigned) && len(h.reached[q.ID]) > 1
+	silent := q.Kind == record.Datagrams && q.End-max(q.Answered, q.Heard) >= compareLimit
+	if differed || silent && (followed || len(h.holders(q.Host, q.End)) > 1) {
+		return otherHolderResets
+	}
+	return ""
+}
