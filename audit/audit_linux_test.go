@@ -72,6 +72,22 @@ func TestAPromiseEitherHoldsOrLinksToItsOpenBugs(t *testing.T) {
 	}
 }
 
+func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
+	script, err := os.ReadFile("../.ci/run")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The plan rough has all that uneven has.
+	for _, name := range strings.Fields("rough steady overload return followers upgrade-followers clients disks") {
+		if !strings.Contains(string(script), "--plan "+name+" ") {
+			t.Errorf("%s is not played", name)
+		}
+	}
+	if !regexp.MustCompile(`steps=\(.*\baudit\b`).Match(script) {
+		t.Error("the step that plays them is not run")
+	}
+}
+
 func TestPromisesHoldThroughTheShortPlan(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs real routers for about a minute")

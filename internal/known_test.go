@@ -26,17 +26,6 @@ func projectFile(t *testing.T, name string) string {
 	return string(text)
 }
 
-func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
-	script := projectFile(t, ".ci/run")
-	var breach error
-	for _, plan := range []string{"rough", "overload", "return", "followers", "upgrade-followers"} {
-		if !strings.Contains(script, "--plan "+plan) {
-			breach = errors.Join(breach, fmt.Errorf("%s is not played", plan))
-		}
-	}
-	knownbug.Expect(t, "ci-leaves-out-failing-plans", breach)
-}
-
 func TestThisMachineRunsEveryTest(t *testing.T) {
 	_, list, _ := strings.Cut(projectFile(t, ".ci/run"), "programs=(")
 	list, _, _ = strings.Cut(list, ")")

@@ -49,3 +49,16 @@ func TestOnlyAnOutsidePlanMayLeaveNoRouterAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortFormHasTheSameStepsSooner(t *testing.T) {
+	whole, _ := New("followers", 1, 0)
+	short, _ := New("followers", 1, 0)
+	if short.Shorten(whole.Length*2) == nil || short.Shorten(whole.Length/2) != nil || short.Length != whole.Length/2 {
+		t.Fatalf("%v has become %v", whole.Length, short.Length)
+	}
+	for i, step := range whole.Steps {
+		if step.At /= 2; short.Steps[i] != step {
+			t.Errorf("%+v should be %+v", short.Steps[i], step)
+		}
+	}
+}

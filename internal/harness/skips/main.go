@@ -1,0 +1,102 @@
+// Command skips reads the output of `go test -json`. It prints what `go test` would have, and
+// then each test that was skipped, with the reason. With -strict, only a known bug is a good reason.
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+func main() {
+	strict := flag.Bool("strict", false, "fail if a test is skipped for want of something")
+	allow := flag.String("allow", "^$", "a pattern for reasons that pass even then")
+	flag.Parse()
+	lacking, err := report(os.Stdout, os.Stdin, regexp.MustCompile(*allow))
+	if err == nil && lacking > 0 && *strict {
+		err = fmt.Errorf("%d tests were skipped, on a machine that should run them all", lacking)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+type event struct{ Action, Package, Test, Output string }
+
+var (
+	// A test that runs itself again in namespaces passes, and has the second run's skips in its log.
+	skipped = regexp.MustCompile(`(?m)^ *--- SKIP: `)
+	logged  = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: (.*)$`)
+	framing = regexp.MustCompile(`^(=== |PASS\n)`)
+)
+
+// report returns how many tests were skipped for a reason that is neither a known bug nor allowed.
+func report(w io.Writer, events io.Reader, allowed *regexp.Regexp) (lacking int, err error) {
+	outputs, failed := map[string]map[string]string{}, false // by package and test
+	var skips []string
+	for lines := json.NewDecoder(bufio.NewReader(events)); ; {
+		var e event
+		if err := lines.Decode(&e); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		if outputs[e.Package] == nil {
+			outputs[e.Package] = map[string]string{}
+		}
+		tests := outputs[e.Package]
+		switch {
+		case e.Action == "build-output":
+			fmt.Fprint(w, e.Output)
+		case e.Action == "output" && !framing.MatchString(e.Output):
+			tests[e.Test] += e.Output
+		case e.Action != "pass" && e.Action != "skip" && e.Action != "fail":
+		case e.Test == "":
+			// What is left has failed, or was still running when the package did.
+			failed = failed || e.Action == "fail"
+			printLeft(w, tests)
+		case e.Action != "fail":
+			for _, reason := range reasons(tests[e.Test]) {
+				skips = append(skips, fmt.Sprintf("skipped %s.%s: %s\n", e.Package, e.Test, reason))
+				if !strings.HasPrefix(reason, "known bug ") && !allowed.MatchString(reason) {
+					lacking++
+					skips[len(skips)-1] = "NOT RUN" + strings.TrimPrefix(skips[len(skips)-1], "skipped")
+				}
+			}
+			delete(tests, e.Test)
+		}
+	}
+	slices.Sort(skips)
+	if fmt.Fprint(w, strings.Join(skips, "")); failed {
+		return lacking, errors.New("tests failed")
+	}
+	return lacking, nil
+}
+
+// printLeft ends with the package's own lines.
+func printLeft(w io.Writer, tests map[string]string) {
+	for _, test := range slices.Backward(slices.Sorted(maps.Keys(tests))) {
+		fmt.Fprint(w, tests[test])
+	}
+}
+
+// reasons returns the last thing that was logged before each skip.
+func reasons(output string) (all []string) {
+	for _, at := range skipped.FindAllStringIndex(output, -1) {
+		reason := "no reason is given"
+		if before := logged.FindAllStringSubmatch(output[:at[0]], -1); before != nil {
+			reason = before[len(before)-1][1]
+		}
+		all = append(all, reason)
+	}
+	return all
+}

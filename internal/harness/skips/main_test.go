@@ -1,0 +1,44 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestEverySkipIsNamedAndNoFailureIsLost(t *testing.T) {
+	for _, c := range []struct {
+		body, printed string
+		lacking       int
+		fails         bool
+	}{
+		{`t.Log("quiet")`, "ok  \tsample", 0, false},
+		{`t.Log("first"); t.Skip("needs root")`, "NOT RUN sample.TestIt: needs root\n", 1, false},
+		{`t.Run("part", func(t *testing.T) { t.SkipNow() })`, "NOT RUN sample.TestIt/part: no reason", 1, false},
+		{`t.Log("=== RUN   TestIt\n    a_test.go:9: needs ip\n--- SKIP: TestIt (0.00s)")`, "NOT RUN sample.TestIt: needs ip\n", 1, false},
+		{`t.Skip("known bug some-name: one\ntwo")`, "skipped sample.TestIt: known bug some-name: one\n", 0, false},
+		{`t.Skip("needs -rough")`, "skipped sample.TestIt: needs -rough\n", 0, false},
+		{`t.Error("wrong")`, "wrong\n", 0, true},
+		{`go func() { panic("gone") }(); select {}`, "panic: gone", 0, true},
+		{`nonsense`, "nonsense", 0, true},
+	} {
+		dir := t.TempDir()
+		for name, text := range map[string]string{
+			"go.mod": "module sample\n", "a_test.go": "package a\nimport \"testing\"\nfunc TestIt(t *testing.T) { " + c.body + " }\n",
+		} {
+			if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		events, _ := exec.Command("go", "test", "-C", dir, "-json", "-vet=off").Output() // some are to fail
+		var printed strings.Builder
+		lacking, err := report(&printed, bytes.NewReader(events), regexp.MustCompile("^needs -"))
+		if lacking != c.lacking || (err != nil) != c.fails || !strings.Contains(printed.String(), c.printed) || strings.Contains(printed.String(), "quiet") {
+			t.Errorf("%s: %d lacking, error %v, and printed:\n%s", c.body, lacking, err, &printed)
+		}
+	}
+}
