@@ -148,6 +148,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [What an outside check found](audit.md) | In use |
 | [Why the audit missed what members found](audit-scenes.md) | In use |
 | [Auditing 0.3: bad lines, followers and fewer excuses](audit-0.3.md) | In use |
+| [What programs and disks do to a router](audit-habits.md) | In use |
 | [The baseline](baseline.md) | **Gone.** It is the commit that others are measured against |
 | [Full size and the baseline, in 0.1](full-size-0.1.md) | A record of 0.1 |
 | [0.2 at full size](full-size-0.2.md) | A record of 0.2 |

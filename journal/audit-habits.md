@@ -29,4 +29,4 @@ Uploads through `--tell-reader header`, and Unix sockets, are not staged. Go tes
 
 ## Runs
 
-RUNS
+They are in [the audit's results](../docs/audit.md#results).

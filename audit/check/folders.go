@@ -194,28 +194,29 @@ func (h *history) openedFor(follower int, g record.Reading) bool {
 	})
 }
 
-// holdersAreInStep excuses an old version only by a follower that may be behind, and whose disk shows that
-// it was. If a reader got the file's bytes, that follower must also have opened it.
+// holdersAreInStep excuses an old version only by a follower that may be behind. For a reader, its disk must also show that it
+// was, and that it opened the file if it sent any. A mirror keeps all its files beside a follower that is behind in any one.
 func holdersAreInStep(h *history, v *Verdict) {
-	judge := func(g record.Reading, sent bool) {
+	judge := func(g record.Reading, mirrored bool) {
 		got, found := h.latest(g)
 		if !found {
 			return
 		}
 		first := h.holdings[g.Host][0].Router
 		v.judge(got.replaced > g.Begin-slack || slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
-			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g) && h.wasBehind(holder, got, g) && (!sent || h.openedFor(holder, g))
+			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g) &&
+				(mirrored || h.wasBehind(holder, got, g) && (g.Missing || h.openedFor(holder, g)))
 		}), g.Begin, "%s got version %d, which was replaced %.1f s earlier", describeReading(g), got.Number, (g.Begin - got.replaced).Seconds())
 	}
 	for _, g := range h.Readings {
 		if g.Answered != 0 {
-			judge(g, !g.Missing)
+			judge(g, false)
 		}
 	}
 	for _, c := range h.Copies {
 		for _, g := range h.filesOf(c) {
 			if c.Error == "" {
-				judge(g, false)
+				judge(g, true)
 			}
 		}
 	}

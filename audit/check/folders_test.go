@@ -112,7 +112,7 @@ var folderCases = []struct {
 		g.Body = content(r, 0)
 		glimpse(r, 55600*time.Millisecond, 55500*time.Millisecond)
 	}},
-	{"in-step", "a mirror keeps a version that no holder still has", func(r *record.Record, _ *record.Reading, c *record.Copy) {
+	{"", "a mirror keeps its file beside a follower that may be behind in another", func(r *record.Record, _ *record.Reading, c *record.Copy) {
 		c.Begin, c.End, c.Files["a.md"] = 55*time.Second, 56*time.Second, content(r, 0)
 		glimpse(r, 53*time.Second)
 	}},

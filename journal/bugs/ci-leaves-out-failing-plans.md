@@ -16,6 +16,6 @@ CI played only the audit's shortest plan. Followers, overloaded links and return
 
 **Elsewhere.** `uneven` is left out, since `rough` has all its faults. `rough` has 12 routers here instead of 24, and so fills its links less. `crowd-300` is a workload of the lab that needs 300 routers, and shows [an open bug](crowd-exceeds-one-leg.md). `upgrade-followers` needs the last release in git's history, and says so if that is missing.
 
-**Cost.** A little over three minutes with 24 cores or more. With fewer, the plans take turns.
+**Cost.** Four minutes, which is what the longest plan takes, if there are cores for all at once. With fewer, the plans take turns.
 
 **Test.** `audit.TestCIPlaysEveryPlanThatHasFailed` and `check.TestOnlyABreachThatLooksLikeAnOpenBugIsExpected`. [The runs](../audit-habits.md#runs).

@@ -12,6 +12,6 @@ The audit's plan `short`, which `go test ./...` plays, failed now and then on a 
 
 **Fix.** The conversation now waits for 25 s. The plan and the check are unchanged.
 
-**Elsewhere.** After a longer split it is [still reset](other-holder-resets-an-answer.md). What the plan is too short to catch is in [ci-leaves-out-failing-plans](ci-leaves-out-failing-plans.md).
+**Elsewhere.** After a longer split it is [still reset](other-holder-resets-an-answer.md). CI now [plays longer plans too](ci-leaves-out-failing-plans.md).
 
 **Test.** `audit.TestPromisesHoldThroughTheShortPlan` then passed 8 runs of 8, two at a time on five cores. Of four later runs on starved cores, three passed and one showed only [the known early reset of a page](other-holder-resets-an-answer.md).
