@@ -23,11 +23,12 @@ func (m *Manager) Leave() {
 	}
 	m.leaving = &leaving{awaited: map[streamID]bool{}}
 	for _, s := range slices.Clone(m.streams) {
-		if s.waiting() {
+		switch {
+		case s.waiting():
 			s.evict()
-		} else if s.breaking != nil {
+		case s.breaking != nil:
 			s.Abort()
-		} else if s.OwesReceipt() {
+		case s.OwesReceipt():
 			m.Loop.Wake(&s.task)
 		}
 	}
