@@ -24,15 +24,17 @@ type End struct {
 	// OnBranch receives the branches that arrive along this flow. While it is
 	// nil they are refused.
 	OnBranch func(*End)
+	// OnArrival, if not nil, is told how many bytes have arrived in all, whenever that rises.
+	OnArrival func(total int)
 
-	s       *Switch
-	port    *port
-	task    *sched.Task
-	masks   []mask
-	lag     *lag
-	record  int32 // length of the record being waited for, plus one
-	heard   bool
-	blocked bool // Room has been found short
+	s        *Switch
+	port     *port
+	task     *sched.Task
+	masks    []mask
+	lag      *lag
+	record   int32 // length of the record being waited for, plus one
+	arrivals int   // bytes
+	blocked  bool  // Room has been found short
 }
 
 // mask makes its two streams when they are first needed. Each takes 600 bytes,
@@ -132,7 +134,7 @@ func (e *End) Read(p []byte) int {
 }
 
 // Heard reports whether any byte has arrived.
-func (e *End) Heard() bool { return e.heard }
+func (e *End) Heard() bool { return e.arrivals > 0 }
 
 // Unsent returns how many bytes that were written are still in this router.
 func (e *End) Unsent() int { return e.port.other.queue.Len() }

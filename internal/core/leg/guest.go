@@ -153,6 +153,14 @@ func (g *Guest) Vouches(then time.Duration) (damning bool, next time.Duration) {
 	return false, sched.Never
 }
 
+// ExcusedUntil returns until when the leg's sessions may have held up something that has been silent since then.
+func (g *Guest) ExcusedUntil(then time.Duration) time.Duration {
+	if g.end == nil {
+		return then
+	}
+	return min(max(then, g.end.carriedAt), then+longestExcuse)
+}
+
 // Hopeful reports whether nothing yet speaks against the guest: it has a leg,
 // or is opening one, and is not held down.
 func (g *Guest) Hopeful() bool {

@@ -37,12 +37,13 @@ type Leg struct {
 
 	counts *Counts
 
-	probe  *probe // at most one is under way
-	pings  byte   // numbers them
-	answer answer
-	failed bool         // it loses branches
-	pages  sched.Budget // for ProbePage
-	heard  bool         // an authentic record has come
+	probe     *probe // at most one is under way
+	pings     byte   // numbers them
+	answer    answer
+	failed    bool          // it loses branches
+	pages     sched.Budget  // for ProbePage
+	carriedAt time.Duration // when bytes of a session last arrived
+	heard     bool          // an authentic record has come
 }
 
 // Each branch has its own key, which seals one header.
@@ -72,7 +73,11 @@ func (l *Leg) branch(kind byte, header []byte) *flow.End {
 }
 
 // Branch starts a session. The other end gets the header first.
-func (l *Leg) Branch(header []byte) *flow.End { return l.branch(branchSession, header) }
+func (l *Leg) Branch(header []byte) *flow.End {
+	end := l.branch(branchSession, header)
+	end.OnArrival = l.carried
+	return end
+}
 
 // listen passes the sessions that the other end starts to accept, and answers its probes.
 func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
@@ -90,6 +95,7 @@ func (l *Leg) listen(accept func(end *flow.End, header []byte)) {
 			case err != nil || len(plain) < 3 || len(plain) < 3+int(binary.BigEndian.Uint16(plain[1:])):
 				end.Close()
 			case plain[0] == branchSession:
+				end.OnArrival = l.carried
 				accept(end, plain[3:][:binary.BigEndian.Uint16(plain[1:])])
 			default:
 				l.echo(end)

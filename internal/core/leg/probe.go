@@ -16,6 +16,9 @@ const (
 	pageQueue = 1500 * time.Millisecond
 	// A late probe is lost once this many pings, one after another, have overtaken it.
 	overtakers = 2
+	// A probe may be waiting behind the leg's own sessions, whose number a site or a reader chooses. While those get
+	// further than it has, it is excused. That ends after longestExcuse, since a dropper could pass one of its own.
+	longestExcuse = 16 * time.Second
 )
 
 // probe is a branch of zeros, which the other end sends back. It is the one
@@ -26,8 +29,24 @@ type probe struct {
 	size, got int
 	sent      time.Duration
 	moved     time.Duration // when it was sent, or more of it came back
+	queuedAt  time.Duration // when a session last got further since then
 	pings     int           // sent after it since then; 0 unless it is late
 }
+
+// carried notes that so many bytes of a session have arrived.
+func (l *Leg) carried(total int) {
+	p, now := l.probe, l.loop.Now()
+	if l.carriedAt = now; p == nil || total <= p.got || now > p.moved+longestExcuse {
+		return
+	}
+	if p.queuedAt = now; l.stalled() { // pings overtake any page that waits
+		p.pings = 0
+		l.loop.Wake(l.task)
+	}
+}
+
+// silentSince returns since when nothing has excused the probe.
+func (p *probe) silentSince() time.Duration { return max(p.moved, p.queuedAt) }
 
 // answer is the last time that a probe came back.
 type answer struct {
@@ -137,7 +156,7 @@ func (l *Leg) judge() (answered bool, next time.Duration) {
 	}
 	overdue := p.moved + l.timeout()
 	if p.got >= shortProbe {
-		overdue += pageQueue
+		overdue = p.silentSince() + l.timeout() + pageQueue
 	}
 	switch {
 	case now < overdue:

@@ -272,7 +272,7 @@ func (t *DoorSet) compare() time.Duration {
 			if l := control.Leg(); l != nil && m.end.stalled() {
 				l.ProbePage() // it may share the path
 			}
-			damning, again := control.Vouches(m.end.probe.moved)
+			damning, again := control.Vouches(m.end.probe.silentSince())
 			if next = min(next, again); damning {
 				m.end.condemn()
 			}

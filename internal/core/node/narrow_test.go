@@ -49,3 +49,14 @@ func TestPicturesThatFillANarrowLineMoveNoEntryOrGuard(t *testing.T) {
 		}
 	}
 }
+
+func TestAProbeThatWaitsBehindPicturesMovesNoEntry(t *testing.T) {
+	for _, seed := range []uint64{2, 4, 10, 14} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := fillNarrowLine(t, seed, 12, narrowLines[0]); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}

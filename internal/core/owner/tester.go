@@ -87,7 +87,7 @@ func (t *tester) run() {
 
 // judge ends a test whose second ping is overdue, once it is clear that the mesh is not just slow.
 func (t *tester) judge() {
-	damning, next := t.via.Vouches(t.sent)
+	damning, next := t.via.Vouches(t.tested.ExcusedUntil(t.sent))
 	switch until := t.sent + leg.MaxSilence; {
 	case damning:
 		t.failed()
