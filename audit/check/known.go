@@ -42,15 +42,17 @@ func (r *Report) Expect(journal string) error {
 	return nil
 }
 
-// starved reports whether, around a time, the routers spent over a quarter of it waiting for a processor.
+// starved reports whether the routers spent over a quarter of the seconds, or of the minute, around a time waiting for a processor.
 func (h *history) starved(at record.Time) bool {
-	var waited, all time.Duration
-	for _, u := range h.Usages {
-		if (u.At - at).Abs() <= repairLimit {
-			waited, all = waited+u.Waited, all+time.Second*time.Duration(h.Routers)/time.Duration(h.Machines)
+	return slices.ContainsFunc([]time.Duration{3 * time.Second, repairLimit}, func(around time.Duration) bool {
+		var waited, all time.Duration
+		for _, u := range h.Usages {
+			if (u.At - at).Abs() <= around {
+				waited, all = waited+u.Waited, all+time.Second*time.Duration(h.Routers)/time.Duration(h.Machines)
+			}
 		}
-	}
-	return waited > all/4
+		return waited > all/4
+	})
 }
 
 // lateBy names the bug that a late request looks like, if any.
