@@ -155,7 +155,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [0.3 at full size](full-size-0.3.md) | A record of 0.3 |
 | [Timing 0.3 beside earlier releases](beside-earlier-releases.md) | A record of 0.3 |
 | [Limits that break no promise](limits.md) | In use |
-| [Open bugs that have no test yet](untested-finds.md) | In use |
+| [What the fixes of 0.4 cost in speed](cost-of-0.4.md) | In use |
 
 The folder [reports](reports) has the summaries of runs that these entries cite.
 
