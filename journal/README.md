@@ -370,6 +370,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [long-header-is-not-taken-over](bugs/long-header-is-not-taken-over.md) | availability | 2 | fixed |
 | [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | open |
 | [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
+| [many-followers-hide-first-holder](bugs/many-followers-hide-first-holder.md) | availability | 2 | fixed |
 | [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |

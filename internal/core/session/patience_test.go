@@ -204,3 +204,21 @@ func TestAVisitorIsOutOfTouchDuringAnOutageAndRightAfterIt(t *testing.T) {
 	r.step(12 * second)
 	expect("later", second, false)
 }
+
+func TestANewStreamSoonFindsTheOneHolderOfManyThatWouldServeIt(t *testing.T) {
+	for absence := 10; absence < 40; absence += 2 {
+		r := newRig()
+		all := r.holders(8)
+		first := all[0]
+		for _, follower := range all[1:] {
+			follower.Elsewhere = func(claim.Address, Service) bool { return true }
+		}
+		all[0] = nil
+		s := r.dialFirstHolder(Service{}, "GET /")
+		r.step(absence * second)
+		all[0] = first
+		if r.step(17 * second); !s.Established() {
+			t.Errorf("17 s after an absence of %d s it has not been found", absence)
+		}
+	}
+}

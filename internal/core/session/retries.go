@@ -149,7 +149,7 @@ func (s *Stream) nextHello() time.Duration {
 		due = 0
 	case len(s.attachments) == 0:
 		gap := longestWait
-		if s.established && d.misled > 1 { // its own holder may be back, but only one pick in several leads to it
+		if d.misled > 1 { // the holder that it needs may be back, but only one pick in several leads to it
 			gap = min(gap, s.longestGap())
 		}
 		due = d.last + min(max(retryGap*time.Duration(d.hellos), waited/4), gap)
