@@ -19,6 +19,10 @@ const (
 	// steps, a full link would carry the start of every download and the end of none.
 	outgrowBy = 4
 
+	// A link is swamped while swampedAt pages are owed a trickle. A page is then a request for only swampedStart bytes, which
+	// hold its first record. Readers who wait retry, and the starts of their new flows would leave no room to finish one page.
+	swampedAt, swampedStart = 16, 2560
+
 	// restTime is the silence after which a flow counts as new again.
 	restTime = 5 * time.Second
 )
@@ -26,7 +30,7 @@ const (
 // class returns the Size that p is sent as: what its writer has announced, for as long as that is true.
 func (p *port) class() Size {
 	switch {
-	case p.served < sizeLimits[request]:
+	case p.served < p.headStart():
 		return request
 	case p.size == bulk || p.served < sizeLimits[p.size]:
 		return p.size
@@ -39,6 +43,14 @@ func (p *port) class() Size {
 		class += step
 	}
 	return min(class, bulk)
+}
+
+// headStart returns how many of p's first bytes are sent as a request.
+func (p *port) headStart() int32 {
+	if p.size == page && p.link != nil && p.link.swamped {
+		return swampedStart
+	}
+	return sizeLimits[request]
 }
 
 // rest forgets what p has sent, if that was long ago.
