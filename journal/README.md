@@ -199,6 +199,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unmounted-disk-empties-follower](bugs/unmounted-disk-empties-follower.md) | lost data | 1 | fixed |
 | [unmounted-drive-wipes-follower](bugs/unmounted-drive-wipes-follower.md) | lost data | 1 | fixed |
 | [unreadable-subfolder-is-deleted](bugs/unreadable-subfolder-is-deleted.md) | lost data | 1 | fixed |
+| [connect-loses-second-request](bugs/connect-loses-second-request.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | open |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | open |

@@ -43,6 +43,7 @@ func (p *Program) serveRequests(ctx context.Context, v Visitor, visit, first net
 	spare <- first
 	relay.ServeVisitor(visit, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodConnect || r.ProtoMajor != 1 {
+			relay.Disown(visit)
 			w.Header().Set("Connection", "close")
 			http.Error(w, "wick: this site takes only HTTP/1 requests, and no CONNECT.", http.StatusNotImplemented)
 			return
@@ -55,6 +56,7 @@ func (p *Program) serveRequests(ctx context.Context, v Visitor, visit, first net
 			conn, err = p.Connect(relay.UntilBreak(r), v)
 		}
 		if err != nil {
+			relay.Disown(visit)
 			http.Error(w, noAnswer, http.StatusBadGateway)
 			return
 		}

@@ -108,3 +108,46 @@ func FuzzChunks(f *testing.F) {
 		}
 	})
 }
+
+// accountable is a visit whose input has all arrived.
+type accountable struct {
+	net.Conn
+	input    io.Reader
+	disowned atomic.Bool
+}
+
+func (a *accountable) Read(p []byte) (int, error)  { return a.input.Read(p) }
+func (a *accountable) Write(p []byte) (int, error) { return len(p), nil }
+func (a *accountable) CloseWrite() error           { return nil }
+func (a *accountable) OwesReceipt() bool           { return true }
+func (a *accountable) Disown()                     { a.disowned.Store(true) }
+
+func TestARequestThatReachesNoProgramGetsNoReceipt(t *testing.T) {
+	p := New(home.Service{TellReader: home.ByHeader, Insist: true, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+		if _, _ = io.ReadAll(r.Body); r.URL.Path == "/unsized" {
+			w.Header().Set("Transfer-Encoding", "identity")
+		}
+		_, _ = io.WriteString(w, "ok")
+	}).String()})
+	put := func(path, fields string) string {
+		return "PUT " + path + " HTTP/1.1\r\nHost: a\r\n" + fields + "Content-Length: 4\r\n\r\nnote"
+	}
+	plain := put("/", "")
+	for input, whole := range map[string]bool{
+		plain + plain + "\r\n":                     true,
+		plain + put("/unsized", "") + "\r\n":       true,
+		put("/unsized", "") + plain:                false,
+		put("/", "Connection: close\r\n") + plain:  false,
+		plain + "no request\n":                     false,
+		plain + plain[:20]:                         false,
+		"CONNECT a:80 HTTP/1.1\r\nHost: a\r\n\r\n": false,
+	} {
+		conn, err := p.Connect(t.Context(), Visitor{})
+		check(t, err)
+		_, unused := net.Pipe()
+		visit := &accountable{Conn: unused, input: strings.NewReader(input)}
+		if p.Serve(t.Context(), Visitor{}, visit, conn); visit.disowned.Load() == whole {
+			t.Errorf("%q was disowned: %v", input, !whole)
+		}
+	}
+}

@@ -266,7 +266,7 @@ func (e *exchange) finishAnswered() {
 	}
 	<-e.uploaded
 	if e.uploadErr != nil {
-		disown(e.client)
+		Disown(e.client)
 		Abort(e.site)
 		<-e.unwatched
 		if e.status.Load() >= http.StatusBadRequest {
@@ -280,12 +280,17 @@ func (e *exchange) finishAnswered() {
 		account(e.client, e.site)
 	}
 	_ = e.site.Close()
-	if one, ok := e.client.(*oneConn); ok && !e.last && e.awaitRequest(one) {
-		unread, _ := e.upload.in.Peek(e.upload.in.Buffered())
+	one, ok := e.client.(*oneConn)
+	goesOn := ok && !e.last && e.awaitRequest(one)
+	unread, _ := e.upload.in.Peek(e.upload.in.Buffered())
+	if goesOn {
 		one.handBack(unread)
-	} else {
-		Linger(e.client)
+		return
 	}
+	if !isBlank(unread) {
+		Disown(e.client)
+	}
+	Linger(e.client)
 }
 
 // awaitRequest reports whether the client begins another request. It skips empty lines before that (RFC 9112, 2.2).
@@ -314,7 +319,7 @@ func (e *exchange) finishSwitched() {
 
 // finishBroken follows the site's failure.
 func (e *exchange) finishBroken(cause error) {
-	disown(e.client)
+	Disown(e.client)
 	Abort(e.site)
 	if e.stopReading(); e.status.Load() != 0 {
 		Break(e.client)

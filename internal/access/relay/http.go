@@ -81,6 +81,7 @@ type oneConn struct {
 	noteBreak func()
 
 	inHeader  atomic.Bool
+	begun     atomic.Bool  // some of that header has come
 	lines     atomic.Int64 // read since the header began
 	prolonged atomic.Int64 // by how much the wait for it has been
 
@@ -102,9 +103,13 @@ func (c *oneConn) Read(p []byte) (n int, err error) {
 	}
 	if c.inHeader.Load() {
 		c.lines.Add(int64(bytes.Count(p[:n], []byte("\n"))))
+		c.begun.CompareAndSwap(false, !isBlank(p[:n]))
 	}
 	return n, err
 }
+
+// isBlank reports whether text is only the empty lines that may come between requests.
+func isBlank(text []byte) bool { return len(bytes.TrimLeft(text, "\r\n")) == 0 }
 
 // readPatiently prolongs the wait for a request while that may be held up by an outage, for outageWait in all.
 func (c *oneConn) readPatiently(p []byte) (int, error) {
@@ -125,6 +130,7 @@ func (c *oneConn) readPatiently(p []byte) (int, error) {
 func (c *oneConn) awaitHeader() {
 	c.lines.Store(0)
 	c.prolonged.Store(0)
+	c.begun.Store(false)
 	c.inHeader.Store(true)
 }
 
@@ -135,6 +141,9 @@ func (c *oneConn) handBack(unread []byte) {
 }
 
 func (c *oneConn) Close() error {
+	if c.inHeader.Load() && c.begun.Load() { // no handler has seen it
+		Disown(c.Conn)
+	}
 	err := c.Conn.Close()
 	if !c.closing.Swap(true) {
 		close(c.closed)

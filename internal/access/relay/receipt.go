@@ -45,7 +45,8 @@ func owesReceipt(source net.Conn) bool {
 	return ok && sender.OwesReceipt()
 }
 
-func disown(source net.Conn) {
+// Disown tells source, if it is Accountable, that bytes which were read from it have reached no program.
+func Disown(source net.Conn) {
 	if sender, ok := within[Accountable](source); ok {
 		sender.Disown()
 	}
@@ -63,7 +64,7 @@ func account(source, program net.Conn) {
 		case taken:
 			return
 		case dropped:
-			disown(source)
+			Disown(source)
 			return
 		case unread:
 		}

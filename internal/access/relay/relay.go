@@ -66,7 +66,7 @@ func (s *side) fillFrom(source *side) {
 			buffers.Put(buffer)
 		}
 		if !written {
-			disown(source.Conn)
+			Disown(source.Conn)
 			giveUp := time.Now().Add(drainWait)
 			_, _ = s.SetReadDeadline(giveUp), source.SetWriteDeadline(giveUp)
 			return
@@ -121,7 +121,7 @@ func Linger(conn net.Conn) {
 	_ = conn.SetDeadline(time.Now().Add(lingerWait))
 	_ = CloseWrite(conn)
 	if n, _ := io.Copy(io.Discard, conn); n > 0 {
-		disown(conn)
+		Disown(conn)
 	}
 	_ = conn.Close()
 }

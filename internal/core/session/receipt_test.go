@@ -61,19 +61,23 @@ func TestWhatAClosedStreamDiscardsGetsNoReceipt(t *testing.T) {
 }
 
 func TestAnUploadThatLiesUnreadOutlastsItsReader(t *testing.T) {
-	r := newRig()
-	reader, holder := r.establish()
-	reader.WantReceipt()
-	holder.CloseWrite()
-	_, _ = reader.Write([]byte("note"))
-	reader.Close()
-	r.step(10)
-	r.paths[0].near.Close()
-	reader.Abort()
-	r.step(100)
-	n, _ := holder.Read(make([]byte, 10))
-	if _, err := holder.Read(make([]byte, 10)); n != len("note") || !errors.Is(err, io.EOF) {
-		t.Errorf("%d bytes came, and then %v", n, err)
+	for _, receipt := range []bool{false, true} {
+		r := newRig()
+		reader, holder := r.establish()
+		if receipt {
+			reader.WantReceipt()
+		}
+		holder.CloseWrite()
+		_, _ = reader.Write([]byte("note"))
+		reader.Close()
+		r.step(10)
+		r.breakPaths()
+		reader.Abort()
+		r.step(100)
+		n, _ := holder.Read(make([]byte, 10))
+		if _, err := holder.Read(make([]byte, 10)); n != len("note") || !errors.Is(err, io.EOF) {
+			t.Errorf("with a receipt %v: %d bytes came, and then %v", receipt, n, err)
+		}
 	}
 }
 
