@@ -25,14 +25,14 @@ func marked(then string, names ...string) (marks []mark) {
 
 var (
 	authorMarks = slices.Concat(
-		marked(`\x00\x00`, "TPE1", "TPE2", "TCOM"),                                // ID3
-		marked(`\x00[^\x00]|\x00\x00..?data`, "\xa9ART", "\xa9aut", "\xa9wrt"),    // QuickTime and MP4
-		marked(`\x00\x00..?data`, "aART", "auth", "perf"),                         // MP4
-		marked(`\x00{4}[^\x00]`, "auth", "perf"),                                  // 3GP
-		marked(`[^\x00]\x00\x00\x00[^\x00]|.[\x01-\x03]\x00\x00[^\x00]`, "IART"),  // WAV and AVI
-		marked(`\x00\x00\x00[^\x00]{2}`, "AUTH"),                                  // AIFF
-		marked(`\x00[^\x00]`, "\x00\x00\x00\x00Artist", "\x00\x00\x00\x00artist"), // APE
-		marked(``, "ARTISTD", "AUTHORD\x87", "\x00\x06artist\x02"),                // Matroska and FLV
+		marked(`\x00\x00`, "TPE1", "TPE2", "TCOM"),                                                   // ID3
+		marked(`\x00[^\x00]|\x00\x00..?data`, "\xa9ART", "\xa9aut", "\xa9wrt", "\xa9dir", "\xa9cpy"), // QuickTime and MP4
+		marked(`\x00\x00..?data`, "aART", "auth", "perf", "cprt"),                                    // MP4
+		marked(`\x00{4}(\x00\x00)?[^\x00]`, "auth", "perf"),                                          // 3GP
+		marked(`[^\x00]\x00\x00\x00[^\x00]|.[\x01-\x03]\x00\x00[^\x00]`, "IART"),                     // WAV and AVI
+		marked(`\x00\x00\x00[^\x00]{2}`, "AUTH"),                                                     // AIFF
+		marked(`\x00[^\x00]`, "\x00\x00\x00\x00Artist", "\x00\x00\x00\x00artist"),                    // APE
+		marked(``, "ARTISTD", "AUTHORD\x87", "\x00\x06artist\x02"),                                   // Matroska and FLV
 		marked(`author|artist`, "com.apple.quicktime."),
 		marked(`(?i:author|(album_)?artist|composer|performer)\x00\x00`, "mdta"), // as ffmpeg names them
 	)

@@ -74,6 +74,8 @@ func (s *search) attachment(content *io.SectionReader, start int64, dictionary [
 	} else if length := pdfLength().FindSubmatch(dictionary); length != nil {
 		size, _ := strconv.ParseInt(string(length[1]), 10, 64) // the largest, if it is too large
 		s.inner("", io.NewSectionReader(content, start, min(size, content.Size()-start)))
+	} else if data, _, whole := bytes.Cut(readAt(content, start, reach), []byte("endstream")); whole { // its length is in another object
+		s.inner("", bytes.NewReader(data))
 	} else {
 		s.Unread = true
 	}

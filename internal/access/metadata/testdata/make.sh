@@ -39,7 +39,9 @@ sound -id3v2_version 0 bare.mp3
 { cat bare.mp3 && tail -c 128 both.mp3; } >telling/id3v1.mp3
 for kind in mov mp4 mkv; do sound -metadata location=+51.5000-000.1000/ "telling/place.$kind"; done
 exiftool -q -GPSCoordinates=51.5,1.5 -o telling/listed-place.mp4 clean/titled.mp4
-exiftool -q "-ItemList:Author=$name" -o telling/listed-author.mp4 clean/titled.mp4
+for tag in ItemList:Author ItemList:Copyright UserData:Author UserData:Director UserData:Copyright; do
+	exiftool -q "-$tag=$name" -o "telling/$(echo $tag | tr : -).mp4" clean/titled.mp4
+done
 sound -movflags use_metadata_tags -metadata title=Lamps clean/keyed.mp4
 sound -movflags use_metadata_tags -metadata "artist=$name" telling/keyed.mp4
 
@@ -118,6 +120,7 @@ echo Lamps >clean/essay.md
 for file in clean/essay.md clean/plain.jpg telling/essay.md telling/artist.mp3 telling/packed.tar.gz telling/EXIF-Artist.jpg; do
 	pdfattach clean/plain.pdf $file $file.pdf
 	qpdf --object-streams=generate $file.pdf $file.packed.pdf
+	qpdf --qdf $file.pdf $file.unpacked.pdf
 done
 
 pack "$out" --sort=name clean telling
