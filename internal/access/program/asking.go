@@ -36,9 +36,9 @@ type asked struct {
 
 // A request is one for a path that may lead to a private page.
 type request struct {
-	path   string // as the visitor spelt it
-	pages  []page
-	fields http.Header
+	path, query string // as the visitor spelt them
+	pages       []page
+	fields      http.Header
 }
 
 // A header is what has been read of one request.
@@ -51,7 +51,8 @@ type header struct {
 func (h *header) addTarget(target string) {
 	path, host := splitTarget(target)
 	if pages := pagesAt(path); pages != nil && len(h.requests) <= mostRequests {
-		h.add(asked{pages: pages, hosts: host, requests: []request{{path: path, pages: pages}}})
+		_, query, _ := strings.Cut(target, "?")
+		h.add(asked{pages: pages, hosts: host, requests: []request{{path: path, query: query, pages: pages}}})
 	}
 }
 
@@ -159,17 +160,21 @@ func splitTarget(target string) (path string, hosts []string) {
 
 // pagesAt returns the private pages that a path may lead to.
 func pagesAt(target string) (pages []page) {
-	target = escaped.ReplaceAllStringFunc(target, func(escape string) string {
-		plain, _ := url.PathUnescape(escape) // the pattern admits nothing else
-		return plain
-	})
-	target = strings.ToLower(strings.ReplaceAll(target, `\`, "/"))
+	target = plainPath(target)
 	for _, page := range privatePages {
 		if page.mayBeAt(target) {
 			pages = append(pages, page)
 		}
 	}
 	return pages
+}
+
+func plainPath(target string) string {
+	target = escaped.ReplaceAllStringFunc(target, func(escape string) string {
+		plain, _ := url.PathUnescape(escape) // the pattern admits nothing else
+		return plain
+	})
+	return strings.ToLower(strings.ReplaceAll(target, `\`, "/"))
 }
 
 // mayBeAt is generous, since servers differ in how they read a path. But a common word counts only as the whole path,

@@ -85,6 +85,25 @@ func TestAPrivatePageIsTriedAsTheVisitorAskedForIt(t *testing.T) {
 	}
 }
 
+func TestAProofThatCoversMethodAndQueryGetsOrdinaryPages(t *testing.T) {
+	p := New(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "Digest "+r.Method+r.RequestURI {
+			w.WriteHeader(http.StatusUnauthorized)
+		} else if r.URL.Path == "/server-status" {
+			fmt.Fprint(w, "marta\nScoreboard: _W")
+		}
+	}).String()})
+	for _, c := range []struct{ method, target, proof, want string }{
+		{"GET", "/console?part=2", "", "HTTP/1.1 200"}, {"PUT", "/server-information.txt", "", "HTTP/1.1 200"}, {"GET", "/console", "wrong", "HTTP/1.1 401"},
+		{"GET", "/server-status?auto", "", ""}, {"POST", "/server-status", "", ""},
+	} {
+		got := visit(t, p, wiki, fmt.Sprintf("%s %s HTTP/1.1\r\nHost: a\r\nAuthorization: Digest %[1]s%[2]s%s\r\nConnection: close\r\n\r\n", c.method, c.target, c.proof))
+		if got[:min(len(got), len("HTTP/1.1 200"))] != c.want {
+			t.Errorf("%v got %q", c, got)
+		}
+	}
+}
+
 func TestABodyCannotMakeTheRouterPoseAsAnotherReader(t *testing.T) {
 	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(_ http.ResponseWriter, r *http.Request) {
 		if _, _ = io.ReadAll(r.Body); strings.Contains(fmt.Sprint(r.Header), "eve") {

@@ -15,10 +15,11 @@ const greetingWait = 2 * time.Second
 
 // A program's ports tell what it may be asked. One that is asked in the wrong language might print the question.
 var (
-	webPorts  = []uint16{80, 3000, 5000, 8000, 8008, 8080, 8081, 8888}
-	tlsPorts  = []uint16{443, 8443}
-	sshPorts  = []uint16{22, 2222}
-	mailPorts = []uint16{25, 587}
+	webPorts     = []uint16{80, 3000, 5000, 8000, 8008, 8080, 8081, 8888}
+	tlsPorts     = []uint16{443, 8443}
+	sshPorts     = []uint16{22, 2222}
+	mailPorts    = []uint16{25, 587}
+	mailTLSPorts = []uint16{465}
 )
 
 // Errors from Examine, beside PrivatePageError.
@@ -54,10 +55,8 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 			break
 		}
 	}
-	switch {
-	case p.service.UDP || p.service.Insist:
-	case p.checkTLS(ctx) != nil:
-		err = ErrWebUnderTLS
+	switch err = p.checkTLS(ctx); {
+	case p.service.UDP || p.service.Insist || err != nil:
 	case web || p.onPort(webPorts) || p.onPort(tlsPorts):
 		err = p.exposed(ctx)
 	default:

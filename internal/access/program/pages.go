@@ -24,10 +24,10 @@ type page struct{ path, words string }
 // privatePages are those that web servers keep for their own machine, each with words that it holds.
 // They show the machine's name and clock, its paths, or other visitors' requests.
 var privatePages = []page{
-	{"/server-status", "Apache Server Status"}, {"/server-status", "<h1>Server-Status"}, {"/server-info", "Apache Server Information"}, // Apache, lighttpd
+	{"/server-status", "Apache Server Status"}, {"/server-status", "<h1>Server-Status"}, {"/server-status", "Scoreboard: "}, {"/server-info", "Apache Server Information"}, // Apache, lighttpd
 	{"/balancer-manager", "Balancer Manager"}, {"/ldap-status", "LDAP Cache"}, {"/server-config", "Server-Features"},
 	{"/nginx_status", "Active connections:"}, {"/stub_status", "Active connections:"}, {"/basic_status", "Active connections:"},
-	{"/fpm-status", "process manager:"}, {"/phpinfo.php", "phpinfo()"},
+	{"/fpm-status", "process manager"}, {"/phpinfo.php", "phpinfo()"},
 	{"/rails/info/properties", "Rails version"}, {"/console", "Werkzeug Debugger"}, {"/_profiler/phpinfo", "phpinfo()"},
 	{"/debug/pprof/", "Types of profiles available"}, {"/debug/vars", `"cmdline"`}, {"/actuator/env", "propertySources"},
 }

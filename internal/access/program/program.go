@@ -38,11 +38,17 @@ type verdict struct {
 	at      time.Time
 }
 
-func (v *verdict) due() bool {
-	return time.Since(v.at) > openFor || v.refused && time.Since(v.at) > closedFor
+// refuses tries again if that is due. A try that fails changes nothing, and until one has succeeded visitors are refused.
+func (v *verdict) refuses(try func() (refused bool, _ error)) bool {
+	if age := time.Since(v.at); age > openFor || v.refused && age > closedFor {
+		refused, err := try()
+		if err != nil {
+			refused = v.refused || v.at.IsZero()
+		}
+		*v = verdict{refused, time.Now()}
+	}
+	return v.refused
 }
-
-func (v *verdict) set(refused bool) { *v = verdict{refused, time.Now()} }
 
 // New returns the program of a service that has a target.
 func New(service home.Service) *Program { return &Program{service: service} }
@@ -61,6 +67,9 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 		p.ServesAt(claim.Link{Block: v.Link.Block})
 	}
 	if err := p.stillExposed(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.stillUnderTLS(ctx); err != nil {
 		return nil, err
 	}
 	conn, err := p.dial(ctx, v.Reader)
@@ -89,10 +98,10 @@ func (p *Program) Check(ctx context.Context) error {
 	if err := p.stillExposed(ctx); err != nil {
 		return err
 	}
-	if err := cmp.Or(p.checkGreeting(ctx), p.checkTLS(ctx)); err != nil {
+	if err := p.checkThere(ctx); err != nil {
 		return err
 	}
-	return p.checkThere(ctx)
+	return cmp.Or(p.checkGreeting(ctx), p.checkTLS(ctx))
 }
 
 func (p *Program) checkThere(ctx context.Context) error {

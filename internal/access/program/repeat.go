@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -29,22 +30,43 @@ func (p *Program) showsTo(ctx context.Context, reader string, a asked) error {
 	defer web.CloseIdleConnections()
 	for _, host := range a.hosts {
 		for _, r := range a.requests {
-			again := &http.Request{Host: host, URL: &url.URL{Scheme: "http", Host: anyHost, Opaque: r.path}, Header: p.repeated(r.fields, reader)}
-			if strings.HasPrefix(r.path, "//") { // which Go would take for the start of a host
-				again.URL.Opaque = "//" + host + r.path
+			fields := p.repeated(r.fields, reader)
+			err := r.try(ctx, web, host, "", fields) // a query can change a page beyond recognition
+			if errors.Is(err, errNotAdmitted) && r.query != "" {
+				err = r.try(ctx, web, host, r.query, fields) // but a proof of a password may cover it
 			}
-			text, status, err := startOfPage(web, again.WithContext(ctx))
-			switch {
-			case err != nil:
+			if err != nil {
 				return err
-			case slices.ContainsFunc(r.pages, func(page page) bool { return bytes.Contains(text, []byte(page.words)) }):
-				return &PrivatePageError{r.path, host}
-			case again.Header.Get("Authorization") != "" && (status == http.StatusUnauthorized || status == http.StatusBadRequest):
-				return errNotAdmitted // some proofs of a password serve only once
 			}
 		}
 	}
 	return nil
+}
+
+func (r request) try(ctx context.Context, web http.RoundTripper, host, query string, fields http.Header) error {
+	again := &http.Request{Host: host, URL: &url.URL{Scheme: "http", Host: anyHost, Opaque: r.path, RawQuery: query}, Header: fields}
+	if strings.HasPrefix(r.path, "//") { // which Go would take for the start of a host
+		again.URL.Opaque = "//" + host + r.path
+	}
+	text, status, err := startOfPage(web, again.WithContext(ctx))
+	_, _, simplePassword := again.BasicAuth() // which fares the same each time, as other proofs need not
+	unproved := fields.Get("Authorization") != "" && !simplePassword && (status == http.StatusUnauthorized || status == http.StatusBadRequest)
+	switch {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(r.pages, func(page page) bool { return bytes.Contains(text, []byte(page.words)) }):
+		return &PrivatePageError{r.path, host}
+	case r.namesAPage() && (unproved || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable):
+		return errNotAdmitted
+	}
+	return nil
+}
+
+// namesAPage is false for a path that only starts like a page's, such as /server-information.txt.
+func (r request) namesAPage() bool {
+	return slices.ContainsFunc(r.pages, func(page page) bool {
+		return strings.Contains(path.Clean("/"+plainPath(r.path))+"/", path.Clean(page.path)+"/")
+	})
 }
 
 func (p *Program) repeated(fields http.Header, reader string) http.Header {

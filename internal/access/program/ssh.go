@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/crypto/ssh"
@@ -30,38 +29,45 @@ func (p *Program) judgeSSH(ctx context.Context) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.keyVerdict.due() {
-		p.keyVerdict.set(listensOutside("tcp", usualSSHPort) && p.showsMachinesKey(ctx))
-	}
-	if p.keyVerdict.refused {
+	if listensOutside("tcp", usualSSHPort) && p.keyVerdict.refuses(func() (bool, error) { return p.showsMachinesKey(ctx) }) {
 		return ErrMachinesSSH
 	}
 	return nil
 }
 
-// showsMachinesKey asks for each kind of key that the machine has, and logs in to nothing.
-func (p *Program) showsMachinesKey(ctx context.Context) bool {
+// showsMachinesKey asks for each kind of key that the machine has.
+func (p *Program) showsMachinesKey(ctx context.Context) (bool, error) {
 	paths, _ := filepath.Glob(machinesKeys) // the pattern is ours
-	return slices.ContainsFunc(paths, func(path string) (same bool) {
+	for _, path := range paths {
 		text, _ := os.ReadFile(path) // then there is no key to parse
-		own, _, _, _, err := ssh.ParseAuthorizedKey(text)
-		if err != nil {
-			return false
+		if own, _, _, _, err := ssh.ParseAuthorizedKey(text); err == nil {
+			if shown, err := p.showsKey(ctx, own); shown || err != nil {
+				return shown, err
+			}
 		}
-		conn, err := p.dial(ctx, "")
-		if err != nil {
-			return false
-		}
-		defer conn.Close()
-		_ = conn.SetDeadline(time.Now().Add(greetingWait))
-		kinds := []string{own.Type()}
-		if own.Type() == ssh.KeyAlgoRSA {
-			kinds = []string{ssh.KeyAlgoRSASHA256, ssh.KeyAlgoRSA}
-		}
-		_, _, _, _ = ssh.NewClientConn(conn, "", &ssh.ClientConfig{HostKeyAlgorithms: kinds, HostKeyCallback: func(_ string, _ net.Addr, shown ssh.PublicKey) error {
-			same = bytes.Equal(shown.Marshal(), own.Marshal())
-			return errors.ErrUnsupported // which ends the talk
-		}})
-		return same
-	})
+	}
+	return false, nil
+}
+
+// showsKey logs in to nothing.
+func (p *Program) showsKey(ctx context.Context, key ssh.PublicKey) (same bool, _ error) {
+	conn, err := p.dial(ctx, "")
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(greetingWait))
+	kinds := []string{key.Type()}
+	if key.Type() == ssh.KeyAlgoRSA {
+		kinds = []string{ssh.KeyAlgoRSASHA256, ssh.KeyAlgoRSA}
+	}
+	enough := errors.New("the key has been seen")
+	_, _, _, err = ssh.NewClientConn(conn, "", &ssh.ClientConfig{HostKeyAlgorithms: kinds, HostKeyCallback: func(_ string, _ net.Addr, shown ssh.PublicKey) error {
+		same = bytes.Equal(shown.Marshal(), key.Marshal())
+		return enough
+	}})
+	if _, hasNoSuch := errors.AsType[*ssh.AlgorithmNegotiationError](err); hasNoSuch || errors.Is(err, enough) {
+		err = nil
+	}
+	return same, err
 }

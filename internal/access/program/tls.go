@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 )
 
 // ErrWebUnderTLS is for a web server whose requests the router cannot read.
@@ -15,44 +16,60 @@ func startsTLS(answer []byte) bool { return bytes.HasPrefix(answer, []byte{22, 3
 
 // judgeTLS is for a program that has answered a visitor in TLS.
 func (p *Program) judgeTLS(ctx context.Context) error {
-	if p.onPort(tlsPorts) {
-		return ErrWebUnderTLS
+	if p.onPort(mailTLSPorts) {
+		return ErrMailServer
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.tlsVerdict.due() {
-		_, web := p.shakeHands(ctx, p.bare)
-		p.tlsVerdict.set(web)
-	}
-	if p.tlsVerdict.refused {
+	if p.onPort(tlsPorts) || p.tlsVerdict.refuses(func() (bool, error) { return p.takesHTTPInTLS(ctx, p.bare) }) {
 		return ErrWebUnderTLS
 	}
 	return nil
 }
 
-// checkTLS disturbs only a program on a usual port for TLS, or one that has been refused for it.
-func (p *Program) checkTLS(ctx context.Context) error {
+// stillUnderTLS is free for a program that has not been refused for it. It comes before a visitor's connection,
+// beside which a program that takes one at a time could not be tried.
+func (p *Program) stillUnderTLS(ctx context.Context) error {
 	p.mu.Lock()
-	refused, name := p.tlsVerdict.refused, p.bare
+	refused := p.tlsVerdict.refused
 	p.mu.Unlock()
-	if p.service.UDP || p.service.Insist || !refused && !p.onPort(tlsPorts) {
-		return nil
-	}
-	if speaksTLS, _ := p.shakeHands(ctx, name); !speaksTLS {
+	if !refused {
 		return nil
 	}
 	return p.judgeTLS(ctx)
 }
 
+// checkTLS disturbs only a program on a usual port for TLS, or one that has been refused for it.
+func (p *Program) checkTLS(ctx context.Context) error {
+	if p.service.UDP || p.service.Insist || !p.onPort(tlsPorts) && !p.onPort(mailTLSPorts) {
+		return p.stillUnderTLS(ctx)
+	}
+	if _, err := p.shakeHands(ctx, "localhost"); err == nil {
+		return p.judgeTLS(ctx)
+	}
+	return nil
+}
+
+// takesHTTPInTLS fails if the program has given no answer.
+func (p *Program) takesHTTPInTLS(ctx context.Context, name string) (bool, error) {
+	web, err := p.shakeHands(ctx, name)
+	_, plain := errors.AsType[tls.RecordHeaderError](err)
+	if failure, ok := errors.AsType[*net.OpError](err); web || plain || ok && failure.Op == "remote error" {
+		err = nil
+	}
+	return web, err
+}
+
 // shakeHands offers HTTP in a TLS hello, which web servers accept and other programs do not, and sends nothing more.
-func (p *Program) shakeHands(ctx context.Context, name string) (speaksTLS, web bool) {
+func (p *Program) shakeHands(ctx context.Context, name string) (web bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, greetingWait)
 	defer cancel()
 	conn, err := p.dial(ctx, "")
 	if err != nil {
-		return false, false
+		return false, err
 	}
 	client := tls.Client(conn, &tls.Config{ServerName: name, NextProtos: []string{"http/1.1"}, InsecureSkipVerify: true}) // we ask what it is, not who
 	defer client.Close()
-	return client.HandshakeContext(ctx) == nil, client.ConnectionState().NegotiatedProtocol != ""
+	err = client.HandshakeContext(ctx)
+	return client.ConnectionState().NegotiatedProtocol != "", err
 }

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -41,6 +42,34 @@ func TestAWebServerUnderTLSNeedsInsisting(t *testing.T) {
 	}
 }
 
+func TestAProgramUnderTLSThatTakesOneVisitAtATimeIsTriedBetweenThem(t *testing.T) {
+	for protocol, want := range map[string]error{"http/1.1": ErrWebUnderTLS, "irc": nil} {
+		lender := httptest.NewTLSServer(nil) // of its certificate
+		lender.Close()
+		listener := tls.NewListener(listen(t, "tcp", "127.0.0.1:0"), &tls.Config{Certificates: lender.TLS.Certificates, NextProtos: []string{protocol}})
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				fmt.Fprint(conn, "welcome")
+				conn.Close()
+			}
+		}()
+		p := New(home.Service{Port: 9443, Target: listener.Addr().String()})
+		for _, admitted := range []bool{false, want == nil} {
+			var got []byte
+			if conn, err := begin(t, p, wiki); err == nil {
+				got, _ = io.ReadAll(tls.Client(conn, &tls.Config{InsecureSkipVerify: true}))
+			}
+			if (string(got) == "welcome") != admitted {
+				t.Errorf("of a server of %s, a visitor got %q", protocol, got)
+			}
+			time.Sleep(closedFor)
+		}
+		if err := p.Check(t.Context()); !errors.Is(err, want) {
+			t.Errorf("for %s the check gives %v", protocol, err)
+		}
+	}
+}
+
 func TestOtherProgramsMaySpeakTLS(t *testing.T) {
 	lender := httptest.NewTLSServer(nil) // of its certificate
 	lender.Close()
@@ -57,4 +86,7 @@ func TestOtherProgramsMaySpeakTLS(t *testing.T) {
 		t.Errorf("a visitor got %q, %v", got, err)
 	}
 	check(t, p.Check(t.Context()))
+	if _, err := New(home.Service{Port: 465, Target: listener.Addr().String()}).Examine(t.Context(), false); !errors.Is(err, ErrMailServer) {
+		t.Errorf("on the port of mail under TLS, examining gives %v", err)
+	}
 }

@@ -3,6 +3,7 @@ package program
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -65,7 +66,6 @@ func (c *watched) judge(answer []byte) error {
 			}
 		}
 		stock := c.mayBeStockServer(answer)
-		c.frames = stock && !bytes.HasPrefix(answer, []byte("HTTP/"))
 		if c.answered, c.web = true, stock || bytes.HasPrefix(answer, []byte("HTTP/")); stock {
 			if err := c.program.exposed(context.Background()); err != nil {
 				return err
@@ -74,10 +74,10 @@ func (c *watched) judge(answer []byte) error {
 	}
 	c.mu.Lock()
 	asked, err := c.asking.take()
-	lost := c.asking.frames.lost
+	lost, inFrames := c.asking.frames.lost, string(c.opening) == "PRI " // a server of HTTP/2 may have spoken first
 	c.mu.Unlock()
 	// Bytes that only look like HTTP/2, as in an uploaded file, must not get a visitor refused.
-	c.frames = c.frames || bytes.Contains(answer, []byte("HTTP/1.1 101"))
+	c.web, c.frames = c.web || inFrames, c.frames || inFrames || bytes.Contains(answer, []byte("HTTP/1.1 101"))
 	switch {
 	case c.frames && lost:
 		return errUnreadFrames
@@ -89,7 +89,17 @@ func (c *watched) judge(answer []byte) error {
 	if err := c.program.shows(context.Background(), asked.hosts, asked.pages); err != nil {
 		return err
 	}
-	return c.program.showsTo(context.Background(), c.reader, asked)
+	if err := c.program.showsTo(context.Background(), c.reader, asked); !errors.Is(err, errNotAdmitted) || !onlyAsksForPassword(answer) {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.asking.complete.add(asked) // this answer may be to an earlier request
+	return nil
+}
+
+func onlyAsksForPassword(answer []byte) bool {
+	return bytes.HasPrefix(answer, []byte("HTTP/1.1 401 ")) && bytes.Count(answer, []byte("HTTP/1.")) == 1
 }
 
 func (c *watched) mayBeStockServer(answer []byte) bool {
