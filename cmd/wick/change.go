@@ -137,10 +137,24 @@ func (a *app) applyAll(ctx context.Context) error {
 	return nil
 }
 
+// checkNetwork keeps a claim of one network from a router that has yet to leave another.
+func (a *app) checkNetwork(ctx context.Context, config home.Config) error {
+	if state, err := a.state(); err != nil || len(state.Blocks) > 0 { // no command changes the network of those
+		return nil
+	}
+	if status, err := a.status(ctx); err == nil && status.Network != config.Network {
+		return fmt.Errorf("nothing was changed, since the router still runs on the network %q, and not on %q: restart it, and run this again", status.Network, config.Network)
+	}
+	return nil
+}
+
 // changeBlocks updates blocks and their keys, and has a running router take that up.
 func (a *app) changeBlocks(ctx context.Context, change func(home.Owner) error) error {
 	dir, config, err := a.settings()
 	if err != nil {
+		return err
+	}
+	if err := a.checkNetwork(ctx, config); err != nil {
 		return err
 	}
 	before := a.withdrawals()

@@ -114,6 +114,9 @@ func (c *claiming) run(typed []string, format string) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkNetwork(ctx, config); err != nil {
+		return err
+	}
 	if owner.Lent, err = c.lender.lend(); err != nil {
 		return err
 	}
@@ -335,6 +338,7 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 			}
 			owner.State.Open(b)
 		}
+		owner.State.Keep(b)
 		owner.State.ConfirmBlock(b, c.mesh)
 		for _, exposure := range []home.Exposure{home.FewerLegs, home.AllGuards, home.CutOff} {
 			if c.cmd.Flags().Changed(string(exposure)) {

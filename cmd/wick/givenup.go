@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
@@ -15,7 +14,7 @@ import (
 
 // awakened is a block that was given up, and is held for that moment.
 type awakened struct {
-	was, now home.Block
+	now      home.Block
 	outdated bool // the mesh had a newer claim
 }
 
@@ -23,7 +22,7 @@ type awakened struct {
 func (c *claiming) everyBlock(owner home.Owner) (names, idle []string, _ error) {
 	for _, name := range owner.OwnNames() {
 		switch _, err := owner.Key(name); {
-		case !givenUp(owner, name):
+		case !givenUp(owner, name) && owner.State.Awake(owner.State.Block(name)) == nil:
 			names = append(names, name)
 		case err == nil:
 			idle = append(idle, name)
@@ -45,51 +44,54 @@ func (c *claiming) awaken(owner home.Owner, idle []string, newest map[claim.Addr
 		sign = owner.Renew
 	}
 	for _, name := range idle {
+		b := owner.State.Block(name)
+		unsaved := b != nil && owner.State.Rest(b.Address, b.Claim)
 		if !givenUp(owner, name) {
 			return nil, errChanged(name)
 		}
-		b := owner.State.Block(name)
-		was, known := b.Clone(), newest[b.Address]
+		known := newest[b.Address]
 		outdated := known.Beats(&b.Claim)
-		if !outdated && !c.newLinks {
+		if !outdated && !unsaved && !c.newLinks {
 			continue
 		}
 		if err := sign(name, &known, home.AsBefore); err != nil {
 			return nil, err
 		}
-		b.PausePorts()
-		b.Hide()
-		awake = append(awake, awakened{was, b.Clone(), outdated})
+		owner.State.Awaken(b, !outdated)
+		awake = append(awake, awakened{b.Clone(), outdated})
 	}
 	return awake, nil
 }
 
-// giveUpAgain gives up each awakened block whose claim is saved. With no hope of that, it only tells of them.
+// giveUpAgain gives up each awakened block whose claim is saved, as the router also does. With no hope of that, it only tells of them.
 func (c *claiming) giveUpAgain(ctx context.Context, awake []awakened, hope bool) (err error) {
 	for _, b := range awake {
 		if hope && err == nil {
-			err = c.awaitSaved(ctx, []home.Block{b.now})
+			if err = c.awaitSaved(ctx, []home.Block{b.now}); c.rests(b.now) {
+				err = nil
+			}
 		}
 		if hope && err == nil {
-			err = c.change(ctx, b.giveUp)
+			err = c.change(ctx, func(s *home.State) error { s.Rest(b.now.Address, b.now.Claim); return nil })
 		}
 		switch name := home.Quote(b.now.Name); {
 		case !hope || err != nil:
-			c.sayf("%s was given up. It is held, with every port paused, so that its new claim gets out. Once \"wick status\" calls it saved, run \"wick block give-up %s\".", b.now.Name, name)
+			c.sayf("%s was given up. It is held, with every port paused, until a friend has saved its new claim. The router then gives it up again.", b.now.Name)
 		case b.outdated:
 			c.sayf("%s is given up here, but another router had claimed it since. That one is now shut off. To serve it, run \"wick claim %s\".", b.now.Name, name)
 		default:
-			c.sayf("%s stays given up, and its old links are dead too.", b.now.Name)
+			c.sayf("%s stays given up%s.", b.now.Name, either(c.newLinks, ", and its old links are dead too", ""))
 		}
 	}
 	return err
 }
 
-func (a awakened) giveUp(s *home.State) error {
-	if b := s.BlockAt(a.now.Address); b != nil && b.Claim == a.now.Claim {
-		if b.Standing = home.GivenUp; !a.outdated && len(b.Services) == 0 && slices.Equal(b.Paused, a.now.Paused) {
-			b.Services, b.Paused, b.Legs, b.AllGuards = a.was.Services, a.was.Paused, a.was.Legs, a.was.AllGuards
-		}
+// rests reports whether the router has given an awakened block up already.
+func (c *claiming) rests(awake home.Block) bool {
+	state, err := c.state()
+	if err != nil {
+		return false
 	}
-	return nil
+	b := state.BlockAt(awake.Address)
+	return b != nil && b.Claim == awake.Claim && b.Standing == home.GivenUp
 }

@@ -14,7 +14,7 @@ After a seizure, `rekey --new-links` made the very links that the thief had, if 
 
 **Tried and failed.** No other design was built.
 
-**Elsewhere.** A plain rekey may come between the takeover and the new links, so the state remembers the takeover. Paper finds the count as before, also under 0.3.1.
+**Elsewhere.** A plain rekey may come between the takeover and the new links, so the state remembers the takeover.
 
 **Cost.** From 4 to 11 notices for each block in place of one, at the same moment.
 

@@ -95,3 +95,23 @@ func TestAFailedHalfCloseFailsAgain(t *testing.T) {
 		t.Errorf("got %v, then %v", first, second)
 	}
 }
+
+// refusable is a visitor that says how it was ended.
+type refusable struct {
+	Stream
+	refused *bool
+}
+
+func (r refusable) Abort()  {}
+func (r refusable) Refuse() { *r.refused = true }
+
+func TestTheNextVisitorOfAClosedListenerIsRefusedAndNotReset(t *testing.T) {
+	over, visitors, refused := make(chan struct{}), make(oneVisitor, 1), false
+	visitors <- refusable{refused: &refused}
+	close(over)
+	close(visitors)
+	(&lease{visitors: make(chan Stream), over: over}).fill(visitors)
+	if !refused {
+		t.Error("it cannot go on to another holder")
+	}
+}

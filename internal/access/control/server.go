@@ -178,7 +178,11 @@ func (l *lease) fill(listener Listener) {
 		select {
 		case l.visitors <- visitor:
 		case <-l.over:
-			visitor.Abort()
+			if unread, ok := visitor.(interface{ Refuse() }); ok {
+				unread.Refuse() // so that it goes on to any other holder
+			} else {
+				visitor.Abort()
+			}
 		}
 	}
 }

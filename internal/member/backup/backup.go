@@ -21,7 +21,7 @@ import (
 
 const (
 	kind    = "wick backup"
-	version = 3        // 1 lacks links and the origin, and 2 the keys of links
+	version = 4        // 1 lacks links and the origin, 2 the keys of links, and 3 their eras
 	maxSize = 64 << 20 // about 80,000 blocks
 )
 
@@ -66,6 +66,9 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 		if block := state.Block(name); block != nil {
 			b.Blocks = append(b.Blocks, block.Clone())
 		}
+	}
+	if !slices.ContainsFunc(b.Blocks, func(b home.Block) bool { return b.Links.Era > 0 }) && !slices.ContainsFunc(b.Keys, func(k home.BlockKey) bool { return k.InLaterEra() }) {
+		b.Version = 3 // so that release 0.3.1 opens it
 	}
 	return b, b.verify()
 }

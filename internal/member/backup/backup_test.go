@@ -84,7 +84,7 @@ func TestSealAndOpen(t *testing.T) {
 
 func TestContentIsChecked(t *testing.T) {
 	for want, damage := range map[string]func(*Backup){
-		"upgrade wick":     func(b *Backup) { b.Version++ },
+		"upgrade wick":     func(b *Backup) { b.Version = version + 1 },
 		"not a file made":  func(b *Backup) { b.Kind = "" },
 		"claim on":         func(b *Backup) { b.Blocks[0].Key[0]++ },
 		"block key of":     func(b *Backup) { b.Keys[0].Key[0]++ },

@@ -50,7 +50,7 @@ func lostOf(was, now *home.Block, sameRouter bool) string {
 			return fmt.Sprintf("port %d of", service.Port)
 		}
 	}
-	renewed := len(now.Links.Ended) > len(was.Links.Ended)
+	renewed := now.Links.Renewals() > was.Links.Renewals()
 	for _, r := range was.Links.Readers {
 		kept := func(other home.Reader) bool { return other.Link == r.Link || renewed && other.Name == r.Name }
 		if !slices.ContainsFunc(now.Links.Readers, kept) && !slices.Contains(now.Links.Revoked, r.Link) {

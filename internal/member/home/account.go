@@ -78,6 +78,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 		}
 	}
 	s.keepLosses(now)
+	s.keepAwakened()
 }
 
 // own returns the notices that the grant has had since the router was last renewed.

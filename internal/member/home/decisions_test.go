@@ -383,3 +383,23 @@ func TestWhatIsAllowedOnAnOldDiskStaysUntilItIsTakenBackAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareLinkOutlastsOnlyARevocationFromBeforeIt(t *testing.T) {
+	for _, later := range []bool{false, true} {
+		d := newDir(t)
+		check(t, mint(d, "essays"))
+		alter(t, d, func(_ *State, b *Block) { must(b.AddReader("ada", Mesh{})) })
+		aMomentLater()
+		old := copyOf(t, d.path)
+		var spare claim.Link
+		alter(t, old, func(s *State, b *Block) { spare, _, _ = s.LinkFor(b, "ada", Mesh{}) })
+		if later {
+			check(t, old.CaughtUp())
+		}
+		alter(t, d, func(_ *State, b *Block) { b.RemoveReader("ada") }) // as a holder that knows of no spare
+		check(t, old.Heed(meshOf(d)))
+		if must(old.State()).Blocks[0].Admits(spare) == later {
+			t.Errorf("revoked after the spare was made: %v, and the spare works: %[1]v", later)
+		}
+	}
+}

@@ -45,6 +45,7 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 		b := &s.Blocks[i]
 		readers := slices.Clone(b.Links.Readers)
 		b.Heed(mesh)
+		s.revokeSpares(b, readers)
 		for _, r := range readers {
 			if b.Links.readerWith(r.Link) == nil && s.Following(b.Address) == nil { // a follower hears of every revocation so
 				s.lose(Loss{ID: readerID(b.Address, r.Name), Block: Link{claim.Link{Block: b.Address}}, What: "the link of " + r.Name})
@@ -56,6 +57,15 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 	}
 	s.Upgrading = false
 	return reconsidered
+}
+
+// revokeSpares revokes the other links of those who have lost one. Whoever has revoked that may not have known of them.
+func (s *State) revokeSpares(b *Block, before []Reader) {
+	for _, r := range slices.Clone(b.Links.Readers) {
+		if !slices.Contains(s.Spares, r.Link) && slices.ContainsFunc(before, func(was Reader) bool { return was.Name == r.Name && b.Links.readerWith(was.Link) == nil }) {
+			b.Links.revoke(r.Link)
+		}
+	}
 }
 
 // hear reports whether the mesh has ended a grant. If not, the grant drops the notices that have come and do not end it.

@@ -28,7 +28,7 @@ type BlockKey struct {
 	Key    Key    `json:"key"`
 	// Unlisted is how to claim the block if no claim on it is known.
 	Unlisted bool `json:"unlisted,omitempty"`
-	// Renewals is how often the block is known to have been given new links.
+	// Renewals is the last count of renewals that the block is known to have had.
 	Renewals int `json:"renewals,omitempty"`
 }
 
@@ -53,7 +53,7 @@ func (k *BlockKey) Link(network claim.Network) claim.Link {
 
 // Verify checks that the key owns the host it is filed under.
 func (k *BlockKey) Verify(network claim.Network) error {
-	if claim.BlockKey(k.Key).Address(network).Host() != k.Host || k.Serial>>serialBits != 0 || k.Renewals < 0 || k.Renewals > maxRenewals {
+	if claim.BlockKey(k.Key).Address(network).Host() != k.Host || k.Serial>>serialBits != 0 || k.Renewals < 0 || k.Renewals > lastCount {
 		return fmt.Errorf("the block key of %q is damaged or belongs to another network", k.Name)
 	}
 	return nil

@@ -69,7 +69,7 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 	knownbug.Expect(t, "stopped-router-gives-out-revoked-link", breachIf(given == revoked, "the link is the revoked one"))
 }
 
-func TestTwoHeirsInTurnNeverMakeTheSameLinks(t *testing.T) {
+func TestTwoHeirsOfOneDayNeverMakeTheSameLinks(t *testing.T) {
 	o, b := holder(t, AsBefore)
 	made, repeated := map[claim.Link]bool{}, false
 	for range leapLengths + 1 {

@@ -31,8 +31,11 @@ type Links struct {
 	ReaderKey Key `json:"reader_key,omitzero"`
 	// NoticeKey makes the notices that revoke them. Every holder of the claim has it.
 	NoticeKey Key `json:"notice_key,omitzero"`
-	// Ended has one notice for each time that all the links were replaced.
+	// Ended has one notice for each time that all the links were replaced, in this Era of the count of renewals.
 	Ended []Notice `json:"ended,omitempty"`
+	Era   int      `json:"era,omitempty"`
+	// Left has those that ended the links of an earlier era.
+	Left []Notice `json:"left,omitempty"`
 	// Ending is where the notice will be when these are. It takes the block key to make that one.
 	Ending Link `json:"ending,omitzero"`
 }
@@ -127,7 +130,9 @@ func (b *Block) AddReader(name string, mesh Mesh) (claim.Link, error) {
 func (s *State) LinkFor(b *Block, name string, mesh Mesh) (_ claim.Link, spare bool, _ error) {
 	link, err := b.AddReader(name, mesh)
 	if err == nil && s.PutBack && !mesh.Current {
-		return b.AddSpare(name), true, nil
+		link = b.AddSpare(name)
+		s.Spares = append(s.Spares, Link{link})
+		return link, true, nil
 	}
 	return link, false, err
 }
@@ -192,8 +197,8 @@ func (b *Block) AdoptReader(name string, link claim.Link, mesh Mesh) error {
 
 // LearnReaderKey has the links that are made from now on come back with the block key.
 func (b *Block) LearnReaderKey(network claim.Network, key BlockKey) {
-	if !b.Links.Main.Bare() {
-		b.Links.ReaderKey = key.links(network, len(b.Links.Ended)).ReaderKey
+	if links := key.linkKeys(network, b.Links.Renewals()); links.Main == b.Links.Main { // a follower of release 0.3.1 has dropped the era
+		b.Links.ReaderKey = links.ReaderKey
 	}
 }
 
@@ -201,7 +206,8 @@ func (b *Block) LearnReaderKey(network claim.Network, key BlockKey) {
 func (k *BlockKey) links(network claim.Network, renewals int) Links {
 	l := k.linkKeys(network, renewals)
 	l.Ending = Link{claim.Link{Block: k.ending(network, renewals).Address(network)}}
-	for n := range renewals {
+	l.Era = renewals / countsPerEra
+	for n := l.Era * countsPerEra; n < renewals; n++ {
 		l.Ended = append(l.Ended, k.ending(network, n))
 	}
 	return l
@@ -223,6 +229,7 @@ func (k *BlockKey) derive(label string, network claim.Network, renewals int) Key
 // relink takes up the links that go with a new claim. If they are others, each reader gets a new one.
 func (b *Block) relink(links Links, mesh Mesh) {
 	old := b.Links
+	links.Left = old.Left
 	if b.Links = links; old.Main == links.Main {
 		b.Links.Readers, b.Links.Revoked = old.Readers, old.Revoked
 		return
@@ -269,9 +276,11 @@ func (l *Links) pause() {
 // merge takes the readers and revocations of another copy of the block.
 func (l *Links) merge(other Links) {
 	switch {
-	case len(other.Ended) < len(l.Ended):
+	case other.Main == l.Main && !l.Main.Bare():
+		l.Era = max(l.Era, other.Era)
+	case other.Renewals() < l.Renewals():
 		return
-	case l.Main.Bare() || len(other.Ended) > len(l.Ended):
+	case l.Main.Bare() || other.Renewals() > l.Renewals():
 		public := !other.Main.Bare() && (l.Public || l.Main.Bare())
 		*l = other
 		l.Public = public
@@ -293,6 +302,9 @@ func (l *Links) merge(other Links) {
 
 func (b *Block) checkLinks() error {
 	main := b.Links.Main
+	if b.Links.Era < 0 || b.Links.Era >= lastCount/countsPerEra {
+		return fmt.Errorf("the links of block %q are of the era %d, which is out of range", b.Name, b.Links.Era)
+	}
 	if main.Bare() && (WasUnlisted(&b.Claim) || len(b.Links.Readers) > 0) || !main.Bare() && main.Block != b.Address {
 		return fmt.Errorf("block %q lacks its main link", b.Name)
 	}

@@ -9,9 +9,6 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// maxRenewals bounds the work that a damaged file can cause.
-const maxRenewals = 1 << 16
-
 // A Notice tells every holder of a block that a link is dead, and tells nobody else anything.
 //
 // It is the key of a throwaway block. Whoever can derive the key sees whether the mesh has a claim
@@ -98,7 +95,7 @@ func (b *Block) revocations(link Link) (notices []Notice) {
 
 // Notices returns all that the mesh should have of a block.
 func (b *Block) Notices() []Notice {
-	notices := slices.Clone(b.Links.Ended)
+	notices := slices.Concat(b.Links.Left, b.Links.Ended)
 	for _, link := range b.Links.Revoked {
 		given := b.revocations(link)
 		if b.Links.NoticeKey != (Key{}) {
@@ -148,18 +145,6 @@ func (b *Block) Awaited(network claim.Network) (addresses []claim.Address) {
 	return addresses
 }
 
-// ending returns the notice that replaces all the links that the block has after so many renewals.
-func (k *BlockKey) ending(network claim.Network, renewals int) Notice {
-	return Notice(k.derive("wick ending 1", network, renewals))
-}
-
-// Heed counts the times that the mesh says the block was given new links.
-func (k *BlockKey) Heed(mesh Mesh) {
-	for k.Renewals < maxRenewals && mesh.has(k.ending(mesh.Network, k.Renewals)) {
-		k.Renewals++
-	}
-}
-
 // publicity returns the notice which says that a claim's block has never been unlisted, although the claim has the bit.
 func (k *BlockKey) publicity(c *claim.Claim) Notice {
 	return claim.Derive(k.Key, "wick public claim 1", c[:])
@@ -174,25 +159,8 @@ func (k *BlockKey) alwaysPublic(mesh Mesh, c *claim.Claim) bool {
 func (r *Keyring) Recover(mesh Mesh, c *claim.Claim) (BlockKey, bool) {
 	key, ours := r.Derives(mesh.Network, c)
 	if ours {
-		key.Heed(mesh)
+		key.heed(mesh, eraOf(c.Version()))
 		key.Unlisted = !key.alwaysPublic(mesh, c)
 	}
 	return key, ours
-}
-
-// heedRenewals drops the readers whose links were revoked after any renewal from the block's last to the key's.
-// A name's first link after a renewal derives from the block key, as does its notice.
-func (b *Block) heedRenewals(key *BlockKey, mesh Mesh) {
-	for n := len(b.Links.Ended); n <= key.Renewals && len(b.Links.Readers) > 0; n++ {
-		then := Block{Links: key.linkKeys(mesh.Network, n)}
-		for _, r := range slices.Clone(b.Links.Readers) {
-			link := r.Link
-			if then.Links.Main != b.Links.Main {
-				link = then.Links.derived(then.Links.ReaderKey, r.Name, 0)
-			}
-			if then.revokedIn(mesh, link) {
-				b.RemoveReader(r.Name)
-			}
-		}
-	}
 }

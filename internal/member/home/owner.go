@@ -132,50 +132,6 @@ func (o Owner) Renew(name string, newest *claim.Claim, listing Listing) error {
 	return o.reclaim(name, newest, listing, true)
 }
 
-// countRenewals brings a key up to date with its block here and with the mesh, and then adds some.
-func (o Owner) countRenewals(key *BlockKey, add int) {
-	b := o.State.Block(key.Name)
-	if b != nil {
-		b.Heed(o.Mesh()) // while it still has the key that the notices may come from
-		key.Renewals = max(key.Renewals, len(b.Links.Ended))
-	}
-	if key.Heed(o.Mesh()); b != nil {
-		b.heedRenewals(key, o.Mesh())
-	}
-	key.Renewals += add
-	if filed := o.Ring.At(key.Host); filed != nil {
-		filed.Renewals = key.Renewals
-	}
-}
-
-// Links derive from the count of renewals, and a router that takes a block over may not know the last count: its friends may be behind.
-// To add one could then give the very links that a thief has. So its first renewal leaps, at the cost of a notice for each count.
-// The length is drawn, since the renewal that it has missed may have been a leap too: journal/bugs/new-links-repeat-the-seized-ones.md.
-const (
-	shortestLeap = 4
-	leapLengths  = 8
-)
-
-// renewalStep returns what a new claim adds to a block's count of renewals, and keeps TakenOver true.
-func (s *State) renewalStep(block claim.Address, takeover, renew bool) int {
-	takenOver := s.dropTakenOver(block) || takeover
-	switch {
-	case renew && takenOver:
-		return shortestLeap + int(randomKey()[0])%leapLengths
-	case renew:
-		return 1
-	case takenOver:
-		s.TakenOver = append(s.TakenOver, Link{claim.Link{Block: block}})
-	}
-	return 0
-}
-
-func (s *State) dropTakenOver(block claim.Address) (found bool) {
-	before := len(s.TakenOver)
-	s.TakenOver = slices.DeleteFunc(s.TakenOver, func(l Link) bool { return l.Block == block })
-	return len(s.TakenOver) < before
-}
-
 func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew bool) error {
 	key, err := o.Key(name)
 	if err != nil {
@@ -202,8 +158,9 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	if version == best.Version() {
 		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block on a new router, and tell your readers", key.Name)
 	}
-	o.countRenewals(&key, o.State.renewalStep(key.Address(), takeover, renew)) // also for a public block, which a claim that nobody here has seen may have unlisted
+	left := o.countRenewals(&key, o.State.renewalStep(key.Address(), takeover, renew), eraOf(version)) // also for a public block, which a claim that nobody here has seen may have unlisted
 	b := o.sign(key, version|unlistedBit, listing == Unlisted || listing == AsBefore && unlisted)
+	b.Links.Left = slices.Concat(b.Links.Left, left)
 	if b.Public() && alwaysPublic(&best) {
 		// With no legs, everyone sees who has signed this claim at this moment.
 		o.State.Withdrawn = append(o.State.Withdrawn, Withdrawal{Notice: key.publicity(&b.Claim), Friend: b.Legs == 0, StayDark: b.StayDark})
@@ -334,6 +291,7 @@ func (o Owner) Forget(name string) error {
 	}
 	o.State.Unfollow(address)
 	o.State.dropTakenOver(address)
+	o.State.Spares = slices.DeleteFunc(o.State.Spares, func(l Link) bool { return l.Block == address })
 	o.State.Blocks = slices.DeleteFunc(o.State.Blocks, func(b Block) bool { return b.Address == address })
 	o.Ring.Keys = slices.DeleteFunc(o.Ring.Keys, func(k BlockKey) bool { return k.Address() == address })
 	return nil

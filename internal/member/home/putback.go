@@ -46,7 +46,7 @@ func (d *Dir) CaughtUp() error {
 		return err
 	}
 	return d.Update(func(s *State) error {
-		s.PutBack = false
+		s.PutBack, s.Spares = false, nil
 		d.stampState() // as a state that stays the same is not written
 		return nil
 	})

@@ -27,7 +27,10 @@ type State struct {
 	Withdrawn []Withdrawal       `json:"withdrawn,omitempty"`
 	Losses    []Loss             `json:"losses,omitempty"`
 	// TakenOver are the blocks that this router has taken over from another, and has not given new links since.
-	TakenOver []Link `json:"taken_over,omitempty"`
+	TakenOver []Link     `json:"taken_over,omitempty"`
+	Awakened  []Awakened `json:"awakened,omitempty"`
+	// Spares are the spare links that were made since the router last caught up. A revocation of their reader's other link is older than they are.
+	Spares []Link `json:"spares,omitempty"`
 	// Upgrading says that the grants come from a release that had none, and that FinishUpgrade has yet to run.
 	Upgrading bool `json:"upgrading,omitempty"`
 	// PutBack says that the state is known to be a copy, and that its router has not caught up since. Only a change finds that out.

@@ -2,6 +2,8 @@ package home
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -115,4 +117,40 @@ func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestHeirsOfDifferentDaysNeverMakeTheSameLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(firstDay))
+		d := newDir(t)
+		check(t, mint(d, "essays"))
+		alter(t, d, func(_ *State, b *Block) { must(b.AddReader("ada", Mesh{})); must(b.AddReader("mallory", Mesh{})) })
+		o, made := read(d), map[claim.Link]bool{}
+		backup := o.State.Blocks[0]
+		var heirs []*Dir
+		for range leapLengths + 1 {
+			time.Sleep(24 * time.Hour)
+			heir := newDir(t)
+			check(t, own(heir, func(h Owner) error {
+				h.Ring.Seeds = o.Ring.Seeds
+				h.AddBlock(backup.Clone())
+				return h.Renew("essays", &backup.Claim, AsBefore)
+			}))
+			if heirs = append(heirs, heir); len(heirs) == 2 {
+				alter(t, heir, func(_ *State, b *Block) { b.RemoveReader("mallory") })
+			}
+			got, mesh := read(heir).State.Blocks[0], meshOf(heirs...)
+			if made[got.Link()] || !got.AdmitsIn(mesh, got.Link()) || backup.AdmitsIn(meshOf(heir), backup.Link()) {
+				t.Fatalf("heir %d has links that were made before or do not work, or the first links work", len(heirs))
+			}
+			made[got.Link()] = true
+			late := heirOf(o, &backup, mesh)
+			check(t, late.Reclaim("essays", &got.Claim, AsBefore))
+			if back := late.State.Block("essays"); back.Link() != got.Link() || recovered(t, o, got.Claim, mesh).Link() != got.Link() {
+				t.Fatalf("paper or the backup does not bring back the links of heir %d", len(heirs))
+			} else if (back.Links.reader("mallory") == nil) != (len(heirs) >= 2) {
+				t.Fatalf("after heir %d the backup brings the readers %v", len(heirs), back.Links.Readers)
+			}
+		}
+	})
 }

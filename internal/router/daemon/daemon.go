@@ -197,6 +197,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	d.keepers.Go(d.watch)
 	d.keepers.Go(d.keepNotices)
 	d.keepers.Go(d.keepHeeded)
+	d.keepers.Go(d.keepResting)
 	d.keepers.Go(d.recordCaughtUp)
 	d.keepers.Go(func() { d.keepLooking(present) })
 	d.keepers.Go(d.keepReserve)

@@ -52,7 +52,7 @@ func (l *listener) offer(c visit) {
 		case <-left:
 			c.Abort()
 		case <-l.closed:
-			c.end(net.ErrClosed, (*session.Stream).Refuse)
+			c.Refuse()
 		}
 	}
 	select {
@@ -62,12 +62,15 @@ func (l *listener) offer(c visit) {
 	}
 }
 
+// Refuse ends a visit of which nothing has been read.
+func (c visit) Refuse() { c.end(net.ErrClosed, (*session.Stream).Refuse) }
+
 // refuseWaiting sends on to any other holder the visitors of whom nothing has been read.
 func (l *listener) refuseWaiting() {
 	for {
 		select {
 		case c := <-l.visitors:
-			c.end(net.ErrClosed, (*session.Stream).Refuse)
+			c.Refuse()
 		default:
 			return
 		}
