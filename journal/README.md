@@ -277,6 +277,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | open |
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
 | [seizure-recipe-readmits-revoked-reader](bugs/seizure-recipe-readmits-revoked-reader.md) | exposure | 2 | fixed |
+| [spare-link-outlives-revocation](bugs/spare-link-outlives-revocation.md) | exposure | 2 | fixed |
 | [tags-that-are-not-read](bugs/tags-that-are-not-read.md) | exposure | 2 | fixed |
 | [tun-restart-tells-nickname](bugs/tun-restart-tells-nickname.md) | exposure | 2 | fixed |
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
@@ -333,6 +334,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
+| [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | open |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
@@ -402,6 +404,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
 | [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | availability | 3 | open |
+| [claim-goes-to-the-old-network](bugs/claim-goes-to-the-old-network.md) | availability | 3 | fixed |
+| [closed-listener-resets-next-visitor](bugs/closed-listener-resets-next-visitor.md) | availability | 3 | fixed |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
