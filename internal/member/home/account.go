@@ -68,7 +68,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 	for _, g := range before.grants {
 		if _, alone := s.Granted[g.within]; alone || g.within == "" {
 			for _, n := range g.owed() {
-				gone = append(gone, Withdrawal{Notice: n, Friend: g.Block == claim.Address{}, StayDark: g.stayDark, At: momentOf(now)})
+				gone = append(gone, Withdrawal{Notice: n, Friend: g.friend, StayDark: g.stayDark, At: momentOf(now)})
 			}
 		}
 	}

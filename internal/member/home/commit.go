@@ -43,6 +43,8 @@ func (d *Dir) changed(change func(*State) error) (*State, error) {
 	if err := change(state); err != nil {
 		return nil, err
 	}
+	d.shelve(state, before)
+	state.handDown(before)
 	state.account(before, func(string) Key { return randomKey() })
 	return state, state.check()
 }

@@ -403,3 +403,61 @@ func TestASpareLinkOutlastsOnlyARevocationFromBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingThatAnOldDiskDoesToAFolderBringsBackAFileThatWasHeldBack(t *testing.T) {
+	moved := essaysFolder
+	moved.Port = 81
+	reconsider := func(s *State, _ *Block) { s.Reconsider("/essays") }
+	unpublish := func(_ *State, b *Block) { b.Unpublish(essaysFolder) }
+	publish := func(_ *State, b *Block) { b.Publish(essaysFolder) }
+	steps := map[string][]func(*State, *Block){
+		"nothing":         nil,
+		"undo":            {reconsider},
+		"undo twice":      {reconsider, reconsider},
+		"publish again":   {unpublish, publish},
+		"move":            {func(_ *State, b *Block) { b.Publish(moved) }, unpublish},
+		"claim it again":  {(*State).GiveUp, func(_ *State, b *Block) { b.Standing = Held }},
+		"undo, and leave": {reconsider, unpublish},
+	}
+	for first, before := range steps {
+		for then, after := range steps {
+			for _, heldBack := range []bool{false, true} {
+				if !heldBack && first != "nothing" {
+					continue
+				}
+				d := granting(t)
+				old := copyOf(t, d.path)
+				if heldBack {
+					for _, step := range append(slices.Clone(before), reconsider) {
+						alter(t, d, step)
+					}
+					aMomentLater()
+				}
+				for _, step := range after {
+					alter(t, old, step)
+				}
+				mesh := meshOf(d, old)
+				check(t, old.Heed(mesh))
+				if allowed := len(must(old.Allowed()).Folders) > 0; allowed == heldBack {
+					t.Errorf("%s, held back: %v, and on the old disk %s: allowed is %v", first, heldBack, then, allowed)
+				}
+				for _, g := range must(old.State()).Grants() {
+					if slices.ContainsFunc(g.Awaited(), mesh.has) {
+						t.Errorf("%s, and %s: it would heed a notice for %s again and again", first, then, g.what)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAnOldDiskLearnsOfAnUndoForAFolderThatItHasNotPublished(t *testing.T) {
+	d := granting(t)
+	alter(t, d, func(_ *State, b *Block) { b.Unpublish(essaysFolder) })
+	old := copyOf(t, d.path)
+	alter(t, d, func(_ *State, b *Block) { b.Publish(essaysFolder) })
+	alter(t, d, func(s *State, _ *Block) { s.Reconsider("/essays") })
+	if check(t, old.Heed(meshOf(d))); len(must(old.Allowed()).Folders)+len(must(old.State()).Shelved) > 0 {
+		t.Error("it keeps the agreement")
+	}
+}

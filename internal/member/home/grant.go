@@ -15,13 +15,15 @@ import (
 type Grant struct {
 	Notice
 	History
-	Block claim.Address // zero for a friend
+	Block claim.Address // zero for a friend or a shelved agreement
 
 	id, within string // a grant needs no notice if the one that it is within goes too
 	what       string // as the member knows it
 	end        func(*State)
 	stays      bool   // if only the grant that it is within is ended
 	agreement  string // the folder, if it is the agreement for one
+	batch      bool   // if it is only for a Batch of that
+	friend     bool
 	stayDark   bool
 }
 
@@ -44,6 +46,8 @@ type Inheritance struct {
 	Notice Notice `json:"notice"`
 	// Until is when the two routers parted, if they have. What the other takes back after that is its own affair.
 	Until Moment `json:"until,omitempty"`
+	// Own says that this router may give the notice itself, which does not count.
+	Own bool `json:"own,omitempty"`
 	// Outlived says that a renewed copy has given the notice's echo, and that this router has carried on beside it.
 	Outlived bool `json:"outlived,omitempty"`
 }
@@ -110,7 +114,7 @@ func (b *Block) exposureID(e Exposure) string {
 // Grants returns all that the router grants now, each before those that are within it.
 func (s *State) Grants() (grants []Grant) {
 	for _, f := range s.Friends {
-		grants = append(grants, Grant{id: friendID(f.Key), what: "the friend " + f.Name, end: func(s *State) {
+		grants = append(grants, Grant{id: friendID(f.Key), friend: true, what: "the friend " + f.Name, end: func(s *State) {
 			s.Friends = slices.DeleteFunc(s.Friends, func(other Friend) bool { return other.Key == f.Key })
 		}})
 	}
@@ -124,6 +128,11 @@ func (s *State) Grants() (grants []Grant) {
 		} else if follows[b.Address] == nil {
 			grants = b.appendIdlePorts(grants)
 		}
+	}
+	for _, folder := range s.Shelved {
+		grants = append(grants, Grant{id: grantID("shelved", string(folder)), what: describeAgreement(string(folder)), agreement: string(folder), end: func(s *State) {
+			s.Shelved = slices.DeleteFunc(s.Shelved, func(other Path) bool { return other == folder })
+		}})
 	}
 	for i := range grants {
 		grants[i].Notice, grants[i].History = s.Granted[grants[i].id], s.Histories[grants[i].id]
@@ -139,6 +148,10 @@ func (b *Block) grant(g Grant, end func(*Block)) Grant {
 }
 
 func describePort(s Service) string { return fmt.Sprintf("port %d -> %s", s.Port, s.Target+s.Folder) }
+
+func describeAgreement(folder string) string {
+	return "the files in " + folder + " that were allowed although they name an author or a place"
+}
 
 // appendIdlePorts adds the ports that a given-up block would publish if it were claimed again.
 func (b *Block) appendIdlePorts(grants []Grant) []Grant {
@@ -181,11 +194,11 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 		name := describePort(service)
 		port := add(Grant{id: serviceID(address, service), within: block, what: name, stays: true}, func(b *Block) { b.Unpublish(service) })
 		if service.Folder != "" {
-			what := "the files in " + service.Folder + " that were allowed although they name an author or a place"
+			what := describeAgreement(service.Folder)
 			add(Grant{id: grantID("agreement", port), within: port, what: what, agreement: service.Folder}, func(*Block) {})
 			for _, batch := range batches {
 				if batch.Folder == Path(service.Folder) {
-					add(Grant{id: grantID("batch", port, batch.ID), within: port, what: what, agreement: service.Folder}, nil)
+					add(Grant{id: grantID("batch", port, batch.ID), within: port, what: what, agreement: service.Folder, batch: true}, nil)
 					grants[len(grants)-1].end = func(s *State) { s.dropBatches(func(other Batch) bool { return other == batch }) }
 				}
 			}

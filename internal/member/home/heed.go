@@ -25,6 +25,7 @@ func readerID(block claim.Address, name string) string { return grantID("reader"
 // have ended. A notice does not say which part of one was taken back, so of each only what is Left stays.
 func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 	gone := map[string]bool{}
+	s.heard = gone
 	for _, g := range s.Grants() {
 		along := gone[g.within]
 		if gone[g.id] = along || s.hear(&g, mesh); !gone[g.id] {
@@ -70,14 +71,22 @@ func (s *State) revokeSpares(b *Block, before []Reader) {
 
 // hear reports whether the mesh has ended a grant. If not, the grant drops the notices that have come and do not end it.
 func (s *State) hear(g *Grant, mesh Mesh) bool {
-	if mesh.has(g.Notice) || slices.ContainsFunc(g.Inherited, func(i Inheritance) bool {
-		return mesh.has(i.Notice) && (i.Until == 0 || mesh.givenAt(i.Notice) <= i.Until)
-	}) {
+	if mesh.has(g.Notice) || slices.ContainsFunc(g.Inherited, func(i Inheritance) bool { return s.endsBy(i, mesh) }) {
 		return true
 	}
 	s.outlive(g, mesh)
 	s.dropGiven(g, mesh)
 	return false
+}
+
+// endsBy reports whether the mesh has an inherited notice, from a withdrawal that counts here.
+func (s *State) endsBy(i Inheritance, mesh Mesh) bool {
+	if !mesh.has(i.Notice) {
+		return false
+	}
+	at := mesh.givenAt(i.Notice)
+	ours := i.Own && slices.ContainsFunc(s.Withdrawn, func(w Withdrawal) bool { return w.Notice == i.Notice && w.At == at })
+	return !ours && (i.Until == 0 || at <= i.Until)
 }
 
 // dropGiven takes the notices that the mesh has out of a grant's history.

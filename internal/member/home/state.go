@@ -21,6 +21,8 @@ type State struct {
 	// Unscreened are published folders of which the router has yet to record what an older release served.
 	Unscreened []Path  `json:"unscreened,omitempty"`
 	Batches    []Batch `json:"batches,omitempty"`
+	// Shelved are the folders that have an agreement and are not published.
+	Shelved []Path `json:"shelved,omitempty"`
 	// Granted and Histories have the notices of each Grant, and Withdrawn those that the mesh should have. Update keeps all three.
 	Granted   map[string]Notice  `json:"granted,omitempty"`
 	Histories map[string]History `json:"histories,omitempty"`
@@ -35,6 +37,8 @@ type State struct {
 	Upgrading bool `json:"upgrading,omitempty"`
 	// PutBack says that the state is known to be a copy, and that its router has not caught up since. Only a change finds that out.
 	PutBack bool `json:"put_back,omitempty"`
+
+	heard map[string]bool // the grants that Heed has ended, by their ids
 }
 
 // A Friend is a router that we keep a tunnel to.

@@ -12,10 +12,13 @@ import (
 
 func TestAnAwakenedBlockIsGivenUpAgainWithoutACommand(t *testing.T) {
 	owner, _ := pair(t, Options{})
-	owner.hold(0)
+	check(t, owner.dir.UpdateOwner(owner.config.Network, func(o home.Owner) error { return o.Mint("library", home.Unlisted) }))
+	check(t, owner.Reload(t.Context()))
+	check(t, owner.WaitSaved(t.Context(), "library"))
 	port := home.Service{Port: 7, Target: "127.0.0.1:7"}
 	check(t, owner.dir.UpdateOwner(owner.config.Network, func(o home.Owner) error {
 		b := o.State.Block("library")
+		b.Legs = 0
 		b.Publish(port)
 		o.State.GiveUp(b)
 		err := o.Renew("library", &claim.Claim{}, home.AsBefore)
