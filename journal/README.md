@@ -240,6 +240,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [status-page-of-another-host-name](bugs/status-page-of-another-host-name.md) | exposure | 1 | fixed |
 | [superseded-router-confirms-revocation](bugs/superseded-router-confirms-revocation.md) | exposure | 1 | fixed |
 | [takeover-publishes-followers-own-files](bugs/takeover-publishes-followers-own-files.md) | exposure | 1 | fixed |
+| [undo-on-old-disk-serves-held-back-file](bugs/undo-on-old-disk-serves-held-back-file.md) | exposure | 1 | fixed |
 | [unlisting-on-old-disk-readmits-retired-holder](bugs/unlisting-on-old-disk-readmits-retired-holder.md) | exposure | 1 | fixed |
 | [unreadable-copy-of-router-is-served](bugs/unreadable-copy-of-router-is-served.md) | exposure | 1 | fixed |
 | [withdrawal-is-unstored-without-a-word](bugs/withdrawal-is-unstored-without-a-word.md) | exposure | 1 | fixed |
