@@ -284,6 +284,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
+| [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
@@ -403,6 +404,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [udp-waits-for-dead-holder](bugs/udp-waits-for-dead-holder.md) | availability | 2 | fixed |
 | [unlisting-on-hand-holder-shuts-off-first](bugs/unlisting-on-hand-holder-shuts-off-first.md) | availability | 2 | fixed |
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
+| [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
 | [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | availability | 3 | open |
 | [claim-goes-to-the-old-network](bugs/claim-goes-to-the-old-network.md) | availability | 3 | fixed |

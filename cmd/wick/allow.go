@@ -148,12 +148,16 @@ func (a *app) allow(dir *home.Dir, s scope, always bool, mesh home.Mesh) error {
 		return err
 	}
 	unagreed := s.only(slices.Concat(found.Unagreed(agreement)))
+	var again []folder.Telling // allowed already, but an old disk may be about to lose that
+	if !mesh.Current {
+		again = alreadyAllowed(s.only(found.Telling), unagreed, !always)
+	}
 	var places []home.Path
 	var versions []home.AllowedFile
 	if always {
 		places = append(places, s.place)
 	} else {
-		for _, file := range s.only(found.Telling) { // also what is allowed already, as an old disk may be about to lose that
+		for _, file := range slices.Concat(unagreed, again) {
 			if file.Pending() {
 				return fmt.Errorf("%s changed or failed while it was being read: try again", s.path(file))
 			}
@@ -166,12 +170,24 @@ func (a *app) allow(dir *home.Dir, s scope, always bool, mesh home.Mesh) error {
 	for _, file := range unagreed {
 		a.printf("Allowed %s, which names %s.", s.path(file), file.Traces)
 	}
+	for _, file := range again {
+		a.printf("Allowed %s again, which names %s.", s.path(file), file.Traces)
+	}
 	if where := printable(filepath.Join(s.Folder, string(s.place))); always {
 		a.sayf("From now on nothing is held back in %s. To end that, use --undo.", where)
-	} else if len(unagreed) == 0 {
+	} else if len(unagreed)+len(again) == 0 {
 		a.sayf("Nothing is held back in %s.", where)
 	}
 	return nil
+}
+
+// alreadyAllowed returns the telling files that are not among the unagreed. If they need hashes, it leaves out those that have none.
+func alreadyAllowed(telling, unagreed []folder.Telling, needHashes bool) []folder.Telling {
+	isNew := map[string]bool{}
+	for _, file := range unagreed {
+		isNew[file.Place] = true
+	}
+	return slices.DeleteFunc(telling, func(file folder.Telling) bool { return isNew[file.Place] || needHashes && file.Pending() })
 }
 
 func (a *app) disallow(dir *home.Dir, s scope) error {

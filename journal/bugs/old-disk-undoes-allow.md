@@ -14,7 +14,7 @@ State: fixed. Rank 2. Harm: wrong answer.
 
 **Tried and failed.** Nothing.
 
-**Elsewhere.** It holds for `--always`, for a file that the old disk had allowed already, and after `wick renew`. If the folder had been unpublished, publish it before you allow its files.
+**Elsewhere.** It holds for `--always`, for a file that the old disk had allowed already, which the command names, and after `wick renew`. If the folder had been unpublished, publish it before you allow its files.
 
 **Cost.** Such files are listed twice in `allowed.json`, and the next undo gives one notice for each such command.
 

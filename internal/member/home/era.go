@@ -57,7 +57,7 @@ func (k *BlockKey) heed(mesh Mesh, lastEra int) {
 // A name's first link after a renewal derives from the block key, as does its notice.
 func (b *Block) heedRenewals(key *BlockKey, mesh Mesh) {
 	era := key.Renewals / countsPerEra
-	for n, found := b.Links.Renewals(), false; n <= key.Renewals && len(b.Links.Readers) > 0; {
+	for n := b.Links.Renewals(); n <= key.Renewals && len(b.Links.Readers) > 0; {
 		then := Block{Links: key.linkKeys(mesh.Network, n)}
 		for _, r := range slices.Clone(b.Links.Readers) {
 			link := r.Link
@@ -68,7 +68,9 @@ func (b *Block) heedRenewals(key *BlockKey, mesh Mesh) {
 				b.RemoveReader(r.Name)
 			}
 		}
-		if n, found = key.countAfter(mesh, n, era); !found {
+		if next, found := key.countAfter(mesh, n, era); found {
+			n = next
+		} else {
 			n = max(n+1, era*countsPerEra)
 		}
 	}

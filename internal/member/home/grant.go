@@ -57,7 +57,7 @@ func (i Inheritance) echoes() bool { return i.Until == 0 && !i.Outlived }
 
 // Awaited returns the notices that would give State.Heed something to do about the grant.
 func (g *Grant) Awaited() []Notice {
-	notices := append(g.own(), g.Notice.echo())
+	notices := append(g.own(), g.echo())
 	for _, inherited := range g.Inherited {
 		if notices = append(notices, inherited.Notice); inherited.echoes() {
 			notices = append(notices, inherited.Notice.echo())

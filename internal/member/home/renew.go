@@ -71,7 +71,7 @@ func (s *State) outlive(g *Grant, mesh Mesh) {
 	for i, inherited := range g.Inherited {
 		g.Inherited[i].Outlived = inherited.Outlived || inherited.echoes() && mesh.has(inherited.Notice.echo())
 	}
-	for mesh.has(g.Notice.echo()) {
+	for mesh.has(g.echo()) {
 		g.Former, g.Notice = g.own(), claim.Derive(g.Notice, "wick outlived 1") // the same in memory and on the disk
 		s.Granted[g.id] = g.Notice
 	}
