@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -16,12 +17,16 @@ func confirmCommand(a *app) *cobra.Command {
 		Short: "Go on with a published folder as it is, though files seem lost",
 		Long: "Say that a published folder is as you want it. When it seems to have lost its disk, or to have\n" +
 			"come back from an old one, followers and mirrors keep their files, and \"wick status\" says so.\n" +
-			"After this they take the folder as it is now. A block's name or link stands for all its folders.",
+			"After this they take the folder as it is now. A block's name or link stands for all its folders.\n" +
+			"On a second router whose copy is out of date, it has that copy served all the same.",
 		Example: "wick confirm ~/essays",
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			state, err := a.state()
 			if err != nil {
+				return err
+			}
+			if served, err := a.confirmCopies(cmd.Context(), state, args[0]); served || err != nil {
 				return err
 			}
 			folders, err := foldersMeant(state, args[0])
@@ -41,6 +46,30 @@ func confirmCommand(a *app) *cobra.Command {
 			return nil
 		},
 	}
+}
+
+// confirmCopies has a follower serve the copies that are meant although they are out of date, and reports whether any was.
+func (a *app) confirmCopies(ctx context.Context, state *home.State, typed string) (served bool, _ error) {
+	path, err := filepath.Abs(typed)
+	if err != nil {
+		return false, err
+	}
+	for _, f := range state.Follows {
+		b := state.BlockAt(f.Link.Block)
+		for _, s := range f.Copies() {
+			if b == nil || !slices.Contains(b.Services, s) || b != blockMeant(state, typed) && !sameFolder(s.Folder, path) {
+				continue
+			}
+			wasHeld, err := a.router().Confirm(ctx, s.Folder)
+			if err != nil {
+				return served, fmt.Errorf("%s is not confirmed: %w", s.Folder, err)
+			} else if wasHeld {
+				served = true
+				a.sayf("While no holder with later files is within reach, readers now get %s as it is, although it is out of date.", s.Folder)
+			}
+		}
+	}
+	return served, nil
 }
 
 // foldersMeant returns the paths under which a folder is published, or else all of a block's.

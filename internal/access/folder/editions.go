@@ -48,7 +48,7 @@ func (h *Handler) edition(w http.ResponseWriter, t *tree, after, tag string) (ed
 	case errors.Is(err, ErrOlder):
 		http.Error(w, "Your copy is newer than this holder's.", http.StatusConflict)
 	case err != nil:
-		http.Error(w, "This holder is catching up.", http.StatusTooEarly)
+		catchingUp(w)
 	}
 	return edition, err == nil
 }

@@ -73,6 +73,10 @@ type Copy interface {
 	SumAt(place string, stamp disk.Stamp) filelist.Sum
 	// Came reports whether a file has come from the site, which has not dropped it since.
 	Came(place string) bool
+	// Outdated reports whether readers must not get what the copy has or lacks at a place. The place "" stands for any.
+	Outdated(place string) bool
+	// In returns the entries that the site has directly in a folder, whose name has no final slash. The top is ".".
+	In(folder string) []filelist.Entry
 	// Check fails if the folder has no copy, as when its disk is not mounted.
 	Check() error
 	// Listed returns the list that it is following, whether or not its files have come. That changes only with Edition.
@@ -111,7 +115,10 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 		return
 	}
 	defer t.Close()
-	if r.URL.Path == filelist.ListPath {
+	if r.URL.Path == filelist.ListPath && !holder && h.outdated("") {
+		catchingUp(w)
+		return
+	} else if r.URL.Path == filelist.ListPath {
 		h.serveList(w, r, t, holder || h.Listed)
 		return
 	}
@@ -153,6 +160,12 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 	default:
 		h.serveDirectory(w, r, t, name, found)
 	}
+}
+
+func (h *Handler) outdated(place string) bool { return h.Copy != nil && h.Copy.Outdated(place) }
+
+func catchingUp(w http.ResponseWriter) {
+	http.Error(w, "This holder is catching up.", http.StatusTooEarly)
 }
 
 func (h *Handler) find(t *tree, name string) (*item, error) {
@@ -250,6 +263,10 @@ func (h *Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree
 }
 
 func (h *Handler) serveFile(w http.ResponseWriter, r *http.Request, file *item, asPage bool) {
+	if h.outdated(slashed(file.place)) {
+		unavailable(w)
+		return
+	}
 	patience := h.patience()
 	if isConditional(r) {
 		patience = hashWaitToCompare

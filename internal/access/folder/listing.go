@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -22,17 +23,7 @@ type row struct {
 // listing makes a directory's page. It sorts folders first, then as people count: the order on disk would tell
 // the file system and the order of writing.
 func (h *Handler) listing(t *tree, title string, directory *item, names []string) ([]byte, error) {
-	rows := make([]row, 0, len(names))
-	var fault error // a page without the name would say that there is no such file
-	err := h.entries(t, directory, names, func(e entry) {
-		if key := strings.ToLower(norm.NFKD.String(e.name)); e.err == nil && e.isDir() {
-			rows = append(rows, row{e.name + "/", "1 " + key, 0})
-		} else if e.err == nil {
-			rows = append(rows, row{e.name, "2 " + key, e.Stamp.Size})
-		} else if mayPass(e.err) && !errors.Is(e.err, errChanged) {
-			fault = e.err
-		}
-	})
+	rows, err := h.rows(t, directory, names)
 	slices.SortFunc(rows, func(a, b row) int { return cmp.Or(natural.Compare(a.key, b.key), strings.Compare(a.name, b.name)) })
 	page := newPage(title)
 	fmt.Fprintf(page, "<h1>%s</h1>\n<table class=list>\n", asText(title))
@@ -47,7 +38,33 @@ func (h *Handler) listing(t *tree, title string, directory *item, names []string
 		fmt.Fprintf(page, "<tr><td><a href=\"./%s\">%s</a><td>%s\n", asText(filelist.Escape(r.name)), asText(r.name), size)
 	}
 	fmt.Fprintln(page, "</table>")
-	return page.Bytes(), cmp.Or(err, fault)
+	return page.Bytes(), err
+}
+
+// rows of a copy are the site's, so that a file which is lost here is not taken for deleted.
+func (h *Handler) rows(t *tree, directory *item, names []string) (rows []row, _ error) {
+	add := func(name string, isDir bool, size int64) {
+		if key := strings.ToLower(norm.NFKD.String(name)); isDir {
+			rows = append(rows, row{name + "/", "1 " + key, 0})
+		} else {
+			rows = append(rows, row{name, "2 " + key, size})
+		}
+	}
+	if h.Copy != nil {
+		for _, e := range h.Copy.In(slashed(directory.place)) {
+			add(path.Base(e.Name), e.IsFolder(), e.Size)
+		}
+		return rows, nil
+	}
+	var fault error // a page without the name would say that there is no such file
+	err := h.entries(t, directory, names, func(e entry) {
+		if e.err == nil {
+			add(e.name, e.isDir(), e.Stamp.Size)
+		} else if mayPass(e.err) && !errors.Is(e.err, errChanged) {
+			fault = e.err
+		}
+	})
+	return rows, cmp.Or(err, fault)
 }
 
 // Size words a number of bytes.

@@ -175,7 +175,7 @@ func isEmpty(directory *item) bool {
 func (h *Handler) misses(name string, err error) bool {
 	s, place := &h.stock, path.Join(".", name)
 	if h.Copy != nil {
-		return h.Copy.Came(place) || h.Copy.Came(place+"/")
+		return h.Copy.Came(place) || h.Copy.Came(place+"/") || h.Copy.Outdated(place)
 	}
 	s.Lock()
 	defer s.Unlock()

@@ -114,7 +114,16 @@ func (m *Mirror) Intact() bool {
 	defer root.Close()
 	m.versions("") // which reads the record
 	p, list := &pass{Mirror: m, root: root}, m.kept()
-	return !slices.ContainsFunc(m.record.all(), func(c copied) bool {
+	if list != nil && slices.ContainsFunc(list.entries, func(e filelist.Entry) bool {
+		if e.IsFolder() || m.Came(e.Name) {
+			return false
+		}
+		_, err := p.stampAt(e.Name)
+		return err == nil // the record has lost it
+	}) {
+		return false
+	}
+	return m.Recorded() && !slices.ContainsFunc(m.record.all(), func(c copied) bool {
 		if c.IsFolder() || list != nil && list.find(c.Name).Name == "" {
 			return false
 		}

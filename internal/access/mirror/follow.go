@@ -39,7 +39,11 @@ func (m *Mirror) Follow(ctx context.Context, report func(Result, error)) {
 	for ctx.Err() == nil {
 		var result Result
 		var newer *listing
-		p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, backlog: owed, compared: chase}
+		p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, backlog: owed}
+		p.compared = func(list *listing) {
+			_ = p.adopt() // so that it knows what it lacks, should the site fail. The first change tries again
+			chase(list)
+		}
 		if err == nil {
 			forgive(strikes, list)
 			newer, err = follow(ctx, p, site)

@@ -59,6 +59,8 @@ type Mirror struct {
 	Older bool
 	// Guard, if it is set, is called before each pass, and keeps that from writing if it fails.
 	Guard func() error
+	// Lags, if it is set, reports whether the copy has been behind for too long to serve what it knows to be replaced.
+	Lags func() bool
 	// Patience is how long the site may be silent or out of reach. The default is two minutes.
 	Patience time.Duration
 
@@ -69,7 +71,6 @@ type Mirror struct {
 	meter    meter
 	edition  atomic.Pointer[string]  // nil until it has been read
 	latest   atomic.Pointer[listing] // of the last pass, or else the kept one
-	loading  sync.Once
 	nudging  sync.Once
 	nudged   chan struct{}
 }

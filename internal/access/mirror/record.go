@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -58,6 +57,7 @@ type record struct {
 	read     fs.FileInfo       // the file, as it was when files matched it
 	log      *os.File          // while a pass adds lines
 	dirty    bool
+	ours     bool // the file is there, and is of this site
 }
 
 func (m *Mirror) heading() string {
@@ -80,6 +80,7 @@ func (m *Mirror) load() error {
 		return fmt.Errorf("%s is a copy that a newer wick made: upgrade wick", m.Folder)
 	}
 	r.files, r.replaced, r.read, r.dirty = map[string]copied{}, map[string]copied{}, info, !ours || !strings.HasSuffix(string(data), "\n")
+	r.ours = ours
 	for line := range strings.Lines(lines) {
 		line, whole := strings.CutSuffix(line, "\n")
 		stamp, rest, _ := strings.Cut(line, " ")
@@ -91,18 +92,9 @@ func (m *Mirror) load() error {
 	return nil
 }
 
-// Has reports whether a file in the copy came from the site as it is. With Owes and SumAt it makes a folder.Copy.
+// Has reports whether a file in the copy came from the site as it is. It is part of folder.Copy.
 func (m *Mirror) Has(name string, size int64, is func(filelist.Sum) bool) bool {
 	return slices.ContainsFunc(m.versions(name), func(c copied) bool { return c.Name != "" && c.Size == size && is(c.Sum) })
-}
-
-// Owes reports whether the site lists a file or folder at a place, whatever the copy has there.
-func (m *Mirror) Owes(place string) bool {
-	if m.latest.Load() == nil {
-		m.loading.Do(func() { m.latest.CompareAndSwap(nil, cmp.Or(m.kept(), &listing{})) })
-	}
-	list := m.latest.Load()
-	return list.find(place).Name != "" || list.find(place+"/").Name != ""
 }
 
 // SumAt returns the sum of a file that has not changed since it was verified, or else zero.
@@ -169,7 +161,7 @@ func (m *Mirror) rewrite(root *os.Root) error {
 	}
 	err := replace(root, recordFile, text)
 	if err == nil {
-		r.dirty = false
+		r.dirty, r.ours = false, true
 		r.read, err = root.Stat(recordFile)
 	}
 	return err

@@ -260,3 +260,34 @@ func (r siteRouter) Sites(block claim.Address) (sites []*holders.Site) {
 func (r siteRouter) AwaitTold(ctx context.Context) {
 	_ = r.d.awaitFor(ctx, newsWait, func() bool { return r.d.untold(claim.Address{}) == 0 }) // the router goes on telling it
 }
+
+func (r siteRouter) Version(block claim.Address) uint64 {
+	r.d.mu.Lock()
+	defer r.d.mu.Unlock()
+	return r.d.versionOf(block)
+}
+
+// versionOf runs under the lock.
+func (d *Daemon) versionOf(block claim.Address) uint64 {
+	name, _ := d.node.Directory().Name(block) // which is zero if there is none
+	return name.Version()
+}
+
+func (r siteRouter) Announce(ctx context.Context, b *home.Block) error {
+	r.d.With(func(now time.Duration, n *node.Node) { n.Hold(now, r.d.holding(b)) })
+	defer r.d.With(func(now time.Duration, n *node.Node) { n.Release(now, b.Address) })
+	return r.d.await(ctx, func() bool { return r.d.versionOf(b.Address) >= b.Claim.Version() })
+}
+
+// confirmCopies has the copies in a folder served as they are. It reports whether there is any, and whether one was kept back.
+func (d *Daemon) confirmCopies(path string) (found, wasHeld bool) {
+	d.mu.Lock()
+	services := d.services // replaced, never changed
+	d.mu.Unlock()
+	for _, s := range services {
+		if s.Folder == path && s.files.Copy != nil {
+			found, wasHeld = true, s.site.Confirm() || wasHeld
+		}
+	}
+	return found, wasHeld
+}

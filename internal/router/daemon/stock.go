@@ -84,6 +84,9 @@ func (d *Daemon) folderProblems(ctx context.Context) (problems []string) {
 
 // Confirm implements control.Confirmer.
 func (d *Daemon) Confirm(_ context.Context, path string) (wasHeld bool, _ error) {
+	if isCopy, wasHeld := d.confirmCopies(path); isCopy {
+		return wasHeld, nil
+	}
 	folders := slices.DeleteFunc(d.ownFolders(), func(f ownFolder) bool { return f.Folder != path })
 	if len(folders) == 0 {
 		return false, errors.New("the router does not serve that folder just now")

@@ -57,7 +57,7 @@ func Answer(ctx context.Context, router Router, conn net.Conn, link claim.Link) 
 			return
 		}
 		if q.Files {
-			s.serveFiles(conn)
+			s.serveFiles(conn, q.Key)
 			return
 		}
 	}
@@ -105,9 +105,13 @@ func (s *Site) answer(ctx context.Context, q *question, shared *home.Shared, unl
 	}
 	if s.Following == nil {
 		a.position = s.firstsPosition(ctx, shared, q, unlisted)
+		if e := s.stored(); e.Later != 0 && !e.owns(q.latest()) && e.Floor <= e.Raised {
+			a.Void = e.Floor
+		}
 	} else if a.position = s.followersPosition(ctx); s.meet(ctx, &q.position) {
 		raise(s.called) // after a long time alone, the next look is minutes away
 	}
+	s.contacted(q.Key, &q.position)
 	if !s.More && q.Digest != a.Digest && (a.fromFirst() || a.Heard > q.Heard) {
 		a.Shared = shared
 	}
@@ -140,10 +144,12 @@ func (s *Site) firstsPosition(ctx context.Context, shared *home.Shared, q *quest
 }
 
 // serveFiles looks the folder up for each request, since the member may take it down at any time.
-func (s *Site) serveFiles(conn net.Conn) {
+func (s *Site) serveFiles(conn net.Conn, to home.Key) {
 	_ = conn.SetDeadline(time.Time{}) // if that fails, so does the first read
 	relay.ServeVisitor(conn, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if files := s.files(); files != nil {
+			s.contacted(to, nil)
+			defer s.contacted(to, nil) // a list may have taken a new number
 			files.ServeHolder(w, r)
 		} else {
 			http.Error(w, "No folder is published.", http.StatusServiceUnavailable)

@@ -23,6 +23,9 @@ func (s *Site) lead(ctx context.Context) {
 	}
 	s.mu.Unlock()
 	s.tag(ctx) // if only the router's directory was put back, followers have just these files, whatever is changed from now on
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { s.watchAbsent(ctx) })
 	for ctx.Err() == nil {
 		s.call(ctx)
 		select {

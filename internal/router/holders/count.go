@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // A first holder whose disk was put back takes numbers a second time. So that it can tell those of the time that it
@@ -31,6 +33,10 @@ type count struct {
 	// While there is one, the files are set back, and get no new number.
 	Later    uint64 `json:"later,omitempty"`
 	LaterTag string `json:"later_tag,omitempty"`
+	// Raised is the highest floor that it has given, or was about to.
+	Raised uint64 `json:"raised,omitempty"`
+	// Followers has room for some that an old disk knows nothing of.
+	Followers [2 * home.MaxHolders]bounds `json:"followers,omitzero"`
 }
 
 // newMark is even, since a follower of release 0.3.0 adds one to a number.
@@ -144,8 +150,11 @@ func (s *Site) SetBack(ctx context.Context) bool {
 	return s.stored().Later != 0
 }
 
-// Confirm has a first holder go on with its files as they are, and reports whether those were set back.
+// Confirm has a holder go on with its files as they are, and reports whether those were held to be old.
 func (s *Site) Confirm() (wasSetBack bool) {
+	if s.Following != nil {
+		return s.serveAsItIs()
+	}
 	s.keep(func(e *Stored) {
 		if wasSetBack = e.Later != 0; wasSetBack {
 			s.settle(e, max(e.Later, e.Heard)+beyondLost)

@@ -27,6 +27,10 @@ type Stored struct {
 	edition
 	Ending home.Link `json:"ending,omitzero"` // of the folder whose files were numbered
 	Disk   home.Path `json:"disk,omitempty"`  // where the disk was mounted that a follower's copy lies on
+	Floor  uint64    `json:"floor,omitempty"` // the highest that it knows of
+	AsIs   uint64    `json:"as_is,omitempty"` // up to which a follower's member has chosen to serve what is out of date
+	Void   uint64    `json:"void,omitempty"`  // as in answer
+	Lent   uint64    `json:"lent,omitempty"`  // the highest number that a follower may have passed to another
 	count
 }
 

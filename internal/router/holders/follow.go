@@ -36,8 +36,14 @@ type progress struct {
 	standsIn  bool      // no holder that is up has better files
 	searched  bool      // it has made sure of that, and one look at a time will do
 	outranked time.Time // when another follower was last seen to be ahead
+	outOfDate bool      // its list is below the floor
+	recent    bool      // the copy was at most longestLag behind when the first holder last answered
+	asIs      bool      // its member has chosen to serve it, whatever it lacks
 	stage     stage
 	err       error // what keeps it from being in step
+
+	expected   uint64 // a number that the first holder had at expectedAt
+	expectedAt time.Time
 
 	untaken   error // why links could not be stored, as on a full disk
 	untakenAt time.Time
@@ -50,7 +56,7 @@ type progress struct {
 	looks   int
 }
 
-func (p *progress) ready() bool { return p.standsIn || time.Since(p.asOf) < longestLag }
+func (p *progress) ready() bool { return p.standsIn && !p.outOfDate || time.Since(p.asOf) < longestLag }
 
 // unrivalled outlasts a look or two that miss the follower which is ahead.
 func (p *progress) unrivalled() bool { return time.Since(p.outranked) >= leastSearch }
@@ -84,7 +90,7 @@ func (s *Site) Ready() bool {
 }
 
 // Lapse says that the router may have missed news. It serves its copy again once Run has looked for the others.
-func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken} }) }
+func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken, recent: p.recent} }) }
 
 // Run keeps a follower in step until ctx ends, and calls a first holder's followers.
 // It is to run afresh each time that the router has caught up with the mesh.
@@ -94,7 +100,7 @@ func (s *Site) Run(ctx context.Context) {
 		return
 	}
 	if s.wasWhole() {
-		if tag := s.intactTag(); tag != "" { // the router may have been killed in the middle of a pass
+		if tag := s.intactTag(); tag != "" && (s.copy.Edition() != "" || s.stored().Seal == home.Key{}) { // the router may have been killed in the middle of a pass
 			s.keep(func(e *Stored) {
 				if taken, known := unseal(e.Seal, s.copy.Edition()); known && tag != e.Tag { // or its folder put back
 					e.Copied = min(e.Copied, taken.oldest)
@@ -103,6 +109,9 @@ func (s *Site) Run(ctx context.Context) {
 			})
 		}
 	}
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { s.watchFloor(ctx) })
 	for heardAt := time.Now(); ctx.Err() == nil; {
 		seen := s.search(ctx)
 		if seen.ahead != nil {
@@ -115,6 +124,7 @@ func (s *Site) Run(ctx context.Context) {
 			pause(ctx, lookEvery/8, nil)
 			continue
 		}
+		s.heedFloor()
 		whole, wait := s.wasWhole(), min(max(time.Since(heardAt)/patience, lookEvery), longestPause)
 		s.noteUnlessOver(ctx, func(p *progress) {
 			p.searched, p.stage, p.err, p.asOf = p.unrivalled(), alone, cmp.Or(seen.refusal, p.untaken), time.Time{}
@@ -196,6 +206,9 @@ func (s *Site) look(ctx context.Context, first byte) (seen sight) {
 			if err == nil && !p.fromFirst() && s.sameFolder(&p.answer) {
 				s.meet(ctx, &p.position)
 			}
+			if err == nil {
+				s.expect(&p.answer)
+			}
 			useful := err == nil && s.ahead(ctx, &p.answer)
 			mu.Lock()
 			defer mu.Unlock()
@@ -229,6 +242,7 @@ func (s *Site) follow(ctx context.Context, p *peer) error {
 	defer stop()
 	for started, tag := false, p.Tag; ; tag = p.Tag {
 		failed := s.take(&p.answer)
+		s.expect(&p.answer)
 		done := !s.isSource(ctx, &p.answer)
 		if failed != nil {
 			s.noteUnlessOver(ctx, func(now *progress) {
@@ -289,6 +303,7 @@ func (s *Site) askAgain(ctx context.Context, p *peer) bool {
 					stop() // there is more to be had from that one
 				}
 			} else if whole := s.wasWhole(); seen.answered && s.copy.Progress().Received == received {
+				s.heedFloor()
 				s.noteUnlessOver(waiting, func(p *progress) { p.standsIn = whole && p.unrivalled() })
 				return
 			}
@@ -373,9 +388,14 @@ func (s *Site) judge(ctx context.Context, a *peer) {
 		if same && a.fromFirst() { // a third may be ahead of any other
 			p.asOf = a.asked
 		}
-		p.standsIn, p.touched = false, p.touched || a.fromFirst()
+		p.standsIn, p.touched, p.recent = false, p.touched || a.fromFirst(), time.Since(p.asOf) < longestLag
 	})
 	if same && s.hasFiles() {
-		s.keep(func(e *Stored) { e.Copied, e.Tag = max(e.Copied, a.Copied), a.Tag })
+		inMesh, _ := s.floorInMesh()
+		s.keep(func(e *Stored) {
+			if e.Copied, e.Tag = max(e.Copied, a.Copied), a.Tag; a.fromFirst() { // a floor from under an earlier claim may be forged
+				e.Floor = inMesh.number
+			}
+		})
 	}
 }

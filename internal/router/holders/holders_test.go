@@ -38,6 +38,9 @@ type mesh struct {
 	mu     sync.Mutex
 	claim  claim.Claim
 	up     []*holder
+	floors map[claim.Address]claim.Claim
+	raised int
+	split  bool // no floor gets from the first holder to a follower
 }
 
 type holder struct {
@@ -51,9 +54,10 @@ type holder struct {
 	// onlyFiles has it serve its folder, and answer no other question.
 	onlyFiles atomic.Bool
 	noFiles   atomic.Bool
-	readOnly  atomic.Bool // its state cannot be written
-	forgetful atomic.Bool // nor can its editions
-	silent    atomic.Bool // its connections hang, and heralds pass its visitors on
+	readOnly  atomic.Bool            // its state cannot be written
+	forgetful atomic.Bool            // nor can its editions
+	silent    atomic.Bool            // its connections hang, and heralds pass its visitors on
+	stuck     atomic.Pointer[string] // the name of a file that it does not send
 	visits    atomic.Int64
 	slowWalk  atomic.Int64 // how long it takes to find its tag
 	// The mesh's lock guards these.
@@ -86,7 +90,41 @@ func (h *holder) Update(change func(*home.State) error) error {
 	return err
 }
 
-func (h *holder) Claim(context.Context, claim.Address) (claim.Claim, error) { return h.m.claim, nil }
+func (h *holder) Claim(_ context.Context, block claim.Address) (claim.Claim, error) {
+	if block == h.m.block {
+		return h.m.claim, nil
+	}
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	if h.m.split {
+		return claim.Claim{}, nil
+	}
+	return h.m.floors[block], nil
+}
+
+func (h *holder) Version(block claim.Address) uint64 {
+	c := must(h.Claim(h.alive, block))
+	return c.Version()
+}
+
+func (h *holder) Announce(ctx context.Context, b *home.Block) error {
+	for h.silent.Load() && ctx.Err() == nil {
+		pause(ctx, time.Second, nil)
+	}
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	if had := h.m.floors[b.Address]; ctx.Err() == nil && b.Claim.Beats(&had) {
+		h.m.floors[b.Address] = b.Claim
+		h.m.raised++
+	}
+	return ctx.Err()
+}
+
+func (m *mesh) setSplit(split bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.split = split
+}
 
 func (h *holder) Files(claim.Address, home.Port) Files { return hampered{h.files, h} }
 
@@ -194,7 +232,7 @@ func newFirst(t *testing.T) *holder {
 	must(0, o.Mint("essays", home.AsBefore))
 	b := o.State.Block("essays")
 	b.Publish(home.Service{Port: 80, Folder: h.folder})
-	h.m = &mesh{T: t, block: b.Address, claim: b.Claim}
+	h.m = &mesh{T: t, block: b.Address, claim: b.Claim, floors: map[claim.Address]claim.Claim{}}
 	h.put("one")
 	return h.start()
 }
@@ -292,6 +330,7 @@ func TestFilesArePassedOnEvenIfTheirNumberNeverCame(t *testing.T) {
 func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
+		first.m.setSplit(true)
 		first.put("later")
 		second.serves("later")
 		first.stop()
@@ -407,6 +446,7 @@ func TestAFollowerThatIsBehindSetsNoMirrorBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		copied, added := t.TempDir(), "b.txt"
+		first.m.setSplit(true)
 		first.put("later")
 		must(0, os.WriteFile(filepath.Join(first.folder, added), nil, 0o600))
 		second.serves("later")

@@ -63,5 +63,5 @@ func (s *Site) wasWhole() bool {
 			s.note(func(p *progress) { p.standsIn, p.asOf = false, time.Time{} })
 		}
 	}
-	return whole && err == nil
+	return whole && err == nil && (!s.hasFiles() || s.copy.Recorded())
 }

@@ -12,6 +12,8 @@ type position struct {
 	edition
 	// Latest is the highest number from which a follower has any file. It is above Copied while some are still to come.
 	Latest uint64 `json:"latest,omitempty"`
+	// Lent is the highest number that a follower may have passed to another.
+	Lent uint64 `json:"lent,omitempty"`
 	// Lost says that it does not serve its folder: it cannot read that, or it is the first holder and a copy is better.
 	Lost bool `json:"lost,omitempty"`
 }
@@ -23,10 +25,10 @@ func (p *position) canServe() bool { return p.Copied > 0 && !p.Lost }
 
 // positionOf returns a follower's position, if its files have a tag just now.
 func (s *Site) positionOf(e Stored, tag string) position {
-	p := position{edition: e.edition, Latest: s.latest(e)}
+	p := position{edition: e.edition, Latest: s.latest(e), Lent: e.Lent}
 	if p.Tag = tag; tag == "" && s.hasFiles() {
 		files := s.files()
-		p.Lost = files == nil || files.Check() != nil
+		p.Lost = files == nil || files.Check() != nil || !s.copy.Recorded()
 	}
 	return p
 }

@@ -28,7 +28,7 @@ func (f hampered) Tag() (string, error) {
 }
 
 func (f hampered) ServeHolder(w http.ResponseWriter, r *http.Request) {
-	if strings.HasSuffix(r.URL.Path, endless) {
+	if stuck := f.of.stuck.Load(); strings.HasSuffix(r.URL.Path, endless) || stuck != nil && strings.HasSuffix(r.URL.Path, *stuck) {
 		<-r.Context().Done()
 		return
 	}
@@ -59,6 +59,7 @@ func (h *holder) servesOnly(want string) {
 func TestAReturningFollowerTakesFromOneThatLacksALargeFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
+		first.m.setSplit(true)
 		first.write(endless, strings.Repeat("film", 1<<20))
 		first.put("later")
 		time.Sleep(10 * time.Second)
@@ -78,6 +79,7 @@ func TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				first, second, third := threeWithOneAway(t)
+				first.m.setSplit(true)
 				first.put("later")
 				first.write("b.txt", "another")
 				second.serves("later")
@@ -101,6 +103,7 @@ func TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied(t *testing.T) {
 func TestLooksThatMissTheFollowerAheadLetNoOldFileOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
+		first.m.setSplit(true)
 		first.put("later")
 		first.write("b.txt", "another")
 		second.serves("later")
@@ -120,6 +123,7 @@ func (m *mesh) lookSize() int { return len(m.up[0].state.Blocks[0].Holders) + 1 
 func TestALoneFollowerYieldsAtOnceToOneThatReturnsWithLaterFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
+		first.m.setSplit(true)
 		first.put("later")
 		second.serves("later")
 		first.stop()
@@ -139,6 +143,7 @@ func TestALoneFollowerYieldsAtOnceToOneThatReturnsWithLaterFiles(t *testing.T) {
 func TestOnlyTheBestFollowerStandsInForALostFolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
+		first.m.setSplit(true)
 		first.put("later")
 		second.serves("later")
 		must(0, os.Rename(first.folder, first.folder+"-away"))
@@ -216,7 +221,8 @@ func TestAFollowerThatCannotStoreLinksServesOnlyIfNobodyElseDoes(t *testing.T) {
 		}
 
 		must(0, os.Rename(first.folder, first.folder+"-away"))
-		time.Sleep(longestLag)
+		second.waits()
+		second.Confirm()
 		for range 4 {
 			second.serves("one")
 		}

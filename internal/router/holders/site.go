@@ -29,6 +29,10 @@ type Router interface {
 	Update(func(*home.State) error) error
 	// Claim returns the best claim that the mesh has on a block.
 	Claim(context.Context, claim.Address) (claim.Claim, error)
+	// Version returns that of the mesh's claim on an address, or zero.
+	Version(claim.Address) uint64
+	// Announce holds a throwaway block until the mesh has its claim.
+	Announce(context.Context, *home.Block) error
 	// Visit connects to Port, and sends a question. Heralds give each pick to another holder, until all have had one.
 	Visit(ctx context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error)
 	// Files returns the folder that is published on a port, or nil.
@@ -77,12 +81,14 @@ type Site struct {
 
 	keeping  sync.Mutex // guards these, and the way to the disk
 	kept     Stored
-	unsaved  bool   // the disk may lack some of that
-	mark     uint64 // ends each number that a first holder takes
-	spare    bool   // that is a spareMark
-	found    string // the tag of a first holder's first complete list
-	numbered string // the tag that a first holder last took a number for
-	hashing  bool   // no list since its start has had all its hashes, or has shown a change
+	contacts map[uint64]contact // of a first holder's followers
+	lent     uint64             // the highest number that one of those has passed to another
+	unsaved  bool               // the disk may lack some of that
+	mark     uint64             // ends each number that a first holder takes
+	spare    bool               // that is a spareMark
+	found    string             // the tag of a first holder's first complete list
+	numbered string             // the tag that a first holder last took a number for
+	hashing  bool               // no list since its start has had all its hashes, or has shown a change
 
 	mu       sync.Mutex // guards the rest
 	reports  map[home.Key]report
@@ -110,9 +116,9 @@ func New(config Config, stored Stored) *Site {
 		stored.Settled, stored.Later, stored.LaterTag = max(stored.Settled, stored.Later), 0, ""
 	}
 	stored.Ending = config.Folder.Identity()
-	s := &Site{Config: config, kept: stored, reports: map[home.Key]report{}, news: make(chan struct{}, 1), called: make(chan struct{}, 1)}
+	s := &Site{Config: config, kept: stored, contacts: map[uint64]contact{}, reports: map[home.Key]report{}, news: make(chan struct{}, 1), called: make(chan struct{}, 1)}
 	if f := config.Following; f != nil {
-		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Delete: true}
+		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Lags: s.lags, Delete: true}
 	} else {
 		s.kept.Seal, s.startedWith, s.numbered, s.hashing, s.mark = config.Seal, stored.Tag, stored.Tag, true, newMark()
 		s.shown = s.kept

@@ -118,12 +118,17 @@ func (s *Site) describe() control.Following {
 	if p.err != nil && p.stage != inStep {
 		f.Problem = p.err.Error()
 	}
+	if p.outOfDate && p.standsIn && f.Problem == "" {
+		f.Problem = fmt.Sprintf("the site has changed since it was copied, and no holder with the later files is within reach, "+
+			"so readers wait unless you run \"wick confirm %s\" to serve the copy as it is", home.Quote(s.Following.Name))
+	}
 	if errors.Is(p.err, errUsedUp) {
 		f.Step = control.TurnedDown
 	}
 	select {
 	case read := <-s.reading.DoChan("", func() (any, error) { return s.keptAside(), nil }):
 		kept, _ := read.Val.(control.Following)
+		f.Problem = cmp.Or(f.Problem, kept.Problem)
 		f.SetAside, f.Bins = slices.Clone(kept.SetAside), slices.Clone(kept.Bins)
 	case <-time.After(diskWait):
 		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", diskWait))
@@ -134,6 +139,11 @@ func (s *Site) describe() control.Following {
 // keptAside tells of the files that a copy keeps besides the site's.
 func (s *Site) keptAside() control.Following {
 	f := control.Following{SetAside: s.copy.Changed()}
+	if s.hasFiles() && s.stored().Copied > 0 && s.copy.Check() == nil && !s.copy.Recorded() {
+		f.Problem = "its record of the site's files is lost or damaged, so it is served again only once another holder has answered"
+	} else if s.now().standsIn && s.copy.Outdated("") {
+		f.Problem = fmt.Sprintf("it lacks the site's latest version of some files, and keeps those back unless you run \"wick confirm %s\"", home.Quote(s.Following.Name))
+	}
 	if bin := s.copy.Bin(); bin.Files > 0 || !bin.Erased.IsZero() {
 		f.Bins = []control.Bin{control.Bin(bin)}
 	}

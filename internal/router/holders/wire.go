@@ -38,6 +38,8 @@ type answer struct {
 	Key     home.Key  `json:"key,omitzero"`  // the answering follower's; zero for the first holder
 	Port    home.Port `json:"port,omitzero"` // of the folder that the edition is of
 	position
+	// Void is a floor that does not bind the asker: the first holder gave it on an old disk, and has lost the asker's files.
+	Void uint64 `json:"void,omitempty"`
 	// Shared is left out if the asker has it, or has a later one.
 	Shared *home.Shared `json:"shared,omitempty"`
 }

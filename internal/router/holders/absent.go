@@ -1,0 +1,171 @@
+package holders
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A first holder raises the floor when a follower that is away misses a change. Once will do for each absence, however many follow.
+
+// bounds are all that a first holder knows of a follower's latest list.
+type bounds struct {
+	Who   uint64 `json:"who,omitempty"` // the start of its key
+	Least uint64 `json:"least,omitempty"`
+	Most  uint64 `json:"most,omitempty"` // zero unless it is away
+}
+
+// A contact is when a follower last asked for anything, and the number that it may have got.
+type contact struct {
+	at     time.Time
+	copied uint64
+}
+
+// A dated edition is one that the first holder has had since a time.
+type dated struct {
+	edition
+	since time.Time
+}
+
+func who(key home.Key) uint64 { return binary.BigEndian.Uint64(key[:]) | 1 }
+
+// boundsOf makes a place for a follower that has none. If all are taken, what it returns is not kept.
+func (c *count) boundsOf(follower uint64) *bounds {
+	for _, wanted := range []uint64{follower, 0} {
+		if at := slices.IndexFunc(c.Followers[:], func(b bounds) bool { return b.Who == wanted }); at >= 0 {
+			c.Followers[at].Who = follower
+			return &c.Followers[at]
+		}
+	}
+	return &bounds{}
+}
+
+// contacted notes that a follower may now have all that this holder has. It need not have told its position.
+func (s *Site) contacted(key home.Key, theirs *position) {
+	s.keep(func(e *Stored) {
+		if s.Following != nil {
+			if latest := s.latest(*e); theirs == nil || theirs.latest() < latest {
+				e.Lent = latest
+			}
+			return
+		}
+		s.contacts[who(key)] = contact{time.Now(), e.Copied}
+		b := e.boundsOf(who(key))
+		if b.Most = 0; theirs == nil {
+			return
+		}
+		b.Least = theirs.latest()
+		for i := range e.Followers {
+			if other := &e.Followers[i]; other.Most != 0 {
+				other.Most = max(other.Most, theirs.Lent)
+			}
+		}
+		s.lent = max(s.lent, theirs.Lent)
+	})
+}
+
+// watchAbsent runs on a first holder.
+func (s *Site) watchAbsent(ctx context.Context) {
+	began := contact{time.Now(), s.stored().Copied}
+	var past []dated
+	for ; ctx.Err() == nil; pause(ctx, askEvery/4, nil) {
+		s.hearFloor(ctx)
+		b := s.State().BlockAt(s.Block)
+		if b == nil || !s.hasFiles() {
+			continue
+		}
+		present, absent := s.takeRoll(b, began)
+		if len(present) == 0 && absent != lastNumber { // or else their questions have the folder looked at
+			s.tag(ctx)
+		}
+		e := s.stored()
+		if len(past) == 0 || past[len(past)-1].Copied != e.Copied {
+			past = append(past, dated{e.edition, time.Now()})
+		}
+		// A floor must not shut out a follower that is only moments behind.
+		due := func(d dated) bool {
+			return time.Since(d.since) >= longestLag || !slices.ContainsFunc(present, func(has uint64) bool { return has < d.Copied })
+		}
+		for len(past) > 1 && due(past[1]) {
+			past = past[1:]
+		}
+		if number := unmarked(past[0].Copied); due(past[0]) && number > max(absent, e.Floor) && e.Later == 0 {
+			s.raiseFloor(ctx, b, number, past[0].Tag)
+		}
+	}
+}
+
+// takeRoll returns the number of each follower that is there, and the least of those that are away and may be above the floor.
+func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, absent uint64) {
+	absent = lastNumber
+	s.keep(func(e *Stored) {
+		known := e.Followers
+		for _, h := range b.Holders {
+			if _, seen := s.contacts[who(h.Key)]; h.Joined() && !seen {
+				s.contacts[who(h.Key)] = began
+			}
+		}
+		for i, f := range known { // one that an old disk knows nothing of stays until it is shut out
+			if joined := slices.ContainsFunc(b.Holders, func(h home.Holder) bool { return who(h.Key) == f.Who }); !joined && f.Most != 0 && f.Most < e.Floor {
+				e.Followers[i] = bounds{}
+				delete(s.contacts, f.Who)
+			} else if _, seen := s.contacts[f.Who]; f.Who != 0 && !seen {
+				s.contacts[f.Who] = began
+			}
+		}
+		for follower, last := range s.contacts {
+			f := e.boundsOf(follower)
+			if f.Most == 0 && min(time.Since(last.at), time.Since(began.at)) < answerWait {
+				present = append(present, f.Least)
+				continue
+			} else if f.Most == 0 {
+				f.Most = max(last.copied, s.lent, 1)
+			}
+			if f.Most >= e.Floor {
+				absent = min(absent, f.Least)
+			}
+		}
+	})
+	return present, absent
+}
+
+func (s *Site) raiseFloor(ctx context.Context, of *home.Block, number uint64, tag string) {
+	n, ok := s.floorNotice()
+	if !ok {
+		return
+	}
+	s.keep(func(e *Stored) { e.Raised = number })
+	f := floor{number: number}
+	s.keep(func(*Stored) { f.unsaved = s.unsaved })
+	b := s.floorBlock(n, f, tag)
+	if b.StayDark = of.StayDark; s.Announce(ctx, &b) == nil {
+		s.keep(func(e *Stored) { e.Floor = max(e.Floor, number) })
+	}
+}
+
+// hearFloor shows a first holder on an old disk that it has had later files, even if no follower that has them is up.
+func (s *Site) hearFloor(ctx context.Context) {
+	f, n := s.floorInMesh()
+	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
+	if f.number <= max(e.Raised, e.Settled) {
+		return
+	}
+	given, err := s.Claim(ctx, n.Address(s.Network))
+	if err != nil {
+		return
+	}
+	s.tag(ctx)
+	s.keep(func(e *Stored) {
+		tags := []string{e.Tag, s.startedWith, s.found}
+		if at := slices.IndexFunc(tags, func(tag string) bool { return s.floorBlock(n, f, tag).Claim == given }); at >= 0 {
+			s.hear(e, f.number, tags[at])
+		} else if !f.unsaved {
+			s.hear(e, f.number, "")
+		} else if e.Later == 0 && !s.hashing { // it shows no old disk, but followers must get above it
+			e.Raised, e.Copied = f.number, s.count(e, f.number)
+		}
+	})
+}

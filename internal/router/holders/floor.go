@@ -1,0 +1,117 @@
+package holders
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A folder's floor is the number below which a copy is known to be out of date. The mesh keeps it, as the version of
+// a throwaway block, so that a follower learns it even if no other holder is up: journal/floors.md.
+
+// A floor has no mark. It is unsaved if the first holder could not store that it has given it.
+type floor struct {
+	number  uint64
+	unsaved bool
+}
+
+func unmarked(number uint64) uint64 { return min(number, lastNumber) / numberStep * numberStep }
+
+// floorNotice changes with the serving key, so a retired holder can neither read nor raise later floors.
+func (s *Site) floorNotice() (_ home.Notice, ok bool) {
+	b, seal := s.State().BlockAt(s.Block), s.stored().Seal
+	if b == nil || seal == (home.Key{}) || !s.hasFiles() {
+		return home.Notice{}, false
+	}
+	return claim.Derive(seal, "wick floor 1", b.Key[:]), true
+}
+
+// leastVersion looks random, and leaves room for every floor.
+func leastVersion(first *home.Block) uint64 {
+	return min(first.Claim.Version(), math.MaxUint64-4*(lastNumber/numberStep))
+}
+
+// floorBlock returns what tells the mesh a floor. Its serving key shows a first holder whether it has the files with that number.
+func (s *Site) floorBlock(n home.Notice, f floor, tag string) home.Block {
+	b := n.Block(s.Network)
+	version := leastVersion(&b) + 2*(f.number/numberStep)
+	if f.unsaved {
+		version++
+	}
+	b.Key = claim.Derive(n, "wick floor key 1", binary.BigEndian.AppendUint64(nil, version), []byte(tag))
+	b.Claim = claim.BlockKey(n).Sign(s.Network, version, b.Key)
+	return b
+}
+
+// floorInMesh returns zero if the mesh has none.
+func (s *Site) floorInMesh() (floor, home.Notice) {
+	n, ok := s.floorNotice()
+	if !ok {
+		return floor{}, n
+	}
+	version := s.Version(n.Address(s.Network))
+	if version == 0 {
+		return floor{}, n
+	}
+	above := version - min(version, leastVersion(new(n.Block(s.Network))))
+	return floor{min(above/2, lastNumber/numberStep) * numberStep, above%2 == 1}, n
+}
+
+// heedFloor has a follower find out whether its copy is out of date.
+func (s *Site) heedFloor() {
+	f, _ := s.floorInMesh()
+	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
+	latest := s.latest(e)
+	s.note(func(p *progress) {
+		p.outOfDate, p.asIs = e.Floor > max(latest, e.AsIs, e.Void), e.AsIs >= max(latest, 1)
+	})
+}
+
+// watchFloor catches what a split brings when it heals.
+func (s *Site) watchFloor(ctx context.Context) {
+	for ctx.Err() == nil {
+		s.heedFloor()
+		pause(ctx, askEvery/4, nil)
+	}
+}
+
+// expect takes the number of a first holder's answer. A follower that goes on lacking it needs no mesh to know that.
+func (s *Site) expect(a *answer) {
+	e := s.stored()
+	if !a.fromFirst() || !s.sameFolder(a) || a.Seal != e.Seal || e.Seal == (home.Key{}) {
+		return
+	}
+	if a.Void != 0 {
+		s.keep(func(e *Stored) { e.Void = a.Void })
+		return
+	}
+	latest, missed := s.latest(e), uint64(0)
+	s.note(func(p *progress) {
+		if p.expected <= latest {
+			p.expected, p.expectedAt = a.Copied, time.Now()
+		} else if time.Since(p.expectedAt) >= longestLag-askEvery { // the change came up to a pause earlier
+			missed = p.expected
+		}
+	})
+	s.keep(func(e *Stored) { e.Floor = max(e.Floor, missed) })
+}
+
+// lags reports whether a follower must keep back the files of which it knows a later version.
+func (s *Site) lags() bool {
+	p := s.now()
+	return !p.recent && !p.asIs && time.Since(p.asOf) >= longestLag
+}
+
+// serveAsItIs has a follower serve its copy though that is out of date, and reports whether it is.
+func (s *Site) serveAsItIs() (wasHeld bool) {
+	s.heedFloor()
+	if wasHeld = s.now().outOfDate || s.copy.Outdated(""); wasHeld {
+		s.keep(func(e *Stored) { e.AsIs = max(e.Floor, s.latest(*e)) })
+		s.heedFloor()
+	}
+	return wasHeld
+}

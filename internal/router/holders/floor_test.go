@@ -1,0 +1,283 @@
+package holders
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+// waits expects that a follower leaves readers waiting for a minute, and says why.
+func (h *holder) waits() {
+	h.m.Helper()
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		if h.Ready() {
+			h.m.Fatalf("after %v it serves %q", time.Since(began), h.read("a.txt"))
+		}
+	}
+	if h.describe().Problem == "" {
+		h.m.Fatal("it names no problem")
+	}
+}
+
+func (m *mesh) floorsRaised() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.raised
+}
+
+func TestAFollowerThatReturnsAloneServesNoOldFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		second.stop()
+		third.start().waits()
+		second.start().serves("later")
+		third.serves("later")
+		second.stop()
+		third.stop()
+		third.start().serves("later")
+	})
+}
+
+func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		time.Sleep(time.Hour)
+		first.stop()
+		second.start().serves("one")
+		if second.stop(); first.m.floorsRaised() != 0 {
+			t.Error("the mesh is told of an absence alone")
+		}
+		first.start()
+		time.Sleep(time.Hour)
+		first.put("later")
+		time.Sleep(2 * time.Second)
+		first.stop()
+		second.start().waits()
+
+		if !second.Confirm() {
+			t.Error("there is nothing to confirm")
+		}
+		second.stop()
+		second.start().serves("one")
+		first.start()
+		second.serves("later")
+		second.stop()
+		first.put("the last")
+		time.Sleep(longestLag)
+		first.stop()
+		second.start().waits()
+	})
+}
+
+func TestOneAbsenceRaisesTheFloorOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, _ := threeWithOneAway(t)
+		time.Sleep(time.Second) // for its last request
+		for change := range 12 {
+			text := strings.Repeat("v", change+4)
+			if first.put(text); change%3 == 2 {
+				first.stop()
+				first.start()
+			}
+			second.serves(text)
+		}
+		if raised := first.m.floorsRaised(); raised != 1 {
+			t.Errorf("it was raised %d times", raised)
+		}
+	})
+}
+
+func TestAFollowerThatCaughtUpWithAnotherIsToldAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		third.start().serves("later")
+		third.stop()
+		first.put("the last")
+		first.start()
+		time.Sleep(5 * time.Second)
+		second.serves("the last")
+		first.stop()
+		second.stop()
+		third.start().waits()
+	})
+}
+
+// Whenever the first holder fails, a floor for one follower leaves the other serving.
+func TestAFloorShutsOutNoFollowerThatKeptUp(t *testing.T) {
+	for after := 8 * time.Second; after < 16*time.Second; after += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, _ := threeWithOneAway(t)
+			for change := range after / time.Second {
+				first.put(strings.Repeat("v", int(change)+4))
+				time.Sleep(time.Second)
+			}
+			first.stop()
+			if time.Sleep(longestLag); !second.Ready() || second.get("/a.txt").Code != http.StatusOK {
+				t.Errorf("after %v it is %+v", after, second.describe())
+			}
+		})
+	}
+}
+
+func TestAFollowerThatGetsNoListStopsStandingIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.noFiles.Store(true)
+		first.put("later")
+		time.Sleep(longestLag + 3*askEvery)
+		first.stop()
+		second.waits()
+		second.stop()
+		second.start().waits()
+	})
+}
+
+func TestALaggingFollowerKeepsBackJustWhatItLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		first.write("b.txt", "to be replaced")
+		second := first.invite()
+		second.serves("one")
+		first.write(endless, strings.Repeat("film", 1<<20))
+		must(0, os.Remove(filepath.Join(first.folder, "b.txt")))
+		time.Sleep(2 * longestLag)
+		first.stop()
+		expect := func(codes map[string]int) {
+			t.Helper()
+			second.serves("one")
+			for path, want := range codes {
+				if got := second.get(path).Code; got != want {
+					t.Errorf("%s gives %d, not %d", path, got, want)
+				}
+			}
+		}
+		held := map[string]int{"/": 200, "/a.txt": 200, "/b.txt": 404, "/" + endless: 503, filelist.ListPath: http.StatusTooEarly}
+		expect(held)
+		second.stop()
+		second.start()
+		expect(held)
+		second.Confirm()
+		expect(map[string]int{"/a.txt": 200, "/" + endless: 404, filelist.ListPath: 200})
+	})
+}
+
+func TestALaggingFollowerServesNoReplacedFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		first.write("b.txt", "old")
+		second := first.invite()
+		second.serves("one")
+		first.stuck.Store(new("b.txt"))
+		first.write("b.txt", strings.Repeat("new", 1<<20))
+		time.Sleep(2 * longestLag)
+		first.stop()
+		if second.serves("one"); second.get("/b.txt").Code != http.StatusServiceUnavailable || second.describe().Problem == "" {
+			t.Errorf("it serves %q", second.get("/b.txt").Body)
+		}
+	})
+}
+
+func TestAFollowerThatHasLostItsRecordDeniesNoFile(t *testing.T) {
+	for name, damage := range map[string]func(string) string{
+		"emptied":   func(string) string { return "" },
+		"cut short": func(text string) string { return text[:strings.Index(text, "\n")+1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				first, copied := newFirst(t), t.TempDir()
+				second := first.invite()
+				second.serves("one")
+				second.mirrorGets(copied, "one", false)
+				first.stop()
+				second.stop()
+				record := filepath.Join(second.folder, ".wick-mirror", "record")
+				must(0, os.WriteFile(record, []byte(damage(string(must(os.ReadFile(record))))), 0o600))
+				second.start()
+				if time.Sleep(time.Minute); second.Ready() && second.get("/a.txt").Code == http.StatusNotFound {
+					t.Error("it denies a file")
+				}
+				if _, _ = second.mirror(copied); len(siteIn(copied)) != 1 {
+					t.Error("it has emptied a mirror")
+				}
+				first.start()
+				if second.serves("one"); second.get("/a.txt").Code != http.StatusOK {
+					t.Error("it does not recover")
+				}
+			})
+		})
+	}
+}
+
+func TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		old := first.stored
+		first.write("b.txt", "later")
+		second.serves("one")
+		first.stop()
+		second.stop()
+		first.stored = old
+		must(0, os.Remove(filepath.Join(first.folder, "b.txt")))
+		first.start()
+		third.start()
+		for _, text := range []string{"anew", "and again", "and once more"} {
+			first.put(text)
+			third.serves(text)
+		}
+		second.start()
+		if time.Sleep(time.Minute); second.read("b.txt") != "later" || !first.SetBack(t.Context()) {
+			t.Errorf("the follower has %v, and the first holder %+v", siteIn(second.folder), first.stored)
+		}
+	})
+}
+
+func TestAnOldDirectoryWithTheFloorsFilesIsNotSetBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		old := first.stored
+		first.put("later")
+		time.Sleep(longestLag)
+		first.stop()
+		first.stored = old
+		first.start()
+		second.start().serves("later")
+		first.stop()
+		if second.serves("later"); first.stored.Later != 0 {
+			t.Error("it is set back")
+		}
+	})
+}
+
+func TestAFollowerShowsNoListingThatLacksALostFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		want := first.get("/").Body.String()
+		first.stop()
+		must(0, os.Remove(filepath.Join(second.folder, "a.txt")))
+		if got := second.get("/").Body.String(); got != want || !strings.Contains(got, "a.txt") {
+			t.Errorf("the listing is %s", got)
+		}
+	})
+}
