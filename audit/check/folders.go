@@ -14,6 +14,8 @@ const (
 	followLimit = 15 * time.Second
 	// copyLimit is what a folder of the audit's may take to copy, on top of that.
 	copyLimit = 5 * time.Second
+	// awayLimit is the shortest absence of which a first holder may tell the mesh: 10 s of silence, less a pause between questions.
+	awayLimit = 6 * time.Second
 )
 
 // A version is an edit, and how long it stood.
@@ -154,6 +156,7 @@ func (h *history) mustHaveCopied(follower, first int, edited record.Time, g reco
 	s, returned := h.lastAbsence(follower, g.End)
 	edited = h.offeredAt(first, edited)
 	return h.joinedFor(followLimit+copyLimit, follower, first, edited) < g.Begin ||
+		!h.Mixed && h.joinedFor(followLimit+copyLimit, g.Reader, first, edited) < g.Begin || // the mesh has told it
 		returned && s.from+tunnelLimit < g.Begin && edited < s.until && h.joined(follower, first, s.until+slack, max(g.End, s.until+slack))
 }
 
@@ -222,10 +225,27 @@ func holdersAreInStep(h *history, v *Verdict) {
 	}
 }
 
-// someHolderStays reports whether one holder that is not retired was joined to a reader throughout.
+// missedAnEdit reports whether a follower has been away while its first holder ran, and its disk still lacks an edit of that time.
+func (h *history) missedAnEdit(follower int, host string, at record.Time) bool {
+	first := h.holdings[host][0].Router
+	s, returned := h.lastAbsence(follower, at)
+	if follower == first || !returned || s.until < s.from+awayLimit || !h.runs(first, s.from, s.from+awayLimit) {
+		return false
+	}
+	for file, versions := range h.versions {
+		if file[0] == host && slices.ContainsFunc(versions, func(v version) bool {
+			return v.replaced < s.until && h.wasBehind(follower, v, record.Reading{Begin: at, End: at, Host: host, File: file[1]})
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// someHolderStays reports whether one holder that is not retired, and has missed no edit, was joined to a reader throughout.
 func (h *history) someHolderStays(host string, reader int, from, until record.Time) bool {
 	return slices.ContainsFunc(h.folderHolders(host, reader, from), func(holder int) bool {
-		return h.joined(reader, holder, from, until) &&
+		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, from) &&
 			!slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Retired && f.Router == holder && f.At < until+slack })
 	})
 }

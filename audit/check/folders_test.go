@@ -131,9 +131,25 @@ var folderCases = []struct {
 		pause(r, 2, 45*time.Second, 79*time.Second)
 		g.Body = content(r, 0)
 	}},
-	{"", "the follower returns, and no other holder is up", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+	{"in-step", "the follower returns alone, and the mesh knows what it has missed", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		pause(r, 2, 45*time.Second, 79*time.Second)
 		pause(r, 0, 75*time.Second, 100*time.Second)
+		g.Body = content(r, 0)
+	}},
+	{"", "it leaves the reader waiting instead", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		pause(r, 2, 45*time.Second, 79*time.Second)
+		pause(r, 0, 75*time.Second, 100*time.Second)
+		g.Answered, g.Body = 0, record.Body{Error: "timeout"}
+	}},
+	{"served", "it does so though it has missed nothing", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		pause(r, 2, 60*time.Second, 79*time.Second)
+		pause(r, 0, 75*time.Second, 100*time.Second)
+		r.Glimpses = []record.Glimpse{{From: 52 * time.Second, Until: 52 * time.Second, Router: 2, Host: g.Host, File: g.File, Number: 1}}
+		g.Answered, g.Body = 0, record.Body{Error: "timeout"}
+	}},
+	{"", "the follower returns, and the first holder was lost just after the edit", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		pause(r, 2, 45*time.Second, 79*time.Second)
+		pause(r, 0, 55*time.Second, 100*time.Second)
 		g.Body = content(r, 0)
 	}},
 	{"in-step", "a retired follower answers", func(r *record.Record, g *record.Reading, _ *record.Copy) {

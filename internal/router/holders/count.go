@@ -139,6 +139,9 @@ func (s *Site) hear(e *Stored, number uint64, tag string) {
 		e.Settled = number
 	case number > e.Later || number == e.Later && tag != "":
 		e.Later, e.LaterTag = number, tag
+		if lost := unmarked(number); lost > 0 && e.Copied >= lost { // no follower must get ahead of those files by copying ours
+			e.Copied = lost - numberStep + e.Copied%numberStep
+		}
 	}
 }
 

@@ -67,7 +67,11 @@ func (s *Site) Edition(after, tag string) (string, error) {
 	case tag != "" && tag != e.Tag:
 		return "", errNotNow
 	}
-	edition := span{e.Copied, e.Copied, e.Tag}.seal(s.Seal)
+	number := e.Copied
+	if e.Later != 0 { // hear may have lowered that
+		number = max(number, had.latest)
+	}
+	edition := span{number, number, e.Tag}.seal(s.Seal)
 	if after != "" && !known {
 		return edition, folder.ErrUnordered
 	}

@@ -142,6 +142,7 @@ func (s *Site) owner() home.Owner { return home.Owner{Network: s.Network, State:
 // what the asker has, which outlasts a disk that was put back.
 func (s *Site) present(ctx context.Context, shared *home.Shared, theirs *position) edition {
 	tag := s.tag(ctx)
+	s.hearFloor(ctx)
 	text, _ := json.Marshal(shared) // it has no value that could fail
 	digest := home.Key(sha256.Sum256(text))
 	e := s.keep(func(e *Stored) {
