@@ -330,3 +330,28 @@ func TestAFollowerHasEachFolderUntilItIsTakenDown(t *testing.T) {
 		t.Errorf("the folder that was taken down gives %q", got)
 	}
 }
+
+func TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo(t *testing.T) {
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	e.invite(first, second)
+	w.inStep(first, second)
+	second.Kill()
+	claims := w.status(first).Claims
+	e.put("lamps.txt", "Second edition")
+	w.check(reader.Await(w.ctx, func(s control.Status) bool { return s.Claims > claims }))
+	first.Kill()
+
+	w.check(second.Start(w.ctx))
+	w.check(second.Await(w.ctx, func(s control.Status) bool {
+		return len(s.Follows) > 0 && s.Follows[0].OutOfDate && !s.Follows[0].Serving
+	}))
+	ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+	defer cancel()
+	if got, err := reader.Get(ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
+		t.Errorf("the reader gets %q", got)
+	}
+	w.run(second, "confirm", "essays")
+	w.reads(reader, e.main, "lamps.txt", "On lamps")
+}

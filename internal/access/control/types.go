@@ -156,7 +156,8 @@ type Following struct {
 	BytesLeft int64    `json:"bytes_left,omitempty"`
 	Pending   int      `json:"pending,omitempty"` // files that the first holder has yet to hash
 	Problem   string   `json:"problem,omitempty"`
-	SetAside  []string `json:"set_aside,omitempty"` // where files lie that had been changed in the copy
+	OutOfDate bool     `json:"out_of_date,omitempty"` // it keeps files from readers, and no holder with later ones is up
+	SetAside  []string `json:"set_aside,omitempty"`   // where files lie that had been changed in the copy
 	Bins      []Bin    `json:"bins,omitempty"`
 }
 

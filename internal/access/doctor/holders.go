@@ -69,11 +69,12 @@ func HolderRows(state *home.State, status control.Status) (rows []string) {
 func holderWarnings(status control.Status) (findings []Finding) {
 	for _, f := range status.Follows {
 		if f.Problem != "" && f.Pending == 0 {
-			findings = append(findings, Finding{
-				Blocks, false, fmt.Sprintf("The copy of %s is not in step: %s.", f.Name, f.Problem),
-				fmt.Sprintf("The router keeps trying. Check that it can write to %s, and that the disk has room. "+
-					"The packaged service needs a BindPaths line for that folder.", f.Folder),
-			})
+			remedy := fmt.Sprintf("The router keeps trying. Check that it can write to %s, and that the disk has room. "+
+				"The packaged service needs a BindPaths line for that folder.", f.Folder)
+			if f.OutOfDate {
+				remedy = fmt.Sprintf("It catches up once a holder with the later files is back. If none will be, run \"wick confirm %s\" to serve the copy as it is.", home.Quote(f.Name))
+			}
+			findings = append(findings, Finding{Blocks, false, fmt.Sprintf("The copy of %s is not in step: %s.", f.Name, f.Problem), remedy})
 		}
 		if len(f.SetAside) > 0 {
 			var paths []string

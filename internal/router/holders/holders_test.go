@@ -535,7 +535,7 @@ func TestAFollowerThatIsBehindSoonStepsIn(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
-		first.noFiles.Store(true)
+		first.stuck.Store(new("a.txt"))
 		first.put("later")
 		if time.Sleep(longestLag); second.Ready() {
 			t.Fatal("it serves files that are too old")

@@ -95,6 +95,7 @@ func Progress(sites []*Site) control.Following {
 			f.Step, f.InStep = control.Behind, false
 		}
 		f.Serving, f.Problem = f.Serving && more.Serving, cmp.Or(f.Problem, more.Problem)
+		f.OutOfDate = f.OutOfDate || more.OutOfDate
 		f.BytesLeft, f.Pending = f.BytesLeft+more.BytesLeft, f.Pending+more.Pending
 		f.Bins = append(f.Bins, more.Bins...)
 		within, _ := filepath.Rel(f.Folder, more.Folder) // both are absolute
@@ -118,9 +119,8 @@ func (s *Site) describe() control.Following {
 	if p.err != nil && p.stage != inStep {
 		f.Problem = p.err.Error()
 	}
-	if p.outOfDate && p.standsIn && f.Problem == "" {
-		f.Problem = fmt.Sprintf("the site has changed since it was copied, and no holder with the later files is within reach, "+
-			"so readers wait unless you run \"wick confirm %s\" to serve the copy as it is", home.Quote(s.Following.Name))
+	if f.OutOfDate = p.outOfDate && p.standsIn; f.OutOfDate {
+		f.Problem = "the site has changed since it was copied, so readers wait for a holder with the later files"
 	}
 	if errors.Is(p.err, errUsedUp) {
 		f.Step = control.TurnedDown
@@ -128,7 +128,7 @@ func (s *Site) describe() control.Following {
 	select {
 	case read := <-s.reading.DoChan("", func() (any, error) { return s.keptAside(), nil }):
 		kept, _ := read.Val.(control.Following)
-		f.Problem = cmp.Or(f.Problem, kept.Problem)
+		f.OutOfDate, f.Problem = f.OutOfDate || kept.OutOfDate, cmp.Or(f.Problem, kept.Problem)
 		f.SetAside, f.Bins = slices.Clone(kept.SetAside), slices.Clone(kept.Bins)
 	case <-time.After(diskWait):
 		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", diskWait))
@@ -142,7 +142,7 @@ func (s *Site) keptAside() control.Following {
 	if s.hasFiles() && s.stored().Copied > 0 && s.copy.Check() == nil && !s.copy.Recorded() {
 		f.Problem = "its record of the site's files is lost or damaged, so it is served again only once another holder has answered"
 	} else if s.now().standsIn && s.copy.Outdated("") {
-		f.Problem = fmt.Sprintf("it lacks the site's latest version of some files, and keeps those back unless you run \"wick confirm %s\"", home.Quote(s.Following.Name))
+		f.OutOfDate, f.Problem = true, "it lacks the latest version of some files, and tells readers that those are not available"
 	}
 	if bin := s.copy.Bin(); bin.Files > 0 || !bin.Erased.IsZero() {
 		f.Bins = []control.Bin{control.Bin(bin)}
