@@ -111,6 +111,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Keeping a site's routers in step](holders-in-step.md) | Partly gone: its odd numbers |
 | [What an old disk learns from the mesh](old-disks.md) | In use |
 | [Editions, restless files and stepping in](editions.md) | In use |
+| [Telling a follower that it is out of date](floors.md) | In use |
 | [One point at which a command commits](one-commit-point.md) | In use |
 | [A notice ends only what was decided before it](notices-and-decisions.md) | In use |
 | [Lost folders, old disks and the rank of followers](lost-folders.md) | In use |
@@ -302,7 +303,11 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | open |
 | [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
+| [follower-without-record-serves-empty-site](bugs/follower-without-record-serves-empty-site.md) | wrong answer | 1 | fixed |
+| [full-disk-passes-for-old-disk](bugs/full-disk-passes-for-old-disk.md) | wrong answer | 1 | fixed |
 | [full-follower-stays-stale](bugs/full-follower-stays-stale.md) | wrong answer | 1 | fixed |
+| [hung-disk-splits-holders](bugs/hung-disk-splits-holders.md) | wrong answer | 1 | fixed |
+| [hung-follower-keeps-standing-in](bugs/hung-follower-keeps-standing-in.md) | wrong answer | 1 | fixed |
 | [in-step-said-too-early](bugs/in-step-said-too-early.md) | wrong answer | 1 | fixed |
 | [lone-follower-ignores-newer-one](bugs/lone-follower-ignores-newer-one.md) | wrong answer | 1 | fixed |
 | [mirror-complete-behind-symlink](bugs/mirror-complete-behind-symlink.md) | wrong answer | 1 | fixed |
@@ -337,7 +342,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
-| [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | open |
+| [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | open |
@@ -372,6 +377,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | availability | 2 | fixed |
 | [followers-delay-resuming](bugs/followers-delay-resuming.md) | availability | 2 | fixed |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
+| [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | availability | 2 | fixed |
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | availability | 2 | fixed |
 | [long-header-is-not-taken-over](bugs/long-header-is-not-taken-over.md) | availability | 2 | fixed |
 | [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | open |

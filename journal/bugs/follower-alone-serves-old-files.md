@@ -2,16 +2,20 @@
 
 State: open. Rank 1. Harm: wrong answer.
 
-A follower serves the files that it has when no better holder is within reach. They may be old, and nothing tells the reader.
+A follower that serves alone cannot know of a change that the first holder made in its last 20 seconds, or while it was cut off from the follower's part of the mesh. Readers then get the files from before, and nothing tells them.
 
 **Found by.** The audit, in its plan `followers`.
 
-**How it showed.** One run of that plan with seed 9, whose routers waited for a processor 2.9 times as long as they ran, had 5 old readings in 3,118. A file of 3 MB changed every 5 s and took 8 s to fetch. The follower got no version in 22 s, was cut off, and later stood in for the first holder. A run on later code, with a wait of 1.7, had none in 3,197, which does not show that it is gone.
+**How it showed.** At first a follower served whatever it had when no better holder was within reach, even after weeks away. One starved run of that plan had 5 old readings in 3,118.
 
-**Cause.** A follower that returns alone cannot tell a site that has changed from one that has not, since it sees the same messages in both cases. One that knows itself behind cannot tell whether the first holder will ever return.
+**Cause.** Nothing but another holder could tell a follower that the site had changed.
 
-**Fix.** The cases in which a better holder was up are mended, each under its own name. This one remains.
+**Fix.** The mesh now keeps a number below which a copy is out of date, and such a follower leaves readers waiting. One that has the latest list but lags keeps back the files that differ. [The design](../floors.md) has the options.
+What is left cannot be mended while followers serve alone at all, as that entry [shows](../floors.md#what-no-fix-can-do). A first holder of 0.3.1 gives no such number, and a follower of 0.3.1 reads none.
 
-**Tried and failed.** These were weighed and not built. Never serving alone ends the promise that a folder stays up while any holder does, just when the first is lost for good. Storing each edition in the mesh would tell every member when a writer works. A warning in the reply would tell readers which holder answers, and when the others are off.
+**Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder. A first holder that knows its own files to be set back still serves them while no follower with the later ones is up.
 
-**Test.** `holders.TestAFollowerThatReturnsAloneServesNoOldFile`, which is expected to fail.
+**Cost.** A site is down while its only holder that is up is out of date, until that one's member runs `wick confirm`.
+
+**Test.** `holders.TestAFollowerThatNoFloorReachesServesNoOldFile`, which is expected to fail. `holders.TestAFollowerThatReturnsAloneServesNoOldFile` failed before the fix. The other tests in its file,
+and `e2e.TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo`, cover the rest of the mended part. The audit's check **in-step** no longer excuses such a follower.

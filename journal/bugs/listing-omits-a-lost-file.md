@@ -1,13 +1,15 @@
 # listing-omits-a-lost-file
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
-If somebody deletes or edits a file in a follower's copy, its listing of that folder lacks the file until it has been fetched again.
+If somebody deleted or edited a file in a follower's copy, its listing of that folder lacked the file until it had been fetched again.
 
 **Found by.** An independent test of the fixes for lost folders, by a model.
 
-**Cause.** A listing is made from the disk, and the copy's record cannot say cheaply what one folder should have.
+**Cause.** A listing was made from the disk.
 
-**Tried and failed.** No fix was tried. Refusing the whole listing would keep readers from the folder's other files for as long as the first holder is off.
+**Fix.** A follower makes it from its record of the site's files, or from the site's list while it lags. The link to a lost file says that it is not available just now.
 
-**Test.** `holders.TestAFollowerShowsNoListingThatLacksALostFile`, which is expected to fail.
+**Cost.** Each listing goes through the whole record in memory, and looks at no file.
+
+**Test.** `holders.TestAFollowerShowsNoListingThatLacksALostFile`, which failed before.

@@ -225,25 +225,32 @@ func TestAFollowerThatHasLostItsRecordDeniesNoFile(t *testing.T) {
 	}
 }
 
+// partFollowers has one follower copy from an old disk while the other, which has the lost b.txt, is off. That one then returns.
+func partFollowers(t *testing.T, split bool) (first, second *holder) {
+	first, second, third := threeWithOneAway(t)
+	first.m.setSplit(split)
+	old := first.stored
+	first.write("b.txt", "later")
+	second.serves("one")
+	first.stop()
+	second.stop()
+	first.stored = old
+	must(0, os.Remove(filepath.Join(first.folder, "b.txt")))
+	first.start()
+	third.start()
+	for _, text := range []string{"anew", "and again", "and once more"} {
+		first.put(text)
+		third.serves(text)
+	}
+	second.start()
+	time.Sleep(time.Minute)
+	return first, second
+}
+
 func TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first, second, third := threeWithOneAway(t)
-		old := first.stored
-		first.write("b.txt", "later")
-		second.serves("one")
-		first.stop()
-		second.stop()
-		first.stored = old
-		must(0, os.Remove(filepath.Join(first.folder, "b.txt")))
-		first.start()
-		third.start()
-		for _, text := range []string{"anew", "and again", "and once more"} {
-			first.put(text)
-			third.serves(text)
-		}
-		second.start()
-		if time.Sleep(time.Minute); second.read("b.txt") != "later" || !first.SetBack(t.Context()) {
-			t.Errorf("the follower has %v, and the first holder %+v", siteIn(second.folder), first.stored)
+		if first, second := partFollowers(t, false); second.read("b.txt") != "later" || !second.Ready() || !first.SetBack(t.Context()) {
+			t.Errorf("the follower has %v", siteIn(second.folder))
 		}
 	})
 }

@@ -1,0 +1,51 @@
+# Telling a follower that it is out of date
+
+## The problem
+
+A follower that returned when no other holder was up served what it had, however old. It had to, or a site would be down just when its first holder was lost.
+But a router that comes back must catch up before it answers. So it has to learn, with no holder to ask, whether there is anything to catch up with.
+
+## Options
+
+Only the last was built. The other figures are arithmetic, for 500 followers that each miss a change once a day.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Never serve alone after an absence | No new message, and no old file even after a split | One restart of the follower takes an unchanged site down until the first holder returns |
+| Warn in the reply | Always available | Programs ignore it, and it tells readers which holder answers |
+| Each edition in the mesh | Exact | A claim at every router for each change. It shows when a writer works, and a busy owner opens more legs than a quiet one |
+| The edition in the site's beacon | No new record | The same, under the site's own name |
+| Heralds remember the edition | Nothing floods | A new wire version. Heralds learn when the site changes, and forget at a restart |
+| A new notice for each absence | Uses what exists | 182,500 records a year that are never dropped, where new blocks cost work from 40,000 |
+| The same, but rationed, and a follower without one waits | Bounded and safe | One follower that is gone for good uses the ration up for all |
+| **One record for each folder, whose version is a number** | It never grows, and needs no change to the wire. One claim for each absence | Its updates can be linked to each other |
+
+The number is the folder's *floor*. A follower below it does not stand in. It is only raised for a follower that has been silent for 10 s, lacks a change, and may be at or above the present floor.
+So a site that does not change, or whose followers keep up, puts nothing in the mesh. It is never raised past a follower that is there and under 15 s behind.
+
+A follower may catch up with another while the first holder is off, and so get above the floor unseen. The one that gave it the files tells the first holder.
+
+A follower that is there but slow needs no mesh. If it has the list, it keeps back just the files that differ. Shutting it out whole would have taken a site down whenever a laptop closed during the upload of a film.
+
+A first holder on an old disk reads the floor too, and so learns that it is set back before any follower can copy from it.
+
+## What no fix can do
+
+Take two histories. In one the first holder dies, and nothing changes. In the other it is cut off at the same moment, or runs in another part of a split mesh, and its member changes a file.
+The follower and every router that it can reach get the same packets in both, so it acts alike in both. It either serves the old file in the second or refuses the current one in the first.
+The first is the case that followers exist for. So a change that reached nobody on the follower's side cannot be known there, by this design or any other that keeps a site up.
+
+That covers the first holder's last moments too. They could be made shorter, but not zero, unless it stored each change in the mesh before it served it. That is the third option, and would also stop a site that is cut off.
+
+## What it costs
+
+- **Availability.** If the only holder that is up has missed a change, readers wait, even for files that did not change: one number cannot say which did. `wick confirm` on that router ends this. A change that was undone counts too.
+- **Work.** While every follower is away and none has missed a change yet, the first holder looks through the folder once or twice a second, with at most a twentieth of a core. It writes `editions.json` once more for each change and follower.
+- **Privacy.** The record is given through legs, like a notice, and its key derives from the seal and the serving key. Other members see an unlisted block that gets new claims, and how many editions lie between two.
+  A reader who sees the site change just before such a claim can guess that it has a follower which is away, and compare that with the habits of a router that it watches. A rekey while one is away can show the same to anybody. Neither was measured.
+
+## What failed on the way
+
+- The floor first shut out the follower with the lost files when an old disk had counted past them, and then nobody served. The first holder now tells that follower that the floor is void.
+- An old disk that changed a file before it read the floor gave its follower a higher number than the lost one, in 4 runs of 8. A first holder that is set back now shows a number below that.
+- A first holder that woke with changes raised the floor before its followers could ask. They now get 10 s from its return.
