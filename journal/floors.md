@@ -25,7 +25,7 @@ So a site that does not change, or whose followers keep up, puts nothing in the 
 
 A follower may catch up with another while the first holder is off, and so get above the floor unseen. The one that gave it the files tells the first holder.
 
-A follower that is there but slow needs no mesh. If it has the list, it keeps back just the files that differ. Shutting it out whole would have taken a site down whenever a laptop closed during the upload of a film.
+A follower that is there but slow needs no mesh. If it has the list, it keeps back just the files that have differed for 20 s. Shutting it out whole would have taken a site down whenever a laptop closed during the upload of a film.
 
 A first holder on an old disk reads the floor too, and so learns that it is set back before any follower can copy from it.
 
@@ -48,4 +48,5 @@ That covers the first holder's last moments too. They could be made shorter, but
 
 - The floor first shut out the follower with the lost files when an old disk had counted past them, and then nobody served. The first holder now tells that follower that the floor is void.
 - An old disk that changed a file before it read the floor gave its follower a higher number than the lost one, in 4 runs of 8. A first holder that is set back now shows a number below that.
+- A follower that lagged on one large file kept back every file that differed, even by a second. The audit had 40 such refusals in 2,052 readings. Each file now has its own age.
 - A first holder that woke with changes raised the floor before its followers could ask. They now get 10 s from its return.

@@ -59,8 +59,8 @@ type Mirror struct {
 	Older bool
 	// Guard, if it is set, is called before each pass, and keeps that from writing if it fails.
 	Guard func() error
-	// Lags, if it is set, reports whether the copy has been behind for too long to serve what it knows to be replaced.
-	Lags func() bool
+	// Lags, if it is set, reports whether the copy is behind. It then keeps back the files that the site had replaced before a limit.
+	Lags func() (limit time.Time, lags bool)
 	// Patience is how long the site may be silent or out of reach. The default is two minutes.
 	Patience time.Duration
 
@@ -69,8 +69,8 @@ type Mirror struct {
 	shortage shortage
 	record   record
 	meter    meter
-	edition  atomic.Pointer[string]  // nil until it has been read
-	latest   atomic.Pointer[listing] // of the last pass, or else the kept one
+	edition  atomic.Pointer[string]   // nil until it has been read
+	sighted  atomic.Pointer[sighting] // of the last pass, or else of the kept list
 	nudging  sync.Once
 	nudged   chan struct{}
 }

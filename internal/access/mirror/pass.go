@@ -142,7 +142,7 @@ func (p *pass) fail(e filelist.Entry, err error) {
 
 // compare does all that needs no fetching, and returns the contents that are still wanted.
 func (p *pass) compare(ctx context.Context) ([]*content, error) {
-	p.latest.Store(p.list)
+	p.sight(p.list)
 	if p.verify {
 		if err := p.findDamage(ctx); err != nil {
 			return nil, err

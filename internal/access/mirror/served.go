@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 )
@@ -37,33 +38,76 @@ func (m *Mirror) Recorded() bool {
 	return m.record.ours
 }
 
-// overdue returns the last list that it knows of if the copy lags behind that, or else nil.
-func (m *Mirror) overdue() *listing {
-	if m.Lags == nil || !m.Lags() {
-		return nil
-	}
-	if m.latest.Load() == nil {
-		if kept := m.kept(); kept != nil {
-			m.latest.CompareAndSwap(nil, kept)
-		}
-	}
-	return m.latest.Load()
+// A sighting is the last list that a copy knows of, and since when each of its files has been known to differ from the site's.
+type sighting struct {
+	list  *listing
+	since map[string]replaced
 }
 
-// Outdated reports whether the copy lags, and the site has something else at a place. The place "" stands for any.
+// replaced says when a version that the copy has was found to be no longer the site's.
+type replaced struct {
+	had filelist.Entry
+	at  time.Time
+}
+
+// unwatched is how long a gap between two lists may be. After a longer one, a change is dated to its start.
+const unwatched = 15 * time.Second
+
+// sight takes the list of a pass.
+func (m *Mirror) sight(list *listing) {
+	if m.Lags == nil {
+		return
+	}
+	last, now := cmp.Or(m.sighted.Load(), &sighting{list: &listing{}}), &sighting{list, map[string]replaced{}}
+	at := list.mark.asked
+	if at.Sub(last.list.mark.asked) > unwatched {
+		at = last.list.mark.asked
+	}
+	for _, e := range list.entries {
+		if had := m.record.get(e.Name).Entry; had == e {
+			continue
+		} else if was, known := last.since[e.Name]; known && was.had == had {
+			now.since[e.Name] = was
+		} else {
+			now.since[e.Name] = replaced{had, at}
+		}
+	}
+	m.sighted.Store(now)
+}
+
+// overdue returns the last sighting if the copy lags, and the time before which a replaced file is too old.
+func (m *Mirror) overdue() (*sighting, time.Time) {
+	if m.Lags == nil {
+		return nil, time.Time{}
+	}
+	limit, lags := m.Lags()
+	if !lags {
+		return nil, limit
+	}
+	if m.sighted.Load() == nil {
+		if kept := m.kept(); kept != nil {
+			m.sighted.CompareAndSwap(nil, &sighting{list: kept})
+		}
+	}
+	return m.sighted.Load(), limit
+}
+
+// Outdated reports whether the site has had something else at a place for too long. The place "" stands for any.
 func (m *Mirror) Outdated(place string) bool {
-	list := m.overdue()
-	if list == nil {
+	seen, limit := m.overdue()
+	if seen == nil {
 		return false
 	}
-	differs := func(listed filelist.Entry, name string) bool {
-		had := m.versions(name)[0].Entry
-		return had != listed && (had.Name != listed.Name || had.Size != listed.Size || !listed.Pending())
+	outdated := func(name string) bool {
+		had, listed, was := m.versions(name)[0].Entry, seen.list.find(name), seen.since[name]
+		same := had == listed || listed.Pending() && had.Name == listed.Name && had.Size == listed.Size
+		return !same && was.at.Before(limit) && (was.at.IsZero() || was.had == had)
 	}
 	if place != "" {
-		return differs(list.find(place), place) || differs(list.find(place+"/"), place+"/")
+		return outdated(place) || outdated(place+"/")
 	}
-	return slices.ContainsFunc(list.entries, func(e filelist.Entry) bool { return differs(e, e.Name) }) || len(m.record.all()) != len(list.entries)
+	return slices.ContainsFunc(seen.list.entries, func(e filelist.Entry) bool { return outdated(e.Name) }) ||
+		slices.ContainsFunc(m.record.all(), func(c copied) bool { return outdated(c.Name) })
 }
 
 // In returns what the site has directly in a folder, whatever has become of it here. The top is ".".
@@ -73,8 +117,8 @@ func (m *Mirror) In(folder string) (entries []filelist.Entry) {
 			entries = append(entries, e)
 		}
 	}
-	if list := m.overdue(); list != nil {
-		for _, e := range list.entries {
+	if seen, _ := m.overdue(); seen != nil {
+		for _, e := range seen.list.entries {
 			add(e)
 		}
 		return entries

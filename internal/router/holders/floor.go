@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -100,10 +101,10 @@ func (s *Site) expect(a *answer) {
 	s.keep(func(e *Stored) { e.Floor = max(e.Floor, missed) })
 }
 
-// lags reports whether a follower must keep back the files of which it knows a later version.
-func (s *Site) lags() bool {
+// lags implements mirror.Mirror.Lags. A file ages only while a holder with a later one answers.
+func (s *Site) lags() (limit time.Time, lags bool) {
 	p := s.now()
-	return !p.recent && !p.asIs && time.Since(p.asOf) >= longestLag
+	return cmp.Or(p.heardAt, time.Now()).Add(-longestLag - copyTime), !p.recent && !p.asIs && time.Since(p.asOf) >= longestLag
 }
 
 // serveAsItIs has a follower serve its copy though that is out of date, and reports whether it is.

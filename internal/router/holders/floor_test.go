@@ -288,3 +288,23 @@ func TestAFollowerShowsNoListingThatLacksALostFile(t *testing.T) {
 		}
 	})
 }
+
+func TestALaggingFollowerServesAFileThatWasReplacedJustNow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.write(endless, strings.Repeat("film", 1<<20))
+		for change := range 15 {
+			first.put(strings.Repeat("v", change+4))
+			time.Sleep(2 * time.Second)
+		}
+		first.stuck.Store(new("a.txt"))
+		first.put("the last")
+		time.Sleep(8 * time.Second)
+		first.stop()
+		if time.Sleep(time.Minute); second.get("/a.txt").Code != http.StatusOK || second.get("/"+endless).Code != http.StatusServiceUnavailable {
+			t.Errorf("the page gives %d, and the film %d", second.get("/a.txt").Code, second.get("/"+endless).Code)
+		}
+	})
+}

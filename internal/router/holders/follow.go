@@ -28,6 +28,8 @@ const (
 	overdue = 1500 * time.Millisecond
 	// A follower that cannot show its files to be newer than this leaves readers to the holder that is ahead.
 	longestLag = 15 * time.Second
+	// If that one fails, it keeps back the files that were this much further behind.
+	copyTime = 5 * time.Second
 )
 
 // progress is how a follower is doing.
@@ -38,6 +40,7 @@ type progress struct {
 	outranked time.Time // when another follower was last seen to be ahead
 	outOfDate bool      // its list is below the floor
 	recent    bool      // the copy was at most longestLag behind when the first holder last answered
+	heardAt   time.Time // when the holder that it follows last answered
 	asIs      bool      // its member has chosen to serve it, whatever it lacks
 	stage     stage
 	err       error // what keeps it from being in step
@@ -90,7 +93,9 @@ func (s *Site) Ready() bool {
 }
 
 // Lapse says that the router may have missed news. It serves its copy again once Run has looked for the others.
-func (s *Site) Lapse() { s.note(func(p *progress) { *p = progress{taken: p.taken, recent: p.recent} }) }
+func (s *Site) Lapse() {
+	s.note(func(p *progress) { *p = progress{taken: p.taken, recent: p.recent, heardAt: p.heardAt} })
+}
 
 // Run keeps a follower in step until ctx ends, and calls a first holder's followers.
 // It is to run afresh each time that the router has caught up with the mesh.
@@ -388,7 +393,8 @@ func (s *Site) judge(ctx context.Context, a *peer) {
 		if same && a.fromFirst() { // a third may be ahead of any other
 			p.asOf = a.asked
 		}
-		p.standsIn, p.touched, p.recent = false, p.touched || a.fromFirst(), time.Since(p.asOf) < longestLag
+		p.standsIn, p.touched = false, p.touched || a.fromFirst()
+		p.recent, p.heardAt = time.Since(p.asOf) < longestLag, a.asked
 	})
 	if same && s.hasFiles() {
 		inMesh, _ := s.floorInMesh()
