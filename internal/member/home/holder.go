@@ -83,6 +83,11 @@ type Folder struct {
 // Identity stays the same for as long as the folder is published.
 func (f Folder) Identity() Link { return cmp.Or(f.Was, f.Ending) }
 
+// KnownBy reports whether a stored Identity, if there is one, is the folder's. Release 0.3.1 stored its Ending instead.
+func (f Folder) KnownBy(stored Link) bool {
+	return stored == Link{} || stored == f.Was || stored == f.Ending
+}
+
 // Awaited returns the addresses at which a claim would stop a follower from serving something.
 func (o Offer) Awaited() []claim.Address {
 	addresses := []claim.Address{o.GivenUp.Block, o.GivenUpEcho.Block}

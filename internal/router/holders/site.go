@@ -111,7 +111,7 @@ func New(config Config, stored Stored) *Site {
 	if config.Following == nil && stored.Runs[0] == 0 { // release 0.3.1 has counted so far
 		stored.Settled = cmp.Or(stored.Copied, stored.Heard)
 	}
-	if stored.Ending != config.Folder.Identity() && stored.Ending != (home.Link{}) { // those were another folder's files
+	if !config.Folder.KnownBy(stored.Ending) { // those were another folder's files
 		stored.Copied, stored.Tag, stored.Outline = 0, "", ""
 		stored.Settled, stored.Later, stored.LaterTag = max(stored.Settled, stored.Later), 0, ""
 	}
