@@ -117,3 +117,28 @@ func TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor(t *testing.T) {
 	m.run(promised)
 	knownbug.Expect(t, "black-hole-keeps-an-owner-out", m.routers[1].fetch(block, 1).late())
 }
+
+func TestNoPageComesBackFromAGuardThatHasOtherWaysToMostDoors(t *testing.T) {
+	m, others := withOutsiders(t, 22, 2, 1)
+	ada, owner := others[0], others[1]
+	owner.join(ada, m.routers[0])
+	ada.join(m.routers[4], m.routers[11], m.routers[18])
+	ada.adjust = func(c *node.Config) { c.Hiding.ForceDoor = true }
+	usual := owner.adjust
+	owner.adjust = func(c *node.Config) { usual(c); c.Hiding.FirstGuard = ada.node.Door().Address() }
+	heard := m.routers[0].hears(owner)
+	for _, r := range m.routers {
+		r.start()
+	}
+	owner.allowOnly(ada)
+	m.run(20 * time.Second)
+	block := owner.claim(2)
+	var breach error
+	for _, reader := range m.routers[:22] {
+		*heard = 0
+		if reader.fetch(block, 100).from(owner, promised); *heard > 100<<10 {
+			breach = fmt.Errorf("router %d's page left the owner by the friend who is not allowed", reader.number)
+		}
+	}
+	knownbug.Expect(t, "guard-sends-pages-back-through-owner", breach)
+}
