@@ -32,12 +32,12 @@ func TestAnOwnersDownloadOfItsNewBlockIsNoFasterThanItsLine(t *testing.T) {
 	}
 }
 
-func TestPicturesMoveNoGuardWhateverTheDraws(t *testing.T) {
+func TestPicturesMoveNoEntryOrGuardWhateverTheDraws(t *testing.T) {
 	t.Parallel()
-	// About one case in twenty fails, and other draws make it another one.
+	// Few cases fail, and other draws make them other ones.
 	var breach error
-	for seed := uint64(2); seed < 32 && breach == nil; seed++ {
-		breach = fillNarrowLine(t, seed, 0, narrowLines[1])
+	for n := 0; n < 24 && breach == nil; n++ {
+		breach = fillNarrowLine(t, uint64(2+n/4), []int{12, 0}[n%2], narrowLines[n/2%2])
 	}
 	knownbug.Unsteady(t, "pages-move-a-slow-entry-or-guard", breach)
 }

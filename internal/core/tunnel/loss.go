@@ -9,6 +9,8 @@ const (
 	// can lose as much. So the last two spells must be slow ones, in which under slowSpell bytes a second got through.
 	// The sender brings that about by keeping to minRate, at which an overflow ends and a bad line loses as before.
 	slowSpell = 0.75 * minRate
+	// That trial ends with a spell that loses under acquittedBelow, or slowSpellsAfter the verdict.
+	acquittedBelow, slowSpellsAfter = 0.25, 2
 	// Each spell of so much time and so many packets has a quarter of the say, however fast it was sent.
 	spellTime, spellPackets = time.Second, 8
 	spellWeight             = 0.25
@@ -24,6 +26,7 @@ type lossGauge struct {
 	arrived, lost int
 	run           uint64
 	bytes         int // of those that arrived
+	lossyFor      int // spells
 	wasSlow       bool
 	onTrial       bool // only slow spells are missing for the verdict
 }
@@ -40,14 +43,30 @@ func (g *lossGauge) arrive(now time.Duration, bytes int, overtaken bool) {
 		g.lost = max(g.lost-1, 0)
 	}
 	if all := g.arrived + g.lost; all >= spellPackets && now >= g.since+spellTime {
-		g.share += spellWeight * (float64(g.lost)/float64(all) - g.share)
-		slow := float64(g.bytes) < slowSpell*(now-g.since).Seconds()
-		g.lossy = g.share >= lossyFrom && slow && g.wasSlow || g.lossy && g.inDoubt()
-		if g.onTrial = g.share >= lossyFrom && !g.lossy; g.onTrial {
-			g.share = lossyFrom // so that one good spell acquits
-		}
-		g.since, g.arrived, g.lost, g.bytes, g.wasSlow = now, 0, 0, 0, slow
+		g.endSpell(float64(g.lost)/float64(all), float64(g.bytes) < slowSpell*(now-g.since).Seconds())
+		g.since, g.arrived, g.lost, g.bytes = now, 0, 0, 0
 	}
+}
+
+func (g *lossGauge) endSpell(share float64, slow bool) {
+	g.share += spellWeight * (share - g.share)
+	suspect := g.share >= lossyFrom
+	if g.onTrial {
+		suspect = share >= acquittedBelow
+	}
+	if g.lossy = suspect && slow && g.wasSlow || g.lossy && g.inDoubt(); g.lossy {
+		g.lossyFor++
+	} else {
+		g.lossyFor = 0
+	}
+	if g.onTrial, g.wasSlow = suspect && !g.lossy, slow; g.onTrial {
+		g.share = lossyFrom // so that it is below that once acquitted
+	}
+}
+
+// wantsSlowSpells goes on for a little after the verdict, so that the friend comes to it too.
+func (g *lossGauge) wantsSlowSpells() bool {
+	return g.onTrial || g.lossy && g.lossyFor <= slowSpellsAfter
 }
 
 // inDoubt reports whether the link is worth measuring while it is idle.
