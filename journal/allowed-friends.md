@@ -24,7 +24,23 @@ and depends on no site and no load. It ends ten minutes later, if the guard no l
 In a very small mesh the only door behind the allowed friend may be one of the router's entries. The guard then takes it, since a reader can do with any other.
 
 In the finder's script, the first page came after 5.0 s and 5.9 s. It had not come in 120 s before. A random test of the routing table with handicaps found no loop and no lost route in 1,000 seeds.
-The tests of `lab/leak`, `lab/hostile` and the simulator's loop checks passed after the change. None of them has a router that needs the handicap, so what observers can make of the raised metrics is not measured.
+The tests of `lab/leak`, `lab/hostile` and the simulator's loop checks passed after the change.
+
+## Legs straight to heralds
+
+A block with one leg cannot choose its heralds, so the handicap also grows while none of them lies behind an allowed friend. That is the one case in which a block shows in the metrics: friends can see them rise a few seconds after it appears.
+Before, in the same case, the allowed friend saw an Open that named the owner for certain. A herald that all the other friends reach through the owner gets no tether while another serves, since readers' flows to it would cross the owner.
+
+## Friends whose routes lead back
+
+A router cannot see a friend's next hop. But if the friend's metric is as long as ours and the link together, its route may lead through us.
+
+| Share of the remembered doors for which that is so, and our own next hop is not allowed | What the router does |
+| --- | --- |
+| Over half | It raises the handicap, and keeps it while the share would return without it |
+| Over three quarters, or over half at the largest handicap | It also stops using the friend at once, and breaks the flows that it had routed there |
+
+A single threshold would stop a site for a few seconds whenever a friend's routes merely tie with ours, as half of them do in a ring. [What is left](bugs/guard-sends-pages-back-through-owner.md) is under half.
 
 ## Past the cap
 
@@ -32,8 +48,8 @@ A router past its monthly cap joins none of its friends to another. It still rea
 
 | Option | Why it was or was not taken |
 | --- | --- |
-| A guard in each part | Observers in two parts would see that the owner sits where the parts meet. |
+| A guard in each part | Any friend could pose as a part, and see which sites still answer there. |
 | Let the guard report the heralds that it cannot reach | It needs a new message, and a hostile guard could lie. |
 | Keep the guards to the largest part | Taken. |
 
-A friend counts as cut off when it offers routes to under half as many doors as the best allowed friend, for four seconds. Only remembered doors count, so a friend cannot draw the guards to itself by minting some.
+A friend counts as cut off when it offers routes to under half of the doors that the best allowed friend does, for four seconds. Of two equal parts, the one in use is kept. Only remembered doors count, so a friend cannot draw the guards to itself by minting some.

@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: availability.
 
-When a much-read router comes back after a minute or more, the readers who were waiting can swamp its one path into the mesh. Most of its pages may then fail for over a minute.
+When a much-read router comes back after a minute or more, the readers who were waiting can swamp its one path into the mesh. Many of its pages are then late or fail, until the backlog has cleared.
 
 **Found by.** The project's own measurements of an earlier release.
 
@@ -16,8 +16,21 @@ When a much-read router comes back after a minute or more, the readers who were 
 
 So the stall of other sites did not show again. The owner's failures did, and the simulator understates them.
 
-**Cause.** In the real run the owner's leg went through a friend with 10 Mbit/s, as it had at full size. That is [less than its readers ask](crowd-exceeds-one-leg.md), but the loss was far greater than the shortfall. In the 40 s after its return 96 pages arrived, where the link had room for about 900. The report blames a slow tunnel between the owner and that friend, and only 38% of the bytes on the busiest link were useful. Whether the readers' retries or the saturated machine did that was not traced.
+**Cause.** In the real run the owner's leg went through a friend with 10 Mbit/s, as it had at full size. That is [less than its readers ask](crowd-exceeds-one-leg.md), but the loss was far greater than the shortfall. In the 40 s after its return 96 pages arrived, where the link had room for about 900. The report blames a slow tunnel between the owner and that friend, and only 38% of the bytes on the busiest link were useful.
 
-**Tried and failed.** No fix was tried.
+The same collapse shows in virtual time on links of 1 Mbit/s. A waiting reader retries, each new flow sends its first 5 KiB ahead of all pages, and those starts fill the link. With some 200 waiting, trickles also come so far apart that readers take them for silence, and retry more.
 
-**Test.** `node.TestAnOwnerThatReturnsToABacklogServesItsNewReaders`, which is expected to fail. It shows late pages at a tenth of the speed, and not the collapse.
+**Fix.** In part: a [swamped link](../../docs/protocol/flows.md) halves that head start, and spreads its trickles more thinly. Pages finish again, but a backlog still takes its time. The table has the pages finished in 80 s, of about 190 that fit.
+The first figure is with the owner's links slow, and the second with its friends' other links slow too. It was not played again with real routers.
+
+| Rule on a swamped link | 2 new pages a second | 3 a second |
+| --- | --- | --- |
+| None | 25, 39 | 12, 6 |
+| Thin trickles | 83, 63 | 29, 13 |
+| A head start of 512 bytes | 104, 99 | 86, 41 |
+| Both | 119, 103 | 130, 100 |
+| **Thin trickles, and 2.5 KiB** | **107, 94** | **84, 52** |
+
+**Tried and failed.** The head start of 512 bytes finishes most. It was not kept, since a page's header would wait for the page's turn, and its reader could not tell a busy site from a dead one.
+
+**Test.** `node.TestTheRetriesOfABacklogLeaveRoomToFinishPages` gets 60 of 120 new pages in a minute, and 5 without the fix. `node.TestAnOwnerThatReturnsToABacklogServesItsNewReaders` wants each within 30 s, and is expected to fail.

@@ -8,6 +8,6 @@ A friend who offers the best route to everything and drops all traffic keeps a r
 
 **Cause.** A leg starts only at a feasible friend, and routing does not learn who drops.
 
-**Tried and failed.** Nothing new. The [handicap](../allowed-friends.md#the-handicap) could be given to a friend behind whom every leg fails, but a dropper could then steer an owner to a second friend, which needs a leak study.
+**Tried and failed.** The [handicap](../allowed-friends.md#the-handicap) could be given to a friend behind whom every leg fails. But legs also fail behind a slow link that a reader has filled, and a router cannot tell that from a drop further on. A reader could then change an owner's metrics, so it was not built.
 
 **Test.** `node.TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor`, in virtual time, which is expected to fail.

@@ -2,12 +2,16 @@
 
 State: open. Rank 3. Harm: availability.
 
-A hostile guard can keep a site down for long, and an owner whose three guards all drop its calls cannot read its own site.
+A hostile guard that passes short exchanges and cuts pages off keeps a site down.
 
 **Found by.** The project's own measurements of an earlier release.
 
-**Cause.** An owner tests its guard only after a reader has failed, since frequent tests named owners. Its own visits go through its guards, and start no test.
+**How it showed.** In virtual time, a guard dropped every long frame on its way to heralds and entries. Two minutes later a page still did not come.
 
-**Tried and failed.** Nothing new. [Polls](../polls.md) has the earlier trials.
+**Cause.** An owner tests its guard with a ping, which such a guard lets through. A probe of a page's length ends at the guard, which answers it.
 
-**Test.** `node.TestAnOwnerReadsItsSiteThoughItsGuardsDropItsCalls` shows the second half in virtual time, and is expected to fail. A guard that passes tests and drops readers has only been argued.
+**Fix.** In part. An owner whose three guards all dropped its calls could not read its own site. Its fourth hello now starts [a test of the guard with controls](saving-a-claim-has-no-bound.md), and the page comes within 30 s.
+
+**Tried and failed.** Nothing was built for the rest. A test as long as a page would find that guard, but it shows as a page on the owner's leg, at a time that a reader chooses. [Polls](../polls.md) has what frequent tests gave away.
+
+**Test.** `node.TestAnOwnerReadsItsSiteThoughItsGuardsDropItsCalls` fails without the fix. `node.TestASiteLeavesAGuardThatPassesTestsAndCutsPagesShort` is expected to fail.

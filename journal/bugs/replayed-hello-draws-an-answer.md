@@ -10,6 +10,7 @@ Somebody who has recorded a friend's first packet can send it to a router that h
 
 **Elsewhere.** Other small signs have been argued, and neither shown nor measured: a standby sees which heralds are polled, a reader can set off tests that show a block to the standby, and a router that delays every answer shrinks the padding to its secret part.
 
-**What to try.** Store each friend's last incarnations and counters. An old disk would still answer once.
+**Tried and failed.** Neither of two ways was built. Storing each friend's counters stops only the hellos that the router has seen. Its friends go on dialling while it is off, and to a router without a clock, one of those is just what a friend who has moved would send.
+A time in the hello stops them all, and locks out a friend whose clock is wrong, or who runs 0.3.1.
 
 **Test.** `tunnel.TestARestartedRouterAnswersNoRecordedHello`, which is expected to fail.

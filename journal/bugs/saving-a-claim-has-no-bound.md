@@ -2,16 +2,17 @@
 
 State: open. Rank 2. Harm: availability.
 
-A claim or a rekey is saved only by way of the router's guards. If they or the routes behind them lose it, saving takes long or never ends, although friends are up.
+A claim or a rekey is saved only by way of the router's guards. If all of them drop records and pass everything else, it is never saved. In a mesh that is repairing a split, saving can take a minute.
 
 **Found by.** The project's own measurements of an earlier release.
 
 **How it showed.** It took 18.8 s after a split of 9,000 routers, and 48.1 s in [a simulated split of 1,500](split-fails-pages.md). In virtual time, with three guards that open no flows, it had not ended after five minutes.
 
-**Cause.** A record goes to a random door through a guard, so that friends cannot tell whose it is. A guard that answers probes is kept.
+**Cause.** A record goes to a random door through a guard, so that friends cannot tell whose it is. A guard that answered probes was kept.
 
-**Fix.** In part: after eight lost posts it [goes through every guard](capped-owner-never-saves-claim.md), and not only those behind one friend.
+**Fix.** In part. After four lost posts the router tests its guard with the controls that it uses for entries. A guard that brings none back gives way, if need be to a new one. The case of the three guards now ends within 30 s.
+After eight lost posts a record [goes through every guard](capped-owner-never-saves-claim.md). The splits were not played again.
 
-**Tried and failed.** Nothing more. Drawing a further guard after many lost posts is the next thing to try, with the leak studies.
+**Tried and failed.** Drawing further guards for lost posts alone was rejected. Whoever can keep a record from coming back, as by flooding doors, could then make its owner try one guard after another.
 
-**Test.** `node.TestAClaimIsSavedThoughNoGuardPassesItsPostsOn`, which is expected to fail.
+**Test.** `node.TestAClaimIsSavedThoughNoGuardPassesAnythingOn` fails without the fix, and `node.TestLostPostsMoveNoGuardThatPassesItsControls` guards against that leak. `node.TestAClaimIsSavedThoughEveryGuardDropsPostsAndNothingElse` is expected to fail.

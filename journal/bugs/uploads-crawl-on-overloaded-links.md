@@ -8,9 +8,11 @@ Where links are asked for more than they carry, some uploads take over 30 s, or 
 
 **How it showed.** `audit/run --plan rough --seed 4410982` had 146 late or failed requests among the 7,435 that were owed, at f6d2ca0. All were uploads. Its routers waited for a processor 3.5 times as long as they ran. With 0.3.1 it had 123, on a less busy machine.
 
-**Cause.** Not traced. The audit's clients do not slow down, so the thin links are always full, and shorter transfers go first.
+**Cause.** The audit's clients do not slow down, so the thin links are always full, and shorter transfers go first. A like load in virtual time, on two meshes of 24 routers with four at 4 Mbit/s, showed that order:
+of uploads under 80 KiB, 5% took over 20 s, of those up to 160 KiB 23%, and of longer ones 39%. So did 7% of the pages, which the audit counts as answered once their header has come. No order can finish all that is asked of such a link, and legs do not move with load, which would mark a busy owner.
 
 **Tried and failed.** [Short uploads no longer go behind long downloads](short-upload-waits.md). The plans `overload` and `return` then passed, once each, but this one did no better.
+In virtual time, 137 of 714 uploads were late. With an upload keeping its turn when it outgrows its class, 119 were. With uploads sent as pages up to 320 KiB, 89 were. Neither ends the bug, and neither was kept.
 
 **Elsewhere.** The same run had 24 breaches of **survives**, all [at sites with two holders](other-holder-resets-an-answer.md): 14 UDP conversations, 8 pages and 2 downloads. 0.3.1 had two. Why the pages and downloads broke was not traced.
 

@@ -1,0 +1,22 @@
+# guard-sends-pages-back-through-owner
+
+State: open. Rank 3. Harm: exposure.
+
+`first_hop_friends` binds the stretch that starts at your router. Beyond your guard, pages travel like anybody's traffic, so those for some readers can cross your router again and leave by a friend who is not allowed.
+
+**Found by.** An independent test of the fixes to routing, by a model.
+
+**How it showed.** The allowed friend lost her only other link. The site went on after a second or two, and every page came back from her and went out by the other friend.
+
+**Cause.** Nothing asked whether an allowed friend's own routes led back through the owner.
+
+**Fix.** In part: the case in which most pages do so. The router [makes way for such a friend, or leaves her](../allowed-friends.md#friends-whose-routes-lead-back). With no other allowed friend the site is down, and `status` and `doctor` say why.
+What is left is the guard's routes to under half of the doors, and the pages that pass in the moment before the router notices.
+
+**Tried and failed.** An owner cannot refuse the rest. It does not know which forwarded flows are its own site's, and to treat them otherwise would mark it. A lasting handicap for every router with the setting
+would keep most of them away, and would bend the whole mesh's routes. Neither was built. A guard's flows can also reach that friend without crossing the owner.
+
+**Cost.** A site whose allowed friends reach under half of the mesh without its owner is down for all readers, those behind them included.
+
+**Test.** `node.TestASiteIsDownWhileItsAllowedFriendHasNoOtherWay` and `node.TestPagesDoNotComeBackFromAnAllowedFriendWhoseOtherWayIsSlow` fail without the fix. The finder's script passed two runs of two, and once without its trigger.
+`node.TestNoPageComesBackFromAGuardThatHasOtherWaysToMostDoors` shows what is left, and is expected to fail.
