@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -42,7 +43,7 @@ func allowCommand(a *app) *cobra.Command {
 			return err
 		}
 		before := a.withdrawals()
-		scopes, err := findScopes(dir, args)
+		scopes, err := findScopes(dir, args, undo)
 		for _, s := range scopes {
 			switch {
 			case list:
@@ -56,13 +57,31 @@ func allowCommand(a *app) *cobra.Command {
 		if list || len(scopes) == 0 {
 			return err
 		}
-		return errors.Join(err, a.applySince(cmd.Context(), before))
+		if err = errors.Join(err, a.applySince(cmd.Context(), before)); err == nil && undo {
+			return a.checkFollowersHear(cmd.Context(), scopes)
+		}
+		return err
 	}
 	return cmd
 }
 
+// checkFollowersHear fails if a folder is wholly out of reach, since its followers then get no list.
+func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
+	status, _ := a.status(ctx) // of a router that is off, the member has been told
+	for _, b := range status.Blocks {
+		for _, service := range b.Services {
+			if len(b.Holders) > 0 && service.Trouble != "" && slices.ContainsFunc(scopes, func(s scope) bool { return service.Source == string([]rune(s.Folder)) }) {
+				return fmt.Errorf("the router cannot read %s, so the followers of %s go on serving those files until it can. To stop that now, run \"wick unpublish %s\"",
+					printable(service.Source), b.Name, home.Quote(b.Name))
+			}
+		}
+	}
+	return nil
+}
+
 // findScopes places each path in all published folders that hold it. No path means all of them.
-func findScopes(dir *home.Dir, paths []string) (scopes []scope, _ error) {
+// For undoing, a path may be out of reach if something is allowed there.
+func findScopes(dir *home.Dir, paths []string, undoing bool) (scopes []scope, _ error) {
 	state, err := dir.State()
 	if err != nil {
 		return nil, err
@@ -72,44 +91,61 @@ func findScopes(dir *home.Dir, paths []string) (scopes []scope, _ error) {
 			scopes = append(scopes, scope{s, "."})
 		}
 	}
+	allowed, err := dir.Allowed()
+	if err != nil {
+		return nil, err
+	}
 	for _, typed := range paths {
-		path, err := filepath.Abs(typed)
-		if err == nil {
-			path, err = filepath.EvalSymlinks(path)
-		}
 		if typed == "" { // as a script's unset variable gives, and not a wish to allow the working folder
 			return nil, errors.New("the name of the file is empty")
-		} else if err != nil {
-			return nil, fmt.Errorf("cannot find that: %w; give the file's whole path", err)
 		}
-		before := len(scopes)
+		soundOut(state, typed)
+		there, before := locate(typed), len(scopes)
 		for _, s := range state.Folders() {
-			top, _ := filepath.EvalSymlinks(s.Folder) // one that is missing holds nothing
-			if place, err := filepath.Rel(top, path); err == nil && filepath.IsLocal(place) {
-				scopes = append(scopes, scope{s, home.Path(filepath.ToSlash(place))})
+			place, inside := there.placeIn(locate(s.Folder))
+			found := scope{s, home.Path(filepath.ToSlash(place))}
+			if inside && (there.err == nil || undoing && found.hasAny(allowed.In(s.Folder))) {
+				scopes = append(scopes, found)
 			}
 		}
-		if len(scopes) == before {
+		if len(scopes) == before && there.err != nil {
+			return nil, fmt.Errorf("cannot find that: %w; give the file's whole path", there.err)
+		} else if len(scopes) == before {
 			return nil, fmt.Errorf("%s is not in a published folder: \"wick block list\" shows those", printable(typed))
 		}
 	}
 	return scopes, nil
 }
 
-// survey goes through a published folder as its router does, and hashes the telling files that wanted picks.
-func survey(dir *home.Dir, s home.Service, wanted func(string) bool) (folder.Survey, *home.Agreement, error) {
+// hasAny reports whether an agreement names anything in the scope.
+func (s scope) hasAny(a *home.Agreement) bool {
+	return slices.ContainsFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) }) ||
+		slices.ContainsFunc(a.Files, func(f home.AllowedFile) bool { return s.place.Covers(string(f.Place)) })
+}
+
+// handlerOf judges a published folder as its router does.
+func handlerOf(dir *home.Dir, s home.Service) (*folder.Handler, *home.Agreement, error) {
 	allowed, err := dir.Allowed()
 	if err != nil {
-		return folder.Survey{}, nil, err
+		return nil, nil, err
 	}
 	state, err := dir.State()
 	if err != nil {
-		return folder.Survey{}, nil, err
+		return nil, nil, err
 	}
 	agreement := allowed.In(s.Folder)
 	files := &folder.Handler{Path: s.Folder, OneFile: s.OneFile, Private: dir.Path(""), Allowed: folder.Agreed(func() *home.Agreement { return agreement })}
 	if slices.Contains(state.Unscreened, home.Path(s.Folder)) {
 		files.Inherit() // as the router will
+	}
+	return files, agreement, nil
+}
+
+// survey goes through a published folder, and hashes the telling files that wanted picks.
+func survey(dir *home.Dir, s home.Service, wanted func(string) bool) (folder.Survey, *home.Agreement, error) {
+	files, agreement, err := handlerOf(dir, s)
+	if err != nil {
+		return folder.Survey{}, nil, err
 	}
 	found, err := files.Survey(wanted)
 	return found, agreement, err
@@ -196,13 +232,15 @@ func (a *app) disallow(dir *home.Dir, s scope) error {
 	} else if slices.Contains(state.Unscreened, home.Path(s.Folder)) {
 		return fmt.Errorf("the router has yet to go through %s after the upgrade: start or restart it, and try again in a while", s.Folder)
 	}
-	found, agreement, err := survey(dir, s.Service, s.place.Covers)
+	handler, agreement, err := handlerOf(dir, s.Service)
 	if err != nil {
 		return err
 	}
 	if at := slices.IndexFunc(agreement.Always, func(p home.Path) bool { return p != s.place && p.Covers(string(s.place)) }); at >= 0 {
 		return fmt.Errorf("all of %s is always allowed: undo that first", printable(filepath.Join(s.Folder, string(agreement.Always[at]))))
 	}
+	// Only a file that has been renamed since it was allowed needs the disk, so a fault there stops nothing else.
+	found, unseen := handler.SurveyOf(string(s.place))
 	files, sums := s.only(found.Telling), map[home.Key]bool{}
 	for _, file := range files {
 		sums[file.Version().Sum] = true
@@ -216,8 +254,16 @@ func (a *app) disallow(dir *home.Dir, s scope) error {
 		a.Always = slices.DeleteFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) })
 		a.Files = slices.DeleteFunc(a.Files, func(f home.AllowedFile) bool { return sums[f.Sum] || s.place.Covers(string(f.Place)) })
 	})
-	if err == nil {
-		a.sayf("Holding back %s. Readers keep what they have already fetched.", plural(len(files), "file"))
+	if err != nil {
+		return err
+	} else if unseen != nil {
+		return fmt.Errorf("what was allowed in %s is held back, but a file that was allowed elsewhere and moved there is not: %w; run this again once that is mended",
+			printable(filepath.Join(s.Folder, string(s.place))), unseen)
 	}
-	return err
+	count := len(files)
+	if count == 0 { // they are out of reach
+		count = len(slices.DeleteFunc(slices.Clone(agreement.Files), func(f home.AllowedFile) bool { return !s.place.Covers(string(f.Place)) }))
+	}
+	a.sayf("Holding back %s. Readers keep what they have already fetched.", plural(count, "file"))
+	return nil
 }

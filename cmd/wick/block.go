@@ -116,6 +116,7 @@ func blockResumeCommand(a *app) *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			a.soundOut(a.path)
 			return a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error { return a.resume(b, b) })
 		},
 	}

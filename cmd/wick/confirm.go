@@ -78,6 +78,7 @@ func foldersMeant(state *home.State, typed string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	soundOut(state, path)
 	var byPath, byName []string
 	named := blockMeant(state, typed)
 	for i := range state.Blocks {

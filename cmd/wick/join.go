@@ -62,6 +62,7 @@ func holderJoinCommand(a *app) *cobra.Command {
 		if name, err = home.CleanName("block", cmp.Or(name, home.NameAfter(folder))); err != nil {
 			return err
 		}
+		a.soundOut(folder)
 		var before *home.State
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) (err error) {
 			before = &home.State{Follows: slices.Clone(owner.State.Follows)}
@@ -112,7 +113,9 @@ func (a *app) readInvitation(text string) (_ card.Invitation, err error) {
 // prepareCopy makes the folder, unless what another router writes there could reach keys or another site's readers.
 func (a *app) prepareCopy(state *home.State, name, folder string) error {
 	overlaps := func(other string) bool { return within(folder, other) || within(other, folder) }
-	if overlaps(a.path) {
+	if there := locate(folder); there.silent() {
+		return there.err
+	} else if overlaps(a.path) {
 		return fmt.Errorf("%s overlaps the router's directory, which has its keys: choose another folder", folder)
 	}
 	for _, f := range state.Follows {

@@ -91,6 +91,12 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 	if within(dir.Path(""), m.Folder) || within(m.Folder, dir.Path("")) {
 		return fmt.Errorf("%s holds the router's directory or lies in it: give the copy a folder of its own", m.Folder)
 	}
+	soundOut(state, m.Folder)
+	for _, f := range state.Follows {
+		if copied := string(f.Folder); m.Folder == copied || within(m.Folder, copied) || within(copied, m.Folder) {
+			return fmt.Errorf("%s overlaps the copy of %s, which only the router may write to: choose another folder", m.Folder, f.Name)
+		}
+	}
 	site, _ := state.Resolve(found.host) // it was just resolved
 	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), inner
 	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -90,6 +89,7 @@ func unpublishCommand(a *app) *cobra.Command {
 				return err
 			}
 			var name, outer string
+			a.soundOut(path)
 			err = a.change(cmd.Context(), func(s *home.State) error {
 				if name, outer = unpublish(s, path); name != "" || outer != "" {
 					return nil
@@ -122,7 +122,7 @@ func unpublish(state *home.State, path string) (name, outer string) {
 			if sameFolder(s.Folder, path) {
 				b.Unpublish(s)
 				name = b.Name
-			} else if _, err := os.Lstat(path); err == nil && b.Standing == home.Held && slices.Contains(b.Services, s) && within(path, s.Folder) {
+			} else if locate(path).named && b.Standing == home.Held && slices.Contains(b.Services, s) && within(path, s.Folder) {
 				outer = s.Folder
 			}
 		}
@@ -149,8 +149,6 @@ func unpublishFiles(b *home.Block) (found bool) {
 	}
 	return found
 }
-
-func sameFolder(a, b string) bool { return a == b || within(a, b) && within(b, a) }
 
 // nameAfter names a block for a folder. Another command may take that name first, so the claim chooses again under the lock.
 func (c *claiming) nameAfter(service home.Service) (string, error) {
@@ -185,22 +183,4 @@ func blockFor(owner home.Owner, service home.Service) (name, taken string) {
 		return name, wanted
 	}
 	return name, ""
-}
-
-// within reports whether path is folder or lies inside it, whatever links lead there.
-func within(path, folder string) bool {
-	outer, err := os.Stat(folder)
-	if err != nil {
-		return false
-	}
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		path = resolved
-	}
-	for path, _ = filepath.Abs(path); ; path = filepath.Dir(path) {
-		if info, err := os.Stat(path); err == nil && os.SameFile(info, outer) {
-			return true
-		} else if path == filepath.Dir(path) {
-			return false
-		}
-	}
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -103,7 +102,7 @@ func (a *app) printRestored(restored []backup.Restored) error {
 		}
 		for _, service := range r.Block.Services {
 			fmt.Fprintf(rows, "\t  port %s\n", describe(service))
-			if _, err := os.Stat(service.Folder); service.Folder != "" && err != nil {
+			if service.Folder != "" && locate(service.Folder).err != nil {
 				a.sayf("%s publishes the folder %s, which is missing here: copy it, or run \"wick serve %s %d FOLDER\".", r.Name, service.Folder, home.Quote(r.Name), service.Port)
 			}
 		}

@@ -173,6 +173,7 @@ func (s *secret) checkUnpublished(path string) error {
 	if err != nil {
 		return err
 	}
+	soundOut(state, filepath.Dir(path))
 	for _, b := range state.Blocks {
 		for _, service := range b.Services {
 			if service.Folder != "" && (within(filepath.Dir(path), service.Folder) || within(path, service.Folder)) {

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -109,8 +108,9 @@ func (a *app) chooseTarget(ctx context.Context, block string, service *home.Serv
 	if service.Target, err = card.CleanAddress(strings.TrimSuffix(address, "/")); err == nil && !socket {
 		return a.examine(ctx, block, *service, web)
 	}
-	info, missing := os.Stat(path)
-	switch socket = socket || missing == nil && info.Mode().Type() == fs.ModeSocket; {
+	there := locate(path)
+	missing := there.err
+	switch socket = socket || missing == nil && there.info.Mode().Type() == fs.ModeSocket; {
 	case service.UDP:
 		return errors.New("a UDP service's TARGET is HOST:PORT")
 	case socket:

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -30,16 +29,17 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	if err != nil {
 		return err
 	}
-	info, err := os.Stat(path)
+	a.soundOut(path)
+	there := locate(path)
 	switch {
-	case err != nil:
-		return fmt.Errorf("cannot publish that: %w", err)
+	case there.err != nil:
+		return fmt.Errorf("cannot publish that: %w", there.err)
 	case within(dir.Path(""), path):
 		return fmt.Errorf("%s holds the router's directory, with its keys: publish a folder that has only what readers should see", path)
 	case within(path, dir.Path("")):
 		return fmt.Errorf("%s is in the router's directory, with its keys: keep what you publish elsewhere", path)
 	}
-	service.Folder, service.OneFile = path, !info.IsDir()
+	service.Folder, service.OneFile = path, !there.info.IsDir()
 
 	if err := takeUp(dir, service); err != nil {
 		return err

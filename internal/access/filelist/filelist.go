@@ -30,6 +30,9 @@ const EditionHeader = "Wick-Edition"
 // UnorderedHeader is set in the reply of a holder that cannot tell whether its list is newer than the mirror's edition.
 const UnorderedHeader = "Wick-Unordered"
 
+// FaultHeader is set in the reply if some of the listed files cannot be read. It counts those of them that have no hash.
+const FaultHeader = "Wick-Unreadable"
+
 // A mirror that has no file yet asks for the list with FirstQuery. The reply then goes on with the
 // contents of the First files, which saves a round trip, and its LengthHeader says where they begin.
 const (

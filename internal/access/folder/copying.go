@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,16 +23,19 @@ import (
 var errNotListed = errors.New("a front page stands in place of a list")
 
 // serveList answers with the names, sizes and hashes of all that is published.
-func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, listed bool) {
-	list, done, err := h.shareList(t, listed)
+func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, holder bool) {
+	list, done, err := h.shareList(t, holder || h.Listed)
 	defer done()
+	short := h.shortfall.Load()
 	switch {
 	case errors.Is(err, errNotListed):
 		http.Error(w, "This site does not list its files.", http.StatusForbidden)
 		return
-	case err != nil: // a mirror would take a partial list to mean that the rest was dropped
+	case err != nil, short != nil && short.carried && !holder: // a mirror would take a partial list to mean that the rest was dropped
 		unavailable(w)
 		return
+	case short != nil:
+		w.Header().Set(filelist.FaultHeader, strconv.Itoa(short.unhashed))
 	}
 	tag := h.tag(list.sum).header()
 	after, withFirst := strings.CutPrefix(r.URL.RawQuery, filelist.FirstQuery)
@@ -49,7 +54,7 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, lis
 	}
 	var first []filelist.Entry
 	var more int64
-	if withFirst {
+	if withFirst = withFirst && (short == nil || !short.carried); withFirst {
 		first, more = filelist.First(filelist.Entries(list.bytes))
 	}
 	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
@@ -125,44 +130,58 @@ func pack(data []byte) []byte {
 }
 
 // list waits only so long for hashes. The rest are worked out in the background, for a later list.
-func (h *Handler) list(t *tree, listed bool) (entries []filelist.Entry, err error) {
+func (h *Handler) list(t *tree, listed bool) ([]filelist.Entry, error) {
+	var lost losses
+	list, err := goThrough(h, t.errand, func(t *tree) (_ *lastList, err error) {
+		list := &lastList{Fronted: map[string]string{}}
+		lost, err = h.gather(t, list, listed)
+		return list, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.keepList(list)
+	h.shortfall.Store(h.shortfallOf(list, lost))
+	return list.entries(), nil
+}
+
+// gather fills a list, and returns the places for which that repeats the last.
+func (h *Handler) gather(t *tree, list *lastList, listed bool) (losses, error) {
 	var refusal error
-	var fronted []string
-	places := map[int]string{} // of the entries that lack a sum
-	err = walk{
+	faults := map[string]error{} // by place
+	lost, err := walk{
 		Handler: h, tree: t, throughLinks: true,
 		enter: func(path string, directory *item, names []string) {
 			if !listed && h.isFronted(directory, names) {
 				refusal = errNotListed
 			} else if !h.Listed && h.Copy == nil && hasFrontPage(directory, names) {
-				fronted = append(fronted, path)
+				list.Fronted[path] = slashed(directory.place)
 			}
 		},
 		visit: func(e entry) {
-			if _, leftOut := errors.AsType[LeftOutError](e.err); e.err != nil {
-				if !leftOut && !errors.Is(e.err, fs.ErrPermission) && !errors.Is(e.err, fs.ErrNotExist) {
-					refusal = e.err
-				}
-			} else if e.isDir() {
-				entries = append(entries, filelist.Entry{Name: e.name})
-			} else {
-				if !e.hashed() {
-					places[len(entries)] = e.place
-				}
-				entries = append(entries, filelist.Entry{Name: e.name, Size: e.Stamp.Size, Sum: e.Sum})
+			if _, leftOut := errors.AsType[LeftOutError](e.err); e.err == nil {
+				list.Entries = append(list.Entries, listedOf(e))
+			} else if !leftOut && !errors.Is(e.err, fs.ErrPermission) && !errors.Is(e.err, fs.ErrNotExist) {
+				faults[slashed(e.place)] = e.err
 			}
 		},
 	}.takeStock()
+	for place, fault := range faults {
+		if !lost.cover(place) {
+			err = cmp.Or(err, fault)
+		}
+	}
 	if err := errors.Join(err, refusal); err != nil {
 		return nil, err
 	}
-	h.addSums(t, entries, places)
-	entries = append(entries, withheldFronts(entries, fronted)...)
-	slices.SortFunc(entries, func(a, b filelist.Entry) int { return strings.Compare(a.Name, b.Name) })
-	return entries, nil
+	h.addSums(t, list.Entries, lost)
+	if len(lost) > 0 && !h.carryOver(list, lost) {
+		return nil, lost[0]
+	}
+	return lost, nil
 }
 
-func (h *Handler) addSums(t *tree, entries []filelist.Entry, places map[int]string) {
+func (h *Handler) addSums(t *tree, entries []listedEntry, lost losses) {
 	ctx, cancel := context.WithDeadline(context.Background(), time.Now().Add(h.patience()))
 	defer cancel()
 	add := func(i int, known facts) {
@@ -171,11 +190,13 @@ func (h *Handler) addSums(t *tree, entries []filelist.Entry, places map[int]stri
 		}
 	}
 	jobs := map[int]*hashJob{}
-	for i, place := range places {
-		if entries[i].Size > large || ctx.Err() != nil {
+	for i, e := range entries {
+		switch place := filepath.FromSlash(e.place()); {
+		case !e.Pending() || lost.hit(e):
+		case e.Size > large || ctx.Err() != nil:
 			jobs[i] = h.hashLater(place)
-		} else {
-			known, _ := h.hashAt(t, place) // it has changed, and the next list says how
+		default:
+			known, _ := h.hashAt(t, place) // if it has changed, the next list says how
 			add(i, known)
 		}
 	}

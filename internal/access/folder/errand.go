@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,8 @@ type errands struct {
 	sync.Mutex
 	inside map[*errand]bool
 	turns  chan struct{}
+	// Other holders have their own, since visitors may have used up all theirs on one share that hangs.
+	holdersTurns chan struct{}
 }
 
 // An errand is one request's or one background job's use of a folder.
@@ -59,7 +62,7 @@ func (h *Handler) newErrand(takesTurns bool) *errand {
 	all.Lock()
 	defer all.Unlock()
 	if all.turns == nil {
-		all.turns, all.inside = make(chan struct{}, diskTurns), map[*errand]bool{}
+		all.turns, all.holdersTurns, all.inside = make(chan struct{}, diskTurns), make(chan struct{}, diskTurns), map[*errand]bool{}
 	}
 	e := &errand{all: all, stop: h.Stop, givenUp: make(chan struct{})}
 	if takesTurns {
@@ -98,17 +101,17 @@ func (e *errand) place() string {
 	return cmp.Or(e.at, ".")
 }
 
-// stalledAt returns where the disk has kept an errand waiting longest, if that counts as a stall.
-func (all *errands) stalledAt() (place string, stalled bool) {
+// stalledAt returns, in order, the places at which the disk has kept errands waiting for so long that it counts as stalled.
+func (all *errands) stalledAt() (places []string) {
 	all.Lock()
 	defer all.Unlock()
-	since := time.Now().Add(-stallTime)
 	for e := range all.inside {
-		if e.since.Before(since) {
-			place, stalled, since = cmp.Or(e.at, "."), true, e.since
+		if time.Since(e.since) > stallTime {
+			places = append(places, cmp.Or(e.at, "."))
 		}
 	}
-	return place, stalled
+	slices.Sort(places)
+	return places
 }
 
 // enter waits for a turn, and reports whether that came before the signal.
@@ -199,7 +202,7 @@ func (e *errand) stuck() bool {
 	late, lateTurns := false, 0
 	for other := range e.all.inside {
 		if time.Since(other.since) > limit {
-			if late = true; other.turns != nil {
+			if late = true; other.turns == e.turns {
 				lateTurns++
 			}
 		}

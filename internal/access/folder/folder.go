@@ -58,7 +58,9 @@ type Handler struct {
 	fronts        fronts
 	digests       digests
 	hashing       hashing
-	ordering      sync.Mutex // of lists, for Editions
+	ordering      sync.Mutex                // of lists, for Editions
+	shortfall     atomic.Pointer[shortfall] // of the last list
+	stuckWalks    atomic.Int32
 	bodies        turns[string, madeBody]
 	tooCostly     sync.Map      // by a text's sum, when it could not be made a page
 	inheritBefore atomic.Int64  // files that were last changed before this Unix nanosecond are not held back
@@ -95,7 +97,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.serve(w,
 func (h *Handler) ServeHolder(w http.ResponseWriter, r *http.Request) { h.serve(w, r, true) }
 
 func (h *Handler) serve(w http.ResponseWriter, r *http.Request, holder bool) {
-	h.inTurn(w, func(w http.ResponseWriter, e *errand) { h.answer(w, r, e, holder) })
+	h.inTurn(w, holder, func(w http.ResponseWriter, e *errand) { h.answer(w, r, e, holder) })
 }
 
 func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, holder bool) {
@@ -119,7 +121,7 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 		catchingUp(w)
 		return
 	} else if r.URL.Path == filelist.ListPath {
-		h.serveList(w, r, t, holder || h.Listed)
+		h.serveList(w, r, t, holder)
 		return
 	}
 	name, part := strings.CutPrefix(r.URL.Path, filelist.PartPrefix)
@@ -130,20 +132,26 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 		}
 	}
 	name = path.Clean("/" + name)
-	if h.checkFootings(t, name) != nil {
-		unavailable(w)
+	missing := unavailable
+	if short := h.shortfall.Load(); holder && short != nil && short.carried {
+		missing, t.shunned = outOfReach, h.stalls()
+	}
+	if t.shunned.cover(path.Join(".", name)) || h.checkFootings(t, name) != nil {
+		missing(w)
 		return
 	}
 	found, err := h.find(t, name)
-	if err != nil && h.misses(name, err) {
-		unavailable(w)
+	if err != nil && (h.misses(name, err) || h.missesTarget(t, name)) {
+		missing(w)
 		return
 	} else if err != nil {
 		refuse(w, err)
 		return
 	}
 	defer found.Close()
-	switch {
+	switch target := path.Clean("/" + slashed(found.place)); {
+	case target != name && h.checkFootings(t, target) != nil:
+		missing(w)
 	case (part || whole) && found.isDir():
 		notFound(w)
 	case part:
@@ -181,6 +189,11 @@ func (h *Handler) find(t *tree, name string) (*item, error) {
 
 func unavailable(w http.ResponseWriter) {
 	http.Error(w, "This site is not available just now.", http.StatusServiceUnavailable)
+}
+
+// outOfReach lets another holder go on with the other files.
+func outOfReach(w http.ResponseWriter) {
+	http.Error(w, "This file is out of reach just now.", http.StatusFailedDependency)
 }
 
 // refuse answers for a file that could not be had. Readers take "not found" as final, so a fault does not give that.

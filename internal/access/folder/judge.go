@@ -117,8 +117,11 @@ func (h *Handler) inherits(stamp disk.Stamp) bool {
 func (h *Handler) hash(file *item, known facts) (facts, error) {
 	defer h.memory.spent(time.Now())
 	settled := known.Stamp.Unsettled() == 0
-	d, err := h.digest(file, known.Stamp, known.Stamp.Size)
-	if err != nil {
+	var d *digest
+	if err := h.readThrough(slashed(file.place), known.Stamp, func() (err error) {
+		d, err = h.digest(file, known.Stamp, known.Stamp.Size)
+		return err
+	}); err != nil {
 		return known, err
 	} else if d.size != known.Stamp.Size {
 		return known, errChanged

@@ -129,6 +129,10 @@ func (h *Handler) tidy(t *tree) {
 		return
 	}
 	gone := slices.DeleteFunc(places, func(place string) bool { // away from the lock, since the disk may stall
+		if t.shunned.cover(slashed(place)) {
+			return false
+		}
+		t.errand.turnTo(place)
 		defer t.errand.progress()
 		_, err := os.Lstat(filepath.Join(t.top, place))
 		return !disk.Absent(err)

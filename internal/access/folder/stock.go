@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,20 +19,24 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// An inventory is what a folder had when it was last found whole. It is replaced, and never changed.
+// An inventory is what a folder had when each part of it was last found whole. It is replaced, and never changed.
 // Its places have slashes, and the top is ".".
 type inventory struct {
 	Files []string // in order
 	// Footings are those of the top, and of each folder in it where a disk is mounted.
 	Footings map[string]footing
-	// Refilling says that the folder or a disk in it has been away for a while, so that what appears may be only a start.
-	Refilling bool
+	// Away has those of them that have been away for a while, so that what appears there may be only a start.
+	Away map[string]bool
+	// Last is nil until a list has been made.
+	Last *lastList
 }
 
 // A footing is a folder's own, with the path at which its disk is mounted.
 type footing struct {
 	disk.Footing
 	On string
+	// Newest is when a file on that disk last changed. It is kept only where there are no times of birth.
+	Newest int64
 }
 
 func (v *inventory) has(file string) bool {
@@ -52,7 +57,17 @@ func (v *inventory) under(place string) []string {
 func (v *inventory) hasAnyAt(place string) bool { return v.has(place) || len(v.under(place)) > 0 }
 
 func (v *inventory) equal(other *inventory) bool {
-	return v.Refilling == other.Refilling && maps.Equal(v.Footings, other.Footings) && slices.Equal(v.Files, other.Files)
+	return maps.Equal(v.Away, other.Away) && maps.Equal(v.Footings, other.Footings) && slices.Equal(v.Files, other.Files)
+}
+
+// diskOf returns the place of the footing that another lies on.
+func (v *inventory) diskOf(place string) string {
+	for ; place != "." && place != "/"; place = path.Dir(place) {
+		if _, found := v.Footings[place]; found {
+			return place
+		}
+	}
+	return "."
 }
 
 // covers reports whether a place is a folder or lies in it.
@@ -63,10 +78,12 @@ func covers(folder, place string) bool {
 // stock is what a Handler knows of its folder's past.
 type stock struct {
 	sync.Mutex
-	had      *inventory // nil until it has been read
-	takenAt  time.Time  // when the last walk that counts began
-	loss     *LossError // what was last found
-	awayFrom time.Time  // since when the folder or a disk in it has been seen to be away
+	had       *inventory           // nil until it has been read
+	takenAt   time.Time            // when the last walk that counts began
+	lost      losses               // what was last found
+	unread    map[string]misread   // files whose content gave an error when it was last hashed
+	awayFrom  map[string]time.Time // since when each footing has been seen to be away
+	unwatched map[string]bool      // the footings that have not been found whole since the router started
 
 	saver disk.Saver
 	saved atomic.Pointer[inventory]
@@ -89,6 +106,10 @@ func (h *Handler) inventory() (*inventory, error) {
 			s.had = &inventory{}
 		}
 		s.saved.Store(s.had)
+		s.unread, s.awayFrom, s.unwatched = map[string]misread{}, map[string]time.Time{}, map[string]bool{}
+		for place := range s.had.Footings {
+			s.unwatched[place] = true
+		}
 	}
 	return s.had, nil
 }
@@ -116,18 +137,22 @@ func (h *Handler) writeStock() error {
 
 // Confirm takes the folder as it is now for what its member wants. It reports whether anything had been taken for lost.
 func (h *Handler) Confirm() (wasLost bool, _ error) {
-	var err error
-	if place, stalled := h.errands.stalledAt(); stalled {
-		err = &LossError{slashed(place), Stalled}
-	} else {
-		_, err = h.Survey(nil)
+	if stalled := h.stalls(); len(stalled) > 0 {
+		return false, stalled[0]
 	}
-	if loss, lost := errors.AsType[*LossError](err); !lost || !loss.Confirmable() {
+	_, err := h.Survey(nil)
+	if _, lost := errors.AsType[*LossError](err); !lost {
 		return false, err
 	}
 	s := &h.stock
 	s.Lock()
-	s.had, s.takenAt, s.loss, s.awayFrom = &inventory{}, time.Now(), nil, time.Time{}
+	for _, loss := range s.lost {
+		if !loss.Confirmable() {
+			s.Unlock()
+			return false, loss
+		}
+	}
+	s.had, s.takenAt, s.lost = &inventory{}, time.Now(), nil
 	s.Unlock()
 	if _, err := h.Survey(nil); err != nil {
 		return true, err

@@ -2,18 +2,21 @@ package folder
 
 import (
 	"errors"
-	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/harness/foreigndisk"
 	"lanternwick.org/wick/internal/harness/isolate"
 )
 
@@ -152,32 +155,137 @@ func TestAShareThatHangsOrDiesUnderAFolderLosesNoFile(t *testing.T) {
 		return
 	}
 	h, point := withDisk(t, "share")
-	server, err := syscall.Open("/dev/fuse", os.O_RDWR, 0) // which never answers
-	if err == nil {
-		err = syscall.Mount("share", point, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", server))
-	}
-	if err != nil {
-		must(t, syscall.Unmount(point, 0))
-		t.Skip("needs FUSE:", err)
-	}
-	die := sync.OnceValue(func() error { return syscall.Close(server) })
-	defer die() //nolint:errcheck // a test that has failed must not hang in its cleanup
+	die := foreigndisk.Hang(t, point)
 	expectLoss(t, h, Stalled)
 	if loss, _ := errors.AsType[*LossError](h.Loss()); loss.Place != "share" {
 		t.Errorf("the loss is %v", loss)
 	}
+	must(t, os.Remove(filepath.Join(h.Path, "b.txt")))
+	expectListed(t, h, "a.txt", "scans/", "scans/c.txt", "share/", "share/d.txt")
 	if _, err := h.Confirm(); err == nil {
 		t.Error("a folder that hangs is confirmed")
 	}
 
-	must(t, die())
-	if _, err := h.Tag(); err == nil { // which waits for the walk that hung
-		t.Error("it has a list")
+	die()
+	for len(h.stalls()) > 0 { // until the walk that hung has ended
+		runtime.Gosched()
 	}
 	expectLoss(t, h, Failing)
+	expectListed(t, h, "a.txt", "scans/", "scans/c.txt", "share/", "share/d.txt")
 	if _, err := h.Confirm(); err == nil {
 		t.Error("a folder that cannot be listed is confirmed")
 	}
 	must(t, errors.Join(syscall.Unmount(point, syscall.MNT_DETACH), syscall.Unmount(point, syscall.MNT_DETACH)))
 	expectLoss(t, restarted(h), Unmounted)
+}
+
+func TestHoldersLearnWhatIsWithdrawnWhileADiskIsAway(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	h, point := withDisk(t, "drive")
+	allowed := true
+	open := func() *Handler {
+		return &Handler{Path: h.Path, Stock: h.Stock, Allowed: func(string, int64, func(filelist.Sum) bool) bool { return allowed }}
+	}
+	for _, folder := range []string{h.Path, point} {
+		must(t, os.WriteFile(filepath.Join(folder, "index.md"), []byte("---\nauthor: Ada Quill\n---\n"), 0o600))
+	}
+	must(t, os.Symlink("drive/d.txt", filepath.Join(h.Path, "today.txt")))
+	whole, err := open().Tag()
+	must(t, err)
+	must(t, syscall.Unmount(point, 0))
+	fill(t, point, "stray.txt")
+	if tag, err := open().Tag(); tag != whole {
+		t.Errorf("the list has changed: %v", err)
+	}
+
+	must(t, os.Remove(filepath.Join(h.Path, "b.txt")))
+	fill(t, h.Path, "new.txt")
+	allowed = false
+	for range 2 {
+		h = open()
+		expectListed(t, h, "a.txt", "drive/", "drive/d.txt", "drive/"+withheldFront, withheldFront, "new.txt", "scans/", "scans/c.txt", "today.txt")
+	}
+	for name, want := range map[string]int{"drive/d.txt": http.StatusFailedDependency, "today.txt": http.StatusFailedDependency, "new.txt": http.StatusOK} {
+		reply := httptest.NewRecorder()
+		if h.ServeHolder(reply, httptest.NewRequest(http.MethodGet, filelist.PartURL(name, 0, 1), nil)); reply.Code != want {
+			t.Errorf("a part of %s has status %d", name, reply.Code)
+		}
+	}
+}
+
+func TestALinkToADiskThatIsAwayIsNotDenied(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	h, point := withDisk(t, "drive")
+	for name, target := range map[string]string{"latest": "drive", "scans/today.txt": "../latest/d.txt", "whole": point, "loop": "loop", "out": "../drive", ".own": "drive"} {
+		must(t, os.Symlink(target, filepath.Join(h.Path, name)))
+	}
+	must(t, syscall.Unmount(point, 0))
+	expectStatus(t, h, map[string]int{"/latest/d.txt": 503, "/latest/": 503, "/scans/today.txt": 503, "/whole/d.txt": 503, "/loop": 404, "/out/d.txt": 404, "/.own/d.txt": 404})
+}
+
+func TestEveryLostDiskIsNamed(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	h, point := withDisk(t, "drive")
+	other := filepath.Join(h.Path, "scans")
+	must(t, syscall.Mount("tmpfs", other, "tmpfs", 0, ""))
+	fill(t, other, "c.txt", "e.txt")
+	expectLoss(t, h, "")
+	must(t, errors.Join(syscall.Unmount(point, 0), syscall.Unmount(other, 0)))
+	expectLoss(t, h, Unmounted)
+	if lost := h.Losses(); len(lost) != 2 || lost[0].Place != "drive" || lost[1].Place != "scans" {
+		t.Errorf("the losses are %v", lost)
+	}
+}
+
+// A ramfs has no times of birth. The stock is told that each one's top has the same inode, as on many shares.
+func TestARestoreIsNoticedWithoutTimesOfBirth(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	for name, c := range map[string]struct {
+		away     time.Duration // while the router runs
+		replaced bool
+		want     Cause
+	}{
+		"restored while it runs":  {time.Minute, true, Unfilled},
+		"restored while it's off": {0, true, Unfilled},
+		"deleted while it's off":  {0, false, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			top := t.TempDir()
+			must(t, syscall.Mount("ramfs", top, "ramfs", 0, ""))
+			defer syscall.Unmount(top, syscall.MNT_DETACH) //nolint:errcheck // the namespace ends anyway
+			h := stocked(t, top)
+			time.Sleep(disk.FineTick)
+			if !c.replaced {
+				must(t, os.Remove(filepath.Join(top, "b.txt")))
+				fill(t, top, "a.txt")
+			} else {
+				must(t, syscall.Unmount(top, 0))
+				if c.away > 0 {
+					h.noteAway(".")
+					h.stock.awayFrom["."] = time.Now().Add(-c.away)
+					h.noteAway(".")
+				}
+				must(t, syscall.Mount("ramfs", top, "ramfs", 0, ""))
+				fill(t, top, archived[:2]...)
+			}
+			stamp, err := os.Stat(top)
+			must(t, err)
+			was := h.stock.had.Footings["."]
+			was.File = stamp.Sys().(*syscall.Stat_t).Ino //nolint:forcetypeassert // it is Linux
+			h.stock.had = new(*h.stock.had)
+			h.stock.had.Footings = map[string]footing{".": was}
+			if must(t, h.writeStock()); c.away == 0 {
+				h = restarted(h)
+			}
+			expectLoss(t, h, c.want)
+		})
+	}
 }

@@ -16,7 +16,7 @@ import (
 	"lanternwick.org/wick/internal/disk"
 )
 
-// Copies delete what a list omits. So a folder gives no list while files are out of reach that nobody has deleted.
+// Copies delete what a list omits. So no list omits files that are out of reach, and that nobody has deleted.
 
 // briefAbsence is how long a program may take to make a folder anew. After that, it is taken to be restored.
 const briefAbsence = 10 * time.Second
@@ -58,23 +58,91 @@ func lossBy(place string, err error) *LossError {
 	return &LossError{place, Failing}
 }
 
-// Loss returns the LossError that was last found, unless the folder has been whole since. It does not use the disk.
+type losses []*LossError
+
+// cover reports whether a place is lost, or lies in one that is.
+func (all losses) cover(place string) bool {
+	return slices.ContainsFunc(all, func(loss *LossError) bool { return covers(loss.Place, place) })
+}
+
+// with adds each loss that is not covered yet.
+func (all losses) with(more ...*LossError) losses {
+	for _, loss := range more {
+		if !all.cover(loss.Place) {
+			all = append(slices.Clip(all), loss)
+		}
+	}
+	return all
+}
+
+// stalls returns the disks in the folder that do not answer. On the top's own disk, it names the very place.
+func (h *Handler) stalls() (stalled losses) {
+	for _, place := range h.errands.stalledAt() {
+		place = slashed(place)
+		h.stock.Lock()
+		if had := h.stock.had; had != nil && had.diskOf(place) != "." {
+			place = had.diskOf(place)
+		}
+		h.stock.Unlock()
+		stalled = stalled.with(&LossError{place, Stalled})
+	}
+	return stalled
+}
+
+// Losses returns all that was last found to be lost. It does not use the disk.
+func (h *Handler) Losses() []*LossError {
+	all, s := h.stalls(), &h.stock
+	s.Lock()
+	defer s.Unlock()
+	all = all.with(s.lost...)
+	for _, file := range slices.Sorted(maps.Keys(s.unread)) {
+		all = append(all, &LossError{file, Failing})
+	}
+	return all
+}
+
+// Loss returns the first of the Losses, or nil.
 func (h *Handler) Loss() error {
-	if place, stalled := h.errands.stalledAt(); stalled {
-		return &LossError{slashed(place), Stalled}
+	if all := h.Losses(); len(all) > 0 {
+		return all[0]
 	}
-	h.stock.Lock()
-	defer h.stock.Unlock()
-	if h.stock.loss == nil {
-		return nil
+	return nil
+}
+
+// A misread is a failure to read a file through.
+type misread struct {
+	err   error
+	stamp disk.Stamp
+	at    time.Time
+}
+
+// misreadRest spares a failing disk, which each list would otherwise have read the same bad block.
+const misreadRest = 15 * time.Second
+
+// readThrough reads a file unless that has just failed, and keeps the outcome.
+func (h *Handler) readThrough(place string, stamp disk.Stamp, read func() error) error {
+	s := &h.stock
+	s.Lock()
+	last := s.unread[place]
+	s.Unlock()
+	if last.err != nil && last.stamp == stamp && time.Since(last.at) < misreadRest {
+		return last.err
 	}
-	return h.stock.loss
+	err := read()
+	s.Lock()
+	defer s.Unlock()
+	if err == nil {
+		delete(s.unread, place)
+	} else if s.had != nil && cannotRead(err) {
+		s.unread[place] = misread{err, stamp, time.Now()}
+	}
+	return err
 }
 
 // footingOf returns that of an open directory.
 func (t *tree) footingOf(directory *item) (footing, error) {
 	own, err := disk.FootingOf(directory.File)
-	f := footing{own, filepath.Join(t.top, directory.place)}
+	f := footing{Footing: own, On: filepath.Join(t.top, directory.place)}
 	if err == nil && !own.Mount {
 		f.On, err = disk.MountPointOf(filepath.Dir(f.On))
 	}
@@ -148,7 +216,8 @@ func (h *Handler) checkFooting(t *tree, had *inventory, place string) error {
 	s.Lock()
 	defer s.Unlock()
 	if s.had == had && t.hasLeft(place, had.Footings[place], now) { // all its files have moved, and one check of that will do
-		s.had = &inventory{had.Files, maps.Clone(had.Footings), had.Refilling}
+		s.had = new(*had)
+		s.had.Footings = maps.Clone(had.Footings)
 		s.had.Footings[place] = now
 	}
 	return nil
@@ -158,7 +227,7 @@ func (h *Handler) checkFooting(t *tree, had *inventory, place string) error {
 func (h *Handler) noteLoss(loss *LossError) error {
 	h.stock.Lock()
 	defer h.stock.Unlock()
-	h.stock.loss = loss
+	h.stock.lost = losses{loss}.with(h.stock.lost...)
 	return loss
 }
 
@@ -179,7 +248,16 @@ func (h *Handler) misses(name string, err error) bool {
 	}
 	s.Lock()
 	defer s.Unlock()
-	return s.had != nil && s.had.hasAnyAt(place) && (cannotRead(err) || s.loss != nil && covers(s.loss.Place, place) && errors.Is(err, fs.ErrNotExist))
+	return s.had != nil && s.had.hasAnyAt(place) && (cannotRead(err) || s.lost.cover(place) && errors.Is(err, fs.ErrNotExist))
+}
+
+// missesTarget is misses for a name that leads elsewhere in the folder by symbolic links.
+func (h *Handler) missesTarget(t *tree, name string) bool {
+	if !h.keepsStock() {
+		return false
+	}
+	target := "/" + slashed(t.leadsTo(name))
+	return target != name && (h.checkFootings(t, target) != nil || h.misses(target, fs.ErrNotExist))
 }
 
 // missesFront is misses for a directory whose front page has given an error.
@@ -200,158 +278,40 @@ func (h *Handler) noteGone(err error) {
 	if !h.keepsStock() {
 		return
 	}
-	s := &h.stock
 	if errors.Is(err, fs.ErrNotExist) {
-		h.noteAway()
+		h.noteAway(".")
 		return
 	}
+	s := &h.stock
 	s.Lock()
 	defer s.Unlock()
-	if err == nil && s.loss == nil {
-		s.awayFrom = time.Time{}
+	if err == nil {
+		maps.DeleteFunc(s.awayFrom, func(place string, _ time.Time) bool { return !s.lost.cover(place) })
 	}
 }
 
 // noteAway says that the folder, or a disk in it, is not there just now.
-func (h *Handler) noteAway() {
+func (h *Handler) noteAway(place string) {
 	if _, err := h.inventory(); err != nil {
 		return
 	}
 	s := &h.stock
 	s.Lock()
-	s.awayFrom = cmp.Or(s.awayFrom, time.Now())
-	long := !s.had.Refilling && time.Since(s.awayFrom) >= briefAbsence
-	if long {
-		s.had = &inventory{s.had.Files, s.had.Footings, true}
-	}
-	s.Unlock()
-	if long {
-		_ = h.saveStock() // the next walk tries again
-	}
-}
-
-// A tally is what one walk has found.
-type tally struct {
-	inventory                    // of what is published
-	others    []string           // files that are there, but not published
-	closed    []*LossError       // what could not be read
-	former    map[string]footing // of the folders that had one
-}
-
-// takeStock is run, but fails with a LossError unless all that the folder lacks was deleted.
-func (w walk) takeStock() error {
-	if !w.keepsStock() {
-		return w.run()
-	}
-	began := time.Now()
-	had, failed := w.inventory()
-	if failed != nil {
-		return failed
-	}
-	found := &tally{inventory: inventory{Footings: map[string]footing{}}, former: map[string]footing{}}
-	enter, visit := w.enter, w.visit
-	w.enter = func(path string, directory *item, names []string) {
-		failed = cmp.Or(failed, found.enter(w.tree, had, directory))
-		enter(path, directory, names)
-	}
-	w.visit = func(e entry) {
-		found.visit(e)
-		visit(e)
-	}
-	if err := cmp.Or(w.run(), failed); cannotRead(err) && !errors.Is(err, fs.ErrPermission) { // a folder has failed midway
-		return w.noteLoss(lossBy(slashed(w.tree.errand.place()), err))
-	} else if err != nil {
-		return err
-	}
-	slices.Sort(found.Files)
-	slices.Sort(found.others)
-	found.Files = slices.Compact(found.Files) // links lead to some twice
-	if loss := w.restock(found, began); loss != nil {
-		if errors.Is(loss, fs.ErrNotExist) {
-			w.noteAway()
-		}
-		return loss
-	}
-	_ = w.saveStock() // a full disk must not keep changes from the copies
-	return nil
-}
-
-// restock makes what a walk has found the inventory, unless that shows a loss.
-func (w walk) restock(found *tally, began time.Time) *LossError {
-	s := &w.stock
-	s.Lock()
-	defer s.Unlock()
-	loss := found.judge(w.tree, s.had)
-	if began.Before(s.takenAt) {
-		return loss
-	}
-	if s.takenAt, s.loss = began, loss; loss == nil {
-		if s.awayFrom = (time.Time{}); !found.equal(s.had) {
-			s.had = &inventory{Files: found.Files, Footings: found.Footings}
-		}
-	}
-	return loss
-}
-
-func (y *tally) enter(t *tree, had *inventory, directory *item) error {
-	place := slashed(directory.place)
-	own, err := disk.FootingOf(directory.File)
-	_, known := had.Footings[place]
-	if counts := place == "." || own.Mount; err == nil && (counts || known) {
-		if y.former[place], err = t.footingOf(directory); counts {
-			y.Footings[place] = y.former[place]
-		}
-	}
-	return err
-}
-
-func (y *tally) visit(e entry) {
-	place := slashed(e.place)
-	_, private := errors.AsType[LeftOutError](e.err)
-	switch {
-	case cannotRead(e.err):
-		y.closed = append(y.closed, lossBy(place, e.err))
-	case e.isDir(), errors.Is(e.err, fs.ErrNotExist), leftOut(path.Base(place)):
-	case private:
-		y.others = append(y.others, place)
-	default:
-		y.Files = append(y.Files, place)
-	}
-}
-
-func (y *tally) judge(t *tree, had *inventory) *LossError {
-	for _, loss := range y.closed {
-		if had.hasAnyAt(loss.Place) {
-			return loss
-		}
-	}
-	others, back := inventory{Files: y.others}, true
-	lacks := func(file string) bool { return !y.has(file) && !others.has(file) }
-	for _, place := range slices.Sorted(maps.Keys(had.Footings)) {
-		now, there := y.former[place]
-		if back = back && now.Footing == had.Footings[place].Footing; !there {
-			if slices.ContainsFunc(had.under(place), lacks) && !y.hasMoved(had, place) {
-				return &LossError{place, Unmounted}
-			}
+	before := s.had
+	for inner := range before.Footings {
+		if !covers(place, inner) {
 			continue
 		}
-		if loss := t.judgeFooting(had, place, now, lacks, func() bool { return !y.hasAnyAt(place) && !others.hasAnyAt(place) }); loss != nil {
-			return loss
+		if s.awayFrom[inner] = cmp.Or(s.awayFrom[inner], time.Now()); !before.Away[inner] && time.Since(s.awayFrom[inner]) >= briefAbsence {
+			away := map[string]bool{inner: true}
+			maps.Copy(away, s.had.Away)
+			s.had = new(*s.had)
+			s.had.Away = away
 		}
 	}
-	// A restore brings only names that there were. A new one shows that the member has gone on without the rest.
-	if had.Refilling && !back && slices.ContainsFunc(had.Files, lacks) && !slices.ContainsFunc(y.Files, func(file string) bool { return !had.has(file) }) {
-		return &LossError{".", Unfilled}
+	changed := s.had != before
+	s.Unlock()
+	if changed {
+		_ = h.saveStock() // the next walk tries again
 	}
-	return nil
-}
-
-// hasMoved reports whether a disk is now mounted at a new place in the folder, as after a folder above it was renamed.
-func (y *tally) hasMoved(had *inventory, place string) bool {
-	for other, now := range y.Footings {
-		if _, known := had.Footings[other]; !known && now.isSurely(had.Footings[place]) {
-			return true
-		}
-	}
-	return false
 }

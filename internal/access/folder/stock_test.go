@@ -6,8 +6,11 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,6 +47,21 @@ func expectLoss(t *testing.T, h *Handler, cause Cause) {
 	loss, lost := errors.AsType[*LossError](h.Loss())
 	if cause == "" && (lost || status != http.StatusOK) || cause != "" && (!lost || loss.Cause != cause || status != http.StatusServiceUnavailable) {
 		t.Fatalf("the list has status %d, and the loss is %v; want %q", status, h.Loss(), cause)
+	}
+}
+
+// expectListed expects the list for other holders to have just some names, and all their hashes.
+func expectListed(t *testing.T, h *Handler, want ...string) {
+	t.Helper()
+	reply := httptest.NewRecorder()
+	h.ServeHolder(reply, httptest.NewRequest(http.MethodGet, filelist.ListPath, nil))
+	entries, err := filelist.Read(reply.Body)
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Name)
+	}
+	if err != nil || !slices.Equal(names, want) || slices.ContainsFunc(entries, filelist.Entry.Pending) {
+		t.Fatalf("holders get status %d and %v (%v), want %q", reply.Code, entries, err, want)
 	}
 }
 
@@ -107,14 +125,17 @@ func TestAMemberCanDeleteEveryFile(t *testing.T) {
 
 func TestAFolderThatIsBeingRestoredGivesNoList(t *testing.T) {
 	for name, c := range map[string]struct {
-		away time.Duration
-		then []string
-		want Cause
+		away    time.Duration
+		then    []string
+		restart bool
+		want    Cause
 	}{
-		"begun":      {time.Minute, archived[:2], Unfilled},
-		"restored":   {time.Minute, archived, ""},
-		"begun anew": {time.Minute, []string{"a.txt", "new.txt"}, ""},
-		"rebuilt":    {time.Second, archived[:2], ""},
+		"begun":                     {time.Minute, archived[:2], false, Unfilled},
+		"begun before a restart":    {time.Minute, archived[:2], true, Unfilled},
+		"begun with the router off": {0, archived[:2], true, Unfilled},
+		"restored":                  {time.Minute, archived, true, ""},
+		"begun anew":                {time.Minute, []string{"a.txt", "new.txt"}, true, ""},
+		"rebuilt":                   {time.Second, archived[:2], false, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -127,13 +148,35 @@ func TestAFolderThatIsBeingRestoredGivesNoList(t *testing.T) {
 					time.Sleep(c.away)
 				}
 				fill(t, h.Path, c.then...)
-				h = restarted(h)
+				if c.restart {
+					h = restarted(h)
+				}
 				if expectLoss(t, h, c.want); c.want != "" {
 					expectStatus(t, h, map[string]int{"/a.txt": 200, "/scans/c.txt": 503, "/never.txt": 404})
 				}
 			})
 		})
 	}
+}
+
+func TestAFileWithABadBlockIsNamedAndNotAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := restarted(stocked(t, t.TempDir()))
+		must(t, h.Check())
+		file, err := os.Open(filepath.Join(h.Path, "b.txt"))
+		must(t, err)
+		stamp, err := disk.StampOf(file)
+		must(t, errors.Join(err, file.Close()))
+		_ = h.readThrough("b.txt", stamp, func() error { return syscall.EIO }) // which stands for a while
+		if reply := get(h, filelist.ListPath); reply.Code != http.StatusOK || reply.Header().Get(filelist.FaultHeader) != "1" {
+			t.Errorf("the list has status %d and %v", reply.Code, reply.Header())
+		}
+		if lost := h.Losses(); len(lost) != 1 || *lost[0] != (LossError{"b.txt", Failing}) {
+			t.Errorf("the losses are %v", lost)
+		}
+		time.Sleep(misreadRest)
+		expectLoss(t, h, "")
+	})
 }
 
 func FuzzStock(f *testing.F) {

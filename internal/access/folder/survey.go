@@ -58,15 +58,21 @@ func (h *Handler) Inherit() func(record func([]Telling) error) error {
 // EndInheritance undoes Inherit.
 func (h *Handler) EndInheritance() { h.inheritBefore.Store(0) }
 
-func (h *Handler) survey(wanted func(entry) bool) (Survey, error) {
-	t, err := h.openTree()
-	if err != nil {
-		return Survey{}, err
-	}
-	defer t.Close()
+// SurveyOf is Survey for one place in the folder, in which it hashes all telling files.
+func (h *Handler) SurveyOf(place string) (Survey, error) {
+	return h.surveyIn(place, func(entry) bool { return true })
+}
+
+func (h *Handler) survey(wanted func(entry) bool) (Survey, error) { return h.surveyIn(".", wanted) }
+
+func (h *Handler) surveyIn(place string, wanted func(entry) bool) (Survey, error) {
+	return goThrough(h, nil, func(t *tree) (Survey, error) { return h.surveyTree(t, place, wanted) })
+}
+
+func (h *Handler) surveyTree(t *tree, place string, wanted func(entry) bool) (Survey, error) {
 	s := Survey{LeftOut: map[LeftOutError][]string{}}
-	err = walk{
-		Handler: h, tree: t,
+	lost, err := walk{
+		Handler: h, tree: t, only: place,
 		enter: func(path string, directory *item, names []string) {
 			if !hasFrontPage(directory, names) {
 				return
@@ -85,6 +91,12 @@ func (h *Handler) survey(wanted func(entry) bool) (Survey, error) {
 			s.count(e)
 		},
 	}.takeStock()
+	if h.keepsStock() {
+		_ = h.saveStock() // the next walk tries again
+	}
+	if len(lost) > 0 {
+		return s, lost[0]
+	}
 	return s, err
 }
 

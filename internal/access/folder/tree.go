@@ -43,7 +43,8 @@ type tree struct {
 	private  string
 	host     *Handler
 	errand   *errand
-	alone    bool // the errand ends with the tree
+	shunned  losses // the places that it keeps away from, since they do not answer
+	alone    bool   // the errand ends with the tree
 }
 
 // An item is an open file or directory.
@@ -114,6 +115,40 @@ func (t *tree) find(urlPath string) (_ *item, err error) {
 	return t.open(place, name)
 }
 
+// mostLinks is how many symbolic links Linux follows in one path.
+const mostLinks = 40
+
+// leadsTo returns the place that a clean URL path would lead to if all were there, or "" if that is not published.
+func (t *tree) leadsTo(urlPath string) string {
+	place, rest := ".", strings.Split(urlPath, "/")
+	for links := 0; len(rest) > 0; {
+		next := filepath.Join(place, rest[0])
+		if rest = rest[1:]; next == place {
+			continue
+		} else if !filepath.IsLocal(next) || leftOut(filepath.Base(next)) {
+			return ""
+		}
+		target, err := t.Readlink(next)
+		if err != nil {
+			place = next
+			continue
+		}
+		if !filepath.IsAbs(target) {
+			target = filepath.Join(t.top, place, target)
+		}
+		top := t.top
+		if !inside(target, top) {
+			top = t.host.Path
+		}
+		inner, err := filepath.Rel(top, target)
+		if links++; err != nil || links > mostLinks {
+			return ""
+		}
+		place, rest = ".", append(strings.Split(slashed(inner), "/"), rest...)
+	}
+	return place
+}
+
 func (t *tree) child(directory, name string) (*item, error) {
 	place, err := t.step(directory, name)
 	if err != nil {
@@ -127,6 +162,7 @@ func (t *tree) step(directory, name string) (string, error) {
 	if err := judgeName(name); err != nil {
 		return "", err
 	}
+	t.errand.turnTo(filepath.Join(directory, name))
 	defer t.errand.progress()
 	spellings := &t.host.memory.spellings
 	info, err := t.Lstat(filepath.Join(directory, name))

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
@@ -29,6 +30,11 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 			}
 		}
 		e := entry{name: name, place: filepath.Join(directory.place, name)}
+		if t.shunned.cover(slashed(e.place)) {
+			e.err = errStalled
+			yield(e)
+			continue
+		}
 		t.errand.turnTo(e.place)
 		stamp, err := disk.StampIn(directory.File, name)
 		if t.errand.progress(); errors.Is(err, fs.ErrNotExist) {
@@ -73,6 +79,51 @@ type walk struct {
 	visit func(entry)
 	// throughLinks also goes into a directory that a link leads to, but not into further ones from there.
 	throughLinks bool
+	// only, unless it is empty, is the one place that it goes to. It is not for a folder that keeps a stock.
+	only string
+}
+
+// goThrough has a walk made by an errand of its own, which is given up if a disk stalls. The caller's errand may be nil.
+func goThrough[T any](h *Handler, caller *errand, work func(*tree) (T, error)) (none T, err error) {
+	limit := int32(1)
+	if h.keepsStock() { // the next walk goes around the place
+		limit = diskTurns
+	}
+	if stalled := h.stalls(); len(stalled) > 0 && (h.stuckWalks.Load() >= limit || stalled.cover(".") && h.stuckWalks.Load() > 0) {
+		return none, stalled[0]
+	}
+	e, found, settled := h.newErrand(false), make(chan T, 1), atomic.Bool{}
+	attend := func() {
+		err = e.attend(func() error {
+			defer func() {
+				if settled.Swap(true) {
+					h.stuckWalks.Add(-1)
+				}
+			}()
+			t, err := h.openTreeFor(e)
+			if err != nil {
+				return err
+			}
+			defer t.Close()
+			result, err := work(t)
+			found <- result
+			return err
+		})
+	}
+	if caller == nil {
+		attend()
+	} else {
+		caller.aside(elsewhere, attend)
+	}
+	if !settled.Swap(true) {
+		h.stuckWalks.Add(1)
+	}
+	if errors.Is(err, errStalled) {
+		return none, &LossError{slashed(e.place()), Stalled}
+	} else if len(found) == 0 {
+		return none, err
+	}
+	return <-found, err
 }
 
 func (w walk) run() error {
@@ -96,6 +147,9 @@ func (w walk) into(path, place string, throughLinks bool) error {
 	names, err := directory.Readdirnames(-1)
 	var inner []entry
 	if err == nil {
+		if w.only != "" && !covers(w.only, slashed(place)) {
+			names = slices.DeleteFunc(names, func(name string) bool { return !covers(slashed(filepath.Join(place, name)), w.only) })
+		}
 		slices.Sort(names)
 		w.enter(path, directory, names)
 		err = w.entries(w.tree, directory, names, func(e entry) {
@@ -113,7 +167,10 @@ func (w walk) into(path, place string, throughLinks bool) error {
 	for _, e := range inner {
 		if err == nil {
 			w.visit(e)
-			err = w.into(e.name, e.place, throughLinks && !e.linked)
+			if err = w.into(e.name, e.place, throughLinks && !e.linked); w.keepsStock() && cannotRead(err) && mayPass(err) {
+				e.err, err = err, nil // its disk has failed since it was opened
+				w.visit(e)
+			}
 		}
 	}
 	return err

@@ -139,12 +139,20 @@ func (p *pass) retire(name, successor string) error {
 	return err
 }
 
-// expire erases the days whose time is up. What fails is tried again by the next pass.
-func (p *pass) expire() {
-	days, _ := fs.ReadDir(p.root.FS(), BinFolder)
+// Expire erases the days of a copy's bin whose time is up, as each pass does.
+func Expire(folder string) {
+	if root, err := os.OpenRoot(folder); err == nil {
+		defer root.Close()
+		expire(root)
+	}
+}
+
+// expire leaves what fails for the next call.
+func expire(root *os.Root) {
+	days, _ := fs.ReadDir(root.FS(), BinFolder)
 	for _, entry := range days {
 		if day, err := time.Parse(time.DateOnly, entry.Name()); err == nil && day.Year() >= firstYear && time.Since(day) > (BinDays+1)*24*time.Hour {
-			_ = p.root.RemoveAll(BinFolder + "/" + entry.Name())
+			_ = root.RemoveAll(BinFolder + "/" + entry.Name())
 		}
 	}
 }

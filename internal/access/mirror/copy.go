@@ -53,7 +53,7 @@ func (p *pass) open() (release func() error, err error) {
 		}
 	}
 	if err == nil {
-		if p.expire(); p.overflow != nil {
+		if expire(p.root); p.overflow != nil {
 			p.clearMargin()
 		}
 		err = p.openRecord(p.root)

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -102,7 +103,9 @@ func follow(ctx context.Context, p *pass, site *lister) (newer *listing, err err
 }
 
 func forgive(strikes map[string]strike, list *listing) {
-	maps.DeleteFunc(strikes, func(name string, s strike) bool { return list.find(name).Sum != s.sum })
+	maps.DeleteFunc(strikes, func(name string, s strike) bool {
+		return list.find(name).Sum != s.sum || !list.faulty && errors.Is(s.err, errSiteCannotRead)
+	})
 	for name, s := range strikes {
 		if time.Since(s.last) > s.rest {
 			s.count = 0

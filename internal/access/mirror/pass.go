@@ -19,10 +19,11 @@ import (
 )
 
 var (
-	errBadName   = errors.New("this system cannot have such a name")
-	errSameName  = errors.New("this disk takes its name for another that the site lists")
-	errNotServed = errors.New("the site lists it, but does not send it")
-	errMismatch  = errors.New("what the site sends does not match its list; the file may be changing")
+	errBadName        = errors.New("this system cannot have such a name")
+	errSameName       = errors.New("this disk takes its name for another that the site lists")
+	errNotServed      = errors.New("the site lists it, but does not send it")
+	errSiteCannotRead = errors.New("the site cannot read it from its disk")
+	errMismatch       = errors.New("what the site sends does not match its list; the file may be changing")
 )
 
 // A pass brings the copy in line with one list.
@@ -226,6 +227,8 @@ func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wante
 		switch restless, landed := p.backlog.owe(e, p.list.mark, cmp.Or(p.poll, defaultPoll)); {
 		case err != nil:
 			p.fail(e, err)
+		case e.Pending() && p.list.stuck:
+			p.failed[e.Name] = errSiteCannotRead
 		case restless:
 			p.restless, p.changing = p.restless || !landed, append(p.changing, e)
 		case e.Pending():

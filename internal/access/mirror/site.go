@@ -117,6 +117,19 @@ type listing struct {
 	entries []filelist.Entry
 	prefix  string // what the site has before each name
 	tag     string
+	faulty  bool // the site cannot read some of the files
+	stuck   bool // all that have no hash are among those
+}
+
+// noteFaults takes what a reply says of files that cannot be read.
+func (l *listing) noteFaults(header http.Header) {
+	unhashed, err := strconv.Atoi(header.Get(filelist.FaultHeader))
+	for _, e := range l.all {
+		if e.Pending() {
+			unhashed--
+		}
+	}
+	l.faulty, l.stuck = err == nil, err == nil && unhashed >= 0
 }
 
 func (l *listing) find(name string) filelist.Entry {
@@ -194,6 +207,7 @@ func (l *lister) read(asked time.Time) error {
 	case status == http.StatusNotModified && l.last != nil:
 		same := *l.last
 		same.mark, l.last = now, &same
+		same.noteFaults(header)
 		return nil
 	case status == http.StatusForbidden:
 		return ErrNotListed
@@ -228,6 +242,7 @@ func (l *lister) read(asked time.Time) error {
 		l.conn.unasked = rest
 	}
 	list := &listing{mark: now, all: entries, tag: header.Get("ETag")}
+	list.noteFaults(header)
 	if err = list.narrow(l.Within); err != nil {
 		return err
 	}

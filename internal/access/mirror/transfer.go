@@ -245,8 +245,12 @@ func (t *transfer) receive(conn *connection, s *part, buffer []byte) error {
 			return err
 		}
 	} else if s.to = s.from; !s.refused.Swap(true) {
+		refusal := errNotServed
+		if status == http.StatusFailedDependency {
+			refusal = errSiteCannotRead
+		}
 		for _, e := range s.names {
-			t.fail(e, errNotServed)
+			t.fail(e, refusal)
 		}
 		t.settle(s.content, false)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -221,6 +222,16 @@ func (f *Following) Place(of Folder) string {
 		return string(f.Folder)
 	}
 	return filepath.Join(string(f.Folder), morePlace, fmt.Sprintf("%d-%d", of.Files.Port, of.Files.Host))
+}
+
+// Places returns where the disk has copies, also of folders that are no longer offered.
+func (f *Following) Places() []string {
+	places, more := []string{string(f.Folder)}, filepath.Join(string(f.Folder), morePlace)
+	entries, _ := os.ReadDir(more) // most have none
+	for _, entry := range entries {
+		places = append(places, filepath.Join(more, entry.Name()))
+	}
+	return places
 }
 
 // Copy returns the service that publishes the copy of an offered folder.

@@ -202,6 +202,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	d.keepers.Go(func() { d.keepLooking(present) })
 	d.keepers.Go(d.keepReserve)
 	d.keepers.Go(d.keepVolume)
+	d.keepers.Go(d.keepBins)
 	d.keepers.Go(d.keepEarlyMark)
 	d.keepers.Go(func() { d.hiding.run(d.running) })
 

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -61,16 +60,23 @@ func (d *Daemon) ownFolders() (folders []ownFolder) {
 	return folders
 }
 
+// mostLosses is how many places of one folder a status names.
+const mostLosses = 20
+
 // folderProblems tells of the folders whose files are held not to be the member's last word.
 func (d *Daemon) folderProblems(ctx context.Context) (problems []string) {
 	for _, f := range d.ownFolders() {
 		confirm := fmt.Sprintf("run \"wick confirm %s\"", home.Quote(f.Folder))
-		if loss, lost := errors.AsType[*folder.LossError](f.files.Loss()); lost {
+		losses := f.files.Losses()
+		if more := len(losses) - mostLosses; more > 0 {
+			losses, problems = losses[:mostLosses], append(problems, fmt.Sprintf("%q has %d more places that are out of reach", f.Folder, more))
+		}
+		for _, loss := range losses {
 			remedy := "mend that"
 			if loss.Confirmable() {
 				remedy += ", or " + confirm + " to go on without those files"
 			}
-			problems = append(problems, fmt.Sprintf("%q %s, so followers and mirrors of %s keep what they have, and get no changes: %s",
+			problems = append(problems, fmt.Sprintf("%q %s, so followers and mirrors of %s keep what they have of it: %s",
 				filepath.Join(f.Folder, loss.Place), loss.Cause, f.block, remedy))
 		}
 		if f.site != nil && f.site.SetBack(ctx) {

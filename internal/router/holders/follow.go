@@ -386,6 +386,7 @@ func (s *Site) intactTag() (tag string) {
 // judge compares the copy with the files of a holder that has just answered.
 func (s *Site) judge(ctx context.Context, a *peer) {
 	same := !s.hasFiles() || a.Tag != "" && a.Tag == s.tag(ctx)
+	standsIn := a.Partial && a.fromFirst() && s.wasWhole() && s.latest(s.stored()) >= a.Copied
 	s.noteUnlessOver(ctx, func(p *progress) {
 		if p.stage = behind; same {
 			p.stage = inStep
@@ -393,7 +394,7 @@ func (s *Site) judge(ctx context.Context, a *peer) {
 		if same && a.fromFirst() { // a third may be ahead of any other
 			p.asOf = a.asked
 		}
-		p.standsIn, p.touched = false, p.touched || a.fromFirst()
+		p.standsIn, p.touched = standsIn, p.touched || a.fromFirst()
 		p.recent, p.heardAt = time.Since(p.asOf) < longestLag, a.asked
 	})
 	if same && s.hasFiles() {

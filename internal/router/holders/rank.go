@@ -16,6 +16,8 @@ type position struct {
 	Lent uint64 `json:"lent,omitempty"`
 	// Lost says that it does not serve its folder: it cannot read that, or it is the first holder and a copy is better.
 	Lost bool `json:"lost,omitempty"`
+	// Partial says that a first holder lists files which it cannot read, and leaves readers to a follower that has its list.
+	Partial bool `json:"partial,omitempty"`
 }
 
 func (p *position) latest() uint64 { return max(p.Copied, p.Latest) }

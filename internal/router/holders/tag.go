@@ -30,7 +30,10 @@ func (w *walked) took() time.Duration { return w.ended.Sub(w.began) }
 
 // tag returns that of the files which are published here, or "" if there is no list of them just now.
 func (s *Site) tag(ctx context.Context) string {
-	return s.tagUnless(ctx, func(last *walked) bool { return time.Since(last.ended) > tagRest*last.took() })
+	return s.tagUnless(ctx, func(last *walked) bool {
+		rested := time.Since(last.ended)
+		return rested > tagRest*last.took() || last.tag == "" && rested > askEvery // it may have waited for a disk that hangs
+	})
 }
 
 // freshTag is like tag, but misses no change that was made before the call, unless the folder is too large to wait for.

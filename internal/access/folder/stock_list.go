@@ -1,0 +1,146 @@
+package folder
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/disk"
+)
+
+// Other holders must learn what is withdrawn even while a part of the folder is lost. So their list goes on,
+// and says of that part what the last one did.
+
+// A lastList is a list with what it takes to repeat a part of it.
+type lastList struct {
+	Entries []listedEntry
+	// Withdrawn are lost files that the member has held back since.
+	Withdrawn []listedEntry
+	Fronted   map[string]string // the place of each folder that a front page hides, by its name
+}
+
+type listedEntry struct {
+	filelist.Entry
+	Place  string // empty unless a link leads elsewhere
+	Traces metadata.Traces
+}
+
+func listedOf(e entry) listedEntry {
+	l := listedEntry{Entry: filelist.Entry{Name: e.name}, Traces: e.Traces}
+	if !e.isDir() {
+		l.Size, l.Sum = e.Stamp.Size, e.Sum
+	}
+	if place := slashed(e.place); place != l.place() {
+		l.Place = place
+	}
+	return l
+}
+
+func (e listedEntry) place() string {
+	if e.Place != "" {
+		return e.Place
+	}
+	return strings.TrimSuffix(e.Name, "/")
+}
+
+// hit reports whether an entry's name or its content is lost.
+func (all losses) hit(e listedEntry) bool {
+	return all.cover(path.Clean(e.Name)) || all.cover(e.place())
+}
+
+// carryOver puts the last list's word in place of what was found at the lost places. It reports whether it can.
+func (h *Handler) carryOver(list *lastList, lost losses) bool {
+	had, err := h.inventory()
+	if err != nil || had.Last == nil || slices.ContainsFunc(lost, func(loss *LossError) bool { return loss.Place == "." && loss.Cause != Unfilled }) {
+		return false
+	}
+	list.Entries = slices.DeleteFunc(list.Entries, lost.hit)
+	named := map[string]bool{}
+	for _, e := range list.Entries {
+		named[e.Name] = true
+	}
+	fits := true
+	var add func(e listedEntry)
+	add = func(e listedEntry) {
+		name := path.Clean(e.Name)
+		if named[e.Name] || name == "." {
+			return
+		}
+		fits = fits && !named[name] && !named[name+"/"]
+		named[e.Name], list.Entries = true, append(list.Entries, e)
+		add(listedEntry{Entry: filelist.Entry{Name: path.Dir(name) + "/"}})
+	}
+	wasListed := map[string]bool{}
+	for _, e := range slices.Concat(had.Last.Entries, had.Last.Withdrawn) {
+		if !lost.hit(e) || !e.IsFolder() && !had.has(e.place()) {
+			continue
+		}
+		wasListed[e.place()] = true
+		if h.allows(e.place(), facts{Stamp: disk.Stamp{Size: e.Size}, Traces: e.Traces}, func(sum filelist.Sum) bool { return sum == e.Sum }) {
+			add(e)
+		} else {
+			list.Withdrawn = append(list.Withdrawn, e)
+		}
+	}
+	for _, file := range had.Files {
+		if lost.cover(file) && !wasListed[file] { // no copy has it, and none may say that there is no such file
+			add(listedEntry{Entry: filelist.Entry{Name: file}})
+		}
+	}
+	for name, place := range had.Last.Fronted {
+		if lost.cover(place) && (name == "" || named[name]) {
+			list.Fronted[name] = place
+		}
+	}
+	return fits
+}
+
+// keepList stores the list that was just made.
+func (h *Handler) keepList(list *lastList) {
+	if !h.keepsStock() {
+		return
+	}
+	s := &h.stock
+	s.Lock()
+	if last := s.had.Last; last == nil || !slices.Equal(last.Entries, list.Entries) || !slices.Equal(last.Withdrawn, list.Withdrawn) || !maps.Equal(last.Fronted, list.Fronted) {
+		s.had = new(*s.had)
+		s.had.Last = list
+	}
+	s.Unlock()
+	_ = h.saveStock() // a full disk must not keep changes from the copies
+}
+
+// A shortfall says what a list names that cannot be fetched.
+type shortfall struct {
+	carried  bool // it repeats a part of an earlier one
+	unhashed int  // files whose hash will not come while the fault lasts
+}
+
+func (h *Handler) shortfallOf(list *lastList, lost losses) *shortfall {
+	f := shortfall{carried: len(lost) > 0}
+	h.stock.Lock()
+	defer h.stock.Unlock()
+	for _, e := range list.Entries {
+		if e.Pending() && (lost.hit(e) || h.stock.unread[e.place()].err != nil) {
+			f.unhashed++
+		}
+	}
+	if f == (shortfall{}) {
+		return nil
+	}
+	return &f
+}
+
+// entries returns those that a copy gets, in order.
+func (l *lastList) entries() []filelist.Entry {
+	entries := make([]filelist.Entry, 0, len(l.Entries))
+	for _, e := range l.Entries {
+		entries = append(entries, e.Entry)
+	}
+	entries = append(entries, withheldFronts(entries, slices.Collect(maps.Keys(l.Fronted)))...)
+	slices.SortFunc(entries, func(a, b filelist.Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries
+}

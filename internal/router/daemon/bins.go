@@ -1,0 +1,31 @@
+package daemon
+
+import (
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+const expireEvery = time.Hour
+
+// keepBins erases what has had its time in the bins of copies, whether or not their sites are still published or within reach.
+func (d *Daemon) keepBins() {
+	var expiring singleflight.Group // nobody waits for a disk that hangs, and it holds one thread
+	for idle, more := newSignal(), true; more; more = idle.pause(d.running, expireEvery) {
+		for _, f := range (siteRouter{d}).State().Follows {
+			expiring.DoChan(string(f.Folder), func() (any, error) {
+				expireBins(&f)
+				return nil, nil
+			})
+		}
+	}
+}
+
+func expireBins(f *home.Following) {
+	for _, place := range f.Places() {
+		mirror.Expire(place)
+	}
+}

@@ -1,0 +1,48 @@
+package holders
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/harness/isolate"
+)
+
+func TestAFollowerThatServesALostDiskStillGetsChanges(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	for _, missed := range []bool{false, true} { // a file that only the lost disk has
+		synctest.Test(t, func(t *testing.T) {
+			first := newFirst(t)
+			point := filepath.Join(first.folder, "scans")
+			write := func(name string) { must(0, os.WriteFile(filepath.Join(first.folder, name), []byte(name), 0o600)) }
+			must(0, os.Mkdir(point, 0o700))
+			must(0, syscall.Mount("tmpfs", point, "tmpfs", 0, ""))
+			write("scans/1.txt")
+			write("gone.txt")
+			second := first.invite()
+			second.serves("one")
+			if missed {
+				write("scans/2.txt")
+				must(first.files.Tag())
+			}
+			must(0, syscall.Unmount(point, syscall.MNT_DETACH))
+			time.Sleep(time.Minute)
+
+			must(0, os.Remove(filepath.Join(first.folder, "gone.txt")))
+			first.put("two")
+			second.serves("two")
+			time.Sleep(time.Minute)
+			second.serves("two")
+			_, gone := os.Stat(filepath.Join(second.folder, "gone.txt"))
+			_, kept := os.Stat(filepath.Join(second.folder, "scans/1.txt"))
+			if leads := first.Leads(first.State().BlockAt(first.Block)); gone == nil || kept != nil || leads {
+				t.Errorf("missed %v: the deleted file gives %v, and the lost one %v; the first holder serves: %v", missed, gone, kept, leads)
+			}
+		})
+	}
+}
