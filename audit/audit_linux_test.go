@@ -115,16 +115,7 @@ func TestPromisesHoldThroughTheShortPlan(t *testing.T) {
 		t.Fatal(err)
 	}
 	report.Print(t.Output())
-	var early []check.Breach
-	for i, v := range report.Verdicts {
-		if v.Name == "patient" {
-			early, report.Verdicts[i].Breaches = v.Breaches, nil
-		}
-	}
 	if err := report.Err(); err != nil {
 		t.Fatal(err)
-	}
-	if early != nil { // as package knownbug would, which the audit may not import
-		t.Skipf("known bug other-holder-resets-an-answer: %v", early)
 	}
 }

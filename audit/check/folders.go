@@ -233,13 +233,25 @@ func (h *history) missedAnEdit(follower int, host string, at record.Time) bool {
 		return false
 	}
 	for file, versions := range h.versions {
-		if file[0] == host && slices.ContainsFunc(versions, func(v version) bool {
-			return v.replaced < s.until && h.wasBehind(follower, v, record.Reading{Begin: at, End: at, Host: host, File: file[1]})
-		}) {
+		if file[0] == host && h.lacks(copiedFile{follower, host, file[1]}, versions, s.until, at) {
 			return true
 		}
 	}
 	return false
+}
+
+// lacks reports whether a copy had, at some time, neither the version that stood at an earlier one nor a later version.
+// It rightly has no file for a version that is gone or held back.
+func (h *history) lacks(file copiedFile, versions []version, stood, at record.Time) bool {
+	has := versions[0].Number // if it was not watched
+	for _, seen := range h.glimpses[file] {
+		if !seen.Opened && seen.Until < at {
+			has = seen.Number
+		}
+	}
+	return !slices.ContainsFunc(versions, func(v version) bool {
+		return v.replaced >= stood && v.Begin < at && (v.Number == has || has == 0 && (v.Gone || v.Named))
+	})
 }
 
 // someHolderStays reports whether one holder that is not retired, and has missed no edit, was joined to a reader throughout.

@@ -147,6 +147,14 @@ var folderCases = []struct {
 		r.Glimpses = []record.Glimpse{{From: 52 * time.Second, Until: 52 * time.Second, Router: 2, Host: g.Host, File: g.File, Number: 1}}
 		g.Answered, g.Body = 0, record.Body{Error: "timeout"}
 	}},
+	{"served", "it does so though it rightly lacks a file that is held back", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		r.Edits, r.Edits[1].Named = r.Edits[:2], true
+		r.Copies = nil
+		pause(r, 2, 60*time.Second, 79*time.Second)
+		pause(r, 0, 75*time.Second, 100*time.Second)
+		r.Glimpses = []record.Glimpse{{From: 52 * time.Second, Until: 52 * time.Second, Router: 2, Host: g.Host, File: g.File}}
+		g.Answered, g.Body = 0, record.Body{Error: "timeout"}
+	}},
 	{"", "the follower returns, and the first holder was lost just after the edit", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		pause(r, 2, 45*time.Second, 79*time.Second)
 		pause(r, 0, 55*time.Second, 100*time.Second)

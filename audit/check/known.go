@@ -63,13 +63,13 @@ func (h *history) lateBy(q *record.Request) string {
 	return ""
 }
 
-// resetBy names the bug that a broken connection looks like, if any: another holder
-// has answered it differently, or it is a UDP conversation that had long been silent at a site that has one.
+// resetBy names the bug that a broken connection looks like, if any. It had long been silent, and
+// another holder has answered it differently, or it is a UDP conversation at a site that has one.
 func (h *history) resetBy(q *record.Request) string {
 	followed := slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Host == q.Host })
 	differed := repeatable(q.Order) && (q.Personal || !q.Unsigned) && len(h.reached[q.ID]) > 1
-	silent := q.Kind == record.Datagrams && q.End-max(q.Answered, q.Heard) >= compareLimit
-	if differed || silent && (followed || len(h.holders(q.Host, q.End)) > 1) {
+	converses := q.Kind == record.Datagrams && (followed || len(h.holders(q.Host, q.End)) > 1)
+	if q.End-max(q.Answered, q.Heard) >= compareLimit && (differed || converses) {
 		return otherHolderResets
 	}
 	return ""

@@ -3,6 +3,7 @@ package check
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,7 +24,12 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 		{"a late page on thin links", "", func(r *record.Record) { r.Settings[0].Thin, r.Requests[get].By = true, nil }},
 		{"a late page at starved routers", starvedRouters, func(r *record.Record) { starve(r); r.Requests[get].By = nil }},
 		{"wrong bytes at starved routers", "", func(r *record.Record) { starve(r); r.Requests[get].Digest = r.Receipts[0].Digest }},
-		{"a reset beside another answer", otherHolderResets, func(r *record.Record) { loseHolder(r, true, 3, "reset") }},
+		{"a reset beside another answer, whose own holder is only silent", otherHolderResets, func(r *record.Record) {
+			loseHolder(r, true, 10, "reset")
+			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Pause })
+		}},
+		{"a reset beside another answer, with no wait", "", func(r *record.Record) { loseHolder(r, true, 3, "reset") }},
+		{"a revoked link opens a site on thin links", "", func(r *record.Record) { revoke(r, 35); r.Settings[0].Thin = true }},
 		{"a reset beside the same answer", "", func(r *record.Record) { loseHolder(r, false, 3, "reset") }},
 		{"a reset at the only holder", "", func(r *record.Record) { r.Requests[get].Error = "reset" }},
 	} {

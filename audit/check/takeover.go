@@ -41,14 +41,14 @@ func resetsComeAfterAWait(h *history, v *Verdict) {
 	for _, q := range h.Requests {
 		if q.Error != "" && !q.Left && h.hadToLast(&q) && h.metOtherBytes(&q) {
 			waited := q.End - max(q.Answered, q.Heard)
-			v.judgeLike(otherHolderResets, waited >= compareLimit, q.End, "%s was reset after %.1f s of silence", describe(&q), waited.Seconds())
+			v.judge(waited >= compareLimit, q.End, "%s was reset after %.1f s of silence", describe(&q), waited.Seconds())
 		}
 	}
 	for _, g := range h.Readings {
 		stopped := func(router int) bool { return !h.runs(router, g.Begin, g.End+slack) }
 		if g.Answered != 0 && g.Error != "" && h.owedFile(g) && h.lostItsOnlyHolder(g) && !h.changedMeanwhile(g) && !slices.ContainsFunc(h.mayHaveAnswered(g), stopped) {
 			waited := g.End - g.Answered
-			v.judgeLike(otherHolderResets, waited >= compareLimit, g.End, "%s was reset %.1f s after it began to arrive", describeReading(g), waited.Seconds())
+			v.judge(waited >= compareLimit, g.End, "%s was reset %.1f s after it began to arrive", describeReading(g), waited.Seconds())
 		}
 	}
 }

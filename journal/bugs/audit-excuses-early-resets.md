@@ -12,8 +12,8 @@ The audit passed a small answer that was reset at once when its holder was cut o
 
 **Fix.** The new check **patient** judges every reset that **survives** or **served** excuses by a holder's loss. If that holder still runs, the reader must have waited for 8 s, whatever the answer's size. That is stricter than before 3ea5cfc, when a page that had come all at once was excused. **served** also excuses a new file only if some other follower is in reach, since the first holder has every version.
 
-**Elsewhere.** The router does break **patient**: see [other-holder-resets-an-answer](other-holder-resets-an-answer.md). A new file that is reset after 8 s is still excused, since a follower that lacks it cannot finish it. A folder's reading has no time of its last byte, so its wait counts from the first.
+**Elsewhere.** The router [did break **patient**](slow-holder-is-taken-for-lost.md). A new file that is reset after 8 s is still excused, since a follower that lacks it cannot finish it. A folder's reading has no time of its last byte, so its wait counts from the first.
 
-**Cost.** `audit/run` can now fail where it passed. In `go test`, the plan `short` reports a breach of **patient** as that known bug, and fails on any other.
+**Cost.** `audit/run` can now fail where it passed.
 
 **Test.** `check.TestASmallAnswerMustBeWaitedForToo`, and three cases of `check.TestFoldersAreJudgedRightly`. The old tests required two of these records to pass.
