@@ -30,7 +30,7 @@ const (
 // class returns the Size that p is sent as: what its writer has announced, for as long as that is true.
 func (p *port) class() Size {
 	switch {
-	case p.served < p.headStart():
+	case p.served < p.headStart(), p.closed: // its last words are few, and the news of its end waits behind them
 		return request
 	case p.size == bulk || p.served < sizeLimits[p.size]:
 		return p.size

@@ -62,6 +62,24 @@ func TestAShorterTransferGoesFirstAtEverySize(t *testing.T) {
 	}
 }
 
+func TestTheLastBytesOfAClosedFlowDoNotWaitForShorterTransfers(t *testing.T) {
+	c := newChain()
+	long := c.transfer(20_000, 100<<20)
+	c.carry(100, long)
+	all := slices.Concat(c.downloads(40, 5<<20), c.downloads(40, 1<<20), c.downloads(40, 600_000), []*transfer{long})
+	c.carry(1000, all...)
+	long.size += 4000
+	c.carry(1, all...)
+	long.near.Close()
+	began := c.loop.Now()
+	for !long.far.Closed() {
+		c.carry(1, all[:len(all)-1]...)
+	}
+	if took := c.loop.Now() - began; took > time.Second || long.got+long.far.Buffered() != long.size {
+		t.Errorf("the close came after %v, and %d bytes of %d", took, long.got+long.far.Buffered(), long.size)
+	}
+}
+
 func TestAShortTransferOfNoAnnouncedSizeGoesBeforeLongerOnes(t *testing.T) {
 	c := newChain()
 	all := c.downloads(20, 600_000)
