@@ -355,3 +355,28 @@ func TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo(t *testing.T) 
 	w.run(second, "confirm", "essays")
 	w.reads(reader, e.main, "lamps.txt", "On lamps")
 }
+
+func TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo(t *testing.T) {
+	w, first, reader := newRing(t, 7)
+	second, third := w.mesh[2], w.mesh[5]
+	e := w.publishEssays(first)
+	copied := e.invite(first, second)
+	stays := func(name string, change ...string) {
+		t.Helper()
+		before, err := os.Stat(filepath.Join(copied, name))
+		w.check(err)
+		w.run(first, change...)
+		w.inStep(first, second)
+		if after, err := os.Stat(filepath.Join(copied, name)); err != nil || !os.SameFile(before, after) {
+			t.Fatalf("after %v, %s has moved: %v", change, name, err)
+		}
+	}
+	lower := w.TempDir()
+	w.write(filepath.Join(lower, "wicks.txt"), "On wicks")
+	stays("lamps.txt", "serve", "essays", "70", lower)
+	stays(".wick-ports/70-0/wicks.txt", "unserve", "essays", "80")
+	e.invite(first, third)
+	first.Kill()
+	second.Kill()
+	w.reads(reader, e.main+":70", "wicks.txt", "On wicks")
+}

@@ -203,7 +203,9 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connect-loses-second-request](bugs/connect-loses-second-request.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | open |
+| [new-router-sets-follower-back](bugs/new-router-sets-follower-back.md) | lost data | 2 | fixed |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | open |
+| [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [follower-republishes-unpublished-copy](bugs/follower-republishes-unpublished-copy.md) | exposure | 1 | fixed |
 | [forget-drops-untold-revocation](bugs/forget-drops-untold-revocation.md) | exposure | 1 | fixed |
@@ -386,7 +388,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | availability | 2 | fixed |
 | [hung-subfolder-is-not-taken-over](bugs/hung-subfolder-is-not-taken-over.md) | availability | 2 | fixed |
 | [long-header-is-not-taken-over](bugs/long-header-is-not-taken-over.md) | availability | 2 | fixed |
-| [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | open |
+| [lower-port-moves-followers-copy](bugs/lower-port-moves-followers-copy.md) | availability | 2 | fixed |
 | [lower-port-resets-downloads](bugs/lower-port-resets-downloads.md) | availability | 2 | fixed |
 | [many-followers-hide-first-holder](bugs/many-followers-hide-first-holder.md) | availability | 2 | fixed |
 | [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |

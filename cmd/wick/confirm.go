@@ -65,7 +65,7 @@ func (a *app) confirmCopies(ctx context.Context, state *home.State, typed string
 				return served, fmt.Errorf("%s is not confirmed: %w", s.Folder, err)
 			} else if wasHeld {
 				served = true
-				a.sayf("While no holder with later files is within reach, readers now get %s as it is, although it is out of date.", s.Folder)
+				a.sayf("%s now takes the files of the first holder, and is served as it is while no holder with later ones is within reach.", s.Folder)
 			}
 		}
 	}

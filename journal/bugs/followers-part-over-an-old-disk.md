@@ -14,3 +14,4 @@ There is no floor if the lost changes were made in the last 20 s before the disk
 **Tried and failed.** Reading the floor was not enough by itself, since a change at the very start had taken a number by then. For what is left, followers would need the marks of the first holder's runs. That was not built.
 
 **Test.** `holders.TestFollowersThatNoFloorReachesDoNotPart`, which is expected to fail. `holders.TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk` failed before the fix, and passed 12 runs of 12 with it.
+The random test of copies lets a name that came from an old disk leave a copy only while a follower with the lost files lacks it.

@@ -1,13 +1,17 @@
 # lower-port-moves-followers-copy
 
-State: open. Rank 2. Harm: availability.
+State: fixed. Rank 2. Harm: availability.
 
-If a block gets a folder on a lower port, or loses its lowest, a follower copies the other folder anew and resets its downloads. Its earlier copy lies in the bin meanwhile.
+If a block got a folder on a lower port, or lost its lowest, a follower copied the other folder anew and reset its downloads.
 
 **Found by.** A reading of the code, by a model.
 
-**Cause.** Where a copy lies, and under which name its numbers are stored, depends on whether its folder is the lowest.
+**Cause.** A folder's place in a copy, its seal and its count depend on whether it is the block's main folder, and that was whichever had the lowest port just then.
 
-**Tried and failed.** No fix was tried, for lack of time. Places and numbers should go by the port alone, which changes two stored formats.
+**Fix.** A folder that has been numbered stays what it was. The first holder finds that in `editions.json`, so no format changes. If the main folder goes, the block has none until a folder comes to a port that is new to it.
 
-**Test.** `home.TestACopyStaysInItsPlaceWhenALowerPortIsServed`, which is expected to fail.
+**Elsewhere.** The same move ended the state of being set back ([republishing-ends-set-back](republishing-ends-set-back.md)), and had mirrors take the site for another router's.
+
+**Cost.** A follower of 0.3.0, which copies only the main folder, serves none while there is none.
+
+**Test.** `e2e.TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo`. It replaces a test of the offer alone, which knows nothing of what has been numbered.

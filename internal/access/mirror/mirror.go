@@ -59,6 +59,8 @@ type Mirror struct {
 	Older bool
 	// Guard, if it is set, is called before each pass, and keeps that from writing if it fails.
 	Guard func() error
+	// Wary, if it is set, reports whether Follow must lose no file to a holder that cannot show its own to be newer.
+	Wary func() bool
 	// Lags, if it is set, reports whether the copy is behind. It then keeps back the files that the site had replaced before a limit.
 	Lags func() (limit time.Time, lags bool)
 	// Patience is how long the site may be silent or out of reach. The default is two minutes.

@@ -246,7 +246,7 @@ func (l *lister) read(asked time.Time) error {
 	if err = list.narrow(l.Within); err != nil {
 		return err
 	}
-	if l.wary && l.Edition() != "" && (now.edition == "" || header.Get(filelist.UnorderedHeader) != "") {
+	if (l.wary || l.Wary != nil && l.Wary()) && l.Edition() != "" && (now.edition == "" || header.Get(filelist.UnorderedHeader) != "") {
 		if err = l.onlyAdds(list); err != nil {
 			return &brokenError{err}
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,22 @@ func (e *editions) of(name string) holders.Stored {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.all[name]
+}
+
+// mainOf returns the port of a block's main folder, or none. A folder's seal and the place of its copies depend on whether it is that,
+// so one that has been numbered stays what it was. The folders are in the order of their ports.
+func (e *editions) mainOf(block claim.Address, folders []home.Folder) home.Port {
+	main := e.of(editionName(holders.Config{Block: block})).Ending
+	at := slices.IndexFunc(folders, func(f home.Folder) bool { return main != home.Link{} && f.KnownBy(main) })
+	if at < 0 {
+		at = slices.IndexFunc(folders, func(f home.Folder) bool {
+			return e.of(editionName(holders.Config{Block: block, Folder: f, More: true})).Heard == 0
+		})
+	}
+	if at < 0 {
+		return home.Port{}
+	}
+	return folders[at].Files
 }
 
 func (e *editions) keep(name string, edition holders.Stored, state *home.State) error {

@@ -22,7 +22,7 @@ var (
 	errUninvited   = errors.New("the visitor is no holder")
 )
 
-// A site is a block's links and lowest folder, or one of its further folders.
+// A site is a block's links and main folder, or one of its further folders.
 type site struct {
 	*holders.Site
 	running context.Context
@@ -58,6 +58,9 @@ func (d *Daemon) applySites(offers map[claim.Address]home.Offer) {
 	sites := map[claim.Address][]*site{}
 	for block, offer := range offers {
 		following := d.state.Following(block)
+		if following == nil {
+			offer = holders.WithMain(offer, d.editions.mainOf(block, offer.Folders()))
+		}
 		for i, folder := range append([]home.Folder{offer.Folder}, offer.More...) {
 			s := d.siteFor(holders.Config{Block: block, Folder: folder, More: i > 0, Following: following})
 			if sites[block] = append(sites[block], s); !s.started && (following != nil || len(d.blocks[block].Holders) > 0) {
@@ -86,6 +89,11 @@ func (d *Daemon) siteFor(c holders.Config) *site {
 	s, name := &site{}, editionName(c)
 	s.running, s.stop = context.WithCancel(d.running)
 	if c.Router, c.Network = d.routerFor(c), d.mesh().Network; c.Following == nil {
+		for _, service := range d.blocks[c.Block].Services {
+			if service.At() == c.Folder.Files {
+				c.Source = service.Folder
+			}
+		}
 		if c.Seal = d.dir.Seal(d.state, c.Block, nil); c.More {
 			c.Seal = d.dir.Seal(d.state, c.Block, &c.Folder.Files)
 		}

@@ -59,7 +59,7 @@ func (d *Daemon) applyServices() {
 			same := old != nil && old.Service == wanted && string(old.files.TagKey) == string(tagKey[:])
 			if services[p] = old; !same || old.site != site {
 				s := &service{Service: wanted, site: site, program: program.New(wanted)}
-				if same && old.files.Copy == nil && d.state.Following(b.Address) == nil { // another folder has become the lowest, or ceased to be
+				if same && old.files.Copy == nil && d.state.Following(b.Address) == nil { // it has become the main folder, or ceased to be
 					s.published, s.withdraw = old.published, old.withdraw
 				} else {
 					s.published, s.withdraw = context.WithCancel(d.running)

@@ -51,7 +51,7 @@ func Answer(ctx context.Context, router Router, conn net.Conn, link claim.Link) 
 		}
 		var shared home.Shared
 		if !s.More {
-			shared = owner.Share(b)
+			shared = s.share(owner, b)
 		}
 		if send(conn, s.answer(ctx, &q, &shared, b.HolderWith(link) == nil)) != nil {
 			return
@@ -105,8 +105,10 @@ func (s *Site) answer(ctx context.Context, q *question, shared *home.Shared, unl
 	}
 	if s.Following == nil {
 		a.position = s.firstsPosition(ctx, shared, q, unlisted)
-		if e := s.stored(); e.Later != 0 && !e.owns(q.latest()) && e.Floor <= e.Raised {
-			a.Void = e.Floor
+		if e := s.stored(); e.Later != 0 && !e.owns(q.latest()) {
+			if a.Again = !e.Moved; e.Floor <= e.Raised {
+				a.Void = e.Floor
+			}
 		}
 	} else if a.position = s.followersPosition(ctx); s.meet(ctx, &q.position) {
 		raise(s.called) // after a long time alone, the next look is minutes away

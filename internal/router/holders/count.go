@@ -33,6 +33,9 @@ type count struct {
 	// While there is one, the files are set back, and get no new number.
 	Later    uint64 `json:"later,omitempty"`
 	LaterTag string `json:"later_tag,omitempty"`
+	// Source is the hash of the folder's path. It has Moved if it was another before, and nothing has been settled since.
+	Source home.Key `json:"source,omitzero"`
+	Moved  bool     `json:"moved,omitempty"`
 	// Raised is the highest floor that it has given, or was about to.
 	Raised uint64 `json:"raised,omitempty"`
 	// Followers has room for some that an old disk knows nothing of.
@@ -95,7 +98,7 @@ func (s *Site) count(e *Stored, heard uint64) uint64 {
 
 // settle takes the present files for later than all up to a number.
 func (s *Site) settle(e *Stored, number uint64) {
-	e.Settled, e.Later, e.LaterTag = max(e.Settled, min(number, lastNumber)), 0, ""
+	e.Settled, e.Later, e.LaterTag, e.Moved = max(e.Settled, min(number, lastNumber)), 0, "", false
 	e.Copied, s.numbered = s.count(e, number), e.Tag
 }
 
@@ -156,7 +159,7 @@ func (s *Site) SetBack(ctx context.Context) bool {
 // Confirm has a holder go on with its files as they are, and reports whether those were held to be old.
 func (s *Site) Confirm() (wasSetBack bool) {
 	if s.Following != nil {
-		return s.serveAsItIs()
+		return s.trust() || s.serveAsItIs()
 	}
 	s.keep(func(e *Stored) {
 		if wasSetBack = e.Later != 0; wasSetBack {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -194,6 +195,52 @@ func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
 		first.start()
 		if second.serves("later"); !first.SetBack(t.Context()) {
 			t.Error("it has not noticed")
+		}
+	})
+}
+
+func TestPublishingAgainLeavesFilesSetBack(t *testing.T) {
+	for _, samePath := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := withOldDisk(t)
+			first.start()
+			second.keepsLaterFiles()
+			first.stop()
+			second.stop()
+			if first.m.ending.Block[0]++; !samePath {
+				first.folder = t.TempDir()
+				first.put("another folder")
+			}
+			first.start()
+			second.start()
+			time.Sleep(time.Minute)
+			if second.read(laterFiles[0]) == "" || !first.SetBack(t.Context()) || second.Ready() != samePath || first.leads() == samePath {
+				t.Fatalf("the follower has %v, and is %+v", siteIn(second.folder), second.describe())
+			}
+			first.put("anew")
+			first.Confirm()
+			second.serves("anew")
+		})
+	}
+}
+
+func TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilItsMemberConfirms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := withOldDisk(t)
+		second.stop()
+		first.stored, first.m.router = Stored{}, 1
+		first.start()
+		var invitation claim.Link
+		must(0, first.Update(func(s *home.State) (err error) {
+			_, invitation, err = s.Blocks[0].Invite("again")
+			return err
+		}))
+		must(home.Owner{Network: network, State: second.state, Ring: &home.Keyring{}}.Join(invitation, "copy", second.folder))
+		if second.start().waits(); second.read(laterFiles[0]) == "" || !first.leads() || !second.Confirm() {
+			t.Fatalf("the follower has %v", siteIn(second.folder))
+		}
+		if second.serves("one"); second.read(laterFiles[0]) != "" {
+			t.Error("it does not follow")
 		}
 	})
 }

@@ -29,8 +29,15 @@ type Stored struct {
 	Disk   home.Path `json:"disk,omitempty"`  // where the disk was mounted that a follower's copy lies on
 	Floor  uint64    `json:"floor,omitempty"` // the highest that it knows of
 	AsIs   uint64    `json:"as_is,omitempty"` // up to which a follower's member has chosen to serve what is out of date
-	Void   uint64    `json:"void,omitempty"`  // as in answer
-	Lent   uint64    `json:"lent,omitempty"`  // the highest number that a follower may have passed to another
+	// Former is what Copied was when a follower's folder was unpublished.
+	Former uint64 `json:"former,omitempty"`
+	// Foreign says that a follower's numbers are from under an earlier Seal. If it has also joined anew since it
+	// took that as the follower Self, it is Wary, and loses no file to the new first holder.
+	Foreign bool   `json:"foreign,omitempty"`
+	Wary    bool   `json:"wary,omitempty"`
+	Self    uint64 `json:"self,omitempty"`
+	Void    uint64 `json:"void,omitempty"` // as in answer
+	Lent    uint64 `json:"lent,omitempty"` // the highest number that a follower may have passed to another
 	count
 }
 

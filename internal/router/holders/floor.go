@@ -68,7 +68,7 @@ func (s *Site) heedFloor() {
 	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
 	latest := s.latest(e)
 	s.note(func(p *progress) {
-		p.outOfDate, p.asIs = e.Floor > max(latest, e.AsIs, e.Void), e.AsIs >= max(latest, 1)
+		p.outOfDate, p.asIs = s.hasFiles() && e.Floor > max(latest, e.AsIs, e.Void), e.AsIs >= max(latest, 1)
 	})
 }
 
@@ -83,8 +83,12 @@ func (s *Site) watchFloor(ctx context.Context) {
 // expect takes the number of a first holder's answer. A follower that goes on lacking it needs no mesh to know that.
 func (s *Site) expect(a *answer) {
 	e := s.stored()
-	if !a.fromFirst() || !s.sameFolder(a) || a.Seal != e.Seal || e.Seal == (home.Key{}) {
+	if !s.hasFiles() || !a.fromFirst() || !s.sameFolder(a) || a.Seal != e.Seal || e.Seal == (home.Key{}) {
 		return
+	}
+	if a.Again && e.Copied == 0 && e.Former != 0 {
+		tag := s.intactTag()
+		s.keep(func(e *Stored) { e.Copied, e.Tag, e.Former = e.Former, tag, 0 })
 	}
 	if a.Void != 0 {
 		s.keep(func(e *Stored) { e.Void = a.Void })

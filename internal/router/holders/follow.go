@@ -336,10 +336,25 @@ func (s *Site) take(a *answer) error {
 			e.Heard, e.Digest = a.Heard, a.Digest
 		}
 		if s.sameFolder(a) && (a.fromFirst() || e.Seal == home.Key{}) {
-			e.Seal = a.Seal
+			self := who(s.key())
+			if e.Seal != (home.Key{}) && e.Seal != a.Seal {
+				e.Foreign, e.Wary = true, e.Wary || e.Self != self
+			}
+			e.Seal, e.Self = a.Seal, self
 		}
 	})
 	return nil
+}
+
+func (s *Site) wary() bool { return s.stored().Wary }
+
+// trust has a wary follower take its first holder's files, and reports whether it was refusing them.
+func (s *Site) trust() (refused bool) {
+	if refused = errors.Is(s.now().err, mirror.ErrUnordered); refused {
+		s.keep(func(e *Stored) { e.Wary = false })
+		s.copy.Nudge()
+	}
+	return refused
 }
 
 func raise(signal chan struct{}) {
@@ -401,7 +416,7 @@ func (s *Site) judge(ctx context.Context, a *peer) {
 		inMesh, _ := s.floorInMesh()
 		s.keep(func(e *Stored) {
 			if e.Copied, e.Tag = max(e.Copied, a.Copied), a.Tag; a.fromFirst() { // a floor from under an earlier claim may be forged
-				e.Floor = inMesh.number
+				e.Floor, e.Former, e.Foreign, e.Wary = inMesh.number, 0, false, false
 			}
 		})
 	}

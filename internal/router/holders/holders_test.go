@@ -35,6 +35,8 @@ type mesh struct {
 	*testing.T
 	block  claim.Address
 	noList bool
+	ending home.Link // of the folder
+	router byte      // tells one first holder from another
 	mu     sync.Mutex
 	claim  claim.Claim
 	up     []*holder
@@ -197,9 +199,9 @@ func (c opened) Read(p []byte) (int, error) {
 func (h *holder) start() *holder {
 	ctx, cancel := context.WithCancel(h.m.Context())
 	following := h.state.Following(h.m.block)
-	config := Config{Router: h, Network: network, Block: h.m.block, Folder: home.Folder{Files: home.Port{Port: 80}}, Following: following, Keep: h.store}
+	config := Config{Router: h, Network: network, Block: h.m.block, Folder: home.Folder{Files: home.Port{Port: 80}, Ending: h.m.ending}, Source: h.folder, Following: following, Keep: h.store}
 	if following == nil {
-		config.Seal = home.Key{1}
+		config.Seal = home.Key{1, h.m.router}
 	} else if following.Pending { // a router makes its site anew when it hears of the folder
 		config.Following = &home.Following{Link: following.Link, Pass: following.Pass, Key: following.Key, Folder: following.Folder, Offer: home.Offer{Folder: config.Folder}}
 	}
@@ -233,6 +235,7 @@ func newFirst(t *testing.T) *holder {
 	b := o.State.Block("essays")
 	b.Publish(home.Service{Port: 80, Folder: h.folder})
 	h.m = &mesh{T: t, block: b.Address, claim: b.Claim, floors: map[claim.Address]claim.Claim{}}
+	h.m.ending.Block[0] = 1
 	h.put("one")
 	return h.start()
 }

@@ -115,14 +115,14 @@ func (s *Site) picks() byte {
 // and holders of release 0.3.0 know no other pass. So a follower that cannot tell takes turns.
 func (s *Site) pass(turn int) claim.Pass {
 	invitation := s.Following.Invitation()
-	b := s.State().BlockAt(s.Block)
-	if b != nil && b.Standing == home.Held && s.stored().Seal != (home.Key{}) && (turn%2 == 1 || b.HolderWith(invitation) == nil) {
+	b, f := s.State().BlockAt(s.Block), s.State().Following(s.Block)
+	if b != nil && f != nil && b.Standing == home.Held && s.stored().Seal != (home.Key{}) && (turn%2 == 1 || b.HolderWith(invitation) == nil && !f.Pending) {
 		return b.HoldersPass()
 	}
 	return invitation.Pass
 }
 
-// sameFolder reports whether an answer is about this site's files. Release 0.3.0 names no port, and means the lowest.
+// sameFolder reports whether an answer is about this site's files. Release 0.3.0 names no port, and means the main one.
 func (s *Site) sameFolder(a *answer) bool {
 	return a.Port == s.Folder.Files || a.Port == home.Port{} && !s.More
 }

@@ -58,7 +58,7 @@ func (s *Site) wasWhole() bool {
 	err := s.copy.Check()
 	whole := s.stored().Copied > 0
 	if whole && errors.Is(err, fs.ErrNotExist) && s.checkDisk() == nil {
-		s.keep(func(e *Stored) { e.Copied, e.Tag = 0, "" })
+		s.keep(func(e *Stored) { e.Copied, e.Tag, e.Former = 0, "", 0 })
 		if s.hasFiles() {
 			s.note(func(p *progress) { p.standsIn, p.asOf = false, time.Time{} })
 		}

@@ -14,6 +14,8 @@ type position struct {
 	Latest uint64 `json:"latest,omitempty"`
 	// Lent is the highest number that a follower may have passed to another.
 	Lent uint64 `json:"lent,omitempty"`
+	// Foreign says that Copied may be another first holder's number.
+	Foreign bool `json:"foreign,omitempty"`
 	// Lost says that it does not serve its folder: it cannot read that, or it is the first holder and a copy is better.
 	Lost bool `json:"lost,omitempty"`
 	// Partial says that a first holder lists files which it cannot read, and leaves readers to a follower that has its list.
@@ -27,7 +29,7 @@ func (p *position) canServe() bool { return p.Copied > 0 && !p.Lost }
 
 // positionOf returns a follower's position, if its files have a tag just now.
 func (s *Site) positionOf(e Stored, tag string) position {
-	p := position{edition: e.edition, Latest: s.latest(e), Lent: e.Lent}
+	p := position{edition: e.edition, Latest: s.latest(e), Lent: e.Lent, Foreign: e.Foreign}
 	if p.Tag = tag; tag == "" && s.hasFiles() {
 		files := s.files()
 		p.Lost = files == nil || files.Check() != nil || !s.copy.Recorded()

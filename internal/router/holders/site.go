@@ -58,7 +58,9 @@ type Config struct {
 	Block   claim.Address
 	// Folder is the one that it numbers or copies, if any.
 	Folder home.Folder
-	// More is set for each folder but the lowest, whose Site also keeps the links in step.
+	// Source is the path of a first holder's folder.
+	Source string
+	// More is set for each folder but the main one, whose Site also keeps the links in step.
 	More bool
 	// Following is nil on a first holder, and only that has a Seal.
 	Following *home.Following
@@ -111,19 +113,33 @@ func New(config Config, stored Stored) *Site {
 	if config.Following == nil && stored.Runs[0] == 0 { // release 0.3.1 has counted so far
 		stored.Settled = cmp.Or(stored.Copied, stored.Heard)
 	}
-	if !config.Folder.KnownBy(stored.Ending) { // those were another folder's files
-		stored.Copied, stored.Tag, stored.Outline = 0, "", ""
-		stored.Settled, stored.Later, stored.LaterTag = max(stored.Settled, stored.Later), 0, ""
-	}
-	stored.Ending = config.Folder.Identity()
+	stored.takeUp(&config)
 	s := &Site{Config: config, kept: stored, contacts: map[uint64]contact{}, reports: map[home.Key]report{}, news: make(chan struct{}, 1), called: make(chan struct{}, 1)}
 	if f := config.Following; f != nil {
-		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Lags: s.lags, Delete: true}
+		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Lags: s.lags, Wary: s.wary, Delete: true}
 	} else {
 		s.kept.Seal, s.startedWith, s.numbered, s.hashing, s.mark = config.Seal, stored.Tag, stored.Tag, true, newMark()
 		s.shown = s.kept
 	}
 	return s
+}
+
+// takeUp forgets the files of a folder that is no longer published. A first holder goes on counting if it is the same path again.
+// Whatever it publishes, followers keep later files until its member confirms.
+func (e *Stored) takeUp(c *Config) {
+	first, source := c.Following == nil, home.Key(sha256.Sum256([]byte(c.Source)))
+	if first && c.Folder.Files == (home.Port{}) {
+		return
+	}
+	if !c.Folder.KnownBy(e.Ending) && (!first || e.Source != source) {
+		if e.Moved = first; !first {
+			e.Former = max(e.Former, e.Copied)
+		}
+		e.Copied, e.Tag, e.Outline = 0, "", ""
+	}
+	if e.Ending = c.Folder.Identity(); first {
+		e.Source = source
+	}
 }
 
 // Copy returns a follower's mirror.
@@ -138,6 +154,29 @@ func (s *Site) files() Files { return s.Files(s.Block, s.Folder.Files) }
 
 func (s *Site) owner() home.Owner { return home.Owner{Network: s.Network, State: s.State()} }
 
+// share returns what a block's main Site tells the other holders.
+func (s *Site) share(owner home.Owner, b *home.Block) home.Shared {
+	shared := owner.Share(b)
+	if s.Following == nil {
+		shared.Offer = WithMain(shared.Offer, s.Folder.Files)
+	}
+	return shared
+}
+
+// WithMain returns an offer in which the folder on a port is the main one. If there is no such folder, none is.
+func WithMain(offer home.Offer, main home.Port) home.Offer {
+	folders := offer.Folders()
+	offer.Folder, offer.More = home.Folder{}, nil
+	for _, folder := range folders {
+		if folder.Files == main {
+			offer.Folder = folder
+		} else {
+			offer.More = append(offer.More, folder)
+		}
+	}
+	return offer
+}
+
 // present returns a first holder's edition. It numbers its links above the last, and above
 // what the asker has, which outlasts a disk that was put back.
 func (s *Site) present(ctx context.Context, shared *home.Shared, theirs *position) edition {
@@ -146,7 +185,7 @@ func (s *Site) present(ctx context.Context, shared *home.Shared, theirs *positio
 	text, _ := json.Marshal(shared) // it has no value that could fail
 	digest := home.Key(sha256.Sum256(text))
 	e := s.keep(func(e *Stored) {
-		if theirs.Seal == s.Seal {
+		if theirs.Seal == s.Seal && !theirs.Foreign {
 			s.hear(e, theirs.latest(), theirs.Tag)
 		} else if !e.owns(theirs.Copied) && e.Later == 0 { // it may be another router's count
 			s.settle(e, theirs.Copied)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -60,7 +61,7 @@ func (s *Site) followers(ctx context.Context) (followers []control.Holder) {
 	}
 	var shared home.Shared
 	if !s.More {
-		shared = owner.Share(b)
+		shared = s.share(owner, b)
 	}
 	// A member who is told that a change has arrived may switch this router off.
 	listed := len(reports) > 0 && s.freshTag(ctx) != ""
@@ -118,6 +119,10 @@ func (s *Site) describe() control.Following {
 	}
 	if p.err != nil && p.stage != inStep {
 		f.Problem = p.err.Error()
+	}
+	if errors.Is(p.err, mirror.ErrUnordered) && p.stage != inStep {
+		f.Problem = fmt.Sprintf("the router that invited it would replace or remove files of the copy, which may be the later ones. "+
+			"Bring those to that router's folder, or run \"wick confirm %s\" here to take its files", home.Quote(s.Following.Name))
 	}
 	if f.OutOfDate = p.outOfDate && p.standsIn; f.OutOfDate {
 		f.Problem = "the site has changed since it was copied, so readers wait for a holder with the later files"

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +34,10 @@ type story struct {
 	off      map[*holder]bool
 	full     map[*holder]bool
 	away     bool                       // the first holder's folder is an empty mount point
-	forked   bool                       // it has gone on from an old disk, so a follower may leave its new files for those of the lost time
+	forked   bool                       // it has gone on from an old disk
+	ofFork   map[string]bool            // the names that it has added since
+	missed   map[*holder]bool           // the folder has changed since a follower was last in step
+	settled  texts                      // what the first holder has served for the promised time, which no follower may go back on
 	snapshot *snapshot                  // of the first holder's disk
 	had      map[string]map[string]bool // by a copy's folder, each version that it has had
 	shown    map[string]texts           // by a copy's folder, its files at the last check
@@ -95,7 +99,8 @@ func (s *story) change() {
 	s.versions++
 	names, fresh := slices.Sorted(maps.Keys(siteIn(s.first.folder))), fmt.Sprintf("%s%d.txt", []string{"", "scans/"}[s.rand.IntN(2)], s.versions)
 	name, text := names[s.rand.IntN(len(names))], strings.Repeat("v", s.versions+10)
-	s.mayGo[fresh], s.mayGo[filepath.Base(fresh)] = s.forked, s.forked
+	s.ofFork[fresh], s.ofFork[filepath.Base(fresh)] = s.forked, s.forked
+	s.missed[s.followers[0]], s.missed[s.followers[1]] = true, true
 	switch kind := s.rand.IntN(4); {
 	case kind == 0:
 		s.tell("edit %s", name)
@@ -160,6 +165,7 @@ func (s *story) oldDisk() {
 		s.toggle(s.first)
 	}
 	s.tell("old disk")
+	s.missed[s.followers[0]], s.missed[s.followers[1]], s.settled = true, true, nil
 	later := siteIn(s.first.folder)
 	s.first.stored = old.stored
 	must(0, os.WriteFile(s.first.stock, old.stock, 0o600))
@@ -229,6 +235,7 @@ func (s *story) pass(span time.Duration) {
 		for _, folder := range []string{s.followers[0].folder, s.followers[1].folder, s.mirror} {
 			s.checkKept(folder)
 		}
+		s.checkSettled()
 	}
 	if s.off[s.first] {
 		return
@@ -239,7 +246,29 @@ func (s *story) pass(span time.Duration) {
 		if got, want := siteIn(h.folder), siteIn(s.first.folder); said[i].InStep && !maps.Equal(got, want) {
 			s.fail("holder %d is in step with %v, and the site has %v", i+1, got, want)
 		}
+		s.missed[h] = s.missed[h] && !said[i].InStep
 	}
+}
+
+// checkSettled tells versions by their sizes, which only grow.
+func (s *story) checkSettled() {
+	for _, h := range s.serving() {
+		for name, text := range s.settled {
+			if reply := h.get("/" + name); reply.Code == http.StatusOK && reply.Body.Len() < len(text) || reply.Code == http.StatusNotFound && !s.mayGo[name] {
+				s.fail("holder %d gives %d %q for %s, which has long been %q", slices.Index(s.holders(), h), reply.Code, reply.Body, name, text)
+			}
+		}
+	}
+}
+
+// yieldsToLostTime reports whether a name came from an old disk, and a follower lacks it that has the files which that disk has lost.
+// All copies then take those, and the name returns once the member confirms.
+func (s *story) yieldsToLostTime(name string) bool {
+	first := s.first.stored
+	return s.ofFork[name] && slices.ContainsFunc(s.followers, func(h *holder) bool {
+		_, has := siteIn(h.folder)[name]
+		return !has && !first.owns(h.latest(h.stored))
+	})
 }
 
 func (s *story) checkKept(folder string) {
@@ -254,19 +283,22 @@ func (s *story) checkKept(folder string) {
 		}
 	}
 	for name := range s.shown[folder] {
-		if _, stays := site[name]; !stays && !s.mayGo[name] {
+		if _, stays := site[name]; !stays && !s.mayGo[name] && !s.yieldsToLostTime(name) {
 			s.fail("%s has dropped %s, which nobody has deleted", folder, name)
 		}
 	}
 	s.had[folder], s.shown[folder] = has, site
 }
 
-// checkAgreed waits for the promised time. Whoever answers then has the same files, and somebody does if any follower is up.
+// checkAgreed waits for the promised time. Whoever answers then has the same files, and somebody does if a follower is up that has missed nothing.
 func (s *story) checkAgreed() {
 	s.tell("quiet")
 	s.pass(20 * time.Second)
 	serving := s.serving()
-	if len(serving) == 0 && (!s.off[s.followers[0]] || !s.off[s.followers[1]]) {
+	if !s.off[s.first] && !s.away && !s.forked {
+		s.settled = siteIn(s.first.folder)
+	}
+	if len(serving) == 0 && slices.ContainsFunc(s.followers, func(h *holder) bool { return !s.off[h] && (!s.missed[h] || !h.now().outOfDate) }) {
 		s.fail("nobody serves")
 	}
 	for _, h := range serving {
@@ -314,6 +346,7 @@ func playStories(t *testing.T, seeds uint64, newDisk func(*testing.T) string, fi
 				s := &story{
 					T: t, rand: rand.New(rand.NewPCG(seed, 0)), first: newFirst(t), mirror: t.TempDir(), fill: fill,
 					off: map[*holder]bool{}, full: map[*holder]bool{}, had: map[string]map[string]bool{}, shown: map[string]texts{}, mayGo: map[string]bool{},
+					ofFork: map[string]bool{}, missed: map[*holder]bool{},
 				}
 				s.followers = []*holder{s.first.inviteTo(newDisk(t)), s.first.inviteTo(newDisk(t))}
 				s.mend()

@@ -27,7 +27,7 @@ type question struct {
 	Files bool `json:"files,omitempty"`
 	// Back is all that a first holder says, when it has returned and wants to be asked again.
 	Back bool `json:"back,omitempty"`
-	// More is the port of the folder that is meant, unless that is the lowest. Links go with the lowest.
+	// More is the port of the folder that is meant, unless that is the main one. Links go with that.
 	More home.Port `json:"more,omitzero"`
 	position
 }
@@ -40,6 +40,8 @@ type answer struct {
 	position
 	// Void is a floor that does not bind the asker: the first holder gave it on an old disk, and has lost the asker's files.
 	Void uint64 `json:"void,omitempty"`
+	// Again says that the first holder has lost the asker's files, and that they are of this very folder, even if it was unpublished since.
+	Again bool `json:"again,omitempty"`
 	// Shared is left out if the asker has it, or has a later one.
 	Shared *home.Shared `json:"shared,omitempty"`
 }
