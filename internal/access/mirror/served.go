@@ -59,9 +59,9 @@ func (m *Mirror) sight(list *listing) {
 		return
 	}
 	last, now := cmp.Or(m.sighted.Load(), &sighting{list: &listing{}}), &sighting{list, map[string]replaced{}}
-	at := list.mark.asked
-	if at.Sub(last.list.mark.asked) > unwatched {
-		at = last.list.mark.asked
+	at := list.asked
+	if at.Sub(last.list.asked) > unwatched {
+		at = last.list.asked
 	}
 	for _, e := range list.entries {
 		if had := m.record.get(e.Name).Entry; had == e {
