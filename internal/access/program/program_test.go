@@ -61,8 +61,9 @@ func begin(t *testing.T, p *Program, v Visitor) (net.Conn, error) {
 	}
 	near, far := net.Pipe()
 	t.Cleanup(func() { near.Close() })
+	err = near.SetDeadline(time.Now().Add(time.Minute)) // before the visit can end
 	go p.Serve(t.Context(), v, far, conn)
-	return near, near.SetDeadline(time.Now().Add(time.Minute))
+	return near, err
 }
 
 // visit returns all that a visitor gets.
