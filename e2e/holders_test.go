@@ -205,6 +205,35 @@ func TestRetiringAHolderKeepsTheOthers(t *testing.T) {
 	}
 }
 
+func TestRetiringAHolderKeepsTheFirstHoldersConnections(t *testing.T) {
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) }))
+	film := strings.Repeat("a frame ", 4<<20)
+	e.put("film.txt", film)
+	dial := func(port uint16) net.Conn {
+		conn, err := reader.Dial(w.ctx, "tcp", e.main, port)
+		w.check(err)
+		t.Cleanup(conn.Abort)
+		return conn
+	}
+	chat, download := dial(7), dial(80)
+	_, _ = io.WriteString(download, "GET /film.txt HTTP/1.0\r\n\r\n") // the read fails too
+	_, err := io.ReadFull(download, make([]byte, 1))
+	w.check(err)
+	e.invite(first, second)
+
+	w.run(first, "holder", "remove", "essays", second.Name)
+	w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Superseded }))
+	if got, err := io.ReadAll(download); err != nil || !strings.HasSuffix(string(got), film) {
+		t.Errorf("the download has %d bytes and %v", len(got), err)
+	}
+	if !w.echoes(chat) {
+		t.Error("the conversation has ended")
+	}
+}
+
 func TestAFollowerPassesOnTheVisitorsOfAProgram(t *testing.T) {
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]

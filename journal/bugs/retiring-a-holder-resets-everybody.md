@@ -2,14 +2,18 @@
 
 State: open. Rank 2. Harm: availability.
 
-`wick holder remove` resets every open connection to the site, also those at the holder that stays. Programs have to connect again.
+`wick holder remove` resets the open connections at the site's other followers, which stay. Those at the first holder go on, unless their reader runs 0.3.1.
 
 **Found by.** An independent test of the core, by a model.
 
-**How it showed.** The command signs a newer claim, and every stream under the old one ends.
+**How it showed.** The command signs a newer claim, and every stream under the old one ended, also at the first holder.
 
-**Cause.** A reader cannot tell whether the newer claim has the same holder, so it ends its streams, and the holder drops its own.
+**Cause.** A follower hears of the newer claim before it is given its key. Until then it cannot tell whether it is the one that was retired, and must serve nobody.
 
-**Tried and failed.** Letting streams resume under the new claim was worked out and not built. A stream's id and ticket are all that a resumption needs, and the retired holder can read both in any hello that is sealed to the old claim. It could then take over readers' connections at the holder that stays, which is what retiring must prevent. A safe fix needs a proof from the keys of the stream's last handshake, which is a change of the wire.
+**Fix.** Only for the router that signs. Its streams [resume under the new claim](../../docs/protocol/sessions.md#a-newer-claim), and no byte passes before that handshake. The retired holder may have read a stream's id and ticket, so the reader shows a proof from its last handshake's keys in their place. No message changes its form.
 
-**Test.** `node.TestADownloadOutlastsANewerClaimOfItsOwnHolder` is expected to fail. It was not shown again with real routers.
+**Tried and failed.** Resuming by the ticket alone was ruled out, since the retired holder could then take over readers' connections. Keeping a follower's streams until it has its key was not built: every replaced holder would then have to keep its visitors, and every reader wait for them.
+
+**Cost.** After a rekey that moves a site, a reader's connections fail five round trips later than before, or after 30 s if the new holder does not answer. So `node.TestNewerClaimEndsOpenStreams` now allows one more second, in which no byte may come. A program at the first holder hears of the loss of a reader of 0.3.1 after 30 s.
+
+**Test.** `node.TestADownloadOutlastsANewerClaimThatItsHolderGetsLater` is expected to fail. `node.TestADownloadOutlastsANewerClaimOfItsOwnHolder` and `e2e.TestRetiringAHolderKeepsTheFirstHoldersConnections` show the part that is fixed, and fail without it. `session.TestARetiredHolderCannotResumeAStreamByWhatItHasRead` and `session.TestNothingPassesBetweenAReaderAndAReplacedHolder` guard the rekey.

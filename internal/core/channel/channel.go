@@ -33,6 +33,8 @@ type Channel struct {
 	End *flow.End
 	// Notified says that a router on the way has sent a record before the reply. Anyone can.
 	Notified bool
+	// Proof is known to the two sides alone, once the reply has passed. It tells nothing of their keys.
+	Proof [8]byte
 
 	handshake  *noise.HandshakeState // nil once complete
 	send, open *noise.CipherState
@@ -116,7 +118,7 @@ func (c *Channel) Send(payload []byte) {
 	var err error
 	if c.handshake != nil {
 		record, c.open, c.send, err = c.handshake.WriteMessage(nil, payload)
-		c.handshake = nil
+		c.complete(c.send)
 	} else if c.send != nil {
 		record, err = c.send.Encrypt(payload[:0], nil, payload)
 	}
@@ -124,6 +126,14 @@ func (c *Channel) Send(payload []byte) {
 		c.End.Close()
 	}
 	c.End.WriteRecord(record)
+}
+
+// complete ends the handshake, which has failed if it gave no key for the holder's records.
+func (c *Channel) complete(holders *noise.CipherState) {
+	if c.handshake = nil; holders != nil {
+		proof := claim.Derive(holders.UnsafeKey(), "wick channel proof 1")
+		c.Proof = [8]byte(proof[:])
+	}
 }
 
 // Next returns the next record, which lasts as long as one from
@@ -140,7 +150,7 @@ func (c *Channel) Next() (payload []byte, ok bool) {
 	var err error
 	if c.handshake != nil {
 		payload, c.send, c.open, err = c.handshake.ReadMessage(nil, record)
-		c.handshake = nil
+		c.complete(c.open)
 	} else {
 		payload, err = c.open.Decrypt(record[:0], nil, record)
 	}

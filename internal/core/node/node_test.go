@@ -173,6 +173,10 @@ func TestNewerClaimEndsOpenStreams(t *testing.T) {
 	download := m.routers[6].fetch(block, 30_000)
 	m.run(time.Second)
 	m.routers[3].hold(m.holding(key, 2, 2))
+	had := download.body.Len()
+	if m.must("the download ends", time.Second, download.done); download.body.Len() != had {
+		t.Errorf("%d more bytes came", download.body.Len()-had)
+	}
 	if !errors.Is(download.err, session.ErrReplaced) && !errors.Is(download.err, session.ErrReset) {
 		t.Fatal(download.err)
 	}

@@ -35,8 +35,9 @@ type block struct {
 	holder session.Holder
 	task   sched.Task
 
-	ready   bool // its tethers have been worked out once
-	stopped bool
+	ready     bool // its tethers have been worked out once
+	stopped   bool
+	succeeded bool // by a newer claim at this router, which keeps its visitors
 
 	current bool          // beacon takes in all that the directory knows
 	listed  bool          // the directory has this claim
@@ -86,7 +87,9 @@ func (b *block) stop() {
 	b.retether(nil)
 	b.becomeReady()
 	b.closePost()
-	b.o.Sessions.Drop(b.holder.Block)
+	if !b.succeeded {
+		b.o.Sessions.Drop(b.holder.Block)
+	}
 	b.o.loop.At(&b.task, sched.Never)
 	b.o.Changed()
 }

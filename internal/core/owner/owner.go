@@ -125,6 +125,10 @@ func (o *Owner) Hold(h Holding) {
 	b := o.blocks[address]
 	if b == nil || b.Claim != h.Claim {
 		key, err := channel.NewKey(&h.Claim, h.Key)
+		carries := b != nil && !b.stopped && err == nil && h.Claim.Beats(&b.Claim)
+		if carries {
+			b.succeeded = true
+		}
 		o.Release(address)
 		if err != nil {
 			return
@@ -135,6 +139,10 @@ func (o *Owner) Hold(h Holding) {
 		b.task.Run = b.run
 		o.blocks[address], o.order = b, append(o.order, b)
 		o.unready++
+		if carries {
+			o.Sessions.Review(address, h.Admits) // while their flows can still carry the reset
+			o.Sessions.Carry(&b.holder)
+		}
 	}
 	if b.Legs != h.Legs {
 		b.signed = false

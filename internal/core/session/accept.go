@@ -131,7 +131,7 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 	switch {
 	case h.Service.Kind == Ping:
 		return outcomePong
-	case resumes && s != nil && s.ticket == h.Resume:
+	case resumes && s != nil && s.resumedBy(h):
 	case resumes && m.refused.has(h.Resume.key(), m.Loop.Now()):
 		return outcomeRefusedCopy
 	case resumes && m.sentAway.has(h.Resume.key(), m.Loop.Now()):
@@ -160,8 +160,8 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 func (m *Manager) visit(h *hello, early []byte, link claim.Link, holder *Holder, from origin) *Stream {
 	s := m.newStream(h.ID, link, h.Service)
 	m.pool.enter(s, from, time.Duration(h.Waited)*waitedUnit)
-	m.accepted[h.ID], s.ticket.Holder = s, holder.mark(h.ID.family())
-	_, _ = m.Source.Read(s.ticket.Copy[:])
+	m.accepted[h.ID] = s
+	s.issueTicket(holder)
 	// Other early data is dropped, and the reader sends it again. So a holder
 	// uses what a hello carries at most once, whatever its restarts.
 	if len(early) > 0 && m.replays.fresh(h.ID, h.Stamp, m.Unix()) {
@@ -170,6 +170,11 @@ func (m *Manager) visit(h *hello, early []byte, link claim.Link, holder *Holder,
 		s.hold(len(early))
 	}
 	return s
+}
+
+func (s *Stream) issueTicket(holder *Holder) {
+	s.ticket.Holder = holder.mark(s.id.family())
+	_, _ = s.m.Source.Read(s.ticket.Copy[:])
 }
 
 // answer attaches the channel that a hello came by.

@@ -186,7 +186,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 func (s *Stream) passOver(a *attachment) {
 	d := s.dialer
 	s.drop(a)
-	d.passed = max(d.passed, a.attempt)
+	d.passed, d.hurried = max(d.passed, a.attempt), d.hurried || s.carryUntil != 0 // its program should soon hear if it is lost
 	// A new stream has found a holder, so the one that is away no longer matters to it.
 	d.misled, d.other, d.away = d.misled+1, a.pick, s.established && (d.away || a.channel.Notified)
 	// Heralds may have passed over the stream's own holder, which they do not once it says that it resumes.

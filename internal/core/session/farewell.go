@@ -27,7 +27,7 @@ func (s *Stream) sayFarewell() {
 
 // hearFarewell resets the holder's half of a stream if the hello is its reader's farewell.
 func (s *Stream) hearFarewell(h *hello) {
-	if h.Service.Kind == Ping && h.Resume == s.ticket {
+	if h.Service.Kind == Ping && s.resumedBy(h) {
 		s.finish(ErrReset)
 	}
 }

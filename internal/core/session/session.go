@@ -163,25 +163,6 @@ func New(config Config) *Manager {
 // Len returns the number of open streams.
 func (m *Manager) Len() int { return len(m.streams) }
 
-// Void ends the streams to a block whose claim has been replaced. One that has
-// had no answer yet starts again with the new claim. Accepted streams are left
-// to Drop: their readers may have heard of the new claim before its holder did.
-func (m *Manager) Void(block claim.Address) {
-	for _, s := range slices.Clone(m.streams) {
-		switch {
-		case s.link.Block != block || s.dialer == nil:
-		case !s.established:
-			s.detachAll()
-			s.dialer.tries = tries{}
-			s.dialer.window.reopen()
-			s.land()
-			m.Loop.Wake(&s.task)
-		default:
-			s.finish(ErrReplaced)
-		}
-	}
-}
-
 // Drop resets the streams that readers have open to a block that is no longer served here.
 func (m *Manager) Drop(block claim.Address) {
 	m.Review(block, func(claim.Link) bool { return false })

@@ -263,7 +263,7 @@ func (s *Stream) takeOver(other *Stream) {
 	s.hold(-s.out.Len()) // other may have finished, and then frees nothing
 	s.out.Reset()
 	s.out, other.out = other.out, s.out
-	s.id, s.ticket, s.heard = other.id, other.ticket, other.heard
+	s.id, s.ticket, s.proof, s.heard = other.id, other.ticket, other.proof, other.heard
 	s.acked, s.sent, s.peerConsumed, s.endAcked = other.acked, other.sent, other.peerConsumed, other.endAcked
 	s.received, s.inEnded, s.told, s.ackOwed, s.expected = other.received, other.inEnded, other.told, true, 0
 	r := s.dialer.repeat

@@ -19,6 +19,7 @@ type Stream struct {
 	index   int // in m.streams
 	id      streamID
 	ticket  ticket
+	proof   [8]byte // see Void
 	link    claim.Link
 	service Service
 
@@ -51,6 +52,8 @@ type Stream struct {
 
 	wantsReceipt bool // the reader does
 	spilt        bool // bytes have arrived that no program took
+
+	carryUntil time.Duration // set until it has resumed under a newer claim
 
 	closed   bool      // by our program
 	breaking *breaking // nil unless Break was called
@@ -243,7 +246,9 @@ func (s *Stream) run() {
 	if s.err == nil && s.dialer == nil {
 		s.m.pool.admit(s)
 	}
-	if s.err == nil && s.dialer != nil {
+	if s.err == nil && s.carryUntil != 0 {
+		s.tendCarry()
+	} else if s.err == nil && s.dialer != nil {
 		s.tendStandIn()
 	}
 	if s.err == nil {

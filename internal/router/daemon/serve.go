@@ -56,10 +56,10 @@ func (d *Daemon) applyServices() {
 		for _, wanted := range b.Services {
 			p, site := portOf(b, wanted), d.siteOf(b.Address, wanted)
 			old := d.services[p]
-			same := old != nil && old.Service == wanted && string(old.files.TagKey) == string(tagKey[:])
-			if services[p] = old; !same || old.site != site {
+			same := old != nil && old.Service == wanted
+			if services[p] = old; !same || old.site != site || string(old.files.TagKey) != string(tagKey[:]) {
 				s := &service{Service: wanted, site: site, program: program.New(wanted)}
-				if same && old.files.Copy == nil && d.state.Following(b.Address) == nil { // it has become the main folder, or ceased to be
+				if same && old.files.Copy == nil && d.state.Following(b.Address) == nil { // only its key has changed, or which folder is the main one
 					s.published, s.withdraw = old.published, old.withdraw
 				} else {
 					s.published, s.withdraw = context.WithCancel(d.running)

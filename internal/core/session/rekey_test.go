@@ -1,0 +1,108 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"lanternwick.org/wick/internal/core/channel"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/fixed"
+)
+
+// rekey gives the rig's holder a newer claim, and returns a function that tells the reader.
+func (r *rig) rekey(version byte) (newer *claim.Claim, tell func()) {
+	key := claim.ServingKey{version}
+	signed := claim.BlockKey{2}.Sign(claim.Network{}, uint64(version), key)
+	r.holder = Holder{Secret: [32]byte{version}}
+	r.holder.Key, _ = channel.NewKey(&signed, key)
+	return &signed, func() {
+		r.reader.Lookup = func(claim.Address) (*claim.Claim, bool) { return &signed, true }
+		r.reader.Void(claim.Address{})
+	}
+}
+
+func (r *rig) converse(port uint16) (reader, holder *Stream) {
+	reader = r.dialFirstHolder(Service{Port: port}, "")
+	return reader, r.accepted[0]
+}
+
+func TestAStreamGoesOnUnderANewerClaimOfItsHolder(t *testing.T) {
+	for lostAfter := range 8 {
+		r, data := newRig(), webAnswer("10:00:00", 1)
+		reader, holder := r.converse(22)
+		client, server := side{out: data}, side{out: data}
+		for version := range byte(2) {
+			client.work(reader)
+			server.work(holder)
+			r.step(1)
+			_, tell := r.rekey(2 + version)
+			r.server.Carry(&r.holder)
+			r.step(lostAfter * second) // the news takes its time
+			tell()
+			r.step(lostAfter) // so does the handshake, and a flow may break anywhere in it
+			r.breakPaths()
+			r.step(5 * second)
+		}
+		for range 20 * second {
+			client.work(reader)
+			server.work(holder)
+			r.step(1)
+		}
+		if !errors.Is(client.err, io.EOF) || !errors.Is(server.err, io.EOF) || !bytes.Equal(client.in, data) || !bytes.Equal(server.in, data) {
+			t.Errorf("%d: the reader has %d bytes and %v, the holder %d and %v", lostAfter, len(client.in), client.err, len(server.in), server.err)
+		}
+	}
+}
+
+func TestARetiredHolderCannotResumeAStreamByWhatItHasRead(t *testing.T) {
+	r := newRig()
+	reader, holder := r.converse(22)
+	_, _ = holder.Write([]byte("private"))
+	newer, _ := r.rekey(2)
+	r.server.Carry(&r.holder)
+	for _, seen := range []ticket{reader.ticket, {}, {Holder: reader.ticket.Holder}} {
+		near, end := r.flows.Pipe()
+		c, _ := channel.Dial(near, r.reader.Source, newer, 0, fixed.Append(nil, &hello{ID: reader.id, Attempt: 99, Resume: seen, Service: reader.service}))
+		record, _ := end.ReadRecord()
+		if r.server.Serve(end, bytes.Clone(record), &r.holder, claim.Address{}, func(*Note, bool) {}) != nil {
+			t.Errorf("the ticket %x was taken", seen)
+		}
+		if answer, _ := c.Next(); !bytes.Equal(answer, fixed.Append(nil, &reply{Outcome: outcomeElsewhere})) {
+			t.Errorf("the ticket %x got %x", seen, answer)
+		}
+	}
+}
+
+func TestNothingPassesBetweenAReaderAndAReplacedHolder(t *testing.T) {
+	for name, heir := range map[string]func(*rig){
+		"the heir answers": func(r *rig) { r.server = r.manager(0) },
+		"nobody answers":   func(r *rig) { r.blocked = func(p *path) bool { return p.far == nil } },
+	} {
+		r := newRig()
+		reader, holder := r.converse(22)
+		_, _ = holder.Write([]byte("forged"))
+		_, tell := r.rekey(2)
+		heir(r)
+		tell()
+		_, _ = reader.Write([]byte("private"))
+		r.step(31 * second)
+		heard, err := reader.Read(make([]byte, 9))
+		if told, _ := holder.Read(make([]byte, 9)); heard+told > 0 || !errors.Is(err, ErrReplaced) {
+			t.Errorf("%s: the old holder got %d bytes, and the reader %d and %v", name, told, heard, err)
+		}
+	}
+}
+
+func TestAHolderDoesNotKeepAStreamForLongThatDoesNotFollowItsNewClaim(t *testing.T) {
+	for port, wait := range map[uint16]int{0: 0, 22: 31} {
+		r := newRig()
+		_, holder := r.converse(port)
+		r.rekey(2)
+		r.server.Carry(&r.holder)
+		if r.step(wait * second); holder.Err() == nil {
+			t.Errorf("port %d: it is there after %d s", port, wait)
+		}
+	}
+}
