@@ -65,13 +65,13 @@ func allowCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-// checkFollowersHear fails if a folder is wholly out of reach, since its followers then get no list.
+// checkFollowersHear fails if a file that is published by itself is out of reach, since its followers then get no list.
 func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 	status, _ := a.status(ctx) // of a router that is off, the member has been told
 	for _, b := range status.Blocks {
 		for _, service := range b.Services {
-			if len(b.Holders) > 0 && service.Trouble != "" && slices.ContainsFunc(scopes, func(s scope) bool { return service.Source == string([]rune(s.Folder)) }) {
-				return fmt.Errorf("the router cannot read %s, so the followers of %s go on serving those files until it can. To stop that now, run \"wick unpublish %s\"",
+			if len(b.Holders) > 0 && service.Trouble != "" && slices.ContainsFunc(scopes, func(s scope) bool { return s.OneFile && service.Source == string([]rune(s.Folder)) }) {
+				return fmt.Errorf("the router cannot read %s, so the followers of %s go on serving it until it can. To stop that now, run \"wick unpublish %s\"",
 					printable(service.Source), b.Name, home.Quote(b.Name))
 			}
 		}
@@ -256,14 +256,13 @@ func (a *app) disallow(dir *home.Dir, s scope) error {
 	})
 	if err != nil {
 		return err
-	} else if unseen != nil {
+	}
+	inside := slices.DeleteFunc(slices.Clone(agreement.Files), func(f home.AllowedFile) bool { return !s.place.Covers(string(f.Place)) })
+	if unseen != nil && len(inside) < len(agreement.Files) {
 		return fmt.Errorf("what was allowed in %s is held back, but a file that was allowed elsewhere and moved there is not: %w; run this again once that is mended",
 			printable(filepath.Join(s.Folder, string(s.place))), unseen)
 	}
-	count := len(files)
-	if count == 0 { // they are out of reach
-		count = len(slices.DeleteFunc(slices.Clone(agreement.Files), func(f home.AllowedFile) bool { return !s.place.Covers(string(f.Place)) }))
-	}
+	count := cmp.Or(len(files), len(inside)) // they may be out of reach
 	a.sayf("Holding back %s. Readers keep what they have already fetched.", plural(count, "file"))
 	return nil
 }

@@ -38,10 +38,10 @@ func TestAShareThatHangsKeepsNothingFromBeingTakenBack(t *testing.T) {
 		defer time.AfterFunc(2*time.Minute, foreigndisk.Hang(t, filepath.Join(top, name))).Stop()
 	}
 	began := time.Now()
-	succeeds("unpublish diary", "allow --undo essays/signed.md")
-	if said, status := m.run("allow --undo essays"); status == 0 || !strings.Contains(said, "does not answer") {
-		t.Errorf("undoing in a folder that hangs gives %d: %s", status, said)
+	if said, status := m.run("allow --undo essays/scans"); status == 0 || !strings.Contains(said, "does not answer") {
+		t.Errorf("undoing in a folder that hangs, to which a file may have been moved, gives %d: %s", status, said)
 	}
+	succeeds("unpublish diary", "allow --undo essays/signed.md")
 	dir, err := home.Open(m.dir)
 	m.check(err)
 	allowed, err := dir.Allowed()

@@ -23,8 +23,8 @@ import (
 var errNotListed = errors.New("a front page stands in place of a list")
 
 // serveList answers with the names, sizes and hashes of all that is published.
-func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, holder bool) {
-	list, done, err := h.shareList(t, holder || h.Listed)
+func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, e *errand, holder bool) {
+	list, done, err := h.shareList(e, holder || h.Listed)
 	defer done()
 	short := h.shortfall.Load()
 	switch {
@@ -39,7 +39,7 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, hol
 	}
 	tag := h.tag(list.sum).header()
 	after, withFirst := strings.CutPrefix(r.URL.RawQuery, filelist.FirstQuery)
-	if edition, ok := h.edition(w, t, after, "W/"+tag); !ok {
+	if edition, ok := h.edition(w, e, after, "W/"+tag); !ok {
 		return
 	} else if edition != "" {
 		w.Header().Set(filelist.EditionHeader, edition)
@@ -58,8 +58,8 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, hol
 		first, more = filelist.First(filelist.Entries(list.bytes))
 	}
 	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
-		packed, done, err := h.share(t.errand, "packed "+tag, func() (packed []byte, _ error) {
-			t.errand.aside(elsewhere, func() { packed = pack(list.bytes) })
+		packed, done, err := h.share(e, "packed "+tag, func() (packed []byte, _ error) {
+			e.aside(elsewhere, func() { packed = pack(list.bytes) })
 			return packed, nil
 		})
 		defer done()
@@ -73,10 +73,17 @@ func (h *Handler) serveList(w http.ResponseWriter, r *http.Request, t *tree, hol
 		w.Header().Set(filelist.LengthHeader, strconv.Itoa(len(list.bytes)))
 	}
 	w.Header().Set("Content-Length", strconv.FormatInt(int64(len(list.bytes))+more, 10))
-	_, err = w.Write(list.bytes)
-	for _, e := range first {
-		if err == nil && r.Method != http.MethodHead { // if one has changed, the reply is cut off and the mirror asks for the rest
-			err = h.sendFirst(w, t, e)
+	if _, err = w.Write(list.bytes); err != nil || len(first) == 0 || r.Method == http.MethodHead {
+		return
+	}
+	t, err := h.openTreeFor(e)
+	if err != nil {
+		return
+	}
+	defer t.Close()
+	for _, entry := range first {
+		if h.sendFirst(w, t, entry) != nil { // if one has changed, the reply is cut off and the mirror asks for the rest
+			return
 		}
 	}
 }
@@ -93,11 +100,11 @@ func (h *Handler) sendFirst(w io.Writer, t *tree, e filelist.Entry) error {
 	return err
 }
 
-func (h *Handler) shareList(t *tree, listed bool) (_ *body, done func(), _ error) {
-	return h.share(t.errand, "list "+strconv.FormatBool(listed), func() ([]byte, error) {
-		t.errand.aside(behind, h.ordering.Lock)
+func (h *Handler) shareList(e *errand, listed bool) (_ *body, done func(), _ error) {
+	return h.share(e, "list "+strconv.FormatBool(listed), func() ([]byte, error) {
+		e.aside(behind, h.ordering.Lock)
 		defer h.ordering.Unlock()
-		entries, err := h.list(t, listed)
+		entries, err := h.list(e, listed)
 		list := filelist.Append(make([]byte, 0, 100*len(entries)), entries)
 		if err == nil && h.Editions != nil {
 			h.Editions.Listed("W/"+h.tag(sha256.Sum256(list)).header(), outline(entries), !slices.ContainsFunc(entries, filelist.Entry.Pending))
@@ -108,12 +115,10 @@ func (h *Handler) shareList(t *tree, listed bool) (_ *body, done func(), _ error
 
 // Tag returns the entity tag of the list that another holder would get now. It looks at each name in the folder.
 func (h *Handler) Tag() (string, error) {
-	t, err := h.openTree()
-	if err != nil {
-		return "", err
-	}
-	defer t.Close()
-	list, done, err := h.shareList(t, true)
+	e := h.newErrand(false)
+	e.enter(nil)
+	defer e.leave(elsewhere)
+	list, done, err := h.shareList(e, true)
 	defer done()
 	if err != nil {
 		return "", err
@@ -130,23 +135,30 @@ func pack(data []byte) []byte {
 }
 
 // list waits only so long for hashes. The rest are worked out in the background, for a later list.
-func (h *Handler) list(t *tree, listed bool) ([]filelist.Entry, error) {
-	var lost losses
-	list, err := goThrough(h, t.errand, func(t *tree) (_ *lastList, err error) {
-		list := &lastList{Fronted: map[string]string{}}
-		lost, err = h.gather(t, list, listed)
-		return list, err
-	})
+func (h *Handler) list(e *errand, listed bool) ([]filelist.Entry, error) {
+	found, err := goThrough(h, e, func(t *tree) (draft, error) { return h.gather(t, listed) })
+	if err != nil && listed && h.keepsStock() && !errors.Is(err, errStopped) {
+		// With no part of the folder within reach, there is news only if the member has held files back.
+		if all := (draft{&lastList{Fronted: map[string]string{}}, losses{{".", Failing}}}); h.carryOver(all.lastList, all.lost) && len(all.Withdrawn) > 0 {
+			found, err = all, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	h.keepList(list)
-	h.shortfall.Store(h.shortfallOf(list, lost))
-	return list.entries(), nil
+	h.keepList(found.lastList)
+	h.shortfall.Store(h.shortfallOf(found.lastList, found.lost))
+	return found.entries(), nil
 }
 
-// gather fills a list, and returns the places for which that repeats the last.
-func (h *Handler) gather(t *tree, list *lastList, listed bool) (losses, error) {
+// A draft is a list, with the places for which it repeats the last.
+type draft struct {
+	*lastList
+	lost losses
+}
+
+func (h *Handler) gather(t *tree, listed bool) (draft, error) {
+	list := &lastList{Fronted: map[string]string{}}
 	var refusal error
 	faults := map[string]error{} // by place
 	lost, err := walk{
@@ -171,14 +183,17 @@ func (h *Handler) gather(t *tree, list *lastList, listed bool) (losses, error) {
 			err = cmp.Or(err, fault)
 		}
 	}
+	if at := slices.IndexFunc(lost, func(loss *LossError) bool { return loss.Place == "." && loss.Cause != Unfilled }); at >= 0 {
+		err = lost[at]
+	}
 	if err := errors.Join(err, refusal); err != nil {
-		return nil, err
+		return draft{}, err
 	}
 	h.addSums(t, list.Entries, lost)
 	if len(lost) > 0 && !h.carryOver(list, lost) {
-		return nil, lost[0]
+		return draft{}, lost[0]
 	}
-	return lost, nil
+	return draft{list, lost}, nil
 }
 
 func (h *Handler) addSums(t *tree, entries []listedEntry, lost losses) {

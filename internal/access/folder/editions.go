@@ -35,12 +35,12 @@ func outline(entries []filelist.Entry) string {
 }
 
 // edition answers the request itself if the mirror must not have this holder's files.
-func (h *Handler) edition(w http.ResponseWriter, t *tree, after, tag string) (edition string, ok bool) {
+func (h *Handler) edition(w http.ResponseWriter, e *errand, after, tag string) (edition string, ok bool) {
 	if h.Editions == nil {
 		return "", true
 	}
 	var err error
-	t.errand.aside(elsewhere, func() { edition, err = h.Editions.Edition(after, tag) }) // it may write to another disk
+	e.aside(elsewhere, func() { edition, err = h.Editions.Edition(after, tag) }) // it may write to another disk
 	switch {
 	case errors.Is(err, ErrUnordered):
 		w.Header().Set(filelist.UnorderedHeader, "1")

@@ -111,32 +111,36 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 		unavailable(w)
 		return
 	}
-	t, err := h.openTreeFor(e)
-	if err != nil {
-		unavailable(w)
-		return
-	}
-	defer t.Close()
 	if r.URL.Path == filelist.ListPath && !holder && h.outdated("") {
 		catchingUp(w)
 		return
 	} else if r.URL.Path == filelist.ListPath {
-		h.serveList(w, r, t, holder)
+		h.serveList(w, r, e, holder)
 		return
 	}
+	missing, shunned := unavailable, losses(nil)
+	if short := h.shortfall.Load(); holder && short != nil && short.carried {
+		missing, shunned = outOfReach, h.stalls()
+	}
+	if shunned.cover(".") {
+		missing(w)
+		return
+	}
+	t, err := h.openTreeFor(e)
+	if err != nil {
+		missing(w)
+		return
+	}
+	defer t.Close()
 	name, part := strings.CutPrefix(r.URL.Path, filelist.PartPrefix)
 	name, whole := strings.CutPrefix(name, filelist.WholePrefix)
 	if after := r.Header.Get(filelist.EditionHeader); after != "" {
-		if _, ok := h.edition(w, t, after, ""); !ok {
+		if _, ok := h.edition(w, e, after, ""); !ok {
 			return
 		}
 	}
 	name = path.Clean("/" + name)
-	missing := unavailable
-	if short := h.shortfall.Load(); holder && short != nil && short.carried {
-		missing, t.shunned = outOfReach, h.stalls()
-	}
-	if t.shunned.cover(path.Join(".", name)) || h.checkFootings(t, name) != nil {
+	if shunned.cover(path.Join(".", name)) || h.checkFootings(t, name) != nil {
 		missing(w)
 		return
 	}

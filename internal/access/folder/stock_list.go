@@ -54,7 +54,7 @@ func (all losses) hit(e listedEntry) bool {
 // carryOver puts the last list's word in place of what was found at the lost places. It reports whether it can.
 func (h *Handler) carryOver(list *lastList, lost losses) bool {
 	had, err := h.inventory()
-	if err != nil || had.Last == nil || slices.ContainsFunc(lost, func(loss *LossError) bool { return loss.Place == "." && loss.Cause != Unfilled }) {
+	if err != nil || had.Last == nil {
 		return false
 	}
 	list.Entries = slices.DeleteFunc(list.Entries, lost.hit)

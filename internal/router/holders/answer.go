@@ -139,8 +139,8 @@ func (s *Site) firstsPosition(ctx context.Context, shared *home.Shared, q *quest
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.reports, func(_ home.Key, r report) bool { return time.Since(r.at) > silentAfter })
 	s.reports[q.Key], s.health = report{q.position, time.Now(), unlisted}, health
-	p.Partial = health == partlyLost && p.Tag != "" && s.shown.Later == 0
-	if p.Lost = health == gone || !p.Partial && s.yields(); p.Lost {
+	p.Partial = health != sound && p.Tag != "" && s.shown.Later == 0
+	if p.Lost = !p.Partial && (health == gone || s.yields()); p.Lost {
 		p.Tag = ""
 	}
 	return p
