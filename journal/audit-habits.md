@@ -29,4 +29,30 @@ Uploads through `--tell-reader header`, and Unix sockets, are not staged. Go tes
 
 ## Runs
 
-They are in [the audit's results](../docs/audit.md#results).
+All were on six cores of a shared machine, two or three at a time, between the commits 4b6ce39 and 4850fa4. The last of each plan are in [the audit's results](../docs/audit.md#results).
+
+| Plan | Runs | Breaches |
+| --- | --- | --- |
+| `clients` | 4 | One UDP conversation was [reset after 25 s](bugs/other-holder-resets-an-answer.md) |
+| `clients`, with 0.3.1 | 3 | All failed. The table above has the last, which was the first to kill the command in time |
+| `disks` | 4 | **in-step** in two, where the check asked too much: see above, and [a mirror's files](bugs/audit-cannot-tell-who-served-a-file.md) |
+| `disks`, with 0.3.1 | 1 | As in the table above |
+| `followers --seed 9`, whole and in 100 s | 1 each | None, but the second gave **revoked** nothing to judge |
+| The same in 170 s | 2 | **served** 31 in one, on starved cores: followers answered 503 for files that they lacked |
+| `upgrade-followers` from 0.3.1, in 100 s and 145 s | 1 each | None, but neither gave **revoked** anything to judge |
+| The same in 170 s | 2 | **in-step** 28 and **served** 15 in one, on starved cores. Followers of 0.3.1 had not copied an edit after 40 s |
+| `rough --seed 4410982`, 12 routers in 70 s | 3 | **patient** 1 in the first, before [its fix](bugs/slow-holder-is-taken-for-lost.md) |
+| `overload --seed 10` | 3 | Three [late uploads](bugs/uploads-crawl-on-overloaded-links.md) in one |
+| `return --seed 90031523`, and `steady` in 40 s | 2 each | None |
+| `short --seed 1` | 3 | **patient** 1 in the first, before its fix |
+
+## The broken connections of `rough` and `followers`
+
+One run of `rough --seed 4410982` had 24 broken connections, where 0.3.1 had two. Its record, and that of a run of `followers --seed 9` with two, gave these causes:
+
+| Connections | Cause |
+| --- | --- |
+| 14 of UDP, and one in `followers` | They were reset after a silence, once another holder had answered. Seven had sat out a split, and their own holder was back. In `followers`, the other holder did not even publish the port |
+| 8 pages and a download | Their own holder was joined, but silent behind full links, and the other's answer differed. Six were reset just after the *other* holder had been killed |
+| A file in `followers` | It had just been replaced, and 4 kB of its 3 MB had come when its holder was paused. It counted as a page, and so was not waited for |
+| A download | The audit's own client hung up, while bytes were still coming |
