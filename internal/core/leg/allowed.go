@@ -18,7 +18,7 @@ const (
 	handicapGap                 = 4 * time.Second // for the repairs that a larger one brings about
 )
 
-// Restrict limits the friends that may be the first hop of an owner's legs. None means any.
+// Restrict limits the friends that may be a guard's first hop. None means any.
 func (t *DoorSets) Restrict(friends []route.Friend) {
 	t.only, t.deadEnds = slices.Clone(friends), 0
 	t.Guards.triedAt, t.Entries.triedAt = 0, 0
@@ -52,15 +52,15 @@ func (t *DoorSets) offered(door claim.Address) bool {
 	return door != t.d.Self && slices.ContainsFunc(t.only, func(f route.Friend) bool { return t.carries(f) && t.d.Table.Offers(f, door) })
 }
 
-// makeWay sees to it that an allowed friend leads to a guard, to a herald of each block that has none, and on into the
-// mesh. It returns when to look again. Load plays no part, and a block with a guard never shows in the metrics.
+// makeWay sees to it that an allowed friend leads to a guard, and on into the mesh, and returns when to look again.
+// Only routes decide it, so neither load nor a site shows in the metrics.
 func (t *DoorSets) makeWay() time.Duration {
 	now := t.d.Loop.Now()
 	if len(t.only) == 0 || t.Guards.Local {
 		return sched.Never
 	}
-	back, direct, guards := t.reviewDeadEnds(), t.reviewDirect(), t.barred()
-	if !back && !direct && !guards {
+	back, barred := t.reviewDeadEnds(), t.barred()
+	if !back && !barred {
 		t.barredAt = 0
 		return t.endHandicap()
 	}
@@ -71,7 +71,7 @@ func (t *DoorSets) makeWay() time.Duration {
 		return due
 	}
 	free := slices.ContainsFunc(t.census.Pool(), func(d route.Door) bool { return t.free(d.Address) })
-	if guards && (!free || t.handicap == lastHandicap) && t.giveUpEntry() {
+	if barred && (!free || t.handicap == lastHandicap) && t.giveUpEntry() {
 		return now + drawGap
 	}
 	if t.handicap < lastHandicap {

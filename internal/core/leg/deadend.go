@@ -3,7 +3,6 @@ package leg
 import (
 	"slices"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/route"
 )
 
@@ -16,6 +15,9 @@ type onward struct {
 	all   int
 	back  int // the friend may send flows to them back, and out by a friend who is not allowed
 	clear int // it has a route, and will not
+	// yields says that it is the next hop to a door, by a route as long as only the last handicap makes one. It then gives way
+	// to this router as this one does to it. Others avoid them both, so a guard behind it sends nothing back.
+	yields bool
 }
 
 func (o onward) mostlyBack() bool { return 2*o.back > o.all }
@@ -28,6 +30,7 @@ func (t *DoorSets) onward(f route.Friend, unaided bool) (o onward) {
 			continue
 		}
 		o.all++
+		o.yields = o.yields || slices.ContainsFunc(r.Hops, func(h route.Hop) bool { return h.Friend == f && h.Metric >= lastHandicap })
 		if r.Repairing || !t.d.Table.Offers(f, d.Door) {
 			continue
 		}
@@ -51,6 +54,8 @@ func (t *DoorSets) reviewDeadEnds() (mostlyBack bool) {
 		o := t.onward(f, false)
 		mostlyBack = mostlyBack || o.mostlyBack()
 		switch {
+		case o.yields:
+			dead &^= 1 << f
 		case 4*o.back > 3*o.all, o.mostlyBack() && t.handicap == lastHandicap:
 			if !dead.has(f) {
 				t.d.Flows.Stalling(f) // sessions outlast their legs
@@ -70,17 +75,4 @@ func (t *DoorSets) reviewDeadEnds() (mostlyBack bool) {
 // wouldLeadBack reports whether most routes of an allowed friend would lead back if the handicap ended.
 func (t *DoorSets) wouldLeadBack() bool {
 	return slices.ContainsFunc(t.only, func(f route.Friend) bool { return t.onward(f, true).mostlyBack() })
-}
-
-// Crossed reports whether the friends who are not allowed all reach a door through this router. Readers' flows
-// to such a herald would come by one of them, and take a site's pages back that way.
-func (t *DoorSets) Crossed(door claim.Address) (crossed bool) {
-	for f := range route.Friend(route.MaxFriends) {
-		if !t.allows(f) && t.d.Table.Offers(f, door) {
-			if _, crossed = t.d.Table.LeadsBack(f, door, false); !crossed {
-				return false
-			}
-		}
-	}
-	return crossed
 }

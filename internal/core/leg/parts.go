@@ -67,7 +67,7 @@ func (t *DoorSets) reviewParts() time.Duration {
 	}
 	p.cut, p.served = seen, served
 	t.moveGuards()
-	t.Owner.Review()
+	t.OnParts()
 	return sched.Never
 }
 

@@ -1,7 +1,6 @@
 package leg
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -14,14 +13,6 @@ import (
 // routesGap gathers a friend's routing messages before they are looked at.
 const routesGap = 100 * time.Millisecond
 
-// Owner is what the sets need of the router's blocks.
-type Owner interface {
-	// DirectLegs lists, block by block, the guests that Direct has made.
-	DirectLegs() iter.Seq[[]*Guest]
-	// Review says that Serves may now answer otherwise.
-	Review()
-}
-
 // DoorSets keeps a router's guards and entries. Every friend that ever carries a
 // router's own sessions can name it, so both sets lie behind the same friend,
 // and in an outage behind the same other one. Every router has both, owner or not.
@@ -29,8 +20,8 @@ type DoorSets struct {
 	Guards, Entries DoorSet
 	// OnUsable is called when a set that had no usable member has one.
 	OnUsable func()
-	// Owner must be set before Restrict is called, or transit ends.
-	Owner Owner
+	// OnParts is called when Serves may answer otherwise, which only an end of transit brings about.
+	OnParts func()
 
 	d      *Dialer
 	census *census.Census

@@ -148,12 +148,6 @@ func newDetour(t *testing.T, seed uint64, farKbit int) detour {
 	usual := d.far.adjust
 	d.far.adjust = func(c *node.Config) { usual(c); c.UplinkKbit = farKbit }
 	d.ada.adjust = func(c *node.Config) { c.Hiding.ForceDoor = true }
-	d.owner.adjust = func(c *node.Config) {
-		usual(c)
-		c.Hiding.Draw = func(claim.Address, []claim.Address) []claim.Address { // the quickest herald lies behind the owner
-			return []claim.Address{d.ada.node.Door().Address(), m.routers[11].node.Door().Address()}
-		}
-	}
 	d.barredHeard = m.routers[0].hears(d.owner)
 	for _, r := range m.routers {
 		r.start()
@@ -283,5 +277,33 @@ func TestADownloadLeavesAFriendWhoIsNoLongerAllowed(t *testing.T) {
 	*s.barredHeard = 0
 	if download.from(s.owner, time.Minute); *s.barredHeard > 500<<10 {
 		t.Errorf("that friend got %d more bytes", *s.barredHeard)
+	}
+}
+
+func TestTwoFriendsWhoAllowOnlyEachOtherBothServe(t *testing.T) {
+	for legs := 1; legs <= 2; legs++ {
+		t.Run(fmt.Sprint(legs), func(t *testing.T) {
+			t.Parallel()
+			m, pair := withOutsiders(t, 22, 2, 1)
+			pair[0].join(pair[1], m.routers[0], m.routers[3], m.routers[11], m.routers[16])
+			pair[1].join(m.routers[8])
+			heard := m.routers[8].hears(pair[1])
+			for _, r := range m.routers {
+				r.start()
+			}
+			pair[0].allowOnly(pair[1])
+			pair[1].allowOnly(pair[0])
+			m.run(promised)
+			for _, owner := range pair {
+				holding := m.holding(m.secret(), 1, legs)
+				owner.node.Hold(m.loop.Now(), holding)
+				owner.flush()
+				*heard = 0
+				m.routers[19].fetch(holding.Claim.Address(network), 100).from(owner, promised)
+				if left := *heard > 100<<10; left != (owner == pair[0]) {
+					t.Errorf("for router %d's page, the second one's other friend got %d bytes", owner.number, *heard)
+				}
+			}
+		})
 	}
 }

@@ -194,7 +194,7 @@ func (n *Node) startOwnUse(c *Config, stored *state) {
 		n.owner.GuardsChanged()
 		n.reader.GuardsChanged()
 	}
-	n.sets.OnUsable, n.sets.Owner = n.sessions.RetryAll, n.owner
+	n.sets.OnUsable, n.sets.OnParts = n.sessions.RetryAll, n.owner.Review
 }
 
 // lookup gives no claim until the router has caught up, since it may have been replaced.

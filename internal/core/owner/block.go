@@ -134,6 +134,15 @@ func (b *block) run() {
 	o.loop.At(&b.task, next)
 }
 
+// legs returns how many the block has now. An allowed friend may be feasible for none of its heralds, and any friend leads
+// to the router's own door. A guard can be chosen to suit, and with no regard to any block, so under Restrict all have one.
+func (b *block) legs() int {
+	if b.o.restricted() {
+		return 2
+	}
+	return b.Legs
+}
+
 // hides reports whether the block must do nothing that would show an island that its owner is there.
 func (b *block) hides() bool { return b.StayDark && b.o.Census.InIsland() }
 
@@ -159,7 +168,7 @@ func (b *block) lost(herald claim.Address) bool { return !b.o.Census.Reaches(her
 func (b *block) announce() time.Duration {
 	o, now := b.o, b.o.loop.Now()
 	own := []claim.Address{o.Dialer.Self}
-	if b.Legs == 0 && !o.restricted() {
+	if b.legs() == 0 {
 		if !b.signed && !slices.Equal(b.heralds, own) {
 			b.sign(func() []claim.Address { return own })
 		}

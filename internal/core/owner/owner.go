@@ -24,7 +24,7 @@ type Holding struct {
 	Claim claim.Claim
 	Key   claim.ServingKey
 	// Legs is 2 to hide behind a guard, 1 to reach the heralds directly, and 0
-	// to name the router's own door as the only herald. Under Restrict, 0 counts as 1.
+	// to name the router's own door as the only herald. Under Restrict, every block has 2.
 	Legs int
 	// StayDark leaves the block unreachable while most of the mesh is out of
 	// reach, rather than show the island that the owner is there.

@@ -133,11 +133,11 @@ func (b *block) believes(bulletin leg.Bulletin) bool {
 }
 
 func (b *block) testable() bool {
-	return b.Legs == 2 && b.spread && b.reachable() && len(b.servingHeralds()) > 0
+	return b.legs() == 2 && b.spread && b.reachable() && len(b.servingHeralds()) > 0
 }
 
 func (b *block) servingHeralds() []claim.Address {
-	return slices.DeleteFunc(slices.Clone(b.heralds), func(herald claim.Address) bool { return !b.servedBy(herald) })
+	return slices.DeleteFunc(slices.Clone(b.heralds), func(herald claim.Address) bool { return !b.o.DoorSets.Serves(herald) })
 }
 
 // testHeralds returns the block's heralds that can be reached. The

@@ -1,12 +1,13 @@
 package owner
 
 import (
-	"iter"
 	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
@@ -43,7 +44,7 @@ func (b *block) wantedPosts() (posts []post) {
 	reached := 0
 	for _, herald := range b.heralds {
 		posts = append(posts, post{herald: herald, secret: b.Secret})
-		if b.servedBy(herald) {
+		if o.DoorSets.Serves(herald) {
 			reached++
 		}
 	}
@@ -60,8 +61,8 @@ func (b *block) wantedPosts() (posts []post) {
 			}
 		}
 	}
-	if b.Legs < 2 {
-		return slices.DeleteFunc(posts, func(p post) bool { return b.shuns(p.herald) })
+	if b.legs() < 2 {
+		return posts
 	}
 	var guarded []post
 	for _, guard := range b.guards() {
@@ -71,23 +72,6 @@ func (b *block) wantedPosts() (posts []post) {
 		}
 	}
 	return guarded
-}
-
-// shuns reports whether a leg straight to a herald would let a friend who is not allowed carry the block. Any friend
-// leads to the router's own door. A herald that they reach through this router serves only while no other does.
-func (b *block) shuns(herald claim.Address) bool {
-	o := b.o
-	if b.Legs == 2 || !o.restricted() {
-		return false
-	}
-	return herald == o.Dialer.Self || o.DoorSets.Crossed(herald) && slices.ContainsFunc(b.tethers, func(t *tether) bool {
-		return t.guest.Up() && slices.Contains(b.heralds, t.herald) && o.DoorSets.Serves(t.herald) && !o.DoorSets.Crossed(t.herald)
-	})
-}
-
-// servedBy reports whether readers can come by a herald, once it has a tether.
-func (b *block) servedBy(herald claim.Address) bool {
-	return b.o.DoorSets.Serves(herald) && !b.shuns(herald)
 }
 
 func (b *block) guards() []*leg.Member {
@@ -110,7 +94,7 @@ func (b *block) tether() time.Duration {
 		case i >= 0:
 			t.expires, posts = 0, slices.Delete(posts, i, i+1)
 			return true
-		case t.secret != b.Secret, b.shuns(t.herald), t.guard != nil && t.shared != b.AllGuards, (t.guard != nil) != (b.Legs == 2), t.guard != nil && !slices.Contains(b.guards(), t.guard):
+		case t.secret != b.Secret, t.guard != nil && t.shared != b.AllGuards, (t.guard != nil) != (b.legs() == 2), t.guard != nil && !slices.Contains(b.guards(), t.guard):
 			return false
 		case t.expires == 0:
 			t.expires = now + linger
@@ -174,34 +158,18 @@ func (b *block) add(posts []post) {
 		if p.guard != nil {
 			t.guest = p.guard.Guest
 		} else {
-			t.guest = o.DoorSets.Direct(p.herald, leg.ID(seat[len(wire.Seat):]), leg.Options{Keepalive: o.Keepalive, Visit: o.Visit})
-			o.DoorSets.Heard() // it may have no way to start
+			t.guest = o.Dialer.Guest(p.herald, leg.ID(seat[len(wire.Seat):]), leg.Options{Keepalive: o.Keepalive, FirstHop: o.directHop, Visit: o.Visit})
 		}
 		t.guest.Put(t.id, wire)
 		b.tethers, o.tethers[t.id] = append(b.tethers, t), t
 	}
 }
 
-// DirectLegs implements leg.Owner.
-func (o *Owner) DirectLegs() iter.Seq[[]*leg.Guest] {
-	return func(yield func([]*leg.Guest) bool) {
-		var guests []*leg.Guest
-		for _, b := range o.order {
-			guests = guests[:0]
-			for _, t := range b.tethers {
-				if t.guard == nil {
-					guests = append(guests, t.guest)
-				}
-			}
-			if len(guests) > 0 && !yield(guests) {
-				return
-			}
-		}
-	}
-}
+// directHop lets a leg go straight to a herald by any friend, and so by none under Restrict.
+func (o *Owner) directHop(route.Route) (flow.Options, bool) { return flow.Options{}, !o.restricted() }
 
 func (b *block) reachable() bool {
-	return !b.hides() && slices.ContainsFunc(b.tethers, func(t *tether) bool { return t.guest.Settled() && b.servedBy(t.herald) })
+	return !b.hides() && slices.ContainsFunc(b.tethers, func(t *tether) bool { return t.guest.Settled() && b.o.DoorSets.Serves(t.herald) })
 }
 
 // carriers is the guards that have the router's tethers. Each one learns the
@@ -280,11 +248,6 @@ func (c *carriers) review() {
 			if b.AllGuards {
 				o.loop.Wake(&b.task)
 			}
-		}
-	}
-	for _, b := range o.order {
-		if b.Legs < 2 && o.restricted() {
-			o.loop.Wake(&b.task) // see shuns
 		}
 	}
 	o.Changed()
