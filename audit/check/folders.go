@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternwick.org/wick/audit/record"
@@ -226,14 +227,15 @@ func holdersAreInStep(h *history, v *Verdict) {
 }
 
 // missedAnEdit reports whether a follower has been away while its first holder ran, and its disk still lacks an edit of that time.
-func (h *history) missedAnEdit(follower int, host string, at record.Time) bool {
+// That must be of the file with a name, unless it is empty.
+func (h *history) missedAnEdit(follower int, host, name string, at record.Time) bool {
 	first := h.holdings[host][0].Router
 	s, returned := h.lastAbsence(follower, at)
 	if follower == first || !returned || s.until < s.from+awayLimit || !h.runs(first, s.from, s.from+awayLimit) {
 		return false
 	}
 	for file, versions := range h.versions {
-		if file[0] == host && h.lacks(copiedFile{follower, host, file[1]}, versions, s.until, at) {
+		if file[0] == host && (name == "" || file[1] == name) && h.lacks(copiedFile{follower, host, file[1]}, versions, s.until, at) {
 			return true
 		}
 	}
@@ -257,7 +259,7 @@ func (h *history) lacks(file copiedFile, versions []version, stood, at record.Ti
 // someHolderStays reports whether one holder that is not retired, and has missed no edit, was joined to a reader throughout.
 func (h *history) someHolderStays(host string, reader int, from, until record.Time) bool {
 	return slices.ContainsFunc(h.folderHolders(host, reader, from), func(holder int) bool {
-		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, from) &&
+		return h.joined(reader, holder, from, until) && !h.missedAnEdit(holder, host, "", from) &&
 			!slices.ContainsFunc(h.Followings, func(f record.Following) bool { return f.Retired && f.Router == holder && f.At < until+slack })
 	})
 }
@@ -278,6 +280,12 @@ func (h *history) lostItsOnlyHolder(g record.Reading) bool {
 	})
 }
 
+// keptBack reports whether a file was refused while the first holder was away, and a follower within reach had missed an edit of it.
+func (h *history) keptBack(g record.Reading) bool {
+	return strings.HasPrefix(g.Error, "503") && !h.joined(g.Reader, h.holdings[g.Host][0].Router, g.Begin-copyLimit, g.End) &&
+		slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool { return h.missedAnEdit(holder, g.Host, g.File, g.Begin) })
+}
+
 // owedFile lets a rekey end the readings that are under way.
 func (h *history) owedFile(g record.Reading) bool {
 	rekeyed := g.Error != "" && g.End < g.Begin+repairLimit && h.changedHands(g.Host, g.Begin, g.End+slack)
@@ -287,7 +295,7 @@ func (h *history) owedFile(g record.Reading) bool {
 func filesAreServed(h *history, v *Verdict) {
 	for _, g := range h.Readings {
 		if h.owedFile(g) {
-			v.judge(g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.changedMeanwhile(g) || h.lostItsOnlyHolder(g)), g.Begin,
+			v.judge(g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.changedMeanwhile(g) || h.lostItsOnlyHolder(g)) || h.keptBack(g), g.Begin,
 				"%s ended after %.1f s and %d bytes: %s", describeReading(g), (g.End - g.Begin).Seconds(), g.Bytes, g.Error)
 		}
 	}

@@ -141,7 +141,17 @@ var folderCases = []struct {
 		pause(r, 0, 75*time.Second, 100*time.Second)
 		g.Answered, g.Body = 0, record.Body{Error: "timeout"}
 	}},
-	{"served", "it does so though it has missed nothing", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+	{"", "it refuses the file beside a follower that has it", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		r.Followings = append(r.Followings, record.Following{At: 4 * time.Second, Router: 1, Host: g.Host})
+		pause(r, 2, 45*time.Second, 79*time.Second)
+		pause(r, 0, 75*time.Second, 100*time.Second)
+		g.Answered, g.Body = 0, record.Body{Error: "503 Service Unavailable"}
+	}},
+	{"served", "it refuses the file beside the first holder", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		pause(r, 2, 45*time.Second, 79*time.Second)
+		g.Answered, g.Body = 0, record.Body{Error: "503 Service Unavailable"}
+	}},
+	{"served", "it leaves the reader waiting though it has missed nothing", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		pause(r, 2, 60*time.Second, 79*time.Second)
 		pause(r, 0, 75*time.Second, 100*time.Second)
 		r.Glimpses = []record.Glimpse{{From: 52 * time.Second, Until: 52 * time.Second, Router: 2, Host: g.Host, File: g.File, Number: 1}}

@@ -140,6 +140,7 @@ func TestAFollowerThatGetsNoListStopsStandingIn(t *testing.T) {
 		second := first.invite()
 		second.serves("one")
 		first.noFiles.Store(true)
+		time.Sleep(time.Second) // for a request that is on its way
 		first.put("later")
 		time.Sleep(longestLag + 3*askEvery)
 		first.stop()
