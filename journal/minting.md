@@ -38,7 +38,7 @@ a third of a second of the minter's whole power. Against 32 cores that is 11 s o
 ## What is left
 
 - A minter who never stops takes the table to about 270,000 blocks in a day, by arithmetic. A member with far more computing power than 32 cores can price others out for as long as it runs.
-- Rekeys are ordered by the age of the claim that they replace. A minter can rekey 44,000 blocks in turn, each every 15 minutes, and so delay the rekey of a claim that is younger than that.
+- Rekeys are ordered by the age of the claim that they replace. A minter can rekey 44,000 blocks in turn, each every 15 minutes, and so delay the rekey of a claim that is younger than that, [until its blocks have spent their age](bugs/minter-delays-rekeys.md).
   Ages also start afresh when a router does.
 - A door cannot tell its guests apart, so a flood of over 500 records a second at one door crowds out honest ones there. The owner then tries another door.
 

@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-A member who keeps rekeying some 44,000 blocks can hold up another's rekey, if the claim that it replaces is under 15 minutes old or the router has just started. One who never stops making blocks grows every router's table for good.
+A member who starts rekeying some 44,000 blocks can hold up another's rekey for about 15 minutes, if that block has had a new claim lately or the router has just started. If it has had several that day, the wait can be an hour. One who never stops making blocks grows every router's table for good.
 
 **Found by.** The project's own notes on an earlier release.
 
@@ -10,6 +10,12 @@ A member who keeps rekeying some 44,000 blocks can hold up another's rekey, if t
 
 **Cause.** Blocks are free and never dropped. Rekeys wait in the order of the age of what they replace, which starts afresh with the router.
 
-**What to try.** Let work on a claim count beside age, and store the ages. See [minting](../minting.md#what-is-left). Neither has been built.
+**Fix.** In part. A block saves up to a day of age, and a new claim spends only six hours of it. So a minter's blocks are spent after four rounds, and from then on delay no block that has any age left. Beside a minter of 3,000 blocks that had run for three minutes, a second rekey took 1 s, and 64 s without this.
 
-**Test.** `directory.TestRekeysInTurnDoNotDelayTheRekeyOfAYoungClaim`, which is expected to fail.
+**Tried and failed.** Letting work count beside age was ruled out by reading. A block's work lasts for all its claims, so a minter would pay once and then outrank every block that had not. Storing the ages has not been built.
+
+**Elsewhere.** New beacons keep the plain order by age. A router of 0.3.1 on the way does so for claims too.
+
+**Cost.** By arithmetic, a block that has had several new claims that day can wait for up to four of a fresh minter's rounds, where it waited for one.
+
+**Test.** `directory.TestAMinterThatKeepsRekeyingDoesNotDelayAYoungClaim` fails without the fix. `directory.TestRekeysInTurnDoNotDelayTheRekeyOfAYoungClaim` plays the minter's first round, and is expected to fail. Neither was played on real routers.

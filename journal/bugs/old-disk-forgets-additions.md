@@ -12,7 +12,7 @@ After an old disk is put back, the ports, readers, friends and invitations that 
 
 **Fix.** In part. Fewer legs, all guards and serving while cut off are now grants, so an old disk learns when they have ended. It may announce the block as before in the moment between catching up and heeding.
 
-**Tried and failed.** Nothing was built for additions. They exist only on the lost disk and in part at followers, from which a first holder must take nothing, since a dishonest one could add readers. A backup brings ports and readers back.
+**Tried and failed.** Nothing was built for additions. They exist only on the lost disk and in part at followers, from which a first holder must take nothing, since a dishonest one could add readers. A backup brings ports and readers back, and a reader's name brings the same link back. What is left to try is for a first holder to take back from a follower those readers whose links its own key derives.
 
 **Elsewhere.** A disk from a line that was itself abandoned has keys that the present disk never had, so it misses their withdrawal.
 

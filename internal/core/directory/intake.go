@@ -210,7 +210,11 @@ func (d *Directory) install(o *offer) {
 	e.name, e.announced = o.name, stampAt(d.loop.Now())
 	e.name.setStored(stored && kind == newBeacon)
 	if kind != newBeacon {
-		e.claimed = e.announced
+		if kind == newClaim {
+			e.claimed = e.claimed.spend(d.loop.Now())
+		} else {
+			e.claimed = e.announced
+		}
 		set(&d.saving.unsaved, block, struct{}{})
 	}
 	d.index.put(e)

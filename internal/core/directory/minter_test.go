@@ -38,3 +38,34 @@ func TestRekeysInTurnDoNotDelayTheRekeyOfAYoungClaim(t *testing.T) {
 	}
 	knownbug.Expect(t, "minter-delays-rekeys", breach)
 }
+
+func TestAMinterThatKeepsRekeyingDoesNotDelayAYoungClaim(t *testing.T) {
+	const blocks = 3000
+	m := newMesh(t, 1)
+	line := m.line(2, filled(blocks))
+	m.run(time.Minute)
+	for _, r := range line {
+		for r.take(&r.rations.of[newClaim].budget, changeRate) {
+			continue
+		}
+	}
+	n := 0
+	m.watch = func() {
+		n++
+		line[0].Offer(record(1+n%(blocks-1), uint64(2+n/blocks), 1, 0))
+	}
+	m.run(3 * time.Minute)
+	for version := range uint64(2) {
+		rekey := record(0, 2+version, 1, 0)
+		began := m.now
+		for !line[1].holds(rekey) && m.now-began < 2*time.Minute {
+			line[0].Offer(rekey)
+			m.run(time.Second)
+		}
+		if took := m.now - began; took > 10*time.Second {
+			t.Errorf("rekey %d took %v", version+1, took)
+		} else {
+			t.Logf("rekey %d took %v", version+1, took)
+		}
+	}
+}

@@ -59,13 +59,27 @@ type sale struct {
 // stamp is a coarse time that wraps after six days. Zero is before the start.
 type stamp uint16
 
-func stampAt(now time.Duration) stamp { return max(stamp(now/(8*time.Second)), 1) }
+const stampTick = 8 * time.Second
+
+func stampAt(now time.Duration) stamp { return max(stamp(now/stampTick), 1) }
 
 func (s stamp) age(now time.Duration) int {
 	if s == 0 {
 		return math.MaxUint16
 	}
 	return int(stampAt(now) - s)
+}
+
+// A block saves up its age, to longestRest, and a new claim spends claimCost of that. So a block that
+// is seldom rekeyed keeps its place before those of a minter, however lately its last claim came.
+const (
+	longestRest = int(24 * time.Hour / stampTick)
+	claimCost   = longestRest / 4
+)
+
+// spend returns the stamp that a block has after a new claim.
+func (s stamp) spend(now time.Duration) stamp {
+	return max(stampAt(now)-stamp(max(min(s.age(now), longestRest)-claimCost, 0)), 1)
 }
 
 // weigh returns the kind of change that a name would be, and its merit. A new
