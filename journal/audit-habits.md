@@ -56,3 +56,10 @@ One run of `rough --seed 4410982` had 24 broken connections, where 0.3.1 had two
 | 8 pages and a download | Their own holder was joined, but silent behind full links, and the other's answer differed. Six were reset just after the *other* holder had been killed |
 | A file in `followers` | It had just been replaced, and 4 kB of its 3 MB had come when its holder was paused. It counted as a page, and so was not waited for |
 | A download | The audit's own client hung up, while bytes were still coming |
+
+## Followers that have missed an edit
+
+A follower that knows it has missed an edit now leaves readers waiting, or refuses that file, and no longer serves the old one. So **served** asks no answer of it. That excuse needs the follower's own disk to lack an edit
+from its absence, and a refusal is no excuse beside the first holder, or beside a follower that has the file. **in-step** has become stricter in turn: the old file from such a follower passed before, and is now a breach.
+`check.TestFoldersAreJudgedRightly` plants each of these.
+On a record of `followers` from before that fix, which had passed, **in-step** now finds 52 breaches.

@@ -190,6 +190,17 @@ func (h *history) wasBehind(follower int, got version, g record.Reading) bool {
 	return behind
 }
 
+// wasBehindInAny reports whether a follower's copy lacked any edit a second before a reading, or a version still stood then.
+func (h *history) wasBehindInAny(follower int, got version, g record.Reading) bool {
+	at := g.Begin - time.Second
+	for file, versions := range h.versions {
+		if file[0] == g.Host && h.lacks(copiedFile{follower, g.Host, file[1]}, versions, at, at) {
+			return true
+		}
+	}
+	return got.replaced >= at
+}
+
 // openedFor reports whether a follower's copy of a file was opened during a reading of it, or was not watched.
 func (h *history) openedFor(follower int, g record.Reading) bool {
 	glimpses := h.glimpses[copiedFile{follower, g.Host, g.File}]
@@ -209,7 +220,7 @@ func holdersAreInStep(h *history, v *Verdict) {
 		first := h.holdings[g.Host][0].Router
 		v.judge(got.replaced > g.Begin-slack || slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
 			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g) &&
-				(mirrored || h.wasBehind(holder, got, g) && (g.Missing || h.openedFor(holder, g)))
+				(mirrored && h.wasBehindInAny(holder, got, g) || !mirrored && h.wasBehind(holder, got, g) && (g.Missing || h.openedFor(holder, g)))
 		}), g.Begin, "%s got version %d, which was replaced %.1f s earlier", describeReading(g), got.Number, (g.Begin - got.replaced).Seconds())
 	}
 	for _, g := range h.Readings {
@@ -281,9 +292,15 @@ func (h *history) lostItsOnlyHolder(g record.Reading) bool {
 }
 
 // keptBack reports whether a file was refused while the first holder was away, and a follower within reach had missed an edit of it.
+// That is no excuse beside another follower that has the file as it stands.
 func (h *history) keptBack(g record.Reading) bool {
-	return strings.HasPrefix(g.Error, "503") && !h.joined(g.Reader, h.holdings[g.Host][0].Router, g.Begin-copyLimit, g.End) &&
-		slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool { return h.missedAnEdit(holder, g.Host, g.File, g.Begin) })
+	first, holders := h.holdings[g.Host][0].Router, h.mayHaveAnswered(g)
+	hasIt := func(holder int) bool {
+		return holder != first && h.joined(g.Reader, holder, g.Begin-copyLimit, g.End) &&
+			!h.lacks(copiedFile{holder, g.Host, g.File}, h.versions[[2]string{g.Host, g.File}], g.Begin, g.Begin)
+	}
+	return strings.HasPrefix(g.Error, "503") && !h.joined(g.Reader, first, g.Begin-copyLimit, g.End) && !slices.ContainsFunc(holders, hasIt) &&
+		slices.ContainsFunc(holders, func(holder int) bool { return h.missedAnEdit(holder, g.Host, g.File, g.Begin) })
 }
 
 // owedFile lets a rekey end the readings that are under way.

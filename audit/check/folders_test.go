@@ -112,7 +112,14 @@ var folderCases = []struct {
 		g.Body = content(r, 0)
 		glimpse(r, 55600*time.Millisecond, 55500*time.Millisecond)
 	}},
-	{"", "a mirror keeps its file beside a follower that may be behind in another", func(r *record.Record, _ *record.Reading, c *record.Copy) {
+	{"", "a mirror keeps its files beside a follower that is behind in another", func(r *record.Record, _ *record.Reading, c *record.Copy) {
+		other := record.Edit{Begin: 48 * time.Second, End: 48 * time.Second, Host: c.Host, File: "b.md", Number: 7, Size: 10}
+		r.Edits, c.Files["b.md"] = append(r.Edits, other), record.Consume(other.Content())
+		c.Begin, c.End, c.Files["a.md"] = 55*time.Second, 56*time.Second, content(r, 0)
+		glimpse(r, 53*time.Second)
+		r.Glimpses = append(r.Glimpses, record.Glimpse{Router: 2, Host: c.Host, File: "b.md"})
+	}},
+	{"in-step", "a mirror keeps a version that no holder still has", func(r *record.Record, _ *record.Reading, c *record.Copy) {
 		c.Begin, c.End, c.Files["a.md"] = 55*time.Second, 56*time.Second, content(r, 0)
 		glimpse(r, 53*time.Second)
 	}},
@@ -141,7 +148,14 @@ var folderCases = []struct {
 		pause(r, 0, 75*time.Second, 100*time.Second)
 		g.Answered, g.Body = 0, record.Body{Error: "timeout"}
 	}},
-	{"", "it refuses the file beside a follower that has it", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+	{"served", "it refuses the file beside a follower that has it", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		r.Followings = append(r.Followings, record.Following{At: 4 * time.Second, Router: 1, Host: g.Host})
+		r.Glimpses = []record.Glimpse{{From: 52 * time.Second, Until: 52 * time.Second, Router: 1, Host: g.Host, File: g.File, Number: 1}}
+		pause(r, 2, 45*time.Second, 74*time.Second)
+		pause(r, 0, 73*time.Second, 100*time.Second)
+		g.Answered, g.Body = 0, record.Body{Error: "503 Service Unavailable"}
+	}},
+	{"", "it refuses the file beside a follower that lacks it too", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		r.Followings = append(r.Followings, record.Following{At: 4 * time.Second, Router: 1, Host: g.Host})
 		pause(r, 2, 45*time.Second, 79*time.Second)
 		pause(r, 0, 75*time.Second, 100*time.Second)

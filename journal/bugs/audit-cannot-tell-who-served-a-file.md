@@ -14,8 +14,8 @@ The audit could not tell which of a folder's routers answered. While one followe
 
 **Tried and failed.** [Two other ways](../audit-0.3.md#telling-who-answered) were given up earlier. A second request on the same connection, for a file that only marks the holder, was considered and not built: it changes what is asked, and a connection can move between the two.
 
-**Elsewhere.** A "not found" opens no file, so there the follower's copy alone decides. A mirror's files are judged as before. The stricter rule was tried on them, and failed a run of `disks` for a file that was 1.7 s old: a mirror may keep all its files when it meets only a follower that is behind in any one. One stale answer still passes if a follower that really is behind opens the same file for another reader at the same moment.
+**Elsewhere.** A "not found" opens no file, so there the follower's copy alone decides. A mirror's old file is excused only if the follower's copy lacked some edit, of any file. Asking that it lacked that very file failed a run of `disks`, for a version that was 1.7 s old: a mirror keeps all its files when it meets only a follower that is behind in any one. One stale answer still passes if a follower that really is behind opens the same file for another reader at the same moment.
 
 **Cost.** One inotify instance for each follower. A router that kept files in memory would make this check fail, and not pass.
 
-**Test.** Five new cases of `check.TestFoldersAreJudgedRightly`, of which the two breaches passed before, and `play.TestACopysVersionsAndOpeningsAreRecorded`. With real routers, each edit was planted 1 s after its recorded time, so that first holders served replaced versions. On that one record the old check found 2 breaches and the new one 7.
+**Test.** Six new cases of `check.TestFoldersAreJudgedRightly`, of which the three breaches passed before, and `play.TestACopysVersionsAndOpeningsAreRecorded`. With real routers, each edit was planted 1 s after its recorded time, so that first holders served replaced versions. On that one record the old check found 2 breaches and the new one 7.
