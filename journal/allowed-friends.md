@@ -26,10 +26,15 @@ In a very small mesh the only door behind the allowed friend may be one of the r
 In the finder's script, the first page came after 5.0 s and 5.9 s. It had not come in 120 s before. A random test of the routing table with handicaps found no loop and no lost route in 1,000 seeds.
 The tests of `lab/leak`, `lab/hostile` and the simulator's loop checks passed after the change.
 
-## Legs straight to heralds
+## Blocks with fewer legs
 
-A block with one leg cannot choose its heralds, so the handicap also grows while none of them lies behind an allowed friend. That is the one case in which a block shows in the metrics: friends can see them rise a few seconds after it appears.
-Before, in the same case, the allowed friend saw an Open that named the owner for certain. A herald that all the other friends reach through the owner gets no tether while another serves, since readers' flows to it would cross the owner.
+A block with one leg cannot choose its heralds, and an allowed friend may be feasible for none of them. With no legs, any friend leads to it.
+
+| Option | Why it was or was not taken |
+| --- | --- |
+| Raise the handicap until a herald lies behind an allowed friend | Built. It still failed its script when a herald lay just behind that friend, since readers reach such a one through the owner |
+| The same, and leave such heralds out | Built, and passed seven runs. But the metrics rose a few seconds after a block appeared, which ties the two. And two friends who allow only each other can be left with no herald |
+| Give every block a guard while the setting is made | Taken |
 
 ## Friends whose routes lead back
 
@@ -39,6 +44,8 @@ A router cannot see a friend's next hop. But if the friend's metric is as long a
 | --- | --- |
 | Over half | It raises the handicap, and keeps it while the share would return without it |
 | Over three quarters, or over half at the largest handicap | It also stops using the friend at once, and breaks the flows that it had routed there |
+
+Two friends who allow only each other both reach the largest handicap, and one of them still routes through the other. But all others then avoid them both, so a guard sends nothing back. A friend who is the next hop by a route of 256 or more is therefore not left.
 
 A single threshold would stop a site for a few seconds whenever a friend's routes merely tie with ours, as half of them do in a ring. [What is left](bugs/guard-sends-pages-back-through-owner.md) is under half.
 
@@ -53,3 +60,16 @@ A router past its monthly cap joins none of its friends to another. It still rea
 | Keep the guards to the largest part | Taken. |
 
 A friend counts as cut off when it offers routes to under half of the doors that the best allowed friend does, for four seconds. Of two equal parts, the one in use is kept. Only remembered doors count, so a friend cannot draw the guards to itself by minting some.
+
+## What observers learn
+
+These are the percentages of first guesses that were right, by the best analysis of each kind, with 1,000 simulated routers of which 5% observe. The runs are those of [the leak studies](../docs/leaks.md#runs), with one seed, and for I with one coalition.
+*Before* is 4b6ce39. *After* also has the excuse for [probes behind pages](bugs/pages-move-a-slow-entry-or-guard.md), the tests of [guards that lose posts](bugs/saving-a-claim-has-no-bound.md), and the rule for [swamped links](bugs/big-owner-returns-to-a-backlog.md).
+
+| Run | Who is named | Before | After |
+| --- | --- | --- | --- |
+| I | An owner, by fetching; a site's reader | 3.4; 3.6 | 3.4; 3.6 |
+| I with `--trust`, where every router names two friends | The same | 1.7; 1.4 | 1.7; 0.7 |
+| N | A busy owner | 3.8 | 3.8 |
+
+With `--trust`, no analysis of routing messages named over 0.25% of owners, before or after. The two simulations of `.ci/run sim` passed at 916d4e3, with no loop. Their longest repairs took 8.2 and 1.9 s.

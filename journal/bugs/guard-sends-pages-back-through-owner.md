@@ -16,7 +16,7 @@ What is left is the guard's routes to under half of the doors, and the pages tha
 **Tried and failed.** An owner cannot refuse the rest. It does not know which forwarded flows are its own site's, and to treat them otherwise would mark it. A lasting handicap for every router with the setting
 would keep most of them away, and would bend the whole mesh's routes. Neither was built. A guard's flows can also reach that friend without crossing the owner.
 
-**Cost.** A site whose allowed friends reach under half of the mesh without its owner is down for all readers, those behind them included.
+**Cost.** A site whose allowed friends reach under half of the mesh without its owner is down for all readers, those behind them included. The verdict can be wrong where many routers give handicaps: of 120 restricted routers in four random meshes, one lost its site so.
 
-**Test.** `node.TestASiteIsDownWhileItsAllowedFriendHasNoOtherWay` and `node.TestPagesDoNotComeBackFromAnAllowedFriendWhoseOtherWayIsSlow` fail without the fix. The finder's script passed two runs of two, and once without its trigger.
+**Test.** `node.TestASiteIsDownWhileItsAllowedFriendHasNoOtherWay` and `node.TestPagesDoNotComeBackFromAnAllowedFriendWhoseOtherWayIsSlow` fail without the fix. `node.TestTwoFriendsWhoAllowOnlyEachOtherBothServe` failed with its first form. The finder's script passed three runs of three, and once without its trigger.
 `node.TestNoPageComesBackFromAGuardThatHasOtherWaysToMostDoors` shows what is left, and is expected to fail.

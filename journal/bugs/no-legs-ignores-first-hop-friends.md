@@ -10,12 +10,12 @@ A site with `--legs 0` was carried by any friend, whatever `first_hop_friends` s
 
 **Cause.** Such a block names its router's own door as its herald, and every friend has a route to that.
 
-**Fix.** While `first_hop_friends` is set, a block with no legs has one. It signs a beacon with ordinary heralds when the setting is made, and names its own door again when that ends.
+**Fix.** While `first_hop_friends` is set, every block has two legs. One that had none signs a beacon with ordinary heralds when the setting is made, and names its own door again when that ends.
 
 **Tried and failed.** Telling only the allowed friends of the door was rejected without a trial: a router says the same to all its friends, or its door would stand out.
 
-**Elsewhere.** In a small mesh, or as a fallback, the router's own door can be a herald of a block with one leg. It gets no tether under the setting.
+**Elsewhere.** In a small mesh, or as a fallback, the router's own door can be a herald of a block with one leg. That ends with the same fix.
 
 **Cost.** Such a site's pages take a longer way.
 
-**Test.** `node.TestASiteWithFewLegsIsDownWithAllItsAllowedFriends`, which fails without the fix. The finder's script passed two runs of two, and once without its trigger.
+**Test.** `node.TestASiteWithFewLegsIsDownWithAllItsAllowedFriends`, which fails without the fix. The finder's script passed three runs of three, and once without its trigger.

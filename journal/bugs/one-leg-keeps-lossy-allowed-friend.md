@@ -10,10 +10,8 @@ With `--legs 1` and two `first_hop_friends`, a site stayed on the friend whose l
 
 **Cause.** When no allowed friend was feasible for a herald, the leg started at the first one in the list that was up, whatever its link.
 
-**Fix.** The same as for [one-leg-leaves-by-forbidden-friend](one-leg-leaves-by-forbidden-friend.md). A lossy friend's routes count as longer, so the other is the first to become feasible.
-
-**Elsewhere.** Legs to guards already kept to feasible friends.
+**Fix.** The same as for [one-leg-leaves-by-forbidden-friend](one-leg-leaves-by-forbidden-friend.md). The block has a guard, whose leg leaves a lossy friend.
 
 **Cost.** None of its own.
 
-**Test.** `node.TestEveryLegStartsAtAFeasibleAllowedFriendAndLeavesALossyOne`, which fails without the fix. The finder's script passed two runs of two, and once without its trigger.
+**Test.** `node.TestEveryLegStartsAtAFeasibleAllowedFriendAndLeavesALossyOne`, which fails without the fix. The finder's script passed three runs of three, and once without its trigger.

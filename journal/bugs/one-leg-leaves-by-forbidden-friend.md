@@ -10,14 +10,14 @@ With `--legs 1`, a site's pages went to the allowed friend, came back through th
 
 **Cause.** A leg straight to a herald could start at a friend who was not feasible, and whose own route led back. Its Open also had a rank that no forwarder would send.
 
-**Fix.** Such a leg starts only at a feasible friend, and [the handicap](../allowed-friends.md#legs-straight-to-heralds) grows until some herald of each block has one.
+**Fix.** While `first_hop_friends` is set, [every block has two legs](../allowed-friends.md#blocks-with-fewer-legs). A leg to a guard starts only at a feasible friend, and a friend whose routes lead back is given way or left.
 
-**Tried and failed.** That alone still failed the script, with 853 KiB. A herald can lie just behind the allowed friend, and readers then reach it through the owner. Such a herald now serves only while no other does.
+**Tried and failed.** Keeping the one leg, and raising the handicap until some herald lay behind an allowed friend. That entry says why it was taken out again.
 
 **Elsewhere.** Sessions outlast their legs, so a download went on by a friend whom `wick set` had just ruled out. It now resumes by an allowed one. A router that was its own guard stayed so under the setting, and no longer does (by reading).
 For two legs, see [guard-sends-pages-back-through-owner](guard-sends-pages-back-through-owner.md). A reader whose entry is the owner's or the allowed friend's door still has its own leg cross the owner.
 
-**Cost.** A block with one leg may use fewer of its heralds, and wait about 10 s for the handicap.
+**Cost.** Under the setting, `--legs 1` no longer makes a site quicker.
 
 **Test.** `node.TestPagesDoNotComeBackFromAnAllowedFriendWhoseOtherWayIsSlow`, `node.TestEveryLegStartsAtAFeasibleAllowedFriendAndLeavesALossyOne` and `node.TestADownloadLeavesAFriendWhoIsNoLongerAllowed`, which all fail without the fix.
-With both halves the finder's script passed seven runs of seven, with 1 to 218 KiB by that friend, once with two legs, and once without its trigger.
+The finder's script passed three runs of three, and once without its trigger. That friend got 217 to 435 KiB with the trigger and 222 without, presumably on readers' own legs.
