@@ -416,6 +416,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [stalling-friend-delays-the-start](bugs/stalling-friend-delays-the-start.md) | availability | 2 | open |
 | [starved-routers-refuse-and-reset](bugs/starved-routers-refuse-and-reset.md) | availability | 2 | open |
 | [takeover-resets-slow-reader](bugs/takeover-resets-slow-reader.md) | availability | 2 | fixed |
+| [tls-program-is-refused-for-good](bugs/tls-program-is-refused-for-good.md) | availability | 2 | fixed |
 | [tun-nickname-sticks](bugs/tun-nickname-sticks.md) | availability | 2 | fixed |
 | [udp-waits-for-dead-holder](bugs/udp-waits-for-dead-holder.md) | availability | 2 | fixed |
 | [unlisting-on-hand-holder-shuts-off-first](bugs/unlisting-on-hand-holder-shuts-off-first.md) | availability | 2 | fixed |

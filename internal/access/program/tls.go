@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 )
 
@@ -12,7 +13,12 @@ import (
 var ErrWebUnderTLS = errors.New("that web server speaks TLS, so wick cannot keep its private pages from visitors or secret links from its log, " +
 	"and its certificate may name this machine")
 
-func startsTLS(answer []byte) bool { return bytes.HasPrefix(answer, []byte{22, 3}) } // a handshake's record
+// startsTLS knows a server's hello by the start of its record and of its message. Bytes that are cut short count.
+func startsTLS(answer []byte) bool {
+	const messageAt, serverHello, versionAt = 5, 2, 9
+	return bytes.HasPrefix(answer, []byte{22, 3}) &&
+		(len(answer) <= messageAt || answer[messageAt] == serverHello) && (len(answer) <= versionAt || answer[versionAt] == 3)
+}
 
 // judgeTLS is for a program that has answered a visitor in TLS.
 func (p *Program) judgeTLS(ctx context.Context) error {
@@ -39,6 +45,15 @@ func (p *Program) stillUnderTLS(ctx context.Context) error {
 	return p.judgeTLS(ctx)
 }
 
+// forgetTLS is for a program that has answered plainly, and so may be another one now. The next answer in TLS is tried anew.
+func (p *Program) forgetTLS() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.tlsVerdict.refused {
+		p.tlsVerdict = verdict{}
+	}
+}
+
 // checkTLS disturbs only a program on a usual port for TLS, or one that has been refused for it.
 func (p *Program) checkTLS(ctx context.Context) error {
 	if p.service.UDP || p.service.Insist || !p.onPort(tlsPorts) && !p.onPort(mailTLSPorts) {
@@ -53,11 +68,12 @@ func (p *Program) checkTLS(ctx context.Context) error {
 // takesHTTPInTLS fails if the program has given no answer.
 func (p *Program) takesHTTPInTLS(ctx context.Context, name string) (bool, error) {
 	web, err := p.shakeHands(ctx, name)
-	_, plain := errors.AsType[tls.RecordHeaderError](err)
-	if failure, ok := errors.AsType[*net.OpError](err); web || plain || ok && failure.Op == "remote error" {
-		err = nil
+	failure, ofSocket := errors.AsType[*net.OpError](err)
+	ofSocket = ofSocket && failure.Op != "remote error" && failure.Op != "local error" // which are alerts
+	if !web && (ofSocket || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, ErrAbsent) || errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil) {
+		return false, err
 	}
-	return web, err
+	return web, nil
 }
 
 // shakeHands offers HTTP in a TLS hello, which web servers accept and other programs do not, and sends nothing more.
@@ -68,7 +84,7 @@ func (p *Program) shakeHands(ctx context.Context, name string) (web bool, _ erro
 	if err != nil {
 		return false, err
 	}
-	client := tls.Client(conn, &tls.Config{ServerName: name, NextProtos: []string{"http/1.1"}, InsecureSkipVerify: true}) // we ask what it is, not who
+	client := tls.Client(conn, &tls.Config{ServerName: name, MinVersion: tls.VersionTLS10, NextProtos: []string{"http/1.1"}, InsecureSkipVerify: true}) // we ask what it is, not who
 	defer client.Close()
 	err = client.HandshakeContext(ctx)
 	return client.ConnectionState().NegotiatedProtocol != "", err

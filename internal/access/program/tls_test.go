@@ -70,6 +70,27 @@ func TestAProgramUnderTLSThatTakesOneVisitAtATimeIsTriedBetweenThem(t *testing.T
 	}
 }
 
+func TestAPlainProgramKeepsItsVisitorsAfterAnAnswerThatLooksLikeTLS(t *testing.T) {
+	listener := listen(t, "tcp", "127.0.0.1:0")
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			asked := make([]byte, 4096)
+			if n, _ := conn.Read(asked); n < 20 {
+				_, _ = conn.Write(asked[:n])
+			}
+			conn.Close()
+		}
+	}()
+	p := New(home.Service{Port: 7000, Target: listener.Addr().String()})
+	visit(t, p, wiki, "\x16\x03") // which cannot be told from a hello, and the program hangs up on the router's
+	for _, text := range []string{"hello", "\x16\x03some data"} {
+		if got := visit(t, p, wiki, text); got != text {
+			t.Errorf("for %q a visitor got %q", text, got)
+		}
+	}
+	check(t, p.Check(t.Context()))
+}
+
 func TestOtherProgramsMaySpeakTLS(t *testing.T) {
 	lender := httptest.NewTLSServer(nil) // of its certificate
 	lender.Close()

@@ -60,10 +60,10 @@ func (c *watched) judge(answer []byte) error {
 		if err := c.program.judgeGreeting(context.Background(), answer); err != nil {
 			return err
 		}
-		if startsTLS(answer) {
-			if err := c.program.judgeTLS(context.Background()); err != nil {
-				return err
-			}
+		if !startsTLS(answer) {
+			c.program.forgetTLS()
+		} else if err := c.program.judgeTLS(context.Background()); err != nil {
+			return err
 		}
 		stock := c.mayBeStockServer(answer)
 		if c.answered, c.web = true, stock || bytes.HasPrefix(answer, []byte("HTTP/")); stock {
