@@ -424,6 +424,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
 | [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
+| [busy-site-resets-its-console-page](bugs/busy-site-resets-its-console-page.md) | availability | 3 | fixed |
 | [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | availability | 3 | open |
 | [claim-goes-to-the-old-network](bugs/claim-goes-to-the-old-network.md) | availability | 3 | fixed |
 | [closed-listener-resets-next-visitor](bugs/closed-listener-resets-next-visitor.md) | availability | 3 | fixed |

@@ -10,10 +10,10 @@ At a site with Digest passwords, a request was reset if its path began like a pr
 
 **Cause.** [The router repeats such a request](private-page-behind-password.md) as a `GET` without its query. A Digest proof covers both, so the try was turned down, and the router could not tell.
 
-**Fix.** It tries again with the query. A try that is turned down counts only for a path that names the page itself, and never for a Basic password. An answer that only asks for a password passes, and the doubt stays for the next.
+**Fix.** It tries again with the query. A try that is turned down counts only for a path that names the page itself, and never for a Basic password. While the router is in doubt, it [searches the answers themselves](busy-site-resets-its-console-page.md).
 
 **Elsewhere.** A try that gets 429 or 503 is now in doubt too.
 
-**Cost.** Under Digest, a request for `/console` by another method than `GET` is still reset, and so is the next answer on a connection that mistyped the password there.
+**Cost.** Under Digest, a connection that has asked for `/console` by another method than `GET`, or with a wrong password, is reset at its next packed answer.
 
 **Test.** `program.TestAProofThatCoversMethodAndQueryGetsOrdinaryPages`, which fails without the fix. The finder's script, with real Apache, passes with and without its trigger.

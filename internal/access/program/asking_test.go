@@ -104,6 +104,28 @@ func TestAProofThatCoversMethodAndQueryGetsOrdinaryPages(t *testing.T) {
 	}
 }
 
+func TestAnAnswerIsSearchedItselfIfTheRoutersTryIsTurnedAway(t *testing.T) {
+	for _, c := range []struct {
+		packing, page string
+		served        bool
+	}{{"", "an essay", true}, {"", "Werkzeug Debugger of marta", false}, {"gzip", "anything", false}} {
+		var asked atomic.Bool
+		p := New(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
+			if asked.Swap(true) {
+				w.WriteHeader(http.StatusTooManyRequests)
+				return
+			} else if c.packing != "" {
+				w.Header().Set("Content-Encoding", c.packing)
+			}
+			_ = http.NewResponseController(w).Flush()
+			fmt.Fprint(w, c.page)
+		}).String()})
+		if got := visit(t, p, wiki, "GET /console HTTP/1.0\r\n\r\n"); strings.HasSuffix(got, c.page) != c.served {
+			t.Errorf("of %v a visitor got %q", c, got)
+		}
+	}
+}
+
 func TestABodyCannotMakeTheRouterPoseAsAnotherReader(t *testing.T) {
 	p := New(home.Service{TellReader: home.ByHeader, Target: webServer(t, "tcp", "127.0.0.1:0", func(_ http.ResponseWriter, r *http.Request) {
 		if _, _ = io.ReadAll(r.Body); strings.Contains(fmt.Sprint(r.Header), "eve") {

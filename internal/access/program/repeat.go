@@ -54,12 +54,16 @@ func (r request) try(ctx context.Context, web http.RoundTripper, host, query str
 	switch {
 	case err != nil:
 		return err
-	case slices.ContainsFunc(r.pages, func(page page) bool { return bytes.Contains(text, []byte(page.words)) }):
+	case holdsAny(text, r.pages):
 		return &PrivatePageError{r.path, host}
 	case r.namesAPage() && (unproved || status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable):
 		return errNotAdmitted
 	}
 	return nil
+}
+
+func holdsAny(text []byte, pages []page) bool {
+	return slices.ContainsFunc(pages, func(page page) bool { return bytes.Contains(text, []byte(page.words)) })
 }
 
 // namesAPage is false for a path that only starts like a page's, such as /server-information.txt.

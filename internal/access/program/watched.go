@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -24,6 +25,8 @@ type watched struct {
 	answered bool
 	web      bool // it has answered as a web server does
 	frames   bool // it may have gone over to HTTP/2
+	doubted  []page
+	searched []byte // the end of what has been searched for those
 
 	mu      sync.Mutex
 	opening []byte // the visitor's first bytes, after any blank lines
@@ -81,6 +84,8 @@ func (c *watched) judge(answer []byte) error {
 	switch {
 	case c.frames && lost:
 		return errUnreadFrames
+	case c.searchDoubted(answer) != nil:
+		return errNotAdmitted
 	case !c.web || len(asked.pages) == 0:
 		return nil
 	case err != nil:
@@ -89,17 +94,27 @@ func (c *watched) judge(answer []byte) error {
 	if err := c.program.shows(context.Background(), asked.hosts, asked.pages); err != nil {
 		return err
 	}
-	if err := c.program.showsTo(context.Background(), c.reader, asked); !errors.Is(err, errNotAdmitted) || !onlyAsksForPassword(answer) {
+	if err := c.program.showsTo(context.Background(), c.reader, asked); !errors.Is(err, errNotAdmitted) {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.asking.complete.add(asked) // this answer may be to an earlier request
-	return nil
+	c.doubted = union(c.doubted, asked.pages, len(privatePages))
+	return c.searchDoubted(answer)
 }
 
-func onlyAsksForPassword(answer []byte) bool {
-	return bytes.HasPrefix(answer, []byte("HTTP/1.1 401 ")) && bytes.Count(answer, []byte("HTTP/1.")) == 1
+// unsearchable are the fields of an answer that is packed, or only a part of its page.
+var unsearchable = regexp.MustCompile(`(?im)^content-(?:encoding|range):`)
+
+// searchDoubted looks in the answers themselves for the pages that the router was not let see.
+func (c *watched) searchDoubted(answer []byte) error {
+	if len(c.doubted) == 0 {
+		return nil
+	}
+	const overlap = 64 // more than any page's words
+	text := slices.Concat(c.searched, answer)
+	if c.searched = slices.Clone(text[max(len(text)-overlap, 0):]); c.frames || unsearchable.Match(text) || holdsAny(text, c.doubted) {
+		return errNotAdmitted
+	}
+	return nil
 }
 
 func (c *watched) mayBeStockServer(answer []byte) bool {
