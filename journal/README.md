@@ -192,6 +192,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rename-deletes-followers-copy](bugs/rename-deletes-followers-copy.md) | lost data | 1 | fixed |
 | [renewed-copy-takes-down-the-original](bugs/renewed-copy-takes-down-the-original.md) | lost data | 1 | fixed |
 | [renewed-old-disk-sets-follower-back](bugs/renewed-old-disk-sets-follower-back.md) | lost data | 1 | fixed |
+| [restore-across-a-restart-empties-follower](bugs/restore-across-a-restart-empties-follower.md) | lost data | 1 | fixed |
+| [restore-onto-new-share-empties-follower](bugs/restore-onto-new-share-empties-follower.md) | lost data | 1 | fixed |
 | [second-upgrade-drops-friend-and-site](bugs/second-upgrade-drops-friend-and-site.md) | lost data | 1 | fixed |
 | [takeover-drops-accepted-upload](bugs/takeover-drops-accepted-upload.md) | lost data | 1 | fixed |
 | [tell-reader-eats-upload](bugs/tell-reader-eats-upload.md) | lost data | 1 | fixed |
@@ -200,6 +202,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unmounted-disk-empties-follower](bugs/unmounted-disk-empties-follower.md) | lost data | 1 | fixed |
 | [unmounted-drive-wipes-follower](bugs/unmounted-drive-wipes-follower.md) | lost data | 1 | fixed |
 | [unreadable-subfolder-is-deleted](bugs/unreadable-subfolder-is-deleted.md) | lost data | 1 | fixed |
+| [confirm-drops-a-disk-never-named](bugs/confirm-drops-a-disk-never-named.md) | lost data | 2 | fixed |
 | [connect-loses-second-request](bugs/connect-loses-second-request.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | open |
@@ -214,10 +217,12 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [give-up-leaves-unknown-follower](bugs/give-up-leaves-unknown-follower.md) | exposure | 1 | fixed |
 | [guest-window-gives-away-the-link](bugs/guest-window-gives-away-the-link.md) | exposure | 1 | fixed |
 | [heeded-withdrawal-is-not-applied](bugs/heeded-withdrawal-is-not-applied.md) | exposure | 1 | fixed |
+| [hung-share-blocks-withdrawals](bugs/hung-share-blocks-withdrawals.md) | exposure | 1 | fixed |
 | [incognito-starts-the-mail-program](bugs/incognito-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [interrupted-command-never-takes-effect](bugs/interrupted-command-never-takes-effect.md) | exposure | 1 | fixed |
 | [interrupted-withdrawal-never-applies](bugs/interrupted-withdrawal-never-applies.md) | exposure | 1 | fixed |
 | [jpeg-xl-keeps-its-place](bugs/jpeg-xl-keeps-its-place.md) | exposure | 1 | fixed |
+| [lost-disk-keeps-withdrawn-text-served](bugs/lost-disk-keeps-withdrawn-text-served.md) | exposure | 1 | fixed |
 | [lost-socket-hides-running-router](bugs/lost-socket-hides-running-router.md) | exposure | 1 | fixed |
 | [new-links-repeat-the-seized-ones](bugs/new-links-repeat-the-seized-ones.md) | exposure | 1 | fixed |
 | [old-disk-inherits-withdrawn-file](bugs/old-disk-inherits-withdrawn-file.md) | exposure | 1 | fixed |
@@ -260,6 +265,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [forward-on-a-published-port](bugs/forward-on-a-published-port.md) | exposure | 2 | fixed |
 | [git-pull-tells-the-provider](bugs/git-pull-tells-the-provider.md) | exposure | 2 | fixed |
 | [half-written-file-served](bugs/half-written-file-served.md) | exposure | 2 | fixed |
+| [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
 | [link-leaves-by-the-readers-machine](bugs/link-leaves-by-the-readers-machine.md) | exposure | 2 | open |
 | [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 2 | open |
@@ -291,6 +297,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
+| [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
@@ -317,6 +324,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hung-follower-keeps-standing-in](bugs/hung-follower-keeps-standing-in.md) | wrong answer | 1 | fixed |
 | [in-step-said-too-early](bugs/in-step-said-too-early.md) | wrong answer | 1 | fixed |
 | [lone-follower-ignores-newer-one](bugs/lone-follower-ignores-newer-one.md) | wrong answer | 1 | fixed |
+| [lost-disk-repeats-a-stale-list](bugs/lost-disk-repeats-a-stale-list.md) | wrong answer | 1 | fixed |
 | [mirror-complete-behind-symlink](bugs/mirror-complete-behind-symlink.md) | wrong answer | 1 | fixed |
 | [nickname-loses-its-address](bugs/nickname-loses-its-address.md) | wrong answer | 1 | fixed |
 | [old-follower-misses-changing-page](bugs/old-follower-misses-changing-page.md) | wrong answer | 1 | fixed |
@@ -326,6 +334,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [publish-side-by-side-shares-a-link](bugs/publish-side-by-side-shares-a-link.md) | wrong answer | 1 | fixed |
 | [reader-header-cancels-on-half-close](bugs/reader-header-cancels-on-half-close.md) | wrong answer | 1 | fixed |
 | [reader-header-repeats-post](bugs/reader-header-repeats-post.md) | wrong answer | 1 | fixed |
+| [rebuild-while-off-keeps-old-site](bugs/rebuild-while-off-keeps-old-site.md) | wrong answer | 1 | fixed |
 | [refusal-of-upload-is-lost](bugs/refusal-of-upload-is-lost.md) | wrong answer | 1 | fixed |
 | [request-served-while-alone](bugs/request-served-while-alone.md) | wrong answer | 1 | fixed |
 | [retired-holder-makes-follower-stale](bugs/retired-holder-makes-follower-stale.md) | wrong answer | 1 | fixed |
@@ -344,11 +353,13 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
 | [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
+| [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | open |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
+| [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
@@ -359,6 +370,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
 | [socks-port-zero-kills-router](bugs/socks-port-zero-kills-router.md) | crash or hang | 1 | fixed |
 | [backup-hangs-in-locked-folder](bugs/backup-hangs-in-locked-folder.md) | crash or hang | 2 | fixed |
+| [bad-sector-hangs-mirror](bugs/bad-sector-hangs-mirror.md) | crash or hang | 2 | fixed |
 | [blocked-log-freezes-router](bugs/blocked-log-freezes-router.md) | crash or hang | 2 | fixed |
 | [crowd-examines-a-file-again](bugs/crowd-examines-a-file-again.md) | crash or hang | 2 | fixed |
 | [deep-overload-loses-tunnels](bugs/deep-overload-loses-tunnels.md) | crash or hang | 2 | not shown |

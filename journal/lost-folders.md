@@ -10,6 +10,17 @@ Copies delete what a list omits. [The bin](bin.md) makes that recoverable, and t
 | Compare the top's inode or device | It breaks a release that is swapped in by a link, and devices change between starts |
 | **Remember the names, and where each disk was mounted** | It needs a file for each folder, and one command for a member who meant it |
 
+## Lists while a part is lost
+
+| Option | Verdict |
+| --- | --- |
+| Give no list | Followers keep the lost files, but also [serve what is withdrawn](bugs/lost-disk-keeps-withdrawn-text-served.md) |
+| Keep all readers at the first holder | Nobody gets the lost files, though a follower has them |
+| Mark gaps in the list | Followers of 0.3.1 would delete what is in them, and the holders' tags would never match |
+| **Repeat the last list for the lost places** | The format stays. The stock must hold that list |
+
+Only the first and the last were built. A walk that meets a disk which hangs is given up after 10 s, and the next goes around that disk.
+
 ## Telling an old disk from an edit
 
 | Option | Verdict |

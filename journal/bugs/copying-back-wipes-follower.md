@@ -12,7 +12,7 @@ A member whose router came back from an old disk, and who copied the later files
 
 **Fix.** The first holder remembers the number and tag of the later files, also across starts. It takes no new number until its list has that tag, or its member runs `wick confirm` ([the design](../lost-folders.md)).
 
-**Elsewhere.** A folder that was away for 10 s and is being refilled gives no list either, until all its names are back or a new one appears.
+**Elsewhere.** A folder that was away for 10 s and is being refilled keeps its last list for followers, until all its names are back or a new one appears.
 
 **Cost.** Changing a file no longer ends the state. If the later files differ in anything, as in what is held back, the member must confirm.
 

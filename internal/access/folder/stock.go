@@ -34,9 +34,8 @@ type inventory struct {
 // A footing is a folder's own, with the path at which its disk is mounted.
 type footing struct {
 	disk.Footing
-	On string
-	// Newest is when a file on that disk last changed. It is kept only where there are no times of birth.
-	Newest int64
+	On     string
+	Newest int64 // when a file on that disk last changed
 }
 
 func (v *inventory) has(file string) bool {

@@ -26,6 +26,20 @@ type listedEntry struct {
 	filelist.Entry
 	Place  string // empty unless a link leads elsewhere
 	Traces metadata.Traces
+	// Doubted says that the member may have replaced or dropped the file.
+	Doubted bool
+}
+
+// shown leaves out the size and the hash of a file that is in doubt, so that copies keep it, and serve it to nobody.
+func (e listedEntry) shown() filelist.Entry {
+	if e.Doubted {
+		return filelist.Entry{Name: e.Name}
+	}
+	return e.Entry
+}
+
+func differs(a, b filelist.Entry) bool {
+	return a.Size != b.Size || a.Sum != b.Sum && !a.Pending() && !b.Pending()
 }
 
 func listedOf(e entry) listedEntry {
@@ -57,7 +71,13 @@ func (h *Handler) carryOver(list *lastList, lost losses) bool {
 	if err != nil || had.Last == nil {
 		return false
 	}
-	list.Entries = slices.DeleteFunc(list.Entries, lost.hit)
+	found := map[string]filelist.Entry{}
+	list.Entries = slices.DeleteFunc(list.Entries, func(e listedEntry) bool {
+		if lost.hit(e) {
+			found[e.Name] = e.Entry
+		}
+		return lost.hit(e)
+	})
 	named := map[string]bool{}
 	for _, e := range list.Entries {
 		named[e.Name] = true
@@ -79,6 +99,11 @@ func (h *Handler) carryOver(list *lastList, lost losses) bool {
 			continue
 		}
 		wasListed[e.place()] = true
+		// Unless the router has seen the disk go, what looks like a restore may be a site that was built anew.
+		if on := had.diskOf(e.place()); !e.IsFolder() && slices.ContainsFunc(lost, func(loss *LossError) bool { return *loss == LossError{on, Unfilled} }) {
+			now, there := found[e.Name]
+			e.Doubted = there && differs(e.Entry, now) || !there && !had.Away[on]
+		}
 		if h.allows(e.place(), facts{Stamp: disk.Stamp{Size: e.Size}, Traces: e.Traces}, func(sum filelist.Sum) bool { return sum == e.Sum }) {
 			add(e)
 		} else {
@@ -124,7 +149,7 @@ func (h *Handler) shortfallOf(list *lastList, lost losses) *shortfall {
 	h.stock.Lock()
 	defer h.stock.Unlock()
 	for _, e := range list.Entries {
-		if e.Pending() && (lost.hit(e) || h.stock.unread[e.place()].err != nil) {
+		if e.shown().Pending() && (lost.hit(e) || h.stock.unread[e.place()].err != nil) {
 			f.unhashed++
 		}
 	}
@@ -138,7 +163,7 @@ func (h *Handler) shortfallOf(list *lastList, lost losses) *shortfall {
 func (l *lastList) entries() []filelist.Entry {
 	entries := make([]filelist.Entry, 0, len(l.Entries))
 	for _, e := range l.Entries {
-		entries = append(entries, e.Entry)
+		entries = append(entries, e.shown())
 	}
 	entries = append(entries, withheldFronts(entries, slices.Collect(maps.Keys(l.Fronted)))...)
 	slices.SortFunc(entries, func(a, b filelist.Entry) int { return strings.Compare(a.Name, b.Name) })

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -19,6 +20,7 @@ type tally struct {
 	closed    losses             // what could not be read
 	former    map[string]footing // of the folders that had one
 	oldest    map[string]int64   // for each footing, the earliest time at which one of its files last changed
+	rewritten map[string][]entry // for each footing, the files that are newer than all in the stock
 }
 
 // takeStock is run, but also returns what the folder lacks that was not deleted.
@@ -32,14 +34,14 @@ func (w walk) takeStock() (losses, error) {
 		return nil, failed
 	}
 	w.tree.shunned = w.stalls()
-	found := &tally{inventory: inventory{Footings: map[string]footing{}}, former: map[string]footing{}, oldest: map[string]int64{}}
+	found := &tally{inventory: inventory{Footings: map[string]footing{}}, former: map[string]footing{}, oldest: map[string]int64{}, rewritten: map[string][]entry{}}
 	enter, visit := w.enter, w.visit
 	w.enter = func(path string, directory *item, names []string) {
 		failed = cmp.Or(failed, found.enter(w.tree, had, directory))
 		enter(path, directory, names)
 	}
 	w.visit = func(e entry) {
-		found.visit(e)
+		found.visit(had, e)
 		visit(e)
 	}
 	if err := cmp.Or(w.run(), failed); cannotRead(err) && !errors.Is(err, fs.ErrPermission) {
@@ -52,7 +54,7 @@ func (w walk) takeStock() (losses, error) {
 	found.Files = slices.Compact(found.Files) // links lead to some twice
 	lost := w.restock(found, began)
 	for _, loss := range lost {
-		if errors.Is(loss, fs.ErrNotExist) {
+		if errors.Is(loss, fs.ErrNotExist) && loss.Cause != Unfilled {
 			w.noteAway(loss.Place)
 		}
 	}
@@ -102,7 +104,7 @@ func (y *tally) enter(t *tree, had *inventory, directory *item) error {
 	return err
 }
 
-func (y *tally) visit(e entry) {
+func (y *tally) visit(had *inventory, e entry) {
 	place := slashed(e.place)
 	_, private := errors.AsType[LeftOutError](e.err)
 	switch {
@@ -114,16 +116,19 @@ func (y *tally) visit(e entry) {
 	default:
 		y.Files = append(y.Files, place)
 		if !e.linked {
-			y.date(y.diskOf(place), e.Stamp.Changed)
+			y.date(had, e)
 		}
 	}
 }
 
-// date notes when a file last changed, on a disk that has no times of birth.
-func (y *tally) date(place string, changed int64) {
-	if f := y.Footings[place]; f.Born == 0 {
-		f.Newest = max(f.Newest, changed)
-		y.Footings[place], y.oldest[place] = f, min(cmp.Or(y.oldest[place], changed), changed)
+// date notes when a file last changed.
+func (y *tally) date(had *inventory, e entry) {
+	place, changed := y.diskOf(slashed(e.place)), e.Stamp.Changed
+	f := y.Footings[place]
+	f.Newest = max(f.Newest, changed)
+	y.Footings[place], y.oldest[place] = f, min(cmp.Or(y.oldest[place], changed), changed)
+	if was, known := had.Footings[place]; known && !f.isSurely(was) && e.Stamp.Modified > was.Newest {
+		y.rewritten[place] = append(y.rewritten[place], e)
 	}
 }
 
@@ -152,6 +157,9 @@ func (y *tally) judge(t *tree, had *inventory, unwatched map[string]bool) losses
 		if was := had.Footings[place]; !there || now.isSurely(was) || !had.Away[place] && (!unwatched[place] || !y.isAnother(place, was)) {
 			continue
 		}
+		if !had.Away[place] && y.isEdited(had, place) {
+			continue
+		}
 		// A restore brings only names that there were. A new one shows that the member has gone on without the rest.
 		if slices.ContainsFunc(had.under(place), func(file string) bool { return had.diskOf(file) == place && lacks(file) }) &&
 			!slices.ContainsFunc(y.under(place), func(file string) bool { return had.diskOf(file) == place && !had.has(file) }) {
@@ -165,6 +173,26 @@ func (y *tally) judge(t *tree, had *inventory, unwatched map[string]bool) losses
 // Without times of birth, that takes every file in it to have been written since.
 func (y *tally) isAnother(place string, was footing) bool {
 	return was.Born != 0 || y.former[place].Born != 0 || y.oldest[place] > was.Newest
+}
+
+// isEdited reports whether a footing has a file with a new content that no restore explains. One that is being
+// copied is no longer than it was, and is the last to have been written, or is still changing.
+func (y *tally) isEdited(had *inventory, place string) bool {
+	files := y.rewritten[place]
+	if had.Last == nil || len(files) == 0 {
+		return false
+	}
+	before := map[string]filelist.Entry{}
+	for _, e := range had.Last.Entries {
+		before[e.place()] = e.Entry
+	}
+	slices.SortStableFunc(files, func(a, b entry) int { return cmp.Compare(a.Stamp.Changed, b.Stamp.Changed) })
+	last := files[len(files)-1]
+	return slices.ContainsFunc(files, func(e entry) bool {
+		was, known := before[slashed(e.place)]
+		finished := e.place != last.place && time.Since(time.Unix(0, e.Stamp.Changed)).Abs() >= briefAbsence
+		return known && !was.Pending() && (e.Stamp.Size > was.Size || finished && differs(was, listedOf(e).Entry))
+	})
 }
 
 // hasMoved reports whether a disk is now mounted at a new place in the folder, as after a folder above it was renamed.

@@ -78,7 +78,8 @@ func (s *Site) watchAbsent(ctx context.Context) {
 			continue
 		}
 		present, absent := s.takeRoll(b, began)
-		if len(present) == 0 && absent != lastNumber { // or else their questions have the folder looked at
+		// Questions have the folder looked at. Without them its last list, which stands for a disk that is lost, would grow old.
+		if len(present) == 0 && (absent != lastNumber || slices.ContainsFunc(b.Holders, home.Holder.Joined)) {
 			s.tag(ctx)
 		}
 		e := s.stored()

@@ -1,6 +1,8 @@
 package holders
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -45,4 +47,38 @@ func TestAFollowerThatServesALostDiskStillGetsChanges(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFollowerThatWasOffServesNoOldFileOfALostDisk(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		point := filepath.Join(first.folder, "scans")
+		write := func(name, text string) { must(0, os.WriteFile(filepath.Join(point, name), []byte(text), 0o600)) }
+		must(0, os.Mkdir(point, 0o700))
+		must(0, syscall.Mount("tmpfs", point, "tmpfs", 0, ""))
+		for _, name := range []string{"kept", "edited", "deleted"} {
+			write(name, "old")
+		}
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		for _, text := range []string{"soon", "two"} { // after which the mesh has been told that it is out of date
+			first.put(text)
+			time.Sleep(time.Minute)
+		}
+		write("edited", "new text")
+		must(0, os.Remove(filepath.Join(point, "deleted")))
+		time.Sleep(time.Minute)
+		must(0, syscall.Unmount(point, syscall.MNT_DETACH))
+		second.start().serves("two")
+		for name, want := range map[string]int{"kept": http.StatusOK, "edited": http.StatusServiceUnavailable, "deleted": http.StatusNotFound} {
+			reply := httptest.NewRecorder()
+			if second.files.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/scans/"+name, nil)); reply.Code != want {
+				t.Errorf("%s has status %d", name, reply.Code)
+			}
+		}
+	})
 }
