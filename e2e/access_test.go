@@ -7,9 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -94,21 +92,5 @@ func TestAForwardIsNeverPublished(t *testing.T) {
 	w.run(owner, "serve", "blog", "80", forwarded)
 	if _, err := owner.Wick(w.ctx, "forward", "add", forwarded, secret+":80"); err == nil || !strings.Contains(err.Error(), "blog publishes") {
 		t.Errorf("forward add: %v", err)
-	}
-}
-
-func TestTheManualsCloneRemembersTheProxy(t *testing.T) {
-	need(t, "git")
-	manual, err := os.ReadFile("../docs/proxy.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	clone := regexp.MustCompile(`(?m)^    (git .*http\.proxy.*) http://\S+$`).FindSubmatch(manual)
-	if clone == nil {
-		t.Fatal("the manual has no such command")
-	}
-	shell := exec.Command("sh", "-ec", "git init -q --bare site.git; "+string(clone[1])+" -q site.git notes; git -C notes config --local http.proxy")
-	if shell.Dir = t.TempDir(); shell.Run() != nil {
-		t.Error("a later git pull would ask the provider for the site's name")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -144,4 +145,20 @@ func (w *world) digest(path string) string {
 	_, err = io.Copy(hash, file)
 	w.check(err)
 	return string(hash.Sum(nil))
+}
+
+func TestTheManualsCloneRemembersTheProxy(t *testing.T) {
+	need(t, "git")
+	manual, err := os.ReadFile("../docs/proxy.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	clone := regexp.MustCompile(`(?m)^    (git .*http\.proxy.*) http://\S+$`).FindSubmatch(manual)
+	if clone == nil {
+		t.Fatal("the manual has no such command")
+	}
+	shell := exec.Command("sh", "-ec", "git init -q --bare site.git; "+string(clone[1])+" -q site.git notes; git -C notes config --local http.proxy")
+	if shell.Dir = t.TempDir(); shell.Run() != nil {
+		t.Error("a later git pull would ask the provider for the site's name")
+	}
 }
