@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
@@ -57,7 +58,7 @@ type record struct {
 	read     fs.FileInfo       // the file, as it was when files matched it
 	log      *os.File          // while a pass adds lines
 	dirty    bool
-	ours     bool // the file is there, and is of this site
+	ours     atomic.Bool // the file is there, and is of this site
 }
 
 func (m *Mirror) heading() string {
@@ -80,7 +81,7 @@ func (m *Mirror) load() error {
 		return fmt.Errorf("%s is a copy that a newer wick made: upgrade wick", m.Folder)
 	}
 	r.files, r.replaced, r.read, r.dirty = map[string]copied{}, map[string]copied{}, info, !ours || !strings.HasSuffix(string(data), "\n")
-	r.ours = ours
+	r.ours.Store(ours)
 	for line := range strings.Lines(lines) {
 		line, whole := strings.CutSuffix(line, "\n")
 		stamp, rest, _ := strings.Cut(line, " ")
@@ -161,7 +162,8 @@ func (m *Mirror) rewrite(root *os.Root) error {
 	}
 	err := replace(root, recordFile, text)
 	if err == nil {
-		r.dirty, r.ours = false, true
+		r.dirty = false
+		r.ours.Store(true)
 		r.read, err = root.Stat(recordFile)
 	}
 	return err

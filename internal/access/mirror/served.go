@@ -32,10 +32,10 @@ func (m *Mirror) Came(name string) bool { return m.versions(name)[0].Name != "" 
 
 // Recorded reports whether the copy has its record, without which none of its files counts as the site's.
 func (m *Mirror) Recorded() bool {
-	m.versions("") // which reads it
-	m.record.Lock()
-	defer m.record.Unlock()
-	return m.record.ours
+	if !m.record.ours.Load() { // or else it must not wait for a write that hangs
+		m.versions("") // which reads it
+	}
+	return m.record.ours.Load()
 }
 
 // A sighting is the last list that a copy knows of, and since when each of its files has been known to differ from the site's.

@@ -9,7 +9,7 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// A first holder raises the floor when a follower that is away misses a change. Once will do for each absence, however many follow.
+// A first holder raises the floor when a follower misses a change. Once will do for each absence, however many follow.
 
 // bounds are all that a first holder knows of a follower's latest list.
 type bounds struct {
@@ -77,9 +77,9 @@ func (s *Site) watchAbsent(ctx context.Context) {
 		if b == nil || !s.hasFiles() {
 			continue
 		}
-		present, absent := s.takeRoll(b, began)
+		present, least := s.takeRoll(b, began)
 		// Questions have the folder looked at. Without them its last list, which stands for a disk that is lost, would grow old.
-		if len(present) == 0 && (absent != lastNumber || slices.ContainsFunc(b.Holders, home.Holder.Joined)) {
+		if len(present) == 0 && (least != lastNumber || slices.ContainsFunc(b.Holders, home.Holder.Joined)) {
 			s.tag(ctx)
 		}
 		e := s.stored()
@@ -93,15 +93,15 @@ func (s *Site) watchAbsent(ctx context.Context) {
 		for len(past) > 1 && due(past[1]) {
 			past = past[1:]
 		}
-		if number := unmarked(past[0].Copied); due(past[0]) && number > max(absent, e.Floor) && e.Later == 0 {
+		if number := unmarked(past[0].Copied); due(past[0]) && number > max(least, e.Floor) && e.Later == 0 {
 			s.raiseFloor(ctx, b, number, past[0].Tag)
 		}
 	}
 }
 
-// takeRoll returns the number of each follower that is there, and the least of those that are away and may be above the floor.
-func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, absent uint64) {
-	absent = lastNumber
+// takeRoll returns the number of each follower that is there, and the least of all that may be above the floor.
+func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least uint64) {
+	least = lastNumber
 	s.keep(func(e *Stored) {
 		known := e.Followers
 		for _, h := range b.Holders {
@@ -120,17 +120,19 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, absent 
 		for follower, last := range s.contacts {
 			f := e.boundsOf(follower)
 			if f.Most == 0 && min(time.Since(last.at), time.Since(began.at)) < answerWait {
-				present = append(present, f.Least)
+				if present = append(present, f.Least); f.Least >= max(e.Floor, 1) { // a restart on a full disk would forget that it is behind
+					least = min(least, f.Least)
+				}
 				continue
 			} else if f.Most == 0 {
 				f.Most = max(last.copied, s.lent, 1)
 			}
 			if f.Most >= e.Floor {
-				absent = min(absent, f.Least)
+				least = min(least, f.Least)
 			}
 		}
 	})
-	return present, absent
+	return present, least
 }
 
 func (s *Site) raiseFloor(ctx context.Context, of *home.Block, number uint64, tag string) {
@@ -159,14 +161,35 @@ func (s *Site) hearFloor(ctx context.Context) {
 		return
 	}
 	s.tag(ctx)
+	var holders []home.Holder
+	if b := s.State().BlockAt(s.Block); b != nil {
+		holders = b.Holders
+	}
 	s.keep(func(e *Stored) {
 		tags := []string{e.Tag, s.startedWith, s.found}
 		if at := slices.IndexFunc(tags, func(tag string) bool { return s.floorBlock(n, f, tag).Claim == given }); at >= 0 {
 			s.hear(e, f.number, tags[at])
 		} else if !f.unsaved {
 			s.hear(e, f.number, "")
+			if e.Later == f.number && s.found != "" && s.found != s.startedWith {
+				e.Doubtful = true
+			}
+			if e.Later == f.number && e.Doubtful && s.allOwn(e, holders) {
+				e.Later, e.Doubtful, e.Raised = 0, false, f.number
+				e.Copied, s.numbered = s.count(e, f.number), e.Tag
+			}
 		} else if e.Later == 0 && !s.hashing { // it shows no old disk, but followers must get above it
 			e.Raised, e.Copied = f.number, s.count(e, f.number)
 		}
+	})
+}
+
+// allOwn reports whether each follower has asked in this run, and none has files of a lost time. It runs within keep.
+func (s *Site) allOwn(e *Stored, holders []home.Holder) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !slices.ContainsFunc(holders, func(h home.Holder) bool {
+		r, asked := s.reports[h.Key]
+		return h.Joined() && (!asked || r.Copied == 0 || !e.owns(r.latest()))
 	})
 }

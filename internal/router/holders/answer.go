@@ -109,6 +109,8 @@ func (s *Site) answer(ctx context.Context, q *question, shared *home.Shared, unl
 			if a.Again = !e.Moved; e.Floor <= e.Raised {
 				a.Void = e.Floor
 			}
+		} else if e.Doubtful && e.Later == e.Floor && a.Tag != "" && q.Tag == a.Tag {
+			a.Void = e.Floor
 		}
 	} else if a.position = s.followersPosition(ctx); s.meet(ctx, &q.position) {
 		raise(s.called) // after a long time alone, the next look is minutes away
@@ -128,6 +130,7 @@ func (s *Site) followersPosition(ctx context.Context) position {
 	if tag != e.Tag {
 		p.Tag = ""
 	}
+	p.Lagging = p.Tag != "" && s.copy.Outdated("")
 	return p
 }
 

@@ -33,6 +33,8 @@ type count struct {
 	// While there is one, the files are set back, and get no new number.
 	Later    uint64 `json:"later,omitempty"`
 	LaterTag string `json:"later_tag,omitempty"`
+	// Doubtful says that only a floor has shown that, and the folder had changed, so it may just as well have later files.
+	Doubtful bool `json:"doubtful,omitempty"`
 	// Source is the hash of the folder's path. It has Moved if it was another before, and nothing has been settled since.
 	Source home.Key `json:"source,omitzero"`
 	Moved  bool     `json:"moved,omitempty"`
@@ -98,7 +100,7 @@ func (s *Site) count(e *Stored, heard uint64) uint64 {
 
 // settle takes the present files for later than all up to a number.
 func (s *Site) settle(e *Stored, number uint64) {
-	e.Settled, e.Later, e.LaterTag, e.Moved = max(e.Settled, min(number, lastNumber)), 0, "", false
+	e.Settled, e.Later, e.LaterTag, e.Moved, e.Doubtful = max(e.Settled, min(number, lastNumber)), 0, "", false, false
 	e.Copied, s.numbered = s.count(e, number), e.Tag
 }
 

@@ -105,6 +105,12 @@ func (s *Site) latest(e Stored) uint64 {
 	return max(e.Copied, taken.latest)
 }
 
+// listed returns the number up to which a follower knows what the site has. A list from another follower says less than its latest file.
+func (s *Site) listed(e Stored) uint64 {
+	taken, _ := unseal(e.Seal, s.copy.Edition())
+	return max(e.Copied, taken.oldest)
+}
+
 // A span is the numbers between which a list's files lie. They differ for a copy that lacks some of the latest.
 type span struct {
 	oldest, latest uint64

@@ -66,7 +66,7 @@ func (s *Site) floorInMesh() (floor, home.Notice) {
 func (s *Site) heedFloor() {
 	f, _ := s.floorInMesh()
 	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
-	latest := s.latest(e)
+	latest := s.listed(e)
 	s.note(func(p *progress) {
 		p.outOfDate, p.asIs = s.hasFiles() && e.Floor > max(latest, e.AsIs, e.Void), e.AsIs >= max(latest, 1)
 	})
@@ -80,9 +80,12 @@ func (s *Site) watchFloor(ctx context.Context) {
 	}
 }
 
-// expect takes the number of a first holder's answer. A follower that goes on lacking it needs no mesh to know that.
+// expect takes the number of an answer. A follower that goes on lacking it needs no mesh to know that.
 func (s *Site) expect(a *answer) {
 	e := s.stored()
+	if a.Lagging && s.sameFolder(a) && a.Seal == e.Seal && a.Copied >= s.latest(e) { // its files can be copied, but not its knowledge of which are old
+		s.keep(func(e *Stored) { e.Floor = max(e.Floor, a.latest()) })
+	}
 	if !s.hasFiles() || !a.fromFirst() || !s.sameFolder(a) || a.Seal != e.Seal || e.Seal == (home.Key{}) {
 		return
 	}
@@ -94,7 +97,7 @@ func (s *Site) expect(a *answer) {
 		s.keep(func(e *Stored) { e.Void = a.Void })
 		return
 	}
-	latest, missed := s.latest(e), uint64(0)
+	latest, missed := s.listed(e), uint64(0)
 	s.note(func(p *progress) {
 		if p.expected <= latest {
 			p.expected, p.expectedAt = a.Copied, time.Now()
@@ -115,7 +118,7 @@ func (s *Site) lags() (limit time.Time, lags bool) {
 func (s *Site) serveAsItIs() (wasHeld bool) {
 	s.heedFloor()
 	if wasHeld = s.now().outOfDate || s.copy.Outdated(""); wasHeld {
-		s.keep(func(e *Stored) { e.AsIs = max(e.Floor, s.latest(*e)) })
+		s.keep(func(e *Stored) { e.AsIs = max(e.Floor, s.listed(*e)) })
 		s.heedFloor()
 	}
 	return wasHeld

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // waits expects that a follower leaves readers waiting for a minute, and says why.
@@ -307,5 +308,87 @@ func TestALaggingFollowerServesAFileThatWasReplacedJustNow(t *testing.T) {
 		if time.Sleep(time.Minute); second.get("/a.txt").Code != http.StatusOK || second.get("/"+endless).Code != http.StatusServiceUnavailable {
 			t.Errorf("the page gives %d, and the film %d", second.get("/a.txt").Code, second.get("/"+endless).Code)
 		}
+	})
+}
+
+func TestCopyingALaggingFollowerLiftsNobodyOverTheFloor(t *testing.T) {
+	for _, floorIsEarlier := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, third := threeWithOneAway(t)
+			if floorIsEarlier {
+				first.put("later")
+				second.serves("later")
+			}
+			first.write(endless, strings.Repeat("film", 1<<20))
+			time.Sleep(3 * longestLag)
+			first.stop()
+			third.start().waits()
+			if !second.Ready() {
+				t.Error("nobody serves")
+			}
+			second.stop()
+			third.waits()
+		})
+	}
+}
+
+func TestAFollowerThatCannotStoreItsFloorIsToldByTheMesh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.forgetful.Store(true)
+		first.noFiles.Store(true)
+		time.Sleep(time.Second)
+		for change := range 20 {
+			first.put(strings.Repeat("v", change+4))
+			time.Sleep(5 * time.Second)
+		}
+		first.stop()
+		second.stop()
+		if second.start().waits(); first.m.floorsRaised() != 1 {
+			t.Errorf("the floor was raised %d times", first.m.floorsRaised())
+		}
+	})
+}
+
+func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		old := first.stored
+		first.put("later")
+		time.Sleep(longestLag)
+		first.put("the last")
+		first.stop()
+		first.stored = old
+		first.start()
+		time.Sleep(longestLag)
+		if second.start().serves("the last"); first.SetBack(t.Context()) {
+			t.Error("it is set back")
+		}
+		first.stop()
+		time.Sleep(longestLag)
+		second.serves("the last")
+	})
+}
+
+func TestAFollowerWhoseCopyWasPutBackDoesNotServeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, old := newFirst(t), filepath.Join(t.TempDir(), "old")
+		second := first.invite()
+		second.serves("one")
+		must(0, os.CopyFS(old, os.DirFS(second.folder)))
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		second.stop()
+		second.folder = old
+		second.state.Follows[0].Folder = home.Path(old)
+		second.start().waits()
+		first.start()
+		second.serves("later")
 	})
 }

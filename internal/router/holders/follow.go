@@ -105,6 +105,11 @@ func (s *Site) Run(ctx context.Context) {
 		return
 	}
 	if s.wasWhole() {
+		s.keep(func(e *Stored) {
+			if taken, known := unseal(e.Seal, s.copy.Edition()); known && taken.latest < e.Copied && taken.tag != e.Tag { // its folder was put back
+				e.Floor, e.Copied = max(e.Floor, e.Copied), taken.oldest
+			}
+		})
 		if tag := s.intactTag(); tag != "" && (s.copy.Edition() != "" || s.stored().Seal == home.Key{}) { // the router may have been killed in the middle of a pass
 			s.keep(func(e *Stored) {
 				if taken, known := unseal(e.Seal, s.copy.Edition()); known && tag != e.Tag { // or its folder put back

@@ -14,6 +14,9 @@ type position struct {
 	Latest uint64 `json:"latest,omitempty"`
 	// Lent is the highest number that a follower may have passed to another.
 	Lent uint64 `json:"lent,omitempty"`
+	// OutOfDate says that a follower is below the floor, and Lagging that it keeps files back.
+	OutOfDate bool `json:"out_of_date,omitempty"`
+	Lagging   bool `json:"lagging,omitempty"`
 	// Foreign says that Copied may be another first holder's number.
 	Foreign bool `json:"foreign,omitempty"`
 	// Lost says that it does not serve its folder: it cannot read that, or it is the first holder and a copy is better.
@@ -29,7 +32,7 @@ func (p *position) canServe() bool { return p.Copied > 0 && !p.Lost }
 
 // positionOf returns a follower's position, if its files have a tag just now.
 func (s *Site) positionOf(e Stored, tag string) position {
-	p := position{edition: e.edition, Latest: s.latest(e), Lent: e.Lent, Foreign: e.Foreign}
+	p := position{edition: e.edition, Latest: s.latest(e), Lent: e.Lent, Foreign: e.Foreign, OutOfDate: s.now().outOfDate}
 	if p.Tag = tag; tag == "" && s.hasFiles() {
 		files := s.files()
 		p.Lost = files == nil || files.Check() != nil || !s.copy.Recorded()
@@ -41,7 +44,7 @@ func (s *Site) positionOf(e Stored, tag string) position {
 // It then has the readers, whether or not its files can be copied. The order is total, so somebody always serves.
 func (s *Site) meet(ctx context.Context, other *position) bool {
 	ours := s.stored()
-	if !other.canServe() || cmp.Or(cmp.Compare(other.latest(), s.latest(ours)), cmp.Compare(other.Copied, ours.Copied)) <= 0 ||
+	if !other.canServe() || other.OutOfDate || cmp.Or(cmp.Compare(other.latest(), s.latest(ours)), cmp.Compare(other.Copied, ours.Copied)) <= 0 ||
 		other.Tag != "" && other.Tag == s.tag(ctx) {
 		return false
 	}

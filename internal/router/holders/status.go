@@ -109,6 +109,9 @@ func Progress(sites []*Site) control.Following {
 
 func (s *Site) describe() control.Following {
 	p := s.now()
+	if p.stage == inStep && time.Since(p.heardAt) > silentAfter { // its loop waits for the disk
+		p.stage = behind
+	}
 	copied := s.copy.Progress()
 	f := control.Following{
 		Folder: s.copy.Folder, Serving: p.ready(), InStep: p.stage == inStep,
@@ -136,6 +139,9 @@ func (s *Site) describe() control.Following {
 		f.OutOfDate, f.Problem = f.OutOfDate || kept.OutOfDate, cmp.Or(f.Problem, kept.Problem)
 		f.SetAside, f.Bins = slices.Clone(kept.SetAside), slices.Clone(kept.Bins)
 	case <-time.After(diskWait):
+		if f.InStep {
+			f.Step, f.InStep = control.Behind, false
+		}
 		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", diskWait))
 	}
 	return f

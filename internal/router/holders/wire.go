@@ -38,7 +38,7 @@ type answer struct {
 	Key     home.Key  `json:"key,omitzero"`  // the answering follower's; zero for the first holder
 	Port    home.Port `json:"port,omitzero"` // of the folder that the edition is of
 	position
-	// Void is a floor that does not bind the asker: the first holder gave it on an old disk, and has lost the asker's files.
+	// Void is a floor that does not bind the asker: it is from another past than the asker's files, which may be the later ones.
 	Void uint64 `json:"void,omitempty"`
 	// Again says that the first holder has lost the asker's files, and that they are of this very folder, even if it was unpublished since.
 	Again bool `json:"again,omitempty"`
