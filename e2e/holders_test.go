@@ -385,6 +385,22 @@ func TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo(t *testing.T) 
 	w.reads(reader, e.main, "lamps.txt", "On lamps")
 }
 
+func TestAFollowerOnAnOldDiskDoesNotServeAlone(t *testing.T) {
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	e.invite(first, second)
+	w.inStep(first, second)
+	putBack := w.copyDisk(second)
+	first.Kill()
+	putBack()
+	w.check(second.Await(w.ctx, func(s control.Status) bool { return len(s.Follows) > 0 && s.Follows[0].OutOfDate }))
+	w.check(first.Start(w.ctx))
+	w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Follows[0].InStep }))
+	first.Kill()
+	w.reads(reader, e.main, "lamps.txt", "On lamps")
+}
+
 func TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo(t *testing.T) {
 	w, first, reader := newRing(t, 7)
 	second, third := w.mesh[2], w.mesh[5]

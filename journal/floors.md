@@ -20,12 +20,12 @@ Only the last was built. The other figures are arithmetic, for 500 followers tha
 | The same, but rationed, and a follower without one waits | Bounded and safe | One follower that is gone for good uses the ration up for all |
 | **One record for each folder, whose version is a number** | It never grows, and needs no change to the wire. One claim for each absence | Its updates can be linked to each other |
 
-The number is the folder's *floor*. A follower below it does not stand in. It is only raised for a follower that has been silent for 10 s, lacks a change, and may be at or above the present floor.
+The number is the folder's *floor*. A follower below it does not stand in. It is only raised for a follower that lacks a change and may be at or above the present floor, once that has been silent for 10 s or has lacked the list for 15 s.
 So a site that does not change, or whose followers keep up, puts nothing in the mesh. It is never raised past a follower that is there and under 15 s behind.
 
 A follower may catch up with another while the first holder is off, and so get above the floor unseen. The one that gave it the files tells the first holder.
 
-A follower that is there but slow needs no mesh. If it has the list, it keeps back just the files that have differed for 20 s. Shutting it out whole would have taken a site down whenever a laptop closed during the upload of a film.
+A follower that has the list but is slow to copy keeps back just the files that have differed for 20 s. Shutting it out whole would have taken a site down whenever a laptop closed during the upload of a film.
 
 A first holder on an old disk reads the floor too, and so learns that it is set back before any follower can copy from it.
 
@@ -49,4 +49,5 @@ That covers the first holder's last moments too. They could be made shorter, but
 - The floor first shut out the follower with the lost files when an old disk had counted past them, and then nobody served. The first holder now tells that follower that the floor is void.
 - An old disk that changed a file before it read the floor gave its follower a higher number than the lost one, in 4 runs of 8. A first holder that is set back now shows a number below that.
 - A follower that lagged on one large file kept back every file that differed, even by a second. The audit had 40 such refusals in 2,052 readings. Each file now has its own age.
+- A test by another model found five gaps within minutes: [a lagging follower](bugs/lagging-follower-lifts-another-over-the-floor.md), [a full disk](bugs/full-follower-forgets-the-floor.md), [a folder that changes its seal](bugs/unpublishing-hides-the-floor.md), [a follower's old disk](bugs/follower-on-old-disk-serves-old-files.md) and [a false alarm](bugs/floor-takes-newest-folder-for-old.md).
 - A first holder that woke with changes raised the floor before its followers could ask. They now get 10 s from its return.

@@ -40,6 +40,12 @@ func (d *Dir) stateToChange() (*State, error) {
 	return state, err
 }
 
+// IsCopy reports whether the state is known to be a copy whose router has not caught up since.
+func (d *Dir) IsCopy() bool {
+	state, err := d.stateToChange()
+	return err == nil && state.PutBack
+}
+
 // CaughtUp records that the router has learnt from a friend what the mesh has.
 func (d *Dir) CaughtUp() error {
 	if state, err := d.stateToChange(); err != nil || !state.PutBack {

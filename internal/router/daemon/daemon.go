@@ -186,6 +186,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	if err := d.startNode(config, options.Configure); err != nil {
 		return err
 	}
+	d.doubtCopies()
 	d.finishUpgrade()
 	d.prepareReach(options)
 	if err := d.reload(atStart); err != nil {

@@ -73,17 +73,35 @@ func (e *editions) change(change func(map[string]holders.Stored), state *home.St
 	all := map[string]holders.Stored{}
 	maps.Copy(all, e.all)
 	change(all)
-	maps.DeleteFunc(all, func(name string, _ holders.Stored) bool {
-		host, _, _ := strings.Cut(name, ":")
-		address, _ := claim.ParseHost(host)
-		return state.BlockAt(address) == nil
-	})
+	maps.DeleteFunc(all, func(name string, _ holders.Stored) bool { return state.BlockAt(blockIn(name)) == nil })
 	unsaved := e.unsaved || !maps.Equal(all, e.all)
 	e.all, e.unsaved = all, unsaved
 	if e.mu.Unlock(); !unsaved {
 		return nil
 	}
 	return e.saver.Save(e.write)
+}
+
+// doubtCopies runs at a start. The mesh has no floor for a follower that had kept up when its disk was put back.
+func (d *Daemon) doubtCopies() {
+	state, err := d.dir.State()
+	if err != nil || len(state.Follows) == 0 || !d.dir.IsCopy() {
+		return
+	}
+	d.noteEditions(d.editions.change(func(all map[string]holders.Stored) {
+		for name, stored := range all {
+			if state.Following(blockIn(name)) != nil {
+				stored.PutBack = true
+				all[name] = stored
+			}
+		}
+	}, state))
+}
+
+func blockIn(name string) claim.Address {
+	host, _, _ := strings.Cut(name, ":")
+	address, _ := claim.ParseHost(host) // which is zero if it is damaged
+	return address
 }
 
 func (e *editions) write() error {

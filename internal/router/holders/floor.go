@@ -68,7 +68,7 @@ func (s *Site) heedFloor() {
 	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
 	latest := s.listed(e)
 	s.note(func(p *progress) {
-		p.outOfDate, p.asIs = s.hasFiles() && e.Floor > max(latest, e.AsIs, e.Void), e.AsIs >= max(latest, 1)
+		p.outOfDate, p.asIs = s.hasFiles() && (e.PutBack || e.Floor > max(latest, e.AsIs, e.Void)), e.AsIs >= max(latest, 1)
 	})
 }
 
@@ -83,6 +83,9 @@ func (s *Site) watchFloor(ctx context.Context) {
 // expect takes the number of an answer. A follower that goes on lacking it needs no mesh to know that.
 func (s *Site) expect(a *answer) {
 	e := s.stored()
+	if e.PutBack && s.sameFolder(a) && a.Tag != "" && a.Tag == e.Tag && !a.OutOfDate {
+		s.keep(func(e *Stored) { e.PutBack = false })
+	}
 	if a.Lagging && s.sameFolder(a) && a.Seal == e.Seal && a.Copied >= s.latest(e) { // its files can be copied, but not its knowledge of which are old
 		s.keep(func(e *Stored) { e.Floor = max(e.Floor, a.latest()) })
 	}
@@ -118,7 +121,7 @@ func (s *Site) lags() (limit time.Time, lags bool) {
 func (s *Site) serveAsItIs() (wasHeld bool) {
 	s.heedFloor()
 	if wasHeld = s.now().outOfDate || s.copy.Outdated(""); wasHeld {
-		s.keep(func(e *Stored) { e.AsIs = max(e.Floor, s.listed(*e)) })
+		s.keep(func(e *Stored) { e.AsIs, e.PutBack = max(e.Floor, s.listed(*e)), false })
 		s.heedFloor()
 	}
 	return wasHeld

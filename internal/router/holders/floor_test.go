@@ -392,3 +392,17 @@ func TestAFollowerWhoseCopyWasPutBackDoesNotServeIt(t *testing.T) {
 		second.serves("later")
 	})
 }
+
+func TestAFollowerOnAnOldDiskWaitsForAHolderToVouchForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		first.stop()
+		second.stop()
+		third.stored.PutBack = true
+		third.start().waits()
+		second.start().serves("one")
+		time.Sleep(time.Minute)
+		second.stop()
+		third.serves("one")
+	})
+}

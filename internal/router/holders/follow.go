@@ -390,6 +390,9 @@ func (s *Site) passed(ctx context.Context, result mirror.Result, err error) {
 		tag = s.intactTag()
 	}
 	had, _ := unseal(before.Seal, result.Edition)
+	if had.oldest > before.Copied && s.now().source == (home.Key{}) { // a site that keeps changing may never be in step
+		s.keep(func(e *Stored) { e.PutBack = false })
+	}
 	if s.keep(func(e *Stored) { e.Copied, e.Tag = max(e.Copied, had.oldest), tag }) != before {
 		raise(s.news)
 	}
@@ -420,6 +423,7 @@ func (s *Site) judge(ctx context.Context, a *peer) {
 	if same && s.hasFiles() {
 		inMesh, _ := s.floorInMesh()
 		s.keep(func(e *Stored) {
+			e.PutBack = e.PutBack && a.OutOfDate
 			if e.Copied, e.Tag = max(e.Copied, a.Copied), a.Tag; a.fromFirst() { // a floor from under an earlier claim may be forged
 				e.Floor, e.Former, e.Foreign, e.Wary = inMesh.number, 0, false, false
 			}

@@ -128,7 +128,7 @@ func (s *Site) describe() control.Following {
 			"Bring those to that router's folder, or run \"wick confirm %s\" here to take its files", home.Quote(s.Following.Name))
 	}
 	if f.OutOfDate = p.outOfDate && p.standsIn; f.OutOfDate {
-		f.Problem = "the site has changed since it was copied, so readers wait for a holder with the later files"
+		f.Problem = "the site has changed since it was copied, or may have, so readers wait for a holder with the later files"
 	}
 	if errors.Is(p.err, errUsedUp) {
 		f.Step = control.TurnedDown
