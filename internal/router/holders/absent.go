@@ -71,6 +71,7 @@ func (s *Site) contacted(key home.Key, theirs *position) {
 func (s *Site) watchAbsent(ctx context.Context) {
 	began := contact{time.Now(), s.stored().Copied}
 	var past []dated
+	var walked time.Time
 	for ; ctx.Err() == nil; pause(ctx, askEvery/4, nil) {
 		s.hearFloor(ctx)
 		b := s.State().BlockAt(s.Block)
@@ -79,8 +80,9 @@ func (s *Site) watchAbsent(ctx context.Context) {
 		}
 		present, least := s.takeRoll(b, began)
 		// Questions have the folder looked at. Without them its last list, which stands for a disk that is lost, would grow old.
-		if len(present) == 0 && (least != lastNumber || slices.ContainsFunc(b.Holders, home.Holder.Joined)) {
+		if len(present) == 0 && (least != lastNumber || slices.ContainsFunc(b.Holders, home.Holder.Joined)) && time.Since(walked) >= 2*askEvery {
 			s.tag(ctx)
+			walked = time.Now()
 		}
 		e := s.stored()
 		if len(past) == 0 || past[len(past)-1].Copied != e.Copied {

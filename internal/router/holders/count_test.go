@@ -22,7 +22,7 @@ func withOldDisk(t *testing.T) (first, second *holder) {
 	first = newFirst(t)
 	second = first.invite()
 	second.serves("one")
-	old := first.stored
+	old := first.onDisk()
 	for _, name := range laterFiles {
 		first.write(name, name)
 	}

@@ -20,6 +20,13 @@ type floor struct {
 	unsaved bool
 }
 
+// A floorPlace is what takes key operations to work out from a floor's notice.
+type floorPlace struct {
+	notice  home.Notice
+	address claim.Address
+	least   uint64
+}
+
 func unmarked(number uint64) uint64 { return min(number, lastNumber) / numberStep * numberStep }
 
 // floorNotice changes with the serving key, so a retired holder can neither read nor raise later floors.
@@ -54,11 +61,14 @@ func (s *Site) floorInMesh() (floor, home.Notice) {
 	if !ok {
 		return floor{}, n
 	}
-	version := s.Version(n.Address(s.Network))
-	if version == 0 {
-		return floor{}, n
+	at := s.floorPlace.Load()
+	if at == nil || at.notice != n {
+		b := n.Block(s.Network)
+		at = &floorPlace{n, b.Address, leastVersion(&b)}
+		s.floorPlace.Store(at)
 	}
-	above := version - min(version, leastVersion(new(n.Block(s.Network))))
+	version := s.Version(at.address)
+	above := version - min(version, at.least)
 	return floor{min(above/2, lastNumber/numberStep) * numberStep, above%2 == 1}, n
 }
 

@@ -54,16 +54,16 @@ func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		time.Sleep(time.Hour)
+		time.Sleep(5 * time.Minute)
 		first.stop()
 		second.start().serves("one")
 		if second.stop(); first.m.floorsRaised() != 0 {
 			t.Error("the mesh is told of an absence alone")
 		}
 		first.start()
-		time.Sleep(time.Hour)
+		time.Sleep(5 * time.Minute)
 		first.put("later")
-		time.Sleep(2 * time.Second)
+		time.Sleep(3 * askEvery)
 		first.stop()
 		second.start().waits()
 
@@ -231,7 +231,7 @@ func TestAFollowerThatHasLostItsRecordDeniesNoFile(t *testing.T) {
 func partFollowers(t *testing.T, split bool) (first, second *holder) {
 	first, second, third := threeWithOneAway(t)
 	first.m.setSplit(split)
-	old := first.stored
+	old := first.onDisk()
 	first.write("b.txt", "later")
 	second.serves("one")
 	first.stop()
@@ -263,7 +263,7 @@ func TestAnOldDirectoryWithTheFloorsFilesIsNotSetBack(t *testing.T) {
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		old := first.stored
+		old := first.onDisk()
 		first.put("later")
 		time.Sleep(longestLag)
 		first.stop()
@@ -271,7 +271,7 @@ func TestAnOldDirectoryWithTheFloorsFilesIsNotSetBack(t *testing.T) {
 		first.start()
 		second.start().serves("later")
 		first.stop()
-		if second.serves("later"); first.stored.Later != 0 {
+		if second.serves("later"); first.onDisk().Later != 0 {
 			t.Error("it is set back")
 		}
 	})
@@ -358,7 +358,7 @@ func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testin
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		old := first.stored
+		old := first.onDisk()
 		first.put("later")
 		time.Sleep(longestLag)
 		first.put("the last")

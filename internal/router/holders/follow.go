@@ -343,7 +343,7 @@ func (s *Site) take(a *answer) error {
 		if s.sameFolder(a) && (a.fromFirst() || e.Seal == home.Key{}) {
 			self := who(s.key())
 			if e.Seal != (home.Key{}) && e.Seal != a.Seal {
-				e.Foreign, e.Wary = true, e.Wary || e.Self != self
+				e.Foreign, e.Wary, e.AsIs, e.Void = true, e.Wary || e.Self != self, 0, 0
 			}
 			e.Seal, e.Self = a.Seal, self
 		}

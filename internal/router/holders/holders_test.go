@@ -134,6 +134,12 @@ func (h *holder) Sites(claim.Address) []*Site { return []*Site{h.Site} }
 
 func (h *holder) AwaitTold(context.Context) {}
 
+func (h *holder) onDisk() Stored {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	return h.stored
+}
+
 func (h *holder) store(stored Stored) error {
 	if h.forgetful.Load() {
 		return errors.New("the disk is full")
@@ -205,7 +211,7 @@ func (h *holder) start() *holder {
 	} else if following.Pending { // a router makes its site anew when it hears of the folder
 		config.Following = &home.Following{Link: following.Link, Pass: following.Pass, Key: following.Key, Folder: following.Folder, Offer: home.Offer{Folder: config.Folder}}
 	}
-	h.Site, h.alive = New(config, h.stored), ctx
+	h.Site, h.alive = New(config, h.onDisk()), ctx
 	h.files = &folder.Handler{Path: h.folder, Stop: ctx.Done(), Editions: h.Site, Listed: !h.m.noList, Stock: h.stock}
 	h.m.mu.Lock()
 	h.m.up = append(h.m.up, h)
@@ -267,6 +273,13 @@ func (h *holder) serves(want string) {
 	}
 }
 
+// withAndWithoutFloors runs a test of what followers find out from each other, which a floor could hide.
+func withAndWithoutFloors(t *testing.T, test func(t *testing.T, split bool)) {
+	for _, split := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) { test(t, split) })
+	}
+}
+
 // threeWithOneAway returns a first holder and two followers, of which the last has a whole copy and is stopped.
 func threeWithOneAway(t *testing.T) (first, second, third *holder) {
 	first = newFirst(t)
@@ -279,7 +292,7 @@ func threeWithOneAway(t *testing.T) (first, second, third *holder) {
 func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
-		oldDisk := first.stored
+		oldDisk := first.onDisk()
 		for _, text := range []string{"second", "the third"} {
 			first.put(text)
 			second.serves(text)
@@ -331,9 +344,9 @@ func TestFilesArePassedOnEvenIfTheirNumberNeverCame(t *testing.T) {
 }
 
 func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	withAndWithoutFloors(t, func(t *testing.T, split bool) {
 		first, second, third := threeWithOneAway(t)
-		first.m.setSplit(true)
+		first.m.setSplit(split)
 		first.put("later")
 		second.serves("later")
 		first.stop()
@@ -476,7 +489,7 @@ func TestAFollowerThatWasKilledWhileItCopiedPassesOnWhatItHas(t *testing.T) {
 		first := newFirst(t)
 		second, copied := first.invite(), t.TempDir()
 		second.serves("one")
-		stored := second.stored
+		stored := second.onDisk()
 		first.put("later")
 		second.serves("later")
 		first.stop()
@@ -500,10 +513,10 @@ func TestAFirstHolderOnAnOldDiskSetsNobodyBack(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			first, copied := newFirst(t), t.TempDir()
 			first.mirrorGets(copied, "one", false)
-			state, stored := first.state, first.stored
+			state, stored := first.state, first.onDisk()
 			second := first.invite()
 			if second.serves("one"); before == "the change" {
-				state, stored = first.state, first.stored
+				state, stored = first.state, first.onDisk()
 			}
 			first.put("later")
 			second.serves("later")

@@ -101,9 +101,9 @@ func TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied(t *testing.T) {
 }
 
 func TestLooksThatMissTheFollowerAheadLetNoOldFileOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	withAndWithoutFloors(t, func(t *testing.T, split bool) {
 		first, second, third := threeWithOneAway(t)
-		first.m.setSplit(true)
+		first.m.setSplit(split)
 		first.put("later")
 		first.write("b.txt", "another")
 		second.serves("later")
@@ -141,9 +141,9 @@ func TestALoneFollowerYieldsAtOnceToOneThatReturnsWithLaterFiles(t *testing.T) {
 }
 
 func TestOnlyTheBestFollowerStandsInForALostFolder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	withAndWithoutFloors(t, func(t *testing.T, split bool) {
 		first, second, third := threeWithOneAway(t)
-		first.m.setSplit(true)
+		first.m.setSplit(split)
 		first.put("later")
 		second.serves("later")
 		must(0, os.Rename(first.folder, first.folder+"-away"))

@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -76,8 +77,9 @@ type Site struct {
 	news   chan struct{}  // the other holder should hear at once how far we are
 	called chan struct{}  // holders that were out of reach may be back
 
-	tags    tags
-	reading singleflight.Group // of a copy for a status, so that a stalled disk holds one thread
+	floorPlace atomic.Pointer[floorPlace]
+	tags       tags
+	reading    singleflight.Group // of a copy for a status, so that a stalled disk holds one thread
 
 	startedWith string // the tag that a first holder has found stored
 

@@ -154,7 +154,7 @@ func (s *story) oldDisk() {
 	old := s.snapshot
 	if s.snapshot = nil; old == nil {
 		s.tell("snapshot")
-		s.snapshot = &snapshot{s.first.stored, must(os.ReadFile(s.first.stock)), siteIn(s.first.folder)}
+		s.snapshot = &snapshot{s.first.onDisk(), must(os.ReadFile(s.first.stock)), siteIn(s.first.folder)}
 		return
 	}
 	watched := s.rand.IntN(2) == 0
@@ -264,10 +264,10 @@ func (s *story) checkSettled() {
 // yieldsToLostTime reports whether a name came from an old disk, and a follower lacks it that has the files which that disk has lost.
 // All copies then take those, and the name returns once the member confirms.
 func (s *story) yieldsToLostTime(name string) bool {
-	first := s.first.stored
+	first := s.first.onDisk()
 	return s.ofFork[name] && slices.ContainsFunc(s.followers, func(h *holder) bool {
 		_, has := siteIn(h.folder)[name]
-		return !has && !first.owns(h.latest(h.stored))
+		return !has && !first.owns(h.latest(h.onDisk()))
 	})
 }
 
