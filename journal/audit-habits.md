@@ -29,7 +29,7 @@ Uploads through `--tell-reader header`, and Unix sockets, are not staged. Go tes
 
 ## Runs
 
-All were on six cores of a shared machine, two or three at a time, between the commits 4b6ce39 and 4850fa4. The last of each plan are in [the audit's results](../docs/audit.md#results).
+All were on six cores of a shared machine, two or three at a time, between the commits 4b6ce39 and 4850fa4. One later run of each is in [the audit's results](../docs/audit.md#results).
 
 | Plan | Runs | Breaches |
 | --- | --- | --- |
