@@ -332,6 +332,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-follower-misses-changing-page](bugs/old-follower-misses-changing-page.md) | wrong answer | 1 | fixed |
 | [old-listener-takes-other-visitors](bugs/old-listener-takes-other-visitors.md) | wrong answer | 1 | fixed |
 | [open-connection-stays-stale](bugs/open-connection-stays-stale.md) | wrong answer | 1 | fixed |
+| [parked-stand-in-truncates-download](bugs/parked-stand-in-truncates-download.md) | wrong answer | 1 | fixed |
 | [proxy-drops-header-and-post-repeats](bugs/proxy-drops-header-and-post-repeats.md) | wrong answer | 1 | fixed |
 | [publish-side-by-side-shares-a-link](bugs/publish-side-by-side-shares-a-link.md) | wrong answer | 1 | fixed |
 | [reader-header-cancels-on-half-close](bugs/reader-header-cancels-on-half-close.md) | wrong answer | 1 | fixed |
@@ -416,6 +417,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [own-router-refuses-ended-program](bugs/own-router-refuses-ended-program.md) | availability | 2 | fixed |
 | [own-router-refuses-lost-folder](bugs/own-router-refuses-lost-folder.md) | availability | 2 | fixed |
 | [page-fills-its-readers-router](bugs/page-fills-its-readers-router.md) | availability | 2 | fixed |
+| [parked-stand-in-resets-download](bugs/parked-stand-in-resets-download.md) | availability | 2 | fixed |
 | [paused-downloads-lost](bugs/paused-downloads-lost.md) | availability | 2 | fixed |
 | [quick-restart-two-holders](bugs/quick-restart-two-holders.md) | availability | 2 | fixed |
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
@@ -448,6 +450,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
+| [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |

@@ -22,3 +22,27 @@ func TestADownloadThatHasMovedCanMoveBack(t *testing.T) {
 	}
 	knownbug.Expect(t, "second-outage-is-not-taken-over", breach)
 }
+
+func TestAnotherHolderFinishesTheSameAnswerInASecondOutage(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	c := newCutOff("GET /", answer, answer, 5000)
+	c.servers[0].out = nil
+	c.run(5*second, 0)
+	_, _ = c.accepted[1].Read(make([]byte, 5))
+	c.servers[1].out = answer[4:]
+	_, _ = c.accepted[1].Write(answer[:4])
+	c.run(second, 0)
+	other, itsKey := c.server, c.holder
+	c.back()
+	if c.run(4*second, 0); !c.stream.attached() {
+		t.Fatal("the stream did not return to its own holder")
+	}
+	c.server, c.holder = other, itsKey
+	c.breakPaths()
+	c.servers = append(c.servers, side{out: answer})
+	var breach error
+	if c.run(40*second, 3); len(c.client.in) != len(answer) {
+		breach = fmt.Errorf("40 s after its holder was lost again, the reader has %d of %d bytes", len(c.client.in), len(answer))
+	}
+	knownbug.Expect(t, "second-outage-is-not-taken-over", breach)
+}

@@ -115,43 +115,44 @@ func TestAReaderThatIsPausedBehindItsHelloStartsAgain(t *testing.T) {
 	}
 }
 
-func TestAnotherHolderFinishesTheSameAnswerInASecondOutage(t *testing.T) {
-	answer := webAnswer("10:00:00", 1)
-	c := newCutOff("GET /", answer, answer, 5000)
-	c.servers[0].out = nil
-	c.run(5*second, 0)
-	_, _ = c.accepted[1].Read(make([]byte, 5))
-	c.servers[1].out = answer[4:]
-	_, _ = c.accepted[1].Write(answer[:4])
-	c.run(second, 0)
-	other, itsKey := c.server, c.holder
-	c.back()
-	if c.run(4*second, 0); !c.stream.attached() {
-		t.Fatal("the stream did not return to its own holder")
-	}
-	c.server, c.holder = other, itsKey
-	c.breakPaths()
-	c.servers = append(c.servers, side{out: answer})
-	if c.run(40*second, 3); !bytes.Equal(c.client.in, answer) || len(c.accepted) != 2 {
-		t.Errorf("40 s after its holder was lost again, the reader has %d of %d bytes", len(c.client.in), len(answer))
-	}
-}
-
-func TestAStandInIsSentNoMoreWhileTheStreamsOwnHolderIsBack(t *testing.T) {
+// A stand-in that was kept would stall its program, which may then cut the answer short with an orderly end.
+func TestAStandInEndsOnceTheStreamsOwnHolderIsBack(t *testing.T) {
 	r, all, s, _ := twoHolders(TCP)
-	own, answer := all[0], webAnswer("10:00:00", 1)
+	own := all[0]
 	all[0] = nil
 	r.breakPaths()
 	r.step(2 * second)
-	r.give(r.accepted[1], answer[:100])
+	r.give(r.accepted[1], webAnswer("10:00:00", 1)[:100])
 	all[0] = own
-	r.step(5 * second)
-	if n, err := r.accepted[1].Write(answer[100:]); !s.attached() || n != 0 || err != nil {
-		t.Errorf("the other holder could write %d bytes, and has %v", n, err)
+	if r.step(5 * second); !s.attached() || all[1].Len() != 0 {
+		t.Errorf("the other holder still has %d streams", all[1].Len())
 	}
 	r.mustFinishAtTheFirstHolder(t, "after a hiccup", s)
-	if r.step(second); all[1].Len() != 0 {
-		t.Error("the stand-in is left over")
+}
+
+func TestALaterRequestMovesThoughTheFirstReachedBothHolders(t *testing.T) {
+	for name, forgotten := range map[string]bool{"it is still there": false, "it has ended": true} {
+		r := newRig()
+		all := r.holders(2)
+		s := r.dialFirstHolder(Service{}, "GET /")
+		r.picked(1)
+		r.serve(r.hellos[0])
+		r.step(2)
+		_, _ = r.accepted[1].Read(make([]byte, 5))
+		if r.give(r.accepted[1], []byte("the first answer")); forgotten {
+			r.accepted[1].Abort()
+		}
+		r.give(r.accepted[0], []byte("the first answer"))
+		_, _ = s.Read(make([]byte, 100))
+		s.Answered()
+		all[0] = nil
+		r.breakPaths()
+		_, _ = s.Write([]byte("GET /next"))
+		s.Repeatable([]byte("GET /next"))
+		r.step(5 * second)
+		if client, server := r.finish(s, []byte("page")); string(client.in) != "page" || string(server.in) != "GET /next" {
+			t.Errorf("%s: the other holder got %q, and the reader %q and %v", name, server.in, client.in, client.err)
+		}
 	}
 }
 

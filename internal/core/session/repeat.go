@@ -62,6 +62,7 @@ type repeat struct {
 
 	id       streamID // for its stand-ins
 	asked    bool     // there has been one
+	renamed  bool     // one has had to start again under the next ID
 	standIn  *standIn
 	spent    bool     // another holder has had the request, and must not get it again
 	likeness Likeness // of that holder's answer, as far as it came

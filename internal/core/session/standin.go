@@ -29,15 +29,6 @@ type standIn struct {
 	sought time.Duration // since when a lost stream has depended on it
 	began  time.Duration // when its answer did; 0 until then
 	gained time.Duration // when it last came closer to catching up
-	parked bool          // the stream's own holder is back
-}
-
-// park stops or restarts the stand-in's answer, by the window in its acks.
-func (with *standIn) park(parked bool) {
-	if other := with.stream; with.parked != parked && other != nil {
-		with.parked, with.began, other.ackOwed = parked, 0, true
-		other.m.Loop.Wake(&other.task)
-	}
 }
 
 func (s *Stream) dismissStandIn() {
@@ -95,17 +86,14 @@ func (s *Stream) tendStandIn() {
 		return
 	case s.service.Kind == UDP && s.missesHolder():
 		giveUp = s.seekTaker()
-	case s.mayRepeat() && (s.lost() || s.missesHolder()) && (!r.whole || s.hasStandIn() && !r.standIn.parked): // an idle stream has nothing to ask for
+	case s.mayRepeat() && (s.lost() || s.missesHolder()) && (!r.whole || s.hasStandIn()): // an idle stream has nothing to ask for
 		if r.standIn == nil {
 			s.startStandIn()
 		}
-		r.standIn.park(false)
 		s.compare(r.standIn)
 		giveUp = s.lastChance()
 	case s.lost():
 		giveUp = 0
-	case s.service.Kind == TCP && s.mayRepeat() && !r.whole && s.hasStandIn() && r.standIn.stream.established && r.likeness == Same:
-		r.standIn.park(true) // its holder would not take the request again in a second outage
 	default:
 		s.dismissStandIn()
 	}
@@ -213,7 +201,11 @@ func (s *Stream) compare(with *standIn) {
 	broken := other.err != nil && !other.inEnded
 	// An answer must have begun, or a holder that is merely slower could take over.
 	if other.received == 0 {
-		if broken {
+		// The hellos of the stream's first request may have raced, and spent its ID at the other holder.
+		if broken && other.sent == 0 && r.from > 0 && !r.renamed {
+			r.id, r.renamed = r.id.next(), true
+			s.dialStandIn(r.request, 0)
+		} else if broken {
 			r.endStandIn()
 		}
 		return
@@ -252,9 +244,6 @@ func (s *Stream) holdBack(progress *ack) {
 	own := s.dialer.standsFor
 	unread, size := uint64(own.in.Len()), own.dialer.repeat.answer.size
 	progress.Consumed, progress.Window = min(progress.Consumed, size-min(size, unread)), max(progress.Window, uint32(unread))
-	if with := own.dialer.repeat.standIn; with != nil && with.parked {
-		progress.Window = 0
-	}
 }
 
 // takeOver moves s to the holder that other is attached to, and ends other.
