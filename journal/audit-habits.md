@@ -63,3 +63,9 @@ A follower that knows it has missed an edit now leaves readers waiting, or refus
 from its absence, and a refusal is no excuse beside the first holder, or beside a follower that has the file. **in-step** has become stricter in turn: the old file from such a follower passed before, and is now a breach.
 `check.TestFoldersAreJudgedRightly` plants each of these.
 On a record of `followers` from before that fix, which had passed, **in-step** now finds 52 breaches.
+
+## All eight plans at once
+
+At 7f4ba5c, on 32 cores that other work also used, seven plans passed and `upgrade-followers` failed with one old reading. A follower of 0.3.1 had been paused for 22 s. The record shows that it then copied a version
+that had been replaced meanwhile, and served it 8 s after its return. That release cannot be mended, and the changelog says to upgrade both routers of a site. So `--known` now prints such a breach
+and passes, if that follower's disk shows that it had the old version and opened it. Without `--known` it still fails.

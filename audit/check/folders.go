@@ -209,8 +209,16 @@ func (h *history) openedFor(follower int, g record.Reading) bool {
 	})
 }
 
-// holdersAreInStep excuses an old version only by a follower that may be behind. For a reader, its disk must also show that it
-// was, and that it opened the file if it sent any. A mirror keeps all its files beside a follower that is behind in any one.
+// couldHaveGiven reports whether a follower's disk shows that it was behind, and that it opened the file if it sent any.
+// A mirror keeps all its files beside a follower that is behind in any one.
+func (h *history) couldHaveGiven(follower int, got version, g record.Reading, mirrored bool) bool {
+	if mirrored {
+		return h.wasBehindInAny(follower, got, g)
+	}
+	return h.wasBehind(follower, got, g) && (g.Missing || h.openedFor(follower, g))
+}
+
+// holdersAreInStep excuses an old version only by a follower that may be behind, and could have given it.
 func holdersAreInStep(h *history, v *Verdict) {
 	judge := func(g record.Reading, mirrored bool) {
 		got, found := h.latest(g)
@@ -218,9 +226,8 @@ func holdersAreInStep(h *history, v *Verdict) {
 			return
 		}
 		first := h.holdings[g.Host][0].Router
-		v.judge(got.replaced > g.Begin-slack || slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
-			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g) &&
-				(mirrored && h.wasBehindInAny(holder, got, g) || !mirrored && h.wasBehind(holder, got, g) && (g.Missing || h.openedFor(holder, g)))
+		v.judgeLike(h.staleBy(got, g, mirrored), got.replaced > g.Begin-slack || slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+			return holder != first && !h.mustHaveCopied(holder, first, got.replaced, g) && h.couldHaveGiven(holder, got, g, mirrored)
 		}), g.Begin, "%s got version %d, which was replaced %.1f s earlier", describeReading(g), got.Number, (g.Begin - got.replaced).Seconds())
 	}
 	for _, g := range h.Readings {

@@ -17,6 +17,9 @@ const (
 	starvedRouters    = "starved-routers-refuse-and-reset"
 )
 
+// followerOfEarlierRelease is always expected, since no fix reaches a router that has not been upgraded.
+const followerOfEarlierRelease = "of a follower that runs the earlier release"
+
 // checksOfTime fail when answers are late or missing. None of them fails for a wrong answer.
 var checksOfTime = strings.Fields("answered survives patient takeover served mirror")
 
@@ -32,7 +35,7 @@ func (r *Report) Expect(journal string) error {
 	}
 	for _, v := range r.Verdicts {
 		for i, b := range v.Breaches {
-			if b.like != "" && isOpen(b.like) {
+			if b.like == followerOfEarlierRelease || b.like != "" && isOpen(b.like) {
 				v.Breaches[i].Bug = b.like
 			} else if slices.Contains(checksOfTime, v.Name) && r.history.starved(b.at) && isOpen(starvedRouters) {
 				v.Breaches[i].Bug = starvedRouters
@@ -59,6 +62,20 @@ func (h *history) starved(at record.Time) bool {
 func (h *history) lateBy(q *record.Request) string {
 	if q.Kind == record.Upload && h.Thin {
 		return uploadsCrawl
+	}
+	return ""
+}
+
+// staleBy names the cause of an old version, if a follower that has not been upgraded had it and gave it.
+func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
+	first := h.holdings[g.Host][0].Router
+	if h.Mixed && slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+		upgraded := slices.ContainsFunc(h.faults[holder], func(f record.Fault) bool {
+			return (f.Kind == record.Stop || f.Kind == record.Kill) && f.At < g.Begin
+		})
+		return holder != first && !upgraded && h.couldHaveGiven(holder, got, g, mirrored)
+	}) {
+		return followerOfEarlierRelease
 	}
 	return ""
 }

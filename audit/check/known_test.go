@@ -59,6 +59,35 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 	}
 }
 
+func TestAnOldVersionIsExpectedOnlyFromAFollowerThatHasNotBeenUpgraded(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		what                      string
+		mixed, upgraded, expected bool
+		opened                    time.Duration
+	}{
+		{"it runs the earlier release", true, false, true, 80500 * time.Millisecond},
+		{"it did not open its file", true, false, false, 70 * s},
+		{"it has been upgraded", true, true, false, 80500 * time.Millisecond},
+		{"all run this release", false, false, false, 80500 * time.Millisecond},
+	} {
+		r := sample(t)
+		g, _ := addFolder(r)
+		g.Body, r.Copies, r.Settings[0].Mixed = content(r, 0), nil, c.mixed
+		glimpse(r, 85*s, c.opened)
+		if !c.upgraded { // which the sample's restart of that router would do
+			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Router == 2 && f.At >= 30*s && f.At <= 32*s })
+		}
+		report, err := Record(r)
+		if err != nil || report.Err() == nil {
+			t.Fatalf("%s: there is no breach: %v", c.what, err)
+		}
+		if err := report.Expect(t.TempDir()); err != nil || (report.Err() == nil) != c.expected {
+			t.Errorf("%s: %v, %v", c.what, err, report.Err())
+		}
+	}
+}
+
 func TestTheBugsThatCanBeExpectedAreInTheJournal(t *testing.T) {
 	for _, bug := range []string{uploadsCrawl, starvedRouters, otherHolderResets} {
 		if _, err := os.Stat("../../journal/bugs/" + bug + ".md"); err != nil {
