@@ -51,3 +51,14 @@ That covers the first holder's last moments too. They could be made shorter, but
 - A follower that lagged on one large file kept back every file that differed, even by a second. The audit had 40 such refusals in 2,052 readings. Each file now has its own age.
 - A test by another model found five gaps within minutes: [a lagging follower](bugs/lagging-follower-lifts-another-over-the-floor.md), [a full disk](bugs/full-follower-forgets-the-floor.md), [a folder that changes its seal](bugs/unpublishing-hides-the-floor.md), [a follower's old disk](bugs/follower-on-old-disk-serves-old-files.md) and [a false alarm](bugs/floor-takes-newest-folder-for-old.md).
 - A first holder that woke with changes raised the floor before its followers could ask. They now get 10 s from its return.
+
+## Runs
+
+| What | Result |
+| --- | --- |
+| The audit's `followers --seed 9`, on three cores | 40 refusals before files had their own ages, and no breach in the next run. Another had 7 refusals of a file that a returned follower had lacked for 47 s, which **served** now accepts |
+| The audit's `disks --seed 1` | No breach |
+| The random test of copies, which now also checks that no follower goes back on what was served for 20 s | 603 of 604 stories pass. With the floor switched off, that check fails 3 of 100 |
+
+In the one that failed, seed 79, two followers served different files after both had been killed in the middle of a pass and the first holder's disk was put back.
+That seed fails once in 20 runs, with or without floors, and was not traced.

@@ -13,4 +13,4 @@ A snapshot of a whole file system cannot be told from the original, and stays un
 
 **Cost.** After its directory is moved to another disk, a follower does not serve alone until it has met a holder, or its member runs `wick confirm`.
 
-**Test.** `holders.TestAFollowerWhoseCopyWasPutBackDoesNotServeIt`, `e2e.TestAFollowerOnAnOldDiskDoesNotServeAlone`, and the finder's script.
+**Test.** `holders.TestAFollowerWhoseCopyWasPutBackDoesNotServeIt`, `e2e.TestAFollowerOnAnOldDiskDoesNotServeAlone`, and the finder's script, which passed once with its trigger and once without.

@@ -12,4 +12,4 @@ A follower whose record of its copy was lost or damaged told readers that no fil
 
 **Cost.** The files may all be sound, and the site is down all the same until then.
 
-**Test.** `holders.TestAFollowerThatHasLostItsRecordDeniesNoFile`, and the finder's script.
+**Test.** `holders.TestAFollowerThatHasLostItsRecordDeniesNoFile`, and the finder's script, which passed once with its trigger and once without.

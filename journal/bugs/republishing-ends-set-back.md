@@ -14,4 +14,4 @@ If a first holder was back on an old disk, unpublishing its folder and publishin
 
 **Cost.** Readers get the old files for the few seconds until the follower has heard of the new publication.
 
-**Test.** `holders.TestPublishingAgainLeavesFilesSetBack`, and the finder's script.
+**Test.** `holders.TestPublishingAgainLeavesFilesSetBack`, and the finder's script, which passed once with its trigger and once without.

@@ -10,4 +10,4 @@ If a block's lowest folder was unpublished while a follower was off, that one la
 
 **Fix.** [A folder keeps its place and its seal](lower-port-moves-followers-copy.md).
 
-**Test.** `e2e.TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo`, and the finder's script.
+**Test.** `e2e.TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo`, and the finder's script, which passed once with its trigger and once without.
