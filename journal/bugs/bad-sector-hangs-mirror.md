@@ -16,4 +16,4 @@ One unreadable block in a published file made `wick mirror` and `wick holder joi
 
 **Elsewhere.** A mirror of 0.3.1 still waits. A block that goes bad after its file was hashed is found only when that file is read.
 
-**Test.** `folder.TestAFileWithABadBlockIsNamedAndNotAwaited` and `mirror.TestWhatTheSiteCannotReadHoldsUpNothing`, which fail with the fix taken out. The finder's script passed twice with its trigger.
+**Test.** `folder.TestAFileWithABadBlockIsNamedAndNotAwaited` and `mirror.TestWhatTheSiteCannotReadHoldsUpNothing`, which fail with the fix taken out. The finder's script passed three times with its trigger, and once without.

@@ -14,4 +14,4 @@ Once a folder was unpublished, a follower kept deleted texts in its bin beyond t
 
 **Elsewhere.** That covers a first holder that is off, and further folders that are no longer offered. A router that no longer follows a site leaves the folder to its member, as the manual now says.
 
-**Test.** `e2e.TestAFollowerEmptiesItsBinWithNoHolderToFollow`, which fails with the fix taken out. The finder's script passed once with its trigger.
+**Test.** `e2e.TestAFollowerEmptiesItsBinWithNoHolderToFollow`, which fails with the fix taken out. The finder's script passed twice with its trigger, and once without.

@@ -14,4 +14,4 @@ With two disks away, `status` named only one, and `wick confirm` then made follo
 
 **Elsewhere.** `wick confirm` still stands for the whole folder as it is at that moment.
 
-**Test.** `folder.TestEveryLostDiskIsNamed`, which fails if only the first is given. The finder's script passed twice with its trigger.
+**Test.** `folder.TestEveryLostDiskIsNamed`, which fails if only the first is given. The finder's script passed three times with its trigger, and once without.

@@ -14,4 +14,4 @@ A file that readers reached by a symbolic link gave 404 while its disk was away.
 
 **Elsewhere.** A link to the empty mount point no longer shows an empty folder.
 
-**Test.** `folder.TestALinkToADiskThatIsAwayIsNotDenied`, which fails with the fix taken out. The finder's script passed twice with its trigger.
+**Test.** `folder.TestALinkToADiskThatIsAwayIsNotDenied`, which fails with the fix taken out. The finder's script passed three times with its trigger, and once without.

@@ -16,4 +16,4 @@ While one disk under a published folder was away, readers went on getting texts 
 
 **Cost.** The stock now holds the last list, and is written whenever that changes. After each change the first holder answers readers until a follower has the new list, and gives 503 for the lost files meanwhile. A share that hangs can hold eight more threads for other holders, and eight for walks.
 
-**Test.** `folder.TestHoldersLearnWhatIsWithdrawnWhileADiskIsAway`, `holders.TestAFollowerThatServesALostDiskStillGetsChanges` and `holders.TestAFileIsHeldBackAtAFollowerWhileTheWholeFolderIsGone`, which fail with the fix taken out. `folder.TestAShareThatHangsOrDiesUnderAFolderLosesNoFile` used to demand that holders get no list, and now demands one with all of the share's files. The finder's script passed twice with its trigger.
+**Test.** `folder.TestHoldersLearnWhatIsWithdrawnWhileADiskIsAway`, `holders.TestAFollowerThatServesALostDiskStillGetsChanges` and `holders.TestAFileIsHeldBackAtAFollowerWhileTheWholeFolderIsGone`, which fail with the fix taken out. `folder.TestAShareThatHangsOrDiesUnderAFolderLosesNoFile` used to demand that holders get no list, and now demands one with all of the share's files. The finder's script passed three times with its trigger, and once without.

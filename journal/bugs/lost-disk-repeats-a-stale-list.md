@@ -16,4 +16,4 @@ When a disk was lost while the follower was off, that follower later served page
 
 **Cost.** A first holder looks through its folder while its followers are off, for at most a twentieth of the time.
 
-**Test.** `holders.TestAFollowerThatWasOffServesNoOldFileOfALostDisk`, which fails with the fix taken out. The finder's script passed once with its trigger.
+**Test.** `holders.TestAFollowerThatWasOffServesNoOldFileOfALostDisk`, which fails with the fix taken out. The finder's script passed twice with its trigger, and once without.

@@ -18,4 +18,4 @@ If a site was built anew with one page fewer while its router was off, readers w
 
 **Cost.** A rebuild that only drops pages cannot be told from a restore. Readers get 503 for those pages until `wick confirm`, as they do for the files that such a restore has yet to bring. A follower that was serving can go on giving them for 20 s. A backup with a longer version of a file, if it is restored without its times, passes for a rebuild.
 
-**Test.** `folder.TestNoCopyServesTheOldPagesOfASiteThatWasBuiltAnew`, which fails with either part of the fix taken out. The finder's script passed once with its trigger.
+**Test.** `folder.TestNoCopyServesTheOldPagesOfASiteThatWasBuiltAnew`, which fails with either part of the fix taken out. The finder's script passed twice with its trigger, and once without.

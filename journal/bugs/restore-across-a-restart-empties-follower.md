@@ -16,4 +16,4 @@ If a router started while its folder was being copied back onto a new disk, the 
 
 **Cost.** A member who makes a folder anew while the router is off, with fewer names and [no other change](rebuild-while-off-keeps-old-site.md), must run `wick confirm`. `status` says so.
 
-**Test.** `folder.TestAFolderThatIsBeingRestoredGivesNoList` and `folder.TestARestoreIsNoticedWithoutTimesOfBirth`, which fail with the fix taken out. The first one's case "rebuilt" used to restart the router and expect a list, which was this bug. It now runs without a restart, and another case has the restart. The finder's script passed three times with its trigger.
+**Test.** `folder.TestAFolderThatIsBeingRestoredGivesNoList` and `folder.TestARestoreIsNoticedWithoutTimesOfBirth`, which fail with the fix taken out. The first one's case "rebuilt" used to restart the router and expect a list, which was this bug. It now runs without a restart, and another case has the restart. The finder's script passed four times with its trigger, and once without.

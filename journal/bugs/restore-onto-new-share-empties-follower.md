@@ -14,4 +14,4 @@ A restore onto a new share, or a new disk without times of birth, made the follo
 
 **Cost.** If such a disk was away for 10 s and returns with files deleted and none added, its member must run `wick confirm`.
 
-**Test.** `folder.TestARestoreIsNoticedWithoutTimesOfBirth`, which fails with the old comparison. The finder's script passed three times with its trigger.
+**Test.** `folder.TestARestoreIsNoticedWithoutTimesOfBirth`, which fails with the old comparison. The finder's script passed four times with its trigger, and once without.
