@@ -397,6 +397,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [cap-takes-down-site-with-no-legs](bugs/cap-takes-down-site-with-no-legs.md) | availability | 2 | fixed |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | availability | 2 | open |
 | [capped-owner-keeps-smaller-part](bugs/capped-owner-keeps-smaller-part.md) | availability | 2 | fixed |
+| [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | availability | 2 | fixed |
 | [connection-never-moves-back](bugs/connection-never-moves-back.md) | availability | 2 | fixed |
 | [console-page-is-reset](bugs/console-page-is-reset.md) | availability | 2 | fixed |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |
