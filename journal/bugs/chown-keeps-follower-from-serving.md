@@ -12,4 +12,4 @@ After `chown` or `chmod` of its directory, a follower did not serve alone. No re
 
 **Cost.** A backup that is written over the files in place, with their times, is not noticed.
 
-**Test.** `e2e.TestAFollowerOnAnOldDiskDoesNotServeAlone` shows that a copy is still noticed. Only the finder's script shows the `chown`.
+**Test.** `e2e.TestAFollowerOnAnOldDiskDoesNotServeAlone` shows that a copy is still noticed. `home.TestADirectoryWhoseModeHasChangedIsNoCopy` fails without the fix.
