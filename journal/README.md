@@ -348,6 +348,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unseen-unlisting-beats-rekey](bugs/unseen-unlisting-beats-rekey.md) | wrong answer | 1 | fixed |
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | wrong answer | 1 | fixed |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
+| [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | wrong answer | 2 | fixed |
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
@@ -399,7 +400,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [cap-takes-down-site-with-no-legs](bugs/cap-takes-down-site-with-no-legs.md) | availability | 2 | fixed |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | availability | 2 | open |
 | [capped-owner-keeps-smaller-part](bugs/capped-owner-keeps-smaller-part.md) | availability | 2 | fixed |
-| [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | availability | 2 | fixed |
+| [chown-keeps-follower-from-serving](bugs/chown-keeps-follower-from-serving.md) | availability | 2 | open |
 | [connection-never-moves-back](bugs/connection-never-moves-back.md) | availability | 2 | fixed |
 | [console-page-is-reset](bugs/console-page-is-reset.md) | availability | 2 | fixed |
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |

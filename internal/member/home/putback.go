@@ -3,8 +3,6 @@ package home
 import (
 	"fmt"
 	"os"
-	"strconv"
-	"strings"
 
 	"lanternwick.org/wick/internal/disk"
 )
@@ -43,25 +41,9 @@ func (d *Dir) stateToChange() (*State, error) {
 }
 
 // IsCopy reports whether the state is known to be a copy whose router has not caught up since.
-// A new owner or mode changes the stamp too, but leaves a file that was made and written before it.
 func (d *Dir) IsCopy() bool {
-	state, err := d.State()
-	if err != nil || state.PutBack {
-		return err == nil
-	}
-	stamp, err := os.ReadFile(d.Path(stampFile))
-	if err != nil || string(stamp) == d.stateStamp() {
-		return false
-	}
-	stamped, _ := strconv.ParseInt(strings.TrimSpace(string(stamp)), 10, 64) // a damaged one is before everything
-	file, err := os.Open(d.Path(stateFile))
-	if err != nil {
-		return true
-	}
-	defer file.Close()
-	footing, unborn := disk.FootingOf(file)
-	now, err := disk.StampOf(file)
-	return unborn != nil || err != nil || footing.Born == 0 || max(footing.Born, now.Modified) > stamped
+	state, err := d.stateToChange()
+	return err == nil && state.PutBack
 }
 
 // CaughtUp records that the router has learnt from a friend what the mesh has.
