@@ -69,3 +69,6 @@ On a record of `followers` from before that fix, which had passed, **in-step** n
 At 7f4ba5c, on 32 cores that other work also used, seven plans passed and `upgrade-followers` failed with one old reading. A follower of 0.3.1 had been paused for 22 s. The record shows that it then copied a version
 that had been replaced meanwhile, and served it 8 s after its return. That release cannot be mended, and the changelog says to upgrade both routers of a site. So `--known` now prints such a breach
 and passes, if that follower's disk shows that it had the old version and opened it. Without `--known` it still fails.
+
+At 3b05cca, on a quiet machine, seven passed again and `upgrade-followers` failed **served** twice. Two downloads from the follower that stayed had run for over 30 s, and were reset in the moment
+that the other follower was retired. That is [an open bug](bugs/retiring-a-holder-resets-everybody.md), and `--known` now prints it under that name.
