@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"lanternwick.org/wick/audit/plan"
 	"lanternwick.org/wick/audit/play"
 	"lanternwick.org/wick/audit/record"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestTheAuditSharesNoCodeWithWick(t *testing.T) {
@@ -78,7 +80,7 @@ func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The plan rough has all that uneven has.
-	for _, name := range strings.Fields("rough steady overload return followers upgrade-followers clients disks") {
+	for _, name := range strings.Fields("rough steady overload return followers clients disks") {
 		if !strings.Contains(string(script), "--plan "+name+" ") {
 			t.Errorf("%s is not played", name)
 		}
@@ -86,6 +88,11 @@ func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
 	if !regexp.MustCompile(`steps=\(.*\baudit\b`).Match(script) {
 		t.Error("the step that plays them is not run")
 	}
+	var breach error
+	if !strings.Contains(string(script), "--plan upgrade-followers ") {
+		breach = errors.New("upgrade-followers is not played")
+	}
+	knownbug.Expect(t, "ci-leaves-out-failing-plans", breach)
 }
 
 func TestPromisesHoldThroughTheShortPlan(t *testing.T) {

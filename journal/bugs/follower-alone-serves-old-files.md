@@ -2,7 +2,7 @@
 
 State: open. Rank 1. Harm: wrong answer.
 
-A follower that serves alone cannot know of a change that the first holder made in its last 20 seconds, or while it was cut off from the follower's part of the mesh. Nor can it tell that its whole file system was put back from a snapshot. Readers then get the files from before, and nothing tells them.
+A follower that serves alone cannot know of a change that the first holder made in its last 20 seconds, or while it was cut off from the follower's part of the mesh. Nor can it tell that its whole file system was put back from a snapshot. Nor does a first holder of 0.3.1 tell it of any. Readers then get the files from before, and nothing tells them.
 
 **Found by.** The audit, in its plan `followers`.
 
