@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"lanternwick.org/wick/audit/plan"
 	"lanternwick.org/wick/audit/play"
 	"lanternwick.org/wick/audit/record"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestTheAuditSharesNoCodeWithWick(t *testing.T) {
@@ -88,11 +86,6 @@ func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
 	if !regexp.MustCompile(`steps=\(.*\baudit\b`).Match(script) {
 		t.Error("the step that plays them is not run")
 	}
-	var breach error
-	if !strings.Contains(string(script), "--plan upgrade-followers ") {
-		breach = errors.New("upgrade-followers is not played")
-	}
-	knownbug.Expect(t, "ci-leaves-out-failing-plans", breach)
 }
 
 func TestPromisesHoldThroughTheShortPlan(t *testing.T) {

@@ -20,4 +20,4 @@ CI does not audit folders whose routers run different releases, since that plan 
 
 **Cost.** Four minutes, which is what the longest plan takes, if there are cores for all at once. With fewer, the plans take turns.
 
-**Test.** `audit.TestCIPlaysEveryPlanThatHasFailed` and `check.TestOnlyABreachThatLooksLikeAnOpenBugIsExpected`. [The runs](../audit-habits.md#runs).
+**Test.** `internal.TestCIPlaysThePlanThatMixesReleases`, which is expected to fail, `audit.TestCIPlaysEveryPlanThatHasFailed` and `check.TestOnlyABreachThatLooksLikeAnOpenBugIsExpected`. [The runs](../audit-habits.md#runs).
