@@ -36,7 +36,10 @@ Example:
   wick publish ~/essays --phrase   # prints your site's link
 `
 
-func main() { os.Exit(run(os.Args[1:])) }
+func main() {
+	hideLinks()
+	os.Exit(run(os.Args[1:]))
+}
 
 func run(args []string) int {
 	a := &app{in: os.Stdin, out: os.Stdout, progress: os.Stderr}

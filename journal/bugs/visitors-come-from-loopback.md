@@ -10,7 +10,7 @@ A published program sees its visitors come from this machine, so it may show the
 
 **Cause.** No address that a router can use without root is safe for all programs.
 
-**Tried and failed.** [Four source addresses](../visitors-address.md) were weighed. Nothing new was tried.
+**Tried and failed.** [Four source addresses](../visitors-address.md) were weighed. An ordinary user then tried to reach a program on 127.0.0.1 from an address that the machine does not have. A plain socket cannot be bound to it, one with `IP_FREEBIND` cannot connect, and `IP_TRANSPARENT` is not permitted. So a router without root has only loopback and the machine's real addresses to choose from.
 
 **What to try.** Run the program in a network namespace with no name server, and reach it from an address that is not loopback.
 

@@ -31,7 +31,7 @@ type Session struct {
 type kind struct {
 	name     string
 	programs []string // on PATH, or where macOS and Windows install them
-	// prepare writes the settings into the profile, and returns the arguments. What it starts ends with ctx.
+	// prepare writes the settings into the profile, and returns all the arguments. What it starts ends with ctx.
 	prepare func(ctx context.Context, profile string, s Session, g *gate) ([]string, error)
 	kept    []keptFiles
 	code    []keptFiles // see profile.saveCode
@@ -97,9 +97,6 @@ func (b Browser) Run(ctx context.Context, s Session) (err error) {
 	args, err := b.kind.prepare(ctx, p.live, s, g)
 	if err != nil {
 		return fmt.Errorf("cannot set up the browser's profile: %w", err)
-	}
-	if args = append(args, s.Args...); s.Link != "" {
-		args = append(args, s.Link)
 	}
 	cmd := exec.Command(b.program, args...)
 	cmd.Env = append(os.Environ(), "TZ=UTC", "LANGUAGE=en_US", "LC_ALL=C.UTF-8", "MOZ_CRASHREPORTER_DISABLE=1", "TMPDIR="+p.live,

@@ -98,6 +98,9 @@ func prepareChromium(ctx context.Context, profile string, s Session, g *gate) ([
 	if link, err := url.Parse(s.Link); err == nil && s.Secure {
 		args = append(args, fmt.Sprintf("--unsafely-treat-insecure-origin-as-secure=http://%s,http://%[2]s,*.%[2]s", link.Host, link.Hostname()))
 	}
+	if args = append(args, s.Args...); s.Link != "" {
+		args = append(args, s.Link)
+	}
 	return args, errors.Join(mergePreferences(profile), merge(filepath.Join(profile, "Local State"), chromiumLocalState))
 }
 

@@ -14,14 +14,25 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
-func TestOtherUsersSeeNoLinkAmongTheBrowsersArguments(t *testing.T) {
-	program, seen := filepath.Join(t.TempDir(), "firefox"), &strings.Builder{}
+// showsLink reports whether the list of running programs has the secret link that a browser was started with.
+func showsLink(t *testing.T, name string) bool {
+	program, seen := filepath.Join(t.TempDir(), name), &strings.Builder{}
 	must(t, os.WriteFile(program, []byte("#!/bin/sh\ncat /proc/$$/cmdline\n"), 0o700))
 	b, err := Find(program)
 	must(t, err)
-	must(t, b.Run(t.Context(), Session{Profiles: t.TempDir(), Proxy: netip.MustParseAddrPort("127.0.0.1:0"), Link: "http://" + diary + "/", Stdout: seen}))
+	must(t, b.Run(t.Context(), Session{Profiles: t.TempDir(), Proxy: netip.MustParseAddrPort("127.0.0.1:0"), Link: "http://" + diary + "/", Secure: true, Stdout: seen}))
+	return strings.Contains(seen.String(), diary)
+}
+
+func TestOtherUsersSeeNoLinkAmongFirefoxsArguments(t *testing.T) {
+	if showsLink(t, "firefox") {
+		t.Error("they do")
+	}
+}
+
+func TestOtherUsersSeeNoLinkAmongChromiumsArguments(t *testing.T) {
 	var breach error
-	if strings.Contains(seen.String(), diary) {
+	if showsLink(t, "chromium") {
 		breach = errors.New("the list of running programs has the secret link")
 	}
 	knownbug.Expect(t, "link-leaves-by-the-readers-machine", breach)

@@ -18,7 +18,7 @@ const connecting = "02"
 // endLeftovers resets the connections of an earlier run that was killed. A program that only reads would wait
 // for ever, so its socket is made to speak, and is then answered like any that sendTCP does not know.
 func (i *Interface) endLeftovers() {
-	sockets, _ := os.ReadFile("/proc/net/tcp6") // without it they end when they next send
+	sockets, _ := os.ReadFile("/proc/self/net/tcp6") // the service has no /proc/net. Without it they end when they next send
 	for line := range strings.Lines(string(sockets)) {
 		if fields := strings.Fields(line); len(fields) > 3 && fields[3] != connecting {
 			if e := (ends{socketAddress(fields[1]), socketAddress(fields[2])}); e.program.Addr() == Local && claim.Prefix.Contains(e.service.Addr()) {

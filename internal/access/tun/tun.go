@@ -135,7 +135,9 @@ func (i *Interface) ping(ctx context.Context, request packet) {
 func (i *Interface) dial(ctx context.Context, network string, first packet) (stream control.Stream, visit discreet.Visit, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	if visit, err = i.names.visit(first.destination().Addr()); err == nil {
+	if visit, err = i.names.visit(first.destination().Addr()); err == nil && shutOut(first, visit) {
+		err = control.ErrRefused
+	} else if err == nil {
 		stream, err = i.router.Dial(ctx, network, visit.Host, first.destination().Port())
 	}
 	if errors.Is(err, control.ErrRefused) {

@@ -316,6 +316,28 @@ func TestALookUpLetsProgramsReachAnUnlistedSiteByItsAddress(t *testing.T) {
 	}
 }
 
+func TestALookUpLendsAnotherUserNoSecret(t *testing.T) {
+	start(t)
+	const nobody = 65534
+	other := net.Dialer{Timeout: time.Minute, Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { must(t, syscall.Fchown(int(fd), nobody, nobody)) })
+	}}
+	for name, secret := range map[string]bool{unlisted.Host(): true, "diary.wick": true, held.Host(): false, "notes.wick": false} {
+		for _, network := range []string{"tcp", "udp"} {
+			conn, err := other.Dial(network, netip.AddrPortFrom(resolve(t, name), echoPort).String())
+			if err == nil {
+				must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+				_, _ = conn.Write([]byte("x"))
+				_, err = conn.Read(make([]byte, 1))
+				conn.Close()
+			}
+			if secret && !errors.Is(err, syscall.ECONNREFUSED) || !secret && err != nil {
+				t.Errorf("%s by %s: %v", name, network, err)
+			}
+		}
+	}
+}
+
 func TestALookUpLendsAnotherNameNoSubdomain(t *testing.T) {
 	n := names{expand: expand, known: map[netip.Addr]*lookup{}}
 	for _, host := range []string{"forum.notes.wick", "notes.wick", "www.notes.wick"} {
