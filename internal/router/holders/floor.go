@@ -121,7 +121,7 @@ func (s *Site) expect(a *answer) {
 	s.keep(func(e *Stored) { e.Floor = max(e.Floor, missed) })
 }
 
-// lags implements mirror.Mirror.Lags. A file ages only while a holder with a later one answers.
+// lags implements mirror.Mirror.Lags. A file stops ageing when the holder with a later one falls silent, unless this router has been away since.
 func (s *Site) lags() (limit time.Time, lags bool) {
 	p := s.now()
 	return cmp.Or(p.heardAt, time.Now()).Add(-longestLag - copyTime), !p.recent && !p.asIs && time.Since(p.asOf) >= longestLag

@@ -406,3 +406,26 @@ func TestAFollowerOnAnOldDiskWaitsForAHolderToVouchForIt(t *testing.T) {
 		third.serves("one")
 	})
 }
+
+// No floor tells of a change whose list the follower has had.
+func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T) {
+	for _, copying := range []time.Duration{8 * time.Second, 18 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			first := newFirst(t)
+			first.write("b.txt", "old")
+			second := first.invite()
+			second.serves("one")
+			first.stuck.Store(new("b.txt"))
+			first.write("b.txt", strings.Repeat("new", 1<<20))
+			time.Sleep(copying)
+			back := second.cutOff()
+			time.Sleep(time.Hour)
+			first.stop()
+			back()
+			if time.Sleep(time.Minute); second.Ready() && second.get("/b.txt").Code != http.StatusServiceUnavailable {
+				t.Errorf("after %v of copying, it serves %q", copying, second.get("/b.txt").Body)
+			}
+			second.serves("one")
+		})
+	}
+}

@@ -93,8 +93,9 @@ func (s *Site) Ready() bool {
 }
 
 // Lapse says that the router may have missed news. It serves its copy again once Run has looked for the others.
+// The first holder may have run all the while, so the files that the copy lacks age as if it had.
 func (s *Site) Lapse() {
-	s.note(func(p *progress) { *p = progress{taken: p.taken, recent: p.recent, heardAt: p.heardAt} })
+	s.note(func(p *progress) { *p = progress{taken: p.taken} })
 }
 
 // Run keeps a follower in step until ctx ends, and calls a first holder's followers.

@@ -52,6 +52,7 @@ type holder struct {
 	stock  string
 	files  *folder.Handler
 	stop   func()
+	cutOff func() (back func()) // once for each start
 	alive  context.Context
 	// onlyFiles has it serve its folder, and answer no other question.
 	onlyFiles atomic.Bool
@@ -219,7 +220,13 @@ func (h *holder) start() *holder {
 	if following != nil {
 		h.files.Copy = h.Copy()
 	}
-	go h.Run(ctx)
+	inTouch, lapse := context.WithCancel(ctx)
+	go h.Run(inTouch)
+	h.cutOff = func() (back func()) {
+		lapse()
+		h.Lapse()
+		return func() { go h.Run(ctx) }
+	}
 	h.stop = func() {
 		cancel()
 		synctest.Wait()
