@@ -32,8 +32,8 @@ var (
 // Gateway is a home gateway, as seen from one of this machine's addresses.
 type Gateway struct {
 	address, local netip.Addr
-	port           uint16 // on this machine
-	held           uint16 // the outside port that it last gave us, or 0
+	port           uint16  // on this machine
+	held           Receipt // for the port that it last gave us, while that lasts
 }
 
 // Find returns the gateway in front of a listening address. It sends nothing.
@@ -101,12 +101,15 @@ func sourceFor(to netip.Addr) netip.Addr {
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
 }
 
-// A mapper speaks one protocol to a gateway. Transports are "udp" and "tcp".
+var transports = []string{"udp", "tcp"}
+
+// A mapper speaks one protocol to a gateway.
 type mapper interface {
 	externalIP(context.Context) (netip.Addr, error)
 	// add returns the outside port, which need not be the wanted one.
 	add(ctx context.Context, transport string, wanted uint16) (outside uint16, lease time.Duration, err error)
-	remove(ctx context.Context, transport string, outside uint16)
+	// release gives back what is still this router's.
+	release(context.Context, Receipt)
 }
 
 // Mapping is a public address that the gateway passes to this machine.
@@ -123,7 +126,12 @@ type Receipt struct {
 	Gateway netip.Addr     `json:"gateway"`
 	Inside  netip.AddrPort `json:"inside"`
 	Outside uint16         `json:"outside"`
-	Until   time.Time      `json:"until"` // after which another computer may have it
+	TCP     bool           `json:"tcp,omitempty"` // the same port was given for that too
+	Until   time.Time      `json:"until"`         // after which another computer may have it
+}
+
+func (r Receipt) covers(transport string, outside uint16) bool {
+	return outside == r.Outside && (transport == "udp" || r.TCP)
 }
 
 // Map asks for the port, or renews the last one if that is this gateway's. With tcp, it asks for that too.
@@ -142,8 +150,8 @@ func (g Gateway) Map(ctx context.Context, tcp bool, last Receipt) (Mapping, erro
 }
 
 func (g Gateway) holding(last Receipt) Gateway {
-	if last.Gateway == g.address && last.Inside == netip.AddrPortFrom(g.local, g.port) && time.Now().Before(last.Until) {
-		g.held = last.Outside
+	if g.held = (Receipt{}); last.Gateway == g.address && last.Inside == netip.AddrPortFrom(g.local, g.port) && time.Now().Before(last.Until) {
+		g.held = last
 	}
 	return g
 }
@@ -156,21 +164,21 @@ func (g Gateway) mapBy(ctx context.Context, by mapper, tcp bool) (Mapping, error
 	if !tunnel.Public(ip) {
 		return Mapping{}, ErrShared
 	}
-	port, lease, err := by.add(ctx, "udp", cmp.Or(g.held, g.port))
+	port, lease, err := by.add(ctx, "udp", cmp.Or(g.held.Outside, g.port))
 	if err != nil {
 		return Mapping{}, fmt.Errorf("the gateway refuses to pass port %d: %w", g.port, err)
 	}
+	receipt := Receipt{g.address, netip.AddrPortFrom(g.local, g.port), port, g.held.covers("tcp", port), time.Now().Add(lease)}
 	if tcp {
-		_, _, _ = by.add(ctx, "tcp", port) // UDP is worth having alone
+		_, _, err := by.add(ctx, "tcp", port) // UDP is worth having alone
+		receipt.TCP = err == nil || receipt.TCP && !refused(err)
 	}
-	receipt := Receipt{g.address, netip.AddrPortFrom(g.local, g.port), port, time.Now().Add(lease)}
 	return Mapping{netip.AddrPortFrom(ip, port), min(lease, Lease), receipt, by}, nil
 }
 
 // Release gives the port back. If the gateway does not hear that, the lease runs out.
 func (m Mapping) Release(ctx context.Context) {
 	if m.by != nil {
-		m.by.remove(ctx, "udp", m.Address.Port())
-		m.by.remove(ctx, "tcp", m.Address.Port())
+		m.by.release(ctx, m.Receipt)
 	}
 }

@@ -37,6 +37,9 @@ func (p pmp) add(_ context.Context, transport string, wanted uint16) (uint16, ti
 	return result.MappedExternalPort, time.Duration(result.PortMappingLifetimeInSeconds) * time.Second, nil
 }
 
-func (p pmp) remove(_ context.Context, transport string, _ uint16) {
-	_, _ = p.client.AddPortMapping(transport, p.port, 0, 0)
+// release names the inside port, so it cannot touch another computer's.
+func (p pmp) release(context.Context, Receipt) {
+	for _, transport := range transports {
+		_, _ = p.client.AddPortMapping(transport, p.port, 0, 0)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf16"
 )
 
@@ -110,6 +111,31 @@ func TestQuirkyGatewaysGiveAndKeepOnePort(t *testing.T) {
 		}
 		if renew(renew(renew(Mapping{}))); !q.noLookUp {
 			renew(Mapping{}) // after a crash
+		}
+	}
+}
+
+func TestARouterTakesNoPortOfAnotherComputers(t *testing.T) {
+	const other = "192.0.2.9"
+	for _, noLookUp := range []bool{false, true} {
+		q := &quirky{noLookUp: noLookUp, spell: strings.Clone, ports: map[string]string{"TCP7465": other}}
+		server := httptest.NewServer(q)
+		defer server.Close()
+		var mapping Mapping
+		for range 2 { // the second is a renewal
+			g := Gateway{address: loopback, local: loopback, port: 7465}.holding(mapping.Receipt)
+			var err error
+			if mapping, err = g.mapBy(t.Context(), g.serviceAt(t.Context(), &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}), true); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if mapping.Release(t.Context()); len(q.ports) != 1 || q.ports["TCP7465"] != other {
+			t.Errorf("with no look-up (%v), the gateway is left with %v", noLookUp, q.ports)
+		}
+		// The lease ran out while the machine slept.
+		q.ports["UDP7465"], mapping.Receipt.Until = other, time.Now().Add(-time.Minute)
+		if mapping.Release(t.Context()); len(q.ports) != 2 {
+			t.Errorf("with no look-up (%v) and an old lease, the gateway is left with %v", noLookUp, q.ports)
 		}
 	}
 }

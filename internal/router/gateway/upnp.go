@@ -143,7 +143,7 @@ func (u upnp) isOurs(ctx context.Context, transport string, outside uint16) bool
 	_ = u.client.PerformActionCtx(ctx, u.service, "GetSpecificPortMappingEntry", portName(transport, outside), &entry)
 	client, err := netip.ParseAddr(strings.TrimSpace(entry.NewInternalClient))
 	if err != nil {
-		return outside == u.held
+		return u.held.covers(transport, outside)
 	}
 	return client == u.local && strings.TrimSpace(entry.NewInternalPort) == number(u.port)
 }
@@ -156,6 +156,16 @@ func (u upnp) addExactly(ctx context.Context, transport string, outside uint16, 
 		"", number(outside), strings.ToUpper(transport), number(u.port), u.local.String(),
 		"1", "tunnel", number(uint16(lease.Seconds())), // the gateway's page need not name wick
 	}, nil)
+}
+
+// release asks first, since many gateways delete any computer's port for whoever names it.
+func (u upnp) release(ctx context.Context, r Receipt) {
+	u.Gateway = u.holding(r)
+	for _, transport := range transports {
+		if u.isOurs(ctx, transport, r.Outside) {
+			u.remove(ctx, transport, r.Outside)
+		}
+	}
 }
 
 func (u upnp) remove(ctx context.Context, transport string, outside uint16) {
