@@ -133,7 +133,7 @@ func (t *DoorSet) hopeEnds(m *Member) time.Duration {
 	case !m.late():
 		return sched.Never
 	}
-	return max(m.end.probe.silentSince()+2*leastSilence, t.comparableAt(m, &Member{Via: Anyone}))
+	return max(m.end.probe.silentSince()+2*leastSilence, t.ComparableAt(m, &Member{Via: Anyone}, m.end.probe.moved))
 }
 
 func (t *DoorSet) makeRoom() {

@@ -265,7 +265,7 @@ func (t *DoorSet) compare() time.Duration {
 			if !m.late() || control == m {
 				continue
 			}
-			if due := t.comparableAt(m, control); t.t.d.Loop.Now() < due {
+			if due := t.ComparableAt(m, control, m.end.probe.moved); t.t.d.Loop.Now() < due {
 				next = min(next, due)
 				continue
 			}
@@ -281,14 +281,17 @@ func (t *DoorSet) compare() time.Duration {
 	return next
 }
 
-// comparableAt returns when a control may speak against a late member. One behind
-// another friend does not share the member's link, which a site's pages may have filled.
-func (t *DoorSet) comparableAt(m, control *Member) time.Duration {
+// ComparableAt returns when a control may speak against something that a member has owed since then. One
+// behind another friend does not share the member's link, which a site's pages may have filled.
+func (t *DoorSet) ComparableAt(m, control *Member, then time.Duration) time.Duration {
+	if m.end == nil {
+		return 0
+	}
 	friend, _, remote := m.end.channel.End.Link()
 	if !remote || control.Via == friend {
 		return 0
 	}
-	return m.end.probe.moved + fullLinkTrips*t.t.d.Flows.Health(friend).RTT
+	return then + fullLinkTrips*t.t.d.Flows.Health(friend).RTT
 }
 
 // prune lets go of members that are long gone, outgrown, or no longer needed.

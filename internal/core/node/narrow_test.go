@@ -60,3 +60,11 @@ func TestAProbeThatWaitsBehindPicturesMovesNoEntry(t *testing.T) {
 		})
 	}
 }
+
+// The line's buffer holds 4 to 8 s, and the test's second ping leaves by an idle link.
+func TestATestThatWaitsInAFullLineMovesNoGuard(t *testing.T) {
+	t.Parallel()
+	if err := fillNarrowLine(t, 5, 0, narrowLines[1]); err != nil {
+		t.Fatal(err)
+	}
+}
