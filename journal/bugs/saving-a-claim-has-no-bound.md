@@ -10,7 +10,7 @@ A claim or a rekey is saved only by way of the router's guards. If all of them d
 
 **Cause.** A record goes to a random door through a guard, so that friends cannot tell whose it is. A guard that answered probes was kept.
 
-**Fix.** In part. After four lost posts the router tests its guard with the controls that it uses for entries. A guard that brings none back gives way, if need be to a new one. The case of the three guards now ends within 30 s.
+**Fix.** In part. After four lost posts the router tests its guard with the controls that it uses for entries. A guard that brings none back gives way, if need be to a new one. Guards that have given way get no more posts while another is sound. Started at 30 different moments, the case of the three guards ends within 30 s for 29, and in 45 s for one. While those guards still had their turns, 11 took over 80 s.
 After eight lost posts a record [goes through every guard](capped-owner-never-saves-claim.md). The splits were not played again.
 
 **Tried and failed.** Drawing further guards for lost posts alone was rejected. Whoever can keep a record from coming back, as by flooding doors, could then make its owner try one guard after another.

@@ -275,6 +275,9 @@ func (b *block) spreadBeacon() time.Duration {
 	if b.posts >= postsBehindOneFriend {
 		usable = o.DoorSets.Guards.AllUp()
 	}
+	if slices.ContainsFunc(usable, (*leg.Member).Sound) { // the pauses grow, so turns at convicted guards would take minutes
+		usable = slices.DeleteFunc(usable, (*leg.Member).HeldDown)
+	}
 	if turn := o.Dialer.OwnWork.Pass(&b.task); !turn {
 		return sched.Never
 	}
