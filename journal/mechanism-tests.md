@@ -143,9 +143,8 @@ so such a path seems silent for a moment.
 | Fallback heralds | `reader.TestFallbackHeraldsAreNeverTheFirstChoice` | |
 | Shuffled heralds | `reader.TestRetriesBeginWithEachHeraldInTurn` | new |
 | Inquiry by controls | `node.TestALegThatSwallowsEvenPingsIsLeftOnceItsSiblingsProveQuick` | |
-| Missed blocks bring the standby | `reader.TestManyBlocksThatAreMissedBringInTheStandbyAndNoOther` | |
+| Missed blocks leave the entry | `reader.TestBlocksThatAreDeadOrStallLeaveTheEntry` | |
 | An answer acquits | `reader.TestAnEntryThatBringsAnAnswerIsKeptThoughNoControlCameBack` | new |
-| An answer clears misses | `reader.TestMissedBlocksAmongAnsweredOnesLeaveTheEntry` | new |
 | Own visits rotate guards | `reader.TestAnOwnersRetryToItsOwnBlockTakesItsOtherGuard` | new |
 | Conviction needs quick probes | `node.TestAnOfflineSiteLeavesAReaderItsEntryWhenTheMeshTurnsSlow` | new |
 | Successors are tested too | `reader.TestWaitingHellosFollowAConvictionAndASecondDropperCostsLittleMore` | new |

@@ -1,7 +1,6 @@
 package reader
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -9,13 +8,15 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
-	"lanternwick.org/wick/internal/core/session"
 )
 
 const (
-	// An entry is convicted after this many controls at least, which go out controlGap apart.
+	// An entry is accused after this many controls, which go out controlGap apart.
 	controls   = 3
 	controlGap = time.Second
+	// It is convicted only if this many more are lost at once. A silent site can set off inquiry
+	// after inquiry, and doors that swallow controls would sooner or later catch a few in a row.
+	lastControls = 8
 	// A control that came back within quickTrip shows for quickFor that the mesh is not slow.
 	quickTrip = 1500 * time.Millisecond
 	quickFor  = 5 * time.Second
@@ -128,15 +129,21 @@ func (q *inquiry) examine(s *suspect) (next time.Duration, over bool) {
 		return 0, true // the leg's own tests deal with that
 	}
 	damning, next := s.entry.Vouches(s.since)
-	due := s.since + time.Duration(len(s.sent))*max(controlGap, 4*s.entry.RoundTrip())
+	gap := max(controlGap, 4*s.entry.RoundTrip())
+	due, count := s.since+time.Duration(len(s.sent))*gap, 1
+	if len(s.sent) > controls {
+		due = s.sent[controls].at + gap
+	}
 	switch {
-	case len(s.sent) == controls && damning && now >= due:
-		s.entry.Convict()
-		return 0, true
 	case now < due:
 		return min(next, due), false
-	case len(s.sent) == controls:
+	case len(s.sent) >= controls && !damning: // so a slow mesh gets no more of them
 		return min(next, s.since+leg.MaxSilence), false
+	case len(s.sent) > controls:
+		s.entry.Convict()
+		return 0, true
+	case len(s.sent) == controls:
+		count = lastControls
 	case len(s.sent) == controls-1:
 		// Its successor is then known to be better. No site can bring this about.
 		for _, m := range q.set.Members() {
@@ -146,7 +153,12 @@ func (q *inquiry) examine(s *suspect) (next time.Duration, over bool) {
 		}
 	}
 	q.loop.Wake(&q.task)
-	return next, !q.sendControl(s)
+	for range count {
+		if !q.sendControl(s) {
+			return next, true
+		}
+	}
+	return next, false
 }
 
 // sendControl reports whether there was a door to send one to.
@@ -172,39 +184,4 @@ func (q *inquiry) sendControl(s *suspect) bool {
 	c.End.Watch(&q.task)
 	s.sent = append(s.sent, control{c, q.loop.Now()})
 	return true
-}
-
-const (
-	// A block is missed once it has had this many retries.
-	missedAfter = 3
-	// An entry gives way to its standby when this many blocks are missed within missesKept.
-	missesAllowed = 8
-	missesKept    = 10 * time.Minute
-)
-
-// misses is the last resort against an entry that can tell controls from hellos. A site
-// that has its reader try many dead blocks can thus bring in the standby, but no other door.
-type misses struct {
-	stalled map[claim.Address]bool // for each block
-	since   time.Duration
-}
-
-// answered forgets the blocks that were only silent. A reply is no sign that whole pages pass.
-func (m *misses) answered() {
-	maps.DeleteFunc(m.stalled, func(_ claim.Address, stalled bool) bool { return !stalled })
-}
-
-func (r *Reader) missed(block claim.Address, try session.Try, usable []*leg.Member) {
-	m, now := &r.misses, r.loop.Now()
-	if try.Retry < missedAfter {
-		return
-	}
-	if m.stalled == nil || now >= m.since+missesKept {
-		*m = misses{map[claim.Address]bool{}, now}
-	}
-	m.stalled[block] = try.Stalled
-	if len(m.stalled) >= missesAllowed && len(usable) > 1 && usable[1].Sound() {
-		m.stalled = nil
-		usable[0].Convict()
-	}
 }

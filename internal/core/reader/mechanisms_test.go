@@ -61,19 +61,6 @@ func TestWaitingHellosFollowAConvictionAndASecondDropperCostsLittleMore(t *testi
 	}
 }
 
-func TestMissedBlocksAmongAnsweredOnesLeaveTheEntry(t *testing.T) {
-	r := newRig(t)
-	entry := r.send(0).entry
-	for n := range 2 * missesAllowed {
-		r.link.Block[0] = byte(n)
-		r.send(missedAfter)
-		r.send(0).way.Answered()
-	}
-	if r.send(0).entry != entry {
-		t.Error("it has changed")
-	}
-}
-
 func TestAnOwnersRetryToItsOwnBlockTakesItsOtherGuard(t *testing.T) {
 	r := newRig(t)
 	r.reader.Holds = func(claim.Address) bool { return true }

@@ -1,9 +1,8 @@
 // Package reader sends a router's hellos on their way: it chooses the entry
 // that each goes through, and the plan that the entry is to follow.
 //
-// A site can fail its readers at will. So what becomes of one block's hellos never
-// changes the entry. A control does, in which no site has a part. As a last resort,
-// many blocks that are missed bring in the standby, and no other door; see misses.
+// A site can fail its readers at will, and a page can name any number of blocks. So what becomes
+// of hellos never changes the entry. Only a control does, in which no site has a part.
 package reader
 
 import (
@@ -40,7 +39,11 @@ var steps = [...]step{
 	{Plan: fallbackPlan, fallback: true, byHerald: true},
 }
 
-const repeatFrom = 4
+const (
+	repeatFrom = 4
+	// A guard is tested once a visit to one of the router's own blocks has had this many retries.
+	doubtAfter = 3
+)
 
 var (
 	widePlan     = leg.Plan{More: 2, Detours: 4, Listed: true, Path: flow.Stray}
@@ -69,7 +72,6 @@ type Reader struct {
 	rand    *rand.Rand
 	lead    *leg.Member // the entry in use
 	inquiry inquiry
-	misses  misses
 	// guardInquiry is kept apart, or the times of their controls could tell an entry and a guard that they have one guest.
 	guardInquiry inquiry
 }
@@ -110,7 +112,7 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 		if try.Retry >= repeatFrom { // as for a test's second ping, since both of the first may drop calls
 			usable = set.AllUp()
 		}
-		if try.Retry >= missedAfter {
+		if try.Retry >= doubtAfter {
 			r.DoubtGuard()
 		}
 		via = usable[try.Retry%len(usable)]
@@ -142,7 +144,6 @@ func (r *Reader) Send(link claim.Link, record *claim.Record, try session.Try, se
 	w := &way{r, via.Call(call, hello), via}
 	if try.Retry > 0 && !own {
 		r.inquiry.open(via, len(hello), try.Away)
-		r.missed(link.Block, try, usable)
 	}
 	return w
 }
@@ -193,5 +194,4 @@ func (w *way) LegTrip() time.Duration { return max(w.via.RoundTrip(), w.via.Last
 func (w *way) Answered() {
 	w.r.inquiry.acquit(w.via)
 	w.r.guardInquiry.acquit(w.via)
-	w.r.misses.answered()
 }

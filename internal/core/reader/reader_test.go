@@ -153,16 +153,16 @@ func TestAHelloFromOneHolderToAnotherNamesNoEntry(t *testing.T) {
 	}
 }
 
-func TestManyBlocksThatAreMissedBringInTheStandbyAndNoOther(t *testing.T) {
-	r := newRig(t)
-	used := map[claim.Address]bool{}
-	for n := range 10 * missesAllowed {
-		r.link.Block[0] = byte(n)
-		if used[r.send(missedAfter).entry] = true; n < missesAllowed && len(used) > 1 {
-			t.Fatalf("%d blocks are enough", n)
+func TestBlocksThatAreDeadOrStallLeaveTheEntry(t *testing.T) {
+	for _, stalled := range []bool{false, true} {
+		r := newRig(t)
+		first := r.send(0).entry
+		for n := range 80 {
+			r.link.Block[0] = byte(n)
+			r.reader.Send(r.link, &r.record, session.Try{Retry: n % 10, Stalled: stalled, Service: session.Service{Port: 80}}, func(session.Note) []byte { return hello })
+			if r.Pass(time.Millisecond); r.last.entry != first {
+				t.Fatalf("stalled %v: block %d brought in a second entry", stalled, n)
+			}
 		}
-	}
-	if len(used) != 2 {
-		t.Errorf("%d entries were used", len(used))
 	}
 }
