@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/access/control"
 )
 
 func TestATakeoverPublishesNoFileOfTheFollowersMember(t *testing.T) {
@@ -31,6 +33,28 @@ func TestATakeoverPublishesNoFileOfTheFollowersMember(t *testing.T) {
 		t.Fatalf("readers get %q", got)
 	}
 	w.check(os.Remove(diary))
+	w.run(second, "block", "resume", "essays")
+	w.reads(reader, e.main, "lamps.txt", "On lamps")
+}
+
+func TestATakeoverPublishesNoCopyThatIsOutOfDate(t *testing.T) {
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	e.invite(first, second)
+	w.inStep(first, second)
+	phrase := w.keysToPaper(first)
+	second.Kill()
+	claims := w.status(first).Claims
+	e.put("lamps.txt", "Second edition")
+	w.check(reader.Await(w.ctx, func(s control.Status) bool { return s.Claims > claims }))
+	first.Kill()
+
+	w.check(second.Start(w.ctx))
+	w.says(w.answer(w.terminal(second), "wick rekey essays --phrase", phrase), "out of date", "block resume")
+	if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
+		t.Fatalf("readers get %q", got)
+	}
 	w.run(second, "block", "resume", "essays")
 	w.reads(reader, e.main, "lamps.txt", "On lamps")
 }

@@ -222,6 +222,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [incognito-starts-the-mail-program](bugs/incognito-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [interrupted-command-never-takes-effect](bugs/interrupted-command-never-takes-effect.md) | exposure | 1 | fixed |
 | [interrupted-withdrawal-never-applies](bugs/interrupted-withdrawal-never-applies.md) | exposure | 1 | fixed |
+| [joining-revives-dropped-program](bugs/joining-revives-dropped-program.md) | exposure | 1 | fixed |
 | [jpeg-xl-keeps-its-place](bugs/jpeg-xl-keeps-its-place.md) | exposure | 1 | fixed |
 | [lost-disk-keeps-withdrawn-text-served](bugs/lost-disk-keeps-withdrawn-text-served.md) | exposure | 1 | fixed |
 | [lost-socket-hides-running-router](bugs/lost-socket-hides-running-router.md) | exposure | 1 | fixed |
@@ -286,6 +287,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rekeys-link-their-blocks](bugs/rekeys-link-their-blocks.md) | exposure | 2 | open |
 | [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | exposure | 2 | fixed |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
+| [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 2 | open |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
 | [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | open |
@@ -294,6 +296,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [spare-link-outlives-revocation](bugs/spare-link-outlives-revocation.md) | exposure | 2 | fixed |
 | [swallowed-controls-move-an-entry](bugs/swallowed-controls-move-an-entry.md) | exposure | 2 | fixed |
 | [tags-that-are-not-read](bugs/tags-that-are-not-read.md) | exposure | 2 | fixed |
+| [takeover-serves-withdrawn-file](bugs/takeover-serves-withdrawn-file.md) | exposure | 2 | fixed |
 | [tun-restart-tells-nickname](bugs/tun-restart-tells-nickname.md) | exposure | 2 | fixed |
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |

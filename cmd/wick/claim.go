@@ -32,6 +32,7 @@ type claiming struct {
 	publishes        *publication            // on the one block
 	choose           func(home.Owner) string // picks the one name again, under the lock
 	notes            []string                // for the member, once the claims are written
+	current          []string                // see currentCopies
 }
 
 func newClaiming(a *app, cmd *cobra.Command) *claiming {
@@ -134,7 +135,7 @@ func (c *claiming) run(typed []string, format string) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	c.mesh = c.news(ctx)
+	c.mesh, c.current = c.news(ctx), c.currentCopies(ctx, owner.State)
 	if owner.Claimed = c.mesh.Has; len(newest) > 0 {
 		if owner.Claimed, err = c.claimed(ctx); err != nil {
 			return err
@@ -321,7 +322,7 @@ func (c *claiming) write(owner home.Owner, names []string, newest map[claim.Addr
 		}
 		b := owner.State.Block(name)
 		if owner.State.Following(b.Address) == nil {
-			c.notes = append(c.notes, pauseMixedCopies(b, &followed)...)
+			c.notes = append(c.notes, pauseDoubtfulCopies(b, &followed, c.current)...)
 		}
 		if c.cmd.Flags().Changed("legs") {
 			b.Legs = c.legs

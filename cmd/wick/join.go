@@ -87,6 +87,9 @@ func holderJoinCommand(a *app) *cobra.Command {
 			return fmt.Errorf("%s is not served here yet: %w.\nA running router keeps trying, and \"wick status\" tells how that goes. To stop it, run \"wick block forget %s\"", name, err, home.Quote(name))
 		}
 		a.sayf("This router now serves %s too, and keeps %s in step.", name, folder)
+		if state, err := a.state(); err == nil && state.Block(name) != nil {
+			a.sayPaused(state.Block(name))
+		}
 		a.printf("%s", b.Host)
 		return nil
 	}

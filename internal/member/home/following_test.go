@@ -99,3 +99,24 @@ func TestAFollowerThatWasOffDuringARenewalHearsWhatWasTakenDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerThatWasOffHearsThatAFolderIsNoLongerListed(t *testing.T) {
+	for _, renewed := range []bool{false, true} {
+		first := granting(t)
+		second, step := followerOf(t, first)
+		if renewed {
+			must(first.RenewIdentity())
+		}
+		alter(t, first, func(_ *State, b *Block) { b.Services[0].Listed = false })
+		check(t, second.Heed(meshOf(first)))
+		if served := must(second.State()).Block("essays").Services; len(served) != 1 || served[0].Listed {
+			t.Errorf("renewed: %v. It serves %+v", renewed, served)
+		}
+		alter(t, first, func(_ *State, b *Block) { b.Services[0].Listed = true })
+		step()
+		check(t, second.Heed(meshOf(first)))
+		if served := must(second.State()).Block("essays").Services; len(served) != 1 || !served[0].Listed {
+			t.Errorf("renewed: %v. With the list back, it serves %+v", renewed, served)
+		}
+	}
+}

@@ -79,6 +79,9 @@ type Folder struct {
 	Echo Link `json:"echo,omitzero"`
 	// Was is its Ending from before the first holder was first renewed.
 	Was Link `json:"was,omitzero"`
+	// ListEnding and ListEcho are as Ending and Echo, for when it is no longer Listed.
+	ListEnding Link `json:"list_ending,omitzero"`
+	ListEcho   Link `json:"list_echo,omitzero"`
 }
 
 // Identity stays the same for as long as the folder is published.
@@ -93,7 +96,7 @@ func (f Folder) KnownBy(stored Link) bool {
 func (o Offer) Awaited() []claim.Address {
 	addresses := []claim.Address{o.GivenUp.Block, o.GivenUpEcho.Block}
 	for _, folder := range o.Folders() {
-		addresses = append(addresses, folder.Ending.Block, folder.Echo.Block)
+		addresses = append(addresses, folder.Ending.Block, folder.Echo.Block, folder.ListEnding.Block, folder.ListEcho.Block)
 	}
 	return addresses
 }
@@ -272,6 +275,21 @@ func (f *Following) heed(b *Block, mesh Mesh) {
 			b.Unpublish(f.Copy(folder))
 		}
 	}
+	heedList := func(folder *Folder) {
+		if !has(folder.ListEnding) && !has(folder.ListEcho) {
+			return
+		}
+		if b != nil {
+			if at := slices.Index(b.Services, f.Copy(*folder)); at >= 0 {
+				b.Services[at].Listed = false
+			}
+		}
+		folder.Listed, folder.ListEnding, folder.ListEcho = false, Link{}, Link{}
+	}
+	heedList(&f.Offer.Folder)
+	for i := range f.Offer.More {
+		heedList(&f.Offer.More[i])
+	}
 	if f.Offer.More = slices.DeleteFunc(f.Offer.More, ended); ended(f.Offer.Folder) {
 		f.Offer.Folder = Folder{}
 	}
@@ -318,8 +336,8 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 			folder.File = filepath.Base(service.Folder)
 		}
 		id := serviceID(b.Address, service)
-		if notice, ok := o.State.oldest(id); ok {
-			folder.Ending.Block, folder.Echo.Block = notice.Address(o.Network), o.State.Granted[id].echo().Address(o.Network)
+		if folder.Ending, folder.Echo = o.endingsOf(id); folder.Listed {
+			folder.ListEnding, folder.ListEcho = o.endingsOf(grantID(listOpening, id))
 		}
 		if parted := o.State.Histories[id].Parted; len(parted) > 0 {
 			folder.Was.Block = parted[0].Address(o.Network)
@@ -331,6 +349,14 @@ func (o Owner) OfferOf(b *Block) (offer Offer) {
 		}
 	}
 	return offer
+}
+
+// endingsOf returns where a grant's notice will be, and where its echo.
+func (o Owner) endingsOf(id string) (ending, echo Link) {
+	if notice, ok := o.State.oldest(id); ok {
+		ending.Block, echo.Block = notice.Address(o.Network), o.State.Granted[id].echo().Address(o.Network)
+	}
+	return ending, echo
 }
 
 // Share returns what the other holders may know of a block. That leaves out the key which makes
@@ -372,6 +398,9 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 	if f.Pending { // it would otherwise go on serving files that nothing keeps in step
 		b.Services = slices.DeleteFunc(b.Services, func(s Service) bool { return s.Folder != "" })
 		b.Paused, old = nil, nil
+		if here != nil && here.Claim != b.Claim { // its programs may have been dropped under the newer claim
+			b.PausePorts()
+		}
 	}
 	taken := *f
 	taken.Offer, taken.Pending = shared.Offer, false

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,6 +71,22 @@ func TestAFollowerTakesNothingThatWouldHarmIt(t *testing.T) {
 	here.Unpublish(Service{Port: 80})
 	if check(t, second.Take(b.Address, first.Share(b))); here.Admits(ada) || len(here.Services) > 0 {
 		t.Errorf("its member's changes were undone: %+v", here)
+	}
+}
+
+func TestAFormerFirstHolderThatJoinsPausesItsPrograms(t *testing.T) {
+	for _, superseded := range []bool{false, true} {
+		first, b, second := pair()
+		own := b.Clone()
+		own.Name, own.Holders = "copy", nil
+		if second.State.Blocks = []Block{own}; superseded {
+			check(t, first.Reclaim("essays", &claim.Claim{}, AsBefore))
+		}
+		check(t, second.Take(b.Address, first.Share(b)))
+		got, program := second.State.Block("copy"), Service{Port: 22, Target: "127.0.0.1:2222"}
+		if slices.Contains(got.Services, program) == superseded || slices.Contains(got.Paused, program) != superseded || !slices.Contains(got.Services, Service{Port: 80, Folder: copyFolder}) {
+			t.Errorf("under a newer claim (%v), it serves %v and has paused %v", superseded, got.Services, got.Paused)
+		}
 	}
 }
 
