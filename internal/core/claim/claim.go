@@ -42,12 +42,27 @@ func (k BlockKey) Sign(n Network, version uint64, serving ServingKey) Claim {
 	return k.sign(n, kindBlock, version, serving)
 }
 
+// SignRanked is Sign for a claim with a given Rank. It draws serving keys until one gives that, which takes 256 on average.
+func (k BlockKey) SignRanked(n Network, version uint64, rank byte, draw func() ServingKey) (Claim, ServingKey) {
+	private := ed25519.NewKeyFromSeed(k[:])
+	for {
+		serving := draw()
+		if c := signClaim(private, n, kindBlock, version, serving); c.Rank() == rank {
+			return c, serving
+		}
+	}
+}
+
 func (k BlockKey) sign(n Network, kind byte, version uint64, serving ServingKey) Claim {
+	return signClaim(ed25519.NewKeyFromSeed(k[:]), n, kind, version, serving)
+}
+
+func signClaim(private ed25519.PrivateKey, n Network, kind byte, version uint64, serving ServingKey) Claim {
 	c := Claim{kind}
-	copy(c[claimBlockKey:], public(k))
+	copy(c[claimBlockKey:], private[ed25519.SeedSize:])
 	binary.BigEndian.PutUint64(c[claimVersion:], version)
 	copy(c[claimServingKey:], public(serving))
-	copy(c[claimSignature:], sign(k, c.signed(n)))
+	copy(c[claimSignature:], ed25519.Sign(private, c.signed(n)))
 	return c
 }
 
@@ -68,11 +83,14 @@ func (c *Claim) Address(n Network) Address { return n.address(c[0], c.blockKey()
 // Door reports whether c belongs to a door.
 func (c *Claim) Door() bool { return c[0] == kindDoor }
 
-// Version returns the number that the owner raises with each new claim.
+// Version returns the number by which claims on a block are ordered first.
 func (c *Claim) Version() uint64 { return binary.BigEndian.Uint64(c[claimVersion:]) }
 
 // Hash returns the claim's identity.
 func (c *Claim) Hash() Hash { return sha256.Sum256(c[:]) }
+
+// Rank is what the first byte of the hash makes of a tie: of two claims with one version, the higher rank wins.
+func (c *Claim) Rank() byte { return ^c.Hash()[0] }
 
 // Beats reports whether c wins over another claim on its block: higher
 // version, then lower hash.

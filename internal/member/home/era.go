@@ -1,28 +1,34 @@
 package home
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// A block's links derive from its count of renewals, which paper finds by the notice that ends each count.
-// The count's upper half is its era. A router that takes a block over starts the era of the day,
-// so its links are none of an earlier day's, however many renewals it has missed: journal/bugs/second-heir-repeats-new-links.md.
+// A block's links derive from its count of renewals. A router may not know the last count, as its disk may be old and its friends behind.
+// To add one could then give the very links that a thief has. So a renewal leaps to the tick of its claim: journal/claims-by-the-clock.md.
+//
+// Paper finds the count by notices. One ends each count that is left, and three say in which era, in which span of that, and where a leap has landed.
+// The first era is for release 0.3.1, which adds one. Each later era is a day.
 const (
 	// countsPerEra also bounds the work that a damaged file can cause.
-	countsPerEra = 1 << 16
-	lastCount    = math.MaxInt32
+	countsPerEra  = ticksPerDay
+	countsPerSpan = 1 << 8
+	lastCount     = math.MaxInt32
+	// endedAhead is how many counts a leap from the first era ends, since release 0.3.1 may have added some unseen.
+	endedAhead = 4
 )
 
-// eraOf returns the latest era that a block can have under a claim with some version.
-func eraOf(version uint64) int {
-	return min(int(version%(1<<generationBits))/generationsPerDay+1, lastCount/countsPerEra-1)
+// countAt returns the count for links that are made with a claim. It leaves an era to spare.
+func (k *BlockKey) countAt(p place) int {
+	return int(min(k.tickOf(p)+countsPerEra, lastCount-2*countsPerEra))
 }
 
 // Renewals returns the count that the links derive from.
-func (l *Links) Renewals() int { return l.Era*countsPerEra + len(l.Ended) }
+func (l *Links) Renewals() int { return l.Era*countsPerEra + l.Leap + len(l.Ended) }
 
 // InLaterEra reports whether the key's count has left the first era, which is the only one that release 0.3.1 knows.
 func (k *BlockKey) InLaterEra() bool { return k.Renewals >= countsPerEra }
@@ -33,23 +39,48 @@ func (k *BlockKey) ending(network claim.Network, renewals int) Notice {
 	return Notice(k.derive("wick ending 1", network, renewals))
 }
 
-// countAfter returns the next count that the mesh says the block has had, in an era up to the last.
+func (k *BlockKey) span(network claim.Network, count int) Notice {
+	return Notice(k.derive("wick span 1", network, count/countsPerSpan))
+}
+
+func (k *BlockKey) landing(network claim.Network, count int) Notice {
+	return Notice(k.derive("wick leap 1", network, count))
+}
+
+// signposts returns the notices by which countAfter finds a count in a later era.
+func (k *BlockKey) signposts(network claim.Network, count int) []Notice {
+	return []Notice{k.ending(network, count-count%countsPerEra), k.span(network, count), k.landing(network, count)}
+}
+
+// countAfter returns the next count that the mesh says the block may have had, in an era up to the last.
 func (k *BlockKey) countAfter(mesh Mesh, count, lastEra int) (_ int, ok bool) {
 	if count%countsPerEra < countsPerEra-1 && mesh.has(k.ending(mesh.Network, count)) {
 		return count + 1, true
 	}
-	for era := count/countsPerEra + 1; count > 0 && mesh.Has != nil && era <= lastEra; era++ {
-		if mesh.has(k.ending(mesh.Network, era*countsPerEra)) {
-			return era*countsPerEra + 1, true
+	if count == 0 || mesh.Has == nil {
+		return count, false
+	}
+	for n := max(int64(count)+1, countsPerEra); n/countsPerEra <= int64(min(lastEra, lastCount/countsPerEra-1)); {
+		switch at := int(n); {
+		case at%countsPerEra == 0 && mesh.has(k.ending(mesh.Network, at)):
+			return at + 1, true
+		case at%countsPerEra == 0:
+			n += countsPerEra
+		case at%countsPerSpan == 0 && !mesh.has(k.span(mesh.Network, at)):
+			n += countsPerSpan
+		case mesh.has(k.landing(mesh.Network, at)):
+			return at, true
+		default:
+			n++
 		}
 	}
 	return count, false
 }
 
-// heed counts the times that the mesh says the block was given new links.
-func (k *BlockKey) heed(mesh Mesh, lastEra int) {
+// heed counts the times that the mesh says the block was given new links, up to the day of a claim.
+func (k *BlockKey) heed(mesh Mesh, newest place) {
 	for more := true; more; {
-		k.Renewals, more = k.countAfter(mesh, k.Renewals, lastEra)
+		k.Renewals, more = k.countAfter(mesh, k.Renewals, k.countAt(newest)/countsPerEra)
 	}
 }
 
@@ -68,62 +99,49 @@ func (b *Block) heedRenewals(key *BlockKey, mesh Mesh) {
 				b.RemoveReader(r.Name)
 			}
 		}
-		if next, found := key.countAfter(mesh, n, era); found {
+		switch next, found := key.countAfter(mesh, n, era); {
+		case found:
 			n = next
-		} else {
-			n = max(n+1, era*countsPerEra)
+		case era == 0:
+			n++
+		default:
+			n = max(n+1, key.Renewals)
 		}
 	}
 }
 
-// countRenewals brings a key up to date with its block here and with the mesh, and then adds some.
-// A leap goes into an era, and returns the notices that end the links of the one that it leaves.
-func (o Owner) countRenewals(key *BlockKey, add, era int) (left []Notice) {
-	b := o.State.Block(key.Name)
+// countRenewals brings a key up to date with its block here and with the mesh, for a claim that is to have some place.
+// If that claim renews the links, it returns the notices that end those before.
+func (o Owner) countRenewals(key *BlockKey, next place, renew bool) (left []Notice, _ error) {
+	b, mesh := o.State.Block(key.Name), o.Mesh()
 	if b != nil {
-		b.Heed(o.Mesh()) // while it still has the key that the notices may come from
+		b.Heed(mesh) // while it still has the key that the notices may come from
 		key.Renewals = max(key.Renewals, b.Links.Renewals())
 	}
-	if key.heed(o.Mesh(), era); b != nil {
-		b.heedRenewals(key, o.Mesh())
-	}
-	if add >= shortestLeap && key.Renewals < era*countsPerEra {
-		for n := range add {
-			left = append(left, key.ending(o.Network, key.Renewals+n))
+	if key.heed(mesh, next); b != nil {
+		if own := b.Links.Renewals(); !renew && !b.Copied && own > 0 && key.Renewals > own && o.rivalled(key, b) {
+			return nil, fmt.Errorf("the links of %s were also replaced on a router that knew nothing of those here, and a thief may have either: run \"wick rekey %s --new-links\"", b.Name, Quote(b.Name))
 		}
-		key.Renewals = era * countsPerEra
+		b.heedRenewals(key, mesh)
 	}
-	key.Renewals += add
+	if renew {
+		count := max(key.Renewals+1, key.countAt(next))
+		if count%countsPerEra == 0 {
+			count++
+		}
+		left = []Notice{key.ending(o.Network, key.Renewals)}
+		for n := key.Renewals + 1; n < min(key.Renewals+endedAhead, countsPerEra); n++ {
+			left = append(left, key.ending(o.Network, n))
+		}
+		key.Renewals = count
+	}
 	if filed := o.Ring.At(key.Host); filed != nil {
 		filed.Renewals = key.Renewals
 	}
-	return left
+	return left, nil
 }
 
-// A router that takes a block over may not know the last count, even of this era: its friends may be behind.
-// To add one could then give the very links that a thief has. So its first renewal leaps, at the cost of a notice for each count.
-// The length is drawn, since the renewal that it has missed may have been a leap too: journal/bugs/new-links-repeat-the-seized-ones.md.
-const (
-	shortestLeap = 4
-	leapLengths  = 8
-)
-
-// renewalStep returns what a new claim adds to a block's count of renewals, and keeps TakenOver true.
-func (s *State) renewalStep(block claim.Address, takeover, renew bool) int {
-	takenOver := s.dropTakenOver(block) || takeover
-	switch {
-	case renew && takenOver:
-		return shortestLeap + int(randomKey()[0])%leapLengths
-	case renew:
-		return 1
-	case takenOver:
-		s.TakenOver = append(s.TakenOver, Link{claim.Link{Block: block}})
-	}
-	return 0
-}
-
-func (s *State) dropTakenOver(block claim.Address) (found bool) {
-	before := len(s.TakenOver)
-	s.TakenOver = slices.DeleteFunc(s.TakenOver, func(l Link) bool { return l.Block == block })
-	return len(s.TakenOver) < before
+// rivalled reports whether the key has come to later links than the block's, although nobody has ended those.
+func (o Owner) rivalled(key *BlockKey, b *Block) bool {
+	return o.Claimed != nil && b.Links.Ending != Link{} && !b.endedIn(o.Mesh()) && key.linkKeys(o.Network, key.Renewals).Main != b.Links.Main
 }

@@ -2,8 +2,8 @@ package home
 
 import (
 	"errors"
-	"fmt"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/knownbug"
@@ -16,29 +16,11 @@ func breachIf(broken bool, what string) error {
 	return nil
 }
 
-func TestTheLaterOfTwoHeirsWins(t *testing.T) {
-	lost := 0
-	for range 64 {
-		o, b := holder(t, AsBefore)
-		earlier, later := heirOf(o, b, Mesh{}), heirOf(o, b, Mesh{})
-		check(t, earlier.Reclaim("essays", &b.Claim, AsBefore))
-		check(t, later.Reclaim("essays", &b.Claim, AsBefore))
-		if earlier.State.Blocks[0].Claim.Beats(&later.State.Blocks[0].Claim) {
-			lost++
-		}
-	}
-	knownbug.Expect(t, "rekey-loses-to-rival-of-same-day", breachIf(lost > 0, fmt.Sprintf("the later rekey lost %d times of 64", lost)))
-}
-
-func TestBlocksThatAreRekeyedTogetherDoNotShowIt(t *testing.T) {
-	o, _ := holder(t, AsBefore)
-	generations := map[uint64]int{}
-	for _, name := range []string{"poems", "letters", "drafts"} {
-		check(t, o.Mint(name, AsBefore))
-		check(t, o.Reclaim(name, &claim.Claim{}, AsBefore))
-		generations[o.State.Block(name).Claim.Version()%(1<<generationBits)]++
-	}
-	knownbug.Expect(t, "rekeys-link-their-blocks", breachIf(len(generations) < 3, "their claims have the same generation"))
+func TestTheLaterOfTwoHeirsWinsThoughItsClockIsBehind(t *testing.T) {
+	key, now := BlockKey{Serial: 5}, firstDay.AddDate(1, 0, 0)
+	earlier, _ := key.placeAfter(place{}, true, now)
+	later, _ := key.placeAfter(place{}, true, now.Add(time.Minute-time.Hour))
+	knownbug.Expect(t, "rekey-loses-to-rival-of-same-day", breachIf(!later.beats(earlier), "the rekey lost to one from a minute before"))
 }
 
 func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
@@ -67,18 +49,6 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 	alter(t, d, func(_ *State, b *Block) { b.RemoveReader("ada") })
 	alter(t, snapshot, func(s *State, b *Block) { given, _, _ = s.LinkFor(b, "ada", Mesh{}) })
 	knownbug.Expect(t, "stopped-router-gives-out-revoked-link", breachIf(given == revoked, "the link is the revoked one"))
-}
-
-func TestTwoHeirsOfOneDayNeverMakeTheSameLinks(t *testing.T) {
-	o, b := holder(t, AsBefore)
-	made, repeated := map[claim.Link]bool{}, false
-	for range leapLengths + 1 {
-		heir := heirOf(o, b, Mesh{})
-		check(t, heir.Renew("essays", &b.Claim, AsBefore))
-		link := heir.State.Blocks[0].Link()
-		repeated, made[link] = repeated || made[link], true
-	}
-	knownbug.Expect(t, "second-heir-repeats-new-links", breachIf(repeated, "two heirs that knew nothing of each other made the same links"))
 }
 
 func TestADiskFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {

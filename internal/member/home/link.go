@@ -31,10 +31,11 @@ type Links struct {
 	ReaderKey Key `json:"reader_key,omitzero"`
 	// NoticeKey makes the notices that revoke them. Every holder of the claim has it.
 	NoticeKey Key `json:"notice_key,omitzero"`
-	// Ended has one notice for each time that all the links were replaced, in this Era of the count of renewals.
+	// The count of renewals has leapt to Leap in its Era. Ended has a notice for each time that it has gone up by one since.
 	Ended []Notice `json:"ended,omitempty"`
 	Era   int      `json:"era,omitempty"`
-	// Left has those that ended the links of an earlier era.
+	Leap  int      `json:"leap,omitempty"`
+	// Left has the notices of its leaps.
 	Left []Notice `json:"left,omitempty"`
 	// Ending is where the notice will be when these are. It takes the block key to make that one.
 	Ending Link `json:"ending,omitzero"`
@@ -206,8 +207,11 @@ func (b *Block) LearnReaderKey(network claim.Network, key BlockKey) {
 func (k *BlockKey) links(network claim.Network, renewals int) Links {
 	l := k.linkKeys(network, renewals)
 	l.Ending = Link{claim.Link{Block: k.ending(network, renewals).Address(network)}}
-	l.Era = renewals / countsPerEra
-	for n := l.Era * countsPerEra; n < renewals; n++ {
+	if renewals >= countsPerEra {
+		l.Era, l.Leap, l.Left = renewals/countsPerEra, renewals%countsPerEra, k.signposts(network, renewals)
+		return l
+	}
+	for n := range renewals {
 		l.Ended = append(l.Ended, k.ending(network, n))
 	}
 	return l
@@ -229,7 +233,7 @@ func (k *BlockKey) derive(label string, network claim.Network, renewals int) Key
 // relink takes up the links that go with a new claim. If they are others, each reader gets a new one.
 func (b *Block) relink(links Links, mesh Mesh) {
 	old := b.Links
-	links.Left = old.Left
+	links.Left = slices.Concat(old.Left, slices.DeleteFunc(links.Left, func(n Notice) bool { return slices.Contains(old.Left, n) }))
 	if b.Links = links; old.Main == links.Main {
 		b.Links.Readers, b.Links.Revoked = old.Readers, old.Revoked
 		return
@@ -277,7 +281,9 @@ func (l *Links) pause() {
 func (l *Links) merge(other Links) {
 	switch {
 	case other.Main == l.Main && !l.Main.Bare():
-		l.Era = max(l.Era, other.Era)
+		if other.Renewals() > l.Renewals() { // release 0.3.1 has dropped the leap
+			l.Era, l.Leap, l.Ended, l.Left = other.Era, other.Leap, other.Ended, other.Left
+		}
 	case other.Renewals() < l.Renewals():
 		return
 	case l.Main.Bare() || other.Renewals() > l.Renewals():
@@ -302,8 +308,8 @@ func (l *Links) merge(other Links) {
 
 func (b *Block) checkLinks() error {
 	main := b.Links.Main
-	if b.Links.Era < 0 || b.Links.Era >= lastCount/countsPerEra {
-		return fmt.Errorf("the links of block %q are of the era %d, which is out of range", b.Name, b.Links.Era)
+	if l := &b.Links; l.Era < 0 || l.Era >= lastCount/countsPerEra || l.Leap < 0 || l.Leap >= countsPerEra {
+		return fmt.Errorf("the links of block %q are of the era %d and the leap %d, which is out of range", b.Name, l.Era, l.Leap)
 	}
 	if main.Bare() && (WasUnlisted(&b.Claim) || len(b.Links.Readers) > 0) || !main.Bare() && main.Block != b.Address {
 		return fmt.Errorf("block %q lacks its main link", b.Name)

@@ -3,12 +3,10 @@ package home
 import (
 	"bytes"
 	"io"
-	"math"
 	"os"
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -65,28 +63,6 @@ func TestOldCopiesOpenNothing(t *testing.T) {
 		if got := stale.State.Block("essays"); got.Link() != b.Link() || got.Public() || got.Admits(ada) || !got.Claim.Beats(&b.Claim) {
 			t.Errorf("taking it back gave %+v", got)
 		}
-	}
-}
-
-func TestRekeyBeatsClaimsThatNobodyNearHasSeen(t *testing.T) {
-	const serial, first = 5, 5<<generationBits + 1
-	today := firstDay.AddDate(1, 0, 0)
-	unseen := func(rekeys int, when time.Time) (version uint64) {
-		for version = first; rekeys > 0; rekeys-- {
-			version = versionAfter(version, serial, false, when)
-		}
-		return version
-	}
-	if versionAfter(first, serial, false, today) <= unseen(200, today.AddDate(0, 0, -1)) || versionAfter(first, serial, true, today) <= unseen(takeoverStep-1, today) {
-		t.Error("an unseen claim wins")
-	}
-	for _, clock := range []time.Time{{}, time.Unix(0, 0), today, today.AddDate(5000, 0, 0)} {
-		if v := versionAfter(first|unlistedBit, serial, true, clock); v <= first|unlistedBit || v&^unlistedBit>>generationBits != serial {
-			t.Errorf("at %v the version is %x", clock, v)
-		}
-	}
-	if versionAfter(math.MaxUint64-1, serial, true, today) != math.MaxUint64 {
-		t.Error("the version wraps round")
 	}
 }
 

@@ -159,7 +159,7 @@ func (k *BlockKey) alwaysPublic(mesh Mesh, c *claim.Claim) bool {
 func (r *Keyring) Recover(mesh Mesh, c *claim.Claim) (BlockKey, bool) {
 	key, ours := r.Derives(mesh.Network, c)
 	if ours {
-		key.heed(mesh, eraOf(c.Version()))
+		key.heed(mesh, placeOf(c))
 		key.Unlisted = !key.alwaysPublic(mesh, c)
 	}
 	return key, ours

@@ -116,7 +116,11 @@ func (o Owner) Mint(name string, listing Listing) error {
 	if key.Name, key.Unlisted = name, listing != Public; o.Lent == nil {
 		o.Ring.Keys = append(o.Ring.Keys, key)
 	}
-	o.sign(key, firstVersion(key.Serial), key.Unlisted)
+	version, serving := firstVersion(key.Serial), claim.ServingKey(randomKey())
+	if key.Unlisted {
+		version |= unlistedBit
+	}
+	o.hold(key, claim.BlockKey(key.Key).Sign(o.Network, version, serving), serving, key.Unlisted)
 	return nil
 }
 
@@ -154,12 +158,16 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	default:
 		best, unlisted, takeover = b.Claim, !b.Public(), b.Copied
 	}
-	version := versionAfter(best.Version(), key.Serial, takeover, time.Now())
-	if version == best.Version() {
+	next, ok := key.placeAfter(placeOf(&best), takeover, time.Now())
+	if !ok {
 		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block on a new router, and tell your readers", key.Name)
 	}
-	left := o.countRenewals(&key, o.State.renewalStep(key.Address(), takeover, renew), eraOf(version)) // also for a public block, which a claim that nobody here has seen may have unlisted
-	b := o.sign(key, version|unlistedBit, listing == Unlisted || listing == AsBefore && unlisted)
+	left, err := o.countRenewals(&key, next, renew) // also for a public block, which a claim that nobody here has seen may have unlisted
+	if err != nil {
+		return err
+	}
+	c, serving := claim.BlockKey(key.Key).SignRanked(o.Network, next.version|unlistedBit, next.rank, func() claim.ServingKey { return claim.ServingKey(randomKey()) })
+	b := o.hold(key, c, serving, listing == Unlisted || listing == AsBefore && unlisted)
 	b.Links.Left = slices.Concat(b.Links.Left, left)
 	if b.Public() && alwaysPublic(&best) {
 		// With no legs, everyone sees who has signed this claim at this moment.
@@ -206,19 +214,17 @@ func (o Owner) Key(name string) (BlockKey, error) {
 	return key, nil
 }
 
-func (o Owner) sign(key BlockKey, version uint64, unlisted bool) *Block {
+// hold makes the router the only holder of a claim that it has just signed.
+func (o Owner) hold(key BlockKey, c claim.Claim, serving claim.ServingKey, unlisted bool) *Block {
 	b := o.State.Block(key.Name)
 	if b == nil {
 		o.State.Blocks = append(o.State.Blocks, Block{Name: key.Name, Address: key.Address(), Legs: DefaultLegs})
 		b = &o.State.Blocks[len(o.State.Blocks)-1]
 	}
-	if unlisted {
-		version |= unlistedBit
-	}
 	b.Holders = nil
 	o.State.Unfollow(b.Address)
-	b.Key, b.Copied, b.Standing = claim.ServingKey(randomKey()), false, Held
-	b.Claim = claim.BlockKey(key.Key).Sign(o.Network, version, b.Key)
+	o.State.Keep(b)
+	b.Claim, b.Key, b.Copied, b.Standing = c, serving, false, Held
 	if WasUnlisted(&b.Claim) {
 		b.relink(key.links(o.Network, key.Renewals), o.Mesh())
 		b.Links.Public = !unlisted
@@ -290,7 +296,6 @@ func (o Owner) Forget(name string) error {
 		return NoSuchBlock(name)
 	}
 	o.State.Unfollow(address)
-	o.State.dropTakenOver(address)
 	o.State.Spares = slices.DeleteFunc(o.State.Spares, func(l Link) bool { return l.Block == address })
 	o.State.Blocks = slices.DeleteFunc(o.State.Blocks, func(b Block) bool { return b.Address == address })
 	o.Ring.Keys = slices.DeleteFunc(o.Ring.Keys, func(k BlockKey) bool { return k.Address() == address })

@@ -59,7 +59,7 @@ func TestReclaimBeatsOursAndTheMeshs(t *testing.T) {
 	check(t, d.Supersede(first.Claim)) // late news about the old claim
 	b := read(d).State.Block("essays")
 	check(t, b.Verify(network))
-	if b.Claim.Version() <= newest.Version() || b.Key == first.Key || b.Address != first.Address || b.Standing != Held {
+	if !b.Claim.Beats(&newest) || b.Key == first.Key || b.Address != first.Address || b.Standing != Held {
 		t.Errorf("after reclaiming: version %d over %d, %+v", b.Claim.Version(), newest.Version(), b)
 	}
 

@@ -28,7 +28,7 @@ type State struct {
 	Histories map[string]History `json:"histories,omitempty"`
 	Withdrawn []Withdrawal       `json:"withdrawn,omitempty"`
 	Losses    []Loss             `json:"losses,omitempty"`
-	// TakenOver are the blocks that this router has taken over from another, and has not given new links since.
+	// TakenOver is only read, and means nothing.
 	TakenOver []Link     `json:"taken_over,omitempty"`
 	Awakened  []Awakened `json:"awakened,omitempty"`
 	// Spares are the spare links that were made since the router last caught up. A revocation of their reader's other link is older than they are.
@@ -69,6 +69,7 @@ func (d *Dir) State() (*State, error) {
 	if err := d.load(stateFile, state, stateVersion); err != nil {
 		return nil, err
 	}
+	state.TakenOver = nil
 	state.noteUnscreened()
 	// An older release's grants have no notices, and every copy of its directory must come to the same ones.
 	state.account(ledger{}, func(id string) Key { return claim.Derive(d.secret, "wick first grant 1", []byte(id)) })

@@ -95,13 +95,24 @@ func TestNoOldBackupMakesALinkForARevokedReader(t *testing.T) {
 	}
 }
 
+// renewByOne gives a block the links that release 0.3.1 would.
+func renewByOne(o Owner, b *Block) {
+	key := &o.Ring.Keys[0]
+	key.Renewals++
+	b.relink(key.links(network, key.Renewals), Mesh{})
+}
+
 func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
-	for missed := range shortestLeap {
+	for missed := range 2 * endedAhead {
 		for _, rekeysFirst := range []bool{false, true} {
 			o, b := holder(t, AsBefore)
-			known, heir := b.Claim, heirOf(o, b, Mesh{})
-			for range missed {
-				check(t, o.Renew("essays", &claim.Claim{}, AsBefore))
+			known, heir, byOne := b.Claim, heirOf(o, b, Mesh{}), missed < endedAhead
+			for range missed % endedAhead {
+				if byOne {
+					renewByOne(o, b)
+				} else {
+					check(t, o.Renew("essays", &claim.Claim{}, AsBefore))
+				}
 			}
 			if rekeysFirst {
 				check(t, heir.Reclaim("essays", &known, AsBefore))
@@ -109,8 +120,8 @@ func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
 			check(t, heir.Renew("essays", &known, AsBefore))
 			got := heir.State.Block("essays")
 			mesh := told(b, got)
-			if got.AdmitsIn(mesh, b.Link()) || b.AdmitsIn(mesh, b.Link()) || !got.AdmitsIn(mesh, got.Link()) {
-				t.Errorf("after %d renewals that it missed, the seized link works or the new one does not", missed)
+			if got.AdmitsIn(mesh, b.Link()) || !got.Claim.Beats(&b.Claim) || byOne && b.AdmitsIn(mesh, b.Link()) || !got.AdmitsIn(mesh, got.Link()) {
+				t.Errorf("in case %d, the seized link works or the new one does not", missed)
 			}
 			if recovered(t, o, got.Claim, mesh).Link() != got.Link() {
 				t.Error("paper does not bring the new link back")
@@ -119,17 +130,57 @@ func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
 	}
 }
 
-func TestHeirsOfDifferentDaysNeverMakeTheSameLinks(t *testing.T) {
+func TestAnOldDiskNeverRepeatsLinksThatItsFriendsHaveMissed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(firstDay))
+		time.Sleep(time.Until(firstDay.AddDate(0, 0, 3)))
+		d := newDir(t)
+		check(t, mint(d, "essays"))
+		old := copyOf(t, d.path)
+		for _, disk := range []*Dir{d, old} {
+			check(t, own(disk, func(o Owner) error { return o.Renew("essays", &claim.Claim{}, AsBefore) }))
+			time.Sleep(2 * time.Second)
+		}
+		seized, got := read(d).State.Blocks[0], read(old).State.Blocks[0]
+		if got.Link() == seized.Link() || !got.Claim.Beats(&seized.Claim) || recovered(t, read(d), got.Claim, meshOf(d, old)).Link() != got.Link() {
+			t.Error("the old disk has made the same links, or its claim loses, or paper finds others")
+		}
+	})
+}
+
+func TestAPlainRekeyNeverGoesToLinksThatARivalMadeUnseen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(firstDay.AddDate(0, 0, 3)))
+		o, b := holder(t, AsBefore)
+		heir := heirOf(o, b, Mesh{})
+		check(t, heir.Renew("essays", &b.Claim, AsBefore))
+		time.Sleep(time.Hour) // as for a seized router whose clock was ahead
+		check(t, o.Renew("essays", &claim.Claim{}, AsBefore))
+		got := heir.State.Block("essays")
+		heir.Claimed = told(b, got).Has
+		wantError(t, heir.Reclaim("essays", &b.Claim, AsBefore), "--new-links")
+		if check(t, heir.Renew("essays", &b.Claim, AsBefore)); got.Link() == b.Link() || b.AdmitsIn(told(b, got), b.Link()) {
+			t.Error("the seized link works")
+		}
+	})
+}
+
+func TestHeirsNeverMakeTheSameLinks(t *testing.T) {
+	for _, apart := range []time.Duration{2 * time.Second, 4 * time.Minute, 24 * time.Hour} {
+		heirsInTurn(t, apart)
+	}
+}
+
+func heirsInTurn(t *testing.T, apart time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(firstDay.Add(24*time.Hour - 30*time.Second))) // so that the heirs cross into another era
 		d := newDir(t)
 		check(t, mint(d, "essays"))
 		alter(t, d, func(_ *State, b *Block) { must(b.AddReader("ada", Mesh{})); must(b.AddReader("mallory", Mesh{})) })
 		o, made := read(d), map[claim.Link]bool{}
 		backup := o.State.Blocks[0]
 		var heirs []*Dir
-		for range leapLengths + 1 {
-			time.Sleep(24 * time.Hour)
+		for range 9 {
+			time.Sleep(apart)
 			heir := newDir(t)
 			check(t, own(heir, func(h Owner) error {
 				h.Ring.Seeds = o.Ring.Seeds

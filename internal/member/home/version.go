@@ -1,6 +1,8 @@
 package home
 
 import (
+	"encoding/binary"
+	"math"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -19,12 +21,16 @@ const (
 	unlistedBit    = 1 << (serialBits + generationBits)
 )
 
-// The friends whom a router asks for the newest claim may be cut off and out of date themselves.
-// So a new claim also leaves room for claims that nobody here has seen.
+// The friends whom a router asks for the newest claim may be cut off and out of date themselves. So claims are ordered by the clock.
+// A claim's generation and rank together count ticks, from a start that only the block's key tells: journal/claims-by-the-clock.md.
 const (
-	// generationsPerDay lets it beat any of an earlier day. A finer clock would identify the machine.
-	generationsPerDay = 256
-	// takeoverStep lets it beat those that another router signed the same day.
+	rankBits    = 8
+	ticksPerDay = 1 << 16
+	tickLength  = 24 * time.Hour / ticksPerDay
+	// The count has room for four times lastTick. The first is for earlier releases, which counted whole days from zero.
+	// The start lies in the second, and the last is spare, whatever a wrong clock says.
+	lastTick = 1 << (generationBits + rankBits - 2)
+	// takeoverStep is the lead of a router that takes a block over, as its clock and the last holder's differ.
 	takeoverStep = 16
 )
 
@@ -39,16 +45,49 @@ func serialOf(c *claim.Claim) uint64 { return serialIn(c.Version()) }
 
 func serialIn(version uint64) uint64 { return version &^ unlistedBit >> generationBits }
 
-// versionAfter returns the version of the claim that is to replace the one with version newest.
-// That is newest again if no later one exists.
-func versionAfter(newest, serial uint64, takeover bool, now time.Time) uint64 {
+// A place is where a claim stands among those on its block.
+type place struct {
+	version uint64
+	rank    byte
+}
+
+func placeOf(c *claim.Claim) place { return place{c.Version(), c.Rank()} }
+
+func (p place) beats(other place) bool {
+	return p.version > other.version || p.version == other.version && p.rank > other.rank
+}
+
+// start returns the count that stands for firstDay.
+func (k *BlockKey) start() uint64 {
+	raw := claim.Derive(k.Key, "wick claim clock 1")
+	return lastTick + binary.BigEndian.Uint64(raw[:])%lastTick
+}
+
+// tickOf returns when a claim was signed. For one of an earlier release, that is the start of the day.
+func (k *BlockKey) tickOf(p place) uint64 {
+	count := p.version%(1<<generationBits)<<rankBits | uint64(p.rank)
+	if count < k.start() {
+		return count - count%ticksPerDay
+	}
+	return count - k.start()
+}
+
+// placeAfter returns the place of the claim that is to replace the newest, unless that has the last one.
+func (k *BlockKey) placeAfter(newest place, takeover bool, now time.Time) (_ place, ok bool) {
 	step := uint64(1)
 	if takeover {
 		step = takeoverStep
 	}
-	const lastDay = 1 << (generationBits - 1) / generationsPerDay // a wrong clock must leave generations to spare
-	day := min(max(now.Sub(firstDay)/(24*time.Hour), 0), lastDay)
-	today := newest&unlistedBit | serial<<generationBits | uint64(day)*generationsPerDay
-	version := max(newest, today)
-	return version + min(step, ^version)
+	last := k.tickOf(newest)
+	tick := uint64(min(max(now.Sub(firstDay)/tickLength, 0), lastTick)) + step
+	if tick <= last {
+		tick = last + step
+	}
+	count := k.start() + tick
+	next := place{(unlistedBit | k.Serial<<generationBits) + count>>rankBits, byte(count)}
+	if count <= math.MaxUint32 && next.beats(newest) {
+		return next, true
+	}
+	// Somebody with the key has signed a version that no clock gives.
+	return place{version: newest.version + min(step, ^newest.version)}, newest.version < math.MaxUint64
 }
