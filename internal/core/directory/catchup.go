@@ -18,6 +18,9 @@ type catchUp struct {
 	active bool          // some friend is up, or we have caught up
 	began  time.Duration // when the first friend came up
 	ranAt  time.Duration
+	// shrunk is what Config.Shrunk said in the pulse that ends at askAt.
+	shrunk bool
+	askAt  time.Duration
 	filled bool // since the start, we have had all the blocks of a router that had caught up
 }
 
@@ -114,6 +117,9 @@ func (d *Directory) review() {
 	if c.done() {
 		return
 	}
+	if now >= c.askAt && d.config.Shrunk != nil {
+		c.shrunk, c.askAt = d.config.Shrunk(), now+pulse
+	}
 	least, most := uint8(topLevel), uint8(0)
 	for f := range d.each {
 		if d.awaits(f) {
@@ -145,7 +151,10 @@ func (d *Directory) awaits(f *friend) bool {
 	until := min(cmp.Or(s.awaitedUntil, sched.Never), d.catchUp.began+longestCatchUp)
 	if !f.up {
 		since := max(s.lastUp, d.catchUp.began)
-		until = min(until, max(since, d.config.Heard(f.id))+expectedWait, since+handshakeWait)
+		until = min(until, since+handshakeWait)
+		if !d.catchUp.shrunk { // or else all that is missing may lie behind f
+			until = min(until, max(since, d.config.Heard(f.id))+expectedWait)
+		}
 	}
 	return f.expected && !d.due(until)
 }

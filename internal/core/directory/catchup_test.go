@@ -65,6 +65,30 @@ func TestAFriendWhoseHandshakeIsUnderWayIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestASilentFriendIsWaitedForWhileMuchOfTheMeshIsMissing(t *testing.T) {
+	for _, then := range []string{"it comes", "the mesh comes another way", "nothing"} {
+		m := newMesh(t, 1)
+		stale, informed, rekey := staleAndInformed(m)
+		r, shrunk := m.add(filled(500)), true
+		r.config.Shrunk = func() bool { return shrunk }
+		far := m.befriend(r, informed, step)
+		m.join(r, stale, step)
+		if m.until(15*time.Second, r.CaughtUp); r.CaughtUp() {
+			t.Fatal("it did not wait")
+		}
+		switch then {
+		case "it comes":
+			m.connect(far)
+			m.knowsBeforeItAnswers(r, rekey)
+		case "the mesh comes another way":
+			shrunk = false
+			m.within(2*pulse, "it goes on", r.CaughtUp)
+		default:
+			m.within(handshakeWait-14*time.Second, "it gives up", r.CaughtUp)
+		}
+	}
+}
+
 func TestFriendsThatAreCatchingUpThemselvesAreWaitedFor(t *testing.T) {
 	m := newMesh(t, 1)
 	stale, last, rekey := staleAndInformed(m)

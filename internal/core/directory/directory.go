@@ -32,6 +32,8 @@ type Config struct {
 	Wake func(route.Friend)
 	// Heard returns when a friend whose tunnel is down last showed that it is there, or 0.
 	Heard func(route.Friend) time.Duration
+	// Shrunk reports whether much of the mesh that the router last saw is out of reach.
+	Shrunk func() bool
 	// Changed says that Get or Saved may answer differently.
 	Changed func(block claim.Address)
 	// Replaced says that a known block has a better claim. Changed follows.

@@ -24,6 +24,7 @@ const tickPeriod = 20 * time.Millisecond
 const (
 	// expectedWait covers a friend that must dial us, by whichever carrier.
 	// It begins anew with each sign of the friend, up to handshakeWait in all.
+	// A router that misses much of the mesh waits that long without a sign.
 	expectedWait  = tunnel.DialledWithin
 	handshakeWait = 20 * time.Second
 	// We wait for a friend that is up for friendPatience, and recordPatience
