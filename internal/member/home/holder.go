@@ -54,6 +54,8 @@ type Following struct {
 	// Declined are the ports whose copies the member has unpublished. While there is one, no copy comes to a further port:
 	// the first holder may have moved the folder there.
 	Declined []Port `json:"declined,omitempty"`
+	// Forgotten are readers whom the first holder has lost with its disk.
+	Forgotten []Reminder `json:"forgotten,omitempty"`
 }
 
 // An Offer is what the first holder publishes, without anything about its machine.
@@ -417,6 +419,7 @@ func (o Owner) Take(block claim.Address, shared Shared) error {
 	} else if err := cmp.Or(shared.Offer.check(), b.Verify(o.Network)); err != nil {
 		return fmt.Errorf("%w: %w", errShared, err)
 	}
+	taken.noteForgotten(here, &b)
 	if *f = taken; here != nil {
 		*here = b
 	} else {

@@ -51,9 +51,10 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 	knownbug.Expect(t, "stopped-router-gives-out-revoked-link", breachIf(given == revoked, "the link is the revoked one"))
 }
 
-func TestADiskFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
+func TestASnapshotFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
 	d := granting(t)
 	old := copyOf(t, d.path)
+	old.stampState() // a snapshot of the file system keeps every stamp
 	must(d.RenewIdentity())
 	alter(t, d, takeBack)
 	check(t, old.Heed(meshOf(d)))

@@ -46,6 +46,14 @@ func (d *Dir) IsCopy() bool {
 	return err == nil && state.PutBack
 }
 
+// NoteCopy stores that the state is a copy, if it is, so that State says so too.
+func (d *Dir) NoteCopy() error {
+	if !d.IsCopy() {
+		return nil
+	}
+	return d.Update(func(*State) error { return nil })
+}
+
 // CaughtUp records that the router has learnt from a friend what the mesh has.
 func (d *Dir) CaughtUp() error {
 	if state, err := d.stateToChange(); err != nil || !state.PutBack {

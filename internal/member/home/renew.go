@@ -62,8 +62,13 @@ func (d *Dir) seals(s *State) map[string]Key {
 }
 
 // echo returns what a renewed router gives in place of a notice that it had before. That stops followers, and ends the grant
-// on any copy of the directory that is renewed later. A router that runs on unrenewed is the original, and outlives it.
+// on a directory that is renewed later or has been put back. Any other is the original, and outlives it.
 func (n Notice) echo() Notice { return claim.Derive(n, "wick echo 1") }
+
+// echoedIn reports whether a renewed router has taken the grant back, and this one has not outlived that.
+func (g *Grant) echoedIn(mesh Mesh) bool {
+	return mesh.has(g.echo()) || slices.ContainsFunc(g.Inherited, func(i Inheritance) bool { return i.echoes() && mesh.has(i.Notice.echo()) })
+}
 
 // outlive keeps the echoes that the mesh has from counting against a grant, at its followers or after a renewal.
 func (s *State) outlive(g *Grant, mesh Mesh) {

@@ -188,6 +188,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	}
 	d.doubtCopies()
 	d.finishUpgrade()
+	d.noteCopy()
 	d.prepareReach(options)
 	if err := d.reload(atStart); err != nil {
 		return err

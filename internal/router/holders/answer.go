@@ -44,6 +44,9 @@ func Answer(ctx context.Context, router Router, conn net.Conn, link claim.Link) 
 		if errors.Is(err, errUsedUp) {
 			_ = send(conn, answer{Refusal: usedUp}) // nothing follows either way
 		}
+		if err == nil {
+			s.recall(&q)
+		}
 		owner := s.owner()
 		b := owner.State.BlockAt(s.Block)
 		if err != nil || b == nil {

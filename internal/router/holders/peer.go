@@ -67,6 +67,7 @@ func (s *Site) ask(ctx context.Context, w io.Writer, files bool) error {
 	if q.Seal = s.stored().Seal; s.More {
 		q.More = s.Folder.Files
 	}
+	s.remind(&q)
 	return send(w, q)
 }
 

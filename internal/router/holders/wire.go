@@ -29,6 +29,8 @@ type question struct {
 	Back bool `json:"back,omitempty"`
 	// More is the port of the folder that is meant, unless that is the main one. Links go with that.
 	More home.Port `json:"more,omitzero"`
+	// Forgotten are some of the readers whom the first holder has lost with its disk.
+	Forgotten []home.Reminder `json:"forgotten,omitempty"`
 	position
 }
 
