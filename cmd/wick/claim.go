@@ -71,7 +71,7 @@ func rekeyCommand(a *app) *cobra.Command {
 		Long: "Sign a newer claim, so that only this router serves the block. Its links stay, which\n" +
 			"suits a router that was lost. One that was seized shows them all, so then add --new-links.\n" +
 			"It signs nothing until a friend has told this router of the claim to beat.\n" +
-			"Every member can see which blocks were rekeyed on one day, and guess that they share an owner.",
+			"Members can see which blocks are rekeyed together, and guess that they share an owner.",
 		Example:           "wick restore blocks.age\nwick rekey --all",
 		ValidArgsFunction: a.complete(0, unlimited, blockNames),
 	}

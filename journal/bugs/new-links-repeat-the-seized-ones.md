@@ -10,7 +10,7 @@ After a seizure, `rekey --new-links` made the very links that the thief had, if 
 
 **Cause.** Links derive from a count of renewals, and both routers added one to the same count.
 
-**Fix.** The first renewal after a takeover adds from 4 to 11, and gives the notice of every count between. That passes up to three ordinary renewals which nobody near has seen. What is left is [second-heir-repeats-new-links](second-heir-repeats-new-links.md).
+**Fix.** The first renewal after a takeover adds from 4 to 11, and gives the notice of every count between. That passes up to three ordinary renewals which nobody near has seen. [A leap by the clock](second-heir-repeats-new-links.md) has since replaced that.
 
 **Tried and failed.** No other design was built.
 

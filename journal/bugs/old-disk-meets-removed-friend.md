@@ -2,20 +2,20 @@
 
 State: open. Rank 2. Harm: exposure.
 
-On an old disk, a friend whom you have removed since has a tunnel again until another friend has brought the router up to date. Run `wick friend remove` before you start it. Every member can also see that somebody has removed a friend.
+On an old disk, a friend whom you have removed since has a tunnel again until another friend has brought the router up to date. Run `wick friend remove` before you start it. Up to eight routers, drawn at random, can also see that somebody has removed a friend.
 
 **Found by.** A reading of the code and the documents, by a model.
 
-**How it showed.** It was documented.
+**How it showed.** It was documented. Every member could tell the notice by its beacon, which had no heralds and no salt.
 
-**Cause.** The router learns of the removal only through a tunnel, and cannot know which of its friends is the removed one. The notice goes without guards, so that this friend does not learn them, and its beacon shows that.
+**Cause.** The router learns of the removal only through a tunnel, and cannot know which of its friends is the removed one. The notice goes without guards, so that this friend does not learn them.
 
-**Fix.** None within the design: any first tunnel may be the wrong one.
+**Fix.** In part. The notice's beacon is now made as that of any new block. Only the heralds that it names can tell, since no guard comes to them. The tunnel has no fix: the old disk is the same whichever friend was removed, so any first tunnel may be the wrong one.
 
-**Tried and failed.** Nothing was built. Asking the member to confirm each friend on a copied directory would keep an unattended router off the mesh, and would miss snapshots.
+**Tried and failed.** Asking the member to confirm each friend on a copied directory was not built. It would keep an unattended router off the mesh, and would miss snapshots.
 
-**Elsewhere.** A removed friend who is the only one up can withhold the notice, as any only friend can withhold news.
+**Elsewhere.** A removed friend who is the only one up can withhold the notice, as any only friend can withhold news. A router that has not yet counted the mesh's doors still names no heralds.
 
-**Cost.** None.
+**Cost.** In a mesh of over 37,952 blocks the notice takes the work of a new block, about 10 ms.
 
-**Test.** `home.TestAnOldDiskNeverMeetsARemovedFriend` is expected to fail.
+**Test.** `daemon.TestTheNoticeOfARemovedFriendLooksLikeAnyOther` fails without the fix. `home.TestAnOldDiskNeverMeetsARemovedFriend` is expected to fail.

@@ -2,20 +2,22 @@
 
 State: open. Rank 2. Harm: wrong answer.
 
-If two routers take one block over on the same day and neither has seen the other's claim, the earlier may win. A rekey can also lose to unseen claims if its clock is behind, or if there were 16 that day. The loser says that it is superseded, and a further rekey wins.
+A rekey can lose to an earlier one that its router has not seen, if the two were made within half a minute, or if the routers' clocks disagree by more than the time between them. The loser says that it is superseded, and a further rekey wins. Two routers whose clocks are both behind can also make the same new links, one time in 4,096.
 
 **Found by.** A reading of the code and the documents, by a model.
 
-**How it showed.** Both heirs sign the same version, and the hash decides.
+**How it showed.** Two heirs of one day signed the same version, and the hash decided.
 
-**Cause.** A version has the day and a fixed step, because a finer clock would identify the machine.
+**Cause.** A version had only the day and a fixed step, because a finer clock in plain view would identify the machine.
 
-**Fix.** Only for [an unseen unlisting](unseen-unlisting-beats-rekey.md). The rest has none within the design: two routers that cannot talk, and whose claims show no more than the day, have nothing by which the later could rank higher.
+**Fix.** In part. Claims are now [ordered by the clock](../claims-by-the-clock.md), to 1.3 s, in a form that only the block's key can read. Of two heirs, the later wins if it is 2 s later. A takeover has a lead of 21 s over the router that it replaces.
 
-**Tried and failed.** Nothing was built. The hour in the version would narrow the window without closing it, and would show each owner's hours for good. It would also [link the blocks of one rekey](rekeys-link-their-blocks.md) more closely. A router cannot sign again by itself, since its keys are elsewhere. A spare claim that was signed ahead, for the later heir to bring out, would lie on a seized router too.
+What is left has no fix. Two routers that cannot talk have only their clocks to tell which was later. A router whose clock is an hour behind has the same inputs as one that signs an hour earlier, and so signs the same.
 
-**Elsewhere.** `--new-links` ends the other's links even if its claim wins, so an honest rival stops.
+**Tried and failed.** A router cannot sign again by itself, since its keys are elsewhere. A spare claim that was signed ahead, for the later heir to bring out, would lie on a seized router too. Neither was built.
 
-**Cost.** None.
+**Elsewhere.** After a claim from a clock that was far ahead, rivals tie until that time has come. A rekey by release 0.3.1 loses to any unseen claim of a later release. [An unseen unlisting](unseen-unlisting-beats-rekey.md) is fixed.
 
-**Test.** `home.TestTheLaterOfTwoHeirsWins` is expected to fail.
+**Cost.** Signing takes about 20 ms for each block. An heir whose clock is hours behind can now lose to an unseen claim of the same day by the router that it replaces, which it used to beat.
+
+**Test.** `home.TestTheLaterOfTwoHeirsWins` fails without the fix. `home.TestTheLaterOfTwoHeirsWinsThoughItsClockIsBehind` is expected to fail.

@@ -2,20 +2,20 @@
 
 State: open. Rank 2. Harm: exposure.
 
-Every member can see which blocks were rekeyed on one day, as by `wick rekey --all`, and guess that they share an owner. Unless a seizure leaves you no time, rekey such blocks on different days.
+A member who watches new claims arrive can see which blocks are rekeyed together, as by `wick rekey --all`, and guess that they share an owner. Unless a seizure leaves you no time, rekey such blocks on different days.
 
 **Found by.** A reading of the code and the documents, by a model.
 
-**How it showed.** Claims that are signed together arrive together, and have the same generation for as long as they stand.
+**How it showed.** Claims that were signed together arrived together, and had the same generation for as long as they stood.
 
-**Cause.** A claim must beat every unseen claim of an earlier day. So different days have separate ranges of versions, and a version shows its day.
+**Cause.** A claim must beat unseen earlier ones, so its version told its day. And it must reach every router at once, to shut the old holder out.
 
-**Fix.** None. The help of `rekey`, the guide to keys and the threat model now say so.
+**Fix.** In part. Each block now [counts time from a secret start](../claims-by-the-clock.md), so a claim no longer says when it was signed. Only a member who was watching at the time can pair them. The help of `rekey`, the guide to keys and the threat model say so.
 
-**Tried and failed.** Nothing was built. Spreading claims over minutes, or a random step, leaves the day, which links them if few members rekey that day. Claims signed ahead for later days would leave a lost site down, or a thief serving, for those days.
+**Tried and failed.** Holding claims back was not built. A few minutes between them would still link them if few members rekey that day, and days between them would leave a lost site down, or a thief serving, for those days.
 
-**Elsewhere.** The notices that go with the claims arrive at the same moment.
+**Elsewhere.** The notices that go with the claims arrive at the same moment. Claims that an earlier release signed show their day until they are replaced.
 
-**Cost.** None.
+**Cost.** See the entry on the clock.
 
-**Test.** `home.TestBlocksThatAreRekeyedTogetherDoNotShowIt` is expected to fail. No leak study plays it.
+**Test.** `home.TestTheClaimsOfOneRekeyDoNotShowItsTime` fails without the fix. `node.TestBlocksThatAreRekeyedTogetherDoNotArriveTogether` is expected to fail. No leak study plays it.

@@ -2,20 +2,22 @@
 
 State: open. Rank 2. Harm: wrong answer.
 
-A router that returns can send requests to a replaced or seized holder, if the only friend who knows of the newer claim stays silent for over 6 s. A replaced holder that returns can answer in the same way, until it hears of the claim.
+A router that returns can send requests to a replaced or seized holder, if the only friend who knows of the newer claim stays silent for over 20 s, or for over 6 s if less than a third of the mesh lies behind that friend. A replaced holder that returns can answer in the same way, until it hears of the claim.
 
 **Found by.** The project's own audit, and a review of its known limits by a model.
 
 **How it showed.** Five real routers stood in a line, and the reader in the middle was off during a rekey. The friend that knew was paused for 15 s after the reader's start, and 31 requests reached the old holder. With a pause of 2 s, none did.
 
-**Cause.** A router waits 6 s for a friend whose tunnel is down, and then goes on without it.
+**Cause.** A router waits only so long for a friend whose tunnel is down, and then goes on without it.
 
-**Fix.** None is possible while one router's failure may not stop another. Take two meshes that differ only in that the silent friend is off for good in one, and knows of a rekey in the other. The returning router receives the same packets in both, so it acts alike in both. If it ever reads in the first, it sends a request to the old holder in the second.
+**Fix.** In part. News that only a silent friend has must lie in a part of the mesh that no other friend reaches. So while over a third of the doors that the router last reached have no route, it waits 20 s for such a friend, and not 6. That leaves 10 of the 30 s in which routes must work again.
 
-**Tried and failed.** Waiting for every friend without a limit ended the bug in simulation. A router with one friend that was off or stalled then did not catch up, and two tests of that promise failed. Catching up again when a late friend comes would not help, since the requests leave before that.
+The rest has no fix while one router's failure may not stop another. Take two meshes that differ only in that the silent friend is off for good in one, and knows of a rekey in the other. The returning router receives the same packets in both, so it acts alike in both. If it ever reads in the first, it sends a request to the old holder in the second.
 
-**Elsewhere.** A split of the mesh has the same effect for as long as it lasts. [stalling-friend-delays-the-start](stalling-friend-delays-the-start.md) is the other side of the same wait.
+**Tried and failed.** Waiting for every friend without a limit ended the bug in simulation. A router with one friend that was off or stalled then did not catch up, and two tests of that promise failed. Waiting 20 s whenever any door is missing was not built: in a large mesh some always are, so every start and every waking beside a friend who is off would take that long. Catching up again when a late friend comes would not help, since the requests leave before that.
 
-**Cost.** None.
+**Elsewhere.** A split of the mesh has the same effect for as long as it lasts. A router with an empty disk remembers no doors, and waits 6 s. [stalling-friend-delays-the-start](stalling-friend-delays-the-start.md) is the other side of the same wait.
 
-**Test.** `directory.TestAFriendThatIsLongSilentIsHeardFirst`, marked as a known bug. The script failed on release 0.3.1, and fails now.
+**Cost.** A router that starts or wakes with a friend off, and with over a third of the mesh gone, neither reads nor serves for 20 s in place of 6.
+
+**Test.** `node.TestAReturningRouterWaitsForTheSilentFriendBehindWhomMuchOfTheMeshLies` and `directory.TestASilentFriendIsWaitedForWhileMuchOfTheMeshIsMissing` fail without the fix. `directory.TestAFriendThatIsLongSilentIsHeardFirst` is expected to fail. The five routers in a line now send no request to the old holder.

@@ -3,7 +3,9 @@ package home
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -25,6 +27,17 @@ const (
 // countAt returns the count for links that are made with a claim. It leaves an era to spare.
 func (k *BlockKey) countAt(p place) int {
 	return int(min(k.tickOf(p)+countsPerEra, lastCount-2*countsPerEra))
+}
+
+// renewalTime returns the time to sign new links at. Routers whose clocks are well behind the newest claim would all
+// count on from that, and make the same links, so each of them draws a time instead.
+func (k *BlockKey) renewalTime(newest place, now time.Time) time.Time {
+	const wellBehind, spread = 5 * time.Minute, 4096
+	last := firstDay.Add(time.Duration(k.tickOf(newest)) * tickLength)
+	if last.Sub(now) < wellBehind {
+		return now
+	}
+	return last.Add(rand.N[time.Duration](spread) * tickLength)
 }
 
 // Renewals returns the count that the links derive from.

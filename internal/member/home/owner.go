@@ -158,7 +158,11 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	default:
 		best, unlisted, takeover = b.Claim, !b.Public(), b.Copied
 	}
-	next, ok := key.placeAfter(placeOf(&best), takeover, time.Now())
+	now := time.Now()
+	if renew {
+		now = key.renewalTime(placeOf(&best), now)
+	}
+	next, ok := key.placeAfter(placeOf(&best), takeover, now)
 	if !ok {
 		return fmt.Errorf("somebody with the block key of %q has signed the last possible claim: claim a new block on a new router, and tell your readers", key.Name)
 	}

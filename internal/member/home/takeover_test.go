@@ -130,6 +130,24 @@ func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
 	}
 }
 
+func TestHeirsWhoseClocksAreBehindSeldomMakeTheSameLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // in the year 2000
+		o, b := holder(t, AsBefore)
+		made := map[claim.Link]bool{}
+		for range 8 {
+			heir := heirOf(o, b, Mesh{})
+			check(t, heir.Renew("essays", &b.Claim, AsBefore))
+			got := heir.State.Block("essays")
+			if made[got.Link()] = true; recovered(t, o, got.Claim, told(got)).Link() != got.Link() {
+				t.Error("paper does not bring the new link back")
+			}
+		}
+		if len(made) < 6 {
+			t.Errorf("8 heirs made %d links", len(made))
+		}
+	})
+}
+
 func TestAnOldDiskNeverRepeatsLinksThatItsFriendsHaveMissed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(firstDay.AddDate(0, 0, 3)))

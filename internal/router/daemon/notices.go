@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -113,13 +114,14 @@ func (d *Daemon) untold(block claim.Address) (n int) {
 // A notice that has come is certain, so only giving waits until the router has caught up.
 func (d *Daemon) keepNotices() {
 	var giving []claim.Address
+	offered := map[claim.Address]*claim.Record{}
 	for d.running.Err() == nil {
 		var seen *notices
 		var caughtUp, news bool
 		d.With(func(now time.Duration, n *node.Node) {
 			seen, caughtUp, d.noticed = d.notices, n.CaughtUp(), false
 			if news = d.hearNotices(now); caughtUp {
-				giving = d.giveNotices(now, giving)
+				giving = d.giveNotices(now, giving, offered)
 			}
 		})
 		if news {
@@ -130,8 +132,10 @@ func (d *Daemon) keepNotices() {
 }
 
 // giveNotices holds each notice's block until the directory has it, and returns those that it holds.
-func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address) []claim.Address {
+// It keeps the records that go straight to friends in offered, as a second beacon would set them apart.
+func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address, offered map[claim.Address]*claim.Record) []claim.Address {
 	mesh := d.mesh()
+	maps.DeleteFunc(offered, func(at claim.Address, _ *claim.Record) bool { return mesh.Has(at) })
 	giving = slices.DeleteFunc(giving, func(at claim.Address) bool {
 		given := mesh.Has(at)
 		if given {
@@ -143,8 +147,11 @@ func (d *Daemon) giveNotices(now time.Duration, giving []claim.Address) []claim.
 		switch {
 		case mesh.Has(owed.at):
 		case owed.Friend:
-			b := owed.Block(mesh.Network)
-			d.node.Directory().Offer(&claim.Record{Claim: b.Claim, Beacon: b.Key.Announce(&b.Claim, nil, claim.Salt{}, nil)})
+			if offered[owed.at] == nil {
+				b := owed.Block(mesh.Network)
+				offered[owed.at] = d.node.Unheld(b.Claim, b.Key)
+			}
+			d.node.Directory().Offer(offered[owed.at])
 		case len(giving) < noticesAtOnce && !slices.Contains(giving, owed.at):
 			b := owed.Block(mesh.Network)
 			d.node.Hold(now, d.holding(&b))
