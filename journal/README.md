@@ -211,6 +211,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 2 | open |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
+| [folded-line-opens-private-page](bugs/folded-line-opens-private-page.md) | exposure | 1 | fixed |
 | [follower-republishes-unpublished-copy](bugs/follower-republishes-unpublished-copy.md) | exposure | 1 | fixed |
 | [forget-drops-untold-revocation](bugs/forget-drops-untold-revocation.md) | exposure | 1 | fixed |
 | [full-disk-blocks-revoking](bugs/full-disk-blocks-revoking.md) | exposure | 1 | fixed |

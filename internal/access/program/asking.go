@@ -19,6 +19,8 @@ const (
 	mostRequests  = 8
 	// anyHost stands for a request that names none. Servers treat that as they do a name that they do not know.
 	anyHost = "wick.invalid"
+	// blanks are those of ASCII. To a server, any other is a letter.
+	blanks = " \t\v\f\r\n"
 )
 
 var (
@@ -64,6 +66,15 @@ func (h *header) addField(name, value string) {
 		h.add(asked{hosts: strings.Fields(value)})
 	} else if h.size += len(name) + len(value) + 1; h.size <= largestHeader {
 		h.fields.Add(name, value)
+	}
+}
+
+// continueField joins a folded line to its field, as servers do.
+func (h *header) continueField(name, more string) {
+	if values := h.fields.Values(name); len(values) == 0 {
+		h.addField(name, more)
+	} else if h.size += len(more) + 1; h.size <= largestHeader {
+		values[len(values)-1] = strings.TrimLeft(values[len(values)-1]+" "+more, " ")
 	}
 }
 
@@ -121,16 +132,20 @@ func (a *asking) read(sent []byte) {
 }
 
 func (a *asking) readLine(line []byte) {
-	text := bytes.TrimSpace(line)
+	text := bytes.Trim(line, blanks)
 	switch name, value, _ := bytes.Cut(text, []byte(":")); {
 	case len(a.begun.requests) == 0:
-	case len(text) == 0:
+	case string(line) == "\r\n" || string(line) == "\n":
 		a.begun.end(&a.complete)
+	case len(text) == 0: // some servers end the header here, and some read on
+		sofar := a.begun
+		sofar.fields, sofar.requests = sofar.fields.Clone(), slices.Clone(sofar.requests)
+		sofar.end(&a.complete)
 	case line[0] == ' ' || line[0] == '\t':
-		a.begun.addField(a.lastField, string(text))
+		a.begun.continueField(a.lastField, string(text))
 	default:
-		a.lastField = string(bytes.TrimSpace(name))
-		a.begun.addField(a.lastField, string(bytes.TrimSpace(value)))
+		a.lastField = string(bytes.Trim(name, blanks))
+		a.begun.addField(a.lastField, string(bytes.Trim(value, blanks)))
 	}
 	// A request is METHOD TARGET VERSION, and in HTTP/0.9 only GET TARGET.
 	before, last := cutLastWord(text)
@@ -145,8 +160,8 @@ func (a *asking) readLine(line []byte) {
 }
 
 func cutLastWord(text []byte) (before, word []byte) {
-	i := bytes.LastIndexAny(text, " \t\v\f\r") + 1
-	return bytes.TrimSpace(text[:i]), text[i:]
+	i := bytes.LastIndexAny(text, blanks) + 1
+	return bytes.Trim(text[:i], blanks), text[i:]
 }
 
 // splitTarget returns the path in a request's target, and any host that it names.

@@ -59,6 +59,9 @@ func TestAPrivatePageIsTriedAsTheVisitorAskedForIt(t *testing.T) {
 	for request, admits := range map[string]func(*http.Request) bool{
 		"/server-status HTTP/1.0\r\nAuthorization: Basic YTpi":       func(r *http.Request) bool { _, _, given := r.BasicAuth(); return given },
 		"/server-status HTTP/1.0\r\nCookie: in=1\r\nRange: bytes=9-": func(r *http.Request) bool { return len(r.Cookies()) > 0 },
+		"/server-status HTTP/1.0\r\nX: a\r\n \u00a0\r\nCookie: in=1": func(r *http.Request) bool { return len(r.Cookies()) > 0 },
+		"/server-status HTTP/1.0\r\nX: a\r\n \r\nCookie: in=1":       func(r *http.Request) bool { return len(r.Cookies()) > 0 },
+		"/server-status HTTP/1.0\r\nCookie: in=1\r\n 2":              func(r *http.Request) bool { return r.Header.Get("Cookie") == "in=1 2" },
 		"/server-status/ HTTP/1.0":                                   func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/") },
 		"//server-status?auto HTTP/1.0":                              func(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "//") },
 		"/server-status HTTP/1.0\r\nAuthorization: Once": func(r *http.Request) bool {
