@@ -289,6 +289,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [removed-nickname-is-told](bugs/removed-nickname-is-told.md) | exposure | 2 | fixed |
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
+| [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | open |
 | [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
 | [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | open |

@@ -58,7 +58,11 @@ func (a *app) expand(host string) string {
 
 // tellResolved has systemd-resolved send the names and addresses of the mesh, and only those, to the interface. It forgets when that goes.
 func tellResolved(ctx context.Context, name string) bool {
-	for _, args := range [][]string{{"domain", name, "~wick", "~" + tun.ReverseZone}, {"default-route", name, "no"}, {"dns", name, tun.Resolver.String()}} {
+	domains := []string{"domain", name}
+	for _, zone := range tun.Zones() {
+		domains = append(domains, "~"+zone)
+	}
+	for _, args := range [][]string{domains, {"default-route", name, "no"}, {"dns", name, tun.Resolver.String()}} {
 		if exec.CommandContext(ctx, "resolvectl", args...).Run() != nil {
 			return false
 		}

@@ -42,7 +42,7 @@ func meantForMesh(host string) bool {
 		switch label := before[strings.LastIndexByte(before, '.')+1:]; {
 		case !found:
 			return false
-		case after == "", linkLike.MatchString(label), isSearchDomain(strings.TrimSuffix(after, ".")):
+		case after == "", linkLike.MatchString(label), slices.Contains(searchDomains(), strings.TrimSuffix(after, ".")):
 			return true
 		}
 		rest = claim.Suffix[1:] + "." + after
@@ -52,18 +52,30 @@ func meantForMesh(host string) bool {
 // namesAnAddress reports whether a name spells an address of the mesh, also with a search domain appended.
 func namesAnAddress(host string) bool { return strings.Contains("."+host+".", "."+ReverseZone+".") }
 
-// isSearchDomain reads the file each time, since it changes with the network.
-func isSearchDomain(domain string) bool {
+// searchDomains reads the file each time, since it changes with the network.
+func searchDomains() (domains []string) {
 	conf, _ := os.ReadFile(resolvConf) // without it there is only the host name's domain
 	hostname, _ := os.Hostname()
 	_, own, _ := strings.Cut(hostname, ".")
 	for line := range strings.Lines(strings.ToLower("domain " + own + "\n" + string(conf))) {
-		if words := strings.Fields(line); len(words) > 1 && (words[0] == "search" || words[0] == "domain") &&
-			(slices.Contains(words[1:], domain) || slices.Contains(words[1:], domain+".")) {
-			return true
+		if words := strings.Fields(line); len(words) > 1 && (words[0] == "search" || words[0] == "domain") {
+			for _, domain := range words[1:] {
+				if domain = strings.TrimSuffix(domain, "."); domain != "" {
+					domains = append(domains, domain)
+				}
+			}
 		}
 	}
-	return false
+	return domains
+}
+
+// Zones returns the domains for which a resolver must ask the interface and nobody else, on the present network.
+func Zones() []string {
+	zones := []string{claim.Suffix[1:], ReverseZone}
+	for _, domain := range searchDomains() {
+		zones = append(zones, zones[0]+"."+domain, ReverseZone+"."+domain)
+	}
+	return zones
 }
 
 // answerStream replies to queries over TCP. If it did not, the C library would put them to its next name server.
