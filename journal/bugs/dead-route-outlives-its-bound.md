@@ -2,26 +2,28 @@
 
 State: open. Rank 3. Harm: availability.
 
-In a mesh whose hops take 0.5 to 2 s, the route to a dead door can outlive it by minutes, or longer.
+In a mesh whose hops take 0.5 to 2 s, the route to a dead relay can outlive it by 50 s. Routes to living ones are not held up by that.
 
 **Found by.** The project's own measurements of an earlier release.
 
-**How it showed.** It was on record for 2 of 24 meshes, with an earlier repair. In 24 simulated meshes of 1,000 routers, 14 now have such a route after 30 s. With the code of 0.3.1, polled each second, 12 had, for 34 to 378 s.
+**How it showed.** In 14 of 24 simulated meshes of 1,000 routers, such a route was left after 30 s. In 7 it was still there after 400 s.
 
-**Cause.** A retraction must follow the slowest chain of next hops. Where that takes longer than the longest hold-down, which is 20 s, routers take one another's dead routes again and again.
+**Cause.** A retraction must follow the slowest chain of next hops. Where that took longer than the longest hold-down, which was 20 s, routers took one another's dead routes again and again.
 
-**Tried and failed.** [Earlier trials](../dead-routes.md#hops-of-up-to-2-s), and longer hold-downs in the 24 meshes.
+**Fix.** In part. A router that has been fooled once may wait for a minute, which ends the circling. It measures its friends' pace again every 5 s, so a wait that an overload made long ends with the overload.
 
-| Longest hold-down: at first, and after a relapse | Meshes with a route after 30 s | The last is gone after |
-| --- | --- | --- |
-| 20 s, 20 s, as now | 14 | Over 400 s, in 7 meshes |
-| 20 s, 28 s | 14 | 399 s |
-| 25 s, 25 s | 7 | Over 400 s |
-| 20 s, 60 s | 14 | 50 s |
-| 60 s, 60 s | 2 | 33 s |
+**Tried and failed.** [Earlier trials](../dead-routes.md#hops-of-up-to-2-s), and other hold-downs in the 24 meshes. For the last column, a second router had the door and survived.
 
-None was kept. A live route is held down as long, and the pace is only measured at a retraction. So after an overload a router could go without a route for a minute.
+| Longest hold-down: at first, and after a relapse | Meshes with a dead route after 30 s | The last is gone after | All have the live route after, at most |
+| --- | --- | --- | --- |
+| 20 s, 20 s | 14 | Over 150 s | 28 s |
+| **20 s, 60 s** | **14** | **50 s** | **28 s** |
+| 20 s, 120 s | 14 | 50 s | 28 s |
+| 30 s, 60 s | 2 | 55 s | 28 s |
+| 60 s, 60 s | 2 | 33 s | 28 s |
 
-**What to try.** 60 s, with the pace measured again while a repair waits.
+A longer first hold-down was not kept. It also meets every first repair of a router behind a slow, full line, whose live routes could then come after more than 30 s.
 
-**Test.** `route.TestADeadRouteDiesOutInEverySlowMesh`, which is expected to fail.
+**Cost.** Two failures within 30 s can leave a router in a very slow mesh without a route for a minute, where it was 20 s.
+
+**Test.** `route.TestADeadRouteIsNotPassedRoundForEver` and `TestAHoldDownEndsWithTheOverloadThatMadeItLong`. `route.TestADeadRouteDiesOutInEverySlowMesh` wants 30 s, and is expected to fail.

@@ -32,8 +32,11 @@ const (
 // The hold-down of a repair is counted in round trips to a friend; see repair.go
 // and journal/door-routes.md.
 const (
-	leastPace   = 100 * time.Millisecond // a round trip counts as at least this
-	maxHoldDown = 20 * time.Second
+	leastPace = 100 * time.Millisecond // a round trip counts as at least this
+	paceLasts = 5 * time.Second        // and is measured again this often while a repair waits
+
+	// The first hold-down leaves time for a repair in 30 s. The one after a relapse outlasts any chain of slow hops.
+	maxHoldDown, maxRelapsed = 20 * time.Second, time.Minute
 
 	leastRoundTrips    = 3 // cover the spread with which a dead router's friends notice
 	excessPerRoundTrip = 8

@@ -27,10 +27,11 @@ func (d *door) retracted() bool { return !d.is(advertised) && d.feasible != noRo
 
 // holdDown returns the age of the repair from which a route that is longer by excess may be taken.
 func (t *Table) holdDown(d *door, excess metric) time.Duration {
+	longest := maxRelapsed
 	if !d.is(relapsed) {
-		excess = min(excess, firstExcess)
+		excess, longest = min(excess, firstExcess), maxHoldDown
 	}
-	return min(t.pace*leastRoundTrips+t.pace*time.Duration(excess)/excessPerRoundTrip, maxHoldDown)
+	return min(t.pace*leastRoundTrips+t.pace*time.Duration(excess)/excessPerRoundTrip, longest)
 }
 
 // measurePace takes the round trip of the median friend, so that one slow or
@@ -47,6 +48,15 @@ func (t *Table) measurePace(now time.Duration) {
 	t.pace = leastPace
 	if len(lags) > 0 {
 		t.pace = max(t.pace, lags[(len(lags)-1)/2])
+	}
+}
+
+// renewPace asks friends again while a repair waits, so that the wait ends with the overload that made it long.
+func (t *Table) renewPace(now time.Duration) {
+	for _, l := range t.links {
+		if l.usable && !l.syncOpen && l.lag > leastPace && now-l.syncAt >= paceLasts {
+			l.sync(now)
+		}
 	}
 }
 
@@ -95,7 +105,8 @@ func (t *Table) repair(now time.Duration, s slot) {
 	}
 	if wait := t.holdDown(d, excess) - d.repairAge(now); wait > 0 {
 		t.repairing.add(s)
-		t.repairAt = min(t.repairAt, t.onTick(now+wait))
+		t.repairAt = min(t.repairAt, t.onTick(now+min(wait, paceLasts)))
+		t.renewPace(now)
 		return
 	}
 	t.repairing.remove(s)

@@ -178,6 +178,46 @@ func TestADeadRouteDiesOutInASlowMesh(t *testing.T) {
 	}
 }
 
+func TestADeadRouteIsNotPassedRoundForEver(t *testing.T) {
+	for _, seed := range []uint64{7, 15, 18} { // meshes whose slowest chain outlasts the first hold-down
+		if left := routesLeftInASlowMesh(t, seed, time.Minute); left > 0 {
+			t.Errorf("in mesh %d, %d routers still know the door after a minute", seed, left)
+		}
+	}
+}
+
+func routesLeftInASlowMesh(t *testing.T, seed uint64, after time.Duration) uint64 {
+	m := randomMesh(t, seed, 1000, 1300).start()
+	m.routers[7].mustOriginate(fakeDoor(0))
+	m.run(10 * time.Second)
+	m.slowDown(500 * ms)
+	m.routers[7].kill()
+	m.run(after)
+	return m.total(func(s Stats) uint64 { return uint64(s.Doors) })
+}
+
+func TestAHoldDownEndsWithTheOverloadThatMadeItLong(t *testing.T) {
+	m := randomMesh(t, 1, 60, 80).start()
+	a := m.routers[7].mustOriginate(fakeDoor(0))
+	m.routers[40].mustOriginate(fakeDoor(0))
+	m.run(10 * time.Second)
+	delay := func(by time.Duration) {
+		for _, r := range m.routers {
+			for _, e := range r.ends {
+				e.delay += by
+			}
+		}
+	}
+	delay(2 * time.Second)
+	m.routers[7].withdraw(a)
+	m.run(3 * time.Second)
+	delay(-2 * time.Second)
+	m.run(7 * time.Second)
+	if routed := m.total(func(s Stats) uint64 { return uint64(s.Doors) }); routed < 60 {
+		t.Errorf("%d of 60 routers have a route 7 s after the overload", routed)
+	}
+}
+
 func TestALinkThatKeepsStallingIsUsedLast(t *testing.T) {
 	m := ring(t, 4)
 	a := m.routers[0].mustOriginate(signedOrigin(1, 1))
