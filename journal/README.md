@@ -21,6 +21,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A note walks before it spreads](walking-notes.md) | In use |
 | [Gateways that depart from UPnP](gateway-quirks.md) | In use |
 | [Leaving a lossy link](lossy-links.md) | In use |
+| [Shares of a slow line](shares.md) | In use |
 
 ## Routes and the directory
 
@@ -390,7 +391,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [crowd-examines-a-file-again](bugs/crowd-examines-a-file-again.md) | crash or hang | 2 | fixed |
 | [deep-overload-loses-tunnels](bugs/deep-overload-loses-tunnels.md) | crash or hang | 2 | not shown |
 | [early-reset-is-lost](bugs/early-reset-is-lost.md) | crash or hang | 2 | fixed |
-| [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
 | [overload-trace](bugs/overload-trace.md) | crash or hang | 2 | fixed |
 | [stalled-folder-piles-up-threads](bugs/stalled-folder-piles-up-threads.md) | crash or hang | 2 | fixed |
 | [starved-router-buries-old-connections](bugs/starved-router-buries-old-connections.md) | crash or hang | 2 | fixed |
@@ -464,6 +464,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
+| [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | availability | 3 | open |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |

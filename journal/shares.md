@@ -1,0 +1,38 @@
+# Shares of a slow line
+
+A tunnel never slows below 64 kbit/s, because any download on the same line would otherwise starve it. [Enough friends then swamp a slow line](bugs/friends-swamp-a-slow-line.md).
+
+## At the sender alone
+
+Each row adds to the one before. None was kept.
+
+| Change | Lines of 18 on which a tunnel went down |
+| --- | --- |
+| None | 18 |
+| A silence of 5 s is always allowed | 11 |
+| Pings are at least 0.5 s apart | 13 |
+| The least rate is 4 kbit/s | 14 |
+| Repeats of a burst's last packet are paced | 12 |
+| The window is one second's worth | 11 |
+
+## At the receiver
+
+Only the receiver sees all that comes in, so it [tells its friends their shares](../docs/protocol/tunnel.md#shares). The hard part is to know a full line from a lossy or stalling one, where shares would only do harm.
+A full line never pauses, so each packet comes as long after the last as its size needs. Packets that are lost at random do not.
+
+The 21 lines have 64 to 2,000 kbit/s, 3 to 32 friends, and buffers of 0.1, 0.5 or 3 s. All friends send for two minutes. Each row changes the one before.
+
+| Rule | Lines of 21 on which a tunnel went down | The slowest friend's part of an even share, at worst |
+| --- | --- | --- |
+| Shares when 30% of packets are missed. Senders that take their path for fast ignore them | 13 | 0 |
+| Shares when arrivals are even and several friends are missed. Every sender obeys | 0 | 0 |
+| The oldest lost payload goes first, and the gaps between payloads vary | 2 | 0.73 |
+
+The last rule was then played in three forms of each line: as before, with unequal delays and jitter, and also with an uplink of half the rate.
+
+| Evidence needed | Cases of 63 in which a tunnel went down | Shares on a fast line that loses packets |
+| --- | --- | --- |
+| 12 payloads | 5 | After 55 s, in the one case tried |
+| **24 payloads** | **5** | **1 of 30 cases of three minutes** |
+
+All those cases have 8 kbit/s for each friend. The fast line lost 5 to 34% of its packets, while two to six friends each sent a steady 64 kbit/s, which is what looks most like a full line. The mistake came at 30%. Such shares grow until they end.
