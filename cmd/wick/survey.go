@@ -15,7 +15,7 @@ import (
 // mostLeftOut is how many names are shown for each reason. Files that give something away are all named.
 const mostLeftOut = 10
 
-// chooseFiles makes a service of a folder or file, unless that would give away the router's keys,
+// chooseFiles makes a service of a folder or file, unless that would give away the router's keys or another site,
 // and tells the member what visitors will get. list is nil unless the member has said whether to list the files.
 func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error {
 	dir, err := a.open()
@@ -38,6 +38,15 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 		return fmt.Errorf("%s holds the router's directory, with its keys: publish a folder that has only what readers should see", path)
 	case within(path, dir.Path("")):
 		return fmt.Errorf("%s is in the router's directory, with its keys: keep what you publish elsewhere", path)
+	}
+	state, err := dir.State()
+	if err != nil {
+		return err
+	}
+	for _, f := range state.Follows {
+		if copied := string(f.Folder); within(copied, path) && !within(path, copied) {
+			return fmt.Errorf("%s holds the copy of %s, which is only for that site's readers: publish a folder beside it", path, f.Name)
+		}
 	}
 	service.Folder, service.OneFile = path, !there.info.IsDir()
 
