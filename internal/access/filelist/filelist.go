@@ -23,6 +23,9 @@ const (
 	WholePrefix = "/.wick/whole/"
 )
 
+// MirrorFolder is the hidden folder in which a copy keeps its own files.
+const MirrorFolder = ".wick-mirror"
+
 // EditionHeader has a list's edition in a reply, and the mirror's in a request for a part.
 // A request for the list has that as its query, so that it can travel with a hello.
 const EditionHeader = "Wick-Edition"

@@ -29,6 +29,8 @@ type inventory struct {
 	Away map[string]bool
 	// Last is nil until a list has been made.
 	Last *lastList
+	// Longest is shared with the next inventory until a list adds to it.
+	Longest longest
 }
 
 // A footing is a folder's own, with the path at which its disk is mounted.
@@ -83,6 +85,7 @@ type stock struct {
 	unread    map[string]misread   // files whose content gave an error when it was last hashed
 	awayFrom  map[string]time.Time // since when each footing has been seen to be away
 	unwatched map[string]bool      // the footings that have not been found whole since the router started
+	refills   map[string]refill    // of the footings that are Unfilled
 
 	saver disk.Saver
 	saved atomic.Pointer[inventory]
@@ -105,7 +108,7 @@ func (h *Handler) inventory() (*inventory, error) {
 			s.had = &inventory{}
 		}
 		s.saved.Store(s.had)
-		s.unread, s.awayFrom, s.unwatched = map[string]misread{}, map[string]time.Time{}, map[string]bool{}
+		s.unread, s.awayFrom, s.unwatched, s.refills = map[string]misread{}, map[string]time.Time{}, map[string]bool{}, map[string]refill{}
 		for place := range s.had.Footings {
 			s.unwatched[place] = true
 		}
@@ -151,7 +154,7 @@ func (h *Handler) Confirm() (wasLost bool, _ error) {
 			return false, loss
 		}
 	}
-	s.had, s.takenAt, s.lost = &inventory{}, time.Now(), nil
+	s.had, s.takenAt, s.lost = &inventory{Longest: s.had.Longest}, time.Now(), nil
 	s.Unlock()
 	if _, err := h.Survey(nil); err != nil {
 		return true, err

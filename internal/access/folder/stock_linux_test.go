@@ -157,7 +157,7 @@ func TestAShareThatHangsOrDiesUnderAFolderLosesNoFile(t *testing.T) {
 	h, point := withDisk(t, "share")
 	die := foreigndisk.Hang(t, point)
 	expectLoss(t, h, Stalled)
-	if loss, _ := errors.AsType[*LossError](h.Loss()); loss.Place != "share" {
+	if loss, _ := errors.AsType[*LossError](firstLoss(h)); loss.Place != "share" {
 		t.Errorf("the loss is %v", loss)
 	}
 	must(t, os.Remove(filepath.Join(h.Path, "b.txt")))

@@ -93,16 +93,18 @@ func (h *Handler) carryOver(list *lastList, lost losses) bool {
 		named[e.Name], list.Entries = true, append(list.Entries, e)
 		add(listedEntry{Entry: filelist.Entry{Name: path.Dir(name) + "/"}})
 	}
-	wasListed := map[string]bool{}
+	wasListed, restoring := map[string]bool{}, map[string]bool{}
+	for _, loss := range lost {
+		restoring[loss.Place] = h.stock.restoring(loss.Place)
+	}
 	for _, e := range slices.Concat(had.Last.Entries, had.Last.Withdrawn) {
 		if !lost.hit(e) || !e.IsFolder() && !had.has(e.place()) {
 			continue
 		}
 		wasListed[e.place()] = true
-		// Unless the router has seen the disk go, what looks like a restore may be a site that was built anew.
-		if on := had.diskOf(e.place()); !e.IsFolder() && slices.ContainsFunc(lost, func(loss *LossError) bool { return *loss == LossError{on, Unfilled} }) {
+		if on := had.diskOf(e.place()); !e.IsFolder() && lost.unfilled(on) {
 			now, there := found[e.Name]
-			e.Doubted = there && differs(e.Entry, now) || !there && !had.Away[on]
+			e.Doubted = there && differs(e.Entry, now) || !there && !restoring[on]
 		}
 		if h.allows(e.place(), facts{Stamp: disk.Stamp{Size: e.Size}, Traces: e.Traces}, func(sum filelist.Sum) bool { return sum == e.Sum }) {
 			add(e)
@@ -132,7 +134,7 @@ func (h *Handler) keepList(list *lastList) {
 	s.Lock()
 	if last := s.had.Last; last == nil || !slices.Equal(last.Entries, list.Entries) || !slices.Equal(last.Withdrawn, list.Withdrawn) || !maps.Equal(last.Fronted, list.Fronted) {
 		s.had = new(*s.had)
-		s.had.Last = list
+		s.had.Last, s.had.Longest = list, s.had.Longest.with(list.Entries)
 	}
 	s.Unlock()
 	_ = h.saveStock() // a full disk must not keep changes from the copies
@@ -142,10 +144,12 @@ func (h *Handler) keepList(list *lastList) {
 type shortfall struct {
 	carried  bool // it repeats a part of an earlier one
 	unhashed int  // files whose hash will not come while the fault lasts
+	atRest   bool // it has only places that are Unfilled, and copies keep back all that those lack
 }
 
 func (h *Handler) shortfallOf(list *lastList, lost losses) *shortfall {
 	f := shortfall{carried: len(lost) > 0}
+	f.atRest = f.carried && !slices.ContainsFunc(lost, func(loss *LossError) bool { return loss.Cause != Unfilled || h.stock.restoring(loss.Place) })
 	h.stock.Lock()
 	defer h.stock.Unlock()
 	for _, e := range list.Entries {
@@ -168,4 +172,10 @@ func (l *lastList) entries() []filelist.Entry {
 	entries = append(entries, withheldFronts(entries, slices.Collect(maps.Keys(l.Fronted)))...)
 	slices.SortFunc(entries, func(a, b filelist.Entry) int { return strings.Compare(a.Name, b.Name) })
 	return entries
+}
+
+// Lacks reports whether a copy that has the last list could give readers a file that this folder cannot.
+func (h *Handler) Lacks() bool {
+	short := h.shortfall.Load()
+	return slices.ContainsFunc(h.Losses(), func(loss *LossError) bool { return loss.Cause != Unfilled || short == nil || !short.atRest })
 }

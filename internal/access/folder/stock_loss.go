@@ -101,14 +101,6 @@ func (h *Handler) Losses() []*LossError {
 	return all
 }
 
-// Loss returns the first of the Losses, or nil.
-func (h *Handler) Loss() error {
-	if all := h.Losses(); len(all) > 0 {
-		return all[0]
-	}
-	return nil
-}
-
 // A misread is a failure to read a file through.
 type misread struct {
 	err   error

@@ -20,7 +20,7 @@ type tally struct {
 	closed    losses             // what could not be read
 	former    map[string]footing // of the folders that had one
 	oldest    map[string]int64   // for each footing, the earliest time at which one of its files last changed
-	rewritten map[string][]entry // for each footing, the files that are newer than all in the stock
+	refills   map[string]refill  // of the footings that are not surely the same
 }
 
 // takeStock is run, but also returns what the folder lacks that was not deleted.
@@ -34,10 +34,10 @@ func (w walk) takeStock() (losses, error) {
 		return nil, failed
 	}
 	w.tree.shunned = w.stalls()
-	found := &tally{inventory: inventory{Footings: map[string]footing{}}, former: map[string]footing{}, oldest: map[string]int64{}, rewritten: map[string][]entry{}}
+	found := &tally{inventory: inventory{Footings: map[string]footing{}}, former: map[string]footing{}, oldest: map[string]int64{}, refills: map[string]refill{}}
 	enter, visit := w.enter, w.visit
 	w.enter = func(path string, directory *item, names []string) {
-		failed = cmp.Or(failed, found.enter(w.tree, had, directory))
+		failed = cmp.Or(failed, found.enter(w.tree, had, directory, names))
 		enter(path, directory, names)
 	}
 	w.visit = func(e entry) {
@@ -71,7 +71,8 @@ func (w walk) restock(found *tally, began time.Time) losses {
 		return lost
 	}
 	s.takenAt, s.lost = began, lost
-	next := &inventory{Files: slices.DeleteFunc(found.Files, lost.cover), Footings: found.Footings, Away: map[string]bool{}, Last: s.had.Last}
+	s.noteRefills(found.refills)
+	next := &inventory{Files: slices.DeleteFunc(found.Files, lost.cover), Footings: found.Footings, Away: map[string]bool{}, Last: s.had.Last, Longest: s.had.Longest}
 	if len(lost) > 0 {
 		next.Files = append(next.Files, slices.DeleteFunc(slices.Clone(s.had.Files), func(file string) bool { return !lost.cover(file) })...)
 		slices.Sort(next.Files)
@@ -91,7 +92,7 @@ func (w walk) restock(found *tally, began time.Time) losses {
 	return lost
 }
 
-func (y *tally) enter(t *tree, had *inventory, directory *item) error {
+func (y *tally) enter(t *tree, had *inventory, directory *item, names []string) error {
 	place := slashed(directory.place)
 	own, err := disk.FootingOf(directory.File)
 	_, known := had.Footings[place]
@@ -100,6 +101,7 @@ func (y *tally) enter(t *tree, had *inventory, directory *item) error {
 		if y.former[place], err = t.footingOf(directory); counts {
 			y.Footings[place] = y.former[place]
 		}
+		y.refills[place] = refill{mirrored: slices.Contains(names, filelist.MirrorFolder)}
 	}
 	return err
 }
@@ -127,8 +129,10 @@ func (y *tally) date(had *inventory, e entry) {
 	f := y.Footings[place]
 	f.Newest = max(f.Newest, changed)
 	y.Footings[place], y.oldest[place] = f, min(cmp.Or(y.oldest[place], changed), changed)
-	if was, known := had.Footings[place]; known && !f.isSurely(was) && e.Stamp.Modified > was.Newest {
-		y.rewritten[place] = append(y.rewritten[place], e)
+	if was, known := had.Footings[place]; known && !f.isSurely(was) {
+		r := y.refills[place]
+		r.add(had, was, e)
+		y.refills[place] = r
 	}
 }
 
@@ -157,12 +161,11 @@ func (y *tally) judge(t *tree, had *inventory, unwatched map[string]bool) losses
 		if was := had.Footings[place]; !there || now.isSurely(was) || !had.Away[place] && (!unwatched[place] || !y.isAnother(place, was)) {
 			continue
 		}
-		if !had.Away[place] && y.isEdited(had, place) {
+		// After a disk has been seen to go, a restore is so likely that it takes a new name.
+		if r := y.refills[place]; r.newName || r.longer && !had.Away[place] {
 			continue
 		}
-		// A restore brings only names that there were. A new one shows that the member has gone on without the rest.
-		if slices.ContainsFunc(had.under(place), func(file string) bool { return had.diskOf(file) == place && lacks(file) }) &&
-			!slices.ContainsFunc(y.under(place), func(file string) bool { return had.diskOf(file) == place && !had.has(file) }) {
+		if slices.ContainsFunc(had.under(place), func(file string) bool { return had.diskOf(file) == place && lacks(file) }) {
 			lost = lost.with(&LossError{place, Unfilled})
 		}
 	}
@@ -173,26 +176,6 @@ func (y *tally) judge(t *tree, had *inventory, unwatched map[string]bool) losses
 // Without times of birth, that takes every file in it to have been written since.
 func (y *tally) isAnother(place string, was footing) bool {
 	return was.Born != 0 || y.former[place].Born != 0 || y.oldest[place] > was.Newest
-}
-
-// isEdited reports whether a footing has a file with a new content that no restore explains. One that is being
-// copied is no longer than it was, and is the last to have been written, or is still changing.
-func (y *tally) isEdited(had *inventory, place string) bool {
-	files := y.rewritten[place]
-	if had.Last == nil || len(files) == 0 {
-		return false
-	}
-	before := map[string]filelist.Entry{}
-	for _, e := range had.Last.Entries {
-		before[e.place()] = e.Entry
-	}
-	slices.SortStableFunc(files, func(a, b entry) int { return cmp.Compare(a.Stamp.Changed, b.Stamp.Changed) })
-	last := files[len(files)-1]
-	return slices.ContainsFunc(files, func(e entry) bool {
-		was, known := before[slashed(e.place)]
-		finished := e.place != last.place && time.Since(time.Unix(0, e.Stamp.Changed)).Abs() >= briefAbsence
-		return known && !was.Pending() && (e.Stamp.Size > was.Size || finished && differs(was, listedOf(e).Entry))
-	})
 }
 
 // hasMoved reports whether a disk is now mounted at a new place in the folder, as after a folder above it was renamed.

@@ -40,13 +40,20 @@ func stocked(t *testing.T, folder string) *Handler {
 
 func restarted(h *Handler) *Handler { return &Handler{Path: h.Path, Listed: true, Stock: h.Stock} }
 
+func firstLoss(h *Handler) error {
+	if all := h.Losses(); len(all) > 0 {
+		return all[0]
+	}
+	return nil
+}
+
 // expectLoss expects a list just if there is no cause.
 func expectLoss(t *testing.T, h *Handler, cause Cause) {
 	t.Helper()
 	status := get(h, filelist.ListPath).Code
-	loss, lost := errors.AsType[*LossError](h.Loss())
+	loss, lost := errors.AsType[*LossError](firstLoss(h))
 	if cause == "" && (lost || status != http.StatusOK) || cause != "" && (!lost || loss.Cause != cause || status != http.StatusServiceUnavailable) {
-		t.Fatalf("the list has status %d, and the loss is %v; want %q", status, h.Loss(), cause)
+		t.Fatalf("the list has status %d, and the loss is %v; want %q", status, firstLoss(h), cause)
 	}
 }
 
@@ -153,47 +160,6 @@ func TestAFolderThatIsBeingRestoredGivesNoList(t *testing.T) {
 				}
 				if expectLoss(t, h, c.want); c.want != "" {
 					expectStatus(t, h, map[string]int{"/a.txt": 200, "/scans/c.txt": 503, "/never.txt": 404})
-				}
-			})
-		})
-	}
-}
-
-func TestNoCopyServesTheOldPagesOfASiteThatWasBuiltAnew(t *testing.T) {
-	for name, c := range map[string]struct {
-		text, then string // of a.txt, and a file that is written after it
-		old        bool   // a.txt has the time of an old backup
-		want       Cause
-		doubted    []string
-	}{
-		"longer":          {"a longer text", "", false, "", nil},
-		"shorter":         {"a", "scans/c.txt", false, "", nil},
-		"perhaps cut off": {"a", "", false, Unfilled, archived},
-		"an old version":  {"a longer text", "scans/c.txt", true, Unfilled, archived[:2]},
-		"only dropped":    {"a.txt", "scans/c.txt", false, Unfilled, archived[1:2]},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := stocked(t, filepath.Join(t.TempDir(), "site"))
-			time.Sleep(disk.FineTick)
-			swapForEmpty(t, h.Path)
-			must(t, os.WriteFile(filepath.Join(h.Path, "a.txt"), []byte(c.text), 0o600))
-			if c.old {
-				must(t, os.Chtimes(filepath.Join(h.Path, "a.txt"), time.Time{}, time.Now().Add(-time.Hour)))
-			}
-			if c.then != "" {
-				fill(t, h.Path, c.then)
-			}
-			synctest.Test(t, func(t *testing.T) { // whose clock finds all files at rest
-				h = restarted(h)
-				expectLoss(t, h, c.want)
-				var doubted []string
-				for _, e := range h.stock.had.Last.entries() {
-					if e.Pending() {
-						doubted = append(doubted, e.Name)
-					}
-				}
-				if !slices.Equal(doubted, c.doubted) {
-					t.Errorf("copies would keep back %q, want %q", doubted, c.doubted)
 				}
 			})
 		})

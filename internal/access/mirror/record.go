@@ -22,7 +22,7 @@ import (
 
 // The mirror's own files lie in a hidden folder of the copy, which no list can name and no router serves.
 const (
-	ownFolder = ".wick-mirror"
+	ownFolder = filelist.MirrorFolder
 	// ChangedFolder is where files that were changed in the copy are moved to.
 	ChangedFolder = ownFolder + "/changed"
 	// BinFolder is where the site's files are kept for a while once it has dropped or replaced them.

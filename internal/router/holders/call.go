@@ -58,7 +58,7 @@ func (s *Site) examine() health {
 		return sound
 	case files.Check() != nil:
 		return gone
-	case files.Loss() != nil:
+	case files.Lacks():
 		return partlyLost
 	}
 	return sound

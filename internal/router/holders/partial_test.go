@@ -1,18 +1,16 @@
 package holders
 
 import (
-	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAFileIsHeldBackAtAFollowerWhileTheWholeFolderIsGone(t *testing.T) {
@@ -38,22 +36,41 @@ func TestAFileIsHeldBackAtAFollowerWhileTheWholeFolderIsGone(t *testing.T) {
 	})
 }
 
-func TestAPageThatASlowRebuildDropsIsNotServed(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
-		first := newFirst(t)
-		must(0, os.WriteFile(filepath.Join(first.folder, "dropped.txt"), []byte("withdrawn"), 0o600))
-		second := first.invite()
-		second.serves("one")
-		must(0, os.Rename(first.folder, filepath.Join(t.TempDir(), "old")))
-		time.Sleep(time.Minute)
-		must(0, os.Mkdir(first.folder, 0o700))
-		first.put("one")
-		time.Sleep(time.Minute)
-		reply := httptest.NewRecorder()
-		if second.files.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/dropped.txt", nil)); second.Ready() && reply.Code == http.StatusOK {
-			breach = errors.New("the follower serves the dropped page")
+// answers returns what the holders that would take a reader give for a path.
+func answers(path string, first, second *holder) (got []string) {
+	for h, serves := range map[*holder]bool{first: first.Leads(first.State().BlockAt(first.Block)), second: second.Ready()} {
+		if reply := h.get(path); serves && reply.Code == http.StatusOK {
+			got = append(got, reply.Body.String())
 		}
-	})
-	knownbug.Expect(t, "slow-rebuild-keeps-dropped-page", breach)
+	}
+	return got
+}
+
+func TestNoOldPageIsServedOrLostAfterARebuild(t *testing.T) {
+	for _, off := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first := newFirst(t)
+			first.write("dropped.txt", "withdrawn")
+			second := first.invite()
+			second.serves("one")
+			if off {
+				first.stop()
+			}
+			must(0, os.Rename(first.folder, filepath.Join(t.TempDir(), "old")))
+			time.Sleep(time.Minute)
+			must(0, os.Mkdir(first.folder, 0o700))
+			if first.put("1"); off {
+				first.start()
+			}
+			time.Sleep(time.Minute)
+			if dropped, edited := answers("/dropped.txt", first, second), answers("/a.txt", first, second); dropped != nil || !slices.Equal(edited, []string{"1"}) {
+				t.Errorf("with the router off: %v. Readers get %q and %q", off, dropped, edited)
+			}
+			first.stop()
+			time.Sleep(time.Minute)
+			if second.get("/dropped.txt").Code != http.StatusServiceUnavailable || second.read("dropped.txt") != "withdrawn" || second.read("a.txt") != "one" {
+				t.Errorf("alone, the follower gives %d, and has %v", second.get("/dropped.txt").Code, siteIn(second.folder))
+			}
+		})
+	}
 }

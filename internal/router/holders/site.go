@@ -47,7 +47,7 @@ type Router interface {
 // Files is a published folder.
 type Files interface {
 	Check() error
-	Loss() error
+	Lacks() bool
 	Tag() (string, error)
 	ServeHolder(http.ResponseWriter, *http.Request)
 }

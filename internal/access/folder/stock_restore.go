@@ -1,0 +1,94 @@
+package folder
+
+import (
+	"hash/fnv"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A folder that was made anew, and lacks files, is either being restored or has been rebuilt without them. It counts as rebuilt
+// only if it has something that it never had. Otherwise copies keep the files, and serve them only while a restore is seen to go on.
+
+// longest has the greatest size with which each file was ever listed, by a hash of its place.
+type longest map[uint64]int64
+
+// mostForgotten bounds how many files that are gone it remembers.
+const mostForgotten = 1 << 15
+
+func placeKey(place string) uint64 {
+	sum := fnv.New64a()
+	sum.Write([]byte(place))
+	return sum.Sum64()
+}
+
+// with returns what it becomes by a list.
+func (l longest) with(entries []listedEntry) longest {
+	adds := func(e listedEntry) bool {
+		size, known := l[placeKey(e.place())]
+		return !e.IsFolder() && (!known || e.Size > size)
+	}
+	if !slices.ContainsFunc(entries, adds) {
+		return l
+	}
+	next := longest{}
+	for _, e := range entries {
+		if key := placeKey(e.place()); !e.IsFolder() {
+			next[key] = max(l[key], e.Size)
+		}
+	}
+	room := len(next) + mostForgotten
+	for key, size := range l {
+		if _, listed := next[key]; !listed && len(next) < room {
+			next[key] = size
+		}
+	}
+	return next
+}
+
+// A refill is how far a footing that is not surely the same has been filled.
+type refill struct {
+	filled int64     // bytes and files, of those that it had
+	grewAt time.Time // when that was last seen to grow
+	// newName and longer say that it has a file which no backup of it, whole or cut off, can have.
+	newName, longer bool
+	mirrored        bool // a mirror writes to it, whose files show only once they are whole
+}
+
+// add takes a file that a walk has found. One that is older than the stock may be from before all that this remembers.
+func (r *refill) add(had *inventory, was footing, e entry) {
+	place, fresh := slashed(e.place), e.Stamp.Modified >= was.Newest
+	size, listed := had.Longest[placeKey(place)]
+	if had.has(place) {
+		r.filled += 1 + min(e.Stamp.Size, size)
+	}
+	r.newName = r.newName || fresh && !listed && !had.has(place)
+	r.longer = r.longer || fresh && listed && e.Stamp.Size > size
+}
+
+// noteRefills keeps what a walk has found of the places that are Unfilled. It runs under the lock.
+func (s *stock) noteRefills(found map[string]refill) {
+	maps.DeleteFunc(s.refills, func(place string, _ refill) bool { return !s.lost.unfilled(place) })
+	for place, now := range found {
+		if last, known := s.refills[place]; known && now.filled <= last.filled {
+			now.filled, now.grewAt = last.filled, last.grewAt
+		} else if known || s.had.Away[place] {
+			now.grewAt = time.Now()
+		}
+		if s.lost.unfilled(place) {
+			s.refills[place] = now
+		}
+	}
+}
+
+// restoring reports whether the files that a footing lacks are on their way.
+func (s *stock) restoring(place string) bool {
+	s.Lock()
+	defer s.Unlock()
+	r := s.refills[place]
+	return time.Since(r.grewAt) < briefAbsence || r.mirrored && s.had.Away[place]
+}
+
+func (all losses) unfilled(place string) bool {
+	return slices.ContainsFunc(all, func(loss *LossError) bool { return *loss == LossError{place, Unfilled} })
+}
