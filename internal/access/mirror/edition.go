@@ -41,7 +41,7 @@ func (m *Mirror) Edition() string {
 
 // readKept returns the stored edition, and fills in its list unless that is nil. A damaged file has none.
 func (m *Mirror) readKept(list *listing) (edition string) {
-	file, err := os.Open(filepath.Join(m.Folder, listFile))
+	file, err := os.Open(filepath.Join(m.Folder, m.own(listFile)))
 	if err != nil {
 		return ""
 	}
@@ -86,7 +86,7 @@ func (m *Mirror) onlyAdds(list *listing) (err error) {
 // adopt makes the pass's list the kept one. That must be on the disk before any file is changed by it.
 func (p *pass) adopt() error {
 	if p.list.edition == "" && p.Older && p.Edition() != "" { // the member has chosen a holder that numbers nothing
-		err := disk.Remove(filepath.Join(p.Folder, ownFolder), filepath.Base(listFile))
+		err := disk.Remove(filepath.Join(p.Folder, ownFolder), filepath.Base(p.own(listFile)))
 		if err == nil {
 			p.edition.Store(new(""))
 		}
@@ -95,7 +95,7 @@ func (p *pass) adopt() error {
 	if p.list.edition == "" || p.list.edition == p.Edition() {
 		return nil
 	}
-	err := replace(p.root, listFile, bytes.NewBuffer(filelist.Append([]byte(p.heading()+p.list.edition+"\n"), p.list.all)))
+	err := replace(p.root, p.own(listFile), bytes.NewBuffer(filelist.Append([]byte(p.heading()+p.list.edition+"\n"), p.list.all)))
 	if err == nil {
 		err = disk.SyncDir(filepath.Join(p.Folder, ownFolder))
 	}

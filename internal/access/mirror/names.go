@@ -60,7 +60,7 @@ func (p *pass) enter(folder string) error {
 
 // nameCheck returns a judge of whether each name in turn can be given to a file here.
 func (p *pass) nameCheck() func(string) error {
-	_, exact := p.root.Lstat(strings.ToUpper(recordFile))
+	_, exact := p.root.Lstat(strings.ToUpper(p.own(recordFile)))
 	seen, refused := map[string]bool{}, map[string]error{}
 	return func(name string) (err error) {
 		name = strings.TrimSuffix(name, "/")

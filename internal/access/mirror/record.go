@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -65,9 +66,27 @@ func (m *Mirror) heading() string {
 	return fmt.Sprintf("%s%.8x\n", recordHeading, sha256.Sum256([]byte(m.Site+"/"+strings.Trim(m.Within, "/"))))
 }
 
+// own returns the name of this mirror's recordFile or listFile. The first site or part to be copied into a folder has the plain one.
+func (m *Mirror) own(name string) string {
+	suffix := "-" + strings.TrimSpace(strings.TrimPrefix(m.heading(), recordHeading))
+	if _, err := os.Lstat(filepath.Join(m.Folder, recordFile+suffix)); err == nil {
+		return name + suffix
+	}
+	file, err := os.Open(filepath.Join(m.Folder, recordFile))
+	if err != nil {
+		return name
+	}
+	defer file.Close()
+	heading := make([]byte, len(m.heading()))
+	if _, err := io.ReadFull(file, heading); err == nil && bytes.HasPrefix(heading, []byte(recordHeading)) && string(heading) != m.heading() {
+		return name + suffix
+	}
+	return name
+}
+
 // load reads the record, unless it is known. Later lines replace earlier ones, and damaged ones are passed over.
 func (m *Mirror) load() error {
-	r, path := &m.record, filepath.Join(m.Folder, recordFile)
+	r, path := &m.record, filepath.Join(m.Folder, m.own(recordFile))
 	info, _ := os.Stat(path) // reading tells what is wrong
 	if info != nil && r.read != nil && os.SameFile(info, r.read) && info.Size() == r.read.Size() {
 		return nil
@@ -136,7 +155,7 @@ func (m *Mirror) openRecord(root *os.Root) (err error) {
 		err = m.rewrite(root)
 	}
 	if err == nil {
-		r.log, err = disk.OpenIn(root, recordFile, os.O_WRONLY|os.O_APPEND)
+		r.log, err = disk.OpenIn(root, m.own(recordFile), os.O_WRONLY|os.O_APPEND)
 	}
 	return err
 }
@@ -160,11 +179,12 @@ func (m *Mirror) rewrite(root *os.Root) error {
 	for _, name := range slices.Sorted(maps.Keys(r.files)) {
 		text.WriteString(r.files[name].line())
 	}
-	err := replace(root, recordFile, text)
+	name := m.own(recordFile)
+	err := replace(root, name, text)
 	if err == nil {
 		r.dirty = false
 		r.ours.Store(true)
-		r.read, err = root.Stat(recordFile)
+		r.read, err = root.Stat(name)
 	}
 	return err
 }
