@@ -70,7 +70,7 @@ func (s *Site) contacted(key home.Key, theirs *position) {
 // watchAbsent runs on a first holder.
 func (s *Site) watchAbsent(ctx context.Context) {
 	began := contact{time.Now(), s.stored().Copied}
-	var past []dated
+	var recent []dated
 	var walked time.Time
 	for ; ctx.Err() == nil; pause(ctx, askEvery/4, nil) {
 		s.hearFloor(ctx)
@@ -85,18 +85,18 @@ func (s *Site) watchAbsent(ctx context.Context) {
 			walked = time.Now()
 		}
 		e := s.stored()
-		if len(past) == 0 || past[len(past)-1].Copied != e.Copied {
-			past = append(past, dated{e.edition, time.Now()})
+		if len(recent) == 0 || recent[len(recent)-1].Copied != e.Copied {
+			recent = append(recent, dated{e.edition, time.Now()})
 		}
 		// A floor must not shut out a follower that is only moments behind.
 		due := func(d dated) bool {
 			return time.Since(d.since) >= longestLag || !slices.ContainsFunc(present, func(has uint64) bool { return has < d.Copied })
 		}
-		for len(past) > 1 && due(past[1]) {
-			past = past[1:]
+		for len(recent) > 1 && due(recent[1]) {
+			recent = recent[1:]
 		}
-		if number := unmarked(past[0].Copied); due(past[0]) && number > max(least, e.Floor) && e.Later == 0 {
-			s.raiseFloor(ctx, b, number, past[0].Tag)
+		if number := unmarked(recent[0].Copied); due(recent[0]) && number > max(least, e.Floor) && e.Later == 0 {
+			s.raiseFloor(ctx, b, number, recent[0].Tag)
 		}
 	}
 }

@@ -108,14 +108,15 @@ func (s *Site) answer(ctx context.Context, q *question, shared *home.Shared, unl
 	}
 	if s.Following == nil {
 		a.position = s.firstsPosition(ctx, shared, q, unlisted)
-		if e := s.stored(); e.Later != 0 && !e.owns(q.latest()) {
+		e := s.stored()
+		if a.Origin, a.Overtaken = e.past, s.hasOvertaken(&q.position); e.Later != 0 && !e.owns(q.latest()) {
 			if a.Again = !e.Moved; e.Floor <= e.Raised {
 				a.Void = e.Floor
 			}
 		} else if e.Doubtful && e.Later == e.Floor && a.Tag != "" && q.Tag == a.Tag {
 			a.Void = e.Floor
 		}
-	} else if a.position = s.followersPosition(ctx); s.meet(ctx, &q.position) {
+	} else if a.position, a.Origin = s.followersPosition(ctx), s.stored().Origin; s.meet(ctx, &q.position) {
 		raise(s.called) // after a long time alone, the next look is minutes away
 	}
 	s.contacted(q.Key, &q.position)

@@ -75,6 +75,19 @@ func (s *Site) yields() bool {
 	return false
 }
 
+// hasOvertaken reports whether a follower has copied the old disk so far that it would outrank one with the lost files.
+func (s *Site) hasOvertaken(asker *position) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.reports {
+		if s.shown.Later != 0 && s.shown.owns(asker.latest()) && !s.shown.owns(r.latest()) &&
+			r.canServe() && !r.OutOfDate && r.latest() < asker.latest() && time.Since(r.at) < silentAfter {
+			return true
+		}
+	}
+	return false
+}
+
 // Leads reports whether a first holder may serve its folder. After a start it gives its followers
 // time to say that they have later files, and it leaves readers to one that has better ones.
 func (s *Site) Leads(b *home.Block) bool {

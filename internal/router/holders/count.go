@@ -21,12 +21,17 @@ const (
 	beyondLost = numberStep << 24
 )
 
-// count is what only a first holder stores.
-type count struct {
+// A past has the numbers from which a first holder's folder has come.
+type past struct {
 	// Runs has the last number of each of the latest runs that took any, the newest first.
 	Runs [16]uint64 `json:"runs,omitzero"`
 	// Settled is the number up to which nobody has files that the folder should have instead.
 	Settled uint64 `json:"settled,omitempty"`
+}
+
+// count is what only a first holder stores.
+type count struct {
+	past
 	// Outline is that of the list which was last numbered.
 	Outline string `json:"outline,omitempty"`
 	// Later is the highest number of a lost time that a follower or a mirror has, with its tag.
@@ -80,11 +85,14 @@ func (c *count) spareOf(number uint64) (stored uint64, ok bool) {
 }
 
 // owns reports whether the folder has come from the files with a number.
-func (c *count) owns(number uint64) bool {
-	number &^= 1
-	return number <= c.Settled || slices.ContainsFunc(c.Runs[:], func(last uint64) bool {
-		return number <= last && number%numberStep == last%numberStep
-	})
+func (p *past) owns(number uint64) bool {
+	return number&^1 <= p.Settled || slices.ContainsFunc(p.Runs[:], func(last uint64) bool { return leadsTo(number, last) })
+}
+
+// leadsTo reports whether a number is another, or an earlier one of the same run.
+func leadsTo(number, last uint64) bool {
+	number, last = number&^1, last&^1
+	return number <= last && number%numberStep == last%numberStep
 }
 
 // count takes the next number, which is above one that another has heard.

@@ -40,6 +40,8 @@ type Stored struct {
 	Self    uint64 `json:"self,omitempty"`
 	Void    uint64 `json:"void,omitempty"` // as in answer
 	Lent    uint64 `json:"lent,omitempty"` // the highest number that a follower may have passed to another
+	// Origin is the past from which a follower's files have come.
+	Origin past `json:"origin,omitzero"`
 	count
 }
 

@@ -78,7 +78,8 @@ func (s *Site) heedFloor() {
 	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
 	latest := s.listed(e)
 	s.note(func(p *progress) {
-		p.outOfDate, p.asIs = s.hasFiles() && (e.PutBack || e.Floor > max(latest, e.AsIs, e.Void)), e.AsIs >= max(latest, 1)
+		p.outOfDate = s.hasFiles() && (e.PutBack || e.Floor > max(latest, e.AsIs, e.Void) || time.Since(p.overtaken) < silentAfter)
+		p.asIs = e.AsIs >= max(latest, 1)
 	})
 }
 
@@ -102,6 +103,11 @@ func (s *Site) expect(a *answer) {
 	if !s.hasFiles() || !a.fromFirst() || !s.sameFolder(a) || a.Seal != e.Seal || e.Seal == (home.Key{}) {
 		return
 	}
+	s.note(func(p *progress) {
+		if p.overtaken = (time.Time{}); a.Overtaken {
+			p.overtaken = time.Now()
+		}
+	})
 	if a.Again && e.Copied == 0 && e.Former != 0 {
 		tag := s.intactTag()
 		s.keep(func(e *Stored) { e.Copied, e.Tag, e.Former = e.Former, tag, 0 })

@@ -228,8 +228,8 @@ func TestAFollowerThatHasLostItsRecordDeniesNoFile(t *testing.T) {
 }
 
 // partFollowers has one follower copy from an old disk while the other, which has the lost b.txt, is off. That one then returns.
-func partFollowers(t *testing.T, split bool) (first, second *holder) {
-	first, second, third := threeWithOneAway(t)
+func partFollowers(t *testing.T, split bool) (first, second, third *holder) {
+	first, second, third = threeWithOneAway(t)
 	first.m.setSplit(split)
 	old := first.onDisk()
 	first.write("b.txt", "later")
@@ -246,14 +246,24 @@ func partFollowers(t *testing.T, split bool) (first, second *holder) {
 	}
 	second.start()
 	time.Sleep(time.Minute)
-	return first, second
+	return first, second, third
 }
 
 func TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		if first, second := partFollowers(t, false); second.read("b.txt") != "later" || !second.Ready() || !first.SetBack(t.Context()) {
-			t.Errorf("the follower has %v", siteIn(second.folder))
+	withAndWithoutFloors(t, func(t *testing.T, split bool) {
+		first, second, third := partFollowers(t, split)
+		if second.read("b.txt") != "later" || !second.Ready() || third.Ready() || !first.SetBack(t.Context()) {
+			t.Errorf("the follower has %v, and is %+v beside one that is %+v", siteIn(second.folder), second.describe(), third.describe())
 		}
+		first.stop()
+		if time.Sleep(time.Minute); second.read("b.txt") != "later" || third.read("a.txt") != "and once more" || second.Ready() == third.Ready() {
+			t.Errorf("by themselves, they have %v and %v, and one serves: %v", siteIn(second.folder), siteIn(third.folder), second.Ready() != third.Ready())
+		}
+		second.stop()
+		first.start().Confirm()
+		time.Sleep(time.Minute)
+		first.stop()
+		second.start().serves("and once more")
 	})
 }
 

@@ -38,7 +38,8 @@ type progress struct {
 	standsIn  bool      // no holder that is up has better files
 	searched  bool      // it has made sure of that, and one look at a time will do
 	outranked time.Time // when another follower was last seen to be ahead
-	outOfDate bool      // its list is below the floor
+	outOfDate bool      // its list is below the floor, or it is overtaken
+	overtaken time.Time // when the first holder last said so, unless it has stopped
 	recent    bool      // the copy was at most longestLag behind when the first holder last answered
 	heardAt   time.Time // when the holder that it follows last answered
 	asIs      bool      // its member has chosen to serve it, whatever it lacks
@@ -344,9 +345,12 @@ func (s *Site) take(a *answer) error {
 		if s.sameFolder(a) && (a.fromFirst() || e.Seal == home.Key{}) {
 			self := who(s.key())
 			if e.Seal != (home.Key{}) && e.Seal != a.Seal {
-				e.Foreign, e.Wary, e.AsIs, e.Void = true, e.Wary || e.Self != self, 0, 0
+				e.Foreign, e.Wary, e.AsIs, e.Void, e.Origin = true, e.Wary || e.Self != self, 0, 0, past{}
 			}
 			e.Seal, e.Self = a.Seal, self
+		}
+		if s.sameFolder(a) && a.Seal == e.Seal && (a.fromFirst() || a.Origin != past{}) && a.comesFrom(s.latest(*e)) {
+			e.Origin = a.Origin
 		}
 	})
 	return nil

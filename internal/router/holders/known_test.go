@@ -1,7 +1,6 @@
 package holders
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -25,14 +24,4 @@ func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "follower-alone-serves-old-files", breach)
-}
-
-func TestFollowersThatNoFloorReachesDoNotPart(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
-		if _, second := partFollowers(t, true); second.read("b.txt") != "later" {
-			breach = errors.New("the only copy of a file has gone to the bin")
-		}
-	})
-	knownbug.Expect(t, "followers-part-over-an-old-disk", breach)
 }

@@ -76,5 +76,8 @@ func (s *Site) lacksFiles(ctx context.Context, a *answer) bool {
 		return true // we have begun with that very list
 	}
 	latest := s.latest(ours)
+	if a.Seal == ours.Seal && !ours.Foreign && !a.comesFrom(latest) {
+		return false // one of us has followed an old disk, and only the first holder's member can say which files count
+	}
 	return a.Copied >= latest && (a.Copied > ours.Copied || a.latest() > latest || !slices.Contains([]string{a.Tag, ours.Tag}, s.tag(ctx)))
 }

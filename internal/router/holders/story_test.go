@@ -35,7 +35,6 @@ type story struct {
 	full     map[*holder]bool
 	away     bool                       // the first holder's folder is an empty mount point
 	forked   bool                       // it has gone on from an old disk
-	ofFork   map[string]bool            // the names that it has added since
 	missed   map[*holder]bool           // the folder has changed since a follower was last in step
 	settled  texts                      // what the first holder has served for the promised time, which no follower may go back on
 	snapshot *snapshot                  // of the first holder's disk
@@ -99,7 +98,6 @@ func (s *story) change() {
 	s.versions++
 	names, fresh := slices.Sorted(maps.Keys(siteIn(s.first.folder))), fmt.Sprintf("%s%d.txt", []string{"", "scans/"}[s.rand.IntN(2)], s.versions)
 	name, text := names[s.rand.IntN(len(names))], strings.Repeat("v", s.versions+10)
-	s.ofFork[fresh], s.ofFork[filepath.Base(fresh)] = s.forked, s.forked
 	s.missed[s.followers[0]], s.missed[s.followers[1]] = true, true
 	switch kind := s.rand.IntN(4); {
 	case kind == 0:
@@ -261,16 +259,6 @@ func (s *story) checkSettled() {
 	}
 }
 
-// yieldsToLostTime reports whether a name came from an old disk, and a follower lacks it that has the files which that disk has lost.
-// All copies then take those, and the name returns once the member confirms.
-func (s *story) yieldsToLostTime(name string) bool {
-	first := s.first.onDisk()
-	return s.ofFork[name] && slices.ContainsFunc(s.followers, func(h *holder) bool {
-		_, has := siteIn(h.folder)[name]
-		return !has && !first.owns(h.latest(h.onDisk()))
-	})
-}
-
 func (s *story) checkKept(folder string) {
 	site, kept := textsIn(folder)
 	has := map[string]bool{}
@@ -283,7 +271,7 @@ func (s *story) checkKept(folder string) {
 		}
 	}
 	for name := range s.shown[folder] {
-		if _, stays := site[name]; !stays && !s.mayGo[name] && !s.yieldsToLostTime(name) {
+		if _, stays := site[name]; !stays && !s.mayGo[name] {
 			s.fail("%s has dropped %s, which nobody has deleted", folder, name)
 		}
 	}
@@ -346,7 +334,7 @@ func playStories(t *testing.T, seeds uint64, newDisk func(*testing.T) string, fi
 				s := &story{
 					T: t, rand: rand.New(rand.NewPCG(seed, 0)), first: newFirst(t), mirror: t.TempDir(), fill: fill,
 					off: map[*holder]bool{}, full: map[*holder]bool{}, had: map[string]map[string]bool{}, shown: map[string]texts{}, mayGo: map[string]bool{},
-					ofFork: map[string]bool{}, missed: map[*holder]bool{},
+					missed: map[*holder]bool{},
 				}
 				s.followers = []*holder{s.first.inviteTo(newDisk(t)), s.first.inviteTo(newDisk(t))}
 				s.mend()

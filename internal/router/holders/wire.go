@@ -44,11 +44,20 @@ type answer struct {
 	Void uint64 `json:"void,omitempty"`
 	// Again says that the first holder has lost the asker's files, and that they are of this very folder, even if it was unpublished since.
 	Again bool `json:"again,omitempty"`
+	// Origin is the past from which the files have come. Release 0.3.1 leaves it out.
+	Origin past `json:"origin,omitzero"`
+	// Overtaken says that the asker has counted past a follower which is up, and has files that the first holder has lost.
+	Overtaken bool `json:"overtaken,omitempty"`
 	// Shared is left out if the asker has it, or has a later one.
 	Shared *home.Shared `json:"shared,omitempty"`
 }
 
 func (a *answer) fromFirst() bool { return a.Key == home.Key{} }
+
+// comesFrom reports whether the holder's files have come from those with a number, or it cannot say.
+func (a *answer) comesFrom(number uint64) bool {
+	return a.Origin == past{} || a.Origin.owns(number) || leadsTo(number, a.latest())
+}
 
 func prove(secret home.Key, current *claim.Claim) (home.Key, []byte) {
 	signer := claim.NewSigner(secret)
