@@ -399,6 +399,15 @@ func TestAFollowerOnAnOldDiskDoesNotServeAlone(t *testing.T) {
 	w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Follows[0].InStep }))
 	first.Kill()
 	w.reads(reader, e.main, "lamps.txt", "On lamps")
+
+	// A new mode is no old disk, where the file system can tell them apart.
+	if stamp, _ := os.ReadFile(filepath.Join(second.Dir, "editions.stamp")); stamp != nil && len(stamp) == 0 {
+		return
+	}
+	second.Kill()
+	w.tool("chmod", "-R", "u+r", second.Dir)
+	w.check(second.Start(w.ctx))
+	w.reads(reader, e.main, "lamps.txt", "On lamps")
 }
 
 func TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo(t *testing.T) {

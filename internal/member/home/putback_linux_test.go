@@ -4,8 +4,6 @@ import (
 	"errors"
 	"os"
 	"testing"
-
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 // touched returns a directory that is no copy, but whose state.json has since been changed by something other than wick.
@@ -27,12 +25,4 @@ func TestABackupThatIsCopiedOverADirectoryIsNoticed(t *testing.T) {
 	}).IsCopy() {
 		t.Error("it passes for the original")
 	}
-}
-
-func TestADirectoryWhoseModeHasChangedIsNoCopy(t *testing.T) {
-	var breach error
-	if touched(t, func(path string) error { return os.Chmod(path, 0o600) }).IsCopy() {
-		breach = errors.New("it passes for a copy")
-	}
-	knownbug.Expect(t, "chown-keeps-follower-from-serving", breach)
 }

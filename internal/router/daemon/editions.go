@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -85,7 +86,7 @@ func (e *editions) change(change func(map[string]holders.Stored), state *home.St
 // doubtCopies runs at a start. The mesh has no floor for a follower that had kept up when its disk was put back.
 func (d *Daemon) doubtCopies() {
 	state, err := d.dir.State()
-	if err != nil || len(state.Follows) == 0 || !d.dir.IsCopy() {
+	if err != nil || len(state.Follows) == 0 || !d.dir.IsCopy() || d.editions.areAsWritten() {
 		return
 	}
 	d.noteEditions(d.editions.change(func(all map[string]holders.Stored) {
@@ -96,6 +97,28 @@ func (d *Daemon) doubtCopies() {
 			}
 		}
 	}, state))
+}
+
+func (e *editions) stampPath() string { return strings.TrimSuffix(e.path, ".json") + ".stamp" }
+
+// stamp tells the file from each other that has had its name, or is empty. Every write makes a new file.
+func (e *editions) stamp() string {
+	file, err := os.Open(e.path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	if footing, err := disk.FootingOf(file); err == nil && footing.Born != 0 {
+		return fmt.Sprintln(footing.File, footing.Born)
+	}
+	return ""
+}
+
+// areAsWritten reports whether the file is surely the last that was written here, whatever has happened to its owner or mode.
+// A backup that is copied over the directory leaves that file too, but brings the stamp of an earlier one.
+func (e *editions) areAsWritten() bool {
+	stamp, err := os.ReadFile(e.stampPath())
+	return err == nil && len(stamp) > 0 && string(stamp) == e.stamp()
 }
 
 func blockIn(name string) claim.Address {
@@ -109,6 +132,10 @@ func (e *editions) write() error {
 	all := e.all
 	e.mu.Unlock()
 	err := storeJSON(e.path, all)
+	if err == nil {
+		// It is written in place, so that a backup made of hard links has no earlier one.
+		_ = os.WriteFile(e.stampPath(), []byte(e.stamp()), 0o600) // without it, a new owner or mode passes for a copy
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.unsaved = err != nil || !maps.Equal(all, e.all)
