@@ -146,14 +146,6 @@ func (d *Daemon) siteOf(block claim.Address, service home.Service) *holders.Site
 	return nil
 }
 
-// offered returns the ports that a followed block's first holder publishes. It runs under the lock.
-func (d *Daemon) offered(block claim.Address) []home.Port {
-	if f := d.state.Following(block); f != nil {
-		return f.Offer.Ports
-	}
-	return nil
-}
-
 // leavesToOthers reports whether a holder sends new visitors on, who then keep trying. A follower never says that
 // a port is closed, since the first holder may have opened it, or be about to return. It runs under the lock.
 func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bool {

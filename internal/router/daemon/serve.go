@@ -117,10 +117,10 @@ func (d *Daemon) accept(stream *session.Stream) {
 	})
 }
 
-// servedAt returns the port that answers for p. An address with no services of its own leads to the usual one's.
+// servedAt returns the port that answers for p. An address with no services of its own leads to the usual one's,
+// except at a follower, whose first holder may have just published something there.
 func (d *Daemon) servedAt(p port) port {
-	if !slices.ContainsFunc(d.blocks[p.block].Services, func(s home.Service) bool { return s.Host == p.service.Host }) &&
-		!slices.ContainsFunc(d.offered(p.block), func(at home.Port) bool { return at.Host == p.service.Host }) {
+	if d.state.Following(p.block) == nil && !slices.ContainsFunc(d.blocks[p.block].Services, func(s home.Service) bool { return s.Host == p.service.Host }) {
 		p.service.Host = 0
 	}
 	return p

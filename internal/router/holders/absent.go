@@ -71,7 +71,7 @@ func (s *Site) contacted(key home.Key, theirs *position) {
 func (s *Site) watchAbsent(ctx context.Context) {
 	began := contact{time.Now(), s.stored().Copied}
 	var recent []dated
-	var walked time.Time
+	var looked time.Time
 	for ; ctx.Err() == nil; pause(ctx, askEvery/4, nil) {
 		s.hearFloor(ctx)
 		b := s.State().BlockAt(s.Block)
@@ -80,9 +80,11 @@ func (s *Site) watchAbsent(ctx context.Context) {
 		}
 		present, least := s.takeRoll(b, began)
 		// Questions have the folder looked at. Without them its last list, which stands for a disk that is lost, would grow old.
-		if len(present) == 0 && (least != lastNumber || slices.ContainsFunc(b.Holders, home.Holder.Joined)) && time.Since(walked) >= 2*askEvery {
+		if len(present) == 0 && least != lastNumber { // the next change must reach the mesh soon, whatever a walk costs
+			s.tagUnless(ctx, func(last *walked) bool { return time.Since(last.ended) >= 2*askEvery })
+		} else if len(present) == 0 && slices.ContainsFunc(b.Holders, home.Holder.Joined) && time.Since(looked) >= 2*askEvery {
 			s.tag(ctx)
-			walked = time.Now()
+			looked = time.Now()
 		}
 		e := s.stored()
 		if len(recent) == 0 || recent[len(recent)-1].Copied != e.Copied {
@@ -104,6 +106,7 @@ func (s *Site) watchAbsent(ctx context.Context) {
 // takeRoll returns the number of each follower that is there, and the least of all that may be above the floor.
 func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least uint64) {
 	least = lastNumber
+	waived, _ := s.inMesh(&s.waiver)
 	s.keep(func(e *Stored) {
 		known := e.Followers
 		for _, h := range b.Holders {
@@ -129,7 +132,7 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least u
 			} else if f.Most == 0 {
 				f.Most = max(last.copied, s.lent, 1)
 			}
-			if f.Most >= e.Floor {
+			if f.Most >= e.Floor || waived.number >= e.Floor {
 				least = min(least, f.Least)
 			}
 		}
@@ -138,7 +141,7 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least u
 }
 
 func (s *Site) raiseFloor(ctx context.Context, of *home.Block, number uint64, tag string) {
-	n, ok := s.floorNotice()
+	n, ok := s.noticeOf(&s.floor)
 	if !ok {
 		return
 	}
@@ -153,7 +156,7 @@ func (s *Site) raiseFloor(ctx context.Context, of *home.Block, number uint64, ta
 
 // hearFloor shows a first holder on an old disk that it has had later files, even if no follower that has them is up.
 func (s *Site) hearFloor(ctx context.Context) {
-	f, n := s.floorInMesh()
+	f, n := s.inMesh(&s.floor)
 	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
 	if f.number <= max(e.Raised, e.Settled) {
 		return

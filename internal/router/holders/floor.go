@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -20,6 +21,12 @@ type floor struct {
 	unsaved bool
 }
 
+// A floorRecord is a number that the mesh keeps for a folder: its floor, or the highest floor that a follower's member has waived.
+type floorRecord struct {
+	label string
+	place atomic.Pointer[floorPlace]
+}
+
 // A floorPlace is what takes key operations to work out from a floor's notice.
 type floorPlace struct {
 	notice  home.Notice
@@ -29,13 +36,13 @@ type floorPlace struct {
 
 func unmarked(number uint64) uint64 { return min(number, lastNumber) / numberStep * numberStep }
 
-// floorNotice changes with the serving key, so a retired holder can neither read nor raise later floors.
-func (s *Site) floorNotice() (_ home.Notice, ok bool) {
+// noticeOf changes with the serving key, so a retired holder can neither read nor raise later floors.
+func (s *Site) noticeOf(r *floorRecord) (_ home.Notice, ok bool) {
 	b, seal := s.State().BlockAt(s.Block), s.stored().Seal
 	if b == nil || seal == (home.Key{}) || !s.hasFiles() {
 		return home.Notice{}, false
 	}
-	return claim.Derive(seal, "wick floor 1", b.Key[:]), true
+	return claim.Derive(seal, r.label, b.Key[:]), true
 }
 
 // leastVersion looks random, and leaves room for every floor.
@@ -55,17 +62,17 @@ func (s *Site) floorBlock(n home.Notice, f floor, tag string) home.Block {
 	return b
 }
 
-// floorInMesh returns zero if the mesh has none.
-func (s *Site) floorInMesh() (floor, home.Notice) {
-	n, ok := s.floorNotice()
+// inMesh returns zero if the mesh has none.
+func (s *Site) inMesh(r *floorRecord) (floor, home.Notice) {
+	n, ok := s.noticeOf(r)
 	if !ok {
 		return floor{}, n
 	}
-	at := s.floorPlace.Load()
+	at := r.place.Load()
 	if at == nil || at.notice != n {
 		b := n.Block(s.Network)
 		at = &floorPlace{n, b.Address, leastVersion(&b)}
-		s.floorPlace.Store(at)
+		r.place.Store(at)
 	}
 	version := s.Version(at.address)
 	above := version - min(version, at.least)
@@ -74,7 +81,7 @@ func (s *Site) floorInMesh() (floor, home.Notice) {
 
 // heedFloor has a follower find out whether its copy is out of date.
 func (s *Site) heedFloor() {
-	f, _ := s.floorInMesh()
+	f, _ := s.inMesh(&s.floor)
 	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
 	latest := s.listed(e)
 	s.note(func(p *progress) {
@@ -88,6 +95,20 @@ func (s *Site) watchFloor(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.heedFloor()
 		pause(ctx, askEvery/4, nil)
+	}
+}
+
+// tellWaivers has a first holder raise the floor again for a follower that serves below it.
+func (s *Site) tellWaivers(ctx context.Context) {
+	for ; ctx.Err() == nil; pause(ctx, askEvery/4, nil) {
+		f, _ := s.inMesh(&s.floor)
+		waived, n := s.inMesh(&s.waiver)
+		e, of := s.stored(), s.State().BlockAt(s.Block)
+		if of != nil && f.number > waived.number && f.number <= e.AsIs && f.number > s.listed(e) {
+			b := s.floorBlock(n, floor{number: f.number}, "")
+			b.StayDark = of.StayDark
+			_ = s.Announce(ctx, &b) // or else the next turn does
+		}
 	}
 }
 

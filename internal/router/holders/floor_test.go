@@ -439,3 +439,48 @@ func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T)
 		})
 	}
 }
+
+func TestOneSlowWalkHidesNoChangeFromTheMesh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		time.Sleep(time.Minute)
+		first.slowWalk.Store(int64(8 * time.Second))
+		time.Sleep(8 * time.Second)
+		first.slowWalk.Store(0)
+		time.Sleep(8 * time.Second)
+		first.put("later")
+		time.Sleep(longestLag)
+		first.stop()
+		second.start().waits()
+	})
+}
+
+func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		for _, text := range []string{"later", "the last"} {
+			first.put(text)
+			time.Sleep(time.Minute)
+			first.stop()
+			second.start().waits()
+			second.Confirm()
+			second.serves("one")
+			second.stop()
+			first.start()
+			time.Sleep(time.Minute)
+			first.stop()
+			second.start().serves("one") // while nothing changes
+			second.stop()
+			first.start()
+		}
+		if raised := first.m.floorsRaised(); raised != 4 {
+			t.Errorf("the mesh was told %d times", raised)
+		}
+	})
+}

@@ -124,6 +124,7 @@ func (s *Site) Run(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { s.watchFloor(ctx) })
+	watching.Go(func() { s.tellWaivers(ctx) })
 	for heardAt := time.Now(); ctx.Err() == nil; {
 		seen := s.search(ctx)
 		if seen.ahead != nil {
@@ -426,7 +427,7 @@ func (s *Site) judge(ctx context.Context, a *peer) {
 		p.recent, p.heardAt = time.Since(p.asOf) < longestLag, a.asked
 	})
 	if same && s.hasFiles() {
-		inMesh, _ := s.floorInMesh()
+		inMesh, _ := s.inMesh(&s.floor)
 		s.keep(func(e *Stored) {
 			e.PutBack = e.PutBack && a.OutOfDate
 			if e.Copied, e.Tag = max(e.Copied, a.Copied), a.Tag; a.fromFirst() { // a floor from under an earlier claim may be forged

@@ -14,7 +14,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -77,9 +76,9 @@ type Site struct {
 	news   chan struct{}  // the other holder should hear at once how far we are
 	called chan struct{}  // holders that were out of reach may be back
 
-	floorPlace atomic.Pointer[floorPlace]
-	tags       tags
-	reading    singleflight.Group // of a copy for a status, so that a stalled disk holds one thread
+	floor, waiver floorRecord
+	tags          tags
+	reading       singleflight.Group // of a copy for a status, so that a stalled disk holds one thread
 
 	startedWith string // the tag that a first holder has found stored
 
@@ -117,6 +116,7 @@ func New(config Config, stored Stored) *Site {
 	}
 	stored.takeUp(&config)
 	s := &Site{Config: config, kept: stored, contacts: map[uint64]contact{}, reports: map[home.Key]report{}, news: make(chan struct{}, 1), called: make(chan struct{}, 1)}
+	s.floor.label, s.waiver.label = "wick floor 1", "wick waiver 1"
 	if f := config.Following; f != nil {
 		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Lags: s.lags, Wary: s.wary, Delete: true}
 	} else {
