@@ -410,6 +410,25 @@ func TestAFollowerOnAnOldDiskDoesNotServeAlone(t *testing.T) {
 	w.reads(reader, e.main, "lamps.txt", "On lamps")
 }
 
+func TestAFollowerAnswersForNoAddressThatItHasNotHeardOf(t *testing.T) {
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	e.invite(first, second)
+	w.inStep(first, second)
+	// A follower cannot tell an unused address from one that the first holder has just given a site.
+	for range 6 {
+		w.reads(reader, "7."+e.main, "lamps.txt", "On lamps")
+	}
+	first.Kill()
+	w.reads(reader, e.main, "lamps.txt", "On lamps")
+	ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+	defer cancel()
+	if got, err := reader.Get(ctx, "socks5h", "http://7."+e.main+"/lamps.txt"); err == nil {
+		t.Errorf("address 7 gives %q", got)
+	}
+}
+
 func TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo(t *testing.T) {
 	w, first, reader := newRing(t, 7)
 	second, third := w.mesh[2], w.mesh[5]

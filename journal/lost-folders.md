@@ -21,6 +21,20 @@ Copies delete what a list omits. [The bin](bin.md) makes that recoverable, and t
 
 Only the first and the last were built. A walk that meets a disk which hangs is given up after 10 s, and the next goes around that disk.
 
+## Telling a restore from a rebuild
+
+A folder that was made anew and lacks files may be either. A wrong guess takes the missing files from the follower, or has it serve dropped pages.
+
+| Option | Verdict |
+| --- | --- |
+| Always a rebuild | [The follower is emptied](bugs/restore-across-a-restart-empties-follower.md), though it may be the restore's source |
+| Always a restore | [The old site stays up](bugs/rebuild-while-off-keeps-old-site.md) |
+| A rebuild once a finished file differs | It failed both ways: for [an older backup](bugs/older-backup-empties-follower.md), and for [a shortened last page](bugs/rebuild-with-shorter-page-is-refused.md) |
+| Always ask the member | Safe, but each build that renames a style sheet would need a command |
+| **A rebuild only if it has a name or a length that it never had. Otherwise keep the files, and serve them only while the folder fills** | A wrong guess now costs a refusal and a command. The stock needs about 13 bytes for each name |
+
+All but the fourth were built. What remains is [a backup from before the stock](bugs/older-backup-empties-follower.md).
+
 ## Telling an old disk from an edit
 
 | Option | Verdict |
@@ -29,8 +43,7 @@ Only the first and the last were built. A walk that meets a disk which hangs is 
 | A clock | It identifies the machine |
 | **End each number in a mark that is drawn for the run** | A lost number is known after any count of edits and 15 more runs. Two runs share a mark once in 8 million |
 
-[One case](bugs/followers-part-over-an-old-disk.md) goes only into the bin. A follower that missed the lost time may copy new changes from the old disk before a follower with the lost files is heard. Followers compare only numbers,
-so whichever has the lower takes the other's files. The first holder still says that it is set back, and the lost files may then have to come from that follower's bin.
+Followers [keep the first holder's runs too](bugs/followers-part-over-an-old-disk.md), so that one which has followed an old disk sets no other back.
 
 ## The random test
 
@@ -40,4 +53,4 @@ so whichever has the lower takes the other's files. The first holder still says 
 They check that no version leaves a copy and its bin, that no copy drops a name which nobody deleted, that "in step" and "up to date" are true, and that all who serve agree after 20 quiet seconds.
 They fail if the bin, the marks or the check of mount points is taken out.
 
-Of 150 seeds, one found that ["in step" could rest on an old report](bugs/in-step-said-too-early.md). A later run of 60 met the case above, for which the check of names now allows. After that, 150 seeds of each test passed.
+Of 150 seeds, one found that ["in step" could rest on an old report](bugs/in-step-said-too-early.md). A later run of 60 met two followers that had parted. After that, 150 seeds of each test passed.

@@ -12,6 +12,6 @@ After `cp -a` of a backup over its directory, a follower that was alone served o
 
 **Fix.** That fix was undone.
 
-**Cost.** The other bug is open again.
+**Cost.** The other bug needed another fix.
 
 **Test.** `home.TestABackupThatIsCopiedOverADirectoryIsNoticed`, which fails with that fix in place. The finder's script passes with and without its trigger.

@@ -1,13 +1,17 @@
 # mirroring-a-part-wipes-the-record
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
-If you mirror one file or subfolder of a site into the folder that has your whole copy, the copy forgets which files came from the site. A later `wick mirror --delete` then keeps those that the site has dropped meanwhile, and says that all is up to date.
+After one file or subfolder of a site was mirrored into the folder of a whole copy, a later `wick mirror --delete` kept the files that the site had dropped, and said that all was up to date.
 
-**Found by.** A lead from an independent test of mirrors, by a model. It was shown with the package, and not with the command.
+**Found by.** A lead from an independent test of mirrors, by a model.
 
-**Cause.** A folder has one record, whose heading names the site and the part. A mirror with another heading starts it anew. No file is lost, since whatever a record lacks counts as the member's.
+**Cause.** A folder had one record, whose heading names the site and the part. A mirror with another heading started it anew, and the kept list with it.
 
-**Tried and failed.** No fix was tried. Refusing such a folder would also refuse two files of one site in one folder, which works today. Each heading needs a record and a list of its own.
+**Fix.** Each further heading has a record and a list of its own. The first keeps the plain names, so existing copies are read as before.
 
-**Test.** `mirror.TestCopyingOneFileIntoACopyKeepsItsRecord`, which is expected to fail.
+**Tried and failed.** Refusing such a folder would also refuse two files of one site in one folder, so that was not built.
+
+**Cost.** A file that two of the records name is set aside as changed when the other mirror has replaced it.
+
+**Test.** `mirror.TestEachPartThatIsCopiedIntoAFolderKeepsItsRecord`, in both orders. Its first case failed before the fix.

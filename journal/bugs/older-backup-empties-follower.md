@@ -1,17 +1,17 @@
 # older-backup-empties-follower
 
-State: open. Rank 2. Harm: lost data.
+State: open. Rank 3. Harm: lost data.
 
-If the first holder starts while you are restoring its folder from a backup in which a file differs, it takes the folder for whole. A second router then keeps the files that have yet to come only in its bin, for 30 days. Finish a restore before you start the router.
+A restore passes for deletions if it goes into the very folder that was published, or if the backup is older than the router's first list under 0.4.0, has a further or longer file, and is copied without its times. A second router then keeps the files that have yet to come only in its bin, for 30 days. Finish a restore before you start the router.
 
 **Found by.** An independent test of the fixes to lost disks, by a model.
 
 **How it showed.** With one page shorter in the backup, the follower dropped the rest 10 s after the start, and `status` said that it was in step.
 
-**Cause.** A folder that was made anew while the router was off counts as [rebuilt](rebuild-while-off-keeps-old-site.md), and not as [half restored](restore-across-a-restart-empties-follower.md), once a file in it has a new content.
+**Cause.** A folder that was made anew counted as [rebuilt](rebuild-while-off-keeps-old-site.md), and not as [half restored](restore-across-a-restart-empties-follower.md), once it differed from the last list by a name or by a finished file.
 
-**Tried and failed.** Counting every such folder as half restored kept an old site in service after an ordinary rebuild. [The opposite mistake](rebuild-with-shorter-page-is-refused.md) remains too, so moving the line trades one for the other. Nothing else was tried.
+**Fix, in part.** It must now have a name, or a length of a file, that it never had in any list, and with a recent time. No backup of a listed folder has that, whole or cut off. [The design](../lost-folders.md#telling-a-restore-from-a-rebuild) has the options.
 
-**Elsewhere.** A restore into the very same folder passes for deletions as well.
+**What is left.** In both cases the disk is just as after an ordinary edit or rebuild, which must reach followers unasked. So no rule can tell them apart, and only [the bin](../bin.md) protects.
 
-**Test.** `folder.TestARestoreWithAnEarlierVersionOfOneFileIsStillARestore`, which is expected to fail.
+**Test.** `folder.TestARestoreOfABackupFromBeforeTheStockIsNoRebuild`, which is expected to fail. `folder.TestAFolderThatWasMadeAnewDropsFilesOnlyIfItHasWhatItNeverHad` has the mended part. The finder's script passed once with its trigger, and once without.

@@ -1,15 +1,17 @@
 # rebuild-with-shorter-page-is-refused
 
-State: open. Rank 2. Harm: wrong answer.
+State: open. Rank 3. Harm: availability.
 
-If you build a folder anew while its router is off, dropping a page and editing only the one written last, without making it longer, wick takes that for a restore. A second router serves the old pages for 20 seconds, and then they and new mirrors are refused until you run `wick confirm`. This is new in 0.4.0.
+If you build a folder anew while its router is off, or over more than 10 seconds, and it lacks a page and has nothing new, wick cannot tell that from a restore. Readers get the pages that are there, but mirrors are refused, and a second router copies nothing, until you run `wick confirm` as `wick status` asks. This is new in 0.4.0.
 
 **Found by.** An independent test of the fixes to lost disks, by a model.
 
-**How it showed.** With both holders up, readers got the old text after 10 s, and 503 after 40 s.
+**How it showed.** With both holders up, readers got the old text of a shortened page after 10 s, and 503 after 40 s.
 
-**Cause.** The file that was written last may be one that a restore has not finished, so it counts as edited only if it has grown.
+**Cause.** The first holder left readers to its follower, which had been told to keep that page back.
 
-**Tried and failed.** Nothing was built. The fix that brought this stays, since [the bug that it mended](restore-across-a-restart-empties-follower.md) took files from both holders without a word, and here `status` says what to do. A file that is no prefix of its earlier version cannot be a half-made copy of it, but the stock keeps only each file's sum.
+**Fix, in part.** The first holder answers itself unless a restore is seen to go on, so readers get the new text.
 
-**Test.** `folder.TestARebuildThatShortensItsLastPageIsNoRestore`, which is expected to fail.
+**What is left.** [An older backup](older-backup-empties-follower.md) that is half restored leaves the very same files. A list without the missing ones would take them from every copy, so [the member must say](../lost-folders.md#telling-a-restore-from-a-rebuild).
+
+**Test.** `folder.TestARebuildThatAddsNothingGivesMirrorsAList`, which is expected to fail. `holders.TestNoOldPageIsServedOrLostAfterARebuild` has the mended part. The finder's script passed once with its trigger, and once without.

@@ -1,17 +1,21 @@
 # slow-rebuild-keeps-dropped-page
 
-State: open. Rank 2. Harm: wrong answer.
+State: fixed. Rank 2. Harm: wrong answer.
 
-If a published folder is missing for 10 seconds and comes back with fewer files and no new name, wick takes that for a restore. A second router then serves the pages that you have dropped, and keeps back those that you have edited, until you run `wick confirm` as `wick status` asks.
+If a published folder was missing for 10 seconds and came back with fewer files and no new name, a second router served the dropped pages, and kept back the edited ones, until `wick confirm`.
 
 **Found by.** The developer of [a related fix](rebuild-while-off-keeps-old-site.md), a model.
 
-**How it showed.** In the test below, the follower still gives the dropped page a minute after the rebuild.
+**How it showed.** The follower still gave the dropped page a minute after the rebuild.
 
-**Cause.** A rebuild that only drops pages leaves the very same files as a restore that has paused, so nothing on the disk tells them apart.
+**Cause.** A rebuild that only drops pages leaves the same files as a restore that has paused, and the follower served all that a restore had yet to bring.
 
-**Tried and failed.** Taking such a folder as it is [empties the follower in the middle of a restore](restore-onto-new-share-empties-follower.md). Keeping the missing files back is built for a folder that the router has not seen away. Here it would stop the follower from serving, and from giving mirrors a list, for the length of every restore, and a member may be restoring with just such a mirror.
+**Fix.** It now serves them only while the folder is seen to fill. After 10 s at rest it keeps them back, and readers get the first holder's files. [The design](../lost-folders.md#telling-a-restore-from-a-rebuild) has the options.
 
-**Elsewhere.** `wick allow --undo` reaches the follower all the same.
+**Tried and failed.** Taking such a folder as it is [empties the follower in the middle of a restore](restore-onto-new-share-empties-follower.md).
 
-**Test.** `holders.TestAPageThatASlowRebuildDropsIsNotServed`, which is expected to fail.
+**Elsewhere.** A folder that `wick mirror` writes to counts as filling until it is whole or confirmed, since that mirror needs the follower's list.
+
+**Cost.** A dropped page can be served for about 25 s after the rebuild, and then gives 503 [until the member confirms](rebuild-with-shorter-page-is-refused.md). So do the missing files while a restore pauses, or writes one large file under a hidden name.
+
+**Test.** `holders.TestNoOldPageIsServedOrLostAfterARebuild` and `folder.TestCopiesServeMissingFilesOnlyWhileARestoreGoesOn`.
