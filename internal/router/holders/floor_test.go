@@ -478,6 +478,7 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			second.start().serves("one") // while nothing changes
 			second.stop()
 			first.start()
+			synctest.Wait() // or its first walk may see the next edit half made
 		}
 		if raised := first.m.floorsRaised(); raised != 4 {
 			t.Errorf("the mesh was told %d times", raised)
