@@ -10,14 +10,32 @@ import (
 func TestAPortThatOneHolderLacksIsAskedForAtTheNext(t *testing.T) {
 	for closed := 1; closed <= (picksEach + 1); closed++ {
 		r, picks := newRig(), map[byte]bool{}
-		r.server.Published = func(claim.Address, Service) bool {
-			picks[r.paths[len(r.paths)-1].try.Pick] = true
-			return len(picks) > closed
-		}
+		r.picked = func(pick byte) { picks[pick] = true }
+		r.server.Published = func(claim.Address, Service) bool { return len(picks) > closed }
 		stream := r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
 		r.step(second / 2)
 		if everywhere := closed == (picksEach + 1); errors.Is(stream.Err(), ErrRefused) != everywhere || stream.Established() == everywhere {
 			t.Errorf("with %d holders that lack the port, %d were asked, and the stream has %v", closed, len(picks), stream.Err())
+		}
+	}
+}
+
+func TestAClosedPortIsKnownWithinThreeRoundTrips(t *testing.T) {
+	stepsUntil := func(r *rig, done func(*Stream) bool) (steps int) {
+		for s := r.reader.Dial(claim.Link{}, Service{}, nil); !done(s) && steps < 10*second; steps++ {
+			r.step(1)
+		}
+		return steps
+	}
+	trip := stepsUntil(newRig(), (*Stream).Established)
+	for name, shut := range map[string]func(*Manager){
+		"it is not published": func(m *Manager) { m.Published = func(claim.Address, Service) bool { return false } },
+		"its program is down": func(m *Manager) { m.Accept = (*Stream).Refuse },
+	} {
+		r := newRig()
+		shut(r.server)
+		if took := stepsUntil(r, func(s *Stream) bool { return errors.Is(s.Err(), ErrRefused) }); took > 3*trip {
+			t.Errorf("%s: that took %d steps, and a round trip takes %d", name, took, trip)
 		}
 	}
 }

@@ -9,18 +9,6 @@ import (
 	"lanternwick.org/wick/internal/core/fixed"
 )
 
-// Each refusal sends a stream on to the next pick. One holder can have picksEach of them, one for each of its guards.
-const picksEach, mostHolders = 3, 4
-
-// mayFindTaker reports whether the next pick could lead to a holder that has not refused.
-func (d *dialer) mayFindTaker() bool {
-	holders := map[[8]byte]bool{}
-	for _, holder := range d.refusers {
-		holders[holder] = true
-	}
-	return len(holders) < mostHolders && len(d.refusers) <= picksEach*len(holders)
-}
-
 // dialer is the reader's half of a stream: it makes the attachments.
 type dialer struct {
 	tries
@@ -32,9 +20,9 @@ type dialer struct {
 	stalls    int           // attachments in a row that were answered, and soon fell silent
 	trickles  int           // those that were left for being too slow
 	roundTrip time.Duration // of the last hello that was answered
-	refusers  [][8]byte     // the holders whose service did not take the stream
-	closedAt  int           // how many picks have led to a holder that does not publish the service
-	barren    int           // how many of a stand-in's have led to a holder that has had the stream
+	refusals  []refusal
+	scouts    int // how many further picks get a hello together with the next
+	barren    int // how many of a stand-in's picks have led to a holder that has had the stream
 
 	window   *window
 	flying   bool          // it has a place there
@@ -95,7 +83,7 @@ func (s *Stream) attach(current *claim.Claim) bool {
 	} else {
 		way = m.Send(s.link, Try{
 			Retry: s.retry(), Unanswered: d.window.cuts, Pick: d.pick, Stalled: s.silent(), Resumes: s.established && d.misled > 0, Away: d.away, Service: s.service,
-			TurnedAway: len(d.refusers)+d.closedAt > 0,
+			TurnedAway: len(d.refusals) > 0,
 		}, seal)
 	}
 	if way == nil {
@@ -158,7 +146,10 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		s.established, s.inEnded = true, true
 		s.finish(ErrClosed)
 	case r.Outcome == outcomeRefused:
-		s.foundClosed(a)
+		s.foundClosed(a, [8]byte{})
+	case r.Outcome == outcomeAttached && !s.established && d.refusedBy(r.Ticket.Holder):
+		a.channel.Send(append(s.m.buffer(), recordReset))
+		s.foundClosed(a, r.Ticket.Holder)
 	case r.Outcome == outcomeElsewhere:
 		s.passOver(a)
 	case d.standsFor != nil && (r.Outcome == outcomeGone && !s.established || r.Outcome == outcomeAttached && r.Ticket.Holder == d.standsFor.ticket.Holder):
@@ -195,19 +186,6 @@ func (s *Stream) passOver(a *attachment) {
 	}
 }
 
-// foundClosed goes on to the next holder, which may publish a port that this one does not.
-func (s *Stream) foundClosed(a *attachment) {
-	d := s.dialer
-	if s.drop(a); a.pick != d.pick {
-		return // the stream has gone on already
-	}
-	if d.closedAt++; d.closedAt > picksEach {
-		s.finish(ErrRefused)
-		return
-	}
-	d.pick, d.hurried = d.pick+1, true
-}
-
 func (s *Stream) attachTo(a *attachment, r *reply) error {
 	d := s.dialer
 	switch old := s.attachments[0]; {
@@ -224,11 +202,6 @@ func (s *Stream) attachTo(a *attachment, r *reply) error {
 	a.ready, a.sent, s.ticket = true, r.Received, r.Ticket
 	s.hear(a)
 	s.active, s.ackOwed = s.heard, true // the ack also proves to the holder that the hello was no replay
-	if slices.Contains(d.refusers, r.Ticket.Holder) {
-		a.channel.Send(append(s.m.buffer(), recordReset))
-		s.turnedAway(true)
-		return nil
-	}
 	return s.acknowledged(r.Received)
 }
 
@@ -244,7 +217,7 @@ func (s *Stream) turnedAway(refused bool) {
 		err = ErrRefused
 	}
 	if d != nil && refused {
-		d.refusers = append(d.refusers, s.ticket.Holder)
+		d.noteRefusal(refusal{d.pick, s.ticket.Holder})
 	}
 	switch {
 	case d != nil && s.hasStandIn(): // the next holder has the request already

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -21,19 +22,19 @@ func TestADownloadOutlastsALongSilenceThoughTheOtherAnswerDiffers(t *testing.T) 
 	knownbug.Expect(t, "other-holder-resets-an-answer", breach)
 }
 
-func TestARecordedHelloIsNotServedAfterAnOldDiskAndAClockThatWasSetBack(t *testing.T) {
+// Whoever has recorded a hello, and later seizes the holder, can try each of its links in turn.
+func TestASeizedHolderCannotTellWhichLinkARecordedHelloUsed(t *testing.T) {
 	r := newRig()
-	r.reader.Dial(claim.Link{}, Service{}, []byte("GET /"))
+	used := claim.Link{Pass: claim.Pass{7}}
+	r.reader.Dial(used, Service{}, nil)
 	r.step(4)
-	r.clock -= 60
-	r.server = r.manager(0)
-	r.clock += 60
-	r.serve(r.hellos[0])
+	seized := r.holder
+	seized.Admits = func(link claim.Link) bool { return link == used }
 	var breach error
-	if r.step(4); len(r.accepted) != 1 {
-		breach = fmt.Errorf("the request arrived %d times", len(r.accepted))
+	if seized.WouldAdmit(r.hellos[0]) {
+		breach = errors.New("the serving key shows the link")
 	}
-	knownbug.Expect(t, "old-disk-and-clock-repeat-a-get", breach)
+	knownbug.Expect(t, "seizure-reads-link-and-path", breach)
 }
 
 func TestManySlowlyAcknowledgedPagesHoldUpNobody(t *testing.T) {

@@ -191,11 +191,13 @@ func (s *Stream) try() {
 		d.pick++
 	}
 	d.hurried = false
-	if current, known := m.Lookup(s.link.Block); !known || !s.attach(current) {
+	current, known := m.Lookup(s.link.Block)
+	if !known || !s.attach(current) {
 		d.notBefore = now + m.timeout()
 		s.land()
 		return
 	}
+	s.scout(current)
 	if d.landAt == 0 {
 		d.tookOff, d.landAt = now, now+d.window.stay(m.timeout())
 	}

@@ -125,7 +125,7 @@ func (c *conn) startSilent() {
 }
 
 // open returns as soon as the block is known. The program can then send its
-// request at once, and have the answer after one round trip.
+// request at once, and that may travel with the hello.
 func (d *Daemon) open(ctx context.Context, host string, port uint16) (control.Stream, error) {
 	service, err := serviceOf("tcp", port)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"regexp"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,44 +32,20 @@ func repeatable(first []byte) []byte {
 	return nil
 }
 
-// plainRequest matches a request whose target names no user, and whose every
-// field is known to hold no credential. Sites invent their own names for those,
-// so no list of them could be complete.
-var plainRequest = regexp.MustCompile(`(?i)^[A-Z]+ (/|\w+://[^/@\s]*[/ ])[^\n]*\n(` +
-	`(Host|User-Agent|Accept(-Charset|-Encoding|-Language)?|(Proxy-)?Connection|Keep-Alive|TE|Via|Cache-Control|Pragma|Priority|` +
-	`Range|If-(Range|Match|None-Match|Modified-Since|Unmodified-Since)|Referer|Origin|DNT|Upgrade-Insecure-Requests|` +
-	`Sec-(Fetch-[a-z]+|CH-[a-z-]+|GPC|Purpose)):[^\r\n]*\r?\n)*(\r?\n)?$`)
+// frontPage matches the start of a request for a site's front page, if its target names no user and its every field is
+// known to hold neither a credential nor a path. Sites invent their own names for those, so no list of them could be complete.
+var frontPage = regexp.MustCompile(`(?i)^[A-Z]+ (\w+://[^/@?#\s]+/?|/) HTTP/1\.[01]\r?\n(` +
+	`((Host|User-Agent|Accept(-Charset|-Encoding|-Language)?|(Proxy-)?Connection|Keep-Alive|TE|Via|Cache-Control|Pragma|Priority|` +
+	`Range|If-(Range|Match|None-Match|Modified-Since|Unmodified-Since)|Origin|DNT|Upgrade-Insecure-Requests|` +
+	`Sec-(Fetch-[a-z]+|CH-[a-z-]+|GPC|Purpose)):[^\r\n]*|Referer: *\w+://[^/@?#\s]+/?)\r?\n)*(\r?\n)?$`)
 
-// query matches a query in a request's target or Referer. Many sites put a token there.
-var query = regexp.MustCompile(`(?i)(^|\nReferer:)[^\n]*\?`)
-
-var (
-	// paths matches those of a request's target and Referer.
-	paths = regexp.MustCompile(`(?i)(?:^\S+|\nReferer:)[ \t]*(?:\w+://[^/\s]*)?(\S*)`)
-	// longRun matches the letters and digits that are many enough for a token, and word those that are hardly one.
-	longRun = regexp.MustCompile(`[A-Za-z0-9]{8,}`)
-	word    = regexp.MustCompile(`^[A-Z]?[a-z]{1,15}$`)
-)
-
-// mayHoldToken reports whether a request has a query, or a path that is more than words and short numbers.
-func mayHoldToken(request []byte) bool {
-	for _, match := range paths.FindAllSubmatch(request, -1) {
-		if slices.ContainsFunc(longRun.FindAll(match[1], -1), func(run []byte) bool { return !word.Match(run) }) {
-			return true
-		}
-	}
-	return query.Match(request)
-}
-
-// earlyPart returns the start of a connection's first bytes that may travel as
-// early data. Whoever recorded a hello can read it once the holder's key is
-// seized, so credentials wait for the handshake.
+// earlyPart returns the start of a connection's first bytes that may travel as early data. Whoever recorded a hello
+// can read it once the holder's key is seized, so all that tells more than which site was visited waits for the handshake.
 func earlyPart(first []byte) []byte {
-	part := repeatable(first)
-	if safeRequest.Match(part) && (!plainRequest.Match(part) || mayHoldToken(part)) {
-		return nil
+	if part := repeatable(first); frontPage.Match(part) {
+		return part
 	}
-	return part
+	return nil
 }
 
 // headOf cuts an HTTP message after its header. Programs take a bare line feed for a line's end too.
@@ -146,4 +121,11 @@ func (d *Daemon) awaitEarlyMark(stream *session.Stream) (safe bool) {
 		return safe || stream.Err() != nil
 	})
 	return err == nil && safe
+}
+
+// actsOnHello reports whether a port may act on a hello alone. No mark outlasts an old disk together with a clock that
+// was set back, so that is only for what the router answers itself, where a recording changes nothing. It runs under the lock.
+func (d *Daemon) actsOnHello(p port) bool {
+	s := d.services[d.servedAt(p)]
+	return p.service == holdersService || s != nil && s.Folder != ""
 }

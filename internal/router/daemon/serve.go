@@ -108,8 +108,9 @@ func (d *Daemon) accept(stream *session.Stream) {
 	c := d.newConn(p.block, p.service)
 	c.attach(stream)
 	who := program.Visitor{Link: stream.Link(), Reader: d.blocks[p.block].ReaderOf(stream.Link())}
+	early := d.actsOnHello(p)
 	d.workers.Go(func() {
-		if d.awaitEarlyMark(stream) {
+		if (early || c.waitUntil(d.running, stream.Established) == nil) && d.awaitEarlyMark(stream) {
 			handle(visit{c, who})
 		} else {
 			c.Abort()
