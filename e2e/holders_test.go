@@ -234,6 +234,42 @@ func TestRetiringAHolderKeepsTheFirstHoldersConnections(t *testing.T) {
 	}
 }
 
+func TestRetiringAHolderKeepsAnotherFollowersConnections(t *testing.T) {
+	w, first, reader := newRing(t, 7)
+	stays, retired := w.mesh[2], w.mesh[5]
+	e := w.publishEssays(first)
+	film := strings.Repeat("a frame ", 3<<20)
+	e.put("film.txt", film)
+	e.invite(first, stays)
+	w.run(stays, "serve", "essays", "7", w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) }))
+	dial := func(port uint16) net.Conn {
+		conn, err := reader.Dial(w.ctx, "tcp", e.main, port)
+		w.check(err)
+		t.Cleanup(conn.Abort)
+		return conn
+	}
+	chat := dial(7)
+	downloads := make([]net.Conn, 6) // each picks a holder at random
+	for i := range downloads {
+		downloads[i] = dial(80)
+		_, _ = io.WriteString(downloads[i], "GET /film.txt HTTP/1.0\r\n\r\n") // the read fails too
+		_, err := io.ReadFull(downloads[i], make([]byte, 1))
+		w.check(err)
+	}
+	e.invite(first, retired)
+
+	w.run(first, "holder", "remove", "essays", retired.Name)
+	w.check(retired.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Superseded }))
+	if !w.echoes(chat) {
+		t.Error("the conversation has ended")
+	}
+	for _, download := range downloads {
+		if got, err := io.ReadAll(download); err != nil || !strings.HasSuffix(string(got), film) {
+			t.Errorf("a download has %d bytes and %v", len(got), err)
+		}
+	}
+}
+
 func TestAFollowerPassesOnTheVisitorsOfAProgram(t *testing.T) {
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]

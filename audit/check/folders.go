@@ -298,6 +298,13 @@ func (h *history) lostItsOnlyHolder(g record.Reading) bool {
 	})
 }
 
+// itsHolderRetired reports whether a follower that had opened the file for a reading was then retired, and the reading ended in time.
+func (h *history) itsHolderRetired(g record.Reading) bool {
+	return slices.ContainsFunc(h.Followings, func(f record.Following) bool {
+		return f.Retired && f.Host == g.Host && g.Answered < f.At+slack && f.At < g.End+copyLimit && g.End < f.At+repairLimit+copyLimit && h.openedFor(f.Router, g)
+	})
+}
+
 // keptBack reports whether a file was refused while the first holder was away, and a follower within reach had missed an edit of it.
 // That is no excuse beside another follower that has the file as it stands.
 func (h *history) keptBack(g record.Reading) bool {
@@ -319,7 +326,7 @@ func (h *history) owedFile(g record.Reading) bool {
 func filesAreServed(h *history, v *Verdict) {
 	for _, g := range h.Readings {
 		if h.owedFile(g) {
-			v.judgeLike(h.cutBy(g), g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.changedMeanwhile(g) || h.lostItsOnlyHolder(g)) || h.keptBack(g), g.Begin,
+			v.judge(g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.changedMeanwhile(g) || h.lostItsOnlyHolder(g) || h.itsHolderRetired(g)) || h.keptBack(g), g.Begin,
 				"%s ended after %.1f s and %d bytes: %s", describeReading(g), (g.End - g.Begin).Seconds(), g.Bytes, g.Error)
 		}
 	}

@@ -47,6 +47,11 @@ func cutShort(r *record.Record, g *record.Reading, version int) {
 	g.Error = "reset"
 }
 
+func retireUnder(r *record.Record, g *record.Reading, at time.Duration) {
+	cutShort(r, g, 1)
+	r.Followings = append(r.Followings, record.Following{At: at, Router: 2, Host: g.Host, Retired: true})
+}
+
 func revokeFolder(r *record.Record, g *record.Reading, seconds int) {
 	at := time.Duration(seconds) * time.Second
 	g.Link, r.Revocations = record.Revoked, []record.Revocation{{Begin: at, End: at, Host: g.Host}}
@@ -195,6 +200,18 @@ var folderCases = []struct {
 	}},
 	{"served", "a file that has not changed is cut off", func(r *record.Record, g *record.Reading, _ *record.Copy) { cutShort(r, g, 1) }},
 	{"", "a file changes in mid-answer", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 49); cutShort(r, g, 0) }},
+	{"", "a download ends with the follower that is retired", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		glimpse(r, 55*time.Second, 80500*time.Millisecond)
+		retireUnder(r, g, 81*time.Second)
+	}},
+	{"served", "a download at another holder ends as a follower is retired", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		glimpse(r, 55*time.Second, 70*time.Second)
+		retireUnder(r, g, 81*time.Second)
+	}},
+	{"served", "a download ends long before its follower is retired", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		glimpse(r, 55*time.Second, 80500*time.Millisecond)
+		retireUnder(r, g, 100*time.Second)
+	}},
 	{"served", "a new version is cut off", func(r *record.Record, g *record.Reading, _ *record.Copy) { moveTo(g, 55); cutShort(r, g, 1) }},
 	{"", "a new version loses its holder, and is waited for", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		moveTo(g, 55)

@@ -14,7 +14,6 @@ import (
 const (
 	otherHolderResets = "other-holder-resets-an-answer"
 	uploadsCrawl      = "uploads-crawl-on-overloaded-links"
-	retiringResets    = "retiring-a-holder-resets-everybody"
 	starvedRouters    = "starved-routers-refuse-and-reset"
 )
 
@@ -77,16 +76,6 @@ func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 		return holder != first && !upgraded && h.couldHaveGiven(holder, got, g, mirrored)
 	}) {
 		return followerOfEarlierRelease
-	}
-	return ""
-}
-
-// cutBy names the bug that a broken reading looks like, if any. It was answered in time, and broke as a follower was retired.
-func (h *history) cutBy(g record.Reading) string {
-	if g.Answered != 0 && g.Answered <= g.Begin+repairLimit && g.Bytes > 0 && slices.ContainsFunc(h.Followings, func(f record.Following) bool {
-		return f.Retired && f.Host == g.Host && g.Answered < f.At+slack && (g.End-f.At).Abs() <= copyLimit
-	}) {
-		return retiringResets
 	}
 	return ""
 }

@@ -11,13 +11,6 @@ import (
 	"lanternwick.org/wick/audit/record"
 )
 
-// retireNear has a reading break at 81 s, and retires the folder's follower.
-func retireNear(r *record.Record, at time.Duration) {
-	g, _ := addFolder(r)
-	cutShort(r, g, 1)
-	r.Followings = append(r.Followings, record.Following{At: at, Router: 2, Host: g.Host, Retired: true})
-}
-
 func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 	starve := func(r *record.Record) {
 		r.Usages = []record.Usage{{At: 50 * time.Second, Ran: time.Second, Waited: 2 * time.Second}}
@@ -38,13 +31,11 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 		{"a reset beside another answer, with no wait", "", func(r *record.Record) { loseHolder(r, true, 3, "reset") }},
 		{"a revoked link opens a site on thin links", "", func(r *record.Record) { revoke(r, 35); r.Settings[0].Thin = true }},
 		{"a reset beside the same answer", "", func(r *record.Record) { loseHolder(r, false, 3, "reset") }},
-		{"a download that breaks as a follower is retired", retiringResets, func(r *record.Record) { retireNear(r, 81*time.Second) }},
-		{"a download that breaks long before that", "", func(r *record.Record) { retireNear(r, 100*time.Second) }},
 		{"a reset at the only holder", "", func(r *record.Record) { r.Requests[get].Error = "reset" }},
 	} {
 		for _, state := range []string{"open", "fixed"} {
 			journal := t.TempDir()
-			for _, bug := range []string{uploadsCrawl, starvedRouters, otherHolderResets, retiringResets} {
+			for _, bug := range []string{uploadsCrawl, starvedRouters, otherHolderResets} {
 				if err := os.WriteFile(filepath.Join(journal, bug+".md"), []byte("# "+bug+"\n\nState: "+state+". Rank 2."), 0o600); err != nil {
 					t.Fatal(err)
 				}
@@ -98,7 +89,7 @@ func TestAnOldVersionIsExpectedOnlyFromAFollowerThatHasNotBeenUpgraded(t *testin
 }
 
 func TestTheBugsThatCanBeExpectedAreInTheJournal(t *testing.T) {
-	for _, bug := range []string{uploadsCrawl, starvedRouters, otherHolderResets, retiringResets} {
+	for _, bug := range []string{uploadsCrawl, starvedRouters, otherHolderResets} {
 		if _, err := os.Stat("../../journal/bugs/" + bug + ".md"); err != nil {
 			t.Error(err)
 		}

@@ -53,6 +53,9 @@ func NewKey(c *claim.Claim, serving claim.ServingKey) (Key, error) {
 	return Key{c.Hash(), noise.DHKey{Private: secret[:], Public: public[:]}}, err
 }
 
+// Claim returns the hash of the claim that the key is for.
+func (k Key) Claim() claim.Hash { return k.claim }
+
 // configure binds a handshake to one claim and one tag, so it fails with any other.
 func configure(claimHash claim.Hash, tag byte, random io.Reader) noise.Config {
 	return noise.Config{

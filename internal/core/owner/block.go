@@ -37,7 +37,7 @@ type block struct {
 
 	ready     bool // its tethers have been worked out once
 	stopped   bool
-	succeeded bool // by a newer claim at this router, which keeps its visitors
+	succeeded bool // by a newer claim that this router has or may be given, so it keeps its visitors
 
 	current bool          // beacon takes in all that the directory knows
 	listed  bool          // the directory has this claim
@@ -87,6 +87,10 @@ func (b *block) stop() {
 	b.retether(nil)
 	b.becomeReady()
 	b.closePost()
+	if !b.succeeded && b.Follows && b.o.Directory.Outranks(b.holder.Block, &b.Claim) {
+		b.succeeded = true
+		b.o.Sessions.Suspend(b.holder.Block)
+	}
 	if !b.succeeded {
 		b.o.Sessions.Drop(b.holder.Block)
 	}

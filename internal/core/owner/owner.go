@@ -36,6 +36,8 @@ type Holding struct {
 	AllGuards bool
 	// Shared says that other routers may hold the block too.
 	Shared bool
+	// Follows says that one of those gives this router each newer claim, unless it is retired.
+	Follows bool
 	// Secret is zero for a public block.
 	Secret claim.Secret
 	// Admits says whether a visitor's link is good. If nil, all are.
@@ -139,9 +141,9 @@ func (o *Owner) Hold(h Holding) {
 		b.task.Run = b.run
 		o.blocks[address], o.order = b, append(o.order, b)
 		o.unready++
-		if carries {
+		if carries || h.Follows {
 			o.Sessions.Review(address, h.Admits) // while their flows can still carry the reset
-			o.Sessions.Carry(&b.holder)
+			o.Sessions.Carry(&b.holder, h.Shared)
 		}
 	}
 	if b.Legs != h.Legs {

@@ -31,6 +31,8 @@ type Holder struct {
 	Admits func(claim.Link) bool
 	// Probe is the block's ProbePass. A ping that carries it needs no link.
 	Probe claim.Pass
+
+	followedUntil time.Duration // see Manager.Carry
 }
 
 // ProbePass returns the pass with which a claim's holders ping it.
@@ -98,7 +100,7 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald cla
 		return nil // an answer to a copy might overtake the answer to the original
 	}
 	if s != nil {
-		s.hearFarewell(&h)
+		s.hearFarewell(&h, holder)
 	}
 	back, from := &h.Note, originOf(&h, holder.Block, herald)
 	outcome := m.judge(&h, s, holder, from)
@@ -111,7 +113,11 @@ func (m *Manager) serve(end *flow.End, record []byte, holder *Holder, herald cla
 		if (outcome == outcomeElsewhere || outcome == outcomeRefused) && len(early) > 0 {
 			m.replays.spend(h.ID, h.Stamp, m.Unix()) // a copy must not be served here as well
 		}
-		c.Send(fixed.Append(m.buffer(), &reply{Outcome: outcome}))
+		last := reply{Outcome: outcome}
+		if outcome == outcomeElsewhere && h.Resume != (ticket{}) && m.Loop.Now() < holder.followedUntil {
+			last.Received = othersFollow
+		}
+		c.Send(fixed.Append(m.buffer(), &last))
 		m.leaving.keepReply(&h, end)
 		return nil
 	}
@@ -131,7 +137,7 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 	switch {
 	case h.Service.Kind == Ping:
 		return outcomePong
-	case resumes && s != nil && s.resumedBy(h):
+	case resumes && s != nil && s.resumedBy(h, holder):
 	case resumes && m.refused.has(h.Resume.key(), m.Loop.Now()):
 		return outcomeRefusedCopy
 	case resumes && m.sentAway.has(h.Resume.key(), m.Loop.Now()):

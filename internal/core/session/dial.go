@@ -72,6 +72,9 @@ func (s *Stream) attach(current *claim.Claim) bool {
 	if d.standsFor != nil {
 		counter = d.standsFor // the two may share an ID
 	}
+	if s.carryUntil != 0 {
+		s.ticket.Copy = s.proofUnder(current.Hash())
+	}
 	var c *channel.Channel
 	seal := func(note Note) (sealed []byte) {
 		c, sealed, _ = channel.Begin(m.Source, current, d.pick, s.hello(counter.attempt+1, note)) // fails for a claim with no usable key
@@ -151,6 +154,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		a.channel.Send(append(s.m.buffer(), recordReset))
 		s.foundClosed(a, r.Ticket.Holder)
 	case r.Outcome == outcomeElsewhere:
+		d.othersFollow = d.othersFollow || r.Received == othersFollow
 		s.passOver(a)
 	case d.standsFor != nil && (r.Outcome == outcomeGone && !s.established || r.Outcome == outcomeAttached && r.Ticket.Holder == d.standsFor.ticket.Holder):
 		if d.barren++; d.barren > picksEach && (r.Outcome == outcomeGone || d.standsFor.lost()) {
@@ -177,7 +181,7 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 func (s *Stream) passOver(a *attachment) {
 	d := s.dialer
 	s.drop(a)
-	d.passed, d.hurried = max(d.passed, a.attempt), d.hurried || s.carryUntil != 0 // its program should soon hear if it is lost
+	d.passed, d.hurried = max(d.passed, a.attempt), d.hurried || s.carryUntil != 0 && d.misled < mostHolders // its program should soon hear if it is lost
 	// A new stream has found a holder, so the one that is away no longer matters to it.
 	d.misled, d.other, d.away = d.misled+1, a.pick, s.established && (d.away || a.channel.Notified)
 	// Heralds may have passed over the stream's own holder, which they do not once it says that it resumes.

@@ -26,8 +26,8 @@ func (s *Stream) sayFarewell() {
 }
 
 // hearFarewell resets the holder's half of a stream if the hello is its reader's farewell.
-func (s *Stream) hearFarewell(h *hello) {
-	if h.Service.Kind == Ping && s.resumedBy(h) {
+func (s *Stream) hearFarewell(h *hello, holder *Holder) {
+	if h.Service.Kind == Ping && s.resumedBy(h, holder) {
 		s.finish(ErrReset)
 	}
 }

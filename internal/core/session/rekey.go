@@ -7,17 +7,17 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// A router that signs a newer claim for itself, as when it retires another holder, keeps its visitors. Each stream
-// stands still until a handshake under the new claim has shown that its holder has that too. The retired holder may
-// have read the stream's ID and ticket in a hello. So this once the reader resumes with a proof in place of the ticket's
-// random half. That comes from the keys of its last attachment, and has been in no hello.
+// A router that signs a newer claim for itself, as when it retires another holder, keeps its visitors, and so do the
+// followers that it gives that claim. Each stream stands still until a handshake under the new claim has shown that its
+// holder has that too. The retired holder may have read the stream's ID and ticket in a hello. So this once the reader
+// resumes with a proof in place of the ticket's random half. That comes from the keys of its last attachment.
 
 // carryWait is how long the two halves of a stream have to meet under a newer claim.
 const carryWait = 30 * time.Second
 
-// mayCarry leaves out what a block's holders say to each other on port 0, and a stream that an earlier claim still waits for.
+// mayCarry leaves out what a block's holders say to each other on port 0.
 func (s *Stream) mayCarry() bool {
-	return s.established && s.carryUntil == 0 && s.service.Port != 0 && !s.waiting()
+	return s.established && s.service.Port != 0 && !s.waiting()
 }
 
 func (s *Stream) carry() {
@@ -28,7 +28,7 @@ func (s *Stream) carry() {
 
 // Void cuts the streams to a block whose claim has been replaced. One that has had no answer yet starts again
 // with the new claim, and any other goes on only if its holder has that claim. Accepted streams are left
-// to Drop and Carry: their readers may have heard of the new claim before its holder did.
+// to Drop, Suspend and Carry: their readers may have heard of the new claim before its holder did.
 func (m *Manager) Void(block claim.Address) {
 	for _, s := range slices.Clone(m.streams) {
 		switch {
@@ -39,7 +39,6 @@ func (m *Manager) Void(block claim.Address) {
 		case s.mayCarry() && s.dialer.repeat != nil && !s.lost():
 			s.dismissStandIn()
 			s.carry()
-			s.ticket.Copy = s.proof
 		default:
 			s.finish(ErrReplaced)
 			continue
@@ -51,30 +50,56 @@ func (m *Manager) Void(block claim.Address) {
 	}
 }
 
-// Carry takes the place of Drop if the router goes on to serve the block under a newer claim.
-func (m *Manager) Carry(to *Holder) {
+// Suspend takes the place of Drop if the router may yet be given the newer claim. No ticket resumes the block's visitors until Carry.
+func (m *Manager) Suspend(block claim.Address) {
+	m.carryVisitors(block, func(s *Stream) { _, _ = m.Source.Read(s.ticket.Copy[:]) })
+}
+
+// Carry takes the place of Drop, or follows Suspend, if the router goes on to serve the block under a newer claim.
+// If other holders may do so too, their readers are told to wait for them.
+func (m *Manager) Carry(to *Holder, shared bool) {
+	if m.carryVisitors(to.Block, func(s *Stream) { s.issueTicket(to) }); shared {
+		to.followedUntil = m.Loop.Now() + carryWait
+	}
+}
+
+func (m *Manager) carryVisitors(block claim.Address, reticket func(*Stream)) {
 	for _, s := range slices.Clone(m.streams) {
 		switch {
-		case s.link.Block != to.Block || s.dialer != nil:
+		case s.link.Block != block || s.dialer != nil:
 		case s.mayCarry():
 			s.carry()
-			s.issueTicket(to)
+			reticket(s)
 		default:
 			s.leave(recordReset, ErrClosed)
 		}
 	}
 }
 
-// resumedBy reports whether a hello comes from the visitor's own reader.
-func (s *Stream) resumedBy(h *hello) bool {
-	return h.Resume == s.ticket || s.carryUntil != 0 && h.Resume.Copy == s.proof
+// proofUnder is of no use under another claim, since a holder that reads it may be the next to be retired.
+func (s *Stream) proofUnder(current claim.Hash) [8]byte {
+	var key [32]byte
+	copy(key[:], s.proof[:])
+	proof := claim.Derive(key, "wick resume proof 1", current[:])
+	return [8]byte(proof[:])
 }
 
-// tendCarry ends a stream whose halves have not met in time. So young a claim has few holders to try.
+// resumedBy reports whether a hello comes from the visitor's own reader.
+func (s *Stream) resumedBy(h *hello, holder *Holder) bool {
+	return h.Resume == s.ticket || s.carryUntil != 0 && h.Resume.Copy == s.proofUnder(holder.Key.Claim())
+}
+
+// tendCarry ends a stream whose halves have not met in time. So young a claim has few holders to try, unless one has said that others follow.
 func (s *Stream) tendCarry() {
-	if s.m.Loop.Now() >= s.carryUntil || s.dialer != nil && s.dialer.misled > mostHolders {
+	d := s.dialer
+	if s.m.Loop.Now() >= s.carryUntil || d != nil && d.misled > mostHolders && !d.othersFollow {
 		s.finish(ErrReplaced)
-	} else {
-		s.m.Loop.By(&s.task, s.carryUntil)
+		return
+	}
+	s.m.Loop.By(&s.task, s.carryUntil)
+	// Its holder may be the retired one, so a request that has had no answer need not wait. Tickets change with
+	// the claim, so its own holder knows a stand-in only by its ID.
+	if d != nil && d.othersFollow && (d.repeat.answer.size == 0 && d.repeat.id == s.id || s.lost()) {
+		s.tendStandIn()
 	}
 }

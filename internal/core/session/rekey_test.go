@@ -38,7 +38,7 @@ func TestAStreamGoesOnUnderANewerClaimOfItsHolder(t *testing.T) {
 			server.work(holder)
 			r.step(1)
 			_, tell := r.rekey(2 + version)
-			r.server.Carry(&r.holder)
+			r.server.Carry(&r.holder, false)
 			r.step(lostAfter * second) // the news takes its time
 			tell()
 			r.step(lostAfter) // so does the handshake, and a flow may break anywhere in it
@@ -61,7 +61,7 @@ func TestARetiredHolderCannotResumeAStreamByWhatItHasRead(t *testing.T) {
 	reader, holder := r.converse(22)
 	_, _ = holder.Write([]byte("private"))
 	newer, _ := r.rekey(2)
-	r.server.Carry(&r.holder)
+	r.server.Carry(&r.holder, false)
 	for _, seen := range []ticket{reader.ticket, {}, {Holder: reader.ticket.Holder}} {
 		near, end := r.flows.Pipe()
 		c, _ := channel.Dial(near, r.reader.Source, newer, 0, fixed.Append(nil, &hello{ID: reader.id, Attempt: 99, Resume: seen, Service: reader.service}))
@@ -100,9 +100,43 @@ func TestAHolderDoesNotKeepAStreamForLongThatDoesNotFollowItsNewClaim(t *testing
 		r := newRig()
 		_, holder := r.converse(port)
 		r.rekey(2)
-		r.server.Carry(&r.holder)
+		r.server.Carry(&r.holder, false)
 		if r.step(wait * second); holder.Err() == nil {
 			t.Errorf("port %d: it is there after %d s", port, wait)
 		}
+	}
+}
+
+func TestAProofIsOfNoUseUnderTheNextClaim(t *testing.T) {
+	r := newRig()
+	reader, holder := r.converse(22)
+	r.server.Suspend(claim.Address{})
+	_, tell := r.rekey(2)
+	r.blocked = func(p *path) bool { return p.far == nil }
+	tell()
+	r.step(second)
+	overheard := hello{Resume: reader.ticket}
+	_, tell = r.rekey(3)
+	if r.server.Carry(&r.holder, true); holder.resumedBy(&overheard, &r.holder) {
+		t.Error("a holder that has been retired since could resume the stream")
+	}
+	tell()
+	r.blocked = nil
+	if r.step(5 * second); !reader.attached() {
+		t.Errorf("the stream has not outlasted two claims: %v", reader.Err())
+	}
+}
+
+func TestARequestDoesNotWaitForAHolderThatMayHaveBeenRetired(t *testing.T) {
+	r, answer := newRig(), webAnswer("10:00:00", 1)
+	s := r.dialFirstHolder(Service{Port: 80}, "GET /")
+	r.server.Suspend(claim.Address{})
+	_, tell := r.rekey(2)
+	r.server = r.manager(0)
+	r.server.Carry(&r.holder, true)
+	tell()
+	r.step(2 * second)
+	if client, server := r.finish(s, answer); !bytes.Equal(client.in, answer) || string(server.in) != "GET /" || len(r.accepted) != 2 {
+		t.Errorf("the reader has %d bytes and %v, and the holder that stays got %q", len(client.in), client.err, server.in)
 	}
 }

@@ -32,6 +32,8 @@ type tries struct {
 	notBefore time.Duration // set while there is no claim or way
 	away      bool          // a door has said that a holder is out of reach
 	hurried   bool          // the router has a new way, so the next is due now
+
+	othersFollow bool // a holder has said so; see Manager.Carry
 }
 
 // Counts are the hellos that a router has sent as a reader.

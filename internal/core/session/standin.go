@@ -202,7 +202,7 @@ func (s *Stream) compare(with *standIn) {
 	// An answer must have begun, or a holder that is merely slower could take over.
 	if other.received == 0 {
 		// The hellos of the stream's first request may have raced, and spent its ID at the other holder.
-		if broken && other.sent == 0 && r.from > 0 && !r.renamed {
+		if broken && other.sent == 0 && r.from > 0 && !r.renamed && s.carryUntil == 0 {
 			r.id, r.renamed = r.id.next(), true
 			s.dialStandIn(r.request, 0)
 		} else if broken {
@@ -252,7 +252,7 @@ func (s *Stream) takeOver(other *Stream) {
 	s.hold(-s.out.Len()) // other may have finished, and then frees nothing
 	s.out.Reset()
 	s.out, other.out = other.out, s.out
-	s.id, s.ticket, s.proof, s.heard = other.id, other.ticket, other.proof, other.heard
+	s.id, s.ticket, s.proof, s.heard, s.carryUntil = other.id, other.ticket, other.proof, other.heard, 0
 	s.acked, s.sent, s.peerConsumed, s.endAcked = other.acked, other.sent, other.peerConsumed, other.endAcked
 	s.received, s.inEnded, s.told, s.ackOwed, s.expected = other.received, other.inEnded, other.told, true, 0
 	r := s.dialer.repeat

@@ -19,7 +19,7 @@ type Stream struct {
 	index   int // in m.streams
 	id      streamID
 	ticket  ticket
-	proof   [8]byte // see Void
+	proof   [8]byte // see proofUnder
 	link    claim.Link
 	service Service
 

@@ -63,6 +63,9 @@ type reply struct {
 	Ticket   ticket
 }
 
+// othersFollow stands in reply.Received beside outcomeElsewhere, while holders may still be waiting for a newer claim.
+const othersFollow = 1
+
 // The outcomes of a hello.
 const (
 	outcomeAttached  byte = iota

@@ -108,6 +108,7 @@ type Daemon struct {
 	blocks     map[claim.Address]*home.Block // those that the node holds
 	sites      map[claim.Address][]*site
 	services   map[port]*service
+	resting    map[port]*service
 	listeners  map[port]*listener
 	proxy      string
 	volume     volume

@@ -143,10 +143,10 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 }
 
 func (d *Daemon) holding(b *home.Block) owner.Holding {
-	mesh := d.mesh()
+	mesh, follows := d.mesh(), d.state.Following(b.Address) != nil
 	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.AdmitsHolder(link) }
 	return owner.Holding{
 		Claim: b.Claim, Key: b.Key, Legs: b.Legs, StayDark: b.StayDark, AllGuards: b.AllGuards, Secret: b.Secret(), Admits: admits,
-		Shared: b.Copied || len(b.Holders) > 0 || d.state.Following(b.Address) != nil,
+		Shared: b.Copied || len(b.Holders) > 0 || follows, Follows: follows,
 	}
 }

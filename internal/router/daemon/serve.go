@@ -50,16 +50,16 @@ func (v visit) Reader() string { return v.who.Reader }
 // applyServices runs under the lock. It resets the visitors of whatever is no longer published:
 // a browser would otherwise go on reading it over a connection that it keeps open.
 func (d *Daemon) applyServices() {
-	services := map[port]*service{}
+	services, olds := map[port]*service{}, d.withRested()
 	for _, b := range d.blocks {
 		tagKey := claim.Derive(b.Key, "wick folder tags 1")
 		for _, wanted := range b.Services {
 			p, site := portOf(b, wanted), d.siteOf(b.Address, wanted)
-			old := d.services[p]
+			old := olds[p]
 			same := old != nil && old.Service == wanted
 			if services[p] = old; !same || old.site != site || string(old.files.TagKey) != string(tagKey[:]) {
 				s := &service{Service: wanted, site: site, program: program.New(wanted)}
-				if same && old.files.Copy == nil && d.state.Following(b.Address) == nil { // only its key has changed, or which folder is the main one
+				if same && (old.site == site || old.files.Copy == nil && d.state.Following(b.Address) == nil) { // only its key has changed, or which folder is the main one
 					s.published, s.withdraw = old.published, old.withdraw
 				} else {
 					s.published, s.withdraw = context.WithCancel(d.running)
@@ -78,8 +78,10 @@ func (d *Daemon) applyServices() {
 			}
 		}
 	}
-	for p, old := range d.services {
-		if services[p] == nil || services[p].published != old.published {
+	for p, old := range olds {
+		if d.awaitsKey(p.block) {
+			d.rest(p, old)
+		} else if services[p] == nil || services[p].published != old.published {
 			old.withdraw()
 		}
 	}
