@@ -47,7 +47,8 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Flows are reliable byte pipes](flows-as-byte-pipes.md) | In use |
 | [Sending the shortest transfer first, by announced size](shortest-first.md) | In use |
 | [Connections without TCP](direct-streams.md) | In use |
-| [Early data without replay, and without trusting clocks](early-data.md) | In use |
+| [Early data without replay, and without trusting clocks](early-data.md) | Partly gone: [requests now wait for the handshake](requests-wait.md) |
+| [Requests wait for the handshake](requests-wait.md) | In use |
 | [Racing heralds, and answering straight to the entry](races.md) | In use |
 | [Three rules for calm pages](calm-pages.md) | In use |
 | [Telling an overload from a burst](backlogs.md) | In use |
@@ -383,7 +384,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
 | [mirroring-a-part-wipes-the-record](bugs/mirroring-a-part-wipes-the-record.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
-| [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | open |
+| [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | fixed |
 | [restore-takes-other-network](bugs/restore-takes-other-network.md) | wrong answer | 3 | fixed |
 | [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | open |
@@ -438,7 +439,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
 | [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
-| [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | open |
+| [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | fixed |
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | open |
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
@@ -463,6 +464,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [chromium-fails-at-some-sites](bugs/chromium-fails-at-some-sites.md) | availability | 3 | open |
 | [claim-goes-to-the-old-network](bugs/claim-goes-to-the-old-network.md) | availability | 3 | fixed |
 | [closed-listener-resets-next-visitor](bugs/closed-listener-resets-next-visitor.md) | availability | 3 | fixed |
+| [closed-port-takes-four-round-trips](bugs/closed-port-takes-four-round-trips.md) | availability | 3 | fixed |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |

@@ -71,7 +71,7 @@ that had been replaced meanwhile, and served it 8 s after its return. That relea
 and passes, if that follower's disk shows that it had the old version and opened it. Without `--known` it still fails.
 
 At 3b05cca, on a quiet machine, seven passed again and `upgrade-followers` failed **served** twice. Two downloads from the follower that stayed had run for over 30 s, and were reset in the moment
-that the other follower was retired. That is [an open bug](bugs/retiring-a-holder-resets-everybody.md), and `--known` now prints it under that name.
+that the other follower was retired. That was [a bug](bugs/retiring-a-holder-resets-everybody.md).
 
 At 20b5834, all eight passed one run. In the next, `upgrade-followers` failed **in-step** six times. An upgraded follower had not finished copying a large file that kept changing, and was then cut off. It returned
 while its first holder, which ran 0.3.1 and so told the mesh nothing, was cut off in turn. It served a version that had been replaced 44 to 68 s earlier. Why it did not keep that file back has not been traced.

@@ -1,19 +1,26 @@
 # retiring-a-holder-resets-everybody
 
-State: open. Rank 2. Harm: availability.
+State: fixed. Rank 2. Harm: availability.
 
-`wick holder remove` resets the open connections at the site's other followers, which stay. Those at the first holder go on, unless their reader runs 0.3.1.
+`wick holder remove` reset the open connections at the first holder and at the site's other followers, although those stay.
 
 **Found by.** An independent test of the core, by a model.
 
-**How it showed.** The command signs a newer claim, and every stream under the old one ended, also at the first holder.
+**How it showed.** The command signs a newer claim, and every stream under the old one ended.
 
-**Cause.** A follower hears of the newer claim before it is given its key. Until then it cannot tell whether it is the one that was retired, and must serve nobody.
+**Cause.** A stream belonged to one claim. And a follower hears of the newer claim before it is given its key, so it took itself for replaced, and withdrew its services.
 
-**Fix.** Only for the router that signs. Its streams [resume under the new claim](../../docs/protocol/sessions.md#a-newer-claim), and no byte passes before that handshake. The retired holder may have read a stream's id and ticket, so the reader shows a proof from its last handshake's keys in their place. No message changes its form.
+**Fix.** Streams [resume under the new claim](../../docs/protocol/sessions.md#a-newer-claim), and no byte passes before that handshake. A follower keeps its visitors standing still for 30 s, in case it is given the key.
+A reader waits that long only if a holder of the new claim says that others may follow, and meanwhile asks another holder for a request that has had no answer.
+The retired holder may have read a stream's id and ticket, so the reader shows a proof from its last handshake's keys in their place. That is bound to the new claim, so two retirements in a row are safe too.
 
-**Tried and failed.** Resuming by the ticket alone was ruled out, since the retired holder could then take over readers' connections. Keeping a follower's streams until it has its key was not built: every replaced holder would then have to keep its visitors, and every reader wait for them.
+**Tried and failed.** Resuming by the ticket alone was ruled out, since the retired holder could then take over readers' connections. So was a wait after every newer claim, which would hold up all the readers of a site that has moved.
 
-**Cost.** After a rekey that moves a site, a reader's connections fail five round trips later than before, or after 30 s if the new holder does not answer. So `node.TestNewerClaimEndsOpenStreams` now allows one more second, in which no byte may come. A program at the first holder hears of the loss of a reader of 0.3.1 after 30 s.
+**Elsewhere.** Readers and holders of 0.3.1 still end their streams. A download from the retired holder itself must end, and no other can finish it, since a folder's `ETag` changes with the claim.
 
-**Test.** `node.TestADownloadOutlastsANewerClaimThatItsHolderGetsLater` is expected to fail. `node.TestADownloadOutlastsANewerClaimOfItsOwnHolder` and `e2e.TestRetiringAHolderKeepsTheFirstHoldersConnections` show the part that is fixed, and fail without it. `session.TestARetiredHolderCannotResumeAStreamByWhatItHasRead` and `session.TestNothingPassesBetweenAReaderAndAReplacedHolder` guard the rekey.
+**Cost.** If other followers stay, a download from the retired one fails after 30 s and not at once. After a rekey that moves a site, connections fail five round trips later than in 0.3.1, or after 30 s if the new holder does not answer.
+So `node.TestNewerClaimEndsOpenStreams` allows one more second, in which no byte may come. A program hears of the loss of a reader of 0.3.1 after 30 s.
+
+**Test.** `node.TestADownloadOutlastsANewerClaimOfItsOwnHolder`, `node.TestADownloadOutlastsANewerClaimThatItsHolderGetsLater`, `e2e.TestRetiringAHolderKeepsTheFirstHoldersConnections` and `e2e.TestRetiringAHolderKeepsAnotherFollowersConnections` fail without the fix.
+`session.TestARetiredHolderCannotResumeAStreamByWhatItHasRead`, `session.TestAProofIsOfNoUseUnderTheNextClaim` and `session.TestNothingPassesBetweenAReaderAndAReplacedHolder` guard the rekey.
+The audit's check **served** now lets a retirement end only a download for which the retired follower had opened the file.

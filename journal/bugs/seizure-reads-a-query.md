@@ -10,7 +10,7 @@ Whoever recorded a reader's first packet, and later seized the site's serving ke
 
 **Fix.** A request with a query in its target or `Referer` waits for the handshake.
 
-**Elsewhere.** [The link and the path](seizure-reads-link-and-path.md) still travel in the hello.
+**Elsewhere.** [The link](seizure-reads-link-and-path.md) still travels in the hello.
 
 **Cost.** One more round trip for such a request on a new connection, and so for a mirror's list. It was not measured.
 

@@ -2,15 +2,17 @@
 
 State: open. Rank 2. Harm: exposure.
 
-Whoever records a reader's first packet, and later seizes the site's serving key, can read which link was used. They can also read the path of a plain GET, if it has only words and short numbers.
+Whoever records a reader's first packet, and later seizes the site's serving key, can read which link was used. If the reader runs 0.3.1, they can also read the path of a plain GET.
 
 **Found by.** The project's own notes on an earlier release.
 
-**Cause.** The hello is sealed only to the serving key. It carries the link so that a stranger gets no answer, and the request to save a round trip.
+**Cause.** The hello is sealed only to the serving key. It carries the link so that a stranger gets no answer, and it carried the request to save a round trip.
 
-**Fix.** Only in part. [Queries wait](seizure-reads-a-query.md) for the handshake, and so does a path with a run of eight letters and digits that is no word. That covers the usual tokens, and costs a round trip for files with a hash or a date in their names.
+**Fix.** Only for the path. A hello now carries no request but that for the front page, and no TLS or SSH opening. [All else waits](../requests-wait.md) for the handshake.
 
-**Tried and failed.** These were worked out and not built. A proof in place of the link hides nothing, since the seized router has every link to try. Sending the link after the handshake would answer revoked readers.
-A key that the holder hands to readers and later erases would let it mark each of them. One that it publishes daily needs a new beacon, which 0.3.1 cannot pass on. Sending no path early would cost every page a round trip, and still show the link.
+**Tried and failed.** The link cannot be hidden while a revoked reader gets no answer. A holder must then decide from the hello and its own state whether that one link is good. Whoever has that state can revoke each link in turn, and see which decision changes.
+So the state would have to be erased, and readers would need its fresh public key before their first word. Asking for it would tell a revoked reader that the site is up, and so would publishing it daily, which also needs a beacon that 0.3.1 cannot pass on.
 
-**Test.** `daemon.TestASecretPathOfPlainWordsIsNoEarlyData` is expected to fail. `daemon.TestAPathThatMayHoldATokenIsNoEarlyData` shows the part that is fixed.
+**Cost.** A page on a new connection took 1,050 ms in place of 576 ms in [the simulator](../requests-wait.md#cost).
+
+**Test.** `session.TestASeizedHolderCannotTellWhichLinkARecordedHelloUsed` is expected to fail. `daemon.TestNoPathIsEarlyData` shows the part that is fixed, and fails without it.
