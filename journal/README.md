@@ -49,6 +49,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Connections without TCP](direct-streams.md) | In use |
 | [Early data without replay, and without trusting clocks](early-data.md) | Partly gone: [requests now wait for the handshake](requests-wait.md) |
 | [Requests wait for the handshake](requests-wait.md) | In use |
+| [Filler that rounds an answer's size](filler.md) | In use |
 | [Racing heralds, and answering straight to the entry](races.md) | In use |
 | [Three rules for calm pages](calm-pages.md) | In use |
 | [Telling an overload from a burst](backlogs.md) | In use |

@@ -86,7 +86,7 @@ type Run struct {
 	Demand []workload.Fetch
 	// Pairs holds, for each of two sites that observers run, one visit by each of the same readers.
 	Pairs [2][]workload.Fetch
-	// Pages, if set, gives by block the size of its one page, which observers have fetched too.
+	// Pages, if set, gives by block the size of its one page with its filler, which observers have fetched too.
 	Pages []int
 	// Sought, if set, lists in ascending order the only blocks whose holders are guessed.
 	Sought []int

@@ -80,7 +80,11 @@ func (t *truth) reading(e *analysis.Evidence, run Run, into map[string][]trial) 
 		for block, size := range run.Pages {
 			pages[run.Addresses[block]] = size
 		}
-		bySize = library.BySize(visits, pages)
+		filled := slices.Clone(visits)
+		for i := range filled {
+			filled[i].Bytes = pages[read[i]]
+		}
+		bySize = library.BySize(filled, pages)
 	}
 	for i, guesses := range library.Reading(visits) {
 		if guesses != nil && bySize != nil {

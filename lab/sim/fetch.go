@@ -184,6 +184,9 @@ func (rd *reader) expire(now time.Duration) {
 	}
 }
 
+// FilledSize returns what a page takes on a flow, with its filler.
+func FilledSize(bytes int) int { return int(session.FilledSize(uint64(headerSize + bytes))) }
+
 // service answers one request.
 type service struct {
 	router       *Router
@@ -243,6 +246,9 @@ func (v *service) readRequest() (complete bool) {
 	v.size = int(binary.BigEndian.Uint64(v.request[8:]))
 	v.header = make([]byte, headerSize)
 	v.stream.Expect(uint64(headerSize + v.size)) // as the daemon does for an HTTP answer with a length
+	if pages := r.sim.Pages; pages != nil && pages[v.block.number] == v.size {
+		v.stream.FillAfter(uint64(headerSize + v.size))
+	}
 	binary.BigEndian.PutUint64(v.header, uint64(r.Number))
 	id := int(binary.BigEndian.Uint64(v.request))
 	if id != probeID {

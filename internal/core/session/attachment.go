@@ -39,6 +39,7 @@ type attachment struct {
 	sent      uint64 // offset of the next byte to send
 	arrived   uint64 // offset of the next byte to arrive
 	announced uint64 // offset up to which the flow has been told to expect bytes
+	answer    uint64 // what the records of the answer under way have taken; see fill
 
 	resumedAt uint64 // the offset that its hello gave
 
@@ -250,23 +251,27 @@ func (s *Stream) send() {
 	}
 	a := s.attachments[0]
 	if foreseen := s.foreseen(); foreseen != a.announced {
-		a.channel.End.Expect((foreseen - min(a.sent, foreseen)) * (smallRecord + recordOverhead) / smallRecord)
+		a.channel.End.Expect(s.announcement(a, foreseen))
 		a.announced = foreseen
 	}
 	for gathers := s.gathers(a); !gathers && a.sent < s.written() && a.channel.End.Room() > largeRecord; {
-		record, size := append(s.m.buffer(), recordData), smallRecord
+		size := smallRecord
 		if a.sent >= bulkAfter {
 			size = largeRecord
 		}
 		if a.sent < a.resumedAt+tinyFor && a.announced > a.sent+pageSize {
 			size = tinyRecord
 		}
+		if !s.fill(a, int(min(uint64(size), s.written()-a.sent))) {
+			break
+		}
+		record := append(s.m.buffer(), recordData)
 		n := s.out.Peek(record[1:1+size], int(a.sent-s.acked))
 		a.channel.Send(record[:1+n])
 		s.active = s.m.Loop.Now()
 		a.sent += uint64(n)
 	}
-	if s.outEnded && a.sent == s.written() {
+	if s.outEnded && a.sent == s.written() && s.fill(a, 0) {
 		a.channel.Send(append(s.m.buffer(), recordEnd))
 		a.sent++
 	}
@@ -281,12 +286,17 @@ func (s *Stream) sendAck(kind byte) {
 	for _, a := range s.attachments {
 		// Data leaves some room, so none at all means a peer that does not read.
 		if a.ready && a.channel.End.Room() > 0 {
-			s.told, s.ackOwed, s.spoke = s.progress(), false, s.m.Loop.Now()
-			record := fixed.Append(append(s.m.buffer(), kind), &s.told)
-			if s.dialer != nil && s.wantsReceipt {
-				record = append(record, askReceipt)
-			}
-			a.channel.Send(record)
+			a.channel.Send(s.ackRecord(kind))
 		}
 	}
+}
+
+// ackRecord returns a record that must then be sent.
+func (s *Stream) ackRecord(kind byte) []byte {
+	s.told, s.ackOwed, s.spoke = s.progress(), false, s.m.Loop.Now()
+	record := fixed.Append(append(s.m.buffer(), kind), &s.told)
+	if s.dialer != nil && s.wantsReceipt {
+		record = append(record, askReceipt)
+	}
+	return record
 }

@@ -39,3 +39,29 @@ func TestAClosedPortIsKnownWithinThreeRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowersHardlyDelayTheNewsOfAClosedPort(t *testing.T) {
+	for followers := range 8 {
+		r := newRig()
+		for i, m := range r.holders(1 + followers) {
+			m.Published = func(claim.Address, Service) bool { return false }
+			m.Elsewhere = func(claim.Address, Service) bool { return i > 0 }
+		}
+		s := r.dialFirstHolder(Service{}, "")
+		if r.step(second / 2); !errors.Is(s.Err(), ErrRefused) {
+			t.Errorf("with %d followers, it has %v after five round trips", followers, s.Err())
+		}
+	}
+}
+
+func TestTheLastOfEightHoldersIsFoundBehindARefusal(t *testing.T) {
+	r := newRig()
+	for i, m := range r.holders(8) {
+		m.Published = func(claim.Address, Service) bool { return i == 7 }
+		m.Elsewhere = func(claim.Address, Service) bool { return i%7 != 0 }
+	}
+	s := r.dialFirstHolder(Service{}, "")
+	if r.step(second); !s.Established() {
+		t.Error(s.Err())
+	}
+}

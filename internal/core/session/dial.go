@@ -21,8 +21,9 @@ type dialer struct {
 	trickles  int           // those that were left for being too slow
 	roundTrip time.Duration // of the last hello that was answered
 	refusals  []refusal
-	scouts    int // how many further picks get a hello together with the next
-	barren    int // how many of a stand-in's picks have led to a holder that has had the stream
+	passedOn  int  // replies of Elsewhere since the first of them
+	scouts    bool // the next hello goes together with those for further picks
+	barren    int  // how many of a stand-in's picks have led to a holder that has had the stream
 
 	window   *window
 	flying   bool          // it has a place there
@@ -149,10 +150,15 @@ func (s *Stream) replied(a *attachment, record []byte) error {
 		s.established, s.inEnded = true, true
 		s.finish(ErrClosed)
 	case r.Outcome == outcomeRefused:
-		s.foundClosed(a, [8]byte{})
+		d.noteRefusal(refusal{pick: a.pick})
+		s.foundClosed(a)
 	case r.Outcome == outcomeAttached && !s.established && d.refusedBy(r.Ticket.Holder):
 		a.channel.Send(append(s.m.buffer(), recordReset))
-		s.foundClosed(a, r.Ticket.Holder)
+		d.noteRefusal(refusal{a.pick, r.Ticket.Holder})
+		s.foundClosed(a)
+	case r.Outcome == outcomeElsewhere && !s.established && len(d.refusals) > 0:
+		d.passedOn++
+		s.foundClosed(a)
 	case r.Outcome == outcomeElsewhere:
 		d.othersFollow = d.othersFollow || r.Received == othersFollow
 		s.passOver(a)
@@ -229,7 +235,7 @@ func (s *Stream) turnedAway(refused bool) {
 	case d != nil && s.received == 0 && s.acked == 0 && !s.endAcked && d.mayFindTaker():
 		s.detachAll()
 		s.ticket, s.established, s.sent, s.peerConsumed, d.pick = ticket{}, false, 0, 0, d.pick+1
-		if !refused {
+		if d.scouts = refused; !refused {
 			d.tries = tries{hellos: 1, misled: 1, last: s.m.Loop.Now()}
 		}
 	default:

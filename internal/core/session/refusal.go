@@ -9,17 +9,16 @@ import (
 // Each refusal sends a stream on to the next pick. One holder can have picksEach of them, one for each of its guards.
 const picksEach, mostHolders = 3, 4
 
+// Followers neither serve nor refuse a port that their first holder lacks. So a refusal also stands once it has been followed by this many replies that send the reader on.
+const mostPassed = 9
+
 // refusal is a pick that has led to a holder whose service did not take the stream.
 type refusal struct {
 	pick   byte
 	holder [8]byte // zeros if it does not publish the service, since it then gives no ticket
 }
 
-// noteRefusal has the picks after the first refusal asked all at once, so that a closed port is soon known for one.
 func (d *dialer) noteRefusal(r refusal) {
-	if len(d.refusals) == 0 {
-		d.scouts = picksEach - 1
-	}
 	if !slices.Contains(d.refusals, r) {
 		d.refusals = append(d.refusals, r)
 	}
@@ -35,29 +34,33 @@ func (d *dialer) mayFindTaker() bool {
 	for _, r := range d.refusals {
 		holders[r.holder] = true
 	}
-	return len(holders) < mostHolders && len(d.refusals) <= picksEach*len(holders)
+	return len(holders) < mostHolders && len(d.refusals) <= picksEach*len(holders) && d.passedOn < mostPassed
 }
 
-// foundClosed goes on to the next holder, which may serve a port that this one does not.
-func (s *Stream) foundClosed(a *attachment, holder [8]byte) {
+// foundClosed takes a reply that has not led to a taker, from the first refusal on. The next holder may serve a port that this one does not.
+func (s *Stream) foundClosed(a *attachment) {
 	d := s.dialer
-	s.drop(a)
-	if d.noteRefusal(refusal{a.pick, holder}); !d.mayFindTaker() {
+	d.misled = d.hellos // the hello has met no dropper, so the next needs no other plan
+	if s.drop(a); !d.mayFindTaker() {
 		s.finish(ErrRefused)
 		return
 	}
 	if a.pick == d.pick {
 		d.pick++
 	}
-	d.hurried = d.hurried || d.scouts > 0 || len(s.attachments) == 0
+	if len(s.attachments) == 0 {
+		d.hurried, d.scouts = true, true
+	}
 }
 
-// scout follows a hello with those that are due together with it.
+// scout follows a hello with those for the next picks, so that a closed port is soon known for one.
 func (s *Stream) scout(current *claim.Claim) {
-	for d := s.dialer; d.scouts > 0 && !s.established; d.scouts-- {
+	d := s.dialer
+	for n := 1; d.scouts && n < picksEach; n++ {
 		if d.pick++; s.attach(current) {
 			s.m.Counts.Hellos++
 			s.m.Counts.Retries++
 		}
 	}
+	d.scouts = false
 }

@@ -70,6 +70,9 @@ func (m *Manager) carryVisitors(block claim.Address, reticket func(*Stream)) {
 		case s.mayCarry():
 			s.carry()
 			reticket(s)
+		case !s.visitor.read: // its reader can start again
+			s.stopReading()
+			s.leave(recordElsewhere, ErrReset)
 		default:
 			s.leave(recordReset, ErrClosed)
 		}

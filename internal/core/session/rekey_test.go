@@ -140,3 +140,28 @@ func TestARequestDoesNotWaitForAHolderThatMayHaveBeenRetired(t *testing.T) {
 		t.Errorf("the reader has %d bytes and %v, and the holder that stays got %q", len(client.in), client.err, server.in)
 	}
 }
+
+func TestAVisitThatHasOnlyBegunOutlastsANewerClaimAndArrivesOnce(t *testing.T) {
+	for steps := range 6 {
+		for _, early := range []string{"", "GET /"} {
+			r := newRig()
+			s := r.reader.Dial(claim.Link{}, Service{Port: 80}, []byte(early))
+			_, _ = s.Write([]byte("GET /"[len(early):]))
+			r.step(steps)
+			_, tell := r.rekey(2)
+			r.server.Carry(&r.holder, false)
+			r.step(2)
+			tell()
+			r.step(5 * second)
+			var got []byte
+			for _, visitor := range r.accepted {
+				buf := make([]byte, 9)
+				n, _ := visitor.Read(buf)
+				got = append(got, buf[:n]...)
+			}
+			if string(got) != "GET /" || !s.attached() {
+				t.Errorf("after %d steps, with %q early: the program got %q, and the reader %v", steps, early, got, s.Err())
+			}
+		}
+	}
+}

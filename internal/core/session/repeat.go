@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"hash/maphash"
+	"sort"
 )
 
 // An answer's start is kept, so that Config.Compare can judge it. That is headSize bytes, or as many more as its header takes.
@@ -44,10 +45,41 @@ func (m *Manager) likeness(other, own *summary) Likeness {
 	case other.size == own.size && other.rest.Sum64() != own.rest.Sum64():
 	case other.size < uint64(len(own.head)), bytes.Equal(other.head, own.head):
 		return Same
+	case m.Compare != nil && len(other.head) != len(own.head):
+		return min(Alike, m.Compare(other.head, own.head))
 	case m.Compare != nil:
 		return m.Compare(other.head, own.head)
 	}
 	return Different
+}
+
+// headerOf cuts the start of an answer after its header, if it has all of that.
+func (m *Manager) headerOf(start []byte) (header []byte, whole bool) {
+	n := sort.Search(len(start)+1, func(n int) bool { return !m.InHeader(start[:n]) && n > 0 })
+	return start[:min(n, len(start))], n <= len(start)
+}
+
+// align lets a stand-in's header count as the stream's own, if they are the same but for their lengths.
+// It reports false while more of the header is to come.
+func (s *Stream) align(with *standIn) bool {
+	m, other := s.m, with.stream
+	if with.answer.size > 0 || m.InHeader == nil || m.Compare == nil {
+		return true
+	}
+	own, whole := m.headerOf(s.dialer.repeat.answer.head)
+	if !whole {
+		return true
+	}
+	start := make([]byte, min(other.in.Len(), longestHead))
+	theirs, whole := m.headerOf(start[:other.in.Peek(start, 0)])
+	if !whole {
+		return other.inEnded || other.err != nil || len(start) == longestHead
+	}
+	if len(theirs) != len(own) && m.Compare(theirs, own) == Same {
+		_, _ = other.Read(theirs)
+		with.answer.add(own, m.InHeader)
+	}
+	return true
 }
 
 // repeat is what a reader keeps of its latest request, so that the stream could move to another holder.

@@ -114,7 +114,7 @@ type Config struct {
 	Elsewhere func(claim.Address, Service) bool
 	// Accept receives each stream that a reader starts, except for Ping.
 	Accept func(*Stream)
-	// Compare judges the first bytes of two holders' answers to one request. If nil, they must be equal.
+	// Compare judges the first bytes of two holders' answers to one request. Their headers may be the Same and differ in length. If nil, they must be equal.
 	Compare func(a, b []byte) Likeness
 	// InHeader says that Compare needs more of an answer than this start. It may be nil.
 	InHeader func(start []byte) bool
@@ -209,7 +209,7 @@ func (m *Manager) forget(s *Stream) {
 	}
 	delete(m.accepted, s.id)
 	m.pool.reviewSoon()
-	if s.visitor.read {
+	if s.visitor.read || s.in.Len() > 0 { // which its program may still read
 		m.served.add(s.id, m.Loop.Now())
 	}
 	if s.visitor.state != waiting && s.visitor.stamp != 0 {

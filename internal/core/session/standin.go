@@ -211,7 +211,7 @@ func (s *Stream) compare(with *standIn) {
 		return
 	}
 	before := with.answer.size
-	for with.answer.size < r.answer.size && other.in.Len() > 0 {
+	for aligned := s.align(with); aligned && with.answer.size < r.answer.size && other.in.Len() > 0; {
 		buf := s.m.buffer()
 		n, _ := other.Read(buf[:min(uint64(cap(buf)), r.answer.size-with.answer.size)])
 		with.answer.add(buf[:n], s.m.InHeader)

@@ -36,6 +36,7 @@ type Stream struct {
 	acked        uint64          // offset of out's first byte
 	sent         uint64          // the most that any attachment has sent
 	expected     uint64          // offset that the program will write up to, by its own word or by a guess
+	answerEnd    uint64          // see FillAfter
 	peerConsumed uint64
 	peerWindow   int
 	outEnded     bool

@@ -30,11 +30,39 @@ func messageLength(p []byte) (n uint64, known bool) {
 	return uint64(len(head)) + n, true
 }
 
+// foresee tells the stream what it can learn from a program's next write: how much will follow, and where an answer ends.
+func (c *conn) foresee(p []byte) {
+	n, known := messageLength(p)
+	if known {
+		c.stream.Expect(n)
+	}
+	if c.dialled {
+		return
+	}
+	if bytes.HasPrefix(p, []byte("HTTP/1.")) {
+		if c.unsized = !known || n == uint64(len(headOf(p))); known {
+			c.stream.FillAfter(n)
+		}
+	}
+	if rest, ok := bytes.CutSuffix(p, []byte("0\r\n\r\n")); ok && c.unsized && (len(rest) == 0 || rest[len(rest)-1] == '\n') { // the last chunk
+		c.unsized = false
+		c.stream.FillAfter(uint64(len(p)))
+	}
+}
+
+// foreseeEnd comes before the stream is closed, which ends an answer that nothing else has.
+func (c *conn) foreseeEnd() {
+	if c.unsized {
+		c.unsized = false
+		c.stream.FillAfter(1)
+	}
+}
+
 var (
-	// Two web servers differ in the date even on the same file.
-	dateField = regexp.MustCompile(`(?im)^Date: [^\r\n]*`)
+	// Two web servers differ in the date even on the same file, and two connections in how many more requests they take.
+	momentFields = regexp.MustCompile(`(?im)^(Date|Keep-Alive): [^\r\n]*`)
 	// They may differ in these too, but so would two versions of a file.
-	versionFields = regexp.MustCompile(`(?im)^(Date|Last-Modified|Expires|ETag): [^\r\n]*`)
+	versionFields = regexp.MustCompile(`(?im)^(Date|Keep-Alive|Last-Modified|Expires|ETag): [^\r\n]*`)
 )
 
 var interimAnswer = regexp.MustCompile(`^HTTP/1\.\d 1(00|0[2-9]|[1-9]\d)`)
@@ -66,7 +94,7 @@ func compareAnswers(a, b []byte) session.Likeness {
 	}
 	switch {
 	case !bytes.HasPrefix(a, []byte("HTTP/1.")):
-	case len(a) == len(b) && bytes.Equal(without(dateField, a), without(dateField, b)):
+	case bytes.Equal(without(momentFields, a), without(momentFields, b)):
 		return session.Same
 	case bytes.Equal(without(versionFields, a), without(versionFields, b)):
 		return session.Alike

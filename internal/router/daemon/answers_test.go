@@ -8,7 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/session"
 )
 
-const anAnswer = "HTTP/1.1 200 OK\r\nDate: Mon\r\nLast-Modified: Sun\r\nETag: \"7\"\r\nContent-Length: 5000\r\n\r\nDate: 1\r\n"
+const anAnswer = "HTTP/1.1 200 OK\r\nDate: Mon\r\nKeep-Alive: max=99\r\nLast-Modified: Sun\r\nETag: \"7\"\r\nContent-Length: 5000\r\n\r\nDate: 1\r\n"
 
 func TestAnswerLength(t *testing.T) {
 	for answer, want := range map[string]int{
@@ -37,7 +37,7 @@ func TestUploadLength(t *testing.T) {
 
 func TestCompareAnswers(t *testing.T) {
 	for change, want := range map[[2]string]session.Likeness{
-		{"Mon", "Tue"}: session.Same, {"Mon", "Monday"}: session.Alike, {"Sun", "Sat"}: session.Alike, {`"7"`, `"8"`}: session.Alike,
+		{"Mon", "Tue"}: session.Same, {"99", "100"}: session.Same, {"Sun", "Sat"}: session.Alike, {`"7"`, `"8"`}: session.Alike,
 		{"5000", "5001"}: session.Different, {"200", "206"}: session.Different, {"Date: 1", "Date: 2"}: session.Different,
 	} {
 		if got := compareAnswers([]byte(anAnswer), []byte(strings.Replace(anAnswer, change[0], change[1], 1))); got != want {
@@ -49,14 +49,15 @@ func TestCompareAnswers(t *testing.T) {
 	}
 }
 
-// Answers that are joined must have the same body, at the same offset.
+// Answers that are joined must have the same body.
 func FuzzCompareAnswers(f *testing.F) {
 	f.Add([]byte(anAnswer), []byte(strings.Replace(anAnswer, "Mon", "Tue", 1)))
 	f.Add([]byte("HTTP/1.0 200\nDate: 1\n\nab"), []byte("HTTP/1.0 200\nDate: 22\n\nab"))
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		messageLength(a)
 		headers, _ := headersOf(a)
-		if body := len(headers); compareAnswers(a, b) == session.Same && (len(a) != len(b) || !bytes.Equal(a[body:], b[body:])) {
+		others, _ := headersOf(b)
+		if compareAnswers(a, b) == session.Same && !bytes.Equal(a[len(headers):], b[len(others):]) {
 			t.Errorf("%q and %q are joined", a, b)
 		}
 	})

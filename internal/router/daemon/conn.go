@@ -25,6 +25,7 @@ type conn struct {
 	stream   *session.Stream // nil until a dialled conn has started
 	dialled  bool
 	dialogue dialogue // of a dialled conn
+	unsized  bool     // a visitor's HTTP answer has not said how long it is
 
 	changed          sync.Cond
 	reading, writing deadline
@@ -136,9 +137,7 @@ func (c *conn) Write(p []byte) (written int, err error) {
 		}
 		early := c.start(p)
 		if written == 0 {
-			if n, known := messageLength(p); known {
-				c.stream.Expect(n)
-			}
+			c.foresee(p)
 		}
 		n, err := c.stream.Write(p[early:])
 		if n += early; c.dialled && n > 0 {
@@ -213,6 +212,7 @@ func (c *conn) CloseWrite() error {
 	defer c.d.mu.Unlock()
 	if c.failure == nil {
 		c.start(nil)
+		c.foreseeEnd()
 		c.stream.CloseWrite()
 		c.d.flushSoon()
 	}
@@ -221,7 +221,10 @@ func (c *conn) CloseWrite() error {
 
 // Close delivers what was written, in the background.
 func (c *conn) Close() error {
-	c.end(net.ErrClosed, (*session.Stream).Close)
+	c.end(net.ErrClosed, func(s *session.Stream) {
+		c.foreseeEnd()
+		s.Close()
+	})
 	return nil
 }
 

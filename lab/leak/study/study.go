@@ -224,6 +224,7 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 	if options.Follow = p.follow; !options.Public {
 		options.Strangers = p.w.Observers
 	}
+	options.Pages = p.pages
 	hostileDoors, siteGuard := map[claim.Address]bool{}, claim.Address{}
 	options.Configure = func(r *sim.Router, config *node.Config) {
 		_, observes := slices.BinarySearch(p.w.Observers, r.Number)
@@ -307,7 +308,10 @@ func (s *Study) Score(base *workload.Workload, dir string) ([]*leak.Results, err
 func (p *plan) seenBy(coalition []int, manifest observe.Manifest, logs []*observe.Log) leak.Run {
 	w := *p.w
 	w.Observers = coalition
-	run := leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Demand: p.fetches, Sought: p.sought, Pages: p.pages}
+	run := leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Demand: p.fetches, Sought: p.sought}
+	for _, size := range p.pages {
+		run.Pages = append(run.Pages, sim.FilledSize(size))
+	}
 	if slices.Contains(coalition, p.siteGuard) {
 		run.Pairs = p.pairs
 	}
