@@ -74,7 +74,7 @@ func (s *Stream) attach(current *claim.Claim) bool {
 		counter = d.standsFor // the two may share an ID
 	}
 	if s.carryUntil != 0 {
-		s.ticket.Copy = s.proofUnder(current.Hash())
+		s.ticket.Copy = proofUnder(current.Hash(), s.proof)
 	}
 	var c *channel.Channel
 	seal := func(note Note) (sealed []byte) {

@@ -58,6 +58,13 @@ func (m *Manager) Suspend(block claim.Address) {
 // Carry takes the place of Drop, or follows Suspend, if the router goes on to serve the block under a newer claim.
 // If other holders may do so too, their readers are told to wait for them.
 func (m *Manager) Carry(to *Holder, shared bool) {
+	for _, s := range m.streams {
+		if s.link.Block == to.Block && s.dialer == nil && !s.mayCarry() && !s.visitor.read {
+			for _, a := range s.attachments { // the reader may hear of the claim before it hears that it has been sent away
+				m.sentAway.add(ticket{s.ticket.Holder, proofUnder(to.Key.Claim(), a.channel.Proof)}.key(), m.Loop.Now())
+			}
+		}
+	}
 	if m.carryVisitors(to.Block, func(s *Stream) { s.issueTicket(to) }); shared {
 		to.followedUntil = m.Loop.Now() + carryWait
 	}
@@ -80,16 +87,16 @@ func (m *Manager) carryVisitors(block claim.Address, reticket func(*Stream)) {
 }
 
 // proofUnder is of no use under another claim, since a holder that reads it may be the next to be retired.
-func (s *Stream) proofUnder(current claim.Hash) [8]byte {
+func proofUnder(current claim.Hash, ofChannel [8]byte) [8]byte {
 	var key [32]byte
-	copy(key[:], s.proof[:])
+	copy(key[:], ofChannel[:])
 	proof := claim.Derive(key, "wick resume proof 1", current[:])
 	return [8]byte(proof[:])
 }
 
 // resumedBy reports whether a hello comes from the visitor's own reader.
 func (s *Stream) resumedBy(h *hello, holder *Holder) bool {
-	return h.Resume == s.ticket || s.carryUntil != 0 && h.Resume.Copy == s.proofUnder(holder.Key.Claim())
+	return h.Resume == s.ticket || s.carryUntil != 0 && h.Resume.Copy == proofUnder(holder.Key.Claim(), s.proof)
 }
 
 // tendCarry ends a stream whose halves have not met in time. So young a claim has few holders to try, unless one has said that others follow.

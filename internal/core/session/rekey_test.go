@@ -142,7 +142,8 @@ func TestARequestDoesNotWaitForAHolderThatMayHaveBeenRetired(t *testing.T) {
 }
 
 func TestAVisitThatHasOnlyBegunOutlastsANewerClaimAndArrivesOnce(t *testing.T) {
-	for steps := range 6 {
+	for run := range 12 {
+		steps, newsTakes := run/2, run%2*2
 		for _, early := range []string{"", "GET /"} {
 			r := newRig()
 			s := r.reader.Dial(claim.Link{}, Service{Port: 80}, []byte(early))
@@ -150,7 +151,7 @@ func TestAVisitThatHasOnlyBegunOutlastsANewerClaimAndArrivesOnce(t *testing.T) {
 			r.step(steps)
 			_, tell := r.rekey(2)
 			r.server.Carry(&r.holder, false)
-			r.step(2)
+			r.step(newsTakes)
 			tell()
 			r.step(5 * second)
 			var got []byte
