@@ -40,15 +40,22 @@ func TestAClosedPortIsKnownWithinThreeRoundTrips(t *testing.T) {
 	}
 }
 
+// dialClosedPort starts with a pick. The first holder has 0.
+func dialClosedPort(r *rig, followers int, pick byte) *Stream {
+	for i, m := range r.holders(1 + followers) {
+		m.Published = func(claim.Address, Service) bool { return false }
+		m.Elsewhere = func(claim.Address, Service) bool { return i > 0 }
+	}
+	s := r.reader.Dial(claim.Link{}, Service{}, nil)
+	s.Prefer(pick)
+	return s
+}
+
 func TestFollowersHardlyDelayTheNewsOfAClosedPort(t *testing.T) {
 	for followers := range 8 {
 		r := newRig()
-		for i, m := range r.holders(1 + followers) {
-			m.Published = func(claim.Address, Service) bool { return false }
-			m.Elsewhere = func(claim.Address, Service) bool { return i > 0 }
-		}
-		s := r.dialFirstHolder(Service{}, "")
-		if r.step(second / 2); !errors.Is(s.Err(), ErrRefused) {
+		s := dialClosedPort(r, followers, 0)
+		if r.step(15); !errors.Is(s.Err(), ErrRefused) {
 			t.Errorf("with %d followers, it has %v after five round trips", followers, s.Err())
 		}
 	}

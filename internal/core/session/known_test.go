@@ -37,6 +37,16 @@ func TestASeizedHolderCannotTellWhichLinkARecordedHelloUsed(t *testing.T) {
 	knownbug.Expect(t, "seizure-reads-link-and-path", breach)
 }
 
+func TestAClosedPortBehindFollowersIsKnownWithinThreeRoundTrips(t *testing.T) {
+	r := newRig()
+	s := dialClosedPort(r, 7, 1)
+	var breach error
+	if r.step(10); s.Err() == nil {
+		breach = errors.New("the reader is still asking")
+	}
+	knownbug.Expect(t, "followers-delay-a-closed-port", breach)
+}
+
 func TestManySlowlyAcknowledgedPagesHoldUpNobody(t *testing.T) {
 	t.Parallel()
 	var breach error

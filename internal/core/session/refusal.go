@@ -40,7 +40,7 @@ func (d *dialer) mayFindTaker() bool {
 // foundClosed takes a reply that has not led to a taker, from the first refusal on. The next holder may serve a port that this one does not.
 func (s *Stream) foundClosed(a *attachment) {
 	d := s.dialer
-	d.misled = d.hellos // the hello has met no dropper, so the next needs no other plan
+	d.misled++ // the hello has met no dropper, so the next needs no other plan
 	if s.drop(a); !d.mayFindTaker() {
 		s.finish(ErrRefused)
 		return
@@ -53,14 +53,14 @@ func (s *Stream) foundClosed(a *attachment) {
 	}
 }
 
-// scout follows a hello with those for the next picks, so that a closed port is soon known for one.
-func (s *Stream) scout(current *claim.Claim) {
+// scout follows a hello with those for the next picks, so that a closed port is soon known for one. It returns how many it has sent.
+func (s *Stream) scout(current *claim.Claim) (sent int) {
 	d := s.dialer
 	for n := 1; d.scouts && n < picksEach; n++ {
 		if d.pick++; s.attach(current) {
-			s.m.Counts.Hellos++
-			s.m.Counts.Retries++
+			sent++
 		}
 	}
 	d.scouts = false
+	return sent
 }

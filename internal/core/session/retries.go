@@ -175,7 +175,7 @@ func (s *Stream) nextHello() time.Duration {
 // A flow that was closed in use, or is merely queued, has met no dropper, so the first to follow is like a first try.
 func (s *Stream) retry() int {
 	d := s.dialer
-	switch retry := d.hellos - d.misled + d.stalls; {
+	switch retry := max(0, d.hellos-d.misled) + d.stalls; {
 	case s.silent():
 		return retry + 1
 	case s.attached():
@@ -199,11 +199,12 @@ func (s *Stream) try() {
 		s.land()
 		return
 	}
-	s.scout(current)
+	scouts := s.scout(current)
+	m.Counts.Hellos, m.Counts.Retries = m.Counts.Hellos+uint64(scouts), m.Counts.Retries+uint64(scouts)
 	if d.landAt == 0 {
 		d.tookOff, d.landAt = now, now+d.window.stay(m.timeout())
 	}
-	d.hellos, d.last, d.notBefore = d.hellos+1, now, 0
+	d.hellos, d.last, d.notBefore = d.hellos+1+scouts, now, 0
 	if m.Counts.Hellos++; s.attempt != 1 {
 		m.Counts.Retries++
 		d.window.missed = true
