@@ -50,6 +50,8 @@ type Study struct {
 	Pages int
 	// PageSizes gives each block's page a size of its own, as real sites have.
 	PageSizes bool
+	// NoFiller leaves those pages at their own sizes, as sites of release 0.3.1 do.
+	NoFiller bool
 
 	// Split, if set, cuts each holder off for so long, with up to Island of the routers nearest to it.
 	Split  time.Duration
@@ -86,6 +88,7 @@ type plan struct {
 	sought, follow        []int            // blocks
 	visits                []workload.Fetch // of the loads
 	pages                 []int            // sizes, by block
+	filled                bool             // they get filler
 	lures                 [][]workload.Fetch
 	pairs                 [2][]workload.Fetch
 	siteHolder, siteGuard int              // of the paired sites
@@ -144,6 +147,7 @@ func (s *Study) plan(base *workload.Workload) *plan {
 	})
 	if s.PageSizes {
 		p.sizePages(random)
+		p.filled = !s.NoFiller
 	}
 	p.lures = leak.Lures(&w, p.sought, s.Lured, firstProbe, lastProbe, s.Options.Seed)
 	p.fetches = slices.Concat(p.fetches, p.visits, slices.Concat(p.lures...))
@@ -224,7 +228,9 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 	if options.Follow = p.follow; !options.Public {
 		options.Strangers = p.w.Observers
 	}
-	options.Pages = p.pages
+	if p.filled {
+		options.Pages = p.pages
+	}
 	hostileDoors, siteGuard := map[claim.Address]bool{}, claim.Address{}
 	options.Configure = func(r *sim.Router, config *node.Config) {
 		_, observes := slices.BinarySearch(p.w.Observers, r.Number)
@@ -310,7 +316,10 @@ func (p *plan) seenBy(coalition []int, manifest observe.Manifest, logs []*observ
 	w.Observers = coalition
 	run := leak.Run{Workload: &w, Manifest: manifest, Logs: logs, Visits: p.visits, Demand: p.fetches, Sought: p.sought}
 	for _, size := range p.pages {
-		run.Pages = append(run.Pages, sim.FilledSize(size))
+		if p.filled {
+			size = sim.FilledSize(size)
+		}
+		run.Pages = append(run.Pages, size)
 	}
 	if slices.Contains(coalition, p.siteGuard) {
 		run.Pairs = p.pairs

@@ -88,7 +88,7 @@ func TestReadersWithoutAnEntryAreNamed(t *testing.T) {
 }
 
 func TestEntriesLeaveTheFirstHopAndThePageSize(t *testing.T) {
-	_, r := studytest.Run(t, 2, func(s *study.Study) { reading(s); s.PageSizes = true })
+	_, r := studytest.Run(t, 2, func(s *study.Study) { reading(s); s.PageSizes, s.NoFiller = true, true })
 	studytest.Finds(t, r.Readers, "friend-size", "site-volume", "site-padded", "friend-pooled")
 	if share := r.Readers["friend-flows"]; share.Leaks() {
 		t.Errorf("a friend named %v of the blocks read, and popularity %.2f%%", share, 100*share.Blind)

@@ -21,7 +21,7 @@ func aboveBlind(share *leak.Share) error {
 }
 
 func TestAFriendCannotTellAPageByItsSize(t *testing.T) {
-	_, r := studytest.Run(t, 2, func(s *study.Study) { s.Pages, s.PageSizes, s.Probes, s.Owners = 30, true, 0, 60 })
+	_, r := studytest.Run(t, 2, func(s *study.Study) { s.Pages, s.PageSizes, s.Probes, s.Owners = 300, true, 0, 125 })
 	knownbug.Expect(t, "friend-knows-a-page-by-its-size", aboveBlind(r.Readers["friend-size"]))
 }
 
