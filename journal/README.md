@@ -117,6 +117,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Telling a follower that it is out of date](floors.md) | In use |
 | [One point at which a command commits](one-commit-point.md) | In use |
 | [A notice ends only what was decided before it](notices-and-decisions.md) | In use |
+| [Claims and links are ordered by a hidden clock](claims-by-the-clock.md) | In use |
 | [Lost folders, old disks and the rank of followers](lost-folders.md) | In use |
 
 ## Publishing and reading

@@ -117,9 +117,16 @@ func (a *app) moveKeysToPaper(cmd *cobra.Command, dir *home.Dir, network string,
 	}
 	if unwritten {
 		if lost := dir.UpdateKeys(func(_ *home.State, ring *home.Keyring) error {
+			if !onePhraseCovers(owner.Network, ring, seed) {
+				return errOtherPhrase
+			}
 			ring.AddSeed(seed)
 			return nil
-		}); lost != nil { // the note that the words were shown is on the disk
+		}); errors.Is(lost, errOtherPhrase) {
+			forgetShown(dir)
+			return errors.New("nothing was erased, since another command has added keys meanwhile.\n" +
+				"Unless you have claimed a block with the words that were shown, they are void: destroy that copy, and run this again")
+		} else if lost != nil { // the note that the words were shown is on the disk
 			return fmt.Errorf("%w, and %w. Keep your copy of the words: \"wick keys remove\" will ask for them", err, lost)
 		}
 	}

@@ -66,6 +66,26 @@ func TestWordsOnPaperOutlastEveryMistake(t *testing.T) {
 	}
 }
 
+func TestWordsAreVoidIfAnotherCommandMakesAPhraseMeanwhile(t *testing.T) {
+	dir, err := home.Create(t.TempDir(), home.DefaultConfig())
+	if err != nil {
+		t.Fatal(err)
+	}
+	right := func(words []string) string { return strings.Join(words, " ") }
+	first, err := removeKeys(dir.Path(""), func(words []string) string {
+		if err := dir.EnsureSeed(); err != nil {
+			t.Error(err)
+		}
+		return right(words)
+	})
+	if err == nil || !strings.Contains(err.Error(), "void") {
+		t.Errorf("it ended with %v", err)
+	}
+	if again, err := removeKeys(dir.Path(""), right); err != nil || again == first {
+		t.Errorf("the next run showed the same words, or ended with %v", err)
+	}
+}
+
 // cutOff returns a router's directory as a kill leaves it while "keys remove" shows its first phrase, and that phrase.
 func cutOff(t *testing.T) (left *home.Dir, paper string) {
 	dir, err := home.Create(t.TempDir(), home.DefaultConfig())

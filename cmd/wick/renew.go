@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/daemon"
 )
 
 func renewCommand(a *app) *cobra.Command {
@@ -21,6 +22,9 @@ func renewCommand(a *app) *cobra.Command {
 			if errors.Is(err, home.ErrNoIdentity) {
 				if err = home.ReplaceIdentity(a.path); err == nil {
 					dir, err = a.open()
+				}
+				if err == nil {
+					dir.KeepSeals(daemon.LastSeals(dir))
 				}
 			}
 			if err != nil {

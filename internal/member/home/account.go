@@ -79,6 +79,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 	}
 	s.keepLosses(now)
 	s.keepAwakened()
+	s.keepServed()
 }
 
 // own returns the notices that the grant has had since the router was last renewed.

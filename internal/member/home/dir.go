@@ -34,9 +34,10 @@ var (
 
 // Dir is one router's directory.
 type Dir struct {
-	path   string
-	secret Key
-	router bool // it is that of a running router, which leaves the reserve to commands
+	path      string
+	secret    Key
+	lastSeals map[string]Key // from before its secret was lost
+	router    bool           // it is that of a running router, which leaves the reserve to commands
 }
 
 type identity struct {

@@ -86,7 +86,7 @@ func (s *State) endsBy(i Inheritance, mesh Mesh) bool {
 	}
 	at := mesh.givenAt(i.Notice)
 	ours := i.Own && slices.ContainsFunc(s.Withdrawn, func(w Withdrawal) bool { return w.Notice == i.Notice && w.At == at })
-	return !ours && (i.Until == 0 || at <= i.Until)
+	return !ours && (i.Until == 0 || s.beforeRenewal(at, i.Until))
 }
 
 // dropGiven takes the notices that the mesh has out of a grant's history.

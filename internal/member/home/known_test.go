@@ -31,6 +31,15 @@ func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
 	knownbug.Expect(t, "old-disk-forgets-additions", breachIf(len(must(old.State()).Blocks[0].Services) < 3, "the later port is gone"))
 }
 
+func TestAnOldDiskThatIsRenewedWithTheClockBehindHeedsEveryWithdrawal(t *testing.T) {
+	d := granting(t)
+	old := copyOf(t, d.path)
+	at(t, 2, func() { alter(t, d, takeBack) })
+	at(t, 1, func() { must(old.RenewIdentity()) })
+	at(t, 3, func() { check(t, old.Heed(meshOf(d))) })
+	knownbug.Expect(t, "wrong-clock-hides-withdrawal-from-renewed-disk", breachIf(must(old.State()).Friend("ada") != nil, "the removed friend is back"))
+}
+
 func TestAnOldDiskNeverMeetsARemovedFriend(t *testing.T) {
 	d := granting(t)
 	old := copyOf(t, d.path)

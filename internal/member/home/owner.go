@@ -152,7 +152,7 @@ func (o Owner) reclaim(name string, newest *claim.Claim, listing Listing, renew 
 	case b == nil:
 	case newest.Beats(&b.Claim):
 		unlisted = !alwaysPublic(newest)
-		if b.Links.pause(); !b.Copied { // a copy's ports are those that its member has chosen for it
+		if b.Links.pause(); !o.State.Untried(b) {
 			b.PausePorts()
 		}
 	default:

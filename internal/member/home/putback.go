@@ -3,6 +3,7 @@ package home
 import (
 	"fmt"
 	"os"
+	"time"
 
 	"lanternwick.org/wick/internal/disk"
 )
@@ -56,11 +57,12 @@ func (d *Dir) NoteCopy() error {
 
 // CaughtUp records that the router has learnt from a friend what the mesh has.
 func (d *Dir) CaughtUp() error {
-	if state, err := d.stateToChange(); err != nil || !state.PutBack {
+	if state, err := d.stateToChange(); err != nil || !state.PutBack && !state.JustRenewed {
 		return err
 	}
 	return d.Update(func(s *State) error {
 		s.PutBack, s.Spares = false, nil
+		s.settleRenewal(momentOf(time.Now()))
 		d.stampState() // as a state that stays the same is not written
 		return nil
 	})

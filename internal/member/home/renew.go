@@ -26,7 +26,7 @@ func (d *Dir) RenewIdentity() (left []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	left = state.part(momentOf(time.Now()), d.seals(state))
+	left = state.part(max(momentOf(time.Now()), 1), d.seals(state))
 	// The state comes first: an older release's notices derive from the secret.
 	if err := d.commit(state); err != nil {
 		return nil, err
@@ -44,8 +44,14 @@ func (d *Dir) Seal(s *State, block claim.Address, further *Port) Key {
 			id = serviceID(block, *service)
 		}
 	}
+	if last := d.lastSeals[name]; last != (Key{}) && s.Following(block) == nil {
+		return last
+	}
 	return cmp.Or(s.Histories[id].Seal, claim.Derive(d.secret, "wick edition seal 1", []byte(name)))
 }
+
+// KeepSeals has a renewal keep the seals that were last used, by their folders, since the secret that they derive from is lost.
+func (d *Dir) KeepSeals(last map[string]Key) { d.lastSeals = last }
 
 // seals returns every Seal, by its grant.
 func (d *Dir) seals(s *State) map[string]Key {
@@ -83,6 +89,30 @@ func (s *State) outlive(g *Grant, mesh Mesh) {
 	s.setHistory(g.id, g.History)
 }
 
+// clockSlack is how far a moment may lie in the future before some clock is taken to be wrong.
+const clockSlack = time.Minute
+
+// beforeRenewal reports whether a withdrawal came before a renewal. If a moment lies in the future, the clocks cannot say.
+// A notice then counts if the mesh had it when the renewed router first caught up.
+func (s *State) beforeRenewal(withdrawal, renewal Moment) bool {
+	if max(withdrawal, renewal) > momentOf(time.Now().Add(clockSlack)) {
+		return s.JustRenewed
+	}
+	return withdrawal <= renewal
+}
+
+// settleRenewal is for a router that has caught up, and so has been renewed by now, whatever the clock said then.
+func (s *State) settleRenewal(now Moment) {
+	for _, h := range s.Histories {
+		for i := range h.Inherited {
+			if s.JustRenewed {
+				h.Inherited[i].Until = min(h.Inherited[i].Until, max(now, 1))
+			}
+		}
+	}
+	s.JustRenewed = false
+}
+
 // part gives every grant a notice that no other router has, and gives the mesh none. The directory may also
 // be an old disk, so the notices that it had, and their echoes, still end what was taken back before now.
 func (s *State) part(now Moment, seals map[string]Key) (invitations []string) {
@@ -104,7 +134,7 @@ func (s *State) part(now Moment, seals map[string]Key) (invitations []string) {
 		}
 		s.setHistory(g.id, history)
 	}
-	s.Granted = nil
+	s.Granted, s.JustRenewed = nil, true
 	s.account(ledger{}, func(string) Key { return randomKey() })
 	return invitations
 }

@@ -31,12 +31,16 @@ type State struct {
 	// TakenOver is only read, and means nothing.
 	TakenOver []Link     `json:"taken_over,omitempty"`
 	Awakened  []Awakened `json:"awakened,omitempty"`
+	// Served has the hashes of those claims from backups that the router has served while they were the newest.
+	Served []Key `json:"served,omitempty"`
 	// Spares are the spare links that were made since the router last caught up. A revocation of their reader's other link is older than they are.
 	Spares []Link `json:"spares,omitempty"`
 	// Upgrading says that the grants come from a release that had none, and that FinishUpgrade has yet to run.
 	Upgrading bool `json:"upgrading,omitempty"`
 	// PutBack says that the state is known to be a copy, and that its router has not caught up since. Only a change finds that out.
 	PutBack bool `json:"put_back,omitempty"`
+	// JustRenewed says that the router has not caught up since it was renewed.
+	JustRenewed bool `json:"just_renewed,omitempty"`
 
 	heard map[string]bool // the grants that Heed has ended, by their ids
 }

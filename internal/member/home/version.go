@@ -32,6 +32,9 @@ const (
 	lastTick = 1 << (generationBits + rankBits - 2)
 	// takeoverStep is the lead of a router that takes a block over, as its clock and the last holder's differ.
 	takeoverStep = 16
+	// A clock that is over a day behind the newest claim is moved on by whole laps. If that claim's clock was the wrong one,
+	// all right clocks move alike, and still order the claims that follow it.
+	lap = 256 * ticksPerDay
 )
 
 var firstDay = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -72,6 +75,15 @@ func (k *BlockKey) tickOf(p place) uint64 {
 	return count - k.start()
 }
 
+// tickAt returns what a clock says, for a claim that is to follow one with the tick last. A clock that was never set takes no lap.
+func tickAt(now time.Time, last uint64) uint64 {
+	tick := uint64(min(max(now.Sub(firstDay)/tickLength, 0), lastTick))
+	for tick > 0 && tick+ticksPerDay < last && tick+lap <= lastTick {
+		tick += lap
+	}
+	return tick
+}
+
 // placeAfter returns the place of the claim that is to replace the newest, unless that has the last one.
 func (k *BlockKey) placeAfter(newest place, takeover bool, now time.Time) (_ place, ok bool) {
 	step := uint64(1)
@@ -79,7 +91,7 @@ func (k *BlockKey) placeAfter(newest place, takeover bool, now time.Time) (_ pla
 		step = takeoverStep
 	}
 	last := k.tickOf(newest)
-	tick := uint64(min(max(now.Sub(firstDay)/tickLength, 0), lastTick)) + step
+	tick := tickAt(now, last) + step
 	if tick <= last {
 		tick = last + step
 	}

@@ -30,6 +30,18 @@ func TestTheLaterOfTwoHeirsWins(t *testing.T) {
 	})
 }
 
+func TestRightClocksOrderTheClaimsAfterOneFromAClockThatWasAhead(t *testing.T) {
+	key, today := BlockKey{Serial: 5}, firstDay.AddDate(1, 0, 0)
+	ahead, _ := key.placeAfter(place{}, false, today.AddDate(1, 0, 0))
+	unseen, _ := key.placeAfter(ahead, true, today.AddDate(0, 0, 1))
+	for range 3 {
+		unseen, _ = key.placeAfter(unseen, false, today.AddDate(0, 0, 1))
+	}
+	if later, _ := key.placeAfter(ahead, true, today.AddDate(0, 0, 1).Add(time.Minute)); !later.beats(unseen) {
+		t.Error("the later rekey loses")
+	}
+}
+
 func TestTheClaimsOfOneRekeyDoNotShowItsTime(t *testing.T) {
 	o, _ := holder(t, AsBefore)
 	days := map[uint64]bool{}

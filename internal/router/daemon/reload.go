@@ -165,7 +165,7 @@ func (d *Daemon) applyFixed(config *home.Config) (err error) {
 func (d *Daemon) watch() {
 	for wait := never; d.changed.pause(d.running, wait); {
 		d.noticeFriends()
-		wait = retryAfter(d.recordSuperseded())
+		wait = retryAfter(d.recordSuperseded() && d.recordServed())
 	}
 }
 

@@ -1,0 +1,36 @@
+package home
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// at runs a step with the clock at some hours after a fixed time.
+func at(t *testing.T, hours float64, step func()) {
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(firstDay.AddDate(1, 0, 0).Add(time.Duration(hours * float64(time.Hour)))))
+		step()
+	})
+}
+
+func TestARenewedOldDiskHeedsWhatWasTakenBackWithTheClockAhead(t *testing.T) {
+	d := granting(t)
+	old := copyOf(t, d.path)
+	at(t, 2, func() { alter(t, d, takeBack) })
+	at(t, 0, func() {
+		must(old.RenewIdentity())
+		heeds(t, "the old disk", old, meshOf(d), false)
+	})
+}
+
+func TestACopyThatWasRenewedWithTheClockAheadKeepsWhatItsOriginalTakesBack(t *testing.T) {
+	for _, clock := range []struct{ caughtUp, heeds float64 }{{0, 1}, {0, 3}, {2, 1}} {
+		original := granting(t)
+		renewed := copyOf(t, original.path)
+		at(t, 2, func() { must(renewed.RenewIdentity()) })
+		at(t, clock.caughtUp, func() { check(t, renewed.CaughtUp()) })
+		at(t, 1, func() { alter(t, original, takeBack) })
+		at(t, clock.heeds, func() { heeds(t, "the copy", renewed, meshOf(original), true) })
+	}
+}
