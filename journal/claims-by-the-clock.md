@@ -17,6 +17,8 @@ The order of claims cannot change, since routers of 0.3.1 must break ties alike.
 
 The start is spread over 45 years, and lies above every version of an earlier release. So anybody can tell that this release has signed a claim, and a rekey by 0.3.1 loses to such a claim unless it has seen it.
 
+A clock that is far behind the newest claim [takes whole laps](bugs/clock-ahead-once-spoils-later-rekeys.md).
+
 One claim tells nothing of its time. A member who sees two claims of a block arrive learns by how much the signers' clocks have changed between them, though never how wrong either is.
 If a machine's clock is left to drift, two of its blocks that are each rekeyed twice show the same drift. That was not measured.
 

@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: wrong answer.
 
-A rekey can lose to an earlier one that its router has not seen, if the two were made within half a minute, or if the routers' clocks disagree by more than the time between them. The loser says that it is superseded, and a further rekey wins. Two routers whose clocks are both behind can also make the same new links, one time in 4,096.
+A rekey can lose to an earlier one that its router has not seen, if the two were made within half a minute, or if a clock was wrong, at either rekey or at the one before. The loser says that it is superseded, and a further rekey wins. Two routers whose clocks are both behind can also make the same new links, one time in 4,096.
 
 **Found by.** A reading of the code and the documents, by a model.
 
@@ -16,7 +16,7 @@ What is left has no fix. Two routers that cannot talk have only their clocks to 
 
 **Tried and failed.** A router cannot sign again by itself, since its keys are elsewhere. A spare claim that was signed ahead, for the later heir to bring out, would lie on a seized router too. Neither was built.
 
-**Elsewhere.** After a claim from a clock that was far ahead, rivals tie until that time has come. A rekey by release 0.3.1 loses to any unseen claim of a later release. [An unseen unlisting](unseen-unlisting-beats-rekey.md) is fixed.
+**Elsewhere.** After a claim from a clock that was up to a day ahead, rivals tie until that time has come. One that was further ahead [seldom matters](clock-ahead-once-spoils-later-rekeys.md). A rekey by release 0.3.1 loses to any unseen claim of a later release. [An unseen unlisting](unseen-unlisting-beats-rekey.md) is fixed.
 
 **Cost.** Signing takes about 20 ms for each block. An heir whose clock is hours behind can now lose to an unseen claim of the same day by the router that it replaces, which it used to beat.
 

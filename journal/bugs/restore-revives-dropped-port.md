@@ -14,7 +14,7 @@ When a block returned to its first router through `restore` or `rekey`, that rou
 
 **Tried and failed.** Pausing at every rekey that meets a newer claim was ruled out by reading: it would undo `restore --resume` before a rekey.
 
-**Elsewhere.** `claim` of a given-up block does the same. A holder that was set up by hand keeps the ports that its member chose for it.
+**Elsewhere.** `claim` of a given-up block does the same. A claim from a backup was [mended later](rekey-on-restored-router-revives-dropped-port.md).
 
 **Cost.** Taking a block back needs `wick block resume`, also on an old disk after a rekey.
 
