@@ -54,7 +54,7 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Condition: func(name string) (bool, error) {
-			holds, known := map[string]bool{"lasting": !disk.Volatile(os.TempDir()), "memory": disk.Volatile("/dev/shm")}[name]
+			holds, known := map[string]bool{"lasting": !disk.Volatile(os.TempDir()), "memory": disk.Volatile("/dev/shm"), "births": tellsBirths()}[name]
 			if !known {
 				return false, fmt.Errorf("unknown condition %q", name)
 			}
@@ -65,6 +65,17 @@ func TestScripts(t *testing.T) {
 			"duplicate": duplicate, "vanishes": vanishes,
 		},
 	})
+}
+
+// tellsBirths reports whether the system says when a temporary file was made.
+func tellsBirths() bool {
+	directory, err := os.Open(os.TempDir())
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	footing, _ := disk.FootingOf(directory)
+	return footing.Born != 0
 }
 
 // capture VAR keeps the last line of standard output.

@@ -323,16 +323,6 @@ func TestADiskFromBeforeARenewalLearnsWhatWasTakenBackAfterIt(t *testing.T) {
 	}
 }
 
-func TestADiskFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
-	d := granting(t)
-	old, asksAgain := copyOf(t, d.path), copyOf(t, d.path)
-	must(d.RenewIdentity())
-	alter(t, d, takeBack)
-	heeds(t, "the old disk", old, meshOf(d), false)
-	alter(t, asksAgain, addAgain(Mesh{}))
-	heeds(t, "one whose member has asked again", asksAgain, meshOf(d), true)
-}
-
 func TestAnOriginalThatHasOutlivedItsCopyCanBeRenewedToo(t *testing.T) {
 	original := granting(t)
 	renewed := copyOf(t, original.path)

@@ -71,7 +71,7 @@ func (s *State) revokeSpares(b *Block, before []Reader) {
 
 // hear reports whether the mesh has ended a grant. If not, the grant drops the notices that have come and do not end it.
 func (s *State) hear(g *Grant, mesh Mesh) bool {
-	if mesh.has(g.Notice) || s.PutBack && g.echoedIn(mesh) || slices.ContainsFunc(g.Inherited, func(i Inheritance) bool { return s.endsBy(i, mesh) }) {
+	if mesh.has(g.Notice) || s.Replaced && !mesh.Settled && g.echoedIn(mesh) || slices.ContainsFunc(g.Inherited, func(i Inheritance) bool { return s.endsBy(i, mesh) }) {
 		return true
 	}
 	s.outlive(g, mesh)

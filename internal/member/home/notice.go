@@ -59,6 +59,8 @@ type Mesh struct {
 	Version func(claim.Address) uint64
 	// Current says that the router has caught up with a friend, so that what it lacks is taken not to exist.
 	Current bool
+	// Settled says that the running router has caught up once, and has heeded all that it learnt then.
+	Settled bool
 }
 
 func (m Mesh) has(n Notice) bool { return m.Has != nil && m.Has(n.Address(m.Network)) }

@@ -3,6 +3,8 @@ package home
 import (
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"lanternwick.org/wick/internal/disk"
@@ -36,9 +38,21 @@ func (d *Dir) stamped() bool {
 func (d *Dir) stateToChange() (*State, error) {
 	state, err := d.State()
 	if stamp, unread := os.ReadFile(d.Path(stampFile)); err == nil && unread == nil && string(stamp) != d.stateStamp() {
-		state.PutBack = true
+		state.PutBack, state.Replaced = true, state.Replaced || d.stateBornAfter(string(stamp))
 	}
 	return state, err
+}
+
+// stateBornAfter reports whether state.json is known to be another file than was stamped. A new mode or hard link does not make it so.
+func (d *Dir) stateBornAfter(stamp string) bool {
+	stamped, damaged := strconv.ParseInt(strings.TrimSpace(stamp), 10, 64)
+	file, err := os.Open(d.Path(stateFile))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	footing, err := disk.FootingOf(file)
+	return damaged == nil && err == nil && footing.Born > stamped
 }
 
 // IsCopy reports whether the state is known to be a copy whose router has not caught up since.
@@ -47,10 +61,10 @@ func (d *Dir) IsCopy() bool {
 	return err == nil && state.PutBack
 }
 
-// NoteCopy stores that the state is a copy, if it is, so that State says so too.
+// NoteCopy stores that the state is Replaced, if it is, so that State says so too.
 func (d *Dir) NoteCopy() error {
-	if !d.IsCopy() {
-		return nil
+	if state, err := d.stateToChange(); err != nil || !state.Replaced {
+		return err
 	}
 	return d.Update(func(*State) error { return nil })
 }
@@ -61,7 +75,7 @@ func (d *Dir) CaughtUp() error {
 		return err
 	}
 	return d.Update(func(s *State) error {
-		s.PutBack, s.Spares = false, nil
+		s.PutBack, s.Replaced, s.Spares = false, false, nil
 		s.settleRenewal(momentOf(time.Now()))
 		d.stampState() // as a state that stays the same is not written
 		return nil

@@ -39,6 +39,8 @@ type State struct {
 	Upgrading bool `json:"upgrading,omitempty"`
 	// PutBack says that the state is known to be a copy, and that its router has not caught up since. Only a change finds that out.
 	PutBack bool `json:"put_back,omitempty"`
+	// Replaced is PutBack where it is certain, as a new owner or mode passes for a copy too.
+	Replaced bool `json:"replaced,omitempty"`
 	// JustRenewed says that the router has not caught up since it was renewed.
 	JustRenewed bool `json:"just_renewed,omitempty"`
 

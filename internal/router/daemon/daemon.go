@@ -71,9 +71,10 @@ type Daemon struct {
 	hiding      *keeper
 	early       earlyMark
 	editions    editions
-	unflushed   signal // see flushSoon
-	changed     signal // the node may have news about a friend or a block
-	unwritten   signal // the router has heard notices that its directory lacks
+	settled     atomic.Bool // see home.Mesh
+	unflushed   signal      // see flushSoon
+	changed     signal      // the node may have news about a friend or a block
+	unwritten   signal      // the router has heard notices that its directory lacks
 
 	storing chan struct{} // has a token while a follower writes the state
 

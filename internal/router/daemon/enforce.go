@@ -96,7 +96,7 @@ func copyOf(state *home.State) (*home.State, error) {
 
 // meshWith returns a mesh that has only some of the directory's claims. It may only be used off the lock.
 func (d *Daemon) meshWith(network claim.Network, heard map[claim.Address]bool) home.Mesh {
-	return home.Mesh{Network: network, Has: func(at claim.Address) bool { return heard[at] }, Version: func(at claim.Address) uint64 {
+	return home.Mesh{Network: network, Settled: d.settled.Load(), Has: func(at claim.Address) bool { return heard[at] }, Version: func(at claim.Address) uint64 {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		name, _ := d.node.Directory().Name(at)

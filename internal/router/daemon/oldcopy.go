@@ -12,13 +12,14 @@ func (d *Daemon) finishUpgrade() {
 // noteCopy runs before the state is first read.
 func (d *Daemon) noteCopy() {
 	if err := d.dir.NoteCopy(); err != nil {
-		d.log.Warn("the directory is a copy, and that is not stored", "error", err) // storing the first notice that it hears does so too
+		d.log.Warn("cannot store whether the directory is a copy", "error", err) // storing the first notice that it hears does so too
 	}
 }
 
 // recordCaughtUp lets commands trust a copied directory again, once its router has heeded what its friends know.
 func (d *Daemon) recordCaughtUp() {
 	if d.await(d.running, func() bool { return d.node.CaughtUp() && len(d.notices.heard(d.node.Directory().Has)) == 0 }) == nil {
+		d.settled.Store(true)
 		_ = d.dir.CaughtUp() // commands then stay careful until the next start
 	}
 }
