@@ -33,4 +33,14 @@ The first figure is with the owner's links slow, and the second with its friends
 
 **Tried and failed.** The head start of 512 bytes finishes most. It was not kept, since a page's header would wait for the page's turn, and its reader could not tell a busy site from a dead one.
 
+Most of the remaining waste is from readers who leave a flow that only trickles, after 8 s and then twice as long each time, and meet the same queue again. The table has the pages finished in 80 s, in three meshes whose owner's friends have 1 Mbit/s.
+
+| A reader leaves a trickling flow | 2 new pages a second | 3 a second |
+| --- | --- | --- |
+| As now | 96, 130, 98 | 63, 106, 56 |
+| After four times as long each time | 111, 142, 107 | 89, 127, 77 |
+| Never | 133, 163, 133 | 122, 147, 121 |
+
+Neither was kept. At best half of the new pages come at 3 a second, and those retries are how a reader gets round a router that lets its pages only drip.
+
 **Test.** `node.TestTheRetriesOfABacklogLeaveRoomToFinishPages` gets 60 of 120 new pages in a minute, and 5 without the fix. `node.TestAnOwnerThatReturnsToABacklogServesItsNewReaders` wants each within 30 s, and is expected to fail.

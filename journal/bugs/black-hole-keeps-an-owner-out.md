@@ -8,6 +8,15 @@ A friend who offers the best route to everything and drops all traffic keeps a r
 
 **Cause.** A leg starts only at a feasible friend, and routing does not learn who drops.
 
-**Tried and failed.** The [handicap](../allowed-friends.md#the-handicap) could be given to a friend behind whom every leg fails. But legs also fail behind a slow link that a reader has filled, and a router cannot tell that from a drop further on. A reader could then change an owner's metrics, so it was not built.
+**Tried and failed.** We counted a friend's routes as 128 longer for ten minutes, once legs to three doors had each gone unanswered twice by it. It also took 8 s without a leg or a page on that link, and no other feasible friend.
+That brought the site back after 18 to 43 s, in eight simulated meshes. But readers could set it off behind an honest friend whose own way on was slow, and so change the owner's metrics, which would name it. It was not kept.
+
+| The friend's way on | Crowds of four that set it off: 100 or 1,000 pages at once, of 3 or 50 KiB |
+| --- | --- |
+| 64 kbit/s | 3 |
+| 256 kbit/s | 1 |
+| 1 Mbit/s | 0 |
+
+**What a member can do.** Remove that friend, or name the sound one in `first_hop_friends`, which [moves the routes](../allowed-friends.md#the-handicap).
 
 **Test.** `node.TestAnOwnerGoesRoundABlackHoleThatIsTheBestWayToEveryDoor`, in virtual time, which is expected to fail.

@@ -33,11 +33,11 @@ func (p *peer) dialOnTick(now time.Duration) {
 		p.judgeCarrier(now)
 		p.reviewCarrier(now)
 	}
-	switch {
+	switch { // these name the friend's incarnation, so that a recording is of no use once it has restarted
 	case p.leader && (now-s.began >= rekeyAfter || s.packets >= rekeyAfterPackets || s.ours != p.endpoint.settings()):
-		p.initiate(now, p.way, 0)
+		p.initiate(now, p.way, s.theirs.incarnation)
 	case s.ours != p.endpoint.settings():
-		p.sendHello(now, p.way, kindKnock, 0, nil)
+		p.sendHello(now, p.way, kindKnock, s.theirs.incarnation, nil)
 	}
 }
 

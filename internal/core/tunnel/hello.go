@@ -143,6 +143,30 @@ func (p *peer) receiveHello(now time.Duration, from Way, h hello) bool {
 	return false
 }
 
+// LastHello is the newest hello that was seen from one run of a friend.
+type LastHello struct {
+	Incarnation uint64 `json:"incarnation,string"`
+	Counter     uint64 `json:"counter"`
+}
+
+// LastHellos describes the hellos that a friend has sent. A router that forgot them would answer a recording.
+func (e *Endpoint) LastHellos(id PeerID) (list []LastHello) {
+	if p := e.byID[id]; p != nil {
+		for _, known := range p.acquaintances {
+			list = append(list, LastHello{known.incarnation, known.counter})
+		}
+	}
+	return list
+}
+
+// RecallHellos gives back what LastHellos returned in an earlier run.
+func (e *Endpoint) RecallHellos(id PeerID, list []LastHello) {
+	p := e.byID[id]
+	for _, last := range list {
+		p.acquaintances.admit(last.Incarnation, last.Counter, p.theirIncarnation())
+	}
+}
+
 // acquaintances remembers the friend's recent incarnations, oldest first.
 // It filters replayed hellos without a clock.
 type acquaintances []acquaintance
@@ -152,7 +176,7 @@ type acquaintance struct {
 	replaced             bool // it had the tunnel, until another took over
 }
 
-const maxAcquaintances = 16
+const maxAcquaintances = 64
 
 func (list acquaintances) find(incarnation uint64) *acquaintance {
 	for i := range list {

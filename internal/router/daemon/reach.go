@@ -41,9 +41,11 @@ type reach struct {
 }
 
 // toldAddresses are those that a friend last called its own. Its card may be long out of date.
+// Its last hellos are kept with them.
 type toldAddresses struct {
-	Friend    home.Key         `json:"friend"`
-	Addresses []netip.AddrPort `json:"addresses"`
+	Friend    home.Key           `json:"friend"`
+	Addresses []netip.AddrPort   `json:"addresses"`
+	Hellos    []tunnel.LastHello `json:"hellos,omitempty"`
 }
 
 // Send implements tunnel.Host.
@@ -86,18 +88,22 @@ func (d *Daemon) prepareFriend(f home.Friend) {
 	if secret, ok := node.TunnelKey(d.dir.Secret()).StreamSecret(tunnel.PublicKey(f.Key)); ok {
 		d.reach.SetFriend(f.ID, secret)
 	}
-	if len(d.node.Tunnels().Told(f.ID)) == 0 {
-		d.node.Tunnels().Recall(f.ID, d.reach.recall(f.Key))
+	tunnels, told := d.node.Tunnels(), d.reach.recall(f.Key)
+	if len(tunnels.Told(f.ID)) == 0 {
+		tunnels.Recall(f.ID, told.Addresses)
+	}
+	if len(tunnels.LastHellos(f.ID)) == 0 {
+		tunnels.RecallHellos(f.ID, told.Hellos)
 	}
 }
 
-func (r *reach) recall(key home.Key) []netip.AddrPort {
+func (r *reach) recall(key home.Key) toldAddresses {
 	for _, told := range r.told {
 		if told.Friend == key {
-			return told.Addresses
+			return told
 		}
 	}
-	return nil
+	return toldAddresses{}
 }
 
 // listenForStreams takes the TCP port that has the UDP port's number. It may only be called while reloading.
@@ -131,6 +137,7 @@ func (d *Daemon) keepReachable() {
 	for wait := never; d.reach.wake.pause(d.running, wait); {
 		wait = min(retryAfter(d.saveTold()), d.retryListening(), d.renew(&lease))
 	}
+	d.saveTold()
 	lease.release()
 }
 
@@ -150,17 +157,17 @@ func (d *Daemon) saveTold() bool {
 	var list []toldAddresses
 	d.mu.Lock()
 	for _, f := range d.state.Friends {
-		addresses := d.reach.recall(f.Key)
+		addresses, hellos := d.reach.recall(f.Key).Addresses, d.node.Tunnels().LastHellos(f.ID)
 		if d.node.Tunnels().Info(d.now(), f.ID).Up {
 			addresses = d.node.Tunnels().Told(f.ID)
 		}
-		if len(addresses) > 0 {
-			list = append(list, toldAddresses{f.Key, addresses})
+		if len(addresses)+len(hellos) > 0 {
+			list = append(list, toldAddresses{f.Key, addresses, hellos})
 		}
 	}
 	d.mu.Unlock()
 	if slices.EqualFunc(list, d.reach.told, func(a, b toldAddresses) bool {
-		return a.Friend == b.Friend && slices.Equal(a.Addresses, b.Addresses)
+		return a.Friend == b.Friend && slices.Equal(a.Addresses, b.Addresses) && slices.Equal(a.Hellos, b.Hellos)
 	}) {
 		return true
 	}
