@@ -465,6 +465,27 @@ func TestAFollowerAnswersForNoAddressThatItHasNotHeardOf(t *testing.T) {
 	}
 }
 
+func TestAnEditOnADiskFromBeforeTheFirstInvitationReachesTheFollower(t *testing.T) {
+	w, first, _ := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	putBack := w.copyDisk(first)
+	copied := e.invite(first, second)
+	w.inStep(first, second)
+	second.Kill()
+	putBack()
+	w.check(first.Await(w.ctx, func(control.Status) bool { // until it has listed the files that it started with
+		editions, _ := os.ReadFile(filepath.Join(first.Dir, "editions.json"))
+		return strings.Contains(string(editions), `"tag"`)
+	}))
+	e.put("lamps.txt", "On lamps, again")
+	w.check(second.Start(w.ctx))
+	w.check(second.Await(w.ctx, func(control.Status) bool {
+		text, _ := os.ReadFile(filepath.Join(copied, "lamps.txt"))
+		return string(text) == "On lamps, again"
+	}))
+}
+
 func TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo(t *testing.T) {
 	w, first, reader := newRing(t, 7)
 	second, third := w.mesh[2], w.mesh[5]

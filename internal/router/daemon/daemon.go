@@ -76,6 +76,8 @@ type Daemon struct {
 	changed     signal      // the node may have news about a friend or a block
 	unwritten   signal      // the router has heard notices that its directory lacks
 
+	startedOnCopy bool // the directory was known to be a copy when the router started
+
 	storing chan struct{} // has a token while a follower writes the state
 
 	// reloading is held while the directory is read, and so for as long as its disk hangs.

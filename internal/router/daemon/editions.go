@@ -86,7 +86,7 @@ func (e *editions) change(change func(map[string]holders.Stored), state *home.St
 // doubtCopies runs at a start. The mesh has no floor for a follower that had kept up when its disk was put back.
 func (d *Daemon) doubtCopies() {
 	state, err := d.dir.State()
-	if err != nil || len(state.Follows) == 0 || !d.dir.IsCopy() || d.editions.areAsWritten() {
+	if d.startedOnCopy = d.dir.IsCopy(); err != nil || len(state.Follows) == 0 || !d.startedOnCopy || d.editions.areAsWritten() {
 		return
 	}
 	d.noteEditions(d.editions.change(func(all map[string]holders.Stored) {

@@ -63,9 +63,9 @@ func (d *Daemon) applySites(offers map[claim.Address]home.Offer) {
 		}
 		for i, folder := range append([]home.Folder{offer.Folder}, offer.More...) {
 			s := d.siteFor(holders.Config{Block: block, Folder: folder, More: i > 0, Following: following})
-			if sites[block] = append(sites[block], s); !s.started && (following != nil || len(d.blocks[block].Holders) > 0) {
-				s.started = true
-				d.workers.Go(func() { d.runSite(s) })
+			// A disk that was put back may have followers that it knows nothing of.
+			if sites[block] = append(sites[block], s); following != nil || len(d.blocks[block].Holders) > 0 || s.HasUnlisted() || d.startedOnCopy && folder.Files != (home.Port{}) {
+				d.startSite(s)
 			}
 		}
 	}
@@ -77,6 +77,14 @@ func (d *Daemon) applySites(offers map[claim.Address]home.Offer) {
 		}
 	}
 	d.sites = sites
+}
+
+// startSite runs under the lock.
+func (d *Daemon) startSite(s *site) {
+	if !s.started {
+		s.started = true
+		d.workers.Go(func() { d.runSite(s) })
+	}
 }
 
 // siteFor returns the site that there is, or else makes one.
@@ -170,9 +178,14 @@ func (d *Daemon) holdersHandler(block claim.Address) func(visit) {
 	return func(v visit) {
 		if !invited(v.who.Link) {
 			v.end(errUninvited, (*session.Stream).Refuse) // which leads to the next holder
-		} else {
-			holders.Answer(d.running, siteRouter{d}, v, v.who.Link)
+			return
 		}
+		d.mu.Lock()
+		for _, s := range d.sites[block] {
+			d.startSite(s)
+		}
+		d.mu.Unlock()
+		holders.Answer(d.running, siteRouter{d}, v, v.who.Link)
 	}
 }
 

@@ -16,6 +16,8 @@ type bounds struct {
 	Who   uint64 `json:"who,omitempty"` // the start of its key
 	Least uint64 `json:"least,omitempty"`
 	Most  uint64 `json:"most,omitempty"` // zero unless it is away
+	// Unlisted says that it last came without its invitation, of which an old disk knows nothing.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 // A contact is when a follower last asked for anything, and the number that it may have got.
@@ -65,6 +67,13 @@ func (s *Site) contacted(key home.Key, theirs *position) {
 		}
 		s.lent = max(s.lent, theirs.Lent)
 	})
+}
+
+// HasUnlisted reports whether a first holder has a follower that its state knows nothing of. It does not use the disk.
+func (s *Site) HasUnlisted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.shown.Followers[:], func(b bounds) bool { return b.Unlisted })
 }
 
 // watchAbsent runs on a first holder.

@@ -64,11 +64,14 @@ func (s *Site) examine() health {
 	return sound
 }
 
-// yields reports whether a follower that is up has better files than the first holder. It runs under the lock.
+// yields reports whether the first holder is out of date, or a follower that is up and would serve has better files. It runs under the lock.
 func (s *Site) yields() bool {
+	if s.shown.belowFloor() {
+		return true
+	}
 	for _, r := range s.reports {
 		if r.canServe() && time.Since(r.at) < silentAfter &&
-			(s.health == gone || s.health == partlyLost && r.latest() >= s.shown.Copied || s.shown.Later != 0 && !s.shown.owns(r.latest())) {
+			(s.health == gone || s.health == partlyLost && r.latest() >= s.shown.Copied || s.shown.Later != 0 && !s.shown.owns(r.latest()) && !r.OutOfDate) {
 			return true
 		}
 	}

@@ -158,6 +158,14 @@ func (s *Site) hear(e *Stored, number uint64, tag string) {
 	}
 }
 
+// belowFloor reports whether the mesh shows that a first holder has had later files than those which it found at its start.
+func (e *Stored) belowFloor() bool {
+	return e.Later != 0 && !e.Doubtful && e.Floor > max(e.Raised, e.Settled)
+}
+
+// BelowFloor reports whether a first holder that is set back leaves readers waiting even if no follower is up.
+func (s *Site) BelowFloor() bool { return new(s.stored()).belowFloor() }
+
 // SetBack reports whether a first holder's files are older than those that a follower or a mirror has had.
 func (s *Site) SetBack(ctx context.Context) bool {
 	if s.stored().Later != 0 {

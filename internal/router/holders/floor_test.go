@@ -485,3 +485,55 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 		}
 	})
 }
+
+func TestAFirstHolderThatTheFloorShowsToBeOldServesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		old := first.onDisk()
+		first.put("later")
+		time.Sleep(longestLag)
+		first.stop()
+		first.stored = old
+		first.put("one")
+		first.start()
+		for range 600 {
+			if time.Sleep(100 * time.Millisecond); first.leads() {
+				t.Fatal("it serves the old text")
+			}
+		}
+		second.start().waits()
+		first.Confirm()
+		if second.serves("one"); !first.leads() {
+			t.Error("it does not go on")
+		}
+	})
+}
+
+func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.stop()
+		old := first.onDisk()
+		first.put("copied")
+		first.start()
+		second.serves("copied")
+		second.stop()
+		time.Sleep(time.Second) // for its last request
+		for _, text := range []string{"not copied", "the newest text"} {
+			first.put(text)
+			time.Sleep(time.Minute)
+		}
+		first.stop()
+		first.stored = old
+		first.start()
+		second.start()
+		if time.Sleep(time.Minute); second.Ready() || !first.leads() {
+			t.Error("nobody serves")
+		}
+	})
+}
