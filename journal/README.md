@@ -365,6 +365,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | wrong answer | 1 | fixed |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | wrong answer | 2 | fixed |
+| [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | wrong answer | 2 | fixed |
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
@@ -372,6 +373,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
+| [old-first-holder-serves-below-the-floor](bugs/old-first-holder-serves-below-the-floor.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
@@ -450,6 +452,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
 | [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | fixed |
+| [returning-follower-takes-the-site-down](bugs/returning-follower-takes-the-site-down.md) | availability | 2 | fixed |
 | [saving-a-claim-has-no-bound](bugs/saving-a-claim-has-no-bound.md) | availability | 2 | open |
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
@@ -468,6 +471,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgraded-follower-forgets-its-copy](bugs/upgraded-follower-forgets-its-copy.md) | availability | 2 | fixed |
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |
 | [allow-fails-on-busy-allowed-file](bugs/allow-fails-on-busy-allowed-file.md) | availability | 3 | fixed |
+| [bin-uses-up-inodes](bugs/bin-uses-up-inodes.md) | availability | 3 | fixed |
 | [black-hole-keeps-an-owner-out](bugs/black-hole-keeps-an-owner-out.md) | availability | 3 | open |
 | [busy-site-resets-its-console-page](bugs/busy-site-resets-its-console-page.md) | availability | 3 | fixed |
 | [choosy-entry-keeps-a-reader-out](bugs/choosy-entry-keeps-a-reader-out.md) | availability | 3 | open |
@@ -483,6 +487,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | availability | 3 | open |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
+| [half-copied-followers-share-nothing](bugs/half-copied-followers-share-nothing.md) | availability | 3 | open |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |

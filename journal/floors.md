@@ -61,4 +61,4 @@ That covers the first holder's last moments too. They could be made shorter, but
 | The random test of copies, which now also checks that no follower goes back on what was served for 20 s | 603 of 604 stories pass. With the floor switched off, that check fails 3 of 100 |
 
 In the one that failed, seed 79, two followers served different files after both had been killed in the middle of a pass and the first holder's disk was put back.
-That seed fails once in 20 runs, with or without floors, and was not traced.
+That seed fails once in 20 to 40 runs, with or without floors. [Each keeps back what it lacks](bugs/half-copied-followers-share-nothing.md).

@@ -17,3 +17,12 @@ func Room(path string) (free, total int64, err error) {
 	}
 	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize), nil //nolint:unconvert // the types differ between systems
 }
+
+// FileRoom returns how many more files that disk can take, and how many in all. Both are zero if it has no such limit.
+func FileRoom(path string) (free, total int64) {
+	var s unix.Statfs_t
+	if unix.Statfs(path, &s) != nil {
+		return 0, 0
+	}
+	return int64(s.Ffree), int64(s.Files) //nolint:unconvert // the types differ between systems
+}

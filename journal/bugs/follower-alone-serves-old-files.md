@@ -2,7 +2,7 @@
 
 State: open. Rank 1. Harm: wrong answer.
 
-A follower that serves alone cannot know of a change that the first holder made in its last 20 seconds, or while it was cut off from the follower's part of the mesh. Nor can it tell that its whole file system was put back from a snapshot. Nor does a first holder of 0.3.1 tell it of any. Readers then get the files from before, and nothing tells them.
+A follower that serves alone cannot know of a change that the first holder made in about its last 20 seconds, or while it was cut off from the follower's part of the mesh. Nor can it tell that its whole file system was put back from a snapshot. Nor does a first holder of 0.3.1 tell it of any. Readers then get the files from before, and nothing tells them.
 
 **Found by.** The audit, in its plan `followers`.
 
@@ -11,9 +11,10 @@ A follower that serves alone cannot know of a change that the first holder made 
 **Cause.** Nothing but another holder could tell a follower that the site had changed.
 
 **Fix.** The mesh now keeps a number below which a copy is out of date, and such a follower leaves readers waiting. One that has the latest list but lags keeps back the files that differ. [The design](../floors.md) has the options.
-The first two cases cannot be mended while followers serve alone at all, as that entry [shows](../floors.md#what-no-fix-can-do). The snapshot could be, by a claim in the mesh for every change, which that entry turns down. A first holder of 0.3.1 gives no such number, and a follower of 0.3.1 reads none.
+The first two cases cannot be mended while followers serve alone at all, as that entry [shows](../floors.md#what-no-fix-can-do). The snapshot could be, by a claim in the mesh for every change, which that entry turns down. So it could by a claim whenever a follower leaves, but that would show observers the moment at which a router of this site goes off. A first holder of 0.3.1 gives no such number, and a follower of 0.3.1 reads none.
 
-**Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder. A first holder that knows its own files to be set back still serves them while no follower with the later ones is up.
+**Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder. A first holder that is set back still serves while no follower with the later files is up, unless [the floor shows its files to be old](old-first-holder-serves-below-the-floor.md).
+A follower hears of a change up to 6 s late, and of the first holder's end up to 2 s early, so by arithmetic a file that it was still copying may be 28 s old. [One that was cut off itself](cut-off-follower-serves-replaced-file.md) now keeps that back.
 
 **Cost.** A site is down while its only holder that is up is out of date, until that one's member runs `wick confirm`.
 

@@ -19,8 +19,9 @@ import (
 // fails, and only then reckons what fits. Unfinished files that do not fit give way first, and then the bin.
 const (
 	blockSize = 4 << 10
-	// While a disk has less than a tenth or than ampleRoom free, a file that keeps changing keeps only so many versions.
+	// While a disk has less than a tenth or than is ample free, in bytes or in files, a file that keeps changing keeps only so many versions.
 	ampleRoom      = 2 << 30
+	ampleFiles     = 100_000
 	sparedVersions = 20
 )
 
@@ -190,8 +191,9 @@ func (p *pass) truncate(name string, size int64) error {
 // keepSlack stops a file that keeps changing from filling a disk that others write to as well.
 func (p *pass) keepSlack() {
 	free, total, err := p.room()
+	freeFiles, allFiles := disk.FileRoom(p.Folder)
 	began := time.Now()
-	if need := min(total/10, ampleRoom) - free; err == nil && need > 0 && began.After(p.shortage.nextThin) {
+	if need := max(min(total/10, ampleRoom)-free, (min(allFiles/10, ampleFiles)-freeFiles)*blockSize); err == nil && need > 0 && began.After(p.shortage.nextThin) {
 		p.thin(p.surveyBin(), need, sparedVersions)
 		p.shortage.nextThin = time.Now().Add(10 * time.Since(began))
 	}

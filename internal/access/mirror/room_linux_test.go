@@ -91,3 +91,21 @@ func TestAFollowerGoesOnOnceAnotherProgramFreesTheDisk(t *testing.T) {
 		t.Error("the disk was never full")
 	}
 }
+
+func TestAFileThatKeepsChangingUsesUpNoDisksInodes(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	s := newScene(t, nil)
+	top := s.onSmallDisk("size=64m,nr_inodes=400")
+	for i := range 280 {
+		write(t, top, files{fmt.Sprint("other", i): ""})
+	}
+	for i := range 60 {
+		write(t, s.site.Path, files{"log": fmt.Sprint(i)})
+		s.sync(s.deleting())
+		if free, _ := disk.FileRoom(top); free < 35 {
+			t.Fatalf("after %d versions, the disk can take %d more files", i, free)
+		}
+	}
+}

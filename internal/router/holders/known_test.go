@@ -2,6 +2,8 @@ package holders
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,4 +26,31 @@ func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "follower-alone-serves-old-files", breach)
+}
+
+func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		first.write(endless, strings.Repeat("film", 1<<20))
+		first.write("b.txt", "later")
+		second.stop()
+		first.stuck.Store(new("b.txt"))
+		time.Sleep(time.Second)
+		third.start()
+		time.Sleep(time.Minute)
+		third.stop()
+		first.stuck.Store(nil)
+		second.start()
+		time.Sleep(time.Minute)
+		first.stop()
+		third.start()
+		if time.Sleep(time.Minute); !second.Ready() || second.get("/b.txt").Code != http.StatusOK {
+			t.Fatal("the follower with the file does not serve it")
+		}
+		if code := third.get("/b.txt").Code; third.Ready() && code != http.StatusOK {
+			breach = fmt.Errorf("the other answers %d", code)
+		}
+	})
+	knownbug.Expect(t, "half-copied-followers-share-nothing", breach)
 }
