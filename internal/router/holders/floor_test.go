@@ -464,6 +464,7 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 		second := first.invite()
 		second.serves("one")
 		second.stop()
+		time.Sleep(time.Second) // for its last request
 		for _, text := range []string{"later", "the last"} {
 			first.put(text)
 			time.Sleep(time.Minute)
