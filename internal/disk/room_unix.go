@@ -24,5 +24,5 @@ func FileRoom(path string) (free, total int64) {
 	if unix.Statfs(path, &s) != nil {
 		return 0, 0
 	}
-	return int64(s.Ffree), int64(s.Files) //nolint:unconvert // the types differ between systems
+	return int64(s.Ffree), int64(s.Files)
 }
