@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: exposure.
 
-Other users of a reader's machine can see the link that Chromium was started with, and any command's link for an instant. A link also goes to the provider's name server with `socks5://` or after `wick tun` has stopped, to a site that is opened by `https://`, and into the log of a server that a program visits by HTTP/2.
+Other users of a reader's machine can see the link that Chromium was started with, and any command's link for an instant. Through `wick tun` they can send a datagram to an unlisted site, but get no answer. A link also goes to the provider's name server with `socks5://` or after `wick tun` has stopped, to a site that is opened by `https://`, and into the log of a server that a program visits by HTTP/2.
 
 **Found by.** The project's own notes on an earlier release.
 

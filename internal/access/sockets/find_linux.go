@@ -31,7 +31,12 @@ type (
 
 // Find returns the socket that would get what is sent to a local address. For TCP, the sender's address comes second.
 func Find(network string, at, from netip.AddrPort) (s Socket, found bool) {
-	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: ^uint32(0), ID: socketID{Cookie: ^uint64(0)}}
+	return FindOn(0, network, at, from)
+}
+
+// FindOn also finds a socket that is bound to the interface with some index.
+func FindOn(index int, network string, at, from netip.AddrPort) (s Socket, found bool) {
+	request := diagRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: ^uint32(0), ID: socketID{Interface: uint32(index), Cookie: ^uint64(0)}}
 	request.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	if at.Addr().Unmap().Is4() {
 		request.Family = unix.AF_INET

@@ -89,7 +89,7 @@ func (i *Interface) carryTCP(ctx context.Context, program *side) {
 		}
 		return
 	}
-	stream, visit, err := i.dial(ctx, "tcp", program.syn)
+	stream, visit, _, err := i.dial(ctx, "tcp", program.syn)
 	if err != nil {
 		return
 	}

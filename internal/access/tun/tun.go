@@ -9,6 +9,7 @@ package tun
 import (
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"os"
 	"sync"
@@ -47,6 +48,7 @@ type Router interface {
 // Interface is a network interface that routes all of claim.Prefix.
 type Interface struct {
 	device  *os.File
+	index   int
 	router  Router
 	names   names
 	tcp     tcpPairs
@@ -61,8 +63,12 @@ func Open(name string, router Router, expand discreet.Expand) (*Interface, error
 	if err != nil {
 		return nil, err
 	}
+	made, err := net.InterfaceByName(name)
+	if err != nil {
+		return nil, errors.Join(err, device.Close())
+	}
 	return &Interface{
-		device: device, router: router, names: names{expand: expand, known: map[netip.Addr]*lookup{}}, pings: make(chan struct{}, maxPings),
+		device: device, index: made.Index, router: router, names: names{expand: expand, known: map[netip.Addr]*lookup{}}, pings: make(chan struct{}, maxPings),
 		tcp: tcpPairs{sides: map[ends]*side{}},
 	}, nil
 }
@@ -132,12 +138,10 @@ func (i *Interface) ping(ctx context.Context, request packet) {
 }
 
 // dial opens the stream that a program's first packet asks for, or tells the program why not.
-func (i *Interface) dial(ctx context.Context, network string, first packet) (stream control.Stream, visit discreet.Visit, err error) {
+func (i *Interface) dial(ctx context.Context, network string, first packet) (stream control.Stream, visit discreet.Visit, secret bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	if visit, err = i.names.visit(first.destination().Addr()); err == nil && shutOut(first, visit) {
-		err = control.ErrRefused
-	} else if err == nil {
+	if visit, secret, err = i.visitOf(first); err == nil {
 		stream, err = i.router.Dial(ctx, network, visit.Host, first.destination().Port())
 	}
 	if errors.Is(err, control.ErrRefused) {
@@ -145,7 +149,7 @@ func (i *Interface) dial(ctx context.Context, network string, first packet) (str
 	} else if err != nil {
 		i.write(first.unreachable(codeNoAddress))
 	}
-	return stream, visit, err
+	return stream, visit, secret, err
 }
 
 // write hands a packet to the kernel, which never blocks. A failure is a lost packet.

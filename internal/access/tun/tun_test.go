@@ -319,11 +319,16 @@ func TestALookUpLetsProgramsReachAnUnlistedSiteByItsAddress(t *testing.T) {
 func TestALookUpLendsAnotherUserNoSecret(t *testing.T) {
 	start(t)
 	const nobody = 65534
-	other := net.Dialer{Timeout: time.Minute, Control: func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(fd uintptr) { must(t, syscall.Fchown(int(fd), nobody, nobody)) })
-	}}
-	for name, secret := range map[string]bool{unlisted.Host(): true, "diary.wick": true, held.Host(): false, "notes.wick": false} {
-		for _, network := range []string{"tcp", "udp"} {
+	onceUnlisted := claim.Link{Block: held, Secret: claim.Secret{1}}
+	for name, secret := range map[string]bool{unlisted.Host(): true, "diary.wick": true, held.Host(): false, "notes.wick": false, onceUnlisted.Host(): false} {
+		for _, way := range []string{"tcp ", "udp ", "tcp wick0", "udp wick0"} {
+			network, device, _ := strings.Cut(way, " ")
+			other := net.Dialer{Timeout: time.Minute, Control: func(_, _ string, socket syscall.RawConn) error {
+				return socket.Control(func(fd uintptr) {
+					must(t, errors.Join(syscall.Fchown(int(fd), nobody, nobody), syscall.BindToDevice(int(fd), device),
+						syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IPV6, syscall.IPV6_RECVERR, 1))) // or UDP would not hear of the failure
+				})
+			}}
 			conn, err := other.Dial(network, netip.AddrPortFrom(resolve(t, name), echoPort).String())
 			if err == nil {
 				must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -331,8 +336,8 @@ func TestALookUpLendsAnotherUserNoSecret(t *testing.T) {
 				_, err = conn.Read(make([]byte, 1))
 				conn.Close()
 			}
-			if secret && !errors.Is(err, syscall.ECONNREFUSED) || !secret && err != nil {
-				t.Errorf("%s by %s: %v", name, network, err)
+			if secret && !errors.Is(err, syscall.EHOSTUNREACH) || !secret && err != nil {
+				t.Errorf("%s by %s: %v", name, way, err)
 			}
 		}
 	}

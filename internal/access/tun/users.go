@@ -4,25 +4,35 @@ package tun
 
 import (
 	"os"
+	"strings"
 
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/sockets"
 	"lanternwick.org/wick/internal/core/claim"
 )
 
-// shutOut keeps the secret links that the interface remembers from the machine's other users, who can see every address in use.
-func shutOut(first packet, visit discreet.Visit) bool {
-	link, err := claim.ParseLink(visit.Host)
-	return err == nil && !link.Bare() && first.anotherUsers()
+// The machine's other users can see every address that is in use, and must not get the secret link that goes with one.
+
+// visitOf returns the visit that a program's first packet begins, and whether that uses a secret link.
+func (i *Interface) visitOf(first packet) (_ discreet.Visit, secret bool, _ error) {
+	visit, err := i.names.visit(first.destination().Addr())
+	link, _ := claim.ParseLink(visit.Host) // an address has no secret
+	if secret = !link.Bare(); secret && i.anotherUsers(first) {
+		visit.Host, secret = strings.Replace(visit.Host, link.Host(), link.Block.Host(), 1), false
+	}
+	return visit, secret, err
 }
 
 // anotherUsers reports whether a packet came from a socket of neither the router's user nor root.
-// A socket that has been closed since is nobody's, and can get no answer.
-func (p packet) anotherUsers() bool {
+// A program may send a datagram and end at once. Such a socket is nobody's, and can get no answer.
+func (i *Interface) anotherUsers(p packet) bool {
 	network, first, second := "tcp", p.source(), p.destination()
 	if p.protocol() == protocolUDP {
 		network, first, second = "udp", second, first
 	}
-	s, found := sockets.Find(network, first, second)
-	return found && s.User != 0 && int(s.User) != os.Geteuid()
+	s, found := sockets.FindOn(i.index, network, first, second)
+	if !found {
+		return network == "tcp"
+	}
+	return s.User != 0 && int(s.User) != os.Geteuid()
 }
