@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -137,12 +138,27 @@ const noRouter = "wick: the router's proxy does not answer.\n\nRun \"wick doctor
 func (g *gate) fail(w http.ResponseWriter) { http.Error(w, noRouter, http.StatusBadGateway) }
 
 // confine keeps other sites' scripts and frames out of a page whose address is a secret, since they could read it.
+// It also stops the reports that a page may ask of the browser, which quote that address.
 func confine(answer *relay.Answer, link claim.Link) {
 	const field = "Content-Security-Policy"
+	if !link.Bare() {
+		dropReports(answer.Header[field])
+		dropReports(answer.Header[field+"-Report-Only"])
+		answer.Header.Del("Reporting-Endpoints")
+		answer.Header.Del("Report-To")
+	}
 	// The fields of a 304 replace those in the browser's cache, which may hold a policy of the site's as well.
 	if link.Bare() || answer.Status == http.StatusNotModified && answer.Header[field] == nil {
 		return
 	}
 	const policy = "script-src OWN 'unsafe-inline' 'unsafe-eval'; frame-src OWN; object-src OWN"
 	answer.Header.Add(field, strings.ReplaceAll(policy, "OWN", fmt.Sprintf("'self' %[1]s:* *.%[1]s:* data: blob:", link.Host())))
+}
+
+var reporting = regexp.MustCompile(`(?i)(^|[;,])\s*report-(?:uri|to)\b[^;,]*`)
+
+func dropReports(policies []string) {
+	for i, policy := range policies {
+		policies[i] = reporting.ReplaceAllString(policy, "$1")
+	}
 }

@@ -170,6 +170,22 @@ func TestOnlySecretPagesAreConfinedAndKeepTheirOwnPolicy(t *testing.T) {
 	}
 }
 
+func TestAPageUnderASecretLinkAsksForNoReports(t *testing.T) {
+	const policy = "Report-URI /a http://other.wick/b; img-src /report-uri; report-to c, default-src 'self';report-uri /d"
+	g := gateTo(t, "", func(w http.ResponseWriter, _ *http.Request) {
+		for _, field := range []string{"Content-Security-Policy", "Content-Security-Policy-Report-Only", "Reporting-Endpoints", "Report-To"} {
+			w.Header().Set(field, policy)
+		}
+	})
+	for address, want := range map[string]string{diary: "; img-src /report-uri;, default-src 'self';", other: policy} {
+		_, header, _ := ask(t, g.address, "GET http://"+address+"/ HTTP/1.1\r\nHost: x")
+		if header.Get("Content-Security-Policy") != want || header.Get("Content-Security-Policy-Report-Only") != want ||
+			(header.Get("Reporting-Endpoints")+header.Get("Report-To") == "") != (address == diary) {
+			t.Errorf("%s: %v", address, header)
+		}
+	}
+}
+
 func TestTheGateIsNoWayAroundThePassword(t *testing.T) {
 	g := gateTo(t, "ten letters", tattle)
 	if !g.needsPassword() || gateTo(t, "", tattle).needsPassword() {

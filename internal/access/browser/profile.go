@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -36,15 +37,13 @@ type keptFiles struct {
 // namesSite matches a setting that is about one site.
 var namesSite = regexp.MustCompile(`://|\.wick|\[fd`)
 
-var errChanging = errors.New("the browser is still writing")
-
 // A profile is a browser's folder. Browsers note what was read in dozens of files, and in more with each release.
 // So they run in a folder in memory, and only the kept files are copied to the disk.
 type profile struct {
 	kind
 	stored string // on the disk
 	live   string
-	saved  string // the stamp of the live files that were last stored
+	saved  map[string]stamp // of the live files that were last stored
 
 	// Several "wick browse" may share the live folder. Each holds users, shared, and the last to leave removes the folder.
 	turn, users *flock.Flock
@@ -121,52 +120,23 @@ func removeCache(profile string) error {
 	return nil
 }
 
-func copyKept(files []keptFiles, from, to string) error {
-	for _, kept := range files {
-		names, _ := fs.Glob(os.DirFS(from), kept.pattern) // the patterns are ours
-		for _, name := range names {
-			data, err := os.ReadFile(filepath.Join(from, name))
-			if err != nil {
-				return err
-			}
-			if kept.clean != nil {
-				data = kept.clean(data)
-			}
-			path := filepath.Join(to, name)
-			if err := errors.Join(disk.MakeDir(filepath.Dir(path)), home.WriteFile(path, data)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// stamp changes whenever one of the live kept files does.
-func (p *profile) stamp() string {
-	stamp := p.live
-	for _, kept := range p.kept {
-		names, _ := fs.Glob(os.DirFS(p.live), kept.pattern)
-		for _, name := range names {
-			if info, err := os.Stat(filepath.Join(p.live, name)); err == nil {
-				stamp += fmt.Sprintln(name, info.Size(), info.ModTime())
-			}
-		}
-	}
-	return stamp
-}
-
 // save replaces the stored files all at once, with those of one moment, since a database and its log belong together.
 func (p *profile) save() error {
-	stamp, fresh, old := p.stamp(), p.stored+".new", p.stored+".old"
-	if _, err := os.Stat(p.live); err != nil || stamp == p.saved {
-		return err // a live folder that was removed must not empty the stored one
+	if maps.Equal(stampsOf(p.kept, p.live), p.saved) && p.saved != nil {
+		return nil
+	}
+	fresh, old := p.stored+".new", p.stored+".old"
+	now, err := takeSnapshot(p.kept, p.live)
+	if err == nil {
+		_, err = os.Stat(p.live) // a live folder that was removed must not empty the stored one
+	}
+	if err != nil {
+		return err
 	}
 	if err := errors.Join(os.RemoveAll(fresh), os.RemoveAll(old), disk.MakeDir(fresh), disk.MakeDir(p.stored)); err != nil {
 		return err
 	}
-	if err := copyKept(p.kept, p.live, fresh); p.stamp() != stamp {
-		return errChanging
-	} else if err != nil {
+	if err := now.write(p.kept, fresh); err != nil {
 		return err
 	}
 	for _, step := range [][2]string{{p.stored, old}, {fresh, p.stored}} {
@@ -177,7 +147,7 @@ func (p *profile) save() error {
 	if err := disk.SyncDir(filepath.Dir(p.stored)); err != nil {
 		return err
 	}
-	p.saved = stamp
+	p.saved = now.stamps
 	return os.RemoveAll(old)
 }
 

@@ -91,6 +91,20 @@ func TestSavedBookmarksSurviveAnyEnd(t *testing.T) {
 	}
 }
 
+func TestBookmarksAreSavedAlthoughCookiesChangeWhileTheDiskWrites(t *testing.T) {
+	p := open(t, t.TempDir())
+	write(t, p.live, map[string]string{"Default/Bookmarks": "marks", "Default/Cookies": "1"})
+	p.kept = []keptFiles{{"Default/Cookies", nil}, {"Default/Bookmarks", func(marks []byte) []byte {
+		write(t, p.live, map[string]string{"Default/Cookies": "later"})
+		return marks
+	}}}
+	for _, want := range []string{"Default/Bookmarks=marks Default/Cookies=1", "Default/Bookmarks=marks Default/Cookies=later"} {
+		if must(t, p.save()); contents(p.stored) != want {
+			t.Errorf("stored: %s", contents(p.stored))
+		}
+	}
+}
+
 func TestOnlyFirefoxsOwnCodeIsKeptBesideTheProfile(t *testing.T) {
 	profiles := t.TempDir()
 	start := func() *profile {
