@@ -19,6 +19,8 @@ const (
 	mostRequests  = 8
 	// anyHost stands for a request that names none. Servers treat that as they do a name that they do not know.
 	anyHost = "wick.invalid"
+	// fold starts a value that only continues the one before.
+	fold = "\n"
 	// blanks are those of ASCII. To a server, any other is a letter.
 	blanks = " \t\v\f\r\n"
 )
@@ -46,8 +48,9 @@ type request struct {
 // A header is what has been read of one request.
 type header struct {
 	asked
-	fields http.Header
-	size   int
+	fields    http.Header
+	size      int
+	hadBlanks bool // in a line of their own
 }
 
 func (h *header) addTarget(target string) {
@@ -66,15 +69,6 @@ func (h *header) addField(name, value string) {
 		h.add(asked{hosts: strings.Fields(value)})
 	} else if h.size += len(name) + len(value) + 1; h.size <= largestHeader {
 		h.fields.Add(name, value)
-	}
-}
-
-// continueField joins a folded line to its field, as servers do.
-func (h *header) continueField(name, more string) {
-	if values := h.fields.Values(name); len(values) == 0 {
-		h.addField(name, more)
-	} else if h.size += len(more) + 1; h.size <= largestHeader {
-		values[len(values)-1] = strings.TrimLeft(values[len(values)-1]+" "+more, " ")
 	}
 }
 
@@ -137,12 +131,14 @@ func (a *asking) readLine(line []byte) {
 	case len(a.begun.requests) == 0:
 	case string(line) == "\r\n" || string(line) == "\n":
 		a.begun.end(&a.complete)
+	case len(text) == 0 && a.begun.hadBlanks:
 	case len(text) == 0: // some servers end the header here, and some read on
+		a.begun.hadBlanks = true
 		sofar := a.begun
 		sofar.fields, sofar.requests = sofar.fields.Clone(), slices.Clone(sofar.requests)
 		sofar.end(&a.complete)
 	case line[0] == ' ' || line[0] == '\t':
-		a.begun.continueField(a.lastField, string(text))
+		a.begun.addField(a.lastField, fold+string(text))
 	default:
 		a.lastField = string(bytes.Trim(name, blanks))
 		a.begun.addField(a.lastField, string(bytes.Trim(value, blanks)))

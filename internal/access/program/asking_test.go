@@ -88,6 +88,15 @@ func TestAPrivatePageIsTriedAsTheVisitorAskedForIt(t *testing.T) {
 	}
 }
 
+func TestAnUploadThatQuotesARequestIsAnsweredWhateverItsBlanks(t *testing.T) {
+	var off atomic.Bool
+	note := "GET /server-status HTTP/1.1\n" + strings.Repeat("A paragraph.\n \n", 2*mostRequests)
+	request := fmt.Sprintf("POST / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(note), note)
+	if got := visit(t, statusUnder(t, "a", &off), wiki, request); !strings.HasSuffix(got, "an essay") {
+		t.Errorf("it got %q", got)
+	}
+}
+
 func TestAProofThatCoversMethodAndQueryGetsOrdinaryPages(t *testing.T) {
 	p := New(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "Digest "+r.Method+r.RequestURI {

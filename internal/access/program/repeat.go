@@ -76,10 +76,11 @@ func (r request) namesAPage() bool {
 func (p *Program) repeated(fields http.Header, reader string) http.Header {
 	kept := http.Header{}
 	for name, values := range fields {
-		value := strings.Join(values, ", ")
+		between := ", "
 		if name == "Cookie" {
-			value = strings.Join(values, "; ")
+			between = "; "
 		}
+		value := strings.TrimLeft(strings.ReplaceAll(strings.Join(values, between), between+fold, " "), " ")
 		if httpguts.ValidHeaderFieldName(name) && httpguts.ValidHeaderFieldValue(value) && !notRepeated.MatchString(name) && !passesForOurs(name) {
 			kept.Set(name, value)
 		}
