@@ -206,6 +206,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unmounted-disk-empties-follower](bugs/unmounted-disk-empties-follower.md) | lost data | 1 | fixed |
 | [unmounted-drive-wipes-follower](bugs/unmounted-drive-wipes-follower.md) | lost data | 1 | fixed |
 | [unreadable-subfolder-is-deleted](bugs/unreadable-subfolder-is-deleted.md) | lost data | 1 | fixed |
+| [busy-cookie-stops-saving-bookmarks](bugs/busy-cookie-stops-saving-bookmarks.md) | lost data | 2 | fixed |
 | [confirm-drops-a-disk-never-named](bugs/confirm-drops-a-disk-never-named.md) | lost data | 2 | fixed |
 | [connect-loses-second-request](bugs/connect-loses-second-request.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
@@ -286,6 +287,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-saves-files-unasked](bugs/page-saves-files-unasked.md) | exposure | 2 | fixed |
 | [pages-move-a-slow-entry-or-guard](bugs/pages-move-a-slow-entry-or-guard.md) | exposure | 2 | open |
 | [pdf-attachment-is-not-read](bugs/pdf-attachment-is-not-read.md) | exposure | 2 | fixed |
+| [policy-report-carries-the-link](bugs/policy-report-carries-the-link.md) | exposure | 2 | fixed |
 | [private-page-served-for-a-minute](bugs/private-page-served-for-a-minute.md) | exposure | 2 | fixed |
 | [private-page-under-tls](bugs/private-page-under-tls.md) | exposure | 2 | fixed |
 | [publish-does-not-wait-for-withdrawal](bugs/publish-does-not-wait-for-withdrawal.md) | exposure | 2 | fixed |
@@ -305,6 +307,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [swallowed-controls-move-an-entry](bugs/swallowed-controls-move-an-entry.md) | exposure | 2 | fixed |
 | [tags-that-are-not-read](bugs/tags-that-are-not-read.md) | exposure | 2 | fixed |
 | [takeover-serves-withdrawn-file](bugs/takeover-serves-withdrawn-file.md) | exposure | 2 | fixed |
+| [tun-lends-link-to-bound-socket](bugs/tun-lends-link-to-bound-socket.md) | exposure | 2 | fixed |
 | [tun-restart-tells-nickname](bugs/tun-restart-tells-nickname.md) | exposure | 2 | fixed |
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |
@@ -318,12 +321,14 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | exposure | 3 | open |
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 3 | open |
+| [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | exposure | 3 | fixed |
 | [minted-doors-see-more](bugs/minted-doors-see-more.md) | exposure | 3 | open |
 | [no-legs-ignores-first-hop-friends](bugs/no-legs-ignores-first-hop-friends.md) | exposure | 3 | fixed |
 | [patient-observers-name-an-owner](bugs/patient-observers-name-an-owner.md) | exposure | 3 | open |
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | open |
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
+| [resume-gives-away-a-followed-site](bugs/resume-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | open |
 | [sites-of-one-owner-are-linked](bugs/sites-of-one-owner-are-linked.md) | exposure | 3 | open |
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | exposure | 3 | open |
@@ -420,6 +425,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [all-guards-refuses-beside-second-holder](bugs/all-guards-refuses-beside-second-holder.md) | availability | 2 | fixed |
 | [apache-keep-alive-spoils-takeover](bugs/apache-keep-alive-spoils-takeover.md) | availability | 2 | fixed |
 | [big-owner-returns-to-a-backlog](bugs/big-owner-returns-to-a-backlog.md) | availability | 2 | open |
+| [blank-lines-count-as-requests](bugs/blank-lines-count-as-requests.md) | availability | 2 | fixed |
 | [cap-takes-down-site-with-no-legs](bugs/cap-takes-down-site-with-no-legs.md) | availability | 2 | fixed |
 | [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) | availability | 2 | open |
 | [capped-owner-keeps-smaller-part](bugs/capped-owner-keeps-smaller-part.md) | availability | 2 | fixed |

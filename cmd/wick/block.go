@@ -117,20 +117,34 @@ func blockResumeCommand(a *app) *cobra.Command {
 		ValidArgsFunction: a.complete(0, 0, blockNames),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a.soundOut(a.path)
-			return a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error { return a.resume(b, b) })
+			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return a.resume(s, b, b) })
 		},
 	}
 }
 
 // resume publishes the paused parts of a block, but no port that wanted lacks.
-// It holds folders to the rules of "wick publish", which on this machine they have not yet met.
-func (a *app) resume(b, wanted *home.Block) error {
-	for _, service := range b.Paused {
-		if service.Folder != "" && within(a.path, service.Folder) {
-			return fmt.Errorf("%s holds the router's directory, with its keys: first run \"wick unserve %s %d\"", service.Folder, home.Quote(b.Name), service.Port)
-		}
+func (a *app) resume(state *home.State, b, wanted *home.Block) error {
+	if err := a.checkFolders(state, b, b.Paused); err != nil {
+		return err
 	}
 	b.ResumeAs(wanted)
+	return nil
+}
+
+// checkFolders holds restored folders to the rules of "wick publish", which on this router they have not yet met.
+func (a *app) checkFolders(state *home.State, b *home.Block, services []home.Service) error {
+	for _, service := range services {
+		if service.Folder == "" {
+			continue
+		}
+		err := checkHoldsNoCopy(state, service.Folder)
+		if within(a.path, service.Folder) {
+			err = fmt.Errorf("%s holds the router's directory, with its keys", service.Folder)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: first run \"wick unserve %s %d\"", err, home.Quote(b.Name), service.Port)
+		}
+	}
 	return nil
 }
 

@@ -46,9 +46,15 @@ func restoreCommand(a *app) *cobra.Command {
 		var restored []backup.Restored
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) error {
 			restored = contents.Restore(owner)
-			for i := 0; resume && i < len(contents.Blocks); i++ { // these come first in restored
-				restored[i].Block = owner.State.Block(restored[i].Name)
-				if err := a.resume(restored[i].Block, &contents.Blocks[i]); err != nil {
+			for i := range contents.Blocks { // these come first in restored
+				b := owner.State.Block(restored[i].Name)
+				if restored[i].Block = b; a.checkFolders(owner.State, b, b.Services) != nil {
+					b.PausePorts()
+				}
+				if !resume {
+					continue
+				}
+				if err := a.resume(owner.State, b, &contents.Blocks[i]); err != nil {
 					return err
 				}
 			}

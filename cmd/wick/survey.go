@@ -43,10 +43,8 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	if err != nil {
 		return err
 	}
-	for _, f := range state.Follows {
-		if copied := string(f.Folder); within(copied, path) && !within(path, copied) {
-			return fmt.Errorf("%s holds the copy of %s, which is only for that site's readers: publish a folder beside it", path, f.Name)
-		}
+	if err := checkHoldsNoCopy(state, path); err != nil {
+		return fmt.Errorf("%w: publish a folder beside it", err)
 	}
 	service.Folder, service.OneFile = path, !there.info.IsDir()
 
@@ -123,4 +121,14 @@ func printable(name string) string {
 		return quoted
 	}
 	return name
+}
+
+// checkHoldsNoCopy refuses a folder that has a follower's copy inside it.
+func checkHoldsNoCopy(state *home.State, path string) error {
+	for _, f := range state.Follows {
+		if copied := string(f.Folder); within(copied, path) && !within(path, copied) {
+			return fmt.Errorf("%s holds the copy of %s, which is only for that site's readers", path, f.Name)
+		}
+	}
+	return nil
 }
