@@ -12,7 +12,11 @@ After a snapshot of the whole file system is put back, `wick link add` on a stop
 
 **Fix.** In part. A directory that was copied back is noticed by its state's time of change, and then gives a further, random link. A snapshot keeps that time, so the command only warns.
 
-**Tried and failed.** A random link whenever the mesh cannot be asked was ruled out: the phrase would bring back no link that was made on a stopped router.
+The rest has no fix while the command works on a stopped router, and the phrase brings its link back. For the second, the link may depend only on the key, the name and the directory, since that router may never start again.
+A snapshot gives the command all three as they were, so it prints the link that it would have printed then, which may have been revoked since.
+
+**Tried and failed.** A random link whenever the mesh cannot be asked was built, and ended the bug. But every `link add` on a stopped router then printed yet another link, and the phrase brought none of them back. That loses readers' links in plain use, to spare a warning after a snapshot, so it was not kept.
+A notice could tell paper of such a link, but only if the router lives to give it.
 
 **Elsewhere.** `link list` shows the revoked link on any old disk until the router has caught up. A copy that 0.3.1 wrote is not noticed.
 
