@@ -2,26 +2,40 @@
 
 State: open. Rank 2. Harm: exposure.
 
-On a line of 256 kbit/s or less, a reader's requests can make an owner change its guard, which gives observers another chance. A site that fills a slow reader's line for over 16 s may still be able to change that reader's entry.
+If an owner's line suddenly becomes far slower, and its modem queues over half a minute of traffic, a reader's requests can make that owner change its guard. That gives observers another chance.
 
 **Found by.** The project's own measurements of an earlier release.
 
-**How it showed.** 32 pictures fill such a line, at the reader or at the owner, in 72 cases each.
+**How it showed.** In virtual time, 32 pictures fill a line of 128 kbit/s, or one that has just fallen from 20 Mbit/s to 256 kbit/s. Its buffer has no bound. It is the reader's or the owner's, in 72 cases each.
 
 | Rule | The entry moved | The guard moved |
 | --- | --- | --- |
 | Before | 4 | 3 |
 | A probe is excused while its leg's sessions get further than it has | 0 | 3 |
 | So is a test, while the guard's leg carries sessions | 0 | 2 |
+| A test, like a probe, waits for 64 round trips of the guard's first link before an idle link counts against it | 0 | 1 |
+| Both also wait for four rounds of the requests on that link | 0 | 1 |
 
-In one more case at the owner, under each rule, the pictures had not all come after four minutes.
+The last rule matters with 96 pictures, where a round takes 7 s. On 19 slow owners, it took the faults that they found with their guards from 150 to 1, and the moves from 1 to 0. Of 36 cases with 96 pictures on both kinds of line, a guard moved in one and no entry did.
+In one more case of 32 pictures, under each rule, they had not all come after four minutes. It ends after 5 min 17 s.
 
-**Cause.** A probe waited behind the pages, and a sound leg was condemned. In the two cases that are left, the owner's test of its guard fails. Other routers' legs that cross the narrow link fail at the same time, and the guard's may be among them.
+**Cause.** A probe or a test waited behind the pages, while a leg on an idle link was quick, and a sound guard was condemned. In the two cases that are left, the tunnel put 35 s and 100 s of data into the line's buffer.
+A leg that is silent for over 30 s is given up, as it must be if the site is to come back in time. So what is left is the tunnel's to mend.
 
-**Fix.** In part: the table's two rules. An excuse lasts 16 s at most, since a dropper could pass one session of its own.
+**Fix.** In part: the table's rules. An excuse by sessions lasts 16 s at most, since a dropper could pass one session of its own. The two waits rest on what the router measures itself.
 
-**Tried and failed.** Letting no leg behind another friend count for 1,000 round trips would leave a friend that swallows everything in place for half a minute. [Earlier tries](../mechanism-tests.md#what-the-search-found) have more.
+**Tried and failed.**
 
-**Cost.** A dropper that lets some sessions through is left up to 16 s later. The tests of `lab/hostile` pass as before.
+| Change | Result |
+| --- | --- |
+| Probes that do not queue behind pages: each flow's first turn goes before all later turns | With 96 pictures, the guard moved at 19 of 19 slow owners, against 1. It cannot help where the queue is in the modem either |
+| A standby is excused by its sibling's sessions | 23 faults, but 3 moves of 19 |
+| No leg behind another friend counts for 1,000 round trips | A friend that swallows everything would stay for half a minute |
 
-**Test.** `node.TestAProbeThatWaitsBehindPicturesMovesNoEntry` has the reader's four cases, which fail without the fix. `node.TestPicturesMoveNoEntryOrGuardWhateverTheDraws` plays 24 cases until one fails, which is expected to fail.
+[Earlier tries](../mechanism-tests.md#what-the-search-found) have more.
+
+**Cost.** A dropper that lets some sessions through is left up to 16 s later. A guard that drops sessions is left only 64 round trips of the first link after the test's second ping, which is 6.4 s at 100 ms, and never over 30 s.
+The tests of `lab/hostile` pass as before.
+
+**Test.** `node.TestAProbeThatWaitsBehindPicturesMovesNoEntry`, `node.TestATestThatWaitsInAFullLineMovesNoGuard` and `node.TestAProbeThatWaitsForItsTurnMovesNoGuard` each fail without their rule. `node.TestARemoteOwnerLeavesAGuardThatAnswersProbesAndDropsSessions` failed while the wait had no bound.
+`node.TestPicturesMoveNoEntryOrGuardWhateverTheDraws` plays eight cases until one fails, which is expected to fail.

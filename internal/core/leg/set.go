@@ -17,8 +17,8 @@ const (
 	MaxMembers = 6
 	// A door that was drawn when the mesh was this many times smaller is drawn again.
 	outgrown = 4
-	// A full link delays a probe by fewer than this many of its round trips.
-	fullLinkTrips = 64
+	// A full link delays a probe by fewer than this many of its round trips, and of its rounds of requests.
+	fullLinkTrips, fullLinkRounds = 64, 4
 )
 
 // Anyone stands for a first hop that is not chosen yet.
@@ -291,7 +291,7 @@ func (t *DoorSet) ComparableAt(m, control *Member, then time.Duration) time.Dura
 	if !remote || control.Via == friend {
 		return 0
 	}
-	return then + fullLinkTrips*t.t.d.Flows.Health(friend).RTT
+	return then + fullLinkTrips*t.t.d.Flows.Health(friend).RTT + fullLinkRounds*t.t.d.Flows.Round(friend)
 }
 
 // prune lets go of members that are long gone, outgrown, or no longer needed.

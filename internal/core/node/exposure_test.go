@@ -34,10 +34,10 @@ func TestAnOwnersDownloadOfItsNewBlockIsNoFasterThanItsLine(t *testing.T) {
 
 func TestPicturesMoveNoEntryOrGuardWhateverTheDraws(t *testing.T) {
 	t.Parallel()
-	// Few cases fail, and other draws make them other ones.
+	// The owner's line has just become slow. Few cases fail, and other draws make them other ones.
 	var breach error
-	for n := 0; n < 24 && breach == nil; n++ {
-		breach = fillNarrowLine(t, uint64(2+n/4), []int{12, 0}[n%2], narrowLines[n/2%2])
+	for seed := uint64(5); seed < 13 && breach == nil; seed++ {
+		breach = fillNarrowLineWith(t, 96, seed, 0, narrowLines[1])
 	}
 	knownbug.Unsteady(t, "pages-move-a-slow-entry-or-guard", breach)
 }

@@ -13,6 +13,10 @@ var narrowLines = [][2]time.Duration{{128, 128}, {20_000, 256}}
 // fillNarrowLine has router 12 fetch many pictures from router 0, while one of them has a narrow line. It returns an error if that
 // moves the entry or the guard. The reserve lies behind an idle link, so it is quick however sound the busy leg is.
 func fillNarrowLine(t *testing.T, seed uint64, narrow int, kbit [2]time.Duration) (moved error) {
+	return fillNarrowLineWith(t, 32, seed, narrow, kbit)
+}
+
+func fillNarrowLineWith(t *testing.T, count int, seed uint64, narrow int, kbit [2]time.Duration) (moved error) {
 	m := newMesh(t, 24, seed)
 	owner, reader := m.routers[0], m.routers[12]
 	m.routers[narrow].byteTime = 8 * time.Millisecond / kbit[0]
@@ -22,10 +26,10 @@ func fillNarrowLine(t *testing.T, seed uint64, narrow int, kbit [2]time.Duration
 	m.run(10 * time.Second)
 	entries, guards := reader.node.Entries(), owner.node.Guards()
 	var pictures []*fetch
-	for range 32 {
+	for range count {
 		pictures = append(pictures, reader.fetch(block, 50))
 	}
-	m.must("the pictures come", 4*time.Minute, func() bool {
+	m.must("the pictures come", time.Duration(count)*4*time.Minute/32, func() bool {
 		if moved == nil && (reader.node.Entries()[0] != entries[0] || owner.node.Guards()[0] != guards[0]) {
 			moved = fmt.Errorf("after %v the entry or the guard is another", m.loop.Now()-pictures[0].began)
 		}
@@ -65,6 +69,14 @@ func TestAProbeThatWaitsBehindPicturesMovesNoEntry(t *testing.T) {
 func TestATestThatWaitsInAFullLineMovesNoGuard(t *testing.T) {
 	t.Parallel()
 	if err := fillNarrowLine(t, 5, 0, narrowLines[1]); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The starts of so many pictures take turns with a probe, and one round of those lasts 7 s.
+func TestAProbeThatWaitsForItsTurnMovesNoGuard(t *testing.T) {
+	t.Parallel()
+	if err := fillNarrowLineWith(t, 96, 2, 0, narrowLines[0]); err != nil {
 		t.Fatal(err)
 	}
 }

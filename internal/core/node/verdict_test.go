@@ -135,3 +135,16 @@ func TestDroppersBesideTheStandbysConvictNoSoundGuard(t *testing.T) {
 		t.Error("the guard is left")
 	}
 }
+
+// A round trip of this owner's lines is so long that the wait for a full link would outlast the test.
+func TestARemoteOwnerLeavesAGuardThatAnswersProbesAndDropsSessions(t *testing.T) {
+	t.Parallel()
+	m, s := spoiledMesh(t, 1)
+	owner := m.routers[0].node
+	m.routers[0].delay = 300 * time.Millisecond
+	m.run(time.Minute)
+	guard := owner.Guards()[0]
+	*s = spoiler{router: m.doorOwner(guard), swallows: func(f *flow.Frame) bool { return isBranch(f) && f.Parent&1 == 1 }}
+	m.routers[12].fetch(m.routers[0].held[0].Claim.Address(network), 1)
+	m.must("the guard is left", 3*time.Minute, func() bool { return owner.Guards()[0] != guard })
+}

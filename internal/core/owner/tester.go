@@ -88,10 +88,11 @@ func (t *tester) run() {
 // judge ends a test whose second ping is overdue, once it is clear that the mesh is not just slow.
 func (t *tester) judge() {
 	damning, next := t.via.Vouches(t.tested.ExcusedUntil(t.sent))
-	if due := t.o.DoorSets.Guards.ComparableAt(t.tested, t.via, t.sent); damning && t.o.loop.Now() < due {
+	until := t.sent + leg.MaxSilence
+	if due := min(t.o.DoorSets.Guards.ComparableAt(t.tested, t.via, t.sent), until); damning && t.o.loop.Now() < due {
 		damning, next = false, due
 	}
-	switch until := t.sent + leg.MaxSilence; {
+	switch {
 	case damning:
 		t.failed()
 	case t.via.Up() && t.o.loop.Now() < until:
