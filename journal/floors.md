@@ -42,7 +42,7 @@ That covers the first holder's last moments too. They could be made shorter, but
 - **Availability.** If the only holder that is up has missed a change, readers wait, even for files that did not change: one number cannot say which did. One that has the list but lacks a file refuses that, even if a second follower has it. `wick confirm` on that router ends this. A change that was undone counts too.
 - **Work.** While every follower is away and none has missed a change yet, the first holder looks through the folder with pauses of 4 to 5 s. It writes `editions.json` once more for each change and follower.
 - **Privacy.** The record is given through legs, like a notice, and its key derives from the seal and the serving key. Other members see an unlisted block that gets new claims, and how many editions lie between two.
-  A reader who sees the site change just before such a claim can guess that it has a follower which is away, and compare that with the habits of a router that it watches. A rekey while one is away can show the same to anybody. Neither was measured.
+  Their times [name the follower](bugs/floors-show-a-followers-absences.md) for 11% of sites after a day, and 26% after three, if the site changes in each absence. A reader who sees it change just before a claim knows which site that is. A rekey while a follower is away can show the same to anybody, which was not measured.
 
 ## What failed on the way
 

@@ -6,8 +6,25 @@ A second router makes a site easier to locate. Over a day, observers name one of
 
 **Found by.** The project's own measurements of an earlier release.
 
-**Cause.** A follower never stops asking the first holder, and observers on both legs can match those visits by time and size.
+**Cause.** A follower never stops asking the first holder, and observers at a herald or guard can match those visits with a leg by time and size. Two routers are also two chances for everything else, which is all that the public figure shows.
 
-**What to try.** Questions and answers of one size at fixed ticks that all followers share, with files copied at a fixed rate. It has not been built.
+**Tried and failed.** Each design was put into the simulator's routers or its model of a follower, and played as [run O](../../docs/leaks.md#runs) with seed 1 and 1,398 trials. None was built into the real follower.
 
-**Test.** `known.TestAFollowersVisitsNameNoHolderOfAnUnlistedBlock` in `lab/leak/study/studytest`, which is expected to fail. With a fifth of 250 routers observing, it gives 9.7% against 1% blind.
+| The follower's visits in a day | Named by traffic | By a guard, with uptime |
+| --- | --- | --- |
+| 48, as they are | 2.5% (1.8 to 3.5) | 1.9% |
+| 48, first by one fixed herald | 2.1% (1.5 to 3.0) | 1.7% |
+| 48, only by heralds that know the block under a blinded name | 1.4% (0.9 to 2.2) | 1.6% |
+| 48 of one size, at ticks that all followers share to within 2 s | 0.4% (0.2 to 0.9) | 2.2% |
+| Only 6, of telling sizes and times | 1.6% (1.0 to 2.4) | 1.9% |
+| None at all | 0 (0 to 0.3) | 1.8% |
+
+Shared ticks meet the limit only while nothing else passes between the two. Six copies of a changed file, or reconnections, bring back two thirds of the leak. So files would have to travel within the ticks too.
+At 4 KiB every 3 s, that is 3.5 GB a month on each router, a page that arrives after 38 s, and nine days for an archive of 1 GB. A follower would then often lack a change when it is needed.
+The figure also flatters ticks: every router in the run follows a site, and the analysis uses neither a clock's steady offset nor the ticks that a follower misses. With exact ticks it did not finish.
+
+Blinded heralds cannot help at the guards, which know the block anyway. They also need every holder to keep such tethers. A follower that looked only there would miss a first holder of release 0.3.1, and serve old files.
+
+No design removes the last column, which is twice what one router gives away with no visit at all.
+
+**Test.** `known.TestAFollowersVisitsNameNoHolderOfAnUnlistedBlock` in `lab/leak/study/studytest`, which is expected to fail. With a fifth of 250 routers observing, it gave 9.7% against 1% blind.

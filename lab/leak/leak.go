@@ -24,6 +24,8 @@ type Results struct {
 	Linking map[string]*Share `json:"linking"`
 	// Pairing is how often they name both holders of a block, or the second if they are told one.
 	Pairing map[string]*Share `json:"pairing"`
+	// Floors is how often they name a follower by the times at which it has missed a change.
+	Floors *Share `json:"floors"`
 	// Owning is how well the observers tell their friends that hold a block from those that hold none.
 	Owning map[string]*Separation `json:"owning"`
 	// Messages is how well they tell a holder's routing message from anyone else's.
@@ -50,6 +52,7 @@ type Scorer struct {
 	naming     map[string]*[groupCount][]trial
 	linking    map[string][]trial
 	pairing    map[string][]trial
+	floors     []trial
 	owning     map[string][]scored
 	messages   map[string][]scored
 	readers    map[string][]trial
@@ -137,6 +140,7 @@ func (s *Scorer) Add(run Run) {
 		s.messages[name] = append(s.messages[name], cases...)
 	}
 	t.pairing(traffic.Talks(), s.pairing)
+	s.floors = append(s.floors, t.floors(e, outages(w))...)
 	t.reading(e, run, s.readers)
 	t.lured(e, run, s.readers)
 	t.habits(e, run, s.readers)
@@ -154,7 +158,7 @@ func (s *Scorer) Results() *Results {
 			}
 		}),
 		Linking: mapValues(s.linking, shareOf), Owning: mapValues(s.owning, separationOf), Messages: mapValues(s.messages, separationOf),
-		Pairing: mapValues(s.pairing, shareOf), Readers: mapValues(s.readers, shareOf),
+		Pairing: mapValues(s.pairing, shareOf), Floors: shareOf(s.floors), Readers: mapValues(s.readers, shareOf),
 	}
 }
 

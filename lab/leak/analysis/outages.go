@@ -11,6 +11,11 @@ import (
 // Span is a stretch of the workload's time.
 type Span struct{ From, To time.Duration }
 
+// Covers reports whether a time lies in one of the spans.
+func Covers(spans []Span, at time.Duration) bool {
+	return slices.ContainsFunc(spans, func(s Span) bool { return s.From <= at && at < s.To })
+}
+
 const (
 	// shortestLoss keeps repairs from counting as the loss of a route.
 	shortestLoss = 1500 * time.Millisecond

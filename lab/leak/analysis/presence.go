@@ -124,6 +124,11 @@ func (e *Evidence) absentees(outages [][]Span, answered, ignored []time.Duration
 	return scores
 }
 
+// AwayAt blames the router that the observers saw away at most of the given times, which must be in order.
+func (e *Evidence) AwayAt(times []time.Duration) int {
+	return e.absentees(e.outages, nil, times).best()
+}
+
 // awayFromDoors is Uptime without a fetch: a guard sees its guest's leg come
 // and go, and a herald sees the owner's tests of its block stop.
 func (e *Evidence) awayFromDoors(s *subject) int {
