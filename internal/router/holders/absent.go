@@ -185,7 +185,7 @@ func (s *Site) hearFloor(ctx context.Context) {
 			s.hear(e, f.number, tags[at])
 		} else if !f.unsaved {
 			s.hear(e, f.number, "")
-			if e.Later == f.number && s.found != "" && s.found != s.startedWith {
+			if e.Later == f.number && !s.hashing && (s.found == "" || s.found != s.startedWith) { // a file may never get its hash
 				e.Doubtful = true
 			}
 			if e.Later == f.number && e.Doubtful && s.allOwn(e, holders) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -538,3 +539,27 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 		}
 	})
 }
+
+func TestAFolderWithOtherNamesIsNotHeldToBeOldForLackOfAHash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		old := first.onDisk()
+		first.put("later")
+		time.Sleep(longestLag)
+		first.stop()
+		again := New(first.Config, old)
+		again.Router = unlisting{first}
+		again.Listed("a list with a file that is still being hashed", "other names", false)
+		if again.hearFloor(t.Context()); again.stored().Later == 0 || again.BelowFloor() {
+			t.Errorf("it has %+v", again.stored())
+		}
+	})
+}
+
+// unlisting is a router whose folder gives no further list.
+type unlisting struct{ *holder }
+
+func (unlisting) Files(claim.Address, home.Port) Files { return nil }
