@@ -12,6 +12,8 @@ A hostile guard that passes short exchanges and cuts pages off keeps a site down
 
 **Fix.** In part. An owner whose three guards all dropped its calls could not read its own site. Its fourth hello now starts [a test of the guard with controls](saving-a-claim-has-no-bound.md), and the page comes within 30 s.
 
-**Tried and failed.** Nothing was built for the rest. A test as long as a page would find that guard, but it shows as a page on the owner's leg, at a time that a reader chooses. [Polls](../polls.md) has what frequent tests gave away.
+**Tried and failed.** Nothing was built for the rest. The owner hears from readers whose pages have stalled, but any reader can say so, and could then try one guard after another.
+A test as long as a page would find a guard that cuts every page. But it shows as a page on two of the owner's legs at a time that a reader chooses, and on a slow line that reader can [make it late](pages-move-a-slow-entry-or-guard.md).
+[Polls](../polls.md) has what frequent tests gave away.
 
 **Test.** `node.TestAnOwnerReadsItsSiteThoughItsGuardsDropItsCalls` fails without the fix. `node.TestASiteLeavesAGuardThatPassesTestsAndCutsPagesShort` is expected to fail.

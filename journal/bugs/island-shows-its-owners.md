@@ -10,6 +10,7 @@ A site that is cut off with a few routers is still served there, so they learn t
 
 **Cause.** Serving whoever can be reached and hiding who can be reached exclude each other, and serving is the default. See [islands](../islands-and-beacons.md).
 
-**What to try.** With `--stay-dark`, close the leg to a guard in the island as a cut would. The default has no fix that keeps islands served.
+**Tried and failed.** The default has no fix that keeps islands served. With `--stay-dark`, closing the leg to a guard in the island was argued and not built. A router knows of a split only when the routes have gone, and its guard hears of that as soon.
+A probe that the guard sent in between is answered from inside the island and not from outside. So closing would deceive only a guard that does not look, and would cut off the router's other sites.
 
 **Test.** `node.TestAnIslandDoesNotLearnThatAnOwnerIsInIt`, which is expected to fail.

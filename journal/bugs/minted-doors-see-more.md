@@ -10,8 +10,8 @@ Observers who add doors of their own name owners and readers up to twice as ofte
 
 **Cause.** A door costs nothing, and a router's memory of doors must grow with an honest mesh.
 
-**Tried and failed.** Nothing new; see [patient minting](../patient-minting.md).
-
-**What to try.** Bound the share of the memory that lies behind any one link, and not only its growth.
+**Tried and failed.** [Patient minting](../patient-minting.md) has what was built. Bounding the share of the memory behind any one link was argued and not built. A router with one friend has all honest doors behind it too.
+At any other, the heralds that it drew would lean away from its best friend, and so show every member where the owner is. That would trade a leak to minters for a leak by routing.
+Nothing else tells one member's doors from many members', since no authority counts members.
 
 **Test.** `census.TestOneMinterGetsNoMoreThanATwentiethOfTheHeralds`, which is expected to fail.

@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: exposure.
 
-If an owner's line suddenly becomes far slower, and its modem queues over half a minute of traffic, a reader's requests can make that owner change its guard. That gives observers another chance.
+If an owner's line suddenly becomes far slower, and its modem can queue seconds of traffic, a reader's requests can at times make that owner change its guard. That gives observers another chance.
 
 **Found by.** The project's own measurements of an earlier release.
 
@@ -20,6 +20,7 @@ The last rule matters with 96 pictures, where a round takes 7 s. On 19 slow owne
 In one more case of 32 pictures, under each rule, they had not all come after four minutes. It ends after 5 min 17 s.
 
 **Cause.** A probe or a test waited behind the pages, while a leg on an idle link was quick, and a sound guard was condemned. In the two cases that are left, the tunnel put 35 s and 100 s of data into the line's buffer.
+A bound on the buffer does not end that. Of 45 cases with a line that has just fallen, the guard moved in one with a buffer of 3 s and in two with 10 s. The buffer stayed full, and a probe or a test got no answer for 30 s.
 A leg that is silent for over 30 s is given up, as it must be if the site is to come back in time. So what is left is the tunnel's to mend.
 
 **Fix.** In part: the table's rules. An excuse by sessions lasts 16 s at most, since a dropper could pass one session of its own. The two waits rest on what the router measures itself.

@@ -10,8 +10,7 @@ Observers who run 5% of the mesh and fetch a public site for a day name its owne
 
 **Cause.** Each friend that ever carries a site can name it, and half of all owners fail over to a second friend in a day.
 
-**Tried and failed.** Nothing new; see [second friends](../second-friends.md). A site that never failed over would be down with its friend.
-
-**What to try.** Prefer the friend that has been up most as the first hop, so that fewer owners fail over.
+**Tried and failed.** [Second friends](../second-friends.md) has what was built, which took the figure from 8.4% to 7.7%. Of that, 6.7 points are owed to first hops that really fail, and a site that never failed over would be down with its friend.
+Preferring the friend that has been up most was argued and not built. Observers can be sure to stay up, so they would become more owners' first hop, and each change of first hop shows one more friend.
 
 **Test.** `node.TestNoSecondFriendCarriesASitesAnswers`, which is expected to fail. It shows the cause, and not the figure.

@@ -8,8 +8,7 @@ A reader whose link was revoked gets no page, but with observers can still look 
 
 **Cause.** A revoked link keeps the block's secret, so its hello passes the heralds and crosses the owner's leg. Its retries can also delay the test that finds a dropping guard.
 
-**Tried and failed.** Nothing new. [Lists at the gate](../revoking.md#what-a-revoked-reader-could-still-do) let doors count the readers, or shut out those of older releases.
-
-**What to try.** A gate key that changes with each revocation, and that a holder hands to good readers when they visit.
+**Tried and failed.** [Lists at the gate](../revoking.md#what-a-revoked-reader-could-still-do) let doors count the readers, or shut out those of older releases. A gate key that changes with each revocation, and that good readers get when they visit, was argued and not built.
+A good reader who has not visited since shows a herald just what the revoked one does. So either the old key still leads to the owner, or that reader's link stops working, which is what `--new-links` does.
 
 **Test.** `node.TestARevokedLinksHelloGoesNoFurtherThanAHerald`, which is expected to fail.
