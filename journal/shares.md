@@ -36,3 +36,6 @@ The last rule was then played in three forms of each line: as before, with unequ
 | **24 payloads** | **5** | **1 of 30 cases of three minutes** |
 
 All those cases have 8 kbit/s for each friend. The fast line lost 5 to 34% of its packets, while two to six friends each sent a steady 64 kbit/s, which is what looks most like a full line. The mistake came at 30%. Such shares grow until they end.
+
+Two small payloads are often evenly spaced by chance. When two friends died amid such chatter, their tunnels stayed up for 5 s in 4 of 40 trials. So a silence now counts only beside two full packets' worth, or on a line that was just swamped.
+That made it 0 of 40, and left the 5 of 63 as they were. Asking for five payloads also gave 0 of 40, but 14 of 63.

@@ -13,11 +13,14 @@ const (
 	// The evenness of those times is then 1, and for packets that come at random it is a half.
 	largePacket = 400
 	evenFrom    = 0.85
-	// A spell has this many large packets. It is bad if the line was full, and several friends were missed.
-	spellSamples = 2
+	// A spell has spellSamples large packets or more. It is bad if the line was full, and several friends were missed.
+	// So few are often even by chance. Friends who are silent may be dead, so at first they count only beside surelyFull bytes.
+	spellSamples, surelyFull = 2, 2 * MaxDatagram
 	// Shares are given after so many large packets in bad spells, if the line has under swampBelow for each friend.
 	swampSamples = 24
 	swampBelow   = 2 * minRate
+	// Less than this in all is a trickle, and no line that could carry a tunnel.
+	swampFrom = minRate / 2
 	// swampMemory is how long a bad spell explains a friend's silence, and how long a share lasts unless it is repeated.
 	swampMemory = 5 * time.Second
 
@@ -85,7 +88,8 @@ func (e *Endpoint) reviewIntake(now time.Duration) {
 	case now-in.sampledAt > time.Second:
 		growth, in.spell, in.bad = shareLeap, samples{}, samples{}
 	case spell.count >= spellSamples:
-		if spell.even() && several(spell.losers|silent) && spell.rate() < friends*swampBelow {
+		missed := several(spell.losers) || (spell.bytes >= surelyFull || e.swamped(now)) && several(spell.losers|silent)
+		if spell.even() && missed && swampFrom <= spell.rate() && spell.rate() < friends*swampBelow {
 			in.bad.join(spell)
 			in.badAt = now
 		} else if !e.swamped(now) || !spell.even() {

@@ -84,6 +84,28 @@ func TestALineThatIsNotFullGivesNoShares(t *testing.T) {
 	}
 }
 
+func TestLightTrafficSeldomExcusesFriendsWhoHaveDied(t *testing.T) {
+	const trials = 40
+	late := 0
+	for trial := range trials {
+		n, home, allUp := star(t, line{mbit: 20, delay: 20 * ms, queue: 100 * ms}, 5)
+		n.expect("up", 15*time.Second, allUp)
+		chat := func(length time.Duration) {
+			for end := n.now + length; n.now < end; n.run(scaled(time.Second/time.Duration(2+trial), n.rand.ExpFloat64()) % (end - n.now + ms)) {
+				n.routers[1+n.rand.IntN(3)].send(600)
+			}
+		}
+		chat(3 * time.Second)
+		n.routers[4].dead, n.routers[5].dead = true, true
+		if chat(2 * downAfter); home.friends[3].up || home.friends[4].up {
+			late++
+		}
+	}
+	if t.Log(late); late > trials/20 {
+		t.Errorf("in %d of %d trials a dead friend's tunnel stayed up", late, trials)
+	}
+}
+
 func TestThePayloadThatHoldsUpTheRestIsSentAgainFirst(t *testing.T) {
 	var q resendQueue
 	for _, sequence := range []uint64{7, 8, 9, 2, 3} {
