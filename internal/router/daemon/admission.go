@@ -23,6 +23,10 @@ const (
 	firstOpenings               = 8
 	// The newest few connections are never refused: they are all that a browser has.
 	keptWaiting = 32
+	// A burst may pass, so none is refused until over mostWaiting wait, or one has waited for longestHold.
+	// The router is then swamped, until it has refused none for swampedFor.
+	mostWaiting             = 256
+	longestHold, swampedFor = 15 * time.Second, 30 * time.Second
 	// One place in this many goes to the connection that has waited longest.
 	oldestEvery = 4
 )
@@ -40,7 +44,8 @@ type admission struct {
 	turn         int           // counts the places given
 	heldBack     time.Duration // in all, of those that got a place
 	late         bool          // the last answer was
-	waiting      []*place      // oldest first
+	swampedUntil time.Time
+	waiting      []*place // oldest first
 }
 
 // place is one connection's turn.
@@ -56,7 +61,9 @@ func (a *admission) rang(late time.Duration, now time.Time) {
 		a.lateness.Observe(0) // a router's first alarms are late, since it is starting
 	}
 	if a.lateness.Observe(min(late, 3*starvedAbove)); a.lateness.Mean() > starvedAbove {
-		a.starvedUntil = now.Add(starvedFor)
+		if a.starvedUntil = now.Add(starvedFor); now.Before(a.swampedUntil) {
+			a.starvedUntil = now.Add(longestHold) // each pause in the verdict would let a flood in
+		}
 	}
 }
 
@@ -75,7 +82,9 @@ func (a *admission) decide(now time.Time) {
 	if a.limit == 0 {
 		a.limit = firstOpenings
 	}
-	for n := len(a.waiting); n > 0 && (!a.starved(now) || a.openings < int(a.limit)); n-- {
+	// A backlog that went all at once would starve the router again.
+	easing := now.Before(a.starvedUntil.Add(longestHold))
+	for n := len(a.waiting); n > 0 && (!a.starved(now) && (n <= keptWaiting || !easing) || a.openings < int(a.limit)); n-- {
 		i := n - 1
 		if a.turn++; a.turn%oldestEvery == 0 {
 			i = 0
@@ -85,7 +94,11 @@ func (a *admission) decide(now time.Time) {
 		a.openings, a.heldBack = a.openings+1, a.heldBack+now.Sub(p.asked)
 		p.verdict <- nil
 	}
-	for a.late && len(a.waiting) > keptWaiting && now.Sub(a.waiting[0].asked) >= lateAnswer/2 {
+	if len(a.waiting) > mostWaiting || len(a.waiting) > 0 && now.Sub(a.waiting[0].asked) >= longestHold {
+		a.swampedUntil = now.Add(swampedFor)
+	}
+	for now.Before(a.swampedUntil) && a.late && len(a.waiting) > keptWaiting && now.Sub(a.waiting[0].asked) >= lateAnswer/2 {
+		a.swampedUntil = now.Add(swampedFor)
 		a.waiting[0].verdict <- control.ErrOverloaded
 		a.waiting = a.waiting[1:]
 	}
@@ -99,6 +112,8 @@ func (a *admission) leave(p *place, now time.Time) {
 	}
 	if a.late = a.starved(now) && now.Sub(p.granted) >= lateAnswer; a.late {
 		a.limit = max(leastOpenings, a.limit*3/4)
+	} else if !a.starved(now) && len(a.waiting) > 0 {
+		a.limit = min(mostOpenings, a.limit+1)
 	} else if a.openings >= int(a.limit) {
 		a.limit = min(mostOpenings, a.limit+1/a.limit)
 	}

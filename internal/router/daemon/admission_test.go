@@ -57,6 +57,47 @@ func TestOnlyAStarvedRouterWithLateAnswersRefusesConnections(t *testing.T) {
 	}
 }
 
+func TestABurstThatAStarvedRouterSoonWorksOffIsNotRefused(t *testing.T) {
+	const asks = 120
+	var a admission
+	answers := 0
+	granted, refused, _ := crowd(&a, asks, 50*time.Millisecond, func(int) time.Duration {
+		if answers++; answers <= firstOpenings {
+			return 2 * lateAnswer
+		}
+		return 100 * time.Millisecond
+	})
+	if granted != asks {
+		t.Errorf("%d granted, and %d refused", granted, refused)
+	}
+}
+
+func TestABacklogGoesGraduallyOnceTheRouterIsNoLongerStarved(t *testing.T) {
+	now := time.Unix(1, 0)
+	a := admission{starvedUntil: now.Add(time.Second)}
+	for range mostWaiting {
+		a.ask(now)
+	}
+	if a.decide(now.Add(2 * time.Second)); a.openings > firstOpenings {
+		t.Errorf("%d went at once", a.openings)
+	}
+	if a.decide(a.starvedUntil.Add(longestHold)); len(a.waiting) > 0 {
+		t.Errorf("%d still wait", len(a.waiting))
+	}
+}
+
+func TestASwampedRouterHoldsBackThroughPausesInItsStarvation(t *testing.T) {
+	now := time.Unix(1, 0)
+	a := admission{starvedUntil: now.Add(time.Second)}
+	for range 2 * mostWaiting {
+		a.ask(now)
+		a.rang(2*starvedAbove, now)
+	}
+	if !a.starved(now.Add(2*starvedFor)) || a.starved(now.Add(longestHold)) {
+		t.Errorf("it counts as starved for %v", a.starvedUntil.Sub(now))
+	}
+}
+
 func TestNewerConnectionsKeepNoOlderOneWaitingForEver(t *testing.T) {
 	now := time.Unix(1, 0)
 	a := admission{starvedUntil: now.Add(time.Hour), limit: 1}
