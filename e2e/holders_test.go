@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -222,9 +224,19 @@ func TestRetiringAHolderKeepsTheFirstHoldersConnections(t *testing.T) {
 	_, _ = io.WriteString(download, "GET /film.txt HTTP/1.0\r\n\r\n") // the read fails too
 	_, err := io.ReadFull(download, make([]byte, 1))
 	w.check(err)
+	kept := dial(80)
+	answers := bufio.NewReader(kept)
+	ask := func() {
+		_, _ = io.WriteString(kept, "HEAD /lamps.txt HTTP/1.1\r\nHost: a\r\n\r\n") // the read fails too
+		answer, err := http.ReadResponse(answers, &http.Request{Method: http.MethodHead})
+		w.check(err)
+		w.check(answer.Body.Close())
+	}
+	ask()
 	e.invite(first, second)
 
 	w.run(first, "holder", "remove", "essays", second.Name)
+	ask()
 	w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Superseded }))
 	if got, err := io.ReadAll(download); err != nil || !strings.HasSuffix(string(got), film) {
 		t.Errorf("the download has %d bytes and %v", len(got), err)

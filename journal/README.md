@@ -316,6 +316,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | open |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
+| [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
@@ -502,11 +503,13 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [minted-doors-hold-up-a-young-mesh](bugs/minted-doors-hold-up-a-young-mesh.md) | availability | 3 | open |
 | [minter-delays-rekeys](bugs/minter-delays-rekeys.md) | availability | 3 | open |
 | [mirror-misses-overwritten-file](bugs/mirror-misses-overwritten-file.md) | availability | 3 | fixed |
+| [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | open |
 | [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
+| [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | open |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | availability | 3 | fixed |

@@ -194,6 +194,7 @@ func (s *Stream) answer(c *channel.Channel, h *hello) {
 	})
 	c.Send(fixed.Append(m.buffer(), &reply{Received: s.progress().Received, Ticket: s.ticket}))
 	s.spoke = now
+	s.visitor.offered = append(s.visitor.offered[max(0, len(s.visitor.offered)+1-maxAttachments):], c.Proof)
 	s.ackOwed = h.Resume != ticket{} // the last ack may have been lost, and the reply has no window
 	c.End.Watch(&s.task)
 }

@@ -130,6 +130,9 @@ func (s *Stream) hear(a *attachment) {
 	} else if !s.established && s.visitor.timed {
 		s.m.pool.roundTrips.Observe(min(s.m.Loop.Now()-a.began, freshFor))
 	}
+	if s.visitor != nil {
+		s.visitor.offered = nil
+	}
 	s.heard, s.established, s.proof, s.carryUntil = s.m.Loop.Now(), true, a.channel.Proof, 0
 	if len(s.attachments) > 1 {
 		// A reader only speaks on the attachment it chose, and gives up on a

@@ -96,7 +96,8 @@ func proofUnder(current claim.Hash, ofChannel [8]byte) [8]byte {
 
 // resumedBy reports whether a hello comes from the visitor's own reader.
 func (s *Stream) resumedBy(h *hello, holder *Holder) bool {
-	return h.Resume == s.ticket || s.carryUntil != 0 && h.Resume.Copy == proofUnder(holder.Key.Claim(), s.proof)
+	proves := func(proof [8]byte) bool { return h.Resume.Copy == proofUnder(holder.Key.Claim(), proof) }
+	return h.Resume == s.ticket || s.carryUntil != 0 && (proves(s.proof) || slices.ContainsFunc(s.visitor.offered, proves))
 }
 
 // tendCarry ends a stream whose halves have not met in time. So young a claim has few holders to try, unless one has said that others follow.

@@ -166,3 +166,19 @@ func TestAVisitThatHasOnlyBegunOutlastsANewerClaimAndArrivesOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamOutlastsAClaimThatComesWhileItResumes(t *testing.T) {
+	for gap := range 8 {
+		r := newRig()
+		reader, _ := r.converse(22)
+		for version := range byte(2) {
+			_, tell := r.rekey(2 + version)
+			r.server.Carry(&r.holder, false)
+			tell()
+			r.step(gap)
+		}
+		if r.step(5 * second); !reader.attached() {
+			t.Errorf("with %d steps between two claims: %v", gap, reader.Err())
+		}
+	}
+}

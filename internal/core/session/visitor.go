@@ -67,6 +67,8 @@ type visitor struct {
 	paidTo  time.Duration // how long its progress would have taken at slowestRate
 	earned  int           // buffer, since it last stalled
 
+	offered [][8]byte // the proofs of the latest replies, which its reader has not been heard on yet
+
 	read       bool   // the program has had some of it
 	timed      bool   // its first round trip is a fair sample
 	stamp      int64  // the highest of any hello

@@ -30,18 +30,28 @@ func messageLength(p []byte) (n uint64, known bool) {
 	return uint64(len(head)) + n, true
 }
 
+// longestHeader bounds what is kept of a header that a program writes in pieces.
+const longestHeader = 32 << 10
+
 // foresee tells the stream what it can learn from a program's next write: how much will follow, and where an answer ends.
 func (c *conn) foresee(p []byte) {
-	n, known := messageLength(p)
+	start, before := p, uint64(len(c.header))
+	if before > 0 {
+		start, c.header = append(c.header, p[:min(len(p), longestHeader)]...), nil
+	}
+	n, known := messageLength(start)
 	if known {
-		c.stream.Expect(n)
+		c.stream.Expect(n - min(n, before))
 	}
 	if c.dialled {
 		return
 	}
-	if bytes.HasPrefix(p, []byte("HTTP/1.")) {
-		if c.unsized = !known || n == uint64(len(headOf(p))); known {
-			c.stream.FillAfter(n)
+	if bytes.HasPrefix(start, []byte("HTTP/1.")) {
+		head := headOf(start)
+		if c.unsized = !known || n == uint64(len(head)); known {
+			c.stream.FillAfter(n - min(n, before))
+		} else if !endsHeader(head) && len(head) < longestHeader {
+			c.header = bytes.Clone(head)
 		}
 	}
 	if rest, ok := bytes.CutSuffix(p, []byte("0\r\n\r\n")); ok && c.unsized && (len(rest) == 0 || rest[len(rest)-1] == '\n') { // the last chunk

@@ -25,6 +25,7 @@ type conn struct {
 	stream   *session.Stream // nil until a dialled conn has started
 	dialled  bool
 	dialogue dialogue // of a dialled conn
+	header   []byte   // what a visitor has been sent of an HTTP header that is not whole yet
 	unsized  bool     // a visitor's HTTP answer has not said how long it is
 
 	changed          sync.Cond
@@ -131,12 +132,12 @@ func (c *conn) Write(p []byte) (written int, err error) {
 	defer c.oneWriter.Unlock()
 	c.d.mu.Lock()
 	defer c.d.mu.Unlock()
-	for {
+	for first := true; ; first = false {
 		if err := c.obstacle(&c.writing); err != nil || len(p) == 0 {
 			return written, err
 		}
 		early := c.start(p)
-		if written == 0 {
+		if first {
 			c.foresee(p)
 		}
 		n, err := c.stream.Write(p[early:])

@@ -15,6 +15,7 @@ func TestAnHTTPAnswerGetsFillerHoweverItEnds(t *testing.T) {
 	body := strings.Repeat("x", 33<<10)
 	answers := [][]string{
 		{fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n", len(body)), body},
+		{"HTTP/1.1 200 OK\r\n", "Set-Cookie: a", fmt.Sprintf("=b\r\nContent-Length: %d\r\n\r", len(body)), "\n" + body},
 		{"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", fmt.Sprintf("%x\r\n%s\r\n", len(body), body), "0\r\n\r\n"},
 		{"HTTP/1.0 200 OK\r\n\r\n", body},
 	}

@@ -158,7 +158,7 @@ func (d *Daemon) admit(s *service, v visit) {
 	defer context.AfterFunc(s.published, v.Abort)()
 	err := d.descriptors.admit()
 	if err == nil {
-		err = s.serve(v, func() bool { return d.stillServes(s, v) })
+		err = s.serve(v, func() *service { return d.successor(s, v) })
 	}
 	if err != nil {
 		d.log.Debug("a visitor was turned away", "trouble", s.troubleOf(err))
@@ -166,34 +166,44 @@ func (d *Daemon) admit(s *service, v visit) {
 	}
 }
 
-// stillServes reports whether a new visitor would be served where one has been accepted.
-func (d *Daemon) stillServes(s *service, v visit) bool {
+// successor returns the service that goes on with a visitor: its own, or the one made from that after a rekey. It returns nil unless a new visitor would be served there.
+func (d *Daemon) successor(s *service, v visit) *service {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p := port{v.stream.Block(), v.stream.Service()}
-	return d.blocks[p.block] != nil && d.services[d.servedAt(p)] == s && !d.leavesToOthers(p.block, p.service)
+	if d.blocks[p.block] == nil || d.leavesToOthers(p.block, p.service) {
+		return nil
+	}
+	if now := d.services[d.servedAt(p)]; now != nil && now.published == s.published {
+		return now
+	}
+	return nil
 }
 
 // serveFolder ends a connection at the first request that a better holder should answer. Clients then ask again on a
 // new one, but only if they have used it before. So a request that follows its hello at once is still answered.
-func (s *service) serveFolder(v visit, ready func() bool) error {
+func (s *service) serveFolder(v visit, current func() *service) error {
 	if err := s.files.Check(); err != nil {
 		return err
 	}
 	freshUntil := time.Now().Add(firstRequestWait)
 	relay.ServeVisitor(v, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if time.Now().After(freshUntil) && !ready() {
+		by := s
+		if time.Now().After(freshUntil) {
+			by = current()
+		}
+		if by == nil {
 			panic(http.ErrAbortHandler)
 		}
 		freshUntil = time.Time{}
-		s.files.ServeHTTP(w, r)
+		by.files.ServeHTTP(w, r)
 	}))
 	return nil
 }
 
-func (s *service) serve(v visit, ready func() bool) error {
+func (s *service) serve(v visit, current func() *service) error {
 	if s.Folder != "" {
-		return s.serveFolder(v, ready)
+		return s.serveFolder(v, current)
 	}
 	dialling, giveUp := context.WithCancel(s.published)
 	v.WhenEvicted(giveUp)
