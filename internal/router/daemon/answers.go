@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"net/textproto"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"lanternwick.org/wick/internal/core/session"
@@ -37,7 +38,7 @@ const longestHeader = 32 << 10
 func (c *conn) foresee(p []byte) {
 	start, before := p, uint64(len(c.header))
 	if before > 0 {
-		start, c.header = append(c.header, p[:min(len(p), longestHeader)]...), nil
+		start, c.header = slices.Concat(c.header, p[:min(len(p), longestHeader)]), nil
 	}
 	n, known := messageLength(start)
 	if known {
