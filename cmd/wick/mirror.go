@@ -99,6 +99,11 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 	}
 	site, _ := state.Resolve(found.host) // it was just resolved
 	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), inner
+	if b := state.BlockAt(site.Block); b != nil {
+		m.Mends = slices.ContainsFunc(b.Services, func(s home.Service) bool {
+			return s.Folder != "" && sameFolder(s.Folder, m.Folder)
+		})
+	}
 	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }
 	m.Ask = func(ctx context.Context, opening []byte) (net.Conn, error) {
 		return a.router().Ask(ctx, found.host, port, opening)

@@ -26,6 +26,9 @@ const (
 // MirrorFolder is the hidden folder in which a copy keeps its own files.
 const MirrorFolder = ".wick-mirror"
 
+// MendingFile is touched every second by a mirror that copies a site back into the folder which publishes it.
+const MendingFile = MirrorFolder + "/mending"
+
 // EditionHeader has a list's edition in a reply, and the mirror's in a request for a part.
 // A request for the list has that as its query, so that it can travel with a hello.
 const EditionHeader = "Wick-Edition"

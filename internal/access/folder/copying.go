@@ -139,7 +139,7 @@ func (h *Handler) list(e *errand, listed bool) ([]filelist.Entry, error) {
 	found, err := goThrough(h, e, func(t *tree) (draft, error) { return h.gather(t, listed) })
 	if err != nil && listed && h.keepsStock() && !errors.Is(err, errStopped) {
 		// With no part of the folder within reach, there is news only if the member has held files back.
-		if all := (draft{&lastList{Fronted: map[string]string{}}, losses{{".", Failing}}}); h.carryOver(all.lastList, all.lost) && len(all.Withdrawn) > 0 {
+		if all := (draft{&lastList{Fronted: map[string]string{}}, losses{{".", Failing}}}); h.carryOver(all.lastList, all.lost, false) && len(all.Withdrawn) > 0 {
 			found, err = all, nil
 		}
 	}
@@ -189,8 +189,8 @@ func (h *Handler) gather(t *tree, listed bool) (draft, error) {
 	if err := errors.Join(err, refusal); err != nil {
 		return draft{}, err
 	}
-	h.addSums(t, list.Entries, lost)
-	if len(lost) > 0 && !h.carryOver(list, lost) {
+	h.addSums(t, list.Entries, lost.outOfReach())
+	if len(lost) > 0 && !h.carryOver(list, lost, len(lost.outOfReach()) < len(lost) && t.isMended()) {
 		return draft{}, lost[0]
 	}
 	return draft{list, lost}, nil

@@ -20,6 +20,8 @@ type lastList struct {
 	// Withdrawn are lost files that the member has held back since.
 	Withdrawn []listedEntry
 	Fronted   map[string]string // the place of each folder that a front page hides, by its name
+
+	lends bool // copies may serve a file that an Unfilled place lacks
 }
 
 type listedEntry struct {
@@ -66,15 +68,19 @@ func (all losses) hit(e listedEntry) bool {
 }
 
 // carryOver puts the last list's word in place of what was found at the lost places. It reports whether it can.
-func (h *Handler) carryOver(list *lastList, lost losses) bool {
+func (h *Handler) carryOver(list *lastList, lost losses, mended bool) bool {
 	had, err := h.inventory()
 	if err != nil || had.Last == nil {
 		return false
 	}
 	found := map[string]filelist.Entry{}
+	var added []listedEntry // files with further names, which take nothing from a copy
+	unread := lost.outOfReach()
 	list.Entries = slices.DeleteFunc(list.Entries, func(e listedEntry) bool {
 		if lost.hit(e) {
-			found[e.Name] = e.Entry
+			if found[e.Name] = e.Entry; !unread.hit(e) && !e.IsFolder() && !had.has(e.place()) {
+				added = append(added, e)
+			}
 		}
 		return lost.hit(e)
 	})
@@ -104,13 +110,18 @@ func (h *Handler) carryOver(list *lastList, lost losses) bool {
 		wasListed[e.place()] = true
 		if on := had.diskOf(e.place()); !e.IsFolder() && lost.unfilled(on) {
 			now, there := found[e.Name]
-			e.Doubted = there && differs(e.Entry, now) || !there && !restoring[on]
+			// What has been kept back stays so, or any edit would bring a dropped page back.
+			e.Doubted = !mended && (there && differs(e.Entry, now) || !there && (e.Doubted || !restoring[on]))
+			list.lends = list.lends || !there && !e.Doubted
 		}
 		if h.allows(e.place(), facts{Stamp: disk.Stamp{Size: e.Size}, Traces: e.Traces}, func(sum filelist.Sum) bool { return sum == e.Sum }) {
 			add(e)
 		} else {
 			list.Withdrawn = append(list.Withdrawn, e)
 		}
+	}
+	for _, e := range added {
+		add(e)
 	}
 	for _, file := range had.Files {
 		if lost.cover(file) && !wasListed[file] { // no copy has it, and none may say that there is no such file
@@ -149,7 +160,7 @@ type shortfall struct {
 
 func (h *Handler) shortfallOf(list *lastList, lost losses) *shortfall {
 	f := shortfall{carried: len(lost) > 0}
-	f.atRest = f.carried && !slices.ContainsFunc(lost, func(loss *LossError) bool { return loss.Cause != Unfilled || h.stock.restoring(loss.Place) })
+	f.atRest = f.carried && !list.lends && len(lost.outOfReach()) == 0
 	h.stock.Lock()
 	defer h.stock.Unlock()
 	for _, e := range list.Entries {

@@ -3,12 +3,15 @@ package folder
 import (
 	"hash/fnv"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
 )
 
 // A folder that was made anew, and lacks files, is either being restored or has been rebuilt without them. It counts as rebuilt
-// only if it has something that it never had. Otherwise copies keep the files, and serve them only while a restore is seen to go on.
+// only if it has something that it never had. Otherwise copies keep the files, and serve them only until a restore first pauses.
 
 // longest has the greatest size with which each file was ever listed, by a hash of its place.
 type longest map[uint64]int64
@@ -52,7 +55,6 @@ type refill struct {
 	grewAt time.Time // when that was last seen to grow
 	// newName and longer say that it has a file which no backup of it, whole or cut off, can have.
 	newName, longer bool
-	mirrored        bool // a mirror writes to it, whose files show only once they are whole
 }
 
 // add takes a file that a walk has found. One that is older than the stock may be from before all that this remembers.
@@ -72,7 +74,7 @@ func (s *stock) noteRefills(found map[string]refill) {
 	for place, now := range found {
 		if last, known := s.refills[place]; known && now.filled <= last.filled {
 			now.filled, now.grewAt = last.filled, last.grewAt
-		} else if known || s.had.Away[place] {
+		} else if s.had.Away[place] {
 			now.grewAt = time.Now()
 		}
 		if s.lost.unfilled(place) {
@@ -81,12 +83,22 @@ func (s *stock) noteRefills(found map[string]refill) {
 	}
 }
 
-// restoring reports whether the files that a footing lacks are on their way.
+// restoring reports whether a footing has been away, and has just been seen to fill.
 func (s *stock) restoring(place string) bool {
 	s.Lock()
 	defer s.Unlock()
-	r := s.refills[place]
-	return time.Since(r.grewAt) < briefAbsence || r.mirrored && s.had.Away[place]
+	return time.Since(s.refills[place].grewAt) < briefAbsence
+}
+
+// isMended reports whether the member is copying the site back from another holder, which must then give all that it has.
+func (t *tree) isMended() bool {
+	info, err := t.Lstat(filepath.FromSlash(filelist.MendingFile))
+	return err == nil && time.Since(info.ModTime()).Abs() < briefAbsence
+}
+
+// outOfReach leaves out the places whose files can be read, though some are missing.
+func (all losses) outOfReach() losses {
+	return slices.DeleteFunc(slices.Clone(all), func(loss *LossError) bool { return loss.Cause == Unfilled })
 }
 
 func (all losses) unfilled(place string) bool {

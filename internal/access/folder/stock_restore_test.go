@@ -74,6 +74,9 @@ func TestAFolderThatWasMadeAnewDropsFilesOnlyIfItHasWhatItNeverHad(t *testing.T)
 			}
 			expectLoss(t, h, cause)
 			expectDoubted(t, h, c.doubted...)
+			if !slices.ContainsFunc(h.stock.had.Last.entries(), func(e filelist.Entry) bool { return e.Name == c.name }) {
+				t.Error("copies would deny the file that is there")
+			}
 			expectStatus(t, h, map[string]int{"/b.txt": dropped})
 			if got := get(h, "/"+c.name).Body.String(); got != c.text || h.Lacks() {
 				t.Errorf("it serves %q, and would leave readers to a copy: %v", got, h.Lacks())
@@ -98,16 +101,23 @@ func TestCopiesServeMissingFilesOnlyWhileARestoreGoesOn(t *testing.T) {
 		}
 		fill(t, h.Path, "a.txt")
 		expect(true)
-		time.Sleep(briefAbsence)
-		expect(false, "b.txt", "scans/c.txt")
-		fill(t, h.Path, "a.txt") // which is no progress
+		time.Sleep(briefAbsence / 2)
+		must(t, os.WriteFile(filepath.Join(h.Path, "b.txt"), []byte("b"), 0o600))
+		expect(true, "b.txt")
+		time.Sleep(briefAbsence / 2)
+		expect(true, "b.txt")
+		time.Sleep(briefAbsence / 2)
 		expect(false, "b.txt", "scans/c.txt")
 		fill(t, h.Path, "b.txt")
+		expect(false, "scans/c.txt")
+		h = restarted(h)
+		expect(false, "scans/c.txt")
+
+		fill(t, h.Path, filelist.MendingFile)
+		must(t, os.Chtimes(filepath.Join(h.Path, filelist.MendingFile), time.Time{}, time.Now()))
 		expect(true)
 		time.Sleep(briefAbsence)
 		expect(false, "scans/c.txt")
-		must(t, os.Mkdir(filepath.Join(h.Path, filelist.MirrorFolder), 0o700))
-		expect(true)
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
 )
 
@@ -37,7 +36,7 @@ func (w walk) takeStock() (losses, error) {
 	found := &tally{inventory: inventory{Footings: map[string]footing{}}, former: map[string]footing{}, oldest: map[string]int64{}, refills: map[string]refill{}}
 	enter, visit := w.enter, w.visit
 	w.enter = func(path string, directory *item, names []string) {
-		failed = cmp.Or(failed, found.enter(w.tree, had, directory, names))
+		failed = cmp.Or(failed, found.enter(w.tree, had, directory))
 		enter(path, directory, names)
 	}
 	w.visit = func(e entry) {
@@ -92,7 +91,7 @@ func (w walk) restock(found *tally, began time.Time) losses {
 	return lost
 }
 
-func (y *tally) enter(t *tree, had *inventory, directory *item, names []string) error {
+func (y *tally) enter(t *tree, had *inventory, directory *item) error {
 	place := slashed(directory.place)
 	own, err := disk.FootingOf(directory.File)
 	_, known := had.Footings[place]
@@ -101,7 +100,6 @@ func (y *tally) enter(t *tree, had *inventory, directory *item, names []string) 
 		if y.former[place], err = t.footingOf(directory); counts {
 			y.Footings[place] = y.former[place]
 		}
-		y.refills[place] = refill{mirrored: slices.Contains(names, filelist.MirrorFolder)}
 	}
 	return err
 }

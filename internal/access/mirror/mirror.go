@@ -57,6 +57,8 @@ type Mirror struct {
 	// Older takes a site's files even if they are older than the copy's, or may be. It is off because a holder that is behind would
 	// then set the copy back, and is for a site that has lost its latest files for good: journal/editions.md.
 	Older bool
+	// Mends says that Folder is the one which publishes the site. Its router then has the other holders give what that lacks.
+	Mends bool
 	// Guard, if it is set, is called before each pass, and keeps that from writing if it fails.
 	Guard func() error
 	// Wary, if it is set, reports whether Follow must lose no file to a holder that cannot show its own to be newer.
@@ -156,7 +158,13 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 	there, _ := os.ReadDir(m.Folder) // the pass tells what is wrong
 	site, owed := &lister{Mirror: m, wary: !m.Older, empty: len(there) == 0 && strings.Trim(m.Within, "/") == ""}, newBacklog()
 	defer site.hangUp()
+	if m.Mends {
+		defer m.tellOfMending()()
+	}
 	list, err := site.fetch(ctx)
+	for began := time.Now(); m.Mends && time.Since(began) < mendingWait && (errors.Is(err, errUnavailable) || errors.Is(err, errCatchingUp)) && m.pause(ctx, 0.25) == nil; {
+		list, err = site.fetch(ctx)
+	}
 	for tries := 1; tries < maxStrikes && isBroken(err) && site.reached; tries++ {
 		list, err = site.fetch(ctx)
 	}

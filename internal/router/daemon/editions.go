@@ -1,8 +1,10 @@
 package daemon
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -108,14 +110,16 @@ func (e *editions) stamp() string {
 		return ""
 	}
 	defer file.Close()
-	if footing, err := disk.FootingOf(file); err == nil && footing.Born != 0 {
-		return fmt.Sprintln(footing.File, footing.Born)
+	sum := sha256.New()
+	footing, unborn := disk.FootingOf(file)
+	if _, err := io.Copy(sum, file); err != nil || unborn != nil || footing.Born == 0 {
+		return ""
 	}
-	return ""
+	return fmt.Sprintf("%d %d %x\n", footing.File, footing.Born, sum.Sum(nil))
 }
 
 // areAsWritten reports whether the file is surely the last that was written here, whatever has happened to its owner or mode.
-// A backup that is copied over the directory leaves that file too, but brings the stamp of an earlier one.
+// A backup that is copied over the directory leaves that file too, but brings another content, or the stamp of an earlier one.
 func (e *editions) areAsWritten() bool {
 	stamp, err := os.ReadFile(e.stampPath())
 	return err == nil && len(stamp) > 0 && string(stamp) == e.stamp()

@@ -18,6 +18,7 @@ func TestEditionsTellABackupFromANewMode(t *testing.T) {
 		"a new mode":            {"cp -a dir old", "chmod -R u+x dir", true},
 		"a backup of links":     {"true", "cp -al dir old", true},
 		"copied over":           {"cp -a dir old", "cp -a old/. dir", false},
+		"one with no stamp":     {"mkdir old && echo {} > old/editions.json", "cp -a old/. dir", false},
 		"replaced":              {"cp -a dir old", "rm -r dir && cp -a old dir", false},
 		"replaced by the links": {"cp -al dir old", "rm -r dir && mv old dir", false},
 	} {

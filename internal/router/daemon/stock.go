@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -73,6 +74,9 @@ func (d *Daemon) folderProblems(ctx context.Context) (problems []string) {
 		}
 		for _, loss := range losses {
 			remedy := "mend that"
+			if loss.Cause == folder.Unfilled {
+				remedy = "bring them back, as \"wick mirror\" into the published folder does from a follower"
+			}
 			if loss.Confirmable() {
 				remedy += ", or " + confirm + " to go on without those files"
 			}

@@ -82,7 +82,9 @@ func (s *Site) watchAbsent(ctx context.Context) {
 	var recent []dated
 	var looked time.Time
 	for ; ctx.Err() == nil; pause(ctx, askEvery/4, nil) {
-		s.hearFloor(ctx)
+		if s.hearFloor(ctx); ctx.Err() == nil {
+			s.keep(func(e *Stored) { s.inTouch, e.Doubtful = true, e.Doubtful && e.Later != 0 })
+		}
 		b := s.State().BlockAt(s.Block)
 		if b == nil || !s.hasFiles() {
 			continue

@@ -39,6 +39,7 @@ type count struct {
 	Later    uint64 `json:"later,omitempty"`
 	LaterTag string `json:"later_tag,omitempty"`
 	// Doubtful says that only a floor has shown that, and the folder had changed, so it may just as well have later files.
+	// It is set ahead if the folder has changed before the floor could be read.
 	Doubtful bool `json:"doubtful,omitempty"`
 	// Source is the hash of the folder's path. It has Moved if it was another before, and nothing has been settled since.
 	Source home.Key `json:"source,omitzero"`
@@ -122,6 +123,9 @@ func (s *Site) Listed(tag, outline string, complete bool) {
 		e.Tag, s.hashing = tag, s.hashing && !complete && outline == e.Outline
 		if complete && s.found == "" {
 			s.found = tag
+		}
+		if !s.inTouch && !s.hashing && e.Later == 0 && tag != s.startedWith { // the next run could not tell
+			e.Doubtful = true
 		}
 		switch {
 		case e.Later != 0 && complete && tag == e.LaterTag:

@@ -563,3 +563,46 @@ func TestAFolderWithOtherNamesIsNotHeldToBeOldForLackOfAHash(t *testing.T) {
 type unlisting struct{ *holder }
 
 func (unlisting) Files(claim.Address, home.Port) Files { return nil }
+
+func TestAFollowerForgetsItsOriginWhenItCopiesFromOneThatHasNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		fourth := first.invite()
+		first.put("later")
+		fourth.serves("later")
+		fourth.stop()
+		first.stop()
+		first.put("the last")
+		first.start()
+		second.serves("the last")
+		first.stop()
+		second.stop()
+		second.stored.Origin = past{} // as in release 0.3.1
+		second.start()
+		third.start().serves("the last")
+		second.stop()
+		fourth.start().serves("the last")
+	})
+}
+
+func TestAStartOutsideTheMeshMakesNoNewerFolderLookOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		time.Sleep(time.Second) // for its last request
+		old := first.onDisk()
+		for _, text := range []string{"later", "the newest"} {
+			first.put(text)
+			time.Sleep(time.Minute)
+		}
+		first.stop()
+		offline := New(first.Config, old)
+		offline.Listed(first.onDisk().Tag, first.onDisk().Outline, true)
+		first.start()
+		if time.Sleep(time.Minute); !first.leads() {
+			t.Errorf("it has %+v", first.onDisk())
+		}
+	})
+}

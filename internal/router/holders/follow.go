@@ -350,7 +350,7 @@ func (s *Site) take(a *answer) error {
 			}
 			e.Seal, e.Self = a.Seal, self
 		}
-		if s.sameFolder(a) && a.Seal == e.Seal && (a.fromFirst() || a.Origin != past{}) && a.comesFrom(s.latest(*e)) {
+		if s.sameFolder(a) && a.Seal == e.Seal && (a.fromFirst() || a.Origin != past{} || a.latest() > s.latest(*e)) && a.comesFrom(s.latest(*e)) {
 			e.Origin = a.Origin
 		}
 	})

@@ -1,8 +1,11 @@
 package holders
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -53,4 +56,28 @@ func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "half-copied-followers-share-nothing", breach)
+}
+
+func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		time.Sleep(time.Second) // for its last request
+		old := first.onDisk()
+		first.write("notice.txt", "passing")
+		time.Sleep(time.Minute)
+		must(0, os.Remove(filepath.Join(first.folder, "notice.txt")))
+		time.Sleep(time.Minute)
+		first.stop()
+		first.stored = old
+		first.start()
+		second.start()
+		if time.Sleep(time.Minute); !first.leads() && !second.Ready() {
+			breach = errors.New("nobody serves")
+		}
+	})
+	knownbug.Expect(t, "undone-change-takes-site-down", breach)
 }

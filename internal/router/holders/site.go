@@ -91,6 +91,7 @@ type Site struct {
 	spare    bool               // that is a spareMark
 	found    string             // the tag of a first holder's first complete list
 	numbered string             // the tag that a first holder last took a number for
+	inTouch  bool               // a first holder has read the floor since its start
 	hashing  bool               // no list since its start has had all its hashes, or has shown a change
 
 	mu       sync.Mutex // guards the rest
