@@ -372,17 +372,22 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [verify-leaves-damage](bugs/verify-leaves-damage.md) | wrong answer | 1 | fixed |
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | wrong answer | 2 | fixed |
+| [backup-from-before-upgrade-serves-old-files](bugs/backup-from-before-upgrade-serves-old-files.md) | wrong answer | 2 | fixed |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | wrong answer | 2 | fixed |
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
+| [edit-revives-dropped-page](bugs/edit-revives-dropped-page.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
+| [new-page-with-old-time-is-not-copied](bugs/new-page-with-old-time-is-not-copied.md) | wrong answer | 2 | fixed |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
 | [old-first-holder-serves-below-the-floor](bugs/old-first-holder-serves-below-the-floor.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
+| [republished-mirror-keeps-dropped-page](bugs/republished-mirror-keeps-dropped-page.md) | wrong answer | 2 | fixed |
+| [restart-revives-dropped-page](bugs/restart-revives-dropped-page.md) | wrong answer | 2 | fixed |
 | [silent-friend-hides-a-rekey](bugs/silent-friend-hides-a-rekey.md) | wrong answer | 2 | open |
 | [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
@@ -426,6 +431,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [revoked-reader-hides-first-holder](bugs/revoked-reader-hides-first-holder.md) | availability | 1 | fixed |
 | [all-guards-refuses-beside-second-holder](bugs/all-guards-refuses-beside-second-holder.md) | availability | 2 | fixed |
 | [apache-keep-alive-spoils-takeover](bugs/apache-keep-alive-spoils-takeover.md) | availability | 2 | fixed |
+| [backup-blocks-rescue-by-mirror](bugs/backup-blocks-rescue-by-mirror.md) | availability | 2 | fixed |
 | [big-owner-returns-to-a-backlog](bugs/big-owner-returns-to-a-backlog.md) | availability | 2 | open |
 | [blank-lines-count-as-requests](bugs/blank-lines-count-as-requests.md) | availability | 2 | fixed |
 | [cap-takes-down-site-with-no-legs](bugs/cap-takes-down-site-with-no-legs.md) | availability | 2 | fixed |
@@ -437,6 +443,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [ended-go-program-refuses-visitors](bugs/ended-go-program-refuses-visitors.md) | availability | 2 | fixed |
 | [floor-takes-newest-folder-for-old](bugs/floor-takes-newest-folder-for-old.md) | availability | 2 | fixed |
 | [follower-stalls-after-disk-was-full](bugs/follower-stalls-after-disk-was-full.md) | availability | 2 | fixed |
+| [follower-with-only-a-list-takes-the-readers](bugs/follower-with-only-a-list-takes-the-readers.md) | availability | 2 | fixed |
 | [followers-delay-resuming](bugs/followers-delay-resuming.md) | availability | 2 | fixed |
 | [full-follower-never-deletes](bugs/full-follower-never-deletes.md) | availability | 2 | fixed |
 | [hung-follower-never-steps-in](bugs/hung-follower-never-steps-in.md) | availability | 2 | fixed |
@@ -448,6 +455,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mesh-package-edges](bugs/mesh-package-edges.md) | availability | 2 | fixed |
 | [missing-name-reads-the-folder](bugs/missing-name-reads-the-folder.md) | availability | 2 | fixed |
 | [nearly-dead-link-is-kept](bugs/nearly-dead-link-is-kept.md) | availability | 2 | fixed |
+| [offline-start-takes-newest-folder-down](bugs/offline-start-takes-newest-folder-down.md) | availability | 2 | fixed |
 | [one-leg-keeps-lossy-allowed-friend](bugs/one-leg-keeps-lossy-allowed-friend.md) | availability | 2 | fixed |
 | [other-holder-resets-an-answer](bugs/other-holder-resets-an-answer.md) | availability | 2 | open |
 | [own-router-refuses-ended-program](bugs/own-router-refuses-ended-program.md) | availability | 2 | fixed |
@@ -491,6 +499,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
+| [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | open |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | availability | 3 | open |
@@ -514,6 +523,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | availability | 3 | fixed |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
+| [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | availability | 3 | open |
 | [upgraded-holder-leaves-readers-waiting](bugs/upgraded-holder-leaves-readers-waiting.md) | availability | 3 | fixed |
 | [wrong-clock-at-renewal-takes-site-down](bugs/wrong-clock-at-renewal-takes-site-down.md) | availability | 3 | fixed |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | checks | 2 | fixed |

@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-If you build a folder anew while its router is off, or over more than 10 seconds, and it lacks a page and has nothing new, wick cannot tell that from a restore. Readers get the pages that are there, but mirrors are refused, and a second router copies nothing, until you run `wick confirm` as `wick status` asks. This is new in 0.4.0.
+If you build a folder anew while its router is off, or over more than 10 seconds, and it lacks a page and has no newly written one, wick cannot tell that from a restore. Readers get the pages that are there, but mirrors are refused, and a second router copies no edit, until you run `wick confirm` as `wick status` asks. This is new in 0.4.0.
 
 **Found by.** An independent test of the fixes to lost disks, by a model.
 

@@ -14,8 +14,8 @@ If a published folder was missing for 10 seconds and came back with fewer files 
 
 **Tried and failed.** Taking such a folder as it is [empties the follower in the middle of a restore](restore-onto-new-share-empties-follower.md).
 
-**Elsewhere.** A folder that `wick mirror` writes to counts as filling until it is whole or confirmed, since that mirror needs the follower's list.
+**Elsewhere.** [A mirror into the published folder](backup-blocks-rescue-by-mirror.md) still gets the missing files.
 
-**Cost.** A dropped page can be served for about 25 s after the rebuild, and then gives 503 [until the member confirms](rebuild-with-shorter-page-is-refused.md). So do the missing files while a restore pauses, or writes one large file under a hidden name.
+**Cost.** A dropped page can be served for about 25 s after the rebuild, and then gives 503 [until the member confirms](rebuild-with-shorter-page-is-refused.md). So do the missing files once a restore has paused, or has written one large file under a hidden name.
 
 **Test.** `holders.TestNoOldPageIsServedOrLostAfterARebuild` and `folder.TestCopiesServeMissingFilesOnlyWhileARestoreGoesOn`.

@@ -134,7 +134,6 @@ func (s *Site) followersPosition(ctx context.Context) position {
 	if tag != e.Tag {
 		p.Tag = ""
 	}
-	p.Lagging = p.Tag != "" && s.copy.Outdated("")
 	return p
 }
 

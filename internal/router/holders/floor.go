@@ -118,7 +118,8 @@ func (s *Site) expect(a *answer) {
 	if e.PutBack && s.sameFolder(a) && a.Tag != "" && a.Tag == e.Tag && !a.OutOfDate {
 		s.keep(func(e *Stored) { e.PutBack = false })
 	}
-	if a.Lagging && s.sameFolder(a) && a.Seal == e.Seal && a.Copied >= s.latest(e) { // its files can be copied, but not its knowledge of which are old
+	// A lagging follower's knowledge of which files are old cannot be copied. One that has been away has none of its own.
+	if a.Lagging && s.sameFolder(a) && a.Seal == e.Seal && (a.Tag != "" && a.Copied >= s.latest(e) || s.now().heardAt.IsZero() && a.latest() > s.latest(e)) {
 		s.keep(func(e *Stored) { e.Floor = max(e.Floor, a.latest()) })
 	}
 	if !s.hasFiles() || !a.fromFirst() || !s.sameFolder(a) || a.Seal != e.Seal || e.Seal == (home.Key{}) {

@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
@@ -603,6 +605,30 @@ func TestAStartOutsideTheMeshMakesNoNewerFolderLookOld(t *testing.T) {
 		first.start()
 		if time.Sleep(time.Minute); !first.leads() {
 			t.Errorf("it has %+v", first.onDisk())
+		}
+	})
+}
+
+func TestAFollowerWithOnlyTheLatestListLeavesReadersToOneWithTheFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		first.put("later")
+		second.serves("later")
+		time.Sleep(time.Minute)
+		first.stuck.Store(new("a.txt"))
+		lock := flock.New(filepath.Join(second.folder, filelist.MirrorFolder, "lock")) // so that it takes no further list
+		synctest.Wait()
+		must(0, lock.Lock())
+		defer lock.Close()
+		first.put("the last")
+		third.start()
+		time.Sleep(5 * time.Second)
+		first.stop()
+		if time.Sleep(time.Minute); third.latest(third.onDisk()) <= second.latest(second.onDisk()) {
+			t.Fatal("it has no later list")
+		}
+		if third.Ready() || !second.Ready() || second.get("/a.txt").Code != http.StatusOK {
+			t.Errorf("the follower with the file is %+v, and the other %+v", second.describe(), third.describe())
 		}
 	})
 }

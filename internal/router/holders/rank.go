@@ -27,6 +27,17 @@ type position struct {
 
 func (p *position) latest() uint64 { return max(p.Copied, p.Latest) }
 
+// compare ranks followers by their latest file, but one that keeps files back by its oldest: it may have only a list of the latest.
+func (p *position) compare(other *position) int {
+	rank := func(p *position) uint64 {
+		if p.Lagging {
+			return p.Copied
+		}
+		return p.latest()
+	}
+	return cmp.Or(cmp.Compare(rank(p), rank(other)), cmp.Compare(p.Copied, other.Copied), cmp.Compare(p.latest(), other.latest()))
+}
+
 // canServe reports whether a follower would answer readers if nobody were ahead of it.
 func (p *position) canServe() bool { return p.Copied > 0 && !p.Lost }
 
@@ -37,15 +48,16 @@ func (s *Site) positionOf(e Stored, tag string) position {
 		files := s.files()
 		p.Lost = files == nil || files.Check() != nil || !s.copy.Recorded()
 	}
+	p.Lagging = tag != "" && s.copy.Outdated("")
 	return p
 }
 
 // meet takes what another follower says of itself, in a question or an answer, and reports whether that one is ahead.
 // It then has the readers, whether or not its files can be copied. The order is total, so somebody always serves.
 func (s *Site) meet(ctx context.Context, other *position) bool {
-	ours := s.stored()
-	if !other.canServe() || other.OutOfDate || cmp.Or(cmp.Compare(other.latest(), s.latest(ours)), cmp.Compare(other.Copied, ours.Copied)) <= 0 ||
-		other.Tag != "" && other.Tag == s.tag(ctx) {
+	if !other.canServe() || other.OutOfDate {
+		return false
+	} else if ours := s.positionOf(s.stored(), s.tag(ctx)); other.compare(&ours) <= 0 || other.Tag != "" && other.Tag == ours.Tag {
 		return false
 	}
 	s.note(func(p *progress) { p.standsIn, p.searched, p.touched, p.outranked = false, false, false, time.Now() })
