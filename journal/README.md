@@ -378,6 +378,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [edit-revives-dropped-page](bugs/edit-revives-dropped-page.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
+| [full-follower-stops-its-clock](bugs/full-follower-stops-its-clock.md) | wrong answer | 2 | fixed |
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
@@ -396,6 +397,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |
+| [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | wrong answer | 3 | fixed |
 | [confirmed-follower-gets-no-floor](bugs/confirmed-follower-gets-no-floor.md) | wrong answer | 3 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |

@@ -98,16 +98,23 @@ func (s *Site) watchFloor(ctx context.Context) {
 	}
 }
 
-// tellWaivers has a first holder raise the floor again for a follower that serves below it.
+// owedWaiver returns the record that has a first holder raise the floor again, if a follower serves below it and the mesh lacks that.
+func (s *Site) owedWaiver() *home.Block {
+	f, _ := s.inMesh(&s.floor)
+	waived, n := s.inMesh(&s.waiver)
+	e, of := s.stored(), s.State().BlockAt(s.Block)
+	if of == nil || f.number <= waived.number || f.number > e.AsIs || f.number <= s.listed(e) {
+		return nil
+	}
+	b := s.floorBlock(n, floor{number: f.number}, "")
+	b.StayDark = of.StayDark
+	return &b
+}
+
 func (s *Site) tellWaivers(ctx context.Context) {
 	for ; ctx.Err() == nil; pause(ctx, askEvery/4, nil) {
-		f, _ := s.inMesh(&s.floor)
-		waived, n := s.inMesh(&s.waiver)
-		e, of := s.stored(), s.State().BlockAt(s.Block)
-		if of != nil && f.number > waived.number && f.number <= e.AsIs && f.number > s.listed(e) {
-			b := s.floorBlock(n, floor{number: f.number}, "")
-			b.StayDark = of.StayDark
-			_ = s.Announce(ctx, &b) // or else the next turn does
+		if b := s.owedWaiver(); b != nil {
+			_ = s.Announce(ctx, b) // or else the next turn does
 		}
 	}
 }
@@ -161,6 +168,9 @@ func (s *Site) serveAsItIs() (wasHeld bool) {
 	if wasHeld = s.now().outOfDate || s.copy.Outdated(""); wasHeld {
 		s.keep(func(e *Stored) { e.AsIs, e.PutBack = max(e.Floor, s.listed(*e)), false })
 		s.heedFloor()
+		for began := time.Now(); s.owedWaiver() != nil && time.Since(began) < leastSearch; { // its member may switch it off next
+			time.Sleep(askEvery / 20)
+		}
 	}
 	return wasHeld
 }

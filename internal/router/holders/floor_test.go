@@ -474,7 +474,6 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			first.stop()
 			second.start().waits()
 			second.Confirm()
-			second.serves("one")
 			second.stop()
 			first.start()
 			time.Sleep(time.Minute)
@@ -621,14 +620,32 @@ func TestAFollowerWithOnlyTheLatestListLeavesReadersToOneWithTheFiles(t *testing
 		must(0, lock.Lock())
 		defer lock.Close()
 		first.put("the last")
-		third.start()
-		time.Sleep(5 * time.Second)
-		first.stop()
-		if time.Sleep(time.Minute); third.latest(third.onDisk()) <= second.latest(second.onDisk()) {
-			t.Fatal("it has no later list")
+		second.silent.Store(true)
+		for third.start(); third.latest(third.onDisk()) <= second.latest(second.onDisk()); {
+			time.Sleep(100 * time.Millisecond)
 		}
-		if third.Ready() || !second.Ready() || second.get("/a.txt").Code != http.StatusOK {
+		second.silent.Store(false)
+		first.stop()
+		if time.Sleep(time.Minute); third.Ready() || !second.Ready() || second.get("/a.txt").Code != http.StatusOK {
 			t.Errorf("the follower with the file is %+v, and the other %+v", second.describe(), third.describe())
+		}
+	})
+}
+
+func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.stuck.Store(new("a.txt"))
+		first.put("later")
+		time.Sleep(8 * time.Second)
+		second.readOnly.Store(true)
+		first.addReader("ada")
+		time.Sleep(time.Minute)
+		first.stop()
+		if time.Sleep(time.Minute); second.Ready() && second.get("/a.txt").Code == http.StatusOK {
+			t.Errorf("it serves %q", second.read("a.txt"))
 		}
 	})
 }

@@ -261,6 +261,7 @@ func (s *Site) follow(ctx context.Context, p *peer) error {
 			s.noteUnlessOver(ctx, func(now *progress) {
 				if now.untaken, now.untakenAt = failed, time.Now(); !done { // readers are that holder's, though we cannot follow it
 					now.standsIn, now.asOf, now.touched = false, time.Time{}, now.touched || p.fromFirst()
+					now.recent, now.heardAt = false, p.asked
 				}
 			})
 			return failed
