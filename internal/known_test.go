@@ -72,15 +72,3 @@ func TestRequestsAreAnsweredOnOverloadedLinks(t *testing.T) {
 	}
 	knownbug.Expect(t, "uploads-crawl-on-overloaded-links", breach)
 }
-
-func TestCIPlaysThePlanThatMixesReleases(t *testing.T) {
-	script, err := os.ReadFile("../.ci/run")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var breach error
-	if !strings.Contains(string(script), "--plan upgrade-followers ") {
-		breach = errors.New("upgrade-followers is not played")
-	}
-	knownbug.Expect(t, "ci-leaves-out-failing-plans", breach)
-}

@@ -530,7 +530,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [wrong-clock-at-renewal-takes-site-down](bugs/wrong-clock-at-renewal-takes-site-down.md) | availability | 3 | fixed |
 | [audit-cannot-tell-who-served-a-file](bugs/audit-cannot-tell-who-served-a-file.md) | checks | 2 | fixed |
 | [audit-excuses-early-resets](bugs/audit-excuses-early-resets.md) | checks | 2 | fixed |
-| [ci-leaves-out-failing-plans](bugs/ci-leaves-out-failing-plans.md) | checks | 2 | open |
+| [ci-leaves-out-failing-plans](bugs/ci-leaves-out-failing-plans.md) | checks | 2 | fixed |
 | [dropper-test-allows-failures](bugs/dropper-test-allows-failures.md) | checks | 2 | fixed |
 | [every-event-test-is-unsteady](bugs/every-event-test-is-unsteady.md) | checks | 2 | not shown |
 | [promises-were-narrowed](bugs/promises-were-narrowed.md) | checks | 2 | fixed |

@@ -74,5 +74,6 @@ At 3b05cca, on a quiet machine, seven passed again and `upgrade-followers` faile
 that the other follower was retired. That was [a bug](bugs/retiring-a-holder-resets-everybody.md).
 
 At 20b5834, all eight passed one run. In the next, `upgrade-followers` failed **in-step** six times. An upgraded follower had not finished copying a large file that kept changing, and was then cut off. It returned
-while its first holder, which ran 0.3.1 and so told the mesh nothing, was cut off in turn. It served a version that had been replaced 44 to 68 s earlier. Why it did not keep that file back has not been traced.
-The plan was [taken out of CI](bugs/ci-leaves-out-failing-plans.md). The other seven passed all four runs.
+while its first holder, which ran 0.3.1 and so told the mesh nothing, was cut off in turn. It served a version that had been replaced 44 to 68 s earlier. [It had stopped counting that file's age](bugs/cut-off-follower-serves-replaced-file.md). The other seven passed all four runs.
+
+On four cores that tests also used, `upgrade-followers` passed three runs of three before that fix, at 359256e, and five of five after it, at a681352. So those runs show that it can be steady, and only the fix's own test shows the cause.
