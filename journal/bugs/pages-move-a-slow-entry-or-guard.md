@@ -38,5 +38,15 @@ A leg that is silent for over 30 s is given up, as it must be if the site is to 
 **Cost.** A dropper that lets some sessions through is left up to 16 s later. A guard that drops sessions is left only 64 round trips of the first link after the test's second ping, which is 6.4 s at 100 ms, and never over 30 s.
 The tests of `lab/hostile` pass as before.
 
+**Runs.** These compare 359256e with these waits and [the new rules for entries](swallowed-controls-move-an-entry.md), on seed 1. Other changes of the same hour are in the second column too.
+
+| Simulated run | Before | After |
+| --- | --- | --- |
+| [Leak study](../../docs/leaks.md#runs) N: a busy owner is named | 3.5% (2.3 to 5.2) | 3.6% (2.5 to 5.3) |
+| Leak study I: an owner by fetching; a reader by its site | 4.5%; 5.3% | 4.5%; 5.3% |
+| `drop-entry`, `drop-guard`, `drop-sessions` and `black-hole` among 300 routers: fetches failed, of 2,729 each | 0 | 0 |
+| Their slowest hundredth, in seconds | 7.6, 6.3, 6.4, 7.6 | 8.5, 6.3, 6.5, 8.3 |
+| The ring of islands: longest loop; worst repair | Not run | None; 7.4 s |
+
 **Test.** `node.TestAProbeThatWaitsBehindPicturesMovesNoEntry`, `node.TestATestThatWaitsInAFullLineMovesNoGuard` and `node.TestAProbeThatWaitsForItsTurnMovesNoGuard` each fail without their rule. `node.TestARemoteOwnerLeavesAGuardThatAnswersProbesAndDropsSessions` failed while the wait had no bound.
 `node.TestPicturesMoveNoEntryOrGuardWhateverTheDraws` plays eight cases until one fails, which is expected to fail.

@@ -15,6 +15,6 @@ Routers that lie on nearly all of an entry's ways can still have it left, as the
 
 **Elsewhere.** Guards are tested by the same code. An owner's test of its guard already ends with a ping by all heralds and four detours.
 
-**Cost.** An entry or guard that drops everything is left a second later, and costs eight more controls. A slow mesh gets none of them.
+**Cost.** An entry or guard that drops everything is left a second later, and costs eight more controls. A slow mesh gets none of them. With 5% of routers dropping as entries, the slowest hundredth of pages took 8.5 s and not 7.6 s, and none failed ([all runs](pages-move-a-slow-entry-or-guard.md)).
 
 **Test.** `node.TestASilentSiteAndDoorsThatSwallowControlsMoveNoEntry` fails without the fix.
