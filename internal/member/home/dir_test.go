@@ -156,8 +156,8 @@ func TestKilledWriterLosesNothingThatItReported(t *testing.T) {
 			}
 		}
 		for _, b := range owner.State.Blocks {
-			if owner.Ring.Named(b.Name) == nil {
-				t.Fatalf("%s has no key", b.Name)
+			if key, err := owner.Key(b.Name); err != nil || claim.BlockKey(key.Key).Address(owner.Network) != b.Address { // the last may have to be derived
+				t.Fatalf("%s has no key: %v", b.Name, err)
 			}
 		}
 	}
