@@ -39,3 +39,17 @@ All those cases have 8 kbit/s for each friend. The fast line lost 5 to 34% of it
 
 Two small payloads are often evenly spaced by chance. When two friends died amid such chatter, their tunnels stayed up for 5 s in 4 of 40 trials. So a silence now counts only beside two full packets' worth, or on a line that was just swamped.
 That made it 0 of 40, and left the 5 of 63 as they were. Asking for five payloads also gave 0 of 40, but 14 of 63.
+
+## What it costs
+
+A share is the same for every friend, busy or not, so a few busy ones leave much of the line unused. Random loss also makes a line look swamped sooner. These are simulated lines with eight friends and a buffer of 0.5 s, for two minutes each.
+Each cell has the kbit/s delivered and the times that a tunnel went down, before and after. One busy friend never got a share.
+
+| Line, and its loss | 2 busy friends | 4 | 8 |
+| --- | --- | --- | --- |
+| 128 kbit/s, 2% | 105, 19; 63, 0 | 104, 33; 76, 0 | 88, 29; 87, 0 |
+| 128 kbit/s, 5% | 100, 3; 57, 0 | 104, 11; 62, 0 | 99, 27; 72, 0 |
+| 256 kbit/s, 2% | 219, 1; 141, 0 | 210, 29; 151, 0 | 201, 15; 183, 0 |
+| 256 kbit/s, 5% | 220, 4; 95, 0 | 213, 25; 137, 0 | 217, 14; 158, 0 |
+
+An independent test with real routers, by a model, had four sites read at once over such lines. Its runs varied widely. At 128 kbit/s and 2% their median was 37 kbit/s, against 55 before. At 256 kbit/s and 5% two runs gave 20 and 128, against 142 and 185.

@@ -18,7 +18,7 @@ Of 63 simulated cases, no tunnel went down in the 45 with 16 kbit/s or more for 
 
 **Elsewhere.** Some links still count as lossy for 5 to 25 s, before the shares begin, on lines of 256 kbit/s or less. A line that another program also fills gets no shares, since it does not look full to the router.
 
-**Cost.** While shares last, pages get a half to four fifths of the line, and less where its buffer holds under one packet. A friend who dies then is noticed after 5 s.
+**Cost.** While shares last, pages get a half to four fifths of the line, and [less where few friends are busy or the line loses packets](../shares.md#what-it-costs). A friend who dies then is noticed after 5 s.
 
 **Test.** `tunnel.TestFriendsWhoAllSendIntoASlowLineStayUp`, `TestSharesEndWithTheLoad` and `TestALineThatIsNotFullGivesNoShares`. `tunnel.TestFriendsWhoAllSendStayUpThoughTheUplinkHasLittleRoomForAnswers` shows what is left, and is expected to fail.
 We also had real routers send a large file each for a minute, once for each row.
