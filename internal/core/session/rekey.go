@@ -58,26 +58,35 @@ func (m *Manager) Suspend(block claim.Address) {
 // Carry takes the place of Drop, or follows Suspend, if the router goes on to serve the block under a newer claim.
 // If other holders may do so too, their readers are told to wait for them.
 func (m *Manager) Carry(to *Holder, shared bool) {
-	for _, s := range m.streams {
-		if s.link.Block == to.Block && s.dialer == nil && !s.mayCarry() && !s.visitor.read {
-			for _, a := range s.attachments { // the reader may hear of the claim before it hears that it has been sent away
-				m.sentAway.add(ticket{s.ticket.Holder, proofUnder(to.Key.Claim(), a.channel.Proof)}.key(), m.Loop.Now())
-			}
-		}
-	}
 	if m.carryVisitors(to.Block, func(s *Stream) { s.issueTicket(to) }); shared {
 		to.followedUntil = m.Loop.Now() + carryWait
 	}
+	for _, u := range m.unserved {
+		if u.block == to.Block {
+			m.sentAway.add(ticket{u.mark, proofUnder(to.Key.Claim(), u.proof)}.key(), m.Loop.Now())
+		}
+	}
+}
+
+// unserved is a visitor that was sent away at a newer claim. Its reader may ask under that claim, or a later one.
+type unserved struct {
+	block       claim.Address
+	mark, proof [8]byte
+	until       time.Duration
 }
 
 func (m *Manager) carryVisitors(block claim.Address, reticket func(*Stream)) {
+	m.unserved = slices.DeleteFunc(m.unserved, func(u unserved) bool { return m.Loop.Now() >= u.until })
 	for _, s := range slices.Clone(m.streams) {
 		switch {
 		case s.link.Block != block || s.dialer != nil:
 		case s.mayCarry():
 			s.carry()
 			reticket(s)
-		case !s.visitor.read: // its reader can start again
+		case !s.visitor.read: // its reader can start again, but may hear of the claim before it hears that
+			for _, proof := range s.proofs() {
+				m.unserved = append(m.unserved, unserved{block, s.ticket.Holder, proof, m.Loop.Now() + maxSilence})
+			}
 			s.stopReading()
 			s.leave(recordElsewhere, ErrReset)
 		default:
@@ -94,10 +103,18 @@ func proofUnder(current claim.Hash, ofChannel [8]byte) [8]byte {
 	return [8]byte(proof[:])
 }
 
+// proofs returns those that a visitor's reader may have.
+func (s *Stream) proofs() [][8]byte {
+	if !s.established {
+		return s.visitor.offered
+	}
+	return append([][8]byte{s.proof}, s.visitor.offered...)
+}
+
 // resumedBy reports whether a hello comes from the visitor's own reader.
 func (s *Stream) resumedBy(h *hello, holder *Holder) bool {
 	proves := func(proof [8]byte) bool { return h.Resume.Copy == proofUnder(holder.Key.Claim(), proof) }
-	return h.Resume == s.ticket || s.carryUntil != 0 && (proves(s.proof) || slices.ContainsFunc(s.visitor.offered, proves))
+	return h.Resume == s.ticket || s.carryUntil != 0 && slices.ContainsFunc(s.proofs(), proves)
 }
 
 // tendCarry ends a stream whose halves have not met in time. So young a claim has few holders to try, unless one has said that others follow.

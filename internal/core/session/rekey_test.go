@@ -142,13 +142,17 @@ func TestARequestDoesNotWaitForAHolderThatMayHaveBeenRetired(t *testing.T) {
 }
 
 func TestAVisitThatHasOnlyBegunOutlastsANewerClaimAndArrivesOnce(t *testing.T) {
-	for run := range 12 {
-		steps, newsTakes := run/2, run%2*2
+	for run := range 24 {
+		steps, newsTakes, follows := run/4, run%2*2, run%4 >= 2
 		for _, early := range []string{"", "GET /"} {
 			r := newRig()
 			s := r.reader.Dial(claim.Link{}, Service{Port: 80}, []byte(early))
 			_, _ = s.Write([]byte("GET /"[len(early):]))
-			r.step(steps)
+			if r.step(steps); follows {
+				r.breakPaths() // as its reader does, if that hears first
+				r.step(1)
+				r.server.Suspend(claim.Address{})
+			}
 			_, tell := r.rekey(2)
 			r.server.Carry(&r.holder, false)
 			r.step(newsTakes)

@@ -143,6 +143,7 @@ type Manager struct {
 	served   recent // a program has read them, so none may be served again
 	refused  recent // by ticket, like sentAway: no program has read them, so their readers may go to another holder
 	sentAway recent
+	unserved []unserved
 	pool     pool
 	hellos   sched.Budget
 	replays  replayGuard
