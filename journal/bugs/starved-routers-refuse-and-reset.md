@@ -21,9 +21,9 @@ Three runs of that plan on one core then had 0, 0 and 15 failed requests.
 | Before [requests waited](../requests-wait.md), and before [filler](../filler.md) | 157, 0 |
 | With those | 1, 716 |
 | A burst waits, and a backlog goes gradually | 0, 0, 104, 0 |
-| **And the verdict lasts 15 s** | 0, 0, 0, 0 |
+| **And the verdict lasts 15 s** | 0, 0, 0, 0, 0 |
 
-With the last, 700 to 900 connections were open when the overload ended, against 1,200 to 4,300 in the other runs. These are four runs and not ten.
+With the last, 700 to 900 connections were open when the overload ended in its first four runs, against 1,200 to 4,300 in the other runs. These are five runs and not ten.
 
 **Elsewhere.** The resets did not show in `steady` and `overload --seed 10` with all routers on one core. They did in overload-trace, during the overload.
 
