@@ -34,3 +34,13 @@ func TestACopyThatWasRenewedWithTheClockAheadKeepsWhatItsOriginalTakesBack(t *te
 		at(t, clock.heeds, func() { heeds(t, "the copy", renewed, meshOf(original), true) })
 	}
 }
+
+func TestACopyThatFirstStartsWithASlowClockGoesByTheOrderOfEvents(t *testing.T) {
+	for takenBack, keeps := range map[float64]bool{1: false, 3: true} {
+		original := granting(t)
+		renewed := copyOf(t, original.path)
+		at(t, 2, func() { must(renewed.RenewIdentity()) })
+		at(t, takenBack, func() { alter(t, original, takeBack) })
+		at(t, 0, func() { heeds(t, "the copy", renewed, meshOf(original), keeps) })
+	}
+}

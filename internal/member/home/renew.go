@@ -92,10 +92,10 @@ func (s *State) outlive(g *Grant, mesh Mesh) {
 // clockSlack is how far a moment may lie in the future before some clock is taken to be wrong.
 const clockSlack = time.Minute
 
-// beforeRenewal reports whether a withdrawal came before a renewal. If a moment lies in the future, the clocks cannot say.
+// beforeRenewal reports whether a withdrawal came before a renewal. If one moment lies in the future, the clocks cannot say.
 // A notice then counts if the mesh had it when the renewed router first caught up.
 func (s *State) beforeRenewal(withdrawal, renewal Moment) bool {
-	if max(withdrawal, renewal) > momentOf(time.Now().Add(clockSlack)) {
+	if soon := momentOf(time.Now().Add(clockSlack)); (withdrawal > soon) != (renewal > soon) { // if both do, it is the present clock that is behind
 		return s.JustRenewed
 	}
 	return withdrawal <= renewal

@@ -20,6 +20,15 @@ func (s *State) NoteServed(b *Block) {
 	}
 }
 
+// presumeServed is for the state of an earlier release, which kept no such record.
+func (s *State) presumeServed() {
+	for i := range s.Blocks {
+		if b := &s.Blocks[i]; s.Version < 5 && b.Copied && s.Following(b.Address) == nil {
+			s.NoteServed(b)
+		}
+	}
+}
+
 // keepServed drops the claims that no block has any more.
 func (s *State) keepServed() {
 	s.Served = slices.DeleteFunc(slices.Clone(s.Served), func(id Key) bool {

@@ -77,6 +77,7 @@ func (d *Dir) State() (*State, error) {
 	}
 	state.TakenOver = nil
 	state.noteUnscreened()
+	state.presumeServed()
 	// An older release's grants have no notices, and every copy of its directory must come to the same ones.
 	state.account(ledger{}, func(id string) Key { return claim.Derive(d.secret, "wick first grant 1", []byte(id)) })
 	state.Upgrading = state.Upgrading || state.Version < 4 && len(state.Granted) > 0 && !d.stamped()
