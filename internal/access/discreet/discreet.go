@@ -40,6 +40,17 @@ func NewVisit(typed string, expand Expand) Visit {
 	return v
 }
 
+// Bare returns the same visit with no secret link in it, or in what it would put in place of a nickname.
+func (v Visit) Bare() Visit {
+	bare := func(host string) string {
+		if link, err := claim.ParseLink(host); err == nil && !link.Bare() {
+			return subdomainsOf(host) + link.Block.Host()
+		}
+		return host
+	}
+	return Visit{v.Typed, bare(v.Host), func(host string) string { return bare(v.expand(host)) }}
+}
+
 // subdomainsOf returns what stands before the last two labels of a name.
 func subdomainsOf(host string) string {
 	labels := strings.SplitAfter(strings.TrimSuffix(host, "."), ".")

@@ -30,8 +30,9 @@ import (
 var held, unheld = claim.Address{1}, claim.Address{2}
 
 var (
-	unlisted = claim.Link{Block: claim.Address{3}, Secret: claim.Secret{3}}
-	expand   = strings.NewReplacer("diary.wick", unlisted.Host(), "notes.wick", held.Host()).Replace
+	unlisted     = claim.Link{Block: claim.Address{3}, Secret: claim.Secret{3}}
+	onceUnlisted = claim.Link{Block: held, Secret: claim.Secret{1}}
+	expand       = strings.NewReplacer("forum.wick", onceUnlisted.Host(), "diary.wick", unlisted.Host(), "notes.wick", held.Host()).Replace
 )
 
 const (
@@ -316,20 +317,23 @@ func TestALookUpLetsProgramsReachAnUnlistedSiteByItsAddress(t *testing.T) {
 	}
 }
 
+// asNobody makes sockets of another user, which are bound to a device if one is named.
+func asNobody(t *testing.T, device string) *net.Dialer {
+	const nobody = 65534
+	return &net.Dialer{Timeout: time.Minute, Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) {
+			must(t, errors.Join(syscall.Fchown(int(fd), nobody, nobody), syscall.BindToDevice(int(fd), device),
+				syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IPV6, syscall.IPV6_RECVERR, 1))) // or UDP would not hear of the failure
+		})
+	}}
+}
+
 func TestALookUpLendsAnotherUserNoSecret(t *testing.T) {
 	start(t)
-	const nobody = 65534
-	onceUnlisted := claim.Link{Block: held, Secret: claim.Secret{1}}
 	for name, secret := range map[string]bool{unlisted.Host(): true, "diary.wick": true, held.Host(): false, "notes.wick": false, onceUnlisted.Host(): false} {
 		for _, way := range []string{"tcp ", "udp ", "tcp wick0", "udp wick0"} {
 			network, device, _ := strings.Cut(way, " ")
-			other := net.Dialer{Timeout: time.Minute, Control: func(_, _ string, socket syscall.RawConn) error {
-				return socket.Control(func(fd uintptr) {
-					must(t, errors.Join(syscall.Fchown(int(fd), nobody, nobody), syscall.BindToDevice(int(fd), device),
-						syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IPV6, syscall.IPV6_RECVERR, 1))) // or UDP would not hear of the failure
-				})
-			}}
-			conn, err := other.Dial(network, netip.AddrPortFrom(resolve(t, name), echoPort).String())
+			conn, err := asNobody(t, device).Dial(network, netip.AddrPortFrom(resolve(t, name), echoPort).String())
 			if err == nil {
 				must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 				_, _ = conn.Write([]byte("x"))
@@ -340,6 +344,19 @@ func TestALookUpLendsAnotherUserNoSecret(t *testing.T) {
 				t.Errorf("%s by %s: %v", name, way, err)
 			}
 		}
+	}
+}
+
+func TestANicknameSpellsOutNoSecretForAnotherUser(t *testing.T) {
+	start(t)
+	conn, err := asNobody(t, "").Dial("tcp", netip.AddrPortFrom(resolve(t, "forum.wick"), echoPort).String())
+	must(t, err)
+	defer conn.Close()
+	const request = "GET / HTTP/1.1\r\nHost: forum.wick\r\nX-Site: forum.wick\r\n\r\n"
+	_, _ = io.WriteString(conn, request)
+	must(t, errors.Join(relay.CloseWrite(conn), conn.SetDeadline(time.Now().Add(time.Minute))))
+	if heard, err := io.ReadAll(conn); string(heard) != strings.ReplaceAll(request, "forum.wick", held.Host()) {
+		t.Errorf("the site heard %q, %v", heard, err)
 	}
 }
 

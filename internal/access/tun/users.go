@@ -4,7 +4,6 @@ package tun
 
 import (
 	"os"
-	"strings"
 
 	"lanternwick.org/wick/internal/access/discreet"
 	"lanternwick.org/wick/internal/access/sockets"
@@ -18,7 +17,7 @@ func (i *Interface) visitOf(first packet) (_ discreet.Visit, secret bool, _ erro
 	visit, err := i.names.visit(first.destination().Addr())
 	link, _ := claim.ParseLink(visit.Host) // an address has no secret
 	if secret = !link.Bare(); secret && i.anotherUsers(first) {
-		visit.Host, secret = strings.Replace(visit.Host, link.Host(), link.Block.Host(), 1), false
+		return visit.Bare(), false, err
 	}
 	return visit, secret, err
 }
