@@ -53,3 +53,15 @@ Each cell has the kbit/s delivered and the times that a tunnel went down, before
 | 256 kbit/s, 5% | 220, 4; 95, 0 | 213, 25; 137, 0 | 217, 14; 158, 0 |
 
 An independent test with real routers, by a model, had four sites read at once over such lines. Its runs varied widely. At 128 kbit/s and 2% their median was 37 kbit/s, against 55 before. At 256 kbit/s and 5% two runs gave 20 and 128, against 142 and 185.
+We repeated that test, for 45 s a run. These are the kbit/s of pages in every run.
+
+| Build | 128 kbit/s, 2% loss | 256 kbit/s, 5% |
+| --- | --- | --- |
+| Before | 92, 83, 68 | 201, 119, 166 |
+| **With shares** | **55, 17, 24** | **42, 130, 140** |
+| The line is divided among those who send, not all friends | 31, 14, 24, 18 | 103, 48, 79, 13 |
+| Shares need a third of packets to be lost | 22, 56, 27, 51 | 160, 95, 21, 41 |
+| No shares, but the patience and the fewer pings | 75, 73, 76 | 159, 48, 33 |
+
+So on such a line pages can take two to five times as long, although it carries about three quarters of what it did. We suppose that the rest is readers' retries, and did not trace it.
+Without shares, tunnels went down again on 8 of the test's 15 lines. None of the three changes was kept. Left to try: give shares only once a friend has been silent for seconds and come back.

@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: availability.
 
-When all friends send at once into a line that has under 16 kbit/s for each of them, a tunnel can go down. Friends who run 0.3.1 can also swamp a faster line, such as 256 kbit/s among eight.
+When all friends send at once into a line that has under 16 kbit/s for each of them, a tunnel can go down. Friends who run 0.3.1 can also swamp a faster line, such as 256 kbit/s among eight. On a full line of 256 kbit/s or less, the shares that keep tunnels up can make pages take two to five times as long as with 0.3.1.
 
 **Found by.** The project's own measurements of an earlier release.
 
