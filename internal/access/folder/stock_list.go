@@ -30,6 +30,8 @@ type listedEntry struct {
 	Traces metadata.Traces
 	// Doubted says that the member may have replaced or dropped the file.
 	Doubted bool
+	// Further says that the file has appeared at an Unfilled place, so that the inventory lacks it.
+	Further bool
 }
 
 // shown leaves out the size and the hash of a file that is in doubt, so that copies keep it, and serve it to nobody.
@@ -104,7 +106,7 @@ func (h *Handler) carryOver(list *lastList, lost losses, mended bool) bool {
 		restoring[loss.Place] = h.stock.restoring(loss.Place)
 	}
 	for _, e := range slices.Concat(had.Last.Entries, had.Last.Withdrawn) {
-		if !lost.hit(e) || !e.IsFolder() && !had.has(e.place()) {
+		if _, there := found[e.Name]; !lost.hit(e) || !e.IsFolder() && !had.has(e.place()) && (!e.Further || there) {
 			continue
 		}
 		wasListed[e.place()] = true
@@ -120,12 +122,18 @@ func (h *Handler) carryOver(list *lastList, lost losses, mended bool) bool {
 			list.Withdrawn = append(list.Withdrawn, e)
 		}
 	}
-	for _, e := range added {
-		add(e)
-	}
 	for _, file := range had.Files {
 		if lost.cover(file) && !wasListed[file] { // no copy has it, and none may say that there is no such file
 			add(listedEntry{Entry: filelist.Entry{Name: file}})
+		}
+	}
+	for _, e := range added {
+		clashes := named[e.Name+"/"]
+		for above := path.Dir(e.Name); above != "."; above = path.Dir(above) {
+			clashes = clashes || named[above]
+		}
+		if e.Further = true; !clashes {
+			add(e)
 		}
 	}
 	for name, place := range had.Last.Fronted {

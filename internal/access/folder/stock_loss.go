@@ -240,7 +240,9 @@ func (h *Handler) misses(name string, err error) bool {
 	}
 	s.Lock()
 	defer s.Unlock()
-	return s.had != nil && s.had.hasAnyAt(place) && (cannotRead(err) || s.lost.cover(place) && errors.Is(err, fs.ErrNotExist))
+	lost := s.lost.cover(place) && errors.Is(err, fs.ErrNotExist)
+	return s.had != nil && (cannotRead(err) || lost) && (s.had.hasAnyAt(place) ||
+		lost && s.had.Last != nil && slices.ContainsFunc(s.had.Last.Entries, func(e listedEntry) bool { return e.Further && e.place() == place }))
 }
 
 // missesTarget is misses for a name that leads elsewhere in the folder by symbolic links.

@@ -121,6 +121,23 @@ func TestCopiesServeMissingFilesOnlyWhileARestoreGoesOn(t *testing.T) {
 	})
 }
 
+func TestAFurtherFileOfAnUnfilledFolderIsKeptLikeTheRest(t *testing.T) {
+	h := madeAnewWhileOff(t, "new.txt", "new", time.Hour)
+	expectDoubted(t, h, "a.txt", "b.txt")
+	must(t, os.Remove(filepath.Join(h.Path, "new.txt")))
+	fill(t, h.Path, archived...)
+	h = restarted(h)
+	expectDoubted(t, h, "new.txt")
+	expectStatus(t, h, map[string]int{"/new.txt": http.StatusServiceUnavailable})
+}
+
+func TestAFurtherFileWhoseFolderWasAPageStopsNoList(t *testing.T) {
+	h := madeAnewWhileOff(t, "a.txt", "a.txt", 0)
+	fill(t, h.Path, "b.txt/old")
+	must(t, os.Chtimes(filepath.Join(h.Path, "b.txt/old"), time.Time{}, time.Now().Add(-time.Hour)))
+	expectDoubted(t, h, "b.txt")
+}
+
 func TestARestoreOfABackupFromBeforeTheStockIsNoRebuild(t *testing.T) {
 	var breach error
 	h := madeAnewWhileOff(t, "a.txt", "a text that is longer than all", 0)

@@ -163,7 +163,9 @@ func (y *tally) judge(t *tree, had *inventory, unwatched map[string]bool) losses
 		if r := y.refills[place]; r.newName || r.longer && !had.Away[place] {
 			continue
 		}
-		if slices.ContainsFunc(had.under(place), func(file string) bool { return had.diskOf(file) == place && lacks(file) }) {
+		misses := func(file string) bool { return had.diskOf(file) == place && lacks(file) }
+		if slices.ContainsFunc(had.under(place), misses) ||
+			had.Last != nil && slices.ContainsFunc(had.Last.Entries, func(e listedEntry) bool { return e.Further && misses(e.place()) }) {
 			lost = lost.with(&LossError{place, Unfilled})
 		}
 	}

@@ -74,3 +74,22 @@ func TestNoOldPageIsServedOrLostAfterARebuild(t *testing.T) {
 		})
 	}
 }
+
+func TestALossIsNotedWhileNobodyAsks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		first.write("b.txt", "only copy")
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		time.Sleep(time.Minute)
+		must(0, os.Rename(first.folder, filepath.Join(t.TempDir(), "old")))
+		time.Sleep(time.Minute)
+		must(0, os.Mkdir(first.folder, 0o700))
+		first.put("one")
+		second.start()
+		if time.Sleep(time.Minute); siteIn(second.folder)["b.txt"] != "only copy" {
+			t.Errorf("the follower has %v", siteIn(second.folder))
+		}
+	})
+}

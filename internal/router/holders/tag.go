@@ -57,6 +57,9 @@ func (s *Site) tagUnless(ctx context.Context, stale func(*walked) bool) string {
 			began := time.Now()
 			tag, err := files.Tag()
 			s.tags.last.Store(&walked{files, tag, began, time.Now()})
+			if err != nil && s.Following == nil {
+				_ = files.Check() // which notes that the folder is away, even if nobody visits
+			}
 			return tag, err
 		}):
 		case <-time.After(tagWait):
