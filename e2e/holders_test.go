@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
@@ -475,6 +476,24 @@ func TestAFollowerAnswersForNoAddressThatItHasNotHeardOf(t *testing.T) {
 	if got, err := reader.Get(ctx, "socks5h", "http://7."+e.main+"/lamps.txt"); err == nil {
 		t.Errorf("address 7 gives %q", got)
 	}
+}
+
+func TestARunningFollowerSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
+	w, first, _ := newRing(t, 6)
+	second := w.mesh[4]
+	e := w.publishEssays(first)
+	putBack := w.copyDisk(first)
+	copied := e.invite(first, second)
+	w.inStep(first, second)
+	putBack()
+	time.Sleep(10 * time.Second)
+	e.put("lamps.txt", "On lamps, again")
+	ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
+	defer cancel()
+	knownbug.Unsteady(t, "follower-finds-old-disk-late", second.Await(ctx, func(control.Status) bool {
+		text, _ := os.ReadFile(filepath.Join(copied, "lamps.txt"))
+		return string(text) == "On lamps, again"
+	}))
 }
 
 func TestAnEditOnADiskFromBeforeTheFirstInvitationReachesTheFollower(t *testing.T) {

@@ -16,4 +16,4 @@ A first holder whose directory was put back from before its first invitation too
 
 **Cost.** A router that starts on a copy reads each published folder once, even if it has no follower.
 
-**Test.** `e2e.TestAnEditOnADiskFromBeforeTheFirstInvitationReachesTheFollower`. The finder's script passed once with its trigger, and once without.
+**Test.** `e2e.TestAnEditOnADiskFromBeforeTheFirstInvitationReachesTheFollower`. The finder's script passed once with its trigger, and once without. It later failed 2 runs of 5, because [the follower can be late](follower-finds-old-disk-late.md).

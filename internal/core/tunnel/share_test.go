@@ -5,11 +5,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 // swamp has all friends send without end, and returns an error if a tunnel goes down within a minute.
 func swamp(n *network, allUp func() bool) error {
-	n.expect("up", 30*time.Second, allUp)
+	n.expect("up", 15*time.Second, allUp)
 	n.run(30 * time.Second)
 	for _, friend := range n.routers[1:] {
 		friend.send(1 << 30)
@@ -55,6 +57,19 @@ func TestSharesEndWithTheLoad(t *testing.T) {
 	if kbit := (home.friends[0].received - before) * 8 / 20 / 1000; kbit < 200 {
 		t.Errorf("the last busy friend delivers %d kbit/s of 256", kbit)
 	}
+}
+
+func TestSharesEndWhenASlowLineRecovers(t *testing.T) {
+	n, home, allUp := star(t, line{mbit: 0.064, delay: 40 * ms, queue: 500 * ms}, 8)
+	n.check(swamp(n, allUp))
+	home.line.mbit, home.downlink.mbit = 4, 4
+	before := home.friends[0].received
+	n.run(15 * time.Second)
+	var breach error
+	if got := home.friends[0].received - before; got < 50<<10 {
+		breach = fmt.Errorf("a friend has delivered %d bytes in 15 s, though its part of the line carries a page in one", got)
+	}
+	knownbug.Expect(t, "shares-outlast-a-slow-spell", breach)
 }
 
 func TestALineThatIsNotFullGivesNoShares(t *testing.T) {

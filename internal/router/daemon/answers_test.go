@@ -37,7 +37,7 @@ func TestUploadLength(t *testing.T) {
 
 func TestCompareAnswers(t *testing.T) {
 	for change, want := range map[[2]string]session.Likeness{
-		{"Mon", "Tue"}: session.Same, {"99", "100"}: session.Same, {"Sun", "Sat"}: session.Alike, {`"7"`, `"8"`}: session.Alike,
+		{"Mon", "Tue"}: session.Same, {"Mon", "Monday"}: session.Same, {"99", "100"}: session.Same, {"Sun", "Sat"}: session.Alike, {`"7"`, `"8"`}: session.Alike,
 		{"5000", "5001"}: session.Different, {"200", "206"}: session.Different, {"Date: 1", "Date: 2"}: session.Different,
 	} {
 		if got := compareAnswers([]byte(anAnswer), []byte(strings.Replace(anAnswer, change[0], change[1], 1))); got != want {
