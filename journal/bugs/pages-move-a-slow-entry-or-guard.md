@@ -49,4 +49,4 @@ The tests of `lab/hostile` pass as before.
 | The ring of islands: longest loop; worst repair | Not run | None; 7.4 s |
 
 **Test.** `node.TestAProbeThatWaitsBehindPicturesMovesNoEntry`, `node.TestATestThatWaitsInAFullLineMovesNoGuard` and `node.TestAProbeThatWaitsForItsTurnMovesNoGuard` each fail without their rule. `node.TestARemoteOwnerLeavesAGuardThatAnswersProbesAndDropsSessions` failed while the wait had no bound.
-`node.TestPicturesMoveNoEntryOrGuardWhateverTheDraws` plays eight cases until one fails, which is expected to fail.
+`node.TestPicturesThatFillANarrowLineMoveNoEntryOrGuard` plays 28 cases of 32 pictures, which must all pass. `node.TestPicturesMoveNoEntryOrGuardWhateverTheDraws` plays eight cases of 96 until one fails, which is expected to fail.

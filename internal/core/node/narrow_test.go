@@ -42,14 +42,17 @@ func fillNarrowLineWith(t *testing.T, count int, seed uint64, narrow int, kbit [
 }
 
 func TestPicturesThatFillANarrowLineMoveNoEntryOrGuard(t *testing.T) {
-	for _, narrow := range []int{0, 12} {
-		for _, kbit := range narrowLines {
-			t.Run(fmt.Sprint(narrow, int(kbit[0])), func(t *testing.T) {
-				t.Parallel()
-				if err := fillNarrowLine(t, 1, narrow, kbit); err != nil {
-					t.Fatal(err)
-				}
-			})
+	t.Parallel()
+	for seed := uint64(1); seed <= 7; seed++ {
+		for _, narrow := range []int{0, 12} {
+			for _, kbit := range narrowLines {
+				t.Run(fmt.Sprint(seed, narrow, int(kbit[0])), func(t *testing.T) {
+					t.Parallel()
+					if err := fillNarrowLine(t, seed, narrow, kbit); err != nil {
+						t.Fatal(err)
+					}
+				})
+			}
 		}
 	}
 }
