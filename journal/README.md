@@ -21,7 +21,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [A note walks before it spreads](walking-notes.md) | In use |
 | [Gateways that depart from UPnP](gateway-quirks.md) | In use |
 | [Leaving a lossy link](lossy-links.md) | In use |
-| [Shares of a slow line](shares.md) | In use |
+| [Shares of a slow line](shares.md) | **Gone.** They slowed pages more than they helped |
 
 ## Routes and the directory
 
@@ -429,6 +429,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [crowd-examines-a-file-again](bugs/crowd-examines-a-file-again.md) | crash or hang | 2 | fixed |
 | [deep-overload-loses-tunnels](bugs/deep-overload-loses-tunnels.md) | crash or hang | 2 | not shown |
 | [early-reset-is-lost](bugs/early-reset-is-lost.md) | crash or hang | 2 | fixed |
+| [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
 | [overload-trace](bugs/overload-trace.md) | crash or hang | 2 | fixed |
 | [stalled-folder-piles-up-threads](bugs/stalled-folder-piles-up-threads.md) | crash or hang | 2 | fixed |
 | [starved-router-buries-old-connections](bugs/starved-router-buries-old-connections.md) | crash or hang | 2 | fixed |
@@ -512,7 +513,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | open |
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
-| [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | availability | 3 | open |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
 | [half-copied-followers-share-nothing](bugs/half-copied-followers-share-nothing.md) | availability | 3 | open |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
@@ -531,7 +531,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | open |
-| [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | open |
+| [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | fixed |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | availability | 3 | fixed |

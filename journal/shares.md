@@ -17,7 +17,7 @@ Each row adds to the one before. None was kept.
 
 ## At the receiver
 
-Only the receiver sees all that comes in, so it [tells its friends their shares](../docs/protocol/tunnel.md#shares). The hard part is to know a full line from a lossy or stalling one, where shares would only do harm.
+Only the receiver sees all that comes in, so it tells its friends their shares: at first half of the line, divided by their number. A share grows by 2% a second, or by 25% while the line is less than half used, and ends at 128 kbit/s. The hard part is to know a full line from a lossy or stalling one, where shares would only do harm.
 A full line never pauses, so each packet comes as long after the last as its size needs. Packets that are lost at random do not.
 
 The 21 lines have 64 to 2,000 kbit/s, 3 to 32 friends, and buffers of 0.1, 0.5 or 3 s. All friends send for two minutes. Each row changes the one before.
@@ -65,3 +65,8 @@ We repeated that test, for 45 s a run. These are the kbit/s of pages in every ru
 
 So on such a line pages can take two to five times as long, although it carries about three quarters of what it did. We suppose that the rest is readers' retries, and did not trace it.
 Without shares, tunnels went down again on 8 of the test's 15 lines. None of the three changes was kept. Left to try: give shares only once a friend has been silent for seconds and come back.
+
+## Undone
+
+Shares also [outlasted a slow spell](bugs/shares-outlast-a-slow-spell.md) by up to a minute. The two costs were worse than the bug, so everything in this entry was removed before any release had it.
+Sending the oldest lost payload first went too, since it had never been measured by itself.

@@ -13,7 +13,7 @@ of uploads under 80 KiB, 5% took over 20 s, of those up to 160 KiB 23%, and of l
 
 **Tried and failed.** [Short uploads no longer go behind long downloads](short-upload-waits.md). The plans `overload` and `return` then passed, once each, but this one did no better.
 In virtual time, 137 of 714 uploads were late. With an upload keeping its turn when it outgrows its class, 119 were. With uploads sent as pages up to 320 KiB, 89 were. Neither ends the bug, and neither was kept.
-With [tunnels that send their oldest lost payload first](../shares.md), the plan had 97 late requests of 7,459, while its routers waited 5.4 times as long as they ran.
+With [tunnels that sent their oldest lost payload first](../shares.md), which was later undone, the plan had 97 late requests of 7,459, while its routers waited 5.4 times as long as they ran.
 
 **Elsewhere.** The same run had 24 breaches of **survives**, all [at sites with two holders](other-holder-resets-an-answer.md): 14 UDP conversations, 8 pages and 2 downloads. 0.3.1 had two. Why the pages and downloads broke was not traced.
 

@@ -14,7 +14,6 @@ const (
 	controlRelay   = 3 // a slot of the sender's roll, and a note for that friend
 	controlNote    = 4 // the hops that a note has left, and the note
 	controlWish    = 5 // the sender wants the tunnel on TCP
-	controlShare   = 6 // how fast the receiver may send
 
 	// What one friend may have us read: twice a note for each other friend in each noteInterval, and the reports.
 	controlsPerSecond = 24
@@ -30,8 +29,6 @@ func (p *peer) sendControlFrame(now time.Duration, kind byte, body []byte) {
 
 func (p *peer) receiveControlFrame(now time.Duration, control []byte, newest bool) {
 	switch kind, body := control[0], control[1:]; {
-	case kind == controlShare && newest && len(body) == 2:
-		p.receiveShare(now, body)
 	case kind == 0 || p.endpoint.host == nil || !p.taken.admits(now, controlsPerSecond, controlsBurst):
 	case kind == controlReport && newest && len(body) == reportSize:
 		p.receiveReport(now, body)

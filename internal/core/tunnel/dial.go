@@ -48,7 +48,7 @@ func (p *peer) dialGap(now time.Duration) time.Duration {
 	switch {
 	case p.endpoint.thrifty && now-p.dialSince > eagerFor:
 		return 2 * slowDialInterval
-	case hopeless || p.endpoint.onSlowLine() || p.endpoint.swamped(now):
+	case hopeless || p.endpoint.onSlowLine():
 		return slowDialInterval
 	case max(p.lastHeard, p.lastHello) > p.dialSince:
 		return min((now-p.dialSince)/4, slowDialInterval)

@@ -81,3 +81,26 @@ func TestAReturningRouterIsDialledInTimeByEveryCarrier(t *testing.T) {
 		n.expect("heard", DialledWithin, func() bool { return b.info().Heard })
 	})
 }
+
+func TestFriendsSendAtFullSpeedSoonAfterASlowSpell(t *testing.T) {
+	for _, kbit := range []float64{64, 128} {
+		n, home, allUp := star(t, line{mbit: kbit / 1000, delay: 40 * ms, queue: 500 * ms}, 8)
+		n.expect("up", 15*time.Second, allUp)
+		n.run(30 * time.Second)
+		for _, friend := range n.routers[1:] {
+			friend.send(1 << 30)
+		}
+		n.run(time.Minute)
+		home.line.mbit, home.downlink.mbit = 4, 4
+		var before [8]int
+		for id := range before {
+			before[id] = home.friends[id].received
+		}
+		n.run(15 * time.Second)
+		for id := range before {
+			if got := home.friends[id].received - before[id]; got < 50<<10 {
+				t.Errorf("after %v kbit/s, friend %d delivered %d bytes in 15 s, though its part of the line carries a page in one", kbit, id, got)
+			}
+		}
+	}
+}

@@ -158,15 +158,7 @@ func (p *peer) pingGap() time.Duration {
 	if p.sent.len() > 0 {
 		overdue = max(overdue, p.lastPing-max(p.sent.front().at, p.lastHeard-overdue))
 	}
-	return max(pingInterval, (overdue-p.rtt.steady)/4, p.leastPingGap())
-}
-
-// leastPingGap keeps pings and their answers from filling a swamped line, at either end.
-func (p *peer) leastPingGap() time.Duration {
-	if e := p.endpoint; e.swamped(e.now) || p.sharing(e.now) {
-		return time.Second
-	}
-	return 0
+	return max(pingInterval, (overdue-p.rtt.steady)/4)
 }
 
 func (p *peer) ping(now time.Duration) {
@@ -196,7 +188,7 @@ func (p *peer) heartbeat(now time.Duration) {
 		rest = min(rest, shortRest)
 	}
 	switch {
-	case p.proven && now-max(p.lastPing, p.lastData) >= max(p.rtt.rise.idleAfter(), restsForAPing*rest, p.leastPingGap()):
+	case p.proven && now-max(p.lastPing, p.lastData) >= max(p.rtt.rise.idleAfter(), restsForAPing*rest):
 		p.ping(now)
 	case p.throttle.wantsStream() && p.proven && now-p.lastWish >= rest:
 		p.lastWish = now

@@ -69,9 +69,6 @@ func (p *peer) patience(began time.Duration) time.Duration {
 // slowness is the silence that a link can have while it works. On a slow line, the
 // packets of another tunnel or two can keep ours waiting for longer than downAfter.
 func (p *peer) slowness(began time.Duration) time.Duration {
-	if p.endpoint.swamped(began) {
-		return longestStall
-	}
 	return max(p.stalls.lateness(began)*latePatience, 2*p.congestion.timeFor(leastWindow), downAfter)
 }
 

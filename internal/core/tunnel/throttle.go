@@ -50,7 +50,7 @@ func (p *peer) judgeCarrier(now time.Duration) {
 		limit = min(limit, c.hint/streamGain)
 	}
 	stuck := p.outgoing.len() > 0 && p.outgoing.front().losses >= blackHoleLosses
-	slow := c.full(now) && c.rate < limit && (p.woken || len(p.resend) > 0)
+	slow := c.full(now) && c.rate < limit && (p.woken || p.resend.len() > 0)
 	switch {
 	case p.endpoint.host == nil || !p.up || !stuck && !slow:
 		t.poor = max(t.poor-plainTick, 0)
