@@ -26,6 +26,6 @@ The simulator played `generate --routers 300 --seed 23 --duration 60s --deadline
 | After the reply | 1,050 ms | 1,438 ms | 0 of 1,471 | 644,244 |
 
 Only a connection's first request pays that. Requests with a cookie or a query paid it already. TLS and SSH take one round trip more to start.
-A folder's front page is as quick as before, and so are the questions that holders ask each other.
+A folder's front page is as quick as before, and so are the questions that holders ask each other. They [later came to wait too](bugs/old-disk-and-clock-repeat-a-get.md), since a recorded question could mislead a holder.
 
 A closed port would have been known one round trip later too, after five. So a reader that is refused now asks the next three picks at once, and knows it after three.

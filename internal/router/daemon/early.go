@@ -122,10 +122,3 @@ func (d *Daemon) awaitEarlyMark(stream *session.Stream) (safe bool) {
 	})
 	return err == nil && safe
 }
-
-// actsOnHello reports whether a port may act on a hello alone. No mark outlasts an old disk together with a clock that
-// was set back, so that is only for what the router answers itself, where a recording changes nothing. It runs under the lock.
-func (d *Daemon) actsOnHello(p port) bool {
-	s := d.services[d.servedAt(p)]
-	return p.service == holdersService || s != nil && s.Folder != ""
-}

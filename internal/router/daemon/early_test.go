@@ -2,13 +2,17 @@ package daemon
 
 import (
 	"bufio"
+	"context"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
@@ -106,4 +110,95 @@ func TestAHelloAloneReachesNoProgram(t *testing.T) {
 		}
 		return wasEarly
 	})
+}
+
+// As above, for what the router answers itself. A recorded question would tell a holder of files that its follower no longer has.
+func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
+	const request = "GET / HTTP/1.0\r\n\r\n"
+	for name, call := range map[string]func(t *testing.T, owner, reader *router, host string) (io.Closer, error){
+		"a folder": func(t *testing.T, _, reader *router, host string) (io.Closer, error) {
+			return reader.Ask(t.Context(), host, 80, []byte(request))
+		},
+		"the port for holders": func(t *testing.T, owner, reader *router, _ string) (io.Closer, error) {
+			b := &owner.enforced().Blocks[0]
+			link := claim.Link{Block: b.Address, Secret: b.Links.Main.Secret, Pass: b.HoldersPass()}
+			return siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, []byte(request))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var paused atomic.Pointer[router]
+			var found atomic.Bool
+			arrived, unread := make(chan struct{}, 1), make(chan int, 1)
+			var owner, reader *router
+			owner, reader = pair(t, Options{Configure: func(config *node.Config) {
+				accept, unix := config.Accept, config.Unix
+				config.Unix = func() int64 {
+					if paused.Load() == nil {
+						return unix() - 60 // at the start, so the floor is low
+					}
+					return unix()
+				}
+				config.Accept = func(s *session.Stream) {
+					if s.EarlyStamp() != 0 && !found.Swap(true) {
+						paused.Load().mu.Lock()
+						time.AfterFunc(500*time.Millisecond, func() {
+							defer paused.Load().mu.Unlock()
+							owner.With(func(time.Duration, *node.Node) {
+								n, _ := s.Read(make([]byte, len(request)))
+								unread <- n
+							})
+						})
+					}
+					accept(s)
+					select {
+					case arrived <- struct{}{}:
+					default:
+					}
+				}
+			}})
+			paused.Store(reader)
+			host := owner.hold(0, folderOn(t, 80))
+			eventually(t, "early data", func() bool {
+				conn, err := call(t, owner, reader, host)
+				if err == nil {
+					defer conn.Close()
+					<-arrived
+				}
+				return found.Load()
+			})
+			if n := <-unread; n != len(request) {
+				t.Errorf("the router has read %d bytes that only a hello has brought", len(request)-n)
+			}
+		})
+	}
+}
+
+func TestAFolderGoesByWhatChangedDuringALongHandshake(t *testing.T) {
+	owner, reader := pair(t, Options{})
+	host := owner.hold(0, folderOn(t, 80))
+	listener, err := owner.Listen(t.Context(), "tcp", "library", 7)
+	check(t, err)
+	var folder *service
+	owner.With(func(time.Duration, *node.Node) { folder = slices.Collect(maps.Values(owner.services))[0] })
+	gone, withdraw := context.WithCancel(t.Context())
+	withdraw()
+	for name, serve := range map[string]func(visit){
+		"nothing":           func(v visit) { check(t, folder.serveFolder(v, func() *service { return folder })) },
+		"a better holder":   func(v visit) { check(t, folder.serveFolder(v, func() *service { return nil })) },
+		"it is unpublished": func(v visit) { owner.admit(&service{Service: folder.Service, files: folder.files, published: gone}, v) },
+	} {
+		near, err := reader.Dial(t.Context(), "tcp", host, 7)
+		check(t, err)
+		_, err = io.WriteString(near, "GET /a.txt HTTP/1.0\r\n\r\n")
+		check(t, err)
+		far, err := listener.Accept()
+		check(t, err)
+		v := far.(visit)
+		v.came = v.came.Add(-firstRequestWait)
+		serve(v)
+		if got, _ := io.ReadAll(near); strings.HasSuffix(string(got), "text") != (name == "nothing") {
+			t.Errorf("%s: the answer is %q", name, got)
+		}
+		near.Abort()
+	}
 }

@@ -41,7 +41,8 @@ type service struct {
 // A visit is an accepted connection.
 type visit struct {
 	*conn
-	who program.Visitor
+	who  program.Visitor
+	came time.Time // when its hello did
 }
 
 // Reader is for control.ReaderOf.
@@ -110,10 +111,11 @@ func (d *Daemon) accept(stream *session.Stream) {
 	c := d.newConn(p.block, p.service)
 	c.attach(stream)
 	who := program.Visitor{Link: stream.Link(), Reader: d.blocks[p.block].ReaderOf(stream.Link())}
-	early := d.actsOnHello(p)
+	came := time.Now()
 	d.workers.Go(func() {
-		if (early || c.waitUntil(d.running, stream.Established) == nil) && d.awaitEarlyMark(stream) {
-			handle(visit{c, who})
+		// No mark outlasts an old disk together with a clock that was set back, so a hello alone is never served.
+		if c.waitUntil(d.running, stream.Established) == nil && d.awaitEarlyMark(stream) {
+			handle(visit{c, who, came})
 		} else {
 			c.Abort()
 		}
@@ -155,6 +157,10 @@ func (d *Daemon) handlerAt(p port) func(visit) {
 
 // admit serves a visitor, or refuses before it has read anything, which sends the reader on to any other holder.
 func (d *Daemon) admit(s *service, v visit) {
+	if s.published.Err() != nil { // during the handshake
+		v.Abort()
+		return
+	}
 	defer context.AfterFunc(s.published, v.Abort)()
 	err := d.descriptors.admit()
 	if err == nil {
@@ -186,7 +192,7 @@ func (s *service) serveFolder(v visit, current func() *service) error {
 	if err := s.files.Check(); err != nil {
 		return err
 	}
-	freshUntil := time.Now().Add(firstRequestWait)
+	freshUntil := v.came.Add(firstRequestWait)
 	relay.ServeVisitor(v, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		by := s
 		if time.Now().After(freshUntil) {
