@@ -13,6 +13,12 @@ A router that returns can send requests to a replaced or seized holder, if the o
 **Fix.** In part. News that only a silent friend has must lie in a part of the mesh that no other friend reaches. So while over a third of the doors that the router last reached have no route, it waits 20 s for such a friend, and not 6. That leaves 10 of the 30 s in which routes must work again.
 
 The rest has no fix while one router's failure may not stop another. Take two meshes that differ only in that the silent friend is off for good in one, and knows of a rekey in the other. The returning router receives the same packets in both, so it acts alike in both. If it ever reads in the first, it sends a request to the old holder in the second.
+The reader can thus do nothing more, and neither can the old holder, which has not heard either and may be seized. Only the rekey could still wait, and it has two ways to do so. Both were argued, and not built.
+
+| The rekey counts as saved only when | Why not |
+| --- | --- |
+| The old claim's lease has run out | A seized holder must not be able to renew it, so that takes the owner's key. A site would then stop whenever its owner is away, although a second router holds it |
+| Most of the mesh has it, and readers wait for most of the mesh | No router can count the mesh, since doors cost nothing to make. One friend's failure would also stop all reading on the smaller side |
 
 **Tried and failed.** Waiting for every friend without a limit ended the bug in simulation. A router with one friend that was off or stalled then did not catch up, and two tests of that promise failed. Waiting 20 s whenever any door is missing was not built: in a large mesh some always are, so every start and every waking beside a friend who is off would take that long. Catching up again when a late friend comes would not help, since the requests leave before that.
 
