@@ -30,7 +30,10 @@ func TestARouterOutOfDescriptorsSaysSoAndObeysCommands(t *testing.T) {
 				idle = append(idle, conn)
 			}
 		}
-		w.check(c.full.Await(w.ctx, func(s control.Status) bool { return strings.Contains(strings.Join(s.Problems, ""), "file descriptors") }))
+		// The status tells of a shortage as it begins, and the log of the first refusal.
+		w.check(c.full.Await(w.ctx, func(s control.Status) bool {
+			return strings.Contains(strings.Join(s.Problems, ""), "file descriptors") && strings.Contains(c.full.Log(), "file descriptors")
+		}))
 		w.run(c.full, "nickname", "add", "library", s.host)
 		if n := strings.Count(c.full.Log(), "file descriptors"); n != 1 {
 			t.Errorf("the shortage was logged %d times", n)

@@ -135,8 +135,10 @@ func Record(r *record.Record) (*Report, error) {
 func (r *Report) Err() error {
 	var failed []string
 	for _, v := range r.Verdicts {
-		if v.unexpected() > 0 || v.Cases == 0 && !v.mayBeIdle {
+		if v.unexpected() > 0 {
 			failed = append(failed, v.Name)
+		} else if v.Cases == 0 && !v.mayBeIdle {
+			failed = append(failed, v.Name+" (nothing to judge)")
 		}
 	}
 	if failed != nil {

@@ -104,6 +104,12 @@ func New(name string, seed uint64, routers int) (*Plan, error) {
 		p.Second[cast[0]], cast = cast[1], cast[2:]
 	}
 	p.Strangers, p.Aims = true, everyAim
+	if name == "short" {
+		// So few of its random requests have a revoked link that a run could have none.
+		for block := range p.Routers {
+			p.addWith(64, (block+p.Routers/2)%p.Routers, Knock, block)
+		}
+	}
 	if name != "outside" {
 		p.drawFaults(cast)
 		p.Aims = append([]string{"alone", "informed", "rekey"}, everyAim...)
