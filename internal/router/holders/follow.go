@@ -245,6 +245,7 @@ func (s *Site) look(ctx context.Context, first byte) (seen sight) {
 // follow stays with the first holder until that falls silent or loses its files, and with another until it has nothing more.
 // It returns only errors that are this router's to mend.
 func (s *Site) follow(ctx context.Context, p *peer) error {
+	p.Conn = abrupt{p.Conn}
 	defer p.Close()
 	s.note(func(now *progress) {
 		now.source, now.pick, now.pass, now.looks, now.searched = p.Key, p.pick, p.pass, 0, false

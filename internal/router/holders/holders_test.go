@@ -43,6 +43,7 @@ type mesh struct {
 	floors map[claim.Address]claim.Claim
 	raised int
 	split  bool // no floor gets from the first holder to a follower
+	wary   bool // heralds pass over a holder that ignores hellos
 }
 
 type holder struct {
@@ -68,6 +69,8 @@ type holder struct {
 	stored Stored
 	picked [256]bool
 	misled int // so many of its visits lead back to itself
+	// knocked has the links of streams that were closed after it had failed. They go on sending hellos.
+	knocked []claim.Link
 }
 
 func (h *holder) State() *home.State {
@@ -158,6 +161,9 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question [
 	at := int(pick) % len(h.m.up)
 	ring := slices.Concat(h.m.up[at:], h.m.up[:at])
 	at = slices.IndexFunc(ring, func(other *holder) bool {
+		if h.m.wary && slices.ContainsFunc(other.knocked, func(l claim.Link) bool { return !other.state.Blocks[0].AdmitsHolder(l) }) {
+			return false
+		}
 		return (other == h || !other.silent.Load() && !h.silent.Load()) && len(other.state.Blocks) > 0 && other.state.Blocks[0].AdmitsHolder(link)
 	})
 	if at < 0 {
@@ -178,7 +184,28 @@ func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, question [
 		}
 		return other.silent.Load() || other.onlyFiles.Load()
 	}}, link)
-	return ours, nil
+	alive := other.alive
+	return &stream{Conn: ours, linger: func() {
+		h.m.mu.Lock()
+		defer h.m.mu.Unlock()
+		if alive.Err() != nil {
+			other.knocked = append(other.knocked, link)
+		}
+	}}, nil
+}
+
+// A stream lingers if it is closed before it is aborted.
+type stream struct {
+	net.Conn
+	ended  sync.Once
+	linger func()
+}
+
+func (s *stream) Abort() { s.ended.Do(func() {}) }
+
+func (s *stream) Close() error {
+	s.ended.Do(s.linger)
+	return s.Conn.Close()
 }
 
 func (h *holder) fallSilent() { h.silent.Store(true) }

@@ -58,6 +58,26 @@ func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
 	knownbug.Expect(t, "half-copied-followers-share-nothing", breach)
 }
 
+func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first, second := forgetfulFirst(t)
+		time.Sleep(time.Hour + time.Minute)
+		for visits := second.visits.Load(); second.visits.Load() == visits; { // until it has just looked
+			time.Sleep(time.Second)
+		}
+		first.start()
+		time.Sleep(10 * time.Second)
+		first.put("later")
+		if time.Sleep(30 * time.Second); second.Ready() && second.read("a.txt") != "later" {
+			breach = fmt.Errorf("it serves %q", second.read("a.txt"))
+		}
+		time.Sleep(4 * longestPause)
+		second.serves("later")
+	})
+	knownbug.Expect(t, "follower-finds-old-disk-late", breach)
+}
+
 func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 	var breach error
 	synctest.Test(t, func(t *testing.T) {

@@ -33,6 +33,17 @@ func (p *peer) Read(b []byte) (int, error) {
 	return p.Conn.Read(b)
 }
 
+// abrupt is a connection that is reset when it is closed. Otherwise it would go on for minutes trying to deliver its end to a holder that
+// has failed. If that returns on an old disk, it ignores those hellos, so heralds pass it over, and no look reaches it.
+type abrupt struct{ net.Conn }
+
+func (c abrupt) Close() error {
+	if stream, ok := c.Conn.(interface{ Abort() }); ok {
+		stream.Abort()
+	}
+	return c.Conn.Close()
+}
+
 func (s *Site) key() home.Key { return home.Key(claim.NewSigner(s.Following.Key).Public()) }
 
 // reach asks whichever holder a pick leads to. That may be this router itself.
@@ -138,7 +149,7 @@ func (s *Site) dialFiles(ctx context.Context) (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		} else if p.Key == key && s.sameFolder(&p.answer) {
-			return p.Conn, nil
+			return abrupt{p.Conn}, nil
 		}
 		p.Close()
 	}

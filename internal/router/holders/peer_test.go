@@ -1,0 +1,33 @@
+package holders
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// forgetfulFirst returns a first holder that is stopped, with its disk from before it invited a follower which runs.
+func forgetfulFirst(t *testing.T) (first, second *holder) {
+	first = newFirst(t)
+	first.m.wary = true
+	time.Sleep(time.Second)
+	state, stored := first.State(), first.onDisk()
+	second = first.invite()
+	second.serves("one")
+	first.stop()
+	first.state, first.stored = state, stored
+	return first, second
+}
+
+func TestARunningFollowerSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
+	for away := time.Duration(0); away < time.Minute; away += 20 * time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := forgetfulFirst(t)
+			time.Sleep(away)
+			first.start()
+			time.Sleep(10 * time.Second)
+			first.put("later")
+			second.serves("later")
+		})
+	}
+}
