@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/internal/harness/localmesh"
 )
 
@@ -478,24 +477,6 @@ func TestAFollowerAnswersForNoAddressThatItHasNotHeardOf(t *testing.T) {
 	}
 }
 
-func TestARunningFollowerSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
-	w, first, _ := newRing(t, 6)
-	second := w.mesh[4]
-	e := w.publishEssays(first)
-	putBack := w.copyDisk(first)
-	copied := e.invite(first, second)
-	w.inStep(first, second)
-	putBack()
-	time.Sleep(10 * time.Second)
-	e.put("lamps.txt", "On lamps, again")
-	ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
-	defer cancel()
-	knownbug.Unsteady(t, "follower-finds-old-disk-late", second.Await(ctx, func(control.Status) bool {
-		text, _ := os.ReadFile(filepath.Join(copied, "lamps.txt"))
-		return string(text) == "On lamps, again"
-	}))
-}
-
 func TestAnEditOnADiskFromBeforeTheFirstInvitationReachesTheFollower(t *testing.T) {
 	w, first, _ := newRing(t, 6)
 	second := w.mesh[2]
@@ -540,4 +521,32 @@ func TestACopyStaysInItsPlaceWhileOtherPortsComeAndGo(t *testing.T) {
 	first.Kill()
 	second.Kill()
 	w.reads(reader, e.main+":70", "wicks.txt", "On wicks")
+}
+
+func TestAMirrorIntoThePublishedFolderBringsBackWhatIsLostAndUndoesNoEdit(t *testing.T) {
+	w, first, _ := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first, "--list")
+	e.put("wicks.txt", "On wicks")
+	e.put("oil.txt", "On oil")
+	e.invite(first, second)
+	w.inStep(first, second)
+	first.Kill()
+	w.check(os.Rename(e.folder, e.folder+".lost"))
+	e.put("lamps.txt", "Lamps")
+	e.put("oil.txt", "Oil")
+	w.check(os.Chtimes(filepath.Join(e.folder, "oil.txt"), time.Time{}, time.Now().Add(-time.Hour)))
+	w.check(first.Start(w.ctx))
+	w.check(first.Await(w.ctx, func(s control.Status) bool {
+		return len(s.Problems) > 0 && len(s.Blocks[0].Holders) > 0 && s.Blocks[0].Holders[0].Step != control.Away
+	}))
+	for _, err := first.Wick(w.ctx, "mirror", e.main, e.folder); err != nil; _, err = first.Wick(w.ctx, "mirror", e.main, e.folder) {
+		t.Log(err) // on a slow machine it stops waiting for the follower's list
+		w.check(w.ctx.Err())
+	}
+	for name, want := range map[string]string{"lamps.txt": "Lamps", "wicks.txt": "On wicks", "oil.txt": "On oil", ".wick-mirror/changed/1/lamps.txt": "On lamps"} {
+		if got, err := os.ReadFile(filepath.Join(e.folder, name)); string(got) != want {
+			t.Errorf("%s is %q, %v; want %q", name, got, err, want)
+		}
+	}
 }

@@ -55,7 +55,8 @@ func mirrorCommand(a *app) *cobra.Command {
 		if result.Ahead {
 			a.sayf("The holder that answers has older files than this copy. If the site has lost its later ones for good, --older takes what it has.")
 		}
-		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), either(result.Ahead, "newer than the site", "up to date"), plural(result.Files, "file"), folder.Size(result.Bytes),
+		state := either(len(result.Edits) > 0, "complete, with your versions of the files above", "up to date")
+		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), either(result.Ahead, "newer than the site", state), plural(result.Files, "file"), folder.Size(result.Bytes),
 			plural(result.Fetched, "file"), folder.Size(result.Received))
 		return nil
 	}
@@ -100,9 +101,12 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 	site, _ := state.Resolve(found.host) // it was just resolved
 	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), inner
 	if b := state.BlockAt(site.Block); b != nil {
-		m.Mends = slices.ContainsFunc(b.Services, func(s home.Service) bool {
-			return s.Folder != "" && sameFolder(s.Folder, m.Folder)
-		})
+		if at := slices.IndexFunc(b.Services, func(s home.Service) bool { return s.Folder != "" && sameFolder(s.Folder, m.Folder) }); at >= 0 {
+			m.Mends = func(ctx context.Context) int64 {
+				from, _ := a.router().EditsFrom(ctx, b.Services[at].Folder) // without it, every file stays
+				return from
+			}
+		}
 	}
 	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }
 	m.Ask = func(ctx context.Context, opening []byte) (net.Conn, error) {
@@ -164,6 +168,12 @@ func (a *app) tellOfCopy(m *mirror.Mirror, result mirror.Result) {
 	}
 	if len(result.Damaged) > 0 {
 		a.sayf("Found damage in %s that the site has dropped, and so cannot repair: %s", plural(len(result.Damaged), "file"), someNames(result.Damaged))
+	}
+	if len(result.Edits) > 0 {
+		a.sayf("These seem to have been edited here, so they stay as they are. If one is an old or cut-off version instead, put the other holder's in its place:")
+	}
+	for _, name := range slices.Sorted(maps.Keys(result.Edits)) {
+		a.sayf("  %s: the other version is %s", printable(name), printable(filepath.Join(m.Folder, result.Edits[name])))
 	}
 	if len(result.SetAside) > 0 {
 		a.sayf("These were not as the site had sent them, so they were moved aside:")

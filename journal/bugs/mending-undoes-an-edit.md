@@ -1,13 +1,15 @@
 # mending-undoes-an-edit
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
-If you fetch missing files back into your published folder with `wick mirror`, as `wick status` advises, pages that you have edited since the loss get the second router's older text again, and readers see that. The command names your versions, which it moves to `.wick-mirror/changed`. This is new in 0.4.0.
+When a member fetched missing files back into the published folder with `wick mirror`, pages that had been edited since the loss got the follower's older text again. No release had this.
 
 **Found by.** An independent test of the fixes to rebuilds, by a model.
 
-**Cause.** [That mirror](backup-blocks-rescue-by-mirror.md) makes the whole folder a copy of the follower's. It cannot tell an edit from an older backup's version, or from a file that was cut off.
+**Cause.** [That mirror](backup-blocks-rescue-by-mirror.md) made the whole folder a copy of the follower's.
 
-**Tried and failed.** Nothing was built, for lack of time. It could fetch only what is missing, and name the files that differ.
+**Fix.** It asks the router when a file last changed before the loss. A file that differs and is not older than that stays. The command names it, and puts the follower's version in `.wick-mirror/changed`. Fetching only what is missing would have kept an older backup's versions, and broken the way back from an old disk. There all is still replaced.
 
-**Test.** `mirror.TestMendingAFolderKeepsAnEditInItsPlace`, which is expected to fail.
+**Cost.** An old version that was restored without its date, or cut off, looks like an edit. It stays unless the member adds `--older`, and the follower then takes it. The later version is kept in the folder, and in the follower's bin.
+
+**Test.** `mirror.TestMendingAFolderKeepsAnEditInItsPlace` and `e2e.TestAMirrorIntoThePublishedFolderBringsBackWhatIsLostAndUndoesNoEdit`.

@@ -23,6 +23,7 @@ const (
 	opAsk          = "ask"
 	opListen       = "listen"
 	opConfirm      = "confirm"
+	opEditsFrom    = "edits_from"
 	opAccept       = "accept"
 
 	maxRequest = 16 << 10
@@ -44,16 +45,17 @@ type request struct {
 }
 
 type reply struct {
-	Error    *failure      `json:"error,omitempty"`
-	Status   Status        `json:"status,omitzero"`
-	Release  string        `json:"release,omitempty"` // with Status
-	Claims   [][]byte      `json:"claims,omitempty"`
-	Blocks   [][]byte      `json:"blocks,omitempty"`
-	RTT      time.Duration `json:"rtt_ns,omitempty"`
-	WasHeld  bool          `json:"was_held,omitempty"`
-	Listener uint64        `json:"listener,omitempty"`
-	Reader   string        `json:"reader,omitempty"`
-	Receipt  bool          `json:"receipt,omitempty"` // one will follow the stream
+	Error     *failure      `json:"error,omitempty"`
+	Status    Status        `json:"status,omitzero"`
+	Release   string        `json:"release,omitempty"` // with Status
+	Claims    [][]byte      `json:"claims,omitempty"`
+	Blocks    [][]byte      `json:"blocks,omitempty"`
+	RTT       time.Duration `json:"rtt_ns,omitempty"`
+	WasHeld   bool          `json:"was_held,omitempty"`
+	EditsFrom int64         `json:"edits_from,omitempty"`
+	Listener  uint64        `json:"listener,omitempty"`
+	Reader    string        `json:"reader,omitempty"`
+	Receipt   bool          `json:"receipt,omitempty"` // one will follow the stream
 }
 
 // JSON spells a byte slice in base64, but a byte array as a list of numbers.

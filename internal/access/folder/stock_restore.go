@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"hash/fnv"
 	"maps"
 	"path/filepath"
@@ -94,6 +95,20 @@ func (s *stock) restoring(place string) bool {
 func (t *tree) isMended() bool {
 	info, err := t.Lstat(filepath.FromSlash(filelist.MendingFile))
 	return err == nil && time.Since(info.ModTime()).Abs() < briefAbsence
+}
+
+// EditsFrom returns when a file last changed before the folder lost any, or zero if it has lost none.
+func (h *Handler) EditsFrom() (from int64) {
+	s := &h.stock
+	s.Lock()
+	defer s.Unlock()
+	for _, loss := range s.lost {
+		if s.had != nil {
+			newest := s.had.Footings[s.had.diskOf(loss.Place)].Newest
+			from = min(cmp.Or(from, newest), newest)
+		}
+	}
+	return from
 }
 
 // outOfReach leaves out the places whose files can be read, though some are missing.

@@ -146,28 +146,34 @@ func (p *pass) vacate(name string, expendable disk.Stamp, successor string) (bin
 
 // setAside moves what the member has changed to ChangedFolder.
 func (p *pass) setAside(name string) error {
+	p.entered.Delete(name)
+	to, err := p.moveAside(name, name)
+	if err == nil {
+		p.result.SetAside = append(p.result.SetAside, to)
+	}
+	return err
+}
+
+// moveAside gives a file a name in ChangedFolder, and returns its path.
+func (p *pass) moveAside(from, name string) (string, error) {
 	// Each clash has a numbered folder, so that a name is kept as it is and nothing is overwritten there either.
 	if err := p.root.MkdirAll(ChangedFolder, 0o777); err != nil {
-		return err
+		return "", err
 	}
 	for number := 1; p.aside == ""; number++ {
 		folder := fmt.Sprintf("%s/%d", ChangedFolder, number)
 		if err := p.root.Mkdir(folder, 0o777); err == nil {
 			p.aside = folder
 		} else if !errors.Is(err, fs.ErrExist) {
-			return err
+			return "", err
 		}
 	}
-	p.entered.Delete(name)
 	to := p.aside + "/" + name
 	err := p.makeParents(to)
 	if err == nil {
-		err = p.root.Rename(name, to)
+		err = p.root.Rename(from, to)
 	}
-	if err == nil {
-		p.result.SetAside = append(p.result.SetAside, to)
-	}
-	return err
+	return to, err
 }
 
 // install gives a verified file its name.
@@ -175,6 +181,9 @@ func (p *pass) install(ctx context.Context, from string, e filelist.Entry) error
 	old, err := p.expendable(ctx, e.Name)
 	if err = cmp.Or(err, p.adopted()); err != nil {
 		return err
+	}
+	if stamp, err := p.stampAt(e.Name); err == nil && stamp != old && p.isEdit != nil && p.isEdit(stamp) {
+		return p.spareEdit(from, e.Name)
 	}
 	return p.record.put(e, func() (disk.Stamp, error) {
 		if binned, err := p.vacate(e.Name, old, from); err != nil {

@@ -57,8 +57,9 @@ type Mirror struct {
 	// Older takes a site's files even if they are older than the copy's, or may be. It is off because a holder that is behind would
 	// then set the copy back, and is for a site that has lost its latest files for good: journal/editions.md.
 	Older bool
-	// Mends says that Folder is the one which publishes the site. Its router then has the other holders give what that lacks.
-	Mends bool
+	// Mends is set if Folder is the one which publishes the site. Its router then has the other holders give what that lacks.
+	// It returns the Unix nanoseconds from which a file's time shows it to be an edit, which stays in its place unless Older is set.
+	Mends func(context.Context) int64
 	// Guard, if it is set, is called before each pass, and keeps that from writing if it fails.
 	Guard func() error
 	// Wary, if it is set, reports whether Follow must lose no file to a holder that cannot show its own to be newer.
@@ -99,6 +100,8 @@ type Result struct {
 	Dropped  []string // files that the site no longer has, and that were kept
 	Damaged  []string // those of them that Verify has found damaged, and that nothing can repair
 	SetAside []string // where files that had been changed in the copy now lie, from the copy's top
+	// Edits has the files that a mending has left as they are, each with where the site's version lies.
+	Edits map[string]string
 }
 
 // Progress is how far the present pass has come.
@@ -158,11 +161,11 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 	there, _ := os.ReadDir(m.Folder) // the pass tells what is wrong
 	site, owed := &lister{Mirror: m, wary: !m.Older, empty: len(there) == 0 && strings.Trim(m.Within, "/") == ""}, newBacklog()
 	defer site.hangUp()
-	if m.Mends {
+	if m.Mends != nil {
 		defer m.tellOfMending()()
 	}
 	list, err := site.fetch(ctx)
-	for began := time.Now(); m.Mends && time.Since(began) < mendingWait && (errors.Is(err, errUnavailable) || errors.Is(err, errCatchingUp)) && m.pause(ctx, 0.25) == nil; {
+	for began := time.Now(); m.Mends != nil && time.Since(began) < mendingWait && (errors.Is(err, errUnavailable) || errors.Is(err, errCatchingUp)) && m.pause(ctx, 0.25) == nil; {
 		list, err = site.fetch(ctx)
 	}
 	for tries := 1; tries < maxStrikes && isBroken(err) && site.reached; tries++ {
@@ -172,6 +175,11 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 		return result, err // before anything is made, since the link may be mistyped
 	}
 	strikes, hopeful := map[string]strike{}, time.Now()
+	var isEdit func(disk.Stamp) bool
+	if m.Mends != nil && !m.Older { // before anything is back, which may end the loss
+		from := m.Mends(ctx)
+		isEdit = func(stamp disk.Stamp) bool { return stamp.Type.IsRegular() && stamp.Modified >= from }
+	}
 	for verify := m.Verify; ; {
 		received, began := m.meter.received.Load(), time.Now()
 		if result.Ahead = errors.Is(err, ErrOlder); result.Ahead {
@@ -180,7 +188,7 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 			}
 		}
 		if err == nil {
-			p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, backlog: owed, verify: verify}
+			p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, backlog: owed, verify: verify, isEdit: isEdit}
 			p.compared = func(*listing) { hopeful = hopeful.Add(time.Since(began)) } // the site was not silent, but unasked
 			if err = p.run(ctx, site.lend()); !p.mayYetFinish(err) {
 				return result, err

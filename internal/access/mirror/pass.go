@@ -33,7 +33,8 @@ type pass struct {
 	result   *Result
 	verify   bool // the copy has yet to be read again
 	backlog  *backlog
-	compared func(*listing) // may be nil
+	compared func(*listing)        // may be nil
+	isEdit   func(disk.Stamp) bool // nil unless edits stay in their places
 
 	root      *os.Root
 	spellings spelling.Index
@@ -258,6 +259,9 @@ func (p *pass) inStep(ctx context.Context, e filelist.Entry) (bool, error) {
 		return false, err
 	} else if err != nil || e.Pending() || !stamp.Type.IsRegular() {
 		return false, nil //nolint:nilerr // the attempt to write it tells
+	}
+	if p.result.Edits[e.Name] != "" {
+		return true, nil
 	}
 	was := p.record.get(e.Name)
 	if was.Name != "" && was.stamp == checksum(stamp) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,6 +62,14 @@ func (d *Daemon) ownFolders() (folders []ownFolder) {
 	return folders
 }
 
+func (d *Daemon) ownFoldersAt(path string) ([]ownFolder, error) {
+	folders := slices.DeleteFunc(d.ownFolders(), func(f ownFolder) bool { return f.Folder != path })
+	if len(folders) == 0 {
+		return nil, errors.New("the router does not serve that folder just now")
+	}
+	return folders, nil
+}
+
 // mostLosses is how many places of one folder a status names.
 const mostLosses = 20
 
@@ -101,9 +110,9 @@ func (d *Daemon) Confirm(_ context.Context, path string) (wasHeld bool, _ error)
 	if isCopy, wasHeld := d.confirmCopies(path); isCopy {
 		return wasHeld, nil
 	}
-	folders := slices.DeleteFunc(d.ownFolders(), func(f ownFolder) bool { return f.Folder != path })
-	if len(folders) == 0 {
-		return false, errors.New("the router does not serve that folder just now")
+	folders, err := d.ownFoldersAt(path)
+	if err != nil {
+		return false, err
 	}
 	for _, f := range folders {
 		wasLost, err := f.files.Confirm()
@@ -113,4 +122,16 @@ func (d *Daemon) Confirm(_ context.Context, path string) (wasHeld bool, _ error)
 		wasHeld = f.site != nil && f.site.Confirm() || wasLost || wasHeld
 	}
 	return wasHeld, nil
+}
+
+// EditsFrom implements control.Confirmer. The whole of a folder that is set back is older than the copies.
+func (d *Daemon) EditsFrom(ctx context.Context, path string) (from int64, _ error) {
+	folders, err := d.ownFoldersAt(path)
+	for _, f := range folders {
+		if f.site != nil && f.site.SetBack(ctx) {
+			return math.MaxInt64, nil
+		}
+		from = max(from, f.files.EditsFrom())
+	}
+	return from, err
 }
