@@ -37,6 +37,7 @@ func answering(text string) func(net.Conn, *bufio.Reader, *http.Request) {
 
 const (
 	plainRequest   = "GET http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\nConnection: close\r\n\r\n"
+	expectRequest  = "GET http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\nConnection: close\r\nExpect: 100-continue\r\n\r\n"
 	upgradeRequest = "GET http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\nConnection: Upgrade\r\nUpgrade: websocket, IRC/6.9\r\n\r\n"
 	switching      = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: irc/6.9\r\n\r\n"
 )
@@ -48,8 +49,8 @@ var answers = []struct{ rule, request, answer, want, unwanted string }{
 	{"RFC 9110, 7.6.1", plainRequest, "HTTP/1.1 204 OK\r\nConnection: close, X-Hop\r\nX-Hop: 1\r\n\r\n", "wick\r\n\r\n", "X-Hop"},
 	{"RFC 9112, 6.3", plainRequest, "HTTP/1.1 200 OK\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab", " 502 ", ""},
 	{"RFC 9110, 15", plainRequest, "HTTP/1.1 099 Odd\r\n\r\n", " 502 ", ""},
-	{"RFC 9110, 7.6.1", plainRequest, "HTTP/1.1 103 Early Hints\r\nConnection: X-Hop\r\nX-Hop: 1\r\nLink: </a>\r\n\r\nHTTP/1.1 204 OK\r\n\r\n", "Link: </a>", "X-Hop"},
-	{"RFC 9110, 7.6.3", plainRequest, "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 204 OK\r\n\r\n", "Hints\r\nVia: 1.1 wick\r\n", ""},
+	{"RFC 9110, 7.6.1", expectRequest, "HTTP/1.1 100 Continue\r\nConnection: X-Hop\r\nX-Hop: 1\r\nLink: </a>\r\n\r\nHTTP/1.1 204 OK\r\n\r\n", "Link: </a>", "X-Hop"},
+	{"RFC 9110, 7.6.3", expectRequest, "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 204 OK\r\n\r\n", "Continue\r\nVia: 1.1 wick\r\n", ""},
 	{"RFC 9110, 7.7", plainRequest, "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\n<html>", "<html>", "Content-Type"},
 	{"RFC 9110, 7.8", upgradeRequest, switching + "hello", "Upgrade: irc/6.9\r\nVia: 1.1 wick\r\n\r\nhello", ""},
 	{"RFC 9110, 7.8", plainRequest, switching + "hello", " 502 ", "hello"},
@@ -117,6 +118,49 @@ func TestUpgradedStreamKeepsEarlyBytesAndBreaks(t *testing.T) {
 	close(seen)
 	if rest, err := io.ReadAll(in); status != http.StatusSwitchingProtocols || line != "early\n" || err == nil {
 		t.Errorf("got %d and %q, then %q and %v", status, line, rest, err)
+	}
+}
+
+// A client that has switched to HTTP/2 or TLS goes on as with its proxy, and would send this site its requests for all others.
+func TestNoSiteTakesOverAClientsConnectionToTheProxy(t *testing.T) {
+	for offer, switches := range map[string]bool{"h2c": false, "H2C-14": false, "h2": false, "HTTP/2.0": false, "TLS/1.2": false, "SPDY/3.1": false, "websocket": true, "h2c, websocket": true} {
+		proxy := startWith(t, func(conn net.Conn, _ *bufio.Reader, r *http.Request) {
+			chosen := append(relay.Tokens(r.Header["Upgrade"]), offer)[0] // the first, even if none has come
+			_, _ = io.WriteString(conn, strings.Replace(switching, "irc/6.9", chosen, 1))
+		})
+		status, header, _ := readResponse(t, bufio.NewReader(send(t, proxy, strings.Replace(upgradeRequest, "websocket, IRC/6.9", offer, 1))))
+		if (status == http.StatusSwitchingProtocols) != switches || switches && header.Get("Upgrade") != "websocket" {
+			t.Errorf("an offer of %s gives %d and %v", offer, status, header)
+		}
+	}
+}
+
+// Browsers read no body after a 205, so one would pass for the next answer on that connection, which may be another site's.
+func TestAnAnswerThatHasNoBodyBringsNoBytesForTheNext(t *testing.T) {
+	const forged = "HTTP/1.1 200 OK\r\n\r\nforged"
+	for _, status := range []string{"204", "205", "304"} {
+		for _, rest := range []string{"Content-Length: 25\r\n\r\n" + forged, "Transfer-Encoding: chunked\r\n\r\n19\r\n" + forged + "\r\n0\r\n\r\n", "\r\n" + forged} {
+			got, err := io.ReadAll(send(t, startWith(t, answering("HTTP/1.1 "+status+" OK\r\n"+rest)), plainRequest))
+			head, body, _ := strings.Cut(string(got), "\r\n\r\n")
+			if err != nil || body != "" || !strings.HasPrefix(head, "HTTP/1.1 "+status) || status == "205" && !strings.Contains(head, "Content-Length: 0\r") {
+				t.Errorf("%s with %q became %q, %v", status, rest, got, err)
+			}
+		}
+	}
+}
+
+// Python takes a 103 for the final answer, and would take the final one for that to its next request, which may be for another site.
+func TestAClientGetsNoInterimAnswerThatItHasNotAskedFor(t *testing.T) {
+	proxy := startWith(t, answering("HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 199 Odd\r\n\r\nHTTP/1.1 204 OK\r\n\r\n"))
+	for request, want := range map[string]string{plainRequest: "204", expectRequest: "100 204"} {
+		got, err := io.ReadAll(send(t, proxy, request))
+		var statuses []string
+		for _, answer := range strings.Split(string(got), "HTTP/1.1 ")[1:] {
+			statuses = append(statuses, answer[:3])
+		}
+		if strings.Join(statuses, " ") != want || err != nil {
+			t.Errorf("%q gets %q, %v", request, got, err)
+		}
 	}
 }
 

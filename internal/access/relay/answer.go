@@ -51,6 +51,11 @@ func readAnswer(in *bufio.Reader, method string) (*Answer, error) {
 	if a.Header, err = parseFields(fields); err != nil {
 		return nil, err
 	}
+	// Browsers read no body after a 205, and would take one for their next answer, which may be another site's. Other clients need its length.
+	if a.Status == http.StatusResetContent {
+		a.Header.Set("Content-Length", "0")
+		return a, nil
+	}
 	if method == http.MethodHead || a.Status < http.StatusOK || a.Status == http.StatusNoContent || a.Status == http.StatusNotModified {
 		return a, nil
 	}

@@ -41,6 +41,8 @@ type Exchange struct {
 	ToProxy bool
 	// FromBrowser says that the client never half-closes, so its end means that it has left.
 	FromBrowser bool
+	// OneSite says that all requests on the client's connection are for this site.
+	OneSite bool
 	// KeepFraming leaves an answer in the site's own chunks, or in none. The client's bytes then do not depend on timing.
 	KeepFraming bool
 }
@@ -197,12 +199,18 @@ func (e *exchange) passAnswer() error {
 			e.status.Store(http.StatusSwitchingProtocols)
 			return deliver(e.client, a.text())
 		}
-		if e.request.ProtoAtLeast(1, 1) { // HTTP/1.0 has no interim answers
+		if e.passesInterim(a.Status) {
 			if err := deliver(e.client, a.text()); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// passesInterim reports whether the client gets an interim answer, of which HTTP/1.0 has none. Some clients take one that
+// they have not asked for as final, and the final one as the answer to their next request, which may be for another site.
+func (e *exchange) passesInterim(status int) bool {
+	return e.request.ProtoAtLeast(1, 1) && (e.OneSite || status == http.StatusContinue && e.Header.Get("Expect") != "")
 }
 
 func (e *exchange) nextAnswer() (*Answer, error) {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/textproto"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -89,7 +90,11 @@ func dropForwarding(header http.Header) {
 	})
 }
 
-// Onward returns the fields of a request that concern its next recipient, with Upgrade if the client asks for one.
+// carriesRequests matches the protocols in which a client goes on with HTTP. It would still take the
+// connection for one to its proxy, and send the site that has agreed its requests for all others.
+var carriesRequests = regexp.MustCompile(`(?i)^(?:h[23]|(?:https?|tls|spdy)\b)`)
+
+// Onward returns the fields of a request that concern its next recipient, with Upgrade if the client asks for one that ends its requests.
 func Onward(r *http.Request) http.Header {
 	header := r.Header.Clone()
 	dropHopByHop(header)
@@ -99,8 +104,8 @@ func Onward(r *http.Request) http.Header {
 	}
 	if !r.ProtoAtLeast(1, 1) { // RFC 9110, 7.8 and 10.1.1
 		header.Del("Expect")
-	} else if httpguts.HeaderValuesContainsToken(r.Header["Connection"], "Upgrade") && r.Header.Get("Upgrade") != "" {
-		header["Upgrade"] = slices.Clone(r.Header["Upgrade"])
+	} else if offers := slices.DeleteFunc(Tokens(r.Header["Upgrade"]), carriesRequests.MatchString); len(offers) > 0 && httpguts.HeaderValuesContainsToken(r.Header["Connection"], "Upgrade") {
+		header.Set("Upgrade", strings.Join(offers, ", "))
 	}
 	return header
 }
