@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: exposure.
 
-An old disk that you renew serves again what you had taken back, if the clock said a later time at the withdrawal than at `wick renew`, and is past both when the router starts. Set the clock before you renew.
+An old disk that you renew serves again what you had taken back, if the clock said a later time at the withdrawal than at `wick renew`, unless it says a time between the two when the router starts. A clock that is behind at that start can also hide a withdrawal which the router hears of only later. Set the clock before you renew.
 
 **Found by.** An independent test of the operator's tools, by a model.
 

@@ -44,3 +44,32 @@ func TestACopyThatFirstStartsWithASlowClockGoesByTheOrderOfEvents(t *testing.T) 
 		at(t, 0, func() { heeds(t, "the copy", renewed, meshOf(original), keeps) })
 	}
 }
+
+// unset runs a step with a clock that was never set.
+func unset(t *testing.T, step func()) { synctest.Test(t, func(*testing.T) { step() }) }
+
+func TestARenewedOldDiskThatFirstStartsWithAnUnsetClockHeedsWhatItHearsLater(t *testing.T) {
+	d := granting(t)
+	old := copyOf(t, d.path)
+	at(t, 1, func() { alter(t, d, takeBack) })
+	at(t, 2, func() { must(old.RenewIdentity()) })
+	unset(t, func() { check(t, old.CaughtUp()) }) // with a friend who is behind
+	at(t, 3, func() { heeds(t, "the old disk", old, meshOf(d), false) })
+}
+
+func TestAnOldDiskThatIsRenewedWithAnUnsetClockHeedsWhatWasTakenBack(t *testing.T) {
+	for _, starts := range []func(*testing.T, func()){unset, func(t *testing.T, step func()) { at(t, 2, step) }} {
+		d := granting(t)
+		old := copyOf(t, d.path)
+		at(t, 1, func() { alter(t, d, takeBack) })
+		unset(t, func() { must(old.RenewIdentity()) })
+		starts(t, func() { heeds(t, "the old disk", old, meshOf(d), false) })
+	}
+}
+
+func TestACopyThatWasRenewedWithAnUnsetClockKeepsWhatItsOriginalTakesBackLater(t *testing.T) {
+	original := granting(t)
+	renewed := copyOf(t, original.path)
+	unset(t, func() { must(renewed.RenewIdentity()); check(t, renewed.CaughtUp()) })
+	at(t, 1, func() { alter(t, original, takeBack); heeds(t, "the copy", renewed, meshOf(original), true) })
+}

@@ -23,6 +23,20 @@ func TestTheLaterOfTwoHeirsWinsThoughItsClockIsBehind(t *testing.T) {
 	knownbug.Expect(t, "rekey-loses-to-rival-of-same-day", breachIf(!later.beats(earlier), "the rekey lost to one from a minute before"))
 }
 
+func TestTwoHeirsOfOneMomentNeverMakeTheSameLinks(t *testing.T) {
+	o, b := holder(t, AsBefore)
+	made, repeated := map[claim.Link]bool{}, false
+	at(t, 0, func() {
+		for range 9 {
+			heir := heirOf(o, b, Mesh{})
+			check(t, heir.Renew("essays", &b.Claim, AsBefore))
+			link := heir.State.Blocks[0].Link()
+			repeated, made[link] = repeated || made[link], true
+		}
+	})
+	knownbug.Expect(t, "second-heir-repeats-new-links", breachIf(repeated, "two heirs that knew nothing of each other made the same links"))
+}
+
 func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
 	d := granting(t)
 	old := copyOf(t, d.path)

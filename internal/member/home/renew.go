@@ -26,7 +26,7 @@ func (d *Dir) RenewIdentity() (left []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	left = state.part(max(momentOf(time.Now()), 1), d.seals(state))
+	left = state.part(max(momentOf(time.Now()), unsetClock), d.seals(state))
 	// The state comes first: an older release's notices derive from the secret.
 	if err := d.commit(state); err != nil {
 		return nil, err
@@ -92,9 +92,15 @@ func (s *State) outlive(g *Grant, mesh Mesh) {
 // clockSlack is how far a moment may lie in the future before some clock is taken to be wrong.
 const clockSlack = time.Minute
 
-// beforeRenewal reports whether a withdrawal came before a renewal. If one moment lies in the future, the clocks cannot say.
-// A notice then counts if the mesh had it when the renewed router first caught up.
+// unsetClock is the moment of a renewal by a clock that says a time before firstDay.
+const unsetClock Moment = 1
+
+// beforeRenewal reports whether a withdrawal came before a renewal. If one moment lies in the future, or the renewal has none,
+// the clocks cannot say. A notice then counts if the mesh had it when the renewed router first caught up.
 func (s *State) beforeRenewal(withdrawal, renewal Moment) bool {
+	if renewal == unsetClock && s.JustRenewed {
+		return true
+	}
 	if soon := momentOf(time.Now().Add(clockSlack)); (withdrawal > soon) != (renewal > soon) { // if both do, it is the present clock that is behind
 		return s.JustRenewed
 	}
@@ -105,8 +111,8 @@ func (s *State) beforeRenewal(withdrawal, renewal Moment) bool {
 func (s *State) settleRenewal(now Moment) {
 	for _, h := range s.Histories {
 		for i := range h.Inherited {
-			if s.JustRenewed {
-				h.Inherited[i].Until = min(h.Inherited[i].Until, max(now, 1))
+			if s.JustRenewed && now > unsetClock {
+				h.Inherited[i].Until = min(h.Inherited[i].Until, now)
 			}
 		}
 	}

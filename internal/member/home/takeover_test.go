@@ -182,7 +182,7 @@ func TestAPlainRekeyNeverGoesToLinksThatARivalMadeUnseen(t *testing.T) {
 	})
 }
 
-func TestHeirsNeverMakeTheSameLinks(t *testing.T) {
+func TestHeirsThatRenewInTurnNeverMakeTheSameLinks(t *testing.T) {
 	for _, apart := range []time.Duration{2 * time.Second, 4 * time.Minute, 24 * time.Hour} {
 		heirsInTurn(t, apart)
 	}
