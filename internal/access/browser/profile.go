@@ -30,7 +30,7 @@ const (
 
 // keptFiles are files of a profile that outlast the browser.
 type keptFiles struct {
-	pattern string
+	pattern string              // with wildcards only in its last part
 	clean   func([]byte) []byte // if not nil
 }
 
@@ -122,8 +122,8 @@ func removeCache(profile string) error {
 
 // save replaces the stored files all at once, with those of one moment, since a database and its log belong together.
 func (p *profile) save() error {
-	if maps.Equal(stampsOf(p.kept, p.live), p.saved) && p.saved != nil {
-		return nil
+	if stamps, err := stampsOf(p.kept, p.live); err != nil || p.saved != nil && maps.Equal(stamps, p.saved) {
+		return err
 	}
 	fresh, old := p.stored+".new", p.stored+".old"
 	now, err := takeSnapshot(p.kept, p.live)

@@ -105,6 +105,27 @@ func TestBookmarksAreSavedAlthoughCookiesChangeWhileTheDiskWrites(t *testing.T) 
 	}
 }
 
+func TestStoredFilesOutlastAStartAtWhichTheyCannotBeRead(t *testing.T) {
+	for _, name := range []string{"Default", "Default/Bookmarks", "Default/Network"} {
+		profiles := t.TempDir()
+		p := open(t, profiles)
+		write(t, p.live, map[string]string{"Default/Bookmarks": "marks", "Default/Network/Cookies": "logins"})
+		must(t, p.close())
+		// Not even root can look at a link that leads to itself.
+		path, aside := filepath.Join(p.stored, name), filepath.Join(t.TempDir(), "aside")
+		must(t, os.Rename(path, aside))
+		must(t, os.Symlink(path, path))
+		next, err := openProfile(profiles, kinds[0])
+		if _, _ = next.users.Unlock(), next.discard(); err == nil || os.Remove(path) != nil {
+			t.Fatalf("the stored profile was replaced without %s: %v", name, err)
+		}
+		must(t, os.Rename(aside, path))
+		if got := contents(open(t, profiles).live); got != "Default/Bookmarks=marks Default/Network/Cookies=logins" {
+			t.Errorf("after %s has come back, the browser has %s", name, got)
+		}
+	}
+}
+
 func TestOnlyFirefoxsOwnCodeIsKeptBesideTheProfile(t *testing.T) {
 	profiles := t.TempDir()
 	start := func() *profile {

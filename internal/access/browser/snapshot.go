@@ -27,32 +27,42 @@ type snapshot struct {
 	data   map[string][]byte
 }
 
-func stampsOf(files []keptFiles, folder string) map[string]stamp {
+// stampsOf leaves out only the files that are not there. One that it cannot see would otherwise be missing from every later copy.
+func stampsOf(files []keptFiles, folder string) (map[string]stamp, error) {
 	stamps := map[string]stamp{}
 	for _, kept := range files {
-		names, _ := fs.Glob(os.DirFS(folder), kept.pattern) // the patterns are ours
-		for _, name := range names {
+		dir := path.Dir(kept.pattern)
+		entries, err := os.ReadDir(filepath.Join(folder, dir))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			name := path.Join(dir, entry.Name())
+			if matches, _ := path.Match(kept.pattern, name); !matches { // the patterns are ours
+				continue
+			}
 			if info, err := os.Stat(filepath.Join(folder, name)); err == nil {
 				stamps[name] = stamp{info.Size(), info.ModTime().UnixNano()}
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
 			}
 		}
 	}
-	return stamps
+	return stamps, nil
 }
 
 // takeSnapshot reads again only the files that have changed meanwhile, so that a busy one needs just a short pause.
 func takeSnapshot(files []keptFiles, folder string) (snapshot, error) {
 	s := snapshot{data: map[string][]byte{}}
 	for range mostReadings {
-		now := stampsOf(files, folder)
-		if s.stamps != nil && maps.Equal(now, s.stamps) {
-			return s, nil
+		now, err := stampsOf(files, folder)
+		if err != nil || s.stamps != nil && maps.Equal(now, s.stamps) {
+			return s, err
 		}
 		for name := range now {
 			if was, read := s.stamps[name]; read && was == now[name] {
 				continue
 			}
-			var err error
 			if s.data[name], err = os.ReadFile(filepath.Join(folder, name)); errors.Is(err, fs.ErrNotExist) {
 				delete(now, name)
 			} else if err != nil {
