@@ -10,7 +10,7 @@ Moving the router's proxy or metrics to a port that a block published let visito
 
 **Fix.** The router refuses every visitor of such a port, and reports it as `gives-away`. `wick set` refuses the value. All three use `program.CheckNotRouters`.
 
-**Elsewhere.** A target that names this machine by a LAN address or a host name is not recognised. A proxy that listens there must have a password.
+**Elsewhere.** A target that names this machine by a host name is not recognised. [One with its LAN address](lan-address-publishes-the-routers-ports.md) is. A proxy that listens there must have a password.
 
 **Cost.** None.
 

@@ -165,7 +165,24 @@ func CheckNotRouters(service home.Service, config home.Config, forwards ...home.
 
 // reaches reports whether a target leads to what listens on an address of this machine.
 func reaches(target, listening string) bool {
-	return target == listening || slices.ContainsFunc(loopbacks(target), func(to netip.AddrPort) bool {
-		return slices.Contains(loopbacks(listening), to)
+	to, at := addressesOf(target), addressesOf(listening)
+	host, _, _ := net.SplitHostPort(listening)
+	ip, _ := netip.ParseAddr(host)
+	everywhere := host == "" || ip.IsUnspecified()
+	return target == listening || slices.ContainsFunc(to, func(to netip.AddrPort) bool {
+		return slices.Contains(at, to) || everywhere && strings.HasSuffix(listening, ":"+strconv.Itoa(int(to.Port()))) && isOwn(to.Addr())
 	})
+}
+
+// addressesOf returns what a HOST:PORT stands for, as far as that needs no resolver.
+func addressesOf(target string) []netip.AddrPort {
+	if address, err := netip.ParseAddrPort(target); err == nil && loopbacks(target) == nil {
+		return []netip.AddrPort{netip.AddrPortFrom(address.Addr().Unmap(), address.Port())}
+	}
+	return loopbacks(target)
+}
+
+// isOwn reports whether an address is one of this machine's.
+func isOwn(ip netip.Addr) bool {
+	return ip.IsLoopback() || home.OwnAddress(netip.AddrPortFrom(ip, 0).String())
 }

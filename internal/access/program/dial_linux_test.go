@@ -1,0 +1,35 @@
+package program
+
+import (
+	"errors"
+	"os/exec"
+	"testing"
+
+	"lanternwick.org/wick/internal/harness/isolate"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func TestAPortOfTheRoutersIsKnownAtEveryAddressThatLeadsThere(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	for _, address := range []string{"192.0.2.7/32", "2001:db8::7/128"} {
+		check(t, exec.Command("ip", "address", "add", address, "dev", "lo").Run())
+	}
+	for pair, reached := range map[[2]string]bool{
+		{"192.0.2.7:7468", "0.0.0.0:7468"}: true, {"[2001:db8::7]:7468", "[::]:7468"}: true, {"127.0.0.2:7468", "0.0.0.0:7468"}: true,
+		{"localhost:7468", ":7468"}: true, {"[::ffff:192.0.2.7]:7468", "192.0.2.7:7468"}: true,
+		{"192.0.2.8:7468", "0.0.0.0:7468"}: false, {"192.0.2.7:80", "0.0.0.0:7468"}: false, {"192.0.2.7:7468", "127.0.0.1:7468"}: false,
+	} {
+		service, listening := home.Service{Port: 80, Target: pair[0]}, pair[1]
+		for what, err := range map[string]error{
+			"metrics": CheckNotRouters(service, home.Config{Metrics: listening}),
+			"proxy":   CheckNotRouters(service, home.Config{Proxy: listening, ProxyPassword: "a long password"}),
+			"forward": CheckNotRouters(service, home.Config{}, home.Forward{Listen: listening}),
+		} {
+			if errors.Is(err, ErrRoutersOwn) != reached {
+				t.Errorf("%s, with the %s at %s: %v", service.Target, what, listening, err)
+			}
+		}
+	}
+}
