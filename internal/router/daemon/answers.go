@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"net/textproto"
 	"regexp"
-	"slices"
 	"strconv"
 
 	"lanternwick.org/wick/internal/core/session"
@@ -38,7 +37,11 @@ const longestHeader = 32 << 10
 func (c *conn) foresee(p []byte) {
 	start, before := p, uint64(len(c.header))
 	if before > 0 {
-		start, c.header = slices.Concat(c.header, p[:min(len(p), longestHeader)]), nil
+		c.header = append(c.header, p[:min(len(p), longestHeader)]...)
+		if latest := c.header[before-uint64(len("\n\r")):]; len(c.header) < longestHeader && !endsHeader(headOf(latest)) {
+			return
+		}
+		start, c.header = c.header, nil
 	}
 	n, known := messageLength(start)
 	if known {

@@ -24,6 +24,24 @@ func TestAnswerLength(t *testing.T) {
 	}
 }
 
+// Each piece is taken under the router's lock.
+func TestAHeaderInManyPiecesIsNotReadAgainForEach(t *testing.T) {
+	header := []byte("HTTP/1.1 200 OK\r\n" + strings.Repeat("Link: </a>\r\n", 200))
+	allocations := testing.AllocsPerRun(1, func() {
+		c := &conn{}
+		c.foresee(header[:20])
+		for i := 20; i < len(header); i++ {
+			c.foresee(header[i : i+1])
+		}
+		if !bytes.Equal(c.header, header) {
+			t.Errorf("it has kept %q", c.header)
+		}
+	})
+	if allocations > float64(len(header)) {
+		t.Errorf("%v allocations for %d bytes", allocations, len(header))
+	}
+}
+
 func TestUploadLength(t *testing.T) {
 	const head = "PUT /a HTTP/1.1\r\nContent-Length: 300000\r\n\r\n"
 	for request, want := range map[string]int{
