@@ -218,6 +218,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | lost data | 2 | fixed |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | open |
+| [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [folded-line-opens-private-page](bugs/folded-line-opens-private-page.md) | exposure | 1 | fixed |
 | [follower-republishes-unpublished-copy](bugs/follower-republishes-unpublished-copy.md) | exposure | 1 | fixed |
@@ -241,6 +242,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [page-reads-the-readers-address](bugs/page-reads-the-readers-address.md) | exposure | 1 | fixed |
 | [page-starts-the-mail-program](bugs/page-starts-the-mail-program.md) | exposure | 1 | fixed |
 | [paper-revives-revoked-link-of-upgraded-block](bugs/paper-revives-revoked-link-of-upgraded-block.md) | exposure | 1 | fixed |
+| [picture-answers-for-another-site](bugs/picture-answers-for-another-site.md) | exposure | 1 | fixed |
 | [ping-tells-the-provider](bugs/ping-tells-the-provider.md) | exposure | 1 | fixed |
 | [private-page-behind-password](bugs/private-page-behind-password.md) | exposure | 1 | fixed |
 | [publish-revives-given-up-block](bugs/publish-revives-given-up-block.md) | exposure | 1 | fixed |
@@ -276,6 +278,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-lists-hidden-names](bugs/follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [forward-on-a-published-port](bugs/forward-on-a-published-port.md) | exposure | 2 | fixed |
 | [git-pull-tells-the-provider](bugs/git-pull-tells-the-provider.md) | exposure | 2 | fixed |
+| [h2c-upgrade-takes-other-sites-requests](bugs/h2c-upgrade-takes-other-sites-requests.md) | exposure | 2 | fixed |
 | [half-written-file-served](bugs/half-written-file-served.md) | exposure | 2 | fixed |
 | [hung-subfolder-blocks-allow-undo](bugs/hung-subfolder-blocks-allow-undo.md) | exposure | 2 | fixed |
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
@@ -301,7 +304,6 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reserve-runs-out-on-ext4](bugs/reserve-runs-out-on-ext4.md) | exposure | 2 | fixed |
 | [returning-follower-lists-hidden-names](bugs/returning-follower-lists-hidden-names.md) | exposure | 2 | fixed |
 | [search-domain-tells-the-provider](bugs/search-domain-tells-the-provider.md) | exposure | 2 | open |
-| [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 2 | fixed |
 | [seizure-reads-a-query](bugs/seizure-reads-a-query.md) | exposure | 2 | fixed |
 | [seizure-reads-link-and-path](bugs/seizure-reads-link-and-path.md) | exposure | 2 | open |
 | [seizure-recipe-lists-unlisted-files](bugs/seizure-recipe-lists-unlisted-files.md) | exposure | 2 | fixed |
@@ -313,6 +315,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tun-lends-link-to-bound-socket](bugs/tun-lends-link-to-bound-socket.md) | exposure | 2 | fixed |
 | [tun-restart-tells-nickname](bugs/tun-restart-tells-nickname.md) | exposure | 2 | fixed |
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
+| [unset-clock-hides-withdrawal-from-renewed-disk](bugs/unset-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
 | [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | open |
@@ -325,6 +328,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [friend-knows-a-page-by-its-size](bugs/friend-knows-a-page-by-its-size.md) | exposure | 3 | open |
 | [guard-sends-pages-back-through-owner](bugs/guard-sends-pages-back-through-owner.md) | exposure | 3 | open |
 | [island-shows-its-owners](bugs/island-shows-its-owners.md) | exposure | 3 | open |
+| [lan-address-publishes-the-routers-ports](bugs/lan-address-publishes-the-routers-ports.md) | exposure | 3 | fixed |
 | [link-in-an-address-stays-in-arguments](bugs/link-in-an-address-stays-in-arguments.md) | exposure | 3 | fixed |
 | [link-without-suffix-stays-in-arguments](bugs/link-without-suffix-stays-in-arguments.md) | exposure | 3 | fixed |
 | [minted-doors-see-more](bugs/minted-doors-see-more.md) | exposure | 3 | open |
@@ -333,8 +337,10 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [publish-gives-away-a-followed-site](bugs/publish-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [replayed-hello-draws-an-answer](bugs/replayed-hello-draws-an-answer.md) | exposure | 3 | open |
 | [reserve-misses-linked-state](bugs/reserve-misses-linked-state.md) | exposure | 3 | fixed |
+| [restore-publishes-inside-the-routers-directory](bugs/restore-publishes-inside-the-routers-directory.md) | exposure | 3 | fixed |
 | [resume-gives-away-a-followed-site](bugs/resume-gives-away-a-followed-site.md) | exposure | 3 | fixed |
 | [revoked-reader-can-look-for-the-owner](bugs/revoked-reader-can-look-for-the-owner.md) | exposure | 3 | open |
+| [second-heir-repeats-new-links](bugs/second-heir-repeats-new-links.md) | exposure | 3 | open |
 | [sites-of-one-owner-are-linked](bugs/sites-of-one-owner-are-linked.md) | exposure | 3 | open |
 | [sites-recognise-a-reader](bugs/sites-recognise-a-reader.md) | exposure | 3 | open |
 | [strangers-hear-of-a-move](bugs/strangers-hear-of-a-move.md) | exposure | 3 | open |
@@ -384,6 +390,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
 | [full-follower-stops-its-clock](bugs/full-follower-stops-its-clock.md) | wrong answer | 2 | fixed |
+| [interim-answers-for-another-site](bugs/interim-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
@@ -431,6 +438,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [early-reset-is-lost](bugs/early-reset-is-lost.md) | crash or hang | 2 | fixed |
 | [friends-swamp-a-slow-line](bugs/friends-swamp-a-slow-line.md) | crash or hang | 2 | open |
 | [overload-trace](bugs/overload-trace.md) | crash or hang | 2 | fixed |
+| [rekey-all-panics-with-only-given-up-blocks](bugs/rekey-all-panics-with-only-given-up-blocks.md) | crash or hang | 2 | fixed |
 | [stalled-folder-piles-up-threads](bugs/stalled-folder-piles-up-threads.md) | crash or hang | 2 | fixed |
 | [starved-router-buries-old-connections](bugs/starved-router-buries-old-connections.md) | crash or hang | 2 | fixed |
 | [tun-hangup-hangs-programs](bugs/tun-hangup-hangs-programs.md) | crash or hang | 2 | fixed |
@@ -507,6 +515,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [closed-listener-resets-next-visitor](bugs/closed-listener-resets-next-visitor.md) | availability | 3 | fixed |
 | [closed-port-takes-four-round-trips](bugs/closed-port-takes-four-round-trips.md) | availability | 3 | fixed |
 | [crowd-exceeds-one-leg](bugs/crowd-exceeds-one-leg.md) | availability | 3 | open |
+| [ctrl-c-leaves-the-terminal-silent](bugs/ctrl-c-leaves-the-terminal-silent.md) | availability | 3 | fixed |
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
@@ -515,6 +524,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [forward-stays-shut](bugs/forward-stays-shut.md) | availability | 3 | fixed |
 | [gateway-gives-another-port-after-a-crash](bugs/gateway-gives-another-port-after-a-crash.md) | availability | 3 | fixed |
 | [half-copied-followers-share-nothing](bugs/half-copied-followers-share-nothing.md) | availability | 3 | open |
+| [header-in-pieces-holds-the-router](bugs/header-in-pieces-holds-the-router.md) | availability | 3 | fixed |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |
@@ -526,6 +536,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | open |
+| [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | availability | 3 | fixed |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | availability | 3 | fixed |
 | [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |

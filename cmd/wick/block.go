@@ -137,11 +137,7 @@ func (a *app) checkFolders(state *home.State, b *home.Block, services []home.Ser
 		if service.Folder == "" {
 			continue
 		}
-		err := checkHoldsNoCopy(state, service.Folder)
-		if within(a.path, service.Folder) {
-			err = fmt.Errorf("%s holds the router's directory, with its keys", service.Folder)
-		}
-		if err != nil {
+		if err := a.checkPublishable(state, service.Folder); err != nil {
 			return fmt.Errorf("%w: first run \"wick unserve %s %d\"", err, home.Quote(b.Name), service.Port)
 		}
 	}

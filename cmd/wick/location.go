@@ -131,9 +131,9 @@ func soundOut(state *home.State, path string) {
 	all.Wait()
 }
 
-// soundOut leaves a state that cannot be read for the command to find.
-func (a *app) soundOut(path string) {
+// soundOut also asks for the folders of blocks that are about to be added. It leaves a state that cannot be read for the command to find.
+func (a *app) soundOut(path string, coming ...home.Block) {
 	if state, err := a.state(); err == nil {
-		soundOut(state, path)
+		soundOut(&home.State{Blocks: slices.Concat(state.Blocks, coming), Follows: state.Follows}, path)
 	}
 }

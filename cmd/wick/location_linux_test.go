@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,5 +50,36 @@ func TestAShareThatHangsKeepsNothingFromBeingTakenBack(t *testing.T) {
 	m.check(err)
 	if owner, _ := m.owner(); len(owner.State.Folders()) != 2 || len(allowed.Folders) > 0 || time.Since(began) >= 2*time.Minute {
 		t.Errorf("after %v it publishes %v, and allows %v", time.Since(began), owner.State.Folders(), allowed.Folders)
+	}
+}
+
+func TestARestoreWaitsForAShareThatHangsBeforeItTakesTheLock(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	top := t.TempDir()
+	lost, m, share := member{t, filepath.Join(top, "lost")}, member{t, filepath.Join(top, "wick")}, filepath.Join(top, "nas")
+	m.check(os.Mkdir(share, 0o700))
+	for _, command := range []string{"init", "publish nas --wait 1ms", "backup blocks.age --key-file key"} {
+		lost.run(command)
+	}
+	m.run("init")
+	foreigndisk.Hang(t, share)
+	dir, err := home.Open(m.dir)
+	m.check(err)
+	cmd, ended := restoreCommand(&app{out: io.Discard, progress: io.Discard, path: m.dir}), make(chan error, 1)
+	cmd.SetArgs([]string{filepath.Join(top, "blocks.age"), "--key-file", filepath.Join(top, "key"), "--resume"})
+	m.check(dir.Update(func(*home.State) error {
+		go func() { ended <- cmd.Execute() }()
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+			if _, asked := lookups.Load(share); asked {
+				return nil
+			}
+		}
+		return errors.New("the share is asked only under the lock")
+	}))
+	m.check(<-ended)
+	if owner, _ := m.owner(); len(owner.State.Folders()) != 1 {
+		t.Errorf("it publishes %v", owner.State.Folders())
 	}
 }

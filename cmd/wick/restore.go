@@ -43,6 +43,7 @@ func restoreCommand(a *app) *cobra.Command {
 		} else {
 			contents.Vet()
 		}
+		a.soundOut(a.path, chosen...)
 		var restored []backup.Restored
 		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) error {
 			restored = contents.Restore(owner)

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"filippo.io/age"
@@ -91,8 +93,7 @@ func (s *secret) passphrase(confirm bool) (string, error) {
 	ask := func(prompt string) (string, error) {
 		fmt.Fprint(s.progress, prompt)
 		defer s.sayf("")
-		typed, err := term.ReadPassword(int(s.in.Fd()))
-		return string(typed), err
+		return readUnseen(int(s.in.Fd()))
 	}
 	passphrase, err := ask("Passphrase of the backup: ")
 	if err == nil && passphrase == "" {
@@ -107,6 +108,29 @@ func (s *secret) passphrase(confirm bool) (string, error) {
 		return "", errors.New("the passphrases differ, so nothing was written: try again")
 	}
 	return passphrase, nil
+}
+
+// readUnseen reads a line that the terminal does not show. However that ends, it shows what is typed afterwards.
+func readUnseen(terminal int) (string, error) {
+	before, err := term.GetState(terminal)
+	if err != nil {
+		return "", err
+	}
+	stopped, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var typed []byte
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		typed, err = term.ReadPassword(terminal)
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return string(typed), err
+	case <-stopped.Done():
+		return "", errors.Join(errors.New("you stopped it"), term.Restore(terminal, before))
+	}
 }
 
 func (s *secret) readKeyFile(create bool) error {

@@ -28,7 +28,11 @@ func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
 	if !c.rekey {
 		return
 	}
-	c.sayf("Any second router is now shut off. To bring it back, run \"wick holder invite %s\".", either(len(blocks) == 1, home.Quote(blocks[0].Name), "NAME"))
+	name := "NAME"
+	if len(blocks) == 1 {
+		name = home.Quote(blocks[0].Name)
+	}
+	c.sayf("Any second router is now shut off. To bring it back, run \"wick holder invite %s\".", name)
 	switch {
 	case c.newLinks:
 		c.saySeized(before, blocks)

@@ -31,20 +31,15 @@ func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error
 	}
 	a.soundOut(path)
 	there := locate(path)
-	switch {
-	case there.err != nil:
+	if there.err != nil {
 		return fmt.Errorf("cannot publish that: %w", there.err)
-	case within(dir.Path(""), path):
-		return fmt.Errorf("%s holds the router's directory, with its keys: publish a folder that has only what readers should see", path)
-	case within(path, dir.Path("")):
-		return fmt.Errorf("%s is in the router's directory, with its keys: keep what you publish elsewhere", path)
 	}
 	state, err := dir.State()
 	if err != nil {
 		return err
 	}
-	if err := checkHoldsNoCopy(state, path); err != nil {
-		return fmt.Errorf("%w: publish a folder beside it", err)
+	if err := a.checkPublishable(state, path); err != nil {
+		return fmt.Errorf("%w: publish a folder that has only what readers should see", err)
 	}
 	service.Folder, service.OneFile = path, !there.info.IsDir()
 
@@ -123,8 +118,13 @@ func printable(name string) string {
 	return name
 }
 
-// checkHoldsNoCopy refuses a folder that has a follower's copy inside it.
-func checkHoldsNoCopy(state *home.State, path string) error {
+// checkPublishable refuses a folder that would give away the router's keys, or a follower's copy of another site.
+func (a *app) checkPublishable(state *home.State, path string) error {
+	if within(a.path, path) {
+		return fmt.Errorf("%s holds the router's directory, with its keys", path)
+	} else if within(path, a.path) {
+		return fmt.Errorf("%s is in the router's directory, with its keys", path)
+	}
 	for _, f := range state.Follows {
 		if copied := string(f.Folder); within(copied, path) && !within(path, copied) {
 			return fmt.Errorf("%s holds the copy of %s, which is only for that site's readers", path, f.Name)
