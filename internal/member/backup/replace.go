@@ -53,7 +53,8 @@ func lostOf(was, now *home.Block, sameRouter bool) string {
 	renewed := now.Links.Renewals() > was.Links.Renewals()
 	for _, r := range was.Links.Readers {
 		kept := func(other home.Reader) bool { return other.Link == r.Link || renewed && other.Name == r.Name }
-		if !slices.ContainsFunc(now.Links.Readers, kept) && !slices.Contains(now.Links.Revoked, r.Link) {
+		revoked := slices.Contains(now.Links.Revoked, r.Link) || renewed && sameRouter // new links keep no record of the old
+		if !slices.ContainsFunc(now.Links.Readers, kept) && !revoked {
 			return "the link that " + home.Quote(r.Name) + " has to"
 		}
 	}

@@ -9,6 +9,8 @@ import (
 
 func TestABackupTakesThePlaceOfNoFullerOne(t *testing.T) {
 	rekey := func(o home.Owner) { must(0, o.Reclaim("essays", &claim.Claim{}, home.AsBefore)) }
+	renew := func(o home.Owner) { must(0, o.Renew("essays", &claim.Claim{}, home.AsBefore)) }
+	revoke := func(o home.Owner) { o.State.Blocks[0].RemoveReader("ada") }
 	for name, c := range map[string]struct {
 		since            func(home.Owner)
 		elsewhere, named bool
@@ -16,8 +18,11 @@ func TestABackupTakesThePlaceOfNoFullerOne(t *testing.T) {
 	}{
 		"nothing changed":     {since: func(home.Owner) {}},
 		"moved whole":         {since: rekey, elsewhere: true},
-		"new links":           {since: func(o home.Owner) { must(0, o.Renew("essays", &claim.Claim{}, home.AsBefore)) }},
-		"a reader revoked":    {since: func(o home.Owner) { o.State.Blocks[0].RemoveReader("ada") }},
+		"new links":           {since: renew},
+		"revoked, new links":  {since: func(o home.Owner) { revoke(o); renew(o) }},
+		"new links, revoked":  {since: func(o home.Owner) { renew(o); revoke(o) }},
+		"new links elsewhere": {since: func(o home.Owner) { revoke(o); renew(o) }, elsewhere: true, want: "the link that ada has to essays"},
+		"a reader revoked":    {since: revoke},
 		"a port taken off":    {since: func(o home.Owner) { o.State.Blocks[0].Services = nil }},
 		"a nickname dropped":  {since: func(o home.Owner) { o.State.Nicknames = nil }},
 		"a block is missing":  {since: func(o home.Owner) { o.State.Blocks = o.State.Blocks[:1] }, want: "the block poems"},
