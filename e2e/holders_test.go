@@ -429,8 +429,12 @@ func TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo(t *testing.T) 
 	if got, err := reader.Get(ctx, "socks5h", "http://"+e.main+"/lamps.txt"); err == nil {
 		t.Errorf("the reader gets %q", got)
 	}
+	if b := w.status(second).Blocks[0]; b.Reachable || b.Services[0].Trouble == "" {
+		t.Errorf("the status has %+v", b)
+	}
 	w.run(second, "confirm", "essays")
 	w.reads(reader, e.main, "lamps.txt", "On lamps")
+	w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Reachable }))
 }
 
 func TestAFollowerOnAnOldDiskDoesNotServeAlone(t *testing.T) {

@@ -321,6 +321,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | open |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
+| [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | open |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
@@ -384,6 +385,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [visitors-use-up-descriptors](bugs/visitors-use-up-descriptors.md) | wrong answer | 1 | fixed |
 | [backup-copied-over-serves-old-files](bugs/backup-copied-over-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-from-before-upgrade-serves-old-files](bugs/backup-from-before-upgrade-serves-old-files.md) | wrong answer | 2 | fixed |
+| [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | wrong answer | 2 | fixed |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | wrong answer | 2 | fixed |
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
 | [edit-revives-dropped-page](bugs/edit-revives-dropped-page.md) | wrong answer | 2 | fixed |
@@ -406,6 +408,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [silent-websocket-changes-holder](bugs/silent-websocket-changes-holder.md) | wrong answer | 2 | fixed |
 | [slow-rebuild-keeps-dropped-page](bugs/slow-rebuild-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [slow-walk-delays-the-floor](bugs/slow-walk-delays-the-floor.md) | wrong answer | 2 | fixed |
+| [status-calls-a-silent-site-reachable](bugs/status-calls-a-silent-site-reachable.md) | wrong answer | 2 | fixed |
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |

@@ -70,7 +70,7 @@ func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 	status, _ := a.status(ctx) // of a router that is off, the member has been told
 	for _, b := range status.Blocks {
 		for _, service := range b.Services {
-			if len(b.Holders) > 0 && service.Trouble != "" && slices.ContainsFunc(scopes, func(s scope) bool { return s.OneFile && service.Source == string([]rune(s.Folder)) }) {
+			if len(b.Holders) > 0 && service.OutOfReach() && slices.ContainsFunc(scopes, func(s scope) bool { return s.OneFile && service.Source == string([]rune(s.Folder)) }) {
 				return fmt.Errorf("the router cannot read %s, so the followers of %s go on serving it until it can. To stop that now, run \"wick unpublish %s\"",
 					printable(service.Source), b.Name, home.Quote(b.Name))
 			}

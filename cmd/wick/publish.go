@@ -67,7 +67,7 @@ func (a *app) confirmReadable(ctx context.Context, service home.Service) error {
 	status, _ := a.status(ctx) // a router that starts later tells in its status
 	for _, b := range status.Blocks {
 		if slices.ContainsFunc(b.Services, func(s control.Service) bool {
-			return s.Source == string([]rune(service.Folder)) && s.Trouble != "" // as JSON spells a path that is not UTF-8
+			return s.Source == string([]rune(service.Folder)) && s.OutOfReach() // as JSON spells a path that is not UTF-8
 		}) {
 			return fmt.Errorf("the router cannot read %s, so nobody can visit it. As a system service it sees only ~/Public of your home: "+
 				"move it there, and run \"wick publish NEW-PATH --as %s\"", service.Folder, home.Quote(b.Name))

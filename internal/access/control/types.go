@@ -196,6 +196,9 @@ type Service struct {
 	Telling
 }
 
+// OutOfReach reports whether the router cannot find or read what the service publishes.
+func (s Service) OutOfReach() bool { return s.Trouble == Missing || s.Trouble == Unreadable }
+
 // Telling has a folder's files that name an author or a place, and that the member has not agreed to publish.
 type Telling struct {
 	HeldBack  TellingFiles `json:"held_back,omitzero"`
@@ -218,6 +221,7 @@ const (
 	NotListening Trouble = "not-listening" // the program
 	PrivatePage  Trouble = "private-page"  // the program would show a page that it keeps for its own machine
 	GivesAway    Trouble = "gives-away"    // the program is this machine's ssh or mail server, a web server under TLS, or the router's own port
+	OutOfDate    Trouble = "out-of-date"   // the site has had later files than the folder, or may have, so its readers wait for those
 )
 
 // Counters are totals since the router started.

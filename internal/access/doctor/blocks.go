@@ -113,6 +113,9 @@ func whyTurnedAway(s control.Service) (cause, remedy string) {
 		return "the router does not find " + s.Source, "Put it back, or mount its disk." + sandbox
 	case control.Unreadable:
 		return "the router cannot read " + s.Source, "Let the router's user read it, and check its disk." + sandbox
+	case control.OutOfDate:
+		return "the site may have had later files than " + s.Source + ", so readers wait for those",
+			fmt.Sprintf("Bring back a holder that has them, or run \"wick confirm %s\" to serve the folder as it is.", home.Quote(s.Source))
 	case control.GivesAway:
 		return s.Detail, "Publish another program there: \"wick serve\" says what is needed."
 	case control.PrivatePage:

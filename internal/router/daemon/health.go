@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/holders"
 )
 
 // checkWait is how long a status waits for a disk or a program that does not answer.
@@ -66,15 +67,37 @@ func outcome(ctx context.Context, check <-chan singleflight.Result) error {
 
 func (s *service) check() error {
 	if s.Folder != "" {
-		return s.files.Check()
+		err := s.files.Check()
+		if err == nil && s.awaitsLaterFiles() {
+			return errOutOfDate
+		}
+		return err
 	}
 	return s.program.Check(s.published)
+}
+
+var errOutOfDate = errors.New("the folder is out of date")
+
+// awaitsLaterFiles reports whether a holder serves none of a folder, and will not until a better one is back or its member confirms.
+func (s *service) awaitsLaterFiles() bool {
+	switch {
+	case s.site == nil:
+		return false
+	case s.site.Following == nil:
+		return s.site.BelowFloor()
+	case s.site.Ready():
+		return false
+	}
+	progress := holders.Progress([]*holders.Site{s.site})
+	return !progress.Serving && (progress.OutOfDate || progress.Step == control.Away)
 }
 
 func (s *service) troubleOf(err error) control.Trouble {
 	switch _, private := errors.AsType[*program.PrivatePageError](err); {
 	case err == nil:
 		return ""
+	case errors.Is(err, errOutOfDate):
+		return control.OutOfDate
 	case private:
 		return control.PrivatePage
 	case errors.Is(err, program.ErrRoutersOwn), errors.Is(err, program.ErrMachinesSSH), errors.Is(err, program.ErrMailServer),
