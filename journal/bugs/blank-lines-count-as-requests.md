@@ -16,4 +16,4 @@ An upload that quoted a request for a private page, and had lines of only blanks
 
 **Cost.** None.
 
-**Test.** `program.TestAnUploadThatQuotesARequestIsAnsweredWhateverItsBlanks`. The script passed once, and once with its control.
+**Test.** `program.TestAnUploadThatQuotesARequestIsAnsweredWhateverItsBlanks`, which fails with the fix taken out. The script passed once, and once with its control.

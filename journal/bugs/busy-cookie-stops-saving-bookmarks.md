@@ -16,4 +16,4 @@ On a slow disk, a page that kept renewing a cookie stopped `wick browse` from st
 
 **Cost.** The kept files are in memory twice during a save.
 
-**Test.** `browser.TestBookmarksAreSavedAlthoughCookiesChangeWhileTheDiskWrites`. The script passed once, and once with its control.
+**Test.** `browser.TestBookmarksAreSavedAlthoughCookiesChangeWhileTheDiskWrites`, which fails with the fix taken out. The script passed once, and once with its control.

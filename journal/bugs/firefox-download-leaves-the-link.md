@@ -16,4 +16,4 @@ On a desktop such as GNOME or Xfce, saving a download in Firefox wrote the site'
 
 **Cost.** The question where to save offers no network shares of the desktop's.
 
-**Test.** `browser.TestABrowserIsKeptFromTheDesktopsNotesOnFiles` checks only the setting. The finder's script, with real Firefox and gvfs, passes with and without its trigger.
+**Test.** `browser.TestABrowserIsKeptFromTheDesktopsNotesOnFiles` checks only the setting, and fails with the fix taken out. The finder's script, with real Firefox and gvfs, passes with and without its trigger.

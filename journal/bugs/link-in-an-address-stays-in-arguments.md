@@ -12,4 +12,4 @@ A link that was typed as an address with `http://` and without `.wick` stayed in
 
 **Cost.** None.
 
-**Test.** The script `browse` of `cmd/wick`. The tester's script passed once, and once with its control.
+**Test.** The script `browse` of `cmd/wick`, which fails with the fix taken out. The tester's script passed once, and once with its control.

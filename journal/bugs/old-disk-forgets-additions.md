@@ -14,9 +14,11 @@ After an old disk is put back, the ports, friends and invitations that you added
 
 A follower now keeps each reader who goes without a revocation, and reminds the first holder. That takes back only a link which its own key makes for that name, so a dishonest follower can invent none. The link is paused until the member resumes it.
 
-The rest has no fix. A command must work with the router stopped or cut off, and what it adds is then on that one disk. The old disk is the same whether or not the command ran, and so is every other router.
+No fix can cover all the rest. A command must work with the router stopped or cut off, and what it adds is then on that one disk. The old disk is the same whether or not the command ran, and so is every other router.
 
-**Tried and failed.** For a router that is in touch, a sealed copy of its state at its friends was ruled out by reading. If a command waited for that, friends would see when their member claims a block, just as the claim appears. A notice carries 39 bits, and stays on every router for good.
+**Tried and failed.** The one attempt that was built is the follower's reminder, which brings back only readers, and only where there is a follower.
+
+For a router that is in touch a fix is not impossible, but it needs a new protocol and a new store, and none was built. A sealed copy of its state at its friends was ruled out by reading. If a command waited for that, friends would see when their member claims a block, just as the claim appears. A notice carries 39 bits, and stays on every router for good.
 
 **Elsewhere.** A backup brings ports and readers back, and a reader's name brings the same link back. A follower does not give back a random link, and one of 0.3.1 gives back none. A disk from a line that was itself abandoned has keys that the present disk never had, so it misses their withdrawal.
 

@@ -16,4 +16,4 @@ If an unlisted site asked browsers to report breaches of its content policy, the
 
 **Cost.** Such a site gets no reports.
 
-**Test.** `browser.TestAPageUnderASecretLinkAsksForNoReports`. The script passed once, and once with its control.
+**Test.** `browser.TestAPageUnderASecretLinkAsksForNoReports`, which fails with the fix taken out. The script passed once, and once with its control.

@@ -16,4 +16,4 @@ A member who published a folder that held their copy of a friend's unlisted site
 
 **Cost.** None.
 
-**Test.** The script `holders` of `cmd/wick`. The tester's script passed once, and once with its control.
+**Test.** The script `holders` of `cmd/wick`, which fails with the fix taken out. The tester's script passed once, and once with its control.

@@ -14,7 +14,9 @@ A rekey can lose to an earlier one that its router has not seen, if the two were
 
 What is left has no fix. Two routers that cannot talk have only their clocks to tell which was later. A router whose clock is an hour behind has the same inputs as one that signs an hour earlier, and so signs the same.
 
-**Tried and failed.** A router cannot sign again by itself, since its keys are elsewhere. A spare claim that was signed ahead, for the later heir to bring out, would lie on a seized router too. Neither was built.
+The half minute is that lead. Without it, a seized router whose clock is a few seconds ahead would beat its heir, so any lead only chooses which of the two can lose.
+
+**Tried and failed.** The order by the clock is the attempt that was built. A command that waited out its lead would only end later, and its claim would win and lose against the same rivals. A router cannot sign again by itself, since its keys are elsewhere. A spare claim that was signed ahead, for the later heir to bring out, would lie on a seized router too. None of these three was built.
 
 **Elsewhere.** After a claim from a clock that was up to a day ahead, rivals tie until that time has come. One that was further ahead [seldom matters](clock-ahead-once-spoils-later-rekeys.md). A rekey by release 0.3.1 loses to any unseen claim of a later release. [An unseen unlisting](unseen-unlisting-beats-rekey.md) is fixed.
 

@@ -12,4 +12,4 @@ State: fixed. Rank 3. Harm: exposure.
 
 **Cost.** None.
 
-**Test.** The script `holders` of `cmd/wick`. The tester's script passed once, and once with its control.
+**Test.** The script `holders` of `cmd/wick`, which fails with the fix taken out. The tester's script passed once, and once with its control.

@@ -16,4 +16,4 @@ A renewed copy that first started with a slow clock gave up the blocks and frien
 
 **Cost.** None.
 
-**Test.** `home.TestACopyThatFirstStartsWithASlowClockGoesByTheOrderOfEvents`. The tester's script passed once, and once with its control.
+**Test.** `home.TestACopyThatFirstStartsWithASlowClockGoesByTheOrderOfEvents`, which fails with the fix taken out. The tester's script passed once, and once with its control.

@@ -16,4 +16,4 @@ A router that stopped could remove another computer's port from the home gateway
 
 **Cost.** Two more requests at a stop, and one more field in `gateway.json`.
 
-**Test.** `gateway.TestARouterTakesNoPortOfAnotherComputers`. The script passed once, and once with its control.
+**Test.** `gateway.TestARouterTakesNoPortOfAnotherComputers`, which fails with the fix taken out. The script passed once, and once with its control.

@@ -16,4 +16,4 @@ Another user of the machine could still read an unlisted site through `wick tun`
 
 **Cost.** Another user's visit to an unlisted site fails only after a minute.
 
-**Test.** `tun.TestALookUpLendsAnotherUserNoSecret`. The script passed once, and once with its control.
+**Test.** `tun.TestALookUpLendsAnotherUserNoSecret`, which fails with the fix taken out. The script passed once, and once with its control.

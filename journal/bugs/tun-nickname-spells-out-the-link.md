@@ -12,4 +12,4 @@ Through `wick tun`, another user's request to a public site could have the membe
 
 **Cost.** None.
 
-**Test.** `tun.TestANicknameSpellsOutNoSecretForAnotherUser`. The tester's script passed once, and once with its control.
+**Test.** `tun.TestANicknameSpellsOutNoSecretForAnotherUser`, which fails with the fix taken out. The tester's script passed once, and once with its control.

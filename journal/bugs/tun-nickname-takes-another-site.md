@@ -14,4 +14,4 @@ Through `wick tun`, a redirect to a site's subdomain led to its main page, if th
 
 **Cost.** None.
 
-**Test.** `tun.TestALookUpLendsAnotherNameNoSubdomain`. The finder's script passes with and without its trigger.
+**Test.** `tun.TestALookUpLendsAnotherNameNoSubdomain`, which fails with the fix taken out. The finder's script passes with and without its trigger.

@@ -12,4 +12,4 @@ A router that had served a restored block under an earlier release published a d
 
 **Cost.** Such a block needs `wick block resume` after it is taken back, even if it never was.
 
-**Test.** `home.TestARestoredBlockOfAnEarlierReleaseCountsAsServed`. The tester's script passed once, and once with its control.
+**Test.** `home.TestARestoredBlockOfAnEarlierReleaseCountsAsServed`, which fails with the fix taken out. The tester's script passed once, and once with its control.
