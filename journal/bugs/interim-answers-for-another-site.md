@@ -16,6 +16,6 @@ A Python program on the HTTP proxy could get one site's page as the answer of th
 
 **Elsewhere.** A holder with `--tell-reader header` still passes them all on, since its connection is for one site.
 
-**Cost.** Clients of the HTTP proxy get no early hints, which departs from RFC 9110, 15.2. Two checks of the fields in an interim answer now use 100 in place of 103.
+**Cost.** Clients of the HTTP proxy get no early hints, which departs from RFC 9110, 15.2. They get no `102 Processing` either. Three checks that used 102 or 103 now ask for a 100.
 
 **Test.** `proxy.TestAClientGetsNoInterimAnswerThatItHasNotAskedFor` fails without the fix. The finder's script passed once with its trigger and once without.

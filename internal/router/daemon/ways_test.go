@@ -158,13 +158,13 @@ var plays = []struct {
 	}, "200 " + reset("half"), ""},
 
 	{"a client that leaves", func(e end) string {
-		e.ask("GET", "")
+		e.ask("GET", "Expect: 100-continue\r\n")
 		defer relay.Abort(e.Conn)
 		return e.answer()
 	}, func(e end, _ *http.Request) string {
-		e.say("HTTP/1.1 102 Processing\r\n\r\n")
+		e.say("HTTP/1.1 100 Continue\r\n\r\n")
 		return drain(e.in)
-	}, "102 " + whole(""), reset("")},
+	}, "100 " + whole(""), reset("")},
 
 	{"an upgrade with early bytes", func(e end) string {
 		e.ask("GET", webSocket)
