@@ -19,7 +19,7 @@ The retired holder may have read a stream's id and ticket, so the reader shows a
 **Elsewhere.** Readers and holders of 0.3.1 still end their streams. A download from the retired holder itself must end, and no other can finish it, since a folder's `ETag` changes with the claim.
 
 **Cost.** If other followers stay, a download from the retired one fails after 30 s and not at once. After a rekey that moves a site, connections fail five round trips later than in 0.3.1, or after 30 s if the new holder does not answer.
-So `node.TestNewerClaimEndsOpenStreams` allows one more second, in which no byte may come. A program hears of the loss of a reader of 0.3.1 after 30 s.
+So `node.TestNewerClaimEndsOpenStreams` allows one more second, in which no byte may come. A program hears of the loss of a reader of 0.3.1 only [after 226 s](outage-over-a-retirement-resets.md).
 
 **Test.** `node.TestADownloadOutlastsANewerClaimOfItsOwnHolder`, `node.TestADownloadOutlastsANewerClaimThatItsHolderGetsLater`, `e2e.TestRetiringAHolderKeepsTheFirstHoldersConnections` and `e2e.TestRetiringAHolderKeepsAnotherFollowersConnections` fail without the fix.
 `session.TestARetiredHolderCannotResumeAStreamByWhatItHasRead`, `session.TestAProofIsOfNoUseUnderTheNextClaim` and `session.TestNothingPassesBetweenAReaderAndAReplacedHolder` guard the rekey.

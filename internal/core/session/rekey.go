@@ -12,7 +12,8 @@ import (
 // holder has that too. The retired holder may have read the stream's ID and ticket in a hello. So this once the reader
 // resumes with a proof in place of the ticket's random half. That comes from the keys of its last attachment.
 
-// carryWait is how long the two halves of a stream have to meet under a newer claim.
+// carryWait is how long a stream waits for a holder that may never have the newer claim.
+// One that has it waits as long as ever, since its reader may be cut off.
 const carryWait = 30 * time.Second
 
 // mayCarry leaves out what a block's holders say to each other on port 0.
@@ -20,9 +21,9 @@ func (s *Stream) mayCarry() bool {
 	return s.established && s.service.Port != 0 && !s.waiting()
 }
 
-func (s *Stream) carry() {
+func (s *Stream) carry(wait time.Duration) {
 	s.detachAll()
-	s.heard, s.carryUntil = s.m.Loop.Now(), s.m.Loop.Now()+carryWait
+	s.heard, s.carryUntil = s.m.Loop.Now(), s.m.Loop.Now()+wait
 	s.m.Loop.Wake(&s.task)
 }
 
@@ -38,7 +39,7 @@ func (m *Manager) Void(block claim.Address) {
 			s.detachAll()
 		case s.mayCarry() && s.dialer.repeat != nil && !s.lost():
 			s.dismissStandIn()
-			s.carry()
+			s.carry(carryWait)
 		default:
 			s.finish(ErrReplaced)
 			continue
@@ -52,13 +53,13 @@ func (m *Manager) Void(block claim.Address) {
 
 // Suspend takes the place of Drop if the router may yet be given the newer claim. No ticket resumes the block's visitors until Carry.
 func (m *Manager) Suspend(block claim.Address) {
-	m.carryVisitors(block, func(s *Stream) { _, _ = m.Source.Read(s.ticket.Copy[:]) })
+	m.carryVisitors(block, carryWait, func(s *Stream) { _, _ = m.Source.Read(s.ticket.Copy[:]) })
 }
 
 // Carry takes the place of Drop, or follows Suspend, if the router goes on to serve the block under a newer claim.
 // If other holders may do so too, their readers are told to wait for them.
 func (m *Manager) Carry(to *Holder, shared bool) {
-	if m.carryVisitors(to.Block, func(s *Stream) { s.issueTicket(to) }); shared {
+	if m.carryVisitors(to.Block, maxSilence, func(s *Stream) { s.issueTicket(to) }); shared {
 		to.followedUntil = m.Loop.Now() + carryWait
 	}
 	for _, u := range m.unserved {
@@ -75,13 +76,13 @@ type unserved struct {
 	until       time.Duration
 }
 
-func (m *Manager) carryVisitors(block claim.Address, reticket func(*Stream)) {
+func (m *Manager) carryVisitors(block claim.Address, wait time.Duration, reticket func(*Stream)) {
 	m.unserved = slices.DeleteFunc(m.unserved, func(u unserved) bool { return m.Loop.Now() >= u.until })
 	for _, s := range slices.Clone(m.streams) {
 		switch {
 		case s.link.Block != block || s.dialer != nil:
 		case s.mayCarry():
-			s.carry()
+			s.carry(wait)
 			reticket(s)
 		case !s.visitor.read: // its reader can start again, but may hear of the claim before it hears that
 			for _, proof := range s.proofs() {

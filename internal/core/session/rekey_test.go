@@ -96,13 +96,50 @@ func TestNothingPassesBetweenAReaderAndAReplacedHolder(t *testing.T) {
 }
 
 func TestAHolderDoesNotKeepAStreamForLongThatDoesNotFollowItsNewClaim(t *testing.T) {
-	for port, wait := range map[uint16]int{0: 0, 22: 31} {
+	for port, wait := range map[uint16]int{0: 0, 22: int(maxSilence.Seconds()) + 1} {
 		r := newRig()
 		_, holder := r.converse(port)
 		r.rekey(2)
 		r.server.Carry(&r.holder, false)
 		if r.step(wait * second); holder.Err() == nil {
 			t.Errorf("port %d: it is there after %d s", port, wait)
+		}
+	}
+}
+
+func TestAHolderThatIsNotGivenTheNewClaimSoonEndsItsStreams(t *testing.T) {
+	r := newRig()
+	_, holder := r.converse(22)
+	r.server.Suspend(claim.Address{})
+	if r.step(31 * second); holder.Err() == nil {
+		t.Error("it is there after 31 s")
+	}
+}
+
+func TestAStreamOutlastsAnOutageInWhichItsHolderGetsANewerClaim(t *testing.T) {
+	for _, follows := range []bool{false, true} {
+		r, data := newRig(), webAnswer("10:00:00", 1)
+		reader, holder := r.converse(22)
+		r.blocked = func(*path) bool { return true }
+		r.step(second)
+		if follows {
+			r.server.Suspend(claim.Address{})
+			r.step(5 * second)
+		}
+		_, tell := r.rekey(2)
+		r.server.Carry(&r.holder, follows)
+		r.step(170 * second)
+		r.breakPaths()
+		r.blocked = nil
+		tell()
+		client, server := side{out: data}, side{out: data}
+		for range 20 * second {
+			client.work(reader)
+			server.work(holder)
+			r.step(1)
+		}
+		if !errors.Is(client.err, io.EOF) || !bytes.Equal(client.in, data) || !bytes.Equal(server.in, data) {
+			t.Errorf("follower %v: the reader has %d bytes and %v, the holder %d and %v", follows, len(client.in), client.err, len(server.in), server.err)
 		}
 	}
 }
