@@ -245,11 +245,12 @@ func holdersAreInStep(h *history, v *Verdict) {
 }
 
 // missedAnEdit reports whether a follower has been away while its first holder ran, and its disk still lacks an edit of that time.
-// That must be of the file with a name, unless it is empty.
+// That must be of the file with a name, unless it is empty. It no longer counts once the follower has had its time to copy.
 func (h *history) missedAnEdit(follower int, host, name string, at record.Time) bool {
 	first := h.holdings[host][0].Router
 	s, returned := h.lastAbsence(follower, at)
-	if follower == first || !returned || s.until < s.from+awayLimit || !h.runs(first, s.from, s.from+awayLimit) {
+	if follower == first || !returned || s.until < s.from+awayLimit || !h.runs(first, s.from, s.from+awayLimit) ||
+		h.joinedFor(followLimit+copyLimit, follower, first, h.offeredAt(first, s.until)) < at {
 		return false
 	}
 	for file, versions := range h.versions {
@@ -306,12 +307,12 @@ func (h *history) itsHolderRetired(g record.Reading) bool {
 }
 
 // keptBack reports whether a file was refused while the first holder was away, and a follower within reach had missed an edit of it.
-// That is no excuse beside another follower that has the file as it stands.
+// That is no excuse beside another follower that has the file as the first holder last offered it.
 func (h *history) keptBack(g record.Reading) bool {
 	first, holders := h.holdings[g.Host][0].Router, h.mayHaveAnswered(g)
 	hasIt := func(holder int) bool {
 		return holder != first && h.joined(g.Reader, holder, g.Begin-copyLimit, g.End) &&
-			!h.lacks(copiedFile{holder, g.Host, g.File}, h.versions[[2]string{g.Host, g.File}], g.Begin, g.Begin)
+			!h.lacks(copiedFile{holder, g.Host, g.File}, h.versions[[2]string{g.Host, g.File}], h.lastJoined(holder, first, g.End), g.Begin)
 	}
 	return strings.HasPrefix(g.Error, "503") && !h.joined(g.Reader, first, g.Begin-copyLimit, g.End) && !slices.ContainsFunc(holders, hasIt) &&
 		slices.ContainsFunc(holders, func(holder int) bool { return h.missedAnEdit(holder, g.Host, g.File, g.Begin) })

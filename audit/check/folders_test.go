@@ -166,6 +166,19 @@ var folderCases = []struct {
 		pause(r, 0, 75*time.Second, 100*time.Second)
 		g.Answered, g.Body = 0, record.Body{Error: "503 Service Unavailable"}
 	}},
+	{"served", "it refuses the file beside a follower that has all that the first holder ever offered", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		r.Edits[2] = record.Edit{Begin: 76 * time.Second, End: 76 * time.Second, Host: g.Host, File: g.File, Number: 2, Size: 1000}
+		r.Followings, r.Copies = append(r.Followings, record.Following{At: 4 * time.Second, Router: 1, Host: g.Host}), nil
+		r.Glimpses = []record.Glimpse{{From: 52 * time.Second, Until: 52 * time.Second, Router: 1, Host: g.Host, File: g.File, Number: 1}}
+		pause(r, 2, 45*time.Second, 74*time.Second)
+		pause(r, 0, 73*time.Second, 100*time.Second)
+		g.Answered, g.Body = 0, record.Body{Error: "503 Service Unavailable"}
+	}},
+	{"served", "it refuses the file though it has had its time to copy it", func(r *record.Record, g *record.Reading, _ *record.Copy) {
+		pause(r, 2, 45*time.Second, 53*time.Second)
+		pause(r, 0, 75*time.Second, 100*time.Second)
+		g.Answered, g.Body = 0, record.Body{Error: "503 Service Unavailable"}
+	}},
 	{"served", "it refuses the file beside the first holder", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		pause(r, 2, 45*time.Second, 79*time.Second)
 		g.Answered, g.Body = 0, record.Body{Error: "503 Service Unavailable"}

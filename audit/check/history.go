@@ -152,6 +152,14 @@ func (h *history) joinedFor(length time.Duration, a, b int, after record.Time) r
 	return never
 }
 
+// lastJoined is the latest time, up to a given one, at which two routers were joined, or else 0.
+func (h *history) lastJoined(a, b int, by record.Time) record.Time {
+	for i := h.epochAt(by); i >= 0 && !h.epochs[i].joins(a, b); i-- {
+		by = h.epochs[i].from
+	}
+	return by
+}
+
 // parted is for how much of a stretch two routers were not joined.
 func (h *history) parted(a, b int, from, until record.Time) (total time.Duration) {
 	for i := h.epochAt(until); from < until; i-- {

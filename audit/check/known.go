@@ -15,10 +15,12 @@ const (
 	otherHolderResets = "other-holder-resets-an-answer"
 	uploadsCrawl      = "uploads-crawl-on-overloaded-links"
 	starvedRouters    = "starved-routers-refuse-and-reset"
+	followerAlone     = "follower-alone-serves-old-files"
 )
 
 // followerOfEarlierRelease is always expected, since no fix reaches a router that has not been upgraded.
-const followerOfEarlierRelease = "of a follower that runs the earlier release"
+// It takes a pass that it began before an absence for a fresh one, until its next.
+const followerOfEarlierRelease = "of a follower that runs the earlier release, and has just returned"
 
 // checksOfTime fail when answers are late or missing. None of them fails for a wrong answer.
 var checksOfTime = strings.Fields("answered survives patient takeover served mirror")
@@ -67,17 +69,40 @@ func (h *history) lateBy(q *record.Request) string {
 }
 
 // staleBy names the cause of an old version, if a follower that has not been upgraded had it and gave it.
+// That alone is no cause: a first holder of this release must keep such a follower in step.
 func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 	first := h.holdings[g.Host][0].Router
-	if h.Mixed && slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
-		upgraded := slices.ContainsFunc(h.faults[holder], func(f record.Fault) bool {
-			return (f.Kind == record.Stop || f.Kind == record.Kill) && f.At < g.Begin
-		})
-		return holder != first && !upgraded && h.couldHaveGiven(holder, got, g, mirrored)
-	}) {
-		return followerOfEarlierRelease
+	for _, holder := range h.mayHaveAnswered(g) {
+		if holder == first || h.upgradedBy(holder, g.Begin) || !h.couldHaveGiven(holder, got, g, mirrored) {
+			continue
+		}
+		switch s, returned := h.lastAbsence(holder, g.End); {
+		case returned && got.replaced < s.until && g.Begin < s.until+followLimit+copyLimit:
+			return followerOfEarlierRelease
+		case !h.joined(holder, first, g.Begin-copyLimit, g.End) && h.wasStillCopying(holder, got):
+			return followerAlone
+		case h.starved(got.replaced) || h.starved(g.Begin):
+			return starvedRouters
+		}
 	}
 	return ""
+}
+
+// upgradedBy reports whether a router ran this release at some time.
+func (h *history) upgradedBy(router int, at record.Time) bool {
+	return !h.Mixed || slices.ContainsFunc(h.faults[router], func(f record.Fault) bool {
+		return (f.Kind == record.Stop || f.Kind == record.Kill) && f.At < at
+	})
+}
+
+// wasStillCopying reports whether a follower got some later edit of the folder, in the time that it had to replace a version.
+func (h *history) wasStillCopying(follower int, got version) bool {
+	return slices.ContainsFunc(h.Edits, func(e record.Edit) bool {
+		return e.Host == got.Host && e.End > got.replaced &&
+			slices.ContainsFunc(h.glimpses[copiedFile{follower, e.Host, e.File}], func(seen record.Glimpse) bool {
+				return seen.Number == e.Number && seen.From < h.joinedFor(followLimit+copyLimit, follower, e.Router, got.replaced)
+			})
+	})
 }
 
 // resetBy names the bug that a broken connection looks like, if any. It had long been silent, and

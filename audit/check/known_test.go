@@ -34,62 +34,83 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 		{"a reset at the only holder", "", func(r *record.Record) { r.Requests[get].Error = "reset" }},
 	} {
 		for _, state := range []string{"open", "fixed"} {
-			journal := t.TempDir()
-			for _, bug := range []string{uploadsCrawl, starvedRouters, otherHolderResets} {
-				if err := os.WriteFile(filepath.Join(journal, bug+".md"), []byte("# "+bug+"\n\nState: "+state+". Rank 2."), 0o600); err != nil {
-					t.Fatal(err)
-				}
-			}
 			r := sample(t)
 			c.plant(r)
-			report, err := Record(r)
-			if err != nil || report.Err() == nil {
-				t.Fatalf("%s is no breach: %v", c.what, err)
-			}
-			if err := report.Expect(journal); err != nil {
-				t.Fatal(err)
-			}
-			var printed strings.Builder
-			report.Print(&printed)
-			expected := c.bug != "" && state == "open"
-			if (report.Err() == nil) != expected || strings.Contains(printed.String(), "known bug "+c.bug) != expected {
-				t.Errorf("%s, with the bugs %s: %v\n%s", c.what, state, report.Err(), &printed)
-			}
+			expectOnly(t, c.what, r, state, c.bug, c.bug != "" && state == "open")
 		}
 	}
 }
 
 func TestAnOldVersionIsExpectedOnlyFromAFollowerThatHasNotBeenUpgraded(t *testing.T) {
 	const s = time.Second
+	returns := func(r *record.Record) { pause(r, 2, 45*s, 72*s) }
+	isAlone := func(r *record.Record) { pause(r, 0, 75*s, 100*s) }
+	copiesOn := func(r *record.Record) {
+		r.Edits = append(r.Edits, record.Edit{Begin: 55 * s, End: 55 * s, Host: "folder.wick", File: "b.md", Number: 7, Size: 10})
+		r.Glimpses = append(r.Glimpses, record.Glimpse{From: 60 * s, Until: 60 * s, Router: 2, Host: "folder.wick", File: "b.md", Number: 7})
+	}
+	starves := func(r *record.Record) { r.Usages = []record.Usage{{At: 60 * s, Ran: s, Waited: 2 * s}} }
 	for _, c := range []struct {
-		what                      string
-		mixed, upgraded, expected bool
-		opened                    time.Duration
+		what, bug string
+		plant     []func(*record.Record)
 	}{
-		{"it runs the earlier release", true, false, true, 80500 * time.Millisecond},
-		{"it did not open its file", true, false, false, 70 * s},
-		{"it has been upgraded", true, true, false, 80500 * time.Millisecond},
-		{"all run this release", false, false, false, 80500 * time.Millisecond},
+		{"it has just returned", followerOfEarlierRelease, plants(returns)},
+		{"it is slow, and alone", followerAlone, plants(copiesOn, isAlone)},
+		{"it is starved", starvedRouters, plants(starves)},
+		{"it has no reason", "", nil},
+		{"it returned long ago", "", plants(func(r *record.Record) { pause(r, 2, 45*s, 55*s) })},
+		{"it is alone, and its first holder had stopped giving it anything", "", plants(isAlone)},
+		{"it is slow, beside its first holder", "", plants(copiesOn)},
+		{"it did not open its file", "", plants(returns, func(r *record.Record) { r.Glimpses = r.Glimpses[:2] })},
+		{"it has been upgraded", "", plants(returns, starves, func(r *record.Record) {
+			addFaults(r, record.Fault{At: 30 * s, Kind: record.Stop, Router: 2}, record.Fault{At: 32 * s, Kind: record.Up, Router: 2})
+		})},
+		{"all run this release", "", plants(returns, starves, func(r *record.Record) { r.Settings[0].Mixed = false })},
 	} {
 		r := sample(t)
 		g, _ := addFolder(r)
-		g.Body, r.Copies, r.Settings[0].Mixed = content(r, 0), nil, c.mixed
-		glimpse(r, 85*s, c.opened)
-		if !c.upgraded { // which the sample's restart of that router would do
-			r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Router == 2 && f.At >= 30*s && f.At <= 32*s })
+		g.Body, r.Copies, r.Settings[0].Mixed = content(r, 0), nil, true
+		glimpse(r, 85*s, 80500*time.Millisecond)
+		// The sample's restart of that router would upgrade it.
+		r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Router == 2 && f.At >= 30*s && f.At <= 32*s })
+		for _, plant := range c.plant {
+			plant(r)
 		}
-		report, err := Record(r)
-		if err != nil || report.Err() == nil {
-			t.Fatalf("%s: there is no breach: %v", c.what, err)
-		}
-		if err := report.Expect(t.TempDir()); err != nil || (report.Err() == nil) != c.expected {
-			t.Errorf("%s: %v, %v", c.what, err, report.Err())
+		for _, state := range []string{"open", "fixed"} {
+			expectOnly(t, c.what, r, state, c.bug, c.bug == followerOfEarlierRelease || c.bug != "" && state == "open")
 		}
 	}
 }
 
+func plants(all ...func(*record.Record)) []func(*record.Record) { return all }
+
+var expectable = []string{uploadsCrawl, starvedRouters, otherHolderResets, followerAlone}
+
+// expectOnly wants a record to have a breach, which passes under a bug's name or not at all, while all bugs are in one state.
+func expectOnly(t *testing.T, what string, r *record.Record, state, bug string, expected bool) {
+	t.Helper()
+	journal := t.TempDir()
+	for _, bug := range expectable {
+		if err := os.WriteFile(filepath.Join(journal, bug+".md"), []byte("# "+bug+"\n\nState: "+state+". Rank 2."), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	report, err := Record(r)
+	if err != nil || report.Err() == nil {
+		t.Fatalf("%s is no breach: %v", what, err)
+	}
+	if err := report.Expect(journal); err != nil {
+		t.Fatal(err)
+	}
+	var printed strings.Builder
+	report.Print(&printed)
+	if (report.Err() == nil) != expected || strings.Contains(printed.String(), "known bug "+bug) != expected {
+		t.Errorf("%s, with the bugs %s: %v\n%s", what, state, report.Err(), &printed)
+	}
+}
+
 func TestTheBugsThatCanBeExpectedAreInTheJournal(t *testing.T) {
-	for _, bug := range []string{uploadsCrawl, starvedRouters, otherHolderResets} {
+	for _, bug := range expectable {
 		if _, err := os.Stat("../../journal/bugs/" + bug + ".md"); err != nil {
 			t.Error(err)
 		}

@@ -39,7 +39,7 @@ type client struct {
 	record.Request
 	typed string // the link
 	conn  *net.TCPConn
-	// patience ends the request. A download that still moves puts that off, or its end would count as a break.
+	// patience ends the request.
 	patience *time.Timer
 }
 

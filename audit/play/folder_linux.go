@@ -165,8 +165,10 @@ func (r *router) browse(ctx context.Context, block int, linger bool) {
 
 func (r *router) readFile(ctx context.Context, client *http.Client, block int, link record.Link, file string) {
 	g := record.Reading{Begin: r.clock.now(), Reader: r.id, Host: r.hosts[block], File: file, Link: link}
-	ctx, cancel := context.WithTimeout(ctx, r.giveUpAt(g.Begin)-g.Begin)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	patience := time.AfterFunc(r.giveUpAt(g.Begin)-g.Begin, cancel)
+	defer patience.Stop()
 	response, err := get(ctx, client, r.folderAddress(block, link)+file)
 	if err != nil {
 		g.Error = errors.Unwrap(err).Error() // without the link
@@ -175,7 +177,7 @@ func (r *router) readFile(ctx context.Context, client *http.Client, block int, l
 		switch response.StatusCode {
 		case http.StatusOK:
 			g.Answered = r.clock.now()
-			g.Body = record.Consume(response.Body)
+			g.Body = record.Consume(r.awaited(response.Body, g.Begin, patience))
 		case http.StatusNotFound:
 			g.Answered, g.Missing = r.clock.now(), true
 		default:

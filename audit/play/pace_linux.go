@@ -29,8 +29,22 @@ func paced(from io.Reader, rate int) io.Reader {
 	})
 }
 
+// awaited puts off the end of a download's patience while its bytes still come, or that end would count as a break.
+func (m *machine) awaited(answer io.Reader, begin record.Time, patience *time.Timer) io.Reader {
+	return readerFunc(func(p []byte) (int, error) {
+		n, err := answer.Read(p)
+		if n > 0 && m.giveUpAt(begin)-m.clock.now() < calm {
+			patience.Reset(calm)
+		}
+		return n, err
+	})
+}
+
 // timed notes the longest wait for more of an answer.
 func (c *client) timed(answer io.Reader) io.Reader {
+	if c.Kind == record.Download {
+		answer = c.awaited(answer, c.Begin, c.patience)
+	}
 	return readerFunc(func(p []byte) (int, error) {
 		from := c.clock.now()
 		n, err := answer.Read(p)
@@ -39,9 +53,6 @@ func (c *client) timed(answer io.Reader) io.Reader {
 		}
 		if n > 0 {
 			c.Heard = c.clock.now()
-		}
-		if left := c.giveUpAt(c.Begin) - c.Heard; n > 0 && c.Kind == record.Download && left < calm {
-			c.patience.Reset(calm)
 		}
 		return n, err
 	})
