@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,9 @@ const (
 // followerOfEarlierRelease is always expected, since no fix reaches a router that has not been upgraded.
 // It takes a pass that it began before an absence for a fresh one, until its next.
 const followerOfEarlierRelease = "of a follower that runs the earlier release, and has just returned"
+
+// searchLimit is the 5 s for which a follower that returns looks for others, less a second by which the record may note its start late.
+const searchLimit = 4 * time.Second
 
 // checksOfTime fail when answers are late or missing. None of them fails for a wrong answer.
 var checksOfTime = strings.Fields("answered survives patient takeover served mirror")
@@ -68,15 +72,18 @@ func (h *history) lateBy(q *record.Request) string {
 	return ""
 }
 
-// staleBy names the cause of an old version, if a follower that has not been upgraded had it and gave it.
-// That alone is no cause: a first holder of this release must keep such a follower in step.
+// staleBy names the cause of an old version, if a follower had it and gave it.
+// Running an earlier release is no cause by itself: a first holder must keep such a follower in step.
 func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 	first := h.holdings[g.Host][0].Router
 	for _, holder := range h.mayHaveAnswered(g) {
-		if holder == first || h.upgradedBy(holder, g.Begin) || !h.couldHaveGiven(holder, got, g, mirrored) {
+		if holder == first || !h.couldHaveGiven(holder, got, g, mirrored) {
 			continue
 		}
 		switch s, returned := h.lastAbsence(holder, g.End); {
+		case g.Begin < got.replaced+followLimit+copyLimit && h.searchedInVain(holder, g):
+			return followerAlone
+		case h.upgradedBy(holder, g.Begin):
 		case returned && got.replaced < s.until && g.Begin < s.until+followLimit+copyLimit:
 			return followerOfEarlierRelease
 		case !h.joined(holder, first, g.Begin-copyLimit, g.End) && h.wasStillCopying(holder, got):
@@ -86,6 +93,28 @@ func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 		}
 	}
 	return ""
+}
+
+// refusedBy names the bug that a refused file looks like, if any.
+func (h *history) refusedBy(g record.Reading) string {
+	if strings.HasPrefix(g.Error, "503") && slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
+		return holder != h.holdings[g.Host][0].Router && h.searchedInVain(holder, g) &&
+			h.lacks(copiedFile{holder, g.Host, g.File}, h.versions[[2]string{g.Host, g.File}], g.Begin, g.Begin)
+	}) {
+		return followerAlone
+	}
+	return ""
+}
+
+// searchedInVain reports whether a follower had just returned and looked for its first holder, while
+// the loss of some other router may have hidden that. It then takes itself to be alone.
+func (h *history) searchedInVain(follower int, g record.Reading) bool {
+	s, returned := h.lastAbsence(follower, g.End)
+	return returned && s.until+searchLimit <= cmp.Or(g.Answered, g.End) && g.Begin < s.until+followLimit &&
+		slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+			lost := f.Kind == record.Stop || f.Kind == record.Kill || f.Kind == record.Pause || f.Kind == record.Cut
+			return lost && s.until <= f.At && f.At <= s.until+searchLimit
+		})
 }
 
 // upgradedBy reports whether a router ran this release at some time.

@@ -62,6 +62,10 @@ func TestAnOldVersionIsExpectedOnlyFromAFollowerThatHasNotBeenUpgraded(t *testin
 		{"it is alone, and its first holder had stopped giving it anything", "", plants(isAlone)},
 		{"it is slow, beside its first holder", "", plants(copiesOn)},
 		{"it did not open its file", "", plants(returns, func(r *record.Record) { r.Glimpses = r.Glimpses[:2] })},
+		{"it has been upgraded, and its search met a fault, but the edit is half a minute old", "", plants(returns, func(r *record.Record) {
+			r.Settings[0].Mixed = false
+			cutElsewhere(r, 73*s)
+		})},
 		{"it has been upgraded", "", plants(returns, starves, func(r *record.Record) {
 			addFaults(r, record.Fault{At: 30 * s, Kind: record.Stop, Router: 2}, record.Fault{At: 32 * s, Kind: record.Up, Router: 2})
 		})},
@@ -80,6 +84,41 @@ func TestAnOldVersionIsExpectedOnlyFromAFollowerThatHasNotBeenUpgraded(t *testin
 			expectOnly(t, c.what, r, state, c.bug, c.bug == followerOfEarlierRelease || c.bug != "" && state == "open")
 		}
 	}
+}
+
+func TestAReturningFollowerIsExpectedToStandInOnlyAfterItsSearchMetAFault(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		what              string
+		back, fault, read time.Duration
+		expected          bool
+	}{
+		{"a router is lost while it searches", 55 * s, 57 * s, 60 * s, true},
+		{"none is", 55 * s, 44 * s, 60 * s, false},
+		{"it has not searched", 55 * s, 56 * s, 57 * s, false},
+		{"it has had time to find the first holder since", 53 * s, 55 * s, 69 * s, false},
+	} {
+		for _, refused := range []bool{false, true} {
+			r := sample(t)
+			g, _ := addFolder(r)
+			g.Body, r.Copies = content(r, 0), nil
+			moveTo(g, int(c.read/s))
+			glimpse(r, 85*s, c.read+s/2)
+			pause(r, 2, 45*s, c.back)
+			cutElsewhere(r, c.fault)
+			if refused {
+				g.Answered, g.Body = 0, record.Body{Error: "503 Service Unavailable"}
+			}
+			for _, state := range []string{"open", "fixed"} {
+				expectOnly(t, c.what, r, state, followerAlone, c.expected && state == "open")
+			}
+		}
+	}
+}
+
+// cutElsewhere records a fault that parts no routers.
+func cutElsewhere(r *record.Record, at time.Duration) {
+	addFaults(r, record.Fault{At: at, Kind: record.Cut, Friend: 2})
 }
 
 func plants(all ...func(*record.Record)) []func(*record.Record) { return all }
