@@ -86,7 +86,11 @@ func (o Owner) AddBlock(other Block) *Block {
 		o.State.Blocks = append(o.State.Blocks, other)
 		return &o.State.Blocks[len(o.State.Blocks)-1]
 	}
-	b.Links.merge(other.Links)
+	// If it has joined with release 0.3.1, a follower has no count of renewals, and only its claim says that its links are the later.
+	uncounted := o.State.Following(b.Address) != nil && !b.Links.Main.Bare() && b.Links.Renewals() == 0
+	if !uncounted || other.Links.Renewals() == 0 || other.Links.Main == b.Links.Main || !b.Claim.Beats(&other.Claim) {
+		b.Links.merge(other.Links)
+	}
 	switch {
 	case other.Claim.Beats(&b.Claim):
 		b.Claim, b.Key, b.Copied, b.Standing = other.Claim, other.Key, true, other.Standing

@@ -100,8 +100,13 @@ func (k *BlockKey) heed(mesh Mesh, newest place) {
 // heedRenewals drops the readers whose links were revoked after any renewal from the block's last to the key's.
 // A name's first link after a renewal derives from the block key, as does its notice.
 func (b *Block) heedRenewals(key *BlockKey, mesh Mesh) {
-	era := key.Renewals / countsPerEra
-	for n := b.Links.Renewals(); n <= key.Renewals && len(b.Links.Readers) > 0; {
+	if len(b.Links.Readers) == 0 {
+		return
+	}
+	counts := key.countsSince(mesh, b.Links.Renewals())
+	// A follower of release 0.3.1 has dropped its leap. What was revoked before that says nothing of its readers.
+	own := slices.IndexFunc(counts, func(n int) bool { return key.linkKeys(mesh.Network, n).Main == b.Links.Main })
+	for _, n := range counts[max(own, 0):] {
 		then := Block{Links: key.linkKeys(mesh.Network, n)}
 		for _, r := range slices.Clone(b.Links.Readers) {
 			link := r.Link
@@ -112,15 +117,23 @@ func (b *Block) heedRenewals(key *BlockKey, mesh Mesh) {
 				b.RemoveReader(r.Name)
 			}
 		}
-		switch next, found := key.countAfter(mesh, n, era); {
+	}
+}
+
+// countsSince returns the counts that the block may have had, from one of them to the key's.
+func (k *BlockKey) countsSince(mesh Mesh, n int) (counts []int) {
+	for era := k.Renewals / countsPerEra; n <= k.Renewals; {
+		counts = append(counts, n)
+		switch next, found := k.countAfter(mesh, n, era); {
 		case found:
 			n = next
 		case era == 0:
 			n++
 		default:
-			n = max(n+1, key.Renewals)
+			n = max(n+1, k.Renewals)
 		}
 	}
+	return counts
 }
 
 // countRenewals brings a key up to date with its block here and with the mesh, for a claim that is to have some place.

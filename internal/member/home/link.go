@@ -291,6 +291,8 @@ func (l *Links) merge(other Links) {
 		*l = other
 		l.Public = public
 		return
+	case !other.Main.Bare(): // one count has one main link, so release 0.3.1 has dropped our leap, and ours is the later
+		return
 	}
 	l.ReaderKey, l.NoticeKey, l.Ending = cmp.Or(l.ReaderKey, other.ReaderKey), cmp.Or(l.NoticeKey, other.NoticeKey), cmp.Or(l.Ending, other.Ending)
 	for _, link := range other.Revoked {

@@ -223,3 +223,34 @@ func heirsInTurn(t *testing.T, apart time.Duration) {
 		}
 	})
 }
+
+// A follower of release 0.3.1 stores the links without their era and leap.
+func TestAFollowerThatHasDroppedTheEraKeepsItsLinks(t *testing.T) {
+	for renewals := range 2 {
+		o, b := holder(t, AsBefore)
+		for range renewals {
+			check(t, o.Renew("essays", &claim.Claim{}, AsBefore))
+		}
+		must(b.AddReader("ada", Mesh{}))
+		b.RemoveReader("ada")
+		must(b.AddReader("ada", Mesh{}))
+		backup := b.Clone()
+		check(t, o.Renew("essays", &claim.Claim{}, AsBefore))
+		ada, mesh := must(b.AddReader("ada", Mesh{})), told(&backup, b)
+		for _, restores := range []bool{false, true} {
+			heir := heirOf(o, b, mesh)
+			got := heir.State.Block("essays")
+			got.Links.Era, got.Links.Leap, got.Links.Left = 0, 0, nil
+			heir.State.Follows = []Following{{Name: "essays", Link: b.Links.Main}}
+			if restores {
+				if heir.AddBlock(backup.Clone()); got.checkLinks() != nil || got.Link() != b.Link() {
+					t.Errorf("after %d renewals, the backup has spoilt its links: %v", renewals, got.checkLinks())
+				}
+			}
+			check(t, heir.Reclaim("essays", &b.Claim, AsBefore))
+			if link := must(got.AddReader("ada", mesh)); link != ada {
+				t.Errorf("after %d renewals and a restore (%v), the takeover has revoked a good link", renewals, restores)
+			}
+		}
+	}
+}
