@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/access/conversation"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/udp"
 )
 
 func (d *Daemon) openForward(f home.Forward) opener {
@@ -21,6 +22,7 @@ func (d *Daemon) openForward(f home.Forward) opener {
 		if err != nil {
 			return nil, err
 		}
+		udp.TellAsked(socket.(*net.UDPConn))
 		return &localPort{socket, socket.LocalAddr(), func(ctx context.Context) { d.forwardDatagrams(ctx, socket.(*net.UDPConn), f) }}, nil
 	}
 }
@@ -38,19 +40,25 @@ func (d *Daemon) forwardConnections(ctx context.Context, listener net.Listener, 
 
 func (d *Daemon) forwardDatagrams(ctx context.Context, socket *net.UDPConn, f home.Forward) {
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	var conversations conversation.Table[netip.AddrPort]
+	// A socket on all addresses must answer from the one that was asked, or the program drops the answer.
+	type ends struct {
+		program netip.AddrPort
+		asked   netip.Addr
+	}
+	var conversations conversation.Table[ends]
 	defer conversations.Wait()
 	dial := func(ctx context.Context) (control.Stream, error) { return d.Dial(ctx, "udp", f.Host, f.Port) }
-	buffer := make([]byte, control.MaxDatagram)
+	buffer, told := make([]byte, control.MaxDatagram), make([]byte, 128)
 	for {
-		n, program, err := socket.ReadFromUDPAddrPort(buffer)
+		n, toldSize, _, program, err := socket.ReadMsgUDPAddrPort(buffer, told)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
 			continue // it only reports a lost datagram
 		}
-		conversations.Send(ctx, program, buffer[:n], func() conversation.Ends {
-			return conversation.Ends{Dial: dial, Reply: func(datagram []byte) { _, _ = socket.WriteToUDPAddrPort(datagram, program) }}
+		asked := udp.Asked(told[:toldSize])
+		conversations.Send(ctx, ends{program, asked}, buffer[:n], func() conversation.Ends {
+			return conversation.Ends{Dial: dial, Reply: func(datagram []byte) { udp.Answer(socket, datagram, asked, program) }}
 		})
 	}
 }
