@@ -415,6 +415,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |
 | [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | wrong answer | 3 | fixed |
 | [confirmed-follower-gets-no-floor](bugs/confirmed-follower-gets-no-floor.md) | wrong answer | 3 | fixed |
+| [deleted-further-page-stalls-restore](bugs/deleted-further-page-stalls-restore.md) | wrong answer | 3 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | open |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
@@ -423,12 +424,14 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [lost-identity-hides-the-floor](bugs/lost-identity-hides-the-floor.md) | wrong answer | 3 | fixed |
 | [mending-undoes-an-edit](bugs/mending-undoes-an-edit.md) | wrong answer | 3 | fixed |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
+| [mirror-misses-mapped-edit](bugs/mirror-misses-mapped-edit.md) | wrong answer | 3 | open |
 | [mirroring-a-part-wipes-the-record](bugs/mirroring-a-part-wipes-the-record.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
 | [old-disk-and-clock-repeat-a-get](bugs/old-disk-and-clock-repeat-a-get.md) | wrong answer | 3 | fixed |
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | wrong answer | 3 | fixed |
 | [rekey-repeats-a-get](bugs/rekey-repeats-a-get.md) | wrong answer | 3 | fixed |
 | [restore-takes-other-network](bugs/restore-takes-other-network.md) | wrong answer | 3 | fixed |
+| [resume-by-date-joins-versions](bugs/resume-by-date-joins-versions.md) | wrong answer | 3 | fixed |
 | [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | open |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |

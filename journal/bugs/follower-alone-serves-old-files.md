@@ -2,7 +2,7 @@
 
 State: open. Rank 1. Harm: wrong answer.
 
-A follower that serves alone cannot know of a change that the first holder made in about its last 20 seconds, or while it was cut off from the follower's part of the mesh. Nor can it tell that its whole file system was put back from a snapshot. Nor does a first holder of 0.3.1 tell it of any. Readers then get the files from before, and nothing tells them.
+A follower that serves alone cannot know of a change that the first holder made in about its last 20 seconds, or while it was cut off from the follower's part of the mesh. Nor can it tell that its whole file system was put back from a snapshot. Nor does a first holder of 0.3.1 tell it of any. One that has just started also serves alone if it cannot reach the others for 5 seconds. Readers then get the files from before, and nothing tells them.
 
 **Found by.** The audit, in its plan `followers`.
 
@@ -15,6 +15,8 @@ The first two cases cannot be mended while followers serve alone at all, as that
 
 **Elsewhere.** After a split heals, the follower serves what it has for about a second, until it has found the first holder. A first holder that is set back still serves while no follower with the later files is up, unless [the floor shows its files to be old](old-first-holder-serves-below-the-floor.md).
 A follower hears of a change up to 6 s late, and of the first holder's end up to 2 s early, so by arithmetic a file that it was still copying may be 28 s old. [One that was cut off itself](cut-off-follower-serves-replaced-file.md) now keeps that back.
+
+In one run of the audit's plan `upgrade-followers`, four routers restarted and three were lost within 6 s. Most readers then waited 3 to 5 s for the first holder, and a follower that had just restarted missed it too, and served files that had been replaced 8 s earlier. A longer search would only move that limit, and delay every return.
 
 **Cost.** A site is down while its only holder that is up is out of date, until that one's member runs `wick confirm`.
 

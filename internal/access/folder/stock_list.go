@@ -31,7 +31,9 @@ type listedEntry struct {
 	// Doubted says that the member may have replaced or dropped the file.
 	Doubted bool
 	// Further says that the file has appeared at an Unfilled place, so that the inventory lacks it.
+	// On is then the folder or disk in which it has.
 	Further bool
+	On      disk.Footing
 }
 
 // shown leaves out the size and the hash of a file that is in doubt, so that copies keep it, and serve it to nobody.
@@ -132,7 +134,7 @@ func (h *Handler) carryOver(list *lastList, lost losses, mended bool) bool {
 		for above := path.Dir(e.Name); above != "."; above = path.Dir(above) {
 			clashes = clashes || named[above]
 		}
-		if e.Further = true; !clashes {
+		if e.Further, e.On = true, h.stock.refillAt(had.diskOf(e.place())).on; !clashes {
 			add(e)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
 )
 
 // A folder that was made anew, and lacks files, is either being restored or has been rebuilt without them. It counts as rebuilt
@@ -56,6 +57,7 @@ type refill struct {
 	grewAt time.Time // when that was last seen to grow
 	// newName and longer say that it has a file which no backup of it, whole or cut off, can have.
 	newName, longer bool
+	on              disk.Footing // as it is now
 }
 
 // add takes a file that a walk has found. One that is older than the stock may be from before all that this remembers.
@@ -86,9 +88,26 @@ func (s *stock) noteRefills(found map[string]refill) {
 
 // restoring reports whether a footing has been away, and has just been seen to fill.
 func (s *stock) restoring(place string) bool {
+	return time.Since(s.refillAt(place).grewAt) < briefAbsence
+}
+
+func (s *stock) refillAt(place string) refill {
 	s.Lock()
 	defer s.Unlock()
-	return time.Since(s.refills[place].grewAt) < briefAbsence
+	return s.refills[place]
+}
+
+// forgetDeleted takes from the last list the further files that have left the very folder in which they appeared. It runs under the lock.
+func (s *stock) forgetDeleted(y *tally, unread losses) {
+	deleted := func(e listedEntry) bool {
+		return e.Further && !y.has(e.place()) && !y.others.has(e.place()) && !unread.cover(e.place()) &&
+			y.former[s.had.diskOf(e.place())].isSurely(footing{Footing: e.On})
+	}
+	if last := s.had.Last; last != nil && slices.ContainsFunc(last.Entries, deleted) {
+		s.had = new(*s.had)
+		s.had.Last = new(*last)
+		s.had.Last.Entries = slices.DeleteFunc(slices.Clone(last.Entries), deleted)
+	}
 }
 
 // isMended reports whether the member is copying the site back from another holder, which must then give all that it has.

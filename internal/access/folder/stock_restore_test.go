@@ -124,11 +124,26 @@ func TestCopiesServeMissingFilesOnlyWhileARestoreGoesOn(t *testing.T) {
 func TestAFurtherFileOfAnUnfilledFolderIsKeptLikeTheRest(t *testing.T) {
 	h := madeAnewWhileOff(t, "new.txt", "new", time.Hour)
 	expectDoubted(t, h, "a.txt", "b.txt")
-	must(t, os.Remove(filepath.Join(h.Path, "new.txt")))
+	must(t, os.Rename(h.Path, h.Path+"-lost"))
 	fill(t, h.Path, archived...)
-	h = restarted(h)
-	expectDoubted(t, h, "new.txt")
-	expectStatus(t, h, map[string]int{"/new.txt": http.StatusServiceUnavailable})
+	for range 2 {
+		h = restarted(h)
+		expectDoubted(t, h, "new.txt")
+		expectStatus(t, h, map[string]int{"/new.txt": http.StatusServiceUnavailable})
+	}
+}
+
+func TestAFurtherFileThatIsDeletedIsNotMissed(t *testing.T) {
+	h := madeAnewWhileOff(t, "new.txt", "new", time.Hour)
+	expectDoubted(t, h, "a.txt", "b.txt")
+	want := []string{"a.txt", "b.txt", "new.txt"}
+	if h.stock.had.Footings["."].Born != 0 { // or else the folder may be another again
+		want = want[:2]
+	}
+	must(t, os.Remove(filepath.Join(h.Path, "new.txt")))
+	expectDoubted(t, h, want...)
+	fill(t, h.Path, archived...)
+	expectDoubted(t, h, want[2:]...)
 }
 
 func TestAFurtherFileWhoseFolderWasAPageStopsNoList(t *testing.T) {

@@ -65,6 +65,7 @@ func (w walk) restock(found *tally, began time.Time) losses {
 	s := &w.stock
 	s.Lock()
 	defer s.Unlock()
+	s.forgetDeleted(found, w.tree.shunned.with(found.closed...))
 	lost := found.judge(w.tree, s.had, s.unwatched)
 	if began.Before(s.takenAt) {
 		return lost
@@ -130,6 +131,7 @@ func (y *tally) date(had *inventory, e entry) {
 	if was, known := had.Footings[place]; known && !f.isSurely(was) {
 		r := y.refills[place]
 		r.add(had, was, e)
+		r.on = f.Footing
 		y.refills[place] = r
 	}
 }

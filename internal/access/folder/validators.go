@@ -41,7 +41,8 @@ func (h *Handler) tag(sum [sha256.Size]byte) tag {
 func (t tag) header() string { return `"` + hex.EncodeToString(t[:12]) + `"` }
 
 func isConditional(r *http.Request) bool {
-	return r.Header.Get("If-Range")+r.Header.Get("If-Match")+r.Header.Get("If-None-Match")+r.Header.Get("If-Modified-Since") != ""
+	return r.Header.Get("If-Range")+r.Header.Get("If-Match")+r.Header.Get("If-None-Match")+
+		r.Header.Get("If-Modified-Since")+r.Header.Get("If-Unmodified-Since") != ""
 }
 
 // send answers with content, a part of it, or the news that the reader's copy is current. Without a sum it has no tag.
@@ -51,6 +52,13 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, sum [sha256.Size]
 		w.Header().Set("ETag", tag.header())
 	}
 	w.Header().Set("Cache-Control", "no-cache") // or a browser would keep a file with so old a date for years
+
+	// Only the very date shows that a part belongs to the reader's copy. A whole reply joins nothing, whatever date is asked for.
+	if copied, err := http.ParseTime(r.Header.Get("If-Unmodified-Since")); err == nil && r.Header.Get("Range") != "" && r.Header.Get("If-Match") == "" &&
+		(!tagged || !dateAfter(tag[12:], copied).Equal(copied)) {
+		w.WriteHeader(http.StatusPreconditionFailed)
+		return
+	}
 
 	// Two kinds of reply have no date. Whoever asks with HEAD compares dates by itself, and would take a new version
 	// for an older one. And wget follows no link of a page that it is told is current, so its mirror would go stale.

@@ -63,6 +63,14 @@ func TestAChangeThatKeepsSizeAndTimeIsSeen(t *testing.T) {
 				t.Errorf("%d bytes, changed, %s: %d", size, headers[0], got)
 			}
 		}
+		later := get(h, "/book", "If-Modified-Since", old.Get("Last-Modified"), "Range", "bytes=0-0").Header()
+		for date, want := range map[string]int{
+			old.Get("Last-Modified"): http.StatusPreconditionFailed, later.Get("Last-Modified"): http.StatusPartialContent, "no date": http.StatusPartialContent,
+		} {
+			if got := get(h, "/book", "If-Unmodified-Since", date, "Range", "bytes=1-1").Code; got != want {
+				t.Errorf("%d bytes, changed, unmodified since %s: %d", size, date, got)
+			}
+		}
 	}
 }
 
