@@ -160,6 +160,9 @@ func (p *pass) moveAside(from, name string) (string, error) {
 	if err := p.root.MkdirAll(ChangedFolder, 0o777); err != nil {
 		return "", err
 	}
+	if _, err := p.root.Lstat(p.aside + "/" + name); !errors.Is(err, fs.ErrNotExist) { // as for a folder from which a file has gone ahead
+		p.aside = ""
+	}
 	for number := 1; p.aside == ""; number++ {
 		folder := fmt.Sprintf("%s/%d", ChangedFolder, number)
 		if err := p.root.Mkdir(folder, 0o777); err == nil {

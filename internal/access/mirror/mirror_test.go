@@ -514,3 +514,21 @@ func TestNoLargeFileHoldsUpARestlessOne(t *testing.T) {
 	})
 	s.follow(s.mirror())(files{"log": "1"})
 }
+
+func TestAFolderWithTheMembersWorkGivesWayToAFile(t *testing.T) {
+	s := newScene(t, files{"notes/page": "as it came"})
+	m := s.mirror()
+	m.Delete = true
+	s.sync(m)
+	write(t, s.copy, files{"notes/page": "edited", "notes/own": "added"})
+	if err := os.RemoveAll(filepath.Join(s.site.Path, "notes")); err != nil {
+		t.Fatal(err)
+	}
+	write(t, s.site.Path, files{"notes": "a file"})
+	s.sync(m)
+	for name, want := range (files{"notes": "a file", ChangedFolder + "/1/notes/page": "edited", ChangedFolder + "/2/notes/own": "added"}) {
+		if got, err := os.ReadFile(filepath.Join(s.copy, name)); string(got) != want {
+			t.Errorf("%s is %q, %v", name, got, err)
+		}
+	}
+}
