@@ -85,18 +85,16 @@ func (e *editions) change(change func(map[string]holders.Stored), state *home.St
 	return e.saver.Save(e.write)
 }
 
-// doubtCopies runs at a start. The mesh has no floor for a follower that had kept up when its disk was put back.
+// doubtCopies runs at a start. The mesh has no floor for a follower that had kept up when its disk, or its first holder's, was put back.
 func (d *Daemon) doubtCopies() {
 	state, err := d.dir.State()
-	if d.startedOnCopy = d.dir.IsCopy(); err != nil || len(state.Follows) == 0 || !d.startedOnCopy || d.editions.areAsWritten() {
+	if d.startedOnCopy = d.dir.IsCopy(); err != nil || !d.startedOnCopy || d.editions.areAsWritten() {
 		return
 	}
 	d.noteEditions(d.editions.change(func(all map[string]holders.Stored) {
 		for name, stored := range all {
-			if state.Following(blockIn(name)) != nil {
-				stored.PutBack = true
-				all[name] = stored
-			}
+			stored.PutBack = true
+			all[name] = stored
 		}
 	}, state))
 }

@@ -24,6 +24,7 @@ type bounds struct {
 type contact struct {
 	at     time.Time
 	copied uint64
+	asked  bool // or else it stands for the first holder's start
 }
 
 // A dated edition is one that the first holder has had since a time.
@@ -54,7 +55,7 @@ func (s *Site) contacted(key home.Key, theirs *position) {
 			}
 			return
 		}
-		s.contacts[who(key)] = contact{time.Now(), e.Copied}
+		s.contacts[who(key)] = contact{time.Now(), e.Copied, true}
 		b := e.boundsOf(who(key))
 		if b.Most = 0; theirs == nil {
 			return
@@ -78,7 +79,7 @@ func (s *Site) HasUnlisted() bool {
 
 // watchAbsent runs on a first holder.
 func (s *Site) watchAbsent(ctx context.Context) {
-	began := contact{time.Now(), s.stored().Copied}
+	began := contact{at: time.Now(), copied: s.stored().Copied}
 	var recent []dated
 	var looked time.Time
 	for ; ctx.Err() == nil; pause(ctx, askEvery/4, nil) {
@@ -133,6 +134,9 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least u
 				s.contacts[f.Who] = began
 			}
 		}
+		if time.Since(began.at) >= answerWait {
+			s.outrunLost(e)
+		}
 		for follower, last := range s.contacts {
 			f := e.boundsOf(follower)
 			if f.Most == 0 && min(time.Since(last.at), time.Since(began.at)) < answerWait {
@@ -149,6 +153,24 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least u
 		}
 	})
 	return present, least
+}
+
+// outrunLost keeps a floor from being too low for a follower that has not asked since the start. That may have numbers which were
+// never stored here, if the directory is a copy, or the folder is not as it was stored. The next change leaps them. It runs within keep.
+func (s *Site) outrunLost(e *Stored) {
+	if !s.widened && (e.PutBack || s.startedWith != "" && s.found != "" && s.found != s.startedWith) {
+		for follower, last := range s.contacts {
+			if f := e.boundsOf(follower); !last.asked && (e.PutBack || f.Most == 0 || f.Most >= s.startFloor) {
+				f.Most = min(max(e.Heard, e.Floor)+2*beyondLost, lastNumber) // the lost time may have had a Confirm
+			}
+		}
+		s.widened, e.PutBack = true, false
+	}
+	for _, f := range e.Followers {
+		if f.Most > e.Heard && e.Later == 0 && !s.hashing && e.Tag != s.startedWith {
+			e.Copied = s.count(e, f.Most)
+		}
+	}
 }
 
 func (s *Site) raiseFloor(ctx context.Context, of *home.Block, number uint64, tag string) {

@@ -649,3 +649,74 @@ func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
+	for name, c := range map[string]struct{ full, known, oldFolder, wasShutOut bool }{
+		"a full disk":                    {full: true},
+		"a snapshot of its directory":    {},
+		"a copy, with its folder":        {known: true, oldFolder: true},
+		"a copy from an earlier absence": {known: true, wasShutOut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				first := newFirst(t)
+				second := first.invite()
+				if second.serves("one"); c.wasShutOut {
+					second.stop()
+					time.Sleep(time.Second) // for its last request
+					first.put("two")
+					time.Sleep(time.Minute)
+				}
+				old := first.onDisk()
+				if first.forgetful.Store(c.full); c.wasShutOut {
+					second.start().serves("two")
+				}
+				for change := range 6 {
+					text := strings.Repeat("v", change+4)
+					first.put(text)
+					second.serves(text)
+				}
+				second.stop()
+				first.stop()
+				if first.stored, first.stored.PutBack = old, c.known; c.oldFolder {
+					first.put("one")
+				}
+				first.start()
+				time.Sleep(20 * time.Second)
+				first.put("corrected at last")
+				time.Sleep(45 * time.Second)
+				first.stop()
+				second.start().waits()
+
+				// The first holder's member says which files count, and the follower keeps its own until then.
+				first.start()
+				if time.Sleep(time.Minute); c.oldFolder {
+					second.serves("vvvvvvvvv")
+				}
+				first.Confirm()
+				second.serves("corrected at last")
+				first.stop()
+				second.serves("corrected at last")
+			})
+		})
+	}
+}
+
+func TestAnOldDiskThatStaysAsItIsShutsOutNoFollower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		first.put("later")
+		second.serves("later")
+		second.stop()
+		first.stop()
+		first.stored, first.stored.PutBack = old, true
+		first.put("one")
+		first.start()
+		time.Sleep(time.Minute)
+		first.stop()
+		second.start().serves("later")
+	})
+}

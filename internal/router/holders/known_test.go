@@ -78,6 +78,33 @@ func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *tes
 	knownbug.Expect(t, "follower-finds-old-disk-late", breach)
 }
 
+func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		time.Sleep(time.Second) // for its last request
+		first.put("later")
+		time.Sleep(time.Minute)
+		first.forgetful.Store(true)
+		second.start().serves("later")
+		second.stop()
+		first.stop()
+		first.start()
+		time.Sleep(20 * time.Second)
+		first.put("corrected")
+		time.Sleep(time.Minute)
+		first.stop()
+		second.start()
+		if time.Sleep(time.Minute); second.Ready() {
+			breach = fmt.Errorf("it serves %q", second.read("a.txt"))
+		}
+	})
+	knownbug.Expect(t, "old-disk-thinks-follower-is-shut-out", breach)
+}
+
 func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 	var breach error
 	synctest.Test(t, func(t *testing.T) {

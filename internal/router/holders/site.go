@@ -81,6 +81,7 @@ type Site struct {
 	reading       singleflight.Group // of a copy for a status, so that a stalled disk holds one thread
 
 	startedWith string // the tag that a first holder has found stored
+	startFloor  uint64 // and the floor
 
 	keeping  sync.Mutex // guards these, and the way to the disk
 	kept     Stored
@@ -93,6 +94,7 @@ type Site struct {
 	numbered string             // the tag that a first holder last took a number for
 	inTouch  bool               // a first holder has read the floor since its start
 	hashing  bool               // no list since its start has had all its hashes, or has shown a change
+	widened  bool               // it has allowed for numbers that it may have lost
 
 	mu       sync.Mutex // guards the rest
 	reports  map[home.Key]report
@@ -122,7 +124,7 @@ func New(config Config, stored Stored) *Site {
 		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Lags: s.lags, Wary: s.wary, Delete: true}
 	} else {
 		s.kept.Seal, s.startedWith, s.numbered, s.hashing, s.mark = config.Seal, stored.Tag, stored.Tag, true, newMark()
-		s.shown = s.kept
+		s.shown, s.startFloor = s.kept, stored.Floor
 	}
 	return s
 }
