@@ -12,6 +12,6 @@ A first holder whose directory was put back, or that restarted after its disk ha
 
 **Cost.** It cannot tell which files that follower has. So one that has the present files may leave readers waiting, until it meets the first holder or its member runs `wick confirm`. The floor's version shows the leap, as it does after `wick confirm`.
 
-**Elsewhere.** [Two cases](old-disk-thinks-follower-is-shut-out.md) give it no cause for doubt.
+**Elsewhere.** [A snapshot with the folder in it](old-disk-thinks-follower-is-shut-out.md) gives it no cause for doubt.
 
 **Test.** `holders.TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost`. Both of the finder's scripts passed once with their trigger, and once without.

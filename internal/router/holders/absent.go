@@ -57,6 +57,9 @@ func (s *Site) contacted(key home.Key, theirs *position) {
 		}
 		s.contacts[who(key)] = contact{time.Now(), e.Copied, true}
 		b := e.boundsOf(who(key))
+		if b.Most != 0 && b.Most < e.Floor {
+			s.overcome = e.Floor
+		}
 		if b.Most = 0; theirs == nil {
 			return
 		}
@@ -90,6 +93,7 @@ func (s *Site) watchAbsent(ctx context.Context) {
 		if b == nil || !s.hasFiles() {
 			continue
 		}
+		s.tellOfReturn(ctx, b)
 		present, least := s.takeRoll(b, began)
 		// Questions have the folder looked at. Without them its last list, which stands for a disk that is lost, would grow old.
 		if len(present) == 0 && least != lastNumber { // the next change must reach the mesh soon, whatever a walk costs
@@ -135,7 +139,7 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least u
 			}
 		}
 		if time.Since(began.at) >= answerWait {
-			s.outrunLost(e)
+			s.outrunLost(e, waived.number)
 		}
 		for follower, last := range s.contacts {
 			f := e.boundsOf(follower)
@@ -157,10 +161,10 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least u
 
 // outrunLost keeps a floor from being too low for a follower that has not asked since the start. That may have numbers which were
 // never stored here, if the directory is a copy, or the folder is not as it was stored. The next change leaps them. It runs within keep.
-func (s *Site) outrunLost(e *Stored) {
+func (s *Site) outrunLost(e *Stored, waived uint64) {
 	if !s.widened && (e.PutBack || s.startedWith != "" && s.found != "" && s.found != s.startedWith) {
 		for follower, last := range s.contacts {
-			if f := e.boundsOf(follower); !last.asked && (e.PutBack || f.Most == 0 || f.Most >= s.startFloor) {
+			if f := e.boundsOf(follower); !last.asked && (e.PutBack || f.Most == 0 || max(f.Most, waived) >= s.startFloor) {
 				f.Most = min(max(e.Heard, e.Floor)+2*beyondLost, lastNumber) // the lost time may have had a Confirm
 			}
 		}
@@ -170,6 +174,23 @@ func (s *Site) outrunLost(e *Stored) {
 		if f.Most > e.Heard && e.Later == 0 && !s.hashing && e.Tag != s.startedWith {
 			e.Copied = s.count(e, f.Most)
 		}
+	}
+}
+
+// tellOfReturn waives a floor that a follower has overcome, if the disk cannot store that. The next run would take it to be shut out still.
+func (s *Site) tellOfReturn(ctx context.Context, of *home.Block) {
+	waived, n := s.inMesh(&s.waiver)
+	var owed floor
+	s.keep(func(*Stored) {
+		if !s.unsaved {
+			s.overcome = 0
+		}
+		owed.number = unmarked(s.overcome)
+	})
+	if owed.number > waived.number && n != (home.Notice{}) {
+		b := s.floorBlock(n, owed, "")
+		b.StayDark = of.StayDark
+		_ = s.Announce(ctx, &b) // or else the next turn does
 	}
 }
 

@@ -720,3 +720,32 @@ func TestAnOldDiskThatStaysAsItIsShutsOutNoFollower(t *testing.T) {
 		second.start().serves("later")
 	})
 }
+
+func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
+	for _, changes := range []int{0, 6} {
+		synctest.Test(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			second.stop()
+			time.Sleep(time.Second) // for its last request
+			first.put("later")
+			time.Sleep(time.Minute)
+			first.forgetful.Store(true)
+			second.start().serves("later")
+			for change := range changes {
+				text := strings.Repeat("v", change+6)
+				first.put(text)
+				second.serves(text)
+			}
+			second.stop()
+			first.stop()
+			first.start()
+			time.Sleep(20 * time.Second)
+			first.put("corrected at last")
+			time.Sleep(time.Minute)
+			first.stop()
+			second.start().waits()
+		})
+	}
+}

@@ -78,7 +78,7 @@ func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *tes
 	knownbug.Expect(t, "follower-finds-old-disk-late", breach)
 }
 
-func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
+func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 	var breach error
 	synctest.Test(t, func(t *testing.T) {
 		first := newFirst(t)
@@ -88,10 +88,11 @@ func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
 		time.Sleep(time.Second) // for its last request
 		first.put("later")
 		time.Sleep(time.Minute)
-		first.forgetful.Store(true)
+		snapshot := first.onDisk()
 		second.start().serves("later")
 		second.stop()
 		first.stop()
+		first.stored = snapshot
 		first.start()
 		time.Sleep(20 * time.Second)
 		first.put("corrected")

@@ -94,6 +94,7 @@ type Site struct {
 	numbered string             // the tag that a first holder last took a number for
 	inTouch  bool               // a first holder has read the floor since its start
 	hashing  bool               // no list since its start has had all its hashes, or has shown a change
+	overcome uint64             // the floor that had shut out the follower which last returned
 	widened  bool               // it has allowed for numbers that it may have lost
 
 	mu       sync.Mutex // guards the rest
