@@ -51,6 +51,7 @@ var answers = []struct{ rule, request, answer, want, unwanted string }{
 	{"RFC 9110, 15", plainRequest, "HTTP/1.1 099 Odd\r\n\r\n", " 502 ", ""},
 	{"RFC 9110, 7.6.1", expectRequest, "HTTP/1.1 100 Continue\r\nConnection: X-Hop\r\nX-Hop: 1\r\nLink: </a>\r\n\r\nHTTP/1.1 204 OK\r\n\r\n", "Link: </a>", "X-Hop"},
 	{"RFC 9110, 7.6.3", expectRequest, "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 204 OK\r\n\r\n", "Continue\r\nVia: 1.1 wick\r\n", ""},
+	{"RFC 9110, 8.6", expectRequest, "HTTP/1.1 100 Continue\r\nContent-Length: 7\r\n\r\nHTTP/1.1 204 OK\r\nContent-Length: 7\r\nX-Last: 1\r\n\r\n", "X-Last", "Content-Length"},
 	{"RFC 9110, 7.7", plainRequest, "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\n<html>", "<html>", "Content-Type"},
 	{"RFC 9110, 7.8", upgradeRequest, switching + "hello", "Upgrade: irc/6.9\r\nVia: 1.1 wick\r\n\r\nhello", ""},
 	{"RFC 9110, 7.8", plainRequest, switching + "hello", " 502 ", "hello"},
@@ -151,7 +152,7 @@ func TestAnAnswerThatHasNoBodyBringsNoBytesForTheNext(t *testing.T) {
 
 // Python takes a 103 for the final answer, and would take the final one for that to its next request, which may be for another site.
 func TestAClientGetsNoInterimAnswerThatItHasNotAskedFor(t *testing.T) {
-	proxy := startWith(t, answering("HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 199 Odd\r\n\r\nHTTP/1.1 204 OK\r\n\r\n"))
+	proxy := startWith(t, answering("HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 199 Odd\r\n\r\nHTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 204 OK\r\n\r\n"))
 	for request, want := range map[string]string{plainRequest: "204", expectRequest: "100 204"} {
 		got, err := io.ReadAll(send(t, proxy, request))
 		var statuses []string

@@ -56,7 +56,11 @@ func readAnswer(in *bufio.Reader, method string) (*Answer, error) {
 		a.Header.Set("Content-Length", "0")
 		return a, nil
 	}
-	if method == http.MethodHead || a.Status < http.StatusOK || a.Status == http.StatusNoContent || a.Status == http.StatusNotModified {
+	if a.Status < http.StatusOK || a.Status == http.StatusNoContent {
+		a.Header.Del("Content-Length") // RFC 9110, 8.6
+		return a, nil
+	}
+	if method == http.MethodHead || a.Status == http.StatusNotModified {
 		return a, nil
 	}
 	return a, a.findLength()

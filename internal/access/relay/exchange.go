@@ -60,6 +60,7 @@ type exchange struct {
 	unwatched  chan struct{} // closed once nothing reads the client any more
 	halfClosed atomic.Bool   // by the client, behind its request
 	status     atomic.Int64  // of the final answer, once that has begun
+	continued  bool          // the client has had an interim answer
 	last       bool          // the client's connection ends with this answer
 }
 
@@ -200,6 +201,7 @@ func (e *exchange) passAnswer() error {
 			return deliver(e.client, a.text())
 		}
 		if e.passesInterim(a.Status) {
+			e.continued = true
 			if err := deliver(e.client, a.text()); err != nil {
 				return err
 			}
@@ -210,7 +212,7 @@ func (e *exchange) passAnswer() error {
 // passesInterim reports whether the client gets an interim answer, of which HTTP/1.0 has none. Some clients take one that
 // they have not asked for as final, and the final one as the answer to their next request, which may be for another site.
 func (e *exchange) passesInterim(status int) bool {
-	return e.request.ProtoAtLeast(1, 1) && (e.OneSite || status == http.StatusContinue && e.Header.Get("Expect") != "")
+	return e.request.ProtoAtLeast(1, 1) && (e.OneSite || status == http.StatusContinue && e.Header.Get("Expect") != "" && !e.continued)
 }
 
 func (e *exchange) nextAnswer() (*Answer, error) {
