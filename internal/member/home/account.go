@@ -67,7 +67,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 	gone, now := before.links, time.Now()
 	for _, g := range before.grants {
 		if _, alone := s.Granted[g.within]; alone || g.within == "" {
-			for _, n := range g.owed() {
+			for _, n := range append(g.owed(), s.closings(g, before.grants)...) {
 				gone = append(gone, Withdrawal{Notice: n, Friend: g.friend, StayDark: g.stayDark, At: momentOf(now)})
 			}
 		}
@@ -118,6 +118,7 @@ func (s *State) ConfirmExposure(b *Block, e Exposure, mesh Mesh) { s.confirm(b.e
 // ConfirmPort is ConfirmFriend for a service and its options. It confirms the list of files only if the member has asked for that.
 func (s *State) ConfirmPort(b *Block, service Service, list bool, mesh Mesh) {
 	port := serviceID(b.Address, service)
+	s.recallClosings(mesh)
 	s.confirm(port, mesh)
 	s.confirm(grantID(idle, port), mesh)
 	for _, opening := range openings {

@@ -3,15 +3,17 @@ package home
 import "testing"
 
 // followerOf has a new router join the block of a directory from granting, and returns a way to bring it into step.
-func followerOf(t *testing.T, first *Dir) (second *Dir, step func() *Block) {
+// That takes the other directories whose notices the mesh has.
+func followerOf(t *testing.T, first *Dir) (second *Dir, step func(...*Dir) *Block) {
 	second = newDir(t)
 	alter(t, first, func(_ *State, b *Block) {
 		_, invitation, err := b.Invite("attic")
 		check(t, err)
 		check(t, own(second, func(o Owner) error { _, err := o.Join(invitation, "essays", copyFolder); return err }))
 	})
-	step = func() *Block {
+	step = func(others ...*Dir) *Block {
 		from := read(first)
+		from.Claimed = meshOf(others...).Has
 		b := from.State.Block("essays")
 		check(t, own(second, func(o Owner) error { return o.Take(b.Address, from.Share(b)) }))
 		return must(second.State()).Block("essays")
@@ -92,7 +94,7 @@ func TestAFollowerThatWasOffDuringARenewalHearsWhatWasTakenDown(t *testing.T) {
 		}
 		// If that was a copy, its original has the follower back.
 		check(t, first.Heed(meshOf(renewed)))
-		step()
+		step(renewed)
 		check(t, second.Heed(meshOf(renewed, first)))
 		if served := must(second.State()).Folders(); len(served) != 1 {
 			t.Errorf("%s on a copy: it serves %v for the original", what, served)

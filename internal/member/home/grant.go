@@ -25,6 +25,7 @@ type Grant struct {
 	batch      bool   // if it is only for a Batch of that
 	friend     bool
 	stayDark   bool
+	series     *series // if it is a folder or a list that followers may have
 }
 
 // History has a grant's other notices: journal/notices-and-decisions.md.
@@ -192,7 +193,7 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 			continue
 		}
 		name := describePort(service)
-		port := add(Grant{id: serviceID(address, service), within: block, what: name, stays: true}, func(b *Block) { b.Unpublish(service) })
+		port := add(Grant{id: serviceID(address, service), within: block, what: name, stays: true, series: b.seriesOf(service, f, false)}, func(b *Block) { b.Unpublish(service) })
 		if service.Folder != "" {
 			what := describeAgreement(service.Folder)
 			add(Grant{id: grantID("agreement", port), within: port, what: what, agreement: service.Folder}, func(*Block) {})
@@ -205,7 +206,11 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 		}
 		for _, opening := range openings {
 			if *opening.of(&service) {
-				add(Grant{id: grantID(opening.id, port), within: port, what: opening.what + " on " + name}, func(b *Block) {
+				g := Grant{id: grantID(opening.id, port), within: port, what: opening.what + " on " + name}
+				if opening.id == listOpening {
+					g.series = b.seriesOf(service, f, true)
+				}
+				add(g, func(b *Block) {
 					for _, services := range [][]Service{b.Services, b.Paused} {
 						if open := find(services, func(s *Service) bool { return s.SamePort(service) }); open != nil {
 							*opening.of(open) = false

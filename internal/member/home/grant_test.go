@@ -72,7 +72,11 @@ func TestAnOldCopyLearnsOfEveryWithdrawalFromTheMesh(t *testing.T) {
 			if agreed := len(must(old.Allowed()).Folders) > 0; agreed == slices.Contains([]string{"an agreement", "a folder", "the block"}, what) {
 				t.Errorf("%s: agreed is %v", what, agreed)
 			}
-			if (len(now.Withdrawn) == 1) == (what == "nothing") {
+			want, other := map[string]int{"nothing": 0, "a folder": 2, "a list": 2}[what] // those give a Closing too
+			if !other {
+				want = 1
+			}
+			if len(now.Withdrawn) != want {
 				t.Errorf("%s: %d notices", what, len(now.Withdrawn))
 			}
 		}

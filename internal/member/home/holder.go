@@ -84,6 +84,17 @@ type Folder struct {
 	// ListEnding and ListEcho are as Ending and Echo, for when it is no longer Listed.
 	ListEnding Link `json:"list_ending,omitzero"`
 	ListEcho   Link `json:"list_echo,omitzero"`
+	// Closing and ListClosing end the folder and its list too. A first holder on an old disk can still give them.
+	Closing     Closing `json:"closing,omitzero"`
+	ListClosing Closing `json:"list_closing,omitzero"`
+}
+
+// endings returns where a notice would take the folder down.
+func (f Folder) endings() []Link { return []Link{f.Ending, f.Echo, f.Closing.At, f.Closing.Echo} }
+
+// listEndings returns where one would end its list.
+func (f Folder) listEndings() []Link {
+	return []Link{f.ListEnding, f.ListEcho, f.ListClosing.At, f.ListClosing.Echo}
 }
 
 // Identity stays the same for as long as the folder is published.
@@ -98,7 +109,9 @@ func (f Folder) KnownBy(stored Link) bool {
 func (o Offer) Awaited() []claim.Address {
 	addresses := []claim.Address{o.GivenUp.Block, o.GivenUpEcho.Block}
 	for _, folder := range o.Folders() {
-		addresses = append(addresses, folder.Ending.Block, folder.Echo.Block, folder.ListEnding.Block, folder.ListEcho.Block)
+		for _, at := range append(folder.endings(), folder.listEndings()...) {
+			addresses = append(addresses, at.Block)
+		}
 	}
 	return addresses
 }
@@ -271,14 +284,14 @@ func (f *Following) noteDeclined(b *Block) {
 func (f *Following) heed(b *Block, mesh Mesh) {
 	has := func(at Link) bool { return at != Link{} && mesh.Has(at.Block) }
 	givenUp := has(f.Offer.GivenUp) || has(f.Offer.GivenUpEcho)
-	ended := func(folder Folder) bool { return givenUp || has(folder.Ending) || has(folder.Echo) }
+	ended := func(folder Folder) bool { return givenUp || slices.ContainsFunc(folder.endings(), has) }
 	for _, folder := range f.Offer.Folders() {
 		if b != nil && ended(folder) && slices.Contains(b.Services, f.Copy(folder)) {
 			b.Unpublish(f.Copy(folder))
 		}
 	}
 	heedList := func(folder *Folder) {
-		if !has(folder.ListEnding) && !has(folder.ListEcho) {
+		if !slices.ContainsFunc(folder.listEndings(), has) {
 			return
 		}
 		if b != nil {
@@ -286,7 +299,7 @@ func (f *Following) heed(b *Block, mesh Mesh) {
 				b.Services[at].Listed = false
 			}
 		}
-		folder.Listed, folder.ListEnding, folder.ListEcho = false, Link{}, Link{}
+		folder.Listed, folder.ListEnding, folder.ListEcho, folder.ListClosing = false, Link{}, Link{}, Closing{}
 	}
 	heedList(&f.Offer.Folder)
 	for i := range f.Offer.More {
@@ -368,6 +381,7 @@ func (o Owner) Share(b *Block) Shared {
 	c.Links.ReaderKey = Key{}
 	offer := o.OfferOf(b)
 	if n, ok := o.State.leads(b); ok {
+		offer = o.withClosings(b, n, offer)
 		offer.GivenUp.Block = b.givingUp(n).Address(o.Network)
 		offer.GivenUpEcho.Block = b.givingUp(o.State.Granted[blockID(b.Address)].echo()).Address(o.Network)
 	}

@@ -1,5 +1,10 @@
 package daemon
 
+import (
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
 // finishUpgrade runs before any friend can add to the directory.
 func (d *Daemon) finishUpgrade() {
 	d.mu.Lock()
@@ -21,5 +26,12 @@ func (d *Daemon) recordCaughtUp() {
 	if d.await(d.running, func() bool { return d.node.CaughtUp() && len(d.notices.heard(d.node.Directory().Has)) == 0 }) == nil {
 		d.settled.Store(true)
 		_ = d.dir.CaughtUp() // commands then stay careful until the next start
+		has := func(at claim.Address) bool { return siteRouter{d}.Version(at) != 0 }
+		d.mu.Lock()
+		network := d.mesh().Network
+		d.mu.Unlock()
+		if err := d.dir.RecallClosings(home.Mesh{Network: network, Has: has}); err != nil {
+			d.log.Warn("cannot store which ports a later disk has closed", "error", err) // the next start tries again
+		}
 	}
 }

@@ -158,7 +158,9 @@ func (s *Site) hasFiles() bool { return s.Folder.Files != home.Port{} }
 
 func (s *Site) files() Files { return s.Files(s.Block, s.Folder.Files) }
 
-func (s *Site) owner() home.Owner { return home.Owner{Network: s.Network, State: s.State()} }
+func (s *Site) owner() home.Owner {
+	return home.Owner{Network: s.Network, State: s.State(), Claimed: func(at claim.Address) bool { return s.Version(at) != 0 }}
+}
 
 // share returns what a block's main Site tells the other holders.
 func (s *Site) share(owner home.Owner, b *home.Block) home.Shared {
