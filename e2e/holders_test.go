@@ -269,6 +269,15 @@ func TestRetiringAHolderKeepsAnotherFollowersConnections(t *testing.T) {
 		w.check(err)
 	}
 	e.invite(first, retired)
+	tag := func() string {
+		conn := dial(80)
+		_, _ = io.WriteString(conn, "HEAD /film.txt HTTP/1.0\r\n\r\n") // the read fails too
+		answer, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+		w.check(err)
+		w.check(answer.Body.Close())
+		return answer.Header.Get("ETag")
+	}
+	before := tag()
 
 	w.run(first, "holder", "remove", "essays", retired.Name)
 	w.check(retired.Await(w.ctx, func(s control.Status) bool { return s.Blocks[0].Superseded }))
@@ -278,6 +287,11 @@ func TestRetiringAHolderKeepsAnotherFollowersConnections(t *testing.T) {
 	for _, download := range downloads {
 		if got, err := io.ReadAll(download); err != nil || !strings.HasSuffix(string(got), film) {
 			t.Errorf("a download has %d bytes and %v", len(got), err)
+		}
+	}
+	for range 6 { // or no holder could finish a download that began before
+		if after := tag(); after != before || after == "" {
+			t.Errorf("the tag was %s, and is %s", before, after)
 		}
 	}
 }

@@ -132,7 +132,8 @@ func (c *claiming) retire(owner home.Owner, name string, newest *claim.Claim) er
 		return fmt.Errorf("this router no longer has the newest claim on %s: \"wick rekey %s\" takes it back, and retires every holder", name, home.Quote(name))
 	}
 	kept := slices.DeleteFunc(slices.Clone(b.Holders), func(h home.Holder) bool { return h.Name == c.retiring })
+	tagKey := b.TagKey()
 	err := owner.Reclaim(name, newest, home.AsBefore)
-	b.Holders = kept
+	b.Holders, b.Links.KeptTagKey = kept, tagKey
 	return err
 }

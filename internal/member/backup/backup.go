@@ -21,7 +21,7 @@ import (
 
 const (
 	kind    = "wick backup"
-	version = 4        // 1 lacks links and the origin, 2 the keys of links, and 3 their eras
+	version = 4        // 1 lacks links and the origin, 2 the keys of links, and 3 their eras and tag keys
 	maxSize = 64 << 20 // about 80,000 blocks
 )
 
@@ -67,7 +67,7 @@ func Of(network string, state *home.State, ring *home.Keyring, names []string) (
 			b.Blocks = append(b.Blocks, block.Clone())
 		}
 	}
-	if !slices.ContainsFunc(b.Blocks, func(b home.Block) bool { return b.Links.Era > 0 }) && !slices.ContainsFunc(b.Keys, func(k home.BlockKey) bool { return k.InLaterEra() }) {
+	if !slices.ContainsFunc(b.Blocks, func(b home.Block) bool { return b.Links.Era > 0 || b.Links.KeptTagKey != home.Key{} }) && !slices.ContainsFunc(b.Keys, func(k home.BlockKey) bool { return k.InLaterEra() }) {
 		b.Version = 3 // so that release 0.3.1 opens it
 	}
 	return b, b.verify()

@@ -1,6 +1,9 @@
 package home
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A copy of a block, as a backup brings it, may be stale or meant for another machine.
 // What it would publish stays paused unless that can be ruled out.
@@ -86,6 +89,7 @@ func (o Owner) AddBlock(other Block) *Block {
 		o.State.Blocks = append(o.State.Blocks, other)
 		return &o.State.Blocks[len(o.State.Blocks)-1]
 	}
+	tagKey := b.Links.KeptTagKey // which goes with the claim
 	// If it has joined with release 0.3.1, a follower has no count of renewals, and only its claim says that its links are the later.
 	uncounted := o.State.Following(b.Address) != nil && !b.Links.Main.Bare() && b.Links.Renewals() == 0
 	if !uncounted || other.Links.Renewals() == 0 || other.Links.Main == b.Links.Main || !b.Claim.Beats(&other.Claim) {
@@ -94,6 +98,7 @@ func (o Owner) AddBlock(other Block) *Block {
 	switch {
 	case other.Claim.Beats(&b.Claim):
 		b.Claim, b.Key, b.Copied, b.Standing = other.Claim, other.Key, true, other.Standing
+		tagKey = other.Links.KeptTagKey
 		if o.State.Following(b.Address) == nil {
 			b.Holders = nil // that claim may have retired some
 			b.pauseBut(other.Services)
@@ -101,7 +106,9 @@ func (o Owner) AddBlock(other Block) *Block {
 		b.Links.Public = !b.Links.Main.Bare() && other.Public()
 	case other.Claim == b.Claim: // under one claim, a block can only have gone from unlisted to public
 		b.Links.Public = b.Links.Public || other.Links.Public
+		tagKey = cmp.Or(tagKey, other.Links.KeptTagKey)
 	}
+	b.Links.KeptTagKey = tagKey
 	for _, service := range slices.Concat(other.Services, other.Paused) {
 		if !slices.ContainsFunc(slices.Concat(b.Services, b.Paused), service.SamePort) {
 			b.Paused = append(b.Paused, service)

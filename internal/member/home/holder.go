@@ -169,6 +169,11 @@ func (b *Block) HoldersPass() claim.Pass {
 	return claim.Pass(raw[:])
 }
 
+// TagKey makes the entity tags of a block's folders. A download can go on only at a holder that has the same.
+func (b *Block) TagKey() Key {
+	return cmp.Or(b.Links.KeptTagKey, claim.Derive(b.Key, "wick folder tags 1"))
+}
+
 // IsHoldersPass reports whether a link has that pass.
 func (b *Block) IsHoldersPass(link claim.Link) bool {
 	pass := b.HoldersPass()

@@ -53,7 +53,7 @@ func (v visit) Reader() string { return v.who.Reader }
 func (d *Daemon) applyServices() {
 	services, olds := map[port]*service{}, d.withRested()
 	for _, b := range d.blocks {
-		tagKey := claim.Derive(b.Key, "wick folder tags 1")
+		tagKey := b.TagKey()
 		for _, wanted := range b.Services {
 			p, site := portOf(b, wanted), d.siteOf(b.Address, wanted)
 			old := olds[p]
