@@ -110,7 +110,7 @@ func TestAChangeTakesEffectThoughNoCommandSaysSo(t *testing.T) {
 	awaitReset := reader.keepOpen(owner.hold(0, drafts), 80)
 	owner.write(func(s *home.State) { s.Blocks[0].Unpublish(drafts) })
 	awaitReset()
-	eventually(t, "the mesh is told", func() bool { s := owner.status(); return s.Claims == 2 && s.Untold == 0 })
+	eventually(t, "the mesh is told", func() bool { s := owner.status(); return s.Claims == 3 && s.Untold == 0 }) // the block, its notice and a Closing
 }
 
 func TestSettingsWaitForAReloadAndStatusSaysSo(t *testing.T) {
