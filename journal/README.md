@@ -414,11 +414,13 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tun-nickname-takes-another-site](bugs/tun-nickname-takes-another-site.md) | wrong answer | 2 | fixed |
 | [unix-socket-refuses-a-crowd](bugs/unix-socket-refuses-a-crowd.md) | wrong answer | 2 | fixed |
 | [unreadable-front-page-is-not-found](bugs/unreadable-front-page-is-not-found.md) | wrong answer | 2 | fixed |
+| [backup-refuses-after-a-seizure](bugs/backup-refuses-after-a-seizure.md) | wrong answer | 3 | fixed |
 | [clock-ahead-once-spoils-later-rekeys](bugs/clock-ahead-once-spoils-later-rekeys.md) | wrong answer | 3 | fixed |
 | [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | wrong answer | 3 | fixed |
 | [confirmed-follower-gets-no-floor](bugs/confirmed-follower-gets-no-floor.md) | wrong answer | 3 | fixed |
 | [deleted-further-page-stalls-restore](bugs/deleted-further-page-stalls-restore.md) | wrong answer | 3 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
+| [doctor-says-readers-wait-beside-a-follower](bugs/doctor-says-readers-wait-beside-a-follower.md) | wrong answer | 3 | fixed |
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | open |
 | [killed-rekey-holds-given-up-block](bugs/killed-rekey-holds-given-up-block.md) | wrong answer | 3 | fixed |
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |

@@ -234,7 +234,10 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 			return fmt.Errorf("%s exists, and is not a backup that opens the same way: choose another name, or add --force", path)
 		} else if !contents.Replaces(old) {
 			return fmt.Errorf("%s holds keys that this router does not, which would be lost: choose another name, or add --force", path)
-		} else if lost := contents.Lacks(old, named); lost != "" {
+		} else if lost, restorable := contents.Lacks(old, named); lost != "" && !restorable {
+			return fmt.Errorf("%s holds %s. New links have ended that one, and this router does not list that reader. "+
+				"If they are to read on, first run \"wick link add\". If not, add --force this once", path, lost)
+		} else if lost != "" {
 			return fmt.Errorf("%s holds %s, which the new backup lacks, so that would be lost: restore it first, choose another name, or add --force", path, lost)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 
 func inTrouble(s control.Service) bool { return s.Trouble != "" }
 
+func isUp(h control.Holder) bool { return h.Step == control.InStep || h.Step == control.Behind }
+
 // Healthy reports whether readers get all that a block publishes.
 func Healthy(b control.Block) bool {
 	return b.Saved && b.Reachable && !b.Superseded && !slices.ContainsFunc(b.Services, inTrouble)
@@ -90,6 +92,10 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 			if inTrouble(s) && !b.Superseded && !told[s.Source] {
 				told[s.Source] = true
 				cause, remedy := whyTurnedAway(s)
+				if s.Trouble == control.OutOfDate && slices.ContainsFunc(b.Holders, isUp) {
+					cause = "the site has had later files than " + s.Source + ", so this router leaves its readers to a follower"
+					remedy = fmt.Sprintf("Bring those files back with \"wick mirror LINK %s\". Only if no holder has them, run \"wick confirm %[1]s\" to go on without them.", home.Quote(s.Source))
+				}
 				findings = append(findings, Finding{
 					Blocks, true, fmt.Sprintf("Port %d of %s leads nowhere: %s.", s.Port, b.Name, cause),
 					fmt.Sprintf("%s To stop publishing it, run \"wick unserve %s\".", remedy, unserveArguments(b.Name, s)),

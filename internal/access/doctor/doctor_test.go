@@ -119,3 +119,15 @@ func TestPublic(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstHolderThatIsOutOfDateIsToldToMirrorItsFollower(t *testing.T) {
+	for step, waits := range map[control.Step]bool{control.Behind: false, control.Away: true, control.Invited: true} {
+		found := serviceWarnings([]control.Block{{
+			Name: "essays", Holders: []control.Holder{{Name: "ben", Step: step}},
+			Services: []control.Service{{Port: 80, Address: 1, Source: "/essays", Trouble: control.OutOfDate}},
+		}})
+		if said := fmt.Sprint(found); len(found) != 1 || strings.Contains(said, "readers wait") != waits || !waits && !strings.Contains(said, "wick mirror LINK '/essays'") {
+			t.Errorf("with a follower that is %s: %s", step, said)
+		}
+	}
+}

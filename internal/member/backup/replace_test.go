@@ -46,8 +46,10 @@ func TestABackupTakesThePlaceOfNoFullerOne(t *testing.T) {
 		if old.Seeds, old.Keys, now.Seeds, now.Keys = nil, nil, nil, nil; c.elsewhere { // the keys are on paper
 			now.Origin.Router[0]++
 		}
-		if got := now.Lacks(old, c.named); got != c.want {
+		if got, restorable := now.Lacks(old, c.named); got != c.want {
 			t.Errorf("%s: it lacks %q, want %q", name, got, c.want)
+		} else if got != "" && restorable == (name == "new links elsewhere") {
+			t.Errorf("%s: a restore is advised: %v", name, restorable)
 		}
 	}
 }
