@@ -147,7 +147,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [Measuring routers, and not the lab's machines](lab-machines.md) | In use |
 | [Explaining a slow fetch without tracing it](explanations.md) | In use |
 | [Which test needs each mechanism](mechanism-tests.md) | In use |
-| [Three tests that failed now and then](unsteady-tests.md) | In use |
+| [Tests that failed now and then](unsteady-tests.md) | In use |
 | [Hostile routers as real processes](hostile-processes.md) | In use |
 | [One launcher, and one clock for the core's tests](harness.md) | In use |
 | [What an outside check found](audit.md) | In use |

@@ -1,4 +1,4 @@
-# Three tests that failed now and then
+# Tests that failed now and then
 
 Each had failed once or twice without explanation, and passed when it was run again. Two were faults of the router, and one of the audit.
 
@@ -34,3 +34,19 @@ With three such labs on one core, every run fails, since the core cannot carry t
 
 On a machine with a load over 100, it reported requests as unanswered that had lasted from 0 to 7 s. Its steps had run so late that they began requests after the plan's end,
 and all clients were cut off at one fixed time. Each now has 45 s from its own start or the plan's end, whichever is later. This was found in the failed run's record, and not provoked again.
+
+## A machine that lost 40% of its time
+
+Three tests failed in one run of `go test ./...` on a virtual machine whose host took 25 to 44% of its processor time. The same commit had passed there half an hour before.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `e2e.TestARouterOutOfDescriptorsSaysSoAndObeysCommands` | It read the log as soon as the status told of a shortage, but the log tells only of the first refusal. The line came later. | It waits for the line, and still wants exactly one. |
+| `audit.TestPromisesHoldThroughTheShortPlan` | The check **revoked** failed, and its row was not kept. Ten runs gave it only 2 to 7 cases, all by chance, and a check with none fails. That is the likeliest cause; a breach is not ruled out. | The plan now tries every revoked link, which gave 21 to 25 cases. The message says when a check had nothing to judge. |
+| `run.TestEveryKindOfEventOnTwoMachines` | A starved reader held two pages back for 11 s. | [It holds back less](bugs/starved-reader-holds-back-too-much.md), and simulations give way. |
+
+Thirteen packages that run in virtual time take about 1,900 of the suite's 3,000 core-seconds, and all start at once, beside the real routers. They now lower their own priority (`internal/harness/background`).
+Beside ten of them on two cores, the lab's test took 62 to 76 s before that and 37 to 40 s after, and the short plan 80 to 98 s and 54 to 62 s. All twelve runs passed.
+
+A stand-in for the host then took 40% of those two cores, in bursts of 20 ms. The lab's test failed every run, with 53 and 104 failed pages before the change and 6, 19 and 59 after. The short plan failed one run of two before, and one of three after: a request reached a router 2.1 s after it was cut off, where 2 s are allowed.
+So two cores that are crowded and robbed at once are still too few. With one such core to itself, the lab's test passed 5 runs of 5, and 4 of 4 beside up to nine busy loops.

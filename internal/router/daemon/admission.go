@@ -77,6 +77,15 @@ func (a *admission) ask(now time.Time) *place {
 	return p
 }
 
+// places is how many connections may await their first answer while the router is starved.
+// A few cannot be what starves it, and on a large mesh their answers are late in any case.
+func (a *admission) places(now time.Time) int {
+	if len(a.waiting) <= keptWaiting && !now.Before(a.swampedUntil) {
+		return max(int(a.limit), firstOpenings)
+	}
+	return int(a.limit)
+}
+
 // decide mostly serves the newest first, so that what is finished is finished quickly. But none waits for ever.
 func (a *admission) decide(now time.Time) {
 	if a.limit == 0 {
@@ -84,7 +93,7 @@ func (a *admission) decide(now time.Time) {
 	}
 	// A backlog that went all at once would starve the router again.
 	easing := now.Before(a.starvedUntil.Add(longestHold))
-	for n := len(a.waiting); n > 0 && (!a.starved(now) && (n <= keptWaiting || !easing) || a.openings < int(a.limit)); n-- {
+	for n := len(a.waiting); n > 0 && (!a.starved(now) && (n <= keptWaiting || !easing) || a.openings < a.places(now)); n-- {
 		i := n - 1
 		if a.turn++; a.turn%oldestEvery == 0 {
 			i = 0

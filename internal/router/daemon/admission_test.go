@@ -100,7 +100,7 @@ func TestASwampedRouterHoldsBackThroughPausesInItsStarvation(t *testing.T) {
 
 func TestNewerConnectionsKeepNoOlderOneWaitingForEver(t *testing.T) {
 	now := time.Unix(1, 0)
-	a := admission{starvedUntil: now.Add(time.Hour), limit: 1}
+	a := admission{starvedUntil: now.Add(time.Hour), swampedUntil: now.Add(time.Hour), limit: 1}
 	a.ask(now)
 	var older []*place
 	for range 12 {
@@ -113,5 +113,22 @@ func TestNewerConnectionsKeepNoOlderOneWaitingForEver(t *testing.T) {
 	}
 	if i := slices.IndexFunc(older, func(p *place) bool { return len(p.verdict) == 0 }); i >= 0 {
 		t.Errorf("connection %d still waits", i)
+	}
+}
+
+// A page takes two round trips, and so about two seconds on a large mesh, however few are asked for.
+func TestAStarvedRouterKeepsUpWithTwoPagesASecond(t *testing.T) {
+	const gap, openAtOnce = 500 * time.Millisecond, 4
+	now := time.Unix(1, 0)
+	a := admission{starvedUntil: now.Add(time.Hour)}
+	var open []*place
+	for page := range 100 {
+		if now = now.Add(gap); len(open) == openAtOnce {
+			a.leave(open[0], now)
+			open = open[1:]
+		}
+		if open = append(open, a.ask(now)); len(a.waiting) > 0 {
+			t.Fatalf("page %d is held back", page)
+		}
 	}
 }
