@@ -473,7 +473,9 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			time.Sleep(time.Minute)
 			first.stop()
 			second.start().waits()
-			second.Confirm()
+			if second.Confirm(); second.owedWaiver() != nil {
+				t.Error("the mesh lacks its waiver")
+			}
 			second.stop()
 			first.start()
 			time.Sleep(time.Minute)
@@ -552,7 +554,7 @@ func TestAFolderWithOtherNamesIsNotHeldToBeOldForLackOfAHash(t *testing.T) {
 		time.Sleep(longestLag)
 		first.stop()
 		again := New(first.Config, old)
-		again.Router = unlisting{first}
+		again.Router, again.inTouch = unlisting{first}, true // or else the list alone would make it doubtful
 		again.Listed("a list with a file that is still being hashed", "other names", false)
 		if again.hearFloor(t.Context()); again.stored().Later == 0 || again.BelowFloor() {
 			t.Errorf("it has %+v", again.stored())
@@ -748,4 +750,23 @@ func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
 			second.start().waits()
 		})
 	}
+}
+
+func TestAFollowerThatIsShutOffDoesNotSayThatItServes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.stop()
+		if second.serves("one"); !second.describe().Serving {
+			t.Fatal("it does not stand in")
+		}
+		must(0, second.Update(func(s *home.State) error {
+			s.Blocks[0].Standing = home.Superseded
+			return nil
+		}))
+		if second.describe().Serving {
+			t.Error("it says that it serves")
+		}
+	})
 }

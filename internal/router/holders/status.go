@@ -112,9 +112,9 @@ func (s *Site) describe() control.Following {
 	if p.stage == inStep && time.Since(p.heardAt) > silentAfter { // its loop waits for the disk
 		p.stage = behind
 	}
-	copied := s.copy.Progress()
+	copied, b := s.copy.Progress(), s.State().BlockAt(s.Block)
 	f := control.Following{
-		Folder: s.copy.Folder, Serving: p.ready(), InStep: p.stage == inStep,
+		Folder: s.copy.Folder, Serving: p.ready() && b != nil && b.Standing == home.Held, InStep: p.stage == inStep,
 		Step: [...]control.Step{looking: control.Looking, alone: control.Away, behind: control.Behind, inStep: control.InStep}[p.stage],
 	}
 	if p.stage == behind {
