@@ -10,7 +10,7 @@ A first holder whose directory was put back, or that restarted after its disk ha
 
 **Fix.** It doubts that if its directory is a copy, or its folder is not as it had stored it. Once a follower has not asked for 10 s after such a start, files other than the stored ones take a number beyond any that may have been lost.
 
-**Cost.** It cannot tell which files that follower has. So one that has the present files may leave readers waiting, until it meets the first holder or its member runs `wick confirm`. The floor's version shows the leap, as it does after `wick confirm`.
+**Cost.** It cannot tell which files that follower has. So one that has the present files [may leave readers waiting](restored-directory-shuts-out-a-whole-follower.md), until it meets the first holder or its member runs `wick confirm`. The floor's version shows the leap, as it does after `wick confirm`.
 
 **Elsewhere.** [A snapshot with the folder in it](old-disk-thinks-follower-is-shut-out.md) gives it no cause for doubt.
 

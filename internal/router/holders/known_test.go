@@ -129,3 +129,45 @@ func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 	})
 	knownbug.Expect(t, "undone-change-takes-site-down", breach)
 }
+
+func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		first.put("later")
+		second.serves("later")
+		second.stop()
+		first.stop()
+		first.stored = old
+		first.start()
+		time.Sleep(time.Minute)
+		first.stop()
+		second.start()
+		if time.Sleep(time.Minute); !second.Ready() {
+			breach = errors.New("nobody serves")
+		}
+	})
+	knownbug.Expect(t, "restored-directory-shuts-out-a-whole-follower", breach)
+}
+
+func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		first.stop()
+		time.Sleep(time.Minute)
+		first.put("later")
+		first.stuck.Store(new("a.txt"))
+		first.start()
+		time.Sleep(15 * time.Second)
+		if code := second.get("/a.txt").Code; code == http.StatusServiceUnavailable {
+			breach = fmt.Errorf("a visitor whom it has already taken gets %d", code)
+		}
+	})
+	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
+}
