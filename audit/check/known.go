@@ -17,6 +17,7 @@ const (
 	uploadsCrawl      = "uploads-crawl-on-overloaded-links"
 	starvedRouters    = "starved-routers-refuse-and-reset"
 	followerAlone     = "follower-alone-serves-old-files"
+	refusedAtReturn   = "follower-refuses-page-as-first-returns"
 )
 
 // followerOfEarlierRelease is always expected, since no fix reaches a router that has not been upgraded.
@@ -97,11 +98,22 @@ func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 
 // refusedBy names the bug that a refused file looks like, if any.
 func (h *history) refusedBy(g record.Reading) string {
-	if strings.HasPrefix(g.Error, "503") && slices.ContainsFunc(h.mayHaveAnswered(g), func(holder int) bool {
-		return holder != h.holdings[g.Host][0].Router && h.searchedInVain(holder, g) &&
-			h.lacks(copiedFile{holder, g.Host, g.File}, h.versions[[2]string{g.Host, g.File}], g.Begin, g.Begin)
-	}) {
-		return followerAlone
+	if !strings.HasPrefix(g.Error, "503") {
+		return ""
+	}
+	first := h.holdings[g.Host][0].Router
+	s, returned := h.lastAbsence(first, g.End)
+	for _, holder := range h.mayHaveAnswered(g) {
+		lacks := func(stood record.Time) bool {
+			return h.lacks(copiedFile{holder, g.Host, g.File}, h.versions[[2]string{g.Host, g.File}], stood, g.Begin)
+		}
+		switch {
+		case holder == first:
+		case returned && g.Begin < s.until+followLimit && lacks(s.until):
+			return refusedAtReturn
+		case h.searchedInVain(holder, g) && lacks(g.Begin):
+			return followerAlone
+		}
 	}
 	return ""
 }

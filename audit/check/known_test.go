@@ -116,6 +116,31 @@ func TestAReturningFollowerIsExpectedToStandInOnlyAfterItsSearchMetAFault(t *tes
 	}
 }
 
+func TestARefusalIsExpectedOnlyOfAFileThatChangedBeforeItsFirstHolderReturned(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		what, failure      string
+		back, copied, read time.Duration
+		expected           bool
+	}{
+		{"it has just returned", "503 Service Unavailable", 55 * s, 85 * s, 62 * s, true},
+		{"it returned long ago", "503 Service Unavailable", 55 * s, 85 * s, 71 * s, false},
+		{"the follower has the file", "503 Service Unavailable", 55 * s, 58 * s, 62 * s, false},
+		{"the file changed afterwards", "503 Service Unavailable", 48 * s, 85 * s, 55 * s, false},
+		{"it is no refusal", "502 Bad Gateway", 55 * s, 85 * s, 62 * s, false},
+	} {
+		r := sample(t)
+		g, _ := addFolder(r)
+		moveTo(g, int(c.read/s))
+		g.Answered, g.Body, r.Copies = 0, record.Body{Error: c.failure}, nil
+		glimpse(r, c.copied)
+		pause(r, 0, 45*s, c.back)
+		for _, state := range []string{"open", "fixed"} {
+			expectOnly(t, c.what, r, state, refusedAtReturn, c.expected && state == "open")
+		}
+	}
+}
+
 // cutElsewhere records a fault that parts no routers.
 func cutElsewhere(r *record.Record, at time.Duration) {
 	addFaults(r, record.Fault{At: at, Kind: record.Cut, Friend: 2})
@@ -123,7 +148,7 @@ func cutElsewhere(r *record.Record, at time.Duration) {
 
 func plants(all ...func(*record.Record)) []func(*record.Record) { return all }
 
-var expectable = []string{uploadsCrawl, starvedRouters, otherHolderResets, followerAlone}
+var expectable = []string{uploadsCrawl, starvedRouters, otherHolderResets, followerAlone, refusedAtReturn}
 
 // expectOnly wants a record to have a breach, which passes under a bug's name or not at all, while all bugs are in one state.
 func expectOnly(t *testing.T, what string, r *record.Record, state, bug string, expected bool) {
