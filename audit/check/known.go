@@ -103,13 +103,16 @@ func (h *history) refusedBy(g record.Reading) string {
 	}
 	first := h.holdings[g.Host][0].Router
 	s, returned := h.lastAbsence(first, g.End)
+	versions := h.versions[[2]string{g.Host, g.File}]
+	// No follower ever gets a version that is held back, but a list has it until it has been examined.
+	named := slices.ContainsFunc(versions, func(v version) bool { return v.Named && s.from < v.End && v.Begin < s.until && v.replaced >= s.until })
 	for _, holder := range h.mayHaveAnswered(g) {
 		lacks := func(stood record.Time) bool {
-			return h.lacks(copiedFile{holder, g.Host, g.File}, h.versions[[2]string{g.Host, g.File}], stood, g.Begin)
+			return h.lacks(copiedFile{holder, g.Host, g.File}, versions, stood, g.Begin)
 		}
 		switch {
 		case holder == first:
-		case returned && g.Begin < s.until+followLimit && lacks(s.until):
+		case returned && g.Begin < s.until+followLimit && (named || lacks(s.until)):
 			return refusedAtReturn
 		case h.searchedInVain(holder, g) && lacks(g.Begin):
 			return followerAlone

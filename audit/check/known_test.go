@@ -121,19 +121,21 @@ func TestARefusalIsExpectedOnlyOfAFileThatChangedBeforeItsFirstHolderReturned(t 
 	for _, c := range []struct {
 		what, failure      string
 		back, copied, read time.Duration
-		expected           bool
+		named, expected    bool
 	}{
-		{"it has just returned", "503 Service Unavailable", 55 * s, 85 * s, 62 * s, true},
-		{"it returned long ago", "503 Service Unavailable", 55 * s, 85 * s, 71 * s, false},
-		{"the follower has the file", "503 Service Unavailable", 55 * s, 58 * s, 62 * s, false},
-		{"the file changed afterwards", "503 Service Unavailable", 48 * s, 85 * s, 55 * s, false},
-		{"it is no refusal", "502 Bad Gateway", 55 * s, 85 * s, 62 * s, false},
+		{"it has just returned", "503 Service Unavailable", 55 * s, 85 * s, 62 * s, false, true},
+		{"the change is held back", "503 Service Unavailable", 55 * s, 85 * s, 62 * s, true, true},
+		{"it returned long ago", "503 Service Unavailable", 55 * s, 85 * s, 71 * s, false, false},
+		{"the follower has the file", "503 Service Unavailable", 55 * s, 58 * s, 62 * s, false, false},
+		{"the file changed afterwards", "503 Service Unavailable", 48 * s, 85 * s, 55 * s, false, false},
+		{"it is no refusal", "502 Bad Gateway", 55 * s, 85 * s, 62 * s, false, false},
 	} {
 		r := sample(t)
 		g, _ := addFolder(r)
 		moveTo(g, int(c.read/s))
 		g.Answered, g.Body, r.Copies = 0, record.Body{Error: c.failure}, nil
 		glimpse(r, c.copied)
+		r.Edits[1].Named = c.named
 		pause(r, 0, 45*s, c.back)
 		for _, state := range []string{"open", "fixed"} {
 			expectOnly(t, c.what, r, state, refusedAtReturn, c.expected && state == "open")
