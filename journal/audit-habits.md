@@ -77,3 +77,15 @@ At 20b5834, all eight passed one run. In the next, `upgrade-followers` failed **
 while its first holder, which ran 0.3.1 and so told the mesh nothing, was cut off in turn. It served a version that had been replaced 44 to 68 s earlier. [It had stopped counting that file's age](bugs/cut-off-follower-serves-replaced-file.md). The other seven passed all four runs.
 
 On four cores that tests also used, `upgrade-followers` passed three runs of three before that fix, at 359256e, and five of five after it, at a681352. So those runs show that it can be steady, and only the fix's own test shows the cause.
+
+## A second reading of the changed checks
+
+A model that had written none of them compared every check that changed after e07ce87 with its old form, and planted faults. Five had become weaker:
+
+| Check | What it let through | Now |
+| --- | --- | --- |
+| Refusals under `--known` | A follower that had stopped copying, if it refused just after a holder's return | An edit that it has had its time to copy excuses nothing |
+| `daemon.TestNewerConnectionsKeepNoOlderOneWaitingForEver` | A router that takes the oldest first only while it is swamped | It fails on that |
+| The proxy's cases of 102 and 103 | A program's interim answers that no longer reach its visitor | `program.TestAProgramsInterimAnswersReachItsVisitor` |
+| The wait for a download that still comes | One byte every 29 s, for ever | The wait ends after 5 minutes |
+| Old files under `--known`, from a follower that has just returned | Any fault during its search counts, also one that parts nobody | Unchanged, since the record has no paths. It covers 15 s, and versions that were replaced under 20 s ago |

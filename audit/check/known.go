@@ -110,8 +110,12 @@ func (h *history) refusedBy(g record.Reading) string {
 		lacks := func(stood record.Time) bool {
 			return h.lacks(copiedFile{holder, g.Host, g.File}, versions, stood, g.Begin)
 		}
+		// Neither bug explains the lack of an edit that the follower has had its time to copy.
+		overdue := slices.ContainsFunc(versions, func(v version) bool {
+			return h.joinedFor(followLimit+copyLimit, holder, first, h.offeredAt(first, v.End)) < g.Begin && lacks(v.End+1)
+		})
 		switch {
-		case holder == first:
+		case holder == first || overdue:
 		case returned && g.Begin < s.until+followLimit && (named || lacks(s.until)):
 			return refusedAtReturn
 		case h.searchedInVain(holder, g) && lacks(g.Begin):

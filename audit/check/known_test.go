@@ -143,6 +143,20 @@ func TestARefusalIsExpectedOnlyOfAFileThatChangedBeforeItsFirstHolderReturned(t 
 	}
 }
 
+func TestARefusalIsNotExpectedOfAFollowerThatHasStoppedCopying(t *testing.T) {
+	const s = time.Second
+	for bug, router := range map[string]int{refusedAtReturn: 0, followerAlone: 2} {
+		r := sample(t)
+		g, _ := addFolder(r)
+		moveTo(g, 86)
+		g.Answered, g.Body, r.Copies = 0, record.Body{Error: "503 Service Unavailable"}, nil
+		glimpse(r, 200*s)
+		pause(r, router, 76*s, 80*s)
+		cutElsewhere(r, 81*s)
+		expectOnly(t, "the edit was 26 s old when a holder left", r, "open", bug, false)
+	}
+}
+
 // cutElsewhere records a fault that parts no routers.
 func cutElsewhere(r *record.Record, at time.Duration) {
 	addFaults(r, record.Fault{At: at, Kind: record.Cut, Friend: 2})

@@ -29,11 +29,14 @@ func paced(from io.Reader, rate int) io.Reader {
 	})
 }
 
+// maxOvertime is how long a download may go on after its client would have left.
+const maxOvertime = 5 * time.Minute
+
 // awaited puts off the end of a download's patience while its bytes still come, or that end would count as a break.
 func (m *machine) awaited(answer io.Reader, begin record.Time, patience *time.Timer) io.Reader {
 	return readerFunc(func(p []byte) (int, error) {
 		n, err := answer.Read(p)
-		if n > 0 && m.giveUpAt(begin)-m.clock.now() < calm {
+		if left := m.giveUpAt(begin) - m.clock.now(); n > 0 && left < calm && left > -maxOvertime {
 			patience.Reset(calm)
 		}
 		return n, err

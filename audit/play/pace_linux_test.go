@@ -15,8 +15,9 @@ func TestOnlyBytesNearTheEndPutOffADownloadsEnd(t *testing.T) {
 		age         time.Duration
 		putOff      bool
 	}{
-		{"bytes come as the client is about to leave", "more", time.Hour, true},
-		{"none come", "", time.Hour, false},
+		{"bytes come as the client is about to leave", "more", drainLimit, true},
+		{"none come", "", drainLimit, false},
+		{"they have trickled for an hour", "more", time.Hour, false},
 		{"they come long before", "more", -time.Hour, false},
 	} {
 		m := &machine{plan: &plan.Plan{}}

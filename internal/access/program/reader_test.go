@@ -77,6 +77,13 @@ func TestAnAnswersBytesDoNotDependOnTiming(t *testing.T) {
 	}
 }
 
+func TestAProgramsInterimAnswersReachItsVisitor(t *testing.T) {
+	const answer = "HTTP/1.1 102 Processing\r\n\r\nHTTP/1.1 103 Early Hints\r\nLink: </a.css>\r\n\r\nHTTP/1.1 200 OK\r\nConnection: close\r\n\r\npage"
+	if got := passedOn(t, answer, len(answer)); got != answer {
+		t.Errorf("the visitor got %q", got)
+	}
+}
+
 // passedOn returns what a visitor gets of an answer that its program writes in pieces.
 func passedOn(t *testing.T, answer string, piece int) string {
 	visitor, visit := net.Pipe()

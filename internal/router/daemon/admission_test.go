@@ -100,15 +100,14 @@ func TestASwampedRouterHoldsBackThroughPausesInItsStarvation(t *testing.T) {
 
 func TestNewerConnectionsKeepNoOlderOneWaitingForEver(t *testing.T) {
 	now := time.Unix(1, 0)
-	a := admission{starvedUntil: now.Add(time.Hour), swampedUntil: now.Add(time.Hour), limit: 1}
-	a.ask(now)
+	a := admission{starvedUntil: now.Add(time.Hour), limit: 1, openings: firstOpenings}
 	var older []*place
 	for range 12 {
 		older = append(older, a.ask(now))
 	}
 	for range 4 * len(older) {
 		a.ask(now)
-		a.openings = 0 // the one place is free again
+		a.openings = a.places(now) - 1 // one place is free again
 		a.decide(now)
 	}
 	if i := slices.IndexFunc(older, func(p *place) bool { return len(p.verdict) == 0 }); i >= 0 {
