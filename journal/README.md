@@ -183,6 +183,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [init-overwrites-settings](bugs/init-overwrites-settings.md) | lost data | 1 | fixed |
 | [keys-remove-erases-and-denies-it](bugs/keys-remove-erases-and-denies-it.md) | lost data | 1 | fixed |
 | [keys-remove-side-by-side-loses-keys](bugs/keys-remove-side-by-side-loses-keys.md) | lost data | 1 | fixed |
+| [mending-at-once-wipes-follower](bugs/mending-at-once-wipes-follower.md) | lost data | 1 | fixed |
+| [mending-ends-before-older-files-are-replaced](bugs/mending-ends-before-older-files-are-replaced.md) | lost data | 1 | fixed |
 | [mirror-writes-through-short-names](bugs/mirror-writes-through-short-names.md) | lost data | 1 | fixed |
 | [new-router-sets-mirror-back](bugs/new-router-sets-mirror-back.md) | lost data | 1 | fixed |
 | [old-disk-after-an-edit](bugs/old-disk-after-an-edit.md) | lost data | 1 | fixed |
@@ -426,6 +428,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [link-to-lost-disk-is-not-found](bugs/link-to-lost-disk-is-not-found.md) | wrong answer | 3 | fixed |
 | [listing-omits-a-lost-file](bugs/listing-omits-a-lost-file.md) | wrong answer | 3 | fixed |
 | [lost-identity-hides-the-floor](bugs/lost-identity-hides-the-floor.md) | wrong answer | 3 | fixed |
+| [mending-replaces-links](bugs/mending-replaces-links.md) | wrong answer | 3 | fixed |
 | [mending-undoes-an-edit](bugs/mending-undoes-an-edit.md) | wrong answer | 3 | fixed |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
 | [mirror-misses-mapped-edit](bugs/mirror-misses-mapped-edit.md) | wrong answer | 3 | open |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -42,6 +43,7 @@ func confirmCommand(a *app) *cobra.Command {
 				default:
 					a.sayf("The router knows of nothing that %s has lost, so nothing has changed.", folder)
 				}
+				mirror.EndMending(folder)
 			}
 			return nil
 		},

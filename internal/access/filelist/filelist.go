@@ -27,6 +27,7 @@ const (
 const MirrorFolder = ".wick-mirror"
 
 // MendingFile is touched every second by a mirror that copies a site back into the folder which publishes it.
+// It stays until such a mirror has finished.
 const MendingFile = MirrorFolder + "/mending"
 
 // EditionHeader has a list's edition in a reply, and the mirror's in a request for a part.

@@ -86,6 +86,7 @@ type stock struct {
 	awayFrom  map[string]time.Time // since when each footing has been seen to be away
 	unwatched map[string]bool      // the footings that have not been found whole since the router started
 	refills   map[string]refill    // of the footings that are Unfilled
+	mending   bool                 // the last walk met a mending that is unfinished
 
 	saver disk.Saver
 	saved atomic.Pointer[inventory]

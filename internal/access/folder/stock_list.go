@@ -21,7 +21,7 @@ type lastList struct {
 	Withdrawn []listedEntry
 	Fronted   map[string]string // the place of each folder that a front page hides, by its name
 
-	lends bool // copies may serve a file that an Unfilled place lacks
+	lends bool // copies may serve a file that an Unfilled place lacks, or a mending needs their list
 }
 
 type listedEntry struct {
@@ -116,7 +116,7 @@ func (h *Handler) carryOver(list *lastList, lost losses, mended bool) bool {
 			now, there := found[e.Name]
 			// What has been kept back stays so, or any edit would bring a dropped page back.
 			e.Doubted = !mended && (there && differs(e.Entry, now) || !there && (e.Doubted || !restoring[on]))
-			list.lends = list.lends || !there && !e.Doubted
+			list.lends = list.lends || mended || !there && !e.Doubted
 		}
 		if h.allows(e.place(), facts{Stamp: disk.Stamp{Size: e.Size}, Traces: e.Traces}, func(sum filelist.Sum) bool { return sum == e.Sum }) {
 			add(e)

@@ -116,6 +116,21 @@ func (t *tree) isMended() bool {
 	return err == nil && time.Since(info.ModTime()).Abs() < briefAbsence
 }
 
+// awaitsMending reports whether such a copy has begun and not finished, however long ago. In doubt, it has.
+func (t *tree) awaitsMending() bool {
+	t.errand.turnTo(".")
+	defer t.errand.progress()
+	_, err := t.Lstat(filepath.FromSlash(filelist.MendingFile))
+	return err == nil || mayPass(err)
+}
+
+// AwaitsMending reports whether the places that are Unfilled stay so until a mirror into the folder has finished.
+func (h *Handler) AwaitsMending() bool {
+	h.stock.Lock()
+	defer h.stock.Unlock()
+	return h.stock.mending
+}
+
 // EditsFrom returns when a file last changed before the folder lost any, or zero if it has lost none.
 func (h *Handler) EditsFrom() (from int64) {
 	s := &h.stock

@@ -121,6 +121,46 @@ func TestCopiesServeMissingFilesOnlyWhileARestoreGoesOn(t *testing.T) {
 	})
 }
 
+func TestCopiesKeepTheirVersionsUntilAMendingHasFinished(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		h := madeAnewWhileOff(t, "a.txt", "an earlier text", time.Hour)
+		sign := filepath.Join(h.Path, filelist.MendingFile)
+		fill(t, h.Path, filelist.MendingFile, "b.txt", "new.txt")
+		expectLoss(t, h, Unfilled)
+		if expectDoubted(t, h); !h.Lacks() {
+			t.Error("the mending cannot reach a copy")
+		}
+		must(t, os.Chtimes(sign, time.Time{}, time.Now().Add(-time.Hour)))
+		h = restarted(h)
+		expectLoss(t, h, Unfilled)
+		if expectDoubted(t, h, "a.txt"); h.Lacks() {
+			t.Error("readers are left to a copy after the mending has stopped")
+		}
+		if confirmed {
+			_, err := h.Confirm()
+			must(t, err)
+		} else {
+			must(t, os.Remove(sign))
+		}
+		expectLoss(t, h, "")
+		expectLoss(t, restarted(h), "")
+	}
+}
+
+func TestAFolderThatIsMendedAtOnceIsNoRebuild(t *testing.T) {
+	h := stocked(t, filepath.Join(t.TempDir(), "site"))
+	fill(t, h.Path, filelist.MendingFile)
+	expectLoss(t, h, "") // it has lost nothing
+	time.Sleep(disk.FineTick)
+	swapForEmpty(t, h.Path)
+	fill(t, h.Path, filelist.MendingFile, "a.txt")
+	expectListed(t, h, "a.txt", "b.txt", "scans/", "scans/c.txt")
+	must(t, os.Remove(filepath.Join(h.Path, filelist.MendingFile)))
+	expectLoss(t, h, Unfilled)
+	fill(t, h.Path, archived...)
+	expectLoss(t, h, "")
+}
+
 func TestAFurtherFileOfAnUnfilledFolderIsKeptLikeTheRest(t *testing.T) {
 	h := madeAnewWhileOff(t, "new.txt", "new", time.Hour)
 	expectDoubted(t, h, "a.txt", "b.txt")

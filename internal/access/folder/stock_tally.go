@@ -20,6 +20,7 @@ type tally struct {
 	former    map[string]footing // of the folders that had one
 	oldest    map[string]int64   // for each footing, the earliest time at which one of its files last changed
 	refills   map[string]refill  // of the footings that are not surely the same
+	mending   bool               // a mending was unfinished as the walk began or ended
 }
 
 // takeStock is run, but also returns what the folder lacks that was not deleted.
@@ -34,6 +35,7 @@ func (w walk) takeStock() (losses, error) {
 	}
 	w.tree.shunned = w.stalls()
 	found := &tally{inventory: inventory{Footings: map[string]footing{}}, former: map[string]footing{}, oldest: map[string]int64{}, refills: map[string]refill{}}
+	found.mending = w.tree.awaitsMending()
 	enter, visit := w.enter, w.visit
 	w.enter = func(path string, directory *item, names []string) {
 		failed = cmp.Or(failed, found.enter(w.tree, had, directory))
@@ -48,6 +50,7 @@ func (w walk) takeStock() (losses, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	found.mending = found.mending || w.tree.awaitsMending()
 	slices.Sort(found.Files)
 	slices.Sort(found.others.Files)
 	found.Files = slices.Compact(found.Files) // links lead to some twice
@@ -70,7 +73,7 @@ func (w walk) restock(found *tally, began time.Time) losses {
 	if began.Before(s.takenAt) {
 		return lost
 	}
-	s.takenAt, s.lost = began, lost
+	s.takenAt, s.lost, s.mending = began, lost, found.mending
 	s.noteRefills(found.refills)
 	next := &inventory{Files: slices.DeleteFunc(found.Files, lost.cover), Footings: found.Footings, Away: map[string]bool{}, Last: s.had.Last, Longest: s.had.Longest}
 	if len(lost) > 0 {
@@ -83,6 +86,8 @@ func (w walk) restock(found *tally, began time.Time) losses {
 			delete(s.awayFrom, place)
 		} else if next.Footings[place] = was; s.had.Away[place] {
 			next.Away[place] = true
+		} else if found.mending && lost.unfilled(place) { // what the mending does not bring is still missed after it
+			s.unwatched[place] = true
 		}
 	}
 	maps.DeleteFunc(s.unread, func(file string, _ misread) bool { return !next.has(file) || lost.cover(file) })
@@ -158,7 +163,12 @@ func (y *tally) judge(t *tree, had *inventory, unwatched map[string]bool) losses
 	}
 	for _, place := range places {
 		now, there := y.former[place]
-		if was := had.Footings[place]; !there || now.isSurely(was) || !had.Away[place] && (!unwatched[place] || !y.isAnother(place, was)) {
+		if was := had.Footings[place]; !there || now.isSurely(was) || !had.Away[place] && (!unwatched[place] && !y.mending || !y.isAnother(place, was)) {
+			continue
+		}
+		// Names and lengths say nothing of a folder that is half mended: any file may still be a backup's.
+		if y.mending && len(had.under(place)) > 0 {
+			lost = lost.with(&LossError{place, Unfilled})
 			continue
 		}
 		// After a disk has been seen to go, a restore is so likely that it takes a new name.

@@ -52,6 +52,9 @@ func (p *pass) open() (release func() error, err error) {
 			err = ErrBusy
 		}
 	}
+	if err == nil && p.Mends != nil {
+		err = p.beginMending()
+	}
 	if err == nil {
 		if expire(p.root); p.overflow != nil {
 			p.clearMargin()
@@ -185,7 +188,7 @@ func (p *pass) install(ctx context.Context, from string, e filelist.Entry) error
 	if err = cmp.Or(err, p.adopted()); err != nil {
 		return err
 	}
-	if stamp, err := p.stampAt(e.Name); err == nil && stamp != old && p.isEdit != nil && p.isEdit(stamp) {
+	if p.isEdited(e.Name, old) {
 		return p.spareEdit(from, e.Name)
 	}
 	return p.record.put(e, func() (disk.Stamp, error) {

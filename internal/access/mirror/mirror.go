@@ -157,12 +157,14 @@ func (e FilesError) Error() string {
 
 // Sync returns nil once the copy holds all that one list of the site names. Of a file that changes faster than it can
 // be copied, it takes any version that the site has had meanwhile. It can be stopped at any moment, and the next Sync goes on from there.
-func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
+func (m *Mirror) Sync(ctx context.Context) (result Result, failure error) {
 	there, _ := os.ReadDir(m.Folder) // the pass tells what is wrong
 	site, owed := &lister{Mirror: m, wary: !m.Older, empty: len(there) == 0 && strings.Trim(m.Within, "/") == ""}, newBacklog()
 	defer site.hangUp()
+	begun := false
 	if m.Mends != nil {
-		defer m.tellOfMending()()
+		stop := m.tellOfMending()
+		defer func() { stop(begun, failure == nil && !result.Ahead && strings.Trim(m.Within, "/") == "") }()
 	}
 	list, err := site.fetch(ctx)
 	for began := time.Now(); m.Mends != nil && time.Since(began) < mendingWait && (errors.Is(err, errUnavailable) || errors.Is(err, errCatchingUp)) && m.pause(ctx, 0.25) == nil; {
@@ -178,7 +180,7 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 	var isEdit func(disk.Stamp) bool
 	if m.Mends != nil && !m.Older { // before anything is back, which may end the loss
 		from := m.Mends(ctx)
-		isEdit = func(stamp disk.Stamp) bool { return stamp.Type.IsRegular() && stamp.Modified >= from }
+		isEdit = func(stamp disk.Stamp) bool { return stamp.Modified >= from }
 	}
 	for verify := m.Verify; ; {
 		received, began := m.meter.received.Load(), time.Now()
@@ -188,6 +190,7 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 			}
 		}
 		if err == nil {
+			begun = true
 			p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, backlog: owed, verify: verify, isEdit: isEdit}
 			p.compared = func(*listing) { hopeful = hopeful.Add(time.Since(began)) } // the site was not silent, but unasked
 			if err = p.run(ctx, site.lend()); !p.mayYetFinish(err) {

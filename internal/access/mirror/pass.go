@@ -206,7 +206,7 @@ func (p *pass) findDamage(ctx context.Context) error {
 func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wanted []*content, _ error) {
 	p.result.Files, p.result.Bytes, p.result.Tag = 0, 0, p.list.tag
 	bySum, unfit, pending := map[filelist.Entry]*content{}, p.nameCheck(), 0
-	lacking := map[string]bool{}
+	lacking, faithful := map[string]bool{}, map[string]bool{}
 	for _, e := range p.list.entries {
 		if ctx.Err() != nil {
 			return nil, nil, ctx.Err()
@@ -215,6 +215,9 @@ func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wante
 			p.result.Files, p.result.Bytes = p.result.Files+1, p.result.Bytes+e.Size
 		}
 		err := unfit(e.Name)
+		if err == nil && p.leavesLink(e, faithful) {
+			continue
+		}
 		if err == nil && e.IsFolder() {
 			folders = append(folders, e)
 			continue

@@ -82,15 +82,19 @@ func (d *Daemon) folderProblems(ctx context.Context) (problems []string) {
 			losses, problems = losses[:mostLosses], append(problems, fmt.Sprintf("%q has %d more places that are out of reach", f.Folder, more))
 		}
 		for _, loss := range losses {
-			remedy := "mend that"
-			if loss.Cause == folder.Unfilled {
+			cause, remedy := loss.Cause, "mend that"
+			without := "without those files"
+			if cause == folder.Unfilled && f.files.AwaitsMending() {
+				cause, without = "has not been fetched back in full yet", "with the folder as it is"
+				remedy = "let a \"wick mirror\" of the whole site into the published folder run to its end"
+			} else if cause == folder.Unfilled {
 				remedy = "bring them back, as \"wick mirror\" into the published folder does from a follower"
 			}
 			if loss.Confirmable() {
-				remedy += ", or " + confirm + " to go on without those files"
+				remedy += ", or " + confirm + " to go on " + without
 			}
 			problems = append(problems, fmt.Sprintf("%q %s, so followers and mirrors of %s keep what they have of it: %s",
-				filepath.Join(f.Folder, loss.Place), loss.Cause, f.block, remedy))
+				filepath.Join(f.Folder, loss.Place), cause, f.block, remedy))
 		}
 		if f.site != nil && f.site.SetBack(ctx) {
 			waiting := ""
