@@ -566,6 +566,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | open |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | fixed |
 | [slow-clock-at-first-start-takes-site-down](bugs/slow-clock-at-first-start-takes-site-down.md) | availability | 3 | fixed |
+| [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | availability | 3 | fixed |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | availability | 3 | fixed |

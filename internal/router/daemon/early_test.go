@@ -202,3 +202,24 @@ func TestAFolderGoesByWhatChangedDuringALongHandshake(t *testing.T) {
 		near.Abort()
 	}
 }
+
+// A follower times an answer from the visit's return, so the round trip of the handshake must not count towards it.
+func TestAVisitToAHolderReturnsAfterItsHandshake(t *testing.T) {
+	owner, reader := pair(t, Options{})
+	owner.hold(0, folderOn(t, 80))
+	b := &owner.enforced().Blocks[0]
+	link := claim.Link{Block: b.Address, Secret: b.Links.Main.Secret, Pass: b.HoldersPass()}
+	for range 10 {
+		var visit net.Conn
+		eventually(t, "a visit", func() bool {
+			visit, _ = siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, []byte("?"))
+			return visit != nil
+		})
+		reader.With(func(time.Duration, *node.Node) {
+			if !visit.(*conn).stream.Established() {
+				t.Error("the holder has yet to answer the hello")
+			}
+		})
+		visit.Close()
+	}
+}

@@ -249,6 +249,12 @@ func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte, quest
 		c.Abort()
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, holders.HandshakeWait)
+	defer cancel()
+	if err := c.waitUntil(ctx, func() bool { return c.stream.Established() }); err != nil {
+		c.Close()
+		return nil, err
+	}
 	return c, nil
 }
 

@@ -15,6 +15,9 @@ import (
 // answerWait is how long another holder may take over a question, or be silent within a long answer.
 const answerWait = 10 * time.Second
 
+// HandshakeWait is for the round trip that comes before a first answer's own.
+const HandshakeWait = answerWait
+
 // A peer is a connection to another holder, with its last answer.
 type peer struct {
 	net.Conn

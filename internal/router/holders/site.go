@@ -33,7 +33,7 @@ type Router interface {
 	Version(claim.Address) uint64
 	// Announce holds a throwaway block until the mesh has its claim.
 	Announce(context.Context, *home.Block) error
-	// Visit connects to Port, and sends a question. Heralds give each pick to another holder, until all have had one.
+	// Visit connects to Port within HandshakeWait, and sends a question. Heralds give each pick to another holder, until all have had one.
 	Visit(ctx context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error)
 	// Files returns the folder that is published on a port, or nil.
 	Files(claim.Address, home.Port) Files
