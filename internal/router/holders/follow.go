@@ -112,14 +112,7 @@ func (s *Site) Run(ctx context.Context) {
 				e.Floor, e.Copied = max(e.Floor, e.Copied), taken.oldest
 			}
 		})
-		if tag := s.intactTag(); tag != "" && (s.copy.Edition() != "" || s.stored().Seal == home.Key{}) { // the router may have been killed in the middle of a pass
-			s.keep(func(e *Stored) {
-				if taken, known := unseal(e.Seal, s.copy.Edition()); known && tag != e.Tag { // or its folder put back
-					e.Copied = min(e.Copied, taken.oldest)
-				}
-				e.Tag = tag
-			})
-		}
+		s.retag() // the router may have been killed in the middle of a pass
 	}
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -139,6 +132,9 @@ func (s *Site) Run(ctx context.Context) {
 		}
 		s.heedFloor()
 		whole, wait := s.wasWhole(), min(max(time.Since(heardAt)/patience, lookEvery), longestPause)
+		if tag := s.tag(ctx); whole && tag != "" && tag != s.stored().Tag { // a new claim changes every tag, and no pass will note that
+			s.retag()
+		}
 		s.noteUnlessOver(ctx, func(p *progress) {
 			p.searched, p.stage, p.err, p.asOf = p.unrivalled(), alone, cmp.Or(seen.refusal, p.untaken), time.Time{}
 			if p.standsIn = whole && p.searched; seen.first {
@@ -403,6 +399,18 @@ func (s *Site) passed(ctx context.Context, result mirror.Result, err error) {
 	}
 	if s.keep(func(e *Stored) { e.Copied, e.Tag = max(e.Copied, had.oldest), tag }) != before {
 		raise(s.news)
+	}
+}
+
+// retag stores the tag that a copy at rest has now.
+func (s *Site) retag() {
+	if tag := s.intactTag(); tag != "" && (s.copy.Edition() != "" || s.stored().Seal == home.Key{}) {
+		s.keep(func(e *Stored) {
+			if taken, known := unseal(e.Seal, s.copy.Edition()); known && tag != e.Tag { // its folder may have been put back
+				e.Copied = min(e.Copied, taken.oldest)
+			}
+			e.Tag = tag
+		})
 	}
 }
 

@@ -31,3 +31,22 @@ func TestARunningFollowerSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
 		})
 	}
 }
+
+func TestANewClaimKeepsNoMirrorFromAFollowerThatIsAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		state, stored := first.State(), first.onDisk()
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		first.state, first.stored = state, stored
+		first.put("one")
+		first.start()
+		second.serves("later")
+		second.keep(func(e *Stored) { e.Tag = `W/"under the earlier claim"` })
+		second.serves("later")
+		second.mirrorGets(t.TempDir(), "later", false)
+	})
+}
