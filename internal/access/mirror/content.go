@@ -151,6 +151,7 @@ func (p *pass) finish(ctx context.Context, c *content) {
 		}
 		if named = failed == nil; named {
 			p.backlog.paid(e.Name)
+			p.gained.Store(true) // an empty file has brought no bytes
 		} else if ctx.Err() == nil {
 			p.fail(e, failed)
 		}

@@ -359,6 +359,10 @@ func TestAFollowerLetsNoLargeFileHoldUpAChange(t *testing.T) {
 	write(t, s.site.Path, files{"a": "3"})
 	must(t, os.Remove(filepath.Join(s.site.Path, "b")))
 	await(files{"a": "3"})
+	write(t, s.site.Path, files{"a": ""}) // as any file is for a moment while it is written
+	await(files{"a": ""})
+	write(t, s.site.Path, files{"a": "4"})
+	await(files{"a": "4"})
 }
 
 func TestACopyServesJustWhatCameFromTheSite(t *testing.T) {
