@@ -421,6 +421,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [confirm-returns-before-the-waiver](bugs/confirm-returns-before-the-waiver.md) | wrong answer | 3 | fixed |
 | [confirmed-follower-gets-no-floor](bugs/confirmed-follower-gets-no-floor.md) | wrong answer | 3 | fixed |
 | [deleted-further-page-stalls-restore](bugs/deleted-further-page-stalls-restore.md) | wrong answer | 3 | fixed |
+| [doctor-advises-mirror-of-wrong-port](bugs/doctor-advises-mirror-of-wrong-port.md) | wrong answer | 3 | fixed |
 | [doctor-passes-files-that-stop-the-router](bugs/doctor-passes-files-that-stop-the-router.md) | wrong answer | 3 | fixed |
 | [doctor-says-readers-wait-beside-a-follower](bugs/doctor-says-readers-wait-beside-a-follower.md) | wrong answer | 3 | fixed |
 | [follower-finds-old-disk-late](bugs/follower-finds-old-disk-late.md) | wrong answer | 3 | open |
@@ -431,6 +432,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mending-replaces-links](bugs/mending-replaces-links.md) | wrong answer | 3 | fixed |
 | [mending-undoes-an-edit](bugs/mending-undoes-an-edit.md) | wrong answer | 3 | fixed |
 | [mirror-fails-when-folder-becomes-file](bugs/mirror-fails-when-folder-becomes-file.md) | wrong answer | 3 | fixed |
+| [mirror-leaves-old-disk-with-deleted-page](bugs/mirror-leaves-old-disk-with-deleted-page.md) | wrong answer | 3 | fixed |
 | [mirror-misses-mapped-edit](bugs/mirror-misses-mapped-edit.md) | wrong answer | 3 | open |
 | [mirroring-a-part-wipes-the-record](bugs/mirroring-a-part-wipes-the-record.md) | wrong answer | 3 | fixed |
 | [nickname-redirect-changes-site](bugs/nickname-redirect-changes-site.md) | wrong answer | 3 | fixed |
@@ -537,6 +539,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [dead-route-outlives-its-bound](bugs/dead-route-outlives-its-bound.md) | availability | 3 | open |
 | [digest-site-resets-readers](bugs/digest-site-resets-readers.md) | availability | 3 | fixed |
 | [doubled-first-get-blocks-takeover](bugs/doubled-first-get-blocks-takeover.md) | availability | 3 | fixed |
+| [empty-file-lets-a-stalled-one-hold-up-changes](bugs/empty-file-lets-a-stalled-one-hold-up-changes.md) | availability | 3 | fixed |
 | [follower-of-old-release-spoils-origin](bugs/follower-of-old-release-spoils-origin.md) | availability | 3 | fixed |
 | [follower-refuses-page-as-first-returns](bugs/follower-refuses-page-as-first-returns.md) | availability | 3 | open |
 | [followers-delay-a-closed-port](bugs/followers-delay-a-closed-port.md) | availability | 3 | open |

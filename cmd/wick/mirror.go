@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"net/url"
 	"path/filepath"
@@ -56,6 +57,13 @@ func mirrorCommand(a *app) *cobra.Command {
 			a.sayf("The holder that answers has older files than this copy. If the site has lost its later ones for good, --older takes what it has.")
 		}
 		state := either(len(result.Edits) > 0, "complete, with your versions of the files above", "up to date")
+		if strays := slices.DeleteFunc(result.Unlisted, func(name string) bool { return folder.IsLeftOut(filepath.Base(name)) }); len(strays) > 0 && m.Mends(ctx) == math.MaxInt64 {
+			state = "complete, but has more than the site"
+			a.sayf("The site's later files do not include these. The folder counts as old while it would publish any, so move away those that you had deleted. \"wick confirm\" publishes the rest:")
+			for _, name := range strays {
+				a.sayf("  %s", printable(name))
+			}
+		}
 		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), either(result.Ahead, "newer than the site", state), plural(result.Files, "file"), folder.Size(result.Bytes),
 			plural(result.Fetched, "file"), folder.Size(result.Received))
 		return nil
@@ -101,9 +109,12 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 	site, _ := state.Resolve(found.host) // it was just resolved
 	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), inner
 	if b := state.BlockAt(site.Block); b != nil {
-		if at := slices.IndexFunc(b.Services, func(s home.Service) bool { return s.Folder != "" && sameFolder(s.Folder, m.Folder) }); at >= 0 {
+		published, err := mendedBy(b, home.Port{Port: port, Host: claim.HostOf(found.host)}, m.Folder)
+		if err != nil {
+			return err
+		} else if published != "" {
 			m.Mends = func(ctx context.Context) int64 {
-				from, _ := a.router().EditsFrom(ctx, b.Services[at].Folder) // without it, every file stays
+				from, _ := a.router().EditsFrom(ctx, published) // without it, every file stays
 				return from
 			}
 		}
@@ -113,6 +124,19 @@ func (a *app) aim(m *mirror.Mirror, link, typed string) error {
 		return a.router().Ask(ctx, found.host, port, opening)
 	}
 	return nil
+}
+
+// mendedBy returns the path under which a block publishes a folder, if it does. It fails if that is only on other ports.
+func mendedBy(b *home.Block, port home.Port, path string) (published string, err error) {
+	for _, s := range b.Services {
+		if s.Folder == "" || !sameFolder(s.Folder, path) {
+			continue
+		} else if s.At() == port {
+			return s.Folder, nil
+		}
+		err = fmt.Errorf("%s is published at another port or address of %s, and would get the wrong files: give the link as %sLINK:%d", path, b.Name, claim.HostLabel(s.Host), s.Port)
+	}
+	return "", err
 }
 
 // findPlace returns a pasted link's site, and the path in it. A folder may be named like a site, so a host at the very start decides.

@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestThePathOfAPastedLink(t *testing.T) {
@@ -29,6 +31,26 @@ func TestAFolderMayBeNamedLikeASite(t *testing.T) {
 		found, path, err := findPlace(pastedState, start+"/"+want+"/")
 		if err != nil || found.host != pastedLink.Host() || strings.Trim(path, "/") != want {
 			t.Errorf("%s gives %v, %q, %v", start, found, path, err)
+		}
+	}
+}
+
+func TestAPublishedFolderIsMendedOnlyFromItsOwnPort(t *testing.T) {
+	essays, drafts := t.TempDir(), t.TempDir()
+	b := &home.Block{Services: []home.Service{{Port: 80, Folder: essays}, {Port: 8000, Folder: drafts}, {Port: 8001, Folder: drafts}}}
+	for _, c := range []struct {
+		port       home.Port
+		path, want string
+		refused    bool
+	}{
+		{home.Port{Port: 80}, essays, essays, false},
+		{home.Port{Port: 8001}, drafts, drafts, false},
+		{home.Port{Port: 80}, t.TempDir(), "", false},
+		{home.Port{Port: 80}, drafts, "", true},
+		{home.Port{Port: 80, Host: 3}, essays, "", true},
+	} {
+		if got, err := mendedBy(b, c.port, c.path); got != c.want || (err != nil) != c.refused {
+			t.Errorf("%v into %s gives %q, %v", c.port, c.path, got, err)
 		}
 	}
 }

@@ -94,7 +94,8 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 				cause, remedy := whyTurnedAway(s)
 				if s.Trouble == control.OutOfDate && slices.ContainsFunc(b.Holders, isUp) {
 					cause = "the site has had later files than " + s.Source + ", so this router leaves its readers to a follower"
-					remedy = fmt.Sprintf("Bring those files back with \"wick mirror LINK %s\". Only if no holder has them, run \"wick confirm %[1]s\" to go on without them.", home.Quote(s.Source))
+					remedy = fmt.Sprintf("Bring those files back with \"wick mirror %s %s\", or from the follower's copy if this is one file or readers may not list it. "+
+						"Only if no holder has them, run \"wick confirm %[2]s\" to go on without them.", linkTo(s), home.Quote(s.Source))
 				}
 				findings = append(findings, Finding{
 					Blocks, true, fmt.Sprintf("Port %d of %s leads nowhere: %s.", s.Port, b.Name, cause),
@@ -129,6 +130,18 @@ func whyTurnedAway(s control.Service) (cause, remedy string) {
 			"Switch that page off in the program, or run your \"wick serve\" again with --insist."
 	}
 	return "nothing is listening at " + s.Source, "Start that program."
+}
+
+// linkTo shows how a block's link is made to lead to a service.
+func linkTo(s control.Service) string {
+	text := "LINK"
+	if s.Address != 1 {
+		text = fmt.Sprintf("%d.%s", s.Address, text)
+	}
+	if s.Port != 80 {
+		text += fmt.Sprintf(":%d", s.Port)
+	}
+	return text
 }
 
 func unserveArguments(block string, s control.Service) string {

@@ -120,6 +120,16 @@ func TestPublic(t *testing.T) {
 	}
 }
 
+func TestTheAdvisedMirrorLeadsToTheFoldersOwnPort(t *testing.T) {
+	found := serviceWarnings([]control.Block{{
+		Holders:  []control.Holder{{Step: control.InStep}},
+		Services: []control.Service{{Port: 8000, Address: 2, Source: "/drafts", Trouble: control.OutOfDate}},
+	}})
+	if said := fmt.Sprint(found); !strings.Contains(said, "wick mirror 2.LINK:8000 '/drafts'") {
+		t.Error(said)
+	}
+}
+
 func TestAFirstHolderThatIsOutOfDateIsToldToMirrorItsFollower(t *testing.T) {
 	for step, waits := range map[control.Step]bool{control.Behind: false, control.Away: true, control.Invited: true} {
 		found := serviceWarnings([]control.Block{{

@@ -59,6 +59,27 @@ func (p *pass) beginMending() error {
 	return errors.Join(file.Close(), disk.SyncDir(filepath.Join(p.Folder, ownFolder)), disk.SyncDir(p.Folder))
 }
 
+// strays returns the names that the list lacks, but for hidden ones and those in a folder that it lacks.
+func (p *pass) strays() (names []string) {
+	_ = fs.WalkDir(p.root.FS(), ".", func(name string, entry fs.DirEntry, err error) error { // what cannot be read is not published
+		if err != nil || name == "." {
+			return nil //nolint:nilerr // as above
+		}
+		hidden, listed := entry.Name()[0] == '.', p.list.find(name).Name != "" || p.list.find(name+"/").Name != ""
+		if entry.IsDir() {
+			name += "/"
+		}
+		if !hidden && !listed {
+			names = append(names, name)
+		}
+		if entry.IsDir() && (hidden || !listed) {
+			return fs.SkipDir
+		}
+		return nil
+	})
+	return names
+}
+
 // linkOn returns the symbolic link that has a name or lies on the way to it, or "".
 func (p *pass) linkOn(name string) (string, disk.Stamp) {
 	for name = path.Clean(name); name != "."; name = path.Dir(name) {

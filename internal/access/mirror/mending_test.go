@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,5 +93,15 @@ func TestMendingAFolderLeavesItsLinksUnlessTheyAreOutOfDate(t *testing.T) {
 		if edited && (result.Edits["moved-file"] == "" || result.Edits["moved-folder/missing"] == "") {
 			t.Errorf("the site's versions are %v", result.Edits)
 		}
+	}
+}
+
+func TestAMendingNamesWhatTheSiteLacks(t *testing.T) {
+	s := newScene(t, files{"dir/page": "later"})
+	write(t, s.copy, files{"dir/deleted": "", "renamed/a": "", "renamed/b": "", ".git/config": ""})
+	m := s.mirror()
+	m.Mends = func(context.Context) int64 { return math.MaxInt64 }
+	if got := s.sync(m).Unlisted; !slices.Equal(got, []string{"dir/deleted", "renamed/"}) || len(read(t, s.copy)) != 5 {
+		t.Errorf("it names %q, and leaves %v", got, read(t, s.copy))
 	}
 }

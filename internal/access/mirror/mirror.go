@@ -102,6 +102,8 @@ type Result struct {
 	SetAside []string // where files that had been changed in the copy now lie, from the copy's top
 	// Edits has the files that a mending has left as they are, each with where the site's version lies.
 	Edits map[string]string
+	// Unlisted has what a mending of the whole site has found in the folder beside the site's files. Folders end in a slash.
+	Unlisted []string
 }
 
 // Progress is how far the present pass has come.

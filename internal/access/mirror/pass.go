@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,6 +106,9 @@ func (p *pass) run(ctx context.Context, conn *connection) (err error) {
 		return ErrPending
 	case p.restless:
 		return ErrChanging
+	}
+	if p.Mends != nil && strings.Trim(p.Within, "/") == "" {
+		p.result.Unlisted = p.strays()
 	}
 	return p.adopted()
 }

@@ -102,7 +102,7 @@ func (d *Daemon) folderProblems(ctx context.Context) (problems []string) {
 				waiting = ", and this router serves none"
 			}
 			problems = append(problems, fmt.Sprintf("the files of %s on port %d are older than those that it has served before, as on a disk that was put back, "+
-				"so followers and mirrors keep theirs%s: bring the later ones back from such a copy, or %s to go on with the folder as it is", f.block, f.Port, waiting, confirm))
+				"so followers and mirrors keep theirs%s: bring the later ones back from such a copy and move away what that lacks, or %s to go on with the folder as it is", f.block, f.Port, waiting, confirm))
 		}
 	}
 	slices.Sort(problems)

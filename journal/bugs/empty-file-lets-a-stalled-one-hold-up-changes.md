@@ -1,0 +1,15 @@
+# empty-file-lets-a-stalled-one-hold-up-changes
+
+State: fixed. Rank 3. Harm: availability.
+
+A follower that had copied a page in the moment when it was empty took no further change while a large file gave no bytes, for up to two minutes.
+
+**Found by.** `mirror.TestAFollowerLetsNoLargeFileHoldUpAChange`, which failed now and then. Six loops of it side by side each hung within seconds.
+
+**Cause.** A pass gives way to a newer list only once it has gained something, and only bytes counted.
+
+**Fix.** A file that has got its name counts too. The same six loops then passed 900 runs. A pass that has gained nothing at all still waits for its file.
+
+**Cost.** None.
+
+**Test.** That test, which now also empties the page on purpose.
