@@ -8,6 +8,6 @@ If you put back the first router's directory, and it then runs without meeting t
 
 **Cause.** The first holder cannot know which files the follower has, and so [raises the floor above all that it may have lost](old-disk-gives-too-low-a-floor.md). The follower goes by the number alone.
 
-**Tried and failed.** Nothing was built. A follower could pass a floor that is signed over its own tag, but the first holder raises only one floor for each absence, so it would then miss the next change. That takes a second kind of floor. The fix that brought this stays, as the bug that it mended served deleted files.
+**Tried and failed.** Nothing was built. A follower could pass a floor that is signed over its own tag, but the first holder raises only one floor for each absence, so it would then miss the next change. That takes a second kind of floor. There is [one for a follower that is known to have the files](leap-shuts-out-follower-in-step.md). Giving it for any that may have them would cost a leap and two claims at each start with a changed folder, for as long as one follower is away. The fix that brought this stays, as the bug that it mended served deleted files.
 
 **Test.** `holders.TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles`, which is expected to fail.

@@ -113,7 +113,11 @@ func (d *Daemon) siteFor(c holders.Config) *site {
 		}
 		return err
 	}
-	s.Site = holders.New(c, d.editions.of(name))
+	stored := d.editions.of(name)
+	if c.More && c.Following == nil {
+		stored = stored.Beside(d.editions.of(editionName(holders.Config{Block: c.Block})))
+	}
+	s.Site = holders.New(c, stored)
 	return s
 }
 

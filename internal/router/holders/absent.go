@@ -16,6 +16,11 @@ type bounds struct {
 	Who   uint64 `json:"who,omitempty"` // the start of its key
 	Least uint64 `json:"least,omitempty"`
 	Most  uint64 `json:"most,omitempty"` // zero unless it is away
+	Void  uint64 `json:"void,omitempty"` // the floor that it was last told to pass
+	// Leapt is a number that a leap has given to files which it may have under an earlier one.
+	Leapt uint64 `json:"leapt,omitempty"`
+	// Asked says that it has been here since the present doubt began.
+	Asked bool `json:"asked,omitempty"`
 	// Unlisted says that it last came without its invitation, of which an old disk knows nothing.
 	Unlisted bool `json:"unlisted,omitempty"`
 }
@@ -51,13 +56,13 @@ func (s *Site) contacted(key home.Key, theirs *position) {
 	s.keep(func(e *Stored) {
 		if s.Following != nil {
 			if latest := s.latest(*e); theirs == nil || theirs.latest() < latest {
-				e.Lent = latest
+				e.Lent, s.lent = max(e.Lent, latest), max(s.lent, latest)
 			}
 			return
 		}
 		s.contacts[who(key)] = contact{time.Now(), e.Copied, true}
 		b := e.boundsOf(who(key))
-		if b.Most != 0 && b.Most < e.Floor {
+		if b.Asked = e.Doubt.Copy || e.Doubt.Changed; b.Most != 0 && b.Most < e.Floor {
 			s.overcome = e.Floor
 		}
 		if b.Most = 0; theirs == nil {
@@ -115,6 +120,7 @@ func (s *Site) watchAbsent(ctx context.Context) {
 		}
 		if number := unmarked(recent[0].Copied); due(recent[0]) && number > max(least, e.Floor) && e.Later == 0 {
 			s.raiseFloor(ctx, b, number, recent[0].Tag)
+			s.spareSame(ctx, b, recent[0].edition)
 		}
 	}
 }
@@ -144,12 +150,12 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least u
 		for follower, last := range s.contacts {
 			f := e.boundsOf(follower)
 			if f.Most == 0 && min(time.Since(last.at), time.Since(began.at)) < answerWait {
-				if present = append(present, f.Least); f.Least >= max(e.Floor, 1) { // a restart on a full disk would forget that it is behind
+				if present = append(present, f.Least); max(f.Least, f.Void) >= max(e.Floor, 1) { // a restart on a full disk would forget that it is behind
 					least = min(least, f.Least)
 				}
 				continue
 			} else if f.Most == 0 {
-				f.Most = max(last.copied, s.lent, 1)
+				f.Most = max(last.copied, s.lent, min(f.Least, lastNumber), f.Void, 1) // one that is set back shows less than the follower has
 			}
 			if f.Most >= e.Floor || waived.number >= e.Floor {
 				least = min(least, f.Least)
@@ -157,24 +163,6 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least u
 		}
 	})
 	return present, least
-}
-
-// outrunLost keeps a floor from being too low for a follower that has not asked since the start. That may have numbers which were
-// never stored here, if the directory is a copy, or the folder is not as it was stored. The next change leaps them. It runs within keep.
-func (s *Site) outrunLost(e *Stored, waived uint64) {
-	if !s.widened && (e.PutBack || s.startedWith != "" && s.found != "" && s.found != s.startedWith) {
-		for follower, last := range s.contacts {
-			if f := e.boundsOf(follower); !last.asked && (e.PutBack || f.Most == 0 || max(f.Most, waived) >= s.startFloor) {
-				f.Most = min(max(e.Heard, e.Floor)+2*beyondLost, lastNumber) // the lost time may have had a Confirm
-			}
-		}
-		s.widened, e.PutBack = true, false
-	}
-	for _, f := range e.Followers {
-		if f.Most > e.Heard && e.Later == 0 && !s.hashing && e.Tag != s.startedWith {
-			e.Copied = s.count(e, f.Most)
-		}
-	}
 }
 
 // tellOfReturn waives a floor that a follower has overcome, if the disk cannot store that. The next run would take it to be shut out still.
@@ -211,7 +199,15 @@ func (s *Site) raiseFloor(ctx context.Context, of *home.Block, number uint64, ta
 // hearFloor shows a first holder on an old disk that it has had later files, even if no follower that has them is up.
 func (s *Site) hearFloor(ctx context.Context) {
 	f, n := s.inMesh(&s.floor)
-	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
+	var holders []home.Holder
+	if b := s.State().BlockAt(s.Block); b != nil {
+		holders = b.Holders
+	}
+	e := s.keep(func(e *Stored) {
+		if e.Floor = max(e.Floor, f.number); e.Outrun != 0 && e.Later == 0 && s.allOwn(e, holders) {
+			e.Outrun = 0
+		}
+	})
 	if f.number <= max(e.Raised, e.Settled) {
 		return
 	}
@@ -220,10 +216,6 @@ func (s *Site) hearFloor(ctx context.Context) {
 		return
 	}
 	s.tag(ctx)
-	var holders []home.Holder
-	if b := s.State().BlockAt(s.Block); b != nil {
-		holders = b.Holders
-	}
 	s.keep(func(e *Stored) {
 		tags := []string{e.Tag, s.startedWith, s.found}
 		if at := slices.IndexFunc(tags, func(tag string) bool { return s.floorBlock(n, f, tag).Claim == given }); at >= 0 {

@@ -109,12 +109,15 @@ func (s *Site) answer(ctx context.Context, q *question, shared *home.Shared, unl
 	if s.Following == nil {
 		a.position = s.firstsPosition(ctx, shared, q, unlisted)
 		e := s.keep(func(e *Stored) { e.boundsOf(who(q.Key)).Unlisted = unlisted })
-		if a.Origin, a.Overtaken = e.past, s.hasOvertaken(&q.position); e.Later != 0 && !e.owns(q.latest()) {
-			if a.Again = !e.Moved; e.Floor <= e.Raised {
+		if a.Origin, a.Overtaken = e.past, s.hasOvertaken(&q.position); e.mayBeOld() && !e.owns(q.latest()) {
+			if a.Again = !e.Moved; e.Floor <= e.Raised && q.latest() >= e.Outrun {
 				a.Void = e.Floor
 			}
 		} else if e.Doubtful && e.Later == e.Floor && a.Tag != "" && q.Tag == a.Tag {
 			a.Void = e.Floor
+		}
+		if a.Void != 0 {
+			s.keep(func(e *Stored) { e.boundsOf(who(q.Key)).Void = a.Void })
 		}
 	} else if a.position, a.Origin = s.followersPosition(ctx), s.stored().Origin; s.meet(ctx, &q.position) {
 		raise(s.called) // after a long time alone, the next look is minutes away

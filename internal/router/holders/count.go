@@ -41,6 +41,11 @@ type count struct {
 	// Doubtful says that only a floor has shown that, and the folder had changed, so it may just as well have later files.
 	// It is set ahead if the folder has changed before the floor could be read.
 	Doubtful bool `json:"doubtful,omitempty"`
+	// Outrun is such a floor, if it has gone on counting so as to tell followers that are away. Its member is still warned.
+	Outrun uint64 `json:"outrun,omitempty"`
+	Doubt  doubt  `json:"doubt,omitzero"`
+	// Restored says that the directory has once been put back.
+	Restored bool `json:"restored,omitempty"`
 	// Source is the hash of the folder's path. It has Moved if it was another before, and nothing has been settled since.
 	Source home.Key `json:"source,omitzero"`
 	Moved  bool     `json:"moved,omitempty"`
@@ -110,7 +115,9 @@ func (s *Site) count(e *Stored, heard uint64) uint64 {
 // settle takes the present files for later than all up to a number.
 func (s *Site) settle(e *Stored, number uint64) {
 	e.Settled, e.Later, e.LaterTag, e.Moved, e.Doubtful = max(e.Settled, min(number, lastNumber)), 0, "", false, false
-	e.Copied, s.numbered = s.count(e, number), e.Tag
+	if e.Copied, s.numbered = s.count(e, number), e.Tag; number >= e.Outrun {
+		e.Outrun = 0
+	}
 }
 
 // Listed implements folder.Editions.
@@ -122,7 +129,9 @@ func (s *Site) Listed(tag, outline string, complete bool) {
 		// After a restore all is hashed anew, which is no change.
 		e.Tag, s.hashing = tag, s.hashing && !complete && outline == e.Outline
 		if complete && s.found == "" {
-			s.found = tag
+			if s.found = tag; s.startedWith != "" && tag != s.startedWith {
+				s.doubtFolder(e)
+			}
 		}
 		if !s.inTouch && !s.hashing && e.Later == 0 && tag != s.startedWith { // the next run could not tell
 			e.Doubtful = true
@@ -154,6 +163,7 @@ func (s *Site) hear(e *Stored, number uint64, tag string) {
 		s.settle(e, number)
 	case same:
 		e.Settled = number
+	case number < e.Outrun: // those files were out of date even in the lost time
 	case number > e.Later || number == e.Later && tag != "":
 		e.Later, e.LaterTag = number, tag
 		if lost := unmarked(number); lost > 0 && e.Copied >= lost { // no follower must get ahead of those files by copying ours
@@ -175,8 +185,10 @@ func (s *Site) SetBack(ctx context.Context) bool {
 	if s.stored().Later != 0 {
 		s.tag(ctx) // they may have been brought back
 	}
-	return s.stored().Later != 0
+	return new(s.stored()).mayBeOld()
 }
+
+func (e *Stored) mayBeOld() bool { return e.Later != 0 || e.Outrun != 0 }
 
 // Confirm has a holder go on with its files as they are, and reports whether those were held to be old.
 func (s *Site) Confirm() (wasSetBack bool) {
@@ -184,7 +196,7 @@ func (s *Site) Confirm() (wasSetBack bool) {
 		return s.trust() || s.serveAsItIs()
 	}
 	s.keep(func(e *Stored) {
-		if wasSetBack = e.Later != 0; wasSetBack {
+		if wasSetBack = e.mayBeOld(); wasSetBack {
 			s.settle(e, max(e.Later, e.Heard)+beyondLost)
 		}
 	})

@@ -29,7 +29,7 @@ type Stored struct {
 	Disk   home.Path `json:"disk,omitempty"`  // where the disk was mounted that a follower's copy lies on
 	Floor  uint64    `json:"floor,omitempty"` // the highest that it knows of
 	AsIs   uint64    `json:"as_is,omitempty"` // up to which a follower's member has chosen to serve what is out of date
-	// PutBack says that the directory is a copy. No holder has vouched for a follower's files since, and a first holder has yet to allow for that.
+	// PutBack says that the directory is a copy. No holder has vouched for a follower's files since, and a first holder makes it a doubt.
 	PutBack bool `json:"put_back,omitempty"`
 	// Former is what Copied was when a follower's folder was unpublished.
 	Former uint64 `json:"former,omitempty"`

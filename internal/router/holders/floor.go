@@ -82,7 +82,11 @@ func (s *Site) inMesh(r *floorRecord) (floor, home.Notice) {
 // heedFloor has a follower find out whether its copy is out of date.
 func (s *Site) heedFloor() {
 	f, _ := s.inMesh(&s.floor)
-	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
+	e := s.keep(func(e *Stored) {
+		if e.Floor = max(e.Floor, f.number); e.PutBack { // in the lost time it may have lifted another over that
+			e.Lent = max(e.Lent, f.number)
+		}
+	})
 	latest := s.listed(e)
 	s.note(func(p *progress) {
 		p.outOfDate = s.hasFiles() && (e.PutBack || e.Floor > max(latest, e.AsIs, e.Void) || time.Since(p.overtaken) < silentAfter)
@@ -98,12 +102,14 @@ func (s *Site) watchFloor(ctx context.Context) {
 	}
 }
 
-// owedWaiver returns the record that has a first holder raise the floor again, if a follower serves below it and the mesh lacks that.
+// owedWaiver returns the record that has a first holder raise the floor again, if the mesh lacks that,
+// and a follower serves below the floor or cannot store that it has lifted another over it.
 func (s *Site) owedWaiver() *home.Block {
 	f, _ := s.inMesh(&s.floor)
 	waived, n := s.inMesh(&s.waiver)
-	e, of := s.stored(), s.State().BlockAt(s.Block)
-	if of == nil || f.number <= waived.number || f.number > e.AsIs || f.number <= s.listed(e) {
+	var lifted bool
+	e, of := s.keep(func(*Stored) { lifted = s.unsaved && s.lent >= f.number }), s.State().BlockAt(s.Block)
+	if of == nil || f.number <= waived.number || !lifted && (f.number > e.AsIs || f.number <= s.listed(e)) {
 		return nil
 	}
 	b := s.floorBlock(n, floor{number: f.number}, "")
@@ -111,8 +117,9 @@ func (s *Site) owedWaiver() *home.Block {
 	return &b
 }
 
-func (s *Site) tellWaivers(ctx context.Context) {
+func (s *Site) watchWaivers(ctx context.Context) {
 	for ; ctx.Err() == nil; pause(ctx, askEvery/4, nil) {
+		s.passIfSpared(ctx)
 		if b := s.owedWaiver(); b != nil {
 			_ = s.Announce(ctx, b) // or else the next turn does
 		}

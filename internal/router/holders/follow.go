@@ -114,10 +114,11 @@ func (s *Site) Run(ctx context.Context) {
 		})
 		s.retag() // the router may have been killed in the middle of a pass
 	}
+	s.heedFloor() // before a holder vouches for a copy
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { s.watchFloor(ctx) })
-	watching.Go(func() { s.tellWaivers(ctx) })
+	watching.Go(func() { s.watchWaivers(ctx) })
 	for heardAt := time.Now(); ctx.Err() == nil; {
 		seen := s.search(ctx)
 		if seen.ahead != nil {

@@ -81,12 +81,11 @@ type Site struct {
 	reading       singleflight.Group // of a copy for a status, so that a stalled disk holds one thread
 
 	startedWith string // the tag that a first holder has found stored
-	startFloor  uint64 // and the floor
 
 	keeping  sync.Mutex // guards these, and the way to the disk
 	kept     Stored
 	contacts map[uint64]contact // of a first holder's followers
-	lent     uint64             // the highest number that one of those has passed to another
+	lent     uint64             // the highest number that one of those, or this follower since its start, has passed to another
 	unsaved  bool               // the disk may lack some of that
 	mark     uint64             // ends each number that a first holder takes
 	spare    bool               // that is a spareMark
@@ -95,7 +94,6 @@ type Site struct {
 	inTouch  bool               // a first holder has read the floor since its start
 	hashing  bool               // no list since its start has had all its hashes, or has shown a change
 	overcome uint64             // the floor that had shut out the follower which last returned
-	widened  bool               // it has allowed for numbers that it may have lost
 
 	mu       sync.Mutex // guards the rest
 	reports  map[home.Key]report
@@ -125,7 +123,8 @@ func New(config Config, stored Stored) *Site {
 		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Lags: s.lags, Wary: s.wary, Delete: true}
 	} else {
 		s.kept.Seal, s.startedWith, s.numbered, s.hashing, s.mark = config.Seal, stored.Tag, stored.Tag, true, newMark()
-		s.shown, s.startFloor = s.kept, stored.Floor
+		s.kept.resumeDoubt()
+		s.shown = s.kept
 	}
 	return s
 }

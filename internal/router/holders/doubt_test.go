@@ -1,0 +1,244 @@
+package holders
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// miss has a follower miss a change, so that the mesh has a floor.
+func (h *holder) miss(first *holder, text string) {
+	h.stop()
+	time.Sleep(time.Second) // for its last request
+	first.put(text)
+	time.Sleep(time.Minute)
+}
+
+func (h *holder) keepUp(first *holder, changes int) (last string) {
+	for change := range changes {
+		last = strings.Repeat("v", change+10)
+		first.put(last)
+		h.serves(last)
+	}
+	return last
+}
+
+func (h *holder) putBack(old Stored) *holder {
+	h.stored, h.stored.PutBack = old, true
+	return h
+}
+
+// isShutOutByAChange expects that a follower which is off learns of the next change from the mesh.
+func (h *holder) isShutOutByAChange(first *holder, others ...*holder) {
+	h.m.Helper()
+	time.Sleep(20 * time.Second)
+	first.put("corrected at long last")
+	time.Sleep(time.Minute)
+	for _, other := range append(others, first) {
+		other.stop()
+	}
+	h.start().waits()
+}
+
+func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) {
+	for _, leap := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			old := first.onDisk()
+			if !leap {
+				second.miss(first, "later")
+				second.start()
+			}
+			second.keepUp(first, 2)
+			second.stop()
+			first.stop()
+			first.put("one")
+			first.putBack(old).start()
+			if time.Sleep(20 * time.Second); leap {
+				first.put("on the old disk")
+				time.Sleep(20 * time.Second)
+			}
+			second.start().serves("vvvvvvvvvvv")
+			second.stop()
+			first.stop()
+			first.start()
+			if time.Sleep(20 * time.Second); !first.Confirm() {
+				t.Fatal("it is not set back")
+			}
+			second.isShutOutByAChange(first)
+		})
+	}
+}
+
+func TestADoubtOutlastsShortRuns(t *testing.T) {
+	for name, c := range map[string]struct{ known, late bool }{
+		"a copy": {known: true}, "a snapshot": {}, "a copy that is changed later": {known: true, late: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				first := newFirst(t)
+				second := first.invite()
+				second.serves("one")
+				old := first.onDisk()
+				second.keepUp(first, 5)
+				second.stop()
+				first.stop()
+				if first.stored, first.stored.PutBack = old, c.known; c.late {
+					first.put("one")
+					first.start()
+					time.Sleep(time.Minute)
+					first.stop()
+				}
+				first.put("corrected")
+				for _, run := range []time.Duration{7 * time.Second, time.Second, time.Minute} {
+					first.start()
+					time.Sleep(run)
+					first.stop()
+				}
+				second.start().waits()
+			})
+		})
+	}
+}
+
+func TestAShortRunShutsOutNoFollowerThatHasAskedInIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		second.stop()
+		first.stop()
+		first.put("later")
+		first.start()
+		second.start()
+		time.Sleep(answerWait - time.Second)
+		first.stop()
+		second.serves("later")
+		second.stop()
+		first.start()
+		time.Sleep(time.Minute)
+		first.stop()
+		second.start().serves("later")
+	})
+}
+
+func TestAFolderThatAnOldDiskLacksIsCountedPastTheLostTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		main := first.onDisk()
+		if fresh := (Stored{}).Beside(main); fresh.PutBack {
+			t.Error("a new folder is doubted without cause")
+		}
+		second.keepUp(first, 5)
+		second.stop()
+		first.stop()
+		main.PutBack = true
+		first.stored = Stored{}.Beside(New(first.Config, main).stored())
+		second.isShutOutByAChange(first.start())
+	})
+}
+
+func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
+	for _, known := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			second.miss(first, "two, missed")
+			old := first.onDisk()
+			second.start().serves("two, missed")
+			second.miss(first, "later")
+			last := second.start().keepUp(first, 2)
+			second.stop()
+			first.stop()
+			first.stored, first.stored.PutBack = old, known
+			second.isShutOutByAChange(first.start())
+
+			// Its member is still warned, and the follower keeps its files until they say which count.
+			second.stop()
+			first.start()
+			if time.Sleep(time.Minute); !first.SetBack(t.Context()) || !first.leads() {
+				t.Errorf("it has %+v", first.onDisk())
+			}
+			second.start()
+			time.Sleep(time.Minute)
+			if got := second.read("a.txt"); got != last {
+				t.Errorf("the follower has %q", got)
+			}
+			first.Confirm()
+			if second.serves("corrected at long last"); first.SetBack(t.Context()) {
+				t.Error("it is still set back")
+			}
+		})
+	}
+}
+
+func TestCountingOnInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		last := second.keepUp(first, 1)
+		second.miss(first, "missed")
+		first.put("the newest text")
+		time.Sleep(time.Minute)
+		first.stop()
+		first.putBack(old).start()
+		time.Sleep(time.Minute)
+		second.start()
+		if time.Sleep(time.Minute); second.Ready() || !first.leads() || second.read("a.txt") != last {
+			t.Errorf("the follower is %+v, and the first holder has %+v", second.describe(), first.onDisk())
+		}
+	})
+}
+
+func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, third := threeWithOneAway(t)
+			old := second.onDisk()
+			time.Sleep(time.Second) // for the last request
+			first.put("later")
+			time.Sleep(time.Minute)
+			first.stop()
+			second.forgetful.Store(full)
+			third.start().serves("later")
+			third.stop()
+			second.stop()
+			if second.forgetful.Store(false); !full {
+				second.putBack(old)
+			}
+			second.start()
+			third.isShutOutByAChange(first.start(), second)
+		})
+	}
+}
+
+func TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		first.stop()
+		second.stop()
+		first.put("later")
+		first.start()
+		second.start()
+		time.Sleep(answerWait - time.Second)
+		second.stop()
+		time.Sleep(time.Minute)
+		first.stop()
+		third.start().waits()
+		third.stop()
+		second.start().serves("later")
+		second.stop()
+		before := first.m.floorsRaised()
+		if second.isShutOutByAChange(first.start()); first.m.floorsRaised() != before+1 {
+			t.Errorf("the mesh was told %d more times", first.m.floorsRaised()-before)
+		}
+	})
+}
