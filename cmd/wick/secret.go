@@ -232,13 +232,8 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 	if err == nil && info.Size() > 0 && !s.force {
 		if old, err := s.openBackup(path); err != nil {
 			return fmt.Errorf("%s exists, and is not a backup that opens the same way: choose another name, or add --force", path)
-		} else if !contents.Replaces(old) {
-			return fmt.Errorf("%s holds keys that this router does not, which would be lost: choose another name, or add --force", path)
-		} else if lost, restorable := contents.Lacks(old, named); lost != "" && !restorable {
-			return fmt.Errorf("%s holds %s. New links have ended that one, and this router does not list that reader. "+
-				"If they are to read on, first run \"wick link add\". If not, add --force this once", path, lost)
-		} else if lost != "" {
-			return fmt.Errorf("%s holds %s, which the new backup lacks, so that would be lost: restore it first, choose another name, or add --force", path, lost)
+		} else if err := checkReplaces(contents, old, named); err != nil {
+			return fmt.Errorf("%s %w", path, err)
 		}
 	}
 	sealed, err := contents.Seal(s.recipients...)
@@ -250,6 +245,22 @@ func (s *secret) writeBackup(path string, contents *backup.Backup, named bool) e
 	}
 	if stored, err := disk.ReadBack(path); err != nil || !bytes.Equal(stored, sealed) {
 		return fmt.Errorf("the disk does not give back what was written to %s: use another disk", path)
+	}
+	return nil
+}
+
+// checkReplaces names all that --force would give up, in words that follow the old backup's path.
+func checkReplaces(contents, old *backup.Backup, named bool) error {
+	lost, ended := contents.Lacks(old, named)
+	all := strings.Join(slices.Concat(lost, ended), ", ")
+	switch {
+	case !contents.Replaces(old):
+		return fmt.Errorf("holds keys that this router does not, which would be lost%s: choose another name, or add --force", either(all != "", ", and so would "+all, ""))
+	case len(lost) > 0:
+		return fmt.Errorf("holds %s, which the new backup lacks, so that would be lost: restore it first, choose another name, or add --force", all)
+	case len(ended) > 0:
+		return fmt.Errorf("holds %s. New links have ended that, and this router does not list whoever had it. "+
+			"If they are to read on, first run \"wick link add\". If not, add --force this once", all)
 	}
 	return nil
 }

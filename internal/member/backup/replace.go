@@ -16,52 +16,54 @@ func (b *Backup) Replaces(old *Backup) bool {
 		!slices.ContainsFunc(old.Keys, func(k home.BlockKey) bool { return ring.At(k.Host) == nil && !ring.Covers(network, k) })
 }
 
-// Lacks names something of old, other than a key, that would be lost if b took its place. It returns "" if there is none.
-// Named says that b was made of some blocks only. A restore brings no reader from before new links, so that is not restorable.
-func (b *Backup) Lacks(old *Backup, named bool) (lost string, restorable bool) {
+// Lacks names all of old, other than keys, that would be lost if b took its place. Named says that b was made of some blocks only.
+// A restore would bring what is lost, but no link that new links have ended.
+func (b *Backup) Lacks(old *Backup, named bool) (lost, ended []string) {
 	// Only on the router that made the old one can a gap be the member's own doing.
 	sameRouter := b.Origin.Router == old.Origin.Router
 	state := home.State{Blocks: b.Blocks}
 	for i := range old.Blocks {
 		was := &old.Blocks[i]
-		if lost, restorable := lostOf(was, state.BlockAt(was.Address), sameRouter); lost != "" {
-			return lost + " " + home.Quote(was.Name), restorable
-		}
+		parts, links := lostOf(was, state.BlockAt(was.Address), sameRouter)
+		lost, ended = append(lost, parts...), append(ended, links...)
 	}
 	for _, nickname := range old.Nicknames {
 		if (named || !sameRouter) && !slices.ContainsFunc(b.Nicknames, func(n home.Nickname) bool { return n.Host == nickname.Host }) {
-			return "the nickname " + home.Quote(nickname.Name), true
+			lost = append(lost, "the nickname "+home.Quote(nickname.Name))
 		}
 	}
-	return "", false
+	return lost, ended
 }
 
-// lostOf says what a block has lost, in words that its name completes. The block as it is now may be nil.
-func lostOf(was, now *home.Block, sameRouter bool) (lost string, restorable bool) {
-	switch {
-	case now == nil:
-		return "the block", true
-	case was.Claim.Beats(&now.Claim):
-		return "a newer claim on", true
+// lostOf is Lacks for one block. The block as it is now may be nil.
+func lostOf(was, now *home.Block, sameRouter bool) (lost, ended []string) {
+	name := home.Quote(was.Name)
+	if now == nil {
+		return []string{"the block " + name}, nil
+	}
+	if was.Claim.Beats(&now.Claim) {
+		lost = append(lost, "a newer claim on "+name)
 	}
 	// A block that comes back from paper has a newer claim, and no ports.
 	for _, service := range slices.Concat(was.Services, was.Paused) {
 		if (!sameRouter || now.Claim != was.Claim) && !slices.ContainsFunc(slices.Concat(now.Services, now.Paused), service.SamePort) {
-			return fmt.Sprintf("port %d of", service.Port), true
+			lost = append(lost, fmt.Sprintf("port %d of %s", service.Port, name))
 		}
 	}
 	renewed := now.Links.Renewals() > was.Links.Renewals()
 	for _, r := range was.Links.Readers {
 		kept := func(other home.Reader) bool { return other.Link == r.Link || renewed && other.Name == r.Name }
 		revoked := slices.Contains(now.Links.Revoked, r.Link) || renewed && sameRouter // new links keep no record of the old
-		if !slices.ContainsFunc(now.Links.Readers, kept) && !revoked {
-			return "the link that " + home.Quote(r.Name) + " has to", !renewed
+		switch link := "the link that " + home.Quote(r.Name) + " has to " + name; {
+		case revoked || slices.ContainsFunc(now.Links.Readers, kept):
+		case renewed:
+			ended = append(ended, link)
+		default:
+			lost = append(lost, link)
 		}
 	}
-	for _, link := range was.Links.Revoked {
-		if !renewed && !slices.Contains(now.Links.Revoked, link) {
-			return "the revocation of a link to", true
-		}
+	if !renewed && slices.ContainsFunc(was.Links.Revoked, func(link home.Link) bool { return !slices.Contains(now.Links.Revoked, link) }) {
+		lost = append(lost, "the revocation of a link to "+name)
 	}
-	return "", false
+	return lost, ended
 }

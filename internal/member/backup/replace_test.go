@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -46,7 +48,8 @@ func TestABackupTakesThePlaceOfNoFullerOne(t *testing.T) {
 		if old.Seeds, old.Keys, now.Seeds, now.Keys = nil, nil, nil, nil; c.elsewhere { // the keys are on paper
 			now.Origin.Router[0]++
 		}
-		if got, restorable := now.Lacks(old, c.named); got != c.want {
+		lost, ended := now.Lacks(old, c.named)
+		if got, restorable := strings.Join(slices.Concat(lost, ended), ", "), len(lost) > 0; got != c.want {
 			t.Errorf("%s: it lacks %q, want %q", name, got, c.want)
 		} else if got != "" && restorable == (name == "new links elsewhere") {
 			t.Errorf("%s: a restore is advised: %v", name, restorable)
