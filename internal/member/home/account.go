@@ -119,6 +119,9 @@ func (s *State) ConfirmExposure(b *Block, e Exposure, mesh Mesh) { s.confirm(b.e
 func (s *State) ConfirmPort(b *Block, service Service, list bool, mesh Mesh) {
 	port := serviceID(b.Address, service)
 	s.recallClosings(mesh)
+	if list && !service.Listed {
+		s.closeLostList(b, service)
+	}
 	s.confirm(port, mesh)
 	s.confirm(grantID(idle, port), mesh)
 	for _, opening := range openings {

@@ -3,6 +3,7 @@ package home
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 )
@@ -72,6 +73,14 @@ func (s *State) closings(g Grant, grants []Grant) (notices []Notice) {
 		notices = append(notices, g.series.next(block, func(n Notice) bool { return withdrawn[n] }))
 	}
 	return notices
+}
+
+// closeLostList ends a list that only a later disk may have given. One that this disk gives is closed when its grant goes.
+func (s *State) closeLostList(b *Block, service Service) {
+	g := Grant{id: grantID(listOpening, serviceID(b.Address, service)), Block: b.Address, series: b.seriesOf(service, s.Following(b.Address), true)}
+	for _, n := range s.closings(g, s.Grants()) {
+		s.Withdrawn = append(s.Withdrawn, Withdrawal{Notice: n, StayDark: b.StayDark, At: momentOf(time.Now())})
+	}
 }
 
 // recallClosings has an old disk count the times that its folders' ports were closed on a later one. It reports whether that was news.

@@ -97,3 +97,43 @@ func TestAPortThatALaterDiskHasClosedCanBePublishedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldDiskEndsAListThatItNeverGave(t *testing.T) {
+	unlisted := Service{Port: draftsFolder.Port, Folder: draftsFolder.Folder}
+	noList := func(mesh Mesh) func(*State, *Block) {
+		return func(s *State, b *Block) {
+			b.Publish(unlisted)
+			s.ConfirmPort(b, unlisted, true, mesh)
+		}
+	}
+	for _, hadFolder := range []bool{false, true} {
+		for _, renewed := range []bool{false, true} {
+			for _, lostEndings := range []int{0, 2} {
+				t.Run(fmt.Sprint(hadFolder, renewed, lostEndings), func(t *testing.T) {
+					first := granting(t)
+					second, step := followerOf(t, first)
+					if hadFolder {
+						alter(t, first, noList(meshOf(first)))
+					}
+					old := copyOf(t, first.path)
+					for range lostEndings {
+						alter(t, first, serveDrafts(meshOf(first)))
+						alter(t, first, noList(meshOf(first)))
+					}
+					alter(t, first, serveDrafts(meshOf(first)))
+					step()
+					if renewed {
+						must(old.RenewIdentity())
+					}
+					if got := draftsAt(t, second, first, old); got != "all" {
+						t.Fatalf("while it is listed, the follower serves %s", got)
+					}
+					alter(t, old, noList(meshOf(first)))
+					if got := draftsAt(t, second, first, old); got != "files" {
+						t.Errorf("the follower serves %s", got)
+					}
+				})
+			}
+		}
+	}
+}
