@@ -172,6 +172,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 
 | Bug | Harm | Rank | State |
 | --- | --- | --- | --- |
+| [backup-advises-force-and-loses-more](bugs/backup-advises-force-and-loses-more.md) | lost data | 1 | fixed |
 | [backup-replaces-other-claims](bugs/backup-replaces-other-claims.md) | lost data | 1 | fixed |
 | [block-forget-wipes-key-first](bugs/block-forget-wipes-key-first.md) | lost data | 1 | fixed |
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | lost data | 1 | fixed |
@@ -286,6 +287,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [killed-undo-gives-no-notice](bugs/killed-undo-gives-no-notice.md) | exposure | 2 | fixed |
 | [link-leaves-by-the-readers-machine](bugs/link-leaves-by-the-readers-machine.md) | exposure | 2 | open |
 | [names-that-no-pattern-finds](bugs/names-that-no-pattern-finds.md) | exposure | 2 | open |
+| [no-list-on-old-disk-misses-follower](bugs/no-list-on-old-disk-misses-follower.md) | exposure | 2 | fixed |
 | [old-disk-after-give-up](bugs/old-disk-after-give-up.md) | exposure | 2 | fixed |
 | [old-disk-meets-removed-friend](bugs/old-disk-meets-removed-friend.md) | exposure | 2 | open |
 | [old-disk-republishes-held-back-file](bugs/old-disk-republishes-held-back-file.md) | exposure | 2 | fixed |
@@ -316,6 +318,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [takeover-serves-withdrawn-file](bugs/takeover-serves-withdrawn-file.md) | exposure | 2 | fixed |
 | [tun-lends-link-to-bound-socket](bugs/tun-lends-link-to-bound-socket.md) | exposure | 2 | fixed |
 | [tun-restart-tells-nickname](bugs/tun-restart-tells-nickname.md) | exposure | 2 | fixed |
+| [undo-on-old-disk-never-reaches-follower](bugs/undo-on-old-disk-never-reaches-follower.md) | exposure | 2 | open |
 | [unlisted-leaves-other-holder-public](bugs/unlisted-leaves-other-holder-public.md) | exposure | 2 | fixed |
 | [unset-clock-hides-withdrawal-from-renewed-disk](bugs/unset-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | fixed |
 | [visitors-come-from-loopback](bugs/visitors-come-from-loopback.md) | exposure | 2 | open |
@@ -511,6 +514,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-header-spoils-takeover](bugs/reader-header-spoils-takeover.md) | availability | 2 | fixed |
 | [refusal-lost-resets-reader](bugs/refusal-lost-resets-reader.md) | availability | 2 | fixed |
 | [renew-refuses-missing-identity](bugs/renew-refuses-missing-identity.md) | availability | 2 | fixed |
+| [retire-and-stop-takes-site-down](bugs/retire-and-stop-takes-site-down.md) | availability | 2 | fixed |
 | [retirement-changes-tags](bugs/retirement-changes-tags.md) | availability | 2 | fixed |
 | [retiring-a-holder-resets-everybody](bugs/retiring-a-holder-resets-everybody.md) | availability | 2 | fixed |
 | [returning-follower-takes-the-site-down](bugs/returning-follower-takes-the-site-down.md) | availability | 2 | fixed |
@@ -528,6 +532,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [tls-program-is-refused-for-good](bugs/tls-program-is-refused-for-good.md) | availability | 2 | fixed |
 | [tun-nickname-sticks](bugs/tun-nickname-sticks.md) | availability | 2 | fixed |
 | [udp-waits-for-dead-holder](bugs/udp-waits-for-dead-holder.md) | availability | 2 | fixed |
+| [unlisting-again-changes-tags](bugs/unlisting-again-changes-tags.md) | availability | 2 | fixed |
 | [unlisting-on-hand-holder-shuts-off-first](bugs/unlisting-on-hand-holder-shuts-off-first.md) | availability | 2 | fixed |
 | [upgraded-follower-forgets-its-copy](bugs/upgraded-follower-forgets-its-copy.md) | availability | 2 | fixed |
 | [uploads-crawl-on-overloaded-links](bugs/uploads-crawl-on-overloaded-links.md) | availability | 2 | open |

@@ -10,6 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/member/home"
 )
@@ -54,6 +56,12 @@ func allowCommand(a *app) *cobra.Command {
 				err = errors.Join(err, a.allow(dir, s, always, a.news(cmd.Context())))
 			}
 		}
+		if list {
+			status, _ := a.status(cmd.Context()) // a router that is off knows of no follower
+			if overruled := checkNotOverruled(status, scopes); overruled != nil {
+				a.sayf("Note: %v", overruled)
+			}
+		}
 		if list || len(scopes) == 0 {
 			return err
 		}
@@ -66,6 +74,7 @@ func allowCommand(a *app) *cobra.Command {
 }
 
 // checkFollowersHear fails if a file that is published by itself is out of reach, since its followers then get no list.
+// It also fails if they would refuse the list.
 func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 	status, _ := a.status(ctx) // of a router that is off, the member has been told
 	for _, b := range status.Blocks {
@@ -76,7 +85,29 @@ func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 			}
 		}
 	}
-	return nil
+	for _, b := range status.Blocks {
+		for _, h := range b.Holders {
+			if h.Step == control.Away && slices.ContainsFunc(b.Services, func(s control.Service) bool { return inScope(s, scopes) }) {
+				a.sayf("Note: the holder %q of %s is not heard from, and has those files until \"wick holder list\" shows it in step.", h.Name, b.Name)
+			}
+		}
+	}
+	return checkNotOverruled(status, scopes)
+}
+
+func inScope(service control.Service, scopes []scope) bool {
+	return slices.ContainsFunc(scopes, func(s scope) bool { return service.Source == string([]rune(s.Folder)) })
+}
+
+func checkNotOverruled(status control.Status, scopes []scope) (err error) {
+	for _, b := range status.Blocks {
+		for _, service := range b.Services {
+			if b.MayBeOverruled(service) && inScope(service, scopes) {
+				err = errors.Join(err, fmt.Errorf("the followers of %s may go on serving what is held back in %s.\n%s", b.Name, printable(service.Source), doctor.OverruledRemedy(b, service)))
+			}
+		}
+	}
+	return err
 }
 
 // findScopes places each path in all published folders that hold it. No path means all of them.

@@ -141,6 +141,7 @@ func (c *claiming) run(typed []string, format string) error {
 			return err
 		}
 	}
+	up := c.followersUp(ctx, owner, names)
 	var awake []awakened
 	var blocks []home.Block
 	firstEver := false
@@ -162,6 +163,9 @@ func (c *claiming) run(typed []string, format string) error {
 	}
 	if err = c.applySince(ctx, len(owner.State.Withdrawn)); err == nil {
 		err = c.awaitSaved(ctx, blocks)
+	}
+	if err == nil {
+		c.awaitFollowers(ctx, up, owner.State, blocks)
 	}
 	err = errors.Join(err, c.giveUpAgain(ctx, awake, err == nil), unasked)
 	if firstEver {
@@ -243,9 +247,11 @@ func (c *claiming) unlist(owner home.Owner, b *home.Block, newest *claim.Claim, 
 		c.unsigned = append(c.unsigned, b.Name)
 		return nil
 	}
-	kept := b.Holders
+	kept, tagKey := b.Holders, b.TagKey()
 	err := owner.Reclaim(b.Name, newest, home.Unlisted)
-	b.Holders = kept
+	if b.Holders = kept; slices.ContainsFunc(kept, home.Holder.Joined) {
+		b.Links.KeptTagKey = tagKey
+	}
 	return err
 }
 

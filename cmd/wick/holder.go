@@ -1,12 +1,15 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/access/doctor"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/card"
@@ -136,4 +139,60 @@ func (c *claiming) retire(owner home.Owner, name string, newest *claim.Claim) er
 	err := owner.Reclaim(name, newest, home.AsBefore)
 	b.Holders, b.Links.KeptTagKey = kept, tagKey
 	return err
+}
+
+// followerWait is how long a command waits for a follower that was up to fetch a new serving key.
+const followerWait = 30 * time.Second
+
+// A follower is known by its block's name and its own.
+type follower struct{ block, name string }
+
+// followersThat tells of each follower whether it is so. It is empty if the router is off.
+func (a *app) followersThat(ctx context.Context, are func(control.Holder) bool) map[follower]bool {
+	status, _ := a.status(ctx)
+	found := map[follower]bool{}
+	for _, b := range status.Blocks {
+		for _, h := range b.Holders {
+			found[follower{b.Name, h.Name}] = are(h)
+		}
+	}
+	return found
+}
+
+// followersUp returns those that are worth waiting for, if the command may sign a claim that keeps them.
+func (c *claiming) followersUp(ctx context.Context, owner home.Owner, names []string) map[follower]bool {
+	if c.retiring == "" && !slices.ContainsFunc(names, func(name string) bool { return c.unlists(owner, name) }) {
+		return nil
+	}
+	return c.followersThat(ctx, func(h control.Holder) bool { return h.Step == control.InStep || h.Step == control.Behind })
+}
+
+// awaitFollowers waits until the followers that a new claim keeps have its serving key, and names those that lack it.
+// The claim shuts them off until then, and the member may switch this router off next.
+func (c *claiming) awaitFollowers(ctx context.Context, up map[follower]bool, before *home.State, blocks []home.Block) {
+	var lacking []follower
+	for i := range blocks {
+		b := &blocks[i]
+		for _, h := range b.Holders {
+			if was := before.BlockAt(b.Address); was != nil && was.Claim != b.Claim && h.Joined() {
+				lacking = append(lacking, follower{b.Name, h.Name})
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, followerWait)
+	defer cancel()
+	for turn := 0; len(lacking) > 0 && ctx.Err() == nil; turn++ {
+		have := c.followersThat(ctx, func(h control.Holder) bool { return h.HasLinks })
+		lacking = slices.DeleteFunc(lacking, func(f follower) bool { return have[f] })
+		if len(have) == 0 || !slices.ContainsFunc(lacking, func(f follower) bool { return up[f] }) {
+			break
+		}
+		if turn == 0 {
+			c.sayf("Waiting for the followers to take up the claim...")
+		}
+		time.Sleep(checkInterval / 4)
+	}
+	for _, f := range lacking {
+		c.sayf("Note: the holder %q has not taken up the claim, and cannot serve %s until it has. Keep this router running until \"wick holder list\" shows it in step.", f.name, f.block)
+	}
 }

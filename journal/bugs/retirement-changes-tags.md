@@ -10,7 +10,7 @@ A download that had outlasted the retirement of one follower was reset when its 
 
 **Cause.** The key of the entity tags derived from the serving key, which a retirement replaces. So the follower's answer had another `ETag`, and different answers are never joined.
 
-**Fix.** `wick holder remove` keeps the key as `tag_key` in the block's links, which followers and backups get. Any other new claim drops it, as that shuts every follower off. The retired holder knows the key, which only lets it work out the tag of content that it has.
+**Fix.** `wick holder remove` keeps the key as `tag_key` in the block's links, which followers and backups get. So does [unlisting again](unlisting-again-changes-tags.md). Any other new claim drops it, as that shuts every follower off. The retired holder knows the key, which only lets it work out the tag of content that it has.
 
 **Tried and failed.** A key that derives from the links' notice key needs nothing stored. It was not built, since every tag would change at the upgrade, and no holder of 0.3.1 could finish a download beside a newer one.
 

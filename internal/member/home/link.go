@@ -24,7 +24,7 @@ type Links struct {
 	Public  bool     `json:"public,omitempty"` // the bare host name works too
 	Readers []Reader `json:"readers,omitempty"`
 	Revoked []Link   `json:"revoked,omitempty"`
-	// KeptTagKey is the Block.TagKey from before a holder was retired, if the claim was signed for that.
+	// KeptTagKey is the Block.TagKey from before the claim, if that was signed to retire a holder or keeps the followers.
 	KeptTagKey Key `json:"tag_key,omitzero"`
 
 	// The rest derives from the block key too, and is absent under a claim that release 0.2 signed.

@@ -47,6 +47,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 		}
 		state.ResetsOthers = program.MayLackMarkedEnds(s.Service)
 		state.Telling = surveys[p](ctx)
+		state.SetBack = s.site != nil && s.site.Following == nil && s.site.SetBack(ctx)
 		found[p] = state
 	}
 	return found

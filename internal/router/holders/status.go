@@ -77,7 +77,7 @@ func (s *Site) followers(ctx context.Context) (followers []control.Holder) {
 		case r.Digest == ours.Digest && (!s.hasFiles() || listed && r.Tag != "" && r.Tag == ours.Tag && r.Copied >= ours.Copied):
 			step = control.InStep
 		}
-		followers = append(followers, control.Holder{Name: h.Name, Step: step, InStep: step == control.InStep})
+		followers = append(followers, control.Holder{Name: h.Name, Step: step, InStep: step == control.InStep, HasLinks: reports[h.Key].Digest == ours.Digest})
 	}
 	return followers
 }
