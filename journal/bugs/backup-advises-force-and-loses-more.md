@@ -16,4 +16,4 @@ A refused backup named one dead link and advised `--force`, which also gave up a
 
 **Cost.** The message is as long as the list of gaps.
 
-**Test.** `give-up.txtar` in `cmd/wick`, which fails without the fix.
+**Test.** `backup.TestABackupTakesThePlaceOfNoFullerOne`, and `give-up.txtar` in `cmd/wick`, which fails without the fix.

@@ -24,6 +24,10 @@ func TestABackupTakesThePlaceOfNoFullerOne(t *testing.T) {
 		"revoked, new links":  {since: func(o home.Owner) { revoke(o); renew(o) }},
 		"new links, revoked":  {since: func(o home.Owner) { renew(o); revoke(o) }},
 		"new links elsewhere": {since: func(o home.Owner) { revoke(o); renew(o) }, elsewhere: true, want: "the link that ada has to essays"},
+		"more than a dead link": {
+			since:     func(o home.Owner) { revoke(o); renew(o); o.State.Blocks, o.State.Nicknames = o.State.Blocks[:1], nil },
+			elsewhere: true, want: "the block poems, the nickname library, the link that ada has to essays",
+		},
 		"a reader revoked":    {since: revoke},
 		"a port taken off":    {since: func(o home.Owner) { o.State.Blocks[0].Services = nil }},
 		"a nickname dropped":  {since: func(o home.Owner) { o.State.Nicknames = nil }},
