@@ -40,7 +40,8 @@ func tellingWarnings(blocks []control.Block) (findings []Finding) {
 
 // OverruledRemedy says how to have followers hold back what a folder that is set back does.
 func OverruledRemedy(b control.Block, s control.Service) string {
-	return fmt.Sprintf("Followers with later files than this router's take no change from it. Bring those back with \"wick mirror LINK %s\", and then run \"wick confirm %[1]s\". "+
+	return fmt.Sprintf("Followers with later files than this router's take no change from it. "+
+		"Bring those back with \"wick mirror LINK FOLDER\", which for a single file needs a folder to copy it from, and then run \"wick confirm %s\". "+
 		"To take all of it off at once, run \"wick unserve %s\".", home.Quote(s.Source), unserveArguments(b.Name, s))
 }
 
