@@ -393,6 +393,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [backup-from-before-upgrade-serves-old-files](bugs/backup-from-before-upgrade-serves-old-files.md) | wrong answer | 2 | fixed |
 | [backup-refuses-after-revoking-and-new-links](bugs/backup-refuses-after-revoking-and-new-links.md) | wrong answer | 2 | fixed |
 | [confirm-after-old-disk-raises-no-floor](bugs/confirm-after-old-disk-raises-no-floor.md) | wrong answer | 2 | fixed |
+| [content-range-answers-for-another-site](bugs/content-range-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | wrong answer | 2 | fixed |
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
 | [doubtful-first-holder-raises-no-floor](bugs/doubtful-first-holder-raises-no-floor.md) | wrong answer | 2 | fixed |

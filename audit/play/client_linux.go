@@ -50,15 +50,11 @@ func (c *client) run(ctx context.Context) error {
 	if c.Kind == record.Datagrams {
 		return c.runDatagrams(ctx)
 	}
-	conn, err := net.Dial("tcp", c.proxy())
+	in, hangUp, err := c.dialProxy(ctx)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
-	c.conn = conn.(*net.TCPConn)
-	_ = c.conn.SetLinger(0) // giving up must not look like finishing
-	in := bufio.NewReader(conn)
+	defer hangUp()
 	if err := c.connect(in); err != nil {
 		return err
 	}
@@ -66,6 +62,12 @@ func (c *client) run(ctx context.Context) error {
 		if err := c.fetchFirstPage(ctx, in); err != nil {
 			return err
 		}
+	}
+	if c.KeptAlive && c.Via == "http" { // the HTTP proxy takes one request on a connection, and gives each its own session
+		if in, hangUp, err = c.dialProxy(ctx); err != nil {
+			return err
+		}
+		defer hangUp()
 	}
 	request := c.message()
 	sent := make(chan error, 1)
@@ -90,6 +92,17 @@ func (c *client) run(ctx context.Context) error {
 		_ = c.conn.SetLinger(-1) // nothing says that the upload has arrived, so a reset could overtake it
 	}
 	return nil
+}
+
+func (c *client) dialProxy(ctx context.Context) (in *bufio.Reader, hangUp func(), err error) {
+	conn, err := net.Dial("tcp", c.proxy())
+	if err != nil {
+		return nil, nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
+	c.conn = conn.(*net.TCPConn)
+	_ = c.conn.SetLinger(0) // giving up must not look like finishing
+	return bufio.NewReader(conn), func() { stop(); _ = conn.Close() }, nil
 }
 
 func (c *client) fetchFirstPage(ctx context.Context, in *bufio.Reader) error {

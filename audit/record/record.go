@@ -224,7 +224,7 @@ type Order struct {
 	Rate int `json:",omitempty"`
 	// Early has the service answer an Upload before it has read it.
 	Early Early `json:",omitempty"`
-	// KeptAlive has the client fetch a small page first, on the same connection. Both answers bear a date.
+	// KeptAlive has the client fetch a small page first, on the same connection unless that is to the HTTP proxy. Both answers bear a date.
 	KeptAlive bool `json:",omitempty"`
 }
 

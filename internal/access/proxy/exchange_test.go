@@ -107,13 +107,57 @@ func TestLastWordsRightBehindASwitchArrive(t *testing.T) {
 	}
 }
 
+// acceptEarly returns a connection whose upload has been accepted with so much of a header, and still lacks four bytes.
+func acceptEarly(t *testing.T, head string) (conn net.Conn, in *bufio.Reader, header http.Header, closes bool) {
+	conn = send(t, startWith(t, func(conn net.Conn, _ *bufio.Reader, r *http.Request) {
+		_, _ = io.WriteString(conn, "HTTP/1.1 "+head+"\r\nContent-Length: 0\r\n\r\n")
+		_, _ = io.Copy(io.Discard, r.Body)
+	}), "PUT http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\nContent-Length: 4\r\n\r\n")
+	in = bufio.NewReader(conn)
+	response, err := http.ReadResponse(in, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	return conn, in, response.Header, response.Close
+}
+
 // RFC 9112, 2.2.
 func TestEmptyLinesBetweenRequestsAreSkipped(t *testing.T) {
-	const request = "GET http://mirror.wick/ HTTP/1.1\r\nHost: x\r\n\r\n"
-	in := bufio.NewReader(send(t, start(t), request+"\r\n"+request))
-	for range 2 {
-		if status, _, body := readResponse(t, in); status != http.StatusOK {
-			t.Errorf("got %d %q", status, body)
+	conn, in, _, _ := acceptEarly(t, "200 OK")
+	_, _ = io.WriteString(conn, "body\r\n"+plainRequest)
+	if status, _, body := readResponse(t, in); status != http.StatusOK {
+		t.Errorf("got %d %q", status, body)
+	}
+}
+
+// Told of a close, curl stops its upload. On a connection that stays open, wget takes the answer's length from Content-Range.
+func TestAnAcceptedUploadKeepsItsConnectionAndGetsNoSecondLength(t *testing.T) {
+	for status, wantClose := range map[string]bool{"200 OK": false, "202 Accepted": false, "206 Partial Content": true} {
+		if _, _, header, closes := acceptEarly(t, status+"\r\nContent-Range: bytes 0-0/1"); closes != wantClose || !closes && header["Content-Range"] != nil {
+			t.Errorf("%s: closes is %v, with %v", status, closes, header)
+		}
+	}
+}
+
+// A client that takes an answer for shorter than it is would read the rest as the next site's.
+func TestNoRequestFollowsASitesAnswerOnItsConnection(t *testing.T) {
+	const next = "POST http://b.wick/ HTTP/1.1\r\nHost: b.wick\r\nContent-Length: 1\r\n\r\nb"
+	for _, answer := range []string{
+		"200 OK\r\nContent-Range: bytes 0-0/1\r\nContent-Length: 2\r\n\r\nab", "200 OK\r\nConnection: keep-alive\r\nContent-Length: 2\r\n\r\nab",
+		"404 Not Found\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", "200 OK\r\n\r\nab", "304 Not Modified\r\n\r\n",
+	} {
+		proxy := startWith(t, func(conn net.Conn, _ *bufio.Reader, r *http.Request) {
+			if r.Host != "a.wick" {
+				t.Errorf("%q: a request that its client will send again has reached %s", answer, r.Host)
+			}
+			_, _ = io.WriteString(conn, "HTTP/1.1 "+answer)
+		})
+		for _, first := range []string{"GET http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\n\r\n", strings.ReplaceAll(next, "b.wick", "a.wick")} {
+			got, err := io.ReadAll(send(t, proxy, first+next))
+			if text := string(got); err != nil || !strings.Contains(text, "\r\nConnection: close\r\n") || strings.Count(text, "HTTP/1.1 ") != 1 {
+				t.Fatalf("%q became %q, %v", answer, got, err)
+			}
 		}
 	}
 }

@@ -161,18 +161,20 @@ func readResponse(t *testing.T, in *bufio.Reader) (status int, header http.Heade
 	return response.StatusCode, response.Header, string(raw)
 }
 
-func TestOneConnectionServesSeveralHosts(t *testing.T) {
-	in := bufio.NewReader(send(t, start(t), ""+
-		"GET http://mirror.wick/a%2Fb?x=1;y=%zz HTTP/1.1\r\nHost: wrong.wick\r\n"+
-		"Proxy-Connection: keep-alive\r\nProxy-Authorization: Basic c2VjcmV0\r\nConnection: X-Hop\r\nX-Hop: 1\r\nX-Kept: 1\r\n\r\n"+
-		"POST http://other.wick:8080/ HTTP/1.1\r\nHost: other.wick:8080\r\nContent-Length: 4\r\n\r\nbody"+
-		"OPTIONS http://mirror.wick/ HTTP/1.1\r\nHost: mirror.wick\r\nMax-Forwards: 2\r\n\r\n"))
-	for _, want := range []string{
+func TestEachRequestGoesToTheHostInItsAddress(t *testing.T) {
+	proxy, requests := start(t), []string{
+		"GET http://mirror.wick/a%2Fb?x=1;y=%zz HTTP/1.1\r\nHost: wrong.wick\r\n" +
+			"Proxy-Connection: keep-alive\r\nProxy-Authorization: Basic c2VjcmV0\r\nConnection: X-Hop\r\nX-Hop: 1\r\nX-Kept: 1\r\n\r\n",
+		"POST http://other.wick:8080/ HTTP/1.1\r\nHost: other.wick:8080\r\nContent-Length: 4\r\n\r\nbody",
+		"OPTIONS http://mirror.wick/ HTTP/1.1\r\nHost: mirror.wick\r\nMax-Forwards: 2\r\n\r\n",
+	}
+	for i, want := range []string{
 		"GET /a%2Fb?x=1;y=%zz of mirror.wick\nConnection: close\r\nVia: 1.1 wick\r\nX-Kept: 1\r\n",
 		"POST / of other.wick:8080\nConnection: close\r\nContent-Length: 4\r\nVia: 1.1 wick\r\nbody",
 		"OPTIONS / of mirror.wick\nConnection: close\r\nMax-Forwards: 1\r\nVia: 1.1 wick\r\n",
 	} {
-		_, header, body := readResponse(t, in)
+		// RFC 9112, 9.3.2: a client that pipelines sends again what has had no answer.
+		_, header, body := readResponse(t, bufio.NewReader(send(t, proxy, strings.Join(requests[i:], ""))))
 		if body != want {
 			t.Errorf("the site got\n%q, want\n%q", body, want)
 		}

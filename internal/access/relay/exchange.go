@@ -41,7 +41,7 @@ type Exchange struct {
 	ToProxy bool
 	// FromBrowser says that the client never half-closes, so its end means that it has left.
 	FromBrowser bool
-	// OneSite says that all requests on the client's connection are for this site.
+	// OneSite says that all requests on the client's connection are for this site, so that it may stay open.
 	OneSite bool
 	// KeepFraming leaves an answer in the site's own chunks, or in none. The client's bytes then do not depend on timing.
 	KeepFraming bool
@@ -250,13 +250,10 @@ func (e *exchange) passFinal(a *Answer) error {
 	} else if len(a.codings) > 0 {
 		a.Header.Set("Transfer-Encoding", strings.Join(a.codings, ", "))
 	}
-	e.last = e.last || bare
-	// This client may not send the rest of its body, and then nothing would tell where its next request begins.
-	if !e.upload.ended.Load() && (a.Status >= http.StatusMultipleChoices || e.Header.Get("Expect") != "") {
-		e.last = true
-	}
-	if e.last {
+	if e.last = e.last || bare || e.endsConnection(a.Status); e.last {
 		a.Header.Set("Connection", "close")
+	} else if !e.OneSite {
+		a.Header.Del("Content-Range") // it means nothing with this status (RFC 9110, 14.4), but wget takes the body's length from it
 	}
 	e.status.Store(int64(a.Status))
 	if err := deliver(e.client, a.text()); err != nil {
@@ -267,6 +264,20 @@ func (e *exchange) passFinal(a *Answer) error {
 		return answer.passChunks(e.client)
 	}
 	return answer.pass(e.client, chunked)
+}
+
+// endsConnection reports whether the client is to send no further request behind a final answer.
+func (e *exchange) endsConnection(status int) bool {
+	switch {
+	case e.upload.ended.Load():
+		// Clients differ on where an answer ends, and would take its rest for their next one, which may be another site's.
+		return !e.OneSite
+	case status >= http.StatusMultipleChoices, e.Header.Get("Expect") != "":
+		// This client may not send the rest of its body, and then nothing would tell where its next request begins.
+		return true
+	}
+	// The site has accepted an upload that is still under way. Told of a close, curl would stop that, and report success.
+	return !e.OneSite && status == http.StatusPartialContent
 }
 
 // finishAnswered lets the upload run to its end, since a site may answer first and read afterwards.

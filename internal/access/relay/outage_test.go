@@ -27,7 +27,7 @@ func TestTheWaitForARequestOutlastsAnOutage(t *testing.T) {
 				_, _ = http.ReadRequest(bufio.NewReader(program))
 				_, _ = io.WriteString(program, page)
 			}()
-			Exchange{Target: "/", Header: http.Header{}, EditAnswer: func(*Answer) {}}.Run(w, r, site)
+			Exchange{Target: "/", Header: http.Header{}, EditAnswer: func(*Answer) {}, OneSite: true}.Run(w, r, site)
 		},
 	} {
 		for _, c := range []struct {
