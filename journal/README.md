@@ -576,6 +576,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | open |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | availability | 3 | fixed |
 | [restored-directory-shuts-out-a-whole-follower](bugs/restored-directory-shuts-out-a-whole-follower.md) | availability | 3 | open |
+| [retirement-ends-a-takeover-under-way](bugs/retirement-ends-a-takeover-under-way.md) | availability | 3 | open |
+| [retirement-stops-a-takeover](bugs/retirement-stops-a-takeover.md) | availability | 3 | fixed |
 | [retirement-strands-a-new-post](bugs/retirement-strands-a-new-post.md) | availability | 3 | fixed |
 | [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |

@@ -13,7 +13,7 @@ and [a second 100](second-continue-answers-for-another-site.md). They share a ca
 
 **Fix.** The proxy and the gate say `Connection: close` in a site's answer, and take no further request on that connection. A client is told before it can send one, so no `POST` meets a closed connection unwarned, and one that was pipelined reaches no site.
 
-**Tried and failed.** Closing behind every answer cuts uploads: curl stops sending once it has a whole answer that says close, and reports success. So a 2xx answer to an upload that is still under way keeps its connection, and loses any `Content-Range`.
+**Tried and failed.** Closing behind every answer cuts uploads: curl stops sending once it has a whole answer that says close, and reports success (0.3 of 90 MB arrived, with curl 7.88 and a test server). So a 2xx answer to an upload that is still under way keeps its connection, and loses any `Content-Range`.
 There the rules for single quirks remain the only guard. Closing only when the next request names another site was not built, since the client has the first site's bytes by then.
 
 **Cost.** A client of the HTTP proxy, and a browser at the gate, opens a TCP connection for each request. That is one more round trip on loopback or the home network, and none in the mesh, where each request had its own session already.

@@ -16,7 +16,7 @@ The retired holder may have read a stream's id and ticket, so the reader shows a
 
 **Tried and failed.** Resuming by the ticket alone was ruled out, since the retired holder could then take over readers' connections. So was a wait after every newer claim, which would hold up all the readers of a site that has moved.
 
-**Elsewhere.** Readers and holders of 0.3.1 still end their streams. A download from the retired holder itself must end. A folder's `ETag` changed with the claim too, which was [mended later](retirement-changes-tags.md).
+**Elsewhere.** Readers and holders of 0.3.1 still end their streams. A download from the retired holder itself must end, unless [another finishes it](retirement-stops-a-takeover.md). A folder's `ETag` changed with the claim too, which was [mended later](retirement-changes-tags.md).
 
 **Cost.** If other followers stay, a download from the retired one fails after 30 s and not at once. After a rekey that moves a site, connections fail five round trips later than in 0.3.1, or after 30 s if the new holder does not answer.
 So `node.TestNewerClaimEndsOpenStreams` allows one more second, in which no byte may come. A program hears of the loss of a reader of 0.3.1 only [after 226 s](outage-over-a-retirement-resets.md).

@@ -46,3 +46,21 @@ func TestAnotherHolderFinishesTheSameAnswerInASecondOutage(t *testing.T) {
 	}
 	knownbug.Expect(t, "second-outage-is-not-taken-over", breach)
 }
+
+func TestATakeoverThatIsUnderWayOutlastsARetirement(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	c := newCutOff("GET /", answer, answer, 5000)
+	if c.run(5*second, 0); len(c.accepted) != 2 {
+		t.Fatal("no other holder has been asked")
+	}
+	_, tell := c.rekey(2)
+	c.holder.Secret = [32]byte{9} // it is still the other holder
+	c.server.Carry(&c.holder, true)
+	tell()
+	c.servers = append(c.servers, side{out: answer})
+	var breach error
+	if c.run(40*second, 3); len(c.client.in) != len(answer) {
+		breach = fmt.Errorf("40 s after the retirement, the reader has %d of %d bytes, and %w", len(c.client.in), len(answer), c.client.err)
+	}
+	knownbug.Expect(t, "retirement-ends-a-takeover-under-way", breach)
+}

@@ -223,3 +223,54 @@ func TestAStreamOutlastsAClaimThatComesWhileItResumes(t *testing.T) {
 		}
 	}
 }
+
+// retireInMidAnswer leaves a download with a follower that lacks the newer claim, beside a holder that has it. Its function gives the follower that claim.
+func retireInMidAnswer(answer []byte) (r *rig, s *Stream, follow func()) {
+	r = newRig()
+	s = r.dialFirstHolder(Service{Port: 80}, "GET /")
+	r.give(r.accepted[0], answer[:5000])
+	r.server.Suspend(claim.Address{})
+	_, tell := r.rekey(2)
+	back := r.otherHolder()
+	r.server.Carry(&r.holder, true)
+	tell()
+	return r, s, func() {
+		back()
+		r.server.Carry(&r.holder, true)
+	}
+}
+
+func TestAnotherHolderFinishesOnlyTheSameAnswerAfterARetirement(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	for seed, want := range map[byte][]byte{1: answer, 2: answer[:5000]} {
+		r, s, _ := retireInMidAnswer(answer)
+		_, _ = r.accepted[0].Write([]byte("forged"))
+		r.step(12 * second)
+		client, server := r.finish(s, webAnswer("10:00:00", seed))
+		if !bytes.Equal(client.in, want) || errors.Is(client.err, io.EOF) != (seed == 1) || string(server.in) != "GET /" || len(r.accepted) != 2 {
+			t.Errorf("answer %d: the reader has %d bytes and %v, and %d holders had its request", seed, len(client.in), client.err, len(r.accepted))
+		}
+	}
+}
+
+func TestADownloadWaitsForAFollowerThatGetsTheNewClaimLate(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	for late, asked := range map[int]int{2: 1, 20: 2} {
+		r, s, follow := retireInMidAnswer(answer)
+		for other, i := (side{out: webAnswer("10:00:00", 2)}), 0; i < late*second; i++ {
+			if r.step(1); len(r.accepted) > 1 {
+				other.work(r.accepted[1])
+			}
+		}
+		follow()
+		client, server := side{}, side{out: answer[5000:]}
+		for range 20 * second {
+			client.work(s)
+			server.work(r.accepted[0])
+			r.step(1)
+		}
+		if !bytes.Equal(client.in, answer) || !errors.Is(client.err, io.EOF) || len(r.accepted) != asked {
+			t.Errorf("after %d s: the reader has %d bytes and %v, and %d holders had its request", late, len(client.in), client.err, len(r.accepted))
+		}
+	}
+}

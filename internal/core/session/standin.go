@@ -178,6 +178,8 @@ func (s *Stream) lastChance() time.Duration {
 	case s.lost() && !with.stream.established:
 		with.sought = cmp.Or(with.sought, s.m.Loop.Now())
 		return with.sought + searchTimeouts*s.m.timeout()
+	case s.carryUntil != 0 && !s.lost(): // its holder may yet be given the newer claim; see tendCarry
+		return sched.Never
 	}
 	return s.patience(r.likeness)
 }
