@@ -166,6 +166,7 @@ func (s *Site) takeRoll(b *home.Block, began contact) (present []uint64, least u
 }
 
 // tellOfReturn waives a floor that a follower has overcome, if the disk cannot store that. The next run would take it to be shut out still.
+// A waiver also tells later runs of a leap.
 func (s *Site) tellOfReturn(ctx context.Context, of *home.Block) {
 	waived, n := s.inMesh(&s.waiver)
 	var owed floor
@@ -173,7 +174,7 @@ func (s *Site) tellOfReturn(ctx context.Context, of *home.Block) {
 		if !s.unsaved {
 			s.overcome = 0
 		}
-		owed.number = unmarked(s.overcome)
+		owed.number = unmarked(max(s.overcome, s.leaping))
 	})
 	if owed.number > waived.number && n != (home.Notice{}) {
 		b := s.floorBlock(n, owed, "")

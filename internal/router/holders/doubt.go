@@ -55,9 +55,15 @@ func (s *Site) outrunLost(e *Stored, waived uint64) {
 	// Only a floor has set it back. It serves its files all the same, so followers must not serve others.
 	serving := e.Doubtful && e.Later != 0 && e.Later == unmarked(e.Later)
 	if d.Copy || d.Changed || serving {
+		lost := uint64(2 * beyondLost) // that time may have had a Confirm
+		if d.Copy || serving {
+			lost *= 4 // or leaps that no floor has followed
+		}
 		for follower, last := range s.contacts {
-			if f := e.boundsOf(follower); !last.asked && !f.Asked && (d.Copy || serving || f.Most == 0 || max(f.Most, waived) >= d.Floor) {
-				f.Most = min(max(e.Heard, e.Floor)+2*beyondLost, lastNumber) // the lost time may have had a Confirm
+			f := e.boundsOf(follower)
+			doubted := d.Copy || d.Changed && (f.Most == 0 || max(f.Most, waived) >= d.Floor) || serving && f.Most < min(e.Later+beyondLost, lastNumber)
+			if doubted && !last.asked && !f.Asked {
+				f.Most = max(f.Most, min(max(e.Heard, e.Floor, waived)+lost, lastNumber))
 			}
 		}
 		d.Copy, d.Changed = false, false
@@ -67,10 +73,13 @@ func (s *Site) outrunLost(e *Stored, waived uint64) {
 	}
 	before := e.Copied
 	for _, f := range e.Followers {
-		if serving && f.Most >= e.Later {
+		switch {
+		case e.Restored && (serving || e.Later == 0) && f.Most > e.Heard+beyondLost && unmarked(f.Most) > waived:
+			s.leaping = max(s.leaping, f.Most) // the mesh comes first, as the directory may be put back once more before a floor follows
+		case serving && f.Most >= e.Later:
 			e.Outrun, e.Raised, e.Later, e.Doubtful, serving = e.Later, max(e.Raised, e.Later), 0, false, false
 			e.Copied, s.numbered = s.count(e, f.Most), e.Tag
-		} else if f.Most > e.Heard && e.Later == 0 {
+		case f.Most > e.Heard && e.Later == 0:
 			e.Copied = s.count(e, f.Most)
 		}
 	}

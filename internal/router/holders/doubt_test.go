@@ -1,6 +1,8 @@
 package holders
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -241,4 +243,85 @@ func TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
 			t.Errorf("the mesh was told %d more times", first.m.floorsRaised()-before)
 		}
 	})
+}
+
+func TestALeapIsAboveOneThatNoFloorHasFollowed(t *testing.T) {
+	for _, twice := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, _ := threeWithOneAway(t)
+			old := first.onDisk()
+			first.stop()
+			first.stored.PutBack = twice
+			first.put("later")
+			first.start()
+			second.keepUp(first, 8)
+			first.stop()
+			second.stop()
+			delete(first.m.floors, first.floor.place.Load().address) // as if it had stopped too soon for that
+			second.isShutOutByAChange(first.putBack(old).start())
+		})
+	}
+}
+
+// Routers stop, start and have their directories put back at random. After that no follower may serve alone what the first holder has long replaced.
+func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
+	for seed := range *stories {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := &story{T: t, rand: rand.New(rand.NewPCG(seed, 1)), first: newFirst(t), off: map[*holder]bool{}}
+				s.followers = []*holder{s.first.invite(), s.first.invite()}
+				s.followers[1].serves("one")
+				copies, text := map[*holder]Stored{}, "one"
+				for _, h := range s.holders() {
+					copies[h] = h.onDisk()
+				}
+				edit := func() {
+					s.tell("edit")
+					text += "v"
+					s.first.put(text)
+				}
+				for range 25 {
+					at := max(s.rand.IntN(4)-1, 0)
+					switch h, kind := s.holders()[at], s.rand.IntN(10); {
+					case kind < 3:
+						edit()
+					case kind < 7:
+						s.toggle(h)
+					case kind == 7:
+						s.tell("copy %d", at)
+						copies[h] = h.onDisk()
+					default:
+						if !s.off[h] {
+							s.toggle(h)
+						}
+						s.tell("put back %d", at)
+						h.putBack(copies[h])
+					}
+					time.Sleep(time.Duration([]int{1, 4, 8, 14, 30}[s.rand.IntN(5)]) * time.Second)
+					synctest.Wait()
+				}
+				if s.off[s.first] {
+					s.toggle(s.first)
+				}
+				time.Sleep(30 * time.Second)
+				if e := s.first.onDisk(); e.Later != unmarked(e.Later) || !s.first.leads() { // followers rightly keep theirs until then
+					s.tell("confirm")
+					s.first.Confirm()
+				}
+				edit()
+				time.Sleep(time.Minute)
+				for _, h := range s.holders() {
+					h.stop()
+				}
+				for i, h := range s.followers {
+					h.start()
+					if time.Sleep(30 * time.Second); h.Ready() && h.read("a.txt") != text {
+						s.fail("holder %d serves %q with %+v, and the first holder has %+v", i+1, h.read("a.txt"), h.onDisk(), s.first.onDisk())
+					}
+					h.stop()
+				}
+			})
+		})
+	}
 }

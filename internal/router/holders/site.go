@@ -93,6 +93,7 @@ type Site struct {
 	numbered string             // the tag that a first holder last took a number for
 	inTouch  bool               // a first holder has read the floor since its start
 	hashing  bool               // no list since its start has had all its hashes, or has shown a change
+	leaping  uint64             // the number that a first holder is about to count past
 	overcome uint64             // the floor that had shut out the follower which last returned
 
 	mu       sync.Mutex // guards the rest
