@@ -65,7 +65,7 @@ func locateWithin(path string, patience time.Duration) location {
 }
 
 func lookUp(path string) location {
-	l := location{path: path, resolved: resolveLinks(path)}
+	l := location{path: path, resolved: resolveLinks(path, maxLinks)}
 	l.info, l.err = os.Stat(path)
 	_, err := os.Lstat(path)
 	l.named = err == nil
@@ -79,13 +79,25 @@ func lookUp(path string) location {
 	}
 }
 
-func resolveLinks(path string) string {
+// maxLinks ends a circle of links.
+const maxLinks = 8
+
+// resolveLinks also follows so many links whose targets are missing.
+func resolveLinks(path string, links int) string {
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		return resolved
-	} else if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(resolveLinks(parent), filepath.Base(path))
+	} else if filepath.Dir(path) == path {
+		return path
 	}
-	return path
+	parent := resolveLinks(filepath.Dir(path), links)
+	path = filepath.Join(parent, filepath.Base(path))
+	target, err := os.Readlink(path)
+	if err != nil || links == 0 {
+		return path
+	} else if !filepath.IsAbs(target) {
+		target = filepath.Join(parent, target)
+	}
+	return resolveLinks(filepath.Clean(target), links-1)
 }
 
 func (l location) silent() bool { return errors.Is(l.err, errDiskSilent) }
@@ -113,7 +125,10 @@ func within(path, folder string) bool {
 	return slices.ContainsFunc(inner.around, func(info fs.FileInfo) bool { return os.SameFile(info, outer.info) })
 }
 
-func sameFolder(a, b string) bool { return a == b || within(a, b) && within(b, a) }
+// sameFolder also knows a folder that has gone, by where it would be made again.
+func sameFolder(a, b string) bool {
+	return a == b || locate(a).resolved == locate(b).resolved || within(a, b) && within(b, a)
+}
 
 // soundOut is for a command that compares a path with the folders of a state. It asks all their disks at once,
 // so that later questions, which may come under the lock, need not wait for one that hangs.

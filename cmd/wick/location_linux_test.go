@@ -83,3 +83,18 @@ func TestARestoreWaitsForAShareThatHangsBeforeItTakesTheLock(t *testing.T) {
 		t.Errorf("it publishes %v", owner.State.Folders())
 	}
 }
+
+func TestAFolderThatHasGoneIsKnownByEveryWayToIt(t *testing.T) {
+	disk, top := t.TempDir(), t.TempDir()
+	gone := filepath.Join(disk, "archive")
+	for name, target := range map[string]string{"home": disk, "site": gone, "near": "home/archive", "circle": "circle"} {
+		if err := os.Symlink(target, filepath.Join(top, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for name, want := range map[string]bool{"home/archive": true, "site": true, "near": true, "home/other": false, "site/part": false, "circle": false} {
+		if path := filepath.Join(top, name); sameFolder(path, gone) != want || sameFolder(gone, path) != want {
+			t.Errorf("%s is the folder: %v", name, !want)
+		}
+	}
+}
