@@ -525,6 +525,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-outage-two-holders](bugs/second-outage-two-holders.md) | availability | 2 | fixed |
 | [second-request-two-holders](bugs/second-request-two-holders.md) | availability | 2 | fixed |
 | [short-upload-waits](bugs/short-upload-waits.md) | availability | 2 | fixed |
+| [slow-disk-refuses-fresh-file](bugs/slow-disk-refuses-fresh-file.md) | availability | 2 | fixed |
 | [slow-holder-is-taken-for-lost](bugs/slow-holder-is-taken-for-lost.md) | availability | 2 | fixed |
 | [slow-line-return](bugs/slow-line-return.md) | availability | 2 | fixed |
 | [slow-steady-download-from-a-web-server](bugs/slow-steady-download-from-a-web-server.md) | availability | 2 | fixed |

@@ -58,7 +58,6 @@ type item struct {
 
 func (i *item) ReadAt(p []byte, offset int64) (int, error) {
 	defer i.errand.progress()
-	disk.WatchMapped(i.File, offset, int64(len(p))) // what is read may be remembered for as long as the stamp stays
 	return i.File.ReadAt(p, offset)
 }
 
