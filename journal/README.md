@@ -592,6 +592,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | availability | 3 | fixed |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | availability | 3 | fixed |
+| [stopped-holder-is-not-taken-over](bugs/stopped-holder-is-not-taken-over.md) | availability | 3 | fixed |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
 | [udp-forward-answers-from-another-address](bugs/udp-forward-answers-from-another-address.md) | availability | 3 | fixed |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | availability | 3 | open |

@@ -12,7 +12,7 @@ When one of two holders crashed and was started again at once, its downloads wer
 
 **Fix.** Gone starts a stand-in. The stream is reset once that has met only its own holder at four picks, has found nobody in three timeouts, or brings another answer.
 
-**Elsewhere.** A holder that is stopped in good order still resets its connections, as the manual says. It answers with a new outcome, Reset, on which readers of 0.3.1 reset too.
+**Elsewhere.** A holder that is stopped in good order still reset its connections, which was [mended later](stopped-holder-is-not-taken-over.md). A block's only holder answers with a new outcome, Reset, on which readers of 0.3.1 reset too.
 
 **Cost.** After the crash of a site's only holder, a safe request is reset up to four round trips later.
 

@@ -150,7 +150,7 @@ func (o *Owner) Hold(h Holding) {
 		b.signed = false
 	}
 	o.countOpen(b, -1)
-	b.Holding, b.holder.Admits = h, h.Admits
+	b.Holding, b.holder.Admits, b.holder.Shared = h, h.Admits, h.Shared
 	o.countOpen(b, 1)
 	o.Sessions.Review(address, h.Admits)
 	o.loop.Wake(&b.task)

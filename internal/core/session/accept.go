@@ -31,6 +31,8 @@ type Holder struct {
 	Admits func(claim.Link) bool
 	// Probe is the block's ProbePass. A ping that carries it needs no link.
 	Probe claim.Pass
+	// Shared says that other routers may hold the block too, and so finish an answer if this one stops.
+	Shared bool
 
 	followedUntil time.Duration // see Manager.Carry
 }
@@ -142,7 +144,7 @@ func (m *Manager) judge(h *hello, s *Stream, holder *Holder, from origin) byte {
 		return outcomeRefusedCopy
 	case resumes && m.sentAway.has(h.Resume.key(), m.Loop.Now()):
 		return outcomeSentAway
-	case resumes && holder.gave(h) && m.leaving != nil:
+	case resumes && holder.gave(h) && m.leaving != nil && !holder.Shared:
 		return outcomeReset
 	case resumes && holder.gave(h):
 		return outcomeGone
@@ -179,7 +181,7 @@ func (m *Manager) visit(h *hello, early []byte, link claim.Link, holder *Holder,
 }
 
 func (s *Stream) issueTicket(holder *Holder) {
-	s.ticket.Holder = holder.mark(s.id.family())
+	s.visitor.holder, s.ticket.Holder = holder, holder.mark(s.id.family())
 	_, _ = s.m.Source.Read(s.ticket.Copy[:])
 }
 

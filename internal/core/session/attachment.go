@@ -104,7 +104,7 @@ func (s *Stream) receive() {
 func (s *Stream) abandon(a *attachment) {
 	for record, ok := a.channel.Next(); ok; record, ok = a.channel.Next() {
 		if len(record) > 0 && record[0] == recordReset {
-			s.finish(ErrReset)
+			s.hearReset(record[1:])
 		}
 	}
 	s.drop(a)
@@ -165,6 +165,8 @@ func (s *Stream) handle(a *attachment, record []byte) error {
 		return s.takeAck(body)
 	case recordRefuse, recordElsewhere:
 		s.turnedAway(kind == recordRefuse)
+	case recordReset:
+		s.hearReset(body)
 	default:
 		s.finish(ErrReset)
 	}

@@ -212,7 +212,7 @@ func (s *Stream) leave(record byte, err error) {
 	}
 	for _, a := range s.attachments {
 		if a.ready {
-			a.channel.Send(append(s.m.buffer(), record))
+			a.channel.Send(s.lastRecord(record))
 		}
 	}
 	s.m.leaving.keepFlows(s)

@@ -63,6 +63,9 @@ type reply struct {
 	Ticket   ticket
 }
 
+// askAnother is the body of a recordReset from a holder that stops, if its block has others. Readers of 0.3.1 ignore it.
+const askAnother = 1
+
 // othersFollow stands in reply.Received beside outcomeElsewhere, while holders may still be waiting for a newer claim.
 const othersFollow = 1
 
