@@ -160,6 +160,7 @@ The last column says whether that code is still there. **Gone** means that it ha
 | [0.3 at full size](full-size-0.3.md) | A record of 0.3 |
 | [Timing 0.3 beside earlier releases](beside-earlier-releases.md) | A record of 0.3 |
 | [Limits that break no promise](limits.md) | In use |
+| [The runs before 0.4.0](release-0.4.md) | A record of 0.4 |
 | [What the fixes of 0.4 cost in speed](cost-of-0.4.md) | In use |
 
 The folder [reports](reports) has the summaries of runs that these entries cite.
@@ -452,6 +453,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [publish-beside-keys-remove-voids-the-paper](bugs/publish-beside-keys-remove-voids-the-paper.md) | wrong answer | 3 | fixed |
 | [rekey-repeats-a-get](bugs/rekey-repeats-a-get.md) | wrong answer | 3 | fixed |
 | [restore-takes-other-network](bugs/restore-takes-other-network.md) | wrong answer | 3 | fixed |
+| [restored-directory-hides-later-edits](bugs/restored-directory-hides-later-edits.md) | wrong answer | 3 | open |
 | [resume-by-date-joins-versions](bugs/resume-by-date-joins-versions.md) | wrong answer | 3 | fixed |
 | [second-continue-answers-for-another-site](bugs/second-continue-answers-for-another-site.md) | wrong answer | 3 | fixed |
 | [second-leap-falls-short-of-the-first](bugs/second-leap-falls-short-of-the-first.md) | wrong answer | 3 | fixed |

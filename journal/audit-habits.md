@@ -29,7 +29,7 @@ Uploads through `--tell-reader header`, and Unix sockets, are not staged. Go tes
 
 ## Runs
 
-All were on six cores of a shared machine, two or three at a time, between the commits 4b6ce39 and 4850fa4. One later run of each is in [the audit's results](../docs/audit.md#results).
+All were on six cores of a shared machine, two or three at a time, between the commits 4b6ce39 and 4850fa4. One later run of each is in [the runs before 0.4.0](release-0.4.md#earlier-runs-of-the-audit).
 
 | Plan | Runs | Breaches |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 State: open. Rank 3. Harm: wrong answer.
 
-The first router may lose track of a second one that is off: after a snapshot of its whole file system, or on a disk from before the invitation. If the second router then serves alone before the two have met, readers get files that you have since changed or deleted. Wait until `wick status` shows it in step.
+The first router may lose track of a second one that is off: after a snapshot of its whole file system or a third router's, if a third is killed just as it has passed files on while its disk is full, or on a disk from before the invitation. If the second router then serves alone before the two have met, readers get files that you have since changed or deleted. Wait until `wick status` shows it in step.
 
 **Found by.** An independent test of followers, by a model, with a directory that was copied back, a full disk, and a disk from before the invitation.
 

@@ -171,3 +171,23 @@ func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
 	})
 	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
 }
+
+func TestAnEditBesideARestoredDirectoryReachesReaders(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		first.put("later")
+		second.serves("later")
+		first.stop()
+		first.put("the latest of all")
+		first.putBack(old).start()
+		time.Sleep(time.Minute)
+		if has := string(must(os.ReadFile(filepath.Join(second.folder, "a.txt")))); has == "later" && second.Ready() {
+			breach = errors.New("the follower serves the page from before the edit")
+		}
+	})
+	knownbug.Expect(t, "restored-directory-hides-later-edits", breach)
+}

@@ -1,0 +1,48 @@
+# The runs before 0.4.0
+
+All were on one shared machine of 32 cores, beside other work. [The audit's results](../docs/audit.md#results) have its latest long runs, and [another entry](cost-of-0.4.md) has the timings.
+
+## The scripts of the first independent tests
+
+Each of the 102 bugs that were known in 0.3.1 came with a script, which has a control that leaves the trigger out. The scripts are not in this repository.
+
+| Commit | Scripts | Passed |
+| --- | --- | --- |
+| a1fa3fe | The 51 of rank 1 | 48. Two are the first two below, and one lacked a package |
+| 605be64 | All | 99 |
+| 605be64 | All controls | 102 |
+
+- [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) and [unix-socket-cut-upload-looks-whole](bugs/unix-socket-cut-upload-looks-whole.md) stop in their set-up, which the fixes no longer allow. Their entries name the tests that replace them.
+- [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) is still open.
+
+## Independent records
+
+A model that had written none of the code ran 11 routers with 8 followed sites at 15535e2, through kills, stops, pauses, splits, edits and revocations. Its own checker caught three planted faults. The load was only pages and mirrors.
+
+| Runs | Requests | Mirror runs | Faults | Breaches |
+| --- | --- | --- | --- | --- |
+| Five, with retirements and rekeys | 44,541 | 1,739 | 110 | None |
+| Two, with old directories at first holders | 20,359 | 720 | 40 | 491 old readings, 136 old mirrors, and 14 copies that were not in step |
+
+At each of those 14, `status` warned that the first holder's files were older. The old readings were not traced one by one. The likely cause is [a directory that was put back while its folder was edited](bugs/restored-directory-hides-later-edits.md).
+
+## Earlier runs of the audit
+
+| Plan | Commit | Wait | Requests | Breaches |
+| --- | --- | --- | --- | --- |
+| `full --routers 24 --seed 442319184` | f6d2ca0 | 3.1 | 10,480 | None |
+| `old-disks --seed 189566960` | f6d2ca0 | 1.0 | 1,834 | None |
+| `seizure --seed 159340533` | f6d2ca0 | 0.3 | 377 | None |
+| `upgrade-beside --seed 941479969`, from 0.3.1 | e670ed3 | 0.6 | 2,654 | None |
+| `holders --seed 368689538` | 620e670 | 1.5 | 371 | None |
+| `rough --seed 4410982` | 4b6ce39 | 3.3 | 10,444 | **answered** 63, **survives** 6, **patient** 1 |
+| `rough --seed 4410982 --routers 12 --length 70s` | 2968e95 | 2.9 | 1,908 | None |
+| `upgrade-followers --seed 9 --length 170s`, from 0.3.1 | 2968e95 | 2.9 | 3,937 | None |
+| `followers --seed 9 --length 170s` | 2968e95 | 2.6 | 3,959 | None |
+| `disks --seed 1` | 2968e95 | 1.3 | 2,174 | None |
+| `steady --seed 1 --length 40s` | 2968e95 | 2.5 | 346 | None |
+| `overload --seed 10` | 2968e95 | 2.2 | 431 | None |
+| `clients --seed 1` | 2968e95 | 0.6 | 255 | **survives** 1 |
+| `return --seed 90031523` | 2968e95 | 1.2 | 1,478 | None |
+
+[Another entry](audit-habits.md#runs) has those before these.
