@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -104,7 +103,7 @@ func follow(ctx context.Context, p *pass, site *lister) (newer *listing, err err
 
 func forgive(strikes map[string]strike, list *listing) {
 	maps.DeleteFunc(strikes, func(name string, s strike) bool {
-		return list.find(name).Sum != s.sum || !list.faulty && errors.Is(s.err, errSiteCannotRead)
+		return list.find(name).Sum != s.sum || !list.faulty && s.excused
 	})
 	for name, s := range strikes {
 		if time.Since(s.last) > s.rest {

@@ -144,6 +144,8 @@ type strike struct {
 	last  time.Time
 	rest  time.Duration // after which a follower tries anew
 	err   error
+	// excused says that the site lacked some of what it listed, so the strike ends when it no longer does.
+	excused bool
 }
 
 // A FilesError has the files that could not be copied, each with its reason. All others were.

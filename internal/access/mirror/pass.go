@@ -132,7 +132,7 @@ func (p *pass) fail(e filelist.Entry, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	before := p.strikes[e.Name]
-	s := strike{e.Sum, before.count + 1, time.Now(), strikesLast, err}
+	s := strike{e.Sum, before.count + 1, time.Now(), strikesLast, err, p.list.faulty || errors.Is(err, errSiteCannotRead)}
 	if !errors.Is(err, errNotServed) && !errors.Is(err, errMismatch) {
 		s.count, s.rest = maxStrikes, min(max(2*before.rest, cmp.Or(p.poll, defaultPoll)), strikesLast)
 	}

@@ -73,6 +73,26 @@ func (d *Daemon) ownFoldersAt(path string) ([]ownFolder, error) {
 // mostLosses is how many places of one folder a status names.
 const mostLosses = 20
 
+// describeLoss says what is wrong with a place, and what to do. A mirror cannot write to a disk that is mounted within its folder.
+func describeLoss(loss *folder.LossError, mending bool, confirm string) (cause folder.Cause, remedy string) {
+	const unfinished, byHand = "has not been fetched back in full yet", "copy the files back by hand, as from a follower's copy"
+	switch cause, remedy = loss.Cause, "mend that"; {
+	case cause != folder.Unfilled:
+	case mending && loss.Place == ".":
+		return unfinished, "let a \"wick mirror\" of the whole site into the published folder run to its end, or " + confirm + " to go on with the folder as it is"
+	case mending:
+		return unfinished, byHand + ", and then " + confirm
+	case loss.Place == ".":
+		remedy = "bring them back, as \"wick mirror\" into the published folder does from a follower"
+	default:
+		remedy = byHand
+	}
+	if loss.Confirmable() {
+		remedy += ", or " + confirm + " to go on without those files"
+	}
+	return cause, remedy
+}
+
 // folderProblems tells of the folders whose files are held not to be the member's last word.
 func (d *Daemon) folderProblems(ctx context.Context) (problems []string) {
 	for _, f := range d.ownFolders() {
@@ -82,17 +102,7 @@ func (d *Daemon) folderProblems(ctx context.Context) (problems []string) {
 			losses, problems = losses[:mostLosses], append(problems, fmt.Sprintf("%q has %d more places that are out of reach", f.Folder, more))
 		}
 		for _, loss := range losses {
-			cause, remedy := loss.Cause, "mend that"
-			without := "without those files"
-			if cause == folder.Unfilled && f.files.AwaitsMending() {
-				cause, without = "has not been fetched back in full yet", "with the folder as it is"
-				remedy = "let a \"wick mirror\" of the whole site into the published folder run to its end"
-			} else if cause == folder.Unfilled {
-				remedy = "bring them back, as \"wick mirror\" into the published folder does from a follower"
-			}
-			if loss.Confirmable() {
-				remedy += ", or " + confirm + " to go on " + without
-			}
+			cause, remedy := describeLoss(loss, f.files.AwaitsMending(), confirm)
 			problems = append(problems, fmt.Sprintf("%q %s, so followers and mirrors of %s keep what they have of it: %s",
 				filepath.Join(f.Folder, loss.Place), cause, f.block, remedy))
 		}
