@@ -180,6 +180,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [connect-cuts-upload-and-succeeds](bugs/connect-cuts-upload-and-succeeds.md) | lost data | 1 | fixed |
 | [connect-succeeds-when-site-hangs-up](bugs/connect-succeeds-when-site-hangs-up.md) | lost data | 1 | fixed |
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | lost data | 1 | fixed |
+| [curl-upload-is-cut-and-succeeds](bugs/curl-upload-is-cut-and-succeeds.md) | lost data | 1 | fixed |
 | [dead-share-empties-follower](bugs/dead-share-empties-follower.md) | lost data | 1 | fixed |
 | [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) | lost data | 1 | fixed |
 | [init-overwrites-settings](bugs/init-overwrites-settings.md) | lost data | 1 | fixed |

@@ -33,3 +33,20 @@ func TestARequestNeverPassesForAnExpectedBody(t *testing.T) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
+
+func TestAnUploadThatWasAskedForAndAcceptedKeepsItsConnection(t *testing.T) {
+	reply := func(status string) string { return "HTTP/1.1 " + status + " X\r\nContent-Length: 0\r\n\r\n" }
+	for statuses, closes := range map[string]bool{"100 202": false, "100 417": true, "103 202": true, "202": true} {
+		requests := Requests(bufio.NewReader(strings.NewReader(expecting)), shout)
+		if _, err := io.ReadFull(requests, make([]byte, len(expecting))); err != nil {
+			t.Fatal(err)
+		}
+		var replies strings.Builder
+		for status := range strings.FieldsSeq(statuses) {
+			replies.WriteString(reply(status))
+		}
+		if got, err := io.ReadAll(requests.Replies(bufio.NewReader(strings.NewReader(replies.String())), shout)); strings.Contains(string(got), "close") != closes {
+			t.Errorf("%s became %q, %v", statuses, got, err)
+		}
+	}
+}

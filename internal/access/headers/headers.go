@@ -66,6 +66,8 @@ type Filter struct {
 	start, end []byte // of the first line so far
 	message    message
 	question   *question // the request being read
+
+	continued bool // of replies: there has been a 100 Continue since the last final one
 }
 
 // A step moves the next piece of the stream to out, and chooses the step after it.
@@ -196,7 +198,11 @@ func (f *Filter) beginReply() error {
 		q := f.asked.take()
 		f.message.bodiless = q.head || status == "204" || status == "304"
 		// The client may now leave its body out, and its next request would pass for that body, unedited.
-		f.message.last = q.holdsBack.Load()
+		// One that was asked for it and then hears of success sends it, unless it is told of a close.
+		f.message.last = q.holdsBack.Load() && (!f.continued || status[0] != '2')
+		f.continued = false
+	} else if status == "100" {
+		f.continued = true
 	}
 	return nil
 }

@@ -133,8 +133,8 @@ func TestEmptyLinesBetweenRequestsAreSkipped(t *testing.T) {
 
 // Told of a close, curl stops its upload. On a connection that stays open, wget takes the answer's length from Content-Range.
 func TestAnAcceptedUploadKeepsItsConnectionAndGetsNoSecondLength(t *testing.T) {
-	for status, wantClose := range map[string]bool{"200 OK": false, "202 Accepted": false, "206 Partial Content": true} {
-		if _, _, header, closes := acceptEarly(t, status+"\r\nContent-Range: bytes 0-0/1"); closes != wantClose || !closes && header["Content-Range"] != nil {
+	for _, status := range []string{"200 OK", "202 Accepted", "206 Partial Content"} {
+		if _, _, header, closes := acceptEarly(t, status+"\r\nContent-Range: bytes 0-0/1"); closes || header["Content-Range"] != nil {
 			t.Errorf("%s: closes is %v, with %v", status, closes, header)
 		}
 	}
@@ -151,6 +151,7 @@ func TestNoRequestFollowsASitesAnswerOnItsConnection(t *testing.T) {
 			if r.Host != "a.wick" {
 				t.Errorf("%q: a request that its client will send again has reached %s", answer, r.Host)
 			}
+			_, _ = io.Copy(io.Discard, r.Body) // or it would be an upload that is accepted early
 			_, _ = io.WriteString(conn, "HTTP/1.1 "+answer)
 		})
 		for _, first := range []string{"GET http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\n\r\n", strings.ReplaceAll(next, "b.wick", "a.wick")} {
@@ -159,5 +160,53 @@ func TestNoRequestFollowsASitesAnswerOnItsConnection(t *testing.T) {
 				t.Fatalf("%q became %q, %v", answer, got, err)
 			}
 		}
+	}
+}
+
+// Only a client that still waits to be asked may leave its body out. Told of a close, any other stops an upload that the site has accepted.
+func TestAnAcceptedUploadWithExpectIsToldOfACloseOnlyIfItMayStayAway(t *testing.T) {
+	const request = "PUT http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\nExpect: 100-continue\r\nContent-Length: 4\r\n\r\n"
+	for _, c := range []struct {
+		sent, interim string
+		closes        bool
+	}{{"", "", true}, {"", "103 Early Hints", true}, {"", "100 Continue", false}, {"b", "", false}} {
+		in := bufio.NewReader(send(t, startWith(t, func(conn net.Conn, _ *bufio.Reader, r *http.Request) {
+			if c.interim != "" {
+				_, _ = io.WriteString(conn, "HTTP/1.1 "+c.interim+"\r\n\r\n")
+			}
+			_, _ = io.CopyN(io.Discard, r.Body, int64(len(c.sent)))
+			_, _ = io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+			_, _ = io.Copy(io.Discard, r.Body)
+		}), request+c.sent))
+		if c.interim == "100 Continue" {
+			readResponse(t, in)
+		}
+		response, err := http.ReadResponse(in, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusAccepted || response.Close != c.closes {
+			t.Errorf("%+v: got %+v", c, response)
+		}
+	}
+}
+
+// A chunked request ends its connection, but neither the answer nor a half-close may say so while it is being sent.
+func TestAnAcceptedUploadInChunksEndsItsConnectionOnlyOnceItIsWhole(t *testing.T) {
+	got := make(chan string, 1)
+	conn := send(t, startWith(t, func(conn net.Conn, _ *bufio.Reader, r *http.Request) {
+		_, _ = io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nContent-Range: bytes 0-0/1\r\nContent-Length: 0\r\n\r\n")
+		body, _ := io.ReadAll(r.Body)
+		got <- string(body)
+	}), "PUT http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\nTransfer-Encoding: chunked\r\n\r\n")
+	_ = conn.SetReadDeadline(time.Now().Add(time.Second))
+	answer, err := io.ReadAll(conn)
+	if !errors.Is(err, os.ErrDeadlineExceeded) || strings.Contains(string(answer), "close") || strings.Contains(string(answer), "Range") {
+		t.Fatalf("got %q, %v", answer, err)
+	}
+	_ = conn.SetReadDeadline(time.Now().Add(10 * time.Second))
+	_, _ = io.WriteString(conn, "4\r\nbody\r\n0\r\n\r\n"+plainRequest)
+	if rest, err := io.ReadAll(conn); err != nil || strings.Count(string(answer)+string(rest), "HTTP/1.1 ") != 1 || <-got != "body" {
+		t.Errorf("%q was followed by %q, %v", answer, rest, err)
 	}
 }

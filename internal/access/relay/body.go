@@ -29,6 +29,7 @@ type body struct {
 	in      *bufio.Reader
 	length  int64
 	edit    func(trailer http.Header) // may be nil
+	begun   atomic.Bool               // some has been read
 	ended   atomic.Bool               // all has been read; set before the last of it is written
 	trailer http.Header
 }
@@ -43,6 +44,7 @@ func (b *body) pass(out io.Writer, chunked bool) error {
 	}
 	busy := false
 	count := func(n int) {
+		b.begun.CompareAndSwap(false, n > 0)
 		if busy = n >= b.in.Size()/2; left > 0 {
 			left -= int64(n)
 			b.ended.Store(left == 0)

@@ -60,8 +60,9 @@ type exchange struct {
 	unwatched  chan struct{} // closed once nothing reads the client any more
 	halfClosed atomic.Bool   // by the client, behind its request
 	status     atomic.Int64  // of the final answer, once that has begun
-	continued  bool          // the client has had an interim answer
-	last       bool          // the client's connection ends with this answer
+	continued  bool          // the client has had a 100 Continue
+	last       bool          // the client's connection ends with this exchange
+	saidClose  bool          // the answer says so
 }
 
 // Run takes over the connection of a request to ServeHTTP, and hands it back if it can carry another. It closes site.
@@ -201,7 +202,7 @@ func (e *exchange) passAnswer() error {
 			return deliver(e.client, a.text())
 		}
 		if e.passesInterim(a.Status) {
-			e.continued = true
+			e.continued = e.continued || a.Status == http.StatusContinue
 			if err := deliver(e.client, a.text()); err != nil {
 				return err
 			}
@@ -250,10 +251,16 @@ func (e *exchange) passFinal(a *Answer) error {
 	} else if len(a.codings) > 0 {
 		a.Header.Set("Transfer-Encoding", strings.Join(a.codings, ", "))
 	}
-	if e.last = e.last || bare || e.endsConnection(a.Status); e.last {
+	// Clients differ on where an answer ends, and would take its rest for their next one, which may be another site's.
+	// And one that stops its upload leaves nothing to tell where its next request begins.
+	ended := e.upload.ended.Load()
+	goesOn := !ended && knowsCodings && !bare && e.acceptsUpload(a.Status)
+	e.last = e.last || bare || !goesOn && (!ended || !e.OneSite)
+	// Told of a close, curl would stop an upload that the site has accepted, and report success.
+	if e.saidClose = e.last && !goesOn; e.saidClose {
 		a.Header.Set("Connection", "close")
 	} else if !e.OneSite {
-		a.Header.Del("Content-Range") // it means nothing with this status (RFC 9110, 14.4), but wget takes the body's length from it
+		a.Header.Del("Content-Range") // it means nothing here (RFC 9110, 14.4), but wget takes the body's length from it
 	}
 	e.status.Store(int64(a.Status))
 	if err := deliver(e.client, a.text()); err != nil {
@@ -266,23 +273,16 @@ func (e *exchange) passFinal(a *Answer) error {
 	return answer.pass(e.client, chunked)
 }
 
-// endsConnection reports whether the client is to send no further request behind a final answer.
-func (e *exchange) endsConnection(status int) bool {
-	switch {
-	case e.upload.ended.Load():
-		// Clients differ on where an answer ends, and would take its rest for their next one, which may be another site's.
-		return !e.OneSite
-	case status >= http.StatusMultipleChoices, e.Header.Get("Expect") != "":
-		// This client may not send the rest of its body, and then nothing would tell where its next request begins.
-		return true
-	}
-	// The site has accepted an upload that is still under way. Told of a close, curl would stop that, and report success.
-	return !e.OneSite && status == http.StatusPartialContent
+// acceptsUpload reports whether a client goes on with its upload after a final answer. One that still waits to be asked for it may not.
+func (e *exchange) acceptsUpload(status int) bool {
+	waits := e.Header.Get("Expect") != "" && !e.continued && !e.upload.begun.Load()
+	needsRange := status == http.StatusPartialContent && e.request.Method == http.MethodGet
+	return status < http.StatusMultipleChoices && !waits && !needsRange
 }
 
 // finishAnswered lets the upload run to its end, since a site may answer first and read afterwards.
 func (e *exchange) finishAnswered() {
-	if e.last {
+	if e.saidClose {
 		_ = CloseWrite(e.client)
 	}
 	<-e.uploaded
