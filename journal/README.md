@@ -186,6 +186,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [init-overwrites-settings](bugs/init-overwrites-settings.md) | lost data | 1 | fixed |
 | [keys-remove-erases-and-denies-it](bugs/keys-remove-erases-and-denies-it.md) | lost data | 1 | fixed |
 | [keys-remove-side-by-side-loses-keys](bugs/keys-remove-side-by-side-loses-keys.md) | lost data | 1 | fixed |
+| [leap-lets-follower-set-mirror-back](bugs/leap-lets-follower-set-mirror-back.md) | lost data | 1 | fixed |
 | [mending-at-once-wipes-follower](bugs/mending-at-once-wipes-follower.md) | lost data | 1 | fixed |
 | [mending-by-another-path-wipes-follower](bugs/mending-by-another-path-wipes-follower.md) | lost data | 1 | fixed |
 | [mending-ends-before-older-files-are-replaced](bugs/mending-ends-before-older-files-are-replaced.md) | lost data | 1 | fixed |
@@ -222,6 +223,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | open |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | lost data | 2 | fixed |
+| [accepted-upload-without-100-is-lost](bugs/accepted-upload-without-100-is-lost.md) | lost data | 3 | open |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | open |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
@@ -399,7 +401,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [content-range-answers-for-another-site](bugs/content-range-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [disk-from-before-invitation-freezes-site](bugs/disk-from-before-invitation-freezes-site.md) | wrong answer | 2 | fixed |
 | [doctor-passes-behind-capped-friend](bugs/doctor-passes-behind-capped-friend.md) | wrong answer | 2 | fixed |
-| [doubtful-first-holder-raises-no-floor](bugs/doubtful-first-holder-raises-no-floor.md) | wrong answer | 2 | fixed |
+| [doubtful-first-holder-raises-no-floor](bugs/doubtful-first-holder-raises-no-floor.md) | wrong answer | 2 | open |
 | [edit-revives-dropped-page](bugs/edit-revives-dropped-page.md) | wrong answer | 2 | fixed |
 | [firefox-takes-cut-answer-for-whole](bugs/firefox-takes-cut-answer-for-whole.md) | wrong answer | 2 | fixed |
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
@@ -407,6 +409,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [full-lender-hides-a-follower](bugs/full-lender-hides-a-follower.md) | wrong answer | 2 | fixed |
 | [interim-answers-for-another-site](bugs/interim-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
+| [leap-puts-old-files-before-later-ones](bugs/leap-puts-old-files-before-later-ones.md) | wrong answer | 2 | fixed |
 | [lenders-old-disk-hides-a-follower](bugs/lenders-old-disk-hides-a-follower.md) | wrong answer | 2 | fixed |
 | [lost-front-page-is-not-found](bugs/lost-front-page-is-not-found.md) | wrong answer | 2 | fixed |
 | [mirror-takes-another-folder](bugs/mirror-takes-another-folder.md) | wrong answer | 2 | fixed |
@@ -414,6 +417,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-gives-too-low-a-floor](bugs/old-disk-gives-too-low-a-floor.md) | wrong answer | 2 | fixed |
 | [old-disk-undoes-allow](bugs/old-disk-undoes-allow.md) | wrong answer | 2 | fixed |
 | [old-first-holder-serves-below-the-floor](bugs/old-first-holder-serves-below-the-floor.md) | wrong answer | 2 | fixed |
+| [outrun-blocks-rescue-from-follower](bugs/outrun-blocks-rescue-from-follower.md) | wrong answer | 2 | fixed |
 | [page-turned-folder-keeps-dropped-page](bugs/page-turned-folder-keeps-dropped-page.md) | wrong answer | 2 | fixed |
 | [proxy-departs-from-http](bugs/proxy-departs-from-http.md) | wrong answer | 2 | fixed |
 | [rekey-loses-to-rival-of-same-day](bugs/rekey-loses-to-rival-of-same-day.md) | wrong answer | 2 | open |
@@ -460,6 +464,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [second-leap-falls-short-of-the-first](bugs/second-leap-falls-short-of-the-first.md) | wrong answer | 3 | fixed |
 | [setting-in-capitals-is-overridden](bugs/setting-in-capitals-is-overridden.md) | wrong answer | 3 | fixed |
 | [shut-off-follower-says-it-serves](bugs/shut-off-follower-says-it-serves.md) | wrong answer | 3 | fixed |
+| [spared-follower-serves-old-folder](bugs/spared-follower-serves-old-folder.md) | wrong answer | 3 | fixed |
 | [stopped-router-gives-out-revoked-link](bugs/stopped-router-gives-out-revoked-link.md) | wrong answer | 3 | open |
 | [upgraded-follower-cannot-restore](bugs/upgraded-follower-cannot-restore.md) | wrong answer | 3 | fixed |
 | [closed-log-kills-router](bugs/closed-log-kills-router.md) | crash or hang | 1 | fixed |
@@ -580,6 +585,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [newer-claim-resets-folder-connections](bugs/newer-claim-resets-folder-connections.md) | availability | 3 | fixed |
 | [outage-ends-request-to-folder](bugs/outage-ends-request-to-folder.md) | availability | 3 | fixed |
 | [outage-over-a-retirement-resets](bugs/outage-over-a-retirement-resets.md) | availability | 3 | fixed |
+| [outrun-outlasts-mending](bugs/outrun-outlasts-mending.md) | availability | 3 | fixed |
 | [paused-reader-loses-its-hello](bugs/paused-reader-loses-its-hello.md) | availability | 3 | fixed |
 | [rebuild-with-shorter-page-is-refused](bugs/rebuild-with-shorter-page-is-refused.md) | availability | 3 | open |
 | [restore-waits-for-a-share-under-the-lock](bugs/restore-waits-for-a-share-under-the-lock.md) | availability | 3 | fixed |
@@ -596,6 +602,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | availability | 3 | fixed |
+| [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | availability | 3 | fixed |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | availability | 3 | fixed |
 | [stopped-holder-is-not-taken-over](bugs/stopped-holder-is-not-taken-over.md) | availability | 3 | fixed |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |

@@ -50,7 +50,7 @@ That covers the first holder's last moments too. They could be made shorter, but
 - An old disk that changed a file before it read the floor gave its follower a higher number than the lost one, in 4 runs of 8. A first holder that is set back now shows a number below that.
 - A follower that lagged on one large file kept back every file that differed, even by a second. The audit had 40 such refusals in 2,052 readings. Each file now has its own age.
 - A test by another model found five gaps within minutes: [a lagging follower](bugs/lagging-follower-lifts-another-over-the-floor.md), [a full disk](bugs/full-follower-forgets-the-floor.md), [a folder that changes its seal](bugs/unpublishing-hides-the-floor.md), [a follower's old disk](bugs/follower-on-old-disk-serves-old-files.md) and [a false alarm](bugs/floor-takes-newest-folder-for-old.md).
-- A doubt that lived only in memory left a gap for [a restart](bugs/restart-loses-the-leap.md), [a folder that is published again](bugs/republished-folder-gives-too-low-a-floor.md) and [a floor from the lost time](bugs/doubtful-first-holder-raises-no-floor.md). It is now stored, until the count is past all that an absent follower may have.
+- A doubt that lived only in memory left a gap for [a restart](bugs/restart-loses-the-leap.md) and [a folder that is published again](bugs/republished-folder-gives-too-low-a-floor.md). It is now stored, until the count is past all that an absent follower may have. To count on past [a floor from the lost time](bugs/doubtful-first-holder-raises-no-floor.md) as well was undone.
 - A first holder that woke with changes raised the floor before its followers could ask. They now get 10 s from its return.
 
 ## Runs

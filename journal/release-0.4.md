@@ -17,14 +17,16 @@ Each of the 102 bugs that were known in 0.3.1 came with a script, which has a co
 
 ## Independent records
 
-A model that had written none of the code ran 11 routers with 8 followed sites at 15535e2, through kills, stops, pauses, splits, edits and revocations. Its own checker caught three planted faults. The load was only pages and mirrors.
+A model that had written none of the code ran 11 routers with 8 followed sites at 15535e2, through kills, stops, pauses, splits, edits and revocations. Its own checker caught three planted faults. The load was only pages and mirrors. Another repeated that at ef01ceb, and planted three faults too.
 
-| Runs | Requests | Mirror runs | Faults | Breaches |
+| Commit | Runs | Requests | Mirror runs | Breaches |
 | --- | --- | --- | --- | --- |
-| Five, with retirements and rekeys | 44,541 | 1,739 | 110 | None |
-| Two, with old directories at first holders | 20,359 | 720 | 40 | 491 old readings, 136 old mirrors, and 14 copies that were not in step |
+| 15535e2 | Five, with retirements and rekeys | 44,541 | 1,739 | None |
+| 15535e2 | Two, with old directories at first holders | 20,359 | 720 | 491 old readings, 136 old mirrors, and 14 copies that were not in step |
+| ef01ceb | Two | 10,713 | 397 | None |
+| ef01ceb | Four, with old directories | 25,641 | 920 | 267 old readings, 59 old mirrors, and 7 copies that were not in step |
 
-At each of those 14, `status` warned that the first holder's files were older. The old readings were not traced one by one. The likely cause is [a directory that was put back while its folder was edited](bugs/restored-directory-hides-later-edits.md).
+In the three runs in which it was watched, each breach came while [a restored directory hid later edits](bugs/restored-directory-hides-later-edits.md), and `status` asked for `wick confirm`. The others were not traced one by one. One of them came at a site with no old directory, as a split healed, and looks like [a follower that is alone](bugs/follower-alone-serves-old-files.md).
 
 ## Earlier runs of the audit
 

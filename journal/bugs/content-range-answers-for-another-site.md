@@ -16,7 +16,7 @@ and [a second 100](second-continue-answers-for-another-site.md). They share a ca
 **Tried and failed.** Closing behind every answer cuts uploads: curl stops sending once it has a whole answer that says close, and reports success (0.3 of 90 MB arrived, with curl 7.88 and a test server). So a 2xx answer to an upload that is still under way keeps its connection, and loses any `Content-Range`.
 There the rules for single quirks remain the only guard. Closing only when the next request names another site was not built, since the client has the first site's bytes by then.
 
-**Cost.** A client of the HTTP proxy, and a browser at the gate, opens a TCP connection for each request. That is one more round trip on loopback or the home network, and none in the mesh, where each request had its own session already.
+**Cost.** A client of the HTTP proxy, and a browser at the gate, opens a TCP connection for each request. That is one more round trip on loopback or the home network, and none in the mesh, where each request had its own session already. But `curl --parallel` 7.88 then fetches one file after another: an independent test measured 15 s for 50 small files, against 0.3 s before and 0.6 s by SOCKS.
 So logins that are bound to a connection, such as NTLM, never worked this way. A client that pipelines must send again what was not answered (RFC 9112, 9.3.2). SOCKS and `CONNECT` are unchanged.
 
 Three tests and the audit's client sent a second request on such a connection. They now open another, follow an accepted upload, or play a holder, and compare what they did before.

@@ -1,15 +1,14 @@
 # doubtful-first-holder-raises-no-floor
 
-State: fixed. Rank 2. Harm: wrong answer.
+State: open. Rank 2. Harm: wrong answer.
 
-Only the first holder's directory was put back, and the mesh had a floor from the lost time. It served each later change, but told the mesh of none, so a follower that was off served deleted files alone.
+After you put back the first router's directory, `wick status` may ask for `wick confirm` while that router goes on serving. Until you run it, a second router that is off hears of no change, and can later serve deleted files alone.
 
 **Found by.** An independent test of the fixes to floors, by a model.
 
-**Cause.** A first holder that is [in doubt](floor-takes-newest-folder-for-old.md) serves its files, but took no number and raised no floor, like one that is surely set back.
+**Cause.** A first holder that is [in doubt](floor-takes-newest-folder-for-old.md) serves its files, but takes no number and raises no floor, like one that is surely set back.
 
-**Fix.** Once a follower that may be above the lost floor has been away for 10 s, it leaps and raises floors, as it does where the lost time had no floor. It remembers the lost floor. So `status` still warns, a follower with lost files keeps them, and one that the lost time had shut out stays so.
+**Tried and failed.** Once a follower had been away for 10 s, it leapt and raised floors, and remembered the lost floor so that `status` still warned. The finder's script then passed. But that ranked files which may be old above the lost ones, and a further test found four new bugs in ten minutes:
+a follower [set a mirror back](leap-lets-follower-set-mirror-back.md), [old files were served beside later ones](leap-puts-old-files-before-later-ones.md), [the rescue by a mirror copied nothing](outrun-blocks-rescue-from-follower.md), and [the warning outlasted the repair](outrun-outlasts-mending.md). So it was undone. Only the member knows which files count.
 
-**Cost.** A follower with the same or later files [leaves readers waiting](restored-directory-shuts-out-a-whole-follower.md) until it has met the first holder. `status` still says that the files are older, where it cannot know.
-
-**Test.** `holders.TestAFirstHolderThatServesInDoubtRaisesTheFloor`. The finder's script passed with its trigger, and without.
+**Test.** `holders.TestAFirstHolderThatServesInDoubtRaisesTheFloor`, which is expected to fail.

@@ -2,12 +2,14 @@
 
 State: open. Rank 3. Harm: wrong answer.
 
-If you put back only the first router's directory, and change the folder before it has met the second router, wick takes your folder for an old one. Readers get the second router's files, which you may have changed or deleted, until you run `wick confirm`, as `wick status` asks.
+If you put back only the first router's directory, and change the folder before it has met the second router, wick takes your folder for an old one. Readers get the second router's files, which you may have changed or deleted, until you run `wick confirm`, as `wick status` asks. This is new in 0.4.0.
 
 **Found by.** An independent record of followers under load, by a model.
 
-**Cause.** The directory does not know the follower's list, and the folder differs from that. An old folder that has been edited looks just the same, and to follow it would [destroy the later files](old-disk-after-an-edit.md).
+**How it showed.** On real routers, 10 of 10 requests got an old or a deleted file, in 3 runs of 3. In three runs under load, all 199 old readings came in this state.
 
-**Tried and failed.** Nothing was built. Times of change cannot tell the two apart, since a restore can keep or renew them. Only the member knows, so wick keeps the follower's files and asks. To have no holder serve meanwhile would take the site down after every real old disk, whose follower has the right files.
+**Cause.** The directory does not know the follower's list, and the folder differs from that. An old folder that has been edited looks just the same, and to follow it would [destroy the later files](old-disk-after-an-edit.md), as 0.3.1 did. That fix stays, since it keeps the bytes.
+
+**Tried and failed.** Nothing was built. Times of change cannot tell the two apart, since a restore can keep or renew them. Nor can the folder's inode, which a snapshot or a restore in place keeps. Only the member knows, so wick keeps the follower's files and asks. To have no holder serve meanwhile would take the site down after every real old disk, whose follower has the right files.
 
 **Test.** `holders.TestAnEditBesideARestoredDirectoryReachesReaders`, which is expected to fail.

@@ -12,6 +12,6 @@ A download that had outlasted `wick claim --unlisted` was reset when its holder 
 
 **Fix.** It keeps the key too, if a follower has joined.
 
-**Cost.** As for a retirement, a backup of that block is then of version 4.
+**Cost.** As for a retirement, a backup of that block is then of version 4, and a follower that still runs 0.3.1 gives other tags. It shows as behind although it copies every file, as an independent test saw, so it is to be upgraded first.
 
 **Test.** `e2e.TestUnlistingAgainKeepsTheTagsAndTheFollower`, which fails without the fix.

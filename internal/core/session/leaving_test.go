@@ -129,3 +129,20 @@ func TestAStreamThatCannotMoveEndsWhenItsHolderStops(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedThatNeverCatchesUpEndsSoonAfterItsHolderStops(t *testing.T) {
+	answer := webAnswer("10:00:00", 1)
+	for each, wantsReset := range map[int]bool{0: true, 10: true, 2 * leastPace: false} {
+		r, s := stopInMidAnswer(t, "GET /", 0, true)
+		other, sent := r.accepted[1], 200
+		_, _ = other.Write(answer[:sent])
+		for range 30 {
+			n, _ := other.Write(answer[sent:][:each])
+			sent += n
+			r.step(second)
+		}
+		if errors.Is(s.Err(), ErrReset) != wantsReset {
+			t.Errorf("at %d bytes a second, the reader has %v after 30 s", each, s.Err())
+		}
+	}
+}

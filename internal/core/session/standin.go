@@ -21,6 +21,8 @@ const (
 	longSilence = 25 * time.Second
 	// A stream that its holder has lost looks for another for so many timeouts. There may be none.
 	searchTimeouts = 3
+	// After longSilence, that one must have sent so many bytes for each further second, until it has caught up.
+	leastPace = 1 << 10
 )
 
 type standIn struct {
@@ -178,6 +180,8 @@ func (s *Stream) lastChance() time.Duration {
 	case s.lost() && !with.stream.established:
 		with.sought = cmp.Or(with.sought, s.m.Loop.Now())
 		return with.sought + searchTimeouts*s.m.timeout()
+	case s.lost() && with.began != 0: // a live feed begins as it did before, and then never catches up
+		return with.began + longSilence + time.Duration(with.answer.size/leastPace)*time.Second
 	case s.carryUntil != 0 && !s.lost(): // its holder may yet be given the newer claim; see tendCarry
 		return sched.Never
 	}

@@ -200,15 +200,7 @@ func (s *Site) raiseFloor(ctx context.Context, of *home.Block, number uint64, ta
 // hearFloor shows a first holder on an old disk that it has had later files, even if no follower that has them is up.
 func (s *Site) hearFloor(ctx context.Context) {
 	f, n := s.inMesh(&s.floor)
-	var holders []home.Holder
-	if b := s.State().BlockAt(s.Block); b != nil {
-		holders = b.Holders
-	}
-	e := s.keep(func(e *Stored) {
-		if e.Floor = max(e.Floor, f.number); e.Outrun != 0 && e.Later == 0 && s.allOwn(e, holders) {
-			e.Outrun = 0
-		}
-	})
+	e := s.keep(func(e *Stored) { e.Floor = max(e.Floor, f.number) })
 	if f.number <= max(e.Raised, e.Settled) {
 		return
 	}
@@ -217,6 +209,10 @@ func (s *Site) hearFloor(ctx context.Context) {
 		return
 	}
 	s.tag(ctx)
+	var holders []home.Holder
+	if b := s.State().BlockAt(s.Block); b != nil {
+		holders = b.Holders
+	}
 	s.keep(func(e *Stored) {
 		tags := []string{e.Tag, s.startedWith, s.found}
 		if at := slices.IndexFunc(tags, func(tag string) bool { return s.floorBlock(n, f, tag).Claim == given }); at >= 0 {

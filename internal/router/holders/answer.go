@@ -109,8 +109,8 @@ func (s *Site) answer(ctx context.Context, q *question, shared *home.Shared, unl
 	if s.Following == nil {
 		a.position = s.firstsPosition(ctx, shared, q, unlisted)
 		e := s.keep(func(e *Stored) { e.boundsOf(who(q.Key)).Unlisted = unlisted })
-		if a.Origin, a.Overtaken = e.past, s.hasOvertaken(&q.position); e.mayBeOld() && !e.owns(q.latest()) {
-			if a.Again = !e.Moved; e.Floor <= e.Raised && q.latest() >= e.Outrun {
+		if a.Origin, a.Overtaken = e.past, s.hasOvertaken(&q.position); e.Later != 0 && !e.owns(q.latest()) {
+			if a.Again = !e.Moved; e.Floor <= e.Raised {
 				a.Void = e.Floor
 			}
 		} else if e.Doubtful && e.Later == e.Floor && a.Tag != "" && q.Tag == a.Tag {

@@ -40,10 +40,8 @@ type count struct {
 	LaterTag string `json:"later_tag,omitempty"`
 	// Doubtful says that only a floor has shown that, and the folder had changed, so it may just as well have later files.
 	// It is set ahead if the folder has changed before the floor could be read.
-	Doubtful bool `json:"doubtful,omitempty"`
-	// Outrun is such a floor, if it has gone on counting so as to tell followers that are away. Its member is still warned.
-	Outrun uint64 `json:"outrun,omitempty"`
-	Doubt  doubt  `json:"doubt,omitzero"`
+	Doubtful bool  `json:"doubtful,omitempty"`
+	Doubt    doubt `json:"doubt,omitzero"`
 	// Restored says that the directory has once been put back.
 	Restored bool `json:"restored,omitempty"`
 	// Source is the hash of the folder's path. It has Moved if it was another before, and nothing has been settled since.
@@ -95,6 +93,11 @@ func (p *past) owns(number uint64) bool {
 	return number&^1 <= p.Settled || slices.ContainsFunc(p.Runs[:], func(last uint64) bool { return leadsTo(number, last) })
 }
 
+// mayLead reports whether a follower's latest files, with this origin, have come from those with a number, or it cannot say.
+func (p *past) mayLead(number, latest uint64) bool {
+	return *p == past{} || p.owns(number) || leadsTo(number, latest)
+}
+
 // leadsTo reports whether a number is another, or an earlier one of the same run.
 func leadsTo(number, last uint64) bool {
 	number, last = number&^1, last&^1
@@ -115,9 +118,7 @@ func (s *Site) count(e *Stored, heard uint64) uint64 {
 // settle takes the present files for later than all up to a number.
 func (s *Site) settle(e *Stored, number uint64) {
 	e.Settled, e.Later, e.LaterTag, e.Moved, e.Doubtful = max(e.Settled, min(number, lastNumber)), 0, "", false, false
-	if e.Copied, s.numbered = s.count(e, number), e.Tag; number >= e.Outrun {
-		e.Outrun = 0
-	}
+	e.Copied, s.numbered = s.count(e, number), e.Tag
 }
 
 // Listed implements folder.Editions.
@@ -163,7 +164,6 @@ func (s *Site) hear(e *Stored, number uint64, tag string) {
 		s.settle(e, number)
 	case same:
 		e.Settled = number
-	case number < e.Outrun: // those files were out of date even in the lost time
 	case number > e.Later || number == e.Later && tag != "":
 		e.Later, e.LaterTag = number, tag
 		if lost := unmarked(number); lost > 0 && e.Copied >= lost { // no follower must get ahead of those files by copying ours
@@ -185,10 +185,8 @@ func (s *Site) SetBack(ctx context.Context) bool {
 	if s.stored().Later != 0 {
 		s.tag(ctx) // they may have been brought back
 	}
-	return new(s.stored()).mayBeOld()
+	return s.stored().Later != 0
 }
-
-func (e *Stored) mayBeOld() bool { return e.Later != 0 || e.Outrun != 0 }
 
 // Confirm has a holder go on with its files as they are, and reports whether those were held to be old.
 func (s *Site) Confirm() (wasSetBack bool) {
@@ -196,7 +194,7 @@ func (s *Site) Confirm() (wasSetBack bool) {
 		return s.trust() || s.serveAsItIs()
 	}
 	s.keep(func(e *Stored) {
-		if wasSetBack = e.mayBeOld(); wasSetBack {
+		if wasSetBack = e.Later != 0; wasSetBack {
 			s.settle(e, max(e.Later, e.Heard)+beyondLost)
 		}
 	})

@@ -52,34 +52,29 @@ func (s *Site) doubtFolder(e *Stored) {
 // That may have numbers which were never stored here. The next change leaps them. It runs within keep.
 func (s *Site) outrunLost(e *Stored, waived uint64) {
 	d := &e.Doubt
-	// Only a floor has set it back. It serves its files all the same, so followers must not serve others.
-	serving := e.Doubtful && e.Later != 0 && e.Later == unmarked(e.Later)
-	if d.Copy || d.Changed || serving {
+	if d.Copy || d.Changed {
 		lost := uint64(2 * beyondLost) // that time may have had a Confirm
-		if d.Copy || serving {
+		if d.Copy {
 			lost *= 4 // or leaps that no floor has followed
 		}
 		for follower, last := range s.contacts {
 			f := e.boundsOf(follower)
-			doubted := d.Copy || d.Changed && (f.Most == 0 || max(f.Most, waived) >= d.Floor) || serving && f.Most < min(e.Later+beyondLost, lastNumber)
+			doubted := d.Copy || d.Changed && (f.Most == 0 || max(f.Most, waived) >= d.Floor)
 			if doubted && !last.asked && !f.Asked {
 				f.Most = max(f.Most, min(max(e.Heard, e.Floor, waived)+lost, lastNumber))
 			}
 		}
 		d.Copy, d.Changed = false, false
 	}
-	if s.hashing || e.Tag == d.Tag {
+	if s.hashing || e.Tag == d.Tag || e.Later != 0 {
 		return
 	}
 	before := e.Copied
 	for _, f := range e.Followers {
 		switch {
-		case e.Restored && (serving || e.Later == 0) && f.Most > e.Heard+beyondLost && unmarked(f.Most) > waived:
+		case e.Restored && f.Most > e.Heard+beyondLost && unmarked(f.Most) > waived:
 			s.leaping = max(s.leaping, f.Most) // the mesh comes first, as the directory may be put back once more before a floor follows
-		case serving && f.Most >= e.Later:
-			e.Outrun, e.Raised, e.Later, e.Doubtful, serving = e.Later, max(e.Raised, e.Later), 0, false, false
-			e.Copied, s.numbered = s.count(e, f.Most), e.Tag
-		case f.Most > e.Heard && e.Later == 0:
+		case f.Most > e.Heard:
 			e.Copied = s.count(e, f.Most)
 		}
 	}
@@ -112,7 +107,7 @@ func (s *Site) passIfSpared(ctx context.Context) {
 		return
 	}
 	spared := s.floorBlock(n, waived, e.Tag)
-	if given, err := s.Claim(ctx, spared.Address); err == nil && given == spared.Claim {
+	if given, err := s.Claim(ctx, spared.Address); err == nil && given == spared.Claim && s.tag(ctx) == e.Tag {
 		s.keep(func(e *Stored) { e.Void = max(e.Void, waived.number) })
 	}
 }

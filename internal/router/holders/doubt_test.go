@@ -3,10 +3,14 @@ package holders
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lanternwick.org/wick/internal/member/home"
 )
 
 // miss has a follower miss a change, so that the mesh has a floor.
@@ -145,42 +149,41 @@ func TestAFolderThatAnOldDiskLacksIsCountedPastTheLostTime(t *testing.T) {
 	})
 }
 
-func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
-	for _, known := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			first := newFirst(t)
-			second := first.invite()
-			second.serves("one")
-			second.miss(first, "two, missed")
-			old := first.onDisk()
-			second.start().serves("two, missed")
-			second.miss(first, "later")
-			last := second.start().keepUp(first, 2)
-			second.stop()
-			first.stop()
-			first.stored, first.stored.PutBack = old, known
-			second.isShutOutByAChange(first.start())
+// oldDiskWithAnEdit returns a first holder that is back on such a disk, and a follower that has since copied that.
+func oldDiskWithAnEdit(t *testing.T, floorInLostTime bool, mirror string) (first, second *holder) {
+	first = newFirst(t)
+	second = first.invite()
+	second.serves("one")
+	if second.stop(); !floorInLostTime {
+		second.start().miss(first, "two, missed")
+	}
+	time.Sleep(time.Second) // for its last request
+	old, text := first.onDisk(), first.read("a.txt")
+	first.put("the latest")
+	time.Sleep(time.Minute)
+	first.mirrorGets(mirror, "the latest", false)
+	first.stop()
+	first.put(text)
+	first.write("note.txt", "on the old disk")
+	first.putBack(old).start()
+	time.Sleep(20 * time.Second)
+	second.start().serves(text)
+	return first, second
+}
 
-			// Its member is still warned, and the follower keeps its files until they say which count.
-			second.stop()
-			first.start()
-			if time.Sleep(time.Minute); !first.SetBack(t.Context()) || !first.leads() {
-				t.Errorf("it has %+v", first.onDisk())
-			}
-			second.start()
+func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
+	for _, floor := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			mirror := t.TempDir()
+			first, second := oldDiskWithAnEdit(t, floor, mirror)
+			first.stop()
 			time.Sleep(time.Minute)
-			if got := second.read("a.txt"); got != last {
-				t.Errorf("the follower has %q", got)
-			}
-			first.Confirm()
-			if second.serves("corrected at long last"); first.SetBack(t.Context()) {
-				t.Error("it is still set back")
-			}
+			second.mirrorGets(mirror, "the latest", true)
 		})
 	}
 }
 
-func TestCountingOnInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing.T) {
+func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -242,6 +245,27 @@ func TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
 		if second.isShutOutByAChange(first.start()); first.m.floorsRaised() != before+1 {
 			t.Errorf("the mesh was told %d more times", first.m.floorsRaised()-before)
 		}
+	})
+}
+
+func TestAFollowerThatWasSparedALeapServesNoCopyThatIsPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, _ := threeWithOneAway(t)
+		old := filepath.Join(t.TempDir(), "old")
+		must(0, os.CopyFS(old, os.DirFS(second.folder)))
+		first.stop()
+		second.stop()
+		first.put("later")
+		first.start()
+		second.start()
+		time.Sleep(answerWait - time.Second)
+		second.stop()
+		time.Sleep(time.Minute)
+		first.stop()
+		second.start().serves("later")
+		second.stop()
+		second.folder, second.state.Follows[0].Folder = old, home.Path(old)
+		second.start().waits()
 	})
 }
 

@@ -97,7 +97,8 @@ func (s *Site) editionOfCopy(after, tag string) (string, error) {
 		return "", nil // the first holder is of release 0.3.0
 	case after != "" && !known, tag != "" && tag != e.Tag:
 		return "", errNotNow
-	case had.latest > e.Copied && had.tag != e.Tag:
+	case had.tag == e.Tag:
+	case had.latest > e.Copied, !e.Origin.mayLead(had.latest, s.latest(e)): // after a leap, a higher number need not be later
 		return "", folder.ErrOlder
 	}
 	return span{e.Copied, max(s.latest(e), had.latest), e.Tag}.seal(e.Seal), nil

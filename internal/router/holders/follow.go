@@ -109,7 +109,7 @@ func (s *Site) Run(ctx context.Context) {
 	if s.wasWhole() {
 		s.keep(func(e *Stored) {
 			if taken, known := unseal(e.Seal, s.copy.Edition()); known && taken.latest < e.Copied && taken.tag != e.Tag { // its folder was put back
-				e.Floor, e.Copied = max(e.Floor, e.Copied), taken.oldest
+				e.Floor, e.Copied, e.Void = max(e.Floor, e.Copied), taken.oldest, 0
 			}
 		})
 		s.retag() // the router may have been killed in the middle of a pass

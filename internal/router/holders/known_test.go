@@ -191,3 +191,27 @@ func TestAnEditBesideARestoredDirectoryReachesReaders(t *testing.T) {
 	})
 	knownbug.Expect(t, "restored-directory-hides-later-edits", breach)
 }
+
+func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		second.miss(first, "later")
+		second.start().keepUp(first, 2)
+		second.stop()
+		first.stop()
+		first.putBack(old).start()
+		time.Sleep(20 * time.Second)
+		first.put("corrected at long last")
+		time.Sleep(time.Minute)
+		first.stop()
+		second.start()
+		if time.Sleep(time.Minute); second.Ready() {
+			breach = errors.New("the follower serves the page from before the correction")
+		}
+	})
+	knownbug.Expect(t, "doubtful-first-holder-raises-no-floor", breach)
+}

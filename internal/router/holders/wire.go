@@ -55,9 +55,7 @@ type answer struct {
 func (a *answer) fromFirst() bool { return a.Key == home.Key{} }
 
 // comesFrom reports whether the holder's files have come from those with a number, or it cannot say.
-func (a *answer) comesFrom(number uint64) bool {
-	return a.Origin == past{} || a.Origin.owns(number) || leadsTo(number, a.latest())
-}
+func (a *answer) comesFrom(number uint64) bool { return a.Origin.mayLead(number, a.latest()) }
 
 func prove(secret home.Key, current *claim.Claim) (home.Key, []byte) {
 	signer := claim.NewSigner(secret)
