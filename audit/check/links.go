@@ -65,7 +65,7 @@ func (h *history) judgeLaterRequests(r record.Revocation, v *Verdict) {
 			continue
 		}
 		for holder := range h.holders(q.Host, q.End) {
-			if h.hasBeenTold(holder, r.Router, r.End, q.Begin) {
+			if h.hasBeenTold(holder, r.Router, r.End, q.Begin) && !h.forgotMeanwhile(holder, r, &q) {
 				v.judge(!slices.Contains(h.reached[q.ID], holder), q.Begin, "%s reached router %d after router %d took back its link or port", describe(&q), holder, r.Router)
 			}
 		}
@@ -77,6 +77,13 @@ func (h *history) judgeLaterRequests(r record.Revocation, v *Verdict) {
 			v.judge(g.Answered == 0, g.Begin, "%s was answered after the link was revoked", describeReading(g))
 		}
 	}
+}
+
+// forgotMeanwhile reports whether a request waited while a holder's disk was replaced, and reached it only while nobody need have told it again.
+func (h *history) forgotMeanwhile(holder int, r record.Revocation, q *record.Request) bool {
+	return slices.Contains(h.reached[q.ID], holder) && !slices.ContainsFunc(h.Arrivals, func(a record.Arrival) bool {
+		return a.ID == q.ID && a.Holder == holder && (!h.diskReplaced(holder, q.Begin, a.At) || h.hasBeenTold(holder, r.Router, r.End, a.At))
+	})
 }
 
 func (h *history) judgeOpenConnections(r record.Revocation, v *Verdict) {

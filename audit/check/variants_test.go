@@ -142,3 +142,28 @@ func TestTheBytesShowWhichHolderAnswered(t *testing.T) {
 		t.Errorf("the loss of the other holder excuses a reset: broken are %v", got)
 	}
 }
+
+func TestARequestThatWaitsForAnOldDiskIsJudgedWhenItArrives(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		what            string
+		revoked         int
+		replaced, wrong bool
+	}{
+		{"no friend has had time to hear of it", 25, true, false},
+		{"a friend has", 12, true, true},
+		{"the disk is the same", 25, false, true},
+	} {
+		r := sample(t)
+		revoke(r, c.revoked)
+		r.Requests[get].Begin, r.Requests[upload].Link = 28*s, record.Main
+		r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Kill && f.Router == 1 })
+		r.Faults[slices.IndexFunc(r.Faults, func(f record.Fault) bool { return f.Kind == record.Kill })].At = 29 * s
+		if c.replaced {
+			addFaults(r, record.Fault{At: 31 * s, Kind: record.OldDisk, Router: 2})
+		}
+		if got := broken(t, r); slices.Contains(got, "revoked") != c.wrong {
+			t.Errorf("%s: broken are %v", c.what, got)
+		}
+	}
+}
