@@ -12,6 +12,6 @@ A first holder came back on an old disk with one new file. Its follower copied t
 
 **Elsewhere.** Followers already asked it of each other.
 
-**Cost.** Such a mirror is told that it is newer than the site, until the member has run `wick confirm` and the follower has heard of it, or it is given `--older`.
+**Cost.** Such a mirror is told that it is newer than the site, until the member has run `wick confirm` and the follower has heard of it, or it is given `--older`. So is [one that is not newer](follower-calls-stale-mirror-newer.md), if its number was lost.
 
 **Test.** `holders.TestAFollowerOfAnOldDiskSetsNoMirrorBack` fails without the fix.

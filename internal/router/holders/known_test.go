@@ -215,3 +215,25 @@ func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
 	})
 	knownbug.Expect(t, "doubtful-first-holder-raises-no-floor", breach)
 }
+
+func TestAMirrorFromALostTimeIsBroughtUpToDateIfTheFolderNeverWentBack(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first, copied := newFirst(t), t.TempDir()
+		second := first.invite()
+		second.serves("one")
+		old := first.onDisk()
+		second.miss(first, "later")
+		first.mirrorGets(copied, "later", false)
+		first.stop()
+		first.putBack(old).start()
+		second.start().serves("later")
+		second.keepUp(first, 2)
+		first.stop()
+		time.Sleep(time.Minute)
+		if must(second.mirror(copied)).Ahead {
+			breach = errors.New("a mirror that is two changes behind is called newer than the site")
+		}
+	})
+	knownbug.Expect(t, "follower-calls-stale-mirror-newer", breach)
+}
