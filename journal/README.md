@@ -603,6 +603,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [slow-mesh-hides-first-holder](bugs/slow-mesh-hides-first-holder.md) | availability | 3 | fixed |
 | [slow-readers-hold-up-others](bugs/slow-readers-hold-up-others.md) | availability | 3 | open |
 | [starved-reader-holds-back-too-much](bugs/starved-reader-holds-back-too-much.md) | availability | 3 | fixed |
+| [stop-leaves-busy-feed-hanging](bugs/stop-leaves-busy-feed-hanging.md) | availability | 3 | open |
 | [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | availability | 3 | fixed |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | availability | 3 | fixed |
 | [stopped-holder-is-not-taken-over](bugs/stopped-holder-is-not-taken-over.md) | availability | 3 | fixed |

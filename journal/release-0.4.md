@@ -11,13 +11,14 @@ Each of the 102 bugs that were known in 0.3.1 came with a script, which has a co
 | a1fa3fe | The 51 of rank 1 | 48. Two are the first two below, and one lacked a package |
 | 605be64 | All | 99 |
 | 605be64 | All controls | 102 |
+| 5a45be1 | All but the one that takes half an hour | 98 of 101, failing the same three |
 
 - [failed-new-links-strike-later](bugs/failed-new-links-strike-later.md) and [unix-socket-cut-upload-looks-whole](bugs/unix-socket-cut-upload-looks-whole.md) stop in their set-up, which the fixes no longer allow. Their entries name the tests that replace them.
 - [capped-owner-keeps-cut-off-guard](bugs/capped-owner-keeps-cut-off-guard.md) is still open.
 
 ## Independent records
 
-A model that had written none of the code ran 11 routers with 8 followed sites at 15535e2, through kills, stops, pauses, splits, edits and revocations. Its own checker caught three planted faults. The load was only pages and mirrors. Another repeated that at ef01ceb, and planted three faults too.
+A model that had written none of the code ran 11 routers with 8 followed sites at 15535e2, through kills, stops, pauses, splits, edits and revocations. Its own checker caught three planted faults. The load was only pages and mirrors. Others repeated that at two later commits.
 
 | Commit | Runs | Requests | Mirror runs | Breaches |
 | --- | --- | --- | --- | --- |
@@ -25,8 +26,16 @@ A model that had written none of the code ran 11 routers with 8 followed sites a
 | 15535e2 | Two, with old directories at first holders | 20,359 | 720 | 491 old readings, 136 old mirrors, and 14 copies that were not in step |
 | ef01ceb | Two | 10,713 | 397 | None |
 | ef01ceb | Four, with old directories | 25,641 | 920 | 267 old readings, 59 old mirrors, and 7 copies that were not in step |
+| 5a45be1 | Two, with one old disk | 13,037 | 433 | None |
 
 In the three runs in which it was watched, each breach came while [a restored directory hid later edits](bugs/restored-directory-hides-later-edits.md), and `status` asked for `wick confirm`. The others were not traced one by one. One of them came at a site with no old directory, as a split healed, and looks like [a follower that is alone](bugs/follower-alone-serves-old-files.md).
+
+The first independent load script, which also has uploads, conversations and new claims, ran at 5a45be1 with two seeds that had failed on 0.3.1. It had no breach in 12,062 requests and 68 faults. No fresh seed was played.
+
+## The README's test command
+
+It ran four times on 16 cores beside other load, in 253 to 269 s. One run failed, by [a wrong check](unsteady-tests.md#a-revocation-that-nobody-had-stored). The last was from a fresh clone without root, where the demo passed too.
+The race detector once failed a new test of the proxy, which was then mended. The short forms of eight plans of the audit passed three runs of three, apart from breaches that look like open bugs.
 
 ## Earlier runs of the audit
 

@@ -42,7 +42,7 @@ Three tests failed in one run of `go test ./...` on a virtual machine whose host
 | Test | Cause | Change |
 | --- | --- | --- |
 | `e2e.TestARouterOutOfDescriptorsSaysSoAndObeysCommands` | It read the log as soon as the status told of a shortage, but the log tells only of the first refusal. The line came later. | It waits for the line, and still wants exactly one. |
-| `audit.TestPromisesHoldThroughTheShortPlan` | The check **revoked** failed, and its row was not kept. Ten runs gave it only 2 to 7 cases, all by chance, and a check with none fails. That is the likeliest cause; a breach is not ruled out. | The plan now tries every revoked link, which gave 21 to 25 cases. The message says when a check had nothing to judge. |
+| `audit.TestPromisesHoldThroughTheShortPlan` | The check **revoked** failed, and its row was not kept. Ten runs gave it only 2 to 7 cases, all by chance, and a check with none fails. That was taken for the cause, but it was probably [the one below](#a-revocation-that-nobody-had-stored). | The plan now tries every revoked link, which gave 21 to 25 cases. The message says when a check had nothing to judge. |
 | `run.TestEveryKindOfEventOnTwoMachines` | A starved reader held two pages back for 11 s. | [It holds back less](bugs/starved-reader-holds-back-too-much.md), and simulations give way. |
 
 Thirteen packages that run in virtual time take about 1,900 of the suite's 3,000 core-seconds, and all start at once, beside the real routers. They now lower their own priority (`internal/harness/background`).
@@ -50,3 +50,19 @@ Beside ten of them on two cores, the lab's test took 62 to 76 s before that and 
 
 A stand-in for the host then took 40% of those two cores, in bursts of 20 ms. The lab's test failed every run, with 53 and 104 failed pages before the change and 6, 19 and 59 after. The short plan failed one run of two before, and one of three after: a request reached a router 2.1 s after it was cut off, where 2 s are allowed.
 So two cores that are crowded and robbed at once are still too few. With one such core to itself, the lab's test passed 5 runs of 5, and 4 of 4 beside up to nine busy loops.
+
+## A revocation that nobody had stored
+
+The short plan then failed **revoked** again, on busy cores, with three breaches. Its router 7 revokes a link while it is cut off, is killed 3.7 s after it has rejoined, and returns on an old disk. Requests that had begun just before waited, and reached it.
+The check judged them by their start, when that router still knew. But a revocation outlasts an old disk only once a friend has stored it, and here that took 2.2 to 3.8 s from the rejoining. Where that time goes was not traced.
+
+A model that had not changed the check played the plan 26 times, and the old check failed five. In 18 runs it watched the friends' disks:
+
+| A friend stored the revocation | Runs | A revoked request got through |
+| --- | --- | --- |
+| Yes | 8 | 0 |
+| Never | 10 | 3 |
+
+Such a request is now judged when it arrives, like one that begins after the return, and all 26 records pass. That leaves a gap: the check takes a friend to know only after 15 s, so this plan no longer judges that return. The plan `old-disks` does. To close the gap, the record would have to say when a friend has stored the news.
+
+In 44 further runs, whose routers waited 26 to 51 times as long as they ran, **alone** failed four times and **informed** once had nothing to judge. **alone** allows 2 s, and a starved tunnel waits for up to 5 s. That limit was left as it is.

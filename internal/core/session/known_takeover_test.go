@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -63,4 +64,19 @@ func TestATakeoverThatIsUnderWayOutlastsARetirement(t *testing.T) {
 		breach = fmt.Errorf("40 s after the retirement, the reader has %d of %d bytes, and %w", len(c.client.in), len(answer), c.client.err)
 	}
 	knownbug.Expect(t, "retirement-ends-a-takeover-under-way", breach)
+}
+
+func TestABusyFeedEndsSoonAfterItsHolderStops(t *testing.T) {
+	r, s := stopInMidAnswer(t, "GET /", 0, true)
+	feed := webAnswer("10:00:00", 1)
+	for range 60 {
+		n, _ := r.accepted[1].Write(feed[:2*leastPace])
+		feed = feed[n:]
+		r.step(second)
+	}
+	var breach error
+	if s.Err() == nil && s.lost() {
+		breach = errors.New("a minute after its holder has stopped, the reader has neither a new byte nor an error")
+	}
+	knownbug.Expect(t, "stop-leaves-busy-feed-hanging", breach)
 }

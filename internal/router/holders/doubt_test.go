@@ -183,6 +183,36 @@ func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
 	}
 }
 
+func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t *testing.T) {
+	for _, known := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first := newFirst(t)
+			second := first.invite()
+			second.serves("one")
+			old := first.onDisk()
+			second.miss(first, "later")
+			last := second.start().keepUp(first, 2)
+			second.stop()
+			first.stop()
+			first.stored, first.stored.PutBack = old, known
+			first.start()
+			time.Sleep(20 * time.Second)
+			first.put("corrected at long last")
+			time.Sleep(time.Minute)
+			first.stop()
+			first.start()
+			if time.Sleep(time.Minute); !first.SetBack(t.Context()) || !first.leads() {
+				t.Errorf("it has %+v", first.onDisk())
+			}
+			second.start().serves(last)
+			first.Confirm()
+			if second.serves("corrected at long last"); first.SetBack(t.Context()) {
+				t.Error("it is still set back")
+			}
+		})
+	}
+}
+
 func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first := newFirst(t)

@@ -1,0 +1,15 @@
+# stop-leaves-busy-feed-hanging
+
+State: open. Rank 3. Harm: availability.
+
+If one of a site's two routers is stopped, a live feed of over 1 KiB a second that always begins alike can fall silent, with no error, for as long as it had run. This is new in 0.4.0.
+
+**Found by.** An independent test of the fix for [stop-leaves-event-stream-hanging](stop-leaves-event-stream-hanging.md), by a model.
+
+**How it showed.** Two runs had 43 and 73 s of silence, where 0.3.1 reset the connection in a second.
+
+**Cause.** The other holder's feed looks like a download that is catching up, and only its end can show a difference.
+
+**Tried and failed.** The least pace ended the bug for slow feeds only, and a higher one would fail downloads on slow lines. One way is left to try: take over no answer of the type `text/event-stream`. [The fix that brought this](stopped-holder-is-not-taken-over.md) stays, since without it each stop resets every download.
+
+**Test.** `session.TestABusyFeedEndsSoonAfterItsHolderStops`, which is expected to fail.
