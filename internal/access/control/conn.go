@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,12 +26,14 @@ type Conn struct {
 	in      *bufio.Reader
 	unread  int // bytes left in the chunk being read
 	ended   bool
+	read    atomic.Uint64
 
 	writing  sync.Mutex
 	header   []byte // what a timed-out Write left of the chunk's length
 	unsent   int    // and of its bytes
 	finished bool
 	unmarked error // why the end could not be marked
+	wrote    atomic.Uint64
 }
 
 func newConn(socket net.Conn, in *bufio.Reader) *Conn { return &Conn{Conn: socket, in: in} }
@@ -66,6 +69,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	n, err := c.in.Read(p[:min(len(p), c.unread)])
 	c.unread -= n
+	c.read.Add(uint64(n))
 	return n, asReset(err)
 }
 
@@ -87,6 +91,7 @@ func (c *Conn) Write(p []byte) (written int, err error) {
 		c.header, c.unsent = c.header[ofHeader:], c.unsent-n
 		p, written = p[n:], written+n
 	}
+	c.wrote.Add(uint64(written))
 	return written, asReset(err)
 }
 

@@ -21,7 +21,7 @@ func (s *server) joinWithReceipt(req request, program *afterPeek, site Stream, r
 	receipted.WantReceipt()
 	relay.Join(s.withoutNickname(req, keptOpen{program}, site))
 	if receipted.Receipt(program.ctx) == nil {
-		_ = writeLine(program.Conn.Conn, reply{}) // the client may have left
+		_ = writeLine(program.Conn.Conn, reply{Taken: program.read.Load()}) // the client may have left
 	}
 }
 
@@ -40,7 +40,8 @@ func (c Client) DialWithReceipt(ctx context.Context, host string, port uint16) (
 		if !r.Receipt {
 			return nil
 		}
-		if _, err := readReply(conn); err != nil {
+		// The router stops reading once the site has left, and a write may still have reached the socket.
+		if r, err := readReply(conn); err != nil || r.Taken != conn.wrote.Load() {
 			return ErrReset
 		}
 		return nil

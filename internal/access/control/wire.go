@@ -56,6 +56,7 @@ type reply struct {
 	Listener  uint64        `json:"listener,omitempty"`
 	Reader    string        `json:"reader,omitempty"`
 	Receipt   bool          `json:"receipt,omitempty"` // one will follow the stream
+	Taken     uint64        `json:"taken,omitempty"`   // in that: how many of the client's bytes it covers
 }
 
 // JSON spells a byte slice in base64, but a byte array as a list of numbers.

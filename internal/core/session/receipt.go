@@ -36,4 +36,6 @@ func (s *Stream) ackKind() byte {
 }
 
 // Delivered reports whether the other end is known to have taken all that was written.
-func (s *Stream) Delivered() bool { return s.endAcked || s.peerConsumed == s.written() }
+func (s *Stream) Delivered() bool {
+	return s.endAcked || !s.stranded && s.peerConsumed == s.written()
+}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"testing"
+
+	"lanternwick.org/wick/internal/core/claim"
 )
 
 func TestAnUploadIsDeliveredOnlyOnceItsProgramHasTakenIt(t *testing.T) {
@@ -91,5 +93,24 @@ func TestAHolderThatClosesFirstStillGivesAReceipt(t *testing.T) {
 	holder.Close()
 	if r.step(10); !reader.Delivered() || reader.Err() == nil {
 		t.Errorf("delivered is %v and the error %v", reader.Delivered(), reader.Err())
+	}
+}
+
+func TestAResetBeforeAnyAckIsNoReceipt(t *testing.T) {
+	for name, write := range map[string]func(reader, holder *Stream, r *rig){
+		"unacknowledged": func(reader, holder *Stream, r *rig) { _, _ = reader.Write([]byte("note")); holder.Abort() },
+		"refused":        func(reader, holder *Stream, r *rig) { holder.Abort(); r.step(10); _, _ = reader.Write([]byte("note")) },
+	} {
+		r := newRig()
+		reader := r.reader.Dial(claim.Link{}, Service{}, nil)
+		r.step(10)
+		holder := r.accepted[0]
+		reader.WantReceipt()
+		holder.CloseWrite()
+		r.step(10)
+		write(reader, holder, r)
+		if r.step(20); reader.Delivered() || reader.Err() == nil {
+			t.Errorf("%s: delivered is %v and the error %v", name, reader.Delivered(), reader.Err())
+		}
 	}
 }

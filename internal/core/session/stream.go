@@ -53,6 +53,7 @@ type Stream struct {
 
 	wantsReceipt bool // the reader does
 	spilt        bool // bytes have arrived that no program took
+	stranded     bool // our program has offered bytes that will never be acknowledged
 
 	carryUntil time.Duration // set until it has resumed under a newer claim
 
@@ -116,6 +117,7 @@ func (s *Stream) Read(p []byte) (int, error) {
 // Write takes as much of p as there is room for, which may be nothing.
 func (s *Stream) Write(p []byte) (int, error) {
 	if s.err != nil {
+		s.stranded = s.stranded || len(p) > 0
 		return 0, s.err
 	}
 	if s.outEnded {
@@ -227,6 +229,7 @@ func (s *Stream) finish(err error) {
 	if s.waiting() {
 		s.stopReading()
 	}
+	s.stranded = s.out.Len() > 0
 	s.hold(-s.out.Len())
 	s.out.Reset()
 	s.detachAll()
