@@ -178,6 +178,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [block-forget-wipes-key-first](bugs/block-forget-wipes-key-first.md) | lost data | 1 | fixed |
 | [case-rename-deletes-file](bugs/case-rename-deletes-file.md) | lost data | 1 | fixed |
 | [connect-cuts-upload-and-succeeds](bugs/connect-cuts-upload-and-succeeds.md) | lost data | 1 | fixed |
+| [connect-succeeds-after-an-early-reset](bugs/connect-succeeds-after-an-early-reset.md) | lost data | 1 | fixed |
 | [connect-succeeds-when-site-hangs-up](bugs/connect-succeeds-when-site-hangs-up.md) | lost data | 1 | fixed |
 | [copying-back-wipes-follower](bugs/copying-back-wipes-follower.md) | lost data | 1 | fixed |
 | [curl-upload-is-cut-and-succeeds](bugs/curl-upload-is-cut-and-succeeds.md) | lost data | 1 | fixed |
@@ -330,6 +331,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [vpn-gateway-is-asked](bugs/vpn-gateway-is-asked.md) | exposure | 2 | fixed |
 | [wrong-clock-hides-withdrawal-from-renewed-disk](bugs/wrong-clock-hides-withdrawal-from-renewed-disk.md) | exposure | 2 | open |
 | [allow-on-old-disk-frees-unnamed-file](bugs/allow-on-old-disk-frees-unnamed-file.md) | exposure | 3 | fixed |
+| [answer-without-length-has-odd-size](bugs/answer-without-length-has-odd-size.md) | exposure | 3 | fixed |
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
 | [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | open |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |

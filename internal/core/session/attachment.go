@@ -40,6 +40,7 @@ type attachment struct {
 	arrived   uint64 // offset of the next byte to arrive
 	announced uint64 // offset up to which the flow has been told to expect bytes
 	answer    uint64 // what the records of the answer under way have taken; see fill
+	filled    uint64 // what that answer took, once it has been filled up
 
 	resumedAt uint64 // the offset that its hello gave
 

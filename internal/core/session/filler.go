@@ -36,8 +36,19 @@ func inRecords(n uint64) uint64 { return n + (n+smallRecord-1)/smallRecord*recor
 func (s *Stream) FillAfter(n uint64) {
 	s.answerEnd = s.written() + min(n, 1<<40)
 	for _, a := range s.attachments {
-		a.announced = 0
+		a.announced, a.filled = 0, 0
 	}
+}
+
+// FillRestAfter is FillAfter for an answer that has gone on past the end which FillAfter was given.
+// What it took up to there counts, so that the whole has one of the sizes.
+func (s *Stream) FillRestAfter(n uint64) {
+	for _, a := range s.attachments {
+		if onlyItsEnd := a.answer == 0 && a.sent+1 >= s.written()+n; !onlyItsEnd {
+			a.answer += a.filled
+		}
+	}
+	s.FillAfter(n)
 }
 
 // announcement returns how many bytes a flow is to expect, if the stream goes up to an offset.
@@ -70,6 +81,6 @@ func (s *Stream) fill(a *attachment, n int) bool {
 		a.channel.Send(append(s.ackRecord(recordAck), make([]byte, owed-leastFiller)...))
 		a.answer += owed
 	}
-	a.answer = 0
+	a.answer, a.filled = 0, a.answer+size
 	return true
 }

@@ -60,7 +60,7 @@ func (c *conn) foresee(p []byte) {
 	}
 	if rest, ok := bytes.CutSuffix(p, []byte("0\r\n\r\n")); ok && c.unsized && (len(rest) == 0 || rest[len(rest)-1] == '\n') { // the last chunk
 		c.unsized = false
-		c.stream.FillAfter(uint64(len(p)))
+		c.stream.FillRestAfter(uint64(len(p)))
 	}
 }
 
@@ -68,7 +68,7 @@ func (c *conn) foresee(p []byte) {
 func (c *conn) foreseeEnd() {
 	if c.unsized {
 		c.unsized = false
-		c.stream.FillAfter(1)
+		c.stream.FillRestAfter(1)
 	}
 }
 

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -22,16 +23,12 @@ func TestAnHTTPAnswerGetsFillerHoweverItEnds(t *testing.T) {
 	host := owner.hold(0)
 	listener, err := owner.Listen(t.Context(), "tcp", "library", 80)
 	check(t, err)
-	received := func() (n uint64) {
-		reader.With(func(time.Duration, *node.Node) { n = reader.wire.received.bytes })
-		return n
-	}
 	for i, pieces := range answers {
 		near, err := reader.Dial(t.Context(), "tcp", host, 80)
 		check(t, err)
 		far, err := listener.Accept()
 		check(t, err)
-		before, want := received(), strings.Join(pieces, "")
+		before, want := reader.bytesReceived(), strings.Join(pieces, "")
 		for _, piece := range pieces {
 			_, err = io.WriteString(far, piece)
 			check(t, err)
@@ -42,10 +39,45 @@ func TestAnHTTPAnswerGetsFillerHoweverItEnds(t *testing.T) {
 			limit++
 		}
 		got, err := io.ReadAll(io.LimitReader(near, limit))
-		if took := received() - before; err != nil || string(got) != want || took < 64<<10 {
+		if took := reader.bytesReceived() - before; err != nil || string(got) != want || took < 64<<10 {
 			t.Errorf("%q: %d bytes and %v have come in %d", pieces[0], len(got), err, took)
 		}
 		near.Abort()
 		far.Abort()
 	}
+}
+
+// A header that gives no length may be all of an answer, so it is filled up before the rest is known.
+func TestAnAnswerThatEndsLateTakesOneOfTheSizes(t *testing.T) {
+	owner, reader := pair(t, Options{})
+	body := strings.Repeat("x", 33<<10)
+	host := owner.hold(0)
+	listener, err := owner.Listen(t.Context(), "tcp", "library", 80)
+	check(t, err)
+	for start, end := range map[string]string{
+		"HTTP/1.0 200 OK\r\n\r\n" + body: "",
+		fmt.Sprintf("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n", len(body), body): "0\r\n\r\n",
+	} {
+		near, err := reader.Dial(t.Context(), "tcp", host, 80)
+		check(t, err)
+		far, err := listener.Accept()
+		check(t, err)
+		before := reader.bytesReceived()
+		_, err = io.WriteString(far, start)
+		check(t, err)
+		_, err = io.ReadFull(near, make([]byte, len(start)))
+		check(t, err)
+		_, err = io.WriteString(far, end)
+		check(t, errors.Join(err, far.Close()))
+		got, err := io.ReadAll(near)
+		if took := reader.bytesReceived() - before; err != nil || string(got) != end || took < 64<<10 {
+			t.Errorf("%.17q: %q and %v have come in %d", start, got, err, took)
+		}
+		near.Abort()
+	}
+}
+
+func (r *router) bytesReceived() (n uint64) {
+	r.With(func(time.Duration, *node.Node) { n = r.wire.received.bytes })
+	return n
 }
