@@ -224,7 +224,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | open |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | lost data | 2 | fixed |
-| [accepted-upload-without-100-is-lost](bugs/accepted-upload-without-100-is-lost.md) | lost data | 3 | open |
+| [accepted-upload-without-100-is-lost](bugs/accepted-upload-without-100-is-lost.md) | lost data | 3 | fixed |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | open |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |

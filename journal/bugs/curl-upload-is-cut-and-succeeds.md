@@ -15,7 +15,7 @@ The exchange did so even when the body had begun, and both it and the filter did
 
 **Tried and failed.** Mending the exchange alone left SOCKS broken.
 
-**Elsewhere.** A 2xx that comes in place of the 100 still closes, since the site has then not asked for the body. A site that says `Connection: close` itself stops curl by SOCKS as it does directly.
+**Elsewhere.** A 2xx that comes in place of the 100 has [an entry of its own](accepted-upload-without-100-is-lost.md). A site that says `Connection: close` itself stops curl by SOCKS as it does directly.
 
 **Cost.** After a chunked upload that was accepted early, the close is unannounced. A request that is sent just then fails, and reaches no site.
 A client that is asked for its body, hears of success, and still sends its next request in the body's place would show that request to the site. None is known, and under a nickname the stream is reset as before.

@@ -67,6 +67,7 @@ type Filter struct {
 	message    message
 	question   *question // the request being read
 
+	ofReplies bool
 	continued bool // of replies: there has been a 100 Continue since the last final one
 }
 
@@ -84,6 +85,7 @@ type message struct {
 // A question is a request that awaits its reply.
 type question struct {
 	head      bool
+	old       bool        // it is HTTP/1.0, which has no interim replies
 	holdsBack atomic.Bool // it said Expect, and none of its body has come
 }
 
@@ -102,7 +104,7 @@ func Requests(in *bufio.Reader, edit Edit) *Filter {
 
 // Replies filters the answers to the requests that pass through f.
 func (f *Filter) Replies(in *bufio.Reader, edit Edit) *Filter {
-	replies := &Filter{in: in, edit: edit, asked: f.asked}
+	replies := &Filter{in: in, edit: edit, asked: f.asked, ofReplies: true}
 	replies.next, replies.begin = replies.firstLine, replies.beginReply
 	return replies
 }
@@ -153,6 +155,9 @@ func (f *Filter) giveUp(line []byte, cause error) error {
 // firstLine holds nothing back: in another protocol, the sender may be waiting for an answer.
 func (f *Filter) firstLine() error {
 	_, err := f.in.Peek(1)
+	if err == nil && f.ofReplies && len(f.start) == 0 {
+		err = f.askForBody()
+	}
 	data := f.arrived()
 	line, _, ended := bytes.Cut(data, []byte("\n"))
 	if ended {
@@ -180,7 +185,7 @@ func (f *Filter) beginRequest() error {
 		return f.giveUp(nil, ErrUnreadable)
 	default:
 		f.message, f.next = message{}, f.field
-		f.question = &question{head: bytes.HasPrefix(f.start, []byte("HEAD "))}
+		f.question = &question{head: bytes.HasPrefix(f.start, []byte("HEAD ")), old: bytes.Contains(f.end, []byte("HTTP/1.0"))}
 		f.asked.add(f.question)
 	}
 	return nil
@@ -213,6 +218,13 @@ func (a *asked) add(q *question) {
 	if len(a.questions) < maxUnanswered {
 		a.questions = append(a.questions, q)
 	}
+}
+
+// firstWaits reports whether the client may wait to be asked for the body of the next request that is to be answered.
+func (a *asked) firstWaits() bool {
+	a.Lock()
+	defer a.Unlock()
+	return len(a.questions) > 0 && a.questions[0].holdsBack.Load() && !a.questions[0].old
 }
 
 func (a *asked) take() *question {

@@ -168,18 +168,24 @@ func TestAnAcceptedUploadWithExpectIsToldOfACloseOnlyIfItMayStayAway(t *testing.
 	const request = "PUT http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\nExpect: 100-continue\r\nContent-Length: 4\r\n\r\n"
 	for _, c := range []struct {
 		sent, interim string
-		closes        bool
-	}{{"", "", true}, {"", "103 Early Hints", true}, {"", "100 Continue", false}, {"b", "", false}} {
+		closes        bool // the site says so, and the client must hear it
+	}{{"", "", true}, {"", "103 Early Hints", true}, {"", "", false}, {"", "103 Early Hints", false}, {"", "100 Continue", false}, {"b", "", false}} {
 		in := bufio.NewReader(send(t, startWith(t, func(conn net.Conn, _ *bufio.Reader, r *http.Request) {
 			if c.interim != "" {
 				_, _ = io.WriteString(conn, "HTTP/1.1 "+c.interim+"\r\n\r\n")
 			}
 			_, _ = io.CopyN(io.Discard, r.Body, int64(len(c.sent)))
-			_, _ = io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+			_, _ = io.WriteString(conn, "HTTP/1.1 202 Accepted\r\n")
+			if c.closes || r.Close {
+				_, _ = io.WriteString(conn, "Connection: close\r\n")
+			}
+			_, _ = io.WriteString(conn, "Content-Length: 0\r\n\r\n")
 			_, _ = io.Copy(io.Discard, r.Body)
 		}), request+c.sent))
-		if c.interim == "100 Continue" {
-			readResponse(t, in)
+		if c.sent == "" && !c.closes {
+			if asked, _, _ := readResponse(t, in); asked != http.StatusContinue {
+				t.Fatalf("%+v: the client is not asked for its body, but gets %d", c, asked)
+			}
 		}
 		response, err := http.ReadResponse(in, nil)
 		if err != nil {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 var (
@@ -24,6 +26,7 @@ type Answer struct {
 	Status int
 	Header http.Header
 
+	closes  bool // the site says that it ends its connection
 	length  int64
 	codings []string // the transfer codings that stay on the body once it is out of its chunks
 }
@@ -51,6 +54,7 @@ func readAnswer(in *bufio.Reader, method string) (*Answer, error) {
 	if a.Header, err = parseFields(fields); err != nil {
 		return nil, err
 	}
+	a.closes = a.Minor == 0 || httpguts.HeaderValuesContainsToken(a.Header["Connection"], "close")
 	// Browsers read no body after a 205, and would take one for their next answer, which may be another site's. Other clients need its length.
 	if a.Status == http.StatusResetContent {
 		a.Header.Set("Content-Length", "0")

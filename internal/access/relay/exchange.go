@@ -110,7 +110,10 @@ func (e *exchange) head() []byte {
 	} else if r.Header["Content-Length"] != nil {
 		header.Set("Content-Length", strconv.FormatInt(r.ContentLength, 10))
 	}
-	header.Set("Connection", "close")
+	// A site's answer to Expect says by a close that it does not want the body, so that must be no echo.
+	if header.Get("Expect") == "" {
+		header.Set("Connection", "close")
+	}
 	if header.Get("Upgrade") != "" {
 		header.Set("Connection", "Upgrade")
 	}
@@ -201,13 +204,18 @@ func (e *exchange) passAnswer() error {
 			e.status.Store(http.StatusSwitchingProtocols)
 			return deliver(e.client, a.text())
 		}
-		if e.passesInterim(a.Status) {
-			e.continued = e.continued || a.Status == http.StatusContinue
-			if err := deliver(e.client, a.text()); err != nil {
-				return err
-			}
+		if err := e.passInterim(a); err != nil {
+			return err
 		}
 	}
+}
+
+func (e *exchange) passInterim(a *Answer) error {
+	if !e.passesInterim(a.Status) {
+		return nil
+	}
+	e.continued = e.continued || a.Status == http.StatusContinue
+	return deliver(e.client, a.text())
 }
 
 // passesInterim reports whether the client gets an interim answer, of which HTTP/1.0 has none. Some clients take one that
@@ -241,6 +249,12 @@ func (e *exchange) nextAnswer() (*Answer, error) {
 }
 
 func (e *exchange) passFinal(a *Answer) error {
+	// A site that says success in place of 100, and nothing of a close, reads on (RFC 9110, 10.1.1).
+	if a.Status < http.StatusMultipleChoices && !a.closes && e.waitsToBeAsked() && !e.upload.ended.Load() {
+		if err := e.passInterim(&Answer{Status: http.StatusContinue}); err != nil {
+			return err
+		}
+	}
 	knowsCodings, bare := e.request.ProtoAtLeast(1, 1), e.KeepFraming && a.length == toTheEnd
 	chunked := a.length < 0 && knowsCodings && !bare
 	if chunked {
@@ -275,9 +289,12 @@ func (e *exchange) passFinal(a *Answer) error {
 
 // acceptsUpload reports whether a client goes on with its upload after a final answer. One that still waits to be asked for it may not.
 func (e *exchange) acceptsUpload(status int) bool {
-	waits := e.Header.Get("Expect") != "" && !e.continued && !e.upload.begun.Load()
 	needsRange := status == http.StatusPartialContent && e.request.Method == http.MethodGet
-	return status < http.StatusMultipleChoices && !waits && !needsRange
+	return status < http.StatusMultipleChoices && !e.waitsToBeAsked() && !needsRange
+}
+
+func (e *exchange) waitsToBeAsked() bool {
+	return e.Header.Get("Expect") != "" && !e.continued && !e.upload.begun.Load()
 }
 
 // finishAnswered lets the upload run to its end, since a site may answer first and read afterwards.
