@@ -5,4 +5,4 @@ package main
 import "os"
 
 // endOutput lets the program that reads a file see its end.
-func endOutput(out *os.File) { _ = out.Close() }
+func endOutput(out, _ *os.File) { _ = out.Close() }

@@ -120,7 +120,7 @@ func (a *app) joinStandard(stream control.Stream, receipt func() error) error {
 	if len(sent) == 0 && term.IsTerminal(int(a.in.Fd())) {
 		a.sayf("The site has no more to say. End your input to leave.")
 	} else if out, ok := a.out.(*os.File); ok {
-		endOutput(out)
+		endOutput(out, a.in)
 	}
 	if err := <-sent; err != nil {
 		return err
