@@ -143,6 +143,9 @@ func (f *Filter) pass(n int) { _, _ = io.CopyN(&f.out, f.in, int64(n)) } // they
 // giveUp ends the editing, at a line that it has taken and cannot use.
 func (f *Filter) giveUp(line []byte, cause error) error {
 	if f.Strict {
+		if len(line) > 0 && errors.Is(cause, io.EOF) {
+			return ErrUnreadable // an end in good order would hide that the line is left out
+		}
 		return cause
 	}
 	f.out.Write(line)

@@ -64,3 +64,14 @@ func FuzzNothingElseChanges(f *testing.F) {
 		}
 	})
 }
+
+func TestAStrictFilterEndsInOrderOnlyIfItHasPassedAll(t *testing.T) {
+	for n := range len(someRequests) + 1 {
+		sent := someRequests[:n]
+		f := Requests(bufio.NewReader(strings.NewReader(sent)), func(_, value string) (string, bool) { return value, true })
+		f.Strict = true
+		if got, err := io.ReadAll(f); (err == nil) != (string(got) == sent) {
+			t.Errorf("%q became %q, %v", sent, got, err)
+		}
+	}
+}
