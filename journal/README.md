@@ -173,6 +173,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 
 | Bug | Harm | Rank | State |
 | --- | --- | --- | --- |
+| [added-close-cuts-accepted-upload](bugs/added-close-cuts-accepted-upload.md) | lost data | 1 | fixed |
 | [backup-advises-force-and-loses-more](bugs/backup-advises-force-and-loses-more.md) | lost data | 1 | fixed |
 | [backup-replaces-other-claims](bugs/backup-replaces-other-claims.md) | lost data | 1 | fixed |
 | [block-forget-wipes-key-first](bugs/block-forget-wipes-key-first.md) | lost data | 1 | fixed |
@@ -217,15 +218,18 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [busy-cookie-stops-saving-bookmarks](bugs/busy-cookie-stops-saving-bookmarks.md) | lost data | 2 | fixed |
 | [confirm-drops-a-disk-never-named](bugs/confirm-drops-a-disk-never-named.md) | lost data | 2 | fixed |
 | [connect-loses-second-request](bugs/connect-loses-second-request.md) | lost data | 2 | fixed |
+| [connect-shuts-shared-output](bugs/connect-shuts-shared-output.md) | lost data | 2 | fixed |
 | [connect-succeeds-after-a-break](bugs/connect-succeeds-after-a-break.md) | lost data | 2 | fixed |
 | [followers-part-over-an-old-disk](bugs/followers-part-over-an-old-disk.md) | lost data | 2 | fixed |
 | [loss-unseen-while-follower-is-off](bugs/loss-unseen-while-follower-is-off.md) | lost data | 2 | fixed |
 | [new-router-sets-follower-back](bugs/new-router-sets-follower-back.md) | lost data | 2 | fixed |
 | [old-disk-forgets-additions](bugs/old-disk-forgets-additions.md) | lost data | 2 | open |
+| [reader-header-closes-behind-an-upload](bugs/reader-header-closes-behind-an-upload.md) | lost data | 2 | open |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | lost data | 2 | fixed |
 | [accepted-upload-without-100-is-lost](bugs/accepted-upload-without-100-is-lost.md) | lost data | 3 | fixed |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
+| [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
 | [older-backup-empties-follower](bugs/older-backup-empties-follower.md) | lost data | 3 | open |
 | [unreadable-profile-loses-bookmarks](bugs/unreadable-profile-loses-bookmarks.md) | lost data | 3 | fixed |
 | [firefox-starts-the-mail-program](bugs/firefox-starts-the-mail-program.md) | exposure | 1 | fixed |
@@ -335,6 +339,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [bin-is-never-emptied-after-unpublish](bugs/bin-is-never-emptied-after-unpublish.md) | exposure | 3 | fixed |
 | [disk-from-0.2-serves-later-held-back-file](bugs/disk-from-0.2-serves-later-held-back-file.md) | exposure | 3 | open |
 | [filler-misses-some-answers](bugs/filler-misses-some-answers.md) | exposure | 3 | fixed |
+| [filler-misses-trailers-and-hints](bugs/filler-misses-trailers-and-hints.md) | exposure | 3 | open |
 | [film-place-by-exiftool](bugs/film-place-by-exiftool.md) | exposure | 3 | fixed |
 | [follower-fills-mount-point](bugs/follower-fills-mount-point.md) | exposure | 3 | fixed |
 | [followers-visits-name-a-holder](bugs/followers-visits-name-a-holder.md) | exposure | 3 | open |
@@ -362,6 +367,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [upgraded-restored-router-revives-dropped-port](bugs/upgraded-restored-router-revives-dropped-port.md) | exposure | 3 | fixed |
 | [visitors-name-an-owner](bugs/visitors-name-an-owner.md) | exposure | 3 | open |
 | [webdav-tells-nickname](bugs/webdav-tells-nickname.md) | exposure | 3 | fixed |
+| [added-close-hides-cut-download](bugs/added-close-hides-cut-download.md) | wrong answer | 1 | fixed |
 | [cut-off-follower-serves-replaced-file](bugs/cut-off-follower-serves-replaced-file.md) | wrong answer | 1 | fixed |
 | [follower-alone-serves-old-files](bugs/follower-alone-serves-old-files.md) | wrong answer | 1 | open |
 | [follower-denies-a-file-that-it-lost](bugs/follower-denies-a-file-that-it-lost.md) | wrong answer | 1 | fixed |
@@ -609,6 +615,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [stop-leaves-event-stream-hanging](bugs/stop-leaves-event-stream-hanging.md) | availability | 3 | fixed |
 | [stop-takes-another-computers-port](bugs/stop-takes-another-computers-port.md) | availability | 3 | fixed |
 | [stopped-holder-is-not-taken-over](bugs/stopped-holder-is-not-taken-over.md) | availability | 3 | fixed |
+| [stopped-original-ignores-hand-holder](bugs/stopped-original-ignores-hand-holder.md) | availability | 3 | open |
 | [trickle-sends-many-hellos](bugs/trickle-sends-many-hellos.md) | availability | 3 | fixed |
 | [udp-forward-answers-from-another-address](bugs/udp-forward-answers-from-another-address.md) | availability | 3 | fixed |
 | [undone-change-takes-site-down](bugs/undone-change-takes-site-down.md) | availability | 3 | open |

@@ -15,7 +15,7 @@ If a site's program answered a large upload with success before it had asked for
 **Tried and failed.** Two other ways were considered and not built. Leaving the field out, and resetting the connection if a request follows, would have let curl 7.88 lose the upload as before.
 Asking for the body before every success would have reset uploads to sites that rightly decline them, such as one that has the file already.
 
-**Elsewhere.** The filter for nicknames and links has the fix, and so has the exchange of the HTTP proxy and `--tell-reader header`. The exchange no longer says `Connection: close` in a request with `Expect`, since a site that repeated it would seem to decline the body.
+**Elsewhere.** The filter for nicknames and links has the fix, and so has the exchange of the HTTP proxy and `--tell-reader header`. The proxy [no longer says `Connection: close` in an upload](added-close-cuts-accepted-upload.md), since a site that repeated it would seem to decline the body.
 
 **Cost.** A site that declines a body without saying `close` is now sent it, and the client is reset if the site then hangs up.
 

@@ -7,6 +7,7 @@ State: fixed. Rank 1. Harm: lost data.
 **Found by.** CI, where `daemon.TestAReceiptSaysWhetherASilentSiteTookTheUpload` failed under the race detector. The test was right.
 
 **How it showed.** The site half-closed, read one byte of six and reset the connection, and the receipt was good. That took a reset which was ahead of the first ack, and came in 1 of 6 runs of the package on busy cores.
+An independent test, by a model, then lost 20 uploads with status 0 on the real programs, and none with the fix.
 
 **Cause.** A receipt was good if the site had taken as much as had been written. A stream that finishes frees what is not acknowledged, and with that forgot that it had been written. So nothing written and nothing taken looked like all of it.
 

@@ -86,7 +86,7 @@ func (p *Program) exchangeFor(v Visitor, r *http.Request) relay.Exchange {
 	}
 	host, _ := mask.hide("Host", cmp.Or(r.Host, v.Link.Block.Host()))
 	return relay.Exchange{
-		Target: relay.PathAndQuery(r), Host: host, Header: header, EditTrailer: edit, OneSite: true,
+		Target: relay.PathAndQuery(r), Host: host, Header: header, EditTrailer: edit, OneSite: true, Vouches: true,
 		KeepFraming: true, // or no other holder could finish the answer
 		EditAnswer:  func(answer *relay.Answer) { headers.EditAll(answer.Header, mask.restore) },
 		Explain:     func(error) (int, string) { return http.StatusBadGateway, noAnswer },

@@ -216,3 +216,22 @@ func TestAnAcceptedUploadInChunksEndsItsConnectionOnlyOnceItIsWhole(t *testing.T
 		t.Errorf("%q was followed by %q, %v", answer, rest, err)
 	}
 }
+
+// Node.js drops what it has not read of a request that says close, as soon as it has answered.
+func TestAnUploadIsNotSaidToBeTheLastOnItsConnection(t *testing.T) {
+	for _, body := range []string{"Content-Length: 4\r\n\r\nbody", "Transfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n"} {
+		kept := make(chan string, 1)
+		send(t, startWith(t, func(conn net.Conn, in *bufio.Reader, r *http.Request) {
+			_, _ = io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+			var got []byte
+			if !r.Close {
+				got, _ = io.ReadAll(r.Body)
+				_, _ = io.Copy(io.Discard, in) // the proxy must end the connection itself
+			}
+			kept <- string(got)
+		}), "PUT http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\n"+body)
+		if got := <-kept; got != "body" {
+			t.Errorf("of %q the site has %q", body, got)
+		}
+	}
+}

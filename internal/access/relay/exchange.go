@@ -43,6 +43,8 @@ type Exchange struct {
 	FromBrowser bool
 	// OneSite says that all requests on the client's connection are for this site, so that it may stay open.
 	OneSite bool
+	// Vouches says that the site trusts what Header says of the client. So a body that it ignores must not pass for a request.
+	Vouches bool
 	// KeepFraming leaves an answer in the site's own chunks, or in none. The client's bytes then do not depend on timing.
 	KeepFraming bool
 }
@@ -98,7 +100,8 @@ func (x Exchange) editTrailer(trailer http.Header) {
 	}
 }
 
-// head returns the request's first line and header.
+// head returns the request's first line and header. It says close only where it must: a site may then drop an upload
+// that it has answered, or give its answer no framing, so that a cut looks like its end.
 func (e *exchange) head() []byte {
 	r, header := e.request, e.Header.Clone()
 	header.Del("Trailer")
@@ -110,8 +113,7 @@ func (e *exchange) head() []byte {
 	} else if r.Header["Content-Length"] != nil {
 		header.Set("Content-Length", strconv.FormatInt(r.ContentLength, 10))
 	}
-	// A site's answer to Expect says by a close that it does not want the body, so that must be no echo.
-	if header.Get("Expect") == "" {
+	if e.Vouches && r.ContentLength != 0 {
 		header.Set("Connection", "close")
 	}
 	if header.Get("Upgrade") != "" {

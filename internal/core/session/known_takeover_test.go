@@ -80,3 +80,11 @@ func TestABusyFeedEndsSoonAfterItsHolderStops(t *testing.T) {
 	}
 	knownbug.Expect(t, "stop-leaves-busy-feed-hanging", breach)
 }
+
+func TestAHolderThatTheFirstKnowsNothingOfFinishesItsAnswer(t *testing.T) {
+	var breach error
+	if _, s := stopHolder(t, false, "GET /", 0, true); s.Err() != nil {
+		breach = fmt.Errorf("another holder is up, and the reader has: %w", s.Err())
+	}
+	knownbug.Expect(t, "stopped-original-ignores-hand-holder", breach)
+}

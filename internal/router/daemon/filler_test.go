@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestAnHTTPAnswerGetsFillerHoweverItEnds(t *testing.T) {
@@ -75,6 +76,30 @@ func TestAnAnswerThatEndsLateTakesOneOfTheSizes(t *testing.T) {
 		}
 		near.Abort()
 	}
+}
+
+func TestAnAnswerWithATrailerGetsFiller(t *testing.T) {
+	owner, reader := pair(t, Options{})
+	body := strings.Repeat("x", 33<<10)
+	answer := fmt.Sprintf("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\nSum: 1\r\n\r\n", len(body), body)
+	host := owner.hold(0)
+	listener, err := owner.Listen(t.Context(), "tcp", "library", 80)
+	check(t, err)
+	near, err := reader.Dial(t.Context(), "tcp", host, 80)
+	check(t, err)
+	defer near.Abort()
+	far, err := listener.Accept()
+	check(t, err)
+	before := reader.bytesReceived()
+	_, err = io.WriteString(far, answer)
+	check(t, err)
+	_, err = io.ReadFull(near, make([]byte, len(answer)))
+	check(t, err)
+	var breach error
+	if took := reader.bytesReceived() - before; took < 64<<10 {
+		breach = fmt.Errorf("an answer of %d bytes has come in %d", len(answer), took)
+	}
+	knownbug.Unsteady(t, "filler-misses-trailers-and-hints", breach) // bytes that are sent twice count too
 }
 
 func (r *router) bytesReceived() (n uint64) {
