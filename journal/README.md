@@ -192,6 +192,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mending-at-once-wipes-follower](bugs/mending-at-once-wipes-follower.md) | lost data | 1 | fixed |
 | [mending-by-another-path-wipes-follower](bugs/mending-by-another-path-wipes-follower.md) | lost data | 1 | fixed |
 | [mending-ends-before-older-files-are-replaced](bugs/mending-ends-before-older-files-are-replaced.md) | lost data | 1 | fixed |
+| [mending-sets-lagging-follower-back](bugs/mending-sets-lagging-follower-back.md) | lost data | 1 | fixed |
 | [mirror-writes-through-short-names](bugs/mirror-writes-through-short-names.md) | lost data | 1 | fixed |
 | [new-router-sets-mirror-back](bugs/new-router-sets-mirror-back.md) | lost data | 1 | fixed |
 | [old-disk-after-an-edit](bugs/old-disk-after-an-edit.md) | lost data | 1 | fixed |
@@ -227,6 +228,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-header-closes-behind-an-upload](bugs/reader-header-closes-behind-an-upload.md) | lost data | 2 | open |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | lost data | 2 | fixed |
+| [whole-backup-sets-follower-back](bugs/whole-backup-sets-follower-back.md) | lost data | 2 | open |
 | [accepted-upload-without-100-is-lost](bugs/accepted-upload-without-100-is-lost.md) | lost data | 3 | fixed |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |
@@ -582,6 +584,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [header-in-pieces-holds-the-router](bugs/header-in-pieces-holds-the-router.md) | availability | 3 | fixed |
 | [herald-forgets-tether-that-it-lists](bugs/herald-forgets-tether-that-it-lists.md) | availability | 3 | fixed |
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
+| [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | availability | 3 | open |
 | [leap-shuts-out-follower-in-step](bugs/leap-shuts-out-follower-in-step.md) | availability | 3 | fixed |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |

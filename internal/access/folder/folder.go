@@ -160,6 +160,8 @@ func (h *Handler) answer(w http.ResponseWriter, r *http.Request, e *errand, hold
 		notFound(w)
 	case part:
 		h.servePart(w, r, found)
+	case whole && holder && h.isCarried(name[1:], slashed(found.place)): // no hash would tell a backup's version from a later one
+		outOfReach(w)
 	case whole:
 		h.serveWhole(w, r, found, holder)
 	case h.isWithheldFront(found):

@@ -146,6 +146,17 @@ func (h *Handler) carryOver(list *lastList, lost losses, mended bool) bool {
 	return fits
 }
 
+// isCarried reports whether lists give an earlier one's word on a file, whatever the disk has now.
+func (h *Handler) isCarried(name, place string) bool {
+	s := &h.stock
+	s.Lock()
+	defer s.Unlock()
+	if !s.lost.cover(name) && !s.lost.cover(place) {
+		return false
+	}
+	return s.had == nil || s.had.Last == nil || !slices.ContainsFunc(s.had.Last.Entries, func(e listedEntry) bool { return e.Further && e.Name == name })
+}
+
 // keepList stores the list that was just made.
 func (h *Handler) keepList(list *lastList) {
 	if !h.keepsStock() {
