@@ -186,7 +186,9 @@ func TestHoldersLearnWhatIsWithdrawnWhileADiskIsAway(t *testing.T) {
 	h, point := withDisk(t, "drive")
 	allowed := true
 	open := func() *Handler {
-		return &Handler{Path: h.Path, Stock: h.Stock, Allowed: func(string, int64, func(filelist.Sum) bool) bool { return allowed }}
+		h = restarted(h)
+		h.Listed, h.Allowed = false, func(string, int64, func(filelist.Sum) bool) bool { return allowed }
+		return h
 	}
 	for _, folder := range []string{h.Path, point} {
 		must(t, os.WriteFile(filepath.Join(folder, "index.md"), []byte("---\nauthor: Ada Quill\n---\n"), 0o600))
@@ -204,8 +206,7 @@ func TestHoldersLearnWhatIsWithdrawnWhileADiskIsAway(t *testing.T) {
 	fill(t, h.Path, "new.txt")
 	allowed = false
 	for range 2 {
-		h = open()
-		expectListed(t, h, "a.txt", "drive/", "drive/d.txt", "drive/"+withheldFront, withheldFront, "new.txt", "scans/", "scans/c.txt", "today.txt")
+		expectListed(t, open(), "a.txt", "drive/", "drive/d.txt", "drive/"+withheldFront, withheldFront, "new.txt", "scans/", "scans/c.txt", "today.txt")
 	}
 	for name, want := range map[string]int{"drive/d.txt": http.StatusFailedDependency, "today.txt": http.StatusFailedDependency, "new.txt": http.StatusOK} {
 		reply := httptest.NewRecorder()
@@ -282,7 +283,7 @@ func TestARestoreIsNoticedWithoutTimesOfBirth(t *testing.T) {
 			was.File = stamp.Sys().(*syscall.Stat_t).Ino //nolint:forcetypeassert // it is Linux
 			h.stock.had = new(*h.stock.had)
 			h.stock.had.Footings = map[string]footing{".": was}
-			if must(t, h.writeStock()); c.away == 0 {
+			if must(t, h.stock.saver.Finish(h.writeStock)); c.away == 0 {
 				h = restarted(h)
 			}
 			expectLoss(t, h, c.want)

@@ -38,7 +38,13 @@ func stocked(t *testing.T, folder string) *Handler {
 	return h
 }
 
-func restarted(h *Handler) *Handler { return &Handler{Path: h.Path, Listed: true, Stock: h.Stock} }
+// awaitStock waits for the writes that a handler has left to a slow disk. It writes nothing itself.
+func awaitStock(h *Handler) { _ = h.stock.saver.Finish(func() error { return nil }) }
+
+func restarted(h *Handler) *Handler {
+	awaitStock(h)
+	return &Handler{Path: h.Path, Listed: true, Stock: h.Stock}
+}
 
 func firstLoss(h *Handler) error {
 	if all := h.Losses(); len(all) > 0 {
@@ -189,7 +195,9 @@ func TestAFileWithABadBlockIsNamedAndNotAwaited(t *testing.T) {
 func FuzzStock(f *testing.F) {
 	folder, stock := f.TempDir(), filepath.Join(f.TempDir(), "stock")
 	must(f, os.WriteFile(filepath.Join(folder, "a.txt"), nil, 0o600))
-	get(&Handler{Path: folder, Listed: true, Stock: stock}, filelist.ListPath)
+	first := &Handler{Path: folder, Listed: true, Stock: stock}
+	get(first, filelist.ListPath)
+	awaitStock(first)
 	genuine, err := os.ReadFile(stock)
 	must(f, err)
 	f.Add(genuine)
