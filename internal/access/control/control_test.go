@@ -25,6 +25,7 @@ import (
 type fake struct {
 	Router
 	t      *testing.T
+	asked  chan struct{}
 	gaveUp chan struct{}
 }
 
@@ -34,6 +35,7 @@ func (f fake) WaitSaved(ctx context.Context, block string) error {
 	if block == "old" {
 		return fmt.Errorf("old: %w", ErrSuperseded)
 	}
+	close(f.asked)
 	<-ctx.Done()
 	close(f.gaveUp)
 	return ctx.Err()
@@ -81,7 +83,7 @@ func serve(t *testing.T, dir string) (Client, fake) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	router, stopped := fake{t: t, gaveUp: make(chan struct{})}, make(chan struct{})
+	router, stopped := fake{t: t, asked: make(chan struct{}), gaveUp: make(chan struct{})}, make(chan struct{})
 	go func() {
 		defer close(stopped)
 		Serve(t.Context(), socket, router)
@@ -109,14 +111,28 @@ func TestSocketIsPrivateAtAnyDepth(t *testing.T) {
 	}
 }
 
+// expiring is a context whose end counts as a deadline that has passed.
+type expiring struct{ context.Context }
+
+func (e expiring) Err() error {
+	if e.Context.Err() != nil {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
 func TestErrorsAndCancellationCross(t *testing.T) {
 	client, router := serve(t, t.TempDir())
 	if err := client.WaitSaved(t.Context(), "old"); !errors.Is(err, ErrSuperseded) {
 		t.Errorf("got %v", err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	if err := client.WaitSaved(ctx, "new"); !errors.Is(err, context.DeadlineExceeded) {
+	go func() {
+		<-router.asked // a router that never hears the request has nothing to give up
+		time.AfterFunc(300*time.Millisecond, cancel)
+	}()
+	if err := client.WaitSaved(expiring{ctx}, "new"); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}
 	<-router.gaveUp
