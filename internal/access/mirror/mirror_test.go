@@ -21,10 +21,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/relay"
 )
 
 type files = map[string]string
@@ -68,9 +70,9 @@ func noise(seed byte, size int) string {
 // A scene is a published folder and a copy of it.
 type scene struct {
 	*testing.T
-	site    *folder.Handler
-	copy    string
-	address string
+	site *folder.Handler
+	copy string
+	dial func() (net.Conn, error)
 	// meddle may answer a request in the site's place.
 	meddle atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	// budget is how many bytes each connection carries before it breaks.
@@ -78,16 +80,29 @@ type scene struct {
 }
 
 func newScene(t *testing.T, content files) *scene {
+	s := newPipedScene(t, content)
+	server := httptest.NewServer(s)
+	t.Cleanup(server.Close)
+	s.dial = func() (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) }
+	return s
+}
+
+// newPipedScene has no sockets, so it can play in virtual time, where a busy machine uses up no patience.
+func newPipedScene(t *testing.T, content files) *scene {
 	s := &scene{T: t, site: &folder.Handler{Path: t.TempDir(), Listed: true}, copy: filepath.Join(t.TempDir(), "copy")}
 	write(t, s.site.Path, content)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if meddle := s.meddle.Load(); meddle == nil || !(*meddle)(w, r) {
-			s.site.ServeHTTP(w, r)
-		}
-	}))
-	t.Cleanup(server.Close)
-	s.address = server.Listener.Addr().String()
+	s.dial = func() (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go relay.ServeHTTP(t.Context(), theirs, s)
+		return ours, nil
+	}
 	return s
+}
+
+func (s *scene) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if meddle := s.meddle.Load(); meddle == nil || !(*meddle)(w, r) {
+		s.site.ServeHTTP(w, r)
+	}
 }
 
 // intercept also has the site send no file with its list, as in release 0.3.0, so that each is asked for.
@@ -108,7 +123,7 @@ func (b breaking) Read(p []byte) (int, error) { return b.left.Read(p) }
 // mirror is a new one each time, as each command is.
 func (s *scene) mirror() *Mirror {
 	return &Mirror{Folder: s.copy, Site: "site", poll: 5 * time.Millisecond, Dial: func(context.Context) (net.Conn, error) {
-		conn, err := net.Dial("tcp", s.address)
+		conn, err := s.dial()
 		if err != nil || s.budget == nil {
 			return conn, err
 		}
@@ -276,18 +291,22 @@ func TestASiteThatNeverDeliversIsGivenUp(t *testing.T) {
 		"too little":  func(w http.ResponseWriter) { fmt.Fprint(w, "x") },
 		"unavailable": func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) },
 	} {
-		s := newScene(t, files{"a": "right"})
-		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-			if r.URL.Path != filelist.ListPath {
-				answer(w)
+		synctest.Test(t, func(t *testing.T) {
+			s := newPipedScene(t, files{"a": "right"})
+			var asked atomic.Bool
+			s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Path != filelist.ListPath {
+					asked.Store(true)
+					answer(w)
+				}
+				return r.URL.Path != filelist.ListPath
+			})
+			m := s.mirror()
+			m.Patience = 200 * time.Millisecond
+			if _, err := m.Sync(t.Context()); err == nil || !asked.Load() || len(read(t, s.copy)) > 0 {
+				t.Errorf("%s: %v", what, err)
 			}
-			return r.URL.Path != filelist.ListPath
 		})
-		m := s.mirror()
-		m.Patience = 200 * time.Millisecond
-		if _, err := m.Sync(t.Context()); err == nil || len(read(t, s.copy)) > 0 {
-			t.Errorf("%s: %v", what, err)
-		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -74,19 +75,21 @@ func TestVerifyRepairsWhateverItsFirstPassMeets(t *testing.T) {
 }
 
 func TestReadingTheCopyUsesUpNoPatience(t *testing.T) {
-	s := newScene(t, files{"a": "right"})
-	m := s.rotten("a")
-	var slow atomic.Bool
-	m.Patience = time.Second
-	m.Guard = func() error { // in place of a large copy
-		if !slow.Swap(true) {
-			time.Sleep(m.Patience)
+	synctest.Test(t, func(t *testing.T) {
+		s := newPipedScene(t, files{"a": "right"})
+		m := s.rotten("a")
+		var slow atomic.Bool
+		m.Patience = time.Second
+		m.Guard = func() error { // in place of a large copy
+			if !slow.Swap(true) {
+				time.Sleep(2 * m.Patience)
+			}
+			return nil
 		}
-		return nil
-	}
-	s.once(filelist.PartPrefix, hangUp)
-	s.sync(m)
-	s.expect(files{"a": "right"})
+		s.once(filelist.PartPrefix, hangUp)
+		s.sync(m)
+		s.expect(files{"a": "right"})
+	})
 }
 
 func TestVerifyNamesDamageThatTheSiteCannotRepair(t *testing.T) {
