@@ -365,22 +365,32 @@ func (s *scene) follow(m *Mirror) (await func(files)) {
 
 func TestAFollowerLetsNoLargeFileHoldUpAChange(t *testing.T) {
 	s := newScene(t, files{"a": "1", "b": "2", "film": noise(1, 2*partSize)})
-	s.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+	// No list shows half of a change. The other half might give its pass nothing to gain, and such a pass waits for its file.
+	var listing sync.Mutex
+	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
 		if strings.HasSuffix(r.URL.Path, "film") {
 			<-s.Context().Done()
 		}
-		return false
+		listing.Lock()
+		defer listing.Unlock()
+		s.site.ServeHTTP(w, r)
+		return true
 	})
+	change := func(text string, dropped ...string) {
+		listing.Lock()
+		defer listing.Unlock()
+		write(t, s.site.Path, files{"a": text})
+		s.drop(dropped...)
+	}
 	m := s.mirror()
 	m.Delete = true
 	await := s.follow(m)
 	await(files{"a": "1", "b": "2"})
-	write(t, s.site.Path, files{"a": "3"})
-	must(t, os.Remove(filepath.Join(s.site.Path, "b")))
+	change("3", "b")
 	await(files{"a": "3"})
-	write(t, s.site.Path, files{"a": ""}) // as any file is for a moment while it is written
+	change("") // as any file is for a moment while it is written
 	await(files{"a": ""})
-	write(t, s.site.Path, files{"a": "4"})
+	change("4")
 	await(files{"a": "4"})
 }
 
