@@ -608,6 +608,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [revoked-download-trickles-on](bugs/revoked-download-trickles-on.md) | availability | 3 | fixed |
 | [roots-keys-remove-blocks-the-member](bugs/roots-keys-remove-blocks-the-member.md) | availability | 3 | fixed |
 | [second-claim-resets-connections](bugs/second-claim-resets-connections.md) | availability | 3 | fixed |
+| [second-lost-disk-keeps-follower-stale](bugs/second-lost-disk-keeps-follower-stale.md) | availability | 3 | open |
 | [second-outage-is-not-taken-over](bugs/second-outage-is-not-taken-over.md) | availability | 3 | open |
 | [shares-outlast-a-slow-spell](bugs/shares-outlast-a-slow-spell.md) | availability | 3 | fixed |
 | [silent-file-holds-up-change-after-deletion](bugs/silent-file-holds-up-change-after-deletion.md) | availability | 3 | open |

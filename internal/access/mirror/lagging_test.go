@@ -43,3 +43,19 @@ func TestAFollowerThatHasMissedALostFileListsTheRest(t *testing.T) {
 	}
 	knownbug.Expect(t, "lagging-follower-blocks-mending", breach)
 }
+
+func TestAFollowerSoonAsksAgainForAFileWhoseDiskMayBeBack(t *testing.T) {
+	page := filelist.Entry{Name: "page", Size: 1, Sum: filelist.Sum{1}}
+	p := &pass{Mirror: &Mirror{}, list: &listing{entries: []filelist.Entry{page}, faulty: true}, strikes: map[string]strike{}, failed: FilesError{}}
+	for range 10 {
+		p.fail(page, errSiteCannotRead)
+	}
+	last := p.strikes[page.Name]
+	last.last = last.last.Add(-15 * time.Second)
+	p.strikes[page.Name] = last
+	var breach error
+	if forgive(p.strikes, p.list); p.strikes[page.Name].count >= maxStrikes { // the list is the same while another disk is away
+		breach = fmt.Errorf("it waits for %v", last.rest)
+	}
+	knownbug.Expect(t, "second-lost-disk-keeps-follower-stale", breach)
+}
