@@ -64,6 +64,7 @@ type Filter struct {
 	err  error
 
 	start, end []byte // of the first line so far
+	binary     bool   // that has a zero byte, which no request has
 	message    message
 	question   *question // the request being read
 
@@ -169,6 +170,7 @@ func (f *Filter) firstLine() error {
 	f.start = append(f.start, line[:min(len(line), startSize-len(f.start))]...)
 	f.end = append(f.end, line[max(0, len(line)-endSize):]...)
 	f.end = f.end[max(0, len(f.end)-endSize):]
+	f.binary = f.binary || bytes.IndexByte(line, 0) >= 0
 	f.pass(len(line))
 	if !ended {
 		return err
@@ -176,13 +178,13 @@ func (f *Filter) firstLine() error {
 	if len(bytes.TrimSpace(f.end)) > 0 { // RFC 9112, 2.2
 		err = f.begin()
 	}
-	f.start, f.end = nil, nil
+	f.start, f.end, f.binary = nil, nil, false
 	return err
 }
 
 func (f *Filter) beginRequest() error {
 	switch version := requestEnd.FindSubmatch(f.end); {
-	case version == nil:
+	case version == nil || f.binary:
 		f.left = toTheEnd
 	case string(version[1]) != "1":
 		return f.giveUp(nil, ErrUnreadable)

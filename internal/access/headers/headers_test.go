@@ -75,3 +75,12 @@ func TestAStrictFilterEndsInOrderOnlyIfItHasPassedAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveThatStartsWithARequestIsNotEdited(t *testing.T) {
+	archive := "request.txt" + strings.Repeat("\x00", 501) + someRequests
+	for _, slowly := range []bool{false, true} {
+		if got := exchange(t, archive, "", shout, slowly); got != archive {
+			t.Errorf("got %q", got)
+		}
+	}
+}
