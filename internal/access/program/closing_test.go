@@ -2,7 +2,10 @@ package program
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
@@ -47,4 +50,21 @@ func TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads(t *testing.T) {
 		breach = errors.New("the upload says close, so Node.js drops it once it has answered")
 	}
 	knownbug.Expect(t, "reader-header-closes-behind-an-upload", breach)
+}
+
+func TestALateFirstRequestReachesAProgramThatEndsIdleConnections(t *testing.T) {
+	listener := listen(t, "tcp", "127.0.0.1:0")
+	p := New(home.Service{TellReader: home.ByHeader, Target: listener.Addr().String(), Insist: true})
+	visitor, err := begin(t, p, Visitor{})
+	check(t, err)
+	idle, err := listener.Accept()
+	check(t, errors.Join(err, idle.Close()))
+	go func() { _ = http.Serve(listener, http.NotFoundHandler()) }()
+	_, err = io.WriteString(visitor, lastGet+"\r\n")
+	check(t, err)
+	var breach error
+	if got, _ := io.ReadAll(visitor); !strings.HasPrefix(string(got), "HTTP/1.1 404") {
+		breach = fmt.Errorf("the program is up, and the visitor gets %.30q", got)
+	}
+	knownbug.Expect(t, "reader-header-502-on-idle-connection", breach)
 }

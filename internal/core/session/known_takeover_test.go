@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
+	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
@@ -83,8 +85,20 @@ func TestABusyFeedEndsSoonAfterItsHolderStops(t *testing.T) {
 
 func TestAHolderThatTheFirstKnowsNothingOfFinishesItsAnswer(t *testing.T) {
 	var breach error
-	if _, s := stopHolder(t, false, "GET /", 0, true); s.Err() != nil {
+	if _, s := stopHolder(t, func(r *rig, _ *Manager) { r.holder.Shared = false }, "GET /", 0, true); s.Err() != nil {
 		breach = fmt.Errorf("another holder is up, and the reader has: %w", s.Err())
 	}
 	knownbug.Expect(t, "stopped-original-ignores-hand-holder", breach)
+}
+
+func TestAReaderWaitsForAFollowerThatStillLooksForOthers(t *testing.T) {
+	r, s := stopHolder(t, func(_ *rig, follower *Manager) {
+		ready := follower.Loop.Now() + 8*time.Second
+		follower.Elsewhere = func(claim.Address, Service) bool { return follower.Loop.Now() < ready }
+	}, "GET /", 0, true)
+	var breach error
+	if r.step(10 * second); s.Err() != nil {
+		breach = fmt.Errorf("a follower serves after 8 s, and the reader has: %w", s.Err())
+	}
+	knownbug.Expect(t, "stop-outruns-a-busy-follower", breach)
 }

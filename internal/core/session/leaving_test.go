@@ -76,13 +76,15 @@ func TestAReaderWithNoRoomHearsThatItsHolderStops(t *testing.T) {
 
 // stopInMidAnswer stops the first of a block's two holders, with so many bytes on their way. It returns once that has left.
 func stopInMidAnswer(t *testing.T, early string, underWay int, otherIsUp bool) (*rig, *Stream) {
-	return stopHolder(t, true, early, underWay, otherIsUp)
+	return stopHolder(t, func(*rig, *Manager) {}, early, underWay, otherIsUp)
 }
 
-func stopHolder(t *testing.T, knowsOfOther bool, early string, underWay int, otherIsUp bool) (*rig, *Stream) {
+// stopHolder is stopInMidAnswer, with a chance to change the rig and the other holder first.
+func stopHolder(t *testing.T, prepare func(*rig, *Manager), early string, underWay int, otherIsUp bool) (*rig, *Stream) {
 	r, answer := newRig(), webAnswer("10:00:00", 1)
 	all := r.holders(2)
-	r.holder.Shared = knowsOfOther
+	r.holder.Shared = true
+	prepare(r, all[1])
 	s := r.dialFirstHolder(Service{Port: 80}, early)
 	_, _ = s.Write([]byte("GET /"[len(early):]))
 	r.step(5)
