@@ -132,6 +132,8 @@ type home struct {
 	prefix4 string // of its public address
 	public4 string
 	public6 string
+
+	portService *launch.Process // on the gateway, if it offers ports
 }
 
 const (

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/harness/launch"
@@ -115,6 +116,36 @@ func TestAFriendInCommonBringsTwoGatewaysTogether(t *testing.T) {
 	meet("meeting after a restart, alone")
 }
 
+func TestASlowGatewayGetsItsPortBack(t *testing.T) {
+	net := newInternet(t)
+	net.prefix = "198.20"
+	h := net.addHome(symmetric).withoutIPv6()
+	h.offerPorts("enable_natpmp=no\nenable_upnp=yes")
+	r := h.startRouter("")
+	r.wick("friend", "add", "away", net.addHome(symmetric).startRouter("").wick("card")) // so that it goes on asking
+	awaitReceipt := func(what string, want bool) {
+		eventually(t, what, func(context.Context) error {
+			if receipt, err := os.ReadFile(filepath.Join(r.dir, "gateway.json")); strings.Contains(string(receipt), `"tcp"`) != want {
+				return fmt.Errorf("the receipt is %q: %w", receipt, err)
+			}
+			return nil
+		})
+	}
+	awaitReceipt("port given", true)
+
+	must(t, h.portService.Signal(syscall.SIGSTOP))
+	r.wick("set", "public_addresses", "home.test:7465")
+	awaitReceipt("giving back has begun", false)
+	time.Sleep(1500 * time.Millisecond)
+	must(t, h.portService.Signal(syscall.SIGCONT))
+	eventually(t, "port given back", func(context.Context) error {
+		if rules := h.gateway.sh("nft list table inet ports"); strings.Contains(rules, "dnat") {
+			return fmt.Errorf("%s", rules)
+		}
+		return nil
+	})
+}
+
 // offerPorts runs a real port mapping service on the gateway, and returns what stops it and clears its rules.
 func (h *home) offerPorts(settings string) (stop func()) {
 	if _, err := exec.LookPath("miniupnpd"); err != nil {
@@ -138,6 +169,7 @@ upnp_nat_chain=arriving
 upnp_nat_postrouting_chain=leaving
 `), 0o600))
 	service := h.gateway.start(launch.Command(context.Background(), "miniupnpd", "-d", "-f", filepath.Join(folder, "conf"), "-P", filepath.Join(folder, "pid")))
+	h.portService = service
 	eventually(h.t, "the gateway's service", func(context.Context) error {
 		return h.gateway.do(exec.Command("sh", "-c", "ss -Hlun | grep -E ':(5351|1900) '").Run)
 	})

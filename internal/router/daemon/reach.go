@@ -21,9 +21,10 @@ import (
 const (
 	// While a friend is down, the gateway may have restarted or be another one.
 	// It is asked every reachRetry then, and after news no sooner than askGap.
-	reachRetry  = 15 * time.Second
-	askGap      = 3 * time.Second
-	releaseWait = time.Second
+	reachRetry = 15 * time.Second
+	askGap     = 3 * time.Second
+	// Giving a port back takes up to four requests. A router that is stopping cannot wait as long for them.
+	releaseWait, lastReleaseWait = 12 * time.Second, time.Second
 )
 
 // reach is all that keeps friends able to reach the router, beyond its UDP
@@ -138,7 +139,7 @@ func (d *Daemon) keepReachable() {
 		wait = min(retryAfter(d.saveTold()), d.retryListening(), d.renew(&lease))
 	}
 	d.saveTold()
-	lease.release()
+	lease.release(context.Background(), lastReleaseWait)
 }
 
 func (d *Daemon) retryListening() time.Duration {
@@ -194,22 +195,24 @@ type portLease struct {
 }
 
 // release leaves alone a receipt from before a crash, until the gateway has been asked again.
-func (l *portLease) release() {
+// If ctx ends meanwhile, the port is left for another call.
+func (l *portLease) release(ctx context.Context, wait time.Duration) {
 	if !l.Address.IsValid() {
 		return
 	}
 	_ = os.Remove(l.path) // first, since the port may go to another computer at once
-	ctx, cancel := context.WithTimeout(context.Background(), releaseWait)
+	waiting, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	l.Release(ctx)
-	l.Mapping = gateway.Mapping{}
+	if l.Release(waiting); ctx.Err() == nil {
+		l.Mapping = gateway.Mapping{}
+	}
 }
 
 // renew asks the gateway for the port, and returns when to do so again.
 func (d *Daemon) renew(lease *portLease) time.Duration {
 	request, anyDown := d.wantedPort()
 	if request != lease.request {
-		lease.release()
+		lease.release(d.running, releaseWait)
 		lease.request, lease.asked = request, time.Time{}
 		d.showMapping(netip.AddrPort{}, "")
 	}
