@@ -30,6 +30,7 @@ func TestARekeyBeatsAnUnlistingThatNobodyHasSeen(t *testing.T) {
 }
 
 func TestPaperBringsABlockBackPublicOnlyIfItAlwaysWas(t *testing.T) {
+	t.Parallel()
 	d := granting(t)
 	backup := read(d).State.Blocks[0]
 	for i, step := range []struct {
@@ -65,6 +66,7 @@ func TestPaperRevivesNoRevokedLinkOfAnUpgradedBlock(t *testing.T) {
 }
 
 func TestNoOldBackupMakesALinkForARevokedReader(t *testing.T) {
+	t.Parallel()
 	for _, age := range []func(*Block){func(*Block) {}, asOfVersion2} {
 		for renewalsBefore := range 3 {
 			d := newDir(t)
@@ -103,6 +105,7 @@ func renewByOne(o Owner, b *Block) {
 }
 
 func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
+	t.Parallel()
 	for missed := range 2 * endedAhead {
 		for _, rekeysFirst := range []bool{false, true} {
 			o, b := holder(t, AsBefore)
@@ -131,6 +134,7 @@ func TestAnHeirsNewLinksAreNoneThatItsFriendsHaveMissed(t *testing.T) {
 }
 
 func TestHeirsWhoseClocksAreBehindSeldomMakeTheSameLinks(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) { // in the year 2000
 		o, b := holder(t, AsBefore)
 		made := map[claim.Link]bool{}
@@ -183,8 +187,12 @@ func TestAPlainRekeyNeverGoesToLinksThatARivalMadeUnseen(t *testing.T) {
 }
 
 func TestHeirsThatRenewInTurnNeverMakeTheSameLinks(t *testing.T) {
+	t.Parallel()
 	for _, apart := range []time.Duration{2 * time.Second, 4 * time.Minute, 24 * time.Hour} {
-		heirsInTurn(t, apart)
+		t.Run(apart.String(), func(t *testing.T) {
+			t.Parallel()
+			heirsInTurn(t, apart)
+		})
 	}
 }
 
