@@ -18,6 +18,10 @@ func TestEditionsThatCouldNotBeWrittenStayOwed(t *testing.T) {
 	if err := owner.Mint("essays", home.AsBefore); err != nil {
 		t.Fatal(err)
 	}
+	synctest.Test(t, func(t *testing.T) { keepOnceTheFolderIsBack(t, owner) }) // in virtual time, no real disk is too slow
+}
+
+func keepOnceTheFolderIsBack(t *testing.T, owner home.Owner) {
 	folder, name := filepath.Join(t.TempDir(), "away"), owner.State.Blocks[0].Address.Host()
 	e := &editions{path: filepath.Join(folder, "editions.json")}
 	var stored holders.Stored
