@@ -194,6 +194,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [mending-ends-before-older-files-are-replaced](bugs/mending-ends-before-older-files-are-replaced.md) | lost data | 1 | fixed |
 | [mending-sets-lagging-follower-back](bugs/mending-sets-lagging-follower-back.md) | lost data | 1 | fixed |
 | [mirror-writes-through-short-names](bugs/mirror-writes-through-short-names.md) | lost data | 1 | fixed |
+| [new-reader-holes-upload-to-old-site](bugs/new-reader-holes-upload-to-old-site.md) | lost data | 1 | fixed |
 | [new-router-sets-mirror-back](bugs/new-router-sets-mirror-back.md) | lost data | 1 | fixed |
 | [old-disk-after-an-edit](bugs/old-disk-after-an-edit.md) | lost data | 1 | fixed |
 | [old-disk-undoes-new-commands](bugs/old-disk-undoes-new-commands.md) | lost data | 1 | fixed |
@@ -228,8 +229,8 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [reader-header-closes-behind-an-upload](bugs/reader-header-closes-behind-an-upload.md) | lost data | 2 | open |
 | [republishing-ends-set-back](bugs/republishing-ends-set-back.md) | lost data | 2 | fixed |
 | [running-original-heeds-its-renewed-copy](bugs/running-original-heeds-its-renewed-copy.md) | lost data | 2 | fixed |
-| [whole-backup-sets-follower-back](bugs/whole-backup-sets-follower-back.md) | lost data | 2 | open |
 | [tar-is-edited-as-http](bugs/tar-is-edited-as-http.md) | lost data | 2 | fixed |
+| [whole-backup-sets-follower-back](bugs/whole-backup-sets-follower-back.md) | lost data | 2 | open |
 | [accepted-upload-without-100-is-lost](bugs/accepted-upload-without-100-is-lost.md) | lost data | 3 | fixed |
 | [follower-drops-page-added-to-unfilled-folder](bugs/follower-drops-page-added-to-unfilled-folder.md) | lost data | 3 | fixed |
 | [nickname-drops-unfinished-line](bugs/nickname-drops-unfinished-line.md) | lost data | 3 | fixed |

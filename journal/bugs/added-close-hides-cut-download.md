@@ -14,7 +14,7 @@ A download from a Jetty server that died looked complete, if it came by the HTTP
 
 **Tried and failed.** Nothing.
 
-**Elsewhere.** Under `--tell-reader header`, [a request with a body still says close](reader-header-closes-behind-an-upload.md). A site that never frames its answers has this fault over a direct connection too.
+**Elsewhere.** [Some uploads still say close](reader-header-closes-behind-an-upload.md). A site that never frames its answers has this fault over a direct connection too.
 
 **Cost.** RFC 9112, 9.6 advises the field for a connection that will not be used again. The site now learns of the end only when it comes.
 

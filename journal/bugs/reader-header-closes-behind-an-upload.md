@@ -2,7 +2,7 @@
 
 State: open. Rank 2. Harm: lost data.
 
-With `--tell-reader header`, a program is told that each upload is the last request on its connection. Node.js then drops an upload that it answers before it has read it, and the sender sees success. Let your program read before it answers. An answer from Jetty to such a request can also look complete when it was cut off.
+A program is told that an upload is the last request on its connection if it has `--tell-reader header`, or if the upload comes by the HTTP proxy without a length. Node.js then drops an upload that it answers before it has read it, and the sender sees success. Let your program read before it answers. An answer from Jetty to such a request can also look complete when it was cut off.
 
 **Found by.** An independent test of the connectors, by a model, as part of [added-close-cuts-accepted-upload](added-close-cuts-accepted-upload.md). The case of Jetty is inferred from [its downloads](added-close-hides-cut-download.md).
 
@@ -11,6 +11,7 @@ With `--tell-reader header`, a program is told that each upload is the last requ
 **Cause.** The request says `Connection: close`.
 
 **Tried and failed.** Leaving the field out was built, and the finder's script passed. It was taken back: a program that ignores a body, as Python's `http.server` can, would read it as a second request, whose `Wick-Reader` the visitor has chosen.
+For uploads without a length it was taken back too, since [others then lost their middle](new-reader-holes-upload-to-old-site.md).
 Three other ways were judged by reading. Sending every body in chunks would break programs that take none. Holding the answer back shows nothing, since Node.js drops bytes that it has already read from the system. Searching bodies for requests would refuse texts about HTTP.
 
 **Test.** `program.TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads`, which is expected to fail. `program.TestNoBodyCanPassForARequestWithAnotherReader` guards what the field protects.

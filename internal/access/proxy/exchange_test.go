@@ -217,21 +217,31 @@ func TestAnAcceptedUploadInChunksEndsItsConnectionOnlyOnceItIsWhole(t *testing.T
 	}
 }
 
+// keptOf returns what a site has of an upload that it answers first, if it reads on only when told, or not told, of a close.
+func keptOf(t *testing.T, body string, needsClose bool) string {
+	kept := make(chan string, 1)
+	send(t, startWith(t, func(conn net.Conn, in *bufio.Reader, r *http.Request) {
+		_, _ = io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+		var got []byte
+		if r.Close == needsClose {
+			got, _ = io.ReadAll(r.Body)
+			_, _ = io.Copy(io.Discard, in) // the proxy must end the connection itself
+		}
+		kept <- string(got)
+	}), "PUT http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\n"+body)
+	return <-kept
+}
+
 // Node.js drops what it has not read of a request that says close, as soon as it has answered.
 func TestAnUploadIsNotSaidToBeTheLastOnItsConnection(t *testing.T) {
-	for _, body := range []string{"Content-Length: 4\r\n\r\nbody", "Transfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n"} {
-		kept := make(chan string, 1)
-		send(t, startWith(t, func(conn net.Conn, in *bufio.Reader, r *http.Request) {
-			_, _ = io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
-			var got []byte
-			if !r.Close {
-				got, _ = io.ReadAll(r.Body)
-				_, _ = io.Copy(io.Discard, in) // the proxy must end the connection itself
-			}
-			kept <- string(got)
-		}), "PUT http://a.wick/ HTTP/1.1\r\nHost: a.wick\r\n"+body)
-		if got := <-kept; got != "body" {
-			t.Errorf("of %q the site has %q", body, got)
-		}
+	if got := keptOf(t, "Content-Length: 4\r\n\r\nbody", false); got != "body" {
+		t.Errorf("the site has %q", got)
+	}
+}
+
+// Go's server drops the start of what it has not read, unless the request says close. Only a length would show the gap.
+func TestAnUploadInChunksIsSaidToBeTheLast(t *testing.T) {
+	if got := keptOf(t, "Transfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n", true); got != "body" {
+		t.Errorf("the site has %q", got)
 	}
 }

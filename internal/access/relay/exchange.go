@@ -113,7 +113,8 @@ func (e *exchange) head() []byte {
 	} else if r.Header["Content-Length"] != nil {
 		header.Set("Content-Length", strconv.FormatInt(r.ContentLength, 10))
 	}
-	if e.Vouches && r.ContentLength != 0 {
+	// Without it, a server in Go that answers first drops chunks from the middle unnoticed. Holders of 0.3.1 are such servers.
+	if r.ContentLength == inChunks || e.Vouches && r.ContentLength != 0 {
 		header.Set("Connection", "close")
 	}
 	if header.Get("Upgrade") != "" {
