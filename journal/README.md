@@ -589,6 +589,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [hostile-guards-keep-a-site-down](bugs/hostile-guards-keep-a-site-down.md) | availability | 3 | open |
 | [lagging-follower-blocks-mending](bugs/lagging-follower-blocks-mending.md) | availability | 3 | open |
 | [leap-shuts-out-follower-in-step](bugs/leap-shuts-out-follower-in-step.md) | availability | 3 | fixed |
+| [long-header-asks-for-declined-upload](bugs/long-header-asks-for-declined-upload.md) | availability | 3 | fixed |
 | [long-outage](bugs/long-outage.md) | availability | 3 | fixed |
 | [markdown-searches-without-end](bugs/markdown-searches-without-end.md) | availability | 3 | fixed |
 | [mending-a-second-disk-freezes-site](bugs/mending-a-second-disk-freezes-site.md) | availability | 3 | open |

@@ -14,4 +14,4 @@ A program is told that an upload is the last request on its connection if it has
 For uploads without a length it was taken back too, since [others then lost their middle](new-reader-holes-upload-to-old-site.md).
 Three other ways were judged by reading. Sending every body in chunks would break programs that take none. Holding the answer back shows nothing, since Node.js drops bytes that it has already read from the system. Searching bodies for requests would refuse texts about HTTP.
 
-**Test.** `program.TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads`, which is expected to fail. `program.TestNoBodyCanPassForARequestWithAnotherReader` guards what the field protects.
+**Test.** `program.TestAProgramThatIsToldItsReaderMayAnswerBeforeItReads` and `proxy.TestASiteThatHeedsACloseKeepsAnUploadInChunks`, which are expected to fail. `program.TestNoBodyCanPassForARequestWithAnotherReader` guards what the field protects.

@@ -10,9 +10,10 @@ A tar archive whose first file was a saved HTTP request was edited on its way to
 
 **Cause.** The filter took a stream for HTTP by the end of its first line alone. Here that line began with the archive's binary header.
 
-**Fix.** A first line with a zero byte is another protocol, and the stream passes unchanged. No HTTP client sends one there, so no request escapes the filter by this.
+**Fix.** A stream whose first line has a zero byte is another protocol, and passes unchanged. No HTTP client sends one there, so no request escapes the filter by this.
 
-**Tried and failed.** Nothing. A stricter grammar for the line was not built, since a client that sends a raw space or accent in its path would then show its link.
+**Tried and failed.** The first fix looked at every request's first line, so a stray zero byte between two requests would have ended the editing. A model that tested it saw that by reading, and `headers.TestAStrayZeroByteEndsNoEditing` guards it.
+A stricter grammar for the line was not built, since a client that sends a raw space or accent in its path would then show its link.
 
 **Elsewhere.** A saved request that is sent by itself cannot be told from a real one, and is still edited. Answers are known by their first bytes, and had no such fault.
 

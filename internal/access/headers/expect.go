@@ -1,9 +1,13 @@
 package headers
 
 import (
+	"bufio"
 	"bytes"
 	"regexp"
 )
+
+// maxAwaited is how much of a header is searched for a close.
+const maxAwaited = 16 << 10
 
 var (
 	headerEnd = regexp.MustCompile(`\n\r?\n`)
@@ -26,11 +30,14 @@ func (f *Filter) askForBody() error {
 		if end != nil {
 			header = header[:end[1]]
 		}
-		if end != nil || len(header) == f.in.Size() {
+		if end != nil || len(header) >= maxAwaited {
 			if f.continued = !saysClose.Match(header); f.continued {
 				f.out.WriteString("HTTP/1.1 100 Continue\r\n\r\n")
 			}
 			return nil
+		}
+		if len(header) == f.in.Size() {
+			f.in = bufio.NewReaderSize(f.in, maxAwaited)
 		}
 		if _, err := f.in.Peek(len(header) + 1); err != nil {
 			f.pass(len(header))

@@ -58,7 +58,10 @@ func TestAClientIsAskedForAnUploadThatIsAcceptedUnasked(t *testing.T) {
 		start        = "HTTP/1.1 202 Accepted\r\nContent-Length: 19\r\n"
 		body, closes = "\r\nConnection: close\r\n", "Connection: close\r\n"
 	)
+	long := start + "Policy: " + strings.Repeat("a", 5000) + "\r\n"
 	for _, c := range []struct{ sent, reply, want string }{
+		{expecting, long + body, asking + long + body},
+		{expecting, long + closes + body, long + closes + body},
 		{expecting, start + body, asking + start + body},
 		{expecting, hint + start + body, hint + asking + start + body},
 		{expecting, asking + start + body, asking + start + body},

@@ -184,7 +184,7 @@ func (f *Filter) firstLine() error {
 
 func (f *Filter) beginRequest() error {
 	switch version := requestEnd.FindSubmatch(f.end); {
-	case version == nil || f.binary:
+	case version == nil || f.binary && f.question == nil:
 		f.left = toTheEnd
 	case string(version[1]) != "1":
 		return f.giveUp(nil, ErrUnreadable)

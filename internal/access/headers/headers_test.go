@@ -84,3 +84,10 @@ func TestAnArchiveThatStartsWithARequestIsNotEdited(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrayZeroByteEndsNoEditing(t *testing.T) {
+	const request = "GET / HTTP/1.1\r\nX: field\r\n\r\n"
+	if got := exchange(t, request+"\x00"+request, "", shout, false); strings.Contains(got, "field") {
+		t.Errorf("got %q", got)
+	}
+}
