@@ -149,7 +149,7 @@ func TestAStrangerGetsNeitherAByteNorAnEarlyClose(t *testing.T) {
 
 func TestACrowdOfStrangersNeitherBlocksNorEndsAFriendsConnection(t *testing.T) {
 	a, b := newEnd(t), newEnd(t)
-	crowd := func() (first net.Conn) {
+	crowd := func(meanwhile func()) (first net.Conn) {
 		for i := range 2 * maxStrangers {
 			conn, err := net.Dial("tcp", b.way.Address.String())
 			check(t, err)
@@ -157,15 +157,24 @@ func TestACrowdOfStrangersNeitherBlocksNorEndsAFriendsConnection(t *testing.T) {
 			if i == 0 {
 				first = conn
 			}
+			meanwhile()
 		}
 		return first
 	}
-	crowd()
+	crowd(func() {})
 	a.Send(0, b.way, hello)
 	from := b.expect(hello)
 	b.Send(0, from, hello)
 	a.expect(hello)
-	if _, err := crowd().Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+	speak := func() { // as a tunnel does, or quietAfter would end the connection on a slow machine
+		a.Send(0, b.way, hello)
+		if now := b.expect(hello); now != from {
+			t.Fatalf("the friend had to call again, from %v", now)
+		}
+		b.Send(0, from, hello)
+		a.expect(hello)
+	}
+	if _, err := crowd(speak).Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the oldest stranger: %v", err)
 	}
 	b.Send(0, from, hello)
