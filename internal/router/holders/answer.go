@@ -123,6 +123,7 @@ func (s *Site) answer(ctx context.Context, q *question, shared *home.Shared, unl
 		raise(s.called) // after a long time alone, the next look is minutes away
 	}
 	s.contacted(q.Key, &q.position)
+	a.Floor, a.LastTag = new(s.stored()).floorToPass()
 	if !s.More && q.Digest != a.Digest && (a.fromFirst() || a.Heard > q.Heard) {
 		a.Shared = shared
 	}

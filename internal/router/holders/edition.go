@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
@@ -21,6 +22,9 @@ type edition struct {
 	// Seal is the key under which mirrors are told the numbers. It is the first holder's, and no other router's.
 	Seal home.Key `json:"seal,omitzero"`
 }
+
+// reached returns a number that the first holder has surely taken. A copy that was deleted has only that of its links.
+func (e *edition) reached() uint64 { return cmp.Or(e.Copied, e.Heard) }
 
 // Stored is what a Site starts from.
 type Stored struct {

@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -94,6 +95,24 @@ func (s *Site) heedFloor() {
 	})
 }
 
+// floorToPass returns the floor to tell another holder, or zero. One with a mark was never in the mesh, and binds only this follower.
+// One that its own files have not reached may be forged, or from a lost time.
+func (e *Stored) floorToPass() (number uint64, lastTag string) {
+	if e.Floor == 0 || e.Floor != unmarked(e.Floor) || e.Floor > e.reached() || e.Later != 0 || e.Foreign {
+		return 0, ""
+	}
+	return e.Floor, e.Tag
+}
+
+// takesFloor reports whether a follower is bound by the floor of a holder that hands it a new claim, or has no files to outrank it with.
+// The same files under an earlier number are spared, since their waiver may be as much out of reach as the floor.
+func (s *Site) takesFloor(a *answer, e Stored) bool {
+	b := s.State().BlockAt(s.Block)
+	newClaim := a.Shared != nil && b != nil && !bytes.Equal(a.Shared.Claim, b.Claim[:])
+	spared := e.Tag != "" && e.Tag == a.LastTag
+	return (newClaim || a.Lost) && !spared && s.hasFiles() && s.sameFolder(a) && a.Seal == e.Seal && a.comesFrom(s.latest(e))
+}
+
 // watchFloor catches what a split brings when it heals.
 func (s *Site) watchFloor(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -135,6 +154,9 @@ func (s *Site) expect(a *answer) {
 	// A lagging follower's knowledge of which files are old cannot be copied. One that has been away has none of its own.
 	if a.Lagging && s.sameFolder(a) && a.Seal == e.Seal && (a.Tag != "" && a.Copied >= s.latest(e) || s.now().heardAt.IsZero() && a.latest() > s.latest(e)) {
 		s.keep(func(e *Stored) { e.Floor = max(e.Floor, a.latest()) })
+	}
+	if a.Floor > e.Floor && s.takesFloor(a, e) {
+		s.keep(func(e *Stored) { e.Floor = max(e.Floor, min(a.Floor, a.reached())) })
 	}
 	if !s.hasFiles() || !a.fromFirst() || !s.sameFolder(a) || a.Seal != e.Seal || e.Seal == (home.Key{}) {
 		return

@@ -442,7 +442,7 @@ func (s *Site) judge(ctx context.Context, a *peer) {
 		s.keep(func(e *Stored) {
 			e.PutBack = e.PutBack && a.OutOfDate
 			if e.Copied, e.Tag = max(e.Copied, a.Copied), a.Tag; a.fromFirst() { // a floor from under an earlier claim may be forged
-				e.Floor, e.Former, e.Foreign, e.Wary = inMesh.number, 0, false, false
+				e.Floor, e.Former, e.Foreign, e.Wary = max(inMesh.number, min(a.Floor, a.Copied)), 0, false, false
 			}
 		})
 	}

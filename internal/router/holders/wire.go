@@ -40,6 +40,10 @@ type answer struct {
 	Key     home.Key  `json:"key,omitzero"`  // the answering follower's; zero for the first holder
 	Port    home.Port `json:"port,omitzero"` // of the folder that the edition is of
 	position
+	// Floor is one that the mesh was given, perhaps under a serving key that the asker never had. Release 0.3.1 leaves it out.
+	Floor uint64 `json:"floor,omitempty"`
+	// LastTag goes with that. It is the tag that the holder has stored, even if it has lost those files.
+	LastTag string `json:"last_tag,omitempty"`
 	// Void is a floor that does not bind the asker: it is from another past than the asker's files, which may be the later ones.
 	Void uint64 `json:"void,omitempty"`
 	// Again says that the first holder has lost the asker's files, and that they are of this very folder, even if it was unpublished since.
