@@ -420,6 +420,7 @@ Each bug has a file that says who found it, how it showed, its cause, its fix an
 | [follower-on-old-disk-serves-old-files](bugs/follower-on-old-disk-serves-old-files.md) | wrong answer | 2 | fixed |
 | [full-follower-stops-its-clock](bugs/full-follower-stops-its-clock.md) | wrong answer | 2 | fixed |
 | [full-lender-hides-a-follower](bugs/full-lender-hides-a-follower.md) | wrong answer | 2 | fixed |
+| [in-step-after-one-slow-walk](bugs/in-step-after-one-slow-walk.md) | wrong answer | 2 | fixed |
 | [interim-answers-for-another-site](bugs/interim-answers-for-another-site.md) | wrong answer | 2 | fixed |
 | [last-sync-fails-and-is-denied](bugs/last-sync-fails-and-is-denied.md) | wrong answer | 2 | fixed |
 | [leap-puts-old-files-before-later-ones](bugs/leap-puts-old-files-before-later-ones.md) | wrong answer | 2 | fixed |

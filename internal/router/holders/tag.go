@@ -24,9 +24,13 @@ type walked struct {
 	files        Files
 	tag          string
 	began, ended time.Time
+	afterSlow    bool // the walk before it took tagWait or more
 }
 
 func (w *walked) took() time.Duration { return w.ended.Sub(w.began) }
+
+// large reports whether the folder is too large to wait for. One slow walk may only have met a disk that was asleep.
+func (w *walked) large() bool { return w.afterSlow && w.took() >= tagWait }
 
 // tag returns that of the files which are published here, or "" if there is no list of them just now.
 func (s *Site) tag(ctx context.Context) string {
@@ -39,7 +43,7 @@ func (s *Site) tag(ctx context.Context) string {
 // freshTag is like tag, but misses no change that was made before the call, unless the folder is too large to wait for.
 func (s *Site) freshTag(ctx context.Context) string {
 	asked := time.Now()
-	stale := func(last *walked) bool { return last.began.Before(asked) && last.took() < tagWait }
+	stale := func(last *walked) bool { return last.began.Before(asked) && !last.large() }
 	if s.tagUnless(ctx, stale) == "" {
 		return ""
 	}
@@ -56,7 +60,7 @@ func (s *Site) tagUnless(ctx context.Context, stale func(*walked) bool) string {
 		case <-s.tags.walks.DoChan("", func() (any, error) {
 			began := time.Now()
 			tag, err := files.Tag()
-			s.tags.last.Store(&walked{files, tag, began, time.Now()})
+			s.tags.last.Store(&walked{files, tag, began, time.Now(), last != nil && last.took() >= tagWait})
 			if err != nil && s.Following == nil {
 				_ = files.Check() // which notes that the folder is away, even if nobody visits
 			}
