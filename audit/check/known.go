@@ -24,6 +24,12 @@ const (
 // It takes a pass that it began before an absence for a fresh one, until its next.
 const followerOfEarlierRelease = "of a follower that runs the earlier release, and has just returned"
 
+// stopOfEarlierRelease is always expected too. Such a holder resets its downloads when it is stopped for its upgrade.
+const stopOfEarlierRelease = "of a holder that runs the earlier release, and is stopped"
+
+// stopLimit is how long a router may take to stop.
+const stopLimit = 5 * time.Second
+
 // searchLimit is the 5 s for which a follower that returns looks for others, less a second by which the record may note its start late.
 const searchLimit = 4 * time.Second
 
@@ -42,7 +48,7 @@ func (r *Report) Expect(journal string) error {
 	}
 	for _, v := range r.Verdicts {
 		for i, b := range v.Breaches {
-			if b.like == followerOfEarlierRelease || b.like != "" && isOpen(b.like) {
+			if b.like == followerOfEarlierRelease || b.like == stopOfEarlierRelease || b.like != "" && isOpen(b.like) {
 				v.Breaches[i].Bug = b.like
 			} else if slices.Contains(checksOfTime, v.Name) && r.history.starved(b.at) && isOpen(starvedRouters) {
 				v.Breaches[i].Bug = starvedRouters
@@ -91,6 +97,21 @@ func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 			return followerAlone
 		case h.starved(got.replaced) || h.starved(g.Begin):
 			return starvedRouters
+		}
+	}
+	return ""
+}
+
+// cutBy names the cause of a reading that broke as a holder was stopped. Before its header, the proxy shows a break as 502.
+func (h *history) cutBy(g record.Reading) string {
+	if broke := strings.HasPrefix(g.Error, "502") || g.Error != "" && g.Bytes > 0; !broke {
+		return ""
+	}
+	for _, holder := range h.mayHaveAnswered(g) {
+		if slices.ContainsFunc(h.faults[holder], func(f record.Fault) bool {
+			return f.Kind == record.Stop && !h.upgradedBy(holder, f.At) && g.Begin < f.At+slack && f.At < g.End && g.End < f.At+stopLimit+slack
+		}) {
+			return stopOfEarlierRelease
 		}
 	}
 	return ""

@@ -196,3 +196,32 @@ func TestTheBugsThatCanBeExpectedAreInTheJournal(t *testing.T) {
 		}
 	}
 }
+
+func TestABreakIsExpectedOnlyAsAHolderOfTheEarlierReleaseStops(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		what, failure string
+		fault         record.Fault
+		mixed, known  bool
+	}{
+		{"it is stopped", "502 Bad Gateway", record.Fault{Kind: record.Stop, Router: 2}, true, true},
+		{"it runs this release", "502 Bad Gateway", record.Fault{Kind: record.Stop, Router: 2}, false, false},
+		{"it is killed", "502 Bad Gateway", record.Fault{Kind: record.Kill, Router: 2}, true, false},
+		{"it was stopped long before", "502 Bad Gateway", record.Fault{At: -10 * s, Kind: record.Stop, Router: 2}, true, false},
+		{"it is stopped afterwards", "502 Bad Gateway", record.Fault{At: 3 * s, Kind: record.Stop, Router: 2}, true, false},
+		{"no answer comes", "timeout", record.Fault{Kind: record.Stop, Router: 2}, true, false},
+	} {
+		r := sample(t)
+		g, _ := addFolder(r)
+		g.Answered, g.Body, r.Copies, r.Settings[0].Mixed = 0, record.Body{Error: c.failure}, nil, c.mixed
+		// The sample's restart of that router would upgrade it.
+		r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Router == 2 && f.At >= 30*s && f.At <= 32*s })
+		c.fault.At += (g.Begin + g.End) / 2
+		addFaults(r, c.fault, record.Fault{At: c.fault.At + s, Kind: record.Up, Router: 2})
+		bug := ""
+		if c.known {
+			bug = stopOfEarlierRelease
+		}
+		expectOnly(t, c.what, r, "fixed", bug, c.known)
+	}
+}
