@@ -102,3 +102,34 @@ func TestAReaderWaitsForAFollowerThatStillLooksForOthers(t *testing.T) {
 	}
 	knownbug.Expect(t, "stop-outruns-a-busy-follower", breach)
 }
+
+// The router has passed all of the answer on, but the program may still have its end in a buffer that a reset empties.
+func TestARestartSendsNoResetBehindAWholeAnswer(t *testing.T) {
+	endAfterCrash := func(restarts bool) error {
+		r, answer := newRig(), webAnswer("10:00:00", 1)[:9000]
+		all := r.holders(2)
+		s := r.dialFirstHolder(Service{}, "GET /")
+		r.give(r.accepted[0], answer)
+		got := make([]byte, len(answer))
+		if n, err := s.Read(got); n != len(answer) {
+			t.Fatalf("the router has %d of %d bytes, and %v", n, len(answer), err)
+		}
+		s.Answered()
+		all[0] = nil
+		r.breakPaths()
+		if r.step(6 * second); restarts {
+			all[0] = r.manager(0)
+		}
+		r.step(30 * second)
+		_, err := s.Read(got)
+		return err
+	}
+	if err := endAfterCrash(false); err != nil {
+		t.Fatalf("with a holder that stays off, the reader has: %v", err)
+	}
+	var breach error
+	if err := endAfterCrash(true); errors.Is(err, ErrReset) {
+		breach = fmt.Errorf("another holder is up, and behind a whole answer the reader has: %w", err)
+	}
+	knownbug.Expect(t, "restart-resets-a-slowly-read-download", breach)
+}
