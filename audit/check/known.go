@@ -104,10 +104,11 @@ func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 
 // cutBy names the cause of a reading that broke as a holder was stopped. Before its header, the proxy shows a break as 502.
 func (h *history) cutBy(g record.Reading) string {
-	if broke := strings.HasPrefix(g.Error, "502") || g.Error != "" && g.Bytes > 0; !broke {
+	holders, broke := h.mayHaveAnswered(g), strings.HasPrefix(g.Error, "502") || g.Error != "" && g.Bytes > 0
+	if !broke || slices.ContainsFunc(holders, func(holder int) bool { return h.upgradedBy(holder, g.Begin) && h.openedFor(holder, g) }) {
 		return ""
 	}
-	for _, holder := range h.mayHaveAnswered(g) {
+	for _, holder := range holders {
 		if slices.ContainsFunc(h.faults[holder], func(f record.Fault) bool {
 			return f.Kind == record.Stop && !h.upgradedBy(holder, f.At) && g.Begin < f.At+slack && f.At < g.End && g.End < f.At+stopLimit+slack
 		}) {

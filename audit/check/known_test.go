@@ -209,6 +209,7 @@ func TestABreakIsExpectedOnlyAsAHolderOfTheEarlierReleaseStops(t *testing.T) {
 		{"it is killed", "502 Bad Gateway", record.Fault{Kind: record.Kill, Router: 2}, true, false},
 		{"it was stopped long before", "502 Bad Gateway", record.Fault{At: -10 * s, Kind: record.Stop, Router: 2}, true, false},
 		{"it is stopped afterwards", "502 Bad Gateway", record.Fault{At: 3 * s, Kind: record.Stop, Router: 2}, true, false},
+		{"an upgraded holder has opened the file", "502 Bad Gateway", record.Fault{Kind: record.Stop, Router: 0}, true, false},
 		{"no answer comes", "timeout", record.Fault{Kind: record.Stop, Router: 2}, true, false},
 	} {
 		r := sample(t)
@@ -216,8 +217,12 @@ func TestABreakIsExpectedOnlyAsAHolderOfTheEarlierReleaseStops(t *testing.T) {
 		g.Answered, g.Body, r.Copies, r.Settings[0].Mixed = 0, record.Body{Error: c.failure}, nil, c.mixed
 		// The sample's restart of that router would upgrade it.
 		r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Router == 2 && f.At >= 30*s && f.At <= 32*s })
+		if c.fault.Router == 0 {
+			addFaults(r, record.Fault{At: 30 * s, Kind: record.Stop, Router: 2}, record.Fault{At: 32 * s, Kind: record.Up, Router: 2})
+			glimpse(r, 55*s, 80500*time.Millisecond)
+		}
 		c.fault.At += (g.Begin + g.End) / 2
-		addFaults(r, c.fault, record.Fault{At: c.fault.At + s, Kind: record.Up, Router: 2})
+		addFaults(r, c.fault, record.Fault{At: c.fault.At + s, Kind: record.Up, Router: c.fault.Router})
 		bug := ""
 		if c.known {
 			bug = stopOfEarlierRelease
