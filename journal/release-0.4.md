@@ -30,7 +30,14 @@ A model that had written none of the code ran 11 routers with 8 followed sites a
 
 In the three runs in which it was watched, each breach came while [a restored directory hid later edits](bugs/restored-directory-hides-later-edits.md), and `status` asked for `wick confirm`. The others were not traced one by one. One of them came at a site with no old directory, as a split healed, and looks like [a follower that is alone](bugs/follower-alone-serves-old-files.md).
 
-The first independent load script, which also has uploads, conversations and new claims, ran at 5a45be1 with two seeds that had failed on 0.3.1. It had no breach in 12,062 requests and 68 faults. No fresh seed was played.
+The first independent load script, which also has uploads, conversations and new claims, ran at 5a45be1 with two seeds that had failed on 0.3.1. It had no breach in 12,062 requests and 68 faults. Two fresh seeds, 730521 and 918277, followed at 3e6c03b. They had 10,063 requests and 75 faults, and one breach: a page that arrived whole after a silence of 67 s.
+
+Two more models wrote a load and a checker with followers, uploads, rekeys and retirements, or reused that. The checker caught 13 planted faults. No run had a wrong byte, a repeated request or a lost claim.
+
+| Commit | Runs | Requests | What was flagged |
+| --- | --- | --- | --- |
+| 3e6c03b | Six, and two that its own errors made void | 16,669 | 28 after a rekey, as documented. 6 with a link that was revoked while its router was off. 17 long waits and 1 reset, which were not traced |
+| 4b6bf37 | Two | 6,907 | 59 after a rekey, as documented. 3 resets, of two open bugs. 8 waits of 31 to 94 s amid overlapping splits, which were not fully traced |
 
 ## The README's test command
 
