@@ -14,7 +14,7 @@ After the first router had once taken over a second to look through a small fold
 
 **Tried and failed.** Nothing. To wait for every walk would mean that a large folder is never in step.
 
-**Elsewhere.** A router that is starved for longer still takes a small folder for a large one, and the manual says what "in step" means then.
+**Elsewhere.** A router that is starved for longer still takes a small folder for a large one, and the manual says what "in step" means then. So does [one that has just hashed a large file](hashing-makes-in-step-early.md), which is open.
 
 **Cost.** A large folder is looked through once more after each start, and its followers count as behind meanwhile.
 

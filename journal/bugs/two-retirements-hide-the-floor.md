@@ -17,6 +17,7 @@ A follower takes it from a holder that has lost its files or gives it a new clai
 To give the floor again under each new key would show every member a new block just after the site's claim, and so tie the two. To take any holder's number for a floor would shut out followers that are only moments behind.
 
 **Elsewhere.** By reading, the floor is still missed beside a holder of 0.3.1, a first holder that is set back, or a follower that has not heard it or has since taken a higher one of its own, and where the files come from an old disk.
+It is also missed [beside a follower that it shuts out](stale-follower-passes-no-floor.md), and [for a further folder](further-folder-misses-passed-floor.md). Both were shown, and are open.
 Waivers are not passed on either, so a follower that is confirmed below such a floor hears of no later change until it meets a holder.
 
 **Cost.** Two more fields in an answer, which 0.3.1 ignores. Nothing more goes into the mesh. Readers of that follower now wait, as they do after one retirement.

@@ -55,6 +55,8 @@ type holder struct {
 	stop   func()
 	cutOff func() (back func()) // once for each start
 	alive  context.Context
+	// further is a second folder, which most have not.
+	further *furtherFolder
 	// onlyFiles has it serve its folder, and answer no other question.
 	onlyFiles atomic.Bool
 	noFiles   atomic.Bool
@@ -134,7 +136,12 @@ func (m *mesh) setSplit(split bool) {
 
 func (h *holder) Files(claim.Address, home.Port) Files { return hampered{h.files, h} }
 
-func (h *holder) Sites(claim.Address) []*Site { return []*Site{h.Site} }
+func (h *holder) Sites(claim.Address) []*Site {
+	if h.further != nil {
+		return []*Site{h.Site, h.further.site}
+	}
+	return []*Site{h.Site}
+}
 
 func (h *holder) AwaitTold(context.Context) {}
 
@@ -241,6 +248,9 @@ func (h *holder) start() *holder {
 	}
 	h.Site, h.alive = New(config, h.onDisk()), ctx
 	h.files = &folder.Handler{Path: h.folder, Stop: ctx.Done(), Editions: h.Site, Listed: !h.m.noList, Stock: h.stock}
+	if h.further != nil {
+		h.further.start(ctx, config)
+	}
 	h.m.mu.Lock()
 	h.m.up = append(h.m.up, h)
 	h.m.mu.Unlock()

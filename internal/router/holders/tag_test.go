@@ -1,9 +1,12 @@
 package holders
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
@@ -35,4 +38,30 @@ func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
 			time.Sleep(3 * tagWait)
 		})
 	}
+}
+
+// Hashing takes no virtual time, so slow walks stand in for those that wait for a hash.
+func TestInStepIsTrueAfterALargeFileWasHashed(t *testing.T) {
+	const hashWait = 2 * time.Second
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		first := newFirst(t)
+		second := first.invite()
+		second.serves("one")
+		inStep := func() bool { return Followers(t.Context(), first.Sites(first.Block))[0].InStep }
+		first.slowWalk.Store(int64(hashWait))
+		for range 3 {
+			time.Sleep(time.Millisecond)
+			inStep()
+			time.Sleep(hashWait)
+		}
+		first.slowWalk.Store(0)
+		time.Sleep(5 * askEvery)
+		synctest.Wait()
+		first.put("later")
+		if inStep() && second.read("a.txt") != "later" {
+			breach = fmt.Errorf("it is in step with %q", second.read("a.txt"))
+		}
+	})
+	knownbug.Expect(t, "hashing-makes-in-step-early", breach)
 }
