@@ -27,6 +27,12 @@ const followerOfEarlierRelease = "of a follower that runs the earlier release, a
 // stopOfEarlierRelease is always expected too. Such a holder resets its downloads when it is stopped for its upgrade.
 const stopOfEarlierRelease = "of a holder that runs the earlier release, and is stopped"
 
+// readerOfEarlierRelease is always expected too. Such a reader gives up on a silent holder as soon as another answers differently.
+const readerOfEarlierRelease = "of a reader that runs the earlier release, between two versions"
+
+// earlierPatience is less than the timeout for which such a reader waits before it asks another holder.
+const earlierPatience = time.Second
+
 // stopLimit is how long a router may take to stop.
 const stopLimit = 5 * time.Second
 
@@ -48,7 +54,7 @@ func (r *Report) Expect(journal string) error {
 	}
 	for _, v := range r.Verdicts {
 		for i, b := range v.Breaches {
-			if b.like == followerOfEarlierRelease || b.like == stopOfEarlierRelease || b.like != "" && isOpen(b.like) {
+			if slices.Contains([]string{followerOfEarlierRelease, stopOfEarlierRelease, readerOfEarlierRelease}, b.like) || b.like != "" && isOpen(b.like) {
 				v.Breaches[i].Bug = b.like
 			} else if slices.Contains(checksOfTime, v.Name) && r.history.starved(b.at) && isOpen(starvedRouters) {
 				v.Breaches[i].Bug = starvedRouters
@@ -102,9 +108,12 @@ func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 	return ""
 }
 
-// cutBy names the cause of a reading that broke as a holder was stopped. Before its header, the proxy shows a break as 502.
+// cutBy names the router of an earlier release that has broken a reading, if any. Before its header, the proxy shows a break as 502.
 func (h *history) cutBy(g record.Reading) string {
 	holders, broke := h.mayHaveAnswered(g), strings.HasPrefix(g.Error, "502") || g.Error != "" && g.Bytes > 0
+	if broke && !h.upgradedBy(g.Reader, g.End) && len(holders) > 1 && g.End-g.Begin >= earlierPatience && h.editedLately(g) {
+		return readerOfEarlierRelease
+	}
 	if !broke || slices.ContainsFunc(holders, func(holder int) bool { return h.upgradedBy(holder, g.Begin) && h.openedFor(holder, g) }) {
 		return ""
 	}
@@ -116,6 +125,13 @@ func (h *history) cutBy(g record.Reading) string {
 		}
 	}
 	return ""
+}
+
+// editedLately reports whether a file changed so shortly before a reading that its holders may rightly differ.
+func (h *history) editedLately(g record.Reading) bool {
+	return slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(v version) bool {
+		return v.replaced < g.End && g.Begin < v.replaced+followLimit+copyLimit
+	})
 }
 
 // refusedBy names the bug that a refused file looks like, if any.

@@ -230,3 +230,29 @@ func TestABreakIsExpectedOnlyAsAHolderOfTheEarlierReleaseStops(t *testing.T) {
 		expectOnly(t, c.what, r, "fixed", bug, c.known)
 	}
 }
+
+func TestOnlyAReaderOfTheEarlierReleaseIsExpectedToBreakBetweenTwoVersions(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		what, failure string
+		begin, lasts  time.Duration
+		mixed, known  bool
+	}{
+		{"the file is new", "502 Bad Gateway", 55 * s, 5 * s, true, true},
+		{"the reader runs this release", "502 Bad Gateway", 55 * s, 5 * s, false, false},
+		{"the file is old", "502 Bad Gateway", 80 * s, 5 * s, true, false},
+		{"it breaks at once", "502 Bad Gateway", 55 * s, s / 2, true, false},
+		{"no answer comes", "timeout", 55 * s, 5 * s, true, false},
+	} {
+		r := sample(t)
+		g, _ := addFolder(r)
+		g.Begin, g.End, g.Answered, g.Body = c.begin, c.begin+c.lasts, 0, record.Body{Error: c.failure}
+		r.Copies, r.Settings[0].Mixed = nil, c.mixed
+		g.Reader = 0 // the sample restarts the others, which upgrades them
+		bug := ""
+		if c.known {
+			bug = readerOfEarlierRelease
+		}
+		expectOnly(t, c.what, r, "fixed", bug, c.known)
+	}
+}
