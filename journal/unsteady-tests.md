@@ -92,5 +92,5 @@ The audit's plan `upgrade-followers` failed **served** once, with a 502 that cam
 The plan stops two of them under load, so any run could meet that. With `--known`, a reading that breaks at such a stop is now named and expected. A kill, a holder of this release and a timeout are judged as before.
 A model that had not made the change confirmed the cause: on 0.3.1 alone, a stop ended 8 of 8 downloads and a kill none. Its planted wrong bytes and refusals still failed. It found that the first version also excused a file that an upgraded holder had opened, which now fails too.
 
-Ten more runs of that plan, on crowded cores, failed once, with two resets at a reader that is never upgraded. Each came within 6 s, at a file that had just changed. [A reader of 0.3.1 does not wait](bugs/slow-holder-is-taken-for-lost.md) once another holder has answered differently, as its own manual says.
-Such a break is now named and expected too. The record does not show who reset a stream, so this could hide a reset by an upgraded holder of such a file. The plan `followers` still judges that.
+Ten more runs of that plan, on crowded cores, failed once, with two resets at a reader that is never upgraded. The first came 4 s after its holder was cut off. [A reader of 0.3.1 does not wait](bugs/slow-holder-is-taken-for-lost.md) once another holder has answered differently, so that breach of **patient** is now expected too.
+The second was a 502, 5.7 s into a request for a file that an upgraded follower had opened and then deleted. A first change excused that as well. A second model found that it was not shown to be the reader's doing, and that the change excused about 345 of 485 planted 502s. It was taken back, so that reset is unexplained, and can still fail the plan.

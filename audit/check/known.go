@@ -27,11 +27,8 @@ const followerOfEarlierRelease = "of a follower that runs the earlier release, a
 // stopOfEarlierRelease is always expected too. Such a holder resets its downloads when it is stopped for its upgrade.
 const stopOfEarlierRelease = "of a holder that runs the earlier release, and is stopped"
 
-// readerOfEarlierRelease is always expected too. Such a reader gives up on a silent holder as soon as another answers differently.
-const readerOfEarlierRelease = "of a reader that runs the earlier release, between two versions"
-
-// earlierPatience is less than the timeout for which such a reader waits before it asks another holder.
-const earlierPatience = time.Second
+// readerOfEarlierRelease is always expected too. Such a reader does not wait for a lost holder once another answers differently.
+const readerOfEarlierRelease = "of a reader that runs the earlier release, and has lost its holder"
 
 // stopLimit is how long a router may take to stop.
 const stopLimit = 5 * time.Second
@@ -108,12 +105,9 @@ func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 	return ""
 }
 
-// cutBy names the router of an earlier release that has broken a reading, if any. Before its header, the proxy shows a break as 502.
+// cutBy names the cause of a reading that broke as a holder was stopped. Before its header, the proxy shows a break as 502.
 func (h *history) cutBy(g record.Reading) string {
 	holders, broke := h.mayHaveAnswered(g), strings.HasPrefix(g.Error, "502") || g.Error != "" && g.Bytes > 0
-	if broke && !h.upgradedBy(g.Reader, g.End) && len(holders) > 1 && g.End-g.Begin >= earlierPatience && h.editedLately(g) {
-		return readerOfEarlierRelease
-	}
 	if !broke || slices.ContainsFunc(holders, func(holder int) bool { return h.upgradedBy(holder, g.Begin) && h.openedFor(holder, g) }) {
 		return ""
 	}
@@ -127,11 +121,12 @@ func (h *history) cutBy(g record.Reading) string {
 	return ""
 }
 
-// editedLately reports whether a file changed so shortly before a reading that its holders may rightly differ.
-func (h *history) editedLately(g record.Reading) bool {
-	return slices.ContainsFunc(h.versions[[2]string{g.Host, g.File}], func(v version) bool {
-		return v.replaced < g.End && g.Begin < v.replaced+followLimit+copyLimit
-	})
+// hurriedBy names the cause of a reset that came too soon after a holder's loss, if any.
+func (h *history) hurriedBy(g record.Reading) string {
+	if h.upgradedBy(g.Reader, g.End) {
+		return ""
+	}
+	return readerOfEarlierRelease
 }
 
 // refusedBy names the bug that a refused file looks like, if any.

@@ -231,28 +231,24 @@ func TestABreakIsExpectedOnlyAsAHolderOfTheEarlierReleaseStops(t *testing.T) {
 	}
 }
 
-func TestOnlyAReaderOfTheEarlierReleaseIsExpectedToBreakBetweenTwoVersions(t *testing.T) {
-	const s = time.Second
-	for _, c := range []struct {
-		what, failure string
-		begin, lasts  time.Duration
-		mixed, known  bool
-	}{
-		{"the file is new", "502 Bad Gateway", 55 * s, 5 * s, true, true},
-		{"the reader runs this release", "502 Bad Gateway", 55 * s, 5 * s, false, false},
-		{"the file is old", "502 Bad Gateway", 80 * s, 5 * s, true, false},
-		{"it breaks at once", "502 Bad Gateway", 55 * s, s / 2, true, false},
-		{"no answer comes", "timeout", 55 * s, 5 * s, true, false},
-	} {
+func TestOnlyAReaderOfTheEarlierReleaseIsExpectedNotToWait(t *testing.T) {
+	for _, mixed := range []bool{false, true} {
 		r := sample(t)
 		g, _ := addFolder(r)
-		g.Begin, g.End, g.Answered, g.Body = c.begin, c.begin+c.lasts, 0, record.Body{Error: c.failure}
-		r.Copies, r.Settings[0].Mixed = nil, c.mixed
-		g.Reader = 0 // the sample restarts the others, which upgrades them
+		moveTo(g, 55)
+		cutShort(r, g, 1)
+		pause(r, 0, 55200*time.Millisecond, 60*time.Second)
+		r.Copies, r.Settings[0].Mixed = nil, mixed
+		// The sample's restart of the reader would upgrade it. A loss of power does not.
+		for i, f := range r.Faults {
+			if f.Router == g.Reader && f.Kind == record.Kill {
+				r.Faults[i].Kind = record.PowerLoss
+			}
+		}
 		bug := ""
-		if c.known {
+		if mixed {
 			bug = readerOfEarlierRelease
 		}
-		expectOnly(t, c.what, r, "fixed", bug, c.known)
+		expectOnly(t, "a reset at once", r, "fixed", bug, mixed)
 	}
 }

@@ -48,7 +48,7 @@ func resetsComeAfterAWait(h *history, v *Verdict) {
 		stopped := func(router int) bool { return !h.runs(router, g.Begin, g.End+slack) }
 		if g.Answered != 0 && g.Error != "" && h.owedFile(g) && h.lostItsOnlyHolder(g) && !h.changedMeanwhile(g) && !slices.ContainsFunc(h.mayHaveAnswered(g), stopped) {
 			waited := g.End - g.Answered
-			v.judgeLike(h.cutBy(g), waited >= compareLimit, g.End, "%s was reset %.1f s after it began to arrive", describeReading(g), waited.Seconds())
+			v.judgeLike(h.hurriedBy(g), waited >= compareLimit, g.End, "%s was reset %.1f s after it began to arrive", describeReading(g), waited.Seconds())
 		}
 	}
 }
