@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lanternwick.org/wick/internal/router/daemon"
+	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/internal/router/logqueue"
 )
 
@@ -32,7 +33,7 @@ func runCommand(a *app) *cobra.Command {
 			defer log.Close()
 			daemon.TuneProcess()
 			return daemon.Run(ctx, dir.Path(""), daemon.Options{
-				Log: slog.New(slog.NewTextHandler(log, options)), FindGateway: findGateway, Contended: daemon.AwaitTurns,
+				Log: slog.New(slog.NewTextHandler(log, options)), FindGateway: findGateway, Contended: engine.AwaitTurns,
 			})
 		},
 	}

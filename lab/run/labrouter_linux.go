@@ -19,6 +19,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/daemon"
+	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/lab/hostile"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/workload"
@@ -151,7 +152,7 @@ func ServeLabRouter(ctx context.Context, rolePath string) (err error) {
 	err = daemon.Run(ctx, l.Dir, daemon.Options{
 		Log:       slog.Default(),
 		Configure: l.configure,
-		Contended: daemon.AwaitTurns,
+		Contended: engine.AwaitTurns,
 		Ready:     func(d *daemon.Daemon) { go func() { stop(l.follow(ctx, d, rolePath)) }() },
 	})
 	return errors.Join(err, context.Cause(ctx))

@@ -11,7 +11,7 @@ const restInterval = 50 * time.Millisecond
 // keepResting gives each awakened block up again once the mesh has all that it was awakened for. See home.Awakened.
 func (d *Daemon) keepResting() {
 	var done *home.Block
-	for d.await(d.running, func() bool { done = d.doneAwake(); return done != nil }) == nil {
+	for d.engine.Await(d.running, func() bool { done = d.doneAwake(); return done != nil }) == nil {
 		err := d.takeUp(d.dir.Update(func(s *home.State) error { s.Rest(done.Address, done.Claim); return nil }))
 		wait := restInterval
 		if d.problems.note("awakened", err) != nil {

@@ -28,15 +28,15 @@ func TestAnAwakenedBlockIsGivenUpAgainWithoutACommand(t *testing.T) {
 	check(t, owner.Reload(t.Context()))
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	check(t, owner.await(ctx, func() bool { return len(owner.blocks) == 0 }))
+	check(t, owner.engine.Await(ctx, func() bool { return len(owner.blocks) == 0 }))
 	state, err := owner.dir.State()
 	check(t, err)
 	b := state.Block("library")
 	if b.Standing != home.GivenUp || b.Legs != 0 || !slices.Contains(b.Services, port) || len(state.Awakened) > 0 {
 		t.Errorf("it left %+v", b)
 	}
-	owner.mu.Lock()
-	defer owner.mu.Unlock()
+	owner.engine.Lock()
+	defer owner.engine.Unlock()
 	if name, _ := owner.node.Directory().Name(b.Address); name.Version() != b.Claim.Version() {
 		t.Error("the mesh lacks the new claim")
 	}

@@ -1,8 +1,6 @@
-// Package daemon runs a node as a router: it owns the sockets, the clock, the
-// disk and the goroutines that the node itself does without.
+// Package daemon is a member's router: it puts what their directory says into effect on an engine, and opens the local ways in.
 //
-// One mutex guards the node. Whoever holds it may not touch the disk or wait
-// for anything, and flushes the node before letting go (see With).
+// "The lock" is the engine's. Whoever holds it may not touch the disk or wait for anything.
 package daemon
 
 import (
@@ -24,6 +22,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/internal/router/gateway"
 	"lanternwick.org/wick/internal/router/store"
 )
@@ -51,7 +50,7 @@ type Options struct {
 	LookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	// FindGateway is gateway.Find in a member's router; nil = no gateway is ever asked for a port.
 	FindGateway func(listen netip.AddrPort) (gateway.Gateway, error)
-	// Contended is AwaitTurns in a process that is only a router. It is told when the processor becomes scarce, and when that ends.
+	// Contended is engine.AwaitTurns in a process that is only a router. It is told when the processor becomes scarce, and when that ends.
 	Contended func(bool)
 }
 
@@ -60,7 +59,6 @@ type Daemon struct {
 	dir        *home.Dir
 	log        *slog.Logger
 	lookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
-	started    time.Time
 	running    context.Context // ends when the router stops
 	keepers    sync.WaitGroup  // look after the router and its own files
 	workers    sync.WaitGroup  // serve visitors, programs and sites
@@ -72,7 +70,6 @@ type Daemon struct {
 	early       earlyMark
 	editions    editions
 	settled     atomic.Bool // see home.Mesh
-	unflushed   signal      // see flushSoon
 	changed     signal      // the node may have news about a friend or a block
 	unwritten   signal      // the router has heard notices that its directory lacks
 
@@ -85,37 +82,29 @@ type Daemon struct {
 	tasks     map[task]*runningTask
 	read      readings
 
-	// enforcing comes between reloading and mu. Whoever holds it may not touch the disk.
+	// enforcing comes between reloading and the lock. Whoever holds it may not touch the disk.
 	enforcing sync.Mutex
 	stored    stored
 	ceilings  map[claim.Address]ceiling
 
-	mu         sync.Mutex // guards all below
-	node       *node.Node
-	wire       wire
-	reach      reach
-	owesFlush  bool
-	alarmAt    time.Duration
-	slept      time.Duration // how far the wall clock has run ahead of now
-	waiters    []*waiter
-	admission  admission
-	contention contention
-	stopped    bool
-	config     home.Config
-	state      *home.State                  // the stored one less what the mesh has withdrawn; replaced, never changed
-	allowed    atomic.Pointer[home.Allowed] // the same, and needs no lock
-	notices    *notices                     // those of the stored state; replaced, never changed
-	heeded     map[claim.Address]bool       // those of them that state takes in; likewise
-	noticed    bool                         // the directory has news of one of them
-	friends    map[string]*friend
-	blocks     map[claim.Address]*home.Block // those that the node holds
-	sites      map[claim.Address][]*site
-	services   map[port]*service
-	resting    map[port]*service
-	listeners  map[port]*listener
-	proxy      string
-	volume     volume
-	counters   control.Counters
+	engine    *engine.Engine // its lock guards all below
+	node      *node.Node
+	reach     reach
+	config    home.Config
+	state     *home.State                  // the stored one less what the mesh has withdrawn; replaced, never changed
+	allowed   atomic.Pointer[home.Allowed] // the same, and needs no lock
+	notices   *notices                     // those of the stored state; replaced, never changed
+	heeded    map[claim.Address]bool       // those of them that state takes in; likewise
+	noticed   bool                         // the directory has news of one of them
+	friends   map[string]*friend
+	blocks    map[claim.Address]*home.Block // those that the node holds
+	sites     map[claim.Address][]*site
+	services  map[port]*service
+	resting   map[port]*service
+	listeners map[port]*listener
+	proxy     string
+	volume    volume
+	diskWait  time.Duration // how long visitors have waited for the early mark
 }
 
 var _ control.Router = (*Daemon)(nil)
@@ -166,9 +155,8 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 		options.LookUpHost = net.DefaultResolver.LookupNetIP
 	}
 	d := &Daemon{
-		dir: dir, log: log, lookUpHost: options.LookUpHost, started: time.Now(), running: ctx,
+		dir: dir, log: log, lookUpHost: options.LookUpHost, running: ctx,
 		changed:   newSignal(),
-		unflushed: newSignal(),
 		unwritten: newSignal(),
 		read:      readings{state: dir.WatchState(), config: dir.WatchConfig()},
 		storing:   make(chan struct{}, 1),
@@ -182,7 +170,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 	d.volume.wake = newSignal()
 	d.problems.log, d.problems.current = log, map[string]string{}
 	d.descriptors.log = log
-	d.contention.tell = options.Contended
+	d.engine = engine.New(ctx, engine.Options{BeforeFlush: d.meter, Contended: options.Contended})
 	return d
 }
 
@@ -197,7 +185,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	if err := d.reload(atStart); err != nil {
 		return err
 	}
-	d.keepers.Go(d.keepFlushed)
+	d.keepers.Go(d.engine.KeepFlushed)
 	d.keepers.Go(d.keepReachable)
 	d.workers.Go(func() { control.Serve(d.running, present.socket, rationedRouter{d}) })
 	d.keepers.Go(d.watch)
@@ -234,7 +222,6 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		Rand:       rand.NewChaCha8(seed),
 		UplinkKbit: config.UplinkKbit(),
 		Store:      d.archive,
-		Wire:       &d.wire,
 		State:      hiding,
 		Save:       d.hiding.save,
 		Unix:       func() int64 { return time.Now().Unix() },
@@ -245,41 +232,23 @@ func (d *Daemon) startNode(config home.Config, configure func(*node.Config)) err
 		Published: func(block claim.Address, service session.Service) bool {
 			return d.handlerFor(port{block, service}) != nil
 		},
-		Compare: compareAnswers, InHeader: inHeader, Accept: d.accept,
+		Compare: engine.CompareAnswers, InHeader: engine.InHeader, Accept: d.accept,
 		Changed: d.changed.raise, Learned: d.learned,
 	}
 	if configure != nil {
 		configure(&settings)
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.config = home.Config{Network: config.Network}
-	d.node, err = node.New(d.now(), settings)
+	d.node, err = d.engine.Start(settings)
 	return err
 }
+
+// With runs f with the node locked, then sends what f gave rise to. It does nothing while the router is not running.
+func (d *Daemon) With(f func(now time.Duration, n *node.Node)) { d.engine.With(f) }
 
 // archived is called when the store has finished a read or a write.
 func (d *Daemon) archived() {
 	d.With(func(time.Duration, *node.Node) {}) // the flush tells friends
-}
-
-// leaveWait bounds how long a stopping router waits for the other ends of its connections, which may be gone or not reading.
-const leaveWait = 5 * time.Second
-
-// leave goes on relaying until those ends have heard that their connections are over.
-func (d *Daemon) leave() {
-	w := &waiter{done: make(chan struct{})}
-	d.With(func(_ time.Duration, n *node.Node) {
-		n.Leave()
-		w.ready, d.waiters = n.Left, append(d.waiters, w)
-	})
-	if w.ready == nil {
-		return // it never ran
-	}
-	select {
-	case <-w.done:
-	case <-time.After(leaveWait):
-	}
 }
 
 // workersWait bounds how long it waits for workers, which a published folder's disk may hold for ever.
@@ -299,16 +268,11 @@ func (d *Daemon) shutDown() {
 		done.raise()
 	}()
 	done.pause(context.Background(), workersWait)
-	d.leave()
+	d.engine.Leave()
 	d.reach.close()
-	d.mu.Lock()
-	d.stopped = true
-	socket := d.wire.Socket
-	d.mu.Unlock()
-	if socket == nil {
+	if !d.engine.Stop() {
 		return
 	}
-	_ = socket.Close()
 	d.hiding.write()
 	d.early.settle()
 	d.saveVolume(true)

@@ -16,58 +16,8 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/engine"
 )
-
-func TestCredentialsNeverTravelAsEarlyData(t *testing.T) {
-	const start = "GET / HTTP/1.1\r\nHost: a\r\n"
-	for _, request := range []string{
-		start + "\r\n",
-		"HEAD / HTTP/1.0\n\n",
-		"GET http://a.wick/ HTTP/1.1\r\n\r\n",
-		start + "user-agent: Mozilla/5.0\r\nAccept: */*\r\nAccept-Encoding: gzip\r\nSec-Fetch-Mode: navigate\r\n" +
-			"sec-ch-ua-mobile: ?0\r\nReferer: http://a/\r\nIf-None-Match: \"7\"\r\nConnection: keep-alive\r\n\r\n",
-	} {
-		if got := earlyPart([]byte(request)); string(got) != request {
-			t.Errorf("of %q, only %q is early", request, got)
-		}
-	}
-	for _, request := range []string{
-		"SSH-2.0-OpenSSH_9.2\r\n",
-		"GET /?token=1 HTTP/1.1\r\nHost: a\r\n\r\n",
-		"GET http://a.wick?token=1 HTTP/1.1\r\n\r\n",
-		start + "referer: http://a/?token=1\r\n\r\n",
-		start + "Cookie: s=1\r\n\r\n",
-		start + "cOOKIE: s=1\r\nAccept: */*\r\n\r\n",
-		start + "Authorization: Basic YTpi\r\n\r\n",
-		start + "Proxy-Authorization: Basic YTpi\r\n\r\n",
-		start + "X-Api-Key: 1\r\n\r\n",
-		start + "Sec-WebSocket-Protocol: bearer, 1\r\n\r\n",
-		start + "Cookie: cut off before its end",
-		start + "Accept: */*\r\n Cookie: folded\r\n\r\n",
-		start + "Accept: */*\rCookie: s=1\r\n\r\n",
-		"GET / HTTP/1.0\nCookie : s=1\n\n",
-		"GET http://anna:secret@a.wick/ HTTP/1.1\r\n\r\n",
-	} {
-		if got := earlyPart([]byte(request)); len(got) > 0 {
-			t.Errorf("of %q, %q is early", request, got)
-		}
-	}
-}
-
-func TestNoPathIsEarlyData(t *testing.T) {
-	site := "http://" + strings.Repeat("a2", 31) + "a.wick"
-	for path, early := range map[string]bool{
-		"/": true, "/invite/seven-lamps-on-the-quay": false, "/a": false, "//": false, "/?a": false, "/#a": false, "/ a": false, "/reset/4f9c2e71d0": false,
-	} {
-		for _, request := range []string{
-			"GET " + path + " HTTP/1.1\r\n\r\n", "HEAD " + site + path + " HTTP/1.1\r\n\r\n", "GET / HTTP/1.1\r\nreferer: " + site + path + "\r\n\r\n",
-		} {
-			if got := len(earlyPart([]byte(request))) > 0; got != early {
-				t.Errorf("%q is early: %v", request, got)
-			}
-		}
-	}
-}
 
 // The reader stands still once its hello has left, so the holder has no more than a recording would give it.
 func TestAHelloAloneReachesNoProgram(t *testing.T) {
@@ -78,7 +28,7 @@ func TestAHelloAloneReachesNoProgram(t *testing.T) {
 		accept := config.Accept
 		config.Accept = func(s *session.Stream) {
 			if s.EarlyStamp() != 0 {
-				paused.Load().mu.Lock()
+				paused.Load().engine.Lock()
 			}
 			early <- s.EarlyStamp() != 0
 			accept(s)
@@ -103,7 +53,7 @@ func TestAHelloAloneReachesNoProgram(t *testing.T) {
 			if len(requests) > 0 {
 				t.Error("the program has a request that only a hello has brought")
 			}
-			reader.mu.Unlock()
+			reader.engine.Unlock()
 		}
 		if got := <-requests; got != "GET / HTTP/1.0\r\n" {
 			t.Errorf("the program got %q", got)
@@ -140,9 +90,9 @@ func TestAHelloAloneIsNotAnsweredByTheRouter(t *testing.T) {
 				}
 				config.Accept = func(s *session.Stream) {
 					if s.EarlyStamp() != 0 && !found.Swap(true) {
-						paused.Load().mu.Lock()
+						paused.Load().engine.Lock()
 						time.AfterFunc(500*time.Millisecond, func() {
-							defer paused.Load().mu.Unlock()
+							defer paused.Load().engine.Unlock()
 							owner.With(func(time.Duration, *node.Node) {
 								n, _ := s.Read(make([]byte, len(request)))
 								unread <- n
@@ -215,11 +165,11 @@ func TestAVisitToAHolderReturnsAfterItsHandshake(t *testing.T) {
 			visit, _ = siteRouter{reader.Daemon}.Visit(t.Context(), link, 0, []byte("?"))
 			return visit != nil
 		})
-		reader.With(func(time.Duration, *node.Node) {
-			if !visit.(*conn).stream.Established() {
-				t.Error("the holder has yet to answer the hello")
-			}
-		})
+		over, cancel := context.WithCancel(t.Context())
+		cancel()
+		if visit.(*engine.Conn).AwaitHandshake(over) != nil {
+			t.Error("the holder has yet to answer the hello")
+		}
 		visit.Close()
 	}
 }

@@ -25,16 +25,16 @@ type stored struct {
 func (d *Daemon) enforce(read *stored) error {
 	d.enforcing.Lock()
 	defer d.enforcing.Unlock()
-	d.mu.Lock()
+	d.engine.Lock()
 	config, notices := d.config, d.notices
-	d.mu.Unlock()
+	d.engine.Unlock()
 	network := claim.NetworkNamed(config.Network)
 	if read != nil {
 		d.stored, notices = *read, notices.next(network, read.state)
 	}
-	d.mu.Lock()
+	d.engine.Lock()
 	heard := notices.heard(d.node.Directory().Has)
-	d.mu.Unlock()
+	d.engine.Unlock()
 
 	left, err := d.stored, error(nil)
 	if len(heard)+len(d.ceilings) > 0 {
@@ -97,8 +97,8 @@ func copyOf(state *home.State) (*home.State, error) {
 // meshWith returns a mesh that has only some of the directory's claims. It may only be used off the lock.
 func (d *Daemon) meshWith(network claim.Network, heard map[claim.Address]bool) home.Mesh {
 	return home.Mesh{Network: network, Settled: d.settled.Load(), Has: func(at claim.Address) bool { return heard[at] }, Version: func(at claim.Address) uint64 {
-		d.mu.Lock()
-		defer d.mu.Unlock()
+		d.engine.Lock()
+		defer d.engine.Unlock()
 		name, _ := d.node.Directory().Name(at)
 		return name.Version()
 	}}

@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -223,8 +224,15 @@ func TestANoticeCountsBeforeTheRouterHasCaughtUp(t *testing.T) {
 }
 
 // catchingUp returns both ends of a connection to a router that has just begun to catch up, and a check that it has had the time to finish.
-func catchingUp(t *testing.T) (near control.Stream, far visit, checkWaited func(what string)) {
-	owner, reader := pair(t, Options{})
+func catchingUp(t *testing.T) (near, far control.Stream, awaitMark func() bool, checkWaited func(what string)) {
+	var stream *session.Stream
+	owner, reader := pair(t, Options{Configure: func(config *node.Config) {
+		accept := config.Accept
+		config.Accept = func(s *session.Stream) {
+			stream = s
+			accept(s)
+		}
+	}})
 	host := owner.hold(0)
 	listener, err := owner.Listen(t.Context(), "tcp", "library", 7)
 	check(t, err)
@@ -236,7 +244,7 @@ func catchingUp(t *testing.T) (near control.Stream, far visit, checkWaited func(
 	check(t, owner.change(func(s *home.State) { check(t, s.AddFriend("off", home.Key{9}, nil)) }))
 	began := time.Now()
 	owner.With(func(_ time.Duration, n *node.Node) { n.Directory().Resync() })
-	return near, accepted.(visit), func(what string) {
+	return near, accepted, func() bool { return owner.awaitEarlyMark(stream) }, func(what string) {
 		t.Helper()
 		if took := time.Since(began); took < 5*time.Second { // a friend that is off is awaited for 6 s
 			t.Errorf("%s after %v, while the router was catching up", what, took)
@@ -245,7 +253,7 @@ func catchingUp(t *testing.T) (near control.Stream, far visit, checkWaited func(
 }
 
 func TestOpenConnectionsRestWhileTheRouterCatchesUp(t *testing.T) {
-	near, far, checkWaited := catchingUp(t)
+	near, far, _, checkWaited := catchingUp(t)
 	_, err := io.WriteString(near, "ask")
 	check(t, errors.Join(err, far.SetDeadline(time.Now().Add(time.Minute))))
 	var asked strings.Builder
@@ -256,8 +264,8 @@ func TestOpenConnectionsRestWhileTheRouterCatchesUp(t *testing.T) {
 }
 
 func TestAVisitorWhoWaitedIsNotServedByARouterThatIsOutOfTouch(t *testing.T) {
-	_, far, checkWaited := catchingUp(t)
-	if !far.d.awaitEarlyMark(far.stream) {
+	_, _, awaitMark, checkWaited := catchingUp(t)
+	if !awaitMark() {
 		t.Fatal("the visitor was dropped")
 	}
 	checkWaited("a visitor was passed on")

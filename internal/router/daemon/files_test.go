@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -67,43 +66,6 @@ func TestStoredVolumeStaysAheadOfTheTrueOne(t *testing.T) {
 	if writes > 2*stepsPerCap || len(v.months) != monthsKept || v.months["2026-12"] != 4 {
 		t.Errorf("%d writes left %v", writes, v.months)
 	}
-}
-
-var openings = []struct{ repeatable, rest string }{
-	{"GET / HTTP/1.1\r\nHost: a\r\n\r\n", "POST / HTTP/1.1\r\n\r\n"},
-	{"HEAD / HTTP/1.0\n\n", "DELETE / HTTP/1.0\r\n\r\n"},
-	{"GET / HTTP/1.0\n\r\n", "x\n\n"},
-	{"GET / HTTP/1.1\r\nUnfinis", ""},
-	{"SSH-2.0-OpenSSH_9.2\r\n", "\x00\x00\x06"},
-	{"\x16\x03\x01\x00\x03\x01ab", "\x17\x03\x03\x00\x01x"},
-	{"\x16\x03\x01\x40\x00\x01unfinished", ""},
-	{"", "POST / HTTP/1.1\r\n\r\n"},
-	{"", "GETDEL key\r\n"},
-	{"", "GET key\r\nDEL key\r\n"},
-	{"", "\x16\x03\x03\x00\x01\x10"},
-}
-
-func TestRepeatable(t *testing.T) {
-	for _, c := range openings {
-		if got := repeatable([]byte(c.repeatable + c.rest)); string(got) != c.repeatable {
-			t.Errorf("of %q: got %q, want %q", c.repeatable+c.rest, got, c.repeatable)
-		}
-	}
-}
-
-func FuzzRepeatable(f *testing.F) {
-	for _, c := range openings {
-		f.Add([]byte(c.repeatable + c.rest))
-	}
-	f.Fuzz(func(t *testing.T, first []byte) {
-		early := repeatable(first)
-		if !bytes.HasPrefix(first, early) {
-			t.Fatalf("%q is not the start", early)
-		}
-		if len(early) > 0 && early[0] == 'G' && bytes.Contains(early[:len(early)-1], []byte("\r\n\r\n")) {
-			t.Fatalf("%q goes on after its header", early)
-		}
-	})
 }
 
 func FuzzStoredCounts(f *testing.F) {

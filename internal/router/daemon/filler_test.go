@@ -103,6 +103,6 @@ func TestAnAnswerWithATrailerGetsFiller(t *testing.T) {
 }
 
 func (r *router) bytesReceived() (n uint64) {
-	r.With(func(time.Duration, *node.Node) { n = r.wire.received.bytes })
+	r.With(func(time.Duration, *node.Node) { n = r.engine.Counts().Received.Bytes })
 	return n
 }

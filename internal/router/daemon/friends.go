@@ -105,8 +105,8 @@ func (d *Daemon) followNames(ctx context.Context, f *friend, fixed []netip.AddrP
 }
 
 func (d *Daemon) isUp(f *friend) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	return f.up
 }
 
@@ -129,9 +129,9 @@ func (d *Daemon) lookUp(ctx context.Context, address string) ([]netip.AddrPort, 
 // noticeFriends logs the tunnels that came up or went down.
 func (d *Daemon) noticeFriends() {
 	changes := map[string]bool{}
-	d.mu.Lock()
+	d.engine.Lock()
 	for name, f := range d.friends {
-		if up := d.node.Tunnels().Info(d.now(), f.ID).Up; up != f.up {
+		if up := d.node.Tunnels().Info(d.engine.Now(), f.ID).Up; up != f.up {
 			f.up, changes[name] = up, up
 			d.reach.wake.raise()
 			if !up {
@@ -139,7 +139,7 @@ func (d *Daemon) noticeFriends() {
 			}
 		}
 	}
-	d.mu.Unlock()
+	d.engine.Unlock()
 	for name, up := range changes { // outside the lock: a log can block
 		if up {
 			d.log.Info("friend is up", "name", name)

@@ -25,9 +25,9 @@ type health map[port]control.Service
 
 // checkServices runs away from the lock. Callers share a check that is under way, so a stalled disk holds one thread.
 func (d *Daemon) checkServices(ctx context.Context) health {
-	d.mu.Lock()
+	d.engine.Lock()
 	services, config, forwards := d.services, d.config, d.state.Forwards // replaced, never changed
-	d.mu.Unlock()
+	d.engine.Unlock()
 	checks := map[port]<-chan singleflight.Result{}
 	surveys := map[port]func(context.Context) control.Telling{}
 	for p, s := range services {

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"math"
 	"net"
 	"slices"
@@ -17,10 +16,7 @@ import (
 	"lanternwick.org/wick/internal/router/holders"
 )
 
-var (
-	holdersService = session.Service{Kind: session.TCP, Port: holders.Port}
-	errUninvited   = errors.New("the visitor is no holder")
-)
+var holdersService = session.Service{Kind: session.TCP, Port: holders.Port}
 
 // A site is a block's links and main folder, or one of its further folders.
 type site struct {
@@ -123,12 +119,12 @@ func (d *Daemon) siteFor(c holders.Config) *site {
 
 // runSite starts afresh each time that the router has been away from the mesh.
 func (d *Daemon) runSite(s *site) {
-	for s.running.Err() == nil && d.await(s.running, d.node.CaughtUp) == nil {
+	for s.running.Err() == nil && d.engine.Await(s.running, d.node.CaughtUp) == nil {
 		inTouch, lapse := context.WithCancel(s.running)
 		var following sync.WaitGroup
 		following.Go(func() { s.Run(inTouch) })
 		fewest := math.MaxInt / 2
-		_ = d.await(s.running, func() bool {
+		_ = d.engine.Await(s.running, func() bool {
 			if !d.node.CaughtUp() {
 				lapse()
 				s.Lapse() // under the lock, so that no visitor comes between
@@ -181,14 +177,14 @@ func (d *Daemon) holdersHandler(block claim.Address) func(visit) {
 	invited := d.blocks[block].AdmitsHolder
 	return func(v visit) {
 		if !invited(v.who.Link) {
-			v.end(errUninvited, (*session.Stream).Refuse) // which leads to the next holder
+			v.Refuse() // which leads to the next holder
 			return
 		}
-		d.mu.Lock()
+		d.engine.Lock()
 		for _, s := range d.sites[block] {
 			d.startSite(s)
 		}
-		d.mu.Unlock()
+		d.engine.Unlock()
 		holders.Answer(d.running, siteRouter{d}, v, v.who.Link)
 	}
 }
@@ -218,8 +214,8 @@ func (d *Daemon) describeSites(ctx context.Context, status *control.Status) {
 type siteRouter struct{ d *Daemon }
 
 func (r siteRouter) State() *home.State {
-	r.d.mu.Lock()
-	defer r.d.mu.Unlock()
+	r.d.engine.Lock()
+	defer r.d.engine.Unlock()
 	return r.d.state
 }
 
@@ -239,23 +235,17 @@ func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte, quest
 	if err := r.d.awaitClaim(ctx, link.Block); err != nil {
 		return nil, err
 	}
-	c, err := r.d.prepareLink(ctx, link, holdersService)
+	c, err := r.d.engine.Prepare(ctx, link, holdersService)
 	if err != nil {
 		return nil, err
 	}
-	r.d.With(func(time.Duration, *node.Node) {
-		if c.failure == nil {
-			question = question[c.start(question):]
-			c.stream.Prefer(pick)
-		}
-	})
-	if _, err := c.Write(question); err != nil { // what the hello has not taken along
+	if err := c.Ask(question, pick); err != nil {
 		c.Abort()
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, holders.HandshakeWait)
 	defer cancel()
-	if err := c.waitUntil(ctx, func() bool { return c.stream.Established() }); err != nil {
+	if err := c.AwaitHandshake(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -263,8 +253,8 @@ func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte, quest
 }
 
 func (r siteRouter) Files(block claim.Address, at home.Port) holders.Files {
-	r.d.mu.Lock()
-	defer r.d.mu.Unlock()
+	r.d.engine.Lock()
+	defer r.d.engine.Unlock()
 	if s := r.d.services[port{block, session.Service{Kind: session.TCP, Host: at.Host, Port: at.Port}}]; s != nil && s.site != nil {
 		return s.files
 	}
@@ -272,8 +262,8 @@ func (r siteRouter) Files(block claim.Address, at home.Port) holders.Files {
 }
 
 func (r siteRouter) Sites(block claim.Address) (sites []*holders.Site) {
-	r.d.mu.Lock()
-	defer r.d.mu.Unlock()
+	r.d.engine.Lock()
+	defer r.d.engine.Unlock()
 	for _, s := range r.d.sites[block] {
 		sites = append(sites, s.Site)
 	}
@@ -281,12 +271,12 @@ func (r siteRouter) Sites(block claim.Address) (sites []*holders.Site) {
 }
 
 func (r siteRouter) AwaitTold(ctx context.Context) {
-	_ = r.d.awaitFor(ctx, newsWait, func() bool { return r.d.untold(claim.Address{}) == 0 }) // the router goes on telling it
+	_ = r.d.engine.AwaitFor(ctx, newsWait, func() bool { return r.d.untold(claim.Address{}) == 0 }) // the router goes on telling it
 }
 
 func (r siteRouter) Version(block claim.Address) uint64 {
-	r.d.mu.Lock()
-	defer r.d.mu.Unlock()
+	r.d.engine.Lock()
+	defer r.d.engine.Unlock()
 	return r.d.versionOf(block)
 }
 
@@ -299,14 +289,14 @@ func (d *Daemon) versionOf(block claim.Address) uint64 {
 func (r siteRouter) Announce(ctx context.Context, b *home.Block) error {
 	r.d.With(func(now time.Duration, n *node.Node) { n.Hold(now, r.d.holding(b)) })
 	defer r.d.With(func(now time.Duration, n *node.Node) { n.Release(now, b.Address) })
-	return r.d.await(ctx, func() bool { return r.d.versionOf(b.Address) >= b.Claim.Version() })
+	return r.d.engine.Await(ctx, func() bool { return r.d.versionOf(b.Address) >= b.Claim.Version() })
 }
 
 // confirmCopies has the copies in a folder served as they are. It reports whether there is any, and whether one was kept back.
 func (d *Daemon) confirmCopies(path string) (found, wasHeld bool) {
-	d.mu.Lock()
+	d.engine.Lock()
 	services := d.services // replaced, never changed
-	d.mu.Unlock()
+	d.engine.Unlock()
 	for _, s := range services {
 		if s.Folder == path && s.files.Copy != nil {
 			found, wasHeld = true, s.site.Confirm() || wasHeld

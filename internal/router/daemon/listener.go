@@ -6,7 +6,6 @@ import (
 	"net"
 
 	"lanternwick.org/wick/internal/access/control"
-	"lanternwick.org/wick/internal/core/session"
 )
 
 // backlog is how many visitors wait for a Go program's Accept even if they have left. Others wait for as long as they stay.
@@ -26,8 +25,8 @@ func (d *Daemon) Listen(_ context.Context, network, name string, number uint16) 
 	if err != nil {
 		return nil, err
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	b, err := d.heldBlock(name)
 	if err != nil {
 		return nil, err
@@ -62,9 +61,6 @@ func (l *listener) offer(c visit) {
 	}
 }
 
-// Refuse ends a visit of which nothing has been read.
-func (c visit) Refuse() { c.end(net.ErrClosed, (*session.Stream).Refuse) }
-
 // refuseWaiting sends on to any other holder the visitors of whom nothing has been read.
 func (l *listener) refuseWaiting() {
 	for {
@@ -88,12 +84,12 @@ func (l *listener) Accept() (control.Stream, error) {
 }
 
 func (l *listener) Close() error {
-	l.d.mu.Lock()
+	l.d.engine.Lock()
 	if l.d.listeners[l.port] == l {
 		delete(l.d.listeners, l.port)
 		close(l.closed)
 	}
-	l.d.mu.Unlock()
+	l.d.engine.Unlock()
 	l.refuseWaiting()
 	return nil
 }

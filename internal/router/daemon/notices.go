@@ -127,7 +127,7 @@ func (d *Daemon) keepNotices() {
 		if news {
 			_ = d.enforce(nil) // its failures are noted as problems
 		}
-		_ = d.await(d.running, func() bool { return d.notices != seen || d.noticed || !caughtUp && d.node.CaughtUp() })
+		_ = d.engine.Await(d.running, func() bool { return d.notices != seen || d.noticed || !caughtUp && d.node.CaughtUp() })
 	}
 }
 
@@ -174,9 +174,9 @@ func (d *Daemon) hearNotices(now time.Duration) (news bool) {
 // keepHeeded stores what the router has heeded, for as long as that takes.
 func (d *Daemon) keepHeeded() {
 	for wait := never; d.unwritten.pause(d.running, wait); {
-		d.mu.Lock()
+		d.engine.Lock()
 		network, heeded := d.mesh().Network, d.heeded
-		d.mu.Unlock()
+		d.engine.Unlock()
 		var err error
 		if len(heeded) > 0 {
 			err = d.dir.Heed(d.meshWith(network, heeded))

@@ -7,8 +7,8 @@ import (
 
 // finishUpgrade runs before any friend can add to the directory.
 func (d *Daemon) finishUpgrade() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	if err := d.dir.FinishUpgrade(d.mesh()); err != nil {
 		d.log.Warn("the upgrade of the state is not stored", "error", err) // every notice then counts, which opens nothing
 	}
@@ -23,13 +23,13 @@ func (d *Daemon) noteCopy() {
 
 // recordCaughtUp lets commands trust a copied directory again, once its router has heeded what its friends know.
 func (d *Daemon) recordCaughtUp() {
-	if d.await(d.running, func() bool { return d.node.CaughtUp() && len(d.notices.heard(d.node.Directory().Has)) == 0 }) == nil {
+	if d.engine.Await(d.running, func() bool { return d.node.CaughtUp() && len(d.notices.heard(d.node.Directory().Has)) == 0 }) == nil {
 		d.settled.Store(true)
 		_ = d.dir.CaughtUp() // commands then stay careful until the next start
 		has := func(at claim.Address) bool { return siteRouter{d}.Version(at) != 0 }
-		d.mu.Lock()
+		d.engine.Lock()
 		network := d.mesh().Network
-		d.mu.Unlock()
+		d.engine.Unlock()
 		if err := d.dir.RecallClosings(home.Mesh{Network: network, Has: has}); err != nil {
 			d.log.Warn("cannot store which ports a later disk has closed", "error", err) // the next start tries again
 		}

@@ -15,6 +15,7 @@ import (
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/carrier"
+	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/internal/router/gateway"
 )
 
@@ -31,7 +32,7 @@ const (
 // socket. It is the tunnels' Host.
 type reach struct {
 	*carrier.Set
-	sent        *traffic
+	engine      *engine.Engine
 	wake        signal
 	findGateway func(netip.AddrPort) (gateway.Gateway, error)
 
@@ -51,7 +52,7 @@ type toldAddresses struct {
 
 // Send implements tunnel.Host.
 func (r *reach) Send(id tunnel.PeerID, to tunnel.Way, datagram []byte) {
-	r.sent.add(datagram)
+	r.engine.CountSent(datagram)
 	r.Set.Send(id, to, datagram)
 }
 
@@ -69,19 +70,10 @@ func (d *Daemon) prepareReach(options Options) {
 	if err != nil {
 		d.log.Warn("friends' latest addresses are lost, so their cards will have to do", "error", err)
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.reach = reach{Set: carrier.New(d.receiveBy), sent: &d.wire.sent, wake: newSignal(), findGateway: options.FindGateway, told: told}
+	d.engine.Lock()
+	defer d.engine.Unlock()
+	d.reach = reach{Set: carrier.New(d.engine.Receive), engine: d.engine, wake: newSignal(), findGateway: options.FindGateway, told: told}
 	d.node.Tunnels().SetHost(&d.reach)
-}
-
-func (d *Daemon) receiveBy(from tunnel.Way, datagrams [][]byte) {
-	d.With(func(now time.Duration, n *node.Node) {
-		for _, datagram := range datagrams {
-			d.wire.received.add(datagram)
-			n.Tunnels().ReceiveBy(now, from, datagram)
-		}
-	})
 }
 
 // prepareFriend runs under the lock, once the node knows the friend.
@@ -109,10 +101,10 @@ func (r *reach) recall(key home.Key) toldAddresses {
 
 // listenForStreams takes the TCP port that has the UDP port's number. It may only be called while reloading.
 func (d *Daemon) listenForStreams() {
-	port := d.wire.Addr().Port()
+	port := d.engine.Addr().Port()
 	err := d.reach.Listen(port)
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	d.reach.takesTCP, d.reach.tcpErr = err == nil, err
 	for _, running := range d.tasks {
 		if strings.HasSuffix(running.address, fmt.Sprint(":", port)) {
@@ -156,17 +148,17 @@ func (d *Daemon) retryListening() time.Duration {
 // once the tunnel is up, as it names spare ports that soon change.
 func (d *Daemon) saveTold() bool {
 	var list []toldAddresses
-	d.mu.Lock()
+	d.engine.Lock()
 	for _, f := range d.state.Friends {
 		addresses, hellos := d.reach.recall(f.Key).Addresses, d.node.Tunnels().LastHellos(f.ID)
-		if d.node.Tunnels().Info(d.now(), f.ID).Up {
+		if d.node.Tunnels().Info(d.engine.Now(), f.ID).Up {
 			addresses = d.node.Tunnels().Told(f.ID)
 		}
 		if len(addresses)+len(hellos) > 0 {
 			list = append(list, toldAddresses{f.Key, addresses, hellos})
 		}
 	}
-	d.mu.Unlock()
+	d.engine.Unlock()
 	if slices.EqualFunc(list, d.reach.told, func(a, b toldAddresses) bool {
 		return a.Friend == b.Friend && slices.Equal(a.Addresses, b.Addresses) && slices.Equal(a.Hellos, b.Hellos)
 	}) {
@@ -175,8 +167,8 @@ func (d *Daemon) saveTold() bool {
 	if d.problems.note("addresses", storeJSON(d.dir.Path(toldFile), list)) != nil {
 		return false
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	d.reach.told = list
 	return true
 }
@@ -249,10 +241,10 @@ func (d *Daemon) renew(lease *portLease) time.Duration {
 }
 
 func (d *Daemon) wantedPort() (request portRequest, anyDown bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	// A member who gives the address has arranged for it, or wants no port opened.
-	if listen := d.wire.Addr(); d.reach.findGateway != nil && len(d.config.PublicAddresses) == 0 && !listen.Addr().IsLoopback() {
+	if listen := d.engine.Addr(); d.reach.findGateway != nil && len(d.config.PublicAddresses) == 0 && !listen.Addr().IsLoopback() {
 		request = portRequest{listen, d.reach.takesTCP}
 	}
 	for _, f := range d.friends {
@@ -264,7 +256,7 @@ func (d *Daemon) wantedPort() (request portRequest, anyDown bool) {
 func (d *Daemon) showMapping(mapped netip.AddrPort, status string) {
 	changed := false
 	d.With(func(now time.Duration, n *node.Node) {
-		n.Tunnels().SetPort(now, d.wire.Addr().Port(), mapped)
+		n.Tunnels().SetPort(now, d.engine.Addr().Port(), mapped)
 		changed, d.reach.gatewayStatus = status != d.reach.gatewayStatus, status
 	})
 	if changed && status != "" {

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/router/udp"
 )
 
 // An occasion is why the router reads its directory.
@@ -153,12 +154,24 @@ func (d *Daemon) applyFixed(config *home.Config) (err error) {
 		err = fmt.Errorf("the router stays on the network %q until you restart it: stop it, then run \"wick run\" again", d.config.Network)
 		config.Network = d.config.Network
 	}
-	if config.Listen != d.config.Listen && !d.boundTo(config.Listen) {
+	if config.Listen != d.config.Listen && config.Listen != d.engine.Addr().String() {
 		if bindErr := d.bind(config.Listen); bindErr != nil {
 			config.Listen, err = d.config.Listen, errors.Join(err, bindErr)
 		}
 	}
 	return err
+}
+
+// bind moves the tunnels to a new socket.
+func (d *Daemon) bind(address string) error {
+	socket, err := udp.Listen(address)
+	if err != nil {
+		return fmt.Errorf("cannot listen for friends: %w: %s", err, home.WhyCannotListen(address, err, "wick set listen %s"))
+	}
+	d.engine.Lock()
+	d.reach.Bind(socket.Addr().Addr())
+	d.engine.Unlock()
+	return d.engine.Bind(socket)
 }
 
 // watch acts on the node's news, away from the lock.
@@ -173,13 +186,13 @@ func (d *Daemon) watch() {
 // after a restart. It reports whether the disk is up to date.
 func (d *Daemon) recordSuperseded() bool {
 	var lost []claim.Claim
-	d.mu.Lock()
+	d.engine.Lock()
 	for address, b := range d.blocks {
 		if d.node.Block(address).Superseded {
 			lost = append(lost, b.Claim)
 		}
 	}
-	d.mu.Unlock()
+	d.engine.Unlock()
 	if len(lost) == 0 {
 		return true
 	}

@@ -25,8 +25,8 @@ func (d *Daemon) rest(p port, s *service) {
 	}
 	d.resting[p] = s
 	time.AfterFunc(restFor, func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
+		d.engine.Lock()
+		defer d.engine.Unlock()
 		if d.resting[p] == s {
 			delete(d.resting, p)
 			s.withdraw()

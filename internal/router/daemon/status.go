@@ -20,13 +20,13 @@ func (d *Daemon) Status(ctx context.Context) (control.Status, error) {
 }
 
 func (d *Daemon) statusWith(health health) control.Status {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	status := d.pulse(func(status control.Block, b *home.Block) control.Block {
 		status.Host, status.BareHost = b.Host(), b.Address.Host()
 		return health.addTo(status, b)
 	})
-	status.Network, status.Listen, status.Proxy, status.PID = d.config.Network, d.wire.Addr().String(), d.proxy, os.Getpid()
+	status.Network, status.Listen, status.Proxy, status.PID = d.config.Network, d.engine.Addr().String(), d.proxy, os.Getpid()
 	status.Volume, status.Problems = d.volumeStatus(), d.problems.list()
 	if err := d.archive.Err(); err != nil {
 		status.Problems = append(status.Problems, "cannot store claims: "+err.Error())
@@ -41,11 +41,11 @@ func (d *Daemon) statusWith(health health) control.Status {
 
 // Watch implements control.Watcher. It sets no timer, since the tunnels' tick wakes the router anyway.
 func (d *Daemon) Watch(ctx context.Context, report func(control.Status) error) (err error) {
-	for due := d.now(); err == nil; due = max(due+control.PulseEvery, d.now()) {
-		if err = d.await(ctx, func() bool { return d.now() >= due }); err == nil {
-			d.mu.Lock()
+	for due := d.engine.Now(); err == nil; due = max(due+control.PulseEvery, d.engine.Now()) {
+		if err = d.engine.Await(ctx, func() bool { return d.engine.Now() >= due }); err == nil {
+			d.engine.Lock()
 			pulse := d.pulse(func(status control.Block, _ *home.Block) control.Block { return status })
-			d.mu.Unlock()
+			d.engine.Unlock()
 			err = report(pulse)
 		}
 	}
@@ -54,7 +54,7 @@ func (d *Daemon) Watch(ctx context.Context, report func(control.Status) error) (
 
 // pulse is the part of the status that needs no system call. It runs under the lock.
 func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) control.Status {
-	now, routing := d.now(), d.node.Status()
+	now, routing := d.engine.Now(), d.node.Status()
 	status := control.Status{
 		UptimeSeconds: int64(now / time.Second),
 		Friends:       make([]control.Friend, len(d.state.Friends)),
@@ -62,15 +62,16 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 		Claims:        routing.Directory.Blocks,
 		CaughtUp:      routing.CaughtUp,
 		Blocks:        make([]control.Block, 0, len(d.state.Blocks)),
-		Counters:      d.counters,
 		Efforts:       control.Efforts(d.node.Counts()),
 	}
-	c := &status.Counters
+	c, counts := &status.Counters, d.engine.Counts()
+	c.Dialled, c.Accepted = counts.Dialled, counts.Accepted
+	c.UnreadMicros, c.DiskMicros = uint64(counts.Unread.Microseconds()), uint64(d.diskWait.Microseconds())
 	c.Updates, c.RoutingBytes, c.Rejected = routing.UpdatesSent, routing.BytesSent, routing.Rejected+routing.Directory.Rejected
 	c.DirectoryBytes = routing.Directory.SentBytes
-	c.SentBytes, c.SentDatagrams = d.wire.sent.bytes, d.wire.sent.datagrams
-	c.ReceivedBytes, c.ReceivedDatagrams = d.wire.received.bytes, d.wire.received.datagrams
-	c.StarvedMicros = uint64((d.node.HeldBack() + d.admission.heldBack).Microseconds())
+	c.SentBytes, c.SentDatagrams = counts.Sent.Bytes, counts.Sent.Datagrams
+	c.ReceivedBytes, c.ReceivedDatagrams = counts.Received.Bytes, counts.Received.Datagrams
+	c.StarvedMicros = uint64((d.node.HeldBack() + counts.HeldBack).Microseconds())
 	c.DroppedDatagrams = d.node.Tunnels().Stats().Dropped
 	for i, f := range d.state.Friends {
 		status.Friends[i] = d.friendStatus(now, d.friends[f.Name])
@@ -107,7 +108,7 @@ func (d *Daemon) blockStatus(b *home.Block) control.Block {
 // WaitSaved implements control.Router.
 func (d *Daemon) WaitSaved(ctx context.Context, name string) error {
 	var outcome error
-	if err := d.await(ctx, func() bool {
+	if err := d.engine.Await(ctx, func() bool {
 		var b *home.Block
 		if b, outcome = d.heldBlock(name); outcome != nil {
 			return true
@@ -133,7 +134,7 @@ func (d *Daemon) heldBlock(name string) (*home.Block, error) {
 
 // WaitCaughtUp implements control.Router.
 func (d *Daemon) WaitCaughtUp(ctx context.Context) error {
-	return d.await(ctx, d.node.CaughtUp)
+	return d.engine.Await(ctx, d.node.CaughtUp)
 }
 
 // Claims implements control.Router.
@@ -155,7 +156,7 @@ func (d *Daemon) Claims(ctx context.Context, blocks []claim.Address) ([]claim.Cl
 			}
 			return all
 		}
-		if err := d.await(ctx, read); err != nil {
+		if err := d.engine.Await(ctx, read); err != nil {
 			return nil, err
 		}
 	}
@@ -164,7 +165,7 @@ func (d *Daemon) Claims(ctx context.Context, blocks []claim.Address) ([]claim.Cl
 
 // Blocks implements control.Router.
 func (d *Daemon) Blocks(context.Context) ([]claim.Address, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	return d.node.Directory().Blocks(), nil
 }

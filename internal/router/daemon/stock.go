@@ -52,8 +52,8 @@ type ownFolder struct {
 }
 
 func (d *Daemon) ownFolders() (folders []ownFolder) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	for p, s := range d.services {
 		if s.Folder != "" && s.files.Copy == nil {
 			folders = append(folders, ownFolder{s, d.blocks[p.block].Name})

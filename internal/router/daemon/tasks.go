@@ -54,9 +54,9 @@ func proxyTask(config home.Config) task {
 
 // Expand is a discreet.Expand for the member's nicknames.
 func (d *Daemon) Expand(host string) string {
-	d.mu.Lock()
+	d.engine.Lock()
 	state := d.state
-	d.mu.Unlock()
+	d.engine.Unlock()
 	return state.Expand(host)
 }
 
@@ -101,8 +101,8 @@ func (d *Daemon) retryTasks() {
 }
 
 func (d *Daemon) noteProxy(config home.Config) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	d.proxy = ""
 	if running := d.tasks[proxyTask(config)]; running != nil {
 		d.proxy = running.address

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/node"
 )
 
 const (
@@ -50,13 +51,15 @@ func (v *volume) load(path string) (err error) {
 
 func (v *volume) step() uint64 { return min(max(v.limit/stepsPerCap, minStep), maxStep) }
 
-func (w *wire) total() uint64 {
-	return w.sent.bytes + w.received.bytes + headerBytes*(w.sent.datagrams+w.received.datagrams)
+// metered is what a provider has counted since the start. It runs under the lock.
+func (d *Daemon) metered() uint64 {
+	c := d.engine.Counts()
+	return c.Sent.Bytes + c.Received.Bytes + headerBytes*(c.Sent.Datagrams+c.Received.Datagrams)
 }
 
 // meter runs with every flush.
 func (d *Daemon) meter(now time.Duration) {
-	if d.wire.total() >= d.volume.notable {
+	if d.metered() >= d.volume.notable {
 		d.judgeVolume(now)
 		d.volume.wake.raise()
 	}
@@ -64,7 +67,7 @@ func (d *Daemon) meter(now time.Duration) {
 
 // judgeVolume brings the count up to date and applies the cap, under the lock.
 func (d *Daemon) judgeVolume(now time.Duration) {
-	v, total := &d.volume, d.wire.total()
+	v, total := &d.volume, d.metered()
 	v.months[v.month] += total - v.folded
 	v.folded = total
 	if month := thisMonth(); month != v.month {
@@ -86,7 +89,7 @@ func (d *Daemon) judgeVolume(now time.Duration) {
 
 func (d *Daemon) volumeStatus() control.Volume {
 	v := &d.volume
-	return control.Volume{Month: v.month, UsedBytes: v.months[v.month] + d.wire.total() - v.folded, CapBytes: v.limit, Capped: v.capped}
+	return control.Volume{Month: v.month, UsedBytes: v.months[v.month] + d.metered() - v.folded, CapBytes: v.limit, Capped: v.capped}
 }
 
 // keepVolume stores the count as it grows, and starts each new month.
@@ -102,19 +105,19 @@ func (d *Daemon) keepVolume() {
 
 // saveVolume reports whether the disk is up to date.
 func (d *Daemon) saveVolume(final bool) bool {
-	d.mu.Lock()
-	d.judgeVolume(d.now())
-	d.flush(d.now())
+	d.engine.Lock()
+	d.judgeVolume(d.engine.Now())
 	months, month := d.volume.toStore(final), d.volume.month
-	d.mu.Unlock()
+	d.engine.Unlock()
+	d.With(func(time.Duration, *node.Node) {}) // the flush tells friends of a cap that has come or gone
 	if months == nil {
 		return true
 	}
 	if d.problems.note(volumeFile, storeJSON(d.dir.Path(volumeFile), months)) != nil {
 		return false
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	d.engine.Lock()
+	defer d.engine.Unlock()
 	if month == d.volume.month {
 		d.volume.stored = months[month]
 	}

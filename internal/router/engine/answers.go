@@ -1,4 +1,4 @@
-package daemon
+package engine
 
 import (
 	"bufio"
@@ -34,7 +34,7 @@ func messageLength(p []byte) (n uint64, known bool) {
 const longestHeader = 32 << 10
 
 // foresee tells the stream what it can learn from a program's next write: how much will follow, and where an answer ends.
-func (c *conn) foresee(p []byte) {
+func (c *Conn) foresee(p []byte) {
 	start, before := p, uint64(len(c.header))
 	if before > 0 {
 		c.header = append(c.header, p[:min(len(p), longestHeader)]...)
@@ -65,7 +65,7 @@ func (c *conn) foresee(p []byte) {
 }
 
 // foreseeEnd comes before the stream is closed, which ends an answer that nothing else has.
-func (c *conn) foreseeEnd() {
+func (c *Conn) foreseeEnd() {
 	if c.unsized {
 		c.unsized = false
 		c.stream.FillRestAfter(1)
@@ -94,14 +94,14 @@ func headersOf(answer []byte) (headers []byte, whole bool) {
 	}
 }
 
-// inHeader reports whether the start of an answer ends within an HTTP header.
-func inHeader(start []byte) bool {
+// InHeader reports whether the start of an answer ends within an HTTP header.
+func InHeader(start []byte) bool {
 	_, whole := headersOf(start)
 	return !whole
 }
 
-// compareAnswers judges the first bytes of two holders' answers to one request.
-func compareAnswers(a, b []byte) session.Likeness {
+// CompareAnswers judges the first bytes of two holders' answers to one request.
+func CompareAnswers(a, b []byte) session.Likeness {
 	without := func(fields *regexp.Regexp, answer []byte) []byte {
 		head, _ := headersOf(answer)
 		return append(fields.ReplaceAll(head, []byte("-")), answer[len(head):]...)

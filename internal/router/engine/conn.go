@@ -1,4 +1,4 @@
-package daemon
+package engine
 
 import (
 	"context"
@@ -16,9 +16,9 @@ import (
 	"lanternwick.org/wick/internal/core/session"
 )
 
-// conn is a net.Conn around a stream. The daemon's lock guards its fields.
-type conn struct {
-	d        *Daemon
+// Conn is a net.Conn around a stream. The engine's lock guards its fields.
+type Conn struct {
+	e        *Engine
 	block    claim.Address
 	link     claim.Link // what was dialled
 	service  session.Service
@@ -39,21 +39,29 @@ type conn struct {
 	unwatch          func() bool
 }
 
-var _ control.Stream = (*conn)(nil)
+var _ control.Stream = (*Conn)(nil)
 
 // newConn runs under the lock.
-func (d *Daemon) newConn(block claim.Address, service session.Service) *conn {
-	c := &conn{d: d, block: block, service: service}
-	c.changed.L = &d.mu
-	c.unwatch = context.AfterFunc(d.running, func() { c.end(control.ErrReset, (*session.Stream).Abort) })
+func (e *Engine) newConn(block claim.Address, service session.Service) *Conn {
+	c := &Conn{e: e, block: block, service: service}
+	c.changed.L = &e.mu
+	c.unwatch = context.AfterFunc(e.running, func() { c.end(control.ErrReset, (*session.Stream).Abort) })
 	return c
 }
 
-func (c *conn) attach(stream *session.Stream) {
+// Accept returns a connection around a visitor's stream. It runs under the lock.
+func (e *Engine) Accept(stream *session.Stream) *Conn {
+	e.counts.Accepted++
+	c := e.newConn(stream.Block(), stream.Service())
+	c.attach(stream)
+	return c
+}
+
+func (c *Conn) attach(stream *session.Stream) {
 	c.stream, stream.Notify = stream, c.notify
 }
 
-func (c *conn) notify() {
+func (c *Conn) notify() {
 	c.changed.Broadcast()
 	if c.leavePlace != nil && !c.opening() {
 		c.leavePlace()
@@ -71,7 +79,7 @@ func (c *conn) notify() {
 
 // opening reports whether a dialled conn still waits for its first answer. That of a GET is the page itself:
 // a holder's reply passes every queue, and says nothing of the work that is left.
-func (c *conn) opening() bool {
+func (c *Conn) opening() bool {
 	switch {
 	case c.failure != nil || c.stream != nil && c.stream.Err() != nil:
 		return false
@@ -82,9 +90,9 @@ func (c *conn) opening() bool {
 }
 
 // WhenEvicted calls the last f that it was given, if the router evicts this visitor.
-func (c *conn) WhenEvicted(f func()) {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) WhenEvicted(f func()) {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	if !c.dialled {
 		c.whenEvicted = f
 		c.notify()
@@ -92,23 +100,23 @@ func (c *conn) WhenEvicted(f func()) {
 }
 
 // OutOfTouch is for relay.ServeHTTP.
-func (c *conn) OutOfTouch() bool {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) OutOfTouch() bool {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	return !c.dialled && c.stream.OutOfTouch()
 }
 
 // WhenOver calls f once nothing more can be written, for relay.Join.
-func (c *conn) WhenOver(f func()) {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) WhenOver(f func()) {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	c.whenOver = f
 	c.notify()
 }
 
-func (c *conn) Read(p []byte) (int, error) {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) Read(p []byte) (int, error) {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	for ; ; c.changed.Wait() {
 		if err := c.obstacle(&c.reading); err != nil || len(p) == 0 {
 			return 0, err
@@ -121,17 +129,17 @@ func (c *conn) Read(p []byte) (int, error) {
 				c.stream.Answered()
 				c.notify()
 			}
-			c.d.flushSoon()
+			c.e.flushSoon()
 			return n, streamError(err)
 		}
 	}
 }
 
-func (c *conn) Write(p []byte) (written int, err error) {
+func (c *Conn) Write(p []byte) (written int, err error) {
 	c.oneWriter.Lock()
 	defer c.oneWriter.Unlock()
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	for first := true; ; first = false {
 		if err := c.obstacle(&c.writing); err != nil || len(p) == 0 {
 			return written, err
@@ -146,7 +154,7 @@ func (c *conn) Write(p []byte) (written int, err error) {
 		}
 		p, written = p[n:], written+n
 		if n > 0 {
-			c.d.flushSoon()
+			c.e.flushSoon()
 		}
 		if err != nil || len(p) == 0 {
 			return written, streamError(err)
@@ -157,7 +165,7 @@ func (c *conn) Write(p []byte) (written int, err error) {
 	}
 }
 
-func (c *conn) obstacle(limit *deadline) error {
+func (c *Conn) obstacle(limit *deadline) error {
 	if c.failure == nil && limit.passed() {
 		return os.ErrDeadlineExceeded
 	}
@@ -165,10 +173,10 @@ func (c *conn) obstacle(limit *deadline) error {
 }
 
 // waitUntil blocks until ready holds, or the conn or ctx has ended.
-func (c *conn) waitUntil(ctx context.Context, ready func() bool) error {
+func (c *Conn) waitUntil(ctx context.Context, ready func() bool) error {
 	defer context.AfterFunc(ctx, c.wake)()
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	for ; ; c.changed.Wait() {
 		switch {
 		case c.failure != nil:
@@ -185,9 +193,9 @@ func (c *conn) waitUntil(ctx context.Context, ready func() bool) error {
 	}
 }
 
-func (c *conn) wake() {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) wake() {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	c.changed.Broadcast()
 }
 
@@ -208,20 +216,21 @@ func streamError(err error) error {
 	return control.ErrReset
 }
 
-func (c *conn) CloseWrite() error {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+// CloseWrite ends this direction only.
+func (c *Conn) CloseWrite() error {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	if c.failure == nil {
 		c.start(nil)
 		c.foreseeEnd()
 		c.stream.CloseWrite()
-		c.d.flushSoon()
+		c.e.flushSoon()
 	}
 	return c.failure
 }
 
 // Close delivers what was written, in the background.
-func (c *conn) Close() error {
+func (c *Conn) Close() error {
 	c.end(net.ErrClosed, func(s *session.Stream) {
 		c.foreseeEnd()
 		s.Close()
@@ -229,14 +238,18 @@ func (c *conn) Close() error {
 	return nil
 }
 
-func (c *conn) Abort() { c.end(net.ErrClosed, (*session.Stream).Abort) }
+// Refuse ends a visit of which nothing has been read, which sends the reader on to any other holder.
+func (c *Conn) Refuse() { c.end(net.ErrClosed, (*session.Stream).Refuse) }
+
+// Abort resets the stream at once.
+func (c *Conn) Abort() { c.end(net.ErrClosed, (*session.Stream).Abort) }
 
 // Break resets the stream behind what was written, in the background.
-func (c *conn) Break() { c.end(net.ErrClosed, (*session.Stream).Break) }
+func (c *Conn) Break() { c.end(net.ErrClosed, (*session.Stream).Break) }
 
-func (c *conn) end(cause error, finish func(*session.Stream)) {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) end(cause error, finish func(*session.Stream)) {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	if c.failure != nil {
 		return
 	}
@@ -248,11 +261,11 @@ func (c *conn) end(cause error, finish func(*session.Stream)) {
 		}
 	}
 	if c.stream != nil {
-		if c.d.running.Err() != nil {
-			c.d.node.Leave() // this may come before shutDown
+		if c.e.running.Err() != nil {
+			c.e.node.Leave() // this may come before Leave
 		}
 		finish(c.stream)
-		c.d.flushSoon()
+		c.e.flushSoon()
 	}
 	c.notify()
 }
@@ -264,9 +277,9 @@ type deadline struct {
 
 func (d *deadline) passed() bool { return !d.at.IsZero() && time.Until(d.at) <= 0 }
 
-func (c *conn) setDeadlines(at time.Time, limits ...*deadline) error {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) setDeadlines(at time.Time, limits ...*deadline) error {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	for _, limit := range limits {
 		if limit.at = at; limit.timer != nil {
 			limit.timer.Stop()
@@ -278,15 +291,23 @@ func (c *conn) setDeadlines(at time.Time, limits ...*deadline) error {
 	return nil
 }
 
-func (c *conn) SetDeadline(t time.Time) error      { return c.setDeadlines(t, &c.reading, &c.writing) }
-func (c *conn) SetReadDeadline(t time.Time) error  { return c.setDeadlines(t, &c.reading) }
-func (c *conn) SetWriteDeadline(t time.Time) error { return c.setDeadlines(t, &c.writing) }
+// SetDeadline implements net.Conn.
+func (c *Conn) SetDeadline(t time.Time) error { return c.setDeadlines(t, &c.reading, &c.writing) }
 
-func (c *conn) LocalAddr() net.Addr  { return c.address(!c.dialled) }
-func (c *conn) RemoteAddr() net.Addr { return c.address(c.dialled) }
+// SetReadDeadline implements net.Conn.
+func (c *Conn) SetReadDeadline(t time.Time) error { return c.setDeadlines(t, &c.reading) }
+
+// SetWriteDeadline implements net.Conn.
+func (c *Conn) SetWriteDeadline(t time.Time) error { return c.setDeadlines(t, &c.writing) }
+
+// LocalAddr implements net.Conn.
+func (c *Conn) LocalAddr() net.Addr { return c.address(!c.dialled) }
+
+// RemoteAddr implements net.Conn.
+func (c *Conn) RemoteAddr() net.Addr { return c.address(c.dialled) }
 
 // address is the service's, or the unspecified one: a reader has none.
-func (c *conn) address(ofService bool) net.Addr {
+func (c *Conn) address(ofService bool) net.Addr {
 	if !ofService {
 		return &net.TCPAddr{IP: net.IPv6unspecified}
 	}

@@ -1,7 +1,6 @@
-package daemon
+package engine
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -206,54 +205,4 @@ func TestStarvedRoutersAnswerEveryPage(t *testing.T) {
 		breach = fmt.Errorf("%d of %d pages a second were finished in time", finished, offered)
 	}
 	knownbug.Expect(t, "starved-routers-refuse-and-reset", breach)
-}
-
-func TestAStarvedRouterHoldsConnectionsBack(t *testing.T) {
-	owner, reader := pair(t, Options{})
-	host := owner.hold(0)
-	check(t, reader.awaitClaim(t.Context(), owner.state.Blocks[0].Address))
-	var taken []*place
-	reader.With(func(time.Duration, *node.Node) {
-		reader.admission.starvedUntil = time.Now().Add(time.Hour)
-		for range firstOpenings {
-			taken = append(taken, reader.admission.ask(time.Now()))
-		}
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	if _, err := reader.open(ctx, host, 80); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("with all places taken, opening gave %v", err)
-	}
-	reader.With(func(time.Duration, *node.Node) { reader.admission.leave(taken[0], time.Now()) })
-	stream, err := reader.open(t.Context(), host, 80)
-	check(t, err)
-	stream.Abort()
-}
-
-func TestAPageKeepsItsPlaceUntilItHasCome(t *testing.T) {
-	owner, reader := pair(t, Options{})
-	host := owner.hold(0)
-	listener, err := owner.Listen(t.Context(), "tcp", "library", 80)
-	check(t, err)
-	for opening, keeps := range map[string]bool{aGet: true, "SSH-2.0-x\r\n": false, "PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\n": false} {
-		near, err := reader.connect(t.Context(), host, session.Service{Port: 80}, []byte(opening)...)
-		check(t, err)
-		hasPlace := func() (has bool) {
-			reader.With(func(time.Duration, *node.Node) { has = near.leavePlace != nil })
-			return has
-		}
-		if hasPlace() != keeps {
-			t.Errorf("once the holder has replied to %q, that it keeps its place is not %v", opening, keeps)
-		}
-		far, err := listener.Accept()
-		check(t, err)
-		_, err = io.WriteString(far, anEmptyAnswer)
-		check(t, err)
-		_, err = io.ReadFull(near, make([]byte, len(anEmptyAnswer)))
-		if check(t, err); hasPlace() {
-			t.Errorf("%q keeps its place after a whole answer", opening)
-		}
-		near.Abort()
-		far.Abort()
-	}
 }

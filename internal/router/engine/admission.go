@@ -1,4 +1,4 @@
-package daemon
+package engine
 
 import (
 	"context"
@@ -18,7 +18,7 @@ const (
 	// An answer is late after lateAnswer. A connection that has had none gives up its
 	// place after four times that, since its site may simply be down.
 	lateAnswer = time.Second
-	// A starved router lets so many connections await their first answer; see conn.opening.
+	// A starved router lets so many connections await their first answer; see Conn.opening.
 	leastOpenings, mostOpenings = 3, 256
 	firstOpenings               = 8
 	// The newest few connections are never refused: they are all that a browser has.
@@ -35,7 +35,7 @@ const (
 // finish. Work is cheapest to refuse where it begins, and past the processor's
 // limit each further page would only make all others late, heartbeats included.
 // A block's window cannot do this, since each of many blocks gets a least window.
-// The daemon's lock guards it.
+// The engine's lock guards it.
 type admission struct {
 	lateness     sched.Estimator
 	starvedUntil time.Time
@@ -132,19 +132,19 @@ func (a *admission) leave(p *place, now time.Time) {
 }
 
 // awaitPlace returns a function that gives the place up, under the lock.
-func (d *Daemon) awaitPlace(ctx context.Context) (leave func(), err error) {
-	d.mu.Lock()
-	p := d.admission.ask(time.Now())
-	d.mu.Unlock()
+func (e *Engine) awaitPlace(ctx context.Context) (leave func(), err error) {
+	e.mu.Lock()
+	p := e.admission.ask(time.Now())
+	e.mu.Unlock()
 	select {
 	case err = <-p.verdict:
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	}
 	locked := func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.admission.leave(p, time.Now())
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.admission.leave(p, time.Now())
 	}
 	if err != nil {
 		locked()
@@ -153,6 +153,6 @@ func (d *Daemon) awaitPlace(ctx context.Context) (leave func(), err error) {
 	expiry := time.AfterFunc(4*lateAnswer, locked)
 	return func() {
 		expiry.Stop()
-		d.admission.leave(p, time.Now())
+		e.admission.leave(p, time.Now())
 	}, nil
 }

@@ -1,4 +1,4 @@
-package daemon
+package engine
 
 import (
 	"bytes"
@@ -28,7 +28,7 @@ func TestAnswerLength(t *testing.T) {
 func TestAHeaderInManyPiecesIsNotReadAgainForEach(t *testing.T) {
 	header := []byte("HTTP/1.1 200 OK\r\n" + strings.Repeat("Link: </a>\r\n", 200))
 	allocations := testing.AllocsPerRun(1, func() {
-		c := &conn{}
+		c := &Conn{}
 		c.foresee(header[:20])
 		for i := 20; i < len(header); i++ {
 			c.foresee(header[i : i+1])
@@ -58,11 +58,11 @@ func TestCompareAnswers(t *testing.T) {
 		{"Mon", "Tue"}: session.Same, {"Mon", "Monday"}: session.Same, {"99", "100"}: session.Same, {"Sun", "Sat"}: session.Alike, {`"7"`, `"8"`}: session.Alike,
 		{"5000", "5001"}: session.Different, {"200", "206"}: session.Different, {"Date: 1", "Date: 2"}: session.Different,
 	} {
-		if got := compareAnswers([]byte(anAnswer), []byte(strings.Replace(anAnswer, change[0], change[1], 1))); got != want {
+		if got := CompareAnswers([]byte(anAnswer), []byte(strings.Replace(anAnswer, change[0], change[1], 1))); got != want {
 			t.Errorf("%q gives likeness %d, not %d", change, got, want)
 		}
 	}
-	if compareAnswers([]byte("Date: 1\r\n\r\n"), []byte("Date: 2\r\n\r\n")) != session.Different {
+	if CompareAnswers([]byte("Date: 1\r\n\r\n"), []byte("Date: 2\r\n\r\n")) != session.Different {
 		t.Error("another protocol's bytes are read as HTTP")
 	}
 }
@@ -75,7 +75,7 @@ func FuzzCompareAnswers(f *testing.F) {
 		messageLength(a)
 		headers, _ := headersOf(a)
 		others, _ := headersOf(b)
-		if compareAnswers(a, b) == session.Same && !bytes.Equal(a[len(headers):], b[len(others):]) {
+		if CompareAnswers(a, b) == session.Same && !bytes.Equal(a[len(headers):], b[len(others):]) {
 			t.Errorf("%q and %q are joined", a, b)
 		}
 	})

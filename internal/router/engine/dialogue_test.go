@@ -1,4 +1,4 @@
-package daemon
+package engine
 
 import (
 	"bytes"
@@ -89,11 +89,11 @@ func FuzzDialogue(f *testing.F) {
 
 func TestADateMayDifferInEveryHeaderOfAnAnswer(t *testing.T) {
 	answer := "HTTP/1.1 103 Hints\r\nDate: Mon\r\n\r\n" + anAnswer
-	if got := compareAnswers([]byte(answer), []byte(strings.ReplaceAll(answer, "Mon", "Tue"))); got != session.Same {
+	if got := CompareAnswers([]byte(answer), []byte(strings.ReplaceAll(answer, "Mon", "Tue"))); got != session.Same {
 		t.Errorf("the likeness is %d", got)
 	}
 	for n := 1; n <= len(answer); n++ {
-		if want := n < strings.LastIndex(answer, "Date: 1"); inHeader([]byte(answer[:n])) != want {
+		if want := n < strings.LastIndex(answer, "Date: 1"); InHeader([]byte(answer[:n])) != want {
 			t.Errorf("of %q it is not said to be %v that it ends in a header", answer[:n], want)
 		}
 	}

@@ -1,4 +1,4 @@
-package daemon
+package engine
 
 import (
 	"context"
@@ -8,39 +8,39 @@ import (
 )
 
 var (
-	_ control.Receipted = (*conn)(nil)
-	_ relay.Accountable = (*conn)(nil)
+	_ control.Receipted = (*Conn)(nil)
+	_ relay.Accountable = (*Conn)(nil)
 )
 
 // WantReceipt implements control.Receipted, for a conn that has been answered.
-func (c *conn) WantReceipt() {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) WantReceipt() {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	c.stream.WantReceipt()
-	c.d.flushSoon()
+	c.e.flushSoon()
 }
 
 // OwesReceipt implements relay.Accountable.
-func (c *conn) OwesReceipt() bool {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) OwesReceipt() bool {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	return !c.dialled && c.stream.OwesReceipt()
 }
 
 // Disown implements relay.Accountable.
-func (c *conn) Disown() {
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+func (c *Conn) Disown() {
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	if !c.dialled {
 		c.stream.Disown()
 	}
 }
 
 // Receipt implements control.Receipted.
-func (c *conn) Receipt(ctx context.Context) error {
+func (c *Conn) Receipt(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.wake)()
-	c.d.mu.Lock()
-	defer c.d.mu.Unlock()
+	c.e.mu.Lock()
+	defer c.e.mu.Unlock()
 	for c.stream.Err() == nil && ctx.Err() == nil {
 		c.changed.Wait()
 	}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package daemon
+package engine
 
 // AwaitTurns does nothing, since only Linux offers the choice.
 func AwaitTurns(bool) {}

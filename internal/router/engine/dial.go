@@ -1,0 +1,87 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/session"
+)
+
+const (
+	// openingWait is how long a connection waits for its program's first bytes,
+	// so that they can travel with the hello. Only protocols in which the
+	// server speaks first wait it out.
+	openingWait = 100 * time.Millisecond
+	// AnswerWait outlasts the 30 s within which the mesh repairs a failure.
+	AnswerWait = 45 * time.Second
+)
+
+// Prepare returns a connection to a block whose claim is known. It starts with its first Write. A starved router waits first, or refuses.
+func (e *Engine) Prepare(ctx context.Context, link claim.Link, service session.Service) (*Conn, error) {
+	leave, err := e.awaitPlace(ctx)
+	if err != nil {
+		return nil, err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.counts.Dialled++
+	c := e.newConn(link.Block, service)
+	c.link, c.dialled, c.leavePlace = link, true, leave
+	c.timer = time.AfterFunc(openingWait, c.Start)
+	return c, nil
+}
+
+// start dials, if that is still to do, and returns how much of first it took
+// along. It runs under the lock.
+func (c *Conn) start(first []byte) int {
+	if c.stream != nil {
+		return 0
+	}
+	return c.startWith(earlyPart(first))
+}
+
+func (c *Conn) startWith(early []byte) int {
+	c.attach(c.e.node.Dial(c.e.Now(), c.link, c.service, early))
+	c.timer.Stop()
+	c.timer = time.AfterFunc(AnswerWait, func() {
+		c.e.mu.Lock()
+		answered := c.stream.Established()
+		c.e.mu.Unlock()
+		if !answered {
+			c.end(control.ErrUnreachable, (*session.Stream).Abort)
+		}
+	})
+	return len(early)
+}
+
+// Start dials now, if the connection has not started yet.
+func (c *Conn) Start() {
+	c.e.With(func(time.Duration, *node.Node) {
+		if c.failure == nil {
+			c.start(nil)
+		}
+	})
+}
+
+// Ask starts with a question that is safe to repeat, and prefers the holder that pick selects.
+func (c *Conn) Ask(question []byte, pick byte) error {
+	c.e.With(func(time.Duration, *node.Node) {
+		if c.failure != nil {
+			return
+		}
+		if c.stream == nil {
+			question = question[c.startWith(question):]
+		}
+		c.stream.Prefer(pick)
+	})
+	_, err := c.Write(question) // what the hello has not taken along
+	return err
+}
+
+// AwaitHandshake returns once the other end of a started connection has answered.
+func (c *Conn) AwaitHandshake(ctx context.Context) error {
+	return c.waitUntil(ctx, func() bool { return c.stream.Established() })
+}
