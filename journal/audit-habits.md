@@ -85,7 +85,7 @@ A model that had written none of them compared every check that changed after e0
 | Check | What it let through | Now |
 | --- | --- | --- |
 | Refusals under `--known` | A follower that had stopped copying, if it refused just after a holder's return | An edit that it has had its time to copy excuses nothing |
-| `daemon.TestNewerConnectionsKeepNoOlderOneWaitingForEver` | A router that takes the oldest first only while it is swamped | It fails on that |
+| `engine.TestNewerConnectionsKeepNoOlderOneWaitingForEver` | A router that takes the oldest first only while it is swamped | It fails on that |
 | The proxy's cases of 102 and 103 | A program's interim answers that no longer reach its visitor | `program.TestAProgramsInterimAnswersReachItsVisitor` |
 | The wait for a download that still comes | One byte every 29 s, for ever | The wait ends after 5 minutes |
 | Old files under `--known`, from a follower that has just returned | Any fault during its search counts, also one that parts nobody | Unchanged, since the record has no paths. It covers 15 s, and versions that were replaced under 20 s ago |

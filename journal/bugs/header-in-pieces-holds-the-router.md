@@ -14,4 +14,4 @@ A published program that wrote a long header in very small pieces kept its route
 
 **Cost.** None.
 
-**Test.** `daemon.TestAHeaderInManyPiecesIsNotReadAgainForEach` fails without the fix. It was not shown on real routers.
+**Test.** `engine.TestAHeaderInManyPiecesIsNotReadAgainForEach` fails without the fix. It was not shown on real routers.

@@ -18,4 +18,4 @@ After a minute of overload of the processor, pages still failed or were slow 30 
 
 **Cost.** A starved router refuses sooner, and a slow web server's pages count against it.
 
-**Test.** `daemon.TestAPageKeepsItsPlaceUntilItHasCome` fails without the fix. The finder's script ran in turn without and with the fix, twice each, and not the ten times that were asked for. Without it 75 of 1,593 and 373 of 1,551 pages failed. With it 0 of 1,254 and 0 of 1,779 did, with a median of 0.2 s. The first of those two had a draft that also counted uploads. It was not run without its trigger.
+**Test.** `engine.TestAPageKeepsItsPlaceUntilItHasCome` fails without the fix. The finder's script ran in turn without and with the fix, twice each, and not the ten times that were asked for. Without it 75 of 1,593 and 373 of 1,551 pages failed. With it 0 of 1,254 and 0 of 1,779 did, with a median of 0.2 s. The first of those two had a draft that also counted uploads. It was not run without its trigger.

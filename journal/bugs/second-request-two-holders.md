@@ -16,4 +16,4 @@ At a site with two holders, a download that was not the first request of its con
 
 **Cost.** The reader's router parses each HTTP header once more.
 
-**Test.** `session.TestALaterRequestIsTakenOverByItself` fails without either half. `daemon.TestOnlySafeRequestsSinceTheLastWholeAnswerAreRepeated` and `FuzzDialogue` cover the framing. The finder's script passed once with its trigger and once without.
+**Test.** `session.TestALaterRequestIsTakenOverByItself` fails without either half. `engine.TestOnlySafeRequestsSinceTheLastWholeAnswerAreRepeated` and `FuzzDialogue` cover the framing. The finder's script passed once with its trigger and once without.

@@ -16,4 +16,4 @@ A WebSocket whose client had sent nothing yet could move to a site's other holde
 
 **Cost.** A download whose client offers an upgrade, as `curl --http2` does, is not taken over.
 
-**Test.** The case "an upgrade" of `daemon.TestOnlySafeRequestsSinceTheLastWholeAnswerAreRepeated`, and `session.TestAnIdleStreamDoesNotFetchItsLastAnswerAgain`. Both fail without the fix.
+**Test.** The case "an upgrade" of `engine.TestOnlySafeRequestsSinceTheLastWholeAnswerAreRepeated`, and `session.TestAnIdleStreamDoesNotFetchItsLastAnswerAgain`. Both fail without the fix.

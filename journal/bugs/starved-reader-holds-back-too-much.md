@@ -18,4 +18,4 @@ On a machine that others kept busy, a router could hold pages back for over 10 s
 
 **Cost.** A starved router with few requests works on up to eight at once.
 
-**Test.** `daemon.TestAStarvedRouterKeepsUpWithTwoPagesASecond` fails without the fix. `daemon.TestNewerConnectionsKeepNoOlderOneWaitingForEver` now uses a swamped router, so that it still has one place.
+**Test.** `engine.TestAStarvedRouterKeepsUpWithTwoPagesASecond` fails without the fix. `engine.TestNewerConnectionsKeepNoOlderOneWaitingForEver` now uses a swamped router, so that it still has one place.

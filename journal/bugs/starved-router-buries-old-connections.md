@@ -14,4 +14,4 @@ A router that was short of processor time served its newest connections first, s
 
 **Cost.** In an overload, one page in four is a late one.
 
-**Test.** `daemon.TestNewerConnectionsKeepNoOlderOneWaitingForEver` fails without the fix. The lab's test was not run again on one core.
+**Test.** `engine.TestNewerConnectionsKeepNoOlderOneWaitingForEver` fails without the fix. The lab's test was not run again on one core.

@@ -29,4 +29,4 @@ With the last, 700 to 900 connections were open when the overload ended in its f
 
 **Cost.** A connection may wait for 15 s before the first is refused, and a router holds back for up to 15 s after an overload.
 
-**Test.** `daemon.TestStarvedRoutersAnswerEveryPage` is expected to fail. `daemon.TestABurstThatAStarvedRouterSoonWorksOffIsNotRefused`, `daemon.TestABacklogGoesGraduallyOnceTheRouterIsNoLongerStarved` and `daemon.TestASwampedRouterHoldsBackThroughPausesInItsStarvation` show the part that is fixed.
+**Test.** `engine.TestStarvedRoutersAnswerEveryPage` is expected to fail. `engine.TestABurstThatAStarvedRouterSoonWorksOffIsNotRefused`, `engine.TestABacklogGoesGraduallyOnceTheRouterIsNoLongerStarved` and `engine.TestASwampedRouterHoldsBackThroughPausesInItsStarvation` show the part that is fixed.

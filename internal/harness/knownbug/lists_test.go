@@ -53,8 +53,8 @@ func readBugs(project fs.FS) (bugs []bug, err error) {
 // checkMarks wants a test that is expected to fail for every open bug, and for no other.
 func checkMarks(project fs.FS, bugs []bug) error {
 	marked := map[string]bool{}
-	err := fs.WalkDir(project, ".", func(file string, _ fs.DirEntry, err error) error {
-		if file == "out" || file == ".git" || file == "internal/harness/knownbug" {
+	err := fs.WalkDir(project, ".", func(file string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && (file == "out" || file == ".git" || file == "internal/harness/knownbug") {
 			return fs.SkipDir
 		}
 		if err == nil && strings.HasSuffix(file, "_test.go") {
