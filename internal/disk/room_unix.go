@@ -11,11 +11,16 @@ func Room(path string) (free, total int64, err error) {
 	if err := unix.Statfs(path, &s); err != nil {
 		return 0, 0, err
 	}
+	free, total = roomIn(&s)
+	return free, total, nil
+}
+
+func roomIn(s *unix.Statfs_t) (free, total int64) {
 	const fewFiles = 16
 	if s.Files > fewFiles && s.Ffree < fewFiles {
 		s.Bavail = 0
 	}
-	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize), nil //nolint:unconvert // the types differ between systems
+	return int64(s.Bavail) * blockUnit(s), int64(s.Blocks) * blockUnit(s) //nolint:unconvert // the types differ between systems
 }
 
 // FileRoom returns how many more files that disk can take, and how many in all. Both are zero if it has no such limit.

@@ -1,0 +1,14 @@
+package disk
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestRoomIsCountedInBlocksAndNotInTransfers(t *testing.T) {
+	share := unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096, Blocks: 8192, Bavail: 3072} // as virtiofs answers
+	if free, total := roomIn(&share); free != 12<<20 || total != 32<<20 {
+		t.Errorf("%d of %d bytes are free", free, total)
+	}
+}
