@@ -143,6 +143,7 @@ func (d *Daemon) applyBlocks(now time.Duration, state *home.State) {
 }
 
 func (d *Daemon) holding(b *home.Block) owner.Holding {
+	b = new(*b) // the node keeps admits, which would keep all the blocks of this state
 	mesh, follows := d.mesh(), d.state.Following(b.Address) != nil
 	admits := func(link claim.Link) bool { return b.AdmitsIn(mesh, link) || b.AdmitsHolder(link) }
 	return owner.Holding{
