@@ -1,210 +1,290 @@
 // Package holders keeps the routers that serve one block in step.
 //
-// Followers visit the other holders as a reader would, so none learns where another is. They ask
-// for the block's links, and mirror its folder. The first holder takes nothing from them, so no
-// follower can change its files. It numbers its files, so that no follower or mirror goes back to older ones.
-// docs/protocol/holders.md has the messages.
+// Holders visit each other as a reader would, so none learns where another is. Two that meet merge their
+// editions, and then ask each other for bytes by their hash. Package edition makes the decisions, and this
+// one adds the mesh, the clock and the keys. docs/protocol/holders.md has the messages.
 package holders
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
-	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
+
+// longestLag is how far behind the first holder a follower's answers may be.
+const longestLag = 15 * time.Second
 
 // Router is what a Site needs of the router that it runs in.
 type Router interface {
 	State() *home.State
 	Update(func(*home.State) error) error
-	// Claim returns the best claim that the mesh has on a block.
+	// InTouch waits until the router has caught up with the mesh. Its result ends as soon as the router may miss news.
+	InTouch(context.Context) (context.Context, error)
+	// Claim returns the best claim that the mesh has on a block, or a zero one.
 	Claim(context.Context, claim.Address) (claim.Claim, error)
 	// Version returns that of the mesh's claim on an address, or zero.
 	Version(claim.Address) uint64
 	// Announce holds a throwaway block until the mesh has its claim.
 	Announce(context.Context, *home.Block) error
-	// Visit connects to Port within HandshakeWait, and sends a question. Heralds give each pick to another holder, until all have had one.
-	Visit(ctx context.Context, link claim.Link, pick byte, question []byte) (net.Conn, error)
-	// Files returns the folder that is published on a port, or nil.
-	Files(claim.Address, home.Port) Files
-	// Sites returns those of a block, the one for its links first.
-	Sites(claim.Address) []*Site
+	// Visit connects to Port within HandshakeWait, and sends a greeting. Heralds give each pick to another holder, until all have had one.
+	Visit(ctx context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error)
+	// Files returns a first holder's folders, or those of a follower's copies that it publishes.
+	Files(claim.Address) map[home.Port]Files
 	// AwaitTold waits a while for the mesh to save the notices of the router's grants.
 	AwaitTold(context.Context)
-}
-
-// Files is a published folder.
-type Files interface {
-	Check() error
-	Lacks() bool
-	Tag() (string, error)
-	ServeHolder(http.ResponseWriter, *http.Request)
 }
 
 // Config says what a Site is.
 type Config struct {
 	Router
+	Store   Store
 	Network claim.Network
 	Block   claim.Address
-	// Folder is the one that it numbers or copies, if any.
-	Folder home.Folder
-	// Source is the path of a first holder's folder.
-	Source string
-	// More is set for each folder but the main one, whose Site also keeps the links in step.
-	More bool
-	// Following is nil on a first holder, and only that has a Seal.
+	// Following is nil on a first holder. Its Offer is not used.
 	Following *home.Following
-	Seal      home.Key
-	// Keep stores what the Site is to start from next time, or soon fails. It then tries again by itself.
-	Keep func(Stored) error
+	// Seal and Secret are a first holder's. It gives the Seal to its followers, and derives the signpost's key from the Secret.
+	Seal, Secret home.Key
 }
 
-// A Site is one folder of a block, as one of its holders sees it.
+// A Site is one block, as one of its holders sees it.
 type Site struct {
 	Config
-	copy   *mirror.Mirror // only a follower has one
-	news   chan struct{}  // the other holder should hear at once how far we are
-	called chan struct{}  // holders that were out of reach may be back
+	running context.Context
+	loaded  chan struct{} // closed once there is a view
 
-	floor, waiver floorRecord
-	tags          tags
-	reading       singleflight.Group // of a copy for a status, so that a stalled disk holds one thread
+	changing   sync.Mutex // is held while a view is made
+	now, saved atomic.Pointer[view]
+	period     atomic.Pointer[period]
+	copies     atomic.Pointer[map[home.Port]*replica]
+	relay      http.Transport
 
-	startedWith string // the tag that a first holder has found stored
+	sharing sync.Mutex // guards links, and comes before changing
+	links sharing
+	taking chan struct{} // has a token while a follower stores links
 
-	keeping  sync.Mutex // guards these, and the way to the disk
-	kept     Stored
-	contacts map[uint64]contact // of a first holder's followers
-	lent     uint64             // the highest number that one of those, or this follower since its start, has passed to another
-	unsaved  bool               // the disk may lack some of that
-	mark     uint64             // ends each number that a first holder takes
-	spare    bool               // that is a spareMark
-	found    string             // the tag of a first holder's first complete list
-	numbered string             // the tag that a first holder last took a number for
-	inTouch  bool               // a first holder has read the floor since its start
-	hashing  bool               // no list since its start has had all its hashes, or has shown a change
-	leaping  uint64             // the number that a first holder is about to count past
-	overcome uint64             // the floor that had shut out the follower which last returned
-
-	mu       sync.Mutex // guards the rest
-	reports  map[home.Key]report
-	progress progress
-	// These are for Leads, which must not wait for the disk.
-	began  time.Time // when a first holder first ran
-	shown  Stored
-	health health
+	news     bell          // for whoever waits for a change
+	called   chan struct{} // holders that were out of reach may be back
+	reposted chan struct{} // the mesh has another signpost
+	rescan   chan struct{} // a first holder's folders may differ from the edition in new places
+	checks   atomic.Uint64 // how often a follower's member has asked whether it is in step
+	waited   atomic.Bool   // a first holder has given its followers time to tell of later files
 }
 
-// report is what a follower last said of itself.
-type report struct {
-	position
-	at       time.Time
-	unlisted bool // it came without its invitation
-}
-
-// New returns a site that starts from what an earlier one has kept.
-func New(config Config, stored Stored) *Site {
-	if config.Following == nil && stored.Runs[0] == 0 { // release 0.3.1 has counted so far
-		stored.Settled = cmp.Or(stored.Copied, stored.Heard)
+// New returns a site that lasts until ctx ends, and does nothing before Run.
+func New(ctx context.Context, config Config) *Site {
+	s := &Site{
+		Config: config, running: ctx, loaded: make(chan struct{}), taking: make(chan struct{}, 1),
+		called: make(chan struct{}, 1), reposted: make(chan struct{}, 1), rescan: make(chan struct{}, 1),
 	}
-	stored.takeUp(&config)
-	s := &Site{Config: config, kept: stored, contacts: map[uint64]contact{}, reports: map[home.Key]report{}, news: make(chan struct{}, 1), called: make(chan struct{}, 1)}
-	s.floor.label, s.waiver.label = "wick floor 1", "wick waiver 1"
-	if f := config.Following; f != nil {
-		s.copy = &mirror.Mirror{Folder: f.Place(config.Folder), Site: config.Block.Host(), Dial: s.dialFiles, Guard: s.preparePlace, Lags: s.lags, Wary: s.wary, Delete: true}
-	} else {
-		s.kept.Seal, s.startedWith, s.numbered, s.hashing, s.mark = config.Seal, stored.Tag, stored.Tag, true, newMark()
-		s.kept.resumeDoubt()
-		s.shown = s.kept
-	}
+	s.copies.Store(&map[home.Port]*replica{})
+	s.relay = http.Transport{DialContext: s.dialRelay, DisableCompression: true, ResponseHeaderTimeout: answerWait, IdleConnTimeout: answerWait}
 	return s
 }
 
-// takeUp forgets the files of a folder that is no longer published. A first holder goes on counting if it is the same path again.
-// Whatever it publishes, followers keep later files until its member confirms.
-func (e *Stored) takeUp(c *Config) {
-	first, source := c.Following == nil, home.Key(sha256.Sum256([]byte(c.Source)))
-	if first && c.Folder.Files == (home.Port{}) {
+// Run returns when the site has ended, and has stored what it knows.
+func (s *Site) Run() {
+	if !s.load() {
 		return
 	}
-	if !c.Folder.KnownBy(e.Ending) && (!first || e.Source != source) {
-		if e.Moved = first; !first {
-			e.Former = max(e.Former, e.Copied)
-		}
-		e.Copied, e.Tag, e.Outline = 0, "", ""
+	var work sync.WaitGroup
+	defer s.save()
+	defer work.Wait()
+	work.Go(s.keepSaved)
+	work.Go(s.keepFolders)
+	if s.first() {
+		work.Go(s.keepScanned)
 	}
-	if e.Ending = c.Folder.Identity(); first {
-		e.Source = source
+	for s.running.Err() == nil {
+		inTouch, err := s.InTouch(s.running)
+		if err != nil {
+			return
+		}
+		s.runPeriod(inTouch)
 	}
 }
 
-// Copy returns a follower's mirror.
-func (s *Site) Copy() *mirror.Mirror { return s.copy }
+// A period is a time for which the router is in touch with the mesh. All that a holder knows of the others ends with it.
+type period struct {
+	context.Context
+	inTouch context.Context // ends at once, and not only soon
+	name    uint64
+	began   time.Time
+
+	mu       sync.Mutex
+	meetings []*meeting
+	picks    map[home.Key]byte // that last led to each holder
+	searched bool              // a follower has looked for the others, or one has vouched for it
+	refusal  error
+}
+
+func (s *Site) runPeriod(inTouch context.Context) {
+	ctx, end := context.WithCancel(s.running)
+	defer context.AfterFunc(inTouch, end)()
+	defer s.relay.CloseIdleConnections()
+	defer s.Notify()
+	s.change(func(v *view) {
+		if s.first() {
+			v.Begin(newRun())
+		}
+		v.LoseTouch()
+		v.replaced = nil
+	})
+	p := &period{Context: ctx, inTouch: inTouch, name: rand.Uint64(), began: time.Now(), picks: map[home.Key]byte{}}
+	s.period.Store(p)
+	s.Notify()
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() { s.watchSignpost(p) })
+	if s.first() {
+		work.Go(func() { s.keepTold(p) })
+		s.keepCalling(p)
+	} else {
+		s.keepLooking(p)
+	}
+}
+
+// present returns the period that lasts now, or nil.
+func (s *Site) present() *period {
+	if p := s.period.Load(); p != nil && p.Err() == nil && p.inTouch.Err() == nil {
+		return p
+	}
+	return nil
+}
+
+// Notify says that the router's state, or what it publishes, may have changed.
+func (s *Site) Notify() { s.news.ring() }
 
 // Rejoined says that a part of the mesh has come within reach again. Other holders may be there.
 func (s *Site) Rejoined() { raise(s.called) }
 
-func (s *Site) hasFiles() bool { return s.Folder.Files != home.Port{} }
+func (s *Site) first() bool { return s.Following == nil }
 
-func (s *Site) files() Files { return s.Files(s.Block, s.Folder.Files) }
+func (s *Site) block() *home.Block { return s.State().BlockAt(s.Block) }
 
-func (s *Site) owner() home.Owner {
-	return home.Owner{Network: s.Network, State: s.State(), Claimed: func(at claim.Address) bool { return s.Version(at) != 0 }}
+// Serves reports whether the holder takes visitors to a folder, who otherwise go on to the next. It waits for nothing, and
+// does not call the Router: version is as Router.Version.
+func (s *Site) Serves(b *home.Block, port home.Port, version func(claim.Address) uint64) bool {
+	v := s.now.Load()
+	if v == nil {
+		return false
+	} else if at := v.Leader.Signpost; at != (home.Link{}) && version(at.Block) != v.signpost.Version() {
+		raise(s.reposted)
+		return false
+	} else if s.first() {
+		return s.hasWaited(b) && s.leads(v, port)
+	}
+	c := (*s.copies.Load())[port]
+	return c != nil && v.hasScanned(c.folder) && s.standsIn(v)
 }
 
-// share returns what a block's main Site tells the other holders.
-func (s *Site) share(owner home.Owner, b *home.Block) home.Shared {
-	shared := owner.Share(b)
-	if s.Following == nil {
-		shared.Offer = WithMain(shared.Offer, s.Folder.Files)
+// hasWaited reports whether a first holder's followers have had time to show that its disk is an old one.
+func (s *Site) hasWaited(b *home.Block) bool {
+	if s.waited.Load() {
+		return true
 	}
-	return shared
+	p := s.present()
+	waited := len(joined(b)) == 0 || p != nil && (time.Since(p.began) > startWait || len(p.missing(joined(b))) == 0)
+	s.waited.Store(waited)
+	return waited
 }
 
-// WithMain returns an offer in which the folder on a port is the main one. If there is no such folder, none is.
-func WithMain(offer home.Offer, main home.Port) home.Offer {
-	folders := offer.Folders()
-	offer.Folder, offer.More = home.Folder{}, nil
-	for _, folder := range folders {
-		if folder.Files == main {
-			offer.Folder = folder
-		} else {
-			offer.More = append(offer.More, folder)
-		}
-	}
-	return offer
+// leads reports whether a first holder has anything to serve in a folder. One that is behind has only what it has stamped since.
+func (s *Site) leads(v *view, port home.Port) bool {
+	return v.Serving() || v.AnswersSome(folderAt(port))
 }
 
-// present returns a first holder's edition. It numbers its links above the last, and above
-// what the asker has, which outlasts a disk that was put back.
-func (s *Site) present(ctx context.Context, shared *home.Shared, theirs *position) edition {
-	tag := s.tag(ctx)
-	s.hearFloor(ctx)
-	text, _ := json.Marshal(shared) // it has no value that could fail
-	digest := home.Key(sha256.Sum256(text))
-	e := s.keep(func(e *Stored) {
-		if theirs.Seal == s.Seal && !theirs.Foreign {
-			s.hear(e, theirs.latest(), theirs.Tag)
-		} else if !e.owns(theirs.Copied) && e.Later == 0 { // it may be another router's count
-			s.settle(e, theirs.Copied)
-		}
-		if digest != e.Digest || min(theirs.Heard, lastNumber) > e.Heard {
-			s.count(e, theirs.Heard)
-			e.Digest = digest
-		}
-	})
-	if tag == "" {
-		e.Tag = ""
+// standsIn reports whether a follower may serve.
+func (s *Site) standsIn(v *view) bool {
+	p := s.present()
+	if p == nil || !v.Serving() || !p.hasSearched() {
+		return false
 	}
-	return e.edition
+	for _, m := range p.met() {
+		if v.untaken != nil && m.heard().Serving && m.fresh() { // that one has the present links
+			return false
+		}
+	}
+	return true
+}
+
+func folderAt(port home.Port) edition.Folder { return edition.FolderAt(port.Port, port.Host) }
+
+// A bell wakes all who wait for it. Its zero value is ready for use.
+type bell struct {
+	mu   sync.Mutex
+	next chan struct{}
+}
+
+// rung returns a channel that the next ring closes.
+func (b *bell) rung() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next == nil {
+		b.next = make(chan struct{})
+	}
+	return b.next
+}
+
+func (b *bell) ring() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next != nil {
+		close(b.next)
+		b.next = nil
+	}
+}
+
+// await reports whether something has come to hold before ctx ended or the limit passed.
+func (s *Site) await(ctx context.Context, limit time.Duration, holds func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for news := s.news.rung(); !holds(); news = s.news.rung() {
+		select {
+		case <-news:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// onNews calls do at once and after each change, until ctx ends.
+func (s *Site) onNews(ctx context.Context, do func()) {
+	for ctx.Err() == nil {
+		news := s.news.rung()
+		do()
+		select {
+		case <-news:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func raise(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// about returns one to two times least, so that a holder's visits have no beat to recognise.
+func about(least time.Duration) time.Duration { return least + rand.N(least) }
+
+// pause waits for about least, and reports whether a signal cut that short.
+func pause(ctx context.Context, least time.Duration, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-ctx.Done():
+	case <-time.After(about(least)):
+	}
+	return false
 }

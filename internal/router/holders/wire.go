@@ -5,8 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
+	"time"
 
+	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -14,52 +18,75 @@ import (
 const Port = 0
 
 const (
-	maxQuestion = 1 << 10
-	maxAnswer   = 16 << 20 // about 100,000 readers
+	maxGreeting = 1 << 10
+	maxMessage  = 16 << 20 // about 100,000 readers
 	proofLabel  = "wick holder proof 1"
+
+	// answerWait is how long another holder may take to answer.
+	answerWait = 10 * time.Second
+	// HandshakeWait is for the round trip that comes before a first answer's own.
+	HandshakeWait = answerWait
+	// silentAfter is how long another holder may be silent before it counts as away.
+	silentAfter = 14 * time.Second
 )
 
-// A question starts each exchange.
-type question struct {
-	Key   home.Key `json:"key"`
-	Proof []byte   `json:"proof"` // Key's signature of the current claim, so that a retired holder cannot repeat it
-	// Files says that the connection is to go on as HTTP, for the folder.
-	Files bool `json:"files,omitempty"`
-	// Back is all that a first holder says, when it has returned and wants to be asked again.
-	Back bool `json:"back,omitempty"`
-	// More is the port of the folder that is meant, unless that is the main one. Links go with that.
-	More home.Port `json:"more,omitzero"`
-	// Forgotten are some of the readers whom the first holder has lost with its disk.
-	Forgotten []home.Reminder `json:"forgotten,omitempty"`
-	position
+// A greeting starts each visit.
+type greeting struct {
+	Key    home.Key `json:"key"`
+	Proof  []byte   `json:"proof"` // Key's signature of the current claim, so that a retired holder cannot repeat it
+	Seal   home.Key `json:"seal,omitzero"`
+	Period uint64   `json:"period,omitempty"`
+	// Files is the port of a folder, if the connection is to go on as HTTP for that.
+	Files home.Port `json:"files,omitzero"`
+	// Call says that the first holder is there, and wants to be visited.
+	Call bool `json:"call,omitempty"`
 }
 
-// An answer follows each question.
-type answer struct {
-	Refusal string    `json:"refusal,omitempty"`
-	Key     home.Key  `json:"key,omitzero"`  // the answering follower's; zero for the first holder
-	Port    home.Port `json:"port,omitzero"` // of the folder that the edition is of
-	position
-	// Floor is one that the mesh was given, perhaps under a serving key that the asker never had. Release 0.3.1 leaves it out.
-	Floor uint64 `json:"floor,omitempty"`
-	// LastTag goes with that. It is the tag that the holder has stored, even if it has lost those files.
-	LastTag string `json:"last_tag,omitempty"`
-	// Void is a floor that does not bind the asker: it is from another past than the asker's files, which may be the later ones.
-	Void uint64 `json:"void,omitempty"`
-	// Again says that the first holder has lost the asker's files, and that they are of this very folder, even if it was unpublished since.
-	Again bool `json:"again,omitempty"`
-	// Origin is the past from which the files have come. Release 0.3.1 leaves it out.
-	Origin past `json:"origin,omitzero"`
-	// Overtaken says that the asker has counted past a follower which is up, and has files that the first holder has lost.
-	Overtaken bool `json:"overtaken,omitempty"`
-	// Shared is left out if the asker has it, or has a later one.
+// A welcome answers a greeting. Unless that asks for files, the visitor may then begin a meeting.
+type welcome struct {
+	Refusal string   `json:"refusal,omitempty"`
+	Key     home.Key `json:"key,omitzero"`
+	Period  uint64   `json:"period,omitempty"`
+	Leader  leader   `json:"leader,omitzero"`
+}
+
+func (w *welcome) fromFirst() bool { return w.Key == w.Leader.Key }
+
+// A message is what either side of a meeting sends when it has news. One that has none only shows that it is there.
+type message struct {
+	Position *position `json:"position,omitempty"`
+	// Difference says that an edition.Difference follows.
+	Difference bool `json:"difference,omitempty"`
+	// Shared is for a holder that has other links, and no later ones.
 	Shared *home.Shared `json:"shared,omitempty"`
+	// Ping asks for a message in return.
+	Ping bool `json:"ping,omitempty"`
 }
 
-func (a *answer) fromFirst() bool { return a.Key == home.Key{} }
+// A position is what one holder tells another of itself.
+type position struct {
+	Seen    edition.Vector `json:"seen,omitempty"`
+	Scanned []home.Link    `json:"scanned,omitempty"`
+	Serving bool           `json:"serving,omitempty"`
+	Links   serial         `json:"links,omitzero"`
+	// Epoch changes when it may have bytes that it has lacked.
+	Epoch string `json:"epoch,omitempty"`
+	// Stored is what a follower has on its disk. The first holder repeats it once it has stored that in turn, and then sets Trust.
+	Stored edition.Vector `json:"stored,omitempty"`
+	Trust  bool           `json:"trust,omitempty"`
+	// A follower raises Check to ask for a scan. The first holder repeats it once Seen has that scan, and sets Whole if the scan was.
+	Check uint64 `json:"check,omitempty"`
+	Whole bool   `json:"whole,omitempty"`
 
-// comesFrom reports whether the holder's files have come from those with a number, or it cannot say.
-func (a *answer) comesFrom(number uint64) bool { return a.Origin.mayLead(number, a.latest()) }
+	// A follower's.
+	Foreign   bool            `json:"foreign,omitempty"`
+	Lacking   bool            `json:"lacking,omitempty"` // its copies are not as Seen has them
+	Untaken   bool            `json:"untaken,omitempty"` // it could not store what was shared
+	Forgotten []home.Reminder `json:"forgotten,omitempty"`
+	Report    mirror.Report   `json:"report,omitzero"`
+}
+
+func publicKey(secret home.Key) home.Key { return home.Key(claim.NewSigner(secret).Public()) }
 
 func prove(secret home.Key, current *claim.Claim) (home.Key, []byte) {
 	signer := claim.NewSigner(secret)
@@ -67,8 +94,8 @@ func prove(secret home.Key, current *claim.Claim) (home.Key, []byte) {
 	return home.Key(signer.Public()), proof[:]
 }
 
-func (q *question) proves(current *claim.Claim) bool {
-	return len(q.Proof) == len(claim.Signature{}) && claim.PublicKey(q.Key).Signed(claim.Signature(q.Proof), proofLabel, current[:])
+func (g *greeting) proves(current *claim.Claim) bool {
+	return len(g.Proof) == len(claim.Signature{}) && claim.PublicKey(g.Key).Signed(claim.Signature(g.Proof), proofLabel, current[:])
 }
 
 // send writes JSON after its length.
@@ -93,4 +120,25 @@ func receive(r io.Reader, limit uint32, message any) error {
 		return err
 	}
 	return json.Unmarshal(text, message)
+}
+
+// patient gives a slow line time, for as long as bytes keep coming.
+type patient struct{ net.Conn }
+
+func (c patient) Read(p []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(silentAfter)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(p)
+}
+
+// abrupt is a connection that is reset when it is closed. Otherwise it would go on for minutes trying to deliver its end to a holder that
+// has failed. If that returns on an old disk, it ignores those hellos, so heralds pass it over, and no look reaches it.
+type abrupt struct{ net.Conn }
+
+func (c abrupt) Close() error {
+	if stream, ok := c.Conn.(interface{ Abort() }); ok {
+		stream.Abort()
+	}
+	return c.Conn.Close()
 }

@@ -1,0 +1,260 @@
+package holders
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+const (
+	// lookEvery is about how often a follower looks for a first holder that is away.
+	lookEvery = 3 * time.Second
+	// Once that has been away for patience times as long, the pause grows with its absence. It calls when it is back.
+	patience = 60
+	// A follower that returns looks this often and this long before it takes the others to be away.
+	leastLooks  = 3
+	leastSearch = 5 * time.Second
+	// startWait is how long a first holder waits for its followers after a start.
+	startWait = 2 * lookEvery
+	// calls is how often a first holder calls followers that stay away. That outlasts the time that the mesh takes to mend.
+	calls = 8
+)
+
+// secret returns the key that the holder greets with.
+func (s *Site) secret(v *view) home.Key {
+	if s.first() {
+		return claim.Derive(v.SignpostKey, "wick first holder 1")
+	}
+	return s.Following.Key
+}
+
+func (s *Site) key(v *view) home.Key { return publicKey(s.secret(v)) }
+
+// picks is how many it takes to reach the first holder and every follower.
+func (s *Site) picks() byte {
+	b := s.block()
+	if b == nil {
+		return 2
+	} else if !s.first() && b.HolderWith(s.Following.Invitation()) == nil {
+		return byte(len(b.Holders) + 2)
+	}
+	return byte(min(len(b.Holders)+len(s.view().Unlisted), home.MaxHolders) + 1)
+}
+
+// link returns the one to visit with. The holders' pass also reaches a first holder whose old disk knows nothing of the invitation.
+func (s *Site) link(byInvitation bool) (link claim.Link) {
+	state := s.State()
+	b, f := state.BlockAt(s.Block), state.Following(s.Block)
+	if s.first() && b != nil {
+		return claim.Link{Block: s.Block, Secret: b.Links.Main.Secret, Pass: b.HoldersPass()}
+	} else if s.first() {
+		return link
+	}
+	link = s.Following.Invitation()
+	if !byInvitation && b != nil && b.Standing == home.Held && f != nil && !f.Pending && s.view().Leader.Seal != (home.Key{}) {
+		link.Pass = b.HoldersPass()
+	}
+	return link
+}
+
+// A visit is a connection to another holder, which has welcomed this one.
+type visit struct {
+	net.Conn
+	welcome
+	under claim.Claim
+}
+
+// visit greets whichever holder a pick leads to. That may be this router itself.
+func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick byte, g greeting) (_ *visit, err error) {
+	to := &visit{}
+	if to.under, err = s.Claim(ctx, s.Block); err != nil {
+		return nil, err
+	}
+	v := s.view()
+	g.Seal, g.Period = v.Leader.Seal, p.name
+	g.Key, g.Proof = prove(s.secret(v), &to.under)
+	var text bytes.Buffer
+	_ = send(&text, g) // a buffer cannot fail
+	if to.Conn, err = s.Visit(ctx, link, pick, text.Bytes()); err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { abrupt{to.Conn}.Close() })()
+	switch err = receive(patient{to.Conn}, maxGreeting, &to.welcome); {
+	case errors.Is(err, io.EOF):
+		err = errStranger
+	case err == nil && to.Refusal != "":
+		err = errUsedUp
+	case err == nil:
+		p.note(func() { p.picks[to.Key] = pick })
+		return to, to.SetDeadline(time.Time{})
+	}
+	abrupt{to.Conn}.Close()
+	return nil, err
+}
+
+// dialFiles connects to a folder of one holder. The pick that leads there changes as others come and go.
+func (s *Site) dialFiles(ctx context.Context, key home.Key, port home.Port) (net.Conn, error) {
+	p := s.present()
+	if p == nil {
+		return nil, errOutOfReach
+	}
+	var pick byte
+	p.note(func() { pick = p.picks[key] })
+	for next := range 3 * s.picks() { // a holder that uses all its guards has three
+		to, err := s.visit(ctx, p, s.link(false), pick+next, greeting{Files: port})
+		if err == nil && to.Key == key {
+			return abrupt{to.Conn}, nil
+		} else if err == nil {
+			to.Close()
+		} else if !errors.Is(err, errStranger) {
+			return nil, err
+		}
+	}
+	return nil, errOutOfReach
+}
+
+var errOutOfReach = errors.New("no holder that has the file is within reach")
+
+// anyPick leaves room for the picks of leastLooks looks.
+func anyPick() byte { return rand.N[byte](255 - leastLooks*(home.MaxHolders+2)) }
+
+// keepLooking has a follower meet the first holder, and the other followers while that is not enough.
+// One look can miss a holder: a herald passes the pick of one that has just failed to any other, and one
+// that uses all its guards has three picks. So after an absence each look goes on from the picks of the last.
+func (s *Site) keepLooking(p *period) {
+	var meetings sync.WaitGroup
+	defer meetings.Wait()
+	from, byInvitation, lastMet, gained := anyPick(), false, time.Now(), s.gained()
+	for looks := 0; p.Err() == nil; {
+		first, stuck := p.first(), s.lacking(s.view()) && s.gained() == gained
+		if gained = s.gained(); first == nil || !first.fresh() || stuck && len(p.met())+1 < int(s.picks()) {
+			byInvitation = s.look(p, &meetings, from, s.link(byInvitation)) && !byInvitation
+			from, looks = from+s.picks(), looks+1
+		} else if !s.lacking(s.view()) {
+			p.end(func(m *meeting) bool { return m.visiting && !m.withFirst })
+		}
+		searching := time.Since(p.began)
+		if (looks >= leastLooks && searching >= leastSearch || searching >= longestLag) && p.hasMerged() {
+			s.endSearch(p)
+		}
+		wait := lookEvery / 8
+		if p.hasSearched() || searching >= longestLag {
+			from, wait = anyPick(), min(max(time.Since(lastMet)/patience, lookEvery), longestLag/2)
+		}
+		if pause(p, wait, s.called) || p.first() != nil {
+			lastMet = time.Now()
+		}
+	}
+}
+
+func (s *Site) endSearch(p *period) {
+	if !p.hasSearched() {
+		p.note(func() { p.searched = true })
+		s.Notify()
+	}
+}
+
+// look visits as many picks at once as there are holders, and begins a meeting with each that it finds.
+// It reports whether some holder has not known this one, which the other pass may mend.
+func (s *Site) look(p *period, meetings *sync.WaitGroup, from byte, link claim.Link) (stranger bool) {
+	ctx, found := context.WithCancel(p)
+	defer found()
+	picks := s.picks()
+	outcomes := make(chan error, picks)
+	for next := range picks {
+		meetings.Go(func() {
+			to, err := s.visit(ctx, p, link, from+next, greeting{})
+			if err != nil {
+				outcomes <- err
+				return
+			}
+			m := &meeting{conn: to.Conn, key: to.Key, period: to.Period, under: to.under, visiting: true, withFirst: to.fromFirst()}
+			wanted := to.Key != s.key(s.view()) && p.begin(m)
+			if outcomes <- nil; wanted {
+				s.heed(&to.welcome)
+				s.meet(p, m)
+			}
+			to.Close()
+		})
+	}
+	var refusal error
+	for range picks {
+		select {
+		case err := <-outcomes:
+			if stranger = stranger || errors.Is(err, errStranger); errors.Is(err, errUsedUp) {
+				refusal = err
+			}
+		case <-s.called: // a pick that hangs must not keep it from a holder that is back
+			raise(s.called)
+			return stranger
+		}
+	}
+	p.note(func() { p.refusal = refusal })
+	return stranger
+}
+
+// heed takes the first holder that a welcome names, unless that is only another follower's word against what it knows.
+func (s *Site) heed(w *welcome) {
+	s.change(func(v *view) {
+		if w.Leader == v.Leader || !w.fromFirst() && v.Leader.Key != (home.Key{}) {
+			return
+		}
+		if v.Leader.Seal != w.Leader.Seal {
+			v.Foreign, v.Scanned, v.Links = len(v.vector()) > 0, nil, serial{}
+		}
+		v.Leader, v.Upgraded = w.Leader, false
+		v.Distrust()
+	})
+	s.seeNow(s.running)
+}
+
+// keepCalling has a first holder's followers look for it at once when it has returned, and each time that a part of the mesh has.
+func (s *Site) keepCalling(p *period) {
+	for p.Err() == nil {
+		for i := range calls {
+			pause(p, time.Duration(i+1)*lookEvery/4, nil) // heralds must have it first, and followers may come by themselves
+			if p.Err() != nil || len(p.missing(s.followers(s.view()))) == 0 {
+				break
+			}
+			var all sync.WaitGroup
+			for pick := range s.picks() {
+				all.Go(func() {
+					if to, err := s.visit(p, p, s.link(false), pick, greeting{Call: true}); err == nil {
+						to.Close()
+					}
+				})
+			}
+			all.Wait()
+		}
+		select {
+		case <-p.Done():
+		case <-s.called:
+		}
+	}
+}
+
+// note runs f under the period's lock.
+func (p *period) note(f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f()
+}
+
+func (p *period) hasSearched() (searched bool) {
+	p.note(func() { searched = p.searched })
+	return searched
+}
+
+// missing returns those of some holders that it is not meeting.
+func (p *period) missing(keys []home.Key) []home.Key {
+	return slices.DeleteFunc(keys, func(key home.Key) bool { return p.with(key) != nil })
+}

@@ -1,0 +1,180 @@
+package holders
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// The mesh keeps a block's signpost as the claim of a throwaway block, which looks like a notice.
+
+const (
+	// signpostEvery is about how often a followed block's holders read the signpost, and the first one asks whether another is due.
+	signpostEvery = 500 * time.Millisecond
+	// handOver is how long followers that are there may take to merge a signpost before it is posted.
+	handOver = 3 * time.Second
+)
+
+// listed is the last signpost for which a first holder has named a list.
+type listed struct {
+	ID   home.Key `json:"id"`
+	List home.Key `json:"list"`
+}
+
+// current returns the view, after a first holder has taken up any new claim.
+func (s *Site) current() *view {
+	v, b := s.view(), s.block()
+	if !s.first() || b == nil || v.Claim == sha256.Sum256(b.Claim[:]) {
+		return v
+	}
+	defer raise(s.rescan)
+	defer raise(s.reposted)
+	return s.change(func(v *view) { s.lead(v, b) })
+}
+
+// lead has a first holder take up its block's claim. Holders that this has shut off may have made up entries. If it has shut off all,
+// their disks or this one's may be in other hands, so the signpost gets a key that none of those has.
+func (s *Site) lead(v *view, b *home.Block) {
+	remaining, under := joined(b), home.Key(sha256.Sum256(b.Claim[:]))
+	reclaimed := v.Claim != under && v.Claim != home.Key{}
+	if reclaimed {
+		v.Retire(namesOf(remaining))
+		v.Unlisted = nil
+	}
+	if v.Upgraded {
+		v.Upgraded, v.Unmet = false, remaining
+	}
+	if v.SignpostKey == (home.Key{}) || v.Leader.Seal != s.Seal || reclaimed && len(remaining) == 0 {
+		v.SignpostKey = claim.Derive(s.Secret, "wick signpost 1", b.Key[:])
+	}
+	v.Claim, v.Leader = under, leader{Seal: s.Seal, Key: s.key(v)}
+	v.Leader.Signpost.Block = home.Notice(v.SignpostKey).Address(s.Network)
+}
+
+func namesOf(keys []home.Key) (names []string) {
+	for _, key := range keys {
+		names = append(names, nameOf(key))
+	}
+	return names
+}
+
+// listKey is the serving key of a signpost that names a list. Only holders can tell it from a random one.
+func listKey(seal home.Key, version uint64, list edition.Sum) claim.ServingKey {
+	return claim.Derive(seal, "wick signpost list 1", binary.BigEndian.AppendUint64(nil, version), list[:])
+}
+
+// seeSignpost reads the mesh's signpost, and returns what takes it in.
+func (s *Site) seeSignpost(ctx context.Context, of leader) func(*view) {
+	var record claim.Claim
+	var err error
+	if of.Signpost != (home.Link{}) {
+		record, err = s.Claim(ctx, of.Signpost.Block)
+	}
+	return func(v *view) {
+		if err != nil || v.Leader != of || v.signpost.Beats(&record) && v.signpostOf == of {
+			return
+		}
+		var seen edition.Signpost
+		if record != (claim.Claim{}) {
+			seen = edition.Signpost{Version: record.Version(), ID: sha256.Sum256(record[:])}
+		}
+		if v.Listed.ID == home.Key(seen.ID) {
+			seen.List = v.Listed.List
+		}
+		if v.See(seen); !s.first() && v.Behind() {
+			if seen.List = v.Edition().ListHash(); listKey(of.Seal, seen.Version, seen.List).Serves(&record) {
+				v.See(seen)
+			}
+		}
+		v.signpost, v.signpostOf = record, of
+	}
+}
+
+func (s *Site) seeNow(ctx context.Context) { s.change(s.seeSignpost(ctx, s.current().Leader)) }
+
+// watchSignpost catches what a split brings when it heals. For a block with no followers, a visitor's coming does.
+func (s *Site) watchSignpost(p *period) {
+	for p.Err() == nil {
+		v := s.current()
+		if record, err := s.Claim(p, v.Leader.Signpost.Block); err == nil && (record != v.signpost || v.Leader != v.signpostOf) {
+			s.seeNow(p)
+		}
+		if s.first() && len(s.followers(v)) == 0 {
+			select {
+			case <-p.Done():
+			case <-s.reposted:
+			case <-s.news.rung():
+			}
+			continue
+		}
+		pause(p, signpostEvery, s.reposted)
+	}
+}
+
+// keepTold has a first holder post a signpost whenever a follower would otherwise serve old files after an absence.
+// One that is there has time to catch up.
+func (s *Site) keepTold(p *period) {
+	type dated struct {
+		edition.Vector
+		at time.Time
+	}
+	recent, lastMet := []dated{{}}, map[home.Key]time.Time{}
+	for ; p.Err() == nil; pause(p, signpostEvery, nil) {
+		s.await(p, math.MaxInt64, func() bool { return len(s.followers(s.view())) > 0 })
+		v := s.current()
+		recent = append(recent, dated{v.vector(), time.Now()})
+		for time.Since(recent[1].at) >= longestLag {
+			recent = recent[1:]
+		}
+		followers := s.followers(v)
+		for _, key := range followers {
+			if _, known := lastMet[key]; p.with(key) != nil && p.with(key).fresh() || !known {
+				lastMet[key] = time.Now()
+			}
+		}
+		away := slices.DeleteFunc(slices.Clone(followers), func(key home.Key) bool { return time.Since(lastMet[key]) < startWait })
+		if !v.Told(namesOf(followers), recent[0].Vector) || !v.Told(namesOf(away), v.vector()) {
+			s.post(p)
+		}
+	}
+}
+
+func (s *Site) post(p *period) {
+	of, prepared := s.block(), false
+	if of == nil {
+		return
+	}
+	var b home.Block
+	v := s.change(func(v *view) {
+		notice := home.Notice(v.SignpostKey)
+		_, prepared = v.Prepare(func(version uint64, list edition.Sum) edition.SignpostID {
+			b = notice.Block(s.Network)
+			b.StayDark = of.StayDark
+			version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
+			if _, _ = rand.Read(b.Key[:]); list != (edition.Sum{}) {             // documented never to fail
+				b.Key = listKey(s.Seal, version, list)
+			}
+			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)
+			id := sha256.Sum256(b.Claim[:])
+			v.Listed = listed{id, list}
+			return id
+		})
+	})
+	if !prepared {
+		return
+	}
+	s.await(p, handOver, func() bool {
+		lacks := func(m *meeting) bool { return m.fresh() && !m.heard().Seen.Covers(v.vector()...) }
+		return s.saved.Load().vector().Covers(v.vector()...) && p.find(lacks) == nil
+	})
+	_ = s.Announce(p, &b) // which fails only if the period has ended
+	s.seeNow(p)
+}

@@ -1,0 +1,169 @@
+package holders
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+const (
+	// saveEvery lets a burst of changes share a write.
+	saveEvery = 100 * time.Millisecond
+	diskRetry = 3 * time.Second
+	notesMemo = "holders"
+)
+
+// A Store keeps what a holder knows of one block. Its failures are the router's to report.
+type Store interface {
+	Load() (edition.Holder, error)
+	Save(edition.Holder) error
+}
+
+// A view is all that a holder knows at one moment. It is never changed, nor are its maps and slices.
+type view struct {
+	edition.Holder
+	Notes
+
+	signpost claim.Claim // the one that it has seen
+	signpostOf leader // whose that is
+	acks     map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
+	replaced map[version]time.Time       // when a follower has seen each file replaced
+	taken    bool                        // a follower has stored links since its start
+	untaken  error                       // why it could not store the last, as on a full disk
+}
+
+// Notes are what a Site stores with its edition.
+type Notes struct {
+	Leader leader `json:"leader,omitzero"`
+	Links  serial `json:"links,omitzero"`
+	// Scanned are the identities of the folders of which the edition has a whole scan. Of any other it may lack most files.
+	Scanned []home.Link `json:"scanned,omitempty"`
+	// Upgraded says that all this is from release 0.4.0 or earlier, and that no other holder has been met since.
+	Upgraded bool `json:"upgraded,omitempty"`
+
+	// A first holder's.
+	SignpostKey home.Key    `json:"signpost_key,omitzero"`
+	Listed      listed      `json:"listed,omitzero"`
+	Claim       home.Key    `json:"claim,omitzero"`     // the hash of the last that it has served
+	Unlisted    []home.Key  `json:"unlisted,omitempty"` // followers that its state knows nothing of, as on an old disk
+	Unmet       []home.Key  `json:"unmet,omitempty"`    // followers that it has not met since it was Upgraded
+	Main        home.Port   `json:"main,omitzero"`      // the folder whose copies lie at the top of followers' folders
+	Further     []home.Port `json:"further,omitempty"`  // the folders whose copies have ever lain elsewhere
+
+	// A follower's.
+	Foreign bool      `json:"foreign,omitempty"` // its entries may be another first holder's, and this one has yet to store them
+	Disk    home.Path `json:"disk,omitempty"`    // where the disk was mounted that its copy lies on
+}
+
+// A leader is a first holder, as its followers know it.
+type leader struct {
+	Seal     home.Key  `json:"seal,omitzero"` // the key of the lists' editions, which tells it from every other router
+	Key      home.Key  `json:"key,omitzero"`  // that it greets with
+	Signpost home.Link `json:"signpost,omitzero"`
+}
+
+// NotesOf returns those that were stored with an edition.
+func NotesOf(h *edition.Holder) (notes Notes) {
+	_ = json.Unmarshal([]byte(h.Memo(notesMemo)), &notes) // a new holder has none
+	return notes
+}
+
+// Keep has the notes stored with an edition.
+func (n *Notes) Keep(h *edition.Holder) {
+	text, _ := json.Marshal(n) // it has no value that could fail
+	h.SetMemo(notesMemo, string(text))
+}
+
+func (n *Notes) hasScanned(folder home.Folder) bool {
+	return slices.Contains(n.Scanned, folder.Identity())
+}
+
+func (v *view) vector() edition.Vector { return v.Edition().Vector() }
+
+func newRun() (run edition.Run) {
+	_, _ = rand.Read(run[:]) // documented never to fail
+	return run
+}
+
+// load reports false if the site has ended first.
+func (s *Site) load() bool {
+	stored, err := s.Store.Load()
+	for ; err != nil; stored, err = s.Store.Load() {
+		if pause(s.running, diskRetry, nil); s.running.Err() != nil {
+			return false
+		}
+	}
+	v := &view{Holder: stored, Notes: NotesOf(&stored)}
+	s.saved.Store(new(*v))
+	if b := s.block(); s.first() && b != nil {
+		v.Begin(newRun())
+		s.lead(v, b)
+		v.Keep(&v.Holder)
+	} else if s.first() {
+		return false // it has just been forgotten
+	}
+	s.seeSignpost(s.running, v.Leader)(v)
+	s.now.Store(v)
+	close(s.loaded)
+	return true
+}
+
+// view waits until the site has been loaded. One that ends before that answers for nothing.
+func (s *Site) view() *view {
+	select {
+	case <-s.loaded:
+	case <-s.running.Done():
+	}
+	if v := s.now.Load(); v != nil {
+		return v
+	}
+	return &view{}
+}
+
+// change makes the next view, and returns it. The function must not wait for anything.
+func (s *Site) change(change func(*view)) *view {
+	if v := s.view(); s.now.Load() == nil {
+		return v
+	}
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	v := new(*s.now.Load())
+	v.SetTime(time.Now())
+	change(v)
+	v.Keep(&v.Holder)
+	s.now.Store(v)
+	s.Notify()
+	return v
+}
+
+// Holder returns the edition, with what this router alone knows. It must not be changed.
+func (s *Site) Holder() *edition.Holder { return &s.view().Holder }
+
+// Change changes them, and has that stored and told to the other holders. The function must not wait for anything.
+func (s *Site) Change(change func(*edition.Holder)) { s.change(func(v *view) { change(&v.Holder) }) }
+
+func (s *Site) keepSaved() {
+	s.onNews(s.running, func() {
+		for !s.save() && s.running.Err() == nil {
+			pause(s.running, diskRetry, nil)
+		}
+	})
+}
+
+func (s *Site) save() (saved bool) {
+	v := s.view()
+	if v == s.saved.Load() {
+		return true
+	} else if s.Store.Save(v.Holder) != nil {
+		return false
+	}
+	s.saved.Store(v)
+	s.Notify()
+	pause(s.running, saveEvery/2, nil)
+	return true
+}
