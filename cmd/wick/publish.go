@@ -70,7 +70,7 @@ func (a *app) confirmReadable(ctx context.Context, service home.Service) error {
 			return s.Source == string([]rune(service.Folder)) && s.OutOfReach() // as JSON spells a path that is not UTF-8
 		}) {
 			return fmt.Errorf("the router cannot read %s, so nobody can visit it. As a system service it sees only ~/Public of your home: "+
-				"move it there, and run \"wick publish NEW-PATH --as %s\"", service.Folder, home.Quote(b.Name))
+				"move it there, and run \"wick publish NEW-PATH --as %s\". If it lies there already, restart the service", service.Folder, home.Quote(b.Name))
 		}
 	}
 	return nil

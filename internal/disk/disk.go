@@ -21,11 +21,15 @@ func SyncDir(path string) error {
 		return err
 	}
 	defer dir.Close()
-	// Some network shares and memory sticks answer EINVAL.
-	if err := dir.Sync(); !errors.Is(err, syscall.EINVAL) {
-		return err
+	return unlessUnsupported(dir.Sync())
+}
+
+// unlessUnsupported drops the errors with which network shares and memory sticks say that they sync no directories.
+func unlessUnsupported(err error) error {
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // Remove durably removes those of the named files that are in a directory.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -36,6 +37,11 @@ func TestRemovalIsSyncedOnceItIsDone(t *testing.T) {
 }
 
 func TestAFileSystemThatCannotSyncDirectoriesIsNoError(t *testing.T) {
+	for code, fails := range map[syscall.Errno]bool{syscall.ENOTSUP: false, syscall.ENOSYS: false, syscall.EIO: true, syscall.ENOSPC: true} {
+		if err := unlessUnsupported(&os.PathError{Op: "sync", Err: code}); (err != nil) != fails {
+			t.Errorf("%v gives %v", code, err)
+		}
+	}
 	if _, err := os.Stat("/proc/self"); err != nil {
 		t.Skip("needs /proc as an example")
 	}

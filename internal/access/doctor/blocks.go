@@ -115,9 +115,10 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 
 func whyTurnedAway(s control.Service) (cause, remedy string) {
 	const sandbox = " The packaged service sees only ~/Public of your home, unless you add a BindReadOnlyPaths line to it."
+	const restart = " If you have replaced it, and the router runs as that service or in a container, restart the router."
 	switch s.Trouble {
 	case control.Missing:
-		return "the router does not find " + s.Source, "Put it back, or mount its disk." + sandbox
+		return "the router does not find " + s.Source, "Put it back, or mount its disk." + sandbox + restart
 	case control.Unreadable:
 		return "the router cannot read " + s.Source, "Let the router's user read it, and check its disk." + sandbox
 	case control.OutOfDate:

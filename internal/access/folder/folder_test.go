@@ -133,7 +133,7 @@ func TestFileTimesCannotBeProbed(t *testing.T) {
 }
 
 // madeUpDate is the only date that a reply may hold.
-var madeUpDate = regexp.MustCompile(`Last-Modified: \w+, \d+ \w+ 1980 [\d:]+ GMT\r\n`)
+var madeUpDate = regexp.MustCompile(`Last-Modified: \w+, \d+ \w+ (1980|202[01]) [\d:]+ GMT\r\n`)
 
 func TestRepliesTellNothingAboutTheHost(t *testing.T) {
 	h := site(t)

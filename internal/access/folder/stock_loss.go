@@ -33,6 +33,7 @@ type Cause string
 // The causes of a loss.
 const (
 	Unmounted  Cause = "was on a disk that is not mounted now"
+	Displaced  Cause = "has been moved or replaced, which a router in a sandbox or a container sees only after a restart"
 	Emptied    Cause = "is empty, as it is when its disk is missing"
 	Unreadable Cause = "can no longer be read"
 	Failing    Cause = "cannot be read, since its disk or share gives errors"
@@ -184,7 +185,9 @@ func (h *Handler) checkFootings(t *tree, name string) error {
 
 func (h *Handler) checkFooting(t *tree, had *inventory, place string) error {
 	directory, err := t.open(filepath.FromSlash(place), "")
-	if errors.Is(err, fs.ErrNotExist) && len(had.under(place)) > 0 { // some systems remove a mount point with its disk
+	if loss, displaced := errors.AsType[*LossError](err); displaced {
+		return h.noteLoss(loss)
+	} else if errors.Is(err, fs.ErrNotExist) && len(had.under(place)) > 0 { // some systems remove a mount point with its disk
 		return h.noteLoss(&LossError{place, Unmounted})
 	} else if err != nil {
 		return nil //nolint:nilerr // whoever opens it next finds out

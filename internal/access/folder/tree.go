@@ -43,9 +43,14 @@ type tree struct {
 	private  string
 	host     *Handler
 	errand   *errand
-	shunned  losses // the places that it keeps away from, since they do not answer
-	alone    bool   // the errand ends with the tree
+	// displaced are the mount points that show what the member no longer has there.
+	displaced []string
+	shunned   losses // the places that it keeps away from, since they do not answer
+	alone     bool   // the errand ends with the tree
 }
+
+// binds are noted as the program starts, since a folder may be renamed before another is published in its place.
+var binds = disk.NoteBinds()
 
 // An item is an open file or directory.
 type item struct {
@@ -89,6 +94,9 @@ func (h *Handler) openTreeFor(e *errand) (*tree, error) {
 		if t.private, err = filepath.EvalSymlinks(h.Private); err != nil {
 			return nil, err
 		}
+	}
+	if t.displaced, err = binds.Displaced(top); err != nil {
+		return nil, err
 	}
 	h.recall()
 	t.Root, err = os.OpenRoot(t.top)
@@ -236,6 +244,9 @@ func isASCII(text string) bool {
 func (t *tree) open(place, name string) (*item, error) {
 	t.errand.turnTo(place)
 	defer t.errand.progress()
+	if slices.ContainsFunc(t.displaced, func(point string) bool { return inside(filepath.Join(t.top, place), point) }) {
+		return nil, &LossError{slashed(place), Displaced}
+	}
 	if err := t.outsideRouters(place); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package folder
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"io"
@@ -17,17 +18,22 @@ import (
 const (
 	datePeriod = 1 << 24     // seconds; a changed file is mistaken for the old one once in so many changes
 	firstDate  = 323_000_000 // in 1980, before which ZIP archives and memory sticks have no dates
+	// lastDate, in 2020, ends the dates of downloads. So none lies in the future, and no clock is needed to tell.
+	lastDate = 1_600_000_000
 )
 
 // dateAfter returns the first date for a tag that is not before the date of the reader's copy. wget drops a reply
 // with an earlier one.
-func dateAfter(tag []byte, copied time.Time) time.Time {
-	date := firstDate + int64(binary.BigEndian.Uint32(tag))%datePeriod
+func (t tag) dateAfter(copied time.Time) time.Time {
+	date := firstDate + int64(binary.BigEndian.Uint32(t[12:]))%datePeriod
 	if behind := copied.Unix() - date; behind > 0 {
 		date += (behind + datePeriod - 1) / datePeriod * datePeriod
 	}
 	return time.Unix(date, 0).UTC()
 }
+
+// has reports whether a date is one of those that stand for the content.
+func (t tag) has(date time.Time) bool { return t != nil && t.dateAfter(date).Equal(date) }
 
 // A tag stands for one content, at every holder of a site.
 type tag []byte
@@ -47,30 +53,52 @@ func isConditional(r *http.Request) bool {
 
 // send answers with content, a part of it, or the news that the reader's copy is current. Without a sum it has no tag.
 func (h *Handler) send(w http.ResponseWriter, r *http.Request, sum [sha256.Size]byte, content io.ReadSeeker) {
-	tag, tagged := h.tag(sum), sum != [sha256.Size]byte{}
-	if tagged {
-		w.Header().Set("ETag", tag.header())
+	var t tag
+	if sum != [sha256.Size]byte{} {
+		t = h.tag(sum)
+		w.Header().Set("ETag", t.header())
+		w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
 	}
 	w.Header().Set("Cache-Control", "no-cache") // or a browser would keep a file with so old a date for years
-
-	// Only the very date shows that a part belongs to the reader's copy. A whole reply joins nothing, whatever date is asked for.
-	if copied, err := http.ParseTime(r.Header.Get("If-Unmodified-Since")); err == nil && r.Header.Get("Range") != "" && r.Header.Get("If-Match") == "" &&
-		(!tagged || !dateAfter(tag[12:], copied).Equal(copied)) {
-		w.WriteHeader(http.StatusPreconditionFailed)
-		return
-	}
-
-	// Two kinds of reply have no date. Whoever asks with HEAD compares dates by itself, and would take a new version
-	// for an older one. And wget follows no link of a page that it is told is current, so its mirror would go stale.
-	if tagged && r.Method == http.MethodGet && !strings.Contains(w.Header().Get("Content-Type"), "html") {
-		copied, _ := http.ParseTime(r.Header.Get("If-Modified-Since")) // without one, any date is later
-		date := dateAfter(tag[12:], copied)
-		if date.Equal(copied) && r.Header.Get("If-None-Match") == "" {
-			w.WriteHeader(http.StatusNotModified)
-			return
-		}
+	isPage := strings.Contains(w.Header().Get("Content-Type"), "html")
+	if date, dated := t.dateFor(r, isPage); dated {
 		w.Header().Set("Last-Modified", date.Format(http.TimeFormat))
 	}
 	// If the content fails midway, the reply is shorter than it says, and its connection is closed.
-	http.ServeContent(w, r, "", time.Time{}, content)
+	http.ServeContent(w, t.withoutDates(r, isPage), "", time.Time{}, content)
+}
+
+// dateFor returns the date that a reply gives, if any.
+func (t tag) dateFor(r *http.Request, isPage bool) (_ time.Time, dated bool) {
+	if t == nil {
+		return time.Time{}, false
+	}
+	// Whoever asks with HEAD compares dates by itself. If it looks for another date, as rclone does, it finds one at each
+	// change. If it looks for a later one than its download had, as wget can, it always finds one.
+	if r.Method == http.MethodHead {
+		return t.dateAfter(time.Unix(lastDate, 0)), true
+	}
+	// wget follows no link of a page whose date shows it to be current, so its mirror would go stale.
+	copied, err := http.ParseTime(r.Header.Get("If-Modified-Since")) // without one, any date is later
+	date := t.dateAfter(copied)
+	return date, date.Unix() < lastDate && (err != nil || !isPage)
+}
+
+// withoutDates returns a request whose conditions name tags in place of dates, which cannot be compared as times.
+func (t tag) withoutDates(r *http.Request, isPage bool) *http.Request {
+	if !isConditional(r) {
+		return r
+	}
+	r = r.Clone(r.Context())
+	// Only the very date shows that a part belongs to the reader's copy. A whole reply joins nothing, whatever date is asked for.
+	if date, err := http.ParseTime(r.Header.Get("If-Unmodified-Since")); err == nil && r.Header.Get("Range") != "" && r.Header.Get("If-Match") == "" && !t.has(date) {
+		r.Header.Set("If-Match", `""`)
+	}
+	if date, err := http.ParseTime(r.Header.Get("If-Modified-Since")); err == nil && r.Header.Get("If-None-Match") == "" && !isPage && t.has(date) {
+		r.Header.Set("If-None-Match", t.header())
+	}
+	if date, err := http.ParseTime(r.Header.Get("If-Range")); err == nil && t.has(date) {
+		r.Header.Set("If-Range", t.header())
+	}
+	return r
 }
