@@ -198,6 +198,8 @@ type Service struct {
 	Source  string  `json:"source"`  // a path, or a program's address
 	Trouble Trouble `json:"trouble,omitempty"`
 	Detail  string  `json:"detail,omitempty"` // the page for PrivatePage, and the reason for GivesAway
+	// Inode is that of what the router sees at the path, which in a sandbox may not be what its member sees.
+	Inode uint64 `json:"inode,omitempty"`
 	// ResetsOthers marks a Unix socket that is given only HTTP, TLS and ssh, on a port that suggests none of them.
 	ResetsOthers bool `json:"resets_other_protocols,omitempty"`
 	// SetBack marks a first holder's folder whose files are older than the site has had. No change to it reaches a follower with the later ones.

@@ -73,6 +73,7 @@ func Examine(ctx context.Context, dir *home.Dir, router control.Router, depth De
 	var knocks map[string]knock
 	if depth == Probe {
 		knocks = knockAtSilent(ctx, status, r.State)
+		r.Warnings = append(r.Warnings, checkViews(status.Blocks)...)
 	}
 	r.Warnings = append(r.Warnings, checkAddresses(status)...)
 	r.Warnings = append(r.Warnings, warnings(status, r.State, knocks)...)

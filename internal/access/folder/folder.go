@@ -52,6 +52,7 @@ type Handler struct {
 	errands       errands
 	checks        singleflight.Group
 	checking      atomic.Bool
+	inode         atomic.Uint64
 	judging       turns[string, struct{}] // by place
 	memory        memory
 	stock         stock
@@ -240,8 +241,12 @@ func (h *Handler) check(e *errand) (err error) {
 	if err != nil {
 		return err
 	}
+	h.inode.Store(top.stamp.File)
 	return cmp.Or(top.Close(), h.checkFootings(t, "/"))
 }
+
+// Inode returns that of what the last Check found at the path.
+func (h *Handler) Inode() uint64 { return h.inode.Load() }
 
 func (h *Handler) serveDirectory(w http.ResponseWriter, r *http.Request, t *tree, name string, directory *item) {
 	front, err := t.child(directory.place, frontPages[0])

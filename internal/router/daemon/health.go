@@ -45,6 +45,9 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 		} else if state.Trouble == control.GivesAway {
 			state.Detail = err.Error()
 		}
+		if state.Trouble == "" && s.Folder != "" {
+			state.Inode = s.files.Inode()
+		}
 		state.ResetsOthers = program.MayLackMarkedEnds(s.Service)
 		state.Telling = surveys[p](ctx)
 		state.SetBack = s.site != nil && s.site.Following == nil && s.site.SetBack(ctx)
