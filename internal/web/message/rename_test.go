@@ -1,0 +1,41 @@
+package message
+
+import (
+	"net/url"
+	"strings"
+	"testing"
+)
+
+// In these, # is the name that changes, and ! the same name where it must stay.
+var renamings = []string{
+	"Location: http://#", "Location: //7.#:81/a?b=http://!/", "Content-Location: HTTP://#?a", "Hx-Redirect: http://#/a",
+	"Location: http://other.wick/?http://!", "Location: http://!@other.wick/", "Location: http://!:80@other.wick/",
+	"Location: http://!.other.wick/", "Location: http://x!/", "Location: /!/", "Location: mailto://!",
+	"Access-Control-Allow-Origin: http://#",
+	"Set-Cookie: a=!; Path=/!; Domain=#", "Set-Cookie: domain=!;DOMAIN = .#; HttpOnly", "Set-Cookie: a=http://!/; Domain=!.other.wick",
+	"Refresh: 3; URL='http://#'", "Refresh: 0;http://#/a", "Refresh: 0; url=http://other.wick/?0;url=http://!/",
+	`Link: <http://#/a.css>; rel=preload; title="!", <//#>; rel=next`, "Link: <http://other.wick/?<http://!/>; rel=preload",
+	"Content-Security-Policy: default-src # *.#:* ws://#/a; img-src http://#;report-uri http://other.wick/! http://!@other.wick/ /?!",
+	`Permissions-Policy: camera=(self "http://7.#")`,
+	"Server: !", `Www-Authenticate: Digest realm="!"`,
+}
+
+func TestOnlyHostsAreRenamed(t *testing.T) {
+	for _, field := range renamings {
+		name, value, _ := strings.Cut(strings.ReplaceAll(field, "!", "bare.wick"), ": ")
+		got, _ := Rename("bare.wick", "secret.wick")(name, strings.ReplaceAll(value, "#", "bare.wick"))
+		if want := strings.ReplaceAll(value, "#", "secret.wick"); got != want {
+			t.Errorf("%s: got %s, want %s", name, got, want)
+		}
+	}
+}
+
+func FuzzARenamedRedirectLeadsToTheSite(f *testing.F) {
+	f.Add("http://a.bare.wick:81/?bare.wick")
+	f.Fuzz(func(t *testing.T, value string) {
+		got, _ := Rename("bare.wick", "secret.wick")("Location", value)
+		if to, err := url.Parse(got); got != value && err == nil && !strings.HasSuffix(to.Hostname(), "secret.wick") {
+			t.Errorf("%q became %q", value, got)
+		}
+	})
+}
