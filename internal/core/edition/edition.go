@@ -1,0 +1,186 @@
+// Package edition makes every decision by which a site's holders stay in step: what a change in a folder
+// means, how two holders merge what they know, and who may serve what. docs/protocol/holders.md explains it.
+//
+// An [Edition] is what holders replicate, and a [Holder] is one router's edition with its own records.
+// Both are values that are cheap to copy. A copy is a snapshot, which later changes leave alone and any
+// goroutine may read. A change costs time and memory by its own size, and by the logarithm of the folder's.
+package edition
+
+import (
+	"errors"
+	"iter"
+	"slices"
+)
+
+// An Edition has the entries of all the folders of one block, and the signposts that it covers.
+// A deleted path keeps its entry. The zero Edition is empty.
+type Edition struct {
+	paths  tree[*Change]
+	stamps tree[stamped]
+	seen   Vector
+	latest []Stamp
+}
+
+// A Change is a path with all its entries.
+type Change struct {
+	Path    Path
+	Entries Entries
+}
+
+func (c *Change) before(o *Change) bool { return comparePaths(c.Path, o.Path) < 0 }
+
+// A stamped is an item of the index that finds what a vector lacks.
+type stamped struct {
+	stamp *Stamp
+	at    *Change
+}
+
+func (s stamped) before(o stamped) bool { return compareStamps(*s.stamp, *o.stamp) < 0 }
+
+// Vector returns the changes that the edition has seen. Two editions with equal vectors are equal.
+func (e Edition) Vector() Vector { return e.seen }
+
+// Latest returns the stamps that no later one has built on: one, or a few after a fork.
+// They name the edition, since whoever covers them covers its whole vector.
+func (e Edition) Latest() []Stamp { return e.latest }
+
+// Covers reports whether the edition has seen all these changes.
+func (e Edition) Covers(stamps ...Stamp) bool { return e.seen.Covers(stamps...) }
+
+// At returns a path's entries.
+func (e Edition) At(p Path) Entries {
+	if c, found := e.paths.get(&Change{Path: p}); found {
+		return c.Entries
+	}
+	return nil
+}
+
+// Under goes through the paths whose names begin with top's, deleted ones too, in the order of their bytes.
+func (e Edition) Under(top Path) iter.Seq2[Path, Entries] {
+	return func(yield func(Path, Entries) bool) {
+		for c := range e.paths.from(&Change{Path: top}) {
+			if !c.Path.under(top) || !yield(c.Path, c.Entries) {
+				return
+			}
+		}
+	}
+}
+
+// ChangedSince goes once through each path whose entries differ from those in an earlier edition with this vector.
+func (e Edition) ChangedSince(v Vector) iter.Seq2[Path, Entries] {
+	return func(yield func(Path, Entries) bool) {
+		for c := range e.lackedBy(v) {
+			if c.Path.Folder < reserved && !yield(c.Path, c.Entries) {
+				return
+			}
+		}
+	}
+}
+
+func (e Edition) lackedBy(v Vector) iter.Seq[*Change] {
+	return func(yield func(*Change) bool) {
+		for _, last := range e.seen {
+			had := v.count(last.Run)
+			if had >= last.Count {
+				continue
+			}
+			for s := range e.stamps.from(stamped{stamp: &Stamp{last.Run, had + 1}}) {
+				if s.stamp.Run != last.Run {
+					break
+				}
+				first := slices.IndexFunc(s.at.Entries, func(e Entry) bool { return !v.Covers(e.Stamp) })
+				if s.at.Entries[first].Stamp == *s.stamp && !yield(s.at) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A Difference is what one edition has and a vector lacks. It is merged whole or not at all.
+type Difference struct {
+	Base    Vector // the vector that lacks it
+	Seen    Vector // the sender's
+	Latest  []Stamp
+	Changes []Change
+}
+
+// Since returns what a holder with this vector needs to have all that e has.
+func (e Edition) Since(v Vector) Difference {
+	d := Difference{Base: v, Seen: e.seen, Latest: e.latest}
+	for c := range e.lackedBy(v) {
+		d.Changes = append(d.Changes, *c)
+	}
+	return d
+}
+
+// ErrGap is the error for a difference that was made for a later edition than the one that is to merge it.
+var ErrGap = errors.New("the difference leaves out changes that this edition lacks")
+
+// Merge returns the edition that has seen all that e and the difference's sender have.
+// Merges may come in any order, and any number of times.
+func (e Edition) Merge(d Difference) (Edition, error) {
+	if !e.Covers(d.Base...) {
+		return e, ErrGap
+	}
+	if e.Covers(d.Seen...) {
+		return e, nil
+	}
+	e.fork()
+	for _, c := range d.Changes {
+		e.set(c.Path, survivors(e.At(c.Path), c.Entries, e.seen, d.Seen, func(e Entry) Stamp { return e.Stamp }))
+	}
+	e.latest = survivors(e.latest, d.Latest, e.seen, d.Seen, func(s Stamp) Stamp { return s })
+	e.seen = e.seen.With(d.Seen...)
+	return e, nil
+}
+
+func (e *Edition) fork() {
+	e.paths.fork()
+	e.stamps.fork()
+}
+
+// set needs a fork.
+func (e *Edition) set(p Path, entries Entries) {
+	old := e.At(p)
+	for i := range old {
+		e.stamps.remove(stamped{stamp: &old[i].Stamp})
+	}
+	c := &Change{p, entries}
+	e.paths.put(c)
+	for i := range entries {
+		e.stamps.put(stamped{&entries[i].Stamp, c})
+	}
+}
+
+// A draft adds the stamps of one run to an edition, which is whole again after finish.
+type draft struct {
+	*Edition
+	last  Stamp
+	now   int64
+	begun bool
+}
+
+func (e *Edition) draft(run Run, now int64) *draft {
+	return &draft{Edition: e, last: Stamp{run, e.seen.count(run)}, now: now}
+}
+
+// stamp replaces a path's entries with a new one.
+func (d *draft) stamp(p Path, e Entry) {
+	if d.last.Run == (Run{}) {
+		panic("edition: a change was stamped before a run had begun")
+	}
+	if !d.begun {
+		d.fork()
+		d.begun = true
+	}
+	d.last.Count++
+	e.Stamp, e.At = d.last, d.now
+	d.set(p, Entries{e})
+}
+
+func (d *draft) finish() {
+	if d.begun {
+		d.seen, d.latest = d.seen.With(d.last), []Stamp{d.last}
+	}
+}

@@ -1,0 +1,255 @@
+package edition
+
+import (
+	"iter"
+	"slices"
+	"strings"
+)
+
+// A Scan is what the first holder has found in one place: a folder's top, or a mount point in it.
+// A place that is away is not scanned. Nor is one that is replaced, until it has stopped filling.
+type Scan struct {
+	Folder Folder
+	Found  []Found // in any order, and each name once; a missing or held-back file is Absent
+
+	// If Whole is set, Found has all that there is under Top, and any other path there is missing.
+	Whole bool
+	Top   string   // the place's name, which ends in a slash unless it is empty
+	Skip  []string // names to leave alone, and with a final slash all under them: other places, and what is unreadable or moving
+
+	Replaced  bool // the place is another directory than at its last scan; the scan must be Whole
+	Unwatched bool // it is the place's first Whole scan since the router started, or since the place was away
+}
+
+// Found is the state of one path in the folder.
+type Found struct {
+	Name    string
+	Content Content
+}
+
+// A sighting is what the folder last had at a path whose present stamps no scan has matched.
+// Every other path was last seen just as the edition has it.
+type sighting struct {
+	path    Path
+	content Content
+	suspect bool // it has yet to be judged as in a replaced place
+}
+
+func (s *sighting) before(o *sighting) bool { return comparePaths(s.path, o.path) < 0 }
+
+// Scan turns what has changed in the folder into entries. It believes what it has watched, and what is new.
+// Any other change puts its path in doubt.
+func (h *Holder) Scan(s Scan) {
+	found := s.complete(h)
+	replaced := s.Replaced || s.Unwatched && h.lostMost(s, found)
+	rebuilt := replaced && slices.ContainsFunc(found, func(f Found) bool {
+		return f.Content.IsFile() && len(h.edition.At(Path{s.Folder, f.Name})) == 0
+	})
+	h.scan(func(j *judge) {
+		for _, f := range found {
+			j.judge(Path{s.Folder, f.Name}, f.Content, replaced, rebuilt)
+		}
+	})
+}
+
+// Confirm settles every difference between these scans and the edition in favour of the folder, and gives up
+// any edition for which the holder is behind. A follower passes no scans, and then serves what it has.
+func (h *Holder) Confirm(scans ...Scan) {
+	if !h.first {
+		h.confirmed, h.passed = true, h.mesh.ID
+		return
+	}
+	for _, s := range scans {
+		found := s.complete(h)
+		h.scan(func(j *judge) {
+			for _, f := range found {
+				if p := (Path{s.Folder, f.Name}); j.At(p).Is(f.Content) {
+					j.match(p)
+				} else {
+					j.believe(p, f.Content)
+				}
+			}
+		})
+	}
+	if h.Behind() {
+		h.cover(h.mesh.ID)
+	}
+}
+
+// Withdraw stamps a deletion of each path, whatever the edition has. It is for files whose permission the member has taken back.
+func (h *Holder) Withdraw(paths ...Path) {
+	h.scan(func(j *judge) {
+		for _, p := range paths {
+			j.believe(p, Content{})
+		}
+	})
+}
+
+// Matched reports whether the last scan of a path found it just as the edition has it now.
+// Only then is the folder's file the one that an Unhashed entry stands for.
+func (h *Holder) Matched(p Path) bool {
+	_, unmatched := h.unmatched.get(&sighting{path: p})
+	return !unmatched
+}
+
+// Unmatched goes through the names in a folder that are not Matched. A scan that looks only at what has changed must
+// also look at these, after each Merge, Join and Retire.
+func (h *Holder) Unmatched(f Folder) iter.Seq[string] {
+	return h.sightings(f, func(*sighting) bool { return true })
+}
+
+// Unsettled goes through the names that need the member: those in doubt, and those of which the site has another
+// version than the folder had at its last scan. Confirming or mending settles them.
+func (h *Holder) Unsettled(f Folder) iter.Seq[string] {
+	e := h.edition
+	return h.sightings(f, func(s *sighting) bool { return !e.At(s.path).Is(s.content) })
+}
+
+func (h *Holder) sightings(f Folder, wanted func(*sighting) bool) iter.Seq[string] {
+	all := h.unmatched.from(&sighting{path: Path{Folder: f}})
+	return func(yield func(string) bool) {
+		for s := range all {
+			if s.path.Folder != f || wanted(s) && !yield(s.path.Name) {
+				return
+			}
+		}
+	}
+}
+
+// complete returns what was found, and for a whole scan each other path that the holder knows of as Absent.
+func (s Scan) complete(h *Holder) []Found {
+	if !s.Whole {
+		return s.Found
+	}
+	found, known := slices.Clip(s.Found), make(map[string]bool, len(s.Found))
+	for _, f := range s.Found {
+		known[f.Name] = true
+	}
+	skip := make(map[string]bool, len(s.Skip))
+	for _, name := range s.Skip {
+		skip[name] = true
+	}
+	miss := func(name string) {
+		if !known[name] && strings.HasPrefix(name, s.Top) && !skipped(name, skip) {
+			found, known[name] = append(found, Found{Name: name}), true
+		}
+	}
+	for p := range h.edition.Under(Path{s.Folder, s.Top}) {
+		miss(p.Name)
+	}
+	for name := range h.Unmatched(s.Folder) {
+		miss(name)
+	}
+	return found
+}
+
+func skipped(name string, skip map[string]bool) bool {
+	for i := range len(name) {
+		if name[i] == '/' && skip[name[:i+1]] {
+			return true
+		}
+	}
+	return skip[name]
+}
+
+// lostMost reports whether over half of the files that the place had at its last scan are missing.
+func (h *Holder) lostMost(s Scan, found []Found) bool {
+	had, lost := 0, 0
+	for _, f := range found {
+		p := Path{s.Folder, f.Name}
+		if last, _ := h.lastSeen(p, h.edition.At(p)); last.content.IsFile() {
+			had++
+			if f.Content.Kind == Absent {
+				lost++
+			}
+		}
+	}
+	return 2*lost > had
+}
+
+func (h *Holder) lastSeen(p Path, entries Entries) (last sighting, matched bool) {
+	if s, found := h.unmatched.get(&sighting{path: p}); found {
+		return *s, false
+	}
+	content, _ := entries.Sure()
+	return sighting{path: p, content: content}, true
+}
+
+// unmatch records what the folder had at each path that a merge has changed.
+func (h *Holder) unmatch(before Edition, suspect bool) {
+	h.unmatched.fork()
+	for p := range h.edition.ChangedSince(before.seen) {
+		last, _ := h.lastSeen(p, before.At(p))
+		last.suspect = last.suspect || suspect
+		h.unmatched.put(&last)
+	}
+}
+
+func (h *Holder) suspect() {
+	all := h.unmatched.from(&sighting{})
+	h.unmatched.fork()
+	for s := range all {
+		h.unmatched.put(&sighting{s.path, s.content, true})
+	}
+}
+
+// A judge changes a holder's edition and sightings during one scan.
+type judge struct {
+	*draft
+	holder *Holder
+	forked bool
+}
+
+func (h *Holder) scan(do func(*judge)) {
+	h.change(func(d *draft) { do(&judge{draft: d, holder: h}) })
+}
+
+// judge is the table of docs/protocol/holders.md.
+func (j *judge) judge(p Path, content Content, replaced, rebuilt bool) {
+	entries := j.At(p)
+	now, sure := entries.Sure()
+	last, matched := j.holder.lastSeen(p, entries)
+	replaced = replaced || last.suspect
+	changed, watched := content != last.content, matched && !replaced
+	switch {
+	case content.Kind == Unhashed && !watched:
+		j.sight(sighting{p, last.content, replaced})
+	case sure && now == content:
+		j.match(p)
+	case sure && !changed && !replaced:
+		// The edition has a later version than the folder.
+	case watched, !entries.LeftBehind(content), rebuilt && matched && content.Kind == Absent:
+		j.believe(p, content)
+	case sure || changed:
+		kept := entries.Kept()
+		j.stamp(p, Entry{Content: kept, Earlier: entries.earlierThan(kept), Doubt: true})
+		fallthrough
+	default:
+		j.sight(sighting{path: p, content: content})
+	}
+}
+
+func (j *judge) believe(p Path, content Content) {
+	j.stamp(p, Entry{Content: content, Earlier: j.At(p).earlierThan(content)})
+	j.match(p)
+}
+
+func (j *judge) match(p Path) {
+	if !j.holder.Matched(p) {
+		j.sightings().remove(&sighting{path: p})
+	}
+}
+
+func (j *judge) sight(s sighting) {
+	if old, found := j.holder.unmatched.get(&s); !found || *old != s {
+		j.sightings().put(&s)
+	}
+}
+
+func (j *judge) sightings() tree[*sighting] {
+	if !j.forked {
+		j.holder.unmatched.fork()
+		j.forked = true
+	}
+	return j.holder.unmatched
+}

@@ -1,0 +1,165 @@
+package edition
+
+import "slices"
+
+// A SignpostID tells a signpost from every other, such as by the hash of its record.
+type SignpostID [32]byte
+
+// A Signpost is the one record that the mesh keeps for a followed block. It says that there is an edition which
+// covers it, and that any other is out of date. The zero Signpost says that the mesh has none.
+type Signpost struct {
+	Version uint64
+	ID      SignpostID
+	List    Sum // if not zero, a follower whose edition has this ListHash passes it
+}
+
+// A follower is what the first holder has stored about one.
+type follower struct {
+	has     Vector
+	acked   bool // it may count on the last signpost that was prepared
+	unheard bool // it has acknowledged nothing since a retirement
+}
+
+// See tells the holder which signpost the mesh has now. It is called before any reader is answered, and at each change.
+func (h *Holder) See(s Signpost) {
+	if s != h.mesh {
+		h.mesh = s
+		h.named = s.List != Sum{} && s.List == h.edition.ListHash()
+	}
+	if h.posted.ID != (SignpostID{}) && s.ID != h.posted.ID && s.Version >= h.posted.Version {
+		h.posted = Signpost{}
+		h.displaced++
+	}
+	h.noteRuns()
+}
+
+// review follows each change of the edition.
+func (h *Holder) review() {
+	// Hashing the list is costly, and a first holder loses little if it overlooks a return to the named one.
+	if h.mesh.List != (Sum{}) && (h.first && h.named || !h.first && h.Behind()) {
+		h.named = h.mesh.List == h.edition.ListHash()
+	}
+	if h.Behind() || h.caughtUp {
+		h.noteRuns()
+	}
+}
+
+// noteRuns keeps track of the runs in which a first holder has been behind.
+func (h *Holder) noteRuns() {
+	if !h.first {
+		return
+	}
+	if !h.Behind() {
+		h.caughtUp, h.runs = true, h.runs[len(h.runs)-1:]
+		h.lacked, h.runsSince = SignpostID{}, nil
+		return
+	}
+	if h.lacked != h.mesh.ID {
+		h.lacked, h.runsSince = h.mesh.ID, nil
+	}
+	for _, run := range h.runs {
+		if h.edition.seen.count(run) > 0 && !slices.Contains(h.runsSince, run) {
+			h.runsSince = append(slices.Clip(h.runsSince), run)
+		}
+	}
+}
+
+// Behind reports whether the mesh's signpost stands for changes that this holder lacks.
+func (h *Holder) Behind() bool { return !h.edition.hasSignpost(h.mesh.ID, h.edition.seen) }
+
+// hasSignpost reports whether the part of the edition that a vector covers has this signpost.
+func (e Edition) hasSignpost(id SignpostID, within Vector) bool {
+	return id == SignpostID{} || slices.ContainsFunc(e.At(id.path()), func(e Entry) bool { return within.Covers(e.Stamp) })
+}
+
+func (id SignpostID) path() Path { return Path{signposts, string(id[:])} }
+
+func (h *Holder) cover(id SignpostID) {
+	h.change(func(d *draft) { d.stamp(id.path(), Entry{}) })
+}
+
+// Serving reports whether the holder may answer readers. A follower that was out of touch must first have looked for the others.
+// A first holder that is not Serving should leave readers to a follower, but still has an Answer for some paths.
+func (h *Holder) Serving() bool {
+	switch {
+	case h.first:
+		return !h.Behind()
+	case h.confirmed && h.passed == h.mesh.ID:
+		return true
+	case h.Behind():
+		return h.named && !h.putBack
+	}
+	return h.vouched || h.trusts && !h.putBack && h.edition.hasSignpost(h.mesh.ID, h.trusted)
+}
+
+// Answer returns what a reader may be told of a path, which is 404 if it is Absent. If it reports false, the answer is 503.
+// A first holder that is behind answers only for what it has stamped since.
+func (h *Holder) Answer(p Path) (Content, bool) {
+	entries := h.edition.At(p)
+	content, sure := entries.Sure()
+	if sure && (h.Serving() || h.first && slices.ContainsFunc(entries, func(e Entry) bool { return slices.Contains(h.runsSince, e.Stamp.Run) })) {
+		return content, true
+	}
+	return Content{Kind: Unknown}, false
+}
+
+// Vouch records that a follower has merged all that a Serving holder has.
+func (h *Holder) Vouch() { h.vouched = true }
+
+// LoseTouch records that a follower has been cut off from the mesh, so that it may have missed changes.
+func (h *Holder) LoseTouch() { h.vouched = false }
+
+// Acknowledge records, on the first holder, that a follower has an edition with this vector on its disk.
+// What the follower has must have been merged first. Once the record is on the disk too, the follower may Trust that vector.
+func (h *Holder) Acknowledge(name string, has Vector) {
+	old := h.followers[name]
+	f := follower{has: has, acked: old.acked || h.edition.hasSignpost(h.mine, has)}
+	if f.acked != old.acked || old.unheard || !slices.Equal(has, old.has) {
+		h.followers = with(h.followers, name, f)
+	}
+}
+
+// Trust records, on a follower, that the first holder has stored its acknowledgement of this vector,
+// and so will post a new signpost for any change that the follower misses.
+func (h *Holder) Trust(acknowledged Vector) {
+	h.trusts, h.trusted, h.putBack, h.confirmed = true, acknowledged, false, false
+}
+
+// Distrust records that a follower has another first holder from now on, which knows nothing of it.
+func (h *Holder) Distrust() { h.trusts, h.trusted, h.vouched, h.confirmed = false, nil, false, false }
+
+// Told reports whether each of these followers has the changes of a vector, or will find that it may not serve alone.
+// The first holder asks with its vector of 15 s ago, and posts a signpost if not.
+func (h *Holder) Told(followers []string, changes Vector) bool {
+	stands := h.mine != SignpostID{} && h.mesh.ID == h.mine && (h.mesh.List == Sum{} || h.named)
+	return !slices.ContainsFunc(followers, func(name string) bool {
+		f := h.followers[name]
+		return !f.has.Covers(changes...) && (!stands || f.acked)
+	})
+}
+
+// Displaced reports whether another router has twice posted over this one's signpost since it started.
+// That is a running copy of its directory, and this one stops posting.
+func (h *Holder) Displaced() bool { return h.displaced >= 2 }
+
+// Prepare puts a new signpost into the edition, unless the holder is Behind or Displaced. sign makes its record and
+// returns the ID. The caller then stores the edition, lets present followers merge it, and posts the record.
+func (h *Holder) Prepare(sign func(version uint64, list Sum) SignpostID) (Signpost, bool) {
+	if h.Behind() || h.Displaced() {
+		return Signpost{}, false
+	}
+	s := Signpost{Version: max(h.mesh.Version, h.posted.Version) + 1}
+	if h.putBack {
+		s.List = h.edition.ListHash()
+	}
+	s.ID = sign(s.Version, s.List)
+	h.cover(s.ID)
+	h.mine, h.posted, h.putBack = s.ID, s, false
+	followers := make(map[string]follower, len(h.followers))
+	for name, f := range h.followers {
+		f.acked = false
+		followers[name] = f
+	}
+	h.followers = followers
+	return s, true
+}
