@@ -40,8 +40,8 @@ func (s stamped) before(o stamped) bool { return compareStamps(*s.stamp, *o.stam
 // Vector returns the changes that the edition has seen. Two editions with equal vectors are equal.
 func (e Edition) Vector() Vector { return e.seen }
 
-// Latest returns the stamps that no later one has built on: one, or a few after a fork.
-// They name the edition, since whoever covers them covers its whole vector.
+// Latest returns the stamps of paths that no later one has built on: one, or a few after a fork. They name the edition,
+// since whoever covers them has all its paths. Signposts are left out, as they would show when a follower is away.
 func (e Edition) Latest() []Stamp { return e.latest }
 
 // Covers reports whether the edition has seen all these changes.
@@ -159,6 +159,7 @@ type draft struct {
 	last  Stamp
 	now   int64
 	begun bool
+	path  Stamp // the last that is not in a reserved folder
 }
 
 func (e *Edition) draft(run Run, now int64) *draft {
@@ -177,10 +178,16 @@ func (d *draft) stamp(p Path, e Entry) {
 	d.last.Count++
 	e.Stamp, e.At = d.last, d.now
 	d.set(p, Entries{e})
+	if p.Folder < reserved {
+		d.path = d.last
+	}
 }
 
 func (d *draft) finish() {
 	if d.begun {
-		d.seen, d.latest = d.seen.With(d.last), []Stamp{d.last}
+		d.seen = d.seen.With(d.last)
+	}
+	if d.path.Count != 0 {
+		d.latest = []Stamp{d.path}
 	}
 }

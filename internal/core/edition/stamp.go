@@ -59,5 +59,5 @@ func survivors[T any](ours, theirs []T, weSaw, theySaw Vector, stamp func(T) Sta
 		}
 	}
 	slices.SortFunc(kept, func(a, b T) int { return compareStamps(stamp(a), stamp(b)) })
-	return kept
+	return slices.CompactFunc(kept, func(a, b T) bool { return stamp(a) == stamp(b) })
 }
