@@ -1,7 +1,6 @@
 package holders
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -82,9 +81,7 @@ func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick byte,
 	v := s.view()
 	g.Seal, g.Period = v.Leader.Seal, p.name
 	g.Key, g.Proof = prove(s.secret(v), &to.under)
-	var text bytes.Buffer
-	_ = send(&text, g) // a buffer cannot fail
-	if to.Conn, err = s.Visit(ctx, link, pick, text.Bytes()); err != nil {
+	if to.Conn, err = s.Visit(ctx, link, pick, frame(g)); err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { abrupt{to.Conn}.Close() })()

@@ -19,6 +19,8 @@ import (
 const (
 	// pingEvery is about how often a visitor makes sure of an idle meeting. While either side lacks something, it does so three times as often.
 	pingEvery = 3 * time.Second
+	// overdue is when a holder that has said nothing may have failed.
+	overdue = 2*pingEvery + 2*time.Second
 	// tellEvery lets a burst of changes share a message.
 	tellEvery = 50 * time.Millisecond
 )
@@ -50,7 +52,7 @@ func (m *meeting) heard() *position {
 // fresh reports whether the other holder's next message is not yet overdue.
 func (m *meeting) fresh() bool {
 	at := m.heardAt.Load()
-	return at == nil || time.Since(*at) < 2*pingEvery+2*time.Second
+	return at == nil || time.Since(*at) < overdue
 }
 
 // meetingsThat returns the meetings that pass a test.
@@ -156,14 +158,13 @@ func (s *Site) lasts(m *meeting, b *home.Block) bool {
 
 // tell sends what the other holder lacks, whenever there is any.
 func (s *Site) tell(ctx context.Context, m *meeting) {
-	out, ping := bufio.NewWriter(m.conn), time.NewTimer(about(pingEvery))
-	defer ping.Stop()
 	var last *position
 	var sent edition.Vector
 	var shared home.Key
+	pinged, interval := time.Now(), about(pingEvery)
 	for due := false; ctx.Err() == nil; {
 		news := s.news.rung()
-		next := message{Ping: due}
+		next := message{Ping: due && m.visiting}
 		due = m.pinged.Swap(false) || due
 		scanned, theirs, links := m.scanned.Load(), m.told.Load(), s.share(m.heard().Links)
 		if !s.lasts(m, links.block) {
@@ -175,44 +176,38 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 			ours.Epoch = last.Epoch
 		}
 		if theirs != nil {
-			sent = sent.With(theirs.Seen...)
-			next.Difference = !sent.Covers(ours.Seen...) && (!v.Foreign || m.withFirst)
+			if sent = sent.With(theirs.Seen...); !sent.Covers(ours.Seen...) && (!v.Foreign || m.withFirst) {
+				next.Differs, next.difference, sent = true, v.Edition().Since(sent), sent.With(ours.Seen...)
+			}
 			if links.isFor(theirs.Links) && (links.Digest != shared || due && theirs.Untaken) {
 				next.Shared, shared, ours.Links = &links.Shared, links.Digest, links.serial
 			}
 		}
-		if next.Difference || next.Shared != nil || !reflect.DeepEqual(ours, last) {
+		if next.Differs || next.Shared != nil || !reflect.DeepEqual(ours, last) {
 			next.Position = ours
 		}
+		if due {
+			pinged, interval = time.Now(), about(pingEvery)
+		}
 		if (theirs != nil || m.visiting) && (next.Position != nil || due) {
-			err := send(out, next)
-			if next.Difference && err == nil {
-				err, sent = v.Edition().Since(sent).Write(out), sent.With(ours.Seen...)
-			}
-			if err != nil || out.Flush() != nil {
+			if last = ours; next.write(m.conn) != nil {
 				return
 			}
-			last = ours
-			if next.Ping || ours.Lacking {
-				ping.Reset(about(pingInterval(ours, m.heard())))
-			}
 			pause(ctx, tellEvery, nil)
+		}
+		wait := interval
+		if !m.visiting {
+			wait = overdue // the visitor may be busy sending
+		} else if ours.Lacking || m.heard().Lacking {
+			wait /= 3
 		}
 		select {
 		case <-ctx.Done():
 		case <-news:
-			due = false
-		case <-ping.C:
-			due = m.visiting
+		case <-time.After(time.Until(pinged.Add(wait))):
 		}
+		due = time.Since(pinged) >= wait
 	}
-}
-
-func pingInterval(ours, theirs *position) time.Duration {
-	if ours.Lacking || theirs.Lacking {
-		return pingEvery / 3
-	}
-	return pingEvery
 }
 
 func (s *Site) position(v *view, m *meeting, scanned *position) *position {
@@ -227,7 +222,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 	ours.Serving = ours.Serving && p.hasSearched() && !v.Foreign
 	ours.Foreign, ours.Lacking, ours.Untaken, ours.Links = v.Foreign, s.lacking(v), v.untaken != nil, s.linksHad(v, state)
 	if f := state.Following(s.Block); m.withFirst && f != nil {
-		ours.Stored, ours.Check, ours.Forgotten, ours.Report = s.saved.Load().vector(), s.checks.Load(), f.Forgotten, s.report()
+		ours.Stored, ours.Check, ours.Forgotten, ours.Reports = s.saved.Load().vector(), s.checks.Load(), f.Forgotten, s.reports()
 	}
 	return ours
 }
@@ -235,11 +230,7 @@ func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 // hear takes in one message.
 func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	var got message
-	var difference edition.Difference
-	err := receive(in, maxMessage, &got)
-	if err == nil && got.Difference {
-		difference, err = edition.ReadDifference(in)
-	}
+	err := got.read(in)
 	if s.current(); err != nil {
 		return err
 	} else if !s.lasts(m, s.block()) {
@@ -247,6 +238,9 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	}
 	defer s.Notify()
 	m.heardAt.Store(new(time.Now()))
+	if m.withFirst {
+		s.heardFirst.Store(m.heardAt.Load())
+	}
 	if got.Ping {
 		m.pinged.Store(true)
 	}
@@ -259,13 +253,15 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	var merged, vouched bool
 	if s.first() {
 		known := s.followers(s.view())
-		s.change(func(v *view) { merged, err = v.hearFollower(m.key, slices.Contains(known, m.key), theirs, difference) })
-		if s.recall(theirs.Forgotten, m); got.Difference {
-			raise(s.rescan)
+		s.change(func(v *view) {
+			merged, err = v.hearFollower(m.key, slices.Contains(known, m.key), theirs, got.difference)
+		})
+		if s.recall(theirs.Forgotten, m); got.Differs {
+			s.rescans.Add(1)
 		}
 	} else {
-		s.change(func(v *view) { merged, err = v.hearHolder(m, theirs, difference) })
-		if vouched = merged && theirs.Serving; got.Difference {
+		s.change(func(v *view) { merged, err = v.hearHolder(m, theirs, got.difference) })
+		if vouched = merged && theirs.Serving; got.Differs {
 			s.seeNow(p)
 		}
 		s.take(got.Shared, theirs.Links, m)
@@ -314,7 +310,7 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	if m.withFirst {
 		v.Scanned = theirs.Scanned
 	} else {
-		v.Scanned = slices.Concat(v.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), func(id home.Link) bool { return slices.Contains(v.Scanned, id) }))
+		v.Scanned = slices.Concat(v.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), func(id FolderID) bool { return slices.Contains(v.Scanned, id) }))
 	}
 	if theirs.Serving {
 		v.Vouch()

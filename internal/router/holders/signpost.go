@@ -35,9 +35,11 @@ func (s *Site) current() *view {
 	if !s.first() || b == nil || v.Claim == sha256.Sum256(b.Claim[:]) {
 		return v
 	}
-	defer raise(s.rescan)
-	defer raise(s.reposted)
-	return s.change(func(v *view) { s.lead(v, b) })
+	v = s.change(func(v *view) { s.lead(v, b) })
+	s.rescans.Add(1)
+	s.Notify()
+	raise(s.reposted)
+	return v
 }
 
 // lead has a first holder take up its block's claim. Holders that this has shut off may have made up entries. If it has shut off all,

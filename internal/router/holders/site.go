@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
@@ -65,15 +67,17 @@ type Site struct {
 	period     atomic.Pointer[period]
 	copies     atomic.Pointer[map[home.Port]*replica]
 	relay      http.Transport
+	reading    singleflight.Group        // of the copies for a status, so that a stalled disk holds one thread
+	heardFirst atomic.Pointer[time.Time] // when a follower last did
 
 	sharing sync.Mutex // guards links, and comes before changing
-	links sharing
-	taking chan struct{} // has a token while a follower stores links
+	links   sharing
+	taking  chan struct{} // has a token while a follower stores links
 
 	news     bell          // for whoever waits for a change
 	called   chan struct{} // holders that were out of reach may be back
 	reposted chan struct{} // the mesh has another signpost
-	rescan   chan struct{} // a first holder's folders may differ from the edition in new places
+	rescans  atomic.Uint64 // how often a first holder's edition has changed apart from its folders
 	checks   atomic.Uint64 // how often a follower's member has asked whether it is in step
 	waited   atomic.Bool   // a first holder has given its followers time to tell of later files
 }
@@ -82,7 +86,7 @@ type Site struct {
 func New(ctx context.Context, config Config) *Site {
 	s := &Site{
 		Config: config, running: ctx, loaded: make(chan struct{}), taking: make(chan struct{}, 1),
-		called: make(chan struct{}, 1), reposted: make(chan struct{}, 1), rescan: make(chan struct{}, 1),
+		called: make(chan struct{}, 1), reposted: make(chan struct{}, 1),
 	}
 	s.copies.Store(&map[home.Port]*replica{})
 	s.relay = http.Transport{DialContext: s.dialRelay, DisableCompression: true, ResponseHeaderTimeout: answerWait, IdleConnTimeout: answerWait}
@@ -99,9 +103,6 @@ func (s *Site) Run() {
 	defer work.Wait()
 	work.Go(s.keepSaved)
 	work.Go(s.keepFolders)
-	if s.first() {
-		work.Go(s.keepScanned)
-	}
 	for s.running.Err() == nil {
 		inTouch, err := s.InTouch(s.running)
 		if err != nil {
@@ -182,7 +183,7 @@ func (s *Site) Serves(b *home.Block, port home.Port, version func(claim.Address)
 		return s.hasWaited(b) && s.leads(v, port)
 	}
 	c := (*s.copies.Load())[port]
-	return c != nil && v.hasScanned(c.folder) && s.standsIn(v)
+	return c != nil && v.hasScanned(c.id) && s.standsIn(v)
 }
 
 // hasWaited reports whether a first holder's followers have had time to show that its disk is an old one.

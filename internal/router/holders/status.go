@@ -9,7 +9,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
@@ -17,146 +16,198 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// silentAfter is how long a follower may go without asking before it counts as away.
-const silentAfter = 2*askEvery + answerWait
-
-// diskWait is how long a status waits for the disk of a copy.
-const diskWait = 2 * time.Second
+const (
+	// scanWait is how long a status waits for the scan that shows whether a follower is in step.
+	scanWait = 5 * time.Second
+	// diskWait is how long a command waits for a disk.
+	diskWait = 2 * time.Second
+)
 
 // unknownHolder stands for the name of a follower that joined after the first holder's disk was copied.
 const unknownHolder = "(unknown)"
 
-// Followers returns how each of a first holder's followers is doing. It is in step if it is so in all the block's sites.
-func Followers(ctx context.Context, sites []*Site) (followers []control.Holder) {
-	for _, s := range sites {
-		for i, h := range s.followers(ctx) {
-			if !s.More {
-				followers = append(followers, h)
-			} else if i < len(followers) && followers[i].InStep && !h.InStep {
-				followers[i].Step, followers[i].InStep = control.Behind, false
-			}
-		}
-	}
-	return followers
+// A report is what the first holder's member should know of one of a follower's copies.
+type report struct {
+	Port home.Port `json:"port"`
+	mirror.Report
 }
 
-func (s *Site) followers(ctx context.Context) (followers []control.Holder) {
-	owner := s.owner()
-	b := owner.State.BlockAt(s.Block)
-	if b == nil || s.Following != nil {
-		return nil
-	}
-	s.mu.Lock()
-	reports := maps.Clone(s.reports)
-	s.mu.Unlock()
-	maps.DeleteFunc(reports, func(_ home.Key, r report) bool { return time.Since(r.at) > silentAfter })
-	holders := slices.Clone(b.Holders)
-	for key := range reports {
-		if !slices.ContainsFunc(holders, func(h home.Holder) bool { return h.Key == key }) && reports[key].unlisted {
-			holders = append(holders, home.Holder{Name: unknownHolder, Key: key})
+// replicas returns a follower's copies, the main one first.
+func (s *Site) replicas() []*replica {
+	return slices.SortedFunc(maps.Values(*s.copies.Load()), func(a, b *replica) int { return cmp.Compare(a.Folder, b.Folder) })
+}
+
+// reports returns a follower's own, or those of a first holder's followers.
+func (s *Site) reports() (reports []report) {
+	for _, c := range s.replicas() {
+		if r := c.reached.Load().report; r != (mirror.Report{}) {
+			reports = append(reports, report{c.id.Port, r})
 		}
 	}
-	if len(holders) == 0 {
+	if p := s.present(); p != nil && s.first() {
+		for _, m := range p.met() {
+			reports = append(reports, m.heard().Reports...)
+		}
+	}
+	return reports
+}
+
+func (s *Site) nameFor(key home.Key) string {
+	if b := s.block(); b != nil {
+		if at := slices.IndexFunc(b.Holders, func(h home.Holder) bool { return h.Key == key }); at >= 0 {
+			return b.Holders[at].Name
+		}
+	}
+	return unknownHolder
+}
+
+// Loaded reports whether the site has read what it had stored. Until then, Holder and Change wait.
+func (s *Site) Loaded() bool { return s.now.Load() != nil }
+
+// Followers returns how each of a first holder's followers is doing.
+func (s *Site) Followers(ctx context.Context) (followers []control.Holder) {
+	b, p := s.block(), s.present()
+	if b == nil || !s.first() {
 		return nil
 	}
-	var shared home.Shared
-	if !s.More {
-		shared = s.share(owner, b)
+	holders := slices.Clone(b.Holders)
+	if !s.Loaded() || p == nil {
+		p = &period{}
+	}
+	for _, m := range p.met() {
+		if s.nameFor(m.key) == unknownHolder {
+			holders = append(holders, home.Holder{Name: unknownHolder, Key: m.key})
+		}
+	}
+	hasLinks := func(m *meeting) bool { return m.heard().Links.Digest == s.share(serial{}).Digest }
+	hasAll := func(m *meeting) bool {
+		theirs, v := m.heard(), s.view()
+		return hasLinks(m) && !theirs.Lacking && theirs.Stored.Covers(v.vector()...) && slices.Equal(theirs.Scanned, v.Scanned)
 	}
 	// A member who is told that a change has arrived may switch this router off.
-	listed := len(reports) > 0 && s.freshTag(ctx) != ""
-	ours := s.present(ctx, &shared, &position{})
+	ctx, cancel := context.WithTimeout(ctx, scanWait)
+	defer cancel()
+	scanned := slices.ContainsFunc(p.met(), hasAll) && s.scan(ctx)
 	for _, h := range holders {
-		step := control.Behind
-		switch r, heard := reports[h.Key]; {
+		f := control.Holder{Name: h.Name, Step: control.Behind}
+		m := p.with(h.Key)
+		switch {
 		case !h.Joined():
-			step = control.Invited
-		case !heard:
-			step = control.Away
-		// The tag alone may be from before a change that the follower has copied, and that was then undone.
-		case r.Digest == ours.Digest && (!s.hasFiles() || listed && r.Tag != "" && r.Tag == ours.Tag && r.Copied >= ours.Copied):
-			step = control.InStep
+			f.Step = control.Invited
+		case m == nil && s.Loaded() && slices.Contains(s.view().Unmet, h.Key):
+			f.Step = control.NotUpgraded
+		case m == nil:
+			f.Step = control.Away
+		case hasAll(m) && scanned:
+			f.Step, f.InStep = control.InStep, true
+		case hasAll(m) && ctx.Err() != nil:
+			f.Step = control.Checking
 		}
-		followers = append(followers, control.Holder{Name: h.Name, Step: step, InStep: step == control.InStep, HasLinks: reports[h.Key].Digest == ours.Digest})
+		if m != nil {
+			f.HasLinks = hasLinks(m)
+			for _, r := range m.heard().Reports {
+				f.Reports = append(f.Reports, r.describe())
+			}
+		}
+		followers = append(followers, f)
 	}
 	return followers
 }
 
-// Progress returns how a follower is doing with a block: as in the site that has come least far.
-func Progress(sites []*Site) control.Following {
-	each := make([]control.Following, len(sites))
-	var all sync.WaitGroup
-	for i, s := range sites {
-		all.Go(func() { each[i] = s.describe() })
+// Progress returns how a follower is doing.
+func (s *Site) Progress(ctx context.Context) control.Following {
+	f := control.Following{Folder: string(s.Following.Folder), Step: control.Looking}
+	if !s.Loaded() {
+		return f
 	}
-	all.Wait()
-	f := each[0]
-	for _, more := range each[1:] {
-		if f.InStep && !more.InStep {
-			f.Step, f.InStep = control.Behind, false
-		}
-		f.Serving, f.Problem = f.Serving && more.Serving, cmp.Or(f.Problem, more.Problem)
-		f.OutOfDate = f.OutOfDate || more.OutOfDate
-		f.BytesLeft, f.Pending = f.BytesLeft+more.BytesLeft, f.Pending+more.Pending
-		f.Bins = append(f.Bins, more.Bins...)
-		within, _ := filepath.Rel(f.Folder, more.Folder) // both are absolute
-		for _, name := range more.SetAside {
-			f.SetAside = append(f.SetAside, path.Join(filepath.ToSlash(within), name))
+	f.Step = s.step(ctx)
+	v, b := s.view(), s.block()
+	f.Serving = b != nil && b.Standing == home.Held && s.standsIn(v)
+	problem := v.untaken
+	for _, c := range s.replicas() {
+		reached, copied := c.reached.Load(), c.Progress()
+		f.Serving = f.Serving && v.hasScanned(c.id)
+		f.BytesLeft, f.Pending, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Pending+copied.Pending, f.Lacking+reached.Lacking
+		if problem = cmp.Or(problem, reached.Err); problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
+			problem = reached.Failed
 		}
 	}
-	return f
-}
-
-func (s *Site) describe() control.Following {
-	p := s.now()
-	if p.stage == inStep && time.Since(p.heardAt) > silentAfter { // its loop waits for the disk
-		p.stage = behind
-	}
-	copied, b := s.copy.Progress(), s.State().BlockAt(s.Block)
-	f := control.Following{
-		Folder: s.copy.Folder, Serving: p.ready() && b != nil && b.Standing == home.Held, InStep: p.stage == inStep,
-		Step: [...]control.Step{looking: control.Looking, alone: control.Away, behind: control.Behind, inStep: control.InStep}[p.stage],
-	}
-	if p.stage == behind {
-		f.BytesLeft, f.Pending = copied.AllBytes-copied.Bytes, copied.Pending
-	}
-	if p.err != nil && p.stage != inStep {
-		f.Problem = p.err.Error()
-	}
-	if errors.Is(p.err, mirror.ErrUnordered) && p.stage != inStep {
-		f.Problem = fmt.Sprintf("the router that invited it would replace or remove files of the copy, which may be the later ones. "+
-			"Bring those to that router's folder, or run \"wick confirm %s\" here to take its files", home.Quote(s.Following.Name))
-	}
-	if f.OutOfDate = p.outOfDate && p.standsIn; f.OutOfDate {
-		f.Problem = "the site has changed since it was copied, or may have, so readers wait for a holder with the later files"
-	}
-	if errors.Is(p.err, errUsedUp) {
-		f.Step = control.TurnedDown
+	switch {
+	case f.Step == control.Away && v.Upgraded:
+		f.OutOfDate, f.Problem = !v.Serving(), "it has met no other holder since its upgrade, and they must be upgraded too"
+	case f.Step == control.Away && !v.Serving():
+		f.OutOfDate, f.Problem = true, "the site has changed since it was copied, or may have, so readers wait for a holder with the later files"
+	case problem != nil:
+		f.Problem = problem.Error()
+	case f.Step == control.Away && f.Lacking > 0:
+		f.Problem = "it lacks the latest version of some files, and tells readers that those are not available"
 	}
 	select {
 	case read := <-s.reading.DoChan("", func() (any, error) { return s.keptAside(), nil }):
 		kept, _ := read.Val.(control.Following)
-		f.OutOfDate, f.Problem = f.OutOfDate || kept.OutOfDate, cmp.Or(f.Problem, kept.Problem)
 		f.SetAside, f.Bins = slices.Clone(kept.SetAside), slices.Clone(kept.Bins)
 	case <-time.After(diskWait):
-		if f.InStep {
-			f.Step, f.InStep = control.Behind, false
+		if f.Step == control.InStep {
+			f.Step = control.Behind
 		}
 		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", diskWait))
 	}
+	f.InStep = f.Step == control.InStep
 	return f
 }
 
-// keptAside tells of the files that a copy keeps besides the site's.
-func (s *Site) keptAside() control.Following {
-	f := control.Following{SetAside: s.copy.Changed()}
-	if s.hasFiles() && s.stored().Copied > 0 && s.copy.Check() == nil && !s.copy.Recorded() {
-		f.Problem = "its record of the site's files is lost or damaged, so it is served again only once another holder has answered"
-	} else if s.now().standsIn && s.copy.Outdated("") {
-		f.OutOfDate, f.Problem = true, "it lacks the latest version of some files, and tells readers that those are not available"
+// step has the first holder scan, if the follower has all that it knows of.
+func (s *Site) step(ctx context.Context) control.Step {
+	p := s.present()
+	if p == nil {
+		return control.Looking
 	}
-	if bin := s.copy.Bin(); bin.Files > 0 || !bin.Erased.IsZero() {
-		f.Bins = []control.Bin{control.Bin(bin)}
+	var refusal error
+	p.note(func() { refusal = p.refusal })
+	m := p.first()
+	hasAll := func() bool {
+		theirs, v := m.heard(), s.view()
+		return m.merged.Load() && v.Edition().Covers(theirs.Seen...) && !s.lacking(v) && s.linksHad(v, s.State()).Digest == theirs.Links.Digest && v.taken
+	}
+	switch {
+	case m == nil && errors.Is(refusal, errUsedUp):
+		return control.TurnedDown
+	case m == nil && p.hasSearched():
+		return control.Away
+	case m == nil:
+		return control.Looking
+	case !hasAll():
+		return control.Behind
+	}
+	asked := s.checks.Add(1)
+	s.Notify()
+	if !s.await(ctx, scanWait, func() bool { return m.heard().Check >= asked || p.first() != m }) {
+		return control.Checking
+	} else if m.heard().Check >= asked && m.heard().Whole && hasAll() {
+		return control.InStep
+	}
+	return control.Behind
+}
+
+// Withholds reports whether a holder serves none of a folder, and will not until a better one is back or its member confirms.
+func (s *Site) Withholds(port home.Port) bool {
+	v, p := s.now.Load(), s.present()
+	if v == nil || s.first() {
+		return v != nil && !s.leads(v, port)
+	}
+	return p != nil && p.hasSearched() && p.first() == nil && !v.Serving()
+}
+
+// keptAside tells of the files that the copies keep besides the site's.
+func (s *Site) keptAside() (f control.Following) {
+	for _, c := range s.replicas() {
+		within, _ := filepath.Rel(string(s.Following.Folder), c.Folder) // both are absolute
+		for _, name := range c.Changed() {
+			f.SetAside = append(f.SetAside, path.Join(filepath.ToSlash(within), name))
+		}
+		if bin := c.Bin(); bin.Files > 0 || !bin.Erased.IsZero() {
+			f.Bins = append(f.Bins, control.Bin(bin))
+		}
 	}
 	return f
 }

@@ -29,20 +29,21 @@ type view struct {
 	edition.Holder
 	Notes
 
-	signpost claim.Claim // the one that it has seen
-	signpostOf leader // whose that is
-	acks     map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
-	replaced map[version]time.Time       // when a follower has seen each file replaced
-	taken    bool                        // a follower has stored links since its start
-	untaken  error                       // why it could not store the last, as on a full disk
+	made       uint64                      // how many came before it
+	signpost   claim.Claim                 // the one that it has seen
+	signpostOf leader                      // whose that is
+	acks       map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
+	replaced   map[version]time.Time       // when a follower has seen each file replaced
+	taken      bool                        // a follower has stored links since its start
+	untaken    error                       // why it could not store the last, as on a full disk
 }
 
 // Notes are what a Site stores with its edition.
 type Notes struct {
 	Leader leader `json:"leader,omitzero"`
 	Links  serial `json:"links,omitzero"`
-	// Scanned are the identities of the folders of which the edition has a whole scan. Of any other it may lack most files.
-	Scanned []home.Link `json:"scanned,omitempty"`
+	// Scanned are the folders of which the edition has a whole scan. Of any other it may lack most files.
+	Scanned []FolderID `json:"scanned,omitempty"`
 	// Upgraded says that all this is from release 0.4.0 or earlier, and that no other holder has been met since.
 	Upgraded bool `json:"upgraded,omitempty"`
 
@@ -79,9 +80,16 @@ func (n *Notes) Keep(h *edition.Holder) {
 	h.SetMemo(notesMemo, string(text))
 }
 
-func (n *Notes) hasScanned(folder home.Folder) bool {
-	return slices.Contains(n.Scanned, folder.Identity())
+// A FolderID stays the same for as long as a folder is published.
+type FolderID struct {
+	Port     home.Port `json:"port"`
+	Identity home.Link `json:"identity,omitzero"`
 }
+
+// IDOf returns that of an offered folder.
+func IDOf(f home.Folder) FolderID { return FolderID{f.Files, f.Identity()} }
+
+func (n *Notes) hasScanned(id FolderID) bool { return slices.Contains(n.Scanned, id) }
 
 func (v *view) vector() edition.Vector { return v.Edition().Vector() }
 
@@ -133,6 +141,7 @@ func (s *Site) change(change func(*view)) *view {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	v := new(*s.now.Load())
+	v.made++
 	v.SetTime(time.Now())
 	change(v)
 	v.Keep(&v.Holder)

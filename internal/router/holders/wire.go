@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -8,7 +9,6 @@ import (
 	"net"
 	"time"
 
-	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
@@ -18,9 +18,10 @@ import (
 const Port = 0
 
 const (
-	maxGreeting = 1 << 10
-	maxMessage  = 16 << 20 // about 100,000 readers
-	proofLabel  = "wick holder proof 1"
+	maxGreeting   = 1 << 10
+	maxMessage    = 16 << 20 // about 100,000 readers
+	maxDifference = 1 << 30  // a million files with long names and many versions
+	proofLabel    = "wick holder proof 1"
 
 	// answerWait is how long another holder may take to answer.
 	answerWait = 10 * time.Second
@@ -55,8 +56,9 @@ func (w *welcome) fromFirst() bool { return w.Key == w.Leader.Key }
 // A message is what either side of a meeting sends when it has news. One that has none only shows that it is there.
 type message struct {
 	Position *position `json:"position,omitempty"`
-	// Difference says that an edition.Difference follows.
-	Difference bool `json:"difference,omitempty"`
+	// Differs says that the difference follows, in a frame of its own.
+	Differs    bool `json:"differs,omitempty"`
+	difference edition.Difference
 	// Shared is for a holder that has other links, and no later ones.
 	Shared *home.Shared `json:"shared,omitempty"`
 	// Ping asks for a message in return.
@@ -66,7 +68,7 @@ type message struct {
 // A position is what one holder tells another of itself.
 type position struct {
 	Seen    edition.Vector `json:"seen,omitempty"`
-	Scanned []home.Link    `json:"scanned,omitempty"`
+	Scanned []FolderID     `json:"scanned,omitempty"`
 	Serving bool           `json:"serving,omitempty"`
 	Links   serial         `json:"links,omitzero"`
 	// Epoch changes when it may have bytes that it has lacked.
@@ -83,7 +85,7 @@ type position struct {
 	Lacking   bool            `json:"lacking,omitempty"` // its copies are not as Seen has them
 	Untaken   bool            `json:"untaken,omitempty"` // it could not store what was shared
 	Forgotten []home.Reminder `json:"forgotten,omitempty"`
-	Report    mirror.Report   `json:"report,omitzero"`
+	Reports   []report        `json:"reports,omitempty"`
 }
 
 func publicKey(secret home.Key) home.Key { return home.Key(claim.NewSigner(secret).Public()) }
@@ -98,28 +100,64 @@ func (g *greeting) proves(current *claim.Claim) bool {
 	return len(g.Proof) == len(claim.Signature{}) && claim.PublicKey(g.Key).Signed(claim.Signature(g.Proof), proofLabel, current[:])
 }
 
-// send writes JSON after its length.
-func send(w io.Writer, message any) error {
-	text, err := json.Marshal(message)
-	if err == nil {
-		_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), text...))
+// frame returns a message as JSON after its length.
+func frame(message any) []byte {
+	text, _ := json.Marshal(message) // none has a value that could fail
+	return appendFrame(nil, text)
+}
+
+func appendFrame(to, content []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(to, uint32(len(content))), content...)
+}
+
+// readFrame reads nothing after it.
+func readFrame(r io.Reader, limit uint32) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		return nil, err
+	} else if size > limit {
+		return nil, errors.New("another holder has sent too long a message")
 	}
+	var content bytes.Buffer // which grows only as bytes come
+	_, err := io.CopyN(&content, r, int64(size))
+	return content.Bytes(), err
+}
+
+func send(w io.Writer, message any) error {
+	_, err := w.Write(frame(message))
 	return err
 }
 
-// receive reads one message and nothing after it.
 func receive(r io.Reader, limit uint32, message any) error {
-	var size uint32
-	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
-		return err
-	} else if size > limit {
-		return errors.New("another holder has sent too long a message")
-	}
-	text, err := io.ReadAll(io.LimitReader(r, int64(size)))
+	text, err := readFrame(r, limit)
 	if err != nil {
 		return err
 	}
 	return json.Unmarshal(text, message)
+}
+
+func (m *message) write(w io.Writer) error {
+	text := frame(m)
+	if m.Differs {
+		difference, err := m.difference.MarshalBinary()
+		if err != nil {
+			return err
+		}
+		text = appendFrame(text, difference)
+	}
+	_, err := w.Write(text)
+	return err
+}
+
+func (m *message) read(r io.Reader) error {
+	if err := receive(r, maxMessage, m); err != nil || !m.Differs {
+		return err
+	}
+	difference, err := readFrame(r, maxDifference)
+	if err != nil {
+		return err
+	}
+	return m.difference.UnmarshalBinary(difference)
 }
 
 // patient gives a slow line time, for as long as bytes keep coming.

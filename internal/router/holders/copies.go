@@ -1,0 +1,197 @@
+package holders
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/disk"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A replica is a follower's copy of one folder.
+type replica struct {
+	*mirror.Copy
+	id      FolderID
+	further bool // it lies within the main folder's copy
+	moved   chan struct{}
+	reached atomic.Pointer[reached]
+}
+
+// reached is how far a copy has come towards an edition.
+type reached struct {
+	mirror.Status
+	goal    edition.Vector
+	pending int // files that have no hash yet
+	report  mirror.Report
+}
+
+func (r *reached) whole() bool { return r.Read && r.Lacking == 0 && r.pending == 0 && r.Err == nil }
+
+// Offer tells a follower which folders there are. It waits for nothing, and does not call the Router.
+func (s *Site) Offer(f *home.Following) {
+	old, copies := *s.copies.Load(), map[home.Port]*replica{}
+	for _, folder := range f.Offer.Folders() {
+		c := old[folder.Files]
+		if c == nil || c.id != IDOf(folder) || c.Folder != f.Place(folder) {
+			c = &replica{id: IDOf(folder), further: folder.Files != f.Offer.Files, moved: make(chan struct{}, 1)}
+			c.Copy = &mirror.Copy{
+				Folder: f.Place(folder), Site: s.Block.Host(), Delete: true,
+				Guard: func() error { return s.preparePlace(c) }, Notify: func() { raise(c.moved) },
+			}
+			c.reached.Store(&reached{})
+		}
+		copies[folder.Files] = c
+	}
+	s.copies.Store(&copies)
+}
+
+// Copy returns a follower's copy of a folder, or nil.
+func (s *Site) Copy(port home.Port) *mirror.Copy {
+	if c := (*s.copies.Load())[port]; c != nil {
+		return c.Copy
+	}
+	return nil
+}
+
+// keepCopy gives a copy each new edition and source, and notes how far it has come.
+func (s *Site) keepCopy(ctx context.Context, c *replica) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() { c.Run(ctx) })
+	for ctx.Err() == nil {
+		news, v, last := s.news.rung(), s.view(), c.reached.Load()
+		if b := s.block(); b != nil {
+			c.NoteClaim(b.Claim.Version())
+		}
+		c.Sources(s.Sources(c.id.Port))
+		if v.hasScanned(c.id) {
+			c.Follow(v.Edition(), folderAt(c.id.Port))
+			now := &reached{c.Status(), v.vector(), c.Progress().Pending, c.Report()}
+			if c.reached.Store(now); now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
+				s.Notify()
+			}
+		}
+		pause(ctx, tellEvery/2, nil)
+		select {
+		case <-news:
+		case <-c.moved:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Sources returns the holders that are there now, of which a folder's bytes can be asked. A first holder names them as its member does.
+func (s *Site) Sources(port home.Port) (sources []mirror.Source) {
+	p := s.present()
+	if p == nil {
+		return nil
+	}
+	for _, m := range p.met() {
+		source := mirror.Source{Name: fmt.Sprintf("%x", m.key), Epoch: fmt.Sprint(m.period, m.heard().Epoch)}
+		if s.first() {
+			source.Name = s.nameFor(m.key)
+		}
+		source.Dial = func(ctx context.Context) (net.Conn, error) { return s.dialFiles(ctx, m.key, port) }
+		sources = append(sources, source)
+	}
+	return sources
+}
+
+// lacking reports whether some copy is not as a view's edition has it.
+func (s *Site) lacking(v *view) bool {
+	for _, c := range *s.copies.Load() {
+		if r := c.reached.Load(); !r.whole() || !r.goal.Covers(v.vector()...) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Site) gained() (files int64) {
+	for _, c := range *s.copies.Load() {
+		files += c.reached.Load().Gained
+	}
+	return files
+}
+
+// A version is one content of one file.
+type version struct {
+	path edition.Path
+	sum  edition.Sum
+}
+
+// noteReplaced notes the files that a merge has replaced. Unless it was watching, it cannot tell how long ago that was.
+func (v *view) noteReplaced(before edition.Edition, watching bool) {
+	replaced := map[version]time.Time{}
+	if watching {
+		maps.Copy(replaced, v.replaced)
+		maps.DeleteFunc(replaced, func(_ version, at time.Time) bool { return time.Since(at) > longestLag })
+		for path := range v.Edition().ChangedSince(before.Vector()) {
+			if was, _ := before.At(path).Sure(); was.Kind == edition.File {
+				replaced[version{path, was.Sum}] = time.Now()
+			}
+		}
+	}
+	v.replaced = replaced
+}
+
+// Earlier returns the version of a file that a follower shows while the next is on its way, for longestLag at most.
+// That time stands still when the first holder falls silent, since the follower is then as good as one that had missed the news.
+func (p Part) Earlier(name string) (filelist.Entry, bool) {
+	c, v, path := (*p.copies.Load())[p.port], p.view(), edition.Path{Folder: folderAt(p.port), Name: name}
+	if c == nil {
+		return filelist.Entry{}, false
+	}
+	has, _ := c.Has(name)
+	now, sure := v.Answer(path)
+	at, replaced := v.replaced[version{path, has.Sum}]
+	return has, replaced && sure && now.IsFile() && now.Sum != has.Sum && p.heardFirst.Load().Sub(at) < longestLag-pingEvery
+}
+
+// A copy may lie on a disk that is not always mounted, and often on an encrypted one. Its files must go nowhere else.
+
+// checkDisk fails if the folder that a follower's member has named is not on its disk just now.
+func (s *Site) checkDisk() error {
+	named := string(s.Following.Folder)
+	there, err := filepath.EvalSymlinks(named)
+	if errors.Is(err, fs.ErrNotExist) { // the copy may make it again, but not its parents
+		there, err = filepath.EvalSymlinks(filepath.Dir(named))
+	}
+	if err != nil {
+		return err
+	}
+	now, err := disk.MountPointOf(there)
+	was := string(s.view().Disk)
+	if err != nil || was == now {
+		return err
+	}
+	if under, _ := filepath.Rel(now, was); filepath.IsLocal(under) && (&mirror.Copy{Folder: named}).Check() != nil {
+		return fmt.Errorf("the copy was on a disk that is not mounted at %s now: mount that, or run \"wick holder join\" again to copy the site anew", was)
+	}
+	s.change(func(v *view) { v.Disk = home.Path(now) })
+	return nil
+}
+
+// preparePlace runs before a copy writes.
+func (s *Site) preparePlace(c *replica) error {
+	if err := s.checkDisk(); err != nil || !c.further {
+		return err
+	}
+	if err := os.Mkdir(filepath.Dir(c.Folder), 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
