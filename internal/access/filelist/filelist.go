@@ -16,29 +16,12 @@ import (
 	"strings"
 )
 
-// The paths that a published folder answers. No file can have them, since names that start with a dot are not served.
-const (
-	ListPath    = "/.wick/list"
-	PartPrefix  = "/.wick/part/"
-	WholePrefix = "/.wick/whole/"
-)
-
 // MirrorFolder is the hidden folder in which a copy keeps its own files.
 const MirrorFolder = ".wick-mirror"
 
-// MendingFile is touched every second by a mirror that copies a site back into the folder which publishes it.
-// It stays until such a mirror has finished.
-const MendingFile = MirrorFolder + "/mending"
-
-// EditionHeader has a list's edition in a reply, and the mirror's in a request for a part.
-// A request for the list has that as its query, so that it can travel with a hello.
-const EditionHeader = "Wick-Edition"
-
-// UnorderedHeader is set in the reply of a holder that cannot tell whether its list is newer than the mirror's edition.
-const UnorderedHeader = "Wick-Unordered"
-
-// FaultHeader is set in the reply if some of the listed files cannot be read. It counts those of them that have no hash.
-const FaultHeader = "Wick-Unreadable"
+// WithheldFront is the empty file that holders keep in place of a front page that cannot be shown, so that the names
+// beside it stay hidden. No reader gets it.
+const WithheldFront = "index.html-withheld"
 
 // A mirror that has no file yet asks for the list with FirstQuery. The reply then goes on with the
 // contents of the First files, which saves a round trip, and its LengthHeader says where they begin.
@@ -116,6 +99,11 @@ func (e Entry) IsFolder() bool { return strings.HasSuffix(e.Name, "/") }
 
 // Pending reports whether the entry is a file whose hash is not ready.
 func (e Entry) Pending() bool { return !e.IsFolder() && e.Sum == Sum{} }
+
+// IsWithheldFront reports whether the entry only stands for a front page.
+func (e Entry) IsWithheldFront() bool {
+	return e.Size == 0 && strings.TrimRight(e.Name[strings.LastIndexByte(e.Name, '/')+1:], "-") == WithheldFront
+}
 
 // String returns the entry's line.
 func (e Entry) String() string {
@@ -199,17 +187,4 @@ func Read(r io.Reader) (entries []Entry, _ error) {
 		entries, isFolder[name], previous = append(entries, e), e.IsFolder(), e.Name
 	}
 	return nil, errors.Join(io.ErrUnexpectedEOF, lines.Err())
-}
-
-// PartURL returns the path and query that ask for some bytes of a file.
-func PartURL(name string, from, size int64) string {
-	return fmt.Sprintf("%s%s?%d+%d", PartPrefix, Escape(name), from, size)
-}
-
-// ParsePart reads the query of a PartURL.
-func ParsePart(query string) (from, size int64, ok bool) {
-	start, length, _ := strings.Cut(query, "+")
-	from, badStart := strconv.ParseInt(start, 10, 64)
-	size, badLength := strconv.ParseInt(length, 10, 64)
-	return from, size, badStart == nil && badLength == nil && min(from, size) >= 0 && max(from, size) <= MaxSize
 }

@@ -223,7 +223,8 @@ func (h *Handler) addSums(t *tree, entries []listedEntry, lost losses) {
 // servePart sends some bytes of a file as it is now. A mirror checks them against the list's hash, so this waits
 // for none, and leaves out the headers that would outweigh a small file.
 func (h *Handler) servePart(w http.ResponseWriter, r *http.Request, file *item) {
-	from, size, ok := filelist.ParsePart(r.URL.RawQuery)
+	part, ok := filelist.ParsePart(r.URL.RawQuery)
+	from, size := part.From, part.Size
 	if _, err := h.published(file); err != nil {
 		refuse(w, err)
 		return

@@ -30,7 +30,7 @@ func FuzzPart(f *testing.F) {
 		if strings.Contains(body, secret) && !strings.Contains(name+query, secret) {
 			t.Fatalf("%q?%q shows %q", name, query, body)
 		}
-		if from, size, _ := filelist.ParsePart(query); name == "poem.txt" && reply.Code == http.StatusOK && body != "0123456789"[from:from+size] {
+		if p, _ := filelist.ParsePart(query); name == "poem.txt" && reply.Code == http.StatusOK && body != "0123456789"[p.From:p.From+p.Size] {
 			t.Fatalf("%q gives %q", query, body)
 		}
 	})
