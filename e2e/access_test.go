@@ -50,7 +50,7 @@ func TestAProxyIsNeverOpenToOtherMachinesWithoutAPassword(t *testing.T) {
 
 func TestASiteNeverHearsItsNickname(t *testing.T) {
 	w, owner, reader := newPair(t)
-	program := w.serveTCP(func(conn *net.TCPConn) {
+	program := w.serveTCP(func(conn tcpConn) {
 		if request, err := http.ReadRequest(bufio.NewReader(conn)); err == nil && request.URL.Path == "/" {
 			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\n")
 			_ = request.Write(conn)

@@ -61,50 +61,54 @@ func TestOutdatedHolderGetsNothing(t *testing.T) {
 	t.Parallel()
 	for _, legs := range []string{"0", "2"} {
 		t.Run(legs+" legs", func(t *testing.T) {
-			w, heir, reader := newRing(t, 8)
-			seized := w.mesh[3]
-			old := w.publish(seized, "--legs", legs)
-			w.fetch(reader, old)
-			w.copyBlocks(seized, heir)
-			seized.Kill()
+			inVirtualTime(t, func(t testing.TB) {
+				w, heir, reader := newRing(t, 8)
+				seized := w.mesh[3]
+				old := w.publish(seized, "--legs", legs)
+				w.fetch(reader, old)
+				w.copyBlocks(seized, heir)
+				seized.Kill()
 
-			current := w.newSite(1)
-			current.host = old.host
-			w.run(heir, "serve", "library", "80", current.Listener.Addr().String())
-			w.run(heir, "rekey", "library")
-			for w.knownClaim(reader, old.host) != w.knownClaim(heir, old.host) {
-				time.Sleep(10 * time.Millisecond)
-			}
-
-			visits := old.visits.Load()
-			w.check(seized.Start(w.ctx))
-			for told := false; !told; {
-				w.fetch(reader, current)
-				status, err := seized.Status(w.ctx)
-				w.check(err)
-				if told = status.Blocks[0].Superseded; status.Counters.Accepted != 0 {
-					t.Fatal("the outdated holder accepted a session")
+				current := w.newSite(1)
+				current.host = old.host
+				w.run(heir, "serve", "library", "80", current.Listener.Addr().String())
+				w.run(heir, "rekey", "library")
+				for w.knownClaim(reader, old.host) != w.knownClaim(heir, old.host) {
+					time.Sleep(10 * time.Millisecond)
 				}
-			}
-			w.fetch(seized, current)
-			if old.visits.Load() != visits {
-				t.Fatal("the outdated holder's site had a visit")
-			}
+
+				visits := old.visits.Load()
+				w.check(seized.Start(w.ctx))
+				for told := false; !told; {
+					w.fetch(reader, current)
+					status, err := seized.Status(w.ctx)
+					w.check(err)
+					if told = status.Blocks[0].Superseded; status.Counters.Accepted != 0 {
+						t.Fatal("the outdated holder accepted a session")
+					}
+				}
+				w.fetch(seized, current)
+				if old.visits.Load() != visits {
+					t.Fatal("the outdated holder's site had a visit")
+				}
+			})
 		})
 	}
 }
 
 func TestSecondHolderTakesOver(t *testing.T) {
-	w, first, reader := newRing(t, 10)
-	second := w.mesh[2]
-	s := w.publish(first)
-	w.copyBlocks(first, second)
-	w.check(second.AwaitReachable(w.ctx, s.host))
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 10)
+		second := w.mesh[2]
+		s := w.publish(first)
+		w.copyBlocks(first, second)
+		w.check(second.AwaitReachable(w.ctx, s.host))
 
-	first.Kill()
-	w.fetch(reader, s)
-	w.check(first.Start(w.ctx))
-	w.check(first.AwaitReachable(w.ctx, s.host))
-	second.Kill()
-	w.fetch(reader, s)
+		first.Kill()
+		w.fetch(reader, s)
+		w.check(first.Start(w.ctx))
+		w.check(first.AwaitReachable(w.ctx, s.host))
+		second.Kill()
+		w.fetch(reader, s)
+	})
 }

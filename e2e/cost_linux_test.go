@@ -49,7 +49,7 @@ func (w *world) privateMiB(r *localmesh.Router) float64 {
 }
 
 // newLine returns a connection to a program, through one transit router.
-func newLine(b *testing.B, program func(*net.TCPConn)) (w *world, transit *localmesh.Router, conn net.Conn) {
+func newLine(b *testing.B, program func(tcpConn)) (w *world, transit *localmesh.Router, conn net.Conn) {
 	w = newWorld(b, 3, [][2]int{{0, 1}, {1, 2}})
 	host := w.publish(w.mesh[0], "--legs", "0").host
 	w.run(w.mesh[0], "serve", "library", "19", w.serveTCP(program))
@@ -59,7 +59,7 @@ func newLine(b *testing.B, program func(*net.TCPConn)) (w *world, transit *local
 // BenchmarkTransit is one download, flat out.
 func BenchmarkTransit(b *testing.B) {
 	const size = 64 << 20
-	w, transit, conn := newLine(b, func(conn *net.TCPConn) {
+	w, transit, conn := newLine(b, func(conn tcpConn) {
 		for zeros, err := make([]byte, 1<<20), error(nil); err == nil; {
 			_, err = conn.Write(zeros)
 		}
@@ -77,7 +77,7 @@ func BenchmarkTransit(b *testing.B) {
 
 // BenchmarkTrickle is the life of most routers: 500 lone messages a second.
 func BenchmarkTrickle(b *testing.B) {
-	w, transit, conn := newLine(b, func(conn *net.TCPConn) { _, _ = io.Copy(io.Discard, conn) })
+	w, transit, conn := newLine(b, func(conn tcpConn) { _, _ = io.Copy(io.Discard, conn) })
 	message, pace := make([]byte, 1200), time.Tick(2*time.Millisecond)
 	before := w.usage(transit)
 	for b.Loop() {

@@ -141,3 +141,9 @@ func (w *world) peakMiB(r *localmesh.Router) float64 {
 	w.check(err)
 	return kib / 1024
 }
+
+func (w *world) descriptors(r *localmesh.Router) int {
+	open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", w.status(r).PID))
+	w.check(err)
+	return len(open)
+}

@@ -1,5 +1,5 @@
-// Package e2e tests wick as members use it: real processes, sockets and disks,
-// driven through the command line and the proxy.
+// Package e2e tests wick as members use it, through the command line and the proxy. A test has real processes
+// and sockets if it needs other programs or the kernel's behaviour, and otherwise runs in virtual time.
 package e2e
 
 import (
@@ -21,6 +21,8 @@ import (
 
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/memhost"
+	"lanternwick.org/wick/internal/harness/memnet"
 )
 
 const (
@@ -53,20 +55,44 @@ func wick(t testing.TB) string {
 type world struct {
 	testing.TB
 	ctx  context.Context
+	host localmesh.Host
 	mesh localmesh.Mesh
 	// addedDelay is added to that of each shaped link.
 	addedDelay atomic.Int64
 }
 
-func newWorld(t testing.TB, routers int, links [][2]int) *world {
-	if test, ok := t.(*testing.T); ok {
+// tunnelDelay is how long a datagram takes in virtual time.
+const tunnelDelay = 5 * time.Millisecond
+
+// A bubble is a test whose worlds are in memory.
+type bubble struct{ *testing.T }
+
+// inVirtualTime runs a test whose routers and commands are goroutines. It must open sockets only by way of its world.
+func inVirtualTime(t *testing.T, test func(t testing.TB)) {
+	memnet.InVirtualTime(t, func(t *testing.T) { test(bubble{t}) })
+}
+
+// inMemory returns the insides of a running router in virtual time.
+func inMemory(r *localmesh.Router) *memhost.Process { return r.Process.(*memhost.Process) }
+
+func hostFor(t testing.TB) localmesh.Host {
+	switch test := t.(type) {
+	case bubble:
+		host := memhost.New(tunnelDelay)
+		t.Cleanup(host.Close)
+		return host
+	case *testing.T:
 		test.Parallel()
 	}
-	path := wick(t) // a cold build must not use up the patience
+	return localmesh.Real(wick(t))
+}
+
+func newWorld(t testing.TB, routers int, links [][2]int) *world {
+	host := hostFor(t) // a cold build must not use up the patience
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	w := &world{TB: t, ctx: ctx}
-	mesh, err := localmesh.New(ctx, path, t.TempDir(), routers, links)
+	w := &world{TB: t, ctx: ctx, host: host}
+	mesh, err := localmesh.New(ctx, host, t.TempDir(), routers, links)
 	w.check(err)
 	w.mesh = mesh
 	t.Cleanup(func() {
@@ -119,7 +145,7 @@ type site struct {
 func (w *world) newSite(seed byte) *site {
 	s := &site{document: make([]byte, 1<<20), resume: make(chan struct{})}
 	_, _ = rand.NewChaCha8([32]byte{seed}).Read(s.document)
-	s.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+	s.Server = &httptest.Server{Listener: w.openPort(), Config: &http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		half := len(s.document) / 2
 		_, _ = out.Write(s.document[:half])
 		if r.URL.Path == "/halting" {
@@ -130,7 +156,7 @@ func (w *world) newSite(seed byte) *site {
 			}
 		}
 		_, _ = out.Write(s.document[half:])
-	}))
+	})}}
 	s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
 			s.visits.Add(1)
@@ -217,16 +243,28 @@ func (d *download) recovers(reader *localmesh.Router, fail func()) {
 	}
 }
 
-// serveTCP runs a program that handles each connection.
-func (w *world) serveTCP(handle func(*net.TCPConn)) string {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+// A tcpConn is real or in memory.
+type tcpConn interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// openPort opens a program's port.
+func (w *world) openPort() net.Listener {
+	listener, err := w.host.Network().Listen(w.ctx, net.ListenConfig{}, "tcp", "127.0.0.1:0")
 	w.check(err)
 	w.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// serveTCP runs a program that handles each connection.
+func (w *world) serveTCP(handle func(tcpConn)) string {
+	listener := w.openPort()
 	go func() {
-		for conn, err := listener.AcceptTCP(); err == nil; conn, err = listener.AcceptTCP() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
 				defer conn.Close()
-				handle(conn)
+				handle(conn.(tcpConn))
 			}()
 		}
 	}()
@@ -256,13 +294,13 @@ func (w *world) forward(r *localmesh.Router, host, port string, flags ...string)
 	}
 }
 
-func (w *world) dial(address string) *net.TCPConn {
+func (w *world) dial(address string) tcpConn {
 	w.Helper()
-	conn, err := net.Dial("tcp", address)
+	conn, err := w.mesh[0].DialLocal(w.ctx, "tcp", address)
 	w.check(err)
 	w.Cleanup(func() { conn.Close() })
 	w.check(conn.SetDeadline(time.Now().Add(patience)))
-	return conn.(*net.TCPConn)
+	return conn.(tcpConn)
 }
 
 func (w *world) tool(program string, args ...string) []byte {

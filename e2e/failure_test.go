@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/door"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/harness/localmesh"
+	"lanternwick.org/wick/internal/harness/memhost"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/daemon"
 )
@@ -70,22 +71,24 @@ func TestFailureOnThePath(t *testing.T) {
 			return !slices.Contains(p.guard, r) && !slices.Contains(p.heralds, r)
 		},
 	}
+	failures := map[string]func(*memhost.Process){"dies": (*memhost.Process).Kill, "falls silent": func(p *memhost.Process) { p.CutOff(true) }}
 	for role, plays := range roles {
 		for failure, fail := range failures {
 			t.Run(role+" "+failure, func(t *testing.T) {
-				w, owner, _ := newRing(t, 14)
-				inside := w.adopt(owner, nil)
-				s := w.publish(owner)
-				// Where the doors were drawn decides which reader's path has such a router.
-				for _, reader := range w.mesh[1:] {
-					d := w.beginDownload(reader, s)
-					p := w.parts(inside, s.host)
-					if i := slices.IndexFunc(d.path, func(r *localmesh.Router) bool { return r != owner && plays(p, r) }); i >= 0 {
-						d.recovers(reader, func() { w.check(d.path[i].Signal(fail)) })
-						return
+				inVirtualTime(t, func(t testing.TB) {
+					w, owner, _ := newRing(t, 14)
+					s := w.publish(owner)
+					// Where the doors were drawn decides which reader's path has such a router.
+					for _, reader := range w.mesh[1:] {
+						d := w.beginDownload(reader, s)
+						p := w.parts(inMemory(owner).Daemon, s.host)
+						if i := slices.IndexFunc(d.path, func(r *localmesh.Router) bool { return r != owner && plays(p, r) }); i >= 0 {
+							d.recovers(reader, func() { fail(inMemory(d.path[i])) })
+							return
+						}
 					}
-				}
-				t.Fatalf("no path has a %s", role)
+					t.Fatalf("no path has a %s", role)
+				})
 			})
 		}
 	}

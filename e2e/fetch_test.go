@@ -83,7 +83,7 @@ func TestForwardCarriesAnyProtocol(t *testing.T) {
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	// This server speaks first, and answers only after the client's half-close.
-	w.run(owner, "serve", "library", "25", w.serveTCP(func(conn *net.TCPConn) {
+	w.run(owner, "serve", "library", "25", w.serveTCP(func(conn tcpConn) {
 		_, _ = io.WriteString(conn, conn.RemoteAddr().String()+"\n")
 		all, _ := io.ReadAll(conn)
 		_, _ = conn.Write(all)
@@ -146,10 +146,10 @@ func TestBrokenDownloadNeverLooksComplete(t *testing.T) {
 	type scene struct {
 		w             *world
 		owner, reader *localmesh.Router
-		server        *net.TCPConn
+		server        tcpConn
 	}
 	for name, fail := range map[string]func(scene){
-		"the server resets":         func(s scene) { s.w.check(errors.Join(s.server.SetLinger(0), s.server.Close())) },
+		"the server resets":         func(s scene) { s.w.check(errors.Join(s.server.(*net.TCPConn).SetLinger(0), s.server.Close())) },
 		"the owner's router stops":  func(s scene) { s.w.check(s.owner.Signal(syscall.SIGTERM)) },
 		"the reader's router dies":  func(s scene) { s.reader.Kill() },
 		"the reader's router stops": func(s scene) { s.w.check(s.reader.Signal(syscall.SIGTERM)) },
@@ -160,8 +160,8 @@ func TestBrokenDownloadNeverLooksComplete(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, owner, reader := newPair(t)
-			s, servers := w.publish(owner), make(chan *net.TCPConn, 1)
-			w.run(owner, "serve", "library", "81", w.serveTCP(func(conn *net.TCPConn) {
+			s, servers := w.publish(owner), make(chan tcpConn, 1)
+			w.run(owner, "serve", "library", "81", w.serveTCP(func(conn tcpConn) {
 				_, _ = io.WriteString(conn, "half")
 				servers <- conn
 				<-w.ctx.Done()

@@ -166,7 +166,7 @@ func TestRevokingReachesAHolderFromABackup(t *testing.T) {
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
-	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) }))
+	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) }))
 	ada, ben := w.run(first, "link", "add", "essays", "ada"), w.run(first, "link", "add", "essays", "ben")
 	w.copyBlocks(first, second)
 	w.keysToPaper(first)
@@ -211,7 +211,7 @@ func TestRetiringAHolderKeepsTheFirstHoldersConnections(t *testing.T) {
 	w, first, reader := newRing(t, 6)
 	second := w.mesh[2]
 	e := w.publishEssays(first)
-	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) }))
+	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) }))
 	film := strings.Repeat("a frame ", 4<<20)
 	e.put("film.txt", film)
 	dial := func(port uint16) net.Conn {
@@ -255,7 +255,7 @@ func TestRetiringAHolderKeepsAnotherFollowersConnections(t *testing.T) {
 	e.invite(first, stays)
 	// Both have the program, since a reader gives up on a port if its first few picks of a holder are refused.
 	for i, r := range []*localmesh.Router{first, stays} {
-		w.run(r, "serve", "essays", "7", w.serveTCP(func(conn *net.TCPConn) {
+		w.run(r, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) {
 			_, _ = conn.Write([]byte{byte(i)})
 			_, _ = io.Copy(conn, conn)
 		}))
@@ -333,7 +333,7 @@ func TestOnlyTheFirstHolderSaysThatAPortIsClosed(t *testing.T) {
 	e := w.publishEssays(first)
 	e.invite(first, w.mesh[2])
 	e.invite(first, w.mesh[5])
-	echo := w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) })
+	echo := w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) })
 	visit := func(port uint16) (visits *sync.WaitGroup) {
 		visits = new(sync.WaitGroup)
 		for range 8 { // each picks a holder at random
@@ -379,7 +379,7 @@ func TestAnOldDiskBringsBackNothingThatWasWithdrawn(t *testing.T) {
 	w, first, reader := newRing(t, 7)
 	second, stranger := w.mesh[2], w.mesh[5]
 	e := w.publishEssays(first)
-	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) }))
+	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) }))
 	withdrawn, used := w.run(first, "holder", "invite", "essays", "cellar"), w.run(first, "holder", "invite", "essays", "attic")
 	putBack := w.copyDisk(first)
 	w.check(first.AwaitReachable(w.ctx, e.main))

@@ -23,28 +23,32 @@ func TestPortChangesInMidTransfer(t *testing.T)    { moveInMidTransfer(t, "") }
 
 // moveInMidTransfer gives the owner a new port on a host, or on the one that it has.
 func moveInMidTransfer(t *testing.T, host string) {
-	w, owner, reader := newPair(t)
-	d := w.beginDownload(reader, w.publish(owner))
-	before := owner.Listen
-	if host == "" {
-		host, _, _ = net.SplitHostPort(before)
-	}
-	d.recovers(reader, func() { w.run(owner, "set", "listen", host+":0") })
-	if after := w.status(reader).Friends[0].Address; after == before || after != w.status(owner).Listen {
-		t.Errorf("the owner moved from %s, and its friend sends to %s", before, after)
-	}
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newPair(t)
+		d := w.beginDownload(reader, w.publish(owner))
+		before := owner.Listen
+		if host == "" {
+			host, _, _ = net.SplitHostPort(before)
+		}
+		d.recovers(reader, func() { w.run(owner, "set", "listen", host+":0") })
+		if after := w.status(reader).Friends[0].Address; after == before || after != w.status(owner).Listen {
+			t.Errorf("the owner moved from %s, and its friend sends to %s", before, after)
+		}
+	})
 }
 
 func TestFriendsComeAndGoWithoutARestart(t *testing.T) {
-	w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
-	owner, between, reader := w.mesh[0], w.mesh[1], w.mesh[2]
-	d := w.beginDownload(reader, w.publish(owner))
-	w.check(localmesh.Befriend(w.ctx, owner, reader))
-	d.recovers(reader, func() {
-		w.run(owner, "friend", "remove", between.Name)
-		w.run(reader, "friend", "remove", between.Name)
+	inVirtualTime(t, func(t testing.TB) {
+		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
+		owner, between, reader := w.mesh[0], w.mesh[1], w.mesh[2]
+		d := w.beginDownload(reader, w.publish(owner))
+		w.check(localmesh.Befriend(w.ctx, owner, reader))
+		d.recovers(reader, func() {
+			w.run(owner, "friend", "remove", between.Name)
+			w.run(reader, "friend", "remove", between.Name)
+		})
+		w.check(between.Await(w.ctx, func(s control.Status) bool { return !s.Friends[0].Up && !s.Friends[1].Up }))
 	})
-	w.check(between.Await(w.ctx, func(s control.Status) bool { return !s.Friends[0].Up && !s.Friends[1].Up }))
 }
 
 func TestOneRouterPerDirectory(t *testing.T) {
@@ -56,18 +60,20 @@ func TestOneRouterPerDirectory(t *testing.T) {
 }
 
 func TestBandwidthCapHolds(t *testing.T) {
-	const mbit, burst = 4, 128 << 10
-	w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
-	owner, volunteer, reader := w.mesh[0], w.mesh[1], w.mesh[2]
-	s := w.publish(owner, "--legs", "0")
-	w.run(volunteer, "set", "limit_mbit", "4")
+	inVirtualTime(t, func(t testing.TB) {
+		const mbit, burst = 4, 128 << 10
+		w := newWorld(t, 3, [][2]int{{0, 1}, {1, 2}})
+		owner, volunteer, reader := w.mesh[0], w.mesh[1], w.mesh[2]
+		s := w.publish(owner, "--legs", "0")
+		w.run(volunteer, "set", "limit_mbit", "4")
 
-	begun, before := time.Now(), w.status(volunteer).Counters.SentBytes
-	w.fetch(reader, s)
-	sent := w.status(volunteer).Counters.SentBytes - before
-	if allowed := burst + time.Since(begun).Seconds()*mbit*1e6/8; float64(sent) > allowed {
-		t.Errorf("the volunteer sent %d bytes where %.0f were allowed", sent, allowed)
-	}
+		begun, before := time.Now(), w.status(volunteer).Counters.SentBytes
+		w.fetch(reader, s)
+		sent := w.status(volunteer).Counters.SentBytes - before
+		if allowed := burst + time.Since(begun).Seconds()*mbit*1e6/8; float64(sent) > allowed {
+			t.Errorf("the volunteer sent %d bytes where %.0f were allowed", sent, allowed)
+		}
+	})
 }
 
 func TestMonthlyCapHolds(t *testing.T) {

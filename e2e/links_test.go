@@ -41,42 +41,44 @@ func (w *world) echoes(conn net.Conn) bool {
 }
 
 func TestRevokingALinkShutsOutThatReaderAlone(t *testing.T) {
-	w, owner, reader := newRing(t, 6)
-	s := w.publish(owner)
-	w.run(owner, "serve", "library", "7", w.serveTCP(func(conn *net.TCPConn) { _, _ = io.Copy(conn, conn) }))
-	main, ada, ben := s.host, w.run(owner, "link", "add", "library", "ada"), w.run(owner, "link", "add", "library", "ben")
-	link, err := claim.ParseLink(main)
-	w.check(err)
-	bare := link.Block.Host()
-	fetchBy := func(hosts ...string) {
-		t.Helper()
-		for _, s.host = range hosts {
-			w.fetch(reader, s)
+	inVirtualTime(t, func(t testing.TB) {
+		w, owner, reader := newRing(t, 6)
+		s := w.publish(owner)
+		w.run(owner, "serve", "library", "7", w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) }))
+		main, ada, ben := s.host, w.run(owner, "link", "add", "library", "ada"), w.run(owner, "link", "add", "library", "ben")
+		link, err := claim.ParseLink(main)
+		w.check(err)
+		bare := link.Block.Host()
+		fetchBy := func(hosts ...string) {
+			t.Helper()
+			for _, s.host = range hosts {
+				w.fetch(reader, s)
+			}
 		}
-	}
 
-	w.run(reader, "nickname", "add", "café", ben)
-	fetchBy(main, ada, "www.café.wick")
-	adas, bens := w.dial(w.forward(reader, ada, "7")), w.dial(w.forward(reader, ben, "7"))
-	if !w.echoes(adas) || !w.echoes(bens) {
-		t.Fatal("a reader's link does not work in a forward")
-	}
-	w.run(owner, "link", "remove", "library", "ada")
-	if w.echoes(adas) || !w.echoes(bens) {
-		t.Error("revoking must end that reader's connection, and no other")
-	}
-	w.shutOut(reader, s, ada, bare)
-
-	w.run(owner, "claim", "library", "--public")
-	fetchBy(bare, main, ben)
-	w.run(owner, "claim", "library", "--unlisted")
-	w.check(owner.AwaitReachable(w.ctx, main))
-	fetchBy(main, ben)
-	w.shutOut(reader, s, ada, bare)
-
-	for _, r := range w.mesh {
-		if strings.Contains(r.Log(), main[24:40]) { // letters of the secret that all three share
-			t.Errorf("%s has logged a link", r.Name)
+		w.run(reader, "nickname", "add", "café", ben)
+		fetchBy(main, ada, "www.café.wick")
+		adas, bens := w.dial(w.forward(reader, ada, "7")), w.dial(w.forward(reader, ben, "7"))
+		if !w.echoes(adas) || !w.echoes(bens) {
+			t.Fatal("a reader's link does not work in a forward")
 		}
-	}
+		w.run(owner, "link", "remove", "library", "ada")
+		if w.echoes(adas) || !w.echoes(bens) {
+			t.Error("revoking must end that reader's connection, and no other")
+		}
+		w.shutOut(reader, s, ada, bare)
+
+		w.run(owner, "claim", "library", "--public")
+		fetchBy(bare, main, ben)
+		w.run(owner, "claim", "library", "--unlisted")
+		w.check(owner.AwaitReachable(w.ctx, main))
+		fetchBy(main, ben)
+		w.shutOut(reader, s, ada, bare)
+
+		for _, r := range w.mesh {
+			if strings.Contains(r.Log(), main[24:40]) { // letters of the secret that all three share
+				t.Errorf("%s has logged a link", r.Name)
+			}
+		}
+	})
 }

@@ -3,13 +3,10 @@
 package e2e
 
 import (
-	"os"
 	"syscall"
 	"testing"
 	"time"
 )
-
-var failures = map[string]os.Signal{"dies": os.Kill, "freezes": syscall.SIGSTOP}
 
 func TestConnectionsSurviveASleep(t *testing.T) {
 	t.Parallel()

@@ -18,11 +18,11 @@ func TestAStoppingRouterResetsAReaderOverAFullLine(t *testing.T) {
 	w, owner, reader := newPair(t)
 	s := w.publish(owner)
 	w.run(owner, "set", "limit_mbit", "1")
-	w.run(owner, "serve", "library", "81", w.serveTCP(func(conn *net.TCPConn) {
+	w.run(owner, "serve", "library", "81", w.serveTCP(func(conn tcpConn) {
 		_, _ = io.WriteString(conn, "half")
 		<-w.ctx.Done()
 	}))
-	w.run(owner, "serve", "library", "82", w.serveTCP(func(conn *net.TCPConn) {
+	w.run(owner, "serve", "library", "82", w.serveTCP(func(conn tcpConn) {
 		for err := error(nil); err == nil; {
 			_, err = conn.Write(s.document)
 		}
@@ -65,7 +65,7 @@ func (w *world) lateTCP(address string, delay time.Duration) string {
 			underWay <- piece{time.Now().Add(delay), bytes.Clone(buffer[:n])}
 		}
 	}
-	return w.serveTCP(func(near *net.TCPConn) {
+	return w.serveTCP(func(near tcpConn) {
 		if far, err := net.Dial("tcp", address); err == nil {
 			go pass(far, near)
 			pass(near, far)
@@ -85,7 +85,7 @@ func TestAStoppingRouterWaitsForTheOtherEndOverALongLineOfTCP(t *testing.T) {
 			}
 			owner, reader := w.mesh[0], w.mesh[1]
 			s, ended := w.publish(owner), make(chan error, 2)
-			w.run(owner, "serve", "library", "81", w.serveTCP(func(conn *net.TCPConn) {
+			w.run(owner, "serve", "library", "81", w.serveTCP(func(conn tcpConn) {
 				var err error
 				for err == nil {
 					_, err = conn.Write(s.document)

@@ -38,8 +38,8 @@ func need(t *testing.T, programs ...string) {
 // returns the reader's forward to it.
 func (w *world) inetd(owner, reader *localmesh.Router, program string, args ...string) string {
 	host := w.publish(owner).host
-	w.run(owner, "serve", "library", "1000", w.serveTCP(func(conn *net.TCPConn) {
-		if socket, err := conn.File(); err == nil {
+	w.run(owner, "serve", "library", "1000", w.serveTCP(func(conn tcpConn) {
+		if socket, err := conn.(*net.TCPConn).File(); err == nil {
 			defer socket.Close()
 			command := exec.CommandContext(w.ctx, program, args...)
 			command.Stdin, command.Stdout = socket, socket

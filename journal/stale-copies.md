@@ -15,7 +15,7 @@ rekeyed twice since the backup, it kept the block.
 | Sign nothing until a friend is up and the router has caught up | Chosen. After a seizure with a late friend, 0 of 10 fetches reach the seized router |
 
 That is not enough by itself: the one friend who is up may be cut off and stale too. So a new generation starts at 256
-times the day's number, and a router that takes over adds 16 instead of 1. `cmd/wick/testdata/stale-friend.txtar` has
+times the day's number, and a router that takes over adds 16 instead of 1. `internal/cli/testdata/stale-friend.txtar` has
 three unseen rekeys: with a step of 1 the old holder keeps the block, and with 16 it is superseded. A rekey can still
 lose to 16 unseen rekeys of the same day, or to an unseen first unlisting, and the router then says that it is
 superseded. The step tells the mesh that a block has moved, and the day is what the claim's arrival shows anyway.

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/udp"
 )
 
@@ -62,7 +63,7 @@ func main() {
 		log.Fatal("a flag is out of range; see -help")
 	}
 	runtime.GOMAXPROCS(1)
-	socket := must(udp.Listen("127.0.0.1:0"))
+	socket := must(udp.Listen(network.Machine, "127.0.0.1:0"))
 	if *forward {
 		relay(socket)
 	} else {

@@ -18,4 +18,4 @@ State: fixed. Rank 3. Harm: availability.
 
 **Cost.** None.
 
-**Test.** `cmd/wick.TestAChangingFileThatIsAllowedAlreadyNeedsNoHash`, which fails without the fix. The finder's script failed in 2 of 2 runs before the fix, and passed after it, with and without its trigger.
+**Test.** `internal/cli.TestAChangingFileThatIsAllowedAlreadyNeedsNoHash`, which fails without the fix. The finder's script failed in 2 of 2 runs before the fix, and passed after it, with and without its trigger.

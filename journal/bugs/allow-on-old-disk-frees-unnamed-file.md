@@ -18,4 +18,4 @@ State: fixed. Rank 3. Harm: exposure.
 
 **Cost.** None.
 
-**Test.** The script `allow-again.txtar` of `cmd/wick.TestScripts`, which fails without the fix. The finder's script failed in 3 of 3 runs before the fix, and passed after it, with and without its trigger.
+**Test.** The script `allow-again.txtar` of `internal/cli.TestScripts`, which fails without the fix. The finder's script failed in 3 of 3 runs before the fix, and passed after it, with and without its trigger.

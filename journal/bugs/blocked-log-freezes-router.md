@@ -18,4 +18,4 @@ With its log blocked and its descriptors short, one `wick status` froze the whol
 
 **Cost.** A log that stays blocked loses lines.
 
-**Test.** `wick.TestARouterRunsAndStopsWhateverBecomesOfItsLog`, which fails without the queue, and `logqueue.TestABlockedLogHoldsNobodyUpAndSaysWhatItLost`. The finder's script passed in two runs, and in one with its trigger left out.
+**Test.** `cli.TestARouterRunsAndStopsWhateverBecomesOfItsLog`, which fails without the queue, and `logqueue.TestABlockedLogHoldsNobodyUpAndSaysWhatItLost`. The finder's script passed in two runs, and in one with its trigger left out.

@@ -18,4 +18,4 @@ After `wick set network` and before a restart, `wick publish` waited for minutes
 
 **Cost.** None.
 
-**Test.** The script `doctor.txtar` of `cmd/wick.TestScripts`, which fails without the fix.
+**Test.** The script `doctor.txtar` of `internal/cli.TestScripts`, which fails without the fix.

@@ -18,4 +18,4 @@ A router died at its next log line once the program that read its log had ended,
 
 **Cost.** Lines written to a closed log are lost.
 
-**Test.** `wick.TestARouterRunsAndStopsWhateverBecomesOfItsLog`, which fails without the fix. The finder's script passed in two runs, and in one with its trigger left out.
+**Test.** `cli.TestARouterRunsAndStopsWhateverBecomesOfItsLog`, which fails without the fix. The finder's script passed in two runs, and in one with its trigger left out.

@@ -18,4 +18,4 @@ If the standard output of `wick connect` was a socket, as under systemd, the com
 
 **Cost.** As with a pipe, the reader of a shared socket sees its end only once all who share it have closed it. A socket that is also the input still ends for all of them.
 
-**Test.** `wick.TestConnectEndsASocketForAllOnlyIfItIsTheInputToo` fails without the fix. The finder's script passed once with its trigger and once without.
+**Test.** `cli.TestConnectEndsASocketForAllOnlyIfItIsTheInputToo` fails without the fix. The finder's script passed once with its trigger and once without.

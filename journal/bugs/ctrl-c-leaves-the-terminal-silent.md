@@ -12,4 +12,4 @@ After Ctrl-C at the prompt for a passphrase, the terminal no longer showed what 
 
 **Cost.** It ends with the status 1, and not by the signal.
 
-**Test.** `wick.TestCtrlCAtAPassphraseLeavesTheTerminalAsItWas` runs the command on a terminal, and fails without the fix.
+**Test.** `cli.TestCtrlCAtAPassphraseLeavesTheTerminalAsItWas` runs the command on a terminal, and fails without the fix.

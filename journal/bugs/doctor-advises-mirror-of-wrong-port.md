@@ -12,4 +12,4 @@ For an old folder on port 8000, `wick doctor` advised a mirror with the block's 
 
 **Cost.** A member who wants that mixture must copy through a third folder.
 
-**Test.** `doctor.TestTheAdvisedMirrorLeadsToTheFoldersOwnPort` and `wick.TestAPublishedFolderIsMendedOnlyFromItsOwnPort`.
+**Test.** `doctor.TestTheAdvisedMirrorLeadsToTheFoldersOwnPort` and `cli.TestAPublishedFolderIsMendedOnlyFromItsOwnPort`.

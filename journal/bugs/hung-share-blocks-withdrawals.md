@@ -16,4 +16,4 @@ While one site lay on a share that hung, `wick unpublish` of another never ended
 
 **Cost.** Such a command takes 2 s longer beside a share that hangs. Two names of one folder are not recognised while its disk does not answer. A disk that begins to hang between the two steps can still hold the lock for 10 s.
 
-**Test.** `main.TestAShareThatHangsKeepsNothingFromBeingTakenBack`, which fails without the deadline. The finder's script passed three times with its trigger, and once without.
+**Test.** `cli.TestAShareThatHangsKeepsNothingFromBeingTakenBack`, which fails without the deadline. The finder's script passed three times with its trigger, and once without.

@@ -14,4 +14,4 @@ State: fixed. Rank 2. Harm: exposure.
 
 **Elsewhere.** The named path itself may now be missing or hang, as long as something was allowed there.
 
-**Test.** `main.TestAShareThatHangsKeepsNothingFromBeingTakenBack`. The finder's script passed three times with its trigger, and once without.
+**Test.** `cli.TestAShareThatHangsKeepsNothingFromBeingTakenBack`. The finder's script passed three times with its trigger, and once without.

@@ -18,4 +18,4 @@ A command that was stopped just after its write left a link listed as revoked, o
 
 **Cost.** Three looks at files' stamps each second. A stopped command takes up to a second to count.
 
-**Test.** `daemon.TestAChangeTakesEffectThoughNoCommandSaysSo`, which fails without the looks, and `wick.TestACommandHappensWhollyOrNotAtAllWhereverItFails`. The finder's script passed in two runs, and in one with its trigger left out.
+**Test.** `daemon.TestAChangeTakesEffectThoughNoCommandSaysSo`, which fails without the looks, and `cli.TestACommandHappensWhollyOrNotAtAllWhereverItFails`. The finder's script passed in two runs, and in one with its trigger left out.

@@ -18,4 +18,4 @@ A withdrawal that was stopped during its write was shown as done and had no effe
 
 **Cost.** The same.
 
-**Test.** `wick.TestACommandHappensWhollyOrNotAtAllWhereverItFails`. This account has no script of its own.
+**Test.** `cli.TestACommandHappensWhollyOrNotAtAllWhereverItFails`. This account has no script of its own.

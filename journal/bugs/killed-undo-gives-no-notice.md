@@ -18,4 +18,4 @@ If `wick allow --undo` was stopped halfway, the files were held back but the mes
 
 **Cost.** None.
 
-**Test.** `wick.TestACommandHappensWhollyOrNotAtAllWhereverItFails/undo`, which fails with the old order.
+**Test.** `cli.TestACommandHappensWhollyOrNotAtAllWhereverItFails/undo`, which fails with the old order.

@@ -18,4 +18,4 @@ When only the last step of a write failed, a command reported a failure although
 
 **Cost.** None.
 
-**Test.** `wick.TestACommandHappensWhollyOrNotAtAllWhereverItFails`, which failed before the fix and then passed all 267 cases, twice. It needs strace. It runs 22 commands beside a running router, with a kill, one full-disk error and lasting ones at each sync and rename. It compares the message, the stored decisions and the router's friends, blocks and ports. It fetches no page, and leaves out `restore`, `keys`, `renew`, `forward`, `block resume` and `holder join`.
+**Test.** `cli.TestACommandHappensWhollyOrNotAtAllWhereverItFails`, which failed before the fix and then passed all 267 cases, twice. It needs strace. It runs 22 commands beside a running router, with a kill, one full-disk error and lasting ones at each sync and rename. It compares the message, the stored decisions and the router's friends, blocks and ports. It fetches no page, and leaves out `restore`, `keys`, `renew`, `forward`, `block resume` and `holder join`.

@@ -18,4 +18,4 @@ After `wick renew` on a first holder that had lost `identity.json`, a follower t
 
 **Cost.** None.
 
-**Test.** `cmd/wick.TestARenewalKeepsTheSealThoughTheIdentityIsLost` fails without the fix. The finder's script failed in 2 of 2 runs before the fix, and passed after it, once with its trigger and once without.
+**Test.** `internal/cli.TestARenewalKeepsTheSealThoughTheIdentityIsLost` fails without the fix. The finder's script failed in 2 of 2 runs before the fix, and passed after it, once with its trigger and once without.

@@ -12,4 +12,4 @@ Given a link to a folder with `.wick` in its path, `wick mirror` copied another 
 
 **Fix.** It follows the first host. If the text starts with a host or a nickname, nothing in its path is read as one.
 
-**Test.** `wick.TestThePathOfAPastedLink`, which fails on the code before the fix, and `wick.TestAFolderMayBeNamedLikeASite`. The finder's script passed in one run with its trigger and in one without.
+**Test.** `cli.TestThePathOfAPastedLink`, which fails on the code before the fix, and `cli.TestAFolderMayBeNamedLikeASite`. The finder's script passed in one run with its trigger and in one without.

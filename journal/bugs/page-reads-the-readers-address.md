@@ -18,4 +18,4 @@ With `wick browse --proxy`, a page could read the real addresses of the member's
 
 **Cost.** The page no longer says which address did not answer.
 
-**Test.** `browser.TestAFailureTellsAPageNoAddress` and `proxy.TestAnErrorPageQuotesNoErrorOfTheSystem`, which both fail on 0.3.1. `cmd/wick/testdata/browse.txtar` demanded the proxy's address in that page, and now demands that it has none. The finder's script passed in two runs with its trigger, and in one without.
+**Test.** `browser.TestAFailureTellsAPageNoAddress` and `proxy.TestAnErrorPageQuotesNoErrorOfTheSystem`, which both fail on 0.3.1. `internal/cli/testdata/browse.txtar` demanded the proxy's address in that page, and now demands that it has none. The finder's script passed in two runs with its trigger, and in one without.

@@ -18,4 +18,4 @@ If you first published while `wick keys remove` waited for you to type its words
 
 **Cost.** None.
 
-**Test.** `cmd/wick.TestWordsAreVoidIfAnotherCommandMakesAPhraseMeanwhile` fails without the fix. The finder's script failed in 2 of 2 runs before the fix, and passed after it, once with its trigger and once without.
+**Test.** `internal/cli.TestWordsAreVoidIfAnotherCommandMakesAPhraseMeanwhile` fails without the fix. The finder's script failed in 2 of 2 runs before the fix, and passed after it, once with its trigger and once without.

@@ -12,4 +12,4 @@ Publishing a folder whose block had been given up brought that block back, so ev
 
 **Cost.** Whoever wants the old link adds `--as NAME`.
 
-**Test.** `cmd/wick/testdata/give-up.txtar`, with real routers, which fails on the code before the fix. The finder's script was lost before it could be run again.
+**Test.** `internal/cli/testdata/give-up.txtar`, with real routers, which fails on the code before the fix. The finder's script was lost before it could be run again.

@@ -14,4 +14,4 @@ Two `wick publish` commands at the same moment, for folders of the same name, pr
 
 **Cost.** None.
 
-**Test.** `cmd/wick/testdata/side-by-side.txtar`, which failed 5 runs of 5 on 0.3.1. The finder's script passed with and without its trigger, in two runs of each.
+**Test.** `internal/cli/testdata/side-by-side.txtar`, which failed 5 runs of 5 on 0.3.1. The finder's script passed with and without its trigger, in two runs of each.

@@ -18,4 +18,4 @@ With `identity.json` missing, every command said to run `wick renew`, and that f
 
 **Cost.** None.
 
-**Test.** The script `half-a-directory.txtar` of `cmd/wick.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in one run of each.
+**Test.** The script `half-a-directory.txtar` of `internal/cli.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in one run of each.

@@ -18,4 +18,4 @@ State: fixed. Rank 1. Harm: exposure.
 
 **Cost.** A member who wants fewer legs runs one more command.
 
-**Test.** The script `seizure-later.txtar` of `cmd/wick.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in two runs of each.
+**Test.** The script `seizure-later.txtar` of `internal/cli.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in two runs of each.

@@ -18,4 +18,4 @@ When a block returned to its first router through `restore` or `rekey`, that rou
 
 **Cost.** Taking a block back needs `wick block resume`, also on an old disk after a rekey.
 
-**Test.** The script `moved-back.txtar` of `cmd/wick.TestScripts`, which fails without the fix. `backup.TestNoDiskBackupOrPaperOverrulesTheMembersLastWord` fails without it too.
+**Test.** The script `moved-back.txtar` of `internal/cli.TestScripts`, which fails without the fix. `backup.TestNoDiskBackupOrPaperOverrulesTheMembersLastWord` fails without it too.

@@ -18,4 +18,4 @@ In a directory that had only a `config.toml` of another network, `wick restore` 
 
 **Cost.** None.
 
-**Test.** The script `half-a-directory.txtar` of `cmd/wick.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in one run of each.
+**Test.** The script `half-a-directory.txtar` of `internal/cli.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in one run of each.

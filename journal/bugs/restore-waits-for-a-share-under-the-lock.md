@@ -12,4 +12,4 @@ While `wick restore` waited for a folder on a share that hangs, no other command
 
 **Cost.** None.
 
-**Test.** `wick.TestARestoreWaitsForAShareThatHangsBeforeItTakesTheLock` fails without the fix.
+**Test.** `cli.TestARestoreWaitsForAShareThatHangsBeforeItTakesTheLock` fails without the fix.

@@ -18,4 +18,4 @@ State: fixed. Rank 3. Harm: availability.
 
 **Cost.** None.
 
-**Test.** `wick.TestRootLeavesNoMarkOfAPhraseInAMembersDirectory`, which needs root and fails without the check. The finder's script passed in one run, and in one with its trigger left out.
+**Test.** `cli.TestRootLeavesNoMarkOfAPhraseInAMembersDirectory`, which needs root and fails without the check. The finder's script passed in one run, and in one with its trigger left out.

@@ -18,4 +18,4 @@ The recipe for a seizure let readers list the files of a folder that had been pu
 
 **Cost.** None.
 
-**Test.** The script `seizure-later.txtar` of `cmd/wick.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in two runs of each.
+**Test.** The script `seizure-later.txtar` of `internal/cli.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in two runs of each.

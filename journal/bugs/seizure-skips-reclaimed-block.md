@@ -18,4 +18,4 @@ The recipe for a seizure left the seized router serving a block that the backup 
 
 **Cost.** If the command is cut off, such a block stays held with its ports paused. It needs the keys of given-up blocks, or `block forget`.
 
-**Test.** The script `seizure-later.txtar` of `cmd/wick.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in two runs of each.
+**Test.** The script `seizure-later.txtar` of `internal/cli.TestScripts`, which fails without the fix. The finder's script passed with and without its trigger, in two runs of each.

@@ -14,4 +14,4 @@ Moving the router's proxy or metrics to a port that a block published let visito
 
 **Cost.** None.
 
-**Test.** `daemon.TestNoVisitorReachesTheRoutersOwnPorts` and `cmd/wick/testdata/stopped.txtar`, which both fail on the code before the fix. The finder's script was lost before it could be run again.
+**Test.** `daemon.TestNoVisitorReachesTheRoutersOwnPorts` and `internal/cli/testdata/stopped.txtar`, which both fail on the code before the fix. The finder's script was lost before it could be run again.

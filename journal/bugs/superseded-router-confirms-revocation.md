@@ -18,4 +18,4 @@ On a router whose claim had been replaced, `link remove` said that a reader was 
 
 **Cost.** Tidying up on a router that a block has left now exits 1.
 
-**Test.** `wick.TestScripts/superseded`, which fails without the check. The script passed in two runs, and in one with its trigger left out.
+**Test.** `cli.TestScripts/superseded`, which fails without the check. The script passed in two runs, and in one with its trigger left out.

@@ -18,4 +18,4 @@ State: fixed. Rank 2. Harm: exposure.
 
 **Cost.** Each `--unlisted` on an existing block shuts off holders that were set up by hand, and ends open connections.
 
-**Test.** The script `unlisting.txtar` of `cmd/wick.TestScripts`, which fails without the fix. The finder's script failed once before the fix, and after it passed once with its trigger and once without.
+**Test.** The script `unlisting.txtar` of `internal/cli.TestScripts`, which fails without the fix. The finder's script failed once before the fix, and after it passed once with its trigger and once without.

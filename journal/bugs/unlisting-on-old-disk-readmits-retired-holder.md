@@ -18,4 +18,4 @@ State: fixed. Rank 1. Harm: exposure.
 
 **Cost.** The command needs a friend in this case.
 
-**Test.** The script `unlisting.txtar` of `cmd/wick.TestScripts`, which fails without the fix. The finder's script failed in 2 of 2 runs before the fix, and passed after it, with and without its trigger.
+**Test.** The script `unlisting.txtar` of `internal/cli.TestScripts`, which fails without the fix. The finder's script failed in 2 of 2 runs before the fix, and passed after it, with and without its trigger.

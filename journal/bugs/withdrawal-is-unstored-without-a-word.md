@@ -18,4 +18,4 @@ State: fixed. Rank 1. Harm: exposure.
 
 **Cost.** A command can take 30 s in a mesh that does not answer.
 
-**Test.** `wick.TestScripts/untold`, which runs real routers and fails without the wait.
+**Test.** `cli.TestScripts/untold`, which runs real routers and fails without the wait.

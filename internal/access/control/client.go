@@ -10,16 +10,23 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/network"
 )
 
 // Client is the Router that runs in a directory. Each call makes its own
 // connection, and fails with ErrNotRunning if no router answers.
-type Client struct{ dir string }
+type Client struct {
+	dir     string
+	sockets network.Network
+}
 
 var _ Router = Client{}
 
 // NewClient returns the client for the router in dir.
-func NewClient(dir string) Client { return Client{dir} }
+func NewClient(dir string) Client { return Client{dir, network.Machine} }
+
+// On returns a client that finds its router on another network.
+func (c Client) On(sockets network.Network) Client { return Client{c.dir, sockets} }
 
 // Status implements Router.
 func (c Client) Status(ctx context.Context) (Status, error) {
@@ -145,7 +152,7 @@ func (c Client) call(ctx context.Context, req request) (reply, error) {
 
 // open sends a request, and returns the reply and the connection after it.
 func (c Client) open(ctx context.Context, req request) (*Conn, reply, error) {
-	socket, err := dialSocket(ctx, c.dir)
+	socket, err := dialSocket(ctx, c.sockets, c.dir)
 	if err != nil {
 		return nil, reply{}, err
 	}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/net/nettest"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/network"
 )
 
 // fake is a router with one port, which echoes.
@@ -62,12 +63,12 @@ func (f fake) Dial(_ context.Context, _, host string, _ uint16) (Stream, error) 
 
 func connPair(t *testing.T) (near, far *Conn) {
 	dir := t.TempDir()
-	listener, err := ListenSocket(dir)
+	listener, err := ListenSocket(network.Machine, dir)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	a, err := dialSocket(t.Context(), dir)
+	a, err := dialSocket(t.Context(), network.Machine, dir)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,7 +80,7 @@ func connPair(t *testing.T) (near, far *Conn) {
 }
 
 func serve(t *testing.T, dir string) (Client, fake) {
-	socket, err := ListenSocket(dir)
+	socket, err := ListenSocket(network.Machine, dir)
 	if err != nil {
 		t.Fatal(err)
 	}

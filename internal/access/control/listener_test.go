@@ -7,6 +7,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/network"
 )
 
 // hosting is a router on which each listener has one visitor waiting, who sends the block's name.
@@ -40,7 +42,7 @@ func (l oneVisitor) Close() error {
 func TestAListenerGetsNoVisitorsFromTheNextRouter(t *testing.T) {
 	dir := t.TempDir()
 	listen := func(block string) (_ Listener, stopRouter func()) {
-		socket, err := ListenSocket(dir)
+		socket, err := ListenSocket(network.Machine, dir)
 		if err != nil {
 			t.Fatal(err)
 		}

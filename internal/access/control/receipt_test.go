@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"testing"
+
+	"lanternwick.org/wick/internal/network"
 )
 
 // overSite is a stream that is over with nothing written to it. It gives its receipt when it is let.
@@ -33,7 +35,7 @@ func TestAReceiptDoesNotCoverWhatTheRouterNeverRead(t *testing.T) {
 		near, far := connPair(t)
 		_ = far.Close()
 		dir, site := t.TempDir(), overSite{near, make(chan struct{}), make(chan struct{})}
-		socket, err := ListenSocket(dir)
+		socket, err := ListenSocket(network.Machine, dir)
 		if err != nil {
 			t.Fatal(err)
 		}

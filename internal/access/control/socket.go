@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/network"
 )
 
 const (
@@ -27,7 +28,8 @@ const (
 
 // A Socket is a router's control socket.
 type Socket struct {
-	folder string
+	sockets network.Network
+	folder  string
 
 	mu       sync.Mutex
 	listener net.Listener
@@ -37,8 +39,8 @@ type Socket struct {
 
 // ListenSocket opens the control socket of dir, replacing a dead router's.
 // The caller must hold the directory's lock.
-func ListenSocket(dir string) (*Socket, error) {
-	s := &Socket{folder: filepath.Join(dir, socketFolder)}
+func ListenSocket(sockets network.Network, dir string) (*Socket, error) {
+	s := &Socket{sockets: sockets, folder: filepath.Join(dir, socketFolder)}
 	if err := s.Renew(); err != nil {
 		return nil, err
 	}
@@ -64,7 +66,7 @@ func (s *Socket) Renew() error {
 	if s.closed || !s.lost() {
 		return nil
 	}
-	listener, err := listenIn(s.folder)
+	listener, err := listenIn(s.sockets, s.folder)
 	if err != nil {
 		return err
 	}
@@ -106,7 +108,7 @@ func (s *Socket) Close() error {
 	return s.listener.Close()
 }
 
-func listenIn(folder string) (net.Listener, error) {
+func listenIn(sockets network.Network, folder string) (net.Listener, error) {
 	// The folder's mode keeps other users out. Not every system honours a
 	// socket's own, and that could only be set after it is already listening.
 	if err := os.MkdirAll(folder, 0o700); err != nil {
@@ -119,21 +121,20 @@ func listenIn(folder string) (net.Listener, error) {
 		return nil, err
 	}
 	return withShortPath(folder, func(path string) (net.Listener, error) {
-		listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
-		if err != nil {
-			return nil, err
+		listener, err := sockets.Listen(context.Background(), net.ListenConfig{}, "unix", path)
+		if unix, ok := listener.(*net.UnixListener); ok {
+			unix.SetUnlinkOnClose(false) // by then the name may be another's
 		}
-		listener.SetUnlinkOnClose(false) // by then the name may be another's
-		return listener, nil
+		return listener, err
 	})
 }
 
 // dialSocket takes a router for stopped only if its lock is free. One that holds
 // the lock without a socket is starting, is stopping, or will soon make a new one.
-func dialSocket(ctx context.Context, dir string) (net.Conn, error) {
+func dialSocket(ctx context.Context, sockets network.Network, dir string) (net.Conn, error) {
 	for giveUp := time.Now().Add(socketWait); ; time.Sleep(socketRetry) {
 		conn, err := withShortPath(filepath.Join(dir, socketFolder), func(path string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", path)
+			return sockets.Dial(ctx, net.Dialer{}, "unix", path)
 		})
 		if err == nil || ctx.Err() != nil || errors.Is(err, fs.ErrPermission) {
 			return conn, err

@@ -18,6 +18,7 @@ import (
 	"lanternwick.org/wick/internal/core/tunnel"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/daemon"
 )
 
@@ -149,7 +150,7 @@ func whySilent(err error, config home.Config, depth Depth) []Finding {
 	if depth == Look { // trying its ports could take them from a router that is just starting
 		return findings
 	}
-	if err := CanListen(config.Listen, true); err != nil {
+	if err := CanListen(network.Machine, config.Listen, true); err != nil {
 		findings = append(findings, Finding{
 			Router, true, fmt.Sprintf("Its port for friends cannot be opened: %v.", err),
 			"The cause is that " + home.WhyCannotListen(config.Listen, err, "wick set listen %s") + ". After a change, give friends your new card.",
@@ -158,7 +159,7 @@ func whySilent(err error, config home.Config, depth Depth) []Finding {
 	if config.Proxy == "" {
 		return findings
 	}
-	if err := CanListen(config.Proxy, false); err != nil {
+	if err := CanListen(network.Machine, config.Proxy, false); err != nil {
 		findings = append(findings, Finding{
 			Router, true, fmt.Sprintf("Its proxy port cannot be opened: %v.", err),
 			"The cause is that " + home.WhyCannotListen(config.Proxy, err, "wick set proxy %s") + ".",
@@ -181,12 +182,12 @@ func checkAddresses(status control.Status) (findings []Finding) {
 }
 
 // CanListen checks that a local TCP or UDP port is free.
-func CanListen(address string, udp bool) (err error) {
+func CanListen(sockets network.Network, address string, udp bool) (err error) {
 	var socket io.Closer
 	if udp {
-		socket, err = net.ListenPacket("udp", address)
+		socket, err = sockets.ListenUDP(address)
 	} else {
-		socket, err = net.Listen("tcp", address)
+		socket, err = sockets.Listen(context.Background(), net.ListenConfig{}, "tcp", address)
 	}
 	if err != nil {
 		return err

@@ -93,7 +93,7 @@ func (p *Program) dialTarget(ctx context.Context) (conn net.Conn, err error) {
 	}
 	addresses := loopbacks(p.service.Target)
 	if addresses == nil {
-		return dialer.DialContext(ctx, p.network(), p.service.Target)
+		return p.Network.Dial(ctx, dialer, p.network(), p.service.Target)
 	}
 	dialer.Control, err = keepBuffersSmall, ErrAbsent
 	for _, to := range addresses {
@@ -104,7 +104,7 @@ func (p *Program) dialTarget(ctx context.Context) (conn net.Conn, err error) {
 				continue
 			}
 		}
-		if conn, err = dialer.DialContext(ctx, p.network(), to.String()); err == nil {
+		if conn, err = p.Network.Dial(ctx, dialer, p.network(), to.String()); err == nil {
 			break
 		}
 	}

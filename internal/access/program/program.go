@@ -7,12 +7,15 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/network"
 )
 
 // ErrAbsent says that nothing listens at a program's address.
@@ -20,6 +23,7 @@ var ErrAbsent = errors.New("nothing listens there")
 
 // A Program is the target of one service. It remembers what it has seen of the program's private pages.
 type Program struct {
+	Network network.Network // where the program listens
 	service home.Service
 
 	mu         sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
@@ -51,7 +55,7 @@ func (v *verdict) refuses(try func() (refused bool, _ error)) bool {
 }
 
 // New returns the program of a service that has a target.
-func New(service home.Service) *Program { return &Program{service: service} }
+func New(service home.Service) *Program { return &Program{Network: network.Machine, service: service} }
 
 // A Visitor is all that the router knows of one.
 type Visitor struct {
@@ -103,7 +107,7 @@ func (p *Program) Check(ctx context.Context) error {
 }
 
 func (p *Program) checkThere(ctx context.Context) error {
-	if len(p.listeners()) > 0 {
+	if slices.ContainsFunc(loopbacks(p.service.Target), func(at netip.AddrPort) bool { return p.Network.Listens(p.network(), at) }) {
 		return nil
 	}
 	conn, err := p.dial(ctx, "")

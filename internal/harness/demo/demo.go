@@ -62,7 +62,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	s := &show{out: options.Out, page: strings.Repeat(" ", pageSize-len(pageText)) + pageText}
 	s.say("Starting %d routers on this machine, each with four friends.", routers)
-	if s.mesh, err = localmesh.New(story, options.Wick, dir, routers, localmesh.Ring(routers, 1, 2)); err != nil {
+	if s.mesh, err = localmesh.New(story, localmesh.Real(options.Wick), dir, routers, localmesh.Ring(routers, 1, 2)); err != nil {
 		return err
 	}
 	defer s.mesh.Kill()

@@ -1,4 +1,4 @@
-// Package localmesh runs real wick processes on loopback, set up with the same
+// Package localmesh runs routers on loopback, set up with the same
 // commands that members type. The demo and the end-to-end tests share it.
 package localmesh
 
@@ -26,15 +26,15 @@ const Network = "local"
 type Mesh []*Router
 
 // New makes routers under dir, makes friends of the linked ones, and starts all.
-func New(ctx context.Context, wick, dir string, routers int, links [][2]int) (Mesh, error) {
+func New(ctx context.Context, host Host, dir string, routers int, links [][2]int) (Mesh, error) {
 	m := make(Mesh, routers)
 	for i := range m {
 		name := fmt.Sprintf("r%d", i)
 		path := filepath.Join(dir, name)
-		m[i] = &Router{Client: control.NewClient(path), Name: name, Dir: path, wick: wick}
+		m[i] = &Router{Client: control.NewClient(path).On(host.Network()), Name: name, Dir: path, host: host}
 	}
 	err := m.Each(func(r *Router) error {
-		if _, err := r.Wick(ctx, "init", "--network", Network, "--listen", OwnLoopback()+":0", "--proxy", "127.0.0.1:0"); err != nil {
+		if _, err := r.Wick(ctx, "init", "--network", Network, "--listen", host.Address(), "--proxy", "127.0.0.1:0"); err != nil {
 			return err
 		}
 		return r.Start(ctx)

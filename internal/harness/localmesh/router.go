@@ -26,8 +26,9 @@ type Router struct {
 	Listen    string // the tunnels' address
 	Proxy     string // as of the last Start
 
-	wick    string
-	process *launch.Process // nil unless Start has run it
+	Process Process // nil unless Start has run it
+
+	host Host
 }
 
 func (r *Router) add(ctx context.Context, friend *Router) error {
@@ -40,13 +41,18 @@ func (r *Router) add(ctx context.Context, friend *Router) error {
 
 // Wick runs one command on the router and returns the last line of its output.
 func (r *Router) Wick(ctx context.Context, args ...string) (string, error) {
-	out, err := launch.Output(r.Command(ctx, args...))
+	out, err := r.Output(ctx, args...)
 	return launch.LastLine(out), err
 }
 
-// Command makes a wick command for the router.
+// Output runs one command on the router and returns all of its output.
+func (r *Router) Output(ctx context.Context, args ...string) (string, error) {
+	return r.host.Command(ctx, append([]string{"--dir", r.Dir}, args...)...)
+}
+
+// Command makes a wick command for a router on a Real host.
 func (r *Router) Command(ctx context.Context, args ...string) *exec.Cmd {
-	return launch.Command(ctx, r.wick, append([]string{"--dir", r.Dir}, args...)...)
+	return launch.Command(ctx, string(r.host.(Real)), append([]string{"--dir", r.Dir}, args...)...)
 }
 
 // Log returns all that the router's processes have printed.
@@ -57,7 +63,7 @@ func (r *Router) Log() string {
 
 // Start runs the router and waits until it answers.
 func (r *Router) Start(ctx context.Context) (err error) {
-	if r.process, err = launch.Start(r.Command(context.WithoutCancel(ctx), "run"), r.Dir+".log"); err != nil {
+	if r.Process, err = r.host.Start(r.Dir, r.Dir+".log"); err != nil {
 		return err
 	}
 	return r.Attach(ctx)
@@ -74,8 +80,8 @@ func (r *Router) Attach(ctx context.Context) error {
 // Await waits until the router's status is as wanted.
 func (r *Router) Await(ctx context.Context, wanted func(control.Status) bool) error {
 	var exited <-chan struct{}
-	if r.process != nil {
-		exited = r.process.Exited()
+	if r.Process != nil {
+		exited = r.Process.Exited()
 	}
 	for {
 		status, err := r.Status(ctx)
@@ -93,16 +99,16 @@ func (r *Router) Await(ctx context.Context, wanted func(control.Status) bool) er
 }
 
 // Signal sends the router's process a signal.
-func (r *Router) Signal(signal os.Signal) error { return r.process.Signal(signal) }
+func (r *Router) Signal(signal os.Signal) error { return r.Process.Signal(signal) }
 
 // Exited is closed once the router's process has ended.
-func (r *Router) Exited() <-chan struct{} { return r.process.Exited() }
+func (r *Router) Exited() <-chan struct{} { return r.Process.Exited() }
 
 // Kill ends the router's process without warning, if it has one.
 func (r *Router) Kill() {
-	if r.process != nil {
-		r.process.Kill()
-		r.process = nil
+	if r.Process != nil {
+		r.Process.Kill()
+		r.Process = nil
 	}
 }
 
@@ -110,7 +116,12 @@ func (r *Router) Kill() {
 // new connection for each request. The scheme is "socks5h" or "http".
 func (r *Router) Browser(scheme string) *http.Client {
 	proxy := http.ProxyURL(&url.URL{Scheme: scheme, Host: r.Proxy})
-	return &http.Client{Transport: &http.Transport{Proxy: proxy, DisableKeepAlives: true}}
+	return &http.Client{Transport: &http.Transport{Proxy: proxy, DialContext: r.DialLocal, DisableKeepAlives: true}}
+}
+
+// DialLocal connects to an address of the router's machine.
+func (r *Router) DialLocal(ctx context.Context, kind, address string) (net.Conn, error) {
+	return r.host.Network().Dial(ctx, net.Dialer{}, kind, address)
 }
 
 // Get fetches a whole document through the router's proxy.

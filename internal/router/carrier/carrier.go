@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/network"
 )
 
 // Deliver hands over datagrams, which are only lent. It may call the Set.
@@ -18,6 +19,7 @@ type Deliver func(from tunnel.Way, datagrams [][]byte)
 
 // Set holds a router's carriers. Only Close waits for anything.
 type Set struct {
+	sockets network.Network
 	deliver Deliver
 	running context.Context
 	stop    context.CancelFunc
@@ -32,13 +34,13 @@ type Set struct {
 
 type friend struct {
 	secret  [32]byte
-	spare   *net.UDPConn
+	spare   network.UDPConn
 	streams map[tunnel.Way]*stream
 }
 
 // New returns a Set that has no friends and does not listen.
-func New(deliver Deliver) *Set {
-	s := &Set{deliver: deliver, friends: map[tunnel.PeerID]*friend{}}
+func New(sockets network.Network, deliver Deliver) *Set {
+	s := &Set{sockets: sockets, deliver: deliver, friends: map[tunnel.PeerID]*friend{}}
 	s.running, s.stop = context.WithCancel(context.Background())
 	return s
 }

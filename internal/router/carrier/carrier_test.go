@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/network"
 )
 
 func check(t *testing.T, err error) {
@@ -37,7 +38,7 @@ type end struct {
 
 func newEnd(t *testing.T) *end {
 	e := &end{t: t, arrivals: make(chan arrival, 1000)}
-	e.Set = New(func(from tunnel.Way, datagrams [][]byte) {
+	e.Set = New(network.Machine, func(from tunnel.Way, datagrams [][]byte) {
 		for _, datagram := range datagrams {
 			e.arrivals <- arrival{from, slices.Clone(datagram)}
 		}

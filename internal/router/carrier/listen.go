@@ -33,7 +33,7 @@ func (s *Set) Listen(port uint16) error {
 	}
 	config := net.ListenConfig{KeepAlive: -1, Control: smallSegments}
 	config.SetMultipathTCP(false)
-	listener, err := config.Listen(s.running, "tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(s.local, port)).String())
+	listener, err := s.sockets.Listen(s.running, config, "tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(s.local, port)).String())
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/network"
 )
 
 func segmentSize(t *testing.T, conn net.Conn) (size int) {
@@ -24,7 +25,7 @@ func segmentSize(t *testing.T, conn net.Conn) (size int) {
 
 // Either end alone must bound the segments, as the other may be another system.
 func TestSegmentsFitAnyPath(t *testing.T) {
-	s := New(func(tunnel.Way, [][]byte) {})
+	s := New(network.Machine, func(tunnel.Way, [][]byte) {})
 	defer s.Close()
 	s.Bind(netip.MustParseAddr("127.0.0.1"))
 	s.SetFriend(0, [32]byte{})

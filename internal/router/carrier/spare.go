@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/udp"
 )
 
@@ -22,7 +23,7 @@ func (s *Set) OpenSpare(id tunnel.PeerID) uint16 {
 		return 0
 	}
 	// The old one is still open, so the new one has another number.
-	conn, err := udp.ListenPlain(net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.local, 0)).String())
+	conn, err := udp.ListenPlain(s.sockets, net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.local, 0)).String())
 	f.closeSpare()
 	if err != nil {
 		return 0
@@ -48,7 +49,7 @@ func (f *friend) closeSpare() {
 	}
 }
 
-func (s *Set) readSpare(conn *net.UDPConn) {
+func (s *Set) readSpare(conn network.UDPConn) {
 	in, batch := make([]byte, udp.MaxDatagram), make([][]byte, 1)
 	for {
 		n, from, err := conn.ReadFromUDPAddrPort(in)

@@ -76,7 +76,10 @@ func (s *Set) dial(f *friend, c *stream, local netip.Addr) {
 	defer s.dropStream(f, c)
 	began := time.Now()
 	dialer := net.Dialer{Timeout: connectWait, KeepAlive: -1, Control: smallSegments}
-	if conn, err := dialer.DialTCP(c.ended, "tcp", netip.AddrPortFrom(local, 0), c.way.Address); err == nil {
+	if local.IsValid() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(local, 0))
+	}
+	if conn, err := s.sockets.Dial(c.ended, dialer, "tcp", c.way.Address.String()); err == nil {
 		s.call(f, c, conn)
 	}
 	select {

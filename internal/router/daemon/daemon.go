@@ -22,6 +22,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/engine"
 	"lanternwick.org/wick/internal/router/gateway"
 	"lanternwick.org/wick/internal/router/store"
@@ -42,6 +43,8 @@ const (
 // Options are the settings that only Go code can give.
 type Options struct {
 	Log *slog.Logger // nil = no log
+	// Network has all of the router's sockets; nil = the machine's.
+	Network network.Network
 	// Configure may change the node's configuration before it starts.
 	Configure func(*node.Config)
 	// Ready is called once the router listens on all its sockets.
@@ -58,6 +61,7 @@ type Options struct {
 type Daemon struct {
 	dir        *home.Dir
 	log        *slog.Logger
+	sockets    network.Network
 	lookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	running    context.Context // ends when the router stops
 	keepers    sync.WaitGroup  // look after the router and its own files
@@ -111,6 +115,7 @@ var _ control.Router = (*Daemon)(nil)
 
 // Run runs the router in a directory until ctx ends.
 func Run(ctx context.Context, path string, options Options) error {
+	options.Network = cmp.Or(options.Network, network.Machine)
 	dir, err := home.Open(path)
 	if err != nil {
 		return err
@@ -122,7 +127,7 @@ func Run(ctx context.Context, path string, options Options) error {
 	defer lock.Unlock()
 	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, editionsFile, receiptFile)
 	// Before the state is read: a command that changes it later must find us.
-	socket, err := control.ListenSocket(dir.Path(""))
+	socket, err := control.ListenSocket(options.Network, dir.Path(""))
 	if err != nil {
 		return fmt.Errorf("cannot open the control socket: %w", err)
 	}
@@ -155,7 +160,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 		options.LookUpHost = net.DefaultResolver.LookupNetIP
 	}
 	d := &Daemon{
-		dir: dir, log: log, lookUpHost: options.LookUpHost, running: ctx,
+		dir: dir, log: log, sockets: options.Network, lookUpHost: options.LookUpHost, running: ctx,
 		changed:   newSignal(),
 		unwritten: newSignal(),
 		read:      readings{state: dir.WatchState(), config: dir.WatchConfig()},

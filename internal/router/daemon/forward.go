@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/access/conversation"
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/udp"
 )
 
@@ -18,12 +19,12 @@ func (d *Daemon) openForward(f home.Forward) opener {
 		return d.overTCP(func(ctx context.Context, listener net.Listener) { d.forwardConnections(ctx, listener, f) })
 	}
 	return func(address string) (*localPort, error) {
-		socket, err := net.ListenPacket("udp", address)
+		socket, err := d.sockets.ListenUDP(address)
 		if err != nil {
 			return nil, err
 		}
-		udp.TellAsked(socket.(*net.UDPConn))
-		return &localPort{socket, socket.LocalAddr(), func(ctx context.Context) { d.forwardDatagrams(ctx, socket.(*net.UDPConn), f) }}, nil
+		udp.TellAsked(socket)
+		return &localPort{socket, socket.LocalAddr(), func(ctx context.Context) { d.forwardDatagrams(ctx, socket, f) }}, nil
 	}
 }
 
@@ -38,7 +39,7 @@ func (d *Daemon) forwardConnections(ctx context.Context, listener net.Listener, 
 	})
 }
 
-func (d *Daemon) forwardDatagrams(ctx context.Context, socket *net.UDPConn, f home.Forward) {
+func (d *Daemon) forwardDatagrams(ctx context.Context, socket network.UDPConn, f home.Forward) {
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	// A socket on all addresses must answer from the one that was asked, or the program drops the answer.
 	type ends struct {

@@ -72,7 +72,7 @@ func (d *Daemon) prepareReach(options Options) {
 	}
 	d.engine.Lock()
 	defer d.engine.Unlock()
-	d.reach = reach{Set: carrier.New(d.engine.Receive), engine: d.engine, wake: newSignal(), findGateway: options.FindGateway, told: told}
+	d.reach = reach{Set: carrier.New(d.sockets, d.engine.Receive), engine: d.engine, wake: newSignal(), findGateway: options.FindGateway, told: told}
 	d.node.Tunnels().SetHost(&d.reach)
 }
 

@@ -164,7 +164,7 @@ func (d *Daemon) applyFixed(config *home.Config) (err error) {
 
 // bind moves the tunnels to a new socket.
 func (d *Daemon) bind(address string) error {
-	socket, err := udp.Listen(address)
+	socket, err := udp.Listen(d.sockets, address)
 	if err != nil {
 		return fmt.Errorf("cannot listen for friends: %w: %s", err, home.WhyCannotListen(address, err, "wick set listen %s"))
 	}

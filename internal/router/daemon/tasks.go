@@ -35,7 +35,7 @@ type localPort struct {
 
 func (d *Daemon) overTCP(serve func(context.Context, net.Listener)) opener {
 	return func(address string) (*localPort, error) {
-		listener, err := net.Listen("tcp", address)
+		listener, err := d.sockets.Listen(d.running, net.ListenConfig{}, "tcp", address)
 		if err != nil {
 			return nil, err
 		}

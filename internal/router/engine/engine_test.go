@@ -14,6 +14,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/internal/network"
 	"lanternwick.org/wick/internal/router/udp"
 )
 
@@ -39,7 +40,7 @@ func pair(t *testing.T) (reader *Engine, link claim.Link, visitors chan *Conn) {
 			Accept:    func(s *session.Stream) { visitors <- e.Accept(s) },
 		})
 		check(t, err)
-		socket, err := udp.Listen("127.0.0.1:0")
+		socket, err := udp.Listen(network.Machine, "127.0.0.1:0")
 		check(t, err)
 		check(t, e.Bind(socket))
 		go e.KeepFlushed()

@@ -5,10 +5,16 @@ import (
 	"net/netip"
 
 	"golang.org/x/sys/unix"
+
+	"lanternwick.org/wick/internal/network"
 )
 
 // TellAsked has a socket report the address to which each datagram was sent. A socket that cannot leaves the choice of a source to the system.
-func TellAsked(conn *net.UDPConn) {
+func TellAsked(socket network.UDPConn) {
+	conn, ok := socket.(*net.UDPConn)
+	if !ok {
+		return
+	}
 	_ = rawConn(conn).Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
@@ -37,9 +43,9 @@ func sourceMessage(local netip.Addr) []byte {
 }
 
 // Answer sends a datagram from the address that was Asked, or if that fails, from any. A failure is a lost datagram.
-func Answer(conn *net.UDPConn, datagram []byte, from netip.Addr, to netip.AddrPort) {
-	if from.IsValid() {
-		if _, _, err := conn.WriteMsgUDPAddrPort(datagram, sourceMessage(from), to); err == nil {
+func Answer(conn network.UDPConn, datagram []byte, from netip.Addr, to netip.AddrPort) {
+	if system, ok := conn.(*net.UDPConn); ok && from.IsValid() {
+		if _, _, err := system.WriteMsgUDPAddrPort(datagram, sourceMessage(from), to); err == nil {
 			return
 		}
 	}

@@ -3,17 +3,18 @@
 package udp
 
 import (
-	"net"
 	"net/netip"
+
+	"lanternwick.org/wick/internal/network"
 )
 
 // TellAsked does nothing: this system chooses the source of each answer.
-func TellAsked(*net.UDPConn) {}
+func TellAsked(network.UDPConn) {}
 
 // Asked returns no address.
 func Asked([]byte) netip.Addr { return netip.Addr{} }
 
 // Answer sends a datagram. A failure is a lost datagram.
-func Answer(conn *net.UDPConn, datagram []byte, _ netip.Addr, to netip.AddrPort) {
+func Answer(conn network.UDPConn, datagram []byte, _ netip.Addr, to netip.AddrPort) {
 	_, _ = conn.WriteToUDPAddrPort(datagram, to)
 }

@@ -7,22 +7,24 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"lanternwick.org/wick/internal/network"
 )
 
 // portable is a Socket made of the standard library: one call per datagram.
 type portable struct {
-	conn  *net.UDPConn
+	conn  network.UDPConn
 	alarm *time.Timer
 	out   [MaxDatagram]byte
 }
 
-func newPortable(conn *net.UDPConn) Socket {
+func newPortable(conn network.UDPConn) Socket {
 	return &portable{conn: conn, alarm: time.NewTimer(math.MaxInt64)}
 }
 
 func (s *portable) Buffer() []byte         { return s.out[:] }
 func (s *portable) Flush()                 {}
-func (s *portable) WakeIn(d time.Duration) { s.alarm.Reset(d) }
+func (s *portable) WakeIn(d time.Duration) { s.alarm.Reset(max(d, time.Microsecond)) } // virtual time must move on
 func (s *portable) Addr() netip.AddrPort   { return unmap(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
 func (s *portable) Close() error           { return s.conn.Close() }
 

@@ -1,8 +1,12 @@
 package udp
 
-import "golang.org/x/sys/unix"
+import (
+	"net"
 
-var newSocket = newPortable
+	"golang.org/x/sys/unix"
+)
+
+func newSocket(conn *net.UDPConn) Socket { return newPortable(conn) }
 
 func forbidFragments(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_DONTFRAG, 1)

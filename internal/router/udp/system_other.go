@@ -2,6 +2,8 @@
 
 package udp
 
-var newSocket = newPortable
+import "net"
+
+func newSocket(conn *net.UDPConn) Socket { return newPortable(conn) }
 
 func forbidFragments(uintptr) {}

@@ -1,8 +1,12 @@
 package udp
 
-import "golang.org/x/sys/windows"
+import (
+	"net"
 
-var newSocket = newPortable
+	"golang.org/x/sys/windows"
+)
+
+func newSocket(conn *net.UDPConn) Socket { return newPortable(conn) }
 
 // dontFragment is both IP_DONTFRAGMENT and IPV6_DONTFRAG.
 const dontFragment = 14

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"lanternwick.org/wick/internal/network"
 )
 
 const (
@@ -43,21 +45,24 @@ type Socket interface {
 }
 
 // Listen opens a socket. A wildcard address takes both IPv4 and IPv6.
-func Listen(address string) (Socket, error) {
-	conn, err := ListenPlain(address)
+func Listen(sockets network.Network, address string) (Socket, error) {
+	conn, err := ListenPlain(sockets, address)
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(conn), nil
+	if system, ok := conn.(*net.UDPConn); ok {
+		return newSocket(system), nil
+	}
+	return newPortable(conn), nil
 }
 
 // ListenPlain opens a socket with the same options, for use with the standard library.
-func ListenPlain(address string) (*net.UDPConn, error) {
-	packets, err := net.ListenPacket("udp", address)
-	if err != nil {
-		return nil, err
+func ListenPlain(sockets network.Network, address string) (network.UDPConn, error) {
+	opened, err := sockets.ListenUDP(address)
+	conn, ok := opened.(*net.UDPConn)
+	if !ok {
+		return opened, err
 	}
-	conn := packets.(*net.UDPConn)
 	_ = conn.SetReadBuffer(socketBuffer)
 	_ = conn.SetWriteBuffer(socketBuffer)
 	if raw, err := conn.SyscallConn(); err == nil {

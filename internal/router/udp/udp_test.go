@@ -7,9 +7,11 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/network"
 )
 
-var kinds = map[string]func(*net.UDPConn) Socket{"native": newSocket, "portable": newPortable}
+var kinds = map[string]func(*net.UDPConn) Socket{"native": newSocket, "portable": func(conn *net.UDPConn) Socket { return newPortable(conn) }}
 
 // end is a running socket whose turns arrive on channels.
 type end struct {
@@ -19,11 +21,11 @@ type end struct {
 }
 
 func open(t testing.TB, kind func(*net.UDPConn) Socket, address string) *end {
-	conn, err := ListenPlain(address)
+	conn, err := ListenPlain(network.Machine, address)
 	if err != nil {
 		t.Skipf("this machine cannot listen on %s: %v", address, err)
 	}
-	e := &end{kind(conn), make(chan Datagram, 1024), make(chan struct{}, 16)}
+	e := &end{kind(conn.(*net.UDPConn)), make(chan Datagram, 1024), make(chan struct{}, 16)}
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)

@@ -1,8 +1,0 @@
-//go:build !unix
-
-package main
-
-import "os"
-
-// endOutput lets the program that reads a file see its end.
-func endOutput(out, _ *os.File) { _ = out.Close() }

@@ -1,0 +1,299 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A scope is a file or folder in something that is published.
+type scope struct {
+	home.Service
+	place home.Path
+}
+
+func allowCommand(a *app) *cobra.Command {
+	var always, undo, list bool
+	cmd := &cobra.Command{
+		Use:   "allow PATH...",
+		Short: "Publish files although they name an author or a place",
+		Long: "wick holds back a published file in which it finds an author or a place, as in a photograph\n" +
+			"or a text's front matter. This agrees to publish one such file, or all that are in a folder,\n" +
+			"as they are now. A file that you change or add later is judged anew.",
+		Example: "wick allow --list\nwick allow ~/essays/harbour.jpg\nwick allow ~/essays/signed --always",
+	}
+	cmd.Flags().BoolVar(&list, "list", false, "only show the files that name an author or a place")
+	cmd.Flags().BoolVar(&always, "always", false, "also agree to whatever is changed or added there later")
+	cmd.Flags().BoolVar(&undo, "undo", false, "hold the files back again")
+	cmd.MarkFlagsMutuallyExclusive("list", "always", "undo")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 && !list {
+			return usageError(cmd, "name a file or a folder")
+		}
+		dir, err := a.open()
+		if err != nil {
+			return err
+		}
+		before := a.withdrawals()
+		scopes, err := findScopes(dir, args, undo)
+		for _, s := range scopes {
+			switch {
+			case list:
+				err = errors.Join(err, a.listTelling(dir, s))
+			case undo:
+				err = errors.Join(err, a.disallow(dir, s))
+			default:
+				err = errors.Join(err, a.allow(dir, s, always, a.news(cmd.Context())))
+			}
+		}
+		if list {
+			status, _ := a.status(cmd.Context()) // a router that is off knows of no follower
+			if overruled := checkNotOverruled(status, scopes); overruled != nil {
+				a.sayf("Note: %v", overruled)
+			}
+		}
+		if list || len(scopes) == 0 {
+			return err
+		}
+		if err = errors.Join(err, a.applySince(cmd.Context(), before)); err == nil && undo {
+			return a.checkFollowersHear(cmd.Context(), scopes)
+		}
+		return err
+	}
+	return cmd
+}
+
+// checkFollowersHear fails if a file that is published by itself is out of reach, since its followers then get no list.
+// It also fails if they would refuse the list.
+func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
+	status, _ := a.status(ctx) // of a router that is off, the member has been told
+	for _, b := range status.Blocks {
+		for _, service := range b.Services {
+			if len(b.Holders) > 0 && service.OutOfReach() && slices.ContainsFunc(scopes, func(s scope) bool { return s.OneFile && service.Source == string([]rune(s.Folder)) }) {
+				return fmt.Errorf("the router cannot read %s, so the followers of %s go on serving it until it can. To stop that now, run \"wick unpublish %s\"",
+					printable(service.Source), b.Name, home.Quote(b.Name))
+			}
+		}
+	}
+	for _, b := range status.Blocks {
+		for _, h := range b.Holders {
+			if h.Step == control.Away && slices.ContainsFunc(b.Services, func(s control.Service) bool { return inScope(s, scopes) }) {
+				a.sayf("Note: the holder %q of %s is not heard from, and has those files until \"wick holder list\" shows it in step.", h.Name, b.Name)
+			}
+		}
+	}
+	return checkNotOverruled(status, scopes)
+}
+
+func inScope(service control.Service, scopes []scope) bool {
+	return slices.ContainsFunc(scopes, func(s scope) bool { return service.Source == string([]rune(s.Folder)) })
+}
+
+func checkNotOverruled(status control.Status, scopes []scope) (err error) {
+	for _, b := range status.Blocks {
+		for _, service := range b.Services {
+			if b.MayBeOverruled(service) && inScope(service, scopes) {
+				err = errors.Join(err, fmt.Errorf("the followers of %s may go on serving what is held back in %s.\n%s", b.Name, printable(service.Source), doctor.OverruledRemedy(b, service)))
+			}
+		}
+	}
+	return err
+}
+
+// findScopes places each path in all published folders that hold it. No path means all of them.
+// For undoing, a path may be out of reach if something is allowed there.
+func findScopes(dir *home.Dir, paths []string, undoing bool) (scopes []scope, _ error) {
+	state, err := dir.State()
+	if err != nil {
+		return nil, err
+	}
+	if len(paths) == 0 {
+		for _, s := range state.Folders() {
+			scopes = append(scopes, scope{s, "."})
+		}
+	}
+	allowed, err := dir.Allowed()
+	if err != nil {
+		return nil, err
+	}
+	for _, typed := range paths {
+		if typed == "" { // as a script's unset variable gives, and not a wish to allow the working folder
+			return nil, errors.New("the name of the file is empty")
+		}
+		soundOut(state, typed)
+		there, before := locate(typed), len(scopes)
+		for _, s := range state.Folders() {
+			place, inside := there.placeIn(locate(s.Folder))
+			found := scope{s, home.Path(filepath.ToSlash(place))}
+			if inside && (there.err == nil || undoing && found.hasAny(allowed.In(s.Folder))) {
+				scopes = append(scopes, found)
+			}
+		}
+		if len(scopes) == before && there.err != nil {
+			return nil, fmt.Errorf("cannot find that: %w; give the file's whole path", there.err)
+		} else if len(scopes) == before {
+			return nil, fmt.Errorf("%s is not in a published folder: \"wick block list\" shows those", printable(typed))
+		}
+	}
+	return scopes, nil
+}
+
+// hasAny reports whether an agreement names anything in the scope.
+func (s scope) hasAny(a *home.Agreement) bool {
+	return slices.ContainsFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) }) ||
+		slices.ContainsFunc(a.Files, func(f home.AllowedFile) bool { return s.place.Covers(string(f.Place)) })
+}
+
+// handlerOf judges a published folder as its router does.
+func handlerOf(dir *home.Dir, s home.Service) (*folder.Handler, *home.Agreement, error) {
+	allowed, err := dir.Allowed()
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := dir.State()
+	if err != nil {
+		return nil, nil, err
+	}
+	agreement := allowed.In(s.Folder)
+	files := &folder.Handler{Path: s.Folder, OneFile: s.OneFile, Private: dir.Path(""), Allowed: folder.Agreed(func() *home.Agreement { return agreement })}
+	if slices.Contains(state.Unscreened, home.Path(s.Folder)) {
+		files.Inherit() // as the router will
+	}
+	return files, agreement, nil
+}
+
+// survey goes through a published folder, and hashes the telling files that wanted picks.
+func survey(dir *home.Dir, s home.Service, wanted func(string) bool) (folder.Survey, *home.Agreement, error) {
+	files, agreement, err := handlerOf(dir, s)
+	if err != nil {
+		return folder.Survey{}, nil, err
+	}
+	found, err := files.Survey(wanted)
+	return found, agreement, err
+}
+
+func (s scope) path(file folder.Telling) string {
+	if s.OneFile {
+		return printable(s.Folder)
+	}
+	return printable(filepath.Join(s.Folder, file.Name))
+}
+
+func (s scope) only(files []folder.Telling) []folder.Telling {
+	return slices.DeleteFunc(files, func(file folder.Telling) bool { return !s.place.Covers(file.Place) })
+}
+
+func (a *app) listTelling(dir *home.Dir, s scope) error {
+	found, agreement, err := survey(dir, s.Service, nil)
+	heldBack, inherited := found.Unagreed(agreement)
+	standing := map[string]string{}
+	for _, file := range heldBack {
+		standing[file.Place] = "held back"
+	}
+	for _, file := range inherited {
+		standing[file.Place] = "served as before the upgrade"
+	}
+	for _, file := range s.only(found.Telling) {
+		a.printf("%s: %s; %s", s.path(file), file.Traces, cmp.Or(standing[file.Place], "allowed"))
+	}
+	return err
+}
+
+func (a *app) allow(dir *home.Dir, s scope, always bool, mesh home.Mesh) error {
+	found, agreement, err := survey(dir, s.Service, func(place string) bool { return !always && s.place.Covers(place) })
+	if err != nil {
+		return err
+	}
+	unagreed := s.only(slices.Concat(found.Unagreed(agreement)))
+	var again []folder.Telling // allowed already, but an old disk may be about to lose that
+	if !mesh.Current {
+		again = alreadyAllowed(s.only(found.Telling), unagreed, !always)
+	}
+	var places []home.Path
+	var versions []home.AllowedFile
+	if always {
+		places = append(places, s.place)
+	} else {
+		for _, file := range slices.Concat(unagreed, again) {
+			if file.Pending() {
+				return fmt.Errorf("%s changed or failed while it was being read: try again", s.path(file))
+			}
+			versions = append(versions, file.Version())
+		}
+	}
+	if err := dir.Allow(s.Folder, places, versions, mesh); err != nil {
+		return err
+	}
+	for _, file := range unagreed {
+		a.printf("Allowed %s, which names %s.", s.path(file), file.Traces)
+	}
+	for _, file := range again {
+		a.printf("Allowed %s again, which names %s.", s.path(file), file.Traces)
+	}
+	if where := printable(filepath.Join(s.Folder, string(s.place))); always {
+		a.sayf("From now on nothing is held back in %s. To end that, use --undo.", where)
+	} else if len(unagreed)+len(again) == 0 {
+		a.sayf("Nothing is held back in %s.", where)
+	}
+	return nil
+}
+
+// alreadyAllowed returns the telling files that are not among the unagreed. If they need hashes, it leaves out those that have none.
+func alreadyAllowed(telling, unagreed []folder.Telling, needHashes bool) []folder.Telling {
+	isNew := map[string]bool{}
+	for _, file := range unagreed {
+		isNew[file.Place] = true
+	}
+	return slices.DeleteFunc(telling, func(file folder.Telling) bool { return isNew[file.Place] || needHashes && file.Pending() })
+}
+
+func (a *app) disallow(dir *home.Dir, s scope) error {
+	if state, err := dir.State(); err != nil {
+		return err
+	} else if slices.Contains(state.Unscreened, home.Path(s.Folder)) {
+		return fmt.Errorf("the router has yet to go through %s after the upgrade: start or restart it, and try again in a while", s.Folder)
+	}
+	handler, agreement, err := handlerOf(dir, s.Service)
+	if err != nil {
+		return err
+	}
+	if at := slices.IndexFunc(agreement.Always, func(p home.Path) bool { return p != s.place && p.Covers(string(s.place)) }); at >= 0 {
+		return fmt.Errorf("all of %s is always allowed: undo that first", printable(filepath.Join(s.Folder, string(agreement.Always[at]))))
+	}
+	// Only a file that has been renamed since it was allowed needs the disk, so a fault there stops nothing else.
+	found, unseen := handler.SurveyOf(string(s.place))
+	files, sums := s.only(found.Telling), map[home.Key]bool{}
+	for _, file := range files {
+		sums[file.Version().Sum] = true
+	}
+	// The notice comes first: alone it only makes older copies of the directory hold more back.
+	if err := dir.Update(func(state *home.State) error { state.Reconsider(s.Folder); return nil }); err != nil {
+		return fmt.Errorf("the files are still allowed: %w", err)
+	}
+	err = dir.Agree(s.Folder, func(a *home.Agreement) {
+		a.Batches = nil
+		a.Always = slices.DeleteFunc(a.Always, func(p home.Path) bool { return s.place.Covers(string(p)) })
+		a.Files = slices.DeleteFunc(a.Files, func(f home.AllowedFile) bool { return sums[f.Sum] || s.place.Covers(string(f.Place)) })
+	})
+	if err != nil {
+		return err
+	}
+	inside := slices.DeleteFunc(slices.Clone(agreement.Files), func(f home.AllowedFile) bool { return !s.place.Covers(string(f.Place)) })
+	if unseen != nil && len(inside) < len(agreement.Files) {
+		return fmt.Errorf("what was allowed in %s is held back, but a file that was allowed elsewhere and moved there is not: %w; run this again once that is mended",
+			printable(filepath.Join(s.Folder, string(s.place))), unseen)
+	}
+	count := cmp.Or(len(files), len(inside)) // they may be out of reach
+	a.sayf("Holding back %s. Readers keep what they have already fetched.", plural(count, "file"))
+	return nil
+}

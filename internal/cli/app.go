@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/network"
+)
+
+// app is what every command shares.
+type app struct {
+	in            *os.File
+	out, progress io.Writer
+	sockets       network.Network // nil = the machine's
+	path          string
+	pathErr       error
+	typed         <-chan string // the terminal's lines, once one has been asked for
+}
+
+func (a *app) open() (*home.Dir, error) {
+	if a.pathErr != nil {
+		return nil, a.pathErr
+	}
+	return home.Open(a.path)
+}
+
+// settings opens the directory and reads its configuration.
+func (a *app) settings() (*home.Dir, home.Config, error) {
+	dir, err := a.open()
+	if err != nil {
+		return nil, home.Config{}, err
+	}
+	config, err := dir.Config()
+	return dir, config, err
+}
+
+// owner opens the directory and reads its blocks and their keys.
+func (a *app) owner() (*home.Dir, home.Config, home.Owner, error) {
+	dir, config, err := a.settings()
+	if err != nil {
+		return nil, config, home.Owner{}, err
+	}
+	owner, err := dir.Owner(config.Network)
+	return dir, config, owner, err
+}
+
+// seededOwner first makes the seed if need be, so that a copy of the keys also covers blocks claimed later.
+func (a *app) seededOwner() (*home.Dir, home.Config, home.Owner, error) {
+	dir, err := a.open()
+	if err == nil {
+		err = dir.EnsureSeed()
+	}
+	if err != nil {
+		return nil, home.Config{}, home.Owner{}, err
+	}
+	return a.owner()
+}
+
+func (a *app) state() (*home.State, error) {
+	dir, err := a.open()
+	if err != nil {
+		return nil, err
+	}
+	return dir.State()
+}
+
+func (a *app) router() control.Client { return control.NewClient(a.path).On(a.network()) }
+
+func (a *app) network() network.Network { return cmp.Or(a.sockets, network.Machine) }
+
+// claimed asks the router which blocks have a claim. Nothing is asked of other routers.
+func (a *app) claimed(ctx context.Context) (func(claim.Address) bool, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	defer cancel()
+	blocks, err := a.router().Blocks(ctx)
+	if err != nil {
+		return nil, withCause(ctx, err)
+	}
+	slices.SortFunc(blocks, claim.Address.Compare)
+	return func(address claim.Address) bool {
+		_, found := slices.BinarySearchFunc(blocks, address, claim.Address.Compare)
+		return found
+	}, nil
+}
+
+// printf writes a line of the result.
+func (a *app) printf(format string, args ...any) { fmt.Fprintf(a.out, format+"\n", args...) }
+
+// sayf writes a line that is no part of the result.
+func (a *app) sayf(format string, args ...any) { fmt.Fprintf(a.progress, format+"\n", args...) }
+
+// answerWait is how long a router may take over a request that does not involve the mesh.
+const answerWait = 30 * time.Second
+
+var errNoAnswer = errors.New("the router does not answer: if it is paused or stuck, restart it")
+
+func (a *app) reload(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	defer cancel()
+	return withCause(ctx, a.router().Reload(ctx))
+}
+
+func (a *app) status(ctx context.Context) (control.Status, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errNoAnswer)
+	defer cancel()
+	status, err := a.router().Status(ctx)
+	return status, withCause(ctx, err)
+}
+
+// withCause replaces a bare "context canceled" with the reason for it.
+func withCause(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// brokenPipes is never read: it only keeps that signal from ending the process.
+var brokenPipes = make(chan os.Signal, 1)
+
+// untilStopped ends at Ctrl-C or a request to terminate, and not when whatever reads the command's output has gone.
+func untilStopped(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	signal.Notify(brokenPipes, syscall.SIGPIPE) // the programs that it starts would inherit Ignore
+	return signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+}

@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func blockCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:     "block",
+		Short:   "List, rename and give up blocks",
+		Long:    "A block is where one of your sites lives: an address in the mesh that your key owns.\n\"wick publish\" and \"wick claim\" make one.",
+		Example: "wick block rename essays drafts",
+	}, blockListCommand(a), blockRenameCommand(a), blockResumeCommand(a), blockGiveUpCommand(a), blockForgetCommand(a))
+}
+
+func blockListCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List your blocks and what they publish",
+		Example: "wick block list",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, _, owner, err := a.owner()
+			if err != nil {
+				return err
+			}
+			status, _ := a.status(cmd.Context()) // with no router, nothing is served
+			return printBlocks(a.out, "", owner, status)
+		},
+	}
+}
+
+func printBlocks(w io.Writer, indent string, owner home.Owner, status control.Status) error {
+	running := map[string]control.Block{}
+	for _, b := range status.Blocks {
+		running[b.Name] = b
+	}
+	rows := newTable(w)
+	for _, name := range owner.Names() {
+		fmt.Fprintf(rows, "%s%s\t%s\t", indent, name, owner.Link(name).Host())
+		b := owner.State.Block(name)
+		if b == nil {
+			fmt.Fprintf(rows, "key only: \"wick claim %s\" serves it\n", home.Quote(name))
+			continue
+		}
+		fmt.Fprintln(rows, condition(b, running))
+		for _, service := range b.Services {
+			fmt.Fprintf(rows, "%s\t  port %s\n", indent, describe(service))
+		}
+		for _, service := range b.Paused {
+			fmt.Fprintf(rows, "%s\t  port %s, paused\n", indent, describe(service))
+		}
+	}
+	return rows.Flush()
+}
+
+func condition(b *home.Block, running map[string]control.Block) string {
+	live, ok := running[b.Name]
+	switch {
+	case b.Standing == home.GivenUp:
+		return "given up"
+	case b.Standing == home.Superseded || live.Superseded:
+		return "superseded"
+	}
+	text := doctor.Condition(live, ok)
+	if b.Public() {
+		text += ", public"
+	}
+	if b.HasPaused() {
+		text += fmt.Sprintf(", paused until \"wick block resume %s\"", home.Quote(b.Name))
+	}
+	if b.Legs != home.DefaultLegs {
+		text += ", " + plural(b.Legs, "leg")
+	}
+	if b.AllGuards {
+		text += ", uses all guards"
+	}
+	if b.StayDark {
+		text += ", stays dark"
+	}
+	return text
+}
+
+func blockRenameCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "rename NAME NEW",
+		Short:             "Change a block's local name; its links stay",
+		Example:           "wick block rename essays drafts",
+		Args:              arguments(2, 2),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			names, err := cleanBlockNames(args)
+			if err != nil {
+				return err
+			}
+			return a.changeBlocks(cmd.Context(), func(owner home.Owner) error { return owner.Rename(names[0], names[len(names)-1]) })
+		},
+	}
+}
+
+func blockResumeCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "resume NAME",
+		Short: "Publish the ports and readers' links that a restore has paused",
+		Long: "Publish the ports and readers' links that a restore or rekey has paused. First look at\n" +
+			"\"wick block list\" and \"wick link list\": here a port may belong to another program.",
+		Example:           "wick block resume essays",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a.soundOut(a.path)
+			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error { return a.resume(s, b, b) })
+		},
+	}
+}
+
+// resume publishes the paused parts of a block, but no port that wanted lacks.
+func (a *app) resume(state *home.State, b, wanted *home.Block) error {
+	if err := a.checkFolders(state, b, b.Paused); err != nil {
+		return err
+	}
+	b.ResumeAs(wanted)
+	return nil
+}
+
+// checkFolders holds restored folders to the rules of "wick publish", which on this router they have not yet met.
+func (a *app) checkFolders(state *home.State, b *home.Block, services []home.Service) error {
+	for _, service := range services {
+		if service.Folder == "" {
+			continue
+		}
+		if err := a.checkPublishable(state, service.Folder); err != nil {
+			return fmt.Errorf("%w: first run \"wick unserve %s %d\"", err, home.Quote(b.Name), service.Port)
+		}
+	}
+	return nil
+}
+
+func blockGiveUpCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "give-up NAME",
+		Short: "Stop serving a block, but keep it yours",
+		Long: "Stop serving a block. Nobody else can take its link, and \"wick claim NAME\" brings it\n" +
+			"back. If another router serves it too, rekey first.",
+		Example:           "wick block give-up essays",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.changeNamed(cmd.Context(), args[0], func(s *home.State, b *home.Block) error {
+				if b.Standing == home.Held && s.Following(b.Address) == nil && slices.ContainsFunc(b.Holders, home.Holder.Joined) {
+					return fmt.Errorf("other holders would go on serving %s: first shut them off with \"wick rekey %s\"", b.Name, home.Quote(b.Name))
+				}
+				if b.Standing == home.Superseded {
+					return fmt.Errorf("another router has the newest claim on %s: give it up there, and run \"wick block forget %s\" here", b.Name, home.Quote(b.Name))
+				}
+				s.GiveUp(b)
+				return nil
+			})
+		},
+	}
+}
+
+func blockForgetCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "forget NAME",
+		Short: "Remove a block from this router only",
+		Long: "Remove a block and its key from this router. Other routers that serve it carry on.\n" +
+			"Your backup or recovery phrase can bring it back.",
+		Example:           "wick block forget essays",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := home.CleanName("block", args[0])
+			if err != nil {
+				return err
+			}
+			return a.changeBlocks(cmd.Context(), func(owner home.Owner) error { return owner.Forget(name) })
+		},
+	}
+}

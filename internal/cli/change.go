@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// change updates the state, and has a running router take it up.
+func (a *app) change(ctx context.Context, change func(*home.State) error) error {
+	dir, err := a.open()
+	if err != nil {
+		return err
+	}
+	before := a.withdrawals()
+	var narrowed []string
+	if err := dir.Update(func(s *home.State) error {
+		had := breadths(s)
+		err := change(s)
+		for name, has := range breadths(s) {
+			if has < had[name] {
+				narrowed = append(narrowed, name)
+			}
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := a.applySince(ctx, before); err != nil {
+		return err
+	}
+	return a.checkNewest(ctx, narrowed)
+}
+
+// breadths counts each block's ports, readers and holders, by its name.
+func breadths(s *home.State) map[string]int {
+	counts := map[string]int{}
+	for i := range s.Blocks {
+		b := &s.Blocks[i]
+		counts[b.Name] = len(b.Services) + len(b.Paused) + len(b.Links.Readers) + len(b.Holders)
+	}
+	return counts
+}
+
+// checkNewest fails if something was taken from a block whose claim has been replaced. The
+// router with the newer claim has its own ports and links, so it need not follow this one.
+func (a *app) checkNewest(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	status, err := a.status(ctx)
+	for err == nil && friendUp(status) && !status.CaughtUp {
+		time.Sleep(startInterval)
+		status, err = a.status(ctx)
+	}
+	state, err := a.state()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		b := state.Block(name)
+		if b != nil && b.Standing == home.Superseded || slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }) {
+			return fmt.Errorf("that is done on this router only, which no longer serves %s. The router with the newer claim may go on as before:"+
+				" run this command there, or take the block back with \"wick rekey %s\"", name, home.Quote(name))
+		}
+	}
+	return nil
+}
+
+// apply has a running router read its directory again. One that starts later reads it anyway.
+// A router applies all that it can, so if it still answers, its complaint is about
+// something else, such as a forward whose port is taken, and fails no command.
+func (a *app) apply(ctx context.Context) error {
+	err := a.applyAll(ctx)
+	if err == nil || errors.Is(err, errNoAnswer) || errors.Is(err, control.ErrNoSocket) || errors.Is(err, control.ErrStale) {
+		return err
+	}
+	if status, silent := a.status(ctx); silent != nil {
+		return err
+	} else if status.OtherRelease {
+		return errors.New("the change is written, but not in effect, because another release of wick runs the router: restart it")
+	}
+	a.sayf("Note: %v", errors.Unwrap(err))
+	return nil
+}
+
+// applySince is apply for a change that may have taken a grant back, given the withdrawals
+// before it. If it has, this waits until a friend has stored the notice, or says that none has.
+func (a *app) applySince(ctx context.Context, before int) error {
+	if err := a.apply(ctx); err != nil || a.withdrawals() <= before {
+		return err
+	}
+	if err := a.awaitWithdrawals(ctx); err != nil {
+		a.sayf("Note: no friend has stored this change yet: %v.\n"+
+			"Until one has, a second holder does not know of it, and an older copy of this directory would undo it.", err)
+	}
+	return nil
+}
+
+// withdrawals counts the notices that the state has for the mesh. None is ever dropped.
+func (a *app) withdrawals() int {
+	state, err := a.state()
+	if err != nil {
+		return 0 // no change succeeds either
+	}
+	return len(state.Withdrawn)
+}
+
+// awaitWithdrawals waits while there is hope. The router keeps trying after that.
+func (a *app) awaitWithdrawals(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mesh does not answer"))
+	defer cancel()
+	for ; ; time.Sleep(startInterval) {
+		switch status, err := a.status(ctx); {
+		case err != nil || status.Untold == 0:
+			return withCause(ctx, err)
+		case len(status.Friends) == 0:
+			return errors.New("you have no friends")
+		case !friendUp(status):
+			return errNoFriendUp
+		}
+	}
+}
+
+// applyAll is apply for a change that the router may refuse.
+func (a *app) applyAll(ctx context.Context) error {
+	if err := a.reload(ctx); err != nil && !errors.Is(err, control.ErrNotRunning) {
+		return fmt.Errorf("the change is written, but not all is in effect: %w", err)
+	}
+	return nil
+}
+
+// checkNetwork keeps a claim of one network from a router that has yet to leave another.
+func (a *app) checkNetwork(ctx context.Context, config home.Config) error {
+	if state, err := a.state(); err != nil || len(state.Blocks) > 0 { // no command changes the network of those
+		return nil
+	}
+	if status, err := a.status(ctx); err == nil && status.Network != config.Network {
+		return fmt.Errorf("nothing was changed, since the router still runs on the network %q, and not on %q: restart it, and run this again", status.Network, config.Network)
+	}
+	return nil
+}
+
+// changeBlocks updates blocks and their keys, and has a running router take that up.
+func (a *app) changeBlocks(ctx context.Context, change func(home.Owner) error) error {
+	dir, config, err := a.settings()
+	if err != nil {
+		return err
+	}
+	if err := a.checkNetwork(ctx, config); err != nil {
+		return err
+	}
+	before := a.withdrawals()
+	if err := dir.UpdateOwner(config.Network, change); err != nil {
+		return err
+	}
+	return a.applySince(ctx, before)
+}
+
+func (a *app) changeBlock(ctx context.Context, typed string, change func(*home.Block) error) error {
+	return a.changeNamed(ctx, typed, func(_ *home.State, b *home.Block) error { return change(b) })
+}
+
+func (a *app) changeNamed(ctx context.Context, typed string, change func(*home.State, *home.Block) error) error {
+	name, err := home.CleanName("block", typed)
+	if err != nil {
+		return err
+	}
+	return a.change(ctx, func(s *home.State) error {
+		if b := s.Block(name); b != nil {
+			return change(s, b)
+		}
+		return home.NoSuchBlock(name)
+	})
+}
+
+// changeOwnBlock is changeBlock for what only a block's first holder decides.
+func (a *app) changeOwnBlock(ctx context.Context, typed string, change func(*home.State, *home.Block) error) error {
+	return a.changeNamed(ctx, typed, func(s *home.State, b *home.Block) error {
+		if err := s.CheckFirst(b); err != nil {
+			return err
+		}
+		return change(s, b)
+	})
+}

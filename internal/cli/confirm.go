@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func confirmCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "confirm FOLDER",
+		Short: "Go on with a published folder as it is, though files seem lost",
+		Long: "Say that a published folder is as you want it. When it seems to have lost its disk, or to have\n" +
+			"come back from an old one, followers and mirrors keep their files, and \"wick status\" says so.\n" +
+			"After this they take the folder as it is now. A block's name or link stands for all its folders.\n" +
+			"On a second router whose copy is out of date, it has that copy served all the same.",
+		Example: "wick confirm ~/essays",
+		Args:    arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			state, err := a.state()
+			if err != nil {
+				return err
+			}
+			if served, err := a.confirmCopies(cmd.Context(), state, args[0]); served || err != nil {
+				return err
+			}
+			folders, err := foldersMeant(state, args[0])
+			if err != nil {
+				return err
+			}
+			for _, folder := range folders {
+				switch wasHeld, err := a.router().Confirm(cmd.Context(), folder); {
+				case err != nil:
+					return fmt.Errorf("%s is not confirmed: %w", folder, err)
+				case wasHeld:
+					a.sayf("Followers and mirrors now take %s as it is.", folder)
+				default:
+					a.sayf("The router knows of nothing that %s has lost, so nothing has changed.", folder)
+				}
+				mirror.EndMending(folder)
+			}
+			return nil
+		},
+	}
+}
+
+// confirmCopies has a follower serve the copies that are meant although they are out of date, and reports whether any was.
+func (a *app) confirmCopies(ctx context.Context, state *home.State, typed string) (served bool, _ error) {
+	path, err := filepath.Abs(typed)
+	if err != nil {
+		return false, err
+	}
+	for _, f := range state.Follows {
+		b := state.BlockAt(f.Link.Block)
+		for _, s := range f.Copies() {
+			if b == nil || !slices.Contains(b.Services, s) || b != blockMeant(state, typed) && !sameFolder(s.Folder, path) {
+				continue
+			}
+			wasHeld, err := a.router().Confirm(ctx, s.Folder)
+			if err != nil {
+				return served, fmt.Errorf("%s is not confirmed: %w", s.Folder, err)
+			} else if wasHeld {
+				served = true
+				a.sayf("%s now takes the files of the first holder, and is served as it is while no holder with later ones is within reach.", s.Folder)
+			}
+		}
+	}
+	return served, nil
+}
+
+// foldersMeant returns the paths under which a folder is published, or else all of a block's.
+func foldersMeant(state *home.State, typed string) ([]string, error) {
+	path, err := filepath.Abs(typed)
+	if err != nil {
+		return nil, err
+	}
+	soundOut(state, path)
+	var byPath, byName []string
+	named := blockMeant(state, typed)
+	for i := range state.Blocks {
+		b := &state.Blocks[i]
+		for _, s := range b.Services {
+			same := s.Folder != "" && sameFolder(s.Folder, path)
+			if err := state.CheckFirst(b); err != nil && (same || b == named) {
+				return nil, err
+			} else if same {
+				byPath = append(byPath, s.Folder)
+			} else if s.Folder != "" && b == named {
+				byName = append(byName, s.Folder)
+			}
+		}
+	}
+	if len(byPath) == 0 {
+		byPath = byName
+	}
+	if len(byPath) == 0 {
+		return nil, fmt.Errorf("%s is not published as a folder or file: \"wick block list\" shows what is", home.Redact(typed))
+	}
+	slices.Sort(byPath)
+	return slices.Compact(byPath), nil
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func forwardCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:     "forward",
+		Short:   "Forward local ports to sites",
+		Long:    "A forward makes one port of a site appear on a port of this machine, for programs\nthat know no proxy. It lasts until you remove it. For ssh, use \"wick connect\".",
+		Example: "wick forward add 8730 ada.wick:873\nrsync -a rsync://localhost:8730/essays/ essays/",
+	}, forwardAddCommand(a), forwardRemoveCommand(a), &cobra.Command{
+		Use:     "list",
+		Short:   "List forwards",
+		Example: "wick forward list",
+		Args:    arguments(0, 0),
+		RunE: a.list(func(s *home.State) []string {
+			return collect(s.Forwards, func(f home.Forward) string { return fmt.Sprintf("%s\t%s:%d", localEnd(f), f.Host, f.Port) })
+		}),
+	})
+}
+
+// localEnd names a forward in the form that parseLocalEnd reads.
+func localEnd(f home.Forward) string {
+	if f.UDP {
+		return f.Listen + "/udp"
+	}
+	return f.Listen
+}
+
+// parseLocalEnd reads [HOST:]PORT[/udp]. Only a host that is spelled out can be other than loopback.
+func parseLocalEnd(typed string, udp bool) (f home.Forward, err error) {
+	typed, marked := cutProtocol(typed)
+	f.UDP = udp || marked
+	f.Listen, err = home.CleanListen(strings.TrimPrefix(typed, ":"), "127.0.0.1")
+	if err == nil && strings.HasSuffix(f.Listen, ":0") {
+		_, err = parsePort("0")
+	}
+	return f, err
+}
+
+func forwardAddCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "add LOCALPORT LINK:PORT",
+		Short:   "Forward a local port",
+		Example: "wick forward add 8730 ada.wick:873\nwick forward add 5353/udp ada.wick:53",
+		Args:    arguments(2, 3),
+	}
+	udp := udpFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var marked bool
+		args[len(args)-1], marked = cutProtocol(args[len(args)-1])
+		f, err := parseLocalEnd(args[0], *udp || marked)
+		if err != nil {
+			return err
+		}
+		return a.change(cmd.Context(), func(s *home.State) error {
+			if f.Host, f.Port, err = resolveService(s, args[1:]); err != nil {
+				return err
+			}
+			if err := refusePublished(s, home.Config{}, f); err != nil {
+				return err
+			}
+			if !removeForward(s, f) {
+				if err := doctor.CanListen(a.network(), f.Listen, f.UDP); err != nil {
+					return fmt.Errorf("%w: choose another local port, since %s", err, home.WhyCannotListen(f.Listen, err, "wick forward add %s LINK:PORT"))
+				}
+			}
+			s.Forwards = append(s.Forwards, f)
+			return nil
+		})
+	}
+	return cmd
+}
+
+// removeForward removes the forward with the same local end as f.
+func removeForward(s *home.State, f home.Forward) (found bool) {
+	before := len(s.Forwards)
+	s.Forwards = slices.DeleteFunc(s.Forwards, func(other home.Forward) bool { return localEnd(other) == localEnd(f) })
+	return len(s.Forwards) < before
+}
+
+func forwardRemoveCommand(a *app) *cobra.Command {
+	forwarded := func(s *home.State) []string { return collect(s.Forwards, localEnd) }
+	cmd := &cobra.Command{
+		Use:               "remove LOCALPORT",
+		Short:             "Stop forwarding a port",
+		Example:           "wick forward remove 8730",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, forwarded),
+	}
+	udp := udpFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		f, err := parseLocalEnd(args[0], *udp)
+		if err != nil {
+			return err
+		}
+		return a.change(cmd.Context(), func(s *home.State) error {
+			if !removeForward(s, f) {
+				return fmt.Errorf("%s is not forwarded; these are: %s", localEnd(f), orElse(forwarded(s), "none"))
+			}
+			return nil
+		})
+	}
+	return cmd
+}

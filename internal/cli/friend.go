@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/doctor"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/member/card"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func friendCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:     "friend",
+		Short:   "Add, remove and list friends",
+		Long:    "Friends are the routers that yours connects to. Each side must add the other.\nThree to eight make a steady connection.",
+		Example: "wick friend add ada wickcard1...",
+	}, friendAddCommand(a), friendRemoveCommand(a), friendListCommand(a))
+}
+
+func friendAddCommand(a *app) *cobra.Command {
+	var at []string
+	cmd := &cobra.Command{
+		Use:   "add NAME [CARD]",
+		Short: "Add a friend, or update their address",
+		Long: "Add a friend, or update their address. NAME is for you alone. Without CARD, wick\n" +
+			"reads it from standard input: paste it with its line breaks, or pipe in the whole mail.",
+		Example: "wick friend add ada wickcard1...\nwick friend add ada < mail.txt",
+		Args:    arguments(1, unlimited),
+	}
+	cmd.Flags().StringSliceVar(&at, "at", nil, "reach them at `HOST:PORT` instead of the card's address, or \"none\"")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if _, err := card.Parse(args[0]); err == nil {
+			return usageError(cmd, "give your friend a name before the card")
+		}
+		name, err := home.CleanName("friend", args[0])
+		if err != nil {
+			return err
+		}
+		dir, config, err := a.settings()
+		if err != nil {
+			return err
+		}
+		own := node.TunnelKey(dir.Secret()).Public()
+		theirs, err := a.readCard(strings.Join(args[1:], " "), own)
+		switch {
+		case err != nil:
+			return err
+		case theirs.Network != config.Network:
+			return fmt.Errorf("that card is for the network %q, and you are on %q: one of you must run \"wick set network NAME\", and restart a running router", theirs.Network, config.Network)
+		case theirs.Key == own:
+			return errors.New("that is your own card: add your friend's. If they run a copy of your directory, they need \"wick renew\" first")
+		}
+		addresses, err := chooseAddresses(at, theirs.Addresses)
+		if err != nil {
+			return err
+		}
+		mesh := a.news(cmd.Context())
+		if err := a.change(cmd.Context(), func(s *home.State) error {
+			s.ConfirmFriend(home.Key(theirs.Key), mesh)
+			return s.AddFriend(name, home.Key(theirs.Key), addresses)
+		}); err != nil {
+			return err
+		}
+		a.sayf("Added %s (%s). The tunnel comes up once they have added your card too.", name, orElse(addresses, "waiting for their call"))
+		return nil
+	}
+	return cmd
+}
+
+func (a *app) readCard(text string, own tunnel.PublicKey) (card.Card, error) {
+	if text != "" && text != "-" {
+		return findCard(text, own)
+	}
+	text, err := a.readPasted("Paste your friend's card, and press Enter (twice to give up):", maxMail, func(text string) bool {
+		_, err := findCard(text, own)
+		return err == nil || errors.Is(err, card.ErrTypo)
+	})
+	if err != nil {
+		return card.Card{}, err
+	}
+	return findCard(text, own)
+}
+
+// findCard returns the first reading's card, or else the first reason that says more than that there is none.
+func findCard(text string, own tunnel.PublicKey) (card.Card, error) {
+	if len(text) > maxMail {
+		return card.Card{}, card.ErrTooLong
+	}
+	failure := card.ErrMissing
+	for _, reading := range readings(text) {
+		found, err := card.ParseReply(reading, &own)
+		if err == nil || errors.Is(err, card.ErrSeveral) {
+			return found, err
+		}
+		if errors.Is(failure, card.ErrMissing) {
+			failure = err
+		}
+	}
+	return card.Card{}, failure
+}
+
+func friendRemoveCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "remove NAME",
+		Short:             "Close the tunnel to a friend",
+		Example:           "wick friend remove ada",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, friendNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := home.CleanName("friend", args[0])
+			if err != nil {
+				return err
+			}
+			return a.change(cmd.Context(), func(s *home.State) error {
+				if s.Friend(name) == nil {
+					return noSuchFriend(s, name)
+				}
+				s.Friends = slices.DeleteFunc(s.Friends, func(f home.Friend) bool { return f.Name == name })
+				return nil
+			})
+		},
+	}
+}
+
+func noSuchFriend(s *home.State, name string) error {
+	return fmt.Errorf("you have no friend named %q; your friends are: %s", name, orElse(friendNames(s), "none"))
+}
+
+func friendListCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List friends, and whether each is up",
+		Example: "wick friend list",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			state, err := a.state()
+			if err != nil {
+				return err
+			}
+			status, _ := a.status(cmd.Context()) // with no router, every friend is down
+			return printFriends(a.out, "", state, status)
+		},
+	}
+}
+
+func printFriends(w io.Writer, indent string, state *home.State, status control.Status) error {
+	rows := newTable(w)
+	for _, friend := range state.Friends {
+		condition := "down"
+		if i := slices.IndexFunc(status.Friends, func(f control.Friend) bool { return f.Name == friend.Name && f.Up }); i >= 0 {
+			condition = fmt.Sprintf("%s, %.0f ms", doctor.Tunnel(status.Friends[i]), status.Friends[i].RTTMillis)
+		}
+		fmt.Fprintf(rows, "%s%s\t%s\t%s\n", indent, friend.Name, condition, orElse(friend.Addresses, "no address: they call you"))
+	}
+	return rows.Flush()
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"errors"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func initCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "init",
+		Short:   "Make a router, and print its card",
+		Example: "wick init --address home.example.org:7465 --uplink 20",
+		Args:    arguments(0, 0),
+	}
+	flags := []struct{ flag, setting, help string }{
+		{"listen", "listen", "`HOST:PORT` for friends (default :7465)"},
+		{"address", "public_addresses", "the `HOST:PORT` to put on your card (default: ask your gateway)"},
+		{"proxy", "proxy", "`HOST:PORT` of the proxy for reading (default 127.0.0.1:7466)"},
+		{"proxy-password", "proxy_password", "its `PASSWORD`, without which other machines may not use it"},
+		{"network", "network", "`NAME` of the mesh to join (default lanternwick)"},
+		{"uplink", "uplink_mbit", "your upload speed in `MBIT`/s"},
+	}
+	cmd.Flags().SortFlags = false
+	for _, f := range flags {
+		cmd.Flags().String(f.flag, "", f.help)
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config := home.DefaultConfig()
+		var chosen []home.Setting
+		for _, f := range flags {
+			if flag := cmd.Flags().Lookup(f.flag); flag.Changed {
+				setting, err := home.FindSetting(f.setting)
+				if err == nil {
+					err = setting.Assign(&config, flag.Value.String())
+				}
+				if err != nil {
+					return err
+				}
+				chosen = append(chosen, setting)
+			}
+		}
+		if config.CheckProxy() != nil {
+			return errors.New("a proxy that other machines can reach needs a password: add --proxy-password, or leave --proxy out")
+		}
+		dir, err := a.create(config, chosen...)
+		if err != nil {
+			return err
+		}
+		a.sayf("Made a router in %s. Send this card to a friend:", dir.Path(""))
+		if err := a.printCard(nil); err != nil {
+			return err
+		}
+		a.sayf("Next: add theirs with \"wick friend add NAME CARD\", then start the router with \"wick service install\".")
+		a.sayf("If you will publish, first put your keys on paper and off this machine: \"wick keys remove\".")
+		return nil
+	}
+	return cmd
+}
+
+func (a *app) create(config home.Config, chosen ...home.Setting) (*home.Dir, error) {
+	if a.pathErr != nil {
+		return nil, a.pathErr
+	}
+	// A card must stay true, so port 0 is settled once and not at every start.
+	if host, port, _ := net.SplitHostPort(config.Listen); port == "0" {
+		socket, err := net.ListenPacket("udp", config.Listen)
+		if err != nil {
+			return nil, err
+		}
+		_, port, _ = net.SplitHostPort(socket.LocalAddr().String())
+		config.Listen = net.JoinHostPort(host, port)
+		socket.Close()
+	}
+	return home.Create(a.path, config, chosen...)
+}

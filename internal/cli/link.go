@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func linkCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:   "link",
+		Short: "Give each reader a link that you can revoke",
+		Long: "An unlisted block opens only to those who have one of its links. Its main link cannot be\n" +
+			"revoked alone, so keep that one, and give each reader a link of their own.",
+		Example: "wick link add essays ada\nwick link remove essays ada",
+	}, linkAddCommand(a), linkRemoveCommand(a), linkListCommand(a))
+}
+
+func linkAddCommand(a *app) *cobra.Command {
+	var old string
+	cmd := &cobra.Command{
+		Use:   "add NAME READER",
+		Short: "Print a reader's own link to a block",
+		Long: "Print a reader's own link to your block NAME, and make it if they have none. READER is\n" +
+			"a name that only the block's routers and the programs that they publish can see.\n" +
+			"After a recovery from paper, the same READER brings the same link back.",
+		Example:           "wick link add essays ada",
+		Args:              arguments(2, 2),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+	}
+	cmd.Flags().StringVar(&old, "link", "", "let in this old `LINK`, which the reader has sent you")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		reader, err := home.CleanName("reader", args[1])
+		if err != nil {
+			return err
+		}
+		_, _, owner, keysErr := a.owner()
+		if owner.State == nil {
+			return keysErr
+		}
+		mesh := a.newsWithin(cmd.Context(), friendGrace)
+		var link claim.Link
+		if old != "" {
+			if old, err = resolve(owner.State, old); err != nil {
+				return err
+			}
+			link, _ = claim.ParseLink(old) // it has been resolved
+		}
+		lasting, spare := true, false
+		if err := a.changeOwnBlock(cmd.Context(), args[0], func(s *home.State, b *home.Block) (err error) {
+			if old != "" {
+				return b.AdoptReader(reader, link, mesh)
+			}
+			learnReaderKey(owner, keysErr, b)
+			lasting = b.Links.ReaderKey != home.Key{}
+			link, spare, err = s.LinkFor(b, reader, mesh)
+			return err
+		}); err != nil {
+			return err
+		}
+		switch {
+		case spare:
+			a.sayf("This directory is a copy, and its router has yet to learn what was revoked since. So this is a further link for %s,\n"+
+				"which your phrase alone cannot bring back. Their usual one works too, unless it was revoked.", reader)
+		case !mesh.Current:
+			a.sayf("The mesh could not be asked whether this link was revoked elsewhere. If it was, it will not work, and \"wick status\" will say so.")
+		}
+		if !lasting && !spare {
+			a.sayf("Your phrase alone cannot bring this link back, so keep a backup. It can for those that you make after \"wick rekey %s --phrase\".", home.Quote(args[0]))
+		}
+		a.printf("%s", link.Host())
+		return nil
+	}
+	return cmd
+}
+
+// learnReaderKey lets the phrase find the links and revocations of a block that an older release claimed, if its key is here.
+func learnReaderKey(owner home.Owner, keysErr error, b *home.Block) {
+	if keysErr != nil {
+		return
+	}
+	if key, ok := owner.Ring.KeyOf(owner.Network, b); ok {
+		b.LearnReaderKey(owner.Network, key)
+	}
+}
+
+func linkRemoveCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NAME READER",
+		Short: "Revoke a reader's link, and end their connections",
+		Long: "Revoke a reader's link for good, and end their open connections. The mesh tells\n" +
+			"every other router that serves the block, also one that is off now.",
+		Example:           "wick link remove essays ada",
+		Args:              arguments(2, 2),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			reader, err := home.CleanName("reader", args[1])
+			if err != nil {
+				return err
+			}
+			var block *home.Block
+			_, _, owner, keysErr := a.owner()
+			if err := a.changeBlock(cmd.Context(), args[0], func(b *home.Block) error {
+				learnReaderKey(owner, keysErr, b)
+				if block = b; !b.RemoveReader(reader) {
+					readers := collect(b.Links.Readers, func(r home.Reader) string { return r.Name })
+					return fmt.Errorf("%s has no link for %q; it has links for: %s", b.Name, reader, orElse(readers, "nobody"))
+				}
+				return nil
+			}); err != nil {
+				return err
+			}
+			if block.Public() {
+				a.sayf("Revoked, but %s is public, so anyone can still visit it. To change that, run \"wick claim %s --unlisted\".", block.Name, home.Quote(block.Name))
+			} else if err := a.awaitTold(cmd.Context(), block.Name); err != nil {
+				a.sayf("Revoked here, but the mesh has not been told yet: %v.\nUntil this router has a friend up, any other that serves %s accepts the link.", err, block.Name)
+			} else {
+				a.sayf("Revoked, here and at any other router that serves %s.", block.Name)
+			}
+			return nil
+		},
+	}
+}
+
+// awaitTold waits until the mesh has saved a block's revocations, while there is hope of that.
+func (a *app) awaitTold(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mesh does not answer"))
+	defer cancel()
+	for ; ; time.Sleep(startInterval) {
+		status, err := a.status(ctx)
+		switch {
+		case err != nil:
+			return withCause(ctx, err)
+		case !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name }):
+			return errors.New("the block is given up")
+		case slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }):
+			return control.ErrSuperseded
+		case !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Untold > 0 }):
+			return nil
+		case !friendUp(status):
+			return errNoFriendUp
+		}
+	}
+}
+
+func linkListCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "list [NAME]",
+		Short:             "List the links to a block, or to all of yours",
+		Example:           "wick link list essays",
+		Args:              arguments(0, 1),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(_ *cobra.Command, args []string) error {
+			names, err := cleanBlockNames(args)
+			if err != nil {
+				return err
+			}
+			state, err := a.state()
+			if err != nil {
+				return err
+			}
+			if len(names) == 0 {
+				names = blockNames(state)
+			}
+			rows := newTable(a.out)
+			for _, name := range names {
+				b := state.Block(name)
+				if b == nil {
+					return home.NoSuchBlock(name)
+				}
+				fmt.Fprintf(rows, "%s\t(%s)\t%s\n", name, either(b.Public(), "public", "main"), b.Host())
+				for _, r := range b.Links.Readers {
+					fmt.Fprintf(rows, "%s\t%s%s\t%s\n", name, r.Name, either(r.Paused, " (paused)", ""), r.Link.Host())
+				}
+			}
+			return rows.Flush()
+		},
+	}
+}
+
+func either(condition bool, yes, no string) string {
+	if condition {
+		return yes
+	}
+	return no
+}
+
+// sayListing tells in one line who can visit a block.
+func (a *app) sayListing(b *home.Block) {
+	if b.Standing == home.GivenUp {
+		return
+	}
+	if b.Public() {
+		a.sayf("%s is public: every member of the network can find it and visit it.", b.Name)
+	} else {
+		a.sayf("%s is unlisted: its link is secret, and only those who have it can visit.", b.Name)
+	}
+}
+
+// sayPaused tells what a block would publish once it is resumed.
+func (a *app) sayPaused(b *home.Block) {
+	if !b.HasPaused() {
+		return
+	}
+	a.sayf("These parts of %s are paused, as they may be out of date or meant for another machine:", b.Name)
+	for _, service := range b.Paused {
+		a.sayf("  port %s", describe(service))
+	}
+	for _, r := range b.Links.Readers {
+		if r.Paused {
+			a.sayf("  the link of %s", r.Name)
+		}
+	}
+	a.sayf("Drop those that you do not want with \"wick unserve\" or \"wick link remove\", then run \"wick block resume %s\".", home.Quote(b.Name))
+}

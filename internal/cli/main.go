@@ -1,0 +1,88 @@
+// Package cli is the commands of wick. docs/commands.md describes each.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/network"
+)
+
+const rootHelp = `wick joins a private mesh of friends, in which members publish sites that do not lead back to them.
+
+Join    init, card, friend, run    make a router, swap cards with a friend, start it
+        service                    keep the router running in the background
+Host    publish, unpublish, allow  put a folder on the mesh or take it off; release a held-back file
+        claim, serve, unserve      make a block for a site, and publish a program there
+        block, link, holder        manage blocks; give readers links; add a second router
+Read    browse, nickname           a browser for the mesh; a short name for a long link
+        mirror                     make a verified copy of a published folder
+        forward, connect, tun      reach a site with ssh, git or any other program
+Keys    backup, restore, keys      keep your blocks safe: in a file, on paper, off the router
+        rekey, renew               take a block back; give a copied router its own identity
+Check   status, page, doctor, ping what works, and what to do if not
+Other   set, reload, confirm, demo, version, completion, manual
+
+"wick help COMMAND" tells more. Each takes --dir DIR (default $WICK_DIR, or ~/.config/wick).
+
+Example:
+  wick init                        # prints your card: send it to a friend
+  wick friend add ada wickcard1... # their card
+  wick service install             # starts the router, now and at every login
+  wick keys remove                 # moves your keys onto paper
+  wick publish ~/essays --phrase   # prints your site's link
+`
+
+// Main runs the process's command, and exits.
+func Main() {
+	hideLinks()
+	os.Exit(Run(context.Background(), network.Machine, os.Stdout, os.Stderr, os.Args[1:]))
+}
+
+// Run runs one command, and returns its exit code.
+func Run(ctx context.Context, sockets network.Network, out, progress io.Writer, args []string) int {
+	a := &app{in: os.Stdin, out: out, progress: progress, sockets: sockets}
+	root := rootCommand(a)
+	root.SetArgs(plainFlags(root, args))
+	if err := root.ExecuteContext(ctx); err != nil {
+		a.sayf("wick: %v", err)
+		return 1
+	}
+	return 0
+}
+
+func rootCommand(a *app) *cobra.Command {
+	root := &cobra.Command{
+		Use: "wick", Version: versionText(), SilenceErrors: true, SilenceUsage: true,
+		PersistentPreRun: func(*cobra.Command, []string) {
+			if a.path == "" {
+				a.path, a.pathErr = home.DefaultPath()
+			}
+		},
+	}
+	root.PersistentFlags().StringVar(&a.path, "dir", "", "the router's `DIR`ectory")
+	_ = root.MarkPersistentFlagDirname("dir") // fails only for an unknown flag
+	root.AddCommand(
+		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
+		publishCommand(a), unpublishCommand(a), allowCommand(a), confirmCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a),
+		blockCommand(a), linkCommand(a), holderCommand(a),
+		browseCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
+		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
+		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),
+		setCommand(a), reloadCommand(a), demoCommand(a), versionCommand(a), manualCommand(a),
+	)
+	root.InitDefaultCompletionCmd()
+	if completion, _, err := root.Find([]string{"completion"}); err == nil {
+		completion.Use, completion.Long = "completion SHELL", "Print a script that completes commands and names in your shell."
+		completion.Example = "source <(wick completion bash)"
+	}
+	root.SetVersionTemplate("{{.Version}}\n")
+	root.SetHelpFunc(func(cmd *cobra.Command, _ []string) { fmt.Fprint(a.out, help(cmd)) })
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, err.Error()) })
+	return root
+}

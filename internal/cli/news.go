@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// news returns what the router knows of the mesh now. A stopped router knows nothing.
+func (a *app) news(ctx context.Context) home.Mesh { return a.newsWithin(ctx, 0) }
+
+// newsWithin is news that gives a running router some time to catch up.
+func (a *app) newsWithin(ctx context.Context, patience time.Duration) (mesh home.Mesh) {
+	_, config, err := a.settings()
+	if mesh.Network = claim.NetworkNamed(config.Network); err != nil {
+		return mesh
+	}
+	for began := time.Now(); ; time.Sleep(startInterval) {
+		status, err := a.status(ctx)
+		if err != nil {
+			return mesh
+		}
+		if current := status.CaughtUp && friendUp(status); current || len(status.Friends) == 0 || time.Since(began) >= patience {
+			mesh.Has, err = a.claimed(ctx)
+			mesh.Current = current && err == nil
+			return mesh
+		}
+	}
+}
+
+// A publication is a service that the member has asked for.
+type publication struct {
+	home.Service
+	listSaid bool // the member has said whether to list its files
+}
+
+// publish puts a service on a block. Files that take the place of a backup's unlisted ones stay unlisted, whatever their path is here.
+func (a *app) publish(s *home.State, b *home.Block, p publication, mesh home.Mesh) {
+	if p.Listed && !p.listSaid && slices.ContainsFunc(b.Paused, func(was home.Service) bool { return was.SamePort(p.Service) && was.Folder != "" && !was.Listed }) {
+		p.Listed = false
+		a.sayf("No list of files is given after all, as %s gave none before. To give one, use \"wick publish --list\".", b.Name)
+	}
+	b.Publish(p.Service)
+	s.ConfirmPort(b, p.Service, p.listSaid, mesh)
+}
+
+// printLosses shows what the mesh's notices have taken from this router.
+func (a *app) printLosses(state *home.State) {
+	if len(state.Losses) > 0 {
+		a.printf("\nTaken back on another router, or on a later copy of this disk (add again what you still want)")
+	}
+	for _, loss := range state.Losses {
+		if b := state.BlockAt(loss.Block.Block); b != nil {
+			a.printf("  %s: %s", b.Name, printable(loss.What))
+		} else {
+			a.printf("  %s", loss.What)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func nicknameCommand(a *app) *cobra.Command {
+	return group(&cobra.Command{
+		Use:   "nickname",
+		Short: "Give short names to long links",
+		Long: "A nickname lets NAME.wick stand for a long link, on this router only.\n" +
+			"It may be in any script.",
+		Example: "wick nickname add library LINK\nwick browse library",
+	}, nicknameAddCommand(a), nicknameRemoveCommand(a), &cobra.Command{
+		Use:     "list",
+		Short:   "List nicknames",
+		Example: "wick nickname list",
+		Args:    arguments(0, 0),
+		RunE: a.list(func(s *home.State) []string {
+			return collect(s.Nicknames, func(n home.Nickname) string { return n.Name + claim.Suffix + "\t" + n.Host })
+		}),
+	})
+}
+
+func nicknameAddCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "add NAME LINK",
+		Short:   "Let NAME.wick stand for LINK",
+		Example: "wick nickname add library LINK",
+		Args:    arguments(2, unlimited),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := home.CleanNickname(args[0])
+			if err != nil {
+				return err
+			}
+			return a.change(cmd.Context(), func(s *home.State) error {
+				host, err := resolve(s, strings.Join(args[1:], " ")) // a link that mail has folded may come in pieces
+
+				if err != nil {
+					return err
+				}
+				if i := slices.Index(nicknames(s), name); i < 0 {
+					s.Nicknames = append(s.Nicknames, home.Nickname{Name: name, Host: host})
+				} else if s.Nicknames[i].Host != host {
+					return fmt.Errorf("%s already stands for %s: first run \"wick nickname remove %[1]s\"", name, home.Redact(s.Nicknames[i].Host))
+				}
+				return nil
+			})
+		},
+	}
+}
+
+func nicknameRemoveCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:               "remove NAME",
+		Short:             "Remove a nickname",
+		Example:           "wick nickname remove library",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: a.complete(0, 0, nicknames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := home.CleanNickname(args[0])
+			if err != nil {
+				return err
+			}
+			return a.change(cmd.Context(), func(s *home.State) error {
+				i := slices.Index(nicknames(s), name)
+				if i < 0 {
+					return fmt.Errorf("you have no nickname %q; yours are: %s", name, orElse(nicknames(s), "none"))
+				}
+				s.Nicknames = slices.Delete(s.Nicknames, i, i+1)
+				return nil
+			})
+		},
+	}
+}

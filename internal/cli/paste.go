@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"bufio"
+	"io"
+	"strings"
+	"time"
+
+	"golang.org/x/term"
+
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// pastePause is longer than any gap between the lines of one paste.
+const pastePause = 300 * time.Millisecond
+
+func (a *app) interactive() bool { return a.typed != nil || term.IsTerminal(int(a.in.Fd())) }
+
+// readPasted reads standard input, up to just past limit.
+func (a *app) readPasted(prompt string, limit int, complete func(string) bool) (string, error) {
+	if a.interactive() {
+		if a.sayf("%s", prompt); a.typed == nil {
+			a.typed = linesOf(a.in)
+		}
+		return readTyped(a.typed, limit, complete), nil
+	}
+	data, err := io.ReadAll(io.LimitReader(a.in, int64(limit)+1))
+	if err == nil {
+		data, err = home.PlainText(data)
+	}
+	return string(data), err
+}
+
+// linesOf reads until the process ends, as a terminal's Read cannot be interrupted. So all prompts share it.
+func linesOf(terminal io.Reader) <-chan string {
+	lines := make(chan string)
+	go func() {
+		defer close(lines)
+		for scanner := bufio.NewScanner(terminal); scanner.Scan(); {
+			lines <- scanner.Text()
+		}
+	}()
+	return lines
+}
+
+// readTyped stops at a pause after a complete text or an empty line. Stopping
+// sooner would leave the rest of a pasted mail for the shell to run.
+func readTyped(lines <-chan string, limit int, complete func(string) bool) (text string) {
+	var pause <-chan time.Time
+	for len(text) <= limit {
+		select {
+		case <-pause:
+			return text
+		case line, open := <-lines:
+			if !open {
+				return text
+			}
+			if text, pause = text+line+"\n", nil; strings.TrimSpace(line) == "" || complete(text) {
+				pause = time.After(pastePause)
+			}
+		}
+	}
+	return text
+}

@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+const httpPort = 80
+
+func publishCommand(a *app) *cobra.Command {
+	var name string
+	cmd := &cobra.Command{
+		Use:   "publish FOLDER",
+		Short: "Put a folder or a file on the mesh, and print its link",
+		Long: "Put a folder or one file on the mesh as a web site, and print its link. The site gets a\n" +
+			"block of its own. Hidden files and editors' leftovers stay private, and files that name an\n" +
+			"author or a place are held back until you agree with \"wick allow\".",
+		Example: "wick publish ~/essays\nwick publish letter.pdf",
+		Args:    arguments(1, 1),
+	}
+	cmd.Flags().StringVar(&name, "as", "", "the block's `NAME`, new or already yours")
+	list := cmd.Flags().Bool("list", false, "let readers list and mirror all files, as a newly published folder does")
+	noList := cmd.Flags().Bool("no-list", false, "give no list of files if a front page stands in its place")
+	cmd.MarkFlagsMutuallyExclusive("list", "no-list")
+	c := newClaiming(a, cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		service := home.Service{Port: httpPort}
+		if !*list && !*noList {
+			list = nil
+		}
+		err := a.chooseFiles(&service, args[0], list)
+		if err == nil && name == "" {
+			name, err = c.nameAfter(service)
+		}
+		if err != nil {
+			return err
+		}
+		link := "http://%s/"
+		if service.OneFile {
+			link += strings.ReplaceAll(url.PathEscape(filepath.Base(service.Folder)), "%", "%%")
+		}
+		c.publishes = &publication{service, list != nil}
+		if err := c.run([]string{name}, link); err != nil {
+			return err
+		}
+		if err := a.confirmReadable(cmd.Context(), service); err != nil {
+			return err
+		}
+		// Pasted into an ordinary browser, the link fails, and shows the name to a DNS provider.
+		a.sayf("Members open it with \"wick browse LINK\", and never in their usual browser.")
+		return nil
+	}
+	return cmd
+}
+
+// confirmReadable asks a running router, which as a system service sees less than this command does.
+func (a *app) confirmReadable(ctx context.Context, service home.Service) error {
+	status, _ := a.status(ctx) // a router that starts later tells in its status
+	for _, b := range status.Blocks {
+		if slices.ContainsFunc(b.Services, func(s control.Service) bool {
+			return s.Source == string([]rune(service.Folder)) && s.OutOfReach() // as JSON spells a path that is not UTF-8
+		}) {
+			return fmt.Errorf("the router cannot read %s, so nobody can visit it. As a system service it sees only ~/Public of your home: "+
+				"move it there, and run \"wick publish NEW-PATH --as %s\". If it lies there already, restart the service", service.Folder, home.Quote(b.Name))
+		}
+	}
+	return nil
+}
+
+func unpublishCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "unpublish FOLDER",
+		Short:   "Take a folder or a file off the mesh",
+		Long:    "Take a folder or a file off the mesh, and end its visits. Its block, and so its link, stays\nyours. A block's name or link in place of FOLDER takes off all the files that it publishes.",
+		Example: "wick unpublish ~/essays",
+		Args:    arguments(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			path, err := filepath.Abs(args[0])
+			if err != nil {
+				return err
+			}
+			var name, outer string
+			a.soundOut(path)
+			err = a.change(cmd.Context(), func(s *home.State) error {
+				if name, outer = unpublish(s, path); name != "" || outer != "" {
+					return nil
+				}
+				b := blockMeant(s, args[0])
+				if b == nil || !unpublishFiles(b) {
+					return fmt.Errorf("%s is not published as a folder or file: \"wick block list\" shows what is, and \"wick unserve\" takes off a program", home.Redact(args[0]))
+				}
+				if name = b.Name; len(b.Services) > 0 {
+					a.sayf("%s still publishes: %s.", name, orElse(collect(b.Services, describe), ""))
+				}
+				return nil
+			})
+			if err == nil && name != "" {
+				a.sayf("Unpublished. For the same link again, run \"wick publish FOLDER --as %s\".", home.Quote(name))
+			}
+			if err == nil && outer != "" {
+				return fmt.Errorf("%s is still inside %s, which is published: move it out, or unpublish that", path, outer)
+			}
+			return err
+		},
+	}
+}
+
+// unpublish removes a path's services. It returns a block that had one, and any published folder that holds the path.
+func unpublish(state *home.State, path string) (name, outer string) {
+	for i := range state.Blocks {
+		b := &state.Blocks[i]
+		for _, s := range slices.Concat(b.Services, b.Paused) {
+			if sameFolder(s.Folder, path) {
+				b.Unpublish(s)
+				name = b.Name
+			} else if locate(path).named && b.Standing == home.Held && slices.Contains(b.Services, s) && within(path, s.Folder) {
+				outer = s.Folder
+			}
+		}
+	}
+	return name, outer
+}
+
+// blockMeant finds one of the member's blocks by its name or a link to it.
+func blockMeant(state *home.State, typed string) *home.Block {
+	if name, err := home.CleanName("block", typed); err == nil && state.Block(name) != nil {
+		return state.Block(name)
+	}
+	host, _ := resolve(state, typed)
+	link, _ := state.Resolve(host) // no block is at the zero address
+	return state.BlockAt(link.Block)
+}
+
+func unpublishFiles(b *home.Block) (found bool) {
+	for _, s := range slices.Concat(b.Services, b.Paused) {
+		if s.Folder != "" {
+			b.Unpublish(s)
+			found = true
+		}
+	}
+	return found
+}
+
+// nameAfter names a block for a folder. Another command may take that name first, so the claim chooses again under the lock.
+func (c *claiming) nameAfter(service home.Service) (string, error) {
+	_, _, owner, err := c.owner()
+	if err != nil {
+		return "", err
+	}
+	c.choose = func(locked home.Owner) string {
+		name, taken := blockFor(locked, service)
+		if taken != "" {
+			c.sayf("You already have a block named %s, so this is %s, with a new link. To use the old link, add --as %[1]s.", taken, name)
+		}
+		return name
+	}
+	name, _ := blockFor(owner, service)
+	return name, nil
+}
+
+// blockFor picks no block that exists unless that has this very folder now: whoever was given its link
+// for something else would get this too. It also returns the folder's own name, if that is taken.
+func blockFor(owner home.Owner, service home.Service) (name, taken string) {
+	for _, b := range owner.State.Blocks {
+		if b.Standing != home.GivenUp && slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool {
+			s.Listed = service.Listed
+			return s == service
+		}) {
+			return b.Name, ""
+		}
+	}
+	wanted := home.NameAfter(service.Folder)
+	if name = owner.UnusedName(wanted); name != wanted {
+		return name, wanted
+	}
+	return name, ""
+}

@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/member/backup"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func restoreCommand(a *app) *cobra.Command {
+	var noKeys, resume bool
+	cmd := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Bring the blocks in a backup to this router",
+		Long: "Bring the blocks in a backup to this router, new or old; nothing here is lost. If the\n" +
+			"first router still runs, both now serve them, and either covers for the other.\nTo shut the first out, follow with \"wick rekey --all\".\n" +
+			"Ports and readers' links stay paused until \"wick block resume\", unless the first router\nis on this machine and still publishes them.",
+		Example: "wick restore /media/stick/blocks.age",
+		Args:    arguments(1, 1),
+	}
+	key := readingSecret(a, cmd)
+	cmd.Flags().StringVar(&key.keyFile, "identity", "", "age's name for --key-file `FILE`")
+	cmd.Flags().BoolVar(&noKeys, "no-keys", false, "serve the blocks, but keep the keys that own them off this router")
+	cmd.Flags().BoolVar(&resume, "resume", false, "pause nothing: the backup is up to date, and fits this machine")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		contents, err := key.openBackup(args[0])
+		if err != nil {
+			return err
+		}
+		if err := a.prepareFor(contents); err != nil {
+			return err
+		}
+		if noKeys {
+			contents.Seeds, contents.Keys = nil, nil
+		}
+		chosen := slices.Clone(contents.Blocks)
+		if resume {
+			contents.VetRecent()
+		} else {
+			contents.Vet()
+		}
+		a.soundOut(a.path, chosen...)
+		var restored []backup.Restored
+		if err := a.changeBlocks(cmd.Context(), func(owner home.Owner) error {
+			restored = contents.Restore(owner)
+			for i := range contents.Blocks { // these come first in restored
+				b := owner.State.Block(restored[i].Name)
+				if restored[i].Block = b; a.checkFolders(owner.State, b, b.Services) != nil {
+					b.PausePorts()
+				}
+				if !resume {
+					continue
+				}
+				if err := a.resume(owner.State, b, &contents.Blocks[i]); err != nil {
+					return err
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		a.sayf("Restored %s.", plural(len(restored), "block"))
+		if len(contents.Keys) > 0 {
+			a.sayf("Their keys are now on this router: \"wick keys remove\" takes them off.")
+		}
+		a.sayOtherHolders(contents)
+		a.sayHidden(chosen, restored)
+		return a.printRestored(restored)
+	}
+	return cmd
+}
+
+// prepareFor makes a router if there is none, and checks that it is on the backup's network.
+func (a *app) prepareFor(contents *backup.Backup) error {
+	_, config, err := a.settings()
+	if errors.Is(err, home.ErrNoRouter) {
+		config = home.DefaultConfig()
+		config.Network = contents.Network
+		if _, err = a.create(config); err == nil {
+			a.sayf("Made a router in %s. It needs friends: see \"wick card\" and \"wick friend add\".", a.path)
+			_, config, err = a.settings() // those that were there already have stayed
+		}
+	}
+	if err == nil && config.Network != contents.Network {
+		return fmt.Errorf("the backup is for the network %q, and this router is on %q: run \"wick set network %s\", or restore into a new --dir",
+			contents.Network, config.Network, contents.Network)
+	}
+	return err
+}
+
+func (a *app) printRestored(restored []backup.Restored) error {
+	rows := newTable(a.out)
+	for _, r := range restored {
+		fmt.Fprintf(rows, "%s\t%s\n", r.Name, r.Host)
+		if r.Name != r.NameInBackup {
+			a.sayf("The backup's %q is named %q here.", r.NameInBackup, r.Name)
+		}
+		if r.Block != nil {
+			a.sayListing(r.Block)
+			a.sayPaused(r.Block)
+		}
+		if r.Block == nil || r.Block.Standing != home.Held {
+			a.sayf("This router does not serve %s until you run \"wick rekey %s\".", r.Name, home.Quote(r.Name))
+			continue
+		}
+		for _, service := range r.Block.Services {
+			fmt.Fprintf(rows, "\t  port %s\n", describe(service))
+			if service.Folder != "" && locate(service.Folder).err != nil {
+				a.sayf("%s publishes the folder %s, which is missing here: copy it, or run \"wick serve %s %d FOLDER\".", r.Name, service.Folder, home.Quote(r.Name), service.Port)
+			}
+		}
+	}
+	return rows.Flush()
+}
+
+// sayHidden tells which blocks are better hidden here than in the backup, and how to have them as they were.
+func (a *app) sayHidden(chosen []home.Block, restored []backup.Restored) {
+	before := home.State{Blocks: chosen}
+	for _, r := range restored {
+		if r.Block == nil {
+			continue
+		}
+		was := before.BlockAt(r.Block.Address)
+		flags := either(was.Legs < r.Block.Legs, fmt.Sprintf(" --legs %d", was.Legs), "") + either(was.AllGuards && !r.Block.AllGuards, " --all-guards", "")
+		if flags != "" {
+			a.sayf("The backup has %s with%s, which makes its owner easier to find, and is not in effect here. If you still want that, run \"wick claim %s%[2]s\".",
+				r.Name, flags, home.Quote(r.Name))
+		}
+	}
+}
+
+// sayOtherHolders tells of the routers that the backup's router was in step with, and that this one is not.
+func (a *app) sayOtherHolders(contents *backup.Backup) {
+	for _, b := range contents.Blocks {
+		if len(b.Holders) > 0 {
+			a.sayf("These holders of %s follow the router that made the backup: %s. If that is gone, they fall behind until you rekey and invite them again.",
+				b.Name, orElse(collect(b.Holders, func(h home.Holder) string { return h.Name }), ""))
+		}
+	}
+	if len(contents.Followed) > 0 {
+		a.sayf("That router also served these sites by invitation: %s. Ask their owners for new invitations. If it was seized, tell them, since it had all their links.",
+			orElse(contents.Followed, ""))
+	}
+}

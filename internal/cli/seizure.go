@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// sayShutOff tells which routers the new claims have shut off.
+func (c *claiming) sayShutOff(before *home.State, blocks []home.Block) {
+	if c.retiring != "" {
+		c.sayf("The holder %q is retired. It keeps its copy, and still knows the links: to replace those, run \"wick rekey %s --new-links\".", c.retiring, home.Quote(blocks[0].Name))
+		return
+	}
+	for i := range blocks {
+		if was := before.BlockAt(blocks[i].Address); was != nil && len(was.Holders) > len(blocks[i].Holders) {
+			c.sayf("These holders of %s are now shut off: %s.", was.Name, orElse(collect(was.Holders, func(h home.Holder) string { return h.Name }), ""))
+		}
+	}
+	relinked := slices.ContainsFunc(blocks, func(b home.Block) bool {
+		was := before.BlockAt(b.Address)
+		return was != nil && !was.Public() && !b.Public() && was.Links.Main != b.Links.Main
+	})
+	if relinked && !c.newLinks {
+		c.sayf("The links are not those that this router had, since an earlier \"wick rekey --new-links\" has replaced them. \"wick link list\" shows the new ones.")
+	}
+	if !c.rekey {
+		return
+	}
+	name := "NAME"
+	if len(blocks) == 1 {
+		name = home.Quote(blocks[0].Name)
+	}
+	c.sayf("Any second router is now shut off. To bring it back, run \"wick holder invite %s\".", name)
+	switch {
+	case c.newLinks:
+		c.saySeized(before, blocks)
+	case relinked:
+		c.sayf("If the other router was seized, whoever has it may still read: run this again with --new-links.")
+	default:
+		c.sayf("The links stay. If the other router was seized, whoever has it can still read: run this again with --new-links.")
+	}
+}
+
+// saySeized tells what new links have ended, and what only other people can end.
+func (c *claiming) saySeized(state *home.State, blocks []home.Block) {
+	for i := range blocks {
+		b := &blocks[i]
+		if b.Public() {
+			c.sayf("%s keeps its name, as a public block has no secret link.", b.Name)
+			continue
+		}
+		c.sayf("Every old link to %s is dead. Send these readers their new ones, from \"wick link list %s\": %s.",
+			b.Name, home.Quote(b.Name), orElse(collect(b.Links.Readers, func(r home.Reader) string { return r.Name }), "none is listed here"))
+	}
+	c.sayf("This helps only if your keys were not on the old router. If they were, the thief can work out the new\nlinks too: publish nothing more here, and start again on a new router, with a new phrase.")
+	if names := othersLinks(state); len(names) > 0 {
+		c.sayf("The old router also had secret links to other people's sites: %s.", orElse(names, ""))
+	}
+	c.sayf("Only a site's owner can revoke a link to it. Tell everyone who has sent you one, also since your last backup.")
+}
+
+// othersLinks names the nicknames and forwards that hold a secret link to somebody else's block.
+func othersLinks(state *home.State) (names []string) {
+	secret := func(host string) bool {
+		link, err := claim.ParseLink(host)
+		return err == nil && !link.Bare() && state.BlockAt(link.Block) == nil
+	}
+	for _, n := range state.Nicknames {
+		if secret(n.Host) {
+			names = append(names, "the nickname "+n.Name)
+		}
+	}
+	for _, f := range state.Forwards {
+		if secret(f.Host) {
+			names = append(names, "the forward on "+f.Listen)
+		}
+	}
+	return names
+}

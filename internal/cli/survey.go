@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// mostLeftOut is how many names are shown for each reason. Files that give something away are all named.
+const mostLeftOut = 10
+
+// chooseFiles makes a service of a folder or file, unless that would give away the router's keys or another site,
+// and tells the member what visitors will get. list is nil unless the member has said whether to list the files.
+func (a *app) chooseFiles(service *home.Service, typed string, list *bool) error {
+	dir, err := a.open()
+	if err != nil {
+		return err
+	}
+	if typed == "" { // as a script's unset variable gives, and not a wish to publish the working folder
+		return errors.New("the name of the folder is empty")
+	}
+	path, err := filepath.Abs(typed)
+	if err != nil {
+		return err
+	}
+	a.soundOut(path)
+	there := locate(path)
+	if there.err != nil {
+		return fmt.Errorf("cannot publish that: %w", there.err)
+	}
+	state, err := dir.State()
+	if err != nil {
+		return err
+	}
+	if err := a.checkPublishable(state, path); err != nil {
+		return fmt.Errorf("%w: publish a folder that has only what readers should see", err)
+	}
+	service.Folder, service.OneFile = path, !there.info.IsDir()
+
+	if err := takeUp(dir, service); err != nil {
+		return err
+	}
+	found, agreement, err := survey(dir, *service, nil)
+	if err != nil {
+		return fmt.Errorf("cannot publish %s: %w", path, err)
+	}
+	if list != nil {
+		service.Listed = *list
+	}
+	a.sayf("Publishing %s (%s), and whatever %s.", plural(found.Files, "file"), folder.Size(found.Bytes),
+		either(service.OneFile, "it is changed to later", "is added later"))
+	if found.Fronted && service.Listed {
+		a.sayf("Readers can list and copy all of them, also those that no page links to. To prevent that, use \"wick publish --no-list\".")
+	}
+	for _, reason := range slices.Sorted(maps.Keys(found.LeftOut)) {
+		a.sayf("Left out (%s): %s", reason, someNames(found.LeftOut[reason]))
+	}
+	heldBack, inherited := found.Unagreed(agreement)
+	a.nameTelling("Held back, since readers would find an author or a place in them:", heldBack)
+	a.nameTelling("Still served as before the upgrade, although readers can find an author or a place in them:", inherited)
+	if len(heldBack)+len(inherited) > 0 {
+		a.sayf("Clean them, for instance with mat2, or publish them as they are with \"wick allow %s\".", home.Quote(path))
+	}
+	return nil
+}
+
+// takeUp lists a folder's files, unless a block has that folder and does not, even if it is paused or not served. What was
+// always allowed in a folder that is not published is so no longer, since another may have taken its name.
+func takeUp(dir *home.Dir, service *home.Service) error {
+	state, err := dir.State()
+	if err != nil {
+		return err
+	}
+	same := func(s home.Service) bool { return s.Folder != "" && sameFolder(s.Folder, service.Folder) }
+	service.Listed = !slices.ContainsFunc(state.Blocks, func(b home.Block) bool {
+		return slices.ContainsFunc(slices.Concat(b.Services, b.Paused), func(s home.Service) bool { return !s.Listed && same(s) })
+	})
+	published := state.Folders()
+	if at := slices.IndexFunc(published, func(s home.Service) bool { return s.Folder == service.Folder }); at >= 0 {
+		service.Listed = published[at].Listed
+		return nil
+	}
+	allowed, err := dir.Allowed()
+	if len(allowed.In(service.Folder).Always) == 0 {
+		return err
+	}
+	return dir.Agree(service.Folder, func(a *home.Agreement) { a.Always = nil })
+}
+
+func (a *app) nameTelling(heading string, files []folder.Telling) {
+	if len(files) > 0 {
+		a.sayf("%s", heading)
+	}
+	for _, file := range files {
+		a.sayf("  %s: %s", printable(file.Name), file.Traces)
+	}
+}
+
+func someNames(names []string) string {
+	shown := collect(names[:min(len(names), mostLeftOut)], printable)
+	if len(names) > len(shown) {
+		shown = append(shown, fmt.Sprintf("and %d more", len(names)-len(shown)))
+	}
+	return orElse(shown, "")
+}
+
+// printable quotes a file's name if it could move a terminal's cursor.
+func printable(name string) string {
+	if quoted := strconv.QuoteToGraphic(name); quoted[1:len(quoted)-1] != name {
+		return quoted
+	}
+	return name
+}
+
+// checkPublishable refuses a folder that would give away the router's keys, or a follower's copy of another site.
+func (a *app) checkPublishable(state *home.State, path string) error {
+	if within(a.path, path) {
+		return fmt.Errorf("%s holds the router's directory, with its keys", path)
+	} else if within(path, a.path) {
+		return fmt.Errorf("%s is in the router's directory, with its keys", path)
+	}
+	for _, f := range state.Follows {
+		if copied := string(f.Folder); within(copied, path) && !within(path, copied) {
+			return fmt.Errorf("%s holds the copy of %s, which is only for that site's readers", path, f.Name)
+		}
+	}
+	return nil
+}

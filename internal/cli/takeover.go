@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A follower serves only what came from the site. Once it takes the block over, its copy is published like any folder.
+
+// currentCopies returns the names of the followed blocks whose files the router serves now, all of them.
+func (a *app) currentCopies(ctx context.Context, state *home.State) (names []string) {
+	if len(state.Follows) == 0 {
+		return nil
+	}
+	status, _ := a.status(ctx) // without it none is known to be current
+	for _, f := range status.Follows {
+		if f.Serving && !f.OutOfDate {
+			names = append(names, f.Name)
+		}
+	}
+	return names
+}
+
+// pauseDoubtfulCopies pauses each copy that may have files which did not come from the site, or which the site has dropped.
+// It returns what to tell the member.
+func pauseDoubtfulCopies(b *home.Block, was *home.Following, current []string) (notes []string) {
+	for _, offered := range was.Offer.Folders() {
+		service := was.Copy(offered)
+		at := slices.Index(b.Services, service)
+		if at < 0 {
+			continue
+		}
+		copied := &mirror.Mirror{Folder: was.Place(offered), Site: b.Address.Host()}
+		found, err := (&folder.Handler{Path: service.Folder, OneFile: service.OneFile, Copy: copied}).Survey(nil)
+		if err == nil {
+			err = copied.Check()
+		}
+		switch own := slices.Concat(found.LeftOut[folder.ErrNotCopied], found.LeftOut[folder.ErrUnreadable]); {
+		case err != nil:
+			notes = append(notes, fmt.Sprintf("%s cannot be compared with the site: %v.", service.Folder, err))
+		case len(own) > 0:
+			notes = append(notes, fmt.Sprintf("%s has %d files or folders that are not as they came from the site, such as %q.\nThey would now be published too, so move away what is private.", service.Folder, len(own), own[0]))
+		case slices.Contains(current, was.Name):
+			continue
+		}
+		if !slices.Contains(current, was.Name) {
+			notes = append(notes, service.Folder+" may be out of date, and still have files that you have deleted or changed since.")
+		}
+		b.Services, b.Paused = slices.Delete(b.Services, at, at+1), append(b.Paused, service)
+	}
+	return notes
+}
