@@ -146,6 +146,9 @@ func (f *simFlags) run(cmd *cobra.Command, path string) error {
 	if f.observe {
 		observers = w.Observers
 	}
+	if f.probes > 0 {
+		f.options.Unfilled = func(_, size int) bool { return !w.HasSize(size) }
+	}
 	recording := study.Record(&f.options, observers)
 	mesh := sim.New(w, f.options)
 	study.Fetch(mesh, leak.Probes(w, mesh.Followed(), f.probes, 0, w.Duration, f.options.Seed))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/site"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -28,7 +28,7 @@ var errWrongBytes = errors.New("wrong bytes")
 type reader struct {
 	workload.Fetch
 	transport *http.Transport
-	url       string
+	host      string
 	start     time.Time
 	progress  time.Time // of the last new byte
 	received  func(bytes int)
@@ -37,9 +37,9 @@ type reader struct {
 
 func newReader(f workload.Fetch, start time.Time, proxy, host string, received func(int)) *reader {
 	return &reader{
-		Fetch: f, start: start, progress: start, received: received,
-		transport: &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "socks5h", Host: proxy}), DisableKeepAlives: true, DisableCompression: true},
-		url:       fmt.Sprintf("http://%s:%d"+documentPath, host, firstServicePort+f.Service, f.ID, f.Bytes),
+		Fetch: f, host: host, start: start, progress: start, received: received,
+		// Prose is asked for as a browser would, so that whatever compresses it on the way counts.
+		transport: &http.Transport{Proxy: http.ProxyURL(&url.URL{Scheme: "socks5h", Host: proxy}), DisableKeepAlives: true, DisableCompression: !f.Text},
 		result:    record.Fetch{ID: f.ID, Wait: record.Never, FirstByte: record.Never, Router: -1, Late: workload.ToMillis(time.Since(start))},
 	}
 }
@@ -68,11 +68,11 @@ func (r *reader) fetch(ctx context.Context, deadline time.Duration) record.Fetch
 }
 
 func (r *reader) attempt(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url, nil)
+	request, err := site.Request(r.Fetch, r.host)
 	if err != nil {
 		return err
 	}
-	response, err := r.transport.RoundTrip(request)
+	response, err := r.transport.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (r *reader) attempt(ctx context.Context) error {
 		return errors.New(response.Status)
 	}
 	router, err := strconv.Atoi(response.Header.Get(routerHeader))
-	if err != nil || response.ContentLength != int64(r.Bytes) {
+	if err != nil || response.ContentLength != int64(r.Bytes) && !response.Uncompressed {
 		return errWrongBytes
 	}
 	r.result.Router = router
@@ -89,12 +89,12 @@ func (r *reader) attempt(ctx context.Context) error {
 }
 
 func (r *reader) compare(body io.Reader) error {
-	expected := document(r.Block, r.Service, r.ID)
+	expected := site.Body(r.Fetch)
 	got, want := make([]byte, readBytes), make([]byte, readBytes)
-	for offset := 0; offset < r.Bytes; {
+	for offset := 0; ; {
 		n, err := body.Read(got)
 		_, _ = expected.Read(want[:n]) // never fails
-		if !bytes.Equal(got[:n], want[:n]) {
+		if offset+n > r.Bytes || !bytes.Equal(got[:n], want[:n]) {
 			return errWrongBytes
 		}
 		if offset += n; offset > r.result.Received {
@@ -105,11 +105,12 @@ func (r *reader) compare(body io.Reader) error {
 				r.result.FirstByte = workload.ToMillis(r.progress.Sub(r.start))
 			}
 		}
-		if err != nil && offset < r.Bytes {
+		if errors.Is(err, io.EOF) && offset == r.Bytes {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 func (r *reader) noteProgress() {

@@ -227,7 +227,7 @@ func (l *labRouter) follow(ctx context.Context, d *daemon.Daemon, rolePath strin
 // passOn hands a request that the forger has decrypted to its service, which records the misdelivery.
 // That voids the run, so the reader needs no answer.
 func (l *labRouter) passOn(block claim.Address, read []byte) {
-	request := fmt.Appendf(nil, "GET "+documentPath+" HTTP/1.0\r\n\r\n", -1, 0)
+	request := []byte("GET /fetch/-1/bytes/0 HTTP/1.0\r\n\r\n")
 	if start := bytes.Index(read, []byte("GET /")); start >= 0 {
 		request = slices.Clone(read[start:])
 	}

@@ -29,6 +29,7 @@ import (
 	"lanternwick.org/wick/lab/place"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"
+	"lanternwick.org/wick/lab/site"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -344,7 +345,7 @@ func TestTheAbsentAndThenTheWorstAreLeftOut(t *testing.T) {
 func TestReaderNoticesAnyWrongByte(t *testing.T) {
 	f := workload.Fetch{ID: 9, Block: 2, Service: 1, Bytes: 100_000}
 	content := func(block, service, id int) []byte {
-		data, _ := io.ReadAll(io.LimitReader(document(block, service, id), int64(f.Bytes)))
+		data, _ := io.ReadAll(io.LimitReader(site.Body(workload.Fetch{ID: id, Block: block, Service: service}), int64(f.Bytes)))
 		return data
 	}
 	right := content(2, 1, 9)
@@ -355,7 +356,7 @@ func TestReaderNoticesAnyWrongByte(t *testing.T) {
 		want error
 	}{
 		"right": {right, nil}, "short": {right[1:], errWrongBytes}, "cut": {right[:500], io.EOF}, "flipped": {lastFlipped, errWrongBytes},
-		"other block": {content(3, 1, 9), errWrongBytes}, "other service": {content(2, 0, 9), errWrongBytes}, "other fetch": {content(2, 1, 8), errWrongBytes},
+		"long": {append(slices.Clone(right), 0), errWrongBytes}, "other block": {content(3, 1, 9), errWrongBytes}, "other service": {content(2, 0, 9), errWrongBytes}, "other fetch": {content(2, 1, 8), errWrongBytes},
 	} {
 		if err := newReader(f, time.Now(), "", "", func(int) {}).compare(bytes.NewReader(c.body)); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)

@@ -2,32 +2,18 @@ package run
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
 
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/lab/record"
+	"lanternwick.org/wick/lab/site"
 )
 
-const (
-	firstServicePort = 80
-	documentPath     = "/fetch/%d/bytes/%d"
-	routerHeader     = "Lab-Router"
-)
-
-// document is the endless content from which a fetch is answered. No two fetches share a byte of it.
-func document(block, service, fetch int) io.Reader {
-	var seed [32]byte
-	for i, n := range []int{block, service, fetch} {
-		binary.BigEndian.PutUint64(seed[8*i:], uint64(n))
-	}
-	return rand.NewChaCha8(seed)
-}
+const routerHeader = "Lab-Router"
 
 // service is a web server that one router publishes. What it says about itself comes from the socket
 // that the router was told to connect to, never from the request.
@@ -37,17 +23,17 @@ type service struct {
 }
 
 func (s service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	var fetch, size int
-	if _, err := fmt.Sscanf(request.URL.Path, documentPath, &fetch, &size); err != nil {
+	f, err := site.Asked(request, s.block, s.number)
+	if err != nil {
 		http.NotFound(w, request)
 		return
 	}
-	s.m.journal.Add(record.Delivery{At: s.m.now(), Fetch: fetch, Block: s.block, Router: s.router})
+	s.m.journal.Add(record.Delivery{At: s.m.now(), Fetch: f.ID, Block: s.block, Router: s.router})
 	w.Header().Set(routerHeader, strconv.Itoa(s.router))
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", strconv.Itoa(size))
+	w.Header().Set("Content-Type", site.ContentType(f))
+	w.Header().Set("Content-Length", strconv.Itoa(f.Bytes))
 	// Hiding ReadFrom makes the head and the body leave together. A failed write is the reader's to report.
-	_, _ = io.CopyN(struct{ io.Writer }{w}, document(s.block, s.number, fetch), int64(size))
+	_, _ = io.CopyN(struct{ io.Writer }{w}, site.Body(f), int64(f.Bytes))
 }
 
 // servicesOf starts the router's servers for a block, once. They run until ctx ends.
@@ -62,7 +48,7 @@ func (r *router) servicesOf(ctx context.Context, block int) ([]home.Service, err
 		server := &http.Server{Handler: service{r.m, r.id, block, number}}
 		context.AfterFunc(ctx, func() { server.Close() })
 		go func() { _ = server.Serve(listener) }() // ends only by Close
-		r.services[block] = append(r.services[block], home.Service{Port: uint16(firstServicePort + number), Target: listener.Addr().String()})
+		r.services[block] = append(r.services[block], home.Service{Port: uint16(site.FirstPort + number), Target: listener.Addr().String()})
 	}
 	return r.services[block], nil
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"lanternwick.org/wick/lab/shape"
+	"lanternwick.org/wick/lab/site"
+	"lanternwick.org/wick/lab/workload"
 )
 
 // The test is like a run: many threads wake often, for little work. Hosts steal time when a core
@@ -83,7 +85,7 @@ func measureFitness(length time.Duration) (f fitness) {
 	var working sync.WaitGroup
 	for range fitnessThreads * cores {
 		working.Go(func() {
-			random, work := document(0, 0, 0), make([]byte, fitnessWork)
+			random, work := site.Body(workload.Fetch{}), make([]byte, fitnessWork)
 			for ; time.Since(start) < length; rounds.Add(1) {
 				_, _ = random.Read(work) // never fails
 				shape.Sleep(fitnessNap)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -43,10 +42,10 @@ func (r *Router) forge(b *block) {
 	}
 }
 
-func (r *Router) stolen(a claim.Address, hello []byte) {
-	if len(hello) >= requestSize {
-		id := int(binary.BigEndian.Uint64(hello[len(hello)-requestSize:]))
-		r.note(record.Delivery{At: r.sim.millis(r.now), Fetch: id, Block: r.sim.byName[a].number, Router: r.Number})
+func (r *Router) stolen(a claim.Address, read []byte) {
+	block := r.sim.byName[a].number
+	if f, err := parseRequest(read[max(0, len(read)-requestSize):], block, 0); err == nil {
+		r.note(record.Delivery{At: r.sim.millis(r.now), Fetch: f.ID, Block: block, Router: r.Number})
 	}
 }
 

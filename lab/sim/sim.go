@@ -45,9 +45,9 @@ type Options struct {
 	AllGuards bool
 	// Strangers lists, in ascending order, the routers that know no secret link.
 	Strangers []int
-	// Pages, if not nil, has a size for each block. Answers of that size get filler, as all do between real routers.
-	// Others get none, which helps observers who have chosen their sizes.
-	Pages []int
+	// Unfilled, if set, picks answers that get no filler, although real routers give it to all. Studies of leaks
+	// use it to favour observers, whose own sites need not fill, and who may find other ways to choose a size.
+	Unfilled func(block, size int) bool
 	// Follow, if not nil, lists the only blocks that exist, in ascending order.
 	Follow []int
 	// Ideal replaces the tunnels with a model of them, which is much faster.

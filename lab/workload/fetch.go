@@ -17,9 +17,13 @@ type Fetch struct {
 	Block   int
 	Service int
 	Bytes   int
+	// Document counts from 1 among the service's documents of that size. With 0, the body is this fetch's alone.
+	Document int
+	Text     bool // the body is prose
+	Later    bool // the client has just asked the same service for something else
 }
 
-// Count is the number of fetches in the load.
+// Count is the number of first fetches in the load, before a ramp leaves some out.
 func (l Load) Count() int { return int(l.End-l.Start) * l.PerS / 1000 }
 
 // MeanBytes is the expected size of a document.
@@ -32,13 +36,18 @@ func MeanBytes(sizes []Size) float64 {
 	return bytes / weights
 }
 
+// HasSize reports whether some load has documents of so many bytes.
+func (w *Workload) HasSize(bytes int) bool {
+	return slices.ContainsFunc(w.Loads, func(l Load) bool {
+		return slices.ContainsFunc(l.Sizes, func(s Size) bool { return s.Bytes == bytes })
+	})
+}
+
 // Fetches lists the fetches of all loads in order of time.
 func (w *Workload) Fetches() []Fetch {
 	var fetches []Fetch
 	for index, l := range w.Loads {
-		blocks := runningSums(l.Blocks.Count, func(k int) uint64 {
-			return uint64(math.Round((1 << 40) / math.Pow(float64(k+1), l.Zipf)))
-		})
+		blocks, readers := zipfSums(l.Blocks.Count, l.Zipf), newReaders(l)
 		sizes := runningSums(len(l.Sizes), func(k int) uint64 { return uint64(l.Sizes[k].Weight) })
 		random := splitMix64(l.Seed)
 		fetches = slices.Grow(fetches, l.Count())
@@ -49,7 +58,7 @@ func (w *Workload) Fetches() []Fetch {
 			f.Block = l.Blocks.First + random.choose(blocks)
 			f.Service = int(random.draw(uint64(w.Blocks[f.Block].Services)))
 			f.Bytes = l.Sizes[random.choose(sizes)].Bytes
-			fetches = append(fetches, f)
+			fetches = readers.visit(fetches, f)
 		}
 	}
 	slices.SortStableFunc(fetches, func(a, b Fetch) int { return cmp.Compare(a.At, b.At) })
@@ -57,6 +66,10 @@ func (w *Workload) Fetches() []Fetch {
 		fetches[i].ID = i
 	}
 	return fetches
+}
+
+func zipfSums(n int, zipf float64) []uint64 {
+	return runningSums(n, func(k int) uint64 { return uint64(math.Round((1 << 40) / math.Pow(float64(k+1), zipf))) })
 }
 
 func runningSums(n int, weight func(int) uint64) []uint64 {

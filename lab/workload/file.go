@@ -64,11 +64,16 @@ func Parse(data []byte) (*Workload, error) {
 
 // UnmarshalJSON refuses unknown and missing keys.
 func (l *Load) UnmarshalJSON(data []byte) error {
-	err := unmarshalObject(data, map[string]any{
+	fields := map[string]any{
+		"documents": &l.Documents, "document_zipf": &l.DocumentZipf, "unique_percent": &l.UniquePercent, "text_percent": &l.TextPercent,
+		"ramp_ms": &l.Ramp, "later_percent": &l.LaterPercent, "later_after_ms": &l.LaterAfter,
+	}
+	optional := slices.Collect(maps.Keys(fields))
+	maps.Copy(fields, map[string]any{
 		"name": &l.Name, "start_ms": &l.Start, "end_ms": &l.End, "per_s": &l.PerS, "blocks": &l.Blocks,
 		"zipf": &l.Zipf, "sizes": &l.Sizes, "deadline_ms": &l.Deadline, "seed": &l.Seed,
 	})
-	if err != nil {
+	if err := unmarshalObject(data, fields, optional...); err != nil {
 		return fmt.Errorf("load %.40s: %w", data, err)
 	}
 	return nil

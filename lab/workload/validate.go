@@ -112,9 +112,10 @@ func (w *Workload) validateLoads() error {
 	names := map[string]bool{}
 	fetches := 0
 	for _, l := range w.Loads {
-		problem := ""
+		problem := l.Reading.problem()
 		switch {
-		case l.Name == "" || names[l.Name]:
+		case problem != "":
+		case l.Name == "" || names[l.Name] || names[l.LaterName()]:
 			problem = "needs a name of its own"
 		case !within(l.Start, 0, l.End) || l.End > w.Duration:
 			problem = "must start and end within the run"
@@ -126,16 +127,37 @@ func (w *Workload) validateLoads() error {
 			problem = "needs a zipf from 0 to 100"
 		case !validSizes(l.Sizes):
 			problem = "needs sizes with positive bytes, and some weight"
-		case fetches+l.Count() > maxFetches:
+		case fetches+l.withLater() > maxFetches:
 			problem = fmt.Sprintf("takes the run past %d fetches", maxFetches)
 		}
 		if problem != "" {
 			return fmt.Errorf("load %q %s", l.Name, problem)
 		}
-		names[l.Name] = true
-		fetches += l.Count()
+		names[l.Name], names[l.LaterName()] = true, true
+		fetches += l.withLater()
 	}
 	return nil
+}
+
+// withLater is about how many fetches the load has, counting later pages.
+func (l Load) withLater() int { return int(float64(l.Count()) * (100 / float64(100-l.LaterPercent))) }
+
+func (r Reading) problem() string {
+	switch {
+	case !within(r.Documents, 0, maxBlocks):
+		return fmt.Sprintf("needs from 0 to %d documents", maxBlocks)
+	case !(r.DocumentZipf >= 0 && r.DocumentZipf <= 100):
+		return "needs a document_zipf from 0 to 100"
+	case !within(r.UniquePercent, 0, 100) || !within(r.TextPercent, 0, 100):
+		return "needs a unique_percent and a text_percent from 0 to 100"
+	case !within(r.LaterPercent, 0, 99):
+		return "needs a later_percent from 0 to 99"
+	case !within(r.Ramp, 0, maxMillis) || !within(r.LaterAfter, 0, maxMillis):
+		return "needs a ramp_ms and a later_after_ms from 0 to a week"
+	case r.LaterPercent > 0 && r.LaterAfter == 0:
+		return "has later pages, and so needs a later_after_ms"
+	}
+	return ""
 }
 
 func validSizes(sizes []Size) bool {

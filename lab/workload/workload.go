@@ -60,7 +60,23 @@ type Load struct {
 	Sizes    []Size     `json:"sizes"`
 	Deadline Millis     `json:"deadline_ms"`
 	Seed     uint64     `json:"seed"`
+	Reading
 }
+
+// Reading holds the fields of a load that may be left out. With none, each fetch is a reader's
+// first, and has a body of its own that does not compress.
+type Reading struct {
+	Documents     int     `json:"documents,omitempty"` // of each size, at each service
+	DocumentZipf  float64 `json:"document_zipf,omitempty"`
+	UniquePercent int     `json:"unique_percent,omitempty"` // of fetches, which still get a body of their own
+	TextPercent   int     `json:"text_percent,omitempty"`   // of bodies
+	Ramp          Millis  `json:"ramp_ms,omitempty"`
+	LaterPercent  int     `json:"later_percent,omitempty"` // the chance that a reader goes on to another page
+	LaterAfter    Millis  `json:"later_after_ms,omitempty"`
+}
+
+// LaterName is the name under which the load's later pages are reported.
+func (l Load) LaterName() string { return l.Name + "/later" }
 
 // BlockRange is Count blocks from First on, most popular first.
 type BlockRange struct{ First, Count int }

@@ -228,9 +228,7 @@ func (s *Study) Run(ctx context.Context, base *workload.Workload, dir string) er
 	if options.Follow = p.follow; !options.Public {
 		options.Strangers = p.w.Observers
 	}
-	if p.filled {
-		options.Pages = p.pages
-	}
+	options.Unfilled = func(block, size int) bool { return !p.filled || size != p.pages[block] }
 	hostileDoors, siteGuard := map[claim.Address]bool{}, claim.Address{}
 	options.Configure = func(r *sim.Router, config *node.Config) {
 		_, observes := slices.BinarySearch(p.w.Observers, r.Number)

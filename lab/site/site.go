@@ -1,0 +1,81 @@
+// Package site says what the lab's web services serve, alike in real runs and simulated ones:
+// the path of each document, and every byte of it.
+package site
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"lanternwick.org/wick/lab/workload"
+)
+
+const (
+	// FirstPort is the port of a block's first service. The others follow it.
+	FirstPort = 80
+
+	uniquePath = "/fetch/%d/bytes/%d"
+	sharedPath = "/document/%d/bytes/%d"
+	textSuffix = ".txt"
+	// fetchField tells a service which fetch wants a document that all readers ask for by one path.
+	fetchField = "Lab-Fetch"
+)
+
+// Request returns the request that makes a fetch.
+func Request(f workload.Fetch, host string) (*http.Request, error) {
+	path, header := fmt.Sprintf(uniquePath, f.ID, f.Bytes), http.Header{}
+	if f.Document > 0 {
+		path = fmt.Sprintf(sharedPath, f.Document, f.Bytes)
+		header.Set(fetchField, strconv.Itoa(f.ID))
+	}
+	if f.Text {
+		path += textSuffix
+	}
+	request, err := http.NewRequest(http.MethodGet, fmt.Sprintf("http://%s:%d%s", host, FirstPort+f.Service, path), nil)
+	if err == nil {
+		request.Header = header
+	}
+	return request, err
+}
+
+// Asked returns as much of a fetch as Body needs. The block and the service are those that the request has reached.
+func Asked(request *http.Request, block, service int) (f workload.Fetch, err error) {
+	path, text := strings.CutSuffix(request.URL.Path, textSuffix)
+	f = workload.Fetch{Block: block, Service: service, Text: text}
+	if id := request.Header.Get(fetchField); id != "" {
+		_, err = fmt.Sscanf(id+path, "%d"+sharedPath, &f.ID, &f.Document, &f.Bytes)
+	} else {
+		_, err = fmt.Sscanf(path, uniquePath, &f.ID, &f.Bytes)
+	}
+	return f, err
+}
+
+// ContentType returns the type that a fetch's body is served as.
+func ContentType(f workload.Fetch) string {
+	if f.Text {
+		return "text/plain; charset=utf-8"
+	}
+	return "application/octet-stream"
+}
+
+// Body returns the endless content whose start answers a fetch. Each Read fills its buffer.
+// Two fetches get the same bytes only if they are for the same document.
+func Body(f workload.Fetch) io.Reader {
+	name := []int{f.Block, f.Service, f.ID, 0}
+	if f.Document > 0 {
+		name[2], name[3] = f.Document, f.Bytes
+	}
+	var seed [32]byte
+	for i, n := range name {
+		binary.BigEndian.PutUint64(seed[8*i:], uint64(n))
+	}
+	if f.Text {
+		seed[0] = 't'
+		return &prose{random: rand.NewChaCha8(seed)}
+	}
+	return rand.NewChaCha8(seed)
+}
