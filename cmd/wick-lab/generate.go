@@ -12,6 +12,7 @@ func generateCommand() *cobra.Command {
 	recipe := workload.NewRecipe(300, 1)
 	fetching, deadline := recipe.Fetching.Duration(), recipe.Deadline.Duration()
 	var load, churn float64
+	var changes variation
 	cmd := &cobra.Command{
 		Use:     "generate FILE",
 		Short:   "Write a new workload, with Lanternwick's proportions unless told otherwise",
@@ -25,6 +26,9 @@ func generateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := changes.apply(w); err != nil {
+				return err
+			}
 			if err := w.Save(args[0]); err != nil {
 				return err
 			}
@@ -33,6 +37,7 @@ func generateCommand() *cobra.Command {
 			return nil
 		},
 	}
+	changes.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&recipe.Shape), "shape", string(recipe.Shape), "the graph: lanternwick, thin or lossy")
 	flags.IntVar(&recipe.Routers, "routers", recipe.Routers, "number of routers")

@@ -28,7 +28,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(reportCommand())
+	root.AddCommand(reportCommand(), compareCommand())
 	root.AddCommand(simCommand(), hostileCommand(), departureCommand(), leaksCommand())
 	root.AddCommand(runCommand(), placeCommand(), benchCommand(), generateCommand(), foldCommand(), labRouter())
 	return root

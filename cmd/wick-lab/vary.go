@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -10,12 +11,16 @@ import (
 	"lanternwick.org/wick/lab/workload"
 )
 
-// variation holds the flags that change a workload before it is played, whether for real or simulated.
+// variation holds the flags that change a workload before it is saved or played, whether for real or simulated.
 type variation struct {
 	until, delay             time.Duration
 	mixBytes, mixPercent     int
 	spikePercent             int
 	every, shortest, longest time.Duration
+	reading                  workload.Reading
+	ramp, laterAfter         time.Duration
+	sleepers                 workload.Sleepers
+	sleep, cutOver           time.Duration
 }
 
 func (v *variation) register(cmd *cobra.Command) {
@@ -28,19 +33,39 @@ func (v *variation) register(cmd *cobra.Command) {
 	flags.DurationVar(&v.every, "spike-every", 500*time.Millisecond, "mean time between a link's spikes")
 	flags.DurationVar(&v.shortest, "spike-shortest", 20*time.Millisecond, "length of the shortest spike")
 	flags.DurationVar(&v.longest, "spike-longest", 300*time.Millisecond, "length of the longest spike")
+	flags.IntVar(&v.reading.Documents, "documents", 0, "give each service this many documents of each size, which all readers share")
+	flags.Float64Var(&v.reading.DocumentZipf, "document-zipf", 0, "how much more often the first of those are fetched: 0 is evenly, and 1 is Zipf's law")
+	flags.IntVar(&v.reading.UniquePercent, "unique-percent", 0, "the percentage of fetches that still get a body of their own")
+	flags.IntVar(&v.reading.TextPercent, "text-percent", 0, "the percentage of bodies that are prose, which compresses")
+	flags.DurationVar(&v.ramp, "ramp", 0, "have each load's rate rise evenly from 0 over this time")
+	flags.IntVar(&v.reading.LaterPercent, "later-percent", 0, "the chance that a reader goes on to another page of the same service")
+	flags.DurationVar(&v.laterAfter, "later-after", 10*time.Second, "mean time from one of a reader's pages to the next")
+	flags.IntVar(&v.sleepers.Percent, "sleepers", 0, "the percentage of routers that sleep and wake by turns")
+	flags.DurationVar(&v.sleep, "sleep", 6*time.Hour, "mean length of a sleep, and of the time awake")
+	flags.IntVar(&v.sleepers.StalePercent, "stale-percent", 40, "the percentage of beacons that changed during a sleep which began before the run")
+	flags.DurationVar(&v.cutOver, "cut-over", 0, "have the links of each partition fail one by one, over this long before it")
 }
 
 // open reads a workload and changes it.
 func (v *variation) open(path string) (*workload.Workload, error) {
-	if v.until < 0 || v.delay < 0 || v.mixBytes < 0 {
-		return nil, errors.New("--until, --delay and --mix cannot be negative")
-	}
-	if v.mixPercent < 0 || v.mixPercent > 100 {
-		return nil, errors.New("--mix-percent must be from 0 to 100")
-	}
 	w, err := workload.Open(path)
 	if err != nil {
 		return nil, err
+	}
+	if err := v.apply(w); err != nil {
+		return nil, fmt.Errorf("%s, as the flags change it: %w", path, err)
+	}
+	return w, nil
+}
+
+func (v *variation) apply(w *workload.Workload) error {
+	switch {
+	case v.until < 0 || v.delay < 0 || v.mixBytes < 0 || v.cutOver < 0:
+		return errors.New("--until, --delay, --mix and --cut-over cannot be negative")
+	case min(v.mixPercent, v.sleepers.Percent) < 0 || max(v.mixPercent, v.sleepers.Percent) > 100:
+		return errors.New("--mix-percent and --sleepers must be from 0 to 100")
+	case v.sleepers.Percent > 0 && v.sleep < time.Second:
+		return errors.New("--sleep must be at least 1s")
 	}
 	if v.until > 0 {
 		w.EndAt(workload.ToMillis(v.until))
@@ -54,8 +79,26 @@ func (v *variation) open(path string) (*workload.Workload, error) {
 			Percent: v.spikePercent, Every: workload.ToMillis(v.every), Shortest: workload.ToMillis(v.shortest), Longest: workload.ToMillis(v.longest),
 		}
 	}
-	if err := w.Validate(); err != nil {
-		return nil, fmt.Errorf("%s, as the flags change it: %w", path, err)
+	for i := range w.Loads {
+		v.changeReading(&w.Loads[i].Reading)
 	}
-	return w, nil
+	if over := workload.ToMillis(v.cutOver); over > 0 {
+		w.CutGradually(over)
+	}
+	if v.sleepers.Percent > 0 {
+		v.sleepers.Sleep = workload.ToMillis(v.sleep)
+		w.AddSleepers(v.sleepers)
+	}
+	return w.Validate()
+}
+
+// changeReading keeps the workload's own value where a flag gives none.
+func (v *variation) changeReading(r *workload.Reading) {
+	to := v.reading
+	r.Documents, r.DocumentZipf = cmp.Or(to.Documents, r.Documents), cmp.Or(to.DocumentZipf, r.DocumentZipf)
+	r.UniquePercent, r.TextPercent = cmp.Or(to.UniquePercent, r.UniquePercent), cmp.Or(to.TextPercent, r.TextPercent)
+	r.Ramp = cmp.Or(workload.ToMillis(v.ramp), r.Ramp)
+	if to.LaterPercent != 0 {
+		r.LaterPercent, r.LaterAfter = to.LaterPercent, workload.ToMillis(v.laterAfter)
+	}
 }

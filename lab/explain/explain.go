@@ -26,6 +26,7 @@ type Cause string
 // The causes.
 const (
 	Distance    Cause = "distance"
+	Handshake   Cause = "handshake"
 	Padding     Cause = "padding"
 	FullLink    Cause = "full link"
 	SlowTunnel  Cause = "slow tunnel"
@@ -45,7 +46,7 @@ const (
 )
 
 // Causes lists them in the order of a report.
-var Causes = []Cause{Distance, Padding, FullLink, SlowTunnel, Buffer, Spike, Loss, Tunnel, Failure, Heralds, Forger, Retry, Disk, Starved, Lateness, Stall, Unexplained}
+var Causes = []Cause{Distance, Handshake, Padding, FullLink, SlowTunnel, Buffer, Spike, Loss, Tunnel, Failure, Heralds, Forger, Retry, Disk, Starved, Lateness, Stall, Unexplained}
 
 // Share is a part of a fetch's time.
 type Share struct {
@@ -90,7 +91,7 @@ func (a *Account) Culprit() Share {
 	culprit := Share{Cause: Distance}
 	for _, s := range a.Shares {
 		s.Time = sum(slices.DeleteFunc(slices.Clone(a.Shares), func(other Share) bool { return other.Cause != s.Cause }))
-		if s.Time > culprit.Time && s.Cause != Distance && s.Cause != Padding {
+		if s.Time > culprit.Time && s.Cause != Distance && s.Cause != Handshake && s.Cause != Padding {
 			culprit = s
 		}
 	}
@@ -104,13 +105,15 @@ type Explainer struct {
 	history *workload.History
 	routes  *routes
 	guarded bool      // owners have guards
+	shakes  bool      // requests wait for the handshake, and so take a second round trip
 	padding [2]Millis // by phase: what a calm page takes beyond its distance
 }
 
-// New reads a run. From a fair sample of its pages, it learns what padding costs.
+// New reads a run. From a fair sample of its pages, it learns whether requests wait for the handshake, and what padding costs.
 func New(run *record.Run, history *workload.History, pages []Fetch) *Explainer {
 	legs := run.Journals[0].Header.Legs
 	x := &Explainer{evidence: newEvidence(run), w: run.Workload, history: history, routes: newRoutes(run.Workload), guarded: legs == nil || *legs == 2}
+	x.shakes = x.waitForHandshake(pages)
 	var beyond [2][]Millis
 	for _, f := range pages {
 		for i, p := range x.phases(x.outline(f)) {
@@ -126,17 +129,30 @@ func New(run *record.Run, history *workload.History, pages []Fetch) *Explainer {
 	return x
 }
 
+// waitForHandshake goes by the records, since a run may be of any build. A request that travels with its hello takes about
+// as long as the answer's first byte. One that waits crosses the mesh three times. So twice as long tells them apart.
+func (x *Explainer) waitForHandshake(pages []Fetch) bool {
+	votes := 0
+	for _, f := range pages {
+		if a := x.outline(f); a.Asked != record.Never && a.FirstByte != record.Never {
+			votes += cmp.Compare(a.Asked, 2*(a.FirstByte-a.Asked))
+		}
+	}
+	return votes > 0
+}
+
 // Explain accounts for all of a fetch's time.
 func (x *Explainer) Explain(f Fetch) *Account {
 	a := x.outline(f)
 	a.Efforts = x.efforts(a.Reader, a.At, a.At+a.End)
 	for i, p := range x.phases(a) {
-		a.Hops = len(p.lines)
+		a.Hops = len(p.lines) - len(p.handshake)
 		left := p.to - p.from
 		if i == 0 {
 			left -= a.blame(left, Share{Lateness, f.Got.Late, "the reader's start"})
 		}
-		left -= a.blame(left, Share{Cause: Distance, Time: x.distance(p.lines, p.bytes)})
+		left -= a.blame(left, Share{Cause: Distance, Time: x.distance(p.lines, p.bytes) - x.distance(p.handshake, 0)})
+		left -= a.blame(left, Share{Cause: Handshake, Time: x.distance(p.handshake, 0)})
 		left -= a.blame(left, x.lateMachines(p)...)
 		left -= a.blame(left, Share{Cause: Padding, Time: x.padding[i]})
 		for _, r := range ranks {
@@ -261,6 +277,15 @@ func (x *Explainer) requestLines(a *Account, at Millis) []int {
 		reversed(x.routes.path(a.Holder, guard.FirstHop(), guard.Door(), at)))
 }
 
+// handshakeLines estimates the way of the holder's reply to the hello and of the request that follows it, if requests wait for that.
+func (x *Explainer) handshakeLines(a *Account, at Millis) []int {
+	if !x.shakes {
+		return nil
+	}
+	back := x.answerLines(a, at)
+	return slices.Concat(back, reversed(back))
+}
+
 // nearestHeralds orders a block's heralds by their distance from an entry while all links work.
 func (x *Explainer) nearestHeralds(block, entry int) []int {
 	metric := x.routes.metrics[entry]()
@@ -281,7 +306,10 @@ func (x *Explainer) Across(f Fetch, line int) (bytes int) {
 
 // phases returns the request, and the answer if the request arrived.
 func (x *Explainer) phases(a *Account) []*phase {
-	request := &phase{from: a.At, to: a.At + a.End, silence: a.End, silentFrom: a.At, linesAt: func(at Millis) []int { return x.requestLines(a, at) }}
+	request := &phase{
+		from: a.At, to: a.At + a.End, silence: a.End, silentFrom: a.At, handshake: x.handshakeLines(a, a.At),
+		linesAt: func(at Millis) []int { return slices.Concat(x.requestLines(a, at), x.handshakeLines(a, at)) },
+	}
 	phases := []*phase{request}
 	if a.Asked != record.Never {
 		request.to, request.silence = a.At+a.Asked, a.Asked

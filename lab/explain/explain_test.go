@@ -114,7 +114,7 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 	for paths.Across(f, unused) > 0 {
 		unused++
 	}
-	at := f.At + 1000
+	at := f.At + paths.Explain(f).Asked + 600 // ends a second that holds the request's arrival
 	line := func(s record.LineStrain) record.Strains { return record.Strains{At: at, Lines: []record.LineStrain{s}} }
 	router := func(s record.RouterStrain) record.Strains {
 		return record.Strains{At: at, Routers: []record.RouterStrain{s}}
@@ -184,6 +184,26 @@ func TestOnlyTroubleOnAFetchsPathAtItsTimeIsBlamed(t *testing.T) {
 				t.Errorf("want %q to take most of %d ms, of %d in all: %+v", c.want, delay, got.Wait, a.Shares)
 			}
 		})
+	}
+}
+
+func TestTheSecondRoundTripIsCalledTheHandshake(t *testing.T) {
+	run := play(t, calm(t))
+	two := report.Build(run).Explanation.Bands[0]
+	trip := 2 * two.FirstByte
+	if got := two.Causes[explain.Handshake]; got < trip/2 || got > trip || two.Causes[explain.Padding] > two.Wait/4 {
+		t.Errorf("a round trip takes about %d ms with its padding: %+v", trip, two)
+	}
+	// These would be the records if requests travelled with their hellos.
+	j := run.Journals[0]
+	for i := range j.Fetches {
+		j.Fetches[i].FirstByte, j.Fetches[i].Wait = j.Fetches[i].FirstByte-trip, j.Fetches[i].Wait-trip
+	}
+	for i := range j.Deliveries {
+		j.Deliveries[i].At -= trip
+	}
+	if one := report.Build(run).Explanation.Bands[0]; one.Causes[explain.Handshake] != 0 {
+		t.Errorf("with one round trip: %+v", one)
 	}
 }
 

@@ -43,6 +43,8 @@ type phase struct {
 	linesAt func(at Millis) []int
 	lines   []int // at its start
 	crossed []int // and at its end
+	// handshake is the part of lines that a request crosses only because it waits for the handshake.
+	handshake []int
 }
 
 // A suspect is a Share whose Time is the most that it can have cost. Each rank of suspects shares

@@ -53,11 +53,11 @@ type Culprit struct {
 	Fetches       int `json:"fetches"`
 }
 
-// recorded lists the scored fetches that were started, by size and then quickest first.
+// recorded lists the scored first fetches that were started, by size and then quickest first.
 func (j *judge) recorded() (bySize [][]*outcome) {
 	sizes := map[int][]*outcome{}
 	for i := range j.outcomes {
-		if o := &j.outcomes[i]; o.scored && o.got != nil {
+		if o := &j.outcomes[i]; o.scored && o.got != nil && !o.Later {
 			sizes[o.Bytes] = append(sizes[o.Bytes], o)
 		}
 	}

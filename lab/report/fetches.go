@@ -108,31 +108,42 @@ func (j *judge) scoreFetches() {
 	j.Fetches, j.Loads = map[string]map[int]*Waits{}, map[string]*LoadSummary{}
 	unrecorded := 0
 	for index, load := range j.w.Loads {
-		summary, bySize := new(LoadSummary), map[int][]Millis{}
-		var all []Millis
-		end := min(load.End, j.covered-load.Deadline)
-		for i := range j.outcomes {
-			o := &j.outcomes[i]
-			if o.Load != index || !o.expected || o.At > end {
-				continue
-			}
-			summary.count(o, float64(o.Bytes)*8/1e9/max(end-load.Start, 1).Duration().Seconds())
-			if o.scored {
-				all, bySize[o.Bytes] = append(all, o.wait), append(bySize[o.Bytes], o.wait)
-			}
-			if o.scored && o.got == nil {
-				unrecorded++
-			}
-		}
-		summary.Waits = *summarize(all)
-		j.Loads[load.Name], j.Fetches[load.Name] = summary, map[int]*Waits{}
-		for _, size := range load.Sizes {
-			j.Fetches[load.Name][size.Bytes] = summarize(bySize[size.Bytes])
+		unrecorded += j.scoreLoad(index, load.Name, false)
+		if load.LaterPercent > 0 {
+			unrecorded += j.scoreLoad(index, load.LaterName(), true)
 		}
 	}
 	if unrecorded > 0 {
 		j.Notes = append(j.Notes, fmt.Sprintf("%d scored fetches have no record, and count as failed", unrecorded))
 	}
+}
+
+// scoreLoad sums up a load's first fetches, or its later pages.
+func (j *judge) scoreLoad(index int, name string, later bool) (unrecorded int) {
+	load, summary, bySize := j.w.Loads[index], new(LoadSummary), map[int][]Millis{}
+	var all []Millis
+	end := min(load.End, j.covered-load.Deadline)
+	for i := range j.outcomes {
+		o := &j.outcomes[i]
+		if o.Load != index || o.Later != later || !o.expected || o.At > end {
+			continue
+		}
+		summary.count(o, float64(o.Bytes)*8/1e9/max(end-load.Start, 1).Duration().Seconds())
+		if o.scored {
+			all, bySize[o.Bytes] = append(all, o.wait), append(bySize[o.Bytes], o.wait)
+		}
+		if o.scored && o.got == nil {
+			unrecorded++
+		}
+	}
+	summary.Waits = *summarize(all)
+	j.Loads[name], j.Fetches[name], j.names = summary, map[int]*Waits{}, append(j.names, name)
+	for _, size := range load.Sizes {
+		if !later || bySize[size.Bytes] != nil {
+			j.Fetches[name][size.Bytes] = summarize(bySize[size.Bytes])
+		}
+	}
+	return unrecorded
 }
 
 func (s *LoadSummary) count(o *outcome, gbit float64) {

@@ -37,7 +37,7 @@ func (j *judge) explainBigOwner() {
 	b := &BigOwner{Router: slices.Index(held, most), Blocks: most, Arrived: make([]int, spans), Failed: make([]int, spans)}
 	waits := map[bool][]Millis{}
 	for _, o := range j.outcomes {
-		if o.Bytes != small[0].Bytes {
+		if o.Bytes != small[0].Bytes || o.Later {
 			continue
 		}
 		own := slices.Contains(j.w.Blocks[o.Block].Holders, b.Router)

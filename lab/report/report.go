@@ -39,6 +39,7 @@ type Report struct {
 	Fetches  map[string]map[int]*Waits `json:"fetches"`
 	Loads    map[string]*LoadSummary   `json:"loads"`
 	BigOwner *BigOwner                 `json:"big_owner"`
+	Splits   []Split                   `json:"splits"`
 
 	Misdelivered  int         `json:"misdelivered"`
 	WrongBytes    int         `json:"wrong_bytes"`
@@ -82,6 +83,7 @@ type Report struct {
 	Slow        *Breakdown   `json:"slow"`
 	Errors      []Tally      `json:"errors"`
 
+	names    []string // of Loads, in the workload's order
 	timeline timeline
 	w        *workload.Workload
 }
@@ -125,6 +127,7 @@ func Build(run *record.Run) *Report {
 	j.sumRestarts()
 	j.explainEpisodes()
 	j.explainBigOwner()
+	j.explainSplits()
 	j.explainSlowFetches()
 	return r
 }

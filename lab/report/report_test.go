@@ -35,6 +35,10 @@ func flawless(t *testing.T) (*record.Run, *record.Journal) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return flawlessRunOf(w)
+}
+
+func flawlessRunOf(w *workload.Workload) (*record.Run, *record.Journal) {
 	j := &record.Journal{Header: record.Header{Source: record.SourceRun, Machines: 1}, Ends: []record.End{{}}}
 	history := workload.NewHistory(w)
 	for _, f := range w.Fetches() {

@@ -122,10 +122,13 @@ func (t trait) groups(fetches []*outcome, slowFrom Millis) (groups []Group) {
 	return groups
 }
 
-// smallFetches lists the scored fetches of the smallest size, in order of time.
+// smallFetches lists the scored first fetches of the smallest size, in order of time.
 func (j *judge) smallFetches() (small []*outcome) {
 	for i := range j.outcomes {
 		o := &j.outcomes[i]
+		if o.Later {
+			continue
+		}
 		if o.scored && small != nil && o.Bytes < small[0].Bytes {
 			small = nil
 		}

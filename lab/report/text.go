@@ -16,10 +16,10 @@ import (
 func (r *Report) Print(out io.Writer) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "load\tbytes\tscored\tfailed\tp50 ms\tp99 ms\tp99.9 ms")
-	for _, load := range r.w.Loads {
-		for _, size := range slices.Sorted(maps.Keys(r.Fetches[load.Name])) {
-			w := r.Fetches[load.Name][size]
-			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\n", load.Name, size, w.Scored, w.Failed, show(w.P50), show(w.P99), show(w.P999))
+	for _, load := range r.names {
+		for _, size := range slices.Sorted(maps.Keys(r.Fetches[load])) {
+			w := r.Fetches[load][size]
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\n", load, size, w.Scored, w.Failed, show(w.P50), show(w.P99), show(w.P999))
 		}
 	}
 	fmt.Fprintln(table)
@@ -93,9 +93,9 @@ func (r *Report) figures() (figures []figure) {
 			repair.Failure, repair.Routed, repair.Doors, repair.Stall)
 	}
 	list("longest loop", "%s ms", r.LongestLoop)
-	for _, load := range r.w.Loads {
-		l := r.Loads[load.Name]
-		list("delivered: "+load.Name, "%s of %s Gbit/s scored, %s of %s in all", l.DeliveredGbit, l.OfferedGbit, l.TotalDeliveredGbit, l.TotalOfferedGbit)
+	for _, load := range r.names {
+		l := r.Loads[load]
+		list("delivered: "+load, "%s of %s Gbit/s scored, %s of %s in all", l.DeliveredGbit, l.OfferedGbit, l.TotalDeliveredGbit, l.TotalOfferedGbit)
 	}
 	if e := r.Explanation; e != nil {
 		c := e.Efforts
@@ -116,10 +116,17 @@ func (r *Report) figures() (figures []figure) {
 			list("    its routes", "last seen after %s ms; gone from all %s routers after %s ms", w.Lingered, w.Routers, w.Dropped)
 		}
 	}
+	pages := func(name string, w *Waits) {
+		list(name, "%s of %s failed, p50 %s ms, p99 %s ms, p99.9 %s ms", w.Failed, w.Scored, w.P50, w.P99, w.P999)
+	}
+	for _, s := range r.Splits {
+		pages(fmt.Sprintf("pages before the split at %d s", s.At/1000), s.Before)
+		pages(fmt.Sprintf("  until its heal at %d s", s.Healed/1000), s.During)
+		pages(fmt.Sprintf("  in the next %d s", healing/1000), s.Healing)
+		pages("  after that", s.After)
+		pages("  its backlog, from the heal", s.Backlog)
+	}
 	if b := r.BigOwner; b != nil {
-		pages := func(name string, w *Waits) {
-			list(name, "%s of %s failed, p50 %s ms, p99 %s ms", w.Failed, w.Scored, w.P50, w.P99)
-		}
 		pages(fmt.Sprintf("pages of router %d's %d blocks", b.Router, b.Blocks), b.Own)
 		list("  arrived in each 10 s", "%s", b.Arrived)
 		list("  failed, asked in each 10 s", "%s", b.Failed)

@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/lab/warm"
 )
 
 // networkName keeps the lab's routers and guessable keys apart from any real mesh.
@@ -20,13 +22,18 @@ type keys struct {
 	root      [32]byte
 	network   claim.Network
 	public    bool
-	addresses []claim.Address // by block
+	addresses []claim.Address        // by block
+	earliest  []func() *claim.Record // likewise; see warm.Earliest
 }
 
 func newKeys(seed uint64, blocks int, public bool) *keys {
 	k := &keys{root: sha256.Sum256(binary.BigEndian.AppendUint64(nil, seed)), network: claim.NetworkNamed(networkName), public: public}
 	for block := range blocks {
 		k.addresses = append(k.addresses, k.blockKey(block).Address(k.network))
+		k.earliest = append(k.earliest, sync.OnceValue(func() *claim.Record {
+			held := k.firstClaim(block, 0)
+			return warm.Earliest(&held.Claim, held.Key)
+		}))
 	}
 	return k
 }

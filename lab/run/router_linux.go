@@ -130,6 +130,9 @@ func (r *router) apply(ctx context.Context, e workload.Event) error {
 		if err := r.changeDisk(ctx, e.Disk); err != nil {
 			return err
 		}
+		if err := r.makeStale(r.m.w.StaleBlocks(e)); err != nil {
+			return err
+		}
 		if err := r.start(ctx); err != nil {
 			return err
 		}

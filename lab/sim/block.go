@@ -2,12 +2,14 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim/engine"
+	"lanternwick.org/wick/lab/warm"
 )
 
 const (
@@ -18,12 +20,13 @@ const (
 
 // block is a followed block of the workload.
 type block struct {
-	number  int
-	key     claim.BlockKey
-	address claim.Address
-	holders []int         // every router that has made a genuine claim
-	link    claim.Link    // what readers know
-	first   owner.Holding // the claim of time 0
+	number   int
+	key      claim.BlockKey
+	address  claim.Address
+	holders  []int         // every router that has made a genuine claim
+	link     claim.Link    // what readers know
+	first    owner.Holding // the claim of time 0
+	earliest func() *claim.Record
 }
 
 // standing is how far a member has got with a claim.
@@ -60,6 +63,7 @@ func (s *Sim) makeBlocks() {
 			b.link = b.key.MainLink(s.Network)
 		}
 		s.blocks[number], b.first = b, s.sign(b, 1, s.secret("serving", number))
+		b.earliest = sync.OnceValue(func() *claim.Record { return warm.Earliest(&b.first.Claim, b.first.Key) })
 	})
 	for _, number := range follow {
 		s.byName[s.blocks[number].address] = s.blocks[number]

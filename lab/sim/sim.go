@@ -243,6 +243,7 @@ func (s *Sim) Apply(e workload.Event) {
 	case workload.Restart:
 		r.kill()
 		r.disk = r.diskAfter(e.Disk)
+		r.makeStale(s.Workload.StaleBlocks(e))
 		s.post(r, s.Now(), r.boot)
 	case workload.Pause:
 		r.paused = true

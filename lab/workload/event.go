@@ -50,11 +50,13 @@ type Event struct {
 	Link   int
 	Block  int
 	Disk   Disk
-	From   *int // Cut: if set, only what this router sends is dropped
-	Side   []int
-	Down   Millis
-	Up     Millis
-	Count  int
+	// StalePercent makes a Restart follow a long sleep; see StaleBlocks.
+	StalePercent int
+	From         *int // Cut: if set, only what this router sends is dropped
+	Side         []int
+	Down         Millis
+	Up           Millis
+	Count        int
 }
 
 // fields maps the keys of e's action to where they are kept. It is nil for an unknown action.
@@ -64,7 +66,7 @@ func (e *Event) fields() map[string]any {
 	case Kill, Pause, Resume:
 		fields["router"] = &e.Router
 	case Restart:
-		fields["router"], fields["disk"] = &e.Router, &e.Disk
+		fields["router"], fields["disk"], fields["stale_percent"] = &e.Router, &e.Disk, &e.StalePercent
 	case Cut:
 		fields["link"], fields["from"] = &e.Link, &e.From
 	case Restore:
@@ -94,7 +96,7 @@ func (e *Event) UnmarshalJSON(data []byte) error {
 	if fields == nil {
 		return fmt.Errorf("event %.80s: unknown action %q", data, e.Do)
 	}
-	if err := unmarshalObject(data, fields, "from"); err != nil {
+	if err := unmarshalObject(data, fields, "from", "stale_percent"); err != nil {
 		return fmt.Errorf("event %.80s: %w", data, err)
 	}
 	return nil
@@ -105,6 +107,9 @@ func (e *Event) MarshalJSON() ([]byte, error) {
 	fields := e.fields()
 	if e.From == nil {
 		delete(fields, "from")
+	}
+	if e.StalePercent == 0 {
+		delete(fields, "stale_percent")
 	}
 	return json.Marshal(fields)
 }
@@ -130,6 +135,10 @@ func (e Event) String() string {
 	default:
 		return fmt.Sprintf("%s router %d", e.Do, e.Router)
 	}
+}
+
+func (w *Workload) sortEvents() {
+	slices.SortStableFunc(w.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 }
 
 // Steps is the timeline in the order of play, with each Flap replaced by its FlapDowns and FlapUps.

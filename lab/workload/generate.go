@@ -226,7 +226,7 @@ func (g *generator) makeTimeline() {
 	for _, at := range times {
 		g.addFault(at, []Action{Kill, Cut, Pause}[g.pick([]int{0, 1, 2}, 60, 32, 8)], at+Millis(5000+g.IntN(85_000)), busy)
 	}
-	slices.SortStableFunc(g.w.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	g.w.sortEvents()
 }
 
 func (g *generator) addLoad(name string, start, end Millis) {

@@ -215,6 +215,8 @@ func (w *Workload) validateEvent(e Event, state *State, owners map[int]int) erro
 		return errors.New("from is not an end of the link")
 	case e.Do == Restart && !slices.Contains([]Disk{DiskKept, DiskOld, DiskEmpty}, e.Disk):
 		return errors.New("disk must be kept, old or empty")
+	case !within(e.StalePercent, 0, 100) || e.StalePercent > 0 && e.Disk != DiskKept:
+		return errors.New("stale_percent must be from 0 to 100, and goes only with a kept disk")
 	case e.Do == Restart && !state.killed[e.Router]:
 		return errors.New("the router has not been killed")
 	case e.Do == Partition && state.side != nil:

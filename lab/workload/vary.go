@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -28,4 +29,37 @@ func (w *Workload) Mix(bytes, percent int) {
 		}
 		w.Loads[i].Sizes = slices.Concat(sizes, []Size{{Bytes: bytes, Weight: total * percent}})
 	}
+}
+
+// CutGradually has the links of each partition fail one by one, at random over this long before it.
+// Routes are then repaired onto links that are about to fail too. Links with cuts of their own fail with the partition.
+func (w *Workload) CutGradually(over Millis) {
+	random, own := rand.New(rand.NewPCG(uint64(len(w.Links)), uint64(over))), map[int]bool{}
+	for _, e := range w.Events {
+		if e.Do == Cut || e.Do == Restore {
+			own[e.Link] = true
+		}
+	}
+	var events []Event
+	var healed Millis
+	for _, e := range w.Events {
+		events = append(events, e)
+		if e.Do == Heal {
+			healed = e.At
+		}
+		if e.Do != Partition || e.At == healed {
+			continue
+		}
+		parted := NewState(w)
+		parted.Apply(e)
+		for link, l := range w.Links {
+			if !own[link] && !parted.Passes(link, l.A) {
+				at := e.At - 1 - Millis(random.IntN(int(min(over, e.At-healed))))
+				// From then on the partition keeps the link down, so that its heal ends the outage.
+				events = append(events, Event{At: at, Do: Cut, Link: link}, Event{At: e.At, Do: Restore, Link: link})
+			}
+		}
+	}
+	w.Events = events
+	w.sortEvents()
 }

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lanternwick.org/wick/lab/record"
+)
+
+// A simulation's records stand in for a real run's, with every wait stretched.
+func TestCompareFailsWhenTheMediansDiffer(t *testing.T) {
+	t.Parallel()
+	file, out := filepath.Join(t.TempDir(), "w.json"), t.TempDir()
+	for _, args := range [][]string{
+		{"generate", file, "--routers=6", "--duration=5s", "--deadline=10s", "--churn=0", "--load=5", "--mix=51200", "--mix-percent=100"},
+		{"sim", file, "--out", out, "--observe=false"},
+	} {
+		if err := execute(t, args...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := execute(t, "compare", out); err == nil || !strings.Contains(err.Error(), "holds a simulation") {
+		t.Errorf("with no real run: %v", err)
+	}
+	run, err := record.Read(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for percent, agrees := range map[record.Millis]bool{85: false, 95: true, 105: true, 115: false} {
+		dir := t.TempDir()
+		journal, err := record.Create(dir, run.Workload, record.Header{Source: record.SourceRun})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, f := range run.Journals[0].Fetches {
+			f.Wait = f.Wait * percent / 100
+			journal.Add(f)
+		}
+		if err := journal.Close(); err != nil {
+			t.Fatal(err)
+		}
+		if err := execute(t, "compare", dir, "--seeds=1"); (err == nil) != agrees || err != nil && !strings.Contains(err.Error(), "% off") {
+			t.Errorf("with real waits of %d%%: %v", percent, err)
+		}
+	}
+}
