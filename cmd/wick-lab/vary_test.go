@@ -1,6 +1,7 @@
 package main
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -37,10 +38,35 @@ func TestFlagsVaryTheWorkloadThatIsPlayedAndSaved(t *testing.T) {
 	}
 }
 
+func TestGenerateSavesDocumentsSleepersAndAGradualCut(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "w.json")
+	err := execute(t, strings.Fields("generate "+file+" --routers=40 --split --cut-over=5s --sleepers=30 --sleep=2m --stale-percent=50"+
+		" --documents=9 --document-zipf=1.5 --unique-percent=10 --text-percent=20 --ramp=3s --later-percent=40 --later-after=7s")...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := workload.Open(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := workload.Reading{Documents: 9, DocumentZipf: 1.5, UniquePercent: 10, TextPercent: 20, Ramp: 3000, LaterPercent: 40, LaterAfter: 7000}
+	if got := w.Loads[0].Reading; got != want {
+		t.Errorf("got %+v", got)
+	}
+	for _, text := range []string{`"do":"cut"`, `"do":"pause"`, `"stale_percent":50`} {
+		if !strings.Contains(string(w.Encode()), text) {
+			t.Errorf("no event has %s", text)
+		}
+	}
+}
+
 func TestVariationsThatMakeNoSenseAreRefused(t *testing.T) {
 	for flags, want := range map[string]string{
 		"--delay=-1s":                      "negative",
 		"--mix=1 --mix-percent=101":        "--mix-percent",
+		"--sleepers=101":                   "--sleepers",
+		"--sleepers=1 --sleep=0":           "--sleep must",
+		"--later-percent=100":              "later_percent",
 		"--spikes=101":                     "percentage",
 		"--spikes=10 --spike-every=0":      "1 ms",
 		"--spikes=10 --spike-longest=10ms": "shortest",

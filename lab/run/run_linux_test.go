@@ -2,11 +2,15 @@ package run
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -195,6 +199,50 @@ func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
 	}
 	for _, dir := range disks {
 		expectNoProcessUses(t, dir)
+	}
+}
+
+func TestDocumentsLaterPagesASleeperAndAGradualCut(t *testing.T) {
+	t.Parallel()
+	const sleeper = 6
+	w := ring(24_000,
+		workload.Event{Do: workload.Kill, Router: sleeper},
+		workload.Event{At: 2000, Do: workload.Partition, Side: []int{0, 1, 2, 3}},
+		workload.Event{At: 2500, Do: workload.Heal},
+		workload.Event{At: 3000, Do: workload.Restart, Router: sleeper, Disk: workload.DiskKept, StalePercent: 100})
+	w.Loads[0].End, w.Loads[0].Blocks.Count = 6000, 4
+	w.Duration = w.Loads[0].End + w.Loads[0].Deadline
+	w.Loads[0].Reading = workload.Reading{Documents: 3, UniquePercent: 20, TextPercent: 50, Ramp: 1000, LaterPercent: 50, LaterAfter: 1000}
+	w.CutGradually(1000)
+	options := optionsFor(t, w, "wick")
+	if err := Play(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+	r, err := report.Write(options.Out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first, later := r.Loads["main"], r.Loads["main/later"]; r.Err() != nil || first.Scored < 50 || later.Scored < 20 || first.Failed+later.Failed > 0 {
+		t.Errorf("verdict %v; first pages %+v; later ones %+v", r.Err(), first, later)
+	}
+}
+
+func TestReaderAcceptsProseThatIsCompressedOnTheWay(t *testing.T) {
+	f := workload.Fetch{ID: 9, Bytes: 100_000, Document: 1, Text: true}
+	for extra, want := range map[int64]error{0: nil, 1: errWrongBytes, -1: io.EOF} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(routerHeader, "1")
+			w.Header().Set("Content-Encoding", "gzip")
+			packer := gzip.NewWriter(w)
+			_, _ = io.CopyN(packer, site.Body(f), int64(f.Bytes)+extra)
+			packer.Close()
+		}))
+		r := newReader(f, time.Now(), "", "a.wick", func(int) {})
+		r.transport.Proxy = http.ProxyURL(&url.URL{Scheme: "http", Host: server.Listener.Addr().String()})
+		if err := r.attempt(t.Context()); !errors.Is(err, want) {
+			t.Errorf("with %d bytes more: got %v, want %v", extra, err, want)
+		}
+		server.Close()
 	}
 }
 

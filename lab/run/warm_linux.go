@@ -52,10 +52,7 @@ func (m *machine) writeStore(path string, doors []int) error {
 	if err != nil {
 		return err
 	}
-	addresses := make([]claim.Address, len(m.w.Routers))
-	for id := range addresses {
-		addresses[id] = door.AddressOf(m.keys.network, m.keys.routerSecret(id))
-	}
+	addresses := m.doorAddresses()
 	var signing sync.WaitGroup
 	for worker := range runtime.NumCPU() {
 		signing.Go(func() {
@@ -68,6 +65,14 @@ func (m *machine) writeStore(path string, doors []int) error {
 	}
 	signing.Wait()
 	return file.Close()
+}
+
+// doorAddresses lists every router's, open or not.
+func (m *machine) doorAddresses() (addresses []claim.Address) {
+	for id := range m.w.Routers {
+		addresses = append(addresses, door.AddressOf(m.keys.network, m.keys.routerSecret(id)))
+	}
+	return addresses
 }
 
 // firstRecord draws a block's heralds as its first holder would, alike on all machines.

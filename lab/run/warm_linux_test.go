@@ -1,8 +1,10 @@
 package run
 
 import (
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"lanternwick.org/wick/internal/core/claim"
@@ -35,5 +37,26 @@ func TestAllMachinesFillDirectoriesAlike(t *testing.T) {
 	}
 	if digests[0] != digests[1] {
 		t.Error("they differ")
+	}
+}
+
+func TestAStaleDiskHasEarlierBeaconsAndLosesNoBlock(t *testing.T) {
+	m := newMachine(Options{Workload: ring(1000), Seed: 1, Legs: new(0), Disks: t.TempDir()})
+	m.keys = newKeys(m.Seed, len(m.w.Blocks), false)
+	r := &router{m: m, dir: m.Disks}
+	path := filepath.Join(r.dir, storeName)
+	if err := errors.Join(m.writeStore(path, nil), r.makeStale([]int{1, 3})); err != nil {
+		t.Fatal(err)
+	}
+	records, err := readRecords(path)
+	if err != nil || len(records) != 4 {
+		t.Fatalf("%d records, and %v", len(records), err)
+	}
+	for _, got := range records {
+		block := slices.Index(m.keys.addresses, got.Claim.Address(m.keys.network))
+		first := m.firstRecord(block, nil, m.doorAddresses())
+		if stale := first.Beacon.Beats(&got.Beacon); stale != (block%2 == 1) || !(claim.Signatures{}).Signed(m.keys.network, got) {
+			t.Errorf("block %d: stale %v, or not signed", block, stale)
+		}
 	}
 }

@@ -120,7 +120,7 @@ func (p *player) probe(history *workload.History, failure workload.Event) {
 		waits := make([]workload.Millis, len(times))
 		for i, at := range times {
 			const deadline = workload.RepairLimit + 1
-			p.Fetch(workload.Fetch{ID: probeID, At: at, Client: client, Block: block, Bytes: 1}, deadline.Duration(), func(result record.Fetch) {
+			p.Fetch(workload.Fetch{ID: probeID, At: at, Client: client, Block: block, Bytes: pingBytes}, deadline.Duration(), func(result record.Fetch) {
 				waits[i] = result.Stall
 			})
 		}

@@ -41,7 +41,7 @@ func (p *player) timeRestart() {
 	restart := record.Restart{Launched: workload.ToMillis(bootSpread), Answered: slices.Repeat([]record.Millis{record.Never}, len(held))}
 	began := p.Now() + bootSpread
 	for i, b := range held {
-		f := workload.Fetch{ID: probeID, At: p.millis(began), Client: random.IntN(len(p.routers)), Block: b.number, Bytes: 1}
+		f := workload.Fetch{ID: probeID, At: p.millis(began), Client: random.IntN(len(p.routers)), Block: b.number, Bytes: pingBytes}
 		p.Fetch(f, p.Warmup-began, func(result record.Fetch) {
 			if result.Wait != record.Never {
 				restart.Answered[i] = restart.Launched + result.Wait
