@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/report"
 )
 
@@ -38,6 +39,7 @@ func TestFailedFetchesFailASimulationOnlyWhenAsked(t *testing.T) {
 
 // The planted fault is a link that takes long to notice that it is cut.
 func TestBoundsOnRepairAndUpdatesFailASimulation(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct{ flag, want string }{
 		{"--detect=1s", ""}, {"--detect=20s", "an outage lasted"}, {"--updates-below=1000", "updates, and the limit"},
 	} {

@@ -7,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/lab/hostile"
+	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
@@ -57,6 +58,9 @@ func try(t *testing.T, misdeed hostile.Misdeed, count int, fetching, deadline wo
 func TestMisdeedsThatMustCostNoFetch(t *testing.T) {
 	for _, misdeed := range []hostile.Misdeed{hostile.Replay, hostile.Mute, hostile.Flap, hostile.Garbage, hostile.SeizeFallbacks, hostile.LieDigests} {
 		t.Run(string(misdeed), func(t *testing.T) {
+			if misdeed != hostile.Replay && misdeed != hostile.Garbage {
+				long.Test(t)
+			}
 			t.Parallel()
 			if result := try(t, misdeed, 2, 30_000, 30_000); result.Failed > 0 {
 				t.Errorf("%+v", result)
@@ -66,6 +70,7 @@ func TestMisdeedsThatMustCostNoFetch(t *testing.T) {
 }
 
 func TestFloodsCostNoFetch(t *testing.T) {
+	long.Test(t)
 	for _, misdeed := range []hostile.Misdeed{
 		hostile.FloodBlocks, hostile.FloodDoors, hostile.FloodClaims, hostile.FloodBeacons,
 		hostile.FloodFlows, hostile.FloodHandshakes, hostile.FloodHellos,
@@ -81,6 +86,7 @@ func TestFloodsCostNoFetch(t *testing.T) {
 
 // Every fetch must get round the best connected router.
 func TestReadersAndOwnersGoRoundDroppers(t *testing.T) {
+	long.Test(t)
 	for _, misdeed := range []hostile.Misdeed{
 		hostile.Forge, hostile.Lie, hostile.BlackHole, hostile.Deaf,
 		hostile.DropTransit, hostile.DropSessions, hostile.DropBulk,

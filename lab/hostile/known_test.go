@@ -8,6 +8,7 @@ import (
 
 	"lanternwick.org/wick/internal/harness/knownbug"
 	"lanternwick.org/wick/lab/hostile"
+	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/trial"
 	"lanternwick.org/wick/lab/workload"
@@ -15,6 +16,7 @@ import (
 
 // Whether a reader is caught in so small a mesh depends on the random draws.
 func TestMintedDoorsHoldUpNoReaderOfAYoungMesh(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	recipe := workload.NewRecipe(80, 11)
 	recipe.Split, recipe.Fetching = true, 100_000

@@ -11,6 +11,7 @@ import (
 	"lanternwick.org/wick/internal/core/owner"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/session"
+	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
@@ -79,6 +80,7 @@ func (s *shutOut) try() {
 }
 
 func TestASilentSiteHearsOneEntryAndOneFriend(t *testing.T) {
+	long.Test(t)
 	s := newShutOut(t)
 	for i := range sites / 2 { // the rest are up, and answer nothing
 		s.Apply(workload.Event{Do: workload.Kill, Router: firstHolder + i})
@@ -98,6 +100,7 @@ func TestASilentSiteHearsOneEntryAndOneFriend(t *testing.T) {
 }
 
 func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
+	long.Test(t)
 	s := newShutOut(t)
 	if s.try(); s.blinded > 0 {
 		t.Errorf("revoked links brought about %d tethers at fallback heralds", s.blinded)
@@ -105,6 +108,7 @@ func TestARevokedReaderBringsInNoFallbackHerald(t *testing.T) {
 }
 
 func TestARevokedReaderSetsOffNoTest(t *testing.T) {
+	long.Test(t)
 	s := newShutOut(t)
 	s.tests = 0
 	if s.try(); s.tests > 0 {
@@ -114,6 +118,7 @@ func TestARevokedReaderSetsOffNoTest(t *testing.T) {
 
 // Anyone can crowd a public site, and make its readers retry. That may set off tests, and nothing more.
 func TestACrowdMovesNoGuardAndBringsInNoFallbackHerald(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const routers, holder = 60, 7
 	w, err := workload.Generate(workload.NewRecipe(routers, 2))

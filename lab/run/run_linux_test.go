@@ -29,6 +29,7 @@ import (
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/router/daemon"
+	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/place"
 	"lanternwick.org/wick/lab/record"
@@ -147,6 +148,7 @@ func expectNoProcessUses(t *testing.T, dir string) {
 }
 
 func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := ring(24_000,
 		workload.Event{At: 100, Do: workload.Forge, Block: 0, Router: 4},
@@ -247,6 +249,7 @@ func TestReaderAcceptsProseThatIsCompressedOnTheWay(t *testing.T) {
 }
 
 func TestForgerFoolsRoutersThatCheckNothingAndIsCaught(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	options := optionsFor(t, ring(10_000, workload.Event{Do: workload.Forge, Block: 1, Router: 4}), gullibleName)
 	if err := Play(t.Context(), options); err != nil {
@@ -259,6 +262,7 @@ func TestForgerFoolsRoutersThatCheckNothingAndIsCaught(t *testing.T) {
 }
 
 func TestTheDoorOfBlocksOfNoLegsIsSeenToBeWithdrawn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := ring(20_000, workload.Event{At: 3000, Do: workload.Kill, Router: 2})
 	w.Loads = nil
@@ -291,6 +295,7 @@ func TestInterruptedRunLeavesARecordAndNoProcess(t *testing.T) {
 }
 
 func TestAMachineWithNoFetchLeftStaysForTheOthers(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := ring(1000)
 	w.Loads[0].End, w.Loads[0].PerS, w.Loads[0].Deadline, w.Loads[0].Sizes[0].Bytes = 1000, 1, 60_000, 1<<20
@@ -323,6 +328,7 @@ func playOnTwo(t *testing.T, w *workload.Workload) *report.Report {
 }
 
 func TestSparesAreLeftOutBeforeTheStartAndListed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w, hosts := ring(8000), []string{localmesh.FreeAddress(), localmesh.FreeAddress(), localmesh.FreeAddress()}
 	var machines sync.WaitGroup

@@ -12,6 +12,7 @@ import (
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/leak"
 	"lanternwick.org/wick/lab/leak/study"
+	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/sim"
 	"lanternwick.org/wick/lab/workload"
@@ -37,6 +38,7 @@ func Run(t *testing.T, legs int, change func(*study.Study)) (*Experiment, *leak.
 // RunHere plays and scores a study, after change has set it up.
 func RunHere(t *testing.T, legs int, change func(*study.Study)) (*Experiment, *leak.Results) {
 	t.Helper()
+	long.Test(t)
 	w, err := workload.Generate(workload.NewRecipe(Routers, 1))
 	if err != nil {
 		t.Fatal(err)
