@@ -1,6 +1,7 @@
 package edition
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,6 +43,20 @@ func (v *Vector) UnmarshalBinary(data []byte) error {
 	r := &reader{data: data}
 	*v = r.vector()
 	return r.end()
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (v Vector) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, appendVector(nil, v)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (v *Vector) UnmarshalText(text []byte) error {
+	data, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	return v.UnmarshalBinary(data)
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.

@@ -70,8 +70,14 @@ type Entry struct {
 	Stamp   Stamp
 	At      int64 // Unix milliseconds on the first holder's clock, or 0; only for history, never for order
 	Content Content
-	Earlier []ShortHash // the contents that it has left behind, the most recent first
+	Earlier []ShortHash // the contents that the path had before, the most recent first
 	Doubt   bool        // the folder went back unwatched, and Content is what the site had until then
+}
+
+// isNew reports whether the entry has a file that the path has never had before.
+func (e Entry) isNew() bool {
+	short, _ := e.Content.Short()
+	return e.Content.Kind == File && !slices.Contains(e.Earlier, short)
 }
 
 // Entries are all that an edition has for one path, in the order of their stamps. There are several, called
@@ -116,12 +122,11 @@ func (r Entries) Kept() Content {
 	return Content{Kind: Unknown}
 }
 
-// earlierThan returns what an entry with this content leaves behind when it replaces r.
+// history returns the Earlier of an entry that replaces r.
 // The rivals' histories are taken in turns, so that each keeps its most recent part.
-func (r Entries) earlierThan(c Content) (earlier []ShortHash) {
-	own, known := c.Short()
+func (r Entries) history() (earlier []ShortHash) {
 	add := func(short ShortHash) {
-		if len(earlier) < MaxEarlier && !(known && short == own) && !slices.Contains(earlier, short) {
+		if len(earlier) < MaxEarlier && !slices.Contains(earlier, short) {
 			earlier = append(earlier, short)
 		}
 	}

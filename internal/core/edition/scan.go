@@ -3,22 +3,17 @@ package edition
 import (
 	"iter"
 	"slices"
-	"strings"
 )
 
 // A Scan is what the first holder has found in one place: a folder's top, or a mount point in it.
 // A place that is away is not scanned. Nor is one that is replaced, until it has stopped filling.
 type Scan struct {
 	Folder Folder
-	Found  []Found // in any order, and each name once; a missing or held-back file is Absent
+	Found  []Found // in any order, and each name once; a missing or held-back file is Absent, and other paths are left alone
 
-	// If Whole is set, Found has all that there is under Top, and any other path there is missing.
-	Whole bool
-	Top   string   // the place's name, which ends in a slash unless it is empty
-	Skip  []string // names to leave alone, and with a final slash all under them: other places, and what is unreadable or moving
-
-	Replaced  bool // the place is another directory than at its last scan; the scan must be Whole
-	Unwatched bool // it is the place's first Whole scan since the router started, or since the place was away
+	// With either of these, Found has every path of the place: also those that only the edition has, and the Unmatched ones.
+	Replaced  bool // the place is another directory than at its last scan
+	Unwatched bool // it is the place's first scan since the router started, or since the place was away
 }
 
 // Found is the state of one path in the folder.
@@ -40,13 +35,12 @@ func (s *sighting) before(o *sighting) bool { return comparePaths(s.path, o.path
 // Scan turns what has changed in the folder into entries. It believes what it has watched, and what is new.
 // Any other change puts its path in doubt.
 func (h *Holder) Scan(s Scan) {
-	found := s.complete(h)
-	replaced := s.Replaced || s.Unwatched && h.lostMost(s, found)
-	rebuilt := replaced && slices.ContainsFunc(found, func(f Found) bool {
+	replaced := s.Replaced || s.Unwatched && h.lostMost(s)
+	rebuilt := s.Replaced && slices.ContainsFunc(s.Found, func(f Found) bool {
 		return f.Content.IsFile() && len(h.edition.At(Path{s.Folder, f.Name})) == 0
 	})
 	h.scan(func(j *judge) {
-		for _, f := range found {
+		for _, f := range s.Found {
 			j.judge(Path{s.Folder, f.Name}, f.Content, replaced, rebuilt)
 		}
 	})
@@ -60,9 +54,8 @@ func (h *Holder) Confirm(scans ...Scan) {
 		return
 	}
 	for _, s := range scans {
-		found := s.complete(h)
 		h.scan(func(j *judge) {
-			for _, f := range found {
+			for _, f := range s.Found {
 				if p := (Path{s.Folder, f.Name}); j.At(p).Is(f.Content) {
 					j.match(p)
 				} else {
@@ -116,46 +109,10 @@ func (h *Holder) sightings(f Folder, wanted func(*sighting) bool) iter.Seq[strin
 	}
 }
 
-// complete returns what was found, and for a whole scan each other path that the holder knows of as Absent.
-func (s Scan) complete(h *Holder) []Found {
-	if !s.Whole {
-		return s.Found
-	}
-	found, known := slices.Clip(s.Found), make(map[string]bool, len(s.Found))
-	for _, f := range s.Found {
-		known[f.Name] = true
-	}
-	skip := make(map[string]bool, len(s.Skip))
-	for _, name := range s.Skip {
-		skip[name] = true
-	}
-	miss := func(name string) {
-		if !known[name] && strings.HasPrefix(name, s.Top) && !skipped(name, skip) {
-			found, known[name] = append(found, Found{Name: name}), true
-		}
-	}
-	for p := range h.edition.Under(Path{s.Folder, s.Top}) {
-		miss(p.Name)
-	}
-	for name := range h.Unmatched(s.Folder) {
-		miss(name)
-	}
-	return found
-}
-
-func skipped(name string, skip map[string]bool) bool {
-	for i := range len(name) {
-		if name[i] == '/' && skip[name[:i+1]] {
-			return true
-		}
-	}
-	return skip[name]
-}
-
 // lostMost reports whether over half of the files that the place had at its last scan are missing.
-func (h *Holder) lostMost(s Scan, found []Found) bool {
+func (h *Holder) lostMost(s Scan) bool {
 	had, lost := 0, 0
-	for _, f := range found {
+	for _, f := range s.Found {
 		p := Path{s.Folder, f.Name}
 		if last, _ := h.lastSeen(p, h.edition.At(p)); last.content.IsFile() {
 			had++
@@ -221,8 +178,7 @@ func (j *judge) judge(p Path, content Content, replaced, rebuilt bool) {
 	case watched, !entries.LeftBehind(content), rebuilt && matched && content.Kind == Absent:
 		j.believe(p, content)
 	case sure || changed:
-		kept := entries.Kept()
-		j.stamp(p, Entry{Content: kept, Earlier: entries.earlierThan(kept), Doubt: true})
+		j.stamp(p, Entry{Content: entries.Kept(), Earlier: entries.history(), Doubt: true})
 		fallthrough
 	default:
 		j.sight(sighting{path: p, content: content})
@@ -230,7 +186,7 @@ func (j *judge) judge(p Path, content Content, replaced, rebuilt bool) {
 }
 
 func (j *judge) believe(p Path, content Content) {
-	j.stamp(p, Entry{Content: content, Earlier: j.At(p).earlierThan(content)})
+	j.stamp(p, Entry{Content: content, Earlier: j.At(p).history()})
 	j.match(p)
 }
 

@@ -93,15 +93,19 @@ func (h *Holder) Serving() bool {
 }
 
 // Answer returns what a reader may be told of a path, which is 404 if it is Absent. If it reports false, the answer is 503.
-// A first holder that is behind answers only for what it has stamped since.
+// A first holder that is behind answers only with new files that it has stamped since.
 func (h *Holder) Answer(p Path) (Content, bool) {
 	entries := h.edition.At(p)
 	content, sure := entries.Sure()
-	if sure && (h.Serving() || h.first && slices.ContainsFunc(entries, func(e Entry) bool { return slices.Contains(h.runsSince, e.Stamp.Run) })) {
+	since := func(e Entry) bool { return e.isNew() && slices.Contains(h.runsSince, e.Stamp.Run) }
+	if sure && (h.Serving() || h.first && slices.ContainsFunc(entries, since)) {
 		return content, true
 	}
 	return Content{Kind: Unknown}, false
 }
+
+// AnswersSome reports whether a first holder that is behind has stamped anything since, and so may have an Answer.
+func (h *Holder) AnswersSome() bool { return h.first && len(h.runsSince) > 0 }
 
 // Vouch records that a follower has merged all that a Serving holder has.
 func (h *Holder) Vouch() { h.vouched = true }

@@ -41,7 +41,7 @@ func site(files int) (h edition.Holder) {
 	for i := range files {
 		found = append(found, file(fmt.Sprint("page-", i), fmt.Sprint(i)))
 	}
-	h.Scan(edition.Scan{Whole: true, Found: found})
+	h.Scan(edition.Scan{Found: found})
 	return h
 }
 

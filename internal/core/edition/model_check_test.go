@@ -1,0 +1,290 @@
+package edition
+
+import "slices"
+
+// This file has the invariants, and the ghosts that they need.
+//
+//	forward      No follower or mirror goes back to an earlier act of the member.
+//	signposted   No holder that sees a signpost serves anything older than the edition for which that was posted.
+//	caught-up    Once the first holder has nothing more to post, no follower that returns alone serves anything older.
+//	agreed       Once the faults are mended, all holders have one list.
+//	last-word    They then serve the member's last act on each path, if the folder has it, or else nothing.
+//	unattended   A story with no restore, slow rebuild or seizure never needs a command.
+//	one-command  From any state, one confirm has every holder serve just the folder.
+//
+// The last four are checked from every state, by playing on from a copy of it. Each excuse is a case in which two
+// different pasts leave the same disks and packets. TestEachExcuseIsNeeded has a story for it.
+//
+//	unrecorded  A backup has a content that the later edition never recorded. It passes for an edit.
+//	rebuilt     A partial restore also has a new name. Its missing files pass for deletions.
+//	hidden      After an old directory, an act leaves a path just as that directory knew it. The act is not seen.
+//	snapshot    A disk was put back without being noticed. A follower that is alone may serve old files.
+//	old-first   The first holder's old disk covers the signpost, and lacks later changes.
+//	gone-on     The member confirms on an old disk. Its old files are served until a later edition is met.
+//	between     An old directory comes with a folder from between its time and the signpost's. The files that differ pass for edits.
+//	thinned     At most half of the files are lost while the router is off. That passes for deletions.
+//	emptied     The member deletes over half of the files while the router is off. That needs a confirm, as a lost disk would.
+//	seized      What a thief has stamped is served until the follower is retired.
+
+const theMirror = holders
+
+// A fact is a ghost's memory of one path in one edition.
+type fact struct {
+	earlier       set
+	word, content uint8
+	posts         uint8 // how many signposts had been prepared when it was stamped
+	forged        bool
+}
+
+type stampGhost struct {
+	stamp Stamp
+	fact
+}
+
+type ghosts struct {
+	served                    [holders + 1][paths]fact // the latest that each holder, and the mirror, has had
+	settled, prepared         [paths]fact
+	posted                    [2][paths]fact
+	want, before, lastWord    [paths]uint8
+	words                     uint8
+	unusual, snapshot, forked bool
+	wentBack                  bool
+}
+
+func (w *world) excused(name string) bool { return w.faults.strict != name }
+
+func (w *world) ghostOf(e Entry) (index int, f fact) {
+	for i, g := range slices.Backward(w.stamps) {
+		if g.stamp == e.Stamp {
+			return i, g.fact
+		}
+	}
+	panic("an entry has come from nowhere")
+}
+
+// factOf is for a path that is sure.
+func (w *world) factOf(entries Entries) (f fact) {
+	f.forged = len(entries) > 0
+	for _, e := range entries {
+		_, g := w.ghostOf(e)
+		f = fact{f.earlier | g.earlier, max(f.word, g.word), numberOf(e.Content), max(f.posts, g.posts), f.forged && g.forged}
+	}
+	return f
+}
+
+func (w *world) wordOf(entries Entries, content uint8) (word uint8) {
+	for _, e := range entries {
+		if _, g := w.ghostOf(e); g.content == content {
+			word = max(word, g.word)
+		}
+	}
+	return word
+}
+
+func (w *world) stampsOf(entries Entries) (s set) {
+	for _, e := range entries {
+		i, _ := w.ghostOf(e)
+		s |= one(uint8(i))
+	}
+	return s
+}
+
+func (w *world) noteStamps(before, after Edition, forged bool) {
+	for p := range paths {
+		old, now := before.At(pathOf(p)), after.At(pathOf(p))
+		if len(now) == 0 || before.Covers(now[0].Stamp) && len(now) == len(old) {
+			continue
+		}
+		f := fact{content: numberOf(now[0].Content), posts: w.posts, forged: forged}
+		if f.content != unhashed || now[0].Doubt {
+			f.word = w.wordOf(old, f.content)
+		}
+		if !now[0].Doubt && !forged {
+			f.word = max(f.word, w.folder.word[p])
+		}
+		for _, e := range old {
+			_, g := w.ghostOf(e)
+			f.earlier |= g.earlier | one(g.content)
+			f.forged = f.forged || g.forged && g.content == f.content && f.word == 0
+		}
+		w.stamps = append(slices.Clip(w.stamps), stampGhost{now[0].Stamp, f})
+	}
+}
+
+func (w *world) noteScan(before Edition, seen [paths]uint8, replaced, unwatched bool) {
+	f := w.first()
+	newName, had, lost := false, 0, 0
+	for p, n := range seen {
+		newName = newName || n != 0 && len(before.At(pathOf(p))) == 0
+		if f.lastScan[p] != 0 {
+			had++
+			if n == 0 {
+				lost++
+			}
+		}
+	}
+	emptied := unwatched && 2*lost > had
+	w.unusual = w.unusual || emptied && w.excused("emptied")
+	for p, n := range seen {
+		old := before.At(pathOf(p))
+		wasThere := len(old) > 0 && !old.Is(Content{}) && f.agreed[p] == w.stampsOf(old)
+		rebuilt := replaced && newName && w.excused("rebuilt")
+		thinned := unwatched && !replaced && !emptied && w.folder.word[p] == 0 && w.excused("thinned")
+		if n == 0 && wasThere && (rebuilt || thinned) {
+			w.say(p, 0)
+		}
+	}
+	w.noteSeen(before, seen)
+}
+
+func (w *world) noteSeen(before Edition, seen [paths]uint8) {
+	f := w.first()
+	w.noteStamps(before, f.Edition(), false)
+	for p, n := range seen {
+		was, _ := before.At(pathOf(p)).Sure()
+		now, _ := f.Edition().At(pathOf(p)).Sure()
+		if n == unhashed && numberOf(now) != unhashed {
+			continue
+		}
+		if n != f.lastScan[p] && n != numberOf(was) {
+			f.noticed[p] = w.folder.word[p]
+		}
+		if f.lastScan[p] = n; n == numberOf(now) {
+			f.agreed[p] = w.stampsOf(f.Edition().At(pathOf(p)))
+		}
+	}
+}
+
+func (w *world) noteConfirm(before Edition, seen [paths]uint8, wasBehind bool) {
+	for p, n := range seen {
+		if was, _ := before.At(pathOf(p)).Sure(); numberOf(was) != n {
+			w.say(p, w.folder.content[p])
+		}
+	}
+	w.noteSeen(before, seen)
+	if wasBehind && w.excused("gone-on") {
+		w.giveUpLostTime()
+	}
+}
+
+func (w *world) giveUpLostTime() { w.settled, w.posted = [paths]fact{}, [2][paths]fact{} }
+
+func (w *world) noteOldDisk(i int) {
+	if i != 0 {
+		w.served[i] = [paths]fact{}
+		return
+	}
+	w.unusual, w.forked = true, true
+	if w.excused("old-first") {
+		w.settled = [paths]fact{}
+	}
+}
+
+// older reports whether an answer goes back on a fact.
+func (w *world) older(got, f fact) bool {
+	if got.word >= f.word || got.content == f.content || got.forged && w.excused("seized") {
+		return false
+	}
+	return !w.excused("unrecorded") || got.content == 0 || f.earlier.has(got.content)
+}
+
+func raise(to *[paths]fact, by [paths]fact) {
+	for p := range paths {
+		if by[p].word > to[p].word {
+			to[p] = by[p]
+		}
+	}
+}
+
+func (w *world) published() (f [paths]fact) {
+	for p := range paths {
+		entries := w.first().Edition().At(pathOf(p))
+		if _, sure := entries.Sure(); sure {
+			f[p] = w.factOf(entries)
+		}
+	}
+	return f
+}
+
+func (w *world) noteServed(by, p int, got fact) {
+	w.wentBack = w.wentBack || w.older(got, w.served[by][p])
+	if !got.forged {
+		w.served[by][p] = got
+	}
+}
+
+// passesForAnEdit reports whether a first holder that lacks the signpost has since found a file that its disk has never had.
+func (w *world) passesForAnEdit(i int, got fact) bool {
+	since := got.posts >= w.mesh[w.first().side].ID[0]
+	return i == 0 && w.first().Behind() && since && got.content != 0 && !got.earlier.has(got.content) && w.excused("between")
+}
+
+// checkNow updates the ghosts, and returns the invariant that this state breaks, if any.
+func (w *world) checkNow() string {
+	for p := range paths {
+		if w.folder.word[p] != w.lastWord[p] {
+			w.lastWord[p] = 255
+		}
+	}
+	if f := w.first(); f.up && !w.split && w.told() && w.r[1].author == f.author && (w.r[2].retired || w.r[2].author == f.author) {
+		raise(&w.settled, w.published())
+	}
+	for i := range holders {
+		r := &w.r[i]
+		for p := range paths {
+			got, ok := w.answer(i, p)
+			if ok && i != 0 {
+				w.noteServed(i, p, got)
+			}
+			switch {
+			case w.wentBack:
+				return "forward"
+			case !ok:
+			case w.older(got, w.posted[r.side][p]) && !w.passesForAnEdit(i, got):
+				return "signposted"
+			case i != 0 && !r.inTouch && !(w.snapshot && w.excused("snapshot")) && w.older(got, w.settled[p]):
+				return "caught-up"
+			}
+		}
+	}
+	return ""
+}
+
+// checkLater plays on from a copy of the state, with every fault mended.
+func (w world) checkLater() string {
+	w.settle()
+	if broken := w.checkNow(); broken != "" {
+		return broken
+	}
+	for p := range paths {
+		want, _ := w.first().Edition().At(pathOf(p)).Sure()
+		for i := 1; i < holders; i++ {
+			if got, _ := w.r[i].Edition().At(pathOf(p)).Sure(); !w.r[i].retired && got != want {
+				return "agreed"
+			}
+		}
+	}
+	if !w.unusual && w.asksMember() {
+		return "unattended"
+	}
+	for p := range paths {
+		got, ok := w.answer(0, p)
+		inFolder := w.folder.word[p] == w.lastWord[p]
+		hidden := w.forked && w.first().noticed[p] != w.lastWord[p] && w.excused("hidden")
+		if ok && (inFolder && got.content != w.want[p] && !hidden || got.forged && got.content != w.folder.content[p]) {
+			return "last-word"
+		}
+	}
+	if w.asksMember() {
+		w.confirm()
+		w.settle()
+	}
+	for i := range holders {
+		for p := range paths {
+			if got, ok := w.answer(i, p); !w.r[i].retired && (!ok || got.content != w.folder.content[p]) {
+				return "one-command"
+			}
+		}
+	}
+	return ""
+}
