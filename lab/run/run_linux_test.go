@@ -2,11 +2,15 @@ package run
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -25,10 +29,12 @@ import (
 	"lanternwick.org/wick/internal/harness/launch"
 	"lanternwick.org/wick/internal/harness/localmesh"
 	"lanternwick.org/wick/internal/router/daemon"
+	"lanternwick.org/wick/lab/long"
 	"lanternwick.org/wick/lab/observe"
 	"lanternwick.org/wick/lab/place"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/report"
+	"lanternwick.org/wick/lab/site"
 	"lanternwick.org/wick/lab/workload"
 )
 
@@ -142,6 +148,7 @@ func expectNoProcessUses(t *testing.T, dir string) {
 }
 
 func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := ring(24_000,
 		workload.Event{At: 100, Do: workload.Forge, Block: 0, Router: 4},
@@ -197,7 +204,52 @@ func TestEveryKindOfEventOnTwoMachines(t *testing.T) {
 	}
 }
 
+func TestDocumentsLaterPagesASleeperAndAGradualCut(t *testing.T) {
+	t.Parallel()
+	const sleeper = 6
+	w := ring(24_000,
+		workload.Event{Do: workload.Kill, Router: sleeper},
+		workload.Event{At: 2000, Do: workload.Partition, Side: []int{0, 1, 2, 3}},
+		workload.Event{At: 2500, Do: workload.Heal},
+		workload.Event{At: 3000, Do: workload.Restart, Router: sleeper, Disk: workload.DiskKept, StalePercent: 100})
+	w.Loads[0].End, w.Loads[0].Blocks.Count = 6000, 4
+	w.Duration = w.Loads[0].End + w.Loads[0].Deadline
+	w.Loads[0].Reading = workload.Reading{Documents: 3, UniquePercent: 20, TextPercent: 50, Ramp: 1000, LaterPercent: 50, LaterAfter: 1000}
+	w.CutGradually(1000)
+	options := optionsFor(t, w, "wick")
+	if err := Play(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+	r, err := report.Write(options.Out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first, later := r.Loads["main"], r.Loads["main/later"]; r.Err() != nil || first.Scored < 50 || later.Scored < 20 || first.Failed+later.Failed > 0 {
+		t.Errorf("verdict %v; first pages %+v; later ones %+v", r.Err(), first, later)
+	}
+}
+
+func TestReaderAcceptsProseThatIsCompressedOnTheWay(t *testing.T) {
+	f := workload.Fetch{ID: 9, Bytes: 100_000, Document: 1, Text: true}
+	for extra, want := range map[int64]error{0: nil, 1: errWrongBytes, -1: io.EOF} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(routerHeader, "1")
+			w.Header().Set("Content-Encoding", "gzip")
+			packer := gzip.NewWriter(w)
+			_, _ = io.CopyN(packer, site.Body(f), int64(f.Bytes)+extra)
+			packer.Close()
+		}))
+		r := newReader(f, time.Now(), "", "a.wick", func(int) {})
+		r.transport.Proxy = http.ProxyURL(&url.URL{Scheme: "http", Host: server.Listener.Addr().String()})
+		if err := r.attempt(t.Context()); !errors.Is(err, want) {
+			t.Errorf("with %d bytes more: got %v, want %v", extra, err, want)
+		}
+		server.Close()
+	}
+}
+
 func TestForgerFoolsRoutersThatCheckNothingAndIsCaught(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	options := optionsFor(t, ring(10_000, workload.Event{Do: workload.Forge, Block: 1, Router: 4}), gullibleName)
 	if err := Play(t.Context(), options); err != nil {
@@ -210,6 +262,7 @@ func TestForgerFoolsRoutersThatCheckNothingAndIsCaught(t *testing.T) {
 }
 
 func TestTheDoorOfBlocksOfNoLegsIsSeenToBeWithdrawn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := ring(20_000, workload.Event{At: 3000, Do: workload.Kill, Router: 2})
 	w.Loads = nil
@@ -242,6 +295,7 @@ func TestInterruptedRunLeavesARecordAndNoProcess(t *testing.T) {
 }
 
 func TestAMachineWithNoFetchLeftStaysForTheOthers(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := ring(1000)
 	w.Loads[0].End, w.Loads[0].PerS, w.Loads[0].Deadline, w.Loads[0].Sizes[0].Bytes = 1000, 1, 60_000, 1<<20
@@ -274,6 +328,7 @@ func playOnTwo(t *testing.T, w *workload.Workload) *report.Report {
 }
 
 func TestSparesAreLeftOutBeforeTheStartAndListed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w, hosts := ring(8000), []string{localmesh.FreeAddress(), localmesh.FreeAddress(), localmesh.FreeAddress()}
 	var machines sync.WaitGroup
@@ -344,7 +399,7 @@ func TestTheAbsentAndThenTheWorstAreLeftOut(t *testing.T) {
 func TestReaderNoticesAnyWrongByte(t *testing.T) {
 	f := workload.Fetch{ID: 9, Block: 2, Service: 1, Bytes: 100_000}
 	content := func(block, service, id int) []byte {
-		data, _ := io.ReadAll(io.LimitReader(document(block, service, id), int64(f.Bytes)))
+		data, _ := io.ReadAll(io.LimitReader(site.Body(workload.Fetch{ID: id, Block: block, Service: service}), int64(f.Bytes)))
 		return data
 	}
 	right := content(2, 1, 9)
@@ -355,7 +410,7 @@ func TestReaderNoticesAnyWrongByte(t *testing.T) {
 		want error
 	}{
 		"right": {right, nil}, "short": {right[1:], errWrongBytes}, "cut": {right[:500], io.EOF}, "flipped": {lastFlipped, errWrongBytes},
-		"other block": {content(3, 1, 9), errWrongBytes}, "other service": {content(2, 0, 9), errWrongBytes}, "other fetch": {content(2, 1, 8), errWrongBytes},
+		"long": {append(slices.Clone(right), 0), errWrongBytes}, "other block": {content(3, 1, 9), errWrongBytes}, "other service": {content(2, 0, 9), errWrongBytes}, "other fetch": {content(2, 1, 8), errWrongBytes},
 	} {
 		if err := newReader(f, time.Now(), "", "", func(int) {}).compare(bytes.NewReader(c.body)); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
