@@ -7,7 +7,6 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
-	"lanternwick.org/wick/internal/router/holders"
 )
 
 // followerDiskWait is how long a follower waits for its state to be written.
@@ -59,13 +58,6 @@ func (c ceiling) lower(state *home.State, block claim.Address) {
 type followingRouter struct {
 	siteRouter
 	block claim.Address
-}
-
-func (d *Daemon) routerFor(c holders.Config) holders.Router {
-	if c.Following == nil {
-		return siteRouter{d}
-	}
-	return followingRouter{siteRouter{d}, c.Block}
 }
 
 // Update puts into effect what a change closes, before it turns to the disk.

@@ -14,7 +14,6 @@ import (
 	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
-	"lanternwick.org/wick/internal/router/holders"
 )
 
 // checkWait is how long a status waits for a disk or a program that does not answer.
@@ -50,7 +49,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 		}
 		state.ResetsOthers = program.MayLackMarkedEnds(s.Service)
 		state.Telling = surveys[p](ctx)
-		state.SetBack = s.site != nil && s.site.Following == nil && s.site.SetBack(ctx)
+		state.SetBack = s.isSetBack()
 		found[p] = state
 	}
 	return found
@@ -72,7 +71,7 @@ func outcome(ctx context.Context, check <-chan singleflight.Result) error {
 func (s *service) check() error {
 	if s.Folder != "" {
 		err := s.files.Check()
-		if err == nil && s.awaitsLaterFiles() {
+		if err == nil && s.site != nil && s.site.Withholds(s.At()) {
 			return errOutOfDate
 		}
 		return err
@@ -81,20 +80,6 @@ func (s *service) check() error {
 }
 
 var errOutOfDate = errors.New("the folder is out of date")
-
-// awaitsLaterFiles reports whether a holder serves none of a folder, and will not until a better one is back or its member confirms.
-func (s *service) awaitsLaterFiles() bool {
-	switch {
-	case s.site == nil:
-		return false
-	case s.site.Following == nil:
-		return s.site.BelowFloor()
-	case s.site.Ready():
-		return false
-	}
-	progress := holders.Progress([]*holders.Site{s.site})
-	return !progress.Serving && (progress.OutOfDate || progress.Step == control.Away)
-}
 
 func (s *service) troubleOf(err error) control.Trouble {
 	switch _, private := errors.AsType[*program.PrivatePageError](err); {

@@ -18,19 +18,18 @@ import (
 
 var holdersService = session.Service{Kind: session.TCP, Port: holders.Port}
 
-// A site is a block's links and main folder, or one of its further folders.
+// A site is a block that the router holds or follows.
 type site struct {
 	*holders.Site
-	running context.Context
+	folders []home.Folder
 	stop    func()
 	started bool
 }
 
-// is reports whether the site is one that a configuration would make. That leaves out what changes while it runs.
-func (s *site) is(c holders.Config) bool {
-	a, b := s.Following, c.Following
-	return s.More == c.More && s.Folder.Files == c.Folder.Files && s.Folder.Ending == c.Folder.Ending && (a == nil) == (b == nil) &&
-		(a == nil || a.Link == b.Link && a.Pass == b.Pass && a.Key == b.Key && a.Folder == b.Folder)
+// follows reports whether the site was made for a following, or for none. That leaves out what changes while it runs.
+func (s *site) follows(b *home.Following) bool {
+	a := s.Following
+	return (a == nil) == (b == nil) && (a == nil || a.Link == b.Link && a.Pass == b.Pass && a.Key == b.Key && a.Folder == b.Folder)
 }
 
 // offersOf returns what each block that is held or followed offers. It takes key operations, so it must not run under the lock.
@@ -51,107 +50,109 @@ func offersOf(owner home.Owner) map[claim.Address]home.Offer {
 
 // applySites runs under the lock.
 func (d *Daemon) applySites(offers map[claim.Address]home.Offer) {
-	sites := map[claim.Address][]*site{}
+	sites := map[claim.Address]*site{}
 	for block, offer := range offers {
-		following := d.state.Following(block)
-		if following == nil {
-			offer = holders.WithMain(offer, d.editions.mainOf(block, offer.Folders()))
+		s, following := d.sites[block], d.state.Following(block)
+		if s == nil || !s.follows(following) {
+			s = d.newSite(block, following)
 		}
-		for i, folder := range append([]home.Folder{offer.Folder}, offer.More...) {
-			s := d.siteFor(holders.Config{Block: block, Folder: folder, More: i > 0, Following: following})
-			// A disk that was put back may have followers that it knows nothing of.
-			if sites[block] = append(sites[block], s); following != nil || len(d.blocks[block].Holders) > 0 || s.HasUnlisted() || d.startedOnCopy && folder.Files != (home.Port{}) {
-				d.startSite(s)
-			}
+		if sites[block], s.folders = s, offer.Folders(); following != nil {
+			s.Offer(following)
+		}
+		if following != nil || len(s.folders) > 0 || len(d.blocks[block].Holders) > 0 {
+			d.startSite(s)
 		}
 	}
-	for block, olds := range d.sites {
-		for _, old := range olds {
-			if !slices.Contains(sites[block], old) {
-				old.stop()
-			}
+	for block, old := range d.sites {
+		if sites[block] != old {
+			old.stop()
 		}
 	}
 	d.sites = sites
 }
 
-// startSite runs under the lock.
+func (d *Daemon) newSite(block claim.Address, following *home.Following) *site {
+	c := holders.Config{Router: siteRouter{d}, Store: &editionStore{d: d, block: block}, Network: d.mesh().Network, Block: block, Following: following}
+	if following == nil {
+		c.Seal, c.Secret = d.dir.Seal(d.state, block, nil), claim.Derive(d.dir.Secret(), "wick first holder secret 1", block[:])
+	} else {
+		c.Router = followingRouter{siteRouter{d}, block}
+	}
+	running, stop := context.WithCancel(d.running)
+	return &site{Site: holders.New(running, c), stop: stop}
+}
+
+// startSite runs under the lock. Two sites of one block never run at once, since they share a file.
 func (d *Daemon) startSite(s *site) {
-	if !s.started {
-		s.started = true
-		d.workers.Go(func() { d.runSite(s) })
+	if s.started {
+		return
 	}
+	before, ended := d.siteEnded[s.Block], make(chan struct{})
+	s.started, d.siteEnded[s.Block] = true, ended
+	d.workers.Go(func() {
+		defer close(ended)
+		if before != nil {
+			<-before
+		}
+		s.Run()
+		d.engine.Lock()
+		if d.siteEnded[s.Block] == ended {
+			delete(d.siteEnded, s.Block)
+		}
+		d.engine.Unlock()
+		d.pruneEditions()
+	})
 }
 
-// siteFor returns the site that there is, or else makes one.
-func (d *Daemon) siteFor(c holders.Config) *site {
-	for _, s := range d.sites[c.Block] {
-		if s.is(c) {
-			return s
+// InTouch implements holders.Router.
+func (r siteRouter) InTouch(ctx context.Context) (inTouch context.Context, err error) {
+	d := r.d
+	err = d.engine.Await(ctx, func() bool {
+		if !d.node.CaughtUp() {
+			return false
+		} else if d.inTouch == nil || d.inTouch.Err() != nil {
+			d.inTouch = d.watchTouch()
 		}
-	}
-	s, name := &site{}, editionName(c)
-	s.running, s.stop = context.WithCancel(d.running)
-	if c.Router, c.Network = d.routerFor(c), d.mesh().Network; c.Following == nil {
-		for _, service := range d.blocks[c.Block].Services {
-			if service.At() == c.Folder.Files {
-				c.Source = service.Folder
-			}
-		}
-		if c.Seal = d.dir.Seal(d.state, c.Block, nil); c.More {
-			c.Seal = d.dir.Seal(d.state, c.Block, &c.Folder.Files)
-		}
-	}
-	c.Keep = func(edition holders.Stored) (err error) {
-		if s.running.Err() == nil || d.running.Err() != nil { // or else another site has its place
-			err = d.editions.keep(name, edition, c.State())
-			d.noteEditions(err)
-		}
-		return err
-	}
-	stored := d.editions.of(name)
-	if c.More && c.Following == nil {
-		stored = stored.Beside(d.editions.of(editionName(holders.Config{Block: c.Block})))
-	}
-	s.Site = holders.New(c, stored)
-	return s
+		inTouch = d.inTouch
+		return true
+	})
+	return inTouch, err
 }
 
-// runSite starts afresh each time that the router has been away from the mesh.
-func (d *Daemon) runSite(s *site) {
-	for s.running.Err() == nil && d.engine.Await(s.running, d.node.CaughtUp) == nil {
-		inTouch, lapse := context.WithCancel(s.running)
-		var following sync.WaitGroup
-		following.Go(func() { s.Run(inTouch) })
-		fewest := math.MaxInt / 2
-		_ = d.engine.Await(s.running, func() bool {
+// watchTouch returns what ends when the router is no longer caught up. That happens under the lock, so that no visitor comes between.
+func (d *Daemon) watchTouch() context.Context {
+	inTouch, lapse := context.WithCancel(d.running)
+	fewest := math.MaxInt / 2
+	go func() {
+		defer lapse()
+		_ = d.engine.Await(inTouch, func() bool {
 			if !d.node.CaughtUp() {
 				lapse()
-				s.Lapse() // under the lock, so that no visitor comes between
 			}
 			// Of the two sides of a split, at least the smaller sees the doors within its reach double when it heals.
 			doors := d.node.Table().Stats().Doors
 			if fewest = min(fewest, doors); doors > fewest+fewest/4 {
 				fewest = doors
-				s.Rejoined()
+				for _, s := range d.sites {
+					s.Rejoined()
+				}
 			}
-			return inTouch.Err() != nil
+			return false
 		})
-		lapse()
-		following.Wait()
-	}
+	}()
+	return inTouch
 }
 
-// siteOf returns the site that numbers or copies a service's folder, or nil. It runs under the lock.
-func (d *Daemon) siteOf(block claim.Address, service home.Service) *holders.Site {
-	f := d.state.Following(block)
-	for _, s := range d.sites[block] {
-		// A folder that a follower's member has put in the copy's place is no business of the other holders.
-		if service.Folder != "" && s.Folder.Files == service.At() && (f == nil || slices.Contains(f.Copies(), service)) {
-			return s.Site
+// partOf returns the site whose edition has a service's folder, or nil. It runs under the lock.
+func (d *Daemon) partOf(block claim.Address, service home.Service) (*holders.Site, holders.FolderID) {
+	s, f := d.sites[block], d.state.Following(block)
+	// A folder that a follower's member has put in the copy's place is no business of the other holders.
+	if s != nil && service.Folder != "" && (f == nil || slices.Contains(f.Copies(), service)) {
+		if at := slices.IndexFunc(s.folders, func(f home.Folder) bool { return f.Files == service.At() }); at >= 0 {
+			return s.Site, holders.IDOf(s.folders[at])
 		}
 	}
-	return nil
+	return nil, holders.FolderID{}
 }
 
 // leavesToOthers reports whether a holder sends new visitors on, who then keep trying. A follower never says that
@@ -161,14 +162,10 @@ func (d *Daemon) leavesToOthers(block claim.Address, service session.Service) bo
 		return false
 	}
 	p := d.servedAt(port{block, service})
-	switch own := d.services[p]; {
-	case own == nil || own.site == nil:
-		return d.state.Following(block) != nil && d.handlerAt(p) == nil
-	case own.site.Following != nil:
-		return !own.site.Ready()
-	default:
-		return !own.site.Leads(d.blocks[block])
+	if own := d.services[p]; own != nil && own.site != nil {
+		return !own.site.Serves(d.blocks[block], own.At(), d.versionOf)
 	}
+	return d.state.Following(block) != nil && d.handlerAt(p) == nil
 }
 
 // holdersHandler answers at the holders' port. Every block has one, or a visitor
@@ -181,33 +178,43 @@ func (d *Daemon) holdersHandler(block claim.Address) func(visit) {
 			return
 		}
 		d.engine.Lock()
-		for _, s := range d.sites[block] {
+		s := d.sites[block]
+		if s != nil {
 			d.startSite(s)
 		}
-		d.engine.Unlock()
-		holders.Answer(d.running, siteRouter{d}, v, v.who.Link)
+		if d.engine.Unlock(); s == nil {
+			v.Abort()
+			return
+		}
+		s.Answer(v, v.who.Link)
 	}
 }
 
 // describeSites runs away from the lock, since it looks at folders.
 func (d *Daemon) describeSites(ctx context.Context, status *control.Status) {
-	router := siteRouter{d}
-	state := router.State()
+	d.engine.Lock()
+	state, sites := d.state, d.sites // replaced, never changed
+	d.engine.Unlock()
 	addresses := map[string]claim.Address{}
 	for i := range state.Blocks {
 		addresses[state.Blocks[i].Name] = state.Blocks[i].Address
 	}
+	var all sync.WaitGroup
 	for i, b := range status.Blocks {
-		status.Blocks[i].Holders = holders.Followers(ctx, router.Sites(addresses[b.Name]))
-	}
-	status.Problems = append(status.Problems, d.folderProblems(ctx)...)
-	for _, f := range state.Follows {
-		if sites := router.Sites(f.Link.Block); len(sites) > 0 && sites[0].Following != nil {
-			following := holders.Progress(sites)
-			following.Name = f.Name
-			status.Follows = append(status.Follows, following)
+		if s := sites[addresses[b.Name]]; s != nil {
+			all.Go(func() { status.Blocks[i].Holders = s.Followers(ctx) })
 		}
 	}
+	follows := slices.DeleteFunc(slices.Clone(state.Follows), func(f home.Following) bool { return sites[f.Link.Block] == nil })
+	status.Follows = slices.Grow(status.Follows, len(follows))[:len(follows)]
+	for i, f := range follows {
+		all.Go(func() {
+			status.Follows[i] = sites[f.Link.Block].Progress(ctx)
+			status.Follows[i].Name = f.Name
+		})
+	}
+	all.Wait()
+	status.Problems = append(status.Problems, d.folderProblems()...)
 }
 
 // siteRouter is the daemon as a holders.Router.
@@ -252,22 +259,18 @@ func (r siteRouter) Visit(ctx context.Context, link claim.Link, pick byte, quest
 	return c, nil
 }
 
-func (r siteRouter) Files(block claim.Address, at home.Port) holders.Files {
+func (r siteRouter) Files(block claim.Address) map[home.Port]holders.Files {
 	r.d.engine.Lock()
 	defer r.d.engine.Unlock()
-	if s := r.d.services[port{block, session.Service{Kind: session.TCP, Host: at.Host, Port: at.Port}}]; s != nil && s.site != nil {
-		return s.files
+	files := map[home.Port]holders.Files{}
+	if b := r.d.blocks[block]; b != nil {
+		for _, published := range b.Services {
+			if s := r.d.services[portOf(b, published)]; s != nil && s.site != nil {
+				files[s.At()] = s.files
+			}
+		}
 	}
-	return nil
-}
-
-func (r siteRouter) Sites(block claim.Address) (sites []*holders.Site) {
-	r.d.engine.Lock()
-	defer r.d.engine.Unlock()
-	for _, s := range r.d.sites[block] {
-		sites = append(sites, s.Site)
-	}
-	return sites
+	return files
 }
 
 func (r siteRouter) AwaitTold(ctx context.Context) {
@@ -292,15 +295,3 @@ func (r siteRouter) Announce(ctx context.Context, b *home.Block) error {
 	return r.d.engine.Await(ctx, func() bool { return r.d.versionOf(b.Address) >= b.Claim.Version() })
 }
 
-// confirmCopies has the copies in a folder served as they are. It reports whether there is any, and whether one was kept back.
-func (d *Daemon) confirmCopies(path string) (found, wasHeld bool) {
-	d.engine.Lock()
-	services := d.services // replaced, never changed
-	d.engine.Unlock()
-	for _, s := range services {
-		if s.Folder == path && s.files.Copy != nil {
-			found, wasHeld = true, s.site.Confirm() || wasHeld
-		}
-	}
-	return found, wasHeld
-}

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
@@ -150,15 +149,15 @@ func (v *view) noteReplaced(before edition.Edition, watching bool) {
 
 // Earlier returns the version of a file that a follower shows while the next is on its way, for longestLag at most.
 // That time stands still when the first holder falls silent, since the follower is then as good as one that had missed the news.
-func (p Part) Earlier(name string) (filelist.Entry, bool) {
-	c, v, path := (*p.copies.Load())[p.port], p.view(), edition.Path{Folder: folderAt(p.port), Name: name}
+func (p *Part) Earlier(name string) (edition.Content, bool) {
+	c, v, path := (*p.copies.Load())[p.id.Port], p.view(), edition.Path{Folder: folderAt(p.id.Port), Name: name}
 	if c == nil {
-		return filelist.Entry{}, false
+		return edition.Content{}, false
 	}
 	has, _ := c.Has(name)
 	now, sure := v.Answer(path)
 	at, replaced := v.replaced[version{path, has.Sum}]
-	return has, replaced && sure && now.IsFile() && now.Sum != has.Sum && p.heardFirst.Load().Sub(at) < longestLag-pingEvery
+	return edition.Content{Sum: has.Sum, Size: has.Size, Kind: edition.File}, replaced && sure && now.IsFile() && now.Sum != has.Sum && p.heardFirst.Load().Sub(at) < longestLag-pingEvery
 }
 
 // A copy may lie on a disk that is not always mounted, and often on an encrypted one. Its files must go nowhere else.

@@ -18,20 +18,11 @@ import (
 type Files interface {
 	Watch(context.Context)
 	Scan(context.Context) error
-	Away() []folder.Loss
+	Away() []*folder.LossError
 	ServeHolder(http.ResponseWriter, *http.Request)
 }
 
-// A Part is one folder of a Site, for the handler that serves it.
-type Part struct {
-	*Site
-	port home.Port
-}
-
-// Part returns the one on a port.
-func (s *Site) Part(port home.Port) Part { return Part{s, port} }
-
-// keepFolders runs a follower's copies, and watches a first holder's folders while it has followers.
+// keepFolders runs a follower's copies, and watches a first holder's folders while it has followers, or has yet to find them after a restore.
 func (s *Site) keepFolders() {
 	var work sync.WaitGroup
 	defer work.Wait()
@@ -41,10 +32,10 @@ func (s *Site) keepFolders() {
 		for _, c := range *s.copies.Load() {
 			wanted[c] = func(ctx context.Context) { s.keepCopy(ctx, c) }
 		}
-		if s.first() && len(s.followers(s.view())) > 0 {
+		if v := s.view(); s.first() && (len(s.followers(v)) > 0 || v.Restored) {
 			offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
 			for _, f := range offered {
-				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil {
+				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil && (len(s.followers(v)) > 0 || v.awaitsList(f.Files)) {
 					wanted[w] = func(ctx context.Context) { s.watch(ctx, w) }
 				}
 			}
@@ -78,17 +69,27 @@ func (s *Site) watch(ctx context.Context, w watched) {
 	var done uint64
 	s.onNews(ctx, func() {
 		for asked := s.rescans.Load() + 1; asked != done && ctx.Err() == nil; {
-			if err := w.files.Scan(ctx); err != nil && !errors.Is(err, folder.ErrHashing) {
+			err := w.files.Scan(ctx)
+			if (err == nil || errors.Is(err, folder.ErrUnfinished)) && !s.view().hasScanned(w.id) && !isAway(w.files) {
+				s.change(func(v *view) { v.Scanned = withFolder(v.Scanned, w.id) })
+			}
+			if err != nil || !s.view().hasScanned(w.id) {
 				pause(ctx, diskRetry, nil)
 				continue
 			}
-			if done = asked; !s.view().hasScanned(w.id) {
-				s.change(func(v *view) {
-					v.Scanned = append(slices.DeleteFunc(slices.Clone(v.Scanned), func(id FolderID) bool { return id.Port == w.id.Port }), w.id)
-				})
-			}
+			s.noteFound(w.id.Port)
+			done = asked
 		}
 	})
+}
+
+func isAway(files Files) bool {
+	return slices.ContainsFunc(files.Away(), func(loss *folder.LossError) bool { return loss.Place == "." })
+}
+
+// withFolder returns some folders with one more, in place of any other on its port.
+func withFolder(ids []FolderID, id FolderID) []FolderID {
+	return append(slices.DeleteFunc(slices.Clone(ids), func(other FolderID) bool { return other.Port == id.Port }), id)
 }
 
 // scan reports whether the edition has every change that was made to a first holder's folders before the call.
@@ -123,11 +124,14 @@ func (s *Site) epoch() string {
 }
 
 // Confirm records that the member stands by all that a first holder's folder has lost, or has a follower serve what it has.
-// It reports whether a follower had been kept from that.
+// It reports whether a follower or a mirror had been kept from that.
 func (s *Site) Confirm(port home.Port) (wasHeld bool) {
 	if s.first() {
-		wasHeld = slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Loss.Files > 0 })
-		s.Change(func(h *edition.Holder) { h.AcceptLosses(folderAt(port)) })
+		wasHeld = s.MirrorIsAhead() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Loss.Files > 0 })
+		s.change(func(v *view) {
+			v.AcceptLosses(folderAt(port))
+			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil
+		})
 	} else if wasHeld = !s.view().Serving(); wasHeld {
 		s.Change(func(h *edition.Holder) { h.Confirm() })
 	}

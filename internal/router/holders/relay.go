@@ -14,7 +14,7 @@ import (
 )
 
 // Relay returns bytes that this holder lacks, from the first other holder that has them.
-func (p Part) Relay(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
+func (p *Part) Relay(ctx context.Context, file filelist.Entry, from, size int64) (io.ReadCloser, error) {
 	now := p.present()
 	if now == nil {
 		return nil, errOutOfReach
@@ -24,7 +24,7 @@ func (p Part) Relay(ctx context.Context, file filelist.Entry, from, size int64) 
 			continue
 		}
 		// The client keeps its connections by their host.
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%x.%d.%d%s", m.key, p.port.Port, p.port.Host, filelist.PartURL(file.Name, file.Sum, from, size)), nil)
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%x.%d.%d%s", m.key, p.id.Port.Port, p.id.Port.Host, filelist.ContentURL(file, from, size)), nil)
 		if err != nil {
 			return nil, err
 		}

@@ -44,6 +44,7 @@ type Notes struct {
 	Links  serial `json:"links,omitzero"`
 	// Scanned are the folders of which the edition has a whole scan. Of any other it may lack most files.
 	Scanned []FolderID `json:"scanned,omitempty"`
+	Mirrors mirrors `json:"mirrors,omitzero"`
 	// Upgraded says that all this is from release 0.4.0 or earlier, and that no other holder has been met since.
 	Upgraded bool `json:"upgraded,omitempty"`
 
@@ -53,6 +54,9 @@ type Notes struct {
 	Claim       home.Key    `json:"claim,omitzero"`     // the hash of the last that it has served
 	Unlisted    []home.Key  `json:"unlisted,omitempty"` // followers that its state knows nothing of, as on an old disk
 	Unmet       []home.Key  `json:"unmet,omitempty"`    // followers that it has not met since it was Upgraded
+	Published []FolderID `json:"published,omitempty"` // the last on each port
+	Restored bool `json:"restored,omitempty"` // its directory has been put back
+	Ahead edition.Vector `json:"ahead,omitempty"` // stamps that mirrors have had, and that it may lack
 	Main        home.Port   `json:"main,omitzero"`      // the folder whose copies lie at the top of followers' folders
 	Further     []home.Port `json:"further,omitempty"`  // the folders whose copies have ever lain elsewhere
 
@@ -78,6 +82,14 @@ func NotesOf(h *edition.Holder) (notes Notes) {
 func (n *Notes) Keep(h *edition.Holder) {
 	text, _ := json.Marshal(n) // it has no value that could fail
 	h.SetMemo(notesMemo, string(text))
+}
+
+// PutBack records that the directory from which an edition was read is a copy.
+func PutBack(h *edition.Holder) {
+	notes := NotesOf(h)
+	notes.Restored, notes.Mirrors.Found = true, nil
+	notes.Keep(h)
+	h.PutBack()
 }
 
 // A FolderID stays the same for as long as a folder is published.

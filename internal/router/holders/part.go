@@ -1,0 +1,98 @@
+package holders
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// A Part is one folder of a Site, for the handler that serves it. It implements folder.Site.
+type Part struct {
+	*Site
+	id        FolderID
+	published context.Context
+}
+
+// Part returns that of a folder, which changes the edition only while it is published.
+func (s *Site) Part(published context.Context, id FolderID) *Part { return &Part{s, id, published} }
+
+// Holder returns the edition, with what this router alone knows. It must not be changed.
+func (p *Part) Holder() *edition.Holder {
+	if p.first() && !slices.Contains(p.view().Published, p.id) {
+		p.Change(func(*edition.Holder) {})
+	}
+	return p.Site.Holder()
+}
+
+// Change has a folder that the member has published anew believed, whatever was on its port before.
+func (p *Part) Change(change func(*edition.Holder)) {
+	p.change(func(v *view) {
+		if p.published.Err() != nil {
+			return
+		}
+		if !slices.Contains(v.Published, p.id) {
+			if slices.ContainsFunc(v.Published, func(id FolderID) bool { return id.Port == p.id.Port }) {
+				folder.Forget(&v.Holder, folderAt(p.id.Port))
+			}
+			v.Published = withFolder(v.Published, p.id)
+		}
+		change(&v.Holder)
+	})
+}
+
+// mirrors says which mirrors are not ahead of the site, although they have had stamps that its first holder has lost.
+type mirrors struct {
+	// GivenUp are such stamps.
+	GivenUp edition.Vector `json:"given_up,omitempty"`
+	// Found has the hash of each folder's list, as that was found after the last restore.
+	Found []found `json:"found,omitempty"`
+}
+
+type found struct {
+	Port home.Port `json:"port"`
+	List string    `json:"list"`
+}
+
+func (n *Notes) awaitsList(port home.Port) bool {
+	return n.Restored && !slices.ContainsFunc(n.Mirrors.Found, func(f found) bool { return f.Port == port })
+}
+
+// noteFound follows each whole scan.
+func (s *Site) noteFound(port home.Port) {
+	if v := s.view(); v.awaitsList(port) {
+		list := found{port, folder.ListSum(v.Edition(), folderAt(port))}
+		s.change(func(v *view) { v.Mirrors.Found = append(slices.Clip(v.Mirrors.Found), list) })
+	}
+}
+
+// Token names an edition to a mirror that has last had the token after, and the list with a hash. Either may be empty.
+func (p *Part) Token(e edition.Edition, after, list string) (string, error) {
+	v := p.view()
+	if v.Leader.Seal == (home.Key{}) {
+		return "", errors.New("the follower has yet to meet its first holder")
+	}
+	token := e.Token(v.Leader.Seal)
+	had, known := edition.OpenToken(v.Leader.Seal, after)
+	switch {
+	case after != "" && !known:
+		return token, folder.ErrUnordered
+	case e.Vector().With(v.Mirrors.GivenUp...).Covers(had...):
+	case list != "" && (slices.Contains(v.Mirrors.Found, found{p.id.Port, list}) || list == folder.ListSum(e, folderAt(p.id.Port))):
+	case p.first() && !v.Ahead.Covers(had...):
+		p.change(func(v *view) { v.Ahead = v.Ahead.With(had...) })
+		fallthrough
+	default:
+		return "", folder.ErrOlder
+	}
+	return token, nil
+}
+
+// MirrorIsAhead reports whether a mirror has had changes that a first holder lacks. It waits for nothing.
+func (s *Site) MirrorIsAhead() bool {
+	v := s.now.Load()
+	return v != nil && !v.Edition().Covers(v.Ahead...)
+}
