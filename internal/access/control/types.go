@@ -162,6 +162,7 @@ type Following struct {
 	Serving   bool     `json:"serving"` // readers get the copy, and are not left to a holder that is ahead
 	BytesLeft int64    `json:"bytes_left,omitempty"`
 	Pending   int      `json:"pending,omitempty"` // files that the first holder has yet to hash
+	Lacking   int      `json:"lacking,omitempty"` // names that the copy does not have as the site has them
 	Problem   string   `json:"problem,omitempty"`
 	OutOfDate bool     `json:"out_of_date,omitempty"` // it keeps files from readers, and no holder with later ones is up
 	SetAside  []string `json:"set_aside,omitempty"`   // where files lie that had been changed in the copy
@@ -182,12 +183,14 @@ type Step string
 
 // The steps.
 const (
-	InStep     Step = "in-step"
-	Behind     Step = "behind"
-	Away       Step = "away"    // neither hears the other
-	Invited    Step = "invited" // only a first holder says this, and only a follower the rest
-	Looking    Step = "looking"
-	TurnedDown Step = "turned-down"
+	InStep      Step = "in-step"
+	Behind      Step = "behind"
+	Away        Step = "away"         // neither hears the other
+	Invited     Step = "invited"      // only a first holder says this and the next
+	NotUpgraded Step = "not-upgraded" // it has not been heard since this router was upgraded from 0.4.0 or earlier
+	Checking    Step = "checking"     // it has all that is known, and the folder is still being scanned
+	Looking     Step = "looking"
+	TurnedDown  Step = "turned-down"
 )
 
 // Service is the present state of one published port.

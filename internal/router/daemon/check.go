@@ -12,7 +12,8 @@ import (
 // CheckFiles reads a stopped router's own files as a start would, and returns why that would fail. It writes nothing.
 func CheckFiles(dir *home.Dir, network string) error {
 	last, err := loadJSON[string](dir.Path(networkFile))
-	counts := (&Daemon{dir: dir}).loadCounts()
+	_, editions := readEditions(dir)
+	counts := errors.Join((&Daemon{dir: dir}).loadCounts(), editions)
 	if err == nil && last != "" && last != network {
 		return errors.Join(checkMayLeave(dir, last, network), counts) // the start removes the rest
 	}
@@ -22,7 +23,7 @@ func CheckFiles(dir *home.Dir, network string) error {
 
 // loadCounts reads what the router has counted, on whatever network.
 func (d *Daemon) loadCounts() error {
-	return errors.Join(d.early.load(d.dir.Path(earlyFile)), d.editions.load(d.dir.Path(editionsFile)), d.volume.load(d.dir.Path(volumeFile)))
+	return errors.Join(d.early.load(d.dir.Path(earlyFile)), d.volume.load(d.dir.Path(volumeFile)))
 }
 
 // readHiding returns the node's stored state, or nil before its first start.

@@ -30,14 +30,13 @@ import (
 
 // The files that a router keeps in its directory, beside its member's.
 const (
-	archiveFile  = "claims.db"
-	hidingFile   = "hiding.state"
-	earlyFile    = "early.json"
-	volumeFile   = "volume.json"
-	networkFile  = "network.json"
-	editionsFile = "editions.json"
-	toldFile     = "addresses.json"
-	receiptFile  = "gateway.json"
+	archiveFile = "claims.db"
+	hidingFile  = "hiding.state"
+	earlyFile   = "early.json"
+	volumeFile  = "volume.json"
+	networkFile = "network.json"
+	toldFile    = "addresses.json"
+	receiptFile = "gateway.json"
 )
 
 // Options are the settings that only Go code can give.
@@ -72,12 +71,12 @@ type Daemon struct {
 	descriptors descriptors
 	hiding      *keeper
 	early       earlyMark
-	editions    editions
 	settled     atomic.Bool // see home.Mesh
 	changed     signal      // the node may have news about a friend or a block
 	unwritten   signal      // the router has heard notices that its directory lacks
 
-	startedOnCopy bool // the directory was known to be a copy when the router started
+	startedOnCopy bool     // the directory was known to be a copy when the router started
+	editionsRead  sync.Map // the blocks whose editions have been read since then
 
 	storing chan struct{} // has a token while a follower writes the state
 
@@ -101,8 +100,10 @@ type Daemon struct {
 	heeded    map[claim.Address]bool       // those of them that state takes in; likewise
 	noticed   bool                         // the directory has news of one of them
 	friends   map[string]*friend
-	blocks    map[claim.Address]*home.Block // those that the node holds
-	sites     map[claim.Address][]*site
+	blocks    map[claim.Address]*home.Block   // those that the node holds
+	sites     map[claim.Address]*site         // replaced, never changed
+	siteEnded map[claim.Address]chan struct{} // is closed when a block's last site has
+	inTouch   context.Context                 // ends when the node is no longer caught up
 	services  map[port]*service
 	resting   map[port]*service
 	listeners map[port]*listener
@@ -125,7 +126,7 @@ func Run(ctx context.Context, path string, options Options) error {
 		return err
 	}
 	defer lock.Unlock()
-	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, editionsFile, receiptFile)
+	dir.RemoveLeftovers(hidingFile, earlyFile, volumeFile, networkFile, toldFile, receiptFile)
 	// Before the state is read: a command that changes it later must find us.
 	socket, err := control.ListenSocket(options.Network, dir.Path(""))
 	if err != nil {
@@ -170,6 +171,7 @@ func newDaemon(ctx context.Context, dir *home.Dir, options Options) *Daemon {
 		tasks:     map[task]*runningTask{},
 		state:     &home.State{},
 		friends:   map[string]*friend{},
+		siteEnded: map[claim.Address]chan struct{}{},
 		listeners: map[port]*listener{},
 	}
 	d.volume.wake = newSignal()
@@ -183,7 +185,7 @@ func (d *Daemon) start(present presence, config home.Config, options Options) er
 	if err := d.startNode(config, options.Configure); err != nil {
 		return err
 	}
-	d.doubtCopies()
+	d.startedOnCopy = d.dir.IsCopy()
 	d.finishUpgrade()
 	d.noteCopy()
 	d.prepareReach(options)

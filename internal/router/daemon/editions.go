@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,7 +28,9 @@ type editionStore struct {
 	file  *editionstore.Store
 }
 
-func (s *editionStore) note(err error) error { return s.d.problems.note("edition "+s.block.Host(), err) }
+func (s *editionStore) note(err error) error {
+	return s.d.problems.note("edition "+s.block.Host(), err)
+}
 
 func (s *editionStore) Load() (stored edition.Holder, err error) {
 	s.file, stored, err = editionstore.Open(editionPath(s.d.dir, s.block))
@@ -40,10 +43,22 @@ func (s *editionStore) Load() (stored edition.Holder, err error) {
 }
 
 func (s *editionStore) Save(h edition.Holder) error {
-	if (siteRouter{s.d}).State().BlockAt(s.block) == nil { // it has yet to come, or is forgotten
-		return os.ErrNotExist
+	if !keepsEdition(siteRouter{s.d}.State(), s.block) {
+		return s.note(nil)
 	}
+	_ = os.Mkdir(s.d.dir.Path(editionsFolder), 0o700) // if it is not there then, the save fails
 	return s.note(s.file.Save(h))
+}
+
+func keepsEdition(state *home.State, block claim.Address) bool {
+	return state.BlockAt(block) != nil || state.Following(block) != nil
+}
+
+// blockOf returns the block that a file in the editionsFolder belongs to. One that is being written has its name after a dot.
+func blockOf(file string) claim.Address {
+	name, _, _ := strings.Cut(strings.TrimPrefix(file, "."), ".")
+	block, _ := claim.ParseHost(name + claim.Suffix) // which is zero if it is none
+	return block
 }
 
 // pruneEditions removes the files of blocks that the member has forgotten, of which no trace may stay.
@@ -51,19 +66,38 @@ func (d *Daemon) pruneEditions() {
 	folder := d.dir.Path(editionsFolder)
 	files, _ := os.ReadDir(folder) // there may be none yet
 	state := siteRouter{d}.State()
-	kept := map[string]bool{}
-	for i := range state.Blocks {
-		kept[state.Blocks[i].Address.Host()] = true
-	}
 	var unwanted []string
 	for _, file := range files {
-		// A file that is being written has its name after a dot.
-		name := strings.TrimPrefix(file.Name(), ".")
-		if steps := strings.SplitN(name, ".", 3); len(steps) < 2 || !kept[steps[0]+"."+steps[1]] {
+		if !keepsEdition(state, blockOf(file.Name())) {
 			unwanted = append(unwanted, file.Name())
 		}
 	}
+	var err error
 	if len(unwanted) > 0 {
-		_ = d.problems.note("editions", disk.Remove(folder, unwanted...))
+		err = disk.Remove(folder, unwanted...)
 	}
+	_ = d.problems.note("editions", err)
+}
+
+// readEditions returns the notes of a stopped router's editions.
+func readEditions(dir *home.Dir) (notes map[claim.Address]holders.Notes, failed error) {
+	files, _ := os.ReadDir(dir.Path(editionsFolder)) // there may be none
+	notes = map[claim.Address]holders.Notes{}
+	for _, file := range files {
+		if block := blockOf(file.Name()); file.Name() == block.Host() {
+			_, stored, err := editionstore.Open(editionPath(dir, block))
+			notes[block], failed = holders.NotesOf(&stored), errors.Join(failed, err)
+		}
+	}
+	return notes, failed
+}
+
+// LastSeals returns the seals that a stopped router last used, by their blocks' bare names. It has none if it cannot read them.
+func LastSeals(dir *home.Dir) map[string]home.Key {
+	stored, _ := readEditions(dir) // the router names such a file when it runs
+	seals := map[string]home.Key{}
+	for block, notes := range stored {
+		seals[block.Host()] = notes.Leader.Seal
+	}
+	return seals
 }

@@ -71,7 +71,7 @@ func outcome(ctx context.Context, check <-chan singleflight.Result) error {
 func (s *service) check() error {
 	if s.Folder != "" {
 		err := s.files.Check()
-		if err == nil && s.site != nil && s.site.Withholds(s.At()) {
+		if err == nil && s.site != nil && s.site.Withholds() {
 			return errOutOfDate
 		}
 		return err

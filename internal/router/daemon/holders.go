@@ -294,4 +294,3 @@ func (r siteRouter) Announce(ctx context.Context, b *home.Block) error {
 	defer r.d.With(func(now time.Duration, n *node.Node) { n.Release(now, b.Address) })
 	return r.d.engine.Await(ctx, func() bool { return r.d.versionOf(b.Address) >= b.Claim.Version() })
 }
-

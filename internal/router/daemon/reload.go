@@ -73,7 +73,7 @@ func (d *Daemon) reload(why occasion) error {
 		_ = d.problems.note("settings", configErr)
 	}
 	firstHopsErr := d.enforce(&stored{state, d.readAllowed()})
-	d.noteEditions(d.editions.prune(state))
+	d.pruneEditions()
 
 	d.reach.StopListening() // the member's own ports come first
 	tasksErr := d.applyTasks(d.config, state)

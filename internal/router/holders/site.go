@@ -180,7 +180,7 @@ func (s *Site) Serves(b *home.Block, port home.Port, version func(claim.Address)
 		raise(s.reposted)
 		return false
 	} else if s.first() {
-		return s.hasWaited(b) && s.leads(v, port)
+		return s.hasWaited(b) && v.leads()
 	}
 	c := (*s.copies.Load())[port]
 	return c != nil && v.hasScanned(c.id) && s.standsIn(v)
@@ -197,9 +197,9 @@ func (s *Site) hasWaited(b *home.Block) bool {
 	return waited
 }
 
-// leads reports whether a first holder has anything to serve in a folder. One that is behind has only what it has stamped since.
-func (s *Site) leads(v *view, port home.Port) bool {
-	return v.Serving() || v.AnswersSome(folderAt(port))
+// leads reports whether a first holder has anything to serve. One that is behind has only what it has stamped since.
+func (v *view) leads() bool {
+	return v.Serving() || v.AnswersSome()
 }
 
 // standsIn reports whether a follower may serve.

@@ -189,11 +189,11 @@ func (s *Site) step(ctx context.Context) control.Step {
 	return control.Behind
 }
 
-// Withholds reports whether a holder serves none of a folder, and will not until a better one is back or its member confirms.
-func (s *Site) Withholds(port home.Port) bool {
+// Withholds reports whether a holder serves no folder, and will not until a better one is back or its member confirms.
+func (s *Site) Withholds() bool {
 	v, p := s.now.Load(), s.present()
 	if v == nil || s.first() {
-		return v != nil && !s.leads(v, port)
+		return v != nil && !v.leads()
 	}
 	return p != nil && p.hasSearched() && p.first() == nil && !v.Serving()
 }

@@ -44,21 +44,21 @@ type Notes struct {
 	Links  serial `json:"links,omitzero"`
 	// Scanned are the folders of which the edition has a whole scan. Of any other it may lack most files.
 	Scanned []FolderID `json:"scanned,omitempty"`
-	Mirrors mirrors `json:"mirrors,omitzero"`
+	Mirrors mirrors    `json:"mirrors,omitzero"`
 	// Upgraded says that all this is from release 0.4.0 or earlier, and that no other holder has been met since.
 	Upgraded bool `json:"upgraded,omitempty"`
 
 	// A first holder's.
-	SignpostKey home.Key    `json:"signpost_key,omitzero"`
-	Listed      listed      `json:"listed,omitzero"`
-	Claim       home.Key    `json:"claim,omitzero"`     // the hash of the last that it has served
-	Unlisted    []home.Key  `json:"unlisted,omitempty"` // followers that its state knows nothing of, as on an old disk
-	Unmet       []home.Key  `json:"unmet,omitempty"`    // followers that it has not met since it was Upgraded
-	Published []FolderID `json:"published,omitempty"` // the last on each port
-	Restored bool `json:"restored,omitempty"` // its directory has been put back
-	Ahead edition.Vector `json:"ahead,omitempty"` // stamps that mirrors have had, and that it may lack
-	Main        home.Port   `json:"main,omitzero"`      // the folder whose copies lie at the top of followers' folders
-	Further     []home.Port `json:"further,omitempty"`  // the folders whose copies have ever lain elsewhere
+	SignpostKey home.Key       `json:"signpost_key,omitzero"`
+	Listed      listed         `json:"listed,omitzero"`
+	Claim       home.Key       `json:"claim,omitzero"`      // the hash of the last that it has served
+	Unlisted    []home.Key     `json:"unlisted,omitempty"`  // followers that its state knows nothing of, as on an old disk
+	Unmet       []home.Key     `json:"unmet,omitempty"`     // followers that it has not met since it was Upgraded
+	Published   []FolderID     `json:"published,omitempty"` // the last on each port
+	Restored    bool           `json:"restored,omitempty"`  // its directory has been put back
+	Ahead       edition.Vector `json:"ahead,omitempty"`     // stamps that mirrors have had, and that it may lack
+	Main        home.Port      `json:"main,omitzero"`       // the folder whose copies lie at the top of followers' folders
+	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
 
 	// A follower's.
 	Foreign bool      `json:"foreign,omitempty"` // its entries may be another first holder's, and this one has yet to store them

@@ -71,7 +71,7 @@ type position struct {
 	Scanned []FolderID     `json:"scanned,omitempty"`
 	Serving bool           `json:"serving,omitempty"`
 	Links   serial         `json:"links,omitzero"`
-	Mirrors mirrors `json:"mirrors,omitzero"`
+	Mirrors mirrors        `json:"mirrors,omitzero"`
 	// Epoch changes when it may have bytes that it has lacked.
 	Epoch string `json:"epoch,omitempty"`
 	// Stored is what a follower has on its disk. The first holder repeats it once it has stored that in turn, and then sets Trust.
