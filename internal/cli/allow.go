@@ -87,7 +87,7 @@ func (a *app) checkFollowersHear(ctx context.Context, scopes []scope) error {
 	}
 	for _, b := range status.Blocks {
 		for _, h := range b.Holders {
-			if h.Step == control.Away && slices.ContainsFunc(b.Services, func(s control.Service) bool { return inScope(s, scopes) }) {
+			if h.Step != control.Invited && !h.IsUp() && slices.ContainsFunc(b.Services, func(s control.Service) bool { return inScope(s, scopes) }) {
 				a.sayf("Note: the holder %q of %s is not heard from, and has those files until \"wick holder list\" shows it in step.", h.Name, b.Name)
 			}
 		}

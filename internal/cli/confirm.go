@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -43,7 +42,6 @@ func confirmCommand(a *app) *cobra.Command {
 				default:
 					a.sayf("The router knows of nothing that %s has lost, so nothing has changed.", folder)
 				}
-				mirror.EndMending(folder)
 			}
 			return nil
 		},

@@ -164,7 +164,7 @@ func (c *claiming) followersUp(ctx context.Context, owner home.Owner, names []st
 	if c.retiring == "" && !slices.ContainsFunc(names, func(name string) bool { return c.unlists(owner, name) }) {
 		return nil
 	}
-	return c.followersThat(ctx, func(h control.Holder) bool { return h.Step == control.InStep || h.Step == control.Behind })
+	return c.followersThat(ctx, control.Holder.IsUp)
 }
 
 // awaitFollowers waits until the followers that a new claim keeps have its serving key, and names those that lack it.

@@ -161,10 +161,10 @@ func (a *app) awaitServing(ctx context.Context, name string, limit time.Duration
 			return control.Block{}, errors.New("the router does not follow it")
 		}
 		f, j := status.Follows[i], slices.IndexFunc(status.Blocks, func(b control.Block) bool { return b.Name == name })
-		if f.BytesLeft != last.BytesLeft && f.BytesLeft > 0 || f.Pending > 0 {
+		if f.BytesLeft != last.BytesLeft && f.BytesLeft > 0 || f.Lacking != last.Lacking || f.Pending > 0 {
 			moved = time.Now()
 		}
-		if !f.Serving || f.Step == control.Away || j < 0 || !status.Blocks[j].Serves() {
+		if !f.Serving || !f.Copied || f.Step == control.Away || j < 0 || !status.Blocks[j].Serves() {
 			unserved = time.Now()
 		}
 		switch last = f; {
@@ -173,6 +173,9 @@ func (a *app) awaitServing(ctx context.Context, name string, limit time.Duration
 		case f.InStep && j >= 0 && status.Blocks[j].Serves() && a.answered(name), time.Since(unserved) > joinSettling:
 			for _, path := range f.SetAside {
 				a.sayf("A file that differed from the site's now lies at %q.", filepath.Join(f.Folder, path))
+			}
+			if f.Problem != "" {
+				a.sayf("Note: %s.", f.Problem)
 			}
 			return status.Blocks[j], nil
 		case time.Since(moved) < limit:

@@ -153,16 +153,20 @@ type Holder struct {
 	HasLinks bool `json:"has_links,omitempty"`
 }
 
+// IsUp reports whether the follower is in touch with this router.
+func (h Holder) IsUp() bool { return h.Step == InStep || h.Step == Checking || h.Step == Behind }
+
 // Following is the state of a block that this router serves by invitation.
 type Following struct {
 	Name      string   `json:"name"`
 	Folder    string   `json:"folder"`
 	Step      Step     `json:"state"`
 	InStep    bool     `json:"in_step"`
-	Serving   bool     `json:"serving"` // readers get the copy, and are not left to a holder that is ahead
+	Serving   bool     `json:"serving"` // it takes readers, and relays what it lacks
 	BytesLeft int64    `json:"bytes_left,omitempty"`
 	Pending   int      `json:"pending,omitempty"` // files that the first holder has yet to hash
 	Lacking   int      `json:"lacking,omitempty"` // names that the copy does not have as the site has them
+	Copied    bool     `json:"copied,omitempty"`  // it has had some version of every file that its disk can take
 	Problem   string   `json:"problem,omitempty"`
 	OutOfDate bool     `json:"out_of_date,omitempty"` // it keeps files from readers, and no holder with later ones is up
 	SetAside  []string `json:"set_aside,omitempty"`   // where files lie that had been changed in the copy

@@ -11,8 +11,6 @@ import (
 
 func inTrouble(s control.Service) bool { return s.Trouble != "" }
 
-func isUp(h control.Holder) bool { return h.Step == control.InStep || h.Step == control.Behind }
-
 // Healthy reports whether readers get all that a block publishes.
 func Healthy(b control.Block) bool {
 	return b.Saved && b.Reachable && !b.Superseded && !slices.ContainsFunc(b.Services, inTrouble)
@@ -92,7 +90,7 @@ func serviceWarnings(blocks []control.Block) (findings []Finding) {
 			if inTrouble(s) && !b.Superseded && !told[s.Source] {
 				told[s.Source] = true
 				cause, remedy := whyTurnedAway(s)
-				if s.Trouble == control.OutOfDate && slices.ContainsFunc(b.Holders, isUp) {
+				if s.Trouble == control.OutOfDate && slices.ContainsFunc(b.Holders, control.Holder.IsUp) {
 					cause = "the site has had later files than " + s.Source + ", so this router leaves its readers to a follower"
 					remedy = fmt.Sprintf("Bring those files back with \"wick mirror %s %s\", or from the follower's copy if this is one file or readers may not list it. "+
 						"Only if no holder has them, run \"wick confirm %[2]s\" to go on without them.", linkTo(s), home.Quote(s.Source))

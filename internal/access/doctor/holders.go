@@ -9,8 +9,11 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
+const checking = "checking the folder for changes"
+
 var followerSteps = map[control.Step]string{
 	control.InStep: "in step", control.Behind: "catching up", control.Away: "not heard from", control.Invited: "invited, and has not joined",
+	control.Checking: checking, control.NotUpgraded: "not heard from since this router was upgraded: upgrade it too",
 }
 
 // DescribeFollowing sums up in a few words how far a follower is.
@@ -18,6 +21,8 @@ func DescribeFollowing(f control.Following) string {
 	switch {
 	case f.InStep:
 		return "in step"
+	case f.Step == control.Checking:
+		return checking
 	case f.Problem != "":
 		return "behind: " + f.Problem
 	case f.Step == control.Behind && f.BytesLeft > 0:

@@ -35,6 +35,7 @@ type reached struct {
 	goal    edition.Vector
 	pending int // files that have no hash yet
 	report  mirror.Report
+	copied  bool // it has had some version of every file that its disk can take
 }
 
 func (r *reached) whole() bool { return r.Read && r.Lacking == 0 && r.pending == 0 && r.Err == nil }
@@ -78,7 +79,8 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 		c.Sources(s.Sources(c.id.Port))
 		if v.hasScanned(c.id) {
 			c.Follow(v.Edition(), folderAt(c.id.Port))
-			now := &reached{c.Status(), v.vector(), c.Progress().Pending, c.Report()}
+			now := &reached{c.Status(), v.vector(), c.Progress().Pending, c.Report(), last.copied}
+			now.copied = now.copied || now.Read && now.pending == 0 && now.Lacking-now.Unfit <= v.changing()
 			if c.reached.Store(now); now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
 				s.Notify()
 			}
@@ -145,6 +147,15 @@ func (v *view) noteReplaced(before edition.Edition, watching bool) {
 		}
 	}
 	v.replaced = replaced
+}
+
+// changing counts the files that have just been replaced.
+func (v *view) changing() int {
+	paths := map[edition.Path]bool{}
+	for replaced := range v.replaced {
+		paths[replaced.path] = true
+	}
+	return len(paths)
 }
 
 // Earlier returns the version of a file that a follower shows while the next is on its way, for longestLag at most.

@@ -124,9 +124,10 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	v, b := s.view(), s.block()
 	f.Serving = b != nil && b.Standing == home.Held && s.standsIn(v)
 	problem := v.untaken
+	f.Copied = v.taken
 	for _, c := range s.replicas() {
 		reached, copied := c.reached.Load(), c.Progress()
-		f.Serving = f.Serving && v.hasScanned(c.id)
+		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id), f.Copied && reached.copied
 		f.BytesLeft, f.Pending, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Pending+copied.Pending, f.Lacking+reached.Lacking
 		if problem = cmp.Or(problem, reached.Err); problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
 			problem = reached.Failed
