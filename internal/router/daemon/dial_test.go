@@ -13,9 +13,7 @@ import (
 
 // programAt runs handle for each visitor of a TCP port, and returns its address.
 func programAt(t *testing.T, handle func(net.Conn)) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	t.Cleanup(func() { listener.Close() })
+	listener := listen(t, "127.0.0.1:0")
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
@@ -28,51 +26,57 @@ func programAt(t *testing.T, handle func(net.Conn)) string {
 }
 
 func TestNoProgramCanDialTheHoldersPort(t *testing.T) {
-	owner, reader := pair(t, Options{})
-	host := owner.hold(0)
-	if stream, err := reader.open(t.Context(), host, 0); err == nil {
-		stream.Abort()
-		t.Error("port 0 was opened")
-	}
-	// The router's own call takes any first bytes along as early data.
-	c, err := reader.prepare(t.Context(), host, holdersService)
-	check(t, err)
-	defer c.Abort()
-	_, err = io.WriteString(c, "POST / HTTP/1.1\r\n\r\n")
-	check(t, err)
+	inVirtualTime(t, func(t *testing.T) {
+		owner, reader := pair(t, Options{})
+		host := owner.hold(0)
+		if stream, err := reader.open(t.Context(), host, 0); err == nil {
+			stream.Abort()
+			t.Error("port 0 was opened")
+		}
+		// The router's own call takes any first bytes along as early data.
+		c, err := reader.prepare(t.Context(), host, holdersService)
+		check(t, err)
+		defer c.Abort()
+		_, err = io.WriteString(c, "POST / HTTP/1.1\r\n\r\n")
+		check(t, err)
+	})
 }
 
 func TestANicknameLeadsToItsOwnAddress(t *testing.T) {
-	owner, reader := pair(t, Options{})
-	saying := func(text string) string {
-		return programAt(t, func(conn net.Conn) { _, _ = io.WriteString(conn, text) })
-	}
-	host := owner.hold(0, home.Service{Port: 9, Target: saying("essays")}, home.Service{Port: 9, Host: claim.HostNumber(7), Target: saying("drafts")})
-	check(t, reader.change(func(s *home.State) { s.Nicknames = []home.Nickname{{Name: "drafts", Host: "7." + host}} }))
-	stream, err := reader.Dial(t.Context(), "tcp", "drafts.wick", 9)
-	check(t, err)
-	defer stream.Close()
-	if got, err := io.ReadAll(stream); string(got) != "drafts" {
-		t.Errorf("got %q, %v", got, err)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		owner, reader := pair(t, Options{})
+		saying := func(text string) string {
+			return programAt(t, func(conn net.Conn) { _, _ = io.WriteString(conn, text) })
+		}
+		host := owner.hold(0, home.Service{Port: 9, Target: saying("essays")}, home.Service{Port: 9, Host: claim.HostNumber(7), Target: saying("drafts")})
+		check(t, reader.change(func(s *home.State) { s.Nicknames = []home.Nickname{{Name: "drafts", Host: "7." + host}} }))
+		stream, err := reader.Dial(t.Context(), "tcp", "drafts.wick", 9)
+		check(t, err)
+		defer stream.Close()
+		if got, err := io.ReadAll(stream); string(got) != "drafts" {
+			t.Errorf("got %q, %v", got, err)
+		}
+	})
 }
 
 func TestAnAnswerBeforeAResetIsDelivered(t *testing.T) {
-	owner, reader := pair(t, Options{})
-	host := owner.hold(0, home.Service{Port: 9, Target: programAt(t, func(conn net.Conn) {
-		_, _ = conn.Read(make([]byte, 1))
-		_, _ = io.WriteString(conn, "refused")
-		relay.Abort(conn)
-	})})
-	for range 20 {
-		stream, err := reader.Dial(t.Context(), "tcp", host, 9)
-		check(t, err)
-		check(t, stream.SetDeadline(time.Now().Add(time.Minute)))
-		_, err = io.WriteString(stream, "upload")
-		check(t, err)
-		got, err := io.ReadAll(stream)
-		if stream.Abort(); string(got) != "refused" || err == nil {
-			t.Fatalf("got %q, and then %v", got, err)
+	inVirtualTime(t, func(t *testing.T) {
+		owner, reader := pair(t, Options{})
+		host := owner.hold(0, home.Service{Port: 9, Target: programAt(t, func(conn net.Conn) {
+			_, _ = conn.Read(make([]byte, 1))
+			_, _ = io.WriteString(conn, "refused")
+			relay.Abort(conn)
+		})})
+		for range 20 {
+			stream, err := reader.Dial(t.Context(), "tcp", host, 9)
+			check(t, err)
+			check(t, stream.SetDeadline(time.Now().Add(time.Minute)))
+			_, err = io.WriteString(stream, "upload")
+			check(t, err)
+			got, err := io.ReadAll(stream)
+			if stream.Abort(); string(got) != "refused" || err == nil {
+				t.Fatalf("got %q, and then %v", got, err)
+			}
 		}
-	}
+	})
 }

@@ -106,68 +106,74 @@ func (r *router) keepOpen(host string, port uint16) (awaitReset func()) {
 }
 
 func TestAChangeTakesEffectThoughNoCommandSaysSo(t *testing.T) {
-	owner, reader := pair(t, Options{})
-	drafts := folderOn(t, 80)
-	awaitReset := reader.keepOpen(owner.hold(0, drafts), 80)
-	owner.write(func(s *home.State) { s.Blocks[0].Unpublish(drafts) })
-	awaitReset()
-	eventually(t, "the mesh is told", func() bool { s := owner.status(); return s.Claims == 3 && s.Untold == 0 }) // the block, its notice and a Closing
+	inVirtualTime(t, func(t *testing.T) {
+		owner, reader := pair(t, Options{})
+		drafts := folderOn(t, 80)
+		awaitReset := reader.keepOpen(owner.hold(0, drafts), 80)
+		owner.write(func(s *home.State) { s.Blocks[0].Unpublish(drafts) })
+		awaitReset()
+		eventually(t, "the mesh is told", func() bool { s := owner.status(); return s.Claims == 3 && s.Untold == 0 }) // the block, its notice and a Closing
+	})
 }
 
 func TestSettingsWaitForAReloadAndStatusSaysSo(t *testing.T) {
-	t.Parallel()
-	r := start(t, newDir(t), Options{})
-	check(t, os.WriteFile(r.dir.Path("config.toml"), []byte("listen = '127.0.0.1:0'\nproxy = ''\n"), 0o600))
-	r.write(func(s *home.State) { check(t, s.AddFriend("ada", home.Key{1}, nil)) })
-	eventually(t, "the state is taken up and the settings are named", func() bool {
-		s := r.status()
-		return len(s.Friends) == 1 && slices.Contains(s.Problems, errUnreadSettings.Error())
+	inVirtualTime(t, func(t *testing.T) {
+		r := start(t, newDir(t), Options{})
+		check(t, os.WriteFile(r.dir.Path("config.toml"), []byte("listen = '127.0.0.1:0'\nproxy = ''\n"), 0o600))
+		r.write(func(s *home.State) { check(t, s.AddFriend("ada", home.Key{1}, nil)) })
+		eventually(t, "the state is taken up and the settings are named", func() bool {
+			s := r.status()
+			return len(s.Friends) == 1 && slices.Contains(s.Problems, errUnreadSettings.Error())
+		})
+		if r.status().Proxy == "" {
+			t.Error("settings were applied unasked")
+		}
+		check(t, r.Reload(t.Context()))
+		if s := r.status(); s.Proxy != "" || len(s.Problems) > 0 {
+			t.Errorf("after the reload: proxy %q, problems %q", s.Proxy, s.Problems)
+		}
 	})
-	if r.status().Proxy == "" {
-		t.Error("settings were applied unasked")
-	}
-	check(t, r.Reload(t.Context()))
-	if s := r.status(); s.Proxy != "" || len(s.Problems) > 0 {
-		t.Errorf("after the reload: proxy %q, problems %q", s.Proxy, s.Problems)
-	}
 }
 
 func TestAReadingThatFailsIsReportedAndRepeated(t *testing.T) {
-	t.Parallel()
-	r := start(t, newDir(t), Options{})
-	identity := r.dir.Path("identity.json")
-	r.reloading.Lock()
-	r.write(func(s *home.State) { check(t, s.AddFriend("ada", home.Key{1}, nil)) })
-	err := os.Rename(identity, identity+".away")
-	r.reloading.Unlock()
-	check(t, err)
-	if err := r.takeUp(nil); !errors.Is(err, control.ErrStale) {
-		t.Errorf("a change that is not in effect gave %v", err)
-	}
-	check(t, os.Rename(identity+".away", identity))
-	eventually(t, "the state is taken up", func() bool { s := r.status(); return len(s.Friends) == 1 && len(s.Problems) == 0 })
+	inVirtualTime(t, func(t *testing.T) {
+		r := start(t, newDir(t), Options{})
+		identity := r.dir.Path("identity.json")
+		r.reloading.Lock()
+		r.write(func(s *home.State) { check(t, s.AddFriend("ada", home.Key{1}, nil)) })
+		err := os.Rename(identity, identity+".away")
+		r.reloading.Unlock()
+		check(t, err)
+		if err := r.takeUp(nil); !errors.Is(err, control.ErrStale) {
+			t.Errorf("a change that is not in effect gave %v", err)
+		}
+		check(t, os.Rename(identity+".away", identity))
+		eventually(t, "the state is taken up", func() bool { s := r.status(); return len(s.Friends) == 1 && len(s.Problems) == 0 })
+	})
 }
 
 func TestADeletedControlSocketHidesNoRouter(t *testing.T) {
-	owner, reader := pair(t, Options{})
-	host, program := owner.hold(0), control.NewClient(owner.dir.Path(""))
-	listener, err := program.Listen(t.Context(), "tcp", "library", 7)
-	check(t, err)
-	defer listener.Close()
-	check(t, os.RemoveAll(owner.dir.Path("run")))
-	eventually(t, "a command reaches the router", func() bool {
-		err := program.Reload(t.Context())
-		if errors.Is(err, control.ErrNotRunning) {
-			t.Fatal(err)
-		}
-		return err == nil
+	inVirtualTime(t, func(t *testing.T) {
+		owner, reader := pair(t, Options{})
+		host, program := owner.hold(0), clientOf(t, owner.dir)
+		listener, err := program.Listen(t.Context(), "tcp", "library", 7)
+		check(t, err)
+		defer listener.Close()
+		check(t, os.RemoveAll(owner.dir.Path("run")))
+		eventually(t, "a command reaches the router", func() bool {
+			err := program.Reload(t.Context())
+			if errors.Is(err, control.ErrNotRunning) {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
+		near, err := reader.Dial(t.Context(), "tcp", host, 7)
+		check(t, err)
+		defer near.Abort()
+		far, err := listener.Accept()
+		check(t, err)
+		far.Abort()
 	})
-	near, err := reader.Dial(t.Context(), "tcp", host, 7)
-	check(t, err)
-	defer near.Abort()
-	far, err := listener.Accept()
-	check(t, err)
-	far.Abort()
 }
 
 func TestAPortIsWithdrawnWithoutTheDiskAndOthersStay(t *testing.T) {
@@ -212,15 +218,17 @@ func TestEveryRevokedReaderIsShutOutWhileTheDiskHangs(t *testing.T) {
 }
 
 func TestANoticeCountsBeforeTheRouterHasCaughtUp(t *testing.T) {
-	owner, reader := pair(t, Options{})
-	drafts := folderOn(t, 80)
-	owner.hold(0, drafts)
-	reader.stop()
-	eventually(t, "the router is alone", func() bool { return !owner.status().CaughtUp })
-	for _, notice := range owner.noticesOf(func(s *home.State) { s.Blocks[0].Unpublish(drafts) }) {
-		owner.give(notice)
-	}
-	eventually(t, "the folder is withdrawn", func() bool { return len(owner.enforced().Blocks[0].Services) == 0 })
+	inVirtualTime(t, func(t *testing.T) {
+		owner, reader := pair(t, Options{})
+		drafts := folderOn(t, 80)
+		owner.hold(0, drafts)
+		reader.stop()
+		eventually(t, "the router is alone", func() bool { return !owner.status().CaughtUp })
+		for _, notice := range owner.noticesOf(func(s *home.State) { s.Blocks[0].Unpublish(drafts) }) {
+			owner.give(notice)
+		}
+		eventually(t, "the folder is withdrawn", func() bool { return len(owner.enforced().Blocks[0].Services) == 0 })
+	})
 }
 
 // catchingUp returns both ends of a connection to a router that has just begun to catch up, and a check that it has had the time to finish.
@@ -253,22 +261,26 @@ func catchingUp(t *testing.T) (near, far control.Stream, awaitMark func() bool, 
 }
 
 func TestOpenConnectionsRestWhileTheRouterCatchesUp(t *testing.T) {
-	near, far, _, checkWaited := catchingUp(t)
-	_, err := io.WriteString(near, "ask")
-	check(t, errors.Join(err, far.SetDeadline(time.Now().Add(time.Minute))))
-	var asked strings.Builder
-	if _, err := io.CopyN(&asked, far, 3); asked.String() != "ask" {
-		t.Fatalf("the connection did not resume: %q, %v", asked.String(), err)
-	}
-	checkWaited("a request arrived")
+	inVirtualTime(t, func(t *testing.T) {
+		near, far, _, checkWaited := catchingUp(t)
+		_, err := io.WriteString(near, "ask")
+		check(t, errors.Join(err, far.SetDeadline(time.Now().Add(time.Minute))))
+		var asked strings.Builder
+		if _, err := io.CopyN(&asked, far, 3); asked.String() != "ask" {
+			t.Fatalf("the connection did not resume: %q, %v", asked.String(), err)
+		}
+		checkWaited("a request arrived")
+	})
 }
 
 func TestAVisitorWhoWaitedIsNotServedByARouterThatIsOutOfTouch(t *testing.T) {
-	_, _, awaitMark, checkWaited := catchingUp(t)
-	if !awaitMark() {
-		t.Fatal("the visitor was dropped")
-	}
-	checkWaited("a visitor was passed on")
+	inVirtualTime(t, func(t *testing.T) {
+		_, _, awaitMark, checkWaited := catchingUp(t)
+		if !awaitMark() {
+			t.Fatal("the visitor was dropped")
+		}
+		checkWaited("a visitor was passed on")
+	})
 }
 
 func TestAnEmptyHidingStateIsDamaged(t *testing.T) {

@@ -12,30 +12,31 @@ import (
 )
 
 func TestARestartedRouterIgnoresARecordedHello(t *testing.T) {
-	t.Parallel()
-	recorder, err := net.ListenPacket("udp", "127.0.0.1:0")
-	check(t, err)
-	defer recorder.Close()
-	own, friend := start(t, newDir(t), Options{}), start(t, newDir(t), Options{})
-	friend.befriend(own, recorder.LocalAddr().String())
-	hello := make([]byte, tunnel.MaxDatagram)
-	size, _, err := recorder.ReadFrom(hello)
-	check(t, err)
+	inVirtualTime(t, func(t *testing.T) {
+		recorder, err := socketsOf(t).ListenUDP("127.0.0.1:0")
+		check(t, err)
+		defer recorder.Close()
+		own, friend := start(t, newDir(t), Options{}), start(t, newDir(t), Options{})
+		friend.befriend(own, recorder.LocalAddr().String())
+		hello := make([]byte, tunnel.MaxDatagram)
+		size, err := recorder.Read(hello)
+		check(t, err)
 
-	check(t, friend.change(func(s *home.State) { s.Friend("friend").Addresses = []string{own.status().Listen} }))
-	own.befriend(friend)
-	eventually(t, "the tunnel is up", func() bool { return own.status().Friends[0].Up })
-	friend.stop()
-	own.stop()
+		check(t, friend.change(func(s *home.State) { s.Friend("friend").Addresses = []string{own.status().Listen} }))
+		own.befriend(friend)
+		eventually(t, "the tunnel is up", func() bool { return own.status().Friends[0].Up })
+		friend.stop()
+		own.stop()
 
-	own = start(t, own.dir, Options{})
-	stranger, err := net.Dial("udp", own.status().Listen)
-	check(t, err)
-	defer stranger.Close()
-	_, err = stranger.Write(hello[:size])
-	check(t, err)
-	check(t, stranger.SetReadDeadline(time.Now().Add(time.Second)))
-	if _, err := stranger.Read(hello); !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("the recording drew an answer (%v)", err)
-	}
+		own = start(t, own.dir, Options{})
+		stranger, err := socketsOf(t).Dial(t.Context(), net.Dialer{}, "udp", own.status().Listen)
+		check(t, err)
+		defer stranger.Close()
+		_, err = stranger.Write(hello[:size])
+		check(t, err)
+		check(t, stranger.SetReadDeadline(time.Now().Add(time.Second)))
+		if _, err := stranger.Read(hello); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the recording drew an answer (%v)", err)
+		}
+	})
 }

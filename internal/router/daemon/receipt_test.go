@@ -3,38 +3,38 @@ package daemon
 import (
 	"io"
 	"testing"
-
-	"lanternwick.org/wick/internal/access/control"
 )
 
 func TestAReceiptSaysWhetherASilentSiteTookTheUpload(t *testing.T) {
-	owner, reader := pair(t, Options{})
-	host := owner.hold(0)
-	listener, err := owner.Listen(t.Context(), "tcp", "library", 7)
-	check(t, err)
-	for _, reads := range []bool{true, false} {
-		near, receipt, err := control.NewClient(reader.dir.Path("")).DialWithReceipt(t.Context(), host, 7)
+	inVirtualTime(t, func(t *testing.T) {
+		owner, reader := pair(t, Options{})
+		host := owner.hold(0)
+		listener, err := owner.Listen(t.Context(), "tcp", "library", 7)
 		check(t, err)
-		far, err := listener.Accept()
-		check(t, err)
-		check(t, far.CloseWrite())
-		_, err = io.ReadAll(near)
-		check(t, err)
-		_, err = io.WriteString(near, "upload")
-		check(t, err)
-		check(t, near.CloseWrite())
-		if reads {
-			_, err = io.ReadAll(far)
+		for _, reads := range []bool{true, false} {
+			near, receipt, err := clientOf(t, reader.dir).DialWithReceipt(t.Context(), host, 7)
 			check(t, err)
-			check(t, far.Close())
-		} else {
-			_, err = far.Read(make([]byte, 1))
+			far, err := listener.Accept()
 			check(t, err)
-			far.Abort()
+			check(t, far.CloseWrite())
+			_, err = io.ReadAll(near)
+			check(t, err)
+			_, err = io.WriteString(near, "upload")
+			check(t, err)
+			check(t, near.CloseWrite())
+			if reads {
+				_, err = io.ReadAll(far)
+				check(t, err)
+				check(t, far.Close())
+			} else {
+				_, err = far.Read(make([]byte, 1))
+				check(t, err)
+				far.Abort()
+			}
+			if err := receipt(); (err == nil) != reads {
+				t.Errorf("the site read all: %v, and the receipt is %v", reads, err)
+			}
+			near.Abort()
 		}
-		if err := receipt(); (err == nil) != reads {
-			t.Errorf("the site read all: %v, and the receipt is %v", reads, err)
-		}
-		near.Abort()
-	}
+	})
 }
