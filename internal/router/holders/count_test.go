@@ -46,11 +46,11 @@ func (h *holder) keepsLaterFiles() {
 }
 
 func TestFilesStaySetBackUntilTheLastIsCopiedBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := withOldDisk(t)
 		first.start()
 		for _, name := range laterFiles {
-			if second.keepsLaterFiles(); !first.SetBack(t.Context()) || first.leads() {
+			if second.keepsLaterFiles(); !first.isSetBack() || first.takesVisitors() {
 				t.Fatalf("it goes on without %s", name)
 			}
 			first.write(name, name)
@@ -58,18 +58,18 @@ func TestFilesStaySetBackUntilTheLastIsCopiedBack(t *testing.T) {
 			first.stop()
 			first.start()
 		}
-		if first.SetBack(t.Context()) {
+		if first.isSetBack() {
 			t.Error("it is still set back")
 		}
 		first.put("anew")
-		if second.serves("anew"); !first.leads() {
+		if second.serves("anew"); !first.takesVisitors() {
 			t.Error("it does not serve")
 		}
 	})
 }
 
 func TestAnOldDiskIsNoticedHoweverFarItHasCountedSince(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := withOldDisk(t)
 		second.stop()
 		for run := range 3 {
@@ -82,12 +82,12 @@ func TestAnOldDiskIsNoticedHoweverFarItHasCountedSince(t *testing.T) {
 			first.stop()
 		}
 		first.start()
-		if second.start().keepsLaterFiles(); !first.SetBack(t.Context()) || first.leads() {
+		if second.start().keepsLaterFiles(); !first.isSetBack() || first.takesVisitors() {
 			t.Fatal("it has not noticed")
 		}
 		first.put("anew")
-		first.Confirm()
-		if second.serves("anew"); first.SetBack(t.Context()) || !first.leads() {
+		first.confirm()
+		if second.serves("anew"); first.isSetBack() || !first.takesVisitors() {
 			t.Error("it does not go on")
 		}
 	})
@@ -138,7 +138,7 @@ func TestNumbersOfTheLastReleaseStillCount(t *testing.T) {
 }
 
 func TestAnOldDirectoryBesideThePresentFolderSetsNothingBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := withOldDisk(t)
 		second.stop()
 		for _, name := range laterFiles {
@@ -153,7 +153,7 @@ func TestAnOldDirectoryBesideThePresentFolderSetsNothingBack(t *testing.T) {
 
 func TestAFullDiskIsNotTakenForAnOldOne(t *testing.T) {
 	for _, absent := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, copied := newFirst(t), t.TempDir()
 			second := first.invite()
 			second.serves("one")
@@ -174,7 +174,7 @@ func TestAFullDiskIsNotTakenForAnOldOne(t *testing.T) {
 			}
 			first.start()
 			second.serves("and the fourth")
-			if first.mirrorGets(copied, "and the fourth", false); first.SetBack(t.Context()) || !first.leads() {
+			if first.mirrorGets(copied, "and the fourth", false); first.isSetBack() || !first.takesVisitors() {
 				t.Error("it is set back")
 			}
 		})
@@ -182,7 +182,7 @@ func TestAFullDiskIsNotTakenForAnOldOne(t *testing.T) {
 }
 
 func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -193,7 +193,7 @@ func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
 		first.forgetful.Store(false)
 		first.put("one")
 		first.start()
-		if second.serves("later"); !first.SetBack(t.Context()) {
+		if second.serves("later"); !first.isSetBack() {
 			t.Error("it has not noticed")
 		}
 	})
@@ -201,7 +201,7 @@ func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
 
 func TestPublishingAgainLeavesFilesSetBack(t *testing.T) {
 	for _, samePath := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second := withOldDisk(t)
 			first.start()
 			second.keepsLaterFiles()
@@ -214,18 +214,18 @@ func TestPublishingAgainLeavesFilesSetBack(t *testing.T) {
 			first.start()
 			second.start()
 			time.Sleep(time.Minute)
-			if second.read(laterFiles[0]) == "" || !first.SetBack(t.Context()) || second.Ready() != samePath || first.leads() == samePath {
+			if second.read(laterFiles[0]) == "" || !first.isSetBack() || second.takesVisitors() != samePath || first.takesVisitors() == samePath {
 				t.Fatalf("the follower has %v, and is %+v", siteIn(second.folder), second.describe())
 			}
 			first.put("anew")
-			first.Confirm()
+			first.confirm()
 			second.serves("anew")
 		})
 	}
 }
 
 func TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilItsMemberConfirms(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := withOldDisk(t)
 		second.stop()
 		first.stored, first.m.router = Stored{}, 1
@@ -236,7 +236,7 @@ func TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilItsMemberConfirms(t *te
 			return err
 		}))
 		must(home.Owner{Network: network, State: second.state, Ring: &home.Keyring{}}.Join(invitation, "copy", second.folder))
-		if second.start().waits(); second.read(laterFiles[0]) == "" || !first.leads() || !second.Confirm() {
+		if second.start().waits(); second.read(laterFiles[0]) == "" || !first.takesVisitors() || !second.confirm() {
 			t.Fatalf("the follower has %v", siteIn(second.folder))
 		}
 		if second.serves("one"); second.read(laterFiles[0]) != "" {

@@ -13,43 +13,9 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// miss has a follower miss a change, so that the mesh has a floor.
-func (h *holder) miss(first *holder, text string) {
-	h.stop()
-	time.Sleep(time.Second) // for its last request
-	first.put(text)
-	time.Sleep(time.Minute)
-}
-
-func (h *holder) keepUp(first *holder, changes int) (last string) {
-	for change := range changes {
-		last = strings.Repeat("v", change+10)
-		first.put(last)
-		h.serves(last)
-	}
-	return last
-}
-
-func (h *holder) putBack(old Stored) *holder {
-	h.stored, h.stored.PutBack = old, true
-	return h
-}
-
-// isShutOutByAChange expects that a follower which is off learns of the next change from the mesh.
-func (h *holder) isShutOutByAChange(first *holder, others ...*holder) {
-	h.m.Helper()
-	time.Sleep(20 * time.Second)
-	first.put("corrected at long last")
-	time.Sleep(time.Minute)
-	for _, other := range append(others, first) {
-		other.stop()
-	}
-	h.start().waits()
-}
-
 func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) {
 	for _, leap := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			second := first.invite()
 			second.serves("one")
@@ -71,7 +37,7 @@ func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) 
 			second.stop()
 			first.stop()
 			first.start()
-			if time.Sleep(20 * time.Second); !first.Confirm() {
+			if time.Sleep(20 * time.Second); !first.confirm() {
 				t.Fatal("it is not set back")
 			}
 			second.isShutOutByAChange(first)
@@ -84,7 +50,7 @@ func TestADoubtOutlastsShortRuns(t *testing.T) {
 		"a copy": {known: true}, "a snapshot": {}, "a copy that is changed later": {known: true, late: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				first := newFirst(t)
 				second := first.invite()
 				second.serves("one")
@@ -92,7 +58,7 @@ func TestADoubtOutlastsShortRuns(t *testing.T) {
 				second.keepUp(first, 5)
 				second.stop()
 				first.stop()
-				if first.stored, first.stored.PutBack = old, c.known; c.late {
+				if first.stored, first.stored.putBack = old, c.known; c.late {
 					first.put("one")
 					first.start()
 					time.Sleep(time.Minute)
@@ -111,7 +77,7 @@ func TestADoubtOutlastsShortRuns(t *testing.T) {
 }
 
 func TestAShortRunShutsOutNoFollowerThatHasAskedInIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -132,7 +98,7 @@ func TestAShortRunShutsOutNoFollowerThatHasAskedInIt(t *testing.T) {
 }
 
 func TestAFolderThatAnOldDiskLacksIsCountedPastTheLostTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -157,7 +123,6 @@ func oldDiskWithAnEdit(t *testing.T, floorInLostTime bool, mirror string) (first
 	if second.stop(); !floorInLostTime {
 		second.start().miss(first, "two, missed")
 	}
-	time.Sleep(time.Second) // for its last request
 	old, text := first.onDisk(), first.read("a.txt")
 	first.put("the latest")
 	time.Sleep(time.Minute)
@@ -173,7 +138,7 @@ func oldDiskWithAnEdit(t *testing.T, floorInLostTime bool, mirror string) (first
 
 func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
 	for _, floor := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			mirror := t.TempDir()
 			first, second := oldDiskWithAnEdit(t, floor, mirror)
 			first.stop()
@@ -185,7 +150,7 @@ func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
 
 func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t *testing.T) {
 	for _, known := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			second := first.invite()
 			second.serves("one")
@@ -194,19 +159,19 @@ func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t
 			last := second.start().keepUp(first, 2)
 			second.stop()
 			first.stop()
-			first.stored, first.stored.PutBack = old, known
+			first.stored, first.stored.putBack = old, known
 			first.start()
 			time.Sleep(20 * time.Second)
 			first.put("corrected at long last")
 			time.Sleep(time.Minute)
 			first.stop()
 			first.start()
-			if time.Sleep(time.Minute); !first.SetBack(t.Context()) || !first.leads() {
+			if time.Sleep(time.Minute); !first.isSetBack() || !first.takesVisitors() {
 				t.Errorf("it has %+v", first.onDisk())
 			}
 			second.start().serves(last)
-			first.Confirm()
-			if second.serves("corrected at long last"); first.SetBack(t.Context()) {
+			first.confirm()
+			if second.serves("corrected at long last"); first.isSetBack() {
 				t.Error("it is still set back")
 			}
 		})
@@ -214,7 +179,7 @@ func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t
 }
 
 func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -227,7 +192,7 @@ func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing
 		first.putBack(old).start()
 		time.Sleep(time.Minute)
 		second.start()
-		if time.Sleep(time.Minute); second.Ready() || !first.leads() || second.read("a.txt") != last {
+		if time.Sleep(time.Minute); second.takesVisitors() || !first.takesVisitors() || second.read("a.txt") != last {
 			t.Errorf("the follower is %+v, and the first holder has %+v", second.describe(), first.onDisk())
 		}
 	})
@@ -235,7 +200,7 @@ func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing
 
 func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
 	for _, full := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
 			old := second.onDisk()
 			time.Sleep(time.Second) // for the last request
@@ -256,7 +221,7 @@ func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
 }
 
 func TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.stop()
 		second.stop()
@@ -271,15 +236,15 @@ func TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
 		third.stop()
 		second.start().serves("later")
 		second.stop()
-		before := first.m.floorsRaised()
-		if second.isShutOutByAChange(first.start()); first.m.floorsRaised() != before+1 {
-			t.Errorf("the mesh was told %d more times", first.m.floorsRaised()-before)
+		before := first.m.records()
+		if second.isShutOutByAChange(first.start()); first.m.records() != before+1 {
+			t.Errorf("the mesh was told %d more times", first.m.records()-before)
 		}
 	})
 }
 
 func TestAFollowerThatWasSparedALeapServesNoCopyThatIsPutBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, _ := threeWithOneAway(t)
 		old := filepath.Join(t.TempDir(), "old")
 		must(0, os.CopyFS(old, os.DirFS(second.folder)))
@@ -301,11 +266,11 @@ func TestAFollowerThatWasSparedALeapServesNoCopyThatIsPutBack(t *testing.T) {
 
 func TestALeapIsAboveOneThatNoFloorHasFollowed(t *testing.T) {
 	for _, twice := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second, _ := threeWithOneAway(t)
 			old := first.onDisk()
 			first.stop()
-			first.stored.PutBack = twice
+			first.stored.putBack = twice
 			first.put("later")
 			first.start()
 			second.keepUp(first, 8)
@@ -322,7 +287,7 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 	for seed := range *stories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				s := &story{T: t, rand: rand.New(rand.NewPCG(seed, 1)), first: newFirst(t), off: map[*holder]bool{}}
 				s.followers = []*holder{s.first.invite(), s.first.invite()}
 				s.followers[1].serves("one")
@@ -359,9 +324,9 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 					s.toggle(s.first)
 				}
 				time.Sleep(30 * time.Second)
-				if e := s.first.onDisk(); e.Later != unmarked(e.Later) || !s.first.leads() { // followers rightly keep theirs until then
+				if e := s.first.onDisk(); e.Later != unmarked(e.Later) || !s.first.takesVisitors() { // followers rightly keep theirs until then
 					s.tell("confirm")
-					s.first.Confirm()
+					s.first.confirm()
 				}
 				edit()
 				time.Sleep(time.Minute)
@@ -370,7 +335,7 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 				}
 				for i, h := range s.followers {
 					h.start()
-					if time.Sleep(30 * time.Second); h.Ready() && h.read("a.txt") != text {
+					if time.Sleep(30 * time.Second); h.takesVisitors() && h.read("a.txt") != text {
 						s.fail("holder %d serves %q with %+v, and the first holder has %+v", i+1, h.read("a.txt"), h.onDisk(), s.first.onDisk())
 					}
 					h.stop()

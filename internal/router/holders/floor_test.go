@@ -16,27 +16,8 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// waits expects that a follower leaves readers waiting for a minute, and says why.
-func (h *holder) waits() {
-	h.m.Helper()
-	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
-		if h.Ready() {
-			h.m.Fatalf("after %v it serves %q", time.Since(began), h.read("a.txt"))
-		}
-	}
-	if h.describe().Problem == "" {
-		h.m.Fatal("it names no problem")
-	}
-}
-
-func (m *mesh) floorsRaised() int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.raised
-}
-
 func TestAFollowerThatReturnsAloneServesNoOldFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.put("later")
 		second.serves("later")
@@ -52,7 +33,7 @@ func TestAFollowerThatReturnsAloneServesNoOldFile(t *testing.T) {
 }
 
 func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -60,17 +41,17 @@ func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		first.stop()
 		second.start().serves("one")
-		if second.stop(); first.m.floorsRaised() != 0 {
+		if second.stop(); first.m.records() != 0 {
 			t.Error("the mesh is told of an absence alone")
 		}
 		first.start()
 		time.Sleep(5 * time.Minute)
 		first.put("later")
-		time.Sleep(3 * askEvery)
+		time.Sleep(3 * 2 * time.Second)
 		first.stop()
 		second.start().waits()
 
-		if !second.Confirm() {
+		if !second.confirm() {
 			t.Error("there is nothing to confirm")
 		}
 		second.stop()
@@ -86,9 +67,8 @@ func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
 }
 
 func TestOneAbsenceRaisesTheFloorOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, _ := threeWithOneAway(t)
-		time.Sleep(time.Second) // for its last request
 		for change := range 12 {
 			text := strings.Repeat("v", change+4)
 			if first.put(text); change%3 == 2 {
@@ -97,14 +77,14 @@ func TestOneAbsenceRaisesTheFloorOnce(t *testing.T) {
 			}
 			second.serves(text)
 		}
-		if raised := first.m.floorsRaised(); raised != 1 {
+		if raised := first.m.records(); raised != 1 {
 			t.Errorf("it was raised %d times", raised)
 		}
 	})
 }
 
 func TestAFollowerThatCaughtUpWithAnotherIsToldAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.put("later")
 		second.serves("later")
@@ -124,14 +104,14 @@ func TestAFollowerThatCaughtUpWithAnotherIsToldAgain(t *testing.T) {
 // Whenever the first holder fails, a floor for one follower leaves the other serving.
 func TestAFloorShutsOutNoFollowerThatKeptUp(t *testing.T) {
 	for after := 8 * time.Second; after < 16*time.Second; after += time.Second {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second, _ := threeWithOneAway(t)
 			for change := range after / time.Second {
 				first.put(strings.Repeat("v", int(change)+4))
 				time.Sleep(time.Second)
 			}
 			first.stop()
-			if time.Sleep(longestLag); !second.Ready() || second.get("/a.txt").Code != http.StatusOK {
+			if time.Sleep(longestLag); !second.takesVisitors() || second.get("/a.txt").Code != http.StatusOK {
 				t.Errorf("after %v it is %+v", after, second.describe())
 			}
 		})
@@ -139,14 +119,14 @@ func TestAFloorShutsOutNoFollowerThatKeptUp(t *testing.T) {
 }
 
 func TestAFollowerThatGetsNoListStopsStandingIn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		first.noFiles.Store(true)
 		time.Sleep(time.Second) // for a request that is on its way
 		first.put("later")
-		time.Sleep(longestLag + 3*askEvery)
+		time.Sleep(longestLag + 3*2*time.Second)
 		first.stop()
 		second.waits()
 		second.stop()
@@ -155,7 +135,7 @@ func TestAFollowerThatGetsNoListStopsStandingIn(t *testing.T) {
 }
 
 func TestALaggingFollowerKeepsBackJustWhatItLacks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		first.write("b.txt", "to be replaced")
 		second := first.invite()
@@ -178,13 +158,13 @@ func TestALaggingFollowerKeepsBackJustWhatItLacks(t *testing.T) {
 		second.stop()
 		second.start()
 		expect(held)
-		second.Confirm()
+		second.confirm()
 		expect(map[string]int{"/a.txt": 200, "/" + endless: 404, filelist.ListPath: 200})
 	})
 }
 
 func TestALaggingFollowerServesNoReplacedFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		first.write("b.txt", "old")
 		second := first.invite()
@@ -205,7 +185,7 @@ func TestAFollowerThatHasLostItsRecordDeniesNoFile(t *testing.T) {
 		"cut short": func(text string) string { return text[:strings.Index(text, "\n")+1] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				first, copied := newFirst(t), t.TempDir()
 				second := first.invite()
 				second.serves("one")
@@ -215,7 +195,7 @@ func TestAFollowerThatHasLostItsRecordDeniesNoFile(t *testing.T) {
 				record := filepath.Join(second.folder, ".wick-mirror", "record")
 				must(0, os.WriteFile(record, []byte(damage(string(must(os.ReadFile(record))))), 0o600))
 				second.start()
-				if time.Sleep(time.Minute); second.Ready() && second.get("/a.txt").Code == http.StatusNotFound {
+				if time.Sleep(time.Minute); second.takesVisitors() && second.get("/a.txt").Code == http.StatusNotFound {
 					t.Error("it denies a file")
 				}
 				if _, _ = second.mirror(copied); len(siteIn(copied)) != 1 {
@@ -253,17 +233,17 @@ func partFollowers(t *testing.T, split bool) (first, second, third *holder) {
 }
 
 func TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk(t *testing.T) {
-	withAndWithoutFloors(t, func(t *testing.T, split bool) {
+	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second, third := partFollowers(t, split)
-		if second.read("b.txt") != "later" || !second.Ready() || third.Ready() || !first.SetBack(t.Context()) {
+		if second.read("b.txt") != "later" || !second.takesVisitors() || third.takesVisitors() || !first.isSetBack() {
 			t.Errorf("the follower has %v, and is %+v beside one that is %+v", siteIn(second.folder), second.describe(), third.describe())
 		}
 		first.stop()
-		if time.Sleep(time.Minute); second.read("b.txt") != "later" || third.read("a.txt") != "and once more" || second.Ready() == third.Ready() {
-			t.Errorf("by themselves, they have %v and %v, and one serves: %v", siteIn(second.folder), siteIn(third.folder), second.Ready() != third.Ready())
+		if time.Sleep(time.Minute); second.read("b.txt") != "later" || third.read("a.txt") != "and once more" || second.takesVisitors() == third.takesVisitors() {
+			t.Errorf("by themselves, they have %v and %v, and one serves: %v", siteIn(second.folder), siteIn(third.folder), second.takesVisitors() != third.takesVisitors())
 		}
 		second.stop()
-		first.start().Confirm()
+		first.start().confirm()
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start().serves("and once more")
@@ -271,7 +251,7 @@ func TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk(t *testi
 }
 
 func TestAnOldDirectoryWithTheFloorsFilesIsNotSetBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -291,7 +271,7 @@ func TestAnOldDirectoryWithTheFloorsFilesIsNotSetBack(t *testing.T) {
 }
 
 func TestAFollowerShowsNoListingThatLacksALostFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -305,7 +285,7 @@ func TestAFollowerShowsNoListingThatLacksALostFile(t *testing.T) {
 }
 
 func TestALaggingFollowerServesAFileThatWasReplacedJustNow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -326,7 +306,7 @@ func TestALaggingFollowerServesAFileThatWasReplacedJustNow(t *testing.T) {
 
 func TestCopyingALaggingFollowerLiftsNobodyOverTheFloor(t *testing.T) {
 	for _, floorIsEarlier := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
 			if floorIsEarlier {
 				first.put("later")
@@ -336,7 +316,7 @@ func TestCopyingALaggingFollowerLiftsNobodyOverTheFloor(t *testing.T) {
 			time.Sleep(3 * longestLag)
 			first.stop()
 			third.start().waits()
-			if !second.Ready() {
+			if !second.takesVisitors() {
 				t.Error("nobody serves")
 			}
 			second.stop()
@@ -346,7 +326,7 @@ func TestCopyingALaggingFollowerLiftsNobodyOverTheFloor(t *testing.T) {
 }
 
 func TestAFollowerThatCannotStoreItsFloorIsToldByTheMesh(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -359,14 +339,14 @@ func TestAFollowerThatCannotStoreItsFloorIsToldByTheMesh(t *testing.T) {
 		}
 		first.stop()
 		second.stop()
-		if second.start().waits(); first.m.floorsRaised() != 1 {
-			t.Errorf("the floor was raised %d times", first.m.floorsRaised())
+		if second.start().waits(); first.m.records() != 1 {
+			t.Errorf("the floor was raised %d times", first.m.records())
 		}
 	})
 }
 
 func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -379,7 +359,7 @@ func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testin
 		first.stored = old
 		first.start()
 		time.Sleep(longestLag)
-		if second.start().serves("the last"); first.SetBack(t.Context()) {
+		if second.start().serves("the last"); first.isSetBack() {
 			t.Error("it is set back")
 		}
 		first.stop()
@@ -389,7 +369,7 @@ func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testin
 }
 
 func TestAFollowerWhoseCopyWasPutBackDoesNotServeIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, old := newFirst(t), filepath.Join(t.TempDir(), "old")
 		second := first.invite()
 		second.serves("one")
@@ -407,11 +387,11 @@ func TestAFollowerWhoseCopyWasPutBackDoesNotServeIt(t *testing.T) {
 }
 
 func TestAFollowerOnAnOldDiskWaitsForAHolderToVouchForIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.stop()
 		second.stop()
-		third.stored.PutBack = true
+		third.stored.putBack = true
 		third.start().waits()
 		second.start().serves("one")
 		time.Sleep(time.Minute)
@@ -423,7 +403,7 @@ func TestAFollowerOnAnOldDiskWaitsForAHolderToVouchForIt(t *testing.T) {
 // No floor tells of a change whose list the follower has had.
 func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T) {
 	for _, copying := range []time.Duration{8 * time.Second, 18 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			first.write("b.txt", "old")
 			second := first.invite()
@@ -435,7 +415,7 @@ func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T)
 			time.Sleep(time.Hour)
 			first.stop()
 			back()
-			if time.Sleep(time.Minute); second.Ready() && second.get("/b.txt").Code != http.StatusServiceUnavailable {
+			if time.Sleep(time.Minute); second.takesVisitors() && second.get("/b.txt").Code != http.StatusServiceUnavailable {
 				t.Errorf("after %v of copying, it serves %q", copying, second.get("/b.txt").Body)
 			}
 			second.serves("one")
@@ -444,7 +424,7 @@ func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T)
 }
 
 func TestOneSlowWalkHidesNoChangeFromTheMesh(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -462,18 +442,17 @@ func TestOneSlowWalkHidesNoChangeFromTheMesh(t *testing.T) {
 }
 
 func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		for _, text := range []string{"later", "the last"} {
 			first.put(text)
 			time.Sleep(time.Minute)
 			first.stop()
 			second.start().waits()
-			if second.Confirm(); second.owedWaiver() != nil {
+			if second.confirm(); second.owedWaiver() != nil {
 				t.Error("the mesh lacks its waiver")
 			}
 			second.stop()
@@ -485,14 +464,14 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			first.start()
 			synctest.Wait() // or its first walk may see the next edit half made
 		}
-		if raised := first.m.floorsRaised(); raised != 4 {
+		if raised := first.m.records(); raised != 4 {
 			t.Errorf("the mesh was told %d times", raised)
 		}
 	})
 }
 
 func TestAFirstHolderThatTheFloorShowsToBeOldServesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -505,20 +484,20 @@ func TestAFirstHolderThatTheFloorShowsToBeOldServesNothing(t *testing.T) {
 		first.put("one")
 		first.start()
 		for range 600 {
-			if time.Sleep(100 * time.Millisecond); first.leads() {
+			if time.Sleep(100 * time.Millisecond); first.takesVisitors() {
 				t.Fatal("it serves the old text")
 			}
 		}
 		second.start().waits()
-		first.Confirm()
-		if second.serves("one"); !first.leads() {
+		first.confirm()
+		if second.serves("one"); !first.takesVisitors() {
 			t.Error("it does not go on")
 		}
 	})
 }
 
 func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -528,7 +507,6 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 		first.start()
 		second.serves("copied")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		for _, text := range []string{"not copied", "the newest text"} {
 			first.put(text)
 			time.Sleep(time.Minute)
@@ -537,14 +515,14 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 		first.stored = old
 		first.start()
 		second.start()
-		if time.Sleep(time.Minute); second.Ready() || !first.leads() {
+		if time.Sleep(time.Minute); second.takesVisitors() || !first.takesVisitors() {
 			t.Error("nobody serves")
 		}
 	})
 }
 
 func TestAFolderWithOtherNamesIsNotHeldToBeOldForLackOfAHash(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -568,7 +546,7 @@ type unlisting struct{ *holder }
 func (unlisting) Files(claim.Address, home.Port) Files { return nil }
 
 func TestAFollowerForgetsItsOriginWhenItCopiesFromOneThatHasNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		fourth := first.invite()
 		first.put("later")
@@ -589,12 +567,11 @@ func TestAFollowerForgetsItsOriginWhenItCopiesFromOneThatHasNone(t *testing.T) {
 }
 
 func TestAStartOutsideTheMeshMakesNoNewerFolderLookOld(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		old := first.onDisk()
 		for _, text := range []string{"later", "the newest"} {
 			first.put(text)
@@ -604,14 +581,14 @@ func TestAStartOutsideTheMeshMakesNoNewerFolderLookOld(t *testing.T) {
 		offline := New(first.Config, old)
 		offline.Listed(first.onDisk().Tag, first.onDisk().Outline, true)
 		first.start()
-		if time.Sleep(time.Minute); !first.leads() {
+		if time.Sleep(time.Minute); !first.takesVisitors() {
 			t.Errorf("it has %+v", first.onDisk())
 		}
 	})
 }
 
 func TestAFollowerWithOnlyTheLatestListLeavesReadersToOneWithTheFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.put("later")
 		second.serves("later")
@@ -628,14 +605,14 @@ func TestAFollowerWithOnlyTheLatestListLeavesReadersToOneWithTheFiles(t *testing
 		}
 		second.silent.Store(false)
 		first.stop()
-		if time.Sleep(time.Minute); third.Ready() || !second.Ready() || second.get("/a.txt").Code != http.StatusOK {
+		if time.Sleep(time.Minute); third.takesVisitors() || !second.takesVisitors() || second.get("/a.txt").Code != http.StatusOK {
 			t.Errorf("the follower with the file is %+v, and the other %+v", second.describe(), third.describe())
 		}
 	})
 }
 
 func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -646,7 +623,7 @@ func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
 		first.addReader("ada")
 		time.Sleep(time.Minute)
 		first.stop()
-		if time.Sleep(time.Minute); second.Ready() && second.get("/a.txt").Code == http.StatusOK {
+		if time.Sleep(time.Minute); second.takesVisitors() && second.get("/a.txt").Code == http.StatusOK {
 			t.Errorf("it serves %q", second.read("a.txt"))
 		}
 	})
@@ -660,12 +637,11 @@ func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
 		"a copy from an earlier absence": {known: true, wasShutOut: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				first := newFirst(t)
 				second := first.invite()
 				if second.serves("one"); c.wasShutOut {
 					second.stop()
-					time.Sleep(time.Second) // for its last request
 					first.put("two")
 					time.Sleep(time.Minute)
 				}
@@ -680,7 +656,7 @@ func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
 				}
 				second.stop()
 				first.stop()
-				if first.stored, first.stored.PutBack = old, c.known; c.oldFolder {
+				if first.stored, first.stored.putBack = old, c.known; c.oldFolder {
 					first.put("one")
 				}
 				first.start()
@@ -695,7 +671,7 @@ func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
 				if time.Sleep(time.Minute); c.oldFolder {
 					second.serves("vvvvvvvvv")
 				}
-				first.Confirm()
+				first.confirm()
 				second.serves("corrected at last")
 				first.stop()
 				second.serves("corrected at last")
@@ -705,7 +681,7 @@ func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
 }
 
 func TestAnOldDiskThatStaysAsItIsShutsOutNoFollower(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -714,7 +690,7 @@ func TestAnOldDiskThatStaysAsItIsShutsOutNoFollower(t *testing.T) {
 		second.serves("later")
 		second.stop()
 		first.stop()
-		first.stored, first.stored.PutBack = old, true
+		first.stored, first.stored.putBack = old, true
 		first.put("one")
 		first.start()
 		time.Sleep(time.Minute)
@@ -725,12 +701,11 @@ func TestAnOldDiskThatStaysAsItIsShutsOutNoFollower(t *testing.T) {
 
 func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
 	for _, changes := range []int{0, 6} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			second := first.invite()
 			second.serves("one")
 			second.stop()
-			time.Sleep(time.Second) // for its last request
 			first.put("later")
 			time.Sleep(time.Minute)
 			first.forgetful.Store(true)
@@ -753,7 +728,7 @@ func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
 }
 
 func TestAFollowerThatIsShutOffDoesNotSayThatItServes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")

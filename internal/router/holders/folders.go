@@ -10,7 +10,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -133,9 +132,12 @@ func (s *Site) Confirm(port home.Port) (wasHeld bool) {
 			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil
 		})
 	} else if wasHeld = !s.view().Serving(); wasHeld {
-		s.Change(func(h *edition.Holder) { h.Confirm() })
+		s.change(func(v *view) {
+			v.Holder.Confirm()
+			v.Passed = idOf(&v.signpost)
+		})
 	}
 	v := s.view()
-	s.await(s.running, diskWait, func() bool { return s.saved.Load().made >= v.made }) // its member may switch it off next
+	s.await(s.running, scanWait, func() bool { return s.saved.Load().made >= v.made && !s.owesPassing(v) }) // its member may switch it off next
 	return wasHeld
 }

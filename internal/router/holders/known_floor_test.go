@@ -17,7 +17,7 @@ import (
 
 func TestAFollowerThatAFloorShutsOutPassesItOn(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third, rekey := threeWithKeys(t)
 		fourth := first.invite()
 		fourth.serves("one")
@@ -30,7 +30,7 @@ func TestAFollowerThatAFloorShutsOutPassesItOn(t *testing.T) {
 		third.start().waits()
 		first.stop()
 		fourth.start()
-		if time.Sleep(time.Minute); fourth.Ready() && fourth.read("a.txt") != "later" {
+		if time.Sleep(time.Minute); fourth.takesVisitors() && fourth.read("a.txt") != "later" {
 			breach = fmt.Errorf("it serves %q", fourth.read("a.txt"))
 		}
 	})
@@ -87,7 +87,7 @@ func (f *furtherFolder) has() string {
 
 func TestAFloorOfAFurtherFolderComesWithTheClaim(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third, rekey := threeWithKeys(t)
 		first.stop()
 		second.stop()
@@ -98,15 +98,15 @@ func TestAFloorOfAFurtherFolderComesWithTheClaim(t *testing.T) {
 		first.further.write("one")
 		first.start()
 		second.start()
-		if third.start().serves("one"); !third.further.site.Ready() || third.further.has() != "one" {
+		if third.start().serves("one"); !third.further.site.takesVisitors() || third.further.has() != "one" {
 			t.Fatalf("the further folder is %+v", third.further.site.describe())
 		}
 		third.stop()
 		rekey()
 		first.put("later")
 		first.further.write("later")
-		if time.Sleep(time.Minute); first.m.floorsRaised() != 2 {
-			t.Fatalf("the mesh was told %d times", first.m.floorsRaised())
+		if time.Sleep(time.Minute); first.m.records() != 2 {
+			t.Fatalf("the mesh was told %d times", first.m.records())
 		}
 		rekey()
 		second.stop()
@@ -115,7 +115,7 @@ func TestAFloorOfAFurtherFolderComesWithTheClaim(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		first.stop()
-		if third.waits(); third.further.site.Ready() && third.further.has() != "later" {
+		if third.waits(); third.further.site.takesVisitors() && third.further.has() != "later" {
 			breach = fmt.Errorf("it serves %q", third.further.has())
 		}
 	})

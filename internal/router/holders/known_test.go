@@ -16,7 +16,7 @@ import (
 
 func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.m.setSplit(true)
 		first.put("later")
@@ -24,7 +24,7 @@ func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
 		first.stop()
 		second.stop()
 		third.start()
-		if time.Sleep(time.Minute); third.Ready() && third.read("a.txt") != "later" {
+		if time.Sleep(time.Minute); third.takesVisitors() && third.read("a.txt") != "later" {
 			breach = fmt.Errorf("it serves %q", third.read("a.txt"))
 		}
 	})
@@ -33,7 +33,7 @@ func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
 
 func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.write(endless, strings.Repeat("film", 1<<20))
 		first.write("b.txt", "later")
@@ -48,10 +48,10 @@ func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		third.start()
-		if time.Sleep(time.Minute); !second.Ready() || second.get("/b.txt").Code != http.StatusOK {
+		if time.Sleep(time.Minute); !second.takesVisitors() || second.get("/b.txt").Code != http.StatusOK {
 			t.Fatal("the follower with the file does not serve it")
 		}
-		if code := third.get("/b.txt").Code; third.Ready() && code != http.StatusOK {
+		if code := third.get("/b.txt").Code; third.takesVisitors() && code != http.StatusOK {
 			breach = fmt.Errorf("the other answers %d", code)
 		}
 	})
@@ -60,7 +60,7 @@ func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
 
 func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := forgetfulFirst(t)
 		time.Sleep(time.Hour + time.Minute)
 		for visits := second.visits.Load(); second.visits.Load() == visits; { // until it has just looked
@@ -69,7 +69,7 @@ func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *tes
 		first.start()
 		time.Sleep(10 * time.Second)
 		first.put("later")
-		if time.Sleep(30 * time.Second); second.Ready() && second.read("a.txt") != "later" {
+		if time.Sleep(30 * time.Second); second.takesVisitors() && second.read("a.txt") != "later" {
 			breach = fmt.Errorf("it serves %q", second.read("a.txt"))
 		}
 		time.Sleep(4 * longestPause)
@@ -80,12 +80,11 @@ func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *tes
 
 func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		first.put("later")
 		time.Sleep(time.Minute)
 		snapshot := first.onDisk()
@@ -99,7 +98,7 @@ func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start()
-		if time.Sleep(time.Minute); second.Ready() {
+		if time.Sleep(time.Minute); second.takesVisitors() {
 			breach = fmt.Errorf("it serves %q", second.read("a.txt"))
 		}
 	})
@@ -108,12 +107,11 @@ func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 
 func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		old := first.onDisk()
 		first.write("notice.txt", "passing")
 		time.Sleep(time.Minute)
@@ -123,7 +121,7 @@ func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 		first.stored = old
 		first.start()
 		second.start()
-		if time.Sleep(time.Minute); !first.leads() && !second.Ready() {
+		if time.Sleep(time.Minute); !first.takesVisitors() && !second.takesVisitors() {
 			breach = errors.New("nobody serves")
 		}
 	})
@@ -132,7 +130,7 @@ func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 
 func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -146,7 +144,7 @@ func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start()
-		if time.Sleep(time.Minute); !second.Ready() {
+		if time.Sleep(time.Minute); !second.takesVisitors() {
 			breach = errors.New("nobody serves")
 		}
 	})
@@ -155,7 +153,7 @@ func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
 
 func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -174,7 +172,7 @@ func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
 
 func TestAnEditBesideARestoredDirectoryReachesReaders(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -185,7 +183,7 @@ func TestAnEditBesideARestoredDirectoryReachesReaders(t *testing.T) {
 		first.put("the latest of all")
 		first.putBack(old).start()
 		time.Sleep(time.Minute)
-		if has := string(must(os.ReadFile(filepath.Join(second.folder, "a.txt")))); has == "later" && second.Ready() {
+		if has := string(must(os.ReadFile(filepath.Join(second.folder, "a.txt")))); has == "later" && second.takesVisitors() {
 			breach = errors.New("the follower serves the page from before the edit")
 		}
 	})
@@ -194,7 +192,7 @@ func TestAnEditBesideARestoredDirectoryReachesReaders(t *testing.T) {
 
 func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -209,7 +207,7 @@ func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start()
-		if time.Sleep(time.Minute); second.Ready() {
+		if time.Sleep(time.Minute); second.takesVisitors() {
 			breach = errors.New("the follower serves the page from before the correction")
 		}
 	})
@@ -218,7 +216,7 @@ func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
 
 func TestAMirrorFromALostTimeIsBroughtUpToDateIfTheFolderNeverWentBack(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, copied := newFirst(t), t.TempDir()
 		second := first.invite()
 		second.serves("one")

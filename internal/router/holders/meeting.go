@@ -317,7 +317,7 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 	}
 	if m.withFirst && theirs.Trust {
 		v.Trust(theirs.Stored)
-		v.Foreign = false
+		v.Foreign, v.Passed = false, home.Key{}
 	}
 	return true, nil
 }

@@ -18,7 +18,7 @@ func TestAFollowerThatServesALostDiskStillGetsChanges(t *testing.T) {
 		return
 	}
 	for _, missed := range []bool{false, true} { // a file that only the lost disk has
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			point := filepath.Join(first.folder, "scans")
 			write := func(name string) { must(0, os.WriteFile(filepath.Join(first.folder, name), []byte(name), 0o600)) }
@@ -53,7 +53,7 @@ func TestAFollowerThatWasOffServesNoOldFileOfALostDisk(t *testing.T) {
 	if !isolate.Test(t) {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		point := filepath.Join(first.folder, "scans")
 		write := func(name, text string) { must(0, os.WriteFile(filepath.Join(point, name), []byte(text), 0o600)) }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestAFileIsHeldBackAtAFollowerWhileTheWholeFolderIsGone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		synctest.Wait()
 		var undone atomic.Bool
@@ -38,7 +38,7 @@ func TestAFileIsHeldBackAtAFollowerWhileTheWholeFolderIsGone(t *testing.T) {
 
 // answers returns what the holders that would take a reader give for a path.
 func answers(path string, first, second *holder) (got []string) {
-	for h, serves := range map[*holder]bool{first: first.Leads(first.State().BlockAt(first.Block)), second: second.Ready()} {
+	for h, serves := range map[*holder]bool{first: first.Leads(first.State().BlockAt(first.Block)), second: second.takesVisitors()} {
 		if reply := h.get(path); serves && reply.Code == http.StatusOK {
 			got = append(got, reply.Body.String())
 		}
@@ -48,7 +48,7 @@ func answers(path string, first, second *holder) (got []string) {
 
 func TestNoOldPageIsServedOrLostAfterARebuild(t *testing.T) {
 	for _, off := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			first.write("dropped.txt", "withdrawn")
 			second := first.invite()
@@ -76,7 +76,7 @@ func TestNoOldPageIsServedOrLostAfterARebuild(t *testing.T) {
 }
 
 func TestALossIsNotedWhileNobodyAsks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		first.write("b.txt", "only copy")
 		second := first.invite()

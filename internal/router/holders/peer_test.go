@@ -21,7 +21,7 @@ func forgetfulFirst(t *testing.T) (first, second *holder) {
 
 func TestARunningFollowerSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
 	for away := time.Duration(0); away < time.Minute; away += 20 * time.Second {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second := forgetfulFirst(t)
 			time.Sleep(away)
 			first.start()
@@ -33,7 +33,7 @@ func TestARunningFollowerSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
 }
 
 func TestANewClaimKeepsNoMirrorFromAFollowerThatIsAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")

@@ -18,7 +18,7 @@ func TestAFollowerWritesNothingUnderAnEmptyMountPoint(t *testing.T) {
 		return
 	}
 	for _, within := range []string{".", "copy", "sites/copy"} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			point, drive := t.TempDir(), t.TempDir()
 			mount := func() { must(0, syscall.Mount(drive, point, "", syscall.MS_BIND, "")) }
 			unmount := func() { must(0, syscall.Unmount(point, syscall.MNT_DETACH)) }

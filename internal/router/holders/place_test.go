@@ -13,21 +13,15 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 )
 
-func (h *holder) get(path string) *httptest.ResponseRecorder {
-	reply := httptest.NewRecorder()
-	h.files.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, path, nil))
-	return reply
-}
-
 func TestACopyThatIsEmptiedWhileItIsServedDeniesNoFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		must(0, os.RemoveAll(second.folder))
 		must(0, os.Mkdir(second.folder, 0o700))
 		for range 200 {
-			if synctest.Wait(); second.Ready() && second.get("/a.txt").Code == http.StatusNotFound {
+			if synctest.Wait(); second.takesVisitors() && second.get("/a.txt").Code == http.StatusNotFound {
 				t.Fatal("it says that the file does not exist")
 			}
 			time.Sleep(50 * time.Millisecond)
@@ -41,7 +35,7 @@ func TestACopyThatIsEmptiedWhileItIsServedDeniesNoFile(t *testing.T) {
 }
 
 func TestAFollowerDeniesNoFileThatItsMemberHasChanged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		first.write("b.txt", "another")
 		first.write("c.txt", "withdrawn")
@@ -72,7 +66,7 @@ func TestAFollowerHidesTheNamesBesideAFrontPageThatItLacks(t *testing.T) {
 		"yet to be copied": {"index.html." + endless, strings.Repeat("film", 1<<20)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				first := newFirst(t)
 				first.stop()
 				first.m.noList = true

@@ -13,51 +13,8 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// endless is the name of a file that is listed, and never comes.
-const endless = "film.bin"
-
-type hampered struct {
-	*folder.Handler
-	of *holder
-}
-
-func (f hampered) Tag() (string, error) {
-	tag, err := f.Handler.Tag()
-	time.Sleep(time.Duration(f.of.slowWalk.Load()))
-	return tag, err
-}
-
-func (f hampered) ServeHolder(w http.ResponseWriter, r *http.Request) {
-	if stuck := f.of.stuck.Load(); strings.HasSuffix(r.URL.Path, endless) || stuck != nil && strings.HasSuffix(r.URL.Path, *stuck) {
-		<-r.Context().Done()
-		return
-	}
-	f.Handler.ServeHolder(w, r)
-}
-
-func (h *holder) write(name, text string) {
-	must(0, os.WriteFile(filepath.Join(h.folder, name), []byte(text), 0o600))
-}
-
-func (h *holder) read(name string) string {
-	text, _ := os.ReadFile(filepath.Join(h.folder, name))
-	return string(text)
-}
-
-func (h *holder) leads() bool { return h.Leads(&h.State().Blocks[0]) }
-
-// servesOnly expects that for a minute a follower answers with a text, or not at all.
-func (h *holder) servesOnly(want string) {
-	h.m.Helper()
-	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
-		if got := h.read("a.txt"); h.Ready() && got != want && h.read("a.txt") == got {
-			h.m.Fatalf("after %v it serves %q", time.Since(began), got)
-		}
-	}
-}
-
 func TestAReturningFollowerTakesFromOneThatLacksALargeFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.m.setSplit(true)
 		first.write(endless, strings.Repeat("film", 1<<20))
@@ -77,7 +34,7 @@ func TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied(t *testing.T) {
 		"slow":    func(h *holder) { h.slowWalk.Store(int64(time.Hour)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				first, second, third := threeWithOneAway(t)
 				first.m.setSplit(true)
 				first.put("later")
@@ -90,7 +47,7 @@ func TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied(t *testing.T) {
 				second.serves("later")
 				second.slowWalk.Store(0)
 				second.stop()
-				if time.Sleep(8 * time.Second); !third.Ready() {
+				if time.Sleep(8 * time.Second); !third.takesVisitors() {
 					t.Error("it leaves readers to a holder that is gone")
 				}
 				third.stop()
@@ -101,7 +58,7 @@ func TestAReturningFollowerLeavesReadersToOneThatCannotBeCopied(t *testing.T) {
 }
 
 func TestLooksThatMissTheFollowerAheadLetNoOldFileOut(t *testing.T) {
-	withAndWithoutFloors(t, func(t *testing.T, split bool) {
+	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second, third := threeWithOneAway(t)
 		first.m.setSplit(split)
 		first.put("later")
@@ -121,7 +78,7 @@ func TestLooksThatMissTheFollowerAheadLetNoOldFileOut(t *testing.T) {
 func (m *mesh) lookSize() int { return len(m.up[0].state.Blocks[0].Holders) + 1 }
 
 func TestALoneFollowerYieldsAtOnceToOneThatReturnsWithLaterFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.m.setSplit(true)
 		first.put("later")
@@ -141,7 +98,7 @@ func TestALoneFollowerYieldsAtOnceToOneThatReturnsWithLaterFiles(t *testing.T) {
 }
 
 func TestOnlyTheBestFollowerStandsInForALostFolder(t *testing.T) {
-	withAndWithoutFloors(t, func(t *testing.T, split bool) {
+	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second, third := threeWithOneAway(t)
 		first.m.setSplit(split)
 		first.put("later")
@@ -149,26 +106,26 @@ func TestOnlyTheBestFollowerStandsInForALostFolder(t *testing.T) {
 		must(0, os.Rename(first.folder, first.folder+"-away"))
 		second.serves("later")
 		third.start().servesOnly("later")
-		if third.serves("later"); first.leads() {
+		if third.serves("later"); first.takesVisitors() {
 			t.Error("the first holder takes visitors that it must refuse")
 		}
 		must(0, os.Rename(first.folder+"-away", first.folder))
 		first.put("the last")
-		if third.serves("the last"); !first.leads() {
+		if third.serves("the last"); !first.takesVisitors() {
 			t.Error("the first holder does not serve again")
 		}
 	})
 }
 
 func TestInStepIsNeverSaidOfAFollowerThatLacksAChange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
-		first.slowWalk.Store(int64(tagWait / 4))
+		first.slowWalk.Store(int64(time.Second / 4))
 		second.serves("one")
 		for _, text := range []string{"second", "the third", "and the fourth"} {
 			first.put(text)
-			for !Followers(t.Context(), first.Sites(first.Block))[0].InStep {
+			for !first.inStep() {
 				time.Sleep(100 * time.Millisecond)
 			}
 			if got := second.read("a.txt"); got != text {
@@ -176,12 +133,12 @@ func TestInStepIsNeverSaidOfAFollowerThatLacksAChange(t *testing.T) {
 			}
 		}
 		second.stop()
-		time.Sleep(tagWait)
+		time.Sleep(time.Second)
 	})
 }
 
 func TestInStepIsNeverSaidOfAFollowerThatMayHaveAChangeWhichWasUndone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -191,21 +148,14 @@ func TestInStepIsNeverSaidOfAFollowerThatMayHaveAChangeWhichWasUndone(t *testing
 			time.Sleep(100 * time.Millisecond)
 		}
 		must(0, os.Remove(filepath.Join(first.folder, "b.txt")))
-		if time.Sleep(time.Millisecond); Followers(t.Context(), first.Sites(first.Block))[0].InStep {
+		if time.Sleep(time.Millisecond); first.inStep() {
 			t.Error("it is in step with a file that was deleted")
 		}
 	})
 }
 
-func (h *holder) addReader(name string) {
-	must(0, h.Update(func(s *home.State) error {
-		_, err := s.Blocks[0].AddReader(name, home.Mesh{})
-		return err
-	}))
-}
-
 func TestAFollowerThatCannotStoreLinksServesOnlyIfNobodyElseDoes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -222,7 +172,7 @@ func TestAFollowerThatCannotStoreLinksServesOnlyIfNobodyElseDoes(t *testing.T) {
 
 		must(0, os.Rename(first.folder, first.folder+"-away"))
 		second.waits()
-		second.Confirm()
+		second.confirm()
 		for range 4 {
 			second.serves("one")
 		}
@@ -233,7 +183,7 @@ func TestAFollowerThatCannotStoreLinksServesOnlyIfNobodyElseDoes(t *testing.T) {
 }
 
 func TestAReturningFollowerTriesThreePicksForEachHolder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.stop()
 		second.stop()

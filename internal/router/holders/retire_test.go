@@ -52,10 +52,10 @@ func (h *holder) unplug(other *holder) {
 // besideEither runs a test in which the first holder loses its folder, and one in which a follower does.
 func besideEither(t *testing.T, test func(t *testing.T, leave func(first, second *holder))) {
 	t.Run("first", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) { test(t, func(first, second *holder) { first.unplug(second) }) })
+		play(t, func(t *testing.T) { test(t, func(first, second *holder) { first.unplug(second) }) })
 	})
 	t.Run("follower", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) { test(t, func(first, second *holder) { second.unplug(first) }) })
+		play(t, func(t *testing.T) { test(t, func(first, second *holder) { second.unplug(first) }) })
 	})
 }
 
@@ -68,14 +68,14 @@ func TestAFloorFromBetweenTwoRetirementsReachesAFollower(t *testing.T) {
 		rekey()
 		leave(first, second)
 		third.start().waits()
-		if third.State().Blocks[0].Claim != first.m.claim || first.m.floorsRaised() != 1 {
-			t.Errorf("it lacks the claim, or the mesh was told %d times", first.m.floorsRaised())
+		if third.State().Blocks[0].Claim != first.m.claim || first.m.records() != 1 {
+			t.Errorf("it lacks the claim, or the mesh was told %d times", first.m.records())
 		}
 	})
 }
 
 func TestAFloorComesWithTheClaimEvenIfNoListFollows(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third, rekey := threeWithKeys(t)
 		rekey()
 		first.put("later")
@@ -92,7 +92,7 @@ func TestAFloorComesWithTheClaimEvenIfNoListFollows(t *testing.T) {
 }
 
 func TestAFloorThatIsPassedOnShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third, rekey := threeWithKeys(t)
 		rekey()
 		for _, text := range []string{"later", "one"} {

@@ -23,16 +23,17 @@ const (
 	handOver = 3 * time.Second
 )
 
-// listed is the last signpost for which a first holder has named a list.
-type listed struct {
-	ID   home.Key `json:"id"`
-	List home.Key `json:"list"`
+// posted is the last signpost that a first holder has prepared.
+type posted struct {
+	ID     home.Key       `json:"id"`
+	List   home.Key       `json:"list,omitzero"`
+	Latest edition.Vector `json:"latest,omitempty"` // the last changes that it stands for
 }
 
 // current returns the view, after a first holder has taken up any new claim.
 func (s *Site) current() *view {
 	v, b := s.view(), s.block()
-	if !s.first() || b == nil || v.Claim == sha256.Sum256(b.Claim[:]) {
+	if !s.first() || b == nil || v.Claim == idOf(&b.Claim) {
 		return v
 	}
 	v = s.change(func(v *view) { s.lead(v, b) })
@@ -45,7 +46,7 @@ func (s *Site) current() *view {
 // lead has a first holder take up its block's claim. Holders that this has shut off may have made up entries. If it has shut off all,
 // their disks or this one's may be in other hands, so the signpost gets a key that none of those has.
 func (s *Site) lead(v *view, b *home.Block) {
-	remaining, under := joined(b), home.Key(sha256.Sum256(b.Claim[:]))
+	remaining, under := joined(b), home.Key(idOf(&b.Claim))
 	reclaimed := v.Claim != under && v.Claim != home.Key{}
 	if reclaimed {
 		v.Retire(namesOf(remaining))
@@ -68,6 +69,22 @@ func namesOf(keys []home.Key) (names []string) {
 	return names
 }
 
+func idOf(record *claim.Claim) [sha256.Size]byte { return sha256.Sum256(record[:]) }
+
+// passing is the notice of a follower that serves in spite of a signpost. The next change then needs another.
+func passing(seal, signpost home.Key) home.Notice {
+	return claim.Derive(seal, "wick signpost passed 1", signpost[:])
+}
+
+func (s *Site) isPassed(v *view) bool {
+	return s.Version(passing(v.Leader.Seal, idOf(&v.signpost)).Address(s.Network)) != 0
+}
+
+// owesPassing reports whether a follower has yet to give that notice.
+func (s *Site) owesPassing(v *view) bool {
+	return v.signpost != claim.Claim{} && v.Passed == idOf(&v.signpost) && !s.isPassed(v)
+}
+
 // listKey is the serving key of a signpost that names a list. Only holders can tell it from a random one.
 func listKey(seal home.Key, version uint64, list edition.Sum) claim.ServingKey {
 	return claim.Derive(seal, "wick signpost list 1", binary.BigEndian.AppendUint64(nil, version), list[:])
@@ -86,10 +103,10 @@ func (s *Site) seeSignpost(ctx context.Context, of leader) func(*view) {
 		}
 		var seen edition.Signpost
 		if record != (claim.Claim{}) {
-			seen = edition.Signpost{Version: record.Version(), ID: sha256.Sum256(record[:])}
+			seen = edition.Signpost{Version: record.Version(), ID: idOf(&record)}
 		}
-		if v.Listed.ID == home.Key(seen.ID) {
-			seen.List = v.Listed.List
+		if v.Posted.ID == home.Key(seen.ID) {
+			seen.List = v.Posted.List
 		}
 		if v.See(seen); !s.first() && v.Behind() {
 			if seen.List = v.Edition().ListHash(); listKey(of.Seal, seen.Version, seen.List).Serves(&record) {
@@ -105,15 +122,20 @@ func (s *Site) seeNow(ctx context.Context) { s.change(s.seeSignpost(ctx, s.curre
 // watchSignpost catches what a split brings when it heals. For a block with no followers, a visitor's coming does.
 func (s *Site) watchSignpost(p *period) {
 	for p.Err() == nil {
-		v := s.current()
+		news, v := s.news.rung(), s.current()
 		if record, err := s.Claim(p, v.Leader.Signpost.Block); err == nil && (record != v.signpost || v.Leader != v.signpostOf) {
 			s.seeNow(p)
+		}
+		if b := s.block(); b != nil && s.owesPassing(v) {
+			notice := home.Withdrawal{Notice: passing(v.Leader.Seal, v.Passed), StayDark: b.StayDark}.Block(s.Network)
+			_ = s.Announce(p, &notice) // which fails only if the period has ended
+			s.Notify()
 		}
 		if s.first() && len(s.followers(v)) == 0 {
 			select {
 			case <-p.Done():
 			case <-s.reposted:
-			case <-s.news.rung():
+			case <-news:
 			}
 			continue
 		}
@@ -143,7 +165,8 @@ func (s *Site) keepTold(p *period) {
 			}
 		}
 		away := slices.DeleteFunc(slices.Clone(followers), func(key home.Key) bool { return time.Since(lastMet[key]) < startWait })
-		if !v.Told(namesOf(followers), recent[0].Vector) || !v.Told(namesOf(away), v.vector()) {
+		passed := len(away) > 0 && !v.Posted.Latest.Covers(v.Edition().Latest()...) && s.isPassed(v)
+		if passed || !v.Told(namesOf(followers), recent[0].Vector) || !v.Told(namesOf(away), v.vector()) {
 			s.post(p)
 		}
 	}
@@ -165,8 +188,8 @@ func (s *Site) post(p *period) {
 				b.Key = listKey(s.Seal, version, list)
 			}
 			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)
-			id := sha256.Sum256(b.Claim[:])
-			v.Listed = listed{id, list}
+			id := idOf(&b.Claim)
+			v.Posted = posted{id, list, edition.Vector{}.With(v.Edition().Latest()...)}
 			return id
 		})
 	})

@@ -176,7 +176,7 @@ func (s *story) oldDisk() {
 		}
 		s.replace(later)
 		s.pass(20 * time.Second)
-		if s.first.SetBack(s.Context()) {
+		if s.first.isSetBack() {
 			s.fail("the first holder has the later files, and is set back")
 		}
 		later = old.files
@@ -206,7 +206,7 @@ func (s *story) replace(files texts) {
 // serving returns the holders that a visitor could get an answer from.
 func (s *story) serving() []*holder {
 	return slices.DeleteFunc(s.holders(), func(h *holder) bool {
-		return s.off[h] || h.files.Check() != nil || h == s.first && !h.leads() || h != s.first && !h.Ready()
+		return s.off[h] || h.files.Check() != nil || h == s.first && !h.takesVisitors() || h != s.first && !h.takesVisitors()
 	})
 }
 
@@ -311,9 +311,9 @@ func (s *story) mend() {
 	}
 	s.checkAgreed()
 	_, _ = s.first.mirror(s.mirror) // it may be the only one that knows of a lost time
-	if s.first.SetBack(s.Context()) {
+	if s.first.isSetBack() {
 		s.tell("confirm")
-		s.first.Confirm()
+		s.first.confirm()
 	}
 	s.checkAgreed()
 	_, err := s.first.mirror(s.mirror)
@@ -330,7 +330,7 @@ func playStories(t *testing.T, seeds uint64, newDisk func(*testing.T) string, fi
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				s := &story{
 					T: t, rand: rand.New(rand.NewPCG(seed, 0)), first: newFirst(t), mirror: t.TempDir(), fill: fill,
 					off: map[*holder]bool{}, full: map[*holder]bool{}, had: map[string]map[string]bool{}, shown: map[string]texts{}, mayGo: map[string]bool{},

@@ -11,11 +11,11 @@ import (
 
 func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
 	for _, staysSlow := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			second := first.invite()
 			second.serves("one")
-			inStep := func() bool { return Followers(t.Context(), first.Sites(first.Block))[0].InStep }
+			inStep := func() bool { return first.inStep() }
 			awaitStep := func() {
 				for began := time.Now(); !inStep(); time.Sleep(100 * time.Millisecond) {
 					if time.Since(began) > time.Minute {
@@ -25,17 +25,17 @@ func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
 			}
 			awaitStep()
 			time.Sleep(time.Millisecond)
-			first.slowWalk.Store(int64(2 * tagWait))
+			first.slowWalk.Store(int64(2 * time.Second))
 			if inStep(); !staysSlow {
 				first.slowWalk.Store(0)
 			}
-			time.Sleep(2 * tagWait)
+			time.Sleep(2 * time.Second)
 			first.put("later")
 			if awaitStep(); !staysSlow && second.read("a.txt") != "later" {
 				t.Errorf("it is in step with %q", second.read("a.txt"))
 			}
 			second.stop()
-			time.Sleep(3 * tagWait)
+			time.Sleep(3 * time.Second)
 		})
 	}
 }
@@ -44,11 +44,11 @@ func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
 func TestInStepIsTrueAfterALargeFileWasHashed(t *testing.T) {
 	const hashWait = 2 * time.Second
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
-		inStep := func() bool { return Followers(t.Context(), first.Sites(first.Block))[0].InStep }
+		inStep := func() bool { return first.inStep() }
 		first.slowWalk.Store(int64(hashWait))
 		for range 3 {
 			time.Sleep(time.Millisecond)
@@ -56,7 +56,7 @@ func TestInStepIsTrueAfterALargeFileWasHashed(t *testing.T) {
 			time.Sleep(hashWait)
 		}
 		first.slowWalk.Store(0)
-		time.Sleep(5 * askEvery)
+		time.Sleep(5 * 2 * time.Second)
 		synctest.Wait()
 		first.put("later")
 		if inStep() && second.read("a.txt") != "later" {

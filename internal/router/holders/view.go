@@ -50,7 +50,7 @@ type Notes struct {
 
 	// A first holder's.
 	SignpostKey home.Key       `json:"signpost_key,omitzero"`
-	Listed      listed         `json:"listed,omitzero"`
+	Posted      posted         `json:"posted,omitzero"`
 	Claim       home.Key       `json:"claim,omitzero"`      // the hash of the last that it has served
 	Unlisted    []home.Key     `json:"unlisted,omitempty"`  // followers that its state knows nothing of, as on an old disk
 	Unmet       []home.Key     `json:"unmet,omitempty"`     // followers that it has not met since it was Upgraded
@@ -61,6 +61,7 @@ type Notes struct {
 	Further     []home.Port    `json:"further,omitempty"`   // the folders whose copies have ever lain elsewhere
 
 	// A follower's.
+	Passed  home.Key  `json:"passed,omitzero"`   // the signpost in spite of which its member has had it serve
 	Foreign bool      `json:"foreign,omitempty"` // its entries may be another first holder's, and this one has yet to store them
 	Disk    home.Path `json:"disk,omitempty"`    // where the disk was mounted that its copy lies on
 }

@@ -1,0 +1,424 @@
+package holders
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// This file stands in for the routers and the mesh. Folders and copies are real.
+
+var (
+	network  = claim.NetworkNamed("test")
+	mainPort = home.Port{Port: 80}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// mesh joins the holders of one block with pipes.
+type mesh struct {
+	*testing.T
+	block  claim.Address
+	ring   *home.Keyring
+	noList bool
+	router byte // tells one first holder from another
+	mu     sync.Mutex
+	claim  claim.Claim
+	up     []*holder
+	posts  map[claim.Address]claim.Claim
+	posted int
+	split  bool // no signpost gets from the first holder to a follower
+	wary   bool // heralds pass over a holder that ignores hellos
+}
+
+// stored is what a holder's own directory has of the block, but for its state.
+type stored struct {
+	edition []byte
+	putBack bool // the directory is known to be a copy
+}
+
+type holder struct {
+	*Site
+	m      *mesh
+	folder string
+	files  *folder.Handler // of the folder on mainPort, once there is one
+	stop   func()
+	alive  context.Context
+
+	noFiles   atomic.Bool            // it answers no request for files
+	readOnly  atomic.Bool            // its state cannot be written
+	forgetful atomic.Bool            // nor can its edition
+	silent    atomic.Bool            // its connections hang, and heralds pass its visitors on
+	stuck     atomic.Pointer[string] // the name of a file that it does not send
+	visits    atomic.Int64
+	slowWalk  atomic.Int64 // how long a scan that the site asks for takes
+	applying  sync.Mutex
+
+	// The mesh's lock guards these.
+	state    *home.State
+	stored   stored
+	handlers map[home.Port]*published
+	inTouch  context.Context
+	lapse    func()
+	picked   [256]bool
+	misled   int // so many of its visits lead back to itself
+	// knocked has the links of streams that were closed after it had failed. They go on sending hellos.
+	knocked []claim.Link
+}
+
+// published is a folder whose faults are its holder's.
+type published struct {
+	*folder.Handler
+	of       *holder
+	id       FolderID
+	withdraw func()
+}
+
+// endless is the name of a file that is listed, and never comes.
+const endless = "film.bin"
+
+func (f *published) Scan(ctx context.Context) error {
+	err := f.Handler.Scan(ctx)
+	select {
+	case <-time.After(time.Duration(f.of.slowWalk.Load())):
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (f *published) ServeHolder(w http.ResponseWriter, r *http.Request) {
+	if stuck := f.of.stuck.Load(); strings.HasSuffix(r.URL.Path, endless) || stuck != nil && strings.HasSuffix(r.URL.Path, *stuck) {
+		select {
+		case <-r.Context().Done():
+		case <-f.Stop:
+		}
+		panic(http.ErrAbortHandler)
+	}
+	f.Handler.ServeHolder(w, r)
+}
+
+func (h *holder) State() *home.State {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	return h.state
+}
+
+func (h *holder) Update(change func(*home.State) error) error {
+	if h.readOnly.Load() {
+		return errors.New("the disk is full")
+	}
+	h.m.mu.Lock()
+	state := &home.State{Follows: slices.Clone(h.state.Follows)}
+	for i := range h.state.Blocks {
+		state.Blocks = append(state.Blocks, h.state.Blocks[i].Clone())
+	}
+	err := change(state)
+	if err == nil {
+		h.state = state
+	}
+	if h.m.mu.Unlock(); h.alive != nil && h.alive.Err() == nil {
+		h.apply()
+	}
+	return err
+}
+
+// apply publishes what the state has.
+func (h *holder) apply() {
+	h.applying.Lock()
+	defer h.applying.Unlock()
+	defer h.Notify()
+	state := h.State()
+	b, following := state.BlockAt(h.m.block), state.Following(h.m.block)
+	if following != nil {
+		h.Offer(following)
+	}
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	old := h.handlers
+	if h.handlers = map[home.Port]*published{}; b == nil {
+		return
+	}
+	for _, s := range b.Services {
+		offer := home.Owner{Network: network, State: state}.OfferOf(b).Folders()
+		f, id := old[s.At()], IDOf(offer[slices.IndexFunc(offer, func(f home.Folder) bool { return f.Files == s.At() })])
+		if f == nil || f.Path != s.Folder || f.id != id {
+			ctx, withdraw := context.WithCancel(h.alive)
+			f = &published{&folder.Handler{Path: s.Folder, Stop: ctx.Done(), Listed: !h.m.noList, Folder: folderAt(s.At()), Site: h.Part(ctx, id)}, h, id, withdraw}
+			if following != nil {
+				f.Copy = h.Copy(s.At())
+			}
+			if s.At() == mainPort {
+				h.files = f.Handler
+			}
+		}
+		h.handlers[s.At()] = f
+	}
+	for port, f := range old {
+		if h.handlers[port] != f {
+			f.withdraw()
+		}
+	}
+}
+
+func (h *holder) Files(claim.Address) map[home.Port]Files {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	files := map[home.Port]Files{}
+	for port, f := range h.handlers {
+		files[port] = f
+	}
+	return files
+}
+
+func (h *holder) InTouch(ctx context.Context) (context.Context, error) {
+	for ; ctx.Err() == nil; pause(ctx, 100*time.Millisecond, nil) {
+		h.m.mu.Lock()
+		inTouch := h.inTouch
+		if h.m.mu.Unlock(); inTouch.Err() == nil {
+			return inTouch, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (h *holder) catchUp() {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	h.inTouch, h.lapse = context.WithCancel(h.alive)
+}
+
+// cutOff has the router lose touch with the mesh.
+func (h *holder) cutOff() (back func()) {
+	h.lapse()
+	return h.catchUp
+}
+
+func (h *holder) Claim(_ context.Context, block claim.Address) (claim.Claim, error) {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	if block == h.m.block {
+		return h.m.claim, nil
+	} else if h.m.split && len(h.state.Follows) > 0 {
+		return claim.Claim{}, nil
+	}
+	return h.m.posts[block], nil
+}
+
+func (h *holder) Version(block claim.Address) uint64 {
+	c := must(h.Claim(context.Background(), block))
+	return c.Version()
+}
+
+func (h *holder) Announce(ctx context.Context, b *home.Block) error {
+	for h.silent.Load() && ctx.Err() == nil {
+		pause(ctx, time.Second, nil)
+	}
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	if had := h.m.posts[b.Address]; ctx.Err() == nil && b.Claim.Beats(&had) {
+		h.m.posts[b.Address] = b.Claim
+		h.m.posted++
+	}
+	return ctx.Err()
+}
+
+func (m *mesh) setSplit(split bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.split = split
+}
+
+// records counts all that the mesh has been given.
+func (m *mesh) records() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.posted
+}
+
+func (h *holder) AwaitTold(context.Context) {}
+
+// onDisk returns what the holder has stored once its writes have ended.
+func (h *holder) onDisk() stored {
+	time.Sleep(2 * saveEvery)
+	synctest.Wait()
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	return h.stored
+}
+
+func (h *holder) Load() (loaded edition.Holder, err error) {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	if len(h.stored.edition) > 0 {
+		err = loaded.Update(h.stored.edition)
+	}
+	if h.stored.putBack {
+		PutBack(&loaded)
+	}
+	return loaded, err
+}
+
+func (h *holder) Save(saved edition.Holder) error {
+	if h.forgetful.Load() || h.alive.Err() != nil { // to stop is to crash
+		return errors.New("the disk is full")
+	}
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	h.stored = stored{edition: saved.AppendUpdate(nil, &edition.Holder{})}
+	return nil
+}
+
+func (h *holder) Visit(_ context.Context, link claim.Link, pick byte, greeting []byte) (net.Conn, error) {
+	h.m.mu.Lock()
+	defer h.m.mu.Unlock()
+	// As at a herald, a hello goes on to the next holder if one does not know its pass.
+	at := int(pick) % max(len(h.m.up), 1)
+	ring := slices.Concat(h.m.up[at:], h.m.up[:at])
+	at = slices.IndexFunc(ring, func(other *holder) bool {
+		b := other.state.BlockAt(h.m.block)
+		if b == nil || b.Claim != h.m.claim || other.inTouch.Err() != nil || h.m.wary && slices.ContainsFunc(other.knocked, func(l claim.Link) bool { return !b.AdmitsHolder(l) }) {
+			return false
+		}
+		return (other == h || !other.silent.Load() && !h.silent.Load()) && b.AdmitsHolder(link)
+	})
+	if at < 0 {
+		return nil, errors.New("no holder answers")
+	}
+	other := ring[at]
+	h.visits.Add(1)
+	h.picked[pick] = true
+	if h.misled > 0 {
+		other = h
+		h.misled--
+	}
+	forFiles, alive := bytes.Contains(greeting, []byte(`"files"`)), other.alive
+	cut := func() bool {
+		return other != h && (other.silent.Load() || h.silent.Load()) || forFiles && other.noFiles.Load()
+	}
+	ours, near := net.Pipe()
+	far, theirs := net.Pipe()
+	go carry(h.alive, far, io.MultiReader(bytes.NewReader(greeting), near), cut)
+	go carry(alive, near, far, cut)
+	context.AfterFunc(h.m.Context(), func() { _ = errors.Join(near.Close(), far.Close()) })
+	go other.Answer(theirs, link)
+	return &stream{Conn: ours, linger: func() {
+		h.m.mu.Lock()
+		defer h.m.mu.Unlock()
+		if alive.Err() != nil {
+			other.knocked = append(other.knocked, link)
+		}
+	}}, nil
+}
+
+// oneWay is the time through the mesh.
+const oneWay = 125 * time.Millisecond
+
+// carry is one direction of a stream. Once that is cut, or its sender has stopped, not even its end arrives.
+func carry(sender context.Context, to net.Conn, from io.Reader, cut func() bool) {
+	type piece struct {
+		bytes []byte
+		due   time.Time
+	}
+	pieces := make(chan piece, 256)
+	go func() {
+		for lost := false; ; {
+			next := <-pieces
+			time.Sleep(time.Until(next.due))
+			if lost = lost || cut() || sender.Err() != nil; next.bytes == nil {
+				if !lost {
+					to.Close()
+				}
+				return
+			} else if !lost {
+				_, _ = to.Write(next.bytes) // the other side may have hung up
+			}
+		}
+	}()
+	for buffer := make([]byte, 32<<10); ; {
+		n, err := from.Read(buffer)
+		if err != nil {
+			pieces <- piece{nil, time.Now().Add(oneWay)}
+			return
+		}
+		pieces <- piece{bytes.Clone(buffer[:n:n]), time.Now().Add(oneWay)}
+	}
+}
+
+// A stream lingers if it is closed before it is aborted.
+type stream struct {
+	net.Conn
+	ended  sync.Once
+	linger func()
+}
+
+func (s *stream) Abort() { s.ended.Do(func() {}) }
+
+func (s *stream) Close() error {
+	s.ended.Do(s.linger)
+	return s.Conn.Close()
+}
+
+func (h *holder) start() *holder {
+	ctx, cancel := context.WithCancel(h.m.Context())
+	config := Config{Router: h, Store: h, Network: network, Block: h.m.block, Following: h.state.Following(h.m.block)}
+	if config.Following == nil {
+		config.Seal, config.Secret = home.Key{1, h.m.router}, home.Key{2, h.m.router}
+	}
+	site, ended := New(ctx, config), make(chan struct{})
+	h.m.mu.Lock()
+	h.Site, h.alive, h.handlers = site, ctx, nil
+	if b := h.state.BlockAt(h.m.block); b != nil && h.m.claim.Beats(&b.Claim) {
+		h.state = &home.State{Follows: h.state.Follows, Blocks: []home.Block{b.Clone()}}
+		h.state.Blocks[0].Standing = home.Superseded
+	}
+	h.m.mu.Unlock()
+	h.catchUp()
+	h.apply()
+	h.m.mu.Lock()
+	h.m.up = append(h.m.up, h)
+	h.m.mu.Unlock()
+	go func() {
+		defer close(ended)
+		site.Run()
+	}()
+	h.stop = func() {
+		h.m.mu.Lock()
+		h.m.up = slices.DeleteFunc(slices.Clone(h.m.up), func(other *holder) bool { return other == h })
+		h.m.mu.Unlock()
+		cancel()
+		<-ended
+		synctest.Wait()
+	}
+	synctest.Wait()
+	return h
+}
+
+// play runs a test in virtual time, and lets what is on its way arrive.
+func play(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(5 * time.Minute) })
+		test(t)
+	})
+}
