@@ -1,13 +1,17 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
+	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -17,29 +21,41 @@ import (
 
 const (
 	// partSize is how much one request asks for.
-	partSize = 1 << 20
+	partSize = filelist.PieceSize
 	// How much has come of each part is noted after every chunk, in a file of 4 bytes a part. The note is not synced:
 	// if a power cut leaves it ahead of the data, the hash fails and the file is fetched again.
 	chunkSize = 64 << 10
 	gotSuffix = ".got"
 )
 
-// A content is what one or more listed files hold. It is put together in a file that is named after its hash.
+// A content is what one or more wanted files in one place hold. It is put together in a file that is named after its hash.
 type content struct {
-	filelist.Entry
-	names   []filelist.Entry
+	contentID
+	name    string          // the first that was wanted
+	wants   map[string]want // only the pass's own goroutine uses these
+	source  Source          // has no Dial if there is none
+	suspect bool            // what came last time did not match
+	round   int
 	got     []byte // the note, as the pass found it
-	whole   bool   // it was copied from a file that is here already
 	missing atomic.Int64
-	refused atomic.Bool
+	old     disk.Stamp // of what has the first name, if that is expendable
+
+	fetching // guarded by the transfer's lock until the content is handed on
+}
+
+type contentID struct {
+	filelist.Entry // without a name
+	place          string
 }
 
 // contentKey is the same for all files with one content.
 func contentKey(e filelist.Entry) filelist.Entry { return filelist.Entry{Size: e.Size, Sum: e.Sum} }
 
-func (c *content) parts() int64 { return max(1, (c.Size+partSize-1)/partSize) }
-func (c *content) base() string { return fmt.Sprintf("%s-%d", c.Sum, c.Size) }
-func (c *content) path() string { return partsFolder + "/" + c.base() }
+func (id contentID) parts() int64 { return max(1, (id.Size+partSize-1)/partSize) }
+func (id contentID) large() bool  { return id.Size > partSize }
+func (id contentID) path() string {
+	return fmt.Sprintf("%s%s/%s-%d", id.place, partsFolder, id.Sum, id.Size)
+}
 
 // A part is a stretch of a content that is still to come.
 type part struct {
@@ -55,51 +71,128 @@ func (c *content) part(index int64) part {
 	return p
 }
 
-// gather finds how much of each content is here: from a run that was cut short, or under another name.
-func (p *pass) gather(ctx context.Context, wanted []*content, held []copied) error {
-	begun, err := fs.ReadDir(p.root.FS(), partsFolder)
-	if err != nil {
-		return err
+func (c *content) count() {
+	missing := c.Size
+	for i := range min(c.parts(), int64(len(c.got)/4)) {
+		missing -= c.part(i).from - i*partSize
 	}
-	stale, elsewhere := map[string]bool{}, map[filelist.Sum]string{}
-	for _, file := range begun {
-		stale[file.Name()] = true
-	}
-	for _, c := range held {
-		if len(wanted) > 0 {
-			elsewhere[c.Sum] = c.Name
+	c.missing.Store(missing)
+}
+
+// fetch sets out to get some files.
+func (p *pass) fetch(ctx context.Context, files []want, round map[string]*lack) error {
+	if p.rounds == 1 {
+		if err := p.tidy(); err != nil {
+			return err
 		}
 	}
-	var files, bytes, allBytes int64
-	for _, c := range wanted {
-		if stale[c.base()] && stale[c.base()+gotSuffix] {
+	var begun []*content
+	for _, w := range files {
+		place, err := p.usePlace(path.Dir(w.Name))
+		if err != nil {
+			p.outcome(w.Name, round[w.Name], err)
+			continue
+		}
+		id := contentID{contentKey(w.Entry), place}
+		c := p.contents[id]
+		if c == nil {
+			c = p.newContent(id, w.Name, round[w.Name])
+			begun = append(begun, c)
+		}
+		c.wants[w.Name], p.coming[w.Name] = w, c
+	}
+	if p.reckon {
+		begun = p.fit(begun, round)
+	}
+	var plain []*content
+	for _, c := range begun {
+		p.meter.allFiles.Add(int64(len(c.wants)))
+		p.meter.allBytes.Add(c.Size)
+		p.meter.bytes.Add(c.Size - c.missing.Load())
+		if near := p.nearby(c, round[c.name]); len(near.same)+len(near.similar) > 0 {
+			p.workers.add(c, func() {
+				p.reuse(ctx, c, near)
+				p.transfer.add(ctx, p, []*content{c}, nil)
+			})
+		} else {
+			plain = append(plain, c)
+		}
+	}
+	p.transfer.add(ctx, p, plain, p.lent)
+	p.lent = nil
+	return nil
+}
+
+// newContent finds how much of a content is here from an attempt that was cut short.
+func (p *pass) newContent(id contentID, name string, l *lack) *content {
+	c := &content{contentID: id, name: name, wants: map[string]want{}, round: p.rounds}
+	p.contents[id] = c
+	p.lock()
+	c.source, _ = p.sourceFor(l)
+	c.suspect = l.suspect
+	p.mu.Unlock()
+	if c.Size > chunkSize {
+		if _, err := p.root.Lstat(c.path()); err == nil {
 			c.got, _ = p.root.ReadFile(c.path() + gotSuffix) // without it, all is fetched
-			delete(stale, c.base()+gotSuffix)
-		} else if name := elsewhere[c.Sum]; name != "" {
-			c.whole, _ = p.duplicate(ctx, name, c.path(), c.Entry) // as above
+		} else {
+			_ = p.root.Remove(c.path() + gotSuffix) // or else the hash fails
 		}
-		delete(stale, c.base())
-		missing := c.Size
-		for i := range min(c.parts(), int64(len(c.got)/4)) {
-			missing -= c.part(i).from - i*partSize
-		}
-		if c.whole {
-			missing = 0
-		}
-		c.missing.Store(missing)
-		files, bytes, allBytes = files+int64(len(c.names)), bytes+c.Size-missing, allBytes+c.Size
 	}
-	p.meter.files.Store(0)
-	p.meter.allFiles.Store(files)
-	p.meter.bytes.Store(bytes)
-	p.meter.allBytes.Store(allBytes)
-	for name := range stale {
-		// A file that is being hashed anew may turn out the same. But no note may outlive its data.
-		if base, isNote := strings.CutSuffix(name, gotSuffix); p.meter.pending.Load() == 0 || isNote && !stale[base] {
-			err = errors.Join(err, p.root.RemoveAll(partsFolder+"/"+name))
+	c.count()
+	return c
+}
+
+// detach takes a name from the content that is on its way to it, and gives that up if no other name is left.
+func (p *pass) detach(name string) {
+	c := p.coming[name]
+	if c == nil {
+		return
+	}
+	delete(p.coming, name)
+	delete(c.wants, name)
+	if len(c.wants) == 0 {
+		p.transfer.giveUp(p, c, errUnwanted)
+	}
+}
+
+// tidy removes the unfinished files that nothing wants. While a hash is unknown, any may turn out to be that file.
+func (p *pass) tidy() error {
+	left := map[string]bool{}
+	for _, place := range p.allPlaces() {
+		files, _ := fs.ReadDir(p.root.FS(), place+partsFolder) // its disk may be away
+		for _, file := range files {
+			left[place+partsFolder+"/"+file.Name()] = true
+		}
+	}
+	if len(left) == 0 {
+		return nil
+	}
+	p.lock()
+	aimed, spared, names := p.goal, map[string]bool{}, slices.Collect(maps.Keys(p.lacks))
+	for _, l := range p.lacks {
+		spared[path.Base(l.begun)] = true
+	}
+	p.mu.Unlock()
+	for _, name := range names {
+		w := aimed.at(name)
+		if w.live() && w.Pending() {
+			return nil
+		}
+		spared[path.Base(contentID{Entry: w.Entry}.path())] = true
+	}
+	var err error
+	for name := range left {
+		if !spared[strings.TrimSuffix(path.Base(name), gotSuffix)] {
+			err = errors.Join(err, p.root.RemoveAll(name))
 		}
 	}
 	return err
+}
+
+// discard removes an unfinished file. Its note goes first, since none may outlive its data.
+func (p *pass) discard(name string) {
+	_ = p.root.Remove(name + gotSuffix) // or else tidy does
+	_ = p.root.Remove(name)
 }
 
 // store writes what comes of a part, and moves its start on.
@@ -115,7 +208,6 @@ func (p *pass) store(s *part, body io.Reader, buffer []byte) (err error) {
 			return err
 		}
 		defer note.Close()
-		p.gained.Store(true) // whatever comes is kept, so even a trickle need not hold up a newer list
 	}
 	for index := s.from / partSize; s.from < s.to; {
 		n, broke := io.ReadFull(body, buffer[:min(chunkSize, s.to-s.from)])
@@ -126,38 +218,22 @@ func (p *pass) store(s *part, body io.Reader, buffer []byte) (err error) {
 			return err
 		}
 		s.from += int64(n)
-		p.gained.Store(true)
-		p.meter.bytes.Add(int64(n))
-		if p.meter.received.Add(int64(n)); broke != nil {
+		s.missing.Add(-int64(n))
+		if p.meter.bytes.Add(int64(n)); broke != nil {
 			return &brokenError{fmt.Errorf("a file broke off: %w", broke)}
 		}
 	}
 	return nil
 }
 
-// finish verifies a content, makes it durable, and gives it its names.
+// finish verifies a content that has all its parts, makes it durable, and hands it back.
 func (p *pass) finish(ctx context.Context, c *content) {
-	err, named := p.seal(ctx, c), false
-	for i, e := range c.names {
-		from, failed := c.path(), err
-		if failed == nil && i < len(c.names)-1 {
-			from += ".copy"
-			if same, err := p.duplicate(ctx, c.path(), from, e); err != nil || !same {
-				failed = errors.Join(err, errMismatch)
-			}
-		}
-		if failed == nil {
-			failed = p.install(ctx, from, e)
-		}
-		if named = failed == nil; named {
-			p.backlog.paid(e.Name)
-			p.gained.Store(true) // an empty file has brought no bytes
-		} else if ctx.Err() == nil {
-			p.fail(e, failed)
-		}
+	defer p.finished.put(c)
+	if c.err = cmp.Or(c.err, ctx.Err()); c.err != nil {
+		return
 	}
-	if c.Size > chunkSize && (errors.Is(err, errMismatch) || named) {
-		_ = p.root.Remove(c.path() + gotSuffix) // or else the next pass does
+	if c.err = p.seal(ctx, c); c.err == nil {
+		c.old, _ = p.recorded(ctx, c.name) // here, since it reads the whole file
 	}
 }
 
@@ -176,4 +252,75 @@ func (p *pass) seal(ctx context.Context, c *content) error {
 		return errMismatch
 	}
 	return err
+}
+
+// conclude gives a content its names, or notes why it has not come. It fails only if the pass cannot go on.
+func (p *pass) conclude(ctx context.Context, c *content) error {
+	delete(p.contents, c.contentID)
+	names, stillWanted := slices.Sorted(maps.Keys(c.wants)), false
+	for i, name := range names {
+		delete(p.coming, name)
+		l, from, err := p.lackAt(name), c.path(), c.err
+		if err == nil && i < len(names)-1 {
+			from += ".copy"
+			if same, failed := p.duplicate(ctx, c.path(), from, c.Entry); failed != nil || !same {
+				err = cmp.Or(failed, errMismatch)
+			}
+		}
+		if err == nil {
+			err = p.install(ctx, from, c.wants[name], c.old)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		now := p.aimed.at(name)
+		switch outdated := now.Entry != c.wants[name].Entry; {
+		case outdated || errors.Is(err, errUnwanted):
+			stillWanted = p.again(name, c, err != nil && now.live() && now.Size > partSize && c.large()) || stillWanted
+		case isSourceFault(err) && p.passOn(name, l, c, err):
+			stillWanted = true
+		default:
+			p.outcome(name, l, err)
+			stillWanted = stillWanted || err != nil
+		}
+	}
+	if c.err != nil {
+		p.meter.allFiles.Add(-int64(len(names)))
+		p.meter.allBytes.Add(-c.Size)
+		p.meter.bytes.Add(c.missing.Load() - c.Size)
+	}
+	if c.err == nil && !stillWanted && c.Size > chunkSize || c.err != nil && !stillWanted || errors.Is(c.err, errMismatch) {
+		p.discard(c.path())
+	}
+	return nil
+}
+
+// again has a name compared anew after a version that is no longer the wanted one. It reports whether it keeps what has come of that.
+func (p *pass) again(name string, c *content, useful bool) bool {
+	p.lock()
+	defer p.mu.Unlock()
+	if p.lacks[name] == nil {
+		p.lacks[name] = &lack{}
+	}
+	if p.dirty[name] = true; useful {
+		p.lacks[name].begun = c.path()
+	}
+	return useful
+}
+
+// passOn notes that a source has failed with a name, and reports whether there is another to ask.
+func (p *pass) passOn(name string, l *lack, c *content, err error) bool {
+	p.lock()
+	defer p.mu.Unlock()
+	if l.suspect = l.suspect || errors.Is(err, errMismatch); c.source.Dial != nil {
+		if l.refused == nil {
+			l.refused = map[string]string{}
+		}
+		l.refused[c.source.Name] = c.source.Epoch
+	}
+	_, another := p.sourceFor(l)
+	if another {
+		p.dirty[name] = true
+	}
+	return another
 }

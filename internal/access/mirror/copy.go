@@ -1,246 +1,305 @@
+// Package mirror writes verified copies of published folders: a follower's, a reader's mirror, and what is restored from history.
+// It trusts a site with nothing but the copy's content.
+//
+// A Copy brings a plain folder to a goal, path by path. A file takes its name only once its hash is the wanted one,
+// so the folder never holds a mixture of two versions, and what a file replaces goes to a bin.
 package mirror
 
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
-	"path"
-	"path/filepath"
-	"strings"
-	"syscall"
-
-	"github.com/gofrs/flock"
+	"iter"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 )
 
-// ErrBusy is the error for a copy that another mirror is writing.
-var ErrBusy = errors.New("another mirror is writing to that folder just now")
+const (
+	defaultPatience = 2 * time.Minute
+	// defaultPoll is the shortest rest of a file that has failed. Each further failure doubles it, up to longestRest.
+	defaultPoll = 3 * time.Second
+	longestRest = 10 * time.Minute
+	// mostReported bounds the failures in a Status.
+	mostReported = 100
+)
 
-// open takes the copy for this pass. From here on every path goes through the root, which no name or link can leave.
-func (p *pass) open() (release func() error, err error) {
-	if p.Guard != nil {
-		if err := p.Guard(); err != nil {
-			return nil, err
+var (
+	errBadName        = errors.New("this system cannot have such a name")
+	errSameName       = errors.New("this disk takes its name for another that the site lists")
+	errNotServed      = errors.New("the site lists it, but does not send it")
+	errSiteCannotRead = errors.New("the site cannot read it from its disk, or does not know which version is right")
+	errMismatch       = errors.New("what the site sends does not match its list; the file may be changing")
+	errNoSource       = errors.New("no other holder is within reach")
+	errUnwanted       = errors.New("it is no longer wanted")
+)
+
+// A Copy is one folder that is kept like one site's. It must not be copied.
+type Copy struct {
+	Folder string
+	// Site names the site without any secret. Files that came from another are not overwritten.
+	Site string
+	// Within is the path of the one folder or file that a Mirror copies. If it is empty, all is copied.
+	Within string
+	// Delete moves the files that the site has dropped to the bin. It is off because an archive should outlast a site's
+	// mistakes, and is for a copy that is served as the site: journal/folder-lists.md.
+	Delete bool
+	// Guard, if it is set, is called before the folder is opened for writing, and prevents that if it fails.
+	Guard func() error
+	// Places, if it is set, returns the mount points in the first holder's folder, each with a final slash. It must not block.
+	Places func() []string
+	// Notify, if it is set, is told that Status or Report may have changed. It must not block.
+	Notify func()
+	// Patience is how long a source may be silent or out of reach. The default is two minutes.
+	Patience time.Duration
+
+	poll    time.Duration                         // for tests
+	measure func() (free, total int64, err error) // for tests
+
+	record  record
+	history history
+	meter   meter
+
+	// Only the goroutine that writes the folder uses these.
+	shortage shortage
+	owners   map[string]string // on a disk that ignores case, the name that has each folded one
+	unswept  []string
+
+	mu      sync.Mutex // guards the rest, and is never held while the disk is used
+	goal    goal
+	lacks   map[string]*lack
+	dirty   map[string]bool // names to compare with the goal
+	whole   bool            // all names are to be compared
+	known   bool            // they have been
+	sources []Source
+	err     error // of the last pass
+	woken   chan struct{}
+}
+
+// A Source is a holder from which files can be fetched.
+type Source struct {
+	Name string
+	// Epoch changes when the holder may have files that it lacked. They are then asked for again at once.
+	Epoch string
+	// Dial opens a connection that speaks HTTP. It is called several times at once.
+	Dial func(context.Context) (net.Conn, error)
+}
+
+// A goal says what each name in a copy should be. Its names form a tree, and it never changes.
+type goal interface {
+	at(name string) want
+	names() iter.Seq[string] // which may include some that are gone
+}
+
+// A want is what one name should be. A file without a hash stays as it is until it has one.
+type want struct {
+	filelist.Entry
+	gone  bool // nothing should have the name
+	leave bool // whatever has the name stays
+	since Moment
+}
+
+func (w want) live() bool { return !w.gone && !w.leave }
+
+// A Moment is when a path took a state: by which change, and at what time on the first holder's clock. Either may be unknown.
+type Moment struct {
+	Stamp edition.Stamp
+	Time  int64 // Unix milliseconds
+}
+
+// A lack is a name that may not be as it is wanted. It is replaced when something else is wanted there.
+type lack struct {
+	setBack bool              // the site has had the wanted content before
+	begun   string            // an unfinished earlier version, which may have some of its pieces
+	refused map[string]string // the sources that have failed since its last rest, with their epochs
+	suspect bool              // what came did not match
+	err     error             // why it rests
+	tries   int
+	rest    time.Duration
+	until   time.Time
+}
+
+// Status is how far a copy is from its goal.
+type Status struct {
+	// Read is set once the whole folder has been compared with a goal. Until then, Lacking means nothing.
+	Read    bool
+	Lacking int        // names that are not yet as they are wanted, or not yet safely on the disk
+	Unfit   int        // those of them that this disk cannot have
+	Failed  FilesError // some of those that have failed
+	Gained  int64      // files that have been written since the Copy was made
+	Err     error      // why nothing can be written
+}
+
+// Status never waits for the disk.
+func (c *Copy) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := Status{Read: c.known && !c.whole, Lacking: len(c.lacks), Gained: c.meter.gained.Load(), Err: c.err}
+	for name, l := range c.lacks {
+		if l.err == nil {
+			continue
+		} else if isUnfit(l.err) {
+			s.Unfit++
+		}
+		if s.Failed == nil {
+			s.Failed = FilesError{}
+		}
+		if len(s.Failed) < mostReported {
+			s.Failed[name] = l.err
 		}
 	}
-	if errors.Is(p.Check(), fs.ErrNotExist) { // its kept list has gone too
-		p.edition.Store(nil)
+	return s
+}
+
+func isUnfit(err error) bool {
+	return errors.Is(err, errBadName) || errors.Is(err, errSameName) || disk.Absent(err) && !isSourceFault(err)
+}
+
+// isSourceFault reports whether another source may do better, or this one later.
+func isSourceFault(err error) bool {
+	return isBroken(err) || errors.Is(err, errNotServed) || errors.Is(err, errSiteCannotRead) || errors.Is(err, errMismatch) || errors.Is(err, errNoSource)
+}
+
+// A FilesError has the files that could not be copied, each with its reason. All others were.
+type FilesError map[string]error
+
+func (e FilesError) Error() string {
+	first := slices.Min(slices.Collect(maps.Keys(e)))
+	if len(e) == 1 {
+		return fmt.Sprintf("%q was not copied: %v", first, e[first])
 	}
-	// A copy that has been made and is gone may be on a disk that is not mounted, so its parents are not made again.
-	if p.record.all() == nil {
-		err = os.MkdirAll(p.Folder, 0o777)
-	} else if err = os.Mkdir(p.Folder, 0o777); errors.Is(err, fs.ErrExist) {
-		err = nil
+	return fmt.Sprintf("%d files were not copied, such as %q: %v", len(e), first, e[first])
+}
+
+// Progress is how far the copying has come since it last began.
+type Progress struct {
+	Files, AllFiles int   // of those that differ
+	Bytes, AllBytes int64 // counting what an earlier run had fetched
+	Received        int64 // since the Copy was made
+	Pending         int   // files that the site has yet to hash
+}
+
+type meter struct{ files, allFiles, bytes, allBytes, received, pending, gained atomic.Int64 }
+
+// Progress may be called at any time.
+func (c *Copy) Progress() Progress {
+	m := &c.meter
+	return Progress{int(m.files.Load()), int(m.allFiles.Load()), m.bytes.Load(), m.allBytes.Load(), m.received.Load(), int(m.pending.Load())}
+}
+
+func (c *Copy) patience() time.Duration     { return cmp.Or(c.Patience, defaultPatience) }
+func (c *Copy) shortestRest() time.Duration { return cmp.Or(c.poll, defaultPoll) }
+
+// lock takes mu, and makes what the zero Copy lacks.
+func (c *Copy) lock() {
+	c.mu.Lock()
+	if c.woken == nil {
+		c.lacks, c.dirty, c.woken = map[string]*lack{}, map[string]bool{}, make(chan struct{}, 1)
 	}
-	if err != nil {
-		return nil, err
+}
+
+func raise(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
-	if p.root, err = os.OpenRoot(p.Folder); err != nil {
-		return nil, err
+}
+
+func (c *Copy) notify() {
+	if c.Notify != nil {
+		c.Notify()
 	}
-	lock := flock.New(filepath.Join(p.Folder, lockFile))
-	if err = cmp.Or(p.root.MkdirAll(partsFolder, 0o777), p.root.MkdirAll(wholeFolder, 0o777)); err == nil {
-		var locked bool
-		if locked, err = lock.TryLock(); err == nil && !locked {
-			err = ErrBusy
+}
+
+// aim gives the copy a goal that differs from the last in at most these names. The caller holds mu.
+func (c *Copy) aim(next goal, changed iter.Seq[string]) {
+	last := c.goal
+	c.goal = next
+	if raise(c.woken); last == nil {
+		c.whole = true
+		return
+	}
+	for name := range changed {
+		was, now := last.at(name), next.at(name)
+		if was.Entry == now.Entry && was.gone == now.gone && was.leave == now.leave {
+			continue
 		}
+		c.lacks[name], c.dirty[name] = &lack{begun: cmp.Or(c.lacks[name], &lack{}).begun}, true
 	}
-	if err == nil && p.Mends != nil {
-		err = p.beginMending()
+}
+
+// Sources says from which holders files are fetched from now on, the best first.
+func (c *Copy) Sources(sources []Source) {
+	c.lock()
+	defer c.mu.Unlock()
+	same := func(a, b Source) bool { return a.Name == b.Name && a.Epoch == b.Epoch }
+	last := c.sources
+	c.sources = slices.Clone(sources)
+	if slices.EqualFunc(last, sources, same) {
+		return
 	}
-	if err == nil {
-		if expire(p.root); p.overflow != nil {
-			p.clearMargin()
+	for _, s := range sources {
+		if slices.ContainsFunc(last, func(had Source) bool { return same(had, s) }) {
+			continue
 		}
-		err = p.openRecord(p.root)
-	}
-	if err != nil {
-		return nil, errors.Join(err, lock.Close(), p.root.Close())
-	}
-	return func() (err error) {
-		for directory := range p.touched {
-			if failed := disk.SyncDir(filepath.Join(p.Folder, directory)); !errors.Is(failed, fs.ErrNotExist) && !errors.Is(failed, syscall.ENOTDIR) {
-				err = errors.Join(err, failed)
+		for name, l := range c.lacks {
+			if delete(l.refused, s.Name); isSourceFault(l.err) {
+				c.dirty[name] = true
 			}
 		}
-		return errors.Join(err, p.closeRecord(p.root), lock.Close(), p.root.Close())
-	}, nil
+	}
+	raise(c.woken)
 }
 
-// pour copies a file's content to w, and reports whether it is an entry's.
-func (p *pass) pour(ctx context.Context, w io.Writer, name string, e filelist.Entry) (bool, error) {
-	file, err := disk.OpenIn(p.root, name, os.O_RDONLY|syscall.O_NONBLOCK)
-	if err != nil {
-		return false, err
-	}
-	defer file.Close()
-	if stamp, err := disk.StampOf(file); err != nil || !stamp.Type.IsRegular() || stamp.Size != e.Size {
-		return false, err
-	}
-	sum := sha256.New()
-	for err == nil {
-		if _, err = io.CopyN(io.MultiWriter(sum, w), file, min(e.Size+1, partSize)); err == nil {
-			err = context.Cause(ctx)
+// sourceFor returns the best source that has not failed with a name. The caller holds mu.
+func (c *Copy) sourceFor(l *lack) (Source, bool) {
+	for _, s := range c.sources {
+		if epoch, refused := l.refused[s.Name]; !refused || epoch != s.Epoch {
+			return s, true
 		}
 	}
-	if !errors.Is(err, io.EOF) {
-		return false, err
-	}
-	return filelist.Sum(sum.Sum(nil)) == e.Sum, nil
+	return Source{}, false
 }
 
-func (p *pass) holds(ctx context.Context, name string, e filelist.Entry) (bool, error) {
-	return p.pour(ctx, io.Discard, name, e)
+// Recheck has a name compared again, because its file may have been changed or removed.
+func (c *Copy) Recheck(name string) {
+	c.lock()
+	defer c.mu.Unlock()
+	if c.goal != nil && c.lacks[name] == nil {
+		c.lacks[name], c.dirty[name] = &lack{}, true
+		raise(c.woken)
+	}
 }
 
-// duplicate writes a new file with another's content, and reports whether that is an entry's.
-func (p *pass) duplicate(ctx context.Context, from, to string, e filelist.Entry) (bool, error) {
-	file, err := disk.OpenIn(p.root, to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-	if err != nil {
-		return false, err
-	}
-	same, err := p.pour(ctx, file, from, e)
-	return same, errors.Join(err, file.Sync(), file.Close())
-}
-
-// expendable returns the stamp of what has a name, if that is just what once came from the site. It reads the
-// file whatever the record says, since a mistake here would lose a member's work.
-func (p *pass) expendable(ctx context.Context, name string) (disk.Stamp, error) {
-	was := p.record.get(name)
-	stamp, err := p.stampAt(name)
-	if err != nil || was.Name == "" || !stamp.Type.IsRegular() {
-		return disk.Stamp{}, nil //nolint:nilerr // it is not expendable, and vacate tells why
-	}
-	if same, _ := p.holds(ctx, name, was.Entry); !same {
-		return disk.Stamp{}, context.Cause(ctx)
-	}
-	return stamp, nil
-}
-
-// vacate takes a name from whatever has it, and gives it to the successor unless that is "". What still has the
-// expendable stamp goes to the bin, which vacate reports. Anything else is the member's, and goes to ChangedFolder.
-func (p *pass) vacate(name string, expendable disk.Stamp, successor string) (binned bool, _ error) {
-	if err := p.enter(path.Dir(name)); err != nil {
-		return false, err
-	}
-	stamp, err := p.stampAt(name)
-	p.touched[path.Dir(name)] = true
-	switch {
-	case err == nil && stamp == expendable:
-		err = p.retire(name, successor)
-		return err == nil, err
-	case err == nil:
-		err = p.setAside(name)
-	case errors.Is(err, fs.ErrNotExist):
-		err = nil
-	}
-	if err == nil && successor != "" {
-		err = p.root.Rename(successor, name)
-	}
-	return false, err
-}
-
-// setAside moves what the member has changed to ChangedFolder.
-func (p *pass) setAside(name string) error {
-	p.entered.Delete(name)
-	to, err := p.moveAside(name, name)
-	if err == nil {
-		p.result.SetAside = append(p.result.SetAside, to)
-	}
-	return err
-}
-
-// moveAside gives a file a name in ChangedFolder, and returns its path.
-func (p *pass) moveAside(from, name string) (string, error) {
-	// Each clash has a numbered folder, so that a name is kept as it is and nothing is overwritten there either.
-	if err := p.root.MkdirAll(ChangedFolder, 0o777); err != nil {
-		return "", err
-	}
-	if _, err := p.root.Lstat(p.aside + "/" + name); !errors.Is(err, fs.ErrNotExist) { // as for a folder from which a file has gone ahead
-		p.aside = ""
-	}
-	for number := 1; p.aside == ""; number++ {
-		folder := fmt.Sprintf("%s/%d", ChangedFolder, number)
-		if err := p.root.Mkdir(folder, 0o777); err == nil {
-			p.aside = folder
-		} else if !errors.Is(err, fs.ErrExist) {
-			return "", err
+// retry has the failed names compared again that are picked.
+func (c *Copy) retry(pick func(*lack) bool) (any bool) {
+	c.lock()
+	defer c.mu.Unlock()
+	for name, l := range c.lacks {
+		if l.err != nil && !l.until.IsZero() && pick(l) {
+			l.refused, c.dirty[name], any = nil, true, true
 		}
 	}
-	to := p.aside + "/" + name
-	err := p.makeParents(to)
-	if err == nil {
-		err = p.root.Rename(from, to)
-	}
-	return to, err
+	return any
 }
 
-// install gives a verified file its name.
-func (p *pass) install(ctx context.Context, from string, e filelist.Entry) error {
-	old, err := p.expendable(ctx, e.Name)
-	if err = cmp.Or(err, p.adopted()); err != nil {
-		return err
-	}
-	if p.isEdited(e.Name, old) {
-		return p.spareEdit(from, e.Name)
-	}
-	return p.record.put(e, func() (disk.Stamp, error) {
-		if binned, err := p.vacate(e.Name, old, from); err != nil {
-			return disk.Stamp{}, err
-		} else if binned {
-			p.result.Replaced++
-		}
-		p.result.Fetched++
-		p.meter.files.Add(1)
-		return p.stampOfKnown(e.Name)
-	})
+func (c *Copy) hasWork() bool {
+	c.lock()
+	defer c.mu.Unlock()
+	return c.whole || len(c.dirty) > 0
 }
 
-func (p *pass) makeFolder(e filelist.Entry) error {
-	name := strings.TrimSuffix(e.Name, "/")
-	stamp, err := p.stampAt(name)
-	exists := err == nil && stamp.Type.IsDir()
-	if exists && p.record.get(e.Name).Name != "" {
-		return nil
-	}
-	return p.record.put(e, func() (disk.Stamp, error) {
-		if exists {
-			return stamp, nil
-		} else if _, err := p.vacate(name, disk.Stamp{}, ""); err != nil {
-			return stamp, err
-		}
-		if err = p.root.Mkdir(name, 0o777); err == nil {
-			p.entered.Store(name, true)
-		}
-		return stamp, err
-	})
-}
-
-// remove takes away a file or folder that the site has dropped. A folder with the member's files in it stays.
-func (p *pass) remove(ctx context.Context, e filelist.Entry) error {
-	name := strings.TrimSuffix(e.Name, "/")
-	p.touched[path.Dir(name)] = true
-	if e.IsFolder() {
-		if stamp, err := p.stampAt(name); err == nil && stamp.Type.IsDir() {
-			_ = p.root.Remove(name) // only an empty one goes
-			p.entered.Delete(name)
-		}
-		return nil
-	}
-	old, err := p.expendable(ctx, name)
-	if err = cmp.Or(err, p.adopted()); err != nil {
-		return err
-	}
-	binned, err := p.vacate(name, old, "")
-	if binned {
-		p.result.Removed++
-	}
-	return err
+func (c *Copy) wantAt(name string) want {
+	c.lock()
+	g := c.goal
+	c.mu.Unlock()
+	return g.at(name)
 }

@@ -2,113 +2,241 @@ package mirror
 
 import (
 	"context"
-	"maps"
-	"sync"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/disk"
 )
 
-// Follow keeps the copy in step with one holder until ctx ends. It reports each pass, with a nil error if the copy is then in step.
-func (m *Mirror) Follow(ctx context.Context, report func(Result, error)) {
-	site, strikes, owed := &lister{Mirror: m}, map[string]strike{}, newBacklog()
-	defer site.hangUp()
-	var chasing sync.WaitGroup
-	defer chasing.Wait()
-	room := make(chan struct{}, lanes)
-	// Restless files are fetched beside the passes, since each new list ends one.
-	chase := func(list *listing) {
-		if len(room) == cap(room) {
-			return
-		}
-		if wanted := owed.claim(true); len(wanted) > 0 {
-			room <- struct{}{}
-			chasing.Go(func() {
-				conn, err := m.connect(ctx, "")
-				if err == nil {
-					err = m.fetchWhole(ctx, conn, owed, wanted, list.prefix, list.mark)
-					conn.Close()
-				}
-				owed.release(wanted)
-				if <-room; err == nil {
-					raise(owed.arrived)
-					m.Nudge()
-				}
-			})
-		}
-	}
-	list, err := site.fetch(ctx)
-	for ctx.Err() == nil {
-		var result Result
-		var newer *listing
-		p := &pass{Mirror: m, list: list, result: &result, strikes: strikes, backlog: owed}
-		p.compared = func(list *listing) {
-			_ = p.adopt() // so that it knows what it lacks, should the site fail. The first change tries again
-			chase(list)
-		}
-		if err == nil {
-			forgive(strikes, list)
-			newer, err = follow(ctx, p, site)
-		}
-		if newer != nil {
-			err = ErrChanging
-		}
-		if report(result, err); newer != nil {
-			list, err = newer, nil
-			continue
-		}
-		share := 1.0
-		if p.tryAgain || p.roomMayHelp {
-			share = 0.25
-		}
-		if m.pause(ctx, 0.1) == nil && m.pauseUnless(ctx, share-0.1, m.nudges()) == nil {
-			list, err = site.fetch(ctx)
-		}
-	}
+// sweptAtOnce is how many of its own files a follower looks at in each rest. That takes about 10 ms.
+const sweptAtOnce = 1000
+
+// A followed goal is one folder of an edition.
+type followed struct {
+	edition edition.Edition
+	folder  edition.Folder
 }
 
-// Nudge has Follow ask for the list soon.
-func (m *Mirror) Nudge() { raise(m.nudges()) }
+func (f followed) entries(name string) edition.Entries {
+	return f.edition.At(edition.Path{Folder: f.folder, Name: name})
+}
 
-func raise(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
+func (f followed) at(name string) want {
+	entries := f.entries(name)
+	w := want{Entry: filelist.Entry{Name: name}}
+	for _, e := range entries {
+		if e.At >= w.since.Time {
+			w.since = Moment{e.Stamp, e.At}
+		}
+	}
+	content, sure := entries.Sure()
+	directory := f.edition.HasDirectory(edition.Path{Folder: f.folder, Name: strings.TrimSuffix(name, "/") + "/"})
+	switch {
+	case w.IsFolder():
+		w.gone = !directory
+	case !directory && !sure:
+		w.leave = true
+	case !directory && content.IsFile():
+		w.Size, w.Sum = content.Size, content.Sum
 	default:
+		w.gone = true
 	}
+	return w
 }
 
-func (m *Mirror) nudges() chan struct{} {
-	m.nudging.Do(func() { m.nudged = make(chan struct{}, 1) })
-	return m.nudged
-}
-
-// follow runs a pass, but drops it for a newer list or a whole file once it has gained something.
-// Otherwise a small change would wait for a large one.
-func follow(ctx context.Context, p *pass, site *lister) (newer *listing, err error) {
-	running, stop := context.WithCancel(ctx)
-	watched := make(chan struct{})
-	go func() {
-		defer close(watched)
-		for p.pauseUnless(running, 1, p.backlog.arrived) == nil {
-			list, err := site.fetch(running)
-			if err == nil && (list.tag != p.list.tag || p.backlog.waiting()) && p.fetching.Load() && p.gained.Load() {
-				newer = list
-				stop()
+func (f followed) names() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for name := range f.edition.List(f.folder) {
+			if !yield(name) {
+				return
 			}
 		}
-	}()
-	err = p.run(running, nil)
-	stop()
-	<-watched
-	return newer, err
+	}
 }
 
-func forgive(strikes map[string]strike, list *listing) {
-	maps.DeleteFunc(strikes, func(name string, s strike) bool {
-		return list.find(name).Sum != s.sum || !list.faulty && s.excused
-	})
-	for name, s := range strikes {
-		if time.Since(s.last) > s.rest {
-			s.count = 0
-			strikes[name] = s
+// Follow makes one folder of an edition the copy's goal, for Run to reach. It never waits for the disk.
+// Its work, and that of Run, follows what has changed since the last call.
+func (c *Copy) Follow(e edition.Edition, f edition.Folder) {
+	c.lock()
+	defer c.mu.Unlock()
+	last, begun := c.goal.(followed)
+	next := followed{e, f}
+	if !begun || last.folder != f || !e.Covers(last.edition.Vector()...) {
+		c.goal = nil
+		c.aim(next, nil)
+		return
+	}
+	var changed []string
+	for p := range e.ChangedSince(last.edition.Vector()) {
+		if p.Folder == f {
+			changed = append(changed, p.Name)
 		}
 	}
+	c.aim(next, slices.Values(changed))
+	for _, name := range changed {
+		if content, sure := next.entries(name).Sure(); sure && content.Kind == edition.File && c.lacks[name] != nil {
+			c.lacks[name].setBack = last.entries(name).LeftBehind(content)
+		}
+	}
+	c.noteMissed(last, next, changed)
+}
+
+// Run keeps the folder at its goal until ctx ends. While there is nothing to write, it has nothing open.
+func (c *Copy) Run(ctx context.Context) {
+	c.lock()
+	woken := c.woken
+	c.mu.Unlock()
+	ticker := time.NewTicker(c.shortestRest())
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		news := woken
+		if c.hasWork() {
+			err := (&pass{Copy: c, result: &Result{}, lasting: true}).run(ctx)
+			if ctx.Err() != nil {
+				return
+			}
+			c.lock()
+			c.err = err
+			c.mu.Unlock()
+			if c.notify(); err != nil && (!disk.Full(err) || !c.shortage.mayHelp) {
+				news = nil
+			} else if c.hasWork() {
+				continue
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-news:
+			c.settleLosses()
+		case <-ticker.C:
+			c.tick(ctx)
+		}
+	}
+}
+
+// tick finds the work that no change of the goal brings.
+func (c *Copy) tick(ctx context.Context) {
+	now := time.Now()
+	c.retry(func(l *lack) bool { return !now.Before(l.until) })
+	c.sweep()
+	c.settleErasures(ctx)
+	c.settleLosses()
+}
+
+// sweep looks at the next few of the copy's files, in case another program has changed them.
+func (c *Copy) sweep() {
+	c.lock()
+	begun := c.known
+	c.mu.Unlock()
+	if !begun {
+		return
+	}
+	root, err := os.OpenRoot(c.Folder)
+	if err == nil {
+		defer root.Close()
+	}
+	if err != nil || !c.record.isIn(root) {
+		c.lock()
+		c.whole = true
+		c.mu.Unlock()
+		return
+	}
+	if len(c.unswept) == 0 {
+		c.unswept = c.record.names()
+	}
+	some := c.unswept[:min(len(c.unswept), sweptAtOnce)]
+	c.unswept = c.unswept[len(some):]
+	p := &pass{Copy: c, root: root}
+	for _, name := range some {
+		was := c.record.get(name)
+		if was.Name == "" || c.wantAt(name).leave {
+			continue
+		}
+		stamp, err := p.stampOfKnown(path.Clean(name))
+		if err != nil || stamp.Type.IsDir() != was.IsFolder() || !was.IsFolder() && checksum(stamp) != was.stamp {
+			c.Recheck(name)
+		}
+	}
+}
+
+// Check fails unless the folder has a copy. A mount point without its disk has none.
+func (c *Copy) Check() error {
+	_, err := os.Stat(filepath.Join(c.Folder, ownFolder))
+	return err
+}
+
+// Has returns what has come from the site under a name. It never waits for the disk, and knows nothing before the record has been read.
+func (c *Copy) Has(name string) (filelist.Entry, bool) {
+	e := c.record.get(name).Entry
+	return e, e.Name != ""
+}
+
+// Open returns a file with a hash: the one at a name, or else at any other, or in the bin. The name may be empty.
+// It fails with fs.ErrNotExist if the copy has none.
+func (c *Copy) Open(name string, sum filelist.Sum) (*os.File, error) {
+	root, err := os.OpenRoot(c.Folder)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	if err := c.loadOnce(); err != nil {
+		return nil, err
+	}
+	for _, name := range append([]string{name}, c.record.namesOf(sum)...) {
+		if file := c.openRecorded(root, name, sum); file != nil {
+			return file, nil
+		}
+	}
+	if v := c.history.find(sum); v.Place != "" {
+		return disk.OpenIn(root, v.Place, os.O_RDONLY|syscall.O_NONBLOCK)
+	}
+	return nil, fs.ErrNotExist
+}
+
+// openRecorded returns nil unless a file has a hash. One whose stamp has changed is read to find out.
+func (c *Copy) openRecorded(root *os.Root, name string, sum filelist.Sum) *os.File {
+	c.record.naming.RLock()
+	was := c.record.get(name)
+	if was.Name == "" || was.IsFolder() || was.Sum != sum {
+		c.record.naming.RUnlock()
+		return nil
+	}
+	file, err := disk.OpenIn(root, name, os.O_RDONLY|syscall.O_NONBLOCK)
+	var stamp disk.Stamp
+	if err == nil {
+		stamp, err = disk.StampOf(file)
+	}
+	c.record.naming.RUnlock()
+	if err == nil && checksum(stamp) == was.stamp {
+		return file
+	}
+	if c.Recheck(name); err == nil {
+		if same, _ := pour(context.Background(), io.Discard, file, was.Entry); same {
+			return file
+		}
+	}
+	file.Close()
+	return nil
+}
+
+// Held returns the files and folders that the copy's record has, in the order of their names.
+func (c *Copy) Held() (held []filelist.Entry, _ error) {
+	if err := c.loadOnce(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range c.record.names() {
+		held = append(held, c.record.get(name).Entry)
+	}
+	return held, nil
 }

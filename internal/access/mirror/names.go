@@ -60,21 +60,28 @@ func (p *pass) enter(folder string) error {
 
 // nameCheck returns a judge of whether each name in turn can be given to a file here.
 func (p *pass) nameCheck() func(string) error {
-	_, exact := p.root.Lstat(strings.ToUpper(p.own(recordFile)))
-	seen, refused := map[string]bool{}, map[string]error{}
+	_, exact := p.root.Lstat(strings.ToUpper(p.record.name))
+	if exact == nil && p.owners == nil {
+		p.owners = map[string]string{}
+		for _, name := range p.record.names() {
+			p.owners[spelling.Fold(path.Clean(name))] = name
+		}
+	}
+	refused := map[string]error{}
 	return func(name string) (err error) {
-		name = strings.TrimSuffix(name, "/")
-		if err = refused[path.Dir(name)]; !filepath.IsLocal(name) || runtime.GOOS == "windows" && strings.ContainsAny(name, `\:`) {
+		bare := strings.TrimSuffix(name, "/")
+		if err = refused[path.Dir(bare)]; !filepath.IsLocal(bare) || runtime.GOOS == "windows" && strings.ContainsAny(bare, `\:`) {
 			err = errBadName
 		} else if err == nil && exact == nil {
-			folded := spelling.Fold(name)
-			if seen[folded] {
+			folded := spelling.Fold(bare)
+			if owner := p.owners[folded]; owner != "" && owner != name && !p.aimed.at(owner).gone {
 				err = errSameName
+			} else {
+				p.owners[folded] = name
 			}
-			seen[folded] = true
 		}
 		if err != nil {
-			refused[name] = err
+			refused[bare] = err
 		}
 		return err
 	}
@@ -96,22 +103,20 @@ func (p *pass) listedPath(name string) string {
 	return listed
 }
 
-// unlisted returns what came from the site and is no longer listed, each folder after its content.
-func (p *pass) unlisted() []copied {
-	held := slices.DeleteFunc(p.record.all(), func(c copied) bool { return p.list.find(c.Name).Name != "" })
-	slices.SortFunc(held, func(a, b copied) int { return strings.Compare(b.Name, a.Name) })
-	return held
-}
-
 // respell follows a change of name that this disk takes for none. The old name would else be dropped, and the file with it.
-func (p *pass) respell() error {
-	held := p.unlisted()
+func (p *pass) respell(live, gone []want) error {
+	var held []copied
+	for _, w := range gone {
+		if was := p.record.get(w.Name); was.Name != "" {
+			held = append(held, was)
+		}
+	}
 	if len(held) == 0 {
 		return nil
 	}
 	twins := map[string]string{}
-	for _, e := range slices.Backward(p.list.entries) { // nameCheck takes the first
-		twins[spelling.Fold(e.Name)] = e.Name
+	for _, w := range slices.Backward(live) { // nameCheck takes the first
+		twins[spelling.Fold(w.Name)] = w.Name
 	}
 	held = slices.DeleteFunc(held, func(c copied) bool {
 		twin := twins[spelling.Fold(c.Name)]
@@ -130,11 +135,14 @@ func (p *pass) respell() error {
 			}
 		}
 		if p.record.get(e.Name).Name == "" {
-			if err := p.record.doubt(e); err != nil {
+			if err := p.record.doubt(e, p.aimed.at(e.Name).since); err != nil {
 				return err
 			}
 		}
-		p.record.forget(c.Name)
+		p.ended(c, Version{Until: p.aimed.at(c.Name).since, End: Deleted})
+		if err := p.record.forget(c.Name); err != nil {
+			return err
+		}
 	}
 	if len(held) > 0 {
 		p.spellings = spelling.Index{}
@@ -146,10 +154,11 @@ func (p *pass) respell() error {
 // So it goes by way of ChangedFolder, where it is safe and the member is told of it if the second step never comes.
 func (p *pass) rename(from, to string) error {
 	p.touched[path.Dir(to)] = true
-	if err := p.root.MkdirAll(ChangedFolder, 0o777); err != nil {
+	place, err := p.usePlace(path.Dir(to))
+	if err = cmp.Or(err, p.root.MkdirAll(place+ChangedFolder, 0o777)); err != nil {
 		return err
 	}
-	between := ChangedFolder + "/renaming-" + rand.Text() + "/" + path.Base(to)
+	between := place + ChangedFolder + "/renaming-" + rand.Text() + "/" + path.Base(to)
 	if err := p.root.Mkdir(path.Dir(between), 0o777); err != nil {
 		return err
 	}
@@ -157,7 +166,7 @@ func (p *pass) rename(from, to string) error {
 	if err := p.root.Rename(from, between); err != nil {
 		return err
 	}
-	err := p.root.Rename(between, to)
+	err = p.root.Rename(between, to)
 	// The system may still remember the folder under its new name. Making that name has it ask the disk.
 	if errors.Is(err, fs.ErrExist) && p.root.Mkdir(to, 0o777) == nil {
 		err = cmp.Or(p.root.Remove(to), p.root.Rename(between, to))
@@ -168,64 +177,53 @@ func (p *pass) rename(from, to string) error {
 	return err
 }
 
-// move gives the files that the site has renamed their new names, which takes neither room nor a fetch. It returns what is still wanted.
-func (p *pass) move(ctx context.Context, folders []filelist.Entry, wanted []*content) []*content {
-	leaving := map[filelist.Entry][]string{}
-	for _, c := range p.unlisted() {
-		if !c.IsFolder() {
-			leaving[contentKey(c.Entry)] = append(leaving[contentKey(c.Entry)], c.Name)
+// move gives files that lie ready their names, which takes neither room nor a fetch. It returns those that are still wanted.
+// They are the files that the site has renamed, also if the old name has gone to the bin meanwhile, and those that have come whole.
+func (p *pass) move(ctx context.Context, folders, files, gone []want, round map[string]*lack) []want {
+	leaving := map[filelist.Entry][]want{}
+	for _, w := range gone {
+		if was := p.record.get(w.Name); p.Delete && p.found == nil && was.Name != "" && !was.IsFolder() {
+			leaving[contentKey(was.Entry)] = append(leaving[contentKey(was.Entry)], w)
 		}
 	}
-	if len(leaving) == 0 {
-		return wanted
-	}
-	for _, e := range folders {
-		if _, err := p.stampAt(path.Clean(e.Name)); errors.Is(err, fs.ErrNotExist) {
-			_ = p.makeFolder(e) // it is tried again once the way is clear
+	for _, w := range folders {
+		if _, err := p.stampAt(path.Clean(w.Name)); errors.Is(err, fs.ErrNotExist) {
+			_ = p.makeFolder(ctx, w) // it is tried again once the way is clear
 		}
 	}
-	return slices.DeleteFunc(wanted, func(c *content) bool {
-		key := contentKey(c.Entry)
-		c.names = slices.DeleteFunc(c.names, func(e filelist.Entry) bool {
-			if there, _ := p.stampAt(e.Name); len(leaving[key]) == 0 || there.Type.IsDir() || p.enter(path.Dir(e.Name)) != nil {
-				return false
-			}
-			from := leaving[key][0]
-			leaving[key] = leaving[key][1:]
-			verified, _ := p.expendable(ctx, from)
-			if now, err := p.stampAt(from); err != nil || now != verified || p.install(ctx, from, e) != nil {
-				return false
-			}
-			p.touched[path.Dir(from)] = true
-			p.record.forget(from)
-			p.backlog.paid(e.Name)
-			return true
-		})
-		if len(c.names) > 0 {
-			c.Entry = c.names[0]
+	return slices.DeleteFunc(files, func(w want) bool {
+		key, binned := contentKey(w.Entry), p.history.find(w.Sum)
+		var old want
+		from := p.arrived[key]
+		if len(leaving[key]) > 0 {
+			old, leaving[key] = leaving[key][0], leaving[key][1:]
+			from = old.Name
+		} else if from == "" && p.Delete && binned.End == Deleted && binned.Name != w.Name {
+			from = binned.Place
 		}
-		return len(c.names) == 0
+		if from == "" || !p.moveTo(ctx, from, w) {
+			return false
+		}
+		if old.Name != "" {
+			p.ended(p.record.get(from), Version{Until: old.since, End: Deleted})
+			p.outcome(from, round[from], p.record.forget(from))
+		}
+		p.outcome(w.Name, round[w.Name], nil)
+		return true
 	})
 }
 
-// mayBeRenamed returns a judge of whether a dropped file may be one that the site lists under a new name, but has yet to hash.
-// Such a file stays until the hash is known.
-func (p *pass) mayBeRenamed() func(filelist.Entry) bool {
-	sizes := map[int64]bool{}
-	for _, e := range p.list.entries {
-		if e.Pending() && p.record.get(e.Name).Size != e.Size {
-			sizes[e.Size] = true
-		}
+// moveTo reports whether a file has the wanted content, and has taken its name.
+func (p *pass) moveTo(ctx context.Context, from string, w want) bool {
+	before, err := p.stampAt(from)
+	if there, _ := p.stampAt(w.Name); err != nil || there.Type.IsDir() || p.enter(path.Dir(w.Name)) != nil || p.placeOf(path.Dir(from)) != p.placeOf(path.Dir(w.Name)) {
+		return false
 	}
-	return func(e filelist.Entry) bool {
-		if e.IsFolder() || !sizes[e.Size] || p.list.find(e.Name+"/").Name != "" {
-			return false
-		}
-		for folder := path.Dir(e.Name); folder != "."; folder = path.Dir(folder) {
-			if p.list.find(folder).Name != "" { // a file is to have that name
-				return false
-			}
-		}
-		return true
+	same, _ := p.holds(ctx, from, w.Entry)
+	if now, _ := p.stampAt(from); !same || now != before || p.install(ctx, from, w, disk.Stamp{}) != nil {
+		return false
 	}
+	p.touched[path.Dir(from)] = true
+	p.meter.allFiles.Add(1)
+	return true
 }

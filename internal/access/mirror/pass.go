@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -19,286 +18,499 @@ import (
 	"lanternwick.org/wick/internal/disk"
 )
 
-var (
-	errBadName        = errors.New("this system cannot have such a name")
-	errSameName       = errors.New("this disk takes its name for another that the site lists")
-	errNotServed      = errors.New("the site lists it, but does not send it")
-	errSiteCannotRead = errors.New("the site cannot read it from its disk")
-	errMismatch       = errors.New("what the site sends does not match its list; the file may be changing")
-)
+var errMoved = errors.New("the copy's folder has been moved or emptied")
 
-// A pass brings the copy in line with one list.
-type pass struct {
-	*Mirror
-	list     *listing
-	result   *Result
-	verify   bool // the copy has yet to be read again
-	backlog  *backlog
-	compared func(*listing)        // may be nil
-	isEdit   func(disk.Stamp) bool // nil unless edits stay in their places
+// A Result says what a copy holds, and what was done to it.
+type Result struct {
+	Files int   // that the site lists
+	Bytes int64 // their sizes together
+	Ahead bool  // the holders that answered have older files, so the copy kept to its last list
 
-	root      *os.Root
-	spellings spelling.Index
-	entered   sync.Map        // the names that are known to be real folders
-	touched   map[string]bool // directories whose names have changed
-	aside     string          // where this pass sets files aside
-	batch     string          // where it puts them in the bin
-	fetching  atomic.Bool
-	gained    atomic.Bool
-	adopted   func() error     // calls adopt once
-	restless  bool             // no version of such a file has come yet
-	changing  []filelist.Entry // the restless files
-
-	reckon        bool  // the disk has lately been full
-	overflow      error // of the write that found it so, if that was since the last pass began
-	leftOut       bool  // a file would not fit
-	roomMayHelp   bool
-	fetchedBefore int
-
-	mu       sync.Mutex
-	strikes  map[string]strike
-	failed   FilesError
-	tryAgain bool // a file failed that has tries left
+	Fetched  int      // files that were written
+	Received int64    // bytes of them that came from the site
+	Removed  int      // files that the site has dropped, and that went to the bin
+	Replaced int      // files whose earlier version went to the bin
+	Erased   int      // files that left the bin early, because the disk needed the room
+	Dropped  []string // files that the site does not have, and that were kept
+	Damaged  []string // those of them that Verify has found damaged, and that nothing can repair
+	SetAside []string // where files that had been changed in the copy now lie, from the copy's top
 }
 
-func (p *pass) run(ctx context.Context, conn *connection) (err error) {
-	if conn != nil {
-		defer conn.Close()
-	}
-	p.touched, p.failed, p.adopted = map[string]bool{}, FilesError{}, sync.OnceValue(p.adopt)
-	p.fetchedBefore = p.result.Fetched
+// A pass has the folder open, and lasts until nothing is left to compare or on its way.
+// One goroutine changes all names. Others fetch, read and sync contents, and hand them back to it.
+type pass struct {
+	*Copy
+	result      *Result
+	lasting     bool                      // the goal may change meanwhile, and failed names are tried again after a rest
+	list        *listing                  // is set if the goal is a site's list
+	fromHistory bool                      // files are asked of a follower's history
+	lent        *connection               // is used before any other is dialled
+	arrived     map[filelist.Entry]string // contents that lie ready, by their keys
+	// before is called once, before any name changes.
+	before func(*os.Root) error
+	// verify has every file read again.
+	verify bool
+	// found is set if the folder is the member's own. It has the stamp of each file when it was found to differ, and such a file goes to the bin.
+	found map[string]disk.Stamp
+
+	finishing func(*content) // has a whole content verified
+	root      *os.Root
+	spellings spelling.Index
+	entered   sync.Map          // the names that are known to be real folders
+	places    map[string]string // of folders
+	used      map[string]bool   // the places that are ready
+	touched   map[string]bool   // directories whose names have changed
+	aside     map[string]string // for each place, where files are set aside
+	batch     map[string]string // and where they are put in the bin
+	batchTime time.Time
+	rounds    int
+	asked     time.Time // when it began to fetch
+
+	aimed    goal
+	contents map[contentID]*content
+	coming   map[string]*content // by name
+	settled  map[string]*lack    // names that are right once the disk has been synced
+	transfer transfer
+	finished inbox
+	workers  workers
+
+	reckon   bool  // the disk has lately been full
+	overflow error // of the write that found it so, if that was since the last pass began
+	leftOut  bool  // a file would not fit
+}
+
+func (p *pass) run(ctx context.Context) (err error) {
+	p.places, p.touched, p.aside, p.batch = map[string]string{}, map[string]bool{}, map[string]string{}, map[string]string{}
+	p.contents, p.coming, p.settled = map[contentID]*content{}, map[string]*content{}, map[string]*lack{}
+	p.used, p.asked = map[string]bool{}, time.Now()
+	p.finished.ready = make(chan struct{}, 1)
 	p.reckon, p.overflow = p.shortage.begin()
+	fetched, received := p.result.Fetched, p.meter.received.Load()
 	defer func() {
+		if p.lent != nil {
+			p.lent.Close()
+		}
 		p.shortage.note(err)
-		p.roomMayHelp = p.shortage.end(p)
+		p.shortage.end(p.overflow != nil, p.leftOut, p.result.Fetched > fetched)
+		p.result.Received += p.meter.received.Load() - received
 	}()
 	release, err := p.open()
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if failed := release(); err == nil {
-			err = failed
-		}
-	}()
-	wanted, err := p.compare(ctx)
+	for _, counter := range []interface{ Store(int64) }{&p.meter.files, &p.meter.allFiles, &p.meter.bytes, &p.meter.allBytes} {
+		counter.Store(0)
+	}
+	working, stop := context.WithCancel(ctx)
+	p.finishing = func(c *content) { p.workers.add(c, func() { p.finish(working, c) }) }
+	err = p.work(working)
+	stop()
+	p.workers.Wait()
 	if err == nil {
-		if p.reckon {
-			wanted = p.fit(wanted)
-		}
-		if p.compared != nil {
-			p.compared(p.list)
-		}
-		err = p.fetch(ctx, wanted, conn)
-		p.sumUp()
+		err = cmp.Or(p.adopted(), p.tidy())
 	}
-	if p.batch != "" {
-		p.keepSlack()
+	if err = cmp.Or(err, p.flush()); err != nil {
+		p.giveBack()
 	}
-	switch {
-	case ctx.Err() != nil:
-		return context.Cause(ctx)
-	case err != nil:
-		return err
-	case len(p.failed) > 0:
-		return p.failed
-	case p.meter.pending.Load() > 0:
-		return ErrPending
-	case p.restless:
-		return ErrChanging
-	}
-	if p.Mends != nil && strings.Trim(p.Within, "/") == "" {
-		p.result.Unlisted = p.strays()
-	}
-	return p.adopted()
+	return cmp.Or(context.Cause(ctx), err, release())
 }
 
-// sumUp says how new the copy is.
-func (p *pass) sumUp() {
-	r := p.result
-	asOf, exactly := p.backlog.asOf()
-	r.AsOf, r.Edition, r.Exact = asOf.asked, asOf.edition, exactly
-}
-
-// mayYetFinish reports whether another pass could do more than this one.
-func (p *pass) mayYetFinish(err error) bool {
-	_, partly := errors.AsType[FilesError](err)
-	return err != nil && p.roomMayHelp || isBroken(err) || errors.Is(err, ErrPending) || errors.Is(err, ErrChanging) || partly && (p.tryAgain || p.restless || p.meter.pending.Load() > 0)
-}
-
-// fail notes that an entry was not copied. Only what the site did wrong is tried again at once.
-// A follower soon tries again after a fault of its own disk, and less often each time.
-func (p *pass) fail(e filelist.Entry, err error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	before := p.strikes[e.Name]
-	s := strike{e.Sum, before.count + 1, time.Now(), strikesLast, err, p.list.faulty || errors.Is(err, errSiteCannotRead)}
-	if !errors.Is(err, errNotServed) && !errors.Is(err, errMismatch) {
-		s.count, s.rest = maxStrikes, min(max(2*before.rest, cmp.Or(p.poll, defaultPoll)), strikesLast)
-	}
-	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
-		s.err = pathErr.Err // its path is the site's text, and not fit for a terminal
-	} else if linkErr, ok := errors.AsType[*os.LinkError](err); ok {
-		s.err = linkErr.Err
-	}
-	if p.failed[e.Name] = s.err; !p.shortage.note(err) {
-		p.strikes[e.Name], p.tryAgain = s, p.tryAgain || s.count < maxStrikes
-	}
-}
-
-// compare does all that needs no fetching, and returns the contents that are still wanted.
-func (p *pass) compare(ctx context.Context) ([]*content, error) {
-	p.sight(p.list)
+func (p *pass) work(ctx context.Context) error {
 	if p.verify {
 		if err := p.findDamage(ctx); err != nil {
-			return nil, err
+			return err
 		}
 		p.verify = false
 	}
-	if err := p.respell(); err != nil {
-		return nil, err
+	var ticks <-chan time.Time
+	if p.lasting {
+		ticker := time.NewTicker(p.shortestRest())
+		defer ticker.Stop()
+		ticks = ticker.C
 	}
-	if err := p.land(ctx); err != nil {
-		return nil, err
-	}
-	folders, wanted, err := p.differences(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if p.Delete && len(wanted) > 0 {
-		wanted = p.move(ctx, folders, wanted)
-	}
-	if err := p.gather(ctx, wanted, p.record.all()); err != nil {
-		return nil, err
-	}
-	if err := p.drop(ctx); err != nil {
-		return nil, err
-	}
-	for _, e := range folders {
-		if err := p.makeFolder(e); err != nil {
-			p.fail(e, err)
+	for {
+		if err := p.compare(ctx, p.takeDirty()); err != nil {
+			return err
+		}
+		for _, c := range p.finished.take() {
+			if err := cmp.Or(ctx.Err(), p.conclude(ctx, c)); err != nil {
+				return err
+			}
+		}
+		if err := cmp.Or(p.flush(), p.shortage.overflow); err != nil {
+			return err // after a full disk, the next pass makes room
+		}
+		if p.record.outdated() { // a pass may last for ever
+			if err := p.reopenRecord(p.root); err != nil {
+				return err
+			}
+		}
+		if p.hasWork() {
+			continue
+		} else if len(p.contents) == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-p.finished.ready:
+		case <-p.woken:
+		case <-ticks:
+			if !p.isInPlace() {
+				return errMoved
+			}
+			p.tick(ctx)
 		}
 	}
-	return wanted, nil
+}
+
+// isInPlace reports whether the open folder still has the copy's path and its record.
+func (p *pass) isInPlace() bool {
+	open, _ := p.root.Stat(".")
+	named, _ := os.Stat(p.Folder)
+	return open != nil && named != nil && os.SameFile(open, named) && p.record.isIn(p.root)
+}
+
+// giveBack leaves to the next pass whatever this one had not finished.
+func (p *pass) giveBack() {
+	p.lock()
+	defer p.mu.Unlock()
+	for name, l := range p.lacks {
+		if l.until.IsZero() || disk.Full(l.err) {
+			p.dirty[name] = true
+		}
+	}
+}
+
+// takeDirty returns the names to compare, each with its lack, and makes the present goal the pass's.
+func (p *pass) takeDirty() map[string]*lack {
+	p.lock()
+	whole, aimed, sources := p.whole, p.goal, p.sources
+	p.mu.Unlock()
+	p.transfer.keepOnly(sources)
+	var all []string
+	if whole {
+		all = slices.AppendSeq(p.record.names(), aimed.names())
+	}
+	p.lock()
+	defer p.mu.Unlock()
+	if whole {
+		p.whole, p.known = false, true
+	}
+	for _, name := range all {
+		p.dirty[name] = true
+	}
+	p.aimed = p.goal
+	round := make(map[string]*lack, len(p.dirty))
+	for name, l := range p.lacks {
+		if len(p.dirty) == 0 || !p.lasting {
+			break
+		} else if errors.Is(l.err, errSameName) { // the other may have gone
+			p.dirty[name] = true
+		}
+	}
+	for name := range p.dirty {
+		if p.lacks[name] == nil {
+			p.lacks[name] = &lack{}
+		}
+		round[name] = p.lacks[name]
+		round[name].until = time.Time{}
+	}
+	p.dirty = map[string]bool{}
+	return round
+}
+
+// related returns the names of a round in order, with the folders on their way and whatever might have those names in their place.
+func (p *pass) related(round map[string]*lack) []string {
+	all := make(map[string]bool, len(round))
+	for name := range round {
+		all[name] = true
+		for bare := strings.TrimSuffix(name, "/"); bare != "."; bare = path.Dir(bare) {
+			seen := all[bare+"/"] && bare+"/" != name
+			for _, other := range []string{bare, bare + "/"} {
+				if other != name && !all[other] && (p.record.get(other).Name != "" && p.Delete || p.aimed.at(other).live()) {
+					all[other] = true
+				}
+			}
+			if seen {
+				break
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(all))
+}
+
+// compare does all for some names that needs no fetching, and sets out to get the contents that are still wanted.
+func (p *pass) compare(ctx context.Context, round map[string]*lack) error {
+	if len(round) == 0 {
+		return nil
+	}
+	p.rounds++
+	p.entered.Clear()
+	clear(p.places)
+	var live, gone []want
+	for _, name := range p.related(round) {
+		if round[name] == nil {
+			round[name] = p.lackAt(name)
+		}
+		switch w := p.aimed.at(name); {
+		case w.gone:
+			p.detach(name)
+			gone = append(gone, w)
+		case w.leave:
+			p.settled[name] = round[name]
+		default:
+			live = append(live, w)
+		}
+	}
+	slices.Reverse(gone) // each folder after its content
+	if err := p.respell(live, gone); err != nil {
+		return err
+	}
+	folders, files, err := p.differences(ctx, live, round)
+	if err != nil {
+		return err
+	}
+	files = p.move(ctx, folders, files, gone, round)
+	p.drop(ctx, gone, round)
+	for _, w := range folders {
+		p.outcome(w.Name, round[w.Name], p.makeFolder(ctx, w))
+	}
+	p.asked = time.Now()
+	return cmp.Or(ctx.Err(), p.fetch(ctx, files, round))
+}
+
+func (p *pass) lackAt(name string) *lack {
+	p.lock()
+	defer p.mu.Unlock()
+	if p.dirty[name] || p.lacks[name] == nil { // a later round answers for the real one
+		return &lack{}
+	}
+	return p.lacks[name]
+}
+
+// differences returns the folders to make sure of, and the files that the copy lacks.
+func (p *pass) differences(ctx context.Context, live []want, round map[string]*lack) (folders, files []want, _ error) {
+	unfit := p.nameCheck()
+	for _, w := range live {
+		if ctx.Err() != nil {
+			return nil, nil, ctx.Err()
+		}
+		err := unfit(w.Name)
+		if err == nil && w.IsFolder() {
+			folders = append(folders, w)
+			continue
+		}
+		var has bool
+		if err == nil {
+			has, err = p.inStep(ctx, w)
+		}
+		switch c := p.coming[w.Name]; {
+		case has || err != nil:
+			p.detach(w.Name)
+			p.outcome(w.Name, round[w.Name], err)
+		case c != nil && c.missing.Load() <= w.Size+partSize:
+			// A version that is on its way is finished first, or a file that keeps changing would never arrive.
+		case w.Pending():
+			p.detach(w.Name)
+			p.wait(round[w.Name])
+		default:
+			p.detach(w.Name)
+			files = append(files, w)
+		}
+	}
+	return folders, files, nil
+}
+
+// inStep reports whether the copy has a file as it is wanted, whoever put it there. It fails if the name leads to another.
+func (p *pass) inStep(ctx context.Context, w want) (bool, error) {
+	stamp, err := p.stampAt(w.Name)
+	if errors.Is(err, spelling.ErrAlias) {
+		return false, err
+	} else if p.found != nil {
+		p.found[w.Name] = stamp
+	}
+	if err != nil || w.Pending() || !stamp.Type.IsRegular() {
+		return false, nil //nolint:nilerr // the attempt to write it tells
+	}
+	was := p.record.get(w.Name)
+	if was.Name != "" && was.stamp == checksum(stamp) && p.found == nil {
+		return was.Entry == w.Entry, nil
+	}
+	if same, _ := p.holds(ctx, w.Name, w.Entry); !same { // what cannot be read is set aside
+		return false, nil
+	}
+	since := w.since
+	if was.Entry == w.Entry {
+		since = was.since
+	}
+	return p.record.put(w.Entry, since, func() (disk.Stamp, error) { return stamp, nil }) == nil, nil
 }
 
 // findDamage reads each file that the record vouches for, and has the record stop vouching for a damaged one.
-// That outlasts the pass, so the file is repaired by whichever list can do it. All other files are read by inStep.
+// That outlasts the pass, so the file is repaired by whichever goal can do it. All other files are read by inStep.
 func (p *pass) findDamage(ctx context.Context) error {
-	held := p.record.all()
-	slices.SortFunc(held, func(a, b copied) int { return cmp.Compare(a.Name, b.Name) })
-	for _, c := range held {
-		stamp, err := p.stampAt(path.Clean(c.Name))
+	for _, name := range p.record.names() {
+		c := p.record.get(name)
+		stamp, err := p.stampAt(path.Clean(name))
 		if edited := err == nil && checksum(stamp) != c.stamp && c.stamp != checksum(disk.Stamp{}); edited || c.IsFolder() || disk.Absent(err) {
 			continue
 		}
-		if same, _ := p.holds(ctx, c.Name, c.Entry); ctx.Err() != nil {
+		if same, _ := p.holds(ctx, name, c.Entry); ctx.Err() != nil {
 			return ctx.Err()
 		} else if same {
 			continue
 		}
-		if err := p.record.doubt(c.Entry); err != nil {
+		if err := p.record.doubt(c.Entry, c.since); err != nil {
 			return err
 		}
-		if !p.Delete && p.list.find(c.Name).Name == "" {
-			p.result.Damaged = append(p.result.Damaged, c.Name)
+		if !p.Delete && p.wantAt(name).gone {
+			p.result.Damaged = append(p.result.Damaged, name)
 		}
 	}
 	return nil
 }
 
-func (p *pass) differences(ctx context.Context) (folders []filelist.Entry, wanted []*content, _ error) {
-	p.result.Files, p.result.Bytes, p.result.Tag = 0, 0, p.list.tag
-	bySum, unfit, pending := map[filelist.Entry]*content{}, p.nameCheck(), 0
-	lacking, faithful := map[string]bool{}, map[string]bool{}
-	for _, e := range p.list.entries {
-		if ctx.Err() != nil {
-			return nil, nil, ctx.Err()
-		}
-		if !e.IsFolder() {
-			p.result.Files, p.result.Bytes = p.result.Files+1, p.result.Bytes+e.Size
-		}
-		err := unfit(e.Name)
-		if err == nil && p.leavesLink(e, faithful) {
+// drop deals with the names that the site does not have.
+func (p *pass) drop(ctx context.Context, gone []want, round map[string]*lack) {
+	census := sync.OnceValue(p.census)
+	for _, w := range gone {
+		was := p.record.get(w.Name)
+		if was.Name == "" && p.found == nil {
+			p.settled[w.Name] = round[w.Name]
 			continue
 		}
-		if err == nil && e.IsFolder() {
-			folders = append(folders, e)
-			continue
-		} else if err == nil {
-			var has bool
-			if has, err = p.inStep(ctx, e); has {
-				continue
-			}
-		}
-		lacking[e.Name] = true
-		switch restless, landed := p.backlog.owe(e, p.list.mark, cmp.Or(p.poll, defaultPoll)); {
-		case err != nil:
-			p.fail(e, err)
-		case e.Pending() && p.list.stuck:
-			p.failed[e.Name] = errSiteCannotRead
-		case restless:
-			p.restless, p.changing = p.restless || !landed, append(p.changing, e)
-		case e.Pending():
-			pending++
-		case p.strikes[e.Name].count >= maxStrikes:
-			p.failed[e.Name] = p.strikes[e.Name].err
-		default:
-			key := contentKey(e)
-			if bySum[key] == nil {
-				bySum[key] = &content{Entry: e}
-				wanted = append(wanted, bySum[key])
-			}
-			bySum[key].names = append(bySum[key].names, e)
-		}
-	}
-	p.backlog.compared(p.list, lacking)
-	p.meter.pending.Store(int64(pending))
-	// Small files come first, in the list's order, so that a large one holds up no page.
-	slices.SortStableFunc(wanted, func(a, b *content) int { return cmp.Compare(a.parts(), b.parts()) })
-	return folders, wanted, nil
-}
-
-// inStep reports whether the copy has a file as it is listed, whoever put it there. It fails if the name leads to another.
-func (p *pass) inStep(ctx context.Context, e filelist.Entry) (bool, error) {
-	stamp, err := p.stampAt(e.Name)
-	if errors.Is(err, spelling.ErrAlias) {
-		return false, err
-	} else if err != nil || e.Pending() || !stamp.Type.IsRegular() {
-		return false, nil //nolint:nilerr // the attempt to write it tells
-	}
-	if p.result.Edits[e.Name] != "" {
-		return true, nil
-	}
-	was := p.record.get(e.Name)
-	if was.Name != "" && was.stamp == checksum(stamp) {
-		return was.Entry == e, nil
-	}
-	same, _ := p.holds(ctx, e.Name, e) // what cannot be read is set aside
-	return same && p.record.put(e, func() (disk.Stamp, error) { return stamp, nil }) == nil, nil
-}
-
-// drop deals with what came from the site and is no longer listed.
-func (p *pass) drop(ctx context.Context) error {
-	p.result.Dropped = nil
-	mayBeRenamed, stays := p.mayBeRenamed(), map[string]bool{}
-	for _, c := range p.unlisted() {
-		name := path.Clean(c.Name)
-		stamp, err := p.stampAt(name)
+		stamp, err := p.stampAt(path.Clean(w.Name))
 		switch {
-		case disk.Absent(err) || errors.Is(err, spelling.ErrAlias) || err == nil && stamp.Type.IsDir() != c.IsFolder():
-			p.record.forget(c.Name)
-		case p.Delete && (stays[name] || mayBeRenamed(c.Entry)):
-			stays[path.Dir(name)] = true
+		case disk.Absent(err) || errors.Is(err, spelling.ErrAlias) || err == nil && stamp.Type.IsDir() != w.IsFolder():
+			p.ended(was, Version{Until: w.since, End: Deleted})
+			err = p.record.forget(w.Name)
 		case p.Delete:
-			if err := p.remove(ctx, c.Entry); err != nil {
-				return fmt.Errorf("cannot remove %q: %w", c.Name, cmp.Or(errors.Unwrap(err), err))
+			if p.found != nil {
+				p.found[w.Name] = stamp
 			}
-			p.record.forget(c.Name)
-		case !c.IsFolder():
-			p.result.Dropped = append(p.result.Dropped, c.Name)
+			if err = p.remove(ctx, w, census()[p.sitePlace(w.Name)]); err == nil {
+				err = p.record.forget(w.Name)
+			}
+		}
+		p.outcome(w.Name, round[w.Name], err)
+	}
+}
+
+// outcome notes that a name is as it is wanted, or why it is not.
+func (p *pass) outcome(name string, l *lack, err error) {
+	if err == nil {
+		p.settled[name] = l
+		return
+	}
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok && !isBroken(err) {
+		err = pathErr.Err // its path is the site's text, and not fit for a terminal
+	} else if linkErr, ok := errors.AsType[*os.LinkError](err); ok {
+		err = linkErr.Err
+	}
+	if !errors.Is(err, errNoRoom) {
+		p.shortage.note(err)
+	}
+	p.lock()
+	defer p.mu.Unlock()
+	if p.lacks[name] == nil {
+		p.lacks[name] = l
+	}
+	l.err, l.rest = err, min(max(2*l.rest, p.shortestRest()), longestRest)
+	if disk.Full(err) { // another program may make room at any time
+		l.rest = p.shortestRest()
+	} else if !isBroken(err) {
+		l.tries++
+	}
+	l.until = time.Now().Add(l.rest)
+}
+
+// wait leaves a name lacking until the goal has its hash.
+func (p *pass) wait(l *lack) {
+	p.lock()
+	defer p.mu.Unlock()
+	l.err = nil
+}
+
+// flush makes the changes of names durable, and only then counts them as done.
+func (p *pass) flush() error {
+	if len(p.batch) > 0 && len(p.touched) > 0 {
+		p.keepSlack()
+	}
+	if time.Since(p.batchTime) > time.Minute {
+		clear(p.batch)
+	}
+	if err := cmp.Or(p.writeHistory(), p.syncNames(), p.record.sync()); err != nil || len(p.settled) == 0 {
+		return err
+	}
+	p.lock()
+	for name, l := range p.settled {
+		if p.lacks[name] == l && !p.dirty[name] {
+			delete(p.lacks, name)
 		}
 	}
-	slices.Reverse(p.result.Dropped)
+	if len(p.lacks) == 0 {
+		p.lacks = map[string]*lack{} // a map never gives its memory back
+	}
+	p.err = nil
+	p.mu.Unlock()
+	p.settled = map[string]*lack{}
+	p.notify()
 	return nil
+}
+
+// workers run tasks, a few at a time. Those for large files hold up none for small ones.
+type workers struct {
+	sync.WaitGroup
+	mu    sync.Mutex
+	pools [2]struct {
+		tasks   []func()
+		running int
+	}
+}
+
+func (w *workers) add(c *content, task func()) {
+	pool, most := &w.pools[0], 32 // which sync files together, as a disk does in one go
+	if c.large() {
+		pool, most = &w.pools[1], 8
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if pool.tasks = append(pool.tasks, task); pool.running == most {
+		return
+	}
+	pool.running++
+	w.Go(func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for len(pool.tasks) > 0 {
+			task := pool.tasks[0]
+			pool.tasks = pool.tasks[1:]
+			w.mu.Unlock()
+			task()
+			w.mu.Lock()
+		}
+		pool.running--
+	})
+}
+
+// An inbox takes contents back to the pass's own goroutine.
+type inbox struct {
+	mu       sync.Mutex
+	contents []*content
+	ready    chan struct{}
+}
+
+func (i *inbox) put(c *content) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.contents = append(i.contents, c)
+	raise(i.ready)
+}
+
+func (i *inbox) take() (contents []*content) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	contents, i.contents = i.contents, nil
+	return contents
 }

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -16,34 +17,68 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/disk"
 )
 
-// The mirror's own files lie in a hidden folder of the copy, which no list can name and no router serves.
+// The copy's own files lie in a hidden folder, which no list can name and no router serves.
 const (
 	ownFolder = filelist.MirrorFolder
 	// ChangedFolder is where files that were changed in the copy are moved to.
 	ChangedFolder = ownFolder + "/changed"
 	// BinFolder is where the site's files are kept for a while once it has dropped or replaced them.
-	BinFolder   = ownFolder + "/bin"
-	partsFolder = ownFolder + "/parts"
-	wholeFolder = ownFolder + "/whole"
-	listFile    = ownFolder + "/list"
-	recordFile  = ownFolder + "/record"
-	lockFile    = ownFolder + "/lock"
+	BinFolder     = ownFolder + "/bin"
+	historyFolder = ownFolder + "/history"
+	partsFolder   = ownFolder + "/parts"
+	wholeFolder   = ownFolder + "/whole"
+	listFile      = ownFolder + "/list"
+	recordFile    = ownFolder + "/record"
+	placesFile    = ownFolder + "/places"
+	lockFile      = ownFolder + "/lock"
 
-	recordHeading = "wick-mirror 1 "
+	// Version 1 of the record lacks the moments, and the lines that forget a name. The kept list still has its heading.
+	firstHeading  = "wick-mirror 1 "
+	recordHeading = "wick-mirror 2 "
+	forgotten     = "gone"
 )
 
 // A copied file or folder is one that came from the site.
 type copied struct {
 	filelist.Entry
 	stamp uint64 // a checksum of what the file system said of it then
+	since Moment
 }
 
-func (c copied) line() string { return fmt.Sprintf("%x %s\n", c.stamp, c.Entry) }
+func (c copied) line() string { return fmt.Sprintf("%x@%s %s\n", c.stamp, c.since, c.Entry) }
+
+func (m Moment) String() string {
+	if m.Stamp.Count == 0 {
+		return strconv.FormatInt(m.Time, 10)
+	}
+	return fmt.Sprintf("%d:%x:%d", m.Time, m.Stamp.Run, m.Stamp.Count)
+}
+
+// parseMoment leaves unknown whatever it cannot read.
+func parseMoment(text string) (m Moment) {
+	fields := strings.Split(text, ":")
+	m.Time, _ = strconv.ParseInt(fields[0], 10, 64)
+	if len(fields) == 3 {
+		run, _ := hex.DecodeString(fields[1])
+		copy(m.Stamp.Run[:], run)
+		m.Stamp.Count, _ = strconv.ParseUint(fields[2], 10, 64)
+	}
+	return m
+}
+
+// orNow gives an unknown time that of this machine.
+func (m Moment) orNow() Moment {
+	if m.Time == 0 {
+		m.Time = time.Now().UnixMilli()
+	}
+	return m
+}
 
 func checksum(s disk.Stamp) uint64 {
 	sum := fnv.New64a()
@@ -52,139 +87,197 @@ func checksum(s disk.Stamp) uint64 {
 }
 
 // The record tells the site's files from the member's. Whatever it lacks counts as the member's, so its loss loses no file.
+// Lines are added to it, and it is written anew once most of them are outdated.
 type record struct {
-	sync.Mutex
-	files    map[string]copied
-	replaced map[string]copied // the version before, which a visitor may just have opened
-	read     fs.FileInfo       // the file, as it was when files matched it
-	log      *os.File          // while a pass adds lines
-	dirty    bool
-	ours     atomic.Bool // the file is there, and is of this site
+	naming  sync.RWMutex // is held from when a file takes a name until the record knows of it
+	loading sync.Mutex   // is held while the file is read or written anew
+	loaded  atomic.Bool
+
+	// Whoever holds loading uses these, and so does a pass, since nobody else loads a record that has been loaded.
+	name     string
+	read     fs.FileInfo // the file, as it was when files matched it
+	log      *os.File    // while a pass adds lines
+	lines    int
+	unsynced bool
+	unfit    bool // no line can be added to the file as it is
+
+	mu    sync.Mutex // guards the rest, and is never held while the disk is used
+	files map[string]copied
+	bySum map[filelist.Sum][]string // but for empty files
 }
 
-func (m *Mirror) heading() string {
-	return fmt.Sprintf("%s%.8x\n", recordHeading, sha256.Sum256([]byte(m.Site+"/"+strings.Trim(m.Within, "/"))))
+// id tells the sites, and the parts of a site, that are copied into one folder apart.
+func (c *Copy) id() string {
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(c.Site+"/"+strings.Trim(c.Within, "/"))))
 }
 
-// own returns the name of this mirror's recordFile or listFile. The first site or part to be copied into a folder has the plain one.
-func (m *Mirror) own(name string) string {
-	suffix := "-" + strings.TrimSpace(strings.TrimPrefix(m.heading(), recordHeading))
-	if _, err := os.Lstat(filepath.Join(m.Folder, recordFile+suffix)); err == nil {
+// headingOf returns the id in the first line of a record of a known version.
+func headingOf(text string) (id string, known bool) {
+	line, _, whole := strings.Cut(text, "\n")
+	for _, heading := range []string{firstHeading, recordHeading} {
+		if id, known = strings.CutPrefix(line, heading); known {
+			break
+		}
+	}
+	return id, known && whole
+}
+
+// own returns the name of this copy's recordFile or listFile. The first site or part to be copied into a folder has the plain one.
+func (c *Copy) own(name string) string {
+	suffix := "-" + c.id()
+	if _, err := os.Lstat(filepath.Join(c.Folder, recordFile+suffix)); err == nil {
 		return name + suffix
 	}
-	file, err := os.Open(filepath.Join(m.Folder, recordFile))
+	file, err := os.Open(filepath.Join(c.Folder, recordFile))
 	if err != nil {
 		return name
 	}
 	defer file.Close()
-	heading := make([]byte, len(m.heading()))
-	if _, err := io.ReadFull(file, heading); err == nil && bytes.HasPrefix(heading, []byte(recordHeading)) && string(heading) != m.heading() {
+	start, _ := io.ReadAll(io.LimitReader(file, int64(len(recordHeading)+len(suffix)))) // what cannot be read is no other's
+	if id, known := headingOf(string(start)); known && id != c.id() {
 		return name + suffix
 	}
 	return name
 }
 
-// load reads the record, unless it is known. Later lines replace earlier ones, and damaged ones are passed over.
-func (m *Mirror) load() error {
-	r, path := &m.record, filepath.Join(m.Folder, m.own(recordFile))
-	info, _ := os.Stat(path) // reading tells what is wrong
-	if info != nil && r.read != nil && os.SameFile(info, r.read) && info.Size() == r.read.Size() {
+// loadOnce reads the record and the history, unless that has been done.
+func (c *Copy) loadOnce() error {
+	r := &c.record
+	if r.loaded.Load() {
 		return nil
+	}
+	r.loading.Lock()
+	defer r.loading.Unlock()
+	_, err := c.load()
+	return err
+}
+
+// load reads the record unless it is known, and reports whether it did. Later lines replace earlier ones, and damaged ones are passed over.
+func (c *Copy) load() (anew bool, _ error) {
+	r := &c.record
+	r.name = c.own(recordFile)
+	path := filepath.Join(c.Folder, r.name)
+	info, _ := os.Stat(path) // reading tells what is wrong
+	if r.matches(info) {
+		return false, nil
 	}
 	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return false, err
 	}
-	lines, ours := strings.CutPrefix(string(data), m.heading())
-	if !ours && strings.HasPrefix(lines, "wick-mirror ") && !strings.HasPrefix(lines, recordHeading) {
-		return fmt.Errorf("%s is a copy that a newer wick made: upgrade wick", m.Folder)
+	text := string(data)
+	id, known := headingOf(text)
+	if !known && strings.HasPrefix(text, "wick-mirror ") && !strings.HasPrefix(text, firstHeading) && !strings.HasPrefix(text, recordHeading) {
+		return false, fmt.Errorf("%s is a copy that a newer wick made: upgrade wick", c.Folder)
 	}
-	r.files, r.replaced, r.read, r.dirty = map[string]copied{}, map[string]copied{}, info, !ours || !strings.HasSuffix(string(data), "\n")
-	r.ours.Store(ours)
-	for line := range strings.Lines(lines) {
+	found := &record{files: map[string]copied{}, bySum: map[filelist.Sum][]string{}}
+	r.read, r.lines, r.unfit = info, 0, id != c.id() || !strings.HasPrefix(text, recordHeading) || !strings.HasSuffix(text, "\n")
+	for line := range strings.Lines(text) {
 		line, whole := strings.CutSuffix(line, "\n")
-		stamp, rest, _ := strings.Cut(line, " ")
-		if e, err := filelist.ParseEntry(rest); ours && whole && err == nil {
-			number, _ := strconv.ParseUint(stamp, 16, 64) // a wrong stamp only has the file read again
-			r.files[e.Name] = copied{e, number}
+		first, rest, _ := strings.Cut(line, " ")
+		e, err := filelist.ParseEntry(rest)
+		if r.lines++; id != c.id() || !whole || err != nil {
+			continue
+		} else if first == forgotten {
+			found.set(e.Name, copied{})
+			continue
 		}
-	}
-	return nil
-}
-
-// Has reports whether a file in the copy came from the site as it is. It is part of folder.Copy.
-func (m *Mirror) Has(name string, size int64, is func(filelist.Sum) bool) bool {
-	return slices.ContainsFunc(m.versions(name), func(c copied) bool { return c.Name != "" && c.Size == size && is(c.Sum) })
-}
-
-// SumAt returns the sum of a file that has not changed since it was verified, or else zero.
-func (m *Mirror) SumAt(name string, stamp disk.Stamp) filelist.Sum {
-	if c := m.versions(name)[0]; c.stamp == checksum(stamp) {
-		return c.Sum
-	}
-	return filelist.Sum{}
-}
-
-func (m *Mirror) versions(name string) []copied {
-	r := &m.record
-	r.Lock()
-	defer r.Unlock()
-	if r.log == nil && r.read == nil {
-		_ = m.load() // a record that cannot be read has nothing
-	}
-	return []copied{r.files[name], r.replaced[name]}
-}
-
-// Changed returns the files that lie in ChangedFolder, named from the copy's top.
-func (m *Mirror) Changed() (names []string) {
-	_ = filepath.WalkDir(filepath.Join(m.Folder, ChangedFolder), func(path string, entry fs.DirEntry, err error) error {
-		if name, _ := filepath.Rel(m.Folder, path); err == nil && !entry.IsDir() {
-			names = append(names, filepath.ToSlash(name))
+		stamp, since, dated := strings.Cut(first, "@")
+		had := copied{Entry: e, since: parseMoment(since)}
+		if had.stamp, _ = strconv.ParseUint(stamp, 16, 64); !dated { // a wrong stamp only has the file read again
+			if info, err := os.Lstat(filepath.Join(c.Folder, e.Name)); err == nil && !e.IsFolder() {
+				had.since.Time = info.ModTime().UnixMilli()
+			}
 		}
-		return nil
-	})
+		found.set(e.Name, had)
+	}
+	c.readHistory(found)
+	r.mu.Lock()
+	r.files, r.bySum = found.files, found.bySum
+	r.mu.Unlock()
+	r.loaded.Store(info != nil) // or else its disk may yet be mounted
+	return true, nil
+}
+
+func (r *record) matches(info fs.FileInfo) bool {
+	return info != nil && r.read != nil && os.SameFile(info, r.read) && (info.Size() == r.read.Size() || r.log != nil)
+}
+
+// isIn reports whether a folder has the record as it is known. Only the goroutine that writes the folder may ask.
+func (r *record) isIn(root *os.Root) bool {
+	if r.log == nil {
+		r.loading.Lock()
+		defer r.loading.Unlock()
+	}
+	info, _ := root.Stat(r.name)
+	return r.matches(info)
+}
+
+// Changed returns the files that lie in a ChangedFolder, named from the copy's top.
+func (c *Copy) Changed() (names []string) {
+	for _, place := range c.allPlaces() {
+		_ = filepath.WalkDir(filepath.Join(c.Folder, place, ChangedFolder), func(path string, entry fs.DirEntry, err error) error {
+			if name, _ := filepath.Rel(c.Folder, path); err == nil && !entry.IsDir() {
+				names = append(names, filepath.ToSlash(name))
+			}
+			return nil
+		})
+	}
 	return names
 }
 
-// openRecord readies the record for a pass.
-func (m *Mirror) openRecord(root *os.Root) (err error) {
-	r := &m.record
-	r.Lock()
-	defer r.Unlock()
-	if err = m.load(); err == nil {
-		err = m.rewrite(root)
+// openRecord readies the record for a pass, and reports whether it has had to read it.
+func (c *Copy) openRecord(root *os.Root) (anew bool, err error) {
+	r := &c.record
+	r.loading.Lock()
+	defer r.loading.Unlock()
+	if anew, err = c.load(); err == nil {
+		err = c.rewrite(root)
 	}
 	if err == nil {
-		r.log, err = disk.OpenIn(root, m.own(recordFile), os.O_WRONLY|os.O_APPEND)
+		r.loaded.Store(true)
+		r.log, err = disk.OpenIn(root, r.name, os.O_WRONLY|os.O_APPEND)
+	}
+	return anew, err
+}
+
+func (c *Copy) reopenRecord(root *os.Root) (err error) {
+	if err = c.closeRecord(root); err == nil {
+		_, err = c.openRecord(root)
 	}
 	return err
 }
 
-func (m *Mirror) closeRecord(root *os.Root) error {
-	r := &m.record
-	r.Lock()
-	defer r.Unlock()
-	err := r.log.Close()
-	r.log = nil
-	return errors.Join(err, m.rewrite(root))
-}
-
-// rewrite leaves one line for each file.
-func (m *Mirror) rewrite(root *os.Root) error {
-	r := &m.record
-	if !r.dirty {
+func (c *Copy) closeRecord(root *os.Root) error {
+	r := &c.record
+	if r.log == nil {
 		return nil
 	}
-	text := bytes.NewBufferString(m.heading())
-	for _, name := range slices.Sorted(maps.Keys(r.files)) {
+	r.loading.Lock()
+	defer r.loading.Unlock()
+	r.read, _ = r.log.Stat() // without it, the record is read again
+	err := r.log.Close()
+	r.log = nil
+	return errors.Join(err, c.rewrite(root))
+}
+
+// outdated reports whether most of the record's lines are.
+func (r *record) outdated() bool { return r.lines > 2*len(r.files)+100 }
+
+// rewrite leaves one line for each file, if the record needs that.
+func (c *Copy) rewrite(root *os.Root) error {
+	r := &c.record
+	if !r.unfit && !r.outdated() {
+		return nil
+	}
+	text := bytes.NewBufferString(recordHeading + c.id() + "\n")
+	for _, name := range r.names() {
 		text.WriteString(r.files[name].line())
 	}
-	name := m.own(recordFile)
-	err := replace(root, name, text)
+	err := replace(root, r.name, text)
 	if err == nil {
-		r.dirty = false
-		r.ours.Store(true)
-		r.read, err = root.Stat(name)
+		r.unfit, r.lines = false, len(r.files)
+		r.read, err = root.Stat(r.name)
 	}
 	return err
 }
@@ -204,42 +297,86 @@ func replace(root *os.Root, name string, text *bytes.Buffer) error {
 }
 
 func (r *record) get(name string) copied {
-	r.Lock()
-	defer r.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	return r.files[name]
 }
 
-func (r *record) all() []copied {
-	r.Lock()
-	defer r.Unlock()
-	return slices.Collect(maps.Values(r.files))
+// names returns all names in order.
+func (r *record) names() []string {
+	r.mu.Lock()
+	names := slices.Collect(maps.Keys(r.files))
+	r.mu.Unlock()
+	slices.Sort(names)
+	return names
 }
 
-// put records a file as place leaves it. Has waits meanwhile, so it knows the file from its first moment.
-func (r *record) put(e filelist.Entry, place func() (disk.Stamp, error)) error {
-	r.Lock()
-	defer r.Unlock()
+// namesOf returns a few of the names that have a hash.
+func (r *record) namesOf(sum filelist.Sum) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	names := r.bySum[sum]
+	return slices.Clone(names[:min(len(names), 3)])
+}
+
+// set forgets a name if it is given nothing.
+func (r *record) set(name string, now copied) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if old := r.files[name]; old.Size > 0 {
+		if r.bySum[old.Sum] = slices.DeleteFunc(r.bySum[old.Sum], func(other string) bool { return other == name }); len(r.bySum[old.Sum]) == 0 {
+			delete(r.bySum, old.Sum)
+		}
+	}
+	if now.Name == "" {
+		delete(r.files, name)
+		return
+	}
+	if r.files[name] = now; now.Size > 0 {
+		r.bySum[now.Sum] = append(r.bySum[now.Sum], name)
+	}
+}
+
+func (r *record) add(line string) error {
+	_, err := r.log.WriteString(line)
+	r.lines, r.unsynced, r.unfit = r.lines+1, true, r.unfit || err != nil
+	return err
+}
+
+// put records a file as place leaves it. Open waits meanwhile, so it knows the file from its first moment.
+func (r *record) put(e filelist.Entry, since Moment, place func() (disk.Stamp, error)) error {
+	r.naming.Lock()
+	defer r.naming.Unlock()
 	stamp, err := place()
 	if err != nil {
 		return err
 	}
-	if old := r.files[e.Name]; old.Name != "" && old.Sum != e.Sum {
-		r.replaced[e.Name] = old
+	now := copied{e, checksum(stamp), since}
+	if since.Time == 0 && !e.IsFolder() {
+		now.since.Time = stamp.Modified / int64(time.Millisecond)
 	}
-	r.files[e.Name], r.dirty = copied{e, checksum(stamp)}, true
-	_, err = r.log.WriteString(r.files[e.Name].line())
-	return err
+	r.set(e.Name, now)
+	return r.add(now.line())
 }
 
 // doubt records a file that must be read before it counts as the entry's.
-func (r *record) doubt(e filelist.Entry) error {
-	return r.put(e, func() (disk.Stamp, error) { return disk.Stamp{}, nil })
+func (r *record) doubt(e filelist.Entry, since Moment) error {
+	return r.put(e, since, func() (disk.Stamp, error) { return disk.Stamp{}, nil })
 }
 
-func (r *record) forget(name string) {
-	r.Lock()
-	defer r.Unlock()
-	delete(r.files, name)
-	delete(r.replaced, name)
-	r.dirty = true
+func (r *record) forget(name string) error {
+	was := r.get(name)
+	if was.Name == "" {
+		return nil
+	}
+	r.set(name, copied{})
+	return r.add(forgotten + " " + filelist.Entry{Name: name}.String() + "\n")
+}
+
+func (r *record) sync() error {
+	if !r.unsynced {
+		return nil
+	}
+	r.unsynced = false
+	return r.log.Sync()
 }

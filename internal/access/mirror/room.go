@@ -3,11 +3,12 @@ package mirror
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -25,17 +26,18 @@ const (
 	sparedVersions = 20
 )
 
-var errNoRoom error = syscall.ENOSPC
+// errNoRoom is for a file that was not even begun.
+var errNoRoom = fmt.Errorf("%w", syscall.ENOSPC)
 
 // weigh returns about how much room a file takes.
 func weigh(size int64) int64 { return (size/blockSize + 1) * blockSize }
 
-// shortage is what a Mirror remembers of a full disk.
+// shortage is what a Copy remembers of a full disk.
 type shortage struct {
-	sync.Mutex
 	overflow error     // of a write, since a pass last began
 	at       time.Time // of the last such write, or zero once all has fitted
 	stalls   int       // passes in a row that lacked room and gained nothing
+	mayHelp  bool      // the last pass lacked room that the next may find
 	nextThin time.Time
 }
 
@@ -44,53 +46,39 @@ func (s *shortage) note(err error) bool {
 	if !disk.Full(err) {
 		return false
 	}
-	s.Lock()
-	defer s.Unlock()
 	s.overflow, s.at = err, time.Now()
 	return true
 }
 
 // begin returns the failed write that a new pass must make room for, and whether it must reckon what fits.
 func (s *shortage) begin() (reckon bool, overflow error) {
-	s.Lock()
-	defer s.Unlock()
 	overflow, s.overflow = s.overflow, nil
-	return time.Since(s.at) < strikesLast, overflow
+	return time.Since(s.at) < longestRest, overflow
 }
 
-// end reports whether a pass lacked room that the next may find.
-func (s *shortage) end(p *pass) (mayHelp bool) {
-	s.Lock()
-	defer s.Unlock()
+// end takes a pass that had to make room or not, left files out or not, and gained any or not.
+func (s *shortage) end(madeRoom, leftOut, gained bool) {
 	switch {
-	case s.overflow == nil && p.overflow == nil && !p.leftOut:
+	case s.overflow == nil && !madeRoom && !leftOut:
 		s.at, s.stalls = time.Time{}, 0
-		return false
-	case p.result.Fetched > p.fetchedBefore:
+	case gained:
 		s.stalls = 0
 	default:
 		s.stalls++
 	}
-	return (s.overflow != nil || p.leftOut) && s.stalls < maxStrikes
+	s.mayHelp = (s.overflow != nil || leftOut) && s.stalls < mostTries
 }
 
-// hopeless reports whether making room has stopped helping.
-func (s *shortage) hopeless() bool {
-	s.Lock()
-	defer s.Unlock()
-	return s.stalls >= maxStrikes
-}
-
-func (m *Mirror) room() (free, total int64, err error) {
-	if m.measure != nil {
-		return m.measure()
+func (p *pass) room(place string) (free, total int64, err error) {
+	if p.measure != nil {
+		return p.measure()
 	}
-	return disk.Room(m.Folder)
+	return disk.Room(filepath.Join(p.Folder, place))
 }
 
 // free returns the room on the disk. A quota that was just reached does not show in the disk's figures.
-func (p *pass) free() int64 {
-	free, _, err := p.room()
+func (p *pass) free(place string) int64 {
+	free, _, err := p.room(place)
 	if p.overflow != nil && (err != nil || errors.Is(p.overflow, syscall.EDQUOT)) {
 		return 0
 	} else if err != nil {
@@ -100,75 +88,95 @@ func (p *pass) free() int64 {
 }
 
 // margin is the room for a new record, a new list and some folders.
-func (p *pass) margin() int64 {
+func (p *pass) margin(place string) int64 {
 	margin := int64(64 * blockSize)
-	for _, e := range p.list.all {
-		margin += 2 * int64(len(e.Name)+100)
+	p.lock()
+	aimed := p.goal
+	p.mu.Unlock()
+	if place == "" {
+		for name := range aimed.names() {
+			margin += 2 * int64(len(name)+150)
+		}
 	}
 	return margin
 }
 
-// clearMargin follows a failed write. Without the margin a copy could not even take up a list that shrinks the site.
+// clearMargin follows a failed write. Without the margin a copy could not even take up a change that shrinks the site.
 func (p *pass) clearMargin() {
-	if need := p.shortenParts(p.margin()-p.free(), nil); need > 0 {
-		p.emptyBin(p.surveyBin(), need)
+	for _, place := range p.allPlaces() {
+		if need := p.shortenParts(place, p.margin(place)-p.free(place), nil); need > 0 {
+			p.emptyBin(p.surveyBin(place), need)
+		}
 	}
 }
 
-// fit makes room for as many of the wanted contents as can have it, the smallest first, and returns those.
-// The bin does not give way to one that would not fit anyway.
-func (p *pass) fit(wanted []*content) (fitting []*content) {
-	free, bin := p.free(), p.surveyBin()
-	budget, need := free+bin.weight-p.margin(), p.margin()-free
-	for _, c := range wanted {
-		budget += c.Size - c.missing.Load()
+// fit makes room for as many of some new contents as can have it, the smallest first, and returns those.
+func (p *pass) fit(begun []*content, round map[string]*lack) []*content {
+	byPlace, fits := map[string][]*content{}, map[string]bool{}
+	for _, c := range begun {
+		byPlace[c.place] = append(byPlace[c.place], c)
 	}
-	spared, takes := map[string]bool{}, false
-	take := func(cost, here int64, names ...filelist.Entry) bool {
-		if cost > budget {
+	for place, contents := range byPlace {
+		p.fitIn(place, contents, fits)
+	}
+	return slices.DeleteFunc(begun, func(c *content) bool {
+		if fits[c.path()] {
 			return false
 		}
-		budget, need, takes = budget-cost, need+cost-here, true
-		for _, e := range names {
-			bin.expect(e.Name)
+		p.leftOut = true
+		delete(p.contents, c.contentID)
+		for name := range c.wants {
+			delete(p.coming, name)
+			p.outcome(name, round[name], errNoRoom)
 		}
 		return true
-	}
-	for _, e := range p.changing {
-		take(weigh(e.Size), 0, e)
-	}
-	cost := func(c *content) int64 { return weigh(c.Size) * int64(len(c.names)) }
-	for _, c := range slices.SortedStableFunc(slices.Values(wanted), func(a, b *content) int { return cmp.Compare(cost(a), cost(b)) }) {
-		spared[c.base()] = take(cost(c), c.Size-c.missing.Load(), c.names...)
-	}
-	if takes {
-		p.emptyBin(bin, p.shortenParts(need, spared))
-	}
-	for _, c := range wanted {
-		if spared[c.base()] {
-			fitting = append(fitting, c)
-			continue
-		}
-		for _, e := range c.names {
-			p.failed[e.Name], p.leftOut = errNoRoom, true
-		}
-	}
-	return fitting
+	})
 }
 
+// fitIn notes which contents fit into one place, beside those that are on their way. The bin does not give way to one that would not fit anyway.
+func (p *pass) fitIn(place string, begun []*content, fits map[string]bool) {
+	free, bin := p.free(place)-p.margin(place), p.surveyBin(place)
+	for _, c := range p.contents {
+		if c.place == place && c.round < p.rounds {
+			fits[c.path()] = true
+			free -= c.missing.Load()
+		}
+	}
+	budget, need, takes := free+bin.weight, -free, false
+	for _, c := range begun {
+		budget += c.Size - c.missing.Load()
+	}
+	cost := func(c *content) int64 { return weigh(c.Size) * int64(len(c.wants)) }
+	for _, c := range slices.SortedStableFunc(slices.Values(begun), func(a, b *content) int { return cmp.Compare(cost(a), cost(b)) }) {
+		if cost(c) > budget {
+			break
+		}
+		budget, need, takes, fits[c.path()] = budget-cost(c), need+cost(c)-(c.Size-c.missing.Load()), true, true
+		for name := range c.wants {
+			bin.expect(name)
+		}
+	}
+	if takes {
+		p.emptyBin(bin, p.shortenParts(place, need, fits))
+	}
+}
+
+// emptyBin lets the files of a large loss go last.
 func (p *pass) emptyBin(bin survey, need int64) {
-	p.erase(p.thin(bin, need, 0), func(version) bool { return true })
+	need = p.erase(bin.place, p.thin(bin, need, 0), func(b binnedFile) bool { return !bin.held[b.path] })
+	p.erase(bin.place, need, func(binnedFile) bool { return true })
 }
 
 // shortenParts cuts the ends off unfinished files, which can be fetched again, and returns how much room is still needed.
-func (p *pass) shortenParts(need int64, spared map[string]bool) int64 {
-	begun, _ := fs.ReadDir(p.root.FS(), partsFolder) // what cannot be shortened leaves more to the bin
+func (p *pass) shortenParts(place string, need int64, spared map[string]bool) int64 {
+	begun, _ := fs.ReadDir(p.root.FS(), place+partsFolder) // what cannot be shortened leaves more to the bin
 	for _, file := range begun {
 		info, err := file.Info()
-		if need <= 0 || err != nil || spared[file.Name()] || strings.HasSuffix(file.Name(), gotSuffix) {
+		name := place + partsFolder + "/" + file.Name()
+		if need <= 0 || err != nil || spared[name] || strings.HasSuffix(file.Name(), gotSuffix) {
 			continue
 		}
-		name, parts := partsFolder+"/"+file.Name(), max(0, info.Size()-need)/partSize
+		parts := max(0, info.Size()-need) / partSize
 		if err := p.truncate(name+gotSuffix, 4*parts); (err == nil || errors.Is(err, fs.ErrNotExist)) && p.truncate(name, parts*partSize) == nil {
 			need -= info.Size() - parts*partSize
 		}
@@ -190,11 +198,16 @@ func (p *pass) truncate(name string, size int64) error {
 
 // keepSlack stops a file that keeps changing from filling a disk that others write to as well.
 func (p *pass) keepSlack() {
-	free, total, err := p.room()
-	freeFiles, allFiles := disk.FileRoom(p.Folder)
 	began := time.Now()
-	if need := max(min(total/10, ampleRoom)-free, (min(allFiles/10, ampleFiles)-freeFiles)*blockSize); err == nil && need > 0 && began.After(p.shortage.nextThin) {
-		p.thin(p.surveyBin(), need, sparedVersions)
-		p.shortage.nextThin = time.Now().Add(10 * time.Since(began))
+	if began.Before(p.shortage.nextThin) {
+		return
+	}
+	for place := range p.batch {
+		free, total, err := p.room(place)
+		freeFiles, allFiles := disk.FileRoom(filepath.Join(p.Folder, place))
+		if need := max(min(total/10, ampleRoom)-free, (min(allFiles/10, ampleFiles)-freeFiles)*blockSize); err == nil && need > 0 {
+			p.thin(p.surveyBin(place), need, sparedVersions)
+			p.shortage.nextThin = time.Now().Add(10 * time.Since(began))
+		}
 	}
 }

@@ -1,14 +1,14 @@
 package mirror
 
 import (
+	"cmp"
+	"container/heap"
 	"context"
 	"errors"
 	"io"
 	"net/http"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"lanternwick.org/wick/internal/access/filelist"
 )
@@ -20,259 +20,429 @@ const (
 	laneAhead = 8 << 20 // the bytes that one lane has asked for and not yet got
 	// requestWeight is what a request counts for at least, which bounds their number.
 	requestWeight = 2 << 10
-	// finishers sync files together, which a disk does in one go.
-	finishers = 32
+	// Each change's small files have a queue of their own, so that they wait for no earlier file. A source has up to this many.
+	smallQueues = 4
 )
 
-// A transfer hands out the missing parts to whichever lane has room.
+// A transfer fetches parts. Each queue has one source and up to four connections, called lanes.
 type transfer struct {
-	*pass
-	complete chan *content
-	over     context.CancelCauseFunc
-	ahead    int64 // what one lane may have asked for
-	coming   map[filelist.Entry]*content
-
-	mu       sync.Mutex
-	waiting  []*content
-	index    int64  // the next part of the first that waits
-	returned []part // by lanes that broke
-	open     int    // contents that are neither complete nor refused
-	broke    error
+	mu     sync.Mutex
+	queues []*queue
+	added  int
 }
 
-var errAllHere = errors.New("all parts have come")
+type queue struct {
+	source Source
+	round  int // whose small files it has, or 0 if it has large ones
+	stop   context.CancelFunc
+	ctx    context.Context //nolint:containedctx // it is the queue's life, which lanes that start later share
+	change *sync.Cond
 
-// fetch gets the wanted contents and puts them in place. It starts on conn, if there is one.
-func (p *pass) fetch(ctx context.Context, wanted []*content, conn *connection) error {
-	t := &transfer{pass: p, complete: make(chan *content, len(wanted))}
-	var finishing, running sync.WaitGroup
-	for range min(finishers, len(wanted)) {
-		finishing.Go(func() {
-			for c := range t.complete {
-				if ctx.Err() == nil {
-					p.finish(ctx, c)
-				}
-			}
-		})
+	waiting waiting
+	weight  int64 // of what waits or is on its way
+	lanes   int
+	ahead   int64 // what one lane may have asked for
+}
+
+// fetching is how far the transfer has come with one content.
+type fetching struct {
+	queue    *queue
+	order    int
+	index    int64  // the next part to ask for
+	returned []part // by lanes that broke
+	out      int    // parts that lanes have asked for
+	waits    bool   // it is in its queue's heap
+	over     bool   // it has been handed on
+	err      error
+}
+
+// waiting is a heap that gives the smallest content first, and those of about one size in the order of their names.
+type waiting []*content
+
+func (w waiting) Len() int      { return len(w) }
+func (w waiting) Swap(i, j int) { w[i], w[j] = w[j], w[i] }
+func (w *waiting) Push(c any)   { *w = append(*w, c.(*content)) }
+func (w waiting) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(w[i].Size/chunkSize, w[j].Size/chunkSize), cmp.Compare(w[i].order, w[j].order)) < 0
+}
+
+func (w *waiting) Pop() any {
+	last := (*w)[len(*w)-1]
+	*w = (*w)[:len(*w)-1]
+	return last
+}
+
+func (q *queue) push(c *content) {
+	if !c.waits {
+		c.waits = true
+		heap.Push(&q.waiting, c)
 	}
-	defer finishing.Wait()
-	defer close(t.complete)
-	var weight int64
-	coming := map[filelist.Entry]*content{} // behind the list
+}
+
+// add queues contents, and starts the lanes that they need. If there is a connection, they all share its queue.
+func (t *transfer) add(ctx context.Context, p *pass, contents []*content, conn *connection) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	unasked := map[filelist.Entry]*content{} // which come behind the list
 	if conn != nil {
 		for _, e := range conn.first {
-			coming[e] = nil
+			unasked[contentKey(e)] = nil
 		}
 	}
-	for _, c := range wanted {
+	var grown []*queue
+	for _, c := range contents {
 		missing := c.missing.Load()
-		if missing == 0 {
-			t.complete <- c
+		if missing > 0 && c.source.Dial == nil {
+			c.err = errNoSource
+		}
+		if missing == 0 || c.err != nil {
+			p.handOn(c)
 			continue
 		}
-		t.open, weight = t.open+1, weight+max(missing, requestWeight)
-		if _, comes := coming[c.Entry]; comes && missing == c.Size {
-			coming[c.Entry] = c
+		t.added++
+		c.queue, c.order = t.queueFor(ctx, c, conn != nil), t.added
+		if had, comes := unasked[c.Entry]; comes && had == nil && missing == c.Size {
+			unasked[c.Entry], c.index, c.out = c, 1, 1
 		} else {
-			t.waiting = append(t.waiting, c)
+			c.queue.push(c)
+		}
+		if c.queue.weight += max(missing, requestWeight); !slices.Contains(grown, c.queue) {
+			grown = append(grown, c.queue)
 		}
 	}
-	t.coming = coming
-	if t.open == 0 {
-		return nil
-	}
-
-	fetching, over := context.WithCancelCause(ctx)
-	defer over(nil)
-	t.over = over
-	received := p.meter.received.Load()
-	p.fetching.Store(true)
-	count := min(lanes, 1+weight/laneAhead)
-	if t.ahead = laneAhead; conn == nil {
-		// All must be dialled anyway. Links send short transfers first, so a follower's few parts then pass readers' downloads.
-		parts := (weight + partSize - 1) / partSize
-		count = min(lanes, parts)
-		share := (parts + count - 1) / count
-		t.ahead = min((share+1)*partSize-1, laneAhead) // ask wants room for one more part than it takes
-	}
-	for range count {
-		first := conn
-		running.Go(func() { t.lane(fetching, first) })
-		conn = nil
-	}
-	running.Wait()
-	p.fetching.Store(false)
-	p.result.Received += p.meter.received.Load() - received
-	switch err := context.Cause(fetching); {
-	case errors.Is(err, errAllHere):
-		return nil
-	case err != nil:
-		return err
-	}
-	return t.broke
-}
-
-// lane fetches parts until none is left. It dials again after a break for as long as that brings anything,
-// and a few times if it reaches a holder that is behind.
-func (t *transfer) lane(ctx context.Context, conn *connection) {
-	for tries := 0; tries < maxStrikes && ctx.Err() == nil; conn = nil {
-		var gained bool
-		var err error
-		if conn == nil {
-			conn, err = t.connect(ctx, "")
+	for _, q := range grown {
+		// Links send short transfers first, so a few parts on several connections pass readers' downloads.
+		parts := (q.weight + partSize - 1) / partSize
+		count := min(lanes, parts)
+		q.ahead = min(((parts+count-1)/count+1)*partSize-1, laneAhead) // a lane wants room for one more part than it takes
+		if conn != nil {                                               // any other would cost a round trip
+			count, q.ahead = min(lanes, 1+q.weight/laneAhead), laneAhead
 		}
-		if err == nil {
-			gained, err = t.pipeline(ctx, conn)
+		for ; int64(q.lanes) < count; q.lanes++ {
+			l := &lane{pass: p, queue: q, conn: conn, unasked: unasked}
+			p.workers.Go(l.run)
+			conn = nil
 		}
-		if err == nil {
-			return
-		} else if !isBroken(err) {
-			t.over(err) // the disk's
-		}
-		t.mu.Lock()
-		t.broke = err
-		t.mu.Unlock()
-		if tries++; gained {
-			tries = 0
-		} else if !isBehind(err) {
-			return
-		}
+		q.change.Broadcast()
+	}
+	if conn != nil {
+		conn.Close()
 	}
 }
 
-func (t *transfer) pipeline(ctx context.Context, conn *connection) (gained bool, err error) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	context.AfterFunc(ctx, func() { conn.Close() })
-	room, asked := semaphore.NewWeighted(t.ahead), make(chan part, laneAhead/requestWeight)
-	go t.ask(ctx, conn, room, asked)
-	buffer := make([]byte, chunkSize)
-	var unfinished []part
-	take := func(s part, receive func(*part) error) {
-		before := s
-		if err == nil {
-			if err = receive(&s); err != nil {
-				stop()
+func (t *transfer) queueFor(ctx context.Context, c *content, shared bool) *queue {
+	round, small := c.round, []*queue(nil)
+	if c.large() || shared {
+		round = 0
+	}
+	for _, q := range t.queues {
+		if q.source.Name == c.source.Name && q.round == round {
+			return q
+		} else if q.source.Name == c.source.Name && q.round != 0 {
+			small = append(small, q)
+		}
+	}
+	if round != 0 && len(small) == smallQueues {
+		return small[smallQueues-1]
+	}
+	q := &queue{source: c.source, round: round, change: sync.NewCond(&t.mu)}
+	q.ctx, q.stop = context.WithCancel(ctx)
+	t.queues = append(t.queues, q)
+	return q
+}
+
+// handOn has a content finished once no lane has any of it, and none will. The caller holds the transfer's lock.
+func (p *pass) handOn(c *content) {
+	if c.over || c.out > 0 || c.err == nil && c.missing.Load() > 0 {
+		return
+	}
+	c.over = true
+	if c.err != nil {
+		p.finished.put(c)
+	} else {
+		p.finishing(c)
+	}
+}
+
+// giveUp has no more of a content asked for.
+func (t *transfer) giveUp(p *pass, c *content, why error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c.over {
+		return
+	}
+	if c.err = cmp.Or(c.err, why); c.queue != nil { // or else it is yet to be added
+		p.handOn(c)
+	}
+}
+
+// keepOnly ends the queues of all other sources.
+func (t *transfer) keepOnly(sources []Source) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.queues = slices.DeleteFunc(t.queues, func(q *queue) bool {
+		gone := !slices.ContainsFunc(sources, func(s Source) bool { return s.Name == q.source.Name })
+		if gone {
+			q.stop()
+		}
+		return gone
+	})
+}
+
+// take returns the next part to ask for. The caller holds the transfer's lock.
+func (q *queue) take() (part, bool) {
+	for len(q.waiting) > 0 {
+		c := q.waiting[0]
+		var s part
+		switch {
+		case c.over || c.err != nil || len(c.returned) == 0 && c.index == c.parts():
+			heap.Pop(&q.waiting)
+			c.waits = false
+			continue
+		case len(c.returned) > 0:
+			s, c.returned = c.returned[0], c.returned[1:]
+		default:
+			s = c.part(c.index)
+			c.index++
+		}
+		if s.from < s.to {
+			c.out++
+			return s, true
+		}
+	}
+	return part{}, false
+}
+
+// A lane is one connection of a queue at a time.
+type lane struct {
+	*pass
+	queue   *queue
+	conn    *connection
+	unasked map[filelist.Entry]*content
+
+	// The transfer's lock guards these.
+	ahead   int64 // the weight of what it has asked for
+	stopped bool  // its connection is of no more use
+	left    bool  // it has found nothing more to do, and its queue no longer counts it
+}
+
+// run fetches parts until none is left. It dials again after a break for as long as that brings anything.
+// A break that brings nothing is blamed on the file that was due, and a second one on the source.
+func (l *lane) run() {
+	var err error
+	for fruitless := 0; fruitless < 2; l.conn = nil {
+		if l.conn == nil {
+			if l.conn, err = l.connect(l.queue.ctx, l.queue.source); err != nil {
+				break
 			}
 		}
-		if gained = gained || s.from > before.from; s.from > before.from && s.missing.Add(before.from-s.from) == 0 {
-			t.settle(s.content, true)
-		} else if err != nil && s.from < s.to {
-			unfinished = append(unfinished, s)
+		var gained bool
+		if gained, err = l.pipeline(); err == nil {
+			return
+		}
+		if fruitless++; gained {
+			fruitless = 0
 		}
 	}
+	t, q := &l.transfer, l.queue
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l.leave(); q.lanes > 0 {
+		return
+	}
+	for _, c := range q.waiting {
+		if !c.over {
+			c.err = cmp.Or(c.err, err)
+			l.handOn(c)
+		}
+	}
+}
+
+// leave takes the lane from its queue, and the queue from the transfer if that was its last. The caller holds the transfer's lock.
+func (l *lane) leave() {
+	t, q := &l.transfer, l.queue
+	if l.left {
+		return
+	}
+	l.left = true
+	if q.lanes--; q.lanes == 0 {
+		t.queues = slices.DeleteFunc(t.queues, func(other *queue) bool { return other == q })
+		q.stop()
+	}
+}
+
+// pipeline uses one connection until it breaks, or until the lane has left its queue.
+func (l *lane) pipeline() (gained bool, err error) {
+	t, conn := &l.transfer, l.conn
+	stop := sync.OnceFunc(func() {
+		conn.Close()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		l.stopped = true
+		l.queue.change.Broadcast()
+	})
+	t.mu.Lock()
+	l.stopped = false
+	t.mu.Unlock()
+	ctx, cancel := context.WithCancel(l.queue.ctx)
+	stopped := make(chan struct{})
+	context.AfterFunc(ctx, func() { stop(); close(stopped) })
+	defer func() { cancel(); <-stopped }()
+
+	asked := make(chan part, laneAhead/requestWeight)
+	go l.askAll(asked)
+	buffer := make([]byte, chunkSize)
+	take := func(s part, weight int64, receive func(*part) (refusal, broke error)) {
+		var refusal error
+		from := s.from
+		if err == nil {
+			refusal, err = receive(&s)
+			l.meter.received.Add(s.from - from)
+			if gained = gained || s.from > from || refusal != nil; err != nil {
+				stop()
+			}
+			if err != nil && (!gained || !isBroken(err)) {
+				refusal = err
+			}
+		}
+		l.done(s, s.from-from, weight, refusal)
+	}
 	for _, e := range conn.first {
-		if c := t.coming[e]; c != nil {
-			take(c.part(0), func(s *part) error { return t.store(s, conn.unasked, buffer) })
+		if c := l.unasked[contentKey(e)]; c != nil {
+			delete(l.unasked, contentKey(e))
+			gained = true
+			take(c.part(0), 0, func(s *part) (_, _ error) { return nil, l.store(s, conn.unasked, buffer) })
 		} else if err == nil {
 			_, _ = io.CopyN(io.Discard, conn.unasked, e.Size) // the next read tells of a failure
 		}
 	}
-	if conn.unasked != nil && err == nil {
-		if err = discard(conn.unasked); err != nil {
+	if conn.unasked != nil {
+		if gained = true; err == nil { // the connection has served the list
+			err = drain(conn.unasked)
+		}
+		if err != nil {
 			stop()
 		}
+		t.mu.Lock()
+		conn.unasked = nil
+		l.queue.change.Broadcast()
+		t.mu.Unlock()
 	}
-	gained = gained || conn.unasked != nil // the connection has served the list
 	for s := range asked {
-		take(s, func(s *part) error { return t.receive(conn, s, buffer) })
-		room.Release(s.weight())
+		take(s, s.weight(), func(s *part) (_, _ error) { return l.receive(s, buffer) })
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.returned = slices.Concat(unfinished, t.returned)
-	return gained, err
+	if l.left {
+		return gained, nil
+	}
+	return gained, cmp.Or(err, error(&brokenError{errNoSource}))
 }
 
 func (s part) weight() int64 { return max(s.to-s.from, requestWeight) }
 
-// ask sends requests while there is room. A failure to write shows when the reply is read.
-func (t *transfer) ask(ctx context.Context, conn *connection, room *semaphore.Weighted, asked chan<- part) {
-	defer close(asked)
-	defer conn.requests.Flush() //nolint:errcheck // as above
-	var headers string          // the first request makes sure that this holder has the list's files
-	if t.list.edition != "" {
-		headers = filelist.EditionHeader + ": " + t.list.edition + "\r\n"
+// done takes back a part that the lane has asked for, whatever has become of it.
+func (l *lane) done(s part, got, weight int64, refusal error) {
+	t, q := &l.transfer, l.queue
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.out--
+	l.ahead, q.weight = l.ahead-weight, max(0, q.weight-max(got, requestWeight))
+	if s.err = cmp.Or(s.err, refusal); s.err == nil && s.from < s.to {
+		s.returned = append(s.returned, s)
+		q.push(s.content)
 	}
-	for ctx.Err() == nil {
-		// Room for the largest part is taken first, so that none waits here while another lane is idle.
-		if !room.TryAcquire(partSize) {
-			_ = conn.requests.Flush()
-			if room.Acquire(ctx, partSize+chunkSize) != nil {
-				return
-			}
-			room.Release(chunkSize) // waiting for more lets small files' requests go out together
-		}
-		s, ok := t.next()
+	l.handOn(s.content)
+	q.change.Broadcast()
+}
+
+// askAll sends requests while there is room. A failure to write shows when the reply is read.
+func (l *lane) askAll(asked chan<- part) {
+	defer close(asked)
+	for first := true; ; first = false {
+		s, ok := l.next()
 		if !ok {
 			return
 		}
-		room.Release(partSize - s.weight())
 		asked <- s
-		conn.ask(request(filelist.PartURL(t.list.prefix+s.Name, s.from, s.to-s.from), headers))
-		headers = ""
+		l.conn.ask(l.requestFor(s, first))
 	}
 }
 
-func (t *transfer) next() (s part, ok bool) {
+func (p *pass) requestFor(s part, first bool) string {
+	var fields string
+	if s.suspect {
+		fields = filelist.VerifyHeader + ": 1\r\n"
+	}
+	if first && p.list != nil && p.list.edition != "" { // which makes sure that this holder has the list's files
+		fields += filelist.EditionHeader + ": " + p.list.edition + "\r\n"
+	}
+	if p.fromHistory {
+		return request(historyPrefix+filelist.ContentURL(p.atSite(s.content), s.from, s.to-s.from), fields)
+	}
+	return request(filelist.ContentURL(p.atSite(s.content), s.from, s.to-s.from), fields)
+}
+
+// atSite returns a content with a name that the site has for it.
+func (p *pass) atSite(c *content) filelist.Entry {
+	return filelist.Entry{Name: cmp.Or(p.list, &listing{}).prefix + c.name, Size: c.Size, Sum: c.Sum}
+}
+
+// next waits for a part and the room for it. It reports false once the connection has stopped, or the lane has nothing left.
+func (l *lane) next() (part, bool) {
+	t, q := &l.transfer, l.queue
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for s.from == s.to || s.refused.Load() {
-		switch {
-		case len(t.returned) > 0:
-			s, t.returned = t.returned[0], t.returned[1:]
-		case len(t.waiting) == 0:
-			return s, false
-		default:
-			s = t.waiting[0].part(t.index)
-			if t.index++; t.index == s.parts() || s.refused.Load() {
-				t.waiting, t.index = t.waiting[1:], 0
+	// Room for the largest part comes first, so that none waits here while another lane is idle.
+	for need := int64(partSize); !l.stopped; need = partSize + chunkSize { // waiting for more lets small files' requests go out together
+		if l.ahead+need <= q.ahead {
+			if s, ok := q.take(); ok {
+				l.ahead += s.weight()
+				return s, true
+			} else if l.ahead == 0 && l.conn.unasked == nil {
+				l.leave()
+				break
 			}
 		}
+		if l.conn.requests.Buffered() == 0 {
+			q.change.Wait()
+			continue
+		}
+		t.mu.Unlock()
+		if l.conn.requests.Flush() != nil {
+			l.conn.requests.Reset(io.Discard)
+		}
+		t.mu.Lock()
 	}
-	return s, true
+	return part{}, false
 }
 
-func (t *transfer) receive(conn *connection, s *part, buffer []byte) error {
-	status, _, body, err := conn.reply()
-	if err != nil {
-		return err
+// receive reads the reply for a part. A refusal concerns only that file.
+func (l *lane) receive(s *part, buffer []byte) (refusal, broke error) {
+	status, _, body, err := l.conn.reply()
+	switch fault := passingFault(status); {
+	case err != nil:
+		return nil, err
+	case isBehind(fault):
+		return nil, fault
+	case fault != nil:
+		refusal = fault
+	case status == http.StatusFailedDependency:
+		refusal = errSiteCannotRead
+	case status != http.StatusOK:
+		refusal = errNotServed
+	default:
+		if err := l.store(s, body, buffer); err != nil {
+			return nil, err
+		}
 	}
-	if err := passingFault(status); err != nil {
-		return err
-	} else if status == http.StatusOK {
-		if err := t.store(s, body, buffer); err != nil {
-			return err
-		}
-	} else if s.to = s.from; !s.refused.Swap(true) {
-		refusal := errNotServed
-		if status == http.StatusFailedDependency {
-			refusal = errSiteCannotRead
-		}
-		for _, e := range s.names {
-			t.fail(e, refusal)
-		}
-		t.settle(s.content, false)
-	}
-	return discard(body)
+	return refusal, drain(body)
 }
 
-// discard reads the short rest of a reply.
-func discard(body io.Reader) error {
+// drain reads the short rest of a reply.
+func drain(body io.Reader) error {
 	if _, err := io.CopyN(io.Discard, body, maxHeader); !errors.Is(err, io.EOF) {
 		return &brokenError{errors.New("the site sends more than it was asked for")}
 	}
 	return nil
-}
-
-// settle is called once for each content. One that was refused never becomes complete.
-func (t *transfer) settle(c *content, complete bool) {
-	if complete {
-		t.complete <- c
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.open--; t.open == 0 {
-		t.over(errAllHere)
-	}
 }

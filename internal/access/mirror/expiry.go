@@ -1,0 +1,185 @@
+package mirror
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+// ErasureDays is how long an erasure waits. Whoever has seized the first holder can so not empty the bins before the member has rekeyed.
+const ErasureDays = 7
+
+// An Erasure is an order to erase the versions of a path that had ended when it was given.
+type Erasure struct {
+	Path  string    `json:"path"`  // percent-encoded, and without a final slash. It is empty for all
+	Ended int64     `json:"ended"` // the time of the latest change by then, on the first holder's clock
+	Due   time.Time `json:"due"`   // on the follower's
+	Claim uint64    `json:"claim"` // the version of the block's claim then
+}
+
+// isUnder reports whether a name is a path's, or lies in that folder.
+func isUnder(name, top string) bool {
+	rest, found := strings.CutPrefix(name, top)
+	return found && (top == "" || rest == "" || rest[0] == '/')
+}
+
+func (e Erasure) covers(v Version) bool {
+	return v.End != Current && v.Until.Time <= e.Ended && isUnder(filelist.Escape(v.Name), e.Path)
+}
+
+// isDue reports whether what went to a bin on some day has had its time.
+func isDue(day time.Time) bool {
+	return day.Year() >= firstYear && time.Since(day.UTC().Truncate(24*time.Hour)) > (BinDays+1)*24*time.Hour
+}
+
+// Expire erases from the bins of a copy that nothing is writing whatever has had its time. It carries out no erasure.
+func Expire(folder string) { (&Copy{Folder: folder}).Expire() }
+
+// Expire erases from the bins whatever has had its time, and leaves what fails for the next call.
+func (c *Copy) Expire() {
+	if root, err := os.OpenRoot(c.Folder); err == nil {
+		defer root.Close()
+		c.expire(root)
+	}
+}
+
+// heldPaths returns where the files of large losses lie.
+func (c *Copy) heldPaths() map[string]bool {
+	losses, held := slices.DeleteFunc(readOrders(c.Folder).Losses, loss.isOver), map[string]bool{}
+	if len(losses) == 0 {
+		return nil
+	}
+	for v := range c.endedOn(c.historyDays()...) {
+		if slices.ContainsFunc(losses, func(l loss) bool { return l.covers(v) }) {
+			held[v.Place] = true
+		}
+	}
+	return held
+}
+
+func (c *Copy) expire(root *os.Root) {
+	c.history.writing.Lock()
+	defer c.history.writing.Unlock()
+	held := c.heldPaths()
+	for _, place := range c.allPlaces() {
+		days, _ := fs.ReadDir(root.FS(), place+BinFolder)
+		for _, entry := range days {
+			if day, err := time.Parse(time.DateOnly, entry.Name()); err != nil || !isDue(day) {
+				continue
+			} else if len(held) == 0 {
+				_ = root.RemoveAll(place + BinFolder + "/" + entry.Name())
+			}
+			for b := range c.binnedIn(place, entry.Name()) {
+				if !held[b.path] {
+					_ = eraseBinned(root, b.path)
+				}
+			}
+		}
+	}
+	for _, day := range c.historyDays() {
+		if isDue(day) {
+			_ = c.rewriteDay(root, day, func(v Version) bool { return held[v.Place] })
+		}
+	}
+}
+
+// eraseBinned removes a file from a bin, and the folders that this leaves empty.
+func eraseBinned(root *os.Root, name string) error {
+	err := root.Remove(name)
+	for folder := path.Dir(name); err == nil && !strings.HasSuffix(folder, BinFolder) && root.Remove(folder) == nil; {
+		folder = path.Dir(folder)
+	}
+	return err
+}
+
+// rewriteDay leaves the lines of a day that are picked. The caller holds the history's writing.
+func (c *Copy) rewriteDay(root *os.Root, day time.Time, keep func(Version) bool) error {
+	var kept bytes.Buffer
+	var left bool
+	for v := range c.endedOn(day) {
+		if keep(v) {
+			kept.WriteString(v.String() + "\n")
+		} else {
+			c.history.forget(v)
+			left = true
+		}
+	}
+	if kept.Len() == 0 {
+		return root.Remove(dayFile(day))
+	} else if left {
+		return replace(root, dayFile(day), &kept)
+	}
+	return nil
+}
+
+func (h *history) forget(v Version) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.bySum[v.Sum].Place == v.Place {
+		delete(h.bySum, v.Sum)
+	}
+	if recent := slices.DeleteFunc(h.byName[v.Name], func(other Version) bool { return other.Place == v.Place }); len(recent) > 0 {
+		h.byName[v.Name] = recent
+	} else {
+		delete(h.byName, v.Name)
+	}
+}
+
+// NoteClaim gives the version of the block's claim, once the router has caught up with the mesh and at each change.
+// A newer claim cancels the erasures that were ordered under an older one, and none is carried out before the first call.
+func (c *Copy) NoteClaim(version uint64) {
+	c.history.mu.Lock()
+	defer c.history.mu.Unlock()
+	c.history.claim = version
+}
+
+// settleErasures carries out the erasures that are due, and forgets those that are void.
+func (c *Copy) settleErasures(ctx context.Context) {
+	h := &c.history
+	h.mu.Lock()
+	claim, ordered := h.claim, h.orders.Erasures
+	h.mu.Unlock()
+	for _, e := range ordered {
+		if claim != 0 && (claim > e.Claim || !time.Now().Before(e.Due) && c.carryOut(ctx, e) == nil) {
+			_ = c.changeOrders(func(o *orders) bool { // or else the next call does it
+				o.Erasures = slices.DeleteFunc(o.Erasures, func(other Erasure) bool { return other == e })
+				return true
+			})
+		}
+	}
+}
+
+func (c *Copy) carryOut(ctx context.Context, e Erasure) error {
+	root, err := os.OpenRoot(c.Folder)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := c.adoptBin(ctx, root); err != nil {
+		return err
+	}
+	c.history.writing.Lock()
+	defer c.history.writing.Unlock()
+	for _, day := range c.historyDays() {
+		failed := c.rewriteDay(root, day, func(v Version) bool {
+			if !e.covers(v) || v.Place == "" {
+				return !e.covers(v)
+			} else if failed := eraseBinned(root, v.Place); failed != nil && !errors.Is(failed, fs.ErrNotExist) {
+				err = failed
+				return true
+			}
+			return false
+		})
+		err = cmp.Or(err, failed)
+	}
+	return err
+}

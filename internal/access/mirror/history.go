@@ -1,0 +1,352 @@
+package mirror
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
+)
+
+// The history has a line for each version that has ended, in a file for each day, and goes when that day's bin does.
+// With the record it tells what the site had at any moment. See journal/history.md.
+
+const (
+	// recentVersions is how many of a name's versions in the bin are found by their hashes.
+	recentVersions = 8
+	// mostUnwritten bounds the lines that wait for a disk.
+	mostUnwritten = 100_000
+)
+
+// An End says what became of a version.
+type End string
+
+// The ends of a version.
+const (
+	Current  End = "current" // it has not ended
+	Replaced End = "replaced"
+	Deleted  End = "deleted"
+	SetBack  End = "set-back" // it was replaced by a content that the path had had before
+	// Unseen stands for any number of versions that came and went while the copy was out of touch.
+	Unseen End = "unseen"
+)
+
+// A Version is what a path had from one moment until another.
+type Version struct {
+	filelist.Entry
+	From, Until Moment
+	End         End
+	// Place is where the copy has put it, from its top, or "" if it has not kept it.
+	Place string
+	// among is how many files its place had before the change that deleted it.
+	among int
+}
+
+// String returns the version's line.
+func (v Version) String() string {
+	batch := "-"
+	if v.Place != "" {
+		batch = filelist.Escape(v.Place[:len(v.Place)-len(v.Name)]) + "."
+	}
+	return fmt.Sprintf("%s %s %s %d %s %s", v.From, v.Until, v.End, v.among, batch, v.Entry)
+}
+
+// ParseVersion reads a line.
+func ParseVersion(line string) (v Version, err error) {
+	fields := strings.SplitN(line, " ", 6)
+	if len(fields) < 6 {
+		return v, errors.New("a version lacks some fields")
+	}
+	v.From, v.Until, v.End = parseMoment(fields[0]), parseMoment(fields[1]), End(strings.Clone(fields[2]))
+	v.among, _ = strconv.Atoi(fields[3])
+	if v.Entry, err = filelist.ParseEntry(fields[5]); err != nil || fields[4] == "-" {
+		return v, err
+	}
+	batch, err := url.PathUnescape(strings.TrimSuffix(fields[4], "."))
+	if v.Place = batch + v.Name; err != nil || v.End != Current && !isBatch(batch) || v.End == Current && batch != "" {
+		return v, fmt.Errorf("%.100q is no folder of a bin", fields[4])
+	}
+	return v, nil
+}
+
+// history is what a Copy remembers of the versions that have ended.
+type history struct {
+	writing sync.Mutex // is held while its files change
+
+	mu        sync.Mutex // guards the rest, and is never held while the disk is used
+	byName    map[string][]Version
+	bySum     map[filelist.Sum]Version
+	listed    map[filelist.Sum]Version // those that the first holder was last told of, and may ask for
+	unwritten []Version
+	latest    int64     // the time of the latest change that the copy has heard of
+	lately    []Version // the deletions and set-backs that may yet be part of a large loss
+	orders    orders
+	claim     uint64
+}
+
+// remember is called with mu held.
+func (h *history) remember(v Version) {
+	if v.Place == "" {
+		return
+	} else if h.byName == nil {
+		h.byName, h.bySum = map[string][]Version{}, map[filelist.Sum]Version{}
+	}
+	recent := append(h.byName[v.Name], v)
+	if len(recent) > recentVersions {
+		if h.bySum[recent[0].Sum].Place == recent[0].Place {
+			delete(h.bySum, recent[0].Sum)
+		}
+		recent = slices.Delete(recent, 0, 1)
+	}
+	h.byName[v.Name], h.bySum[v.Sum] = recent, v
+}
+
+// find returns a version with a hash that was put in the bin. It may have left it since.
+func (h *history) find(sum filelist.Sum) Version {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return cmp.Or(h.listed[sum], h.bySum[sum])
+}
+
+// last returns the version of a name that was last put in the bin.
+func (h *history) last(name string) (v Version) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if recent := h.byName[name]; len(recent) > 0 {
+		v = recent[len(recent)-1]
+	}
+	return v
+}
+
+func (h *history) add(v Version) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.remember(v); len(h.unwritten) < mostUnwritten || v.Place != "" {
+		h.unwritten = append(h.unwritten, v)
+	}
+}
+
+// ended notes that a version which the copy had is no longer at its name.
+func (p *pass) ended(was copied, v Version) {
+	if v.Entry, v.From, v.Until = was.Entry, was.since, v.Until.orNow(); was.Name != "" {
+		p.history.add(v)
+	}
+}
+
+// noteMissed notes the versions that have ended before the copy had them, so that no restore passes over them in silence.
+func (c *Copy) noteMissed(last, next followed, changed []string) {
+	h := &c.history
+	h.mu.Lock()
+	heard := h.latest
+	h.mu.Unlock()
+	latest := heard
+	for _, name := range changed {
+		was, now := last.at(name), next.at(name)
+		if latest = max(latest, now.since.Time); was.IsFolder() || was.leave || now.leave || now.since.Time == 0 {
+			continue
+		}
+		if was.live() && was.Entry != now.Entry && c.record.get(name).Entry != was.Entry && (!was.Pending() || now.gone || was.Size != now.Size) {
+			h.add(Version{Entry: was.Entry, From: was.since, Until: now.since, End: Replaced})
+		}
+		if heard > 0 && hasSkipped(last.entries(name), next.entries(name)) {
+			h.add(Version{Entry: filelist.Entry{Name: name}, From: Moment{Time: heard + 1}, Until: now.since, End: Unseen})
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.latest = latest
+}
+
+// hasSkipped reports whether a path has had another content between two of its states.
+func hasSkipped(before, after edition.Entries) bool {
+	if len(after) != 1 || len(before) > 1 || len(after[0].Earlier) == 0 {
+		return false
+	}
+	left := after[0].Earlier[0]
+	if len(before) == 0 {
+		return true
+	} else if short, hashed := before[0].Content.Short(); hashed && before[0].Content != after[0].Content {
+		return left != short
+	}
+	own, _ := after[0].Content.Short()
+	earlier := slices.DeleteFunc(slices.Clone(before[0].Earlier), func(s edition.ShortHash) bool { return s == own })
+	return len(earlier) == 0 || left != earlier[0]
+}
+
+func dayFile(day time.Time) string { return historyFolder + "/" + day.UTC().Format(time.DateOnly) }
+
+// writeHistory stores the lines that wait, and any large loss that they show.
+func (p *pass) writeHistory() error {
+	h := &p.history
+	h.writing.Lock()
+	defer h.writing.Unlock()
+	h.mu.Lock()
+	ended := h.unwritten
+	h.mu.Unlock()
+	if len(ended) == 0 {
+		return nil
+	}
+	var lines strings.Builder
+	for _, v := range ended {
+		lines.WriteString(v.String() + "\n")
+	}
+	if err := appendTo(p.root, dayFile(time.Now()), lines.String()); err != nil {
+		return err
+	}
+	p.touched[historyFolder] = true
+	h.mu.Lock()
+	h.unwritten = slices.Clone(h.unwritten[len(ended):])
+	h.mu.Unlock()
+	if p.lasting && p.judgeLosses(ended) {
+		return p.saveOrders(p.root)
+	}
+	return nil
+}
+
+// historyDays returns the days that have a file, in order.
+func (c *Copy) historyDays() (days []time.Time) {
+	files, _ := os.ReadDir(filepath.Join(c.Folder, historyFolder)) // a copy may have none
+	for _, file := range files {
+		if day, err := time.Parse(time.DateOnly, file.Name()); err == nil {
+			days = append(days, day)
+		}
+	}
+	return days
+}
+
+// endedOn goes through the lines of some days. It passes over what cannot be read.
+func (c *Copy) endedOn(days ...time.Time) iter.Seq[Version] {
+	return func(yield func(Version) bool) {
+		for _, day := range days {
+			if !c.readDay(day, yield) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Copy) readDay(day time.Time, yield func(Version) bool) bool {
+	file, err := os.Open(filepath.Join(c.Folder, dayFile(day)))
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	for lines := bufio.NewScanner(file); lines.Scan(); {
+		if v, err := ParseVersion(lines.Text()); err == nil && !yield(v) {
+			return false
+		}
+	}
+	return true
+}
+
+// readHistory goes with reading a record.
+func (c *Copy) readHistory(found *record) {
+	read := &history{orders: readOrders(c.Folder)}
+	for _, had := range found.files {
+		read.latest = max(read.latest, had.since.Time)
+	}
+	for v := range c.endedOn(c.historyDays()...) {
+		read.remember(v)
+		read.latest = max(read.latest, v.Until.Time)
+		read.watch(v)
+	}
+	h := &c.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.byName, h.bySum, h.lately, h.orders, h.latest = read.byName, read.bySum, read.lately, read.orders, max(h.latest, read.latest)
+}
+
+// adoptBin gives a line to each file in the bin that has none, as those of releases before 0.5 do. It has to read them.
+func (c *Copy) adoptBin(ctx context.Context, root *os.Root) error {
+	h := &c.history
+	h.writing.Lock()
+	defer h.writing.Unlock()
+	known := map[string]bool{}
+	for v := range c.endedOn(c.historyDays()...) {
+		known[v.Place] = true
+	}
+	byDay := map[string][]Version{}
+	for _, place := range c.allPlaces() {
+		for b := range c.binned(place) {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			} else if known[b.path] || h.awaits(b) {
+				continue
+			}
+			if v, err := describe(root, b); err == nil {
+				byDay[dayFile(b.at)] = append(byDay[dayFile(b.at)], v)
+			}
+		}
+	}
+	for name, versions := range byDay {
+		var lines strings.Builder
+		h.mu.Lock()
+		for _, v := range versions {
+			h.remember(v)
+			lines.WriteString(v.String() + "\n")
+		}
+		h.mu.Unlock()
+		if err := cmp.Or(root.MkdirAll(historyFolder, 0o777), appendTo(root, name, lines.String())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaits reports whether a pass may be about to write a file's line.
+func (h *history) awaits(b binnedFile) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(h.byName[b.name], func(v Version) bool { return v.Place == b.path }) && len(h.unwritten) > 0
+}
+
+// describe dates a file from when it was written until when it went to the bin.
+func describe(root *os.Root, b binnedFile) (v Version, err error) {
+	if !b.info.Mode().IsRegular() || !edition.ValidName(b.name) {
+		return v, fs.ErrInvalid
+	}
+	file, err := root.Open(b.path)
+	if err != nil {
+		return v, err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	v = Version{From: Moment{Time: min(b.info.ModTime().UnixMilli(), b.at.UnixMilli()-1)}, Until: Moment{Time: b.at.UnixMilli()}, End: Replaced, Place: b.path}
+	v.Size, err = io.Copy(sum, file)
+	v.Name, v.Sum = b.name, filelist.Sum(sum.Sum(nil))
+	return v, err
+}
+
+// Inheritance returns what a follower of a release before 0.5 has left: the edition of its kept list, that list, and its bin, oldest first.
+func (c *Copy) Inheritance(ctx context.Context) (token string, list, binned []filelist.Entry, _ error) {
+	root, err := os.OpenRoot(c.Folder)
+	if err != nil {
+		return "", nil, nil, err
+	}
+	defer root.Close()
+	if kept := c.kept(); kept != nil {
+		token, list = kept.edition, kept.entries
+	}
+	err = c.adoptBin(ctx, root)
+	for v := range c.endedOn(c.historyDays()...) {
+		if v.Place != "" {
+			binned = append(binned, v.Entry)
+		}
+	}
+	return token, list, binned, err
+}

@@ -1,0 +1,261 @@
+package mirror
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/disk"
+)
+
+// A large loss is over half of a place's files deleted within an hour, or two or more set back, with that hour's deletions.
+// Their time in a follower's bin begins only once the first holder's member has confirmed it.
+
+const (
+	ordersFile = historyFolder + "/orders.json"
+	lossSpan   = int64(time.Hour / time.Millisecond)
+)
+
+// orders say which versions a bin keeps for longer or shorter than usual.
+type orders struct {
+	Version int `json:"version"`
+	// Began is when the copy began to keep versions, in Unix milliseconds.
+	Began    int64     `json:"began"`
+	Losses   []loss    `json:"losses,omitempty"`
+	Erasures []Erasure `json:"erasures,omitempty"`
+}
+
+// A loss covers the versions that were deleted or set back between two times on the first holder's clock.
+type loss struct {
+	From      int64     `json:"from"`
+	Last      string    `json:"last"` // a Moment
+	Confirmed time.Time `json:"confirmed,omitzero"`
+	Files     int       `json:"files"`
+}
+
+func (l loss) covers(v Version) bool {
+	return v.isLost() && l.From <= v.Until.Time && v.Until.Time <= parseMoment(l.Last).Time
+}
+
+func (l loss) isOver() bool { return !l.Confirmed.IsZero() && isDue(l.Confirmed) }
+
+func (v Version) isLost() bool { return v.Place != "" && (v.End == Deleted || v.End == SetBack) }
+
+// readOrders takes a file that cannot be read for one that holds everything, since it may have done so.
+func readOrders(folder string) (o orders) {
+	text, err := os.ReadFile(filepath.Join(folder, ordersFile))
+	if !disk.Absent(err) && (err != nil || json.Unmarshal(text, &o) != nil) {
+		return orders{Losses: []loss{{Last: Moment{}.orNow().String()}}}
+	}
+	return o
+}
+
+// saveOrders is called with the history's writing held.
+func (c *Copy) saveOrders(root *os.Root) error {
+	h := &c.history
+	h.mu.Lock()
+	h.orders.Version = 1
+	text, err := json.Marshal(h.orders)
+	h.mu.Unlock()
+	if err == nil {
+		err = replace(root, ordersFile, bytes.NewBuffer(text))
+	}
+	c.notify()
+	return cmp.Or(err, disk.SyncDir(filepath.Join(c.Folder, historyFolder)))
+}
+
+// changeOrders stores what change does to the orders, if it reports that it did anything.
+func (c *Copy) changeOrders(change func(*orders) bool) error {
+	h := &c.history
+	h.writing.Lock()
+	defer h.writing.Unlock()
+	h.mu.Lock()
+	before := h.orders
+	h.orders.Losses, h.orders.Erasures = slices.Clone(before.Losses), slices.Clone(before.Erasures)
+	changed := change(&h.orders)
+	h.mu.Unlock()
+	if !changed {
+		return nil
+	}
+	root, err := os.OpenRoot(c.Folder)
+	if err == nil {
+		defer root.Close()
+		err = c.saveOrders(root)
+	}
+	if err != nil {
+		h.mu.Lock()
+		h.orders = before
+		h.mu.Unlock()
+	}
+	return err
+}
+
+// noteBeginning dates a new history. That of a copy from a release before 0.5 begins with its oldest file.
+func (p *pass) noteBeginning(o *orders) bool {
+	if o.Began != 0 {
+		return false
+	}
+	o.Began = time.Now().UnixMilli()
+	for _, had := range p.record.files { // only this goroutine changes it
+		o.Began = min(o.Began, cmp.Or(had.since.Time, o.Began))
+	}
+	return true
+}
+
+// sitePlace returns the first holder's place that has a name.
+func (c *Copy) sitePlace(name string) (place string) {
+	if c.Places != nil {
+		for _, other := range c.Places() {
+			if strings.HasPrefix(name, other) && len(other) > len(place) {
+				place = other
+			}
+		}
+	}
+	return place
+}
+
+// census counts the copy's files in each of the first holder's places.
+func (p *pass) census() map[string]int {
+	counts := map[string]int{}
+	for name, had := range p.record.files { // only this goroutine changes it
+		if !had.IsFolder() {
+			counts[p.sitePlace(name)]++
+		}
+	}
+	return counts
+}
+
+// watch keeps a lost version for as long as a later one may make it part of a large loss. The caller holds mu.
+func (h *history) watch(v Version) {
+	if !v.isLost() {
+		return
+	}
+	for len(h.lately) > 0 && h.lately[0].Until.Time < v.Until.Time-2*lossSpan {
+		h.lately = h.lately[1:]
+	}
+	h.lately = append(h.lately, v)
+}
+
+// judgeLosses takes versions that have just ended, and reports whether they have made or enlarged a large loss.
+func (c *Copy) judgeLosses(ended []Version) (changed bool) {
+	ended = slices.DeleteFunc(slices.Clone(ended), func(v Version) bool { return !v.isLost() })
+	if len(ended) == 0 {
+		return false
+	}
+	byTime := func(a, b Version) int { return cmp.Compare(a.Until.Time, b.Until.Time) }
+	h := &c.history
+	h.mu.Lock()
+	lost := slices.Concat(h.lately, ended)
+	slices.SortStableFunc(lost, byTime)
+	h.lately = nil
+	for _, v := range lost {
+		h.watch(v)
+	}
+	h.mu.Unlock()
+	earliest := slices.MinFunc(ended, byTime).Until.Time
+	for start := 0; start < len(lost); start++ {
+		from := lost[start].Until.Time
+		if from < earliest-lossSpan || start > 0 && from == lost[start-1].Until.Time {
+			continue
+		}
+		hour, _ := slices.BinarySearchFunc(lost, Version{Until: Moment{Time: from + lossSpan + 1}}, byTime)
+		if c.isLarge(lost[start:hour]) {
+			last := lost[hour-1].Until
+			first, _ := slices.BinarySearchFunc(lost, Version{Until: Moment{Time: last.Time - lossSpan}}, byTime)
+			h.hold(lost[first:hour], len(slices.DeleteFunc(slices.Clone(ended), func(v Version) bool { return v.Until.Time < from || v.Until.Time > last.Time })))
+			changed, start = true, hour-1
+		}
+	}
+	return changed
+}
+
+// isLarge judges the losses of the hour that begins with the first. Files that came within it do not count.
+func (c *Copy) isLarge(hour []Version) bool {
+	setBack, deleted, among := map[string]bool{}, map[string]int{}, map[string]int{}
+	for _, v := range hour {
+		place := c.sitePlace(v.Name)
+		if v.End == SetBack {
+			setBack[v.Name] = true
+		} else if among[place] = cmp.Or(among[place], v.among); v.From.Time <= hour[0].Until.Time {
+			deleted[place]++
+		}
+		if len(setBack) > 1 || 2*deleted[place] > among[place] {
+			return true
+		}
+	}
+	return false
+}
+
+// hold makes a loss of an hour's versions, or adds those of them that are new to the last one.
+func (h *history) hold(hour []Version, added int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	found := loss{From: hour[0].Until.Time, Last: hour[len(hour)-1].Until.String(), Files: len(hour)}
+	if n := len(h.orders.Losses); n > 0 {
+		switch last := h.orders.Losses[n-1]; {
+		case parseMoment(last.Last).Time < found.From:
+		case last.Confirmed.IsZero():
+			found.From = min(found.From, last.From)
+			found.Files = max(found.Files, last.Files+added)
+			h.orders.Losses = h.orders.Losses[: n-1 : n-1]
+		default: // what has been confirmed stays so
+			found.From = min(parseMoment(last.Last).Time+1, hour[len(hour)-added].Until.Time)
+			found.Files = added
+		}
+	}
+	h.orders.Losses = append(h.orders.Losses, found)
+}
+
+// settleLosses starts the time of each loss that the first holder's member has confirmed.
+func (c *Copy) settleLosses() {
+	c.lock()
+	goal, follows := c.goal.(followed)
+	c.mu.Unlock()
+	if !follows {
+		return
+	}
+	_ = c.changeOrders(func(o *orders) (changed bool) { // or else the next call does it
+		for i, l := range o.Losses {
+			last := parseMoment(l.Last)
+			if latest := goal.edition.Latest(); last.Stamp.Count == 0 && len(latest) > 0 { // as for files that the edition has never had
+				o.Losses[i].Last, changed = Moment{latest[0], last.Time}.String(), true
+			} else if l.Confirmed.IsZero() && goal.edition.LossAccepted(goal.folder, last.Stamp) {
+				o.Losses[i].Confirmed, changed = time.Now(), true
+			}
+		}
+		before := len(o.Losses)
+		o.Losses = slices.DeleteFunc(o.Losses, loss.isOver)
+		return changed || len(o.Losses) < before
+	})
+}
+
+// A Report is what a follower tells its first holder of its bin.
+type Report struct {
+	// Lost files of large losses wait for the member to confirm. The latest went at LostAt.
+	Lost   int       `json:"lost,omitempty"`
+	LostAt time.Time `json:"lost_at,omitzero"`
+	// Erasures are yet to take effect. The first does so at ErasesAt.
+	Erasures int       `json:"erasures,omitempty"`
+	ErasesAt time.Time `json:"erases_at,omitzero"`
+}
+
+// Report never waits for the disk.
+func (c *Copy) Report() (r Report) {
+	h := &c.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, l := range h.orders.Losses {
+		if l.Confirmed.IsZero() {
+			r.Lost, r.LostAt = r.Lost+max(l.Files, 1), time.UnixMilli(parseMoment(l.Last).Time).UTC()
+		}
+	}
+	if r.Erasures = len(h.orders.Erasures); r.Erasures > 0 {
+		r.ErasesAt = h.orders.Erasures[0].Due
+	}
+	return r
+}

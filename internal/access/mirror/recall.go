@@ -1,0 +1,230 @@
+package mirror
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+// The requests by which a first holder reads and erases a follower's history. docs/protocol/history.md describes them.
+const (
+	// HistoryPath begins the path of each of them. Nobody but the first holder may be answered.
+	HistoryPath = "/.wick/history/"
+	historyPrefix = "/.wick/history" // which comes before the path of a part
+	versionsPath  = HistoryPath + "versions"
+	erasuresPath  = HistoryPath + "erasures"
+
+	beganHeader = "Wick-Began"
+	// mostErasures bounds the orders that a follower stores.
+	mostErasures = 1000
+)
+
+// stands reports whether a version stood at a time.
+func (v Version) stands(at int64) bool {
+	return v.From.Time <= at && (v.End == Current || at < v.Until.Time)
+}
+
+// versions goes through all that the copy knows a path, or what is under it, to have had. Place is set if it has the bytes.
+// For a current version that is its name.
+func (c *Copy) versions(root *os.Root, top string, pick func(Version) bool) iter.Seq[Version] {
+	return func(yield func(Version) bool) {
+		give := func(v Version) bool {
+			if !isUnder(v.Name, top) || !pick(v) {
+				return true
+			}
+			if info, err := root.Lstat(v.Place); err != nil || !info.Mode().IsRegular() || info.Size() != v.Size {
+				v.Place = ""
+			}
+			return yield(v)
+		}
+		c.lock()
+		aimed := c.goal
+		c.mu.Unlock()
+		// The present comes first. A version that ends meanwhile is then given twice, and not left out.
+		for _, name := range c.record.names() {
+			had := c.record.get(name)
+			v := Version{Entry: had.Entry, From: had.since, End: Current, Place: name}
+			if aimed != nil {
+				if w := aimed.at(name); !w.leave && (w.gone || w.Entry != had.Entry) {
+					v.Until, v.End, v.Place = w.since.orNow(), Replaced, ""
+				}
+			}
+			if had.Name != "" && !give(v) {
+				return
+			}
+		}
+		for name := range c.lacking() {
+			if w := aimed.at(name); w.live() && c.record.get(name).Entry != w.Entry && !give(Version{Entry: w.Entry, From: w.since, End: Current}) {
+				return
+			}
+		}
+		c.history.mu.Lock()
+		unwritten := c.history.unwritten
+		c.history.mu.Unlock()
+		for _, ended := range []iter.Seq[Version]{slices.Values(unwritten), c.endedOn(c.historyDays()...)} {
+			for v := range ended {
+				if !give(v) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c *Copy) lacking() map[string]bool {
+	c.lock()
+	defer c.mu.Unlock()
+	names := make(map[string]bool, len(c.lacks))
+	for name := range c.lacks {
+		names[name] = true
+	}
+	return names
+}
+
+// ServeHistory answers a request of the first holder whose path begins with HistoryPath.
+func (c *Copy) ServeHistory(w http.ResponseWriter, r *http.Request) {
+	query, _ := url.ParseQuery(r.URL.RawQuery) // a part's is of another form
+	top := strings.Trim(query.Get("path"), "/")
+	err := errors.Join(c.Check(), c.loadOnce())
+	name, isPart := strings.CutPrefix(r.URL.Path, historyPrefix+filelist.PartPrefix)
+	switch {
+	case err != nil:
+	case isPart:
+		c.servePart(w, name, r.URL.RawQuery)
+	case r.URL.Path == versionsPath:
+		err = c.serveVersions(r.Context(), w, top, query.Get("at"))
+	case r.URL.Path != erasuresPath:
+		http.NotFound(w, r)
+	default:
+		switch r.Method {
+		case http.MethodPost:
+			err = c.orderErasure(top)
+		case http.MethodDelete:
+			_, err = c.CancelErasures(top)
+		}
+		if err == nil {
+			_ = json.NewEncoder(w).Encode(c.Erasures()) // the asker notices
+		}
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+func (c *Copy) servePart(w http.ResponseWriter, name, query string) {
+	part, _ := filelist.ParsePart(query) // without a hash it finds nothing
+	file, err := c.Open(name, part.Sum)
+	if err != nil {
+		w.WriteHeader(http.StatusNotFound)
+		return
+	}
+	defer file.Close()
+	w.Header().Set("Content-Length", strconv.FormatInt(part.Size, 10))
+	_, _ = io.Copy(w, io.NewSectionReader(file, part.From, part.Size)) // a reply that is too short closes its connection
+}
+
+func (c *Copy) serveVersions(ctx context.Context, w http.ResponseWriter, top, at string) error {
+	root, err := os.OpenRoot(c.Folder)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := c.adoptBin(ctx, root); err != nil {
+		return err
+	}
+	moment, undated := strconv.ParseInt(at, 10, 64)
+	h, listed := &c.history, map[filelist.Sum]Version{}
+	h.mu.Lock()
+	began := max(h.orders.Began, time.Now().AddDate(0, 0, -BinDays).UnixMilli())
+	h.mu.Unlock()
+	w.Header().Set(beganHeader, strconv.FormatInt(began, 10))
+	lines := bufio.NewWriter(w)
+	for v := range c.versions(root, top, func(v Version) bool { return undated != nil || v.stands(moment) }) {
+		if v.Place != "" && v.End != Current && undated == nil {
+			listed[v.Sum] = v
+		}
+		if v.Place == "" && !v.IsFolder() && !v.Pending() && (v.Size == 0 || c.keeps(root, v.Sum)) { // as after a rename
+			v.Place, v.End = "", v.End+elsewhere
+		}
+		_, _ = lines.WriteString(v.String() + "\n") // the asker misses the end
+	}
+	if undated == nil {
+		h.mu.Lock()
+		h.listed = listed
+		h.mu.Unlock()
+	}
+	_, _ = lines.WriteString(endOfVersions + "\n")
+	_ = lines.Flush()
+	return nil
+}
+
+const (
+	endOfVersions = "end"
+	// elsewhere follows the End of a version whose bytes are kept under another name.
+	elsewhere = "+"
+)
+
+func (c *Copy) keeps(root *os.Root, sum filelist.Sum) bool {
+	_, err := root.Lstat(c.history.find(sum).Place)
+	return err == nil || len(c.record.namesOf(sum)) > 0
+}
+
+// Erasures returns those that are yet to take effect, the earliest first.
+func (c *Copy) Erasures() []Erasure {
+	c.history.mu.Lock()
+	defer c.history.mu.Unlock()
+	return slices.Clone(c.history.orders.Erasures)
+}
+
+func (c *Copy) orderErasure(top string) error {
+	h := &c.history
+	var refusal error
+	err := c.changeOrders(func(o *orders) bool {
+		e := Erasure{filelist.Escape(top), h.latest, time.Now().AddDate(0, 0, ErasureDays).UTC().Truncate(time.Second), h.claim}
+		switch {
+		case h.claim == 0:
+			refusal = errors.New("it has not yet caught up with the mesh")
+		case len(o.Erasures) == mostErasures:
+			refusal = fmt.Errorf("%d erasures are waiting already", mostErasures)
+		case !slices.ContainsFunc(o.Erasures, func(other Erasure) bool { return other.Path == e.Path && other.Ended == e.Ended }):
+			o.Erasures = append(o.Erasures, e)
+			return true
+		}
+		return false
+	})
+	return errors.Join(err, refusal)
+}
+
+// CancelErasures forgets those of a path and of all under it, and returns how many there were.
+func (c *Copy) CancelErasures(top string) (cancelled int, _ error) {
+	err := errors.Join(c.loadOnce(), c.changeOrders(func(o *orders) bool {
+		before := len(o.Erasures)
+		o.Erasures = slices.DeleteFunc(o.Erasures, func(e Erasure) bool { return isUnder(e.Path, filelist.Escape(top)) })
+		cancelled = before - len(o.Erasures)
+		return cancelled > 0
+	}))
+	return cancelled, err
+}
+
+// EraseNow erases the ended versions of a path and of all under it. Only the follower's own member may have that done.
+func (c *Copy) EraseNow(ctx context.Context, top string) error {
+	err := errors.Join(c.loadOnce(), c.carryOut(ctx, Erasure{Path: filelist.Escape(top), Ended: math.MaxInt64}))
+	if err == nil {
+		_, err = c.CancelErasures(top)
+	}
+	return err
+}
