@@ -160,15 +160,8 @@ func handlerOf(dir *home.Dir, s home.Service) (*folder.Handler, *home.Agreement,
 	if err != nil {
 		return nil, nil, err
 	}
-	state, err := dir.State()
-	if err != nil {
-		return nil, nil, err
-	}
 	agreement := allowed.In(s.Folder)
 	files := &folder.Handler{Path: s.Folder, OneFile: s.OneFile, Private: dir.Path(""), Allowed: folder.Agreed(func() *home.Agreement { return agreement })}
-	if slices.Contains(state.Unscreened, home.Path(s.Folder)) {
-		files.Inherit() // as the router will
-	}
 	return files, agreement, nil
 }
 
@@ -258,11 +251,6 @@ func alreadyAllowed(telling, unagreed []folder.Telling, needHashes bool) []folde
 }
 
 func (a *app) disallow(dir *home.Dir, s scope) error {
-	if state, err := dir.State(); err != nil {
-		return err
-	} else if slices.Contains(state.Unscreened, home.Path(s.Folder)) {
-		return fmt.Errorf("the router has yet to go through %s after the upgrade: start or restart it, and try again in a while", s.Folder)
-	}
 	handler, agreement, err := handlerOf(dir, s.Service)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ A disk from before files were held back served a file that names its author, alt
 
 **Cause.** The notice emptied the agreement, but left the folder waiting to be recorded. The router then wrote all its files into the agreement as inherited.
 
-**Fix.** The notice ends that wait too, in memory at once. Recording and heeding each run under one lock, and a record that comes late is dropped.
+**Fix.** At first the notice ended that wait too. Now [nothing is inherited](disk-from-0.2-serves-later-held-back-file.md).
 
 **Tried and failed.** Nothing.
 
@@ -18,4 +18,4 @@ A disk from before files were held back served a file that names its author, alt
 
 **Cost.** None.
 
-**Test.** `daemon.TestANoticeEndsAnInheritanceThatIsNotYetRecorded`, which fails with the fix taken out.
+**Test.** `daemon.TestADiskFromBeforeFilesWereHeldBackServesNoneThatNamesItsAuthor`.

@@ -49,23 +49,22 @@ type Handler struct {
 	// Stop ends the work in the background when it is closed.
 	Stop <-chan struct{}
 
-	errands       errands
-	checks        singleflight.Group
-	checking      atomic.Bool
-	inode         atomic.Uint64
-	judging       turns[string, struct{}] // by place
-	memory        memory
-	stock         stock
-	fronts        fronts
-	digests       digests
-	hashing       hashing
-	ordering      sync.Mutex                // of lists, for Editions
-	shortfall     atomic.Pointer[shortfall] // of the last list
-	stuckWalks    atomic.Int32
-	bodies        turns[string, madeBody]
-	tooCostly     sync.Map      // by a text's sum, when it could not be made a page
-	inheritBefore atomic.Int64  // files that were last changed before this Unix nanosecond are not held back
-	hashWait      time.Duration // for tests
+	errands    errands
+	checks     singleflight.Group
+	checking   atomic.Bool
+	inode      atomic.Uint64
+	judging    turns[string, struct{}] // by place
+	memory     memory
+	stock      stock
+	fronts     fronts
+	digests    digests
+	hashing    hashing
+	ordering   sync.Mutex                // of lists, for Editions
+	shortfall  atomic.Pointer[shortfall] // of the last list
+	stuckWalks atomic.Int32
+	bodies     turns[string, madeBody]
+	tooCostly  sync.Map      // by a text's sum, when it could not be made a page
+	hashWait   time.Duration // for tests
 }
 
 // A Copy knows which files came from a site. Its places have slashes, and a folder's ends in one.

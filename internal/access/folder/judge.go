@@ -6,7 +6,6 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
-	"lanternwick.org/wick/internal/disk"
 )
 
 // published returns the facts of an open file, and ErrHeldBack if visitors may not have it.
@@ -104,13 +103,7 @@ func (h *Handler) allows(place string, known facts, is func(filelist.Sum) bool) 
 	if h.Copy != nil {
 		return h.Copy.Has(slashed(place), known.Stamp.Size, is)
 	}
-	return known.Traces == metadata.Traces{} || h.inherits(known.Stamp) || h.Allowed != nil && h.Allowed(slashed(place), known.Stamp.Size, is)
-}
-
-// inherits also takes a change in the future for an old one, as on a board that starts with its clock behind.
-func (h *Handler) inherits(stamp disk.Stamp) bool {
-	before := h.inheritBefore.Load()
-	return before != 0 && (stamp.Changed < before || stamp.Changed > time.Now().Add(time.Minute).UnixNano())
+	return known.Traces == metadata.Traces{} || h.Allowed != nil && h.Allowed(slashed(place), known.Stamp.Size, is)
 }
 
 // hash adds the sum to a file's facts.

@@ -98,25 +98,6 @@ func TestAnAgreementIsForOneVersion(t *testing.T) {
 	}
 }
 
-func TestWhatWasServedBeforeIsInheritedAndNothingLater(t *testing.T) {
-	h := folderOf(t, map[string]string{"old.md": signed})
-	inherit := h.Inherit()
-	time.Sleep(2 * disk.FineTick)
-	put(t, h, "new.md", signed+"More")
-	if get(h, "/old.md").Code != http.StatusOK || leaks(h, "new.md") != nil {
-		t.Error("the wrong files are served meanwhile")
-	}
-	must(t, inherit(func(served []Telling) error {
-		if len(served) != 1 || served[0].Name != "old.md" || served[0].Pending() {
-			t.Errorf("inherited: %v", served)
-		}
-		return nil
-	}))
-	if leaks(h, "old.md") != nil {
-		t.Error("from now on only the record should count")
-	}
-}
-
 func TestFactsOutlastARestartButNotAChange(t *testing.T) {
 	first := folderOf(t, map[string]string{"kept": "1", "changed": "2"})
 	time.Sleep(2 * disk.FineTick)

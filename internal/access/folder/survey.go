@@ -2,7 +2,6 @@ package folder
 
 import (
 	"errors"
-	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
@@ -29,34 +28,6 @@ type Telling struct {
 func (h *Handler) Survey(wanted func(place string) bool) (Survey, error) {
 	return h.survey(func(e entry) bool { return wanted != nil && wanted(slashed(e.place)) })
 }
-
-// Inherit serves all files that are there now, since a release that held nothing back has served them. The function
-// that it returns shows the telling ones to record, which must see to it that they are Allowed from then on.
-func (h *Handler) Inherit() func(record func([]Telling) error) error {
-	h.inheritBefore.Store(time.Now().UnixNano())
-	return func(record func([]Telling) error) error {
-		s, err := h.survey(func(e entry) bool { return h.inherits(e.Stamp) })
-		var served []Telling
-		for _, file := range s.Telling {
-			if !file.HeldBack && !file.Pending() {
-				served = append(served, file)
-			}
-		}
-		if err == nil {
-			err = giveWay(h.Stop) // a file may then have gone unhashed
-		}
-		if err == nil {
-			err = record(served)
-		}
-		if err == nil {
-			h.EndInheritance()
-		}
-		return err
-	}
-}
-
-// EndInheritance undoes Inherit.
-func (h *Handler) EndInheritance() { h.inheritBefore.Store(0) }
 
 // SurveyOf is Survey for one place in the folder, in which it hashes all telling files.
 func (h *Handler) SurveyOf(place string) (Survey, error) {

@@ -51,6 +51,7 @@ type AllowedFile struct {
 	Size  int64 `json:"size"`
 	Sum   Key   `json:"sha256"`
 	// Inherited says that the member has not agreed, but that a release which held nothing back has served it.
+	// Only releases 0.3.0 to 0.4.0 set it.
 	Inherited bool `json:"inherited,omitempty"`
 }
 
@@ -72,23 +73,6 @@ func (d *Dir) Agree(folder string, change func(*Agreement)) error {
 	}
 	defer unlock()
 	return d.agree(folder, change)
-}
-
-// Inherit records the files that an older release served of a folder, unless that is no longer Unscreened.
-func (d *Dir) Inherit(folder string, files []AllowedFile) error {
-	return d.Update(func(s *State) error {
-		if !s.screen(folder) {
-			return nil
-		}
-		return d.agree(folder, func(a *Agreement) { a.Add(files...) })
-	})
-}
-
-// screen takes a folder out of Unscreened, and reports whether it was there.
-func (s *State) screen(folder string) bool {
-	before := len(s.Unscreened)
-	s.Unscreened = slices.DeleteFunc(s.Unscreened, func(p Path) bool { return p == Path(folder) })
-	return len(s.Unscreened) < before
 }
 
 func (d *Dir) agree(folder string, change func(*Agreement)) error {
@@ -154,15 +138,4 @@ func (s *State) Folders() (services []Service) {
 		}
 	}
 	return services
-}
-
-// noteUnscreened keeps Unscreened true. Before version 3 no file was held back, so that is then every published folder.
-func (s *State) noteUnscreened() {
-	was := s.Unscreened
-	s.Unscreened = nil
-	for _, service := range s.Folders() {
-		if s.Version < 3 || slices.Contains(was, Path(service.Folder)) {
-			s.Unscreened = append(s.Unscreened, Path(service.Folder))
-		}
-	}
 }

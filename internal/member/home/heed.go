@@ -39,7 +39,6 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 		}
 		if s.dropNotices(g.id); g.agreement != "" {
 			reconsidered = append(reconsidered, g.agreement)
-			s.screen(g.agreement)
 		}
 	}
 	for i := range s.Blocks {
@@ -122,11 +121,10 @@ func (s *State) keepLosses(now time.Time) {
 // Heed stores what State.Heed makes of the notices that the mesh has.
 func (d *Dir) Heed(mesh Mesh) error {
 	return d.Update(func(s *State) error {
-		unscreened := slices.Clone(s.Unscreened)
 		for _, folder := range slices.Compact(slices.Sorted(slices.Values(s.Heed(mesh)))) {
 			if err := d.agree(folder, func(a *Agreement) {
 				left := s.Left(a)
-				if len(a.Always)+len(a.Files) == len(left.Always)+len(left.Files) && !slices.Contains(unscreened, a.Folder) {
+				if len(a.Always)+len(a.Files) == len(left.Always)+len(left.Files) {
 					s.Losses = slices.DeleteFunc(s.Losses, func(l Loss) bool { return l.Folder == a.Folder && l.At == 0 })
 				}
 				*a = *left

@@ -37,15 +37,6 @@ func TestTwoHeirsOfOneMomentNeverMakeTheSameLinks(t *testing.T) {
 	knownbug.Expect(t, "second-heir-repeats-new-links", breachIf(repeated, "two heirs that knew nothing of each other made the same links"))
 }
 
-func TestADiskFromBeforeFilesWereHeldBackInheritsNoLaterFile(t *testing.T) {
-	d := granting(t)
-	alter(t, d, func(s *State, _ *Block) { s.Unscreened = []Path{"/essays"} })
-	old := copyOf(t, d.path)
-	check(t, d.Inherit("/essays", nil)) // what is added from now on is held back
-	check(t, old.Heed(meshOf(d)))
-	knownbug.Expect(t, "disk-from-0.2-serves-later-held-back-file", breachIf(len(must(old.State()).Unscreened) > 0, "it serves all that the folder has by now"))
-}
-
 func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
 	d := granting(t)
 	old := copyOf(t, d.path)

@@ -18,9 +18,7 @@ type State struct {
 	Follows   []Following `json:"follows,omitempty"`
 	Forwards  []Forward   `json:"forwards,omitempty"`
 	Nicknames []Nickname  `json:"nicknames,omitempty"`
-	// Unscreened are published folders of which the router has yet to record what an older release served.
-	Unscreened []Path  `json:"unscreened,omitempty"`
-	Batches    []Batch `json:"batches,omitempty"`
+	Batches   []Batch     `json:"batches,omitempty"`
 	// Shelved are the folders that have an agreement and are not published.
 	Shelved []Path `json:"shelved,omitempty"`
 	// Granted and Histories have the notices of each Grant, and Withdrawn those that the mesh should have. Update keeps all three.
@@ -28,9 +26,10 @@ type State struct {
 	Histories map[string]History `json:"histories,omitempty"`
 	Withdrawn []Withdrawal       `json:"withdrawn,omitempty"`
 	Losses    []Loss             `json:"losses,omitempty"`
-	// TakenOver is only read, and means nothing.
-	TakenOver []Link     `json:"taken_over,omitempty"`
-	Awakened  []Awakened `json:"awakened,omitempty"`
+	// TakenOver and Unscreened are only read, and mean nothing.
+	Unscreened []Path     `json:"unscreened,omitempty"`
+	TakenOver  []Link     `json:"taken_over,omitempty"`
+	Awakened   []Awakened `json:"awakened,omitempty"`
 	// Served has the hashes of those claims from backups that the router has served while they were the newest.
 	Served []Key `json:"served,omitempty"`
 	// Spares are the spare links that were made since the router last caught up. A revocation of their reader's other link is older than they are.
@@ -75,8 +74,7 @@ func (d *Dir) State() (*State, error) {
 	if err := d.load(stateFile, state, stateVersion); err != nil {
 		return nil, err
 	}
-	state.TakenOver = nil
-	state.noteUnscreened()
+	state.TakenOver, state.Unscreened = nil, nil
 	state.presumeServed()
 	// An older release's grants have no notices, and every copy of its directory must come to the same ones.
 	state.account(ledger{}, func(id string) Key { return claim.Derive(d.secret, "wick first grant 1", []byte(id)) })

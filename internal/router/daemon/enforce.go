@@ -55,7 +55,6 @@ func (d *Daemon) enforce(read *stored) error {
 		d.applyBlocks(now, d.state)
 		d.applySites(offers)
 		d.applyServices()
-		d.endInheritances()
 	})
 	d.changed.raise()
 	d.reach.wake.raise()

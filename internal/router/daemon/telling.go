@@ -2,8 +2,6 @@ package daemon
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,41 +22,6 @@ const (
 // screen has a new service hold back the files that name an author or a place. It runs under the lock.
 func (d *Daemon) screen(s *service) {
 	s.files.Allowed = folder.Agreed(func() *home.Agreement { return d.allowed.Load().In(s.Folder) })
-	if !slices.Contains(d.state.Unscreened, home.Path(s.Folder)) {
-		return
-	}
-	inherit := s.files.Inherit()
-	d.workers.Go(func() {
-		for inherit(func(served []folder.Telling) error { return d.recordInherited(s.Folder, served) }) != nil {
-			select { // the status tells of a folder that cannot be read
-			case <-s.published.Done():
-				return
-			case <-time.After(diskRetry):
-			}
-		}
-	})
-}
-
-// endInheritances has each service go by its agreement alone once the state says so, as after a notice. It runs under the lock.
-func (d *Daemon) endInheritances() {
-	for _, s := range d.services {
-		if !slices.Contains(d.state.Unscreened, home.Path(s.Folder)) {
-			s.files.EndInheritance()
-		}
-	}
-}
-
-func (d *Daemon) recordInherited(path string, served []folder.Telling) error {
-	files := make([]home.AllowedFile, len(served))
-	for i, file := range served {
-		files[i] = file.Version()
-		files[i].Inherited = true
-	}
-	if err := d.dir.Inherit(path, files); err != nil {
-		return d.problems.note("inherit", fmt.Errorf("cannot record which files of %s were served before the upgrade: %w", path, err))
-	}
-	_ = d.reload(unasked) // keepLooking tries again
-	return d.problems.note("inherit", nil)
 }
 
 // A surveyor finds a folder's telling files for the status.
