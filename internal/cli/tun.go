@@ -2,6 +2,9 @@ package cli
 
 import "github.com/spf13/cobra"
 
+// keepZonesFlag starts the part of "wick tun" that stays root.
+const keepZonesFlag = "keep-zones"
+
 func tunCommand(a *app) *cobra.Command {
 	var name string
 	cmd := &cobra.Command{
@@ -14,5 +17,7 @@ func tunCommand(a *app) *cobra.Command {
 		RunE:    func(cmd *cobra.Command, _ []string) error { return a.runInterface(cmd, name) },
 	}
 	cmd.Flags().StringVar(&name, "name", "wick0", "the interface's `NAME`")
+	cmd.Flags().Bool(keepZonesFlag, false, "only tell systemd-resolved of new search domains, until standard input ends")
+	cmd.Flags().Lookup(keepZonesFlag).Hidden = true
 	return cmd
 }

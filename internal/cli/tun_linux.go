@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -17,6 +18,9 @@ import (
 )
 
 func (a *app) runInterface(cmd *cobra.Command, name string) error {
+	if cmd.Flags().Changed(keepZonesFlag) {
+		return keepZones(cmd.Context(), name)
+	}
 	// Under sudo, the router meant is the caller's and not root's.
 	if caller, err := user.Lookup(os.Getenv("SUDO_USER")); err == nil && !cmd.Flags().Changed("dir") && os.Getenv("WICK_DIR") == "" {
 		a.path, a.pathErr = filepath.Join(caller.HomeDir, ".config", "wick"), nil
@@ -34,7 +38,13 @@ func (a *app) runInterface(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
-	if !tellResolved(ctx, name) {
+	if tellResolved(ctx, name) {
+		stop, err := startZoneKeeper(name)
+		if err != nil {
+			return fmt.Errorf("cannot keep systemd-resolved up to date: %w", err)
+		}
+		defer stop()
+	} else {
 		a.sayf("For .wick names to work, make this the first line of /etc/resolv.conf: nameserver %s", tun.Resolver)
 	}
 	if err := becomeOwnerOf(a.path); err != nil {
@@ -58,16 +68,38 @@ func (a *app) expand(host string) string {
 
 // tellResolved has systemd-resolved send the names and addresses of the mesh, and only those, to the interface. It forgets when that goes.
 func tellResolved(ctx context.Context, name string) bool {
-	domains := []string{"domain", name}
-	for _, zone := range tun.Zones() {
-		domains = append(domains, "~"+zone)
+	return tellZones(ctx, name, tun.Zones()) == nil &&
+		resolvectl(ctx, "default-route", name, "no") == nil && resolvectl(ctx, "dns", name, tun.Resolver.String()) == nil
+}
+
+func tellZones(ctx context.Context, name string, zones []string) error {
+	return resolvectl(ctx, append([]string{"domain", name}, collect(zones, func(zone string) string { return "~" + zone })...)...)
+}
+
+func resolvectl(ctx context.Context, args ...string) error {
+	return exec.CommandContext(ctx, "resolvectl", args...).Run()
+}
+
+// startZoneKeeper leaves a process as root, since only root may tell systemd-resolved of a later network's search domains.
+// That process gets nothing from the mesh or from this one, and ends when this one does.
+func startZoneKeeper(name string) (stop func(), _ error) {
+	keeper := exec.Command("/proc/self/exe", "tun", "--name", name, "--"+keepZonesFlag)
+	alive, err := keeper.StdinPipe()
+	if err != nil {
+		return nil, err
 	}
-	for _, args := range [][]string{domains, {"default-route", name, "no"}, {"dns", name, tun.Resolver.String()}} {
-		if exec.CommandContext(ctx, "resolvectl", args...).Run() != nil {
-			return false
-		}
-	}
-	return true
+	return func() { _, _ = alive.Close(), keeper.Wait() }, keeper.Start()
+}
+
+func keepZones(ctx context.Context, name string) error {
+	ctx, stop := context.WithCancel(ctx)
+	go func() {
+		defer stop()
+		_, _ = io.Copy(io.Discard, os.Stdin)
+	}()
+	signal.Ignore(syscall.SIGHUP) // the interface may outlast its terminal
+	tun.FollowZones(ctx, func(zones []string) error { return tellZones(ctx, name, zones) })
+	return nil
 }
 
 func becomeOwnerOf(path string) error {

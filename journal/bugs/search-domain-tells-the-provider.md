@@ -1,8 +1,8 @@
 # search-domain-tells-the-provider
 
-State: open. Rank 2. Harm: exposure.
+State: fixed. Rank 2. Harm: exposure.
 
-With `wick tun`, a look-up that fails is tried again with your network's search domain behind it. The link then goes to the provider's name server if dnsmasq has no line for that domain, or if systemd-resolved got the domain after `wick tun` had started.
+With `wick tun`, a look-up that fails is tried again with your network's search domain behind it. The link then went to the provider's name server if systemd-resolved had got that domain after `wick tun` had started.
 
 **Found by.** An independent test of clients and connectors, by a model.
 
@@ -10,8 +10,8 @@ With `wick tun`, a look-up that fails is tried again with your network's search 
 
 **Cause.** The interface's name server knows such names, but a resolver in front of it passes on only the domains that it was given.
 
-**Fix.** In part. systemd-resolved is given `wick` under each search domain too, which has not been run against the real one. Without it, the manual now has the interface's name server come first, where it sees every name. dnsmasq is only an addition, with a line for each search domain.
+**Fix.** systemd-resolved is given `wick` under each search domain. A second process of `wick tun` stays root, reads the search domains five times a second, and tells it again when they change. Without systemd-resolved, the manual has the interface's name server come first, where it sees every name. A dnsmasq that is set up by hand still needs a line for each search domain, which is a stated limit.
 
-**Tried and failed.** The script takes the manual's first line alone, and still fails. dnsmasq has no pattern for the middle of a name, and `wick tun` has given up root by the time that a network changes. Answering every question with some address would end the retries while it runs, but an IPv4 address that leads nowhere would also be offered to programs that work now. That was not built.
+**Tried and failed.** A dispatcher hook was not built: it would cover only the package, and only one network manager. dnsmasq has no pattern for the middle of a name. Answering every question with some address would end the retries, but an IPv4 address that leads nowhere would also be offered to programs that work now.
 
-**Test.** `tun.TestTheZonesCoverEachSearchDomain`. `tun.TestTheZonesThatAResolverWasToldCoverALaterNetwork` is expected to fail.
+**Test.** `tun.TestTheZonesCoverEachSearchDomain` and `tun.TestTheZonesThatAResolverWasToldCoverALaterNetwork`. The second process was run once against a mock of `resolvectl`, and never against the real systemd-resolved.

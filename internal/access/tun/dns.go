@@ -3,6 +3,7 @@
 package tun
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
 	"net"
@@ -76,6 +77,24 @@ func Zones() []string {
 		zones = append(zones, zones[0]+"."+domain, ReverseZone+"."+domain)
 	}
 	return zones
+}
+
+// zonesEvery is how soon a resolver hears of another network's search domains.
+const zonesEvery = 200 * time.Millisecond
+
+// FollowZones gives a resolver the Zones, and again after each change of network, until ctx ends. It repeats what has failed.
+func FollowZones(ctx context.Context, tell func(zones []string) error) {
+	var told []string
+	for ticks := time.Tick(zonesEvery); ; {
+		if zones := Zones(); !slices.Equal(zones, told) && tell(zones) == nil {
+			told = zones
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // answerStream replies to queries over TCP. If it did not, the C library would put them to its next name server.

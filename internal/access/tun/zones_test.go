@@ -3,14 +3,15 @@
 package tun
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-
-	"lanternwick.org/wick/internal/harness/knownbug"
+	"testing/synctest"
+	"time"
 )
 
 func joinNetwork(t *testing.T, search string) {
@@ -37,12 +38,24 @@ func TestTheZonesCoverEachSearchDomain(t *testing.T) {
 }
 
 func TestTheZonesThatAResolverWasToldCoverALaterNetwork(t *testing.T) {
-	joinNetwork(t, "home.example")
-	told := Zones()
-	joinNetwork(t, "cafe.example")
-	var breach error
-	if name := "diary.wick.cafe.example"; meantForMesh(name) && !within(told, name) {
-		breach = errors.New("the resolver asks the provider for " + name)
-	}
-	knownbug.Expect(t, "search-domain-tells-the-provider", breach)
+	synctest.Test(t, func(t *testing.T) {
+		joinNetwork(t, "home.example")
+		told, failures := make(chan []string, 9), []error{nil, errors.New("the resolver is restarting"), nil}
+		ctx, stop := context.WithCancel(t.Context())
+		defer func() { stop(); synctest.Wait() }()
+		go FollowZones(ctx, func(zones []string) (err error) {
+			if err, failures = failures[0], failures[1:]; err == nil {
+				told <- zones
+			}
+			return err
+		})
+		if zones := <-told; !within(zones, "diary.wick.home.example") {
+			t.Errorf("at home it is told %v", zones)
+		}
+		must(t, os.WriteFile(resolvConf, []byte("search cafe.example\n"), 0o600))
+		time.Sleep(time.Second)
+		if len(told) != 1 || !within(<-told, "diary.wick.cafe.example") {
+			t.Error("the resolver asks the provider for diary.wick.cafe.example")
+		}
+	})
 }
