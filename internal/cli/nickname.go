@@ -41,8 +41,7 @@ func nicknameAddCommand(a *app) *cobra.Command {
 				return err
 			}
 			return a.change(cmd.Context(), func(s *home.State) error {
-				host, err := resolve(s, strings.Join(args[1:], " ")) // a link that mail has folded may come in pieces
-
+				host, err := wholeSite(s, strings.Join(args[1:], " ")) // a link that mail has folded may come in pieces
 				if err != nil {
 					return err
 				}
@@ -55,6 +54,28 @@ func nicknameAddCommand(a *app) *cobra.Command {
 			})
 		},
 	}
+}
+
+// wholeSite returns the host name in a pasted link. It refuses one that leads to a certain page or port, which would be lost.
+func wholeSite(s *home.State, typed string) (string, error) {
+	found, path, err := findPlace(s, typed)
+	if err != nil {
+		return "", err
+	}
+	rest := strings.TrimPrefix(path, "/")
+	if rest != "" {
+		rest = "/" + rest
+	}
+	if _, query, ok := strings.Cut(strings.ReplaceAll(pageAddress(found, typed), "#", "?"), "?"); ok && query != "" {
+		rest += "?" + query
+	}
+	if found.port != "80" && found.port != "" && strings.Contains(typed, ":"+found.port) {
+		rest = ":" + found.port + rest
+	}
+	if rest != "" {
+		return "", fmt.Errorf("a nickname stands for a whole site, and cannot keep %q: give the link without that, and put it after the nickname when you visit", rest)
+	}
+	return found.host, nil
 }
 
 func nicknameRemoveCommand(a *app) *cobra.Command {
