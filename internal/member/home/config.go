@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -74,7 +75,18 @@ func (d *Dir) configText() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return PlainText(data)
+	text, err := PlainText(data)
+	if err == nil && !hasEntry(text) {
+		return nil, fmt.Errorf("%s is empty: put back a copy, or write version = %d in it to take the defaults", path, formatVersion)
+	}
+	return text, err
+}
+
+// hasEntry reports whether a text has more than comments. A failed save must not quietly lift the member's caps and first-hop friends.
+func hasEntry(text []byte) bool {
+	var parser unstable.Parser
+	parser.Reset(text)
+	return parser.NextExpression() || parser.Error() != nil
 }
 
 // PlainText undoes what editors do to text: byte-order marks, UTF-16, other line ends and no-break spaces.
@@ -84,10 +96,6 @@ func PlainText(data []byte) ([]byte, error) {
 }
 
 func parseConfig(path string, text []byte) (Config, error) {
-	// A failed save must not quietly lift the member's caps and first-hop friends.
-	if len(bytes.TrimSpace(text)) == 0 {
-		return Config{}, fmt.Errorf("%s is empty: put back a copy, or write version = %d in it to take the defaults", path, formatVersion)
-	}
 	config := DefaultConfig()
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	if config.Version > formatVersion {

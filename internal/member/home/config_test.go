@@ -83,9 +83,20 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		wantError(t, err, "config.toml, line 3: ")
 		wantError(t, err, want)
 	}
-	put(t, d, configFile, "")
-	_, err := d.Config()
-	wantError(t, err, "is empty")
+}
+
+func TestAnEmptiedConfigNeverPassesForTheDefaults(t *testing.T) {
+	d := newDir(t)
+	for _, left := range []string{"", "\ufeff\r\n", "# The settings of a wick router. Change one"} {
+		put(t, d, configFile, left)
+		_, err := d.Config()
+		wantError(t, err, "is empty")
+		_, err = d.Set(must(FindSetting("uplink_mbit")), "5")
+		wantError(t, err, "is empty")
+		if now := string(must(os.ReadFile(d.Path(configFile)))); now != left {
+			t.Errorf("%q has become %q", left, now)
+		}
+	}
 }
 
 func TestSetKeepsTheMembersOwnText(t *testing.T) {
