@@ -65,7 +65,11 @@ func allowCommand(a *app) *cobra.Command {
 		if list || len(scopes) == 0 {
 			return err
 		}
-		if err = errors.Join(err, a.applySince(cmd.Context(), before)); err == nil && undo {
+		var elsewhere []string
+		if state, unread := dir.State(); unread == nil && undo {
+			elsewhere = state.Followed(collect(scopes, func(s scope) string { return s.Folder })...)
+		}
+		if err = errors.Join(err, a.applySince(cmd.Context(), before, elsewhere...)); err == nil && undo {
 			return a.checkFollowersHear(cmd.Context(), scopes)
 		}
 		return err

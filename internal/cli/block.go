@@ -109,9 +109,9 @@ func blockRenameCommand(a *app) *cobra.Command {
 func blockResumeCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "resume NAME",
-		Short: "Publish the ports and readers' links that a restore has paused",
-		Long: "Publish the ports and readers' links that a restore or rekey has paused. First look at\n" +
-			"\"wick block list\" and \"wick link list\": here a port may belong to another program.",
+		Short: "Publish the ports, readers' links and invitations that are paused",
+		Long: "Publish the ports, readers' links and invitations that a restore, a rekey or an old disk\n" +
+			"has paused. First look at \"wick block list\" and \"wick link list\": you may have taken\nsome back, and here a port may belong to another program.",
 		Example:           "wick block resume essays",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: a.complete(0, 0, blockNames),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,11 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 		return err
 	}
 	before := a.withdrawals()
-	var narrowed []string
+	var narrowed, elsewhere []string
 	if err := dir.Update(func(s *home.State) error {
-		had := breadths(s)
+		had, shared := breadths(s), s.ServedElsewhere()
 		err := change(s)
+		elsewhere = s.NoLongerServed(shared)
 		for name, has := range breadths(s) {
 			if has < had[name] {
 				narrowed = append(narrowed, name)
@@ -31,10 +33,11 @@ func (a *app) change(ctx context.Context, change func(*home.State) error) error 
 	}); err != nil {
 		return err
 	}
-	if err := a.applySince(ctx, before); err != nil {
-		return err
+	err = a.applySince(ctx, before, elsewhere...)
+	if err == nil || errors.Is(err, control.ErrSuperseded) {
+		return cmp.Or(a.checkNewest(ctx, narrowed), err)
 	}
-	return a.checkNewest(ctx, narrowed)
+	return err
 }
 
 // breadths counts each block's ports, readers and holders, by its name.
@@ -91,11 +94,21 @@ func (a *app) apply(ctx context.Context) error {
 	return nil
 }
 
-// applySince is apply for a change that may have taken a grant back, given the withdrawals
-// before it. If it has, this waits until a friend has stored the notice, or says that none has.
-func (a *app) applySince(ctx context.Context, before int) error {
-	if err := a.apply(ctx); err != nil || a.withdrawals() <= before {
+// applySince is apply for a change that may have taken a grant back, given the withdrawals before it. If it has,
+// this waits until a friend has stored the notice, or says that none has. That is a failure if other holders
+// of some blocks go on serving what was taken back.
+func (a *app) applySince(ctx context.Context, before int, elsewhere ...string) error {
+	if err := a.apply(ctx); err != nil {
 		return err
+	}
+	for _, name := range elsewhere {
+		if err := a.awaitTold(ctx, name); err != nil {
+			return fmt.Errorf("that is written here, but the other holders of %s go on as before, since the mesh has not been told yet: %w.\n"+
+				"The router tells it as soon as it runs with a friend up, and you need not repeat the command", name, err)
+		}
+	}
+	if a.withdrawals() <= before || len(elsewhere) > 0 {
+		return nil
 	}
 	if err := a.awaitWithdrawals(ctx); err != nil {
 		a.sayf("Note: no friend has stored this change yet: %v.\n"+

@@ -23,7 +23,7 @@ func friendCommand(a *app) *cobra.Command {
 		Short:   "Add, remove and list friends",
 		Long:    "Friends are the routers that yours connects to. Each side must add the other.\nThree to eight make a steady connection.",
 		Example: "wick friend add ada wickcard1...",
-	}, friendAddCommand(a), friendRemoveCommand(a), friendListCommand(a))
+	}, friendAddCommand(a), friendRemoveCommand(a), friendResumeCommand(a), friendListCommand(a))
 }
 
 func friendAddCommand(a *app) *cobra.Command {
@@ -131,6 +131,34 @@ func friendRemoveCommand(a *app) *cobra.Command {
 	}
 }
 
+func friendResumeCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "resume NAME...",
+		Short: "Open the tunnel to a friend who is paused",
+		Long: "Open the tunnel to a friend who is paused. After an old disk has been put back, a friend\n" +
+			"is paused if the router cannot tell whether you have removed them.",
+		Example:           "wick friend resume ada ben",
+		Args:              arguments(1, unlimited),
+		ValidArgsFunction: a.complete(0, 0, friendNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.change(cmd.Context(), func(s *home.State) error {
+				for _, typed := range args {
+					name, err := home.CleanName("friend", typed)
+					if err != nil {
+						return err
+					}
+					f := s.Friend(name)
+					if f == nil {
+						return noSuchFriend(s, name)
+					}
+					f.Paused = false
+				}
+				return nil
+			})
+		},
+	}
+}
+
 func noSuchFriend(s *home.State, name string) error {
 	return fmt.Errorf("you have no friend named %q; your friends are: %s", name, orElse(friendNames(s), "none"))
 }
@@ -155,7 +183,7 @@ func friendListCommand(a *app) *cobra.Command {
 func printFriends(w io.Writer, indent string, state *home.State, status control.Status) error {
 	rows := newTable(w)
 	for _, friend := range state.Friends {
-		condition := "down"
+		condition := either(friend.Paused, "paused", "down")
 		if i := slices.IndexFunc(status.Friends, func(f control.Friend) bool { return f.Name == friend.Name && f.Up }); i >= 0 {
 			condition = fmt.Sprintf("%s, %.0f ms", doctor.Tunnel(status.Friends[i]), status.Friends[i].RTTMillis)
 		}

@@ -130,7 +130,7 @@ func linkRemoveCommand(a *app) *cobra.Command {
 	}
 }
 
-// awaitTold waits until the mesh has saved a block's revocations, while there is hope of that.
+// awaitTold waits until the mesh has saved a block's revocations and all withdrawals, while there is hope of that.
 func (a *app) awaitTold(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mesh does not answer"))
 	defer cancel()
@@ -143,7 +143,7 @@ func (a *app) awaitTold(ctx context.Context, name string) error {
 			return errors.New("the block is given up")
 		case slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Superseded }):
 			return control.ErrSuperseded
-		case !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Untold > 0 }):
+		case status.Untold == 0 && !slices.ContainsFunc(status.Blocks, func(b control.Block) bool { return b.Name == name && b.Untold > 0 }):
 			return nil
 		case !friendUp(status):
 			return errNoFriendUp

@@ -53,10 +53,10 @@ func (a *app) printLosses(state *home.State) {
 		a.printf("\nTaken back on another router, or on a later copy of this disk (add again what you still want)")
 	}
 	for _, loss := range state.Losses {
+		what := printable(loss.What) + either(loss.Paused, " (only paused here)", "")
 		if b := state.BlockAt(loss.Block.Block); b != nil {
-			a.printf("  %s: %s", b.Name, printable(loss.What))
-		} else {
-			a.printf("  %s", loss.What)
+			what = b.Name + ": " + what
 		}
+		a.printf("  %s", what)
 	}
 }

@@ -39,7 +39,6 @@ func renewCommand(a *app) *cobra.Command {
 			if len(left) > 0 {
 				a.sayf("An invitation works once, so this router no longer accepts these unused ones: %s. \"wick holder invite\" makes new ones.", orElse(left, ""))
 			}
-			a.sayf("If you ever put back an earlier copy of this directory, renew that too before you start it, so that it learns what you have taken back.")
 			a.sayf("The router has a new identity. No friend knows it until they add this card:")
 			return a.printCard(nil)
 		},

@@ -10,10 +10,10 @@ A renewed copy that first started with a slow clock gave up the blocks and frien
 
 **Cause.** [The fix for a clock that was ahead](wrong-clock-hides-withdrawal-from-renewed-disk.md) stopped comparing as soon as either moment lay in the future.
 
-**Fix.** If both do, they are compared, since it is then the present clock that is wrong.
+**Fix.** At first the two moments decided if both lay in the future. Now [no clock decides](wrong-clock-hides-withdrawal-from-renewed-disk.md) at the first catch-up. What the original has taken back by then is paused on the copy, and one command brings it back.
 
-**Elsewhere.** A clock that falls between the two moments looks like one that was ahead at the withdrawal. The router then takes the safe side, and `wick status` lists what it has lost.
+**Elsewhere.** Nothing.
 
-**Cost.** None.
+**Cost.** That command.
 
-**Test.** `home.TestACopyThatFirstStartsWithASlowClockGoesByTheOrderOfEvents`, which fails with the fix taken out. The tester's script passed once, and once with its control.
+**Test.** `home.TestAnOldDiskThatIsRenewedWithTheClockBehindHeedsEveryWithdrawal` has this clock among its cases, and checks that nothing is lost.

@@ -79,7 +79,15 @@ func blockWarnings(status control.Status, state *home.State, connected bool) (fi
 		"The router is looking for a new way through the mesh, which should take under 30 seconds. If it lasts, add more friends, and check first_hop_friends and --stay-dark.")
 	about(crowded, false, "Within the last hour, visitors have asked more of %s than its one hidden path can carry, so some waited or were turned away.",
 		"A second router would share them: its first holder runs \"wick holder invite NAME\". Smaller pages and pictures help too, and so does a faster line or a higher limit_mbit.")
-	about(paused, false, "A restore has paused ports or readers' links of %s.", "Check them with \"wick block list\", then run \"wick block resume NAME\".")
+	about(paused, false, "Ports, readers' links or invitations of %s are paused, as they may have been taken back elsewhere.",
+		"Check them with \"wick block list\", \"wick link list\" and \"wick holder list\", then run \"wick block resume NAME\".")
+	var friends []string
+	for _, f := range state.Friends {
+		if f.Paused {
+			friends = append(friends, f.Name)
+		}
+	}
+	about(friends, false, "There is no tunnel to %s, whom you may have removed on another disk.", "Run \"wick friend resume NAME\" or \"wick friend remove NAME\".")
 	about(exposed, false, "Any member can see that you own %s, which is set to 0 legs.", "\"wick claim NAME --legs 2\" hides it from now on, but others may remember.")
 	return slices.Concat(findings, serviceWarnings(status.Blocks), tellingWarnings(status.Blocks), holderWarnings(status))
 }

@@ -97,7 +97,7 @@ func ask(ctx context.Context, router control.Router) (control.Status, error) {
 
 func stoppedStatus(state *home.State) control.Status {
 	status := control.Status{Friends: []control.Friend{}, Blocks: []control.Block{}, Problems: []string{}}
-	for _, f := range state.Friends {
+	for _, f := range state.Peers() {
 		status.Friends = append(status.Friends, control.Friend{Name: f.Name})
 	}
 	for _, b := range state.Blocks {

@@ -52,6 +52,9 @@ func HolderRows(state *home.State, status control.Status) (rows []string) {
 				step = control.Away
 			}
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s", b.Name, h.Name, followerSteps[step]))
+			if h.Paused {
+				rows[len(rows)-1] += ", paused"
+			}
 		}
 	}
 	for _, f := range state.Follows {

@@ -77,7 +77,7 @@ func (s *State) account(before ledger, draw func(id string) Key) {
 			s.Withdrawn, kept[w.Notice] = append(s.Withdrawn, w), true
 		}
 	}
-	s.keepLosses(now)
+	s.keepLosses(now, after.grants)
 	s.keepAwakened()
 	s.keepServed()
 }

@@ -35,13 +35,13 @@ func TestACopyThatWasRenewedWithTheClockAheadKeepsWhatItsOriginalTakesBack(t *te
 	}
 }
 
-func TestACopyThatFirstStartsWithASlowClockGoesByTheOrderOfEvents(t *testing.T) {
-	for takenBack, keeps := range map[float64]bool{1: false, 3: true} {
-		original := granting(t)
-		renewed := copyOf(t, original.path)
-		at(t, 2, func() { must(renewed.RenewIdentity()) })
-		at(t, takenBack, func() { alter(t, original, takeBack) })
-		at(t, 0, func() { heeds(t, "the copy", renewed, meshOf(original), keeps) })
+func TestAnOldDiskThatIsRenewedWithTheClockBehindHeedsEveryWithdrawal(t *testing.T) {
+	for _, clock := range []struct{ takenBack, starts float64 }{{1, 0}, {3, 0}, {1, 4}, {3, 4}, {3, 2.5}} {
+		d := granting(t)
+		old := copyOf(t, d.path)
+		at(t, clock.takenBack, func() { alter(t, d, takeBack) })
+		at(t, 2, func() { must(old.RenewIdentity()) })
+		at(t, clock.starts, func() { pauses(t, "the old disk", old, meshOf(d)) })
 	}
 }
 

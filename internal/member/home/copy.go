@@ -23,17 +23,21 @@ func (b *Block) PausePorts() { b.Paused, b.Services = slices.Concat(b.Paused, b.
 // Hide takes back every choice that makes a block's owner easier to find. Resume does not bring those back.
 func (b *Block) Hide() { b.Legs, b.AllGuards = DefaultLegs, false }
 
-// Resume publishes every paused service and reader's link.
+// Resume publishes every paused service, reader's link and invitation.
 func (b *Block) Resume() {
 	b.Services, b.Paused = slices.Concat(b.Services, b.Paused), nil
 	for i := range b.Links.Readers {
 		b.Links.Readers[i].Paused = false
 	}
+	for i := range b.Holders {
+		b.Holders[i].Paused = false
+	}
 }
 
 // HasPaused reports whether Resume would change anything.
 func (b *Block) HasPaused() bool {
-	return len(b.Paused) > 0 || slices.ContainsFunc(b.Links.Readers, func(r Reader) bool { return r.Paused })
+	return len(b.Paused) > 0 || slices.ContainsFunc(b.Links.Readers, func(r Reader) bool { return r.Paused }) ||
+		slices.ContainsFunc(b.Holders, func(h Holder) bool { return h.Paused })
 }
 
 // Follow takes back from a copy what the original has unpublished, revoked or hidden since.
@@ -55,9 +59,16 @@ func (b *Block) Follow(original *Block) {
 func (b *Block) pauseBut(wanted []Service) {
 	for _, service := range slices.Clone(b.Services) {
 		if !slices.Contains(wanted, service) {
-			b.Unpublish(service)
-			b.Paused = append(b.Paused, service)
+			b.pausePort(service)
 		}
+	}
+}
+
+// pausePort pauses whatever is published on a service's port.
+func (b *Block) pausePort(port Service) {
+	if at := slices.IndexFunc(b.Services, port.SamePort); at >= 0 {
+		b.Paused = append(b.Paused, b.Services[at])
+		b.Services = slices.Delete(b.Services, at, at+1)
 	}
 }
 

@@ -41,7 +41,7 @@ func heeds(t *testing.T, who string, d *Dir, mesh Mesh, keeps bool) {
 	t.Helper()
 	check(t, d.Heed(mesh))
 	s := must(d.State())
-	if b := s.Block("essays"); (s.Friend("ada") != nil) != keeps || (b.Standing == Held && slices.Contains(b.Services, essaysShell)) != keeps {
+	if b := s.Block("essays"); slices.ContainsFunc(s.Peers(), func(f Friend) bool { return f.Name == "ada" }) != keeps || (b.Standing == Held && slices.Contains(b.Services, essaysShell)) != keeps {
 		t.Errorf("%s should keep them: %v. It has the friends %v, and the %s block has %v", who, keeps, s.Friends, b.Standing, b.Services)
 	}
 	for _, g := range s.Grants() {
@@ -63,10 +63,59 @@ func TestARenewedCopyAndItsOriginalDoNotAffectEachOther(t *testing.T) {
 			t.Errorf("the copy has left the invitations %v to its original", left)
 		}
 		dirs[tidy == "copy"], dirs[tidy != "copy"] = renewed, original
+		check(t, renewed.CaughtUp())
 		aMomentLater()
 		alter(t, dirs[true], takeBack)
 		check(t, own(dirs[true], func(o Owner) error { return o.Forget("essays") }))
-		heeds(t, "the other than the "+tidy, dirs[false], meshOf(original, renewed), true)
+		heeds(t, "the other than the "+tidy, dirs[false], live(meshOf(original, renewed)), true)
+	}
+}
+
+// live is a mesh as a router hears it that was running when its notices came.
+func live(mesh Mesh) Mesh {
+	mesh.Settled = true
+	return mesh
+}
+
+// pauses is heeds for a directory that cannot tell whether it is an old disk. One word from its member must bring all back.
+func pauses(t *testing.T, who string, d *Dir, mesh Mesh) {
+	t.Helper()
+	heeds(t, who, d, mesh, false)
+	if losses := must(d.State()).Losses; len(losses) < 2 || slices.ContainsFunc(losses, func(l Loss) bool { return !l.Paused }) {
+		t.Errorf("%s is shown %+v", who, losses)
+	}
+	alter(t, d, func(s *State, b *Block) { s.Friend("ada").Paused = false; b.Resume() })
+	heeds(t, who+", once resumed,", d, mesh, true)
+	if s := must(d.State()); len(s.Losses)+len(s.Withdrawn) > 0 {
+		t.Errorf("%s is shown %+v, and owes %v", who, s.Losses, s.Withdrawn)
+	}
+}
+
+func TestASnapshotFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
+	for _, forgets := range []bool{false, true} {
+		d := granting(t)
+		old := copyOf(t, d.path)
+		old.stampState() // a snapshot of the file system keeps every stamp
+		must(d.RenewIdentity())
+		if forgets {
+			check(t, own(d, func(o Owner) error { o.State.Friends = o.State.Friends[1:]; return o.Forget("essays") }))
+		} else {
+			alter(t, d, takeBack)
+		}
+		pauses(t, "the snapshot", old, meshOf(d))
+	}
+}
+
+func TestWhatARenewedRouterTakesBackBeforeItStartsPutsNothingOfItsOwnInDoubt(t *testing.T) {
+	d := granting(t)
+	must(d.RenewIdentity())
+	alter(t, d, func(_ *State, b *Block) {
+		b.Unpublish(essaysFolder)
+		b.Publish(Service{Port: 81, Folder: "/essays"})
+	})
+	check(t, d.Heed(meshOf(d)))
+	if len(must(d.Allowed()).Folders) == 0 {
+		t.Error("the folder's agreement has ended")
 	}
 }
 
@@ -157,7 +206,7 @@ func TestALossIsShownUntilItIsGrantedAgain(t *testing.T) {
 		t.Errorf("the losses are %+v", losses)
 	}
 	later := must(old.State())
-	if later.keepLosses(time.Now().Add(lossShown + time.Minute)); len(later.Losses) > 0 {
+	if later.keepLosses(time.Now().Add(lossShown+time.Minute), nil); len(later.Losses) > 0 {
 		t.Error("they are shown for ever")
 	}
 	if alter(t, old, addAgain(Mesh{})); len(must(old.State()).Losses) > 0 {
@@ -331,7 +380,7 @@ func TestAnOriginalThatHasOutlivedItsCopyCanBeRenewedToo(t *testing.T) {
 	aMomentLater()
 	alter(t, renewed, takeBack)
 	check(t, own(renewed, func(o Owner) error { return o.Forget("essays") }))
-	heeds(t, "the original", original, meshOf(renewed), true)
+	heeds(t, "the original", original, live(meshOf(renewed)), true)
 	old := copyOf(t, original.path)
 	must(original.RenewIdentity())
 	heeds(t, "the renewed original", original, meshOf(renewed), true)

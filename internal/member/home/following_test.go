@@ -93,7 +93,7 @@ func TestAFollowerThatWasOffDuringARenewalHearsWhatWasTakenDown(t *testing.T) {
 			t.Errorf("%s: it serves %v", what, served)
 		}
 		// If that was a copy, its original has the follower back.
-		check(t, first.Heed(meshOf(renewed)))
+		check(t, first.Heed(live(meshOf(renewed))))
 		step(renewed)
 		check(t, second.Heed(meshOf(renewed, first)))
 		if served := must(second.State()).Folders(); len(served) != 1 {

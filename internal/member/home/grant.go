@@ -20,6 +20,8 @@ type Grant struct {
 	id, within string // a grant needs no notice if the one that it is within goes too
 	what       string // as the member knows it
 	end        func(*State)
+	pause      func(*State) // if it is nil, a doubt ends the grant too
+	paused     bool
 	stays      bool   // if only the grant that it is within is ended
 	agreement  string // the folder, if it is the agreement for one
 	batch      bool   // if it is only for a Batch of that
@@ -45,7 +47,7 @@ type History struct {
 // An Inheritance is a notice that a grant has from the router that this one is a copy of, or from a grant that it is within.
 type Inheritance struct {
 	Notice Notice `json:"notice"`
-	// Until is when the two routers parted, if they have. What the other takes back after that is its own affair.
+	// Until is when the two routers parted, if they have. Such a notice only ever pauses the grant: see State.mayPrecedeRenewal.
 	Until Moment `json:"until,omitempty"`
 	// Own says that this router may give the notice itself, which does not count.
 	Own bool `json:"own,omitempty"`
@@ -75,6 +77,8 @@ func grantID(parts ...any) string {
 func friendID(key Key) string { return grantID("friend", hex.EncodeToString(key[:])) }
 
 func blockID(block claim.Address) string { return grantID("block", block.Host()) }
+
+func invitationID(pass Pass) string { return grantID("invitation", hex.EncodeToString(pass[:])) }
 
 func serviceID(block claim.Address, s Service) string {
 	return grantID("port", block.Host(), s.Port, s.UDP, s.Host, s.Folder, s.Target)
@@ -115,9 +119,11 @@ func (b *Block) exposureID(e Exposure) string {
 // Grants returns all that the router grants now, each before those that are within it.
 func (s *State) Grants() (grants []Grant) {
 	for _, f := range s.Friends {
-		grants = append(grants, Grant{id: friendID(f.Key), friend: true, what: "the friend " + f.Name, end: func(s *State) {
-			s.Friends = slices.DeleteFunc(s.Friends, func(other Friend) bool { return other.Key == f.Key })
-		}})
+		grants = append(grants, Grant{id: friendID(f.Key), friend: true, what: "the friend " + f.Name, paused: f.Paused,
+			pause: func(s *State) { s.Friend(f.Name).Paused = true },
+			end: func(s *State) {
+				s.Friends = slices.DeleteFunc(s.Friends, func(other Friend) bool { return other.Key == f.Key })
+			}})
 	}
 	follows := map[claim.Address]*Following{}
 	for i := range s.Follows {
@@ -148,6 +154,13 @@ func (b *Block) grant(g Grant, end func(*Block)) Grant {
 	return g
 }
 
+// pausing gives one of the block's grants a way to be paused.
+func (b *Block) pausing(g Grant, paused bool, pause func(*Block)) Grant {
+	address := b.Address
+	g.paused, g.pause = paused, func(s *State) { pause(s.BlockAt(address)) }
+	return g
+}
+
 func describePort(s Service) string { return fmt.Sprintf("port %d -> %s", s.Port, s.Target+s.Folder) }
 
 func describeAgreement(folder string) string {
@@ -163,6 +176,7 @@ func (b *Block) appendIdlePorts(grants []Grant) []Grant {
 	grants = append(grants, all)
 	for _, service := range b.Services {
 		port := Grant{id: grantID(idle, serviceID(b.Address, service)), within: all.id, what: describePort(service), stays: true}
+		port = b.pausing(port, false, func(b *Block) { b.pausePort(service) })
 		grants = append(grants, b.grant(port, func(b *Block) { b.Unpublish(service) }))
 	}
 	return grants
@@ -175,7 +189,13 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 		grants = append(grants, b.grant(g, end))
 		return g.id
 	}
-	block := add(Grant{id: blockID(address), what: "the block, which is now given up"}, func(b *Block) {
+	whole := b.pausing(Grant{id: blockID(address), what: "the block"}, b.HasPaused(), func(b *Block) {
+		b.PausePorts()
+		for i := range b.Holders {
+			b.Holders[i].Paused = !b.Holders[i].Joined()
+		}
+	})
+	block := add(whole, func(b *Block) {
 		b.Standing = GivenUp
 		b.PausePorts() // it may have come back since, and lost some of them under notices that this copy never had
 	})
@@ -193,7 +213,8 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 			continue
 		}
 		name := describePort(service)
-		port := add(Grant{id: serviceID(address, service), within: block, what: name, stays: true, series: b.seriesOf(service, f, false)}, func(b *Block) { b.Unpublish(service) })
+		g := Grant{id: serviceID(address, service), within: block, what: name, stays: true, series: b.seriesOf(service, f, false)}
+		port := add(b.pausing(g, slices.Contains(b.Paused, service), func(b *Block) { b.pausePort(service) }), func(b *Block) { b.Unpublish(service) })
 		if service.Folder != "" {
 			what := describeAgreement(service.Folder)
 			add(Grant{id: grantID("agreement", port), within: port, what: what, agreement: service.Folder}, func(*Block) {})
@@ -222,7 +243,10 @@ func (b *Block) appendGrants(grants []Grant, f *Following, batches []Batch) []Gr
 	}
 	for _, h := range b.Holders {
 		if !h.Joined() { // its use ends an invitation too
-			add(Grant{id: grantID("invitation", hex.EncodeToString(h.Pass[:])), within: block, what: "the invitation for " + h.Name}, func(b *Block) {
+			g := Grant{id: invitationID(h.Pass), within: block, what: "the invitation for " + h.Name}
+			add(b.pausing(g, h.Paused, func(b *Block) {
+				find(b.Holders, func(other *Holder) bool { return other.Pass == h.Pass }).Paused = true
+			}), func(b *Block) {
 				b.Holders = slices.DeleteFunc(b.Holders, func(other Holder) bool { return other.Pass == h.Pass })
 			})
 		}

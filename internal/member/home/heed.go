@@ -15,6 +15,8 @@ type Loss struct {
 	At    Moment `json:"at,omitempty"`
 	// Folder is set for an agreement, whose grant stays.
 	Folder Path `json:"folder,omitempty"`
+	// Paused says that the grant is only paused. That is shown until it is resumed or gone.
+	Paused bool `json:"paused,omitempty"`
 }
 
 const lossShown = 30 * 24 * time.Hour
@@ -28,12 +30,23 @@ func (s *State) Heed(mesh Mesh) (reconsidered []string) {
 	s.heard = gone
 	for _, g := range s.Grants() {
 		along := gone[g.within]
-		if gone[g.id] = along || s.hear(&g, mesh); !gone[g.id] {
+		heard := ended
+		if !along {
+			heard = s.hear(&g, mesh)
+		}
+		pauses := heard == doubted && g.pause != nil
+		if heard != stands && !along {
+			s.lose(Loss{ID: g.id, Block: Link{claim.Link{Block: g.Block}}, What: g.what, Folder: Path(g.agreement), Paused: pauses})
+		}
+		if pauses {
+			g.pause(s)
+		}
+		if heard == stands || pauses {
+			s.outlive(&g, mesh)
+			s.dropGiven(&g, mesh)
 			continue
 		}
-		if !along {
-			s.lose(Loss{ID: g.id, Block: Link{claim.Link{Block: g.Block}}, What: g.what, Folder: Path(g.agreement)})
-		}
+		gone[g.id] = true
 		if !along || !g.stays {
 			g.end(s)
 		}
@@ -68,24 +81,38 @@ func (s *State) revokeSpares(b *Block, before []Reader) {
 	}
 }
 
-// hear reports whether the mesh has ended a grant. If not, the grant drops the notices that have come and do not end it.
-func (s *State) hear(g *Grant, mesh Mesh) bool {
-	if mesh.has(g.Notice) || s.Replaced && !mesh.Settled && g.echoedIn(mesh) || slices.ContainsFunc(g.Inherited, func(i Inheritance) bool { return s.endsBy(i, mesh) }) {
-		return true
-	}
-	s.outlive(g, mesh)
-	s.dropGiven(g, mesh)
-	return false
-}
+// A verdict is what the mesh's notices say of a grant.
+type verdict int
 
-// endsBy reports whether the mesh has an inherited notice, from a withdrawal that counts here.
-func (s *State) endsBy(i Inheritance, mesh Mesh) bool {
-	if !mesh.has(i.Notice) {
-		return false
+const (
+	stands verdict = iota
+	// doubted is for a withdrawal across a renewal. It counts if this directory is an old disk,
+	// and not if it is one of two routers that have parted. Only the member knows which.
+	doubted
+	ended
+)
+
+func (s *State) hear(g *Grant, mesh Mesh) verdict {
+	echoed := !mesh.Settled && g.echoedIn(mesh)
+	doubt := echoed
+	for _, i := range g.Inherited {
+		if !mesh.has(i.Notice) {
+			continue
+		}
+		at := mesh.givenAt(i.Notice)
+		ours := slices.ContainsFunc(s.Withdrawn, func(w Withdrawal) bool { return w.Notice == i.Notice && w.At == at })
+		if i.Until == 0 && (!ours || !i.Own) {
+			return ended
+		}
+		doubt = doubt || !ours && s.mayPrecedeRenewal(at, i.Until)
 	}
-	at := mesh.givenAt(i.Notice)
-	ours := i.Own && slices.ContainsFunc(s.Withdrawn, func(w Withdrawal) bool { return w.Notice == i.Notice && w.At == at })
-	return !ours && (i.Until == 0 || s.beforeRenewal(at, i.Until))
+	switch {
+	case mesh.has(g.Notice), echoed && s.Replaced:
+		return ended
+	case doubt:
+		return doubted
+	}
+	return stands
 }
 
 // dropGiven takes the notices that the mesh has out of a grant's history.
@@ -100,7 +127,7 @@ func (s *State) lose(loss Loss) {
 }
 
 // keepLosses dates the new losses, and drops those that need not be shown any more.
-func (s *State) keepLosses(now time.Time) {
+func (s *State) keepLosses(now time.Time, grants []Grant) {
 	var kept []Loss
 	for _, loss := range s.Losses {
 		_, back := s.Granted[loss.ID]
@@ -111,7 +138,11 @@ func (s *State) keepLosses(now time.Time) {
 		if loss.At == 0 {
 			loss.At = momentOf(now)
 		}
-		if back == (loss.Folder != "") && (b != nil || loss.Block == Link{}) && loss.At >= momentOf(now.Add(-lossShown)) {
+		shown := back == (loss.Folder != "")
+		if loss.Paused {
+			shown = slices.ContainsFunc(grants, func(g Grant) bool { return g.id == loss.ID && g.paused })
+		}
+		if shown && (b != nil || loss.Block == Link{}) && loss.At >= momentOf(now.Add(-lossShown)) {
 			kept = append(kept, loss)
 		}
 	}

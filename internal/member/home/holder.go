@@ -26,6 +26,8 @@ type Holder struct {
 	Name string `json:"name"`
 	Pass Pass   `json:"pass"`         // from its invitation
 	Key  Key    `json:"key,omitzero"` // the public key of the router that used the invitation
+	// Paused says that an unused invitation may have been withdrawn on another disk, so it is refused until the member resumes it.
+	Paused bool `json:"paused,omitempty"`
 }
 
 // Joined reports whether the invitation has been used.
@@ -160,7 +162,7 @@ func (s *State) CheckFirst(b *Block) error {
 
 // HolderWith returns the holder who was given a link's pass, or nil. Its time does not depend on how near a guess is.
 func (b *Block) HolderWith(link claim.Link) *Holder {
-	return find(b.Holders, func(h *Holder) bool { return subtle.ConstantTimeCompare(h.Pass[:], link.Pass[:]) == 1 })
+	return find(b.Holders, func(h *Holder) bool { return subtle.ConstantTimeCompare(h.Pass[:], link.Pass[:]) == 1 && !h.Paused })
 }
 
 // HoldersPass is for a router that has the serving key, and so is a holder whether or not this one knows of it.
@@ -195,6 +197,7 @@ func (b *Block) Invite(name string) (Holder, claim.Link, error) {
 	case h != nil && h.Joined():
 		return Holder{}, claim.Link{}, fmt.Errorf("%q already holds %s: choose another name, or first run \"wick holder remove %s %s\"", name, b.Name, Quote(b.Name), Quote(name))
 	case h != nil:
+		h.Paused = false
 	case len(b.Holders) >= MaxHolders:
 		return Holder{}, claim.Link{}, fmt.Errorf("a block has at most %d further holders, counting unused invitations: see \"wick holder list\" and \"wick holder remove\"", MaxHolders)
 	default:

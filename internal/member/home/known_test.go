@@ -45,15 +45,6 @@ func TestAnOldDiskLosesNothingThatWasAddedSince(t *testing.T) {
 	knownbug.Expect(t, "old-disk-forgets-additions", breachIf(len(must(old.State()).Blocks[0].Services) < 3, "the later port is gone"))
 }
 
-func TestAnOldDiskThatIsRenewedWithTheClockBehindHeedsEveryWithdrawal(t *testing.T) {
-	d := granting(t)
-	old := copyOf(t, d.path)
-	at(t, 2, func() { alter(t, d, takeBack) })
-	at(t, 1, func() { must(old.RenewIdentity()) })
-	at(t, 3, func() { check(t, old.Heed(meshOf(d))) })
-	knownbug.Expect(t, "wrong-clock-hides-withdrawal-from-renewed-disk", breachIf(must(old.State()).Friend("ada") != nil, "the removed friend is back"))
-}
-
 func TestAnOldDiskNeverMeetsARemovedFriend(t *testing.T) {
 	d := granting(t)
 	old := copyOf(t, d.path)
@@ -72,14 +63,4 @@ func TestAStoppedRouterOnASnapshotGivesOutNoRevokedLink(t *testing.T) {
 	alter(t, d, func(_ *State, b *Block) { b.RemoveReader("ada") })
 	alter(t, snapshot, func(s *State, b *Block) { given, _, _ = s.LinkFor(b, "ada", Mesh{}) })
 	knownbug.Expect(t, "stopped-router-gives-out-revoked-link", breachIf(given == revoked, "the link is the revoked one"))
-}
-
-func TestASnapshotFromBeforeARenewalNeedsNoRenewalOfItsOwn(t *testing.T) {
-	d := granting(t)
-	old := copyOf(t, d.path)
-	old.stampState() // a snapshot of the file system keeps every stamp
-	must(d.RenewIdentity())
-	alter(t, d, takeBack)
-	check(t, old.Heed(meshOf(d)))
-	knownbug.Expect(t, "disk-from-before-renew-misses-withdrawals", breachIf(must(old.State()).Friend("ada") != nil, "the removed friend is back"))
 }

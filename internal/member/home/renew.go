@@ -68,7 +68,7 @@ func (d *Dir) seals(s *State) map[string]Key {
 }
 
 // echo returns what a renewed router gives in place of a notice that it had before. That stops followers, and ends the grant
-// on a directory that is renewed later or has been put back. Any other is the original, and outlives it.
+// on a directory that is known to be put back. A router that hears it while it runs is the original, and outlives it. Any other pauses the grant.
 func (n Notice) echo() Notice { return claim.Derive(n, "wick echo 1") }
 
 // echoedIn reports whether a renewed router has taken the grant back, and this one has not outlived that.
@@ -89,22 +89,13 @@ func (s *State) outlive(g *Grant, mesh Mesh) {
 	s.setHistory(g.id, g.History)
 }
 
-// clockSlack is how far a moment may lie in the future before some clock is taken to be wrong.
-const clockSlack = time.Minute
-
 // unsetClock is the moment of a renewal by a clock that says a time before firstDay.
 const unsetClock Moment = 1
 
-// beforeRenewal reports whether a withdrawal came before a renewal. If one moment lies in the future, or the renewal has none,
-// the clocks cannot say. A notice then counts if the mesh had it when the renewed router first caught up.
-func (s *State) beforeRenewal(withdrawal, renewal Moment) bool {
-	if renewal == unsetClock && s.JustRenewed {
-		return true
-	}
-	if soon := momentOf(time.Now().Add(clockSlack)); (withdrawal > soon) != (renewal > soon) { // if both do, it is the present clock that is behind
-		return s.JustRenewed
-	}
-	return withdrawal <= renewal
+// mayPrecedeRenewal reports whether the notice of a key from before a renewal puts a grant in doubt. All do that are there
+// at the first catch-up, whatever the clocks say. Friends may have been behind then, so a later one does if it is dated earlier.
+func (s *State) mayPrecedeRenewal(withdrawal, renewal Moment) bool {
+	return s.JustRenewed || withdrawal <= renewal && renewal <= momentOf(time.Now())
 }
 
 // settleRenewal is for a router that has caught up, and so has been renewed by now, whatever the clock said then.
@@ -120,7 +111,7 @@ func (s *State) settleRenewal(now Moment) {
 }
 
 // part gives every grant a notice that no other router has, and gives the mesh none. The directory may also
-// be an old disk, so the notices that it had, and their echoes, still end what was taken back before now.
+// be an old disk, so the notices that it had, and their echoes, still pause what was taken back before now.
 func (s *State) part(now Moment, seals map[string]Key) (invitations []string) {
 	for i := range s.Blocks {
 		b := &s.Blocks[i]

@@ -42,5 +42,8 @@ func TestAnOriginalWithANewModeKeepsWhatItsRenewedCopyTakesBack(t *testing.T) {
 	renewed := copyOf(t, original.path)
 	must(renewed.RenewIdentity())
 	alter(t, renewed, takeBack)
-	heeds(t, "the original", original, meshOf(renewed), true)
+	off := copyOf(t, original.path)
+	off.stampState()
+	heeds(t, "the original", original, live(meshOf(renewed)), true)
+	pauses(t, "one that was off", off, meshOf(renewed))
 }

@@ -16,7 +16,7 @@ func TestARestoredBlockOfAnEarlierReleaseCountsAsServed(t *testing.T) {
 	if !untried() {
 		t.Fatal("this release's counts as served before it is")
 	}
-	put(t, d, stateFile, strings.Replace(string(must(os.ReadFile(d.Path(stateFile)))), `"version": 5`, `"version": 4`, 1))
+	put(t, d, stateFile, strings.Replace(string(must(os.ReadFile(d.Path(stateFile)))), `"version": 6`, `"version": 4`, 1))
 	if alter(t, d, func(s *State, _ *Block) { s.Nicknames = nil }); untried() {
 		t.Error("a rekey would spare its ports")
 	}

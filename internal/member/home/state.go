@@ -52,6 +52,8 @@ type Friend struct {
 	ID        tunnel.PeerID `json:"id"` // fixed while the friend stays; used again after a removal
 	Key       Key           `json:"key"`
 	Addresses []string      `json:"addresses,omitempty"` // HOST:PORT, where HOST may be a DNS name
+	// Paused says that the member may have removed the friend on another disk, so there is no tunnel until they say otherwise.
+	Paused bool `json:"paused,omitempty"`
 }
 
 // A Forward passes TCP connections or UDP datagrams from a local address to a service in the mesh.
@@ -112,6 +114,11 @@ func (s *State) Friend(name string) *Friend {
 	return find(s.Friends, func(f *Friend) bool { return f.Name == name })
 }
 
+// Peers returns the friends who are not paused.
+func (s *State) Peers() []Friend {
+	return slices.DeleteFunc(slices.Clone(s.Friends), func(f Friend) bool { return f.Paused })
+}
+
 // Block returns the block with a local name, or nil.
 func (s *State) Block(name string) *Block {
 	return find(s.Blocks, func(b *Block) bool { return b.Name == name })
@@ -137,7 +144,7 @@ func (s *State) AddFriend(name string, key Key, addresses []string) error {
 		if same.Name != name {
 			return fmt.Errorf("that card is already your friend %q: use that name to update it", same.Name)
 		}
-		same.Addresses = addresses
+		same.Addresses, same.Paused = addresses, false
 		return nil
 	}
 	if s.Friend(name) != nil {

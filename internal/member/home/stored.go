@@ -16,7 +16,7 @@ import (
 const (
 	formatVersion = 1
 	keysVersion   = 2
-	stateVersion  = 5
+	stateVersion  = 6
 )
 
 func checkVersion(name string, version, newest int) error {

@@ -107,7 +107,7 @@ func (d *Daemon) meshWith(network claim.Network, heard map[claim.Address]bool) h
 // the friends it names are gone.
 func chooseFirstHops(config home.Config, state *home.State) (ids []tunnel.PeerID, err error) {
 	for _, name := range config.FirstHopFriends {
-		if f := state.Friend(name); f != nil {
+		if f := state.Friend(name); f != nil && !f.Paused {
 			ids = append(ids, f.ID)
 		}
 	}

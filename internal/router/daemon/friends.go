@@ -34,7 +34,7 @@ type friend struct {
 func (d *Daemon) applyFriends(now time.Duration, state *home.State) {
 	for name, f := range d.friends {
 		next := state.Friend(name)
-		same := next != nil && next.ID == f.ID && next.Key == f.Key
+		same := next != nil && !next.Paused && next.ID == f.ID && next.Key == f.Key
 		if same && slices.Equal(next.Addresses, f.Addresses) {
 			continue
 		}
@@ -45,7 +45,7 @@ func (d *Daemon) applyFriends(now time.Duration, state *home.State) {
 			d.reach.RemoveFriend(f.ID)
 		}
 	}
-	for _, stored := range state.Friends {
+	for _, stored := range state.Peers() {
 		if d.friends[stored.Name] == nil {
 			d.addFriend(now, stored)
 		}

@@ -149,7 +149,7 @@ func (d *Daemon) retryListening() time.Duration {
 func (d *Daemon) saveTold() bool {
 	var list []toldAddresses
 	d.engine.Lock()
-	for _, f := range d.state.Friends {
+	for _, f := range d.state.Peers() {
 		addresses, hellos := d.reach.recall(f.Key).Addresses, d.node.Tunnels().LastHellos(f.ID)
 		if d.node.Tunnels().Info(d.engine.Now(), f.ID).Up {
 			addresses = d.node.Tunnels().Told(f.ID)

@@ -57,7 +57,7 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 	now, routing := d.engine.Now(), d.node.Status()
 	status := control.Status{
 		UptimeSeconds: int64(now / time.Second),
-		Friends:       make([]control.Friend, len(d.state.Friends)),
+		Friends:       make([]control.Friend, len(d.friends)),
 		Doors:         routing.Doors,
 		Claims:        routing.Directory.Blocks,
 		CaughtUp:      routing.CaughtUp,
@@ -73,7 +73,7 @@ func (d *Daemon) pulse(complete func(control.Block, *home.Block) control.Block) 
 	c.ReceivedBytes, c.ReceivedDatagrams = counts.Received.Bytes, counts.Received.Datagrams
 	c.StarvedMicros = uint64((d.node.HeldBack() + counts.HeldBack).Microseconds())
 	c.DroppedDatagrams = d.node.Tunnels().Stats().Dropped
-	for i, f := range d.state.Friends {
+	for i, f := range d.state.Peers() {
 		status.Friends[i] = d.friendStatus(now, d.friends[f.Name])
 	}
 	cutOff := status.CutOff() // its own door then serves as entry and herald, and nobody else can reach that
