@@ -11,4 +11,4 @@ After you put back the first router's directory, `wick status` may ask for `wick
 **Tried and failed.** Once a follower had been away for 10 s, it leapt and raised floors, and remembered the lost floor so that `status` still warned. The finder's script then passed. But that ranked files which may be old above the lost ones, and a further test found four new bugs in ten minutes:
 a follower [set a mirror back](leap-lets-follower-set-mirror-back.md), [old files were served beside later ones](leap-puts-old-files-before-later-ones.md), [the rescue by a mirror copied nothing](outrun-blocks-rescue-from-follower.md), and [the warning outlasted the repair](outrun-outlasts-mending.md). So it was undone. Only the member knows which files count.
 
-**Test.** `holders.TestAFirstHolderThatServesInDoubtRaisesTheFloor`, which is expected to fail.
+**Test.** `holders.TestAFirstHolderThatServesAfterARestorePostsForTheNextChange`, which is expected to fail.

@@ -20,5 +20,5 @@ In one run of the audit's plan `upgrade-followers`, four routers restarted and t
 
 **Cost.** A site is down while its only holder that is up is out of date, until that one's member runs `wick confirm`.
 
-**Test.** `holders.TestAFollowerThatNoFloorReachesServesNoOldFile`, which is expected to fail. `holders.TestAFollowerThatReturnsAloneServesNoOldFile` failed before the fix. The other tests in its file,
+**Test.** `holders.TestAFollowerThatNoSignpostReachesServesNoOldFile`, which is expected to fail. `holders.TestAFollowerThatReturnsAloneServesNoOldFile` failed before the fix. The other tests in its file,
 and `e2e.TestAFollowerThatHasMissedAChangeServesOnlyIfItsMemberSaysSo`, cover the rest of the mended part. The audit's check **in-step** no longer excuses such a follower.

@@ -10,4 +10,4 @@ A follower that had caught up from one of 0.3.1 passed its files to no other fol
 
 **Fix.** It forgets its origin when it takes later files from a follower that tells none.
 
-**Test.** `holders.TestAFollowerForgetsItsOriginWhenItCopiesFromOneThatHasNone`. The finder's script passed once with its trigger, and once without.
+**Test.** `holders.TestChangesPassAlongAChainOfFollowers`. The finder's script passed once with its trigger, and once without.

@@ -16,4 +16,4 @@ If the first holder was lost just after a returning follower had got its list, t
 
 **Cost.** Under a first holder of 0.3.1, which gives no floor, a follower on the far side of a split can now outrank a lagging one after it heals.
 
-**Test.** `holders.TestAFollowerWithOnlyTheLatestListLeavesReadersToOneWithTheFiles`.
+**Test.** `holders.TestAFollowerWithOnlyTheLatestEditionGetsFilesFromOneThatHasThem`.

@@ -12,4 +12,4 @@ A follower that had missed a change because its disk was full served its old fil
 
 **Cost.** One more claim in the mesh each time that a follower falls so far behind.
 
-**Test.** `holders.TestAFollowerThatCannotStoreItsFloorIsToldByTheMesh`, and the finder's script, which passed once with its trigger and once without.
+**Test.** `holders.TestAFollowerThatCannotStoreItsEditionIsToldByTheMesh`, and the finder's script, which passed once with its trigger and once without.

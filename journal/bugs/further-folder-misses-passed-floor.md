@@ -12,4 +12,4 @@ If a follower was off over two retirements and a change between them, and the ot
 
 **Fix.** None. It was found shortly before the release, and nothing was built. Left to try: send the floors of all folders in the answer that has the claim, and store them before it.
 
-**Test.** `holders.TestAFloorOfAFurtherFolderComesWithTheClaim`, which is expected to fail. The bug did not show in 2 of 254 runs, so such a run passes.
+**Test.** `holders.TestTheSignpostHoldsForAFurtherFolderAfterARetirement`, which is expected to fail. The bug did not show in 2 of 254 runs, so such a run passes.

@@ -12,4 +12,4 @@ A follower that had missed a change served old files after it had copied from an
 
 **Elsewhere.** A follower below the floor could outrank one that was not, and then neither served. It no longer outranks anybody.
 
-**Test.** `holders.TestCopyingALaggingFollowerLiftsNobodyOverTheFloor`, and the finder's script, which passed once with its trigger and once without.
+**Test.** `holders.TestAFollowerThatHasMetALaggingOneDeniesNoFile`, and the finder's script, which passed once with its trigger and once without.

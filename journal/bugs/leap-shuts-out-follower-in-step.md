@@ -12,4 +12,4 @@ A folder was edited while its router was off. One follower copied the edit and w
 
 **Cost.** One waiver and one more floor for that absence. The follower still waits if the first holder stops between the floor and the waiver.
 
-**Test.** `holders.TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles`. The finder's script passed with its trigger, and without.
+**Test.** `holders.TestASignpostShutsOutNoFollowerThatHasJustLeftWithThoseFiles`. The finder's script passed with its trigger, and without.

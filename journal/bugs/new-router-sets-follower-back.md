@@ -14,4 +14,4 @@ After a lost laptop, inviting the second router again made it drop its later fil
 
 **Cost.** One more command, also when the new router's files are the later ones. A follower that carries on without a new invitation, as when another follower takes the block over, still takes whatever that has.
 
-**Test.** `holders.TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilItsMemberConfirms`, and the finder's script, which passed once with its trigger and once without.
+**Test.** `holders.TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilThatIsConfirmed`, and the finder's script, which passed once with its trigger and once without.

@@ -14,4 +14,4 @@ A first holder whose directory was put back, or that restarted after its disk ha
 
 **Elsewhere.** [A snapshot with the folder in it](old-disk-thinks-follower-is-shut-out.md) gives it no cause for doubt.
 
-**Test.** `holders.TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost`. Both of the finder's scripts passed once with their trigger, and once without.
+**Test.** `holders.TestAFollowerIsToldOfAChangeAfterALostTime`. Both of the finder's scripts passed once with their trigger, and once without.

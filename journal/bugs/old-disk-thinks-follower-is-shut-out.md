@@ -12,4 +12,4 @@ The first router may lose track of a second one that is off: after a snapshot of
 
 **Tried and failed.** Nothing was built for the rest. To trust no disk would have each restart, with a change, show in the mesh while a follower is away. A floor for followers that it has never heard of would do so for sites that have none.
 
-**Test.** `holders.TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain`, which is expected to fail. `holders.TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost` and `holders.TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain` have the mended part.
+**Test.** `holders.TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain`, which is expected to fail. `holders.TestAFollowerIsToldOfAChangeAfterALostTime` and `holders.TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain` have the mended part.

@@ -14,4 +14,4 @@ A router on an old disk set its mirrors and followers back if its folder took ov
 
 **Cost.** Numbers are 2<sup>24</sup> apart, which release 0.3.1 reads without a change.
 
-**Test.** `holders.TestListsThatLackHashesHideNoOldDisk` and `holders.TestAnOldDiskIsNoticedHoweverFarItHasCountedSince` each fail without their half of the fix. The finder's script passed three times with its trigger and once without.
+**Test.** `holders.TestAnOldDiskSetsNoMirrorBackHoweverManyChangesItHasStamped` and `holders.TestAnOldDiskIsNoticedHoweverFarItHasCountedSince` each fail without their half of the fix. The finder's script passed three times with its trigger and once without.

@@ -16,4 +16,4 @@ A first holder on an old disk served its old files while no follower was up, tho
 
 **Cost.** Such a site is down until a follower with the later files is up, or the member brings them back or confirms.
 
-**Test.** `holders.TestAFirstHolderThatTheFloorShowsToBeOldServesNothing`.
+**Test.** `holders.TestAFirstHolderThatTheSignpostShowsToBeOldServesNothing`.

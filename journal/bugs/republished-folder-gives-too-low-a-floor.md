@@ -12,4 +12,4 @@ A further folder that an old disk knew nothing of was published again, and count
 
 **Cost.** On such a directory, any new folder leaps if a follower does not ask for it within 10 s. A follower with the very same files [may leave readers waiting](restored-directory-shuts-out-a-whole-follower.md).
 
-**Test.** `holders.TestAFolderThatAnOldDiskLacksIsCountedPastTheLostTime`. The finder's script passed with its trigger, and without.
+**Test.** `holders.TestAFollowerIsToldOfAChangeToAFolderThatAnOldDiskLacks`. The finder's script passed with its trigger, and without.

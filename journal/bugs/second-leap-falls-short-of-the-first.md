@@ -16,4 +16,4 @@ A first holder [leapt](old-disk-gives-too-low-a-floor.md), one follower took tha
 
 **Elsewhere.** [A snapshot](old-disk-thinks-follower-is-shut-out.md) that does not pass for a copy takes the short leap.
 
-**Test.** `holders.TestALeapIsAboveOneThatNoFloorHasFollowed`, and `holders.TestNoFollowerServesReplacedFilesWhateverIsPutBack`, which passed 1,200 of 1,200 stories.
+**Test.** `holders.TestAFollowerIsToldAfterTheSameDirectoryWasPutBackTwice`, and `holders.TestNoFollowerServesReplacedFilesWhateverIsPutBack`, which passed 1,200 of 1,200 stories.

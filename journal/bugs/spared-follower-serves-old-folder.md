@@ -14,4 +14,4 @@ A follower that [had been spared a leap](leap-shuts-out-follower-in-step.md) ser
 
 **Cost.** None.
 
-**Test.** `holders.TestAFollowerThatWasSparedALeapServesNoCopyThatIsPutBack` fails without the fix.
+**Test.** `holders.TestAFollowerThatPassesTheSignpostServesNoCopyThatIsPutBack` fails without the fix.

@@ -13,4 +13,4 @@ That gave 58 to 72 old answers in 30 s, in 3 runs of 3, and none in 2 runs witho
 
 **Fix.** None. It was found shortly before the release, and nothing was built. Left to try: pass the floor on without its mark if it is at most the number that the follower has heard. A floor that may be forged, or from a lost time, must still bind no other follower.
 
-**Test.** `holders.TestAFollowerThatAFloorShutsOutPassesItOn`, which is expected to fail.
+**Test.** `holders.TestAFollowerThatIsShutOutLetsNoOtherIn`, which is expected to fail.

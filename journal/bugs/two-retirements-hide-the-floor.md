@@ -22,4 +22,4 @@ Waivers are not passed on either, so a follower that is confirmed below such a f
 
 **Cost.** Two more fields in an answer, which 0.3.1 ignores. Nothing more goes into the mesh. Readers of that follower now wait, as they do after one retirement.
 
-**Test.** `holders.TestAFloorFromBetweenTwoRetirementsReachesAFollower` and `holders.TestAFloorComesWithTheClaimEvenIfNoListFollows` fail without the fix. The finder's script passed in both its forms, with its trigger and without.
+**Test.** `holders.TestAChangeFromBetweenTwoRetirementsKeepsAFollowerFromServingOldFiles` and `holders.TestAFollowerThatGetsOnlyTheNewClaimServesNoOldFile` fail without the fix. The finder's script passed in both its forms, with its trigger and without.

@@ -151,6 +151,18 @@ type Holder struct {
 	InStep bool   `json:"in_step"`
 	// HasLinks says that it has stored the current claim and links, even if it lacks files.
 	HasLinks bool `json:"has_links,omitempty"`
+	Bins []BinReport `json:"bins,omitempty"`
+}
+
+// A BinReport is what waits in a follower's bin, for one folder.
+type BinReport struct {
+	Port uint16 `json:"port"`
+	// Lost files of large losses are kept until the member confirms. The latest went at LostAt.
+	Lost   int       `json:"lost,omitempty"`
+	LostAt time.Time `json:"lost_at,omitzero"`
+	// Erasures are yet to take effect. The first does so at ErasesAt.
+	Erasures int       `json:"erasures,omitempty"`
+	ErasesAt time.Time `json:"erases_at,omitzero"`
 }
 
 // IsUp reports whether the follower is in touch with this router.

@@ -31,10 +31,10 @@ func (s *Site) keepFolders() {
 		for _, c := range *s.copies.Load() {
 			wanted[c] = func(ctx context.Context) { s.keepCopy(ctx, c) }
 		}
-		if v := s.view(); s.first() && (len(s.followers(v)) > 0 || v.Restored) {
+		if v := s.view(); s.first() && (len(s.followers(v)) > 0 || v.Restored || v.Behind()) {
 			offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
 			for _, f := range offered {
-				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil && (len(s.followers(v)) > 0 || v.awaitsList(f.Files)) {
+				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil && (len(s.followers(v)) > 0 || v.awaitsList(f.Files) || v.Behind()) {
 					wanted[w] = func(ctx context.Context) { s.watch(ctx, w) }
 				}
 			}
@@ -77,6 +77,7 @@ func (s *Site) watch(ctx context.Context, w watched) {
 				continue
 			}
 			s.noteFound(w.id.Port)
+			s.recogniseSignpost()
 			done = asked
 		}
 	})
@@ -126,7 +127,7 @@ func (s *Site) epoch() string {
 // It reports whether a follower or a mirror had been kept from that.
 func (s *Site) Confirm(port home.Port) (wasHeld bool) {
 	if s.first() {
-		wasHeld = s.MirrorIsAhead() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Loss.Files > 0 })
+		wasHeld = s.MirrorIsAhead() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Lost > 0 })
 		s.change(func(v *view) {
 			v.AcceptLosses(folderAt(port))
 			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil

@@ -38,7 +38,9 @@ func TestNoFollowerGoesBackToAnOlderEdition(t *testing.T) {
 		first.stored = oldDisk
 		first.put("after the restore")
 		first.start()
-		second.serves("the third")
+		if second.servesOnly("after the restore", "the third"); !second.keeps("the third") {
+			t.Error("it has lost its version")
+		}
 		first.confirm()
 		second.serves("after the restore")
 		first.stop()
@@ -57,23 +59,15 @@ func TestFollowersAgreeWheneverTheFirstHolderFails(t *testing.T) {
 			synctest.Wait()
 			first.stop()
 			has := string(must(os.ReadFile(filepath.Join(second.folder, "a.txt"))))
-			third.start().serves(has)
-			second.serves(has)
+			third.start()
+			time.Sleep(2 * longestLag)
+			if got := third.shows("a.txt"); second.shows("a.txt") != has || third.read("a.txt") != has || got != has && (got != "" || has == "later") {
+				t.Errorf("after %v one has %q and shows %q, and the other shows %q", after, has, second.shows("a.txt"), got)
+			}
 		})
 	}
 }
 
-func TestFilesArePassedOnEvenIfTheirNumberNeverCame(t *testing.T) {
-	play(t, func(t *testing.T) {
-		first, second, third := threeWithOneAway(t)
-		first.onlyFiles.Store(true)
-		time.Sleep(time.Second)
-		first.put("later")
-		second.serves("later")
-		first.stop()
-		third.start().serves("later")
-	})
-}
 
 func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
 	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
@@ -86,7 +80,7 @@ func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
 		for third.start(); !third.takesVisitors(); {
 			time.Sleep(100 * time.Millisecond)
 		}
-		if got := must(os.ReadFile(filepath.Join(third.folder, "a.txt"))); string(got) != "later" {
+		if got := third.shows("a.txt"); got != "later" {
 			t.Errorf("it serves %q", got)
 		}
 	})
@@ -101,7 +95,7 @@ func TestALongAbsenceIsCheapAndEndsPromptly(t *testing.T) {
 		time.Sleep(3 * time.Hour)
 		second.visits.Store(0)
 		time.Sleep(time.Hour)
-		if visits := second.visits.Load(); visits > 2*60 {
+		if visits := second.visits.Load(); visits > 2*int64(time.Hour/(10*time.Second)) {
 			t.Errorf("it made %d visits in an hour", visits)
 		}
 		first.put("back again")
@@ -119,10 +113,7 @@ func TestAnEmptiedCopyIsNotServedUntilItIsWholeAgain(t *testing.T) {
 		second.stop()
 		third.stop()
 		must(0, errors.Join(os.RemoveAll(second.folder), os.Mkdir(second.folder, 0o700)))
-		second.start()
-		if time.Sleep(time.Minute); second.takesVisitors() {
-			t.Error("it serves an empty folder")
-		}
+		second.start().lacks("a.txt")
 		third.start().serves("one")
 		second.serves("one")
 	})
@@ -137,12 +128,13 @@ func TestOnlyTheRouterThatJoinedGetsTheServingKey(t *testing.T) {
 		ask := func(link claim.Link, secret home.Key, signed claim.Claim) *home.Shared {
 			ours, theirs := net.Pipe()
 			defer ours.Close()
-			go Answer(t.Context(), first, theirs, link)
-			var q question
-			var a answer
-			q.Key, q.Proof = prove(secret, &signed)
-			_ = errors.Join(send(ours, q), receive(ours, maxAnswer, &a)) // a failure leaves nothing shared
-			return a.Shared
+			go first.Answer(theirs, link)
+			var g greeting
+			var m message
+			g.Key, g.Proof = prove(secret, &signed)
+			// A failure leaves nothing shared.
+			_ = errors.Join(send(ours, g), receive(ours, maxGreeting, &welcome{}), send(ours, message{Position: &position{}}), m.read(ours))
+			return m.Shared
 		}
 		if ask(invitation, second.Following.Key, first.m.claim) == nil {
 			t.Fatal("the follower itself gets nothing")
@@ -155,19 +147,19 @@ func TestOnlyTheRouterThatJoinedGetsTheServingKey(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	for _, message := range []any{question{Proof: []byte{1}}, answer{Shared: &home.Shared{}}} {
-		var text bytes.Buffer
-		must(0, send(&text, message))
-		f.Add(text.Bytes())
-	}
+	var whole bytes.Buffer
+	must(0, (&message{Position: &position{Seen: edition.Vector{{Count: 1}}}, Differs: true, Shared: &home.Shared{}}).write(&whole))
+	f.Add(whole.Bytes())
+	f.Add(frame(greeting{Proof: []byte{1}}))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		var q question
-		if receive(bytes.NewReader(text), maxQuestion, &q) == nil && q.proves(&claim.Claim{}) {
-			t.Error("a question proves what nobody signed")
+		var g greeting
+		if receive(bytes.NewReader(text), maxGreeting, &g) == nil && g.proves(&claim.Claim{}) {
+			t.Error("a greeting proves what nobody signed")
 		}
-		var a answer
-		if receive(bytes.NewReader(text), maxAnswer, &a) == nil {
-			must(0, send(new(bytes.Buffer), a))
+		var m message
+		if m.read(bytes.NewReader(text)) == nil && m.Position != nil {
+			_, _ = (&view{}).hearHolder(&meeting{}, m.Position, m.difference) // it may refuse, and must not panic
+			must(0, m.write(io.Discard))
 		}
 	})
 }
@@ -203,21 +195,26 @@ func TestAFollowerThatWasKilledWhileItCopiedPassesOnWhatItHas(t *testing.T) {
 		first := newFirst(t)
 		second, copied := first.invite(), t.TempDir()
 		second.serves("one")
-		stored := second.onDisk()
+		old := second.onDisk()
 		first.put("later")
 		second.serves("later")
 		first.stop()
 		second.stop()
-		second.stored = stored
-		second.start().serves("later")
+		second.stored = old
+		if second.start().servesOnly("later", "one"); !second.keeps("later") {
+			t.Error("it has lost the later version")
+		}
+		first.start()
+		second.serves("later")
+		first.stop()
 		second.mirrorGets(copied, "later", false)
 
 		// A file that its member has removed was not dropped by the site.
 		second.stop()
 		must(0, os.Remove(filepath.Join(second.folder, "a.txt")))
-		second.start().serves("")
-		if _, err := second.mirror(copied); err == nil || string(must(os.ReadFile(filepath.Join(copied, "a.txt")))) != "later" {
-			t.Errorf("got %v", err)
+		second.start().lacks("a.txt")
+		if _, _ = second.mirror(copied); string(must(os.ReadFile(filepath.Join(copied, "a.txt")))) != "later" {
+			t.Error("the mirror has lost it")
 		}
 	})
 }
@@ -227,52 +224,51 @@ func TestAFirstHolderOnAnOldDiskSetsNobodyBack(t *testing.T) {
 		play(t, func(t *testing.T) {
 			first, copied := newFirst(t), t.TempDir()
 			first.mirrorGets(copied, "one", false)
-			state, stored := first.state, first.onDisk()
+			state, old := first.state, first.onDisk()
 			second := first.invite()
 			if second.serves("one"); before == "the change" {
-				state, stored = first.state, first.onDisk()
+				state, old = first.state, first.onDisk()
 			}
 			first.put("later")
 			second.serves("later")
 			first.mirrorGets(copied, "later", false)
 			first.stop()
-			first.state, first.stored = state, stored
+			first.state, first.stored = state, old
 			first.put("one")
 			first.start()
-			leads := func() bool { return first.Leads(&first.State().Blocks[0]) }
 			for range 100 {
-				if time.Sleep(200 * time.Millisecond); before == "the change" && leads() {
+				if time.Sleep(200 * time.Millisecond); before == "the change" && first.shows("a.txt") == "one" {
 					t.Fatal("it serves its old files")
 				}
 			}
 			second.serves("later")
-			if first.mirrorGets(copied, "later", true); leads() || !first.isSetBack() {
+			if first.mirrorGets(copied, "later", false); first.shows("a.txt") != "later" || !first.isSetBack() {
 				t.Error("it has not noticed")
 			}
 			first.put("written anew")
-			second.serves("later")
-			first.confirm()
 			second.serves("written anew")
-			if first.mirrorGets(copied, "written anew", false); !leads() {
+			if first.mirrorGets(copied, "written anew", false); !first.takesVisitors() || first.isSetBack() || !second.keeps("later") {
 				t.Error("it does not serve")
 			}
 		})
 	}
 }
 
-func TestAFollowerThatIsBehindSoonStepsIn(t *testing.T) {
+func TestAFollowerThatLacksAFileServesTheOthersThroughout(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
+		first.write("b.txt", "another")
 		second := first.invite()
 		second.serves("one")
 		first.stuck.Store(new("a.txt"))
 		first.put("later")
-		if time.Sleep(longestLag); second.takesVisitors() {
-			t.Fatal("it serves files that are too old")
+		for began := time.Now(); time.Since(began) < 2*longestLag; time.Sleep(time.Second) {
+			if first.silent.Store(time.Since(began) > longestLag); second.shows("b.txt") != "another" {
+				t.Fatalf("after %v it is %+v", time.Since(began), second.describe())
+			}
 		}
-		first.silent.Store(true)
-		if time.Sleep(6 * time.Second); !second.takesVisitors() {
-			t.Error("it leaves readers to a holder that is gone")
+		if second.shows("a.txt") != "" {
+			t.Error("it serves a file that is too old")
 		}
 	})
 }
@@ -293,13 +289,3 @@ func TestFollowingResumesWhenASplitHeals(t *testing.T) {
 	}
 }
 
-func FuzzUnseal(f *testing.F) {
-	genuine := span{2, 4, "tag"}
-	f.Add(genuine.seal(home.Key{1}))
-	f.Add(genuine.seal(home.Key{2}))
-	f.Fuzz(func(t *testing.T, text string) {
-		if got, ok := unseal(home.Key{1}, text); ok && got != genuine {
-			t.Errorf("%q gives %v", text, got)
-		}
-	})
-}

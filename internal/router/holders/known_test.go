@@ -14,7 +14,7 @@ import (
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
-func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
+func TestAFollowerThatNoSignpostReachesServesNoOldFile(t *testing.T) {
 	var breach error
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
@@ -32,7 +32,6 @@ func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
 }
 
 func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
-	var breach error
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.write(endless, strings.Repeat("film", 1<<20))
@@ -52,14 +51,12 @@ func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
 			t.Fatal("the follower with the file does not serve it")
 		}
 		if code := third.get("/b.txt").Code; third.takesVisitors() && code != http.StatusOK {
-			breach = fmt.Errorf("the other answers %d", code)
+			t.Errorf("the other answers %d", code)
 		}
 	})
-	knownbug.Expect(t, "half-copied-followers-share-nothing", breach)
 }
 
 func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
-	var breach error
 	play(t, func(t *testing.T) {
 		first, second := forgetfulFirst(t)
 		time.Sleep(time.Hour + time.Minute)
@@ -70,12 +67,10 @@ func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *tes
 		time.Sleep(10 * time.Second)
 		first.put("later")
 		if time.Sleep(30 * time.Second); second.takesVisitors() && second.read("a.txt") != "later" {
-			breach = fmt.Errorf("it serves %q", second.read("a.txt"))
+			t.Errorf("it serves %q", second.read("a.txt"))
 		}
-		time.Sleep(4 * longestPause)
 		second.serves("later")
 	})
-	knownbug.Expect(t, "follower-finds-old-disk-late", breach)
 }
 
 func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
@@ -129,7 +124,6 @@ func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 }
 
 func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
-	var breach error
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -145,14 +139,12 @@ func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
 		first.stop()
 		second.start()
 		if time.Sleep(time.Minute); !second.takesVisitors() {
-			breach = errors.New("nobody serves")
+			t.Error("nobody serves")
 		}
 	})
-	knownbug.Expect(t, "restored-directory-shuts-out-a-whole-follower", breach)
 }
 
 func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
-	var breach error
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -164,14 +156,12 @@ func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
 		first.start()
 		time.Sleep(15 * time.Second)
 		if code := second.get("/a.txt").Code; code == http.StatusServiceUnavailable {
-			breach = fmt.Errorf("a visitor whom it has already taken gets %d", code)
+			t.Errorf("a visitor whom it has already taken gets %d", code)
 		}
 	})
-	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
 }
 
 func TestAnEditBesideARestoredDirectoryReachesReaders(t *testing.T) {
-	var breach error
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -184,14 +174,12 @@ func TestAnEditBesideARestoredDirectoryReachesReaders(t *testing.T) {
 		first.putBack(old).start()
 		time.Sleep(time.Minute)
 		if has := string(must(os.ReadFile(filepath.Join(second.folder, "a.txt")))); has == "later" && second.takesVisitors() {
-			breach = errors.New("the follower serves the page from before the edit")
+			t.Error("the follower serves the page from before the edit")
 		}
 	})
-	knownbug.Expect(t, "restored-directory-hides-later-edits", breach)
 }
 
-func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
-	var breach error
+func TestAFirstHolderThatServesAfterARestorePostsForTheNextChange(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -208,14 +196,12 @@ func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
 		first.stop()
 		second.start()
 		if time.Sleep(time.Minute); second.takesVisitors() {
-			breach = errors.New("the follower serves the page from before the correction")
+			t.Error("the follower serves the page from before the correction")
 		}
 	})
-	knownbug.Expect(t, "doubtful-first-holder-raises-no-floor", breach)
 }
 
 func TestAMirrorFromALostTimeIsBroughtUpToDateIfTheFolderNeverWentBack(t *testing.T) {
-	var breach error
 	play(t, func(t *testing.T) {
 		first, copied := newFirst(t), t.TempDir()
 		second := first.invite()
@@ -230,8 +216,7 @@ func TestAMirrorFromALostTimeIsBroughtUpToDateIfTheFolderNeverWentBack(t *testin
 		first.stop()
 		time.Sleep(time.Minute)
 		if must(second.mirror(copied)).Ahead {
-			breach = errors.New("a mirror that is two changes behind is called newer than the site")
+			t.Error("a mirror that is two changes behind is called newer than the site")
 		}
 	})
-	knownbug.Expect(t, "follower-calls-stale-mirror-newer", breach)
 }

@@ -65,6 +65,7 @@ type holder struct {
 	stop   func()
 	alive  context.Context
 
+	offline bool // it starts with no friend up
 	noFiles   atomic.Bool            // it answers no request for files
 	readOnly  atomic.Bool            // its state cannot be written
 	forgetful atomic.Bool            // nor can its edition
@@ -129,7 +130,7 @@ func (h *holder) Update(change func(*home.State) error) error {
 		return errors.New("the disk is full")
 	}
 	h.m.mu.Lock()
-	state := &home.State{Follows: slices.Clone(h.state.Follows)}
+	state := &home.State{Follows: slices.Clone(h.state.Follows), Granted: h.state.Granted}
 	for i := range h.state.Blocks {
 		state.Blocks = append(state.Blocks, h.state.Blocks[i].Clone())
 	}
@@ -393,7 +394,9 @@ func (h *holder) start() *holder {
 		h.state.Blocks[0].Standing = home.Superseded
 	}
 	h.m.mu.Unlock()
-	h.catchUp()
+	if h.catchUp(); h.offline {
+		h.lapse()
+	}
 	h.apply()
 	h.m.mu.Lock()
 	h.m.up = append(h.m.up, h)

@@ -30,7 +30,7 @@ func TestAFollowerThatServesALostDiskStillGetsChanges(t *testing.T) {
 			second.serves("one")
 			if missed {
 				write("scans/2.txt")
-				must(first.files.Tag())
+				must(0, first.files.Scan(t.Context()))
 			}
 			must(0, syscall.Unmount(point, syscall.MNT_DETACH))
 			time.Sleep(time.Minute)
@@ -42,8 +42,8 @@ func TestAFollowerThatServesALostDiskStillGetsChanges(t *testing.T) {
 			second.serves("two")
 			_, gone := os.Stat(filepath.Join(second.folder, "gone.txt"))
 			_, kept := os.Stat(filepath.Join(second.folder, "scans/1.txt"))
-			if leads := first.Leads(first.State().BlockAt(first.Block)); gone == nil || kept != nil || leads {
-				t.Errorf("missed %v: the deleted file gives %v, and the lost one %v; the first holder serves: %v", missed, gone, kept, leads)
+			if relayed := first.shows("scans/1.txt"); gone == nil || kept != nil || relayed != "scans/1.txt" {
+				t.Errorf("missed %v: the deleted file gives %v, and the lost one %v; the first holder shows %q", missed, gone, kept, relayed)
 			}
 		})
 	}

@@ -38,7 +38,7 @@ func TestAFileIsHeldBackAtAFollowerWhileTheWholeFolderIsGone(t *testing.T) {
 
 // answers returns what the holders that would take a reader give for a path.
 func answers(path string, first, second *holder) (got []string) {
-	for h, serves := range map[*holder]bool{first: first.Leads(first.State().BlockAt(first.Block)), second: second.takesVisitors()} {
+	for h, serves := range map[*holder]bool{first: first.takesVisitors(), second: second.takesVisitors()} {
 		if reply := h.get(path); serves && reply.Code == http.StatusOK {
 			got = append(got, reply.Body.String())
 		}
@@ -63,12 +63,12 @@ func TestNoOldPageIsServedOrLostAfterARebuild(t *testing.T) {
 				first.start()
 			}
 			time.Sleep(time.Minute)
-			if dropped, edited := answers("/dropped.txt", first, second), answers("/a.txt", first, second); dropped != nil || !slices.Equal(edited, []string{"1"}) {
+			if dropped, edited := answers("/dropped.txt", first, second), answers("/a.txt", first, second); dropped != nil || !slices.Equal(edited, []string{"1", "1"}) {
 				t.Errorf("with the router off: %v. Readers get %q and %q", off, dropped, edited)
 			}
 			first.stop()
 			time.Sleep(time.Minute)
-			if second.get("/dropped.txt").Code != http.StatusServiceUnavailable || second.read("dropped.txt") != "withdrawn" || second.read("a.txt") != "one" {
+			if second.get("/dropped.txt").Code != http.StatusServiceUnavailable || second.read("dropped.txt") != "withdrawn" || second.shows("a.txt") != "1" || !second.keeps("one") {
 				t.Errorf("alone, the follower gives %d, and has %v", second.get("/dropped.txt").Code, siteIn(second.folder))
 			}
 		})

@@ -28,9 +28,8 @@ func TestACopyThatIsEmptiedWhileItIsServedDeniesNoFile(t *testing.T) {
 		}
 		second.serves("one")
 		second.stop()
-		if second.start().Copy().Edition() == "" {
-			t.Error("the new copy has no edition")
-		}
+		first.stop()
+		second.start().serves("one")
 	})
 }
 
@@ -51,7 +50,7 @@ func TestAFollowerDeniesNoFileThatItsMemberHasChanged(t *testing.T) {
 		must(0, os.Remove(filepath.Join(second.folder, "letters")))
 		second.write("b.txt", "with a note")
 		second.write("diary.txt", "its own")
-		for path, want := range map[string]int{"/": 503, "/letters/": 503, "/a.txt": 503, "/b.txt": 503, "/c.txt": 404, "/diary.txt": 404} {
+		for path, want := range map[string]int{"/": 503, "/letters/": 200, "/a.txt": 503, "/b.txt": 503, "/c.txt": 404, "/diary.txt": 404} {
 			if got := second.get(path).Code; got != want {
 				t.Errorf("%s has status %d, want %d", path, got, want)
 			}

@@ -12,35 +12,6 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// threeWithKeys is like threeWithOneAway. Its rekey signs a claim as a retirement does, and restarts the two that are up.
-func threeWithKeys(t *testing.T) (first, second, third *holder, rekey func()) {
-	o := home.Owner{Network: network, State: &home.State{}, Ring: &home.Keyring{}}
-	first = &holder{state: o.State, folder: t.TempDir(), stock: filepath.Join(t.TempDir(), "stock")}
-	must(0, o.Mint("essays", home.AsBefore))
-	b := o.State.Block("essays")
-	b.Publish(home.Service{Port: 80, Folder: first.folder})
-	m := &mesh{T: t, block: b.Address, claim: b.Claim, floors: map[claim.Address]claim.Claim{}}
-	m.ending.Block[0], first.m = 1, m
-	first.put("one")
-	first.start()
-	second, third = first.invite(), first.invite()
-	third.serves("one")
-	third.stop()
-	return first, second, third, func() {
-		first.stop()
-		second.stop()
-		must(0, first.Update(func(s *home.State) error {
-			b := s.Block("essays")
-			kept, tagKey := slices.Clone(b.Holders), b.TagKey()
-			err := home.Owner{Network: network, State: s, Ring: o.Ring}.Reclaim("essays", &m.claim, home.AsBefore)
-			b.Holders, b.Links.KeptTagKey, m.claim = kept, tagKey, b.Claim
-			return err
-		}))
-		first.start()
-		second.start()
-		time.Sleep(time.Minute)
-	}
-}
 
 // unplug takes a holder's folder away, and stops the other.
 func (h *holder) unplug(other *holder) {
@@ -59,47 +30,47 @@ func besideEither(t *testing.T, test func(t *testing.T, leave func(first, second
 	})
 }
 
-func TestAFloorFromBetweenTwoRetirementsReachesAFollower(t *testing.T) {
+func TestAChangeFromBetweenTwoRetirementsKeepsAFollowerFromServingOldFiles(t *testing.T) {
 	besideEither(t, func(t *testing.T, leave func(first, second *holder)) {
-		first, second, third, rekey := threeWithKeys(t)
-		rekey()
+		first, second, third := threeWithOneAway(t)
+		first.rekey(second)
 		first.put("later")
 		time.Sleep(time.Minute)
-		rekey()
+		first.rekey(second)
 		leave(first, second)
-		third.start().waits()
+		third.start().servesOnly("later")
 		if third.State().Blocks[0].Claim != first.m.claim || first.m.records() != 1 {
 			t.Errorf("it lacks the claim, or the mesh was told %d times", first.m.records())
 		}
 	})
 }
 
-func TestAFloorComesWithTheClaimEvenIfNoListFollows(t *testing.T) {
+func TestAFollowerThatGetsOnlyTheNewClaimServesNoOldFile(t *testing.T) {
 	play(t, func(t *testing.T) {
-		first, second, third, rekey := threeWithKeys(t)
-		rekey()
+		first, second, third := threeWithOneAway(t)
+		first.rekey(second)
 		first.put("later")
 		time.Sleep(time.Minute)
-		rekey()
+		first.rekey(second)
 		second.stop()
 		first.noFiles.Store(true)
 		for third.start(); third.State().Blocks[0].Claim != first.m.claim; {
 			time.Sleep(100 * time.Millisecond)
 		}
 		first.stop()
-		third.waits()
+		third.lacks("a.txt")
 	})
 }
 
-func TestAFloorThatIsPassedOnShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
+func TestRetirementsShutOutNoFollowerWithTheSameFiles(t *testing.T) {
 	play(t, func(t *testing.T) {
-		first, second, third, rekey := threeWithKeys(t)
-		rekey()
+		first, second, third := threeWithOneAway(t)
+		first.rekey(second)
 		for _, text := range []string{"later", "one"} {
 			first.put(text)
 			second.serves(text)
 		}
-		rekey()
+		first.rekey(second)
 		first.stop()
 		second.stop()
 		must(0, os.RemoveAll(second.folder))
@@ -111,15 +82,15 @@ func TestAFloorThatIsPassedOnShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
 	})
 }
 
-func TestAFloorThatIsPassedOnShutsOutNoFollowerThatHasCaughtUp(t *testing.T) {
+func TestRetirementsShutOutNoFollowerThatHasCaughtUp(t *testing.T) {
 	besideEither(t, func(t *testing.T, leave func(first, second *holder)) {
-		first, second, third, rekey := threeWithKeys(t)
-		rekey()
+		first, second, third := threeWithOneAway(t)
+		first.rekey(second)
 		first.put("later")
 		time.Sleep(time.Minute)
 		third.start().serves("later")
 		third.stop()
-		rekey()
+		first.rekey(second)
 		leave(first, second)
 		third.start()
 		time.Sleep(time.Minute)
@@ -127,16 +98,60 @@ func TestAFloorThatIsPassedOnShutsOutNoFollowerThatHasCaughtUp(t *testing.T) {
 	})
 }
 
-func TestOnlyAFloorOfTheMeshThatAHolderHasReachedIsPassedOn(t *testing.T) {
-	at := edition{Copied: 2*numberStep + 2}
-	for name, e := range map[string]Stored{
-		"marked":   {edition: at, Floor: numberStep + 2},
-		"above":    {edition: at, Floor: 3 * numberStep},
-		"foreign":  {edition: at, Floor: numberStep, Foreign: true},
-		"set back": {edition: at, Floor: numberStep, count: count{Later: 5 * numberStep}},
-	} {
-		if number, _ := e.floorToPass(); number != 0 {
-			t.Errorf("%s: it passes on %d", name, number)
+
+func TestAFollowerThatIsShutOutLetsNoOtherIn(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		fourth := first.invite()
+		fourth.serves("one")
+		fourth.stop()
+		first.rekey(second)
+		first.put("later")
+		time.Sleep(time.Minute)
+		first.rekey(second)
+		first.unplug(second)
+		third.start().servesOnly("later")
+		first.stop()
+		fourth.start()
+		fourth.servesOnly("later")
+	})
+}
+
+
+
+
+
+
+func TestTheSignpostHoldsForAFurtherFolderAfterARetirement(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		further, port := t.TempDir(), home.Port{Port: 81}
+		write := func(text string) { must(0, os.WriteFile(filepath.Join(further, "a.txt"), []byte(text), 0o600)) }
+		write("one")
+		must(0, first.Update(func(s *home.State) error {
+			s.Blocks[0].Publish(home.Service{Port: port.Port, Folder: further})
+			return nil
+		}))
+		if third.start().serves("one"); !third.Serves(third.block(), port, third.Version) || third.read(".wick-ports/81-0/a.txt") != "one" {
+			t.Fatalf("the follower is %+v", third.describe())
 		}
-	}
+		third.stop()
+		first.rekey(second)
+		write("later")
+		time.Sleep(time.Minute)
+		first.rekey(second)
+		first.stop()
+		second.stop()
+		if third.start().waits(); third.Serves(third.block(), port, third.Version) {
+			t.Error("it serves the further folder")
+		}
+		first.noFiles.Store(true)
+		first.start()
+		time.Sleep(time.Minute)
+		first.stop()
+		reply := httptest.NewRecorder()
+		if third.handlers[port].ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/a.txt", nil)); reply.Code != http.StatusServiceUnavailable {
+			t.Errorf("with the new claim it gives %d %q", reply.Code, reply.Body)
+		}
+	})
 }

@@ -2,7 +2,6 @@ package holders
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -85,9 +84,9 @@ func (s *Site) owesPassing(v *view) bool {
 	return v.signpost != claim.Claim{} && v.Passed == idOf(&v.signpost) && !s.isPassed(v)
 }
 
-// listKey is the serving key of a signpost that names a list. Only holders can tell it from a random one.
-func listKey(seal home.Key, version uint64, list edition.Sum) claim.ServingKey {
-	return claim.Derive(seal, "wick signpost list 1", binary.BigEndian.AppendUint64(nil, version), list[:])
+// listKey is a signpost's serving key, which looks random. Whoever has the secret can tell whether it was posted for a list.
+func listKey(secret home.Key, version uint64, list edition.Sum) claim.ServingKey {
+	return claim.Derive(secret, "wick signpost list 1", binary.BigEndian.AppendUint64(nil, version), list[:])
 }
 
 // seeSignpost reads the mesh's signpost, and returns what takes it in.
@@ -117,7 +116,12 @@ func (s *Site) seeSignpost(ctx context.Context, of leader) func(*view) {
 	}
 }
 
-func (s *Site) seeNow(ctx context.Context) { s.change(s.seeSignpost(ctx, s.current().Leader)) }
+func (s *Site) seeNow(ctx context.Context) {
+	if s.change(s.seeSignpost(ctx, s.current().Leader)).Behind() {
+		s.rescans.Add(1)
+		s.Notify()
+	}
+}
 
 // watchSignpost catches what a split brings when it heals. For a block with no followers, a visitor's coming does.
 func (s *Site) watchSignpost(p *period) {
@@ -184,7 +188,7 @@ func (s *Site) post(p *period) {
 			b = notice.Block(s.Network)
 			b.StayDark = of.StayDark
 			version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
-			if _, _ = rand.Read(b.Key[:]); list != (edition.Sum{}) {             // documented never to fail
+			if b.Key = listKey(v.SignpostKey, version, v.Edition().ListHash()); list != (edition.Sum{}) {             
 				b.Key = listKey(s.Seal, version, list)
 			}
 			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)
@@ -202,4 +206,21 @@ func (s *Site) post(p *period) {
 	})
 	_ = s.Announce(p, &b) // which fails only if the period has ended
 	s.seeNow(p)
+}
+
+// recogniseSignpost has a first holder that is behind go on if it has just the files for which the signpost was posted,
+// as when its directory alone was put back. It follows each whole scan.
+func (s *Site) recogniseSignpost() {
+	v := s.view()
+	if !v.Behind() {
+		return
+	}
+	list, record := v.Edition().ListHash(), v.signpost
+	if listKey(v.SignpostKey, record.Version(), list).Serves(&record) || listKey(s.Seal, record.Version(), list).Serves(&record) {
+		s.change(func(v *view) {
+			if v.signpost == record {
+				v.Holder.Confirm()
+			}
+		})
+	}
 }

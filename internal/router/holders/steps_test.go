@@ -171,11 +171,11 @@ func (h *holder) serves(want string) {
 	}
 }
 
-// servesOnly expects that for a minute a holder answers with a text, or not at all.
-func (h *holder) servesOnly(want string) {
+// servesOnly expects that for a minute a holder answers with one of some texts, or not at all.
+func (h *holder) servesOnly(want ...string) {
 	h.m.Helper()
 	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
-		if got := h.shows("a.txt"); got != "" && got != want {
+		if got := h.shows("a.txt"); got != "" && !slices.Contains(want, got) {
 			h.m.Fatalf("after %v it serves %q", time.Since(began), got)
 		}
 	}
@@ -239,4 +239,36 @@ func (h *holder) mirrorGets(folder, want string, ahead bool) {
 	if got, _ := os.ReadFile(filepath.Join(folder, "a.txt")); err != nil || string(got) != want || result.Ahead != ahead {
 		h.m.Fatalf("the mirror has %q, %+v, %v; want %q", got, result, err, want)
 	}
+}
+
+// republish is "wick unserve" and then "wick publish" of the holder's folder, which gives that a new grant.
+func (h *holder) republish() {
+	dir := must(home.Create(h.m.TempDir(), home.DefaultConfig()))
+	must(0, dir.Update(func(s *home.State) error {
+		s.Blocks = []home.Block{h.block().Clone()}
+		s.Blocks[0].Publish(home.Service{Port: mainPort.Port, Folder: h.folder})
+		return nil
+	}))
+	h.state = must(dir.State())
+}
+
+// lacks expects that for a minute a follower neither gives a file nor denies it, and says why.
+func (h *holder) lacks(name string) {
+	h.m.Helper()
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second) {
+		if !h.takesVisitors() {
+			continue
+		} else if reply := h.get("/" + name); reply.Code != http.StatusServiceUnavailable {
+			h.m.Fatalf("after %v it gives %d %.40q", time.Since(began), reply.Code, reply.Body)
+		}
+	}
+	if h.describe().Problem == "" {
+		h.m.Fatal("it names no problem")
+	}
+}
+
+// keeps reports whether a follower has a text in its copy or its bin.
+func (h *holder) keeps(text string) bool {
+	site, kept := textsIn(h.folder)
+	return slices.Contains(slices.AppendSeq(slices.Collect(maps.Values(site)), maps.Values(kept)), text)
 }

@@ -47,8 +47,7 @@ type story struct {
 type texts map[string]string
 
 type snapshot struct {
-	stored Stored
-	stock  []byte
+	stored stored
 	files  texts
 }
 
@@ -152,7 +151,7 @@ func (s *story) oldDisk() {
 	old := s.snapshot
 	if s.snapshot = nil; old == nil {
 		s.tell("snapshot")
-		s.snapshot = &snapshot{s.first.onDisk(), must(os.ReadFile(s.first.stock)), siteIn(s.first.folder)}
+		s.snapshot = &snapshot{s.first.onDisk(), siteIn(s.first.folder)}
 		return
 	}
 	watched := s.rand.IntN(2) == 0
@@ -166,7 +165,6 @@ func (s *story) oldDisk() {
 	s.missed[s.followers[0]], s.missed[s.followers[1]], s.settled = true, true, nil
 	later := siteIn(s.first.folder)
 	s.first.stored = old.stored
-	must(0, os.WriteFile(s.first.stock, old.stock, 0o600))
 	s.replace(old.files)
 	if s.forked = !watched; watched { // followers that are up lose nothing from sight, however slowly the files are copied back
 		s.toggle(s.first)
@@ -206,7 +204,7 @@ func (s *story) replace(files texts) {
 // serving returns the holders that a visitor could get an answer from.
 func (s *story) serving() []*holder {
 	return slices.DeleteFunc(s.holders(), func(h *holder) bool {
-		return s.off[h] || h.files.Check() != nil || h == s.first && !h.takesVisitors() || h != s.first && !h.takesVisitors()
+		return s.off[h] || !h.takesVisitors()
 	})
 }
 
@@ -238,7 +236,7 @@ func (s *story) pass(span time.Duration) {
 	if s.off[s.first] {
 		return
 	}
-	said := Followers(s.Context(), s.first.Sites(s.first.Block))
+	said := s.first.Followers(s.Context())
 	synctest.Wait()
 	for i, h := range s.followers {
 		if got, want := siteIn(h.folder), siteIn(s.first.folder); said[i].InStep && !maps.Equal(got, want) {
@@ -266,7 +264,7 @@ func (s *story) checkKept(folder string) {
 		has[text] = true
 	}
 	for text := range s.had[folder] {
-		if !has[text] && (&mirror.Mirror{Folder: folder}).Bin().Erased.IsZero() { // which a status would tell
+		if !has[text] && (&mirror.Copy{Folder: folder}).Bin().Erased.IsZero() { // which a status would tell
 			s.fail("%s has lost version %d", folder, len(text)-10)
 		}
 	}
@@ -286,7 +284,7 @@ func (s *story) checkAgreed() {
 	if !s.off[s.first] && !s.away && !s.forked {
 		s.settled = siteIn(s.first.folder)
 	}
-	if len(serving) == 0 && slices.ContainsFunc(s.followers, func(h *holder) bool { return !s.off[h] && (!s.missed[h] || !h.now().outOfDate) }) {
+	if len(serving) == 0 && slices.ContainsFunc(s.followers, func(h *holder) bool { return !s.off[h] && (!s.missed[h] || !h.Withholds()) }) {
 		s.fail("nobody serves")
 	}
 	for _, h := range serving {

@@ -142,11 +142,11 @@ func TestInStepIsNeverSaidOfAFollowerThatMayHaveAChangeWhichWasUndone(t *testing
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
-		first.onlyFiles.Store(true) // so its last word stays the same
 		first.write("b.txt", "by mistake")
 		for second.read("b.txt") == "" {
 			time.Sleep(100 * time.Millisecond)
 		}
+		second.silent.Store(true) // so its last word stays the same
 		must(0, os.Remove(filepath.Join(first.folder, "b.txt")))
 		if time.Sleep(time.Millisecond); first.inStep() {
 			t.Error("it is in step with a file that was deleted")

@@ -45,8 +45,10 @@ func TestANewClaimKeepsNoMirrorFromAFollowerThatIsAhead(t *testing.T) {
 		first.put("one")
 		first.start()
 		second.serves("later")
-		second.keep(func(e *Stored) { e.Tag = `W/"under the earlier claim"` })
-		second.serves("later")
-		second.mirrorGets(t.TempDir(), "later", false)
+		first.rekey(second)
+		copied := t.TempDir()
+		if _, err := second.mirror(copied); siteIn(copied)["a.txt"] == "one" || second.read("a.txt") != "later" {
+			t.Errorf("the mirror has %v, %v", siteIn(copied), err)
+		}
 	})
 }

@@ -47,7 +47,7 @@ func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
 		first.start()
 		time.Sleep(5 * time.Minute)
 		first.put("later")
-		time.Sleep(3 * 2 * time.Second)
+		time.Sleep(6 * time.Second)
 		first.stop()
 		second.start().waits()
 
@@ -66,7 +66,7 @@ func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
 	})
 }
 
-func TestOneAbsenceRaisesTheFloorOnce(t *testing.T) {
+func TestOneAbsenceTakesOneSignpost(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second, _ := threeWithOneAway(t)
 		for change := range 12 {
@@ -77,8 +77,8 @@ func TestOneAbsenceRaisesTheFloorOnce(t *testing.T) {
 			}
 			second.serves(text)
 		}
-		if raised := first.m.records(); raised != 1 {
-			t.Errorf("it was raised %d times", raised)
+		if posted := first.m.records(); posted != 1 {
+			t.Errorf("it was posted %d times", posted)
 		}
 	})
 }
@@ -101,8 +101,8 @@ func TestAFollowerThatCaughtUpWithAnotherIsToldAgain(t *testing.T) {
 	})
 }
 
-// Whenever the first holder fails, a floor for one follower leaves the other serving.
-func TestAFloorShutsOutNoFollowerThatKeptUp(t *testing.T) {
+// Whenever the first holder fails, a signpost for one follower leaves the other serving.
+func TestASignpostShutsOutNoFollowerThatKeptUp(t *testing.T) {
 	for after := 8 * time.Second; after < 16*time.Second; after += time.Second {
 		play(t, func(t *testing.T) {
 			first, second, _ := threeWithOneAway(t)
@@ -118,7 +118,7 @@ func TestAFloorShutsOutNoFollowerThatKeptUp(t *testing.T) {
 	}
 }
 
-func TestAFollowerThatGetsNoListStopsStandingIn(t *testing.T) {
+func TestAFollowerThatGetsNoFilesServesNoOldOne(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -126,11 +126,11 @@ func TestAFollowerThatGetsNoListStopsStandingIn(t *testing.T) {
 		first.noFiles.Store(true)
 		time.Sleep(time.Second) // for a request that is on its way
 		first.put("later")
-		time.Sleep(longestLag + 3*2*time.Second)
+		time.Sleep(longestLag + 6*time.Second)
 		first.stop()
-		second.waits()
+		second.lacks("a.txt")
 		second.stop()
-		second.start().waits()
+		second.start().lacks("a.txt")
 	})
 }
 
@@ -153,13 +153,14 @@ func TestALaggingFollowerKeepsBackJustWhatItLacks(t *testing.T) {
 				}
 			}
 		}
-		held := map[string]int{"/": 200, "/a.txt": 200, "/b.txt": 404, "/" + endless: 503, filelist.ListPath: http.StatusTooEarly}
+		held := map[string]int{"/": 200, "/a.txt": 200, "/b.txt": 404, "/" + endless: 503}
 		expect(held)
 		second.stop()
 		second.start()
 		expect(held)
-		second.confirm()
-		expect(map[string]int{"/a.txt": 200, "/" + endless: 404, filelist.ListPath: 200})
+		if list := second.get(filelist.ListPath).Body.String(); !strings.Contains(list, endless) || strings.Contains(list, "b.txt") {
+			t.Errorf("it lists %s", list)
+		}
 	})
 }
 
@@ -225,7 +226,9 @@ func partFollowers(t *testing.T, split bool) (first, second, third *holder) {
 	third.start()
 	for _, text := range []string{"anew", "and again", "and once more"} {
 		first.put(text)
-		third.serves(text)
+		if time.Sleep(longestLag); third.read("a.txt") != text {
+			t.Fatalf("the follower has %q", third.read("a.txt"))
+		}
 	}
 	second.start()
 	time.Sleep(time.Minute)
@@ -235,22 +238,24 @@ func partFollowers(t *testing.T, split bool) (first, second, third *holder) {
 func TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk(t *testing.T) {
 	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second, third := partFollowers(t, split)
-		if second.read("b.txt") != "later" || !second.takesVisitors() || third.takesVisitors() || !first.isSetBack() {
+		if second.shows("b.txt") != "later" || third.shows("b.txt") != "later" || !first.isSetBack() {
 			t.Errorf("the follower has %v, and is %+v beside one that is %+v", siteIn(second.folder), second.describe(), third.describe())
 		}
 		first.stop()
-		if time.Sleep(time.Minute); second.read("b.txt") != "later" || third.read("a.txt") != "and once more" || second.takesVisitors() == third.takesVisitors() {
-			t.Errorf("by themselves, they have %v and %v, and one serves: %v", siteIn(second.folder), siteIn(third.folder), second.takesVisitors() != third.takesVisitors())
+		if time.Sleep(time.Minute); !maps.Equal(siteIn(second.folder), texts{"a.txt": "and once more", "b.txt": "later"}) || !maps.Equal(siteIn(second.folder), siteIn(third.folder)) {
+			t.Errorf("by themselves, they have %v and %v", siteIn(second.folder), siteIn(third.folder))
 		}
 		second.stop()
 		first.start().confirm()
 		time.Sleep(time.Minute)
 		first.stop()
-		second.start().serves("and once more")
+		if second.start().serves("and once more"); second.get("/b.txt").Code != http.StatusNotFound {
+			t.Error("it serves the file that the member has given up")
+		}
 	})
 }
 
-func TestAnOldDirectoryWithTheFloorsFilesIsNotSetBack(t *testing.T) {
+func TestAnOldDirectoryWithTheSignpostsFilesIsNotSetBack(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -263,10 +268,11 @@ func TestAnOldDirectoryWithTheFloorsFilesIsNotSetBack(t *testing.T) {
 		first.stored = old
 		first.start()
 		second.start().serves("later")
-		first.stop()
-		if second.serves("later"); first.onDisk().Later != 0 {
+		if first.isSetBack() {
 			t.Error("it is set back")
 		}
+		first.stop()
+		second.serves("later")
 	})
 }
 
@@ -304,28 +310,28 @@ func TestALaggingFollowerServesAFileThatWasReplacedJustNow(t *testing.T) {
 	})
 }
 
-func TestCopyingALaggingFollowerLiftsNobodyOverTheFloor(t *testing.T) {
-	for _, floorIsEarlier := range []bool{false, true} {
+func TestAFollowerThatHasMetALaggingOneDeniesNoFile(t *testing.T) {
+	for _, postedEarlier := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
-			if floorIsEarlier {
+			if postedEarlier {
 				first.put("later")
 				second.serves("later")
 			}
 			first.write(endless, strings.Repeat("film", 1<<20))
 			time.Sleep(3 * longestLag)
 			first.stop()
-			third.start().waits()
+			third.start().lacks(endless)
 			if !second.takesVisitors() {
 				t.Error("nobody serves")
 			}
 			second.stop()
-			third.waits()
+			third.lacks(endless)
 		})
 	}
 }
 
-func TestAFollowerThatCannotStoreItsFloorIsToldByTheMesh(t *testing.T) {
+func TestAFollowerThatCannotStoreItsEditionIsToldByTheMesh(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -340,7 +346,7 @@ func TestAFollowerThatCannotStoreItsFloorIsToldByTheMesh(t *testing.T) {
 		first.stop()
 		second.stop()
 		if second.start().waits(); first.m.records() != 1 {
-			t.Errorf("the floor was raised %d times", first.m.records())
+			t.Errorf("the mesh was told %d times", first.m.records())
 		}
 	})
 }
@@ -380,7 +386,7 @@ func TestAFollowerWhoseCopyWasPutBackDoesNotServeIt(t *testing.T) {
 		second.stop()
 		second.folder = old
 		second.state.Follows[0].Folder = home.Path(old)
-		second.start().waits()
+		second.start().lacks("a.txt")
 		first.start()
 		second.serves("later")
 	})
@@ -400,7 +406,7 @@ func TestAFollowerOnAnOldDiskWaitsForAHolderToVouchForIt(t *testing.T) {
 	})
 }
 
-// No floor tells of a change whose list the follower has had.
+// No signpost tells of a change whose entry the follower has had.
 func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T) {
 	for _, copying := range []time.Duration{8 * time.Second, 18 * time.Second} {
 		play(t, func(t *testing.T) {
@@ -452,8 +458,8 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			time.Sleep(time.Minute)
 			first.stop()
 			second.start().waits()
-			if second.confirm(); second.owedWaiver() != nil {
-				t.Error("the mesh lacks its waiver")
+			if second.confirm(); second.owesPassing(second.view()) {
+				t.Error("the mesh lacks its notice")
 			}
 			second.stop()
 			first.start()
@@ -464,13 +470,13 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			first.start()
 			synctest.Wait() // or its first walk may see the next edit half made
 		}
-		if raised := first.m.records(); raised != 4 {
-			t.Errorf("the mesh was told %d times", raised)
+		if posted := first.m.records(); posted != 4 {
+			t.Errorf("the mesh was told %d times", posted)
 		}
 	})
 }
 
-func TestAFirstHolderThatTheFloorShowsToBeOldServesNothing(t *testing.T) {
+func TestAFirstHolderThatTheSignpostShowsToBeOldServesNothing(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -515,37 +521,16 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 		first.stored = old
 		first.start()
 		second.start()
-		if time.Sleep(time.Minute); second.takesVisitors() || !first.takesVisitors() {
+		if time.Sleep(time.Minute); second.takesVisitors() || first.shows("a.txt") != "the newest text" {
 			t.Error("nobody serves")
 		}
 	})
 }
 
-func TestAFolderWithOtherNamesIsNotHeldToBeOldForLackOfAHash(t *testing.T) {
-	play(t, func(t *testing.T) {
-		first := newFirst(t)
-		second := first.invite()
-		second.serves("one")
-		second.stop()
-		old := first.onDisk()
-		first.put("later")
-		time.Sleep(longestLag)
-		first.stop()
-		again := New(first.Config, old)
-		again.Router, again.inTouch = unlisting{first}, true // or else the list alone would make it doubtful
-		again.Listed("a list with a file that is still being hashed", "other names", false)
-		if again.hearFloor(t.Context()); again.stored().Later == 0 || again.BelowFloor() {
-			t.Errorf("it has %+v", again.stored())
-		}
-	})
-}
 
-// unlisting is a router whose folder gives no further list.
-type unlisting struct{ *holder }
 
-func (unlisting) Files(claim.Address, home.Port) Files { return nil }
 
-func TestAFollowerForgetsItsOriginWhenItCopiesFromOneThatHasNone(t *testing.T) {
+func TestChangesPassAlongAChainOfFollowers(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		fourth := first.invite()
@@ -558,7 +543,6 @@ func TestAFollowerForgetsItsOriginWhenItCopiesFromOneThatHasNone(t *testing.T) {
 		second.serves("the last")
 		first.stop()
 		second.stop()
-		second.stored.Origin = past{} // as in release 0.3.1
 		second.start()
 		third.start().serves("the last")
 		second.stop()
@@ -578,34 +562,31 @@ func TestAStartOutsideTheMeshMakesNoNewerFolderLookOld(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		first.stop()
-		offline := New(first.Config, old)
-		offline.Listed(first.onDisk().Tag, first.onDisk().Outline, true)
+		first.stored = old
+		posts := first.m.posts
+		first.m.posts, first.offline = nil, true
 		first.start()
-		if time.Sleep(time.Minute); !first.takesVisitors() {
-			t.Errorf("it has %+v", first.onDisk())
-		}
+		time.Sleep(time.Minute)
+		first.stop()
+		first.m.posts, first.offline = posts, false
+		first.start().serves("the newest")
 	})
 }
 
-func TestAFollowerWithOnlyTheLatestListLeavesReadersToOneWithTheFiles(t *testing.T) {
+func TestAFollowerWithOnlyTheLatestEditionGetsFilesFromOneThatHasThem(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.put("later")
 		second.serves("later")
 		time.Sleep(time.Minute)
 		first.stuck.Store(new("a.txt"))
-		lock := flock.New(filepath.Join(second.folder, filelist.MirrorFolder, "lock")) // so that it takes no further list
-		synctest.Wait()
-		must(0, lock.Lock())
-		defer lock.Close()
-		first.put("the last")
 		second.silent.Store(true)
-		for third.start(); third.latest(third.onDisk()) <= second.latest(second.onDisk()); {
-			time.Sleep(100 * time.Millisecond)
-		}
+		first.write("b.txt", "the last")
+		third.start()
+		time.Sleep(5 * time.Second)
 		second.silent.Store(false)
 		first.stop()
-		if time.Sleep(time.Minute); third.takesVisitors() || !second.takesVisitors() || second.get("/a.txt").Code != http.StatusOK {
+		if time.Sleep(time.Minute); third.shows("a.txt") != "later" || second.shows("a.txt") != "later" || second.shows("b.txt") != "the last" {
 			t.Errorf("the follower with the file is %+v, and the other %+v", second.describe(), third.describe())
 		}
 	})
@@ -629,7 +610,7 @@ func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
 	})
 }
 
-func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
+func TestAFollowerIsToldOfAChangeAfterALostTime(t *testing.T) {
 	for name, c := range map[string]struct{ full, known, oldFolder, wasShutOut bool }{
 		"a full disk":                    {full: true},
 		"a snapshot of its directory":    {},
@@ -668,8 +649,8 @@ func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
 
 				// The first holder's member says which files count, and the follower keeps its own until then.
 				first.start()
-				if time.Sleep(time.Minute); c.oldFolder {
-					second.serves("vvvvvvvvv")
+				if time.Sleep(time.Minute); !second.keeps("vvvvvvvvv") {
+					t.Error("it has lost its version")
 				}
 				first.confirm()
 				second.serves("corrected at last")

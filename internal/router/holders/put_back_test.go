@@ -14,13 +14,13 @@ import (
 )
 
 func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) {
-	for _, leap := range []bool{false, true} {
+	for _, edited := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			second := first.invite()
 			second.serves("one")
 			old := first.onDisk()
-			if !leap {
+			if !edited {
 				second.miss(first, "later")
 				second.start()
 			}
@@ -29,11 +29,14 @@ func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) 
 			first.stop()
 			first.put("one")
 			first.putBack(old).start()
-			if time.Sleep(20 * time.Second); leap {
+			if time.Sleep(20 * time.Second); edited {
 				first.put("on the old disk")
 				time.Sleep(20 * time.Second)
 			}
-			second.start().serves("vvvvvvvvvvv")
+			second.start()
+			if time.Sleep(longestLag); second.read("a.txt") == "one" || second.shows("a.txt") == "one" || edited && second.shows("a.txt") != "" && second.shows("a.txt") != "on the old disk" {
+				t.Fatalf("it has %q, and shows %q", second.read("a.txt"), second.shows("a.txt"))
+			}
 			second.stop()
 			first.stop()
 			first.start()
@@ -97,30 +100,24 @@ func TestAShortRunShutsOutNoFollowerThatHasAskedInIt(t *testing.T) {
 	})
 }
 
-func TestAFolderThatAnOldDiskLacksIsCountedPastTheLostTime(t *testing.T) {
+func TestAFollowerIsToldOfAChangeToAFolderThatAnOldDiskLacks(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
-		main := first.onDisk()
-		if fresh := (Stored{}).Beside(main); fresh.PutBack {
-			t.Error("a new folder is doubted without cause")
-		}
 		second.keepUp(first, 5)
 		second.stop()
 		first.stop()
-		main.PutBack = true
-		first.stored = Stored{}.Beside(New(first.Config, main).stored())
-		second.isShutOutByAChange(first.start())
+		second.isShutOutByAChange(first.putBack(stored{}).start())
 	})
 }
 
 // oldDiskWithAnEdit returns a first holder that is back on such a disk, and a follower that has since copied that.
-func oldDiskWithAnEdit(t *testing.T, floorInLostTime bool, mirror string) (first, second *holder) {
+func oldDiskWithAnEdit(t *testing.T, postedInLostTime bool, mirror string) (first, second *holder) {
 	first = newFirst(t)
 	second = first.invite()
 	second.serves("one")
-	if second.stop(); !floorInLostTime {
+	if second.stop(); !postedInLostTime {
 		second.start().miss(first, "two, missed")
 	}
 	old, text := first.onDisk(), first.read("a.txt")
@@ -132,15 +129,16 @@ func oldDiskWithAnEdit(t *testing.T, floorInLostTime bool, mirror string) (first
 	first.write("note.txt", "on the old disk")
 	first.putBack(old).start()
 	time.Sleep(20 * time.Second)
-	second.start().serves(text)
+	second.start()
+	time.Sleep(longestLag)
 	return first, second
 }
 
 func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
-	for _, floor := range []bool{false, true} {
+	for _, posted := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			mirror := t.TempDir()
-			first, second := oldDiskWithAnEdit(t, floor, mirror)
+			first, second := oldDiskWithAnEdit(t, posted, mirror)
 			first.stop()
 			time.Sleep(time.Minute)
 			second.mirrorGets(mirror, "the latest", true)
@@ -166,10 +164,13 @@ func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t
 			time.Sleep(time.Minute)
 			first.stop()
 			first.start()
-			if time.Sleep(time.Minute); !first.isSetBack() || !first.takesVisitors() {
-				t.Errorf("it has %+v", first.onDisk())
+			if time.Sleep(time.Minute); !first.isSetBack() || first.shows("a.txt") != "corrected at long last" {
+				t.Errorf("it shows %q", first.shows("a.txt"))
 			}
-			second.start().serves(last)
+			second.start()
+			if time.Sleep(longestLag); !second.keeps(last) {
+				t.Errorf("the follower has lost %q", last)
+			}
 			first.confirm()
 			if second.serves("corrected at long last"); first.isSetBack() {
 				t.Error("it is still set back")
@@ -192,8 +193,8 @@ func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing
 		first.putBack(old).start()
 		time.Sleep(time.Minute)
 		second.start()
-		if time.Sleep(time.Minute); second.takesVisitors() || !first.takesVisitors() || second.read("a.txt") != last {
-			t.Errorf("the follower is %+v, and the first holder has %+v", second.describe(), first.onDisk())
+		if time.Sleep(time.Minute); second.takesVisitors() || first.shows("a.txt") != "the newest text" && !first.isSetBack() || !second.keeps(last) {
+			t.Errorf("the follower is %+v, and the first holder shows %q", second.describe(), first.shows("a.txt"))
 		}
 	})
 }
@@ -203,7 +204,6 @@ func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
 		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
 			old := second.onDisk()
-			time.Sleep(time.Second) // for the last request
 			first.put("later")
 			time.Sleep(time.Minute)
 			first.stop()
@@ -220,7 +220,7 @@ func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
 	}
 }
 
-func TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
+func TestASignpostShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.stop()
@@ -243,7 +243,7 @@ func TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
 	})
 }
 
-func TestAFollowerThatWasSparedALeapServesNoCopyThatIsPutBack(t *testing.T) {
+func TestAFollowerThatPassesTheSignpostServesNoCopyThatIsPutBack(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second, _ := threeWithOneAway(t)
 		old := filepath.Join(t.TempDir(), "old")
@@ -260,11 +260,11 @@ func TestAFollowerThatWasSparedALeapServesNoCopyThatIsPutBack(t *testing.T) {
 		second.start().serves("later")
 		second.stop()
 		second.folder, second.state.Follows[0].Folder = old, home.Path(old)
-		second.start().waits()
+		second.start().lacks("a.txt")
 	})
 }
 
-func TestALeapIsAboveOneThatNoFloorHasFollowed(t *testing.T) {
+func TestAFollowerIsToldAfterTheSameDirectoryWasPutBackTwice(t *testing.T) {
 	for _, twice := range []bool{false, true} {
 		play(t, func(t *testing.T) {
 			first, second, _ := threeWithOneAway(t)
@@ -276,7 +276,7 @@ func TestALeapIsAboveOneThatNoFloorHasFollowed(t *testing.T) {
 			second.keepUp(first, 8)
 			first.stop()
 			second.stop()
-			delete(first.m.floors, first.floor.place.Load().address) // as if it had stopped too soon for that
+			clear(first.m.posts) // as if it had stopped too soon to post
 			second.isShutOutByAChange(first.putBack(old).start())
 		})
 	}
@@ -291,7 +291,7 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 				s := &story{T: t, rand: rand.New(rand.NewPCG(seed, 1)), first: newFirst(t), off: map[*holder]bool{}}
 				s.followers = []*holder{s.first.invite(), s.first.invite()}
 				s.followers[1].serves("one")
-				copies, text := map[*holder]Stored{}, "one"
+				copies, text := map[*holder]stored{}, "one"
 				for _, h := range s.holders() {
 					copies[h] = h.onDisk()
 				}
@@ -324,7 +324,7 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 					s.toggle(s.first)
 				}
 				time.Sleep(30 * time.Second)
-				if e := s.first.onDisk(); e.Later != unmarked(e.Later) || !s.first.takesVisitors() { // followers rightly keep theirs until then
+				if s.first.isSetBack() { // followers rightly keep theirs until then
 					s.tell("confirm")
 					s.first.confirm()
 				}
@@ -335,8 +335,8 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 				}
 				for i, h := range s.followers {
 					h.start()
-					if time.Sleep(30 * time.Second); h.takesVisitors() && h.read("a.txt") != text {
-						s.fail("holder %d serves %q with %+v, and the first holder has %+v", i+1, h.read("a.txt"), h.onDisk(), s.first.onDisk())
+					if time.Sleep(30 * time.Second); h.shows("a.txt") != "" && h.shows("a.txt") != text {
+						s.fail("holder %d serves %q", i+1, h.shows("a.txt"))
 					}
 					h.stop()
 				}

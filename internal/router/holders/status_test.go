@@ -43,7 +43,6 @@ func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
 // Hashing takes no virtual time, so slow walks stand in for those that wait for a hash.
 func TestInStepIsTrueAfterALargeFileWasHashed(t *testing.T) {
 	const hashWait = 2 * time.Second
-	var breach error
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -56,12 +55,11 @@ func TestInStepIsTrueAfterALargeFileWasHashed(t *testing.T) {
 			time.Sleep(hashWait)
 		}
 		first.slowWalk.Store(0)
-		time.Sleep(5 * 2 * time.Second)
+		time.Sleep(10 * time.Second)
 		synctest.Wait()
 		first.put("later")
 		if inStep() && second.read("a.txt") != "later" {
-			breach = fmt.Errorf("it is in step with %q", second.read("a.txt"))
+			t.Errorf("it is in step with %q", second.read("a.txt"))
 		}
 	})
-	knownbug.Expect(t, "hashing-makes-in-step-early", breach)
 }

@@ -50,7 +50,7 @@ func TestFilesStaySetBackUntilTheLastIsCopiedBack(t *testing.T) {
 		first, second := withOldDisk(t)
 		first.start()
 		for _, name := range laterFiles {
-			if second.keepsLaterFiles(); !first.isSetBack() || first.takesVisitors() {
+			if second.keepsLaterFiles(); !first.isSetBack() || first.shows(name) != name {
 				t.Fatalf("it goes on without %s", name)
 			}
 			first.write(name, name)
@@ -77,12 +77,12 @@ func TestAnOldDiskIsNoticedHoweverFarItHasCountedSince(t *testing.T) {
 			for change := range 5 {
 				first.write("log.txt", fmt.Sprintf("%*d", 5*run+change+1, 0))
 				time.Sleep(time.Second)
-				must(first.files.Tag())
+				must(0, first.files.Scan(t.Context()))
 			}
 			first.stop()
 		}
 		first.start()
-		if second.start().keepsLaterFiles(); !first.isSetBack() || first.takesVisitors() {
+		if second.start().keepsLaterFiles(); !first.isSetBack() || first.shows(laterFiles[0]) != laterFiles[0] {
 			t.Fatal("it has not noticed")
 		}
 		first.put("anew")
@@ -93,49 +93,31 @@ func TestAnOldDiskIsNoticedHoweverFarItHasCountedSince(t *testing.T) {
 	})
 }
 
-func bareFirst(stored Stored) *Site {
-	return New(Config{Seal: home.Key{1}, Keep: func(Stored) error { return nil }}, stored)
-}
 
-func TestListsThatLackHashesHideNoOldDisk(t *testing.T) {
-	s := bareFirst(Stored{})
-	s.Listed("first", "a film", true)
-	old := s.stored()
-	s.Listed("second", "a film and a letter", true)
-	later := must(s.Edition("", "second"))
-
-	s = bareFirst(old)
-	for hashed := range 5 {
-		s.Listed(fmt.Sprint(hashed), "a film", false)
-	}
-	if s.stored().Copied != old.Copied {
-		t.Error("hashing has counted as a change")
-	}
-	if _, err := s.Edition(later, "4"); !errors.Is(err, folder.ErrOlder) {
-		t.Errorf("the mirror gets %v", err)
-	}
-
-	// A file that is never hashed must not keep changes from being numbered.
-	s = bareFirst(old)
-	if s.Listed("third", "a longer film", false); s.stored().Copied <= old.Copied {
-		t.Error("a change has no number")
-	}
-}
-
-func TestNumbersOfTheLastReleaseStillCount(t *testing.T) {
-	for text, setBack := range map[string]bool{
-		`{"heard":12,"copied":10,"tag":"ten"}`:                 false,
-		`{"heard":12,"copied":6,"tag":"six","set_back":"six"}`: true,
-	} {
-		var stored Stored
-		must(0, json.Unmarshal([]byte(text), &stored))
-		s := bareFirst(stored)
-		s.Listed("changed", "", true)
-		if _, err := s.Edition(span{10, 10, "ten"}.seal(s.Seal), "changed"); errors.Is(err, folder.ErrOlder) != setBack {
-			t.Errorf("%s: a mirror gets %v", text, err)
+func TestAnOldDiskSetsNoMirrorBackHoweverManyChangesItHasStamped(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, copied := newFirst(t), t.TempDir()
+		first.mirrorGets(copied, "one", false)
+		old := first.onDisk()
+		first.put("later")
+		first.mirrorGets(copied, "later", false)
+		first.stop()
+		first.stored = old
+		first.put("one")
+		first.start()
+		for change := range 5 {
+			first.write("log.txt", strings.Repeat("v", change+1))
+			must(0, first.files.Scan(t.Context()))
 		}
-	}
+		if first.mirrorGets(copied, "later", true); !first.isSetBack() || !first.confirm() {
+			t.Fatal("it has not noticed")
+		}
+		if first.mirrorGets(copied, "one", false); first.isSetBack() {
+			t.Error("it is still set back")
+		}
+	})
 }
+
 
 func TestAnOldDirectoryBesideThePresentFolderSetsNothingBack(t *testing.T) {
 	play(t, func(t *testing.T) {
@@ -207,14 +189,15 @@ func TestPublishingAgainLeavesFilesSetBack(t *testing.T) {
 			second.keepsLaterFiles()
 			first.stop()
 			second.stop()
-			if first.m.ending.Block[0]++; !samePath {
+			if !samePath {
 				first.folder = t.TempDir()
 				first.put("another folder")
 			}
+			first.republish()
 			first.start()
 			second.start()
 			time.Sleep(time.Minute)
-			if second.read(laterFiles[0]) == "" || !first.isSetBack() || second.takesVisitors() != samePath || first.takesVisitors() == samePath {
+			if second.read(laterFiles[0]) == "" || !first.isSetBack() || first.shows("a.txt") != first.read("a.txt") || !samePath && second.shows(laterFiles[0]) != "" {
 				t.Fatalf("the follower has %v, and is %+v", siteIn(second.folder), second.describe())
 			}
 			first.put("anew")
@@ -224,19 +207,14 @@ func TestPublishingAgainLeavesFilesSetBack(t *testing.T) {
 	}
 }
 
-func TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilItsMemberConfirms(t *testing.T) {
+func TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilThatIsConfirmed(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second := withOldDisk(t)
 		second.stop()
-		first.stored, first.m.router = Stored{}, 1
+		first.stored, first.m.router = stored{}, 1
 		first.start()
-		var invitation claim.Link
-		must(0, first.Update(func(s *home.State) (err error) {
-			_, invitation, err = s.Blocks[0].Invite("again")
-			return err
-		}))
-		must(home.Owner{Network: network, State: second.state, Ring: &home.Keyring{}}.Join(invitation, "copy", second.folder))
-		if second.start().waits(); second.read(laterFiles[0]) == "" || !first.takesVisitors() || !second.confirm() {
+		must(home.Owner{Network: network, State: second.state, Ring: &home.Keyring{}}.Join(first.invitation(), "copy", second.folder))
+		if second.start().keepsLaterFiles(); second.shows(laterFiles[0]) != "" || first.shows("a.txt") != "one" || !first.isSetBack() || !first.confirm() {
 			t.Fatalf("the follower has %v", siteIn(second.folder))
 		}
 		if second.serves("one"); second.read(laterFiles[0]) != "" {
