@@ -70,7 +70,7 @@ func rootCommand(a *app) *cobra.Command {
 	root.AddCommand(
 		initCommand(a), cardCommand(a), friendCommand(a), runCommand(a), serviceCommand(a),
 		publishCommand(a), unpublishCommand(a), allowCommand(a), confirmCommand(a), claimCommand(a), serveCommand(a), unserveCommand(a),
-		blockCommand(a), linkCommand(a), holderCommand(a),
+		blockCommand(a), linkCommand(a), holderCommand(a), historyCommand(a),
 		browseCommand(a), mirrorCommand(a), forwardCommand(a), connectCommand(a), nicknameCommand(a), tunCommand(a),
 		backupCommand(a), restoreCommand(a), keysCommand(a), rekeyCommand(a), renewCommand(a),
 		statusCommand(a), doctorCommand(a), pingCommand(a), pageCommand(a),

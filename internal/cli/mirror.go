@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net"
 	"net/url"
 	"path/filepath"
@@ -36,107 +35,84 @@ func mirrorCommand(a *app) *cobra.Command {
 		Args:    arguments(2, 2),
 	}
 	cmd.Flags().BoolVar(&m.Delete, "delete", false, "remove files that the site has dropped")
-	cmd.Flags().BoolVar(&m.Verify, "verify", false, "read the whole copy again, to find damage")
+	cmd.Flags().BoolVar(&m.Verify, "verify", false, "have the site and the copy read all files again, to find damage and unnoticed edits")
 	cmd.Flags().BoolVar(&m.Older, "older", false, "take the site's files even if they are older than the copy's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := a.aim(m, args[0], args[1]); err != nil {
+		b, published, err := a.aim(m, args[0], args[1])
+		if err != nil {
 			return err
 		}
 		ctx, stop := untilStopped(cmd)
 		defer stop()
+		if published != nil {
+			return a.mend(ctx, b, *published, m, args[1])
+		}
 		hide := a.showProgress(m.Progress)
 		result, err := m.Sync(ctx)
 		hide()
-		a.tellOfCopy(m, result)
-		if ctx.Err() != nil {
-			return errors.New("stopped: run the same command again to go on")
-		} else if err != nil {
-			return a.mirrorFailure(err, result)
+		if a.tellOfCopy(&m.Copy, result); ctx.Err() != nil || err != nil {
+			return a.mirrorFailure(ctx, err, result)
 		}
 		if result.Ahead {
 			a.sayf("The holder that answers has older files than this copy. If the site has lost its later ones for good, --older takes what it has.")
 		}
-		state := either(len(result.Edits) > 0, "complete, with your versions of the files above", "up to date")
-		if strays := slices.DeleteFunc(result.Unlisted, func(name string) bool { return folder.IsLeftOut(filepath.Base(name)) }); len(strays) > 0 && m.Mends(ctx) == math.MaxInt64 {
-			state = "complete, but has more than the site"
-			a.sayf("The site's later files do not include these. The folder counts as old while it would publish any, so move away those that you had deleted. \"wick confirm\" publishes the rest:")
-			for _, name := range strays {
-				a.sayf("  %s", printable(name))
-			}
-		}
-		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), either(result.Ahead, "newer than the site", state), plural(result.Files, "file"), folder.Size(result.Bytes),
+		a.printf("%s is %s: %s (%s). Fetched %s (%s).", printable(args[1]), either(result.Ahead, "newer than the site", "up to date"), plural(result.Files, "file"), folder.Size(result.Bytes),
 			plural(result.Fetched, "file"), folder.Size(result.Received))
 		return nil
 	}
 	return cmd
 }
 
-// aim points a mirror at a site and a folder, as the member typed them.
-func (a *app) aim(m *mirror.Mirror, link, typed string) error {
+// placeForCopy returns the path of a folder that a command is to write a site's files into.
+func (a *app) placeForCopy(state *home.State, typed string) (string, error) {
 	dir, err := a.open()
 	if err != nil {
-		return err
+		return "", err
+	} else if typed == "" { // as a script's unset variable gives
+		return "", errors.New("the name of the folder is empty")
 	}
-	state, err := dir.State()
+	path, err := filepath.Abs(typed)
 	if err != nil {
-		return err
+		return "", err
+	}
+	if within(dir.Path(""), path) || within(path, dir.Path("")) {
+		return "", fmt.Errorf("%s holds the router's directory or lies in it: give the copy a folder of its own", path)
+	}
+	soundOut(state, path)
+	for _, f := range state.Follows {
+		if copied := string(f.Folder); path == copied || within(path, copied) || within(copied, path) {
+			return "", fmt.Errorf("%s overlaps the copy of %s, which only the router may write to: choose another folder", path, f.Name)
+		}
+	}
+	return path, nil
+}
+
+// aim points a mirror at a site and a folder, as the member typed them. If that folder publishes the site, it returns its block and service.
+func (a *app) aim(m *mirror.Mirror, link, typed string) (b *home.Block, published *home.Service, _ error) {
+	state, err := a.state()
+	if err != nil {
+		return nil, nil, err
 	}
 	found, inner, err := findPlace(state, link)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	port := uint16(httpPort)
 	if found.port != "" {
 		if port, err = parsePort(found.port); err != nil {
-			return err
+			return nil, nil, err
 		}
 	}
-	if typed == "" { // as a script's unset variable gives
-		return errors.New("the name of the folder is empty")
-	}
-	if m.Folder, err = filepath.Abs(typed); err != nil {
-		return err
-	}
-	if within(dir.Path(""), m.Folder) || within(m.Folder, dir.Path("")) {
-		return fmt.Errorf("%s holds the router's directory or lies in it: give the copy a folder of its own", m.Folder)
-	}
-	soundOut(state, m.Folder)
-	for _, f := range state.Follows {
-		if copied := string(f.Folder); m.Folder == copied || within(m.Folder, copied) || within(copied, m.Folder) {
-			return fmt.Errorf("%s overlaps the copy of %s, which only the router may write to: choose another folder", m.Folder, f.Name)
-		}
+	if m.Folder, err = a.placeForCopy(state, typed); err != nil {
+		return nil, nil, err
 	}
 	site, _ := state.Resolve(found.host) // it was just resolved
 	m.Site, m.Within = fmt.Sprintf("%s%s:%d", claim.HostLabel(claim.HostOf(found.host)), site.Block.Host(), port), inner
-	if b := state.BlockAt(site.Block); b != nil {
-		published, err := mendedBy(b, home.Port{Port: port, Host: claim.HostOf(found.host)}, m.Folder)
-		if err != nil {
-			return err
-		} else if published != "" {
-			m.Mends = func(ctx context.Context) int64 {
-				from, _ := a.router().EditsFrom(ctx, published) // without it, every file stays
-				return from
-			}
-		}
-	}
 	m.Dial = func(ctx context.Context) (net.Conn, error) { return a.router().Dial(ctx, "tcp", found.host, port) }
-	m.Ask = func(ctx context.Context, opening []byte) (net.Conn, error) {
-		return a.router().Ask(ctx, found.host, port, opening)
+	if b = state.BlockAt(site.Block); b != nil {
+		published, err = mendedBy(b, home.Port{Port: port, Host: claim.HostOf(found.host)}, m.Folder)
 	}
-	return nil
-}
-
-// mendedBy returns the path under which a block publishes a folder, if it does. It fails if that is only on other ports.
-func mendedBy(b *home.Block, port home.Port, path string) (published string, err error) {
-	for _, s := range b.Services {
-		if s.Folder == "" || !sameFolder(s.Folder, path) {
-			continue
-		} else if s.At() == port {
-			return s.Folder, nil
-		}
-		err = fmt.Errorf("%s is published at another port or address of %s, and would get the wrong files: give the link as %sLINK:%d", path, b.Name, claim.HostLabel(s.Host), s.Port)
-	}
-	return "", err
+	return b, published, err
 }
 
 // findPlace returns a pasted link's site, and the path in it. A folder may be named like a site, so a host at the very start decides.
@@ -177,7 +153,7 @@ func barePath(path string) string {
 	return path
 }
 
-func (a *app) tellOfCopy(m *mirror.Mirror, result mirror.Result) {
+func (a *app) tellOfCopy(m *mirror.Copy, result mirror.Result) {
 	if result.Removed > 0 {
 		a.sayf("Removed %s that the site has dropped.", plural(result.Removed, "file"))
 	}
@@ -192,12 +168,6 @@ func (a *app) tellOfCopy(m *mirror.Mirror, result mirror.Result) {
 	}
 	if len(result.Damaged) > 0 {
 		a.sayf("Found damage in %s that the site has dropped, and so cannot repair: %s", plural(len(result.Damaged), "file"), someNames(result.Damaged))
-	}
-	if len(result.Edits) > 0 {
-		a.sayf("These seem to have been edited here, so they stay as they are. If one is an old or cut-off version instead, put the other holder's in its place:")
-	}
-	for _, name := range slices.Sorted(maps.Keys(result.Edits)) {
-		a.sayf("  %s: the other version is %s", printable(name), printable(filepath.Join(m.Folder, result.Edits[name])))
 	}
 	if len(result.SetAside) > 0 {
 		a.sayf("These were not as the site had sent them, so they were moved aside:")
@@ -220,9 +190,11 @@ func (a *app) tellOfBins(follows []control.Following) {
 	}
 }
 
-func (a *app) mirrorFailure(err error, result mirror.Result) error {
+func (a *app) mirrorFailure(ctx context.Context, err error, result mirror.Result) error {
 	files, partly := errors.AsType[mirror.FilesError](err)
 	switch {
+	case ctx.Err() != nil:
+		return errors.New("stopped: run the same command again to go on")
 	case partly:
 		for _, name := range slices.Sorted(maps.Keys(files)) {
 			a.sayf("  %s: %v", printable(name), files[name])

@@ -142,6 +142,8 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		} else {
 			err = errors.ErrUnsupported
 		}
+	case opKeepers, opDialKeeper, opMending:
+		return s.answerHistorian(ctx, req)
 	case opListen:
 		err = s.listen(ctx, req, socket)
 	case opAccept:

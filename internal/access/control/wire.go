@@ -24,6 +24,9 @@ const (
 	opListen       = "listen"
 	opConfirm      = "confirm"
 	opEditsFrom    = "edits_from"
+	opKeepers      = "keepers"
+	opDialKeeper   = "dial-keeper"
+	opMending      = "mending"
 	opAccept       = "accept"
 
 	maxRequest = 16 << 10
@@ -53,6 +56,8 @@ type reply struct {
 	RTT       time.Duration `json:"rtt_ns,omitempty"`
 	WasHeld   bool          `json:"was_held,omitempty"`
 	EditsFrom int64         `json:"edits_from,omitempty"`
+	Keepers   Keepers       `json:"keepers,omitzero"`
+	Mending   Mending       `json:"mending,omitzero"`
 	Listener  uint64        `json:"listener,omitempty"`
 	Reader    string        `json:"reader,omitempty"`
 	Receipt   bool          `json:"receipt,omitempty"` // one will follow the stream

@@ -280,15 +280,15 @@ func (c *Copy) Recheck(name string) {
 }
 
 // retry has the failed names compared again that are picked.
-func (c *Copy) retry(pick func(*lack) bool) (any bool) {
+func (c *Copy) retry(pick func(*lack) bool) (some bool) {
 	c.lock()
 	defer c.mu.Unlock()
 	for name, l := range c.lacks {
 		if l.err != nil && !l.until.IsZero() && pick(l) {
-			l.refused, c.dirty[name], any = nil, true, true
+			l.refused, c.dirty[name], some = nil, true, true
 		}
 	}
-	return any
+	return some
 }
 
 func (c *Copy) hasWork() bool {

@@ -61,13 +61,13 @@ type Version struct {
 func (v Version) String() string {
 	batch := "-"
 	if v.Place != "" {
-		batch = filelist.Escape(v.Place[:len(v.Place)-len(v.Name)]) + "."
+		batch = filelist.Escape(v.Place[:len(v.Place)-len(v.Name)])
 	}
 	return fmt.Sprintf("%s %s %s %d %s %s", v.From, v.Until, v.End, v.among, batch, v.Entry)
 }
 
-// ParseVersion reads a line.
-func ParseVersion(line string) (v Version, err error) {
+// parseVersion reads a line.
+func parseVersion(line string) (v Version, err error) {
 	fields := strings.SplitN(line, " ", 6)
 	if len(fields) < 6 {
 		return v, errors.New("a version lacks some fields")
@@ -77,8 +77,8 @@ func ParseVersion(line string) (v Version, err error) {
 	if v.Entry, err = filelist.ParseEntry(fields[5]); err != nil || fields[4] == "-" {
 		return v, err
 	}
-	batch, err := url.PathUnescape(strings.TrimSuffix(fields[4], "."))
-	if v.Place = batch + v.Name; err != nil || v.End != Current && !isBatch(batch) || v.End == Current && batch != "" {
+	batch, err := url.PathUnescape(fields[4])
+	if v.Place = batch + v.Name; err != nil || !isBatch(batch) {
 		return v, fmt.Errorf("%.100q is no folder of a bin", fields[4])
 	}
 	return v, nil
@@ -247,7 +247,7 @@ func (c *Copy) readDay(day time.Time, yield func(Version) bool) bool {
 	}
 	defer file.Close()
 	for lines := bufio.NewScanner(file); lines.Scan(); {
-		if v, err := ParseVersion(lines.Text()); err == nil && !yield(v) {
+		if v, err := parseVersion(lines.Text()); err == nil && !yield(v) {
 			return false
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -18,12 +19,13 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/relay"
 )
 
 // The requests by which a first holder reads and erases a follower's history. docs/protocol/history.md describes them.
 const (
 	// HistoryPath begins the path of each of them. Nobody but the first holder may be answered.
-	HistoryPath = "/.wick/history/"
+	HistoryPath   = "/.wick/history/"
 	historyPrefix = "/.wick/history" // which comes before the path of a part
 	versionsPath  = HistoryPath + "versions"
 	erasuresPath  = HistoryPath + "erasures"
@@ -96,7 +98,18 @@ func (c *Copy) lacking() map[string]bool {
 }
 
 // ServeHistory answers a request of the first holder whose path begins with HistoryPath.
-func (c *Copy) ServeHistory(w http.ResponseWriter, r *http.Request) {
+func (c *Copy) ServeHistory(w http.ResponseWriter, r *http.Request) { c.serveHistory(w, r, false) }
+
+// OwnSource returns the copy as a source of history for its own member, who may also erase at once.
+func (c *Copy) OwnSource() Source {
+	return Source{Dial: func(ctx context.Context) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		go relay.ServeHTTP(context.WithoutCancel(ctx), theirs, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { c.serveHistory(w, r, true) }))
+		return ours, nil
+	}}
+}
+
+func (c *Copy) serveHistory(w http.ResponseWriter, r *http.Request, own bool) {
 	query, _ := url.ParseQuery(r.URL.RawQuery) // a part's is of another form
 	top := strings.Trim(query.Get("path"), "/")
 	err := errors.Join(c.Check(), c.loadOnce())
@@ -110,14 +123,16 @@ func (c *Copy) ServeHistory(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path != erasuresPath:
 		http.NotFound(w, r)
 	default:
-		switch r.Method {
-		case http.MethodPost:
+		switch {
+		case r.Method == http.MethodPost && own:
+			err = c.eraseNow(r.Context(), top)
+		case r.Method == http.MethodPost:
 			err = c.orderErasure(top)
-		case http.MethodDelete:
-			_, err = c.CancelErasures(top)
+		case r.Method == http.MethodDelete:
+			err = c.cancelErasures(top)
 		}
 		if err == nil {
-			_ = json.NewEncoder(w).Encode(c.Erasures()) // the asker notices
+			_ = json.NewEncoder(w).Encode(c.erasures()) // the asker notices
 		}
 	}
 	if err != nil {
@@ -157,10 +172,12 @@ func (c *Copy) serveVersions(ctx context.Context, w http.ResponseWriter, top, at
 		if v.Place != "" && v.End != Current && undated == nil {
 			listed[v.Sum] = v
 		}
-		if v.Place == "" && !v.IsFolder() && !v.Pending() && (v.Size == 0 || c.keeps(root, v.Sum)) { // as after a rename
-			v.Place, v.End = "", v.End+elsewhere
+		mark := lostMark
+		if v.Place != "" || !v.Pending() && (v.Size == 0 || c.keeps(root, v.Sum)) { // as after a rename
+			mark = keptMark
 		}
-		_, _ = lines.WriteString(v.String() + "\n") // the asker misses the end
+		v.Place = ""
+		_, _ = lines.WriteString(mark + v.String() + "\n") // the asker misses the end
 	}
 	if undated == nil {
 		h.mu.Lock()
@@ -174,8 +191,8 @@ func (c *Copy) serveVersions(ctx context.Context, w http.ResponseWriter, top, at
 
 const (
 	endOfVersions = "end"
-	// elsewhere follows the End of a version whose bytes are kept under another name.
-	elsewhere = "+"
+	keptMark      = "kept "
+	lostMark      = "lost "
 )
 
 func (c *Copy) keeps(root *os.Root, sum filelist.Sum) bool {
@@ -183,8 +200,8 @@ func (c *Copy) keeps(root *os.Root, sum filelist.Sum) bool {
 	return err == nil || len(c.record.namesOf(sum)) > 0
 }
 
-// Erasures returns those that are yet to take effect, the earliest first.
-func (c *Copy) Erasures() []Erasure {
+// erasures returns those that are yet to take effect, the earliest first.
+func (c *Copy) erasures() []Erasure {
 	c.history.mu.Lock()
 	defer c.history.mu.Unlock()
 	return slices.Clone(c.history.orders.Erasures)
@@ -209,22 +226,18 @@ func (c *Copy) orderErasure(top string) error {
 	return errors.Join(err, refusal)
 }
 
-// CancelErasures forgets those of a path and of all under it, and returns how many there were.
-func (c *Copy) CancelErasures(top string) (cancelled int, _ error) {
-	err := errors.Join(c.loadOnce(), c.changeOrders(func(o *orders) bool {
+// cancelErasures forgets those of a path and of all under it.
+func (c *Copy) cancelErasures(top string) error {
+	return c.changeOrders(func(o *orders) bool {
 		before := len(o.Erasures)
 		o.Erasures = slices.DeleteFunc(o.Erasures, func(e Erasure) bool { return isUnder(e.Path, filelist.Escape(top)) })
-		cancelled = before - len(o.Erasures)
-		return cancelled > 0
-	}))
-	return cancelled, err
+		return len(o.Erasures) < before
+	})
 }
 
-// EraseNow erases the ended versions of a path and of all under it. Only the follower's own member may have that done.
-func (c *Copy) EraseNow(ctx context.Context, top string) error {
-	err := errors.Join(c.loadOnce(), c.carryOut(ctx, Erasure{Path: filelist.Escape(top), Ended: math.MaxInt64}))
-	if err == nil {
-		_, err = c.CancelErasures(top)
+func (c *Copy) eraseNow(ctx context.Context, top string) error {
+	if err := c.carryOut(ctx, Erasure{Path: filelist.Escape(top), Ended: math.MaxInt64}); err != nil {
+		return err
 	}
-	return err
+	return c.cancelErasures(top)
 }

@@ -1,0 +1,141 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/disk"
+)
+
+// A chosen goal has some names, and leaves all others alone.
+type chosen map[string]want
+
+func (g chosen) at(name string) want {
+	return cmp.Or(g[name], want{Entry: filelist.Entry{Name: name}, leave: true})
+}
+
+func (g chosen) names() iter.Seq[string] { return maps.Keys(g) }
+
+// add also wants the folders on an entry's way.
+func (g chosen) add(e filelist.Entry) {
+	g[e.Name] = want{Entry: e}
+	for folder := path.Dir(path.Clean(e.Name)); folder != "."; folder = path.Dir(folder) {
+		g[folder+"/"] = want{Entry: filelist.Entry{Name: folder + "/"}}
+	}
+}
+
+// Mend gives some paths in a member's own folder the contents that the site has for them, and leaves the rest alone.
+// What it replaces goes to the bin. So do the deleted names if Delete is set.
+func (c *Copy) Mend(ctx context.Context, sources []Source, files []filelist.Entry, deleted []string) (Result, error) {
+	return c.mend(ctx, sources, files, deleted, false)
+}
+
+func (c *Copy) mend(ctx context.Context, sources []Source, files []filelist.Entry, deleted []string, fromHistory bool) (result Result, err error) {
+	c.Site, c.Within = "mending", "" // so that it has a record of its own
+	// A link of the member's stays if mending what it leads to has mended it.
+	direct, linked := chosen{}, []filelist.Entry(nil)
+	for _, name := range deleted {
+		if !c.isLinked(name) {
+			direct[name] = want{Entry: filelist.Entry{Name: name}, gone: true}
+		}
+	}
+	for _, e := range files {
+		if c.isLinked(e.Name) {
+			linked = append(linked, e)
+		} else {
+			direct.add(e)
+		}
+	}
+	err = c.reach(ctx, sources, direct, fromHistory, &result)
+	stale := chosen{}
+	for _, e := range linked {
+		if err == nil && !c.leadsTo(ctx, e) {
+			stale.add(e)
+		}
+	}
+	if len(stale) > 0 {
+		err = c.reach(ctx, sources, stale, fromHistory, &result)
+	}
+	if _, partly := errors.AsType[FilesError](err); err == nil || partly {
+		c.clearUp()
+	}
+	result.Files, result.Bytes, result.Dropped = 0, 0, nil
+	for _, e := range files {
+		if !e.IsFolder() {
+			result.Files, result.Bytes = result.Files+1, result.Bytes+e.Size
+		}
+	}
+	return result, err
+}
+
+// reach makes passes until the folder is at a goal, or another could not help.
+func (c *Copy) reach(ctx context.Context, sources []Source, g chosen, fromHistory bool, result *Result) error {
+	c.begin(sources)
+	c.lock()
+	c.aim(g, nil)
+	c.mu.Unlock()
+	for hopeful := time.Now(); ; {
+		received := c.meter.received.Load()
+		p := &pass{Copy: c, result: result, fromHistory: fromHistory, found: map[string]disk.Stamp{}}
+		more, err := c.verdict(p.run(ctx), result)
+		if !isBroken(err) || c.meter.received.Load() > received {
+			hopeful = time.Now()
+		}
+		if !more || time.Since(hopeful) > c.patience() {
+			return err
+		} else if err := c.pause(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// isLinked reports whether a symbolic link has a name, or lies on the way to it.
+func (c *Copy) isLinked(name string) bool {
+	for name = path.Clean(name); name != "."; name = path.Dir(name) {
+		if info, err := os.Lstat(filepath.Join(c.Folder, name)); err == nil && info.Mode().Type() == fs.ModeSymlink {
+			return true
+		}
+	}
+	return false
+}
+
+// leadsTo reports whether an entry's name leads to its content, by whatever links.
+func (c *Copy) leadsTo(ctx context.Context, e filelist.Entry) bool {
+	file, err := os.OpenFile(filepath.Join(c.Folder, e.Name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || e.IsFolder() {
+		return err == nil && info.IsDir()
+	}
+	same, _ := pour(ctx, io.Discard, file, e) // what cannot be read is replaced
+	return same
+}
+
+// clearUp leaves of the copy's own files only those that the member may want. Only empty folders go.
+func (c *Copy) clearUp() {
+	_ = os.Remove(filepath.Join(c.Folder, c.own(recordFile)))
+	for _, place := range slices.Backward(c.allPlaces()) {
+		own := filepath.Join(c.Folder, place, ownFolder)
+		_ = os.Remove(filepath.Join(c.Folder, place, partsFolder))
+		_ = os.Remove(filepath.Join(c.Folder, place, historyFolder))
+		if left, _ := os.ReadDir(own); len(left) == 1 && strings.HasSuffix(lockFile, "/"+left[0].Name()) {
+			_ = os.Remove(filepath.Join(c.Folder, lockFile))
+		}
+		_ = os.Remove(own)
+	}
+}

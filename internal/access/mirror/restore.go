@@ -1,0 +1,210 @@
+package mirror
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+)
+
+const (
+	// historyPatience is long, since a follower first has to hash what an earlier release has put in its bin.
+	historyPatience = 30 * time.Minute
+	// mostVersions bounds what a follower can make its first holder's machine hold.
+	mostVersions = 4 * filelist.MaxEntries
+)
+
+// A Recollection is what one follower knows of a site's past.
+type Recollection struct {
+	Source
+	// Began is since when it knows of every file. Of earlier times it has only some.
+	Began    time.Time
+	Versions []Recalled
+}
+
+// A Recalled version is one that a follower knows of.
+type Recalled struct {
+	Version
+	Kept bool // it has the bytes
+}
+
+// askHistory makes one request, and has read take the body of a good answer.
+func askHistory(ctx context.Context, source Source, method, path string, query url.Values, read func(http.Header, io.Reader) error) error {
+	conn, err := (&Copy{Patience: historyPatience}).connect(ctx, source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	conn.ask(method + strings.TrimPrefix(request(path+"?"+query.Encode(), "Content-Length: 0\r\n"), http.MethodGet))
+	_ = conn.requests.Flush() // a failure shows when the reply is read
+	status, header, body, err := conn.reply()
+	if err != nil {
+		return err
+	} else if status != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(body, 200)) // the status tells without it
+		return fmt.Errorf("it answers %d, %q", status, strings.TrimSpace(string(reason)))
+	}
+	return read(header, body)
+}
+
+// Recall asks a follower for the versions of a path and of all under it: those that stood at a time, or all if that is zero.
+func Recall(ctx context.Context, source Source, path string, at time.Time) (r Recollection, _ error) {
+	query := url.Values{"path": {path}}
+	if !at.IsZero() {
+		query.Set("at", strconv.FormatInt(at.UnixMilli(), 10))
+	}
+	r.Source = source
+	err := askHistory(ctx, source, http.MethodGet, versionsPath, query, func(header http.Header, body io.Reader) (err error) {
+		began, _ := strconv.ParseInt(header.Get(beganHeader), 10, 64) // a follower always sends it
+		r.Began = time.UnixMilli(began)
+		r.Versions, err = readVersions(body)
+		return err
+	})
+	return r, err
+}
+
+func readVersions(body io.Reader) (versions []Recalled, _ error) {
+	lines := bufio.NewScanner(body)
+	for lines.Scan() && len(versions) < mostVersions {
+		if lines.Text() == endOfVersions {
+			return versions, nil
+		}
+		line, kept := strings.CutPrefix(lines.Text(), keptMark)
+		v, err := parseVersion(strings.TrimPrefix(line, lostMark))
+		if err != nil {
+			return nil, fmt.Errorf("its history is refused: %w", err)
+		}
+		versions = append(versions, Recalled{v, kept})
+	}
+	return nil, cmp.Or(lines.Err(), errors.New("its history has broken off, or is too long: name a path"))
+}
+
+// Erase has a follower erase the earlier versions of a path and of all under it, or cancels that. It returns the erasures that wait there.
+// An own source erases at once.
+func Erase(ctx context.Context, source Source, path string, cancel bool) ([]Erasure, error) {
+	method := http.MethodPost
+	if cancel {
+		method = http.MethodDelete
+	}
+	return askErasures(ctx, source, method, path)
+}
+
+// Erasures returns those that wait at a follower.
+func Erasures(ctx context.Context, source Source) ([]Erasure, error) {
+	return askErasures(ctx, source, http.MethodGet, "")
+}
+
+func askErasures(ctx context.Context, source Source, method, path string) (waiting []Erasure, _ error) {
+	err := askHistory(ctx, source, method, erasuresPath, url.Values{"path": {path}}, func(_ http.Header, body io.Reader) error {
+		return json.NewDecoder(io.LimitReader(body, mostErasures*4*filelist.MaxName)).Decode(&waiting)
+	})
+	return waiting, err
+}
+
+// A Past is a site as it was at one time.
+type Past struct {
+	Files []filelist.Entry // and folders
+	// Missing are files that it had, but that no follower keeps. Unsure ones may have been otherwise, since they changed while no follower saw it.
+	Missing, Unsure []string
+	// Partial is set if no follower's history goes back so far. It may then have had further files.
+	Partial bool
+	Began   time.Time // of the longest history
+}
+
+// PastAt puts together what followers recall of one time.
+func PastAt(recollections []Recollection, at time.Time) (past Past) {
+	type knowledge struct {
+		version Version
+		unseen  bool
+	}
+	kept, names := map[filelist.Sum]bool{}, map[string]bool{}
+	known := make([]map[string]knowledge, len(recollections))
+	for i, r := range recollections {
+		if known[i] = map[string]knowledge{}; i == 0 || r.Began.Before(past.Began) {
+			past.Began = r.Began
+		}
+		for _, v := range r.Versions {
+			k := known[i][v.Name]
+			if kept[v.Sum] = kept[v.Sum] || v.Kept; !v.stands(at.UnixMilli()) || v.IsWithheldFront() && v.End != Unseen {
+				continue
+			} else if v.End == Unseen {
+				k.unseen = true
+			} else if v.displaces(k.version) {
+				k.version = v.Version
+			}
+			known[i][v.Name], names[v.Name] = k, true
+		}
+	}
+	past.Partial = at.Before(past.Began)
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		var best, witnessed Version
+		var unseen, watched bool
+		for i, r := range recollections {
+			k := known[i][name]
+			if unseen = unseen || k.unseen; k.version.displaces(best) {
+				best = k.version
+			}
+			if !k.unseen && !at.Before(r.Began) {
+				if watched = true; k.version.displaces(witnessed) {
+					witnessed = k.version
+				}
+			}
+		}
+		if unseen && watched {
+			best = witnessed
+		} else if unseen {
+			past.Unsure = append(past.Unsure, name)
+		}
+		switch {
+		case best.Name == "":
+		case best.IsFolder() || !best.Pending() && kept[best.Sum]:
+			past.Files = append(past.Files, best.Entry)
+		default:
+			past.Missing = append(past.Missing, name)
+		}
+	}
+	return past
+}
+
+// displaces chooses between two versions of a path that both seem to have stood at some time. The later has replaced the other.
+func (v Version) displaces(other Version) bool {
+	return v.Name != "" && (other.Name == "" || v.From.Time > other.From.Time ||
+		v.From.Time == other.From.Time && v.End != Current && (other.End == Current || v.Until.Time < other.Until.Time))
+}
+
+// Restore writes a site's past into the folder, from the histories of some followers. It is otherwise like Mend,
+// and names as dropped the files that the folder has beside that past.
+func (c *Copy) Restore(ctx context.Context, sources []Source, past Past) (Result, error) {
+	result, err := c.mend(ctx, sources, past.Files, nil, true)
+	had := map[string]bool{}
+	for _, e := range past.Files {
+		had[e.Name] = true
+	}
+	_ = filepath.WalkDir(c.Folder, func(path string, entry fs.DirEntry, err error) error { // what cannot be read is not published
+		name, _ := filepath.Rel(c.Folder, path)
+		switch name = filepath.ToSlash(name); {
+		case err != nil || name == ".":
+		case entry.Name()[0] == '.' && entry.IsDir():
+			return fs.SkipDir
+		case entry.Name()[0] != '.' && !entry.IsDir() && !had[name] && !had[name+"/"] && !slices.Contains(past.Missing, name):
+			result.Dropped = append(result.Dropped, name)
+		}
+		return nil
+	})
+	return result, err
+}

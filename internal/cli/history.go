@@ -1,0 +1,392 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+func historyCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "history NAME [PATH]",
+		Short: "List the earlier versions that a site's followers keep",
+		Long: "List the versions that a site's followers keep of its files, or of those at PATH. A follower\n" +
+			fmt.Sprintf("keeps what is replaced or deleted for %d days. Only the site's holders can see that. If a block\n", mirror.BinDays) +
+			"has several folders, give the one that you mean in place of NAME.",
+		Example:           "wick history essays\nwick history essays drafts/novel.md",
+		Args:              arguments(1, 2),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			k, err := a.findKeepers(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			return a.listHistory(cmd.Context(), k, k.pathOf(append(args, "")[1]))
+		},
+	}
+	cmd.AddCommand(historyRestoreCommand(a), historyEraseCommand(a))
+	return cmd
+}
+
+func historyRestoreCommand(a *app) *cobra.Command {
+	var typedTime, path string
+	cmd := &cobra.Command{
+		Use:   "restore NAME FOLDER --at TIME",
+		Short: "Write a site as it was at some time into a folder",
+		Long: "Write a site as it was at TIME into FOLDER, from what its followers keep. TIME is a date, which\n" +
+			"means the end of that day, a date with a time, \"yesterday\" or \"2h ago\". What this replaces in\n" +
+			"FOLDER goes to " + mirror.BinFolder + " there, and other files stay.",
+		Example:           "wick history restore essays ~/essays-then --at yesterday\nwick history restore essays ~/essays --at \"2h ago\" --only novel.md",
+		Args:              arguments(2, 2),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+	}
+	cmd.Flags().StringVar(&typedTime, "at", "", "the `TIME` to go back to")
+	cmd.Flags().StringVar(&path, "only", "", "restore only this `PATH` of the site")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if typedTime == "" {
+			return usageError(cmd, "say with --at to which time to go back")
+		}
+		at, err := parseMoment(typedTime, time.Now())
+		if err != nil {
+			return err
+		}
+		ctx, stop := untilStopped(cmd)
+		defer stop()
+		k, err := a.findKeepers(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return a.restoreHistory(ctx, k, k.pathOf(path), args[1], at)
+	}
+	return cmd
+}
+
+func historyEraseCommand(a *app) *cobra.Command {
+	var cancel, now bool
+	cmd := &cobra.Command{
+		Use:   "erase NAME PATH",
+		Short: "Have a site's followers erase the earlier versions of a path",
+		Long: fmt.Sprintf("Have a site's followers erase what they keep of PATH, but for its present version. \"/\" stands\nfor all. They do so after %d days, ", mirror.ErasureDays) +
+			"unless the block is rekeyed first, so that a thief of this\nrouter cannot empty their bins. A follower's own member can cancel that, or erase at once.",
+		Example:           "wick history erase essays diary.md\nwick history erase essays diary.md --cancel",
+		Args:              arguments(2, 2),
+		ValidArgsFunction: a.complete(0, 0, blockNames),
+	}
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "cancel the erasures that wait for PATH, and for all under it")
+	cmd.Flags().BoolVar(&now, "now", false, "on a follower, erase from its own bin at once")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "now")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if strings.TrimSpace(args[1]) == "" { // as a script's unset variable gives
+			return errors.New(`the path is empty: "/" stands for all`)
+		}
+		k, err := a.findKeepers(cmd.Context(), args[0])
+		switch {
+		case err != nil:
+			return err
+		case now && !k.own:
+			return fmt.Errorf("only a follower's own member can erase at once: leave out --now, and the followers erase after %d days", mirror.ErasureDays)
+		case k.own && !now && !cancel:
+			return errors.New("a follower erases from its own bin at once, and for good: add --now to do so")
+		}
+		return a.eraseHistory(cmd.Context(), k, k.pathOf(args[1]), cancel)
+	}
+	return cmd
+}
+
+// keepers are the copies that have a folder's history.
+type keepers struct {
+	state   *home.State
+	block   string
+	folder  string // where the site's top is on this machine
+	own     bool   // the one source is this follower's copy
+	sources []mirror.Source
+	absent  []string
+}
+
+// historyMeant returns the folder or copy that a member means by its path, or by its block.
+func historyMeant(state *home.State, typed string) (*home.Block, home.Service, error) {
+	isFolder := func(s home.Service) bool { return s.Folder != "" }
+	if b := blockMeant(state, typed); b != nil {
+		folders := slices.DeleteFunc(slices.Clone(b.Services), func(s home.Service) bool { return !isFolder(s) })
+		if len(folders) == 0 {
+			return nil, home.Service{}, fmt.Errorf("%s publishes no folder, and only folders have a history", b.Name)
+		} else if len(folders) > 1 {
+			return nil, home.Service{}, fmt.Errorf("%s has several folders: give one of them in its place: %s", b.Name, someNames(collect(folders, func(s home.Service) string { return s.Folder })))
+		}
+		return b, folders[0], nil
+	}
+	path, err := filepath.Abs(typed)
+	if err != nil {
+		return nil, home.Service{}, err
+	}
+	soundOut(state, path)
+	for i := range state.Blocks {
+		for _, s := range state.Blocks[i].Services {
+			if isFolder(s) && sameFolder(s.Folder, path) {
+				return &state.Blocks[i], s, nil
+			}
+		}
+	}
+	return nil, home.Service{}, fmt.Errorf("%s is no site of this router: \"wick block list\" shows them. Only a site's holders can see its history", home.Redact(typed))
+}
+
+// topOf returns the directory that has a service's names.
+func topOf(s home.Service) string {
+	if s.OneFile {
+		return filepath.Dir(s.Folder)
+	}
+	return s.Folder
+}
+
+func (a *app) findKeepers(ctx context.Context, typed string) (keepers, error) {
+	state, err := a.state()
+	if err != nil {
+		return keepers{}, err
+	}
+	b, service, err := historyMeant(state, typed)
+	if err != nil {
+		return keepers{}, err
+	}
+	return a.keepersOf(ctx, state, b, service)
+}
+
+func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, service home.Service) (keepers, error) {
+	k := keepers{state: state, block: b.Name, folder: topOf(service), own: state.Following(b.Address) != nil}
+	found, err := a.router().Keepers(ctx, service.Folder)
+	if k.own && errors.Is(err, control.ErrNotRunning) {
+		k.sources = []mirror.Source{(&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}).OwnSource()}
+		return k, nil
+	} else if err != nil {
+		return k, err
+	}
+	for _, name := range found.Present {
+		k.sources = append(k.sources, mirror.Source{Name: name, Dial: func(ctx context.Context) (net.Conn, error) {
+			return a.router().DialKeeper(ctx, service.Folder, name)
+		}})
+	}
+	switch k.absent = found.Absent; {
+	case len(k.sources) > 0:
+		return k, nil
+	case len(k.absent) == 0:
+		return k, fmt.Errorf("%s has no follower, and only followers keep a site's files: \"wick holder invite\" adds one", b.Name)
+	}
+	return k, fmt.Errorf("no follower of %s is within reach (%s): start one, and run the same command again", b.Name, strings.Join(k.absent, ", "))
+}
+
+// pathOf returns the site's name for a path, which may be typed from the site's top, as a path on this machine, or as a link.
+func (k keepers) pathOf(typed string) string {
+	if inner, err := filepath.Rel(k.folder, typed); err == nil && filepath.IsLocal(inner) {
+		typed = inner
+	} else if strings.Contains(typed, ".wick/") {
+		typed = pathIn(typed)
+	}
+	return strings.Trim(filepath.ToSlash(filepath.Clean("/"+typed)), "/")
+}
+
+func keeperName(s mirror.Source) string { return cmp.Or(s.Name, "this router") }
+
+// recall asks each follower, and says which could not be asked. It fails only if none could.
+func (a *app) recall(ctx context.Context, k keepers, path string, at time.Time) (all []mirror.Recollection, err error) {
+	for _, name := range k.absent {
+		a.sayf("%s is out of reach, so what only it keeps is left out.", name)
+	}
+	for _, source := range k.sources {
+		if r, failed := mirror.Recall(ctx, source, path, at); failed == nil {
+			all = append(all, r)
+		} else if err = fmt.Errorf("cannot read the history at %s: %w", keeperName(source), failed); len(k.sources) > 1 {
+			a.sayf("%s is left out: %v", keeperName(source), failed)
+		}
+	}
+	if len(all) > 0 {
+		err = nil
+	}
+	return all, err
+}
+
+func shownTime(milliseconds int64) string {
+	if milliseconds == 0 {
+		return "unknown"
+	}
+	return time.UnixMilli(milliseconds).Format(time.RFC3339)
+}
+
+// A historyRow is one version, with the followers that keep it.
+type historyRow struct {
+	mirror.Version
+	keptBy []string
+}
+
+// historyRows joins what followers say of one version. Of paths that have never changed it gives only the count, unless all are wanted.
+func historyRows(recollections []mirror.Recollection, all bool) (rows []*historyRow, unchanged int) {
+	type key struct {
+		filelist.Entry
+		from int64
+	}
+	joined, changed := map[key]*historyRow{}, map[string]bool{}
+	for _, r := range recollections {
+		for _, v := range r.Versions {
+			if v.IsFolder() || v.IsWithheldFront() || v.End == mirror.Unseen {
+				continue
+			}
+			row := cmp.Or(joined[key{v.Entry, v.From.Time}], &historyRow{Version: v.Version})
+			if row.End == mirror.Current || v.End != mirror.Current && v.Until.Time < row.Until.Time {
+				row.Version = v.Version
+			}
+			if name := keeperName(r.Source); v.Kept && !slices.Contains(row.keptBy, name) {
+				row.keptBy = append(row.keptBy, name)
+			}
+			joined[key{v.Entry, v.From.Time}], changed[v.Name] = row, changed[v.Name] || v.End != mirror.Current
+		}
+	}
+	for row := range maps.Values(joined) {
+		if all || changed[row.Name] {
+			rows = append(rows, row)
+		}
+	}
+	for _, has := range changed {
+		if !has && !all {
+			unchanged++
+		}
+	}
+	slices.SortFunc(rows, func(a, b *historyRow) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.From.Time, b.From.Time), cmp.Compare(a.Sum.String(), b.Sum.String()))
+	})
+	return rows, unchanged
+}
+
+func (a *app) listHistory(ctx context.Context, k keepers, path string) error {
+	recollections, err := a.recall(ctx, k, path, time.Time{})
+	if err != nil {
+		return err
+	}
+	rows, unchanged := historyRows(recollections, path != "")
+	if len(rows) == 0 && path != "" {
+		return errNoHistory(k, path)
+	}
+	table := tabwriter.NewWriter(a.out, 0, 0, 2, ' ', 0)
+	if len(rows) > 0 {
+		fmt.Fprintln(table, "PATH\tFROM\tUNTIL\tTHEN\tSIZE\tKEPT BY")
+	}
+	for _, row := range rows {
+		until, end := shownTime(row.Until.Time), string(row.End)
+		if row.End == mirror.Current {
+			until, end = "now", "-"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", printable(row.Name), shownTime(row.From.Time), until, end, folder.Size(row.Size), cmp.Or(strings.Join(row.keptBy, ", "), "nobody"))
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	if len(rows) == 0 {
+		a.sayf("No earlier version is kept of any of the site's %s.", plural(unchanged, "file"))
+	} else if unchanged > 0 {
+		a.sayf("The site has %s without an earlier version.", plural(unchanged, "further file"))
+	}
+	for _, r := range recollections {
+		waiting, _ := mirror.Erasures(ctx, r.Source) // the list itself has come
+		a.sayErasures(r.Source, waiting)
+	}
+	return nil
+}
+
+func errNoHistory(k keepers, path string) error {
+	return fmt.Errorf("nothing is kept of %q: \"wick history %s\" lists the paths that have earlier versions", "/"+path, k.block)
+}
+
+func (a *app) sayErasures(source mirror.Source, waiting []mirror.Erasure) {
+	for _, e := range waiting {
+		path, _ := url.PathUnescape(e.Path) // a follower has escaped it
+		a.sayf("At %s, the earlier versions of %s will be erased at %s.", keeperName(source), printable("/"+path), e.Due.Local().Format(time.RFC3339))
+	}
+}
+
+func (a *app) restoreHistory(ctx context.Context, k keepers, path, typed string, at time.Time) error {
+	target, err := a.placeForCopy(k.state, typed)
+	if err != nil {
+		return err
+	}
+	recollections, err := a.recall(ctx, k, path, at)
+	if err != nil {
+		return err
+	}
+	past, when := mirror.PastAt(recollections, at), at.Local().Format(time.RFC3339)
+	if began := past.Began.Format(time.RFC3339); len(past.Files)+len(past.Missing) == 0 && past.Partial {
+		return fmt.Errorf("nothing is kept from %s: the history begins at %s", when, began)
+	} else if len(past.Files)+len(past.Missing) == 0 {
+		return fmt.Errorf("the site had nothing at %q at %s: \"wick history %s\" lists when it changed", "/"+path, when, k.block)
+	} else if past.Partial {
+		a.sayf("The history begins at %s, so files that had been replaced or deleted by then are left out.", began)
+	}
+	c, sources := &mirror.Copy{Folder: target}, []mirror.Source(nil)
+	for _, r := range recollections {
+		sources = append(sources, r.Source)
+	}
+	hide := a.showProgress(c.Progress)
+	result, err := c.Restore(ctx, sources, past)
+	hide()
+	others := result.Dropped
+	result.Dropped = nil
+	if a.tellOfCopy(c, result); ctx.Err() != nil || err != nil {
+		return a.mirrorFailure(ctx, err, result)
+	}
+	if len(others) > 0 && path == "" {
+		a.sayf("The folder also has %s that the site did not have then: %s", plural(len(others), "file"), someNames(others))
+	}
+	if len(past.Unsure) > 0 {
+		a.sayf("No follower saw every change to %s around then, so the site may have had other versions: %s", plural(len(past.Unsure), "file"), someNames(past.Unsure))
+	}
+	for _, name := range past.Missing {
+		a.sayf("  %s: no follower within reach keeps that version", printable(name))
+	}
+	if len(past.Missing) > 0 {
+		return fmt.Errorf("%s has the site as it was at %s, but for the %s above", printable(typed), when, plural(len(past.Missing), "file"))
+	}
+	a.printf("%s has %s as it was at %s: %s (%s).", printable(typed), either(path == "", "the site", printable(path)), when, plural(result.Files, "file"), folder.Size(result.Bytes))
+	return nil
+}
+
+func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel bool) error {
+	if !cancel {
+		recollections, err := a.recall(ctx, keepers{sources: k.sources}, path, time.Time{})
+		if err != nil {
+			return err
+		} else if rows, _ := historyRows(recollections, false); len(rows) == 0 {
+			return errNoHistory(k, path)
+		}
+	}
+	untold := slices.Clone(k.absent)
+	for _, source := range k.sources {
+		waiting, err := mirror.Erase(ctx, source, path, cancel)
+		switch {
+		case err != nil:
+			a.sayf("%s: %v", keeperName(source), err)
+			untold = append(untold, keeperName(source))
+		case cancel:
+			a.sayf("At %s, no erasure now waits for %s itself or for anything under it.", keeperName(source), printable("/"+path))
+		case k.own:
+			a.sayf("The earlier versions of %s are erased from this router's bin.", printable("/"+path))
+		}
+		a.sayErasures(source, waiting)
+	}
+	if len(untold) > 0 {
+		return fmt.Errorf("this has not reached %s: run the same command again later", strings.Join(untold, ", "))
+	}
+	return nil
+}

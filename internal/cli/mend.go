@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// mendedBy returns the service by which a block publishes a folder, if it does. It fails if that is only on other ports.
+func mendedBy(b *home.Block, port home.Port, path string) (_ *home.Service, err error) {
+	for _, s := range b.Services {
+		if s.Folder == "" || !sameFolder(s.Folder, path) {
+			continue
+		} else if s.At() == port {
+			return &s, nil
+		}
+		err = fmt.Errorf("%s is published at another port or address of %s, and would get the wrong files: give the link as %sLINK:%d", path, b.Name, claim.HostLabel(s.Host), s.Port)
+	}
+	return nil, err
+}
+
+// A mending is where a published folder is not as its site is.
+type mending struct{ files, deleted, unknown []filelist.Entry }
+
+func (m mending) size() int { return len(m.files) + len(m.deleted) + len(m.unknown) }
+
+func entryName(e filelist.Entry) string { return e.Name }
+
+func (a *app) askMending(ctx context.Context, service home.Service, within string) (mending, error) {
+	asked, err := a.router().Mending(ctx, service.Folder)
+	within = strings.Trim(within, "/")
+	read := func(lines []string) (entries []filelist.Entry) {
+		for _, line := range lines {
+			if e, err := filelist.ParseEntry(line); err == nil && (within == "" || strings.HasPrefix(e.Name+"/", within+"/")) {
+				entries = append(entries, e)
+			}
+		}
+		return entries
+	}
+	return mending{read(asked.Files), read(asked.Deleted), read(asked.Unknown)}, err
+}
+
+// mend is "wick mirror" into the folder that publishes the site. It fetches from the followers what that folder has lost.
+func (a *app) mend(ctx context.Context, b *home.Block, service home.Service, m *mirror.Mirror, typed string) error {
+	state, err := a.state()
+	if err != nil {
+		return err
+	}
+	k, unreachable := a.keepersOf(ctx, state, b, service) // first, since it waits for them to bring what they know
+	within := m.Within
+	todo, err := a.askMending(ctx, service, within)
+	if err != nil {
+		return err
+	} else if len(todo.files) > 0 && unreachable != nil {
+		return unreachable
+	}
+	var result mirror.Result
+	if len(todo.files) > 0 || m.Delete && len(todo.deleted) > 0 {
+		m.Folder = topOf(service)
+		hide := a.showProgress(m.Progress)
+		result, err = m.Mend(ctx, k.sources, todo.files, collect(todo.deleted, entryName))
+		hide()
+		if a.tellOfCopy(&m.Copy, result); ctx.Err() != nil || err != nil {
+			return a.mirrorFailure(ctx, err, result)
+		}
+		if todo, err = a.askMending(ctx, service, within); err != nil {
+			return err
+		}
+	}
+	for _, left := range []struct {
+		entries []filelist.Entry
+		heading string
+	}{
+		{todo.deleted, "The site has deleted these, and does not serve them. --delete moves them to the bin, and \"wick confirm\" publishes them again:"},
+		{todo.unknown, "No version of these is known to be the latest, so they are not served. \"wick history\" lists their versions, and \"wick confirm\" publishes the folder's:"},
+		{todo.files, "These are still not served from the folder. \"wick status\" says why:"},
+	} {
+		if len(left.entries) > 0 {
+			a.sayf("%s", left.heading)
+		}
+		for _, name := range slices.Sorted(slices.Values(collect(left.entries, entryName))) {
+			a.sayf("  %s", printable(name))
+		}
+	}
+	a.printf("%s is %s. Fetched %s (%s).", printable(typed), either(todo.size() == 0, "up to date", "complete, but for the names above"), plural(result.Fetched, "file"), folder.Size(result.Received))
+	return nil
+}
