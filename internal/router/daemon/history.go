@@ -1,0 +1,131 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/access/mirror"
+	"lanternwick.org/wick/internal/core/edition"
+)
+
+const (
+	// keeperWait is how long a first holder that has just started may take to meet a follower.
+	keeperWait = 20 * time.Second
+	// hashWait is how long a mending waits for the folder's hashes. A file without one counts as edited.
+	hashWait = 30 * time.Second
+	askAgain = time.Second / 2
+)
+
+var _ control.Historian = (*Daemon)(nil)
+
+func (d *Daemon) heldFolder(path string) (publishedFolder, error) {
+	folders := d.foldersThat(func(s *service) bool { return s.Folder == path && s.site != nil })
+	if len(folders) == 0 {
+		return publishedFolder{}, errors.New("the router does not serve that folder just now: \"wick status\" says why")
+	}
+	return slices.MinFunc(folders, func(a, b publishedFolder) int { return int(a.Port) - int(b.Port) }), nil
+}
+
+func (f publishedFolder) keepers() []mirror.Source {
+	if c := f.site.Copy(f.At()); c != nil {
+		return []mirror.Source{c.OwnSource()}
+	}
+	return f.site.Sources(f.At())
+}
+
+// Keepers implements control.Historian.
+func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keepers, _ error) {
+	f, err := d.heldFolder(path)
+	if err != nil {
+		return found, err
+	}
+	if b := (siteRouter{d}).State().Block(f.block); b != nil && f.isOwn() {
+		for _, h := range b.Holders {
+			if h.Joined() {
+				found.Absent = append(found.Absent, h.Name)
+			}
+		}
+	}
+	for began := time.Now(); len(found.Absent) > 0 && len(f.keepers()) == 0 && time.Since(began) < keeperWait; {
+		if !newSignal().pause(ctx, askAgain) {
+			return found, ctx.Err()
+		}
+	}
+	for _, source := range f.keepers() {
+		found.Present = append(found.Present, source.Name)
+	}
+	found.Absent = slices.DeleteFunc(found.Absent, func(name string) bool { return slices.Contains(found.Present, name) })
+	return found, nil
+}
+
+// DialKeeper implements control.Historian.
+func (d *Daemon) DialKeeper(ctx context.Context, path, name string) (net.Conn, error) {
+	f, err := d.heldFolder(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, source := range f.keepers() {
+		if source.Name == name {
+			return source.Dial(ctx)
+		}
+	}
+	return nil, fmt.Errorf("the follower %s is out of reach", name)
+}
+
+// Mending implements control.Historian.
+func (d *Daemon) Mending(ctx context.Context, path string) (m control.Mending, _ error) {
+	f, err := d.heldFolder(path)
+	if err != nil {
+		return m, err
+	}
+	filling := func(loss *folder.LossError) bool { return loss.Cause == folder.Unfilled }
+	for began := time.Now(); ; {
+		if err = f.files.Scan(ctx); !errors.Is(err, folder.ErrUnfinished) {
+			break
+		} else if time.Since(began) > hashWait && !slices.ContainsFunc(f.files.Away(), filling) {
+			err = nil
+			break
+		} else if !newSignal().pause(ctx, askAgain) {
+			return m, ctx.Err()
+		}
+	}
+	if err != nil {
+		return m, err
+	}
+	h := f.site.Holder()
+	if h.Behind() {
+		return m, errors.New("the site has had later changes than this router knows of: start a follower that has them, and run the same command again")
+	}
+	e, names := h.Edition(), slices.Collect(h.Unsettled(f.files.Folder))
+	for _, loss := range f.files.Away() {
+		top := edition.Path{Folder: f.files.Folder}
+		if loss.Place != "." {
+			top.Name = loss.Place + "/"
+		}
+		for p, entries := range e.Under(top) {
+			if !entries.Is(edition.Content{}) {
+				names = append(names, p.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		kept := e.At(edition.Path{Folder: f.files.Folder, Name: name}).Kept()
+		switch entry := (filelist.Entry{Name: name, Size: kept.Size, Sum: kept.Sum}); {
+		case kept.Kind == edition.Absent:
+			m.Deleted = append(m.Deleted, entry.String())
+		case entry.Pending() || entry.IsWithheldFront() || kept.Kind == edition.Unknown:
+			m.Unknown = append(m.Unknown, entry.String())
+		default:
+			m.Files = append(m.Files, entry.String())
+		}
+	}
+	return m, nil
+}
