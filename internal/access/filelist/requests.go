@@ -14,10 +14,6 @@ const (
 	WholePrefix  = "/.wick/whole/"
 )
 
-// MendingFile is touched every second by a mirror that copies a site back into the folder which publishes it.
-// It stays until such a mirror has finished.
-const MendingFile = MirrorFolder + "/mending"
-
 // EditionHeader has a list's edition in a reply, and the mirror's in a request for a part.
 // A request for the list has that as its query, so that it can travel with a hello.
 const EditionHeader = "Wick-Edition"

@@ -65,7 +65,9 @@ func (h *Handler) hashQueued() {
 		q.Unlock()
 		var result facts
 		if t, err := h.openTree(); err == nil {
-			if giveWay(h.Stop) == nil {
+			if h.snapshots.isRestless(slashed(place)) {
+				h.takeSnapshot(t, place)
+			} else if giveWay(h.Stop) == nil {
 				result, _ = h.hashAt(t, place) // the next to ask finds out what is wrong
 			}
 			t.Close()

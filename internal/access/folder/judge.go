@@ -6,13 +6,14 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/disk"
 )
 
 // published returns the facts of an open file, and ErrHeldBack if visitors may not have it.
 func (h *Handler) published(file *item) (facts, error) {
 	known := h.memory.get(file.place)
-	if known.Stamp != file.stamp && h.Copy != nil {
-		known = facts{Stamp: file.stamp, Sum: h.Copy.SumAt(slashed(file.place), file.stamp)}
+	if known.Stamp != file.stamp && h.record != nil {
+		known = facts{Stamp: file.stamp, Sum: h.record.SumAt(slashed(file.place), file.stamp)}
 		if known.hashed() && file.stamp.Unsettled() == 0 {
 			h.memory.put(file.place, known)
 		}
@@ -93,15 +94,15 @@ func (h *Handler) release(file *item, known *facts) error {
 	} else if err != nil {
 		return err
 	}
-	if h.Copy != nil {
+	if h.record != nil {
 		return ErrNotCopied
 	}
 	return ErrHeldBack
 }
 
 func (h *Handler) allows(place string, known facts, is func(filelist.Sum) bool) bool {
-	if h.Copy != nil {
-		return h.Copy.Has(slashed(place), known.Stamp.Size, is)
+	if h.record != nil {
+		return h.record.Has(slashed(place), known.Stamp.Size, is)
 	}
 	return known.Traces == metadata.Traces{} || h.Allowed != nil && h.Allowed(slashed(place), known.Stamp.Size, is)
 }
@@ -119,7 +120,9 @@ func (h *Handler) hash(file *item, known facts) (facts, error) {
 	} else if d.size != known.Stamp.Size {
 		return known, errChanged
 	}
-	if known.Sum = d.sum; settled {
+	// After a change meanwhile, the hash may be of other bytes than were searched.
+	now, _ := disk.StampOf(file.File)
+	if known.Sum = d.sum; settled && now == known.Stamp {
 		h.memory.put(file.place, known)
 	}
 	return known, nil

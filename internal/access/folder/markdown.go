@@ -28,38 +28,38 @@ func wantsPage(r *http.Request) bool {
 }
 
 // serveMarkdown reports whether it could make a page of the text. One that is too long or costly goes out as it is.
-func (h *Handler) serveMarkdown(w http.ResponseWriter, r *http.Request, file *item, content *version) bool {
-	if h.isTooCostly(content) || !content.utf8 || content.size > markdown.MaxSize {
+func (v *view) serveMarkdown(w http.ResponseWriter, r *http.Request, file *content) bool {
+	if v.isTooCostly(file) || !file.utf8 || file.size > markdown.MaxSize {
 		return false
 	}
-	page, done, err := h.share(file.errand, "markdown "+content.sum.String()+file.name, func() (page []byte, err error) {
-		if h.isTooCostly(content) { // as the request before this one has found
+	page, done, err := v.share(v.errand, "markdown "+file.sum.String()+file.name, func() (page []byte, err error) {
+		if v.isTooCostly(file) { // as the request before this one has found
 			return nil, markdown.ErrTooCostly
 		}
-		giveBack, err := file.errand.borrow(rendering)
+		giveBack, err := v.errand.borrow(rendering)
 		if err != nil {
 			return nil, err
 		}
 		defer giveBack()
-		source, err := io.ReadAll(content.reader())
+		source, err := io.ReadAll(file.reader())
 		if err != nil {
 			return nil, err
 		}
-		file.errand.aside(elsewhere, func() { page, err = renderMarkdown(file.name, source) })
+		v.errand.aside(elsewhere, func() { page, err = renderMarkdown(file.name, source) })
 		if errors.Is(err, markdown.ErrTooCostly) {
-			h.tooCostly.Store(content.sum, time.Now())
+			v.tooCostly.Store(file.sum, time.Now())
 		}
 		return page, err
 	})
 	defer done()
 	if err == nil {
-		h.servePage(w, r, page)
+		v.servePage(w, r, page)
 	}
 	return err == nil
 }
 
-func (h *Handler) isTooCostly(content *version) bool {
-	failed, costly := h.tooCostly.Load(content.sum)
+func (h *Handler) isTooCostly(file *content) bool {
+	failed, costly := h.tooCostly.Load(file.sum)
 	return costly && time.Since(failed.(time.Time)) < costlyFor
 }
 

@@ -30,6 +30,8 @@ type facts struct {
 	Stamp  disk.Stamp
 	Traces metadata.Traces
 	Sum    filelist.Sum // zero until it is hashed
+	// Again is the Unix nanosecond after which a file that was changed in place is to be hashed once more, or zero.
+	Again int64
 }
 
 func (f facts) hashed() bool { return f.Sum != filelist.Sum{} }
@@ -40,7 +42,9 @@ type memory struct {
 	known   map[string]facts
 	pruned  int           // how many were known after the last pruning
 	unsaved time.Duration // of reading
-	written time.Time     // the saved file's time, when it was last read
+	urgent  bool          // what is unsaved would be missed: that a file is telling, once its disk is away, or that a hash was wrong
+	savedAt time.Time
+	written time.Time // the saved file's time, when it was last read
 
 	spellings spelling.Index // has its own lock
 }
@@ -62,9 +66,45 @@ func (m *memory) put(place string, f facts) {
 	if m.known == nil {
 		m.known = map[string]facts{}
 	}
-	if old := m.known[place]; f.hashed() || old.Stamp != f.Stamp {
+	old := m.known[place]
+	if f.Again = 0; old.Stamp.File == f.Stamp.File && old.Stamp != f.Stamp {
+		f.Again = time.Now().Add(writtenOut).UnixNano()
+	} else if old.Stamp == f.Stamp || old.Stamp == (disk.Stamp{}) {
+		f.Again = old.Again
+	}
+	if f.hashed() || old.Stamp != f.Stamp {
 		m.known[place] = f
 	}
+	m.urgent = m.urgent || f.hashed() && f.Sum != old.Sum && f.Traces != metadata.Traces{}
+}
+
+// recheck is told a file's hash by a reading that began at some time. It reports whether its facts stand, and forgets them if not.
+func (m *memory) recheck(place string, sum filelist.Sum, began time.Time) bool {
+	m.Lock()
+	defer m.Unlock()
+	f := m.known[place]
+	if f.Sum != sum {
+		m.known[place], m.urgent = facts{Again: f.Again}, true
+		return false
+	}
+	if began.UnixNano() > f.Again {
+		f.Again = 0
+		m.known[place] = f
+	}
+	return true
+}
+
+// places returns those that are hashed, in order.
+func (m *memory) places() (places []string) {
+	m.Lock()
+	for place, f := range m.known {
+		if f.hashed() {
+			places = append(places, place)
+		}
+	}
+	m.Unlock()
+	slices.Sort(places)
+	return places
 }
 
 func (m *memory) spent(since time.Time) {
@@ -112,8 +152,9 @@ func (h *Handler) recall() {
 func (m *memory) due(saves bool) (places []string, save bool) {
 	m.Lock()
 	defer m.Unlock()
-	if save = saves && m.unsaved > worthSaving+time.Duration(len(m.known))*worthSavingEach; save {
-		m.unsaved = 0
+	cost := time.Duration(len(m.known)) * worthSavingEach
+	if save = saves && (m.unsaved > worthSaving+cost || m.urgent && time.Since(m.savedAt) > cost); save {
+		m.unsaved, m.urgent, m.savedAt = 0, false, time.Now()
 	} else if len(m.known) < 2*m.pruned+1000 {
 		return nil, false
 	}
@@ -128,8 +169,9 @@ func (h *Handler) tidy(t *tree) {
 	if len(places) == 0 {
 		return
 	}
+	e := h.site().Holder().Edition()
 	gone := slices.DeleteFunc(places, func(place string) bool { // away from the lock, since the disk may stall
-		if t.shunned.cover(slashed(place)) {
+		if t.shunned.cover(slashed(place)) || h.hasAnyAt(e, slashed(place)) {
 			return false
 		}
 		t.errand.turnTo(place)

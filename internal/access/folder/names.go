@@ -2,7 +2,6 @@ package folder
 
 import (
 	"io/fs"
-	"path"
 	"slices"
 	"strings"
 
@@ -11,16 +10,16 @@ import (
 
 // leftovers match, in lower case, what programs leave beside a writer's work. Such files hold earlier drafts,
 // deleted pictures, or the names of the user and the machine.
-var leftovers = []string{
+var leftovers = slices.Concat(numbered("*.bak"), numbered("*.save."), []string{
 	// Editors' locks, backups and unsaved work.
-	"~$*", "*~", "#*#", "*.bak", "*.bak[0-9]", "*.bkp", "*.backup", "*.old", "*.orig", "*.rej", "*.sw[nop]", "*.tmp", "*.temp",
-	"*.save", "*.save.[0-9]", "*.autosave", "*.asd", "*.wbk", "*.xlk", "*.kate-swp", "*.synctex.gz", "*.sublime-workspace",
+	"~$*", "*~", "#*#", "*.bak", "*.bkp", "*.backup", "*.old", "*.orig", "*.rej", "*.swn", "*.swo", "*.swp", "*.tmp", "*.temp",
+	"*.save", "*.autosave", "*.asd", "*.wbk", "*.xlk", "*.kate-swp", "*.synctex.gz", "*.sublime-workspace",
 	// Unfinished downloads, and the losing side of a clash between two machines.
 	"*.part", "*.partial", "*.crdownload", "*.sync-conflict-*", "*conflicted copy*",
 	// Systems' notes on a folder.
 	"thumbs.db", "thumbs.db:*", "ehthumbs*.db", "desktop.ini", "*.lnk", "*:zone.identifier", "$recycle.bin", "recycler",
 	"system volume information", "__macosx", "icon\r", "lost+found", "@eadir", "#recycle", "__pycache__", "nohup.out",
-}
+})
 
 // judgeName returns the reason why a name is never served, or nil.
 func judgeName(name string) error {
@@ -46,7 +45,7 @@ var frontPages = []string{
 // otherFrontPages cannot be shown, but tell that the writer wanted no list. They include what an editor leaves
 // for the moment in which it saves index.html.
 var otherFrontPages = []string{
-	"index", "index.htm*", "index.*.htm*", "index.md?*", "index.php*", "index.asp*", "index.jsp", "index.cgi", "index.pl", "index.gmi", "default.asp*",
+	"index", "index.htm*", "index.*.htm*", "index.md*", "index.php*", "index.asp*", "index.jsp", "index.cgi", "index.pl", "index.gmi", "default.asp*",
 }
 
 func isFrontPage(name string) bool {
@@ -66,13 +65,31 @@ func hasFrontPage(directory *item, names []string) bool {
 
 func matchesAny(patterns []string, name string) bool {
 	name = strings.ToLower(name)
-	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		// Nearly every name already differs at one end, and a large folder has many.
-		if first, last := pattern[0], pattern[len(pattern)-1]; name == "" ||
-			first != '*' && first != name[0] || last != '*' && last != ']' && last != name[len(name)-1] {
-			return false
-		}
-		matched, _ := path.Match(pattern, name) // the patterns are well formed
-		return matched
+	return name != "" && slices.ContainsFunc(patterns, func(pattern string) bool {
+		// Each scan asks about every name, and nearly all already differ at one end.
+		first, last := pattern[0], pattern[len(pattern)-1]
+		return (last == '*' || last == name[len(name)-1]) && (first == '*' || first == name[0]) && matches(pattern, name)
 	})
+}
+
+// matches knows one wildcard, the star.
+func matches(pattern, name string) bool {
+	start, pattern, wild := strings.Cut(pattern, "*")
+	name, found := strings.CutPrefix(name, start)
+	for found && wild {
+		var piece string
+		if piece, pattern, wild = strings.Cut(pattern, "*"); !wild {
+			return strings.HasSuffix(name, piece)
+		}
+		_, name, found = strings.Cut(name, piece)
+	}
+	return found && name == ""
+}
+
+// numbered returns a pattern with each digit after it.
+func numbered(pattern string) (all []string) {
+	for digit := '0'; digit <= '9'; digit++ {
+		all = append(all, pattern+string(digit))
+	}
+	return all
 }

@@ -2,9 +2,11 @@ package folder
 
 import (
 	"errors"
+	"slices"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/disk"
 )
 
 // A Survey is what visitors would get, judged by the rules that answer them.
@@ -29,6 +31,20 @@ func (h *Handler) Survey(wanted func(place string) bool) (Survey, error) {
 	return h.survey(func(e entry) bool { return wanted != nil && wanted(slashed(e.place)) })
 }
 
+// A Record knows which files of a copy came from the site. Its places have slashes, and a folder's ends in one.
+type Record interface {
+	// Has is like Handler.Allowed.
+	Has(place string, size int64, is func(filelist.Sum) bool) bool
+	// SumAt returns a file's sum if it has not changed since it came, or else zero.
+	SumAt(place string, stamp disk.Stamp) filelist.Sum
+}
+
+// Strangers returns what a follower's copy would publish that is not as it came from the site.
+func Strangers(path string, oneFile bool, record Record) ([]string, error) {
+	found, err := (&Handler{Path: path, OneFile: oneFile, record: record}).Survey(nil)
+	return slices.Concat(found.LeftOut[ErrNotCopied], found.LeftOut[ErrUnreadable]), err
+}
+
 // SurveyOf is Survey for one place in the folder, in which it hashes all telling files.
 func (h *Handler) SurveyOf(place string) (Survey, error) {
 	return h.surveyIn(place, func(entry) bool { return true })
@@ -37,12 +53,13 @@ func (h *Handler) SurveyOf(place string) (Survey, error) {
 func (h *Handler) survey(wanted func(entry) bool) (Survey, error) { return h.surveyIn(".", wanted) }
 
 func (h *Handler) surveyIn(place string, wanted func(entry) bool) (Survey, error) {
-	return goThrough(h, nil, func(t *tree) (Survey, error) { return h.surveyTree(t, place, wanted) })
+	return goThrough(h, func(t *tree) (Survey, error) { return h.surveyTree(t, place, wanted) })
 }
 
 func (h *Handler) surveyTree(t *tree, place string, wanted func(entry) bool) (Survey, error) {
 	s := Survey{LeftOut: map[LeftOutError][]string{}}
-	lost, err := walk{
+	t.shunned = h.stalls()
+	err := walk{
 		Handler: h, tree: t, only: place,
 		enter: func(path string, directory *item, names []string) {
 			if !hasFrontPage(directory, names) {
@@ -61,13 +78,7 @@ func (h *Handler) surveyTree(t *tree, place string, wanted func(entry) bool) (Su
 			}
 			s.count(e)
 		},
-	}.takeStock()
-	if h.keepsStock() {
-		_ = h.saveStock() // the next walk tries again
-	}
-	if len(lost) > 0 {
-		return s, lost[0]
-	}
+	}.run()
 	return s, err
 }
 

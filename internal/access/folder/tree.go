@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -111,16 +112,25 @@ func (t *tree) Close() error {
 	return t.Root.Close()
 }
 
-// find opens what a clean URL path leads to. Every step must be published, or a link to ".." would let visitors
-// guess the folder's own name.
-func (t *tree) find(urlPath string) (_ *item, err error) {
-	place, name := t.start, ""
-	for name = range strings.FieldsFuncSeq(urlPath, func(r rune) bool { return r == '/' }) {
-		if place, err = t.step(place, name); err != nil {
-			return nil, err
+// find opens what a clean path leads to, and returns that as the directories list it. Every step must be published,
+// or a link to ".." would let visitors guess the folder's own name.
+func (t *tree) find(name string) (_ *item, listed string, err error) {
+	if t.host.OneFile {
+		if listed = filepath.Base(t.host.Path); !sameName(name, listed) {
+			return nil, "", fs.ErrNotExist
 		}
+		file, err := t.open(t.start, listed)
+		return file, listed, err
 	}
-	return t.open(place, name)
+	place, step := t.start, ""
+	for step = range strings.FieldsFuncSeq(name, func(r rune) bool { return r == '/' }) {
+		if place, step, err = t.step(place, step); err != nil {
+			return nil, "", err
+		}
+		listed = path.Join(listed, step)
+	}
+	file, err := t.open(place, step)
+	return file, listed, err
 }
 
 // mostLinks is how many symbolic links Linux follows in one path.
@@ -158,53 +168,49 @@ func (t *tree) leadsTo(urlPath string) string {
 }
 
 func (t *tree) child(directory, name string) (*item, error) {
-	place, err := t.step(directory, name)
+	place, _, err := t.step(directory, name)
 	if err != nil {
 		return nil, err
 	}
 	return t.open(place, name)
 }
 
-// step returns the place that a name in a directory leads to.
-func (t *tree) step(directory, name string) (string, error) {
+// step returns the place that a name in a directory leads to, and the name that the directory lists.
+func (t *tree) step(directory, name string) (place, listed string, _ error) {
 	if err := judgeName(name); err != nil {
-		return "", err
+		return "", "", err
 	}
 	t.errand.turnTo(filepath.Join(directory, name))
 	defer t.errand.progress()
 	spellings := &t.host.memory.spellings
 	info, err := t.Lstat(filepath.Join(directory, name))
 	if err == nil {
-		var listed string
-		// A copy goes by the site's spelling, which its own disk may not keep.
-		if listed, err = spellings.Listed(t.Root, directory, name); t.host.Copy == nil {
-			name = listed
-		}
+		name, err = spellings.Listed(t.Root, directory, name)
 	} else if errors.Is(err, fs.ErrNotExist) && !isASCII(name) {
 		if name, err = spellings.Respelled(t.Root, directory, name); err == nil {
 			info, err = t.Lstat(filepath.Join(directory, name))
 		}
 	}
 	if errors.Is(err, spelling.ErrAlias) {
-		return "", ErrHidden
+		return "", "", ErrHidden
 	} else if err = cmp.Or(err, judgeName(name)); err != nil {
-		return "", err
+		return "", "", err
 	}
 	// On Windows a link need not have the type of one.
-	place := filepath.Join(directory, name)
+	place = filepath.Join(directory, name)
 	target, err := filepath.EvalSymlinks(filepath.Join(t.top, place))
 	if err == nil && target != filepath.Join(t.top, place) {
 		place, err = t.placeOf(target)
 	}
 	switch link := info.Mode().Type() == fs.ModeSymlink; {
 	case err == nil:
-		return place, nil
+		return place, name, nil
 	case isFault(err) && (!link || !errors.Is(err, fs.ErrPermission)): // a link may lead anywhere
-		return "", err
+		return "", "", err
 	case link:
-		return "", ErrBadLink
+		return "", "", ErrBadLink
 	}
-	return "", ErrHidden
+	return "", "", ErrHidden
 }
 
 // placeOf returns the place of a path without links, if every step to it is published.

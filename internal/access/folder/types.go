@@ -10,7 +10,7 @@ import (
 
 // contentType states only what is known of a file. A browser believes the header before the page's own word,
 // so it names an encoding only if the whole text is in it, and the text itself names no other.
-func contentType(name string, content *version) string {
+func contentType(name string, content *content) string {
 	extension := strings.ToLower(path.Ext(name))
 	kind, known := contentTypes[extension]
 	if !known {

@@ -3,7 +3,6 @@ package folder
 import (
 	"context"
 	"hash/maphash"
-	"io"
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
@@ -57,7 +56,9 @@ func (v *version) read(size int64) error {
 	if err != nil {
 		return err
 	}
-	v.digest = *d
+	if v.digest = *d; h.Copy != nil { // the first holder has judged them
+		return nil
+	}
 	known := h.memory.get(place)
 	if known.Sum != d.sum {
 		if known, err = v.judge(); err != nil {
@@ -75,9 +76,6 @@ func (v *version) read(size int64) error {
 // judge returns the facts of the version's bytes, without a stamp. A crowd has them worked out once.
 func (v *version) judge() (known facts, err error) {
 	h, file := v.host, v.source
-	if h.Copy != nil { // the first holder has judged them
-		return facts{Sum: v.sum}, nil
-	}
 	err = h.judging.alone(file.errand, file.place, func() (err error) {
 		if known = h.memory.get(file.place); known.Sum == v.sum {
 			return nil
@@ -89,16 +87,6 @@ func (v *version) judge() (known facts, err error) {
 		return err
 	})
 	return known, err
-}
-
-func (v *version) reader() *io.SectionReader { return io.NewSectionReader(v, 0, v.size) }
-
-// head returns the first piece, or nothing if that cannot be read.
-func (v *version) head() []byte {
-	if v.load(0) != nil {
-		return nil
-	}
-	return v.piece
 }
 
 // ReadAt implements io.ReaderAt for one goroutine, within the version's size.
@@ -123,7 +111,9 @@ func (v *version) load(at int64) error {
 	v.piece, v.at = v.piece[:min(v.size-at, pieceSize)], -1
 	if _, err := v.source.ReadAt(v.piece, at); err != nil || !v.intact(at/pieceSize) {
 		v.host.digests.forget(reading{v.source.place, v.stamp, v.size})
-		v.err = errChanged
+		if v.err = errChanged; v.host.Copy != nil {
+			v.host.Copy.Recheck(v.source.place)
+		}
 		return v.err
 	}
 	v.at = at

@@ -51,7 +51,7 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 				h.examine(&e, func() (*item, error) { return t.open(e.place, name) })
 			}
 		}
-		if e.err == nil && e.isDir() && h.Copy != nil && !h.Copy.Has(slashed(e.place)+"/", 0, func(filelist.Sum) bool { return true }) {
+		if e.err == nil && e.isDir() && h.record != nil && !h.record.Has(slashed(e.place)+"/", 0, func(filelist.Sum) bool { return true }) {
 			e.err = ErrNotCopied
 		}
 		yield(e)
@@ -79,42 +79,31 @@ type walk struct {
 	visit func(entry)
 	// throughLinks also goes into a directory that a link leads to, but not into further ones from there.
 	throughLinks bool
-	// only, unless it is empty, is the one place that it goes to. It is not for a folder that keeps a stock.
+	// only, unless it is empty, is the one place that it goes to.
 	only string
 }
 
-// goThrough has a walk made by an errand of its own, which is given up if a disk stalls. The caller's errand may be nil.
-func goThrough[T any](h *Handler, caller *errand, work func(*tree) (T, error)) (none T, err error) {
-	limit := int32(1)
-	if h.keepsStock() { // the next walk goes around the place
-		limit = diskTurns
-	}
-	if stalled := h.stalls(); len(stalled) > 0 && (h.stuckWalks.Load() >= limit || stalled.cover(".") && h.stuckWalks.Load() > 0) {
+// goThrough has a walk made by an errand of its own, which is given up if a disk stalls.
+func goThrough[T any](h *Handler, work func(*tree) (T, error)) (none T, err error) {
+	if stalled := h.stalls(); len(stalled) > 0 && (h.stuckWalks.Load() >= diskTurns || stalled.cover(".") && h.stuckWalks.Load() > 0) {
 		return none, stalled[0]
 	}
 	e, found, settled := h.newErrand(false), make(chan T, 1), atomic.Bool{}
-	attend := func() {
-		err = e.attend(func() error {
-			defer func() {
-				if settled.Swap(true) {
-					h.stuckWalks.Add(-1)
-				}
-			}()
-			t, err := h.openTreeFor(e)
-			if err != nil {
-				return err
+	err = e.attend(func() error {
+		defer func() {
+			if settled.Swap(true) {
+				h.stuckWalks.Add(-1)
 			}
-			defer t.Close()
-			result, err := work(t)
-			found <- result
+		}()
+		t, err := h.openTreeFor(e)
+		if err != nil {
 			return err
-		})
-	}
-	if caller == nil {
-		attend()
-	} else {
-		caller.aside(elsewhere, attend)
-	}
+		}
+		defer t.Close()
+		result, err := work(t)
+		found <- result
+		return err
+	})
 	if !settled.Swap(true) {
 		h.stuckWalks.Add(1)
 	}
@@ -167,8 +156,10 @@ func (w walk) into(path, place string, throughLinks bool) error {
 	for _, e := range inner {
 		if err == nil {
 			w.visit(e)
-			if err = w.into(e.name, e.place, throughLinks && !e.linked); w.keepsStock() && cannotRead(err) && mayPass(err) {
-				e.err, err = err, nil // its disk has failed since it was opened
+			// It may have gone since it was found, or its disk may have failed.
+			if e.err = w.into(e.name, e.place, throughLinks && !e.linked); errors.Is(e.err, errStopped) {
+				err = e.err
+			} else if e.err != nil && !disk.Absent(e.err) {
 				w.visit(e)
 			}
 		}

@@ -1,0 +1,192 @@
+package folder
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
+)
+
+// listText returns what readers get of a folder. A file in doubt has neither size nor hash, and one that is pending no hash.
+func listText(e edition.Edition, f edition.Folder, pending map[string]int64) []byte {
+	var entries []filelist.Entry
+	for name, content := range e.List(f) {
+		entry := entryOf(name, content)
+		if size, unhashed := pending[name]; unhashed && content.IsFile() {
+			entry = filelist.Entry{Name: name, Size: size}
+		}
+		if content.Kind != edition.File || !entry.IsWithheldFront() {
+			entries = append(entries, entry)
+		}
+	}
+	return filelist.Append(make([]byte, 0, 100*len(entries)), entries)
+}
+
+// ListSum returns the hexadecimal hash of a folder's list in an edition.
+func ListSum(e edition.Edition, f edition.Folder) string {
+	return filelist.Sum(sha256.Sum256(listText(e, f, nil))).String()
+}
+
+// scanForList answers the request itself if there can be no list just now.
+func (v *view) scanForList(w http.ResponseWriter, r *http.Request) (o outcome, ok bool) {
+	if v.Copy != nil {
+		return o, true
+	}
+	if ticket := r.Header.Get(filelist.VerifyHeader); ticket != "" {
+		if round := v.verify(ticket); !round.awaitFor(v.ctx, v.errand, v.patience()) {
+			w.Header().Set(filelist.VerifyHeader, round.value)
+			w.WriteHeader(http.StatusAccepted)
+			return o, false
+		}
+	}
+	v.errand.aside(elsewhere, func() { o = v.awaitScan(v.ctx, withHashes) })
+	v.refresh()
+	for name := range o.pending {
+		o.filling = o.filling || len(v.holder.Edition().At(v.pathOf(name))) == 0
+	}
+	switch {
+	case o.err != nil, o.faulty, o.away && (v.watchers.Load() == 0 || len(v.records.places) == 0): // nobody could give what is away
+		unavailable(w)
+	case o.filling:
+		catchingUp(w)
+	default:
+		return o, true
+	}
+	return o, false
+}
+
+// reviewList counts the files that will get no hash by waiting, and tells whether some directory has a front page.
+func (v *view) reviewList(o outcome) (stuck int, fronted bool) {
+	lost := losses(v.Away())
+	for name, content := range v.holder.Edition().List(v.Folder) {
+		_, pending := o.pending[name]
+		if content.Kind == edition.Unknown || (pending || content.Kind == edition.Unhashed) && lost.cover(name) {
+			stuck++
+		}
+		fronted = fronted || !v.Listed && content != aDirectory && isFrontPage(path.Base(name))
+	}
+	return stuck, fronted
+}
+
+// serveList answers with the names, sizes and hashes of all that is published.
+func (v *view) serveList(w http.ResponseWriter, r *http.Request) {
+	o, ok := v.scanForList(w, r)
+	if !ok {
+		return
+	} else if !v.holder.Serving() && !v.peer {
+		catchingUp(w)
+		return
+	}
+	var stuck int
+	var fronted bool
+	v.errand.aside(elsewhere, func() { stuck, fronted = v.reviewList(o) })
+	if fronted && !v.peer {
+		http.Error(w, "This site does not list its files.", http.StatusForbidden)
+		return
+	}
+	after, withFirst := strings.CutPrefix(r.URL.RawQuery, filelist.FirstQuery)
+	token, ok := v.token(w, r, after)
+	if !ok {
+		return
+	}
+	list, done, err := v.share(v.errand, fmt.Sprint("list ", v.holder.Edition().Latest(), o.pending), func() (text []byte, _ error) {
+		v.errand.aside(elsewhere, func() { text = listText(v.holder.Edition(), v.Folder, o.pending) })
+		return text, nil
+	})
+	defer done()
+	if err != nil {
+		unavailable(w)
+		return
+	}
+	if token != "" {
+		w.Header().Set(filelist.EditionHeader, token)
+	}
+	if stuck > 0 {
+		w.Header().Set(filelist.FaultHeader, strconv.Itoa(stuck))
+	}
+	v.sendList(w, r, list, withFirst && !o.away)
+}
+
+// token answers the request itself if the mirror must not have this holder's files.
+func (v *view) token(w http.ResponseWriter, r *http.Request, after string) (token string, ok bool) {
+	var err error
+	v.errand.aside(elsewhere, func() { token, err = v.site().Token(v.holder.Edition(), after, r.Header.Get(filelist.ListHeader)) })
+	switch {
+	case errors.Is(err, ErrUnordered):
+		w.Header().Set(filelist.UnorderedHeader, "1")
+		return token, true
+	case errors.Is(err, ErrOlder):
+		http.Error(w, "Your copy is newer than this holder's.", http.StatusConflict)
+	case err != nil:
+		catchingUp(w)
+	}
+	return token, err == nil
+}
+
+func (v *view) sendList(w http.ResponseWriter, r *http.Request, list *body, withFirst bool) {
+	tag := v.tag(list.sum).header()
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("Cache-Control", "no-cache")
+	w.Header().Set("Vary", "Accept-Encoding")
+	w.Header().Set("ETag", "W/"+tag)
+	if strings.Contains(r.Header.Get("If-None-Match"), tag) {
+		w.WriteHeader(http.StatusNotModified)
+		return
+	}
+	var first []filelist.Entry
+	var more int64
+	if withFirst {
+		first, more = filelist.First(filelist.Entries(list.bytes))
+	}
+	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+		packed, done, err := v.share(v.errand, "packed "+tag, func() (packed []byte, _ error) {
+			v.errand.aside(elsewhere, func() { packed = pack(list.bytes) })
+			return packed, nil
+		})
+		defer done()
+		if err != nil { // nobody waits for the reply
+			return
+		}
+		w.Header().Set("Content-Encoding", "gzip")
+		list = packed
+	}
+	if withFirst {
+		w.Header().Set(filelist.LengthHeader, strconv.Itoa(len(list.bytes)))
+	}
+	w.Header().Set("Content-Length", strconv.FormatInt(int64(len(list.bytes))+more, 10))
+	if _, err := w.Write(list.bytes); err != nil || r.Method == http.MethodHead {
+		return
+	}
+	for _, entry := range first {
+		if v.sendFirst(w, entry) != nil { // if one has changed, the reply is cut off and the mirror asks for the rest
+			return
+		}
+	}
+}
+
+func (v *view) sendFirst(w io.Writer, e filelist.Entry) error {
+	file, err := v.exact(e)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	_, err = io.Copy(w, file.reader())
+	return err
+}
+
+func pack(data []byte) []byte {
+	var packed bytes.Buffer
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // neither the level nor a buffer can fail
+	_, _ = packer.Write(data)
+	packer.Close()
+	return packed.Bytes()
+}

@@ -1,0 +1,116 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"mime"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/core/edition"
+)
+
+// servePath answers a request for a file or a directory.
+func (v *view) servePath(w http.ResponseWriter, r *http.Request, name string) {
+	t, err := v.resolve(name, v.patienceFor(r))
+	if err != nil {
+		v.refuse(w, err)
+		return
+	}
+	defer t.close()
+	switch {
+	case t.content.IsFile():
+		v.serveFile(w, r, t, wantsPage(r))
+	case name != "" && !strings.HasSuffix(r.URL.Path, "/"):
+		w.Header().Set("Location", (&url.URL{Path: "/" + name + "/", RawQuery: r.URL.RawQuery}).String())
+		w.WriteHeader(http.StatusMovedPermanently)
+	default:
+		v.serveDirectory(w, r, t)
+	}
+}
+
+func (v *view) patienceFor(r *http.Request) time.Duration {
+	if isConditional(r) {
+		return hashWaitToCompare
+	}
+	return v.patience()
+}
+
+var errFronted = errors.New("a front page stands in place of a list")
+
+func (v *view) serveDirectory(w http.ResponseWriter, r *http.Request, directory target) {
+	if v.serveFront(w, r, path.Join(directory.name, frontPages[0])) {
+		return
+	}
+	var children []edition.Found
+	page, done, err := v.share(v.errand, "listing "+directory.name, func() (_ []byte, err error) {
+		var fronted bool
+		if children, fronted, err = v.children(directory); err != nil {
+			return nil, err
+		} else if fronted {
+			return nil, errFronted
+		} else if !v.holder.Serving() {
+			return nil, errUnsure
+		}
+		return listing(path.Join("/", directory.name), children), nil
+	})
+	defer done()
+	if err == nil {
+		v.servePage(w, r, page)
+		return
+	} else if !errors.Is(err, errFronted) {
+		v.refuse(w, err)
+		return
+	}
+	for _, wanted := range frontPages {
+		for _, child := range slices.Backward(children) { // lower case first
+			if strings.EqualFold(path.Base(child.Name), wanted) && v.serveFront(w, r, strings.TrimSuffix(child.Name, "/")) {
+				return
+			}
+		}
+	}
+	notFound(w)
+}
+
+// serveFront reports whether it has answered, which it does unless there surely is no such page.
+func (v *view) serveFront(w http.ResponseWriter, r *http.Request, name string) bool {
+	front, err := v.resolve(name, v.patienceFor(r))
+	defer front.close()
+	switch {
+	case errors.Is(err, fs.ErrNotExist), err == nil && !front.content.IsFile():
+		return false
+	case errors.Is(err, errAway) && v.watchers.Load() > 0: // the edition has none
+		return false
+	case errors.Is(err, errUnsure) && len(v.holder.Edition().At(v.pathOf(name))) == 0: // a holder that is behind may have another
+		return false
+	case err != nil:
+		v.refuse(w, err)
+	default:
+		v.serveFile(w, r, front, !r.URL.Query().Has(sourceQuery))
+	}
+	return true
+}
+
+func (v *view) serveFile(w http.ResponseWriter, r *http.Request, t target, asPage bool) {
+	file, err := v.openPage(t)
+	if err != nil {
+		v.refuse(w, err)
+		return
+	}
+	defer file.close()
+	if v.OneFile {
+		w.Header().Set("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": file.name}))
+	}
+	if isMarkdown(file.name) {
+		w.Header().Set("Vary", "Accept")
+		if asPage && v.serveMarkdown(w, r, file) {
+			return
+		}
+	}
+	w.Header().Set("Content-Type", contentType(file.name, file))
+	v.send(w, r, file.sum, file.reader())
+}

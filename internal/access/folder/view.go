@@ -1,0 +1,297 @@
+package folder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"lanternwick.org/wick/internal/core/edition"
+)
+
+// scanWait is how long a request waits for the scan without which its path cannot be judged.
+const scanWait = 5 * time.Second
+
+var (
+	errUnsure = errors.New("the path is in doubt")
+	errAway   = errors.New("the path's place is away")
+	errLacks  = errors.New("this holder lacks that content")
+)
+
+// A view is the edition as one request finds it. On the first holder it also has what a scan would make of the
+// request's own paths. It stamps nothing for others, since a file that has left one name may be found under another.
+type view struct {
+	*Handler
+	ctx    context.Context
+	errand *errand
+	peer   bool // the request is another holder's
+	holder edition.Holder
+
+	// These are the first holder's.
+	tree      *tree // nil if the top is away
+	records   records
+	standings map[string]standing
+	noted     []edition.Found
+	waited    bool
+}
+
+func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, done func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	v := &view{Handler: h, ctx: ctx, errand: e, peer: peer}
+	v.refresh()
+	stalled := h.stalls()
+	if h.Copy != nil || !v.holder.First() || stalled.cover(".") {
+		return v, cancel
+	}
+	t, err := h.openTreeFor(e)
+	if err != nil {
+		h.noteAway(lossBy(".", err))
+		return v, cancel
+	}
+	t.shunned, v.tree = stalled, t
+	return v, func() { cancel(); t.Close() }
+}
+
+func (v *view) refresh() {
+	v.holder = *v.site().Holder()
+	v.records, v.standings = v.recorded(&v.holder), map[string]standing{}
+}
+
+// trustAt says how far the disk can be believed at a path without links.
+func (v *view) trustAt(place string) trust {
+	if v.tree == nil || v.tree.shunned.cover(path.Clean(place)) {
+		return away
+	}
+	on := v.records.placeOf(place)
+	s, known := v.standings[on]
+	if !known {
+		s = v.tree.standingOf(&v.holder, v.records, on)
+		v.standings[on] = s
+		if s.trust == watched && s.now.Footing != v.records.places[on].Footing {
+			v.hint()
+		}
+	}
+	return s.trust
+}
+
+// hint has a folder that nobody watches scanned, so that what has happened now is not judged after a restart.
+func (v *view) hint() {
+	if v.watchers.Load() == 0 && v.Site != nil {
+		v.nextScan(func(*scan) {})
+	}
+}
+
+// A sighting is what the disk has for a name, at a path without links.
+type sighting struct {
+	edition.Found
+	place string
+}
+
+// note takes into the view what can be believed.
+func (v *view) note(sightings ...sighting) {
+	var found []edition.Found
+	for _, s := range sightings {
+		if !v.isNews(&v.holder, s.Found) {
+			continue
+		}
+		trust, entries := v.trustAt(s.place), v.holder.Edition().At(v.pathOf(s.Name))
+		isNew := len(entries) == 0 || trust == unwatched && !entries.LeftBehind(s.Content)
+		if (trust == unwatched || trust == replaced) && !isNew && !v.waited {
+			v.waited = true
+			v.nextScan(func(*scan) {}).awaitFor(v.ctx, v.errand, scanWait)
+			v.refresh()
+			v.apply(v.noted)
+			v.note(sightings...)
+			return
+		}
+		if trust == watched || trust != away && isNew {
+			found = append(found, s.Found)
+		}
+	}
+	if slices.ContainsFunc(found, func(f edition.Found) bool {
+		return f.Content.Kind == edition.Absent && v.holder.Matched(v.pathOf(f.Name))
+	}) {
+		v.hint()
+	}
+	v.noted = append(v.noted, found...)
+	v.apply(found)
+}
+
+func (v *view) apply(found []edition.Found) {
+	if len(found) > 0 && v.holder.First() {
+		v.holder.Scan(edition.Scan{Folder: v.Folder, Found: found})
+	}
+}
+
+// gone returns sightings of nothing for all that the edition has in a directory, which would lie at a place.
+func (v *view) gone(name, place string) (none []sighting) {
+	for p, entries := range v.holder.Edition().Under(v.pathOf(name + "/")) {
+		if !entries.Is(edition.Content{}) {
+			none = append(none, sighting{edition.Found{Name: p.Name}, path.Join(place, p.Name[len(name):])})
+		}
+	}
+	return none
+}
+
+// A target is what a request's path leads to.
+type target struct {
+	name    string // as the edition spells it, without a final slash; the top's is empty
+	content edition.Content
+	own     *version // the first holder's file, if it has that content
+	item    *item    // whatever the first holder has there
+}
+
+func (t target) close() {
+	if t.item != nil {
+		t.item.Close()
+	}
+}
+
+// resolve fails unless there surely is a file or a directory at a clean path. It waits only so long for a large file's hash.
+func (v *view) resolve(name string, patience time.Duration) (target, error) {
+	if v.OneFile {
+		own := filepath.Base(v.Path)
+		if name != "" && !sameName(name, own) {
+			return target{}, fs.ErrNotExist
+		}
+		name = own
+	} else if name != "" && (!edition.ValidName(name) || slices.ContainsFunc(strings.Split(name, "/"), leftOut)) {
+		return target{}, fs.ErrNotExist
+	}
+	t, unknown := target{name: v.spelled(name)}, error(nil)
+	if v.Copy == nil {
+		unknown = v.rescan(&t, patience)
+	}
+	directory := v.pathOf(prefixOf(cmp.Or(t.name, ".")))
+	content, sure := v.holder.Answer(v.pathOf(t.name))
+	if t.name == "" || v.holder.Edition().HasDirectory(directory) {
+		content, sure = aDirectory, true
+	}
+	if t.content = content; t.own != nil && contentOf(t.own.size, t.own.sum) != content {
+		t.own = nil
+	}
+	var err error
+	switch {
+	case !sure:
+		err = errUnsure
+	case content.Kind == edition.Absent && unknown != nil && !errors.Is(unknown, fs.ErrPermission):
+		err = unknown
+	case content.Kind == edition.Absent, entryOf(t.name, content).IsWithheldFront():
+		err = fs.ErrNotExist
+	case content == aDirectory && unknown != nil && v.watchers.Load() == 0: // the edition may be long out of date
+		err = errAway
+	}
+	if err != nil {
+		t.close()
+		return target{}, err
+	}
+	return t, nil
+}
+
+// spelled returns the edition's name for a path, which may have its accents written the other way.
+func (v *view) spelled(name string) string {
+	if isASCII(name) {
+		return name
+	}
+	e, spelled := v.holder.Edition(), ""
+	for step := range strings.SplitSeq(name, "/") {
+		forms := []string{step, norm.NFC.String(step), norm.NFD.String(step)}
+		at := slices.IndexFunc(forms, func(form string) bool { return v.hasAnyAt(e, path.Join(spelled, form)) })
+		spelled = path.Join(spelled, forms[max(at, 0)])
+	}
+	return spelled
+}
+
+// rescan notes what the first holder has at a target's name. It fails if the disk cannot tell.
+func (v *view) rescan(t *target, patience time.Duration) error {
+	if v.trustAt(t.name) == away {
+		return errAway
+	}
+	file, listed, err := v.tree.find(t.name)
+	place, content := t.name, edition.Content{}
+	if err == nil {
+		t.item, t.name, place = file, listed, slashed(file.place)
+	} else if !isFault(err) && !v.OneFile {
+		place = cmp.Or(slashed(v.tree.leadsTo(t.name)), place)
+	}
+	if _, lost := errors.AsType[*LossError](err); lost || v.trustAt(place) == away {
+		return errAway
+	}
+	if err == nil && file.isDir() {
+		if t.name != "" {
+			v.note(sighting{edition.Found{Name: t.name}, place}, sighting{edition.Found{Name: t.name + "/", Content: aDirectory}, place})
+		}
+		return nil
+	}
+	if err == nil {
+		if t.own, err = v.version(v.ctx, file, patience); err == nil {
+			content = contentOf(t.own.size, t.own.sum)
+		} else {
+			t.own = nil
+		}
+	}
+	if isFault(err) {
+		return err
+	}
+	v.note(append(v.gone(t.name, place), sighting{edition.Found{Name: t.name, Content: content}, place})...)
+	return nil
+}
+
+// children returns what a directory has, by whole names, and whether a front page hides them.
+func (v *view) children(t target) (children []edition.Found, fronted bool, _ error) {
+	directory := v.pathOf(prefixOf(cmp.Or(t.name, ".")))
+	if t.item != nil && t.item.isDir() && v.trustAt(slashed(t.item.place)) != away {
+		names, err := t.item.Readdirnames(-1)
+		if err == nil {
+			fronted, err = hasFrontPage(t.item, names), v.rescanNames(directory, t.item, names)
+		}
+		if err != nil {
+			return nil, false, err
+		}
+	}
+	for name, content := range v.holder.Edition().Children(directory) {
+		children = append(children, edition.Found{Name: name, Content: content})
+		fronted = fronted || content != aDirectory && isFrontPage(path.Base(name))
+	}
+	return children, fronted, nil
+}
+
+func (v *view) rescanNames(directory edition.Path, open *item, names []string) error {
+	var fault error // a page without the name would say that there is no such file
+	f := newFindings()
+	err := v.entries(v.tree, open, names, func(e entry) {
+		if e.name = directory.Name + e.name; e.isDir() {
+			e.name += "/"
+		}
+		f.add(v.tree, e)
+		if mayPass(e.err) && !errors.Is(e.err, errChanged) && !v.hasAnyAt(v.holder.Edition(), strings.TrimSuffix(e.name, "/")) {
+			fault = e.err
+		}
+	})
+	var sightings []sighting
+	for name, found := range f.found {
+		sightings = append(sightings, sighting{v.asKnown(&v.holder, edition.Found{Name: name, Content: found.content()}), found.place})
+	}
+	for name, content := range v.holder.Edition().Children(directory) {
+		bare := strings.TrimSuffix(name, "/")
+		place := cmp.Or(f.links[bare], path.Join(slashed(open.place), path.Base(bare)))
+		if f.found[name] != nil || f.unread[bare] != nil {
+			continue
+		} else if content == aDirectory {
+			sightings = append(sightings, v.gone(bare, place)...)
+		} else {
+			sightings = append(sightings, sighting{edition.Found{Name: name}, place})
+		}
+	}
+	if err = cmp.Or(err, fault); err == nil {
+		v.note(sightings...)
+	}
+	return err
+}
