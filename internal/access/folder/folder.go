@@ -70,8 +70,8 @@ type Handler struct {
 	bodies    turns[string, madeBody]
 	tooCostly sync.Map // by a text's sum, when it could not be made a page
 
-	record   Record        // for Strangers
-	hashWait time.Duration // for tests
+	came     func(*item) bool // for Strangers
+	hashWait time.Duration    // for tests
 }
 
 func (h *Handler) patience() time.Duration { return cmp.Or(h.hashWait, hashWait) }

@@ -12,12 +12,7 @@ import (
 // published returns the facts of an open file, and ErrHeldBack if visitors may not have it.
 func (h *Handler) published(file *item) (facts, error) {
 	known := h.memory.get(file.place)
-	if known.Stamp != file.stamp && h.record != nil {
-		known = facts{Stamp: file.stamp, Sum: h.record.SumAt(slashed(file.place), file.stamp)}
-		if known.hashed() && file.stamp.Unsettled() == 0 {
-			h.memory.put(file.place, known)
-		}
-	} else if known.Stamp != file.stamp {
+	if known.Stamp != file.stamp {
 		err := h.judging.alone(file.errand, file.place, func() (err error) {
 			if known = h.memory.get(file.place); known.Stamp != file.stamp {
 				known, err = h.judge(file)
@@ -94,16 +89,10 @@ func (h *Handler) release(file *item, known *facts) error {
 	} else if err != nil {
 		return err
 	}
-	if h.record != nil {
-		return ErrNotCopied
-	}
 	return ErrHeldBack
 }
 
 func (h *Handler) allows(place string, known facts, is func(filelist.Sum) bool) bool {
-	if h.record != nil {
-		return h.record.Has(slashed(place), known.Stamp.Size, is)
-	}
 	return known.Traces == metadata.Traces{} || h.Allowed != nil && h.Allowed(slashed(place), known.Stamp.Size, is)
 }
 

@@ -3,6 +3,7 @@ package folder
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
@@ -31,17 +32,25 @@ func (h *Handler) Survey(wanted func(place string) bool) (Survey, error) {
 	return h.survey(func(e entry) bool { return wanted != nil && wanted(slashed(e.place)) })
 }
 
-// A Record knows which files of a copy came from the site. Its places have slashes, and a folder's ends in one.
-type Record interface {
-	// Has is like Handler.Allowed.
-	Has(place string, size int64, is func(filelist.Sum) bool) bool
-	// SumAt returns a file's sum if it has not changed since it came, or else zero.
-	SumAt(place string, stamp disk.Stamp) filelist.Sum
-}
-
-// Strangers returns what a follower's copy would publish that is not as it came from the site.
-func Strangers(path string, oneFile bool, record Record) ([]string, error) {
-	found, err := (&Handler{Path: path, OneFile: oneFile, record: record}).Survey(nil)
+// Strangers returns what a follower's copy would publish that is not as it came from the site. The copy has recorded what it held.
+func Strangers(path string, oneFile bool, copied Copy, held []filelist.Entry) ([]string, error) {
+	sums := map[string]filelist.Sum{}
+	for _, e := range held {
+		sums[strings.TrimSuffix(e.Name, "/")] = e.Sum
+	}
+	found, err := (&Handler{Path: path, OneFile: oneFile, came: func(found *item) bool {
+		sum, recorded := sums[slashed(found.place)]
+		if !recorded || found.isDir() {
+			return recorded && sum == filelist.Sum{}
+		}
+		file, err := copied.Open(slashed(found.place), sum) // which may be another with that content
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		stamp, err := disk.StampOf(file)
+		return err == nil && stamp == found.stamp
+	}}).Survey(nil)
 	return slices.Concat(found.LeftOut[ErrNotCopied], found.LeftOut[ErrUnreadable]), err
 }
 

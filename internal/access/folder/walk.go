@@ -51,9 +51,6 @@ func (h *Handler) entries(t *tree, directory *item, names []string, yield func(e
 				h.examine(&e, func() (*item, error) { return t.open(e.place, name) })
 			}
 		}
-		if e.err == nil && e.isDir() && h.record != nil && !h.record.Has(slashed(e.place)+"/", 0, func(filelist.Sum) bool { return true }) {
-			e.err = ErrNotCopied
-		}
 		yield(e)
 	}
 	return nil
@@ -65,7 +62,10 @@ func (h *Handler) examine(e *entry, open func() (*item, error)) {
 		return
 	}
 	defer found.Close()
-	if e.place, e.Stamp = found.place, found.stamp; !e.isDir() {
+	switch e.place, e.Stamp = found.place, found.stamp; {
+	case h.came != nil && !h.came(found):
+		e.err = ErrNotCopied
+	case h.came == nil && !e.isDir():
 		e.facts, e.err = h.published(found)
 	}
 }

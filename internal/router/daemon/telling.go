@@ -39,10 +39,11 @@ func (d *Daemon) survey(s *service) func(context.Context) control.Telling {
 	v, allowed := &s.surveyor, d.allowed.Load()
 	v.Lock()
 	defer v.Unlock()
-	if began := time.Now(); s.Folder != "" && v.done == nil && (began.After(v.rested) || allowed != v.allowed) {
+	if began := time.Now(); s.Folder != "" && s.files.Copy == nil && v.done == nil && (began.After(v.rested) || allowed != v.allowed) {
 		v.done, v.allowed, v.waitEnds = make(chan struct{}), allowed, began.Add(surveyWait)
 		go func() {
-			survey, _ := s.files.Survey(nil) // the service's check tells what is wrong
+			_ = s.files.Glance(s.published) // the service's check tells what is wrong
+			survey, _ := s.files.Survey(nil)
 			heldBack, inherited := survey.Unagreed(allowed.In(s.Folder))
 			v.Lock()
 			defer v.Unlock()
