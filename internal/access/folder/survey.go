@@ -2,9 +2,12 @@ package folder
 
 import (
 	"errors"
+	"slices"
+	"strings"
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/disk"
 )
 
 // A Survey is what visitors would get, judged by the rules that answer them.
@@ -29,6 +32,28 @@ func (h *Handler) Survey(wanted func(place string) bool) (Survey, error) {
 	return h.survey(func(e entry) bool { return wanted != nil && wanted(slashed(e.place)) })
 }
 
+// Strangers returns what a follower's copy would publish that is not as it came from the site. The copy has recorded what it held.
+func Strangers(path string, oneFile bool, copied Copy, held []filelist.Entry) ([]string, error) {
+	sums := map[string]filelist.Sum{}
+	for _, e := range held {
+		sums[strings.TrimSuffix(e.Name, "/")] = e.Sum
+	}
+	found, err := (&Handler{Path: path, OneFile: oneFile, came: func(found *item) bool {
+		sum, recorded := sums[slashed(found.place)]
+		if !recorded || found.isDir() {
+			return recorded && sum == filelist.Sum{}
+		}
+		file, err := copied.Open(slashed(found.place), sum) // which may be another with that content
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		stamp, err := disk.StampOf(file)
+		return err == nil && stamp == found.stamp
+	}}).Survey(nil)
+	return slices.Concat(found.LeftOut[ErrNotCopied], found.LeftOut[ErrUnreadable]), err
+}
+
 // SurveyOf is Survey for one place in the folder, in which it hashes all telling files.
 func (h *Handler) SurveyOf(place string) (Survey, error) {
 	return h.surveyIn(place, func(entry) bool { return true })
@@ -37,12 +62,13 @@ func (h *Handler) SurveyOf(place string) (Survey, error) {
 func (h *Handler) survey(wanted func(entry) bool) (Survey, error) { return h.surveyIn(".", wanted) }
 
 func (h *Handler) surveyIn(place string, wanted func(entry) bool) (Survey, error) {
-	return goThrough(h, nil, func(t *tree) (Survey, error) { return h.surveyTree(t, place, wanted) })
+	return goThrough(h, func(t *tree) (Survey, error) { return h.surveyTree(t, place, wanted) })
 }
 
 func (h *Handler) surveyTree(t *tree, place string, wanted func(entry) bool) (Survey, error) {
 	s := Survey{LeftOut: map[LeftOutError][]string{}}
-	lost, err := walk{
+	t.shunned = h.stalls()
+	err := walk{
 		Handler: h, tree: t, only: place,
 		enter: func(path string, directory *item, names []string) {
 			if !hasFrontPage(directory, names) {
@@ -61,13 +87,7 @@ func (h *Handler) surveyTree(t *tree, place string, wanted func(entry) bool) (Su
 			}
 			s.count(e)
 		},
-	}.takeStock()
-	if h.keepsStock() {
-		_ = h.saveStock() // the next walk tries again
-	}
-	if len(lost) > 0 {
-		return s, lost[0]
-	}
+	}.run()
 	return s, err
 }
 
