@@ -6,17 +6,13 @@ import (
 
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/metadata"
+	"lanternwick.org/wick/internal/disk"
 )
 
 // published returns the facts of an open file, and ErrHeldBack if visitors may not have it.
 func (h *Handler) published(file *item) (facts, error) {
 	known := h.memory.get(file.place)
-	if known.Stamp != file.stamp && h.Copy != nil {
-		known = facts{Stamp: file.stamp, Sum: h.Copy.SumAt(slashed(file.place), file.stamp)}
-		if known.hashed() && file.stamp.Unsettled() == 0 {
-			h.memory.put(file.place, known)
-		}
-	} else if known.Stamp != file.stamp {
+	if known.Stamp != file.stamp {
 		err := h.judging.alone(file.errand, file.place, func() (err error) {
 			if known = h.memory.get(file.place); known.Stamp != file.stamp {
 				known, err = h.judge(file)
@@ -93,16 +89,10 @@ func (h *Handler) release(file *item, known *facts) error {
 	} else if err != nil {
 		return err
 	}
-	if h.Copy != nil {
-		return ErrNotCopied
-	}
 	return ErrHeldBack
 }
 
 func (h *Handler) allows(place string, known facts, is func(filelist.Sum) bool) bool {
-	if h.Copy != nil {
-		return h.Copy.Has(slashed(place), known.Stamp.Size, is)
-	}
 	return known.Traces == metadata.Traces{} || h.Allowed != nil && h.Allowed(slashed(place), known.Stamp.Size, is)
 }
 
@@ -119,7 +109,9 @@ func (h *Handler) hash(file *item, known facts) (facts, error) {
 	} else if d.size != known.Stamp.Size {
 		return known, errChanged
 	}
-	if known.Sum = d.sum; settled {
+	// After a change meanwhile, the hash may be of other bytes than were searched.
+	now, _ := disk.StampOf(file.File)
+	if known.Sum = d.sum; settled && now == known.Stamp {
 		h.memory.put(file.place, known)
 	}
 	return known, nil
