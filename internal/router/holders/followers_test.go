@@ -1,16 +1,11 @@
 package holders
 
 import (
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/member/home"
 )
 
 func TestAReturningFollowerTakesFromOneThatLacksALargeFile(t *testing.T) {

@@ -2,22 +2,18 @@ package holders
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/mirror"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -67,7 +63,6 @@ func TestFollowersAgreeWheneverTheFirstHolderFails(t *testing.T) {
 		})
 	}
 }
-
 
 func TestAReturningFollowerDoesNotTrustOneLook(t *testing.T) {
 	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
@@ -288,4 +283,3 @@ func TestFollowingResumesWhenASplitHeals(t *testing.T) {
 		})
 	}
 }
-

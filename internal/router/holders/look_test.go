@@ -2,7 +2,6 @@ package holders
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 )
 

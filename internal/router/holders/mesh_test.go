@@ -65,7 +65,7 @@ type holder struct {
 	stop   func()
 	alive  context.Context
 
-	offline bool // it starts with no friend up
+	offline   bool                   // it starts with no friend up
 	noFiles   atomic.Bool            // it answers no request for files
 	readOnly  atomic.Bool            // its state cannot be written
 	forgetful atomic.Bool            // nor can its edition

@@ -1,17 +1,13 @@
 package holders
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -93,7 +89,6 @@ func TestAnOldDiskIsNoticedHoweverFarItHasCountedSince(t *testing.T) {
 	})
 }
 
-
 func TestAnOldDiskSetsNoMirrorBackHoweverManyChangesItHasStamped(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, copied := newFirst(t), t.TempDir()
@@ -117,7 +112,6 @@ func TestAnOldDiskSetsNoMirrorBackHoweverManyChangesItHasStamped(t *testing.T) {
 		}
 	})
 }
-
 
 func TestAnOldDirectoryBesideThePresentFolderSetsNothingBack(t *testing.T) {
 	play(t, func(t *testing.T) {

@@ -1,17 +1,15 @@
 package holders
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
-
 
 // unplug takes a holder's folder away, and stops the other.
 func (h *holder) unplug(other *holder) {
@@ -98,7 +96,6 @@ func TestRetirementsShutOutNoFollowerThatHasCaughtUp(t *testing.T) {
 	})
 }
 
-
 func TestAFollowerThatIsShutOutLetsNoOtherIn(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
@@ -116,11 +113,6 @@ func TestAFollowerThatIsShutOutLetsNoOtherIn(t *testing.T) {
 		fourth.servesOnly("later")
 	})
 }
-
-
-
-
-
 
 func TestTheSignpostHoldsForAFurtherFolderAfterARetirement(t *testing.T) {
 	play(t, func(t *testing.T) {

@@ -188,7 +188,7 @@ func (s *Site) post(p *period) {
 			b = notice.Block(s.Network)
 			b.StayDark = of.StayDark
 			version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
-			if b.Key = listKey(v.SignpostKey, version, v.Edition().ListHash()); list != (edition.Sum{}) {             
+			if b.Key = listKey(v.SignpostKey, version, v.Edition().ListHash()); list != (edition.Sum{}) {
 				b.Key = listKey(s.Seal, version, list)
 			}
 			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)

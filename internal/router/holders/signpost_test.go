@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,10 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -526,9 +524,6 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 		}
 	})
 }
-
-
-
 
 func TestChangesPassAlongAChainOfFollowers(t *testing.T) {
 	play(t, func(t *testing.T) {

@@ -1,12 +1,9 @@
 package holders
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
 func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {

@@ -2,6 +2,7 @@ package holders
 
 import (
 	"context"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
