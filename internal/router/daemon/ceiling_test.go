@@ -33,8 +33,8 @@ func TestAFollowerClosesTheListAndTheBareNameWithoutTheDisk(t *testing.T) {
 	}
 	eventually(t, "the follower has the block", func() bool { return open(follower.enforced(), true) })
 	eventually(t, "the follower has the folder", func() bool {
-		sites := siteRouter{follower.Daemon}.Sites(invitation.Block)
-		return len(sites) > 0 && sites[0].Ready()
+		follows := follower.status().Follows
+		return len(follows) > 0 && follows[0].InStep
 	})
 
 	release := follower.hangDisk()
