@@ -97,7 +97,7 @@ func (s *Site) scan(ctx context.Context) (whole bool) {
 	offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
 	scans := make(chan bool, len(offered))
 	for _, f := range offered {
-		go func() { scans <- all[f.Files] != nil && all[f.Files].Scan(ctx) == nil }()
+		go func() { scans <- all[f.Files] != nil && all[f.Files].Scan(ctx) == nil && !isAway(all[f.Files]) }()
 	}
 	for _, f := range offered {
 		if !<-scans || !s.view().hasScanned(IDOf(f)) {

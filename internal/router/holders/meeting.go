@@ -179,7 +179,9 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 			if sent = sent.With(theirs.Seen...); !sent.Covers(ours.Seen...) && (!v.Foreign || m.withFirst) {
 				next.Differs, next.difference, sent = true, v.Edition().Since(sent), sent.With(ours.Seen...)
 			}
-			if links.isFor(theirs.Links) && (links.Digest != shared || due && theirs.Untaken) {
+			if !links.isFor(theirs.Links) {
+				shared = home.Key{}
+			} else if links.Digest != shared || due && theirs.Untaken {
 				next.Shared, shared, ours.Links = &links.Shared, links.Digest, links.serial
 			}
 		}

@@ -205,15 +205,7 @@ func (v *view) leads() bool {
 // standsIn reports whether a follower may serve.
 func (s *Site) standsIn(v *view) bool {
 	p := s.present()
-	if p == nil || !v.Serving() || !p.hasSearched() {
-		return false
-	}
-	for _, m := range p.met() {
-		if v.untaken != nil && m.heard().Serving && m.fresh() { // that one has the present links
-			return false
-		}
-	}
-	return true
+	return p != nil && v.Serving() && p.hasSearched()
 }
 
 func folderAt(port home.Port) edition.Folder { return edition.FolderAt(port.Port, port.Host) }

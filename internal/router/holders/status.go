@@ -136,7 +136,7 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 	switch {
 	case f.Step == control.Away && v.Upgraded:
 		f.OutOfDate, f.Problem = !v.Serving(), "it has met no other holder since its upgrade, and they must be upgraded too"
-	case f.Step == control.Away && !v.Serving():
+	case s.Withholds():
 		f.OutOfDate, f.Problem = true, "the site has changed since it was copied, or may have, so readers wait for a holder with the later files"
 	case problem != nil:
 		f.Problem = problem.Error()
@@ -148,10 +148,10 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 		kept, _ := read.Val.(control.Following)
 		f.SetAside, f.Bins = slices.Clone(kept.SetAside), slices.Clone(kept.Bins)
 	case <-time.After(diskWait):
-		if f.Step == control.InStep {
-			f.Step = control.Behind
-		}
 		f.Problem = cmp.Or(f.Problem, fmt.Sprintf("the disk of the copy has not answered within %v", diskWait))
+	}
+	if f.Step == control.InStep && f.Problem != "" {
+		f.Step = control.Behind
 	}
 	f.InStep = f.Step == control.InStep
 	return f
@@ -196,7 +196,7 @@ func (s *Site) Withholds() bool {
 	if v == nil || s.first() {
 		return v != nil && !v.leads()
 	}
-	return p != nil && p.hasSearched() && p.first() == nil && !v.Serving()
+	return p != nil && p.hasSearched() && p.hasMerged() && !v.Serving()
 }
 
 // keptAside tells of the files that the copies keep besides the site's.
