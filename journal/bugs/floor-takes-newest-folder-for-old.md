@@ -12,4 +12,4 @@ After only its router's directory was put back, a first holder could call its ne
 
 **Cost.** While a follower stays away, `status` goes on saying that the files are older, and `wick confirm` ends that.
 
-**Test.** `holders.TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked`, and the finder's script, which passed once with its trigger and once without.
+**Test.** `holders.TestAnOldDirectoryBesideNewerFilesServesThoseAndAsksAboutTheRest`, and the finder's script, which passed once with its trigger and once without.

@@ -32,13 +32,12 @@ type replica struct {
 // reached is how far a copy has come towards an edition.
 type reached struct {
 	mirror.Status
-	goal    edition.Vector
-	pending int // files that have no hash yet
-	report  mirror.Report
-	copied  bool // it has had some version of every file that its disk can take
+	goal   edition.Vector
+	report mirror.Report
+	copied bool // it has had some version of every file that its disk can take
 }
 
-func (r *reached) whole() bool { return r.Read && r.Lacking == 0 && r.pending == 0 && r.Err == nil }
+func (r *reached) whole() bool { return r.Read && r.Lacking == 0 && r.Err == nil }
 
 // Offer tells a follower which folders there are. It waits for nothing, and does not call the Router.
 func (s *Site) Offer(f *home.Following) {
@@ -79,8 +78,8 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 		c.Sources(s.Sources(c.id.Port))
 		if v.hasScanned(c.id) {
 			c.Follow(v.Edition(), folderAt(c.id.Port))
-			now := &reached{c.Status(), v.vector(), c.Progress().Pending, c.Report(), last.copied}
-			now.copied = now.copied || now.Read && now.pending == 0 && now.Lacking-now.Unfit <= v.changing()
+			now := &reached{c.Status(), v.vector(), c.Report(), last.copied}
+			now.copied = now.copied || now.Read && now.Lacking-now.Unfit <= v.changing()
 			if c.reached.Store(now); now.whole() != last.whole() || now.report != last.report || !slices.Equal(now.goal, last.goal) {
 				s.Notify()
 			}

@@ -149,7 +149,7 @@ func TestInStepIsNeverSaidOfAFollowerThatMayHaveAChangeWhichWasUndone(t *testing
 	})
 }
 
-func TestAFollowerThatCannotStoreLinksServesOnlyIfNobodyElseDoes(t *testing.T) {
+func TestAFollowerThatCannotStoreLinksStillFollowsTheFiles(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -166,14 +166,14 @@ func TestAFollowerThatCannotStoreLinksServesOnlyIfNobodyElseDoes(t *testing.T) {
 		}
 
 		must(0, os.Rename(first.folder, first.folder+"-away"))
-		second.waits()
-		second.confirm()
 		for range 4 {
-			second.serves("one")
+			second.serves("later")
 		}
 		must(0, os.Rename(first.folder+"-away", first.folder))
 		second.readOnly.Store(false)
-		second.serves("later")
+		if second.serves("later"); len(second.block().Links.Readers) != 1 || !first.inStep() {
+			t.Error("it does not take the links once it can")
+		}
 	})
 }
 

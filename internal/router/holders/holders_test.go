@@ -207,7 +207,7 @@ func TestAFollowerThatWasKilledWhileItCopiedPassesOnWhatItHas(t *testing.T) {
 		// A file that its member has removed was not dropped by the site.
 		second.stop()
 		must(0, os.Remove(filepath.Join(second.folder, "a.txt")))
-		second.start().lacks("a.txt")
+		second.start().servesOnly("later")
 		if _, _ = second.mirror(copied); string(must(os.ReadFile(filepath.Join(copied, "a.txt")))) != "later" {
 			t.Error("the mirror has lost it")
 		}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
@@ -132,8 +134,7 @@ func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
 		second.serves("later")
 		second.stop()
 		first.stop()
-		first.stored = old
-		first.start()
+		first.putBack(old).start()
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start()
@@ -151,11 +152,13 @@ func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
 		first.stop()
 		time.Sleep(time.Minute)
 		first.put("later")
-		first.stuck.Store(new("a.txt"))
+		lock := flock.New(filepath.Join(second.folder, filelist.MirrorFolder, "lock")) // so that it copies nothing
+		must(0, lock.Lock())
+		defer lock.Close()
 		first.start()
 		time.Sleep(15 * time.Second)
-		if code := second.get("/a.txt").Code; code == http.StatusServiceUnavailable {
-			t.Errorf("a visitor whom it has already taken gets %d", code)
+		if reply := second.get("/a.txt"); reply.Body.String() != "later" || second.read("a.txt") != "one" {
+			t.Errorf("a visitor gets %d %q, and the copy has %q", reply.Code, reply.Body, second.read("a.txt"))
 		}
 	})
 }

@@ -33,6 +33,7 @@ type meeting struct {
 	under     claim.Claim
 	visiting  bool // this holder has begun it
 	withFirst bool
+	foreign   bool // what the follower has may be another router's, or of a folder that is no longer published
 
 	told    atomic.Pointer[position] // nil until the other holder's first message has been taken in
 	heardAt atomic.Pointer[time.Time]
@@ -254,9 +255,9 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	}
 	var merged, vouched bool
 	if s.first() {
-		known := s.followers(s.view())
+		known := slices.Contains(s.followers(s.view()), m.key)
 		s.change(func(v *view) {
-			merged, err = v.hearFollower(m.key, slices.Contains(known, m.key), theirs, got.difference)
+			merged, err = v.hearFollower(m, known, theirs, got.difference)
 		})
 		if s.recall(theirs.Forgotten, m); got.Differs {
 			s.rescans.Add(1)
@@ -278,8 +279,10 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 }
 
 // hearFollower reports whether a first holder now has all that a follower has.
-func (v *view) hearFollower(key home.Key, known bool, theirs *position, d edition.Difference) (merged bool, err error) {
-	if theirs.Foreign && len(d.Seen) > 0 {
+func (v *view) hearFollower(m *meeting, known bool, theirs *position, d edition.Difference) (merged bool, err error) {
+	key := m.key
+	m.foreign = m.foreign && !m.merged.Load() || theirs.Foreign || slices.ContainsFunc(theirs.Scanned, v.hasReplaced)
+	if m.foreign && len(d.Seen) > 0 {
 		err = v.Join(d)
 	} else {
 		err = v.Merge(d)

@@ -191,7 +191,7 @@ func TestPublishingAgainLeavesFilesSetBack(t *testing.T) {
 			first.start()
 			second.start()
 			time.Sleep(time.Minute)
-			if second.read(laterFiles[0]) == "" || !first.isSetBack() || first.shows("a.txt") != first.read("a.txt") || !samePath && second.shows(laterFiles[0]) != "" {
+			if second.read(laterFiles[0]) == "" || !first.isSetBack() || first.shows("a.txt") != first.read("a.txt") || second.shows(laterFiles[0]) != "" {
 				t.Fatalf("the follower has %v, and is %+v", siteIn(second.folder), second.describe())
 			}
 			first.put("anew")

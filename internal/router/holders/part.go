@@ -28,15 +28,22 @@ func (p *Part) Holder() *edition.Holder {
 	return p.Site.Holder()
 }
 
-// Change has a folder that the member has published anew believed, whatever was on its port before.
+// hasReplaced reports whether a first holder has last published another folder on the same port.
+func (n *Notes) hasReplaced(id FolderID) bool {
+	return slices.ContainsFunc(n.Published, func(last FolderID) bool { return last.Port == id.Port && last != id })
+}
+
+// Change has a folder that the member has published anew believed. Files that only other holders have of the
+// last one on its port are put in doubt, since that may have been withdrawn.
 func (p *Part) Change(change func(*edition.Holder)) {
 	p.change(func(v *view) {
 		if p.published.Err() != nil {
 			return
 		}
 		if !slices.Contains(v.Published, p.id) {
-			if slices.ContainsFunc(v.Published, func(id FolderID) bool { return id.Port == p.id.Port }) {
+			if v.hasReplaced(p.id) {
 				folder.Forget(&v.Holder, folderAt(p.id.Port))
+				_ = v.Join(edition.Difference{}) // an empty one cannot fail
 			}
 			v.Published = withFolder(v.Published, p.id)
 		}

@@ -39,7 +39,7 @@ func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) 
 			second.stop()
 			first.stop()
 			first.start()
-			if time.Sleep(20 * time.Second); !first.confirm() {
+			if time.Sleep(20 * time.Second); !first.confirm() && !edited {
 				t.Fatal("it is not set back")
 			}
 			second.isShutOutByAChange(first)
@@ -140,7 +140,9 @@ func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
 			first, second := oldDiskWithAnEdit(t, posted, mirror)
 			first.stop()
 			time.Sleep(time.Minute)
-			second.mirrorGets(mirror, "the latest", true)
+			if result, err := second.mirror(mirror); siteIn(mirror)["a.txt"] != "the latest" || second.takesVisitors() && !result.Ahead {
+				t.Errorf("the mirror has %v, and says %+v, %v", siteIn(mirror), result, err)
+			}
 		})
 	}
 }

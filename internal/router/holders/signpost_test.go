@@ -26,6 +26,11 @@ func TestAFollowerThatReturnsAloneServesNoOldFile(t *testing.T) {
 		third.serves("later")
 		second.stop()
 		third.stop()
+		third.start().waits() // the first holder would not tell it of the next change
+		first.start()
+		third.serves("later")
+		first.stop()
+		third.stop()
 		third.start().serves("later")
 	})
 }
@@ -349,7 +354,7 @@ func TestAFollowerThatCannotStoreItsEditionIsToldByTheMesh(t *testing.T) {
 	})
 }
 
-func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testing.T) {
+func TestAnOldDirectoryBesideNewerFilesServesThoseAndAsksAboutTheRest(t *testing.T) {
 	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
@@ -363,9 +368,10 @@ func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testin
 		first.stored = old
 		first.start()
 		time.Sleep(longestLag)
-		if second.start().serves("the last"); first.isSetBack() {
-			t.Error("it is set back")
+		if second.start().servesOnly("the last"); first.shows("a.txt") != "the last" || !first.isSetBack() || !first.confirm() {
+			t.Error("it does not serve the page, and ask its member about the rest")
 		}
+		second.serves("the last")
 		first.stop()
 		time.Sleep(longestLag)
 		second.serves("the last")
@@ -564,7 +570,10 @@ func TestAStartOutsideTheMeshMakesNoNewerFolderLookOld(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		first.m.posts, first.offline = posts, false
-		first.start().serves("the newest")
+		first.start()
+		if time.Sleep(time.Minute); first.shows("a.txt") != "the newest" {
+			t.Error("it does not serve the page")
+		}
 	})
 }
 
@@ -578,7 +587,7 @@ func TestAFollowerWithOnlyTheLatestEditionGetsFilesFromOneThatHasThem(t *testing
 		second.silent.Store(true)
 		first.write("b.txt", "the last")
 		third.start()
-		time.Sleep(5 * time.Second)
+		time.Sleep(time.Minute)
 		second.silent.Store(false)
 		first.stop()
 		if time.Sleep(time.Minute); third.shows("a.txt") != "later" || second.shows("a.txt") != "later" || second.shows("b.txt") != "the last" {
