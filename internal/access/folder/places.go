@@ -275,6 +275,15 @@ func (h *Handler) noteAway(loss *LossError) {
 	})
 }
 
+// ExpectRestore says that the site's files are about to be copied back, so that a new directory is no rebuild however soon it has come.
+func (h *Handler) ExpectRestore() {
+	h.watch.Lock()
+	defer h.watch.Unlock()
+	for _, seen := range h.watch.places {
+		seen.watched = false
+	}
+}
+
 // isFilling is told how much a replaced place has of the site's files, by a scan that began at some time.
 func (h *Handler) isFilling(place string, filled int64, began time.Time) bool {
 	h.watch.Lock()
@@ -284,4 +293,14 @@ func (h *Handler) isFilling(place string, filled int64, began time.Time) bool {
 		seen.cause, seen.filled, seen.grewAt = Unfilled, filled, time.Now()
 	}
 	return began.Sub(seen.grewAt) < briefAbsence
+}
+
+// Mounts returns the mount points in the folder, each with a final slash. It does not use the disk.
+func (h *Handler) Mounts() (names []string) {
+	for _, place := range sortedKeys(h.recorded(h.site().Holder()).places) {
+		if place != "." {
+			names = append(names, prefixOf(place))
+		}
+	}
+	return names
 }

@@ -102,7 +102,8 @@ func (v *view) note(sightings ...sighting) {
 			continue
 		}
 		trust, entries := v.trustAt(s.place), v.holder.Edition().At(v.pathOf(s.Name))
-		isNew := len(entries) == 0 || trust == unwatched && !entries.LeftBehind(s.Content)
+		// In a place that is filling, a new content may be half of a file that a follower has whole.
+		isNew := len(entries) == 0 || !entries.LeftBehind(s.Content) && (trust == unwatched || v.watchers.Load() == 0)
 		if (trust == unwatched || trust == replaced) && !isNew && !v.waited {
 			v.waited = true
 			v.nextScan(func(*scan) {}).awaitFor(v.ctx, v.errand, scanWait)

@@ -3,11 +3,11 @@ package folder
 import (
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/harness/foreigndisk"
 	"lanternwick.org/wick/internal/harness/isolate"
@@ -44,7 +45,7 @@ func TestAFolderWhoseDiskIsNotMountedIsMissing(t *testing.T) {
 			}
 			mount := func() { must(t, syscall.Mount(source, point, "", syscall.MS_BIND, "")) }
 			mount()
-			h := stocked(t, site)
+			h := published(t, site)
 			must(t, syscall.Unmount(point, 0))
 			for _, h := range []*Handler{h, restarted(h)} {
 				if err := h.Check(); (err != nil) != c.whole {
@@ -90,7 +91,7 @@ func TestWhatCanNoLongerBeReadIsNotTakenForDeleted(t *testing.T) {
 	if !heedsPermissions(t) {
 		return
 	}
-	h := stocked(t, t.TempDir())
+	h := published(t, t.TempDir())
 	must(t, os.WriteFile(filepath.Join(h.Path, "private.txt"), nil, 0))
 	expectLoss(t, h, "")
 	for closed, file := range map[string]string{"scans": "/scans/c.txt", "b.txt": "/b.txt"} {
@@ -110,19 +111,19 @@ func TestAFrontPageThatCanNoLongerBeReadIsNotDenied(t *testing.T) {
 	}
 	top := t.TempDir()
 	fill(t, top, "index.html", "scans/Index.md")
-	h := stocked(t, top)
+	h := published(t, top)
 	must(t, errors.Join(os.Chmod(filepath.Join(top, "index.html"), 0), os.Chmod(filepath.Join(top, "scans/Index.md"), 0)))
 	expectStatus(t, h, map[string]int{"/": 503, "/scans/": 503, "/a.txt": 200})
 }
 
-// withDisk returns a stocked folder with a disk at a place, which has one file more.
+// withDisk returns a published folder with a disk at a place, which has one file more.
 func withDisk(t *testing.T, place string) (h *Handler, point string) {
 	top := t.TempDir()
 	point = filepath.Join(top, place)
 	must(t, os.MkdirAll(point, 0o700))
 	must(t, syscall.Mount(t.TempDir(), point, "", syscall.MS_BIND, ""))
 	fill(t, point, "d.txt")
-	return stocked(t, top), point
+	return published(t, top), point
 }
 
 func TestADiskThatTakesItsMountPointAlongIsMissing(t *testing.T) {
@@ -145,7 +146,7 @@ func TestADiskThatTakesItsMountPointAlongIsMissing(t *testing.T) {
 		expectStatus(t, h, map[string]int{place: 503, "/a.txt": 200})
 		expectLoss(t, h, Unmounted)
 	}
-	_, err = h.Confirm()
+	_, err = h.Confirm(t.Context())
 	must(t, err)
 	expectLoss(t, h, "")
 }
@@ -157,12 +158,12 @@ func TestAShareThatHangsOrDiesUnderAFolderLosesNoFile(t *testing.T) {
 	h, point := withDisk(t, "share")
 	die := foreigndisk.Hang(t, point)
 	expectLoss(t, h, Stalled)
-	if loss, _ := errors.AsType[*LossError](firstLoss(h)); loss.Place != "share" {
+	if loss := h.Away()[0]; loss.Place != "share" {
 		t.Errorf("the loss is %v", loss)
 	}
 	must(t, os.Remove(filepath.Join(h.Path, "b.txt")))
-	expectListed(t, h, "a.txt", "scans/", "scans/c.txt", "share/", "share/d.txt")
-	if _, err := h.Confirm(); err == nil {
+	expectEdition(t, h, "a.txt", "scans/", "scans/c.txt", "share/", "share/d.txt")
+	if _, err := h.Confirm(t.Context()); err == nil {
 		t.Error("a folder that hangs is confirmed")
 	}
 
@@ -171,8 +172,8 @@ func TestAShareThatHangsOrDiesUnderAFolderLosesNoFile(t *testing.T) {
 		runtime.Gosched()
 	}
 	expectLoss(t, h, Failing)
-	expectListed(t, h, "a.txt", "scans/", "scans/c.txt", "share/", "share/d.txt")
-	if _, err := h.Confirm(); err == nil {
+	expectEdition(t, h, "a.txt", "scans/", "scans/c.txt", "share/", "share/d.txt")
+	if _, err := h.Confirm(t.Context()); err == nil {
 		t.Error("a folder that cannot be listed is confirmed")
 	}
 	must(t, errors.Join(syscall.Unmount(point, syscall.MNT_DETACH), syscall.Unmount(point, syscall.MNT_DETACH)))
@@ -194,23 +195,23 @@ func TestHoldersLearnWhatIsWithdrawnWhileADiskIsAway(t *testing.T) {
 		must(t, os.WriteFile(filepath.Join(folder, "index.md"), []byte("---\nauthor: Ada Quill\n---\n"), 0o600))
 	}
 	must(t, os.Symlink("drive/d.txt", filepath.Join(h.Path, "today.txt")))
-	whole, err := open().Tag()
-	must(t, err)
+	scanned(t, open())
+	whole := h.Site.Holder().Edition().Vector()
 	must(t, syscall.Unmount(point, 0))
 	fill(t, point, "stray.txt")
-	if tag, err := open().Tag(); tag != whole {
-		t.Errorf("the list has changed: %v", err)
+	if scanned(t, open()); !slices.Equal(whole, h.Site.Holder().Edition().Vector()) {
+		t.Error("the edition has changed")
 	}
 
 	must(t, os.Remove(filepath.Join(h.Path, "b.txt")))
 	fill(t, h.Path, "new.txt")
 	allowed = false
 	for range 2 {
-		expectListed(t, open(), "a.txt", "drive/", "drive/d.txt", "drive/"+withheldFront, withheldFront, "new.txt", "scans/", "scans/c.txt", "today.txt")
+		expectEdition(t, open(), "a.txt", "drive/", "drive/d.txt", "drive/"+filelist.WithheldFront, filelist.WithheldFront, "new.txt", "scans/", "scans/c.txt", "today.txt")
 	}
 	for name, want := range map[string]int{"drive/d.txt": http.StatusFailedDependency, "today.txt": http.StatusFailedDependency, "new.txt": http.StatusOK} {
-		reply := httptest.NewRecorder()
-		if h.ServeHolder(reply, httptest.NewRequest(http.MethodGet, filelist.PartURL(name, 0, 1), nil)); reply.Code != want {
+		c, _ := h.Site.Holder().Answer(h.pathOf(name))
+		if reply := asHolder(h, filelist.ContentURL(entryOf(name, c), 0, 1)); reply.Code != want {
 			t.Errorf("a part of %s has status %d", name, reply.Code)
 		}
 	}
@@ -239,12 +240,12 @@ func TestEveryLostDiskIsNamed(t *testing.T) {
 	expectLoss(t, h, "")
 	must(t, errors.Join(syscall.Unmount(point, 0), syscall.Unmount(other, 0)))
 	expectLoss(t, h, Unmounted)
-	if lost := h.Losses(); len(lost) != 2 || lost[0].Place != "drive" || lost[1].Place != "scans" {
+	if lost := h.Away(); len(lost) != 2 || lost[0].Place != "drive" || lost[1].Place != "scans" {
 		t.Errorf("the losses are %v", lost)
 	}
 }
 
-// A ramfs has no times of birth. The stock is told that each one's top has the same inode, as on many shares.
+// A ramfs has no times of birth. The edition is told that each one's top has the same inode, as on many shares.
 func TestARestoreIsNoticedWithoutTimesOfBirth(t *testing.T) {
 	if !isolate.Test(t) {
 		return
@@ -262,7 +263,7 @@ func TestARestoreIsNoticedWithoutTimesOfBirth(t *testing.T) {
 			top := t.TempDir()
 			must(t, syscall.Mount("ramfs", top, "ramfs", 0, ""))
 			defer syscall.Unmount(top, syscall.MNT_DETACH) //nolint:errcheck // the namespace ends anyway
-			h := stocked(t, top)
+			h := published(t, top)
 			time.Sleep(disk.FineTick)
 			if !c.replaced {
 				must(t, os.Remove(filepath.Join(top, "b.txt")))
@@ -270,20 +271,21 @@ func TestARestoreIsNoticedWithoutTimesOfBirth(t *testing.T) {
 			} else {
 				must(t, syscall.Unmount(top, 0))
 				if c.away > 0 {
-					h.noteAway(".")
-					h.stock.awayFrom["."] = time.Now().Add(-c.away)
-					h.noteAway(".")
+					scanned(t, h)
+					h.watch.of(".").awayFrom = time.Now().Add(-c.away)
+					scanned(t, h)
 				}
 				must(t, syscall.Mount("ramfs", top, "ramfs", 0, ""))
 				fill(t, top, archived[:2]...)
 			}
 			stamp, err := os.Stat(top)
 			must(t, err)
-			was := h.stock.had.Footings["."]
-			was.File = stamp.Sys().(*syscall.Stat_t).Ino //nolint:forcetypeassert // it is Linux
-			h.stock.had = new(*h.stock.had)
-			h.stock.had.Footings = map[string]footing{".": was}
-			if must(t, h.stock.saver.Finish(h.writeStock)); c.away == 0 {
+			h.Site.Change(func(holder *edition.Holder) {
+				was := h.recorded(holder).places["."]
+				was.File = stamp.Sys().(*syscall.Stat_t).Ino //nolint:forcetypeassert // it is Linux
+				RememberPlaces(holder, 0, top, map[string]Place{".": was})
+			})
+			if c.away == 0 {
 				h = restarted(h)
 			}
 			expectLoss(t, h, c.want)
