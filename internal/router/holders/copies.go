@@ -49,12 +49,24 @@ func (s *Site) Offer(f *home.Following) {
 			c.Copy = &mirror.Copy{
 				Folder: f.Place(folder), Site: s.Block.Host(), Delete: true,
 				Guard: func() error { return s.preparePlace(c) }, Notify: func() { raise(c.moved) },
+				Places: func() []string { return s.view().mountsOf(folder.Files) },
 			}
 			c.reached.Store(&reached{})
 		}
 		copies[folder.Files] = c
 	}
 	s.copies.Store(&copies)
+}
+
+func (v *view) mountsOf(port home.Port) (names []string) {
+	for _, m := range v.mounts {
+		for _, name := range m.Names {
+			if m.Port == port {
+				names = append(names, string(name))
+			}
+		}
+	}
+	return names
 }
 
 // Copy returns a follower's copy of a folder, or nil.

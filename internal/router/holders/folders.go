@@ -1,7 +1,9 @@
 package holders
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,7 +11,6 @@ import (
 	"sync"
 
 	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -17,6 +18,7 @@ import (
 type Files interface {
 	Watch(context.Context)
 	Scan(context.Context) error
+	Mounts() []string
 	Away() []*folder.LossError
 	ServeHolder(http.ResponseWriter, *http.Request)
 }
@@ -107,6 +109,20 @@ func (s *Site) scan(ctx context.Context) (whole bool) {
 	return true
 }
 
+func (s *Site) mounts() (all []mounts) {
+	for port, files := range s.Files(s.Block) {
+		m := mounts{Port: port}
+		for _, name := range files.Mounts() {
+			m.Names = append(m.Names, home.Path(name))
+		}
+		if len(m.Names) > 0 {
+			all = append(all, m)
+		}
+	}
+	slices.SortFunc(all, func(a, b mounts) int { return cmp.Compare(folderAt(a.Port), folderAt(b.Port)) })
+	return all
+}
+
 // epoch changes when the holder may have bytes that it has lacked.
 func (s *Site) epoch() string {
 	if !s.first() {
@@ -119,8 +135,7 @@ func (s *Site) epoch() string {
 		}
 	}
 	slices.Sort(away)
-	// Followers are not told the names of the mount points.
-	return fmt.Sprintf("%.8x", claim.Derive(s.Secret, "wick away places 1", fmt.Appendf(nil, "%q", away)))
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%q", away)))
 }
 
 // Confirm records that the member stands by all that a first holder's folder has lost, or has a follower serve what it has.

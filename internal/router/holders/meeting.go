@@ -216,6 +216,7 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.Serving(), Links: v.Links, Mirrors: v.Mirrors, Epoch: s.epoch()}
 	if s.first() {
+		ours.Mounts = s.mounts()
 		if ours.Stored, ours.Trust = s.saved.Load().acks[m.key]; scanned != nil {
 			ours.Check, ours.Whole = scanned.Check, scanned.Whole
 		}
@@ -313,7 +314,7 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 		return theirs.Foreign, nil // which gives other followers nothing
 	}
 	if m.withFirst {
-		v.Scanned, v.Mirrors = theirs.Scanned, theirs.Mirrors
+		v.Scanned, v.Mirrors, v.mounts = theirs.Scanned, theirs.Mirrors, theirs.Mounts
 	} else {
 		v.Scanned = slices.Concat(v.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), func(id FolderID) bool { return slices.Contains(v.Scanned, id) }))
 	}

@@ -526,7 +526,7 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 		first.start()
 		second.start()
 		if time.Sleep(time.Minute); second.takesVisitors() || first.shows("a.txt") != "the newest text" {
-			t.Error("nobody serves")
+			t.Errorf("the follower is %+v, and the first holder gives %q", second.describe(), first.get("/a.txt").Body)
 		}
 	})
 }
@@ -591,7 +591,7 @@ func TestAFollowerWithOnlyTheLatestEditionGetsFilesFromOneThatHasThem(t *testing
 		second.silent.Store(false)
 		first.stop()
 		if time.Sleep(time.Minute); third.shows("a.txt") != "later" || second.shows("a.txt") != "later" || second.shows("b.txt") != "the last" {
-			t.Errorf("the follower with the file is %+v, and the other %+v", second.describe(), third.describe())
+			t.Errorf("the follower with the file has %v, and the other %v", siteIn(second.folder), siteIn(third.folder))
 		}
 	})
 }

@@ -138,6 +138,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 		v.LoseTouch()
 		v.replaced = nil
 	})
+	s.seeNow(ctx)
 	p := &period{Context: ctx, inTouch: inTouch, name: rand.Uint64(), began: time.Now(), picks: map[home.Key]byte{}}
 	s.period.Store(p)
 	s.Notify()

@@ -121,10 +121,15 @@ func (h *holder) confirm() (changed bool) {
 	return h.Confirm(mainPort) || changed
 }
 
-// takesVisitors reports whether a reader's hello would be answered here.
+// takesVisitors reports whether a reader's hello would be answered here. The first may only have a new signpost read.
 func (h *holder) takesVisitors() bool {
 	b := h.block()
-	return b != nil && b.Standing == home.Held && h.Serves(b, mainPort, h.Version) && h.files.Check() == nil
+	if b == nil || b.Standing != home.Held {
+		return false
+	}
+	h.Serves(b, mainPort, h.Version)
+	synctest.Wait()
+	return h.Serves(b, mainPort, h.Version) && h.files.Check() == nil
 }
 
 // get asks as a visitor whom the holder has taken.

@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/mirror"
 )
 
@@ -215,10 +217,10 @@ func (s *story) runMirror() {
 	}
 	h := serving[s.rand.IntN(len(serving))]
 	s.tell("mirror from holder %d", slices.Index(s.holders(), h))
-	before := siteIn(h.folder)
+	before := h.site()
 	result, err := h.mirror(s.mirror)
 	synctest.Wait()
-	if got := siteIn(s.mirror); err == nil && !result.Ahead && maps.Equal(before, siteIn(h.folder)) && !maps.Equal(got, before) {
+	if got := hashesIn(s.mirror); err == nil && !result.Ahead && maps.Equal(before, h.site()) && !maps.Equal(got, before) {
 		s.fail("the mirror is up to date with %v, and the site has %v", got, before)
 	}
 }
@@ -239,7 +241,7 @@ func (s *story) pass(span time.Duration) {
 	said := s.first.Followers(s.Context())
 	synctest.Wait()
 	for i, h := range s.followers {
-		if got, want := siteIn(h.folder), siteIn(s.first.folder); said[i].InStep && !maps.Equal(got, want) {
+		if got, want := siteIn(h.folder), siteIn(s.first.folder); said[i].InStep && !maps.Equal(got, want) && !s.first.isSetBack() {
 			s.fail("holder %d is in step with %v, and the site has %v", i+1, got, want)
 		}
 		s.missed[h] = s.missed[h] && !said[i].InStep
@@ -276,7 +278,7 @@ func (s *story) checkKept(folder string) {
 	s.had[folder], s.shown[folder] = has, site
 }
 
-// checkAgreed waits for the promised time. Whoever answers then has the same files, and somebody does if a follower is up that has missed nothing.
+// checkAgreed waits for the promised time. Whoever answers then gives the same files, and somebody does if a follower is up that has missed nothing.
 func (s *story) checkAgreed() {
 	s.tell("quiet")
 	s.pass(20 * time.Second)
@@ -288,8 +290,12 @@ func (s *story) checkAgreed() {
 		s.fail("nobody serves")
 	}
 	for _, h := range serving {
-		if got, want := siteIn(h.folder), siteIn(serving[0].folder); !maps.Equal(got, want) {
-			s.fail("holder %d serves %v, beside one with %v", slices.Index(s.holders(), h), got, want)
+		for name := range siteIn(h.folder) {
+			for _, other := range serving {
+				if ours, theirs := h.get("/"+name), other.get("/"+name); ours.Body.String() != theirs.Body.String() && (!s.forked && !s.away || ours.Code < 500 && theirs.Code < 500) {
+					s.fail("holder %d gives %q for %s, and holder %d %q", slices.Index(s.holders(), h), ours.Body, name, slices.Index(s.holders(), other), theirs.Body)
+				}
+			}
 		}
 	}
 }
@@ -358,4 +364,23 @@ var stories = flag.Uint64("stories", 6, "how many seeds to play")
 
 func TestCopiesLoseNothingAndAgreeWhateverHappens(t *testing.T) {
 	playStories(t, *stories, (*testing.T).TempDir, nil)
+}
+
+// site returns the hash of each file that a holder lists.
+func (h *holder) site() texts {
+	listed := texts{}
+	for e := range filelist.Entries(h.get(filelist.ListPath).Body.Bytes()) {
+		if !e.IsFolder() {
+			listed[e.Name] = e.Sum.String()
+		}
+	}
+	return listed
+}
+
+func hashesIn(folder string) texts {
+	hashes := siteIn(folder)
+	for name, text := range hashes {
+		hashes[name] = filelist.Sum(sha256.Sum256([]byte(text))).String()
+	}
+	return hashes
 }

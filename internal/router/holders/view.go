@@ -34,6 +34,7 @@ type view struct {
 	signpostOf leader                      // whose that is
 	acks       map[home.Key]edition.Vector // what a first holder's followers have said that they have stored
 	replaced   map[version]time.Time       // when a follower has seen each file replaced
+	mounts     []mounts                    // the first holder's, as a follower has last heard
 	taken      bool                        // a follower has stored links since its start
 	untaken    error                       // why it could not store the last, as on a full disk
 }
@@ -128,7 +129,6 @@ func (s *Site) load() bool {
 	} else if s.first() {
 		return false // it has just been forgotten
 	}
-	s.seeSignpost(s.running, v.Leader)(v)
 	s.now.Store(v)
 	close(s.loaded)
 	return true

@@ -72,6 +72,8 @@ type position struct {
 	Serving bool           `json:"serving,omitempty"`
 	Links   serial         `json:"links,omitzero"`
 	Mirrors mirrors        `json:"mirrors,omitzero"`
+	// Mounts are the mount points in each of a first holder's folders, by which a follower judges how large a loss is.
+	Mounts []mounts `json:"mounts,omitempty"`
 	// Epoch changes when it may have bytes that it has lacked.
 	Epoch string `json:"epoch,omitempty"`
 	// Stored is what a follower has on its disk. The first holder repeats it once it has stored that in turn, and then sets Trust.
@@ -87,6 +89,11 @@ type position struct {
 	Untaken   bool            `json:"untaken,omitempty"` // it could not store what was shared
 	Forgotten []home.Reminder `json:"forgotten,omitempty"`
 	Reports   []report        `json:"reports,omitempty"`
+}
+
+type mounts struct {
+	Port  home.Port   `json:"port"`
+	Names []home.Path `json:"names"`
 }
 
 func publicKey(secret home.Key) home.Key { return home.Key(claim.NewSigner(secret).Public()) }
