@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -35,12 +36,10 @@ func pauseDoubtfulCopies(b *home.Block, was *home.Following, current []string) (
 		if at < 0 {
 			continue
 		}
-		copied := &mirror.Mirror{Folder: was.Place(offered), Site: b.Address.Host()}
-		found, err := (&folder.Handler{Path: service.Folder, OneFile: service.OneFile, Copy: copied}).Survey(nil)
-		if err == nil {
-			err = copied.Check()
-		}
-		switch own := slices.Concat(found.LeftOut[folder.ErrNotCopied], found.LeftOut[folder.ErrUnreadable]); {
+		copied := &mirror.Copy{Folder: was.Place(offered), Site: b.Address.Host()}
+		held, unread := copied.Held()
+		own, err := folder.Strangers(service.Folder, service.OneFile, copied, held)
+		switch err = cmp.Or(copied.Check(), unread, err); {
 		case err != nil:
 			notes = append(notes, fmt.Sprintf("%s cannot be compared with the site: %v.", service.Folder, err))
 		case len(own) > 0:

@@ -5,8 +5,6 @@ package mirror
 import (
 	"fmt"
 	"maps"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,9 +12,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/access/folder"
 )
 
 // inBin returns "NAME=TEXT" for each file in the bin, oldest first.
@@ -72,19 +67,6 @@ func TestNoListDestroysAVersion(t *testing.T) {
 	s.expectBin("a=old", "a=later", "a=old", "a=edited", "d/b=only")
 	if bin := s.mirror().Bin(); bin.Files != 5 || bin.Bytes != 21 || !bin.Erased.IsZero() {
 		t.Errorf("%+v", bin)
-	}
-
-	second := &folder.Handler{Path: s.copy, Copy: s.mirror(), Listed: true}
-	asks := []string{"/", filelist.ListPath}
-	for v := range s.mirror().binned() {
-		asks = append(asks, "/"+v.path, "/"+v.name, filelist.PartURL(v.path, 0, 1), filelist.WholePrefix+v.path)
-	}
-	for i, path := range asks {
-		reply := httptest.NewRecorder()
-		second.ServeHolder(reply, httptest.NewRequest(http.MethodGet, path, nil))
-		if (reply.Code == http.StatusOK) != (i < 2) || strings.Contains(reply.Body.String(), ownFolder) {
-			t.Errorf("%s gives %d: %s", path, reply.Code, reply.Body)
-		}
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,21 +37,4 @@ func TestWhatTheSiteCannotReadHoldsUpNothing(t *testing.T) {
 		t.Errorf("it ends with %v", err)
 	}
 	s.expect(files{"sound": "sound"})
-}
-
-func TestAFollowerFetchesWhatASiteLackedOnceThatIsMended(t *testing.T) {
-	s := newScene(t, files{"late": "late"})
-	var refused atomic.Int64
-	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-		mended := refused.Load() >= maxStrikes
-		if r.URL.Path == filelist.ListPath && !mended {
-			w.Header().Set(filelist.FaultHeader, "0")
-		} else if !mended {
-			refused.Add(1)
-			w.WriteHeader(http.StatusNotFound)
-			return true
-		}
-		return false
-	})
-	s.follow(s.mirror())(files{"late": "late"})
 }

@@ -17,18 +17,20 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
 )
 
 // The record says which files a mirror may delete, so no damage to it may name one outside the copy.
 func FuzzRecord(f *testing.F) {
-	f.Add(copied{filelist.Entry{Name: "essays/a b.txt", Size: 3, Sum: filelist.Sum{1}}, 7}.line() + copied{Entry: filelist.Entry{Name: "essays/"}}.line())
-	f.Add(copied{filelist.Entry{Name: "../a", Size: 3, Sum: filelist.Sum{1}}, 7}.line() + "cut sh")
+	f.Add(copied{filelist.Entry{Name: "essays/a b.txt", Size: 3, Sum: filelist.Sum{1}}, 7, Moment{Time: 5}}.line() + copied{Entry: filelist.Entry{Name: "essays/"}}.line())
+	f.Add(copied{filelist.Entry{Name: "../a", Size: 3, Sum: filelist.Sum{1}}, 7, Moment{Time: 5}}.line() + "cut sh")
 	f.Fuzz(func(t *testing.T, lines string) {
-		m := &Mirror{Folder: t.TempDir(), Site: "site"}
+		m := &Copy{Folder: t.TempDir(), Site: "site"}
 		must(t, os.Mkdir(filepath.Join(m.Folder, ownFolder), 0o700))
-		must(t, os.WriteFile(filepath.Join(m.Folder, recordFile), []byte(m.heading()+lines), 0o600))
-		must(t, m.load())
-		for _, c := range m.record.all() {
+		must(t, os.WriteFile(filepath.Join(m.Folder, recordFile), []byte(recordHeading+m.id()+"\n"+lines), 0o600))
+		held, err := m.Held()
+		must(t, err)
+		for _, c := range held {
 			if strings.HasPrefix(c.Name, "/") || strings.Contains("/"+c.Name, "/.") {
 				t.Fatalf("%q names %q", lines, c.Name)
 			}
@@ -50,7 +52,7 @@ func (script) Close() error                    { return nil }
 // scripted returns a mirror whose first connection gets the replies. No other can be made.
 func scripted(t *testing.T, replies string) *Mirror {
 	var dials atomic.Int64
-	return &Mirror{Folder: filepath.Join(t.TempDir(), "copy"), Site: "site", poll: time.Microsecond, Patience: time.Millisecond, Dial: func(context.Context) (net.Conn, error) {
+	return &Mirror{Copy: Copy{Folder: filepath.Join(t.TempDir(), "copy"), Site: "site", poll: time.Microsecond, Patience: time.Millisecond}, Dial: func(context.Context) (net.Conn, error) {
 		if dials.Add(1) > 1 {
 			return nil, io.ErrClosedPipe
 		}
@@ -119,14 +121,14 @@ func FuzzReplies(f *testing.F) {
 		listedFiles(t, m)
 
 		m = scripted(t, replies)
-		conn, _ := m.connect(ctx, "")
+		conn, _ := m.connect(ctx, Source{Dial: m.Dial})
 		root, err := os.OpenRoot(t.TempDir())
 		must(t, err)
 		defer root.Close()
-		whole := arrival{path: "whole"}
-		if m.receiveWhole(conn, root, &whole) == nil {
-			if data, _ := root.ReadFile(whole.path); int64(len(data)) != whole.Size || sha256.Sum256(data) != whole.Sum {
-				t.Errorf("%q is taken for %v", data, whole.Entry)
+		whole := filelist.Entry{}
+		if m.receiveWhole(conn, root, "whole", &whole) == nil {
+			if data, _ := root.ReadFile("whole"); int64(len(data)) != whole.Size || sha256.Sum256(data) != whole.Sum {
+				t.Errorf("%q is taken for %v", data, whole)
 			}
 		}
 	})
@@ -137,13 +139,32 @@ func FuzzKeptList(f *testing.F) {
 	f.Add("00ff\n" + string(filelist.Append(nil, []filelist.Entry{{Name: "a", Size: 3, Sum: filelist.Sum{1}}})))
 	f.Add("00 HTTP/1.1\r\nwick-list 1\n- 0 ../\nend\n")
 	f.Fuzz(func(t *testing.T, lines string) {
-		m := &Mirror{Folder: t.TempDir(), Site: "site"}
-		write(t, m.Folder, files{listFile: m.heading() + lines})
-		if strings.Trim(strings.ToLower(m.Edition()), "0123456789abcdef") != "" {
-			t.Errorf("%q has the edition %q", lines, m.Edition())
+		m := &Copy{Folder: t.TempDir(), Site: "site"}
+		write(t, m.Folder, files{listFile: firstHeading + m.id() + "\n" + lines})
+		if strings.Trim(strings.ToLower(m.readKept(nil)), "0123456789abcdef") != "" {
+			t.Errorf("%q has the edition %q", lines, m.readKept(nil))
 		}
 		if list := m.kept(); list != nil && slices.ContainsFunc(list.entries, func(e filelist.Entry) bool { return strings.Contains("/"+e.Name, "/.") }) {
 			t.Errorf("%q lists %v", lines, list.entries)
 		}
+	})
+}
+
+// A line of the history says which file an erasure removes, and which a restore writes.
+func FuzzVersion(f *testing.F) {
+	f.Add(Version{Entry: filelist.Entry{Name: "a b/c", Size: 1, Sum: filelist.Sum{1}}, Until: Moment{edition.Stamp{Count: 1}, 9}, End: Deleted, Place: "disk/" + BinFolder + "/2027-01-08/120000.000/a b/c"}.String())
+	f.Add("1 2 deleted 0 " + BinFolder + "/../../ - 0 a")
+	f.Fuzz(func(t *testing.T, line string) {
+		v, err := parseVersion(line)
+		if err != nil {
+			return
+		}
+		if v.Place != "" && (!filepath.IsLocal(v.Place) || !strings.Contains(filepath.Clean(v.Place), BinFolder+"/")) {
+			t.Errorf("%q lies at %q", line, v.Place)
+		}
+		if again, err := parseVersion(v.String()); err != nil || again.String() != v.String() {
+			t.Errorf("%q is written as %q, and read as %q, %v", line, v, again, err)
+		}
+		_, _ = readVersions(strings.NewReader(keptMark + line + "\n" + line))
 	})
 }

@@ -3,6 +3,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -27,6 +28,7 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 	"lanternwick.org/wick/internal/access/folder"
 	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/edition"
 )
 
 type files = map[string]string
@@ -50,7 +52,7 @@ func write(t testing.TB, top string, content files) {
 func read(t testing.TB, top string) files {
 	found := files{}
 	must(t, filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
-		if name, _ := filepath.Rel(top, path); name == ownFolder {
+		if name, _ := filepath.Rel(top, path); filepath.Base(name) == ownFolder {
 			return fs.SkipDir
 		} else if err == nil && entry.Type().IsRegular() {
 			data, _ := os.ReadFile(path)
@@ -90,6 +92,7 @@ func newScene(t *testing.T, content files) *scene {
 // newPipedScene has no sockets, so it can play in virtual time, where a busy machine uses up no patience.
 func newPipedScene(t *testing.T, content files) *scene {
 	s := &scene{T: t, site: &folder.Handler{Path: t.TempDir(), Listed: true}, copy: filepath.Join(t.TempDir(), "copy")}
+	s.site.Stop = t.Context().Done()
 	write(t, s.site.Path, content)
 	s.dial = func() (net.Conn, error) {
 		ours, theirs := net.Pipe()
@@ -105,7 +108,7 @@ func (s *scene) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// intercept also has the site send no file with its list, as in release 0.3.0, so that each is asked for.
+// intercept also has the site send no file with its list, so that each is asked for.
 func (s *scene) intercept(meddle func(http.ResponseWriter, *http.Request) bool) {
 	s.meddle.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
 		r.URL.RawQuery = strings.TrimPrefix(r.URL.RawQuery, filelist.FirstQuery)
@@ -122,7 +125,7 @@ func (b breaking) Read(p []byte) (int, error) { return b.left.Read(p) }
 
 // mirror is a new one each time, as each command is.
 func (s *scene) mirror() *Mirror {
-	return &Mirror{Folder: s.copy, Site: "site", poll: 5 * time.Millisecond, Dial: func(context.Context) (net.Conn, error) {
+	return &Mirror{Copy: Copy{Folder: s.copy, Site: "site", poll: 5 * time.Millisecond}, Dial: func(context.Context) (net.Conn, error) {
 		conn, err := s.dial()
 		if err != nil || s.budget == nil {
 			return conn, err
@@ -347,74 +350,6 @@ func TestVerifyFindsSilentDamage(t *testing.T) {
 	s.expect(files{"a": "right"})
 }
 
-// follow returns a wait for the copy to have some files.
-func (s *scene) follow(m *Mirror) (await func(files)) {
-	var following sync.WaitGroup
-	following.Go(func() { m.Follow(s.Context(), func(Result, error) {}) })
-	s.Cleanup(following.Wait)
-	return func(want files) {
-		s.Helper()
-		for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
-			if _, err := os.Stat(s.copy); err == nil && maps.Equal(read(s, s.copy), want) {
-				break
-			}
-		}
-		s.expect(want)
-	}
-}
-
-func TestAFollowerLetsNoLargeFileHoldUpAChange(t *testing.T) {
-	s := newScene(t, files{"a": "1", "b": "2", "film": noise(1, 2*partSize)})
-	// No list shows half of a change. The other half might give its pass nothing to gain, and such a pass waits for its file.
-	var listing sync.Mutex
-	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-		if strings.HasSuffix(r.URL.Path, "film") {
-			<-s.Context().Done()
-		}
-		listing.Lock()
-		defer listing.Unlock()
-		s.site.ServeHTTP(w, r)
-		return true
-	})
-	change := func(text string, dropped ...string) {
-		listing.Lock()
-		defer listing.Unlock()
-		write(t, s.site.Path, files{"a": text})
-		s.drop(dropped...)
-	}
-	m := s.mirror()
-	m.Delete = true
-	await := s.follow(m)
-	await(files{"a": "1", "b": "2"})
-	change("3", "b")
-	await(files{"a": "3"})
-	change("") // as any file is for a moment while it is written
-	await(files{"a": ""})
-	change("4")
-	await(files{"a": "4"})
-}
-
-func TestACopyServesJustWhatCameFromTheSite(t *testing.T) {
-	const signed = `{\rtf1{\info{\author Ada}}}`
-	s := newScene(t, files{"agreed.rtf": signed, "held.rtf": signed + " ", "edited": "1", "touched": "2"})
-	s.site.Allowed = func(place string, _ int64, _ func(filelist.Sum) bool) bool { return place == "agreed.rtf" }
-	s.sync(s.mirror())
-	s.expect(files{"agreed.rtf": signed, "edited": "1", "touched": "2"})
-	second := &folder.Handler{Path: s.copy, Copy: s.mirror()}
-	write(t, s.copy, files{"held.rtf": signed + " ", "stray/a": "", "touched": "2"})
-	first, _ := s.site.Tag()
-	if tag, err := second.Tag(); err != nil || tag != first {
-		t.Errorf("the lists have the tags %s and %s: %v", first, tag, err)
-	}
-	write(t, s.copy, files{"edited": "x"})
-	for name, want := range map[string]int{"agreed.rtf": 200, "touched": 200, "held.rtf": 404, "stray/a": 404, "edited": 503} {
-		reply := httptest.NewRecorder()
-		if second.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/"+name, nil)); reply.Code != want {
-			t.Errorf("%s: %d", name, reply.Code)
-		}
-	}
-}
-
 // restless replaces a file before each request is answered. Its versions say what they are.
 func (s *scene) restless(size int) (version func(text string) int) {
 	var count atomic.Int64
@@ -439,46 +374,117 @@ func (s *scene) restless(size int) (version func(text string) int) {
 	}
 }
 
-type oneEdition struct{}
-
-func (oneEdition) Listed(string, string, bool)            {}
-func (oneEdition) Edition(string, string) (string, error) { return "00", nil }
-
-func TestASiteWithoutEditionsIsAlwaysAskedForParts(t *testing.T) {
-	owed := newBacklog()
-	for size := range int64(5) {
-		if restless, _ := owed.owe(filelist.Entry{Name: "log", Size: size, Sum: filelist.Sum{1}}, mark{}, time.Hour); restless {
-			t.Fatal("it waits for a whole file, which release 0.3.0 does not send")
-		}
+func TestAFileThatChangesFasterThanItIsCopiedArrives(t *testing.T) {
+	s := newScene(t, files{"still": "1"})
+	version := s.restless(partSize + 5)
+	s.sync(s.mirror())
+	if version(read(t, s.copy)["log"]) == 0 {
+		t.Fatal("the command succeeds without it")
 	}
 }
 
-func TestAFileThatChangesFasterThanItIsCopiedArrives(t *testing.T) {
-	s := newScene(t, files{"still": "1"})
-	s.site.Editions = oneEdition{}
-	version := s.restless(partSize + 5)
-	s.sync(s.mirror())
-	had := version(read(t, s.copy)["log"])
-	if had == 0 {
-		t.Fatal("the command succeeds without it")
-	}
+// A namedSite is a site by itself that names its editions.
+type namedSite struct {
+	folder.Site
+	mu     sync.Mutex
+	holder edition.Holder
+	// refusal is what it says to a mirror that has had a token.
+	refusal error
+	list    string // the hash of the last mirror's list
+}
 
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	defer stop()
-	arrivals, began := 0, time.Now()
-	s.mirror().Follow(ctx, func(result Result, _ error) {
-		data, _ := os.ReadFile(filepath.Join(s.copy, "log"))
-		if now := version(string(data)); now < had {
-			t.Errorf("version %d follows %d", now, had)
-		} else if now > had && result.AsOf.After(began) {
-			if had, arrivals = now, arrivals+1; arrivals == 3 {
-				stop()
-			}
+// name has the site name its editions from now on.
+func (s *scene) name() *namedSite {
+	site := &namedSite{}
+	site.holder.Begin(edition.Run{1})
+	s.site.Site = site
+	return site
+}
+
+func (n *namedSite) Holder() (snapshot *edition.Holder) {
+	n.Change(func(h *edition.Holder) { snapshot = new(*h) })
+	return snapshot
+}
+
+func (n *namedSite) Change(change func(*edition.Holder)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change(&n.holder)
+}
+
+func (*namedSite) Earlier(string) (edition.Content, bool) { return edition.Content{}, false }
+
+func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadCloser, error) {
+	return nil, io.ErrClosedPipe
+}
+
+func (n *namedSite) Token(e edition.Edition, after, list string) (token string, err error) {
+	n.Change(func(*edition.Holder) {
+		if after != "" {
+			err, n.list = n.refusal, cmp.Or(list, n.list)
 		}
 	})
-	if arrivals < 3 {
-		t.Errorf("a follower got %d versions", arrivals)
+	return folder.ListSum(e, 0), err
+}
+
+func TestAMirrorNeverGoesBackUnlessItIsToldTo(t *testing.T) {
+	s := newScene(t, files{"a": "later", "b": "only"})
+	site := s.name()
+	s.sync(s.deleting())
+	had := folder.ListSum(site.Holder().Edition(), 0)
+	site.Change(func(*edition.Holder) { site.refusal = folder.ErrOlder })
+	write(t, s.site.Path, files{"a": "older"})
+	s.drop("b")
+	if got := s.sync(s.deleting()); !got.Ahead || got.Files != 2 {
+		t.Errorf("%+v", got)
 	}
+	s.expect(files{"a": "later", "b": "only"})
+	if site.list != had {
+		t.Errorf("it names its list as %q, which the site knows as %q", site.list, had)
+	}
+	m := s.deleting()
+	m.Older = true
+	s.sync(m)
+	s.expect(files{"a": "older"})
+}
+
+func TestAnEditOrAnAppendCostsOnlyItsPieces(t *testing.T) {
+	film := noise(1, 6*partSize+100)
+	s := newScene(t, files{"film": film})
+	s.sync(s.mirror())
+	edited := film[:2*partSize] + "x" + film[2*partSize+1:]
+	for _, step := range []struct {
+		what, text string
+		cost       int64
+	}{{"an edit", edited, partSize}, {"an append", edited + "more", 104}, {"an undo", film, 0}, {"a cut", film[:3*partSize], 0}} {
+		write(t, s.site.Path, files{"film": step.text})
+		if got := s.sync(s.mirror()); got.Received != step.cost {
+			t.Errorf("%s costs %d bytes", step.what, got.Received)
+		}
+		s.expect(files{"film": step.text})
+	}
+	s.drop("film")
+	s.sync(s.deleting())
+	write(t, s.site.Path, files{"film": film[:3*partSize] + "end"})
+	if got := s.sync(s.mirror()); got.Received != 3 {
+		t.Errorf("a file whose start is in the bin costs %d bytes", got.Received)
+	}
+}
+
+func TestFalseHashesOfPiecesOnlyCostTime(t *testing.T) {
+	old, film := noise(1, 2*partSize), noise(2, 2*partSize)
+	s := newScene(t, files{"film": old})
+	s.sync(s.mirror())
+	write(t, s.site.Path, files{"film": film})
+	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		asked := strings.HasPrefix(r.URL.Path, filelist.PiecesPrefix)
+		if sum := sha256.Sum256([]byte(old[:partSize])); asked {
+			_, _ = w.Write(append(sum[:], sum[:]...))
+		}
+		return asked
+	})
+	s.sync(s.mirror())
+	s.expect(files{"film": film})
 }
 
 // overwriting changes a file in place as soon as a reply has begun.
@@ -490,19 +496,6 @@ type overwriting struct {
 func (o overwriting) Write(p []byte) (int, error) {
 	o.change()
 	return o.ResponseRecorder.Write(p)
-}
-
-func TestAHolderGetsOneVersionOfAFileThatIsOverwrittenMeanwhile(t *testing.T) {
-	s := newScene(t, files{"base": noise(1, partSize)})
-	s.site.Private = t.TempDir()
-	reply := overwriting{httptest.NewRecorder(), func() { write(t, s.site.Path, files{"base": noise(2, partSize)}) }}
-	s.site.ServeHolder(reply, httptest.NewRequest(http.MethodGet, filelist.WholePrefix+"base", nil))
-	if reply.Body.String() != noise(1, partSize) {
-		t.Errorf("it got %d bytes that are not the file", reply.Body.Len())
-	}
-	if left := read(t, s.site.Private); len(left) > 0 {
-		t.Errorf("%d files are left", len(left))
-	}
 }
 
 func TestTheFirstFilesComeWithTheListAndAreCheckedLikeAnyOther(t *testing.T) {
@@ -524,28 +517,6 @@ func TestTheFirstFilesComeWithTheListAndAreCheckedLikeAnyOther(t *testing.T) {
 			t.Errorf("%d requests after a change of %s", requests.Load(), what)
 		}
 	}
-}
-
-func TestNoLargeFileHoldsUpARestlessOne(t *testing.T) {
-	s := newScene(t, files{"log": "0", "film": noise(1, 2*partSize)})
-	s.site.Editions = oneEdition{}
-	var changes atomic.Int64
-	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path == filelist.PartPrefix+"log" { // it is missed once, and then stays as it is
-			if changes.Add(1) == 1 {
-				write(t, s.site.Path, files{"log": "1"})
-			}
-			http.NotFound(w, r)
-			return true
-		} else if strings.HasSuffix(r.URL.Path, "film") {
-			w.Header().Set("Content-Length", fmt.Sprint(partSize))
-			w.(http.Flusher).Flush()
-			<-s.Context().Done()
-			return true
-		}
-		return false
-	})
-	s.follow(s.mirror())(files{"log": "1"})
 }
 
 func TestAFolderWithTheMembersWorkGivesWayToAFile(t *testing.T) {

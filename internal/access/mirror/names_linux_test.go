@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lanternwick.org/wick/internal/access/spelling"
@@ -60,4 +61,22 @@ func TestAShortNameLeadsASiteToNoHiddenFile(t *testing.T) {
 			t.Errorf("%s was made", name)
 		}
 	}
+}
+
+func TestNamesThatADiskCannotHaveHoldUpNoOther(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	stick := foreigndisk.ExFAT(t)
+	onStage(t, func(s *stage) {
+		f := s.follower(filepath.Join(stick, "copy"))
+		s.put(files{"essay": "1", "Why write?": "2", "a:b/inner": "3", "twin": "4", "Twin": "5", strings.Repeat("é", 256): "6"})
+		f.expect(files{"essay": "1", "Twin": "5"})
+		if status := f.Status(); status.Lacking != 5 || status.Unfit != 5 {
+			s.Errorf("%+v", status)
+		}
+		s.put(files{"essay": "later"})
+		s.delete("Twin")
+		f.expect(files{"essay": "later", "twin": "4"})
+	})
 }

@@ -3,15 +3,14 @@
 package mirror
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 
 	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
 )
 
 func (s *scene) rename(from, to string) {
@@ -24,45 +23,14 @@ func TestALinkInTheCopyStandsForNoFolder(t *testing.T) {
 	for _, name := range []string{"photos", "dropped"} {
 		must(t, errors.Join(os.Rename(filepath.Join(s.copy, name), filepath.Join(s.copy, "my "+name)), os.Symlink("my "+name, filepath.Join(s.copy, name))))
 	}
-	if s.mirror().Intact() {
-		t.Error("the copy counts as intact")
-	}
 	s.drop("dropped")
 	s.sync(s.deleting())
 	s.expect(files{"photos/a": "1", "my photos/a": "1", "my dropped/b": "2"})
 }
 
-func TestARenamedFileStaysUntilItsHashIsKnownAndThenMoves(t *testing.T) {
-	s := newScene(t, files{"old/film": "a long film", "other": "dropped"})
-	s.sync(s.mirror())
-	s.rename("old", "new")
-	s.drop("other")
-	var hashed atomic.Bool
-	s.intercept(func(w http.ResponseWriter, _ *http.Request) bool {
-		if hashed.Load() {
-			return false
-		}
-		_, err := w.Write(filelist.Append(nil, []filelist.Entry{{Name: "new/"}, {Name: "new/film", Size: 11}}))
-		return err == nil
-	})
-	ctx, stop := context.WithCancel(t.Context())
-	s.deleting().Follow(ctx, func(Result, error) { stop() })
-	s.expect(files{"old/film": "a long film"})
-
-	hashed.Store(true)
-	if got := s.sync(s.deleting()); got.Received != 0 {
-		t.Errorf("%+v", got)
-	}
-	s.expect(files{"new/film": "a long film"})
-	s.expectBin("other=dropped")
-	if _, err := os.Stat(filepath.Join(s.copy, "old")); err == nil {
-		t.Error("the old folder is left")
-	}
-}
-
 func TestAHolderThatCannotShowItsOrderOnlyAdds(t *testing.T) {
 	for what, unordered := range map[string]func(*scene){
-		"of release 0.3.0": func(s *scene) { s.site.Editions = nil },
+		"that names no edition": func(s *scene) { s.site = &folder.Handler{Path: s.site.Path, Listed: true} },
 		"with another seal": func(s *scene) {
 			s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
 				if r.URL.RawQuery != "" {
@@ -73,7 +41,7 @@ func TestAHolderThatCannotShowItsOrderOnlyAdds(t *testing.T) {
 		},
 	} {
 		s := newScene(t, files{"a": "later", "b": "only"})
-		s.site.Editions = oneEdition{}
+		s.name()
 		s.sync(s.mirror())
 		unordered(s)
 		write(t, s.site.Path, files{"c": "added"})

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,41 +13,42 @@ import (
 	"lanternwick.org/wick/internal/harness/isolate"
 )
 
-// onSmallDisk puts the copy on a real disk of a few mebibytes, and returns its top.
-func (s *scene) onSmallDisk(options string) string {
-	top := s.TempDir()
-	must(s, unix.Mount("tmpfs", top, "tmpfs", 0, options))
-	s.Cleanup(func() { must(s, unix.Unmount(top, unix.MNT_DETACH)) })
-	s.copy, s.site.Editions = filepath.Join(top, "copy"), &countedEditions{}
-	return top
+// mountDisk puts a real disk of a few mebibytes at a path.
+func mountDisk(t *testing.T, path, options string) string {
+	must(t, os.MkdirAll(path, 0o700))
+	must(t, unix.Mount("tmpfs", path, "tmpfs", 0, options))
+	t.Cleanup(func() { must(t, unix.Unmount(path, unix.MNT_DETACH)) })
+	return path
 }
 
-// countedEditions numbers each list anew, so that each must be written before it changes a file.
-type countedEditions struct{ oneEdition }
-
-func (*countedEditions) Edition(_, tag string) (string, error) { return fmt.Sprintf("00%x", tag), nil }
+// onSmallDisk puts the copy on such a disk, and returns its top. The site names each list, so that it must be written before it changes a file.
+func (s *scene) onSmallDisk(options string) string {
+	top := mountDisk(s.T, s.TempDir(), options)
+	s.copy = filepath.Join(top, "copy")
+	s.name()
+	return top
+}
 
 func TestAFullFollowerTakesChangesAndRecoversOnceTheSiteFits(t *testing.T) {
 	if !isolate.Test(t) {
 		return
 	}
-	s := newScene(t, files{"old": bulk("old", 4), "page": "1"})
-	s.onSmallDisk("size=6m")
-	m := s.deleting()
-	await := s.follow(m)
-	await(files{"old": bulk("old", 4), "page": "1"})
-	write(t, s.site.Path, files{".new": bulk("new", 4)})
-	must(t, os.Rename(filepath.Join(s.site.Path, ".new"), filepath.Join(s.site.Path, "new")))
-	for end := time.Now().Add(time.Minute); m.Progress().Received < 5<<20 && time.Now().Before(end); {
-		time.Sleep(5 * time.Millisecond)
-	}
-	write(t, s.site.Path, files{"page": "2"})
-	await(files{"old": bulk("old", 4), "page": "2"})
-	s.drop("old")
-	await(files{"new": bulk("new", 4), "page": "2"})
-	if m.Bin().Erased.IsZero() {
-		t.Error("nobody is told that the bin gave way")
-	}
+	onStage(t, func(s *stage) {
+		f := s.follower(filepath.Join(mountDisk(s.T, s.TempDir(), "size=6m"), "copy"))
+		s.put(files{"old": bulk("old", 4), "page": "1"})
+		f.expect(files{"old": bulk("old", 4), "page": "1"})
+		s.put(files{"new": bulk("new", 4)})
+		s.put(files{"page": "2"})
+		f.expect(files{"old": bulk("old", 4), "page": "2"})
+		if status := f.Status(); status.Lacking != 1 || !disk.Full(status.Failed["new"]) {
+			s.Errorf("%+v", status)
+		}
+		s.delete("old")
+		f.expect(files{"new": bulk("new", 4), "page": "2"})
+		if _, err := os.Stat(filepath.Join(f.Folder, erasedFile)); err != nil {
+			s.Error("nobody is told that the bin gave way")
+		}
+	})
 }
 
 func TestAMirrorReplacesASiteThatFitsItsDiskOnlyOnce(t *testing.T) {
@@ -70,26 +70,20 @@ func TestAFollowerGoesOnOnceAnotherProgramFreesTheDisk(t *testing.T) {
 	if !isolate.Test(t) {
 		return
 	}
-	s := newScene(t, files{"page": "1"})
-	top := s.onSmallDisk("size=2m")
-	s.sync(s.deleting())
-	free, _, err := disk.Room(top)
-	must(t, err)
-	write(t, top, files{"other": noise(1, int(free)-blockSize)})
-	write(t, s.site.Path, files{"page": "2"})
-	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
-	defer stop()
-	s.deleting().Follow(ctx, func(_ Result, err error) {
-		if err == nil {
-			stop()
-		} else if err := os.RemoveAll(filepath.Join(top, "other")); err != nil {
-			t.Error(err)
-		}
+	onStage(t, func(s *stage) {
+		top := mountDisk(s.T, s.TempDir(), "size=2m")
+		f := s.follower(filepath.Join(top, "copy"))
+		s.put(files{"page": "1"})
+		free, _, err := disk.Room(top)
+		must(s, err)
+		write(s, top, files{"other": noise(1, int(free))})
+		s.put(files{"page": "2"})
+		time.Sleep(time.Hour)
+		f.expect(files{"page": "1"})
+		must(s, os.Remove(filepath.Join(top, "other")))
+		time.Sleep(2 * defaultPoll)
+		f.expect(files{"page": "2"})
 	})
-	s.expect(files{"page": "2"})
-	if _, err := os.Stat(filepath.Join(top, "other")); err == nil {
-		t.Error("the disk was never full")
-	}
 }
 
 func TestAFileThatKeepsChangingUsesUpNoDisksInodes(t *testing.T) {
@@ -107,5 +101,30 @@ func TestAFileThatKeepsChangingUsesUpNoDisksInodes(t *testing.T) {
 		if free, _ := disk.FileRoom(top); free < 35 {
 			t.Fatalf("after %d versions, the disk can take %d more files", i, free)
 		}
+	}
+}
+
+func TestAMirrorFillsADiskThatIsMountedInItsFolder(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	s := newScene(t, files{"scans/page": "a page", "scans/old": "old", "scans/edited": "theirs", "twin": "a page", "moved": "moved"})
+	mountDisk(t, filepath.Join(s.copy, "scans"), "")
+	write(t, s.copy, files{"scans/edited": "mine"})
+	s.sync(s.deleting())
+	s.rename("moved", "scans/moved")
+	s.drop("scans/old")
+	write(t, s.site.Path, files{"scans/page": "later"})
+	m := s.deleting()
+	if got := s.sync(m); got.Received != 5 || got.Replaced != 1 {
+		t.Errorf("%+v", got)
+	}
+	s.expect(read(t, s.site.Path))
+	if inner := read(t, filepath.Join(s.copy, "scans", BinFolder)); len(inner) != 2 || m.Bin().Files != 3 || len(m.Changed()) != 1 {
+		t.Errorf("its own bin has %q, of %+v, and %q are set aside", inner, m.Bin(), m.Changed())
+	}
+	write(t, s.copy, files{"scans/" + daysAgo(BinDays+1) + "due": "due"})
+	if Expire(s.copy); m.Bin().Files != 3 {
+		t.Errorf("after 30 days: %+v", m.Bin())
 	}
 }

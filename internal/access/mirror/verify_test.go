@@ -21,10 +21,10 @@ func (s *scene) rotten(name string) *Mirror {
 	m := s.mirror()
 	s.sync(m)
 	write(s, s.copy, files{name: "rotte"})
-	p := &pass{Mirror: m}
+	p := &pass{Copy: &m.Copy}
 	release, err := p.open()
 	must(s, err)
-	must(s, errors.Join(m.record.put(m.record.get(name).Entry, func() (disk.Stamp, error) { return p.stampAt(name) }), release()))
+	must(s, errors.Join(m.record.put(m.record.get(name).Entry, Moment{}, func() (disk.Stamp, error) { return p.stampAt(name) }), release()))
 	m.Verify = true
 	return m
 }
@@ -100,5 +100,30 @@ func TestVerifyNamesDamageThatTheSiteCannotRepair(t *testing.T) {
 		if got := s.sync(m); !slices.Equal(got.Damaged, []string{"a"}) {
 			t.Errorf("%+v", got)
 		}
+	}
+}
+
+func TestVerifyWaitsForTheSiteToReadItsFilesAgain(t *testing.T) {
+	s := newScene(t, files{"a": "first"})
+	s.sync(s.mirror())
+	var asked []string
+	s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != filelist.ListPath {
+			return false
+		}
+		if asked = append(asked, r.Header.Get(filelist.VerifyHeader)); len(asked) == 3 {
+			write(t, s.site.Path, files{"a": "found"})
+			r.Header.Del(filelist.VerifyHeader)
+			return false
+		}
+		w.Header().Set(filelist.VerifyHeader, "ticket")
+		w.WriteHeader(http.StatusAccepted)
+		return true
+	})
+	m := s.mirror()
+	m.Verify = true
+	s.sync(m)
+	if s.expect(files{"a": "found"}); !slices.Equal(asked, []string{"1", "ticket", "ticket"}) {
+		t.Errorf("it asks with %q", asked)
 	}
 }

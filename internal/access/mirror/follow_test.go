@@ -1,0 +1,298 @@
+//go:build unix
+
+package mirror
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/core/edition"
+)
+
+func (s *stage) silence(http.ResponseWriter, *http.Request) bool {
+	<-s.Context().Done()
+	return true
+}
+
+func away(w http.ResponseWriter, _ *http.Request) bool {
+	w.WriteHeader(http.StatusFailedDependency)
+	return true
+}
+
+func TestASilentFileHoldsUpNoChange(t *testing.T) {
+	for _, size := range []int{5, 2 * partSize} {
+		onStage(t, func(s *stage) {
+			s.first.answer("silent", s.silence)
+			f := s.follower("")
+			s.putNow(files{"a": "1", "b": "2", "silent": noise(1, size)})
+			f.expect(files{"a": "1", "b": "2"})
+			s.putNow(nil, "b")
+			f.expect(files{"a": "1"})
+			for _, text := range []string{"later", "", "last"} {
+				s.putNow(files{"a": text})
+				f.expect(files{"a": text})
+			}
+			if status := f.Status(); status.Lacking != 1 || !status.Read {
+				s.Errorf("%+v", status)
+			}
+		})
+	}
+}
+
+func TestASmallerFilePassesALargeOne(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.first.answer("", func(http.ResponseWriter, *http.Request) bool { time.Sleep(time.Second); return false })
+		f := s.follower("")
+		s.putNow(files{"film": noise(1, 80*partSize)})
+		time.Sleep(time.Second)
+		s.putNow(files{"photo": noise(2, 2*partSize)})
+		time.Sleep(12 * time.Second)
+		f.expect(files{"photo": noise(2, 2*partSize)})
+	})
+}
+
+func TestAFileIsAskedOfEachHolderAndAgainWhenItsDiskIsBack(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f, second := s.follower(""), s.origin("second")
+		dead := Source{Name: "dead", Dial: func(context.Context) (net.Conn, error) { return nil, net.ErrClosed }}
+		second.keep("elsewhere")
+		s.first.answer("away", away)
+		f.Sources([]Source{dead, s.first.Source, second.Source})
+		s.putNow(files{"here": "1", "one away": "elsewhere", "two away": "nowhere"})
+		f.expect(files{"here": "1", "one away": "elsewhere"})
+
+		time.Sleep(time.Hour)
+		if asked := s.first.requests.Load(); asked > 20 {
+			s.Errorf("it has asked %d times in an hour", asked)
+		}
+		s.first.meddle.Store(nil)
+		s.first.Epoch = "back"
+		f.Sources([]Source{dead, s.first.Source, second.Source})
+		f.expect(files{"here": "1", "one away": "elsewhere", "two away": "nowhere"})
+		if status := f.Status(); status.Lacking != 0 || status.Failed != nil {
+			s.Errorf("%+v", status)
+		}
+	})
+}
+
+func TestAHolderThatHasGoneHoldsUpNoFile(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f, second := s.follower(""), s.origin("second")
+		second.keep("1")
+		s.first.answer("", s.silence)
+		s.putNow(files{"a": "1"})
+		f.expect(files{})
+		f.Sources([]Source{second.Source})
+		f.expect(files{"a": "1"})
+	})
+}
+
+func TestWrongBytesHaveTheirHolderAskedToHashAgain(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.first.answer("a", func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Header.Get(filelist.VerifyHeader) == "" {
+				_, _ = io.WriteString(w, "wrong")
+			}
+			return r.Header.Get(filelist.VerifyHeader) == ""
+		})
+		f := s.follower("")
+		s.putNow(files{"a": "right"})
+		f.expect(files{})
+		time.Sleep(2 * defaultPoll)
+		f.expect(files{"a": "right"})
+	})
+}
+
+func TestAFollowerGetsAFileThatChangesFasterThanItIsCopied(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.first.answer("", func(http.ResponseWriter, *http.Request) bool { time.Sleep(3 * time.Second); return false })
+		f, had, arrivals := s.follower(""), "", 0
+		for i := range 40 {
+			s.putNow(files{"log": fmt.Sprintf("%04d", i) + noise(byte(i), partSize)})
+			time.Sleep(time.Second)
+			synctest.Wait()
+			if now := read(s, f.Folder)["log"]; now < had {
+				s.Fatalf("version %.4s follows %.4s", now, had)
+			} else if now > had {
+				had, arrivals = now, arrivals+1
+			}
+		}
+		if arrivals < 3 {
+			s.Errorf("it got %d versions", arrivals)
+		}
+		s.putNow(nil, "log")
+		time.Sleep(time.Minute)
+		f.expect(files{})
+	})
+}
+
+func TestWhatHasComeOfAFileThatGrowsMeanwhileIsNotFetchedAgain(t *testing.T) {
+	onStage(t, func(s *stage) {
+		film, outdated := noise(1, 9*partSize), make(chan struct{})
+		var parts atomic.Int64
+		s.first.answer("", func(w http.ResponseWriter, r *http.Request) bool {
+			if parts.Add(1) <= 5 || !strings.HasSuffix(r.URL.RawQuery, fmt.Sprintf("%x", sha256.Sum256([]byte(film)))) {
+				return false
+			}
+			<-outdated
+			http.NotFound(w, r)
+			return true
+		})
+		f := s.follower("")
+		s.put(files{"film": film})
+		s.putNow(files{"film": film + "more"})
+		synctest.Wait()
+		close(outdated)
+		if f.expect(files{"film": film + "more"}); f.Progress().Received != 9*partSize+4 {
+			s.Errorf("it has fetched %d bytes", f.Progress().Received)
+		}
+	})
+}
+
+func TestARenamedFileIsNotFetchedAgainEvenIfItsHashComesLate(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"old/film": "a long film", "other": "dropped", "page": "moved"})
+		s.put(files{"new page": "moved"}, "page")
+		s.stamp(edition.Found{Name: "old/film"}, edition.Found{Name: "other"}, edition.Found{Name: "new/film", Content: edition.Content{Kind: edition.Unhashed, Size: 11}})
+		if f.expect(files{"new page": "moved"}); f.Status().Lacking != 1 {
+			s.Errorf("%+v", f.Status())
+		}
+		s.put(files{"new/film": "a long film"})
+		f.expect(files{"new/film": "a long film", "new page": "moved"})
+		f.expectBin("other=dropped")
+		if _, err := os.Stat(filepath.Join(f.Folder, "old")); err == nil || s.first.requests.Load() != 3 {
+			s.Errorf("it has asked %d times, and the old folder gives %v", s.first.requests.Load(), err)
+		}
+	})
+}
+
+func TestADoubtfulPathStays(t *testing.T) {
+	onStage(t, func(s *stage) {
+		f := s.follower("")
+		s.put(files{"a": "old"})
+		s.put(files{"a": "later", "d/b": "only later"})
+		s.change(func(h *edition.Holder) {
+			h.Scan(edition.Scan{Whole: true, Replaced: true, Found: []edition.Found{{Name: "a", Content: s.first.keep("old")}}})
+		})
+		for range 2 {
+			if f.expect(files{"a": "later", "d/b": "only later"}); f.Status().Lacking != 0 {
+				s.Errorf("%+v", f.Status())
+			}
+			f.restart()
+		}
+	})
+}
+
+func TestAFollowerMendsItsOwnCopy(t *testing.T) {
+	onStage(t, func(s *stage) {
+		site := files{"edited": "1", "d/removed": "2", "touched": "3"}
+		f := s.follower("")
+		s.put(site)
+		write(s, f.Folder, files{"edited": "x", "touched": "3"})
+		must(s, os.RemoveAll(filepath.Join(f.Folder, "d")))
+		for name, want := range map[string]error{"edited": fs.ErrNotExist, "d/removed": fs.ErrNotExist, "touched": nil} {
+			f.stop()
+			file, err := f.Open(name, sha256.Sum256([]byte(site[name])))
+			if file.Close(); !errors.Is(err, want) {
+				s.Errorf("%s is opened with %v", name, err)
+			}
+		}
+		f.start()
+		if f.expect(site); len(f.Changed()) != 1 {
+			s.Errorf("%q are set aside", f.Changed())
+		}
+		for _, lost := range []string{"touched", "."} {
+			must(s, os.RemoveAll(filepath.Join(f.Folder, lost)))
+			time.Sleep(2 * defaultPoll)
+			f.expect(site)
+		}
+	})
+}
+
+func TestWorkFollowsTheChange(t *testing.T) {
+	onStage(t, func(s *stage) {
+		site := files{}
+		for i := range 2000 {
+			site[fmt.Sprint(i%40, "/", i)] = ""
+		}
+		f := s.follower("")
+		s.put(site)
+		before, err := os.Stat(filepath.Join(f.Folder, recordFile))
+		must(s, err)
+		allocations := testing.AllocsPerRun(1, func() {
+			s.putNow(files{"7/7": fmt.Sprint(rand.Int())})
+			synctest.Wait()
+		})
+		after, err := os.Stat(filepath.Join(f.Folder, recordFile))
+		if must(s, err); !os.SameFile(before, after) || after.Size()-before.Size() > 400 || allocations > 2000 {
+			s.Errorf("two edits take the record from %d to %d bytes, and one takes %v allocations", before.Size(), after.Size(), allocations)
+		}
+	})
+}
+
+func TestAFollowerReachesEveryGoalThroughBreaksAndRestarts(t *testing.T) {
+	names := []string{"a", "b", "a/c", "a/d", "b/e/f", "g"}
+	for seed := range uint64(12) {
+		onStage(t, func(s *stage) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			var requests atomic.Uint64
+			s.first.answer("", func(w http.ResponseWriter, r *http.Request) bool {
+				n := requests.Add(1) + seed
+				if time.Sleep(time.Duration(n%3) * time.Second); n%11 == 0 {
+					panic(http.ErrAbortHandler)
+				}
+				return n%13 == 0 && away(w, r)
+			})
+			f, site, times := s.follower(""), files{}, map[time.Time]files{}
+			for range 40 {
+				name, changed := names[random.IntN(len(names))], files{}
+				var deleted []string
+				for other := range site {
+					if strings.HasPrefix(other+"/", name+"/") || strings.HasPrefix(name, other+"/") {
+						delete(site, other)
+						deleted = append(deleted, other)
+					}
+				}
+				if random.IntN(4) > 0 {
+					site[name] = noise(byte(random.IntN(3)), []int{0, 9, 2 * chunkSize, partSize + 9}[random.IntN(4)])
+					changed[name], deleted = site[name], slices.DeleteFunc(deleted, func(other string) bool { return other == name })
+				}
+				s.putNow(changed, deleted...)
+				switch random.IntN(8) {
+				case 0:
+					f.restart()
+				case 1:
+					time.Sleep(10 * time.Minute)
+					f.expect(site)
+					times[time.Now().Add(-time.Minute)] = maps.Clone(site)
+				}
+				time.Sleep(time.Duration(1+random.IntN(2000)) * time.Millisecond)
+			}
+			time.Sleep(10 * time.Minute)
+			if f.expect(site); f.Status().Lacking > 0 || len(f.Changed()) > 0 || len(read(s, filepath.Join(f.Folder, partsFolder))) > 0 {
+				s.Errorf("seed %d leaves %+v, with %q set aside", seed, f.Status(), f.Changed())
+			}
+			for at, had := range times {
+				s.expectPast(at, had)
+			}
+		})
+	}
+}
