@@ -151,7 +151,22 @@ type Holder struct {
 	InStep bool   `json:"in_step"`
 	// HasLinks says that it has stored the current claim and links, even if it lacks files.
 	HasLinks bool `json:"has_links,omitempty"`
+	Bins []BinReport `json:"bins,omitempty"`
 }
+
+// A BinReport is what waits in a follower's bin, for one folder.
+type BinReport struct {
+	Port uint16 `json:"port"`
+	// Lost files of large losses are kept until the member confirms. The latest went at LostAt.
+	Lost   int       `json:"lost,omitempty"`
+	LostAt time.Time `json:"lost_at,omitzero"`
+	// Erasures are yet to take effect. The first does so at ErasesAt.
+	Erasures int       `json:"erasures,omitempty"`
+	ErasesAt time.Time `json:"erases_at,omitzero"`
+}
+
+// IsUp reports whether the follower is in touch with this router.
+func (h Holder) IsUp() bool { return h.Step == InStep || h.Step == Checking || h.Step == Behind }
 
 // Following is the state of a block that this router serves by invitation.
 type Following struct {
@@ -159,9 +174,11 @@ type Following struct {
 	Folder    string   `json:"folder"`
 	Step      Step     `json:"state"`
 	InStep    bool     `json:"in_step"`
-	Serving   bool     `json:"serving"` // readers get the copy, and are not left to a holder that is ahead
+	Serving   bool     `json:"serving"` // it takes readers, and relays what it lacks
 	BytesLeft int64    `json:"bytes_left,omitempty"`
 	Pending   int      `json:"pending,omitempty"` // files that the first holder has yet to hash
+	Lacking   int      `json:"lacking,omitempty"` // names that the copy does not have as the site has them
+	Copied    bool     `json:"copied,omitempty"`  // it has had some version of every file that its disk can take
 	Problem   string   `json:"problem,omitempty"`
 	OutOfDate bool     `json:"out_of_date,omitempty"` // it keeps files from readers, and no holder with later ones is up
 	SetAside  []string `json:"set_aside,omitempty"`   // where files lie that had been changed in the copy
@@ -182,12 +199,14 @@ type Step string
 
 // The steps.
 const (
-	InStep     Step = "in-step"
-	Behind     Step = "behind"
-	Away       Step = "away"    // neither hears the other
-	Invited    Step = "invited" // only a first holder says this, and only a follower the rest
-	Looking    Step = "looking"
-	TurnedDown Step = "turned-down"
+	InStep      Step = "in-step"
+	Behind      Step = "behind"
+	Away        Step = "away"         // neither hears the other
+	Invited     Step = "invited"      // only a first holder says this and the next
+	NotUpgraded Step = "not-upgraded" // it has not been heard since this router was upgraded from 0.4.0 or earlier
+	Checking    Step = "checking"     // it has all that is known, and the folder is still being scanned
+	Looking     Step = "looking"
+	TurnedDown  Step = "turned-down"
 )
 
 // Service is the present state of one published port.

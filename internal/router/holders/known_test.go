@@ -8,15 +8,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
-func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
+func TestAFollowerThatNoSignpostReachesServesNoOldFile(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.m.setSplit(true)
 		first.put("later")
@@ -24,7 +23,7 @@ func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
 		first.stop()
 		second.stop()
 		third.start()
-		if time.Sleep(time.Minute); third.Ready() && third.read("a.txt") != "later" {
+		if time.Sleep(time.Minute); third.takesVisitors() && third.read("a.txt") != "later" {
 			breach = fmt.Errorf("it serves %q", third.read("a.txt"))
 		}
 	})
@@ -32,8 +31,7 @@ func TestAFollowerThatNoFloorReachesServesNoOldFile(t *testing.T) {
 }
 
 func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.write(endless, strings.Repeat("film", 1<<20))
 		first.write("b.txt", "later")
@@ -48,19 +46,17 @@ func TestFollowersWithPartsOfOneListServeWhatEitherHas(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		third.start()
-		if time.Sleep(time.Minute); !second.Ready() || second.get("/b.txt").Code != http.StatusOK {
+		if time.Sleep(time.Minute); !second.takesVisitors() || second.get("/b.txt").Code != http.StatusOK {
 			t.Fatal("the follower with the file does not serve it")
 		}
-		if code := third.get("/b.txt").Code; third.Ready() && code != http.StatusOK {
-			breach = fmt.Errorf("the other answers %d", code)
+		if code := third.get("/b.txt").Code; third.takesVisitors() && code != http.StatusOK {
+			t.Errorf("the other answers %d", code)
 		}
 	})
-	knownbug.Expect(t, "half-copied-followers-share-nothing", breach)
 }
 
 func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := forgetfulFirst(t)
 		time.Sleep(time.Hour + time.Minute)
 		for visits := second.visits.Load(); second.visits.Load() == visits; { // until it has just looked
@@ -69,23 +65,20 @@ func TestAFollowerThatWasLongAloneSoonFindsAFirstHolderThatHasForgottenIt(t *tes
 		first.start()
 		time.Sleep(10 * time.Second)
 		first.put("later")
-		if time.Sleep(30 * time.Second); second.Ready() && second.read("a.txt") != "later" {
-			breach = fmt.Errorf("it serves %q", second.read("a.txt"))
+		if time.Sleep(30 * time.Second); second.takesVisitors() && second.read("a.txt") != "later" {
+			t.Errorf("it serves %q", second.read("a.txt"))
 		}
-		time.Sleep(4 * longestPause)
 		second.serves("later")
 	})
-	knownbug.Expect(t, "follower-finds-old-disk-late", breach)
 }
 
 func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		first.put("later")
 		time.Sleep(time.Minute)
 		snapshot := first.onDisk()
@@ -99,7 +92,7 @@ func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start()
-		if time.Sleep(time.Minute); second.Ready() {
+		if time.Sleep(time.Minute); second.takesVisitors() {
 			breach = fmt.Errorf("it serves %q", second.read("a.txt"))
 		}
 	})
@@ -108,12 +101,11 @@ func TestAFollowerThatCaughtUpAfterASnapshotIsToldAgain(t *testing.T) {
 
 func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		old := first.onDisk()
 		first.write("notice.txt", "passing")
 		time.Sleep(time.Minute)
@@ -123,7 +115,7 @@ func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 		first.stored = old
 		first.start()
 		second.start()
-		if time.Sleep(time.Minute); !first.leads() && !second.Ready() {
+		if time.Sleep(time.Minute); !first.takesVisitors() && !second.takesVisitors() {
 			breach = errors.New("nobody serves")
 		}
 	})
@@ -131,8 +123,7 @@ func TestAChangeThatWasUndoneMakesNoFolderLookOld(t *testing.T) {
 }
 
 func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -146,16 +137,14 @@ func TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start()
-		if time.Sleep(time.Minute); !second.Ready() {
-			breach = errors.New("nobody serves")
+		if time.Sleep(time.Minute); !second.takesVisitors() {
+			t.Error("nobody serves")
 		}
 	})
-	knownbug.Expect(t, "restored-directory-shuts-out-a-whole-follower", breach)
 }
 
 func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -166,15 +155,13 @@ func TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns(t *testing.T) {
 		first.start()
 		time.Sleep(15 * time.Second)
 		if code := second.get("/a.txt").Code; code == http.StatusServiceUnavailable {
-			breach = fmt.Errorf("a visitor whom it has already taken gets %d", code)
+			t.Errorf("a visitor whom it has already taken gets %d", code)
 		}
 	})
-	knownbug.Expect(t, "follower-refuses-page-as-first-returns", breach)
 }
 
 func TestAnEditBesideARestoredDirectoryReachesReaders(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -185,16 +172,14 @@ func TestAnEditBesideARestoredDirectoryReachesReaders(t *testing.T) {
 		first.put("the latest of all")
 		first.putBack(old).start()
 		time.Sleep(time.Minute)
-		if has := string(must(os.ReadFile(filepath.Join(second.folder, "a.txt")))); has == "later" && second.Ready() {
-			breach = errors.New("the follower serves the page from before the edit")
+		if has := string(must(os.ReadFile(filepath.Join(second.folder, "a.txt")))); has == "later" && second.takesVisitors() {
+			t.Error("the follower serves the page from before the edit")
 		}
 	})
-	knownbug.Expect(t, "restored-directory-hides-later-edits", breach)
 }
 
-func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
+func TestAFirstHolderThatServesAfterARestorePostsForTheNextChange(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -209,16 +194,14 @@ func TestAFirstHolderThatServesInDoubtRaisesTheFloor(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.stop()
 		second.start()
-		if time.Sleep(time.Minute); second.Ready() {
-			breach = errors.New("the follower serves the page from before the correction")
+		if time.Sleep(time.Minute); second.takesVisitors() {
+			t.Error("the follower serves the page from before the correction")
 		}
 	})
-	knownbug.Expect(t, "doubtful-first-holder-raises-no-floor", breach)
 }
 
 func TestAMirrorFromALostTimeIsBroughtUpToDateIfTheFolderNeverWentBack(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, copied := newFirst(t), t.TempDir()
 		second := first.invite()
 		second.serves("one")
@@ -232,8 +215,7 @@ func TestAMirrorFromALostTimeIsBroughtUpToDateIfTheFolderNeverWentBack(t *testin
 		first.stop()
 		time.Sleep(time.Minute)
 		if must(second.mirror(copied)).Ahead {
-			breach = errors.New("a mirror that is two changes behind is called newer than the site")
+			t.Error("a mirror that is two changes behind is called newer than the site")
 		}
 	})
-	knownbug.Expect(t, "follower-calls-stale-mirror-newer", breach)
 }

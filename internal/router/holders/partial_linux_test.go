@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"lanternwick.org/wick/internal/harness/isolate"
@@ -18,7 +17,7 @@ func TestAFollowerThatServesALostDiskStillGetsChanges(t *testing.T) {
 		return
 	}
 	for _, missed := range []bool{false, true} { // a file that only the lost disk has
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			point := filepath.Join(first.folder, "scans")
 			write := func(name string) { must(0, os.WriteFile(filepath.Join(first.folder, name), []byte(name), 0o600)) }
@@ -30,7 +29,7 @@ func TestAFollowerThatServesALostDiskStillGetsChanges(t *testing.T) {
 			second.serves("one")
 			if missed {
 				write("scans/2.txt")
-				must(first.files.Tag())
+				must(0, first.files.Scan(t.Context()))
 			}
 			must(0, syscall.Unmount(point, syscall.MNT_DETACH))
 			time.Sleep(time.Minute)
@@ -42,8 +41,8 @@ func TestAFollowerThatServesALostDiskStillGetsChanges(t *testing.T) {
 			second.serves("two")
 			_, gone := os.Stat(filepath.Join(second.folder, "gone.txt"))
 			_, kept := os.Stat(filepath.Join(second.folder, "scans/1.txt"))
-			if leads := first.Leads(first.State().BlockAt(first.Block)); gone == nil || kept != nil || leads {
-				t.Errorf("missed %v: the deleted file gives %v, and the lost one %v; the first holder serves: %v", missed, gone, kept, leads)
+			if relayed := first.shows("scans/1.txt"); gone == nil || kept != nil || relayed != "scans/1.txt" {
+				t.Errorf("missed %v: the deleted file gives %v, and the lost one %v; the first holder shows %q", missed, gone, kept, relayed)
 			}
 		})
 	}
@@ -53,7 +52,7 @@ func TestAFollowerThatWasOffServesNoOldFileOfALostDisk(t *testing.T) {
 	if !isolate.Test(t) {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		point := filepath.Join(first.folder, "scans")
 		write := func(name, text string) { must(0, os.WriteFile(filepath.Join(point, name), []byte(text), 0o600)) }

@@ -2,7 +2,6 @@ package holders
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,35 +12,28 @@ import (
 	"lanternwick.org/wick/internal/access/filelist"
 )
 
-func (h *holder) get(path string) *httptest.ResponseRecorder {
-	reply := httptest.NewRecorder()
-	h.files.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, path, nil))
-	return reply
-}
-
 func TestACopyThatIsEmptiedWhileItIsServedDeniesNoFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		must(0, os.RemoveAll(second.folder))
 		must(0, os.Mkdir(second.folder, 0o700))
 		for range 200 {
-			if synctest.Wait(); second.Ready() && second.get("/a.txt").Code == http.StatusNotFound {
+			if synctest.Wait(); second.takesVisitors() && second.get("/a.txt").Code == http.StatusNotFound {
 				t.Fatal("it says that the file does not exist")
 			}
 			time.Sleep(50 * time.Millisecond)
 		}
 		second.serves("one")
 		second.stop()
-		if second.start().Copy().Edition() == "" {
-			t.Error("the new copy has no edition")
-		}
+		first.stop()
+		second.start().serves("one")
 	})
 }
 
 func TestAFollowerDeniesNoFileThatItsMemberHasChanged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		first.write("b.txt", "another")
 		first.write("c.txt", "withdrawn")
@@ -57,7 +49,7 @@ func TestAFollowerDeniesNoFileThatItsMemberHasChanged(t *testing.T) {
 		must(0, os.Remove(filepath.Join(second.folder, "letters")))
 		second.write("b.txt", "with a note")
 		second.write("diary.txt", "its own")
-		for path, want := range map[string]int{"/": 503, "/letters/": 503, "/a.txt": 503, "/b.txt": 503, "/c.txt": 404, "/diary.txt": 404} {
+		for path, want := range map[string]int{"/": 503, "/letters/": 200, "/a.txt": 503, "/b.txt": 503, "/c.txt": 404, "/diary.txt": 404} {
 			if got := second.get(path).Code; got != want {
 				t.Errorf("%s has status %d, want %d", path, got, want)
 			}
@@ -72,7 +64,7 @@ func TestAFollowerHidesTheNamesBesideAFrontPageThatItLacks(t *testing.T) {
 		"yet to be copied": {"index.html." + endless, strings.Repeat("film", 1<<20)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				first := newFirst(t)
 				first.stop()
 				first.m.noList = true

@@ -47,8 +47,7 @@ type story struct {
 type texts map[string]string
 
 type snapshot struct {
-	stored Stored
-	stock  []byte
+	stored stored
 	files  texts
 }
 
@@ -152,7 +151,7 @@ func (s *story) oldDisk() {
 	old := s.snapshot
 	if s.snapshot = nil; old == nil {
 		s.tell("snapshot")
-		s.snapshot = &snapshot{s.first.onDisk(), must(os.ReadFile(s.first.stock)), siteIn(s.first.folder)}
+		s.snapshot = &snapshot{s.first.onDisk(), siteIn(s.first.folder)}
 		return
 	}
 	watched := s.rand.IntN(2) == 0
@@ -166,7 +165,6 @@ func (s *story) oldDisk() {
 	s.missed[s.followers[0]], s.missed[s.followers[1]], s.settled = true, true, nil
 	later := siteIn(s.first.folder)
 	s.first.stored = old.stored
-	must(0, os.WriteFile(s.first.stock, old.stock, 0o600))
 	s.replace(old.files)
 	if s.forked = !watched; watched { // followers that are up lose nothing from sight, however slowly the files are copied back
 		s.toggle(s.first)
@@ -176,7 +174,7 @@ func (s *story) oldDisk() {
 		}
 		s.replace(later)
 		s.pass(20 * time.Second)
-		if s.first.SetBack(s.Context()) {
+		if s.first.isSetBack() {
 			s.fail("the first holder has the later files, and is set back")
 		}
 		later = old.files
@@ -206,7 +204,7 @@ func (s *story) replace(files texts) {
 // serving returns the holders that a visitor could get an answer from.
 func (s *story) serving() []*holder {
 	return slices.DeleteFunc(s.holders(), func(h *holder) bool {
-		return s.off[h] || h.files.Check() != nil || h == s.first && !h.leads() || h != s.first && !h.Ready()
+		return s.off[h] || !h.takesVisitors()
 	})
 }
 
@@ -238,7 +236,7 @@ func (s *story) pass(span time.Duration) {
 	if s.off[s.first] {
 		return
 	}
-	said := Followers(s.Context(), s.first.Sites(s.first.Block))
+	said := s.first.Followers(s.Context())
 	synctest.Wait()
 	for i, h := range s.followers {
 		if got, want := siteIn(h.folder), siteIn(s.first.folder); said[i].InStep && !maps.Equal(got, want) {
@@ -266,7 +264,7 @@ func (s *story) checkKept(folder string) {
 		has[text] = true
 	}
 	for text := range s.had[folder] {
-		if !has[text] && (&mirror.Mirror{Folder: folder}).Bin().Erased.IsZero() { // which a status would tell
+		if !has[text] && (&mirror.Copy{Folder: folder}).Bin().Erased.IsZero() { // which a status would tell
 			s.fail("%s has lost version %d", folder, len(text)-10)
 		}
 	}
@@ -286,7 +284,7 @@ func (s *story) checkAgreed() {
 	if !s.off[s.first] && !s.away && !s.forked {
 		s.settled = siteIn(s.first.folder)
 	}
-	if len(serving) == 0 && slices.ContainsFunc(s.followers, func(h *holder) bool { return !s.off[h] && (!s.missed[h] || !h.now().outOfDate) }) {
+	if len(serving) == 0 && slices.ContainsFunc(s.followers, func(h *holder) bool { return !s.off[h] && (!s.missed[h] || !h.Withholds()) }) {
 		s.fail("nobody serves")
 	}
 	for _, h := range serving {
@@ -311,9 +309,9 @@ func (s *story) mend() {
 	}
 	s.checkAgreed()
 	_, _ = s.first.mirror(s.mirror) // it may be the only one that knows of a lost time
-	if s.first.SetBack(s.Context()) {
+	if s.first.isSetBack() {
 		s.tell("confirm")
-		s.first.Confirm()
+		s.first.confirm()
 	}
 	s.checkAgreed()
 	_, err := s.first.mirror(s.mirror)
@@ -330,7 +328,7 @@ func playStories(t *testing.T, seeds uint64, newDisk func(*testing.T) string, fi
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				s := &story{
 					T: t, rand: rand.New(rand.NewPCG(seed, 0)), first: newFirst(t), mirror: t.TempDir(), fill: fill,
 					off: map[*holder]bool{}, full: map[*holder]bool{}, had: map[string]map[string]bool{}, shown: map[string]texts{}, mayGo: map[string]bool{},

@@ -1,17 +1,13 @@
 package holders
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"lanternwick.org/wick/internal/access/folder"
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -46,11 +42,11 @@ func (h *holder) keepsLaterFiles() {
 }
 
 func TestFilesStaySetBackUntilTheLastIsCopiedBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := withOldDisk(t)
 		first.start()
 		for _, name := range laterFiles {
-			if second.keepsLaterFiles(); !first.SetBack(t.Context()) || first.leads() {
+			if second.keepsLaterFiles(); !first.isSetBack() || first.shows(name) != name {
 				t.Fatalf("it goes on without %s", name)
 			}
 			first.write(name, name)
@@ -58,18 +54,18 @@ func TestFilesStaySetBackUntilTheLastIsCopiedBack(t *testing.T) {
 			first.stop()
 			first.start()
 		}
-		if first.SetBack(t.Context()) {
+		if first.isSetBack() {
 			t.Error("it is still set back")
 		}
 		first.put("anew")
-		if second.serves("anew"); !first.leads() {
+		if second.serves("anew"); !first.takesVisitors() {
 			t.Error("it does not serve")
 		}
 	})
 }
 
 func TestAnOldDiskIsNoticedHoweverFarItHasCountedSince(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := withOldDisk(t)
 		second.stop()
 		for run := range 3 {
@@ -77,68 +73,48 @@ func TestAnOldDiskIsNoticedHoweverFarItHasCountedSince(t *testing.T) {
 			for change := range 5 {
 				first.write("log.txt", fmt.Sprintf("%*d", 5*run+change+1, 0))
 				time.Sleep(time.Second)
-				must(first.files.Tag())
+				must(0, first.files.Scan(t.Context()))
 			}
 			first.stop()
 		}
 		first.start()
-		if second.start().keepsLaterFiles(); !first.SetBack(t.Context()) || first.leads() {
+		if second.start().keepsLaterFiles(); !first.isSetBack() || first.shows(laterFiles[0]) != laterFiles[0] {
 			t.Fatal("it has not noticed")
 		}
 		first.put("anew")
-		first.Confirm()
-		if second.serves("anew"); first.SetBack(t.Context()) || !first.leads() {
+		first.confirm()
+		if second.serves("anew"); first.isSetBack() || !first.takesVisitors() {
 			t.Error("it does not go on")
 		}
 	})
 }
 
-func bareFirst(stored Stored) *Site {
-	return New(Config{Seal: home.Key{1}, Keep: func(Stored) error { return nil }}, stored)
-}
-
-func TestListsThatLackHashesHideNoOldDisk(t *testing.T) {
-	s := bareFirst(Stored{})
-	s.Listed("first", "a film", true)
-	old := s.stored()
-	s.Listed("second", "a film and a letter", true)
-	later := must(s.Edition("", "second"))
-
-	s = bareFirst(old)
-	for hashed := range 5 {
-		s.Listed(fmt.Sprint(hashed), "a film", false)
-	}
-	if s.stored().Copied != old.Copied {
-		t.Error("hashing has counted as a change")
-	}
-	if _, err := s.Edition(later, "4"); !errors.Is(err, folder.ErrOlder) {
-		t.Errorf("the mirror gets %v", err)
-	}
-
-	// A file that is never hashed must not keep changes from being numbered.
-	s = bareFirst(old)
-	if s.Listed("third", "a longer film", false); s.stored().Copied <= old.Copied {
-		t.Error("a change has no number")
-	}
-}
-
-func TestNumbersOfTheLastReleaseStillCount(t *testing.T) {
-	for text, setBack := range map[string]bool{
-		`{"heard":12,"copied":10,"tag":"ten"}`:                 false,
-		`{"heard":12,"copied":6,"tag":"six","set_back":"six"}`: true,
-	} {
-		var stored Stored
-		must(0, json.Unmarshal([]byte(text), &stored))
-		s := bareFirst(stored)
-		s.Listed("changed", "", true)
-		if _, err := s.Edition(span{10, 10, "ten"}.seal(s.Seal), "changed"); errors.Is(err, folder.ErrOlder) != setBack {
-			t.Errorf("%s: a mirror gets %v", text, err)
+func TestAnOldDiskSetsNoMirrorBackHoweverManyChangesItHasStamped(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, copied := newFirst(t), t.TempDir()
+		first.mirrorGets(copied, "one", false)
+		old := first.onDisk()
+		first.put("later")
+		first.mirrorGets(copied, "later", false)
+		first.stop()
+		first.stored = old
+		first.put("one")
+		first.start()
+		for change := range 5 {
+			first.write("log.txt", strings.Repeat("v", change+1))
+			must(0, first.files.Scan(t.Context()))
 		}
-	}
+		if first.mirrorGets(copied, "later", true); !first.isSetBack() || !first.confirm() {
+			t.Fatal("it has not noticed")
+		}
+		if first.mirrorGets(copied, "one", false); first.isSetBack() {
+			t.Error("it is still set back")
+		}
+	})
 }
 
 func TestAnOldDirectoryBesideThePresentFolderSetsNothingBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := withOldDisk(t)
 		second.stop()
 		for _, name := range laterFiles {
@@ -153,7 +129,7 @@ func TestAnOldDirectoryBesideThePresentFolderSetsNothingBack(t *testing.T) {
 
 func TestAFullDiskIsNotTakenForAnOldOne(t *testing.T) {
 	for _, absent := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, copied := newFirst(t), t.TempDir()
 			second := first.invite()
 			second.serves("one")
@@ -174,7 +150,7 @@ func TestAFullDiskIsNotTakenForAnOldOne(t *testing.T) {
 			}
 			first.start()
 			second.serves("and the fourth")
-			if first.mirrorGets(copied, "and the fourth", false); first.SetBack(t.Context()) || !first.leads() {
+			if first.mirrorGets(copied, "and the fourth", false); first.isSetBack() || !first.takesVisitors() {
 				t.Error("it is set back")
 			}
 		})
@@ -182,7 +158,7 @@ func TestAFullDiskIsNotTakenForAnOldOne(t *testing.T) {
 }
 
 func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -193,7 +169,7 @@ func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
 		first.forgetful.Store(false)
 		first.put("one")
 		first.start()
-		if second.serves("later"); !first.SetBack(t.Context()) {
+		if second.serves("later"); !first.isSetBack() {
 			t.Error("it has not noticed")
 		}
 	})
@@ -201,42 +177,38 @@ func TestAnOldDiskIsNoticedThoughTheLostOneWasFull(t *testing.T) {
 
 func TestPublishingAgainLeavesFilesSetBack(t *testing.T) {
 	for _, samePath := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second := withOldDisk(t)
 			first.start()
 			second.keepsLaterFiles()
 			first.stop()
 			second.stop()
-			if first.m.ending.Block[0]++; !samePath {
+			if !samePath {
 				first.folder = t.TempDir()
 				first.put("another folder")
 			}
+			first.republish()
 			first.start()
 			second.start()
 			time.Sleep(time.Minute)
-			if second.read(laterFiles[0]) == "" || !first.SetBack(t.Context()) || second.Ready() != samePath || first.leads() == samePath {
+			if second.read(laterFiles[0]) == "" || !first.isSetBack() || first.shows("a.txt") != first.read("a.txt") || !samePath && second.shows(laterFiles[0]) != "" {
 				t.Fatalf("the follower has %v, and is %+v", siteIn(second.folder), second.describe())
 			}
 			first.put("anew")
-			first.Confirm()
+			first.confirm()
 			second.serves("anew")
 		})
 	}
 }
 
-func TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilItsMemberConfirms(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestAFollowerThatANewRouterInvitesKeepsItsFilesUntilThatIsConfirmed(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second := withOldDisk(t)
 		second.stop()
-		first.stored, first.m.router = Stored{}, 1
+		first.stored, first.m.router = stored{}, 1
 		first.start()
-		var invitation claim.Link
-		must(0, first.Update(func(s *home.State) (err error) {
-			_, invitation, err = s.Blocks[0].Invite("again")
-			return err
-		}))
-		must(home.Owner{Network: network, State: second.state, Ring: &home.Keyring{}}.Join(invitation, "copy", second.folder))
-		if second.start().waits(); second.read(laterFiles[0]) == "" || !first.leads() || !second.Confirm() {
+		must(home.Owner{Network: network, State: second.state, Ring: &home.Keyring{}}.Join(first.invitation(), "copy", second.folder))
+		if second.start().keepsLaterFiles(); second.shows(laterFiles[0]) != "" || first.shows("a.txt") != "one" || !first.isSetBack() || !first.confirm() {
 			t.Fatalf("the follower has %v", siteIn(second.folder))
 		}
 		if second.serves("one"); second.read(laterFiles[0]) != "" {

@@ -2,7 +2,6 @@ package holders
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -21,7 +20,7 @@ func forgetfulFirst(t *testing.T) (first, second *holder) {
 
 func TestARunningFollowerSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
 	for away := time.Duration(0); away < time.Minute; away += 20 * time.Second {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second := forgetfulFirst(t)
 			time.Sleep(away)
 			first.start()
@@ -33,7 +32,7 @@ func TestARunningFollowerSoonFindsAFirstHolderThatHasForgottenIt(t *testing.T) {
 }
 
 func TestANewClaimKeepsNoMirrorFromAFollowerThatIsAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -45,8 +44,10 @@ func TestANewClaimKeepsNoMirrorFromAFollowerThatIsAhead(t *testing.T) {
 		first.put("one")
 		first.start()
 		second.serves("later")
-		second.keep(func(e *Stored) { e.Tag = `W/"under the earlier claim"` })
-		second.serves("later")
-		second.mirrorGets(t.TempDir(), "later", false)
+		first.rekey(second)
+		copied := t.TempDir()
+		if _, err := second.mirror(copied); siteIn(copied)["a.txt"] == "one" || second.read("a.txt") != "later" {
+			t.Errorf("the mirror has %v, %v", siteIn(copied), err)
+		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,48 +12,14 @@ import (
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// miss has a follower miss a change, so that the mesh has a floor.
-func (h *holder) miss(first *holder, text string) {
-	h.stop()
-	time.Sleep(time.Second) // for its last request
-	first.put(text)
-	time.Sleep(time.Minute)
-}
-
-func (h *holder) keepUp(first *holder, changes int) (last string) {
-	for change := range changes {
-		last = strings.Repeat("v", change+10)
-		first.put(last)
-		h.serves(last)
-	}
-	return last
-}
-
-func (h *holder) putBack(old Stored) *holder {
-	h.stored, h.stored.PutBack = old, true
-	return h
-}
-
-// isShutOutByAChange expects that a follower which is off learns of the next change from the mesh.
-func (h *holder) isShutOutByAChange(first *holder, others ...*holder) {
-	h.m.Helper()
-	time.Sleep(20 * time.Second)
-	first.put("corrected at long last")
-	time.Sleep(time.Minute)
-	for _, other := range append(others, first) {
-		other.stop()
-	}
-	h.start().waits()
-}
-
 func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) {
-	for _, leap := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+	for _, edited := range []bool{false, true} {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			second := first.invite()
 			second.serves("one")
 			old := first.onDisk()
-			if !leap {
+			if !edited {
 				second.miss(first, "later")
 				second.start()
 			}
@@ -63,15 +28,18 @@ func TestAFollowerThatHasMetAnOldDiskIsToldOfChangesAfterAConfirm(t *testing.T) 
 			first.stop()
 			first.put("one")
 			first.putBack(old).start()
-			if time.Sleep(20 * time.Second); leap {
+			if time.Sleep(20 * time.Second); edited {
 				first.put("on the old disk")
 				time.Sleep(20 * time.Second)
 			}
-			second.start().serves("vvvvvvvvvvv")
+			second.start()
+			if time.Sleep(longestLag); second.read("a.txt") == "one" || second.shows("a.txt") == "one" || edited && second.shows("a.txt") != "" && second.shows("a.txt") != "on the old disk" {
+				t.Fatalf("it has %q, and shows %q", second.read("a.txt"), second.shows("a.txt"))
+			}
 			second.stop()
 			first.stop()
 			first.start()
-			if time.Sleep(20 * time.Second); !first.Confirm() {
+			if time.Sleep(20 * time.Second); !first.confirm() {
 				t.Fatal("it is not set back")
 			}
 			second.isShutOutByAChange(first)
@@ -84,7 +52,7 @@ func TestADoubtOutlastsShortRuns(t *testing.T) {
 		"a copy": {known: true}, "a snapshot": {}, "a copy that is changed later": {known: true, late: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				first := newFirst(t)
 				second := first.invite()
 				second.serves("one")
@@ -92,7 +60,7 @@ func TestADoubtOutlastsShortRuns(t *testing.T) {
 				second.keepUp(first, 5)
 				second.stop()
 				first.stop()
-				if first.stored, first.stored.PutBack = old, c.known; c.late {
+				if first.stored, first.stored.putBack = old, c.known; c.late {
 					first.put("one")
 					first.start()
 					time.Sleep(time.Minute)
@@ -111,7 +79,7 @@ func TestADoubtOutlastsShortRuns(t *testing.T) {
 }
 
 func TestAShortRunShutsOutNoFollowerThatHasAskedInIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -131,33 +99,26 @@ func TestAShortRunShutsOutNoFollowerThatHasAskedInIt(t *testing.T) {
 	})
 }
 
-func TestAFolderThatAnOldDiskLacksIsCountedPastTheLostTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestAFollowerIsToldOfAChangeToAFolderThatAnOldDiskLacks(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
-		main := first.onDisk()
-		if fresh := (Stored{}).Beside(main); fresh.PutBack {
-			t.Error("a new folder is doubted without cause")
-		}
 		second.keepUp(first, 5)
 		second.stop()
 		first.stop()
-		main.PutBack = true
-		first.stored = Stored{}.Beside(New(first.Config, main).stored())
-		second.isShutOutByAChange(first.start())
+		second.isShutOutByAChange(first.putBack(stored{}).start())
 	})
 }
 
 // oldDiskWithAnEdit returns a first holder that is back on such a disk, and a follower that has since copied that.
-func oldDiskWithAnEdit(t *testing.T, floorInLostTime bool, mirror string) (first, second *holder) {
+func oldDiskWithAnEdit(t *testing.T, postedInLostTime bool, mirror string) (first, second *holder) {
 	first = newFirst(t)
 	second = first.invite()
 	second.serves("one")
-	if second.stop(); !floorInLostTime {
+	if second.stop(); !postedInLostTime {
 		second.start().miss(first, "two, missed")
 	}
-	time.Sleep(time.Second) // for its last request
 	old, text := first.onDisk(), first.read("a.txt")
 	first.put("the latest")
 	time.Sleep(time.Minute)
@@ -167,15 +128,16 @@ func oldDiskWithAnEdit(t *testing.T, floorInLostTime bool, mirror string) (first
 	first.write("note.txt", "on the old disk")
 	first.putBack(old).start()
 	time.Sleep(20 * time.Second)
-	second.start().serves(text)
+	second.start()
+	time.Sleep(longestLag)
 	return first, second
 }
 
 func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
-	for _, floor := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+	for _, posted := range []bool{false, true} {
+		play(t, func(t *testing.T) {
 			mirror := t.TempDir()
-			first, second := oldDiskWithAnEdit(t, floor, mirror)
+			first, second := oldDiskWithAnEdit(t, posted, mirror)
 			first.stop()
 			time.Sleep(time.Minute)
 			second.mirrorGets(mirror, "the latest", true)
@@ -185,7 +147,7 @@ func TestAFollowerOfAnOldDiskSetsNoMirrorBack(t *testing.T) {
 
 func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t *testing.T) {
 	for _, known := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			second := first.invite()
 			second.serves("one")
@@ -194,19 +156,22 @@ func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t
 			last := second.start().keepUp(first, 2)
 			second.stop()
 			first.stop()
-			first.stored, first.stored.PutBack = old, known
+			first.stored, first.stored.putBack = old, known
 			first.start()
 			time.Sleep(20 * time.Second)
 			first.put("corrected at long last")
 			time.Sleep(time.Minute)
 			first.stop()
 			first.start()
-			if time.Sleep(time.Minute); !first.SetBack(t.Context()) || !first.leads() {
-				t.Errorf("it has %+v", first.onDisk())
+			if time.Sleep(time.Minute); !first.isSetBack() || first.shows("a.txt") != "corrected at long last" {
+				t.Errorf("it shows %q", first.shows("a.txt"))
 			}
-			second.start().serves(last)
-			first.Confirm()
-			if second.serves("corrected at long last"); first.SetBack(t.Context()) {
+			second.start()
+			if time.Sleep(longestLag); !second.keeps(last) {
+				t.Errorf("the follower has lost %q", last)
+			}
+			first.confirm()
+			if second.serves("corrected at long last"); first.isSetBack() {
 				t.Error("it is still set back")
 			}
 		})
@@ -214,7 +179,7 @@ func TestAFirstHolderInDoubtWarnsAndTakesNoFileFromAFollowerUntilItIsConfirmed(t
 }
 
 func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -227,18 +192,17 @@ func TestAFirstHolderInDoubtLetsInNoFollowerThatTheLostTimeHadShutOut(t *testing
 		first.putBack(old).start()
 		time.Sleep(time.Minute)
 		second.start()
-		if time.Sleep(time.Minute); second.Ready() || !first.leads() || second.read("a.txt") != last {
-			t.Errorf("the follower is %+v, and the first holder has %+v", second.describe(), first.onDisk())
+		if time.Sleep(time.Minute); second.takesVisitors() || first.shows("a.txt") != "the newest text" && !first.isSetBack() || !second.keeps(last) {
+			t.Errorf("the follower is %+v, and the first holder shows %q", second.describe(), first.shows("a.txt"))
 		}
 	})
 }
 
 func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
 	for _, full := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
 			old := second.onDisk()
-			time.Sleep(time.Second) // for the last request
 			first.put("later")
 			time.Sleep(time.Minute)
 			first.stop()
@@ -255,8 +219,8 @@ func TestAFollowerThatCaughtUpWithAForgetfulOneIsToldAgain(t *testing.T) {
 	}
 }
 
-func TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestASignpostShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.stop()
 		second.stop()
@@ -271,15 +235,15 @@ func TestALeapShutsOutNoFollowerThatHasJustLeftWithThoseFiles(t *testing.T) {
 		third.stop()
 		second.start().serves("later")
 		second.stop()
-		before := first.m.floorsRaised()
-		if second.isShutOutByAChange(first.start()); first.m.floorsRaised() != before+1 {
-			t.Errorf("the mesh was told %d more times", first.m.floorsRaised()-before)
+		before := first.m.records()
+		if second.isShutOutByAChange(first.start()); first.m.records() != before+1 {
+			t.Errorf("the mesh was told %d more times", first.m.records()-before)
 		}
 	})
 }
 
-func TestAFollowerThatWasSparedALeapServesNoCopyThatIsPutBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestAFollowerThatPassesTheSignpostServesNoCopyThatIsPutBack(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, _ := threeWithOneAway(t)
 		old := filepath.Join(t.TempDir(), "old")
 		must(0, os.CopyFS(old, os.DirFS(second.folder)))
@@ -295,23 +259,23 @@ func TestAFollowerThatWasSparedALeapServesNoCopyThatIsPutBack(t *testing.T) {
 		second.start().serves("later")
 		second.stop()
 		second.folder, second.state.Follows[0].Folder = old, home.Path(old)
-		second.start().waits()
+		second.start().lacks("a.txt")
 	})
 }
 
-func TestALeapIsAboveOneThatNoFloorHasFollowed(t *testing.T) {
+func TestAFollowerIsToldAfterTheSameDirectoryWasPutBackTwice(t *testing.T) {
 	for _, twice := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second, _ := threeWithOneAway(t)
 			old := first.onDisk()
 			first.stop()
-			first.stored.PutBack = twice
+			first.stored.putBack = twice
 			first.put("later")
 			first.start()
 			second.keepUp(first, 8)
 			first.stop()
 			second.stop()
-			delete(first.m.floors, first.floor.place.Load().address) // as if it had stopped too soon for that
+			clear(first.m.posts) // as if it had stopped too soon to post
 			second.isShutOutByAChange(first.putBack(old).start())
 		})
 	}
@@ -322,11 +286,11 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 	for seed := range *stories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				s := &story{T: t, rand: rand.New(rand.NewPCG(seed, 1)), first: newFirst(t), off: map[*holder]bool{}}
 				s.followers = []*holder{s.first.invite(), s.first.invite()}
 				s.followers[1].serves("one")
-				copies, text := map[*holder]Stored{}, "one"
+				copies, text := map[*holder]stored{}, "one"
 				for _, h := range s.holders() {
 					copies[h] = h.onDisk()
 				}
@@ -359,9 +323,9 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 					s.toggle(s.first)
 				}
 				time.Sleep(30 * time.Second)
-				if e := s.first.onDisk(); e.Later != unmarked(e.Later) || !s.first.leads() { // followers rightly keep theirs until then
+				if s.first.isSetBack() { // followers rightly keep theirs until then
 					s.tell("confirm")
-					s.first.Confirm()
+					s.first.confirm()
 				}
 				edit()
 				time.Sleep(time.Minute)
@@ -370,8 +334,8 @@ func TestNoFollowerServesReplacedFilesWhateverIsPutBack(t *testing.T) {
 				}
 				for i, h := range s.followers {
 					h.start()
-					if time.Sleep(30 * time.Second); h.Ready() && h.read("a.txt") != text {
-						s.fail("holder %d serves %q with %+v, and the first holder has %+v", i+1, h.read("a.txt"), h.onDisk(), s.first.onDisk())
+					if time.Sleep(30 * time.Second); h.shows("a.txt") != "" && h.shows("a.txt") != text {
+						s.fail("holder %d serves %q", i+1, h.shows("a.txt"))
 					}
 					h.stop()
 				}

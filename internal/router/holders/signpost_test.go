@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,34 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"lanternwick.org/wick/internal/access/filelist"
-	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
 
-// waits expects that a follower leaves readers waiting for a minute, and says why.
-func (h *holder) waits() {
-	h.m.Helper()
-	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
-		if h.Ready() {
-			h.m.Fatalf("after %v it serves %q", time.Since(began), h.read("a.txt"))
-		}
-	}
-	if h.describe().Problem == "" {
-		h.m.Fatal("it names no problem")
-	}
-}
-
-func (m *mesh) floorsRaised() int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.raised
-}
-
 func TestAFollowerThatReturnsAloneServesNoOldFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.put("later")
 		second.serves("later")
@@ -52,7 +31,7 @@ func TestAFollowerThatReturnsAloneServesNoOldFile(t *testing.T) {
 }
 
 func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -60,17 +39,17 @@ func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		first.stop()
 		second.start().serves("one")
-		if second.stop(); first.m.floorsRaised() != 0 {
+		if second.stop(); first.m.records() != 0 {
 			t.Error("the mesh is told of an absence alone")
 		}
 		first.start()
 		time.Sleep(5 * time.Minute)
 		first.put("later")
-		time.Sleep(3 * askEvery)
+		time.Sleep(6 * time.Second)
 		first.stop()
 		second.start().waits()
 
-		if !second.Confirm() {
+		if !second.confirm() {
 			t.Error("there is nothing to confirm")
 		}
 		second.stop()
@@ -85,10 +64,9 @@ func TestAnOnlyFollowerLearnsOfAChangeThatNobodyAskedFor(t *testing.T) {
 	})
 }
 
-func TestOneAbsenceRaisesTheFloorOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestOneAbsenceTakesOneSignpost(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, _ := threeWithOneAway(t)
-		time.Sleep(time.Second) // for its last request
 		for change := range 12 {
 			text := strings.Repeat("v", change+4)
 			if first.put(text); change%3 == 2 {
@@ -97,14 +75,14 @@ func TestOneAbsenceRaisesTheFloorOnce(t *testing.T) {
 			}
 			second.serves(text)
 		}
-		if raised := first.m.floorsRaised(); raised != 1 {
-			t.Errorf("it was raised %d times", raised)
+		if posted := first.m.records(); posted != 1 {
+			t.Errorf("it was posted %d times", posted)
 		}
 	})
 }
 
 func TestAFollowerThatCaughtUpWithAnotherIsToldAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.put("later")
 		second.serves("later")
@@ -121,41 +99,41 @@ func TestAFollowerThatCaughtUpWithAnotherIsToldAgain(t *testing.T) {
 	})
 }
 
-// Whenever the first holder fails, a floor for one follower leaves the other serving.
-func TestAFloorShutsOutNoFollowerThatKeptUp(t *testing.T) {
+// Whenever the first holder fails, a signpost for one follower leaves the other serving.
+func TestASignpostShutsOutNoFollowerThatKeptUp(t *testing.T) {
 	for after := 8 * time.Second; after < 16*time.Second; after += time.Second {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first, second, _ := threeWithOneAway(t)
 			for change := range after / time.Second {
 				first.put(strings.Repeat("v", int(change)+4))
 				time.Sleep(time.Second)
 			}
 			first.stop()
-			if time.Sleep(longestLag); !second.Ready() || second.get("/a.txt").Code != http.StatusOK {
+			if time.Sleep(longestLag); !second.takesVisitors() || second.get("/a.txt").Code != http.StatusOK {
 				t.Errorf("after %v it is %+v", after, second.describe())
 			}
 		})
 	}
 }
 
-func TestAFollowerThatGetsNoListStopsStandingIn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestAFollowerThatGetsNoFilesServesNoOldOne(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		first.noFiles.Store(true)
 		time.Sleep(time.Second) // for a request that is on its way
 		first.put("later")
-		time.Sleep(longestLag + 3*askEvery)
+		time.Sleep(longestLag + 6*time.Second)
 		first.stop()
-		second.waits()
+		second.lacks("a.txt")
 		second.stop()
-		second.start().waits()
+		second.start().lacks("a.txt")
 	})
 }
 
 func TestALaggingFollowerKeepsBackJustWhatItLacks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		first.write("b.txt", "to be replaced")
 		second := first.invite()
@@ -173,18 +151,19 @@ func TestALaggingFollowerKeepsBackJustWhatItLacks(t *testing.T) {
 				}
 			}
 		}
-		held := map[string]int{"/": 200, "/a.txt": 200, "/b.txt": 404, "/" + endless: 503, filelist.ListPath: http.StatusTooEarly}
+		held := map[string]int{"/": 200, "/a.txt": 200, "/b.txt": 404, "/" + endless: 503}
 		expect(held)
 		second.stop()
 		second.start()
 		expect(held)
-		second.Confirm()
-		expect(map[string]int{"/a.txt": 200, "/" + endless: 404, filelist.ListPath: 200})
+		if list := second.get(filelist.ListPath).Body.String(); !strings.Contains(list, endless) || strings.Contains(list, "b.txt") {
+			t.Errorf("it lists %s", list)
+		}
 	})
 }
 
 func TestALaggingFollowerServesNoReplacedFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		first.write("b.txt", "old")
 		second := first.invite()
@@ -205,7 +184,7 @@ func TestAFollowerThatHasLostItsRecordDeniesNoFile(t *testing.T) {
 		"cut short": func(text string) string { return text[:strings.Index(text, "\n")+1] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				first, copied := newFirst(t), t.TempDir()
 				second := first.invite()
 				second.serves("one")
@@ -215,7 +194,7 @@ func TestAFollowerThatHasLostItsRecordDeniesNoFile(t *testing.T) {
 				record := filepath.Join(second.folder, ".wick-mirror", "record")
 				must(0, os.WriteFile(record, []byte(damage(string(must(os.ReadFile(record))))), 0o600))
 				second.start()
-				if time.Sleep(time.Minute); second.Ready() && second.get("/a.txt").Code == http.StatusNotFound {
+				if time.Sleep(time.Minute); second.takesVisitors() && second.get("/a.txt").Code == http.StatusNotFound {
 					t.Error("it denies a file")
 				}
 				if _, _ = second.mirror(copied); len(siteIn(copied)) != 1 {
@@ -245,7 +224,9 @@ func partFollowers(t *testing.T, split bool) (first, second, third *holder) {
 	third.start()
 	for _, text := range []string{"anew", "and again", "and once more"} {
 		first.put(text)
-		third.serves(text)
+		if time.Sleep(longestLag); third.read("a.txt") != text {
+			t.Fatalf("the follower has %q", third.read("a.txt"))
+		}
 	}
 	second.start()
 	time.Sleep(time.Minute)
@@ -253,25 +234,27 @@ func partFollowers(t *testing.T, split bool) (first, second, third *holder) {
 }
 
 func TestAFollowerWithLostFilesKeepsThemBesideOneThatFollowedTheOldDisk(t *testing.T) {
-	withAndWithoutFloors(t, func(t *testing.T, split bool) {
+	withAndWithoutSignposts(t, func(t *testing.T, split bool) {
 		first, second, third := partFollowers(t, split)
-		if second.read("b.txt") != "later" || !second.Ready() || third.Ready() || !first.SetBack(t.Context()) {
+		if second.shows("b.txt") != "later" || third.shows("b.txt") != "later" || !first.isSetBack() {
 			t.Errorf("the follower has %v, and is %+v beside one that is %+v", siteIn(second.folder), second.describe(), third.describe())
 		}
 		first.stop()
-		if time.Sleep(time.Minute); second.read("b.txt") != "later" || third.read("a.txt") != "and once more" || second.Ready() == third.Ready() {
-			t.Errorf("by themselves, they have %v and %v, and one serves: %v", siteIn(second.folder), siteIn(third.folder), second.Ready() != third.Ready())
+		if time.Sleep(time.Minute); !maps.Equal(siteIn(second.folder), texts{"a.txt": "and once more", "b.txt": "later"}) || !maps.Equal(siteIn(second.folder), siteIn(third.folder)) {
+			t.Errorf("by themselves, they have %v and %v", siteIn(second.folder), siteIn(third.folder))
 		}
 		second.stop()
-		first.start().Confirm()
+		first.start().confirm()
 		time.Sleep(time.Minute)
 		first.stop()
-		second.start().serves("and once more")
+		if second.start().serves("and once more"); second.get("/b.txt").Code != http.StatusNotFound {
+			t.Error("it serves the file that the member has given up")
+		}
 	})
 }
 
-func TestAnOldDirectoryWithTheFloorsFilesIsNotSetBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestAnOldDirectoryWithTheSignpostsFilesIsNotSetBack(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -283,15 +266,16 @@ func TestAnOldDirectoryWithTheFloorsFilesIsNotSetBack(t *testing.T) {
 		first.stored = old
 		first.start()
 		second.start().serves("later")
-		first.stop()
-		if second.serves("later"); first.onDisk().Later != 0 {
+		if first.isSetBack() {
 			t.Error("it is set back")
 		}
+		first.stop()
+		second.serves("later")
 	})
 }
 
 func TestAFollowerShowsNoListingThatLacksALostFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -305,7 +289,7 @@ func TestAFollowerShowsNoListingThatLacksALostFile(t *testing.T) {
 }
 
 func TestALaggingFollowerServesAFileThatWasReplacedJustNow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -324,29 +308,29 @@ func TestALaggingFollowerServesAFileThatWasReplacedJustNow(t *testing.T) {
 	})
 }
 
-func TestCopyingALaggingFollowerLiftsNobodyOverTheFloor(t *testing.T) {
-	for _, floorIsEarlier := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+func TestAFollowerThatHasMetALaggingOneDeniesNoFile(t *testing.T) {
+	for _, postedEarlier := range []bool{false, true} {
+		play(t, func(t *testing.T) {
 			first, second, third := threeWithOneAway(t)
-			if floorIsEarlier {
+			if postedEarlier {
 				first.put("later")
 				second.serves("later")
 			}
 			first.write(endless, strings.Repeat("film", 1<<20))
 			time.Sleep(3 * longestLag)
 			first.stop()
-			third.start().waits()
-			if !second.Ready() {
+			third.start().lacks(endless)
+			if !second.takesVisitors() {
 				t.Error("nobody serves")
 			}
 			second.stop()
-			third.waits()
+			third.lacks(endless)
 		})
 	}
 }
 
-func TestAFollowerThatCannotStoreItsFloorIsToldByTheMesh(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestAFollowerThatCannotStoreItsEditionIsToldByTheMesh(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -359,14 +343,14 @@ func TestAFollowerThatCannotStoreItsFloorIsToldByTheMesh(t *testing.T) {
 		}
 		first.stop()
 		second.stop()
-		if second.start().waits(); first.m.floorsRaised() != 1 {
-			t.Errorf("the floor was raised %d times", first.m.floorsRaised())
+		if second.start().waits(); first.m.records() != 1 {
+			t.Errorf("the mesh was told %d times", first.m.records())
 		}
 	})
 }
 
 func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -379,7 +363,7 @@ func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testin
 		first.stored = old
 		first.start()
 		time.Sleep(longestLag)
-		if second.start().serves("the last"); first.SetBack(t.Context()) {
+		if second.start().serves("the last"); first.isSetBack() {
 			t.Error("it is set back")
 		}
 		first.stop()
@@ -389,7 +373,7 @@ func TestAnOldDirectoryBesideNewerFilesGoesOnOnceItsFollowersHaveAsked(t *testin
 }
 
 func TestAFollowerWhoseCopyWasPutBackDoesNotServeIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, old := newFirst(t), filepath.Join(t.TempDir(), "old")
 		second := first.invite()
 		second.serves("one")
@@ -400,18 +384,18 @@ func TestAFollowerWhoseCopyWasPutBackDoesNotServeIt(t *testing.T) {
 		second.stop()
 		second.folder = old
 		second.state.Follows[0].Folder = home.Path(old)
-		second.start().waits()
+		second.start().lacks("a.txt")
 		first.start()
 		second.serves("later")
 	})
 }
 
 func TestAFollowerOnAnOldDiskWaitsForAHolderToVouchForIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.stop()
 		second.stop()
-		third.stored.PutBack = true
+		third.stored.putBack = true
 		third.start().waits()
 		second.start().serves("one")
 		time.Sleep(time.Minute)
@@ -420,10 +404,10 @@ func TestAFollowerOnAnOldDiskWaitsForAHolderToVouchForIt(t *testing.T) {
 	})
 }
 
-// No floor tells of a change whose list the follower has had.
+// No signpost tells of a change whose entry the follower has had.
 func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T) {
 	for _, copying := range []time.Duration{8 * time.Second, 18 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			first.write("b.txt", "old")
 			second := first.invite()
@@ -435,7 +419,7 @@ func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T)
 			time.Sleep(time.Hour)
 			first.stop()
 			back()
-			if time.Sleep(time.Minute); second.Ready() && second.get("/b.txt").Code != http.StatusServiceUnavailable {
+			if time.Sleep(time.Minute); second.takesVisitors() && second.get("/b.txt").Code != http.StatusServiceUnavailable {
 				t.Errorf("after %v of copying, it serves %q", copying, second.get("/b.txt").Body)
 			}
 			second.serves("one")
@@ -444,7 +428,7 @@ func TestAFollowerThatWasCutOffServesNoFileThatItKnowsToBeReplaced(t *testing.T)
 }
 
 func TestOneSlowWalkHidesNoChangeFromTheMesh(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -462,19 +446,18 @@ func TestOneSlowWalkHidesNoChangeFromTheMesh(t *testing.T) {
 }
 
 func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		for _, text := range []string{"later", "the last"} {
 			first.put(text)
 			time.Sleep(time.Minute)
 			first.stop()
 			second.start().waits()
-			if second.Confirm(); second.owedWaiver() != nil {
-				t.Error("the mesh lacks its waiver")
+			if second.confirm(); second.owesPassing(second.view()) {
+				t.Error("the mesh lacks its notice")
 			}
 			second.stop()
 			first.start()
@@ -485,14 +468,14 @@ func TestConfirmingAFollowerCoversNoLaterChange(t *testing.T) {
 			first.start()
 			synctest.Wait() // or its first walk may see the next edit half made
 		}
-		if raised := first.m.floorsRaised(); raised != 4 {
-			t.Errorf("the mesh was told %d times", raised)
+		if posted := first.m.records(); posted != 4 {
+			t.Errorf("the mesh was told %d times", posted)
 		}
 	})
 }
 
-func TestAFirstHolderThatTheFloorShowsToBeOldServesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestAFirstHolderThatTheSignpostShowsToBeOldServesNothing(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -505,20 +488,20 @@ func TestAFirstHolderThatTheFloorShowsToBeOldServesNothing(t *testing.T) {
 		first.put("one")
 		first.start()
 		for range 600 {
-			if time.Sleep(100 * time.Millisecond); first.leads() {
+			if time.Sleep(100 * time.Millisecond); first.takesVisitors() {
 				t.Fatal("it serves the old text")
 			}
 		}
 		second.start().waits()
-		first.Confirm()
-		if second.serves("one"); !first.leads() {
+		first.confirm()
+		if second.serves("one"); !first.takesVisitors() {
 			t.Error("it does not go on")
 		}
 	})
 }
 
 func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -528,7 +511,6 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 		first.start()
 		second.serves("copied")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		for _, text := range []string{"not copied", "the newest text"} {
 			first.put(text)
 			time.Sleep(time.Minute)
@@ -537,38 +519,14 @@ func TestAFirstHolderLeavesNoReadersToAFollowerThatTakesNone(t *testing.T) {
 		first.stored = old
 		first.start()
 		second.start()
-		if time.Sleep(time.Minute); second.Ready() || !first.leads() {
+		if time.Sleep(time.Minute); second.takesVisitors() || first.shows("a.txt") != "the newest text" {
 			t.Error("nobody serves")
 		}
 	})
 }
 
-func TestAFolderWithOtherNamesIsNotHeldToBeOldForLackOfAHash(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		first := newFirst(t)
-		second := first.invite()
-		second.serves("one")
-		second.stop()
-		old := first.onDisk()
-		first.put("later")
-		time.Sleep(longestLag)
-		first.stop()
-		again := New(first.Config, old)
-		again.Router, again.inTouch = unlisting{first}, true // or else the list alone would make it doubtful
-		again.Listed("a list with a file that is still being hashed", "other names", false)
-		if again.hearFloor(t.Context()); again.stored().Later == 0 || again.BelowFloor() {
-			t.Errorf("it has %+v", again.stored())
-		}
-	})
-}
-
-// unlisting is a router whose folder gives no further list.
-type unlisting struct{ *holder }
-
-func (unlisting) Files(claim.Address, home.Port) Files { return nil }
-
-func TestAFollowerForgetsItsOriginWhenItCopiesFromOneThatHasNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestChangesPassAlongAChainOfFollowers(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		fourth := first.invite()
 		first.put("later")
@@ -580,7 +538,6 @@ func TestAFollowerForgetsItsOriginWhenItCopiesFromOneThatHasNone(t *testing.T) {
 		second.serves("the last")
 		first.stop()
 		second.stop()
-		second.stored.Origin = past{} // as in release 0.3.1
 		second.start()
 		third.start().serves("the last")
 		second.stop()
@@ -589,53 +546,49 @@ func TestAFollowerForgetsItsOriginWhenItCopiesFromOneThatHasNone(t *testing.T) {
 }
 
 func TestAStartOutsideTheMeshMakesNoNewerFolderLookOld(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
 		second.stop()
-		time.Sleep(time.Second) // for its last request
 		old := first.onDisk()
 		for _, text := range []string{"later", "the newest"} {
 			first.put(text)
 			time.Sleep(time.Minute)
 		}
 		first.stop()
-		offline := New(first.Config, old)
-		offline.Listed(first.onDisk().Tag, first.onDisk().Outline, true)
+		first.stored = old
+		posts := first.m.posts
+		first.m.posts, first.offline = nil, true
 		first.start()
-		if time.Sleep(time.Minute); !first.leads() {
-			t.Errorf("it has %+v", first.onDisk())
-		}
+		time.Sleep(time.Minute)
+		first.stop()
+		first.m.posts, first.offline = posts, false
+		first.start().serves("the newest")
 	})
 }
 
-func TestAFollowerWithOnlyTheLatestListLeavesReadersToOneWithTheFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestAFollowerWithOnlyTheLatestEditionGetsFilesFromOneThatHasThem(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first, second, third := threeWithOneAway(t)
 		first.put("later")
 		second.serves("later")
 		time.Sleep(time.Minute)
 		first.stuck.Store(new("a.txt"))
-		lock := flock.New(filepath.Join(second.folder, filelist.MirrorFolder, "lock")) // so that it takes no further list
-		synctest.Wait()
-		must(0, lock.Lock())
-		defer lock.Close()
-		first.put("the last")
 		second.silent.Store(true)
-		for third.start(); third.latest(third.onDisk()) <= second.latest(second.onDisk()); {
-			time.Sleep(100 * time.Millisecond)
-		}
+		first.write("b.txt", "the last")
+		third.start()
+		time.Sleep(5 * time.Second)
 		second.silent.Store(false)
 		first.stop()
-		if time.Sleep(time.Minute); third.Ready() || !second.Ready() || second.get("/a.txt").Code != http.StatusOK {
+		if time.Sleep(time.Minute); third.shows("a.txt") != "later" || second.shows("a.txt") != "later" || second.shows("b.txt") != "the last" {
 			t.Errorf("the follower with the file is %+v, and the other %+v", second.describe(), third.describe())
 		}
 	})
 }
 
 func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -646,13 +599,13 @@ func TestTheFilesThatAFollowerLacksAgeWhileItCannotStoreLinks(t *testing.T) {
 		first.addReader("ada")
 		time.Sleep(time.Minute)
 		first.stop()
-		if time.Sleep(time.Minute); second.Ready() && second.get("/a.txt").Code == http.StatusOK {
+		if time.Sleep(time.Minute); second.takesVisitors() && second.get("/a.txt").Code == http.StatusOK {
 			t.Errorf("it serves %q", second.read("a.txt"))
 		}
 	})
 }
 
-func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
+func TestAFollowerIsToldOfAChangeAfterALostTime(t *testing.T) {
 	for name, c := range map[string]struct{ full, known, oldFolder, wasShutOut bool }{
 		"a full disk":                    {full: true},
 		"a snapshot of its directory":    {},
@@ -660,12 +613,11 @@ func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
 		"a copy from an earlier absence": {known: true, wasShutOut: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			play(t, func(t *testing.T) {
 				first := newFirst(t)
 				second := first.invite()
 				if second.serves("one"); c.wasShutOut {
 					second.stop()
-					time.Sleep(time.Second) // for its last request
 					first.put("two")
 					time.Sleep(time.Minute)
 				}
@@ -680,7 +632,7 @@ func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
 				}
 				second.stop()
 				first.stop()
-				if first.stored, first.stored.PutBack = old, c.known; c.oldFolder {
+				if first.stored, first.stored.putBack = old, c.known; c.oldFolder {
 					first.put("one")
 				}
 				first.start()
@@ -692,10 +644,10 @@ func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
 
 				// The first holder's member says which files count, and the follower keeps its own until then.
 				first.start()
-				if time.Sleep(time.Minute); c.oldFolder {
-					second.serves("vvvvvvvvv")
+				if time.Sleep(time.Minute); !second.keeps("vvvvvvvvv") {
+					t.Error("it has lost its version")
 				}
-				first.Confirm()
+				first.confirm()
 				second.serves("corrected at last")
 				first.stop()
 				second.serves("corrected at last")
@@ -705,7 +657,7 @@ func TestAFloorIsAboveTheNumbersThatAFirstHolderHasLost(t *testing.T) {
 }
 
 func TestAnOldDiskThatStaysAsItIsShutsOutNoFollower(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")
@@ -714,7 +666,7 @@ func TestAnOldDiskThatStaysAsItIsShutsOutNoFollower(t *testing.T) {
 		second.serves("later")
 		second.stop()
 		first.stop()
-		first.stored, first.stored.PutBack = old, true
+		first.stored, first.stored.putBack = old, true
 		first.put("one")
 		first.start()
 		time.Sleep(time.Minute)
@@ -725,12 +677,11 @@ func TestAnOldDiskThatStaysAsItIsShutsOutNoFollower(t *testing.T) {
 
 func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
 	for _, changes := range []int{0, 6} {
-		synctest.Test(t, func(t *testing.T) {
+		play(t, func(t *testing.T) {
 			first := newFirst(t)
 			second := first.invite()
 			second.serves("one")
 			second.stop()
-			time.Sleep(time.Second) // for its last request
 			first.put("later")
 			time.Sleep(time.Minute)
 			first.forgetful.Store(true)
@@ -753,7 +704,7 @@ func TestAFollowerThatCaughtUpWhileTheDiskWasFullIsToldAgain(t *testing.T) {
 }
 
 func TestAFollowerThatIsShutOffDoesNotSayThatItServes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	play(t, func(t *testing.T) {
 		first := newFirst(t)
 		second := first.invite()
 		second.serves("one")

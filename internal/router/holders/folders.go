@@ -1,0 +1,144 @@
+package holders
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"lanternwick.org/wick/internal/access/folder"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// Files is a published folder, as folder.Handler serves it.
+type Files interface {
+	Watch(context.Context)
+	Scan(context.Context) error
+	Away() []*folder.LossError
+	ServeHolder(http.ResponseWriter, *http.Request)
+}
+
+// keepFolders runs a follower's copies, and watches a first holder's folders while it has followers, or has yet to find them after a restore.
+func (s *Site) keepFolders() {
+	var work sync.WaitGroup
+	defer work.Wait()
+	stops := map[any]context.CancelFunc{}
+	s.onNews(s.running, func() {
+		wanted := map[any]func(context.Context){}
+		for _, c := range *s.copies.Load() {
+			wanted[c] = func(ctx context.Context) { s.keepCopy(ctx, c) }
+		}
+		if v := s.view(); s.first() && (len(s.followers(v)) > 0 || v.Restored || v.Behind()) {
+			offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
+			for _, f := range offered {
+				if w := (watched{all[f.Files], IDOf(f)}); w.files != nil && (len(s.followers(v)) > 0 || v.awaitsList(f.Files) || v.Behind()) {
+					wanted[w] = func(ctx context.Context) { s.watch(ctx, w) }
+				}
+			}
+		}
+		for key, stop := range stops {
+			if wanted[key] == nil {
+				stop()
+				delete(stops, key)
+			}
+		}
+		for key, run := range wanted {
+			if stops[key] == nil {
+				ctx, stop := context.WithCancel(s.running)
+				stops[key] = stop
+				work.Go(func() { run(ctx) })
+			}
+		}
+	})
+}
+
+type watched struct {
+	files Files
+	id    FolderID
+}
+
+// watch also scans a folder whole at the start, and whenever a merge or a new claim may have changed what its files mean.
+func (s *Site) watch(ctx context.Context, w watched) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() { w.files.Watch(ctx) })
+	var done uint64
+	s.onNews(ctx, func() {
+		for asked := s.rescans.Load() + 1; asked != done && ctx.Err() == nil; {
+			err := w.files.Scan(ctx)
+			if (err == nil || errors.Is(err, folder.ErrUnfinished)) && !s.view().hasScanned(w.id) && !isAway(w.files) {
+				s.change(func(v *view) { v.Scanned = withFolder(v.Scanned, w.id) })
+			}
+			if err != nil || !s.view().hasScanned(w.id) {
+				pause(ctx, diskRetry, nil)
+				continue
+			}
+			s.noteFound(w.id.Port)
+			s.recogniseSignpost()
+			done = asked
+		}
+	})
+}
+
+func isAway(files Files) bool {
+	return slices.ContainsFunc(files.Away(), func(loss *folder.LossError) bool { return loss.Place == "." })
+}
+
+// withFolder returns some folders with one more, in place of any other on its port.
+func withFolder(ids []FolderID, id FolderID) []FolderID {
+	return append(slices.DeleteFunc(slices.Clone(ids), func(other FolderID) bool { return other.Port == id.Port }), id)
+}
+
+// scan reports whether the edition has every change that was made to a first holder's folders before the call.
+func (s *Site) scan(ctx context.Context) (whole bool) {
+	offered, all := s.share(serial{}).Offer.Folders(), s.Files(s.Block)
+	scans := make(chan bool, len(offered))
+	for _, f := range offered {
+		go func() { scans <- all[f.Files] != nil && all[f.Files].Scan(ctx) == nil }()
+	}
+	for _, f := range offered {
+		if !<-scans || !s.view().hasScanned(IDOf(f)) {
+			return false
+		}
+	}
+	return true
+}
+
+// epoch changes when the holder may have bytes that it has lacked.
+func (s *Site) epoch() string {
+	if !s.first() {
+		return fmt.Sprint(s.gained())
+	}
+	var away []string
+	for port, files := range s.Files(s.Block) {
+		for _, loss := range files.Away() {
+			away = append(away, fmt.Sprint(port, loss.Place))
+		}
+	}
+	slices.Sort(away)
+	// Followers are not told the names of the mount points.
+	return fmt.Sprintf("%.8x", claim.Derive(s.Secret, "wick away places 1", fmt.Appendf(nil, "%q", away)))
+}
+
+// Confirm records that the member stands by all that a first holder's folder has lost, or has a follower serve what it has.
+// It reports whether a follower or a mirror had been kept from that.
+func (s *Site) Confirm(port home.Port) (wasHeld bool) {
+	if s.first() {
+		wasHeld = s.MirrorIsAhead() || slices.ContainsFunc(s.reports(), func(r report) bool { return r.Port == port && r.Lost > 0 })
+		s.change(func(v *view) {
+			v.AcceptLosses(folderAt(port))
+			v.Mirrors.GivenUp, v.Ahead = v.Mirrors.GivenUp.With(v.Ahead...), nil
+		})
+	} else if wasHeld = !s.view().Serving(); wasHeld {
+		s.change(func(v *view) {
+			v.Holder.Confirm()
+			v.Passed = idOf(&v.signpost)
+		})
+	}
+	v := s.view()
+	s.await(s.running, scanWait, func() bool { return s.saved.Load().made >= v.made && !s.owesPassing(v) }) // its member may switch it off next
+	return wasHeld
+}

@@ -1,0 +1,226 @@
+package holders
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/edition"
+	"lanternwick.org/wick/internal/member/home"
+)
+
+// The mesh keeps a block's signpost as the claim of a throwaway block, which looks like a notice.
+
+const (
+	// signpostEvery is about how often a followed block's holders read the signpost, and the first one asks whether another is due.
+	signpostEvery = 500 * time.Millisecond
+	// handOver is how long followers that are there may take to merge a signpost before it is posted.
+	handOver = 3 * time.Second
+)
+
+// posted is the last signpost that a first holder has prepared.
+type posted struct {
+	ID     home.Key       `json:"id"`
+	List   home.Key       `json:"list,omitzero"`
+	Latest edition.Vector `json:"latest,omitempty"` // the last changes that it stands for
+}
+
+// current returns the view, after a first holder has taken up any new claim.
+func (s *Site) current() *view {
+	v, b := s.view(), s.block()
+	if !s.first() || b == nil || v.Claim == idOf(&b.Claim) {
+		return v
+	}
+	v = s.change(func(v *view) { s.lead(v, b) })
+	s.rescans.Add(1)
+	s.Notify()
+	raise(s.reposted)
+	return v
+}
+
+// lead has a first holder take up its block's claim. Holders that this has shut off may have made up entries. If it has shut off all,
+// their disks or this one's may be in other hands, so the signpost gets a key that none of those has.
+func (s *Site) lead(v *view, b *home.Block) {
+	remaining, under := joined(b), home.Key(idOf(&b.Claim))
+	reclaimed := v.Claim != under && v.Claim != home.Key{}
+	if reclaimed {
+		v.Retire(namesOf(remaining))
+		v.Unlisted = nil
+	}
+	if v.Upgraded {
+		v.Upgraded, v.Unmet = false, remaining
+	}
+	if v.SignpostKey == (home.Key{}) || v.Leader.Seal != s.Seal || reclaimed && len(remaining) == 0 {
+		v.SignpostKey = claim.Derive(s.Secret, "wick signpost 1", b.Key[:])
+	}
+	v.Claim, v.Leader = under, leader{Seal: s.Seal, Key: s.key(v)}
+	v.Leader.Signpost.Block = home.Notice(v.SignpostKey).Address(s.Network)
+}
+
+func namesOf(keys []home.Key) (names []string) {
+	for _, key := range keys {
+		names = append(names, nameOf(key))
+	}
+	return names
+}
+
+func idOf(record *claim.Claim) [sha256.Size]byte { return sha256.Sum256(record[:]) }
+
+// passing is the notice of a follower that serves in spite of a signpost. The next change then needs another.
+func passing(seal, signpost home.Key) home.Notice {
+	return claim.Derive(seal, "wick signpost passed 1", signpost[:])
+}
+
+func (s *Site) isPassed(v *view) bool {
+	return s.Version(passing(v.Leader.Seal, idOf(&v.signpost)).Address(s.Network)) != 0
+}
+
+// owesPassing reports whether a follower has yet to give that notice.
+func (s *Site) owesPassing(v *view) bool {
+	return v.signpost != claim.Claim{} && v.Passed == idOf(&v.signpost) && !s.isPassed(v)
+}
+
+// listKey is a signpost's serving key, which looks random. Whoever has the secret can tell whether it was posted for a list.
+func listKey(secret home.Key, version uint64, list edition.Sum) claim.ServingKey {
+	return claim.Derive(secret, "wick signpost list 1", binary.BigEndian.AppendUint64(nil, version), list[:])
+}
+
+// seeSignpost reads the mesh's signpost, and returns what takes it in.
+func (s *Site) seeSignpost(ctx context.Context, of leader) func(*view) {
+	var record claim.Claim
+	var err error
+	if of.Signpost != (home.Link{}) {
+		record, err = s.Claim(ctx, of.Signpost.Block)
+	}
+	return func(v *view) {
+		if err != nil || v.Leader != of || v.signpost.Beats(&record) && v.signpostOf == of {
+			return
+		}
+		var seen edition.Signpost
+		if record != (claim.Claim{}) {
+			seen = edition.Signpost{Version: record.Version(), ID: idOf(&record)}
+		}
+		if v.Posted.ID == home.Key(seen.ID) {
+			seen.List = v.Posted.List
+		}
+		if v.See(seen); !s.first() && v.Behind() {
+			if seen.List = v.Edition().ListHash(); listKey(of.Seal, seen.Version, seen.List).Serves(&record) {
+				v.See(seen)
+			}
+		}
+		v.signpost, v.signpostOf = record, of
+	}
+}
+
+func (s *Site) seeNow(ctx context.Context) {
+	if s.change(s.seeSignpost(ctx, s.current().Leader)).Behind() {
+		s.rescans.Add(1)
+		s.Notify()
+	}
+}
+
+// watchSignpost catches what a split brings when it heals. For a block with no followers, a visitor's coming does.
+func (s *Site) watchSignpost(p *period) {
+	for p.Err() == nil {
+		news, v := s.news.rung(), s.current()
+		if record, err := s.Claim(p, v.Leader.Signpost.Block); err == nil && (record != v.signpost || v.Leader != v.signpostOf) {
+			s.seeNow(p)
+		}
+		if b := s.block(); b != nil && s.owesPassing(v) {
+			notice := home.Withdrawal{Notice: passing(v.Leader.Seal, v.Passed), StayDark: b.StayDark}.Block(s.Network)
+			_ = s.Announce(p, &notice) // which fails only if the period has ended
+			s.Notify()
+		}
+		if s.first() && len(s.followers(v)) == 0 {
+			select {
+			case <-p.Done():
+			case <-s.reposted:
+			case <-news:
+			}
+			continue
+		}
+		pause(p, signpostEvery, s.reposted)
+	}
+}
+
+// keepTold has a first holder post a signpost whenever a follower would otherwise serve old files after an absence.
+// One that is there has time to catch up.
+func (s *Site) keepTold(p *period) {
+	type dated struct {
+		edition.Vector
+		at time.Time
+	}
+	recent, lastMet := []dated{{}}, map[home.Key]time.Time{}
+	for ; p.Err() == nil; pause(p, signpostEvery, nil) {
+		s.await(p, math.MaxInt64, func() bool { return len(s.followers(s.view())) > 0 })
+		v := s.current()
+		recent = append(recent, dated{v.vector(), time.Now()})
+		for time.Since(recent[1].at) >= longestLag {
+			recent = recent[1:]
+		}
+		followers := s.followers(v)
+		for _, key := range followers {
+			if _, known := lastMet[key]; p.with(key) != nil && p.with(key).fresh() || !known {
+				lastMet[key] = time.Now()
+			}
+		}
+		away := slices.DeleteFunc(slices.Clone(followers), func(key home.Key) bool { return time.Since(lastMet[key]) < startWait })
+		passed := len(away) > 0 && !v.Posted.Latest.Covers(v.Edition().Latest()...) && s.isPassed(v)
+		if passed || !v.Told(namesOf(followers), recent[0].Vector) || !v.Told(namesOf(away), v.vector()) {
+			s.post(p)
+		}
+	}
+}
+
+func (s *Site) post(p *period) {
+	of, prepared := s.block(), false
+	if of == nil {
+		return
+	}
+	var b home.Block
+	v := s.change(func(v *view) {
+		notice := home.Notice(v.SignpostKey)
+		_, prepared = v.Prepare(func(version uint64, list edition.Sum) edition.SignpostID {
+			b = notice.Block(s.Network)
+			b.StayDark = of.StayDark
+			version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
+			if b.Key = listKey(v.SignpostKey, version, v.Edition().ListHash()); list != (edition.Sum{}) {
+				b.Key = listKey(s.Seal, version, list)
+			}
+			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)
+			id := idOf(&b.Claim)
+			v.Posted = posted{id, list, edition.Vector{}.With(v.Edition().Latest()...)}
+			return id
+		})
+	})
+	if !prepared {
+		return
+	}
+	s.await(p, handOver, func() bool {
+		lacks := func(m *meeting) bool { return m.fresh() && !m.heard().Seen.Covers(v.vector()...) }
+		return s.saved.Load().vector().Covers(v.vector()...) && p.find(lacks) == nil
+	})
+	_ = s.Announce(p, &b) // which fails only if the period has ended
+	s.seeNow(p)
+}
+
+// recogniseSignpost has a first holder that is behind go on if it has just the files for which the signpost was posted,
+// as when its directory alone was put back. It follows each whole scan.
+func (s *Site) recogniseSignpost() {
+	v := s.view()
+	if !v.Behind() {
+		return
+	}
+	list, record := v.Edition().ListHash(), v.signpost
+	if listKey(v.SignpostKey, record.Version(), list).Serves(&record) || listKey(s.Seal, record.Version(), list).Serves(&record) {
+		s.change(func(v *view) {
+			if v.signpost == record {
+				v.Holder.Confirm()
+			}
+		})
+	}
+}
