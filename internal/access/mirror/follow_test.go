@@ -190,7 +190,7 @@ func TestADoubtfulPathStays(t *testing.T) {
 		s.put(files{"a": "old"})
 		s.put(files{"a": "later", "d/b": "only later"})
 		s.change(func(h *edition.Holder) {
-			h.Scan(edition.Scan{Whole: true, Replaced: true, Found: []edition.Found{{Name: "a", Content: s.first.keep("old")}}})
+			h.Scan(edition.Scan{Replaced: true, Found: []edition.Found{{Name: "a", Content: s.first.keep("old")}, {Name: "d/b"}}})
 		})
 		for range 2 {
 			if f.expect(files{"a": "later", "d/b": "only later"}); f.Status().Lacking != 0 {

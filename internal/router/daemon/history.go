@@ -85,6 +85,7 @@ func (d *Daemon) Mending(ctx context.Context, path string) (m control.Mending, _
 	if err != nil {
 		return m, err
 	}
+	f.files.ExpectRestore()
 	filling := func(loss *folder.LossError) bool { return loss.Cause == folder.Unfilled }
 	for began := time.Now(); ; {
 		if err = f.files.Scan(ctx); !errors.Is(err, folder.ErrUnfinished) {
