@@ -160,6 +160,9 @@ func TestAFileThatIsMovedDuringAWalkIsNeverUnderNeitherName(t *testing.T) {
 	}
 	scanned(t, h)
 	move = sync.OnceFunc(func() { must(t, os.Rename(filepath.Join(h.Path, "scans"), filepath.Join(h.Path, "archive/scans"))) })
+	if scanned(t, h); !h.hasAnyAt(h.Site.Holder().Edition(), "archive/scans/c.txt") {
+		t.Error("the scan has not found the file")
+	}
 	expectEdition(t, h, "a.txt", "archive/", "archive/about.txt", "archive/scans/", "archive/scans/c.txt", "b.txt", "letters/", "letters/signed.md")
 }
 

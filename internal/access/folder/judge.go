@@ -113,6 +113,8 @@ func (h *Handler) hash(file *item, known facts) (facts, error) {
 	now, _ := disk.StampOf(file.File)
 	if known.Sum = d.sum; settled && now == known.Stamp {
 		h.memory.put(file.place, known)
+	} else {
+		h.memory.put(file.place, known.unsettled())
 	}
 	return known, nil
 }

@@ -36,6 +36,14 @@ type facts struct {
 
 func (f facts) hashed() bool { return f.Sum != filelist.Sum{} }
 
+// unsettled returns what is worth keeping of a file that is still changing: which one it is, and that a content is telling.
+func (f facts) unsettled() facts {
+	if f.Stamp = (disk.Stamp{File: f.Stamp.File, Size: f.Stamp.Size}); f.Traces == (metadata.Traces{}) {
+		f.Sum = filelist.Sum{}
+	}
+	return f
+}
+
 // memory has the facts of each place, so that no file is read twice, even after a restart.
 type memory struct {
 	sync.Mutex

@@ -156,10 +156,10 @@ func (t *tree) standingOf(holder *edition.Holder, r records, place string) stand
 	}
 	s := standing{trust: unwatched, now: now}
 	switch {
-	case seen.cause == Unfilled && !now.isSurely(was):
-		s.trust = filling
 	case r.chosen || h.OneFile || seen.watched && !was.Away:
 		s.trust = watched
+	case seen.cause == Unfilled && !now.isSurely(was):
+		s.trust = filling
 	case was != Place{} && !now.isSurely(was) && (was.Away || was.Born != 0 || now.Born != 0):
 		s.trust = replaced
 	}
@@ -176,7 +176,7 @@ func (t *tree) examinePlace(e edition.Edition, r records, place string) (Place, 
 		return Place{}, errStalled
 	}
 	directory, err := t.open(filepath.Join(t.start, filepath.FromSlash(place)), "")
-	if t.host.OneFile && errors.Is(err, ErrSpecial) {
+	if _, private := errors.AsType[LeftOutError](err); private && place == "." {
 		return Place{}, nil
 	} else if err != nil {
 		return Place{}, err

@@ -60,7 +60,7 @@ func TestAFolderThatWasMadeAnewDropsFilesOnlyIfItHasWhatItNeverHad(t *testing.T)
 		"shorter":                 {"a.txt", "a", []string{"a.txt", "b.txt?"}, true},
 		"longer than ever":        {"a.txt", "a text that is longer than all", []string{"a.txt", "b.txt?"}, true},
 		"an earlier version":      {"a.txt", "an earlier text", []string{"a.txt?", "b.txt?"}, false},
-		"a file that was deleted": {"deleted.txt", "deleted.txt", []string{"a.txt?", "b.txt?", "deleted.txt?"}, false},
+		"a file that was deleted": {"deleted.txt", "deleted.txt", []string{"a.txt?", "b.txt?"}, false},
 		"a page turned folder":    {"b.txt/page", "new", []string{"b.txt/", "b.txt/page"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,9 +2,11 @@ package folder
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"maps"
+	"path"
 	"path/filepath"
 	"slices"
 
@@ -199,6 +201,7 @@ func (h *Handler) noteJudged(s *sight, judged map[string]*report, places map[str
 // withdraw stamps a deletion of each content that the member no longer allows, even if it is out of reach or not the folder's.
 func (h *Handler) withdraw(f *findings) {
 	var paths []edition.Path
+	fronts := edition.Scan{Folder: h.Folder}
 	for p, entries := range h.site().Holder().Edition().Under(h.pathOf("")) {
 		place := p.Name
 		if f != nil && f.found[p.Name] != nil || entries.Is(edition.Content{}) {
@@ -212,12 +215,16 @@ func (h *Handler) withdraw(f *findings) {
 				!h.allows(filepath.FromSlash(place), known, func(sum filelist.Sum) bool { return sum == cmp.Or(known.Sum, e.Content.Sum) })
 		}) {
 			paths = append(paths, p)
+			if directory, name := path.Split(p.Name); isFrontPage(name) && !h.OneFile {
+				fronts.Found = append(fronts.Found, edition.Found{Name: directory + filelist.WithheldFront, Content: contentOf(0, sha256.Sum256(nil))})
+			}
 		}
 	}
 	if len(paths) > 0 {
 		h.site().Change(func(holder *edition.Holder) {
 			if holder.First() {
 				holder.Withdraw(paths...)
+				holder.Scan(fronts)
 			}
 		})
 	}

@@ -80,7 +80,7 @@ func (v *version) judge() (known facts, err error) {
 		if known = h.memory.get(file.place); known.Sum == v.sum {
 			return nil
 		}
-		known = facts{Sum: v.sum}
+		known = facts{Stamp: disk.Stamp{File: known.Stamp.File}, Sum: v.sum}
 		if known.Traces, err = findTraces(file, v, v.size); err == nil {
 			h.memory.put(file.place, known)
 		}

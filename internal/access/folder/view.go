@@ -46,7 +46,10 @@ func (h *Handler) newView(ctx context.Context, e *errand, peer bool) (_ *view, d
 	ctx, cancel := context.WithCancel(ctx)
 	v := &view{Handler: h, ctx: ctx, errand: e, peer: peer}
 	v.refresh()
-	stalled := h.stalls()
+	var stalled losses
+	if h.watchers.Load() > 0 { // or else nobody could answer in the disk's place, and it may be back at any moment
+		stalled = h.stalls()
+	}
 	if h.Copy != nil || !v.holder.First() || stalled.cover(".") {
 		return v, cancel
 	}
@@ -240,6 +243,8 @@ func (v *view) rescan(t *target, patience time.Duration) error {
 	}
 	if isFault(err) {
 		return err
+	} else if t.name == "" {
+		return errAway
 	}
 	v.note(append(v.gone(t.name, place), sighting{edition.Found{Name: t.name, Content: content}, place})...)
 	return nil
