@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 // loop is an Endpoint on a perfect link that allocates nothing.
@@ -130,7 +132,7 @@ func BenchmarkIdleMemory(b *testing.B) {
 		n.transfer(x, y, 200<<10, time.Second)
 		n.run(2 * shrinkAfter)
 		for _, r := range n.routers {
-			r.byID[0].endpoint, r.byID[0].congestion.othersRate = nil, nil // or they would keep the whole test network
+			r.byID[0].endpoint, r.byID[0].congestion = nil, rate.Controller{} // or they would keep the whole test network
 			kept = append(kept, r.byID[0])
 		}
 	}

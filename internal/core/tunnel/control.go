@@ -29,7 +29,7 @@ func (p *peer) sendControlFrame(now time.Duration, kind byte, body []byte) {
 
 func (p *peer) receiveControlFrame(now time.Duration, control []byte, newest bool) {
 	switch kind, body := control[0], control[1:]; {
-	case kind == 0 || p.endpoint.host == nil || !p.taken.admits(now, controlsPerSecond, controlsBurst):
+	case kind == 0 || p.endpoint.host == nil || !p.taken.Admits(now, controlsPerSecond, controlsBurst):
 	case kind == controlReport && newest && len(body) == reportSize:
 		p.receiveReport(now, body)
 	case kind == controlMatches && len(body) <= MaxPeers*matchSize:

@@ -60,7 +60,7 @@ func (p *peer) dialGap(now time.Duration) time.Duration {
 func (e *Endpoint) onSlowLine() bool {
 	slow := false
 	for _, p := range e.peers {
-		if p.current != nil && p.congestion.rate > slowLine {
+		if p.current != nil && p.congestion.Rate() > slowLine {
 			return false
 		}
 		slow = slow || p.current != nil

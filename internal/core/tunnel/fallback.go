@@ -125,9 +125,9 @@ func (p *peer) changeCarrier(now time.Duration, from, to Carrier) {
 	}
 	if from.Stream() != to.Stream() {
 		p.throttle.poor = 0
-		p.congestion.searchAfresh()
+		p.congestion.SearchAfresh()
 		if to.Stream() && p.throttle.wantsStream() { // so that a verdict against it needs a cut
-			p.congestion.setRate(2*streamGain*p.congestion.rate, p.rtt.recent.least())
+			p.congestion.Scale(2*streamGain, p.rtt.recent.Least())
 		}
 	}
 	switch {

@@ -121,7 +121,7 @@ func (e *Endpoint) settings() settings {
 
 // mayExchange bounds the public-key work that one friend can cause.
 func (p *peer) mayExchange(now time.Duration) bool {
-	return p.exchanges.admits(now, exchangesPerSecond, exchangeBurst)
+	return p.exchanges.Admits(now, exchangesPerSecond, exchangeBurst)
 }
 
 func (p *peer) initiate(now time.Duration, to Way, answers uint64) bool {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 // forge sends any plaintext under r's keys, as a broken or hostile friend could.
@@ -38,7 +40,7 @@ func FuzzFriendsPackets(f *testing.F) {
 			n.run(20 * ms)
 		}
 		n.run(time.Second)
-		if p := a.byID[0]; p.inFlight < 0 || p.incoming.len() > sequenceWindow || !(p.congestion.rate >= minRate) || p.path.datagram > MaxDatagram {
+		if p := a.byID[0]; p.inFlight < 0 || p.incoming.len() > sequenceWindow || !(p.congestion.Rate() >= rate.Min) || p.path.datagram > MaxDatagram {
 			t.Errorf("%+v", a.info())
 		}
 	})

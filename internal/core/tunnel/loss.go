@@ -1,14 +1,18 @@
 package tunnel
 
-import "time"
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
+)
 
 const (
 	// A link is lossy from when it loses lossyFrom of its packets until it loses less than lossyUntil.
 	lossyFrom, lossyUntil = 0.45, 0.2
 	// Load must not bring that about, or a reader could change an owner's metrics. But a policer or a shallow buffer
 	// can lose as much. So the last two spells must be slow ones, in which under slowSpell bytes a second got through.
-	// The sender brings that about by keeping to minRate, at which an overflow ends and a bad line loses as before.
-	slowSpell = 0.75 * minRate
+	// The sender brings that about by keeping to rate.Min, at which an overflow ends and a bad line loses as before.
+	slowSpell = 0.75 * rate.Min
 	// That trial ends with a spell that loses under acquittedBelow, or slowSpellsAfter the verdict.
 	acquittedBelow, slowSpellsAfter = 0.25, 2
 	// Each spell of so much time and so many packets has a quarter of the say, however fast it was sent.

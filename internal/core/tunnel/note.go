@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 // Two friends who cannot reach each other swap addresses in sealed notes, by
@@ -52,11 +54,11 @@ type notes struct {
 	spreadAt   time.Duration
 	spreadLeft int
 
-	taken, spread pacer
+	taken, spread rate.Pacer
 }
 
 func (e *Endpoint) newNotes(now time.Duration) notes {
-	n := notes{noteAt: now, relayedAt: longAgo, taken: pacer{busyUntil: now}, spread: pacer{busyUntil: now}}
+	n := notes{noteAt: now, relayedAt: longAgo, taken: rate.IdlePacer(now), spread: rate.IdlePacer(now)}
 	// A friend who is added to a running router may have a card that leads nowhere.
 	if slices.ContainsFunc(e.peers, func(p *peer) bool { return p.up }) {
 		n.planSpread(now + spreadAfter)
@@ -121,7 +123,7 @@ func (p *peer) receiveNote(now time.Duration, hops byte, n *note) {
 	for _, writer := range e.peers {
 		writer.readNote(now, n, hops == 0)
 	}
-	if hops <= 1 || hops > walking || e.hasSpread(n, hops-1) || !p.spread.admits(now, spreadPerSecond, spreadBurst) {
+	if hops <= 1 || hops > walking || e.hasSpread(n, hops-1) || !p.spread.Admits(now, spreadPerSecond, spreadBurst) {
 		return
 	}
 	if hops == walking {

@@ -3,6 +3,8 @@ package tunnel
 import (
 	"net/netip"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 // commonMTUs are the sizes tried: Ethernet, PPPoE, a VPN, and the least that IPv6 and IPv4 allow.
@@ -92,7 +94,6 @@ func (p *peer) searchPath(now time.Duration) {
 func (p *peer) forgetPath(now time.Duration) {
 	p.path.overhead = ipOverhead(p.way.Address)
 	p.path.restart(now, p.sent.end)
-	p.congestion.delay = oneWayDelay{}
-	p.congestion.restartMeasuring(p.sent.end)
-	p.rtt.recent = windowedMin{} // not the long minimum, or the load of the moment would show in it
+	p.congestion.ForgetPath(p.sent.end)
+	p.rtt.recent = rate.WindowedMin{} // not the long minimum, or the load of the moment would show in it
 }

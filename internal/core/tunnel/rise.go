@@ -1,6 +1,10 @@
 package tunnel
 
-import "time"
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
+)
 
 // Routing must follow a path that has grown longer, and must not follow a queue.
 // The two look alike, so a router empties its own queue before it believes a
@@ -62,7 +66,7 @@ func (r *rise) idleAfter() time.Duration {
 func (p *peer) followRise(now time.Duration, packet *sentPacket, a *ack) {
 	run, limit := &p.rtt.rise, p.rtt.steady+p.rtt.margin()
 	roundTrip, oneWay := now-p.endpoint.waited-packet.at-a.delay, a.arrival-microseconds(packet.at)
-	if roundTrip-min(packet.queued, maxBurst)-p.endpoint.processorDelay() <= limit {
+	if roundTrip-min(packet.queued, rate.MaxBurst)-p.endpoint.processorDelay() <= limit {
 		run.present.samples = 0
 		return
 	}
@@ -86,7 +90,8 @@ func (p *peer) followRise(now time.Duration, packet *sentPacket, a *ack) {
 	case least <= limit:
 		*run = rise{}
 	case run.ended >= riseRounds && least-2*all.swing() > limit: // a queue of others' making swings by about as much as it adds
-		p.rtt.steady, p.rtt.long, *run = least, windowedMin{least, least, now, true}, rise{}
+		p.rtt.steady, p.rtt.long, *run = least, rate.WindowedMin{}, rise{}
+		p.rtt.long.Add(now, longWindow, least)
 	case run.ended%riseRounds == emptyAfter:
 		p.endpoint.emptyQueue(now, roundTrip-p.rtt.steady)
 	}
@@ -97,8 +102,7 @@ func (p *peer) followRise(now time.Duration, packet *sentPacket, a *ack) {
 func (e *Endpoint) emptyQueue(now, queue time.Duration) {
 	for _, p := range e.peers {
 		if p.up && p.woken {
-			pacer := &p.congestion.pacer
-			pacer.busyUntil = max(pacer.busyUntil, now+min(queue, maxEmptied)+heartbeatInterval)
+			p.congestion.PauseUntil(now + min(queue, maxEmptied) + heartbeatInterval)
 		}
 	}
 }

@@ -1,38 +1,21 @@
 package tunnel
 
-import "time"
+import (
+	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
+)
 
 const (
-	recentWindow = 15 * time.Second
-	longWindow   = 5 * time.Minute
+	longWindow = 5 * time.Minute
 	// steadyMargin is the change in the least round trip that jitter cannot explain.
 	steadyMargin = 6 * time.Millisecond
 )
 
-// windowedMin is the least value of the last one or two windows.
-type windowedMin struct {
-	current, previous time.Duration
-	since             time.Duration
-	started           bool
-}
-
-func (w *windowedMin) add(now, window, value time.Duration) {
-	switch {
-	case !w.started:
-		*w = windowedMin{value, value, now, true}
-	case now-w.since >= window:
-		*w = windowedMin{value, w.current, now, true}
-	default:
-		w.current = min(w.current, value)
-	}
-}
-
-func (w *windowedMin) least() time.Duration { return min(w.current, w.previous) }
-
 // roundTrips estimates the delay of a path.
 type roundTrips struct {
 	smoothed, variation time.Duration
-	recent, long        windowedMin
+	recent, long        rate.WindowedMin
 	// steady is the least round trip as shown to routing. It is measured before
 	// the tunnel carries anything, and then moves only in large steps: traffic
 	// yields more samples and so a lower minimum, which must not show in metrics.
@@ -43,15 +26,15 @@ type roundTrips struct {
 
 func (r *roundTrips) add(now, sample, ackDelay time.Duration) {
 	sample = max(sample, time.Microsecond)
-	r.recent.add(now, recentWindow, sample)
-	r.long.add(now, longWindow, sample)
+	r.recent.Add(now, rate.RecentWindow, sample)
+	r.long.Add(now, longWindow, sample)
 	if r.samples < samplesBeforeUp {
-		r.steady = r.long.least()
+		r.steady = r.long.Least()
 	} else if sample < r.steady-r.margin() {
 		r.steady = sample
 	}
 
-	sample = max(sample-ackDelay, r.recent.least())
+	sample = max(sample-ackDelay, r.recent.Least())
 	if r.samples == 0 {
 		r.smoothed, r.variation = sample, sample/4
 	}

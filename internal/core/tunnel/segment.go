@@ -1,6 +1,10 @@
 package tunnel
 
-import "sync"
+import (
+	"sync"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
+)
 
 const (
 	// maxPayload fills the largest datagram.
@@ -8,7 +12,7 @@ const (
 	// partSize cuts a payload that no longer fits the path into parts that fit any path.
 	partSize = 500
 	// sequenceWindow is how far a sender may run ahead of its oldest unacknowledged payload.
-	sequenceWindow = 1 << 14
+	sequenceWindow = rate.MaxPackets
 )
 
 // partSet has one bit for each part of a payload.

@@ -3,6 +3,8 @@ package tunnel
 import (
 	"slices"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 const (
@@ -69,7 +71,7 @@ func (p *peer) patience(began time.Duration) time.Duration {
 // slowness is the silence that a link can have while it works. On a slow line, the
 // packets of another tunnel or two can keep ours waiting for longer than downAfter.
 func (p *peer) slowness(began time.Duration) time.Duration {
-	return max(p.stalls.lateness(began)*latePatience, 2*p.congestion.timeFor(leastWindow), downAfter)
+	return max(p.stalls.lateness(began)*latePatience, 2*p.congestion.TimeFor(rate.LeastWindow), downAfter)
 }
 
 // stalling reports whether the tunnel is up only because its link has stalled before.

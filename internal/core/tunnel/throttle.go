@@ -46,15 +46,15 @@ func (p *peer) judgeCarrier(now time.Duration) {
 	limit := float64(poorRate)
 	if stream {
 		limit = streamGain * t.udpRate
-	} else if c.hint > 0 {
-		limit = min(limit, c.hint/streamGain)
+	} else if c.Uplink() > 0 {
+		limit = min(limit, c.Uplink()/streamGain)
 	}
 	stuck := p.outgoing.len() > 0 && p.outgoing.front().losses >= blackHoleLosses
-	slow := c.full(now) && c.rate < limit && (p.woken || p.resend.len() > 0)
+	slow := c.Full(now) && c.Rate() < limit && (p.woken || p.resend.len() > 0)
 	switch {
 	case p.endpoint.host == nil || !p.up || !stuck && !slow:
 		t.poor = max(t.poor-plainTick, 0)
-	case stuck || stream || c.dropsWithoutQueue():
+	case stuck || stream || c.DropsWithoutQueue():
 		t.poor = min(t.poor+plainTick, poorTicks)
 	default:
 		t.poor = min(t.poor+1, poorTicks)
@@ -66,7 +66,7 @@ func (p *peer) judgeCarrier(now time.Duration) {
 		}
 	case !stream && t.poor == poorTicks && now >= t.nextTrial:
 		t.verdict = min(max(2*t.verdict, firstVerdict), longestVerdict)
-		t.wantedFrom, t.nextTrial, t.udpRate = now, now+t.verdict, c.rate
+		t.wantedFrom, t.nextTrial, t.udpRate = now, now+t.verdict, c.Rate()
 		if stuck {
 			t.udpRate = 0
 		}

@@ -4,19 +4,21 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 // policer drops UDP beyond a rate, and leaves TCP alone.
 func (n *network) policer(kbit float64) func(datagram) bool {
-	var bucket pacer
+	var bucket rate.Pacer
 	return func(d datagram) bool {
 		if d.carrier.Stream() {
 			return false
 		}
-		if bucket.backlog(n.now) > sendingTime(8000, kbit*125) {
+		if bucket.Backlog(n.now) > rate.SendingTime(8000, kbit*125) {
 			return true
 		}
-		bucket.charge(n.now, len(d.data), kbit*125)
+		bucket.Charge(n.now, len(d.data), kbit*125)
 		return false
 	}
 }
@@ -91,13 +93,13 @@ func TestTheEndsAgreeOnACarrierBehindALongQueue(t *testing.T) {
 func TestUDPThatIsShapedGivesWayToTCP(t *testing.T) {
 	eachSeed(t, 4, func(t *testing.T, seed uint64) {
 		n, a, b := oneDials(t, seed)
-		var shaper pacer
+		var shaper rate.Pacer
 		n.drop = func(d datagram) bool {
 			if d.carrier.Stream() || d.to != b.address {
 				return false
 			}
-			shaper.charge(n.now, len(d.data), 256e3/8)
-			d.at = shaper.busyUntil + homeLine.delay
+			shaper.Charge(n.now, len(d.data), 256e3/8)
+			d.at = shaper.BusyUntil() + homeLine.delay
 			n.inject(d)
 			return true
 		}

@@ -42,12 +42,12 @@ func (p *peer) mark(f flags, at place, size int) byte {
 // placeInTrain ends the train with a new payload, unless the next would still be in time for all of it.
 func (p *peer) placeInTrain(now time.Duration, size int) place {
 	c, t := &p.congestion, &p.train
-	sending := sendingTime(p.wireSize(size), c.rate)
-	sent := max(c.pacer.busyUntil, now) + sending
+	sending := c.TimeFor(p.wireSize(size))
+	sent := now + c.Backlog(now) + sending
 	if due := sent + p.endpoint.leeway; t.packets == 0 || due < t.dueAt {
 		t.dueAt = due
 	}
-	if p.endpoint.leeway == 0 || sent+sending > t.dueAt || t.packets+1 >= maxTrain || p.inFlight+size >= c.window {
+	if p.endpoint.leeway == 0 || sent+sending > t.dueAt || t.packets+1 >= maxTrain || p.inFlight+size >= c.Window() {
 		return endOfTrain
 	}
 	return inTrain

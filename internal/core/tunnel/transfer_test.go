@@ -6,6 +6,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 // payloadShare is the part of a full packet on the wire that is payload.
@@ -137,7 +141,7 @@ func TestFollowsAChangingPath(t *testing.T) {
 	for _, step := range []struct {
 		mbit          float64
 		delay, settle time.Duration
-	}{{2, 15 * ms, 2 * time.Second}, {25, 15 * ms, 3 * time.Second}, {25, 80 * ms, 2*recentWindow + 3*time.Second}} {
+	}{{2, 15 * ms, 2 * time.Second}, {25, 15 * ms, 3 * time.Second}, {25, 80 * ms, 2*rate.RecentWindow + 3*time.Second}} {
 		a.line.mbit, a.line.delay = step.mbit, step.delay
 		saturate(n, a, b, step.settle)
 		if used := saturate(n, a, b, 5*time.Second); used < 0.9 || a.line.overflows > 0 {
@@ -276,11 +280,11 @@ func TestAnUplinkThatProvedRightIsNotTriedAgainSoon(t *testing.T) {
 		used := saturate(n, a, b, 20*time.Second)
 		median, worst := quantile(a.line.waits, 0.5), quantile(a.line.waits, 0.99)
 		t.Logf("used %.1f%%; queue: median %v, 99%% %v", 100*used, median.Round(ms), worst.Round(ms))
-		if used < 0.98 || worst > maxBurst+3*ms {
+		if used < 0.98 || worst > rate.MaxBurst+3*ms {
 			t.Fail()
 		}
 		a.line.mbit = 20
-		saturate(n, a, b, hintTrusted)
+		saturate(n, a, b, rate.HintTrusted)
 		if used := saturate(n, a, b, 5*time.Second); used < 0.9 {
 			t.Errorf("used %.2f of a line that has grown", used)
 		}

@@ -15,6 +15,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 // PeerID is the caller's number for a friend: small, dense and below MaxPeers.
@@ -26,7 +28,7 @@ const (
 	// MinPayload is the least room that Fill is ever offered.
 	MinPayload = 448
 	// MaxDatagram is the largest UDP payload sent or accepted.
-	MaxDatagram = 1472
+	MaxDatagram = rate.MaxDatagram
 	// Never is the Deadline of an Endpoint that has nothing to wait for.
 	Never = time.Duration(math.MaxInt64)
 )

@@ -1,4 +1,4 @@
-package tunnel
+package rate
 
 import (
 	"math"
@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// No acknowledgement waits lateAnswer for company, so the packet lay unread.
-	lateAnswer = 2*maxAckDelay + 5*time.Millisecond
+	// LateAnswer is longer than any acknowledgement waits for company, so the packet lay unread.
+	LateAnswer = 2*MaxAckDelay + 5*time.Millisecond
 	// unreadRound outlasts a friend's usual turn on a shared processor, and unreadAim keeps it busy.
 	unreadRound = 100 * time.Millisecond
 	unreadAim   = 20 * time.Millisecond
@@ -48,29 +48,29 @@ type unreadRoundSoFar struct {
 func (u *unread) late(sent time.Duration) bool { return sent < u.lateAt }
 
 // observe takes an acknowledgement and its packets. Losses above ownLoss are not the path's.
-func (u *unread) observe(now time.Duration, s delaySample, news tally, roundTrip time.Duration, ownLoss float64) {
-	if s.unread > lateAnswer {
+func (u *unread) observe(now time.Duration, s Sample, news tally, roundTrip time.Duration, ownLoss float64) {
+	if s.Unread > LateAnswer {
 		u.lateAt = now
 	}
 	if now-u.lateAt > unreadMemory+2*roundTrip {
 		u.limit, u.round = 0, unreadRoundSoFar{}
 		return
 	}
-	if s.number < u.from {
+	if s.Number < u.from {
 		return
 	}
-	r, wait := &u.round, min(s.unread, s.nextWaited-roundTrip)
+	r, wait := &u.round, min(s.Unread, s.NextWaited-roundTrip)
 	if r.samples++; r.samples == 1 {
-		r.began, r.firstSent, r.leastWait, news = now, s.sent, wait, tally{}
+		r.began, r.firstSent, r.leastWait, news = now, s.Sent, wait, tally{}
 	}
-	r.leastWait, r.inFlight = min(r.leastWait, wait), max(r.inFlight, s.inFlight+news.bytes)
+	r.leastWait, r.inFlight = min(r.leastWait, wait), max(r.inFlight, s.InFlight+news.bytes)
 	r.join(news)
 	if now-r.began < unreadRound || r.samples < minTrialSamples {
 		return
 	}
 	flight := u.within(r.inFlight)
 	limit := flight
-	if r.leastWait > lateAnswer { // it never caught up, so it read as fast as it can
+	if r.leastWait > LateAnswer { // it never caught up, so it read as fast as it can
 		limit = min(limit, int(float64(r.bytes-r.lostBytes)*float64(roundTrip+unreadAim)/float64(now-r.began)))
 	}
 	if r.lostMoreThan(mildLoss+2*ownLoss, 2) && u.late(r.firstSent) {
@@ -78,25 +78,15 @@ func (u *unread) observe(now time.Duration, s delaySample, news tally, roundTrip
 	}
 	switch {
 	case limit < flight:
-		u.limit, u.step, u.from = max(limit, leastUnread), firstUnreadStep, s.next
+		u.limit, u.step, u.from = max(limit, leastUnread), firstUnreadStep, s.Next
 	case u.limit > 0 && r.inFlight > u.limit*3/4:
 		if now-u.lateAt > recoveredAfter {
 			u.step = 1
 		}
-		u.limit, u.step, u.from = int(min(float64(u.limit)*(1+u.step), math.MaxInt32)), min(2*u.step, mostUnreadStep), s.next
+		u.limit, u.step, u.from = int(min(float64(u.limit)*(1+u.step), math.MaxInt32)), min(2*u.step, mostUnreadStep), s.Next
 	}
 	u.round = unreadRoundSoFar{}
 }
-
-// Behind reports, from inside Fill, that a friend is not keeping up, so that the
-// payload should hold only what is urgent. Fill is asked again when that has passed.
-func (e *Endpoint) Behind(id PeerID) bool {
-	p := e.byID[id]
-	p.heldBack = p.behind()
-	return p.heldBack
-}
-
-func (p *peer) behind() bool { return p.congestion.unread.within(p.inFlight+1) <= p.inFlight }
 
 // within lowers a number of bytes to the limit.
 func (u *unread) within(bytes int) int {

@@ -1,4 +1,4 @@
-package tunnel
+package rate
 
 import "time"
 
@@ -12,7 +12,8 @@ const (
 	futileShareAlone = 0.15
 	// On a line that often holds packets, a few queues in a row may each have come of a new holdup.
 	futileDrains = 8
-	maxTolerated = 200 * time.Millisecond
+	// MaxTolerated is the most delay that is taken for somebody else's.
+	MaxTolerated = 200 * time.Millisecond
 	tolerateFor  = time.Minute
 )
 
@@ -53,7 +54,7 @@ func (t *tolerance) allow(now, delay time.Duration) {
 }
 
 func (t *tolerance) learn(now, queue time.Duration) {
-	t.cuts, t.drains, t.delay, t.learned = 0, 0, min(t.delay+queue, maxTolerated), now
+	t.cuts, t.drains, t.delay, t.learned = 0, 0, min(t.delay+queue, MaxTolerated), now
 }
 
 // review counts a cut from old to rate, and returns the rate to use instead. Tunnels

@@ -1,10 +1,10 @@
-package tunnel
+package rate
 
 import "time"
 
 const (
 	// No overload adds longHoldup between two acknowledgements, unless the line is very slow.
-	longHoldup = maxAckDelay + lowQueue
+	longHoldup = MaxAckDelay + lowQueue
 	// A line that is merely slow makes every sample later than the last. From
 	// the jumpsOfASlowLine-th in a row, that is the explanation.
 	jumpsOfASlowLine = 3
@@ -21,17 +21,17 @@ const (
 // holdups recognises the moments at which a line held all packets, as a radio or a
 // starved machine does. Our own queue grows packet by packet; a holdup adds its delay at one step.
 type holdups struct {
-	previous delaySample
+	previous Sample
 	jumps    int              // in a row
 	heardAt  time.Duration    // when we heard of the last; earlier packets may have overflowed its queue
 	longAt   time.Duration    // likewise, of the last long one
 	feltAt   [3]time.Duration // likewise, of the last few of over highQueue, newest first
 	calm     bool             // a trial has met no queue since; an overload makes steps too, but without that
-	spent    pacer
+	spent    Pacer
 }
 
 // explains reports whether a holdup lies between a sample and the one before.
-func (h *holdups) explains(now time.Duration, s delaySample) bool {
+func (h *holdups) explains(now time.Duration, s Sample) bool {
 	previous := h.previous
 	h.previous = s
 	jump := s.arrivedAfter(previous) - s.sentAfter(previous)
@@ -58,7 +58,7 @@ func (h *holdups) habitual(now time.Duration) bool {
 
 // excuses counts time in which the line passed nothing, unless there has been too much of that.
 func (h *holdups) excuses(now, idle time.Duration) bool {
-	if h.spent.backlog(now) > holdupAllowance {
+	if h.spent.Backlog(now) > holdupAllowance {
 		return false
 	}
 	h.spent.busyUntil = max(h.spent.busyUntil, now) + time.Duration(float64(min(idle, holdupAllowance))/holdupShare)

@@ -1,4 +1,5 @@
-package tunnel
+// Package rate decides how fast a tunnel sends. It sees only what was sent and what was acknowledged, and knows nothing of packets' contents.
+package rate
 
 import (
 	"cmp"
@@ -6,14 +7,28 @@ import (
 	"time"
 )
 
+// What the wire format fixes.
+const (
+	// MaxDatagram is the largest that a tunnel sends.
+	MaxDatagram = 1472
+	// MaxAckDelay is the longest that an acknowledgement waits for company.
+	MaxAckDelay = 20 * time.Millisecond
+	// MaxPackets is the most that may be in flight.
+	MaxPackets = 1 << 14
+)
+
+// longAgo stands for "not yet" in past times. Subtracting it cannot overflow.
+const longAgo = -time.Duration(math.MaxInt64) / 4
+
 const (
 	defaultRate = 20e6 / 8 // bytes a second, when the uplink is unknown
-	minRate     = 64e3 / 8
-	maxRate     = 100e9 / 8
+	// Min is the least rate.
+	Min     = 64e3 / 8
+	maxRate = 100e9 / 8
 
-	// A burst is long enough to spare wake-ups, and short enough not to delay
+	// MaxBurst is long enough to spare wake-ups, and short enough not to delay
 	// urgent payloads or overrun the friend's socket.
-	maxBurst      = 8 * time.Millisecond
+	MaxBurst      = 8 * time.Millisecond
 	minBurst      = time.Millisecond
 	maxBurstBytes = 256 << 10
 	shallowMemory = time.Minute
@@ -22,9 +37,10 @@ const (
 	lowQueue  = 8 * time.Millisecond
 	highQueue = 15 * time.Millisecond
 	// fullQueue is more than a busy processor usually adds.
-	fullQueue   = 80 * time.Millisecond
-	maxDrain    = 100 * time.Millisecond
-	leastWindow = 8 * MaxDatagram
+	fullQueue = 80 * time.Millisecond
+	maxDrain  = 100 * time.Millisecond
+	// LeastWindow may be in flight at any rate.
+	LeastWindow = 8 * MaxDatagram
 
 	// A verdict needs this much evidence.
 	minTrialTime    = 40 * time.Millisecond
@@ -41,25 +57,25 @@ const (
 	dipShare  = 0.7
 	dipStep   = 0.5
 	dipMemory = 3 * time.Second
-	// Going above an uplink setting that has proved right only builds a queue, so it is not tried for this long.
-	hintTrusted = 2 * time.Minute
+	// HintTrusted is how long an uplink setting that has proved right is not exceeded, since that only builds a queue.
+	HintTrusted = 2 * time.Minute
 
 	// Loss is blamed on our rate when it is this much above twice the path's own.
 	mildLoss     = 0.04
 	overflowLoss = 0.08
 	maxOwnLoss   = 0.1
 	// outageGap without any arrival, and no queue after it, was an outage and not congestion.
-	outageGap = 3 * maxAckDelay
+	outageGap = 3 * MaxAckDelay
 	// restAfter without a backlog or a queue returns the rate to its resting value.
 	restAfter = time.Second
 )
 
-// congestion chooses the sending rate. It lowers the rate when the one-way delay
+// A Controller chooses the sending rate. It lowers the rate when the one-way delay
 // shows a queue that lasts, or loss is far above the path's own; it raises the
 // rate when pacing held data back and no queue formed. Nothing else moves it, so
 // neither random loss nor idleness slows a tunnel down.
-type congestion struct {
-	pacer  pacer
+type Controller struct {
+	pacer  Pacer
 	rate   float64 // bytes a second, with all headers
 	burst  time.Duration
 	window int // bytes in flight; only a safeguard
@@ -76,12 +92,12 @@ type congestion struct {
 	// burstLimit falls when bursts overflow a buffer too shallow to show as delay.
 	burstLimit  time.Duration
 	overflowAt  time.Duration
-	beforeCrawl float64 // the rate to return to, or 0; see crawl
+	beforeCrawl float64 // the rate to return to, or 0; see Crawl
 
 	tolerance  tolerance
 	holdups    holdups
 	unread     unread
-	othersRate func(now time.Duration, asker *congestion) float64
+	othersRate func(now time.Duration, asker *Controller) float64
 
 	delay       oneWayDelay
 	acked, news tally // since the last sample: all packets, and those of the trial
@@ -97,38 +113,40 @@ type congestion struct {
 	queuedAt  time.Duration
 }
 
-func newCongestion(now time.Duration, uplinkKbit int, othersRate func(time.Duration, *congestion) float64) congestion {
-	c := congestion{othersRate: othersRate, unread: unread{lateAt: longAgo}, pacer: pacer{busyUntil: now}, step: 1, burstLimit: maxBurst, limitedAt: longAgo, queuedAt: longAgo}
-	c.setUplink(uplinkKbit)
+// New returns the controller of a new tunnel. othersRate sums the Load of the router's other tunnels.
+func New(now time.Duration, uplinkKbit int, othersRate func(time.Duration, *Controller) float64) Controller {
+	c := Controller{othersRate: othersRate, unread: unread{lateAt: longAgo}, pacer: Pacer{busyUntil: now}, step: 1, burstLimit: MaxBurst, limitedAt: longAgo, queuedAt: longAgo}
+	c.SetUplink(uplinkKbit)
 	c.setRate(cmp.Or(c.hint, defaultRate), 0)
 	return c
 }
 
-func (c *congestion) setUplink(kbit int) {
+// SetUplink takes the member's setting, or 0 for none.
+func (c *Controller) SetUplink(kbit int) {
 	if c.hint = 0; kbit > 0 {
-		c.hint = min(max(float64(kbit)*1000/8, minRate), maxRate)
+		c.hint = min(max(float64(kbit)*1000/8, Min), maxRate)
 	}
 	c.resting, c.hintProved = c.hint, longAgo
 }
 
-// searchAfresh forgets what held the rate down, which may have been the carrier's doing.
-func (c *congestion) searchAfresh() {
-	c.step, c.cutTo, c.ownLoss, c.burstLimit, c.resting, c.tolerance = 1, 0, 0, maxBurst, c.hint, tolerance{}
+// SearchAfresh forgets what held the rate down, which may have been the carrier's doing.
+func (c *Controller) SearchAfresh() {
+	c.step, c.cutTo, c.ownLoss, c.burstLimit, c.resting, c.tolerance = 1, 0, 0, MaxBurst, c.hint, tolerance{}
 }
 
-func (c *congestion) setRate(rate float64, roundTrip time.Duration) {
+func (c *Controller) setRate(rate float64, roundTrip time.Duration) {
 	if rate == c.hint && rate != c.rate {
 		c.step = firstStep
 	}
-	if c.rate = min(max(rate, minRate), maxRate); c.beforeCrawl != 0 {
-		c.rate = minRate
+	if c.rate = min(max(rate, Min), maxRate); c.beforeCrawl != 0 {
+		c.rate = Min
 	}
 	c.burst = min(max(time.Duration(maxBurstBytes/c.rate*float64(time.Second)), minBurst), c.burstLimit)
-	c.window = int(min(c.rate*(2*roundTrip+4*maxAckDelay).Seconds(), sequenceWindow*MaxDatagram)) + leastWindow
+	c.window = int(min(c.rate*(2*roundTrip+4*MaxAckDelay).Seconds(), MaxPackets*MaxDatagram)) + LeastWindow
 }
 
-// crawl keeps the rate at minRate for as long as that is wanted, and then gives it back.
-func (c *congestion) crawl(wanted bool, next uint64, roundTrip time.Duration) {
+// Crawl keeps the rate at Min for as long as that is wanted, and then gives it back.
+func (c *Controller) Crawl(wanted bool, next uint64, roundTrip time.Duration) {
 	rate := c.beforeCrawl
 	switch {
 	case wanted == (rate != 0):
@@ -139,47 +157,46 @@ func (c *congestion) crawl(wanted bool, next uint64, roundTrip time.Duration) {
 		c.beforeCrawl, c.step = 0, firstStep
 	}
 	c.setRate(rate, roundTrip)
-	c.restartMeasuring(next)
+	c.RestartMeasuring(next)
 }
 
-func (c *congestion) timeFor(bytes int) time.Duration { return sendingTime(bytes, c.rate) }
+// TimeFor is how long some bytes take at the present rate.
+func (c *Controller) TimeFor(bytes int) time.Duration { return SendingTime(bytes, c.rate) }
 
-func (c *congestion) noteLimited(now time.Duration) { c.limited, c.limitedAt = true, now }
+// Full reports whether the rate has lately held data back.
+func (c *Controller) Full(now time.Duration) bool { return now-c.limitedAt < restAfter }
 
-// full reports whether the rate has lately held data back.
-func (c *congestion) full(now time.Duration) bool { return now-c.limitedAt < restAfter }
+// DropsWithoutQueue reports whether the path has lately overflowed with no delay to show for it, as a policer does.
+func (c *Controller) DropsWithoutQueue() bool { return c.burstLimit < MaxBurst }
 
-// dropsWithoutQueue reports whether the path has lately overflowed with no delay to show for it, as a policer does.
-func (c *congestion) dropsWithoutQueue() bool { return c.burstLimit < maxBurst }
+// Backlogged reports whether the rate is holding data back just now.
+func (c *Controller) Backlogged(now time.Duration) bool { return now-c.limitedAt < minTrialTime }
 
-// backlogged reports whether the rate is holding data back just now.
-func (c *congestion) backlogged(now time.Duration) bool { return now-c.limitedAt < minTrialTime }
-
-// restartMeasuring ignores all packets before next.
-func (c *congestion) restartMeasuring(next uint64) {
+// RestartMeasuring ignores all packets before next.
+func (c *Controller) RestartMeasuring(next uint64) {
 	c.trialFrom, c.trial, c.standing, c.limited = next, stretch{}, stretch{}, false
 }
 
-// count notes the fate of a packet with a payload.
-func (c *congestion) count(number uint64, bytes int, lost bool) {
+// Count notes the fate of a packet with a payload.
+func (c *Controller) Count(number uint64, bytes int, lost bool) {
 	c.acked.count(bytes, lost)
 	if number >= c.trialFrom {
 		c.news.count(bytes, lost)
 	}
 }
 
-// observe takes the sample of an acknowledgement, after its packets were counted.
-func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Duration) {
-	base := c.delay.base.least()
+// Observe takes the sample of an acknowledgement, after its packets were counted.
+func (c *Controller) Observe(now time.Duration, s Sample, roundTrip time.Duration) {
+	base := c.delay.base.Least()
 	s.queue = c.delay.queueing(now, s)
-	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.least()-base) - s.excused
+	s.queue = c.tolerance.discount(now, s.queue, c.delay.base.Least()-base) - s.Excused
 	c.guessRate(s, roundTrip)
 	if s.heldUp = c.holdups.explains(now, s); s.heldUp && c.holdups.habitual(now) {
-		c.tolerance.allow(now, cushion-c.timeFor(leastWindow)) // a slow line has one in its last few packets
+		c.tolerance.allow(now, cushion-c.TimeFor(LeastWindow)) // a slow line has one in its last few packets
 	}
 	c.unread.observe(now, s, c.acked, roundTrip, c.ownLoss)
 	c.acked = tally{}
-	gap := s.sent - c.lastSampled
+	gap := s.Sent - c.lastSampled
 	outage := c.news.lostPackets > 0 && gap > outageGap && s.queue < highQueue && c.holdups.excuses(now, gap)
 	if outage || c.lastSampled < c.holdups.heardAt || c.unread.late(c.lastSampled) {
 		c.news = tally{packets: c.news.packets - c.news.lostPackets, bytes: c.news.bytes - c.news.lostBytes}
@@ -188,7 +205,7 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 		c.queuedAt = now
 	}
 	rate := c.rate
-	if s.number >= c.trialFrom {
+	if s.Number >= c.trialFrom {
 		c.trial.add(s, c.news)
 		if s.queue > highQueue {
 			c.standing.add(s, c.news)
@@ -197,11 +214,11 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 		}
 		rate = c.judge(now, roundTrip)
 	}
-	c.news, c.lastSampled = tally{}, s.sent
+	c.news, c.lastSampled = tally{}, s.Sent
 	c.setRate(rate, roundTrip)
 	// What gathered during a holdup leaves before more is sent, so that urgent payloads need not queue behind it.
-	if s.sent < c.holdups.longAt && s.queue > highQueue {
-		c.window = int(c.rate*(roundTrip+c.tolerance.delay+maxAckDelay+maxBurst).Seconds()) + 2*MaxDatagram
+	if s.Sent < c.holdups.longAt && s.queue > highQueue {
+		c.window = int(c.rate*(roundTrip+c.tolerance.delay+MaxAckDelay+MaxBurst).Seconds()) + 2*MaxDatagram
 	}
 	if c.unread.limit > 0 {
 		c.window = min(c.window, 2*c.unread.limit+urgentRoom)
@@ -210,16 +227,16 @@ func (c *congestion) observe(now time.Duration, s delaySample, roundTrip time.Du
 
 // guessRate takes a first rate from the time that a large packet needed, right
 // behind another. A slow line would otherwise be given seconds of data at once.
-func (c *congestion) guessRate(s delaySample, roundTrip time.Duration) {
+func (c *Controller) guessRate(s Sample, roundTrip time.Duration) {
 	before := c.holdups.previous
-	if took := s.arrivedAfter(before); c.carried == 0 && s.probe > 0 && s.number == before.number+1 && s.sent == before.sent && took > highQueue {
-		c.setRate(min(c.rate, float64(s.probe)/took.Seconds()), roundTrip)
+	if took := s.arrivedAfter(before); c.carried == 0 && s.Probe > 0 && s.Number == before.Number+1 && s.Sent == before.Sent && took > highQueue {
+		c.setRate(min(c.rate, float64(s.Probe)/took.Seconds()), roundTrip)
 		c.resting = min(c.resting, c.rate)
 	}
 }
 
 // judge returns the rate that the evidence so far calls for.
-func (c *congestion) judge(now, roundTrip time.Duration) float64 {
+func (c *Controller) judge(now, roundTrip time.Duration) float64 {
 	trial, standing := &c.trial, &c.standing
 	switch {
 	case trial.lostMoreThan(overflowLoss+2*c.ownLoss, minTrialPackets):
@@ -240,29 +257,29 @@ func (c *congestion) judge(now, roundTrip time.Duration) float64 {
 }
 
 // rideOut lets the queue that a holdup has left run out, and keeps the rate.
-func (c *congestion) rideOut(now time.Duration, over *stretch, roundTrip time.Duration) {
-	if c.full(now) && c.othersRate(now, c) == 0 {
+func (c *Controller) rideOut(now time.Duration, over *stretch, roundTrip time.Duration) {
+	if c.Full(now) && c.othersRate(now, c) == 0 {
 		c.tolerance.drained(now, over.mostQueue)
 	}
 	c.drain(now, c.stillQueued(over.last, roundTrip)-c.burst/2)
-	c.restartMeasuring(over.last.next)
+	c.RestartMeasuring(over.last.Next)
 }
 
 // stillQueued is what may be left of the queue that a sample met: no more than is in flight beyond a round trip.
-func (c *congestion) stillQueued(s delaySample, roundTrip time.Duration) time.Duration {
-	return min(s.queue, c.timeFor(s.inFlight)-roundTrip)
+func (c *Controller) stillQueued(s Sample, roundTrip time.Duration) time.Duration {
+	return min(s.queue, c.TimeFor(s.InFlight)-roundTrip)
 }
 
 // cut slows down by as much as the stretch arrived slower than it was sent, and
 // pauses until the queue has gone.
-func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool, roundTrip time.Duration) float64 {
+func (c *Controller) cut(now time.Duration, over *stretch, overflowed bool, roundTrip time.Duration) float64 {
 	last, arriving := over.last, over.arriving()
 	rate, arrived := c.rate, float64(over.bytes)
 	if overflowed {
 		arrived -= float64(over.lostBytes)
 		rate *= arrived / float64(over.bytes)
 	}
-	windowFull := !over.heldUp && last.sent > c.holdups.longAt && last.inFlight > c.window*3/4 // then we sent no faster than packets arrived
+	windowFull := !over.heldUp && last.Sent > c.holdups.longAt && last.InFlight > c.window*3/4 // then we sent no faster than packets arrived
 	throughput := arrived / arriving.Seconds()
 	carried := c.carried
 	c.carried = throughput
@@ -274,7 +291,7 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool, roun
 	rate = max(rate, c.rate/32)
 	if overflowed {
 		c.tolerance = tolerance{} // so the queue was real
-	} else if c.full(now) {
+	} else if c.Full(now) {
 		rate = c.tolerance.review(now, c.rate, rate, c.rate+c.othersRate(now, c), over.mostQueue)
 	}
 
@@ -296,17 +313,17 @@ func (c *congestion) cut(now time.Duration, over *stretch, overflowed bool, roun
 		c.beforeDip, c.dipAt = max(c.usualRate(now), min(carried, c.rate)), now
 	}
 	c.step, c.cutTo, c.afterCut = firstStep, rate, true
-	if last.sent < c.holdups.longAt { // the window has been draining it since
+	if last.Sent < c.holdups.longAt { // the window has been draining it since
 		c.drain(now, c.stillQueued(last, roundTrip))
 	} else {
 		c.drain(now, last.queue+last.queue/4)
 	}
-	c.restartMeasuring(last.next)
+	c.RestartMeasuring(last.Next)
 	return rate
 }
 
 // endTrial judges a trial that left no standing queue.
-func (c *congestion) endTrial(now time.Duration) float64 {
+func (c *Controller) endTrial(now time.Duration) float64 {
 	trial, limited, rate := c.trial, c.limited, c.rate
 	if trial.mostQueue <= highQueue {
 		c.tolerance.drains, c.holdups.calm = 0, true
@@ -316,7 +333,7 @@ func (c *congestion) endTrial(now time.Duration) float64 {
 		c.learnOwnLoss()
 	}
 	c.afterCut, c.carried = false, float64(trial.bytes-trial.lostBytes)/trial.arriving().Seconds()
-	c.restartMeasuring(trial.last.next)
+	c.RestartMeasuring(trial.last.Next)
 	switch {
 	case limited && lossy: // if the loss stays at a lower rate, it is the path's own
 		c.afterCut = true
@@ -327,7 +344,7 @@ func (c *congestion) endTrial(now time.Duration) float64 {
 	case limited && c.hasRoom(now, &trial):
 		return c.raise(now)
 	default: // nothing changes, so packets already on their way count for the next trial
-		c.trialFrom = trial.last.number
+		c.trialFrom = trial.last.Number
 		c.trial.add(trial.last, tally{})
 	}
 	return rate
@@ -335,16 +352,16 @@ func (c *congestion) endTrial(now time.Duration) float64 {
 
 // hasRoom reports whether a trial is reason to go faster. Short bursts say
 // little, so they never overrule the member's setting.
-func (c *congestion) hasRoom(now time.Duration, trial *stretch) bool {
+func (c *Controller) hasRoom(now time.Duration, trial *stretch) bool {
 	late := c.pacer.lead > c.burst/2 // then going faster makes up for time that the line stood idle
-	if c.rate == c.hint && now-c.hintProved < hintTrusted && !late {
+	if c.rate == c.hint && now-c.hintProved < HintTrusted && !late {
 		return false
 	}
 	sustained := !trial.heldUp && float64(trial.bytes) > 0.8*c.rate*trial.arriving().Seconds()
 	return trial.last.queue <= lowQueue && (sustained || c.rate < c.hint || c.hint == 0 && trial.mostQueue <= lowQueue)
 }
 
-func (c *congestion) raise(now time.Duration) float64 {
+func (c *Controller) raise(now time.Duration) float64 {
 	c.tolerance.cuts = max(c.tolerance.cuts-1, 0)
 	c.resting = max(c.resting, min(c.rate, c.hint))
 	rate := max(c.rate*(1+c.step), min(c.rate*(1+dipStep), c.usualRate(now)))
@@ -358,14 +375,14 @@ func (c *congestion) raise(now time.Duration) float64 {
 }
 
 // usualRate is what the line carried before its last dip, or 0 if that was long ago.
-func (c *congestion) usualRate(now time.Duration) float64 {
+func (c *Controller) usualRate(now time.Duration) float64 {
 	if now-c.dipAt > dipMemory {
 		return 0
 	}
 	return c.beforeDip
 }
 
-func (c *congestion) learnOwnLoss() {
+func (c *Controller) learnOwnLoss() {
 	weight := min(float64(c.trial.packets)/100, 0.25)
 	c.ownLoss += weight * (float64(c.trial.lostPackets)/float64(max(c.trial.packets, 1)) - c.ownLoss)
 	c.ownLoss = min(c.ownLoss, maxOwnLoss)
@@ -373,21 +390,21 @@ func (c *congestion) learnOwnLoss() {
 
 // drain pauses a backlogged sender, whose data would wait as long in the queue.
 // The queue must really empty, or its rest would come to count as the path's delay.
-func (c *congestion) drain(now, queue time.Duration) {
-	if queue > 0 && c.backlogged(now) {
-		c.pacer.busyUntil = max(c.pacer.busyUntil, now) + min(queue+c.burst/2+c.pacer.lead, max(maxDrain, c.timeFor(leastWindow)))
+func (c *Controller) drain(now, queue time.Duration) {
+	if queue > 0 && c.Backlogged(now) {
+		c.pacer.busyUntil = max(c.pacer.busyUntil, now) + min(queue+c.burst/2+c.pacer.lead, max(maxDrain, c.TimeFor(LeastWindow)))
 		c.drained = true
 	}
 }
 
-// rest undoes what a passing disturbance caused, once the link is quiet.
-func (c *congestion) rest(now time.Duration, next uint64, roundTrip time.Duration) {
+// Rest undoes what a passing disturbance caused, once the link is quiet.
+func (c *Controller) Rest(now time.Duration, next uint64, roundTrip time.Duration) {
 	if now-c.overflowAt > shallowMemory {
-		c.burstLimit = maxBurst
+		c.burstLimit = MaxBurst
 	}
 	if c.rate < c.resting && now-max(c.limitedAt, c.queuedAt) > restAfter {
 		c.tolerance.cuts = 0
 		c.setRate(c.resting, roundTrip)
-		c.restartMeasuring(next)
+		c.RestartMeasuring(next)
 	}
 }

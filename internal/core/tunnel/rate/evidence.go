@@ -1,45 +1,45 @@
-package tunnel
+package rate
 
 import "time"
 
-// delaySample describes the newest packet in an acknowledgement.
-type delaySample struct {
-	number, next uint64 // its number, and that of the next packet we shall send
-	sent         time.Duration
-	queued       time.Duration // behind our own burst, if the rate is right
-	excused      time.Duration // may be a wait for a processor
-	arrival      uint32        // on the friend's clock
-	unread       time.Duration // from then until the friend answered
-	nextWaited   time.Duration // the age of the oldest packet that is still in flight
+// Sample describes the newest packet in an acknowledgement.
+type Sample struct {
+	Number, Next uint64 // its number, and that of the next packet we shall send
+	Sent         time.Duration
+	Queued       time.Duration // behind our own burst, if the rate is right
+	Excused      time.Duration // may be a wait for a processor
+	Arrival      uint32        // on the friend's clock
+	Unread       time.Duration // from then until the friend answered
+	NextWaited   time.Duration // the age of the oldest packet that is still in flight
 	queue        time.Duration // the delay that neither the path nor our burst explains
 	heldUp       bool          // a holdup came between the sample before and this one
-	probe        int           // its size on the wire, if it was padded to try the path
-	inFlight     int           // bytes, after the acknowledgement
+	Probe        int           // its size on the wire, if it was padded to try the path
+	InFlight     int           // bytes, after the acknowledgement
 }
 
-func (s delaySample) sentAfter(earlier delaySample) time.Duration {
-	return s.sent + s.queued - earlier.sent - earlier.queued
+func (s Sample) sentAfter(earlier Sample) time.Duration {
+	return s.Sent + s.Queued - earlier.Sent - earlier.Queued
 }
 
-func (s delaySample) arrivedAfter(earlier delaySample) time.Duration {
-	return time.Duration(int32(s.arrival-earlier.arrival)) * time.Microsecond
+func (s Sample) arrivedAfter(earlier Sample) time.Duration {
+	return time.Duration(int32(s.Arrival-earlier.Arrival)) * time.Microsecond
 }
 
 // oneWayDelay measures queues in the direction of sending alone. The offset
 // between the two clocks cancels out.
 type oneWayDelay struct {
 	origin uint32
-	base   windowedMin
+	base   WindowedMin
 }
 
-func (d *oneWayDelay) queueing(now time.Duration, s delaySample) time.Duration {
-	oneWay := s.arrival - microseconds(s.sent)
+func (d *oneWayDelay) queueing(now time.Duration, s Sample) time.Duration {
+	oneWay := s.Arrival - uint32(s.Sent/time.Microsecond)
 	if !d.base.started {
 		d.origin = oneWay
 	}
 	delay := time.Duration(int32(oneWay-d.origin)) * time.Microsecond
-	d.base.add(now, recentWindow, delay)
-	return delay - d.base.least() - s.queued
+	d.base.Add(now, RecentWindow, delay)
+	return delay - d.base.Least() - s.Queued
 }
 
 // tally counts packets with payloads whose fate is known, the lost ones included.
@@ -66,7 +66,7 @@ func (t *tally) lostMoreThan(share float64, margin int) bool {
 // stretch sums up consecutive samples, and the packets between the first and the last.
 // Time and packets that a holdup took say nothing about the line's rate, and are left out.
 type stretch struct {
-	last                  delaySample
+	last                  Sample
 	samples               int
 	leastQueue, mostQueue time.Duration
 	sendTime, arrivalTime time.Duration
@@ -74,7 +74,7 @@ type stretch struct {
 	tally
 }
 
-func (s *stretch) add(sample delaySample, since tally) {
+func (s *stretch) add(sample Sample, since tally) {
 	if s.samples == 0 {
 		*s = stretch{last: sample, samples: 1, leastQueue: sample.queue, mostQueue: sample.queue, heldUp: sample.heldUp}
 		return
