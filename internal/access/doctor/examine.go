@@ -15,7 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/core/claim"
-	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/core/tunnel/locate"
 	"lanternwick.org/wick/internal/disk"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
@@ -237,5 +237,5 @@ func checkKeys(network claim.Network, state *home.State, ring *home.Keyring) (fi
 // Public reports whether a HOST:PORT could be reached from the Internet. A host name is taken to be.
 func Public(address string) bool {
 	parsed, err := netip.ParseAddrPort(address)
-	return err != nil || tunnel.Public(parsed.Addr())
+	return err != nil || locate.Public(parsed.Addr())
 }

@@ -40,7 +40,8 @@ type Host interface {
 // SetHost turns on all that goes beyond dialling known addresses from the main port.
 // Call it before SetPeer.
 func (e *Endpoint) SetHost(host Host) {
-	e.host, e.fillerSecret = host, derive(e.config.Key.secret[:], "wick tunnel filler")
+	e.host = host
+	e.locator.Start(func(purpose string) [32]byte { return derive(e.config.Key.secret[:], purpose) })
 }
 
 // ReceiveBy is Receive for the Host's carriers.
@@ -88,7 +89,8 @@ func (p *peer) choose(now time.Duration, way Way) {
 
 func (p *peer) moveTo(now time.Duration, to Way) {
 	from := p.way
-	p.way, p.reportsLeft = to, reportRepeats
+	p.way = to
+	p.place.ReportSoon()
 	p.changeCarrier(now, from.Carrier, to.Carrier)
 	if to.Address.Addr() != from.Address.Addr() {
 		p.stalls.forget(now)

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/locate"
 )
 
 const (
@@ -44,7 +46,7 @@ func (p *peer) dialOnTick(now time.Duration) {
 // dialGap is the time between two diallings. A friend that has been heard meanwhile
 // has our hellos, or cannot get them, so more of them would only fill the line.
 func (p *peer) dialGap(now time.Duration) time.Duration {
-	hopeless := now-max(p.since, p.lastHeard, p.toldAt) > sequenceLifetime || now-p.copiedAt < duplicateMemory
+	hopeless := now-max(p.since, p.lastHeard, p.place.MovedAt()) > sequenceLifetime || now-p.copiedAt < duplicateMemory
 	switch {
 	case p.endpoint.thrifty && now-p.dialSince > eagerFor:
 		return 2 * slowDialInterval
@@ -91,13 +93,13 @@ func (p *peer) callBy(now time.Duration, carrier Carrier) {
 // is answered, so the addresses take turns at being last.
 func (p *peer) targets(now time.Duration) iter.Seq[netip.AddrPort] {
 	return func(yield func(netip.AddrPort) bool) {
-		var room [maxAddresses + maxTold + 1]netip.AddrPort
+		var room [maxAddresses + locate.MaxTold + 1]netip.AddrPort
 		all := append(room[:0], p.addresses...)
-		for _, address := range p.told {
-			all = appendNew(all, address)
+		for _, address := range p.place.Told() {
+			all = locate.AppendNew(all, address)
 		}
 		if now-p.lastHeard < learnedAddressLifetime && p.way.Carrier != Accepted {
-			all = appendNew(all, p.way.Address)
+			all = locate.AppendNew(all, p.way.Address)
 		}
 		for i := range all {
 			if !yield(all[(uint(i)+p.dials)%uint(len(all))]) {
@@ -107,18 +109,11 @@ func (p *peer) targets(now time.Duration) iter.Seq[netip.AddrPort] {
 	}
 }
 
-func appendNew(list []netip.AddrPort, address netip.AddrPort) []netip.AddrPort {
-	if !address.IsValid() || slices.Contains(list, address) {
-		return list
-	}
-	return append(list, address)
-}
-
 func (p *peer) setAddresses(addresses []netip.AddrPort) {
 	var usable []netip.AddrPort
 	for _, address := range addresses {
 		if len(usable) < maxAddresses {
-			usable = appendNew(usable, unmap(address))
+			usable = locate.AppendNew(usable, unmap(address))
 		}
 	}
 	if !slices.Equal(usable, p.addresses) {

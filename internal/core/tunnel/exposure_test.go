@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/tunnel/locate"
 	"lanternwick.org/wick/internal/harness/knownbug"
 )
 
@@ -14,7 +15,7 @@ func TestAStrangerDoesNotHearOfAMove(t *testing.T) {
 	n, a, b, others := chain(t, 1, 3)
 	n.expect("up", 15*time.Second, bothUp(a, b))
 	n.run(time.Minute)
-	notes := n.controlsTo(others[1], controlNote, controlRelay)
+	notes := n.controlsTo(others[1], locate.Pass, locate.Relay)
 	a.renumber(1)
 	n.run(20 * time.Second)
 	var breach error

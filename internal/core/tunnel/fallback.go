@@ -54,7 +54,8 @@ func (p *peer) tryFallbacks(now time.Duration) {
 	}
 	p.lastFallback = now
 	if failing >= fallbackAfter && now-p.spareSince >= spareLifetime {
-		p.spare, p.spareSince, p.noteAt = p.endpoint.host.OpenSpare(p.id), now, now
+		p.spare, p.spareSince = p.endpoint.host.OpenSpare(p.id), now
+		p.place.NoteSoon(now)
 	}
 	if p.spare != 0 {
 		p.callBy(now, SparePort)

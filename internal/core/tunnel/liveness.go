@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"net/netip"
 	"time"
 )
 
@@ -104,7 +103,7 @@ func (p *peer) tryUp(now time.Duration) {
 	}
 	fresh := !p.begun
 	p.up, p.begun, p.woken, p.since = true, true, true, now
-	p.reportsLeft = reportRepeats
+	p.place.ReportSoon()
 	p.endpoint.handler.Up(now, p.id, fresh)
 	p.deliverHeld(now)
 }
@@ -122,7 +121,7 @@ func (p *peer) fail(now time.Duration) {
 func (p *peer) goDown(now time.Duration) {
 	if p.up {
 		p.up, p.since, p.resumableFrom = false, now, now
-		p.seesUsAt = netip.AddrPort{}
+		p.place.Down()
 		p.abandonFlight()
 		p.endpoint.handler.Down(now, p.id)
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/locate"
 )
 
 // chain returns two friends behind gateways, who have each other's key and no
@@ -36,7 +38,7 @@ func (r *router) renumber(host byte) {
 
 func TestFriendsBehindGatewaysFindEachOther(t *testing.T) {
 	eachSeed(t, 16, func(t *testing.T, seed uint64) {
-		between := 1 + int(seed)%(spreadHops-1)
+		between := 1 + int(seed)%(locate.SpreadHops-1)
 		limit := 15 * time.Second
 		if between == 1 {
 			limit = 7 * time.Second
@@ -111,7 +113,7 @@ func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
 	n, a, b, others := chain(t, 1, 3)
 	n.expect("up", 15*time.Second, bothUp(a, b))
 	n.run(time.Minute)
-	notes := n.controlsTo(others[1], controlNote, controlRelay)
+	notes := n.controlsTo(others[1], locate.Pass, locate.Relay)
 
 	b.dead = true
 	n.run(5 * time.Minute)
@@ -130,7 +132,7 @@ func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
 	n.run(time.Second)
 	b.await(0, a)
 	n.expect("up", 20*time.Second, bothUp(a, b))
-	if len(*notes) == 0 || len(*notes) > 2*spreadNotes {
+	if len(*notes) == 0 || len(*notes) > 2*locate.SpreadNotes {
 		t.Errorf("%d notes", len(*notes))
 	}
 	for _, note := range *notes {
@@ -148,13 +150,13 @@ func TestStrangersSeeNotesOnlyAfterAMoveAndCannotReadThem(t *testing.T) {
 
 func TestAnOldNoteChangesNothing(t *testing.T) {
 	n, a, b, others := chain(t, 1, 1)
-	notes := n.controlsTo(b, controlNote)
+	notes := n.controlsTo(b, locate.Pass)
 	n.expect("up", 10*time.Second, bothUp(a, b))
 	a.renumber(1)
 	n.run(20 * time.Second)
 	a.dead = true
 	n.run(2 * time.Second)
-	others[0].byID[1].sendControlFrame(others[0].now(), controlNote, (*notes)[0])
+	others[0].byID[1].sendControlFrame(others[0].now(), locate.Pass, (*notes)[0])
 	n.run(time.Second)
 	if told := b.Told(0); !slices.Equal(told, []netip.AddrPort{a.address}) {
 		t.Errorf("b has been told %v", told)
@@ -164,11 +166,11 @@ func TestAnOldNoteChangesNothing(t *testing.T) {
 func TestAFloodOfNotesIsRationed(t *testing.T) {
 	n, a, _, others := chain(t, 1, 2)
 	n.run(time.Minute)
-	passed := n.controlsTo(others[1], controlNote)
+	passed := n.controlsTo(others[1], locate.Pass)
 	for range 10000 {
-		var junk note
+		var junk locate.Note
 		_, _ = a.config.Rand.Read(junk[:])
-		a.byID[1].sendNote(a.now(), controlRelay+byte(n.rand.IntN(2)), byte(n.rand.IntN(spreadHops+2)), &junk)
+		a.byID[1].sendControlFrame(a.now(), locate.Relay+byte(n.rand.IntN(2)), append([]byte{byte(n.rand.IntN(locate.SpreadHops + 2))}, junk[:]...))
 		n.run(6 * ms)
 	}
 	if len(*passed) == 0 || len(*passed) > 60+MaxPeers {
@@ -196,7 +198,7 @@ func TestOneFriendCannotGiveUsAnAddress(t *testing.T) {
 		}
 	}
 	liar, lie := befriend(0), netip.MustParseAddrPort("203.0.113.1:7000")
-	liar.byID[0].sendControlFrame(liar.now(), controlReport, append(appendAddresses(nil, 1+maxTold, lie, netip.MustParseAddrPort("127.0.0.1:22")), make([]byte, rollSize)...))
+	liar.byID[0].sendControlFrame(liar.now(), locate.Report, append(locate.AppendAddresses(nil, 1+locate.MaxTold, lie, netip.MustParseAddrPort("127.0.0.1:22")), make([]byte, locate.RollSize)...))
 	n.run(time.Second)
 	expect("the only witness", lie)
 	if told := a.Told(0); len(told) != 0 {
@@ -216,12 +218,15 @@ func TestAFriendLearnsNothingOfOurOtherFriends(t *testing.T) {
 	watch := func(restarts bool) [][]byte {
 		n, a, b, others := chain(t, 1, 3)
 		n.expect("up", 20*time.Second, bothUp(a, b))
-		n.run(time.Minute)
 		spy := others[0]
-		for slot, entry := range spy.byID[0].roll {
-			spy.byID[0].sendControlFrame(spy.now(), controlMatches, append([]byte{byte(slot)}, entry.proof[:]...))
+		reports := n.controlsTo(spy, locate.Report)
+		n.run(time.Minute)
+		roll := (*reports)[len(*reports)-1][locate.ReportSize-locate.RollSize:]
+		for slot := range MaxPeers {
+			proof := roll[8*slot+4:][:4]
+			spy.byID[0].sendControlFrame(spy.now(), locate.Matches, append([]byte{byte(slot)}, proof...))
 		}
-		seen := n.controlsTo(spy, controlReport, controlMatches, controlRelay, controlNote)
+		seen := n.controlsTo(spy, locate.Report, locate.Matches, locate.Relay, locate.Pass)
 		b.dead = restarts
 		n.run(time.Minute)
 		if restarts {
@@ -238,25 +243,16 @@ func TestAFriendLearnsNothingOfOurOtherFriends(t *testing.T) {
 }
 
 func FuzzFriendsControlFrames(f *testing.F) {
-	for kind, size := range map[byte]int{controlReport: reportSize, controlMatches: 2 * matchSize, controlRelay: 1 + noteSize, controlNote: 1 + noteSize} {
+	for kind, size := range map[byte]int{locate.Report: locate.ReportSize, locate.Matches: 2 * locate.MatchSize, locate.Relay: 1 + locate.NoteSize, locate.Pass: 1 + locate.NoteSize} {
 		f.Add(kind, bytes.Repeat([]byte{3}, size))
 	}
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
 		n, a, b, others := chain(t, 1, 1)
 		for _, p := range others[0].peers {
-			p.sendControlFrame(others[0].now(), kind, body[:min(len(body), reportSize+1)])
+			p.sendControlFrame(others[0].now(), kind, body[:min(len(body), locate.ReportSize+1)])
 		}
 		n.expect("up", 45*time.Second, bothUp(a, b))
 	})
-}
-
-func TestReportsLeaveNoGarbage(t *testing.T) {
-	n, _, _, others := chain(t, 1, 1)
-	n.run(time.Minute)
-	p, room := others[0].byID[0], make([]byte, 0, reportSize)
-	if garbage := testing.AllocsPerRun(10, func() { p.receiveRoll(p.appendRoll(p.appendMatches(room)[:0])) }); garbage != 0 {
-		t.Errorf("%v allocations", garbage)
-	}
 }
 
 // A spread note shows observers where it began. That must not be its writer, nor another place for each note.
@@ -277,12 +273,12 @@ func TestANoteBeginsToSpreadAwayFromItsWriter(t *testing.T) {
 	for _, writer := range n.routers {
 		writer.SetPeer(writer.now(), 9, NewPrivateKey(n.seed()).Public(), nil)
 		for _, r := range n.routers {
-			r.passed = nil
+			r.locator.Begun = 0
 		}
-		n.run(spreadAfter + spreadNotes*noteInterval)
+		n.run(locate.SpreadAfter + locate.SpreadNotes*locate.NoteInterval)
 		var origins []*router
 		for _, r := range n.routers {
-			if slices.ContainsFunc(r.passed, func(p passedNote) bool { return p.hops == spreadHops }) {
+			if r.locator.Begun > 0 {
 				origins = append(origins, r)
 			}
 		}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/tunnel/rate"
-
-	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 // payloadShare is the part of a full packet on the wire that is payload.

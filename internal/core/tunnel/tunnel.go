@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"time"
 
+	"lanternwick.org/wick/internal/core/tunnel/locate"
 	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
@@ -24,7 +25,7 @@ type PeerID int
 
 const (
 	// MaxPeers is the most friends that an Endpoint holds.
-	MaxPeers = 32
+	MaxPeers = locate.MaxFriends
 	// MinPayload is the least room that Fill is ever offered.
 	MinPayload = 448
 	// MaxDatagram is the largest UDP payload sent or accepted.

@@ -16,7 +16,7 @@ import (
 
 	routes "github.com/jackpal/gateway"
 
-	"lanternwick.org/wick/internal/core/tunnel"
+	"lanternwick.org/wick/internal/core/tunnel/locate"
 )
 
 // Lease is how long a gateway is asked to keep a port. Call Map again well before.
@@ -161,7 +161,7 @@ func (g Gateway) mapBy(ctx context.Context, by mapper, tcp bool) (Mapping, error
 	if err != nil {
 		return Mapping{}, ErrSilent
 	}
-	if !tunnel.Public(ip) {
+	if !locate.Public(ip) {
 		return Mapping{}, ErrShared
 	}
 	port, lease, err := by.add(ctx, "udp", cmp.Or(g.held.Outside, g.port))
