@@ -18,7 +18,7 @@ var rules = []struct {
 		"the core has no sockets, disk, locks or randomness of its own, so the simulator runs the code that members do"},
 	{`^internal/core/`, `^(internal/(router|member|access|harness)|lab|cmd)\b`, true,
 		"the core stands alone"},
-	{`^internal/core/(route|directory|flow|census|leg|door)$`, `^internal/core/(owner|reader|session)$`, true,
+	{`^internal/core/(route|directory|flow|census|leg|doorset|door)$`, `^internal/core/(owner|reader|session)$`, true,
 		"nothing that a router does for others may depend on what it owns or reads"},
 	{`^internal/core/route$`, `^internal/core/directory$`, true,
 		"repair needs no directory, and routing work must not grow with blocks"},

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/lab/record"
 	"lanternwick.org/wick/lab/shape"
@@ -138,7 +138,7 @@ func (g *Gauge) ReadDisk(number int, state []byte) {
 	}
 }
 
-func (g *Gauge) legs(number int, seats []leg.Choice) (legs []record.Leg) {
+func (g *Gauge) legs(number int, seats []doorset.Choice) (legs []record.Leg) {
 	for _, seat := range seats {
 		hop := -1
 		if ends := g.ends[number]; seat.Via >= 0 && int(seat.Via) < len(ends) {

@@ -9,6 +9,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
@@ -16,7 +17,7 @@ import (
 
 const (
 	// maxSeats bounds the tethers for one name: all guards of a few holders.
-	maxSeats = 4 * leg.MaxMembers
+	maxSeats = 4 * doorset.MaxMembers
 	// A seat that has left a hello unanswered for this long, or for twice its usual time, has failed.
 	leastLate = time.Second
 )

@@ -10,9 +10,9 @@ import (
 	"lanternwick.org/wick/internal/core/sched"
 )
 
-// A guard keeps an absent guest's tethers for a random one to three times this
-// long, so their second legs do not show when an owner is away. A herald keeps them for a memory.
-const absence = 24 * time.Hour
+// Absence is how long a guard keeps an absent guest's tethers, times a random one to three, so their
+// second legs do not show when an owner is away. A herald keeps them for a FaultMemory.
+const Absence = 24 * time.Hour
 
 // Client is a guest, as its door knows it.
 type Client struct {
@@ -140,9 +140,9 @@ func (c *Client) tend() {
 	next = min(next, cmp.Or(c.askAt, sched.Never))
 	if !c.present() {
 		if c.forgetAt == 0 && c.role == Guard {
-			c.forgetAt = now + sched.Between(h.rand, absence, 3*absence)
+			c.forgetAt = now + sched.Between(h.rand, Absence, 3*Absence)
 		}
-		c.forgetAt = cmp.Or(c.forgetAt, now+memory)
+		c.forgetAt = cmp.Or(c.forgetAt, now+FaultMemory)
 		next = c.forgetAt
 		if now >= next || len(c.tethers) == 0 {
 			c.forget()
@@ -210,7 +210,7 @@ func (c *Client) keep(t *Tether) {
 	if len(c.tethers) >= h.Room()/2 {
 		// The room grows with the directory, which a big owner's tethers can outrun.
 		if c.askAt == 0 {
-			c.askAt, c.asked = h.Loop.Now()+sched.Doubled(holdDown/3, c.asked, absence), c.asked+1
+			c.askAt, c.asked = h.Loop.Now()+sched.Doubled(holdDown/3, c.asked, Absence), c.asked+1
 		}
 		return
 	}

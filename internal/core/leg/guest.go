@@ -15,10 +15,10 @@ const (
 	MetricUnit = 8 * time.Millisecond
 	// A leg that fails at once is tried again after retryGap, which doubles.
 	retryGap = 100 * time.Millisecond
-	// A guest that loses sessions is held down for holdDown, which doubles, up to memory.
+	// A guest that loses sessions is held down for holdDown, which doubles, up to FaultMemory.
 	holdDown = 15 * time.Second
-	// memory is how long a fault counts against a guest.
-	memory = 10 * time.Minute
+	// FaultMemory is how long a fault counts against a guest.
+	FaultMemory = 10 * time.Minute
 	// briskTries is how many paths are tried quickly, and refusalsAllowed how often the best may close a new leg.
 	briskTries      = 10
 	refusalsAllowed = 2
@@ -27,6 +27,9 @@ const (
 	leastSilence = 2500 * time.Millisecond
 	controlTrips = 16
 )
+
+// Anyone stands for a first hop that is not chosen yet.
+const Anyone route.Friend = -1
 
 // Options say what kind of guest one is.
 type Options struct {
@@ -117,7 +120,19 @@ func (g *Guest) Sound() bool { return !g.HeldDown() && g.Up() }
 // HeldDown reports whether the guest has lately lost sessions, so that others are preferred.
 func (g *Guest) HeldDown() bool { return g.now() < g.score.heldUntil }
 
-func (g *Guest) late() bool { return g.end != nil && g.end.late() }
+// Late reports whether a probe of the leg is overdue.
+func (g *Guest) Late() bool { return g.end != nil && g.end.late() }
+
+// Faulty reports whether a fault still counts against the guest.
+func (g *Guest) Faulty() bool { return g.score.faults > 0 }
+
+// Starts returns the friends at which the present leg was told to start.
+func (g *Guest) Starts() []route.Friend {
+	if g.end == nil {
+		return nil
+	}
+	return g.end.options.Via
+}
 
 // RoundTrip returns the mean time that the door has lately taken to answer.
 func (g *Guest) RoundTrip() time.Duration { return g.rtt.Mean() }
@@ -174,14 +189,14 @@ func (g *Guest) Fault() {
 	if g.now() >= s.heldUntil { // faults in one hold-down count once
 		s.faults++
 	}
-	s.heldUntil = g.now() + sched.Doubled(holdDown, s.faults-1, memory)
+	s.heldUntil = g.now() + sched.Doubled(holdDown, s.faults-1, FaultMemory)
 	g.Wake()
 }
 
 // Convict is Fault for a door that has been shown to drop sessions.
 func (g *Guest) Convict() {
 	g.Fault()
-	g.score.heldUntil = g.now() + memory
+	g.score.heldUntil = g.now() + FaultMemory
 }
 
 // Close tells the door to forget the guest's tethers, if it can be told, and ends the leg.
@@ -214,7 +229,7 @@ func (g *Guest) run() {
 		return
 	}
 	now, next := g.now(), sched.Never
-	if s := &g.score; s.faults+s.strays > 0 && now >= s.heldUntil+memory {
+	if s := &g.score; s.faults+s.strays > 0 && now >= s.heldUntil+FaultMemory {
 		s.faults, s.strays, s.pages = 0, 0, false
 	}
 	if g.end != nil {
@@ -231,7 +246,7 @@ func (g *Guest) run() {
 	if g.Changed == nil {
 		return
 	}
-	if seen := [...]bool{g.Hopeful(), g.Sound(), g.late()}; seen != g.seen {
+	if seen := [...]bool{g.Hopeful(), g.Sound(), g.Late()}; seen != g.seen {
 		g.seen = seen
 		g.d.Loop.Wake(g.Changed)
 	}

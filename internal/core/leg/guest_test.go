@@ -43,7 +43,7 @@ func TestALateProbeCountsThoughItComesWithThePong(t *testing.T) {
 	far := r.host.clients[g.hello.Guest].leg.channel.End
 	accept, stalled := far.OnBranch, []*flow.End{}
 	far.OnBranch = func(end *flow.End) { stalled = append(stalled, end) }
-	if !virtual.Until(r.Loop, 10*time.Second, func() bool { return g.late() }) {
+	if !virtual.Until(r.Loop, 10*time.Second, func() bool { return g.Late() }) {
 		t.Fatal("the probe is never late")
 	}
 	accept(stalled[0])

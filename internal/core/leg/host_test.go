@@ -118,13 +118,13 @@ func TestAGuestThatReturnsRepeatsNothingAndIsRememberedForADay(t *testing.T) {
 	g := r.guest(1, 1, 2, 3)
 	r.pass(time.Second)
 	vanish(g)
-	r.pass(absence - time.Minute)
+	r.pass(Absence - time.Minute)
 	g = r.guest(1, 1, 2, 3)
 	if r.pass(time.Second); r.puts != 3 || !g.Settled() {
 		t.Errorf("%d puts", r.puts)
 	}
 	vanish(g)
-	if r.pass(3*absence + time.Minute); len(r.held) != 0 || r.host.Guests() != 0 {
+	if r.pass(3*Absence + time.Minute); len(r.held) != 0 || r.host.Guests() != 0 {
 		t.Errorf("%d tethers outlast their guest", len(r.held))
 	}
 }
@@ -266,7 +266,7 @@ func FuzzOrders(f *testing.F) {
 		}
 		r.pass(time.Second)
 		vanish(g)
-		if r.pass(4 * absence); len(r.held) != 0 || r.host.Guests() != 0 {
+		if r.pass(4 * Absence); len(r.held) != 0 || r.host.Guests() != 0 {
 			t.Error("something is left at the door")
 		}
 	})

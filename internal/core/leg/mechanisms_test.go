@@ -152,10 +152,10 @@ func TestHoldDownsDoubleAndAreForgottenAndAConvictionLasts(t *testing.T) {
 		return r.Loop.Now() - began
 	}
 	held := []time.Duration{heldFor(g.Fault), heldFor(g.Fault), heldFor(g.Convict)}
-	r.pass(2 * memory)
+	r.pass(2 * FaultMemory)
 	g.Wake()
 	r.pass(time.Second)
-	if held = append(held, heldFor(g.Fault)); !slices.Equal(held, []time.Duration{holdDown, 2 * holdDown, memory, holdDown}) {
+	if held = append(held, heldFor(g.Fault)); !slices.Equal(held, []time.Duration{holdDown, 2 * holdDown, FaultMemory, holdDown}) {
 		t.Errorf("it is held down for %v", held)
 	}
 }

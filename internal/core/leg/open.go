@@ -14,7 +14,8 @@ import (
 // A leg is opened again when the route has become better by this many units, and a tenth.
 const renewBy = 3
 
-func muchShorter(metric, than int) bool { return metric+renewBy+metric/10 < than }
+// MuchShorter reports whether one metric is so far below another that a leg should be opened again.
+func MuchShorter(metric, than int) bool { return metric+renewBy+metric/10 < than }
 
 // way returns how a leg should start now.
 func (g *Guest) way(r route.Route) (options flow.Options, ok bool) {
@@ -48,7 +49,7 @@ func (g *Guest) wanted(r route.Route, options flow.Options) (wanted, spare bool)
 		return true, g.hello.Count > 0 && g.Urgent != nil && (g.failures > refusalsAllowed || !g.Urgent(2))
 	}
 	// A leg that was opened in an outage would keep its long way for good.
-	better := muchShorter(r.Metric, l.metric) || options.Path < l.options.Path || !slices.Equal(options.Via, l.options.Via)
+	better := MuchShorter(r.Metric, l.metric) || options.Path < l.options.Path || !slices.Equal(options.Via, l.options.Via)
 	return better && l.stage == working && g.score.strays == 0, true
 }
 

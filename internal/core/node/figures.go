@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
-	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/tunnel"
 )
@@ -42,7 +42,7 @@ func (n *Node) Leave() { n.sessions.Leave() }
 func (n *Node) Left() bool { return n.sessions.Left() }
 
 // StoredDoors reads the guards and entries from what Config.Save was given, each in order of preference.
-func StoredDoors(raw []byte) (guards, entries []leg.Choice, err error) {
+func StoredDoors(raw []byte) (guards, entries []doorset.Choice, err error) {
 	s, err := decodeState(raw)
 	return s.guards, s.entries, err
 }

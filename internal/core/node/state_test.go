@@ -10,6 +10,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/fixed"
 	"lanternwick.org/wick/internal/core/leg"
 )
@@ -23,7 +24,7 @@ func TestStoredStateOpens(t *testing.T) {
 	if err != nil || len(s.guards) != 2 || s.guards[0].Door != (claim.Address{7}) || s.guards[1].Door != (claim.Address{8}) || s.guards[0].Via != leg.Anyone || s.memory.Expected != max(s.guards[0].Pool, s.guards[1].Pool) {
 		t.Fatalf("format 1 gives %+v, %v", s, err)
 	}
-	s.entries = []leg.Choice{{Door: claim.Address{9}, Via: 3, Pool: 900}}
+	s.entries = []doorset.Choice{{Door: claim.Address{9}, Via: 3, Pool: 900}}
 	s.memory = census.Memory{Rounds: 2, Known: []census.Known{{Door: claim.Address{1}, Missed: 5}}, Expected: 800}
 	if again, err := decodeState(s.encode()); err != nil || !reflect.DeepEqual(again, s) {
 		t.Fatalf("%+v came back as %+v, %v", s, again, err)
@@ -48,7 +49,7 @@ func TestFormat2OpensWhole(t *testing.T) {
 	}
 	want := state{
 		doorOpen: true, doorNumber: 77,
-		guards: []leg.Choice{{Door: claim.Address{7}, Via: 1, Pool: 900}}, entries: []leg.Choice{{Door: claim.Address{9}, Via: 3, Pool: 901}},
+		guards: []doorset.Choice{{Door: claim.Address{7}, Via: 1, Pool: 900}}, entries: []doorset.Choice{{Door: claim.Address{9}, Via: 3, Pool: 901}},
 		memory: census.Memory{Rounds: 6, Known: []census.Known{{Door: claim.Address{1}, Missed: 5}, {Door: claim.Address{2}}}},
 	}
 	if s, err := decodeState(stored); err != nil || !reflect.DeepEqual(s, want) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
@@ -26,7 +27,7 @@ const (
 type tester struct {
 	o           *Owner
 	ping        *session.Stream
-	tested, via *leg.Member
+	tested, via *doorset.Member
 	block       *block
 	second      bool
 	failures    int // in a row
@@ -39,7 +40,7 @@ type tester struct {
 // testWay is a ping's flow.
 type testWay struct {
 	end *flow.End
-	via *leg.Member
+	via *doorset.Member
 }
 
 func (w testWay) End() *flow.End         { return w.end }
@@ -89,7 +90,7 @@ func (t *tester) run() {
 func (t *tester) judge() {
 	damning, next := t.via.Vouches(t.tested.ExcusedUntil(t.sent))
 	until := t.sent + leg.MaxSilence
-	if due := min(t.o.DoorSets.Guards.ComparableAt(t.tested, t.via, t.sent), until); damning && t.o.loop.Now() < due {
+	if due := min(t.tested.ComparableAt(t.via.Via, t.sent), until); damning && t.o.loop.Now() < due {
 		damning, next = false, due
 	}
 	switch {
@@ -122,7 +123,7 @@ func (t *tester) start() {
 	via, heralds := usable[min(1, len(usable)-1)], b.servingHeralds()
 	if !t.second {
 		heralds = b.testHeralds()[:1]
-	} else if i := slices.IndexFunc(o.DoorSets.Guards.Members(), func(m *leg.Member) bool { return m != usable[0] && m != via && m.Sound() }); i >= 0 {
+	} else if i := slices.IndexFunc(o.DoorSets.Guards.Members(), func(m *doorset.Member) bool { return m != usable[0] && m != via && m.Sound() }); i >= 0 {
 		via = o.DoorSets.Guards.Members()[i] // or a standby could promote itself
 	}
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
@@ -23,7 +24,7 @@ const (
 // post is where a tether goes, and how.
 type post struct {
 	herald  claim.Address
-	guard   *leg.Member // nil for a leg straight to the herald
+	guard   *doorset.Member // nil for a leg straight to the herald
 	secret  claim.Secret
 	blinded bool
 	shared  bool // see Holding.AllGuards
@@ -74,7 +75,7 @@ func (b *block) wantedPosts() (posts []post) {
 	return guarded
 }
 
-func (b *block) guards() []*leg.Member {
+func (b *block) guards() []*doorset.Member {
 	if c := &b.o.carriers; b.AllGuards && len(c.widest) > 0 {
 		return c.widest
 	}
@@ -176,9 +177,9 @@ func (b *block) reachable() bool {
 // router's blocks, so there are as few as will serve.
 type carriers struct {
 	o      *Owner
-	guards []*leg.Member
-	widest []*leg.Member                 // for blocks with AllGuards
-	needed map[*leg.Member]time.Duration // until when
+	guards []*doorset.Member
+	widest []*doorset.Member                 // for blocks with AllGuards
+	needed map[*doorset.Member]time.Duration // until when
 	// failOverAt is when another guard takes over; 0 while one of these is sound.
 	failOverAt time.Duration
 	task       sched.Task
@@ -187,13 +188,13 @@ type carriers struct {
 // passedOver reports whether a guard's leg has failed its probes and another has taken over. Its
 // tethers stay, and heralds would go on choosing them if they brought replies. A guard that is
 // only held down still serves, since the verdict may be wrong and its successor worse.
-func (c *carriers) passedOver(guard *leg.Member) bool {
-	return guard != nil && !guard.Up() && slices.ContainsFunc(c.guards, (*leg.Member).Sound)
+func (c *carriers) passedOver(guard *doorset.Member) bool {
+	return guard != nil && !guard.Up() && slices.ContainsFunc(c.guards, (*doorset.Member).Sound)
 }
 
 // allHeldDown reports whether it is no use waiting for one of the guards to be sound again.
 func (c *carriers) allHeldDown() bool {
-	return len(c.guards) > 0 && !slices.ContainsFunc(c.guards, func(m *leg.Member) bool { return !m.HeldDown() })
+	return len(c.guards) > 0 && !slices.ContainsFunc(c.guards, func(m *doorset.Member) bool { return !m.HeldDown() })
 }
 
 func (c *carriers) wake() {
@@ -206,7 +207,7 @@ func (c *carriers) review() {
 	o, now, next := c.o, c.o.loop.Now(), sched.Never
 	members, usable := o.DoorSets.Guards.Members(), o.DoorSets.Guards.Usable()
 	if c.needed == nil {
-		c.needed = map[*leg.Member]time.Duration{}
+		c.needed = map[*doorset.Member]time.Duration{}
 	}
 	switch {
 	case len(usable) == 0 || !o.Census.OnlineFor(0):
@@ -223,7 +224,7 @@ func (c *carriers) review() {
 	}
 
 	// The first guard keeps its tethers while it is away, so going back takes no message.
-	var guards []*leg.Member
+	var guards []*doorset.Member
 	for i, m := range members {
 		if until := c.needed[m]; i == 0 || now < until || len(usable) == 0 && slices.Contains(c.guards, m) {
 			guards = append(guards, m)

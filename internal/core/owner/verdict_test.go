@@ -4,18 +4,18 @@ import (
 	"testing"
 	"time"
 
-	"lanternwick.org/wick/internal/core/leg"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/sched"
 )
 
 // probedSince reports whether a leg has answered a probe since a moment that has only just gone by. If not, it gets one.
-func probedSince(m *leg.Member, then time.Duration) bool {
+func probedSince(m *doorset.Member, then time.Duration) bool {
 	damning, next := m.Vouches(then)
 	return damning || next != sched.Never
 }
 
 // underTest returns an owner that has just sent a first ping, which no stub passes on.
-func underTest(t *testing.T) (r *rig, guard, standby *leg.Member) {
+func underTest(t *testing.T) (r *rig, guard, standby *doorset.Member) {
 	r = newRigWithGuards(t, 3)
 	block, h := holding(1, 1, 2)
 	r.hold(h)

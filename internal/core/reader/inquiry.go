@@ -6,6 +6,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -30,7 +31,7 @@ const (
 // control back, is convicted. So is a guard, when the router's own calls through it fail.
 type inquiry struct {
 	*Reader
-	set       *leg.DoorSet
+	set       *doorset.Set
 	suspects  []*suspect
 	helloSize int
 	quickAt   time.Duration
@@ -38,7 +39,7 @@ type inquiry struct {
 }
 
 type suspect struct {
-	entry *leg.Member
+	entry *doorset.Member
 	since time.Duration
 	sent  []control
 }
@@ -52,7 +53,7 @@ func (q *inquiry) quick() bool { return q.quickAt != 0 && q.loop.Now() < q.quick
 
 // open starts an inquiry into an entry, unless one is under way or has just ended well. A notice
 // that the holder is away explains the retry, so that counts for longer. The entry may have forged it.
-func (q *inquiry) open(entry *leg.Member, helloSize int, away bool) {
+func (q *inquiry) open(entry *doorset.Member, helloSize int, away bool) {
 	trusted := quickFor / 2
 	if away {
 		trusted = leg.MaxSilence
@@ -62,7 +63,7 @@ func (q *inquiry) open(entry *leg.Member, helloSize int, away bool) {
 	}
 }
 
-func (q *inquiry) suspect(entry *leg.Member) {
+func (q *inquiry) suspect(entry *doorset.Member) {
 	if entry.Door() != q.Dialer.Self && !slices.ContainsFunc(q.suspects, func(s *suspect) bool { return s.entry == entry }) {
 		q.suspects = append(q.suspects, &suspect{entry: entry, since: q.loop.Now()})
 		q.loop.Wake(&q.task)
@@ -70,7 +71,7 @@ func (q *inquiry) suspect(entry *leg.Member) {
 }
 
 // acquit ends the inquiry into an entry.
-func (q *inquiry) acquit(entry *leg.Member) {
+func (q *inquiry) acquit(entry *doorset.Member) {
 	q.suspects = slices.DeleteFunc(q.suspects, func(s *suspect) bool {
 		if s.entry == entry {
 			for _, c := range s.sent {

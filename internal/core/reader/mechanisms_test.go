@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/session"
@@ -56,7 +57,7 @@ func TestWaitingHellosFollowAConvictionAndASecondDropperCostsLittleMore(t *testi
 	if !r.Until(5*time.Second, func() bool { return *moves == 1 }) || entries[0].Sound() {
 		t.Fatal("no hello is told to take the standby")
 	}
-	if r.Pass(3 * time.Second); slices.ContainsFunc(entries, (*leg.Member).Sound) {
+	if r.Pass(3 * time.Second); slices.ContainsFunc(entries, (*doorset.Member).Sound) {
 		t.Error("the standby is still trusted")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/channel"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
@@ -74,15 +75,15 @@ func (m *Mesh) Open(origin claim.Origin, accept func(*flow.End)) *leg.Dialer {
 }
 
 // DoorSets returns those of a router whose guards and entries are the given doors.
-func (m *Mesh) DoorSets(d *leg.Dialer, visit func(*flow.End, *leg.Leg, []byte), guards, entries []*Stub) *leg.DoorSets {
-	config := func(role leg.Role, doors []*Stub) (c leg.DoorSetConfig) {
+func (m *Mesh) DoorSets(d *leg.Dialer, visit func(*flow.End, *leg.Leg, []byte), guards, entries []*Stub) *doorset.Sets {
+	config := func(role leg.Role, doors []*Stub) (c doorset.Config) {
 		c.Options = leg.Options{Role: role, Keepalive: time.Minute, Visit: visit}
 		for _, door := range doors {
-			c.Choices = append(c.Choices, leg.Choice{Door: door.Address, Via: leg.Anyone, Pool: len(m.doors)})
+			c.Choices = append(c.Choices, doorset.Choice{Door: door.Address, Via: leg.Anyone, Pool: len(m.doors)})
 		}
 		return c
 	}
-	sets := leg.NewDoorSets(d, m.Census, [32]byte{}, config(leg.Guard, guards), config(leg.Entry, entries), func() {})
+	sets := doorset.New(d, m.Census, [32]byte{}, config(leg.Guard, guards), config(leg.Entry, entries), func() {})
 	sets.OnUsable = func() {}
 	return sets
 }

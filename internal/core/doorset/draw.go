@@ -1,4 +1,4 @@
-package leg
+package doorset
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -19,20 +20,20 @@ const (
 )
 
 // fill draws for one vacant place, and reports whether it did.
-func (t *DoorSet) fill() bool {
+func (t *Set) fill() bool {
 	doors := t.t.census.Doors()
 	if t.Local || len(t.members) >= MaxMembers || t.triedAt == doors {
 		return false
 	}
 	var filled [3]int
 	for _, m := range t.members {
-		if m.Via == Anyone && m.door != t.t.d.Self {
+		if m.Via == leg.Anyone && m.Door() != t.t.d.Self {
 			return false // the first hop is not known yet
 		}
 		filled[t.place(m)]++
 	}
 	first, second := t.t.hops()
-	other := func(d route.Door) bool { return d.Via != first && (second == Anyone || d.Via == second) }
+	other := func(d route.Door) bool { return d.Via != first && (second == leg.Anyone || d.Via == second) }
 	var choice []route.Door
 	if filled[0] < 2 {
 		choice = t.behind(first)
@@ -41,7 +42,7 @@ func (t *DoorSet) fill() bool {
 		choice = t.choice(other)
 	}
 	if len(choice) == 0 && len(t.Stored()) < 2 {
-		choice = t.behind(Anyone)
+		choice = t.behind(leg.Anyone)
 	}
 	drew := t.draw(choice)
 	if !drew && filled[0]+filled[1] < 3 {
@@ -51,12 +52,12 @@ func (t *DoorSet) fill() bool {
 }
 
 // rescue draws another member when none has any hope, and returns when to look again.
-func (t *DoorSet) rescue() time.Duration {
+func (t *Set) rescue() time.Duration {
 	now := t.t.d.Loop.Now()
 	t.judgeScouts()
 	var hopeEnds time.Duration
 	for _, m := range t.members {
-		if hopeEnds = max(hopeEnds, t.hopeEnds(m)); m.Sound() && !m.late() {
+		if hopeEnds = max(hopeEnds, m.HopeEnds()); m.Sound() && !m.Late() {
 			t.draws = 0
 		}
 	}
@@ -68,7 +69,7 @@ func (t *DoorSet) rescue() time.Duration {
 		return hopeEnds
 	}
 	if t.drawAt == 0 {
-		t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*MaxSilence)
+		t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*leg.MaxSilence)
 	}
 	if now < t.drawAt {
 		return t.drawAt
@@ -77,7 +78,7 @@ func (t *DoorSet) rescue() time.Duration {
 	// A friend whose legs fail although they have routes may be swallowing them.
 	failing := map[route.Friend]int{}
 	for _, m := range t.members {
-		if m.score.faults > 0 || m.late() {
+		if m.Faulty() || m.Late() {
 			failing[m.Via]++
 		}
 	}
@@ -98,21 +99,21 @@ func (t *DoorSet) rescue() time.Duration {
 		for _, m := range t.members[before:] {
 			m.scout = true
 		}
-	} else if self := t.t.d.Self; hopeEnds == 0 && !slices.ContainsFunc(t.members, func(m *Member) bool { return m.door == self }) && (t.Role == Entry || len(t.t.only) == 0) {
-		t.add(Choice{Door: self, Via: Anyone}) // there is nobody else to hide behind
+	} else if self := t.t.d.Self; hopeEnds == 0 && !slices.ContainsFunc(t.members, func(m *Member) bool { return m.Door() == self }) && (t.Role == leg.Entry || len(t.t.only) == 0) {
+		t.add(Choice{Door: self, Via: leg.Anyone}) // there is nobody else to hide behind
 	}
 	t.judgeScouts()
 	if len(failing) > 0 {
 		t.draws++
 	}
-	t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*MaxSilence)
+	t.drawAt = now + sched.Doubled(drawGap, t.draws, 2*leg.MaxSilence)
 	return t.drawAt
 }
 
 // judgeScouts lets them go if a member has answered after all, and takes them in if none is left to wait for.
-func (t *DoorSet) judgeScouts() {
+func (t *Set) judgeScouts() {
 	switch {
-	case slices.ContainsFunc(t.members, func(m *Member) bool { return !m.scout && m.Sound() && !m.late() }):
+	case slices.ContainsFunc(t.members, func(m *Member) bool { return !m.scout && m.Sound() && !m.Late() }):
 		t.remove(func(m *Member) bool { return m.scout })
 	case !slices.ContainsFunc(t.members, func(m *Member) bool { return !m.scout && m.Hopeful() }):
 		for _, m := range t.members {
@@ -124,19 +125,7 @@ func (t *DoorSet) judgeScouts() {
 	}
 }
 
-// hopeEnds returns when a member stops being a reason not to draw. Only a control can condemn
-// a silent leg, so a set whose legs have all fallen silent needs a new one.
-func (t *DoorSet) hopeEnds(m *Member) time.Duration {
-	switch {
-	case !m.Hopeful():
-		return 0
-	case !m.late():
-		return sched.Never
-	}
-	return max(m.end.probe.silentSince()+2*leastSilence, t.ComparableAt(m, &Member{Via: Anyone}, m.end.probe.moved))
-}
-
-func (t *DoorSet) makeRoom() {
+func (t *Set) makeRoom() {
 	if len(t.members) == MaxMembers {
 		oldest := t.members[MaxMembers/2] // of those that were added
 		t.remove(func(m *Member) bool { return m == oldest })
@@ -145,7 +134,7 @@ func (t *DoorSet) makeRoom() {
 
 // aside returns the nearest doors that the best-ranked friend leads on to,
 // although it is not the best way to them. A friend that lures flows is that to all.
-func (t *DoorSet) aside(pool []route.Door, rank func(route.Friend) int) (doors []route.Door) {
+func (t *Set) aside(pool []route.Door, rank func(route.Friend) int) (doors []route.Door) {
 	for _, d := range pool {
 		for f := range route.Friend(route.MaxFriends) {
 			if !d.Behind(f) || !t.may(f) {
@@ -164,7 +153,7 @@ func (t *DoorSet) aside(pool []route.Door, rank func(route.Friend) int) (doors [
 
 // unused returns the other routers' doors that neither set has, nearest first.
 // Each one's Via is the first hop that a leg to it would take.
-func (t *DoorSet) unused() (doors []route.Door) {
+func (t *Set) unused() (doors []route.Door) {
 	for _, d := range t.t.census.Pool() {
 		if !t.t.free(d.Address) {
 			continue
@@ -181,16 +170,16 @@ func (t *DoorSet) unused() (doors []route.Door) {
 	return doors
 }
 
-func (t *DoorSet) behind(friend route.Friend) []route.Door {
-	return t.choice(func(d route.Door) bool { return friend == Anyone || d.Via == friend })
+func (t *Set) behind(friend route.Friend) []route.Door {
+	return t.choice(func(d route.Door) bool { return friend == leg.Anyone || d.Via == friend })
 }
 
 // choice returns the near doors that suit, or the nearest few if those are too few.
-func (t *DoorSet) choice(suits func(route.Door) bool) []route.Door {
+func (t *Set) choice(suits func(route.Door) bool) []route.Door {
 	near := t.t.census.Near(t.Share)
 	doors := slices.DeleteFunc(t.unused(), func(d route.Door) bool { return !suits(d) })
 	// A friend's own door would see both who we are and what we do.
-	if strangers := slices.DeleteFunc(slices.Clone(doors), t.t.d.mayBeAFriends); len(strangers) > 0 {
+	if strangers := slices.DeleteFunc(slices.Clone(doors), t.t.d.MayBeAFriends); len(strangers) > 0 {
 		doors = strangers
 	}
 	within := 0
@@ -201,15 +190,15 @@ func (t *DoorSet) choice(suits func(route.Door) bool) []route.Door {
 	return census.Thin(doors[:within], 2)
 }
 
-func (t *DoorSet) draw(doors []route.Door) bool {
+func (t *Set) draw(doors []route.Door) bool {
 	if len(doors) == 0 {
 		return false
 	}
-	d := doors[t.t.d.rand.IntN(len(doors))]
+	d := doors[t.t.d.Draw(len(doors))]
 	if len(t.members) == 0 && t.First != (claim.Address{}) && t.First != t.t.d.Self {
-		d = route.Door{Address: t.First, Via: Anyone}
+		d = route.Door{Address: t.First, Via: leg.Anyone}
 	}
-	if len(t.members) == 0 && t.Role == Guard && t.First == (claim.Address{}) {
+	if len(t.members) == 0 && t.Role == leg.Guard && t.First == (claim.Address{}) {
 		t.chooseBy = t.t.d.Loop.Now() + 2*drawGap
 	}
 	t.add(Choice{d.Address, d.Via, t.t.census.Doors()})

@@ -1,10 +1,11 @@
-package leg
+package doorset
 
 import (
 	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -19,7 +20,7 @@ const partsSettle = 4 * time.Second
 // friends has a bit for each of some friends.
 type friends uint32
 
-func (s friends) has(f route.Friend) bool { return f != Anyone && s>>f&1 != 0 }
+func (s friends) has(f route.Friend) bool { return f != leg.Anyone && s>>f&1 != 0 }
 
 // parts says which friends are cut off from the part that the router serves.
 type parts struct {
@@ -29,10 +30,10 @@ type parts struct {
 }
 
 // Apart reports whether the router serves no site to a friend's part of the mesh, because it has no transit.
-func (t *DoorSets) Apart(f route.Friend) bool { return t.parts.cut.has(f) }
+func (t *Sets) Apart(f route.Friend) bool { return t.parts.cut.has(f) }
 
 // Serves reports whether a door can be reached, and lies in the part of the mesh that the router serves.
-func (t *DoorSets) Serves(door claim.Address) bool {
+func (t *Sets) Serves(door claim.Address) bool {
 	if t.parts.cut == 0 {
 		return t.census.Reaches(door)
 	}
@@ -40,7 +41,7 @@ func (t *DoorSets) Serves(door claim.Address) bool {
 	return t.census.Reaches(door) && (by == 0 || by&^t.parts.cut != 0)
 }
 
-func (t *DoorSets) offering(door claim.Address) (by friends) {
+func (t *Sets) offering(door claim.Address) (by friends) {
 	for f := range route.Friend(route.MaxFriends) {
 		if t.d.Flows.Linked(f) && t.d.Table.Offers(f, door) {
 			by |= 1 << f
@@ -50,9 +51,9 @@ func (t *DoorSets) offering(door claim.Address) (by friends) {
 }
 
 // reviewParts moves the guards' legs away from friends that are cut off, and returns when to look again.
-func (t *DoorSets) reviewParts() time.Duration {
+func (t *Sets) reviewParts() time.Duration {
 	p, now, transit := &t.parts, t.d.Loop.Now(), t.d.Table.Transit()
-	served, seen := Anyone, friends(0)
+	served, seen := leg.Anyone, friends(0)
 	if !transit {
 		served, seen = t.largestPart()
 	}
@@ -72,10 +73,11 @@ func (t *DoorSets) reviewParts() time.Duration {
 }
 
 // moveGuards follows a change of the friends at which guards' legs may start.
-func (t *DoorSets) moveGuards() {
+func (t *Sets) moveGuards() {
 	t.Guards.triedAt = 0
 	for _, m := range t.Guards.members {
-		if m.Wake(); m.end != nil && slices.ContainsFunc(m.end.options.Via, func(f route.Friend) bool { return !t.carries(f) }) {
+		m.Wake()
+		if slices.ContainsFunc(m.Starts(), func(f route.Friend) bool { return !t.carries(f) }) {
 			m.HangUp()
 		}
 	}
@@ -83,7 +85,7 @@ func (t *DoorSets) moveGuards() {
 
 // largestPart returns the allowed friend that reaches most doors, and the friends that reach under half of those.
 // Only remembered doors count, or a friend could mint some and so draw the guards to itself.
-func (t *DoorSets) largestPart() (best route.Friend, others friends) {
+func (t *Sets) largestPart() (best route.Friend, others friends) {
 	offers := make([]friends, len(t.census.Known))
 	for i, d := range t.census.Known {
 		offers[i] = t.offering(d.Door)
@@ -100,7 +102,7 @@ func (t *DoorSets) largestPart() (best route.Friend, others friends) {
 	if t.parts.cut != 0 {
 		home = t.parts.served
 	}
-	best, most := Anyone, 0
+	best, most := leg.Anyone, 0
 	for f := range route.Friend(route.MaxFriends) {
 		if !t.allows(f) || !t.d.Flows.Linked(f) {
 			continue

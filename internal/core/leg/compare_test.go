@@ -7,16 +7,12 @@ import (
 	"lanternwick.org/wick/internal/core/flow"
 )
 
-// stalledSet returns two guards, of which the first has had only the start of a page probe back.
-func stalledSet(t *testing.T) (*rig, *DoorSet) {
-	r := newRig(t)
-	set := &DoorSet{t: &DoorSets{d: r.Dialer}}
-	for name := range 2 {
-		set.members = append(set.members, &Member{Guest: r.guest(name)})
-	}
+// stalledPair returns two guards, of which the first has had only the start of a page probe back.
+func stalledPair(t *testing.T) (r *rig, first, second *Guest) {
+	r = newRig(t)
+	first, second = r.guest(0), r.guest(1)
 	r.pass(5 * time.Second)
-	first := set.members[0]
-	far := r.farEnd(first.Guest)
+	far := r.farEnd(first)
 	accept := far.OnBranch
 	var probe *flow.End
 	near, echo := r.Flows.Pipe()
@@ -34,23 +30,24 @@ func stalledSet(t *testing.T) (*rig, *DoorSet) {
 			t.Fatal("the probe never stalls")
 		}
 	}
-	return r, set
+	return r, first, second
 }
 
 // A router that drops pages is often on both legs, and would otherwise be found on one after the other.
 func TestASiblingOfALegThatLosesPagesIsTestedWithOne(t *testing.T) {
-	_, set := stalledSet(t)
-	set.compare()
-	if probe := set.members[1].end.probe; probe == nil || probe.size < pageProbe {
+	_, first, second := stalledPair(t)
+	first.CompareWith(second, Anyone)
+	if probe := second.end.probe; probe == nil || probe.size < pageProbe {
 		t.Errorf("its probe is %+v", probe)
 	}
 }
 
 func TestADoorThatIsDrawnAfterPagesWereLostMustPassOne(t *testing.T) {
-	r, set := stalledSet(t)
+	r, first, _ := stalledPair(t)
 	r.pass(5 * time.Second)
-	set.add(Choice{Door: r.Self, Via: Anyone})
-	if !set.members[2].score.pages {
+	drawn := r.guest(2)
+	drawn.LearnFrom(first)
+	if !drawn.score.pages {
 		t.Error("a short probe will do")
 	}
 }

@@ -1,4 +1,4 @@
-package leg
+package doorset
 
 import (
 	"slices"
@@ -22,7 +22,7 @@ type onward struct {
 
 func (o onward) mostlyBack() bool { return 2*o.back > o.all }
 
-func (t *DoorSets) onward(f route.Friend, unaided bool) (o onward) {
+func (t *Sets) onward(f route.Friend, unaided bool) (o onward) {
 	var hops [8]route.Hop
 	for _, d := range t.census.Known {
 		r := t.d.Table.Route(d.Door, hops[:0])
@@ -44,11 +44,11 @@ func (t *DoorSets) onward(f route.Friend, unaided bool) (o onward) {
 }
 
 // DeadEnd reports whether an allowed friend carries no site, because it reaches the mesh only through this router.
-func (t *DoorSets) DeadEnd(f route.Friend) bool { return t.deadEnds.has(f) && t.d.Flows.Linked(f) }
+func (t *Sets) DeadEnd(f route.Friend) bool { return t.deadEnds.has(f) && t.d.Flows.Linked(f) }
 
 // reviewDeadEnds reports whether most routes of an allowed friend lead back. One with nearly no others is left at once.
 // A verdict outlasts the repairs that a handicap brings about, in which routes are neither back nor clear.
-func (t *DoorSets) reviewDeadEnds() (mostlyBack bool) {
+func (t *Sets) reviewDeadEnds() (mostlyBack bool) {
 	dead := t.deadEnds
 	for _, f := range t.only {
 		o := t.onward(f, false)
@@ -73,6 +73,6 @@ func (t *DoorSets) reviewDeadEnds() (mostlyBack bool) {
 }
 
 // wouldLeadBack reports whether most routes of an allowed friend would lead back if the handicap ended.
-func (t *DoorSets) wouldLeadBack() bool {
+func (t *Sets) wouldLeadBack() bool {
 	return slices.ContainsFunc(t.only, func(f route.Friend) bool { return t.onward(f, true).mostlyBack() })
 }

@@ -1,4 +1,5 @@
-package leg
+// Package doorset chooses the doors that a router uses as its guards and entries, and the friends behind which they lie.
+package doorset
 
 import (
 	"slices"
@@ -6,6 +7,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -13,17 +15,17 @@ import (
 // routesGap gathers a friend's routing messages before they are looked at.
 const routesGap = 100 * time.Millisecond
 
-// DoorSets keeps a router's guards and entries. Every friend that ever carries a
+// Sets keeps a router's guards and entries. Every friend that ever carries a
 // router's own sessions can name it, so both sets lie behind the same friend,
 // and in an outage behind the same other one. Every router has both, owner or not.
-type DoorSets struct {
-	Guards, Entries DoorSet
+type Sets struct {
+	Guards, Entries Set
 	// OnUsable is called when a set that had no usable member has one.
 	OnUsable func()
 	// OnParts is called when Serves may answer otherwise, which only an end of transit brings about.
 	OnParts func()
 
-	d      *Dialer
+	d      *leg.Dialer
 	census *census.Census
 	secret [32]byte
 	stored func() // the choices have changed
@@ -37,14 +39,14 @@ type DoorSets struct {
 	deadEnds             friends
 }
 
-// NewDoorSets starts legs to the stored choices, and draws the others in time.
-func NewDoorSets(d *Dialer, c *census.Census, secret [32]byte, guards, entries DoorSetConfig, stored func()) *DoorSets {
-	t := &DoorSets{Guards: DoorSet{DoorSetConfig: guards}, Entries: DoorSet{DoorSetConfig: entries}, d: d, census: c, secret: secret, stored: stored}
+// New starts legs to the stored choices, and draws the others in time.
+func New(d *leg.Dialer, c *census.Census, secret [32]byte, guards, entries Config, stored func()) *Sets {
+	t := &Sets{Guards: Set{Config: guards}, Entries: Set{Config: entries}, d: d, census: c, secret: secret, stored: stored}
 	t.task.Run = t.run
 	for _, set := range t.both() {
 		set.t, set.OnChange = t, func() {}
 		if set.Local {
-			set.Choices = []Choice{{Door: d.Self, Via: Anyone}}
+			set.Choices = []Choice{{Door: d.Self, Via: leg.Anyone}}
 		}
 		for _, choice := range set.Choices {
 			set.add(choice)
@@ -53,43 +55,43 @@ func NewDoorSets(d *Dialer, c *census.Census, secret [32]byte, guards, entries D
 	return t
 }
 
-func (t *DoorSets) both() [2]*DoorSet { return [2]*DoorSet{&t.Guards, &t.Entries} }
+func (t *Sets) both() [2]*Set { return [2]*Set{&t.Guards, &t.Entries} }
 
 // Review says that the census has changed.
-func (t *DoorSets) Review() { t.d.Loop.Wake(&t.task) }
+func (t *Sets) Review() { t.d.Loop.Wake(&t.task) }
 
 // Heard says that a friend's routes have changed. Unless that changes a best next hop, nothing else tells of it.
-func (t *DoorSets) Heard() {
+func (t *Sets) Heard() {
 	if len(t.only) > 0 || !t.d.Table.Transit() {
 		t.d.Loop.By(&t.task, t.d.Loop.Now()+routesGap)
 	}
 }
 
 // free reports whether a door is another router's, and in neither set.
-func (t *DoorSets) free(door claim.Address) bool {
-	has := func(m *Member) bool { return m.door == door }
+func (t *Sets) free(door claim.Address) bool {
+	has := func(m *Member) bool { return m.Door() == door }
 	return door != t.d.Self && !slices.ContainsFunc(t.Guards.members, has) && !slices.ContainsFunc(t.Entries.members, has)
 }
 
 // carries reports whether a guard's leg may start at a friend now.
-func (t *DoorSets) carries(f route.Friend) bool {
+func (t *Sets) carries(f route.Friend) bool {
 	return t.allows(f) && !(t.parts.cut | t.deadEnds).has(f)
 }
 
 // hops returns the router's first and second hop.
-func (t *DoorSets) hops() (first, second route.Friend) {
-	first, second = Anyone, Anyone
+func (t *Sets) hops() (first, second route.Friend) {
+	first, second = leg.Anyone, leg.Anyone
 	for _, m := range slices.Concat(t.Guards.members, t.Entries.members) {
-		if first == Anyone {
+		if first == leg.Anyone {
 			first = m.Via
-		} else if second == Anyone && m.Via != first {
+		} else if second == leg.Anyone && m.Via != first {
 			second = m.Via
 		}
 	}
 	return first, second
 }
 
-func (t *DoorSets) run() {
+func (t *Sets) run() {
 	next := sched.Never
 	if t.census.OnlineFor(0) {
 		next = min(t.reviewParts(), t.makeWay())

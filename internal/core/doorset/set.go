@@ -1,4 +1,4 @@
-package leg
+package doorset
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"lanternwick.org/wick/internal/core/census"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -17,12 +18,7 @@ const (
 	MaxMembers = 6
 	// A door that was drawn when the mesh was this many times smaller is drawn again.
 	outgrown = 4
-	// A full link delays a probe by fewer than this many of its round trips, and of its rounds of requests.
-	fullLinkTrips, fullLinkRounds = 64, 4
 )
-
-// Anyone stands for a first hop that is not chosen yet.
-const Anyone route.Friend = -1
 
 // Choice is what is stored of a set's member.
 type Choice struct {
@@ -33,7 +29,7 @@ type Choice struct {
 
 // Member is one of a set's doors.
 type Member struct {
-	*Guest
+	*leg.Guest
 	Via      route.Friend
 	forced   bool // Via was chosen to get round a dropper, however much longer its route is
 	scout    bool // it was drawn as a control for silent members, and is one of them only if they fail
@@ -44,10 +40,10 @@ type Member struct {
 	usualAt  time.Duration
 }
 
-// DoorSetConfig describes one set.
-type DoorSetConfig struct {
-	Options         // of every member; the set sets FirstHop and Changed
-	Share   float64 // its doors come from this nearest share of all
+// Config describes one set.
+type Config struct {
+	leg.Options         // of every member; the set sets FirstHop and Changed
+	Share       float64 // its doors come from this nearest share of all
 	// Local makes the router's own door the only member. It is for the lab's controls.
 	Local bool
 	// First stands in for the first draw, for the lab.
@@ -55,15 +51,15 @@ type DoorSetConfig struct {
 	Choices []Choice
 }
 
-// DoorSet is the doors that a router uses in one role, in order of preference: two
+// Set is the doors that a router uses in one role, in order of preference: two
 // behind the router's first hop, a reserve behind its second, and any that an
 // outage has added.
-type DoorSet struct {
-	DoorSetConfig
+type Set struct {
+	Config
 	// OnChange is called when the members or their states may have changed.
 	OnChange func()
 
-	t        *DoorSets
+	t        *Sets
 	members  []*Member
 	usable   bool
 	draws    int           // since a member was last sound
@@ -76,18 +72,18 @@ type DoorSet struct {
 }
 
 // Members returns the set in order of preference. Do not change it.
-func (t *DoorSet) Members() []*Member {
+func (t *Set) Members() []*Member {
 	if t.chooseBy != 0 {
 		return nil
 	}
 	return t.members
 }
 
-// Stored returns the choices to give to the next NewDoorSets.
-func (t *DoorSet) Stored() (choices []Choice) {
+// Stored returns the choices to give to the next New.
+func (t *Set) Stored() (choices []Choice) {
 	for _, m := range t.members {
-		if m.door != t.t.d.Self && !m.scout {
-			choices = append(choices, Choice{m.door, m.Via, m.pool})
+		if m.Door() != t.t.d.Self && !m.scout {
+			choices = append(choices, Choice{m.Door(), m.Via, m.pool})
 		}
 	}
 	return choices
@@ -95,7 +91,7 @@ func (t *DoorSet) Stored() (choices []Choice) {
 
 // Usable returns the members that sessions may go by, best first. They share
 // one first hop, and it is the router's first while that works.
-func (t *DoorSet) Usable() []*Member {
+func (t *Set) Usable() []*Member {
 	first, _ := t.t.hops()
 	staying := t.staying()
 	may := func(m *Member) bool { return !m.scout && (!staying || m.Via == first) }
@@ -116,17 +112,17 @@ func (t *DoorSet) Usable() []*Member {
 }
 
 // AllUp returns the members whose legs work, behind whichever friend. They are for when the usable ones pass nothing on.
-func (t *DoorSet) AllUp() []*Member {
+func (t *Set) AllUp() []*Member {
 	return slices.DeleteFunc(slices.Clone(t.Members()), func(m *Member) bool { return !m.Up() })
 }
 
 // Widest returns the sound members that carry most if each gets an equal share.
-func (t *DoorSet) Widest() (best []*Member) {
+func (t *Set) Widest() (best []*Member) {
 	sound := slices.DeleteFunc(slices.Clone(t.Members()), func(m *Member) bool { return !m.Sound() || t.place(m) == 2 })
-	slices.SortStableFunc(sound, func(a, b *Member) int { return cmp.Compare(b.width, a.width) })
+	slices.SortStableFunc(sound, func(a, b *Member) int { return cmp.Compare(b.Width(), a.Width()) })
 	most := 0
 	for i, m := range sound {
-		if all := (i + 1) * m.width; all >= most {
+		if all := (i + 1) * m.Width(); all >= most {
 			best, most = sound[:i+1], all
 		}
 	}
@@ -134,35 +130,37 @@ func (t *DoorSet) Widest() (best []*Member) {
 }
 
 // Doors returns the members' doors, the usable ones first.
-func (t *DoorSet) Doors() (doors []claim.Address) {
+func (t *Set) Doors() (doors []claim.Address) {
 	for _, m := range slices.Concat(t.Usable(), t.members) {
-		if !slices.Contains(doors, m.door) && !m.scout {
-			doors = append(doors, m.door)
+		if !slices.Contains(doors, m.Door()) && !m.scout {
+			doors = append(doors, m.Door())
 		}
 	}
 	return doors
 }
 
-func (t *DoorSet) add(choice Choice) {
+func (t *Set) add(choice Choice) {
 	d := t.t.d
 	m := &Member{Via: choice.Via, pool: choice.Pool, lastUp: d.Loop.Now(), lastDown: d.Loop.Now()}
 	options := t.Options
 	options.Changed = &t.t.task
 	options.FirstHop = func(r route.Route) (flow.Options, bool) { return t.firstHop(m, r) }
-	if t.Role == Guard {
+	if t.Role == leg.Guard {
 		options.Unusual = func(r route.Route, o flow.Options) bool { return t.unusual(m, r, o) }
 	}
 	name := claim.Derive(t.t.secret, "wick guest name 2", []byte{byte(t.Role)}, choice.Door[:])
-	m.Guest = d.Guest(choice.Door, ID(name[:]), options)
-	m.score.pages = slices.ContainsFunc(t.members, func(other *Member) bool { return other.score.pages })
+	m.Guest = d.Guest(choice.Door, leg.ID(name[:]), options)
+	for _, sibling := range t.members {
+		m.LearnFrom(sibling.Guest)
+	}
 	t.members = append(t.members, m)
 }
 
 // firstHop keeps a member's legs to its own first hop, or else the router's
 // second. A leg starts only as a forwarder might have sent it on.
-func (t *DoorSet) firstHop(m *Member, r route.Route) (flow.Options, bool) {
-	restricted := t.Role == Guard && len(t.t.only) > 0
-	if m.Via == Anyone {
+func (t *Set) firstHop(m *Member, r route.Route) (flow.Options, bool) {
+	restricted := t.Role == leg.Guard && len(t.t.only) > 0
+	if m.Via == leg.Anyone {
 		i := slices.IndexFunc(r.Hops, func(h route.Hop) bool { return t.t.allows(h.Friend) && t.may(h.Friend) })
 		if i < 0 || !t.t.census.Settled() {
 			return flow.Options{}, false
@@ -185,7 +183,7 @@ func (t *DoorSet) firstHop(m *Member, r route.Route) (flow.Options, bool) {
 }
 
 // starts returns the friends at which a member's leg may start, best first.
-func (t *DoorSet) starts(m *Member) []route.Friend {
+func (t *Set) starts(m *Member) []route.Friend {
 	first, second := t.t.hops()
 	if m.Via == first && t.staying() {
 		second = first
@@ -194,9 +192,9 @@ func (t *DoorSet) starts(m *Member) []route.Friend {
 }
 
 // may reports whether the set's legs may start at a friend.
-func (t *DoorSet) may(f route.Friend) bool { return t.Role != Guard || t.t.carries(f) }
+func (t *Set) may(f route.Friend) bool { return t.Role != leg.Guard || t.t.carries(f) }
 
-func (t *DoorSet) remove(doomed func(*Member) bool) {
+func (t *Set) remove(doomed func(*Member) bool) {
 	t.members = slices.DeleteFunc(t.members, func(m *Member) bool {
 		if !doomed(m) {
 			return false
@@ -210,7 +208,7 @@ func (t *DoorSet) remove(doomed func(*Member) bool) {
 
 // place returns 0 for the first two members behind the first hop, 1 for the
 // first behind the second, and 2 for the rest.
-func (t *DoorSet) place(m *Member) int {
+func (t *Set) place(m *Member) int {
 	first, second := t.t.hops()
 	earlier := 0
 	for _, other := range t.members[:slices.Index(t.members, m)] {
@@ -219,8 +217,8 @@ func (t *DoorSet) place(m *Member) int {
 		}
 	}
 	switch {
-	case m.door == t.t.d.Self, m.scout:
-	case m.Via == first && earlier < 2, m.Via == Anyone:
+	case m.Door() == t.t.d.Self, m.scout:
+	case m.Via == first && earlier < 2, m.Via == leg.Anyone:
 		return 0
 	case m.Via == second && earlier < 1:
 		return 1
@@ -228,7 +226,7 @@ func (t *DoorSet) place(m *Member) int {
 	return 2
 }
 
-func (t *DoorSet) sort() {
+func (t *Set) sort() {
 	places := map[*Member]int{}
 	for _, m := range t.members {
 		places[m] = t.place(m)
@@ -238,7 +236,7 @@ func (t *DoorSet) sort() {
 
 // choose puts the wider of a router's first two guards first, and returns when to look again.
 // Every router does so once, before either has a tether. A choice that load brought about would name a busy owner.
-func (t *DoorSet) choose() time.Duration {
+func (t *Set) choose() time.Duration {
 	if t.chooseBy == 0 {
 		return sched.Never
 	}
@@ -246,7 +244,7 @@ func (t *DoorSet) choose() time.Duration {
 	pair := len(m) > 1 && m[0].Via == m[1].Via
 	switch {
 	case pair && m[0].Up() && m[1].Up():
-		if m[1].width > m[0].width {
+		if m[1].Width() > m[0].Width() {
 			m[0], m[1] = m[1], m[0]
 			t.t.stored()
 		}
@@ -258,68 +256,42 @@ func (t *DoorSet) choose() time.Duration {
 }
 
 // compare condemns a leg whose probe is late while a sibling's are quick, and returns when to look again.
-func (t *DoorSet) compare() time.Duration {
+func (t *Set) compare() time.Duration {
 	next := sched.Never
 	for _, m := range t.members {
 		for _, control := range t.members {
-			if !m.late() || control == m {
-				continue
-			}
-			if due := t.ComparableAt(m, control, m.end.probe.moved); t.t.d.Loop.Now() < due {
-				next = min(next, due)
-				continue
-			}
-			if l := control.Leg(); l != nil && m.end.stalled() {
-				l.ProbePage() // it may share the path
-			}
-			damning, again := control.Vouches(m.end.probe.silentSince())
-			if next = min(next, again); damning {
-				m.end.condemn()
-			}
+			next = min(next, m.CompareWith(control.Guest, control.Via))
 		}
 	}
 	return next
 }
 
-// ComparableAt returns when a control may speak against something that a member has owed since then. One
-// behind another friend does not share the member's link, which a site's pages may have filled.
-func (t *DoorSet) ComparableAt(m, control *Member, then time.Duration) time.Duration {
-	if m.end == nil {
-		return 0
-	}
-	friend, _, remote := m.end.channel.End.Link()
-	if !remote || control.Via == friend {
-		return 0
-	}
-	return then + fullLinkTrips*t.t.d.Flows.Health(friend).RTT + fullLinkRounds*t.t.d.Flows.Round(friend)
-}
-
 // prune lets go of members that are long gone, outgrown, or no longer needed.
-func (t *DoorSet) prune() {
+func (t *Set) prune() {
 	c, now := t.t.census, t.t.d.Loop.Now()
 	steady, sound := len(t.members) > 0, false
 	var extra []*Member
 	for _, m := range t.members {
-		if m.Via == Anyone {
+		if m.Via == leg.Anyone {
 			m.Wake()
 		}
 		if m.Sound() {
-			m.lastUp, sound = now, sound || m.door != t.t.d.Self
+			m.lastUp, sound = now, sound || m.Door() != t.t.d.Self
 		} else {
 			m.lastDown = now
 		}
 		if t.place(m) == 2 {
 			extra = append(extra, m)
 		} else {
-			steady = steady && now-m.lastDown >= 3*memory
+			steady = steady && now-m.lastDown >= 3*leg.FaultMemory
 		}
 	}
 	t.remove(func(m *Member) bool {
-		if m.door == t.t.d.Self {
+		if m.Door() == t.t.d.Self {
 			return sound && !t.Local
 		}
-		gone := now-m.lastUp >= absence && c.OnlineFor(absence)
-		idle := steady && len(t.members) > 2 && now-m.lastDown >= 3*memory && slices.Contains(extra, m)
+		gone := now-m.lastUp >= leg.Absence && c.OnlineFor(leg.Absence)
+		idle := steady && len(t.members) > 2 && now-m.lastDown >= 3*leg.FaultMemory && slices.Contains(extra, m)
 		return gone || idle || c.Settled() && c.Doors() > outgrown*max(m.pool, census.MinPool)
 	})
 }

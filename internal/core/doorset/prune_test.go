@@ -1,4 +1,4 @@
-package leg_test
+package doorset_test
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/doorset"
 	"lanternwick.org/wick/internal/core/flow"
 	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/harness/solo"
@@ -15,31 +16,31 @@ import (
 func TestAGuardIsLetGoWhenItIsGoneNeedlessOutgrownOrOurOwn(t *testing.T) {
 	for name, c := range map[string]struct {
 		doomed      int
-		change      func(*solo.Mesh, *leg.Member)
+		change      func(*solo.Mesh, *doorset.Member)
 		kept, until time.Duration
 	}{
-		"needless": {2, func(*solo.Mesh, *leg.Member) {}, 20 * time.Minute, time.Hour},
-		"our own":  {3, func(*solo.Mesh, *leg.Member) {}, 0, time.Minute},
-		"gone": {1, func(m *solo.Mesh, guard *leg.Member) {
+		"needless": {2, func(*solo.Mesh, *doorset.Member) {}, 20 * time.Minute, time.Hour},
+		"our own":  {3, func(*solo.Mesh, *doorset.Member) {}, 0, time.Minute},
+		"gone": {1, func(m *solo.Mesh, guard *doorset.Member) {
 			m.Table.Withdraw(m.Loop.Now(), guard.Door())
 			guard.HangUp()
 		}, 23 * time.Hour, 25 * time.Hour},
-		"outgrown": {0, func(m *solo.Mesh, _ *leg.Member) {
+		"outgrown": {0, func(m *solo.Mesh, _ *doorset.Member) {
 			for range 200 {
 				m.Stub()
 			}
 		}, 0, time.Minute},
 	} {
 		m := solo.New(t)
-		var seats []leg.Choice
+		var seats []doorset.Choice
 		for range 3 {
-			seats = append(seats, leg.Choice{Door: m.Stub().Address, Pool: 3})
+			seats = append(seats, doorset.Choice{Door: m.Stub().Address, Pool: 3})
 		}
 		own, _ := claim.NewDoor(solo.Network, [32]byte{1})
 		dialer := m.Open(own, (*flow.End).Close)
 		m.Settle()
-		guards := leg.DoorSetConfig{Options: leg.Options{Role: leg.Guard, Keepalive: time.Hour}, Choices: append(seats, leg.Choice{Door: dialer.Self, Via: leg.Anyone, Pool: 3})}
-		sets := leg.NewDoorSets(dialer, m.Census, [32]byte{}, guards, leg.DoorSetConfig{Local: true, Options: leg.Options{Keepalive: time.Hour}}, func() {})
+		guards := doorset.Config{Options: leg.Options{Role: leg.Guard, Keepalive: time.Hour}, Choices: append(seats, doorset.Choice{Door: dialer.Self, Via: leg.Anyone, Pool: 3})}
+		sets := doorset.New(dialer, m.Census, [32]byte{}, guards, doorset.Config{Local: true, Options: leg.Options{Keepalive: time.Hour}}, func() {})
 		sets.OnUsable = func() {}
 		doomed := sets.Guards.Members()[c.doomed]
 		c.change(m, doomed)

@@ -1,10 +1,11 @@
-package leg
+package doorset
 
 import (
 	"slices"
 	"time"
 
 	"lanternwick.org/wick/internal/core/flow"
+	"lanternwick.org/wick/internal/core/leg"
 	"lanternwick.org/wick/internal/core/route"
 	"lanternwick.org/wick/internal/core/sched"
 )
@@ -14,23 +15,23 @@ import (
 const stayFor = 2500 * time.Millisecond
 
 // staying reports whether the set's legs and sessions must keep to the first hop for now.
-func (t *DoorSet) staying() bool {
+func (t *Set) staying() bool {
 	first, _ := t.t.hops()
-	if t.Role != Guard || first == Anyone || t.strandedAt != 0 && t.t.d.Loop.Now() >= t.strandedAt+stayFor {
+	if t.Role != leg.Guard || first == leg.Anyone || t.strandedAt != 0 && t.t.d.Loop.Now() >= t.strandedAt+stayFor {
 		return false
 	}
 	// A router that has just started may not have heard from that friend yet. One whose legs fail may be behind a dropper.
 	gone := !t.t.d.Flows.Linked(first) && t.t.census.OnlineFor(stayFor) || !t.t.carries(first)
 	return !gone && slices.ContainsFunc(t.members, func(m *Member) bool { return m.Via == first }) &&
-		!slices.ContainsFunc(t.members, func(m *Member) bool { return m.Via == first && m.score.faults > 0 && t.strandedAt != 0 })
+		!slices.ContainsFunc(t.members, func(m *Member) bool { return m.Via == first && m.Faulty() && t.strandedAt != 0 })
 }
 
 // stay draws another guard behind the first hop when none can be reached that way, and returns when to look again.
-func (t *DoorSet) stay() time.Duration {
+func (t *Set) stay() time.Duration {
 	first, _ := t.t.hops()
 	now, hope, served := t.t.d.Loop.Now(), false, false
 	for _, m := range t.members {
-		if m.Hopeful() && m.Via == first && slices.Contains(m.end.options.Via, first) {
+		if m.Hopeful() && m.Via == first && slices.Contains(m.Starts(), first) {
 			hope, served = true, served || m.Up()
 		}
 	}
@@ -54,7 +55,7 @@ func (t *DoorSet) stay() time.Duration {
 	if due := max(t.strandedAt+drawGap/2, t.drewAt+drawGap); !hope && now < due {
 		next = min(next, due)
 	} else if !hope && t.t.census.Settled() {
-		if doors := slices.DeleteFunc(t.behind(first), t.t.d.mayBeAFriends); len(doors) > 0 {
+		if doors := slices.DeleteFunc(t.behind(first), t.t.d.MayBeAFriends); len(doors) > 0 {
 			t.makeRoom()
 			t.draw(doors)
 			t.drewAt = now
@@ -65,9 +66,9 @@ func (t *DoorSet) stay() time.Duration {
 
 // unusual reports whether a new leg is for an outage: its guard is a reserve, or its way is not the usual one.
 // That must not depend on the leg's length, which is what the padding hides.
-func (t *DoorSet) unusual(m *Member, r route.Route, options flow.Options) bool {
-	if now := t.t.d.Loop.Now(); m.usual == 0 || r.Metric <= m.usual || now >= m.usualAt+absence {
+func (t *Set) unusual(m *Member, r route.Route, options flow.Options) bool {
+	if now := t.t.d.Loop.Now(); m.usual == 0 || r.Metric <= m.usual || now >= m.usualAt+leg.Absence {
 		m.usual, m.usualAt = r.Metric, now
 	}
-	return t.place(m) != 0 || !slices.Contains(options.Via, m.Via) || muchShorter(m.usual, r.Metric)
+	return t.place(m) != 0 || !slices.Contains(options.Via, m.Via) || leg.MuchShorter(m.usual, r.Metric)
 }
