@@ -78,7 +78,7 @@ func TestCIPlaysEveryPlanThatHasFailed(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The plan rough has all that uneven has.
-	for _, name := range strings.Fields("rough steady overload return followers upgrade-followers clients disks") {
+	for _, name := range strings.Fields("rough steady overload return followers upgrade-first clients disks") {
 		if !strings.Contains(string(script), "--plan "+name+" ") {
 			t.Errorf("%s is not played", name)
 		}

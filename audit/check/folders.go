@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -158,7 +157,7 @@ func (h *history) mustHaveCopied(follower, first int, edited record.Time, g reco
 	s, returned := h.lastAbsence(follower, g.End)
 	edited = h.offeredAt(first, edited)
 	return h.joinedFor(followLimit+copyLimit, follower, first, edited) < g.Begin ||
-		!h.Mixed && h.joinedFor(followLimit+copyLimit, g.Reader, first, edited) < g.Begin || // the mesh has told it
+		h.joinedFor(followLimit+copyLimit, g.Reader, first, edited) < g.Begin || // the mesh has told it
 		returned && s.from+tunnelLimit < g.Begin && edited < s.until && h.joined(follower, first, s.until+slack, max(g.End, s.until+slack))
 }
 
@@ -328,7 +327,7 @@ func (h *history) owedFile(g record.Reading) bool {
 func filesAreServed(h *history, v *Verdict) {
 	for _, g := range h.Readings {
 		if h.owedFile(g) {
-			v.judgeLike(cmp.Or(h.refusedBy(g), h.cutBy(g)), g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.changedMeanwhile(g) || h.lostItsOnlyHolder(g) || h.itsHolderRetired(g)) || h.keptBack(g), g.Begin,
+			v.judgeLike(h.refusedBy(g), g.Answered != 0 && g.Answered <= g.Begin+repairLimit && (g.Error == "" || h.changedMeanwhile(g) || h.lostItsOnlyHolder(g) || h.itsHolderRetired(g)) || h.keptBack(g), g.Begin,
 				"%s ended after %.1f s and %d bytes: %s", describeReading(g), (g.End - g.Begin).Seconds(), g.Bytes, g.Error)
 		}
 	}
@@ -343,11 +342,8 @@ func mirrorsSucceed(h *history, v *Verdict) {
 	}
 }
 
-// mirrorsGoForward takes a missing file for the earliest removal that it may be. Earlier releases promised no such thing.
+// mirrorsGoForward takes a missing file for the earliest removal that it may be.
 func mirrorsGoForward(h *history, v *Verdict) {
-	if h.Mixed {
-		return
-	}
 	type file struct {
 		mirror     int
 		host, name string

@@ -248,7 +248,6 @@ var folderCases = []struct {
 	}},
 	{"mirror", "it fails", func(_ *record.Record, _ *record.Reading, c *record.Copy) { c.Error = "exit status 1" }},
 	{"forward", "a follower that is behind sets a mirror back", func(r *record.Record, _ *record.Reading, _ *record.Copy) { setBack(r) }},
-	{"", "one of an earlier release does", func(r *record.Record, _ *record.Reading, _ *record.Copy) { setBack(r); r.Settings[0].Mixed = true }},
 	{"revoked", "a port has been closed", func(r *record.Record, g *record.Reading, _ *record.Copy) {
 		revokeFolder(r, g, 64)
 		g.Link, r.Revocations[0].Port = record.Main, true

@@ -20,19 +20,6 @@ const (
 	refusedAtReturn   = "follower-refuses-page-as-first-returns"
 )
 
-// followerOfEarlierRelease is always expected, since no fix reaches a router that has not been upgraded.
-// It takes a pass that it began before an absence for a fresh one, until its next.
-const followerOfEarlierRelease = "of a follower that runs the earlier release, and has just returned"
-
-// stopOfEarlierRelease is always expected too. Such a holder resets its downloads when it is stopped for its upgrade.
-const stopOfEarlierRelease = "of a holder that runs the earlier release, and is stopped"
-
-// readerOfEarlierRelease is always expected too. Such a reader does not wait for a lost holder once another answers differently.
-const readerOfEarlierRelease = "of a reader that runs the earlier release, and has lost its holder"
-
-// stopLimit is how long a router may take to stop.
-const stopLimit = 5 * time.Second
-
 // searchLimit is the 5 s for which a follower that returns looks for others, less a second by which the record may note its start late.
 const searchLimit = 4 * time.Second
 
@@ -51,7 +38,7 @@ func (r *Report) Expect(journal string) error {
 	}
 	for _, v := range r.Verdicts {
 		for i, b := range v.Breaches {
-			if slices.Contains([]string{followerOfEarlierRelease, stopOfEarlierRelease, readerOfEarlierRelease}, b.like) || b.like != "" && isOpen(b.like) {
+			if b.like != "" && isOpen(b.like) {
 				v.Breaches[i].Bug = b.like
 			} else if slices.Contains(checksOfTime, v.Name) && r.history.starved(b.at) && isOpen(starvedRouters) {
 				v.Breaches[i].Bug = starvedRouters
@@ -83,50 +70,17 @@ func (h *history) lateBy(q *record.Request) string {
 }
 
 // staleBy names the cause of an old version, if a follower had it and gave it.
-// Running an earlier release is no cause by itself: a first holder must keep such a follower in step.
 func (h *history) staleBy(got version, g record.Reading, mirrored bool) string {
 	first := h.holdings[g.Host][0].Router
 	for _, holder := range h.mayHaveAnswered(g) {
 		if holder == first || !h.couldHaveGiven(holder, got, g, mirrored) {
 			continue
 		}
-		switch s, returned := h.lastAbsence(holder, g.End); {
-		case g.Begin < got.replaced+followLimit+copyLimit && h.searchedInVain(holder, g):
+		if g.Begin < got.replaced+followLimit+copyLimit && h.searchedInVain(holder, g) {
 			return followerAlone
-		case h.upgradedBy(holder, g.Begin):
-		case returned && got.replaced < s.until && g.Begin < s.until+followLimit+copyLimit:
-			return followerOfEarlierRelease
-		case !h.joined(holder, first, g.Begin-copyLimit, g.End) && h.wasStillCopying(holder, got):
-			return followerAlone
-		case h.starved(got.replaced) || h.starved(g.Begin):
-			return starvedRouters
 		}
 	}
 	return ""
-}
-
-// cutBy names the cause of a reading that broke as a holder was stopped. Before its header, the proxy shows a break as 502.
-func (h *history) cutBy(g record.Reading) string {
-	holders, broke := h.mayHaveAnswered(g), strings.HasPrefix(g.Error, "502") || g.Error != "" && g.Bytes > 0
-	if !broke || slices.ContainsFunc(holders, func(holder int) bool { return h.upgradedBy(holder, g.Begin) && h.openedFor(holder, g) }) {
-		return ""
-	}
-	for _, holder := range holders {
-		if slices.ContainsFunc(h.faults[holder], func(f record.Fault) bool {
-			return f.Kind == record.Stop && !h.upgradedBy(holder, f.At) && g.Begin < f.At+slack && f.At < g.End && g.End < f.At+stopLimit+slack
-		}) {
-			return stopOfEarlierRelease
-		}
-	}
-	return ""
-}
-
-// hurriedBy names the cause of a reset that came too soon after a holder's loss, if any.
-func (h *history) hurriedBy(g record.Reading) string {
-	if h.upgradedBy(g.Reader, g.End) {
-		return ""
-	}
-	return readerOfEarlierRelease
 }
 
 // refusedBy names the bug that a refused file looks like, if any.
@@ -167,23 +121,6 @@ func (h *history) searchedInVain(follower int, g record.Reading) bool {
 			lost := f.Kind == record.Stop || f.Kind == record.Kill || f.Kind == record.Pause || f.Kind == record.Cut
 			return lost && s.until <= f.At && f.At <= s.until+searchLimit
 		})
-}
-
-// upgradedBy reports whether a router ran this release at some time.
-func (h *history) upgradedBy(router int, at record.Time) bool {
-	return !h.Mixed || slices.ContainsFunc(h.faults[router], func(f record.Fault) bool {
-		return (f.Kind == record.Stop || f.Kind == record.Kill) && f.At < at
-	})
-}
-
-// wasStillCopying reports whether a follower got some later edit of the folder, in the time that it had to replace a version.
-func (h *history) wasStillCopying(follower int, got version) bool {
-	return slices.ContainsFunc(h.Edits, func(e record.Edit) bool {
-		return e.Host == got.Host && e.End > got.replaced &&
-			slices.ContainsFunc(h.glimpses[copiedFile{follower, e.Host, e.File}], func(seen record.Glimpse) bool {
-				return seen.Number == e.Number && seen.From < h.joinedFor(followLimit+copyLimit, follower, e.Router, got.replaced)
-			})
-	})
 }
 
 // resetBy names the bug that a broken connection looks like, if any. It had long been silent, and

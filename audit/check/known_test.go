@@ -41,7 +41,7 @@ func TestOnlyABreachThatLooksLikeAnOpenBugIsExpected(t *testing.T) {
 	}
 }
 
-func TestAnOldVersionIsExpectedOnlyFromAFollowerThatHasNotBeenUpgraded(t *testing.T) {
+func TestAVersionThatWasReplacedLongAgoIsNeverExpected(t *testing.T) {
 	const s = time.Second
 	returns := func(r *record.Record) { pause(r, 2, 45*s, 72*s) }
 	isAlone := func(r *record.Record) { pause(r, 0, 75*s, 100*s) }
@@ -51,37 +51,27 @@ func TestAnOldVersionIsExpectedOnlyFromAFollowerThatHasNotBeenUpgraded(t *testin
 	}
 	starves := func(r *record.Record) { r.Usages = []record.Usage{{At: 60 * s, Ran: s, Waited: 2 * s}} }
 	for _, c := range []struct {
-		what, bug string
-		plant     []func(*record.Record)
+		what  string
+		plant []func(*record.Record)
 	}{
-		{"it has just returned", followerOfEarlierRelease, plants(returns)},
-		{"it is slow, and alone", followerAlone, plants(copiesOn, isAlone)},
-		{"it is starved", starvedRouters, plants(starves)},
-		{"it has no reason", "", nil},
-		{"it returned long ago", "", plants(func(r *record.Record) { pause(r, 2, 45*s, 55*s) })},
-		{"it is alone, and its first holder had stopped giving it anything", "", plants(isAlone)},
-		{"it is slow, beside its first holder", "", plants(copiesOn)},
-		{"it did not open its file", "", plants(returns, func(r *record.Record) { r.Glimpses = r.Glimpses[:2] })},
-		{"it has been upgraded, and its search met a fault, but the edit is half a minute old", "", plants(returns, func(r *record.Record) {
-			r.Settings[0].Mixed = false
-			cutElsewhere(r, 73*s)
-		})},
-		{"it has been upgraded", "", plants(returns, starves, func(r *record.Record) {
-			addFaults(r, record.Fault{At: 30 * s, Kind: record.Stop, Router: 2}, record.Fault{At: 32 * s, Kind: record.Up, Router: 2})
-		})},
-		{"all run this release", "", plants(returns, starves, func(r *record.Record) { r.Settings[0].Mixed = false })},
+		{"it has just returned", plants(returns)},
+		{"it is slow, and alone", plants(copiesOn, isAlone)},
+		{"it is starved", plants(starves)},
+		{"it has no reason", nil},
+		{"it returned long ago", plants(func(r *record.Record) { pause(r, 2, 45*s, 55*s) })},
+		{"it is alone, and its first holder had stopped giving it anything", plants(isAlone)},
+		{"it is slow, beside its first holder", plants(copiesOn)},
+		{"its search met a fault, but the edit is half a minute old", plants(returns, func(r *record.Record) { cutElsewhere(r, 73*s) })},
 	} {
 		r := sample(t)
 		g, _ := addFolder(r)
-		g.Body, r.Copies, r.Settings[0].Mixed = content(r, 0), nil, true
+		g.Body, r.Copies = content(r, 0), nil
 		glimpse(r, 85*s, 80500*time.Millisecond)
-		// The sample's restart of that router would upgrade it.
-		r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Router == 2 && f.At >= 30*s && f.At <= 32*s })
 		for _, plant := range c.plant {
 			plant(r)
 		}
 		for _, state := range []string{"open", "fixed"} {
-			expectOnly(t, c.what, r, state, c.bug, c.bug == followerOfEarlierRelease || c.bug != "" && state == "open")
+			expectOnly(t, c.what, r, state, "", false)
 		}
 	}
 }
@@ -194,61 +184,5 @@ func TestTheBugsThatCanBeExpectedAreInTheJournal(t *testing.T) {
 		if _, err := os.Stat("../../journal/bugs/" + bug + ".md"); err != nil {
 			t.Error(err)
 		}
-	}
-}
-
-func TestABreakIsExpectedOnlyAsAHolderOfTheEarlierReleaseStops(t *testing.T) {
-	const s = time.Second
-	for _, c := range []struct {
-		what, failure string
-		fault         record.Fault
-		mixed, known  bool
-	}{
-		{"it is stopped", "502 Bad Gateway", record.Fault{Kind: record.Stop, Router: 2}, true, true},
-		{"it runs this release", "502 Bad Gateway", record.Fault{Kind: record.Stop, Router: 2}, false, false},
-		{"it is killed", "502 Bad Gateway", record.Fault{Kind: record.Kill, Router: 2}, true, false},
-		{"it was stopped long before", "502 Bad Gateway", record.Fault{At: -10 * s, Kind: record.Stop, Router: 2}, true, false},
-		{"it is stopped afterwards", "502 Bad Gateway", record.Fault{At: 3 * s, Kind: record.Stop, Router: 2}, true, false},
-		{"an upgraded holder has opened the file", "502 Bad Gateway", record.Fault{Kind: record.Stop, Router: 0}, true, false},
-		{"no answer comes", "timeout", record.Fault{Kind: record.Stop, Router: 2}, true, false},
-	} {
-		r := sample(t)
-		g, _ := addFolder(r)
-		g.Answered, g.Body, r.Copies, r.Settings[0].Mixed = 0, record.Body{Error: c.failure}, nil, c.mixed
-		// The sample's restart of that router would upgrade it.
-		r.Faults = slices.DeleteFunc(r.Faults, func(f record.Fault) bool { return f.Router == 2 && f.At >= 30*s && f.At <= 32*s })
-		if c.fault.Router == 0 {
-			addFaults(r, record.Fault{At: 30 * s, Kind: record.Stop, Router: 2}, record.Fault{At: 32 * s, Kind: record.Up, Router: 2})
-			glimpse(r, 55*s, 80500*time.Millisecond)
-		}
-		c.fault.At += (g.Begin + g.End) / 2
-		addFaults(r, c.fault, record.Fault{At: c.fault.At + s, Kind: record.Up, Router: c.fault.Router})
-		bug := ""
-		if c.known {
-			bug = stopOfEarlierRelease
-		}
-		expectOnly(t, c.what, r, "fixed", bug, c.known)
-	}
-}
-
-func TestOnlyAReaderOfTheEarlierReleaseIsExpectedNotToWait(t *testing.T) {
-	for _, mixed := range []bool{false, true} {
-		r := sample(t)
-		g, _ := addFolder(r)
-		moveTo(g, 55)
-		cutShort(r, g, 1)
-		pause(r, 0, 55200*time.Millisecond, 60*time.Second)
-		r.Copies, r.Settings[0].Mixed = nil, mixed
-		// The sample's restart of the reader would upgrade it. A loss of power does not.
-		for i, f := range r.Faults {
-			if f.Router == g.Reader && f.Kind == record.Kill {
-				r.Faults[i].Kind = record.PowerLoss
-			}
-		}
-		bug := ""
-		if mixed {
-			bug = readerOfEarlierRelease
-		}
-		expectOnly(t, "a reset at once", r, "fixed", bug, mixed)
 	}
 }

@@ -48,7 +48,7 @@ func resetsComeAfterAWait(h *history, v *Verdict) {
 		stopped := func(router int) bool { return !h.runs(router, g.Begin, g.End+slack) }
 		if g.Answered != 0 && g.Error != "" && h.owedFile(g) && h.lostItsOnlyHolder(g) && !h.changedMeanwhile(g) && !slices.ContainsFunc(h.mayHaveAnswered(g), stopped) {
 			waited := g.End - g.Answered
-			v.judgeLike(h.hurriedBy(g), waited >= compareLimit, g.End, "%s was reset %.1f s after it began to arrive", describeReading(g), waited.Seconds())
+			v.judge(waited >= compareLimit, g.End, "%s was reset %.1f s after it began to arrive", describeReading(g), waited.Seconds())
 		}
 	}
 }
@@ -81,8 +81,7 @@ func othersTakeOver(h *history, v *Verdict) {
 				due = min(due, at) + resetLimit
 			}
 			v.judge(q.Silence.Until <= due, q.Silence.From, "%s was silent for %.1f s, though router %d was there", describe(&q), (q.Silence.Until - q.Silence.From).Seconds(), other)
-			// Earlier releases gave up a comparison that took too long.
-			if q.Unsigned && !q.Personal && (!asked || !h.Mixed || q.End < at+compareLimit) {
+			if q.Unsigned && !q.Personal {
 				v.judge(q.Error == "", q.End, "%s broke, though router %d has the same bytes: %s", describe(&q), other, q.Error)
 			}
 		}

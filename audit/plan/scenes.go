@@ -22,9 +22,6 @@ var scenes = map[string]func(*Plan){
 	"overload":      (*Plan).stageOverload,
 	"followers":     (*Plan).stageFollowers,
 	"upgrade-first": (*Plan).stageEstrangedUpgraders,
-
-	"upgrade-beside":    (*Plan).stageEarlyUpgraders,
-	"upgrade-followers": (*Plan).stageUpgradingFollowers,
 }
 
 // Scenes lists the names of the staged plans.
@@ -295,34 +292,19 @@ func (p *Plan) stageUpgrade() {
 	p.upgrade(func(int) float64 { return 30 }, 40)
 }
 
-// stageEarlyUpgraders has two routers upgrade, then four of their friends, and the others much later.
-func (p *Plan) stageEarlyUpgraders() {
-	p.Length = 160 * time.Second
-	p.upgrade(earlyOrLate, 62)
-}
-
 func earlyOrLate(router int) float64 {
 	return []float64{16, 22, 22, 50, 50, 50}[router%6] + float64(router/6)
 }
 
-// stageEstrangedUpgraders is for releases that cannot talk, so that a link between two counts as cut.
+// stageEstrangedUpgraders has two routers upgrade, then four of their friends, and the others much later.
+// The releases cannot talk, so a link between two counts as cut.
 func (p *Plan) stageEstrangedUpgraders() {
-	p.stageEarlyUpgraders()
+	p.Length = 160 * time.Second
+	p.upgrade(earlyOrLate, 62)
 	for _, l := range p.Links {
 		a, b := l.Ends[0], l.Ends[1]
 		p.addWith(min(earlyOrLate(a), earlyOrLate(b)), a, Estrange, b)
 		p.addWith(max(earlyOrLate(a), earlyOrLate(b)), a, Reconcile, b)
-	}
-}
-
-// stageUpgradingFollowers has each folder's holders, readers and mirror upgrade in another order, or never.
-// The first folder's do so as they are killed.
-func (p *Plan) stageUpgradingFollowers() {
-	p.stageFollowers()
-	p.Aims = slices.DeleteFunc(p.Aims, func(aim string) bool { return aim == "forward" })
-	const secondsFirst, secondsReader, thirdsSteady, thirdsFlaky, thirdsCopier = 1, 7, 11, 5, 17
-	for i, r := range []int{secondsFirst, secondsReader, thirdsSteady, thirdsFlaky, thirdsCopier} {
-		p.add(2+float64(i)/2, r, Stop, Start)
 	}
 }
 

@@ -49,8 +49,6 @@ type Setting struct {
 	Zero              Time // when load and faults start
 	// Aims names the checks that must find something to judge.
 	Aims []string
-	// Mixed says that routers start as an earlier release.
-	Mixed bool `json:",omitempty"`
 	// Thin says that some links carry less than the load may ask of them.
 	Thin bool `json:",omitempty"`
 }

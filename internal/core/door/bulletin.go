@@ -47,7 +47,7 @@ func (h *herald) bulletin(poll *leg.Poll) (b leg.Bulletin) {
 		return b
 	}
 	// Anyone can fill a herald with tethers. That may delay a test, and must not bring one about.
-	b.Shows, b.Partial = true, h.tethers > leg.MaxMarks
+	b.Partial = h.tethers > leg.MaxMarks
 	for _, seats := range h.names {
 		for _, s := range seats {
 			troubled := h.loop.Now() < s.troubledUntil

@@ -41,17 +41,15 @@ type Bulletin struct {
 	Marks []Mark
 	// Partial says that there are more tethers than fit.
 	Partial bool
-	// Shows is false if the herald runs release 0.3.0, which lists no hellos.
-	Shows bool
 	// Hellos have troubled unlisted blocks. Only a block's holder can open one, and see if its link is good.
 	Hellos [][]byte
 }
 
 // bulletinHead makes a bulletin longer than a door's signals, and an empty one as long as a holder's reply.
 type bulletinHead struct {
-	Shows, Partial bool
-	Marks          uint16
-	_              [ControlReplySize - 4]byte
+	Partial bool
+	Marks   uint16
+	_       [ControlReplySize - 3]byte
 }
 
 // ShownSize returns how much of MaxShown a hello takes up.
@@ -61,7 +59,7 @@ func ShownSize(hello []byte) int { return 2 + len(hello) }
 func (b Bulletin) Encode() []byte {
 	slices.SortFunc(b.Marks, func(a, b Mark) int { return slices.Compare(a[:], b[:]) })
 	b.Marks = b.Marks[:min(len(b.Marks), MaxMarks)]
-	record := fixed.Append(nil, &bulletinHead{Shows: b.Shows, Partial: b.Partial, Marks: uint16(len(b.Marks))})
+	record := fixed.Append(nil, &bulletinHead{Partial: b.Partial, Marks: uint16(len(b.Marks))})
 	for _, mark := range b.Marks {
 		record = append(record, mark[:]...)
 	}
@@ -75,11 +73,11 @@ func (b Bulletin) Encode() []byte {
 func ReadBulletin(record []byte) Bulletin {
 	var head bulletinHead
 	rest, ok := fixed.Cut(record, &head)
-	b := Bulletin{Shows: head.Shows, Partial: head.Partial}
-	for ; ok && len(rest) >= markSize && (!head.Shows || len(b.Marks) < int(head.Marks)); rest = rest[markSize:] {
+	b := Bulletin{Partial: head.Partial}
+	for ; ok && len(rest) >= markSize && len(b.Marks) < int(head.Marks); rest = rest[markSize:] {
 		b.Marks = append(b.Marks, Mark(rest))
 	}
-	for head.Shows && len(rest) > 2 {
+	for ok && len(rest) > 2 {
 		end := 2 + int(binary.BigEndian.Uint16(rest))
 		if end == 2 || end > len(rest) {
 			break
