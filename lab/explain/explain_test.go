@@ -37,8 +37,13 @@ func calm(t *testing.T) *workload.Workload {
 
 func play(t *testing.T, w *workload.Workload) *record.Run {
 	t.Helper()
+	return playOver(t, w, false)
+}
+
+func playOver(t *testing.T, w *workload.Workload, ideal bool) *record.Run {
+	t.Helper()
 	dir := t.TempDir()
-	if err := sim.New(w, sim.Options{Seed: 1, WatchRoutes: true, Warmup: 20 * time.Second, Workers: 1}).Play(t.Context(), dir, sim.Script{}); err != nil {
+	if err := sim.New(w, sim.Options{Seed: 1, Ideal: ideal, WatchRoutes: true, Warmup: 20 * time.Second, Workers: 1}).Play(t.Context(), dir, sim.Script{}); err != nil {
 		t.Fatal(err)
 	}
 	run, err := record.Read(dir)
@@ -94,6 +99,14 @@ func TestAFaultPlantedInTheMeshIsBlamedForTheSlowestPage(t *testing.T) {
 				t.Errorf("want %v at %q to come first in %+v", c.causes, c.where, slowest)
 			}
 		})
+	}
+}
+
+func TestAnIdealLinkThatIsFullIsNoSlowTunnel(t *testing.T) {
+	w := calm(t)
+	changeUplinks(w, func(d *workload.Direction) { d.RateKbit = 1200 })
+	if slowest := report.Build(playOver(t, w, true)).Explanation.Worst[0]; slowest.Culprit().Cause != explain.FullLink {
+		t.Errorf("got %+v", slowest)
 	}
 }
 

@@ -143,8 +143,8 @@ func (m *machine) plan() {
 func (m *machine) play(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	release, err := m.reservePort()
-	if err != nil {
+	var release func()
+	if m.port, release, err = shape.ReservePort(); err != nil {
 		return err
 	}
 	defer release()
@@ -191,22 +191,6 @@ func (m *machine) play(ctx context.Context) (err error) {
 func (m *machine) shards() int {
 	routers := len(m.w.Routers) / max(len(m.Hosts), 1)
 	return min((routers+routersPerShard/2)/routersPerShard, runtime.NumCPU()/2)
-}
-
-// reservePort holds a port on 127.0.0.1, so that nothing else is given it, on any address.
-func (m *machine) reservePort() (release func(), err error) {
-	for range 100 {
-		tcp, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		if err != nil {
-			return nil, err
-		}
-		if udp, err := net.ListenPacket("udp4", tcp.Addr().String()); err == nil {
-			m.port = tcp.Addr().(*net.TCPAddr).AddrPort().Port()
-			return func() { tcp.Close(); udp.Close() }, nil
-		}
-		tcp.Close()
-	}
-	return nil, errors.New("no port is free for both TCP and UDP")
 }
 
 func (m *machine) eachRouter(do func(*router) error) error {

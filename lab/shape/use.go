@@ -30,3 +30,6 @@ func (l *Line) TakeUse() Use {
 		Buffered: time.Duration(t.buffered.Swap(0)), Held: time.Duration(t.held.Swap(0)),
 	}
 }
+
+// Carried counts bytes that a model of the line has sent without Send.
+func (l *Line) Carried(bytes int) { l.tally.bytes.Add(int64(bytes)) }

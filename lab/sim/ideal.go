@@ -167,6 +167,7 @@ func (k *idealLinks) send(now time.Duration, p *port) {
 		return
 	}
 	p.sent += uint64(len(b.bytes))
+	p.line.Carried(len(b.bytes))
 	r.packets.Carried += int64(len(b.ends))
 	r.packets.Bytes += int64(len(b.bytes))
 	jitter := time.Duration(p.chance.Uint64()%uint64(p.Out.JitterUS+1)) * time.Microsecond

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -35,7 +36,7 @@ func Request(f workload.Fetch, host string) (*http.Request, error) {
 	if f.Text {
 		path += textSuffix
 	}
-	request, err := http.NewRequest(http.MethodGet, fmt.Sprintf("http://%s:%d%s", host, FirstPort+f.Service, path), nil)
+	request, err := http.NewRequest(http.MethodGet, "http://"+net.JoinHostPort(host, strconv.Itoa(FirstPort+f.Service))+path, nil)
 	if err == nil {
 		request.Header = header
 	}

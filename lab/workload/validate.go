@@ -112,7 +112,7 @@ func (w *Workload) validateLoads() error {
 	names := map[string]bool{}
 	fetches := 0
 	for _, l := range w.Loads {
-		problem := l.Reading.problem()
+		problem := l.problem()
 		switch {
 		case problem != "":
 		case l.Name == "" || names[l.Name] || names[l.LaterName()]:
