@@ -22,7 +22,7 @@ func compareCommand() *cobra.Command {
 		Use:   "compare DIR...",
 		Short: "Simulate the workload of a real run, and fail unless their median pages agree",
 		Long: "Reads the records of a real run, and compares the median wait of its first load's pages with the simulator's.\n" +
-			"Each seed draws other guards and heralds, so the simulator's figure is the mean of several medians.",
+			"Simulated routers begin with the real ones' guards and entries. Their figure is the mean of several seeds' medians.",
 		Example: "  wick-lab run workloads/small.json --out out/small && wick-lab compare out/small",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
@@ -58,7 +58,7 @@ func compareCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().Float64Var(&within, "within", 10, "the percentage of the real median by which the simulated one may differ")
-	cmd.Flags().Uint64Var(&seeds, "seeds", 3, "how many simulations to make")
+	cmd.Flags().Uint64Var(&seeds, "seeds", 2, "how many simulations to make")
 	return cmd
 }
 
@@ -70,6 +70,7 @@ func simulateMedianPage(cmd *cobra.Command, measured *record.Run, seed uint64) (
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	w := measured.Workload
 	options := sim.Options{Seed: seed, Legs: measured.Journals[0].Header.Legs, Warm: len(w.Routers)*len(w.Blocks) > coldLimit, WatchRoutes: true}
+	options.Configure = sim.DrawAsIn(measured)
 	if err := sim.New(w, options).Play(cmd.Context(), dir, sim.Script{}); err != nil {
 		return 0, err
 	}

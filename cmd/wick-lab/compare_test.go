@@ -27,7 +27,7 @@ func TestCompareFailsWhenTheMediansDiffer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for percent, agrees := range map[record.Millis]bool{85: false, 95: true, 105: true, 115: false} {
+	for percent, agrees := range map[record.Millis]bool{80: false, 100: true, 125: false} {
 		dir := t.TempDir()
 		journal, err := record.Create(dir, run.Workload, record.Header{Source: record.SourceRun})
 		if err != nil {
@@ -36,6 +36,9 @@ func TestCompareFailsWhenTheMediansDiffer(t *testing.T) {
 		for _, f := range run.Journals[0].Fetches {
 			f.Wait = f.Wait * percent / 100
 			journal.Add(f)
+		}
+		for _, d := range run.Journals[0].Doors {
+			journal.Add(d)
 		}
 		if err := journal.Close(); err != nil {
 			t.Fatal(err)

@@ -42,8 +42,8 @@ type Policy struct {
 	Keepalive time.Duration // mean gap between probes on a router's own legs
 	SelfTest  time.Duration // mean gap between an owner's polls of a block's herald, which may set off a test; negative for none
 
-	// FirstGuard stands in for the first draw of a guard, and PostAt for the door at which records enter.
-	FirstGuard, PostAt claim.Address
+	// FirstGuard and FirstEntry stand in for the first draws of those, and PostAt for the door at which records enter.
+	FirstGuard, FirstEntry, PostAt claim.Address
 	// Draw may change the heralds that an owner has drawn.
 	Draw func(block claim.Address, heralds []claim.Address) []claim.Address
 	// Learn is told whatever this router learns about a flow.

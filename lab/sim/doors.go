@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"slices"
+
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/core/node"
+	"lanternwick.org/wick/lab/record"
+)
+
+// DrawAsIn returns a Configure that gives each router the first guard and entry that it had at time 0 of another run.
+// In a small mesh, those few draws move the median page by a tenth.
+func DrawAsIn(run *record.Run) func(*Router, *node.Config) {
+	stored, doors := map[int]record.Doors{}, map[int]bool{}
+	for _, journal := range run.Journals {
+		for _, d := range journal.Doors {
+			if d.At <= 0 {
+				stored[d.Router] = d
+			}
+		}
+	}
+	for _, d := range stored {
+		for _, leg := range slices.Concat(d.Guards, d.Entries) {
+			doors[leg.Door()] = true
+		}
+	}
+	return func(r *Router, config *node.Config) {
+		first := func(legs []record.Leg) (door claim.Address) {
+			if len(legs) > 0 && legs[0].Door() >= 0 {
+				door = r.sim.routers[legs[0].Door()].door
+			}
+			return door
+		}
+		d := stored[r.Number]
+		config.Hiding.ForceDoor, config.Hiding.FirstGuard, config.Hiding.FirstEntry = doors[r.Number], first(d.Guards), first(d.Entries)
+	}
+}
