@@ -82,6 +82,9 @@ func hostFor(t testing.TB) localmesh.Host {
 		t.Cleanup(host.Close)
 		return host
 	case *testing.T:
+		if testing.Short() {
+			t.Skip("real processes take long")
+		}
 		test.Parallel()
 	}
 	return localmesh.Real(wick(t))

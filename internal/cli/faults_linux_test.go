@@ -156,6 +156,7 @@ func TestACommandHappensWhollyOrNotAtAllWhereverItFails(t *testing.T) {
 	if out, err := exec.Command("strace", "-o", os.DevNull, "true").CombinedOutput(); err != nil || testing.Short() {
 		t.Skipf("takes a while, and needs strace: %v %s", err, out)
 	}
+	t.Parallel()
 	top := t.TempDir()
 	start, cards := member{t, filepath.Join(top, "wick")}, map[string]string{}
 	for _, name := range []string{"wick", "ada", "ben"} {
