@@ -248,7 +248,7 @@ func (r *reader) content(p Path) (c Content, flag bool) {
 	c.Kind, flag = Kind(kind&^doubtFlag), kind&doubtFlag != 0
 	r.need(c.Kind <= Unknown, "a content is of an unknown kind")
 	if directory := strings.HasSuffix(p.Name, "/"); p.Folder < reserved {
-		r.need(!(directory && c.IsFile()) && (directory || c.Kind != Directory), "a content does not fit its name")
+		r.need(directory && !c.IsFile() || !directory && c.Kind != Directory, "a content does not fit its name")
 	}
 	if c.IsFile() {
 		c.Size = int64(r.number(MaxSize))

@@ -26,6 +26,7 @@ type Holder struct {
 type records struct {
 	memos   map[string]string
 	putBack bool // the directory is known to be a copy
+	setBack bool // an earlier release has found it behind
 
 	// A first holder's.
 	mine      SignpostID // the last that it has prepared
@@ -83,16 +84,6 @@ func (h *Holder) Merge(d Difference) error {
 		h.unmatch(before, h.wary())
 	}
 	h.review()
-	return nil
-}
-
-// Join is Merge for a first holder, when the follower's files have come from another first holder or from nowhere.
-// Nothing says which side is the later one, so each path that differs is judged as in a replaced place.
-func (h *Holder) Join(d Difference) error {
-	if err := h.Merge(d); err != nil {
-		return err
-	}
-	h.suspect()
 	return nil
 }
 

@@ -32,7 +32,8 @@ const theMirror = holders
 type fact struct {
 	earlier       set
 	word, content uint8
-	posts         uint8 // how many signposts had been prepared when it was stamped
+	newSince      uint8 // if a disk took this file for new, how many signposts had been prepared by then
+	relayed       uint8 // the word of the first holder's file, if that was given by name
 	forged        bool
 }
 
@@ -67,7 +68,7 @@ func (w *world) factOf(entries Entries) (f fact) {
 	f.forged = len(entries) > 0
 	for _, e := range entries {
 		_, g := w.ghostOf(e)
-		f = fact{f.earlier | g.earlier, max(f.word, g.word), numberOf(e.Content), max(f.posts, g.posts), f.forged && g.forged}
+		f = fact{f.earlier | g.earlier, max(f.word, g.word), numberOf(e.Content), max(f.newSince, g.newSince), 0, f.forged && g.forged}
 	}
 	return f
 }
@@ -95,7 +96,7 @@ func (w *world) noteStamps(before, after Edition, forged bool) {
 		if len(now) == 0 || before.Covers(now[0].Stamp) && len(now) == len(old) {
 			continue
 		}
-		f := fact{content: numberOf(now[0].Content), posts: w.posts, forged: forged}
+		f := fact{content: numberOf(now[0].Content), forged: forged}
 		if f.content != unhashed || now[0].Doubt {
 			f.word = w.wordOf(old, f.content)
 		}
@@ -106,6 +107,9 @@ func (w *world) noteStamps(before, after Edition, forged bool) {
 			_, g := w.ghostOf(e)
 			f.earlier |= g.earlier | one(g.content)
 			f.forged = f.forged || g.forged && g.content == f.content && f.word == 0
+		}
+		if f.content != 0 && !f.earlier.has(f.content) {
+			f.newSince = w.posts
 		}
 		w.stamps = append(slices.Clip(w.stamps), stampGhost{now[0].Stamp, f})
 	}
@@ -157,7 +161,7 @@ func (w *world) noteSeen(before Edition, seen [paths]uint8) {
 
 func (w *world) noteConfirm(before Edition, seen [paths]uint8, wasBehind bool) {
 	for p, n := range seen {
-		if was, _ := before.At(pathOf(p)).Sure(); numberOf(was) != n {
+		if was, _ := before.At(pathOf(p)).Sure(); numberOf(was) != n || n == unhashed {
 			w.say(p, w.folder.content[p])
 		}
 	}
@@ -182,7 +186,7 @@ func (w *world) noteOldDisk(i int) {
 
 // older reports whether an answer goes back on a fact.
 func (w *world) older(got, f fact) bool {
-	if got.word >= f.word || got.content == f.content || got.forged && w.excused("seized") {
+	if max(got.word, got.relayed) >= f.word || got.content == f.content || got.forged && w.excused("seized") {
 		return false
 	}
 	return !w.excused("unrecorded") || got.content == 0 || f.earlier.has(got.content)
@@ -206,6 +210,7 @@ func (w *world) published() (f [paths]fact) {
 	return f
 }
 
+// noteServed keeps only what was stamped. A later file that came by name is the first holder's answer, and is lost with its disk.
 func (w *world) noteServed(by, p int, got fact) {
 	w.wentBack = w.wentBack || w.older(got, w.served[by][p])
 	if !got.forged {
@@ -215,8 +220,7 @@ func (w *world) noteServed(by, p int, got fact) {
 
 // passesForAnEdit reports whether a first holder that lacks the signpost has since found a file that its disk has never had.
 func (w *world) passesForAnEdit(i int, got fact) bool {
-	since := got.posts >= w.mesh[w.first().side].ID[0]
-	return i == 0 && w.first().Behind() && since && got.content != 0 && !got.earlier.has(got.content) && w.excused("between")
+	return i == 0 && w.first().Behind() && got.newSince >= w.mesh[w.first().side].ID[0] && w.excused("between")
 }
 
 // checkNow updates the ghosts, and returns the invariant that this state breaks, if any.
@@ -242,7 +246,7 @@ func (w *world) checkNow() string {
 			case !ok:
 			case w.older(got, w.posted[r.side][p]) && !w.passesForAnEdit(i, got):
 				return "signposted"
-			case i != 0 && !r.inTouch && !(w.snapshot && w.excused("snapshot")) && w.older(got, w.settled[p]):
+			case i != 0 && !r.inTouch && (!w.snapshot || !w.excused("snapshot")) && w.older(got, w.settled[p]):
 				return "caught-up"
 			}
 		}

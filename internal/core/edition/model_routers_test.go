@@ -244,7 +244,7 @@ func (w *world) rejoin(i int) {
 	if w.faults.trustingJoin {
 		w.pass(i, 0, (*Holder).Merge)
 	} else {
-		w.pass(i, 0, (*Holder).Join)
+		w.pass(i, 0, func(h *Holder, d Difference) error { return h.Join(d) })
 	}
 	w.meet(0, i)
 }
@@ -292,7 +292,7 @@ func (w *world) answer(i, p int) (fact, bool) {
 		return got, w.bytesInReach(i).has(got.content)
 	}
 	f := w.first()
-	got.content, got.word = w.folder.content[p], max(got.word, w.folder.word[p])
+	got.content, got.relayed = w.folder.content[p], w.folder.word[p]
 	return got, (i == 0 || w.canMeet(0, i)) && !w.folder.away && f.Matched(pathOf(p)) && f.Edition().At(pathOf(p)).Is(c)
 }
 

@@ -64,6 +64,7 @@ func (h *Holder) Confirm(scans ...Scan) {
 			}
 		})
 	}
+	h.setBack = false
 	if h.Behind() {
 		h.cover(h.mesh.ID)
 	}

@@ -65,7 +65,7 @@ func (h *Holder) noteRuns() {
 }
 
 // Behind reports whether the mesh's signpost stands for changes that this holder lacks.
-func (h *Holder) Behind() bool { return !h.edition.hasSignpost(h.mesh.ID, h.edition.seen) }
+func (h *Holder) Behind() bool { return h.setBack || !h.edition.hasSignpost(h.mesh.ID, h.edition.seen) }
 
 // hasSignpost reports whether the part of the edition that a vector covers has this signpost.
 func (e Edition) hasSignpost(id SignpostID, within Vector) bool {

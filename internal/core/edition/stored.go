@@ -99,7 +99,7 @@ func (h *Holder) sightingsSince(since *Holder) (gone []Path, sighted []*sighting
 func missingFrom(some, all tree[*sighting], alike func(a, b *sighting) bool) iter.Seq[*sighting] {
 	return func(yield func(*sighting) bool) {
 		for s := range all.from(&sighting{}) {
-			if other, found := some.get(s); !(found && alike(s, other)) && !yield(s) {
+			if other, found := some.get(s); (!found || !alike(s, other)) && !yield(s) {
 				return
 			}
 		}
@@ -137,7 +137,7 @@ func (r *reader) id() (id SignpostID) {
 }
 
 func (h *Holder) appendRecords(b []byte) []byte {
-	b = appendFlags(b, h.putBack, h.trusts, h.confirmed)
+	b = appendFlags(b, h.putBack, h.setBack, h.trusts, h.confirmed)
 	b = appendID(appendID(appendID(b, h.mine), h.lacked), h.passed)
 	if h.trusts {
 		b = appendLag(b, h.trusted, h.edition.seen)
@@ -155,7 +155,7 @@ func (h *Holder) appendRecords(b []byte) []byte {
 }
 
 func (r *reader) records(seen Vector) (all records) {
-	r.flags(&all.putBack, &all.trusts, &all.confirmed)
+	r.flags(&all.putBack, &all.setBack, &all.trusts, &all.confirmed)
 	all.mine, all.lacked, all.passed = r.id(), r.id(), r.id()
 	if all.trusts {
 		all.trusted = r.lag(seen)

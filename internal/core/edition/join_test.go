@@ -1,0 +1,42 @@
+package edition
+
+import (
+	"maps"
+	"slices"
+	"testing"
+)
+
+func TestImportsJoin(t *testing.T) {
+	imported := func(name, content string, earlier ...Content) Import {
+		return Import{Path: Path{Name: name}, Content: text(content), Earlier: earlier}
+	}
+	folder := []Found{{"same", text("s")}, {"edited", text("second")}, {"undone", text("first")}, {Name: "deleted"}}
+	doubt := Content{Kind: Unknown}
+	for name, c := range map[string]struct {
+		merelyBehind []Run
+		want         map[string]Content
+	}{
+		"merely behind": {[]Run{{2}}, map[string]Content{"same": text("s"), "edited": text("second"), "undone": text("first")}},
+		"perhaps later": {nil, map[string]Content{"same": text("s"), "edited": text("second"), "undone": doubt, "deleted": doubt}},
+	} {
+		var first, follower Holder
+		first.Import(Run{1}, []Import{imported("same", "s"), imported("edited", "second"), imported("undone", "first")})
+		follower.Import(Run{2}, []Import{imported("same", "s"), imported("edited", "first"), imported("undone", "second", text("first")), imported("deleted", "d")})
+		first.SetBack()
+		first.Begin(Run{3})
+		if err := first.Join(follower.Edition().Since(nil), c.merelyBehind...); err != nil {
+			t.Fatal(err)
+		}
+		first.Scan(Scan{Found: folder})
+		follower.take(t, &first)
+		if got := maps.Collect(follower.Edition().List(0)); !maps.Equal(got, c.want) {
+			t.Errorf("%s: the follower has %v", name, got)
+		}
+		if behind := c.merelyBehind != nil; first.Behind() != behind || behind != (slices.Collect(first.Unsettled(0)) == nil) {
+			t.Errorf("%s: it is behind: %v, and %v are unsettled", name, first.Behind(), slices.Collect(first.Unsettled(0)))
+		}
+		if !first.Edition().At(Path{Name: "edited"}).LeftBehind(text("first")) {
+			t.Errorf("%s: the follower's version is not remembered", name)
+		}
+	}
+}
