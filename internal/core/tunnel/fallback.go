@@ -54,7 +54,8 @@ func (p *peer) tryFallbacks(now time.Duration) {
 	}
 	p.lastFallback = now
 	if failing >= fallbackAfter && now-p.spareSince >= spareLifetime {
-		p.spare, p.spareSince, p.noteAt = p.endpoint.host.OpenSpare(p.id), now, now
+		p.spare, p.spareSince = p.endpoint.host.OpenSpare(p.id), now
+		p.place.NoteSoon(now)
 	}
 	if p.spare != 0 {
 		p.callBy(now, SparePort)
@@ -125,9 +126,9 @@ func (p *peer) changeCarrier(now time.Duration, from, to Carrier) {
 	}
 	if from.Stream() != to.Stream() {
 		p.throttle.poor = 0
-		p.congestion.searchAfresh()
+		p.congestion.SearchAfresh()
 		if to.Stream() && p.throttle.wantsStream() { // so that a verdict against it needs a cut
-			p.congestion.setRate(2*streamGain*p.congestion.rate, p.rtt.recent.least())
+			p.congestion.Scale(2*streamGain, p.rtt.recent.Least())
 		}
 	}
 	switch {

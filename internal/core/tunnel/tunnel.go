@@ -15,6 +15,9 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"time"
+
+	"lanternwick.org/wick/internal/core/tunnel/locate"
+	"lanternwick.org/wick/internal/core/tunnel/rate"
 )
 
 // PeerID is the caller's number for a friend: small, dense and below MaxPeers.
@@ -22,11 +25,11 @@ type PeerID int
 
 const (
 	// MaxPeers is the most friends that an Endpoint holds.
-	MaxPeers = 32
+	MaxPeers = locate.MaxFriends
 	// MinPayload is the least room that Fill is ever offered.
 	MinPayload = 448
 	// MaxDatagram is the largest UDP payload sent or accepted.
-	MaxDatagram = 1472
+	MaxDatagram = rate.MaxDatagram
 	// Never is the Deadline of an Endpoint that has nothing to wait for.
 	Never = time.Duration(math.MaxInt64)
 )
