@@ -48,7 +48,7 @@ var excuses = []struct{ name, breaks, story string }{
 	{"between", "signposted", "edit a; delete a; snapshot of both; undo a; back up; start 0; edit a; prepare signpost; post signpost; restore both"},
 	{"thinned", "forward", "edit b; back up; start 0 without a pool's disk; restore the directory; edit b"},
 	{"emptied", "unattended", "crash 0; delete a"},
-	{"seized", "forward", "seize 2 and drop a"},
+	{"seized", "forward", "hash slowly; seize 2 and drop a"},
 }
 
 func TestEachExcuseIsNeeded(t *testing.T) {
