@@ -30,6 +30,19 @@ The second plan has a detour, and so sends half as many knocks again to a site t
 
 With three such labs on one core, every run fails, since the core cannot carry them. A starved router then serves its newest connections first, and a dozen older ones can wait until their deadline. That is unchanged.
 
+We looked for another cause later, and found none. A run takes 14 s of processor time, most of it in the 12 s of its load.
+
+| Labs side by side | Cores | Runs that failed |
+| --- | --- | --- |
+| 4, beside a simulation at a low priority, each with only 4,000 ports for the system to hand out | 4 | 0 of 20 |
+| 2 | 1 | 0 of 4 |
+| 3 | 1 | 6 of 6, with 5 to 60 failed pages of 185 |
+
+In each failure the report blamed starved readers most, for 8 to 11 s a page. So the test needs half a core, and with less it shows [an open bug](bugs/starved-routers-refuse-and-reset.md). No run met an address in use.
+
+The shaper's tests could meet one. They use the routers' addresses, and took any port that was free at the first, although a real run beside them might hold it at the second.
+With 40 ports of 400 held as runs hold them, a test failed so in 1 of 40 runs, where about 4 were expected. Both now take their port from `shape.ReservePort`, and it then failed in none of 40.
+
 ## The audit's short plan
 
 On a machine with a load over 100, it reported requests as unanswered that had lasted from 0 to 7 s. Its steps had run so late that they began requests after the plan's end,
