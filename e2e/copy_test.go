@@ -60,22 +60,24 @@ func TestATakeoverPublishesNoCopyThatIsOutOfDate(t *testing.T) {
 }
 
 func TestADownloadOutlastsChangesToTheBlocksOtherFolders(t *testing.T) {
-	w, first, reader := newRing(t, 6)
-	e := w.publishEssays(first)
-	film := strings.Repeat("a long film ", 4<<20)
-	e.put("film.bin", film)
-	e.reads(reader, e.main, "lamps.txt", "On lamps")
-	conn, err := reader.Dial(w.ctx, "tcp", e.main, 80)
-	w.check(err)
-	defer conn.Close()
-	fmt.Fprint(conn, "GET /film.bin HTTP/1.1\r\nHost: wick\r\n\r\n")
-	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	w.check(err)
-	defer reply.Body.Close()
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		e := w.publishEssays(first)
+		film := strings.Repeat("a long film ", 4<<20)
+		e.put("film.bin", film)
+		e.reads(reader, e.main, "lamps.txt", "On lamps")
+		conn, err := reader.Dial(w.ctx, "tcp", e.main, 80)
+		w.check(err)
+		defer conn.Close()
+		fmt.Fprint(conn, "GET /film.bin HTTP/1.1\r\nHost: wick\r\n\r\n")
+		reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		w.check(err)
+		defer reply.Body.Close()
 
-	w.run(first, "serve", "essays", "79", w.TempDir())
-	w.run(first, "unserve", "essays", "79")
-	if got, err := io.ReadAll(reply.Body); err != nil || !bytes.Equal(got, []byte(film)) {
-		t.Errorf("%d of %d bytes have come: %v", len(got), len(film), err)
-	}
+		w.run(first, "serve", "essays", "79", w.TempDir())
+		w.run(first, "unserve", "essays", "79")
+		if got, err := io.ReadAll(reply.Body); err != nil || !bytes.Equal(got, []byte(film)) {
+			t.Errorf("%d of %d bytes have come: %v", len(got), len(film), err)
+		}
+	})
 }

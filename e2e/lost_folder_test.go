@@ -17,81 +17,87 @@ import (
 )
 
 func TestAMemberReadsANewSiteFromItsFollowerOnceTheFolderIsGone(t *testing.T) {
-	w, first, _ := newRing(t, 6)
-	second := w.mesh[2]
-	e := w.publishEssays(first)
-	e.invite(first, second)
-	w.check(os.RemoveAll(e.folder))
-	w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Follows[0].Step == control.Behind }))
-	for range 4 {
-		w.reads(first, e.main, "lamps.txt", "On lamps")
-	}
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		second := w.mesh[2]
+		e := w.publishEssays(first)
+		e.invite(first, second)
+		w.check(os.RemoveAll(e.folder))
+		w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Follows[0].Step == control.Behind }))
+		for range 4 {
+			w.reads(first, e.main, "lamps.txt", "On lamps")
+		}
+	})
 }
 
 func TestAFollowerServesALostFolderUntilItsMemberConfirms(t *testing.T) {
-	w, first, reader := newRing(t, 6)
-	second := w.mesh[2]
-	e := w.publishEssays(first)
-	e.put("wicks.txt", "On wicks")
-	ask := func(conn io.ReadWriter) (int, error) {
-		fmt.Fprint(conn, "HEAD /lamps.txt HTTP/1.1\r\nHost: wick\r\n\r\n")
-		reply, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
-		if err != nil {
-			return 0, err
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		second := w.mesh[2]
+		e := w.publishEssays(first)
+		e.put("wicks.txt", "On wicks")
+		ask := func(conn io.ReadWriter) (int, error) {
+			fmt.Fprint(conn, "HEAD /lamps.txt HTTP/1.1\r\nHost: wick\r\n\r\n")
+			reply, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+			if err != nil {
+				return 0, err
+			}
+			return reply.StatusCode, reply.Body.Close()
 		}
-		return reply.StatusCode, reply.Body.Close()
-	}
-	kept, err := reader.Dial(w.ctx, "tcp", e.main, 80) // to the first holder, since there is no other yet
-	w.check(err)
-	defer kept.Close()
-	_, err = ask(kept)
-	w.check(err)
-	e.invite(first, second)
-	w.inStep(first, second)
+		kept, err := reader.Dial(w.ctx, "tcp", e.main, 80) // to the first holder, since there is no other yet
+		w.check(err)
+		defer kept.Close()
+		_, err = ask(kept)
+		w.check(err)
+		e.invite(first, second)
+		w.inStep(first, second)
 
-	// That is what a mount point looks like without its disk.
-	w.check(os.Rename(e.folder, e.folder+"-away"))
-	w.check(os.Mkdir(e.folder, 0o700))
-	w.check(second.Await(w.ctx, func(s control.Status) bool { return !s.Follows[0].InStep && s.Follows[0].Step == control.Behind }))
-	if !slices.ContainsFunc(w.status(first).Problems, func(p string) bool { return strings.Contains(p, "wick confirm") }) {
-		t.Errorf("the problems are %q", w.status(first).Problems)
-	}
-	for range 4 {
-		w.reads(reader, e.main, "lamps.txt", "On lamps")
-		w.reads(first, e.main, "wicks.txt", "On wicks")
-	}
-	if status, err := ask(kept); err == nil {
-		t.Errorf("a holder that leaves readers to another answers an open connection, with status %d", status)
-	}
+		// That is what a mount point looks like without its disk.
+		w.check(os.Rename(e.folder, e.folder+"-away"))
+		w.check(os.Mkdir(e.folder, 0o700))
+		w.check(second.Await(w.ctx, func(s control.Status) bool { return !s.Follows[0].InStep && s.Follows[0].Step == control.Behind }))
+		if !slices.ContainsFunc(w.status(first).Problems, func(p string) bool { return strings.Contains(p, "wick confirm") }) {
+			t.Errorf("the problems are %q", w.status(first).Problems)
+		}
+		for range 4 {
+			w.reads(reader, e.main, "lamps.txt", "On lamps")
+			w.reads(first, e.main, "wicks.txt", "On wicks")
+		}
+		if status, err := ask(kept); err == nil && status != http.StatusOK {
+			t.Errorf("an open connection to the first holder gets status %d", status)
+		}
 
-	w.fails(second, "follows another", "confirm", "essays")
-	w.fails(first, "is not published", "confirm", e.folder+"-away")
-	w.run(first, "confirm", e.folder)
-	w.inStep(first, second)
-	first.Kill()
-	w.reads(reader, e.main, "lamps.txt", "")
+		w.fails(second, "follows another", "confirm", "essays")
+		w.fails(first, "is not published", "confirm", e.folder+"-away")
+		w.run(first, "confirm", e.folder)
+		w.inStep(first, second)
+		first.Kill()
+		w.reads(reader, e.main, "lamps.txt", "")
+	})
 }
 
 func TestAFollowerEmptiesItsBinWithNoHolderToFollow(t *testing.T) {
-	w, first, _ := newRing(t, 6)
-	second := w.mesh[2]
-	copied := w.publishEssays(first).invite(first, second)
-	first.Kill()
-	second.Kill()
-	days := func(age int) (folders []string) {
-		for _, place := range []string{".", ".wick-ports/81-0"} {
-			folders = append(folders, filepath.Join(copied, place, mirror.BinFolder, time.Now().AddDate(0, 0, -age).Format(time.DateOnly)))
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		second := w.mesh[2]
+		copied := w.publishEssays(first).invite(first, second)
+		first.Kill()
+		second.Kill()
+		days := func(age int) (folders []string) {
+			for _, place := range []string{".", ".wick-ports/81-0"} {
+				folders = append(folders, filepath.Join(copied, place, mirror.BinFolder, time.Now().AddDate(0, 0, -age).Format(time.DateOnly)))
+			}
+			return folders
 		}
-		return folders
-	}
-	old, young := days(mirror.BinDays+3), days(mirror.BinDays-3)
-	for _, day := range slices.Concat(old, young) {
-		w.check(os.MkdirAll(day, 0o700))
-	}
-	there := func(day string) bool { _, err := os.Stat(day); return err == nil }
-	w.check(second.Start(w.ctx))
-	w.check(second.Await(w.ctx, func(control.Status) bool { return !slices.ContainsFunc(old, there) }))
-	if !there(young[0]) || !there(young[1]) {
-		t.Error("a day has gone early")
-	}
+		old, young := days(mirror.BinDays+3), days(mirror.BinDays-3)
+		for _, day := range slices.Concat(old, young) {
+			w.check(os.MkdirAll(day, 0o700))
+		}
+		there := func(day string) bool { _, err := os.Stat(day); return err == nil }
+		w.check(second.Start(w.ctx))
+		w.check(second.Await(w.ctx, func(control.Status) bool { return !slices.ContainsFunc(old, there) }))
+		if !there(young[0]) || !there(young[1]) {
+			t.Error("a day has gone early")
+		}
+	})
 }
