@@ -167,31 +167,29 @@ func TestAReturningFollowerCatchesUpBeforeItAnswers(t *testing.T) {
 }
 
 func TestRevokingReachesAHolderFromABackup(t *testing.T) {
-	inVirtualTime(t, func(t testing.TB) {
-		w, first, reader := newRing(t, 6)
-		second := w.mesh[2]
-		e := w.publishEssays(first)
-		w.run(first, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) }))
-		ada, ben := w.run(first, "link", "add", "essays", "ada"), w.run(first, "link", "add", "essays", "ben")
-		w.copyBlocks(first, second)
-		w.keysToPaper(first)
-		w.run(first, "unserve", "essays", "7")
-		w.check(second.AwaitReachable(w.ctx, e.main))
-		first.Kill()
-		open := w.dial(w.forward(reader, ada, "7"))
-		if !w.echoes(open) {
-			t.Fatal("the second holder does not answer")
-		}
-		w.check(first.Start(w.ctx))
-		w.check(first.AwaitReachable(w.ctx, e.main))
-		w.run(first, "link", "remove", "essays", "ada")
-		first.Kill()
-		for w.echoes(open) { // until the news has spread
-			w.check(w.ctx.Err())
-		}
-		w.reads(reader, ben, "lamps.txt", "On lamps")
-		w.opensNothing(reader, ada)
-	})
+	w, first, reader := newRing(t, 6)
+	second := w.mesh[2]
+	e := w.publishEssays(first)
+	w.run(first, "serve", "essays", "7", w.serveTCP(func(conn tcpConn) { _, _ = io.Copy(conn, conn) }))
+	ada, ben := w.run(first, "link", "add", "essays", "ada"), w.run(first, "link", "add", "essays", "ben")
+	w.copyBlocks(first, second)
+	w.keysToPaper(first)
+	w.run(first, "unserve", "essays", "7")
+	w.check(second.AwaitReachable(w.ctx, e.main))
+	first.Kill()
+	open := w.dial(w.forward(reader, ada, "7"))
+	if !w.echoes(open) {
+		t.Fatal("the second holder does not answer")
+	}
+	w.check(first.Start(w.ctx))
+	w.check(first.AwaitReachable(w.ctx, e.main))
+	w.run(first, "link", "remove", "essays", "ada")
+	first.Kill()
+	for w.echoes(open) { // until the news has spread
+		w.check(w.ctx.Err())
+	}
+	w.reads(reader, ben, "lamps.txt", "On lamps")
+	w.opensNothing(reader, ada)
 }
 
 func TestRetiringAHolderKeepsTheOthers(t *testing.T) {
