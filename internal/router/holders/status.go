@@ -173,6 +173,8 @@ func (s *Site) step(ctx context.Context) control.Step {
 	switch {
 	case m == nil && errors.Is(refusal, errUsedUp):
 		return control.TurnedDown
+	case m == nil && s.lacking(s.view()) && slices.ContainsFunc(p.met(), func(other *meeting) bool { return !other.heard().Lacking }):
+		return control.Behind
 	case m == nil && p.hasSearched():
 		return control.Away
 	case m == nil:
