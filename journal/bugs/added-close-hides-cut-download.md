@@ -14,9 +14,9 @@ A download from a Jetty server that died looked complete, if it came by the HTTP
 
 **Tried and failed.** Nothing.
 
-**Elsewhere.** [Some uploads still say close](reader-header-closes-behind-an-upload.md). A site that never frames its answers has this fault over a direct connection too.
+**Elsewhere.** [Some uploads said close for longer](reader-header-closes-behind-an-upload.md). A site that never frames its answers has this fault over a direct connection too.
 
 **Cost.** RFC 9112, 9.6 advises the field for a connection that will not be used again. The site now learns of the end only when it comes.
 So a program that serves one connection at a time, and keeps it open, is held by a reader whose router is lost in mid-request, as it is by SOCKS. An independent test by a model saw other readers wait for 226 s, against 1 s before.
 
-**Test.** `program.TestARequestWithoutABodySaysNothingOfAClose` and `proxy.TestEachRequestGoesToTheHostInItsAddress` fail without the fix. The finder's script passed once with its trigger and once without.
+**Test.** `program.TestOnlyItsClientSaysThatARequestIsTheLast` and `proxy.TestEachRequestGoesToTheHostInItsAddress` fail without the fix. The finder's script passed once with its trigger and once without.

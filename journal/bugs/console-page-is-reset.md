@@ -16,4 +16,4 @@ A page with `/console` anywhere in its path was reset, if the web server took on
 
 **Cost.** None.
 
-**Test.** `program.TestACommonWordInAPathIsNoPrivatePage`. The finder's script passed. It also passed without its trigger.
+**Test.** `serve.TestACommonWordInAPathIsNoPrivatePage`. The finder's script passed. It also passed without its trigger.

@@ -20,4 +20,4 @@ TLS cannot be read, so a web server that speaks it needs `--insist`. A program c
 
 **Cost.** A site that is served by TLS goes dark at the upgrade, until its plain port is published or the member insists. `wick status` and `wick doctor` say why.
 
-**Test.** `program.TestAPrivatePageIsJudgedInHTTP2`, `program.TestFramesAreReadWhereverTheyStart`, `program.TestAWebServerUnderTLSNeedsInsisting` and `program.TestOtherProgramsMaySpeakTLS`. The first and the third fail without the fix.
+**Test.** `program.TestAPrivatePageIsJudgedInHTTP2`, `serve.TestNoPageAnswersARequestThatTheRouterHasNotRead`, `program.TestAWebServerUnderTLSNeedsInsisting` and `program.TestOtherProgramsMaySpeakTLS`. The first and the third fail without the fix.

@@ -1,8 +1,8 @@
 # reader-header-502-on-idle-connection
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-With `--tell-reader header`, a visitor who connects and waits before the first request gets 502 if the program has closed its idle connection meanwhile.
+With `--tell-reader header`, a visitor who connects and waits before the first request got 502 if the program had closed its idle connection meanwhile.
 
 **Found by.** An independent test of the connectors, by a model.
 
@@ -10,6 +10,10 @@ With `--tell-reader header`, a visitor who connects and waits before the first r
 
 **Cause.** The holder connects to the program when the visit begins, and keeps that connection unwatched for the first request.
 
-**Tried and failed.** Nothing was built. One way is left to try: watch that connection, and open another if it has ended.
+**Fix.** When the first request comes, the holder looks whether that connection has ended, and opens another if so. Between later requests the program's close reaches the visitor, [as over a direct connection](../holders-web-side.md).
 
-**Test.** `program.TestALateFirstRequestReachesAProgramThatEndsIdleConnections`, which is expected to fail.
+**Tried and failed.** Nothing.
+
+**Cost.** The look takes a millisecond.
+
+**Test.** `program.TestALateFirstRequestReachesAProgramThatEndsIdleConnections`, which failed before the fix.

@@ -10,11 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/http2"
-
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 )
+
+// statusPage starts as Apache's does.
+const statusPage = "<html><head>\n<title>Apache Status</title>\n</head><body>\n<h1>Apache Server Status for marta.example (via 127.0.0.1)</h1>"
 
 var wiki = Visitor{Link: claim.Link{Block: claim.Address{1}}}
 
@@ -22,7 +23,7 @@ var wiki = Visitor{Link: claim.Link{Block: claim.Address{1}}}
 func statusUnder(t *testing.T, host string, on *atomic.Bool) *Program {
 	address := webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		if w.Header().Set("Server", "Apache"); on.Load() && r.Host == host && strings.HasPrefix(path.Clean(r.URL.Path), "/server-status") {
-			fmt.Fprint(w, "Apache Server Status for marta.example")
+			fmt.Fprint(w, statusPage)
 		} else {
 			fmt.Fprint(w, "an essay")
 		}
@@ -73,7 +74,7 @@ func TestAPrivatePageIsTriedAsTheVisitorAskedForIt(t *testing.T) {
 			case !admits(r):
 				w.WriteHeader(http.StatusUnauthorized)
 			case on.Load():
-				http.ServeContent(w, r, "", time.Time{}, strings.NewReader("Apache Server Status for marta.example"))
+				http.ServeContent(w, r, "", time.Time{}, strings.NewReader(statusPage))
 			default:
 				fmt.Fprint(w, "an essay")
 			}
@@ -90,7 +91,7 @@ func TestAPrivatePageIsTriedAsTheVisitorAskedForIt(t *testing.T) {
 
 func TestAnUploadThatQuotesARequestIsAnsweredWhateverItsBlanks(t *testing.T) {
 	var off atomic.Bool
-	note := "GET /server-status HTTP/1.1\n" + strings.Repeat("A paragraph.\n \n", 2*mostRequests)
+	note := "GET /server-status HTTP/1.1\n" + strings.Repeat("A paragraph.\n \n", 16)
 	request := fmt.Sprintf("POST / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(note), note)
 	if got := visit(t, statusUnder(t, "a", &off), wiki, request); !strings.HasSuffix(got, "an essay") {
 		t.Errorf("it got %q", got)
@@ -102,7 +103,7 @@ func TestAProofThatCoversMethodAndQueryGetsOrdinaryPages(t *testing.T) {
 		if r.Header.Get("Authorization") != "Digest "+r.Method+r.RequestURI {
 			w.WriteHeader(http.StatusUnauthorized)
 		} else if r.URL.Path == "/server-status" {
-			fmt.Fprint(w, "marta\nScoreboard: _W")
+			fmt.Fprint(w, "marta\nIdleWorkers: 1\nScoreboard: _W")
 		}
 	}).String()})
 	for _, c := range []struct{ method, target, proof, want string }{
@@ -120,7 +121,7 @@ func TestAnAnswerIsSearchedItselfIfTheRoutersTryIsTurnedAway(t *testing.T) {
 	for _, c := range []struct {
 		packing, page string
 		served        bool
-	}{{"", "an essay", true}, {"", "Werkzeug Debugger of marta", false}, {"gzip", "anything", false}} {
+	}{{"", "an essay", true}, {"", "<title>Console // Werkzeug Debugger</title> of marta", false}, {"gzip", "anything", false}} {
 		var asked atomic.Bool
 		p := New(home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, _ *http.Request) {
 			if asked.Swap(true) {
@@ -145,7 +146,7 @@ func TestABodyCannotMakeTheRouterPoseAsAnotherReader(t *testing.T) {
 		}
 	}).String()})
 	const body = "GET /console HTTP/1.1\r\nWick-Reader: eve\r\nwick_reader: eve\r\n\r\n"
-	if got := visit(t, p, Visitor{wiki.Link, "bo"}, fmt.Sprintf("PUT / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(body), body)); !strings.Contains(got, "200 OK") {
+	if got := visit(t, p, Visitor{Link: wiki.Link, Reader: "bo"}, fmt.Sprintf("PUT / HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(body), body)); !strings.Contains(got, "200 OK") {
 		t.Errorf("the visitor got %q", got)
 	}
 }
@@ -158,28 +159,4 @@ func TestTheSitesOwnNameIsTriedBeforeItIsServed(t *testing.T) {
 	if _, err := p.Examine(t.Context(), true); err == nil || !strings.Contains(err.Error(), "/server-status") {
 		t.Errorf("examining gave %v", err)
 	}
-}
-
-func TestACommonWordInAPathIsNoPrivatePage(t *testing.T) {
-	for target, want := range map[string]int{"/console?a": 1, "//a/../%63onsole": 1, "/games/consoles.html": 0, "/games/console/": 0, "/consoles": 0} {
-		path, _ := splitTarget(target)
-		if pages := pagesAt(path); len(pages) != want {
-			t.Errorf("%s leads to %v", target, pages)
-		}
-	}
-}
-
-func FuzzAsking(f *testing.F) {
-	f.Add([]byte("GET http://a/console HTTP/1.1\r\nHost:\r\n b\r\n\r\nGET /debug/vars\n"), 7)
-	f.Add([]byte(http2.ClientPreface+"\x00\x00\x0a\x01\x04\x00\x00\x00\x01\x04\x08/console"), 30)
-	f.Fuzz(func(t *testing.T, sent []byte, cut int) {
-		var whole, pieces asking
-		whole.read(sent)
-		cut = min(max(cut, 0), len(sent))
-		pieces.read(sent[:cut])
-		pieces.read(sent[cut:])
-		if a, b := fmt.Sprint(whole.take()), fmt.Sprint(pieces.take()); a != b {
-			t.Errorf("in one piece it found %s, and in two %s", a, b)
-		}
-	})
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"lanternwick.org/wick/internal/access/relay"
@@ -97,18 +97,31 @@ func (p *Program) dialTarget(ctx context.Context) (conn net.Conn, err error) {
 	}
 	dialer.Control, err = keepBuffersSmall, ErrAbsent
 	for _, to := range addresses {
-		from := netip.AddrPortFrom(p.source(to), 0)
-		if dialer.LocalAddr = net.TCPAddrFromAddrPort(from); p.service.UDP {
-			dialer.LocalAddr = net.UDPAddrFromAddrPort(from)
-			if _, listens := listenerAt("udp", to); listens == absent { // dialling would succeed all the same
+		if p.service.UDP {
+			if _, listens := listenerAt("udp", to); listens == absent && !p.Network.Listens("udp", to) { // dialling would succeed all the same
 				continue
 			}
 		}
-		if conn, err = p.Network.Dial(ctx, dialer, p.network(), to.String()); err == nil {
+		if conn, err = p.dialLoopback(ctx, dialer, to); err == nil {
 			break
 		}
 	}
 	return conn, err
+}
+
+// dialLoopback takes a further address only while the usual one has no port left, since programs tie logins and locks to a visitor's.
+func (p *Program) dialLoopback(ctx context.Context, dialer net.Dialer, to netip.AddrPort) (net.Conn, error) {
+	usual := p.source(to)
+	for from := usual; ; from = from.Next() {
+		if dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0)); p.service.UDP {
+			dialer.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
+		}
+		conn, err := p.Network.Dial(ctx, dialer, p.network(), to.String())
+		noPort := errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL)
+		if !noPort || usual != stranger || p.service.From.IsValid() || !strangers.Contains(from.Next()) {
+			return conn, err
+		}
+	}
 }
 
 // lookUpPorts are those of programs that, as installed, ask the machine's resolver for each visitor's name and
@@ -127,7 +140,7 @@ func (p *Program) source(to netip.AddrPort) netip.Addr {
 	case !to.Addr().Is4(), p.onPort(lookUpPorts), !anyLoopback():
 		return netip.Addr{}
 	}
-	return strangerAddress()
+	return stranger
 }
 
 // onPort reports whether the service's port in the mesh, or its target's, is one of these.
@@ -138,14 +151,15 @@ func (p *Program) onPort(ports []uint16) bool {
 
 // anyLoopback reports whether the system lets us send from all of 127/8.
 var anyLoopback = sync.OnceValue(func() bool {
-	probe, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(strangerAddress(), 0)))
+	probe, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(stranger, 0)))
 	return err == nil && probe.Close() == nil
 })
 
-// strangerAddress is random, so that a busy service does not run out of ports.
-func strangerAddress() netip.Addr {
-	return netip.AddrFrom4([4]byte{127, 77, byte(rand.N(256)), byte(1 + rand.N(254))})
-}
+// stranger is the same for all services and routers, so it outlasts a restart or a change of holder, and tells nothing of either.
+var (
+	stranger  = netip.MustParseAddr("127.77.0.1")
+	strangers = netip.PrefixFrom(stranger, 24)
+)
 
 // CheckNotRouters fails if a service leads to the router's own proxy, forwards or metrics, by which visitors would
 // read the mesh as its member, or learn who its friends are.

@@ -2,7 +2,10 @@ package program
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"lanternwick.org/wick/internal/harness/isolate"
@@ -30,6 +33,23 @@ func TestAPortOfTheRoutersIsKnownAtEveryAddressThatLeadsThere(t *testing.T) {
 			if errors.Is(err, ErrRoutersOwn) != reached {
 				t.Errorf("%s, with the %s at %s: %v", service.Target, what, listening, err)
 			}
+		}
+	}
+}
+
+func TestVisitorsKeepOneAddressUntilItsPortsRunOut(t *testing.T) {
+	if !isolate.Test(t) {
+		return
+	}
+	const ports = 4
+	p := New(home.Service{Port: 80, Target: listen(t, "tcp", "127.0.0.1:0").Addr().String()})
+	check(t, os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", fmt.Appendf(nil, "20000 %d", 20000+ports-1), 0))
+	for i := range 3 * ports {
+		conn, err := p.Connect(t.Context(), Visitor{})
+		check(t, err)
+		defer conn.Close()
+		if want := fmt.Sprintf("127.77.0.%d:", 1+i/ports); !strings.HasPrefix(conn.LocalAddr().String(), want) {
+			t.Errorf("visitor %d comes from %s", i, conn.LocalAddr())
 		}
 	}
 }

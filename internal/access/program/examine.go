@@ -22,7 +22,7 @@ var (
 	mailTLSPorts = []uint16{465}
 )
 
-// Errors from Examine, beside PrivatePageError.
+// Errors from Examine, beside serve.PrivatePageError.
 var (
 	ErrTwoPrograms = errors.New("two programs have that port, one on 127.0.0.1 and one on [::1]: name the address of the one to publish")
 	ErrMachinesSSH = errors.New("that ssh server also answers outside the mesh, so its host key would lead visitors to this machine's address")
@@ -58,7 +58,7 @@ func (p *Program) Examine(ctx context.Context, web bool) (f Findings, err error)
 	switch err = p.checkTLS(ctx); {
 	case p.service.UDP || p.service.Insist || err != nil:
 	case web || p.onPort(webPorts) || p.onPort(tlsPorts):
-		err = p.exposed(ctx)
+		err = p.site.Exposed(ctx)
 	default:
 		err = p.checkGreeting(ctx)
 	}

@@ -13,24 +13,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/network"
+	"lanternwick.org/wick/internal/web/serve"
 )
 
 // ErrAbsent says that nothing listens at a program's address.
 var ErrAbsent = errors.New("nothing listens there")
 
-// A Program is the target of one service. It remembers what it has seen of the program's private pages.
+// A Program is the target of one service.
 type Program struct {
 	Network network.Network // where the program listens
+	Stalls  *Stalls         // shared by a router's programs; may be nil
 	service home.Service
+	site    serve.Site
 
-	mu         sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
-	triedAt    time.Time
-	exposure   *PrivatePageError
-	bare, link string // see hosts
-
+	mu                     sync.Mutex // held while a verdict is reached, so that visitors wait for it
 	tlsVerdict, keyVerdict verdict
 
 	greetedInSSH, greetedAsMail atomic.Bool
@@ -44,7 +44,7 @@ type verdict struct {
 
 // refuses tries again if that is due. A try that fails changes nothing, and until one has succeeded visitors are refused.
 func (v *verdict) refuses(try func() (refused bool, _ error)) bool {
-	if age := time.Since(v.at); age > openFor || v.refused && age > closedFor {
+	if age := time.Since(v.at); age > serve.OpenFor || v.refused && age > serve.ClosedFor {
 		refused, err := try()
 		if err != nil {
 			refused = v.refused || v.at.IsZero()
@@ -55,13 +55,21 @@ func (v *verdict) refuses(try func() (refused bool, _ error)) bool {
 }
 
 // New returns the program of a service that has a target.
-func New(service home.Service) *Program { return &Program{Network: network.Machine, service: service} }
+func New(service home.Service) *Program {
+	p := &Program{Network: network.Machine, service: service}
+	port := "80" // as a server on a Unix socket names none
+	if _, socket := service.Socket(); !socket {
+		_, port, _ = net.SplitHostPort(service.Target)
+	}
+	p.site = serve.Site{Dial: p.dial, Port: port, ShowLink: service.ShowLink, TellReader: service.TellReader == home.ByHeader, Insist: service.Insist}
+	return p
+}
 
 // A Visitor is all that the router knows of one.
-type Visitor struct {
-	Link   claim.Link
-	Reader string // the member's name for that link; empty for the site's own
-}
+type Visitor = serve.Visitor
+
+// ServesAt says which link leads to the program.
+func (p *Program) ServesAt(link claim.Link) { p.site.ServesAt(link) }
 
 // Connect opens a visitor's connection to the program. If it fails, the program has seen nothing of the visit.
 func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
@@ -70,7 +78,7 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 	} else {
 		p.ServesAt(claim.Link{Block: v.Link.Block})
 	}
-	if err := p.stillExposed(ctx); err != nil {
+	if err := p.site.StillExposed(ctx); err != nil {
 		return nil, err
 	}
 	_ = p.stillUnderTLS(ctx) // the verdict is for visits in TLS alone
@@ -78,26 +86,27 @@ func (p *Program) Connect(ctx context.Context, v Visitor) (net.Conn, error) {
 	if err != nil || p.service.UDP || p.service.Insist {
 		return conn, err
 	}
-	return &watched{Conn: conn, program: p, reader: v.Reader}, nil
+	return &greeted{Wrapper: relay.Wrapper{Conn: conn}, program: p}, nil
 }
 
 // Serve passes a visit on over the connection from Connect, and closes both. Any further connections to the program are reset when ctx ends.
 func (p *Program) Serve(ctx context.Context, v Visitor, visit, conn net.Conn) {
+	if !p.service.UDP && loopbacks(p.service.Target) != nil {
+		visit = p.Stalls.watch(visit, conn)
+	}
 	switch {
 	case p.service.UDP:
 		joinDatagrams(visit, conn)
-	case p.service.TellReader == home.ByHeader:
-		p.serveRequests(ctx, v, visit, conn)
 	case NeedsMarkedEnds(p.service):
-		p.maskFor(v).join(withMarkedEnds(visit), conn)
+		p.site.Join(ctx, v, withMarkedEnds(visit), conn)
 	default:
-		p.maskFor(v).join(visit, conn)
+		p.site.Join(ctx, v, visit, conn)
 	}
 }
 
 // Check returns the reason why a visitor would be turned away now, if there is one.
 func (p *Program) Check(ctx context.Context) error {
-	if err := p.stillExposed(ctx); err != nil {
+	if err := p.site.StillExposed(ctx); err != nil {
 		return err
 	}
 	if err := p.checkThere(ctx); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/web/serve"
 )
 
 func check(t *testing.T, err error) {
@@ -96,7 +97,7 @@ func TestAStatusPageKeepsVisitorsOutUntilItIsClosed(t *testing.T) {
 	service := home.Service{Port: 80, Target: webServer(t, "tcp", "127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Server", "Apache")
 		if r.URL.Path == "/server-status" && !closed.Load() {
-			fmt.Fprint(w, "Apache Server Status for ada's laptop")
+			fmt.Fprint(w, statusPage)
 		}
 	}).String()}
 	const request = "GET /server-status HTTP/1.0\r\n\r\n"
@@ -107,15 +108,15 @@ func TestAStatusPageKeepsVisitorsOutUntilItIsClosed(t *testing.T) {
 	if got := visit(t, unexamined, Visitor{}, request); got != "" {
 		t.Errorf("the first visitor got %q", got)
 	}
-	if _, ok := errors.AsType[*PrivatePageError](unexamined.Check(t.Context())); !ok {
+	if _, ok := errors.AsType[*serve.PrivatePageError](unexamined.Check(t.Context())); !ok {
 		t.Error("the check does not tell")
 	}
 	service.Insist = true
-	if got := visit(t, New(service), Visitor{}, request); !strings.Contains(got, "laptop") {
+	if got := visit(t, New(service), Visitor{}, request); !strings.Contains(got, "marta") {
 		t.Errorf("the member insisted, and a visitor got %q", got)
 	}
 	closed.Store(true)
-	time.Sleep(closedFor)
+	time.Sleep(serve.ClosedFor)
 	if got := visit(t, unexamined, Visitor{}, request); !strings.Contains(got, "200 OK") {
 		t.Errorf("with the page closed, a visitor got %q", got)
 	}
@@ -147,7 +148,7 @@ func TestTheReaderHeaderIsOursAndHoldsNoSecret(t *testing.T) {
 		http.Redirect(w, r, "http://"+r.Host+"/next", http.StatusFound)
 	}).String()})
 	head := " HTTP/1.1\r\nHost: www." + link.Host() + "\r\nReferer: http://" + link.Host() + "/\r\nWick-Reader: eve\r\nwick_reader: eve\r\n"
-	got := visit(t, p, Visitor{link, "zoë"},
+	got := visit(t, p, Visitor{Link: link, Reader: "zoë"},
 		"POST /"+head+"Connection: Wick-Reader\r\nTransfer-Encoding: chunked\r\nTrailer: Wick-Reader\r\n\r\n0\r\nWick-Reader: eve\r\n\r\n"+
 			"GET /"+head+"Connection: close\r\n\r\n")
 	if strings.Count(got, "Location: http://www."+link.Host()+"/next") != 2 || strings.Contains(got, "Date:") {
@@ -217,4 +218,13 @@ func TestProxyProtocolNamesTheReader(t *testing.T) {
 	if got, _ := io.ReadAll(accepted); string(got) != want {
 		t.Errorf("got %q", got)
 	}
+}
+
+func get(web http.RoundTripper, address string) ([]byte, error) {
+	answer, err := (&http.Client{Transport: web}).Get(address) //nolint:noctx // a visit has a deadline
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	return io.ReadAll(answer.Body)
 }

@@ -44,17 +44,10 @@ func TestAPostReachesTheProgramAtMostOnce(t *testing.T) {
 		}
 	}).String()}), Visitor{})
 	check(t, err)
-	in := bufio.NewReader(conn)
-	for _, c := range []struct {
-		method string
-		status int
-	}{{http.MethodGet, http.StatusOK}, {http.MethodPost, http.StatusBadGateway}} {
-		_, _ = io.WriteString(conn, c.method+" / HTTP/1.1\r\nHost: a\r\nIdempotency-Key: 1\r\n\r\n")
-		answer, err := http.ReadResponse(in, nil)
-		check(t, err)
-		if answer.Body.Close(); answer.StatusCode != c.status {
-			t.Errorf("%s: %s", c.method, answer.Status)
-		}
+	const fields = " / HTTP/1.1\r\nHost: a\r\nIdempotency-Key: 1\r\n\r\n"
+	go func() { _, _ = io.WriteString(conn, "GET"+fields+"POST"+fields) }()
+	if got, _ := io.ReadAll(conn); strings.Count(string(got), "HTTP/1.1 ") != 1 {
+		t.Errorf("the visitor got %q", got)
 	}
 	if posts.Load() != 1 {
 		t.Errorf("the POST arrived %d times", posts.Load())

@@ -3,6 +3,8 @@ package program
 import (
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Linux sizes a socket's buffers by its segments, which on loopback are 64 KiB.
@@ -19,6 +21,8 @@ func keepBuffersSmall(network, _ string, raw syscall.RawConn) error {
 		if strings.HasPrefix(network, "tcp") { // it works without these too
 			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, programSegment)
 			_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, programBuffer)
+			// Connecting then chooses the port, and can take one whose last connection is still remembered.
+			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 		}
 	})
 }

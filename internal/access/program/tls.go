@@ -27,7 +27,7 @@ func (p *Program) judgeTLS(ctx context.Context) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.onPort(tlsPorts) || p.tlsVerdict.refuses(func() (bool, error) { return p.takesHTTPInTLS(ctx, p.bare) }) {
+	if p.onPort(tlsPorts) || p.tlsVerdict.refuses(func() (bool, error) { return p.takesHTTPInTLS(ctx, p.site.Name()) }) {
 		return ErrWebUnderTLS
 	}
 	return nil

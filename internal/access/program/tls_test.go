@@ -14,12 +14,13 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/web/serve"
 )
 
 func TestAWebServerUnderTLSNeedsInsisting(t *testing.T) {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Host == "intranet.example" {
-			fmt.Fprint(w, "Apache Server Status for marta.example")
+			fmt.Fprint(w, statusPage)
 		}
 	}))
 	defer server.Close()
@@ -33,7 +34,7 @@ func TestAWebServerUnderTLSNeedsInsisting(t *testing.T) {
 			DialContext:     func(context.Context, string, string) (net.Conn, error) { return begin(t, p, wiki) },
 			TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true,
 		}
-		if text, _, err := ask(t.Context(), browser, http.MethodGet, "https://intranet.example/server-status"); strings.Contains(string(text), "marta") != service.Insist {
+		if text, err := get(browser, "https://intranet.example/server-status"); strings.Contains(string(text), "marta") != service.Insist {
 			t.Errorf("at %+v a visitor got %q, %v", service, text, err)
 		}
 		if err := p.Check(t.Context()); errors.Is(err, ErrWebUnderTLS) == service.Insist {
@@ -62,7 +63,7 @@ func TestAProgramUnderTLSThatTakesOneVisitAtATimeIsTriedBetweenThem(t *testing.T
 			if (string(got) == "welcome") != admitted {
 				t.Errorf("of a server of %s, a visitor got %q", protocol, got)
 			}
-			time.Sleep(closedFor)
+			time.Sleep(serve.ClosedFor)
 		}
 		if err := p.Check(t.Context()); !errors.Is(err, want) {
 			t.Errorf("for %s the check gives %v", protocol, err)

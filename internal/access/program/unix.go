@@ -6,32 +6,28 @@ import (
 	"context"
 	"errors"
 	"net"
-	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/member/home"
+	"lanternwick.org/wick/internal/web/message"
 )
 
 // A Unix socket has no reset: however the router closes one, its program reads an orderly end. So unless the member insists,
 // it gets only protocols that mark their own ends, in which the program can tell a cut upload from a whole one.
 
-const (
-	// longestOpening bounds a request's first line. Web servers allow about half of it.
-	longestOpening = 16 << 10
-	// maxEmptyLines may come before that line.
-	maxEmptyLines = 4
-)
+// longestOpening bounds a request's first line. Web servers allow about half of it.
+const longestOpening = 16 << 10
 
-var (
-	// endsMarked matches the first bytes of HTTP, TLS and ssh.
-	endsMarked = regexp.MustCompile(`^(\s*[A-Z-]+ \S+ HTTP/\d\.\d\r?\n|\x16\x03|SSH-2\.0-)`)
-	// undecided matches what may yet become one of those.
-	undecided = regexp.MustCompile(`^(\s*([A-Z-][^\n]*)?|\x16)$`)
+// otherOpenings are the first bytes of HTTP/2, TLS and ssh.
+var otherOpenings = []string{http2.ClientPreface, "\x16\x03", "SSH-2.0-"}
 
-	errEndsUnmarked = errors.New("the visitor's protocol is not known to mark its own ends")
-)
+var errEndsUnmarked = errors.New("the visitor's protocol is not known to mark its own ends")
 
 // NeedsMarkedEnds reports whether a service resets the visitors who speak none of HTTP, TLS and ssh.
 func NeedsMarkedEnds(s home.Service) bool {
@@ -63,11 +59,10 @@ func (o *opening) Read(p []byte) (int, error) {
 			return 0, errEndsUnmarked
 		}
 		first, _ := o.in.Peek(o.in.Buffered())
-		// The patterns cost a pass over all of it, so a line that trickles in waits for its end.
-		if seen < len("SSH-2.0-") || bytes.IndexByte(first[seen:], '\n') >= 0 {
-			if o.passed = endsMarked.Match(first); !o.passed && (!undecided.Match(first) || bytes.Count(first, []byte("\n")) > maxEmptyLines) {
-				return 0, errEndsUnmarked
-			}
+		isRequest, decided := message.Sniff(first)
+		o.passed = isRequest || slices.ContainsFunc(otherOpenings, func(start string) bool { return bytes.HasPrefix(first, []byte(start)) })
+		if !o.passed && decided && !slices.ContainsFunc(otherOpenings, func(start string) bool { return strings.HasPrefix(start, string(first)) }) {
+			return 0, errEndsUnmarked
 		}
 		seen = len(first)
 	}

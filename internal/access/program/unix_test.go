@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -58,6 +59,7 @@ func TestOnlyAnUnknownPortOnAUnixSocketIsSuspect(t *testing.T) {
 }
 
 func FuzzOpening(f *testing.F) {
+	endsMarked := regexp.MustCompile(`^(\s*\S+ .+ HTTP/\d\.\d\r?\n|\x16\x03|SSH-2\.0-)`)
 	for _, seed := range []string{"GET / HTTP/1.0\n\n", "\r\nPRI * HTTP/2.0\r\n", "\x16\x03", "SSH-2.0-a\n", "file"} {
 		f.Add(seed)
 	}

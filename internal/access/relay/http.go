@@ -26,7 +26,7 @@ const (
 // that gives up midway resets the connection: a response without a length
 // would otherwise look complete.
 func ServeHTTP(ctx context.Context, conn net.Conn, handler http.Handler) {
-	one := &oneConn{wrapper: wrapper{conn}, closed: make(chan struct{}), free: make(chan struct{}, 1)}
+	one := &oneConn{Wrapper: Wrapper{conn}, closed: make(chan struct{}), free: make(chan struct{}, 1)}
 	one.unbroken, one.noteBreak = context.WithCancel(ctx)
 	defer one.noteBreak()
 	server := http.Server{
@@ -73,7 +73,7 @@ func UntilBreak(r *http.Request) context.Context {
 
 // oneConn is the connection that ServeHTTP serves. It tells when it has been closed.
 type oneConn struct {
-	wrapper
+	Wrapper
 	closing atomic.Bool
 	closed  chan struct{}
 
@@ -118,7 +118,7 @@ func (c *oneConn) readPatiently(p []byte) (int, error) {
 		if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !c.inHeader.Load() || c.prolonged.Load() >= int64(outageWait) {
 			return n, err
 		}
-		if visitor, ok := within[interface{ OutOfTouch() bool }](c.Conn); !ok || !visitor.OutOfTouch() {
+		if !OutOfTouch(c.Conn) {
 			return n, err
 		}
 		c.prolonged.Add(int64(headerWait))

@@ -6,24 +6,35 @@ import (
 )
 
 // Through returns a connection that reads from a filter of conn's bytes. To Join, it is otherwise conn.
-func Through(conn net.Conn, filter io.Reader) net.Conn { return through{wrapper{conn}, filter} }
+func Through(conn net.Conn, filter io.Reader) net.Conn { return through{Wrapper{conn}, filter} }
 
 type through struct {
-	wrapper
+	Wrapper
 	filter io.Reader
 }
 
 func (c through) Read(p []byte) (int, error) { return c.filter.Read(p) }
 
-// wrapper passes on the methods that embedding a net.Conn would hide.
-type wrapper struct{ net.Conn }
+// Wrapper passes on the methods that embedding a net.Conn would hide.
+type Wrapper struct{ net.Conn }
 
-func (c wrapper) NetConn() net.Conn     { return c.Conn }
-func (c wrapper) CloseWrite() error     { return CloseWrite(c.Conn) }
-func (c wrapper) Abort()                { Abort(c.Conn) }
-func (c wrapper) Break()                { Break(c.Conn) }
-func (c wrapper) WhenEvicted(do func()) { whenEvicted(c.Conn, do) }
-func (c wrapper) WhenOver(do func())    { whenOver(c.Conn, do) }
+// NetConn returns what is wrapped.
+func (c Wrapper) NetConn() net.Conn { return c.Conn }
+
+// CloseWrite half-closes it.
+func (c Wrapper) CloseWrite() error { return CloseWrite(c.Conn) }
+
+// Abort resets it.
+func (c Wrapper) Abort() { Abort(c.Conn) }
+
+// Break resets it behind what has been written.
+func (c Wrapper) Break() { Break(c.Conn) }
+
+// WhenEvicted calls do if the router evicts its visitor.
+func (c Wrapper) WhenEvicted(do func()) { whenEvicted(c.Conn, do) }
+
+// WhenOver calls do once nothing more can be written to it.
+func (c Wrapper) WhenOver(do func()) { whenOver(c.Conn, do) }
 
 func whenEvicted(conn net.Conn, do func()) {
 	if watched, ok := conn.(interface{ WhenEvicted(func()) }); ok {
@@ -35,4 +46,10 @@ func whenOver(conn net.Conn, do func()) {
 	if watched, ok := conn.(interface{ WhenOver(func()) }); ok {
 		watched.WhenOver(do)
 	}
+}
+
+// OutOfTouch reports whether conn is a visit from the mesh that an outage holds up.
+func OutOfTouch(conn net.Conn) bool {
+	visitor, ok := within[interface{ OutOfTouch() bool }](conn)
+	return ok && visitor.OutOfTouch()
 }

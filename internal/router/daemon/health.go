@@ -15,6 +15,7 @@ import (
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/member/home"
 	"lanternwick.org/wick/internal/router/holders"
+	"lanternwick.org/wick/internal/web/serve"
 )
 
 // checkWait is how long a status waits for a disk or a program that does not answer.
@@ -40,7 +41,7 @@ func (d *Daemon) checkServices(ctx context.Context) health {
 	for p, s := range services {
 		err := cmp.Or(program.CheckNotRouters(s.Service, config, forwards...), outcome(ctx, checks[p]))
 		state := control.Service{Port: s.Port, UDP: s.UDP, Address: claim.HostNumber(s.Host), Source: s.Target + s.Folder, Trouble: s.troubleOf(err)}
-		if page, ok := errors.AsType[*program.PrivatePageError](err); ok {
+		if page, ok := errors.AsType[*serve.PrivatePageError](err); ok {
 			state.Detail = page.Path
 		} else if state.Trouble == control.GivesAway {
 			state.Detail = err.Error()
@@ -97,7 +98,7 @@ func (s *service) awaitsLaterFiles() bool {
 }
 
 func (s *service) troubleOf(err error) control.Trouble {
-	switch _, private := errors.AsType[*program.PrivatePageError](err); {
+	switch _, private := errors.AsType[*serve.PrivatePageError](err); {
 	case err == nil:
 		return ""
 	case errors.Is(err, errOutOfDate):

@@ -96,8 +96,8 @@ var statusLine = regexp.MustCompile(`^HTTP/1\.(\d) +([1-9]\d\d)(?: |\r?\n)`)
 func parseStart(line string, ofAnswer bool) (Start, error) {
 	if !ofAnswer {
 		method, rest, _ := strings.Cut(line, " ")
-		target, version, _ := strings.Cut(rest, " ")
-		return Start{Method: method, Target: target, Minor: int(version[len("HTTP/1.")] - '0')}, nil
+		end := strings.LastIndexByte(rest, ' ')
+		return Start{Method: method, Target: rest[:end], Minor: int(rest[end+len(" HTTP/1.")] - '0')}, nil
 	}
 	match := statusLine.FindStringSubmatch(line)
 	if match == nil {

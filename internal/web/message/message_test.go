@@ -44,6 +44,7 @@ var examples = []struct {
 	err                error
 }{
 	{text: "GET /100%%20 HTTP/1.1\r\nhOst:a \r\n\r\n"},
+	{text: "GET /a b HTTP/1.1\r\n\r\n"},
 	{text: "\r\nget / HTTP/1.0\n\n"},
 	{text: "PUT / HTTP/1.1\r\nContent-Length: 02\r\n\r\nab", body: "ab"},
 	{text: "PUT / HTTP/1.1\r\nTransfer-Encoding: gzip, Chunked\r\n\r\n01 ;x=y\r\na\r\nA\r\n0123456789\r\n0\r\nSum: 1\r\n\r\n", body: "a0123456789"},
@@ -51,7 +52,7 @@ var examples = []struct {
 	{text: "PUT / HTTP/1.1\r\nContent-Length: 1, 1\r\nContent-Length: 1\r\n\r\na", edited: "PUT / HTTP/1.1\r\nContent-Length: 1\r\n\r\na", body: "a"},
 	{text: "PUT / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", edited: "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"},
 	{text: "GET /\r\n", err: ErrNotHTTP},
-	{text: "PRI * HTTP/2", err: ErrNotHTTP},
+	{text: "PRI * HTTP/2.0\r", err: ErrNotHTTP},
 	{text: "\x16\x03", err: ErrNotHTTP},
 	{text: "GET / HTTP/1.1\r\nA : b\r\n\r\n", err: ErrMalformed},
 	{text: "GET / HTTP/1.1\r\n A: b\r\n\r\n", err: ErrMalformed},

@@ -89,6 +89,9 @@ type Parser struct {
 // Held returns the bytes that have been taken, and are in no part yet. After an error, they and the bytes that were not taken are the rest of the stream.
 func (p *Parser) Held() []byte { return p.held }
 
+// InHead reports whether a message has a whole first line, and no whole head.
+func (p *Parser) InHead() bool { return p.state == inFields }
+
 // Idle reports whether no message is under way.
 func (p *Parser) Idle() bool { return p.state == inFirstLine && len(bytes.Trim(p.held, "\r\n")) == 0 }
 

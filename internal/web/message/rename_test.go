@@ -39,3 +39,19 @@ func FuzzARenamedRedirectLeadsToTheSite(f *testing.F) {
 		}
 	})
 }
+
+func TestAServersOwnPortBecomesTheOneThatItWasAskedFor(t *testing.T) {
+	for _, c := range []struct{ asked, inner, field, want string }{
+		{"a.wick", "8080", "Location: http://A.wick:8080/b/?c=http://a.wick:8080", "http://A.wick/b/?c=http://a.wick:8080"},
+		{"a.wick:81", "8080", "Refresh: 0; url=//a.wick:8080", "0; url=//a.wick:81"},
+		{"[fd00::1]", "8080", "Link: <http://[fd00::1]:8080/b>; rel=next", "<http://[fd00::1]/b>; rel=next"},
+		{"a.wick:81", "80", "Content-Security-Policy: img-src http://a.wick https://a.wick a.wick:80", "img-src http://a.wick:81 https://a.wick a.wick:81"},
+		{"a.wick:81", "80", "Set-Cookie: a=b; Domain=a.wick", "a=b; Domain=a.wick"},
+		{"a.wick", "8080", "Link: <//a.wick:80801>, <//7.a.wick:8080>, <//b.wick:8080>, <//a.wick:8080@b.wick>", "<//a.wick:80801>, <//7.a.wick:8080>, <//b.wick:8080>, <//a.wick:8080@b.wick>"},
+	} {
+		name, value, _ := strings.Cut(c.field, ": ")
+		if got, _ := MovePort(c.asked, c.inner)(name, value); got != c.want {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}

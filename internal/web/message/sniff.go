@@ -12,7 +12,7 @@ func Sniff(first []byte) (isRequest, decided bool) {
 		if !line.takes(c) {
 			return false, true
 		}
-		if c == '\n' && line.words > 0 {
+		if c == '\n' && line.inTarget {
 			return true, true
 		}
 	}
@@ -20,27 +20,29 @@ func Sniff(first []byte) (isRequest, decided bool) {
 }
 
 // requestLine checks METHOD TARGET HTTP/1.x byte by byte, since a client of another protocol may wait before it ends a line.
-type requestLine struct{ blanks, words, letters int }
+// Careless clients put spaces into the target, and some servers take them.
+type requestLine struct {
+	blanks, letters int
+	inTarget, ended bool // the second after a carriage return
+	last            [len("/ HTTP/1.1")]byte
+}
 
 func (l *requestLine) takes(c byte) bool {
-	const version = "HTTP/1."
-	at := l.letters
-	l.letters++
-	switch {
-	case l.words == 0 && at == 0 && (c == '\r' || c == '\n'):
-		l.blanks, l.letters = l.blanks+1, 0
+	switch endsLine := c == '\r' || c == '\n'; {
+	case l.letters == 0 && endsLine:
+		l.blanks++
 		return l.blanks <= maxEmptyLines*len("\r\n")
-	case l.words < 2 && c == ' ':
-		l.words, l.letters = l.words+1, 0
-		return at > 0
-	case l.words == 0:
-		return httpguts.IsTokenRune(rune(c))
-	case l.words == 1:
-		return c > ' ' && c != 0x7f
-	case at < len(version):
-		return c == version[at]
-	case at == len(version):
-		return '0' <= c && c <= '9'
+	case !l.inTarget:
+		l.letters, l.inTarget = l.letters+1, c == ' '
+		return httpguts.IsTokenRune(rune(c)) || l.inTarget && l.letters > 1
+	case l.ended:
+		return c == '\n'
+	case endsLine:
+		l.ended = true
+		minor := l.last[len(l.last)-1]
+		return l.last[0] != 0 && string(l.last[1:len(l.last)-1]) == " HTTP/1." && '0' <= minor && minor <= '9'
 	}
-	return c == '\n' || c == '\r' && at == len(version)+1
+	copy(l.last[:], l.last[1:])
+	l.last[len(l.last)-1] = c
+	return c >= ' ' && c != 0x7f
 }

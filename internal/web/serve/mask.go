@@ -1,17 +1,11 @@
-package program
+package serve
 
 import (
-	"bufio"
-	"net"
 	"regexp"
 
-	"lanternwick.org/wick/internal/access/headers"
-	"lanternwick.org/wick/internal/access/relay"
 	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/message"
 )
-
-// headerBuffer holds most headers. Bodies go past it, and every waiting visitor costs two.
-const headerBuffer = 1 << 10
 
 var secretLink = regexp.MustCompile(`(?i)[a-z2-7]{63}\.wick`)
 
@@ -22,8 +16,8 @@ var secretLink = regexp.MustCompile(`(?i)[a-z2-7]{63}\.wick`)
 // an address of their choice. See journal/visitors-address.md.
 type mask struct{ bare, link string }
 
-func (p *Program) maskFor(v Visitor) mask {
-	if p.service.ShowLink || v.Link.Secret == (claim.Secret{}) {
+func (s *Site) maskFor(v Visitor) mask {
+	if s.ShowLink || v.Link.Secret == (claim.Secret{}) {
 		return mask{}
 	}
 	return mask{v.Link.Block.Host(), v.Link.Host()}
@@ -47,15 +41,5 @@ func (m mask) restore(name, value string) (string, bool) {
 	if m == (mask{}) {
 		return value, true
 	}
-	return headers.Rename(m.bare, m.link)(name, value)
-}
-
-// join is relay.Join with the mask on any HTTP/1 that passes.
-func (m mask) join(visit, conn net.Conn) {
-	if m != (mask{}) {
-		requests := headers.Requests(bufio.NewReaderSize(visit, headerBuffer), m.hide)
-		replies := requests.Replies(bufio.NewReaderSize(conn, headerBuffer), m.restore)
-		visit, conn = relay.Through(visit, requests), relay.Through(conn, replies)
-	}
-	relay.Join(visit, conn)
+	return message.Rename(m.bare, m.link)(name, value)
 }

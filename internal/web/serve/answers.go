@@ -1,0 +1,208 @@
+package serve
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternwick.org/wick/internal/web/message"
+)
+
+// How long an upload may pause before it gets an answer that has been held for it. One that has not begun may be waiting for that answer.
+const pauseBeforeBody, pauseInBody = time.Second, 10 * time.Second
+
+var errUnasked = errors.New("the program has answered something other than the requests that the router has read")
+
+// answerState is what is known of the answer under way.
+type answerState struct {
+	to      *exchange // nil between final answers
+	success bool
+	search  *search   // for the pages that the router was not let see
+	fresh   *exchange // whose final answer the present Read has some of
+	held    bool      // that is the end of a success, and the upload can still be refused
+}
+
+// readAnswers confirms no upload that the router may yet refuse: the sender would take that for the program's word.
+func (v *visit) readAnswers(p []byte) (int, error) {
+	v.change(func() { v.ending = v.ending && !v.answers.Drained() })
+	n, err := v.answers.Read(p)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	defer v.changed.Broadcast()
+	if x := v.answer.fresh; x != nil {
+		if v.answer.held {
+			v.awaitUpload(x)
+		}
+		if v.refused {
+			n, err = 0, errUnasked
+		}
+		x.answered = n > 0 || x.answered
+	}
+	v.answer.fresh, v.answer.held = nil, false
+	if err != nil {
+		v.over, v.waiting, v.ending = true, nil, false
+	}
+	// The visitor must get the router's own answer before the reset.
+	for err != nil && v.explaining {
+		v.changed.Wait()
+	}
+	return n, err
+}
+
+// awaitUpload needs the lock.
+func (v *visit) awaitUpload(x *exchange) {
+	for parts := -1; parts != x.parts && !x.whole && !v.broken; {
+		pause, passed := pauseBeforeBody, false
+		if parts = x.parts; parts > 0 || x.continued {
+			pause = pauseInBody
+		}
+		timer := time.AfterFunc(pause, func() { v.change(func() { passed = true }) })
+		for !passed && parts == x.parts && !v.broken {
+			v.changed.Wait()
+		}
+		timer.Stop()
+	}
+}
+
+func (v *visit) oldest() *exchange {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.waiting) == 0 {
+		return nil
+	}
+	return v.waiting[0]
+}
+
+func (v *visit) method() string {
+	if x := v.oldest(); x != nil {
+		return x.method
+	}
+	return ""
+}
+
+func (v *visit) answerArrived() error {
+	v.answers.Eager = !v.web && v.oldest() == nil
+	return nil
+}
+
+func (v *visit) editAnswer(part *message.Part) (err error) {
+	a := &v.answer
+	if part.Head != nil {
+		x := v.oldest()
+		if x == nil {
+			return v.unaskedAnswer(part.Head)
+		}
+		if err = v.beginAnswer(x, part); err != nil && !errors.Is(err, message.ErrPassRest) {
+			return err
+		}
+	} else if part.Trailer != nil && a.to != nil {
+		v.restore(&part.Trailer.Fields, a.to)
+	}
+	if a.search != nil && a.search.finds(part.Content) {
+		v.change(func() { v.refused = true })
+		return errNotAdmitted
+	}
+	if a.fresh = a.to; part.Last && a.to != nil {
+		v.change(func() {
+			a.held = a.success && v.site.TellReader && !a.to.closes
+			v.waiting, v.ending, a.to, a.search = v.waiting[1:], true, nil, nil
+		})
+	}
+	return err
+}
+
+func (v *visit) restore(fields *message.Fields, x *exchange) {
+	if x.host != "" {
+		fields.Edit(message.MovePort(x.host, v.site.Port))
+	}
+	fields.Edit(v.mask.restore)
+}
+
+func (v *visit) beginAnswer(x *exchange, part *message.Part) error {
+	head := part.Head
+	if err := v.judgeAnswer(x, head); err != nil {
+		return err
+	}
+	v.restore(&head.Fields, x)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.web = true; head.Interim() {
+		x.continued = x.continued || head.Status == http.StatusContinue
+		return nil
+	}
+	if head.Switches(x.method) {
+		chosen := head.Get("Upgrade")
+		if v.site.TellReader && !slices.ContainsFunc(x.offers, func(offer string) bool { return strings.EqualFold(offer, chosen) }) {
+			return errUnasked
+		}
+		v.switched, v.answer.to = true, x
+		return message.ErrPassRest
+	}
+	success, closes := head.Status < http.StatusMultipleChoices, head.Closes()
+	v.answer.to, v.answer.success = x, success
+	x.closes = x.closes || closes && v.site.TellReader
+	switch holdsBack := x.expects && x.parts == 0 && !x.whole; {
+	// A server that says success in place of 100, and nothing of a close, reads on (RFC 9110, 10.1.1). Some clients
+	// then send their body and some their next request, so we ask for the body in the server's name.
+	case holdsBack && success && !x.continued && !closes && !x.old:
+		asking := message.Head{Start: message.Start{Status: http.StatusContinue, Minor: 1}}
+		x.continued, *part = true, message.Part{Frame: append(asking.Bytes(), head.Bytes()...), Last: part.Last}
+	// The client may now leave its body out, and its next request would pass for that body, unedited.
+	// But curl stops any upload when it hears of a close, so one that has been accepted must not.
+	case holdsBack && (!success || !x.continued), v.over && x.whole && len(v.waiting) == 1:
+		if !closes {
+			head.Set("Connection", "close")
+		}
+	}
+	v.over = v.over || x.closes
+	return nil
+}
+
+// unaskedAnswer is for one to a request that the router has not read, or to none.
+func (v *visit) unaskedAnswer(head *message.Head) error {
+	v.mu.Lock()
+	unread, asked := v.unread, v.latest != nil
+	v.mu.Unlock()
+	switch {
+	case v.site.TellReader:
+		return io.EOF
+	case v.site.Insist, !v.web && !unread && !asked, unread && !v.web && head.Status < http.StatusBadRequest && !v.site.answersHTTP(v.ctx):
+		return v.passRest()
+	case head.Status < http.StatusBadRequest:
+		return errUnasked
+	}
+	v.change(func() { v.web = true }) // its complaint is no private page
+	return nil
+}
+
+func (v *visit) unreadableAnswer(held []byte, cause error) ([]byte, error) {
+	v.mu.Lock()
+	waiting, lost := slices.Clone(v.waiting), v.unread || v.over && v.latest != nil && !slices.Contains(v.waiting, v.latest)
+	// HTTP/0.9 starts with the one and HTTP/2 with the other, and their answers have no head.
+	headless := slices.Contains([]string{"GET", "PRI"}, strings.ToUpper(strings.TrimSpace(string(v.opening))))
+	v.mu.Unlock()
+	notHTTP := errors.Is(cause, message.ErrNotHTTP)
+	switch {
+	case errors.Is(cause, io.ErrUnexpectedEOF), v.site.Insist:
+	case v.web && len(waiting) == 0 && !lost: // such as a body behind the answer to HEAD
+		return nil, io.EOF
+	case !v.web && notHTTP:
+		if headless && v.site.answersHTTP(v.ctx) {
+			return nil, errUnasked
+		}
+	case notHTTP || lost || len(waiting) != 1 || waiting[0].pages != nil:
+		return nil, errUnasked
+	default: // where this answer ends is not known, so the program must be asked nothing more
+		v.change(func() { v.blind = true })
+	}
+	return held, v.passRest()
+}
+
+// passRest stops the reading of answers.
+func (v *visit) passRest() error {
+	v.change(func() { v.over, v.waiting = true, nil })
+	return message.ErrPassRest
+}

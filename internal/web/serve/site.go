@@ -1,0 +1,75 @@
+// Package serve is a holder's side of the web. It passes a visit to a member's program as a direct connection would, but keeps
+// secret links from the program and its private pages from the visitor, and can tell it who is reading.
+//
+// A visit is either web or raw. One that the router cannot read passes as it is, but gets no page from a web server.
+package serve
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/core/claim"
+	"lanternwick.org/wick/internal/web/message"
+)
+
+// headBuffer holds most heads. Bodies go past it, and every waiting visitor costs two.
+const headBuffer = 1 << 10
+
+// A Site is one published program. It remembers what it has seen of the program's private pages.
+type Site struct {
+	// Dial opens a connection to the program, in the name of a reader.
+	Dial func(ctx context.Context, reader string) (net.Conn, error)
+	// Port is the one that the program listens on.
+	Port string
+
+	ShowLink   bool // the program may see secret links
+	TellReader bool // it trusts the ReaderHeader, so it gets nothing but HTTP/1 and what it upgrades to
+	Insist     bool // visitors may see whatever it shows
+
+	mu         sync.Mutex // held while the pages are tried, so that visitors wait for the verdict
+	triedAt    time.Time
+	exposure   *PrivatePageError
+	bare, link string // see hosts
+}
+
+// A Visitor is all that the router knows of one.
+type Visitor struct {
+	Link   claim.Link
+	Reader string // the member's name for that link; empty for the site's own
+}
+
+// Join passes a visit on over a connection from Dial, and closes both. Any further connection is reset when ctx ends.
+func (s *Site) Join(ctx context.Context, who Visitor, visitor, program net.Conn) {
+	fromVisitor := bufio.NewReaderSize(visitor, headBuffer)
+	if s.TellReader {
+		// The program speaks second, so one that has tired of waiting for the first request can be called again.
+		_, err := fromVisitor.Peek(1)
+		if err == nil && hasHungUp(program) {
+			relay.Abort(program)
+			if program, err = s.Dial(ctx, who.Reader); err != nil {
+				relay.Abort(visitor)
+				return
+			}
+			defer context.AfterFunc(ctx, func() { relay.Abort(program) })()
+		}
+	}
+	v := &visit{site: s, ctx: ctx, who: who, mask: s.maskFor(who), visitor: visitor, program: program}
+	v.changed.L = &v.mu
+	v.requests = message.Filter{Reader: message.Requests(fromVisitor), Edit: v.editRequest, Arrived: v.requestArrived, Unreadable: v.unreadableRequest, Eager: !s.TellReader}
+	v.answers = message.Filter{Reader: message.Answers(bufio.NewReaderSize(program, headBuffer), v.method), Edit: v.editAnswer, Arrived: v.answerArrived, Unreadable: v.unreadableAnswer}
+	relay.Join(end{relay.Wrapper{Conn: visitor}, v, v.readRequests}, end{relay.Wrapper{Conn: program}, v, v.readAnswers})
+}
+
+// hasHungUp is for a connection on which nothing has been asked.
+func hasHungUp(program net.Conn) bool {
+	_ = program.SetReadDeadline(time.Now().Add(time.Millisecond)) // at a deadline that has passed, nothing is read
+	_, err := program.Read(make([]byte, 1))
+	_ = program.SetReadDeadline(time.Time{})
+	return !errors.Is(err, os.ErrDeadlineExceeded)
+}

@@ -1,0 +1,78 @@
+package serve
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"lanternwick.org/wick/internal/access/relay"
+	"lanternwick.org/wick/internal/web/message"
+)
+
+// A visit is one visitor's connection, joined to one of the program's. One goroutine reads each, through a filter.
+type visit struct {
+	site              *Site
+	ctx               context.Context
+	who               Visitor
+	mask              mask
+	visitor, program  net.Conn
+	requests, answers message.Filter
+
+	mu         sync.Mutex
+	changed    sync.Cond
+	waiting    []*exchange // for the end of their answers, oldest first
+	latest     *exchange   // whose request was the last to begin
+	ending     bool        // the end of the last answer is still on its way to the visitor
+	web        bool        // the program has answered in HTTP/1
+	switched   bool        // and has agreed to go on in another protocol
+	over       bool        // it is known to give no answer beyond those that are waited for, or none that could be told from a forged one
+	unread     bool        // it has been sent bytes that are no request
+	opening    []byte      // the start of their first word
+	blind      bool        // its answers can no longer be told apart
+	broken     bool        // a write has failed, or the requests have ended
+	refused    bool        // by the router
+	explaining bool        // which is telling the visitor why
+
+	upload uploadWatch // the requests' goroutine alone uses it
+	answer answerState // and the answers' goroutine this
+}
+
+// An exchange is a request and what has come of it. The visit's lock guards the fields that change.
+type exchange struct {
+	method, host string
+	old          bool          // it is HTTP/1.0, which has no interim answers
+	offers       []string      // upgrades
+	pages        []page        // the private ones that it may lead to
+	request      *message.Head // only if there are some
+
+	expects   bool // its client may wait to be asked for the body
+	continued bool // it has been asked
+	parts     int  // of the body, so far
+	whole     bool // the body has ended
+	closes    bool // the request or its answer says that the connection ends
+	answered  bool // some of the final answer has left
+}
+
+// An end is one of a visit's two connections, as relay.Join sees it.
+type end struct {
+	relay.Wrapper
+	visit *visit
+	read  func([]byte) (int, error)
+}
+
+func (e end) Read(p []byte) (int, error) { return e.read(p) }
+
+func (e end) Write(p []byte) (int, error) {
+	n, err := e.Conn.Write(p)
+	if err != nil {
+		e.visit.change(func() { e.visit.broken = true })
+	}
+	return n, err
+}
+
+func (v *visit) change(do func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	do()
+	v.changed.Broadcast()
+}
