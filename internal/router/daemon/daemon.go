@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/access/program"
 	"lanternwick.org/wick/internal/core/claim"
 	"lanternwick.org/wick/internal/core/node"
 	"lanternwick.org/wick/internal/core/session"
@@ -70,6 +71,7 @@ type Daemon struct {
 	archive     *store.File
 	problems    problems
 	descriptors descriptors
+	stalls      program.Stalls
 	hiding      *keeper
 	early       earlyMark
 	editions    editions
