@@ -183,6 +183,8 @@ type Following struct {
 	OutOfDate bool     `json:"out_of_date,omitempty"` // it keeps files from readers, and no holder with later ones is up
 	SetAside  []string `json:"set_aside,omitempty"`   // where files lie that had been changed in the copy
 	Bins      []Bin    `json:"bins,omitempty"`
+	// ErasesAt is when the first erasure that its first holder has ordered takes effect.
+	ErasesAt time.Time `json:"erases_at,omitzero"`
 }
 
 // A Bin is where a copy keeps the files that the site has dropped or replaced.

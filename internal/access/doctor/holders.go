@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"lanternwick.org/wick/internal/access/control"
 	"lanternwick.org/wick/internal/member/home"
@@ -74,7 +75,37 @@ func HolderRows(state *home.State, status control.Status) (rows []string) {
 	return rows
 }
 
+// binWarnings tells a first holder's member what waits in the followers' bins.
+func binWarnings(b control.Block) (findings []Finding) {
+	name := home.Quote(b.Name)
+	for _, h := range b.Holders {
+		for _, bin := range h.Bins {
+			if bin.Lost > 0 {
+				findings = append(findings, Finding{
+					Blocks, false, fmt.Sprintf("%s has had a large loss on port %d: %d of its files were deleted or set back, the last at %s. They are no longer served, but %s keeps them until you confirm.",
+						b.Name, bin.Port, bin.Lost, bin.LostAt.Local().Format(time.RFC3339), h.Name),
+					fmt.Sprintf("If you did not mean that, \"wick history restore %s FOLDER --at TIME\" brings them back. Then, or if you did, run \"wick confirm %s\", and they are erased after 30 days.", name, name),
+				})
+			}
+			if bin.Erasures > 0 {
+				findings = append(findings, erasureWarning(h.Name, b.Name, bin.ErasesAt))
+			}
+		}
+	}
+	return findings
+}
+
+func erasureWarning(holder, block string, at time.Time) Finding {
+	return Finding{
+		Blocks, false, fmt.Sprintf("At %s, %s begins to erase earlier versions of %s, as the first holder has ordered.", at.Local().Format(time.RFC3339), holder, block),
+		fmt.Sprintf("\"wick history %[1]s\" shows which, and \"wick history erase %[1]s / --cancel\" keeps them.", home.Quote(block)),
+	}
+}
+
 func holderWarnings(status control.Status) (findings []Finding) {
+	for _, b := range status.Blocks {
+		findings = append(findings, binWarnings(b)...)
+	}
 	for _, f := range status.Follows {
 		if f.Problem != "" && f.Pending == 0 {
 			remedy := fmt.Sprintf("The router keeps trying. Check that it can write to %s, and that the disk has room. "+
@@ -83,6 +114,9 @@ func holderWarnings(status control.Status) (findings []Finding) {
 				remedy = fmt.Sprintf("It catches up once a holder with the later files is back. If none will be, run \"wick confirm %s\" to serve the copy as it is.", home.Quote(f.Name))
 			}
 			findings = append(findings, Finding{Blocks, false, fmt.Sprintf("The copy of %s is not in step: %s.", f.Name, f.Problem), remedy})
+		}
+		if !f.ErasesAt.IsZero() {
+			findings = append(findings, erasureWarning("this router", f.Name, f.ErasesAt))
 		}
 		if len(f.SetAside) > 0 {
 			var paths []string

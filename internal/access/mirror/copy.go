@@ -172,6 +172,9 @@ func isSourceFault(err error) bool {
 type FilesError map[string]error
 
 func (e FilesError) Error() string {
+	if len(e) == 0 {
+		return "all files were copied"
+	}
 	first := slices.Min(slices.Collect(maps.Keys(e)))
 	if len(e) == 1 {
 		return fmt.Sprintf("%q was not copied: %v", first, e[first])

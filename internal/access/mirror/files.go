@@ -245,7 +245,7 @@ func (p *pass) makeFolder(ctx context.Context, w want) error {
 	if exists && p.record.get(w.Name).Name != "" {
 		return nil
 	}
-	return p.record.put(w.Entry, w.since, func() (disk.Stamp, error) {
+	return p.record.put(w.Entry, w.since.orNow(), func() (disk.Stamp, error) {
 		if exists {
 			return stamp, nil
 		} else if _, err := p.vacate(ctx, name, disk.Stamp{}, ""); err != nil {

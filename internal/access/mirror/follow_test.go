@@ -56,6 +56,31 @@ func TestASilentFileHoldsUpNoChange(t *testing.T) {
 	}
 }
 
+func TestASilentFileHoldsUpNoneThatWasAskedForAfterIt(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.first.answer("a", s.silence)
+		f := s.follower("")
+		s.putNow(files{"a": "silent", "b": "2"})
+		time.Sleep(firstStall)
+		f.expect(files{"b": "2"})
+	})
+}
+
+func TestASlowHolderIsAskedForNoFileManyTimes(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.first.answer("", func(http.ResponseWriter, *http.Request) bool { time.Sleep(50 * time.Second); return false })
+		f, site := s.follower(""), files{}
+		for i := range 20 {
+			site[fmt.Sprint(i)] = fmt.Sprint(i)
+		}
+		s.putNow(site)
+		time.Sleep(time.Hour)
+		if f.expect(site); s.first.requests.Load() > 30 {
+			s.Errorf("it has answered %d requests", s.first.requests.Load())
+		}
+	})
+}
+
 func TestASmallerFilePassesALargeOne(t *testing.T) {
 	onStage(t, func(s *stage) {
 		s.first.answer("", func(http.ResponseWriter, *http.Request) bool { time.Sleep(time.Second); return false })

@@ -43,8 +43,8 @@ func (s *stage) expectPast(at time.Time, want files) {
 	if got := read(s, folder); !maps.Equal(got, want) || past.Missing != nil || past.Unsure != nil {
 		s.Errorf("at %v the site had %.20q, not %.20q, with %q missing and %q unsure", at, got, want, past.Missing, past.Unsure)
 	}
-	if _, err := os.Stat(filepath.Join(folder, ownFolder)); err == nil {
-		s.Errorf("%s is left", ownFolder)
+	if left, err := os.ReadDir(filepath.Join(folder, ownFolder)); err == nil {
+		s.Errorf("%s is left, with %v", ownFolder, left)
 	}
 }
 

@@ -420,7 +420,7 @@ func (*namedSite) Relay(context.Context, filelist.Entry, int64, int64) (io.ReadC
 
 func (n *namedSite) Token(e edition.Edition, after, list string) (token string, err error) {
 	n.Change(func(*edition.Holder) {
-		if after != "" {
+		if after != "" && after != folder.ListSum(e, 0) {
 			err, n.list = n.refusal, cmp.Or(list, n.list)
 		}
 	})

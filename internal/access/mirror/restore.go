@@ -12,6 +12,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -178,7 +179,25 @@ func PastAt(recollections []Recollection, at time.Time) (past Past) {
 			past.Missing = append(past.Missing, name)
 		}
 	}
+	past.makeTree()
 	return past
+}
+
+// makeTree leaves out whatever would lie in a file. A folder's times are less exact than a file's.
+func (past *Past) makeTree() {
+	isFile := map[string]bool{}
+	past.Files = slices.DeleteFunc(past.Files, func(e filelist.Entry) bool {
+		for name := path.Clean(e.Name); name != "."; name = path.Dir(name) {
+			if isFile[name] {
+				if !e.IsFolder() {
+					past.Missing = append(past.Missing, e.Name)
+				}
+				return true
+			}
+		}
+		isFile[e.Name] = !e.IsFolder()
+		return false
+	})
 }
 
 // displaces chooses between two versions of a path that both seem to have stood at some time. The later has replaced the other.

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -176,9 +177,16 @@ func (p *pass) shortenParts(place string, need int64, spared map[string]bool) in
 		if need <= 0 || err != nil || spared[name] || strings.HasSuffix(file.Name(), gotSuffix) {
 			continue
 		}
-		parts := max(0, info.Size()-need) / partSize
+		note, unnoted := p.root.ReadFile(name + gotSuffix)
+		parts, freed := int64(len(note)/4), int64(0)
+		for ; parts > 0 && freed < need; parts-- { // its size tells nothing, since it has holes
+			freed += int64(binary.BigEndian.Uint32(note[4*parts-4:]))
+		}
+		if unnoted != nil {
+			freed = min(info.Size(), chunkSize)
+		}
 		if err := p.truncate(name+gotSuffix, 4*parts); (err == nil || errors.Is(err, fs.ErrNotExist)) && p.truncate(name, parts*partSize) == nil {
-			need -= info.Size() - parts*partSize
+			need -= freed
 		}
 	}
 	return need

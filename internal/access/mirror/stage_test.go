@@ -36,6 +36,7 @@ func onStage(t *testing.T, play func(*stage)) {
 		s := &stage{T: t}
 		s.first = s.origin("first")
 		s.holder.Begin(edition.Run{1})
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for slow origins to end
 		play(s)
 	})
 }

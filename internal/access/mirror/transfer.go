@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"lanternwick.org/wick/internal/access/filelist"
 )
@@ -22,6 +24,8 @@ const (
 	requestWeight = 2 << 10
 	// Each change's small files have a queue of their own, so that they wait for no earlier file. A source has up to this many.
 	smallQueues = 4
+	// A small file whose reply has not begun by then is left for later if others wait behind it. Each time doubles that for its lane.
+	firstStall = 10 * time.Second
 )
 
 // A transfer fetches parts. Each queue has one source and up to four connections, called lanes.
@@ -119,7 +123,7 @@ func (t *transfer) add(ctx context.Context, p *pass, contents []*content, conn *
 			count, q.ahead = min(lanes, 1+q.weight/laneAhead), laneAhead
 		}
 		for ; int64(q.lanes) < count; q.lanes++ {
-			l := &lane{pass: p, queue: q, conn: conn, unasked: unasked}
+			l := &lane{pass: p, queue: q, conn: conn, unasked: unasked, stall: firstStall}
 			p.workers.Go(l.run)
 			conn = nil
 		}
@@ -219,6 +223,7 @@ type lane struct {
 	queue   *queue
 	conn    *connection
 	unasked map[filelist.Entry]*content
+	stall   time.Duration
 
 	// The transfer's lock guards these.
 	ahead   int64 // the weight of what it has asked for
@@ -329,7 +334,7 @@ func (l *lane) pipeline() (gained bool, err error) {
 		t.mu.Unlock()
 	}
 	for s := range asked {
-		take(s, s.weight(), func(s *part) (_, _ error) { return l.receive(s, buffer) })
+		take(s, s.weight(), func(s *part) (_, _ error) { return l.receive(s, buffer, func() bool { return len(asked) > 0 }) })
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -418,9 +423,20 @@ func (l *lane) next() (part, bool) {
 }
 
 // receive reads the reply for a part. A refusal concerns only that file.
-func (l *lane) receive(s *part, buffer []byte) (refusal, broke error) {
-	status, _, body, err := l.conn.reply()
+func (l *lane) receive(s *part, buffer []byte, othersWait func() bool) (refusal, broke error) {
+	conn, small, stalled := l.conn, !s.large(), new(atomic.Bool)
+	timer := time.AfterFunc(l.stall, func() {
+		if small && othersWait() {
+			stalled.Store(true)
+			conn.Close()
+		}
+	})
+	status, _, body, err := conn.reply()
+	timer.Stop()
 	switch fault := passingFault(status); {
+	case err != nil && stalled.Load():
+		l.stall *= 2
+		return &brokenError{errUnavailable}, err
 	case err != nil:
 		return nil, err
 	case isBehind(fault):

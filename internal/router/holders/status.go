@@ -129,6 +129,7 @@ func (s *Site) Progress(ctx context.Context) control.Following {
 		reached, copied := c.reached.Load(), c.Progress()
 		f.Serving, f.Copied = f.Serving && v.hasScanned(c.id), f.Copied && reached.copied
 		f.BytesLeft, f.Pending, f.Lacking = f.BytesLeft+copied.AllBytes-copied.Bytes, f.Pending+copied.Pending, f.Lacking+reached.Lacking
+		f.ErasesAt = cmp.Or(f.ErasesAt, reached.report.ErasesAt)
 		if problem = cmp.Or(problem, reached.Err); problem == nil && len(reached.Failed) > 0 && f.Step != control.Away {
 			problem = reached.Failed
 		}
