@@ -33,6 +33,7 @@ type meeting struct {
 	under     claim.Claim
 	visiting  bool // this holder has begun it
 	withFirst bool
+	foreign   bool // what the follower has may be another router's, or of a folder that is no longer published
 
 	told    atomic.Pointer[position] // nil until the other holder's first message has been taken in
 	heardAt atomic.Pointer[time.Time]
@@ -179,7 +180,9 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 			if sent = sent.With(theirs.Seen...); !sent.Covers(ours.Seen...) && (!v.Foreign || m.withFirst) {
 				next.Differs, next.difference, sent = true, v.Edition().Since(sent), sent.With(ours.Seen...)
 			}
-			if links.isFor(theirs.Links) && (links.Digest != shared || due && theirs.Untaken) {
+			if !links.isFor(theirs.Links) {
+				shared = home.Key{}
+			} else if links.Digest != shared || due && theirs.Untaken {
 				next.Shared, shared, ours.Links = &links.Shared, links.Digest, links.serial
 			}
 		}
@@ -213,6 +216,7 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 func (s *Site) position(v *view, m *meeting, scanned *position) *position {
 	ours := &position{Seen: v.vector(), Scanned: v.Scanned, Serving: v.Serving(), Links: v.Links, Mirrors: v.Mirrors, Epoch: s.epoch()}
 	if s.first() {
+		ours.Mounts = s.mounts()
 		if ours.Stored, ours.Trust = s.saved.Load().acks[m.key]; scanned != nil {
 			ours.Check, ours.Whole = scanned.Check, scanned.Whole
 		}
@@ -252,9 +256,9 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	}
 	var merged, vouched bool
 	if s.first() {
-		known := s.followers(s.view())
+		known := slices.Contains(s.followers(s.view()), m.key)
 		s.change(func(v *view) {
-			merged, err = v.hearFollower(m.key, slices.Contains(known, m.key), theirs, got.difference)
+			merged, err = v.hearFollower(m, known, theirs, got.difference)
 		})
 		if s.recall(theirs.Forgotten, m); got.Differs {
 			s.rescans.Add(1)
@@ -276,8 +280,10 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 }
 
 // hearFollower reports whether a first holder now has all that a follower has.
-func (v *view) hearFollower(key home.Key, known bool, theirs *position, d edition.Difference) (merged bool, err error) {
-	if theirs.Foreign && len(d.Seen) > 0 {
+func (v *view) hearFollower(m *meeting, known bool, theirs *position, d edition.Difference) (merged bool, err error) {
+	key := m.key
+	m.foreign = m.foreign && !m.merged.Load() || theirs.Foreign || slices.ContainsFunc(theirs.Scanned, v.hasReplaced)
+	if m.foreign && len(d.Seen) > 0 {
 		err = v.Join(d)
 	} else {
 		err = v.Merge(d)
@@ -308,7 +314,7 @@ func (v *view) hearHolder(m *meeting, theirs *position, d edition.Difference) (m
 		return theirs.Foreign, nil // which gives other followers nothing
 	}
 	if m.withFirst {
-		v.Scanned, v.Mirrors = theirs.Scanned, theirs.Mirrors
+		v.Scanned, v.Mirrors, v.mounts = theirs.Scanned, theirs.Mirrors, theirs.Mounts
 	} else {
 		v.Scanned = slices.Concat(v.Scanned, slices.DeleteFunc(slices.Clone(theirs.Scanned), func(id FolderID) bool { return slices.Contains(v.Scanned, id) }))
 	}

@@ -138,6 +138,7 @@ func (s *Site) runPeriod(inTouch context.Context) {
 		v.LoseTouch()
 		v.replaced = nil
 	})
+	s.seeNow(ctx)
 	p := &period{Context: ctx, inTouch: inTouch, name: rand.Uint64(), began: time.Now(), picks: map[home.Key]byte{}}
 	s.period.Store(p)
 	s.Notify()
@@ -205,15 +206,7 @@ func (v *view) leads() bool {
 // standsIn reports whether a follower may serve.
 func (s *Site) standsIn(v *view) bool {
 	p := s.present()
-	if p == nil || !v.Serving() || !p.hasSearched() {
-		return false
-	}
-	for _, m := range p.met() {
-		if v.untaken != nil && m.heard().Serving && m.fresh() { // that one has the present links
-			return false
-		}
-	}
-	return true
+	return p != nil && v.Serving() && p.hasSearched()
 }
 
 func folderAt(port home.Port) edition.Folder { return edition.FolderAt(port.Port, port.Host) }
