@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 
@@ -49,8 +50,8 @@ func TestAPublishedFolderIsMendedOnlyFromItsOwnPort(t *testing.T) {
 		{home.Port{Port: 80}, drafts, "", true},
 		{home.Port{Port: 80, Host: 3}, essays, "", true},
 	} {
-		if got, err := mendedBy(b, c.port, c.path); got != c.want || (err != nil) != c.refused {
-			t.Errorf("%v into %s gives %q, %v", c.port, c.path, got, err)
+		if got, err := mendedBy(b, c.port, c.path); cmp.Or(got, &home.Service{}).Folder != c.want || (err != nil) != c.refused {
+			t.Errorf("%v into %s gives %v, %v", c.port, c.path, got, err)
 		}
 	}
 }

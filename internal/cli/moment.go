@@ -67,7 +67,7 @@ func readMoment(text string, now time.Time) (start, end time.Time, _ error) {
 }
 
 func readDate(text string, now time.Time) (start, end time.Time, _ error) {
-	layouts := []string{time.UnixDate, time.ANSIC}
+	layouts := append([]string{time.UnixDate, time.ANSIC}, dayLayouts...) // those only to tell what is wrong
 	for _, day := range dayLayouts {
 		if start, err := time.ParseInLocation(day, text, now.Location()); err == nil {
 			return start, start.AddDate(0, 0, 1).Add(-time.Millisecond), nil

@@ -102,9 +102,10 @@ type goal interface {
 // A want is what one name should be. A file without a hash stays as it is until it has one.
 type want struct {
 	filelist.Entry
-	gone  bool // nothing should have the name
-	leave bool // whatever has the name stays
-	since Moment
+	gone    bool // nothing should have the name
+	leave   bool // whatever has the name stays
+	setBack bool // the name has had this content before
+	since   Moment
 }
 
 func (w want) live() bool { return !w.gone && !w.leave }
@@ -117,7 +118,6 @@ type Moment struct {
 
 // A lack is a name that may not be as it is wanted. It is replaced when something else is wanted there.
 type lack struct {
-	setBack bool              // the site has had the wanted content before
 	begun   string            // an unfinished earlier version, which may have some of its pieces
 	refused map[string]string // the sources that have failed since its last rest, with their epochs
 	suspect bool              // what came did not match

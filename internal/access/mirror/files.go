@@ -218,7 +218,7 @@ func (p *pass) setAside(name string) error {
 // install gives a verified file its name. known is as for vacate.
 func (p *pass) install(ctx context.Context, from string, w want, known disk.Stamp) error {
 	was, end := p.record.get(w.Name), Replaced
-	if p.lackAt(w.Name).setBack {
+	if w.setBack {
 		end = SetBack
 	}
 	return p.record.put(w.Entry, w.since.orNow(), func() (disk.Stamp, error) {

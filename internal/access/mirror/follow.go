@@ -48,7 +48,8 @@ func (f followed) at(name string) want {
 	case !directory && !sure:
 		w.leave = true
 	case !directory && content.IsFile():
-		w.Size, w.Sum = content.Size, content.Sum
+		short, hashed := content.Short()
+		w.Size, w.Sum, w.setBack = content.Size, content.Sum, hashed && slices.Contains(entries[0].Earlier, short)
 	default:
 		w.gone = true
 	}
@@ -84,11 +85,6 @@ func (c *Copy) Follow(e edition.Edition, f edition.Folder) {
 		}
 	}
 	c.aim(next, slices.Values(changed))
-	for _, name := range changed {
-		if content, sure := next.entries(name).Sure(); sure && content.Kind == edition.File && c.lacks[name] != nil {
-			c.lacks[name].setBack = last.entries(name).LeftBehind(content)
-		}
-	}
 	c.noteMissed(last, next, changed)
 }
 

@@ -177,15 +177,14 @@ func hasSkipped(before, after edition.Entries) bool {
 	if len(after) != 1 || len(before) > 1 || len(after[0].Earlier) == 0 {
 		return false
 	}
-	left := after[0].Earlier[0]
 	if len(before) == 0 {
 		return true
-	} else if short, hashed := before[0].Content.Short(); hashed && before[0].Content != after[0].Content {
-		return left != short
 	}
-	own, _ := after[0].Content.Short()
-	earlier := slices.DeleteFunc(slices.Clone(before[0].Earlier), func(s edition.ShortHash) bool { return s == own })
-	return len(earlier) == 0 || left != earlier[0]
+	last, hashed := before[0].Content.Short()
+	if !hashed && len(before[0].Earlier) > 0 {
+		last = before[0].Earlier[0]
+	}
+	return after[0].Earlier[0] != last
 }
 
 func dayFile(day time.Time) string { return historyFolder + "/" + day.UTC().Format(time.DateOnly) }

@@ -1,0 +1,190 @@
+//go:build unix
+
+package e2e
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternwick.org/wick/internal/access/control"
+	"lanternwick.org/wick/internal/harness/localmesh"
+)
+
+// expectFiles compares all of a folder but its hidden files.
+func (w *world) expectFiles(folder string, want map[string]string) {
+	w.Helper()
+	got := map[string]string{}
+	w.check(fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && name[0] != '.' {
+			var text []byte
+			text, err = os.ReadFile(filepath.Join(folder, name))
+			got[name] = string(text)
+		}
+		return err
+	}))
+	if !maps.Equal(got, want) {
+		w.Fatalf("%s has %q, not %q", folder, got, want)
+	}
+}
+
+// tells runs a command that must succeed, and expects some words in all that it prints.
+func (w *world) tells(r *localmesh.Router, want string, args ...string) {
+	w.Helper()
+	got, err := r.Output(w.ctx, args...)
+	if w.check(err); !strings.Contains(strings.Join(strings.Fields(got), " "), want) {
+		w.Fatalf("wick %v says %q, without %q", args, got, want)
+	}
+}
+
+// settled returns a time, as a member would type it, at which a follower has all changes so far and no later one.
+func (w *world) settled(first, second *localmesh.Router) string {
+	w.Helper()
+	w.inStep(first, second)
+	at := time.Now().Format(time.RFC3339)
+	time.Sleep(time.Second)
+	return at
+}
+
+func TestAMemberGetsAnEarlierSiteBack(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.put("drafts/novel.md", "Chapter one")
+		e.put("oil.txt", "On oil")
+		w.fails(first, "has no follower", "history", "essays")
+		copied := e.invite(first, second)
+		then, had := w.settled(first, second), map[string]string{"lamps.txt": "On lamps", "drafts/novel.md": "Chapter one", "oil.txt": "On oil"}
+
+		e.put("lamps.txt", "Spoilt")
+		e.put("later.txt", "Later")
+		w.check(os.RemoveAll(filepath.Join(e.folder, "drafts")))
+		w.settled(first, second)
+		w.tells(first, "deleted 11 B "+second.Name, "history", "essays")
+		w.tells(first, "replaced 8 B "+second.Name, "history", e.folder, filepath.Join(e.folder, "lamps.txt"))
+		w.fails(first, "nothing is kept of", "history", "essays", "lamp")
+		w.fails(first, "still to come", "history", "restore", "essays", t.TempDir(), "--at", "2999-01-01")
+		w.fails(first, "the history begins at", "history", "restore", "essays", t.TempDir(), "--at", "yesterday")
+		w.fails(reader, "Only a site's holders", "history", e.main)
+		w.reads(reader, e.main, ".wick/history/versions", "")
+
+		restore := func(r *localmesh.Router) {
+			folder := filepath.Join(t.TempDir(), "then")
+			w.run(r, "history", "restore", "essays", folder, "--at", then)
+			w.expectFiles(folder, had)
+		}
+		restore(first)
+		restore(second)
+		w.run(first, "history", "restore", "essays", e.folder, "--at", then, "--only", "lamps.txt")
+		w.expectFiles(e.folder, map[string]string{"lamps.txt": "On lamps", "later.txt": "Later", "oil.txt": "On oil"})
+		w.inStep(first, second)
+		w.reads(reader, e.main, "lamps.txt", "On lamps")
+		w.fails(second, "only the router may write to", "history", "restore", "essays", copied, "--at", then)
+
+		second.Kill()
+		restore(second)
+		time.Sleep(30 * time.Second)
+		w.fails(first, "within reach", "history", "essays")
+	})
+}
+
+func TestTheFirstRouterTellsOfALargeLossUntilItIsConfirmed(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.put("a.txt", "A")
+		e.put("b.txt", "B")
+		e.invite(first, second)
+		w.settled(first, second)
+		for _, name := range []string{"a.txt", "b.txt"} {
+			w.check(os.Remove(filepath.Join(e.folder, name)))
+		}
+		awaitLost := func(files int) {
+			w.check(first.Await(w.ctx, func(s control.Status) bool {
+				h := s.Blocks[0].Holders[0]
+				return h.InStep && append(h.Bins, control.BinReport{})[0].Lost == files
+			}))
+		}
+		awaitLost(2)
+		w.reads(reader, e.main, "a.txt", "")
+		for _, command := range []string{"status", "doctor"} {
+			w.tells(first, "a large loss on port 80: 2 of its files", command)
+		}
+		w.run(first, "confirm", "essays")
+		awaitLost(0)
+	})
+}
+
+func TestAnErasureWaitsAndARekeyOrTheFollowerCancelsIt(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, _ := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.invite(first, second)
+		w.settled(first, second)
+		e.put("lamps.txt", "Less candid")
+		w.settled(first, second)
+		waits := func(want bool) {
+			w.check(second.Await(w.ctx, func(s control.Status) bool { return s.Follows[0].ErasesAt.IsZero() != want }))
+			w.tells(second, "replaced 8 B this router", "history", "essays")
+		}
+		w.fails(first, "only a follower's own member", "history", "erase", "essays", "lamps.txt", "--now")
+		for _, cancel := range []func(){
+			func() { w.run(second, "history", "erase", "essays", "/", "--cancel") },
+			func() { w.run(first, "history", "erase", "essays", "lamps.txt", "--cancel") },
+			func() { w.run(first, "rekey", "essays") },
+		} {
+			w.tells(first, "will be erased at "+time.Now().AddDate(0, 0, 7).Format("2006-01"), "history", "erase", "essays", "lamps.txt")
+			waits(true)
+			w.tells(second, "begins to erase", "status")
+			cancel()
+			waits(false)
+		}
+		w.fails(second, "add --now", "history", "erase", "essays", "lamps.txt")
+		w.run(second, "history", "erase", "essays", "lamps.txt", "--now")
+		w.tells(second, "No earlier version is kept", "history", "essays")
+	})
+}
+
+func TestAMendingBringsBackWhatAnyFollowerHasAndNamesTheRest(t *testing.T) {
+	inVirtualTime(t, func(t testing.TB) {
+		w, first, reader := newRing(t, 6)
+		second, e := w.mesh[2], w.publishEssays(first)
+		e.put("novel.txt", "Draft")
+		e.put("withdrawn.txt", "Secret")
+		e.invite(first, second)
+		w.settled(first, second)
+		e.put("novel.txt", "Finished")
+		e.put("essays/new.txt", "New")
+		w.check(os.Remove(filepath.Join(e.folder, "withdrawn.txt")))
+		w.settled(first, second)
+		second.Kill()
+		e.put("missed.txt", "Only on the lost disk")
+		time.Sleep(5 * time.Second)
+		first.Kill()
+		w.check(os.Rename(e.folder, e.folder+".lost"))
+		for name, text := range map[string]string{"novel.txt": "Draft", "withdrawn.txt": "Secret", "lamps.txt": "Edited since"} {
+			e.put(name, text)
+		}
+		w.check(errors.Join(first.Start(w.ctx), second.Start(w.ctx)))
+
+		w.fails(first, "missed.txt", "mirror", e.main, e.folder)
+		want := map[string]string{"novel.txt": "Finished", "essays/new.txt": "New", "lamps.txt": "Edited since", "withdrawn.txt": "Secret"}
+		w.expectFiles(e.folder, want)
+		for name, text := range map[string]string{"novel.txt": "Finished", "essays/new.txt": "New", "lamps.txt": "Edited since"} {
+			w.reads(reader, e.main, name, text)
+		}
+		if got, err := reader.Get(w.ctx, "socks5h", "http://"+e.main+"/withdrawn.txt"); err == nil {
+			t.Errorf("readers get %q", got)
+		}
+		e.put("missed.txt", "Written again")
+		w.tells(first, "withdrawn.txt", "mirror", e.main, e.folder)
+		w.tells(first, "is up to date", "mirror", e.main, e.folder, "--delete")
+		w.check(first.Await(w.ctx, func(s control.Status) bool { return len(s.Problems) == 0 }))
+		w.reads(reader, e.main, "withdrawn.txt", "")
+	})
+}
