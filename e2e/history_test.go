@@ -33,7 +33,7 @@ func (w *world) expectFiles(folder string, want map[string]string) {
 	}
 }
 
-// tells runs a command that must succeed, and expects some words in all that it prints.
+// tells runs a command that must succeed, and expects some words in its output.
 func (w *world) tells(r *localmesh.Router, want string, args ...string) {
 	w.Helper()
 	got, err := r.Output(w.ctx, args...)
@@ -182,7 +182,7 @@ func TestAMendingBringsBackWhatAnyFollowerHasAndNamesTheRest(t *testing.T) {
 			t.Errorf("readers get %q", got)
 		}
 		e.put("missed.txt", "Written again")
-		w.tells(first, "withdrawn.txt", "mirror", e.main, e.folder)
+		w.tells(first, "but for the names above", "mirror", e.main, e.folder)
 		w.tells(first, "is up to date", "mirror", e.main, e.folder, "--delete")
 		w.check(first.Await(w.ctx, func(s control.Status) bool { return len(s.Problems) == 0 }))
 		w.reads(reader, e.main, "withdrawn.txt", "")

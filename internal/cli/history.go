@@ -295,7 +295,7 @@ func (a *app) listHistory(ctx context.Context, k keepers, path string) error {
 		return err
 	}
 	if len(rows) == 0 {
-		a.sayf("No earlier version is kept of any of the site's %s.", plural(unchanged, "file"))
+		a.printf("No earlier version is kept of any of the site's %s.", plural(unchanged, "file"))
 	} else if unchanged > 0 {
 		a.sayf("The site has %s without an earlier version.", plural(unchanged, "further file"))
 	}
@@ -313,7 +313,7 @@ func errNoHistory(k keepers, path string) error {
 func (a *app) sayErasures(source mirror.Source, waiting []mirror.Erasure) {
 	for _, e := range waiting {
 		path, _ := url.PathUnescape(e.Path) // a follower has escaped it
-		a.sayf("At %s, the earlier versions of %s will be erased at %s.", keeperName(source), printable("/"+path), e.Due.Local().Format(time.RFC3339))
+		a.printf("At %s, the earlier versions of %s will be erased at %s.", keeperName(source), printable("/"+path), e.Due.Local().Format(time.RFC3339))
 	}
 }
 
@@ -379,9 +379,9 @@ func (a *app) eraseHistory(ctx context.Context, k keepers, path string, cancel b
 			a.sayf("%s: %v", keeperName(source), err)
 			untold = append(untold, keeperName(source))
 		case cancel:
-			a.sayf("At %s, no erasure now waits for %s itself or for anything under it.", keeperName(source), printable("/"+path))
+			a.printf("At %s, no erasure now waits for %s itself or for anything under it.", keeperName(source), printable("/"+path))
 		case k.own:
-			a.sayf("The earlier versions of %s are erased from this router's bin.", printable("/"+path))
+			a.printf("The earlier versions of %s are erased from this router's bin.", printable("/"+path))
 		}
 		a.sayErasures(source, waiting)
 	}

@@ -136,12 +136,6 @@ func (s *server) answer(ctx context.Context, req request, socket net.Conn) (r re
 		} else {
 			err = errors.ErrUnsupported
 		}
-	case opEditsFrom:
-		if confirmer, ok := s.router.(Confirmer); ok {
-			r.EditsFrom, err = confirmer.EditsFrom(ctx, string(req.Path))
-		} else {
-			err = errors.ErrUnsupported
-		}
 	case opKeepers, opDialKeeper, opMending:
 		return s.answerHistorian(ctx, req)
 	case opListen:

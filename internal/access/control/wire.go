@@ -23,7 +23,6 @@ const (
 	opAsk          = "ask"
 	opListen       = "listen"
 	opConfirm      = "confirm"
-	opEditsFrom    = "edits_from"
 	opKeepers      = "keepers"
 	opDialKeeper   = "dial-keeper"
 	opMending      = "mending"
@@ -48,20 +47,19 @@ type request struct {
 }
 
 type reply struct {
-	Error     *failure      `json:"error,omitempty"`
-	Status    Status        `json:"status,omitzero"`
-	Release   string        `json:"release,omitempty"` // with Status
-	Claims    [][]byte      `json:"claims,omitempty"`
-	Blocks    [][]byte      `json:"blocks,omitempty"`
-	RTT       time.Duration `json:"rtt_ns,omitempty"`
-	WasHeld   bool          `json:"was_held,omitempty"`
-	EditsFrom int64         `json:"edits_from,omitempty"`
-	Keepers   Keepers       `json:"keepers,omitzero"`
-	Mending   Mending       `json:"mending,omitzero"`
-	Listener  uint64        `json:"listener,omitempty"`
-	Reader    string        `json:"reader,omitempty"`
-	Receipt   bool          `json:"receipt,omitempty"` // one will follow the stream
-	Taken     uint64        `json:"taken,omitempty"`   // in that: how many of the client's bytes it covers
+	Error    *failure      `json:"error,omitempty"`
+	Status   Status        `json:"status,omitzero"`
+	Release  string        `json:"release,omitempty"` // with Status
+	Claims   [][]byte      `json:"claims,omitempty"`
+	Blocks   [][]byte      `json:"blocks,omitempty"`
+	RTT      time.Duration `json:"rtt_ns,omitempty"`
+	WasHeld  bool          `json:"was_held,omitempty"`
+	Keepers  Keepers       `json:"keepers,omitzero"`
+	Mending  Mending       `json:"mending,omitzero"`
+	Listener uint64        `json:"listener,omitempty"`
+	Reader   string        `json:"reader,omitempty"`
+	Receipt  bool          `json:"receipt,omitempty"` // one will follow the stream
+	Taken    uint64        `json:"taken,omitempty"`   // in that: how many of the client's bytes it covers
 }
 
 // JSON spells a byte slice in base64, but a byte array as a list of numbers.

@@ -61,6 +61,7 @@ type Copy struct {
 	// Patience is how long a source may be silent or out of reach. The default is two minutes.
 	Patience time.Duration
 
+	swept   int                                   // for tests
 	poll    time.Duration                         // for tests
 	measure func() (free, total int64, err error) // for tests
 
@@ -78,6 +79,7 @@ type Copy struct {
 	lacks   map[string]*lack
 	dirty   map[string]bool // names to compare with the goal
 	whole   bool            // all names are to be compared
+	changed bool            // the goal has, since the last sweep
 	known   bool            // they have been
 	sources []Source
 	err     error // of the last pass
@@ -235,6 +237,7 @@ func (c *Copy) aim(next goal, changed iter.Seq[string]) {
 		if was.Entry == now.Entry && was.gone == now.gone && was.leave == now.leave {
 			continue
 		}
+		c.changed = true
 		c.lacks[name], c.dirty[name] = &lack{begun: cmp.Or(c.lacks[name], &lack{}).begun}, true
 	}
 }

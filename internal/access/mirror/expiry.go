@@ -134,8 +134,8 @@ func (h *history) forget(v Version) {
 	}
 }
 
-// NoteClaim gives the version of the block's claim, once the router has caught up with the mesh and at each change.
-// A newer claim cancels the erasures that were ordered under an older one, and none is carried out before the first call.
+// NoteClaim gives the version of the mesh's claim on the block, or zero while the router is out of touch.
+// A newer claim cancels the erasures that were ordered under an older one, and none is carried out while it is zero.
 func (c *Copy) NoteClaim(version uint64) {
 	c.history.mu.Lock()
 	defer c.history.mu.Unlock()

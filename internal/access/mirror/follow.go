@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,7 +20,7 @@ import (
 	"lanternwick.org/wick/internal/disk"
 )
 
-// sweptAtOnce is how many of its own files a follower looks at in each rest. That takes about 10 ms.
+// sweptAtOnce is how many of its own files a follower looks at in each rest, and with each change. That takes about 10 ms.
 const sweptAtOnce = 1000
 
 // A followed goal is one folder of an edition.
@@ -134,6 +135,7 @@ func (c *Copy) tick(ctx context.Context) {
 func (c *Copy) sweep() {
 	c.lock()
 	begun := c.known
+	c.changed = false
 	c.mu.Unlock()
 	if !begun {
 		return
@@ -151,7 +153,7 @@ func (c *Copy) sweep() {
 	if len(c.unswept) == 0 {
 		c.unswept = c.record.names()
 	}
-	some := c.unswept[:min(len(c.unswept), sweptAtOnce)]
+	some := c.unswept[:min(len(c.unswept), cmp.Or(c.swept, sweptAtOnce))]
 	c.unswept = c.unswept[len(some):]
 	p := &pass{Copy: c, root: root}
 	for _, name := range some {

@@ -244,6 +244,10 @@ func TestAFollowerMendsItsOwnCopy(t *testing.T) {
 		if f.expect(site); len(f.Changed()) != 1 {
 			s.Errorf("%q are set aside", f.Changed())
 		}
+		write(s, f.Folder, files{"edited": "y"})
+		site["new"] = "4"
+		s.putNow(site)
+		f.expect(site)
 		for _, lost := range []string{"touched", "."} {
 			must(s, os.RemoveAll(filepath.Join(f.Folder, lost)))
 			time.Sleep(2 * defaultPoll)
@@ -259,6 +263,8 @@ func TestWorkFollowsTheChange(t *testing.T) {
 			site[fmt.Sprint(i%40, "/", i)] = ""
 		}
 		f := s.follower("")
+		f.swept = 10
+		f.restart()
 		s.put(site)
 		before, err := os.Stat(filepath.Join(f.Folder, recordFile))
 		must(s, err)

@@ -129,6 +129,12 @@ func (p *pass) work(ctx context.Context) error {
 		ticks = ticker.C
 	}
 	for {
+		p.lock()
+		changed := p.changed
+		p.mu.Unlock()
+		if changed && p.lasting { // so that a small copy is whole when it says that it has the change
+			p.sweep()
+		}
 		if err := p.compare(ctx, p.takeDirty()); err != nil {
 			return err
 		}

@@ -84,9 +84,11 @@ func (s *Site) keepCopy(ctx context.Context, c *replica) {
 	work.Go(func() { c.Run(ctx) })
 	for ctx.Err() == nil {
 		news, v, last := s.news.rung(), s.view(), c.reached.Load()
-		if b := s.block(); b != nil {
-			c.NoteClaim(b.Claim.Version())
+		var claimed uint64
+		if s.present() != nil { // the mesh's claim, since a follower that a rekey has shut off keeps its own
+			claimed = s.Version(s.Block)
 		}
+		c.NoteClaim(claimed)
 		c.Sources(s.Sources(c.id.Port))
 		if v.hasScanned(c.id) {
 			c.Follow(v.Edition(), folderAt(c.id.Port))
