@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,7 +20,7 @@ import (
 	"lanternwick.org/wick/internal/disk"
 )
 
-// sweptAtOnce is how many of its own files a follower looks at in each rest. That takes about 10 ms.
+// sweptAtOnce is how many of its own files a follower looks at in each rest, and with each change. That takes about 10 ms.
 const sweptAtOnce = 1000
 
 // A followed goal is one folder of an edition.
@@ -48,7 +49,8 @@ func (f followed) at(name string) want {
 	case !directory && !sure:
 		w.leave = true
 	case !directory && content.IsFile():
-		w.Size, w.Sum = content.Size, content.Sum
+		short, hashed := content.Short()
+		w.Size, w.Sum, w.setBack = content.Size, content.Sum, hashed && slices.Contains(entries[0].Earlier, short)
 	default:
 		w.gone = true
 	}
@@ -84,11 +86,6 @@ func (c *Copy) Follow(e edition.Edition, f edition.Folder) {
 		}
 	}
 	c.aim(next, slices.Values(changed))
-	for _, name := range changed {
-		if content, sure := next.entries(name).Sure(); sure && content.Kind == edition.File && c.lacks[name] != nil {
-			c.lacks[name].setBack = last.entries(name).LeftBehind(content)
-		}
-	}
 	c.noteMissed(last, next, changed)
 }
 
@@ -138,6 +135,7 @@ func (c *Copy) tick(ctx context.Context) {
 func (c *Copy) sweep() {
 	c.lock()
 	begun := c.known
+	c.changed = false
 	c.mu.Unlock()
 	if !begun {
 		return
@@ -155,7 +153,7 @@ func (c *Copy) sweep() {
 	if len(c.unswept) == 0 {
 		c.unswept = c.record.names()
 	}
-	some := c.unswept[:min(len(c.unswept), sweptAtOnce)]
+	some := c.unswept[:min(len(c.unswept), cmp.Or(c.swept, sweptAtOnce))]
 	c.unswept = c.unswept[len(some):]
 	p := &pass{Copy: c, root: root}
 	for _, name := range some {

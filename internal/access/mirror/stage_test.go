@@ -36,6 +36,7 @@ func onStage(t *testing.T, play func(*stage)) {
 		s := &stage{T: t}
 		s.first = s.origin("first")
 		s.holder.Begin(edition.Run{1})
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for slow origins to end
 		play(s)
 	})
 }
@@ -150,7 +151,7 @@ func (s *stage) follower(folder string) *follower {
 
 // start forgets all that was only in memory.
 func (f *follower) start() {
-	c := &Copy{Folder: f.Folder, Site: "site", Delete: true, poll: f.poll, Places: f.Places}
+	c := &Copy{Folder: f.Folder, Site: "site", Delete: true, swept: f.swept, Places: f.Places}
 	c.Sources([]Source{f.stage.first.Source})
 	c.Follow(f.stage.holder.Edition(), 0)
 	c.NoteClaim(1)
