@@ -128,7 +128,9 @@ func (e Edition) Merge(d Difference) (Edition, error) {
 	}
 	e.fork()
 	for _, c := range d.Changes {
-		e.set(c.Path, survivors(e.At(c.Path), c.Entries, e.seen, d.Seen, func(e Entry) Stamp { return e.Stamp }))
+		if !e.seen.coversAll(c.Entries) {
+			e.set(c.Path, survivors(e.At(c.Path), c.Entries, e.seen, d.Seen, func(e Entry) Stamp { return e.Stamp }))
+		}
 	}
 	e.latest = survivors(e.latest, d.Latest, e.seen, d.Seen, func(s Stamp) Stamp { return s })
 	e.seen = e.seen.With(d.Seen...)

@@ -396,6 +396,22 @@ func BenchmarkOpen400000(b *testing.B) {
 	b.ReportMetric(float64(len(data)), "stored-bytes")
 }
 
+func TestEditsOfARunOutOfTouchAreServedUnlessTheDirectoryIsACopy(t *testing.T) {
+	for _, copied := range []bool{false, true} {
+		h := firstHolder(1)
+		h.put("a", text("one"))
+		*h = reloaded(disk{Holder: *h}).Holder
+		if copied {
+			h.PutBack()
+		}
+		h.Begin(Run{2})
+		h.See(Signpost{Version: 1, ID: SignpostID{1}})
+		if _, served := h.Answer(Path{Name: "a"}); served == copied {
+			t.Errorf("it is a copy: %v, and serves the file: %v", copied, served)
+		}
+	}
+}
+
 // No invariant of the model needs this, since a doubt would also be safe.
 func TestAfterAnOldDiskReadersGetTheLaterVersion(t *testing.T) {
 	h := firstHolder(1)
@@ -407,5 +423,30 @@ func TestAfterAnOldDiskReadersGetTheLaterVersion(t *testing.T) {
 	old.put("a", text("one"))
 	if got, _ := old.Answer(Path{Name: "a"}); got != text("two") || !slices.Equal(slices.Collect(old.Unsettled(0)), []string{"a"}) {
 		t.Errorf("readers get %v, and %v are unsettled", got, slices.Collect(old.Unsettled(0)))
+	}
+}
+
+func TestANewFileOfAHolderThatIsBehindOutlastsAnOlderRival(t *testing.T) {
+	h, rival := firstHolder(1), firstHolder(2)
+	rival.put("a", text("older"))
+	h.See(Signpost{Version: 1, ID: SignpostID{1}})
+	h.put("a", text("new"))
+	h.take(t, rival)
+	h.put("a", text("new"))
+	if got, _ := h.Answer(Path{Name: "a"}); got != text("new") {
+		t.Errorf("readers get %v", got)
+	}
+}
+
+// It would shut out the followers that have the later files, and serve none itself.
+func TestAnOldDiskWithNoNewFilePostsNothing(t *testing.T) {
+	h := firstHolder(1)
+	h.See(Signpost{})
+	h.put("a", text("one"))
+	h.Begin(Run{2})
+	h.See(Signpost{Version: 1, ID: SignpostID{1}})
+	h.put("a", Content{})
+	if _, ok := h.Prepare(func(uint64, Sum) SignpostID { return SignpostID{2} }); ok {
+		t.Error("it posts")
 	}
 }

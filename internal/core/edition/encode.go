@@ -126,13 +126,18 @@ func (d Difference) appendChanges(b []byte) []byte {
 	}
 	b = appendNumber(b, len(d.Changes))
 	for _, c := range d.Changes {
-		b = appendNumber(appendPath(b, c.Path), len(c.Entries))
-		for _, e := range c.Entries {
-			b = binary.AppendVarint(appendStamp(b, e.Stamp, d.Seen), e.At)
-			b = appendNumber(appendContent(b, e.Content, e.Doubt), len(e.Earlier))
-			for _, short := range e.Earlier {
-				b = binary.BigEndian.AppendUint64(b, uint64(short))
-			}
+		b = appendChange(b, c, d.Seen)
+	}
+	return b
+}
+
+func appendChange(b []byte, c Change, seen Vector) []byte {
+	b = appendNumber(appendPath(b, c.Path), len(c.Entries))
+	for _, e := range c.Entries {
+		b = binary.AppendVarint(appendStamp(b, e.Stamp, seen), e.At)
+		b = appendNumber(appendContent(b, e.Content, e.Doubt), len(e.Earlier))
+		for _, short := range e.Earlier {
+			b = binary.BigEndian.AppendUint64(b, uint64(short))
 		}
 	}
 	return b
@@ -238,7 +243,7 @@ func (r *reader) stampFrom(in Vector, least uint64) Stamp {
 }
 
 func (r *reader) path() Path {
-	p := Path{Folder(r.number(uint64(accepted))), r.text()}
+	p := Path{Folder(r.number(uint64(awaited))), r.text()}
 	r.need(p.Folder >= reserved || ValidName(p.Name), "a name is none that a folder publishes")
 	return p
 }

@@ -11,6 +11,7 @@ import (
 const (
 	reserved  Folder = 1 << 24
 	signposts        = reserved     // a name for each signpost that is covered
+	awaited          = reserved + 2 // a name for each signpost that was posted over without being covered
 	accepted         = reserved + 1 // a name for each folder and run, whose Size is the last count that AcceptLosses saw
 )
 
@@ -32,7 +33,7 @@ type records struct {
 	mine      SignpostID // the last that it has prepared
 	followers map[string]follower
 	lacked    SignpostID // the last that found it behind
-	runsSince []Run      // its runs since the time that this signpost stands for
+	runsSince []Run      // its runs with new files since then, or else since it last saw the mesh
 
 	// A follower's.
 	trusts    bool   // the first holder has stored an acknowledgement
@@ -113,6 +114,9 @@ func (h *Holder) wary() bool {
 // PutBack records that the router's directory is known to be a copy. It may be older than what others were told.
 func (h *Holder) PutBack() {
 	h.putBack, h.mine, h.confirmed = true, SignpostID{}, false
+	if h.lacked == (SignpostID{}) {
+		h.runsSince = nil
+	}
 }
 
 // Memo returns what SetMemo has stored under a key, or nothing.

@@ -1,15 +1,18 @@
 package edition
 
-import "slices"
+import (
+	"reflect"
+	"slices"
+)
 
 // This file has the invariants, and the ghosts that they need.
 //
-//	forward      No follower or mirror goes back to an earlier act of the member.
+//	forward      No holder or mirror goes back to an earlier act of the member, unless its own disk does.
 //	signposted   No holder that sees a signpost serves anything older than the edition for which that was posted.
 //	caught-up    Once the first holder has nothing more to post, no follower that returns alone serves anything older.
-//	agreed       Once the faults are mended, all holders have one list.
+//	agreed       Once the faults are mended, all holders have one edition.
 //	last-word    They then serve the member's last act on each path, if the folder has it, or else nothing.
-//	unattended   A story with no restore, slow rebuild or seizure never needs a command.
+//	unattended   A story with no restore, slow rebuild, seizure or crash on a full disk never needs a command.
 //	one-command  From any state, one confirm has every holder serve just the folder.
 //
 // The last four are checked from every state, by playing on from a copy of it. Each excuse is a case in which two
@@ -22,9 +25,11 @@ import "slices"
 //	old-first   The first holder's old disk covers the signpost, and lacks later changes.
 //	gone-on     The member confirms on an old disk. Its old files are served until a later edition is met.
 //	between     An old directory comes with a folder from between its time and the signpost's. The files that differ pass for edits.
+//	            So do those of an unnoticed snapshot that was taken between a start and the first sight of the mesh.
 //	thinned     At most half of the files are lost while the router is off. That passes for deletions.
 //	emptied     The member deletes over half of the files while the router is off. That needs a confirm, as a lost disk would.
-//	seized      What a thief has stamped is served until the follower is retired.
+//	seized      What a thief has stamped is served until the follower is retired. If the thief has used the first
+//	            holder's run, the first three invariants are not checked. A thief can also confirm, as in gone-on.
 
 const theMirror = holders
 
@@ -33,12 +38,15 @@ type fact struct {
 	earlier       set
 	word, content uint8
 	newSince      uint8 // if a disk took this file for new, how many signposts had been prepared by then
+	postedBy      uint8 // the signpost that stands for it
 	relayed       uint8 // the word of the first holder's file, if that was given by name
 	forged        bool
+	outOfTouch    bool // it was taken for new in a run that never saw the mesh
 }
 
 type stampGhost struct {
 	stamp Stamp
+	at    int64 // which tells a thief's from the first holder's of the same name
 	fact
 }
 
@@ -49,14 +57,15 @@ type ghosts struct {
 	want, before, lastWord    [paths]uint8
 	words                     uint8
 	unusual, snapshot, forked bool
-	wentBack                  bool
+	wentBack, diverged        bool
+	impersonated              bool // a thief has used the first holder's run
 }
 
 func (w *world) excused(name string) bool { return w.faults.strict != name }
 
 func (w *world) ghostOf(e Entry) (index int, f fact) {
 	for i, g := range slices.Backward(w.stamps) {
-		if g.stamp == e.Stamp {
+		if g.stamp == e.Stamp && g.at == e.At {
 			return i, g.fact
 		}
 	}
@@ -65,10 +74,10 @@ func (w *world) ghostOf(e Entry) (index int, f fact) {
 
 // factOf is for a path that is sure.
 func (w *world) factOf(entries Entries) (f fact) {
-	f.forged = len(entries) > 0
 	for _, e := range entries {
 		_, g := w.ghostOf(e)
-		f = fact{f.earlier | g.earlier, max(f.word, g.word), numberOf(e.Content), max(f.newSince, g.newSince), 0, f.forged && g.forged}
+		f.earlier, f.word, f.content = f.earlier|g.earlier, max(f.word, g.word), numberOf(e.Content)
+		f.newSince, f.forged, f.outOfTouch = max(f.newSince, g.newSince), f.forged || g.forged, f.outOfTouch || g.outOfTouch
 	}
 	return f
 }
@@ -90,28 +99,40 @@ func (w *world) stampsOf(entries Entries) (s set) {
 	return s
 }
 
-func (w *world) noteStamps(before, after Edition, forged bool) {
+// An origin says how a stamp has come about.
+type origin int
+
+const (
+	scanned origin = iota
+	repaired
+	forged
+)
+
+func (w *world) noteStamps(before, after Edition, how origin) {
 	for p := range paths {
 		old, now := before.At(pathOf(p)), after.At(pathOf(p))
 		if len(now) == 0 || before.Covers(now[0].Stamp) && len(now) == len(old) {
 			continue
 		}
-		f := fact{content: numberOf(now[0].Content), forged: forged}
+		f := fact{content: numberOf(now[0].Content), forged: how == forged}
 		if f.content != unhashed || now[0].Doubt {
 			f.word = w.wordOf(old, f.content)
 		}
-		if !now[0].Doubt && !forged {
+		if !now[0].Doubt && how == scanned {
 			f.word = max(f.word, w.folder.word[p])
 		}
 		for _, e := range old {
 			_, g := w.ghostOf(e)
 			f.earlier |= g.earlier | one(g.content)
+			if g.content == f.content && !now[0].Doubt {
+				f.newSince, f.outOfTouch = max(f.newSince, g.newSince), f.outOfTouch || g.outOfTouch
+			}
 			f.forged = f.forged || g.forged && g.content == f.content && f.word == 0
 		}
 		if f.content != 0 && !f.earlier.has(f.content) {
 			f.newSince = w.posts
 		}
-		w.stamps = append(slices.Clip(w.stamps), stampGhost{now[0].Stamp, f})
+		w.stamps = append(slices.Clip(w.stamps), stampGhost{now[0].Stamp, now[0].At, f})
 	}
 }
 
@@ -143,7 +164,7 @@ func (w *world) noteScan(before Edition, seen [paths]uint8, replaced, unwatched 
 
 func (w *world) noteSeen(before Edition, seen [paths]uint8) {
 	f := w.first()
-	w.noteStamps(before, f.Edition(), false)
+	w.noteStamps(before, f.Edition(), scanned)
 	for p, n := range seen {
 		was, _ := before.At(pathOf(p)).Sure()
 		now, _ := f.Edition().At(pathOf(p)).Sure()
@@ -174,8 +195,8 @@ func (w *world) noteConfirm(before Edition, seen [paths]uint8, wasBehind bool) {
 func (w *world) giveUpLostTime() { w.settled, w.posted = [paths]fact{}, [2][paths]fact{} }
 
 func (w *world) noteOldDisk(i int) {
+	w.served[i] = [paths]fact{}
 	if i != 0 {
-		w.served[i] = [paths]fact{}
 		return
 	}
 	w.unusual, w.forked = true, true
@@ -202,9 +223,9 @@ func raise(to *[paths]fact, by [paths]fact) {
 
 func (w *world) published() (f [paths]fact) {
 	for p := range paths {
-		entries := w.first().Edition().At(pathOf(p))
-		if _, sure := entries.Sure(); sure {
-			f[p] = w.factOf(entries)
+		if _, ok := w.first().Answer(pathOf(p)); ok {
+			f[p] = w.factOf(w.first().Edition().At(pathOf(p)))
+			f[p].postedBy = w.posts + 1
 		}
 	}
 	return f
@@ -219,9 +240,11 @@ func (w *world) noteServed(by, p int, got fact) {
 }
 
 // passesForAnEdit reports whether a first holder that lacks the signpost has since found a file that its disk has never had.
-func (w *world) passesForAnEdit(i int, got fact) bool {
-	return i == 0 && w.first().Behind() && got.newSince >= w.mesh[w.first().side].ID[0] && w.excused("between")
+func (w *world) passesForAnEdit(i int, got, posted fact) bool {
+	return i == 0 && w.first().Behind() && (got.newSince >= posted.postedBy || got.outOfTouch && w.snapshot) && w.excused("between")
 }
+
+func (w world) hasNothingToPost() bool { return w.told() || !w.first().Displaced() && !w.prepare() }
 
 // checkNow updates the ghosts, and returns the invariant that this state breaks, if any.
 func (w *world) checkNow() string {
@@ -230,21 +253,27 @@ func (w *world) checkNow() string {
 			w.lastWord[p] = 255
 		}
 	}
-	if f := w.first(); f.up && !w.split && w.told() && w.r[1].author == f.author && (w.r[2].retired || w.r[2].author == f.author) {
+	if w.diverged {
+		return "agreed"
+	}
+	if w.impersonated && w.excused("seized") {
+		return ""
+	}
+	if f := w.first(); f.up && !w.split && w.hasNothingToPost() && w.r[1].author == f.author && (w.r[2].retired || w.r[2].author == f.author) {
 		raise(&w.settled, w.published())
 	}
 	for i := range holders {
 		r := &w.r[i]
 		for p := range paths {
 			got, ok := w.answer(i, p)
-			if ok && i != 0 {
+			if ok {
 				w.noteServed(i, p, got)
 			}
 			switch {
 			case w.wentBack:
 				return "forward"
 			case !ok:
-			case w.older(got, w.posted[r.side][p]) && !w.passesForAnEdit(i, got):
+			case w.older(got, w.posted[r.side][p]) && !w.passesForAnEdit(i, got, w.posted[r.side][p]):
 				return "signposted"
 			case i != 0 && !r.inTouch && (!w.snapshot || !w.excused("snapshot")) && w.older(got, w.settled[p]):
 				return "caught-up"
@@ -260,12 +289,10 @@ func (w world) checkLater() string {
 	if broken := w.checkNow(); broken != "" {
 		return broken
 	}
-	for p := range paths {
-		want, _ := w.first().Edition().At(pathOf(p)).Sure()
-		for i := 1; i < holders; i++ {
-			if got, _ := w.r[i].Edition().At(pathOf(p)).Sure(); !w.r[i].retired && got != want {
-				return "agreed"
-			}
+	for i := 1; i < holders; i++ {
+		ours, theirs := w.first().Edition(), w.r[i].Edition()
+		if !w.r[i].retired && !reflect.DeepEqual(ours.Since(nil), theirs.Since(nil)) {
+			return "agreed"
 		}
 	}
 	if !w.unusual && w.asksMember() {

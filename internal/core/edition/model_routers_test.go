@@ -1,6 +1,9 @@
 package edition
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // The model plays a first holder, two followers, a mirror, a folder of a few files, and a mesh that can split.
 // This file has what its routers do: they drive real Holders as the daemon does. Holder 0 is the first holder.
@@ -122,14 +125,20 @@ func (w *world) start(i int) {
 		w.scan() // before it has caught up with the mesh
 		r.Begin(w.newRun())
 	}
-	r.See(w.mesh[r.side])
+	w.see(r)
+}
+
+func (w *world) see(r *router) {
+	if !w.faults.blind {
+		r.See(w.mesh[r.side])
+	}
 }
 
 // run does what routers do all the time.
 func (w *world) run() {
 	for i := range w.r {
 		if r := &w.r[i]; r.up {
-			r.See(w.mesh[r.side])
+			w.see(r)
 		}
 	}
 	w.scan()
@@ -229,12 +238,38 @@ func (w *world) meet(i, j int) {
 		w.pass(j, i, (*Holder).Merge)
 		return
 	}
+	w.compare(j)
 	stored := w.r[j].onDisk()
 	has := stored.Edition().Vector()
 	w.first().Acknowledge(followerNames[j], has)
 	if !w.first().full {
 		w.r[j].Trust(has)
 	}
+}
+
+// compare ends a meeting with the first holder.
+func (w *world) compare(j int) {
+	f, theirs := w.first(), w.r[j].Edition()
+	before := f.Edition()
+	if !slices.Equal(before.Vector(), theirs.Vector()) || before.Digest() == theirs.Digest() {
+		return
+	}
+	w.diverged = !w.impersonated
+	if err := f.Repair(theirs.Since(nil)); err != nil {
+		panic(err)
+	}
+	w.noteStamps(before, f.Edition(), repaired)
+	w.scan()
+	w.pass(0, j, (*Holder).Merge)
+}
+
+func (w *world) withdraw(p int) {
+	f := w.first()
+	before := f.Edition()
+	w.say(p, 0)
+	f.Withdraw(pathOf(p))
+	w.noteStamps(before, f.Edition(), scanned)
+	f.lastScan[p], f.noticed[p], f.agreed[p] = 0, w.words, w.stampsOf(f.Edition().At(pathOf(p)))
 }
 
 func (w *world) rejoin(i int) {
@@ -338,14 +373,19 @@ func (w *world) asksMember() bool {
 }
 
 // forge has the thief of follower 2 stamp a content, as only a first holder should.
-func (w *world) forge(p int, n uint8) {
+func (w *world) forge(p int, n uint8, run Run) {
 	r := &w.r[2]
 	var thief Holder
 	_ = thief.Merge(r.Edition().Since(nil))
-	thief.Begin(w.newRun())
+	thief.Begin(run)
+	thief.SetTime(time.UnixMilli(1))
+	if thief.Behind() && w.excused("seized") {
+		w.giveUpLostTime()
+		w.prepared = [paths]fact{}
+	}
 	thief.Confirm(Scan{Found: []Found{{pathOf(p).Name, contentOf(n)}}})
 	before := r.Edition()
 	_ = r.Merge(thief.Edition().Since(before.Vector()))
-	w.noteStamps(before, r.Edition(), true)
+	w.noteStamps(before, r.Edition(), forged)
 	r.bytes |= one(n)
 }

@@ -20,7 +20,8 @@ var plantedFaults = []struct {
 	story   string
 }{
 	{"runs are not random", faults{sameRun: true}, "agreed", "edit b; meet 0 1; restore both; edit a"},
-	{"no place counts as replaced", faults{neverReplaced: true}, "signposted", "edit b; prepare signpost; post signpost; restore the folder"},
+	{"no place counts as replaced", faults{neverReplaced: true}, "forward", "edit b; restore the folder"},
+	{"a holder does not look at the mesh", faults{blind: true}, "signposted", "edit b; prepare signpost; post signpost; restore both; start 0"},
 	{"mirrors bring no token", faults{noToken: true}, "forward", "edit a; mirror from 0; mirror from 1"},
 	{"no signpost is posted", faults{noSignpost: true}, "caught-up", "crash 2; edit a; start 2"},
 	{"the first holder merges nothing", faults{deaf: true}, "agreed", "edit a; meet 0 1; restore both"},
@@ -148,11 +149,6 @@ var rules = []struct{ name, file, with, without, story string }{
 		"delete a; prepare signpost; post signpost; back up; meet 0 1; crash 1; start 1; restore the directory; edit a; start 0",
 	},
 	{
-		"a holder that is behind posts nothing",
-		"signpost.go", "if h.Behind() || h.Displaced() {", "if h.Displaced() {",
-		"edit b; prepare signpost; post signpost; restore both; start 0; edit a; prepare signpost; post signpost",
-	},
-	{
 		"a first holder that is behind serves only what it has stamped since",
 		"signpost.go", "e.isNew() && slices.Contains(h.runsSince, e.Stamp.Run)", "e.isNew() && len(h.runsSince) > 0",
 		"edit a; prepare signpost; post signpost; snapshot of both; edit b",
@@ -160,7 +156,7 @@ var rules = []struct{ name, file, with, without, story string }{
 	{
 		"and of that only new files",
 		"signpost.go", "e.isNew() && ", "",
-		"start 0 without a pool's disk; confirm; prepare signpost; post signpost; snapshot of the directory; start 0; mend",
+		"edit a; prepare signpost; post signpost; snapshot of both; start 0 without a pool's disk; restore the folder; edit b",
 	},
 	{
 		"a follower that is alone needs a stored acknowledgement",
@@ -181,6 +177,36 @@ var rules = []struct{ name, file, with, without, story string }{
 		"a signpost that names a list stands only for that list",
 		"signpost.go", " && (h.mesh.List == Sum{} || h.named)", "",
 		"restore both; start 0; edit b; meet 0 2; crash 2; prepare signpost; post signpost; edit a; start 2",
+	},
+	{
+		"a first holder that is behind posts for its new files",
+		"signpost.go", "h.Behind() && !h.AnswersSome() || ", "h.Behind() || ",
+		"edit a; prepare signpost; post signpost; meet 0 1; restore both; crash 1; start 1; edit b; start 0",
+	},
+	{
+		"and goes on awaiting the signpost that it posts over",
+		"signpost.go", "d.stamp(over, Entry{})", "_ = over",
+		"edit b; prepare signpost; post signpost; snapshot of both; start 0; edit a; prepare signpost; post signpost",
+	},
+	{
+		"such a signpost names no list",
+		"signpost.go", "h.putBack && !h.Behind()", "h.putBack",
+		"edit b; prepare signpost; post signpost; restore both; start 0; edit a; prepare signpost; post signpost",
+	},
+	{
+		"a copied directory forgets its runs out of touch",
+		"holder.go", "\t\th.runsSince = nil\n", "",
+		"crash 0; edit b; run 0 out of touch; back up; start 0; edit b; prepare signpost; post signpost; restore both; start 0",
+	},
+	{
+		"a follower with the same vector and other entries is repaired",
+		"repair.go", "theirs.seen.coversAll(entries) &&", "false &&",
+		"edit b; seize 2 and forge a in the first holder's run; meet 1 2",
+	},
+	{
+		"a withdrawal is always stamped",
+		"scan.go", "j.believe(p, Content{})", "j.judge(p, Content{}, false, false)",
+		"edit b; meet 0 1; fetch 1; unmount; restore the directory; start 0; withdraw b",
 	},
 }
 

@@ -25,7 +25,7 @@ type plain struct {
 
 // faults are planted in the routers, to show that the invariants notice.
 type faults struct {
-	sameRun, neverReplaced, alwaysReplaced, noSignpost, trustingJoin, deaf, noConfirm, noToken bool
+	sameRun, neverReplaced, alwaysReplaced, noSignpost, trustingJoin, deaf, noConfirm, noToken, blind bool
 
 	strict string // an excuse that is withdrawn
 }
@@ -195,24 +195,32 @@ func (l *actionList) addActsOn(p int) {
 		w.folder.content[p], w.folder.word[p] = 0, 0
 		return w.oldFolder.content[p] != 0
 	}, "restore the folder but for %s", name)
+	l.add(1, func(w *world) bool {
+		ok := w.first().up && !w.first().full && w.folder.content[p] != 0
+		if ok {
+			w.withdraw(p)
+		}
+		return ok
+	}, "withdraw %s", name)
 	if p > 0 {
 		return
 	}
-	for _, text := range []bool{true, false} {
-		l.add(1, func(w *world) bool {
-			if !w.r[2].up || w.r[2].retired || w.seized {
-				return false
-			}
-			n := uint8(0)
-			if text {
-				w.made++
-				n = w.made
-			}
-			w.forge(p, n)
-			w.seized, w.unusual = true, true
-			return true
-		}, "seize 2 and %s %s", map[bool]string{true: "forge", false: "drop"}[text], name)
+	l.add(1, func(w *world) bool { w.made++; return w.seize(p, w.made, w.newRun()) }, "seize 2 and forge %s", name)
+	l.add(1, func(w *world) bool { return w.seize(p, 0, w.newRun()) }, "seize 2 and drop %s", name)
+	l.add(1, func(w *world) bool {
+		w.made, w.impersonated = w.made+1, true
+		f := w.first()
+		return f.up && w.seize(p, w.made, f.runs[len(f.runs)-1])
+	}, "seize 2 and forge %s in the first holder's run", name)
+}
+
+func (w *world) seize(p int, content uint8, run Run) bool {
+	if !w.r[2].up || w.r[2].retired || w.seized {
+		return false
 	}
+	w.forge(p, content, run)
+	w.seized, w.unusual = true, true
+	return true
 }
 
 func (l *actionList) addRouter(i int) {
@@ -297,6 +305,18 @@ func (l *actionList) addRestores() {
 	l.add(1, func(w *world) bool { return w.putBackDisk(1, w.oldFollower, false) }, "snapshot of follower 1")
 	l.add(1, func(w *world) bool {
 		w.stop(0)
+		known := len(w.stamps)
+		w.first().up = true
+		w.first().Begin(w.newRun())
+		w.scan()
+		w.stop(0)
+		for i := known; i < len(w.stamps); i++ {
+			w.stamps[i].outOfTouch = w.stamps[i].outOfTouch || !w.stamps[i].earlier.has(w.stamps[i].content)
+		}
+		return len(w.stamps) > known
+	}, "run 0 out of touch")
+	l.add(1, func(w *world) bool {
+		w.stop(0)
 		ok := !w.folder.away && w.folder.content != [paths]uint8{}
 		for p := range paths {
 			if len(w.first().Edition().At(pathOf(p))) > 0 || w.first().lastScan[p] != 0 {
@@ -310,7 +330,7 @@ func (l *actionList) addRestores() {
 		ok := w.first().author == 0 && !w.split
 		w.claim++
 		w.r[0] = router{disk: disk{beside: beside{claim: w.claim, author: 1}}}
-		w.mesh = [2]Signpost{}
+		w.mesh, w.served[0] = [2]Signpost{}, [paths]fact{}
 		w.restoreFolder()
 		w.giveUpLostTime()
 		return ok

@@ -65,8 +65,8 @@ func (h *Holder) Confirm(scans ...Scan) {
 		})
 	}
 	h.setBack = false
-	if h.Behind() {
-		h.cover(h.mesh.ID)
+	for _, id := range h.lacking() {
+		h.cover(id)
 	}
 }
 
@@ -187,7 +187,13 @@ func (j *judge) judge(p Path, content Content, replaced, rebuilt bool) {
 }
 
 func (j *judge) believe(p Path, content Content) {
-	j.stamp(p, Entry{Content: content, Earlier: j.At(p).history()})
+	entries := j.At(p)
+	earlier := entries.history()
+	// A new file stays so when it prevails over a rival.
+	if short, _ := content.Short(); slices.ContainsFunc(entries, func(e Entry) bool { return e.Content == content && j.holder.isSince(e) }) && !entries.LeftBehind(content) {
+		earlier = slices.DeleteFunc(earlier, func(s ShortHash) bool { return s == short })
+	}
+	j.stamp(p, Entry{Content: content, Earlier: earlier})
 	j.match(p)
 }
 

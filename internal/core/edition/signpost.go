@@ -41,6 +41,8 @@ func (h *Holder) review() {
 	}
 	if h.Behind() || h.caughtUp {
 		h.noteRuns()
+	} else {
+		h.keepRuns() // it has yet to see the mesh, and may stop before it does
 	}
 }
 
@@ -54,18 +56,53 @@ func (h *Holder) noteRuns() {
 		h.lacked, h.runsSince = SignpostID{}, nil
 		return
 	}
-	if h.lacked != h.mesh.ID {
-		h.lacked, h.runsSince = h.mesh.ID, nil
+	if h.lacked != h.mesh.ID && !h.edition.covers(h.mesh.ID) {
+		if h.lacked != (SignpostID{}) {
+			h.runsSince = nil
+		}
+		h.lacked = h.mesh.ID
 	}
+	h.keepRuns()
+}
+
+func (h *Holder) keepRuns() {
 	for _, run := range h.runs {
-		if h.edition.seen.count(run) > 0 && !slices.Contains(h.runsSince, run) {
+		if !slices.Contains(h.runsSince, run) && h.edition.hasNewFile(run) {
 			h.runsSince = append(slices.Clip(h.runsSince), run)
 		}
 	}
 }
 
-// Behind reports whether the mesh's signpost stands for changes that this holder lacks.
-func (h *Holder) Behind() bool { return h.setBack || !h.edition.hasSignpost(h.mesh.ID, h.edition.seen) }
+func (e Edition) hasNewFile(run Run) bool {
+	for s := range e.stamps.from(stamped{stamp: &Stamp{Run: run}}) {
+		if s.stamp.Run != run {
+			break
+		}
+		if slices.ContainsFunc(s.at.Entries, func(e Entry) bool { return e.Stamp.Run == run && e.isNew() }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Behind reports whether the mesh's signpost, or one that was posted over, stands for changes that this holder lacks.
+func (h *Holder) Behind() bool { return h.setBack || len(h.lacking()) > 0 }
+
+func (h *Holder) lacking() (ids []SignpostID) {
+	if !h.edition.covers(h.mesh.ID) {
+		ids = append(ids, h.mesh.ID)
+	}
+	for p := range h.edition.Under(Path{Folder: awaited}) {
+		var id SignpostID
+		copy(id[:], p.Name)
+		if !h.edition.covers(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (e Edition) covers(id SignpostID) bool { return e.hasSignpost(id, e.seen) }
 
 // hasSignpost reports whether the part of the edition that a vector covers has this signpost.
 func (e Edition) hasSignpost(id SignpostID, within Vector) bool {
@@ -97,15 +134,16 @@ func (h *Holder) Serving() bool {
 func (h *Holder) Answer(p Path) (Content, bool) {
 	entries := h.edition.At(p)
 	content, sure := entries.Sure()
-	since := func(e Entry) bool { return e.isNew() && slices.Contains(h.runsSince, e.Stamp.Run) }
-	if sure && (h.Serving() || h.first && slices.ContainsFunc(entries, since)) {
+	if sure && (h.Serving() || h.first && slices.ContainsFunc(entries, h.isSince)) {
 		return content, true
 	}
 	return Content{Kind: Unknown}, false
 }
 
-// AnswersSome reports whether a first holder that is behind has stamped anything since, and so may have an Answer.
-func (h *Holder) AnswersSome() bool { return h.first && len(h.runsSince) > 0 }
+func (h *Holder) isSince(e Entry) bool { return e.isNew() && slices.Contains(h.runsSince, e.Stamp.Run) }
+
+// AnswersSome reports whether a first holder that is behind has stamped a new file since, and so may have an Answer.
+func (h *Holder) AnswersSome() bool { return h.first && len(h.runsSince) > 0 && h.Behind() }
 
 // Vouch records that a follower has merged all that a Serving holder has.
 func (h *Holder) Vouch() { h.vouched = true }
@@ -146,19 +184,25 @@ func (h *Holder) Told(followers []string, changes Vector) bool {
 // That is a running copy of its directory, and this one stops posting.
 func (h *Holder) Displaced() bool { return h.displaced >= 2 }
 
-// Prepare puts a new signpost into the edition, unless the holder is Behind or Displaced. sign makes its record and
-// returns the ID. The caller then stores the edition, lets present followers merge it, and posts the record.
+// Prepare puts a new signpost into the edition. sign makes its record and returns the ID. The caller then stores
+// the edition, lets present followers merge it, and posts the record.
+//
+// A holder that is Displaced prepares none. Nor does one that is Behind, unless it AnswersSome. Its edition then
+// goes on awaiting the signpost that it posts over.
 func (h *Holder) Prepare(sign func(version uint64, list Sum) SignpostID) (Signpost, bool) {
-	if h.Behind() || h.Displaced() {
+	if h.Behind() && !h.AnswersSome() || h.Displaced() {
 		return Signpost{}, false
 	}
 	s := Signpost{Version: max(h.mesh.Version, h.posted.Version) + 1}
-	if h.putBack {
-		s.List = h.edition.ListHash()
+	if h.putBack && !h.Behind() {
+		s.List, h.putBack = h.edition.ListHash(), false
 	}
 	s.ID = sign(s.Version, s.List)
+	if over := (Path{awaited, string(h.mesh.ID[:])}); !h.edition.covers(h.mesh.ID) {
+		h.change(func(d *draft) { d.stamp(over, Entry{}) })
+	}
 	h.cover(s.ID)
-	h.mine, h.posted, h.putBack = s.ID, s, false
+	h.mine, h.posted = s.ID, s
 	followers := make(map[string]follower, len(h.followers))
 	for name, f := range h.followers {
 		f.acked = false

@@ -36,6 +36,10 @@ func (v Vector) Covers(stamps ...Stamp) bool {
 	return !slices.ContainsFunc(stamps, func(s Stamp) bool { return v.count(s.Run) < s.Count })
 }
 
+func (v Vector) coversAll(r Entries) bool {
+	return !slices.ContainsFunc(r, func(e Entry) bool { return !v.Covers(e.Stamp) })
+}
+
 // With returns the least vector that covers v and the stamps.
 func (v Vector) With(stamps ...Stamp) Vector {
 	if v.Covers(stamps...) {
