@@ -35,11 +35,12 @@ type meeting struct {
 	withFirst bool
 	foreign   bool // what the follower has may be another router's, or of a folder that is no longer published
 
-	told    atomic.Pointer[position] // nil until the other holder's first message has been taken in
-	heardAt atomic.Pointer[time.Time]
-	merged  atomic.Bool              // this holder has had all that the other has told of
-	pinged  atomic.Bool              // it owes a message
-	scanned atomic.Pointer[position] // has the Check and Whole that a first holder owes
+	told     atomic.Pointer[position] // nil until the other holder's first message has been taken in
+	heardAt  atomic.Pointer[time.Time]
+	merged   atomic.Bool              // this holder has had all that the other has told of
+	diverged atomic.Bool              // a follower owes its whole edition
+	pinged   atomic.Bool              // it owes a message
+	scanned  atomic.Pointer[position] // has the Check and Whole that a first holder owes
 }
 
 // heard returns the other holder's position, which is zero before it has told one.
@@ -163,11 +164,11 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 	var sent edition.Vector
 	var shared home.Key
 	pinged, interval := time.Now(), about(pingEvery)
-	for due := false; ctx.Err() == nil; {
+	for due, compared := false, false; ctx.Err() == nil; {
 		news := s.news.rung()
 		next := message{Ping: due && m.visiting}
 		due = m.pinged.Swap(false) || due
-		scanned, theirs, links := m.scanned.Load(), m.told.Load(), s.share(m.heard().Links)
+		merged, scanned, theirs, links := m.merged.Load(), m.scanned.Load(), m.told.Load(), s.share(m.heard().Links)
 		if !s.lasts(m, links.block) {
 			return
 		}
@@ -186,7 +187,12 @@ func (s *Site) tell(ctx context.Context, m *meeting) {
 				next.Shared, shared, ours.Links = &links.Shared, links.Digest, links.serial
 			}
 		}
-		if next.Differs || next.Shared != nil || !reflect.DeepEqual(ours, last) {
+		if s.first() && !compared && merged {
+			next.Digest, compared = v.Edition().Digest(), true
+		} else if m.diverged.Swap(false) {
+			next.Differs, next.Repair, next.difference = true, true, v.Edition().Since(nil)
+		}
+		if next.Differs || next.Digest != (home.Key{}) || next.Shared != nil || !reflect.DeepEqual(ours, last) {
 			next.Position = ours
 		}
 		if due {
@@ -258,7 +264,7 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 	if s.first() {
 		known := slices.Contains(s.followers(s.view()), m.key)
 		s.change(func(v *view) {
-			merged, err = v.hearFollower(m, known, theirs, got.difference)
+			merged, err = v.hearFollower(m, known, &got)
 		})
 		if s.recall(theirs.Forgotten, m); got.Differs {
 			s.rescans.Add(1)
@@ -267,6 +273,9 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 		s.change(func(v *view) { merged, err = v.hearHolder(m, theirs, got.difference) })
 		if vouched = merged && theirs.Serving; got.Differs {
 			s.seeNow(p)
+		}
+		if e := s.view().Edition(); got.Digest != (home.Key{}) && slices.Equal(e.Vector(), theirs.Seen) {
+			m.diverged.Store(e.Digest() != got.Digest)
 		}
 		s.take(got.Shared, theirs.Links, m)
 	}
@@ -280,10 +289,12 @@ func (s *Site) hear(p *period, m *meeting, in *bufio.Reader) error {
 }
 
 // hearFollower reports whether a first holder now has all that a follower has.
-func (v *view) hearFollower(m *meeting, known bool, theirs *position, d edition.Difference) (merged bool, err error) {
-	key := m.key
+func (v *view) hearFollower(m *meeting, known bool, got *message) (merged bool, err error) {
+	key, theirs, d := m.key, got.Position, got.difference
 	m.foreign = m.foreign && !m.merged.Load() || theirs.Foreign || slices.ContainsFunc(theirs.Scanned, v.hasReplaced)
-	if m.foreign && len(d.Seen) > 0 {
+	if got.Repair {
+		err = v.Repair(d)
+	} else if m.foreign && len(d.Seen) > 0 {
 		err = v.Join(d)
 	} else {
 		err = v.Merge(d)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternwick.org/wick/internal/core/edition"
 	"lanternwick.org/wick/internal/member/home"
 )
 
@@ -144,6 +145,26 @@ func TestTheSignpostHoldsForAFurtherFolderAfterARetirement(t *testing.T) {
 		reply := httptest.NewRecorder()
 		if third.handlers[port].ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/a.txt", nil)); reply.Code != http.StatusServiceUnavailable {
 			t.Errorf("with the new claim it gives %d %q", reply.Code, reply.Body)
+		}
+	})
+}
+
+func TestEntriesThatARetiredHolderHasForgedDoNotOutlastIt(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first, second, third := threeWithOneAway(t)
+		second.stop()
+		// The thief stamps under the first holder's own run, with the count that this will use next.
+		forged := must(third.Load())
+		forged.Begin(forged.Edition().Latest()[0].Run)
+		forged.Withdraw(edition.Path{Folder: folderAt(mainPort), Name: "a.txt"})
+		victim := must(second.Load())
+		must(0, victim.Merge(forged.Edition().Since(victim.Edition().Vector())))
+		second.stored.edition = victim.AppendUpdate(nil, &edition.Holder{})
+		first.write("b.txt", "another")
+		time.Sleep(5 * time.Second)
+		first.rekey()
+		if second.start().serves("one"); second.shows("b.txt") != "another" {
+			t.Errorf("it has %v", siteIn(second.folder))
 		}
 	})
 }

@@ -184,11 +184,15 @@ func (s *Site) post(p *period) {
 	var b home.Block
 	v := s.change(func(v *view) {
 		notice := home.Notice(v.SignpostKey)
+		var files edition.Sum
+		if !v.Behind() { // or else having these files would show nothing
+			files = v.Edition().ListHash()
+		}
 		_, prepared = v.Prepare(func(version uint64, list edition.Sum) edition.SignpostID {
 			b = notice.Block(s.Network)
 			b.StayDark = of.StayDark
 			version = max(version, min(b.Claim.Version(), math.MaxUint64-1<<40)) // the first looks random, and leaves room for the rest
-			if b.Key = listKey(v.SignpostKey, version, v.Edition().ListHash()); list != (edition.Sum{}) {
+			if b.Key = listKey(v.SignpostKey, version, files); list != (edition.Sum{}) {
 				b.Key = listKey(s.Seal, version, list)
 			}
 			b.Claim = claim.BlockKey(notice).Sign(s.Network, version, b.Key)
@@ -215,8 +219,7 @@ func (s *Site) recogniseSignpost() {
 	if !v.Behind() {
 		return
 	}
-	list, record := v.Edition().ListHash(), v.signpost
-	if listKey(v.SignpostKey, record.Version(), list).Serves(&record) || listKey(s.Seal, record.Version(), list).Serves(&record) {
+	if record := v.signpost; listKey(v.SignpostKey, record.Version(), v.Edition().ListHash()).Serves(&record) {
 		s.change(func(v *view) {
 			if v.signpost == record {
 				v.Holder.Confirm()

@@ -59,6 +59,10 @@ type message struct {
 	// Differs says that the difference follows, in a frame of its own.
 	Differs    bool `json:"differs,omitempty"`
 	difference edition.Difference
+	// Digest is that of the first holder's edition, once in each meeting. A follower that has the same
+	// vector and other entries sets Repair, and its difference is then its whole edition.
+	Digest home.Key `json:"digest,omitzero"`
+	Repair bool     `json:"repair,omitempty"`
 	// Shared is for a holder that has other links, and no later ones.
 	Shared *home.Shared `json:"shared,omitempty"`
 	// Ping asks for a message in return.
