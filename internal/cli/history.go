@@ -122,9 +122,14 @@ type keepers struct {
 
 // historyMeant returns the folder or copy that a member means by its path, or by its block.
 func historyMeant(state *home.State, typed string) (*home.Block, home.Service, error) {
-	isFolder := func(s home.Service) bool { return s.Folder != "" }
+	foldersOf := func(b *home.Block) []home.Service {
+		if f := state.Following(b.Address); f != nil {
+			return f.Copies()
+		}
+		return slices.DeleteFunc(slices.Clone(b.Services), func(s home.Service) bool { return s.Folder == "" })
+	}
 	if b := blockMeant(state, typed); b != nil {
-		folders := slices.DeleteFunc(slices.Clone(b.Services), func(s home.Service) bool { return !isFolder(s) })
+		folders := foldersOf(b)
 		if len(folders) == 0 {
 			return nil, home.Service{}, fmt.Errorf("%s publishes no folder, and only folders have a history", b.Name)
 		} else if len(folders) > 1 {
@@ -138,8 +143,8 @@ func historyMeant(state *home.State, typed string) (*home.Block, home.Service, e
 	}
 	soundOut(state, path)
 	for i := range state.Blocks {
-		for _, s := range state.Blocks[i].Services {
-			if isFolder(s) && sameFolder(s.Folder, path) {
+		for _, s := range foldersOf(&state.Blocks[i]) {
+			if sameFolder(s.Folder, path) {
 				return &state.Blocks[i], s, nil
 			}
 		}
@@ -170,7 +175,7 @@ func (a *app) findKeepers(ctx context.Context, typed string) (keepers, error) {
 func (a *app) keepersOf(ctx context.Context, state *home.State, b *home.Block, service home.Service) (keepers, error) {
 	k := keepers{state: state, block: b.Name, folder: topOf(service), own: state.Following(b.Address) != nil}
 	found, err := a.router().Keepers(ctx, service.Folder)
-	if k.own && errors.Is(err, control.ErrNotRunning) {
+	if k.own && (errors.Is(err, control.ErrNotRunning) || err == nil && len(found.Present) == 0) { // nothing else writes it
 		k.sources = []mirror.Source{(&mirror.Copy{Folder: k.folder, Site: b.Address.Host()}).OwnSource()}
 		return k, nil
 	} else if err != nil {
@@ -298,6 +303,9 @@ func (a *app) listHistory(ctx context.Context, k keepers, path string) error {
 		a.printf("No earlier version is kept of any of the site's %s.", plural(unchanged, "file"))
 	} else if unchanged > 0 {
 		a.sayf("The site has %s without an earlier version.", plural(unchanged, "further file"))
+	}
+	if k.state.Block(k.block).Standing != home.Held { // a newer claim has cancelled all erasures
+		return nil
 	}
 	for _, r := range recollections {
 		waiting, _ := mirror.Erasures(ctx, r.Source) // the list itself has come

@@ -33,20 +33,36 @@ func (d *Daemon) heldFolder(path string) (publishedFolder, error) {
 	return slices.MinFunc(folders, func(a, b publishedFolder) int { return int(a.Port) - int(b.Port) }), nil
 }
 
-func (f publishedFolder) keepers() []mirror.Source {
-	if c := f.site.Copy(f.At()); c != nil {
-		return []mirror.Source{c.OwnSource()}
+// ownCopy returns the copy at a path that the router keeps in step, whether or not it serves that, or nil.
+func (d *Daemon) ownCopy(path string) (_ *mirror.Copy, follows bool) {
+	d.engine.Lock()
+	defer d.engine.Unlock()
+	for _, f := range d.state.Follows {
+		for _, copied := range f.Copies() {
+			if s := d.sites[f.Link.Block]; copied.Folder == path && s != nil {
+				return s.Copy(copied.At()), true
+			} else if copied.Folder == path {
+				return nil, true
+			}
+		}
 	}
-	return f.site.Sources(f.At())
+	return nil, false
 }
+
+func (f publishedFolder) keepers() []mirror.Source { return f.site.Sources(f.At()) }
 
 // Keepers implements control.Historian.
 func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keepers, _ error) {
+	if c, follows := d.ownCopy(path); c != nil {
+		return control.Keepers{Present: []string{""}}, nil
+	} else if follows {
+		return found, nil
+	}
 	f, err := d.heldFolder(path)
 	if err != nil {
 		return found, err
 	}
-	if b := (siteRouter{d}).State().Block(f.block); b != nil && f.isOwn() {
+	if b := (siteRouter{d}).State().Block(f.block); b != nil {
 		for _, h := range b.Holders {
 			if h.Joined() {
 				found.Absent = append(found.Absent, h.Name)
@@ -67,6 +83,9 @@ func (d *Daemon) Keepers(ctx context.Context, path string) (found control.Keeper
 
 // DialKeeper implements control.Historian.
 func (d *Daemon) DialKeeper(ctx context.Context, path, name string) (net.Conn, error) {
+	if c, _ := d.ownCopy(path); c != nil {
+		return c.OwnSource().Dial(ctx)
+	}
 	f, err := d.heldFolder(path)
 	if err != nil {
 		return nil, err
