@@ -92,7 +92,8 @@ func (s *Site) visit(ctx context.Context, p *period, link claim.Link, pick byte,
 		err = errUsedUp
 	case err == nil:
 		p.note(func() { p.picks[to.Key] = pick })
-		return to, to.SetDeadline(time.Time{})
+		_ = to.SetDeadline(time.Time{}) // this router hangs up on itself at once
+		return to, nil
 	}
 	abrupt{to.Conn}.Close()
 	return nil, err
