@@ -88,10 +88,18 @@ func (n *Notes) Keep(h *edition.Holder) {
 
 // PutBack records that the directory from which an edition was read is a copy.
 func PutBack(h *edition.Holder) {
-	notes := NotesOf(h)
-	notes.Restored, notes.Mirrors.Found = true, nil
-	notes.Keep(h)
-	h.PutBack()
+	v := view{Holder: *h, Notes: NotesOf(h)}
+	v.putBack()
+	v.Keep(&v.Holder)
+	*h = v.Holder
+}
+
+// PutBack records that the router's directory has turned out to be a copy.
+func (s *Site) PutBack() { s.change((*view).putBack) }
+
+func (v *view) putBack() {
+	v.Restored, v.Mirrors.Found, v.Passed = true, nil, home.Key{}
+	v.Holder.PutBack()
 }
 
 // A FolderID stays the same for as long as a folder is published.
