@@ -1,8 +1,8 @@
 # follower-refuses-page-as-first-returns
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-In the seconds after the first router has returned, a reader whom the second has just taken can get 503 for a page that was edited meanwhile. Asking again gets the page. This is new in 0.4.0.
+In the seconds after the first router has returned, a reader whom the second has just taken can get 503 for a page that was edited meanwhile. Asking again gets the page. This was new in 0.4.0.
 
 **Found by.** The audit, in two slow runs of its plan `followers`.
 
@@ -10,4 +10,6 @@ In the seconds after the first router has returned, a reader whom the second has
 
 **Tried and failed.** Nothing was built. Serving that version would give out a page which is known to be replaced, and a request that has been read cannot be sent on to another holder. On six idle routers, 14 returns gave no 503 in 2,183 requests.
 
-**Test.** `holders.TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns`, which is expected to fail.
+**Fix.** It went with [the new exchange](../holders-that-meet.md). The follower relays the page from the first holder.
+
+**Test.** `holders.TestAFollowerRefusesNoVisitorWhenTheFirstHolderReturns`. It used to hold the copy back by a first holder that did not send the file, which would now stop the relay too, so it locks the copy instead.

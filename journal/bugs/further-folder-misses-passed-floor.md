@@ -1,6 +1,6 @@
 # further-folder-misses-passed-floor
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
 If a follower was off over two retirements and a change between them, and the other holder fails just after handing it the new claim, it serves the old files of every folder but the site's main one. `holder list` says meanwhile that readers wait.
 
@@ -10,6 +10,6 @@ If a follower was off over two retirements and a change between them, and the ot
 
 **Cause.** By reading, `takesFloor` knows a new claim by the links that come with it, and an answer about a further folder never has those. That folder's turn to ask also comes only at its next look after the main one has the claim. Beside a holder that has lost its folder, it does get its [floor](../floors.md).
 
-**Fix.** None. It was found shortly before the release, and nothing was built. Left to try: send the floors of all folders in the answer that has the claim, and store them before it.
+**Fix.** It went with [the new exchange](../holders-that-meet.md). A block has one signpost for all its folders, at an address that retirements do not change, so nothing has to be handed on.
 
-**Test.** `holders.TestTheSignpostHoldsForAFurtherFolderAfterARetirement`, which is expected to fail. The bug did not show in 2 of 254 runs, so such a run passes.
+**Test.** `holders.TestTheSignpostHoldsForAFurtherFolderAfterARetirement`.

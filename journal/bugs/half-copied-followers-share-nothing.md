@@ -1,6 +1,6 @@
 # half-copied-followers-share-nothing
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
 If the first holder is lost while two followers are both part of the way through one change, each refuses the files that it lacks, even if the other has them. Asking again may reach the other.
 
@@ -12,4 +12,6 @@ If the first holder is lost while two followers are both part of the way through
 
 **Tried and failed.** Nothing was built. It takes a pass that fetches by the follower's own list from a holder with another.
 
-**Test.** `holders.TestFollowersWithPartsOfOneListServeWhatEitherHas`, which is expected to fail.
+**Fix.** It went with [the new exchange](../holders-that-meet.md). Any holder gives any file by its hash, and relays what it lacks.
+
+**Test.** `holders.TestFollowersWithPartsOfOneListServeWhatEitherHas`.

@@ -1,6 +1,6 @@
 # hashing-makes-in-step-early
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
 After the first holder has spent some seconds hashing a large file, `status` and `holder list` can call a follower "in step" 2 to 3 s before it has an edit. That lasts for up to about 40 s, even if the folder is small again.
 
@@ -10,6 +10,6 @@ After the first holder has spent some seconds hashing a large file, `status` and
 
 **Cause.** A walk includes a wait of up to 2 s for hashes, and one of a second counts as slow. So two walks during one hashing make the folder count as too large to wait for, and `freshTag` looks no more until 20 times the last walk has passed, which gives the 40 s.
 
-**Fix.** None. It was found shortly before the release, and nothing was built. Left to try: leave the wait for hashes out of a walk's time, or count no walk as slow whose list still lacks hashes.
+**Fix.** It went with [the new exchange](../holders-that-meet.md). No walk is remembered. "In step" is said only of a scan that began after the question and lacks no hash, and "checking" if that takes over 5 s.
 
-**Test.** `holders.TestInStepIsTrueAfterALargeFileWasHashed`, which is expected to fail. Hashing takes no virtual time, so walks of 2 s stand in for it, and a fix must have them say that they waited for a hash.
+**Test.** `holders.TestInStepIsTrueAfterALargeFileWasHashed`.

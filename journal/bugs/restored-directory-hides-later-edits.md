@@ -1,8 +1,8 @@
 # restored-directory-hides-later-edits
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
-If you put back only the first router's directory, and change the folder before it has met the second router, wick takes your folder for an old one. Readers get the second router's files, which you may have changed or deleted, until you run `wick confirm`, as `wick status` asks. This is new in 0.4.0.
+If you put back only the first router's directory, and change the folder before it has met the second router, wick takes your folder for an old one. Readers get the second router's files, which you may have changed or deleted, until you run `wick confirm`, as `wick status` asks. This was new in 0.4.0.
 
 **Found by.** An independent record of followers under load, by a model.
 
@@ -12,4 +12,6 @@ If you put back only the first router's directory, and change the folder before 
 
 **Tried and failed.** Nothing was built. Times of change cannot tell the two apart, since a restore can keep or renew them. Nor can the folder's inode, which a snapshot or a restore in place keeps. Only the member knows, so wick keeps the follower's files and asks. To have no holder serve meanwhile would take the site down after every real old disk, whose follower has the right files.
 
-**Test.** `holders.TestAnEditBesideARestoredDirectoryReachesReaders`, which is expected to fail.
+**Fix.** It went with [the new exchange](../holders-that-meet.md). Holders merge path by path. The edit is a content that no entry has left behind, so it wins for its path, and the follower's other changes stay. An act that leaves a path just as the old directory last saw it is still not seen until `wick confirm`, since a real old disk looks the same.
+
+**Test.** `holders.TestAnEditBesideARestoredDirectoryReachesReaders`.

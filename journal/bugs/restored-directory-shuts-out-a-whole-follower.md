@@ -1,8 +1,8 @@
 # restored-directory-shuts-out-a-whole-follower
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-If you put back the first router's directory, and it then runs without meeting the second router, that one will not serve alone, even if it has the very same files. Readers wait until the two have met, or you run `wick confirm` on the second. This is new in 0.4.0.
+If you put back the first router's directory, and it then runs without meeting the second router, that one will not serve alone, even if it has the very same files. Readers wait until the two have met, or you run `wick confirm` on the second. This was new in 0.4.0.
 
 **Found by.** An independent test of the fixes to floors, by a model.
 
@@ -10,4 +10,6 @@ If you put back the first router's directory, and it then runs without meeting t
 
 **Tried and failed.** Nothing was built. A follower could pass a floor that is signed over its own tag, but the first holder raises only one floor for each absence, so it would then miss the next change. That takes a second kind of floor. There is [one for a follower that is known to have the files](leap-shuts-out-follower-in-step.md). Giving it for any that may have them would cost a leap and two claims at each start with a changed folder, for as long as one follower is away. The fix that brought this stays, as the bug that it mended served deleted files.
 
-**Test.** `holders.TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles`, which is expected to fail.
+**Fix.** It went with [the new exchange](../holders-that-meet.md). Nothing leaps. The first signpost from a directory that is known to be a copy names its lists, and a follower with those passes it. After a snapshot that is not noticed, the follower still waits until the two have met.
+
+**Test.** `holders.TestARestoredDirectoryShutsOutNoFollowerWithTheSameFiles`, in which the directory is now known to be a copy.

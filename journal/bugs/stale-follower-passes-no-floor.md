@@ -1,6 +1,6 @@
 # stale-follower-passes-no-floor
 
-State: open. Rank 3. Harm: wrong answer.
+State: fixed. Rank 3. Harm: wrong answer.
 
 If two followers were off over two retirements and a change between them, and the second returns beside the first alone while that one is still out of date, the second serves the old files until a holder with later ones returns.
 
@@ -11,6 +11,6 @@ That gave 58 to 72 old answers in 30 s, in 3 runs of 3, and none in 2 runs witho
 
 **Cause.** `floorToPass` drops a [floor](../floors.md) that is above the holder's own files, and after 13 s also for its mark. So the very follower that the floor shuts out hands the claim on without it.
 
-**Fix.** None. It was found shortly before the release, and nothing was built. Left to try: pass the floor on without its mark if it is at most the number that the follower has heard. A floor that may be forged, or from a lost time, must still bind no other follower.
+**Fix.** It went with [the new exchange](../holders-that-meet.md). A block has one signpost, at an address that retirements do not change, so each follower reads it for itself.
 
-**Test.** `holders.TestAFollowerThatIsShutOutLetsNoOtherIn`, which is expected to fail.
+**Test.** `holders.TestAFollowerThatIsShutOutLetsNoOtherIn`.

@@ -1,9 +1,13 @@
 package holders
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lanternwick.org/wick/internal/access/control"
 )
 
 func TestInStepIsTrueAfterOneSlowWalkAndStillSaidOfALargeFolder(t *testing.T) {
@@ -57,6 +61,43 @@ func TestInStepIsTrueAfterALargeFileWasHashed(t *testing.T) {
 		first.put("later")
 		if inStep() && second.read("a.txt") != "later" {
 			t.Errorf("it is in step with %q", second.read("a.txt"))
+		}
+	})
+}
+
+func TestAFollowerIsNotInStepByAnEarlierScan(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		first.write("b.txt", "to be withdrawn")
+		second := first.invite()
+		if second.serves("one"); !first.inStep() || !second.describe().InStep {
+			t.Fatal("it is not in step")
+		}
+		first.remove("b.txt")
+		if second.describe().InStep && second.shows("b.txt") != "" {
+			t.Error("it says that it is in step, and serves a deleted page")
+		}
+		second.serves("one")
+		first.slowWalk.Store(int64(2 * scanWait))
+		if there, here := first.Followers(t.Context())[0].Step, second.describe().Step; there != control.Checking || here != control.Checking {
+			t.Errorf("the first holder says %q, and the follower %q", there, here)
+		}
+	})
+}
+
+func TestAFirstCopyNamesNoProblem(t *testing.T) {
+	play(t, func(t *testing.T) {
+		first := newFirst(t)
+		for i := range 40 {
+			first.write(fmt.Sprint(i, ".bin"), strings.Repeat(fmt.Sprint(i), 300_000))
+		}
+		first.invite().serves("one")
+		third := first.invite()
+		for f := third.describe(); !f.InStep; f = third.describe() {
+			if f.Problem != "" || f.Copied && len(siteIn(third.folder)) < 41 {
+				t.Fatalf("it is %+v", f)
+			}
+			time.Sleep(50 * time.Millisecond)
 		}
 	})
 }
