@@ -1,7 +1,7 @@
 # The bin
 
 A follower or a mirror often has the only other copy of an archive. A list can be wrong in ways that no router can notice, so no list may make a copy destroy bytes at once.
-Whatever a copy would delete or overwrite is moved to `.wick-mirror/bin/DAY/TIME/NAME`, and stays for 30 days. [The manual](../docs/hosting.md#getting-a-file-back) says how members use it.
+Whatever a copy would delete or overwrite is moved to `.wick-mirror/bin/DAY/TIME/NAME`, and stays for 30 days. [Its history](history.md) came later, with one exception to that time. [The manual](../docs/hosting.md#getting-a-file-back) says how members use it.
 
 ## Options
 
@@ -33,6 +33,5 @@ changing is thinned to about 20 versions. Otherwise a log would fill a disk that
 - A text that its writer has withdrawn stays on the follower's disk for 30 days, unless the member deletes it there.
 - A file that changes often takes room for each version that was copied, until the disk runs low.
 - Age goes by the machine's clock. A day before 2020 is taken for a clock that was not set, and never expires. A clock that jumps a month ahead empties the bin.
-- The bin is not searched when a file returns to the site, so that file is fetched again.
 
 In three fault scripts on real routers, a follower kept all 10 later files after an old disk, caught up on a disk of 30 MB that had filled, and took a change 1 to 6 s after room was made.

@@ -12,4 +12,6 @@ A follower that had copied a page in the moment when it was empty took no furthe
 
 **Cost.** None.
 
-**Test.** That test, which now also empties the page on purpose.
+**Since.** [Each file is fetched by itself](../copies.md), so no pass has to give way.
+
+**Test.** `mirror.TestASilentFileHoldsUpNoChange`.

@@ -12,4 +12,6 @@ A second follower that returned while the published folder was being mended kept
 
 **Cost.** None.
 
-**Test.** `mirror.TestAFollowerFetchesWhatASiteLackedOnceThatIsMended` fails without the fix.
+**Since.** A follower asks again whenever [a holder's away places change](second-lost-disk-keeps-follower-stale.md).
+
+**Test.** `mirror.TestAFileIsAskedOfEachHolderAndAgainWhenItsDiskIsBack`.

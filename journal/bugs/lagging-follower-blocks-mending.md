@@ -1,8 +1,8 @@
 # lagging-follower-blocks-mending
 
-State: open. Rank 3. Harm: availability.
+State: fixed. Rank 3. Harm: availability.
 
-If a second router missed a change before the published folder was lost, and you have put a backup in its place, `wick mirror` into that folder fails with "the holder that answers is catching up". The second router keeps its files. Copy them to a new folder first, then from there over the backup, and only then run `wick confirm` on the first router.
+If a second router had missed a change before the published folder was lost, `wick mirror` into that folder failed with "the holder that answers is catching up", and fetched nothing.
 
 **Found by.** An independent test of the fixes to mirrors into a published folder, by a model.
 
@@ -10,6 +10,6 @@ If a second router missed a change before the published folder was lost, and you
 
 **Cause.** The first holder's list goes on naming a version that nobody has any more. The follower so lags for good, and a lagging copy gives mirrors no list.
 
-**What is left.** No fix was built. The follower would have to list what it knows to be out of date, for a mending alone, and it cannot tell that from any other mirror, which it must not set back.
+**Fix.** A [mending](../copies.md#mending) asks for no list. The first holder says which paths differ from its edition, and each is fetched by its hash from any follower. Those that nobody has are named.
 
-**Test.** `mirror.TestAFollowerThatHasMissedALostFileListsTheRest`, which is expected to fail.
+**Test.** `e2e.TestAMendingBringsBackWhatAnyFollowerHasAndNamesTheRest`.

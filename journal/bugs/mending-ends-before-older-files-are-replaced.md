@@ -14,4 +14,6 @@ Fetching the last missing name last was considered, and not built. A new name en
 
 **Cost.** After a mending that was stopped, failed or copied only a part, mirrors get no list and followers take no edit until the member runs a whole one or `wick confirm`. `status` says so. The same holds for a backup that was made during a mending.
 
-**Test.** `folder.TestCopiesKeepTheirVersionsUntilAMendingHasFinished` and `mirror.TestOnlyAMendingThatHasFinishedTakesItsSignAway`. On real routers, a mirror was also killed and run again, and stopped and confirmed, each with a restart of the router between.
+**Since.** The sign is gone. An older version in a replaced folder puts its own path in doubt, so followers keep theirs however far a [mending](../copies.md#mending) has come.
+
+**Test.** `e2e.TestAMendingBringsBackWhatAnyFollowerHasAndNamesTheRest`, whose first mending fails, and `mirror.TestADoubtfulPathStays`.

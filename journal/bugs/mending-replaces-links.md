@@ -12,4 +12,6 @@ State: fixed. Rank 3. Harm: wrong answer.
 
 **Cost.** A link that is missing, or old and wrong, comes back as a plain copy. If a link stays where the site had a plain file, that file counts as missing until `wick confirm`.
 
+**Since.** A mending first mends the plain names. A link then stays if it leads to the site's content, and is moved aside if not.
+
 **Test.** `mirror.TestMendingAFolderLeavesItsLinksUnlessTheyAreOutOfDate`.

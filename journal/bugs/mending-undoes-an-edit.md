@@ -12,4 +12,6 @@ When a member fetched missing files back into the published folder with `wick mi
 
 **Cost.** An old version that was restored without its date, or cut off, looks like an edit. It stays unless the member adds `--older`, and the follower then takes it. The later version is kept in the folder, and in the follower's bin.
 
+**Since.** No file's date counts any more. An edit is stamped before the mending begins, which then leaves that path alone. A version that no edition has had therefore counts as an edit, whatever its date.
+
 **Test.** `mirror.TestMendingAFolderKeepsAnEditInItsPlace` and `e2e.TestAMirrorIntoThePublishedFolderBringsBackWhatIsLostAndUndoesNoEdit`.

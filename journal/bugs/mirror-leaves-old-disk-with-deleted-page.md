@@ -12,4 +12,6 @@ A first holder came back on a disk from before a page was deleted. `wick mirror`
 
 **Cost.** The member moves them by hand. Files that are held back are named too.
 
-**Test.** `mirror.TestAMendingNamesWhatTheSiteLacks`.
+**Since.** The edition knows which paths the site has deleted. A mending names just those, and `--delete` moves them to the bin.
+
+**Test.** `e2e.TestAMendingBringsBackWhatAnyFollowerHasAndNamesTheRest`.

@@ -16,4 +16,6 @@ When a large file was renamed, a follower deleted its copy and fetched it all ag
 
 **Cost.** A follower that stands in serves the old name until the hash is known. So it does for a deleted file that happens to have the size of an unhashed one.
 
-**Test.** `mirror.TestARenamedFileStaysUntilItsHashIsKnownAndThenMoves`, which fails when the old name does not stay. The finder's script passed in two runs with its trigger and in one without.
+**Since.** A deleted name goes to the bin at once. When the hash of the new name comes, the file is moved from there, so it is still not fetched again. Meanwhile the first holder gives it.
+
+**Test.** `mirror.TestARenamedFileIsNotFetchedAgainEvenIfItsHashComesLate`, which fails when the old name does not stay. The finder's script passed in two runs with its trigger and in one without.

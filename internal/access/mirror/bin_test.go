@@ -5,6 +5,8 @@ package mirror
 import (
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lanternwick.org/wick/internal/access/filelist"
+	"lanternwick.org/wick/internal/access/folder"
 )
 
 // inBin returns "NAME=TEXT" for each file in the bin, oldest first.
@@ -140,5 +145,40 @@ func TestAFileThatKeepsChangingFillsNoDisk(t *testing.T) {
 	}
 	if got := s.inBin(); len(got) != sparedVersions+2 || got[0] != "only=only" || got[1] != "log=4" {
 		t.Errorf("the bin has %q", got)
+	}
+}
+
+func TestACopyServesJustWhatCameFromTheSite(t *testing.T) {
+	const signed = `{\rtf1{\info{\author Ada}}}`
+	s := newScene(t, files{"agreed.rtf": signed, "held.rtf": signed + " ", "edited": "1", "touched": "2", "withdrawn": "3"})
+	s.site.Allowed = func(place string, _ int64, _ func(filelist.Sum) bool) bool { return place == "agreed.rtf" }
+	site := s.name()
+	s.sync(s.mirror())
+	s.drop("withdrawn")
+	s.sync(s.deleting())
+	s.expect(files{"agreed.rtf": signed, "edited": "1", "touched": "2"})
+	write(t, s.copy, files{"held.rtf": signed + " ", "stray/a": "", "touched": "2", "edited": "x"})
+
+	copied := &s.mirror().Copy
+	second := &folder.Handler{Path: s.copy, Site: site, Copy: copied, Listed: true}
+	asks := map[string]int{"/": 200, filelist.ListPath: 200, "/agreed.rtf": 200, "/touched": 200, "/held.rtf": 404, "/stray/a": 404, "/edited": 503, versionsPath: 404}
+	for v := range copied.endedOn(copied.historyDays()...) {
+		for _, path := range []string{
+			"/" + v.Place, "/" + v.Name, filelist.PartURL(v.Place, 0, 1), filelist.WholePrefix + v.Place, filelist.ContentURL(v.Entry, 0, 1), filelist.PiecesURL(v.Entry),
+			historyPrefix + filelist.ContentURL(v.Entry, 0, 1),
+		} {
+			asks[path] = 404
+		}
+		asks[filelist.ContentURL(filelist.Entry{Name: "touched", Size: 1, Sum: v.Sum}, 0, 1)] = 200
+	}
+	if len(asks) < 16 {
+		t.Fatal("the bin is empty")
+	}
+	for path, want := range asks {
+		reply := httptest.NewRecorder()
+		second.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, path, nil))
+		if text := reply.Body.String(); reply.Code != want || text == "3" || strings.Contains(text, ownFolder) {
+			t.Errorf("%s gives %d: %s", path, reply.Code, text)
+		}
 	}
 }

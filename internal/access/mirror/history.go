@@ -106,7 +106,8 @@ func (h *history) remember(v Version) {
 	} else if h.byName == nil {
 		h.byName, h.bySum = map[string][]Version{}, map[filelist.Sum]Version{}
 	}
-	recent := append(h.byName[v.Name], v)
+	recent := h.byName[v.Name]
+	recent = append(recent, v)
 	if len(recent) > recentVersions {
 		if h.bySum[recent[0].Sum].Place == recent[0].Place {
 			delete(h.bySum, recent[0].Sum)

@@ -73,8 +73,10 @@ func (m *Mirror) Sync(ctx context.Context) (result Result, _ error) {
 			list = restless.amend(list)
 			m.aimAt(list)
 			p := &pass{Copy: &m.Copy, result: &result, list: list, lent: site.lend(), arrived: restless.arrived, verify: verify, before: site.adopt(list)}
-			began, more := time.Now(), false
-			err, verify = p.run(ctx), p.verify
+			began := time.Now()
+			err = p.run(ctx)
+			verify = p.verify
+			var more bool
 			hopeful = hopeful.Add(p.asked.Sub(began)) // until then the site was not silent, but unasked
 			if more, err = m.verdict(err, &result); !more {
 				return result, err
